@@ -88,7 +88,6 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 		n.Log.Warn("the router has nowhere to keep its plan, so after a restart it will need a running controller; give --data-dir", "error", err)
 	}
 	options.About = func() report.About { return rt.About(n.About()) }
-	options.Witness = rt
 	controllers := feed.NewRouter(options, rt.Tally)
 	rt.Follow(controllers)
 	rt.Register(n.Mux)
@@ -102,6 +101,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 		}
 		rt.Run(ctx)
 		n.AwaitDelivery(drainEnded)
+		controllers.Leave(context.WithoutCancel(ctx))
 	}
 	return serveUntilDrained(ctx, n, run, append(helpers, controllers.Run, reloadRouter(n, rt))...)
 }

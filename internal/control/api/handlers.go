@@ -101,12 +101,13 @@ func (s *Server) postCordon(r *http.Request, entry command.Entry) (int, any, err
 	if err := cordon.Validate(); err != nil {
 		return 0, nil, err
 	}
-	members := s.cfg.Site.Roster().Members
+	roster := s.cfg.Site.Roster()
 	if err := s.cfg.Ledger.Confirm(r.Context()); err != nil {
 		return 0, nil, err
 	}
 	// A mistyped name would leave someone working on a machine that still serves.
-	if r.URL.Query().Get("absent") != "true" && command.Selected(members, cordon) == nil {
+	known := command.Selected(roster.Members, cordon) != nil || slices.Contains(roster.Absent, string(cordon.Selector))
+	if r.URL.Query().Get("absent") != "true" && !known {
 		entry.Refusal = command.RefusalOf(fmt.Errorf(
 			"%w: %q selects no machine that has joined; to cordon one ahead of time, add --absent (?absent=true)",
 			command.ErrNotFound, cordon.Selector))

@@ -26,6 +26,8 @@ type Machines struct {
 	Machines []Machine `json:"machines"`
 	// Retired are the names that cannot join, oldest first.
 	Retired []string `json:"retired"`
+	// Absent are the gates with certificate files that have left and have not been retired, oldest first.
+	Absent []string `json:"absent"`
 }
 
 // Machine is a gate in the roster.
@@ -67,6 +69,7 @@ func (s *Server) getMachines(*http.Request) (int, any, error) {
 		}
 	}
 	reply := Machines{Machines: []Machine{}, Retired: append([]string{}, agenda.RetiredMachines()...)}
+	reply.Absent = append([]string{}, account.Roster.Absent...)
 	retired := setOf(reply.Retired)
 	cordoned := setOf(command.Selected(account.Roster.Members, agenda.Cordons...))
 	for _, member := range account.Roster.Members {
@@ -134,8 +137,7 @@ func (s *Server) deleteMachine(r *http.Request, entry command.Entry) (int, any, 
 	name := r.PathValue("name")
 	roster := s.cfg.Site.Roster()
 	joined := slices.Contains(roster.Absent, name) ||
-		slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Name == name }) ||
-		slices.ContainsFunc(roster.Routers, func(router plan.Router) bool { return router.Name == name && router.Dismissed != 0 })
+		slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Name == name })
 	if err := s.cfg.Ledger.Confirm(r.Context()); err != nil {
 		return 0, nil, err
 	}

@@ -87,7 +87,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	})
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, server).Serve
 	server.Warn(commands.Damage)
-	server.Warn(site.twins)
+	server.Warn(site.duplicates)
 	server.Warn(site.silentRelays)
 	server.Warn(func() error { return n.Current().CheckRoster(site.Roster()) })
 	runGrid, err := gridLink(n, commands, server)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -52,7 +53,7 @@ func (s *site) tick() (waitS float64) {
 		agenda := s.commands.Agenda()
 		gathered := s.loop.Gathered(s.clock.NowS(), s.lead.Expected(), agenda)
 		s.hub.SetBehind(!gathered && s.loop.Behind(agenda))
-		if !gathered {
+		if !gathered || !s.lead.Begin() {
 			return tickS / 4
 		}
 		s.begin()
@@ -84,10 +85,14 @@ func (s *site) review() bool {
 	s.log.Info("the control loop changed state", "from", was, "to", state, "term", lead.Term)
 	s.resign()
 	if state != loop.Following {
-		s.lead, s.following, s.gatherFromS = s.hub.Lead(state.Leaderless()), "", s.clock.NowS()
+		var roster feed.Ledger
+		if !state.Leaderless() {
+			roster = rosterLedger{s.commands}
+		}
+		s.lead, s.following, s.gatherFromS = s.hub.Lead(roster), "", s.clock.NowS()
 		s.witnesses = witnesses{}
 		agenda := s.commands.Agenda()
-		s.lead.Retire(agenda.Retirements())
+		s.lead.Retire(agenda.RetiredMachines())
 	}
 	return true
 }
@@ -123,7 +128,6 @@ func (s *site) begin() {
 			s.log.Warn("cannot read the last leader's memory, so starting without it", "error", err)
 		}
 	}
-	s.lead.Begin()
 	s.loop.Begin(s.clock.NowS(), s.lead.Roster(), s.hub.View().Held.Version(), inherited, leftAtS)
 	s.log.Info("planning", "state", s.loop.State(), "first_plan_s", s.clock.NowS()-s.gatherFromS, "warm", inherited != nil)
 }
@@ -134,7 +138,7 @@ func (s *site) plan() (sent bool) {
 	s.loop.SetRoster(roster)
 	s.absorb()
 	nowS, agenda := s.clock.NowS(), s.commands.Agenda()
-	s.lead.Retire(agenda.Retirements())
+	s.lead.Retire(agenda.RetiredMachines())
 	now := s.commands.Now()
 	decision := s.loop.Step(nowS, now, agenda)
 	decision.Plan.MadeAtMS = now.UnixMilli()
@@ -162,7 +166,7 @@ func (s *site) plan() (sent bool) {
 	}
 	last := s.latest.Swap(&outcome{
 		atS: nowS, sentAtS: s.clock.NowS(), version: decision.Plan.Version, account: decision.Account,
-		roster: roster, loads: decision.Loads, history: s.history, twins: s.lead.Twins(), lead: s.lead,
+		roster: roster, loads: decision.Loads, history: s.history, duplicates: feed.Ask(s.lead, (*membership.Tracker).Duplicates), lead: s.lead,
 	})
 	if last != nil && last.account.State != status.State {
 		s.log.Info("state changed", "state", status.State, "command", status.CommandID,

@@ -10,9 +10,25 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
+	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
+
+// rosterLedger implements feed.Ledger.
+type rosterLedger struct{ commands }
+
+func (l rosterLedger) Membership() (record *membership.Record, epoch uint64) {
+	l.View(func(s *command.State) { record, epoch = s.Membership, s.Epoch })
+	return record, epoch
+}
+
+func (l rosterLedger) ChangeMembership(ctx context.Context, change *membership.Change) error {
+	_, err := l.Apply(ctx, command.Entry{Membership: change})
+	return err
+}
 
 func newEnrolment(n *node.Node, keys *auth.Keyring, server *api.Server) *enrol.Server {
 	return &enrol.Server{Identity: n.Identity, Keys: keys, Log: n.Log, Claim: func(ctx context.Context, gate pki.Application) error {
@@ -28,18 +44,20 @@ func newEnrolment(n *node.Node, keys *auth.Keyring, server *api.Server) *enrol.S
 }
 
 // Claim implements api.Site.
-func (s *site) Claim(gate pki.Application) error {
-	if last := s.planned(); last != nil {
-		return last.lead.Claim(gate)
+func (s *site) Claim(node pki.Application) error {
+	last := s.planned()
+	if last == nil {
+		return ledger.ErrNotLeader
 	}
-	return ledger.ErrNotLeader
+	applicant := membership.Applicant{Role: membership.RoleGate, Name: node.Name, Token: node.Token, Key: string(node.Key)}
+	return feed.Ask(last.lead, func(t *membership.Tracker, nowS float64) error { return t.Claim(nowS, applicant) })
 }
 
 // Nodes implements api.Site.
 func (s *site) Nodes() []report.Node {
 	nodes := []report.Node{{Name: s.name, About: s.about()}}
 	if last := s.planned(); last != nil {
-		nodes = append(nodes, last.lead.Nodes()...)
+		nodes = append(nodes, feed.Ask(last.lead, (*membership.Tracker).Nodes)...)
 	}
 	return nodes
 }
@@ -47,7 +65,7 @@ func (s *site) Nodes() []report.Node {
 // Keepers implements api.Site.
 func (s *site) Keepers(gates []string) ([]string, bool) {
 	if last := s.planned(); last != nil {
-		return last.lead.Keepers(gates), true
+		return feed.Ask(last.lead, func(t *membership.Tracker, nowS float64) []string { return t.Keepers(nowS, gates) }), true
 	}
 	return nil, false
 }
@@ -62,7 +80,8 @@ func (s *site) silentRelays() error {
 	for _, relay := range s.config.Relays {
 		relays = append(relays, relay.Name)
 	}
-	if silent := last.lead.SilentRelays(relays); len(silent) > 0 {
+	silent := feed.Ask(last.lead, func(t *membership.Tracker, nowS float64) []string { return t.SilentHubs(nowS, relays) })
+	if len(silent) > 0 {
 		return fmt.Errorf("relays are silent, so their nodes load the other controllers: %s", strings.Join(silent, ", "))
 	}
 	return nil

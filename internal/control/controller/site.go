@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -38,6 +39,8 @@ type commands interface {
 	Now() time.Time
 	RecallTime(now time.Time)
 	Agenda() command.Agenda
+	View(read func(*command.State))
+	Apply(ctx context.Context, entry command.Entry) (command.Result, error)
 }
 
 // recorder keeps the evidence for settlement.
@@ -85,7 +88,7 @@ type outcome struct {
 	roster       *plan.Roster
 	loads        plan.Loads
 	history      dashboard.History
-	twins        []string
+	duplicates   []string
 	lead         *feed.Lead
 }
 
@@ -159,14 +162,14 @@ func (s *site) meter(kw float64) {
 	}
 }
 
-// twins warns of names that two live nodes are using.
-func (s *site) twins() error {
+// duplicates warns of names that two live nodes are using.
+func (s *site) duplicates() error {
 	const most = 8
 	last := s.current()
-	if last == nil || len(last.twins) == 0 {
+	if last == nil || len(last.duplicates) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s; give each node a certificate of its own", strings.Join(last.twins[:min(len(last.twins), most)], "; "))
+	return fmt.Errorf("%s; give each node a certificate of its own", strings.Join(last.duplicates[:min(len(last.duplicates), most)], "; "))
 }
 
 // Baseline implements api.Site.

@@ -25,6 +25,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -45,6 +46,7 @@ type rig struct {
 	clock   clock.Clock
 	elected atomic.Pointer[election]
 	record  atomic.Pointer[command.State]
+	roster  atomic.Pointer[membership.Record]
 	// stale names a controller whose record is empty, and that is the first to miss a leader which has gone.
 	stale atomic.Pointer[string]
 	// recalled is the last time that gates gave.
@@ -89,6 +91,16 @@ func (m member) Leading() (ledger.Lead, bool) {
 	}
 	return ledger.Lead{Epoch: 1, Term: now.term}, true
 }
+
+func (r *rig) View(read func(*command.State)) {
+	read(&command.State{Epoch: 1, Membership: r.roster.Load()})
+}
+
+func (r *rig) Apply(_ context.Context, entry command.Entry) (command.Result, error) {
+	r.roster.Store(r.roster.Load().Apply(r.Now(), entry.Membership))
+	return command.Result{}, nil
+}
+
 func (r *rig) Now() time.Time                { return r.clock.UTC().Add(time.Duration(r.step.Load())) }
 func (r *rig) RecallTime(now time.Time)      { r.recalled.Store(&now) }
 func (*rig) Ready() error                    { return nil }

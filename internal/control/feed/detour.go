@@ -272,7 +272,7 @@ func (n *Node) answer(to io.Writer, asked ask, follows bool) {
 		note = n.appendExcerpt(note, view, member)
 	}
 	sendNote(to, appendFrame(note, kindAnswer, encode(answered)))
-	// Gates give no vote on a key to a router that has missed a join. The roster goes apart, since it may be too long for a note.
+	// The roster goes apart, since it may be too long for a note.
 	if roster := view.confirmedRoster(); roster != nil && asked.Roster != nil && *asked.Roster != roster.digest && follows {
 		sendNote(to, appendFrame(nil, kindRoster, roster.bytes))
 	}

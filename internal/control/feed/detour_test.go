@@ -9,9 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
-	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -54,12 +53,14 @@ func TestAGateThatNeverReachesAControllerJoinsByWayOfARouter(t *testing.T) {
 
 	s.eventually("its load reaches the router", func() bool { return slices.Equal(router.View().Loads, plan.Loads{7, 9}) && seated(gate) })
 	s.keepsUp(leader, gate)
-	s.eventually("operators are told", func() bool {
-		nodes := root.batcher.lead.Load().Nodes()
-		return len(nodes) == 1 && slices.Contains(nodes[0].Problems, detourProblem)
-	})
+	warned := func() bool {
+		return slices.ContainsFunc(Ask(root.batcher.lead.Load(), (*membership.Tracker).Nodes), func(node report.Node) bool {
+			return node.Gate && slices.Contains(node.Problems, detourProblem)
+		})
+	}
+	s.eventually("operators are told", warned)
 	gate.uplink.aim(root.address)
-	s.eventually("until its own stream works", func() bool { return len(root.batcher.lead.Load().Nodes()[0].Problems) == 0 })
+	s.eventually("until its own stream works", func() bool { return !warned() })
 }
 
 func TestACutOffRouterGetsWholePlansFromAGateThatHadOnlyExcerpts(t *testing.T) {
@@ -69,10 +70,7 @@ func TestACutOffRouterGetsWholePlansFromAGateThatHadOnlyExcerpts(t *testing.T) {
 	for i := range 100 * gatesPerWholePlan {
 		absent = append(absent, plan.Gate{Name: fmt.Sprint("absent-", i)})
 	}
-	root.change(func(view *View) bool {
-		view.setRoster(packRoster(plan.Roster{Numbering: 1}.Join(absent...)))
-		return true
-	})
+	s.ledger.record = membership.Import(new(plan.Roster{Numbering: 1}.Join(absent...)))
 	leader, near, far := s.lead(root, 1), s.gate("near", root), s.gate("far", root)
 	router, _ := s.router(s.options(pki.Router, "router", root))
 	linkTo(router, near, far)
@@ -110,31 +108,6 @@ func TestACutOffRouterLearnsOfANewGate(t *testing.T) {
 	assert.True(t, lists(2)(), "no plan names that roster")
 }
 
-func TestALeaderDropsMostGatesOnlyIfNoRouterCanBeUsingThem(t *testing.T) {
-	roster := packRoster(plan.Roster{}.Join(plan.Gate{Name: "a"}, plan.Gate{Name: "b"}, plan.Gate{Name: "c"}))
-	gate := func(name string) nodeName { return nodeName{name: name} }
-	router := func(name string) nodeName { return nodeName{name: name, router: true} }
-	for name, c := range map[string]struct {
-		silent []nodeName
-		drops  bool
-	}{
-		"it hears every router":      {[]nodeName{gate("b"), gate("c")}, true},
-		"a router is silent too":     {[]nodeName{gate("b"), gate("c"), router("z")}, false},
-		"it has led only since then": {nil, false},
-	} {
-		lead := NewHub((&site{t: t, authority: pkitest.New(t), clock: clock.New(1)}).options(pki.Controller, "c")).Lead(false)
-		lead.Resign()
-		hear := func(atS float64, nodes ...nodeName) {
-			for _, node := range nodes {
-				lead.receive(atS, []envelope{{Name: node.name, Router: node.router, Body: encode(report.Router{})}})
-			}
-		}
-		hear(1, c.silent...)
-		hear(100, gate("a"), router("x"), router("y"))
-		assert.Equal(t, c.drops, lead.names.hearsSite(50, roster), name)
-	}
-}
-
 func TestARouterCannotSpeakForAGate(t *testing.T) {
 	s := newSite(t)
 	hub := NewHub(s.options(pki.Controller, "root"))
@@ -153,27 +126,4 @@ func TestARouterCannotSpeakForAGate(t *testing.T) {
 	assert.Len(t, hub.batcher.latest, 1)
 	own.Declared = &other
 	assert.ErrorContains(t, hub.takeLetter(own.sign(gate)), "declared a gate that it is not")
-}
-
-func TestOnlyALeaderThatHearsTheSiteForgetsGates(t *testing.T) {
-	for _, hearsRouter := range []bool{false, true} {
-		s := &site{t: t, authority: pkitest.New(t), clock: clock.New(1)}
-		hub, longAgoS := NewHub(s.options(pki.Controller, "c")), s.clock.NowS()-2*ForgetS
-		lead := hub.Lead(false)
-		lead.Resign() // so that only the test revises
-		hub.change(func(view *View) bool {
-			view.setRoster(packRoster(plan.Roster{Numbering: 1}.Join(declaration(t, "a", 1))))
-			view.Held = plan.Held{Plan: &plan.Plan{}, MadeAtS: s.clock.NowS() + 60}
-			return true
-		})
-		lead.Begin()
-		lead.heardTooFewAtS = longAgoS
-		router := envelope{Name: "router", Router: true, Body: encode(report.Router{})}
-		lead.receive(longAgoS, []envelope{{Name: "a", Body: encode(report.Gate{})}, router})
-		if hearsRouter {
-			lead.receive(s.clock.NowS()+60, []envelope{router})
-		}
-		lead.revise()
-		assert.Equal(t, hearsRouter, len(lead.Roster().Members) == 0)
-	}
 }

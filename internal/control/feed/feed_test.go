@@ -16,6 +16,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -119,9 +120,9 @@ func TestDeposedLeaderIsFenced(t *testing.T) {
 
 	deposed.stop()
 	require.NoError(t, pass(moved.holder, old.holder))
-	lead := old.Lead(false)
+	lead := old.Lead(s.ledger)
 	defer lead.Resign()
-	lead.Begin()
+	s.begin(lead)
 	lead.Roster()
 	err := lead.Publish(s.clock.NowS(), &plan.Plan{Version: plan.Version{Epoch: 1, Term: 1, Seq: 1 << 20}}, nil, nil)
 	assert.ErrorContains(t, err, "outranked")
@@ -214,9 +215,9 @@ func TestPeerThatStopsReadingDelaysNobody(t *testing.T) {
 		})
 	})
 	router, _ := s.router(s.options(pki.Router, "router", root))
-	lead := root.Lead(false)
+	lead := root.Lead(s.ledger)
 	defer lead.Resign()
-	lead.Begin()
+	s.begin(lead)
 	numbering := lead.Roster().Numbering
 	// Far more than the sockets to the stuck peer can hold.
 	for seq := range uint64(40) {
@@ -255,7 +256,7 @@ func TestTwinGatesAreNamedAndLeaveTheRosterAlone(t *testing.T) {
 	s.start(NewGate(s.options(pki.Gate, "a", root), other, func(float64) []report.Instance { return make([]report.Instance, 3) }).Run)
 	twins := func() []string {
 		if lead := root.batcher.lead.Load(); lead != nil {
-			return lead.Twins()
+			return Ask(lead, (*membership.Tracker).Duplicates)
 		}
 		return nil
 	}
@@ -276,7 +277,7 @@ func TestNodesGatherOnOneStandIn(t *testing.T) {
 	hubs := []*testHub{s.hub("a"), s.hub("b"), s.hub("behind")}
 	slices.SortFunc(hubs[:2], func(a, b *testHub) int { return strings.Compare(a.address, b.address) })
 	for _, hub := range hubs[:2] {
-		defer hub.Lead(true).Resign()
+		defer hub.Lead(nil).Resign()
 	}
 	for i := range 6 {
 		s.gate(fmt.Sprint(i), hubs...)
@@ -303,54 +304,22 @@ func TestOnlyRoutersGetTheKindsOfRequest(t *testing.T) {
 	root := s.hub("root")
 	follower := s.hub("follower", root)
 	router, _ := s.router(s.options(pki.Router, "router", follower))
-	gate, lead := s.gate("a", follower), root.Lead(false)
+	gate, lead := s.gate("a", follower), root.Lead(s.ledger)
 	defer lead.Resign()
-	lead.Begin()
+	s.begin(lead)
 	require.NoError(t, lead.Publish(s.clock.NowS(), &plan.Plan{Version: plan.Version{Seq: 1}, Numbering: lead.Roster().Numbering}, nil, &estimate.Table{}))
 	s.eventually("the plan and the table arrive", func() bool { return router.View().Kinds != nil && gate.View().Held.Plan != nil })
 	assert.Nil(t, gate.View().kinds)
-}
-
-func TestPodsThatComeAndGoLeaveTheRosterBounded(t *testing.T) {
-	s := newSite(t)
-	hub := NewHub(s.options(pki.Controller, "c"))
-	lead := hub.Lead(false)
-	lead.Resign() // so that only the test revises
-	lead.Begin()
-	const pods, instances = 600, 64
-	for _, cut := range []*plan.Cut{nil, {CommandID: "a year's ceiling"}} {
-		mostSlots := 0
-		for i := range pods {
-			gate := declaration(t, fmt.Sprint("pod-", cut != nil, i), instances)
-			for _, stopping := range []bool{false, true} {
-				about := &report.About{Enrolled: true, Stopping: stopping}
-				lead.receive(s.clock.NowS(), []envelope{{Name: gate.Name, Boot: 1, About: about, Body: encode(report.Gate{})}})
-				lead.members.declare([]declared{{Gate: gate, Boot: 1}})
-				hub.change(func(view *View) bool {
-					view.Held = plan.Held{Plan: &plan.Plan{Cut: cut}, MadeAtS: s.clock.NowS() + 60}
-					return true
-				})
-				lead.revise()
-				require.Equal(t, stopping, len(lead.Roster().Members) == 0)
-			}
-			mostSlots = max(mostSlots, lead.Roster().SlotCount)
-		}
-		limit := minUnusedSlots
-		if cut != nil {
-			limit *= cutPatience
-		}
-		assert.Equal(t, limit, mostSlots)
-	}
 }
 
 func TestNodesLeaveAStandInOfAnEarlierEpochForTheLeader(t *testing.T) {
 	s := newSite(t)
 	keptOut, root := s.hub("kept-out"), s.hub("root")
 	s.start(func(ctx context.Context) {
-		lead := keptOut.Lead(true)
+		lead := keptOut.Lead(nil)
 		defer lead.Resign()
 		lead.KeepNodes(true)
-		lead.Begin()
+		s.begin(lead)
 		for version := (plan.Version{Term: 9, Seq: 1, Interim: 1}); s.clock.Sleep(ctx, plan.PeriodS/2); version.Interim++ {
 			assert.NoError(t, lead.Publish(s.clock.NowS(), &plan.Plan{Version: version, Numbering: lead.Roster().Numbering}, nil, nil))
 		}

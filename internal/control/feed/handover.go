@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -31,7 +32,8 @@ type handover struct {
 
 // HandOver sends the leader's memory to the other hubs.
 func (l *Lead) HandOver(madeAtS float64, memory any) {
-	l.hub.handover.Store(&handover{madeAtS: madeAtS, gatesHeard: l.names.heardSince(madeAtS - plan.StaleS), memory: encode(memory)})
+	heard := Ask(l, func(t *membership.Tracker, _ float64) int { return t.GatesHeardSince(madeAtS - plan.StaleS) })
+	l.hub.handover.Store(&handover{madeAtS: madeAtS, gatesHeard: heard, memory: encode(memory)})
 	l.hub.eachPeer(func(p *peer) {
 		if p.Role == pki.Controller {
 			p.wake()

@@ -25,17 +25,14 @@ type Options struct {
 	Controllers []string
 	// Voters are the feed addresses to which a node carries its neighbours' renewals of their certificates.
 	Voters []string
-	// StateDir, if set, is where the roster is kept, so that a router that
-	// restarts while every controller is down can still find the gates, and its plan. A hub
-	// also keeps the leader's memory there. Losing it costs only time.
+	// StateDir, if set, is a cache. A router keeps its roster and plan there, so that it can serve if it restarts
+	// while every controller is down. A hub keeps the leader's memory there.
 	StateDir string
 	Log      *slog.Logger
 	// OnChange, if set, gets each new View, in order. It must be quick.
 	OnChange func(*View)
 	// About, if set, is told to the leader each second.
 	About func() report.About
-	// Witness, if set, is a router's memory of idempotency keys, which StateDir keeps through a clean stop.
-	Witness Witness
 	// Shared is for a process that runs many nodes. It may be nil.
 	Shared *Shared
 }
@@ -55,8 +52,6 @@ type holder struct {
 
 	mu   sync.Mutex // orders changes of view
 	view atomic.Pointer[View]
-	// seatedIn is the last roster in which a gate's seat is known to hold. mu guards it.
-	seatedIn lineage
 }
 
 func newHolder(options Options, changed func(*View)) *holder {
@@ -147,9 +142,9 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 		return version.Compare(view.wholeVersion()) > 0
 	}
 	var install func(*View) bool
-	var signed *outline
 	if isNews(h.View()) {
-		if signed, err = h.Shared.unseal(h.trust, aged[ageBytes:]); err == nil {
+		signed, err := h.Shared.unseal(h.trust, aged[ageBytes:])
+		if err == nil {
 			install, err = h.open(signed, madeAtS, ahead, excerpt)
 		}
 		if err != nil {
@@ -164,13 +159,7 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 		if taken && !install(view) {
 			return false
 		}
-		changed := view.Held.Plan != nil && ahead.applyTo(view, version, madeAtS)
-		if taken {
-			h.checkSeat(view, signed, ahead.seat != nil)
-		} else if ahead.seat != nil && *ahead.seat == view.Seat && version == view.Held.Version() {
-			h.seatedIn.epoch, h.seatedIn.term = version.Epoch, version.Term
-		}
-		return changed || taken
+		return view.Held.Plan != nil && ahead.applyTo(view, version, madeAtS) || taken
 	})
 	return nil
 }

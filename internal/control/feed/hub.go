@@ -57,7 +57,6 @@ func NewHub(options Options) *Hub {
 	h.wakePeers()
 	h.uplink = newUplink(h.holder, h.openUplink, h.takeFromAbove)
 	h.batcher = newBatcher(h.Clock, h.uplink.send)
-	h.loadRoster()
 	h.loadHandover()
 	return h
 }
@@ -81,7 +80,6 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	defer running.Wait()
 	running.Go(func() { h.uplink.run(ctx) })
 	running.Go(func() { h.batcher.run(ctx) })
-	running.Go(func() { h.saveRosters(ctx) })
 	running.Go(func() { h.saveHandovers(ctx) })
 	running.Go(func() { h.Clock.Every(ctx, beatS, h.beat) })
 	running.Go(func() { h.Clock.Every(ctx, redeclareS, h.redeclare) })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -48,13 +49,14 @@ func (l *Lead) Collect() (reports Reports) {
 // receive has reports decoded on other cores, while their stream reads on.
 // A large fleet's come on one or two streams, and a new leader's all at once.
 func (l *Lead) receive(nowS float64, envelopes []envelope) {
-	roster := l.hub.View().roster
 	heard := make([]envelope, 0, len(envelopes))
-	for _, cover := range envelopes {
-		if (l.names.hear(nowS, &cover, roster) || cover.Router) && !cover.Hub {
-			heard = append(heard, cover)
+	l.members.track(func(t *membership.Tracker, _ float64) {
+		for _, cover := range envelopes {
+			if (t.Hear(nowS, cover.sender()) || cover.Router) && !cover.Hub {
+				heard = append(heard, cover)
+			}
 		}
-	}
+	})
 	for covers := range slices.Chunk(heard, decodedTogether) {
 		next := l.enqueue(len(covers))
 		switch {
@@ -65,6 +67,14 @@ func (l *Lead) receive(nowS float64, envelopes []envelope) {
 		default:
 			go l.decode(nowS, covers, next)
 		}
+	}
+}
+
+// routerLeft follows a router's last report with one that says that it has left.
+func (l *Lead) routerLeft(name string) {
+	if next := l.enqueue(1); next != nil {
+		next.Routers = []Heard[report.Router]{{l.hub.Clock.NowS(), report.Router{Name: name, Left: true}}}
+		next.decoded.Store(true)
 	}
 }
 

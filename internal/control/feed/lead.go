@@ -3,15 +3,16 @@ package feed
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 const (
-	reviseS = 0.5
 	// maxInbox bounds the reports that wait for a planner that has fallen behind.
 	maxInbox = 200_000
 	// decodedTogether reports are about a millisecond of work.
@@ -23,21 +24,16 @@ const (
 type Lead struct {
 	hub     *Hub
 	members *members
-	names   *names
 	// standsIn is set on a controller that does not lead. It leaves the roster alone.
 	standsIn   bool
 	keepsNodes atomic.Bool
-	sinceS     float64
-	// heardTooFewAtS is when the leader last heard too little of the site to tell a dead gate from one that routers still use.
-	heardTooFewAtS float64
-	stop           func()
+	stop       func()
+	// inheritedGates counts those in the roster from which it started.
+	inheritedGates int
 	// roster is the one last given to the planner, and so the one that its plan is for.
 	roster  *packedRoster
 	kinds   *estimate.Table
-	retired []plan.Retirement
-	// members.revising guards these.
-	forgetting plan.Forgetting
-	unsealed   unsealed
+	retired []string
 
 	mu sync.Mutex
 	// inbox has the reports in their order, some still being decoded. waiting counts them.
@@ -45,21 +41,16 @@ type Lead struct {
 	waiting int
 }
 
-// Lead makes this hub the root of the feed until Resign.
-func (h *Hub) Lead(standsIn bool) *Lead {
-	l := &Lead{hub: h, names: newNames(), standsIn: standsIn, sinceS: h.Clock.NowS()}
-	l.heardTooFewAtS, l.unsealed.atS = l.sinceS, l.sinceS
-	l.members = &members{log: h.Log, author: newNumbering(), joining: map[uint64]declared{}, holds: func(gate *declared, listed string) bool {
-		return !standsIn && l.names.holds(gate, listed)
-	}, will: l.names.will, released: l.names.retired}
-	if !standsIn {
-		l.members.filed = l.names.filed
-		l.members.arbiters, l.members.retired, l.members.fence = h.Arbitration.Arbiters, l.names.retired, l.fence
-	}
+// Lead makes this hub the root of the feed until Resign. A stand-in gives no ledger.
+func (h *Hub) Lead(ledger Ledger) *Lead {
+	l := &Lead{hub: h, members: newMembers(h, ledger), standsIn: ledger == nil}
+	inherited := l.members.inherited()
+	l.members.tracker.SetRecord(inherited)
+	l.inheritedGates, l.members.routerLeft = len(inherited.Gates), l.routerLeft
 	ctx, cancel := context.WithCancel(context.Background())
-	var revising sync.WaitGroup
-	revising.Go(func() { h.Clock.Every(ctx, reviseS, l.revise) })
-	l.stop = func() { cancel(); revising.Wait() }
+	var recording sync.WaitGroup
+	recording.Go(func() { l.members.run(ctx) })
+	l.stop = func() { cancel(); recording.Wait() }
 
 	h.Follow("")
 	h.batcher.lead.Store(l)
@@ -74,64 +65,33 @@ func (l *Lead) Resign() {
 	l.stop()
 }
 
-// Expected is how many gates the last planner heard or, failing that, its roster lists.
+// Expected is how many gates the last planner heard or, failing that, the roster lists.
 func (l *Lead) Expected() int {
-	roster := l.hub.View().roster
-	if roster == nil {
-		return 0
-	}
-	if left := l.hub.handover.Load(); left != nil && left.gatesHeard > 0 {
+	if left := l.hub.handover.Load(); left != nil && left.gatesHeard > 0 && l.inheritedGates > 0 {
 		return left.gatesHeard
 	}
-	return len(roster.Members)
+	return l.inheritedGates
 }
 
-// Begin takes over the newest roster that has reached this hub.
-func (l *Lead) Begin() {
-	l.members.inherit(l.hub.View().roster)
-	l.members.revise(nil, 1)
-}
+// Begin reports whether there is a roster to plan by. If not, the ledger is recording one, and the caller must ask again.
+func (l *Lead) Begin() bool { return l.members.begin() }
 
 // KeepNodes says whether nodes should stay on this hub, though it leads. They should while it needs every
 // follower for its quorum: a crowd moving to one would delay its heartbeats, and bring an election.
 func (l *Lead) KeepNodes(keep bool) { l.keepsNodes.Store(keep) }
 
-func (l *Lead) revise() {
-	nowS, held := l.hub.Clock.NowS(), l.hub.View().Held
-	if held.Stale(nowS) || l.standsIn {
-		l.members.revise(nil, 1)
-		return
+// Retire names the gates that must leave the roster once they have no work, and stay out.
+func (l *Lead) Retire(gates []string) {
+	if !slices.Equal(gates, l.retired) {
+		l.retired = gates
+		l.members.track(func(t *membership.Tracker, nowS float64) { t.Retire(nowS, gates) })
 	}
-	if roster := l.members.next.Load(); roster != nil {
-		if lost := l.names.lost(roster.Roster); lost != nil {
-			l.members.regain(lost, l.names)
-		}
-	}
-	if roster := l.members.next.Load(); roster != nil && nowS > l.sinceS+stoppedS {
-		if byGates, byRouter := l.names.ahead(nowS, roster.Roster); byGates != nil && !byRouter { // a router will say more
-			l.members.regain(byGates, l.names)
-		}
-	}
-	l.members.settle(nowS)
-	patience := 1
-	if held.Plan.Cut != nil {
-		patience = cutPatience
-	}
-	forgetS := float64(patience) * ForgetS
-	if !l.names.hearsSite(nowS-plan.StaleS, l.hub.View().roster) {
-		l.heardTooFewAtS = nowS
-	}
-	forgets := nowS-l.heardTooFewAtS > forgetS
-	if forgets {
-		l.names.forget(nowS - forgetS)
-	}
-	var supplanted map[string]bool
-	if roster := l.members.next.Load(); roster != nil && held.Plan.Cut == nil {
-		supplanted = l.names.supplanted(nowS, l.sinceS, roster.Roster)
-	}
-	l.members.revise(func(name string) bool {
-		return supplanted[name] || forgets && !l.names.known(name) || l.names.departed(nowS, l.sinceS, name)
-	}, patience)
+}
+
+// Ask lets any goroutine put a quick question to what this lead has heard of the nodes.
+func Ask[Answer any](l *Lead, question func(t *membership.Tracker, nowS float64) Answer) (answer Answer) {
+	l.members.track(func(t *membership.Tracker, nowS float64) { answer = question(t, nowS) })
+	return answer
 }
 
 // Roster returns the roster for the next plan. The pointer changes when the roster does.

@@ -1,262 +1,196 @@
 package feed
 
 import (
-	"cmp"
-	"log/slog"
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-const (
-	// ForgetS is how long a gate may be silent before it leaves the roster. It
-	// outlasts a reboot, so that the gate keeps its slots. One that comes back later joins anew.
-	ForgetS = 15 * 60.0
-	// minUnusedSlots keeps a small site from being renumbered for next to no gain.
-	minUnusedSlots = 1024
-)
+// batchPeriodS is the least time between two changes of the roster. Each is one entry in the ledger, and is sent whole to every router.
+const batchPeriodS = 0.5
 
-// members is the leader's roster and the changes that wait to enter it.
+// Ledger is where a leader keeps the roster.
+type Ledger interface {
+	// Membership returns the record, which is nil until a leader has made one, and the ledger's epoch.
+	Membership() (record *membership.Record, epoch uint64)
+	// ChangeMembership returns once a quorum has the change and Membership shows it. After an error it may or may not be recorded.
+	ChangeMembership(context.Context, *membership.Change) error
+}
+
+// members is the shell around a Lead's membership.Tracker. It has at most one change on its way to the ledger.
 type members struct {
-	log *slog.Logger
-	// author is random, and marks its revisions.
-	author uint64
-	// holds says whether a process speaks for a gate's name, given the address that the roster lists for it.
-	holds func(gate *declared, listed string) bool
-	// retired, if set, says whether a gate that is gone was retired, and has not stopped for good by itself.
-	retired func(gate string) bool
-	// released, if set, says whether any token may have the name of a gate that is gone.
-	released func(gate string) bool
-	// filed, if set, says whether a roster's member is known to have a certificate file.
-	filed func(gate *plan.Gate, roster *plan.Roster) bool
-	// will, if set, gives the last word of a gate that is stopping for good.
-	will func(gate string) (will plan.Will, given bool)
-	// fence, if set, has the last say on each revision.
-	fence func(plan.Roster) plan.Roster
-	// arbiters, if set, replace the roster's.
-	arbiters []plan.Arbiter
-	// next is the roster for the next plan.
+	hub *Hub
+	// ledger is nil on a stand-in, which changes nothing.
+	ledger Ledger
+	// routerLeft tells the planner of a name that no router has any longer.
+	routerLeft func(name string)
+	// begun is raised once enough gates have reported for a plan.
+	begun signal
+	// next is the roster for the next plan. It is nil until there may be one.
 	next atomic.Pointer[packedRoster]
 
-	revising sync.Mutex // held for the whole of a revision, which is slow on a large fleet
-	// seen has the roster's recent revisions, oldest first. revising guards it.
-	seen []seenRevision
-
 	mu      sync.Mutex
-	joining map[uint64]declared
+	tracker *membership.Tracker
+	// waiting has the declarations that came since the last change, by process. recording is set until that change is in next.
+	waiting   map[uint64]declared
+	recording bool
 }
 
-// seenRevision is a revision of the roster that had been made by atS.
-type seenRevision struct {
-	revision uint64
-	atS      float64
+func newMembers(hub *Hub, ledger Ledger) *members {
+	return &members{hub: hub, ledger: ledger, begun: newSignal(), tracker: membership.NewTracker(hub.Clock.NowS()), waiting: map[uint64]declared{}}
 }
 
-// settle takes the changes that were fenced over plan.SettleS ago out of the roster.
-// It does so only when the last change is that old, or the first twice so, to spare revisions.
-func (m *members) settle(nowS float64) {
-	m.revising.Lock()
-	defer m.revising.Unlock()
-	current := m.next.Load()
-	if current == nil || len(current.Changes) == 0 || current.Changes[0].Revision > current.Fenced {
-		return
+// inherited is the record from which a lead starts. That is the ledger's, unless it has none of this epoch or this is a stand-in.
+// Then the roster of the last plan comes first, since the nodes are following it, and hubs pass up no declaration that it has.
+func (m *members) inherited() *membership.Record {
+	var record *membership.Record
+	if m.ledger != nil {
+		var epoch uint64
+		if record, epoch = m.ledger.Membership(); record != nil && record.Epoch == epoch {
+			return record
+		}
 	}
-	latest := current.Fenced
-	if len(m.seen) == 0 || m.seen[len(m.seen)-1].revision < latest {
-		m.seen = append(m.seen, seenRevision{latest, nowS})
+	if roster := m.hub.View().confirmedRoster(); roster != nil {
+		return membership.Import(roster.Roster)
 	}
-	recent := slices.IndexFunc(m.seen, func(seen seenRevision) bool { return nowS < seen.atS+plan.SettleS })
-	if recent < 0 {
-		recent = len(m.seen)
-	} else if nowS < m.seen[0].atS+2*plan.SettleS {
-		return
+	if record == nil {
+		record = m.hub.importSavedRoster()
 	}
-	m.next.Store(packRoster(current.By(m.author).Settle(m.seen[recent-1].revision)))
-	m.seen = m.seen[recent:]
-}
-
-func (m *members) regain(lost *plan.Lost, heard plan.Heard) {
-	m.revising.Lock()
-	defer m.revising.Unlock()
-	current := m.next.Load()
-	if current == nil || !current.Misses(lost.Edition()) {
-		return
-	}
-	own := current.By(m.author)
-	base := own.Base
-	own.Base = min(base, lost.Revision-1) // what it has inherited may itself have parted from the lost one
-	usable := *lost
-	usable.Missing = slices.DeleteFunc(slices.Clone(lost.Missing), func(gate plan.Gate) bool { return checkDeclaration(&gate) != nil })
-	if roster := own.Regain(&usable, heard); roster.Revision != current.Revision {
-		roster.Base = max(roster.Base, base)
-		m.log.Info("a node has had a later roster, so this one now follows it", "gates", len(roster.Members))
-		m.next.Store(packRoster(m.noteAbsent(roster, current)))
-	}
-}
-
-func (m *members) declare(gates []declared) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, gate := range gates {
-		m.joining[gate.Boot] = gate
-	}
-}
-
-// settledAt reports whether roster is the newest, and no gate is waiting to enter it.
-func (m *members) settledAt(roster *packedRoster) bool {
-	if !m.revising.TryLock() {
-		return false
-	}
-	defer m.revising.Unlock()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return len(m.joining) == 0 && m.next.Load() == roster
-}
-
-// inherit starts from a predecessor's roster, or from an empty one under a new numbering.
-func (m *members) inherit(roster *packedRoster) {
-	m.revising.Lock()
-	defer m.revising.Unlock()
-	if roster == nil {
-		roster = packRoster(plan.Roster{Numbering: newNumbering()})
-	}
-	m.next.CompareAndSwap(nil, roster)
+	return record
 }
 
 // newNumbering is never 0, which is the numbering of a gate that has no seat.
 func newNumbering() uint64 { return rand.Uint64() | 1 }
 
-// revise applies the waiting joins. If gone is not nil it also removes the gates
-// that gone names, and renumbers once patience slots are unused for each that is used.
-func (m *members) revise(gone func(name string) bool, patience int) {
-	m.revising.Lock()
-	defer m.revising.Unlock()
-	current := m.next.Load()
-	if current == nil {
+// begin reports whether there is a roster to plan by. Only the first leader of an epoch must wait for the ledger.
+func (m *members) begin() bool {
+	if m.next.Load() != nil {
+		return true
+	}
+	m.begun.raise()
+	if roster := m.hub.View().roster; m.ledger == nil && roster != nil {
+		m.next.Store(roster)
+	} else if m.ledger == nil {
+		m.adopt(m.inherited())
+	} else if record, epoch := m.ledger.Membership(); record != nil && record.Epoch == epoch {
+		m.adopt(record)
+	}
+	return m.next.Load() != nil
+}
+
+// adopt makes a record's roster the one for the next plan, unless that is already as new.
+func (m *members) adopt(record *membership.Record) {
+	for {
+		current := m.next.Load()
+		if current != nil && current.Revision >= record.Revision {
+			break
+		}
+		roster := packRoster(record.Roster())
+		if held := m.hub.View().roster; held.name() == roster.digest {
+			roster = held // A follower's planner was prepared with this one.
+		}
+		if m.next.CompareAndSwap(current, roster) {
+			break
+		}
+	}
+	m.track(func(t *membership.Tracker, _ float64) { t.SetRecord(record) })
+}
+
+// run records changes until ctx ends.
+func (m *members) run(ctx context.Context) {
+	if m.ledger != nil && m.begun.wait(ctx) {
+		m.record(ctx)
+		m.hub.Clock.Every(ctx, batchPeriodS, func() { m.record(ctx) })
+	}
+}
+
+// record puts the joins and leaves that are due in the ledger, as one entry.
+func (m *members) record(ctx context.Context) {
+	defer m.track(func(*membership.Tracker, float64) { m.recording = false })
+	change := m.nextChange()
+	if change.Empty() {
 		return
 	}
-	roster := current.By(m.author)
-	if m.arbiters != nil {
-		roster = roster.WithArbiters(m.arbiters)
+	change.HoldFor = m.hub.Clock.Real(membership.HoldS)
+	if err := m.ledger.ChangeMembership(ctx, change); err != nil {
+		m.hub.Log.Debug("cannot record a change of the roster yet", "error", err)
+		return
 	}
-	if gone != nil {
-		roster = m.prune(roster, gone, patience)
+	record, _ := m.ledger.Membership()
+	m.adopt(record)
+	for _, left := range change.LeaveRouters {
+		if !slices.ContainsFunc(record.Routers, func(router membership.Router) bool { return router.Name == left.Name }) {
+			m.routerLeft(left.Name)
+		}
 	}
-	if joining, boots := m.takeJoining(current); len(joining) > 0 {
-		roster = roster.Join(joining...).WithOrigins(&roster, boots)
-		m.log.Info("gates joined or changed", "count", len(joining), "first", joining[0].Name, "gates", len(roster.Members))
+	if len(change.Join) > 0 {
+		m.hub.Log.Info("gates joined or changed", "count", len(change.Join), "first", change.Join[0].Name, "gates", len(record.Gates))
 	}
-	if m.fence != nil {
-		roster = m.fence(roster)
-	}
-	roster = m.noteFiled(m.noteAbsent(roster, current), current)
-	if roster.Revision != current.Revision {
-		m.next.Store(packRoster(roster))
+	if len(change.Leave) > 0 {
+		m.hub.Log.Info("gates left the roster", "count", len(change.Leave), "first", change.Leave[0], "gates", len(record.Gates))
 	}
 }
 
-// noteAbsent keeps the names of gates with certificate files that have left, until they return or are retired.
-func (m *members) noteAbsent(roster plan.Roster, before *packedRoster) plan.Roster {
-	absent := slices.Clone(before.Absent)
-	if roster.Revision != before.Revision {
-		listed := make(map[string]bool, len(roster.Members))
-		for _, member := range roster.Members {
-			listed[member.Name] = true
-		}
-		for _, member := range before.Members {
-			if !listed[member.Name] && m.filed != nil && m.filed(&member.Gate, before.Roster) {
-				absent = append(absent, member.Name)
-			}
-		}
-		absent = slices.DeleteFunc(absent, func(name string) bool { return listed[name] })
-	}
-	if m.released != nil {
-		absent = slices.DeleteFunc(absent, m.released)
-	}
-	if roster.Absent = absent; !slices.Equal(absent, before.Absent) {
-		roster.Revision = max(roster.Revision, before.Revision+1)
-	}
-	return roster
-}
-
-// noteFiled tells later leaders what this one has heard from gates of 0.4.0.
-func (m *members) noteFiled(roster plan.Roster, before *packedRoster) plan.Roster {
-	if m.filed == nil {
-		return roster
-	}
-	roster.Filed = nil
-	for i := range roster.Members {
-		if gate := &roster.Members[i].Gate; !gate.DeclaresEnrolment() && m.filed(gate, before.Roster) {
-			roster.Filed = append(roster.Filed, gate.Name)
-		}
-	}
-	if !slices.Equal(roster.Filed, before.Filed) {
-		roster.Revision = max(roster.Revision, before.Revision+1)
-	}
-	return roster
-}
-
-func (m *members) takeJoining(current *packedRoster) (gates []plan.Gate, boots map[string]uint64) {
-	m.mu.Lock()
-	waiting := slices.Collect(maps.Values(m.joining))
-	clear(m.joining)
-	m.mu.Unlock()
-	boots = map[string]uint64{}
-	for _, gate := range waiting {
-		if _, listed := current.seat(&gate.Gate); !listed && m.holds(&gate, current.address(gate.Name)) {
-			gates, boots[gate.Name] = append(gates, gate.Gate), gate.Boot
-		}
-	}
-	// Shorter names first puts gate-9 before gate-10, so that slots follow the racks.
-	slices.SortFunc(gates, func(a, b plan.Gate) int {
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+func (m *members) nextChange() (change *membership.Change) {
+	var waiting []declared
+	m.track(func(*membership.Tracker, float64) {
+		waiting, m.recording = slices.Collect(maps.Values(m.waiting)), true
+		clear(m.waiting)
 	})
-	return gates, boots
+	record, epoch := m.ledger.Membership()
+	opened := record != nil && record.Epoch == epoch
+	if opened {
+		m.adopt(record) // an entry whose outcome was unknown may have been recorded
+	}
+	var gates []membership.Gate
+	for _, gate := range waiting {
+		if _, current := m.next.Load().seat(&gate.Gate); !current {
+			gates = append(gates, membership.Gate{Member: plan.Member{Gate: gate.Gate}, Process: membership.ProcessID(gate.Boot)})
+		}
+	}
+	if opened {
+		m.track(func(t *membership.Tracker, nowS float64) { change = t.Next(nowS, gates) })
+		return change
+	}
+	inherited := m.inherited()
+	numbering := inherited.Numbering
+	if record != nil { // The ledger was recovered, so nodes may know of other gates in these slots.
+		numbering = newNumbering()
+	}
+	m.track(func(t *membership.Tracker, nowS float64) {
+		t.SetRecord(inherited)
+		change = t.Open(nowS, epoch, numbering, gates)
+	})
+	return change
 }
 
-func (m *members) prune(roster plan.Roster, gone func(string) bool, patience int) plan.Roster {
-	var leaving, retiring, dropped []string
-	var staying []plan.Gate
-	byWill, usedSlots := map[plan.Will][]string{}, 0
-	for _, member := range roster.Members {
-		if !gone(member.Name) {
-			staying = append(staying, member.Gate)
-			usedSlots += len(member.Instances)
-			continue
-		}
-		leaving = append(leaving, member.Name)
-		if will, given := m.willOf(member.Name); given {
-			byWill[will] = append(byWill[will], member.Name)
-		} else if m.retired != nil && m.retired(member.Name) {
-			retiring = append(retiring, member.Name)
-		} else {
-			dropped = append(dropped, member.Name)
-		}
-	}
-	if len(leaving) > 0 {
-		roster = roster.Retire(retiring...).Drop(dropped...)
-		for will, names := range byWill {
-			roster = roster.LeaveWith(will, names...)
-		}
-		m.log.Info("gates left the roster", "count", len(leaving), "first", leaving[0], "gates", len(roster.Members))
-	}
-	if roster.SlotCount-usedSlots > patience*max(usedSlots, minUnusedSlots) {
-		m.log.Info("renumbering the fleet", "slots", roster.SlotCount, "used", usedSlots)
-		before := roster
-		roster.First, roster.Numbering, roster.Members, roster.SlotCount = roster.Lineage(), newNumbering(), nil, 0
-		roster = roster.Join(staying...).WithOrigins(&before, nil)
-		roster.Changes = before.Changes
-	}
-	return roster
+// track calls use with the tracker locked.
+func (m *members) track(use func(t *membership.Tracker, nowS float64)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	use(m.tracker, m.hub.Clock.NowS())
 }
 
-func (m *members) willOf(gate string) (will plan.Will, given bool) {
-	if m.will == nil {
-		return will, false
+// declare drops a stand-in's, since hubs send them again.
+func (m *members) declare(gates []declared) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, gate := range gates {
+		if m.ledger != nil {
+			m.waiting[gate.Boot] = gate
+		}
 	}
-	return m.will(gate)
+}
+
+// settledAt reports whether roster is the newest, and no gate is waiting to enter it.
+func (m *members) settledAt(roster *packedRoster) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.recording && len(m.waiting) == 0 && m.next.Load() == roster
 }

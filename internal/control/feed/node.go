@@ -44,9 +44,8 @@ type Node struct {
 	tunnels    tunnels
 	startedAtS float64
 	notes      chan heardNote
-	// ended has those of a router's earlier runs that have.
-	ended       []uint64
-	inheritance inheritance
+	// left is set once a router has served its last request.
+	left atomic.Bool
 	// receivedBytes counts the frames that its hubs have sent.
 	receivedBytes atomic.Uint64
 }
@@ -74,7 +73,7 @@ func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 		body := tally(nowS)
 		body.Unled = last.at(nowS, n.View(), n.saved.Load())
 		body.Starts = n.saved.Load().startedEarlier(recalled.at(nowS, n.View()), body.Unled)
-		body.Name, body.PlanVersion = "", n.View().Held.Version()
+		body.Name, body.PlanVersion, body.Left = "", n.View().Held.Version(), n.left.Load()
 		return body
 	}
 	return n
@@ -94,14 +93,11 @@ func newNode(options Options) *Node {
 	return n
 }
 
-// Run streams until ctx ends, by when a router must have stopped serving.
+// Run streams until ctx ends.
 func (n *Node) Run(ctx context.Context) {
-	recordStart, recordEnd := n.beginRun()
-	defer recordEnd()
 	n.loadRoster()
 	n.loadPlan()
 	var running sync.WaitGroup
-	running.Go(recordStart)
 	running.Go(func() { n.uplink.run(ctx) })
 	running.Go(func() { n.saveRosters(ctx) })
 	running.Go(func() { n.keepPlans(ctx) })
@@ -132,6 +128,16 @@ func (n *Node) Listed() error {
 	return nil
 }
 
+// Leave tells the leader that a router has served its last request, so that it leaves the roster at once and is not
+// listed as silent. Run must go on until this returns. If both of its reports are lost, the router is dropped for its silence.
+func (n *Node) Leave(ctx context.Context) {
+	n.left.Store(true)
+	for range 2 {
+		n.ReportNow()
+		n.Clock.Sleep(ctx, plan.PeriodS/2)
+	}
+}
+
 // ReceivedBytes counts what hubs have sent the node, but for their heartbeats.
 func (n *Node) ReceivedBytes() uint64 { return n.receivedBytes.Load() }
 
@@ -150,7 +156,7 @@ func (n *Node) reportAll(ctx context.Context) {
 	cover := envelope{Name: n.Identity.Name, Router: n.declared.Load() == nil, Boot: n.boot}
 	place := rand.Float64()
 	lastS := n.Clock.NowS()
-	aboutDueS, aboutRoster := lastS, n.View().roster
+	aboutDueS := lastS
 	// A gate needs this to be Go's own timer. It wakes the runtime's monitor, without which nothing would preempt long work.
 	timer := time.NewTimer(n.Clock.Real(plan.PeriodS))
 	defer timer.Stop()
@@ -173,10 +179,11 @@ func (n *Node) reportAll(ctx context.Context) {
 		if !cover.Router {
 			cover.Address = n.declared.Load().Address
 		}
-		cover.About = nil
-		view := n.View()
-		if n.About != nil && (lastS >= aboutDueS || cover.Router && (view.later != nil || view.roster != aboutRoster)) {
-			cover.About, aboutDueS, aboutRoster = n.about(lastS), lastS+aboutS, view.roster
+		// Once a node is stopping every report says so, or a new leader might let it join again.
+		if stopping := cover.About != nil && cover.About.Stopping; stopping || lastS >= aboutDueS {
+			cover.About, aboutDueS = n.about(lastS), lastS+aboutS
+		} else {
+			cover.About = nil
 		}
 		cover.Body = encode(n.body(lastS))
 		n.uplink.send(appendFrame(nil, kindReports, encode([]envelope{cover})))
@@ -187,15 +194,12 @@ func (n *Node) reportAll(ctx context.Context) {
 }
 
 func (n *Node) about(nowS float64) *report.About {
-	about := n.About()
-	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
-	if view := n.View(); view.Roster != nil && n.declared.Load() == nil {
-		about.Roster = view.Roster.Edition()
-		about.Ended, about.Inherited = n.earlierRuns(view)
-		if view.later != nil {
-			about.Lost = view.Roster.Lacks(view.later)
-		}
+	var about report.About
+	if n.About != nil {
+		about = n.About()
 	}
+	about.LedgerRoster, about.Stopping = true, about.Stopping || n.left.Load()
+	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
 	if n.detours.detoured(nowS) {
 		about.Problems = append(about.Problems, detourProblem)
 	}

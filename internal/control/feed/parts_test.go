@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -114,48 +113,20 @@ func TestRosterStatesEachProfileOnce(t *testing.T) {
 		gates = append(gates, declaration(t, fmt.Sprint("gate-", i), 5))
 	}
 	gates[7].Instances[3].Profile.KVTokens++
-	roster := plan.Roster{Numbering: 9}.Join(gates...).Leave("gate-3")
+	gates[8].Instances[1].Accelerators = []uint64{4, 5}
+	roster := plan.Roster{Numbering: 9, Absent: []string{"gate-3"}}.Join(gates...).Leave("gate-3")
 	packed := packRoster(roster)
 	unpacked, err := unpackRoster(packed.bytes)
 	require.NoError(t, err)
-	assert.Equal(t, roster, *unpacked.Roster)
+	assert.Equal(t, encode(roster.Members), encode(unpacked.Members))
+	assert.Equal(t, roster.Absent, unpacked.Absent)
 	assert.Equal(t, packed.digest, unpacked.digest)
 	assert.Len(t, must(unpack[rosterBody](packed.bytes)).Kinds, 2)
 
+	assert.True(t, must(unpack[rosterBody](packed.bytes)).Unsealed, "so that routers of 0.5.0 refuse callers' keys")
+
 	_, err = unpackRoster(pack(rosterBody{Format: format + 1}))
 	assert.ErrorContains(t, err, "this release reads format 2")
-}
-
-func openMembers() *members {
-	return &members{log: slog.New(slog.DiscardHandler), joining: map[uint64]declared{}, holds: func(*declared, string) bool { return true }}
-}
-
-func booted(gates ...plan.Gate) (all []declared) {
-	for i, gate := range gates {
-		all = append(all, declared{Gate: gate, Boot: uint64(i)})
-	}
-	return all
-}
-
-func TestSilentGatesLeaveAndUnusedSlotsAreReclaimed(t *testing.T) {
-	m := openMembers()
-	m.inherit(nil)
-	m.declare(booted(declaration(t, "gate-10", 2), declaration(t, "gate-9", 2), declaration(t, "big", 2*minUnusedSlots)))
-	m.revise(nil, 1)
-	joined := m.next.Load()
-	assert.Equal(t, joined.byName["gate-9"].FirstSlot+2, joined.byName["gate-10"].FirstSlot)
-
-	m.declare(booted(declaration(t, "gate-9", 2)))
-	m.revise(func(string) bool { return false }, 1)
-	assert.Same(t, joined, m.next.Load(), "a repeated declaration changes nothing")
-
-	m.revise(func(name string) bool { return name == "gate-9" }, 1)
-	assert.Len(t, m.next.Load().Members, 2)
-	assert.Equal(t, joined.Numbering, m.next.Load().Numbering)
-
-	m.revise(func(name string) bool { return name == "big" }, 1)
-	assert.NotEqual(t, joined.Numbering, m.next.Load().Numbering)
-	assert.Equal(t, 2, m.next.Load().SlotCount)
 }
 
 func TestLeaderHearsEachReportOnceAndMendsIt(t *testing.T) {
@@ -164,12 +135,12 @@ func TestLeaderHearsEachReportOnceAndMendsIt(t *testing.T) {
 	send := func(boot, seq uint64, instance report.Instance) {
 		hub.batcher.report([]envelope{{Name: "a", Boot: boot, Seq: seq, Body: encode(report.Gate{Instances: []report.Instance{instance}})}})
 	}
-	lead := hub.Lead(false)
+	lead := hub.Lead(s.ledger)
 	defer lead.Resign()
 	send(1, 5, report.Instance{Load: 1})
 	send(1, 5, report.Instance{Load: 2}) // repeated
 	send(1, 4, report.Instance{Load: 3}) // overtaken
-	s.clock.Sleep(t.Context(), 1.1*vacantS)
+	s.clock.Sleep(t.Context(), QuietS)
 	send(2, 1, report.Instance{Load: 4}) // the gate restarted
 	send(2, 2, report.Instance{Load: 5, ModelW: float32(math.NaN())})
 	send(2, 3, report.Instance{Load: 6, Finished: []report.Finished{{PerTokenS: -1}}})
@@ -203,7 +174,7 @@ func TestMemoryOutlastsEveryControllerWithItsAge(t *testing.T) {
 	options.StateDir = t.TempDir()
 	restartedAfter := func(ageS float64) (memory string, inheritedAgeS float64, err error) {
 		hub := NewHub(options)
-		(&Lead{hub: hub, names: newNames()}).HandOver(s.clock.NowS()-ageS, "learned")
+		(&Lead{hub: hub, members: newMembers(hub, nil)}).HandOver(s.clock.NowS()-ageS, "learned")
 		s.start(hub.saveHandovers)()
 		madeAtS, err := (&Lead{hub: NewHub(options)}).Inherit(&memory)
 		return memory, s.clock.NowS() - madeAtS, err
@@ -223,17 +194,4 @@ func TestOlderMemoryNeverReplacesANewer(t *testing.T) {
 		require.NoError(t, hub.takeHandover(slices.Concat(age(ageS), []byte{0}, encode(ageS))))
 	}
 	assert.Equal(t, encode(100.0), hub.handover.Load().memory)
-}
-
-func TestRosterIsUnsettledFromAJoinUntilThePlannerHasIt(t *testing.T) {
-	lead := &Lead{members: openMembers()}
-	lead.members.inherit(nil)
-	lead.Roster()
-	assert.True(t, lead.RosterSettled())
-	lead.members.declare(booted(declaration(t, "a", 1)))
-	assert.False(t, lead.RosterSettled(), "a gate is waiting")
-	lead.members.revise(nil, 1)
-	assert.False(t, lead.RosterSettled(), "the planner lacks the new roster")
-	lead.Roster()
-	assert.True(t, lead.RosterSettled())
 }

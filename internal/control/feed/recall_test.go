@@ -19,9 +19,9 @@ func TestARouterFollowsItsSavedScheduleWhenEveryNodeHasRestarted(t *testing.T) {
 	root := s.hub("root")
 	start := plan.Start{CommandID: "cut", AtS: 1, BaselineKW: 70}
 	stopLeader := s.start(func(ctx context.Context) {
-		lead := root.Lead(false)
+		lead := root.Lead(s.ledger)
 		defer lead.Resign()
-		lead.Begin()
+		s.begin(lead)
 		for seq := uint64(1); s.clock.Sleep(ctx, plan.PeriodS); seq++ {
 			p := plan.Plan{Version: plan.Version{Epoch: 1, Term: 9, Seq: seq}, Numbering: lead.Roster().Numbering, Schedule: &plan.Schedule{
 				Stages: []plan.Stage{{}, {AtS: start.AtS, CommandID: start.CommandID}}, Starts: []plan.Start{start},
@@ -46,7 +46,7 @@ func TestARouterFollowsItsSavedScheduleWhenEveryNodeHasRestarted(t *testing.T) {
 
 	successor := s.hub("successor")
 	options.Controllers = []string{successor.address}
-	lead := successor.Lead(false)
+	lead := successor.Lead(s.ledger)
 	router, _ := s.router(options)
 	var told report.Router
 	s.eventually("the next controller is told", func() bool {
@@ -90,9 +90,9 @@ func TestNodesKeepTheirPlanFromALeaderThatLacksAChange(t *testing.T) {
 	s := newSite(t)
 	lead := func(hub *testHub, version plan.Version, marks ...uint32) (stop func()) {
 		return s.start(func(ctx context.Context) {
-			lead := hub.Lead(false)
+			lead := hub.Lead(s.ledger)
 			defer lead.Resign()
-			lead.Begin()
+			s.begin(lead)
 			for version.Seq = 1; s.clock.Sleep(ctx, plan.PeriodS); version.Seq++ {
 				roster := lead.Roster()
 				p := plan.Plan{
@@ -139,9 +139,9 @@ func TestARouterThatRestartsTellsOfACutThatItHadDeliveredAlone(t *testing.T) {
 	root := s.hub("root")
 	start := plan.Start{CommandID: "cut", AtS: 1, BaselineKW: 70}
 	stopLeader := s.start(func(ctx context.Context) {
-		lead := root.Lead(false)
+		lead := root.Lead(s.ledger)
 		defer lead.Resign()
-		lead.Begin()
+		s.begin(lead)
 		for seq := uint64(1); s.clock.Sleep(ctx, plan.PeriodS); seq++ {
 			p := plan.Plan{Version: plan.Version{Epoch: 1, Term: 9, Seq: seq}, Numbering: lead.Roster().Numbering, Schedule: &plan.Schedule{
 				Stages: []plan.Stage{{}, {AtS: 1, CommandID: "cut"}, {AtS: 1.2}}, Starts: []plan.Start{start},
@@ -160,7 +160,7 @@ func TestARouterThatRestartsTellsOfACutThatItHadDeliveredAlone(t *testing.T) {
 
 	successor := s.hub("successor")
 	options.Controllers = []string{successor.address}
-	lead := successor.Lead(false)
+	lead := successor.Lead(s.ledger)
 	defer lead.Resign()
 	s.router(options)
 	var told []report.Router

@@ -3,9 +3,11 @@ package feed
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -29,38 +31,40 @@ type packedRoster struct {
 
 // rosterBody states each kind of instance once, since a fleet has few.
 type rosterBody struct {
-	Format                int
-	Numbering, Revision   uint64
-	SlotCount             int
-	Kinds                 []plan.Instance
-	Members               []memberBody
-	Changes               []plan.Change  `cbor:",omitempty"`
-	Arbiters              []plan.Arbiter `cbor:",omitempty"`
-	Absent, Filed         []string       `cbor:",omitempty"`
-	First, Fenced, Forgot uint64         `cbor:",omitempty"`
-	Author, Base          uint64         `cbor:",omitempty"`
-	Routers               []plan.Router  `cbor:",omitempty"`
-	Unsealed              bool           `cbor:",omitempty"`
+	Format              int
+	Numbering, Revision uint64
+	SlotCount           int
+	Kinds               []plan.Instance
+	Members             []memberBody
+	Absent              []string `cbor:",omitempty"`
+	// Unsealed is always set. Only routers of 0.5.0 read it, and then refuse callers' idempotency keys, which are in the key table now.
+	Unsealed bool
 }
 
 type memberBody struct {
 	Member plan.Member `cbor:"1,keyasint"`
-	Names  []string    `cbor:"2,keyasint"`
-	Kinds  []int       `cbor:"3,keyasint"`
+	// These have an entry for each instance. Accelerators is empty if no instance has any.
+	Names        []string   `cbor:"2,keyasint"`
+	Kinds        []int      `cbor:"3,keyasint"`
+	Accelerators [][]uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 func packRoster(roster plan.Roster) *packedRoster {
-	body := rosterBody{Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount, Changes: roster.Changes}
-	body.Filed, body.Author, body.Base = roster.Filed, roster.Author, roster.Base
-	body.Arbiters, body.Absent, body.Unsealed = roster.Arbiters, roster.Absent, roster.Unsealed
-	body.First, body.Fenced, body.Forgot, body.Routers = roster.First, roster.Fenced, roster.Forgot, roster.Routers
+	body := rosterBody{
+		Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount,
+		Absent: roster.Absent, Unsealed: true,
+	}
 	kinds := kindTable{}
 	for _, member := range roster.Members {
 		entry := memberBody{Member: member}
 		entry.Member.Instances = nil
+		identified := slices.ContainsFunc(member.Instances, func(instance plan.Instance) bool { return len(instance.Accelerators) > 0 })
 		for _, instance := range member.Instances {
 			entry.Names = append(entry.Names, instance.Name)
 			entry.Kinds = append(entry.Kinds, kinds.intern(&body.Kinds, instance))
+			if identified {
+				entry.Accelerators = append(entry.Accelerators, instance.Accelerators)
+			}
 		}
 		body.Members = append(body.Members, entry)
 	}
@@ -76,7 +80,7 @@ type kindKey struct {
 }
 
 func (t kindTable) intern(kinds *[]plan.Instance, instance plan.Instance) int {
-	instance.Name = ""
+	instance.Name, instance.Accelerators = "", nil
 	key := kindKey{instance.Model, instance.Revision, instance.Profile.StepMs, instance.Profile.IdleW}
 	for _, index := range t[key] {
 		if reflect.DeepEqual(&(*kinds)[index], &instance) {
@@ -96,10 +100,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 	if err := checkFormat(body.Format, format); err != nil {
 		return nil, err
 	}
-	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Changes: body.Changes}
-	roster.Filed, roster.Author, roster.Base = body.Filed, body.Author, body.Base
-	roster.Arbiters, roster.Absent, roster.Unsealed = body.Arbiters, body.Absent, body.Unsealed
-	roster.First, roster.Fenced, roster.Forgot, roster.Routers = body.First, body.Fenced, body.Forgot, body.Routers
+	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Absent: body.Absent}
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)
 		if err != nil {
@@ -122,6 +123,9 @@ func (m memberBody) expand(body *rosterBody) (plan.Member, error) {
 		}
 		member.Instances[i] = body.Kinds[index]
 		member.Instances[i].Name = m.Names[i]
+		if i < len(m.Accelerators) {
+			member.Instances[i].Accelerators = m.Accelerators[i]
+		}
 	}
 	return member, nil
 }
@@ -150,10 +154,13 @@ func (r *packedRoster) member(name string) *plan.Member {
 	return r.byName[name]
 }
 
-// digestOf leaves out Hardware and Engines, so that a gate whose host has rebooted needs no leader to be listed again.
+// digestOf leaves out the ids of the hardware, so that a gate whose host has rebooted needs no leader to be listed again.
 func digestOf(gate *plan.Gate) digest {
 	lasting := *gate
-	lasting.Hardware, lasting.Engines = 0, 0
+	lasting.Hardware, lasting.Engines, lasting.Instances = 0, 0, slices.Clone(gate.Instances)
+	for i := range lasting.Instances {
+		lasting.Instances[i].Accelerators = nil
+	}
 	return sha256.Sum256(encode(&lasting))
 }
 
@@ -164,14 +171,6 @@ func (r *packedRoster) declared(member *plan.Member) digest {
 		known, _ = r.digests.LoadOrStore(member, digestOf(&member.Gate))
 	}
 	return known.(digest)
-}
-
-// address is where the roster lists a gate, or empty.
-func (r *packedRoster) address(name string) string {
-	if member := r.member(name); member != nil {
-		return member.Address
-	}
-	return ""
 }
 
 // seat finds a gate's seat, and says whether the roster has its declaration as it is now.
@@ -199,6 +198,9 @@ func checkDeclaration(gate *plan.Gate) error {
 		if err := instance.Profile.Validate(); err != nil {
 			return fmt.Errorf("gate %s, instance %s: profile: %w", gate.Name, instance.Name, err)
 		}
+	}
+	if _, err := json.Marshal(gate); err != nil { // It would fail the whole of its batch.
+		return fmt.Errorf("gate %s: the ledger cannot store its declaration: %w", gate.Name, err)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -23,7 +24,7 @@ func TestFilesThatCouldNotBeSavedAreSavedLater(t *testing.T) {
 	router, _ := s.router(options)
 	problems := func(count int) func() bool {
 		return func() bool {
-			nodes := root.batcher.lead.Load().Nodes()
+			nodes := Ask(root.batcher.lead.Load(), (*membership.Tracker).Nodes)
 			return router.View().Held.Plan != nil && len(nodes) == 1 && len(nodes[0].Problems) == count
 		}
 	}

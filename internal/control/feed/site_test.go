@@ -19,6 +19,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/profiles"
@@ -29,11 +30,52 @@ type site struct {
 	t         *testing.T
 	authority *pkitest.Site
 	clock     clock.Clock
+	ledger    *testLedger
+}
+
+// testLedger stands in for Raft.
+type testLedger struct {
+	mu      sync.Mutex
+	record  *membership.Record
+	epoch   uint64
+	entries int
+	// noQuorum fails every change.
+	noQuorum bool
+}
+
+func (l *testLedger) Membership() (*membership.Record, uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.record, l.epoch
+}
+
+func (l *testLedger) ChangeMembership(_ context.Context, change *membership.Change) (err error) {
+	l.edit(func() {
+		if l.noQuorum {
+			err = errors.New("no quorum")
+			return
+		}
+		l.record, l.entries = l.record.Apply(time.Now(), change), l.entries+1
+	})
+	return err
+}
+
+func (l *testLedger) edit(edit func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	edit()
+}
+
+// begin waits until a lead has a roster to plan by.
+func (s *site) begin(lead *Lead) {
+	for !lead.Begin() {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	return &site{t: t, authority: pkitest.New(t), clock: clock.New(1)}
+	return &site{t: t, authority: pkitest.New(t), clock: clock.New(1), ledger: &testLedger{epoch: 1}}
 }
 
 func (s *site) options(role pki.Role, name string, hubs ...*testHub) Options {
@@ -118,11 +160,11 @@ type testLeader struct {
 func (s *site) lead(hub *testHub, term uint64) *testLeader {
 	leader := &testLeader{reports: map[string]int{}}
 	leader.stop = s.start(func(ctx context.Context) {
-		lead := hub.Lead(false)
+		lead := hub.Lead(s.ledger)
 		defer lead.Resign()
 		latest := map[string]report.Gate{}
 		s.clock.Sleep(ctx, QuietS)
-		lead.Begin()
+		s.begin(lead)
 		for version := (plan.Version{Epoch: 1, Term: term, Seq: 1}); ctx.Err() == nil; version.Seq++ {
 			p, loads := leader.step(lead, latest)
 			lead.HandOver(s.clock.NowS(), term)

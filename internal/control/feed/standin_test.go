@@ -14,10 +14,10 @@ import (
 func (s *site) gateOnAStandIn(others ...*testHub) *Node {
 	standIn := s.hub("stand-in")
 	s.start(func(ctx context.Context) {
-		lead := standIn.Lead(true)
+		lead := standIn.Lead(nil)
 		defer lead.Resign()
 		lead.KeepNodes(true)
-		lead.Begin()
+		s.begin(lead)
 		for version := (plan.Version{Epoch: 1, Interim: 1}); s.clock.Sleep(ctx, plan.PeriodS/2); version.Interim++ {
 			assert.NoError(s.t, lead.Publish(s.clock.NowS(), &plan.Plan{Version: version, Numbering: lead.Roster().Numbering}, nil, nil))
 		}

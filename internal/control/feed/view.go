@@ -35,8 +35,6 @@ type View struct {
 	// slotCount is that of the whole of Held.
 	slotCount int
 	roster    *packedRoster
-	// later is a later roster that the node held before this one, or nil.
-	later *plan.Roster
 	// name is the node's.
 	name string
 	// loads is Loads as it is sent.
@@ -56,7 +54,7 @@ func (v *View) confirmedRoster() *packedRoster {
 
 // Trust says when a leader last had a router's roster, or -Inf, and whether that lists this run of the router.
 func (v *View) Trust() (ledS float64, listed bool) {
-	listed = v.Roster != nil && v.Roster.Lists(v.run())
+	listed = v.Roster != nil && (len(v.Roster.Routers) == 0 && v.name != "" || v.Roster.Lists(v.run()))
 	if v.LedAtS == nil {
 		return math.Inf(-1), listed
 	}
@@ -74,15 +72,6 @@ func (v *View) noteLeader() {
 func (v *View) setRoster(roster *packedRoster) {
 	if v.roster != nil && v.roster.Numbering != roster.Numbering {
 		v.Loads, v.loads = nil, nil
-	}
-	if v.Roster != nil && v.Roster.Lineage() != roster.Lineage() && len(v.Roster.Members) > 0 {
-		v.Earlier = new(v.Roster.After(v.Earlier))
-	}
-	if v.later == nil {
-		v.later = v.Roster
-	}
-	if v.later != nil && !roster.Misses(v.later.Edition()) {
-		v.later = nil
 	}
 	v.roster, v.Roster = roster, roster.Roster
 	v.noteLeader()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -83,12 +84,22 @@ type envelope struct {
 	Name string
 	// Router and Hub are false for a gate. A hub's has only About.
 	Router, Hub bool
-	// Boot and Seq expose a report that was repeated, or overtaken when its node changed hubs.
+	// Boot is the process's random id. It and Seq expose a report that was repeated, or overtaken when its node changed hubs.
 	Boot, Seq uint64
 	// Address is a gate's, to tell it from another with its name.
 	Address string
 	About   *report.About
 	Body    []byte
+}
+
+func (e *envelope) sender() membership.Report {
+	heard := membership.Report{Role: membership.RoleGate, Name: e.Name, Process: membership.ProcessID(e.Boot), Address: e.Address, About: e.About}
+	if e.Hub {
+		heard.Role = membership.RoleHub
+	} else if e.Router {
+		heard.Role = membership.RoleRouter
+	}
+	return heard
 }
 
 // declared is what one process says that its gate is.

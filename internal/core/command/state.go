@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -46,6 +47,8 @@ type State struct {
 	Forgotten Ticket    `json:"forgotten,omitzero"`
 	// Memos is replaced, never changed.
 	Memos map[string]Memo `json:"memos,omitempty"`
+	// Membership is nil until a leader has recorded the roster. It is replaced, never changed.
+	Membership *membership.Record `json:"membership,omitempty"`
 }
 
 // Entry is one change, with at most one of its pointers set. An entry with
@@ -88,6 +91,8 @@ type Entry struct {
 	Memos map[string]string `json:"memos,omitempty"`
 	// MemoKinds goes with Memos. The keys with each of these prefixes are one kind, and all the others are one more.
 	MemoKinds []string `json:"memo_kinds,omitempty"`
+	// Membership changes the roster and nothing else. It lets no time pass for commands.
+	Membership *membership.Change `json:"membership,omitempty"`
 }
 
 // Result is what an entry did.
@@ -100,6 +105,10 @@ type Result struct {
 
 // Apply makes one change. After an error the entry has done nothing but let time pass, and leave a receipt.
 func (s *State) Apply(e Entry) (Result, error) {
+	if e.Membership != nil {
+		s.Membership = s.Membership.Apply(e.At, e.Membership)
+		return Result{}, nil
+	}
 	s.Restored = cmp.Or(s.Restored, e.Restored)
 	for _, id := range e.Reopened {
 		if c := s.find(id); c != nil && c.Outcome == Missed {

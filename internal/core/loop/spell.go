@@ -135,6 +135,9 @@ func (s *spell) gate(atS float64, gate report.Gate) {
 func (s *spell) router(atS float64, router report.Router) {
 	s.planner.Router(atS, router)
 	s.routers[router.Name], s.heard = atS, true
+	if router.Left {
+		delete(s.routers, router.Name)
+	}
 	s.hearOfStarts(startsOf(router))
 	s.compare(router.Name, router.PlanVersion, router.Unled)
 	delete(s.queuesS, router.Name)

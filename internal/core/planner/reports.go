@@ -67,6 +67,9 @@ func (m *machine) store(states []report.Instance) {
 // Router takes a router's report.
 func (e *estimator) Router(nowS float64, router report.Router) {
 	e.routers[router.Name] = &routerState{heardAtS: nowS, version: router.PlanVersion, silentGates: int(router.SilentGates)}
+	if router.Left {
+		delete(e.routers, router.Name)
+	}
 	e.contact.lastS = max(e.contact.lastS, nowS)
 	e.service.route(router, e.classes)
 }

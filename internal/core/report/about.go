@@ -11,6 +11,8 @@ type About struct {
 	Config string `cbor:"1,keyasint,omitempty"`
 	// Keys is a digest of the API keys that it has in force, if it has any use for them.
 	Keys string `cbor:"7,keyasint,omitempty"`
+	// LedgerRoster is set by every gate and router after release 0.5.0.
+	LedgerRoster bool `cbor:"80,keyasint,omitempty"`
 	// Problems are for an operator to mend, such as a config file that it refused.
 	Problems []string `cbor:"2,keyasint,omitempty"`
 

@@ -173,6 +173,8 @@ type Router struct {
 	Served map[string]Served `cbor:"30,keyasint,omitempty"`
 	// QueueS is the longest wait in the router's own network while it is congested, and otherwise 0.
 	QueueS float32 `cbor:"7,keyasint,omitempty"`
+	// Left is set in its last reports, after a clean stop. The leader makes such a report for a router that it drops.
+	Left bool `cbor:"40,keyasint,omitempty"`
 	// Starts are those whose time has come in a plan that it read from its disk.
 	Starts []plan.Start `cbor:"15,keyasint,omitempty"`
 	// Unled names its last plan, be that only on its disk, while it lacks plans and for a moment after.
