@@ -26,7 +26,7 @@ const (
 // chatBody returns a request whose messages have the arrival's size, and the tag
 // that its answer has unless sampled. No text in them needs escaping.
 //
-// Only a session's prompts share a prefix: each turn is the same opening, as
+// Requests share only their system prompt and their session: each turn is the same opening, as
 // much history as makes up its length, and a new question.
 func chatBody(arrival traffic.Arrival, id uint64, sampled bool) (body []byte, tag [tagLength]byte) {
 	size := arrival.PromptBytes
@@ -50,8 +50,9 @@ func chatBody(arrival traffic.Arrival, id uint64, sampled bool) (body []byte, ta
 	}
 	body = append(body, `"messages":[`...)
 	if arrival.SystemPrompt != "" {
-		body = fmt.Appendf(body, `{"role":"system","content":"%s"},`, name(xxhash.Sum64String(arrival.SystemPrompt)))
-		size -= nameBytes
+		system := pad(name(xxhash.Sum64String(arrival.SystemPrompt)), max(arrival.SystemBytes(), nameBytes))
+		body = fmt.Appendf(body, `{"role":"system","content":"%s"},`, system)
+		size -= len(system)
 	}
 	if arrival.Session != "" && size > 2*nameBytes {
 		opening := name(xxhash.Sum64String(arrival.Session))

@@ -106,6 +106,9 @@ type Event struct {
 	// of power, which closes no connection. Virtual time plays it like any other.
 	Outside bool `yaml:"outside,omitempty"`
 
+	// Outage is set on the kill of all nodes that stands for a fleet's kill of this site.
+	Outage bool `yaml:"-"`
+
 	// BackAfterS undoes a fault or a surge. 0 is never.
 	BackAfterS float64 `yaml:"back_after_s,omitempty"`
 }
@@ -119,6 +122,10 @@ type Command struct {
 	ForS       float64 `yaml:"for_s"`
 	// StartInS schedules the command for so long after it is sent.
 	StartInS float64 `yaml:"start_in_s,omitempty"`
+	// DueInS is how long after it is sent a deeper step of a fleet's call is due. 0 leaves that to the scorer's rule.
+	DueInS float64 `yaml:"due_in_s,omitempty"`
+	// Area is set on a site's part of the command for that area.
+	Area string `yaml:"-"`
 	// Feed is the event's, written as the control API has it.
 	Feed string `yaml:"feed,omitempty"`
 }
@@ -175,7 +182,24 @@ func (e *Event) Disturb(d facility.Disturbance) facility.Disturbance {
 	return d
 }
 
+// files points at the path of each file that the event names.
+func (e *Event) files() []*string {
+	if e.Traffic == nil || e.Traffic.Lengths == "" {
+		return nil
+	}
+	return []*string{&e.Traffic.Lengths}
+}
+
 func (e *Event) validate(s *Scenario) error {
+	kind := e.Kind()
+	return cmp.Or(
+		e.validateApartFromTargets(s),
+		prefixed(string(kind)+": ", e.Targets().validate(s, kind)),
+		prefixed("from: ", e.From.validate(s, kind)),
+	)
+}
+
+func (e *Event) validateApartFromTargets(s *Scenario) error {
 	actions := e.actions()
 	switch {
 	case len(actions) == 0:
@@ -189,8 +213,6 @@ func (e *Event) validate(s *Scenario) error {
 		within("at_s", e.AtS, 0, s.DurationS),
 		within("back_after_s", e.BackAfterS, 0, MaxDurationS),
 		e.validateStrayKeys(kind),
-		prefixed(string(kind)+": ", actions[0].targets.validate(s, kind)),
-		prefixed("from: ", e.From.validate(s, kind)),
 		e.validateFeed(s),
 		e.validateValues(s, kind),
 	)
@@ -267,7 +289,7 @@ func (c *Command) validate() error {
 		return errors.New("offer_share, cut_kw, limit_kw: give one, above 0")
 	}
 	return cmp.Or(within("cut_kw", c.CutKW, 0, maxKW), within("limit_kw", c.LimitKW, 0, maxKW), within("for_s", c.ForS, 1, MaxDurationS),
-		within("offer_share", c.OfferShare, 0, 1), within("start_in_s", c.StartInS, 0, MaxDurationS))
+		within("offer_share", c.OfferShare, 0, 1), within("start_in_s", c.StartInS, 0, MaxDurationS), within("due_in_s", c.DueInS, 0, MaxDurationS))
 }
 
 func oneOf(name, value string, allowed ...string) error {

@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// Find replaces each folder among paths with the YAML files under it.
+// Find replaces each folder among paths with the YAML files under it, but for those of fleets.
 func Find(paths ...string) (found []string, err error) {
 	for _, root := range paths {
 		if _, err := os.Stat(root); err != nil && IsShipped(root) {
@@ -19,7 +19,7 @@ func Find(paths ...string) (found []string, err error) {
 		before := len(found)
 		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			isYAML := slices.Contains([]string{".yaml", ".yml"}, strings.ToLower(filepath.Ext(path)))
-			if err == nil && !entry.IsDir() && (isYAML || path == root) {
+			if err == nil && !entry.IsDir() && (path == root || isYAML && !IsMultiSite(path)) {
 				found = append(found, path)
 			}
 			return err

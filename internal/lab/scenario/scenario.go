@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/base/textfile"
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
@@ -55,6 +56,10 @@ type Scenario struct {
 	// Exactly one of Traffic and Trace is set.
 	Traffic *Traffic `yaml:"traffic,omitempty"`
 	Trace   string   `yaml:"trace,omitempty"`
+	// ExtraTraffic is sent beside either. Events do not change it.
+	ExtraTraffic []Traffic `yaml:"extra_traffic,omitempty"`
+	// Resold sends every request through a reseller's few keys, so that tenants cannot be told apart.
+	Resold bool `yaml:"resold,omitempty"`
 	// TraceClasses divides a trace that has no classes. By default it is all large.
 	TraceClasses *Classes `yaml:"trace_classes,omitempty"`
 	// Events are in order of time.
@@ -62,6 +67,9 @@ type Scenario struct {
 
 	// Scale is the factor that Scaled has applied, or 1.
 	Scale float64 `yaml:"-"`
+	// Locations lists the sites of the fleet that this is one of, at position Location. It is nil for a site alone.
+	Locations []larkspur.Location `yaml:"-"`
+	Location  int                 `yaml:"-"`
 }
 
 // The values of Scenario.BetweenCuts.
@@ -108,20 +116,40 @@ func (a *Allowances) validate() error {
 // Load reads and checks the scenario at path, or the shipped one of that name. The files that it names are
 // relative to its folder.
 func Load(path string) (*Scenario, error) {
-	if IsShipped(path) {
-		path = shippedRoot + path + ".yaml"
+	s, name, err := load(path, Read)
+	switch {
+	case err == nil:
+		s.Name = cmp.Or(s.Name, name)
+	case IsMultiSite(path):
+		err = fmt.Errorf("%s: is a fleet, and the scenario of one site is needed here", path)
 	}
+	return s, err
+}
+
+// load also returns the name that the file's own suggests.
+func load[T any](path string, read func(text io.Reader, dir string) (*T, error)) (loaded *T, name string, err error) {
+	path = shippedPath(path)
 	file, err := Open(path)
 	if err != nil {
-		return nil, withShippedNames(err, path)
+		return nil, "", withShippedNames(err, path)
 	}
 	defer file.Close()
-	s, err := Read(file, filepath.Dir(path))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	loaded, err = read(file, filepath.Dir(path))
+	return loaded, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), prefixed(path+": ", err)
+}
+
+func shippedPath(name string) string {
+	if IsShipped(name) {
+		return shippedRoot + name + ".yaml"
 	}
-	s.Name = cmp.Or(s.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
-	return s, nil
+	return name
+}
+
+func resolve(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
 }
 
 // Read is Load for text whose relative paths start at dir.
@@ -131,9 +159,7 @@ func Read(text io.Reader, dir string) (*Scenario, error) {
 		return nil, err
 	}
 	for _, path := range s.Files() {
-		if !filepath.IsAbs(*path) {
-			*path = filepath.Join(dir, *path)
-		}
+		*path = resolve(dir, *path)
 	}
 	if err := s.Complete(); err != nil {
 		return nil, err
@@ -144,18 +170,27 @@ func Read(text io.Reader, dir string) (*Scenario, error) {
 // Files points at the path of each file that the scenario names.
 func (s *Scenario) Files() []*string {
 	paths := []*string{&s.Trace}
-	if s.Traffic != nil {
-		paths = append(paths, &s.Traffic.Lengths)
-		if s.Traffic.Clients != nil {
-			paths = append(paths, &s.Traffic.Clients.Table)
+	for _, traffic := range s.generated() {
+		paths = append(paths, &traffic.Lengths)
+		if traffic.Clients != nil {
+			paths = append(paths, &traffic.Clients.Table)
 		}
 	}
-	for _, event := range s.Events {
-		if event.Traffic != nil {
-			paths = append(paths, &event.Traffic.Lengths)
-		}
+	for i := range s.Events {
+		paths = append(paths, s.Events[i].files()...)
 	}
 	return slices.DeleteFunc(paths, func(path *string) bool { return *path == "" })
+}
+
+// generated points at the scenario's traffic, if it has any, and its extra traffic.
+func (s *Scenario) generated() (all []*Traffic) {
+	if s.Traffic != nil {
+		all = append(all, s.Traffic)
+	}
+	for i := range s.ExtraTraffic {
+		all = append(all, &s.ExtraTraffic[i])
+	}
+	return all
 }
 
 // Complete fills in defaults, checks every field and sorts the events. Call it
@@ -179,12 +214,17 @@ func (s *Scenario) Complete() error {
 	return nil
 }
 
-func (s *Scenario) validate() error {
-	if format := cmp.Or(s.Format, 1); format != Format {
+func validateFormat(format int) error {
+	if cmp.Or(format, 1) != Format {
 		return fmt.Errorf("format: is %d, but this release reads format %d", format, Format)
 	}
+	return nil
+}
+
+func (s *Scenario) validate() error {
 	f := s.Fleet
 	err := cmp.Or(
+		validateFormat(s.Format),
 		within("fleet.large", f.Large, 0, MaxInstances),
 		within("fleet.small", f.Small, 0, MaxInstances),
 		within("fleet.large plus fleet.small", f.Large+f.Small, 1, MaxInstances),
@@ -197,6 +237,7 @@ func (s *Scenario) validate() error {
 		oneOf("between_cuts", cmp.Or(s.BetweenCuts, Ready), Ready, Save),
 		within("limit_kw", s.LimitKW, 0, maxKW),
 		s.validateFeeds(),
+		s.validateExtraTraffic(),
 		prefixed("latency_allowance.", s.LatencyAllowance.validate()),
 		within("clock_scale", s.ClockScale, 0.01, 1000),
 		within("engines.step_factor", s.Engines.StepFactor, 0.1, 10),
@@ -236,8 +277,8 @@ func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
 	for i := range scaled.Feeds {
 		scaled.Feeds[i].LimitKW *= factor
 	}
-	if scaled.Traffic != nil {
-		scaled.Traffic.Rate *= factor
+	for _, traffic := range scaled.generated() {
+		traffic.Rate *= factor
 	}
 	for i := range scaled.Events {
 		event := &scaled.Events[i]
@@ -263,9 +304,9 @@ func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
 // Clone returns a copy whose traffic and events can be changed freely.
 func (s *Scenario) Clone() *Scenario {
 	clone := *s
-	clone.Traffic = copyOf(s.Traffic)
-	if clone.Traffic != nil {
-		clone.Traffic.Clients = copyOf(s.Traffic.Clients)
+	clone.Traffic, clone.ExtraTraffic = copyOf(s.Traffic), slices.Clone(s.ExtraTraffic)
+	for _, traffic := range clone.generated() {
+		traffic.Clients = copyOf(traffic.Clients)
 	}
 	clone.Feeds = slices.Clone(s.Feeds)
 	clone.Events = slices.Clone(s.Events)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 )
@@ -15,8 +16,13 @@ const MaxTokens = 10_000_000
 // MaxBytesPerToken is the most text that a token may stand for.
 const MaxBytesPerToken = 100
 
+// MaxWaitS is the longest may_wait_s.
+const MaxWaitS = 24 * 3600
+
 // Traffic describes generated arrivals.
 type Traffic struct {
+	// Name starts the names of its keys and sessions, to keep them apart from those of other traffic.
+	Name string `yaml:"name,omitempty"`
 	// Rate is the mean number of arrivals a second.
 	Rate float64 `yaml:"rate"`
 	Mix  `yaml:",inline"`
@@ -35,6 +41,24 @@ type Traffic struct {
 	LongPrompts    *LongPrompts `yaml:"long_prompts,omitempty"`
 	// Clients takes the place of lengths, sessions, keys and the four fields above.
 	Clients *Clients `yaml:"clients,omitempty"`
+	// SystemPrompts gives each request, or conversation, one of a few. Its tokens come before those of PromptTokens.
+	SystemPrompts *SystemPrompts `yaml:"system_prompts,omitempty"`
+	// MayRunIn and MayWaitS are its keys' settings of those names. By default all stay at their site, and none may wait.
+	MayRunIn *Residencies `yaml:"may_run_in,omitempty"`
+	MayWaitS float64      `yaml:"may_wait_s,omitempty"`
+}
+
+// Residencies holds the share of traffic with each may_run_in. Keys are dealt whole, so one that fits neither of the first two goes to Any.
+type Residencies struct {
+	Site float64 `yaml:"site"`
+	Area float64 `yaml:"area"`
+	Any  float64 `yaml:"any"`
+}
+
+// SystemPrompts are all of one length. Weights has one for each, and says how often it is used.
+type SystemPrompts struct {
+	Tokens  int       `yaml:"tokens"`
+	Weights []float64 `yaml:"weights"`
 }
 
 // LongPrompts replaces a share of prompts by ones of a length drawn evenly between two bounds.
@@ -132,8 +156,13 @@ type Drift struct {
 type Sessions struct {
 	// Turns is the mean number of turns.
 	Turns float64 `yaml:"turns"`
-	// GapS is the least time from one turn's start to the next.
-	GapS float64 `yaml:"gap_s"`
+	// TurnsSpread, unless 0, draws that number evenly from so many fewer to so many more. By default any turn may be the last.
+	TurnsSpread int `yaml:"turns_spread,omitempty"`
+	// GapS is the least time from one turn's start to the next, and ThinkS the mean of a random time on top of it.
+	GapS   float64 `yaml:"gap_s"`
+	ThinkS float64 `yaml:"think_s,omitempty"`
+	// LaterTokens, if set, is the length of each message after the first.
+	LaterTokens *Lognormal `yaml:"later_tokens,omitempty"`
 }
 
 // Keys divides traffic among tenants.
@@ -165,7 +194,7 @@ func (t *Traffic) validate() error {
 	err := cmp.Or(within("rate", t.Rate, 1e-6, MaxRate), t.Mix.validate(),
 		within("max_tokens", t.MaxTokens, 0, MaxTokens), within("router_skew", t.RouterSkew, 0, 10),
 		within("bytes_per_token", cmp.Or(t.BytesPerToken, 4), 0.1, MaxBytesPerToken), within("reasoning_share", t.ReasoningShare, 0, 1),
-		t.validateClients())
+		t.validateClients(), t.validateKeySettings(), prefixed("system_prompts.", t.SystemPrompts.validate()))
 	if c := t.ToolCalls; c != nil {
 		err = cmp.Or(err, within("tool_calls.share", c.Share, 0, 1), within("tool_calls.tokens", c.Tokens, 1, MaxTokens))
 	}
@@ -177,13 +206,56 @@ func (t *Traffic) validate() error {
 		err = cmp.Or(err, within("drift.share", d.Share, 0, 1), within("drift.period_s", d.PeriodS, 1, MaxDurationS))
 	}
 	if s := t.Sessions; s != nil {
-		err = cmp.Or(err, within("sessions.turns", s.Turns, 1, 1000), within("sessions.gap_s", s.GapS, 0, 3600))
+		err = cmp.Or(err, within("sessions.turns", s.Turns, 1, 1000), within("sessions.gap_s", s.GapS, 0, 3600),
+			within("sessions.turns_spread", s.TurnsSpread, 0, int(s.Turns)-1), within("sessions.think_s", s.ThinkS, 0, 3600),
+			prefixed("sessions.later_tokens.", s.LaterTokens.validate()))
 	}
 	if k := t.Keys; k != nil {
 		err = cmp.Or(err, within("keys.count", k.Count, 1, 1_000_000), within("keys.skew", k.Skew, 0, 10),
 			within("keys.burst", cmp.Or(k.Burst, 1), 1, 10_000), within("keys.length_sigma", k.LengthSigma, 0, 3))
 	}
 	return err
+}
+
+func (t *Traffic) validateKeySettings() error {
+	err := cmp.Or(validateName("name", cmp.Or(t.Name, "none")), within("may_wait_s", t.MayWaitS, 0, MaxWaitS))
+	if r := t.MayRunIn; r != nil {
+		err = cmp.Or(err, validateShares("may_run_in", r.Site, r.Area, r.Any))
+	}
+	return err
+}
+
+func validateShares(name string, a, b, c float64) error {
+	if sum := a + b + c; !(min(a, b, c) >= 0 && math.Abs(sum-1) <= 0.011) {
+		return fmt.Errorf("%s: the shares add up to %.4g, but must be 0 or more and add up to 1", name, sum)
+	}
+	return nil
+}
+
+func (p *SystemPrompts) validate() error {
+	if p == nil {
+		return nil
+	}
+	err := cmp.Or(within("tokens", p.Tokens, 1, MaxTokens), within("weights, in number", len(p.Weights), 1, 1_000_000))
+	for _, weight := range p.Weights {
+		err = cmp.Or(err, within("weights", weight, 1e-9, 1e9))
+	}
+	return err
+}
+
+func (s *Scenario) validateExtraTraffic() error {
+	for i := range s.ExtraTraffic {
+		extra := &s.ExtraTraffic[i]
+		err := extra.validate()
+		taken := slices.ContainsFunc(s.generated(), func(other *Traffic) bool { return other != extra && other.Name == extra.Name })
+		if extra.Name == "" || taken {
+			err = errors.New("name: give one that no other traffic has")
+		}
+		if err != nil {
+			return fmt.Errorf("extra_traffic[%d].%w", i, err)
+		}
+	}
+	return nil
 }
 
 func (t *Traffic) validateClients() error {
@@ -199,8 +271,10 @@ func (t *Traffic) validateClients() error {
 	}
 	if *t != (Traffic{
 		Rate: t.Rate, Mix: Mix{Classes: t.Classes}, MaxTokens: t.MaxTokens, RouterSkew: t.RouterSkew, Drift: t.Drift, Clients: c,
+		Name: t.Name, MayRunIn: t.MayRunIn, MayWaitS: t.MayWaitS,
 	}) {
-		return errors.New("clients: goes only with rate, classes, max_tokens, router_skew and drift, since the table gives the rest")
+		return errors.New("clients: goes only with rate, classes, max_tokens, router_skew, drift, name, may_run_in and may_wait_s, " +
+			"since the table gives the rest")
 	}
 	if c.Hour != nil && (!(*c.Hour >= 0 && *c.Hour < 24) || c.Draw != 0) {
 		return errors.New("clients.hour: must be from 0 to under 24, and cannot be used with draw")
@@ -237,8 +311,8 @@ func (m Mix) validate() error {
 		return errors.New("lengths: cannot be used with prompt_tokens or output_tokens")
 	}
 	if c := m.Classes; c != nil {
-		if sum := c.Large + c.Small + c.Flex; !(min(c.Large, c.Small, c.Flex) >= 0 && math.Abs(sum-1) <= 0.011) {
-			return fmt.Errorf("classes: the shares add up to %.4g, but must be 0 or more and add up to 1", sum)
+		if err := validateShares("classes", c.Large, c.Small, c.Flex); err != nil {
+			return err
 		}
 	}
 	return cmp.Or(prefixed("prompt_tokens.", m.PromptTokens.validate()), prefixed("output_tokens.", m.OutputTokens.validate()))

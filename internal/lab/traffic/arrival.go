@@ -7,7 +7,7 @@ const BytesPerToken = 4
 
 // Arrival is one request that a client sends.
 type Arrival struct {
-	// Index counts arrivals from 0.
+	// Index counts arrivals from 0. At a site of a fleet it starts at a multiple of IndexesPerSite.
 	Index int
 	AtS   float64
 	Class larkspur.Class
@@ -29,6 +29,11 @@ type Arrival struct {
 	Key string
 	// SystemPrompt names the request's system prompt, or is empty if it has none.
 	SystemPrompt string
+	// SystemTokens of PromptTokens are that prompt's, and so the same in every request that has it. 0 is too few to matter.
+	SystemTokens int
+	// MayRunIn and MayWaitS are its key's settings of those names.
+	MayRunIn larkspur.Residency
+	MayWaitS float64
 	// NeverDowngrade is set for a logged request that had to stay in its class's first pool.
 	NeverDowngrade bool
 	// Router is the one that the client tries first.
@@ -45,6 +50,9 @@ func (a Arrival) ClassAs(class larkspur.Class) larkspur.Class {
 
 // EstimatedTokens is what the size of its text suggests, to someone who knows nothing of its sender.
 func (a Arrival) EstimatedTokens() int { return (a.PromptBytes + BytesPerToken - 1) / BytesPerToken }
+
+// SystemBytes is the size of its system prompt's text.
+func (a Arrival) SystemBytes() int { return a.PromptBytes * a.SystemTokens / max(a.PromptTokens, 1) }
 
 // AnswerTokens is the length of the complete answer.
 func (a Arrival) AnswerTokens() int {

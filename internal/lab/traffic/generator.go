@@ -5,7 +5,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strconv"
+
+	"gonum.org/v1/gonum/floats"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -27,6 +30,8 @@ type generator struct {
 	mixes   []mix
 	routers zipf
 	keys    zipf
+	// systemPrompts holds their cumulative weights.
+	systemPrompts zipf
 	// keyLengths multiplies each key's answers.
 	keyLengths []float64
 	keyNames   []string
@@ -37,9 +42,15 @@ type generator struct {
 	burst     Arrival
 	burstKey  int
 	burstSize float64
-	// waiting holds the next turn of each conversation, oldest first. AtS is when it is due.
-	waiting  []Arrival
+	// waiting holds the next turn of each conversation, in the order in which they are due.
+	waiting  []turn
 	sessions int
+}
+
+// turn is a conversation's latest, and when its next is due. If their number was drawn at its start, left more are to come.
+type turn struct {
+	Arrival
+	left int
 }
 
 type mix struct {
@@ -65,6 +76,9 @@ func newGenerator(s *scenario.Scenario) (*generator, error) {
 			g.keyNames[i] = "key-" + strconv.Itoa(i)
 		}
 		g.keyLengths = append(g.keyLengths, lognormal(g.random, keys.LengthSigma))
+	}
+	if prompts := s.Traffic.SystemPrompts; prompts != nil {
+		g.systemPrompts = floats.CumSum(make(zipf, len(prompts.Weights)), prompts.Weights)
 	}
 	err := g.addMix(0, s.Traffic.Mix)
 	for _, event := range s.Events {
@@ -104,6 +118,10 @@ func (g *generator) next() (Arrival, bool, error) {
 	if long := g.traffic.LongPrompts; long != nil && g.habits.Float64() < long.Share {
 		arrival.PromptTokens = long.From + g.habits.IntN(long.To-long.From+1)
 	}
+	if prompts := g.traffic.SystemPrompts; prompts != nil {
+		arrival.SystemPrompt, arrival.SystemTokens = "system-"+strconv.Itoa(g.systemPrompts.draw(g.habits)), prompts.Tokens
+		arrival.PromptTokens += prompts.Tokens
+	}
 	if g.traffic.Sessions != nil {
 		g.joinSession(&arrival)
 	}
@@ -129,20 +147,36 @@ func (g *generator) startBurst() {
 
 // joinSession makes the arrival the next turn of a conversation that is due, or else the first of a new one.
 func (g *generator) joinSession(arrival *Arrival) {
+	sessions, left := g.traffic.Sessions, 0
 	if len(g.waiting) > 0 && g.waiting[0].AtS <= arrival.AtS {
 		earlier := g.waiting[0]
-		g.waiting = g.waiting[1:]
-		arrival.Session, arrival.Class, arrival.Key = earlier.Session, earlier.Class, earlier.Key
-		arrival.PromptTokens = min(arrival.PromptTokens+earlier.PromptTokens+earlier.AnswerTokens(), longestPrompt)
+		g.waiting, left = g.waiting[1:], earlier.left-1
+		arrival.Session, arrival.Class, arrival.Key, arrival.SystemPrompt = earlier.Session, earlier.Class, earlier.Key, earlier.SystemPrompt
+		messageTokens := arrival.PromptTokens - arrival.SystemTokens
+		if sessions.LaterTokens != nil {
+			messageTokens = drawTokens(g.habits, sessions.LaterTokens, 1, longestPrompt)
+		}
+		arrival.PromptTokens = max(min(messageTokens+earlier.PromptTokens+earlier.AnswerTokens(), longestPrompt), arrival.SystemTokens)
 	} else {
 		g.sessions++
 		arrival.Session = "s" + strconv.Itoa(g.sessions)
+		if spread := sessions.TurnsSpread; spread > 0 {
+			left = int(sessions.Turns) - 1 - spread + g.habits.IntN(2*spread+1)
+		}
 	}
-	if g.random.Float64()*g.traffic.Sessions.Turns >= 1 {
-		turn := *arrival
-		turn.AtS += g.traffic.Sessions.GapS
-		g.waiting = append(g.waiting, turn)
+	if left > 0 || sessions.TurnsSpread == 0 && g.random.Float64()*sessions.Turns >= 1 {
+		g.await(turn{*arrival, left})
 	}
+}
+
+// await keeps a conversation until its next turn is due.
+func (g *generator) await(next turn) {
+	next.AtS += g.traffic.Sessions.GapS
+	if thinkS := g.traffic.Sessions.ThinkS; thinkS > 0 {
+		next.AtS += thinkS * g.habits.ExpFloat64()
+	}
+	at := sort.Search(len(g.waiting), func(i int) bool { return g.waiting[i].AtS > next.AtS })
+	g.waiting = slices.Insert(g.waiting, at, next)
 }
 
 // classAt turns a draw from 0 up to 1 into a class.

@@ -116,6 +116,7 @@ func appendArrival(record []byte, a Arrival) []byte {
 		record[len(record)-1] = 1
 	}
 	record = binary.AppendUvarint(record, uint64(a.Router-AnyRouter))
+	record = binary.AppendUvarint(binary.AppendUvarint(record, uint64(a.MayRunIn)), keyAt(a.MayWaitS))
 	for _, count := range a.counts() {
 		record = binary.AppendUvarint(record, uint64(*count))
 	}
@@ -136,6 +137,7 @@ func parseArrival(record []byte) (a Arrival) {
 		return int(value)
 	}
 	a.Router = number() + AnyRouter
+	a.MayRunIn, a.MayWaitS = larkspur.Residency(number()), float64(number())/1000
 	for _, count := range a.counts() {
 		*count = number()
 	}
@@ -146,8 +148,8 @@ func parseArrival(record []byte) (a Arrival) {
 	return a
 }
 
-func (a *Arrival) counts() [5]*int {
-	return [...]*int{&a.PromptTokens, &a.PromptBytes, &a.OutputTokens, &a.ToolCallTokens, &a.MaxTokens}
+func (a *Arrival) counts() [6]*int {
+	return [...]*int{&a.PromptTokens, &a.PromptBytes, &a.OutputTokens, &a.ToolCallTokens, &a.MaxTokens, &a.SystemTokens}
 }
 
 func (a *Arrival) texts() [4]*string {

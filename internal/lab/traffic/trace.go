@@ -33,12 +33,18 @@ const (
 	columnPromptBytes
 	columnToolCall
 	columnSystemPrompt
+	columnSystemTokens
+	columnMayRunIn
+	columnMayWait
 )
 
 var traceColumns = []string{
 	"at_s", "class", "prompt_tokens", "output_tokens", "max_tokens", "session", "router",
-	"key", "effort", "prompt_bytes", "tool_call_tokens", "system_prompt",
+	"key", "effort", "prompt_bytes", "tool_call_tokens", "system_prompt", "system_prompt_tokens", "may_run_in", "may_wait_s",
 }
+
+// usualSystemTokens is the length of a system prompt in a trace that names them, but has no column for their lengths.
+const usualSystemTokens = 2000
 
 // AnyRouter marks a row that names no router.
 const AnyRouter = -1
@@ -255,6 +261,20 @@ func readRow(table *table, routers int) Arrival {
 		row.Router = table.whole(columnRouter, 0, routers-1)
 	}
 	readTraits(table, &row, 1)
+	if table.position[columnSystemTokens] < 0 && row.SystemPrompt != "" && row.PromptTokens > usualSystemTokens {
+		row.SystemTokens = usualSystemTokens
+	} else if row.SystemPrompt != "" {
+		row.SystemTokens = table.optional(columnSystemTokens, 0, row.PromptTokens)
+	}
+	if text := table.text(columnMayRunIn); text != "" && row.MayRunIn.UnmarshalText([]byte(text)) != nil {
+		table.fail(columnMayRunIn, "site, area or any")
+	}
+	if table.text(columnMayWait) != "" {
+		row.MayWaitS = table.number(columnMayWait)
+	}
+	if row.MayWaitS > scenario.MaxWaitS {
+		table.fail(columnMayWait, fmt.Sprint("at most ", scenario.MaxWaitS))
+	}
 	return row
 }
 

@@ -5,23 +5,32 @@ package traffic
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
+
+// IndexesPerSite divides Arrival.Index among the sites of a fleet, in their order. So an index says where its request arrived.
+const IndexesPerSite = 10_000_000_000
 
 // Stream yields arrivals in order of time, until the scenario's duration. Its
 // memory does not grow with their number.
 type Stream struct {
 	main source
-	// sources are those that have not ended: the main one, and bursts.
+	// sources are those that have not ended: the main one, extra traffic and bursts.
 	sources   []lookahead
 	durationS float64
 	count     int
 	err       error
+	resold    bool
+	// sessionPrefix keeps a site's conversations apart from those of the fleet's other sites.
+	sessionPrefix string
 }
 
 type source interface {
@@ -38,22 +47,29 @@ type lookahead struct {
 
 // Open starts the scenario's traffic or trace.
 func Open(s *scenario.Scenario) (*Stream, error) {
-	stream := &Stream{durationS: s.DurationS}
+	stream := &Stream{durationS: s.DurationS, resold: s.Resold}
 	var err error
-	switch {
-	case s.Traffic == nil:
+	if s.Traffic == nil {
 		stream.main, err = openTrace(s, nil)
-	case s.Traffic.Clients != nil && s.Traffic.Clients.Hour != nil:
-		stream.main, err = newDay(s)
-	case s.Traffic.Clients != nil:
-		stream.main, err = newClientMix(s)
-	default:
-		stream.main, err = newGenerator(s)
+	} else {
+		stream.main, err = newTenants(s)
 	}
 	if err != nil {
 		return nil, err
 	}
+	if s.Location > 0 {
+		stream.count, stream.sessionPrefix = s.Location*IndexesPerSite, s.Locations[s.Location].Name+"/"
+	}
 	stream.sources = []lookahead{{source: stream.main}}
+	for i := range s.ExtraTraffic {
+		alone := *s
+		alone.Traffic, alone.Events, alone.Seed = &s.ExtraTraffic[i], nil, s.Seed^xxhash.Sum64String(s.ExtraTraffic[i].Name)
+		extra, err := newTenants(&alone)
+		if err != nil {
+			return nil, errors.Join(err, stream.Close())
+		}
+		stream.sources = append(stream.sources, lookahead{source: extra})
+	}
 	for i := range s.Events {
 		if s.Events[i].Burst != nil {
 			stream.sources = append(stream.sources, lookahead{source: newBurst(s, i)})
@@ -82,6 +98,12 @@ func (s *Stream) Next() (Arrival, bool) {
 	arrival := first.arrival
 	arrival.Index = s.count
 	arrival.PromptBytes = cmp.Or(arrival.PromptBytes, arrival.PromptTokens*BytesPerToken)
+	if arrival.Session != "" {
+		arrival.Session = s.sessionPrefix + arrival.Session
+	}
+	if s.resold {
+		resell(&arrival)
+	}
 	first.read = false
 	s.count++
 	return arrival, true

@@ -35,7 +35,8 @@ func (w Writer) Write(a Arrival) {
 	_ = w.rows.Write([]string{
 		strconv.FormatFloat(a.AtS, 'f', -1, 64), a.Class.String(), strconv.Itoa(a.PromptTokens), strconv.Itoa(a.OutputTokens),
 		unlessZero(a.MaxTokens), a.Session, router,
-		a.Key, a.Effort, unlessZero(a.PromptBytes), unlessZero(a.ToolCallTokens), a.SystemPrompt,
+		a.Key, a.Effort, unlessZero(a.PromptBytes), unlessZero(a.ToolCallTokens), a.SystemPrompt, unlessZero(a.SystemTokens),
+		a.MayRunIn.String(), strconv.FormatFloat(a.MayWaitS, 'f', -1, 64),
 	})
 }
 

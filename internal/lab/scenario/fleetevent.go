@@ -1,0 +1,136 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// allSites is the target that stands for every site, and sitePrefix starts one that names a site.
+	allSites   = "sites"
+	sitePrefix = "site/"
+)
+
+// FleetEvent is an event at one site, a command for an area or, with neither, a fault of whole sites or of their links.
+type FleetEvent struct {
+	Site  string `yaml:"site,omitempty"`
+	Area  string `yaml:"area,omitempty"`
+	Event `yaml:",inline"`
+}
+
+func (e *FleetEvent) validate(m *MultiSite) error {
+	kind := e.Kind()
+	switch {
+	case e.Site != "" && e.Area != "":
+		return errors.New("has both site and area: give one")
+	case e.Site != "":
+		return e.validateAtSite(m)
+	case e.Area != "" && !slices.ContainsFunc(m.Sites, func(site Site) bool { return site.Area == e.Area }):
+		return fmt.Errorf("area: is %.50q, but no site is in it", e.Area)
+	case e.Area != "" && (kind != Curtail && kind != Release || e.FeedName() != ""):
+		return errors.New("area: goes only with a curtail or release of whole sites")
+	case e.Area == "" && !slices.Contains([]Kind{Kill, Isolate, Delay, Loss}, kind):
+		return errors.New("give its site or area: with neither, an event can only kill, isolate, delay or lose the packets of whole sites")
+	}
+	for _, target := range slices.Concat(e.Targets(), e.From) {
+		if len(m.sitesNamed(Targets{target})) == 0 {
+			return fmt.Errorf("unknown target %.50q: write site/NAME for one of the fleet's, or sites; for a node, give the event's site", target)
+		}
+	}
+	return e.validateApartFromTargets(&Scenario{DurationS: m.DurationS})
+}
+
+func (e *FleetEvent) validateAtSite(m *MultiSite) error {
+	i := slices.IndexFunc(m.Sites, func(site Site) bool { return site.Name == e.Site })
+	if i < 0 {
+		return fmt.Errorf("site: is %.50q, which is not among the fleet's", e.Site)
+	}
+	s, err := m.bareScenarioAt(i)
+	if err != nil {
+		return fmt.Errorf("site %s: %w", e.Site, err)
+	}
+	return e.Event.validate(s)
+}
+
+// sitesNamed returns the positions of the sites among the targets.
+func (m *MultiSite) sitesNamed(targets Targets) (named []int) {
+	for i, site := range m.Sites {
+		if slices.ContainsFunc(targets, func(t string) bool { return t == allSites || t == "all" || strings.EqualFold(t, sitePrefix+site.Name) }) {
+			named = append(named, i)
+		}
+	}
+	return named
+}
+
+// at returns the event as it happens at one site, if it does.
+func (e *FleetEvent) at(m *MultiSite, i int) (event Event, happens bool) {
+	site := &m.Sites[i]
+	switch {
+	case e.Site != "":
+		return e.Event, e.Site == site.Name
+	case e.Area != "":
+		return e.partAt(m, i), e.Area == site.Area
+	default:
+		outage := Event{AtS: e.AtS, Kill: Targets{"all"}, Outage: true, BackAfterS: e.BackAfterS}
+		return outage, slices.Contains(m.sitesNamed(e.Kill), i)
+	}
+}
+
+// partAt is a site's part of an area's command, as an operator would divide it: by the sites' accelerators.
+func (e *FleetEvent) partAt(m *MultiSite, i int) Event {
+	event := e.Event
+	if event.Curtail == nil {
+		return event
+	}
+	size := func(site Site) float64 { return site.own.Fleet.ImpossibleKW() * cmp.Or(site.Scale, 1) }
+	areaSize := 0.0
+	for _, site := range m.Sites {
+		if site.Area == e.Area {
+			areaSize += size(site)
+		}
+	}
+	part := *e.Curtail
+	part.CutKW *= size(m.Sites[i]) / areaSize
+	part.LimitKW *= size(m.Sites[i]) / areaSize
+	part.Area, event.Curtail = e.Area, &part
+	return event
+}
+
+// LinkFault is a fault on every link that has one end among Struck and the other among Peers. Both hold positions in Sites.
+type LinkFault struct {
+	*Event
+	Struck, Peers []int
+}
+
+// Links returns the faults between sites. The sites that one strikes still reach each other, and clients still reach them.
+func (m *MultiSite) Links() (faults []LinkFault) {
+	for i := range m.Events {
+		e := &m.Events[i]
+		if e.Site != "" || !e.Kind().OnLinks() {
+			continue
+		}
+		from := e.From
+		if from == nil {
+			from = Targets{allSites}
+		}
+		struck := m.sitesNamed(e.Targets())
+		peers := slices.DeleteFunc(m.sitesNamed(from), func(peer int) bool { return slices.Contains(struck, peer) })
+		faults = append(faults, LinkFault{&e.Event, struck, peers})
+	}
+	return faults
+}
+
+// Across returns the sites whose links to one site the fault strikes.
+func (f LinkFault) Across(site int) []int {
+	switch {
+	case slices.Contains(f.Struck, site):
+		return f.Peers
+	case slices.Contains(f.Peers, site):
+		return f.Struck
+	default:
+		return nil
+	}
+}
