@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -26,7 +27,7 @@ type Client struct {
 // NewClient returns a client of the controllers at urls. httpClient may be nil.
 func NewClient(urls []string, token string, httpClient *http.Client) *Client {
 	if httpClient == nil {
-		httpClient = http.DefaultClient
+		httpClient = &http.Client{Transport: socket.PollingTransport()}
 	}
 	return &Client{Patience: 10 * time.Second, urls: urls, token: token, http: httpClient}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // Trusting returns a transport that trusts the PEM certificates in caFile or, if that is empty, the system's.
-func Trusting(caFile string) (http.RoundTripper, error) {
+func Trusting(caFile string) (*http.Transport, error) {
 	transport := socket.PollingTransport()
 	if caFile == "" {
 		return transport, nil

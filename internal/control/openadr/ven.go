@@ -66,11 +66,12 @@ func New(cfg Config) (*VEN, error) {
 		return nil, fmt.Errorf("grid.secret_file: %w", err)
 	}
 	if cfg.Transport == nil {
-		var err error
-		cfg.Transport, err = api.Trusting(cfg.Grid.CAFile)
+		transport, err := api.Trusting(cfg.Grid.CAFile)
 		if err != nil {
 			return nil, fmt.Errorf("grid.ca_file: %w", err)
 		}
+		transport.Proxy = http.ProxyFromEnvironment // the grid's server is outside the site
+		cfg.Transport = transport
 	}
 	client := &http.Client{
 		Transport: cfg.Transport, Timeout: callTimeout,

@@ -65,7 +65,7 @@ func (a *Accelerators) Run(ctx context.Context) {
 		return
 	}
 	transport := socket.PollingTransport()
-	transport.Proxy, transport.DisableCompression = nil, true
+	transport.DisableCompression = true
 	client := &http.Client{Timeout: readTimeout, Transport: transport}
 	defer client.CloseIdleConnections()
 	trouble := outage{log: a.log, source: "accelerator power"}
