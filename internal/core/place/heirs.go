@@ -26,7 +26,7 @@ type needs struct {
 }
 
 func (n *needs) metBy(spec *plan.Instance) bool {
-	return spec.Model == n.model && spec.Revision == n.revision && spec.Profile.ContextTokens >= n.contextTokens &&
+	return spec.Model == n.model && fleet.Continues(n.revision, spec.Revision) && spec.Profile.ContextTokens >= n.contextTokens &&
 		(n.adapter == "" || slices.Contains(spec.Adapters, n.adapter))
 }
 

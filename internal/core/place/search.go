@@ -377,7 +377,7 @@ func (s *Search) serves(i *instance) bool {
 func (s *Search) hasModel(i *instance) bool {
 	spec := i.spec
 	recovery := s.request.Recovery
-	if recovery != nil && (spec.Model != recovery.Model || spec.Revision != recovery.Revision) {
+	if recovery != nil && (spec.Model != recovery.Model || !fleet.Continues(recovery.Revision, spec.Revision)) {
 		return false
 	}
 	return s.request.Class.AllowsModel(spec.Model) && (s.request.Adapter == "" || slices.Contains(spec.Adapters, s.request.Adapter))

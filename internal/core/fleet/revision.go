@@ -1,0 +1,19 @@
+package fleet
+
+import "strings"
+
+// Revision names one set of a model's weights. label is the config's word, and running is that of the engine or its gate.
+// Either may be empty. The config is shared by a whole site, so only running can tell old pods from new in a rollout.
+func Revision(label, running string) string {
+	if running == "" {
+		return label
+	}
+	return label + "@" + running
+}
+
+// Continues reports whether an answer that began on one revision may go on at another.
+// One that began with only a label, as all do at a gate of 0.5.0, goes on wherever that label is the same.
+func Continues(begun, next string) bool {
+	rest, same := strings.CutPrefix(next, begun)
+	return same && (rest == "" || rest[0] == '@')
+}
