@@ -112,3 +112,21 @@ func TestLlamaCppsStopAtTheEndOfThinkingIsNamed(t *testing.T) {
 	assert.Equal(t, "</think>", events.Get("#.choices.0.stop_reason|0").Str)
 	assert.EqualValues(t, len([]rune(tinymodel.Thought()))+1, events.Get("#.usage.completion_tokens|0").Int())
 }
+
+func TestLlamaCppsStopIsNamedInAReplyThatIsNotStreamed(t *testing.T) {
+	engine, stop := startLlamaEngine(t, tinymodel.Write), tinymodel.Recite(8)[5:]
+	body, _ := sjson.Set(`{"model":"tiny","temperature":0,"max_tokens":40,"`+chat.NameStopField+`":true,`+sayHi+`}`, "stop", []string{"~~", stop})
+	request, _ := chat.Parse([]byte(body))
+	answer, _ := chat.NewAnswer(request, chat.Settings{Pool: fleet.Small, Model: "tiny"}, chat.Progress{})
+	stream, err := engine.Start(t.Context(), upstream.Call{Body: answer.EngineBody()})
+	require.NoError(t, err)
+	defer stream.Close()
+	for data, err := stream.Next(); err == nil; data, err = stream.Next() {
+		_, err = answer.Feed(data)
+		require.NoError(t, err)
+	}
+	out, err := answer.End()
+	require.NoError(t, err)
+	assert.Equal(t, stop, gjson.GetBytes(out.Bytes, "choices.0.stop_reason").Str)
+	assert.Equal(t, tinymodel.Recite(5), gjson.GetBytes(out.Bytes, "choices.0.message.content").Str)
+}

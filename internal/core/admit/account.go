@@ -99,6 +99,9 @@ type Account struct {
 	prefixes   prefixes
 	unforeseen unforeseen
 	sharing    sharing
+	// unstreamed are the requests whose prompts will be presumed read at their prefilledByS, in that order.
+	unstreamed []*Ticket
+	count      engineCount
 	// presumedAtS is when silent requests were last looked for, and flowingAtS when a token last came without a pause.
 	presumedAtS, flowingAtS float64
 	slab                    slab
@@ -177,6 +180,7 @@ func (a *Account) Len() int { return len(a.tickets) }
 // Propose reserves room for the request or refuses it. index is the instance's
 // position among its gate's instances.
 func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, seat plan.Seat, index int) (*Ticket, fleet.Refusal) {
+	a.presumeRead(nowS)
 	a.expireReservations(nowS)
 	a.sharing.meet(nowS, proposal.Tenant)
 	a.brace.note(nowS, proposal.Braced, a.kvTokens)
@@ -289,6 +293,7 @@ func (a *Account) expireReservations(nowS float64) {
 // Commit starts a reserved request. If the reservation has expired it is tested again,
 // as a recovery, since it can no longer be refused; false means that it must run elsewhere.
 func (a *Account) Commit(nowS float64, t *Ticket) bool {
+	a.presumeRead(nowS)
 	if t.stage == gone {
 		retry := *t
 		retry.recovery, retry.choosy, retry.firstDueS = true, false, t.firstDueS+nowS-t.proposedS
@@ -344,7 +349,12 @@ func (a *Account) Tokens(nowS float64, t *Ticket, count int) {
 	if nowS > a.presumedAtS+pausedS {
 		a.presume(nowS)
 	}
+	a.presumeRead(nowS)
 	a.observer.advance(nowS)
+	if t.unstreamed {
+		a.replied(nowS, t, count)
+		return
+	}
 	if t.stage == prefilling && !a.readsCopies(nowS, t) {
 		a.noteRead(nowS, t)
 		a.noteFirstToken(nowS, t)

@@ -46,6 +46,8 @@ type observer struct {
 	sample, sampledAtS, confirmed, confirmedAtS, measuredAtS float64
 	// promptsS sums all prompt work ever committed.
 	promptsS float64
+	// dueTokens sums the tokens that the engine should have made.
+	dueTokens float64
 
 	sinceS, joules, prefillS float64 // since the last report
 }
@@ -74,7 +76,9 @@ func (o *observer) advance(nowS float64) {
 		o.busyAtS = nowS
 		o.clocks.busyS += elapsedS / float64(o.running)
 		o.clocks.decodeS += elapsedS / float64(max(o.decoding, 1))
-		o.clocks.steps += elapsedS / (o.slowedStepS() + o.slowdown*min(o.owedS, o.profile.PrefillS(float64(o.profile.PrefillTokensPerStep))))
+		steps := elapsedS / (o.slowedStepS() + o.slowdown*min(o.owedS, o.profile.PrefillS(float64(o.profile.PrefillTokensPerStep))))
+		o.clocks.steps += steps
+		o.dueTokens += steps * float64(o.decoding)
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 func (t *Ticket) MayWithhold() { t.outset.withholds = true }
 
 func (a *Account) presume(nowS float64) {
+	a.presumeRead(nowS)
 	a.observer.advance(nowS)
 	if nowS < a.presumedAtS+presumeS {
 		return

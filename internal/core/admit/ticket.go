@@ -31,14 +31,16 @@ type Ticket struct {
 	doubtful, counted, media bool
 	// silent is set while the engine is presumed to work on the request unseen, and wasSilent if it was before its last token too.
 	silent, wasSilent bool
+	// unstreamed is set until the reply of a request that gives no token before then.
+	unstreamed bool
 	// spansPause is set if the wait for its next token includes a pause of the gate.
 	spansPause bool
 	// copies is how many times the engine holds its prompt.
 	sequences, copies int32
 	// tokens counts those received, over all sequences. resumedAt is how many an earlier engine made.
 	tokens, resumedAt int32
-	// unseenSteps are presumed beyond the tokens received.
-	unseenSteps float32
+	// unseenSteps are presumed beyond the tokens received. The engine's count of its tokens has borne out countedSteps of them.
+	unseenSteps, countedSteps float32
 	// toldTokens is its length when its growth was last reported.
 	toldTokens           int32
 	firstDueS, perTokenS float64
@@ -163,7 +165,7 @@ func (t *Ticket) generated() int { return int(t.resumedAt) + t.steps() }
 // nextDueS is when its next token is due. Steps that were only presumed count for less, since the engine's speed is not known exactly.
 func (t *Ticket) nextDueS() float64 {
 	const doubtedShare = 0.15
-	return t.firstDueS + (float64(t.steps())-doubtedShare*float64(t.unseenSteps))*t.perTokenS
+	return t.firstDueS + (float64(t.steps())-doubtedShare*float64(t.unseenSteps-t.countedSteps))*t.perTokenS
 }
 
 // steps is how many the engine has given the request, seen or not.

@@ -35,6 +35,7 @@ const (
 type Account interface {
 	Propose(nowS float64, proposal admit.Proposal, held plan.Held, seat plan.Seat, index int) (*admit.Ticket, fleet.Refusal)
 	Commit(nowS float64, ticket *admit.Ticket) bool
+	Unstreamed(nowS float64, ticket *admit.Ticket)
 	Tokens(nowS float64, ticket *admit.Ticket, count int)
 	Finish(nowS float64, ticket *admit.Ticket)
 	Abandon(nowS float64, ticket *admit.Ticket)
@@ -45,6 +46,7 @@ type Account interface {
 	SetUp(up bool)
 	SetForeign(running, waiting int, kvShare float64)
 	SetKVGauge(atS, kvShare float64, known bool)
+	Generated(nowS float64, tokens int)
 	GaugedPromptS() float64
 	Overtake(sentS float64)
 	Overfull() bool
@@ -181,6 +183,9 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	if work.MayPause {
 		r.Ticket.MayWithhold()
 	}
+	if work.Unstreamed {
+		in.account.Unstreamed(now.S, r.Ticket)
+	}
 	// An engine that shows nothing while it reads looks hung. If another has already seemed so, this prompt is the likelier cause.
 	if work.Silences > 0 && r.neverRead && !in.engine.Gauged() {
 		r.firstS += float64(in.contextTokens) * r.rereadS
@@ -190,7 +195,7 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 		r.metStopped = in.streamsStopped(now, 1, TickS)
 	}
 	// Plain text cannot still an engine's gauges, so its first silence is put down to the engine. The next may have hung with it.
-	if in.engine.ShowsPrompts() && !work.Media && !work.MayPause {
+	if in.engine.ShowsPrompts() && !work.Media && !r.mayPause() {
 		r.work.Silences = max(work.Silences-1, 0)
 	}
 	in.engine.AddOwn(int(r.sequences))
@@ -208,6 +213,9 @@ func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
 		in.noteFirstTokenOrEnd(r)
 		r.state, r.begunS = Decoding, nowS
 		r.lagged = r.lagged || in.account.Lags(nowS, r.Ticket) // it may have begun to since the last Tick
+	}
+	if r.work.Unstreamed { // the account has only presumed its first token
+		r.ahead = 0
 	}
 	in.account.Tokens(nowS, r.Ticket, tokens-int(r.ahead))
 	r.ahead = 0
@@ -321,6 +329,11 @@ func (in *Instance) timeNewTokens(now Now) {
 			r.ticked, r.sinceS = r.tokens, now.AwakeS-min(now.S-r.heardS, TickS) // any more of that time was a pause of the gate's
 			in.engine.Worked(r.sinceS)
 			r.shown, r.heldUntilS = in.shown, 0
+		case r.work.Unstreamed:
+			if r.state == Prefilling && r.ahead == 0 && r.Ticket.Decodes() {
+				in.noteFirstTokenOrEnd(r)
+				r.ahead, r.opened = 1, true
+			}
 		case r.state == Prefilling && r.opened && r.ahead == 0 && r.mayPause():
 			// Engines open a stream with its first token, even one that they withhold.
 			in.noteFirstTokenOrEnd(r)
@@ -400,7 +413,7 @@ func (in *Instance) streamsStopped(now Now, least int, untimedS float64) bool {
 	}
 	crowd := 0
 	for _, r := range in.runs {
-		if r.state == Decoding && !r.mayPause() && !r.leftUnread {
+		if r.state == Decoding && !r.mayPause() {
 			crowd++
 		}
 	}
@@ -446,6 +459,9 @@ func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 	in.scrapedSteps = in.shown.steps
 	in.account.SetKVGauge(begunS+now.asleepS(), gauges.KVShare, gauges.HasKV && !gauges.Lagging)
 	in.account.SetForeign(in.engine.Foreign())
+	if in.countsTokens() {
+		in.account.Generated(now.S, gauges.Generated)
+	}
 }
 
 // Answered ends a canary.

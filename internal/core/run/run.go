@@ -88,6 +88,8 @@ func (n Now) graceS() float64 {
 type Work struct {
 	// MayPause is set if the engine may keep output to itself: a tool call, hidden reasoning, a grammar, several choices.
 	MayPause bool
+	// Unstreamed is set if the engine will give nothing until the answer is whole.
+	Unstreamed bool
 	// Media is set if the prompt has images, sound or video.
 	Media bool
 	// StopBytes is the length of its longest stop string, the start of which an engine holds back.
@@ -101,7 +103,7 @@ type Run struct {
 	// Those that each token touches come first.
 	Ticket *admit.Ticket
 	tokens int32
-	// ahead is 1 while the account has been told of a first token that the engine withholds.
+	// ahead is 1 while the account takes it to have made a first token that the engine withholds.
 	ahead int8
 	state State
 	// silent is set from a gap longer than the target until the next token.
@@ -120,8 +122,6 @@ type Run struct {
 	// movable is set if another engine could carry on unnoticed. The first token came at begunS.
 	movable bool
 	begunS  float64
-	// leftUnread is set while the gate lets its tokens lie for so long that their absence shows nothing.
-	leftUnread bool
 	// recovery is set if its request can no longer be refused.
 	recovery bool
 	// lagged is set if its first token was slow to come.
@@ -188,7 +188,7 @@ func (r *Run) behind(nowS float64) bool {
 	if r.state == Prefilling {
 		return !r.work.Media
 	}
-	return r.state == Decoding && r.movable && !r.leftUnread && (r.slowTokens(nowS) || r.lagged && nowS-r.begunS < 2*TickS)
+	return r.state == Decoding && r.movable && (r.slowTokens(nowS) || r.lagged && nowS-r.begunS < 2*TickS)
 }
 
 func (r *Run) slowTokens(nowS float64) bool {
@@ -232,7 +232,7 @@ func (r *Run) EventDueS(now Now, eventS float64, silentTokens int) float64 {
 }
 
 // mayPause reports whether the engine may keep the run's output to itself.
-func (r *Run) mayPause() bool { return r.work.MayPause || r.withheld }
+func (r *Run) mayPause() bool { return r.work.MayPause || r.work.Unstreamed || r.withheld }
 
 func (r *Run) working() bool { return r.state == Prefilling || r.state == Decoding }
 
@@ -302,6 +302,9 @@ func (r *Run) stalled(now Now, in *Instance) bool {
 	first := !r.silent
 	r.silent, r.unseen, r.reviewAtS = true, unseen, max(now.AwakeS, r.dueS(r.sinceS))+reviewS*r.patience()
 	longestS := longestSilenceS * r.patience()
+	if r.work.Unstreamed { // all of its time is silence
+		longestS = max(longestS, r.lengthS)
+	}
 	switch {
 	case first:
 		r.mayBeStuck, r.countedExactly, r.steps = r.state == Decoding, true, in.steps

@@ -360,7 +360,6 @@ func TestOnlyATokenWithTimeToSpareWaitsForOthers(t *testing.T) {
 	assert.Equal(t, [2]int{0, 0}, sweeps(0), "the first")
 	r.Heard(r.now.S+0.2, &j.Run, 1)
 	assert.Equal(t, [2]int{0, 3}, sweeps(0.2), "the answer may be a short one")
-	assert.Equal(t, 5, j.WholeSweeps(r.now.S+0.2), "but the end of one that is not streamed is read at once")
 	assert.True(t, j.Eager(r.now.S+0.2))
 	assert.False(t, j.Eager(r.now.S+1), "one that is nearly due is also sent at once")
 	assert.Equal(t, [2]int{0, 1}, sweeps(0.6), "too little slack for a long wait")
@@ -411,7 +410,7 @@ func TestTokensThatTheGateLeavesUnreadAreNotItsEnginesSlowness(t *testing.T) {
 		j.SetMovable(true)
 		r.Heard(r.now.S, &j.Run, 1)
 		for endS := r.now.S + 2; r.now.S < endS && j.State() == run.Decoding; {
-			unreadS := float64(max(j.WholeSweeps(r.now.S), 1))*run.SweepS + 0.04 // on a loaded host
+			unreadS := float64(max(j.Sweeps(r.now.S, false), 1))*run.SweepS + 0.04 // on a loaded host
 			r.now.S, r.now.AwakeS = r.now.S+unreadS, r.now.AwakeS+unreadS
 			r.tick() // just before the read
 			tokens := int(unreadS / stepS)

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -30,20 +29,6 @@ func TestAnEngineWhoseAnswersHaveAllStoppedTakesNothingUntilTheyGoOn(t *testing.
 		assert.False(t, r.Stopped())
 		assert.Len(t, r.Runs(), 8)
 	})
-}
-
-func TestAnswersThatAreLeftUnreadHaveNotStopped(t *testing.T) {
-	r := newRig(t, noMetrics)
-	for range 8 {
-		r.start(plain, streaming)
-	}
-	r.pass(2)
-	for _, j := range r.jobs {
-		j.doing = withholding
-		require.Greater(t, j.WholeSweeps(r.now.S), 3)
-	}
-	r.pass(0.4)
-	assert.False(t, r.Stopped())
 }
 
 func TestACrowdLeavesAHungEngineAtTheFirstTickPastItsGap(t *testing.T) {

@@ -170,7 +170,7 @@ func (a *Answer) Feed(data []byte) (Output, error) {
 
 func (a *Answer) take(data []byte) error {
 	c := &a.chunk
-	if bytes.IndexByte(data, '\n') >= 0 && !a.Unstreamed() { // so that each event's data is one line
+	if bytes.IndexByte(data, '\n') >= 0 && a.request.Stream { // so that each event's data is one line
 		data = bytes.ReplaceAll(data, []byte("\n"), []byte(" "))
 	}
 	if err := c.parse(data, a.choices); err != nil {
@@ -182,17 +182,12 @@ func (a *Answer) take(data []byte) error {
 	if err := a.checkStops(c); err != nil {
 		return err
 	}
-	if a.request.Endpoint == Embeddings {
-		if err := a.request.checkDimensions(data); err != nil {
-			return err
-		}
+	if a.isReply(c) {
+		return a.takeReply(c, data)
 	}
 	a.lag.align(c)
 	a.out.Tokens = a.count(c)
 	a.noteCount(c)
-	if a.kind == callUnstreamed {
-		return a.takeWhole(c, data)
-	}
 	if len(c.items) == 0 {
 		return a.checkClosing()
 	}
@@ -226,20 +221,6 @@ func (a *Answer) take(data []byte) error {
 	return nil
 }
 
-// takeWhole takes a reply that is one body.
-func (a *Answer) takeWhole(c *chunk, data []byte) error {
-	choices := c.choices
-	if err := a.mendToolCalls(c); err != nil {
-		return err
-	}
-	a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the paths are well formed, and the result a copy
-	if c.choices != choices {
-		a.body, _ = sjson.SetRawBytes(a.body, "choices", []byte(c.choices))
-	}
-	a.unfinished, a.chunk = 0, chunk{}
-	return nil
-}
-
 // pass adds a chunk to the answer.
 func (a *Answer) pass(c *chunk) {
 	for _, item := range c.items {
@@ -253,7 +234,7 @@ func (a *Answer) pass(c *chunk) {
 	if a.request.Stream {
 		a.send(c)
 	} else {
-		a.gatherChunk(c)
+		a.gather(a.compose(c.choices, c.extra), c.size())
 	}
 }
 

@@ -1,12 +1,13 @@
 package chat
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
 )
+
+// An engine, or a proxy before it, may stream a reply that was not asked for so. This file makes one body of its chunks.
 
 // joinedFields are the strings that arrive in pieces. Any other is said whole.
 var joinedFields = []string{"content", "text", "reasoning", "reasoning_content", "refusal", "name", "arguments", "transcript", "data"}
@@ -15,43 +16,6 @@ var joinedFields = []string{"content", "text", "reasoning", "reasoning_content",
 func (a *Answer) gather(data []byte, addedBytes int) {
 	a.whole.merge("", view(data))
 	a.keptBytes += addedBytes
-}
-
-// gatherChunk is gather for an engine's chunk. One that fits the pattern of a chunk already gathered adds only its text.
-func (a *Answer) gatherChunk(c *chunk) {
-	p := &c.pattern
-	if p.gathered != nil {
-		p.gathered.join(p.text)
-		a.keptBytes += c.size()
-		return
-	}
-	a.gather(a.compose(c.choices, c.extra), c.size())
-	// Lists and calls grow even when they are the same each time.
-	lists := strings.Count(c.choices, "[") + bytes.Count(c.extra, []byte("["))
-	plain := lists == 1 && !p.item.beyondText && gjson.Get(c.choices, "0.index").Int() == int64(p.item.index)
-	if len(p.event) > 0 && plain && a.kind == callFresh && (p.item.content != "" || !a.request.hidesReasoning) {
-		p.gathered = a.whole.textOf(&p.item)
-	}
-}
-
-// textOf finds the string to which a choice's part, with one text, has been added. An odd chunk may have left none.
-func (n *node) textOf(part *item) *node {
-	choices := n.member("choices").items
-	at := slices.IndexFunc(choices, func(choice *node) bool { return choice.index == int64(part.index) })
-	var text *node
-	switch {
-	case at < 0:
-	case part.bare:
-		text = choices[at].find("text")
-	case part.content != "":
-		text = choices[at].member("delta").find("content")
-	default:
-		text = choices[at].member("delta").find(reasoningNames(part.named)[0])
-	}
-	if text == nil || !bytes.HasPrefix(text.raw, []byte(`"`)) {
-		return nil
-	}
-	return text
 }
 
 // assemble builds the body of a response that is not streamed.

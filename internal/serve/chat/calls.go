@@ -18,7 +18,6 @@ const (
 	callParserTrial                 // to see whether the parser finds a call after text
 	callStopTrial                   // to see whether a stop string follows the text
 	callOthers                      // the other choices, once the first has been continued
-	callUnstreamed                  // the whole answer in one piece
 )
 
 // call is the request that the engine is working on.
@@ -47,6 +46,8 @@ type call struct {
 	wroteText bool
 	// counts is set if the engine gives running counts, and owesCount while no count has followed a finish.
 	counts, owesCount bool
+	// replied is set once the engine has given the answer in one body.
+	replied bool
 	// over is set once the rest of the engine's output is not wanted.
 	over    bool
 	failure error
@@ -57,10 +58,6 @@ func (a *Answer) beginFirstCall() {
 	// Whitespace alone is not continued. Nothing would show whether the reasoning that follows it is text.
 	thinking := a.request.Endpoint != Completions && blank(from.content())
 	switch {
-	case a.request.Endpoint == Embeddings:
-		a.begin(callUnstreamed, 0, 0)
-	case a.request.detailed && !a.request.Stream: // a stream leaves out the details of tokens whose text was held back
-		a.begin(callUnstreamed, 0, 0)
 	case from.Finished():
 		a.tokensBefore, a.reasoningBefore, a.unfinished = from.Tokens, from.ReasoningTokens, 0
 		return
@@ -112,7 +109,7 @@ func (a *Answer) begin(kind callKind, tokensBefore, reasoningBefore int) {
 	}
 	a.tally = tally{tokensBefore: tokensBefore, reasoningBefore: reasoningBefore}
 	switch kind {
-	case callFresh, callUnstreamed:
+	case callFresh:
 		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0 || a.from.Started() && a.mayRepeat()
 		a.unseen = string(a.text) // whitespace after the reasoning, if anything
 	case callOthers:
@@ -221,18 +218,11 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 		a.beginRepeat()
 	case a.from.Started():
 		return nil, Failed("the engine would not take over the answer: %s", told.Message)
-	case a.kind == callFresh && !a.request.Stream: // streaming was our idea, and engines do not stream everything
-		a.begin(callUnstreamed, 0, 0)
 	default:
 		return nil, cause
 	}
 	return a.EngineBody(), nil
 }
 
-// Unstreamed reports whether the engine's present call gives nothing until its end.
-func (a *Answer) Unstreamed() bool { return a.kind == callUnstreamed }
-
-// LastCall reports whether no call can follow the present one, once that has ended with so many tokens and is yet to be read.
-func (a *Answer) LastCall(tokens int) bool {
-	return a.kind == callUnstreamed || a.kind == callOthers || a.kind == callFresh && (a.request.Stream || tokens > 0)
-}
+// LastCall reports whether no call can follow the present one.
+func (a *Answer) LastCall(int) bool { return a.kind == callFresh || a.kind == callOthers }

@@ -20,29 +20,6 @@ func clientFault(err error) bool {
 	return ok && told.ClientFault()
 }
 
-func TestAnEngineThatWillNotStreamIsAskedOnceWithout(t *testing.T) {
-	answer := start(t, parse(t, body(`,"prompt_logprobs":1`)), chat.Progress{})
-	again, err := answer.Next(rejection)
-	require.NoError(t, err)
-	assert.NotContains(t, string(again), "stream")
-	const reply = `{"model":"org/model 8B","choices":[{"message":{"content":"a"},"finish_reason":"stop"}],"prompt_logprobs":[null],"usage":{"completion_tokens":7}}`
-	_, err = answer.Feed([]byte(reply))
-	require.NoError(t, err)
-	out, err := answer.End()
-	require.NoError(t, err)
-	assert.JSONEq(t, reply, string(out.Bytes))
-	assert.Equal(t, 7, answer.Tokens())
-
-	for more, calls := range map[string]int{"": 2, streamed: 1} {
-		answer := start(t, parse(t, body(more)), chat.Progress{})
-		for body := answer.EngineBody(); body != nil; body, err = answer.Next(rejection) {
-			calls--
-		}
-		assert.Zero(t, calls)
-		assert.Equal(t, rejection, err)
-	}
-}
-
 func TestAnEngineThatWillNotContinue(t *testing.T) {
 	request, c := parse(t, body(streamed)), &client{t: t}
 	c.feed(start(t, request, chat.Progress{}), role, thought("x"), text("ab"))

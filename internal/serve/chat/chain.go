@@ -8,7 +8,7 @@ import (
 
 // splitFields keep equal messages from sharing an engine's cache: they choose the weights, salt it, or change the prompt's start.
 var splitFields = []string{
-	"model", "cache_salt", "chat_template", "chat_template_kwargs", "reasoning_effort", "tools", "functions", "documents",
+	"model", "cache_salt", "extra_key", "chat_template", "chat_template_kwargs", "reasoning_effort", "tools", "functions", "documents",
 }
 
 // chainer hashes a prompt into a prefix.Chain as it is read. It counts bytes as the estimate of the prompt's length does.

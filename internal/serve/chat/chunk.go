@@ -43,6 +43,8 @@ type item struct {
 	matched string
 	// bare is set for a completion, whose text has no delta around it.
 	bare bool
+	// message is set if it is a whole message, and not a delta.
+	message bool
 	// beyondText is whether there is output other than reasoning and content.
 	beyondText bool
 	// detailed is whether it describes its tokens.
@@ -131,6 +133,8 @@ func (i *item) parse(choice gjson.Result, choices int) error {
 			i.index = int(value.Int())
 		case "delta":
 			i.parseDelta(value)
+		case "message":
+			i.message = true
 		case "text":
 			i.content, i.bare = i.foundText(value), true
 		case "finish_reason":

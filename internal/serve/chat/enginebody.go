@@ -42,7 +42,7 @@ func (a *Answer) EngineBody() []byte {
 	for _, member := range weights {
 		body = appendMember(body, string(quote(member.Name)), string(quote(member.Value)))
 	}
-	if !a.Unstreamed() {
+	if a.request.Stream {
 		body = appendStreaming(body, top["stream_options"])
 	}
 	// One spelling that every engine reads, so that what was admitted is what runs.
@@ -84,7 +84,7 @@ func (a *Answer) passes(name string, top Fields) bool {
 	case "model", "lora_path", "stream", "stream_options", "n", "n_cmpl", ImpliedSwitchField:
 		return false
 	case "include_reasoning": // hidden here, so that the engine's progress shows
-		return a.Unstreamed()
+		return !a.request.Stream
 	case "stop":
 		return a.kind != callStopTrial
 	case "seed":

@@ -28,9 +28,7 @@ func TestNothingIsTakenFromAnEngineThatNamesAnotherModel(t *testing.T) {
 			asked.Adapter, asked.AdapterNaming = test.adapter, chat.AdapterAfterModel
 			answer, problem := chat.NewAnswer(parse(t, body(more)), asked, chat.Progress{})
 			require.Nil(t, problem)
-			if !answer.Unstreamed() {
-				(&client{t: t}).feed(answer, `{"choices":[]}`)
-			}
+			(&client{t: t}).feed(answer, `{"choices":[]}`)
 			out, err := answer.Feed(fmt.Appendf(nil, `{"model":%q,"choices":[{"delta":{"content":"a"},"finish_reason":"stop"}]}`, test.served))
 			assert.Equal(t, test.taken, err == nil, "%v: %v", test, err)
 			assert.Empty(t, out.Bytes)

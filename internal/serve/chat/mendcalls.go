@@ -22,7 +22,7 @@ func (a *Answer) mendToolCalls(c *chunk) error {
 		if a.settings.NamesNoStop && a.request.Constrained && !blank(item.content) && !slices.Contains(a.proseChoices, item.index) {
 			a.proseChoices = append(a.proseChoices, item.index)
 		}
-		if item.beyondText || a.Unstreamed() {
+		if item.beyondText || a.replied {
 			if err := a.takeToolCalls(c, item); err != nil {
 				return err
 			}
@@ -76,7 +76,7 @@ func (a *Answer) finishCut(c *chunk, of *item) {
 
 // callsPath is where a choice has its calls.
 func (a *Answer) callsPath(of *item) string {
-	if a.Unstreamed() {
+	if a.replied {
 		return strconv.Itoa(of.place) + ".message.tool_calls"
 	}
 	return strconv.Itoa(of.place) + ".delta.tool_calls"
@@ -95,7 +95,7 @@ func (a *Answer) takeToolCalls(c *chunk, from *item) error {
 	pieces, changed := []string{}, false
 	for _, piece := range list.Array() {
 		var mended toolCall
-		opens := a.Unstreamed()
+		opens := a.replied
 		if opens {
 			mended = calls.open(readToolCall(piece))
 		} else {
@@ -121,7 +121,7 @@ func notChosen(name string) error {
 func (a *Answer) rewritePiece(piece gjson.Result, mended toolCall, opens bool) string {
 	raw := piece.Raw
 	set := func(path string, value any) { raw, _ = sjson.Set(raw, path, value) } // the paths are well formed
-	if !a.Unstreamed() && piece.Get("index").Raw != strconv.FormatInt(mended.index, 10) {
+	if !a.replied && piece.Get("index").Raw != strconv.FormatInt(mended.index, 10) {
 		set("index", mended.index)
 	}
 	if piece.Get("id").Str != mended.id {
@@ -189,7 +189,7 @@ func (a *Answer) atCap(index int) bool {
 		before = 0
 	}
 	switch {
-	case a.Unstreamed():
+	case a.replied:
 		tokens /= a.choices
 	case a.choices > 1:
 		tokens = a.byChoice[index-(a.request.Choices-a.choices)]
@@ -202,7 +202,7 @@ func (a *Answer) atCap(index int) bool {
 // giveEmptyArguments completes the call of a tool that takes none. Some parsers stream only its name.
 func (a *Answer) giveEmptyArguments(c *chunk, of *item, place int) {
 	path := a.callsPath(of)
-	if a.Unstreamed() {
+	if a.replied {
 		c.choices, _ = sjson.Set(c.choices, path+"."+strconv.Itoa(place)+".function.arguments", "{}") // the paths are well formed
 		return
 	}

@@ -21,9 +21,6 @@ type pattern struct {
 	completionFrom int
 	// Without counts, their place is the event's end.
 	choices, counts span
-	// text is the JSON string of the last event that fitted. gathered, if set, is what it adds to in an answer that is not streamed.
-	text     string
-	gathered *node
 }
 
 type span struct{ from, to int }
@@ -105,7 +102,7 @@ func (c *chunk) match(data []byte) bool {
 		c.items[0].reasoning = text
 	}
 	grown := len(raw) - (p.item.textTo - p.item.textFrom)
-	p.text, c.completionTokens = raw, completion
+	c.completionTokens = completion
 	c.choices = stringOf(data[p.choices.from : p.choices.to+grown])
 	c.usage.Raw, c.timings.Raw = "", ""
 	c.counts().Raw = stringOf(data[p.counts.from+grown : len(data)-(len(p.event)-p.counts.to)])

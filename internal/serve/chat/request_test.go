@@ -196,6 +196,6 @@ func FuzzParseAgreesWithEncodingJSON(f *testing.F) {
 		require.NoError(t, json.Unmarshal(start(t, request, chat.Progress{}).EngineBody(), &sent))
 		require.Equal(t, settings.Model, sent.Model)
 		require.Equal(t, request.MaxTokens, sent.MaxTokens)
-		require.True(t, sent.Stream)
+		require.Equal(t, request.Stream, sent.Stream)
 	})
 }

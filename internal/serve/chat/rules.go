@@ -12,8 +12,16 @@ const (
 var NoModeration = fields.Reject("needs a moderation service, and Ebbgate has none")
 
 // These are the engines' own APIs, so a field is carried as it came, and so is one that is not listed.
-// Only what engines would accept and then ignore is rejected.
+// Only what engines would accept and then ignore is rejected, and what would let a client direct an engine's network.
 var (
+	// These name a host or a rank to fetch KV memory from, or have the engine keep some for another.
+	// vLLM also reads the first two in vllm_xargs. Then come SGLang's and TensorRT-LLM's.
+	transferRules = fields.Each(fields.Reject("directs the engine's own networking, which clients may not do", "{}"),
+		"kv_transfer_params", "ec_transfer_params",
+		"bootstrap_host", "bootstrap_port", "bootstrap_room", "bootstrap_pair_key", "disagg_prefill_dp_rank",
+		"routed_dp_rank", "data_parallel_rank", "disaggregated_params")
+	engineRules = fields.Members{"vllm_xargs": fields.Object(transferRules).AndOthers()}
+
 	samplingRules = fields.Each(fields.Any, "model", "max_tokens", "n", "seed", "stop", "stream", "stream_options", "user",
 		"temperature", "top_p", "frequency_penalty", "presence_penalty", "logit_bias", "logprobs")
 
@@ -32,7 +40,7 @@ var (
 		}).AndOthers()
 
 	rules = [...]fields.Rule{
-		Chat: fields.Object(samplingRules,
+		Chat: fields.Object(samplingRules, transferRules, engineRules,
 			fields.Each(fields.Any, "max_completion_tokens", "top_logprobs", "reasoning_effort", "verbosity", "response_format",
 				"tools", "tool_choice", "parallel_tool_calls", "audio", "modalities", "prediction", "metadata", "store", "service_tier",
 				"safety_identifier", "prompt_cache_key", "prompt_cache_options", "prompt_cache_retention"),
@@ -40,8 +48,9 @@ var (
 				"messages": fields.List(chatMessage).Needed(), "functions": oldFunctions, "function_call": oldFunctions,
 				"web_search_options": fields.Reject(NeedsHosting), "moderation": NoModeration,
 			}).AndOthers(),
-		Completions: fields.Object(samplingRules, fields.Each(fields.Any, "prompt", "suffix", "echo", "best_of")).AndOthers(),
-		Embeddings:  fields.Object(fields.Each(fields.Any, "model", "input", "dimensions", "encoding_format", "user")).AndOthers(),
+		Completions: fields.Object(samplingRules, transferRules, engineRules,
+			fields.Each(fields.Any, "prompt", "suffix", "echo", "best_of")).AndOthers(),
+		Embeddings: fields.Object(transferRules, fields.Each(fields.Any, "model", "input", "dimensions", "encoding_format", "user")).AndOthers(),
 	}
 )
 

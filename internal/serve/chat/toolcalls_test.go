@@ -165,7 +165,6 @@ func TestEachChoicesCallsAreJudgedByItsOwnCount(t *testing.T) {
 
 func TestCallsInAReplyThatWasNotStreamedAreMendedToo(t *testing.T) {
 	answer := start(t, parse(t, body(fourTools+`,"logprobs":true`)), chat.Progress{})
-	require.True(t, answer.Unstreamed())
 	_, err := answer.Feed([]byte(`{"choices":[{"finish_reason":"tool_calls","message":{"tool_calls":[
 		{"id":"a","function":{"name":"now"}},{"id":"a","function":{"name":"get","arguments":"{\"a"}}]}}]}`))
 	require.NoError(t, err)

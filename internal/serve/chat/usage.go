@@ -87,7 +87,7 @@ func (a *Answer) count(c *chunk) int {
 	}
 	closes := len(c.items) == 0 || slices.ContainsFunc(c.items, func(i item) bool { return i.finishes })
 	switch {
-	case counted && (a.choices == 1 || a.Unstreamed()):
+	case counted && (a.choices == 1 || a.replied):
 		a.tokensHere = completion
 	case counted && len(c.items) == 0:
 		// vLLM closes with one total for all choices, llama.cpp with one for each.
@@ -160,7 +160,7 @@ func (a *Answer) firstChoiceReasoning() int { return a.reasoningTokens() - a.oth
 // countPrompts returns the count of several prompts so far. A choice's chunk counts only its own prompt.
 func (a *Answer) countPrompts(c *chunk, prompt int) int {
 	switch {
-	case len(c.items) == 0 || a.Unstreamed():
+	case len(c.items) == 0 || a.replied:
 		return prompt
 	case c.items[0].finishes && c.items[0].index%(a.request.Choices/a.request.prompts) == 0:
 		return a.enginePrompt + prompt

@@ -102,6 +102,14 @@ func (t *Translator) ErrorBody(err *chat.Error) []byte {
 	return append(encode(nil, t.dialect.errorBody(err)), '\n')
 }
 
+// namingEffort rewords an engine's rejection of chat's reasoning_effort, which the client knows as field. Engines differ in their levels.
+func namingEffort(err *chat.Error, field string) *chat.Error {
+	if !err.ClientFault() || !strings.Contains(err.Param+err.Message, "reasoning_effort") {
+		return err
+	}
+	return chat.Invalid(field, "%s is a level that this model's engine does not have: use low, medium or high, or leave it out", field)
+}
+
 // WriteError sends err as the whole response, in the words of the API at path.
 func WriteError(w http.ResponseWriter, path string, err *chat.Error) {
 	translator := For(path)

@@ -37,7 +37,7 @@ var errorTypes = map[int]string{
 }
 
 func (*messages) errorBody(err *chat.Error) any {
-	kind, message := "invalid_request_error", err.Message
+	kind, message := "invalid_request_error", namingEffort(err, "output_config.effort").Message
 	if err.Status >= http.StatusInternalServerError {
 		kind = "api_error"
 	}

@@ -80,7 +80,9 @@ func (d *responses) form(b *block) *form {
 	return reasoningForm
 }
 
-func (*responses) errorBody(err *chat.Error) any { return json.RawMessage(err.JSON()) }
+func (*responses) errorBody(err *chat.Error) any {
+	return json.RawMessage(namingEffort(err, "reasoning.effort").JSON())
+}
 
 // fits is true of any arguments to a function, since the API gives them as text and the client sees what is wrong.
 func (*responses) fits(call *block) bool {

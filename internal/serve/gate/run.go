@@ -46,8 +46,6 @@ type run struct {
 	eventS   float64
 	readers  []*reader
 	tokens   int
-	// whole is set if the client gets the answer in one piece.
-	whole bool
 	// unheard is set if events have been taken that the state machine has not been told of. heardTokens is what it knows.
 	unheard     bool
 	heardTokens int
@@ -88,12 +86,8 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 		r.end(fleet.CauseRejected)
 	} else {
 		work := core.Work{MayPause: request.MayPause, Media: request.MediaTokens > 0, StopBytes: request.LongestStop(), Silences: commit.Silences}
-		r.step(func(now core.Now) {
-			r.in.state.Commit(now, &r.state, work)
-			if answer.Unstreamed() && commit.Endpoint != chat.Embeddings { // those are all prefill
-				r.state.Withhold()
-			}
-		})
+		work.Unstreamed = !request.Stream && commit.Endpoint != chat.Embeddings // those are all prefill
+		r.step(func(now core.Now) { r.in.state.Commit(now, &r.state, work) })
 	}
 	if r.ended {
 		r.deliver(rd, nil)
@@ -107,8 +101,6 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	}
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
 	call.MaxReplyBytes = r.in.gate.memory.maxReplyBytes
-	r.whole = !request.Stream
-	call.HangUp = r.whole && commit.Endpoint != chat.Embeddings
 	go r.work(ctx, call)
 	return rd
 }
@@ -158,12 +150,7 @@ func (r *run) next(cause error) ([]byte, error) {
 	if body == nil {
 		return nil, err
 	}
-	r.in.update(func(core.Now) {
-		r.state.NextCall()
-		if r.answer.Unstreamed() {
-			r.state.Withhold()
-		}
-	})
+	r.in.update(func(core.Now) { r.state.NextCall() })
 	return body, err
 }
 
@@ -301,8 +288,6 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 		return 0, false
 	}
 	switch {
-	case r.whole:
-		return r.state.WholeSweeps(nowS), false
 	case in.gate.NoJoin:
 		return 0, false
 	case !pressed && r.state.Eager(nowS):

@@ -51,9 +51,11 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 		return body, nil
 	}
 	request := gjson.ParseBytes(body)
-	if !request.Get("stream").Bool() || request.Get("n").Int() > 1 || request.Get("logprobs").Bool() {
+	if request.Get("n").Int() > 1 || request.Get("logprobs").Bool() {
 		return body, nil
 	}
+	// Only a stream can be ended at the string. llama.cpp has one parser for both modes, so the answer is the same.
+	body, _ = sjson.SetBytes(body, "stream", true)
 	stops = newStopFinder(request)
 	stops.markupStops = e.sortMarkup(ctx, stops.stops, request)
 	if len(stops.kept) > 0 {

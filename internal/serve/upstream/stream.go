@@ -38,8 +38,6 @@ type Call struct {
 	Body []byte
 	// MaxReplyBytes, if set, bounds a reply that is one body, in place of chat.MaxAnswerBytes.
 	MaxReplyBytes int
-	// HangUp asks the engine to close the connection after the answer, which wakes Watch even while the stream is muted.
-	HangUp bool
 }
 
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
@@ -58,9 +56,6 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 	if call.RequestID != "" {
 		// vLLM names its run after this, and clients may reuse an ID.
 		header.Set("X-Request-Id", call.RequestID+"."+strconv.FormatUint(e.runs.Add(1), 10))
-	}
-	if call.HangUp {
-		header.Set("Connection", "close")
 	}
 	response, err := e.send(ctx, http.MethodPost, call.Endpoint.Path(), header, text) //nolint:bodyclose // Close does
 	if err != nil {

@@ -127,6 +127,7 @@ func stepped(t *testing.T, secure bool, call Call) (stream *Stream, texts chan<-
 			w.(http.Flusher).Flush()
 		}
 	}))
+	server.Config.SetKeepAlivesEnabled(false) // only a close wakes a muted stream at its end
 	if secure {
 		server.StartTLS()
 	} else {
@@ -179,7 +180,7 @@ func TestAMutedStreamWakesOnlyForAFloodOrItsEnd(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux mutes")
 	}
-	stream, texts := stepped(t, false, Call{HangUp: true})
+	stream, texts := stepped(t, false, Call{})
 	var bytesSeen atomic.Int64
 	ended := make(chan error)
 	stream.Mute(true)

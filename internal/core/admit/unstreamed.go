@@ -1,0 +1,106 @@
+package admit
+
+import "slices"
+
+// An engine shows nothing of a request that is not streamed until its reply. The account follows such a request by the
+// profile: its prompt is read in its turn, and it then gains a token at each step. An engine's own count of its tokens
+// corrects that at each scrape, and shows the engine's speed. On an engine with no such count, the time that a reply
+// took shows the speed. The reply gives the request's length, and says whether it was late.
+
+// witnessTokens are enough for the time of a reply to be mostly steps, and not the work of the engine's server.
+const witnessTokens = 32
+
+// Unstreamed says that a request which has just been committed will give all its tokens at once, at its end.
+func (a *Account) Unstreamed(nowS float64, t *Ticket) {
+	t.unstreamed = true
+	t.MayWithhold()
+	if t.doubtful || t.media { // the profile does not say how long its prompt takes, so it is treated as any silent request
+		return
+	}
+	o := &a.observer
+	readS := o.backlogS + o.slowdown*(t.owed.s-float64(t.likelyS)+float64(t.riskS))
+	t.prefilledByS = nowS + readS + (1+readS/o.slowdown/a.fullStepS())*o.slowedStepS()
+	if n := len(a.unstreamed); n > 0 {
+		t.prefilledByS = max(t.prefilledByS, a.unstreamed[n-1].prefilledByS)
+	}
+	a.unstreamed = append(a.unstreamed, t)
+}
+
+// Decodes reports whether the request's prompt has been read, or is presumed to have been.
+func (t *Ticket) Decodes() bool { return t.stage == decoding }
+
+// presumeRead takes the prompts that are due by nowS to have been read. It must come before the observer is advanced
+// to nowS, since steps are counted as slower for as long as a prompt is owed.
+func (a *Account) presumeRead(nowS float64) {
+	for len(a.unstreamed) > 0 && a.unstreamed[0].prefilledByS <= nowS {
+		t := a.unstreamed[0]
+		a.unstreamed = a.unstreamed[1:]
+		if t.stage == prefilling {
+			a.presumeFirstToken(t.prefilledByS, t)
+		}
+	}
+}
+
+func (a *Account) presumeFirstToken(atS float64, t *Ticket) {
+	a.beginDecoding(atS, t)
+	t.silent, t.firstS, t.lastS = true, atS, atS
+	t.firstStep, t.seen.decodeS = a.observer.clocks.steps, a.observer.clocks.decodeS
+	a.advanceTicket(t, 0, 1)
+}
+
+// engineCount is the engine's count of the tokens that it has made, and how the observer stood when that was read.
+type engineCount struct {
+	tokens         int
+	atS, dueTokens float64
+	clocks         clocks
+	// usedS is when a count last corrected the account.
+	usedS float64
+}
+
+// Generated takes the engine's running count of all its tokens.
+func (a *Account) Generated(nowS float64, tokens int) {
+	const leastS, mostS = 0.5, 3.0 // a step is little of the first, and the second spans a failed scrape
+	o, last := &a.observer, a.count
+	if nowS < last.atS+leastS || !slices.ContainsFunc(a.tickets, func(t *Ticket) bool { return t.unstreamed }) {
+		return
+	}
+	a.presume(nowS)
+	a.count = engineCount{tokens: tokens, atS: nowS, dueTokens: o.dueTokens, clocks: o.clocks, usedS: last.usedS}
+	made, due := float64(tokens-last.tokens), o.dueTokens-last.dueTokens
+	// The count would also have others' tokens, and lack those of a choice that has ended.
+	blurred := a.foreign.requests > 0 || a.sequences > len(a.tickets)
+	if blurred || nowS > last.atS+mostS || made < 0 || due < witnessTokens {
+		return
+	}
+	a.count.usedS = nowS
+	pace := min(made/due, o.slowdown/minSlowdown)
+	for _, t := range a.tickets {
+		if !t.unstreamed || t.stage != decoding {
+			continue
+		}
+		steps := o.clocks.steps - max(last.clocks.steps, t.firstStep)
+		a.advanceTicket(t, 0, float64(t.unseenSteps)+(pace-1)*steps)
+		t.countedSteps = min(t.countedSteps+float32(pace*steps), t.unseenSteps)
+		if pace > 0 { // an engine that has stopped is not slow
+			busyS := o.clocks.busyS - max(last.clocks.busyS, t.seen.busyS)
+			o.busyS, o.modelS = o.busyS+busyS, o.modelS+busyS*pace/o.slowdown
+		}
+	}
+}
+
+// replied takes all the tokens of a request that was not streamed.
+func (a *Account) replied(nowS float64, t *Ticket, count int) {
+	o := &a.observer
+	if t.stage == prefilling { // it was quicker than the profile, or its prompt was in doubt
+		a.presumeFirstToken(max(nowS-float64(count/int(t.sequences))*o.slowedStepS(), t.outset.atS), t)
+	} else if count >= witnessTokens && t.sequences == 1 && t.firstS > 0 && !t.spansPause && a.count.usedS < t.firstS {
+		o.book(t, count)
+	}
+	if t.firstS == 0 {
+		t.firstS = t.lastS
+	}
+	a.advanceTicket(t, count, 0)
+	t.unstreamed, t.silent, t.overS, t.countedSteps = false, false, 0, 0
+	t.lastS, t.seen = nowS, o.clocks
+	t.late = nowS > t.firstDueS+float64(t.tokens/t.sequences)*t.perTokenS
+}

@@ -1,0 +1,45 @@
+package chat
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidwall/sjson"
+)
+
+// A client that does not stream gets the reply that its engine gives to the same request. Engines parse tool calls and
+// reasoning with other code when they stream, so a reply that is put together from a stream can differ from that one.
+
+// isReply reports whether an event is the whole answer, and not a chunk of it.
+func (a *Answer) isReply(c *chunk) bool {
+	if a.request.Stream || a.request.Endpoint == Embeddings {
+		return !a.request.Stream
+	}
+	if a.whole.isObject || len(c.items) == 0 { // chunks have come, or this one has only counts
+		return false
+	}
+	open := slices.ContainsFunc(c.items, func(i item) bool { return !i.finishes })
+	return c.items[0].message || c.items[0].bare && c.counted && !open && len(c.items) == a.choices
+}
+
+// takeReply ends the answer with the engine's body.
+func (a *Answer) takeReply(c *chunk, data []byte) error {
+	a.replied = true
+	a.out.Tokens = a.count(c)
+	if a.request.Endpoint == Embeddings {
+		if err := a.request.checkDimensions(data); err != nil {
+			return err
+		}
+		a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the path is well formed, and the result a copy
+	} else {
+		if err := a.mendToolCalls(c); err != nil {
+			return err
+		}
+		head := bytes.Replace(a.head, []byte(`"chat.completion.chunk"`), []byte(`"chat.completion"`), 1)
+		body := append(make([]byte, 0, len(data)+len(head)), head...)
+		body = append(appendMember(body, `"choices"`, c.choices), c.extra...)
+		a.body = append(a.appendUsage(body), '}', '\n')
+	}
+	a.unfinished, a.chunk, a.over = 0, chunk{}, true
+	return nil
+}
