@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/control/keygroup"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -26,6 +27,8 @@ type Hub struct {
 	*holder
 	// Enrol, if set before Serve, answers callers that want a certificate.
 	Enrol func(context.Context, *tls.Conn)
+	// Keys, if set before Serve, takes the connections of routers that ask for keygroup.Protocol.
+	Keys func(context.Context, net.Conn)
 	// Arbitration, if set before Serve, lets routers ask this controller about idempotency keys.
 	Arbitration Arbitration
 
@@ -90,6 +93,9 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	cores := runtime.GOMAXPROCS(0)
 	if h.Arbitration.Serve != nil {
 		config.NextProtos = []string{h.Arbitration.Protocol}
+	}
+	if h.Keys != nil {
+		config.NextProtos = append(config.NextProtos, keygroup.Protocol)
 	}
 	if h.Enrol != nil {
 		config = h.Identity.WithEnrolment(config)

@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
+	"github.com/ebbgate/ebbgate/internal/control/keygroup"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -62,6 +63,12 @@ func (h *Hub) servePeer(ctx context.Context, queued *queuedConn, config *tls.Con
 		return
 	}
 	guest.Leave()
+	if state := conn.ConnectionState(); state.NegotiatedProtocol == keygroup.Protocol {
+		if pki.PeerOf(state).Role == pki.Router && conn.SetDeadline(time.Time{}) == nil {
+			h.Keys(ctx, conn)
+		}
+		return
+	}
 	if state := conn.ConnectionState(); state.NegotiatedProtocol != "" {
 		if pki.PeerOf(state).Role == pki.Router && conn.SetDeadline(time.Time{}) == nil {
 			h.Arbitration.Serve(conn)

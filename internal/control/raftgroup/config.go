@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -35,8 +36,10 @@ type Config struct {
 	ProbePeriod time.Duration
 
 	// Tests set these. Unguarded joins without a floor. DiskFault runs before each write, and may delay or fail it.
+	// Sync takes the place of each sync of the log and its directory.
 	Unguarded bool
 	DiskFault func() error
+	Sync      func(*os.File) error
 }
 
 // Group says what the members replicate. Its functions are optional.
@@ -99,6 +102,9 @@ type settings struct {
 
 func newSettings(cfg Config, group Group) settings {
 	cfg.Members = slices.Compact(slices.Sorted(slices.Values(cfg.Members)))
+	if cfg.Sync == nil {
+		cfg.Sync = (*os.File).Sync
+	}
 	return settings{cfg, group}
 }
 

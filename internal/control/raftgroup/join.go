@@ -67,12 +67,29 @@ func (p *position) raiseTo(other position) {
 	}
 }
 
+// lossError says that no wait will help: the member's data is not of a history that a quorum still has.
+type lossError string
+
+func (e lossError) Error() string { return string(e) }
+
+// Lost reports whether the member holds data that can never be used again without a recovery, because it is of another
+// generation, or because most members have lost theirs. A group whose data is expendable empties such a member.
+func (m *Member) Lost(ctx context.Context) bool {
+	own := m.answer(ctx, kindPosition)
+	if m.Leader() != "" || own.blank() && !own.Mending {
+		return false
+	}
+	_, err := floorOf(m.cfg, m.askOthers(ctx, own))
+	_, lost := errors.AsType[lossError](err)
+	return lost
+}
+
 // floorOf returns a member's floor from the positions heard since it started,
 // its own included, or says what it must wait for.
 func floorOf(cfg settings, heard map[string]position) (position, error) {
 	floor := position{Generation: siteGeneration(cfg, heard)}
 	if why := heard[cfg.Name].foreign(cfg.Noun, floor.Generation); why != "" {
-		return floor, fmt.Errorf("%s %s", cfg.Name, why)
+		return floor, lossError(cfg.Name + " " + why)
 	}
 	var silent []string
 	var blanks int
@@ -106,10 +123,10 @@ func floorOf(cfg settings, heard map[string]position) (position, error) {
 			strings.Join(silent, ", "))
 	case blanks < cfg.quorum() || recovered:
 	case len(mending) > 0:
-		return floor, fmt.Errorf("the data of %s was damaged, so commands may be missing from most controllers: "+
-			"run `ebbgate recover` on one whose data is whole, or on a backup", strings.Join(mending, ", "))
+		return floor, lossError("the data of " + strings.Join(mending, ", ") + " was damaged, so commands may be missing from most controllers: " +
+			"run `ebbgate recover` on one whose data is whole, or on a backup")
 	case floor.Last.Index > 1:
-		return floor, errors.New("most controllers have lost their data, and commands may be missing: run `ebbgate recover` on one that has not")
+		return floor, lossError("most controllers have lost their data, and commands may be missing: run `ebbgate recover` on one that has not")
 	}
 	return floor, nil
 }
@@ -182,6 +199,7 @@ func (m *Member) findFloor(ctx context.Context) (position, error) {
 	if first := m.cfg.Members[0]; first != m.cfg.Name {
 		return floor, fmt.Errorf("waiting for %s to begin the %s", first, m.cfg.Noun)
 	}
+	m.founded.Store(true)
 	floor.Generation = GenerationAt(m.cfg.Clock.UTC())
 	if m.cfg.FirstGeneration != nil {
 		floor.Generation = m.cfg.FirstGeneration()

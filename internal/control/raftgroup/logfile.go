@@ -113,6 +113,7 @@ type logFile struct {
 	path string
 	// format is the one that it writes, and the latest that it reads.
 	format uint64
+	sync   func(*os.File) error
 
 	// writing guards header, and is held for a whole write, so that readers do not wait for the disk.
 	writing sync.Mutex
@@ -175,7 +176,7 @@ func (f *logFile) append(next change) error {
 		if _, err := file.WriteAt(data, offset); err != nil {
 			return err
 		}
-		return file.Sync()
+		return f.sync(file)
 	}
 	header := f.header.with(f.format, encoded)
 	err = put(encoded, int64(logHeaderBytes)+f.header.Bytes)
@@ -196,7 +197,7 @@ func (f *logFile) replace() error {
 	if err := renameio.WriteFile(f.path, append(header.encode(), encoded...), 0o600, renameio.WithTempDir(dir)); err != nil {
 		return err
 	}
-	if err := syncDir(dir); err != nil {
+	if err := syncDirWith(f.sync, dir); err != nil {
 		return err
 	}
 	f.header = header

@@ -38,6 +38,7 @@ type Member struct {
 	joined  atomic.Pointer[joined]
 	waiting atomic.Pointer[error]
 	lead    atomic.Pointer[Lead]
+	founded atomic.Bool
 
 	life      context.Context
 	stop      context.CancelFunc
@@ -125,6 +126,9 @@ func (m *Member) Generation() uint64 {
 	}
 	return 0
 }
+
+// Founded reports whether this process began the group's history, because it found every member blank.
+func (m *Member) Founded() bool { return m.founded.Load() }
 
 // Ready says why the member is of no use to the cluster yet, or returns nil.
 func (m *Member) Ready() error {

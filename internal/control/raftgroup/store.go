@@ -59,7 +59,7 @@ func lockStore(cfg settings) (*store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", cfg.Dir, err)
 	}
-	s := &store{logFile: &logFile{path: filepath.Join(cfg.Dir, cfg.logName()), format: cfg.Format}, cfg: cfg, lock: lock, suspected: make(chan struct{}, 1)}
+	s := &store{logFile: &logFile{path: filepath.Join(cfg.Dir, cfg.logName()), format: cfg.Format, sync: cfg.Sync}, cfg: cfg, lock: lock, suspected: make(chan struct{}, 1)}
 	s.snapshots, err = openSnapshots(cfg.Config, s.logFile, s.suspect)
 	// The directory's name must be as durable as its contents.
 	err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir))))
@@ -153,12 +153,14 @@ func (s *store) open() error {
 	return nil
 }
 
-func syncDir(path string) error {
+func syncDir(path string) error { return syncDirWith((*os.File).Sync, path) }
+
+func syncDirWith(sync func(*os.File) error, path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(sync(dir), dir.Close())
 }
 
 // StoreLogs stores entries, or remembers why it cannot.

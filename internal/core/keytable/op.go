@@ -9,6 +9,8 @@ const (
 	RenewS = 60
 	// MaxPlaceBytes bounds a Place.
 	MaxPlaceBytes = 1024
+	// MaxPlaces bounds the distinct places in a table, and is far above the gates and models that a site has within LeaseS.
+	MaxPlaces = 1 << 16
 )
 
 // Key is a hash of an idempotency key and the API key that sent it.
@@ -87,7 +89,7 @@ const (
 	Absent
 	// Closed refuses every Op while the table may lack a record that has not lapsed.
 	Closed
-	// Full refuses a Claim because the table, or the tenant's share of it, has no room.
+	// Full refuses a Claim because the table, or the tenant's share of it, has no room. It also refuses a Place beyond MaxPlaces.
 	Full
 	// Invalid refuses an Op that no router should send.
 	Invalid
@@ -123,6 +125,7 @@ type Result struct {
 	OpensInS uint32
 }
 
-func (op *Op) valid() bool {
+// Valid reports whether the table would look at the Op.
+func (op *Op) Valid() bool {
 	return op.Verb < verbs && len(op.Place) <= MaxPlaceBytes && (op.Run != 0 || op.Verb == Lookup)
 }

@@ -83,6 +83,14 @@ type places struct {
 
 func newPlaces() places { return places{index: map[Place]placeID{}} }
 
+func (p *places) hasRoomFor(place Place) bool {
+	if len(p.index) < MaxPlaces {
+		return true
+	}
+	_, found := p.index[place]
+	return found
+}
+
 func (p *places) add(place Place) placeID {
 	id, found := p.index[place]
 	if !found {

@@ -22,6 +22,7 @@ type Table struct {
 	// now counts ticks. The table is closed while now < opens.
 	now, opens uint32
 	capacity   int
+	finishes   uint64
 
 	rows    rows
 	places  places
@@ -41,13 +42,19 @@ func New() *Table {
 func (t *Table) Open() { t.opens = t.now }
 
 // Close makes the table refuse everything for the next KeepS. It keeps its records.
-func (t *Table) Close() { t.opens = t.now + keepTicks }
+func (t *Table) Close() { t.CloseFor(KeepS) }
+
+// CloseFor is Close for some seconds. It never brings the opening forward.
+func (t *Table) CloseFor(seconds uint32) { t.opens = max(t.opens, t.now+seconds+1) }
+
+// Finishes counts the Finish operations that have been Done. A table that has fewer than it once had has lost some.
+func (t *Table) Finishes() uint64 { return t.finishes }
 
 // OpensInS is 0 if the table is open, and otherwise the number of ticks until it opens.
 func (t *Table) OpensInS() uint32 { return max(t.opens, t.now) - t.now }
 
-// SetCapacity sets the most records that Claims may add up to. It drops none.
-func (t *Table) SetCapacity(records int) { t.capacity = records }
+// SetCapacity sets the most records that Claims may add up to, which is at most DefaultCapacity. It drops none.
+func (t *Table) SetCapacity(records int) { t.capacity = min(records, DefaultCapacity) }
 
 // Capacity is the most records that the table takes.
 func (t *Table) Capacity() int { return t.capacity }
@@ -69,11 +76,14 @@ func (t *Table) Tick() {
 
 // Apply carries out an Op.
 func (t *Table) Apply(op *Op) Result {
-	if !op.valid() {
+	if !op.Valid() {
 		return Result{Outcome: Invalid}
 	}
 	if waitS := t.OpensInS(); waitS > 0 {
 		return Result{Outcome: Closed, OpensInS: waitS}
+	}
+	if op.Place != "" && !t.places.hasRoomFor(op.Place) {
+		return Result{Outcome: Full}
 	}
 	at, found := t.rows.index[op.Key]
 	switch {
@@ -123,6 +133,7 @@ func (t *Table) update(at slot, op *Op) {
 	case op.Verb == Finish:
 		r.setBy(finisher(r, op.Try))
 		r.finished = true
+		t.finishes++
 		if !r.confirmed {
 			t.lapseIn(at, keepTicks)
 		}

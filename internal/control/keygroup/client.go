@@ -1,0 +1,295 @@
+package keygroup
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+)
+
+const (
+	redialPause = 200 * time.Millisecond
+	// An operation that nobody waits for goes with the next that somebody does, or after flushPeriod.
+	// It is dropped after sendPatience, or if mostWaiting are waiting already.
+	flushPeriod, sendPatience = 50 * time.Millisecond, 10 * time.Second
+	mostWaiting               = 1 << 16
+)
+
+// ClientOptions describe a client.
+type ClientOptions struct {
+	// Addresses are the voting controllers'.
+	Addresses []string
+	Dial      func(ctx context.Context, address string) (net.Conn, error)
+	Clock     clock.Clock
+	Log       *slog.Logger
+}
+
+var errNoTable = errors.New("it keeps no key table: it is a relay, or runs an earlier release")
+
+// DialTLS returns a Dial that reaches the table at a controller's feed address.
+func DialTLS(identity *pki.Identity, dialer *net.Dialer) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		config := identity.ClientConfigForAny(pki.Controller)
+		config.NextProtos = []string{Protocol}
+		conn, err := (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, "tcp", address)
+		if secured, ok := conn.(*tls.Conn); ok && secured.ConnectionState().NegotiatedProtocol != Protocol {
+			socket.HangUp(conn)
+			return nil, errNoTable
+		}
+		return conn, err
+	}
+}
+
+// Client is a router's way to the table. It is safe for concurrent use.
+//
+// Invariant: each call that has no result and has not been given up is either in waiting, or in one request of the chosen link.
+type Client struct {
+	ClientOptions
+
+	mu      sync.Mutex
+	links   []*link
+	chosen  *link
+	waiting []*call
+	// seen is the last mark from a leader that had this client's earlier one, and seenAtS its time.
+	seen    mark
+	seenAtS float64
+}
+
+type call struct {
+	op keytable.Op
+	// Do sets life and result, which has room for one. Send sets until.
+	life   context.Context
+	result chan keytable.Result
+	until  time.Time
+}
+
+func (c *call) givenUp(now time.Time) bool {
+	if c.life == nil {
+		return now.After(c.until)
+	}
+	return c.life.Err() != nil
+}
+
+// link is a connection to one controller. The client's lock guards it.
+type link struct {
+	// wake tells its writer that there may be something to send.
+	wake chan struct{}
+	// said is the controller's last mark.
+	said mark
+	// requests has the calls of each unanswered request since the link was last chosen. They have ids up to lastID.
+	requests map[uint64][]*call
+	lastID   uint64
+	// Once it is chosen, the link sends the client's mark at once, even with no operations. It is then greeted, and witnessed once it has a reply.
+	greeted, witnessed bool
+}
+
+// NewClient returns a client that reaches nobody until Run.
+func NewClient(options ClientOptions) *Client { return &Client{ClientOptions: options} }
+
+// Run keeps a connection to every controller until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, address := range c.Addresses {
+		running.Go(func() { c.keepLink(ctx, address) })
+	}
+	for pause(ctx, flushPeriod) {
+		now := time.Now()
+		c.mu.Lock()
+		c.waiting = slices.DeleteFunc(c.waiting, func(waiting *call) bool { return waiting.givenUp(now) })
+		c.flush()
+		c.mu.Unlock()
+	}
+}
+
+// Do returns the table's answer, or Unknown if ctx ends first. Until then it sends the operation again to each new leader.
+func (c *Client) Do(ctx context.Context, op keytable.Op) keytable.Result {
+	if !op.Valid() {
+		return keytable.Result{Outcome: keytable.Invalid}
+	}
+	own := &call{op: op, life: ctx, result: make(chan keytable.Result, 1)}
+	c.mu.Lock()
+	c.waiting = append(c.waiting, own)
+	c.flush()
+	c.mu.Unlock()
+	select {
+	case result := <-own.result:
+		return result
+	case <-ctx.Done():
+		return keytable.Result{Outcome: keytable.Unknown}
+	}
+}
+
+// Send is Do for an operation whose loss is safe. It does not wait.
+func (c *Client) Send(op keytable.Op) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if op.Valid() && len(c.waiting) < mostWaiting {
+		c.waiting = append(c.waiting, &call{op: op, until: time.Now().Add(sendPatience)})
+	}
+}
+
+// Available reports whether a controller says that it leads the table.
+func (c *Client) Available() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.chosen != nil
+}
+
+// flush wakes the chosen link if it has work. The caller holds the lock.
+func (c *Client) flush() {
+	if l := c.chosen; l != nil && len(l.requests) < window && (len(c.waiting) > 0 || !l.greeted) {
+		signal(l.wake)
+	}
+}
+
+// choose takes the latest leader, and takes back what the last one has not answered. The caller holds the lock.
+func (c *Client) choose() {
+	var best *link
+	for _, l := range c.links {
+		if l.said.leads() && (best == nil || l.said.compare(best.said) > 0) {
+			best = l
+		}
+	}
+	if best != c.chosen {
+		c.takeBack()
+		c.chosen = best
+	}
+	c.flush()
+}
+
+func (c *Client) takeBack() {
+	if l := c.chosen; l != nil {
+		for _, calls := range l.requests {
+			c.waiting = append(calls, c.waiting...)
+		}
+		clear(l.requests)
+		l.greeted, l.witnessed = false, false
+	}
+}
+
+func (c *Client) keepLink(ctx context.Context, address string) {
+	for wait := time.Duration(0); pause(ctx, wait); {
+		dialing, cancel := context.WithTimeout(ctx, silence)
+		conn, err := c.Dial(dialing, address)
+		cancel()
+		_, unreachable := errors.AsType[*net.OpError](err)
+		if wait = redialPause; err == nil {
+			err = c.use(ctx, conn)
+		} else if !unreachable || errors.Is(err, errNoTable) {
+			wait = silence // Each handshake that fails costs the other end CPU.
+		}
+		c.Log.Debug("no connection to the key table", "address", address, "error", err)
+	}
+}
+
+func (c *Client) use(ctx context.Context, conn net.Conn) error {
+	l := &link{wake: make(chan struct{}, 1), requests: map[uint64][]*call{}}
+	c.mu.Lock()
+	c.links = append(c.links, l)
+	c.mu.Unlock()
+	ctx, end := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { socket.HangUp(conn) })
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		defer end()
+		c.write(ctx, l, conn)
+	})
+	err := c.read(l, conn)
+	end()
+	writing.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+	c.choose()
+	return err
+}
+
+func (c *Client) write(ctx context.Context, l *link, conn net.Conn) {
+	for frame := []byte(nil); ; {
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+		if frame = c.nextRequest(l, frame[:0]); len(frame) > 0 {
+			if _, err := conn.Write(frame); err != nil {
+				return
+			}
+		}
+	}
+}
+
+// nextRequest appends a request of the waiting calls, if the link is to send one.
+func (c *Client) nextRequest(l *link, frame []byte) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l != c.chosen || len(l.requests) >= window || l.greeted && len(c.waiting) == 0 {
+		return frame
+	}
+	if c.Clock.NowS() > c.seenAtS+keytable.KeepS {
+		c.seen = mark{} // The answers that it stood for have lapsed.
+	}
+	now, count := time.Now(), min(len(c.waiting), requestOps)
+	calls := slices.DeleteFunc(c.waiting[:count:count], func(waiting *call) bool { return waiting.givenUp(now) })
+	l.lastID, l.greeted = l.lastID+1, true
+	l.requests[l.lastID], c.waiting = calls, c.waiting[count:]
+	frame = startFrame(frame, header{l.lastID, c.seen})
+	for _, sent := range calls {
+		frame = keytable.AppendOp(frame, &sent.op)
+	}
+	c.flush()
+	return endFrame(frame)
+}
+
+func (c *Client) read(l *link, conn net.Conn) (err error) {
+	var h header
+	var payload []byte
+	var results []keytable.Result
+	for from := bufio.NewReader(conn); err == nil; {
+		_ = conn.SetReadDeadline(time.Now().Add(silence)) // It fails only on a closed connection, as the read then does.
+		if h, payload, err = readFrame(from, payload); err == nil {
+			results, err = keytable.DecodeResults(results[:0], payload)
+		}
+		if err == nil {
+			err = c.hear(l, h, results)
+		}
+	}
+	return err
+}
+
+// hear takes a status or a reply.
+func (c *Client) hear(l *link, h header, results []keytable.Result) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if calls, asked := l.requests[h.ID]; asked && h.Mark.leads() {
+		if len(calls) != len(results) {
+			return keytable.ErrMalformed
+		}
+		for i, answered := range calls {
+			if answered.result != nil {
+				answered.result <- results[i]
+			}
+		}
+		delete(l.requests, h.ID)
+		l.witnessed = true
+	}
+	if l == c.chosen && h.Mark.Spell != l.said.Spell {
+		c.takeBack()
+	}
+	if l.said = h.Mark; l == c.chosen && l.witnessed {
+		c.seen, c.seenAtS = h.Mark, c.Clock.NowS()
+	}
+	c.choose()
+	return nil
+}

@@ -1,0 +1,163 @@
+package keygroup
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+)
+
+const (
+	// proposers is how many entries may be on their way at once. With two, the leader writes one while the followers write the other.
+	proposers = 2
+	// An entry takes no more requests once it has entryBytes, so that none holds up the log for long.
+	entryBytes = 256 << 10
+
+	// Clients that can show a table to have lost answers get a moment to do so before others are served:
+	// witnessWait after an election, and redialWait after the process's start.
+	witnessWait, redialWait = 10 * time.Millisecond, 3 * redialPause
+)
+
+// leader is one spell of leadership.
+type leader struct {
+	*replica
+	server *Server
+	// began is the table's mark before this spell's first operation, and beganAtS the time of that.
+	began    mark
+	beganAtS float64
+	// life ends with the spell. Until then, requests takes what sessions have read.
+	life     context.Context
+	requests chan *request
+}
+
+// request is a client's operations, which have been checked.
+type request struct {
+	from  *session
+	id    uint64
+	ops   []byte
+	count int
+}
+
+// followLead serves while the member leads, until ctx ends.
+func (s *Server) followLead(ctx context.Context, r *replica) {
+	for ctx.Err() == nil {
+		if lead, leading := r.Leading(); leading {
+			s.lead(ctx, r, lead.Term)
+			continue
+		}
+		select {
+		case <-r.Changed():
+		case <-time.After(s.Patience()): // A leader that was out of touch for a moment has had no change.
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Server) lead(ctx context.Context, r *replica, term uint64) {
+	ctx, end := context.WithCancel(ctx)
+	l := &leader{replica: r, server: s, life: ctx, requests: make(chan *request), beganAtS: s.Clock.NowS()}
+	l.began = mark{Generation: r.Generation(), Term: term, Spell: rand.Uint64() | 1, Finishes: r.machine.summary.Load().finishes}
+	var running sync.WaitGroup
+	running.Go(l.keepTime)
+	for range proposers {
+		running.Go(l.propose)
+	}
+	s.announce(l)
+	for lead, leading := r.Leading(); leading && lead.Term == term && ctx.Err() == nil; lead, leading = r.Leading() {
+		select {
+		case <-r.Changed():
+		case <-time.After(s.Patience() / 2):
+		case <-ctx.Done():
+		}
+	}
+	s.announce(nil)
+	end()
+	running.Wait()
+}
+
+// mark is zero for a member that does not lead.
+func (l *leader) mark() mark {
+	if l == nil {
+		return mark{}
+	}
+	now := l.began
+	now.Finishes = l.machine.summary.Load().finishes
+	return now
+}
+
+// keepTime records a tick a second after the last was applied, so that the table's time never runs ahead of the site's.
+// An open table with no records needs none, and then leaves the disks alone.
+func (l *leader) keepTime() {
+	for l.server.Clock.Sleep(l.life, 1) {
+		if table := l.machine.summary.Load(); table.records > 0 || table.opensInS > 0 {
+			_, _ = l.Propose(l.life, entryHeader{Term: l.began.Term, Tick: true}.append(nil)) // A tick that is lost only keeps records for longer.
+		}
+	}
+}
+
+// hearWitness closes the table if a client has seen answers that it lacks, as after a restore of every controller.
+// Those answers came before this spell, so they lapse KeepS after its start.
+func (l *leader) hearWitness(seen mark) error {
+	lost := seen.Finishes > l.began.Finishes && seen.Spell != l.began.Spell || seen.Finishes > 0 && seen.Generation != l.began.Generation
+	if !lost {
+		return nil
+	}
+	leftS := math.Ceil(l.beganAtS + keytable.KeepS - l.server.Clock.NowS())
+	if leftS <= float64(l.machine.summary.Load().opensInS) {
+		return nil
+	}
+	_, err := l.Propose(l.life, entryHeader{Term: l.began.Term, CloseForS: uint32(leftS)}.append(nil))
+	if err == nil {
+		l.server.Log.Warn("the key table lacks answers that a router has seen, and refuses until they have lapsed", "for_s", leftS)
+	}
+	return err
+}
+
+// propose makes an entry of all the requests that are waiting, and answers them. It waits for no timer: requests gather
+// while the last entry is written.
+func (l *leader) propose() {
+	pause(l.life, max(witnessWait, redialWait-time.Since(l.server.started)))
+	for {
+		var batch []*request
+		select {
+		case first := <-l.requests:
+			batch = l.gather(first)
+		case <-l.life.Done():
+			return
+		}
+		entry := entryHeader{}.append(nil)
+		for _, r := range batch {
+			entry = append(entry, r.ops...)
+		}
+		began := time.Now()
+		response, err := l.Propose(l.life, entry)
+		results, _ := response.([]keytable.Result)
+		if err == nil {
+			l.server.counts.note(results, time.Since(began))
+		}
+		for _, r := range batch {
+			if err != nil || len(results) < r.count {
+				r.from.replies <- reply{header: header{ID: r.id}}
+				continue
+			}
+			r.from.replies <- reply{header{r.id, l.mark()}, results[:r.count]}
+			results = results[r.count:]
+		}
+	}
+}
+
+func (l *leader) gather(first *request) []*request {
+	batch := []*request{first}
+	for bytes := len(first.ops); bytes < entryBytes; {
+		select {
+		case next := <-l.requests:
+			batch, bytes = append(batch, next), bytes+len(next.ops)
+		default:
+			return batch
+		}
+	}
+	return batch
+}

@@ -1,0 +1,94 @@
+package keygroup
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+)
+
+// Protocol is what a client asks for in its TLS handshake with a controller's feed address.
+const Protocol = "ebbgate-keys/1"
+
+// These times are real, since networks and schedulers do not follow the site's clock.
+const (
+	statusPeriod = 200 * time.Millisecond
+	// silence ends a connection. Failover does not wait for it.
+	silence = 2 * time.Second
+)
+
+const (
+	// A client has at most window requests unanswered, and each has at most requestOps operations.
+	// So they grow as the leader slows, and the leader holds a bounded amount for each client.
+	window, requestOps = 3, 1024
+	maxPayloadBytes    = requestOps * keytable.MaxOpBytes
+)
+
+// A frame is a header, a four-byte length and a payload. Clients send requests, whose payload is operations.
+// Servers send replies, whose payload is the results, and statuses, which have none.
+type header struct {
+	// ID is a request's, and its reply's. It is 0 in a status.
+	ID uint64
+	// Mark is, in a request, the last that the client had from any leader. From a server it is zero unless that server leads.
+	// A reply with a zero Mark has no results, and the operations may or may not have taken effect.
+	Mark mark
+}
+
+// mark says how far a leader's table has come.
+type mark struct {
+	Generation, Term uint64
+	// Spell is random for each spell of leadership, because restored controllers use their terms again.
+	Spell    uint64
+	Finishes uint64
+}
+
+func (m mark) leads() bool { return m.Spell != 0 }
+
+func (m mark) compare(other mark) int {
+	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Term, other.Term))
+}
+
+const headerBytes = 5 * 8
+
+// startFrame appends a header, and room for the length that endFrame fills in once the payload has been appended.
+func startFrame(to []byte, h header) []byte {
+	for _, field := range [...]uint64{h.ID, h.Mark.Generation, h.Mark.Term, h.Mark.Spell, h.Mark.Finishes} {
+		to = binary.LittleEndian.AppendUint64(to, field)
+	}
+	return append(to, 0, 0, 0, 0)
+}
+
+func endFrame(frame []byte) []byte {
+	binary.LittleEndian.PutUint32(frame[headerBytes:], uint32(len(frame)-headerBytes-4))
+	return frame
+}
+
+// readFrame returns a payload that uses buffer if it fits.
+func readFrame(from io.Reader, buffer []byte) (h header, payload []byte, err error) {
+	var raw [headerBytes]byte
+	if _, err := io.ReadFull(from, raw[:]); err != nil {
+		return h, nil, err
+	}
+	field := func(i int) uint64 { return binary.LittleEndian.Uint64(raw[8*i:]) }
+	payload, err = readBlock(from, buffer, maxPayloadBytes)
+	return header{field(0), mark{field(1), field(2), field(3), field(4)}}, payload, err
+}
+
+// readBlock reads a four-byte length, and that many bytes.
+func readBlock(from io.Reader, buffer []byte, maxBytes uint32) ([]byte, error) {
+	var raw [4]byte
+	if _, err := io.ReadFull(from, raw[:]); err != nil {
+		return nil, err
+	}
+	count := binary.LittleEndian.Uint32(raw[:])
+	if count > maxBytes {
+		return nil, fmt.Errorf("%w: a block has %d bytes, and the limit is %d", keytable.ErrMalformed, count, maxBytes)
+	}
+	buffer = slices.Grow(buffer[:0], int(count))[:count]
+	_, err := io.ReadFull(from, buffer)
+	return buffer, err
+}
