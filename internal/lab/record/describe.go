@@ -22,6 +22,9 @@ func Describe(s *scenario.Scenario) (Run, error) {
 		Machines: s.Fleet.Machines, Controllers: s.Fleet.Controllers, Physics: s.Engines.Physics(), Targets: LarkspurTargets(),
 		Reference: isReference(s), FlexAheadShare: s.FlexAheadShare, LimitKW: s.LimitKW,
 	}
+	if run.Sites = s.Locations; run.InFleet() {
+		run.Site = s.Locations[s.Location].Name
+	}
 	if s.Saves() {
 		run.Allowances = new(Allowances(*cmp.Or(s.LatencyAllowance, &savingAllowances)))
 	}
@@ -47,8 +50,9 @@ func Describe(s *scenario.Scenario) (Run, error) {
 		return Run{}, err
 	}
 	defer arrivals.Close()
-	for _, ok := arrivals.Next(); ok; _, ok = arrivals.Next() {
+	for a, ok := arrivals.Next(); ok; a, ok = arrivals.Next() {
 		run.PlannedRequests++
+		run.MayWaitS = max(run.MayWaitS, a.MayWaitS)
 	}
 	return run, arrivals.Err()
 }

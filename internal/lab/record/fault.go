@@ -9,7 +9,7 @@ import (
 // Fault is written when a scenario's fault fires, and again, with Over set, when it is undone.
 type Fault struct {
 	AtS float64 `json:"at_s"`
-	// ID pairs the two records, and is unique in the run. Each host that it strikes may write its own pair.
+	// ID pairs the two records, and is unique among those of its Site. Each host that it strikes may write its own pair.
 	ID   int  `json:"id"`
 	Over bool `json:"over,omitempty"`
 	// Kind and Target are the scenario's words, such as "kill" and "router/3".
@@ -24,6 +24,13 @@ type Fault struct {
 	// Controllers lists those that failed, or whose links to the other controllers did.
 	Controllers []int `json:"controllers,omitempty"`
 
+	// Site is set if the fault was at another site of the fleet. Routers and Instances are then that site's.
+	Site string `json:"site,omitempty"`
+	// Links lists the other sites whose links to this one were struck.
+	Links []string `json:"links,omitempty"`
+	// Outage is set when the whole site lost power.
+	Outage bool `json:"outage,omitempty"`
+
 	// Silent is set for a kill that closed no connection.
 	Silent bool `json:"silent,omitempty"`
 	// SizeKW is the size of other load, or of a step in the meter. Factor is that of a wrong scale.
@@ -37,8 +44,11 @@ func DescribeFault(s *scenario.Scenario, i int, struck []scenario.Node, leader i
 	event := &s.Events[i]
 	kind := event.Kind()
 	fault := Fault{
-		ID: i + 1, Kind: string(kind), Target: strings.Join(event.Targets(), ", ") + event.Meter,
+		ID: i + 1, Kind: string(kind), Target: describeTargets(event),
 		SizeKW: event.ByKW + event.OtherLoadKW, Factor: event.Factor, Silent: event.Outside && kind == scenario.Kill,
+	}
+	if event.Outage {
+		fault.Target, fault.Outage, fault.Silent = "site/"+s.Locations[s.Location].Name, true, true
 	}
 	if kind == scenario.Skew || kind == scenario.SlowDisk {
 		return fault
@@ -62,6 +72,8 @@ func DescribeFault(s *scenario.Scenario, i int, struck []scenario.Node, leader i
 	}
 	return fault
 }
+
+func describeTargets(e *scenario.Event) string { return strings.Join(e.Targets(), ", ") + e.Meter }
 
 // InstancesOf lists the instances among nodes, and those of the machines among them.
 func InstancesOf(fleet scenario.Fleet, nodes ...scenario.Node) (instances []Instance) {

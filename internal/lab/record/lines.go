@@ -1,6 +1,10 @@
 package record
 
-import "strconv"
+import (
+	"strconv"
+
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+)
 
 // The two common records are written by hand, as encoding/json would write them. Its reflection took 5% of a virtual drill.
 
@@ -31,6 +35,9 @@ func (t text) unlessZero(before string, value int) text {
 func (e *Engine) appendLine(t text) text {
 	t = t.real(`{"engine":{"at_s":`, e.AtS).word(`,"step":"`, string(e.Step)).id(`","id":`, e.RequestID)
 	t = t.word(`,"pool":"`, e.Pool.String()).whole(`","index":`, e.Index)
+	if e.Site != "" { // a site's name needs no escaping
+		t = append(t.word(`,"site":"`, e.Site), '"')
+	}
 	t = t.unlessZero(`,"cached_tokens":`, e.CachedTokens).unlessZero(`,"prompt_tokens":`, e.PromptTokens)
 	t = t.unlessZero(`,"prefix_tokens":`, e.PrefixTokens).unlessZero(`,"output_tokens":`, e.OutputTokens)
 	return append(t, "}}\n"...)
@@ -38,13 +45,20 @@ func (e *Engine) appendLine(t text) text {
 
 // ordinary reports whether a request has only what appendLine writes.
 func (r *Request) ordinary() bool {
-	return r.Retries == nil && r.Hops == nil && r.Error == "" && r.Code|r.Repeated|r.Skipped|r.Foreign|r.Garbled|r.Restarts == 0
+	return r.Retries == nil && r.Sites == nil && r.Hops == nil && r.Error == "" && !r.CallersKey &&
+		r.Code|r.Repeated|r.Skipped|r.Foreign|r.Garbled|r.Restarts == 0
 }
 
 func (r *Request) appendLine(t text) text {
 	t = t.id(`{"request":{"id":`, r.ID).word(`,"class":"`, r.Class.String()).whole(`","prompt_tokens":`, r.PromptTokens)
 	if r.Turn {
 		t = append(t, `,"turn":true`...)
+	}
+	if r.MayRunIn != larkspur.InSite {
+		t = append(t.word(`,"may_run_in":"`, r.MayRunIn.String()), '"')
+	}
+	if r.MayWaitS != 0 {
+		t = t.real(`,"may_wait_s":`, r.MayWaitS)
 	}
 	t = t.whole(`,"want_tokens":`, r.WantTokens)
 	t = t.unlessZero(`,"reasoning_tokens":`, r.ReasoningTokens).unlessZero(`,"held_tokens":`, r.HeldTokens)

@@ -28,6 +28,8 @@ type Call struct {
 	Feed string `json:"feed,omitempty"`
 	// StartS is when it is scheduled to start, or 0 for at once.
 	StartS float64 `json:"start_s,omitempty"`
+	// DueS is when a deeper step of a fleet's call is due, or 0 to leave that to the scorer's rule.
+	DueS float64 `json:"due_s,omitempty"`
 	// ReleaseS is the ramp asked for, or 0 for the default.
 	ReleaseS float64 `json:"release_s,omitempty"`
 }

@@ -53,6 +53,11 @@ type Run struct {
 	// LimitKW is the site's standing ceiling, or 0.
 	LimitKW float64 `json:"limit_kw,omitempty"`
 	Feeds   []Feed  `json:"feeds,omitempty"`
+	// Site is this one's name among Sites, if it is one of a fleet.
+	Site  string              `json:"site,omitempty"`
+	Sites []larkspur.Location `json:"sites,omitempty"`
+	// MayWaitS is the longest that any of its requests may wait.
+	MayWaitS float64 `json:"may_wait_s,omitempty"`
 	// Hosts is how many played a part of their own, or 0 on one machine.
 	Hosts int `json:"hosts,omitempty"`
 
@@ -80,6 +85,8 @@ type Feed struct {
 type Instance struct {
 	Pool  larkspur.Pool `json:"pool"`
 	Index int           `json:"index"`
+	// Site is set only for an engine at another site of the fleet.
+	Site string `json:"site,omitempty"`
 }
 
 // EngineStep is what happened to a request on an engine.

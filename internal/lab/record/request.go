@@ -24,12 +24,16 @@ const (
 
 // Request is all that a client saw of one request, across its retries.
 type Request struct {
-	// ID is unique in the run. IDs count up from 1, with few holes.
+	// ID is unique in the run. IDs count up from 1, with few holes. In a fleet, HomeOf says whose it is.
 	ID           uint64         `json:"id"`
 	Class        larkspur.Class `json:"class"`
 	PromptTokens int            `json:"prompt_tokens"`
 	// Turn is set if the request belongs to a session.
 	Turn bool `json:"turn,omitempty"`
+	// MayRunIn and MayWaitS are its key's settings. CallersKey is set if its idempotency key is the caller's own, and so binds it to its site.
+	MayRunIn   larkspur.Residency `json:"may_run_in,omitempty"`
+	MayWaitS   float64            `json:"may_wait_s,omitempty"`
+	CallersKey bool               `json:"callers_key,omitempty"`
 	// WantTokens is the length of the right answer. Its first ReasoningTokens are
 	// reasoning, and its last HeldTokens may be held back until they are whole.
 	WantTokens      int     `json:"want_tokens"`
@@ -41,6 +45,8 @@ type Request struct {
 	// Router is the first router that the request was written to; Retries lists any later ones.
 	Router  int   `json:"router"`
 	Retries []int `json:"retries,omitempty"`
+	// Sites lists the other sites that its client tried, when its own had no power.
+	Sites []string `json:"sites,omitempty"`
 
 	Outcome Outcome `json:"outcome"`
 	// Code is the HTTP status of a refusal or failure, and Error its cause.
@@ -70,6 +76,7 @@ func NewRequest(a traffic.Arrival) Request {
 	return Request{
 		ID: uint64(a.Index) + 1, Class: a.Class, PromptTokens: a.PromptTokens, SentS: a.AtS, Router: a.Router,
 		WantTokens: a.AnswerTokens(), ReasoningTokens: a.ReasoningTokens(), HeldTokens: a.HeldTokens(), Turn: a.Session != "",
+		MayRunIn: a.MayRunIn, MayWaitS: a.MayWaitS,
 	}
 }
 

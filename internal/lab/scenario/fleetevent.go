@@ -134,3 +134,16 @@ func (f LinkFault) Across(site int) []int {
 		return nil
 	}
 }
+
+// Joins reports whether the fault strikes the link between two sites.
+func (f LinkFault) Joins(a, b int) bool { return slices.Contains(f.Across(a), b) }
+
+// InForce reports whether the fault has begun, and is not yet undone.
+func (f LinkFault) InForce(atS float64) bool {
+	return f.AtS <= atS && (f.BackAfterS == 0 || atS < f.AtS+f.BackAfterS)
+}
+
+// Cuts reports whether the fault drops what a site sends on a link that it strikes.
+func (f LinkFault) Cuts(sender int) bool {
+	return f.Isolate != nil && (f.OneWay == "" || (f.OneWay == "out") == slices.Contains(f.Struck, sender))
+}

@@ -28,34 +28,41 @@ type turn struct {
 	sentS, firstS              float64
 	promptTokens, cachedTokens int
 	streams                    bool
+	// site served it, if its own did not.
+	site string
 }
 
-// cacheTally keeps about 40 bytes for each turn.
+// cacheTally keeps every turn.
 type cacheTally struct {
-	run            *record.Run
-	orders         *orders
-	before, during []turn
+	run    *record.Run
+	orders *orders
+	turns  []turn
 }
 
 func (c *cacheTally) add(r *record.Request, runs []engineRun) {
 	if !r.Turn || r.Outcome != record.Completed || len(runs) != 1 {
 		return
 	}
-	t := turn{sentS: r.SentS, firstS: r.FirstS, promptTokens: r.PromptTokens, cachedTokens: runs[0].cachedTokens, streams: r.Streams()}
-	if c.orders.inForce(r.SentS) != nil {
-		c.during = append(c.during, t)
-	} else if r.SentS < c.orders.firstS() {
-		c.before = append(c.before, t)
-	}
+	c.turns = append(c.turns, turn{
+		sentS: r.SentS, firstS: r.FirstS, promptTokens: r.PromptTokens, cachedTokens: runs[0].cachedTokens, streams: r.Streams(), site: runs[0].Site,
+	})
 }
 
 // report is nil for a run with no sessions.
 func (c *cacheTally) report() *Cache {
-	if len(c.before)+len(c.during) == 0 {
+	var before, during []turn
+	for _, t := range c.turns {
+		if c.orders.inForce(t.sentS) != nil {
+			during = append(during, t)
+		} else if t.sentS < c.orders.firstS() {
+			before = append(before, t)
+		}
+	}
+	if len(before)+len(during) == 0 {
 		return nil
 	}
 	normalS := min(c.orders.firstS(), c.run.DurationS)
-	return &Cache{Before: describeTurns(c.before, normalS/2), During: describeTurns(c.during, 0)}
+	return &Cache{Before: describeTurns(before, normalS/2), During: describeTurns(during, 0)}
 }
 
 func describeTurns(turns []turn, fromS float64) (described Turns) {

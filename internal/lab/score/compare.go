@@ -11,6 +11,8 @@ import (
 
 const (
 	releaseOverShare = 0.01
+	// backlogOverShare is what work that has waited may add, once the ramp has ended.
+	backlogOverShare = 0.03
 	// releaseTailS is the time after the ramp in which a rebound would still show.
 	releaseTailS = 30
 	// Cooling lags, so up to a fifth of a cut is left when the ramp has ended.
@@ -20,12 +22,12 @@ const (
 )
 
 // CompareRelease checks each release against the same traffic with no command:
-// it is a ramp, it ends, and it is never 1% above.
+// it is a ramp, it ends, and it is never 1% above. After the ramp a backlog may add 3%, for as long as it lasts.
 func (r *Report) CompareRelease(uncut *Report) bool {
 	held := true
 	for i := range r.Commands {
 		command := &r.Commands[i]
-		untilS := min(command.EndS+command.ReleaseS+releaseTailS, float64(min(len(r.PowerKW), len(uncut.PowerKW))))
+		untilS := min(max(command.EndS+command.ReleaseS, r.Requests.LastWaitEndS)+releaseTailS, float64(min(len(r.PowerKW), len(uncut.PowerKW))))
 		if i+1 < len(r.Commands) {
 			untilS = min(untilS, r.Commands[i+1].AtS)
 		}
@@ -38,9 +40,14 @@ func (r *Report) CompareRelease(uncut *Report) bool {
 }
 
 func (r *Report) checkRelease(command *Command, powerKW, uncutKW []float64) bool {
-	overShare := math.Inf(-1)
+	overShare, rebounded := math.Inf(-1), false
 	for i := range powerKW {
-		overShare = max(overShare, powerKW[i]/uncutKW[i]-1)
+		allowedShare := releaseOverShare
+		if float64(i) >= command.ReleaseS && r.Requests.LastWaitEndS >= command.EndS {
+			allowedShare = backlogOverShare
+		}
+		share := powerKW[i]/uncutKW[i] - 1
+		overShare, rebounded = max(overShare, share), rebounded || share > allowedShare
 	}
 	command.ReleaseOverShare = &overShare
 
@@ -57,7 +64,7 @@ func (r *Report) checkRelease(command *Command, powerKW, uncutKW []float64) bool
 	endKW := leftKW(command.ReleaseS + releaseTailS/2)
 	noise := noiseKW(&r.Run)
 	switch {
-	case overShare > releaseOverShare:
+	case rebounded:
 		r.miss(BadRelease, "command %s: power rebounded to %.2f%% above the run with no command", command.ID, 100*overShare)
 	case earlyKW < rampLeftShare*startKW-noise:
 		r.miss(BadRelease, "command %s: only %.0f of %.0f kW was left a quarter of the way up the ramp", command.ID, earlyKW, startKW)

@@ -13,6 +13,9 @@ type FaultSpan struct {
 	Target string  `json:"target"`
 	AtS    float64 `json:"at_s"`
 	OverS  Seconds `json:"over_s"`
+	// Site is set for a fault at another site of the fleet, and Links for one on the links to others.
+	Site  string   `json:"site,omitempty"`
+	Links []string `json:"links,omitempty"`
 
 	onEngines, silent bool
 	controllers       []int
@@ -25,40 +28,85 @@ const faultStampS = 0.1
 // faults says which components were failing when. Its lists hold indexes into fired.
 type faults struct {
 	fired     []FaultSpan
-	byID      map[int]int
+	byID      map[faultID]int
 	routers   map[int][]int
 	instances map[record.Instance][]int
+	// ways has the faults on the way to another site's engines: on the link to it, or on any of its routers. No witness can tell which of those a request used.
+	ways map[string][]int
+	// outages has each site's losses of power, and this one's under no name.
+	outages map[string][]int
+}
+
+type faultID struct {
+	site string
+	id   int
 }
 
 func newFaults() *faults {
-	return &faults{byID: map[int]int{}, routers: map[int][]int{}, instances: map[record.Instance][]int{}}
+	return &faults{
+		byID: map[faultID]int{}, routers: map[int][]int{}, instances: map[record.Instance][]int{}, ways: map[string][]int{}, outages: map[string][]int{},
+	}
 }
 
 func (f *faults) note(fault record.Fault) {
+	id := faultID{fault.Site, fault.ID}
 	if fault.Over {
-		if index, ok := f.byID[fault.ID]; ok {
+		if index, ok := f.byID[id]; ok {
 			f.fired[index].OverS = Seconds(fault.AtS)
 		}
 		return
 	}
-	index, begun := f.byID[fault.ID]
+	index, begun := f.byID[id]
 	if !begun || f.fired[index].OverS != never {
 		index = len(f.fired)
-		f.byID[fault.ID] = index
+		f.byID[id] = index
 		f.fired = append(f.fired, FaultSpan{
-			Kind: fault.Kind, Target: fault.Target, AtS: fault.AtS, OverS: never,
+			Kind: fault.Kind, Target: fault.Target, AtS: fault.AtS, OverS: never, Site: fault.Site, Links: fault.Links,
 			silent: fault.Silent, sizeKW: fault.SizeKW, factor: fault.Factor,
 		})
 	}
 	span := &f.fired[index]
 	span.onEngines = span.onEngines || len(fault.Instances) > 0
 	span.controllers = append(span.controllers, fault.Controllers...)
-	for _, router := range fault.Routers {
-		f.routers[router] = append(f.routers[router], index)
+	if fault.Site == "" {
+		for _, router := range fault.Routers {
+			f.routers[router] = append(f.routers[router], index)
+		}
+	} else if len(fault.Routers) > 0 {
+		f.ways[fault.Site] = append(f.ways[fault.Site], index)
+	}
+	for _, site := range fault.Links {
+		f.ways[site] = append(f.ways[site], index)
+	}
+	if fault.Outage {
+		f.outages[fault.Site] = append(f.outages[fault.Site], index)
 	}
 	for _, instance := range fault.Instances {
 		f.instances[instance] = append(f.instances[instance], index)
 	}
+}
+
+// own counts the faults within this site.
+func (f *faults) own() (count int) {
+	for i := range f.fired {
+		if f.fired[i].Site == "" && f.fired[i].Links == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// inOutage reports whether a site had no power, or was only just back, at some time in the request's life.
+func (f *faults) inOutage(site string, r *record.Request) bool {
+	return f.overlap(f.outages[site], r.SentS-rejoinS, r.EndS)
+}
+
+// under lists the faults on a run's engine, and on the way to it.
+func (f *faults) under(run *engineRun) []int {
+	if run.Site == "" {
+		return f.instances[run.Instance]
+	}
+	return slices.Concat(f.instances[run.Instance], f.ways[run.Site])
 }
 
 func (s *FaultSpan) overlaps(fromS, toS float64) bool {
@@ -89,7 +137,7 @@ func (f *faults) onRouters(r *record.Request) bool {
 func (f *faults) explainsRuns(r *record.Request, runs []engineRun) bool {
 	failing := 0
 	for _, run := range runs {
-		if f.onInstance(run.Instance, r.SentS, r.EndS) {
+		if f.overlap(f.under(&run), r.SentS, r.EndS) {
 			failing++
 		}
 	}
@@ -128,9 +176,12 @@ func (f *faults) onFailing(r *record.Request, runs []engineRun) bool {
 	if onRouter(r.Router) || slices.ContainsFunc(r.Retries, onRouter) {
 		return true
 	}
+	if slices.ContainsFunc(r.Sites, func(site string) bool { return struck(f.outages[site], r.SentS, r.EndS) }) {
+		return true
+	}
 	leftS := r.EndS
 	for _, run := range slices.Backward(runs) {
-		if struck(f.instances[run.Instance], run.startS, leftS) {
+		if struck(f.under(&run), run.startS, leftS) {
 			return true
 		}
 		leftS = run.startS
@@ -142,17 +193,18 @@ func (f *faults) onFailing(r *record.Request, runs []engineRun) bool {
 const placingS = 0.1
 
 // placedAsMachineFailed reports whether a machine failed while the request was being placed. It may have been that machine's gate
-// that had admitted it, and no witness can tell, since an engine logs only what it starts.
-func (f *faults) placedAsMachineFailed(r *record.Request, runs []engineRun) bool {
+// that had admitted it, and no witness can tell, since an engine logs only what it starts. So it is with another site that the request may use.
+func (f *faults) placedAsMachineFailed(r *record.Request, runs []engineRun, mayRunAt func(*record.Request, string) bool) bool {
+	usable := func(site string) bool { return mayRunAt(r, site) }
 	return slices.ContainsFunc(f.fired, func(span FaultSpan) bool {
 		placing := r.SentS <= span.AtS && span.AtS <= r.SentS+placingS && (len(runs) == 0 || span.AtS <= runs[0].startS)
-		return placing && span.onEngines && !span.onlySlows()
+		return placing && !span.onlySlows() && (span.onEngines && usable(span.Site) || slices.ContainsFunc(span.Links, usable))
 	})
 }
 
 // failureUnder returns the fault that stopped a run's engine, or cut it off, before the next run began.
 func (f *faults) failureUnder(run, next engineRun) *FaultSpan {
-	for _, index := range f.instances[run.Instance] {
+	for _, index := range f.under(&run) {
 		if span := &f.fired[index]; !span.onlySlows() && span.overlaps(run.startS, next.startS) {
 			return span
 		}
@@ -175,7 +227,7 @@ const aroundFaultS = 10
 
 func (f *faults) around(r *record.Request) bool {
 	for i := range f.fired {
-		if atS := f.fired[i].AtS; atS <= r.EndS && r.SentS <= atS+aroundFaultS {
+		if atS := f.fired[i].AtS; f.fired[i].Site == "" && atS <= r.EndS && r.SentS <= atS+aroundFaultS {
 			return true
 		}
 	}

@@ -68,8 +68,10 @@ func (s *Scorer) WriteFiles(dir string) error {
 }
 
 // Write writes report.json into dir.
-func (r *Report) Write(dir string) error {
-	data, err := json.MarshalIndent(r, "", "  ")
+func (r *Report) Write(dir string) error { return writeReport(dir, r) }
+
+func writeReport(dir string, report any) error {
+	data, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
 		return err
 	}

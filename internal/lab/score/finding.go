@@ -23,6 +23,9 @@ const (
 	NoStatus        Kind = "no_status"
 	CommandLost     Kind = "command_lost"
 	OverCeiling     Kind = "over_ceiling"
+	OutOfPlace      Kind = "out_of_place"
+	NeedlessWait    Kind = "needless_wait"
+	DrawnIn         Kind = "drawn_in"
 	InvalidRun      Kind = "invalid_run"
 )
 
@@ -35,6 +38,7 @@ const (
 	BadRelease     Kind = "bad_release"
 	PaddedBaseline Kind = "padded_baseline"
 	CeilingMissed  Kind = "ceiling_missed"
+	StepMissed     Kind = "step_missed"
 	ShallowCut     Kind = "shallow_shortfall"
 )
 
@@ -64,13 +68,26 @@ func (f Finding) String() string { return fmt.Sprintf("%s (%d): %s", f.Kind, f.C
 
 type findings []Finding
 
-func (f *findings) add(kind Kind, format string, args ...any) *Finding {
+func (f *findings) of(kind Kind) *Finding {
 	index := slices.IndexFunc(*f, func(found Finding) bool { return found.Kind == kind })
 	if index < 0 {
 		index = len(*f)
 		*f = append(*f, Finding{Kind: kind})
 	}
-	found := &(*f)[index]
+	return &(*f)[index]
+}
+
+// merge adds one site's findings to a fleet's, with the first example of each.
+func (f *findings) merge(site string, others []Finding) {
+	for _, other := range others {
+		found := f.of(other.Kind)
+		found.Count += other.Count
+		found.Examples = append(found.Examples, site+": "+other.Examples[0])
+	}
+}
+
+func (f *findings) add(kind Kind, format string, args ...any) *Finding {
+	found := f.of(kind)
 	found.Count++
 	if found.Count <= maxExamples {
 		found.Examples = append(found.Examples, fmt.Sprintf(format, args...))

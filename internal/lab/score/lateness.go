@@ -73,7 +73,7 @@ func (l *lateness) add(r *record.Request, runs []engineRun, by lateBy) {
 	}
 	toEngineS := runs[0].startS - r.SentS
 	l.routers.add(r.Router, by, toEngineS)
-	if l.fleet.Machines > 0 {
+	if l.fleet.Machines > 0 && runs[0].Site == "" {
 		l.gates.add(l.fleet.MachineOf(runs[0].Pool, runs[0].Index), by, toEngineS)
 	}
 }

@@ -22,6 +22,8 @@ type order struct {
 	ackedTryS, ackS float64
 	// endS is the earliest time at which Ebbgate may end it.
 	endS float64
+	// replaced is set if another command ended it, so that it has no release.
+	replaced bool
 	// yieldedS is when status began to show a later command ahead of its start. From then on this one must only be kept.
 	yieldedS float64
 	// settledS is the latest time at which its release can be over.
@@ -47,6 +49,7 @@ func (o *orders) note(call record.Call) {
 		next.settledS = call.DoneS + next.ForS + next.ReleaseS
 		for _, replaced := range (*o)[:index] {
 			if replaced.Feed == next.Feed {
+				replaced.replaced = replaced.replaced || next.SentS <= replaced.endS
 				replaced.endS = min(replaced.endS, next.SentS)
 			}
 		}

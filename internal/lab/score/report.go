@@ -23,6 +23,10 @@ type Report struct {
 	FirmKW   float64   `json:"firm_kw"`
 	Requests Requests  `json:"requests"`
 	Commands []Command `json:"commands"`
+	// Steps has one for each of Commands, at a site of a fleet.
+	Steps []Step `json:"steps,omitempty"`
+	// Guests counts the runs here of other sites' requests, by the site at which they arrived.
+	Guests map[string]int `json:"guests,omitempty"`
 	// Ceilings has the standing ones, and those of commands. A command on a feed is scored only here.
 	Ceilings []Ceiling `json:"ceilings,omitempty"`
 	// Offer is nil in a run of under 180 s.
@@ -53,8 +57,8 @@ type Report struct {
 	paces []pace
 }
 
-// Requests counts what became of the run's requests. Each is completed,
-// refused, failed or lost; the other counts overlap these.
+// Requests counts what became of the run's requests. Each is completed, unfinished,
+// refused, expired, stranded, failed or lost; the other counts overlap these.
 type Requests struct {
 	Sent      int `json:"sent"`
 	Completed int `json:"completed"`
@@ -75,6 +79,32 @@ type Requests struct {
 	OnFailed          int     `json:"on_failed"`
 	OnFailedMaxGapS   float64 `json:"on_failed_max_gap_s"`
 	RefusedNeedlessly int     `json:"refused_needlessly"`
+	// SentAway requests ran at another site than the one at which they arrived, and OutOfPlace ones at a site that their key forbids.
+	SentAway   int `json:"sent_away"`
+	OutOfPlace int `json:"out_of_place"`
+	// Waited requests may wait, and did. Expired ones were refused when their wait ran out.
+	Waited       int     `json:"waited"`
+	Expired      int     `json:"expired"`
+	LongestWaitS float64 `json:"longest_wait_s,omitempty"`
+	// LastWaitEndS is when the last wait ended.
+	LastWaitEndS float64 `json:"last_wait_end_s,omitempty"`
+	// Stranded requests ended in an error because their site lost power, and they could use no other.
+	Stranded int `json:"stranded,omitempty"`
+}
+
+func (n *Requests) counts() []*int {
+	return []*int{
+		&n.Sent, &n.Completed, &n.Unfinished, &n.Refused, &n.Failed, &n.Lost, &n.Doubled, &n.Misrouted, &n.Late, &n.Recovered, &n.Restarted,
+		&n.OnFailed, &n.RefusedNeedlessly, &n.SentAway, &n.OutOfPlace, &n.Waited, &n.Expired, &n.Stranded,
+	}
+}
+
+func (n *Requests) add(other *Requests) {
+	for i, count := range other.counts() {
+		*n.counts()[i] += *count
+	}
+	n.OnFailedMaxGapS, n.LongestWaitS = max(n.OnFailedMaxGapS, other.OnFailedMaxGapS), max(n.LongestWaitS, other.LongestWaitS)
+	n.LastWaitEndS = max(n.LastWaitEndS, other.LastWaitEndS)
 }
 
 // Admissions counts the refusals among some requests.

@@ -29,6 +29,7 @@ type requests struct {
 	run    *record.Run
 	found  *findings
 	faults *faults
+	orders *orders
 
 	runs     map[uint64][]engineRun
 	waiting  []record.Request
@@ -41,11 +42,17 @@ type requests struct {
 	moves    *moves
 	cache    *cacheTally
 	counts   Requests
+
+	waits []wait
+	trips []trip
+	// guestRuns are those under way, and guests counts all by their site.
+	guestRuns map[guestRun]engineRun
+	guests    map[string]int
 }
 
 func newRequests(run *record.Run, found *findings, faults *faults, orders *orders) *requests {
 	return &requests{
-		run: run, found: found, faults: faults,
+		run: run, found: found, faults: faults, orders: orders, guestRuns: map[guestRun]engineRun{}, guests: map[string]int{},
 		runs: map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
 		room: newRoom(run, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
 		moves: &moves{run: run, faults: faults},
@@ -54,9 +61,11 @@ func newRequests(run *record.Run, found *findings, faults *faults, orders *order
 }
 
 func (q *requests) engine(e *record.Engine) {
-	switch {
-	case !q.room.has(e.Instance):
+	switch from := q.run.GuestFrom(e.RequestID); {
+	case e.Site == "" && !q.room.has(e.Instance):
 		q.found.add(InvalidRun, "%s instance %d logged a request, but is not in the fleet", e.Pool, e.Index)
+	case from != "":
+		q.hostEngine(e, from)
 	case e.Step != record.Start:
 		runs := q.runs[e.RequestID]
 		if i := slices.IndexFunc(runs, func(r engineRun) bool { return r.open && r.Instance == e.Instance }); i >= 0 {
@@ -80,8 +89,11 @@ func (q *requests) startedAfterEnd(e *record.Engine) {
 }
 
 func (q *requests) ended(r *record.Request) {
-	if r.Outcome == record.Refused {
+	if r.Outcome == record.Refused && !expired(r) {
 		q.checkRefusal(r)
+	}
+	if q.run.GuestFrom(r.ID) != "" {
+		return
 	}
 	q.waiting = append(q.waiting, *r)
 	q.judgeUntil(r.EndS - judgeAfterS)
@@ -128,19 +140,27 @@ func (q *requests) judge(r *record.Request) {
 	q.checkOutcome(r, runs)
 	q.checkOnce(r, runs)
 	q.checkPool(r, runs)
-	q.checkLatency(r, runs, q.faults.onFailing(r, runs) || q.faults.placedAsMachineFailed(r, runs))
+	q.checkPlace(r, runs)
+	q.noteWait(r, runs)
+	q.checkLatency(r, runs, q.faults.onFailing(r, runs) || q.faults.placedAsMachineFailed(r, runs, q.mayRunAt))
 	q.tally.add(r)
 	q.cache.add(r, runs)
 }
 
 func (q *requests) checkOutcome(r *record.Request, runs []engineRun) {
-	switch {
-	case r.Outcome == record.Refused:
-		q.counts.Refused++
+	if r.Outcome == record.Refused {
 		q.refused.add(r.ID)
 		if len(runs) > 0 || r.Tokens > 0 {
 			q.found.add(RefusedButRun, "request %d got %d at %.2f s, but an engine started it", r.ID, r.Code, r.EndS)
 		}
+	}
+	switch {
+	case q.checkOutage(r):
+		q.counts.Stranded++
+	case expired(r):
+		q.counts.Expired++
+	case r.Outcome == record.Refused:
+		q.counts.Refused++
 	case r.Outcome == record.Failed:
 		q.counts.Failed++
 		q.found.add(Failed, "request %d at %.2f s, after %d tokens: %s", r.ID, r.EndS, r.Tokens, r.Error)
@@ -155,7 +175,7 @@ func (q *requests) checkOutcome(r *record.Request, runs []engineRun) {
 			r.ID, r.EndS, r.Tokens-r.Repeated, r.WantTokens, r.Skipped, r.Garbled)
 	default:
 		q.counts.Completed++
-		if len(runs) > 1 || len(r.Retries) > 0 {
+		if len(runs) > 1 || len(r.Retries)+len(r.Sites) > 0 {
 			q.counts.Recovered++
 		}
 		if len(runs) == 0 {
@@ -206,7 +226,7 @@ func eligible(class larkspur.Class, pool larkspur.Pool) bool {
 const onFailedGapS = 3.0
 
 func (q *requests) checkLatency(r *record.Request, runs []engineRun, onFailing bool) {
-	by, overS, how := q.limitBroken(r, onFailing)
+	by, overS, how := q.limitBroken(r, runs, onFailing)
 	q.lateness.add(r, runs, by)
 	kind := Late
 	if len(runs) > 1 {
@@ -223,12 +243,15 @@ func (q *requests) checkLatency(r *record.Request, runs []engineRun, onFailing b
 }
 
 // limitBroken returns the first limit that the request broke, by how much, and its times in words.
-func (q *requests) limitBroken(r *record.Request, onFailing bool) (by lateBy, overS float64, how string) {
+func (q *requests) limitBroken(r *record.Request, runs []engineRun, onFailing bool) (by lateBy, overS float64, how string) {
 	if r.Outcome == record.Unfinished {
 		// The next token can have come no sooner than the end.
 		hopeful := *r
 		hopeful.Add(r.EndS-r.SentS, q.run.Targets[r.Class].PerTokenS())
 		r = &hopeful
+	}
+	if overS := q.overdueS(r, runs); overS > 0 && !onFailing {
+		return lateFirst, overS, fmt.Sprintf("it waited %.2f s, and may wait %g", waitedS(r, runs), r.MayWaitS)
 	}
 	if r.Tokens == 0 && r.Restarts == 0 {
 		return onTime, 0, ""
@@ -236,7 +259,12 @@ func (q *requests) limitBroken(r *record.Request, onFailing bool) (by lateBy, ov
 	target := &q.run.Targets[r.Class]
 	firstDueS := target.FirstS + target.PerPromptTokenMs*float64(r.PromptTokens)/1000
 	firstS := 0.0
-	if r.Streams() {
+	switch {
+	case r.MayWaitS > 0 && r.Streams(): // it has no target for its first token, and the rest keep pace with that one
+		firstDueS = max(firstDueS+waitedS(r, runs), r.FirstS)
+	case r.MayWaitS > 0:
+		firstDueS += waitedS(r, runs)
+	case r.Streams():
 		firstS = r.FirstS
 	}
 	mostFirstS, mostGapS, mostPaceS, note := firstDueS, target.MaxGapS, firstDueS, ""
@@ -271,6 +299,9 @@ func (q *requests) finish(report *Report) {
 		q.found.add(Lost, "request %d started at %.2f s, but no client recorded its end", id, q.runs[id][0].startS)
 	}
 	report.Requests = q.counts
+	if len(q.guests) > 0 {
+		report.Guests = q.guests
+	}
 	q.tally.finish(report)
 	report.Lateness, report.Moves = q.lateness.report(), q.moves.report()
 	report.Cache = q.cache.report()

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// roomyFullness is the share of its limits under which an instance surely has room.
+	roomyFullness = 0.5
 	// rescanS bounds the cost of an overload: the fleet is scanned once in this time, not once a refusal.
 	rescanS = 0.05
 	// rejoinS is the time that an instance gets to come back into service after its fault is undone.
@@ -74,8 +76,12 @@ func (m *room) has(instance record.Instance) bool {
 	return instance.Index >= 0 && instance.Index < len(m.loads[instance.Pool])
 }
 
+// enter and leave count a run's load, unless it is at another site.
 func (m *room) enter(e *record.Engine) engineRun {
 	run := engineRun{Instance: e.Instance, startS: e.AtS, promptTokens: e.PromptTokens, kvTokens: e.PromptTokens + e.OutputTokens, open: true}
+	if e.Site != "" {
+		return run
+	}
 	l := &m.loads[e.Pool][e.Index]
 	l.advance(e.AtS)
 	run.startTokens = float64(e.PromptTokens) - l.steps
@@ -87,8 +93,9 @@ func (m *room) enter(e *record.Engine) engineRun {
 }
 
 func (m *room) leave(run *engineRun, atS float64) {
-	if run.open {
-		run.open = false
+	counted := run.open && run.Site == ""
+	run.open = false
+	if counted {
 		l := &m.loads[run.Pool][run.Index]
 		l.advance(atS)
 		l.running, l.startTokens = l.running-1, l.startTokens-run.startTokens
@@ -106,7 +113,7 @@ func (m *room) find(r *record.Request) (record.Instance, bool) {
 	}
 	for _, pool := range larkspur.Pools {
 		instance := record.Instance{Pool: pool, Index: m.emptiest[pool]}
-		if eligible(r.Class, pool) && m.has(instance) && m.healthy(instance, r.EndS) && m.fullness(instance, r) < 0.5 {
+		if eligible(r.Class, pool) && m.has(instance) && m.healthy(instance, r.EndS) && m.fullness(m.at(instance), r) < roomyFullness {
 			return instance, true
 		}
 	}
@@ -116,28 +123,33 @@ func (m *room) find(r *record.Request) (record.Instance, bool) {
 func (m *room) scan(nowS float64) {
 	m.scannedS = nowS
 	for _, pool := range larkspur.Pools {
-		probe := record.Request{Class: larkspur.ClassLarge, EndS: nowS}
-		if pool == larkspur.Small {
-			probe.Class = larkspur.ClassSmall
-		}
-		least := math.Inf(1)
+		probe, least := probeOf(pool, nowS), math.Inf(1)
 		for index := range m.loads[pool] {
 			instance := record.Instance{Pool: pool, Index: index}
-			if fullness := m.fullness(instance, &probe); fullness < least && m.healthy(instance, nowS) {
+			if fullness := m.fullness(m.at(instance), &probe); fullness < least && m.healthy(instance, nowS) {
 				least, m.emptiest[pool] = fullness, index
 			}
 		}
 	}
 }
 
+// probeOf is the smallest request that a pool serves.
+func probeOf(pool larkspur.Pool, nowS float64) record.Request {
+	if pool == larkspur.Small {
+		return record.Request{Class: larkspur.ClassSmall, EndS: nowS}
+	}
+	return record.Request{Class: larkspur.ClassLarge, EndS: nowS}
+}
+
+func (m *room) at(instance record.Instance) *load { return &m.loads[instance.Pool][instance.Index] }
+
 func (m *room) healthy(instance record.Instance, nowS float64) bool {
 	return !m.faults.onInstance(instance, nowS-rejoinS, nowS)
 }
 
-// fullness is the greatest share of any of its limits that the instance would be at with r added.
-func (m *room) fullness(instance record.Instance, r *record.Request) float64 {
-	l, engine := &m.loads[instance.Pool][instance.Index], &m.run.Physics[instance.Pool]
-	tokens := r.PromptTokens + r.WantTokens
+// fullness is the greatest share of any of its limits that an instance would be at with r added.
+func (m *room) fullness(l *load, r *record.Request) float64 {
+	engine, tokens := l.engine, r.PromptTokens+r.WantTokens
 	l.advance(r.EndS)
 	stepMs := engine.DecodeMs(l.running+1, l.residentTokens()+r.PromptTokens)
 	spareShare := 1 - stepMs/m.run.Targets[r.Class].PerTokenMs

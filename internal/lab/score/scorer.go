@@ -4,10 +4,12 @@
 //
 // Memory grows with requests in flight and with the run's length in seconds,
 // plus two bits a request. A run that may be compared request by request also keeps 16 bytes for each before its first command.
+// Each turn of a session, each wait, and each request sent away with no command keeps under 100 bytes.
 package score
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 )
@@ -31,13 +33,17 @@ type Scorer struct {
 	calls        []record.Call
 	statuses     []record.Status
 	generators   []record.Generator
-	report       *Report
+	slack        *slack
+	// needlessTrips is set by Report, for the fleet's.
+	needlessTrips []trip
+	report        *Report
 }
 
 // New returns a scorer for one run.
 func New(run record.Run) *Scorer {
 	s := &Scorer{run: run, found: &findings{}, faults: newFaults(), orders: &orders{}}
 	s.requests = newRequests(&s.run, s.found, s.faults, s.orders)
+	s.slack = &slack{room: s.requests.room}
 	return s
 }
 
@@ -51,6 +57,9 @@ func (s *Scorer) Engine(e record.Engine) { s.requests.engine(&e) }
 func (s *Scorer) Power(p record.Power) {
 	if p.AtS >= 0 {
 		s.power = append(s.power, p)
+	}
+	if s.run.InFleet() || s.run.MayWaitS > 0 {
+		s.slack.observe(p.AtS)
 	}
 }
 
@@ -96,8 +105,10 @@ func (s *Scorer) Report() *Report {
 	for _, status := range said {
 		r.ReportedReadinessKW += status.ReadinessKW / float64(len(said))
 	}
-	for _, order := range s.orders.acknowledged() {
-		if cancelled := order.endS < order.StartS; !cancelled && order.Feed == "" {
+	if s.run.InFleet() {
+		s.judgeSteps(r, s.siteOrders())
+	} else {
+		for _, order := range s.siteOrders() {
 			r.Commands = append(r.Commands, s.judgeCommand(r, order))
 		}
 	}
@@ -105,6 +116,9 @@ func (s *Scorer) Report() *Report {
 	for i := range r.Ceilings {
 		s.judgeCeiling(r, &r.Ceilings[i])
 	}
+	s.slack.finish(s, r.Ceilings, s.requests.backlog())
+	s.requests.checkWaits(s.slack)
+	s.needlessTrips = s.requests.needlessTrips(s.slack)
 
 	r.Violations = s.found.list()
 	r.Passed = len(r.Violations) == 0
@@ -114,6 +128,11 @@ func (s *Scorer) Report() *Report {
 		}
 	}
 	return r
+}
+
+// siteOrders returns the acknowledged commands on the whole site, but for those cancelled before their start.
+func (s *Scorer) siteOrders() []*order {
+	return slices.DeleteFunc(s.orders.acknowledged(), func(o *order) bool { return o.endS < o.StartS || o.Feed != "" })
 }
 
 // settledS is when the fleet, which starts empty, is taken to be in normal operation.
@@ -156,7 +175,7 @@ func (s *Scorer) checkCoverage(r *Report) {
 	if r.Requests.Completed == 0 {
 		s.found.add(InvalidRun, "no request completed")
 	}
-	if fired := len(s.faults.fired); fired < s.run.PlannedFaults {
+	if fired := s.faults.own(); fired < s.run.PlannedFaults {
 		s.found.add(InvalidRun, "%d of %d planned faults fired", fired, s.run.PlannedFaults)
 	}
 	if got := len(s.orders.acknowledged()); got < s.run.PlannedCommands {

@@ -31,23 +31,38 @@ func (r *Report) Summary() string {
 	for i := range r.Commands {
 		p.command(&r.Commands[i])
 	}
+	p.steps("Steps", r.Steps)
 	p.ceilings(r.Ceilings)
 	p.latency(&r.Latency)
 	p.cache(r.Cache)
-	p.findings("Off target, though no promise is broken by it", r.Misses, 1)
-	p.findings("VIOLATION", r.Violations, 3)
-	if r.Passed {
+	p.verdict(r.Misses, r.Violations)
+	return p.String()
+}
+
+func (p *page) verdict(misses, violations []Finding) {
+	p.findings("Off target, though no promise is broken by it", misses, 1)
+	p.findings("VIOLATION", violations, 3)
+	if len(violations) == 0 {
 		p.line("\nPASS: every promise held.")
 	} else {
 		p.line("\nFAIL")
 	}
-	return p.String()
+}
+
+func (p *page) counts(n *Requests, inFleet bool) {
+	p.line("\nRequests  %d sent: %d completed, %d refused, %d failed, %d lost", n.Sent, n.Completed, n.Refused, n.Failed, n.Lost)
+	p.line("          %d doubled, %d misrouted, %d late, %d recovered", n.Doubled, n.Misrouted, n.Late, n.Recovered)
+	if inFleet {
+		p.line("          %d ran at another site, %d out of place; %d stranded by a loss of power", n.SentAway, n.OutOfPlace, n.Stranded)
+	}
+	if inFleet || n.Waited > 0 {
+		p.line("          %d waited, for up to %.1f s; %d expired", n.Waited, n.LongestWaitS, n.Expired)
+	}
 }
 
 func (p *page) requests(r *Report) {
-	n := r.Requests
-	p.line("\nRequests  %d sent: %d completed, %d refused, %d failed, %d lost", n.Sent, n.Completed, n.Refused, n.Failed, n.Lost)
-	p.line("          %d doubled, %d misrouted, %d late, %d recovered", n.Doubled, n.Misrouted, n.Late, n.Recovered)
+	n := &r.Requests
+	p.counts(n, r.Run.InFleet())
 	if len(r.Faults) > 0 {
 		p.line("Faults    %d fired; %d requests were on a failing component, with gaps of up to %.2f s",
 			len(r.Faults), n.OnFailed, n.OnFailedMaxGapS)

@@ -100,7 +100,9 @@ func (p *phase) add(r *record.Request) {
 		return // it has no first token or pace of its own
 	}
 	pool := &p[r.Pool]
-	pool.firstS.add(r.FirstS)
+	if r.MayWaitS == 0 {
+		pool.firstS.add(r.FirstS)
+	}
 	if r.Tokens > 1 {
 		p.addPace(paceOf(r))
 		pool.maxGapS.add(r.MaxGapS)

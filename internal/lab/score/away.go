@@ -1,0 +1,85 @@
+package score
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+)
+
+// trip is one of this site's requests at work in another, with no command or fault here to explain it.
+type trip struct {
+	demand
+	id                  uint64
+	site                string
+	sentS, startS, endS float64
+}
+
+// guestRun names a guest's work on one engine.
+type guestRun struct {
+	id       uint64
+	instance record.Instance
+}
+
+// hostEngine follows a guest on this site's engines. A guest takes room here, but is judged where it arrived.
+func (q *requests) hostEngine(e *record.Engine, from string) {
+	key := guestRun{e.RequestID, e.Instance}
+	if run, running := q.guestRuns[key]; running {
+		q.room.leave(&run, e.AtS)
+		delete(q.guestRuns, key)
+	}
+	if e.Step == record.Start {
+		q.guestRuns[key] = q.room.enter(e)
+		q.guests[from]++
+	}
+}
+
+// checkPlace requires every run to be at a site that the request's key allows.
+func (q *requests) checkPlace(r *record.Request, runs []engineRun) {
+	first := slices.IndexFunc(runs, func(run engineRun) bool { return run.Site != "" })
+	if first < 0 {
+		return
+	}
+	q.counts.SentAway++
+	if at := slices.IndexFunc(runs, func(run engineRun) bool { return !q.mayRunAt(r, run.Site) }); at >= 0 {
+		q.counts.OutOfPlace++
+		q.found.add(OutOfPlace, "request %d has may_run_in: %s, but ran at %s at %.2f s", r.ID, r.MayRunIn, runs[at].Site, runs[at].startS)
+	}
+	if first == 0 && q.orders.inForce(r.SentS) == nil && !q.faults.onRouters(r) {
+		q.trips = append(q.trips, trip{demandOf(r), r.ID, runs[0].Site, r.SentS, runs[0].startS, r.EndS})
+	}
+}
+
+func (q *requests) mayRunAt(r *record.Request, site string) bool {
+	return r.MayRunIn.Permits(q.run.Here(), q.run.Located(site))
+}
+
+// needlessTrips returns those of requests that could have run at this site, within every limit, when they came.
+func (q *requests) needlessTrips(slack *slack) []trip {
+	return slices.DeleteFunc(q.trips, func(t trip) bool {
+		_, could := slack.couldRun(t.demand, t.sentS-1, t.sentS+1)
+		return !could
+	})
+}
+
+// checkOutage reports whether a request ended in an error only because its site lost power, and it could go nowhere else.
+// One that could go elsewhere must have been taken there.
+func (q *requests) checkOutage(r *record.Request) (stranded bool) {
+	if r.Outcome != record.Refused && r.Outcome != record.Failed || !q.faults.inOutage("", r) {
+		return false
+	}
+	usable := func(site larkspur.Location) bool {
+		return site.Name != q.run.Site && q.mayRunAt(r, site.Name) && !q.faults.inOutage(site.Name, r)
+	}
+	if r.CallersKey || !slices.ContainsFunc(q.run.Sites, usable) {
+		if r.Code == 0 && r.Error == "" {
+			q.found.add(Failed, "request %d ended at %.2f s, while its site had no power, with no clear error", r.ID, r.EndS)
+		}
+		return true
+	}
+	if r.Outcome == record.Refused && len(r.Sites) == 0 && q.faults.onLastRouter(r) {
+		q.found.add(NeedlessRefusal, "request %d got %d at %.2f s, while its site had no power, and was taken to no other", r.ID, r.Code, r.EndS)
+		q.counts.RefusedNeedlessly++
+	}
+	return false
+}
