@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: "{{ $value }} gates or routers have stopped reporting."
 
+      - alert: EbbgateGatesAbsent
+        expr: max(ebbgate_absent_gates) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} gates with certificate files have left, and have not returned."
+
       - alert: EbbgateNodesOnOldPlan
         expr: max(ebbgate_old_plan_nodes) > 0
         for: 1m

@@ -112,6 +112,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'ebbgate_absent_gates', values: 0x13 1 1 0x3 3x20}
+    alert_rule_test:
+      - {alertname: EbbgateGatesAbsent, eval_time: 19m}
+      - alertname: EbbgateGatesAbsent
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "3 gates with certificate files have left, and have not returned."}
+
+  - interval: 1m
+    input_series:
       - {series: 'ebbgate_old_plan_nodes', values: 0x19 2x20}
     alert_rule_test:
       - {alertname: EbbgateNodesOnOldPlan, eval_time: 19m}

@@ -15,21 +15,23 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/textfile"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
+	"github.com/ebbgate/ebbgate/internal/tools/setup"
 )
 
-const tokenVariable, pinVariable = "EBBGATE_JOIN_TOKEN", "EBBGATE_CA_PIN"
+const tokenVariable, pinVariable = setup.TokenVariable, setup.PinVariable
 
 func newJoinToken() *cobra.Command {
-	var configPath string
+	var configPath, role string
 	var pinOnly bool
 	cmd := &cobra.Command{
 		Use:     "join-token NAME",
 		GroupID: groupDeploy,
-		Short:   "Make a token with which gates get their own certificates",
+		Short:   "Make a token with which gates or routers get their own certificates",
 		Long: `Add a join token to the config's credentials file, and print it with the pin of the
-site's authority, as an environment file for gates. It works once the controllers have
-the new credentials file. To revoke it, run ` + "`ebbgate keys remove NAME`.",
-		Example: "  ebbgate join-token gpu-pods > join.env",
+site's authority, as an environment file. A token enrols only nodes of its role.
+It works once the controllers have the new credentials file.
+To revoke it, run ` + "`ebbgate keys remove NAME`.",
+		Example: "  ebbgate join-token gpu-pods > join.env\n  ebbgate join-token --role router router-pods > router-join.env",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if pinOnly {
 				return cobra.ExactArgs(0)(cmd, args)
@@ -49,20 +51,25 @@ the new credentials file. To revoke it, run ` + "`ebbgate keys remove NAME`.",
 				fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", pinVariable, pin)
 				return nil
 			}
-			key, token := auth.NewKey(args[0], auth.Join)
+			tokenRole, enrols := enrol.TokenRoles[pki.Role(role)]
+			if !enrols {
+				return fmt.Errorf("--role is %q: use gate or router", role)
+			}
+			key, token := auth.NewKey(args[0], tokenRole)
 			if err := auth.EditFile(site.Credentials, func(keys []auth.Key) ([]auth.Key, error) { return append(keys, key), nil }); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n%s=%s\n", tokenVariable, token, pinVariable, pin)
+			fmt.Fprint(cmd.OutOrStdout(), setup.JoinEnvironment(token, pin))
 			return nil
 		},
 	}
 	node.RegisterConfigPath(cmd.Flags(), &configPath)
+	cmd.Flags().StringVar(&role, "role", string(pki.Gate), "what the token enrols: gate or router")
 	cmd.Flags().BoolVar(&pinOnly, "pin-only", false, "print only the pin's line, and make no token; give no NAME")
 	return cmd
 }
 
-// joinFlags are for a gate that has no certificate file.
+// joinFlags are for a gate or a router that has no certificate file.
 type joinFlags struct{ tokenFile, pin string }
 
 func (f *joinFlags) register(set *pflag.FlagSet) {
@@ -79,13 +86,23 @@ func (f *joinFlags) token() (string, error) {
 }
 
 // identify gives a gate its identity. If that still has to enrol, it returns the client that does so.
-func (f *joinFlags) identify(n *node.Node) (*enrol.Client, error) {
+func (f *joinFlags) identify(n *node.Node) (*enrol.Client, error) { return f.identifyAs(n, pki.Gate) }
+
+// identifyRouter prefers a certificate file, since a router may share its environment with a gate that enrols.
+func (f *joinFlags) identifyRouter(n *node.Node) (*enrol.Client, error) {
+	if pki.HasFile(n.Config.Certificates, n.Name) {
+		return nil, n.LoadIdentity(pki.Router)
+	}
+	return f.identifyAs(n, pki.Router)
+}
+
+func (f *joinFlags) identifyAs(n *node.Node, role pki.Role) (*enrol.Client, error) {
 	token, err := f.token()
 	switch {
 	case err != nil:
 		return nil, err
 	case token == "" && f.pin == "":
-		return nil, n.LoadIdentity(pki.Gate)
+		return nil, n.LoadIdentity(role)
 	case token == "":
 		return nil, errors.New("there is a pin but no join token: set " + tokenVariable + ", or give --join-token-file")
 	}
@@ -93,8 +110,7 @@ func (f *joinFlags) identify(n *node.Node) (*enrol.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("a join token needs --ca-pin or %s: %w", pinVariable, err)
 	}
-	n.Identity, err = pki.NewApplicant(n.Name)
-	if err != nil {
+	if err := n.BecomeApplicant(role); err != nil {
 		return nil, err
 	}
 	return &enrol.Client{

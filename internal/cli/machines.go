@@ -41,6 +41,7 @@ func printMachines(w io.Writer, list api.Machines) {
 			oneLine(m.Address), m.Answers, m.Down, oneLine(strings.Join(instances, ", ")))
 	}
 	_ = table.Flush()
+	printNames(w, "Absent", "", list.Absent)
 	printNames(w, "Retired", "", list.Retired)
 }
 

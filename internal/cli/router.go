@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
-	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
@@ -19,6 +18,7 @@ import (
 
 type routerFlags struct {
 	node.Flags
+	join                joinFlags
 	dataDir, requestLog string
 	notice, drain       time.Duration
 }
@@ -30,6 +30,7 @@ func newRouter() *cobra.Command {
 		GroupID: groupDeploy,
 		Short:   "Serve the OpenAI and Anthropic APIs",
 		Long: `Serve the OpenAI and Anthropic APIs, and place each request on an instance that the plan has open.
+With a router's join token and a pin it needs no certificate file, and it needs no disk.
 
 On SIGTERM /readyz fails at once, new requests get a 503 after --drain-notice, and
 the router exits when its answers have ended.`,
@@ -40,8 +41,9 @@ the router exits when its answers have ended.`,
 	set := command.Flags()
 	flags.Register(set, "127.0.0.1:8080")
 	flags.RegisterFeeds(set)
+	flags.join.register(set)
 	set.StringVar(&flags.dataDir, "data-dir", "",
-		"where to keep the list of gates and the last plan (default: under $STATE_DIRECTORY, or the user's cache directory)")
+		"where to cache the list of gates and the last plan (default: under $STATE_DIRECTORY, or the user's cache directory)")
 	set.StringVar(&flags.requestLog, "request-log", "",
 		"CSV file that gets a row for each request, without its prompt; it replays as a drill's trace")
 	set.DurationVar(&flags.notice, "drain-notice", time.Second, "how long to take requests after SIGTERM, while a balancer notices")
@@ -50,7 +52,11 @@ the router exits when its answers have ended.`,
 }
 
 func runRouter(ctx context.Context, flags routerFlags) error {
-	n, err := node.New(flags.Flags, pki.Router)
+	n, err := node.Open(flags.Flags)
+	if err != nil {
+		return err
+	}
+	enrolment, err := flags.join.identifyRouter(n)
 	if err != nil {
 		return err
 	}
@@ -67,7 +73,6 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, AllowedOrigins: n.Config.AllowedOrigins,
 		NoticeS: flags.notice.Seconds(), DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
-		Feeds: flags.Feeds,
 	}
 	droppedRows := func() float64 { return 0 }
 	if flags.requestLog != "" {
@@ -84,10 +89,11 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	}, droppedRows)
 	rt := router.New(settings)
 	options := feedOptions(n)
-	if options.StateDir, err = routerDataDir(flags.dataDir, n.Identity); err != nil {
-		n.Log.Warn("the router has nowhere to keep its plan, so after a restart it will need a running controller; give --data-dir", "error", err)
+	options.About = func() report.About {
+		about := rt.About(n.About())
+		about.Enrolled = enrolment != nil
+		return about
 	}
-	options.About = func() report.About { return rt.About(n.About()) }
 	controllers := feed.NewRouter(options, rt.Tally)
 	rt.Follow(controllers)
 	rt.Register(n.Mux)
@@ -103,5 +109,14 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 		n.AwaitDelivery(drainEnded)
 		controllers.Leave(context.WithoutCancel(ctx))
 	}
-	return serveUntilDrained(ctx, n, run, append(helpers, controllers.Run, reloadRouter(n, rt))...)
+	if enrolment != nil {
+		enrolment.Leader, enrolment.Detour = controllers.LeadersStage, controllers.DialAround
+	}
+	return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) (err error) {
+		// The default directory is named for the site, which an enrolled router has only now learned.
+		if controllers.StateDir, err = routerDataDir(flags.dataDir, n.Identity); err != nil {
+			n.Log.Info("the router has nowhere to keep its plan, so after a restart it will need a running controller", "reason", err)
+		}
+		return serveUntilDrained(ctx, n, run, append(helpers, controllers.Run, reloadRouter(n, rt))...)
+	})
 }

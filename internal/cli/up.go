@@ -57,6 +57,7 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.Float64Var(&commitmentKW, "commitment-kw", 0, "the firm cut to keep on offer (default: as much as can be)")
 	flags.Float64Var(&flexAheadShare, "flex-ahead-share", 0, "the most of the flexible requests, from 0 to 1, to move for the commitment")
 	flags.StringVar(&placement, "placement", string(config.Default().Placement), "prepared or spread")
+	flags.BoolVar(&options.Enrol, "enrol", false, "have gates and routers enrol with the join tokens in DIR/gate.token and DIR/router.token")
 	flags.BoolVar(&options.Profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd

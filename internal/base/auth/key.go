@@ -17,12 +17,13 @@ import (
 // Role is what a key may do.
 type Role string
 
-// The roles. A command key may also view; a chat key may only chat, and a join token only enrol gates.
+// The roles. A command key may also view; a chat key may only chat. A join token may only enrol gates, and a join-router token only routers.
 const (
-	Chat    Role = "chat"
-	View    Role = "view"
-	Command Role = "command"
-	Join    Role = "join"
+	Chat       Role = "chat"
+	View       Role = "view"
+	Command    Role = "command"
+	Join       Role = "join"
+	JoinRouter Role = "join-router"
 )
 
 // Allows reports whether a key with this role may do what needs the other.
@@ -104,8 +105,8 @@ func (k *Key) normalize() error {
 	switch {
 	case !namePattern.MatchString(k.Name):
 		return errors.New("name must be 1 to 64 letters, digits or ._@-, and start with a letter or digit")
-	case k.Role != Chat && k.Role != View && k.Role != Command && k.Role != Join:
-		return fmt.Errorf("unknown role %q: use chat, view, command or join", k.Role)
+	case k.Role != Chat && k.Role != View && k.Role != Command && k.Role != Join && k.Role != JoinRouter:
+		return fmt.Errorf("unknown role %q: use chat, view, command, join or join-router", k.Role)
 	case !hashPattern.MatchString(k.SHA256):
 		return errors.New("sha256 must be the secret's SHA-256 in 64 hex digits, not the secret itself")
 	case k.SHA256 == Hash(""):

@@ -106,13 +106,8 @@ func (n *Node) LoadIdentity(role pki.Role) (err error) {
 	if n.Identity.Role != role {
 		return fmt.Errorf("the certificate of %s is for a %s, not a %s", n.Name, n.Identity.Role, role)
 	}
-	if n.Config.PublicTLS.Enabled() && role != pki.Gate {
-		n.public = &publicCertificate{files: n.Config.PublicTLS, period: certificateRereadPeriod, log: n.Log}
-		if err := n.public.read(); err != nil {
-			return err
-		}
-		n.PublicTLS = n.public.config()
-		n.Warn(n.public.problems)
+	if err := n.loadPublicTLS(); err != nil {
+		return err
 	}
 	promauto.With(n.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "ebbgate_certificate_expiry_timestamp_seconds",
@@ -124,6 +119,28 @@ func (n *Node) LoadIdentity(role pki.Role) (err error) {
 		}
 		return nil
 	})
+	return nil
+}
+
+// BecomeApplicant gives the node a new key, for which it has yet to enrol.
+func (n *Node) BecomeApplicant(role pki.Role) (err error) {
+	n.Identity, err = pki.NewApplicant(pki.Peer{Role: role, Name: n.Name})
+	if err != nil {
+		return err
+	}
+	return n.loadPublicTLS()
+}
+
+func (n *Node) loadPublicTLS() error {
+	if !n.Config.PublicTLS.Enabled() || n.Identity.Role == pki.Gate {
+		return nil
+	}
+	n.public = &publicCertificate{files: n.Config.PublicTLS, period: certificateRereadPeriod, log: n.Log}
+	if err := n.public.read(); err != nil {
+		return err
+	}
+	n.PublicTLS = n.public.config()
+	n.Warn(n.public.problems)
 	return nil
 }
 

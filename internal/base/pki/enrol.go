@@ -67,7 +67,7 @@ func stageOf(issuerID []byte, authorities []*x509.Certificate) Stage {
 	return Stage(crc32.ChecksumIEEE(slices.Concat(issuerID, []byte(strings.Join(pins, ",")))) | 1)
 }
 
-// Stage is the node's own. An enrolled gate has that of the controller that last signed for it.
+// Stage is the node's own. An enrolled node has that of the controller that last signed for it.
 func (id *Identity) Stage() Stage {
 	own := id.papers.Load()
 	if own.authorityID != nil {
@@ -86,12 +86,11 @@ func pinOf(authority *x509.Certificate) string {
 	return "sha256:" + hex.EncodeToString(sum[:])
 }
 
-// NewApplicant returns a gate with a new key, which trusts nobody and that nobody trusts until Adopt.
-func NewApplicant(name string) (*Identity, error) {
-	if err := CheckName(name); err != nil {
+// NewApplicant returns a node with a new key, which trusts nobody and that nobody trusts until Adopt.
+func NewApplicant(peer Peer) (*Identity, error) {
+	if err := CheckName(peer.Name); err != nil {
 		return nil, err
 	}
-	peer := Peer{Role: Gate, Name: name}
 	certificatePEM, keyPEM, err := sign(nodeTemplate(peer, 0), nil)
 	if err != nil {
 		return nil, err
@@ -103,13 +102,13 @@ func NewApplicant(name string) (*Identity, error) {
 	return newIdentity(own, nil)
 }
 
-// ApplicantConfig connects only to a controller of the pinned authority, and shows it this gate's key.
+// ApplicantConfig connects only to a controller of the pinned authority, and shows it this node's key.
 func (id *Identity) ApplicantConfig(pin Pin) *tls.Config {
 	config := id.ClientConfigForAny(Controller)
 	config.NextProtos = []string{EnrolProtocol}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if state.NegotiatedProtocol != EnrolProtocol {
-			return errors.New("it does not enrol gates: it is a relay")
+			return errors.New("it does not enrol nodes: it is a relay")
 		}
 		pinned := slices.DeleteFunc(slices.Clone(state.PeerCertificates[1:]), func(authority *x509.Certificate) bool {
 			return !strings.Contains(string(pin), pinOf(authority))
@@ -123,14 +122,14 @@ func (id *Identity) ApplicantConfig(pin Pin) *tls.Config {
 }
 
 // Adopt takes a certificate from Vouch, which came over the connection with this state.
-// The gate then trusts the authorities that the controller does.
+// The node then trusts the authorities that the controller does.
 func (id *Identity) Adopt(state tls.ConnectionState, certificate []byte) error {
 	leaf, err := x509.ParseCertificate(certificate)
 	if err != nil {
 		return err
 	}
 	controller, site := state.PeerCertificates[0], newTrust(state.PeerCertificates[1:])
-	if err := site.check([]*x509.Certificate{leaf, controller}, id.Name, Gate); err != nil {
+	if err := site.check([]*x509.Certificate{leaf, controller}, id.Name, id.Role); err != nil {
 		return fmt.Errorf("the new certificate: %w", err)
 	}
 	chain := tls.Certificate{Certificate: [][]byte{leaf.Raw, controller.Raw}, PrivateKey: id.key, Leaf: leaf}
@@ -183,8 +182,8 @@ func (id *Identity) WithEnrolment(config *tls.Config) *tls.Config {
 
 // Application is what a caller of EnrolProtocol has proved.
 type Application struct {
-	// Name is the one that it asks for. Renewal is set if the site already knows Key by that name.
-	Name    string
+	// Peer has the role and the name that it asks for. Renewal is set if the site already knows Key by those.
+	Peer
 	Key     ed25519.PublicKey
 	Renewal bool
 	// Token names its join token, once that has been checked.
@@ -195,20 +194,20 @@ type Application struct {
 func (id *Identity) Application(state tls.ConnectionState) (Application, error) {
 	leaf := state.PeerCertificates[0]
 	key, isEd25519 := leaf.PublicKey.(ed25519.PublicKey)
-	if !isEd25519 || peerIn(leaf).Role != Gate {
-		return Application{}, errors.New("only a gate can enrol, with an Ed25519 key")
+	peer := peerIn(leaf)
+	if !isEd25519 || !peer.Role.Enrols() {
+		return Application{}, errors.New("only a gate or a router can enrol, with an Ed25519 key")
 	}
-	name := leaf.Subject.CommonName
-	renewal := id.papers.Load().check(state.PeerCertificates, name, Gate) == nil
-	return Application{Name: name, Key: key, Renewal: renewal}, CheckName(name)
+	renewal := id.papers.Load().check(state.PeerCertificates, peer.Name, peer.Role) == nil
+	return Application{Peer: peer, Key: key, Renewal: renewal}, CheckName(peer.Name)
 }
 
-// Vouch signs a gate's certificate with this controller's own key, so that the authority's can stay offline.
-func (id *Identity) Vouch(gate Application, lifetime time.Duration) ([]byte, error) {
+// Vouch signs an applicant's certificate with this controller's own key, so that the authority's can stay offline.
+func (id *Identity) Vouch(node Application, lifetime time.Duration) ([]byte, error) {
 	own := id.papers.Load().Leaf
-	template := nodeTemplate(Peer{Role: Gate, Name: gate.Name}, lifetime)
+	template := nodeTemplate(node.Peer, lifetime)
 	if own.NotAfter.Before(template.NotAfter) {
 		template.NotAfter = own.NotAfter
 	}
-	return x509.CreateCertificate(rand.Reader, template, own, gate.Key, id.key)
+	return x509.CreateCertificate(rand.Reader, template, own, node.Key, id.key)
 }

@@ -29,11 +29,11 @@ type Identity struct {
 	met atomic.Pointer[meeting]
 }
 
-// papers are what an enrolled gate replaces when it renews.
+// papers are what an enrolled node replaces when it renews.
 type papers struct {
 	tls.Certificate
 	trust
-	// authorityID names the authority at the top of an enrolled gate's chain.
+	// authorityID names the authority at the top of an enrolled node's chain.
 	authorityID []byte
 }
 
@@ -59,6 +59,12 @@ func Load(dir, name string) (*Identity, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return id, nil
+}
+
+// HasFile reports whether a certificate directory has a node's file.
+func HasFile(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name+nodeFileSuffix))
+	return err == nil
 }
 
 func newIdentity(own tls.Certificate, authorities []*x509.Certificate) (*Identity, error) {

@@ -1,7 +1,7 @@
 // Package pki tells a site's nodes apart. One authority signs a certificate
 // for each node, which carries its role and name; every connection between
 // nodes checks the other end's role, and only a controller's key signs plans.
-// A controller can also sign a gate's certificate, and no other role's.
+// A controller can also sign a gate's or a router's certificate, and no other role's.
 //
 // A certificate directory holds ca.crt and a NAME.pem for each node that runs
 // there. ca.key is needed only to issue certificates.
@@ -30,6 +30,9 @@ const (
 
 // Roles lists every role.
 var Roles = []Role{Controller, Relay, Router, Gate}
+
+// Enrols reports whether a node of this role may get its certificate from a controller.
+func (r Role) Enrols() bool { return r == Gate || r == Router }
 
 // ParseRole checks a role's name.
 func ParseRole(text string) (Role, error) {

@@ -60,11 +60,11 @@ func (t trust) check(chain []*x509.Certificate, name string, roles ...Role) erro
 	return nil
 }
 
-// verify accepts a certificate from an authority, or a gate's from a controller. X.509 alone
+// verify accepts a certificate from an authority, or an enrolled node's from a controller. X.509 alone
 // cannot say that: an intermediate authority could sign for any role, and a site's root allows none.
 func (t trust) verify(chain []*x509.Certificate) error {
 	leaf := chain[0]
-	if len(chain) != 2 || peerIn(leaf).Role != Gate || peerIn(chain[1]).Role != Controller {
+	if len(chain) != 2 || !peerIn(leaf).Role.Enrols() || peerIn(chain[1]).Role != Controller {
 		_, err := leaf.Verify(x509.VerifyOptions{Roots: t.roots})
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyAControllerVouchesAndOnlyForAGate(t *testing.T) {
+func TestOnlyAControllerVouchesAndOnlyForAGateOrARouter(t *testing.T) {
 	identities := func() map[Role]*Identity {
 		dir, all := t.TempDir(), map[Role]*Identity{}
 		authority, err := CreateAuthority(dir)
@@ -34,7 +34,7 @@ func TestOnlyAControllerVouchesAndOnlyForAGate(t *testing.T) {
 	}
 	for _, role := range Roles {
 		for _, by := range Roles {
-			assert.Equal(t, role == Gate && by == Controller, accepted(role, site[by], site[by]), "a %s from a %s", role, by)
+			assert.Equal(t, (role == Gate || role == Router) && by == Controller, accepted(role, site[by], site[by]), "a %s from a %s", role, by)
 		}
 	}
 	assert.False(t, accepted(Gate, foreign[Controller], foreign[Controller]))

@@ -156,12 +156,19 @@ func (s *Server) deleteMachine(r *http.Request, entry command.Entry) (int, any, 
 	return status, reply, err
 }
 
-// ClaimName says why a gate cannot enrol under its name. Only the leader knows who is live, but a renewal does not need it.
-func (s *Server) ClaimName(ctx context.Context, gate pki.Application) error {
-	if gate.Renewal {
-		return s.checkNotRetired(gate.Name)
+// ClaimName says why a node cannot enrol under its name. Only the controller that plans knows who is live, but a renewal does not need it.
+// A stand-in answers too, so that a node with no disk can restart while there is no quorum.
+func (s *Server) ClaimName(ctx context.Context, node pki.Application) error {
+	if node.Renewal {
+		return s.checkNotRetired(node.Name)
 	}
-	body, _ := json.Marshal(gate) // its types always can be
+	if s.cfg.Site.Account().Leaderless {
+		if err := s.checkNotRetired(node.Name); err != nil {
+			return err
+		}
+		return s.cfg.Site.Claim(node)
+	}
+	body, _ := json.Marshal(node) // its types always can be
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, claimPath, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -189,14 +196,14 @@ func IsRetired(err error) bool {
 }
 
 func (s *Server) postClaim(r *http.Request) (int, any, error) {
-	var gate pki.Application
-	if err := cmp.Or(readJSON(r.Body, &gate), s.cfg.Ledger.Confirm(r.Context())); err != nil {
+	var node pki.Application
+	if err := cmp.Or(readJSON(r.Body, &node), s.cfg.Ledger.Confirm(r.Context())); err != nil {
 		return 0, nil, err
 	}
-	if err := s.checkNotRetired(gate.Name); err != nil {
+	if err := s.checkNotRetired(node.Name); err != nil {
 		return 0, nil, err
 	}
-	if err := s.cfg.Site.Claim(gate); err != nil {
+	if err := s.cfg.Site.Claim(node); err != nil {
 		return 0, nil, refusal(http.StatusConflict, "conflict", err.Error())
 	}
 	return http.StatusOK, nil, nil

@@ -31,11 +31,11 @@ func (l rosterLedger) ChangeMembership(ctx context.Context, change *membership.C
 }
 
 func newEnrolment(n *node.Node, keys *auth.Keyring, server *api.Server) *enrol.Server {
-	return &enrol.Server{Identity: n.Identity, Keys: keys, Log: n.Log, Claim: func(ctx context.Context, gate pki.Application) error {
-		if _, _, unlisted := Addresses(n.Config, gate.Name); unlisted == nil {
-			return enrol.FinalError(fmt.Sprintf("%s is a controller's name", gate.Name))
+	return &enrol.Server{Identity: n.Identity, Keys: keys, Log: n.Log, Claim: func(ctx context.Context, applicant pki.Application) error {
+		if _, _, unlisted := Addresses(n.Config, applicant.Name); unlisted == nil {
+			return enrol.FinalError(fmt.Sprintf("%s is a controller's name", applicant.Name))
 		}
-		err := server.ClaimName(ctx, gate)
+		err := server.ClaimName(ctx, applicant)
 		if api.IsRetired(err) {
 			return enrol.FinalError(err.Error())
 		}
@@ -50,6 +50,9 @@ func (s *site) Claim(node pki.Application) error {
 		return ledger.ErrNotLeader
 	}
 	applicant := membership.Applicant{Role: membership.RoleGate, Name: node.Name, Token: node.Token, Key: string(node.Key)}
+	if node.Role == pki.Router {
+		applicant.Role = membership.RoleRouter
+	}
 	return feed.Ask(last.lead, func(t *membership.Tracker, nowS float64) error { return t.Claim(nowS, applicant) })
 }
 
@@ -85,4 +88,13 @@ func (s *site) silentRelays() error {
 		return fmt.Errorf("relays are silent, so their nodes load the other controllers: %s", strings.Join(silent, ", "))
 	}
 	return nil
+}
+
+var absentDesc = describe("absent_gates", "Gates with certificate files that have left the roster, and have not been retired.")
+
+// rosterMetrics keeps a dead machine in sight once it is no longer listed as silent.
+func (s *site) rosterMetrics(emit emitter) {
+	if last := s.current(); last != nil {
+		emit.gauge(absentDesc, float64(len(last.roster.Absent)))
+	}
 }

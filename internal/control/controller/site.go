@@ -101,7 +101,7 @@ func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Se
 	s.loop = loop.New(func() loop.Planner { return planner.New(s.settings) })
 	s.week = n.Config.Week()
 	s.loop.SetWeek(s.week)
-	n.Metrics.MustRegister(s.planSeconds, s.absorbSeconds, collector(s.metrics))
+	n.Metrics.MustRegister(s.planSeconds, s.absorbSeconds, collector(s.metrics), collector(s.rosterMetrics))
 	return s
 }
 

@@ -29,7 +29,7 @@ func enrolAt(t *testing.T, controller *atomic.Pointer[pki.Identity], pin pki.Pin
 }
 
 func joinAt(t *testing.T, controller *atomic.Pointer[pki.Identity], pin pki.Pin) *enrol.Client {
-	gate, err := pki.NewApplicant("pod")
+	gate, err := pki.NewApplicant(pki.Peer{Role: pki.Gate, Name: "pod"})
 	require.NoError(t, err)
 	client := &enrol.Client{
 		Identity: gate, Pin: pin, Token: func() (string, error) { return joinToken, nil }, Controllers: []string{"c"},

@@ -22,19 +22,19 @@ const (
 	renewPeriod           = time.Hour
 	joinRetry, renewRetry = time.Second, 5 * time.Minute
 	logPeriod             = 10 * time.Second
-	// lookPeriod is how soon a gate follows a change of the site's authority.
+	// lookPeriod is how soon a node follows a change of the site's authority.
 	lookPeriod = 2 * time.Second
 	// followRetry is its longest wait between tries to do so.
 	followRetry = 30 * time.Second
 )
 
-// Client is a gate's side.
+// Client is a gate's or a router's side.
 type Client struct {
 	// Identity is from pki.NewApplicant.
 	Identity *pki.Identity
-	// Pin follows the authorities that the gate adopts, so that it renews under a new one, and never again under one that was dropped.
+	// Pin follows the authorities that the node adopts, so that it renews under a new one, and never again under one that was dropped.
 	Pin pki.Pin
-	// Leader, if set, gives the stage that the gate must follow.
+	// Leader, if set, gives the stage that the node must follow.
 	Leader func() pki.Stage
 	// Token is called for each request, so that a token in a file can be replaced.
 	Token func() (string, error)
@@ -44,7 +44,7 @@ type Client struct {
 	Controllers []string
 	Dial        func(ctx context.Context, network, address string) (net.Conn, error)
 	// Detour, if set, reaches a controller by way of another node. turn picks one of that node's voters.
-	// It returns errors.ErrUnsupported if the gate has no neighbour.
+	// It returns errors.ErrUnsupported if the node has no neighbour.
 	Detour func(ctx context.Context, turn int) (net.Conn, error)
 	Log    *slog.Logger
 
@@ -81,7 +81,7 @@ func (c *Client) Renew(ctx context.Context) error {
 		}
 		_, failure = c.askAny(ctx)
 		expires := c.Identity.Expires()
-		// The same words from every gate make one warning.
+		// The same words from every node make one warning.
 		day := expires.UTC().Format(time.DateOnly)
 		switch {
 		case failure != nil && time.Now().After(expires):
@@ -132,7 +132,7 @@ func (c *Client) behind() bool {
 	return stage != 0 && stage != c.Identity.Stage()
 }
 
-// Problems says why the last renewal failed, if it did, and whether the gate has yet to follow the leader.
+// Problems says why the last renewal failed, if it did, and whether the node has yet to follow the leader.
 func (c *Client) Problems() []string {
 	problems, _ := c.problems.Load().([]string)
 	if c.behind() {
@@ -169,7 +169,7 @@ func (c *Client) ways() (ways []way) {
 		ways = append(ways, way{"controller at " + address, func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, "tcp", address) }})
 	}
 	for turn := first; c.Detour != nil && turn < first+len(c.Controllers); turn++ {
-		ways = append(ways, way{"by way of a router", func(ctx context.Context) (net.Conn, error) { return c.Detour(ctx, turn) }})
+		ways = append(ways, way{"by way of a neighbour", func(ctx context.Context) (net.Conn, error) { return c.Detour(ctx, turn) }})
 	}
 	return ways
 }

@@ -1,4 +1,4 @@
-// Package enrol gets a gate its certificate for a join token. The gate dials any
+// Package enrol gets a gate or a router its certificate for a join token. The node dials any
 // controller's feed port, checks it against the pin, and shows its key in the
 // handshake. It then sends one request and reads one reply.
 package enrol
@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -18,12 +19,15 @@ import (
 
 // These are real times, as certificates' are.
 const (
-	// Lifetime is how long a gate outlasts its token, or all the controllers.
+	// Lifetime is how long a node outlasts its token, or all the controllers.
 	Lifetime = 72 * time.Hour
 	// patience bounds one exchange.
 	patience        = 8 * time.Second
 	maxMessageBytes = 16 << 10
 )
+
+// TokenRoles gives the kind of token that each role enrols with. A gate's host must not be able to become a router, which sees every API key.
+var TokenRoles = map[pki.Role]auth.Role{pki.Gate: auth.Join, pki.Router: auth.JoinRouter}
 
 type request struct {
 	Token string
@@ -47,7 +51,7 @@ func (e FinalError) Error() string { return string(e) }
 type Server struct {
 	Identity *pki.Identity
 	Keys     *auth.Keyring
-	// Claim says why a gate cannot have the name that it asks for.
+	// Claim says why a node cannot have the name that it asks for.
 	Claim func(context.Context, pki.Application) error
 	Log   *slog.Logger
 }
@@ -60,30 +64,33 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn) {
 	}
 	answer, err := s.grant(ctx, conn.ConnectionState(), asked.Token)
 	if err != nil {
-		s.Log.Warn("refused to enrol a gate", "address", conn.RemoteAddr().String(), "error", err)
+		s.Log.Warn("refused to enrol a node", "address", conn.RemoteAddr().String(), "error", err)
 		_, answer.Final = errors.AsType[FinalError](err)
 		answer.Refusal = err.Error()
 	}
-	_ = json.NewEncoder(conn).Encode(answer) // the gate asks again
+	_ = json.NewEncoder(conn).Encode(answer) // the node asks again
 }
 
 func (s *Server) grant(ctx context.Context, state tls.ConnectionState, token string) (reply, error) {
 	_, _ = s.Keys.Reload() // a token may be a moment old; status reports a bad file
 	key := s.Keys.Find(token)
-	if key == nil || key.Role != auth.Join {
+	if key == nil || key.Role != auth.Join && key.Role != auth.JoinRouter {
 		return reply{}, FinalError("the token is not a join token in this controller's credentials")
 	}
-	gate, err := s.Identity.Application(state)
+	node, err := s.Identity.Application(state)
 	if err != nil {
 		return reply{}, FinalError(err.Error())
 	}
-	gate.Token = key.Name
-	if err := s.Claim(ctx, gate); err != nil {
+	if key.Role != TokenRoles[node.Role] {
+		return reply{}, FinalError(fmt.Sprintf("the token %s does not enrol a %s: make one with `ebbgate join-token --role %[2]s NAME`", key.Name, node.Role))
+	}
+	node.Token = key.Name
+	if err := s.Claim(ctx, node); err != nil {
 		return reply{}, err
 	}
-	if !gate.Renewal {
-		s.Log.Info("enrolled a gate", "gate", gate.Name, "token", key.Name)
+	if !node.Renewal {
+		s.Log.Info("enrolled a "+string(node.Role), string(node.Role), node.Name, "token", key.Name)
 	}
-	certificate, err := s.Identity.Vouch(gate, Lifetime)
+	certificate, err := s.Identity.Vouch(node, Lifetime)
 	return reply{Certificate: certificate, TokenName: key.Name}, err
 }

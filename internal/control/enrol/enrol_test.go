@@ -52,7 +52,7 @@ func TestACertificateRenewsUntilItsTokenIsRevoked(t *testing.T) {
 		require.NoError(t, err)
 		pin, err := pki.ReadPin(dir)
 		require.NoError(t, err)
-		gate, err := pki.NewApplicant("pod")
+		gate, err := pki.NewApplicant(pki.Peer{Role: pki.Gate, Name: "pod"})
 		require.NoError(t, err)
 		require.Error(t, handshake(t, router, gate))
 

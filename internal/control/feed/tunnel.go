@@ -13,7 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/detour"
 )
 
-// A tunnel carries one short TLS exchange with a voter in notes, so that a gate on a detour can renew its certificate.
+// A tunnel carries one short TLS exchange with a voter in notes, so that a node on a detour can renew its certificate.
 // Carriers cannot read it. A note that is dropped fails the exchange, which is then tried again.
 
 const (
@@ -100,7 +100,7 @@ func (n *Node) takePiece(payload []byte, from io.Writer) error {
 		go n.tunnels.carry(context.Background(), end, pieces, func(ctx context.Context) net.Conn {
 			conn, err := n.dialOnward(ctx, *next.Open, from)
 			if err != nil {
-				n.Log.Warn("cannot carry a gate's renewal to a controller", "error", err)
+				n.Log.Warn("cannot carry a node's renewal to a controller", "error", err)
 			}
 			return conn
 		})

@@ -54,6 +54,8 @@ type Options struct {
 	Witness bool
 	// Observe has the gates only observe, into ObservedPath.
 	Observe bool
+	// Enrol has gates and routers enrol with join tokens. A cluster's directory keeps this setting.
+	Enrol bool
 	// Profile gives each node a port for Go's profiler; its log says which.
 	Profile bool
 
@@ -136,7 +138,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.ports.byUse = saved.Ports
+	if c.options.Enrol && !saved.Enrol && saved.ClockScale > 0 {
+		return fmt.Errorf("the gates of %s have certificate files, whose names no token may take: enrol in a new directory", c.Dir)
+	}
+	saved.Enrol = saved.Enrol || c.options.Enrol
+	c.ports.byUse, c.options.Enrol = saved.Ports, saved.Enrol
 	if err := c.writeCredentials(saved); err != nil {
 		return err
 	}

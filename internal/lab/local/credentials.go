@@ -1,6 +1,7 @@
 package local
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/control/enrol"
 )
 
 // writeCredentials makes the cluster's two keys once. Keys added to the file later are kept.
@@ -22,6 +25,11 @@ func (c *Cluster) writeCredentials(saved *state) error {
 		}
 	}
 	c.APIKey, c.OperatorToken = saved.APIKey, saved.OperatorToken
+	if c.options.Enrol {
+		if err := auth.EditFile(filepath.Join(c.Dir, name), c.addJoinTokens); err != nil {
+			return err
+		}
+	}
 	if len(c.options.Tenants) == 0 {
 		return nil
 	}
@@ -36,6 +44,21 @@ func (c *Cluster) addTenants(keys []auth.Key) ([]auth.Key, error) {
 	for i, tenant := range c.options.Tenants {
 		key, secret := auth.NewKey(prefix+strconv.Itoa(i), auth.Chat)
 		keys, c.TenantKeys[tenant] = append(keys, key), secret
+	}
+	return keys, nil
+}
+
+// TokenPath is the file with the join token of a role, with Options.Enrol.
+func (c *Cluster) TokenPath(role pki.Role) string { return filepath.Join(c.Dir, string(role)+".token") }
+
+// addJoinTokens makes new ones at each start, under the same names, so that gates get their own names back.
+func (c *Cluster) addJoinTokens(keys []auth.Key) ([]auth.Key, error) {
+	for _, role := range []pki.Role{pki.Gate, pki.Router} {
+		key, token := auth.NewKey("local-"+string(role)+"s", enrol.TokenRoles[role])
+		keys = append(slices.DeleteFunc(keys, func(old auth.Key) bool { return old.Name == key.Name }), key)
+		if err := os.WriteFile(c.TokenPath(role), []byte(token+"\n"), 0o600); err != nil {
+			return nil, err
+		}
 	}
 	return keys, nil
 }

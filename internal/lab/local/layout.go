@@ -94,6 +94,13 @@ func (l *layout) siteNode(role pki.Role, index, count int) *Process {
 	if network := l.options.Network; network != nil {
 		p.flag("source-address", network.Join(p.Name))
 	}
+	if l.options.Enrol && role.Enrols() {
+		pin, err := pki.ReadPin(filepath.Join(l.Dir, l.site.Certificates))
+		p.flag("join-token-file", l.TokenPath(role))
+		p.flag("ca-pin", pin)
+		l.err = cmp.Or(l.err, err)
+		return p
+	}
 	_, err := l.authority.Issue(pki.Peer{Role: role, Name: p.Name}, pki.DefaultLifetime)
 	l.err = cmp.Or(l.err, err)
 	return p

@@ -29,6 +29,7 @@ type state struct {
 	Ports         map[string]int `json:"ports"`
 	APIKey        string         `json:"api_key"`
 	OperatorToken string         `json:"operator_token"`
+	Enrol         bool           `json:"enrol,omitempty"`
 }
 
 func loadState(dir string) (*state, error) {

@@ -7,8 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,14 +27,19 @@ func Check(out io.Writer, path string) error {
 		len(site.Controllers), len(site.MachineTypes), len(site.Gates), site.Placement)
 	checkCommitment(out, site)
 	identities, certificatesErr := checkCertificates(out, site)
-	enrols := len(identities) == 0 && errors.Is(certificatesErr, fs.ErrNotExist) && hasJoinFile(path)
-	if enrols {
+	gateEnrols, routerEnrols := isBeside(path, gateJoinFile), isBeside(path, routerJoinFile)
+	uncertified := len(identities) == 0 && errors.Is(certificatesErr, fs.ErrNotExist) && (gateEnrols || routerEnrols)
+	if uncertified {
 		certificatesErr = nil
-		fmt.Fprintf(out, "certificates: none, so only a gate can run here, and it enrols with %s\n", joinFile)
+		if routerEnrols {
+			fmt.Fprintf(out, "certificates: none, so a router here enrols with %s\n", routerJoinFile)
+		} else {
+			fmt.Fprintf(out, "certificates: none, so only a gate can run here, and it enrols with %s\n", gateJoinFile)
+		}
 	}
 	// A host that runs only gates has no business holding credentials or the public key.
 	onlyGates := len(identities) > 0 && !slices.ContainsFunc(identities, func(id *pki.Identity) bool { return id.Role != pki.Gate })
-	if !onlyGates && !enrols {
+	if routerEnrols || !onlyGates && !uncertified {
 		err = errors.Join(checkCredentials(out, site.Credentials), checkPublicTLS(out, site.PublicTLS))
 	}
 	for _, note := range notes(site) {
@@ -47,14 +50,6 @@ func Check(out io.Writer, path string) error {
 	}
 	fmt.Fprintln(out, "ok")
 	return nil
-}
-
-// joinFile is where the gate's systemd unit looks for a join token: beside the config.
-const joinFile = "join.env"
-
-func hasJoinFile(configPath string) bool {
-	_, err := os.Stat(filepath.Join(filepath.Dir(configPath), joinFile))
-	return err == nil
 }
 
 func checkCertificates(out io.Writer, site *config.Config) ([]*pki.Identity, error) {

@@ -46,6 +46,8 @@ type Site struct {
 	Classes         config.Classes
 	MeterURL        string
 	CommitmentKW    float64
+	// Enrol adds a join token for gates, and one for routers.
+	Enrol bool
 }
 
 // Create writes the config, the authority, the controllers' certificates and
@@ -55,7 +57,11 @@ func (s Site) Create() (operatorToken string, err error) {
 	if err := site.Validate(); err != nil {
 		return "", err
 	}
-	for _, name := range []string{config.FileName, site.Certificates, site.Credentials} {
+	written := []string{config.FileName, site.Certificates, site.Credentials}
+	if s.Enrol {
+		written = append(written, gateJoinFile, routerJoinFile)
+	}
+	for _, name := range written {
 		if _, err := os.Lstat(filepath.Join(s.Dir, name)); err == nil {
 			return "", fmt.Errorf("%s already exists, and init never replaces a site's files", filepath.Join(s.Dir, name))
 		}
@@ -73,8 +79,14 @@ func (s Site) Create() (operatorToken string, err error) {
 			return "", err
 		}
 	}
+	var joinKeys []auth.Key
+	if s.Enrol {
+		if joinKeys, err = writeJoinFiles(s.Dir, site.Certificates); err != nil {
+			return "", err
+		}
+	}
 	key, operatorToken := auth.NewKey("operator", auth.Command)
-	if err := auth.WriteFile(filepath.Join(s.Dir, site.Credentials), key); err != nil {
+	if err := auth.WriteFile(filepath.Join(s.Dir, site.Credentials), append(joinKeys, key)...); err != nil {
 		return "", err
 	}
 	return operatorToken, renameio.WriteFile(filepath.Join(s.Dir, config.FileName), textfile.Marked(text.Bytes()), 0o644)

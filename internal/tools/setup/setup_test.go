@@ -115,6 +115,6 @@ func TestCheckPassesOnTheHostOfAGateThatEnrols(t *testing.T) {
 	path := filepath.Join(site.Dir, config.FileName)
 	require.ErrorContains(t, Check(io.Discard, path), "certificates")
 
-	require.NoError(t, os.WriteFile(filepath.Join(site.Dir, joinFile), []byte("EBBGATE_JOIN_TOKEN=x\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(site.Dir, gateJoinFile), []byte("EBBGATE_JOIN_TOKEN=x\n"), 0o600))
 	assert.NoError(t, Check(io.Discard, path))
 }
