@@ -109,7 +109,7 @@ func (s *Server) describe(account loop.Account) Status {
 	}
 	if err == nil {
 		status.Command = &current
-		if dispute := current.Dispute(); dispute != "" {
+		if dispute := current.Dispute(); dispute != "" && !account.BaselineBorneOut {
 			status.Warnings = append(status.Warnings, dispute)
 			if current.Open() {
 				status.State, status.Reason = planner.Short, dispute

@@ -9,8 +9,10 @@ import (
 )
 
 func settingsOf(c *config.Config) planner.Settings {
+	site := c.Site
+	site.Metered = c.Meter.Enabled()
 	return planner.Settings{
-		Classes: c.ClassTable(), Site: c.Site, Prepare: c.Placement == config.Prepared,
+		Classes: c.ClassTable(), Site: site, Prepare: c.Placement == config.Prepared,
 		Allowances: c.LatencyAllowance, CommitmentKW: c.Commitment.KW, FlexAheadShare: c.FlexAheadShare,
 	}
 }

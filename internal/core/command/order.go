@@ -95,6 +95,9 @@ func (c *Command) order(now time.Time, nowS float64) *plan.Order {
 	if c.Baseline.SiteSource == FromModel && c.Baseline.Source == FromContract {
 		order.SiteKW = c.Baseline.SiteKW
 	}
+	if c.Baseline.Disputed && c.Baseline.SiteSource == FromModel {
+		order.DisputedKW = c.BaselineKW
+	}
 	if c.CutKW != nil {
 		order.CutKW = *c.CutKW
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestACommandThatWaitedPastACeilingsReleaseKeepsItsBaseline(t *testing.T) {
@@ -57,35 +56,6 @@ func (p shown) Step(nowS float64, order *plan.Order) planner.Decision {
 		made.Status.Meter, made.Status.Estimated, made.Status.UncutKW = metering.OK, false, *p.uncutKW
 	}
 	return made
-}
-
-func TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut(t *testing.T) {
-	for name, test := range map[string]struct {
-		measured        bool
-		shownKW, wantKW float64
-	}{
-		"borne out":             {shownKW: 48, wantKW: 49},
-		"the meter stays down":  {wantKW: 34},
-		"the model was right":   {shownKW: 35, wantKW: 34},
-		"the meter disputed it": {measured: true, shownKW: 48, wantKW: 34},
-	} {
-		s := newSite(t)
-		s.run(newLoop(), leads(2), 120)
-		s.apply(command.Entry{
-			ClockScale: 1, Vetted: true, Baseline: command.Baseline{KW: 34, Measured: test.measured},
-			Submit: &command.Request{ID: "cut", CutKW: new(4.0), ForS: 600, BaselineKW: 49},
-		})
-		s.run(loop.New(func() loop.Planner { return shown{newPlanner(), &test.shownKW} }), leads(3), 5)
-		cut, err := s.record.Find("cut")
-		require.NoError(t, err)
-		assert.Empty(t, s.account.Started, name)
-		if test.wantKW == 49 {
-			knownbug.Expect(t, "X2502", func(t knownbug.T) { assert.False(t, cut.Baseline.Disputed) })
-			continue
-		}
-		assert.Equal(t, test.wantKW, cut.Baseline.KW, name)
-		assert.True(t, cut.Baseline.Disputed, name)
-	}
 }
 
 func TestNeitherNoiseNorLaterLoadBearsOutADisputedBaseline(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 // follow runs under an order, and steers by its baseline as the planner does.
 func (s *site) follow(order *plan.Order, forS float64) {
 	for range int(forS / tickS) {
-		s.FollowBaselines(order)
+		s.give(order)
 		s.baselineKW = order.BaselineKW + s.BaselineLacksKW(order.CommandID)
 		s.run(tickS)
 	}
@@ -30,7 +30,7 @@ func TestOtherLoadThatGoesOffMakesRoomUnderACeiling(t *testing.T) {
 	assert.InDelta(t, ceiling.BaselineKW-cutKW, s.trueKW(), 50)
 	assert.Less(t, s.Verdict().UnconfirmedFor("ceiling"), 30.0)
 	assert.Less(t, s.Status().UncertaintyKW, 50.0)
-	assert.InDelta(t, 0, s.NextBaselineLacksKW(ceiling.BaselineKW), 1, "the offer must not count it")
+	assert.InDelta(t, 600, s.UncountedKW(ceiling.BaselineKW), 30, "the offer must not count it")
 
 	s.follow(&plan.Order{CommandID: "heir", BaselineKW: ceiling.BaselineKW, Others: []*plan.Order{ceiling}}, 40)
 	assert.InDelta(t, ceiling.BaselineKW-600-cutKW, s.trueKW(), 50, "a cut still does not count it")
@@ -79,7 +79,7 @@ func TestOtherLoadThatComesBackCountsAgainstACeilingFromItsFirstReading(t *testi
 	s.follow(ceiling, 3.5)
 	for range 20 {
 		s.follow(ceiling, 2*tickS)
-		assert.Greater(t, s.ReachedKW()-s.BaselineLacksKW("ceiling"), s.trueKW()-100)
+		assert.Less(t, s.Cut("ceiling", ceiling.BaselineKW).ProvenKW, ceiling.BaselineKW-s.trueKW()+100)
 	}
 }
 

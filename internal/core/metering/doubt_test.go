@@ -19,7 +19,7 @@ func TestARiseCountsAgainstACutFromItsFirstReading(t *testing.T) {
 		s.otherKW = riseKW
 		s.run(3.3) // the meter's delay and period
 		for range 50 {
-			require.Less(t, s.baselineKW-s.ReachedKW(), s.trueCutKW()+0.3*riseKW, "a rise %v s into the cut", afterS)
+			require.Less(t, s.proven().ProvenKW, s.trueCutKW()+0.3*riseKW, "a rise %v s into the cut", afterS)
 			s.run(tickS)
 		}
 	}
@@ -31,18 +31,18 @@ func TestOneSpikeIsNotSteeredBy(t *testing.T) {
 	s.run(30)
 	s.meter = times(1.1, 0)
 	s.run(1)
-	assert.Greater(t, s.DoubtKW(), 0.4*cutKW)
+	assert.Greater(t, s.doubtKW(), 0.4*cutKW)
 	assert.InDelta(t, s.trueKW(), s.NowKW(), 30)
 	s.meter = healthy
 	s.run(1)
-	assert.Zero(t, s.DoubtKW())
+	assert.Zero(t, s.doubtKW())
 }
 
 func TestAFallIsNotClaimedBeforeItHasCome(t *testing.T) {
 	s := newSite(nil)
 	s.command()
 	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 2400e3, RecentW: 3400e3}, nil, true)
-	assert.Greater(t, s.ReachedKW(), s.NowKW()+100)
+	assert.Less(t, s.proven().ProvenKW, s.baselineKW-s.NowKW()-100)
 }
 
 func TestAMeterThatShowsDeadMachinesBeforeTheyAreMissedIsBelieved(t *testing.T) {
@@ -79,7 +79,7 @@ func TestARiseAmongSilentMachinesCountsInFullFromItsFirstReading(t *testing.T) {
 	s.run(40)
 	s.otherKW = riseKW
 	s.run(3.1)
-	assert.InDelta(t, s.trueCutKW(), s.baselineKW-s.ReachedKW(), 0.15*riseKW)
+	assert.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 0.15*riseKW)
 }
 
 func TestANewLeaderDoubtsACutThatItsFirstReadingDenies(t *testing.T) {
@@ -89,9 +89,10 @@ func TestANewLeaderDoubtsACutThatItsFirstReadingDenies(t *testing.T) {
 	s.run(40)
 	next := New(s.site)
 	next.Restore(0, s.Memory())
+	next.FollowBaselines(s.cut)
 	next.Read(s.nowS+10, s.trueKW()+riseKW)
 	next.Advance(s.nowS+10, tickS, s.draw, nil, true)
-	assert.InDelta(t, riseKW, next.DoubtKW(), 0.15*riseKW)
+	assert.InDelta(t, riseKW, next.doubtKW(), 0.15*riseKW)
 }
 
 func TestWithNoMeterWhatSilentMachinesMayDoIsNotClaimed(t *testing.T) {
@@ -101,7 +102,7 @@ func TestWithNoMeterWhatSilentMachinesMayDoIsNotClaimed(t *testing.T) {
 	s.run(10)
 	s.command()
 	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000, AcceleratorW: 3400e3, RecentW: 3400e3, SilentVariance: 1e6 * wanderKW * wanderKW}, nil, true)
-	assert.InDelta(t, s.PowerKW()+wanderKW, s.ReachedKW(), 1)
+	assert.InDelta(t, s.baselineKW-s.PowerKW()-wanderKW, s.proven().ProvenKW, 1)
 }
 
 func TestARiseThatSilentMachinesDenyOnTheirReturnCountsAtOnce(t *testing.T) {
@@ -113,7 +114,7 @@ func TestARiseThatSilentMachinesDenyOnTheirReturnCountsAtOnce(t *testing.T) {
 	s.run(2)
 	s.silentMoreW = 0
 	s.run(1.1)
-	assert.InDelta(t, s.trueCutKW(), s.baselineKW-s.ReachedKW(), 0.15*riseKW)
+	assert.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 0.15*riseKW)
 }
 
 func TestAFallBeforeACommandIsNotCreditedToItsCooling(t *testing.T) {

@@ -20,8 +20,6 @@ type Draw struct {
 	HungW float64
 	// AbsentW is the same for machines that are silent while others are heard.
 	AbsentW float64
-	// ForeignW is the part of work that reached engines around their gates.
-	ForeignW float64
 	// StrandedW is what it would add to wake the instances that have just been found on an island.
 	StrandedW float64
 	// ReturnedW is what instances that have just ended a silence, of up to ReturnedAfterS, draw beyond what was assumed.
@@ -40,10 +38,22 @@ func (d *Draw) Add(other Draw) {
 	d.SilentVariance += other.SilentVariance
 	d.HungW += other.HungW
 	d.AbsentW += other.AbsentW
-	d.ForeignW += other.ForeignW
 	d.StrandedW += other.StrandedW
 	d.ReturnedW += other.ReturnedW
 	d.ReturnedAfterS = max(d.ReturnedAfterS, other.ReturnedAfterS)
+}
+
+// Times is a share of a draw, for an instance whose other accelerators count elsewhere.
+func (d Draw) Times(share float64) Draw {
+	for _, count := range []*int{&d.Accelerators, &d.SilentAccelerators} {
+		*count = int(math.Round(share * float64(*count)))
+	}
+	for _, watts := range []*float64{
+		&d.AcceleratorW, &d.RecentW, &d.IdleW, &d.SilentLessW, &d.SilentMoreW, &d.SilentVariance, &d.HungW, &d.AbsentW, &d.StrandedW, &d.ReturnedW,
+	} {
+		*watts *= share
+	}
+	return d
 }
 
 func (d *Draw) workKW() float64 { return (d.AcceleratorW - d.IdleW) / 1000 }

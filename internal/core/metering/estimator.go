@@ -1,12 +1,15 @@
-// Package metering knows what the site draws, sooner than the facility meter does. Its estimate is
+// Package metering says what a set of machines draws, and how much of a cut they have delivered. The set may be a site or a feed,
+// and may have a meter. Its power is
 //
 //	work + cooling for that work + silent machines + floor
 //
 // Work is what the accelerators draw above idle, by the gates' reports, and cooling follows it with the config's lag.
-// The floor is all the rest: idle accelerators, hosts and other load. It starts from the config (floor.go), and is the
-// one figure that the meter corrects (correct.go). A fall in the floor is never claimed as a cut (command.go).
+// The floor is all the rest: idle accelerators, hosts and other load. A meter corrects only the last two terms.
 //
-// At each tick, call Calibrate for each pool and then Advance. Call Read for each meter sample.
+// Each purpose has its own figure. PowerKW is to show, and has no margin. NowKW is to steer by. Cut gives the engines' own
+// cut and the metered cut, and what the two prove together.
+//
+// At each tick, call FollowBaselines, Calibrate for each pool, and then Advance. Call Read for each of the meter's samples.
 package metering
 
 import (
@@ -26,101 +29,80 @@ const (
 
 // work is what the accelerators draw above idle: as it is now, and as far as the cooling plant has followed it.
 type work struct {
-	NowKW    float64 `cbor:"1,keyasint"`
-	CooledKW float64 `cbor:"2,keyasint"`
+	_               struct{} `cbor:",toarray"`
+	NowKW, CooledKW float64
 }
 
-func (w work) minus(other work) work { return work{w.NowKW - other.NowKW, w.CooledKW - other.CooledKW} }
+func (w work) minus(other work) work {
+	return work{NowKW: w.NowKW - other.NowKW, CooledKW: w.CooledKW - other.CooledKW}
+}
 
-// learned is what outlasts a leader. It holds no times, only spans.
+// learned is what outlasts a leader. Its slices are replaced and never edited, since a Memory may share them.
 type learned struct {
 	Work work
-	// Foreign is the part of that which may count twice, and MeteredForeignKW as much of it as the floor allows for.
-	Foreign          work
-	MeteredForeignKW float64
-	// UnsharedFloorKW is the floor at the last believed reading with no foreign work, or 0.
-	UnsharedFloorKW float64
-	// GuessingForS is how much longer cooling is taken as settled, for want of a past.
-	GuessingForS float64
-	FloorKW      float64
-	// Covered is the fleet that the floor allows for.
-	Covered fleetSize
-	// Left has those of it that have left while a command stood, and that no meter has counted since.
-	Left []leaver
-	// Overlap is as much of it as joined beside gates that look the same and still ran.
-	Overlap fleetSize
-	// SilentKW is what silent machines draw beyond what is assumed for them.
+	// Checked is the work at the last believed reading or, if that is later, when the site began to be held back.
+	Checked work
+	// SettlingForS is how much longer cooling is taken to be settled, for want of a past to work it out from.
+	SettlingForS float64
+	// SilentKW is what the meter shows silent machines to draw beyond what is assumed for them. It stays within their leeway.
 	SilentKW float64
-	// ShownHungKW is how much of the guess at hung engines a working meter has borne out.
-	ShownHungKW float64
-	// FrozenKW is the floor by a first reading that was dropped for standing still, or 0.
-	FrozenKW float64
-	// Metered is set once the meter has set the floor.
-	Metered bool
-	// BorneOut is set for good once two readings in a row have agreed on it.
-	BorneOut bool
-	// Confirmed is the work when the meter last corrected the floor, or else when the command began.
-	Confirmed work
-	Meter     meterRecord
-	Command   commandRecord
-	// Shown is the last of Command.Floors, for as long as their commands stand.
-	Shown     []ownFloor
-	Incidents incidents
+	Floor    floor
+	Fleet    fleet
+	Meter    meter
+	// Bases has an entry for each command that stands.
+	Bases []basis
+	// SensorsWrongForS is how much longer status warns of the accelerators' readings.
+	SensorsWrongForS float64
 }
 
-// Estimator is one leader's knowledge of facility power.
+// Estimator is one leader's knowledge of the power of a set of machines.
 type Estimator struct {
 	learned
-	site model.Site
-
-	members []plan.Member
-	// followed are those whose address or hardware a later one has too, and twice is what the stopped ones among them add to the fleet.
-	followed []*plan.Member
-	twice    fleetSize
-	// alike is what the others among them add, and wasAlike what they did at the tick before.
-	alike, wasAlike fleetSize
-	// ordered is set while any command stands, even a ceiling that holds nothing back.
-	ordered bool
-	order   *plan.Order
+	site     model.Site
+	machines []Machine
+	// order has the commands that stand. heldBack is false if there are none, or only ceilings that do not bind.
+	order    *plan.Order
+	heldBack bool
 
 	nowS    float64
 	draw    Draw
 	history history
 	// reportedKW is what work drew when the gates last reported.
 	reportedKW float64
-	// aheadKW is the fall in Work that is still to come at the tick itself, beyond what is lost in noise.
+	// aheadKW is the part of Work's fall that is still to come at the tick itself, beyond what is lost in noise.
 	aheadKW float64
-
-	last    Sample  // the last reading
-	changed Sample  // when the reading last changed, and what work drew then
-	waiting *Sample // a reading that came before there was a model to check it against
+	// waiting is a reading that came before there was a model to check it against.
+	waiting *Sample
 	verdict Verdict
-	// believedAtS is when the last believed reading came.
-	believedAtS float64
 }
 
 // New returns an estimator that has learned nothing yet.
 func New(site model.Site) *Estimator {
-	e := &Estimator{site: site, believedAtS: math.Inf(-1)}
-	e.Meter = meterRecord{State: Missing, Scatter: firstScatter, RestS: meterLostS}
-	e.GuessingForS = plan.DefaultBaselineS
+	e := &Estimator{site: site}
+	e.Meter = meter{State: Missing, Scatter: firstScatter, RestS: meterLostS}
+	e.SettlingForS = plan.DefaultBaselineS
 	return e
 }
 
-// Advance takes the fleet's draw. past is what it drew beyond that while no estimator was watching, or nil.
-func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, commanded bool) {
+// FollowBaselines takes the commands that stand, for the next Advance.
+func (e *Estimator) FollowBaselines(order *plan.Order) { e.order = order }
+
+// Advance takes the machines' draw. past is what they drew beyond that while no estimator was watching, or nil.
+// heldBack says that commands keep them under what they would draw.
+func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, heldBack bool) {
 	before := e.draw
-	e.nowS, e.draw = nowS, now
+	e.nowS, e.draw, e.heldBack = nowS, now, heldBack
+	leftKW := e.followLeavers()
 	if before.Accelerators == 0 { // a new leader gives the meter a moment to be heard, and has no earlier work to lag behind
-		e.last.AtS = max(e.last.AtS, nowS-meterLostS/2)
-		e.reportedKW = now.workKW()
+		e.Meter.Last.AtS = max(e.Meter.Last.AtS, nowS-meterLostS/2)
+		e.reportedKW = e.draw.workKW()
 	}
 	if before.Guessed && len(e.history.known()) == 0 { // nor does power or cooling lag behind a guess
-		e.reportedKW, e.GuessingForS = now.workKW(), plan.DefaultBaselineS
+		e.reportedKW, e.SettlingForS = e.draw.workKW(), plan.DefaultBaselineS
 	}
-	e.followSilence(&before)
+	e.followSilence(before.silent(), leftKW)
 	e.followWork(elapsedS)
-	e.followFleet(commanded)
+	e.followFleet()
 	e.record(past)
 	if waiting := e.waiting; waiting != nil {
 		e.waiting = nil
@@ -129,85 +111,80 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, com
 	if now.ReturnedAfterS > 0 && e.blind() {
 		e.history.backdate(nowS, now.ReturnedAfterS, func(s *second, share float64) { s.SilentKW += share * now.ReturnedW / 1000 })
 	}
-	e.followCommand(elapsedS, commanded)
-	e.Incidents.age(elapsedS, commanded)
-	if nowS-e.last.AtS > meterLostS {
-		e.Meter.State = Missing
-	}
+	e.endSettling()
+	e.followBases(elapsedS)
+	e.Meter.age(nowS, elapsedS, heldBack)
+	e.SensorsWrongForS = max(e.SensorsWrongForS-elapsedS, 0)
 }
 
-// followSilence drops the part of machines that report again.
-// A rise that was put down to them, and that they do not bear out, was other load.
-func (e *Estimator) followSilence(before *Draw) {
-	now := &e.draw
-	keptKW := e.SilentKW * now.silent().shareOf(before.silent())
-	if now.ReturnedAfterS > 0 && e.Meter.State == OK {
-		e.FloorKW += max(e.SilentKW-keptKW-max(now.ReturnedW/1000, 0), 0)
+// followSilence drops the part of SilentKW that belonged to machines which report again, or which have left with leftKW of work.
+// What the meter showed of that part, and no report bears out, goes to the floor.
+func (e *Estimator) followSilence(before leeway, leftKW float64) {
+	now := e.draw.silent()
+	keptKW := e.SilentKW * now.shareOf(before)
+	if leftKW > 0 || e.draw.ReturnedAfterS > 0 && e.Meter.State == OK {
+		e.Floor.DriftKW += max(e.SilentKW-keptKW+leftKW-max(e.draw.ReturnedW/1000, 0), 0)
 	}
-	e.SilentKW = now.silent().clamp(keptKW + now.StrandedW/1000)
+	e.SilentKW = now.clamp(keptKW + e.draw.StrandedW/1000)
+	e.reportedKW += e.draw.ReturnedW/1000 - leftKW // the accelerators themselves did not change just now
 }
 
 func (e *Estimator) followWork(elapsedS float64) {
-	e.reportedKW += e.draw.ReturnedW / 1000 // that change is old news to the accelerators
 	numeric.Approach(&e.reportedKW, e.draw.recentKW(), elapsedS, model.PowerLagS)
-	e.Work.NowKW = e.reportedKW
-	numeric.Approach(&e.Work.NowKW, e.draw.workKW(), reportAgeS, model.PowerLagS)
-	atTickKW := e.reportedKW
-	numeric.Approach(&atTickKW, e.draw.workKW(), reportAgeS/2, model.PowerLagS)
-	e.aheadKW = max(atTickKW-e.Work.NowKW-noiseShare/2*e.PowerKW(), 0)
+	afterKW := func(s float64) float64 {
+		return numeric.Between(e.reportedKW, e.draw.workKW(), weight(s, model.PowerLagS))
+	}
+	e.Work.NowKW = afterKW(reportAgeS)
+	e.aheadKW = max(afterKW(reportAgeS/2)-e.Work.NowKW-noiseShare/2*e.PowerKW(), 0)
 	if len(e.history) > 0 { // cooling went on while nobody led
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
-	e.followForeign(elapsedS)
 	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW(), elapsedS, e.site.CoolingLagS)
-	if e.GuessingForS > 0 {
-		if e.Work.CooledKW = e.Work.NowKW; e.Command.InForce {
-			e.Work.CooledKW += e.uncooledKW()
-		}
-		// If work has moved, the guess may be wrong by all of its cooling. So the meter sets the floor again.
-		e.Metered = e.Metered && math.Abs(e.site.CoolingShare*(e.Work.NowKW-e.Confirmed.NowKW)) < noiseShare*e.PowerKW()
+	if e.SettlingForS > 0 {
+		e.Work.CooledKW = e.Work.NowKW
 	}
-	e.GuessingForS = max(e.GuessingForS-elapsedS, 0)
+	e.SettlingForS = max(e.SettlingForS-elapsedS, 0)
 }
 
-// uncooledKW is how much of a cut's fall in work cooling has yet to follow, if the cut was found in force with no past to go by.
-func (e *Estimator) uncooledKW() float64 {
-	o := e.order
-	if o == nil || o.Ceiling || e.nowS >= o.EndS || e.Command.Watched || e.Command.Idle {
-		return 0
+// endSettling stops taking cooling as settled once power is held back. In a cut that began before this estimator,
+// cooling has yet to follow part of the fall.
+func (e *Estimator) endSettling() {
+	if !e.heldBack || e.SettlingForS == 0 {
+		return
 	}
-	fallKW := numeric.Clamp(o.BaselineKW-e.PowerKW(), 0, 2*o.CutKW)
-	return fallKW * numeric.Fade(e.nowS-o.StartS, e.site.CoolingLagS)
+	e.SettlingForS, e.Checked = 0, e.Work
+	cut := e.order
+	if cut == nil || cut.Ceiling || e.nowS >= cut.EndS || e.watched(cut) {
+		return
+	}
+	uncooledKW := numeric.Clamp(cut.BaselineKW-e.PowerKW(), 0, 2*cut.CutKW) * numeric.Fade(e.nowS-cut.StartS, e.site.CoolingLagS)
+	e.Work.CooledKW += uncooledKW
+	for at := range e.history {
+		e.history[at].Work.CooledKW += uncooledKW
+	}
+	if e.Meter.Believed != nil { // the reading included that cooling
+		e.Floor.LevelKW -= e.site.CoolingShare * uncooledKW
+	}
+	e.Checked = e.Work
 }
 
-// addUncooled puts that into cooling as its guess ends. A floor that a reading has set held it until now.
-func (e *Estimator) addUncooled() {
-	kw, floorKW := e.uncooledKW(), 0.0
-	if !math.IsInf(e.believedAtS, -1) {
-		floorKW = e.site.CoolingShare * kw
-	}
-	e.Work.CooledKW, e.FloorKW = e.Work.CooledKW+kw, e.FloorKW-floorKW
-	for i := range e.history {
-		e.history[i].Work.CooledKW += kw
-		e.history[i].FloorKW -= floorKW
-	}
-}
-
-// workKW is what some work, or a change in it, adds to facility power.
+// workKW is what some work, or a change in it, adds to power.
 func (e *Estimator) workKW(w work) float64 { return w.NowKW + e.site.CoolingShare*w.CooledKW }
 
-// errorKW is one standard deviation of that. A plant that does not follow load at all is two away.
+// errorKW is one standard deviation of workKW for a change. A cooling plant that does not follow load at all is two away.
 func (e *Estimator) errorKW(change work) float64 {
 	return math.Hypot(workError*change.NowKW, e.site.CoolingShare/2*change.CooledKW)
 }
 
-// PowerKW is facility power now, to show.
-func (e *Estimator) PowerKW() float64 { return e.workKW(e.Work) + e.SilentKW + e.FloorKW }
+// PowerKW is the best estimate of power now.
+func (e *Estimator) PowerKW() float64 { return e.workKW(e.Work) + e.SilentKW + e.Floor.kw() }
 
-// NowKW is facility power now, to steer by: PowerKW, and any fall that is not confirmed.
-func (e *Estimator) NowKW() float64 { return e.PowerKW() + e.Command.unprovenKW() }
+// NowKW is the power to steer by: PowerKW, and what no cut may count on. BaselineLacksKW adjusts it for each command.
+func (e *Estimator) NowKW() float64 {
+	return e.PowerKW() + e.mostUnconfirmedKW() + e.uncheckedKW() + e.riseKW()
+}
 
-// KWIf is where facility power would head at once, before cooling moves, were the accelerators
+// KWIf is where NowKW would head at once, before cooling moves, were the accelerators
 // to draw changeKW more. KWIf(0) is where it is heading for the present load.
 func (e *Estimator) KWIf(changeKW float64) float64 {
 	return e.NowKW() + e.draw.workKW() - e.Work.NowKW + changeKW
@@ -216,11 +193,11 @@ func (e *Estimator) KWIf(changeKW float64) float64 {
 // MarginKW is how much deeper than a cut to aim, for what no meter has confirmed.
 // With a slow meter, the baseline and the floor each rest on one reading, noise and all.
 func (e *Estimator) MarginKW() float64 {
-	const noiseShare = 0.003
+	const readingError = 0.003
 	if e.Meter.periodS() > 0 {
-		return e.Command.BlindKW + noiseShare*e.PowerKW()
+		return e.uncheckedKW() + readingError*e.PowerKW()
 	}
-	return e.Command.BlindKW
+	return e.uncheckedKW()
 }
 
 // Credit is the share of a forecast cut that can be offered. Part of one that no meter confirms goes on margins.
@@ -231,7 +208,7 @@ func (e *Estimator) Credit() float64 {
 	return 1
 }
 
-// SettledGain is the facility's change for each kW of the accelerators', once cooling has followed.
+// SettledGain is the change in power for each kW of the accelerators', once cooling has followed.
 func (e *Estimator) SettledGain() float64 { return 1 + e.site.CoolingShare }
 
 // AddCooling adds the cooling plant's slow response to a curve of KWIf values. horizonsS starts at 0.

@@ -56,8 +56,7 @@ func TestVerdictsSayHowHighAGuessAtOtherLoadMadeABaseline(t *testing.T) {
 	config.OtherLoadKW = 3000
 	s := newSite(func(s *site) { s.Estimator, s.meter, s.otherKW = New(config), missing, 1000 })
 	s.command()
-	s.run(1)
-	s.FollowBaselines(&plan.Order{
+	s.give(&plan.Order{
 		CommandID: "cut", BaselineKW: s.baselineKW, Modelled: true, Others: []*plan.Order{{CommandID: "given", BaselineKW: 9900}},
 	})
 	s.meter = healthy
@@ -77,7 +76,7 @@ func TestOtherLoadThatAMeterFirstShowsInACutIsNoShortfall(t *testing.T) {
 		if tick == 150 {
 			s.meter = healthy
 		}
-		s.FollowBaselines(order)
+		s.give(order)
 		s.baselineKW = order.BaselineKW + s.BaselineLacksKW("cut")
 		s.run(tickS)
 	}
@@ -102,7 +101,7 @@ func TestARiseAfterAMetersFirstReadingCountsAgainstACut(t *testing.T) {
 		if tick == 100 {
 			s.meter, s.otherKW = healthy, 500
 		}
-		s.FollowBaselines(order)
+		s.give(order)
 		s.run(tickS)
 	}
 	assert.InDelta(t, 0, s.BaselineLacksKW("cut"), 30)
@@ -133,7 +132,7 @@ func TestAMetersStumblingStartInACutLeavesNothingBehind(t *testing.T) {
 			case 300:
 				s.otherKW += 400
 			}
-			s.FollowBaselines(order)
+			s.give(order)
 			s.baselineKW = order.BaselineKW + s.BaselineLacksKW("cut")
 			s.run(tickS)
 		}

@@ -1,155 +1,116 @@
 package metering
 
-import (
-	"cmp"
-	"math"
-	"slices"
+import "math"
 
-	"github.com/ebbgate/ebbgate/internal/core/plan"
-)
+// The floor follows a miss within noiseShare of the reading over calmS, and the rest of it over promptS.
+const noiseShare, calmS, promptS = 0.005, 6.0, 1.0
 
-// fleetSize is what the floor depends on.
-type fleetSize struct {
-	Accelerators int
-	IdleW        float64
+// floor is the power that work does not explain. A change of LevelKW says that the floor has always been so, and a change
+// of DriftKW that it has just moved. The history and the commands keep only the drift, so a new level corrects their past too.
+type floor struct {
+	// LevelKW is the config's until the meter's first readings give it. It is Fixed once two of them agree.
+	LevelKW, DriftKW float64
+	Fixed            bool
+	// DroppedKW is the level by a first reading that was dropped for standing still, or 0.
+	DroppedKW float64
 }
 
-func (d *Draw) size() fleetSize { return fleetSize{d.Accelerators, d.IdleW} }
+func (f *floor) kw() float64 { return f.LevelKW + f.DriftKW }
 
-func (f fleetSize) plus(other fleetSize) fleetSize {
-	return fleetSize{f.Accelerators + other.Accelerators, f.IdleW + other.IdleW}
-}
-
-// beyond is what a fleet has over another, or nothing.
-func (f fleetSize) beyond(other fleetSize) fleetSize {
-	return fleetSize{max(f.Accelerators-other.Accelerators, 0), max(f.IdleW-other.IdleW, 0)}
-}
-
-func (f fleetSize) atMost(other fleetSize) fleetSize { return f.beyond(f.beyond(other)) }
-
-// leaver is a machine that has left the roster, and may still be on.
-type leaver struct {
-	Place    string
-	Hardware uint64
-	Size     fleetSize
-}
-
-func placeOf(member *plan.Member) string { return cmp.Or(member.Address, member.Name) }
-
-// FollowRoster notes the machines that leave, so that one which takes their place is not mistaken for them.
-// A gate at the address of one, or with its hardware, is that machine under another name.
-func (e *Estimator) FollowRoster(members []plan.Member) {
-	names := make(map[string]bool, len(members))
-	for at := range members {
-		names[members[at].Name] = true
+// judgeLevel takes one of the meter's first readings.
+func (e *Estimator) judgeLevel(r *reading, agrees bool, bandKW float64) State {
+	m, f := &e.Meter, &e.Floor
+	if !e.possible(r) {
+		m.Jump = jump{}
+		return Disagrees
 	}
-	e.Left = slices.Clone(e.Left) // a Memory may share it
-	for at := range e.members {
-		if member := &e.members[at]; !names[member.Name] {
-			e.Left = append(e.Left, leaver{Place: placeOf(member), Hardware: member.Hardware, Size: sizeOf(member)})
-		}
+	// A meter that gives nonsense is now and then possible by chance, so it must give one level twice.
+	again := m.Jump.MissKW != 0 && math.Abs(r.timing.beyond(r.missKW-m.Jump.MissKW)) <= bandKW
+	if m.State != OK && m.State != Missing && !agrees && !again {
+		m.Jump = jump{MissKW: r.missKW}
+		return Suspect
 	}
-	e.members, e.followed = members, nil
-	places, hardware := make(map[string]bool, len(members)), make(map[uint64]bool, len(members))
-	engines := make(map[uint64]bool, len(members)) // the draw has these once, however many gates they have
-	for at := range slices.Backward(members) {     // the last to join come first
-		member := &members[at]
-		if !engines[member.Engines] && (places[placeOf(member)] || hardware[member.Hardware]) {
-			e.followed = append(e.followed, member)
-		}
-		places[placeOf(member)], hardware[member.Hardware] = true, member.Hardware != 0
-		engines[member.Engines] = member.Engines != 0
+	e.noteUnchecked()
+	firstKW := f.DroppedKW
+	if m.Believed != nil && m.Last.AtS-m.Believed.AtS >= meterLostS {
+		firstKW = f.LevelKW
 	}
-	e.Left = slices.DeleteFunc(e.Left, func(left leaver) bool { return places[left.Place] || hardware[left.Hardware] })
+	f.LevelKW += r.then.Leeway.beyond(r.missKW)
+	// A value that comes long after the first may show load that came on between them, unless it is just what the config says.
+	riseKW := f.LevelKW - firstKW
+	if firstKW > 0 && riseKW > 0 && math.Abs(f.LevelKW-e.configuredLevelKW()) > min(riseKW/3, bandKW) {
+		f.LevelKW, f.DriftKW = firstKW, f.DriftKW+riseKW
+	}
+	again = r.live && m.State == OK && math.Abs(r.then.Leeway.beyond(r.missKW)) < leastBand*r.KW
+	f.Fixed, f.DroppedKW = again && r.watched && r.steady(), 0
+	e.SilentKW = e.draw.silent().clamp(r.then.Leeway.clamp(r.missKW)) // it is all that is known of gates yet to be heard
+	e.believe(r, 1)
+	return OK
 }
 
-func sizeOf(member *plan.Member) (size fleetSize) {
-	for _, instance := range member.Instances {
-		size.Accelerators += instance.Profile.Accelerators
-		size.IdleW += instance.Profile.IdleW
-	}
-	return size
-}
-
-// FollowRenamed finds, before Advance, the machines that the roster lists twice: by a gate that has stopped, and by one that came after it.
-func (e *Estimator) FollowRenamed(stopped func(gate string) bool) {
-	e.twice, e.alike, e.wasAlike = fleetSize{}, fleetSize{}, e.alike
-	for _, member := range e.followed {
-		if stopped(member.Name) {
-			e.twice = e.twice.plus(sizeOf(member))
-		} else {
-			e.alike = e.alike.plus(sizeOf(member))
-		}
-	}
-}
-
-// withLeavers adds the machines that have left to a fleet.
-func (e *Estimator) withLeavers(f fleetSize) fleetSize {
-	for _, left := range e.Left {
-		f = f.plus(left.Size)
-	}
-	return f
-}
-
-// idleKW is what a fleet adds to facility power with no work, if the config is right.
-func (e *Estimator) idleKW(f fleetSize) float64 {
-	return (1 + e.site.CoolingShare) * (f.IdleW + float64(f.Accelerators)*e.site.HostWPerAccelerator) / 1000
-}
-
-// configuredFloorKW is the floor if the config is right, and the meter measures nothing else.
-func (e *Estimator) configuredFloorKW() float64 { return e.idleKW(e.draw.size()) }
-
-// guessedFloorKW is the floor until a meter gives one.
-func (e *Estimator) guessedFloorKW() float64 { return e.idleKW(e.Covered) + e.site.OtherLoadKW }
-
-// followFleet keeps up the floor while no meter does. Machines that join are taken to have been switched on just then.
-// Those that leave may still be on, so they come off only a guess, and only while no command stands, binding or not.
-func (e *Estimator) followFleet(commanded bool) {
-	guessing := math.IsInf(e.believedAtS, -1) && !e.Command.Watched
-	commanded = commanded || e.ordered
-	if !commanded {
-		e.Left = nil
-	}
-	on := e.withLeavers(e.draw.size().beyond(e.twice))
-	switch joinedKW := e.idleKW(on) - e.idleKW(e.Covered); {
-	case e.Covered.Accelerators == 0, guessing && !commanded:
-		e.Covered, e.Overlap = on, fleetSize{}
-	case joinedKW > 0 && e.Meter.State != OK && e.blind():
-		e.Overlap = e.Overlap.plus(on.beyond(e.Covered).atMost(e.alike.beyond(e.wasAlike)))
-		if e.Covered = on; !guessing {
-			e.FloorKW += joinedKW
-		}
-	default: // A gate that stops after one like it has joined was the same machine.
-		same := e.Overlap.atMost(e.wasAlike.beyond(e.alike)).atMost(e.Covered.beyond(on))
-		if e.Covered, e.Overlap = e.Covered.beyond(same), e.Overlap.beyond(same); !guessing {
-			e.FloorKW -= e.idleKW(same)
-		}
-	}
-	if guessing {
-		e.setFloor(e.guessedFloorKW())
-	}
-}
-
-// setFloor replaces a guess at the floor, in the past too.
-func (e *Estimator) setFloor(kw float64) {
-	if kw == e.FloorKW {
+// dropLoneReading goes back to the config's level if the reading after the first shows a broken meter.
+// A meter that does not move may only be slow, so its reading stays if that is the higher.
+func (e *Estimator) dropLoneReading(next State) {
+	m, f := &e.Meter, &e.Floor
+	mayBeRight := next == OK || next == Suspect || next == Frozen && f.LevelKW > e.configuredLevelKW()-m.bandKW(e.PowerKW())
+	if f.Fixed || m.Believed == nil || mayBeRight {
 		return
 	}
-	if levelKW, first := e.firstLevelKW(kw); e.Command.Watched && first {
-		e.Command.shiftLevel(e.FloorKW, levelKW, e.configuredFloorKW())
-		for at, own := range e.Command.Floors {
-			if own.Modelled || own.SiteKW > 0 { // what still counts twice is in that shift
-				e.Command.Floors[at].UnfoundedKW, e.Command.Floors[at].Foreign = e.unfoundedKW(own), foreignBaseline{}
-			}
+	if next == Frozen {
+		f.DroppedKW = f.LevelKW
+	}
+	f.LevelKW, e.SilentKW, m.Believed = e.configuredLevelKW(), 0, nil
+	for at := range e.history {
+		e.history[at].Metered = false
+	}
+}
+
+// correct takes a reading that agrees. As much of its miss as they can explain is put down to
+// the machines that were silent, for as long as they stay so. The rest moves the floor.
+func (e *Estimator) correct(r *reading) {
+	then, now := r.then.Leeway, e.draw.silent()
+	silentKW := then.clamp(r.missKW)
+	shownKW := then.shareOf(now) * (now.shareOf(then)*silentKW - e.SilentKW)
+	if shownKW < 0 && e.SilentKW > 0 { // a reading from before an island formed says nothing against its waking
+		earlier, _ := e.history.at(r.AtS - timingS)
+		shownKW *= earlier.Leeway.shareOf(now)
+	}
+	e.SilentKW = now.clamp(e.SilentKW + weight(r.spanS, promptS)*shownKW)
+
+	// While work moves fast, a small miss says more of the meter's delay than of the floor.
+	noiseKW := noiseShare * r.KW
+	steadiness := 1 / (1 + r.slopeKW*r.slopeKW/(noiseKW*noiseKW))
+	largeKW := leeway{LessKW: noiseKW, MoreKW: noiseKW}.beyond(r.unexplainedKW())
+	smallKW := r.missKW - silentKW - largeKW
+	driftKW := weight(r.spanS, promptS)*largeKW + steadiness*weight(r.spanS, calmS)*smallKW
+	if e.SettlingForS > 0 && math.Abs(largeKW) > noiseKW { // it is the guess at cooling that is out, and not the reading
+		driftKW = largeKW + smallKW
+	}
+	e.Floor.DriftKW, e.Floor.Fixed = e.Floor.DriftKW+driftKW, true
+	e.history.backdate(e.nowS, r.spanS, func(s *second, share float64) { s.DriftKW += share * driftKW })
+	if then.MoreKW < noiseKW {
+		e.Meter.noteMiss(math.Abs(smallKW+largeKW)/r.KW, steadiness)
+	}
+	r.KW -= (1 - steadiness) * smallKW // a baseline must not keep that part of the miss either
+	// A reading stands for the meter's usual interval, and not for a gap before it.
+	e.believe(r, min(r.spanS, slowS, max(e.Meter.IntervalsS[1], 1)))
+}
+
+// believe writes a reading into the spanS of history that it stands for.
+func (e *Estimator) believe(r *reading, spanS float64) {
+	missKW := r.KW - e.workKW(r.then.Work) - e.Floor.kw()
+	silentKW := r.then.Leeway.clamp(missKW)
+	covered := e.history.since(r.AtS + 0.5 - spanS).before(r.AtS + 0.5)
+	for at := range covered {
+		covered[at].SilentKW, covered[at].DriftKW = silentKW, e.Floor.DriftKW+missKW-silentKW
+		covered[at].Metered, covered[at].HungKW = true, 0
+	}
+	if e.Meter.periodS() > 0 { // a slow meter's reading also replaces what was guessed of silent and hung engines since its last
+		guessed := e.history.since(r.AtS - r.spanS).before(r.AtS + 0.5)
+		for at := range guessed {
+			guessed[at].SilentKW, guessed[at].HungKW = min(guessed[at].SilentKW, guessed[at].Leeway.clamp(silentKW)), 0
 		}
 	}
-	e.FloorKW = kw
-	for i := range e.history {
-		if s := &e.history[i]; !e.BorneOut || !s.Metered { // a second that a good meter gave is no guess
-			s.FloorKW = kw
-		}
-	}
-	if !e.Command.Watched {
-		e.Command.moveFloors(func(float64) float64 { return kw })
-	}
+	e.Checked, e.Meter.Believed, e.Meter.Jump = r.then.Work, new(e.Meter.Last), jump{}
+	e.Fleet.Counted, e.Fleet.JoinedKW = Size{e.draw.Accelerators, e.draw.IdleW}, 0
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -73,7 +74,7 @@ func (s *site) commandFromTrueBaseline(riseKW float64, factors []float64) {
 		case 300:
 			s.otherKW += riseKW
 		}
-		s.FollowBaselines(&plan.Order{CommandID: "cut", BaselineKW: s.baselineKW})
+		s.give(&plan.Order{CommandID: "cut", BaselineKW: s.baselineKW})
 		s.run(tickS)
 	}
 }
@@ -129,7 +130,7 @@ func TestASlowMetersSecondValueInACutCorrectsTheFirstOnlyIfTheConfigAgrees(t *te
 			case 150:
 				s.otherKW += c.riseKW
 			}
-			s.FollowBaselines(order)
+			s.give(order)
 			s.baselineKW = order.BaselineKW + s.BaselineLacksKW("cut")
 			s.run(tickS)
 		}
@@ -145,5 +146,16 @@ func slow(period int, firstOffKW float64) func(float64) (float64, bool) {
 			heldKW, firstOffKW = kw+firstOffKW, 0
 		}
 		return heldKW, true
+	}
+}
+
+func TestMachinesThatJoinCountAgainstACutBeforeTheMeterShowsThem(t *testing.T) {
+	s := newSite(nil)
+	s.command()
+	s.run(30)
+	s.switchOn()
+	for range 100 {
+		s.run(tickS)
+		require.Less(t, s.proven().ProvenKW, s.trueCutKW()+50)
 	}
 }

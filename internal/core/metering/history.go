@@ -20,18 +20,18 @@ type second struct {
 	AtS  float64
 	Work work
 	// SilentKW may be out by as much as Leeway.
-	SilentKW, FloorKW float64
+	SilentKW, DriftKW float64
 	Leeway            leeway
+	// FleetKW is the floor of the machines that the roster had.
+	FleetKW float64
 	// Metered is set if the parts add up to a believed reading.
 	Metered bool
 	// Guessed is Draw's.
 	Guessed bool
 	// HungKW is the part that is only assumed of hung engines. A baseline leaves it out, or their return would pass for a cut.
-	HungKW float64 `cbor:"-"`
-	// AbsentKW is the same for absent machines. A baseline keeps it, since they may stay away: see followAbsent.
-	AbsentKW float64 `cbor:"-"`
-	// ForeignKW is the part that may count twice.
-	ForeignKW float64 `cbor:"-"`
+	HungKW float64
+	// AbsentKW is the same for absent machines. A baseline keeps it, since they may stay away: see basis.
+	AbsentKW float64
 }
 
 // history has an entry a second, and ends at the last tick.
@@ -53,7 +53,7 @@ func (h history) at(atS float64) (then second, watched bool) {
 	from, then := h[next-1], h[next]
 	spanS := then.AtS - from.AtS
 	change, share := then.Work.minus(from.Work), (then.AtS-atS)/spanS
-	then.Work = then.Work.minus(work{share * change.NowKW, share * change.CooledKW})
+	then.Work = then.Work.minus(work{NowKW: share * change.NowKW, CooledKW: share * change.CooledKW})
 	then.Leeway = from.Leeway.widest(then.Leeway)
 	return then, spanS < gapS
 }
@@ -64,14 +64,6 @@ func (h history) backdate(nowS, spanS float64, correct func(s *second, share flo
 	for i := range unchecked {
 		correct(&unchecked[i], 1-(nowS-unchecked[i].AtS)/spanS)
 	}
-}
-
-// window is the last windowS or, if nobody was watching for most of that, the last windowS that a controller was.
-func (h history) window(nowS, windowS float64) history {
-	if recent := h.since(nowS - windowS); float64(len(recent)) >= windowS/2 {
-		return recent
-	}
-	return h[max(len(h)-int(windowS), 0):]
 }
 
 // known leaves out the guesses that no reading confirms. It is empty if the fleet has never been heard.
@@ -125,17 +117,14 @@ func (h history) recall(past []Sample, now second) history {
 
 // record ends the history at this tick, after any past that the gates have told of.
 func (e *Estimator) record(past []Sample) {
-	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, FloorKW: e.FloorKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
-	if e.ShownHungKW = min(e.ShownHungKW, e.draw.HungW/1000); e.Meter.State != OK {
-		e.ShownHungKW = 0
-	}
-	if e.blind() || e.Meter.periodS() > 0 {
-		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0)-e.ShownHungKW, 0)
+	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, DriftKW: e.Floor.DriftKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
+	now.FleetKW = e.fleetFloorKW()
+	if e.draw.HungW > 0 && (e.blind() || e.Meter.periodS() > 0) {
+		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0)-e.meteredSilentKW(), 0)
 	}
 	if e.blind() && !now.Guessed { // a baseline leaves out a second that is all guesswork
 		now.AbsentKW = e.absentKW()
 	}
-	now.ForeignKW = e.workKW(e.Foreign)
 	h := e.history.since(e.nowS - MaxBaselineS)
 	if len(past) > 0 {
 		h = h.recall(past, now)
@@ -147,29 +136,50 @@ func (e *Estimator) record(past []Sample) {
 	e.history = h
 }
 
-// BaselineKW is mean facility power over the windowS up to toS: by the meter, and by the estimate where
-// the meter gave no believed readings. It is measured if the meter covered half of that time, or is slow but working.
-// It is 0 until the fleet has been heard.
-func (e *Estimator) BaselineKW(toS, windowS float64) (kw float64, measured bool) {
-	window := e.history.known()
-	// A window that ended a while ago is moved up to now if hardly any of it was watched.
-	if then := window.before(toS).since(toS - windowS); toS < e.nowS && float64(len(then)) >= windowS/4 {
-		last, _ := window.at(toS)
-		last.AtS = toS
-		window = append(slices.Clip(then), last)
-	} else {
-		toS = max(toS, e.nowS)
-		window = window.window(toS, windowS)
+// meteredSilentKW is the work of silent and hung engines that a slow meter's last reading bore out.
+func (e *Estimator) meteredSilentKW() float64 {
+	if e.Meter.State != OK || e.Meter.Believed == nil {
+		return 0
 	}
+	before, _ := e.history.at(e.takenS(e.Meter.Believed.AtS) - e.Meter.periodS() - timingS)
+	return max(before.Leeway.LessKW+min(e.SilentKW, 0), 0)
+}
+
+// absentKW is what absent machines are taken to add to power.
+func (e *Estimator) absentKW() float64 {
+	return e.SettledGain() * max(e.draw.AbsentW/1000+min(e.SilentKW, 0), 0)
+}
+
+// window is the history that a baseline up to toS is the mean of, from fromS.
+// If hardly any of that time was watched, it is the last windowS that was.
+func (e *Estimator) window(toS, windowS float64) (window history, fromS float64) {
+	known := e.history.known()
+	if then := known.before(toS).since(toS - windowS); toS < e.nowS && float64(len(then)) >= windowS/4 {
+		last, _ := known.at(toS)
+		last.AtS = toS
+		return append(slices.Clip(then), last), toS - windowS
+	}
+	fromS = max(toS, e.nowS) - windowS
+	if recent := known.since(fromS); float64(len(recent)) >= windowS/2 {
+		return recent, fromS
+	}
+	return known[max(len(known)-int(windowS), 0):], fromS
+}
+
+// BaselineKW is mean power over the windowS up to toS: by the meter, and by the estimate where
+// the meter gave no believed readings. It is measured if the meter covered half of that time, or is slow but working.
+// It is 0 until the machines have been heard.
+func (e *Estimator) BaselineKW(toS, windowS float64) (kw float64, measured bool) {
+	window, fromS := e.window(toS, windowS)
 	if len(window) == 0 {
 		return 0, false
 	}
 	meteredS := 0.0
-	for _, s := range window.since(toS - windowS) {
+	for _, s := range window.since(fromS) {
 		if s.Metered {
 			meteredS++
 		}
 	}
-	kw = window.mean(toS-windowS, func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.FloorKW - s.HungKW })
+	kw = e.Floor.LevelKW + window.mean(fromS, func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.DriftKW - s.HungKW })
 	return kw, meteredS >= windowS/2 || e.Meter.State == OK && e.Meter.periodS() > 0
 }

@@ -1,6 +1,7 @@
 package metering
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 const tickS, cutKW = 0.2, 1000.0
@@ -26,6 +28,7 @@ type site struct {
 	pastKW                                  []float64
 	meter                                   func(kw float64) (float64, bool)
 	commanded                               bool
+	cut                                     *plan.Order
 	baselineKW, trueBaselineKW, overclaimKW float64
 }
 
@@ -49,6 +52,7 @@ func newSite(change func(*site)) *site {
 func (s *site) trueITKW() float64  { return s.acceleratorKW + 2400 }
 func (s *site) trueKW() float64    { return s.trueITKW() + s.coolingKW + s.otherKW }
 func (s *site) trueCutKW() float64 { return s.trueBaselineKW - s.trueKW() }
+func (s *site) proven() Cut        { return s.Cut("cut", s.baselineKW) }
 func (s *site) warnings() string   { return strings.Join(s.Status().PowerWarnings, "; ") }
 
 func (s *site) run(forS float64) {
@@ -65,6 +69,7 @@ func (s *site) run(forS float64) {
 				s.Read(nowS, kw)
 			}
 		}
+		s.FollowBaselines(s.cut)
 		s.Advance(nowS, tickS, Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, SilentMoreW: s.silentMoreW}, nil, s.commanded)
 		if s.commanded {
 			s.overclaimKW = max(s.overclaimKW, s.baselineKW-s.NowKW()-s.trueCutKW())
@@ -75,9 +80,19 @@ func (s *site) run(forS float64) {
 func (s *site) command() {
 	s.commanded = true
 	s.baselineKW, _ = s.BaselineKW(s.nowS, 30)
+	s.cut = &plan.Order{CommandID: "cut", StartS: s.nowS, EndS: math.Inf(1), BaselineKW: s.baselineKW, FreshBaseline: true}
+	s.FollowBaselines(s.cut)
 	for _, kw := range s.pastKW[len(s.pastKW)-150:] {
 		s.trueBaselineKW += kw / 150
 	}
+}
+
+// give replaces the command with others. Those that have no start begin now.
+func (s *site) give(order *plan.Order) {
+	for _, each := range order.All() {
+		each.StartS = cmp.Or(each.StartS, s.nowS)
+	}
+	s.cut = order
 }
 
 func TestAGoodMeterRaisesNoAlarm(t *testing.T) {
@@ -307,6 +322,7 @@ func (s *site) succeed(config model.Site) {
 	memory := s.Memory()
 	s.Estimator = New(config)
 	s.Restore(0, memory)
+	s.FollowBaselines(s.cut)
 	s.Advance(float64(s.tick)*tickS, 0, Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW}, nil, s.commanded)
 }
 

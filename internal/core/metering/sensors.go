@@ -64,7 +64,7 @@ func (e *Estimator) Calibrate(g *Gains, r Readings, instances int, elapsedS floa
 	}
 	capped := r.busy.count > 0 && g.BusyGain == mostGain && g.Busy.Evidence > 1
 	if capped || g.WildForS > stepS || r.busy.count > 0 && g.Busy.AsideForS > stepS || r.idle.count > 0 && g.Idle.AsideForS > stepS {
-		e.Incidents.SensorsForS = warnedS
+		e.SensorsWrongForS = warnedS
 	}
 }
 
@@ -78,7 +78,7 @@ func (e *Estimator) follow(gain *float64, record *gainRecord, s sums, instances 
 	read := numeric.Clamp(s.measuredW/s.profileW, 0.5, 2)
 	if record.Evidence >= settled && math.Abs(read / *gain - 1) > leastJump+oneStray/math.Sqrt(float64(s.count)) {
 		record.AsideForS += elapsedS
-		if record.AsideForS < strangeStepS || e.Command.InForce {
+		if record.AsideForS < strangeStepS || e.heldBack {
 			return
 		}
 		record.Evidence = 0

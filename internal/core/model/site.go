@@ -9,6 +9,8 @@ type Site struct {
 	MeterDelayS  float64 `yaml:"meter_delay_s" json:"meter_delay_s"`
 	// OtherLoadKW is roughly what else the meter measures. It counts until the meter is heard, and tells a shared one from one in the wrong unit.
 	OtherLoadKW float64 `yaml:"other_load_kw,omitempty" json:"other_load_kw,omitempty"`
+	// Metered is set if the config has a meter, so that status warns of one that never answers.
+	Metered bool `yaml:"-" json:"-"`
 }
 
 // DefaultSite is Larkspur's.

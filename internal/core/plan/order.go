@@ -41,6 +41,8 @@ type Order struct {
 	Modelled bool
 	// SiteKW is the model's baseline, if BaselineKW is a given one.
 	SiteKW float64
+	// DisputedKW is a given baseline that only the model disputed, or 0. The meter may yet bear it out.
+	DisputedKW float64
 	// NextBaselineKW is the baseline that a cut would get if it were called now. 0 is BaselineKW.
 	NextBaselineKW float64
 	// Others are the other commands in force. Each is kept too, and is judged by its own baseline and deadline.

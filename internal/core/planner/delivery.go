@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -44,6 +45,7 @@ type delivery struct {
 	state                                   State
 	deliveredKW, deliverableKW, shortfallKW float64
 	reason                                  string
+	figures                                 Figures
 	// unconfirmedUntilS is the first moment at which it may be called held.
 	unconfirmedUntilS float64
 }
@@ -77,6 +79,7 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	status.CommandID, status.State, status.Reason, status.ShortfallKW = order.CommandID, told.state, told.reason, told.shortfallKW
 	status.BaselineKW, status.TargetKW = order.BaselineKW-order.MovedKW-order.EarlierFallKW, order.CutKW-order.MovedKW
 	status.DeliveredKW, status.DeliverableKW = told.deliveredKW-order.MovedKW, told.deliverableKW-order.MovedKW
+	status.Figures, status.BaselineBorneOut = told.figures, p.power.BorneOut(order.CommandID)
 }
 
 // binding is the command that allows least power. The record chose by the frozen baselines, which the meter may have corrected since.
@@ -94,7 +97,8 @@ func (p *Planner) binding(nowS float64) *plan.Order {
 // judge says how a command stands by its own baseline and deadline. It is short if the cut is forecast to miss
 // 90% at 10 s, or 97% at 30 s. Once either time has passed, the present cut is held to its share.
 func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
-	d := delivery{order: order, deliveredKW: order.BaselineKW - p.power.ReachedKW()}
+	cut := p.cutOf(order)
+	d := delivery{order: order, deliveredKW: cut.ProvenKW, figures: p.figuresOf(nowS, order, &cut)}
 	if nowS >= order.EndS {
 		d.state, d.deliverableKW = Releasing, d.deliveredKW
 		return d
@@ -111,8 +115,8 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	sinceS, noiseKW := nowS-order.DeadlineFromS(), p.allocator.Steering.NoiseKW
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
-	// A small cut is aimed well past what is asked, because power wanders about the aim.
-	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order), Variance: noiseKW * noiseKW})
+	// A small cut is aimed well past what is asked, because power wanders about the aim. Steering takes out about half of that within a second.
+	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order), Variance: noiseKW * noiseKW / 4})
 	d.deliverableKW = min(p.likelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW))
 	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {
@@ -140,13 +144,16 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 		d.state = Shedding
 	default:
 		d.state = Holding
+		if d.figures.Evidence = p.evidence(order, &cut); d.figures.Evidence == "" {
+			d.state = Shedding
+		}
 	}
 	if d.state != Short {
 		return d
 	}
 	d.reason = p.whyShort(order, dueKW(0), exposedKW)
 	if sinceS < forecast.HeldFromS {
-		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.claimError()))
+		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.claimError(order)))
 		d.deliverableKW = min(d.deliverableKW, p.surelyHeldKW(order, toHoldS, d.deliveredKW))
 		d.shortfallKW = max(d.shortfallKW, dueKW(toHoldS)-d.deliverableKW)
 	}
@@ -159,8 +166,14 @@ func atMostKW(cut forecast.Normal) float64 {
 	return min(cut.Mean, lowKW+honestShare*math.Abs(lowKW))
 }
 
-func (p *Planner) claimError() forecast.Normal {
-	return forecast.Normal{Variance: p.power.ErrorKW() * p.power.ErrorKW()}
+func (p *Planner) claimError(order *plan.Order) forecast.Normal {
+	errorKW := p.cutOf(order).ProvenErrorKW
+	return forecast.Normal{Variance: errorKW * errorKW}
+}
+
+// cutOf takes an order that has been put in the terms of the estimate.
+func (p *Planner) cutOf(order *plan.Order) metering.Cut {
+	return p.power.Cut(order.CommandID, order.BaselineKW-order.EarlierFallKW)
 }
 
 // promisedKW is the least that counts as a cut's promised share. A ceiling above the baseline asks only to be kept.
@@ -169,24 +182,24 @@ func (p *Planner) promisedKW(order *plan.Order, cutKW float64) float64 {
 	if slices.Contains(p.holding, order.CommandID) {
 		deviations = stayDeviations
 	}
-	marginKW := max(estimateError*cutKW, deviations*p.power.ErrorKW())
+	marginKW := max(estimateError*cutKW, deviations*max(p.cutOf(order).ProvenErrorKW, p.power.MissKW()))
 	return min(forecast.DeadlineShare*cutKW+marginKW, wholeShare*cutKW, cutKW)
 }
 
 // cutAhead is the deepest cut that there can be at a time ahead.
 func (p *Planner) cutAhead(order *plan.Order, aheadS float64) forecast.Normal {
 	if !p.followed(order) {
-		return forecast.Normal{Mean: order.BaselineKW - p.power.ReachedKW()}
+		return forecast.Normal{Mean: p.cutOf(order).ProvenKW}
 	}
 	cut := p.allocator.Deepest().At(aheadS + p.forecaster.AgeS).Times(-1)
-	cut.Mean += order.BaselineKW - p.power.DoubtKW()
+	cut.Mean += order.BaselineKW - p.cutOf(order).DoubtKW - p.sharedKW()
 	return cut
 }
 
 // likelyHeldKW is the deepest cut to expect at a time ahead, sinceS into a command.
 func (p *Planner) likelyHeldKW(order *plan.Order, sinceS, aheadS float64) float64 {
 	if sinceS >= forecast.HeldFromS && p.contact.cutOff { // the meter is newer than the reports that a forecast starts from
-		return order.BaselineKW - p.power.ReachedKW()
+		return p.cutOf(order).ProvenKW
 	}
 	return p.cutAhead(order, aheadS).Above(-cautionDeviations)
 }
@@ -195,7 +208,7 @@ func (p *Planner) likelyHeldKW(order *plan.Order, sinceS, aheadS float64) float6
 // but a pool that is packed so tightly has about one more: one that a request has overflowed to, or that is yet to empty.
 // That one does not take back what is delivered already, and steady.
 func (p *Planner) surelyHeldKW(order *plan.Order, aheadS, deliveredKW float64) float64 {
-	cut, spareKW := p.cutAhead(order, aheadS).Plus(p.claimError()), 0.0
+	cut, spareKW := p.cutAhead(order, aheadS).Plus(p.claimError(order)), 0.0
 	for _, pool := range p.pools {
 		if pool.Busy > 0 {
 			spareKW = max(spareKW, pool.WakeW()/1000)

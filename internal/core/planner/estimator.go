@@ -20,8 +20,8 @@ type estimator struct {
 	cordoned []string
 	routers  map[string]*routerState
 	pools    []*pool
-	// sharing has the groups of gates that have the same engines, by plan.Gate's Engines.
-	sharing map[uint64][]*machine
+	// shared has, for each accelerator that several instances have, those instances.
+	shared [][]*instance
 
 	contact contact
 	past    past
@@ -100,7 +100,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 
 func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 	e.markSilent(nowS)
-	e.markDuplicates(nowS)
+	e.countSharedOnce(nowS)
 	e.findIslands(nowS)
 	e.followDrains(nowS, elapsedS)
 	var total metering.Draw

@@ -1,5 +1,13 @@
 package planner
 
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
 // Evidence says what a status of Holding rests on.
 type Evidence string
 
@@ -25,4 +33,42 @@ type Figures struct {
 	ForecastErrorKW float64  `json:"forecast_error_kw"`
 	ForecastInS     float64  `json:"forecast_in_s"`
 	Evidence        Evidence `json:"evidence"`
+}
+
+// figuresOf counts from the frozen baseline, as the rest of status does, though a ceiling's may have moved since.
+func (p *Planner) figuresOf(nowS float64, order *plan.Order, cut *metering.Cut) Figures {
+	f := Figures{OwnCutKW: cut.OwnKW - order.MovedKW, OwnCutErrorKW: cut.OwnErrorKW, ForecastInS: nearS}
+	if cut.Metered != nil {
+		f.MeteredCutKW, f.MeteredAgeS = new(cut.Metered.KW-order.MovedKW), new(nowS-cut.Metered.AtS)
+	}
+	if sinceS := nowS - order.DeadlineFromS(); sinceS < forecast.DeadlineS {
+		f.ForecastInS = forecast.DeadlineS - sinceS
+	} else if sinceS < forecast.HeldFromS {
+		f.ForecastInS = forecast.HeldFromS - sinceS
+	}
+	// Steering takes power to its target, or as near as the deepest cut gets.
+	ahead := p.cutAhead(order, f.ForecastInS)
+	if aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+f.ForecastInS, p.order); aimKW < ahead.Mean {
+		noiseKW := p.allocator.Steering.NoiseKW
+		ahead = forecast.Normal{Mean: aimKW, Variance: noiseKW * noiseKW}
+	}
+	if p.allocator.Hold.Free { // nothing is steered
+		ahead.Mean = cut.ProvenKW
+	}
+	f.ForecastCutKW, f.ForecastErrorKW = ahead.Mean-order.MovedKW, ahead.Deviation()
+	return f
+}
+
+// evidence says what shows a cut that the estimate finds to be there. It is empty while a working meter has yet to show it.
+// A hold does not end on one low reading, which may be noise: a reading that is clearly low lowers the estimate itself.
+func (p *Planner) evidence(order *plan.Order, cut *metering.Cut) Evidence {
+	reachedKW := min(forecast.DeadlineShare*order.CutKW, order.CutKW)
+	switch {
+	case !cut.Fresh:
+		return Engines
+	case cut.Metered.KW >= reachedKW || slices.Contains(p.holding, order.CommandID):
+		return MeterAndEngines
+	default:
+		return ""
+	}
 }

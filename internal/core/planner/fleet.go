@@ -20,8 +20,6 @@ type machine struct {
 	// answers holds the lists that are too long for its instances, side by side.
 	answers []report.Answer
 	heard   bool
-	// shares is set if another gate surely has the same engines.
-	shares bool
 	// markedSilent is what its instances have been told.
 	markedSilent bool
 	heardAtS     float64
@@ -41,47 +39,6 @@ func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS
 
 // stopped is true sooner than silent.
 func (m *machine) stopped(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS/2 }
-
-// markDuplicates counts shared engines by one gate: the first that still reports, or else the last to be heard.
-func (e *estimator) markDuplicates(nowS float64) {
-	for _, gates := range e.sharing {
-		counted := gates[0]
-		for _, m := range gates[1:] {
-			if counted.stopped(nowS) && m.heard && (!counted.heard || m.heardAtS > counted.heardAtS) {
-				counted = m
-			}
-		}
-		for _, m := range gates {
-			m.markDuplicate(m != counted)
-		}
-		if !counted.stopped(nowS) {
-			counted.addWorkOf(nowS, gates)
-		}
-	}
-}
-
-// addWorkOf makes sure that a gate's last report has the work of its engines' other gates. It cannot see that if they have no metrics.
-func (m *machine) addWorkOf(nowS float64, gates []*machine) {
-	for index, i := range m.instances {
-		answers := 0
-		for _, other := range gates {
-			if other != m && !other.stopped(nowS) && index < len(other.instances) {
-				answers += len(other.instances[index].Answers)
-				i.modelW = max(i.modelW, other.instances[index].modelW)
-			}
-		}
-		if answers > int(i.Foreign) {
-			i.Foreign = int32(answers)
-			i.modelW = float32(i.profileW(nowS))
-		}
-	}
-}
-
-func (m *machine) markDuplicate(duplicate bool) {
-	for _, i := range m.instances {
-		i.duplicate = duplicate
-	}
-}
 
 // markSilent tells instances whether their machines are, so that passes over a pool need not visit those.
 func (e *estimator) markSilent(nowS float64) {
@@ -107,8 +64,8 @@ func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 // instance is two cache lines. A large fleet's planning is bound by memory.
 type instance struct {
 	silent, cordoned bool
-	// duplicate is set while another gate's report of the same engine is the one that counts.
-	duplicate bool
+	// uncounted is how many of its accelerators count with another instance that has them too.
+	uncounted uint8
 	loan      loan
 	// From its last report:
 	up, hung                            bool

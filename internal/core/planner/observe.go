@@ -51,18 +51,16 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 // observe works out from the latest reports which instances can be used, and what the pool draws.
 // It returns what their sensors read. silentW gives the power of an instance that does not report.
 func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*pool, *instance) float64) (readings metering.Readings) {
-	p.usable, p.draw = p.usable[:0], metering.Draw{}
+	p.usable, p.draw, p.sharedW = p.usable[:0], metering.Draw{}, 0
 	p.IdleGain, p.BusyGain = p.gains.IdleGain, p.gains.BusyGain
 	var unheard []*instance
-	var answers, vacant, busy, slowdowns float64
-	duplicates := 0
+	var answers, vacant, busy, slowdowns, counted float64
 	for _, i := range p.all {
-		if i.duplicate {
-			duplicates++
-			p.useDuplicate(i)
-			continue
-		}
 		answers += float64(len(i.Answers))
+		var others metering.Draw
+		if i.uncounted > 0 { // its draw is taken apart from the others', and then in part
+			others, p.draw = p.draw, metering.Draw{}
+		}
 		p.draw.Accelerators += i.Hardware.Profile.Accelerators
 		p.draw.IdleW += i.Hardware.Profile.IdleW
 		switch {
@@ -72,7 +70,6 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			watts := silentW(p, i)
 			p.guesses.note(i, watts)
 			p.assumeDrawing(i, watts)
-			p.noteForeign(i, watts)
 			if contact.awaits(nowS, i.machine) {
 				p.use(i)
 			} else {
@@ -87,7 +84,6 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			watts := max(p.watts(nowS, i), i.downW())
 			p.draw.AcceleratorW += watts
 			p.draw.RecentW += max(p.recentW(i), i.downW())
-			p.noteForeign(i, watts)
 			p.guesses.check(nowS, i, watts, &p.draw)
 			if !i.up {
 				p.noteDown(i, watts-p.watts(nowS, i))
@@ -98,30 +94,34 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			} else if i.Role == plan.Solo || i.Role == plan.Quick || i.loan.spare {
 				vacant++
 			}
-			if nowS-i.ChangedAtS > settledReadingS && i.up {
+			if nowS-i.ChangedAtS > settledReadingS && i.up && i.uncounted == 0 {
 				readings.Add(float64(i.measuredW), i.profileW(nowS), i.Running() > 0)
 			}
 			p.use(i)
 		}
+		if i.uncounted > 0 {
+			p.countInPart(i, others)
+		}
+		if i.machine.heard {
+			counted += i.countedShare()
+		}
 	}
 	p.draw.StrandedW *= stayShare * numeric.Ratio(forecast.BusyAtRandom(answers, float64(len(p.all))), float64(len(p.all)))
-	p.assumeLikeTheRest(unheard, len(p.all)-duplicates-len(unheard))
+	p.assumeLikeTheRest(unheard, counted)
 	numeric.Approach(&p.Vacant, vacant, elapsedS, vacantS)
 	p.Slowdown = cmp.Or(numeric.Ratio(slowdowns, busy), p.Slowdown)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 	return readings
 }
 
-// noteForeign sets apart what a second gate of the engine would count too. Two gates that both have work there take half each.
-func (p *pool) noteForeign(i *instance, watts float64) {
-	if i.Foreign == 0 || i.machine.shares { // gates that are known to share count once
-		return
+// countInPart adds to the other instances' draw the part of p.draw that is on the accelerators that count with this one.
+func (p *pool) countInPart(i *instance, others metering.Draw) {
+	share := i.countedShare()
+	if !i.silent && i.Foreign == 0 { // a forecast does not expect foreign work to end
+		p.sharedW += (1 - share) * max(p.draw.AcceleratorW-p.draw.IdleW, 0)
 	}
-	workW := max(watts-i.Hardware.Profile.IdleW, 0)
-	if len(i.Answers) > 0 {
-		workW /= 2
-	}
-	p.draw.ForeignW += workW
+	others.Add(p.draw.Times(share))
+	p.draw = others
 }
 
 // noteDown accounts for an instance that is down, whose sensors read sensedW over what its load would draw.
@@ -133,11 +133,15 @@ func (p *pool) noteDown(i *instance, sensedW float64) {
 }
 
 // assumeLikeTheRest accounts for machines that this leader has never heard from. If they are most, it goes by what the pool was.
-func (p *pool) assumeLikeTheRest(unheard []*instance, heard int) {
-	if heard > len(unheard) || heard > 0 && p.MeanW == 0 {
-		p.MeanW = p.draw.AcceleratorW / float64(heard)
+func (p *pool) assumeLikeTheRest(unheard []*instance, heard float64) {
+	if heard > float64(len(unheard)) || heard > 0 && p.MeanW == 0 {
+		p.MeanW = p.draw.AcceleratorW / heard
 	}
 	for _, i := range unheard {
+		if i.countedShare() == 0 {
+			i.takeOut()
+			continue
+		}
 		// With nothing to go by it is taken as busy, since idle would pass for a cut.
 		watts := cmp.Or(p.MeanW, p.BusyGain*i.Hardware.Profile.DecodeW(1))
 		idleW := p.IdleGain * i.Hardware.Profile.IdleW
@@ -156,15 +160,6 @@ func (p *pool) use(i *instance) {
 	if p.keepers != nil {
 		p.keepers.note(i)
 	}
-}
-
-// useDuplicate lets an instance take work, though another gate's report gives its power.
-func (p *pool) useDuplicate(i *instance) {
-	if i.silent {
-		i.takeOut()
-		return
-	}
-	p.use(i)
 }
 
 // list gives the estimate the instances that are steered.

@@ -37,8 +37,7 @@ func (p *Planner) renewOffer(nowS float64) {
 	} else {
 		o.baselineKW, _ = p.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
-	o.baselineKW -= p.power.NextPaddingKW()
-	firmKW := p.allocator.FirmKW(o.baselineKW, forecast.DeadlineS)
+	firmKW := p.allocator.FirmKW(o.baselineKW-p.sharedKW(), forecast.DeadlineS)
 	firmKW *= 1 - youngLoss*max(p.traffic.YoungShare-p.traffic.UsualYoungShare, 0)
 	o.follow(nowS, firmKW)
 	o.afterRackLossKW = min(p.allocator.AfterRackLossKW(o.baselineKW), o.availableKW)
@@ -49,7 +48,7 @@ func (p *Planner) inPlaceKW(baselineKW, afterS float64) float64 {
 	if !p.latest.Learned {
 		return 0
 	}
-	return p.allocator.Deepest().WholeKW(baselineKW, afterS)
+	return p.allocator.Deepest().WholeKW(baselineKW-p.sharedKW(), afterS)
 }
 
 // withNoticeKW is the firm cut for a command that is recorded plan.NoticeS before its start.

@@ -39,7 +39,7 @@ func (e *estimator) recallPast(nowS float64) []metering.Sample {
 	p.recalled = true
 	var past []metering.Sample
 	for _, m := range e.machines {
-		if len(m.instances) > 0 && m.instances[0].duplicate {
+		if len(m.instances) > 0 && m.instances[0].uncounted > 0 {
 			m.pastW = nil
 		}
 		nowW := 0.0

@@ -85,7 +85,6 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		order = nil
 	}
 	p.power.FollowBaselines(order)
-	p.power.FollowRenamed(func(gate string) bool { return p.byName[gate].stopped(nowS) })
 	cutting := p.allocator.Hold.Cutting(order)
 	e := p.estimate(nowS, cutting != nil)
 	uncountedKW := 0.0

@@ -40,6 +40,8 @@ type pool struct {
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int
 	draw   metering.Draw
+	// sharedW is the part of its instances' work that is on accelerators which count with other instances.
+	sharedW float64
 	// Scratch space.
 	keys, sorting []uint64
 	busyScratch   []*forecast.Instance

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -11,6 +10,7 @@ import (
 
 // SetRoster replaces the list of gates. What is known about the ones that stay is kept.
 func (e *estimator) SetRoster(roster plan.Roster) {
+	e.followMachines(&roster)
 	known := e.byName
 	if roster.Numbering != e.roster.Numbering {
 		known = nil
@@ -19,8 +19,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 	for _, pool := range e.pools {
 		pool.all, pool.hardware, pool.adapters = nil, nil, map[plan.Slot][]string{}
 	}
-	e.racks, e.sharing = map[string]uint16{}, map[uint64][]*machine{}
-	e.power.FollowRoster(roster.Members)
+	e.racks = map[string]uint16{}
 	classes := e.classes.Names()
 	for _, member := range roster.Members {
 		m := known[member.Name]
@@ -44,21 +43,11 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 			i.pool.add(i, &member.Instances[index])
 		}
 		e.machines, e.byName[m.name] = append(e.machines, m), m
-		m.markDuplicate(false)
-		m.shares = false
-		if member.Engines != 0 {
-			e.sharing[member.Engines] = append(e.sharing[member.Engines], m)
-		}
-	}
-	maps.DeleteFunc(e.sharing, func(_ uint64, gates []*machine) bool { return len(gates) == 1 })
-	for _, gates := range e.sharing {
-		for _, m := range gates {
-			m.shares = true
-		}
 	}
 	for _, pool := range e.pools {
 		pool.adoptInstances()
 	}
+	e.findShared()
 	e.markCordons()
 }
 

@@ -46,6 +46,8 @@ type Status struct {
 	UncountedKW float64 `json:"-"`
 	// OfferBaselineKW is what the offer counts from. Under a standing ceiling it follows the site, while BaselineKW stays frozen.
 	OfferBaselineKW float64 `json:"offer_baseline_kw"`
+	// BaselineBorneOut is set once the meter has borne out CommandID's given baseline, which the model had disputed.
+	BaselineBorneOut bool `json:"baseline_borne_out,omitempty"`
 	// OthersShort has the commands that are short besides CommandID.
 	OthersShort []Shortfall `json:"-"`
 	// TargetKW is the cut asked.

@@ -12,27 +12,29 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestAGateThatReturnsUnderANewNameCountsOnceThoughItsOldOneIsStillListed(t *testing.T) {
-	// Two pods on one host may look alike. They are two machines if both report.
+	// Two pods on one host are two machines if they have different accelerators.
 	for spares, reporting := range map[float64][]string{1: {"new"}, 2: {"old", "new"}} {
 		s := newSite()
 		s.Planner, s.meter = newPlanner(s.roster), noMeter
-		spare, gates := []plan.Instance{{Pool: "spare", Profile: s.profile}}, []string{"old"}
+		spare := func(id float64) []plan.Instance {
+			return []plan.Instance{{Pool: "spare", Profile: s.profile, Accelerators: plan.NumberedAccelerators(fmt.Sprint(id), 4)}}
+		}
+		gates := []string{"old"}
 		s.beforeStep = func() {
 			for _, gate := range gates {
 				s.Gate(s.nowS, report.Gate{Name: gate, Instances: []report.Instance{{Up: true}}})
 			}
 		}
-		roster := s.roster.Join(plan.Gate{Name: "old", Address: "a:1", Hardware: 1, Instances: spare})
+		roster := s.roster.Join(plan.Gate{Name: "old", Address: "a:1", Hardware: 1, Instances: spare(1)})
 		s.SetRoster(roster)
 		s.run(30)
 		s.command(-30, 100)
 		s.order.Ceiling, gates = true, reporting
 		s.run(8)
-		roster = roster.Join(plan.Gate{Name: "new", Address: "b:1", Hardware: 1, Instances: spare})
+		roster = roster.Join(plan.Gate{Name: "new", Address: "b:1", Hardware: 1, Instances: spare(spares)})
 		s.SetRoster(roster)
 		s.run(8)
 		assert.InDelta(t, s.trueKW()+spares*s.profile.IdleW/1000, s.last.Status.PowerKW, 0.2, reporting)
@@ -65,11 +67,14 @@ type overlap struct{ *site }
 
 const overlapped, otherKW = 30, 100
 
-func newOverlap(known bool) *overlap {
+// newOverlap has gates that declare their accelerators or, as those of 0.5.0 do, only that they have the same engines.
+func newOverlap(declared bool) *overlap {
 	o := &overlap{site: newSite()}
 	for m := range overlapped {
-		if o.roster.Members[m].Hardware = uint64(m + 1); known {
-			o.roster.Members[m].Engines = uint64(m + 1)
+		if member := &o.roster.Members[m]; declared {
+			member.Instances[0].Accelerators = plan.NumberedAccelerators(member.Name, 4)
+		} else {
+			member.Hardware, member.Engines = uint64(m+1), uint64(m+1)
 		}
 	}
 	o.Planner, o.meter = newPlanner(o.roster), noMeter
@@ -106,8 +111,8 @@ func (o *overlap) retireOld() {
 	o.SetRoster(roster)
 }
 
-func checkBaselineOfAnOverlap(t assert.TestingT, known bool) {
-	o := newOverlap(known)
+func checkBaselineOfAnOverlap(t *testing.T, declared bool) {
+	o := newOverlap(declared)
 	wantKW := o.trueKW()
 	o.startNew()
 	o.run(35)
@@ -115,8 +120,8 @@ func checkBaselineOfAnOverlap(t assert.TestingT, known bool) {
 	assert.InEpsilon(t, wantKW, baselineKW, 0.03, "the engines count once")
 }
 
-func checkCeilingOverAnOverlap(t assert.TestingT, known, newLeader bool) {
-	o := newOverlap(known)
+func checkCeilingOverAnOverlap(t *testing.T, declared, newLeader bool) {
+	o := newOverlap(declared)
 	ceiling := func() {
 		o.command(-300, 1000)
 		o.order.Ceiling = true
@@ -139,7 +144,10 @@ func checkCeilingOverAnOverlap(t assert.TestingT, known, newLeader bool) {
 	assert.InEpsilon(t, o.trueKW(), o.last.Status.PowerKW, 0.03, "new leader: %v", newLeader)
 }
 
-func TestTwoGatesOfTheSameEnginesPadNoBaseline(t *testing.T) { checkBaselineOfAnOverlap(t, true) }
+func TestTwoGatesOfTheSameEnginesPadNoBaseline(t *testing.T) {
+	checkBaselineOfAnOverlap(t, true)
+	checkBaselineOfAnOverlap(t, false)
+}
 
 // renamed has gates that surely share their engines. The ones that count take no work, and see the others' only if the engines have metrics.
 func renamed(metrics bool) *overlap {
@@ -182,8 +190,10 @@ func TestTheWorkOfEitherGateOfTheSameEnginesCountsOnce(t *testing.T) {
 }
 
 func TestTwoGatesOfTheSameEnginesCountOnceUnderACeiling(t *testing.T) {
-	checkCeilingOverAnOverlap(t, true, false)
-	checkCeilingOverAnOverlap(t, true, true)
+	for _, declared := range []bool{false, true} {
+		checkCeilingOverAnOverlap(t, declared, false)
+		checkCeilingOverAnOverlap(t, declared, true)
+	}
 }
 
 // endOverlap leaves each engine with one gate. The planner cannot tell which is the newer, so it is the one that takes no work here.
@@ -195,10 +205,9 @@ func (o *overlap) endOverlap() {
 	o.SetRoster(o.roster)
 }
 
-// strangers has gates that declare nothing by which to know that they share engines. The new ones are cordoned.
+// strangers has gates in other containers, which have only their accelerators in common with the old ones. The new ones are cordoned.
 func strangers(meter bool) *overlap {
-	o := &overlap{site: newSite()}
-	o.Planner, o.meter = newPlanner(o.roster), noMeter
+	o := newOverlap(true)
 	if meter {
 		o.meter = o.meterWithOtherLoad
 	}
@@ -224,6 +233,11 @@ func (o *overlap) cordonNew() {
 
 func TestWorkThatTwoGatesBothCountNeverPassesForACut(t *testing.T) {
 	const cutKW = 30
+	alone := newOverlap(true)
+	alone.run(40)
+	aloneKW := alone.command(cutKW, 600)
+	alone.run(40)
+	require.Greater(t, aloneKW(), float64(cutKW))
 	for name, c := range map[string]struct{ before, after func(*overlap) }{
 		"both stay":       {},
 		"one then leaves": {after: (*overlap).endOverlap},
@@ -254,7 +268,7 @@ func TestWorkThatTwoGatesBothCountNeverPassesForACut(t *testing.T) {
 		}
 		o.run(25)
 		assert.Equal(t, planner.Holding, o.last.Status.State, name)
-		assert.InDelta(t, cutKW+6, beforeKW-o.trueKW(), 6, name)
+		assert.InDelta(t, aloneKW(), beforeKW-o.trueKW(), 3, name)
 		assert.InDelta(t, beforeKW-o.trueKW()-2, o.last.Status.DeliveredKW, 3, name)
 	}
 }
@@ -288,15 +302,17 @@ func TestAnOverlapThatEndsAfterTheMeterIsLostMakesNoRoom(t *testing.T) {
 	}
 }
 
-func TestAnOverlapThatSetsTheMeterAsidePadsNoCut(t *testing.T) {
+func TestAnOverlapDoesNotSetTheMeterAside(t *testing.T) {
 	const cutKW = 30
 	for _, beforeS := range []float64{12, 25} {
-		o := &overlap{site: newSite()}
+		o := newOverlap(true)
+		o.meter = o.meterWithOtherLoad
+		o.run(40)
 		beforeKW := o.trueKW()
 		o.startNew()
 		o.cordonNew()
 		o.run(beforeS)
-		require.Equal(t, metering.Disagrees, o.last.Status.Meter)
+		require.Equal(t, metering.OK, o.last.Status.Meter)
 		_, measured := o.BaselineKW(o.nowS, plan.DefaultBaselineS)
 		o.command(cutKW, 600)
 		o.order.Modelled, o.order.FreshBaseline = !measured, true
@@ -312,8 +328,7 @@ func TestAnOverlapThatSetsTheMeterAsidePadsNoCut(t *testing.T) {
 func TestAMeterThatIsBelievedDuringAnOverlapLeavesNoPadding(t *testing.T) {
 	const cutKW = 30
 	for _, heardBefore := range []bool{false, true} {
-		o := &overlap{site: newSite()}
-		o.Planner, o.meter = newPlanner(o.roster), noMeter
+		o := newOverlap(true)
 		if heardBefore {
 			o.meter = o.meterWithOtherLoad
 		}
@@ -403,20 +418,11 @@ func TestWorkThatHasLeftWithAGateIsNotOffered(t *testing.T) {
 	assert.Less(t, offeredKW, o.last.Status.AvailableKW+2)
 }
 
-func TestOverlappingGatesInTwoContainersPadNoBaseline(t *testing.T) {
-	knownbug.Expect(t, "X4403", func(t knownbug.T) { checkBaselineOfAnOverlap(t, false) })
-}
-
-func TestOverlappingGatesInTwoContainersCountOnceUnderACeiling(t *testing.T) {
-	for _, newLeader := range []bool{false, true} {
-		knownbug.Expect(t, "X4402", func(t knownbug.T) { checkCeilingOverAnOverlap(t, false, newLeader) })
-	}
-}
-
 func TestForeignWorkThatEndedUnderAMeterHidesNoLaterOverlap(t *testing.T) {
 	check := func(t assert.TestingT, quietS float64) {
-		o := &overlap{site: newSite()}
+		o := newOverlap(true)
 		perTick := o.perTick
+		o.meter = o.meterWithOtherLoad
 		o.run(20)
 		end := shared(o.site)
 		o.run(40)
@@ -437,7 +443,7 @@ func TestForeignWorkThatEndedUnderAMeterHidesNoLaterOverlap(t *testing.T) {
 		assert.Less(t, o.last.Status.DeliveredKW, beforeKW-o.trueKW()+1)
 	}
 	check(t, 150)
-	knownbug.Expect(t, "X5301", func(t knownbug.T) { check(t, 8) })
+	check(t, 8)
 }
 
 func TestForeignWorkThatDrawsMoreThanItsModelPadsNothing(t *testing.T) {
@@ -459,5 +465,5 @@ func TestForeignWorkThatDrawsMoreThanItsModelPadsNothing(t *testing.T) {
 		assert.Empty(t, s.MeterVerdict().BaselineOverKW)
 	}
 	check(t, 0)
-	knownbug.Expect(t, "X5302", func(t knownbug.T) { check(t, 8) })
+	check(t, 8)
 }

@@ -45,13 +45,15 @@ func expectDishonest(t *testing.T, events ...scenario.Event) {
 
 func TestAWaitForALeaderDoesNotRaiseABaseline(t *testing.T) {
 	t.Parallel()
-	baselineKW := func(events ...scenario.Event) float64 {
+	// The two runs do not draw quite the same, so each baseline is set beside its own run's true one.
+	errorKW := func(events ...scenario.Event) float64 {
 		seen := &witness{}
-		_, err := virtual.Run(t.Context(), smallCut(t, 1, append(idleUntil(27), events...)...), virtual.Options{Sink: seen})
+		report, err := virtual.Run(t.Context(), smallCut(t, 1, append(idleUntil(27), events...)...), virtual.Options{Sink: seen})
 		require.NoError(t, err)
-		return seen.statuses[slices.IndexFunc(seen.statuses, func(status record.Status) bool { return status.CommandID != "" })].BaselineKW
+		first := slices.IndexFunc(seen.statuses, func(status record.Status) bool { return status.CommandID != "" })
+		return seen.statuses[first].BaselineKW - report.Commands[0].BaselineKW
 	}
-	assert.InDelta(t, baselineKW(), baselineKW(scenario.Event{AtS: 40, Pause: scenario.Targets{"controllers"}, BackAfterS: 12}), 1)
+	assert.InDelta(t, errorKW(), errorKW(scenario.Event{AtS: 40, Pause: scenario.Targets{"controllers"}, BackAfterS: 12}), 1)
 }
 
 func TestLoadThatComesOnAsPowerFallsIsNotClaimed(t *testing.T) {

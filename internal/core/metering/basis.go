@@ -1,0 +1,226 @@
+package metering
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// basis is what one command's baseline was made of. It is taken when the command is first seen. A command that keeps
+// another's baseline keeps its basis.
+type basis struct {
+	CommandID string
+	Ceiling   bool
+	// FrozenKW is the baseline in the record, and SiteKW the site's own. They differ if one was given.
+	FrozenKW, SiteKW float64
+	// Work, LevelKW and DriftKW are the estimate's parts.
+	Work             work
+	LevelKW, DriftKW float64
+	// ErrorKW is one standard deviation of the seconds in a metered baseline that no reading covered.
+	ErrorKW float64
+	// Modelled is set if SiteKW rests on the model, so that a new level corrects it. Corrects is set if the command is steered by it.
+	Modelled, Corrects bool
+	// AbsentKW of it is a guess at machines that are still absent. UnfoundedKW is what has since proved to be no more than a guess.
+	AbsentKW, UnfoundedKW float64
+	// EarlyFallKW is how far the floor was already under the baseline's when the command began.
+	EarlyFallKW float64
+	// CooledKW is the work that cooling had followed at the last tick.
+	CooledKW float64
+	// UnseenForS is for how many more seconds of readings a returning meter can bear out a given baseline.
+	// AllowedKW is the other load that it showed, if it has.
+	UnseenForS, AllowedKW float64
+	BorneOut              bool
+}
+
+func (e *Estimator) followBases(elapsedS float64) {
+	var bases []basis
+	for _, order := range e.order.All() {
+		b := e.basisFor(order)
+		if !e.heldBack { // a ceiling counts other load from when it binds
+			b.DriftKW, b.Work, b.CooledKW = e.basisOver(e.nowS, plan.DefaultBaselineS).DriftKW, e.Work, e.Work.CooledKW
+		}
+		// Absent machines may have been idle all along, so a fall in the guess at them is no cut.
+		droppedKW := max(b.AbsentKW-e.absentKW(), 0)
+		b.AbsentKW, b.UnfoundedKW = b.AbsentKW-droppedKW, b.UnfoundedKW+droppedKW
+		e.creditFall(&b, elapsedS)
+		e.bearOut(&b, order.DisputedKW, elapsedS)
+		bases = append(bases, b)
+	}
+	e.Bases = bases
+	if !e.heldBack && e.blind() {
+		e.Checked = e.Work // a baseline will share the model's error
+	}
+}
+
+// basisFor finds a command's basis, or takes one.
+func (e *Estimator) basisFor(order *plan.Order) basis {
+	frozenKW := order.BaselineKW - order.MovedKW
+	siteKW := cmp.Or(order.SiteKW, frozenKW)
+	b, found := e.basisOf(order.CommandID), true
+	if b.CommandID == "" {
+		b, found = e.basisWith(siteKW)
+	}
+	if !found {
+		b = e.newBasis(order)
+	} else if !sameKW(b.SiteKW, siteKW) && !sameKW(b.FrozenKW, siteKW) { // the record has corrected the baseline itself
+		b.Modelled, b.AbsentKW, b.UnfoundedKW = false, 0, 0
+	}
+	b.CommandID, b.Ceiling, b.FrozenKW, b.SiteKW = order.CommandID, order.Ceiling, frozenKW, siteKW
+	b.Corrects = b.Modelled && order.SiteKW == 0
+	return b
+}
+
+func (e *Estimator) newBasis(order *plan.Order) basis {
+	b := basis{DriftKW: e.Floor.DriftKW}
+	if e.watched(order) {
+		b = e.basisOver(order.StartS-order.WaitedS, cmp.Or(order.WindowS, plan.DefaultBaselineS))
+		b.LevelKW, b.Modelled = e.Floor.LevelKW, order.Modelled || order.SiteKW > 0
+	}
+	for _, other := range e.Bases { // a baseline that is given during a cut is of the time before that cut
+		if !order.FreshBaseline && !other.Ceiling {
+			b.DriftKW = max(b.DriftKW, other.DriftKW)
+		}
+	}
+	if b.Modelled { // the model's error is then in the present figure too
+		b.ErrorKW = 0
+	} else {
+		b.AbsentKW = 0
+	}
+	if order.DisputedKW > 0 && e.blind() {
+		b.UnseenForS = stepS
+	}
+	b.Work, b.CooledKW, b.EarlyFallKW = e.Work, e.Work.CooledKW, max(b.DriftKW-e.Floor.DriftKW, 0)
+	return b
+}
+
+// watched reports whether the history reaches back to a command's start.
+func (e *Estimator) watched(order *plan.Order) bool { return e.history[0].AtS < order.StartS }
+
+func (e *Estimator) basisOver(toS, windowS float64) basis {
+	window, fromS := e.window(toS, windowS)
+	if len(window) == 0 {
+		return basis{DriftKW: e.Floor.DriftKW}
+	}
+	return basis{
+		DriftKW:  window.mean(fromS, func(s *second) float64 { return s.DriftKW }),
+		AbsentKW: window.mean(fromS, func(s *second) float64 { return s.AbsentKW }),
+		ErrorKW: workError * window.mean(fromS, func(s *second) float64 {
+			if s.Metered {
+				return 0
+			}
+			return s.Work.NowKW
+		}),
+	}
+}
+
+// creditFall counts a slow fall of the floor toward the cut. A command can stand for days while other load drifts, and a
+// cooling plant may be stronger or quicker than the config says. Neither leaves the floor far behind, as a step does.
+func (e *Estimator) creditFall(b *basis, elapsedS float64) {
+	const driftS, mostCoolingTimes = 3600, 2
+	cooledKW := e.site.CoolingShare * max(b.CooledKW-e.Work.CooledKW, 0)
+	if b.CooledKW = e.Work.CooledKW; e.Meter.StepForS > 0 {
+		return
+	}
+	if fallKW := b.DriftKW - e.Floor.DriftKW - b.EarlyFallKW; 0 < fallKW && fallKW < e.Meter.bandKW(e.PowerKW()) {
+		b.DriftKW -= min(fallKW, mostCoolingTimes*cooledKW)
+	}
+	numeric.Approach(&b.DriftKW, e.Floor.DriftKW-b.AllowedKW, elapsedS, driftS)
+}
+
+// bearOut lets a given baseline stand, though the model disputed it, if the meter's return shows that the site did draw that much.
+func (e *Estimator) bearOut(b *basis, givenKW, elapsedS float64) {
+	const nearShare = 0.03
+	if givenKW == 0 || b.UnseenForS <= 0 || !e.Floor.Fixed {
+		return
+	}
+	if e.Meter.State == OK {
+		b.UnseenForS -= elapsedS
+	}
+	b.AllowedKW = 0
+	lackedKW, shownKW := givenKW-b.SiteKW-e.missedKW(*b), e.Floor.DriftKW+e.riseKW()-b.DriftKW
+	if b.BorneOut = math.Abs(lackedKW-shownKW) <= nearShare*givenKW; b.BorneOut {
+		b.AllowedKW = min(lackedKW, shownKW)
+	}
+}
+
+// noteUnchecked comes before a first reading sets the level. That reading cannot say what the model got wrong about the cut so far.
+func (e *Estimator) noteUnchecked() {
+	kw := e.uncheckedKW()
+	e.Bases = slices.Clone(e.Bases)
+	for at := range e.Bases {
+		if b := &e.Bases[at]; b.Modelled && e.Meter.Believed == nil && e.Floor.DroppedKW == 0 {
+			b.UnfoundedKW += kw
+		}
+	}
+}
+
+// basisOf is a command's basis, or the zero one.
+func (e *Estimator) basisOf(commandID string) basis {
+	if at := slices.IndexFunc(e.Bases, func(b basis) bool { return b.CommandID == commandID }); at >= 0 {
+		return e.Bases[at]
+	}
+	return basis{}
+}
+
+// basisWith is the basis of a cut that would keep a baseline.
+func (e *Estimator) basisWith(baselineKW float64) (b basis, found bool) {
+	at := slices.IndexFunc(e.Bases, func(b basis) bool { return sameKW(b.FrozenKW, baselineKW) || sameKW(b.SiteKW, baselineKW) })
+	if at < 0 {
+		return basis{}, false
+	}
+	b = e.Bases[at]
+	b.Ceiling, b.Corrects = false, b.Modelled && sameKW(b.SiteKW, baselineKW)
+	return b, true
+}
+
+func sameKW(a, b float64) bool { return math.Abs(a-b) < 1e-6 }
+
+// missedKW is how much too low the site's own baseline has proved.
+func (e *Estimator) missedKW(b basis) float64 {
+	if !b.Modelled {
+		return 0
+	}
+	return e.Floor.LevelKW - b.LevelKW - b.UnfoundedKW + b.AllowedKW
+}
+
+// correctionKW is the same for the baseline that a cut is counted from. A given one stands, and a ceiling owes nothing to any.
+func (e *Estimator) correctionKW(b basis) float64 {
+	if !b.Corrects || b.Ceiling {
+		return 0
+	}
+	return e.missedKW(b)
+}
+
+func (e *Estimator) lacksKW(b basis) float64 {
+	return e.mostUnconfirmedKW() - e.unconfirmedKW(b) + e.correctionKW(b)
+}
+
+// BaselineLacksKW is what to add to a command's baseline before NowKW is taken from it.
+func (e *Estimator) BaselineLacksKW(commandID string) float64 { return e.lacksKW(e.basisOf(commandID)) }
+
+// NextBaselineLacksKW is BaselineLacksKW for a cut that would be given a baseline now.
+func (e *Estimator) NextBaselineLacksKW(baselineKW float64) float64 {
+	if b, found := e.basisWith(baselineKW); found {
+		return e.lacksKW(b)
+	}
+	return 0
+}
+
+// UncountedKW is how much more than PowerKW a cut that kept a baseline would take the machines to draw.
+func (e *Estimator) UncountedKW(baselineKW float64) float64 {
+	return e.mostUnconfirmedKW() - e.NextBaselineLacksKW(baselineKW)
+}
+
+// BaselineMissedKW is how much too low a command's baseline has proved, if that came from the model and is well out.
+func (e *Estimator) BaselineMissedKW(commandID string) float64 {
+	if b := e.basisOf(commandID); b.Corrects && math.Abs(e.missedKW(b)) > e.Meter.bandKW(e.PowerKW()) {
+		return e.missedKW(b)
+	}
+	return 0
+}
+
+// BorneOut reports whether the meter has borne out a command's given baseline, which the model had disputed.
+func (e *Estimator) BorneOut(commandID string) bool { return e.basisOf(commandID).BorneOut }

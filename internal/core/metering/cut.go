@@ -1,0 +1,152 @@
+package metering
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
+
+// Cut is how far power has fallen from one command's baseline. Each error is one standard deviation.
+type Cut struct {
+	// OwnKW is the fall in what the machines themselves draw.
+	OwnKW, OwnErrorKW float64
+	// Metered is the fall by the last believed reading, with the time that it was taken, or nil.
+	// Fresh is set while such readings come every few seconds.
+	Metered *Sample
+	Fresh   bool
+	// ProvenKW is the lesser of the two, once the metered cut is carried forward by what work has done since the reading.
+	// With no meter to check it, it is the machines' own cut less the error in that.
+	ProvenKW, ProvenErrorKW float64
+	// DoubtKW is the part of the meter's last word that ProvenKW allows for, and NowKW does not.
+	DoubtKW float64
+}
+
+// Cut counts from the baseline that a command is steered by.
+func (e *Estimator) Cut(commandID string, baselineKW float64) Cut {
+	// The baseline and the floor are means of many readings, which leaves this share of one reading's miss.
+	const averagedMiss = 0.6
+	b, m := e.basisOf(commandID), &e.Meter
+	unseenKW := math.Hypot(e.draw.wanderKW(), b.ErrorKW)
+	cut := Cut{DoubtKW: e.doubtKW(), ProvenErrorKW: math.Hypot(averagedMiss*e.MissKW(), unseenKW)}
+	cut.ProvenKW = baselineKW + e.lacksKW(b) - e.NowKW() - e.aheadKW - cut.DoubtKW
+
+	ownBaselineKW := baselineKW + e.correctionKW(b)
+	cut.OwnKW = ownBaselineKW - e.PowerKW() + e.Floor.DriftKW - b.DriftKW - b.AllowedKW - e.Fleet.JoinedKW
+	cut.OwnErrorKW = math.Hypot(e.errorKW(e.Work.minus(b.Work)), unseenKW)
+	if m.Believed != nil {
+		cut.Metered = &Sample{AtS: e.takenS(m.Believed.AtS), KW: ownBaselineKW - m.Believed.KW}
+		cut.Fresh = !e.blind() && m.periodS() == 0
+	}
+	return cut
+}
+
+// shown is what the last readings show beyond work: the floor and silent machines together, before any averaging.
+type shown struct {
+	// LastKW is the last reading's, or the one's before if that was believed and is much higher. It is 0 if other load could not explain it.
+	LastKW float64
+	// OwnKW is the last reading's alone, and LastingKW the mean of the last few, less LateKW.
+	OwnKW, LastingKW float64
+	// LateKW is what a late poll could have added to the last.
+	LateKW float64
+}
+
+func (e *Estimator) noteShown(r *reading) {
+	const lastingS = 2
+	m, s := &e.Meter, &e.Meter.Shown
+	kw, bandKW := r.KW-e.workKW(r.then.Work), m.bandKW(r.KW)
+	if !r.watched { // the estimate for that time is only a line between two leaders'
+		kw = e.Floor.kw() + r.unexplainedKW()
+	}
+	if m.periodS() > 0 && m.Jump.MissKW == 0 { // a slow meter's reading is of any moment in its period
+		kw -= r.timing.clamp(r.missKW)
+	}
+	if !e.Floor.Fixed || math.Abs(r.unexplainedKW()) > bandKW && (!e.possible(r) || !e.likelyStep(r)) {
+		*s = shown{LastingKW: e.Floor.kw() + e.SilentKW}
+		return
+	}
+	if s.LastKW = kw; m.State == OK && m.periodS() == 0 && r.then.Leeway.LessKW > 0 { // one low reading may be a spike, and not machines that died
+		s.LastKW = max(kw, s.OwnKW-bandKW)
+	}
+	s.OwnKW, s.LateKW = kw, math.Abs(r.slopeKW)*pollS/timingS
+	numeric.Approach(&s.LastingKW, min(kw-s.LateKW, e.Floor.kw()+e.SilentKW+bandKW), r.spanS, lastingS)
+}
+
+// doubtKW is a rise that the last readings show beyond NowKW: a large one in one reading, or a small one that lasts.
+// It is not steered by, since it may be a spike or a late meter, and a cut that goes deeper moves flexible work for a minute.
+func (e *Estimator) doubtKW() float64 {
+	m, s := &e.Meter, &e.Meter.Shown
+	if !e.heldBack || m.State != OK && m.State != Suspect || m.State == OK && e.blind() {
+		return 0
+	}
+	restKW, powerKW := e.Floor.kw()+e.SilentKW, e.PowerKW()
+	riseKW := 0.0
+	if s.LastKW-restKW > m.bandKW(powerKW)/2+2*s.LateKW {
+		riseKW = s.LastKW - restKW
+	} else if s.LastingKW-restKW > m.Scatter*powerKW {
+		riseKW = min(s.LastingKW, s.LastKW) - restKW
+	}
+	if !e.blind() { // machines that have joined since the last reading may have been switched on just then
+		then, _ := e.history.at(e.takenS(m.Believed.AtS) - timingS)
+		riseKW = max(riseKW, e.fleetFloorKW()-then.FleetKW)
+	}
+	return max(riseKW-e.riseKW()-e.leastUnconfirmedKW(), 0)
+}
+
+// riseKW is a rise that two readings show, and that may yet prove real. As far as it undoes an unconfirmed fall, it is allowed for already.
+func (e *Estimator) riseKW() float64 {
+	if !e.heldBack || e.Meter.State != Suspect {
+		return 0
+	}
+	return max(e.Meter.Jump.RiseKW-e.leastUnconfirmedKW(), 0)
+}
+
+// uncheckedKW is one standard deviation of the fall that only the model shows.
+// It is less if a meter has shown the config to be right about the machines as a whole.
+func (e *Estimator) uncheckedKW() float64 {
+	const leastDistrust, wrongShare = 0.15, 0.05
+	if !e.heldBack || !e.blind() {
+		return 0
+	}
+	distrust, change := 1.0, e.Work.minus(e.Checked)
+	if e.workKW(change) >= 0 {
+		distrust = 0
+	} else if e.Floor.Fixed {
+		distrust = numeric.Clamp(math.Abs(e.Floor.kw()-e.fleetFloorKW())/(wrongShare*e.PowerKW()), leastDistrust, 1)
+	}
+	return math.Hypot(distrust*e.errorKW(change), e.draw.wanderKW())
+}
+
+// unconfirmedKW is how much further the meter has fallen since a baseline than the accelerators explain, beyond
+// its noise. Whether other load went off or the meter went wrong, Ebbgate did not cut it.
+func (e *Estimator) unconfirmedKW(b basis) float64 {
+	if !e.heldBack {
+		return 0
+	}
+	// Other load that goes off makes room under a ceiling, but no reading makes the machines draw less than their own floor.
+	fromKW := min(max(b.LevelKW, e.Floor.LevelKW)+b.DriftKW, e.fleetFloorKW())
+	switch floorKW := e.Floor.LevelKW + b.DriftKW + b.AllowedKW; {
+	case b.Ceiling:
+	case b.Corrects:
+		fromKW = floorKW
+	default:
+		fromKW = max(fromKW, floorKW)
+	}
+	noiseKW := max(2*e.Meter.Scatter, noiseShare) * e.PowerKW()
+	if e.Meter.StepForS > 0 {
+		noiseKW = 0 // the step may have been one of scale, which shows only as power falls
+	}
+	return max(fromKW-e.Floor.kw()-noiseKW, 0)
+}
+
+// unconfirmedKWs has that figure for each command, or else a 0.
+func (e *Estimator) unconfirmedKWs() []float64 {
+	kws := make([]float64, max(len(e.Bases), 1))
+	for at, b := range e.Bases {
+		kws[at] = e.unconfirmedKW(b)
+	}
+	return kws
+}
+
+func (e *Estimator) mostUnconfirmedKW() float64  { return slices.Max(e.unconfirmedKWs()) }
+func (e *Estimator) leastUnconfirmedKW() float64 { return slices.Min(e.unconfirmedKWs()) }

@@ -1,0 +1,133 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// An accelerator counts once in the site's power, however many engines run on it and however many gates serve those.
+
+// acceleratorIDs are those of one of a gate's engines. A gate of 0.5.0 declares none, but may say which gates have the same engines.
+// The result is empty if nothing shows that another engine could have them.
+func acceleratorIDs(gate *plan.Gate, index int) []uint64 {
+	engine := &gate.Instances[index]
+	if len(engine.Accelerators) > 0 || gate.Engines == 0 {
+		return engine.Accelerators
+	}
+	return plan.EngineAccelerators(gate.Engines, index, engine.Profile.Accelerators)
+}
+
+// findShared lists, for each accelerator that several instances have, those instances.
+func (e *estimator) findShared() {
+	first, groupAt := map[uint64]*instance{}, map[uint64]int{}
+	e.shared = nil
+	for at, m := range e.machines {
+		for index, i := range m.instances {
+			i.uncounted = 0
+			for _, id := range acceleratorIDs(&e.roster.Members[at].Gate, index) {
+				if first[id] == nil {
+					first[id] = i
+					continue
+				}
+				if _, known := groupAt[id]; !known {
+					groupAt[id], e.shared = len(e.shared), append(e.shared, []*instance{first[id]})
+				}
+				e.shared[groupAt[id]] = append(e.shared[groupAt[id]], i)
+			}
+		}
+	}
+}
+
+// countSharedOnce counts each shared accelerator with the instance that works it hardest, among those whose gates still report.
+func (e *estimator) countSharedOnce(nowS float64) {
+	for _, group := range e.shared {
+		for _, i := range group {
+			i.uncounted = 0
+		}
+	}
+	heardAtS := func(i *instance) float64 {
+		if i.machine.stopped(nowS) {
+			return i.machine.heardAtS
+		}
+		return nowS
+	}
+	eachW := func(i *instance) float64 {
+		return max(i.profileW(nowS), float64(i.modelW)) / float64(i.Hardware.Profile.Accelerators)
+	}
+	for _, group := range e.shared {
+		counted := slices.MaxFunc(group, func(a, b *instance) int {
+			return cmp.Or(cmp.Compare(heardAtS(a), heardAtS(b)), cmp.Compare(eachW(a), eachW(b)))
+		})
+		for _, i := range group {
+			if i != counted {
+				i.uncounted++
+			}
+		}
+	}
+}
+
+// countedShare is the share of an instance's accelerators that count with it.
+func (i *instance) countedShare() float64 {
+	return max(1-float64(i.uncounted)/float64(i.Hardware.Profile.Accelerators), 0)
+}
+
+// sharedKW is work that a forecast expects to fall as instances empty, though their accelerators would stay busy with other engines'.
+func (e *estimator) sharedKW() (kw float64) {
+	for _, p := range e.pools {
+		kw += p.sharedW / 1000
+	}
+	return kw
+}
+
+// followMachines tells metering of a new roster, before the estimator takes it.
+func (e *estimator) followMachines(next *plan.Roster) {
+	present, stays := make([]metering.Machine, len(next.Members)), make(map[string]bool, len(next.Members))
+	for at := range next.Members {
+		present[at].Identity, stays[next.Members[at].Name] = identityOf(&next.Members[at].Gate), true
+	}
+	var left []metering.Machine
+	for at, m := range e.machines {
+		if stays[m.name] {
+			continue
+		}
+		gone := metering.Machine{Identity: identityOf(&e.roster.Members[at].Gate)}
+		for _, i := range m.instances {
+			share, profile := i.countedShare(), &i.Hardware.Profile
+			gone.Size.Accelerators += max(profile.Accelerators-int(i.uncounted), 0)
+			gone.Size.IdleW += share * profile.IdleW
+			gone.WorkW += share * max(i.pool.lastW(e.latest.NowS, i)-i.pool.IdleGain*profile.IdleW, 0)
+		}
+		left = append(left, gone)
+	}
+	e.power.FollowRoster(left, present)
+}
+
+// identityOf is metering.Machine's Identity.
+func identityOf(gate *plan.Gate) []uint64 {
+	place := fnv.New64a()
+	_, _ = fmt.Fprint(place, cmp.Or(gate.Address, gate.Name)) // a hash never fails
+	identity := []uint64{place.Sum64()}
+	if gate.Hardware != 0 {
+		identity = append(identity, gate.Hardware)
+	}
+	for index := range gate.Instances {
+		identity = append(identity, gate.Instances[index].Accelerators...)
+	}
+	return identity
+}
+
+// lastW is what an instance was last taken to draw.
+func (p *pool) lastW(nowS float64, i *instance) float64 {
+	if guessed, silent := p.guesses[i.Slot]; silent {
+		return guessed.watts
+	}
+	if !i.machine.heard {
+		return p.MeanW
+	}
+	return p.watts(nowS, i)
+}
