@@ -47,10 +47,11 @@ func (r *Request) Delivered(nowS, queueS float64, tokens, promptTokens int, held
 // tallyDelivery adds an answer that has ended to the router's report. An unfinished one counts as well,
 // since a client that gives up on a slow answer was still kept waiting.
 func (r *Request) tallyDelivery() {
-	d, tally := &r.Deadlines, &r.router.Tally
+	d := &r.Deadlines
 	if d.lastS == 0 || r.State == Ended {
 		return
 	}
+	tally := &r.router.Tally
 	served := tally.Served[r.Class.Name]
 	served.Answers++
 	if d.Late {
