@@ -2,7 +2,10 @@ package vllm
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -14,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
 // Model is the name under which engines serve, unless their Options give another.
@@ -41,7 +45,7 @@ type Options struct {
 	// ToolParser and ReasoningParser are vLLM's names, such as hermes and qwen3.
 	// A parser that needs tokens of its own finds them only if python/make_model.py lists them.
 	ToolParser, ReasoningParser string
-	// Weights is any text. Engines that differ in it ramble differently.
+	// Weights is a word. Engines that differ in it load their model from different paths, and ramble differently.
 	Weights string
 	// Flags follow the usual ones of `vllm serve` and override them: --data-parallel-size or --kv-transfer-config, say.
 	Flags []string
@@ -101,8 +105,12 @@ func (e *Engine) arguments(t *testing.T) []string {
 	require.NoError(t, os.WriteFile(template, fmt.Appendf(nil, "{%%- set style = %q %%}\n%s", cmp.Or(e.Options.Template, Plain), body), 0o600))
 	host, port, err := net.SplitHostPort(e.URL[len("http://"):])
 	require.NoError(t, err)
+	root := ModelDir + "-" + cmp.Or(e.Options.Weights, "0")
+	if err := os.Symlink(ModelDir, filepath.Join(e.dir, root)); !errors.Is(err, fs.ErrExist) {
+		require.NoError(t, err)
+	}
 	args := []string{
-		"serve", e.modelDir(), "--served-model-name", e.model(), "--host", host, "--port", port, "--chat-template", template,
+		"serve", root, "--served-model-name", e.model(), "--host", host, "--port", port, "--chat-template", template,
 		"--worker-cls", "worker.Worker", "--load-format", "dummy", "--enforce-eager", "--guided-decoding-backend", "guidance",
 		// These agree with profile.yaml. A block holds 16 tokens.
 		"--max-num-seqs", "64", "--max-num-batched-tokens", "2048", "--num-gpu-blocks-override", "16384",
@@ -161,6 +169,14 @@ func (e *Engine) signal(pid int, signal syscall.Signal) {
 	default:
 		_ = syscall.Kill(pid, signal) // it fails only if the process has just ended
 	}
+}
+
+// Running is how many requests the engine itself says that it runs. It is 0 for one that does not answer.
+func (e *Engine) Running(ctx context.Context) int {
+	client, _ := upstream.New(e.URL, "") // the URL is well formed
+	defer client.Close()
+	gauges, _ := client.Gauges(ctx)
+	return gauges.Running
 }
 
 // Kill ends all of the engine's processes at once, and waits until its API server is gone.

@@ -39,6 +39,9 @@ func installation(t *testing.T) string {
 	return prefix
 }
 
+// ModelDir is the model's path in a workspace. It is relative, so that engines with the same Weights list the same root.
+const ModelDir = "model"
+
 // workspace is a directory with this package's files and a model, in which vLLM's programs run.
 type workspace struct{ prefix, dir string }
 
@@ -51,12 +54,10 @@ func newWorkspace(t *testing.T) workspace {
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	require.NoError(t, os.CopyFS(dir, files))
 	w := workspace{prefix, dir}
-	output, err := w.python("make_model.py", w.modelDir()).CombinedOutput()
+	output, err := w.python("make_model.py", ModelDir).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return w
 }
-
-func (w workspace) modelDir() string { return filepath.Join(w.dir, "model") }
 
 // python prepares one of the programs in python/, in a process group of its own. It inherits no proxy or key.
 func (w workspace) python(program string, args ...string) *exec.Cmd {

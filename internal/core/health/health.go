@@ -1,7 +1,7 @@
 // Package health judges an engine, and only on evidence about the engine: its
 // health endpoint, its counters, the tokens on any of its streams, and a canary,
-// which is a request of the gate's own for one token. It has no clock and does no
-// I/O: Tick says which checks to start, and the caller brings back their results.
+// which is a request of the gate's own for a token or two. A client's request that gives nothing only asks for a canary.
+// It has no clock and does no I/O: Tick says which checks to start, and the caller brings back their results.
 // Times are on the gate's awake clock.
 package health
 
@@ -33,6 +33,8 @@ const (
 	scrapeShare, canaryShare, answerShare = 0.8, 0.5, 0.4
 	// canariesToBreak is more than one, since any request can meet a closing connection.
 	canariesToBreak = 2
+	// refusalsToBreak are canaries, a period apart, that an engine has refused with nothing to do. One that is only full has work.
+	refusalsToBreak = 5
 	// lateTokenS is the longest that a token from before an engine's death may take to be read.
 	lateTokenS = 0.3
 	// An engine's server that takes over promptScrapeS for a scrape is taken to be short of CPU for hardPressedS.
@@ -47,7 +49,8 @@ type Checks struct {
 	// Probe asks for the engine's health, and with Identify for its model too.
 	Probe, Identify bool
 	Scrape          bool
-	Canary          bool
+	// A Canary that is Strict passes only with output.
+	Canary, Strict bool
 }
 
 // Need is what an engine's runs are waiting to know.
@@ -56,12 +59,16 @@ type Need struct {
 	DueS, SilenceS float64
 	// ProbeS and WorkS are the latest moments after which a run needs a probe, and a sign of work. They are -Inf if none does.
 	ProbeS, WorkS float64
+	// CanaryS is the same for a strict canary. Tokens of older answers do not show that an engine still takes new ones.
+	CanaryS float64
 	// Gauges is set while a run lags, and only fresh gauges can show whether unforeseen work is why.
 	Gauges bool
 }
 
 // NoNeed is the Need of an engine without runs.
-func NoNeed() Need { return Need{DueS: math.Inf(1), ProbeS: math.Inf(-1), WorkS: math.Inf(-1)} }
+func NoNeed() Need {
+	return Need{DueS: math.Inf(1), ProbeS: math.Inf(-1), WorkS: math.Inf(-1), CanaryS: math.Inf(-1)}
+}
 
 // check is one kind of check, of which one is under way at a time.
 type check struct {
@@ -95,6 +102,9 @@ type Engine struct {
 	// failures counts the canaries in a row that met an error. The next is not sent before canaryS.
 	failures int
 	canaryS  float64
+	// refusals counts those in a row that it refused while idle. clearedS is when the latest that met no error began.
+	refusals int
+	clearedS float64
 	// Until pressedUntilS its server has lately been slow to give its gauges.
 	pressedUntilS float64
 	// countedS is when the first scrape that gave the present counters ended.
@@ -105,7 +115,7 @@ type Engine struct {
 // New returns an engine that is Unknown.
 func New() Engine {
 	never := check{begunS: math.Inf(-1), answeredS: math.Inf(-1)}
-	return Engine{askedS: math.Inf(1), probe: never, scrape: never, canary: never}
+	return Engine{askedS: math.Inf(1), clearedS: math.Inf(-1), probe: never, scrape: never, canary: never}
 }
 
 // State returns what is known of the engine.
@@ -128,6 +138,9 @@ func (e *Engine) CanarySentS() float64 { return e.canary.begunS }
 
 // ProbedSince reports whether a probe that began at atS or later has ended.
 func (e *Engine) ProbedSince(atS float64) bool { return e.probe.answeredS >= atS }
+
+// ClearedSince reports whether a canary that began at atS or later has found no fault.
+func (e *Engine) ClearedSince(atS float64) bool { return e.clearedS >= atS }
 
 // Survived reports whether the engine has shown that it still worked after atS.
 func (e *Engine) Survived(atS float64) bool {
@@ -170,9 +183,11 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 	if within(canaryShare) {
 		e.askedS = min(e.askedS, nowS)
 	}
-	wanted := within(canaryShare) || need.WorkS >= e.workedS || e.state == Hung || e.state == Broken
+	doubted := need.CanaryS > e.clearedS || e.refusals > 0 || e.state == Broken
+	wanted := doubted || within(canaryShare) || need.WorkS >= e.workedS || e.state == Hung
 	due.Canary = e.canary.begin(nowS, wanted && nowS >= e.canaryS)
 	if due.Canary {
+		due.Strict = doubted
 		e.AddOwn(1)
 	}
 	return due
@@ -183,7 +198,7 @@ func (e *Engine) Probed(healthy bool) {
 	e.probe.end()
 	switch {
 	case !healthy:
-		e.state, e.failures = Down, 0
+		e.state, e.failures, e.refusals = Down, 0, 0
 	case e.state == Unknown || e.state == Down:
 		e.state = Up
 	}
@@ -210,8 +225,9 @@ type Answer uint8
 // The answers.
 const (
 	Token    Answer = iota
-	NoAnswer        // it timed out, or the engine was full
+	NoAnswer        // it timed out
 	Error
+	Refused // the engine said that it was full
 )
 
 // inLull takes the time in which a canary has been answered.
@@ -225,6 +241,12 @@ func (e *Engine) inLull(tookS float64) bool {
 func (e *Engine) Answered(nowS float64, answer Answer) {
 	e.canary.end()
 	e.AddOwn(-1)
+	if answer != Error {
+		e.clearedS = e.canary.begunS
+	}
+	if e.refusals++; answer != Refused || e.own > 0 || e.last.Running+e.last.Waiting > 0 {
+		e.refusals = 0
+	}
 	switch answer {
 	case Token:
 		if e.inLull(nowS - e.canary.begunS) {
@@ -243,6 +265,10 @@ func (e *Engine) Answered(nowS float64, answer Answer) {
 			return
 		}
 		if e.state == Up {
+			e.state = Broken
+		}
+	case Refused:
+		if e.refusals >= refusalsToBreak && e.state == Up {
 			e.state = Broken
 		}
 	case NoAnswer:

@@ -17,6 +17,8 @@ const (
 	warmUpRequests = 4
 	// fullS is how long an engine that said it was full is given nothing, so that a search can end in a refusal.
 	fullS = 0.25
+	// After doubtfulRefusals with no token between them, a canary asks whether the engine is full or has stopped serving.
+	doubtfulRefusals = 3
 	// A crowd of answers has stopped after stoppedS with no token, unless a step may take so long.
 	stoppedS = 0.25
 	// paceTokens are too many for a slow engine to hide in the time allowed for the first.
@@ -65,6 +67,8 @@ type Instance struct {
 	scrapedSteps, lulls int
 	// steps counts all that streams have shown, even beside a prompt.
 	steps int
+	// turnedDown counts the requests that the engine has refused since its last token.
+	turnedDown int
 	// witness is the run whose tokens are taken for steps.
 	witness *Run
 	// resumedS is when plain text last went on after a silence, in the site's time.
@@ -208,7 +212,7 @@ func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
 	if !r.working() || tokens == 0 {
 		return
 	}
-	r.awaitsCall = r.withheld
+	r.awaitsCall, in.turnedDown = false, 0
 	if r.state == Prefilling {
 		in.noteFirstTokenOrEnd(r)
 		r.state, r.begunS = Decoding, nowS
@@ -253,6 +257,9 @@ func (in *Instance) Broke(now Now, r *Run, how Break) {
 	in.timeNewTokens(now) // so that earlier tokens do not pass for later ones
 	in.leave(now, r, Diagnosing, false)
 	r.broke, r.sinceS = how, now.AwakeS
+	if how == Full {
+		in.turnedDown++
+	}
 }
 
 // Attach adds a reader.
@@ -395,6 +402,9 @@ func (in *Instance) review(now Now) health.Need {
 			need.ProbeS = max(need.ProbeS, r.sinceS)
 			if r.broke != Full {
 				need.WorkS = max(need.WorkS, r.sinceS)
+			}
+			if r.broke == Blank || r.broke == Full && in.turnedDown >= doubtfulRefusals {
+				need.CanaryS = max(need.CanaryS, r.sinceS)
 			}
 		}
 	}

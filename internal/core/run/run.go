@@ -27,8 +27,9 @@ type Break uint8
 // The breaks.
 const (
 	Cut       Break = iota // it may have worked on the request
-	Unreached              // it refused the connection, and so never saw the request
+	Unreached              // it refused the connection or listed another model, and so never saw the request
 	Full                   // it answered at once with a 429 or a 503
+	Blank                  // it gave no output, be it with an error or as a whole answer
 )
 
 const (
@@ -117,8 +118,6 @@ type Run struct {
 	// Owner is for the shell to find its own record of a run that Tick has ended.
 	Owner any
 	work  Work
-	// withheld is set if its present call will give nothing more before its end.
-	withheld bool
 	// movable is set if another engine could carry on unnoticed. The first token came at begunS.
 	movable bool
 	begunS  float64
@@ -220,11 +219,8 @@ func (r *Run) SweepsFor(k int, heardS, nowS float64, pressed bool) int {
 // It may then be sent with the next sweep, unless it is the last.
 func (r *Run) Eager(nowS float64) bool { return r.tokens < EagerTokens && r.Sweeps(nowS, true) > 0 }
 
-// Withhold says that the engine will give nothing until the answer is whole.
-func (r *Run) Withhold() { r.withheld, r.opened, r.awaitsCall = true, true, true }
-
-// NextCall says that the answer needs another call to its engine, which will read its prompt again. It undoes Withhold.
-func (r *Run) NextCall() { r.withheld, r.awaitsCall = false, true }
+// NextCall says that the answer needs another call to its engine, which will read its prompt again.
+func (r *Run) NextCall() { r.awaitsCall = true }
 
 // EventDueS is when a call that had an event at eventS, and may make silentTokens with none, must have had another.
 func (r *Run) EventDueS(now Now, eventS float64, silentTokens int) float64 {
@@ -232,7 +228,7 @@ func (r *Run) EventDueS(now Now, eventS float64, silentTokens int) float64 {
 }
 
 // mayPause reports whether the engine may keep the run's output to itself.
-func (r *Run) mayPause() bool { return r.work.MayPause || r.work.Unstreamed || r.withheld }
+func (r *Run) mayPause() bool { return r.work.MayPause || r.work.Unstreamed }
 
 func (r *Run) working() bool { return r.state == Prefilling || r.state == Decoding }
 
@@ -281,11 +277,11 @@ func (r *Run) verdict(now Now, in *Instance) fleet.Cause {
 func (r *Run) blame(engine *health.Engine) fleet.Cause {
 	probed := engine.ProbedSince(r.sinceS)
 	switch {
-	case engine.State() == health.Broken, engine.State() == health.Down && probed:
+	case engine.State() == health.Broken, probed && (engine.State() == health.Down || r.broke == Unreached):
 		return fleet.CauseEngineFailed
 	case r.broke == Full && (probed || engine.Survived(r.sinceS)):
 		return fleet.CauseOverloaded
-	case engine.Survived(r.sinceS):
+	case r.broke == Cut && engine.Survived(r.sinceS), r.broke == Blank && engine.Survived(r.sinceS) && engine.ClearedSince(r.sinceS):
 		return fleet.CauseErrored
 	}
 	return ""

@@ -183,7 +183,7 @@ func TestAStreamThatAPromptHeldUpOnItsRankGoesOn(t *testing.T) {
 func TestAnUnstreamedCallMayBeReadingItsPrompt(t *testing.T) {
 	r := newRig(t, countsTokens)
 	j := r.midAnswer(plain, nothing)
-	r.start(image, nothing).Withhold()
+	r.start(run.Work{Media: true, Unstreamed: true}, nothing)
 	r.pass(5)
 	assert.Equal(t, run.Decoding, j.State())
 }
@@ -260,7 +260,6 @@ func TestAnAnswersNextCallIsWatchedLikeItsFirst(t *testing.T) {
 	r := newRig(t, countsSteps)
 	r.start(plain, streaming)
 	j := r.midAnswer(plain, nothing)
-	j.Withhold()
 	r.pass(1)
 	j.NextCall()
 	j.doing = streaming
@@ -277,7 +276,6 @@ func TestASilenceThatAnythingExplainsIsLeftToItsReview(t *testing.T) {
 		"memory is short":       func(r *rig, _ *job) { r.reservesTokens = kvTokens },
 		"a prompt is read":      func(r *rig, _ *job) { r.start(plain, reading) },
 		"it makes another call": func(_ *rig, j *job) { j.NextCall() },
-		"the list is awaited":   func(_ *rig, j *job) { j.Withhold() },
 		"the host is crowded":   func(r *rig, _ *job) { r.now.Crowded = true },
 		"the gate is strained":  func(r *rig, _ *job) { r.now.Strained = true },
 	} {

@@ -110,5 +110,5 @@ func (in *Instance) explains(now Now, r *Run) bool {
 
 // reads reports whether the engine may be reading a prompt for the run.
 func (r *Run) reads() bool {
-	return r.state == Prefilling && r.ahead == 0 || r.working() && r.awaitsCall
+	return r.state == Prefilling && (r.ahead == 0 || r.work.Unstreamed && r.work.Media) || r.working() && r.awaitsCall
 }

@@ -120,7 +120,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		}
 	case !request.Stream || (from.TextBytes > 0 && !request.Continuable):
 		return nil, Invalid("", "%s belongs to another request", HeaderLastEventID)
-	case origin.Model != settings.Model || origin.Revision != settings.Revision:
+	case origin.Model != settings.Model || !fleet.Continues(origin.Revision, settings.Revision):
 		return nil, Interrupted("the answer began on another model or revision")
 	}
 	if err := from.CheckContinuable(); err != nil {

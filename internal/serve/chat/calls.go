@@ -223,6 +223,3 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 	}
 	return a.EngineBody(), nil
 }
-
-// LastCall reports whether no call can follow the present one.
-func (a *Answer) LastCall(int) bool { return a.kind == callFresh || a.kind == callOthers }

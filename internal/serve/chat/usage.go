@@ -2,7 +2,6 @@ package chat
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -238,29 +237,6 @@ func (a *Answer) appendUsage(extra []byte) []byte {
 		extra = appendMember(extra, `"timings"`, a.timings)
 	}
 	return extra
-}
-
-// Counter counts the tokens of a call whose events cannot be taken yet.
-type Counter struct {
-	chunk    chunk
-	byChoice map[int]int
-}
-
-// Take returns how many tokens an event adds. One that cannot be read adds none.
-func (n *Counter) Take(data []byte) (tokens int) {
-	c := &n.chunk
-	if c.parse(data, math.MaxInt) != nil {
-		return 0
-	}
-	if n.byChoice == nil {
-		n.byChoice = map[int]int{}
-	}
-	for _, item := range c.items {
-		more := c.tokensOf(&item, n.byChoice[item.index])
-		n.byChoice[item.index] += more
-		tokens += more
-	}
-	return tokens
 }
 
 // tokensOf is what a chunk adds to a choice that had so many tokens. A running count also has those that made no chunk.

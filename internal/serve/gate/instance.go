@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
@@ -51,8 +52,10 @@ type instance struct {
 	// probeErr and canaryErr are why those checks last failed.
 	probeErr, canaryErr error
 	shortage            shortage
-	// uncounted is set if the engine lacks the metrics that observing needs.
-	uncounted bool
+	adapters            adapters
+	symptoms            symptoms
+	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
+	weights string
 }
 
 func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) {
@@ -70,6 +73,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		account: admit.New(profile, settings.Pool, g.Classes),
 	}
 	in.proved.Store(&proofs{})
+	in.adapters.failing = map[string]error{}
 	in.state = core.NewInstance(in.account, g.Classes, profile.ContextTokens)
 	in.state.SetStopping(g.Observed != nil)
 	// A guess until the engine answers. If it is right, the roster need not change then.
@@ -91,14 +95,22 @@ func (in *instance) fault() error {
 		return errDraining
 	case state == health.Up: // it is only observed
 		return nil
-	case state == health.Unknown:
-		return fmt.Errorf("engine %s: it is being tested", in.name())
-	case state == health.Hung:
-		return fmt.Errorf("engine %s: it has stopped making tokens", in.name())
-	case state == health.Broken:
-		return fmt.Errorf("engine %s: it fails a request for one token: %w", in.name(), in.canaryErr)
 	}
-	return fmt.Errorf("engine %s: %w", in.name(), in.probeErr)
+	return fmt.Errorf("engine %s: %w", in.name(), in.whyOut())
+}
+
+// whyOut says why an engine is not Up. The caller holds mu.
+func (in *instance) whyOut() error {
+	switch in.state.Health() {
+	case health.Unknown:
+		return errors.New("it is being tested")
+	case health.Hung:
+		return errors.New("it has stopped making tokens, as an engine that hangs or sleeps does")
+	case health.Broken:
+		return fmt.Errorf("it passes its health check, but fails a request for one token: %w", in.canaryErr)
+	default:
+		return in.probeErr
+	}
 }
 
 // update brings an event to the state machine, and logs what that does to the engine's health.
@@ -135,7 +147,7 @@ func (in *instance) tick() {
 		go in.scrape()
 	}
 	if checks.Canary {
-		go in.check(in.canary)
+		go in.check(func() { in.canary(checks.Strict) })
 	}
 }
 
@@ -146,6 +158,16 @@ func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool
 		return true
 	}
 	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort)
+}
+
+// wanted is what must serve a run that is reserved now. The caller holds mu.
+func (in *instance) wanted(now core.Now, adapter string) upstream.Wanted {
+	const strainedPatience = 10 * time.Second // the engine shares the gate's CPU
+	wanted := upstream.Wanted{Model: in.spec.Model, Weights: in.weights, Adapter: adapter, Patience: in.engine.Listing().Patience()}
+	if now.Strained {
+		wanted.Patience = max(wanted.Patience, strainedPatience)
+	}
+	return wanted
 }
 
 // propose reserves room for a request. It returns a nil run with a refusal.
@@ -192,6 +214,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	}
 	reply.Run = in.gate.answers.newID()
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
+	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))
 	r.state.Owner, r.generated, r.shortages = r, propose.Generated, in.shortage.count
 	in.state.Reserve(now, &r.state, ticket, &propose.Proposal, r.keyed())
 	if r.keyed() {

@@ -32,7 +32,7 @@ func (in *instance) observe(ctx context.Context) {
 		prompts, answers, err := in.engine.Finished(scraping)
 		classes := *g.classes.Load()
 		in.mu.Lock()
-		in.uncounted = errors.Is(err, upstream.ErrNoTallies)
+		in.symptoms.uncounted = errors.Is(err, upstream.ErrNoTallies)
 		row := requestlog.Row{
 			KeyName: requestlog.ObservedKey, Class: classes[classes.DefaultFor(in.spec.Pool)].Name,
 			Model: in.spec.Model, Revision: in.spec.Revision, Outcome: requestlog.Completed,
@@ -60,16 +60,4 @@ func (in *instance) observe(ctx context.Context) {
 		}
 		last.prompts, last.answers, last.atS = prompts, answers, nowS
 	})
-}
-
-// Unobserved names the engines whose requests cannot be logged.
-func (g *Gate) Unobserved() (problems []string) {
-	for _, in := range g.instances {
-		in.mu.Lock()
-		if in.uncounted {
-			problems = append(problems, fmt.Sprintf("engine %d is not observed: %v", in.index, upstream.ErrNoTallies))
-		}
-		in.mu.Unlock()
-	}
-	return problems
 }

@@ -131,10 +131,11 @@ func (in *instance) probe(identify bool) {
 	if err == nil {
 		err = in.engine.Health(ctx)
 	}
-	if err != nil {
+	if err != nil || identify && model.Weights != in.weights {
 		in.forgetProofs("")
-	} else if identify && in.gate.Observed == nil {
-		adapters = in.prove(ctx, model.Name, adapters)
+	}
+	if err == nil && identify && in.gate.Observed == nil {
+		in.prove(ctx, model.Name, adapters)
 	}
 	if in.gate.life.Err() != nil {
 		return
@@ -148,6 +149,7 @@ func (in *instance) probe(identify bool) {
 		}
 		if err == nil && identify {
 			changed = in.describe(model, adapters)
+			in.recheckAdapters()
 		}
 	})
 	if changed {
@@ -159,9 +161,11 @@ func (in *instance) probe(identify bool) {
 func (in *instance) describe(model upstream.Model, adapters []string) (changed bool) {
 	in.engineContextTokens.Store(int64(model.ContextTokens))
 	limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))
-	changed = model.Name != in.spec.Model || !slices.Equal(adapters, in.spec.Adapters) || limit != in.spec.Profile.ContextTokens
-	in.spec.Model, in.spec.Adapters, in.spec.Profile.ContextTokens = model.Name, adapters, limit
-	return changed
+	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, model.Weights)
+	changed = model.Name != in.spec.Model || revision != in.spec.Revision || limit != in.spec.Profile.ContextTokens
+	in.spec.Model, in.spec.Revision, in.spec.Profile.ContextTokens = model.Name, revision, limit
+	in.weights, in.adapters.listed = model.Weights, adapters
+	return in.offerAdapters() || changed
 }
 
 func (in *instance) scrape() { in.scrapeUntil(in.gate.life) }
@@ -169,26 +173,39 @@ func (in *instance) scrape() { in.scrapeUntil(in.gate.life) }
 func (in *instance) scrapeUntil(ctx context.Context) {
 	ctx, cancel := in.checkContext(ctx)
 	defer cancel()
-	gauges, _ := in.engine.Gauges(ctx) // an engine need not have any
-	in.update(func(now core.Now) { in.state.Scraped(now, gauges) })
+	gauges, err := in.engine.Gauges(ctx) // an engine without any still serves
+	in.update(func(now core.Now) {
+		in.state.Scraped(now, gauges)
+		in.symptoms.scraped(err)
+	})
 }
 
-func (in *instance) canary() {
+// canary asks the base model, and then each adapter that is in doubt, since runs wait for both.
+func (in *instance) canary(strict bool) {
 	ctx, cancel := in.checkContext(in.gate.life)
 	defer cancel()
 	in.mu.Lock()
-	model := in.spec.Model
+	model, doubted := in.spec.Model, in.adapters.doubted
+	in.adapters.doubted = nil
 	in.mu.Unlock()
-	err := in.engine.Canary(ctx, model)
+	err := in.engine.Canary(ctx, upstream.Canary{Model: model, Strict: strict})
+	if err == nil {
+		in.tryAdapters(ctx, model, doubted)
+	}
 	told, answered := errors.AsType[*chat.Error](err)
 	answer := health.Error
 	switch {
 	case err == nil, answered && told.ClientFault() && !told.InDoubt(): // a model that wants other prompts must not stay out for good
 		answer = health.Token
-	case ctx.Err() != nil, answered && told.Refusal():
+	case ctx.Err() != nil:
 		answer = health.NoAnswer
+	case answered && told.Refusal():
+		answer = health.Refused
 	}
 	in.update(func(now core.Now) {
+		if answer == health.Error { // another follows
+			in.adapters.doubt(doubted...)
+		}
 		in.canaryErr = cmp.Or(err, in.canaryErr)
 		in.state.Answered(now, answer)
 	})
@@ -216,12 +233,4 @@ func (in *instance) checkModel(ctx context.Context) (base upstream.Model, adapte
 	}
 	slices.Sort(adapters)
 	return base, adapters, nil
-}
-
-// wantsAdapter is also true of one that an edit has taken out of its class, since its answers may still have to move.
-func (in *instance) wantsAdapter(name string) bool {
-	lists := func(class fleet.Class) bool { return slices.Contains(class.Adapters, name) }
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return slices.Contains(in.spec.Adapters, name) || slices.ContainsFunc(*in.gate.classes.Load(), lists)
 }

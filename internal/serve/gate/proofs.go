@@ -19,6 +19,9 @@ type proofs struct {
 	holdsForStops bool
 	// seamsKnown and adaptersKnown are set once there is nothing more to find.
 	seamsKnown, adaptersKnown bool
+	// adaptersTried were listed at the last try that showed nothing. It ended at adaptersTriedS, and the next is adaptersWaitS later.
+	adaptersTried                 []string
+	adaptersTriedS, adaptersWaitS float64
 	// failures counts the proofs of the seam that the engine has answered with an error other than a refusal.
 	failures int
 	// begunS is when they were first asked for, on the awake clock.
@@ -66,9 +69,9 @@ func (in *instance) forgetProofs(model string) {
 // proving reports whether the next probe has a proof to start or to collect.
 func (in *instance) proving() bool { return in.proved.Load().pending() || in.prover.result != nil }
 
-// prove finds out what is not yet known, and returns those of the listed adapters that the engine may be given.
+// prove finds out what is not yet known.
 // It waits for a try that it starts, until ctx ends, so that a quick engine comes up with its proofs.
-func (in *instance) prove(ctx context.Context, model string, adapters []string) []string {
+func (in *instance) prove(ctx context.Context, model string, adapters []string) {
 	if in.proved.Load().model != model {
 		in.forgetProofs(model)
 	}
@@ -78,7 +81,10 @@ func (in *instance) prove(ctx context.Context, model string, adapters []string) 
 	default:
 	}
 	known := in.proved.Load()
-	if in.prover.result == nil && (!known.seamsKnown || len(adapters) > 0 && !known.adaptersKnown) {
+	if !known.adaptersDue(in.gate.Strain.AwakeS(), adapters) {
+		adapters = nil
+	}
+	if in.prover.result == nil && (!known.seamsKnown || len(adapters) > 0) {
 		in.startTry(*known, adapters)
 		select {
 		case found := <-in.prover.result:
@@ -86,10 +92,6 @@ func (in *instance) prove(ctx context.Context, model string, adapters []string) 
 		case <-ctx.Done():
 		}
 	}
-	if known = in.proved.Load(); !known.adaptersKnown || known.adapters == chat.AdapterUnproved {
-		return nil
-	}
-	return adapters
 }
 
 func (in *instance) adopt(found proofs) {
@@ -107,8 +109,8 @@ func (in *instance) startTry(known proofs, adapters []string) {
 		if !known.seamsKnown {
 			in.proveSeams(ctx, &known, seams)
 		}
-		if len(adapters) > 0 && !known.adaptersKnown {
-			in.proveAdapter(ctx, &known, adapters[0])
+		if len(adapters) > 0 {
+			in.proveAdapters(ctx, &known, adapters)
 		}
 		in.tries.Add(-1)
 		result <- known
@@ -130,16 +132,5 @@ func (in *instance) proveSeams(ctx context.Context, known *proofs, proof *upstre
 	}
 	if err == nil && !known.seams.Default.Text {
 		in.gate.Log.Warn("an engine is not seen to continue a chat message, so answers that move to it start again", "engine", in.name())
-	}
-}
-
-func (in *instance) proveAdapter(ctx context.Context, known *proofs, adapter string) {
-	naming, err := in.engine.AdapterNaming(ctx, known.model, adapter)
-	if err != nil {
-		return
-	}
-	known.adapters, known.adaptersKnown = naming, true
-	if naming == chat.AdapterUnproved {
-		in.gate.Log.Warn("an engine lists adapters but is not seen to apply them, so it gets none of their requests", "engine", in.name())
 	}
 }

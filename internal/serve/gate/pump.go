@@ -1,9 +1,6 @@
 package gate
 
 import (
-	"cmp"
-	"errors"
-	"io"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -24,51 +21,17 @@ type pump struct {
 	events int
 	// end is the error or io.EOF that ended the events.
 	end error
-	// list is set until the engine is known to serve the run's model. Events are kept in early till then.
-	list  *listing
-	early early
 }
 
 // follow returns how many events were taken, and what ended them.
-func (p *pump) follow(list *listing) (events int, end error) {
-	if list.pending() || list.err != nil {
-		p.list = list
-		go p.takeOnceListed(list)
-	}
+func (p *pump) follow() (events int, end error) {
 	err := p.stream.Watch(p.look)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.end == nil {
 		p.end = err
 	}
-	if p.list != nil {
-		p.run.idle(errors.Is(p.end, io.EOF))
-		p.end = cmp.Or(p.takeEarly(), p.end)
-	}
 	return p.events, p.end
-}
-
-func (p *pump) takeOnceListed(list *listing) {
-	<-list.done
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.list == nil || p.end != nil {
-		return
-	}
-	if p.end = p.takeEarly(); p.end != nil {
-		p.stream.Interrupt()
-	}
-}
-
-// takeEarly waits for the list, and then takes the events that came before it.
-func (p *pump) takeEarly() error {
-	err, events := p.list.wait(), p.early.events
-	p.list, p.early = nil, early{}
-	for ; err == nil && len(events) > 0; events = events[1:] {
-		err = p.take(events[0])
-	}
-	p.run.flush(nil)
-	return err
 }
 
 func (p *pump) look() (done bool) {
@@ -102,9 +65,6 @@ func (p *pump) sweep(count int, batch *gatelink.Batch) (stays bool) {
 // turn passes on what has arrived, and reports whether more may have.
 func (p *pump) turn(batch *gatelink.Batch) (found bool) {
 	found, p.end = p.stream.Poll(p.take)
-	if p.list != nil {
-		return found
-	}
 	sweeps, eager := p.run.flush(batch)
 	p.sweeps = sweeps
 	if p.end == nil {
@@ -114,12 +74,6 @@ func (p *pump) turn(batch *gatelink.Batch) (found bool) {
 }
 
 func (p *pump) take(data []byte) error {
-	if p.list != nil {
-		if p.run.keepAside(&p.early, data) {
-			return nil
-		}
-		return p.takeEarly()
-	}
 	if err := p.run.feed(data); err != nil {
 		return err
 	}

@@ -3,11 +3,8 @@ package gate
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net"
 	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -29,6 +26,8 @@ type run struct {
 	in      *instance
 	model   attempt.Model
 	adapter string
+	// engine makes only calls that its model and adapter will serve.
+	engine *upstream.Engine
 	// generated is how many tokens of earlier runs the account holds beside the prompt.
 	generated int
 	// shortages is its instance's count of them when it was reserved.
@@ -49,11 +48,11 @@ type run struct {
 	// unheard is set if events have been taken that the state machine has not been told of. heardTokens is what it knows.
 	unheard     bool
 	heardTokens int
-	// earlyTokens were told to it before they were taken.
-	earlyTokens int
+	// served is set once the present call has shown a model at work. blank is set if the answer ended without that.
+	served, blank bool
 	// choicesBegun is set once the account knows that each of several choices has had a token.
 	choicesBegun bool
-	// begun is set if its engine had started on it before it was found to be full, or to serve another model.
+	// begun is set if its engine had started on it before it was found to be full.
 	begun bool
 	// keptBytes is about what the run holds in memory, and outputBytes the part of that which a replay may copy.
 	keptBytes, outputBytes int
@@ -156,44 +155,20 @@ func (r *run) next(cause error) ([]byte, error) {
 
 // read makes one call to the engine. It returns how many events were taken, and the error or io.EOF that ended them.
 func (r *run) read(ctx context.Context, call upstream.Call) (events int, err error) {
-	calling, cancel := context.WithCancelCause(ctx)
+	calling, cancel := context.WithCancel(ctx)
 	r.mu.Lock()
-	r.stopCall = func() { cancel(nil) }
+	r.stopCall, r.served = cancel, call.Endpoint == chat.Embeddings // a reply of theirs is too large to look through
 	r.mu.Unlock()
-	list := r.list(calling, cancel)
-	if !list.pending() && list.err != nil {
-		return 0, list.err
-	}
-	events, err = r.call(calling, call, list)
-	if list.wait() == nil {
-		return events, err
-	}
-	if failed, _ := errors.AsType[*net.OpError](err); failed != nil && failed.Op == "dial" { // the engine never had the call
-		return 0, list.err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.begun = true
-	return 0, list.err
-}
-
-func (r *run) call(ctx context.Context, call upstream.Call, list *listing) (events int, err error) {
-	stream, err := r.in.engine.Start(ctx, call)
+	stream, err := r.engine.Start(calling, call)
 	if err != nil {
 		return 0, err
 	}
 	defer stream.Close()
-	if !stream.Streams() && list.pending() {
-		r.idle(true)
-		if err = list.wait(); err != nil {
-			return 0, err
-		}
-	}
-	err = r.awaitReply(ctx, stream.ReplyBytes())
+	err = r.awaitReply(calling, stream.ReplyBytes())
 	if err != nil {
 		return 0, err
 	}
-	return (&pump{run: r, stream: stream}).follow(list)
+	return (&pump{run: r, stream: stream}).follow()
 }
 
 // feed takes one engine event.
@@ -203,6 +178,7 @@ func (r *run) feed(data []byte) error {
 	if r.ended {
 		return context.Canceled
 	}
+	r.served = r.served || upstream.Serves(data)
 	out, err := r.answer.Feed(data)
 	if err != nil {
 		return err
@@ -272,9 +248,7 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 		in.account.Counted(r.state.Ticket, r.answer.EngineInputTokens()-r.generated)
 	}
 	if r.unheard {
-		told := min(r.earlyTokens, r.tokens-r.heardTokens)
-		r.earlyTokens -= told
-		in.state.Heard(nowS, &r.state, r.tokens-r.heardTokens-told)
+		in.state.Heard(nowS, &r.state, r.tokens-r.heardTokens)
 	}
 	if !r.choicesBegun && r.answer.ChoicesBegun() {
 		r.choicesBegun = true
@@ -296,67 +270,6 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 	return r.state.Sweeps(nowS, pressed), false
 }
 
-// finish takes the end of the engine's stream, and reports whether the run must wait to learn whose fault that was.
-func (r *run) finish(calls, events int, err error) (broke bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.ended {
-		return false
-	}
-	// An engine that gave every finish reason has given the answer, however its stream then ends.
-	if out, incomplete := r.answer.End(); incomplete == nil {
-		for _, rd := range r.readers {
-			rd.add(out)
-		}
-		if r.answer.CalledAfterText() {
-			r.in.callsAfterText.Store(true)
-		}
-		cachedTokens, known := r.answer.CachedTokens()
-		r.in.update(func(now core.Now) {
-			r.in.account.Counted(r.state.Ticket, r.answer.EnginePromptTokens()) // llama.cpp counts only at the end
-			if known {
-				r.in.account.Cached(now.S, r.state.Ticket, cachedTokens)
-			}
-			r.in.shortage.wholeAnswers++
-			r.in.state.End(now, &r.state, "")
-		})
-		r.close(nil)
-		return false
-	}
-	told, answered := errors.AsType[*chat.Error](err)
-	how := core.Cut
-	r.reason = told
-	switch {
-	case errors.Is(err, errOutgrown):
-		r.in.gate.Log.Warn("an answer has to move, since the gate's memory is full", "tokens", r.tokens)
-		r.end(fleet.CauseOutgrown)
-		return false
-	case errors.Is(err, errUnlisted):
-		r.in.gate.Log.Warn("an answer has to move", "engine", r.in.name(), "reason", err)
-		r.end(fleet.CauseEngineSlow)
-		return false
-	case answered && (told.ClientFault() && !told.InDoubt() || told.Final):
-		r.end(fleet.CauseRejected)
-		return false
-	case answered && events == 0 && told.Refusal():
-		how = core.Full
-	case answered && upstream.OutOfMemory(told) && r.in.ranOutOfMemory(r):
-		how, r.begun = core.Full, true
-	case calls == 1 && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, upstream.ErrUnconfirmed)):
-		how = core.Unreached
-	}
-	if answered { // its message may quote the prompt
-		err = fmt.Errorf("the engine answered with status %d", told.Status)
-	} else {
-		r.reason = chat.Failed("the engine closed the connection before the answer was whole, and gave no reason")
-		r.reason.Unexplained = true
-	}
-	r.reason.Worked = r.tokens > 0
-	r.in.gate.Log.Warn("an engine did not finish an answer", "engine", r.in.name(), "tokens", r.tokens, "error", err)
-	r.step(func(now core.Now) { r.in.state.Broke(now, &r.state, how) })
-	return true
-}
-
 // revoke ends a run that is still only a reservation.
 func (r *run) revoke() {
 	r.mu.Lock()
@@ -372,63 +285,4 @@ func (r *run) endedByTick() {
 
 func (r *run) end(cause fleet.Cause) {
 	r.step(func(now core.Now) { r.in.state.End(now, &r.state, cause) })
-}
-
-// step brings an event to the run's state machine, and closes the run if that has ended. The caller holds mu.
-func (r *run) step(event func(core.Now)) {
-	var failure *gatelink.Failure
-	r.in.update(func(now core.Now) {
-		event(now)
-		if !r.ended && r.state.State() == core.Ended {
-			failure = &gatelink.Failure{Cause: r.state.Cause(), Unstarted: r.state.Unstarted() && !r.begun}
-		}
-	})
-	if failure == nil {
-		return
-	}
-	if failure.Cause == fleet.CauseErrored && r.reason.ClientFault() { // the engine has survived it
-		failure.Cause = fleet.CauseRejected
-	}
-	switch failure.Cause {
-	case fleet.CauseRejected:
-		failure.Rejection = r.reason
-	case fleet.CauseErrored:
-		failure.Reason = r.reason
-	case fleet.CauseOutgrown:
-		failure.Withheld = r.withholds()
-	case fleet.CauseStalled:
-		r.in.gate.Log.Warn("an answer stalled on a working engine", "engine", r.in.name(), "tokens", r.tokens)
-	default:
-	}
-	if r.stopEngine != nil {
-		r.stopEngine()
-	}
-	r.close(failure)
-}
-
-// close tells the readers of the end, and keeps the answer for a repeat. failure is nil for a whole answer.
-func (r *run) close(failure *gatelink.Failure) {
-	r.ended, r.failure = true, failure
-	r.releaseIfRead()
-	var cause fleet.Cause
-	if failure != nil {
-		cause = failure.Cause
-	}
-	if cause == fleet.CauseGateStopped { // earlier routers of this protocol panic on it, and go on from this one in the same way
-		failure.Cause = fleet.CauseAbandoned
-	}
-	g := r.in.gate
-	if r.answer != nil {
-		g.metrics.ended(cause, r.tokens)
-	}
-	for _, rd := range r.readers {
-		r.deliver(rd, nil)
-	}
-	switch {
-	case r.keyed() && r.answer != nil:
-		r.keptBytes = r.answer.Trim()
-		g.answers.keep(g.Clock.NowS(), r)
-	case r.keyed():
-		g.answers.forget(r)
-	}
 }

@@ -59,7 +59,7 @@ func TestAnEngineThatIsSlowToNameItsModelIsALastResort(t *testing.T) {
 	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { engines = append(engines, m.large) }})
 	slow, sound := engines[0], engines[1]
 	s.send(ask{}).requireWhole(t, answerTokens)
-	slow.listsAfter.Store(int64(1500 * time.Millisecond))
+	slow.listsAfter.Store(int64(1200 * time.Millisecond))
 	before := slow.starts.Load()
 	var burst sync.WaitGroup
 	for slow.starts.Load() == before {
@@ -78,25 +78,6 @@ func TestAnEngineThatIsSlowToNameItsModelIsALastResort(t *testing.T) {
 
 	sound.down.Store(true)
 	s.send(ask{}).requireWhole(t, answerTokens)
-}
-
-func TestAnEngineWorksWhileItsSlowListIsAwaited(t *testing.T) {
-	var large *engine
-	s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) { large = m.large }})
-	s.send(ask{}).requireWhole(t, answerTokens)
-	large.listsAfter.Store(int64(time.Second))
-	var workedAfter atomic.Int64
-	begun := time.Now()
-	s.setScript(func(r run, k int) step {
-		if r.number > 0 && k == answerTokens-1 {
-			workedAfter.Store(int64(time.Since(begun)))
-		}
-		return emit
-	})
-	s.send(ask{}).requireWhole(t, answerTokens)
-	assert.Less(t, time.Duration(workedAfter.Load()), time.Second)
-	assert.Greater(t, time.Since(begun), time.Second, "nothing is sent before the list")
-	assert.EqualValues(t, 2, large.starts.Load())
 }
 
 func TestAnAnswerLeavesAnEngineWhoseListHangs(t *testing.T) {

@@ -180,10 +180,21 @@ func (b *body) finish() {
 	}
 }
 
+// keep is Close for a caller that wants the connection for its own next request. It is closed if it can carry none.
+func (b *body) keep() {
+	if !b.detach() || !b.leavesOpen() {
+		b.conn.close()
+	}
+}
+
 func (b *body) release() {
-	if b.state == bodyEnded && b.reusable && len(b.conn.ahead) == 0 && b.conn.wire.SetReadDeadline(time.Time{}) == nil {
+	if b.leavesOpen() {
 		b.transport.putIdle(b.conn)
 		return
 	}
 	b.conn.close()
+}
+
+func (b *body) leavesOpen() bool {
+	return b.state == bodyEnded && b.reusable && len(b.conn.ahead) == 0 && b.conn.wire.SetReadDeadline(time.Time{}) == nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket"
@@ -21,9 +22,16 @@ type conn struct {
 	// ahead came with the response's header, and has not been read yet.
 	ahead     []byte
 	idleSince time.Time
+	// used is set once the engine has answered on it, and listed once it has listed its models on it.
+	used   bool
+	listed *listed
+	closed atomic.Bool
 }
 
-func (c *conn) close() { _ = c.wire.Close() } // someone else may have been first
+func (c *conn) close() {
+	c.closed.Store(true)
+	_ = c.wire.Close() // someone else may have been first
+}
 
 // quiet reports whether an idle connection is still open, and the engine has said nothing on it.
 func (c *conn) quiet() bool {

@@ -10,16 +10,17 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-const maxReplyBytes = 8 << 20
+const (
+	maxReplyBytes = 8 << 20
+	// mostSends bounds the tries of a request whose connections break before the engine has read it.
+	mostSends = 5
+)
 
 // The makers whose engines need special handling.
 const (
@@ -31,14 +32,21 @@ const (
 // Engine is one model server. It is safe for concurrent use. Calls have no
 // timeouts of their own: they end with their context.
 type Engine struct {
+	*server
+	// wanted is set in one that Serving has returned.
+	wanted *Wanted
+}
+
+// server is what all clients of one engine share.
+type server struct {
 	// base may hold a password, so no message quotes it.
-	base   string
-	apiKey string
-	client *http.Client
+	base      string
+	apiKey    string
+	transport *transport
 	// maker is the owned_by of its models, once Models has succeeded.
 	maker atomic.Pointer[string]
 	runs  atomic.Uint64
-	lists listTimes
+	lists lists
 }
 
 // New returns a client for the engine at baseURL, with or without its /v1. apiKey may be empty.
@@ -47,18 +55,12 @@ func New(baseURL, apiKey string) (*Engine, error) {
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return nil, errors.New("write an engine's URL like http://127.0.0.1:8000")
 	}
-	return &Engine{
-		base:   strings.TrimSuffix(strings.TrimRight(baseURL, "/"), "/v1"),
-		apiKey: apiKey,
-		client: &http.Client{
-			Transport:     newTransport(parsed),
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
-	}, nil
+	base := strings.TrimSuffix(strings.TrimRight(baseURL, "/"), "/v1")
+	return &Engine{server: &server{base: base, apiKey: apiKey, transport: newTransport(parsed)}}, nil
 }
 
 // Close drops the idle connections.
-func (e *Engine) Close() { e.client.CloseIdleConnections() }
+func (e *Engine) Close() { e.transport.closeIdle() }
 
 func (e *Engine) madeBy(maker string) bool {
 	known := e.maker.Load()
@@ -104,61 +106,6 @@ func lacks(err error) bool {
 	return answered && (reply.Status == http.StatusNotFound || reply.Status == http.StatusNotImplemented)
 }
 
-// Model is a model that an engine serves.
-type Model struct {
-	Name string
-	// Adapter is set for a LoRA adapter, which the engine lists with a parent.
-	Adapter bool
-	// ContextTokens is the longest context, or 0 if the engine does not say.
-	ContextTokens int
-}
-
-// Models returns what the engine really serves, the base model first. It also
-// learns which engine this is, so call it before the first Start and after a restart.
-func (e *Engine) Models(ctx context.Context) ([]Model, error) {
-	ended := e.lists.begin()
-	body, err := e.get(ctx, "/v1/models")
-	ended(err == nil, ctx.Err() != nil)
-	if err != nil {
-		return nil, err
-	}
-	var models []Model
-	for _, entry := range gjson.GetBytes(body, "data").Array() {
-		if name := entry.Get("id").Str; name != "" {
-			models = append(models, Model{
-				Name: name, Adapter: entry.Get("parent").Str != "",
-				ContextTokens: int(max(entry.Get("max_model_len").Int(), entry.Get("meta.n_ctx").Int())),
-			})
-		}
-	}
-	if len(models) == 0 {
-		return nil, errors.New("GET /v1/models: it lists no model")
-	}
-	e.maker.Store(new(gjson.GetBytes(body, "data.0.owned_by").Str))
-	return models, nil
-}
-
-// ErrUnconfirmed is the failure of Confirm.
-var ErrUnconfirmed = errors.New("the engine did not confirm its model")
-
-// Confirm returns nil if the engine serves a model now, and its adapter if one is named. An answer's own
-// name for its model proves nothing, since SGLang repeats the request's.
-func (e *Engine) Confirm(ctx context.Context, model, adapter string) error {
-	models, err := retryBroken(ctx, func() ([]Model, error) { return e.Models(ctx) })
-	told, answered := errors.AsType[*chat.Error](err)
-	switch {
-	case answered && !told.Refusal(): // it must not pass for a verdict on the client's request
-		return fmt.Errorf("%w: status %d", ErrUnconfirmed, told.Status)
-	case err != nil:
-		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
-	case models[0].Name != model:
-		return fmt.Errorf("%w: it serves %.200q, not %q", ErrUnconfirmed, models[0].Name, model)
-	case adapter != "" && !slices.ContainsFunc(models, func(m Model) bool { return m.Name == adapter }):
-		return fmt.Errorf("%w: it no longer lists the adapter %q", ErrUnconfirmed, adapter)
-	}
-	return nil
-}
-
 func (e *Engine) get(ctx context.Context, path string) ([]byte, error) {
 	return e.call(ctx, http.MethodGet, path, nil, nil)
 }
@@ -169,11 +116,51 @@ func (e *Engine) call(ctx context.Context, method, path string, header http.Head
 		return nil, fmt.Errorf("%s %s: %w", method, path, err)
 	}
 	defer response.Body.Close()
-	return io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	reply, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes+1))
+	if len(reply) > maxReplyBytes {
+		return nil, fmt.Errorf("%s %s: the reply is over %d MiB", method, path, maxReplyBytes>>20)
+	}
+	return reply, err
 }
 
-// send returns a 200 response, or an error: a *chat.Error if the engine answered.
+// send returns a 200 response, or an error: a *chat.Error if the engine answered. It follows no redirect.
+// If a connection that had been used was closed with the request unread, it sends that again on a new one.
 func (e *Engine) send(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
+	for kept, sends := e.transport.takeIdle(), 1; ; kept, sends = nil, sends+1 {
+		request, err := e.newRequest(ctx, method, path, header, body)
+		if err != nil {
+			return nil, err
+		}
+		c, err := e.connect(ctx, kept)
+		if err != nil {
+			return nil, err
+		}
+		used := c.used
+		response, unread, err := e.transport.exchange(c, request)
+		if unread && used && sends < mostSends {
+			continue
+		}
+		if err != nil || response.StatusCode == http.StatusOK {
+			return response, err
+		}
+		reply, _ := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes)) // the status is enough
+		response.Body.Close()
+		return nil, statusError(response.StatusCode, reply)
+	}
+}
+
+// connect returns the connection for a call. kept may be nil.
+func (e *Engine) connect(ctx context.Context, kept *conn) (c *conn, err error) {
+	if c = kept; e.wanted != nil {
+		c, err = e.confirm(ctx, kept)
+	}
+	if c != nil || err != nil {
+		return c, err
+	}
+	return e.transport.dial(ctx)
+}
+
+func (e *Engine) newRequest(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, e.base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -181,18 +168,15 @@ func (e *Engine) send(ctx context.Context, method, path string, header http.Head
 	if header != nil {
 		request.Header = header
 	}
-	request.Close = request.Header.Get("Connection") == "close"
-	if e.apiKey != "" {
+	if user := request.URL.User; e.apiKey != "" {
 		request.Header.Set("Authorization", "Bearer "+e.apiKey)
+	} else if user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
 	}
-	response, err := e.client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode == http.StatusOK {
-		return response, nil
-	}
-	defer response.Body.Close()
-	reply, _ := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes)) // the status is enough
-	return nil, fmt.Errorf("status %d: %w", response.StatusCode, chat.ParseError(response.StatusCode, reply))
+	return request, nil
+}
+
+func statusError(status int, reply []byte) error {
+	return fmt.Errorf("status %d: %w", status, chat.ParseError(status, reply))
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -16,15 +18,23 @@ import (
 // ErrNoGauges reports an engine that does not say how busy it is.
 var ErrNoGauges = errors.New("the engine exports no request gauges (start llama.cpp with --metrics, or SGLang with --enable-metrics)")
 
+// Some releases of SGLang, and proxies that escape names, write an underscore for the colon.
+func spelled(names ...string) []string {
+	for _, name := range slices.Clone(names) {
+		names = append(names, strings.Replace(name, ":", "_", 1))
+	}
+	return names
+}
+
 var (
-	runningNames = []string{"vllm:num_requests_running", "llamacpp:requests_processing", "sglang:num_running_reqs"}
-	waitingNames = []string{"vllm:num_requests_waiting", "llamacpp:requests_deferred", "sglang:num_queue_reqs"}
-	kvNames      = []string{"vllm:kv_cache_usage_perc", "vllm:gpu_cache_usage_perc", "sglang:token_usage"}
+	runningNames = spelled("vllm:num_requests_running", "llamacpp:requests_processing", "sglang:num_running_reqs")
+	waitingNames = spelled("vllm:num_requests_waiting", "llamacpp:requests_deferred", "sglang:num_queue_reqs")
+	kvNames      = spelled("vllm:kv_cache_usage_perc", "vllm:gpu_cache_usage_perc", "sglang:token_usage")
 	// Only vLLM counts tokens as it makes them. The others add an answer's when it ends, so their steps or their pace must serve.
-	generatedNames = []string{"vllm:generation_tokens_total"}
-	progressNames  = []string{"llamacpp:n_decode_total", "sglang:realtime_tokens_total", "sglang:gen_throughput"}
+	generatedNames = spelled("vllm:generation_tokens_total")
+	progressNames  = spelled("llamacpp:n_decode_total", "sglang:realtime_tokens_total", "sglang:gen_throughput")
 	// While an engine works through a batch of embeddings, nothing else moves.
-	promptNames = []string{"vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total"}
+	promptNames = spelled("vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total")
 	allNames    = slices.Concat(runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
 )
 
@@ -63,7 +73,7 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 	}
 	page = promtext.Lines(page, allNames...)
 	read := func(names []string) combined {
-		gauge, readErr := combine(page, names)
+		gauge, readErr := combine(page, names, e.lists.model())
 		err = errors.Join(err, readErr)
 		return gauge
 	}
@@ -84,26 +94,39 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 	return gauges, nil
 }
 
-// combined is a gauge over all its series, of which there is one for each model and engine index.
+// combined is a gauge over all the parts of an engine that run requests of their own: vLLM's engines and SGLang's data-parallel ranks.
 type combined struct {
 	sum, most float64
 	found     bool
 }
 
 // combine reads the first of the names that the page has.
-func combine(page []byte, names []string) (gauge combined, err error) {
+func combine(page []byte, names []string, model string) (gauge combined, err error) {
 	const mostExact = 1 << 53
 	for _, name := range names {
 		samples, err := promtext.Samples(page, name)
+		shared := slices.ContainsFunc(samples, func(s promtext.Sample) bool { return s.Labels["model_name"] == model })
+		parts := map[string]float64{}
 		for _, s := range samples {
-			// SGLang gives each priority's part beside the total.
-			if s.Value >= 0 && s.Value <= mostExact && s.Labels["priority"] == "" {
-				gauge = combined{sum: gauge.sum + s.Value, most: max(gauge.most, s.Value), found: true}
+			// SGLang gives each priority's part beside the total. A page that names this model may have other engines' series too.
+			if s.Value >= 0 && s.Value <= mostExact && s.Labels["priority"] == "" && (!shared || s.Labels["model_name"] == model) {
+				part := partOf(s.Labels)
+				parts[part] = max(parts[part], s.Value)
 			}
+		}
+		// A sum in the map's order could differ in its last digit between scrapes, and so pass for progress.
+		for _, value := range slices.Sorted(maps.Values(parts)) {
+			gauge = combined{sum: gauge.sum + value, most: value, found: true}
 		}
 		if gauge.found || err != nil {
 			return gauge, err
 		}
 	}
 	return gauge, nil
+}
+
+// partOf is the same for series that count the same requests, as those of tensor, pipeline, context and expert ranks do.
+func partOf(labels map[string]string) string {
+	maps.DeleteFunc(labels, func(name, _ string) bool { return strings.HasSuffix(name, "_rank") && name != "dp_rank" })
+	return fmt.Sprint(labels) // in the order of their names
 }

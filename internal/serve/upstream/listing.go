@@ -1,25 +1,29 @@
 package upstream
 
 import (
+	"errors"
 	"sync"
+	"syscall"
 	"time"
 )
 
-// Every first token waits for the list of models. These times are real, as the engine's server is.
+// A call on a new connection waits for the list of models. These times are real, as the engine's server is.
 const (
-	// A call waits up to PromptListing for it, and then starts beside it.
-	PromptListing = 50 * time.Millisecond
 	// SlowListing makes a first token late.
 	SlowListing = time.Second
 	// lateListing leaves an answer just the time to go on elsewhere.
 	lateListing = 1500 * time.Millisecond
+	// An address whose model or weights change twice within mixedFor leads to several engines, until none has changed for so long.
+	mixedFor = 30 * time.Second
 )
 
-// Listing is how an engine has lately answered Models.
+var errMixed = errors.New("its address leads to engines with different models or weights: give each engine an address of its own")
+
+// Listing is how an engine has lately answered when asked for its models.
 type Listing struct {
 	// Took is the time of the last list that came.
 	Took time.Duration
-	// Hung is set if none has come since one outlasted Patience.
+	// Hung is set if none has come since one outlasted a call's patience.
 	Hung bool
 }
 
@@ -28,37 +32,51 @@ func (l Listing) Patience() time.Duration { return lateListing + 2*l.Took }
 
 // Listing returns what is known now.
 func (e *Engine) Listing() Listing {
-	t := &e.lists
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	known := Listing{Took: t.took}
-	known.Hung = !t.awaited.IsZero() && time.Since(t.awaited) >= known.Patience()
-	return known
+	e.lists.mu.Lock()
+	defer e.lists.mu.Unlock()
+	return e.lists.latest
 }
 
-type listTimes struct {
-	mu   sync.Mutex
-	took time.Duration
-	// awaited is when a list was first asked for since the engine last gave one, or an error.
-	awaited time.Time
+// lists sums up an engine's lists over all its connections.
+type lists struct {
+	mu     sync.Mutex
+	latest Listing
+	// base is the base model of the last list, which differed from the one before at changed. It is zero after a restart.
+	base       Model
+	changed    time.Time
+	mixedUntil time.Time
 }
 
-// begin times one list.
-func (t *listTimes) begin() (ended func(came, givenUp bool)) {
-	begun := time.Now()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.awaited.IsZero() {
-		t.awaited = begun
-	}
-	return func(came, givenUp bool) {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if came {
-			t.took = time.Since(begun)
+// note takes the end of one question.
+func (l *lists) note(begun time.Time, list *listed, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch now := time.Now(); {
+	case errors.Is(err, ErrSlowListing):
+		l.latest.Hung = true
+	case errors.Is(err, syscall.ECONNREFUSED):
+		l.base, l.changed, l.mixedUntil = Model{}, time.Time{}, time.Time{}
+	case err == nil:
+		base := Model{Name: list.models[0].Name, Weights: list.models[0].Weights}
+		if l.base != base && l.base != (Model{}) {
+			if now.Sub(l.changed) < mixedFor {
+				l.mixedUntil = now.Add(mixedFor)
+			}
+			l.changed = now
 		}
-		if came || !givenUp {
-			t.awaited = time.Time{}
-		}
+		l.base, l.latest = base, Listing{Took: now.Sub(begun)}
 	}
+}
+
+func (l *lists) mixed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Now().Before(l.mixedUntil)
+}
+
+// model is the base model's name, or empty if that is not known.
+func (l *lists) model() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.base.Name
 }

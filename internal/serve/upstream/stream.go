@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
-	"github.com/tidwall/sjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
@@ -74,44 +73,6 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 	return stream, nil
 }
 
-// Canary asks the model for one token, and returns nil once that model has made it.
-func (e *Engine) Canary(ctx context.Context, model string) error {
-	const canary = `{"messages":[{"role":"user","content":"ping"}],"max_tokens":1,"stream":true}`
-	body, _ := sjson.SetBytes([]byte(canary), "model", model) // the path is well formed
-	stream, err := e.Start(ctx, Call{Body: body})
-	if told, answered := errors.AsType[*chat.Error](err); answered && !told.Refusal() && e.embeds(ctx, model) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for { // the role can come from a server whose model has stopped
-		data, err := stream.Next()
-		if err != nil {
-			return err
-		}
-		event := gjson.ParseBytes(data)
-		if isError(event) {
-			return chat.ParseError(0, data)
-		}
-		if _, err := chat.CheckModel(data, model); err != nil {
-			return err
-		}
-		if choice := event.Get("choices.0"); choice.Get("delta.content").Str+choice.Get("finish_reason").Str != "" {
-			return nil
-		}
-	}
-}
-
-// embeds is the canary of a model that makes no tokens.
-func (e *Engine) embeds(ctx context.Context, model string) bool {
-	body, _ := sjson.SetBytes([]byte(`{"input":"ping"}`), "model", model) // the path is well formed
-	reply, err := e.call(ctx, http.MethodPost, chat.Embeddings.Path(), http.Header{"Content-Type": {"application/json"}}, body)
-	_, misnamed := chat.CheckModel(reply, model)
-	return err == nil && misnamed == nil && gjson.GetBytes(reply, "data.0.embedding").Exists()
-}
-
 // Next returns the next event's data, which is valid until the next call. It returns io.EOF at [DONE], and
 // chat.ErrNoDone at a clean close. No kind of end says that the answer is whole: chat.Answer's End does.
 func (s *Stream) Next() ([]byte, error) {
@@ -155,9 +116,6 @@ func (s *Stream) read() ([]byte, error) {
 	}
 	return event.Data, err
 }
-
-// Streams reports whether the reply is events, and not one body.
-func (s *Stream) Streams() bool { return s.events != nil }
 
 // ReplyBytes is the length of a reply that is one body and that Next will read, if the engine has said. Otherwise it is 0.
 func (s *Stream) ReplyBytes() int {

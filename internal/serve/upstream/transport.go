@@ -33,7 +33,7 @@ var (
 	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 )
 
-// transport speaks HTTP/1.1 to one engine, on its caller's goroutine. The bodies of net/http's own
+// transport speaks HTTP/1.1 to one engine, never through a proxy of the environment, and on its caller's goroutine. The bodies of net/http's own
 // cannot be read without waiting, so each answer would need a goroutine woken for its every read.
 type transport struct {
 	address string
@@ -53,24 +53,6 @@ func newTransport(base *url.URL) *transport {
 	return t
 }
 
-// RoundTrip sends a request again, on a new connection, if a kept one was closed with the request unread.
-func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if kept := t.takeIdle(); kept != nil {
-		response, unread, err := t.exchange(kept, request)
-		if !unread {
-			return response, err
-		}
-		request = request.Clone(request.Context())
-		request.Body, _ = request.GetBody() // it only rewinds the bytes
-	}
-	fresh, err := t.dial(request.Context())
-	if err != nil {
-		return nil, err
-	}
-	response, _, err := t.exchange(fresh, request)
-	return response, err
-}
-
 // exchange also reports whether a failed request was left unread. One that was read may be what killed the engine.
 func (t *transport) exchange(c *conn, request *http.Request) (response *http.Response, unread bool, err error) {
 	b := &body{transport: t, conn: c, ctx: request.Context()}
@@ -83,6 +65,7 @@ func (t *transport) exchange(c *conn, request *http.Request) (response *http.Res
 		_ = b.Close() // it cannot fail
 		return nil, unread, b.explain(cmp.Or(writeErr, err))
 	}
+	c.used = true
 	b.begin(response)
 	b.reusable = b.reusable && writeErr == nil && !request.Close
 	response.Body = b
@@ -133,8 +116,7 @@ func (t *transport) putIdle(c *conn) {
 	t.idle = append(t.idle, c)
 }
 
-// CloseIdleConnections serves http.Client.
-func (t *transport) CloseIdleConnections() {
+func (t *transport) closeIdle() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.idle {

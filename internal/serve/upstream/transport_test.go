@@ -139,7 +139,7 @@ func stepped(t *testing.T, secure bool, call Call) (stream *Stream, texts chan<-
 	if secure {
 		config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 		config.ServerName = "example.com"
-		engine.client.Transport.(*transport).secure = config
+		engine.transport.secure = config
 	}
 	stream, err = engine.Start(t.Context(), call)
 	require.NoError(t, err)

@@ -49,6 +49,12 @@ vllm:generation_tokens_total{engine="1"} 5.0
 vllm:kv_cache_usage_perc{engine="0"} 0.25
 vllm:kv_cache_usage_perc{engine="1"} 0.5
 vllm:gpu_cache_usage_perc{engine="1"} 0.9`: {Running: 7, Waiting: 2, KVShare: 0.5, HasKV: true, Generated: 4e9 + 5, Counted: true},
+		`sglang:num_running_reqs{dp_rank="0",pp_rank="0",tp_rank="0"} 3
+sglang:num_running_reqs{dp_rank="0",pp_rank="1",tp_rank="1"} 3
+sglang:num_running_reqs{dp_rank="1",pp_rank="0",tp_rank="2"} 4
+sglang:num_running_reqs{dp_rank="1",pp_rank="0",tp_rank="3"} 4
+sglang_num_queue_reqs{moe_ep_rank="0"} 2
+sglang_num_queue_reqs{moe_ep_rank="1"} 2`: {Running: 7, Waiting: 2},
 		"llamacpp:requests_processing 4\r\nllamacpp:requests_deferred 1\r\n": {Running: 4, Waiting: 1},
 		"vllm:num_requests_running 1\nvllm:gpu_cache_usage_perc NaN\n":       {Running: 1},
 	} {
@@ -170,7 +176,7 @@ sglang:realtime_tokens_total{mode="prefill_compute"} 1e+09
 	gauges, err := engine.Gauges(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, health.Gauges{Running: 4, Waiting: 2, KVShare: 0.5, HasKV: true, Progress: 4e9, Lagging: true}, gauges)
-	assert.Equal(t, []string{"/v1/models", "/ready", "/metrics"}, asked())
+	assert.Equal(t, []string{"/v1/models", "/model_info", "/get_model_info", "/ready", "/metrics"}, asked())
 }
 
 func TestLlamaCppShowsItsProgressWithoutMetrics(t *testing.T) {
@@ -193,7 +199,7 @@ func TestOnlyATokenAnswersACanary(t *testing.T) {
 		`{"error":{"message":"dead","code":500}}`:                 "dead",
 		`{"object":"error","message":"queue is full","code":503}`: "queue is full",
 	} {
-		err := serve(t, reply(200, role+"data: "+rest+"\n\n")).Canary(t.Context(), "m")
+		err := serve(t, reply(200, role+"data: "+rest+"\n\n")).Canary(t.Context(), upstream.Canary{Model: "m"})
 		if want == "" {
 			assert.NoError(t, err, rest)
 		} else {
@@ -213,11 +219,11 @@ func TestSGLangsFlatErrorNamesALongPrompt(t *testing.T) {
 func TestAnEmbeddingModelAnswersTheCanaryWithAVector(t *testing.T) {
 	pages := map[string]string{"/v1/models": `{"data":[{"id":"m"}]}`}
 	engine, _ := fake(t, pages)
-	require.Error(t, engine.Canary(t.Context(), "m"))
+	require.Error(t, engine.Canary(t.Context(), upstream.Canary{Model: "m"}))
 	pages = maps.Clone(pages)
 	pages["/v1/embeddings"] = `{"data":[{"embedding":[1]}]}`
 	engine, _ = fake(t, pages)
-	assert.NoError(t, engine.Canary(t.Context(), "m"))
+	assert.NoError(t, engine.Canary(t.Context(), upstream.Canary{Model: "m"}))
 }
 
 func TestAStreamThatIsLeftAtAnErrorDoesNotDeafenItsConnection(t *testing.T) {
@@ -230,7 +236,7 @@ func TestAStreamThatIsLeftAtAnErrorDoesNotDeafenItsConnection(t *testing.T) {
 	stream.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	assert.NoError(t, engine.Canary(ctx, "m"))
+	assert.NoError(t, engine.Canary(ctx, upstream.Canary{Model: "m"}))
 }
 
 func TestNoErrorShowsAnEnginesPassword(t *testing.T) {

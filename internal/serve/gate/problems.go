@@ -1,0 +1,98 @@
+package gate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/core/health"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
+)
+
+const (
+	// unreadScrapes in a row are more than a busy engine's hiccup.
+	unreadScrapes = 3
+	// blankRuns in a row that gave nothing are named for blankRunsS after the last, even if the engine passes its canaries.
+	blankRuns, blankRunsS = 8, 60.0
+)
+
+// symptoms are what is wrong with an engine that may still take work. The instance's mutex guards them.
+type symptoms struct {
+	// scrapeErr is why the last failedScrapes have failed.
+	scrapeErr     error
+	failedScrapes int
+	// blanks counts the runs in a row that gave nothing. The last ended at blankS, on the awake clock.
+	blanks int
+	blankS float64
+	// uncounted is set if the engine lacks the metrics that observing needs.
+	uncounted bool
+}
+
+func (s *symptoms) scraped(err error) {
+	if s.scrapeErr, s.failedScrapes = err, s.failedScrapes+1; err == nil {
+		s.failedScrapes = 0
+	}
+}
+
+// ended takes a run that its engine was sent.
+func (s *symptoms) ended(nowS float64, served bool) {
+	if s.blanks, s.blankS = s.blanks+1, nowS; served {
+		s.blanks = 0
+	}
+}
+
+// Unobserved says, for status, which engines take less work than they should, and why.
+func (g *Gate) Unobserved() (problems []string) {
+	for _, in := range g.instances {
+		// Status names the gate, and joins the gates whose problems read the same.
+		subject := "engine " + strings.TrimPrefix(in.name(), g.Identity.Name+"/")
+		in.mu.Lock()
+		for _, problem := range in.problems() {
+			problems = append(problems, fmt.Sprintf("%s %.400s", subject, problem))
+		}
+		in.mu.Unlock()
+	}
+	return problems
+}
+
+// problems each finish a sentence about the engine. The caller holds mu.
+func (in *instance) problems() (found []string) {
+	if state := in.state.Health(); state == health.Unknown {
+		return nil
+	} else if state != health.Up {
+		return []string{"takes no work: " + in.whyOut().Error()}
+	}
+	s := &in.symptoms
+	if s.uncounted {
+		found = append(found, "is not observed: "+upstream.ErrNoTallies.Error())
+	}
+	if s.failedScrapes >= unreadScrapes {
+		found = append(found, "has metrics that cannot be read, so hangs and other senders' work show late or never: "+s.scrapeErr.Error())
+	}
+	if s.blanks >= blankRuns && in.gate.Strain.AwakeS() < s.blankS+blankRunsS {
+		found = append(found, fmt.Sprintf("answers the gate's own requests, but gave no output for its last %d or more clients' requests", blankRuns))
+	}
+	return append(found, in.adapterProblems()...)
+}
+
+func (in *instance) adapterProblems() (found []string) {
+	var missing []string
+	for _, class := range *in.gate.classes.Load() {
+		for _, name := range class.Adapters {
+			if class.Allows(in.spec.Pool) && class.AllowsModel(in.spec.Model) && !slices.Contains(in.adapters.listed, name) {
+				missing = append(missing, name)
+			}
+		}
+	}
+	if len(missing) > 0 {
+		found = append(found, "gets no requests for the adapters that it has not loaded: "+strings.Join(missing, ", "))
+	}
+	if proved := in.proved.Load(); len(in.adapters.listed) > 0 && !proved.adaptersKnown && proved.adaptersTried != nil {
+		found = append(found, "lists adapters but is not seen to apply them, so it gets none of their requests: "+strings.Join(in.adapters.listed, ", "))
+	}
+	for _, name := range slices.Sorted(maps.Keys(in.adapters.failing)) {
+		found = append(found, fmt.Sprintf("gets no requests for the adapter %s, which fails: %v", name, in.adapters.failing[name]))
+	}
+	return found
+}
