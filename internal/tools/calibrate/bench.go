@@ -22,6 +22,8 @@ type Bench interface {
 // Request is a prompt and an answer of chosen lengths.
 type Request struct {
 	PromptTokens, OutputTokens int
+	// Inputs, if set, makes it a request for the embeddings of so many such prompts. Got is then not called.
+	Inputs int
 	// Again repeats the last request's prompt. Any other is new to the engine.
 	Again bool
 	// Got is called as tokens come.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -83,14 +84,20 @@ func TestFitRefusesTheWrongAccelerators(t *testing.T) {
 }
 
 // simulated serves one large engine that runs 6 requests at once.
-func simulated(t *testing.T) (options Options, url string) {
+func simulated(t *testing.T, absentPaths ...string) (options Options, url string) {
 	engines := physics.Variant{LingerW: 100, LingerS: 10}.Of(physics.Larkspur())
 	engines[larkspur.Large].MaxRunning, engines[larkspur.Large].ContextTokens = 6, 16384
 	siteClock := clock.New(8)
 	m, err := machine.New(machine.Config{Clock: siteClock, Instances: [2][]int{{0}}, Physics: engines, PrefixCache: true})
 	require.NoError(t, err)
 	go m.Run(t.Context())
-	server := httptest.NewServer(m)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.ContainsFunc(absentPaths, func(path string) bool { return strings.HasSuffix(r.URL.Path, path) }) {
+			http.NotFound(w, r)
+			return
+		}
+		m.ServeHTTP(w, r)
+	}))
 	t.Cleanup(server.Close)
 	url = machine.InstanceURL(server.URL, larkspur.Large, 0)
 	engine, err := upstream.New(url, "")
@@ -115,6 +122,21 @@ func TestSweepOfASimulatedEngine(t *testing.T) {
 	assert.InEpsilon(t, large.KVTokens, got.KVTokens, 0.15)
 	assert.InEpsilonSlice(t, []float64{486, large.DecodeW(6), 2780}, []float64{got.IdleW, got.DecodeW(6), got.PrefillW}, 0.12)
 	assert.InEpsilonSlice(t, []float64{400, 10}, []float64{got.LingerW, got.LingerS}, 0.15)
+}
+
+func TestSweepOfAnEngineThatOnlyEmbeds(t *testing.T) {
+	t.Parallel()
+	options, _ := simulated(t, "/completions")
+	var left int
+	options.Progress = func(done, total int, _ string) { left = total - done }
+	result, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	got := result.Profile
+	assert.Equal(t, 1, left)
+	const tokens = 8192
+	wantS := large.PrefillS(tokens) + large.DecodeS(1)*tokens/float64(large.PrefillTokensPerStep)
+	assert.InEpsilon(t, wantS, got.DecodeS(1)+got.PrefillS(tokens), 0.25)
+	assert.InEpsilonSlice(t, []float64{486, 2780}, []float64{got.IdleW, got.PrefillW}, 0.25)
 }
 
 func TestAnEngineWithNoExporterIsMeasuredForSpeed(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
@@ -29,19 +30,20 @@ var words = strings.Fields(
 type client struct {
 	engine        *upstream.Engine
 	model         string
+	embeds        bool
 	tokensPerWord float64
 	// templateTokens is what the engine adds to any prompt.
 	templateTokens int
 }
 
 // body is a request of about these lengths.
-func (c *client) body(ctx context.Context, promptTokens, outputTokens int) ([]byte, error) {
+func (c *client) body(ctx context.Context, r Request) ([]byte, error) {
 	if c.tokensPerWord == 0 {
 		if err := c.learnToCount(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return c.inWords(int(float64(promptTokens-c.templateTokens)/c.tokensPerWord), outputTokens)
+	return c.inWords(int(float64(r.PromptTokens-c.templateTokens)/c.tokensPerWord), r)
 }
 
 // learnToCount finds how the engine counts tokens from two prompts.
@@ -49,7 +51,7 @@ func (c *client) learnToCount(ctx context.Context) error {
 	const few, many = 8, 72
 	var counted [2]int
 	for n, wordCount := range []int{few, many} {
-		body, err := c.inWords(wordCount, 1)
+		body, err := c.inWords(wordCount, Request{OutputTokens: 1})
 		if err == nil {
 			counted[n], err = c.send(ctx, body, func(int) {})
 		}
@@ -65,14 +67,21 @@ func (c *client) learnToCount(ctx context.Context) error {
 	return nil
 }
 
-func (c *client) inWords(wordCount, outputTokens int) ([]byte, error) {
-	var prompt strings.Builder
-	for range max(wordCount, 1) {
-		prompt.WriteString(words[rand.IntN(len(words))] + " ")
+func (c *client) inWords(wordCount int, r Request) ([]byte, error) {
+	prompts := make([]string, max(r.Inputs, 1))
+	for i := range prompts {
+		var prompt strings.Builder
+		for range max(wordCount, 1) {
+			prompt.WriteString(words[rand.IntN(len(words))] + " ")
+		}
+		prompts[i] = prompt.String()
+	}
+	if c.embeds {
+		return json.Marshal(map[string]any{"model": c.model, "input": prompts})
 	}
 	return json.Marshal(map[string]any{
-		"model": c.model, "messages": []any{map[string]string{"role": "user", "content": prompt.String()}},
-		"max_tokens": outputTokens, "ignore_eos": true,
+		"model": c.model, "messages": []any{map[string]string{"role": "user", "content": prompts[0]}},
+		"max_tokens": r.OutputTokens, "ignore_eos": true,
 		"stream": true, "stream_options": map[string]bool{"include_usage": true, "continuous_usage_stats": true},
 	})
 }
@@ -85,14 +94,18 @@ func (c *client) send(ctx context.Context, body []byte, got func(tokens int)) (c
 	defer silence.Stop()
 	failed := func(err error) (int, error) { return 0, fmt.Errorf("the engine: %w", cmp.Or(context.Cause(ctx), err)) }
 
-	stream, err := c.engine.Start(ctx, upstream.Call{Body: body})
+	call := upstream.Call{Body: body}
+	if c.embeds {
+		call.Endpoint = chat.Embeddings
+	}
+	stream, err := c.engine.Start(ctx, call)
 	if err != nil {
 		return failed(err)
 	}
 	defer stream.Close()
 	for seen := 0; ; silence.Reset(replyTimeout) {
 		data, err := stream.Next()
-		if errors.Is(err, io.EOF) && seen > 0 {
+		if errors.Is(err, io.EOF) && (seen > 0 || c.embeds) {
 			return counted, nil
 		} else if err != nil {
 			return failed(err)
@@ -102,7 +115,7 @@ func (c *client) send(ctx context.Context, body []byte, got func(tokens int)) (c
 			return failed(errors.New(failure.Get("message").Str))
 		}
 		counted = max(counted, int(chunk.Get("usage.prompt_tokens").Int()))
-		if total := tokensSoFar(chunk, seen); total > seen {
+		if total := tokensSoFar(chunk, seen); total > seen && !c.embeds {
 			got(total - seen)
 			seen = total
 		}

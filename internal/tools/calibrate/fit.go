@@ -50,6 +50,18 @@ func fit(profile model.Profile, samples []Sample, stated *StatedPower) (*Result,
 	if err != nil {
 		return nil, err
 	}
+	setCosts(&profile, costsMs)
+	prefilling := slices.DeleteFunc(slices.Clone(fitted), func(s Sample) bool { return s.PromptTokens == 0 })
+	if stated != nil {
+		stated.applyTo(&profile)
+	} else if err := fitPower(&profile, fitted, prefilling); err != nil {
+		return nil, err
+	}
+	profile.PrefillTokensPerStep = fitBudget(&profile, prefilling[len(prefilling)-1])
+	return newResult(profile, samples, stated)
+}
+
+func setCosts(profile *model.Profile, costsMs [termCount]float64) {
 	for term, cost := range []*float64{
 		perStep: &profile.StepMs, perRequest: &profile.PerRequestMs, perPromptToken: &profile.PerPromptTokenMs,
 	} {
@@ -59,19 +71,16 @@ func fit(profile model.Profile, samples []Sample, stated *StatedPower) (*Result,
 	if costsMs[perPosition] > 0 {
 		profile.PrefillDoublesAtTokens = rounded(profile.PerPromptTokenMs / costsMs[perPosition])
 	}
-	prefilling := slices.DeleteFunc(slices.Clone(fitted), func(s Sample) bool { return s.PromptTokens == 0 })
-	if stated != nil {
-		profile.IdleW = cmp.Or(stated.IdleW, nominalW)
-		profile.PrefillW = cmp.Or(stated.BusyW, nominalW)
-		profile.Decode = []model.PowerPoint{{Running: 1, W: profile.PrefillW}}
-	} else if err := fitPower(&profile, fitted, prefilling); err != nil {
-		return nil, err
-	}
-	profile.PrefillTokensPerStep = fitBudget(&profile, prefilling[len(prefilling)-1])
-	if err := profile.Validate(); err != nil {
-		return nil, fmt.Errorf("the measurements give no usable profile: %w", err)
-	}
-	return newResult(profile, samples, stated), nil
+}
+
+func (s *StatedPower) applyTo(profile *model.Profile) {
+	profile.IdleW = cmp.Or(s.IdleW, nominalW)
+	profile.PrefillW = cmp.Or(s.BusyW, nominalW)
+	profile.Decode = []model.PowerPoint{{Running: 1, W: profile.PrefillW}}
+}
+
+func errNoRise(idleW, busyW float64) error {
+	return fmt.Errorf("power went only from %.0f to %.0f W under load, so --gpus or --power-url names other accelerators than the engine's", idleW, busyW)
 }
 
 func fitPower(profile *model.Profile, fitted, prefilling []Sample) error {
@@ -84,8 +93,7 @@ func fitPower(profile *model.Profile, fitted, prefilling []Sample) error {
 		}
 	}
 	if floorW < leastRise*profile.IdleW {
-		return fmt.Errorf("power went only from %.0f to %.0f W under load, so --gpus or --power-url names other accelerators than the engine's",
-			profile.IdleW, floorW)
+		return errNoRise(profile.IdleW, floorW)
 	}
 	profile.PrefillW = fitPrefillW(profile, prefilling)
 	return nil

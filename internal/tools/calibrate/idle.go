@@ -61,7 +61,12 @@ func (s *sweep) empty(ctx context.Context, profile *model.Profile) error {
 	if s.StatedPower != nil {
 		return nil
 	}
-	endS, err := s.ask(ctx, Request{PromptTokens: shortPrompt, OutputTokens: min(int(1000*2*settleS/s.samples[0].StepMs)+1, s.answerTokens)})
+	endS, busyW := s.bench.NowS(), s.samples[len(s.samples)-1].W // an engine that embeds has just ended its last load
+	var err error
+	if !s.Embeds {
+		busyW = s.samples[0].W
+		endS, err = s.ask(ctx, Request{PromptTokens: shortPrompt, OutputTokens: min(int(1000*2*settleS/s.samples[0].StepMs)+1, s.answerTokens)})
+	}
 	if err != nil {
 		return err
 	}
@@ -77,7 +82,7 @@ func (s *sweep) empty(ctx context.Context, profile *model.Profile) error {
 		return err
 	}
 	profile.IdleW = math.Round(lastW(windowS))
-	profile.LingerW, profile.LingerS = power.linger(endS, s.samples[0].W, profile.IdleW)
+	profile.LingerW, profile.LingerS = power.linger(endS, busyW, profile.IdleW)
 	return nil
 }
 

@@ -46,14 +46,20 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		settings.StatedPower = &options.Stated
 	}
 	settings.ContextTokens = cmp.Or(settings.ContextTokens, models[0].ContextTokens)
-	if settings.ContextTokens < leastContextTokens {
-		return nil, fmt.Errorf("the engine's context is unknown or under %d tokens: pass --context-tokens", leastContextTokens)
+	settings.Embeds = options.Engine.OnlyEmbeds(asking, models[0].Name)
+	leastTokens := leastContextTokens
+	if settings.Embeds {
+		leastTokens = leastEmbeddingContextTokens
+	}
+	if settings.ContextTokens < leastTokens {
+		return nil, fmt.Errorf("the engine's context is unknown or under %d tokens: pass --context-tokens", leastTokens)
 	}
 
 	const backlog = 1 << 16 // so that a slow scrape does not hold up the timing of tokens
 	b := &liveBench{
-		Options: options, client: client{engine: options.Engine, model: models[0].Name}, calls: make(chan func() error, backlog),
-		power: power.NewAccelerators(options.PowerURL, options.Clock, cmp.Or(options.Log, slog.New(slog.DiscardHandler))),
+		Options: options, calls: make(chan func() error, backlog),
+		client: client{engine: options.Engine, model: models[0].Name, embeds: settings.Embeds},
+		power:  power.NewAccelerators(options.PowerURL, options.Clock, cmp.Or(options.Log, slog.New(slog.DiscardHandler))),
 	}
 	defer b.workers.Wait()
 	b.ctx, cancel = context.WithCancel(ctx)
@@ -119,7 +125,7 @@ func (b *liveBench) Send(r Request) (cancel func()) {
 	}
 	var err error
 	if !r.Again {
-		b.lastBody, err = b.client.body(ctx, r.PromptTokens, r.OutputTokens)
+		b.lastBody, err = b.client.body(ctx, r)
 	}
 	body := b.lastBody
 	b.workers.Go(func() {

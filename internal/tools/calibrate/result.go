@@ -33,7 +33,10 @@ type Row struct {
 
 func (r Row) errors() (step, power float64) { return r.FittedStepMs/r.StepMs - 1, r.FittedW/r.W - 1 }
 
-func newResult(profile model.Profile, samples []Sample, stated *StatedPower) *Result {
+func newResult(profile model.Profile, samples []Sample, stated *StatedPower) (*Result, error) {
+	if err := profile.Validate(); err != nil {
+		return nil, fmt.Errorf("the measurements give no usable profile: %w", err)
+	}
 	result := &Result{Profile: profile, PowerMeasured: stated == nil}
 	for _, s := range samples {
 		decodeS, prefillS := s.predict(&profile)
@@ -45,7 +48,7 @@ func newResult(profile model.Profile, samples []Sample, stated *StatedPower) *Re
 			result.WorstPowerError = max(result.WorstPowerError, math.Abs(power))
 		}
 	}
-	return result
+	return result, nil
 }
 
 func (r *Result) verdict() string {

@@ -1,5 +1,5 @@
 // Package calibrate measures an engine from outside and fits its profile. It
-// sends only ordinary chat requests, and reads power from the machine's DCGM exporter, if it has one.
+// sends only ordinary requests, and reads power from the machine's DCGM exporter, if it has one.
 //
 // Batches of doubling size only decode, and then a few long requests fill KV memory.
 // Next one request decodes while prompts are prefilled beside it, so that its tokens count
@@ -38,6 +38,8 @@ const (
 type Settings struct {
 	Name                        string
 	Accelerators, ContextTokens int
+	// Embeds is set for an engine that only embeds.
+	Embeds bool
 	// KVTokens, if set, replaces what the engine's gauge says.
 	KVTokens int
 	// MaxRunning is the largest batch to try.
@@ -70,6 +72,9 @@ func Sweep(ctx context.Context, bench Bench, settings Settings) (*Result, error)
 		total: 1 + bits.Len(uint(settings.MaxRunning-1)) + 1 + stagesAfterBatches,
 	}
 	profile := model.Profile{Format: model.ProfileFormat, Name: s.Name, Accelerators: s.Accelerators, ContextTokens: s.ContextTokens}
+	if s.Embeds {
+		return s.sweepEmbeddings(ctx, profile)
+	}
 	for _, stage := range []func(context.Context, *model.Profile) error{
 		s.rest, s.sweepBatches, s.fillMemory, s.sweepPrompts, s.tryCache, s.empty,
 	} {
