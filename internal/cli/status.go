@@ -65,7 +65,11 @@ func printStatus(w io.Writer, s api.Status) {
 	if s.Command != nil {
 		printFact(w, "Command", "%s, by %s", describeCommand(*s.Command), s.Command.By)
 		printFact(w, "Baseline", "%s (%s)", formatPower(s.Command.Baseline.KW), s.Command.Baseline.Source)
+		if s.BaselineBorneOut {
+			printFact(w, "", "the meter has since borne out the given %s, which stands", formatPower(s.Command.BaselineKW))
+		}
 		printFact(w, "Delivered", "%s", describeDelivery(s))
+		printFigures(w, s.Figures)
 	}
 	if s.State == planner.Short {
 		printFact(w, "Shortfall", "%s", describeShortfall(s))
@@ -96,6 +100,22 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	if s.Next != nil {
 		printFact(w, "Next", "%s", describeCommand(*s.Next))
+	}
+}
+
+func printFigures(w io.Writer, f planner.Figures) {
+	if f.MeteredCutKW == nil || f.MeteredAgeS == nil {
+		printFact(w, "Metered cut", "none: no reading has been believed")
+	} else {
+		printFact(w, "Metered cut", "%s, %.0f s ago", formatPower(*f.MeteredCutKW), *f.MeteredAgeS)
+	}
+	printFact(w, "Engines' cut", "%s, give or take %s", formatPower(f.OwnCutKW), formatPower(f.OwnCutErrorKW))
+	printFact(w, "Forecast", "%s in %.0f s, give or take %s", formatPower(f.ForecastCutKW), f.ForecastInS, formatPower(f.ForecastErrorKW))
+	switch f.Evidence {
+	case planner.MeterAndEngines:
+		printFact(w, "Evidence", "both the meter and the engines show the cut")
+	case planner.Engines:
+		printFact(w, "Evidence", "only the engines show the cut; no recent reading of a meter confirms it")
 	}
 }
 

@@ -45,6 +45,10 @@ type Engine struct {
 	Profile string `yaml:"profile"`
 	// GPUs are the indexes of its accelerators in the machine's power readings.
 	GPUs []int `yaml:"gpus,omitempty,flow"`
+	// AcceleratorIDs name its accelerators throughout the site, as a GPU's UUID does. Engines that share one give the same name.
+	AcceleratorIDs []string `yaml:"accelerator_ids,omitempty,flow"`
+	// OfType is set by Config.Gate if the engine is a machine type's. Its URL then leads to another engine from each host.
+	OfType bool `yaml:"-"`
 }
 
 // Gate returns the machine behind the named gate: its entry under gates, laid
@@ -69,6 +73,7 @@ func (c *Config) Gate(name, machineType string) (Machine, error) {
 	engines := slices.Clone(machine.Engines)
 	for i := range engines {
 		engines[i].Name = cmp.Or(engines[i].Name, name+"/"+strconv.Itoa(i))
+		engines[i].OfType = len(own.Engines) == 0
 	}
 	return Machine{PowerURL: cmp.Or(own.PowerURL, machine.PowerURL), Labels: labels, Engines: engines}, nil
 }
@@ -98,6 +103,10 @@ func (c *Config) validateMachines(found *problems) {
 		field, machine := "machine_types."+name, c.MachineTypes[name]
 		found.check(len(machine.Engines) > 0, field+".engines", "needs at least one")
 		machine.validate(found, field, c.Models, load)
+		for i, engine := range machine.Engines {
+			found.check(len(engine.AcceleratorIDs) == 0, fmt.Sprintf("%s.engines[%d].accelerator_ids", field, i),
+				"would be the same on every machine of the type: give them under gates, or use power_url and gpus")
+		}
 	}
 	users := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(c.Gates)) {
@@ -151,6 +160,9 @@ func place(text string) (where string, local bool) {
 	return net.JoinHostPort(host, port) + strings.TrimSuffix(strings.TrimRight(parsed.Path, "/"), "/v1"), local
 }
 
+// Place is where the engine's URL leads, however it is spelled, and whether that is a loopback address.
+func (e *Engine) Place() (where string, loopback bool) { return place(e.URL) }
+
 // sharedParts names the engines and accelerators that another gate could also reach.
 func (m Machine) sharedParts() (parts []string) {
 	exporter, localExporter := place(m.PowerURL)
@@ -199,5 +211,8 @@ func (m Machine) validate(found *problems, field string, models Models, load fun
 		}
 		found.check(len(engine.GPUs) == 0 || len(engine.GPUs) == profile.Accelerators, field+".gpus",
 			"lists %d, but profile %q is for %d accelerators", len(engine.GPUs), profile.Name, profile.Accelerators)
+		ids := slices.Compact(slices.Sorted(slices.Values(engine.AcceleratorIDs)))
+		found.check(len(ids) == 0 || len(ids) == len(engine.AcceleratorIDs) && len(ids) == profile.Accelerators && ids[0] != "",
+			field+".accelerator_ids", "needs a different name for each of the %d accelerators of profile %q", profile.Accelerators, profile.Name)
 	}
 }

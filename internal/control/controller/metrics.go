@@ -32,29 +32,36 @@ var (
 
 // Only on the controller that plans, so that no stale figure is ever scraped.
 var (
-	stateDesc       = describe("state", "1 for the state that the site is in.", "state")
-	slackDesc       = describe("slack", "1 while the only commands are ceilings that hold nothing back.")
-	meterDesc       = describe("meter_state", "1 for the state of the facility meter. Absent if none is configured.", "state")
-	powerDesc       = describe("power_watts", "Facility power: the model's figure, trimmed by the meter.")
-	baselineDesc    = describe("baseline_watts", "The baseline of the command in force, or else recent mean power.")
-	targetDesc      = describe("target_watts", "The cut asked.")
-	deliveredDesc   = describe("delivered_watts", "The cut now.")
-	shortfallDesc   = describe("shortfall_watts", "The part of the cut asked that is not being delivered.")
-	availableDesc   = describe("available_watts", "The firm cut on offer if called now.")
-	commitmentDesc  = describe("commitment_watts", "The site's commitment_kw, or 0 if it has none.")
-	readinessDesc   = describe("readiness_watts", "Power kept on only so that there is something to cut.")
-	flexDesc        = describe("flex_small_ratio", "The greatest share of any class's work that is sent to a pool other than its first.")
-	instancesDesc   = describe("instances", "Instances, by what they are doing.", "pool", "activity")
-	sharedDesc      = describe("shared_instances", "Instances that also take work from outside Ebbgate.", "pool")
-	silentDesc      = describe("silent_nodes", "Gates and routers that have stopped reporting.")
-	oldPlanDesc     = describe("old_plan_nodes", "Gates and routers that report, but hold an old plan.")
-	acceptedDesc    = describe("site_accepted_per_second", "Requests accepted by all routers, over the last few seconds.")
-	refusedDesc     = describe("site_refused_per_second", "Requests refused by all routers, over the last few seconds.", "reason")
-	lateDesc        = describe("site_late_per_second", "Answers that missed their latency target, over the last few seconds.", "class")
-	firstTokenDesc  = describe("site_first_token_p99_seconds", "Time to the first token, over the last few seconds.", "class")
-	perTokenDesc    = describe("site_per_token_p99_seconds", "Time a token, over the last few seconds.", "class")
-	possibleStates  = []planner.State{planner.Normal, planner.Shedding, planner.Holding, planner.Short, planner.Releasing}
-	planTimeBuckets = []float64{.001, .002, .005, .01, .015, .02, .025, .03, .035, .04, .045, .05, .06, .075, .1, .2, .5, 2}
+	stateDesc         = describe("state", "1 for the state that the site is in.", "state")
+	slackDesc         = describe("slack", "1 while the only commands are ceilings that hold nothing back.")
+	meterDesc         = describe("meter_state", "1 for the state of the facility meter. Absent if none is configured.", "state")
+	powerDesc         = describe("power_watts", "Facility power: the model's figure, trimmed by the meter.")
+	baselineDesc      = describe("baseline_watts", "The baseline of the command in force, or else recent mean power.")
+	targetDesc        = describe("target_watts", "The cut asked.")
+	deliveredDesc     = describe("delivered_watts", "The cut now.")
+	meteredDesc       = describe("metered_cut_watts", "The baseline less the meter's last believed reading. Absent with no command or no such reading.")
+	meteredAgeDesc    = describe("metered_cut_age_seconds", "The time since that reading was taken.")
+	ownDesc           = describe("own_cut_watts", "The fall in the engines' own power and its cooling since the baseline.")
+	ownErrorDesc      = describe("own_cut_error_watts", "One standard deviation of the engines' own cut.")
+	forecastDesc      = describe("forecast_cut_watts", "The cut expected at the deadline, then at the start of the hold, then 2 s ahead.")
+	forecastErrorDesc = describe("forecast_cut_error_watts", "One standard deviation of the forecast cut.")
+	evidenceDesc      = describe("holding_evidence", "1 for what a state of holding rests on.", "evidence")
+	shortfallDesc     = describe("shortfall_watts", "The part of the cut asked that is not being delivered.")
+	availableDesc     = describe("available_watts", "The firm cut on offer if called now.")
+	commitmentDesc    = describe("commitment_watts", "The site's commitment_kw, or 0 if it has none.")
+	readinessDesc     = describe("readiness_watts", "Power kept on only so that there is something to cut.")
+	flexDesc          = describe("flex_small_ratio", "The greatest share of any class's work that is sent to a pool other than its first.")
+	instancesDesc     = describe("instances", "Instances, by what they are doing.", "pool", "activity")
+	sharedDesc        = describe("shared_instances", "Instances that also take work from outside Ebbgate.", "pool")
+	silentDesc        = describe("silent_nodes", "Gates and routers that have stopped reporting.")
+	oldPlanDesc       = describe("old_plan_nodes", "Gates and routers that report, but hold an old plan.")
+	acceptedDesc      = describe("site_accepted_per_second", "Requests accepted by all routers, over the last few seconds.")
+	refusedDesc       = describe("site_refused_per_second", "Requests refused by all routers, over the last few seconds.", "reason")
+	lateDesc          = describe("site_late_per_second", "Answers that missed their latency target, over the last few seconds.", "class")
+	firstTokenDesc    = describe("site_first_token_p99_seconds", "Time to the first token, over the last few seconds.", "class")
+	perTokenDesc      = describe("site_per_token_p99_seconds", "Time a token, over the last few seconds.", "class")
+	possibleStates    = []planner.State{planner.Normal, planner.Shedding, planner.Holding, planner.Short, planner.Releasing}
+	planTimeBuckets   = []float64{.001, .002, .005, .01, .015, .02, .025, .03, .035, .04, .045, .05, .06, .075, .1, .2, .5, 2}
 )
 
 func newPlanSeconds() prometheus.Histogram {
@@ -131,8 +138,16 @@ func (s *site) metrics(emit emitter) {
 		powerDesc: status.PowerKW, baselineDesc: status.BaselineKW, targetDesc: status.TargetKW,
 		deliveredDesc: status.DeliveredKW, shortfallDesc: status.ShortfallKW, availableDesc: status.AvailableKW,
 		commitmentDesc: status.CommitmentKW, readinessDesc: status.ReadinessKW,
+		ownDesc: status.OwnCutKW, ownErrorDesc: status.OwnCutErrorKW, forecastDesc: status.ForecastCutKW, forecastErrorDesc: status.ForecastErrorKW,
 	} {
 		emit.gauge(desc, kw*1000)
+	}
+	if status.MeteredCutKW != nil {
+		emit.gauge(meteredDesc, *status.MeteredCutKW*1000)
+		emit.gauge(meteredAgeDesc, *status.MeteredAgeS)
+	}
+	for _, evidence := range []planner.Evidence{planner.MeterAndEngines, planner.Engines} {
+		emit.flag(evidenceDesc, status.Evidence == evidence, string(evidence))
 	}
 	emit.gauge(flexDesc, status.FlexShare)
 	emit.fleet(status)

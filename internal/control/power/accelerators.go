@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -32,6 +33,9 @@ const (
 // Accelerators polls one machine's DCGM exporter. It is safe for concurrent
 // use, and a nil *Accelerators has no readings.
 type Accelerators struct {
+	// Identified, if set before Run, is called when the result of UUIDs may have changed.
+	Identified func()
+
 	url    string
 	clock  clock.Clock
 	log    *slog.Logger
@@ -40,6 +44,8 @@ type Accelerators struct {
 
 type readings struct {
 	wattsByGPU map[int]float64
+	// uuidByGPU outlasts a page that lacks a GPU.
+	uuidByGPU map[int]string
 	// lines is the text that the readings came from.
 	lines []byte
 	// refreshedAtS is 0 until the text has been seen to change, since the first could be of any age.
@@ -59,30 +65,51 @@ func NewAccelerators(url string, c clock.Clock, log *slog.Logger) *Accelerators 
 	return a
 }
 
+// Identify asks the exporter once, so that UUIDs has an answer before Run begins. A failure is left for Run to report.
+func (a *Accelerators) Identify(ctx context.Context) {
+	if a != nil {
+		client := pollingClient()
+		defer client.CloseIdleConnections()
+		_ = a.poll(ctx, client)
+	}
+}
+
 // Run polls until ctx ends.
 func (a *Accelerators) Run(ctx context.Context) {
 	if a == nil {
 		return
 	}
-	transport := socket.PollingTransport()
-	transport.DisableCompression = true
-	client := &http.Client{Timeout: readTimeout, Transport: transport}
+	client := pollingClient()
 	defer client.CloseIdleConnections()
 	trouble := outage{log: a.log, source: "accelerator power"}
 	a.clock.Every(ctx, acceleratorPollS, func() {
-		page, err := get(ctx, client, a.url)
-		if err == nil {
-			err = a.observe(a.clock.NowS(), page)
-		}
-		if err != nil {
-			failed := *a.latest.Load()
-			failed.lines = nil
-			a.latest.Store(&failed)
-		}
-		if ctx.Err() == nil {
+		before := a.latest.Load().uuidByGPU
+		if err := a.poll(ctx, client); ctx.Err() == nil {
 			trouble.note(err)
 		}
+		if a.Identified != nil && !maps.Equal(before, a.latest.Load().uuidByGPU) {
+			a.Identified()
+		}
 	})
+}
+
+func pollingClient() *http.Client {
+	transport := socket.PollingTransport()
+	transport.DisableCompression = true
+	return &http.Client{Timeout: readTimeout, Transport: transport}
+}
+
+func (a *Accelerators) poll(ctx context.Context, client *http.Client) error {
+	page, err := get(ctx, client, a.url)
+	if err == nil {
+		err = a.observe(a.clock.NowS(), page)
+	}
+	if err != nil {
+		failed := *a.latest.Load()
+		failed.lines = nil
+		a.latest.Store(&failed)
+	}
+	return err
 }
 
 func (a *Accelerators) observe(nowS float64, page []byte) error {
@@ -111,12 +138,22 @@ func (a *Accelerators) observe(nowS float64, page []byte) error {
 	next.lines = lines
 	next.unchangedSinceS = nowS
 	next.wattsByGPU = make(map[int]float64, len(all))
+	uuids := make(map[int]string, len(all))
+	maps.Copy(uuids, next.uuidByGPU)
 	for _, s := range all {
+		gpu, err := strconv.Atoi(s.Labels["gpu"])
+		if err != nil {
+			continue
+		}
+		if uuid := s.Labels["UUID"]; uuid != "" {
+			uuids[gpu] = uuid
+		}
 		// A partitioned GPU repeats its whole power for each partition, so readings are not summed.
-		if gpu, err := strconv.Atoi(s.Labels["gpu"]); err == nil && s.Value > 0 && s.Value < maxWatts {
+		if s.Value > 0 && s.Value < maxWatts {
 			next.wattsByGPU[gpu] = s.Value
 		}
 	}
+	next.uuidByGPU = uuids
 	a.latest.Store(&next)
 	return nil
 }
@@ -138,6 +175,21 @@ func (a *Accelerators) Watts(nowS float64, gpus []int) float32 {
 		sum += watts
 	}
 	return float32(sum)
+}
+
+// UUIDs has one for each of the given accelerators, or is empty unless the exporter has named them all.
+func (a *Accelerators) UUIDs(gpus []int) (uuids []string) {
+	if a == nil {
+		return nil
+	}
+	latest := a.latest.Load()
+	for _, gpu := range gpus {
+		if latest.uuidByGPU[gpu] == "" {
+			return nil
+		}
+		uuids = append(uuids, latest.uuidByGPU[gpu])
+	}
+	return uuids
 }
 
 // TooSlow reports whether the exporter has lately gone too long between refreshes.

@@ -65,3 +65,21 @@ func TestSlowExporterIsNamedOnce(t *testing.T) {
 		assert.Equal(t, slow, strings.Count(logged.String(), "refreshes too slowly") == 1)
 	}
 }
+
+func TestAcceleratorsAreNamedOnceTheExporterAnswers(t *testing.T) {
+	var up, told atomic.Bool
+	a := NewAccelerators(serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		if up.Load() {
+			_, _ = fmt.Fprint(w, `DCGM_FI_DEV_POWER_USAGE{gpu="0",UUID="GPU-a"} 100`+"\n"+`DCGM_FI_DEV_POWER_USAGE{gpu="1"} 100`+"\n")
+		}
+	}), clock.New(20), slog.New(slog.DiscardHandler))
+	a.Identify(t.Context())
+	assert.Empty(t, a.UUIDs([]int{0}))
+
+	a.Identified = func() { told.Store(true) }
+	up.Store(true)
+	go a.Run(t.Context())
+	require.Eventually(t, told.Load, 20*time.Second, 5*time.Millisecond)
+	assert.Equal(t, []string{"GPU-a"}, a.UUIDs([]int{0}))
+	assert.Empty(t, a.UUIDs([]int{0, 1}), "one has no name")
+}

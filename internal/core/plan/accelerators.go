@@ -12,11 +12,6 @@ func AcceleratorID(name string) uint64 {
 	return sum.Sum64()
 }
 
-// EngineAccelerators gives ids to the accelerators of an engine that is known only by its Gate's Engines and its place in that gate.
-func EngineAccelerators(engines uint64, index, count int) []uint64 {
-	return NumberedAccelerators(fmt.Sprint(engines, "/", index), count)
-}
-
 // NumberedAccelerators gives ids to the accelerators of an engine that has a name which is unique in the site.
 func NumberedAccelerators(engine string, count int) []uint64 {
 	ids := make([]uint64, count)

@@ -1,12 +1,14 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 var bootID = sync.OnceValue(func() string {
@@ -34,3 +36,59 @@ func enginesID(bootID string, network uint64, engines []config.Engine) uint64 {
 	}
 	return hardwareID(fmt.Sprint(bootID, "/", network), engines)
 }
+
+// vantage is where a gate runs, which decides what its engines' URLs lead to. Its bootID is empty, or its network 0, if that is not known.
+type vantage struct {
+	gate, bootID string
+	network      uint64
+}
+
+// acceleratorIDs is plan.Instance's Accelerators, for an engine with count of them. They are named by the config, or else by the
+// exporter's uuids, or else after the engine itself.
+func (v vantage) acceleratorIDs(engine *config.Engine, uuids []string, count int) (ids []uint64) {
+	names := engine.AcceleratorIDs
+	if len(names) == 0 {
+		names = uuids
+	}
+	if len(names) == 0 {
+		return plan.NumberedAccelerators(v.engineName(engine), count)
+	}
+	for _, name := range names {
+		ids = append(ids, plan.AcceleratorID(name))
+	}
+	return ids
+}
+
+// engineName is an engine's address, with as much of the gate's vantage as makes that unique in the site.
+func (v vantage) engineName(engine *config.Engine) string {
+	where, loopback := engine.Place()
+	host := cmp.Or(v.bootID, v.gate)
+	switch {
+	case loopback && v.network == 0:
+		return fmt.Sprint(v.gate, " ", where)
+	case loopback:
+		return fmt.Sprint(host, " ", v.network, " ", where)
+	case engine.OfType:
+		return fmt.Sprint(host, " ", where)
+	default: // the config lets only one gate's entry have it
+		return where
+	}
+}
+
+// identify adds to a declaration the ids of the gate's hardware. uuidsOf may be nil.
+func (g *Gate) identify(declared *plan.Gate, uuidsOf func(gpus []int) []string) {
+	v := vantage{gate: declared.Name, bootID: bootID(), network: networkID()}
+	declared.Hardware = hardwareID(v.bootID, g.Machine.Engines)
+	declared.Engines = enginesID(v.bootID, v.network, g.Machine.Engines)
+	for index := range declared.Instances {
+		engine, spec := &g.Machine.Engines[index], &declared.Instances[index]
+		var uuids []string
+		if uuidsOf != nil {
+			uuids = uuidsOf(engine.GPUs)
+		}
+		spec.Accelerators = v.acceleratorIDs(engine, uuids, spec.Profile.Accelerators)
+	}
+}
+
+// Redeclare tells the controllers of a change in the ids of the gate's accelerators.
+func (g *Gate) Redeclare() { g.declare() }
