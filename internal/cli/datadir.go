@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,16 +14,6 @@ func defaultDataDir() string {
 	dir, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
 	if cache, err := os.UserCacheDir(); dir == "" && err == nil {
 		dir = filepath.Join(cache, "ebbgate")
-	}
-	return dir
-}
-
-// defaultGateDataDir is empty too if $HOME is closed to the gate, as when it is another user's. A gate gives no votes on
-// idempotency keys while it cannot look into its directory.
-func defaultGateDataDir() string {
-	dir := defaultDataDir()
-	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrPermission) && os.Getenv("STATE_DIRECTORY") == "" {
-		return ""
 	}
 	return dir
 }

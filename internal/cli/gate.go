@@ -20,7 +20,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
-	"github.com/ebbgate/ebbgate/internal/serve/registrar"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
@@ -29,7 +28,6 @@ type gateFlags struct {
 	node.Flags
 	join                                        joinFlags
 	linkListen, advertise, machineType, observe string
-	dataDir                                     string
 	drain                                       time.Duration
 }
 
@@ -59,8 +57,8 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 	set.StringVar(&flags.machineType, "machine-type", os.Getenv("EBBGATE_MACHINE_TYPE"),
 		"the config's machine type, for a gate with no entry of its own; also set by EBBGATE_MACHINE_TYPE")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
-	set.StringVar(&flags.dataDir, "data-dir", "",
-		"where to keep hashes of idempotency keys across restarts (default: $STATE_DIRECTORY, or ebbgate in the user's cache directory)")
+	set.String("data-dir", "", "")
+	_ = set.MarkDeprecated("data-dir", "a gate keeps nothing on disk") // the flag exists
 	registerDrain(set, &flags.drain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
 	return command
 }
@@ -69,10 +67,6 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	n, err := node.Open(flags.Flags)
 	if err != nil {
 		return err
-	}
-	dataDir := cmp.Or(flags.dataDir, defaultGateDataDir())
-	if err := registrar.CheckDir(dataDir); err != nil && flags.observe == "" {
-		return fmt.Errorf("--data-dir: %w", err)
 	}
 	enrolment, err := flags.join.identify(n)
 	if err != nil {
@@ -110,7 +104,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	hurried, stopCounting := secondSignal()
 	defer stopCounting()
 	g, err := gate.New(ctx, gate.Options{
-		Observed: observed, DataDir: dataDir, Hurried: hurried,
+		Observed: observed, Hurried: hurried,
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,

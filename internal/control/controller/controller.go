@@ -3,14 +3,12 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,9 +21,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/control/power"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
-	"github.com/ebbgate/ebbgate/internal/serve/registrar"
 )
 
 // diskProbePeriod is real time, since disks do not follow the site's clock.
@@ -102,11 +97,6 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
-	arbiter := registrar.NewArbiter(serving, registrar.Options{
-		Dir: filepath.Join(dataDir, "arbiter"), Identity: n.Identity, Clock: n.Clock, Log: n.Log,
-	})
-	defer arbiter.Close()
-	hub.Arbitration = feed.Arbitration{Arbiters: arbiters(n.Config), Protocol: gatelink.Protocol, Serve: arbiter.Serve}
 	running.Go(func() { hub.Serve(serving, listeners.Feed) })
 	running.Go(func() { site.run(serving) })
 	running.Go(func() { server.Run(serving) })
@@ -121,15 +111,6 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	stop()
 	running.Wait()
 	return err
-}
-
-// arbiters are in the same order on every controller.
-func arbiters(site *config.Config) (all []plan.Arbiter) {
-	for _, member := range site.Controllers {
-		all = append(all, plan.Arbiter{Name: member.Name, Address: member.Feed})
-	}
-	slices.SortFunc(all, func(a, b plan.Arbiter) int { return cmp.Compare(a.Name, b.Name) })
-	return all
 }
 
 func runRelay(ctx context.Context, n *node.Node, listeners Listeners) error {

@@ -5,11 +5,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// A client that says it is the answer's reader, and lacks the rest, waits for a run's gate as any stream does: until the link
-// is given up. Whether a new run may then take over is for the key's registrars to say.
-
-// maxRedials connections in a row that break at once show that the gate cannot be reached, as when a proxy is in front of it.
-const maxRedials = 3
+const (
+	// maxRedials connections in a row that break at once show that the gate cannot be reached, as when a proxy is in front of it.
+	maxRedials = 3
+	// strandedWaitS is the least wait for a gate if only its run could serve the client.
+	strandedWaitS = 2.0
+)
 
 // attaching is a request's wait for one run's gate.
 type attaching struct {
@@ -17,73 +18,57 @@ type attaching struct {
 	redials int
 }
 
-// reads reports whether the client says that it lacks the answer, or has been reading it from this router.
-func (r *Request) reads() bool { return r.Resumed || r.Repeated || r.Recoveries > 0 }
+// resume finds the run of a private key by its handle. With no gate to ask, as at another site, the answer goes on from the client's text.
+func (r *Request) resume() {
+	r.goal = finding
+	if gate, found := r.router.Gates.find(r.progress.Handle); found {
+		r.attach(Pointer{Gate: gate, Run: r.progress.Handle.run()})
+	} else if r.router.hadGates || !r.handBack() {
+		r.admit()
+	}
+}
 
+// attach asks a gate for the rest of a run.
 func (r *Request) attach(run Pointer) {
 	if r.redials == 0 {
 		r.askedS = r.nowS
 	}
-	r.State, r.Source, r.Gate, r.Revoke = Attaching, run, run.Gate, r.Reserved()
+	r.State, r.Source, r.Gate = Attaching, run, run.Gate
+	r.Attach = Attach{Run: run.Run, Key: r.Key, Digest: r.Digest, Yields: r.yieldsToReader()}
+	if r.Attach.Yields && r.second {
+		r.Attach.GraceS = graceS
+	}
+	// A client waits for a run's gate as any stream does: until the link would be given up.
 	waitS := reach.SilenceS - max(r.nowS-r.askedS, r.router.Reach.DownS(r.Gate))
-	leftS := fleet.RecoveryGapS - r.WaitedS - (r.nowS - r.progressS)
-	switch {
+	switch leftS := fleet.RecoveryGapS - r.WaitedS - (r.nowS - r.progressS); {
 	case !r.Keyed(): // the run ended with its link, and the reply only shows whose fault that was
 		waitS = 0
-	case !r.reads(): // it will ask again, and meanwhile holds back a reader that would move the answer
-		waitS /= 2
 	case leftS > 0: // most of the recovery gap is kept for running again, and more if the context is long
 		readS := r.Class.FirstTokenS(r.PromptTokens+r.progress.Tokens) - r.Class.FirstS
 		waitS = min(waitS, (leftS-readS)/2)
 	}
-	r.Wait = reach.Wait{LeastS: r.patienceS, MostS: r.router.Reach.PatienceS(run.Gate, waitS)}
-}
-
-// silentS is how long a Silent run's gate is known to have been so.
-func (r *Request) silentS(run *knownRun) float64 {
-	return max(r.nowS-run.silentFromS, r.router.Reach.DownS(run.Gate))
+	r.Wait = reach.Wait{MostS: r.router.Reach.PatienceS(run.Gate, waitS)}
+	if r.progress.Stranded {
+		r.Wait.LeastS = strandedWaitS
+	}
 }
 
 // Attached takes the gate's word on the run.
-func (r *Request) Attached(nowS float64, fate Fate) {
+func (r *Request) Attached(nowS float64, reply Attached) {
 	r.nowS, r.redials = nowS, 0
 	switch {
-	case r.goal == reattaching && fate == Joined:
+	case r.goal == reattaching && reply.Fate == Joined:
 		r.State = Streaming
 	case r.goal == reattaching: // the gate lives, so only the connection failed
-		r.replace(fleet.CauseReservationLost, fate)
-	case r.Source.Digest != r.Digest && (fate == Joined || fate == Diverged):
+		r.replace(fleet.CauseReservationLost)
+	case reply.Fate == Joined:
+		r.raise(committed)
+		r.State, r.Source.Model, r.Resumed, r.ranOn = Streaming, reply.Model, true, nil
+	case reply.Fate == OtherBody:
 		r.end(KeyReused, "")
-	case fate != Joined:
-		r.ruleOut(fate)
 	default:
-		r.raise(committed)
-		r.dropReservation()
-		r.State, r.Resumed, r.ranOn = Streaming, true, nil
+		r.missedRun(reply.Fate)
 	}
-}
-
-// giveUp records what became of the request's Source.
-func (r *Request) giveUp(fate Fate) {
-	run := r.runs.note(r.Source)
-	run.fate = fate
-	if fate == Silent && run.silentFromS == 0 {
-		run.silentFromS = r.nowS
-	}
-}
-
-// ruleOut goes on from a run that is of no use.
-func (r *Request) ruleOut(fate Fate) {
-	if !r.Reserved() {
-		r.raise(committed)
-	}
-	r.giveUp(fate)
-	if r.seal != nil { // its gate may have passed the answer on since the votes were cast
-		r.lookUp(finding, claimS)
-		return
-	}
-	r.heldBack = false // they were cast when it had not left that run
-	r.tryNext()
 }
 
 // attachUnanswered takes no run for lost: a firewall or a proxy can refuse one router while its gate serves the others.
@@ -93,15 +78,26 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 		r.attach(r.Source)
 		return
 	}
-	r.redials = 0
+	r.redials, r.refused = 0, found != reach.NoReply
 	r.router.Avoid(r.nowS, r.Gate, found)
-	r.runs.note(r.Source).refused = found != reach.NoReply
 	switch {
 	case r.goal != reattaching:
-		r.ruleOut(Silent)
+		r.missedRun(Silent)
 	case found == reach.NoReply:
-		r.replace(fleet.CauseLinkSilent, Silent)
+		r.replace(fleet.CauseLinkSilent)
 	default:
-		r.brokeDown(fleet.CauseLinkBroken, Silent)
+		r.brokeDown(fleet.CauseLinkBroken)
 	}
+}
+
+// missedRun goes on from a run of an earlier request, which this one has not joined.
+func (r *Request) missedRun(fate Fate) {
+	if r.recorded() {
+		r.missedRecorded(fate)
+		return
+	}
+	if fate != Void { // otherwise nothing bears out the client's word that it was accepted
+		r.raise(committed)
+	}
+	r.noRun()
 }

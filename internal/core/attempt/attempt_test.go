@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -132,50 +133,11 @@ func TestALongAnswerOutlivesAnyNumberOfEnginesThatEachServeItForAWhile(t *testin
 	}
 }
 
-func vote(r *attempt.Request, nowS float64, choose func(claim *attempt.Claim) *attempt.Claimed) {
-	for at := range r.Poll.Registrars {
-		if r.Poll.Hear(at, choose(&r.Poll.Claim)) {
-			break
-		}
-	}
-	r.Polled(nowS)
-	if r.State == attempt.Polling && r.Poll.Claim.Verb == attempt.Count {
-		vote(r, nowS, func(*attempt.Claim) *attempt.Claimed { return &attempt.Claimed{} })
-	}
-}
-
-func TestAReservationGivesWayToTheRunThatItsRegistrarsKnowAndReplacesItOnceItIsDead(t *testing.T) {
-	s := newSite(5, 1)
-	kept := &attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 99, Turn: 1}
-	registrar := func(claim *attempt.Claim) *attempt.Claimed {
-		if slices.Contains(claim.Replaces, kept.Run) {
-			kept = claim.Pointer
-		}
-		return &attempt.Claimed{Pointer: kept}
-	}
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
-	s.reply(r, fleet.Admitted)
-	vote(r, s.nowS, registrar)
-	require.Equal(t, attempt.Attaching, r.State)
-	assert.False(t, r.Reserved())
-	assert.EqualValues(t, 99, r.Source.Run)
-
-	r.Attached(s.nowS, attempt.Lost)
-	assert.True(t, r.Accepted(), "that run may have started")
-	s.reply(r, fleet.Admitted)
-	vote(r, s.nowS, registrar)
-	require.Equal(t, attempt.Streaming, r.State)
-	assert.True(t, r.Reserved())
-	assert.Equal(t, r.Source, *kept)
-}
-
 func TestAClientThatHasWaitedLongIsNotKeptWaitingForItsOldRun(t *testing.T) {
 	for waitedS, wantS := range map[float64]float64{0: reach.SilenceS, 1.2: 0.9, 2.4: 0.3, 2.9: reach.PromptS, 10: reach.SilenceS} {
 		s := newSite(5, 1)
 		r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true, WaitedS: waitedS})
-		vote(r, s.nowS, func(*attempt.Claim) *attempt.Claimed {
-			return &attempt.Claimed{Pointer: &attempt.Pointer{Run: 9, Turn: 1}}
-		})
+		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: 9, Turn: 1}})
 		require.Equal(t, attempt.Attaching, r.State)
 		assert.InDelta(t, wantS, r.Wait.MostS, 1e-9, "after %v s", waitedS)
 	}
@@ -194,13 +156,15 @@ func (s *site) step(r *attempt.Request, random *rand.Rand) (worked bool) {
 		} else {
 			r.Unanswered(s.nowS, reach.Symptom(random.IntN(3)))
 		}
-	case attempt.Polling:
-		vote(r, s.nowS, func(claim *attempt.Claim) *attempt.Claimed {
-			rival := &attempt.Pointer{Gate: reach.Gate{Name: "gate-0"}, Run: 1<<40 + attempt.RunID(random.IntN(4)), Turn: 1 + random.IntN(2)}
-			return []*attempt.Claimed{nil, {Pointer: rival, UpS: 1000 * random.Float64()}, {Pointer: claim.Pointer}, {Pointer: claim.Pointer}}[random.IntN(4)]
-		})
+	case attempt.Consulting:
+		record := keytable.Record{Run: r.Op.Run, Place: " gate-0", Turn: uint16(1 + random.IntN(2)), AgeS: uint32(random.IntN(20))}
+		if heads || record.Run == 0 {
+			record.Run, record.Finished = 1<<40+attempt.RunID(random.IntN(4)), random.IntN(4) == 0
+		}
+		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Outcome(random.IntN(int(keytable.Invalid))), Record: record})
 	case attempt.Attaching:
-		r.Attached(s.nowS, attempt.Joined+attempt.Fate(random.IntN(2)*random.IntN(int(attempt.Lost))))
+		fates := []attempt.Fate{attempt.Joined, attempt.Joined, attempt.Void, attempt.Diverged, attempt.Lost, attempt.Held}
+		r.Attached(s.nowS, attempt.Attached{Fate: fates[random.IntN(len(fates))]})
 	case attempt.Streaming:
 		failure := attempt.Failure{Cause: fleet.Causes[random.IntN(len(fleet.Causes))], Unstarted: random.IntN(4) == 0}
 		if heads && !failure.Unstarted {
@@ -229,12 +193,12 @@ func TestWhateverHappensARequestEndsAndIsNeverRefusedAfterWork(t *testing.T) {
 		for steps := 0; r.State != attempt.Ended; steps++ {
 			require.Less(t, steps, 10_000, "seed %d", seed)
 			require.True(t, r.State != attempt.Streaming || r.Accepted(), "seed %d", seed)
-			require.True(t, r.State != attempt.Proposing || !r.Reserved(), "seed %d: a reservation was left open", seed)
+			require.True(t, r.State != attempt.Proposing && r.State != attempt.Attaching || !r.Reserved(), "seed %d: a reservation was left open", seed)
 			worked = s.step(r, random) || worked
 			s.Reach.Tick()
 		}
 		seen[r.End.Outcome]++
-		require.False(t, worked && r.End.RetryAfterS > 0, "seed %d", seed)
+		require.False(t, worked && r.End.Refused(), "seed %d", seed)
 		require.False(t, r.Reserved(), "seed %d", seed)
 	}
 	for _, outcome := range []attempt.Outcome{attempt.Completed, attempt.Overloaded, attempt.Unavailable, attempt.Rejected, attempt.Interrupted} {

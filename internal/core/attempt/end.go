@@ -34,6 +34,9 @@ type End struct {
 	RetryAfterS float64
 }
 
+// Refused reports whether the request ended before any work.
+func (e *End) Refused() bool { return e.RetryAfterS > 0 }
+
 // CutOffReason is what a router says while it is not on the mainland.
 const CutOffReason = "most gates do not answer this router"
 
@@ -43,7 +46,7 @@ func (r *Request) Finished() { r.end(Completed, "") }
 // Cancel ends the request, unless it has ended.
 func (r *Request) Cancel() {
 	if r.State == Pausing {
-		r.router.pausing[r.Class.Name]--
+		r.endPause()
 	}
 	if r.State != Ended {
 		r.end(Cancelled, "")

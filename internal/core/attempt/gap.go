@@ -12,7 +12,7 @@ import (
 // silent link, which may come back; on yielding to answers that would keep an instance awake for longer; and on a search
 // among busy instances. So a short context is patient at each step, and a long one at none.
 const (
-	// readingFactor allows for a slow engine and a few other answers, and placingS for a gate or a registrar that does not reply.
+	// readingFactor allows for a slow engine and a few other answers, and placingS for a gate that does not reply.
 	readingFactor, placingS = 1.15, 0.2
 	// An answer that needs over hopelessS is late even if it leaves a silent link at the soonest, after soonestS.
 	// It is on time only if the link comes back, so it waits as long as any.

@@ -125,8 +125,9 @@ func TestAContextWithNoTimeToSpareWaitsLittleForAGate(t *testing.T) {
 }
 
 func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.T) {
-	k := newKeeper(5)
-	r := k.serve(attempt.Spec{Key: attempt.Key{2}})
+	k, key := newSite(5, 1), attempt.Key{2}.WithPrivate(true)
+	r := k.begin(attempt.Spec{Key: key})
+	k.reply(r, fleet.Admitted)
 	for i := range 5 {
 		if gate := (reach.Gate{Name: fmt.Sprint("gate-", i)}); gate == r.Gate || k.Reach.Down() < 3 {
 			k.Avoid(k.nowS, gate, reach.NoReply)
@@ -137,6 +138,7 @@ func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.
 	r.Failed(k.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{})
 	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
 
-	repeat := k.serve(attempt.Spec{Key: attempt.Key{2}, Repeated: true})
+	repeat := k.begin(attempt.Spec{Key: key, Repeated: true})
+	k.reply(repeat, fleet.Admitted)
 	assert.Equal(t, attempt.Streaming, repeat.State)
 }

@@ -34,7 +34,7 @@ func (r *Request) locate() bool {
 	if !tells {
 		return false
 	}
-	for _, gate := range rt.Registrars.Ranked(binary.BigEndian.AppendUint64(nil, r.Conversation), directoryChoices) {
+	for _, gate := range rt.Gates.Ranked(binary.BigEndian.AppendUint64(nil, r.Conversation), directoryChoices) {
 		if !rt.Reach.IsDown(gate) {
 			r.directory = gate
 			break

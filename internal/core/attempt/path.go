@@ -23,10 +23,10 @@ func (r *Request) congested() bool {
 }
 
 // networkS is what the network adds to a first token from the moment of a proposal: a round trip each for the proposal,
-// a key's claim, and the commit with its token, and the router's queue once more for the client's two hops.
+// a caller's key's claim, and the commit with its token, and the router's queue once more for the client's two hops.
 func (r *Request) networkS() float64 {
 	trips := 2.0
-	if r.Keyed() {
+	if r.Key.Shared() {
 		trips++
 	}
 	return max(transitS, trips*r.router.Reach.RoundTripS()+r.router.Reach.SiteS(r.queue()))

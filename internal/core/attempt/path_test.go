@@ -172,7 +172,7 @@ func TestFarGatesAreLeftAloneUntilPingsFindThemNear(t *testing.T) {
 	for range 10 {
 		pass(10, 0.3)
 		assert.Zero(t, askedFar())
-		assert.Zero(t, s.Reach.Down(), "they must still be waited for as registrars")
+		assert.Zero(t, s.Reach.Down())
 		assert.False(t, s.Reach.Distant(), "no other router is nearer")
 	}
 	pass(40, 0.001)

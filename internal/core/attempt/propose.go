@@ -290,10 +290,10 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 		r.noRoom(fleet.RefusedNetwork)
 		return
 	}
-	r.reservation = &Pointer{Gate: r.Gate, Run: reply.Run, Model: reply.Model, Digest: r.Digest}
-	r.search, r.claims = nil, 0
-	if r.Keyed() {
-		r.claim()
+	r.reservation = &Pointer{Gate: r.Gate, Run: reply.Run, Model: reply.Model}
+	r.search = nil
+	if r.recorded() {
+		r.claim(r.reservation)
 	} else {
 		r.commit()
 	}
@@ -323,6 +323,7 @@ func (r *Request) commit() {
 	}
 	r.raise(committed)
 	r.State, r.Source, r.Gate, r.passOver = Streaming, *r.reservation, r.reservation.Gate, false
+	r.replaying = false
 	r.ranOn = &r.candidate.Member.Instances[r.candidate.Index]
 	r.enterPlace()
 }

@@ -41,21 +41,6 @@ type Failure struct {
 	Unstarted bool
 	// Explained says that the engine gave a reason, and PastContext that the reason was the request's length.
 	Explained, PastContext bool
-	// Diverged says that the run turned out to have other text than the client.
-	Diverged bool
-}
-
-// fate is what the failure shows of its run, unless the link broke.
-func (f *Failure) fate() Fate {
-	switch {
-	case f.Diverged:
-		return Diverged
-	case f.Cause == fleet.CauseReservationLost:
-		return Void
-	case f.Cause == fleet.CauseLinkSilent:
-		return Silent
-	}
-	return Spent
 }
 
 // recovery is what a request's failed runs have taught it.
@@ -138,11 +123,11 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		r.reconnect()
 	case engineDied:
 		r.deadEngines++
-		r.brokeDown(cause, Spent)
+		r.brokeDown(cause)
 	case cause == fleet.CauseStalled, cause == fleet.CauseErrored && stub:
-		r.brokeDown(cause, Spent)
+		r.brokeDown(cause)
 	default: // slow nodes and networks do these to any request
-		r.replace(cause, failure.fate())
+		r.replace(cause)
 	}
 }
 
@@ -161,18 +146,18 @@ func (r *Request) reconnect() {
 }
 
 // brokeDown goes on from the failure of an engine or a gate, which the request itself may have caused.
-func (r *Request) brokeDown(cause fleet.Cause, fate Fate) {
+func (r *Request) brokeDown(cause fleet.Cause) {
 	r.strikes++
 	if r.strikes < maxStrikes {
-		r.replace(cause, fate)
+		r.replace(cause)
 	} else {
 		r.end(Failed, fmt.Sprintf("the request failed on %d instances in a row (the last: %s)", r.strikes, cause))
 	}
 }
 
 // replace gives up the run for another.
-func (r *Request) replace(cause fleet.Cause, fate Fate) {
-	r.giveUp(fate)
+func (r *Request) replace(cause fleet.Cause) {
+	r.leaveSource()
 	afterS := 0.0
 	switch cause {
 	case fleet.CauseErrored:
@@ -223,7 +208,7 @@ func backOffS(tries int) float64 {
 
 // leave goes on from an engine that started nothing. If all do so, and the client has been sent nothing, a refusal is still true.
 func (r *Request) leave(cause fleet.Cause) {
-	r.giveUp(Spent)
+	r.leaveSource()
 	r.passOver = true
 	if cause == fleet.CauseOverloaded {
 		r.overloads++
@@ -295,9 +280,16 @@ func (r *Request) sleep(forS float64) {
 	r.State, r.Wait = Pausing, reach.Wait{LeastS: forS}
 }
 
+// endPause undoes sleep. A request that waits for its key's record searches nothing, and was not counted.
+func (r *Request) endPause() {
+	if r.goal != waiting {
+		r.router.pausing[r.Class.Name]--
+	}
+}
+
 // Woke says that the pause is over.
 func (r *Request) Woke(nowS float64) {
-	r.router.pausing[r.Class.Name]--
+	r.endPause()
 	r.nowS = nowS
 	switch {
 	case r.goal == waiting:

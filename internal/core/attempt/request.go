@@ -4,6 +4,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -16,7 +17,7 @@ const (
 	Entering State = iota
 	Locating
 	Proposing
-	Polling
+	Consulting
 	Attaching
 	Streaming
 	Pausing
@@ -50,7 +51,7 @@ const (
 	leaving                 // an engine that never started it
 	reattaching             // to its run, after the link broke
 	recovering              // a new run of an accepted request
-	waiting                 // to ask its key's registrars again
+	waiting                 // to ask the key table again
 )
 
 // A request that only says that it was accepted cannot be refused, nor always be disproved. Honest
@@ -102,22 +103,14 @@ type Progress struct {
 	// Model is set once the client has any event, which binds the answer to it.
 	Model  *Model
 	Tokens int
-	// UnvouchedTokens more are claimed by its event id, which it may have edited. They only tell readers of its key apart.
-	UnvouchedTokens int
+	// Handle is that of its last event.
+	Handle Handle
 	// PromptTokens is an engine's count of the prompt, or 0 if this router has had none.
 	PromptTokens int
 	// Stranded is set if no new run could carry on from here.
 	Stranded bool
-	// Finished is set if it lacks only the counts that close a stream. It was sent the rest after a seal.
+	// Finished is set if it lacks only the counts that close a stream.
 	Finished bool
-}
-
-// events is 0 for a client that has nothing. Even one with no token may have the answer's id.
-func (p *Progress) events() int {
-	if p.Model == nil {
-		return 0
-	}
-	return 1 + p.Tokens + p.UnvouchedTokens
 }
 
 // Request is one client's request at one router. Its exported fields are for the shell to read.
@@ -129,11 +122,10 @@ type Request struct {
 	Gate     reach.Gate
 	Wait     reach.Wait
 	Proposal Proposal
-	Poll     *Poll
+	Op       keytable.Op
+	Attach   Attach
 	Source   Pointer
-	// Revoke asks the gate to end Source's run if it is still only a reservation.
-	Revoke bool
-	End    End
+	End      End
 
 	// ArrivedS is when the request came, and FirstS, if not 0, when its client first got any of the answer.
 	ArrivedS, FirstS float64
@@ -155,7 +147,8 @@ type Request struct {
 	refusal fleet.Refusal
 	locating
 	placing
-	claiming
+	recording
+	following
 	attaching
 	recovery
 }
@@ -164,19 +157,18 @@ type Request struct {
 func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	r.router, r.nowS, r.progress, r.Resumed = router, nowS, progress, progress.Model != nil
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
-	router.requests++
-	r.reader = Reader{ID: scramble(router.Seed) + router.requests, Try: r.Try}
 	r.Deadlines.sentS = nowS - r.WaitedS - r.UnreadS - router.Reach.SiteS(r.queue())/2
-	if progress.Stranded {
-		r.patienceS = lastLookS
-	}
 	switch {
 	case router.Stopping:
 		r.refuseWith(End{
 			Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: "this router is stopping: use another", RetryAfterS: r.retryAfterS() / 10,
 		})
-	case r.Resumed || r.Repeated:
-		r.lookUp(finding, max(claimS, r.patienceS))
+	case r.Key.Private() && r.Resumed:
+		r.resume()
+	case r.Key.Shared() && (r.Resumed || r.Repeated):
+		r.lookUp(finding)
+	case r.Key.Shared() && router.table.trouble != "": // a reservation would keep room from others while the request waited in vain
+		r.lookUp(finding)
 	default:
 		r.admit()
 	}
@@ -229,30 +221,29 @@ func (r *Request) noRoom(refusal fleet.Refusal) {
 	switch {
 	case r.refusable && refusal == fleet.RefusedDown, r.goal == leaving && r.overloads > 0:
 		r.State = Withdrawing
-	case r.goal == recovering && r.Keyed() && !r.router.isolated():
-		r.lookUp(recovering, claimS) // another router may have started a run meanwhile
+	case r.goal == recovering && r.recorded() && !r.router.isolated() && r.nowS > r.consultedS+renewEveryS:
+		r.lookUp(recovering) // another request may have moved the answer meanwhile
 	case r.goal == recovering:
 		r.pause()
 	case r.Accepted():
 		r.admit()
-	case !r.Keyed() || r.Resumed || r.Repeated:
+	case r.recorded() && !r.Resumed && !r.Repeated: // a repeat looks like any request until its key is looked up, and must not be refused
+		r.lookUp(checking)
+	default:
 		r.refuse()
-	case r.router.isolated():
-		r.lookUp(checking, claimS)
-	default: // a repeat looks like any request until its key is looked up, and must not be refused
-		r.lookUp(checking, lastLookS)
 	}
 }
 
-// noRun goes on from a look-up that has found no run to serve the client.
+// noRun goes on from a search for an earlier run that has found none to serve the client.
 func (r *Request) noRun() {
+	if r.progress.Finished { // any gate can close the stream, with no work
+		r.raise(committed)
+	}
 	switch {
 	case r.goal == recovering:
 		r.pause()
 	case r.goal == checking && !r.Accepted():
 		r.refuse()
-	case !r.proven:
-		r.awaitProof()
 	default:
 		r.admit()
 	}

@@ -1,9 +1,7 @@
 package attempt
 
 import (
-	"maps"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -67,8 +65,8 @@ type Settings struct {
 // Router is what one router's requests share.
 type Router struct {
 	Settings
-	Reach      *reach.Reach
-	Registrars Registrars
+	Reach *reach.Reach
+	Gates Gates
 	// Stopping makes it refuse every request.
 	Stopping bool
 	// Tally counts requests since the last Report.
@@ -83,15 +81,10 @@ type Router struct {
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
 	// pausing counts the accepted requests that wait for room, by class.
-	pausing  map[string]int
-	census   census
-	tenure   tenure
-	passport passport
-	// witnessed has the seals that this router's own requests have made.
-	witnessed Generations[witnessed]
-	// unprovenS is when a key was last refused for want of proof, or 0.
-	unprovenS float64
-	requests  uint64
+	pausing map[string]int
+	table   tableHealth
+	// isolatedS is when the router was last seen to be cut off from most gates.
+	isolatedS float64
 }
 
 // NewRouter returns a router that knows no gate yet.
@@ -99,8 +92,7 @@ func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
 	rt := &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
-		random: random, pausing: map[string]int{}, passport: newPassport(settings.Seed),
-		census: census{lists: map[reach.Gate]keyList{}, starts: map[reach.Gate]start{}, words: map[reach.Gate]word{}},
+		random: random, pausing: map[string]int{},
 	}
 	rt.Reach.Vouched = rt.vouched
 	return rt
@@ -108,44 +100,19 @@ func NewRouter(settings Settings) *Router {
 
 // vouched reports whether the last plan has a gate at work. With none, nothing is vouched for.
 func (rt *Router) vouched(gate reach.Gate) bool {
-	slot, listed := rt.Registrars.slots[gate]
+	slot, listed := rt.Gates.slots[gate]
 	role := rt.held.Role(rt.held.MadeAtS, rt.numbering, slot)
 	return listed && rt.held.Plan != nil && role != plan.Out && role != plan.Barred
-}
-
-// GateOf says how to reach a member of the roster.
-func GateOf(member *plan.Member) reach.Gate {
-	return reach.Gate{Name: member.Name, HostPort: member.Address}
 }
 
 // SetRoster replaces the gates.
 func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
-	gatesBefore := rt.Registrars.gates
-	rt.Registrars = newRegistrars(&roster)
-	rt.hadGates = rt.hadGates || len(rt.Registrars.gates) > 0
+	rt.Gates = newGates(&roster)
+	rt.hadGates = rt.hadGates || len(rt.Gates.all) > 0
 	rt.contexts = newContexts(&roster)
 	rt.numbering = roster.Numbering
-	rt.Reach.SetGates(rt.Registrars.gates)
-	before := rt.tenure.membership
-	rt.tenure.setRoster(&roster)
-	rt.Registrars.arbiters = arbitersOf(&roster, len(rt.Registrars.gates), len(rt.tenure.all.gates))
-	if !slices.Equal(gatesBefore, rt.Registrars.gates) {
-		rt.findSuccessors()
-	}
-	// A gate that knew of no later roster than the last knew of none later than this one.
-	follows := rt.tenure.membership.Numbering == before.Numbering && roster.Revision >= before.Revision
-	maps.DeleteFunc(rt.census.words, func(gate reach.Gate, _ word) bool { return !follows || !rt.Reach.Lists(gate) })
-	gone := func(gate reach.Gate) bool {
-		_, left := rt.tenure.left[gate]
-		return !rt.votes(gate) && !left
-	}
-	maps.DeleteFunc(rt.census.lists, func(gate reach.Gate, _ keyList) bool { return gone(gate) })
-	maps.DeleteFunc(rt.census.starts, func(gate reach.Gate, _ start) bool { return gone(gate) })
-}
-
-func (rt *Router) votes(gate reach.Gate) bool {
-	return rt.Reach.Lists(gate) || slices.Contains(rt.Registrars.arbiters, gate)
+	rt.Reach.SetGates(rt.Gates.all)
 }
 
 // Report returns the tally, and starts a new one.
@@ -176,9 +143,11 @@ func (rt *Router) PingWait(gate reach.Gate) reach.Wait {
 
 // Ponged takes the reply to a ping.
 func (rt *Router) Ponged(nowS float64, gate reach.Gate, roundTripS float64) {
+	if rt.isolated() {
+		rt.isolatedS = nowS
+	}
 	if rt.Reach.Ponged(gate, roundTripS) {
 		rt.Placer.Trust(gate.Name)
-		rt.census.suspect(gate)
 	}
 	if rt.Reach.KeepsLagging(gate) {
 		rt.Placer.Suspect(nowS, gate.Name)

@@ -50,8 +50,6 @@ const (
 type Gate struct {
 	Name     string
 	HostPort string
-	// Arbiter is set for a controller that is asked as a registrar. Reach keeps nothing of those.
-	Arbiter bool `cbor:",omitempty"`
 }
 
 // Symptom is how a gate was found to be down.

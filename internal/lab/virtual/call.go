@@ -19,6 +19,8 @@ type call struct {
 	core *attempt.Router
 	// reservation is the open stream of a proposal, and source the one that is being relayed.
 	reservation, source *reservation
+	// ending is a whole run whose last token waits for the key table.
+	ending *reservation
 	// unsent is set while the commit has not reached its gate, blocked while tokens cannot reach the client, and flowing once any have.
 	unsent, blocked, flowing bool
 	need                     attempt.Need
@@ -45,7 +47,7 @@ func (c *call) begin() {
 		c.Tenant.ID, c.Tenant.Rank = uint32(xxhash.Sum64String(a.Key))|1, r.world.options.Ranks[a.Key]
 	}
 	c.describeText()
-	c.Key = r.key()
+	c.Key, c.Try = r.key(), attempt.Try{Call: 1, Number: uint32(len(r.Retries) + 1)}
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
 		c.Placer = informedPlacer{c.router.placer, informed, *a}
 	}
@@ -61,6 +63,9 @@ func (c *call) act() {
 		c.reservation = nil
 	}
 	c.sendEntry()
+	if c.State != attempt.Streaming && !c.Finishing() {
+		c.ending = nil
+	}
 	switch c.State {
 	case attempt.Locating:
 		c.locate()
@@ -69,8 +74,8 @@ func (c *call) act() {
 		c.act()
 	case attempt.Proposing:
 		c.propose()
-	case attempt.Polling:
-		c.poll()
+	case attempt.Consulting:
+		c.consult()
 	case attempt.Attaching:
 		c.attach()
 	case attempt.Streaming:
@@ -89,7 +94,9 @@ func (c *call) act() {
 		c.Withdrawn(w.nowS, true)
 		c.act()
 	case attempt.Ended:
-		c.sendFarewell()
+		if farewell, due := c.Farewell(); due {
+			c.router.tellTable(farewell)
+		}
 		c.client.answered(c.End)
 	}
 }
@@ -122,42 +129,11 @@ func (c *call) propose() {
 	})
 }
 
-// poll takes no time while nothing is broken, which saves every request an appointment.
-func (c *call) poll() {
-	w, p := c.client.world, c.Poll
-	if len(w.faults) > 0 || len(c.router.troubled) > 0 {
-		c.pollEach(p)
-		return
-	}
-	for at, registrar := range p.Registrars {
-		p.Hear(at, c.client.voteAt(w.byName[registrar.Name], &p.Claim))
-	}
-	c.Polled(w.nowS)
-	c.act()
-}
-
-func (c *call) pollEach(p *attempt.Poll) {
-	for at, registrar := range p.Registrars {
-		var vote *attempt.Claimed
-		c.router.ask(registrar, p.Waits[at], func(m *machine) { vote = c.client.voteAt(m, &p.Claim) }, func(ok bool, _ reach.Symptom) {
-			if !ok {
-				vote = nil
-			}
-			if c.State == attempt.Polling && c.Poll == p && p.Hear(at, vote) {
-				c.Polled(c.client.world.nowS)
-				c.act()
-			}
-		})
-	}
-}
-
 func (c *call) attach() {
-	r, revoke, gaveUp, fate := c.client, c.Revoke, false, attempt.Untried
-	wanted := r.reservations[c.Source.Run]
+	r, gaveUp := c.client, false
+	wanted := r.run(c.Source.Run)
+	var fate attempt.Fate
 	c.router.ask(c.Gate, c.Wait, func(*machine) {
-		if revoke && !gaveUp {
-			wanted.revoke()
-		}
 		if !gaveUp {
 			fate = wanted.attach()
 		}
@@ -172,15 +148,22 @@ func (c *call) attach() {
 		case !ok:
 			c.Unanswered(r.world.nowS, found)
 		default:
-			c.Attached(r.world.nowS, fate)
+			c.Attached(r.world.nowS, attempt.Attached{Fate: fate, Model: wanted.model})
 		}
 		c.act()
 	})
 }
 
 func (c *call) stream() {
+	if c.ending != nil {
+		c.sendEnd()
+		return
+	}
 	r := c.client
-	source := r.reservations[c.Source.Run]
+	source := r.run(c.Source.Run)
+	if source.endHeld = c.MustFinish(true); source.endHeld {
+		c.keepRecord(source)
+	}
 	c.source, c.reservation, c.need = source, nil, c.Need()
 	c.router.advise() // in the response's headers
 	c.unsent, c.blocked, c.flowing = c.Reserved(), true, false
@@ -216,6 +199,8 @@ func (c *call) review() {
 		if r.world.passes(&m.node, &c.router.node) {
 			c.fail(fleet.CauseLinkBroken, false)
 		}
+	case heard && ended && cause == "" && c.source.endHeld:
+		c.finish()
 	case heard && ended:
 		c.fail(cause, unstarted)
 	}

@@ -3,7 +3,6 @@ package virtual
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -169,7 +168,7 @@ func (w *world) forget(n scenario.Node, diskToo bool) {
 		w.startRouter(w.routers[n.Index])
 	case scenario.Machine:
 		m := w.machines[n.Index]
-		m.startedS, m.registrar = w.nowS, attempt.NewRegistrar(w.nowS)
+		m.startedS = w.nowS
 		m.forget()
 		m.contexts = prefix.Directory{}
 		for _, in := range m.instances {

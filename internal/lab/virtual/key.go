@@ -2,47 +2,108 @@ package virtual
 
 import (
 	"encoding/binary"
-	"slices"
+	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
 )
 
-// key is private, as those are that package resume makes.
+const (
+	// tableWriteS is what a healthy key table takes to batch an entry and sync it on most of its members.
+	tableWriteS = 0.002
+	// tableRetryS is how often a router looks for the table's leader while it has none.
+	tableRetryS = 0.05
+)
+
+// key is private, as those are that package resume makes, but for Options.CallersKeyShare of the requests.
 func (r *request) key() (key attempt.Key) {
-	binary.BigEndian.PutUint64(key[:], r.ID)
-	return key.WithPrivate(true)
+	binary.BigEndian.PutUint64(key[:], r.ID+1)
+	_, spread := math.Modf(float64(r.ID) * math.Phi)
+	return key.WithPrivate(spread >= r.world.options.CallersKeyShare)
 }
 
-// voteAt is a gate's reply to a claim.
-func (r *request) voteAt(m *machine, claim *attempt.Claim) *attempt.Claimed {
-	at := slices.IndexFunc(r.memos, func(kept keptMemo) bool { return kept.registrar == m })
-	if at < 0 {
-		at, r.memos = len(r.memos), append(r.memos, keptMemo{registrar: m})
+// keyTable returns the site's table. Its group has the controllers' hosts, so it is taken to share their leader and their quorum.
+func (w *world) keyTable() *keytable.Table {
+	if w.keys == nil {
+		w.keys = keytable.New()
+		w.keys.Open()
+		w.every(w.nowS+1, 1, func() {
+			if w.tableLeader() != nil {
+				w.keys.Tick()
+			}
+		})
 	}
-	kept := &r.memos[at]
-	if kept.startedS != m.startedS {
-		*kept = keptMemo{registrar: m, startedS: m.startedS}
-	}
-	return m.registrar.Vote(r.world.nowS, &kept.Memo, claim)
+	return w.keys
 }
 
-// keptMemo is a key's memo in the process of a gate that began at startedS.
-type keptMemo struct {
-	attempt.Memo
-	registrar *machine
-	startedS  float64
+// tableLeader is nil while no write can be committed.
+func (w *world) tableLeader() *controller {
+	if leader := w.control.leader; leader != nil && w.hasQuorum(leader) {
+		return leader
+	}
+	return nil
 }
 
-// sendFarewell tells the registrars that the call has ended. Once its client has the answer, nobody will ask them again.
-func (c *call) sendFarewell() {
-	r := c.client
-	if c.End.Outcome == attempt.Completed || c.core != c.router.core {
-		return
-	}
-	claim, gates := c.Farewell(r.progress())
-	for _, gate := range gates {
-		if m := r.world.byName[gate.Name]; c.router.running() && c.router.reaches(m) {
-			r.voteAt(m, &claim)
+// askTable calls done with the table's reply, or with the Outcome Unknown at untilS. The Op may have taken effect even then.
+func (r *router) askTable(op keytable.Op, untilS float64, done func(keytable.Result)) {
+	w := r.world
+	again := func() {
+		if w.nowS+tableRetryS > untilS {
+			r.later(max(untilS-w.nowS, 0), func() { done(keytable.Result{}) })
+		} else {
+			r.later(tableRetryS, func() { r.askTable(op, untilS, done) })
 		}
 	}
+	leader := w.tableLeader()
+	if leader == nil || !w.carries(&r.node, &leader.node) {
+		again()
+		return
+	}
+	result := w.keyTable().Apply(&op)
+	replyS := w.delayS(&r.node, &leader.node) + 2*hopS + tableWriteS + w.diskWaitS(leader) + w.delayS(&leader.node, &r.node)
+	if w.nowS+replyS > untilS || !w.carries(&leader.node, &r.node) {
+		again()
+		return
+	}
+	r.later(replyS, func() { done(result) })
+}
+
+func (r *router) tellTable(op keytable.Op) { r.askTable(op, r.world.nowS, func(keytable.Result) {}) }
+
+func (c *call) consult() {
+	w := c.client.world
+	c.router.askTable(c.Op, w.nowS+c.Wait.MostS, func(result keytable.Result) {
+		if c.State == attempt.Consulting {
+			c.Consulted(w.nowS, result)
+			c.act()
+		}
+	})
+}
+
+// keepRecord renews the key's record for as long as the call relays a run.
+func (c *call) keepRecord(source *reservation) {
+	c.router.later(keytable.RenewS, func() {
+		if c.source == source && c.Key.Shared() {
+			c.router.tellTable(c.Renewal())
+			c.keepRecord(source)
+		}
+	})
+}
+
+// finish gives the client all but the last token of a whole run, and asks the table whether it may have that one.
+func (c *call) finish() {
+	c.collect()
+	c.ending = c.source
+	c.closeSource()
+	c.Finish(c.client.world.nowS, c.progress())
+	c.act()
+}
+
+// sendEnd gives it that token.
+func (c *call) sendEnd() {
+	r := c.client
+	c.ending.endHeld, r.resumedS = false, r.world.nowS
+	r.take(c.ending, hopS+c.router.queueS)
+	c.Finished()
+	c.act()
 }

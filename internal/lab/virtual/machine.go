@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
@@ -27,13 +26,9 @@ type machine struct {
 	instances         []*instance
 	packets           packets
 	contexts          prefix.Directory
-	registrar         attempt.Registrar
 	// awakeS is the gate's awake clock at clockedS.
 	awakeS, clockedS float64
 }
-
-// longAgo is the registrar of a gate that was running well before the drill began.
-var longAgo = attempt.NewRegistrar(-attempt.RememberS)
 
 // now must also be called just before a pause begins or ends. A virtual gate has all the CPU it wants, so it is never strained.
 func (m *machine) now(nowS float64) run.Now {
@@ -95,7 +90,7 @@ func (w *world) buildMachines() {
 		gates[index].Name = fmt.Sprint("machine-", index)
 		gates[index].Classes = w.classes.Names()
 		gates[index].Labels = w.scenario.Labels(index)
-		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name, registrar: longAgo})
+		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name})
 	}
 	for _, pool := range larkspur.Pools {
 		for index := range f.Instances(pool) {

@@ -35,18 +35,19 @@ type request struct {
 	sent bool
 	// model gave the first token.
 	model *attempt.Model
+	// lastRun gave the last.
+	lastRun *reservation
 	// resumedS is when tokens last began to flow again; any made earlier arrive then.
 	resumedS float64
 
-	// What gates keep of the request is kept with it: its runs by their IDs, and its key's memo at each registrar.
+	// reservations has its runs, whose IDs count from 1. What gates keep of the request is kept with it.
 	reservations []*reservation
-	memos        []keptMemo
 }
 
 func (w *world) send(a traffic.Arrival) {
 	r := reuse(&w.spareRequests)
 	*r = request{
-		Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, reservations: r.reservations[:0], memos: r.memos[:0],
+		Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, reservations: r.reservations[:0],
 	}
 	r.search = failover.Search{Routers: len(w.routers), NoticeS: failover.NoticeS, PatienceS: failover.PatienceS, Works: true}
 	if w.options.Blocks != nil {
@@ -190,8 +191,14 @@ func (r *request) failOver(from *router, miss failover.Miss) {
 	}
 }
 
+func (r *request) run(id attempt.RunID) *reservation { return r.reservations[id-1] }
+
 func (r *request) progress() attempt.Progress {
-	return attempt.Progress{Model: r.model, Tokens: r.Tokens}
+	progress := attempt.Progress{Model: r.model, Tokens: r.Tokens}
+	if last := r.lastRun; last != nil {
+		progress.Handle = attempt.NewHandle(last.machine().name, last.id)
+	}
+	return progress
 }
 
 // take notes when the client got each token that is new on a stream, and reports whether there were any.
@@ -211,6 +218,7 @@ func (r *request) take(from *reservation, pathS float64) bool {
 		r.Restart()
 	}
 	from.relay(pathS)
+	r.lastRun = from
 	r.search.Progressed()
 	return true
 }

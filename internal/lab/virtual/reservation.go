@@ -15,6 +15,8 @@ import (
 // reservation carries out a gate's run, as package run decides it, on a simulated engine.
 type reservation struct {
 	state    run.Run
+	id       attempt.RunID
+	model    attempt.Model
 	instance *instance
 	request  *request
 	// account is that of the gate's process which gave the reservation.
@@ -27,6 +29,8 @@ type reservation struct {
 	prefixTokens, relayed, shownTokens int
 	// restarts is set until the client has been told that reasoning starts again.
 	restarts, committed bool
+	// endHeld is set while its last token must wait for the key table.
+	endHeld bool
 }
 
 func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservation, attempt.Reply) {
@@ -37,7 +41,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 		ticket, refusal, load = in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	}
 	reply := attempt.Reply{
-		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: attempt.RunID(len(r.reservations)),
+		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: attempt.RunID(len(r.reservations) + 1),
 		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
 	}
 	if ticket == nil {
@@ -46,7 +50,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 		return nil, reply
 	}
 	res := reuse(&in.world.spareReservations)
-	*res = reservation{instance: in, request: r, account: in.account, reservedS: now.S}
+	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
 	res.state.Owner = res
 	in.state.Reserve(now, &res.state, ticket, &proposal.Proposal, proposal.Key != attempt.Key{})
 	r.reservations = append(r.reservations, res)
@@ -265,7 +269,7 @@ func (res *reservation) leave(step record.EngineStep) tally {
 
 // sent counts the tokens that the gate has for its reader.
 func (res *reservation) sent() int {
-	if res.state.State() == run.Ended && res.state.Cause() == "" {
+	if res.state.State() == run.Ended && res.state.Cause() == "" && !res.endHeld {
 		return res.work.OutputTokens
 	}
 	return min(res.work.Tokens(), res.shownTokens, max(res.work.OutputTokens-1, 0))

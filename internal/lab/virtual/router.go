@@ -32,7 +32,7 @@ func (w *world) startRouter(r *router) {
 	r.core = attempt.NewRouter(attempt.Settings{Placer: r.placer, Senses: r, Seed: w.random.Uint64()})
 	r.core.SetRoster(w.roster)
 	if r.index > 0 { // they are the same on every router, and one copy stays in the processor's cache
-		r.core.Registrars = w.routers[0].core.Registrars
+		r.core.Gates = w.routers[0].core.Gates
 	}
 	r.accepted = r.core.SetPlan
 }

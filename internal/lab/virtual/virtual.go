@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -47,6 +48,8 @@ type Options struct {
 	Blocks func(traffic.Arrival) (names []uint64, blockTokens int)
 	// Ranks, if set, says how many priorities stand above each API key's.
 	Ranks map[string]uint8
+	// CallersKeyShare of the requests have a key that their caller chose, and so use the key table. The others have a private key.
+	CallersKeyShare float64
 	// StopAtEnd leaves unfinished the answers that outlast the scenario, which saves a short drill of long answers an eighth of its CPU.
 	// It suits a drill of power alone, since those answers are judged only up to then. See journal/bidding.md.
 	StopAtEnd bool
@@ -136,6 +139,8 @@ type world struct {
 	byPool    [larkspur.PoolCount][]*instance
 	control   control
 	operator  operator
+	// keys is nil until a request uses the table.
+	keys *keytable.Table
 	// distantRouters counts those that clients think so.
 	distantRouters int
 	// live holds the requests that have not ended, in no order.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
-	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // An ended answer with a key is kept for attempt.KeepS, or until newer ones fill maxKeptBytes or a quarter of the gate's memory.
@@ -23,54 +23,49 @@ const (
 type answers struct {
 	mu                    sync.Mutex
 	byID                  map[attempt.RunID]*run
-	latest                map[attempt.Key]*run
-	kept                  map[gatelink.Tenant]*keptRuns
+	kept                  map[uint32]*keptRuns
 	keptBytes, limitBytes int
 	// closed is set once a gate that stops, or has left the roster, has begun to pass its answers on.
 	closed bool
 	// This process numbers its runs from firstID, which is random. made counts them.
 	firstID attempt.RunID
 	made    atomic.Uint64
+	// startedS is when this process began.
+	startedS float64
 }
 
-// begunRun describes a run that has been committed. whole is set once it has the whole answer. The mutex of answers guards it.
-type begunRun struct {
-	pointer attempt.Pointer
-	whole   bool
+// keeping is how a run that has ended is kept. The mutex of answers guards it.
+type keeping struct {
+	untilS float64
+	bytes  int
+	// copies counts the times that a stopping gate has passed the answer on.
+	copies uint8
 }
 
-// finishedRun is a whole answer that is kept.
+// finishedRun is a whole answer that is to be passed on.
 type finishedRun struct {
-	run     *run
-	pointer attempt.Pointer
-	untilS  float64
-	bytes   int
+	keeping
+	run *run
 }
 
-// keptRuns are one tenant's, oldest first.
+// keptRuns are one tenant's, in the order in which they expire.
 type keptRuns struct {
-	runs  []keptRun
+	runs  []*run
 	bytes int
 }
 
-type keptRun struct {
-	id     attempt.RunID
-	untilS float64
-	bytes  int
-}
-
-func newAnswers() *answers {
+func newAnswers(nowS float64) *answers {
 	return &answers{
-		byID: map[attempt.RunID]*run{}, latest: map[attempt.Key]*run{}, kept: map[gatelink.Tenant]*keptRuns{},
-		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()),
+		byID: map[attempt.RunID]*run{}, kept: map[uint32]*keptRuns{},
+		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()), startedS: nowS,
 	}
 }
 
 func (a *answers) newID() attempt.RunID { return a.firstID + attempt.RunID(a.made.Add(1)) }
 
-// fateOfUnknown tells a run that this process has dropped from one that an earlier process took with it.
-func (a *answers) fateOfUnknown(id attempt.RunID) attempt.Fate {
-	if uint64(id-a.firstID) <= a.made.Load() {
+// fateOfUnknown tells a run that this process has dropped from one that an earlier process may have taken with it.
+func (a *answers) fateOfUnknown(nowS float64, id attempt.RunID) attempt.Fate {
+	if uint64(id-a.firstID) <= a.made.Load() || nowS > a.startedS+attempt.KeepS {
 		return attempt.Void
 	}
 	return attempt.Lost
@@ -82,91 +77,50 @@ func (a *answers) add(r *run) {
 	a.byID[r.id] = r
 }
 
-// begin makes a committed run its key's latest.
-func (a *answers) begin(r *run, turn int) {
+// prolong keeps an answer for attempt.KeepS after a reader has left, since its key's record may last from then.
+func (a *answers) prolong(nowS float64, r *run) {
+	const leastS = 1.0 // most readers leave as the run ends, and should cost no search
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.latest[r.key], r.record = r, &begunRun{pointer: attempt.Pointer{Run: r.id, Model: r.model, Digest: r.digest, Turn: turn}}
-}
-
-// RunOf implements registrar.Runs.
-func (a *answers) RunOf(key attempt.Key, sought attempt.RunID) *attempt.Pointer {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if r := a.byID[sought]; r != nil && r.key == key && r.record != nil {
-		return new(r.record.pointer)
-	}
-	if r, found := a.latest[key]; found {
-		return new(r.record.pointer)
-	}
-	return nil
-}
-
-// Keys implements registrar.Runs.
-func (a *answers) Keys() (finished, running []attempt.Mark) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for key, r := range a.latest {
-		switch {
-		case key.Private():
-		case r.record.whole:
-			finished = append(finished, key.Mark())
-		default:
-			running = append(running, key.Mark())
-		}
-	}
-	return finished, running
-}
-
-// Prolong implements registrar.Runs.
-func (a *answers) Prolong(key attempt.Key, id attempt.RunID, untilS float64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	r, own := a.byID[id], a.kept[gatelink.TenantOf(key)]
-	if r == nil || r.key != key || own == nil {
+	own := a.kept[r.key.Tenant()]
+	if own == nil || nowS+attempt.KeepS < r.kept.untilS+leastS {
 		return
 	}
-	for at, kept := range slices.Backward(own.runs) {
-		if kept.id == id {
-			if kept.untilS < untilS {
-				own.runs = slices.Delete(own.runs, at, at+1)
-				kept.untilS = untilS
-				own.insert(kept)
-			}
-			return
-		}
+	if at := slices.Index(own.runs, r); at >= 0 {
+		own.runs, r.kept.untilS = slices.Delete(own.runs, at, at+1), nowS+attempt.KeepS
+		own.insert(r)
 	}
 }
 
-func (k *keptRuns) insert(entry keptRun) {
+func (k *keptRuns) insert(r *run) {
 	at := len(k.runs)
-	for at > 0 && k.runs[at-1].untilS > entry.untilS { // an inherited answer is older than the latest
+	for at > 0 && k.runs[at-1].kept.untilS > r.kept.untilS { // an inherited answer is older than the latest
 		at--
 	}
-	k.runs = slices.Insert(k.runs, at, entry)
+	k.runs = slices.Insert(k.runs, at, r)
 }
 
-// close refuses other gates' answers, and returns the whole ones that are not private. Any of a key's may be the sealed one.
+// close refuses other gates' answers, and returns the whole ones of callers' keys. Any of a key's runs may be the one in its record.
 func (a *answers) close() (finished []finishedRun) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.closed = true
 	for _, own := range a.kept {
-		for _, kept := range own.runs {
-			if r := a.byID[kept.id]; r != nil && !r.key.Private() && r.record != nil && r.record.whole {
-				finished = append(finished, finishedRun{r, r.record.pointer, kept.untilS, kept.bytes})
+		for _, r := range own.runs {
+			if r.key.Shared() && r.failure == nil { // which no longer changes
+				finished = append(finished, finishedRun{r.kept, r})
 			}
 		}
 	}
 	return finished
 }
 
-// shared returns the runs and reservations whose keys are not private.
+// shared returns the runs and reservations of callers' keys.
 func (a *answers) shared() (runs []*run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, r := range a.byID {
-		if !r.key.Private() {
+		if r.key.Shared() {
 			runs = append(runs, r)
 		}
 	}
@@ -180,20 +134,17 @@ func (a *answers) reopen() {
 }
 
 // inherit keeps another gate's whole answer until untilS, and reports whether it is kept.
-func (a *answers) inherit(r *run, pointer attempt.Pointer, untilS float64) bool {
+func (a *answers) inherit(r *run, copies uint8, untilS float64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch known := a.byID[r.id]; {
 	case a.closed:
 		return false
 	case known == nil:
-		a.byID[r.id], r.record = r, &begunRun{pointer: pointer, whole: true}
-		if latest := a.latest[r.key]; latest == nil || !latest.record.whole || latest.record.pointer.Turn <= pointer.Turn {
-			a.latest[r.key] = r
-		}
+		a.byID[r.id], r.kept.copies = r, copies
 		a.keepUntil(r, untilS)
-	case known.record != nil: // it has come back, and registrars heed only a move that is later than those they know
-		known.record.pointer.Moves = max(known.record.pointer.Moves, pointer.Moves)
+	default: // it has come back, and the table heeds only a later copy than those that it knows
+		known.kept.copies = max(known.kept.copies, copies)
 	}
 	return a.byID[r.id] != nil
 }
@@ -218,26 +169,23 @@ func (a *answers) find(id attempt.RunID, key attempt.Key) *run {
 func (a *answers) keep(nowS float64, r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if r.record != nil {
-		r.record.whole = r.failure == nil
-	}
 	a.keepUntil(r, nowS+attempt.KeepS)
 }
 
 func (a *answers) keepUntil(r *run, untilS float64) {
-	entry := keptRun{id: r.id, untilS: untilS, bytes: runBytes + r.keptBytes}
-	if entry.bytes > a.limitBytes { // it would push out all of its tenant's others, and then itself
-		a.drop(r.id)
+	r.kept.untilS, r.kept.bytes = untilS, runBytes+r.keptBytes
+	if r.kept.bytes > a.limitBytes { // it would push out all of its tenant's others, and then itself
+		delete(a.byID, r.id)
 		return
 	}
-	tenant := gatelink.TenantOf(r.key)
+	tenant := r.key.Tenant()
 	if a.kept[tenant] == nil {
 		a.kept[tenant] = &keptRuns{}
 	}
 	own := a.kept[tenant]
-	own.insert(entry)
-	own.bytes += entry.bytes
-	a.keptBytes += entry.bytes
+	own.insert(r)
+	own.bytes += r.kept.bytes
+	a.keptBytes += r.kept.bytes
 	a.trim(a.limitBytes)
 }
 
@@ -260,24 +208,18 @@ func (a *answers) trim(limitBytes int) {
 	}
 }
 
-func (a *answers) drop(id attempt.RunID) {
-	if r := a.byID[id]; r != nil && a.latest[r.key] == r {
-		delete(a.latest, r.key)
-	}
-	delete(a.byID, id)
-}
-
 func (a *answers) dropOldest(from *keptRuns) {
 	oldest := from.runs[0]
-	a.drop(oldest.id)
-	from.runs, from.bytes, a.keptBytes = from.runs[1:], from.bytes-oldest.bytes, a.keptBytes-oldest.bytes
+	delete(a.byID, oldest.id)
+	from.runs[0] = nil
+	from.runs, from.bytes, a.keptBytes = from.runs[1:], from.bytes-oldest.kept.bytes, a.keptBytes-oldest.kept.bytes
 }
 
 func (a *answers) expire(nowS float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for tenant, own := range a.kept {
-		for len(own.runs) > 0 && own.runs[0].untilS < nowS {
+		for len(own.runs) > 0 && own.runs[0].kept.untilS < nowS {
 			a.dropOldest(own)
 		}
 		if len(own.runs) == 0 {
@@ -290,4 +232,12 @@ func (a *answers) bytes() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.keptBytes
+}
+
+// handle is set only for a private key. The table says where the run of a caller's key is.
+func (r *run) handle() (handle chat.Handle) {
+	if r.key.Private() {
+		handle = chat.Handle(attempt.NewHandle(r.in.gate.Identity.Name, r.id))
+	}
+	return handle
 }

@@ -29,7 +29,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
-	"github.com/ebbgate/ebbgate/internal/serve/registrar"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
@@ -45,8 +44,6 @@ type Options struct {
 	Classes fleet.Classes
 	// EngineKey, if set, is the API key that the engines want.
 	EngineKey string
-	// DataDir, if set, is where the gate keeps what it knows of idempotency keys, for its next process.
-	DataDir string
 	// Enrolled is set if the gate joined with a token, and so leaves the roster when it stops.
 	Enrolled bool
 	// Observed, if set, makes the gate take no work. It gets a row for each request that others send to the engines.
@@ -86,13 +83,10 @@ type Gate struct {
 	instances []*instance
 	answers   *answers
 	memory    memory
-	registrar *registrar.Registrar
-	// registering is set once registrar is.
-	registering atomic.Bool
-	contexts    contexts
-	leases      leases
-	sweepers    sweepers
-	metrics     *metrics
+	contexts  contexts
+	leases    leases
+	sweepers  sweepers
+	metrics   *metrics
 
 	// life ends when the gate has stopped serving. Runs and checks end with it.
 	life     context.Context //nolint:containedctx // they outlive the calls that start them
@@ -100,10 +94,9 @@ type Gate struct {
 	stopped  atomic.Bool
 	// keeps is set from when it joins the roster until it has passed on its answers.
 	keeps atomic.Bool
-	// estate is set while the gate passes on what it knows of idempotency keys.
-	estate atomic.Pointer[estate]
-	// will is set once a stopping one has done so.
-	will atomic.Pointer[plan.Will]
+	// estate is set while it passes them on, and handedOver once a stopping gate has.
+	estate     atomic.Pointer[estate]
+	handedOver atomic.Bool
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
 	// declaring keeps an older declaration from being sent after a newer one.
@@ -113,7 +106,7 @@ type Gate struct {
 
 // New returns a gate that has asked each engine once what it serves and how busy it is. None takes work until Serve has tested it.
 func New(ctx context.Context, options Options) (*Gate, error) {
-	g := &Gate{Options: options, answers: newAnswers(), memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
+	g := &Gate{Options: options, answers: newAnswers(options.Clock.NowS()), memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
 	g.classes.Store(&options.Classes)
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)
@@ -186,13 +179,8 @@ func (g *Gate) About(about report.About) report.About {
 		about.Answers = g.active()
 	}
 	// With none it would leave the roster, and routers would take it that it had passed on what it keeps.
-	if will := g.will.Load(); will != nil {
-		about.Unpassed, about.Heirs = will.Unpassed, will.Heirs
-	} else if about.Stopping {
-		about.Answers, about.Unpassed = max(about.Answers, 1), plan.AnyUnpassed
-	}
-	if g.registering.Load() {
-		about = g.registrar.About(about)
+	if about.Stopping && !g.handedOver.Load() {
+		about.Answers = max(about.Answers, 1)
 	}
 	about.Observing = g.Observed != nil
 	return about
@@ -225,11 +213,6 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	g.declaring.Unlock()
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g.life = life
-	g.registrar = registrar.Open(registrar.Options{
-		Dir: g.DataDir, Address: g.Advertise, Boot: controllers.View().Boot, Identity: g.Identity, Clock: g.Clock, Log: g.Log,
-	})
-	defer g.registrar.Close()
-	g.registering.Store(true)
 	controllers.ReportNow()
 	var running sync.WaitGroup
 	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle, Noted: controllers.Hear}
@@ -243,12 +226,9 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 		}
 	}
 	g.serveUntil(ctx, server.Neighbours)
-	if g.Enrolled {
-		g.registrar.Leave()
-	}
 	g.drain(life)
-	will := g.handOver(life, server.Neighbours)
-	g.declareWill(will, controllers.View().Held)
+	g.handOver(life, server.Neighbours)
+	g.handedOver.Store(true)
 	idle := g.active() == 0
 	if idle { // it goes on telling routers that it is leaving, so that they wait for the new roster
 		g.stopped.Store(true)
@@ -274,10 +254,8 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	switch message := first.(type) {
 	case *attempt.Proposal:
 		g.serveProposal(stream, message)
-	case *gatelink.Attach:
+	case *attempt.Attach:
 		g.serveAttach(stream, message)
-	case *attempt.Claim:
-		g.registrar.Serve(stream, message, g.answers)
 	case *gatelink.Collect:
 		g.serveCollect(stream)
 	case *gatelink.Bequest:
@@ -325,13 +303,13 @@ func (g *Gate) seated() bool {
 	return g.feed != nil && g.feed.View().Seat != plan.Seat{}
 }
 
-// takeLeave sends a gate's last word. An enrolled one repeats it until it is off the roster, since the leader that heard it may have gone.
+// takeLeave sends a gate's last word. While controllers plan, it repeats that until it is off the roster, since the leader that heard it may have gone.
 func (g *Gate) takeLeave(ctx context.Context) {
 	const patienceS = 5.0 // outlasts an election
 	for endS := g.Clock.NowS() + patienceS; g.Clock.NowS() < endS; {
 		g.feed.ReportNow()
 		g.Clock.Sleep(ctx, plan.PeriodS)
-		if !g.Enrolled || !g.seated() {
+		if !g.seated() || !g.Enrolled && g.feed.View().Held.Stale(g.Clock.NowS()) {
 			return
 		}
 	}

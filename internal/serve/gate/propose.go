@@ -46,19 +46,20 @@ func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
 }
 
 // serveAttach sends the rest of an answer that another stream started.
-func (g *Gate) serveAttach(stream *gatelink.Stream, attach *gatelink.Attach) {
-	g.answers.expire(g.Clock.NowS()) // or one whose seal has just lapsed would be sealed anew
+func (g *Gate) serveAttach(stream *gatelink.Stream, attach *attempt.Attach) {
 	var joined *reader
-	fate := g.answers.fateOfUnknown(attach.Run)
+	reply := attempt.Attached{Fate: g.answers.fateOfUnknown(g.Clock.NowS(), attach.Run)}
 	r := g.answers.find(attach.Run, attach.Key)
 	from, err := chat.ParseProgress(attach.Mark, "")
-	if r != nil && err == nil {
-		if attach.Revoke {
-			r.revoke()
-		}
-		joined, fate = r.attach(stream, from)
+	switch {
+	case r == nil || err != nil:
+	case attach.Digest != 0 && attach.Digest != r.digest: // a router of 0.5.0 sends none, and has compared them itself
+		reply.Fate = attempt.OtherBody
+	default:
+		joined, reply.Fate = r.attach(stream, attach, from)
+		reply.Model = r.model
 	}
-	_ = stream.Send(&gatelink.Attached{Fate: fate}) // follow notices a dead stream
+	_ = stream.Send(&reply) // follow notices a dead stream
 	if joined != nil {
 		g.metrics.attaches.Inc()
 		go r.send(joined)
@@ -73,4 +74,7 @@ func (g *Gate) follow(r *run, rd *reader) {
 	defer g.readers.Add(-1)
 	rd.stream.Wait()
 	r.detach(rd)
+	if r.key.Shared() {
+		g.answers.prolong(g.Clock.NowS(), r)
+	}
 }

@@ -65,19 +65,25 @@ func (r *run) addReader(stream *gatelink.Stream, from chat.Progress) *reader {
 }
 
 // attach adds a reader whose client is at from, for the caller to send to. It returns nil if this run cannot give that client the rest.
-func (r *run) attach(stream *gatelink.Stream, from chat.Progress) (*reader, attempt.Fate) {
+func (r *run) attach(stream *gatelink.Stream, asked *attempt.Attach, from chat.Progress) (*reader, attempt.Fate) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.answer == nil && r.ended {
 		return nil, attempt.Void
 	}
+	whole, unread := r.ended && r.failure == nil, false
+	r.in.update(func(now core.Now) { unread = r.state.Unread(now, asked.GraceS) })
+	if asked.Yields && !whole && !unread {
+		return nil, attempt.Held
+	}
 	rd := r.addReader(stream, from)
 	rd.behind, rd.busy = true, true
 	if r.answer != nil && !r.catchUp(rd) {
 		r.readers = r.readers[:len(r.readers)-1]
-		if len(r.readers) == 0 {
-			r.end(fleet.CauseAbandoned)
+		if !whole && len(r.readers) > 0 {
+			return nil, attempt.Held
 		}
+		r.end(fleet.CauseAbandoned)
 		return nil, attempt.Diverged
 	}
 	if len(rd.pending.Bytes)+len(rd.pending.Text) > 2*smallBytes { // It is made again when there is room for it.

@@ -17,8 +17,7 @@ import (
 
 // run carries one run's bytes from its engine to its readers. Its state machine decides when and why it ends.
 type run struct {
-	// record is nil until it is committed.
-	record *begunRun
+	kept keeping
 
 	id      attempt.RunID
 	key     attempt.Key
@@ -95,9 +94,6 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	var ctx context.Context
 	ctx, r.stopEngine = context.WithCancel(r.in.gate.life)
 	r.answer, r.keptBytes = answer, len(commit.Body)+len(commit.Text)
-	if r.keyed() {
-		r.in.gate.answers.begin(r, commit.Turn)
-	}
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
 	call.MaxReplyBytes = r.in.gate.memory.maxReplyBytes
 	go r.work(ctx, call)
@@ -114,7 +110,7 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	seam.CallsAfterText = r.in.callsAfterText.Load()
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
-		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), StreamUnsafe: commit.StreamUnsafe,
+		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), Handle: r.handle(), StreamUnsafe: commit.StreamUnsafe,
 		Seam: seam, AdapterNaming: proved.adapters, CapTokens: proved.capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
 		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(),
 		HoldsForStops: proved.holdsForStops, NamesNoStop: r.in.engine.NamesNoStop(),

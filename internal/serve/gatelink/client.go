@@ -7,9 +7,7 @@ import (
 	"io"
 	"maps"
 	"net"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
@@ -37,8 +35,6 @@ type Client struct {
 	Noted NoteHandler
 	// Beckoned, if set before any link is made, is called on a goroutine of its own for each Beckon.
 	Beckoned func(reach.Gate)
-	// Feeds, if set before any link is made, are further addresses at which an arbiter may be found.
-	Feeds []string
 
 	identity *pki.Identity
 	dialer   *net.Dialer
@@ -202,50 +198,10 @@ func (c *Client) handshake(ctx context.Context, address string, config *tls.Conf
 	return conn, nil
 }
 
-// findArbiter tries all addresses at once, since Feeds do not say which controller each leads to.
-func (c *Client) findArbiter(ctx context.Context, arbiter reach.Gate) (*tls.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	addresses := c.Feeds
-	if !slices.Contains(addresses, arbiter.HostPort) {
-		addresses = append(slices.Clip(addresses), arbiter.HostPort)
-	} else {
-		addresses = []string{arbiter.HostPort}
-	}
-	var found atomic.Pointer[tls.Conn]
-	var trying sync.WaitGroup
-	for _, address := range addresses {
-		trying.Go(func() {
-			conn, err := c.handshake(ctx, address, c.identity.ClientConfigForAny(pki.Controller, pki.Relay))
-			if err != nil {
-				return
-			}
-			state := conn.ConnectionState()
-			fits := state.NegotiatedProtocol == Protocol && pki.PeerOf(state) == pki.Peer{Role: pki.Controller, Name: arbiter.Name}
-			if fits && found.CompareAndSwap(nil, conn) {
-				cancel()
-			} else {
-				socket.HangUp(conn)
-			}
-		})
-	}
-	trying.Wait()
-	if conn := found.Load(); conn != nil {
-		return conn, nil
-	}
-	return nil, fmt.Errorf("no arbiter of that name answers at %v", addresses)
-}
-
 func (c *Client) connect(gate reach.Gate) (*link, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
-	var conn *tls.Conn
-	var err error
-	if gate.Arbiter {
-		conn, err = c.findArbiter(ctx, gate)
-	} else {
-		conn, err = c.handshake(ctx, gate.HostPort, c.identity.ClientConfig(pki.Gate, gate.Name))
-	}
+	conn, err := c.handshake(ctx, gate.HostPort, c.identity.ClientConfig(pki.Gate, gate.Name))
 	if err != nil {
 		return nil, err
 	}

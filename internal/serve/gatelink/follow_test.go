@@ -18,7 +18,7 @@ func (p *pair) opener(t *testing.T) func() *Stream {
 	t.Helper()
 	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
 	return func() *Stream {
-		stream, err := client.Call(t.Context(), p.gate, &attempt.Claim{}, &attempt.Claimed{})
+		stream, err := client.Call(t.Context(), p.gate, &attempt.Attach{}, &attempt.Attached{})
 		require.NoError(t, err)
 		t.Cleanup(stream.Close)
 		return stream

@@ -46,7 +46,7 @@ func TestAGateSeesTheKernelSendPacketsAgain(t *testing.T) {
 	var served atomic.Pointer[Stream]
 	server := &Server{Identity: site.Identity(pki.Gate, gate.Name), Clock: clk, Strain: lag.Monitor, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
 		served.Store(s)
-		for s.Send(&attempt.Claimed{}) == nil {
+		for s.Send(&attempt.Attached{}) == nil {
 			clk.Sleep(t.Context(), 0.02)
 		}
 	}}
@@ -55,7 +55,7 @@ func TestAGateSeesTheKernelSendPacketsAgain(t *testing.T) {
 	for range 2 {
 		client := NewClient(site.Identity(pki.Router, "router-0"), new(net.Dialer), clk, lag.Monitor)
 		go client.Run(t.Context())
-		stream, err := client.Call(t.Context(), gate, &attempt.Claim{}, &attempt.Claimed{})
+		stream, err := client.Call(t.Context(), gate, &attempt.Attach{}, &attempt.Attached{})
 		require.NoError(t, err)
 		streams = append(streams, stream)
 	}

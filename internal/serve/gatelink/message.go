@@ -4,7 +4,6 @@
 //
 //	Proposal → Reply, then Commit → Events... (the last is Final) or Failure
 //	Attach   → Attached, then Events... or Failure
-//	Claim    → Claimed, unless its verb gets no vote
 //	Lease    → Leased
 //	Watch    → Watch, then the stream's end
 //	Ping     → Ping
@@ -33,11 +32,14 @@ type Message any
 var messages = []reflect.Type{
 	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*attempt.Proposal](),
 	reflect.TypeFor[*attempt.Reply](), reflect.TypeFor[*Commit](),
-	reflect.TypeFor[*Attach](), reflect.TypeFor[*Attached](), reflect.TypeFor[*attempt.Claim](), reflect.TypeFor[*attempt.Claimed](),
+	reflect.TypeFor[*attempt.Attach](), reflect.TypeFor[*attempt.Attached](), reflect.TypeFor[*unused](), reflect.TypeFor[*unused](),
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
 	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](), reflect.TypeFor[*Watch](),
 }
+
+// unused holds the place of a kind that only earlier releases send.
+type unused struct{}
 
 type kind byte
 
@@ -60,8 +62,6 @@ type Commit struct {
 	// Mark and Text are how much of the answer the client already has.
 	Mark string `cbor:",omitempty"`
 	Text []byte `cbor:",omitempty"`
-	// Turn is the run's among its key's.
-	Turn int `cbor:",omitempty"`
 	// StreamUnsafe streams output that could not be continued, instead of holding it back.
 	StreamUnsafe bool `cbor:",omitempty"`
 	// Silences counts earlier runs that were ended for silence and gave nothing. Each doubles the gate's patience.
@@ -96,18 +96,6 @@ type Failure struct {
 	Withheld bool `cbor:",omitempty"`
 }
 
-// Attach asks for the rest of a run that another stream started.
-type Attach struct {
-	Run  attempt.RunID
-	Key  attempt.Key
-	Mark string
-	// Revoke ends the run if it is still only a reservation, instead of waiting for its commit.
-	Revoke bool
-}
-
-// Attached answers an Attach. Events follow only if the run is Joined.
-type Attached struct{ Fate attempt.Fate }
-
 // Lease takes one of an API key's places for as long as its stream is open.
 type Lease struct {
 	Name string
@@ -133,19 +121,26 @@ type Watch struct {
 // Ping shows that a gate answers.
 type Ping struct{}
 
-// Collect asks a gate that has beckoned for one thing to pass on. With nothing to give, it closes the stream.
+// Collect asks a gate that has beckoned for one answer to pass on. With nothing to give, it closes the stream.
 type Collect struct{}
 
-// Bequest is what a stopping gate knows of one key.
+// Bequest is a finished answer, which a stopping gate passes on to another.
 type Bequest struct {
-	attempt.Legacy
-	// Answer, if set, is that of the Pointer's run, to be kept for LeftS more.
+	Key attempt.Key
+	Run KeptRun `cbor:"Pointer"`
+	// Answer is to be kept for LeftS more.
 	Answer *chat.Packed `cbor:",omitempty"`
 	LeftS  float64      `cbor:",omitempty"`
 }
 
-// Inherited says that a bequest has been taken.
-type Inherited struct {
-	// Sole, from a router, names the heir if only one has taken it.
-	Sole string `cbor:",omitempty"`
+// KeptRun describes the run of a Bequest.
+type KeptRun struct {
+	ID     attempt.RunID `cbor:"Run"`
+	Model  attempt.Model
+	Digest uint64
+	// Copies counts the times that the answer has been passed on.
+	Copies uint8 `cbor:"Moves,omitempty"`
 }
+
+// Inherited says that a bequest has been taken.
+type Inherited struct{}

@@ -242,9 +242,9 @@ func TestAKeysCapHoldsAcrossRouters(t *testing.T) {
 	accepted, _ := split(t, s.sendAll(20, func(i int) ask { return ask{tenant: 1, router: i % 3} }), 20)
 	assert.Len(t, accepted, 3)
 
-	otherTenant, repeat := s.send(ask{}), s.send(ask{tenant: 1, key: "first", router: 1})
+	otherTenant, repeat := s.send(ask{}), s.sendSecond(ask{tenant: 1, key: "first", router: 1})
 	release()
-	for _, r := range append(accepted, first, repeat, otherTenant) {
+	for _, r := range append(accepted, first, repeat(), otherTenant) {
 		r.requireWhole(t, answerTokens)
 	}
 	for i := range 8 {

@@ -104,23 +104,10 @@ func (c *call) serve() *chat.Error {
 			c.rt.metrics.attaches.Inc()
 		}
 	}
-	c.sendFarewell()
+	if farewell, due := c.Farewell(); due {
+		c.rt.Table.Send(farewell)
+	}
 	return c.verdict()
-}
-
-// sendFarewell tells the key's registrars that no new run need wait for this request.
-func (c *call) sendFarewell() {
-	if !c.Keyed() {
-		return
-	}
-	var progress attempt.Progress
-	if c.End.Outcome != attempt.Completed {
-		progress = c.progress()
-	}
-	claim, gates := c.Farewell(progress)
-	for _, gate := range gates {
-		c.rt.tell(gate, &claim)
-	}
 }
 
 func closeStream(stream **gatelink.Stream) {
@@ -140,9 +127,8 @@ func (c *call) act() func(nowS float64) {
 		return c.locate()
 	case attempt.Proposing:
 		return c.propose()
-	case attempt.Polling:
-		c.rt.poll(c.Poll)
-		return c.Polled
+	case attempt.Consulting:
+		return c.consult()
 	case attempt.Attaching:
 		return c.attach()
 	case attempt.Pausing:
@@ -167,8 +153,7 @@ func (c *call) progress() attempt.Progress {
 		c.stranded = from.CheckContinuable()
 	}
 	progress := attempt.Progress{PromptTokens: c.enginePromptTokens, Stranded: c.stranded != nil, Finished: err == nil && from.Finished()}
-	progress.Tokens = c.vouched(from.Tokens)
-	progress.UnvouchedTokens = from.Tokens - progress.Tokens
+	progress.Tokens, progress.Handle = c.vouched(from.Tokens), attempt.Handle(from.Handle)
 	if from.Started() {
 		progress.Model = &attempt.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
 	}
@@ -182,7 +167,7 @@ func (c *call) vouched(tokens int) int { return max(tokens-c.unvouchedTokens, 0)
 func (c *call) verdict() *chat.Error {
 	end := c.End
 	retryAfter := c.rt.Clock.Real(end.RetryAfterS)
-	if end.RetryAfterS > 0 {
+	if end.Refused() {
 		c.rt.metrics.refusals[end.Refusal].Inc()
 	}
 	switch end.Outcome {

@@ -43,7 +43,7 @@ func (a *arrivals) setRoster(nowS float64, roster *plan.Roster) {
 // rankings returns the lists of gates in each of which a key's place must be counted.
 func (rt *Router) rankings(name string) (lists [][]reach.Gate) {
 	rt.decide(func(nowS float64) {
-		lists = append(lists, slices.DeleteFunc(rt.core.Registrars.Ranked([]byte(name), candidateCounters), rt.core.Reach.IsDown))
+		lists = append(lists, slices.DeleteFunc(rt.core.Gates.Ranked([]byte(name), candidateCounters), rt.core.Reach.IsDown))
 		if nowS >= rt.arrivals.lastSettledS {
 			return
 		}
@@ -51,7 +51,7 @@ func (rt *Router) rankings(name string) (lists [][]reach.Gate) {
 		if !slices.ContainsFunc(lists[0], isNew) {
 			return
 		}
-		settled := slices.DeleteFunc(rt.core.Registrars.Ranked([]byte(name), len(rt.arrivals.settledS)), isNew)
+		settled := slices.DeleteFunc(rt.core.Gates.Ranked([]byte(name), len(rt.arrivals.settledS)), isNew)
 		lists = append(lists, slices.DeleteFunc(settled[:min(len(settled), candidateCounters)], rt.core.Reach.IsDown))
 	})
 	return lists

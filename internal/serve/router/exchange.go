@@ -18,14 +18,7 @@ func (rt *Router) ask(parent context.Context, gate reach.Gate, wait reach.Wait, 
 	}
 	ctx, cancel := within(parent, rt.Options, wait, hopeless)
 	defer cancel()
-	return rt.linksTo(gate).Call(ctx, gate, request, reply)
-}
-
-func (rt *Router) linksTo(gate reach.Gate) *gatelink.Client {
-	if gate.Arbiter {
-		return rt.arbiters
-	}
-	return rt.links
+	return rt.links.Call(ctx, gate, request, reply)
 }
 
 // within returns a context that ends when a wait does, with context.DeadlineExceeded as its cause.
@@ -75,43 +68,17 @@ func (c *call) propose() func(nowS float64) {
 }
 
 func (c *call) attach() func(nowS float64) {
-	var attached gatelink.Attached
+	var attached attempt.Attached
 	var err error
-	attach := &gatelink.Attach{Run: c.Source.Run, Key: c.Key, Mark: string(c.mark), Revoke: c.Revoke}
-	c.attached, err = c.rt.ask(c.ctx, c.Gate, c.Wait, attach, &attached)
+	c.Attach.Mark = string(c.mark)
+	c.attached, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Attach, &attached)
 	if err != nil {
 		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
 	}
 	if attached.Fate != attempt.Joined {
 		closeStream(&c.attached)
 	}
-	return func(nowS float64) { c.Attached(nowS, attached.Fate) }
-}
-
-// poll returns when the poll has closed.
-func (rt *Router) poll(p *attempt.Poll) {
-	type answer struct {
-		at   int
-		vote *attempt.Claimed
-	}
-	answers := make(chan answer, len(p.Registrars))
-	for at, registrar := range p.Registrars {
-		go func() {
-			vote := new(attempt.Claimed)
-			if stream, err := rt.ask(rt.life, registrar, p.Waits[at], &p.Claim, vote); err == nil {
-				stream.Close()
-			} else {
-				vote = nil
-			}
-			answers <- answer{at, vote}
-		}()
-	}
-	for range p.Registrars {
-		next := <-answers
-		if p.Hear(next.at, next.vote) {
-			return
-		}
-	}
+	return func(nowS float64) { c.Attached(nowS, attached) }
 }
 
 // tell sends a message that needs no reply, and does not wait for it to leave.
@@ -119,7 +86,7 @@ func (rt *Router) tell(gate reach.Gate, message gatelink.Message) {
 	go func() {
 		ctx, cancel := rt.Strain.WithTimeout(rt.life, reach.LongestWaitS)
 		defer cancel()
-		stream, err := rt.linksTo(gate).Open(ctx, gate)
+		stream, err := rt.links.Open(ctx, gate)
 		if err == nil {
 			_ = stream.Send(message) // its loss costs only time
 			stream.Close()

@@ -282,6 +282,7 @@ func TestARouterOnAnIslandServesFromItWithoutTryingTheRest(t *testing.T) {
 		heals = append(heals, m.isolate())
 	}
 	s.await("the pings", func() bool { return total(island.metrics, "ebbgate_router_unreachable_gates") == 7 })
+	s.await("it to find itself on an island", func() bool { return island.Tally(0).SilentGates == 7 })
 	release := s.holdAll()
 	first, second := s.send(ask{}), s.send(ask{key: chat.PrivateKeyPrefix + "k"})
 	s.send(ask{}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable) // another router may have room

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -155,7 +156,7 @@ func (c *call) readResume(header http.Header) *chat.Error {
 	c.Repeated = header.Get(chat.HeaderRepeat) != ""
 	try, err := chat.ParseTry(header.Get(chat.HeaderTry))
 	if try.Call != "" {
-		c.Try = attempt.Try{Call: xxhash.Sum64String(try.Call) | 1, Number: try.Number}
+		c.Try = attempt.Try{Call: xxhash.Sum64String(try.Call) | 1, Number: uint32(min(try.Number, math.MaxUint32))}
 	}
 	return err
 }

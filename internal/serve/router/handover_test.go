@@ -102,7 +102,7 @@ func TestAGateThatLeavesTheRosterPassesOnItsAnswers(t *testing.T) {
 			keys := numbered("order-", 6)
 			firsts := s.awaitIDs(0, keys)
 			s.await("it to say that it keeps answers", keeps)
-			s.revise(func(roster plan.Roster) plan.Roster { return roster.Retire(m.name) })
+			s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(m.name) })
 			m.feed.change(func(view *feed.View) { view.Seat, view.Left = plan.Seat{}, told })
 			s.await("it to have passed them on", func() bool { return !keeps() })
 			m.isolate()

@@ -36,7 +36,7 @@ func TestAKeysCapOutlivesItsCountingGates(t *testing.T) {
 	}
 }
 
-// Gates that have just started cannot tell a forged repeat from one whose key they have forgotten.
+// A gate that has just started cannot tell a forged handle from one of its last process.
 func TestForgedRepeatsStopAtTwiceTheCap(t *testing.T) {
 	s := newSite(t, layout{machines: 3, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
 	release := make(chan struct{})
@@ -47,9 +47,14 @@ func TestForgedRepeatsStopAtTwiceTheCap(t *testing.T) {
 		}
 		return emit
 	})
-	first := s.send(ask{tenant: 1, key: "true"}).readTo(1)
-	assert.Equal(t, http.StatusOK, s.send(ask{tenant: 1, key: "forged", after: first}).StatusCode)
-	assert.Equal(t, http.StatusBadGateway, s.send(ask{tenant: 1, key: "forged again", after: first}).StatusCode)
+	const private = chat.PrivateKeyPrefix
+	first := s.send(ask{tenant: 1, key: private + "true"}).readTo(1)
+	for _, key := range []string{"the table knows no such key", private + "its gate knows whose run that is"} {
+		assert.Equal(t, http.StatusTooManyRequests, s.send(ask{tenant: 1, key: key, after: first}).StatusCode, key)
+	}
+	first.lastID = withOtherRun(first.lastID)
+	assert.Equal(t, http.StatusOK, s.send(ask{tenant: 1, key: private + "forged", after: first}).StatusCode)
+	assert.Equal(t, http.StatusBadGateway, s.send(ask{tenant: 1, key: private + "forged again", after: first}).StatusCode)
 }
 
 func TestAnAbandonedRunKeepsItsPlaceUntilItStops(t *testing.T) {

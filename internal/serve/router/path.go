@@ -105,12 +105,8 @@ func (rt *Router) Advise(header http.Header, r *http.Request) {
 // servePreferred is /readyz for a balancer that can fall back on the routers which fail it.
 func (rt *Router) servePreferred(w http.ResponseWriter, r *http.Request) {
 	rt.Advise(w.Header(), r)
-	var outdated bool
-	rt.decide(func(nowS float64) { outdated = rt.core.Outdated(nowS) })
 	if err := rt.Ready(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	} else if outdated {
-		http.Error(w, "this router may have missed a change of the gates, so it refuses idempotency keys until it hears from a controller", http.StatusServiceUnavailable)
 	} else if w.Header().Get(chat.HeaderDistant) != "" {
 		http.Error(w, "this router is slow or busy: another may be quicker", http.StatusServiceUnavailable)
 	}

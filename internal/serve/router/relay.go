@@ -24,12 +24,12 @@ func (c *call) relay() func(nowS float64) {
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
 		_ = to.stream.Commit(&gatelink.Commit{
 			RequestID: c.id, Endpoint: c.request.Endpoint, Trace: traceHeaders(c.client.request.Header),
-			Body: c.request.Body, Mark: string(c.mark), Text: c.text, Turn: c.Source.Turn,
+			Body: c.request.Body, Mark: string(c.mark), Text: c.text,
 			StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.Silences,
 		})
 	}
-	if c.Keyed() {
-		defer c.keepClaim()()
+	if c.Key.Shared() {
+		defer c.keepRecord()()
 	}
 	c.model = c.Source.Model
 	c.enter(0)
@@ -41,7 +41,7 @@ func (c *call) relay() func(nowS float64) {
 	}
 	failure := to.stream.Follow(to)
 	switch {
-	case c.State != attempt.Streaming: // it got no seal, and has gone on
+	case c.State != attempt.Streaming: // the table did not accept the run, and the request has gone on
 		return func(float64) {}
 	case failure == nil && to.delivered:
 		return func(float64) { c.Finished() }
@@ -55,7 +55,7 @@ func (c *call) relay() func(nowS float64) {
 	c.noteOutgrown(failure)
 	c.reason = cmp.Or(failure.Rejection, failure.Reason)
 	progress := c.progress()
-	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, Diverged: failure.Diverged}
+	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted}
 	if c.reason != nil {
 		failed.Explained = !c.reason.Unexplained
 		failed.PastContext = c.reason.Code == chat.CodePastContext
@@ -97,8 +97,16 @@ func (d *delivery) AwaitRoom(bytes int) bool {
 
 func (d *delivery) Take(events *gatelink.Events) bool {
 	defer d.charge.endPiece()
-	if !d.charge.awaitScores(d.ctx, len(events.Bytes)) || d.ends(events) && !d.seal() {
+	if !d.charge.awaitScores(d.ctx, len(events.Bytes)) {
 		return false
+	}
+	if d.MustFinish(d.ends(events)) {
+		if events.Final { // a stopping gate waits for its readers, and need not wait for the table too
+			d.stream.Close()
+		}
+		if !d.finish() {
+			return false
+		}
 	}
 	d.note(events)
 	if events.Final {
@@ -109,7 +117,7 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 }
 
 func (d *delivery) TakeNow(events *gatelink.Events) bool {
-	taken := !d.ends(events) && d.client.writeNow(events.Bytes)
+	taken := !d.MustFinish(d.ends(events)) && d.client.writeNow(events.Bytes)
 	if taken {
 		d.note(events)
 	}
@@ -118,7 +126,7 @@ func (d *delivery) TakeNow(events *gatelink.Events) bool {
 
 // ends reports whether events make the answer whole. With stream_unsafe, its finish can come before the final piece.
 func (d *delivery) ends(events *gatelink.Events) bool {
-	if events.Final || !d.apiKey.StreamUnsafe || !d.Seals() {
+	if events.Final || !d.apiKey.StreamUnsafe {
 		return events.Final
 	}
 	stage := chat.StageOf(events.Mark)

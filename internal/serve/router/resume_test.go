@@ -21,12 +21,14 @@ func (s *site) midAnswer(a ask) (r *reply, serving *machine, release func()) {
 }
 
 func TestARepeatGetsExactlyTheRestFromAnotherRouter(t *testing.T) {
-	for _, withoutText := range []bool{false, true} {
-		t.Run(fmt.Sprint("withoutText=", withoutText), func(t *testing.T) {
+	const private = chat.PrivateKeyPrefix + "k"
+	for _, a := range []ask{{key: "k"}, {key: "k", withoutText: true}, {key: private}, {key: private, withoutText: true}} {
+		t.Run(fmt.Sprint(a.key, " withoutText=", a.withoutText), func(t *testing.T) {
 			s := newSite(t, layout{machines: 4, routers: 2})
-			first, _, release := s.midAnswer(ask{key: "k"})
+			first, _, release := s.midAnswer(ask{key: a.key})
 			s.routers[0].kill()
-			rest := s.send(ask{router: 1, key: "k", after: first, withoutText: withoutText})
+			a.router, a.after = 1, first
+			rest := s.send(a)
 			release()
 			rest.requireWhole(t, answerTokens)
 			assert.EqualValues(t, 1, s.runs.Load())
@@ -69,7 +71,7 @@ func TestConcurrentDuplicatesRunOnce(t *testing.T) {
 	}
 }
 
-func TestDuplicatesRunOnceWhileRegistrarsAreDead(t *testing.T) {
+func TestDuplicatesRunOnceWhileAGateIsDead(t *testing.T) {
 	const keys, copies = 25, 4
 	s := newSite(t, layout{machines: 3, routers: copies})
 	s.machines[0].kill()
@@ -82,20 +84,20 @@ func TestDuplicatesRunOnceWhileRegistrarsAreDead(t *testing.T) {
 	assert.EqualValues(t, keys, s.runs.Load())
 }
 
-func TestARepeatFindsItsAnswerAfterTwoRegistrarsRestart(t *testing.T) {
+func TestARepeatFindsItsAnswerWhileItRunsAfterTheOtherGatesRestart(t *testing.T) {
 	s := newSite(t, layout{machines: 3, routers: 2})
 	first, serving, release := s.midAnswer(ask{key: "k"})
-	for _, registrar := range s.machines {
-		if registrar != serving {
-			registrar.kill()
-			<-registrar.stopped
-			registrar.start()
+	for _, m := range s.machines {
+		if m != serving {
+			m.kill()
+			<-m.stopped
+			m.start()
 		}
 	}
-	repeat := s.send(ask{router: 1, key: "k"})
+	repeat := s.sendSecond(ask{router: 1, key: "k"})
 	release()
-	repeat.requireWhole(t, answerTokens)
-	assert.Equal(t, first.readAll().ids, repeat.ids)
+	repeat().requireWhole(t, answerTokens)
+	assert.Equal(t, first.readAll().ids, repeat().ids)
 	assert.EqualValues(t, 1, s.runs.Load())
 }
 
@@ -122,9 +124,9 @@ func TestARepeatIsNotRefusedByAFullSite(t *testing.T) {
 	s := newSite(t, layout{machines: 1, routers: 2, maxRunning: 1})
 	_, _, release := s.midAnswer(ask{key: "k"})
 	s.send(ask{key: "new"}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
-	repeat := s.send(ask{key: "k", router: 1})
+	repeat := s.sendSecond(ask{key: "k", router: 1})
 	release()
-	repeat.requireWhole(t, answerTokens)
+	repeat().requireWhole(t, answerTokens)
 	s.send(ask{key: "new", extra: map[string]any{"seed": 1}}).requireWhole(t, answerTokens) // a refusal does not use up its key
 }
 
@@ -159,10 +161,10 @@ func TestAClientBehindAContinuationAttachesToIt(t *testing.T) {
 	behind := *first
 	first.readTo(7)
 	s.routers[0].kill()
-	rest, fromStart := s.send(ask{router: 1, key: "k", after: &behind}), s.send(ask{router: 1, key: "k"})
+	rest, fromStart := s.send(ask{router: 1, key: "k", after: &behind}), s.sendSecond(ask{router: 1, key: "k"})
 	close(released)
 	rest.requireWhole(t, answerTokens)
-	fromStart.requireWhole(t, answerTokens)
+	fromStart().requireWhole(t, answerTokens)
 	assert.EqualValues(t, 2, s.runs.Load())
 }
 
@@ -204,10 +206,11 @@ func TestABrokenConnectionDoesNotMoveAKeyedAnswer(t *testing.T) {
 func TestARouterThatKnowsNoGateHandsARepeatBack(t *testing.T) {
 	s := newSite(t, layout{machines: 1, clockScale: 1})
 	s.addRouter("newcomer", nil)
-	first, _, release := s.midAnswer(ask{key: "k"})
+	const key = chat.PrivateKeyPrefix + "k"
+	first, _, release := s.midAnswer(ask{key: key})
 	defer release()
 
-	repeat := s.send(ask{router: 1, key: "k", after: first})
+	repeat := s.send(ask{router: 1, key: key, after: first, repeat: true})
 	repeat.requireError(t, http.StatusBadGateway, chat.CodeInterrupted)
 	assert.Contains(t, repeat.failure.Message, "knows no gate")
 }

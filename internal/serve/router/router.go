@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -44,8 +43,10 @@ const (
 type Options struct {
 	Identity *pki.Identity
 	Dialer   *net.Dialer
-	// Feeds are the controllers' addresses, if they differ from those in the controllers' own config.
+	// Feeds is unused.
 	Feeds []string
+	// Table has the records of callers' idempotency keys.
+	Table Table
 	// Classes are those to start with.
 	Classes fleet.Classes
 	Keys    *auth.Keyring
@@ -80,11 +81,10 @@ type Router struct {
 	incarnation uint64
 	feed        Feed
 	classes     atomic.Pointer[fleet.Classes]
-	// Links to arbiters are kept apart from those to gates, which carry detours and tell of the network.
-	links, arbiters *gatelink.Client
-	metrics         *metrics
-	memory          *memory
-	heartbeats      heartbeats
+	links       *gatelink.Client
+	metrics     *metrics
+	memory      *memory
+	heartbeats  heartbeats
 	// collecting has the stopping gates whose bequests are being carried.
 	collecting sync.Map
 
@@ -92,7 +92,6 @@ type Router struct {
 	life     context.Context
 	giveUp   context.CancelFunc
 	stopping atomic.Bool
-	surveyed atomic.Bool
 	open     atomic.Int64
 	// started is set once it has stopped waiting for a first engine.
 	started atomic.Bool
@@ -114,12 +113,14 @@ type senses struct {
 
 // New returns a router. Follow must be called before it serves.
 func New(options Options) *Router {
+	if options.Table == nil {
+		options.Table = noTable{}
+	}
 	rt := &Router{
-		Options:  options,
-		links:    gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
-		arbiters: gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
-		placer:   place.New(rand.Uint64()),
-		view:     &feed.View{},
+		Options: options,
+		links:   gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
+		placer:  place.New(rand.Uint64()),
+		view:    &feed.View{},
 	}
 	rt.core = attempt.NewRouter(attempt.Settings{
 		Placer: attempt.ShippedPlacer{Placer: rt.placer},
@@ -132,7 +133,7 @@ func New(options Options) *Router {
 		rt.metrics.linksGivenUp.Inc()
 		rt.Log.Warn("gave up a link that fell silent: its answers continue elsewhere", "gate", gate.Name, "address", gate.HostPort)
 	}
-	rt.links.Beckoned, rt.arbiters.Feeds = rt.collect, options.Feeds
+	rt.links.Beckoned = rt.collect
 	rt.SetClasses(options.Classes)
 	rt.memory = newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()), options.Keys, options.Metrics)
 	return rt
@@ -166,9 +167,6 @@ func (rt *Router) Ready() error {
 	if rt.awaitsFirstEngine() {
 		return errors.New("no engine takes work yet")
 	}
-	if !rt.surveyed.Load() {
-		return errors.New("it has yet to hear from the gates")
-	}
 	return nil
 }
 
@@ -184,35 +182,14 @@ func (rt *Router) Tally(float64) (tally report.Router) {
 // About adds a router's own facts to those of any node.
 func (rt *Router) About(about report.About) report.About {
 	rt.decide(func(nowS float64) {
-		if rt.core.RefusesKeys(nowS) {
-			about.Problems = append(slices.Clip(about.Problems), keysProblem(rt.core, nowS))
+		if trouble := rt.core.KeysTrouble(nowS); trouble != "" {
+			about.Problems = append(slices.Clip(about.Problems), "callers' idempotency keys are refused, because "+trouble)
 		}
-		about.Reminded = rt.core.Reminded(nowS)
 		unreached := rt.core.Reach.Unreached()
 		about.Unreached = unreached[:min(len(unreached), report.MostUnreached)]
 		about.ReachesNone = len(unreached) > 0 && rt.core.Reach.AllDown()
 	})
 	return about
-}
-
-func keysProblem(core *attempt.Router, nowS float64) string {
-	awaitedRouters := core.AwaitedRouters()
-	switch {
-	case core.Upgrading():
-		return "callers' idempotency keys are refused until 2 minutes after the last gate of 0.4.0 has gone: " +
-			"finish the upgrade, and retire those that are dead"
-	case core.Lapsed(nowS) && len(awaitedRouters) == 0:
-		return "some idempotency keys are refused, because it cannot tell that its list of gates is the latest: it needs a leading controller"
-	case core.MayHaveLostSeals(nowS):
-		return "some idempotency keys are refused for up to 2 minutes, because gates that may have known of their answers have rebooted or lost their data directories"
-	}
-	problem := "some idempotency keys are refused, because gates that may know of their answers are away: " +
-		"bring those back, or retire them and wait 2 minutes"
-	if len(awaitedRouters) > 0 {
-		problem += "; silent routers may still be using them, so also retire each of these whose silent process has stopped for good, even if a new one has its name: " +
-			strings.Join(slices.Compact(slices.Sorted(slices.Values(awaitedRouters))), ", ")
-	}
-	return problem
 }
 
 // Run keeps the links to the gates. When ctx ends it lets accepted answers
@@ -221,10 +198,8 @@ func (rt *Router) Run(ctx context.Context) {
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	running.Go(func() { rt.links.Run(linked) })
-	running.Go(func() { rt.arbiters.Run(linked) })
 	running.Go(func() { rt.Clock.Every(linked, beatS, rt.heartbeats.beat) })
 	running.Go(func() { rt.watchReach(linked) })
-	running.Go(func() { rt.survey(linked) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	running.Go(func() { rt.watchStart(ctx) })
 	<-ctx.Done()
@@ -292,12 +267,11 @@ func (rt *Router) refresh() {
 	}
 	changed := view.Roster != nil && view.Roster != rt.view.Roster
 	if changed {
-		roster := view.Roster.After(view.Earlier).Speaking(gatelink.Protocol)
+		roster := *view.Roster
 		rt.core.SetRoster(roster)
 		rt.arrivals.setRoster(rt.Clock.NowS(), &roster)
 	}
 	rt.core.SetPlan(view.Held)
-	rt.core.Trust(view.Trust())
 	if view.Loads != nil && (changed || view.LoadsAtS != rt.view.LoadsAtS) {
 		rt.placer.SetLoads(view.LoadsAtS, view.Loads)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -72,6 +71,7 @@ type site struct {
 	keys     []auth.Key
 	machines []*machine
 	routers  []*front
+	table    *table
 
 	memoryBytes, gateBytes int
 	log                    *slog.Logger
@@ -102,6 +102,7 @@ type front struct {
 	*router.Router
 	name, url string
 	keysPath  string
+	table     *tableLink
 	lag       *straintest.Lag
 	feed      *fakeFeed
 	metrics   *prometheus.Registry
@@ -115,7 +116,7 @@ func newSite(t *testing.T, l layout) *site {
 	t.Parallel()
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
 	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
-	s.log = l.log
+	s.log, s.table = l.log, s.newTable()
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l.maxRunning)
 	for i := range s.secrets {
@@ -135,7 +136,7 @@ func newSite(t *testing.T, l layout) *site {
 		s.addRouter(fmt.Sprint("router-", i), &roster)
 	}
 	for _, f := range s.routers {
-		s.await("the routers to hear from every gate", f.Surveyed)
+		s.await("the routers to link to every gate", func() bool { return total(f.metrics, "ebbgate_router_links") == float64(l.machines) })
 	}
 	return s
 }
@@ -230,7 +231,7 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	keys, err := auth.Open(keysPath)
 	require.NoError(s.t, err)
 	f := &front{
-		name: name, keysPath: keysPath, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
+		name: name, table: &tableLink{table: s.table}, keysPath: keysPath, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
 		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, s.clock),
 	}
 	f.url = "http://" + f.listener.Addr().String()
@@ -238,7 +239,7 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	f.Router = router.New(router.Options{
 		Identity: s.pki.Identity(pki.Router, name), Dialer: n.Dialer, Classes: fleet.DefaultClasses(), Keys: keys, MemoryBytes: s.memoryBytes,
 		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Strain: f.lag.Monitor,
-		Log: cmp.Or(s.log, n.Log), Metrics: n.Metrics,
+		Table: f.table, Log: cmp.Or(s.log, n.Log), Metrics: n.Metrics,
 	})
 	f.Follow(f.feed)
 	f.Register(n.Mux)
@@ -338,7 +339,7 @@ type fakeFeed struct {
 
 func newFakeFeed(clk clock.Clock) *fakeFeed {
 	f := &fakeFeed{clock: clk}
-	f.view.Store(&feed.View{LedAtS: new(math.Inf(1))})
+	f.view.Store(&feed.View{})
 	return f
 }
 

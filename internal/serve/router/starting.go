@@ -3,8 +3,6 @@ package router
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -19,22 +17,6 @@ const firstPlanS = 2.0
 func (rt *Router) awaitsFirstEngine() bool {
 	held := rt.feed.View().Held.Plan
 	return !rt.started.Load() && (held == nil || !slices.ContainsFunc(held.Roles, func(role plan.Role) bool { return role != plan.Out }))
-}
-
-// firstSurvey also finds out whether the gates that miss it are down. Each early key's census would otherwise wait its longest for them.
-func (rt *Router) firstSurvey(ctx context.Context) {
-	const patience = 2 * time.Second // a gate that is short of CPU is waited for far longer
-	defer time.AfterFunc(patience, func() { rt.surveyed.Store(true) }).Stop()
-	unheard := rt.surveyOnce()
-	var pings sync.WaitGroup
-	rt.decide(func(float64) {
-		for _, gate := range unheard {
-			wait := rt.core.PingWait(gate)
-			pings.Go(func() { rt.ping(ctx, gate, wait) })
-		}
-	})
-	pings.Wait()
-	rt.surveyed.Store(true)
 }
 
 // watchStart ends the wait for an engine for good.

@@ -89,7 +89,7 @@ func TestARepeatThatMayHaveStartedWaitsForRoom(t *testing.T) {
 	repeat.requireWhole(t, answerTokens)
 }
 
-func TestARepeatFindsARunThatOnlyOneRegistrarKnows(t *testing.T) {
+func TestAPrivateKeyFindsItsRunOverASlowPath(t *testing.T) {
 	s := newSite(t, layout{machines: 3, routers: 2})
 	s.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: []string{"machine-1", "machine-2"}, Block: true})
 	s.routers[0].feed.hold(s.onlyLargeOn(0, 0))
@@ -97,7 +97,7 @@ func TestARepeatFindsARunThatOnlyOneRegistrarKnows(t *testing.T) {
 
 	s.network.Apply(&netfault.Rule{From: []string{"machine-0"}, To: []string{"router-1"}, Delay: s.clock.Real(0.07)})
 	s.routers[1].feed.hold(s.onlyLargeOn(1, 0))
-	repeat := s.send(ask{key: chat.PrivateKeyPrefix + "k", router: 1, repeat: true})
+	repeat := s.send(ask{key: chat.PrivateKeyPrefix + "k", router: 1, repeat: true, after: first})
 	release()
 	first.requireWhole(t, answerTokens)
 	repeat.requireWhole(t, answerTokens)

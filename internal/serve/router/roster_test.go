@@ -1,10 +1,7 @@
 package router_test
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -32,25 +29,6 @@ func (s *site) awaitIDs(router int, keys []string) (ids []string) {
 	return ids
 }
 
-func TestKeysAreServedWhileHalfOfTheGatesSpeakAnOlderProtocol(t *testing.T) {
-	s := newSite(t, layout{machines: 6, routers: 2, clockScale: 1})
-	old := s.machines[3:]
-	for _, m := range old {
-		m.kill() // no link can be made to it
-		<-m.stopped
-		declared := m.gate.Declaration()
-		declared.Link = ""
-		s.revise(func(roster plan.Roster) plan.Roster { return roster.Join(declared) })
-	}
-	keys := numbered("order-", 20)
-	firsts := s.awaitIDs(0, keys)
-	for _, m := range old {
-		m.start()
-		s.revise(func(roster plan.Roster) plan.Roster { return roster.Join(m.gate.Declaration()) })
-	}
-	assert.Equal(t, firsts, s.awaitIDs(1, keys), "upgraded gates have become registrars")
-}
-
 func TestAnswersOutliveTheLossOfAllGatesButOne(t *testing.T) {
 	s := newSite(t, layout{machines: 20, routers: 2})
 	s.routers[0].feed.hold(s.onlyLargeOn(0, 0))
@@ -67,23 +45,6 @@ func TestAnswersOutliveTheLossOfAllGatesButOne(t *testing.T) {
 	<-s.machines[0].stopped
 	s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(leaving...) })
 	assert.Equal(t, firsts, s.awaitIDs(1, keys))
-}
-
-func TestARouterThatHasMissedAChangeOfTheGatesIsNotPreferred(t *testing.T) {
-	s := newSite(t, layout{machines: 4, routers: 2, clockScale: 1})
-	saysSo := func() bool {
-		reply := httptest.NewRecorder()
-		mux := http.NewServeMux()
-		s.routers[1].Register(mux)
-		mux.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/readyz/preferred", nil))
-		return reply.Code == http.StatusServiceUnavailable && strings.Contains(reply.Body.String(), "missed a change")
-	}
-	assert.False(t, saysSo())
-	later := s.routers[0].feed.View().Roster.Leave(s.machines[0].name)
-	s.routers[0].feed.change(func(view *feed.View) { view.Roster = &later })
-	s.await("the router to say that it is out of date", saysSo)
-	s.routers[1].feed.change(func(view *feed.View) { view.Roster = &later })
-	assert.False(t, saysSo())
 }
 
 func TestAStoppingGateWaitsForAnHeirAndStaysInTheRosterMeanwhile(t *testing.T) {

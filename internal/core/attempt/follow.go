@@ -1,0 +1,189 @@
+package attempt
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// This file decides what a request does about a run that another request of a caller's key has started.
+//
+// A moved answer goes on from its mover's text, and a client with more text than that cannot join it. So only one client
+// streams an answer, and any other waits with no text: for the whole answer, or until the first client has gone.
+
+const (
+	// The pause before a waiting request reads its key's record again doubles from firstLookS to slowestLookS.
+	firstLookS, slowestLookS = 0.02, 0.25
+	// graceS outlasts a client's move to another router. It ends before the gate would stop a run that nobody reads.
+	graceS = 2.0
+	// takeOverS is how long the first client has to move a run that is lost, before a client with no text starts afresh.
+	takeOverS = 10.0
+	// A repeat waits goneS for the silent gate of a finished answer, and refusedS for one that refuses connections.
+	// That one is probably dead, but a firewall refuses too.
+	goneS, refusedS = 30.0, 10.0
+)
+
+const divergedReason = "another request with this idempotency key has got an answer that this one cannot join"
+
+// following is what a request has found of another's run.
+type following struct {
+	// record is the key's, as last read.
+	record keytable.Record
+	// missed is the run, and the gate, at which the last attaches found fate. The first of them ended at missedS.
+	missed  Pointer
+	fate    Fate
+	missedS float64
+	// refused is set if that gate last refused the connection.
+	refused bool
+	// lookS is the last pause of a wait.
+	lookS float64
+	// second is set once the request has found another client reading the answer.
+	second bool
+	// replaying is set if Source had been finished for another client. The request then finishes it before its first piece,
+	// so that the answer cannot be replaced, or its record lapse, during a slow replay.
+	replaying bool
+}
+
+// follow goes on from a record that names neither the request's reservation nor the run that it is finishing.
+func (r *Request) follow(record *keytable.Record) {
+	r.dropReservation()
+	r.record = *record
+	switch {
+	case record.Digest != r.Digest:
+		r.end(KeyReused, "")
+	case r.mayReplace(record):
+		r.from = record.Run
+		r.noRun()
+	default:
+		r.replaying = record.Finished && !r.succeeds()
+		r.attach(Pointer{Gate: gateAt(record.Place), Run: record.Run})
+	}
+}
+
+// succeeds reports whether the record is that of an earlier try by the request's own client.
+func (r *Request) succeeds() bool { return r.Try.Replaces(r.record.By) }
+
+// yieldsToReader reports whether the request should leave a running answer to any client that is reading it.
+func (r *Request) yieldsToReader() bool {
+	return r.recorded() && r.goal != reattaching && r.progress.Model == nil && !r.succeeds()
+}
+
+// missedRecorded goes on from an attach that has not joined the record's run.
+func (r *Request) missedRecorded(fate Fate) {
+	again := r.missed == r.Source && r.fate == fate
+	if !again {
+		r.missed, r.fate, r.missedS = r.Source, fate, r.nowS
+	}
+	r.second = r.second || fate == Held
+	switch {
+	case r.succeeds():
+		r.takeOver()
+	case r.record.By.Replaces(r.Try):
+		r.end(Interrupted, "a later try of this call has taken the answer over")
+	case r.record.Finished && !again: // its gate may have passed it on since the record was read
+		r.wait()
+	case r.record.Finished:
+		r.missedFinished()
+	case fate == Held:
+		r.awaitReader()
+	case r.progress.Model != nil, fate == Void && r.record.Turn == 1: // it loses no client's text, unless two were streaming
+		r.takeOver()
+	default:
+		r.awaitMove()
+	}
+}
+
+// takeOver has the request's next run replace the record's.
+func (r *Request) takeOver() {
+	if r.fate != Void || r.record.Turn > 1 { // an engine may have worked on it
+		r.raise(committed)
+	}
+	r.leaveSource()
+	r.noRun()
+}
+
+// awaitReader is for a run that another request is reading.
+func (r *Request) awaitReader() {
+	if r.progress.Model != nil && r.nowS-r.missedS > 2*graceS { // that request is no remnant of this client's last try
+		r.end(Failed, divergedReason)
+	} else {
+		r.wait()
+	}
+}
+
+// awaitMove is for a client with no text, whose key's run is out of reach. The first client may be about to move it.
+func (r *Request) awaitMove() {
+	ageS := float64(r.record.AgeS)
+	unheardS := max(min(r.missedForS(), ageS), ageS-keytable.RenewS)
+	patienceS := takeOverS
+	if r.Repeated && !r.second && (r.Try.Call == 0 || r.record.By.Call == 0) { // it is probably the first client itself
+		patienceS = graceS / 2
+	}
+	switch {
+	case r.othersReachGate():
+		r.awaitGate()
+	case unheardS >= patienceS:
+		r.takeOver()
+	default:
+		r.wait()
+	}
+}
+
+// missedFinished is for a key that has had its answer, which no other can replace.
+func (r *Request) missedFinished() {
+	rt, gate := r.router, r.Source.Gate
+	refusedLong := r.refused && (r.missedForS() >= refusedS || !rt.Reach.Lists(gate))
+	silentLong := r.missedForS() >= goneS && r.nowS >= rt.isolatedS+goneS // the router's own outage says nothing of the gate
+	switch {
+	case r.fate == Diverged:
+		r.end(Failed, divergedReason)
+	case r.fate != Silent, (refusedLong || silentLong) && rt.reportedDown(r.nowS, gate):
+		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
+	default:
+		r.awaitGate()
+	}
+}
+
+// awaitGate waits for a silent gate, unless the client had better try another router.
+func (r *Request) awaitGate() {
+	if silentS := r.missedForS(); silentS >= goneS || silentS > handBackS && r.retries() && r.othersReachGate() {
+		r.end(Interrupted, "this router cannot reach the machine that has this idempotency key's answer: repeat the request")
+	} else {
+		r.wait()
+	}
+}
+
+// missedForS is how long Source is known to have been of no use.
+func (r *Request) missedForS() float64 {
+	return max(r.nowS-r.missedS, r.router.Reach.DownS(r.Source.Gate))
+}
+
+// othersReachGate reports whether the controllers hear from a gate that is silent to this router.
+func (r *Request) othersReachGate() bool {
+	return r.fate == Silent && !r.router.held.Stale(r.nowS) && r.router.vouched(r.Source.Gate)
+}
+
+// reportedDown reports whether the controllers, too, do without a gate.
+func (rt *Router) reportedDown(nowS float64, gate reach.Gate) bool {
+	return !rt.Reach.Lists(gate) || !rt.held.Stale(nowS) && !rt.vouched(gate)
+}
+
+// retries reports whether the client has shown that it repeats a request which a router gives up.
+func (r *Request) retries() bool { return r.Resumed || r.Repeated || r.Try.Call != 0 }
+
+// wait pauses until it is time to ask the table again. The request can no longer be refused.
+func (r *Request) wait() {
+	if !r.handBack() {
+		r.raise(committed)
+		r.lookS = min(max(2*r.lookS, firstLookS), slowestLookS)
+		r.State, r.Wait, r.goal = Pausing, reach.Wait{LeastS: r.lookS}, waiting
+	}
+}
+
+func (r *Request) lookAgain() {
+	r.goal = finding
+	if r.finishing {
+		r.askToFinish()
+	} else {
+		r.lookUp(finding)
+	}
+}

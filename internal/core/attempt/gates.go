@@ -1,0 +1,113 @@
+package attempt
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/place"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// Gates lists the gates that a router uses. It ranks them for a name in the same way on every router, by rendezvous
+// hashing, so that a gate which joins or leaves moves only its own share of the names. It never changes.
+type Gates struct {
+	// all and hashes are in the same order.
+	all    []reach.Gate
+	hashes []uint64
+	slots  map[reach.Gate]plan.Slot
+}
+
+// GateOf says how to reach a member of the roster.
+func GateOf(member *plan.Member) reach.Gate {
+	return reach.Gate{Name: member.Name, HostPort: member.Address}
+}
+
+func newGates(roster *plan.Roster) Gates {
+	members := make([]*plan.Member, len(roster.Members))
+	for i := range members {
+		members[i] = &roster.Members[i]
+	}
+	// Bounded like placement, so that a router's links do not grow with the fleet.
+	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(hash([]byte(a.Name)), hash([]byte(b.Name))) })
+	gates := Gates{slots: map[reach.Gate]plan.Slot{}}
+	for _, member := range members[:min(len(members), place.MaxGates)] {
+		gates.all = append(gates.all, GateOf(member))
+		gates.hashes = append(gates.hashes, hash([]byte(member.Name)))
+		gates.slots[GateOf(member)] = member.FirstSlot
+	}
+	return gates
+}
+
+// find returns the gate of a handle. There is none if that gate has left, or is at another site.
+func (g Gates) find(handle Handle) (gate reach.Gate, found bool) {
+	at := slices.IndexFunc(g.hashes, func(hash uint64) bool { return uint32(hash) == handle.gateHash() })
+	if at < 0 || handle == (Handle{}) {
+		return gate, false
+	}
+	return g.all[at], true
+}
+
+// Ranked returns the count gates that rank best for a name, in that order.
+func (g Gates) Ranked(name []byte, count int) []reach.Gate {
+	type ranked struct {
+		weight uint64
+		index  int
+	}
+	nameHash := hash(name)
+	best, worst := make([]ranked, 0, 8), uint64(math.MaxUint64)
+	for i, gateHash := range g.hashes {
+		weight := scramble(gateHash ^ nameHash)
+		if weight > worst {
+			continue
+		}
+		at := len(best)
+		best = append(best, ranked{})
+		for ; at > 0 && best[at-1].weight >= weight; at-- {
+			best[at] = best[at-1]
+		}
+		best[at] = ranked{weight, i}
+		if len(best) >= count {
+			best, worst = best[:count], best[count-1].weight
+		}
+	}
+	gates := make([]reach.Gate, len(best))
+	for rank, gate := range best {
+		gates[rank] = g.all[gate.index]
+	}
+	return gates
+}
+
+// maxHeirs bounds the gates that are offered one answer.
+const maxHeirs = 64
+
+// Heirs returns the gates that may take a finished answer from one that stops, best first.
+// Those that the plan has at work come first, since they are the least likely to be stopping too.
+func (rt *Router) Heirs(key Key, stopping reach.Gate) []reach.Gate {
+	var working, others []reach.Gate
+	for _, gate := range rt.Gates.Ranked(key[:], maxHeirs) {
+		switch {
+		case gate.Name == stopping.Name || rt.Reach.IsDown(gate):
+		case rt.vouched(gate):
+			working = append(working, gate)
+		default:
+			others = append(others, gate)
+		}
+	}
+	return append(working, others...)
+}
+
+func hash(data []byte) uint64 {
+	sum := fnv.New64a()
+	sum.Write(data)
+	return scramble(sum.Sum64())
+}
+
+// scramble lets every bit of x decide the order. The multiplier is 2^64 over the golden ratio.
+func scramble(x uint64) uint64 {
+	const golden = 0x9e3779b97f4a7c15
+	x *= golden
+	return (x ^ x>>32) * golden
+}

@@ -1,0 +1,232 @@
+package attempt
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// This file keeps a caller's key's record in step with the request: Claim or Move before a commit, and Finish before the end.
+
+const (
+	// KeepS is how long a gate keeps an answer after its end, or after it was last read.
+	// The key's record must lapse first, though its Finish may have waited giveUpS for the table.
+	KeepS = keytable.KeepS + giveUpS + 5
+	// tableWaitS is the wait for the table's reply. A new request waits as long as its first token allows, and for at least half of that.
+	tableWaitS = 1.0
+	// handBackS replaces giveUpS, and other long waits, for a client that can try another router.
+	handBackS = 1.0
+	// renewEveryS is how often an answer that waits for room shows other clients of its key that it is still there.
+	renewEveryS = 0.5
+)
+
+// recording is a request's dealings with its key's record.
+type recording struct {
+	// left has the runs that the request has reserved or read, and given up. Its next run may take the place of any of them.
+	left []RunID
+	// from is the one of them that the record is thought to name. If it is 0, the next reservation claims the key.
+	from RunID
+	// claimed is the last reservation that the table was told of.
+	claimed RunID
+	// finishing is set from Finish until the table has decided, and finished once it has accepted Source.
+	finishing, finished bool
+	// consultedS is when the table was last asked. unservedS is when it first failed to serve the request since it last did, or 0.
+	consultedS, unservedS float64
+}
+
+// recorded reports whether the request's runs must be in the table. A client that lacks only the counts which close
+// its stream has had its key's answer, and a run that closes that stream must not become another.
+func (r *Request) recorded() bool { return r.Key.Shared() && !r.progress.Finished }
+
+// PlaceOf is how a record names a gate.
+func PlaceOf(gate reach.Gate) keytable.Place { return keytable.Place(gate.HostPort + " " + gate.Name) }
+
+func gateAt(place keytable.Place) (gate reach.Gate) {
+	gate.HostPort, gate.Name, _ = strings.Cut(string(place), " ")
+	return gate
+}
+
+func (r *Request) op(verb keytable.Verb, run RunID) keytable.Op {
+	return keytable.Op{Verb: verb, Key: keytable.Key(r.Key), Run: run, Try: r.Try}
+}
+
+func (r *Request) consult(op keytable.Op) {
+	waitS := tableWaitS * max(r.router.ClockScale, 1)
+	if !r.Accepted() && !r.Repeated {
+		waitS = min(max(keptShare*r.firstLeftS(), waitS/2), 2*waitS)
+	}
+	r.State, r.Op, r.Wait, r.consultedS = Consulting, op, reach.Wait{MostS: waitS}, r.nowS
+}
+
+// lookUp asks for the key's record. An answer that is being moved renews it too.
+func (r *Request) lookUp(why goal) {
+	r.goal = why
+	if why == recovering && r.from != 0 {
+		r.consult(r.op(keytable.Renew, r.from))
+	} else {
+		r.consult(r.op(keytable.Lookup, 0))
+	}
+}
+
+// claim asks for a run to become the key's.
+func (r *Request) claim(run *Pointer) {
+	op := r.op(keytable.Claim, run.Run)
+	op.Place, op.Digest, op.Tenant = PlaceOf(run.Gate), r.Digest, uint64(r.Key.Tenant())
+	if r.from != 0 {
+		op.Verb, op.From = keytable.Move, r.from
+	}
+	r.claimed = run.Run
+	r.consult(op)
+}
+
+// Consulted takes the table's reply to Op. Its Outcome is Unknown if none came in time.
+func (r *Request) Consulted(nowS float64, result keytable.Result) {
+	r.nowS = nowS
+	if reason := r.router.heardTable(nowS, &result); reason != "" {
+		r.unserved(reason)
+		return
+	}
+	r.unservedS = 0
+	record := &result.Record
+	switch {
+	case result.Outcome == keytable.Absent:
+		r.noRecord()
+	case r.finishing && record.Run == r.Source.Run && r.Op.Verb == keytable.Finish:
+		r.State, r.finishing, r.finished = Streaming, false, true
+	case r.finishing && record.Run == r.Source.Run:
+		r.askToFinish()
+	case r.finishing: // another request has moved the answer
+		r.leaveSource()
+		r.goal = finding
+		r.follow(record)
+	case r.Reserved() && record.Run == r.reservation.Run:
+		r.commit()
+	case r.Reserved() && r.mayReplace(record): // as after a Move whose reply was lost
+		r.from = record.Run
+		r.claim(r.reservation)
+	default:
+		r.follow(record)
+	}
+}
+
+// mayReplace reports whether the record names a run that the request has given up, and that the table would let it replace.
+func (r *Request) mayReplace(record *keytable.Record) bool {
+	return slices.Contains(r.left, record.Run) && (!record.Finished || r.Try.Replaces(record.By))
+}
+
+// noRecord goes on from a key that is new, or whose record has lapsed.
+func (r *Request) noRecord() {
+	r.from = 0
+	switch {
+	case r.finishing && r.replaying: // the key is free, and the client has had nothing of the old answer from this request
+		r.leaveSource()
+		r.admit()
+	case r.finishing:
+		r.claim(&r.Source)
+	case r.Reserved():
+		r.claim(r.reservation)
+	default:
+		r.noRun()
+	}
+}
+
+// unserved goes on from an Op that the table has not served. The key may have an answer, so the request starts and ends nothing.
+func (r *Request) unserved(reason string) {
+	r.dropReservation()
+	if r.unservedS == 0 {
+		r.unservedS = r.nowS
+	}
+	limitS := giveUpS
+	if r.retries() {
+		limitS = handBackS
+	}
+	switch {
+	case r.progress.Finished, r.goal == checking && !r.Accepted():
+		r.noRun()
+	case !r.Accepted() && !r.Resumed:
+		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: reason, RetryAfterS: r.retryAfterS()})
+	case r.nowS-r.unservedS > limitS:
+		r.end(Interrupted, reason+": repeat the request")
+	default:
+		r.wait()
+	}
+}
+
+// MustFinish reports whether Finish must come before the client is sent a piece of Source. last says that the piece makes the answer whole.
+// It touches only its own request.
+func (r *Request) MustFinish(last bool) bool {
+	return (last || r.replaying) && r.recorded() && !r.finished
+}
+
+// Finish asks the table to make Source the key's answer for good. The client has so much of it.
+func (r *Request) Finish(nowS float64, progress Progress) {
+	r.nowS, r.progress, r.reservation, r.finishing = nowS, progress, nil, true
+	r.askToFinish()
+}
+
+func (r *Request) askToFinish() { r.consult(r.op(keytable.Finish, r.Source.Run)) }
+
+// Finishing reports whether the table has yet to decide on that.
+func (r *Request) Finishing() bool { return r.finishing && r.State != Ended }
+
+// Renewal keeps the record of a long answer from lapsing.
+func (r *Request) Renewal() keytable.Op { return r.op(keytable.Renew, r.Source.Run) }
+
+// Farewell returns what to tell the table of a request that has Ended, if anything. Its loss costs no answer.
+func (r *Request) Farewell() (op keytable.Op, due bool) {
+	if r.End.Outcome == Completed {
+		return r.op(keytable.Confirm, r.Source.Run), r.finished
+	}
+	return r.op(keytable.Release, r.claimed), r.claimed != 0 && r.End.Refused()
+}
+
+// leaveSource gives up the run that the request was reading.
+func (r *Request) leaveSource() {
+	r.finishing, r.finished, r.replaying = false, false, false
+	if r.recorded() {
+		r.left, r.from = append(r.left, r.Source.Run), r.Source.Run
+	}
+}
+
+func (r *Request) dropReservation() {
+	if r.Reserved() && r.reservation.Run == r.claimed { // the table may yet record it
+		r.left = append(r.left, r.claimed)
+	}
+	r.reservation = nil
+}
+
+// tableHealth is what a router's requests have last found of the key table.
+type tableHealth struct {
+	// trouble says why the last Op, at troubleS, was not served. It is empty if that Op was.
+	trouble  string
+	troubleS float64
+}
+
+// heardTable returns why the table has not served an Op, or "" if it has.
+func (rt *Router) heardTable(nowS float64, result *keytable.Result) (reason string) {
+	switch result.Outcome {
+	case keytable.Done, keytable.Held, keytable.Absent:
+	case keytable.Full: // perhaps only for one API key
+		return "the table of idempotency keys has no room for more of this API key's"
+	case keytable.Closed:
+		reason = fmt.Sprintf("the table of idempotency keys is closed for at least %d s more, "+
+			"since it may lack keys that were answered before an upgrade or a loss of its data", result.OpensInS)
+	default:
+		reason = "the table of idempotency keys does not answer: it needs most of the controllers"
+	}
+	rt.table = tableHealth{reason, nowS}
+	return reason
+}
+
+// KeysTrouble says why the router has lately been unable to serve callers' keys, or is empty.
+func (rt *Router) KeysTrouble(nowS float64) string {
+	const latelyS = 10.0
+	if nowS > rt.table.troubleS+latelyS {
+		return ""
+	}
+	return rt.table.trouble
+}
