@@ -69,6 +69,10 @@ type Instance struct {
 	steps int
 	// turnedDown counts the requests that the engine has refused since its last token.
 	turnedDown int
+	// blocks counts the streams in a row that began as if through a buffer.
+	blocks   int
+	unshown  unshown
+	lastTick Now
 	// witness is the run whose tokens are taken for steps.
 	witness *Run
 	// resumedS is when plain text last went on after a silence, in the site's time.
@@ -189,6 +193,8 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	}
 	if work.Unstreamed {
 		in.account.Unstreamed(now.S, r.Ticket)
+	} else if in.blocks > 0 {
+		in.followAsUnstreamed(now.S)
 	}
 	// An engine that shows nothing while it reads looks hung. If another has already seemed so, this prompt is the likelier cause.
 	if work.Silences > 0 && r.neverRead && !in.engine.Gauged() {
@@ -208,6 +214,15 @@ func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 
 // Heard records that events have been read from the engine, which carried so many tokens.
 func (in *Instance) Heard(nowS float64, r *Run, tokens int) {
+	in.noteArrival(nowS, r, tokens)
+	if r.buffered {
+		r.heldTokens += tokens
+		return
+	}
+	in.take(nowS, r, tokens)
+}
+
+func (in *Instance) take(nowS float64, r *Run, tokens int) {
 	r.opened = true
 	if !r.working() || tokens == 0 {
 		return
@@ -285,6 +300,9 @@ func (in *Instance) End(now Now, r *Run, cause fleet.Cause) {
 	if r.state == Ended {
 		return
 	}
+	if r.buffered && cause == "" {
+		in.take(now.S, r, r.heldTokens)
+	}
 	if cause == fleet.CauseRejected {
 		r.Ticket.Reject()
 	}
@@ -313,6 +331,7 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 	if in.witness == r {
 		in.witness = nil
 	}
+	in.unshown.watched = false
 	from := r.state
 	r.state = to
 	if from == Diagnosing {
@@ -352,6 +371,7 @@ func (in *Instance) timeNewTokens(now Now) {
 
 // Tick applies the timeouts and the evidence. It returns the checks to start, and the runs that it has ended.
 func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
+	in.lastTick = now
 	in.timeNewTokens(now)
 	in.noteQueue(now)
 	in.stopped = in.streamsStopped(now, crowdRuns, 0)
@@ -462,7 +482,11 @@ func (in *Instance) Probed(healthy bool) {
 // Scraped ends a scrape.
 func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 	counted := in.countsTokens()
+	unseen, _ := in.engine.Unseen()
 	begunS := in.engine.Scraped(now.AwakeS, gauges)
+	if later, _ := in.engine.Unseen(); counted {
+		in.noteUnshown(now.S, later-unseen)
+	}
 	if !counted || !in.countsTokens() {
 		in.shown.blindScrapes++
 	}

@@ -65,6 +65,8 @@ type rig struct {
 	// A frozen engine passes its probes, a dead one does not, and a broken one fails every request. slots, if set, bounds its batch.
 	frozen, dead, broken bool
 	slots                int
+	// One that refuses says that it is full to each canary.
+	refuses bool
 	// A mute engine answers no check.
 	mute bool
 	// otherRank is set if the metrics are those of a rank that has only the canaries.
@@ -182,6 +184,8 @@ func (r *rig) answer() (answered bool) {
 	case !open.Canary:
 	case r.dead || r.broken:
 		r.Answered(r.now, health.Error)
+	case r.refuses:
+		r.Answered(r.now, health.Refused)
 	case r.frozen || r.slots > 0 && len(r.jobs) >= r.slots:
 		r.open.Canary, open.Canary = true, false
 	default:
@@ -225,6 +229,7 @@ func (r *rig) tick() {
 	r.account.Report(r.now.S)
 	checks, ended := r.Tick(r.now)
 	r.open = health.Checks{Probe: r.open.Probe || checks.Probe, Scrape: r.open.Scrape || checks.Scrape, Canary: r.open.Canary || checks.Canary}
+	r.open.Strict = checks.Strict
 	if checks.Canary {
 		r.canaries++
 	}

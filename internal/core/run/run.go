@@ -118,6 +118,10 @@ type Run struct {
 	// Owner is for the shell to find its own record of a run that Tick has ended.
 	Owner any
 	work  Work
+	// buffered is set if it is Unstreamed only for a buffer on its way. Its heldTokens count at its end. arrivals counts its first reads.
+	buffered   bool
+	arrivals   int8
+	heldTokens int
 	// movable is set if another engine could carry on unnoticed. The first token came at begunS.
 	movable bool
 	begunS  float64

@@ -70,6 +70,9 @@ func (in *instance) problems() (found []string) {
 	if s.failedScrapes >= unreadScrapes {
 		found = append(found, "has metrics that cannot be read, so hangs and other senders' work show late or never: "+s.scrapeErr.Error())
 	}
+	if in.state.Buffered() {
+		found = append(found, "has its streams held back in blocks, which makes tokens late: turn off buffering in any proxy between it and its gate")
+	}
 	if s.blanks >= blankRuns && in.gate.Strain.AwakeS() < s.blankS+blankRunsS {
 		found = append(found, fmt.Sprintf("answers the gate's own requests, but gave no output for its last %d or more clients' requests", blankRuns))
 	}
