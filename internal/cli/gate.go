@@ -3,9 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -28,8 +30,12 @@ type gateFlags struct {
 	node.Flags
 	join                                        joinFlags
 	linkListen, advertise, machineType, observe string
+	revision                                    string
 	drain                                       time.Duration
 }
+
+// revisionPattern keeps a revision short, since it travels in each event's id.
+var revisionPattern = regexp.MustCompile(`^[\w.-]{0,63}$`)
 
 func newGate() *cobra.Command {
 	var flags gateFlags
@@ -56,6 +62,8 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 		"host or host:port at which routers reach this gate, also set by EBBGATE_ADVERTISE (default: --link-listen)")
 	set.StringVar(&flags.machineType, "machine-type", os.Getenv("EBBGATE_MACHINE_TYPE"),
 		"the config's machine type, for a gate with no entry of its own; also set by EBBGATE_MACHINE_TYPE")
+	set.StringVar(&flags.revision, "revision", os.Getenv("EBBGATE_REVISION"),
+		"a name for the engines' weights, since answers move only between the same; also set by EBBGATE_REVISION (default: ask each engine)")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
 	set.String("data-dir", "", "")
 	_ = set.MarkDeprecated("data-dir", "a gate keeps nothing on disk") // the flag exists
@@ -64,6 +72,9 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 }
 
 func runGate(ctx context.Context, flags gateFlags) error {
+	if !revisionPattern.MatchString(flags.revision) {
+		return errors.New("--revision: use up to 63 letters, digits, dots, dashes and underscores")
+	}
 	n, err := node.Open(flags.Flags)
 	if err != nil {
 		return err
@@ -108,7 +119,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
-		MeasuredW: accelerators.Watts, EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"),
+		MeasuredW: accelerators.Watts, EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), Revision: flags.revision,
 	})
 	if err != nil {
 		return err
@@ -125,7 +136,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	options.About = func() report.About { return g.About(n.About()) }
 	controllers := feed.NewGate(options, g.Declaration(), g.Report)
 	n.Ready(func() error { return cmp.Or(controllers.Listed(), g.Ready()) })
-	n.Warn(g.Unobserved)
+	n.Warn(g.Problems)
 	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType), func(ctx context.Context) {
 		node.SpareThreads(ctx, n.Clock)
 	})

@@ -42,6 +42,8 @@ type Options struct {
 	Models    config.Models
 	// Classes are those to start with.
 	Classes fleet.Classes
+	// Revision, if set, names the engines' weights in place of what they say of themselves.
+	Revision string
 	// EngineKey, if set, is the API key that the engines want.
 	EngineKey string
 	// Enrolled is set if the gate joined with a token, and so leaves the roster when it stops.

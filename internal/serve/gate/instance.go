@@ -69,7 +69,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 	}
 	in := &instance{
 		gate: g, index: index, engine: engine, contextTokens: profile.ContextTokens, scraped: make(chan struct{}),
-		spec:    plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: settings.Revision, Profile: profile},
+		spec:    plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile},
 		account: admit.New(profile, settings.Pool, g.Classes),
 	}
 	in.proved.Store(&proofs{})

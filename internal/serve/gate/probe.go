@@ -161,7 +161,7 @@ func (in *instance) probe(identify bool) {
 func (in *instance) describe(model upstream.Model, adapters []string) (changed bool) {
 	in.engineContextTokens.Store(int64(model.ContextTokens))
 	limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))
-	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, model.Weights)
+	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, cmp.Or(in.gate.Revision, model.Weights))
 	changed = model.Name != in.spec.Model || revision != in.spec.Revision || limit != in.spec.Profile.ContextTokens
 	in.spec.Model, in.spec.Revision, in.spec.Profile.ContextTokens = model.Name, revision, limit
 	in.weights, in.adapters.listed = model.Weights, adapters

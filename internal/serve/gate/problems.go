@@ -42,8 +42,8 @@ func (s *symptoms) ended(nowS float64, served bool) {
 	}
 }
 
-// Unobserved says, for status, which engines take less work than they should, and why.
-func (g *Gate) Unobserved() (problems []string) {
+// Problems says, for status, which engines take less work than they should, and why.
+func (g *Gate) Problems() (problems []string) {
 	for _, in := range g.instances {
 		// Status names the gate, and joins the gates whose problems read the same.
 		subject := "engine " + strings.TrimPrefix(in.name(), g.Identity.Name+"/")
