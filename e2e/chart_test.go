@@ -40,7 +40,7 @@ type workload struct {
 func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 	helm := needProgram(t, "helm")
 	rendered, err := exec.CommandContext(t.Context(), helm, "template", "ebbgate", "../deploy/helm/ebbgate",
-		"--values", "../deploy/helm/example-values.yaml").Output()
+		"--values", "../deploy/helm/example-values.yaml", "--set", "router.statefulReplicas=2").Output()
 	require.NoError(t, err)
 	dir := t.TempDir()
 	succeeds := func(args ...string) {
@@ -51,7 +51,7 @@ func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 	for i := range 3 {
 		controllers = append(controllers, fmt.Sprintf("ebbgate-controller-%d.ebbgate-controller", i))
 	}
-	succeeds("init", "--dir", dir, "--large-model", "m", "--controllers", strings.Join(controllers, ","))
+	succeeds("init", "--dir", dir, "--large-model", "m", "--enrol", "--controllers", strings.Join(controllers, ","))
 	succeeds("certs", "router", "ebbgate-router-0", "ebbgate-router-1", "--config", filepath.Join(dir, "ebbgate.yaml"))
 
 	var roles []string
@@ -79,7 +79,7 @@ func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 			}
 		}
 	}
-	assert.ElementsMatch(t, []string{"controller", "router", "gate"}, roles)
+	assert.ElementsMatch(t, []string{"controller", "router", "router", "gate"}, roles)
 }
 
 func TestTheChartRecoversAndUpgradesOneRoleAtATime(t *testing.T) {
@@ -95,8 +95,12 @@ func TestTheChartRecoversAndUpgradesOneRoleAtATime(t *testing.T) {
 	assert.Equal(t, 1, strings.Count(text, "replicas: 0\n"))
 	assert.Equal(t, 3, strings.Count(text, "kind: Job"))
 	assert.NotContains(t, text, "--yes")
-	assert.Contains(t, text, `args: [gate, --machine-type, "large-pod", --listen, ":7410", --link-listen, ":7411"]`, "a gate of 0.4.0 must take them")
-	assert.Contains(t, text, "{name: STATE_DIRECTORY, value: /data}")
+	assert.Equal(t, 1, strings.Count(text, "kind: StatefulSet"), "only controllers have volumes")
+
+	text, err = render("router.replicas=null,router.requestLog=false")
+	require.NoError(t, err, text)
+	assert.Equal(t, 2, strings.Count(text, "  replicas: "), "an autoscaler's number of routers is left alone")
+	assert.NotContains(t, text, "emptyDir: {}")
 
 	text, err = render("controller.stopped=null,controller.recoverFrom=null")
 	require.NoError(t, err, text)

@@ -8,10 +8,11 @@ imagePullSecrets: []
 configMap: ebbgate-config
 # credentials.yaml, and public.crt and public.key if there are any.
 credentialsSecret: ebbgate-credentials
-# ca.crt, and NAME.pem for each controller and router.
+# ca.crt, and NAME.pem for each controller.
 certificatesSecret: ebbgate-certificates
-# The two variables that `ebbgate join-token` prints.
+# The two variables that `ebbgate join-token` prints: one token for gates, and one for routers.
 joinSecret: ebbgate-join
+routerJoinSecret: ebbgate-router-join
 
 # Set this if the config has public_tls, so that probes use HTTPS.
 publicTLS: false
@@ -37,10 +38,14 @@ controller:
 
 router:
   image: ""
+  # Set this to null if an autoscaler owns the number.
   replicas: 2
   serviceType: ClusterIP
   # Writes /data/requests.csv, for `ebbgate offer`. It is off because nothing in the pod rotates the file: turn it on to bid, and move the file daily.
   requestLog: false
+  # More routers, as a StatefulSet. Each has a volume, on which its request log outlasts its pod, and needs a certificate in certificatesSecret.
+  # The chart of 0.5.0 had only these.
+  statefulReplicas: null
   storage: 20Gi
   storageClassName: ""
   resources:

@@ -32,8 +32,18 @@ nodeSelector: {{ toJson (default dict .own.nodeSelector) }}
 tolerations: {{ toJson (default list .own.tolerations) }}
 {{- end }}
 
+{{/* Spreads a role's pods over the nodes. */}}
+{{- define "ebbgate.spread" -}}
+topologySpreadConstraints:
+  - maxSkew: 1
+    topologyKey: kubernetes.io/hostname
+    whenUnsatisfiable: ScheduleAnyway
+    labelSelector:
+      matchLabels: {{- include "ebbgate.labels" . | nindent 8 }}
+{{- end }}
+
 {{/*
-The StatefulSet of controllers or routers, with its disruption budget. A pod's name is its certificate's, with "suffix" after it.
+A StatefulSet of "replicas" controllers or routers. A pod's name is its certificate's, with "suffix" after it.
 The site's files are one projected volume, with no subPath, so that changes arrive.
 */}}
 {{- define "ebbgate.statefulSet" -}}
@@ -45,7 +55,7 @@ metadata:
   name: {{ $name }}
 spec:
   serviceName: {{ $name }}
-  replicas: {{ if $own.stopped }}0{{ else }}{{ $own.replicas }}{{ end }}
+  replicas: {{ if $own.stopped }}0{{ else }}{{ .replicas }}{{ end }}
   # A new site's controllers wait for each other.
   podManagementPolicy: Parallel
   selector:
@@ -57,12 +67,7 @@ spec:
       {{- include "ebbgate.placement" (dict "top" .top "own" $own) | nindent 6 }}
       terminationGracePeriodSeconds: {{ .graceSeconds }}
       securityContext: {fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
-      topologySpreadConstraints:
-        - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector:
-            matchLabels: {{- include "ebbgate.labels" . | nindent 14 }}
+      {{- include "ebbgate.spread" . | nindent 6 }}
       containers:
         - {{- include "ebbgate.container" . | nindent 10 }}
           args: {{ toJson .args }}
@@ -84,7 +89,7 @@ spec:
                   name: {{ .top.Values.certificatesSecret | quote }}
                   items:
                     - {key: ca.crt, path: certs/ca.crt}
-                    {{- range until (int $own.replicas) }}
+                    {{- range until (int .replicas) }}
                     {{- $file := printf "%s-%d%s.pem" $name . $.suffix }}
                     - {key: {{ $file }}, path: certs/{{ $file }}}
                     {{- end }}
@@ -97,11 +102,13 @@ spec:
         {{- end }}
         resources:
           requests: {storage: {{ $own.storage }}}
----
+{{- end }}
+
+{{- define "ebbgate.disruptionBudget" -}}
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
-  name: {{ $name }}
+  name: {{ .top.Release.Name }}-{{ .role }}
 spec:
   maxUnavailable: 1
   selector:

@@ -1,6 +1,8 @@
-{{- $node := dict "top" . "role" "controller" "port" 7400 "graceSeconds" 30 "suffix" (printf ".%s-controller" .Release.Name) }}
+{{- $node := dict "top" . "role" "controller" "port" 7400 "replicas" .Values.controller.replicas "graceSeconds" 30 "suffix" (printf ".%s-controller" .Release.Name) }}
 {{- $args := list "controller" "--data-dir" "/data/controller" "--listen" ":7400" "--raft-listen" ":7401" "--feed-listen" ":7402" }}
 {{- include "ebbgate.statefulSet" (set $node "args" $args) }}
+---
+{{ include "ebbgate.disruptionBudget" $node }}
 ---
 # It gives each controller its host name. They must find each other before any is ready.
 apiVersion: v1

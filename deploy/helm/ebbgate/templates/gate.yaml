@@ -29,8 +29,6 @@ spec:
         - {{- include "ebbgate.container" $node | nindent 10 }}
           args: [gate, --machine-type, {{ quote $type }}, --listen, ":7410", --link-listen, ":7411"]
           env:
-            # Not --data-dir, which an image of 0.4.0 would refuse.
-            - {name: STATE_DIRECTORY, value: /data}
             - name: EBBGATE_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: EBBGATE_ADVERTISE
@@ -39,11 +37,9 @@ spec:
             - secretRef: {name: {{ $.Values.joinSecret | quote }}}
           volumeMounts:
             - {name: site, mountPath: /etc/ebbgate, readOnly: true}
-            - {name: ebbgate-keys, mountPath: /data}
       volumes:
         - name: site
           configMap: {name: {{ $.Values.configMap | quote }}}
-        - {name: ebbgate-keys, emptyDir: {}}
         {{- range $machine.volumes }}
         - {{ toJson . }}
         {{- end }}
