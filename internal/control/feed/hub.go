@@ -29,8 +29,6 @@ type Hub struct {
 	Enrol func(context.Context, *tls.Conn)
 	// Keys, if set before Serve, takes the connections of routers that ask for keygroup.Protocol.
 	Keys func(context.Context, net.Conn)
-	// Arbitration, if set before Serve, lets routers ask this controller about idempotency keys.
-	Arbitration Arbitration
 
 	uplink   *uplink
 	batcher  *batcher
@@ -42,15 +40,6 @@ type Hub struct {
 
 	sentBytes atomic.Uint64
 	behind    atomic.Bool
-}
-
-// Arbitration is the controllers' part in idempotency keys.
-type Arbitration struct {
-	// Arbiters go into the roster when this hub leads.
-	Arbiters []plan.Arbiter
-	// Serve takes the connections of routers that ask for Protocol.
-	Protocol string
-	Serve    func(*tls.Conn)
 }
 
 // NewHub returns a hub that relays to and from options.Controllers, if any.
@@ -91,9 +80,6 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	defer listener.Close()
 	config := h.Identity.ServerConfig(pki.Roles...)
 	cores := runtime.GOMAXPROCS(0)
-	if h.Arbitration.Serve != nil {
-		config.NextProtos = []string{h.Arbitration.Protocol}
-	}
 	if h.Keys != nil {
 		config.NextProtos = append(config.NextProtos, keygroup.Protocol)
 	}

@@ -82,7 +82,6 @@ func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 func newNode(options Options) *Node {
 	n := &Node{boot: rand.Uint64(), planned: newSignal(), urgent: newSignal()}
 	n.holder = newHolder(options, func(*View) { n.planned.raise() })
-	n.view.Store(&View{Boot: n.boot, name: n.Identity.Name})
 	n.uplink = newUplink(n.holder, func(heartbeat) []byte {
 		defer n.ReportNow()
 		return n.declaration()

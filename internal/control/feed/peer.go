@@ -69,12 +69,6 @@ func (h *Hub) servePeer(ctx context.Context, queued *queuedConn, config *tls.Con
 		}
 		return
 	}
-	if state := conn.ConnectionState(); state.NegotiatedProtocol != "" {
-		if pki.PeerOf(state).Role == pki.Router && conn.SetDeadline(time.Time{}) == nil {
-			h.Arbitration.Serve(conn)
-		}
-		return
-	}
 	greeted, err := p.greet(conn)
 	if err != nil {
 		p.logEnd("turned away a feed stream", err)

@@ -64,20 +64,12 @@ func Selected(members []plan.Member, cordons ...Cordon) []string {
 	return names
 }
 
-// Retirements lists the machines that must stay out of the roster, oldest first.
-func (s *State) Retirements() (list []plan.Retirement) {
+// RetiredMachines names the machines that must stay out of the roster, oldest first.
+func (s *State) RetiredMachines() (names []string) {
 	for _, cordon := range s.Cordons {
 		if cordon.Retired {
-			list = append(list, plan.Retirement{Name: string(cordon.Selector), AtMS: cordon.At.UnixMilli()})
+			names = append(names, string(cordon.Selector))
 		}
-	}
-	return list
-}
-
-// RetiredMachines names them.
-func (s *State) RetiredMachines() (names []string) {
-	for _, retirement := range s.Retirements() {
-		names = append(names, retirement.Name)
 	}
 	return names
 }

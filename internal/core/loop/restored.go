@@ -34,8 +34,7 @@ func (s *spell) compare(node string, held plan.Version, unled *report.Unled) {
 	if held.Compare(s.version) > 0 || unled != nil && unled.Version.Epoch > s.version.Epoch { // A saved plan's version is only in unled.
 		s.ahead.outranking = cmp.Or(s.ahead.outranking, node)
 	}
-	// A plan of 0.4.0 has no time, and no count in its digest.
-	if unled == nil || unled.MadeAtMS == 0 || unled.Version.Epoch != s.version.Epoch {
+	if unled == nil || unled.Version.Epoch != s.version.Epoch {
 		return
 	}
 	if s.ahead.histories == nil {

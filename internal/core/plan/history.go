@@ -32,9 +32,9 @@ func (h History) Lacks(other History) bool {
 }
 
 // Forgets reports whether a plan was made without a change that an earlier one had, as by controllers that were restored.
-// A node then keeps the earlier one. A recovery begins a later epoch. Plans of 0.4.0 have no time, and count no changes.
+// A node then keeps the earlier one. A recovery begins a later epoch.
 func (p *Plan) Forgets(earlier *Plan) bool {
-	if earlier == nil || p.MadeAtMS == 0 || earlier.MadeAtMS == 0 {
+	if earlier == nil {
 		return false
 	}
 	if p.Version.Epoch != earlier.Version.Epoch {

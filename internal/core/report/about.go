@@ -1,11 +1,10 @@
 package report
 
-import "github.com/ebbgate/ebbgate/internal/core/plan"
-
 // MostUnreached keeps a router's report small.
 const MostUnreached = 256
 
 // About is what a node says of its own process, about once a second.
+// Nodes of 0.5.0 still send the numbers 30 to 39 and 61 to 64, so no field may take those.
 type About struct {
 	// Config is a digest of the config that it last accepted.
 	Config string `cbor:"1,keyasint,omitempty"`
@@ -20,32 +19,16 @@ type About struct {
 	Unreached   []string `cbor:"20,keyasint,omitempty"`
 	ReachesNone bool     `cbor:"21,keyasint,omitempty"`
 
-	// Lost is set while a router follows an older roster than one that it has had.
-	Lost *plan.Lost `cbor:"31,keyasint,omitempty"`
-	// Roster is the latest that a router has, or that routers have named to a gate.
-	Roster plan.Edition `cbor:"32,keyasint,omitzero"`
-	// Ended has the Boot of each plan.Router in that roster which a router knows to have ended, and Inherited of those whose seals it has.
-	Ended     []uint64 `cbor:"61,keyasint,omitempty"`
-	Inherited []uint64 `cbor:"63,keyasint,omitempty"`
-	// Reminded is what attempt.Router says of that.
-	Reminded uint64 `cbor:"39,keyasint,omitempty"`
+	// Enrolled is set if it joined with a token.
+	Enrolled bool `cbor:"4,keyasint,omitempty"`
+	// Answers counts those that a gate is running or sending. A node that is Stopping and has none leaves the roster.
+	Stopping bool `cbor:"5,keyasint,omitempty"`
+	Answers  int  `cbor:"3,keyasint,omitempty"`
 
-	// The rest are a gate's. Answers counts those that it is running or sending.
-	Answers int `cbor:"3,keyasint,omitempty"`
-	// Enrolled is set if it joined with a token. Once such a gate has drained, it is not expected back.
-	Enrolled  bool `cbor:"4,keyasint,omitempty"`
-	Stopping  bool `cbor:"5,keyasint,omitempty"`
+	// The rest are a gate's.
 	Observing bool `cbor:"6,keyasint,omitempty"`
 	// Keeps is set while it may have the only copy of a finished answer.
 	Keeps bool `cbor:"71,keyasint,omitempty"`
-	// Unpassed, Heirs and Began are its plan.Will. It has the first two once it has handed over.
-	Unpassed string      `cbor:"30,keyasint,omitempty"`
-	Heirs    string      `cbor:"35,keyasint,omitempty"`
-	Began    plan.Memory `cbor:"62,keyasint,omitempty"`
-	// Whole is its memory in place of Began, once that has had no gap for as long as a seal lasts.
-	Whole plan.Memory `cbor:"64,keyasint,omitempty"`
-	// Vacated is the address of an earlier process whose own diary it has taken over.
-	Vacated string `cbor:"34,keyasint,omitempty"`
 }
 
 // Node is what the leader last heard from a gate, a router or another controller.
