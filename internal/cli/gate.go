@@ -98,6 +98,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		return err
 	}
 	accelerators := power.NewAccelerators(machine.PowerURL, n.Clock, n.Log)
+	accelerators.Identify(ctx)
 	lag, stopWatching, err := strain.Watch(n.Clock, n.Metrics)
 	if err != nil {
 		return err
@@ -119,10 +120,14 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
-		MeasuredW: accelerators.Watts, EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), Revision: flags.revision,
+		MeasuredW: accelerators.Watts, UUIDs: accelerators.UUIDs,
+		EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), Revision: flags.revision,
 	})
 	if err != nil {
 		return err
+	}
+	if accelerators != nil {
+		accelerators.Identified = g.Redeclare
 	}
 	promauto.With(n.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ebbgate_gate_accelerator_power_too_slow", Help: "1 if the accelerators' power readings refresh too slowly to use.",

@@ -84,10 +84,11 @@ func (e *Estimator) newBasis(order *plan.Order) basis {
 			b.DriftKW = max(b.DriftKW, other.DriftKW)
 		}
 	}
-	if b.Modelled { // the model's error is then in the present figure too
-		b.ErrorKW = 0
-	} else {
+	if !b.Modelled {
 		b.AbsentKW = 0
+	}
+	if e.blind() { // the model's error is then in the present figure too
+		b.ErrorKW = 0
 	}
 	if order.DisputedKW > 0 && e.blind() {
 		b.UnseenForS = stepS

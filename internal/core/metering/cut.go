@@ -65,8 +65,9 @@ func (e *Estimator) noteShown(r *reading) {
 		*s = shown{LastingKW: e.Floor.kw() + e.SilentKW}
 		return
 	}
-	if s.LastKW = kw; m.State == OK && m.periodS() == 0 && r.then.Leeway.LessKW > 0 { // one low reading may be a spike, and not machines that died
-		s.LastKW = max(kw, s.OwnKW-bandKW)
+	// Among silent machines, one low reading may be a spike and not their deaths, or may have been taken as they came back.
+	if s.LastKW = kw; m.State == OK && m.periodS() == 0 && r.then.Leeway != (leeway{}) {
+		s.LastKW = max(kw, s.OwnKW-bandKW, min(s.OwnKW, kw+r.timing.LessKW))
 	}
 	s.OwnKW, s.LateKW = kw, math.Abs(r.slopeKW)*pollS/timingS
 	numeric.Approach(&s.LastingKW, min(kw-s.LateKW, e.Floor.kw()+e.SilentKW+bandKW), r.spanS, lastingS)

@@ -108,9 +108,6 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, hel
 		e.waiting = nil
 		e.Read(waiting.AtS, waiting.KW)
 	}
-	if now.ReturnedAfterS > 0 && e.blind() {
-		e.history.backdate(nowS, now.ReturnedAfterS, func(s *second, share float64) { s.SilentKW += share * now.ReturnedW / 1000 })
-	}
 	e.endSettling()
 	e.followBases(elapsedS)
 	e.Meter.age(nowS, elapsedS, heldBack)
@@ -118,15 +115,21 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, hel
 }
 
 // followSilence drops the part of SilentKW that belonged to machines which report again, or which have left with leftKW of work.
-// What the meter showed of that part, and no report bears out, goes to the floor.
+// The floor takes over only what the leavers drew. If other load was mistaken for the rest, the next readings show it.
 func (e *Estimator) followSilence(before leeway, leftKW float64) {
-	now := e.draw.silent()
+	now, returnedKW := e.draw.silent(), e.draw.ReturnedW/1000
 	keptKW := e.SilentKW * now.shareOf(before)
-	if leftKW > 0 || e.draw.ReturnedAfterS > 0 && e.Meter.State == OK {
-		e.Floor.DriftKW += max(e.SilentKW-keptKW+leftKW-max(e.draw.ReturnedW/1000, 0), 0)
+	if leftKW > 0 {
+		e.Floor.DriftKW += max(leftKW+e.SilentKW-keptKW, 0)
 	}
 	e.SilentKW = now.clamp(keptKW + e.draw.StrandedW/1000)
-	e.reportedKW += e.draw.ReturnedW/1000 - leftKW // the accelerators themselves did not change just now
+	e.reportedKW += returnedKW - leftKW // the accelerators themselves did not change just now
+	// Their reports replace the guess at them, the more fully the more recent it was.
+	e.history.backdate(e.nowS, e.draw.ReturnedAfterS, func(s *second, share float64) {
+		if !s.Metered {
+			s.Work.NowKW, s.SilentKW = s.Work.NowKW+share*returnedKW, numeric.Between(s.SilentKW, keptKW, share)
+		}
+	})
 }
 
 func (e *Estimator) followWork(elapsedS float64) {

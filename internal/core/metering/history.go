@@ -60,6 +60,9 @@ func (h history) at(atS float64) (then second, watched bool) {
 
 // backdate spreads a correction over the span in which the estimate went unchecked, so that a baseline does not keep the error.
 func (h history) backdate(nowS, spanS float64, correct func(s *second, share float64)) {
+	if spanS == 0 {
+		return
+	}
 	unchecked := h.since(nowS - spanS)
 	for i := range unchecked {
 		correct(&unchecked[i], 1-(nowS-unchecked[i].AtS)/spanS)

@@ -90,7 +90,7 @@ func (e *Estimator) likelyStep(r *reading) bool {
 		scale := (beganKW + floorKW) / (beganKW + e.fleetFloorKW())
 		// Load that has only come back to where it began fits both.
 		offKW := math.Abs(r.KW - movingKW - floorKW)
-		back := r.missKW > offKW && offKW < e.Meter.bandKW(r.KW)
+		back := math.Abs(r.missKW) > offKW && offKW < e.Meter.bandKW(r.KW)
 		if math.Abs(r.KW-scale*fleetKW) < offKW/3 && !back {
 			return false
 		}

@@ -399,11 +399,17 @@ func TestTheGatesAccountDoesNotReplaceWhatWasMetered(t *testing.T) {
 }
 
 func TestARiseOutlastsTheSilentMachinesThatItWasPutDownTo(t *testing.T) {
-	s := newSite(func(s *site) { s.silentMoreW = 400e3 })
-	s.otherKW = 300
+	s := newSite(nil)
+	s.command()
+	s.run(40)
+	s.silentMoreW, s.otherKW = 400e3, 300
 	s.run(8)
 	require.InDelta(t, 300, s.SilentKW, 40)
-	s.Advance(s.nowS+tickS, tickS, Draw{Accelerators: 8000 + s.joined, AcceleratorW: 1000 * s.acceleratorKW, RecentW: 1000 * s.acceleratorKW, ReturnedAfterS: 8}, nil, false)
+	s.silentMoreW = 0
+	for range 75 {
+		s.run(tickS)
+		require.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 60)
+	}
 	assert.InDelta(t, s.trueKW(), s.PowerKW(), 40)
 }
 

@@ -60,6 +60,8 @@ type Options struct {
 	MemoryBytes int
 	// MeasuredW, if set, gives the power that some accelerators report, or 0.
 	MeasuredW func(nowS float64, gpus []int) float32
+	// UUIDs, if set, names some accelerators as their power readings do, or gives nothing.
+	UUIDs func(gpus []int) []string
 
 	Clock clock.Clock
 	// Strain has the awake clock, on which a gate times others, so that waking from a pause does not look like their silence.
@@ -129,13 +131,12 @@ func (g *Gate) Declaration() plan.Gate {
 		Name: g.Identity.Name, Address: g.Advertise, Labels: g.Machine.Labels, Classes: g.classes.Load().Names(), Link: gatelink.Protocol,
 	}
 	declared.EnrolledBy, _ = g.enrolledBy.Load().(string)
-	declared.Hardware = hardwareID(bootID(), g.Machine.Engines)
-	declared.Engines = enginesID(bootID(), networkID(), g.Machine.Engines)
 	for _, in := range g.instances {
 		in.mu.Lock()
 		declared.Instances = append(declared.Instances, in.spec)
 		in.mu.Unlock()
 	}
+	g.identify(&declared)
 	return declared
 }
 

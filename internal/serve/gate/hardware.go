@@ -75,16 +75,16 @@ func (v vantage) engineName(engine *config.Engine) string {
 	}
 }
 
-// identify adds to a declaration the ids of the gate's hardware. uuidsOf may be nil.
-func (g *Gate) identify(declared *plan.Gate, uuidsOf func(gpus []int) []string) {
+// identify adds to a declaration the ids of the gate's hardware.
+func (g *Gate) identify(declared *plan.Gate) {
 	v := vantage{gate: declared.Name, bootID: bootID(), network: networkID()}
 	declared.Hardware = hardwareID(v.bootID, g.Machine.Engines)
 	declared.Engines = enginesID(v.bootID, v.network, g.Machine.Engines)
 	for index := range declared.Instances {
 		engine, spec := &g.Machine.Engines[index], &declared.Instances[index]
 		var uuids []string
-		if uuidsOf != nil {
-			uuids = uuidsOf(engine.GPUs)
+		if g.UUIDs != nil {
+			uuids = g.UUIDs(engine.GPUs)
 		}
 		spec.Accelerators = v.acceleratorIDs(engine, uuids, spec.Profile.Accelerators)
 	}
