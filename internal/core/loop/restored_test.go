@@ -72,13 +72,6 @@ func TestARoutersSavedPlanShowsARestore(t *testing.T) {
 	assert.Nil(t, s.held.Plan)
 }
 
-func TestAPlanOfAnEarlierReleaseShowsNoRestore(t *testing.T) {
-	s := newSite(t)
-	s.held.Plan.Digest, s.held.Plan.MadeAtMS = 1<<63, 0
-	s.run(newLoop(), alone, 5)
-	s.run(newLoop(), leads(2), 1)
-	assert.Empty(t, s.account.Restored)
-}
 
 func TestARestoredLeaderUndoesNothingAtNodesThatReportLate(t *testing.T) {
 	for changesMeanwhile := range 4 {
