@@ -118,3 +118,18 @@ func TestTheChartRecoversAndUpgradesOneRoleAtATime(t *testing.T) {
 		assert.Contains(t, text, "controller.recoverFrom")
 	}
 }
+
+func TestTheChartGivesOtherWeightsAnotherRevision(t *testing.T) {
+	helm := needProgram(t, "helm")
+	revision := func(values string) string {
+		text, err := exec.CommandContext(t.Context(), helm, "template", "ebbgate", "../deploy/helm/ebbgate",
+			"--values", "../deploy/helm/example-values.yaml", "--set", "machines.large-pod."+values).Output()
+		require.NoError(t, err)
+		_, rest, _ := strings.Cut(string(text), "EBBGATE_REVISION, value: ")
+		value, _, _ := strings.Cut(rest, "}")
+		return value
+	}
+	assert.Equal(t, revision("replicas=1"), revision("replicas=9"))
+	assert.NotEqual(t, revision("replicas=1"), revision("engine.image=next"))
+	assert.Equal(t, `"7"`, revision("revision=7"))
+}

@@ -65,6 +65,8 @@ gate:
 machines: {}
 #  large-pod:
 #    replicas: 2
+#    # A name for the weights. The default is a digest of the engine and its volumes, so set one name on machine types that serve the same weights.
+#    revision: ""
 #    engine:
 #      image: vllm/vllm-openai
 #      args: [--model, meta-llama/Llama-3.1-70B-Instruct, --tensor-parallel-size, "4", --host, 127.0.0.1]

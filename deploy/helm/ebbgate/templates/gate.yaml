@@ -33,6 +33,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: EBBGATE_ADVERTISE
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            {{- /* Answers move only within a revision, so a rollout must not mix old weights with new. */}}
+            {{- $weights := list (pick $machine.engine "image" "command" "args" "env" "envFrom" "volumeMounts") $machine.volumes }}
+            - {name: EBBGATE_REVISION, value: {{ $machine.revision | default (toJson $weights | sha256sum | trunc 8) | toString | quote }}}
           envFrom:
             - secretRef: {name: {{ $.Values.joinSecret | quote }}}
           volumeMounts:
