@@ -35,8 +35,10 @@ func (r *Request) attach(run Pointer) {
 	}
 	r.State, r.Source, r.Gate = Attaching, run, run.Gate
 	r.Attach = Attach{Run: run.Run, Key: r.Key, Digest: r.Digest, Yields: r.yieldsToReader()}
-	if r.Attach.Yields && r.second {
+	if r.Attach.Yields && r.isSecond() {
 		r.Attach.GraceS = graceS
+	} else if r.Attach.Yields {
+		r.Attach.GraceS = shortGraceS
 	}
 	// A client waits for a run's gate as any stream does: until the link would be given up.
 	waitS := reach.SilenceS - max(r.nowS-r.askedS, r.router.Reach.DownS(r.Gate))

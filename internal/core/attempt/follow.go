@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -13,8 +14,9 @@ import (
 const (
 	// The pause before a waiting request reads its key's record again doubles from firstLookS to slowestLookS.
 	firstLookS, slowestLookS = 0.02, 0.25
-	// graceS outlasts a client's move to another router. It ends before the gate would stop a run that nobody reads.
-	graceS = 2.0
+	// A run must have had no reader for graceS before a second client joins it. That outlasts the first client's move to another
+	// router, and ends before the gate would stop the run. A client that may be the first itself leaves only the time for a Move.
+	graceS, shortGraceS = 2.0, 0.25
 	// takeOverS is how long the first client has to move a run that is lost, before a client with no text starts afresh.
 	takeOverS = 10.0
 	// A repeat waits goneS for the silent gate of a finished answer, and refusedS for one that refuses connections.
@@ -36,8 +38,8 @@ type following struct {
 	refused bool
 	// lookS is the last pause of a wait.
 	lookS float64
-	// second is set once the request has found another client reading the answer.
-	second bool
+	// keptWaiting is set once a reader has kept the answer for longer than a remnant of this client's last try could.
+	keptWaiting bool
 	// replaying is set if Source had been finished for another client. The request then finishes it before its first piece,
 	// so that the answer cannot be replaced, or its record lapse, during a slow replay.
 	replaying bool
@@ -62,6 +64,9 @@ func (r *Request) follow(record *keytable.Record) {
 // succeeds reports whether the record is that of an earlier try by the request's own client.
 func (r *Request) succeeds() bool { return r.Try.Replaces(r.record.By) }
 
+// isSecond reports whether the record is known to be another client's.
+func (r *Request) isSecond() bool { return r.keptWaiting || r.Try.Call != r.record.By.Call }
+
 // yieldsToReader reports whether the request should leave a running answer to any client that is reading it.
 func (r *Request) yieldsToReader() bool {
 	return r.recorded() && r.goal != reattaching && r.progress.Model == nil && !r.succeeds()
@@ -73,7 +78,7 @@ func (r *Request) missedRecorded(fate Fate) {
 	if !again {
 		r.missed, r.fate, r.missedS = r.Source, fate, r.nowS
 	}
-	r.second = r.second || fate == Held
+	r.keptWaiting = r.keptWaiting || fate == Held && r.nowS-r.missedS > fleet.RecoveryGapS
 	switch {
 	case r.succeeds():
 		r.takeOver()
@@ -103,7 +108,7 @@ func (r *Request) takeOver() {
 
 // awaitReader is for a run that another request is reading.
 func (r *Request) awaitReader() {
-	if r.progress.Model != nil && r.nowS-r.missedS > 2*graceS { // that request is no remnant of this client's last try
+	if r.progress.Model != nil && r.keptWaiting {
 		r.end(Failed, divergedReason)
 	} else {
 		r.wait()
@@ -115,7 +120,7 @@ func (r *Request) awaitMove() {
 	ageS := float64(r.record.AgeS)
 	unheardS := max(min(r.missedForS(), ageS), ageS-keytable.RenewS)
 	patienceS := takeOverS
-	if r.Repeated && !r.second && (r.Try.Call == 0 || r.record.By.Call == 0) { // it is probably the first client itself
+	if r.Repeated && !r.isSecond() { // it is probably the first client itself
 		patienceS = graceS / 2
 	}
 	switch {

@@ -85,4 +85,5 @@ func editHandle(id string, fromEnd int) string {
 	return strings.Join(parts, ".")
 }
 
-func withOtherRun(id string) string { return editHandle(id, 8) }
+func withOtherRun(id string) string  { return editHandle(id, 8) }
+func withOtherGate(id string) string { return editHandle(id, 12) }

@@ -1,0 +1,281 @@
+package attempt_test
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// client sends a world's key, and goes to another router with its text if its own fails.
+type client struct {
+	*world
+	name string
+	// try stays zero if the client does not name its tries.
+	try    attempt.Try
+	digest uint64
+	text   []attempt.RunID
+	handle attempt.Handle
+	// readEveryS sets how far it is behind the run.
+	readEveryS float64
+	inDoubt    bool
+	refusals   int
+	current    *call
+	// end came at endS. firstS is when it got its first token, and gapS the longest that it then waited for another.
+	end                       *attempt.End
+	endS, firstS, lastS, gapS float64
+}
+
+// addClient sends the key after a wait.
+func (w *world) addClient(afterS float64, namesTries bool) *client {
+	c := &client{world: w, name: string(rune('A' + len(w.clients))), readEveryS: 0.02 + 0.2*w.random.Float64()}
+	if namesTries {
+		c.try.Call = uint64(len(w.clients) + 1)
+	}
+	w.clients = append(w.clients, c)
+	w.after(afterS, c.send)
+	return c
+}
+
+// call is a client's request at one router. It goes on until that router sees that the client has left.
+type call struct {
+	attempt.Request
+	*client
+	router *router
+	life   int
+	text   []attempt.RunID
+	// held is its reservation at heldAt. worked is set once it has committed or joined a run.
+	held   *run
+	heldAt reach.Gate
+	worked bool
+	// source is the run that it reads at sourceAt, and rest what it has had of that, and holds back until the table has decided.
+	source   *run
+	sourceAt reach.Gate
+	rest     []attempt.RunID
+}
+
+func (c *client) send() {
+	r := c.routers[c.random.IntN(len(c.routers))]
+	if r.dead || r.wakeS > c.nowS {
+		c.after(0.01, c.send)
+		return
+	}
+	next := &call{client: c, router: r, life: r.life, text: slices.Clone(c.text)}
+	if c.try.Call != 0 {
+		c.try.Number++
+	}
+	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Digest: c.digest, Try: c.try, Repeated: c.inDoubt}
+	if len(c.text) > 0 {
+		next.WaitedS = c.nowS - c.lastS
+	}
+	c.current = next
+	c.log("%s asks router %d with %d tokens", c.name, slices.Index(c.routers, r), len(c.text))
+	next.Begin(c.nowS, r.Router, next.progress())
+	next.act()
+	next.watch(0)
+}
+
+// watch is the client's look at its router, which has been silent for silentS.
+func (c *call) watch(silentS float64) {
+	switch {
+	case c.current != c:
+	case c.router.life != c.life || silentS > 1.2:
+		c.current, c.inDoubt = nil, true
+		c.send()
+	case c.router.wakeS > c.nowS:
+		c.after(0.1, func() { c.watch(silentS + 0.1) })
+	default:
+		c.after(0.1, func() { c.watch(0) })
+	}
+}
+
+func (c *call) progress() attempt.Progress {
+	if len(c.text) == 0 {
+		return attempt.Progress{}
+	}
+	return attempt.Progress{Model: &big, Tokens: len(c.text), Handle: c.handle}
+}
+
+func (c *call) act() {
+	r, w := c.router, c.world
+	if c.current != c && w.random.IntN(5) == 0 { // its router has seen that the client has left
+		c.Cancel()
+	}
+	if held := c.held; held != nil && !c.Reserved() {
+		c.held = nil
+		r.ask(c.heldAt, 0, func(*gate) { held.revoke() }, func(bool, reach.Symptom) {})
+	}
+	if c.State != attempt.Streaming && !c.Finishing() {
+		c.rest = nil
+		c.closeSource()
+	}
+	switch c.State {
+	case attempt.Proposing:
+		var held *run
+		reply := &attempt.Reply{Refusal: fleet.RefusedDown, Draining: true}
+		c.ask(func(g *gate) {
+			if !g.stopping {
+				held = w.reserve(g)
+				reply = &attempt.Reply{Run: held.id, Model: big}
+			}
+		}, func() {
+			c.held, c.heldAt = held, c.Gate
+			c.Replied(w.nowS, reply)
+		})
+	case attempt.Consulting:
+		r.askTable(c.Op, c.Wait.MostS, func(result keytable.Result) {
+			c.Consulted(w.nowS, result)
+			c.act()
+		})
+	case attempt.Attaching:
+		var fate attempt.Fate
+		asked, text := c.Attach, c.text
+		c.ask(func(g *gate) { fate = w.attach(g, asked, text) }, func() {
+			w.log("%s finds run %d to have fate %d", c.name, asked.Run, fate)
+			w.seen["fate "+string(rune('0'+fate))]++
+			c.Attached(w.nowS, attempt.Attached{Fate: fate, Model: big})
+		})
+	case attempt.Streaming:
+		c.relay()
+	case attempt.Pausing:
+		w.on(&r.process, c.Wait.LeastS, func() {
+			c.Woke(w.nowS)
+			c.act()
+		})
+	default:
+		c.finish()
+	}
+}
+
+func (c *call) ask(serve func(*gate), replied func()) {
+	c.router.ask(c.Gate, max(c.Wait.LeastS, c.Wait.MostS), serve, func(ok bool, found reach.Symptom) {
+		if ok {
+			replied()
+		} else {
+			c.log("%s has no reply from %s in state %d", c.name, c.Gate.Name, c.State)
+			c.Unanswered(c.nowS, found)
+		}
+		c.act()
+	})
+}
+
+func (c *call) relay() {
+	if c.rest != nil {
+		c.deliver(c.rest)
+		return
+	}
+	source, text := c.runs[c.Source.Run-1], c.text
+	if c.Reserved() {
+		c.router.ask(c.Gate, 0, func(g *gate) { c.commit(g, source, text) }, func(bool, reach.Symptom) {})
+	}
+	c.closeSource()
+	c.held, c.source, c.worked, source.readers = nil, source, true, append(source.readers, c)
+	c.sourceAt = c.Gate
+	c.follow(0.6+0.5*c.random.Float64(), 0)
+}
+
+// closeSource tells the source's gate, if that can be reached.
+func (c *call) closeSource() {
+	if source := c.source; source != nil {
+		c.source = nil
+		c.router.ask(c.sourceAt, 0, func(*gate) {
+			if at := slices.Index(source.readers, c); at >= 0 {
+				source.readers = slices.Delete(source.readers, at, at+1)
+			}
+		}, func(bool, reach.Symptom) {})
+	}
+}
+
+// follow reads the source, whose gate has been silent for silentS of the limitS that it is allowed.
+func (c *call) follow(limitS, silentS float64) {
+	c.on(&c.router.process, c.readEveryS, func() {
+		g, source := c.gate(c.Gate), c.source
+		var cause fleet.Cause
+		switch {
+		case c.current != c && c.random.IntN(5) == 0:
+			c.Cancel()
+		case g.cutOff[c.router] > 0 || g.wakeS > c.nowS:
+			if silentS += c.readEveryS; silentS > limitS {
+				cause = fleet.CauseLinkSilent
+			}
+		case g.rejects[c.router] > 0 || g.kept[source.id] == nil:
+			cause = fleet.CauseLinkBroken
+		case !source.continues(c.text):
+			cause = fleet.CauseAbandoned
+		case c.whole(source) && c.MustFinish(true):
+			source.readS, c.rest = c.nowS-g.asleepS, source.text
+			c.closeSource()
+			c.Finish(c.nowS, c.progress())
+		case c.whole(source):
+			c.deliver(source.text)
+			return
+		default:
+			silentS, cause, source.readS = 0, source.cause, c.nowS-g.asleepS
+			c.take(source.text)
+		}
+		if cause != "" {
+			c.log("%s loses run %d at %d tokens: %s", c.name, source.id, len(c.text), cause)
+			c.Failed(c.nowS, attempt.Failure{Cause: cause}, c.progress())
+		} else if c.State == attempt.Streaming {
+			c.follow(limitS, silentS)
+			return
+		}
+		c.act()
+	})
+}
+
+func (c *call) deliver(whole []attempt.RunID) {
+	c.take(whole)
+	c.Finished()
+	c.act()
+}
+
+func (c *call) take(text []attempt.RunID) {
+	if len(text) <= len(c.text) {
+		return
+	}
+	c.check(slices.Equal(c.text, text[:len(c.text)]), "a client's text only grows")
+	c.text = slices.Clone(text)
+	c.Advanced(c.nowS)
+	if c.current != c {
+		return
+	}
+	if len(c.client.text) == 0 {
+		c.firstS, c.lastS = c.nowS, c.nowS
+	}
+	c.client.text, c.handle = c.text, attempt.NewHandle(c.Source.Gate.Name, c.Source.Run)
+	c.gapS, c.lastS = max(c.gapS, c.nowS-c.lastS), c.nowS
+}
+
+func (c *call) finish() {
+	c.check(!c.worked || !c.End.Refused(), "a request is never refused after work")
+	if farewell, due := c.Farewell(); due {
+		c.router.tellTable(farewell)
+	}
+	if c.current != c {
+		return
+	}
+	c.log("%s ends: %+v", c.name, c.End)
+	switch c.current = nil; c.End.Outcome {
+	case attempt.Completed, attempt.Failed, attempt.KeyReused:
+		c.end, c.endS = &c.End, c.nowS
+		c.checkOneAnswer()
+	default:
+		c.inDoubt = c.inDoubt || c.End.Outcome == attempt.Interrupted
+		c.refusals++
+		c.after(0.2, c.send)
+	}
+}
+
+func (c *client) completed() bool { return c.end != nil && c.end.Outcome == attempt.Completed }
+
+// checkOneAnswer allows for a pause of a router between a Finish and the end's reaching its client.
+func (c *client) checkOneAnswer() {
+	for _, other := range c.clients {
+		if c.completed() && other.completed() && c.endS < other.endS+keytable.KeepS-longestFaultS {
+			c.check(slices.Equal(c.text, other.text), "a key has one answer")
+		}
+	}
+}

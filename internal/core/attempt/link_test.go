@@ -1,0 +1,77 @@
+package attempt_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+func TestARouterThatAllGatesRefuseHandsItsClientsBackIfThePlanHasThemAtWork(t *testing.T) {
+	for role, position := range map[plan.Role]reach.Position{plan.Open: reach.CutOff, plan.Out: reach.Mainland} {
+		s := newSite(4, 1)
+		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: slices.Repeat([]plan.Role{role}, 4)}, MadeAtS: s.nowS})
+		for range 20 {
+			for _, gate := range s.Reach.Tick() {
+				s.Avoid(s.nowS, gate, reach.DialRefused)
+			}
+		}
+		s.Reach.Tick()
+		assert.Equal(t, position, s.Reach.Position())
+	}
+}
+
+func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *testing.T) {
+	private := attempt.Key{2}.WithPrivate(true)
+	for name, c := range map[string]struct {
+		key     attempt.Key
+		everyS  float64
+		dies    bool
+		streams int
+		outcome attempt.Outcome
+	}{
+		"keyed":    {private, 0.5, false, 100, attempt.Cancelled},
+		"no key":   {attempt.Key{}, 0.5, false, 100, attempt.Cancelled},
+		"at once":  {private, 0.01, false, 33, attempt.Interrupted},
+		"it kills": {attempt.Key{}, 0.5, true, 6, attempt.Failed},
+	} {
+		k := newSite(20, 1)
+		r, runs, streams := k.begin(attempt.Spec{Key: c.key}), []attempt.RunID{}, 0
+		for r.State != attempt.Ended && streams < 100 {
+			switch {
+			case r.State == attempt.Proposing:
+				k.reply(r, fleet.Admitted)
+			case r.State == attempt.Streaming:
+				k.nowS += c.everyS
+				runs, streams = append(runs, r.Source.Run), streams+1
+				r.Failed(k.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken}, attempt.Progress{})
+			case c.dies:
+				r.Unanswered(k.nowS, reach.DialRefused)
+			default:
+				r.Unanswered(k.nowS, reach.LinkBroken) // the next connection breaks too
+				r.Attached(k.nowS, attempt.Attached{Fate: map[bool]attempt.Fate{true: attempt.Joined, false: attempt.Void}[r.Keyed()]})
+			}
+		}
+		r.Cancel()
+		assert.Equal(t, c.streams, streams, name)
+		assert.Equal(t, c.outcome, r.End.Outcome, name)
+		assert.Equal(t, c.dies, k.Reach.Down() > 0, name)
+		assert.Equal(t, r.Keyed(), len(slices.Compact(runs)) == 1, "%s: only a keyed run outlives its link", name)
+	}
+}
+
+func TestAProposalWhoseConnectionBreaksIsMadeAgain(t *testing.T) {
+	s := newSite(1, 1)
+	r := s.begin(attempt.Spec{PromptTokens: 100})
+	r.Unanswered(s.nowS, reach.LinkBroken)
+	require.Equal(t, attempt.Proposing, r.State)
+	s.reply(r, fleet.Admitted)
+	assert.Equal(t, attempt.Streaming, r.State)
+	assert.Zero(t, s.Reach.Down())
+}

@@ -1,0 +1,233 @@
+package attempt_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// answered returns a world whose key has just had its answer, with that answer's client and gate.
+func answered(t *testing.T) (*world, *client, *gate) {
+	t.Helper()
+	w := newWorld(1, 4)
+	first := w.addClient(0, true)
+	w.play(100)
+	require.True(t, first.completed())
+	w.pass(0.5)
+	return w, first, w.gates[slices.IndexFunc(w.gates, func(g *gate) bool { return g.kept[first.text[0]] != nil })]
+}
+
+// once plays one try of a client, and returns how it ended and how long it took.
+func (w *world) once(c *client) (end attempt.End, tookS float64) {
+	for c.current == nil {
+		w.step()
+	}
+	try := c.current
+	for try.State != attempt.Ended {
+		w.step()
+	}
+	return try.End, w.nowS - try.ArrivedS
+}
+
+func TestARepeatWaitsForTheSilentGateOfAFinishedAnswerAndNeverRunsAnew(t *testing.T) {
+	w, first, g := answered(t)
+	w.pause(&g.process, 20)
+	repeat := w.addClient(0, false)
+	end, tookS := w.once(repeat)
+	assert.Equal(t, attempt.Completed, end.Outcome)
+	assert.InDelta(t, 20, tookS, 2)
+	assert.Equal(t, first.text, repeat.text)
+}
+
+func TestWhatARepeatIsToldOfAnAnswerWhoseGateIsAway(t *testing.T) {
+	everyRouter := func(w *world, rule map[*router]int) {
+		for _, r := range w.routers {
+			rule[r]++
+		}
+	}
+	for name, c := range map[string]struct {
+		away       func(*world, *gate)
+		namesTries bool
+		outcome    attempt.Outcome
+		tookS      float64
+	}{
+		"it has restarted":                    {func(w *world, g *gate) { g.kill(); g.dead, g.startedS = false, w.nowS }, false, attempt.Failed, 0},
+		"it has left":                         {func(w *world, g *gate) { g.kill(); w.publish(w.roster.Leave(g.name.Name)); w.pass(6) }, false, attempt.Failed, 0},
+		"it is dead":                          {func(_ *world, g *gate) { g.kill() }, false, attempt.Failed, 10},
+		"it is frozen":                        {func(w *world, g *gate) { w.pause(&g.process, 100) }, false, attempt.Failed, 30},
+		"only the controllers hear it":        {func(w *world, g *gate) { everyRouter(w, g.cutOff) }, false, attempt.Interrupted, 30},
+		"a firewall rejects every router":     {func(w *world, g *gate) { everyRouter(w, g.rejects) }, false, attempt.Interrupted, 30},
+		"the client could try another router": {func(w *world, g *gate) { everyRouter(w, g.cutOff) }, true, attempt.Interrupted, 1},
+	} {
+		w, _, g := answered(t)
+		c.away(w, g)
+		end, tookS := w.once(w.addClient(0, c.namesTries))
+		assert.Equal(t, c.outcome, end.Outcome, name)
+		assert.InDelta(t, c.tookS, tookS, 2, name)
+		assert.Equal(t, 1, w.started(), name)
+	}
+}
+
+func TestARouterDoesNotCountItsOwnOutageAgainstAnAnswersGate(t *testing.T) {
+	w, _, kept := answered(t)
+	for _, g := range w.gates {
+		w.pause(&g.process, map[bool]float64{true: 50, false: 40}[g == kept])
+	}
+	w.pass(42)
+	end, _ := w.once(w.addClient(0, false))
+	assert.Equal(t, attempt.Interrupted, end.Outcome)
+}
+
+func TestOnlyItsOwnClientGetsALostAnswerMadeAgain(t *testing.T) {
+	for _, readByAnother := range []bool{false, true} {
+		w, first, g := answered(t)
+		if readByAnother {
+			w.once(w.addClient(0, true))
+		}
+		g.kill()
+		first.text, first.end, first.inDoubt = first.text[:5], nil, true // the end never reached it
+		first.send()
+		w.play(100)
+		assert.Equal(t, !readByAnother, first.completed())
+		assert.Empty(t, w.breaches)
+	}
+}
+
+func TestAKeyIsFreeForAnyBodyOnceItsAnswerHasExpiredHoweverOftenItWasRepeated(t *testing.T) {
+	w, first, _ := answered(t)
+	w.pass(keytable.KeepS - 3)
+	late := w.addClient(0, false)
+	w.once(late)
+	assert.Equal(t, first.text, late.text)
+	other := w.addClient(0, false)
+	other.digest = 1
+	end, _ := w.once(other)
+	assert.Equal(t, attempt.KeyReused, end.Outcome)
+
+	w.pass(5)
+	other = w.addClient(0, false)
+	other.digest = 1
+	end, _ = w.once(other)
+	assert.Equal(t, attempt.Completed, end.Outcome)
+	assert.Equal(t, 2, w.started())
+}
+
+func TestAnAnswerOutlivesEveryGateThatStops(t *testing.T) {
+	w, first, _ := answered(t)
+	for at := range 8 {
+		w.addGate()
+		w.stop(w.gates[at])
+		w.pass(6)
+	}
+	repeat := w.addClient(0, false)
+	w.once(repeat)
+	assert.Equal(t, first.text, repeat.text)
+}
+
+func TestWithNoQuorumANewKeyIsRefusedBeforeAnyWork(t *testing.T) {
+	w := newWorld(1, 3)
+	w.routers, w.outages = w.routers[:1], 1
+	c := w.addClient(0, false)
+	for range 3 {
+		end, tookS := w.once(c)
+		assert.Equal(t, attempt.Unavailable, end.Outcome)
+		assert.Less(t, tookS, 1.0)
+	}
+	assert.Zero(t, w.started())
+	assert.Len(t, w.runs, 1, "only the first try kept room from others")
+	assert.Contains(t, w.routers[0].KeysTrouble(w.nowS), "does not answer")
+
+	w.outages = 0
+	w.play(100)
+	assert.True(t, c.completed())
+	assert.Empty(t, w.routers[0].KeysTrouble(w.nowS))
+}
+
+func TestWithNoQuorumARunningAnswerWaitsForItsEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		namesTries bool
+		outageS    float64
+		outcome    attempt.Outcome
+		tookS      float64
+	}{
+		"the quorum returns":         {false, 15, attempt.Completed, 16},
+		"it does not":                {false, 100, attempt.Interrupted, 5 + 22},
+		"the client can ask another": {true, 100, attempt.Interrupted, 5 + 3},
+	} {
+		w := newWorld(1, 3)
+		w.length = 100
+		client := w.addClient(0, c.namesTries)
+		w.schedule(1, c.outageS, tableFaults[0])
+		end, tookS := w.once(client)
+		assert.Equal(t, c.outcome, end.Outcome, name)
+		assert.InDelta(t, c.tookS, tookS, 1.5, name)
+		assert.Greater(t, len(client.text), 90, "%s: it streams on meanwhile", name)
+		assert.Equal(t, c.outcome == attempt.Completed, len(client.text) == w.length, name)
+	}
+}
+
+func TestAnAnswerWhoseRecordHasLapsedClaimsItsKeyAgainToEnd(t *testing.T) {
+	w := newWorld(1, 3)
+	w.length = int((keytable.LeaseS + 10) / tokenS) // this world sends no renewals
+	first := w.addClient(0, false)
+	w.play(300)
+	repeat := w.addClient(0, false)
+	w.play(100)
+	assert.True(t, first.completed())
+	assert.Equal(t, first.text, repeat.text)
+	assert.Equal(t, 1, w.started())
+}
+
+func TestAKeyedAnswerWaitsAsForADeadPoolWhenTheLastGateLeaves(t *testing.T) {
+	w := newWorld(1, 1)
+	c := w.addClient(0, false)
+	w.after(0.5, func() {
+		w.gates[0].kill()
+		w.publish(w.roster.Leave(w.gates[0].name.Name))
+	})
+	end, tookS := w.once(c)
+	assert.Equal(t, attempt.Interrupted, end.Outcome)
+	assert.InDelta(t, 21, tookS, 1, end.Reason)
+}
+
+func TestARefusalFreesAKeyThatItMayHaveClaimed(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	s.reply(r, fleet.Admitted)
+	claim := r.Op
+	r.Consulted(s.nowS, keytable.Result{})
+	farewell, due := r.Farewell()
+	assert.True(t, r.End.Refused() && due)
+	assert.Equal(t, keytable.Op{Verb: keytable.Release, Key: claim.Key, Run: claim.Run}, farewell)
+}
+
+func TestAPrivateKeyGoesOnFromItsTextUnlessItsHandleLeadsToItsRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		handle   attempt.Handle
+		fate     attempt.Fate
+		recovery bool
+	}{
+		"it has none":                {},
+		"it is of another site":      {handle: attempt.NewHandle("elsewhere", 7)},
+		"its gate knows no such run": {attempt.NewHandle("gate-1", 7), attempt.Void, false},
+		"its gate has restarted":     {attempt.NewHandle("gate-1", 7), attempt.Lost, true},
+	} {
+		s := newSite(3, 1)
+		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true)}}
+		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: c.handle})
+		if c.fate != 0 {
+			require.Equal(t, attempt.Pointer{Gate: reach.Gate{Name: "gate-1"}, Run: 7}, r.Source, name)
+			r.Attached(s.nowS, attempt.Attached{Fate: c.fate})
+		}
+		require.Equal(t, attempt.Proposing, r.State, name)
+		assert.Equal(t, 5, r.Proposal.Generated, name)
+		assert.Equal(t, c.recovery, r.Proposal.Recovery, "%s: only a run that may have been lost comes before new work", name)
+	}
+}
