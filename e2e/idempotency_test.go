@@ -1,17 +1,14 @@
 package e2e_test
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
@@ -19,6 +16,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 func withKey(key string) option.RequestOption { return option.WithHeader("Idempotency-Key", key) }
@@ -50,9 +48,6 @@ func TestKeyedAnswersEndWholeWhenOneMachineOfTwoDies(t *testing.T) {
 }
 
 func TestAKeyGetsNoSecondAnswerAfterEveryNodeIsKilled(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("a reboot cannot be told from a restart")
-	}
 	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
 	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)
 	ask := func(key string) error {
@@ -71,22 +66,7 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeIsKilled(t *testing.T) {
 	assert.Equal(t, "answer_failed", requireStatus(t, ask("first"), http.StatusBadGateway).Code)
 }
 
-// awaitSavedRoster waits until some directories have all had the same roster for longer than a leader takes to revise it.
-func awaitSavedRoster(t *testing.T, dirs ...string) {
-	t.Helper()
-	var last []byte
-	since := time.Now()
-	require.Eventually(t, func() bool {
-		for _, dir := range dirs {
-			if saved, err := os.ReadFile(filepath.Join(dir, "roster.bin")); err != nil || !bytes.Equal(saved, last) {
-				last, since = saved, time.Now()
-			}
-		}
-		return time.Since(since) > 3*time.Second
-	}, patience, poll)
-}
-
-func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals(t *testing.T) {
+func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsDisk(t *testing.T) {
 	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
 	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)
 	ask := func(options ...option.RequestOption) error {
@@ -94,62 +74,47 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsSeals(t *testing.T) {
 		return err
 	}
 	require.NoError(t, ask(withKey("first")))
-	awaitSavedRoster(t, filepath.Join(cluster.DataDir(cluster.Controllers[0]), "feed"), cluster.DataDir(cluster.Routers[0]))
-	nodes := append(cluster.Gates(), cluster.Routers[0])
+	nodes := append(cluster.Gates(), cluster.Routers[0], cluster.Controllers[0])
 	for _, node := range nodes {
 		node.Kill()
 		require.NoError(t, os.RemoveAll(cluster.DataDir(node)))
 	}
-	controller := cluster.Controllers[0]
-	controller.Kill()
-	require.NoError(t, os.RemoveAll(filepath.Join(cluster.DataDir(controller), "arbiter")))
-	nodes = append(nodes, controller)
 	for _, node := range nodes {
 		require.NoError(t, node.Start())
 	}
-	for _, node := range nodes {
-		require.NoError(t, node.WaitReady(t.Context()))
-	}
 	require.Eventually(t, func() bool { return ask() == nil }, patience, poll)
-	assert.Equal(t, "unavailable", requireStatus(t, ask(withKey("first")), http.StatusServiceUnavailable).Code)
+	require.Eventually(t, func() bool {
+		return strings.Contains(requireStatus(t, ask(withKey("first")), http.StatusServiceUnavailable).Message, "is closed")
+	}, patience, poll)
 }
 
-func TestAKeyGetsNoSecondAnswerAfterOnlyARouterKeepsItsDisk(t *testing.T) {
-	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
-	router := cluster.Routers[0]
-	client := officialClient(router.URL, cluster.APIKey)
-	ask := func(options ...option.RequestOption) error {
-		_, err := client.New(t.Context(), question("large", "hello"), append(options, simTokens(2))...)
+func TestOnlyCallersKeysAreRefusedWithNoController(t *testing.T) {
+	cluster := startCluster(t, oneController)
+	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)
+	ask := func(key string) error {
+		_, err := client.New(t.Context(), question("large", "hello"), simTokens(2), withKey(key))
 		return err
 	}
-	require.NoError(t, ask(withKey("first")))
-	awaitSavedRoster(t, cluster.DataDir(router))
-	router.Kill()
-	emptied := append(cluster.Gates(), cluster.Controllers[0])
-	for _, node := range emptied {
-		node.Kill()
-		require.NoError(t, os.RemoveAll(cluster.DataDir(node)))
-	}
-	for _, node := range append(emptied, router) {
-		require.NoError(t, node.Start())
-	}
-	require.Eventually(t, func() bool { return ask() == nil }, patience, poll)
-	awaitSavedRoster(t, filepath.Join(cluster.DataDir(cluster.Controllers[0]), "feed"), cluster.DataDir(router))
-	assert.Equal(t, "unavailable", requireStatus(t, ask(withKey("first")), http.StatusServiceUnavailable).Code)
+	cluster.Controllers[0].Kill()
+	assert.NoError(t, ask("ebbgate-private-1"))
+	assert.Equal(t, "unavailable", requireStatus(t, ask("order-1"), http.StatusServiceUnavailable).Code)
+	require.NoError(t, cluster.Controllers[0].Start())
+	assert.Eventually(t, func() bool { return ask("order-1") == nil }, patience, poll)
 }
 
-func TestARouterThatRestartsWithNoControllerServesKeysBesideOneThatHasNot(t *testing.T) {
-	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 2 })
-	awaitSavedRoster(t, cluster.DataDir(cluster.Routers[0]), cluster.DataDir(cluster.Routers[1]))
-	router := cluster.Routers[0]
-	cluster.Controllers[0].Kill()
-	router.Kill()
-	require.NoError(t, router.Start())
-	client := officialClient(router.URL, cluster.APIKey)
-	assert.Eventually(t, func() bool {
-		_, err := client.New(t.Context(), question("large", "hello"), simTokens(2), withKey("new"))
-		return err == nil
-	}, patience, poll)
+func TestLosingTwoMachinesOfFiveAndTwoRoutersCostsNoRequest(t *testing.T) {
+	cluster := startCluster(t, func(o *local.Options) {
+		o.Fleet = scenario.Fleet{Large: 20, Machines: 5, Routers: 4, Controllers: 3}
+	})
+	load := startSteadyLoad(t, cluster, 1, 20)
+	for _, node := range []*local.Process{cluster.Gates()[0], cluster.Routers[0], cluster.Gates()[1], cluster.Routers[1]} {
+		load.wait(3)
+		node.Kill()
+	}
+	load.wait(5)
+	load.stop()
+	assert.Empty(t, load.failures())
+	assert.True(t, slices.ContainsFunc(load.outcomes, func(o steadyOutcome) bool { return o.callerKey }))
 }
 
 func TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop(t *testing.T) {
@@ -187,7 +152,6 @@ func TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop(t *test
 	}
 	require.Eventually(t, serves, patience, poll)
 	answered := fmt.Sprint("key-", keys)
-	awaitSavedRoster(t, filepath.Join(cluster.DataDir(controller), "feed"), cluster.DataDir(router))
 
 	controller.Kill()
 	for _, gate := range old {

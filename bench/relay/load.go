@@ -37,8 +37,10 @@ const (
 
 // shape is a kind of request.
 type shape struct {
-	promptBytes     int
-	streamed, keyed bool
+	promptBytes int
+	streamed    bool
+	// keyPrefix, if set, begins each request's idempotency key.
+	keyPrefix string
 	// interval is vLLM's stream_interval: the tokens in each event.
 	interval int
 	// turns, if set, parts the prompt into so many messages of code, as in an agent's session.
@@ -51,7 +53,8 @@ type shape struct {
 
 var shapes = map[string]shape{
 	"stream":   {promptBytes: 2400, streamed: true},
-	"keyed":    {promptBytes: 2400, streamed: true, keyed: true},
+	"keyed":    {promptBytes: 2400, streamed: true, keyPrefix: "order-"},
+	"private":  {promptBytes: 2400, streamed: true, keyPrefix: chat.PrivateKeyPrefix},
 	"gathered": {promptBytes: 2400, streamed: true, interval: 3},
 	"whole":    {promptBytes: 2400},
 	"long":     {promptBytes: 100_000, streamed: true},
@@ -159,8 +162,8 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 	request.Header = http.Header{
 		"Content-Type": {"application/json"}, "Authorization": {"Bearer " + l.relay.apiKey}, poolHeader: {pool.String()},
 	}
-	if l.keyed {
-		request.Header.Set(chat.HeaderIdempotencyKey, cryptorand.Text())
+	if l.keyPrefix != "" {
+		request.Header.Set(chat.HeaderIdempotencyKey, l.keyPrefix+cryptorand.Text())
 	}
 	sent := time.Now()
 	response, err := l.client.Do(request)

@@ -36,7 +36,7 @@ type settings struct {
 func main() {
 	var s settings
 	pflag.StringSliceVar(&s.runs, "run", defaultRuns,
-		"TRAFFIC/RELAY[/CLIENTS]: stream, keyed, gathered, whole, long, agent, messages or burst; "+
+		"TRAFFIC/RELAY[/CLIENTS]: stream, keyed, private, gathered, whole, long, agent, messages or burst; "+
 			strings.Join(relayNames, ", ")+"; tls (the default), h2 or plain")
 	pflag.IntVar(&s.rounds, "rounds", 3, "times to make each run, in turn")
 	pflag.IntVar(&s.gateThreads, "gate-threads", runtime.NumCPU(), "the most threads of each gate")
@@ -94,8 +94,8 @@ func (s settings) runAll(ctx context.Context) (err error) {
 // result is one run's measured stretch.
 type result struct {
 	samples
-	seconds, tokens     float64
-	relayCPUS, gateCPUS float64
+	seconds, tokens                     float64
+	relayCPUS, gateCPUS, controllerCPUS float64
 	// packets are those of the relay's sockets, both ways, for each second.
 	packets float64
 	streams int64
@@ -138,6 +138,7 @@ func (s settings) measure(ctx context.Context, r *relay, l *load, label string) 
 	packetsBefore := packetsOf(r.pids)
 	before, _ := usageOf(r.pids) // a process that has died shows below
 	gatesBefore, _ := usageOf(r.gatePIDs)
+	controllersBefore, _ := usageOf(r.controllerPIDs)
 	started, tokensBefore := time.Now(), l.tokens.Load()
 	l.takeSamples()
 	wait := r.profile(ctx, s.profileDir, label, s.measured)
@@ -151,6 +152,8 @@ func (s settings) measure(ctx context.Context, r *relay, l *load, label string) 
 		return result{}, err
 	}
 	gatesAfter, err := usageOf(r.gatePIDs)
+	controllersAfter, _ := usageOf(r.controllerPIDs)
+	res.controllerCPUS = controllersAfter.cpuS - controllersBefore.cpuS
 	res.packets = packetsOf(r.pids).since(packetsBefore)
 	res.relayCPUS = after.cpuS - before.cpuS
 	res.gateCPUS = gatesAfter.cpuS - gatesBefore.cpuS

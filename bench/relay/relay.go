@@ -25,11 +25,11 @@ var relayNames = []string{
 type relay struct {
 	url func(pool larkspur.Pool, request int) string
 	// transport, if set, is what clients need to reach it.
-	transport      *http.Transport
-	apiKey         string
-	pids, gatePIDs []int
-	profiled       []*local.Process
-	stop           func()
+	transport                      *http.Transport
+	apiKey                         string
+	pids, gatePIDs, controllerPIDs []int
+	profiled                       []*local.Process
+	stop                           func()
 }
 
 func (s settings) startRelay(ctx context.Context, name, clients string, all engines) (*relay, error) {

@@ -27,6 +27,7 @@ var columns = []struct {
 	{"ktok/CPU-s", "%.0f", result.speed},
 	{"relay µs/tok", "%.1f", func(r result) float64 { return r.relayCPUS / r.tokens * 1e6 }},
 	{"gates µs/tok", "%.1f", func(r result) float64 { return r.gateCPUS / r.tokens * 1e6 }},
+	{"controller µs/tok", "%.1f", func(r result) float64 { return r.controllerCPUS / r.tokens * 1e6 }},
 	{"gates' cores", "%.2f", func(r result) float64 { return r.gateCPUS / r.seconds }},
 	{"first p50 ms", "%.1f", func(r result) float64 { return quantileMs(r.firsts, 0.5) }},
 	{"p99", "%.1f", result.firstP99Ms},

@@ -63,7 +63,7 @@ func (s settings) startEbbgate(ctx context.Context, dir string, all engines, nam
 		r.stop()
 		return nil, t.err
 	}
-	r.pids = []int{router.PID()}
+	r.pids, r.controllerPIDs = []int{router.PID()}, []int{t.processes[0].PID()}
 	for _, gate := range t.processes[1 : 1+s.machines] {
 		r.gatePIDs = append(r.gatePIDs, gate.PID())
 	}

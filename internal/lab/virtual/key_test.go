@@ -35,7 +35,7 @@ func TestOnlyCallersKeysNeedTheControllersQuorum(t *testing.T) {
 	s := load(t, "conditions/random-faults", 0.02)
 	const outageS = 10.0
 	s.DurationS = 50
-	s.Events = []scenario.Event{{AtS: 20, Pause: scenario.Targets{"controller/0", "controller/1"}, ForS: outageS}}
+	s.Events = []scenario.Event{{AtS: 20, Pause: scenario.Targets{"controller/0", "controller/1"}, BackAfterS: outageS}}
 	private, half := playWithKeys(t, s, 0).Requests, playWithKeys(t, s, 0.5).Requests
 	assert.Equal(t, private.Sent, private.Completed)
 	assert.Equal(t, half.Sent, half.Completed+half.Refused, "an answer that was running ends once the quorum is back")
