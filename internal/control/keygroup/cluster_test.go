@@ -156,14 +156,18 @@ func (c *cluster) losePower(names ...string) {
 	}
 }
 
-// client runs until stop is called or the test ends.
-func (c *cluster) client(name string) (client *Client, stop func()) {
+func (c *cluster) idleClient(name string) *Client {
 	options := ClientOptions{Dial: c.Dialer(name), Clock: clock.New(1), Log: discard}
 	for _, controller := range c.Names {
 		options.Addresses = append(options.Addresses, feedOf(controller))
 	}
+	return NewClient(options)
+}
+
+// client runs until stop is called or the test ends.
+func (c *cluster) client(name string) (client *Client, stop func()) {
 	ctx, stop := context.WithCancel(c.T.Context())
-	client = NewClient(options)
+	client = c.idleClient(name)
 	go client.Run(ctx)
 	return client, stop
 }

@@ -29,7 +29,7 @@ func AppendResult(to []byte, result *Result) []byte {
 		return appendVarints(to, uint64(result.OpensInS))
 	}
 	r := &result.Record
-	to = append(to, flag(r.Finished), r.Copies)
+	to = append(to, asByte(r.Finished), r.Copies)
 	to = binary.LittleEndian.AppendUint64(to, uint64(r.Run))
 	to = appendVarints(to, r.Digest, uint64(r.Turn), r.By.Call, uint64(r.By.Number), uint64(r.AgeS), uint64(len(r.Place)))
 	return append(to, r.Place...)
@@ -76,7 +76,7 @@ func appendVarints(to []byte, values ...uint64) []byte {
 	return to
 }
 
-func flag(set bool) byte {
+func asByte(set bool) byte {
 	if set {
 		return 1
 	}

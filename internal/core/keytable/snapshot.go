@@ -58,7 +58,7 @@ func (s Snapshot) Blocks() iter.Seq[[]byte] {
 }
 
 func appendRow(to []byte, r *row) []byte {
-	to = append(append(to, r.key[:]...), flag(r.finished), flag(r.confirmed), r.copies)
+	to = append(append(to, r.key[:]...), asByte(r.finished), asByte(r.confirmed), r.copies)
 	for _, random := range [...]uint64{uint64(r.run), r.digest, r.tenant} {
 		to = binary.LittleEndian.AppendUint64(to, random)
 	}
