@@ -96,6 +96,7 @@ type cluster struct {
 	*grouptest.Cluster[*controller]
 	oldSite, unguarded, forgetful bool
 	memoryBytes                   int
+	held                          atomic.Bool
 }
 
 func withCluster(t *testing.T, size int, test func(t *testing.T, c *cluster)) {
@@ -126,7 +127,10 @@ func (c *cluster) open(name string, listener net.Listener) (*controller, error) 
 	node := &controller{ledger: commands, disk: &disk{dir: c.tableDir(name), forgetful: c.forgetful}, stop: stop}
 	cfg.Dir, cfg.DiskFault, cfg.Sync, cfg.Unguarded = node.disk.dir, c.Host(name).DiskFault, node.disk.sync, c.unguarded
 	isNew := !c.oldSite
-	node.Server = NewServer(Options{Config: cfg, Ledger: commands, MemoryBytes: c.memoryBytes, NewSite: func() bool { return isNew }})
+	node.Server = NewServer(Options{
+		Config: cfg, Ledger: commands, MemoryBytes: c.memoryBytes,
+		NewSite: func() bool { return isNew }, Held: func(bool) bool { return c.held.Load() },
+	})
 	node.running.Go(func() { node.Run(ctx) })
 	clients := c.Listen(feedOf(name))
 	context.AfterFunc(ctx, func() { _ = clients.Close() })

@@ -257,3 +257,17 @@ func TestAMalformedRequestEndsOnlyItsConnection(t *testing.T) {
 		assert.Equal(t, keytable.Invalid, do(client, claim(2, 0)))
 	})
 }
+
+func TestTheTableIsHeldBesideOldRoutersAndThenOpensAtOnce(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.oldSite = true
+		c.held.Store(true)
+		leader, _ := c.StartAll()
+		client, _ := c.client("r")
+		time.Sleep(2 * keep)
+		assert.Equal(t, keytable.Closed, do(client, claim(1, 1)))
+		assert.ErrorContains(t, c.Member(leader).Warning(), "the last router of 0.5.0")
+		c.held.Store(false)
+		c.answer(client, 1)
+	})
+}

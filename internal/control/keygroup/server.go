@@ -37,6 +37,9 @@ type Options struct {
 	// NewSite is asked if this process began the ledger, and reports whether no key can have had an answer before that.
 	// The table then opens at once.
 	NewSite func() bool
+	// Held, if set, reports whether routers that do not use the table may have answered keys within KeepS. The table then answers Closed.
+	// It is told whether the table is a new site's first.
+	Held func(newSite bool) bool
 }
 
 // Server is one controller's part in the table. It is safe for concurrent use.
@@ -105,7 +108,7 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 	}
 	group.TakeLead = func(ctx context.Context) (uint64, error) {
 		capacity := max(min(s.MemoryBytes/RecordBytes, keytable.DefaultCapacity), 1)
-		_, err := r.Propose(ctx, entryHeader{Capacity: uint32(capacity), NewSite: r.Generation() == s.Ledger.Generation()}.append(nil))
+		_, err := r.Propose(ctx, entryHeader{Capacity: uint32(capacity), NewSite: s.isFirst(r)}.append(nil))
 		return 0, err
 	}
 	var err error
@@ -125,6 +128,10 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 	}
 	return r.Close()
 }
+
+func (s *Server) isFirst(r *replica) bool { return r.Generation() == s.Ledger.Generation() }
+
+func (s *Server) held(r *replica) bool { return s.Held != nil && s.Held(s.isFirst(r)) }
 
 func removeAllBut(parent, keep string) error {
 	if err := os.MkdirAll(parent, 0o700); err != nil {
@@ -168,6 +175,8 @@ func (s *Server) Warning() error {
 	}
 	table, found := r.machine.summary.Load(), []error{r.Unfit(), r.Damage()}
 	switch {
+	case s.held(r):
+		found = append(found, fmt.Errorf("%s until %d s after the last router of 0.5.0 has stopped", refused, keytable.KeepS))
 	case table.opensInS > 0:
 		found = append(found, fmt.Errorf("the key table may lack earlier answers, so %s for another %d s", refused, table.opensInS))
 	case table.records > table.capacity/5*4:

@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// The model explores every order of events for one key, on the real Table. Any Op may be lost, late or repeated, and any
-// reply lost. A client may give up a try, or take any run for dead, at any time. Anybody may renew or release any run,
-// time may pass, and the table may be replaced by a blank one.
+// The model explores every order of events for one key, on the real Table. A client may give up a try, or take any run
+// for dead, at any time. Time may pass, and the table may be replaced by a blank one. In place of a network that loses,
+// delays and repeats messages it has a worse one, which may deliver any Op about any run from any try that has begun.
 
-var modelRuns = flag.Int("model-runs", 2, "how many runs the exhaustive model may start")
+var modelRuns = flag.Int("model-runs", 3, "how many runs the exhaustive model may start")
 
 const (
 	modelClients, modelTries = 2, 2
@@ -47,15 +47,13 @@ type modelClient struct {
 	phase phase
 	run   uint8
 	// asked is the Op whose reply it waits for.
-	asked uint8
+	asked uint16
 }
 
 type world struct {
 	table   uint16
 	clients [modelClients]modelClient
-	// sent has a bit for each Op that may yet arrive.
-	sent [2]uint64
-	runs uint8
+	runs    uint8
 	// answer is the last run that a client got whole, and answerSteps the time since the first did.
 	answer, answerSteps uint8
 }
@@ -143,13 +141,16 @@ func (m *model) stepWorld(w world) {
 		next.table = m.act(w.table, &op).table
 		m.reach(next)
 	}
-	for i, op := range m.ops {
-		if i < 128 && w.sent[i/64]&(1<<(i%64)) != 0 {
-			with(op)
+	current := m.tables[w.table].row.run
+	for i, c := range w.clients {
+		for number := range uint32(c.try) {
+			for run := range RunID(w.runs) {
+				for _, verb := range []Verb{Claim, Move, Finish, Renew} {
+					with(Op{Verb: verb, From: current, Run: run + 1, Try: Try{uint64(i + 1), number + 1}})
+				}
+			}
 		}
 	}
-	current := m.tables[w.table].row.run
-	with(Op{Verb: Renew, Run: current})
 	with(Op{Verb: Release, Run: current})
 	if m.confirmsEarly || current == RunID(w.answer) {
 		with(Op{Verb: Confirm, Run: current})
@@ -172,8 +173,7 @@ func (m *model) stepClient(w world, i int) {
 	send := func(op Op, runs uint8) {
 		op.Try = Try{Call: uint64(i + 1), Number: uint32(c.try)}
 		next, at := w, number(m, &m.ops, op)
-		next.sent[at/64] |= 1 << (at % 64)
-		next.clients[i], next.runs = modelClient{try: c.try, phase: asking, asked: uint8(at)}, runs
+		next.clients[i], next.runs = modelClient{try: c.try, phase: asking, asked: uint16(at)}, runs
 		m.reach(next)
 	}
 	if c.phase != whole && c.try < modelTries {
@@ -216,7 +216,7 @@ func (m *model) end(w world, i int, run uint8) {
 	if w.answer != run {
 		w.answer, w.answerSteps = run, 0
 	}
-	w.clients[i] = modelClient{phase: whole}
+	w.clients[i] = modelClient{try: w.clients[i].try, phase: whole}
 	m.reach(w)
 }
 
