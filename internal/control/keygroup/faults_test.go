@@ -206,7 +206,9 @@ func injectFaults(c *cluster, dice *rand.Rand, routers []string, count int) {
 
 // runSchedule returns the history of clients' operations through faults, which ends with a look at every key.
 func runSchedule(c *cluster, seed uint64, faults func(routers []string)) *history {
-	c.StartAll()
+	if c.StartAll(); c.unguarded {
+		time.Sleep(keep + 5*time.Second) // With no generation, the table cannot tell that its site is new.
+	}
 	began, routers, h := time.Now(), []string{"r0", "r1", "r2"}, &history{copies: map[uint64]int{}}
 	latestKey := func() int { return int(time.Since(began) / (150 * time.Millisecond)) }
 	ctx, stop := context.WithCancel(c.T.Context())
