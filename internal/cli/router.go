@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
+	"github.com/ebbgate/ebbgate/internal/control/keygroup"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
@@ -64,14 +65,17 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	if err != nil {
 		return err
 	}
-	helpers := []func(context.Context){node.LimitGarbage, func(ctx context.Context) { keys.Watch(ctx, n.Log) }}
+	table := keygroup.NewClient(keygroup.ClientOptions{
+		Addresses: n.FeedsOr(n.Config.VoterFeeds()), Dial: keygroup.DialTLS(n.Identity, n.Dialer), Clock: n.Clock, Log: n.Log,
+	})
+	helpers := []func(context.Context){node.LimitGarbage, table.Run, func(ctx context.Context) { keys.Watch(ctx, n.Log) }}
 	lag, stopWatching, err := strain.Watch(n.Clock, n.Metrics)
 	if err != nil {
 		return err
 	}
 	defer stopWatching()
 	settings := router.Options{
-		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, AllowedOrigins: n.Config.AllowedOrigins,
+		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, Table: table, AllowedOrigins: n.Config.AllowedOrigins,
 		NoticeS: flags.notice.Seconds(), DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 	}
 	droppedRows := func() float64 { return 0 }

@@ -92,6 +92,9 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	dashboard.Register(n.Mux, dashboard.Config{
 		Site: site, Server: server, Ledger: commands, Keys: keys, Controllers: n.Config.Controllers,
 	})
+	table := newKeyTable(n, dataDir, commands)
+	hub.Keys = table.Serve
+	server.Warn(table.Warning)
 	n.Ready(commands.Ready)
 	n.Ready(site.ready)
 
@@ -106,8 +109,11 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	if meter != nil {
 		running.Go(func() { meter.Run(serving, n.Clock, n.Log, site.meter) })
 	}
-	// Requests in flight need the ledger, so it stops after them.
-	err = errors.Join(n.ServeOn(ctx, listeners.HTTP), commands.Close())
+	stopTable := runKeyTable(serving, table)
+	// Requests in flight need the ledger, and the key table needs its port, so it stops after them.
+	err = n.ServeOn(ctx, listeners.HTTP)
+	stopTable()
+	err = errors.Join(err, commands.Close())
 	stop()
 	running.Wait()
 	return err
@@ -141,13 +147,16 @@ func newHub(n *node.Node, stateDir string, above []string) *feed.Hub {
 	return hub
 }
 
-func openLedger(n *node.Node, dataDir string, listener net.Listener) (*ledger.Ledger, error) {
-	var members []string
-	for _, member := range n.Config.Controllers {
-		members = append(members, member.Name)
+func voters(site *config.Config) (names []string) {
+	for _, member := range site.Controllers {
+		names = append(names, member.Name)
 	}
+	return names
+}
+
+func openLedger(n *node.Node, dataDir string, listener net.Listener) (*ledger.Ledger, error) {
 	commands, err := ledger.Open(ledger.Config{
-		Name: n.Name, Members: members, Dir: dataDir, Clock: n.Clock, Boot: clock.Boot, Log: n.Log, ProbePeriod: diskProbePeriod,
+		Name: n.Name, Members: voters(n.Config), Dir: dataDir, Clock: n.Clock, Boot: clock.Boot, Log: n.Log, ProbePeriod: diskProbePeriod,
 		Listener: tls.NewListener(listener, n.Identity.ServerConfig(pki.Controller)),
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			member, err := n.Config.Controller(name)

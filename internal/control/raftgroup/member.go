@@ -109,6 +109,10 @@ func (m *Member) Halt() (err error) {
 		m.stop()
 		m.running.Wait()
 		if j := m.joined.Load(); j != nil {
+			// Raft never answers for an entry that is committed and not yet applied when it stops.
+			for pause(context.Background(), time.Millisecond) && j.raft.Stats()["fsm_pending"] != "0" {
+				m.cfg.Log.Debug("applying the last entries")
+			}
 			err = j.raft.Shutdown().Error()
 		}
 		err = errors.Join(err, m.store.Close())

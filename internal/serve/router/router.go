@@ -43,8 +43,6 @@ const (
 type Options struct {
 	Identity *pki.Identity
 	Dialer   *net.Dialer
-	// Feeds is unused.
-	Feeds []string
 	// Table has the records of callers' idempotency keys.
 	Table Table
 	// Classes are those to start with.
@@ -113,9 +111,6 @@ type senses struct {
 
 // New returns a router. Follow must be called before it serves.
 func New(options Options) *Router {
-	if options.Table == nil {
-		options.Table = noTable{}
-	}
 	rt := &Router{
 		Options: options,
 		links:   gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),

@@ -48,9 +48,3 @@ func (c *call) keepRecord() (stop func()) {
 		return keytable.RenewS
 	})
 }
-
-// noTable stands in for a Table that was not given.
-type noTable struct{}
-
-func (noTable) Do(context.Context, keytable.Op) keytable.Result { return keytable.Result{} }
-func (noTable) Send(keytable.Op)                                {}
