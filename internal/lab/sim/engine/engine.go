@@ -7,6 +7,8 @@
 // step is longer than the last by the same amount, so the engine plans a whole run
 // of them and answers questions about the middle of the run in closed form. A
 // request's tokens are the difference between two values of one step counter.
+//
+// An engine may also be a rank of a group (NewGroup), or a prefill worker (Config.PrefillOnly).
 package engine
 
 import (
@@ -24,6 +26,9 @@ type Config struct {
 	Physics physics.Engine
 	// Error is how far this instance is off its kind. The zero value is on it.
 	Error Error
+	// PrefillOnly makes it a prefill worker. It gives each request only its first token, and then keeps that context
+	// in KV memory until Abort, which says that the context has been handed over or is not wanted.
+	PrefillOnly bool
 	// FirstToken and Finished, if set, are called in time order from whichever
 	// method moves the engine past atS. They may call the engine.
 	FirstToken, Finished func(atS float64, r *Request)
@@ -39,6 +44,10 @@ type Engine struct {
 	lingerUntilS float64
 	run          run // the planned steps, none of which is in history yet
 	history      history
+	// ranks are the engines of its group, with this one among them. For an engine alone they are kept in alone.
+	ranks []*Engine
+	alone [1]*Engine
+	pace  pace
 
 	config   Config
 	slowdown float64
@@ -46,15 +55,17 @@ type Engine struct {
 	// pausedLeftS is what remains of the step that Pause interrupted.
 	pausedLeftS float64
 
-	waiting, prefilling, running queue
-	finishing                    finishHeap
+	waiting, prefilling, running, held queue
+	finishing                          finishHeap
 	// joinedStep is the last that any request began to decode at.
 	joinedStep int
 	// kvOffset makes KV use a function of the step counter; see kvAt.
-	kvOffset  int
-	cache     prefixCache
-	evictions int
-	notices   []notice
+	kvOffset int
+	// heldTokens of that are finished contexts, which no step reads.
+	heldTokens int
+	cache      prefixCache
+	evictions  int
+	notices    []notice
 }
 
 type notice struct {
@@ -65,6 +76,7 @@ type notice struct {
 // New returns an idle engine.
 func New(nowS float64, config Config) *Engine {
 	e := &Engine{nowS: nowS, changeS: math.Inf(1), config: config, slowdown: 1}
+	e.alone[0], e.ranks = e, e.alone[:]
 	e.power = lag{atS: nowS, w: e.idleW(), targetW: e.idleW()}
 	return e
 }
@@ -75,11 +87,27 @@ func (e *Engine) idleW() float64 { return e.config.Physics.IdleW * e.config.Erro
 // calls it first; a time in the engine's past counts as its present.
 func (e *Engine) AdvanceTo(nowS float64) {
 	for e.changeS <= nowS {
-		e.nowS = e.changeS
-		e.endRun()
+		for _, rank := range e.ranks {
+			rank.nowS = rank.changeS
+			rank.endRun()
+		}
 		e.planRun()
-		e.notify()
+		atS := e.nowS
+		for _, rank := range e.ranks {
+			rank.notify(atS)
+		}
 	}
+	if len(e.ranks) == 1 { // sampling a fleet's power comes this way, and has prefetched only the engine's first fields
+		e.reach(nowS)
+		return
+	}
+	for _, rank := range e.ranks {
+		rank.reach(nowS)
+	}
+}
+
+// reach moves the clock within the planned run.
+func (e *Engine) reach(nowS float64) {
 	e.nowS = max(e.nowS, nowS)
 	if e.lingerUntilS > 0 && e.lingerUntilS <= e.nowS && e.run.steps == 0 {
 		e.power.aim(e.lingerUntilS, e.idleW())
@@ -109,6 +137,9 @@ func (e *Engine) Submit(nowS float64, r *Request) error {
 	}
 	e.AdvanceTo(nowS)
 	r.OutputTokens = min(max(r.OutputTokens, 1), room)
+	if e.config.PrefillOnly {
+		r.OutputTokens = 1
+	}
 	r.engine, r.state = e, waiting
 	e.waiting.pushBack(r)
 	e.replan()
@@ -124,22 +155,27 @@ func (e *Engine) Abort(nowS float64, r *Request) bool {
 	}
 	e.replan()
 	e.remove(r)
+	if e.run.steps == 0 { // a context that a worker held may have kept others waiting
+		e.replan()
+	}
 	return true
 }
 
-// Kill drops every request and the prefix cache, and returns the requests. The
-// engine falls to idle power, and can be used again.
+// Kill drops every request and the prefix cache of every rank, and returns the requests. The
+// engines fall to idle power, and can be used again.
 func (e *Engine) Kill(nowS float64) []*Request {
 	e.AdvanceTo(nowS)
 	e.replan()
 	var dropped []*Request
-	for _, q := range []*queue{&e.running, &e.prefilling, &e.waiting} {
-		for q.front != nil {
-			dropped = append(dropped, q.front)
-			e.remove(q.front)
+	for _, rank := range e.ranks {
+		for _, q := range []*queue{&rank.running, &rank.prefilling, &rank.waiting, &rank.held} {
+			for q.front != nil {
+				dropped = append(dropped, q.front)
+				rank.remove(q.front)
+			}
 		}
+		rank.cache, rank.paused, rank.lingerUntilS = prefixCache{}, false, 0
 	}
-	e.cache, e.paused, e.lingerUntilS = prefixCache{}, false, 0
 	e.planRun()
 	return dropped
 }
@@ -151,9 +187,9 @@ func (e *Engine) Pause(nowS float64) {
 		return
 	}
 	e.replan()
-	e.paused = true
-	e.pausedLeftS = e.changeS - e.nowS
-	e.changeS = math.Inf(1)
+	for _, rank := range e.ranks {
+		rank.paused, rank.pausedLeftS, rank.changeS = true, rank.changeS-rank.nowS, math.Inf(1)
+	}
 }
 
 // Resume undoes Pause.
@@ -162,13 +198,13 @@ func (e *Engine) Resume(nowS float64) {
 	if !e.paused {
 		return
 	}
-	e.paused = false
+	for _, rank := range e.ranks {
+		rank.paused, rank.changeS = false, rank.nowS+rank.pausedLeftS
+		rank.run.firstEndS = rank.changeS
+	}
 	if e.run.steps == 0 {
 		e.planRun()
-		return
 	}
-	e.changeS = e.nowS + e.pausedLeftS
-	e.run.firstEndS = e.changeS
 }
 
 // Slow makes the following steps take factor times as long; 1 undoes it.
@@ -208,8 +244,8 @@ func (e *Engine) Stats() Stats {
 }
 
 // notify runs the callbacks only once the engine is consistent, so that they can call it.
-func (e *Engine) notify() {
-	notices, atS := e.notices, e.nowS
+func (e *Engine) notify(atS float64) {
+	notices := e.notices
 	e.notices = nil
 	for _, n := range notices {
 		n.call(atS, n.request)

@@ -9,6 +9,8 @@ const (
 	waiting
 	prefilling
 	running
+	// held is a request that a prefill worker has finished, and whose context it keeps.
+	held
 )
 
 // Request is one sequence to generate. It is submitted once.
@@ -21,6 +23,9 @@ type Request struct {
 	// room in the cache. With no BlockTokens, the engine has no cache.
 	Blocks      []uint64
 	BlockTokens int
+	// Received is set if a prefill worker has read the prompt and handed its context over. The engine then computes
+	// only its last token, unless it evicts the request. The handover's time is the caller's to wait: see physics.HandOverS.
+	Received bool
 	// Owner is for the caller to find its own record in callbacks.
 	Owner any
 
@@ -42,14 +47,14 @@ type Request struct {
 	fromStep     int
 	tokensBefore int // those of earlier stints
 	stints       []stint
-	pinned       []*block
+	pinned       []blockID
 }
 
 // contextTokens is the KV memory that the request needs when a stint starts.
 func (r *Request) contextTokens() int { return r.PromptTokens + r.tokensBefore }
 
 // Ended reports whether the request has finished or was dropped.
-func (r *Request) Ended() bool { return r.state == ended }
+func (r *Request) Ended() bool { return r.state == ended || r.state == held }
 
 // Tokens counts the tokens made up to the time to which the engine was last advanced.
 func (r *Request) Tokens() int {

@@ -27,40 +27,69 @@ func (e *Engine) replan() {
 		step := e.step()
 		past := e.run
 		past.steps = step - past.first
-		e.history.add(past)
-		e.run = run{first: step, steps: 1, firstEndS: past.endS(step), stepS: past.stepS}
-		e.changeS = e.run.firstEndS
+		for _, rank := range e.ranks {
+			rank.history.add(past)
+			rank.run = run{first: step, steps: 1, firstEndS: past.endS(step), stepS: past.stepS}
+			rank.changeS = rank.run.firstEndS
+		}
 	}
 }
 
-// planRun decides the next step, and how many like it follow if nobody interferes.
+// planRun decides the group's next step, and how many like it follow if nobody interferes.
 func (e *Engine) planRun() {
+	for _, rank := range e.ranks {
+		rank.pace = rank.nextPace()
+	}
+	shared := lockstep(e.ranks)
+	for _, rank := range e.ranks {
+		if shared.idle {
+			rank.rest()
+		} else {
+			rank.follow(shared)
+		}
+	}
+}
+
+// nextPace starts the rank's next step: it makes room in KV memory, and spends the step's prompt budget.
+func (e *Engine) nextPace() pace {
 	truth, step := &e.config.Physics, e.run.first
 	for e.kvAt(step+1) > truth.KVTokens {
 		e.evictNewest()
 	}
 	prefillMs := e.prefill(step)
 	running := e.running.length
-	if running == 0 && prefillMs == 0 {
-		e.run, e.changeS = run{first: step}, math.Inf(1)
-		idleW := e.idleW()
-		if e.nowS < e.lingerUntilS {
-			idleW += truth.LingerW * e.config.Error.powerFactor()
-		} else {
-			e.lingerUntilS = 0
-		}
-		e.power.aim(e.nowS, idleW)
-		return
-	}
-	steps := 1
-	if prefillMs == 0 && (e.joinedStep < step || e.running.back.fromStep < step) {
-		steps = min(e.finishing[0].step-step, (truth.KVTokens-e.kvAt(step))/running)
-	}
-	stepMs := truth.DecodeMs(running, e.kvAt(step)) + prefillMs
+	stepMs := truth.DecodeMs(running, e.kvAt(step)-e.heldTokens) + prefillMs
 	sPerMs := e.config.Error.timeFactor() * e.slowdown / 1000
-	e.run = run{first: step, steps: steps, firstEndS: e.nowS + stepMs*sPerMs, stepS: stepMs * sPerMs, growthS: truth.ReadMs(running) * sPerMs}
-	e.changeS = e.run.endS(step + steps - 1)
-	e.power.aim(e.nowS, truth.StepW(running, prefillMs/stepMs)*e.config.Error.powerFactor())
+	own := pace{steps: 1, stepS: stepMs * sPerMs, growthS: truth.ReadMs(running) * sPerMs, prefillShare: prefillMs / stepMs}
+	switch {
+	case running == 0 && prefillMs == 0:
+		own.steps, own.idle = math.MaxInt32, true
+	case prefillMs == 0 && (e.joinedStep < step || e.running.back.fromStep < step):
+		own.steps = min(e.finishing[0].step-step, (truth.KVTokens-e.kvAt(step))/running)
+	}
+	return own
+}
+
+func (e *Engine) rest() {
+	e.run, e.changeS = run{first: e.run.first}, math.Inf(1)
+	idleW := e.idleW()
+	if e.nowS < e.lingerUntilS {
+		idleW += e.config.Physics.LingerW * e.config.Error.powerFactor()
+	} else {
+		e.lingerUntilS = 0
+	}
+	e.power.aim(e.nowS, idleW)
+}
+
+func (e *Engine) follow(shared pace) {
+	step := e.run.first
+	e.run = run{first: step, steps: shared.steps, firstEndS: e.nowS + shared.stepS, stepS: shared.stepS, growthS: shared.growthS}
+	e.changeS = e.run.endS(step + shared.steps - 1)
+	running, prefillShare := e.running.length, e.pace.prefillShare
+	if len(e.ranks) > 1 {
+		running, prefillShare = max(running, 1), prefillShare*e.pace.stepS/shared.stepS
+	}
+	e.power.aim(e.nowS, e.config.Physics.StepW(running, prefillShare)*e.config.Error.powerFactor())
 }
 
 // prefill spends one step's prompt budget, first come first served, and returns the time that it takes.
@@ -100,6 +129,9 @@ func (e *Engine) startWaiting(step int) *Request {
 	if r.Evictions == 0 {
 		r.CachedTokens = cached
 	}
+	if r.Evictions == 0 && r.Received {
+		r.prefillLeft = 1
+	}
 	return r
 }
 
@@ -124,7 +156,11 @@ func (e *Engine) endRun() {
 	}
 	for len(e.finishing) > 0 && e.finishing[0].step <= step {
 		r := e.finishing[0].request
-		e.remove(r)
+		if e.config.PrefillOnly {
+			e.hold(r)
+		} else {
+			e.remove(r)
+		}
 		e.announce(e.config.Finished, r)
 	}
 	for r := e.prefilling.front; r != nil && r.prefillLeft == 0; r = e.prefilling.front {
@@ -152,6 +188,23 @@ func (e *Engine) startDecoding(r *Request, step int) {
 	e.cache.store(r, r.contextTokens())
 }
 
+func (e *Engine) stopDecoding(r *Request) {
+	e.running.remove(r)
+	heap.Remove(&e.finishing, r.heapIndex)
+	e.kvOffset -= r.contextTokens() - r.fromStep
+	r.stints = append(r.stints, stint{runs: e.history.since(r.fromStep), from: r.fromStep, to: e.run.first})
+	r.tokensBefore += e.run.first - r.fromStep
+	e.cache.store(r, r.contextTokens())
+}
+
+// hold keeps a finished request's KV memory, and its blocks pinned.
+func (e *Engine) hold(r *Request) {
+	e.stopDecoding(r)
+	e.held.pushBack(r)
+	r.state = held
+	e.kvOffset, e.heldTokens = e.kvOffset+r.contextTokens(), e.heldTokens+r.contextTokens()
+}
+
 // evictNewest frees the KV memory of the request that started last; it will be prefilled again.
 func (e *Engine) evictNewest() {
 	r := e.prefilling.back
@@ -176,13 +229,12 @@ func (e *Engine) remove(r *Request) {
 		e.kvOffset -= r.contextTokens()
 		computedTokens = r.contextTokens() - r.prefillLeft
 	case running:
-		e.running.remove(r)
-		heap.Remove(&e.finishing, r.heapIndex)
-		e.kvOffset -= r.contextTokens() - r.fromStep
-		r.stints = append(r.stints, stint{runs: e.history.since(r.fromStep), from: r.fromStep, to: e.run.first})
-		r.tokensBefore += e.run.first - r.fromStep
+		e.stopDecoding(r)
 		computedTokens = r.contextTokens()
-		e.cache.store(r, computedTokens)
+	case held:
+		e.held.remove(r)
+		computedTokens = r.contextTokens()
+		e.kvOffset, e.heldTokens = e.kvOffset-computedTokens, e.heldTokens-computedTokens
 	case ended:
 	}
 	e.cache.release(r, computedTokens)

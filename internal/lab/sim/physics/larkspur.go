@@ -28,6 +28,12 @@ func Larkspur() Engines {
 	}
 }
 
+// HandOverS is the time that a prefill worker takes to hand a context to the engine that decodes it.
+func HandOverS(contextTokens int) float64 {
+	const perTokenMs = 0.002
+	return perTokenMs * float64(contextTokens) / 1000
+}
+
 // attentionEqualsWeightsAt is the position at which a token's attention takes as many
 // operations as its weights: 2 a parameter, against 4 a layer, hidden unit and earlier token.
 var attentionEqualsWeightsAt = [larkspur.PoolCount]float64{
