@@ -5,5 +5,5 @@ import "embed"
 
 // Files holds them, and the tables that they name with their credits.
 //
-//go:embed *.yaml */*.yaml data
+//go:embed *.yaml */*.yaml fleet data
 var Files embed.FS

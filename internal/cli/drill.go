@@ -22,12 +22,14 @@ import (
 
 type drillFlags struct {
 	outDir, policy, hosts              string
-	virtual, quiet, profile            bool
+	virtual, quiet, profile, history   bool
 	scale, clockScale, streamMs, tailS float64
 	seed                               uint64
 	routers, machines, randomFaults    int
 	firstPort                          int
 }
+
+var errBrokePromise = errors.New("the run broke a promise")
 
 // placements holds the policies that real processes can run. None given is the config's default.
 var placements = map[string]config.Placement{"": "", virtual.ShippedPolicy: config.Prepared, rival.Spread: config.Spread}
@@ -41,13 +43,18 @@ func newDrill() *cobra.Command {
 		Long: `Run a scenario on real processes, or in virtual time, and score it from what clients,
 engines and the facility recorded. DIR gets report.json, power.csv, history.jsonl
 and a settlement report for each command.
+A scenario with sites is a fleet. Each site then gets a folder in DIR, beside one report.json.
 The exit code is 0 only if every promise held.
 
 With --hosts nothing runs: DIR gets a plan, of which each host plays its part with "ebbgate drill host".`,
 		Example: `  ebbgate drill scenarios/larkspur-peak.yaml --out out --scale 0.1
-  ebbgate drill scenarios/larkspur-peak.yaml --out out --virtual`,
+  ebbgate drill scenarios/larkspur-peak.yaml --out out --virtual
+  ebbgate drill fleet --out out --virtual --scale 0.05`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if scenario.IsMultiSite(args[0]) {
+				return f.runFleet(cmd, args[0])
+			}
 			s, err := f.load(args[0], cmd.Flags().Changed)
 			if err != nil {
 				return err
@@ -61,7 +68,8 @@ With --hosts nothing runs: DIR gets a plan, of which each host plays its part wi
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.outDir, "out", "", "directory for the records and the report")
-	flags.BoolVar(&f.virtual, "virtual", false, "run in virtual time, on one thread")
+	flags.BoolVar(&f.virtual, "virtual", false, "run in virtual time, on one thread for each site")
+	flags.BoolVar(&f.history, "history", false, "write history.jsonl for each site of a fleet; a single site always gets one")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the fleet, the traffic and the cuts")
 	flags.Uint64Var(&f.seed, "seed", 0, "seed of the traffic and the faults (default: the scenario's)")
 	flags.StringVar(&f.policy, "policy", "", "ebbgate or spread; with --virtual, any that \"ebbgate lab --help\" lists")
@@ -162,7 +170,7 @@ func printVerdict(out io.Writer, report *score.Report, err error) error {
 	}
 	fmt.Fprintf(out, "\n%s", report.Summary())
 	if err == nil && !report.Passed {
-		return errors.New("the run broke a promise")
+		return errBrokePromise
 	}
 	return err
 }

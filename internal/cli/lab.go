@@ -20,6 +20,8 @@ import (
 // labGCPercent trades memory for time: by default, collecting garbage takes a tenth of a study's CPU.
 const labGCPercent = 300
 
+var errNoSeeds = errors.New("--seeds: must be at least 1")
+
 // labFlags are shared by the lab's commands.
 type labFlags struct {
 	scale    float64
@@ -48,7 +50,7 @@ func newLab() *cobra.Command {
 // load reads a scenario that is to be run on a number of seeds.
 func (f *labFlags) load(path string, seeds int) (*scenario.Scenario, error) {
 	if seeds < 1 {
-		return nil, errors.New("--seeds: must be at least 1")
+		return nil, errNoSeeds
 	}
 	s, err := scenario.Load(path)
 	if err != nil {
@@ -83,11 +85,15 @@ func newLabCheckCommand(flags *labFlags) *cobra.Command {
 		Use:   "check SCENARIO.yaml|DIR...",
 		Short: "Score scenarios beside their floor, plain spreading and the same traffic with no command",
 		Long: "Score scenarios beside their floor, plain spreading and the same traffic with no command.\n" +
-			"A folder stands for every scenario under it. The column \"broke\" names the rules that a run failed.\n" +
+			"A folder stands for every scenario under it, but for fleets, which must be named.\n" +
+			"The column \"broke\" names the rules that a run failed.\n" +
 			"The last three columns are normal operation as a multiple of spreading's, in the large and the small pool.\n" +
 			"Exits 0 only if every promise held.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			if slices.ContainsFunc(paths, scenario.IsMultiSite) {
+				return flags.checkFleets(cmd, paths, seeds, alone)
+			}
 			all, err := flags.loadAll(paths, seeds)
 			if err != nil {
 				return err
@@ -97,7 +103,7 @@ func newLabCheckCommand(flags *labFlags) *cobra.Command {
 				return err
 			}
 			study.WriteChecks(cmd.OutOrStdout(), reports)
-			return allPassed(reports)
+			return allPassed(reports, sitePassed)
 		},
 	}
 	cmd.Flags().IntVar(&seeds, "seeds", 1, "seeds to run")
@@ -157,6 +163,9 @@ func newLabFaultsCommand(flags *labFlags) *cobra.Command {
 		Short: "Add random faults to a scenario, a schedule for each seed, and check the promises",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			if scenario.IsMultiSite(paths[0]) {
+				return flags.faultFleet(cmd, paths[0], seeds, show)
+			}
 			s, err := flags.load(paths[0], seeds)
 			if err != nil {
 				return err
@@ -174,7 +183,7 @@ func newLabFaultsCommand(flags *labFlags) *cobra.Command {
 			}
 			study.WriteFindings(cmd.OutOrStdout(), reports, false)
 			fmt.Fprintln(cmd.OutOrStdout(), study.FaultTotals(reports))
-			return allPassed(reports)
+			return allPassed(reports, sitePassed)
 		},
 	}
 	cmd.Flags().IntVar(&seeds, "seeds", 200, "schedules to run")
@@ -182,9 +191,11 @@ func newLabFaultsCommand(flags *labFlags) *cobra.Command {
 	return cmd
 }
 
-func allPassed(reports []*score.Report) error {
+func sitePassed(r *score.Report) bool { return r.Passed }
+
+func allPassed[Report any](reports []Report, passed func(Report) bool) error {
 	total := len(reports)
-	if failed := len(slices.DeleteFunc(reports, func(r *score.Report) bool { return r.Passed })); failed > 0 {
+	if failed := len(slices.DeleteFunc(reports, passed)); failed > 0 {
 		return fmt.Errorf("%d of %d runs broke a promise", failed, total)
 	}
 	return nil

@@ -32,14 +32,13 @@ type MultiSite struct {
 	Name      string  `yaml:"name"`
 	DurationS float64 `yaml:"duration_s"`
 	Seed      uint64  `yaml:"seed,omitempty"`
-	Sites     []Site  `yaml:"sites"`
+	// Scale multiplies every site, as Scenario.Scaled does.
+	Scale float64 `yaml:"scale,omitempty"`
+	Sites []Site  `yaml:"sites"`
 	// RoundTripMs has each pair of areas, in either order. An area with itself is the time between its sites.
 	RoundTripMs map[string]map[string]float64 `yaml:"round_trip_ms,omitempty"`
 	// Events are in order of time.
 	Events []FleetEvent `yaml:"events,omitempty"`
-
-	// Scale multiplies every site, as Scenario.Scaled does.
-	Scale float64 `yaml:"-"`
 }
 
 // Site is one of a fleet's.

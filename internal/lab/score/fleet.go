@@ -24,7 +24,9 @@ type FleetReport struct {
 	// Areas has those that were called.
 	Areas []Area        `json:"areas"`
 	Sites []SiteOutline `json:"sites"`
-	Run   record.Fleet  `json:"run"`
+	// Faults lists each once.
+	Faults []FaultSpan  `json:"faults,omitempty"`
+	Run    record.Fleet `json:"run"`
 }
 
 // Area is a called area's score, on the sum of its sites' power. So power that moves between them is no cut.
@@ -63,6 +65,7 @@ func Fleet(run record.Fleet, sites []*Scorer) *FleetReport {
 	for _, site := range sites {
 		r := site.Report()
 		f.Requests.add(&r.Requests)
+		f.addFaults(site.run.Site, r.Faults)
 		(*findings)(&f.Violations).merge(site.run.Site, r.Violations)
 		(*findings)(&f.Misses).merge(site.run.Site, r.Misses)
 	}
@@ -76,6 +79,23 @@ func Fleet(run record.Fleet, sites []*Scorer) *FleetReport {
 	}
 	f.Passed = len(f.Violations) == 0
 	return f
+}
+
+func (f *FleetReport) addFaults(site string, spans []FaultSpan) {
+	for _, span := range spans {
+		same := func(other FaultSpan) bool {
+			return other.Site == "" && other.AtS == span.AtS && other.Kind == span.Kind && other.Target == span.Target
+		}
+		switch {
+		case span.Site != "":
+		case span.Links == nil:
+			span.Site = site
+			f.Faults = append(f.Faults, span)
+		case !slices.ContainsFunc(f.Faults, same): // both ends of a link record its fault
+			span.Links = nil
+			f.Faults = append(f.Faults, span)
+		}
+	}
 }
 
 func (s *Scorer) outline(sites []*Scorer, everyOrder *orders) SiteOutline {

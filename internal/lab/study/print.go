@@ -17,7 +17,7 @@ func WriteChecks(out io.Writer, reports []*score.Report) {
 	fmt.Fprintln(table, "scenario\tseed\tbroke\trefused\tlate\tcut kW\toffered\tt90\tfloor\tat 10 s\t"+
 		"peak\tmean\tleast\tflex moved\trebound\treadiness said/true\tpower L/S\tp50 L/S\tp99 L/S")
 	for _, r := range reports {
-		start := fmt.Sprintf("%s\t%d\t%s\t%d\t%d", nameText(r), r.Run.Seed, brokenText(r), r.Requests.Refused, r.Requests.Late)
+		start := fmt.Sprintf("%s\t%d\t%s\t%d\t%d", nameText(r), r.Run.Seed, brokenText(r.Violations), r.Requests.Refused, r.Requests.Late)
 		if len(r.Commands) == 0 {
 			fmt.Fprintln(table, start+strings.Repeat("\t-", 11)+"\t"+paddingText(r.Padding))
 		}
@@ -34,14 +34,20 @@ func WriteChecks(out io.Writer, reports []*score.Report) {
 // WriteFindings prints each report's violations, and its missed targets if asked.
 func WriteFindings(out io.Writer, reports []*score.Report, misses bool) {
 	for _, r := range reports {
-		for _, finding := range r.Violations {
-			fmt.Fprintf(out, "VIOLATION  %s, seed %d: %s\n", r.Run.Scenario, r.Run.Seed, finding)
+		missed := r.Misses
+		if !misses {
+			missed = nil
 		}
-		for _, finding := range r.Misses {
-			if misses {
-				fmt.Fprintf(out, "missed     %s, seed %d: %s\n", r.Run.Scenario, r.Run.Seed, finding)
-			}
-		}
+		writeFindings(out, r.Run.Scenario, r.Run.Seed, r.Violations, missed)
+	}
+}
+
+func writeFindings(out io.Writer, scenario string, seed uint64, violations, misses []score.Finding) {
+	for _, finding := range violations {
+		fmt.Fprintf(out, "VIOLATION  %s, seed %d: %s\n", scenario, seed, finding)
+	}
+	for _, finding := range misses {
+		fmt.Fprintf(out, "missed     %s, seed %d: %s\n", scenario, seed, finding)
 	}
 }
 
@@ -53,9 +59,9 @@ func nameText(r *score.Report) string {
 	return fmt.Sprintf("%s (%.0f%% of flex moved ahead)", r.Run.Scenario, 100*r.Normal.FlexMovedShare)
 }
 
-func brokenText(r *score.Report) string {
+func brokenText(violations []score.Finding) string {
 	var rules []string
-	for _, finding := range r.Violations {
+	for _, finding := range violations {
 		rules = append(rules, string(finding.Kind))
 	}
 	return cmp.Or(strings.Join(rules, ","), "-")

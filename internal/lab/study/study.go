@@ -19,13 +19,15 @@ import (
 // Lab runs drills side by side. Its methods are safe for concurrent use, and share its cores.
 type Lab struct {
 	// Resolve turns a policy's name into a run's options. New sets it to the rivals.
-	Resolve func(policyName string) (virtual.Options, error)
-	cores   *semaphore.Weighted
+	Resolve  func(policyName string) (virtual.Options, error)
+	cores    *semaphore.Weighted
+	parallel int
 }
 
 // New returns a lab that runs up to parallel drills at once.
 func New(parallel int) *Lab {
-	return &Lab{Resolve: resolveRival, cores: semaphore.NewWeighted(int64(max(parallel, 1)))}
+	parallel = max(parallel, 1)
+	return &Lab{Resolve: resolveRival, cores: semaphore.NewWeighted(int64(parallel)), parallel: parallel}
 }
 
 func resolveRival(name string) (virtual.Options, error) {

@@ -1,18 +1,12 @@
 package virtual
 
 import (
-	"math/rand/v2"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
-	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
-
-// questionTokens end each turn of a session, and are never sent again.
-const questionTokens = 4
 
 // describeText gives the router what it would read from the text that a load generator sends for the request.
 func (c *call) describeText() {
@@ -24,26 +18,6 @@ func (c *call) describeText() {
 	if r.world.scenario.Engines.PrefixCache {
 		c.Chain = r.chain()
 	}
-}
-
-// chain stands for the hashes of the request's text. Each is that of the piece of text in which its block ends.
-func (r *request) chain() prefix.Chain {
-	a := &r.arrival
-	estimated := a.EstimatedTokens()
-	chain := make(prefix.Chain, prefix.Blocks(estimated))
-	session := xxhash.Sum64String(a.Session)
-	for at := range chain {
-		end, piece := prefix.Tokens(at+1), ^r.ID
-		own := (end*a.PromptTokens/estimated - 1) / max(r.ownBlockTokens, 1)
-		switch {
-		case r.ownBlockTokens > 0 && own < len(r.ownBlocks):
-			piece = r.ownBlocks[own]
-		case r.ownBlockTokens == 0 && a.Session != "" && end*traffic.BytesPerToken <= a.PromptBytes-questionTokens*traffic.BytesPerToken:
-			piece = session
-		}
-		chain[at] = rand.NewPCG(piece, uint64(at)).Uint64()
-	}
-	return chain
 }
 
 func (c *call) locate() {

@@ -85,6 +85,9 @@ func (w *world) curtail(c *scenario.Command, feed string) {
 	if c.StartInS > 0 {
 		call.StartS = w.nowS + c.StartInS
 	}
+	if c.DueInS > 0 {
+		call.DueS = w.nowS + c.StartInS + c.DueInS
+	}
 	if !call.Follows(o.last[feed], w.nowS) {
 		call.Replaces = o.last[feed].CommandID
 	}

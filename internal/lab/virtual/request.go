@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"net/http"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
@@ -39,12 +37,14 @@ type request struct {
 	lastRun *reservation
 	// resumedS is when tokens last began to flow again; any made earlier arrive then.
 	resumedS float64
+	// visit is set if the client has come from another site of the fleet.
+	visit *visit
 
 	// reservations has its runs, whose IDs count from 1. What gates keep of the request is kept with it.
 	reservations []*reservation
 }
 
-func (w *world) send(a traffic.Arrival) {
+func (w *world) newRequest(a traffic.Arrival) *request {
 	r := reuse(&w.spareRequests)
 	*r = request{
 		Request: record.NewRequest(a), world: w, livePlace: len(w.live), arrival: a, reservations: r.reservations[:0],
@@ -53,11 +53,15 @@ func (w *world) send(a traffic.Arrival) {
 	if w.options.Blocks != nil {
 		r.ownBlocks, r.ownBlockTokens = w.options.Blocks(a)
 	}
+	r.CallersKey = r.key().Shared()
 	w.live = append(w.live, r)
-	r.connect()
+	return r
 }
 
 func (r *request) connect() {
+	if r.world.member.diverts(r) {
+		return
+	}
 	to := r.pickRouter()
 	if to.killed > 0 || to.stopped > 0 {
 		r.failOver(to, failover.Unreached)
@@ -241,30 +245,15 @@ func (r *request) receive(atS, everyS float64, count int) {
 	}
 }
 
-// blocks names the pieces of a conversation, for an engine's prefix cache.
-func (r *request) blocks() (names []uint64, blockTokens int) {
-	if r.ownBlockTokens > 0 {
-		return r.ownBlocks, r.ownBlockTokens
-	}
-	if !r.world.scenario.Engines.PrefixCache {
-		return nil, 0
-	}
-	blockTokens = 64
-	if r.arrival.Session == "" {
-		return nil, blockTokens
-	}
-	first := xxhash.Sum64String(r.arrival.Session)
-	for i := range (r.PromptTokens + r.WantTokens) / blockTokens {
-		names = append(names, first+uint64(i))
-	}
-	return names, blockTokens
-}
-
 func (r *request) end(outcome record.Outcome) {
 	w := r.world
 	r.Outcome, r.EndS = outcome, w.nowS
 	last := w.live[len(w.live)-1]
 	w.live[r.livePlace], last.livePlace = last, r.livePlace
 	w.live = w.live[:len(w.live)-1]
-	w.sink.Request(r.Request)
+	if w.member != nil {
+		w.member.ended(r)
+	} else {
+		w.sink.Request(r.Request)
+	}
 }

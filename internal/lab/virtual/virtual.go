@@ -1,35 +1,26 @@
-// Package virtual runs a scenario in virtual time: on one thread, with no
-// clock and no sockets, so that a scenario and a seed replay exactly.
-//
-// The decisions of routers, gates, controllers and clients are the shipped code, and the
-// engines and facility are the simulator's. Links have delays and partitions but
-// carry no bytes, and Raft is reduced to who can form a quorum.
 package virtual
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/lab/fitted"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
-	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
-// drainS is how long after the last arrival an answer may take before it counts as lost.
+// drainS is how long after the last arrival, and any wait, an answer may take before it counts as lost.
 const drainS = 3600
 
 // Options adjust a run.
@@ -42,6 +33,8 @@ type Options struct {
 	Site *Site
 	// OutDir, if set, receives power.csv, history.jsonl and report.json.
 	OutDir string
+	// NoHistory leaves out history.jsonl, which takes 540 bytes a request. The same scenario and seed can write it later.
+	NoHistory bool
 	// Sink, if set, also gets every record, on another goroutine, before Run returns.
 	Sink record.Sink
 	// Blocks, if set, names the pieces of each request for the engines' prefix caches, in place of its session.
@@ -57,63 +50,6 @@ type Options struct {
 	Prefilled func(atS float64, pool larkspur.Pool, promptTokens, cachedTokens int)
 }
 
-// Run plays a scenario to its end and scores it.
-func Run(ctx context.Context, s *scenario.Scenario, options Options) (*score.Report, error) {
-	arrivals, err := traffic.Open(s)
-	if err != nil {
-		return nil, err
-	}
-	defer arrivals.Close()
-	policy := options.Policy.withDefaults().at(options.Site)
-	run, err := record.Describe(s)
-	if err != nil {
-		return nil, err
-	}
-	run.Policy, run.Virtual = policy.Name, true
-	if options.Site != nil {
-		for id, class := range options.Site.Classes {
-			run.Targets[id] = record.Target(class.Target)
-		}
-	}
-	var profiles [larkspur.PoolCount]model.Profile
-	if options.Profiles != nil {
-		profiles = *options.Profiles
-		run.Physics = fitted.Twins(profiles)
-	} else if profiles, err = fitted.Profiles(s.Engines); err != nil {
-		return nil, err
-	}
-
-	scorer := score.New(run)
-	sinks := record.Tee{scorer}
-	if options.Sink != nil {
-		sinks = append(sinks, options.Sink)
-	}
-	play := func(sink record.Sink) error {
-		recorder := newRecorder(sink)
-		defer recorder.close()
-		return newWorld(s, run, profiles, policy, recorder, arrivals).with(options).play(ctx)
-	}
-	if options.OutDir == "" {
-		if err := play(sinks); err != nil {
-			return nil, err
-		}
-		return scorer.Report(), nil
-	}
-
-	if err := os.MkdirAll(options.OutDir, 0o750); err != nil {
-		return nil, err
-	}
-	history, err := record.Create(filepath.Join(options.OutDir, record.HistoryFile), record.Header{Run: &run})
-	if err != nil {
-		return nil, err
-	}
-	err = play(append(sinks, history))
-	if err := errors.Join(err, history.Close()); err != nil {
-		return nil, err
-	}
-	return scorer.Report(), scorer.WriteFiles(options.OutDir)
-}
-
 // world is the whole site. Its parts refer to each other freely.
 type world struct {
 	agenda
@@ -127,6 +63,8 @@ type world struct {
 	sink     record.Sink
 	random   *rand.Rand
 	arrivals *traffic.Stream
+	// member is its place in a fleet, or nil.
+	member *member
 
 	network
 	roster    plan.Roster
@@ -196,20 +134,42 @@ func (w *world) with(options Options) *world {
 }
 
 func (w *world) play(ctx context.Context) error {
+	for w.start(); w.busy() && w.nowS < w.lastS(); {
+		w.runUntil(w.nowS + 1)
+		if err := errors.Join(ctx.Err(), w.failure()); err != nil {
+			return err
+		}
+	}
+	w.finish()
+	return nil
+}
+
+func (w *world) start() {
 	w.every(0, facility.SampleS, w.samplePower)
 	w.startControl()
 	w.startOperator()
 	w.scheduleEvents()
 	w.scheduleArrivals()
-	lastS, leftOver := w.run.DurationS+drainS, record.Lost
+}
+
+// busy reports whether a request is yet to come or to end.
+func (w *world) busy() bool { return w.nowS <= w.run.DurationS || len(w.live) > 0 }
+
+// lastS is when the run ends even so.
+func (w *world) lastS() float64 {
 	if w.options.StopAtEnd {
-		lastS, leftOver = w.run.DurationS, record.Unfinished
+		return math.Floor(w.run.DurationS) + 1
 	}
-	for untilS := 1.0; untilS <= w.run.DurationS+1 || len(w.live) > 0 && untilS < lastS; untilS++ {
-		w.runUntil(untilS)
-		if err := errors.Join(ctx.Err(), w.arrivals.Err(), w.err); err != nil {
-			return err
-		}
+	return w.run.DurationS + w.run.MayWaitS + drainS
+}
+
+func (w *world) failure() error { return errors.Join(w.arrivals.Err(), w.err) }
+
+// finish gives up the requests that are left.
+func (w *world) finish() {
+	leftOver := record.Lost
+	if w.options.StopAtEnd {
+		leftOver = record.Unfinished
 	}
 	for _, in := range w.instances {
 		in.engine.AdvanceTo(w.nowS)
@@ -218,14 +178,13 @@ func (w *world) play(ctx context.Context) error {
 		w.live[0].call.collect()
 		w.live[0].end(leftOver)
 	}
-	return nil
 }
 
 func (w *world) scheduleArrivals() {
 	arrival, ok := w.arrivals.Next()
 	var send func()
 	send = func() {
-		w.send(arrival)
+		w.newRequest(arrival).connect()
 		arrival, ok = w.arrivals.Next()
 		if ok {
 			w.at(arrival.AtS, send)

@@ -37,6 +37,8 @@ type Port struct {
 	site    int
 	random  *rand.Rand
 	sent    uint64
+	// posted counts the calls of Post here, less those from elsewhere that have been delivered here.
+	posted int
 	// lastS is when the latest message on the link to each site arrives.
 	lastS  []float64
 	outbox []message
@@ -96,14 +98,22 @@ func (p *Port) Send(nowS float64, to int, deliver func()) {
 		}
 	}
 	p.lastS[to] = max(p.lastS[to], atS)
-	p.Post(nowS, p.lastS[to], to, deliver)
+	p.put(p.lastS[to], to, deliver)
 }
 
 // Post is Send for what does not use the links between sites, and so meets none of their faults: a client, or a witness's record.
 // It arrives at atS, or after the one-way time if that is later.
 func (p *Port) Post(nowS, atS float64, to int, deliver func()) {
+	p.posted++
+	p.put(max(atS, nowS+p.network.oneWayS[p.site][to]), to, func() {
+		p.network.ports[to].posted--
+		deliver()
+	})
+}
+
+func (p *Port) put(atS float64, to int, deliver func()) {
 	p.sent++
-	p.outbox = append(p.outbox, message{max(atS, nowS+p.network.oneWayS[p.site][to]), p.site, to, p.sent, deliver})
+	p.outbox = append(p.outbox, message{atS, p.site, to, p.sent, deliver})
 }
 
 // Advance runs every site up to untilS, each on its own goroutine, and returns when all are there.
@@ -127,10 +137,10 @@ func (n *Network) Advance(untilS float64, run func(site int, toS float64)) {
 	sites.Wait()
 }
 
-// UnderWay counts the messages that have been sent and not delivered. It may be called only between calls of Advance.
-func (n *Network) UnderWay() (count int) {
+// Posted counts what has been given to Post, and not yet delivered. It may be called only between calls of Advance.
+func (n *Network) Posted() (count int) {
 	for _, p := range n.ports {
-		count += len(p.outbox) + len(p.inbox) + len(p.due)
+		count += p.posted
 	}
 	return count
 }

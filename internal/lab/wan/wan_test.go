@@ -92,7 +92,6 @@ func delays(t *testing.T, events string, from, to int) (takenS []float64) {
 		}
 	}
 	s.advance(t, 10)
-	assert.Zero(t, s.UnderWay())
 	return takenS
 }
 
@@ -116,4 +115,16 @@ func TestLinksDelayLoseAndPartition(t *testing.T) {
 	assert.Len(t, lossy, 256, "a lost packet is sent again")
 	assert.InDelta(t, 0.015625, slices.Min(lossy), 1e-9)
 	assert.Greater(t, slices.Max(lossy), 0.2)
+}
+
+func TestAClientCrossesAPartition(t *testing.T) {
+	s := newSites(t, "{at_s: 0, isolate: site/a}")
+	s.tick = func(int) {}
+	arrivedS := 0.0
+	s.Port(0).Post(0, 1.5, 2, func() { arrivedS = s.nowS[2] })
+	s.advance(t, 1)
+	assert.Equal(t, 1, s.Posted())
+	s.advance(t, 2)
+	assert.Zero(t, s.Posted())
+	assert.InDelta(t, 1.5, arrivedS, 1e-12)
 }

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/receipt"
+	"github.com/ebbgate/ebbgate/internal/lab/rival"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// fleetGCPercent trades time for memory, of which a fleet needs ten times what a site does. See journal/fleet-drills.md.
+const fleetGCPercent = 100
+
+func loadFleet(path string, scale float64, seed uint64) (*scenario.MultiSite, error) {
+	m, err := scenario.LoadMultiSite(path)
+	if err != nil {
+		return nil, err
+	}
+	if !(scale > 0) {
+		return nil, fmt.Errorf("--scale is %g, but must be above 0", scale)
+	}
+	debug.SetGCPercent(fleetGCPercent)
+	m.Scale, m.Seed = m.Scale*scale, cmp.Or(seed, m.Seed)
+	return m, m.Complete()
+}
+
+func (f *drillFlags) runFleet(cmd *cobra.Command, path string) error {
+	if !f.virtual {
+		return fmt.Errorf("%s is a fleet, which runs only in virtual time: add --virtual", path)
+	}
+	for _, flag := range []string{"routers", "machines", "random-faults"} {
+		if cmd.Flags().Changed(flag) {
+			return fmt.Errorf("--%s: is for one site, and %s is a fleet", flag, path)
+		}
+	}
+	m, err := loadFleet(path, f.scale, f.seed)
+	if err != nil {
+		return err
+	}
+	clerks := map[string]*receipt.Clerk{}
+	report, err := virtual.RunFleet(cmd.Context(), m, f.outDir, func(site string) (virtual.Options, error) {
+		policy, err := rival.Named(f.policy)
+		clerks[site] = receipt.New(fleet.DefaultClasses())
+		return virtual.Options{Policy: policy, Sink: clerks[site], NoHistory: !f.history}, err
+	})
+	if err != nil {
+		return err
+	}
+	for site, clerk := range clerks {
+		err = errors.Join(err, clerk.WriteFiles(filepath.Join(f.outDir, site)))
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "\n%s", report.Summary())
+	if err == nil && !report.Passed {
+		return errBrokePromise
+	}
+	return err
+}

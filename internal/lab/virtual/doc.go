@@ -1,0 +1,26 @@
+// Package virtual runs a scenario in virtual time: on one thread, with no
+// clock and no sockets, so that a scenario and a seed replay exactly.
+//
+// The decisions of routers, gates, controllers and clients are the shipped code, and the
+// engines and facility are the simulator's. Links have delays and partitions but
+// carry no bytes, and Raft is reduced to who can form a quorum.
+//
+// # Fleets
+//
+// RunFleet gives each site a world and a thread of its own, and package wan keeps their clocks in step. The sites'
+// decisions do not yet know of each other: only the clients of a site that has lost power go elsewhere (outage.go).
+// Code that makes sites work together joins in as follows.
+//
+//   - world.member is nil for a site alone. In a fleet, member.members lists the sites, and member.plan their names and areas.
+//   - member.port.Send(w.nowS, to, deliver) carries a message over the links between sites, with their delays, losses and
+//     partitions. deliver runs on the receiver's thread at the time of arrival. It may touch only the receiver's world, must
+//     check that the node it is for is running, and must capture nothing that the sender will change or reuse.
+//   - A request's key has its settings in request.arrival: MayRunIn and MayWaitS.
+//   - A request's ID is unique in the fleet. Engine records that go to w.sink reach the scorer of the site where the request
+//     arrived, whichever site ran it, and faults reach every site's. Only the client's own site may end the request.
+//     The scorer infers waits and trips from those records, so nothing else need be reported.
+//   - Requests, calls and reservations are reused while run.PlannedFaults is 0, and links are watched only while it is not.
+//     It counts only the site's own faults, so a call that another site may still answer must not be reused.
+//   - Each site's operator sends its part of an area's command, which has scenario.Command.Area set. Once a site can divide
+//     such a command itself, one operator should send the whole of it, and each site must still record its part as a record.Call.
+package virtual
