@@ -55,7 +55,7 @@ func startSteadyLoad(t *testing.T, cluster *local.Cluster, scale, perS float64) 
 			number := sent
 			sent++
 			running.Go(func() {
-				outcome := steadyOutcome{at: time.Now(), callerKey: false}
+				outcome := steadyOutcome{at: time.Now(), callerKey: number%2 == 0}
 				outcome.failure = l.ask(&http.Client{Transport: transport}, number, outcome.callerKey)
 				l.mu.Lock()
 				defer l.mu.Unlock()
