@@ -157,7 +157,9 @@ func runVirtual(ctx context.Context, s *scenario.Scenario) error {
 	m := &mirror{copies: map[string][]string{}, endS: s.Events[0].AtS + cutS, stop: stop}
 	_, err := virtual.Run(ctx, s, virtual.Options{Policy: virtual.Policy{NewPlanner: func(settings planner.Settings) virtual.Planner {
 		m.Planner = planner.New(settings)
-		settings.CommitmentKW *= float64(*scale)
+		if settings.CommitmentKW != nil {
+			settings.CommitmentKW = new(*settings.CommitmentKW * float64(*scale))
+		}
 		m.timed = planner.New(settings)
 		return m
 	}}})

@@ -39,7 +39,7 @@ func (b *bench) hours(commandS float64) ([]*scenario.Scenario, error) {
 // committed returns a copy with the contract's settings.
 func committed(s *scenario.Scenario) *scenario.Scenario {
 	s = s.Clone()
-	s.CommitmentKW, s.FlexAheadShare = contractKW*s.Scale, aheadShare
+	s.CommitmentKW, s.FlexAheadShare = new(contractKW*s.Scale), aheadShare
 	return s
 }
 

@@ -28,7 +28,8 @@ operator token, which is printed once. It never replaces an existing site.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if cmd.Flags().Changed("commitment") {
-				site.CommitmentKW, err = units.PowerKW(commitment)
+				site.CommitmentKW = new(0.0)
+				*site.CommitmentKW, err = units.PowerKW(commitment)
 				if err != nil {
 					return fmt.Errorf("--commitment: %w", err)
 				}
@@ -60,7 +61,9 @@ operator token, which is printed once. It never replaces an existing site.`,
 	flags.BoolVar(&site.Enrol, "enrol", false, "also write a join token for gates to join.env, and one for routers to router-join.env")
 	flags.StringVar(&site.MeterURL, "meter", "", "URL at which the facility meter gives JSON")
 	flags.StringVar(&commitment, "commitment", "",
-		"the firm cut to keep on offer, such as 1.2MW (default: as much as can be, which draws more power)")
+		"the firm cut to keep on offer, such as 1.2MW (default: all it can be if ready, and none if save)")
+	flags.StringVar((*string)(&site.BetweenCuts), "between-cuts", string(fleet.Ready),
+		"ready keeps power on so that cuts are fast and deep; save packs work, for about 23% less power and slower tokens")
 	cobra.CheckErr(cmd.MarkFlagRequired("controllers"))
 	cmd.MarkFlagsOneRequired("large-model", "small-model", "model")
 	return cmd

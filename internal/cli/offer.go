@@ -20,6 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/timetext"
 	"github.com/ebbgate/ebbgate/internal/base/units"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/offer"
@@ -187,7 +188,7 @@ func (f *offerFlags) open(flags *pflag.FlagSet, paths []string) (site offer.Site
 		return site, nil, err
 	}
 	site, err = f.withProfiles(offer.PartOfScenario(drawn))
-	site.CommitmentKW = drawn.CommitmentKW
+	site.CommitmentKW = fleet.BetweenCuts(drawn.BetweenCuts).ReadyForKW(drawn.CommitmentKW)
 	return site, drawn, err
 }
 

@@ -91,6 +91,9 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	printFact(w, "Readiness", "%s is kept on only so that there is something to cut: %.0f %s a day, at %g a MWh",
 		formatPower(s.ReadinessKW), s.ReadinessCost.PerDay, s.ReadinessCost.Currency, s.ReadinessCost.PerMWh)
+	if s.SavedKW > 0 {
+		printFact(w, "Saved", "%s, against keeping all the readiness that there could be", formatPower(s.SavedKW))
+	}
 	if s.FlexShare > 0 {
 		why := "for the cut"
 		if s.Uncut() {

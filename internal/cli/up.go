@@ -9,12 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 func newUp() *cobra.Command {
 	var placement string
+	var betweenCuts string
 	var commitmentKW, flexAheadShare float64
 	options := local.Options{Seed: 1, Fleet: scenario.Fleet{Controllers: 3}}
 	cmd := &cobra.Command{
@@ -33,7 +35,10 @@ commands and credentials, and with its old size unless flags give another.`,
 			}
 			options.Edit = func(site *config.Config) {
 				site.Placement = config.Placement(placement)
-				site.Commitment = config.Commitment{KW: commitmentKW}
+				site.BetweenCuts = fleet.BetweenCuts(betweenCuts)
+				if cmd.Flags().Changed("commitment-kw") {
+					site.Commitment.KW = &commitmentKW
+				}
 				site.FlexAheadShare = flexAheadShare
 			}
 			cluster, err := local.Start(cmd.Context(), options)
@@ -54,7 +59,8 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.IntVar(&options.Fleet.Machines, "machines", 4, "machines that the instances are dealt to")
 	flags.BoolVar(&options.Engines.PrefixCache, "prefix-cache", false, "give the engines prefix caches, and so conversations a home")
 	flags.Float64Var(&options.ClockScale, "clock-scale", 1, "simulated seconds per real second")
-	flags.Float64Var(&commitmentKW, "commitment-kw", 0, "the firm cut to keep on offer (default: as much as can be)")
+	flags.Float64Var(&commitmentKW, "commitment-kw", 0, "the firm cut to keep on offer (default: all it can be if ready, and none if save)")
+	flags.StringVar(&betweenCuts, "between-cuts", string(fleet.Ready), "ready keeps power on so that cuts are fast and deep; save packs work")
 	flags.Float64Var(&flexAheadShare, "flex-ahead-share", 0, "the most of the flexible requests, from 0 to 1, to move for the commitment")
 	flags.StringVar(&placement, "placement", string(config.Default().Placement), "prepared or spread")
 	flags.BoolVar(&options.Enrol, "enrol", false, "have gates and routers enrol with the join tokens in DIR/gate.token and DIR/router.token")

@@ -14,13 +14,13 @@ import (
 
 // Commitment is the firm cut to keep on offer, and no more: one number, or one for each span of the week.
 type Commitment struct {
-	// KW holds at all times if there are no Spans. 0 keeps as much as can be.
-	KW    float64
+	// KW holds at all times if there are no Spans. 0 promises nothing, and nil says nothing.
+	KW    *float64
 	Spans map[string]float64
 }
 
 // IsZero reports whether the site has no commitment.
-func (c Commitment) IsZero() bool { return c.KW == 0 && c.Spans == nil }
+func (c Commitment) IsZero() bool { return c.KW == nil && c.Spans == nil }
 
 // UnmarshalYAML takes a number, or a map of spans to numbers.
 func (c *Commitment) UnmarshalYAML(node *yaml.Node) error {
@@ -61,8 +61,9 @@ func (c *Config) Week() *commitment.Week {
 }
 
 func (c *Config) validateCommitment(found *problems) {
-	kw := c.Commitment.KW
-	found.check(kw >= 0 && !math.IsInf(kw, 0), "commitment_kw", "is %g: give the kW to keep on offer, or leave it out", kw)
+	if kw := c.Commitment.KW; kw != nil {
+		found.check(*kw >= 0 && !math.IsInf(*kw, 0), "commitment_kw", "is %g: give the kW to keep on offer, or leave it out", *kw)
+	}
 	// Hosts may differ in their local time.
 	named := c.TimeZone == "" || c.Zone() != nil && c.Zone() != time.Local
 	found.check(named, "time_zone", "is %q: give a name such as America/Chicago or UTC", c.TimeZone)

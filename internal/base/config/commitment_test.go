@@ -16,7 +16,7 @@ func TestACommitmentIsANumberOrAWeek(t *testing.T) {
 	}
 	flat, err := read("commitment_kw: 1200\n")
 	require.NoError(t, err)
-	assert.Equal(t, Commitment{KW: 1200}, flat.Commitment)
+	assert.Equal(t, Commitment{KW: new(1200.0)}, flat.Commitment)
 	assert.Nil(t, flat.Week())
 
 	weekly, err := read("time_zone: Europe/Berlin\ncommitment_kw:\n  default: 300\n  mon-fri 14:00-20:00: 1200\n")

@@ -47,6 +47,9 @@ type Config struct {
 	Classes     Classes      `yaml:"classes,omitempty"`
 	Models      Models       `yaml:"models"`
 	Placement   Placement    `yaml:"placement"`
+	// BetweenCuts set to save draws about 23% less than the default over a day. It is off because tokens then come up to 1.6 times
+	// as slowly, and little can be cut without a commitment or notice: turn it on unless fast cuts pay for that power. See journal/saving-power.md.
+	BetweenCuts fleet.BetweenCuts `yaml:"between_cuts,omitempty"`
 	// TimeZone is the one whose hours the commitment and bids go by.
 	TimeZone   string     `yaml:"time_zone,omitempty"`
 	Commitment Commitment `yaml:"commitment_kw,omitempty"`
@@ -54,7 +57,7 @@ type Config struct {
 	// At 0.2 it adds over 100 firm kW at Larkspur. It is off because their users lose the large model all day:
 	// turn it on when the offer falls short of a commitment. See journal/flexible-work.md.
 	FlexAheadShare   float64          `yaml:"flex_ahead_share,omitempty"`
-	LatencyAllowance fleet.Allowances `yaml:"latency_allowance"`
+	LatencyAllowance StatedAllowances `yaml:"latency_allowance,omitempty"`
 	Site             model.Site       `yaml:"site"`
 	EnergyPrice      EnergyPrice      `yaml:"energy_price,omitempty"`
 	Meter            Meter            `yaml:"meter,omitempty"`
@@ -93,13 +96,12 @@ const (
 // Default returns the settings that apply where the file is silent.
 func Default() *Config {
 	return &Config{
-		ClockScale:       1,
-		Certificates:     "certs",
-		Credentials:      "credentials.yaml",
-		Placement:        Prepared,
-		LatencyAllowance: fleet.DefaultAllowances(),
-		JoinTokens:       true,
-		Site:             model.DefaultSite(),
+		ClockScale:   1,
+		Certificates: "certs",
+		Credentials:  "credentials.yaml",
+		Placement:    Prepared,
+		JoinTokens:   true,
+		Site:         model.DefaultSite(),
 	}
 }
 
@@ -180,12 +182,7 @@ func (c *Config) Validate() error {
 	found.check(c.FlexAheadShare >= 0 && c.FlexAheadShare <= 1, "flex_ahead_share",
 		"is %g: give a share from 0 to 1, or leave it out", c.FlexAheadShare)
 	c.validateCommitment(&found)
-	for name, factor := range map[string]float64{
-		"median": c.LatencyAllowance.Median, "long": c.LatencyAllowance.Long, "tail": c.LatencyAllowance.Tail,
-	} {
-		found.check(factor >= 1 && factor <= 10, "latency_allowance."+name,
-			"is %g: give a multiple of plain spreading's time a token, from 1 to 10", factor)
-	}
+	c.validateBetweenCuts(&found)
 	found.check(c.Placement == Prepared || c.Placement == Spread, "placement", "is %q: use %s or %s", c.Placement, Prepared, Spread)
 	found.within("site.host_w_per_accelerator", c.Site.HostWPerAccelerator, 0, 10000)
 	found.within("site.cooling_share", c.Site.CoolingShare, 0, 2)

@@ -13,7 +13,7 @@ func settingsOf(c *config.Config) planner.Settings {
 	site.Metered = c.Meter.Enabled()
 	return planner.Settings{
 		Classes: c.ClassTable(), Site: site, Prepare: c.Placement == config.Prepared,
-		Allowances: c.LatencyAllowance, CommitmentKW: c.Commitment.KW, FlexAheadShare: c.FlexAheadShare,
+		BetweenCuts: c.BetweenCuts, Allowances: c.Allowances(), CommitmentKW: c.Commitment.KW, FlexAheadShare: c.FlexAheadShare,
 	}
 }
 

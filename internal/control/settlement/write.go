@@ -113,7 +113,8 @@ func (r *Report) readinessText() string {
 	if r.Readiness.CommitmentKW > 0 {
 		commitment = fmt.Sprintf("for a commitment of %.1f kW", r.Readiness.CommitmentKW)
 	}
-	return fmt.Sprintf("%.1f kW was kept on only to be cut, %s (Ebbgate's estimate, over %.0f s before the baseline was frozen)",
+	return fmt.Sprintf("%.1f kW was kept on only to be cut, %s (Ebbgate's estimate, over %.0f s before the baseline was frozen). "+
+		"A grid's baseline rules may forbid counting it",
 		r.Readiness.KW, commitment, r.Readiness.ObservedS)
 }
 

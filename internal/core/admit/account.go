@@ -276,6 +276,9 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 	if role == plan.Spare && proposal.Solo {
 		return len(a.tickets) == 0
 	}
+	if proposal.Solo && len(a.tickets) > 0 {
+		return false
+	}
 	if proposal.LastResort && !proposal.PlanVersion.Lags(version, lastResortSkew) {
 		return true
 	}

@@ -13,8 +13,12 @@ type Settings struct {
 	// Prepare arranges work so that most instances can empty quickly. Without it, work is spread evenly until a command.
 	Prepare    bool
 	Allowances fleet.Allowances
-	// CommitmentKW is the firm cut to keep on offer. 0 is as much as can be.
-	CommitmentKW float64
+	// Save is set for fleet.Save. Brief requests then run alone, and the site gets ready for a notice.
+	Save bool
+	// ReadyForKW is the firm cut to keep on offer. nil is as much as can be.
+	ReadyForKW *float64
+	// NoticeKW is the largest cut that is about to start, from a baseline that has yet to be measured.
+	NoticeKW float64
 	// FlexAheadShare is the largest share of flexible requests that may move outside a command, for the commitment's sake.
 	FlexAheadShare float64
 	// OneRanking leaves only the Quick and Open lanes. It gains a simpler plan, and is off because the offer is lower
@@ -73,6 +77,9 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	}
 	if a.f.Renewed && a.Hold.Cutting(order) == nil {
 		a.followCommitment()
+	}
+	if order != nil && a.f.NowS >= order.EndS && a.Hold.Cutting(order) != nil {
+		a.Readiness.dropNotice()
 	}
 	a.normal = a.ready()
 	choice := Choice{Allocation: a.normal, Uses: a.aheadUses()}

@@ -66,10 +66,10 @@ func movedShare(e *forecast.Estimate, f *forecast.Flow, choice allocate.Choice) 
 
 func TestFlexibleWorkMovesAheadOnlyIfAllowedAndNeededAndHeaviestFirst(t *testing.T) {
 	e, short, long := mixed()
-	assert.Zero(t, newSite(e, allocate.Settings{CommitmentKW: 1000}).run(60, nil).Uses[allocate.Downgrade])
-	assert.Zero(t, newSite(e, allocate.Settings{CommitmentKW: 1, FlexAheadShare: 0.1}).run(60, nil).Uses[allocate.Downgrade])
+	assert.Zero(t, newSite(e, allocate.Settings{ReadyForKW: new(1000.0)}).run(60, nil).Uses[allocate.Downgrade])
+	assert.Zero(t, newSite(e, allocate.Settings{ReadyForKW: new(1.0), FlexAheadShare: 0.1}).run(60, nil).Uses[allocate.Downgrade])
 
-	choice := newSite(e, allocate.Settings{CommitmentKW: 1000, FlexAheadShare: 0.1}).run(60, nil)
+	choice := newSite(e, allocate.Settings{ReadyForKW: new(1000.0), FlexAheadShare: 0.1}).run(60, nil)
 	assert.InDelta(t, 0.095, choice.Uses[allocate.Downgrade], 0.005)
 	assert.InDelta(t, 0.475, movedShare(e, long, choice), 0.025)
 	assert.Zero(t, movedShare(e, short, choice))
@@ -122,7 +122,7 @@ func TestAnySiteGetsAPlanOfFiniteNumbersThatKeepsSomeInstanceOpen(t *testing.T) 
 			large := e.Pools[forecasttest.Large]
 			forecasttest.Start(e, flow, random.IntN(len(large.Instances)-large.Busy+1), int(upTo(1000)))
 		}
-		s := newSite(e, allocate.Settings{CommitmentKW: upTo(100) - 1, FlexAheadShare: random.Float64()})
+		s := newSite(e, allocate.Settings{Save: seed%2 == 0, ReadyForKW: []*float64{nil, new(0.0), new(upTo(100))}[seed%3], FlexAheadShare: random.Float64()})
 		cut := &plan.Order{CommandID: "a", StartS: 3, EndS: 6, ReleaseS: 30, BaselineKW: e.Site.KW, CutKW: upTo(200), Margin: plan.DefaultMargin}
 		for _, order := range []*plan.Order{nil, cut, cut} {
 			choice := s.run(3, order)
@@ -187,5 +187,5 @@ func TestRoomIsWhatTheInstancesAndTheLimitsLeave(t *testing.T) {
 	assert.Positive(t, inCut)
 	assert.Less(t, inCut, free)
 	assert.Zero(t, roomUnder(allocate.Settings{}, 1000))
-	assert.Zero(t, roomUnder(allocate.Settings{CommitmentKW: 1000}, 0))
+	assert.Zero(t, roomUnder(allocate.Settings{ReadyForKW: new(1000.0)}, 0))
 }

@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -21,6 +22,8 @@ const (
 	trimAnswers = 3
 	// The trims' bounds. The model of spreading is least sure of the tail, so the Heavy lane takes little more than it gives.
 	leastTrim, mostOpenTrim, mostHeavyTrim = 0.75, 1.25, 1.1
+	// BriefTokens starts on the safe side, and falls by one in briefS. It rises tailFall times as fast.
+	firstBriefTokens, mostBriefTokens, briefS = 16.0, 64.0, 10.0
 	// mostCalmS is the longest that the latency loops wait for slowed answers to finish.
 	mostCalmS = 120.0
 	// Fill would change by 1 in fillS if every instance that is meant for one request stood empty.
@@ -29,7 +32,7 @@ const (
 	leanS, leastLean, mostLean = 10.0, -0.1, 0.3
 )
 
-// Lanes is the state of a pool's five loops. Each moves one thing, at a bounded rate and within bounds.
+// Lanes is the state of a pool's six loops. Each moves one thing, at a bounded rate and within bounds.
 // What it measures moves only one way with it, and follows much sooner than the loop does, so it settles.
 type Lanes struct {
 	// Bend, from 0 to 1, is how few requests are made fast. It falls while the median is over its allowance.
@@ -38,6 +41,8 @@ type Lanes struct {
 	// OpenTrim and HeavyTrim scale the pace of those lanes.
 	// They fall while the long answers' median, or the 99th percentile, is over its allowance.
 	OpenTrim, HeavyTrim float64
+	// BriefTokens is how many tokens' time a request may waste by running alone, at a site that saves. It rises while the 99th percentile is over its allowance.
+	BriefTokens float64
 	// Fill scales the requests that try to be alone. It rises while more instances stand vacant than were meant to.
 	Fill float64
 	// Lean is the share by which more instances are kept awake than spreading keeps busy. It rises while the pool draws less than that would.
@@ -61,21 +66,26 @@ type Lanes struct {
 // byLane has an entry for each role that a request can be priced into.
 type byLane[T any] [plan.Heavy + 1]T
 
-func newLanes() Lanes { return Lanes{Bend: firstBend, OpenTrim: firstOpenTrim, HeavyTrim: 1, Fill: 1} }
+func newLanes() Lanes {
+	return Lanes{Bend: firstBend, OpenTrim: firstOpenTrim, HeavyTrim: 1, BriefTokens: firstBriefTokens, Fill: 1}
+}
 
 // allowedPaces are spreading's, with what is spent of each allowance.
-func (a *Allocator) allowedPaces(p *forecast.Pool) forecast.Paces {
+func allowedPaces(p *forecast.Pool, allowances fleet.Allowances) forecast.Paces {
 	medianS := max(p.SpreadPaces.MedianS, p.Profile.DecodeS(1))
 	longS := max(p.SpreadPaces.LongS, p.Profile.DecodeS(1))
 	tailS := max(p.SpreadPaces.TailS, medianS, longS)
+	// No allowance lets a pace past what the latency targets do, or so near the allowed tail that packing's own spread would pass it.
+	allowedTailS := tailS * max(tailUse*allowances.Tail, 1)
+	medianMostS := min(p.PackedS(), allowedTailS/leastTailSpread)
 	return forecast.Paces{
-		MedianS: medianS * max(medianUse*a.Allowances.Median, 1),
-		LongS:   longS * max(longUse*a.Allowances.Long, 1),
-		TailS:   tailS * max(tailUse*a.Allowances.Tail, 1),
+		MedianS: max(min(medianS*medianUse*allowances.Median, medianMostS), medianS),
+		LongS:   max(min(longS*longUse*allowances.Long, p.PackedS()), longS),
+		TailS:   allowedTailS,
 	}
 }
 
-// followPaces turns the three latency loops.
+// followPaces turns the four latency loops.
 func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS float64) {
 	l.CalmS += elapsedS
 	if l.CalmS < numeric.Clamp(p.AnswerS(), forecast.DeadlineS, mostCalmS) {
@@ -91,10 +101,15 @@ func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS f
 	longS := max(trimS, trimAnswers*p.AnswerS())
 	l.OpenTrim = numeric.Clamp(l.OpenTrim+slack(allowed.LongS, p.Paces.LongS)*elapsedS/longS, leastTrim, mostOpenTrim)
 	tailSlack := slack(allowed.TailS, p.Paces.TailS)
+	briefSlack := tailSlack / mostSlack
 	if tailSlack < 0 && tailSpread(p) == mostTailSpread {
 		tailSlack *= tailFall
 	}
 	l.HeavyTrim = numeric.Clamp(l.HeavyTrim+tailSlack*elapsedS/trimS, leastTrim, mostHeavyTrim)
+	if briefSlack < 0 {
+		briefSlack *= tailFall
+	}
+	l.BriefTokens = numeric.Clamp(l.BriefTokens-briefSlack*elapsedS/briefS, 0, mostBriefTokens)
 }
 
 // followVacancies turns the Fill loop. loose counts the instances that are neither packed nor in a cohort.

@@ -48,7 +48,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	case limited || pay && a.f.UnheardS == 0:
 		lay := layout{Forecaster: a.f, pool: p, shape: s, roles: roles}
 		lay.divide(p.Instances[:s.awake])
-		result.Lanes = &s.terms
+		result.Lanes, result.Brief = &s.terms, s.brief
 	default:
 		open(p.Instances, roles)
 		l.CalmS, l.Fill = 0, 1

@@ -32,8 +32,13 @@ type Readiness struct {
 	// Ease is the loop that follows a commitment, from -1 to 1. Above 0 it is the share of the power kept on only for readiness that is
 	// saved. Below 0 it is the share of FlexAheadShare that moves. The offer falls as it rises, so it settles where the offer is just enough.
 	Ease float64
-	// KW is what the site draws beyond the fewest instances that keep the latency allowances.
-	KW float64
+	// KW is what the site draws beyond what it would if it saved power and had promised nothing.
+	// SpareKW is what it draws beyond the fewest instances that keep its own allowances, which is all that Ease could save.
+	KW, SpareKW float64
+	// SavedKW is how much less it draws than with the most readiness.
+	SavedKW float64
+	// Noticed is set if Ease last followed a scheduled cut that is larger than the commitment.
+	Noticed bool
 }
 
 // aheadUses is the use of the levers with no limit in force, for a commitment's sake.
@@ -42,10 +47,14 @@ func (a *Allocator) aheadUses() Uses {
 }
 
 // allowed is the fewest instances that keep the latency allowances.
-func (a *Allocator) allowed(moves forecast.Moves) forecast.Allocation {
-	least := a.f.Fewest(moves, 0)
+func (a *Allocator) allowed() forecast.Allocation {
+	least := a.f.Fewest(nil, 0)
 	for id, p := range a.f.Pools {
-		least.Busy[id] = max(least.Busy[id], min(a.Lanes[id].Least, len(p.Instances)))
+		lanes := min(a.Lanes[id].Least, len(p.Instances))
+		if a.Save && lanes > 0 { // Fewest has room for the brief requests too, which run elsewhere
+			least.Busy[id] = p.Pinned
+		}
+		least.Busy[id] = max(least.Busy[id], lanes)
 	}
 	return least
 }
@@ -86,7 +95,7 @@ func (a *Allocator) guestW(p *forecast.Pool, moves forecast.Moves) float64 {
 // save closes what the commitment does not need.
 // The coarsest instances go first: more of them are stuck in a cut, so they offer less for their power.
 func (a *Allocator) save(ready forecast.Allocation) {
-	least := a.allowed(nil)
+	least := a.allowed()
 	spare := func(p *forecast.Pool) int { return max(ready.Busy[p.ID]-least.Busy[p.ID], 0) }
 	savedW := 0.0
 	for _, p := range a.f.Pools {
@@ -106,22 +115,33 @@ func (a *Allocator) save(ready forecast.Allocation) {
 func (a *Allocator) followCommitment() {
 	const periodS = 1.0
 	r, site := &a.Readiness, &a.f.Site
-	leastKW := a.f.Power(a.allowed(nil), forecast.Settled).Mean
-	numeric.Approach(&r.KW, site.SettledGain*max(site.KW-leastKW, 0), periodS, readyS)
-	if a.CommitmentKW == 0 || !a.f.Learned {
+	leastKW := a.f.Power(a.allowed(), forecast.Settled).Mean
+	numeric.Approach(&r.SpareKW, site.SettledGain*max(site.KW-leastKW, 0), periodS, readyS)
+	numeric.Approach(&r.KW, a.overSavingKW(), periodS, readyS)
+	numeric.Approach(&r.SavedKW, a.underSpreadingKW(), periodS, readyS)
+	if a.ReadyForKW == nil || !a.f.Learned {
 		r.Ease = 0
+		return
+	}
+	r.Noticed = a.Save && a.NoticeKW > *a.ReadyForKW
+	commitmentKW := *a.ReadyForKW
+	if r.Noticed {
+		commitmentKW = a.NoticeKW
+	}
+	if commitmentKW == 0 {
+		r.Ease = 1
 		return
 	}
 	// The baseline is a mean that lags, so the offer is taken as it will be once that has caught up.
 	offerKW := a.FirmKW(site.KW, forecast.DeadlineS)
 	marginKW := wanderDeviations * a.Deepest().At(forecast.DeadlineS).Deviation()
-	spareKW := offerKW - a.CommitmentKW - marginKW
+	spareKW := offerKW - commitmentKW - marginKW
 	if r.Ease > 0 || r.Ease == 0 && spareKW > 0 {
-		spanKW := max(r.KW/max(1-r.Ease, 1/readyS), a.CommitmentKW/readyS)
+		spanKW := max(r.SpareKW/max(1-r.Ease, 1/readyS), commitmentKW/readyS)
 		r.Ease = numeric.Clamp(r.Ease+spareKW/spanKW*periodS/readyS, 0, 1)
 		return
 	}
-	if a.FlexAheadShare <= 0 {
+	if a.FlexAheadShare <= 0 || r.Noticed { // only a commitment moves work ahead
 		return
 	}
 	spareKW = max(spareKW, -a.packedSurplusKW())
@@ -129,7 +149,14 @@ func (a *Allocator) followCommitment() {
 	if spareKW > 0 {
 		settleS = backS
 	}
-	r.Ease = numeric.Clamp(r.Ease+spareKW/(aheadWorth*a.CommitmentKW)*periodS/settleS, -1, 0)
+	r.Ease = numeric.Clamp(r.Ease+spareKW/(aheadWorth*commitmentKW)*periodS/settleS, -1, 0)
+}
+
+// dropNotice lets a cut's release climb only to the site's usual power, and not to the readiness that was bought for that cut.
+func (r *Readiness) dropNotice() {
+	if r.Noticed {
+		r.Ease, r.Noticed = 1, false
+	}
 }
 
 // packedSurplusKW is the most that moving more work ahead could add to the offer. It frees packed instances, but a cut keeps

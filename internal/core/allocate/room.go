@@ -46,19 +46,9 @@ func (a *Allocator) spareKW(order *plan.Order) float64 {
 	if order != nil {
 		spareKW = a.TargetKW(a.f.NowS, order) - a.options[0].worstHeld().Above(forecast.HoldDeviations)
 	}
-	if a.CommitmentKW > 0 && a.Hold.Cutting(order) == nil {
+	if a.ReadyForKW != nil && *a.ReadyForKW > 0 && a.Hold.Cutting(order) == nil {
 		// Readiness that is being saved can be bought back, but what a cut must still serve comes off the offer.
-		spareKW = min(spareKW, a.FirmKW(a.f.Site.KW, forecast.DeadlineS)+a.savedKW()-a.CommitmentKW)
+		spareKW = min(spareKW, a.FirmKW(a.f.Site.KW, forecast.DeadlineS)+a.Readiness.SavedKW/a.f.Site.SettledGain-*a.ReadyForKW)
 	}
 	return spareKW
-}
-
-// savedKW is how much less the site draws than it would with the most readiness.
-func (a *Allocator) savedKW() (kw float64) {
-	for id, p := range a.f.Pools {
-		if len(p.Instances) > 0 {
-			kw += max(p.Spread().Busy-float64(a.normal.Busy[id]), 0) * p.WakeW() / 1000
-		}
-	}
-	return kw
 }

@@ -24,6 +24,7 @@ type shape struct {
 	// busy is how many instances are to have work, and uncut where that lies from the deepest cut, at 0, to none, at 1.
 	busy, uncut float64
 	terms       plan.Lanes
+	brief       *plan.Brief
 	// paceS is the time a token that each lane should keep. wanted is how many typical instances that takes,
 	// fewest how many would just meet the latency targets, and counts how many it gets.
 	paceS, wanted, fewest, counts byLane[float64]
@@ -91,9 +92,10 @@ func (s *shape) stuck() float64 { return sum(s.counts) - s.counts[plan.Quick] }
 // size gives each lane what it wants. If there are too few instances, all go the same share of the way to their fewest.
 func (s *shape) size(p *forecast.Pool, loads *byLane[forecast.Load]) {
 	for lane := range loads {
-		needs := loads[lane].Needs(&p.Typical, p.PackedS())
+		packedS := p.PaceWithin(loads[lane], p.PackedS())
+		needs := loads[lane].Needs(&p.Typical, packedS)
 		needs.WorkS += loads[lane].StallS(&p.Typical)
-		s.fewest[lane] = needs.Over(p.RoomAt(p.PackedS()))
+		s.fewest[lane] = needs.Over(p.RoomAt(packedS))
 		if s.paceS[lane] > 0 {
 			s.wanted[lane] = p.InstancesFor(loads[lane], s.paceS[lane])
 		}

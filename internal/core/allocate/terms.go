@@ -35,14 +35,17 @@ const (
 
 // setTerms chooses the lanes' paces and prices, and gives each sampled request its lane.
 func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
-	l, allowed := &a.Lanes[p.ID], a.allowedPaces(p)
+	l, allowed := &a.Lanes[p.ID], allowedPaces(p, a.Allowances)
 	l.followPaces(p, allowed, a.f.ElapsedS)
 	// Only the median of long answers is bound, so where spreading has a slow tail anyway, a few may be slower than that.
 	heavyS := max(min(l.HeavyTrim*allowed.TailS/tailSpread(p), heavyPace*p.PerTokenS), allowed.MedianS)
-	openS := numeric.Clamp(l.OpenTrim*allowed.LongS, allowed.MedianS, heavyS)
+	openS := numeric.Clamp(l.OpenTrim*allowed.LongS, min(allowed.MedianS, leastTrim*allowed.LongS), heavyS)
 	s.paceS[plan.Heavy], s.paceS[plan.Open], s.paceS[plan.Quick] = heavyS, openS, allowed.MedianS
 	busyShare := s.busy / float64(len(p.Instances))
 	cohortShare := min(l.Bend/wholeCohortBend, (l.HeavyTrim-leastTrim)/(1-leastTrim), 1)
+	if ease := a.Readiness.Ease; ease == 1 || a.Save && ease > 0 { // cohorts cost power, and buy only readiness
+		cohortShare = 0
+	}
 	s.terms = plan.Lanes{
 		TokenS: float32(p.Profile.DecodeS(2)), PerTokenS: float32(p.Profile.PerRequestMs / 1000),
 		PerKVTokenS: float32(p.Profile.ReadKVS(1)), PerPromptTokenS: float32(p.Profile.PrefillS(1)),
@@ -58,9 +61,13 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		s.terms.CohortS, s.terms.StallFromS, heavyS = 0, math.MaxFloat32, openS
 	}
 	a.sample.price(p, a.chosen.Moves, &s.terms)
+	if a.Save && s.uncut == 1 && a.Readiness.Ease > 0 {
+		s.brief = a.sample.chooseBrief(p, l, s.busy)
+	}
 	a.sample.hasten(p, s, l.Bend)
 	a.sample.choose(&s.terms)
-	if share := heavyShare * min((heavyS/openS-1)/wholeHeavyGain, 1); share > 0 {
+	// With the brief requests gone, the Open lane is already as slow as long answers may be.
+	if share := heavyShare * min((heavyS/openS-1)/wholeHeavyGain, 1); share > 0 && s.brief == nil {
 		works := a.sample.histogram(func(r *priced) (value, weight float64) {
 			if r.lane != plan.Open {
 				return 0, 0

@@ -65,9 +65,6 @@ func (w *Week) MostKW() float64 { return slices.Max(w.kw[:]) }
 // Zone is the one whose clocks it goes by.
 func (w *Week) Zone() *time.Location { return w.zone }
 
-// ReadyForKW converts an hour's commitment for the planner, which reads 0 as "no limit". So 0 becomes the least positive number.
-func ReadyForKW(kw float64) float64 { return max(kw, math.SmallestNonzeroFloat64) }
-
 var spanPattern = regexp.MustCompile(`^([a-z][a-z, -]*?)? ?(?:(\d{1,2})(?::00)? ?- ?(\d{1,2})(?::00)?)?$`)
 
 // hoursOf lists a span's hours of the week. Hours that run past midnight go on into the next day.

@@ -34,9 +34,22 @@ func (p *Pool) RoomOf(i *Instance, tokenS float64) Room {
 // SlowdownOf is an instance's step time over its profile's, or its pool's until it has been busy.
 func (p *Pool) SlowdownOf(i *Instance) float64 { return cmp.Or(float64(i.Slowdown), p.Slowdown) }
 
-// InstancesFor is how many typical instances carry a load at a time a token.
+// InstancesFor is how many typical instances carry a load within a time a token.
 func (p *Pool) InstancesFor(l Load, tokenS float64) float64 {
+	tokenS = p.PaceWithin(l, tokenS)
 	return l.Needs(&p.Typical, tokenS).Over(p.RoomAt(tokenS))
+}
+
+// PaceWithin is the time a token of a load that is packed as tightly as tokenS allows. It is faster than that
+// if the instances' KV memory or batch is full first, and a slower pace would then only seem to need more of them.
+func (p *Pool) PaceWithin(l Load, tokenS float64) float64 {
+	if l.Tokens <= 0 || l.KVReads <= 0 {
+		return tokenS
+	}
+	room := p.RoomAt(tokenS)
+	// A full instance takes this share of the whole load for each second of a step.
+	held := min(room.KVTokens/l.KVReads, room.Running/l.Tokens)
+	return min(tokenS, p.Slowdown*(p.Typical.DecodeS(0)+held*l.WorkS(&p.Typical)))
 }
 
 // WakeW is what a typical instance's first request costs.

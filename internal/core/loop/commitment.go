@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/commitment"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -28,7 +29,7 @@ func (l *Loop) SetWeek(week *commitment.Week) { l.week = week }
 // step makes the planner's part of a Step, under the commitment of the hour.
 func (s *spell) step(nowS float64, now time.Time, order *plan.Order, week *commitment.Week) planner.Decision {
 	if week != nil {
-		s.planner.SetCommitment(commitment.ReadyForKW(max(week.KW(now), week.KW(now.Add(readyAhead)))))
+		s.planner.SetCommitment(max(week.KW(now), week.KW(now.Add(readyAhead))))
 	}
 	made := s.planner.Step(nowS, order)
 	status := &made.Status
@@ -44,13 +45,29 @@ func (s *spell) step(nowS float64, now time.Time, order *plan.Order, week *commi
 	return made
 }
 
+// noticeKW is the largest cut that a site which saves power must get ready for now. Readiness raises a baseline
+// that has yet to be measured, so it is of no use for a ceiling, or for a cut whose baseline is given.
+func noticeKW(now time.Time, agenda *command.Agenda) (cutKW float64) {
+	for i := range agenda.Commands {
+		c := &agenda.Commands[i]
+		if c.Outcome == command.Scheduled && c.CutKW != nil && c.BaselineKW == 0 && -c.SinceStartS(now) <= readyAhead.Seconds()+c.WindowS() {
+			cutKW = max(cutKW, *c.CutKW)
+		}
+	}
+	return cutKW
+}
+
 // leadS is how long before its start the site must begin to shed, to be at a level by then.
 func (s *spell) leadS(levelKW float64) float64 {
 	cutKW := s.status.NextBaselineKW() - levelKW
 	if cutKW <= 0 || s.status.State == "" {
 		return 0
 	}
-	leadS := s.planner.Preview(cutKW).LeadS
+	preview := s.planner.Preview(cutKW)
+	if s.status.GettingReady && !preview.Firm { // to begin now would freeze a baseline that is still rising
+		return 0
+	}
+	leadS := preview.LeadS
 	if leadS == nil {
 		leadS = s.planner.Preview(deepShare * s.status.AvailableWithNoticeKW).LeadS
 	}
@@ -88,6 +105,8 @@ func (a Account) OutOfReach(r command.Request) string {
 	// Today's forecast is of a site that is ready for today's commitment.
 	switch {
 	case cutKW <= committedKW && committedKW > a.CommitmentKW:
+		return ""
+	case a.BetweenCuts == fleet.Save && r.CutKW != nil && r.BaselineKW == 0 && cutKW <= reachKW+a.SavedKW: // it will get ready
 		return ""
 	case cutKW > committedKW && committedKW < a.CommitmentKW:
 		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the site will be ready only for that hour's commitment of %.1f kW",

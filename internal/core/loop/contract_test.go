@@ -32,7 +32,7 @@ func (w wavering) Step(nowS float64, order *plan.Order) planner.Decision {
 }
 
 func TestTheCommitmentOfTheHourIsPreparedForAndWatched(t *testing.T) {
-	s, readyKW := newSite(t), 0.0
+	s, readyKW := newSite(t), -1.0
 	week, err := commitment.NewWeek(map[string]float64{"2-3": 100}, time.UTC)
 	require.NoError(t, err)
 	l := loop.New(func() loop.Planner { return wavering{newPlanner(), &readyKW} })
@@ -40,7 +40,7 @@ func TestTheCommitmentOfTheHourIsPreparedForAndWatched(t *testing.T) {
 	hourS := time.Date(2001, 9, 9, 2, 0, 0, 0, time.UTC).Sub(s.now()).Seconds() + s.nowS
 
 	s.run(l, leads(2), hourS-310-s.nowS)
-	assert.Equal(t, commitment.ReadyForKW(0), readyKW)
+	assert.Zero(t, readyKW)
 	s.run(l, leads(2), 300)
 	assert.Equal(t, []float64{100, 0, 0}, []float64{readyKW, s.account.CommitmentKW, s.account.UnderCommitmentShare})
 	s.run(l, leads(2), 50)

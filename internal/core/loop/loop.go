@@ -47,6 +47,7 @@ type Planner interface {
 	SetRoster(plan.Roster)
 	SetCordoned(names []string)
 	SetCommitment(kw float64)
+	SetNotice(cutKW float64)
 	Gate(nowS float64, gate report.Gate)
 	Router(nowS float64, router report.Router)
 	Meter(nowS, kw float64)

@@ -169,6 +169,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	s.planner.SetCordoned(command.Selected(s.roster.Members, agenda.Cordons...))
 	s.advance(nowS, now, &agenda)
 	order := agenda.OrderAt(now, nowS, s.baseline(nowS, plan.DefaultBaselineS))
+	s.planner.SetNotice(noticeKW(now, &agenda))
 	made := s.step(nowS, now, order, l.week)
 	s.noteHeldBack(nowS, made.Status.HeldBackS)
 	s.readiness.Add(nowS, made.Status.ReadinessKW, made.Status.CommitmentKW)

@@ -15,7 +15,9 @@ type lanes struct {
 	// or among the keepers.
 	byRole [plan.Keeper + 1][]int32
 	// terms is nil where the pool spreads over its Open instances.
-	terms    *plan.Lanes
+	terms *plan.Lanes
+	// brief is nil unless some requests run alone on the instances that are Closed.
+	brief    *plan.Brief
 	overflow [][]*instance // built at first use, as is emptiest
 	emptiest []*instance
 	crowded  float64
@@ -40,7 +42,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 	// This runs for every plan, so it stays out of the instances themselves.
 	var planned []plan.Role
 	if !unsteered && l.plan.Numbering == p.roster.Numbering {
-		planned = l.plan.Roles
+		planned, l.brief = l.plan.Roles, l.plan.Pools[pool.name].Brief
 	}
 	var absent []int32
 	for at, slot := range pool.slots {
@@ -60,7 +62,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 			l.byRole[plan.Solo] = append(l.byRole[plan.Solo], int32(at))
 			role = plan.Keeper
 		}
-		if role >= plan.Open && role <= plan.Keeper {
+		if role >= plan.Open && role <= plan.Keeper || role == plan.Closed && l.brief != nil {
 			l.byRole[role] = append(l.byRole[role], int32(at))
 		}
 	}
@@ -95,6 +97,21 @@ func (l *lanes) choose(job *plan.Job, blur float64) (own, other plan.Role, solo 
 		}
 	}
 	return own, other, solo
+}
+
+// idleFor draws a closed instance that seems empty, if the request is brief. The gate knows whether it still is.
+func (s *Search) idleFor(nowS float64, l *lanes) *instance {
+	const draws = 4
+	closed := l.byRole[plan.Closed]
+	if l.brief == nil || l.terms == nil || len(closed) == 0 || !l.brief.Covers(new(l.terms.Price(&s.job, s.blur))) {
+		return nil
+	}
+	for range draws {
+		if drawn := s.pool.instances[closed[s.placer.random.IntN(len(closed))]]; s.placer.load(nowS, drawn) == 0 && s.usable(nowS, drawn) {
+			return drawn
+		}
+	}
+	return nil
 }
 
 // preferences orders the lanes for each one's requests.

@@ -83,6 +83,7 @@ type source uint8
 const (
 	fromHome source = iota
 	fromNewHome
+	fromIdle
 	fromSolo
 	fromOwnLane
 	fromOtherLane
@@ -95,6 +96,7 @@ const (
 var sources = slices.Concat(
 	[]source{fromHome},
 	slices.Repeat([]source{fromNewHome}, 4),
+	slices.Repeat([]source{fromIdle}, 3),
 	[]source{fromSolo, fromSolo},
 	slices.Repeat([]source{fromOwnLane}, 6),
 	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort, fromAvoided},
@@ -202,8 +204,8 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			s.next++
 		}
 		if chosen != nil {
-			candidate := s.candidate(nowS, chosen, from >= fromOverflow)
-			candidate.Solo = from == fromSolo
+			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle)
+			candidate.Solo = from == fromSolo || from == fromIdle
 			candidate.Home = from == fromHome
 			candidate.LastResort = from >= fromLastResort
 			candidate.Avoided = from == fromAvoided
@@ -266,6 +268,8 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		return s.home(nowS, l, role)
 	case fromNewHome:
 		return s.newHome(nowS, l)
+	case fromIdle:
+		return s.idleFor(nowS, l)
 	case fromSolo:
 		if !solo || len(l.byRole[plan.Solo]) == 0 {
 			return nil

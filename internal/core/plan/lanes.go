@@ -116,6 +116,21 @@ func (l *Lanes) SoloPrice(p *Price) float64 {
 	return (p.quickS - laneS + p.blur*float64(l.VacancyS)) / (p.BusyS + float64(l.VacancyS))
 }
 
+// Brief says which requests of a packed pool run alone, on instances that are otherwise closed. A request with a long prompt and a
+// short answer takes less of an instance's time that way, and no other prompt stalls its few tokens.
+type Brief struct {
+	// WorthS is how much more of an instance's time a request may take alone than packed.
+	WorthS float32
+}
+
+// Covers reports whether a request is brief.
+func (b *Brief) Covers(p *Price) bool {
+	return b != nil && p.WastedAloneS() < float64(b.WorthS)
+}
+
+// WastedAloneS is how much more of an instance's time a request takes alone than packed.
+func (p *Price) WastedAloneS() float64 { return p.blur*p.BusyS - p.PackedS }
+
 // Blur turns a number from 0 to 1 into a factor for Price.
 func Blur(draw float64) float64 {
 	const width = 0.125 // that of a bin in the planner's histograms

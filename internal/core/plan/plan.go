@@ -110,6 +110,8 @@ func (m Move) toward(next Move, part float64) Move {
 type PoolPlan struct {
 	// Lanes is nil in a pool that spreads.
 	Lanes *Lanes `cbor:",omitempty"`
+	// Brief is nil unless the pool saves power, and has Lanes.
+	Brief *Brief `cbor:",omitempty"`
 	// Unaided is set if the lanes go on working once plans stop. Cohorts do not.
 	Unaided bool `cbor:",omitempty"`
 	// Overflow lists the instances to try when a request's own are full, those that will be busy longest first.

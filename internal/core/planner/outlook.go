@@ -2,6 +2,7 @@ package planner
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/allocate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 )
 
@@ -11,16 +12,46 @@ type Outlook struct {
 	AvailableWithoutDowngradeKW float64 `json:"available_without_downgrade_kw"`
 	// RoomShare is how much the present traffic could grow, within the latency targets, every limit and the commitment.
 	RoomShare float64 `json:"room_share"`
+	// BetweenCuts is the site's setting, and SavedKW how much less it draws than with the most readiness.
+	BetweenCuts fleet.BetweenCuts `json:"between_cuts"`
+	SavedKW     float64           `json:"saved_kw"`
+	// Paces has an entry for each pool whose answers have been timed.
+	Paces []Pace `json:"paces"`
+	// GettingReady is set while power or the baseline is still rising for a scheduled cut.
+	GettingReady bool `json:"-"`
+}
+
+// Pace is what saving power costs a pool's answers, as the median time a token.
+type Pace struct {
+	Pool    fleet.Pool `json:"pool"`
+	TokenMs float64    `json:"token_ms"`
+	// UnderSaveMs is about the most that it would be with fleet.Save and no commitment.
+	UnderSaveMs float64 `json:"token_ms_under_save"`
 }
 
 // renewOutlook follows renewOffer.
 func (p *Planner) renewOutlook() {
+	a := p.allocator
+	p.outlook = Outlook{
+		AvailableWithoutDowngradeKW: min(a.FirmWithoutKW(allocate.Downgrade, p.offer.baselineKW-p.sharedKW()), p.offer.availableKW),
+		BetweenCuts:                 fleet.Ready, SavedKW: a.Readiness.SavedKW, Paces: []Pace{},
+	}
+	if a.Save {
+		p.outlook.BetweenCuts = fleet.Save
+	}
+	const caughtUp = 0.99
+	p.outlook.GettingReady = a.Readiness.Noticed && (a.Readiness.Ease > 0 || p.offer.baselineKW < caughtUp*p.latest.Site.KW)
+
 	present := make([]forecast.Load, len(p.pools))
 	for id, pool := range p.pools {
 		present[id] = pool.SteadyLoad(nil)
+		if tokenS := pool.Paces.MedianS; tokenS > 0 && len(pool.Instances) > 0 {
+			pace := Pace{Pool: pool.name, TokenMs: 1000 * tokenS, UnderSaveMs: 1000 * tokenS}
+			if !a.SavesAll() {
+				pace.UnderSaveMs = 1000 * max(a.SavingTokenS(&pool.Pool), tokenS)
+			}
+			p.outlook.Paces = append(p.outlook.Paces, pace)
+		}
 	}
-	p.outlook = Outlook{
-		AvailableWithoutDowngradeKW: min(p.allocator.FirmWithoutKW(allocate.Downgrade, p.offer.baselineKW), p.offer.availableKW),
-		RoomShare:                   p.allocator.Room(present, p.order),
-	}
+	p.outlook.RoomShare = a.Room(present, p.order)
 }

@@ -24,11 +24,12 @@ type Settings struct {
 	Classes fleet.Classes
 	Site    model.Site
 	// Prepare arranges work so that most instances can empty quickly. Without it, work is spread evenly.
-	Prepare bool
-	// Allowances are the defaults if zero.
+	Prepare     bool
+	BetweenCuts fleet.BetweenCuts
+	// Allowances are those of BetweenCuts if zero.
 	Allowances fleet.Allowances
-	// CommitmentKW is the firm cut to keep on offer. 0 is as much as can be.
-	CommitmentKW float64
+	// CommitmentKW is the firm cut to keep on offer. nil leaves that to BetweenCuts.
+	CommitmentKW *float64
 	// FlexAheadShare is the largest share of flexible requests that may move outside a command, for the commitment's sake.
 	FlexAheadShare float64
 	// OneRanking is allocate.Settings'.
@@ -60,14 +61,18 @@ func New(settings Settings) *Planner {
 		}
 	}
 	p.allocator = allocate.New(allocate.Settings{
-		Prepare: settings.Prepare, Allowances: cmp.Or(settings.Allowances, fleet.DefaultAllowances()),
-		CommitmentKW: settings.CommitmentKW, FlexAheadShare: settings.FlexAheadShare, OneRanking: settings.OneRanking,
+		Prepare: settings.Prepare, Allowances: cmp.Or(settings.Allowances, settings.BetweenCuts.Allowances()),
+		Save: settings.BetweenCuts == fleet.Save, ReadyForKW: settings.BetweenCuts.ReadyForKW(settings.CommitmentKW),
+		FlexAheadShare: settings.FlexAheadShare, OneRanking: settings.OneRanking,
 	}, &p.forecaster, len(p.pools))
 	return p
 }
 
 // SetCommitment changes the firm cut to keep on offer.
-func (p *Planner) SetCommitment(kw float64) { p.allocator.CommitmentKW = kw }
+func (p *Planner) SetCommitment(kw float64) { p.allocator.ReadyForKW = &kw }
+
+// SetNotice gives the largest cut that is about to start. A site that saves power gets ready for it.
+func (p *Planner) SetNotice(cutKW float64) { p.allocator.NoticeKW = cutKW }
 
 // Decision is the result of one Step.
 type Decision struct {

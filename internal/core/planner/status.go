@@ -135,10 +135,10 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 		AvailableAfterRackLossKW: p.offer.afterRackLossKW,
 		OutOfTouch:               !p.inReach(nowS),
 		FlexShare:                choice.Uses[allocate.Downgrade],
-		CommitmentKW:             p.allocator.CommitmentKW,
 		ReadinessKW:              p.allocator.Readiness.KW,
 		Service:                  p.service.summary(p.classes),
 	}
+	status.CommitmentKW = *cmp.Or(p.allocator.ReadyForKW, new(0.0))
 	if !p.allocator.Hold.Free {
 		status.UncutKW = p.allocator.UncutKW()
 	}

@@ -130,9 +130,9 @@ func clusterFor(options Options) local.Options {
 		Facility: s.Facility, StreamIntervalMs: options.StreamIntervalMs,
 		Edit: func(site *config.Config) {
 			site.Placement, site.Commitment.KW = options.Placement, options.Scenario.CommitmentKW
-			site.FlexAheadShare = options.Scenario.FlexAheadShare
+			site.BetweenCuts, site.FlexAheadShare = fleet.BetweenCuts(s.BetweenCuts), s.FlexAheadShare
 			if allowed := options.Scenario.LatencyAllowance; allowed != nil {
-				site.LatencyAllowance = fleet.Allowances(*allowed)
+				site.LatencyAllowance = config.Stating(fleet.Allowances(*allowed))
 			}
 		},
 	}

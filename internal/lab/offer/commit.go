@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/timetext"
-	"github.com/ebbgate/ebbgate/internal/core/commitment"
 )
 
 // commit holds the hours to the site's commitment. Where that is less than the site could do,
 // it keeps less power on, which another drill measures.
 func (d *day) commit(ctx context.Context, source Traffic, site Site, result Result, options Options) error {
-	if site.CommitmentKW == 0 && site.Week == nil {
+	if site.CommitmentKW == nil && site.Week == nil {
 		return nil
 	}
 	type trial struct {
@@ -39,7 +38,7 @@ func (d *day) commit(ctx context.Context, source Traffic, site Site, result Resu
 		}
 	}
 	return options.each(ctx, Committing, len(trials), func(ctx context.Context, i int) error {
-		found, err := d.probe(ctx, source, site, d.atS(trials[i].block), asked{commitmentKW: commitment.ReadyForKW(trials[i].kw)})
+		found, err := d.probe(ctx, source, site, d.atS(trials[i].block), asked{commitmentKW: &trials[i].kw})
 		for _, hour := range served[trials[i]] {
 			hour.ReadinessKW = math.Round(10*found.readinessKW) / 10
 		}
@@ -50,7 +49,7 @@ func (d *day) commit(ctx context.Context, source Traffic, site Site, result Resu
 // commitmentKW takes an hour with no date for one of the day that begins at midnight.
 func (s Site) commitmentKW(hour *Hour, midnight time.Time) float64 {
 	if s.Week == nil {
-		return s.CommitmentKW
+		return *s.CommitmentKW
 	}
 	wall := timetext.Wall(midnight).Truncate(24 * time.Hour).Add(time.Duration(hour.clockHour()) * time.Hour)
 	return s.Week.KW(cmp.Or(hour.Start, timetext.Instant(wall, midnight.Location(), false)))

@@ -23,7 +23,7 @@ func SiteOfConfig(c *config.Config, sizing Sizing) (Site, error) {
 	for i := range classes {
 		classes[i].Pools = slices.DeleteFunc(slices.Clone(classes[i].Pools), func(pool fleet.Pool) bool { return groups[pool] == nil })
 	}
-	site := Site{Classes: classes.Names(), routes: make([][]route, len(classes)), CommitmentKW: c.Commitment.KW, Week: c.Week()}
+	site := Site{Classes: classes.Names(), routes: make([][]route, len(classes)), CommitmentKW: c.BetweenCuts.ReadyForKW(c.Commitment.KW), Week: c.Week()}
 	for _, pools := range pairPools(c.Models.Pools(), classes) {
 		site.Groups = slices.Concat(site.Groups, groups[pools[0]], groups[pools[1]])
 		for rank := range max(len(groups[pools[0]]), len(groups[pools[1]])) {
@@ -39,6 +39,7 @@ func SiteOfConfig(c *config.Config, sizing Sizing) (Site, error) {
 		part.Fleet.Routers = sizing.Fleet.Routers
 		part.Fleet.Machines = gates * (part.Fleet.Large + part.Fleet.Small) / max(instances, 1)
 		part.Fleet, part.share = Completed(part.Fleet), part.swingW()/swingW
+		part.BetweenCuts = string(c.BetweenCuts)
 		if !c.Commitment.IsZero() {
 			part.FlexAheadShare = c.FlexAheadShare
 		}
@@ -75,7 +76,7 @@ func (s *Site) addPart(c *config.Config, classes fleet.Classes, pools pair, grou
 		}
 	}
 	settings := &virtual.Site{
-		Classes: fleet.DefaultClasses(), Facility: c.Site, Prepare: c.Placement == config.Prepared, Allowances: c.LatencyAllowance,
+		Classes: fleet.DefaultClasses(), Facility: c.Site, Prepare: c.Placement == config.Prepared, Allowances: c.Allowances(),
 	}
 	var targets [larkspur.ClassCount][]fleet.Target
 	for id, class := range classes {

@@ -17,6 +17,8 @@ type Part struct {
 	Fleet    scenario.Fleet
 	Profiles *[larkspur.PoolCount]model.Profile
 	Settings *virtual.Site
+	// BetweenCuts is as in a scenario.
+	BetweenCuts string
 	// FlexAheadShare is the site's setting, if it has a commitment. share is the part's of that commitment.
 	FlexAheadShare, share float64
 	// Only a scenario gives the rest.
@@ -29,7 +31,8 @@ type Part struct {
 // PartOfScenario is a scenario's whole site.
 func PartOfScenario(s *scenario.Scenario) Part {
 	part := Part{Fleet: s.Fleet, Engines: s.Engines, Overheads: s.Facility, Seed: s.Seed, ofScenario: true}
-	if s.CommitmentKW > 0 {
+	part.BetweenCuts = s.BetweenCuts
+	if s.CommitmentKW != nil {
 		part.FlexAheadShare = s.FlexAheadShare
 	}
 	return part

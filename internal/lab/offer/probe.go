@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/ebbgate/ebbgate/internal/core/commitment"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
@@ -27,7 +26,10 @@ const overloadShare = 0.005
 
 // asked is what a drill asks of the site. The zero value is the deepest cut, of a site that is as ready as it can be.
 // Given a commitment, the site is ready only for that, and only its readiness is found.
-type asked struct{ cutKW, commitmentKW float64 }
+type asked struct {
+	cutKW        float64
+	commitmentKW *float64
+}
 
 // probe drills the BlockS of traffic from a time, in each part of the site.
 func (d *day) probe(ctx context.Context, source Traffic, site Site, fromS float64, ask asked) (sum capacity, err error) {
@@ -86,15 +88,15 @@ func drill(ctx context.Context, part Part, trace string, ask asked) (capacity, e
 	cutKW := cmp.Or(ask.cutKW*part.share, impossibleKW)
 	s := &scenario.Scenario{
 		Name: "offer", Fleet: part.Fleet, Engines: part.Engines, Facility: part.Overheads, FlexAheadShare: part.FlexAheadShare,
-		Seed: part.Seed, Trace: trace, DurationS: drillS,
+		BetweenCuts: part.BetweenCuts, Seed: part.Seed, Trace: trace, DurationS: drillS,
 		Events: []scenario.Event{{AtS: callAtS, Curtail: &scenario.Command{CutKW: cutKW, ForS: drillS - callAtS}}},
 	}
 	switch {
-	case ask.commitmentKW > 0:
-		s.CommitmentKW = commitment.ReadyForKW(ask.commitmentKW * part.share)
+	case ask.commitmentKW != nil:
+		s.CommitmentKW = new(*ask.commitmentKW * part.share)
 		s.DurationS, s.Events = callAtS, nil
-	case part.FlexAheadShare > 0:
-		s.CommitmentKW = impossibleKW // Work moves ahead only for a commitment.
+	case part.FlexAheadShare > 0 || s.Saves(): // Only for a commitment does work move ahead, or a site that saves keep power on.
+		s.CommitmentKW = &impossibleKW
 	}
 	if !part.ofScenario { // The profiles say whether there is a prefix cache.
 		own := part.profiles()
@@ -108,7 +110,7 @@ func drill(ctx context.Context, part Part, trace string, ask asked) (capacity, e
 	if err != nil {
 		return capacity{}, err
 	}
-	if ask.commitmentKW > 0 {
+	if ask.commitmentKW != nil {
 		return capacity{readinessKW: seen.readinessKW}, nil
 	}
 	if len(report.Commands) != 1 {

@@ -22,8 +22,8 @@ type Site struct {
 	Groups []Group
 	// Classes are those that the traffic may name. An arrival's class is a position here.
 	Classes []string
-	// CommitmentKW holds at all times, unless Week is set. 0 is none.
-	CommitmentKW float64
+	// CommitmentKW holds at all times, unless Week is set. With neither, the site keeps as much on offer as it can.
+	CommitmentKW *float64
 	Week         *commitment.Week
 	// routes has, for each class, where its requests go.
 	routes [][]route

@@ -42,8 +42,8 @@ type Scenario struct {
 	Engines    Engines `yaml:"engines,omitempty"`
 	// Facility is how far hosts and cooling are from Larkspur's. Ebbgate is not told.
 	Facility physics.Overheads `yaml:"facility,omitempty"`
-	// CommitmentKW is the site's setting of that name: the firm cut that it wants on offer.
-	CommitmentKW float64 `yaml:"commitment_kw,omitempty"`
+	// CommitmentKW is the site's setting of that name: the firm cut that it wants on offer. 0 is none, and nil leaves it to BetweenCuts.
+	CommitmentKW *float64 `yaml:"commitment_kw,omitempty"`
 	// FlexAheadShare is the site's setting of that name: the most of its flexible requests that may move before a command.
 	FlexAheadShare float64 `yaml:"flex_ahead_share,omitempty"`
 	// BetweenCuts is the site's setting of that name: Ready, which is the default, or Save.
@@ -232,7 +232,7 @@ func (s *Scenario) validate() error {
 		within("fleet.machines", f.Machines, 1, f.Large+f.Small),
 		within("fleet.controllers", f.Controllers, 1, 9),
 		within("duration_s", s.DurationS, 0.1, MaxDurationS),
-		within("commitment_kw", s.CommitmentKW, 0, maxKW),
+		within("commitment_kw", *cmp.Or(s.CommitmentKW, new(0.0)), 0, maxKW),
 		within("flex_ahead_share", s.FlexAheadShare, 0, 1),
 		oneOf("between_cuts", cmp.Or(s.BetweenCuts, Ready), Ready, Save),
 		within("limit_kw", s.LimitKW, 0, maxKW),
@@ -269,7 +269,9 @@ func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
 	count := func(n int) int { return max(min(n, 1), int(math.Round(float64(n)*factor))) }
 	scaled := s.Clone()
 	scaled.Scale *= factor
-	scaled.CommitmentKW *= factor
+	if s.CommitmentKW != nil {
+		scaled.CommitmentKW = new(*s.CommitmentKW * factor)
+	}
 	scaled.Fleet.Large = count(s.Fleet.Large)
 	scaled.Fleet.Small = count(s.Fleet.Small)
 	scaled.SetMachines(min(count(s.Fleet.Machines), scaled.Fleet.Large+scaled.Fleet.Small))

@@ -83,7 +83,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 func TestScalingKeepsRoutersAndLeavesTheOriginal(t *testing.T) {
 	s := read(t, withEvents("at_s: 70, kill: machine/12", "at_s: 60, curtail: {cut_kw: 120, for_s: 60}", "at_s: 80, traffic: {rate: 500}",
 		"at_s: 90, burst: {requests: 200, class: small, prompt_tokens: {mean: 1}, output_tokens: {mean: 1}}"))
-	s.CommitmentKW = 100
+	s.CommitmentKW = new(100.0)
 	small, err := s.Scaled(0.1)
 	require.NoError(t, err)
 
@@ -92,7 +92,7 @@ func TestScalingKeepsRoutersAndLeavesTheOriginal(t *testing.T) {
 	assert.InDelta(t, 12, small.Events[0].Curtail.CutKW, 1e-9, "events are sorted by time")
 	assert.Equal(t, []scenario.Node{{Role: scenario.Machine, Index: 2}}, small.Nodes(1, 0), "targets wrap")
 	assert.InDelta(t, 50, *small.Events[2].Traffic.Rate, 1e-9)
-	assert.InDelta(t, 10, small.CommitmentKW, 1e-9)
+	assert.InDelta(t, 10, *small.CommitmentKW, 1e-9)
 	assert.Equal(t, []int{20, 200}, []int{small.Events[3].Burst.Requests, s.Events[3].Burst.Requests})
 	assert.Equal(t, []float64{250, 120, 500}, []float64{s.Traffic.Rate, s.Events[0].Curtail.CutKW, *s.Events[2].Traffic.Rate})
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/commitment"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -23,7 +22,7 @@ type drill struct {
 func unready(s *scenario.Scenario, commandS float64) *scenario.Scenario {
 	s = until(s, commandS+1)
 	s.BetweenCuts, s.FlexAheadShare = scenario.Save, 0
-	s.CommitmentKW = commitment.ReadyForKW(0)
+	s.CommitmentKW = nil
 	return s
 }
 
@@ -43,6 +42,7 @@ func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*
 	}
 	drills[1].scenario = drills[1].scenario.Clone()
 	drills[1].scenario.FlexAheadShare, drills[1].scenario.BetweenCuts = 0, scenario.Ready
+	drills[1].scenario.CommitmentKW = nil // it would close instances, and the rival spreads over all
 	reports, err := Each(ctx, drills, func(ctx context.Context, d drill) (*score.Report, error) { return l.Run(ctx, d.scenario, d.policy) })
 	if err != nil {
 		return nil, err

@@ -79,7 +79,7 @@ func (l *Lab) Compare(ctx context.Context, s *scenario.Scenario) (Watched, error
 	event := s.Events[first]
 	deepest := commanded(s, event.AtS, s.Fleet.ImpossibleKW(), event.Curtail.ForS)
 	plain := deepest.Clone()
-	plain.CommitmentKW, plain.FlexAheadShare = 0, 0
+	plain.CommitmentKW, plain.FlexAheadShare = nil, 0
 	drills := []drill{{s, ""}, {plain, rival.Spread}, {unready(s, event.AtS), ""}}
 	truthAt := 0
 	if event.Curtail.CutKW < s.Fleet.ImpossibleKW() {

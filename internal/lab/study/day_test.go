@@ -50,7 +50,7 @@ func TestAComparisonCountsTheWorkThatMovedAhead(t *testing.T) {
 	t.Parallel()
 	s, err := load(t).Scaled(0.5)
 	require.NoError(t, err)
-	s.CommitmentKW, s.FlexAheadShare = s.Fleet.ImpossibleKW(), 0.2
+	s.CommitmentKW, s.FlexAheadShare = new(s.Fleet.ImpossibleKW()), 0.2
 	watched, err := study.New(2).Compare(t.Context(), s)
 	require.NoError(t, err)
 	assert.InDelta(t, 0.2, watched.MovedRequests, 0.08)

@@ -78,9 +78,9 @@ func (w *world) buildControl() {
 func (w *world) newLoop() *loop.Loop {
 	return loop.New(func() loop.Planner {
 		settings := planner.Settings{
-			Classes: fleet.DefaultClasses(), Site: model.DefaultSite(), Prepare: true, CommitmentKW: w.scenario.CommitmentKW,
+			Classes: fleet.DefaultClasses(), Site: model.DefaultSite(), Prepare: true, BetweenCuts: fleet.BetweenCuts(w.scenario.BetweenCuts),
 		}
-		settings.FlexAheadShare = w.scenario.FlexAheadShare
+		settings.CommitmentKW, settings.FlexAheadShare = w.scenario.CommitmentKW, w.scenario.FlexAheadShare
 		if allowed := w.scenario.LatencyAllowance; allowed != nil {
 			settings.Allowances = fleet.Allowances(*allowed)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/commitment"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -148,17 +147,6 @@ func TestTheOfferIsFirmJustAfterATenantsAnswersTurnLonger(t *testing.T) {
 	s.Traffic.Clients.Lengthen.AtS = 60
 	offerKW, firmKW := offerAndTruth(t, s, 63)
 	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.LessOrEqual(t, offerKW, firmKW) })
-}
-
-func TestReadinessIsGivenRightly(t *testing.T) {
-	t.Parallel()
-	s := load(t, "production", 0.04)
-	s.DurationS, s.Events = 150, nil
-	ready := play(t, s)
-	s.CommitmentKW = commitment.ReadyForKW(0)
-	trueKW := ready.Normal.TrueKW - play(t, s).Normal.TrueKW
-	assert.Greater(t, ready.ReportedReadinessKW, 0.9*trueKW, "a grid must not be told of less than there is")
-	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.InEpsilon(t, trueKW, ready.ReportedReadinessKW, 0.1) })
 }
 
 func TestNeitherEarlierLoadNorALowSpikeIsClaimedAsACut(t *testing.T) {

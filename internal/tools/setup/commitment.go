@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -11,11 +12,17 @@ import (
 
 // checkCommitment warns only of a commitment that no traffic could meet, since the config says nothing of traffic.
 func checkCommitment(out io.Writer, site *config.Config) {
-	if site.Commitment.IsZero() {
-		fmt.Fprintln(out, "commitment: none, so as much is kept ready to cut as can be")
+	readyForKW := site.BetweenCuts.ReadyForKW(site.Commitment.KW)
+	switch {
+	case site.Commitment.Spans != nil:
+	case readyForKW == nil:
+		fmt.Fprintln(out, "commitment: not set, so as much is kept ready to cut as can be; between_cuts: save would draw less")
+		return
+	case *readyForKW == 0:
+		fmt.Fprintln(out, "commitment: none, so no power is kept on to be cut")
 		return
 	}
-	mostKW := site.Commitment.KW
+	mostKW := *cmp.Or(readyForKW, new(0.0))
 	if week := site.Week(); week != nil {
 		mostKW = week.MostKW()
 		fmt.Fprintf(out, "commitment: up to %.10g kW, by the hour in %s; %.10g kW now\n", mostKW, week.Zone(), week.KW(time.Now()))

@@ -3,6 +3,7 @@ package setup
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/textfile"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
 // The ports that a new site's controllers use.
@@ -45,7 +47,8 @@ type Site struct {
 	Models          config.Models
 	Classes         config.Classes
 	MeterURL        string
-	CommitmentKW    float64
+	BetweenCuts     fleet.BetweenCuts
+	CommitmentKW    *float64
 	// Enrol adds a join token for gates, and one for routers.
 	Enrol bool
 }
@@ -96,6 +99,7 @@ func (s Site) config() *config.Config {
 	site := config.Default()
 	site.Format, site.Models, site.Meter.URL = config.Format, s.Models, s.MeterURL
 	site.Classes, site.Commitment.KW = s.Classes, s.CommitmentKW
+	site.BetweenCuts = cmp.Or(s.BetweenCuts, fleet.Ready)
 	for _, host := range s.ControllerHosts {
 		site.Controllers = append(site.Controllers, config.Controller{
 			Name: host, Raft: net.JoinHostPort(host, raftPort), Feed: net.JoinHostPort(host, feedPort),

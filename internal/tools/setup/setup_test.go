@@ -51,7 +51,7 @@ func TestCheckWarnsOfACommitmentThatTheFleetCouldNeverOffer(t *testing.T) {
 		1200: "commitment: 1200 kW\nwarning: the 2 engines under gates could never offer that",
 	} {
 		site := newSite(t)
-		site.CommitmentKW = commitmentKW
+		site.CommitmentKW = &commitmentKW
 		_, err := site.Create()
 		require.NoError(t, err)
 		path := filepath.Join(site.Dir, config.FileName)

@@ -1,0 +1,32 @@
+package allocate
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// On a packed instance, an answer of a few tokens often waits for another's whole prompt, and such answers are the 99th percentile
+// of the time a token. Alone on an idle instance they cost little, so a site that saves power sends them there (plan.Brief).
+
+// briefShare is the most of a pool's closed instances that brief requests may keep busy. With more, too many would find none
+// that is empty, and fall back on lanes that have no room for them.
+const briefShare = 0.2
+
+// chooseBrief takes the brief requests out of the sample, since no lane needs room for them. It returns nil if there can be none.
+// With the busy instances of the lanes, they never keep more awake than spreading would.
+func (s *sample) chooseBrief(p *forecast.Pool, l *Lanes, busy float64) *plan.Brief {
+	wastes := s.histogram(func(r *priced) (value, weight float64) { return r.WastedAloneS(), r.load.Requests * r.BusyS })
+	most := min(briefShare*(float64(len(p.Instances))-busy), p.Spread().Busy-busy)
+	if wastes.Counts[0] >= most {
+		return nil
+	}
+	tokenS := p.Profile.DecodeS(1)
+	if wastes.Total() > most {
+		l.BriefTokens = min(l.BriefTokens, wastes.Quantile(most/wastes.Total())*histogramUnit/tokenS)
+	}
+	brief := &plan.Brief{WorthS: float32(l.BriefTokens * tokenS)}
+	*s = slices.DeleteFunc(*s, func(r priced) bool { return r.job.Home == plan.Out && brief.Covers(&r.Price) })
+	return brief
+}
