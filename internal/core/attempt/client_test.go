@@ -170,6 +170,9 @@ func (c *call) relay() {
 	if c.Reserved() {
 		c.router.ask(c.Gate, 0, func(g *gate) { c.commit(g, source, text) }, func(bool, reach.Symptom) {})
 	}
+	if renewal, firstS := c.Renewal(); c.key.Shared() && firstS == 0 { // this world sends no later ones
+		c.router.tellTable(renewal)
+	}
 	c.closeSource()
 	c.held, c.source, c.worked, source.readers = nil, source, true, append(source.readers, c)
 	c.sourceAt = c.Gate

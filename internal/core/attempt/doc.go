@@ -25,7 +25,7 @@
 //
 //   - Before it relays a piece for which MustFinish holds, it calls Finish, and drives the request while it is Finishing.
 //     It relays that piece only if the request is then Streaming.
-//   - While it streams, it sends the table Renewal each keytable.RenewS.
+//   - While it streams, it sends the table what Renewal gives, as often as that says.
 //   - At the end, it sends the table what Farewell gives.
 //
 // # Invariants

@@ -173,8 +173,14 @@ func (r *Request) askToFinish() { r.consult(r.op(keytable.Finish, r.Source.Run))
 // Finishing reports whether the table has yet to decide on that.
 func (r *Request) Finishing() bool { return r.finishing && r.State != Ended }
 
-// Renewal keeps the record of a long answer from lapsing.
-func (r *Request) Renewal() keytable.Op { return r.op(keytable.Renew, r.Source.Run) }
+// Renewal keeps the record of a long answer from lapsing. It is due after firstS of a stream, and then each keytable.RenewS.
+// A request that has joined a run renews at once, since none of its client's connections may last that long.
+func (r *Request) Renewal() (op keytable.Op, firstS float64) {
+	if r.Reserved() || r.record.Finished {
+		firstS = keytable.RenewS
+	}
+	return r.op(keytable.Renew, r.Source.Run), firstS
+}
 
 // Farewell returns what to tell the table of a request that has Ended, if anything. Its loss costs no answer.
 func (r *Request) Farewell() (op keytable.Op, due bool) {

@@ -175,7 +175,7 @@ func TestWithNoQuorumARunningAnswerWaitsForItsEnd(t *testing.T) {
 
 func TestAnAnswerWhoseRecordHasLapsedClaimsItsKeyAgainToEnd(t *testing.T) {
 	w := newWorld(1, 3)
-	w.length = int((keytable.LeaseS + 10) / tokenS) // this world sends no renewals
+	w.length = int((keytable.LeaseS + 10) / tokenS) // and no renewal is sent
 	first := w.addClient(0, false)
 	w.play(300)
 	repeat := w.addClient(0, false)

@@ -82,12 +82,15 @@ func (c *call) consult() {
 
 // keepRecord renews the key's record for as long as the call relays a run.
 func (c *call) keepRecord(source *reservation) {
-	c.router.later(keytable.RenewS, func() {
-		if c.source == source && c.Key.Shared() {
-			c.router.tellTable(c.Renewal())
-			c.keepRecord(source)
+	renewal, firstS := c.Renewal()
+	var renew func()
+	renew = func() {
+		if c.source == source && c.Key == attempt.Key(renewal.Key) { // both may have been used again for another request
+			c.router.tellTable(renewal)
+			c.router.later(keytable.RenewS, renew)
 		}
-	})
+	}
+	c.router.later(firstS, renew)
 }
 
 // finish gives the client all but the last token of a whole run, and asks the table whether it may have that one.

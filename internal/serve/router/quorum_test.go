@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 const privateKey = chat.PrivateKeyPrefix + "k"
@@ -131,4 +132,26 @@ func TestAHandleGivesItsRunOnlyToTheSameTenantAndBody(t *testing.T) {
 		requireError(t, http.StatusUnprocessableEntity, "idempotency_key_reused")
 	require.NotNil(t, s.send(ask{key: privateKey, after: first, tenant: 1, withoutText: true}).readAll().failure)
 	assert.Zero(t, total(serving.metrics, "ebbgate_gate_attaches_total"))
+}
+
+func TestAKeyIsKeptHoweverOftenItsClientResumes(t *testing.T) {
+	s := newSite(t, layout{machines: 2})
+	reading, _, release := s.midAnswer(ask{key: "k"})
+	lookUp := keytable.Op{Key: keytable.Key(gatelink.NewKey(s.keys[0].Name, "k"))}
+	for range 3 {
+		s.table.with(func(state *keytable.Table) {
+			for range keytable.LeaseS / 2 {
+				state.Tick()
+			}
+		})
+		reading.Body.Close()
+		reading = s.send(ask{key: "k", after: reading, withoutText: true})
+		s.await("its record to be renewed", func() bool {
+			found := s.routers[0].table.Do(t.Context(), lookUp)
+			return found.Outcome == keytable.Done && found.Record.AgeS < keytable.LeaseS/2
+		})
+	}
+	release()
+	reading.requireWhole(t, answerTokens)
+	assert.EqualValues(t, 1, s.runs.Load())
 }

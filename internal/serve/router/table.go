@@ -42,8 +42,9 @@ func (c *call) finish() bool {
 
 // keepRecord renews the key's record until stop is called.
 func (c *call) keepRecord() (stop func()) {
-	table, renewal := c.rt.Table, c.Renewal()
-	return c.rt.Clock.Repeat(keytable.RenewS, func() float64 {
+	table := c.rt.Table
+	renewal, firstS := c.Renewal()
+	return c.rt.Clock.Repeat(firstS, func() float64 {
 		table.Send(renewal)
 		return keytable.RenewS
 	})
