@@ -82,7 +82,7 @@ func (s *Server) getCurtailments(*http.Request) (int, any, error) {
 	reply := Curtailments{Curtailments: []command.Command{}}
 	now := s.now()
 	s.cfg.Ledger.View(func(state *command.State) {
-		reply.Curtailments = append(reply.Curtailments, state.Commands...)
+		reply.Curtailments = append(reply.Curtailments, state.AllCommands()...)
 		reply.Situation = state.Situation(now)
 	})
 	return http.StatusOK, reply, nil

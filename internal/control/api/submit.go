@@ -29,6 +29,9 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 	_ = s.Planning()
 	entry.TriedAt = s.now().Add(time.Until(triedAt))
 	entry.Submit, entry.Vetted = &request, true
+	if request.Feed != "" {
+		return s.submitOnFeed(ctx, entry)
+	}
 	entry.Baseline = s.baseline(ctx, request.AskedAt(entry.TriedAt, s.now()), request.WindowS())
 	entry.Baseline = s.cfg.Site.Account().Lost.For(request, entry.Baseline)
 	entry.Warning = s.OutOfReach(request)
@@ -37,6 +40,23 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 	if err == nil && !result.Repeat {
 		s.cfg.Log.Info("command recorded", "id", c.ID, "by", entry.By, "start", c.Start, "end", c.End,
 			"baseline_kw", c.Baseline.KW, "warning", c.Warning)
+	}
+	return result, err
+}
+
+// submitOnFeed records a feed's ceiling, which needs no baseline.
+func (s *Server) submitOnFeed(ctx context.Context, entry command.Entry) (command.Result, error) {
+	account, request := s.cfg.Site.Account(), entry.Submit
+	if account.State == "" {
+		return command.Result{}, ledger.ErrNotLeader
+	}
+	warning, err := account.CheckFeed(request.Feed, *request.LimitKW)
+	if _, unknown := s.cfg.Ledger.Command(request.ID); unknown != nil { // a repeat stands, whatever has become of its feed
+		entry.Warning, entry.Refusal = warning, command.RefusalOf(err)
+	}
+	result, err := s.change(ctx, entry)
+	if c := result.Command; err == nil && !result.Repeat {
+		s.cfg.Log.Info("command recorded", "id", c.ID, "by", entry.By, "feed", c.Feed, "start", c.Start, "end", c.End, "warning", c.Warning)
 	}
 	return result, err
 }

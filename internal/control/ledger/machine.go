@@ -123,6 +123,7 @@ func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	defer m.changing.Unlock()
 	s := m.state
 	s.Commands = slices.Clone(s.Commands)
+	s.FeedCommands = slices.Clone(s.FeedCommands)
 	s.Running = slices.Clone(s.Running)
 	s.Cordons = slices.Clone(s.Cordons)
 	s.Receipts = slices.Clone(s.Receipts)

@@ -50,6 +50,15 @@ func (s *State) Agenda() Agenda {
 			a.Commands = append(a.Commands, *c)
 		}
 	}
+	for _, c := range s.FeedCommands {
+		acts = append(append(acts, c.ID...), 2)
+		if c.Outcome == Released || c.Outcome == Cancelled {
+			acts = append(acts, 2)
+		}
+		if c.limitsFeedAfter(s.FeedCommands[len(s.FeedCommands)-1].RecordedAt) {
+			a.FeedCommands = append(a.FeedCommands, c)
+		}
+	}
 	for _, cordon := range s.Cordons {
 		acts = append(append(acts, cordon.Selector...), 1)
 	}

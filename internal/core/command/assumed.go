@@ -27,7 +27,7 @@ func (s *State) Situation(now time.Time) string {
 
 // Replaceable reports whether a new command may name this id in Replaces.
 func (s *State) Replaceable(id string, now time.Time) bool {
-	c := s.find(id)
+	c := s.findAny(id)
 	return c != nil && c.openAt(now)
 }
 

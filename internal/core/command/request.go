@@ -36,6 +36,8 @@ var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,199}$`)
 type Request struct {
 	// ID is chosen by the sender, so that a request is safe to repeat.
 	ID string `json:"id"`
+	// Feed names the feed that LimitKW applies to. Without it the command is for the whole site.
+	Feed string `json:"feed,omitempty"`
 	// Exactly one of CutKW (below the baseline) and LimitKW (a ceiling on the site's draw) is set.
 	CutKW   *float64 `json:"cut_kw,omitempty"`
 	LimitKW *float64 `json:"limit_kw,omitempty"`
@@ -101,7 +103,7 @@ func (r Request) Validate() error {
 			return invalid("%s is %g, but must be from %g to %.10g", field.name, *v, field.least, field.most)
 		}
 	}
-	return nil
+	return r.validateFeed()
 }
 
 // AskedAt is the time from which the baseline and the deadline of a request count, if it is recorded now and starts at once.

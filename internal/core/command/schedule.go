@@ -16,7 +16,7 @@ func (s *State) Due(now time.Time) (due bool, windowS float64) {
 // Lapsed reports whether a command's end has come, or the start of one that began ahead,
 // so that the leader should record an entry that lets time pass.
 func (s *State) Lapsed(now time.Time) bool {
-	return slices.ContainsFunc(s.Commands, func(c Command) bool {
+	return s.feedsLapsed(now) || slices.ContainsFunc(s.Commands, func(c Command) bool {
 		return c.Open() && (!now.Before(c.End) || c.Ahead && !now.Before(c.Start))
 	})
 }
@@ -39,6 +39,7 @@ func (s *State) expectedAt(at, now time.Time, cancelled *Command) *Command {
 func (s *State) expire(now time.Time, site Baseline) {
 	// A command that follows another back to back is started a moment late, and must still find its baseline.
 	const lingerS = 5
+	s.advanceFeeds(now)
 	s.reachStarts(now)
 	for i := range s.Commands {
 		switch c := &s.Commands[i]; {

@@ -32,6 +32,8 @@ type State struct {
 	// over, in the order in which they started.
 	Running []string `json:"running"`
 	Cordons []Cordon `json:"cordons"`
+	// FeedCommands are those that name a feed, in the order in which they were recorded. They are not among Commands.
+	FeedCommands []Command `json:"feed_commands,omitempty"`
 	// Record and Retired only grow here. The ledger moves their older part to disk, and merges it back
 	// when it is read. So no outcome may depend on more of them than the last sample and the last period.
 	Record  Record    `json:"record"`
@@ -171,7 +173,7 @@ func (s *State) follow(e Entry) (Result, error) {
 
 // Find returns the command with the given id, or ErrNotFound.
 func (s *State) Find(id string) (Command, error) {
-	if c := s.find(id); c != nil {
+	if c := s.findAny(id); c != nil {
 		return *c, nil
 	}
 	return Command{}, fmt.Errorf("%w: no command has the id %q", ErrNotFound, id)
@@ -192,7 +194,7 @@ func (s *State) submit(e Entry) (Result, error) {
 	if err := request.Validate(); err != nil {
 		return Result{}, err
 	}
-	if known := s.find(request.ID); known != nil {
+	if known := s.findAny(request.ID); known != nil {
 		return known.Resubmit(request)
 	}
 	c := Command{Request: request, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Vetted: e.Vetted, Outcome: Scheduled, Start: e.At}
@@ -203,6 +205,9 @@ func (s *State) submit(e Entry) (Result, error) {
 	c.End = c.Start.Add(c.Real(c.ForS))
 	if c.Start.Before(e.At) {
 		c.Start = e.At
+	}
+	if c.Feed != "" {
+		return s.submitOnFeed(c, e)
 	}
 	if askedAt := request.AskedAt(e.TriedAt, e.At); askedAt.Before(e.At) {
 		c.WaitedS = e.At.Sub(askedAt).Seconds() * c.ClockScale
@@ -286,7 +291,7 @@ func (s *State) release(e Entry) (Result, error) {
 	if err := s.checkAssumed(e); err != nil {
 		return Result{}, err
 	}
-	c := s.find(known.ID)
+	c := s.findAny(known.ID)
 	if !c.pending() {
 		c.finish(Released, e, e.By)
 	} else {
@@ -300,7 +305,9 @@ func (c *Command) pending() bool { return c.Outcome == Scheduled || c.Open() && 
 
 func (c *Command) finish(outcome Outcome, e Entry, by string) {
 	c.Outcome, c.End, c.EndedBy, c.Ahead = outcome, e.At, by, false
-	c.measureEnd(e.At, e.Baseline)
+	if c.Feed == "" {
+		c.measureEnd(e.At, e.Baseline)
+	}
 }
 
 func (s *State) countOpen() int {

@@ -153,7 +153,7 @@ func (s *State) outcomeOf(first Receipt, commandID string) (Result, error) {
 	}
 	result := Result{Repeat: first.Repeat}
 	if commandID != "" {
-		c := s.find(commandID)
+		c := s.findAny(commandID)
 		if c == nil {
 			return Result{}, StaleTicket(first.Ticket)
 		}

@@ -72,7 +72,6 @@ func TestARoutersSavedPlanShowsARestore(t *testing.T) {
 	assert.Nil(t, s.held.Plan)
 }
 
-
 func TestARestoredLeaderUndoesNothingAtNodesThatReportLate(t *testing.T) {
 	for changesMeanwhile := range 4 {
 		s := restoredSite(t)
