@@ -1,7 +1,7 @@
 package prefix
 
 import (
-	"container/list"
+	"maps"
 	"math"
 	"slices"
 )
@@ -29,17 +29,22 @@ type Cache struct {
 	// reachTokens is how much the engine holds, running requests included. Its counts of cached tokens correct it.
 	reachTokens, kvTokens float64
 	byMark                map[uint64]*Context
-	idle                  list.List // of *Context, the least recently used first
-	idleTokens            int
-	doubtedUntilS         float64
+	// idle has the contexts whose requests have ended, the least recently used first. Only the first ever leaves.
+	// It is a slice since every report reads it, and a linked list made that wait for memory at each context.
+	idle          []*Context
+	idleTokens    int
+	doubtedUntilS float64
 	// keptAtS is when a context that is likely to return was last released.
 	keptAtS float64
 }
 
 // Context is a prompt that the engine has read, with its answer.
 type Context struct {
+	// The fields that Kept reads come first, so that they share a line of the processor's cache.
 	filed
-	marks []uint64
+	// kept is set if it is likely to return, idle while it is in the Cache's list, and gone once it is forgotten.
+	kept, idle, gone bool
+	counted          bool
 	// The router put the prompt at estimatedTokens, and the engine at promptTokens. tokens has the answer too.
 	estimatedTokens, promptTokens, tokens int
 	// sharedTokens of its start are counted with sharer, which has used them since.
@@ -49,10 +54,7 @@ type Context struct {
 	doubledTokens int
 	// deepestTokens is the most that is known to have been ahead of it in memory.
 	deepestTokens int
-	counted       bool
-	// kept is set if it is likely to return, and gone once it is forgotten.
-	kept, gone bool
-	idle       *list.Element
+	marks         []uint64
 }
 
 func (x *Context) ownTokens() int { return max(x.tokens-x.sharedTokens, 0) }
@@ -99,10 +101,10 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens, doubtedTokens int) 
 	}
 	m := Match{EstimatedTokens: Tokens(blocks), Counted: context.counted, from: context, continues: context.continuedBy(blocks)}
 	m.Tokens = context.promptTokens * min(m.EstimatedTokens, context.estimatedTokens) / context.estimatedTokens
-	if context.idle != nil {
+	if context.idle {
 		m.depthTokens = busyTokens
-		for later := context.idle.Next(); later != nil; later = later.Next() {
-			m.depthTokens += contextAt(later).ownTokens()
+		for at := len(c.idle) - 1; c.idle[at] != context; at-- {
+			m.depthTokens += c.idle[at].ownTokens()
 		}
 	} else {
 		context.doubledTokens = max(context.doubledTokens, m.Tokens)
@@ -115,17 +117,12 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens, doubtedTokens int) 
 	}
 	m.Held = 2*heldTokens > m.Tokens
 	safeTokens := int(safeShare*min(c.reachTokens, c.kvTokens)) - m.depthTokens
-	if context.idle != nil {
+	if context.idle {
 		safeTokens -= doubtedTokens
 	}
 	m.SafeTokens = max(min(safeTokens, m.WarmTokens), 0)
 	m.Sure = nowS >= c.doubtedUntilS
 	return m
-}
-
-func contextAt(element *list.Element) *Context {
-	context, _ := element.Value.(*Context)
-	return context
 }
 
 // Prompt describes a request to a Cache.
@@ -163,7 +160,7 @@ func (c *Cache) share(earlier, later *Context, tokens int) {
 	}
 	before := earlier.ownTokens()
 	earlier.sharedTokens, earlier.sharer = tokens, later
-	if earlier.idle != nil {
+	if earlier.idle {
 		c.idleTokens += earlier.ownTokens() - before
 	}
 }
@@ -174,7 +171,7 @@ func (c *Cache) takeBack(context *Context) {
 	for last.sharer != nil {
 		last, tokens = last.sharer, min(tokens, last.sharedTokens)
 	}
-	if last.idle != nil || last.gone {
+	if last.idle || last.gone {
 		context.sharedTokens, context.sharer = 0, nil
 		c.share(last, context, tokens)
 	}
@@ -187,13 +184,12 @@ func (x *Context) Count(promptTokens int) {
 
 // Release records that a context's request has ended, with an answer of so many tokens. busyTokens still counts it.
 func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens int) {
-	if context.gone || context.idle != nil {
+	if context.gone || context.idle {
 		return
 	}
 	// Two turns that ran at once may each have held their common start. What that pushed out does not come back.
 	if float64(context.doubledTokens) > (1-safeShare)/4*c.reachTokens {
-		for at := c.idle.Back(); at != nil; at = at.Prev() {
-			older := contextAt(at)
+		for _, older := range slices.Backward(c.idle) {
 			older.deepestTokens = max(older.deepestTokens, busyTokens)
 			busyTokens += older.ownTokens()
 		}
@@ -204,18 +200,19 @@ func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens
 	if context.kept {
 		c.keptAtS = nowS
 	}
-	last := c.idle.Back()
-	if last != nil && len(context.marks) == 0 && len(contextAt(last).marks) == 0 {
-		contextAt(last).tokens += context.tokens // neither can be found again, so one stands for both
+	if last := len(c.idle) - 1; last >= 0 && len(context.marks) == 0 && len(c.idle[last].marks) == 0 {
+		c.idle[last].tokens += context.tokens // neither can be found again, so one stands for both
 	} else {
-		context.idle = c.idle.PushBack(context)
+		context.idle, c.idle = true, append(c.idle, context)
 	}
 	for {
-		oldest := contextAt(c.idle.Front())
-		if c.idle.Len() <= mostContexts && float64(c.idleTokens-oldest.ownTokens()) <= rememberedShare*max(c.reachTokens, c.kvTokens) {
+		oldest := c.idle[0]
+		if len(c.idle) <= mostContexts && float64(c.idleTokens-oldest.ownTokens()) <= rememberedShare*max(c.reachTokens, c.kvTokens) {
 			return
 		}
 		c.forget(oldest)
+		c.idle[0], c.idle = nil, c.idle[1:]
+		c.idleTokens -= oldest.ownTokens()
 	}
 }
 
@@ -225,19 +222,15 @@ func (c *Cache) forget(context *Context) {
 			delete(c.byMark, mark)
 		}
 	}
-	if context.idle != nil {
-		c.idle.Remove(context.idle)
-		c.idleTokens -= context.ownTokens()
-	}
-	context.idle, context.gone = nil, true
+	context.idle, context.gone = false, true
 }
 
 // Clear forgets everything, as an engine does when it restarts.
 func (c *Cache) Clear() {
-	for _, context := range c.byMark {
+	for _, context := range slices.Concat(c.idle, slices.Collect(maps.Values(c.byMark))) {
 		c.forget(context)
 	}
-	c.idle, c.idleTokens = list.List{}, 0
+	c.idle, c.idleTokens = nil, 0
 }
 
 // Learn corrects the cache by how much of a matched prompt the engine says that it had.
@@ -267,8 +260,7 @@ func (c *Cache) Kept(nowS, keepS float64) (keptTokens, hotTokens float64) {
 		return 0, 0
 	}
 	depthTokens := 0
-	for at := c.idle.Back(); at != nil; at = at.Prev() {
-		context := contextAt(at)
+	for _, context := range slices.Backward(c.idle) {
 		ageS := nowS - context.atS
 		if ageS > keepS {
 			break

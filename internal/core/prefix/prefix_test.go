@@ -183,7 +183,7 @@ func TestACacheIsBoundedAndForgetsARestartedEngine(t *testing.T) {
 	for name := range uint64(3 * mostContexts) {
 		serve(&c, 0, text(name+1, 0, 300), 300)
 	}
-	assert.Equal(t, mostContexts, c.idle.Len())
+	assert.Len(t, c.idle, mostContexts)
 	assert.LessOrEqual(t, len(c.byMark), mostContexts*mostMarks)
 
 	chain := text(1, 0, 300)

@@ -65,6 +65,7 @@ func pinKeys(s *scenario.Scenario) (map[string]larkspur.Residency, error) {
 	const sampleRate, sampleS = 200, 250
 	sample := s.Clone()
 	sample.Seed, sample.Events, sample.Traffic.Rate, sample.DurationS = 1, nil, sampleRate, sampleS
+	sample.Traffic.Sessions = nil // a conversation keeps its key, so its turns change no key's share
 	arrivals, err := generate(sample)
 	if err != nil {
 		return nil, err
