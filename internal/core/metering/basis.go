@@ -108,8 +108,9 @@ func (e *Estimator) basisOver(toS, windowS float64) basis {
 	return basis{
 		DriftKW:  window.mean(fromS, func(s *second) float64 { return s.DriftKW }),
 		AbsentKW: window.mean(fromS, func(s *second) float64 { return s.AbsentKW }),
-		ErrorKW: workError * window.mean(fromS, func(s *second) float64 {
-			if s.Metered {
+		// The gates' account of a gap in the readings has neither sensors nor exact times, which doubles the model's error.
+		ErrorKW: 2 * workError * window.mean(fromS, func(s *second) float64 {
+			if s.Metered || s.AtS > e.nowS-meterLostS {
 				return 0
 			}
 			return s.Work.NowKW
@@ -125,7 +126,7 @@ func (e *Estimator) creditFall(b *basis, elapsedS float64) {
 	if b.CooledKW = e.Work.CooledKW; e.Meter.StepForS > 0 {
 		return
 	}
-	if fallKW := b.DriftKW - e.Floor.DriftKW - b.EarlyFallKW; 0 < fallKW && fallKW < e.Meter.bandKW(e.PowerKW()) {
+	if fallKW := b.DriftKW - e.Floor.DriftKW - b.EarlyFallKW; 0 < fallKW && fallKW < leastBand*e.PowerKW() {
 		b.DriftKW -= min(fallKW, mostCoolingTimes*cooledKW)
 	}
 	numeric.Approach(&b.DriftKW, e.Floor.DriftKW-b.AllowedKW, elapsedS, driftS)

@@ -41,51 +41,43 @@ func (e *Estimator) Cut(commandID string, baselineKW float64) Cut {
 	return cut
 }
 
-// shown is what the last readings show beyond work: the floor and silent machines together, before any averaging.
+// shown is what the last reading shows beyond work: the floor and silent machines together, before any averaging.
+// It is zero if other load could not explain that reading.
 type shown struct {
-	// LastKW is the last reading's, or the one's before if that was believed and is much higher. It is 0 if other load could not explain it.
-	LastKW float64
-	// OwnKW is the last reading's alone, and LastingKW the mean of the last few, less LateKW.
-	OwnKW, LastingKW float64
-	// LateKW is what a late poll could have added to the last.
+	// ReadKW is that figure. KW is higher if the reading before was, and this one does not prove a fall.
+	KW, ReadKW float64
+	// LateKW is what a late poll could have added to it.
 	LateKW float64
 }
 
 func (e *Estimator) noteShown(r *reading) {
-	const lastingS = 2
-	m, s := &e.Meter, &e.Meter.Shown
-	kw, bandKW := r.KW-e.workKW(r.then.Work), m.bandKW(r.KW)
-	if !r.watched { // the estimate for that time is only a line between two leaders'
-		kw = e.Floor.kw() + r.unexplainedKW()
-	}
-	if m.periodS() > 0 && m.Jump.MissKW == 0 { // a slow meter's reading is of any moment in its period
-		kw -= r.timing.clamp(r.missKW)
-	}
+	m, before := &e.Meter, e.Meter.Shown
+	bandKW := m.bandKW(r.KW)
 	if !e.Floor.Fixed || math.Abs(r.unexplainedKW()) > bandKW && (!e.possible(r) || !e.likelyStep(r)) {
-		*s = shown{LastingKW: e.Floor.kw() + e.SilentKW}
+		m.Shown = shown{}
 		return
 	}
-	// Among silent machines, one low reading may be a spike and not their deaths, or may have been taken as they came back.
-	if s.LastKW = kw; m.State == OK && m.periodS() == 0 && r.then.Leeway != (leeway{}) {
-		s.LastKW = max(kw, s.OwnKW-bandKW, min(s.OwnKW, kw+r.timing.LessKW))
+	kw := e.Floor.kw() + r.missKW
+	if !r.watched || m.periodS() > 0 { // work is not known well enough for the moment that was read
+		kw -= r.timing.clamp(r.missKW)
 	}
-	s.OwnKW, s.LateKW = kw, math.Abs(r.slopeKW)*pollS/timingS
-	numeric.Approach(&s.LastingKW, min(kw-s.LateKW, e.Floor.kw()+e.SilentKW+bandKW), r.spanS, lastingS)
+	m.Shown = shown{KW: kw, ReadKW: kw, LateKW: math.Abs(r.slopeKW) * pollS / timingS}
+	// Among silent machines, one low reading may be a spike and not their deaths, or may have been taken as they came back.
+	if m.State == OK && m.periodS() == 0 && r.then.Leeway != (leeway{}) {
+		m.Shown.KW = max(kw, before.ReadKW-bandKW, min(before.ReadKW, kw+r.timing.LessKW))
+	}
 }
 
-// doubtKW is a rise that the last readings show beyond NowKW: a large one in one reading, or a small one that lasts.
+// doubtKW is a rise that the last reading shows beyond NowKW, and beyond its noise.
 // It is not steered by, since it may be a spike or a late meter, and a cut that goes deeper moves flexible work for a minute.
 func (e *Estimator) doubtKW() float64 {
-	m, s := &e.Meter, &e.Meter.Shown
+	m := &e.Meter
 	if !e.heldBack || m.State != OK && m.State != Suspect || m.State == OK && e.blind() {
 		return 0
 	}
-	restKW, powerKW := e.Floor.kw()+e.SilentKW, e.PowerKW()
-	riseKW := 0.0
-	if s.LastKW-restKW > m.bandKW(powerKW)/2+2*s.LateKW {
-		riseKW = s.LastKW - restKW
-	} else if s.LastingKW-restKW > m.Scatter*powerKW {
-		riseKW = min(s.LastingKW, s.LastKW) - restKW
+	riseKW := m.Shown.KW - e.Floor.kw() - e.SilentKW
+	if riseKW < m.bandKW(e.PowerKW())/2+2*m.Shown.LateKW {
+		riseKW = 0
 	}
 	if !e.blind() { // machines that have joined since the last reading may have been switched on just then
 		then, _ := e.history.at(e.takenS(m.Believed.AtS) - timingS)

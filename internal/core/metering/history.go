@@ -106,11 +106,12 @@ const apartS = 0.9
 func (h history) recall(past []Sample, now second) history {
 	older := h.before(past[0].AtS - apartS/2)
 	recalled := slices.DeleteFunc(slices.Clone(h[len(older):]), func(s second) bool { return !s.Metered })
-	metered := slices.Clone(recalled)
+	metered, whole := slices.Clone(recalled), append(slices.Clip(h), now)
 	for _, s := range past {
 		if len(metered.since(s.AtS-apartS).before(s.AtS+apartS)) == 0 {
 			then := now
-			then.AtS, then.Work.NowKW = s.AtS, now.Work.NowKW+s.KW
+			between, _ := whole.at(s.AtS)
+			then.AtS, then.Work = s.AtS, work{NowKW: now.Work.NowKW + s.KW, CooledKW: between.Work.CooledKW}
 			recalled = append(recalled, then)
 		}
 	}

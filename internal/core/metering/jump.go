@@ -84,17 +84,6 @@ func (e *Estimator) judgeJump(r *reading) State {
 func (e *Estimator) likelyStep(r *reading) bool {
 	movingKW := e.workKW(r.then.Work) + r.then.SilentKW
 	fromKW, fleetKW := movingKW+e.Floor.kw(), movingKW+e.fleetFloorKW()
-	if e.heldBack && len(e.Bases) > 0 {
-		// Other load stays put while work moves. What the meter shows beyond the config moves with work if its scale is wrong.
-		beganKW, floorKW := e.workKW(e.Bases[0].Work), e.Floor.LevelKW+e.Bases[0].DriftKW
-		scale := (beganKW + floorKW) / (beganKW + e.fleetFloorKW())
-		// Load that has only come back to where it began fits both.
-		offKW := math.Abs(r.KW - movingKW - floorKW)
-		back := math.Abs(r.missKW) > offKW && offKW < e.Meter.bandKW(r.KW)
-		if math.Abs(r.KW-scale*fleetKW) < offKW/3 && !back {
-			return false
-		}
-	}
 	if math.Abs(math.Log(r.KW/fleetKW)) < math.Abs(math.Log(fromKW/fleetKW)) {
 		return true // toward the config
 	}

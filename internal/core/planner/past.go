@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 )
 
 // recallS is how long the gates' pasts are of use once the first has come. They carry no times, and are taken to end now.
@@ -48,7 +49,8 @@ func (e *estimator) recallPast(nowS float64) []metering.Sample {
 		}
 		for second, watts := range m.pastW {
 			if second == len(past) {
-				past = append(past, metering.Sample{AtS: nowS - float64(second+1)})
+				// A gate tells of load, which power follows with a lag.
+				past = append(past, metering.Sample{AtS: nowS - float64(second+1) + model.PowerLagS})
 			}
 			past[second].KW += (float64(watts) - nowW) / 1000
 		}

@@ -26,3 +26,11 @@ func TestAShortSplitDoesNotMakeASoundMeterSuspect(t *testing.T) {
 		}
 	}
 }
+
+// The meter steps down by a sixth of the cut while it gives no number, and comes back as power falls.
+func TestAStepThatAnOutageHidesIsNotCreditedToCooling(t *testing.T) {
+	t.Parallel()
+	s, err := load(t, "conditions/random-faults", 0.04).Schedule(9000596)
+	require.NoError(t, err)
+	assert.Empty(t, overstatements(play(t, s)))
+}
