@@ -15,6 +15,7 @@ func newMeter() *cobra.Command {
 	var flags simulatorFlags
 	var config meter.Config
 	var overheads physics.Overheads
+	var feeds []string
 	cmd := &cobra.Command{
 		Use:     "meter",
 		GroupID: groupSimulate,
@@ -30,6 +31,13 @@ func newMeter() *cobra.Command {
 				return err
 			}
 			config.Site = overheads.Site()
+			for _, text := range feeds {
+				feed, err := meter.ParseFeed(text)
+				if err != nil {
+					return err
+				}
+				config.Feeds = append(config.Feeds, feed)
+			}
 			return flags.serve(cmd.Context(), func(n *node.Node, log *record.Writer) (func(context.Context), error) {
 				config.Clock, config.Seed = n.Clock, flags.seed
 				if log != nil {
@@ -46,5 +54,6 @@ func newMeter() *cobra.Command {
 	cmd.Flags().IntVar(&config.Machines, "machines", 1, "give no reading until this many machines have joined")
 	cmd.Flags().Float64Var(&overheads.HostFactor, "host-factor", 1, "multiplies the hosts' power")
 	cmd.Flags().Float64Var(&overheads.CoolingFactor, "cooling-factor", 1, "multiplies cooling's share of power")
+	cmd.Flags().StringArrayVar(&feeds, "feed", nil, "NAME=MACHINE,MACHINE...: also meter those, without cooling, at /feeds/NAME/power")
 	return cmd
 }

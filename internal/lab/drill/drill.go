@@ -127,7 +127,7 @@ func clusterFor(options Options) local.Options {
 	cluster := local.Options{
 		Dir: filepath.Join(options.OutDir, NodesDir), Binary: options.Binary, Profile: options.Profile, Witness: true,
 		Fleet: s.Fleet, ClockScale: s.ClockScale, Seed: s.Seed, Engines: s.Engines,
-		Facility: s.Facility, StreamIntervalMs: options.StreamIntervalMs,
+		Facility: s.Facility, Feeds: s.Feeds, StreamIntervalMs: options.StreamIntervalMs,
 		Edit: func(site *config.Config) {
 			site.Placement, site.Commitment.KW = options.Placement, options.Scenario.CommitmentKW
 			site.BetweenCuts, site.FlexAheadShare = fleet.BetweenCuts(s.BetweenCuts), s.FlexAheadShare

@@ -41,8 +41,9 @@ type Operator struct {
 	// preferred counts up past each controller that fails to answer.
 	preferred    int
 	acknowledged []string
-	last         record.Call
-	offerKW      float64
+	// last is the latest command acknowledged on each feed, and under no name on the site.
+	last    map[string]record.Call
+	offerKW float64
 }
 
 // body is a command, as it is sent and as it is read back.
@@ -54,16 +55,18 @@ type body struct {
 	Replaces string    `json:"replaces,omitempty"`
 	ReleaseS float64   `json:"release_s,omitempty"`
 	StartAt  time.Time `json:"start_at,omitzero"`
+	Feed     string    `json:"feed,omitempty"`
 }
 
 // Curtail repeats the command until it is acknowledged or refused. Unless it
-// names another, it replaces the last one acknowledged, or follows it.
+// names another, it replaces the last one acknowledged on the same feed, or follows it.
 func (o *Operator) Curtail(ctx context.Context, call record.Call) error {
 	call.Op = record.Curtail
 	o.mu.Lock()
-	guessed := call.Replaces == "" && o.last.CommandID != "" && !call.Follows(o.last, o.nowS())
+	last := o.last[call.Feed]
+	guessed := call.Replaces == "" && last.CommandID != "" && !call.Follows(last, o.nowS())
 	if guessed {
-		call.Replaces = o.last.CommandID
+		call.Replaces = last.CommandID
 	}
 	o.mu.Unlock()
 	var startAt time.Time
@@ -71,7 +74,7 @@ func (o *Operator) Curtail(ctx context.Context, call record.Call) error {
 		startAt = o.Clock.UTC().Add(o.Clock.Real(call.StartS - o.nowS()))
 	}
 	submit := func() error {
-		payload, err := json.Marshal(body{call.CommandID, call.CutKW, call.LimitKW, call.ForS, call.Replaces, call.ReleaseS, startAt})
+		payload, err := json.Marshal(body{call.CommandID, call.CutKW, call.LimitKW, call.ForS, call.Replaces, call.ReleaseS, startAt, call.Feed})
 		if err != nil {
 			return err
 		}
@@ -88,7 +91,10 @@ func (o *Operator) Curtail(ctx context.Context, call record.Call) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.acknowledged = append(o.acknowledged, call.CommandID)
-	o.last = call
+	if o.last == nil {
+		o.last = map[string]record.Call{}
+	}
+	o.last[call.Feed] = call
 	return nil
 }
 
@@ -97,11 +103,13 @@ func (o *Operator) Release(ctx context.Context, id string) error {
 	return o.repeat(ctx, record.Call{Op: record.Release, CommandID: id}, http.MethodDelete, commandPath(id), nil)
 }
 
-// Last is the ID of the last command acknowledged, or empty.
-func (o *Operator) Last() string {
+// Last is the ID of the last command on the whole site that was acknowledged, or empty.
+func (o *Operator) Last() string { return o.lastOn("") }
+
+func (o *Operator) lastOn(feed string) string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.last.CommandID
+	return o.last[feed].CommandID
 }
 
 // lastOfferKW is what the last status had on offer.

@@ -49,12 +49,13 @@ func (o *Operator) obey(ctx context.Context, index int, event *scenario.Event) e
 	if command := event.Curtail; command != nil {
 		id := fmt.Sprintf("drill-%.0f-%d", o.OriginS, index)
 		call := record.Call{CommandID: id, CutKW: command.AskedKW(o.lastOfferKW()), LimitKW: command.LimitKW, ForS: command.ForS}
+		call.Feed = event.FeedName()
 		if command.StartInS > 0 {
 			call.StartS = event.AtS + command.StartInS
 		}
 		return o.Curtail(ctx, call)
 	}
-	if id := o.Last(); id != "" {
+	if id := o.lastOn(event.FeedName()); id != "" {
 		return o.Release(ctx, id)
 	}
 	return nil

@@ -44,6 +44,8 @@ type Options struct {
 	Seed       uint64
 	Engines    scenario.Engines
 	Facility   physics.Overheads
+	// Feeds label their machines' gates, and the meter serves each at meter.FeedURL.
+	Feeds []scenario.Feed
 	// Tenants names the API keys to make beside the cluster's own. They are new at each start.
 	Tenants []string
 	// SimArgs, if set, gives more arguments for a machine's simulator.

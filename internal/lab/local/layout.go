@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/fitted"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/machine"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/meter"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -146,6 +147,13 @@ func (l *layout) addMeter() {
 	l.Meter.flag("machines", l.options.Fleet.Machines)
 	l.Meter.flag("host-factor", cmp.Or(l.options.Facility.HostFactor, 1))
 	l.Meter.flag("cooling-factor", cmp.Or(l.options.Facility.CoolingFactor, 1))
+	for _, declared := range l.options.Feeds {
+		feed := meter.Feed{Name: declared.Name}
+		for index := declared.Machines.First; index < declared.Machines.End; index++ {
+			feed.Machines = append(feed.Machines, SimName(index))
+		}
+		l.Meter.flag("feed", feed)
+	}
 	l.site.Meter.URL = l.Meter.URL + "/power"
 }
 
@@ -201,7 +209,7 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 	if more := l.options.SimArgs; more != nil {
 		sim.args = append(sim.args, more(index)...)
 	}
-	entry := config.Machine{PowerURL: sim.URL + "/metrics", Labels: l.options.Fleet.Labels(index)}
+	entry := config.Machine{PowerURL: sim.URL + "/metrics", Labels: l.options.Fleet.LabelsWith(l.options.Feeds, index)}
 	nextGPU := 0
 	for _, pool := range larkspur.Pools {
 		if len(instances[pool]) == 0 {

@@ -76,9 +76,12 @@ func (s *Scenario) SetMachines(machines int) {
 }
 
 // Labels are those of a machine's gate: its rack, and each feed that it is on.
-func (s *Scenario) Labels(machine int) map[string]string {
-	labels := s.Fleet.Labels(machine)
-	for _, feed := range s.Feeds {
+func (s *Scenario) Labels(machine int) map[string]string { return s.Fleet.LabelsWith(s.Feeds, machine) }
+
+// LabelsWith is Scenario.Labels for a caller that has no scenario.
+func (f Fleet) LabelsWith(feeds []Feed, machine int) map[string]string {
+	labels := f.Labels(machine)
+	for _, feed := range feeds {
 		if feed.Machines.Has(machine) {
 			key, value := feed.Label()
 			labels[key] = value

@@ -1,8 +1,6 @@
 package virtual
 
 import (
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 )
@@ -18,7 +16,7 @@ func (w *world) buildFeeds(meterDelayS float64) {
 	for _, declared := range w.scenario.Feeds {
 		feed := powerFeed{Feed: declared}
 		if declared.Meter {
-			feed.meter = facility.NewMeter(w.scenario.Seed^xxhash.Sum64String(declared.Name), meterDelayS)
+			feed.meter = facility.NewFeedMeter(w.scenario.Seed, declared.Name, meterDelayS)
 		}
 		w.feeds = append(w.feeds, feed)
 	}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -82,6 +84,11 @@ type meterSample struct{ dueS, kw float64 }
 func NewMeter(seed uint64, delayS float64) *Meter {
 	const stream = 0x6d65746572
 	return &Meter{delayS: delayS, random: rand.New(rand.NewPCG(seed, stream))}
+}
+
+// NewFeedMeter returns a feed's, which is like the facility's but has noise of its own.
+func NewFeedMeter(seed uint64, feed string, delayS float64) *Meter {
+	return NewMeter(seed^xxhash.Sum64String(feed), delayS)
 }
 
 // Observe shows the meter true power. Call it every SampleS.

@@ -25,6 +25,7 @@ type Config struct {
 	Seed  uint64
 	// Machines is how many must have joined before there is a reading.
 	Machines int
+	Feeds    []Feed
 	// Record, if set, gets true power every facility.SampleS.
 	Record func(record.Power)
 }
@@ -34,11 +35,12 @@ type Meter struct {
 	*http.ServeMux
 	config Config
 
-	mu       sync.Mutex
-	machines map[string]*machine
-	facility *facility.Facility // nil until enough machines have joined
-	meter    *facility.Meter
-	last     record.Power
+	mu         sync.Mutex
+	machines   map[string]*machine
+	facility   *facility.Facility // nil until enough machines have joined
+	meter      *facility.Meter
+	feedMeters []*facility.Meter
+	last       record.Power
 }
 
 // machine is the last that was heard of one. Silence changes nothing: a paused
@@ -57,6 +59,7 @@ func New(config Config) *Meter {
 		ServeMux: http.NewServeMux(), config: config, machines: map[string]*machine{},
 		meter: facility.NewMeter(config.Seed, config.Site.MeterDelayS),
 	}
+	m.buildFeedMeters()
 	m.routes()
 	return m
 }
@@ -114,8 +117,12 @@ func (m *Meter) sample(atS float64, missed bool) (record.Power, bool) {
 			power.PoolKW[pool] += machine.poolW[pool] / 1000
 		}
 	}
+	power.FeedKW = m.feedKW()
 	if missed {
-		power.PoolKW = m.last.PoolKW
+		power.PoolKW, power.FeedKW = m.last.PoolKW, m.last.FeedKW
+	}
+	for i, kw := range power.FeedKW {
+		m.feedMeters[i].Observe(atS, kw)
 	}
 	power.TrueKW = m.facility.Step(atS, accelerators, 1000*(power.PoolKW[larkspur.Large]+power.PoolKW[larkspur.Small])) +
 		m.meter.Disturbance.OtherLoadKW

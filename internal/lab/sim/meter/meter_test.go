@@ -107,3 +107,22 @@ func TestAStalledMeterNeverBackdatesACut(t *testing.T) {
 func powerOff(t *testing.T, url, machine string) error {
 	return knobs.Post(t.Context(), url+"/power-off", map[string]string{"machine": machine})
 }
+
+func TestAFeedHasOnlyItsOwnMachinesAndNoCooling(t *testing.T) {
+	c := clock.New(20)
+	feed, err := ParseFeed("row=a")
+	require.NoError(t, err)
+	m := New(Config{Clock: c, Site: physics.LarkspurSite(), Machines: 2, Feeds: []Feed{feed}})
+	go m.Run(t.Context())
+	server := httptest.NewServer(m)
+	t.Cleanup(server.Close)
+	for _, name := range []string{"a", "b"} {
+		go func() {
+			_ = Push(t.Context(), c, server.URL, Hello{Name: name, Accelerators: 5}, func() PoolW { return PoolW{2000, 500} })
+		}()
+	}
+	require.Eventually(t, func() bool { return math.Abs(readKW(FeedURL(server.URL, "row"))-4) < 0.06 }, 20*time.Second, time.Millisecond)
+	assert.InDelta(t, unavailable, readKW(FeedURL(server.URL, "hall")), 0)
+	_, err = ParseFeed("row")
+	assert.ErrorContains(t, err, "as in a=sim-0,sim-1")
+}

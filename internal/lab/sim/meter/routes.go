@@ -17,6 +17,7 @@ import (
 func (m *Meter) routes() {
 	m.HandleFunc("GET /power", m.serveKW(func() (float64, bool) { return m.meter.Read() }))
 	m.HandleFunc("GET /truth", m.serveKW(func() (float64, bool) { return m.last.TrueKW, true }))
+	m.HandleFunc("GET /feeds/{feed}/power", m.serveFeed)
 	m.HandleFunc("POST /machines", m.serveMachine)
 	m.Handle("POST /settle", knobs.Handler(m.settle))
 	m.Handle("POST /fault", knobs.Handler(m.inject))
