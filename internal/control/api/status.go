@@ -112,7 +112,7 @@ func (s *Server) describe(account loop.Account) Status {
 		if dispute := current.Dispute(); dispute != "" && !account.BaselineBorneOut {
 			status.Warnings = append(status.Warnings, dispute)
 			if current.Open() {
-				status.State, status.Reason = planner.Short, dispute
+				status.State, status.Reason, status.Evidence = planner.Short, dispute, ""
 			}
 		}
 	}

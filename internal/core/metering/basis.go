@@ -197,7 +197,7 @@ func (e *Estimator) correctionKW(b basis) float64 {
 }
 
 func (e *Estimator) lacksKW(b basis) float64 {
-	return e.mostUnconfirmedKW() - e.unconfirmedKW(b) + e.correctionKW(b)
+	return e.mostUnconfirmedKW - e.unconfirmedKW(b) + e.correctionKW(b)
 }
 
 // BaselineLacksKW is what to add to a command's baseline before NowKW is taken from it.
@@ -213,7 +213,7 @@ func (e *Estimator) NextBaselineLacksKW(baselineKW float64) float64 {
 
 // UncountedKW is how much more than PowerKW a cut that kept a baseline would take the machines to draw.
 func (e *Estimator) UncountedKW(baselineKW float64) float64 {
-	return e.mostUnconfirmedKW() - e.NextBaselineLacksKW(baselineKW)
+	return e.mostUnconfirmedKW - e.NextBaselineLacksKW(baselineKW)
 }
 
 // BaselineMissedKW is how much too low a command's baseline has proved, if that came from the model and is well out.

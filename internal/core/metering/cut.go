@@ -2,7 +2,6 @@ package metering
 
 import (
 	"math"
-	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
@@ -83,7 +82,7 @@ func (e *Estimator) doubtKW() float64 {
 		then, _ := e.history.at(e.takenS(m.Believed.AtS) - timingS)
 		riseKW = max(riseKW, e.fleetFloorKW()-then.FleetKW)
 	}
-	return max(riseKW-e.riseKW()-e.leastUnconfirmedKW(), 0)
+	return max(riseKW-e.riseKW()-e.leastUnconfirmedKW, 0)
 }
 
 // riseKW is a rise that two readings show, and that may yet prove real. As far as it undoes an unconfirmed fall, it is allowed for already.
@@ -91,7 +90,7 @@ func (e *Estimator) riseKW() float64 {
 	if !e.heldBack || e.Meter.State != Suspect {
 		return 0
 	}
-	return max(e.Meter.Jump.RiseKW-e.leastUnconfirmedKW(), 0)
+	return max(e.Meter.Jump.RiseKW-e.leastUnconfirmedKW, 0)
 }
 
 // uncheckedKW is one standard deviation of the fall that only the model shows.
@@ -132,14 +131,13 @@ func (e *Estimator) unconfirmedKW(b basis) float64 {
 	return max(fromKW-e.Floor.kw()-noiseKW, 0)
 }
 
-// unconfirmedKWs has that figure for each command, or else a 0.
-func (e *Estimator) unconfirmedKWs() []float64 {
-	kws := make([]float64, max(len(e.Bases), 1))
+// tallyUnconfirmed follows any change in the floor or the bases.
+func (e *Estimator) tallyUnconfirmed() {
+	e.leastUnconfirmedKW, e.mostUnconfirmedKW = 0, 0
 	for at, b := range e.Bases {
-		kws[at] = e.unconfirmedKW(b)
+		kw := e.unconfirmedKW(b)
+		if e.mostUnconfirmedKW = max(e.mostUnconfirmedKW, kw); at == 0 || kw < e.leastUnconfirmedKW {
+			e.leastUnconfirmedKW = kw
+		}
 	}
-	return kws
 }
-
-func (e *Estimator) mostUnconfirmedKW() float64  { return slices.Max(e.unconfirmedKWs()) }
-func (e *Estimator) leastUnconfirmedKW() float64 { return slices.Min(e.unconfirmedKWs()) }

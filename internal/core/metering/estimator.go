@@ -71,6 +71,8 @@ type Estimator struct {
 	reportedKW float64
 	// aheadKW is the part of Work's fall that is still to come at the tick itself, beyond what is lost in noise.
 	aheadKW float64
+	// These are the extremes of unconfirmedKW among the commands.
+	leastUnconfirmedKW, mostUnconfirmedKW float64
 	// waiting is a reading that came before there was a model to check it against.
 	waiting *Sample
 	verdict Verdict
@@ -111,6 +113,7 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, hel
 	e.endSettling()
 	e.followBases(elapsedS)
 	e.Meter.age(nowS, elapsedS, heldBack)
+	e.tallyUnconfirmed()
 	e.SensorsWrongForS = max(e.SensorsWrongForS-elapsedS, 0)
 }
 
@@ -184,7 +187,7 @@ func (e *Estimator) PowerKW() float64 { return e.workKW(e.Work) + e.SilentKW + e
 
 // NowKW is the power to steer by: PowerKW, and what no cut may count on. BaselineLacksKW adjusts it for each command.
 func (e *Estimator) NowKW() float64 {
-	return e.PowerKW() + e.mostUnconfirmedKW() + e.uncheckedKW() + e.riseKW()
+	return e.PowerKW() + e.mostUnconfirmedKW + e.uncheckedKW() + e.riseKW()
 }
 
 // KWIf is where NowKW would head at once, before cooling moves, were the accelerators

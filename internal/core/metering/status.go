@@ -23,7 +23,7 @@ type Status struct {
 
 // Status describes the last Advance.
 func (e *Estimator) Status() Status {
-	m, fallKW := &e.Meter, e.mostUnconfirmedKW()
+	m, fallKW := &e.Meter, e.mostUnconfirmedKW
 	status := Status{Meter: m.State, Estimated: m.State != OK, PowerWarnings: e.warnings()}
 	if !e.heldBack || len(e.Bases) == 0 {
 		return status
@@ -62,7 +62,7 @@ func (e *Estimator) warnings() (warnings []string) {
 	}
 	warn(m.StepForS > 0,
 		"the facility meter stepped by %+.1f kW while the accelerators did not; it is taken as a change in the site's other load", m.StepKW)
-	fallKW, missedKW := e.mostUnconfirmedKW(), 0.0
+	fallKW, missedKW := e.mostUnconfirmedKW, 0.0
 	warn(fallKW > m.Scatter*powerKW,
 		"the facility meter has fallen %.1f kW more than the accelerators explain; that is not counted as delivered", fallKW)
 	for _, b := range e.Bases {
@@ -107,7 +107,7 @@ func (e *Estimator) Verdict() Verdict { return e.verdict }
 
 func (e *Estimator) verdictOf(state State) Verdict {
 	inWatts := func(kw float64) float64 { return math.Round(kw*1000) / 1000 }
-	verdict := Verdict{State: state, UnconfirmedKW: inWatts(e.mostUnconfirmedKW())}
+	verdict := Verdict{State: state, UnconfirmedKW: inWatts(e.mostUnconfirmedKW)}
 	for _, b := range e.Bases {
 		if kw := inWatts(e.unconfirmedKW(b)); kw < verdict.UnconfirmedKW {
 			put(&verdict.ByCommand, b.CommandID, kw)

@@ -15,7 +15,7 @@ type Evidence string
 const (
 	// MeterAndEngines is a cut that the facility meter and the engines' own power both show.
 	MeterAndEngines Evidence = "meter_and_engines"
-	// Engines is a cut that only the engines' own power shows, because no meter is believed or its reading is old.
+	// Engines is a cut that only the engines' own power shows, because no meter is believed, or its last reading is old or low.
 	Engines Evidence = "engines"
 )
 
@@ -60,14 +60,14 @@ func (p *Planner) figuresOf(nowS float64, order *plan.Order, cut *metering.Cut) 
 }
 
 // evidence says what shows a cut that the estimate finds to be there. It is empty while a working meter has yet to show it.
-// A hold does not end on one low reading, which may be noise: a reading that is clearly low lowers the estimate itself.
+// A hold does not end on one low reading, which may be noise or out of date: a rise that it shows lowers the estimate itself.
 func (p *Planner) evidence(order *plan.Order, cut *metering.Cut) Evidence {
 	reachedKW := min(forecast.DeadlineShare*order.CutKW, order.CutKW)
 	switch {
-	case !cut.Fresh:
-		return Engines
-	case cut.Metered.KW >= reachedKW || slices.Contains(p.holding, order.CommandID):
+	case cut.Fresh && cut.Metered.KW >= reachedKW:
 		return MeterAndEngines
+	case !cut.Fresh || slices.Contains(p.holding, order.CommandID):
+		return Engines
 	default:
 		return ""
 	}
