@@ -49,7 +49,8 @@ func TestASiteRollsFromTheLastReleaseUnderLoadInACut(t *testing.T) {
 		o.Fleet = scenario.Fleet{Large: 4 * machines, Machines: machines, Routers: 2, Controllers: 3}
 	})
 	load := startSteadyLoad(t, cluster, scale, 8)
-	load.wait(50)
+	// Under a later roster, routers of 0.5.0 take gates that started within 2 minutes to have lost their keys, and end no caller's key.
+	load.wait(110)
 	calledS := load.clock.NowS()
 	_, err := operatorOf(cluster, cluster.Controllers...).Curtail(t.Context(), commands.Request{ID: "cut", CutKW: new(cutKW), ForS: 3600})
 	require.NoError(t, err)

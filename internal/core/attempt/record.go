@@ -1,7 +1,6 @@
 package attempt
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -219,8 +218,8 @@ func (rt *Router) heardTable(nowS float64, result *keytable.Result) (reason stri
 	case keytable.Full: // perhaps only for one API key
 		return "the table of idempotency keys has no room for more of this API key's"
 	case keytable.Closed:
-		reason = fmt.Sprintf("the table of idempotency keys is closed for at least %d s more, "+
-			"since it may lack keys that were answered before an upgrade or a loss of its data", result.OpensInS)
+		reason = "the table of idempotency keys is closed until 2 minutes after an upgrade from 0.5.0 or a loss of its data, " +
+			"since it may lack keys that have had an answer"
 	default:
 		reason = "the table of idempotency keys does not answer: it needs most of the controllers"
 	}
