@@ -23,8 +23,8 @@ type Cut struct {
 
 // Cut counts from the baseline that a command is steered by.
 func (e *Estimator) Cut(commandID string, baselineKW float64) Cut {
-	// The baseline and the floor are means of many readings, which leaves this share of one reading's miss.
-	const averagedMiss = 0.6
+	// The baseline and the floor are means of many readings, which leaves half of one reading's miss. The age of the reports adds to that.
+	const averagedMiss = 0.8
 	b, m := e.basisOf(commandID), &e.Meter
 	unseenKW := math.Hypot(e.draw.wanderKW(), b.ErrorKW)
 	cut := Cut{DoubtKW: e.doubtKW(), ProvenErrorKW: math.Hypot(averagedMiss*e.MissKW(), unseenKW)}
