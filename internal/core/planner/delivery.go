@@ -25,9 +25,9 @@ const (
 	confirmS, reconfirmS = 0.7, 3.0
 	// The cut that can be delivered is given cautionDeviations under its mean, since too high a
 	// figure costs an operator more than too low a one.
-	cautionDeviations = 0
+	cautionDeviations = 0.5
 	// Until its hold, a short cut's figures are within honestShare of the truth even if that is doubtDeviations under its mean.
-	honestShare, doubtDeviations = 0.1, 0
+	honestShare, doubtDeviations = 0.1, 2
 	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
 	nearS = 2.0
 )
@@ -98,9 +98,6 @@ func (p *Planner) binding(nowS float64) *plan.Order {
 // 90% at 10 s, or 97% at 30 s. Once either time has passed, the present cut is held to its share.
 func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	cut := p.cutOf(order)
-	if cut.ProvenKW = cut.OwnKW; cut.Fresh {
-		cut.ProvenKW = min(cut.OwnKW, cut.Metered.KW)
-	}
 	d := delivery{order: order, deliveredKW: cut.ProvenKW, figures: p.figuresOf(nowS, order, &cut)}
 	if nowS >= order.EndS {
 		d.state, d.deliverableKW = Releasing, d.deliveredKW
@@ -217,7 +214,7 @@ func (p *Planner) surelyHeldKW(order *plan.Order, aheadS, deliveredKW float64) f
 			spareKW = max(spareKW, pool.WakeW()/1000)
 		}
 	}
-	cut.Mean -= numeric.Clamp(cut.Above(doubtDeviations)-deliveredKW, 0, min(spareKW, 0))
+	cut.Mean -= numeric.Clamp(cut.Above(doubtDeviations)-deliveredKW, 0, spareKW)
 	return atMostKW(cut)
 }
 
