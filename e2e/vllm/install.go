@@ -65,7 +65,7 @@ func (w workspace) python(program string, args ...string) *exec.Cmd {
 	cmd := exec.Command(filepath.Join(bin, "python"), append([]string{filepath.Join(w.dir, "python", program)}, args...)...)
 	cmd.Dir, cmd.SysProcAttr = w.dir, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Env = []string{
-		"PATH=" + bin + ":/usr/bin:/bin", "HOME=" + w.dir, "TMPDIR=" + w.dir, "PYTHONUNBUFFERED=1",
+		"PATH=" + bin + ":/usr/bin:/bin", "HOME=" + w.dir, "TMPDIR=" + w.dir, "PYTHONUNBUFFERED=1", "PYTHONHASHSEED=0",
 		// Nothing leaves the machine.
 		"HF_HUB_OFFLINE=1", "VLLM_NO_USAGE_STATS=1", "VLLM_HOST_IP=127.0.0.1", "GLOO_SOCKET_IFNAME=lo",
 		// Each process keeps to one thread, on any core. The list has an entry for each data-parallel rank.

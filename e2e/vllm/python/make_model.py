@@ -6,6 +6,7 @@ The tokenizer is trained on this interpreter's own documentation strings, so not
 import importlib
 import json
 import pydoc
+import re
 import sys
 from pathlib import Path
 
@@ -36,6 +37,8 @@ def train() -> Tokenizer:
     tokenizer.decoder = decoders.ByteLevel()
     manuals = ["argparse", "asyncio", "decimal", "difflib", "doctest", "logging", "pickletools", "typing", "unittest"]
     texts = [pydoc.plain(pydoc.render_doc(importlib.import_module(name))) for name in manuals]
+    # Every engine must get the same tokenizer. The text has objects' addresses, and sets in the order of PYTHONHASHSEED.
+    texts = [re.sub("0x[0-9a-f]+", "", text) for text in texts]
     trainer = trainers.BpeTrainer(
         vocab_size=LEARNED_TOKENS, initial_alphabet=pre_tokenizers.ByteLevel.alphabet(), show_progress=False
     )

@@ -62,6 +62,7 @@ type engine struct {
 	running, peak atomic.Int64
 	starts        atomic.Int64
 	peakMu        sync.Mutex
+	hidesMetrics  atomic.Bool
 	// listsAfter delays /v1/models, in real nanoseconds.
 	listsAfter atomic.Int64
 }
@@ -84,6 +85,9 @@ func newEngine(t *testing.T, m *machine, model string) *engine {
 		fmt.Fprintf(w, `{"data":[{"id":%q,"owned_by":%q,"max_model_len":%d}%s]}`, e.model.Load(), e.maker.Load(), e.contextTokens.Load(), adapters)
 	})
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
+		if e.hidesMetrics.Load() {
+			w.WriteHeader(http.StatusForbidden)
+		}
 		fmt.Fprintf(w, "vllm:num_requests_running %d\n", e.running.Load()+e.foreign.Load())
 	})
 	mux.HandleFunc("/v1/chat/completions", e.chat)
