@@ -113,6 +113,7 @@ func (e *estimator) followMachines(next *plan.Roster) {
 			gone.Size.Accelerators += max(profile.Accelerators-int(i.uncounted), 0)
 			gone.Size.IdleW += share * profile.IdleW
 			gone.WorkW += share * max(i.pool.lastW(e.latest.NowS, i)-i.pool.IdleGain*profile.IdleW, 0)
+			delete(i.pool.guesses, i.Slot) // another gate may get the slot
 		}
 		left = append(left, gone)
 	}

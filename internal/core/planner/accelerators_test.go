@@ -115,3 +115,23 @@ func TestAGateOfAnEarlierReleaseAndItsSuccessorCountOnce(t *testing.T) {
 	s.run(30)
 	assert.InDelta(t, s.trueKW()+s.profile.IdleW/1000, s.last.Status.PowerKW, 0.2)
 }
+
+func TestAGateInADroppedOnesSlotIsNotTakenForItsReturn(t *testing.T) {
+	s := newSite()
+	s.Planner, s.meter = newPlanner(s.roster), noMeter
+	s.run(40)
+	gate := func(name string) plan.Gate {
+		return plan.Gate{Name: name, Instances: []plan.Instance{{Pool: "spare", Profile: s.profile}}}
+	}
+	s.SetRoster(s.roster.Join(gate("old")))
+	s.Gate(s.nowS, report.Gate{Name: "old", Instances: []report.Instance{{Up: true, Foreign: 64}}})
+	s.run(5)
+	s.SetRoster(s.roster)
+	s.run(60)
+	beforeKW, _ := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
+	s.SetRoster(s.roster.Join(gate("new")))
+	s.Gate(s.nowS, report.Gate{Name: "new", Instances: []report.Instance{{Up: true}}})
+	s.run(plan.PeriodS)
+	afterKW, _ := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
+	assert.InDelta(t, beforeKW+s.profile.IdleW/1000, afterKW, 0.3)
+}

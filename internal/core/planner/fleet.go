@@ -65,7 +65,7 @@ func (m *machine) ownClass(index int, id fleet.ClassID) fleet.ClassID {
 type instance struct {
 	silent, cordoned bool
 	// uncounted is how many of its accelerators count with another instance that has them too.
-	uncounted uint8
+	uncounted uint16
 	loan      loan
 	// From its last report:
 	up, hung                            bool

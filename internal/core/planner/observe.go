@@ -67,14 +67,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 		case i.silent && !i.machine.heard:
 			unheard = append(unheard, i)
 		case i.silent:
-			watts := silentW(p, i)
-			p.guesses.note(i, watts)
-			p.assumeDrawing(i, watts)
-			if contact.awaits(nowS, i.machine) {
-				p.use(i)
-			} else {
-				p.draw.AbsentW += watts - p.IdleGain*i.Hardware.Profile.IdleW
-			}
+			p.observeSilent(i, silentW(p, i), contact.awaits(nowS, i.machine))
 		case i.hung && i.measuredW == 0: // only the meter can tell whether it has stopped, or spins
 			watts := max(p.watts(nowS, i), p.BusyGain*i.Hardware.AloneW)
 			p.guesses.check(nowS, i, watts, &p.draw)
@@ -112,6 +105,17 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 	p.Slowdown = cmp.Or(numeric.Ratio(slowdowns, busy), p.Slowdown)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 	return readings
+}
+
+// observeSilent accounts for an instance that has stopped reporting, and is taken to draw watts. One that is awaited stays in the plan.
+func (p *pool) observeSilent(i *instance, watts float64, awaited bool) {
+	p.guesses.note(i, watts)
+	p.assumeDrawing(i, watts)
+	if awaited {
+		p.use(i)
+	} else {
+		p.draw.AbsentW += watts - p.IdleGain*i.Hardware.Profile.IdleW
+	}
 }
 
 // countInPart adds to the other instances' draw the part of p.draw that is on the accelerators that count with this one.
