@@ -32,6 +32,8 @@ func TestTheDashboardGivesTheLeastOfferAndTheCostOfReadiness(t *testing.T) {
 	cluster := startCluster(t, oneController, fast, priced)
 	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
 	b.sees("#readiness-note", "^€[0-9.]+ a day, at €125/MWh")
+	b.patchReplies(`if (reply.state) reply.paces = [{ pool: "large", token_ms: 18.2, token_ms_under_save: 27.1 }];`) // an idle site has none
+	b.sees("#paces", "^large: 18 ms a token, or 27 without it$")
 	time.Sleep(20 * time.Second)
 	b.sees("#least-offer", `^lowest in .*: 0.0 kW, at \d\d:\d\d:\d\d UTC$`)
 }

@@ -341,6 +341,7 @@ func TestANewPageShowsTheCutWithNoLeader(t *testing.T) {
 	operate(t, cluster, "curtail", "1kW", "--for", "1h", "--id", "grid", "--no-wait")
 	page := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
 	page.sees("#active", "grid")
+	page.sees("#evidence", `(?s)^Meter.*Engines\s.* ± .*In \d+ s`)
 	for _, router := range cluster.Routers {
 		router.Kill()
 	}

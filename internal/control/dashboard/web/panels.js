@@ -64,6 +64,7 @@ function showTiles(status) {
   // Of several that have ended, the one with the slowest release bounds power, and it need not be the last.
   const ended = state === "releasing" ? `no cut in force; ramping back after ${status.command_id}` : "no cut in force";
   fill(byId("delivered-note"), status.slack ? "the ceiling holds nothing back" : inForce ? against : ended);
+  fill(byId("evidence"), ...(inForce && !status.slack ? evidenceOf(status) : []));
   byId("delivered-bar").className = `bar ${state === "short" ? "error" : ""}`;
   setWidth(byId("delivered-bar").firstElementChild, inForce && !status.slack ? share : 0);
 
@@ -73,6 +74,19 @@ function showTiles(status) {
   const ahead = uncut(status) && status.flex_share > 0;
   fill(byId("flex-note"), ahead ? "ahead of a cut, for the commitment" : "off its first choice of pool");
   setWidth(byId("flex-bar").firstElementChild, status.flex_share);
+}
+
+/**
+ * The three figures behind the cut delivered.
+ * @param {Status} status
+ */
+function evidenceOf(status) {
+  const { metered_cut_kw, metered_age_s = 0 } = status;
+  return [
+    metered_cut_kw === undefined ? row("Meter", "no reading", "warn") : row(`Meter, ${age(metered_age_s)} ago`, kilowatts(metered_cut_kw)),
+    row("Engines", `${fine(status.own_cut_kw)} ± ${kilowatts(status.own_cut_error_kw)}`),
+    row(`In ${figure(status.forecast_in_s)} s`, kilowatts(status.forecast_cut_kw)),
+  ];
 }
 
 /** @param {Status} status */
@@ -92,7 +106,12 @@ function showOffer(status) {
 function showReadiness(status) {
   showFigure("readiness", fine(status.readiness_kw), "kW");
   const { per_day, per_mwh, currency } = status.readiness_cost;
-  fill(byId("readiness-note"), `${money(per_day, currency)} a day, at ${money(per_mwh, currency)}/MWh`);
+  const saved = status.between_cuts === "save" ? `; saving ${kilowatts(status.saved_kw)}` : "";
+  fill(byId("readiness-note"), `${money(per_day, currency)} a day, at ${money(per_mwh, currency)}/MWh${saved}`);
+  const differing = (status.paces ?? []).filter((pace) => figure(pace.token_ms) !== figure(pace.token_ms_under_save));
+  const describe = (/** @type {(typeof differing)[0]} */ pace) =>
+    make("p", "", `${pace.pool}: ${figure(pace.token_ms)} ms a token, or ${figure(pace.token_ms_under_save)} without it`);
+  fill(byId("paces"), ...differing.map(describe));
   const lackKW = status.commitment_kw - status.available_kw;
   const lack = uncut(status) && lackKW >= 0.05 ? [make("span", "warn", `; the offer is ${kilowatts(lackKW)} below it`)] : [];
   fill(

@@ -19,6 +19,15 @@ interface Status {
   readiness_kw: number;
   readiness_cost: { per_mwh: number; currency: string; per_day: number };
   least_offer?: { kw: number; at: string; over_s: number };
+  between_cuts: "ready" | "save";
+  saved_kw: number;
+  paces: { pool: string; token_ms: number; token_ms_under_save: number }[] | null;
+  metered_cut_kw?: number;
+  metered_age_s?: number;
+  own_cut_kw: number;
+  own_cut_error_kw: number;
+  forecast_cut_kw: number;
+  forecast_in_s: number;
   estimated: boolean;
   health: Health;
   warnings?: string[];
