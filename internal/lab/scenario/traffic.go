@@ -48,7 +48,7 @@ type Traffic struct {
 	MayWaitS float64      `yaml:"may_wait_s,omitempty"`
 }
 
-// Residencies holds the share of traffic with each may_run_in. Keys are dealt whole, so one that fits neither of the first two goes to Any.
+// Residencies holds the share of traffic with each may_run_in. Keys are dealt whole, so the shares are met only roughly.
 type Residencies struct {
 	Site float64 `yaml:"site"`
 	Area float64 `yaml:"area"`

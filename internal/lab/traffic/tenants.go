@@ -3,6 +3,7 @@ package traffic
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 
@@ -14,7 +15,8 @@ import (
 type tenants struct {
 	source
 	traffic *scenario.Traffic
-	// pinned has the keys that may not run anywhere. It is nil if the traffic leaves all at their site.
+	// widest is the most freedom that the traffic gives any key, and pinned has the keys with less.
+	widest larkspur.Residency
 	pinned map[string]larkspur.Residency
 }
 
@@ -24,8 +26,14 @@ func newTenants(s *scenario.Scenario) (*tenants, error) {
 		return nil, err
 	}
 	t := &tenants{source: generated, traffic: s.Traffic}
-	if s.Traffic.MayRunIn != nil {
-		t.pinned, err = pinKeys(s)
+	switch r := s.Traffic.MayRunIn; {
+	case r == nil:
+	case r.Any > 0:
+		t.widest = larkspur.Anywhere
+		t.pinned, err = pinKeys(s, r.Site, r.Area)
+	case r.Area > 0:
+		t.widest = larkspur.InArea
+		t.pinned, err = pinKeys(s, r.Site)
 	}
 	return t, err
 }
@@ -43,11 +51,9 @@ func generate(s *scenario.Scenario) (source, error) {
 
 func (t *tenants) next() (Arrival, bool, error) {
 	a, ok, err := t.source.next()
-	a.MayWaitS = t.traffic.MayWaitS
+	a.MayRunIn, a.MayWaitS = t.widest, t.traffic.MayWaitS
 	if residency, pinned := t.pinned[a.Key]; pinned {
 		a.MayRunIn = residency
-	} else if t.pinned != nil {
-		a.MayRunIn = larkspur.Anywhere
 	}
 	if name := t.traffic.Name; name != "" {
 		a.Key = name + "-" + cmp.Or(a.Key, "key")
@@ -58,10 +64,10 @@ func (t *tenants) next() (Arrival, bool, error) {
 	return a, ok, err
 }
 
-// pinKeys picks whole keys for the site and for the area. It goes through them in the order of their hashes, and takes each
-// that still fits the share, both in requests and in output tokens. The sample that it weighs them by has a fixed seed and
-// rate, so that a key has the same setting on every seed, at every scale and at every site.
-func pinKeys(s *scenario.Scenario) (map[string]larkspur.Residency, error) {
+// pinKeys picks whole keys for each residency's share. It goes through them in the order of their hashes, and takes each
+// that fits the share in requests and in output tokens, and fills the two about evenly. It weighs them by a sample of a fixed
+// seed and rate, so that a key has the same setting on every seed, at every scale and at every site.
+func pinKeys(s *scenario.Scenario, shares ...float64) (map[string]larkspur.Residency, error) {
 	const sampleRate, sampleS = 200, 250
 	sample := s.Clone()
 	sample.Seed, sample.Events, sample.Traffic.Rate, sample.DurationS = 1, nil, sampleRate, sampleS
@@ -81,12 +87,14 @@ func pinKeys(s *scenario.Scenario) (map[string]larkspur.Residency, error) {
 
 	pinned := map[string]larkspur.Residency{}
 	keys := slices.SortedFunc(maps.Keys(byKey), func(a, b string) int { return cmp.Compare(hashDraw(a), hashDraw(b)) })
-	for residency, share := range []float64{larkspur.InSite: s.Traffic.MayRunIn.Site, larkspur.InArea: s.Traffic.MayRunIn.Area} {
-		left := demand{share * total.requests, share * total.tokens}
+	for residency, share := range shares {
+		left := demand{share, share}
 		for _, key := range keys {
-			own := byKey[key]
-			if _, taken := pinned[key]; !taken && own.requests <= left.requests && own.tokens <= left.tokens {
-				pinned[key], left = larkspur.Residency(residency), demand{left.requests - own.requests, left.tokens - own.tokens}
+			after := demand{left.requests - byKey[key].requests/total.requests, left.tokens - byKey[key].tokens/total.tokens}
+			even := math.Abs(after.requests-after.tokens) < share/3
+			fits := even && min(after.requests, after.tokens) >= 0
+			if _, taken := pinned[key]; fits && !taken {
+				pinned[key], left = larkspur.Residency(residency), after
 			}
 		}
 	}

@@ -80,7 +80,7 @@ func newMembers(plan *scenario.MultiSite, outDir string, optionsFor func(site st
 			if m.drill, err = newDrill(scenarios[i], options[i]); err != nil {
 				return m.blame(err)
 			}
-			m.world.member, m.sink = m, witness{m.recorder, m}
+			m.member, m.sink = m, witness{m.recorder, m}
 			return nil
 		})
 	}

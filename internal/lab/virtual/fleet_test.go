@@ -34,10 +34,14 @@ func smallFleet(t *testing.T, events string) *scenario.MultiSite {
 	t.Helper()
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(smallSite), 0o600))
-	text := "duration_s: 60\nround_trip_ms: {south: {south: 5, east: 35, west: 50}, east: {west: 70}}\nevents: [" + events + "]\nsites:\n"
-	for _, name := range []string{"south-1", "south-2", "east-1", "west-1"} {
-		text += fmt.Sprintf("- {name: %s, area: %s, scenario: site.yaml}\n", name, name[:len(name)-2])
-	}
+	text := fmt.Sprintf(`duration_s: 60
+sites:
+  - {name: south-1, area: south, scenario: site.yaml}
+  - {name: south-2, area: south, scenario: site.yaml}
+  - {name: east-1, area: east, scenario: site.yaml}
+  - {name: west-1, area: west, scenario: site.yaml}
+round_trip_ms: {south: {south: 5, east: 35, west: 50}, east: {west: 70}}
+events: [%s]`, events)
 	m, err := scenario.ReadMultiSite(strings.NewReader(text), dir)
 	require.NoError(t, err)
 	return m
