@@ -35,7 +35,8 @@ func (c *checker) checkRefusals(name string, request *Request, answer *Answer, f
 	// Only the resume package leaves a stopping router by itself.
 	stopping := request.Client != Official && strings.HasPrefix(answer.Error, "unavailable") &&
 		slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router })
-	if c.Roomy && !stopping {
+	noTable := strings.Contains(answer.Error, "table of idempotency keys") && c.tableMayBeAway(request, answer)
+	if c.Roomy && !stopping && !noTable {
 		c.delay(answer.Span, stallThatMovesS, "needless_refusal", "%s: %s", name, answer.Error)
 	}
 	if slices.ContainsFunc(faults, isOutage) {

@@ -43,10 +43,37 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 		// A client without a key cannot leave a paused router.
 		stuck := request.Client == Keyless && slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.silent() })
 		if answer.Outcome == Completed && !stuck && !answer.StartedOver && !request.stayedAway() && !slices.ContainsFunc(faults, isOutage) {
-			c.checkTimes(name, request, answer, starts, slices.ContainsFunc(faults, answer.mayBeHeldUpBy))
+			touched := slices.ContainsFunc(faults, answer.mayBeHeldUpBy) || c.tableMayBeAway(request, answer)
+			if first := request.streamedBefore(answer); first == nil {
+				c.checkTimes(name, request, answer, starts, touched)
+			} else if overS := answer.ToS - max(first.ToS, answer.FromS) - longestGapS; overS > 0 && !touched {
+				c.delay(answer.Span, overS, "late", "%s: ended %.2f s late for a second client", name, overS)
+			}
 		}
 	}
 	c.checkWork(request, starts, c.rerunsAllowed(request, faults, starts))
+}
+
+// streamedBefore returns the answer of another client of the key that got text first, or nil. A second client waits for its end.
+func (q *Request) streamedBefore(answer *Answer) *Answer {
+	for _, other := range q.Answers {
+		if len(other.Chunks) > 0 && len(answer.Chunks) > 0 && other.Chunks[0].AtS < answer.Chunks[0].AtS {
+			return other
+		}
+	}
+	return nil
+}
+
+// tableMayBeAway reports whether a controller failed under a request with a key of its caller's own. A graceful restart is no reason.
+func (c *checker) tableMayBeAway(request *Request, answer *Answer) bool {
+	return request.Client != Keyless && request.Client != Official &&
+		slices.ContainsFunc(c.faultsIn(answer.Span, Controller), func(f Fault) bool { return f.Kind != restart })
+}
+
+// hadNoEventAt reports whether a client with a private key had nothing to resume from.
+func (q *Request) hadNoEventAt(atS float64) bool {
+	chunks := q.Answers[0].Chunks
+	return q.Client == Official && (!q.Stream || len(chunks) == 0 || chunks[0].AtS > atS)
 }
 
 func (q *Request) String() string {
@@ -71,10 +98,11 @@ func (a *Answer) mayBeHeldUpBy(fault Fault) bool {
 }
 
 // rerunsAllowed counts the reasons to run an answer again: each start on a machine that then failed, and each router that fell
-// silent. A router's death is no reason, since a keyed client is back at once, and nor is a shortage of CPU.
+// silent. A router's death is a reason only for a private key that has had no event. A shortage of CPU is none.
 func (c *checker) rerunsAllowed(request *Request, faults []Fault, starts []Start) (count int) {
 	for _, fault := range faults {
-		if fault.Role == Router && fault.silent() || fault.Role != Router && len(starts) == 0 && fault.Kind != starve {
+		died := fault.Kind == kill && request.hadNoEventAt(fault.FromS)
+		if fault.Role == Router && (fault.silent() || died) || fault.Role != Router && len(starts) == 0 && fault.Kind != starve {
 			count++
 		}
 	}

@@ -202,6 +202,20 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 		{"run twice while another machine's engine dies", "ran_twice", func(h *History, _ *Request, _ *Answer) {
 			h.Faults, h.Starts = []Fault{{Span{0.5, 2}, kill, Sim, 1}}, append(h.Starts, h.Starts[0])
 		}},
+		{"a private key runs again after its router's death, before any event", "", func(h *History, q *Request, _ *Answer) {
+			q.Client, h.Faults, h.Starts = Official, []Fault{{Span{1.05, 2}, kill, Router, 0}}, append(h.Starts, h.Starts[0])
+		}},
+		{"and after one", "ran_twice", func(h *History, q *Request, _ *Answer) {
+			q.Client, h.Faults, h.Starts = Official, routerKilled, append(h.Starts, h.Starts[0])
+		}},
+		{"a caller's key runs again after its router's death", "ran_twice", func(h *History, _ *Request, _ *Answer) {
+			h.Faults, h.Starts = []Fault{{Span{1.05, 2}, kill, Router, 0}}, append(h.Starts, h.Starts[0])
+		}},
+		{"a second client gets the answer long after the first", "late", func(_ *History, q *Request, a *Answer) {
+			twin := *a
+			twin.Chunks, twin.ToS = []Chunk{{3, 0}}, 3
+			q.Answers = append(q.Answers, &twin)
+		}},
 		{"moved off a dead machine", "", func(h *History, _ *Request, _ *Answer) {
 			h.Faults, h.Starts = []Fault{{Span{1.12, 2}, kill, Sim, 0}}, append(h.Starts, Start{1.13, 1, 1, "large"})
 		}},

@@ -99,7 +99,7 @@ func (r *Request) missedRecorded(fate Fate) {
 
 // takeOver has the request's next run replace the record's.
 func (r *Request) takeOver() {
-	if r.fate != Void || r.record.Turn > 1 { // an engine may have worked on it
+	if r.fate != Void || r.record.Turn > 1 || r.progress.Model != nil { // an engine may have worked on it
 		r.raise(committed)
 	}
 	r.leaveSource()

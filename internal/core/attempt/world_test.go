@@ -32,7 +32,7 @@ type world struct {
 	length int
 
 	table *keytable.Table
-	// outages counts the faults that leave the table with no quorum. lossShare of its messages are lost, as many late, and as many repeated.
+	// outages counts the faults that leave the table with no quorum. lossShare of its messages are lost, and as many come seconds late, or again.
 	outages   int
 	lossShare float64
 	// named has the runs that the table has ever had as the key's.
@@ -303,15 +303,11 @@ func (r *router) askTable(op keytable.Op, waitS float64, done func(keytable.Resu
 	}
 	var send func()
 	send = func() {
-		switch {
-		case r.tableCutOff > 0 || draw():
-		case draw():
-			w.after(8*w.random.Float64(), apply)
-		case draw():
-			w.after(8*w.random.Float64(), apply)
-			fallthrough
-		default:
+		if r.tableCutOff == 0 && !draw() {
 			w.after(w.hopS(), apply)
+		}
+		if r.tableCutOff == 0 && draw() {
+			w.after(8*w.random.Float64(), apply)
 		}
 		w.on(&r.process, 0.2, func() {
 			if !answered && w.nowS < endS {
