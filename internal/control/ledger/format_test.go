@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "write testdata for the present format; never rewrite a released one")
@@ -100,6 +101,12 @@ func makeFixture(t *testing.T, c *cluster, fixture string) {
 			{Observed: &command.Record{
 				Samples: []command.Sample{{AtMS: ms, KW: 7001.5}},
 				Periods: []command.Period{{FromMS: ms - 5000, ToMS: ms, CommandID: round, ShortfallKW: 9, Reason: "why", Users: users}},
+			}},
+			{Membership: &membership.Change{Open: &membership.Record{Epoch: 5, Numbering: 1<<63 + 1, Gates: pods(0, 1), Absent: []string{"a", "b"}}}},
+			{Membership: &membership.Change{Join: pods(1, 2), JoinRouters: []membership.Router{{Name: "r", Process: 1}, {Name: "r", Process: 2}}}},
+			{Membership: &membership.Change{
+				Leave: []string{"pod-1"}, Restarted: map[string]membership.ProcessID{"pod-2": 9}, LeaveRouters: []membership.Router{{Name: "r", Process: 1}},
+				Release: []string{"a"}, KeysHeld: new(true), HoldFor: time.Minute,
 			}},
 			{RaiseEpoch: new(uint64(5))},
 			{},
