@@ -76,3 +76,11 @@ A router's token is of another kind than a gate's, so that a stolen GPU host can
 
 Gates of 0.5.0 accept a controller's signature only on a gate's certificate, and routers must be upgraded before gates. So routers keep their certificate files through the upgrade, and the leader refuses to enrol one while it hears an old gate.
 That is why the chart still has a StatefulSet for routers, and refuses an upgrade that would delete it unasked.
+
+## Rolling from 0.5.0
+
+The new controllers always set `Unsealed` on the wire, which makes 0.5.0's routers refuse callers' keys. The record holds the key table closed until one leader has heard no such router for 120 s.
+
+`TestASiteRollsFromTheLastReleaseUnderLoadInACut` runs the old binary and replaces each process in turn. Its first run broke ten answers with callers' keys, which were all those that were running when the first new plan arrived.
+The import had dropped each member's `Origin`. An old router then took every gate that was under 2 minutes old for one that had lost its seals. On a site that had run for 150 s the same test passed, which showed the cause. Carrying the field over did not cure it at first, since the first entry lets every reporting gate join again, and that cleared it.
+On a site of two gates the controllers were the third registrar, and are no longer, so such answers can still break there.

@@ -138,7 +138,7 @@ func (r *Record) join(gates Gates, holdUntil time.Time) {
 			r.Gates = append(r.Gates, Gate{})
 			gate.FirstSlot = free.take(len(gate.Instances))
 		case slices.EqualFunc(r.Gates[i].Instances, gate.Instances, samePool):
-			gate.FirstSlot = r.Gates[i].FirstSlot
+			gate.FirstSlot, gate.Origin = r.Gates[i].FirstSlot, r.Gates[i].Origin
 		default:
 			r.hold(&r.Gates[i], holdUntil)
 			gate.FirstSlot = free.take(len(gate.Instances))
