@@ -28,6 +28,8 @@ const (
 	cautionDeviations = 0.5
 	// Until its hold, a short cut's figures are within honestShare of the truth even if that is doubtDeviations under its mean.
 	honestShare, doubtDeviations = 0.1, 2
+	// secondsNoise is the share of the noise in steered power that is left in the mean of a second.
+	secondsNoise = 0.75
 	// Once a hold has begun, the cut that can be delivered is that of nearS ahead.
 	nearS = 2.0
 )
@@ -115,8 +117,9 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	sinceS, noiseKW := nowS-order.DeadlineFromS(), p.allocator.Steering.NoiseKW
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
-	// A small cut is aimed well past what is asked, because power wanders about the aim. Steering takes out about half of that within a second.
-	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order), Variance: noiseKW * noiseKW / 4})
+	// A small cut is aimed well past what is asked, because power wanders about the aim. The mean of a second wanders less.
+	wanderKW := secondsNoise * noiseKW
+	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order), Variance: wanderKW * wanderKW})
 	d.deliverableKW = min(p.likelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW))
 	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {

@@ -117,3 +117,17 @@ func TestAGivenBaselineThatOnlyTheModelDisputedStandsOnceTheMeterBearsItOut(t *t
 		}
 	}
 }
+
+// Most of the baseline is of a quiet spell, so the cut is short at its deadline.
+func TestAShortCutsOwnFigureHasNoMarginAfterAQuietSpell(t *testing.T) {
+	s := newSite()
+	s.perTick = 1
+	s.run(60)
+	s.perTick = 20
+	s.run(10)
+	cutKW := s.command(80, 100)
+	s.run(9.8)
+	require.Equal(t, planner.Short, s.last.Status.State)
+	assert.InDelta(t, cutKW(), s.last.Status.OwnCutKW, 0.5)
+	assert.Less(t, s.last.Status.DeliveredKW, 1.1*cutKW())
+}
