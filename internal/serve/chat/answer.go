@@ -47,6 +47,7 @@ type Settings struct {
 	// StreamUnsafe streams the tail instead of holding it back.
 	StreamUnsafe bool
 	Seam         Seam
+	Tokenizer    Tokenizer
 	// ContextTokens is the longest context by the engine's own word, or 0.
 	ContextTokens int
 	// CapTokens is where the engine ends a choice of its own accord, or 0.
@@ -57,6 +58,8 @@ type Settings struct {
 	GivesUsage bool
 	// NamesNoStop is set if the engine does not say that it has met a stop string.
 	NamesNoStop bool
+	// CutsAtLastMatch is set if the engine renders a continued message with Hugging Face's code: see closingTags.
+	CutsAtLastMatch bool
 	// HoldsForStops is set if the engine's text trails its count by the length of a stop string.
 	HoldsForStops bool
 }
@@ -87,10 +90,12 @@ type Answer struct {
 	head, encodedOrigin []byte
 
 	call
-	// overlaps counts the calls that went on from before the end of the client's text.
-	overlaps        int
-	mayHasten       bool
-	trials          int
+	prompted
+	// tries counts the calls that went on from an overlap, and triedEnd is set once a message has been continued without one.
+	tries    int
+	triedEnd bool
+	// thinking is set while a continuation from ids has yet to close the reasoning.
+	thinking        bool
 	calledAfterText bool
 	sent
 	tally
@@ -169,6 +174,9 @@ func (a *Answer) Feed(data []byte) (Output, error) {
 }
 
 func (a *Answer) take(data []byte) error {
+	if a.LooksUp() {
+		return a.takeLookup(data)
+	}
 	c := &a.chunk
 	if bytes.IndexByte(data, '\n') >= 0 && a.request.Stream { // so that each event's data is one line
 		data = bytes.ReplaceAll(data, []byte("\n"), []byte(" "))
@@ -185,18 +193,24 @@ func (a *Answer) take(data []byte) error {
 	if a.isReply(c) {
 		return a.takeReply(c, data)
 	}
-	a.lag.align(c)
+	if a.fromIDs() {
+		if err := a.checkPrompt(c); err != nil {
+			return err
+		}
+		a.splitRaw(c)
+	}
 	a.out.Tokens = a.count(c)
 	a.noteCount(c)
 	if len(c.items) == 0 {
 		return a.checkClosing()
 	}
+	return a.takeChoices(c)
+}
+
+func (a *Answer) takeChoices(c *chunk) error {
 	if a.request.Tools {
 		a.noteCalls(c)
 		a.noteChannel(c)
-	}
-	if a.onTrial() {
-		return a.try(&c.items[0])
 	}
 	if a.kind == callOthers {
 		for place := range c.items {
@@ -204,20 +218,21 @@ func (a *Answer) take(data []byte) error {
 			c.choices, _ = sjson.Set(c.choices, strconv.Itoa(place)+".index", c.items[place].index) // the path is well formed
 		}
 	}
-	if err := a.join(c); err != nil {
-		return err
+	if first := c.first(); first != nil {
+		if err := a.join(c, first); err != nil {
+			return err
+		}
 	}
-	if a.overshootsCap() {
-		return a.dropPastCap(&c.items[0])
-	}
-	if a.stoppedAt != "" && c.items[0].finishes {
-		c.dropFinish(&c.items[0])
-	}
+	a.settleEarlier()
 	if err := a.mendToolCalls(c); err != nil {
 		return err
 	}
 	a.pass(c)
-	a.endEarly()
+	if a.stoppedAt != "" { // the engine cannot know of a stop string that began before its output
+		a.tokensHere = a.textTokens
+		a.endAtStop(a.stoppedAt)
+	}
+	a.over = a.stoppedAt != "" || a.handsOver
 	return nil
 }
 
@@ -235,18 +250,6 @@ func (a *Answer) pass(c *chunk) {
 		a.send(c)
 	} else {
 		a.gather(a.compose(c.choices, c.extra), c.size())
-	}
-}
-
-// endEarly ends a continuation that has reached an end which its engine cannot know of.
-func (a *Answer) endEarly() {
-	switch {
-	case a.stoppedAt != "":
-		a.endAtStop(a.stoppedAt)
-		a.over = true
-	case a.pastOverlapAtCap() && !a.finished[0]:
-		a.cutShort(1)
-		a.over = true
 	}
 }
 

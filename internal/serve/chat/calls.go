@@ -7,34 +7,37 @@ import (
 	"slices"
 )
 
-// callKind says what one request to the engine is for. Most answers take one call.
+// callKind says what one request to the engine is for. An answer that never moves takes one call, the client's own request.
 type callKind int
 
 const (
-	callFresh       callKind = iota // the whole answer, from its start
-	callReasoning                   // the first choice, from the end of its reasoning
-	callText                        // the first choice, from the end of its text
-	callRepeat                      // the first choice from its start, on an engine that is not proved to continue it
-	callParserTrial                 // to see whether the parser finds a call after text
-	callStopTrial                   // to see whether a stop string follows the text
-	callOthers                      // the other choices, once the first has been continued
+	callFresh     callKind = iota // the whole answer, from its start
+	callIDs                       // the first choice from where it was, as a completion of token ids; see ids.go
+	callParsed                    // the same as a chat request, so that the engine's parsers see it
+	callText                      // the first choice from the end of its text, as an unfinished message; see message.go
+	callReasoning                 // the same from the end of its reasoning
+	callRepeat                    // the first choice from its start, with the text that the client has left out
+	callOthers                    // the other choices, once the first has been continued
 )
 
-// call is the request that the engine is working on.
+// call is the request that the engine is working on. Each new one starts from the zero value.
 type call struct {
 	kind    callKind
 	choices int
+	// lookups must be answered by the engine's tokenizer before the call can be made.
+	lookups []lookup
+	// spentTokens is the most of the answer's cap that earlier calls can have used.
+	spentTokens int
 	// identified is set once the engine has named the model that it was asked for.
 	identified bool
 	// restarting is set until a new start has been counted, and the client told that any reasoning is void.
 	restarting bool
-	joint
-	channel
-	lag lag
 	// bound is set if a grammar holds a repeat to the client's text.
 	bound bool
-	// tried is the text of a trial.
-	tried string
+	exact
+	joint
+	channel
+	steps steps
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
 	toolCalls []toolCalls
 	tools     toolOffer
@@ -53,31 +56,60 @@ type call struct {
 	failure error
 }
 
-func (a *Answer) beginFirstCall() {
-	from := a.from
-	// Whitespace alone is not continued. Nothing would show whether the reasoning that follows it is text.
-	thinking := a.request.Endpoint != Completions && blank(from.content())
+// begin readies a call. One that continues the first choice counts on from the client's last event.
+func (a *Answer) begin(kind callKind) {
+	var earlier tally
+	a.call, a.wordless = call{kind: kind, choices: 1}, nil
 	switch {
-	case from.Finished():
-		a.tokensBefore, a.reasoningBefore, a.unfinished = from.Tokens, from.ReasoningTokens, 0
-		return
-	case thinking && a.settings.Seam.Reasoning && from.reasoning() != "" && a.request.Continuable && !a.request.prefilled:
-		a.begin(callReasoning, from.Tokens, from.ReasoningTokens)
-	case from.TextBytes > 0 && !thinking && !a.settings.Seam.Text:
-		a.begin(callRepeat, 0, 0)
-	case from.TextBytes > 0 && !thinking:
-		a.continueText()
+	case kind == callOthers:
+		earlier = tally{tokensBefore: a.Tokens(), reasoningBefore: a.reasoningTokens()}
+		a.choices = a.request.Choices - 1
+	case kind == callFresh:
+		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0 || a.from.Started() && a.mayRepeat()
+		a.unseen = string(a.text) // whitespace after the reasoning, if anything
+	case kind == callRepeat:
+		a.expected = string(a.text)
 	default:
-		a.begin(callFresh, 0, 0)
+		earlier = tally{tokensBefore: a.at.Tokens, unsureBefore: a.at.UnsureTokens, reasoningBefore: a.at.ReasoningTokens}
+		a.spentTokens, a.joint = a.at.Tokens+a.at.UnsureTokens, a.newJoint()
 	}
+	a.tally = earlier
+	if kind != callOthers {
+		a.steps.lagChars = a.lagChars()
+	}
+}
+
+// continues reports whether the present call goes on from output that the client has.
+func (a *Answer) continues() bool {
+	return a.fromIDs() || a.kind == callText || a.kind == callReasoning
+}
+
+func (a *Answer) fromIDs() bool { return a.kind == callIDs || a.kind == callParsed }
+
+func (a *Answer) beginFirstCall() {
+	switch {
+	case a.from.Finished():
+		a.tokensBefore, a.reasoningBefore, a.unfinished = a.from.Tokens, a.from.ReasoningTokens, 0
+		return
+	case a.canContinueFromIDs():
+		a.beginFromIDs()
+	default:
+		a.beginFromMessage()
+	}
+	// The last engine may have failed between the answer's end and its finish reason.
 	if stop := a.sentStop(); stop != "" {
-		a.beginText() // for its counts
+		a.begin(callText) // for its counts
 		a.endAtStop(stop)
-		a.beginOthers()
-	} else if a.request.MaxTokens > 0 && a.tokensBefore >= a.request.MaxTokens || a.fillsContext(from.PromptTokens+a.tokensBefore) {
+		a.begin(callOthers)
+	} else if a.continues() && (a.usedUpCap() || a.fillsContext(a.from.PromptTokens+a.spentTokens)) {
+		a.begin(callText)
 		a.cutShort(1)
-		a.beginOthers()
+		a.begin(callOthers)
 	}
+}
+
+func (a *Answer) usedUpCap() bool {
+	return a.capTokens() > 0 && a.at.Tokens+a.at.UnsureTokens >= a.capTokens()
 }
 
 // fillsContext reports whether an answer has just reached this engine's context, so that only its finish can have been lost.
@@ -86,97 +118,96 @@ func (a *Answer) fillsContext(tokens int) bool {
 	return a.Tokens() > 0 && tokens == a.settings.ContextTokens
 }
 
-// owesText reports whether the present call has yet to show that it continues the client's text.
-func (a *Answer) owesText() bool {
-	return a.expected != "" || a.onTrial() || a.swallowed() || len(a.unchecked) > 0
-}
-
-func (a *Answer) beginText() { a.begin(callText, a.at.Tokens, a.at.ReasoningTokens) }
-
-// beginRepeat gives up continuing on this engine.
-func (a *Answer) beginRepeat() {
-	a.overlaps = 0
-	a.begin(callRepeat, 0, 0)
-}
-
-func (a *Answer) beginOthers() { a.begin(callOthers, a.Tokens(), a.reasoningTokens()) }
-
-// begin readies a call that follows so many of the answer's tokens, of which so many were reasoning.
-func (a *Answer) begin(kind callKind, tokensBefore, reasoningBefore int) {
-	a.call, a.wordless = call{kind: kind, choices: 1}, nil
-	if kind != callOthers {
-		a.lag = a.newLag()
-	}
-	a.tally = tally{tokensBefore: tokensBefore, reasoningBefore: reasoningBefore}
-	switch kind {
-	case callFresh:
-		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0 || a.from.Started() && a.mayRepeat()
-		a.unseen = string(a.text) // whitespace after the reasoning, if anything
-	case callOthers:
-		a.choices = a.request.Choices - 1
-	case callText, callParserTrial, callStopTrial:
-		a.joint = a.newJoint()
-	case callRepeat:
-		a.expected = string(a.text)
-	case callReasoning:
-		a.unseen = string(a.text)
-	}
-}
-
 // Next is told how the engine's call ended, which may be io.EOF. It returns the body of another call to the
 // same engine, or else the cause to report if End fails. That is a ClientFault only if no work was done.
 func (a *Answer) Next(cause error) ([]byte, error) {
-	if told, _ := errors.AsType[*Error](cause); told != nil && told.ClientFault() {
+	told, _ := errors.AsType[*Error](cause)
+	switch {
+	case a.lacksIDs(told):
+		a.beginFromMessage()
+	case a.LooksUp() && !a.over:
+		return nil, cause
+	case a.LooksUp():
+		a.lookups, a.over = a.lookups[1:], false
+	case told != nil && told.ClientFault():
 		return a.afterRejection(told, cause)
-	}
-	allSent := a.request.Stream && a.request.Choices == 1 && (a.finished[0] || !a.inTail && a.at.Tokens == a.Tokens()) && !a.owesText()
-	switch {
 	case a.failure != nil:
-	case allSent && a.enginePrompt > 0 && a.fillsContext(a.enginePrompt+a.tokensHere): // no engine of this length would take it over
-		a.cutShort(1)
-		a.shortOfCap = false
-	case a.lostCount(cause):
-		a.failure = cause
-	}
-	switch {
-	case a.failure == nil && a.shortOfCap, errors.Is(a.failure, errPastCap):
-		a.overlaps = maxOverlaps
-		a.beginText()
-	case a.failure == nil && a.finished[0] && a.unfinished > 0 && a.kind != callFresh && a.kind != callOthers:
-		a.beginOthers()
-	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall), errors.Is(a.failure, errLostEnd):
-		a.beginRepeat()
-	case errors.Is(a.failure, errNoText) && (a.overlaps == 0 || a.hasty), errors.Is(a.failure, errOtherText) && a.overlaps > 0:
-		a.beginOverlap()
+		return a.afterFailure(cause)
 	default:
-		return a.afterDoubt(cause)
+		return a.afterEnd(cause)
 	}
 	return a.EngineBody(), nil
 }
 
-// afterDoubt is Next once overlaps and a plain repeat are of no more use.
-func (a *Answer) afterDoubt(cause error) ([]byte, error) {
-	tried := errors.Is(a.failure, errTried)
-	doubted := errors.Is(a.failure, errDoubtedCall) || tried && a.kind == callParserTrial && !a.calledAfterText
+// afterEnd is Next for a call whose output was all taken.
+func (a *Answer) afterEnd(cause error) ([]byte, error) {
+	allSent := a.request.Stream && a.request.Choices == 1 && !a.owesText() &&
+		(a.finished[0] || !a.inTail && a.at.Tokens+a.at.UnsureTokens >= a.Tokens())
 	switch {
-	case doubted && a.trials < maxTrials:
-		a.beginParserTrial()
-	case doubted:
-		return nil, Failed("%v", errDoubtedCall)
-	case tried:
+	case a.handsOver:
+		a.beginParsed()
+		return a.EngineBody(), nil
+	case allSent && a.enginePrompt > 0 && a.fillsContext(a.enginePrompt+a.tokensHere): // no engine of this length would take it over
+		a.cutShort(1)
+	case a.lostCount(cause):
+		a.failure = cause
+	case a.finished[0] && a.unfinished > 0 && a.kind != callFresh && a.kind != callOthers:
+		a.begin(callOthers)
+		return a.EngineBody(), nil
+	}
+	return nil, cause
+}
+
+// afterFailure is Next for a call whose output did not fit the answer. The client has had none of the part that did not.
+func (a *Answer) afterFailure(cause error) ([]byte, error) {
+	misfit := errors.Is(a.failure, errNoText) || errors.Is(a.failure, errOtherText)
+	switch {
+	case misfit && a.kind == callParsed:
+		a.beginParsed()
+	case misfit && a.kind == callText:
 		a.beginText()
-	case errors.Is(a.failure, errNoText) && a.mayHaveStopped() && a.trials < maxTrials:
-		a.beginStopTrial()
-	case errors.Is(a.failure, errOtherText) && a.mayBind():
-		a.beginRepeat()
+	case misfit && a.mayBind():
+		a.begin(callRepeat)
 		a.bound = true
-	case errors.Is(a.failure, errNoText), errors.Is(a.failure, errOtherText):
+	case misfit:
 		return nil, Failed("%v", a.failure)
+	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall), errors.Is(a.failure, errLostEnd):
+		a.begin(callRepeat)
 	default:
 		return nil, cause
 	}
 	return a.EngineBody(), nil
 }
+
+// afterRejection is Next for an engine that has blamed the request.
+func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
+	worked := a.tokensHere > 0
+	switch {
+	case told.Code == CodePastContext && !worked: // a longer context may take it
+		return nil, cause
+	case told.Code == CodePastContext:
+		if a.owesText() {
+			return nil, Failed("the engine's context was full before it had continued the answer")
+		}
+		a.failure = nil
+		a.cutShort(a.request.Choices)
+		return nil, cause
+	case worked:
+		return nil, Errorf(http.StatusBadGateway, told.Code, "%s", told.Message) // it counts as the engine's error, like a 500
+	case a.kind == callReasoning:
+		a.begin(callFresh)
+	case a.kind == callText:
+		a.begin(callRepeat)
+	case a.from.Started():
+		return nil, Failed("the engine would not take over the answer: %s", told.Message)
+	default:
+		return nil, cause
+	}
+	return a.EngineBody(), nil
+}
+
+// owesText reports whether the present call has yet to show that it continues the client's text.
+func (a *Answer) owesText() bool { return a.expected != "" || a.swallowed() || len(a.unchecked) > 0 }
 
 // noteCount takes each chunk of a call.
 func (a *Answer) noteCount(c *chunk) {
@@ -193,33 +224,4 @@ func (a *Answer) lostCount(cause error) bool {
 	told := a.request.IncludeUsage || !a.request.Stream
 	broke := !errors.Is(cause, io.EOF) || (a.counts || a.settings.GivesUsage) && errors.Is(cause, ErrNoDone)
 	return a.owesCount && !a.over && told && broke
-}
-
-// afterRejection is Next for an engine that has blamed the request.
-func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
-	worked := a.tokensHere+a.lag.heldTokens > 0
-	switch {
-	case told.Code == CodePastContext && !worked && a.spareTokens > 0 && a.request.MaxTokens > 0: // the client's own cap may fit
-		a.spareTokens, a.failure = 0, nil
-	case told.Code == CodePastContext && !worked: // a longer context may take it
-		return nil, cause
-	case told.Code == CodePastContext:
-		if a.owesText() {
-			return nil, Failed("the engine's context was full before it had continued the answer")
-		}
-		a.failure = nil
-		a.cutShort(a.request.Choices)
-		return nil, cause
-	case worked:
-		return nil, Errorf(http.StatusBadGateway, told.Code, "%s", told.Message) // it counts as the engine's error, like a 500
-	case a.kind == callReasoning:
-		a.begin(callFresh, 0, 0)
-	case a.kind == callText:
-		a.beginRepeat()
-	case a.from.Started():
-		return nil, Failed("the engine would not take over the answer: %s", told.Message)
-	default:
-		return nil, cause
-	}
-	return a.EngineBody(), nil
 }

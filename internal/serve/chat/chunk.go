@@ -26,8 +26,6 @@ type chunk struct {
 	counted                        bool
 	// pattern is that of the last event which was parsed in full.
 	pattern pattern
-	// alignedBy is set if its text may have come in earlier chunks.
-	alignedBy *inStep
 }
 
 // item is one choice's part of a chunk.
@@ -239,10 +237,7 @@ func (c *chunk) dropFinish(of *item) {
 	c.choices, _ = sjson.Delete(c.choices, choice+".matched_stop")
 }
 
-// setContent changes a chunk of one choice.
-func (c *chunk) setContent(content string) { c.setContentOf(&c.items[0], content) }
-
-func (c *chunk) setContentOf(of *item, content string) {
+func (c *chunk) setContent(of *item, content string) {
 	of.content = content
 	path := ".delta.content"
 	if of.bare {

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -13,25 +14,35 @@ import (
 // ImpliedSwitchField says that a translation wrote chat_template_kwargs, and not the client. An engine that takes none is then sent none.
 const ImpliedSwitchField = "ebbgate_implied_switch"
 
-// EngineBody returns the request that makes an engine produce the rest of the
-// answer. It returns nil if nothing is left to produce: call End at once.
-func (a *Answer) EngineBody() []byte {
-	if a.unfinished == 0 {
-		return nil
+// Path is where the engine takes EngineBody.
+func (a *Answer) Path() string {
+	switch {
+	case a.LooksUp():
+		return a.lookups[0].path
+	case a.kind == callIDs:
+		return Completions.Path()
 	}
-	weights := a.settings.AdapterNaming.Members(a.settings.Model, a.settings.Adapter)
-	if a.request.Endpoint == Embeddings {
+	return a.request.Endpoint.Path()
+}
+
+// EngineBody returns the next request to the engine. It returns nil if nothing is left to produce: call End at once.
+func (a *Answer) EngineBody() []byte {
+	switch {
+	case a.unfinished == 0:
+		return nil
+	case a.LooksUp():
+		return a.lookups[0].body()
+	case a.request.Endpoint == Embeddings:
 		body := a.request.Body
-		for _, member := range weights {
+		for _, member := range a.weights() {
 			body, _ = sjson.SetBytes(body, member.Name, member.Value) // the path is well formed
 		}
 		return body
 	}
-	root, continuing := view(a.request.Body), a.continues()
 	body := append(make([]byte, 0, len(a.request.Body)+len(a.from.Text)+256), '{')
-	// Each lookup in root would walk through the whole prompt again.
+	// Each lookup in the request would walk through the whole prompt again.
 	top, keys := Fields{}, []gjson.Result{}
-	for key, value := range root.ForEach {
+	for key, value := range view(a.request.Body).ForEach {
 		top[key.Str], keys = value, append(keys, key)
 	}
 	for _, key := range keys {
@@ -39,12 +50,29 @@ func (a *Answer) EngineBody() []byte {
 			body = appendMember(body, key.Raw, top[key.Str].Raw)
 		}
 	}
-	for _, member := range weights {
-		body = appendMember(body, string(quote(member.Name)), string(quote(member.Value)))
-	}
+	body = a.appendWeights(body)
 	if a.request.Stream {
 		body = appendStreaming(body, top["stream_options"])
 	}
+	body = append(a.appendLengths(a.appendPrompt(a.appendSampling(body, top), top)), '}')
+	if a.bound {
+		return a.withGrammar(body)
+	}
+	return body
+}
+
+func (a *Answer) weights() []Member {
+	return a.settings.AdapterNaming.Members(a.settings.Model, a.settings.Adapter)
+}
+
+func (a *Answer) appendWeights(body []byte) []byte {
+	for _, member := range a.weights() {
+		body = appendMember(body, string(quote(member.Name)), string(quote(member.Value)))
+	}
+	return body
+}
+
+func (a *Answer) appendSampling(body []byte, top Fields) []byte {
 	// One spelling that every engine reads, so that what was admitted is what runs.
 	if a.request.Choices > 1 || top["n"].Exists() {
 		body = appendMember(body, `"n"`, strconv.Itoa(a.choices/a.request.prompts))
@@ -55,38 +83,82 @@ func (a *Answer) EngineBody() []byte {
 	if a.needsSeed(top) {
 		body = appendMember(body, `"seed"`, strconv.Itoa(a.seed()))
 	}
+	return body
+}
+
+// appendPrompt adds the prompt, unless that is the client's own.
+func (a *Answer) appendPrompt(body []byte, top Fields) []byte {
 	if a.endsThinking() {
 		body = appendThinkingOff(body, top["chat_template_kwargs"])
 	}
-	spent := 0
-	if continuing {
-		body, spent = a.appendContinuation(body, top), a.tokensBefore
-	} else if a.needsUserTurn(top) {
-		body = appendMember(body, `"messages"`, strings.TrimSuffix(top["messages"].Raw, "]")+","+emptyUserTurn+"]")
+	switch {
+	case a.fromIDs():
+		return a.appendExactPrompt(body)
+	case a.continues():
+		return a.appendMessage(body, top)
+	case a.needsUserTurn(top):
+		return appendMember(body, `"messages"`, strings.TrimSuffix(top["messages"].Raw, "]")+","+emptyUserTurn+"]")
 	}
+	return body
+}
+
+func (a *Answer) appendLengths(body []byte) []byte {
 	if a.request.readsOnly {
 		body = appendMember(body, `"max_tokens"`, "0")
-	} else if a.request.MaxTokens > 0 {
-		body = appendMember(body, `"max_tokens"`, strconv.Itoa(min(a.request.MaxTokens-spent+a.spareTokens, math.MaxInt32)))
+	} else if most := a.callCapTokens(); most > 0 {
+		body = appendMember(body, `"max_tokens"`, strconv.Itoa(most))
 	}
-	if continuing && a.request.MinTokens > spent {
-		body = appendMember(body, `"min_tokens"`, strconv.Itoa(a.request.MinTokens-spent))
+	if a.continues() && a.request.MinTokens > a.spentTokens {
+		body = appendMember(body, `"min_tokens"`, strconv.Itoa(a.request.MinTokens-a.spentTokens))
 	}
-	if a.bound {
-		return a.withGrammar(append(body, '}'))
-	}
-	return append(body, '}')
+	return body
 }
+
+// capTokens is the lower of the client's cap and the engine's own, or 0 if there is neither.
+func (a *Answer) capTokens() int {
+	client, own := a.request.MaxTokens, a.settings.CapTokens
+	return min(cmp.Or(client, own), cmp.Or(own, client))
+}
+
+// callCapTokens is the present call's max_tokens, or 0 for none. An engine would start its own cap again for a continuation,
+// and rejects one that the context has no room for.
+func (a *Answer) callCapTokens() int {
+	const templateTokens = 64 // that a continued message may add
+	most, contextTokens := a.capTokens(), cmp.Or(a.settings.ContextTokens, math.MaxInt32)
+	switch {
+	case !a.continues():
+		return a.request.MaxTokens
+	case a.fromIDs() && a.request.MaxTokens == 0: // a completion with no cap would get 16 tokens
+		return max(min(cmp.Or(most, contextTokens)-a.spentTokens, contextTokens-a.inputTokens()), 1)
+	case a.PromptTokens()+most+templateTokens > contextTokens:
+		most = a.request.MaxTokens
+	}
+	return max(most-a.spentTokens, min(most, 1))
+}
+
+// replacedFields are left out of a call from ids, whose prompt is whole.
+var replacedFields = append([]string{
+	"prompt", "chat_template_kwargs", "documents", "truncate_prompt_tokens", "reasoning_effort",
+}, slices.DeleteFunc(slices.Clone(templateFields), func(name string) bool { return name == "tools" })...)
+
+// chatFields are left out of a completion that continues a chat answer. Some mean another thing there.
+var chatFields = []string{"tools", "tool_choice", "parallel_tool_calls", "response_format", "logprobs", "top_logprobs", "suffix"}
 
 // passes reports whether a field of the request goes to the engine as it came.
 func (a *Answer) passes(name string, top Fields) bool {
+	switch {
+	case a.fromIDs() && slices.Contains(replacedFields, name):
+		return false
+	case a.kind == callIDs && a.request.Endpoint == Chat:
+		if slices.Contains(chatFields, name) || name == "skip_special_tokens" && a.request.Tools {
+			return false
+		}
+	}
 	switch name {
 	case "model", "lora_path", "stream", "stream_options", "n", "n_cmpl", ImpliedSwitchField:
 		return false
 	case "include_reasoning": // hidden here, so that the engine's progress shows
 		return !a.request.Stream
-	case "stop":
-		return a.kind != callStopTrial
 	case "seed":
 		return !a.movesSeed(top) && !a.needsSeed(top)
 	case "chat_template_kwargs":
@@ -100,10 +172,6 @@ func (a *Answer) passes(name string, top Fields) bool {
 	}
 	return !slices.Contains(lengthFields, name)
 }
-
-func (a *Answer) continues() bool { return a.continuesText() || a.kind == callReasoning }
-
-func (a *Answer) continuesText() bool { return a.kind == callText || a.onTrial() && a.given != "" }
 
 // appendThinkingOff adds the template's arguments, with the switch under both of the names that templates have for it.
 func appendThinkingOff(body []byte, arguments gjson.Result) []byte {
@@ -128,7 +196,7 @@ func (a *Answer) movesSeed(top Fields) bool {
 
 // mayRepeat reports whether a stream may have to be written afresh if it moves.
 func (a *Answer) mayRepeat() bool {
-	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.Stream && a.request.Continuable
+	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.streamsText() && !a.suitsIDs()
 }
 
 // needsSeed reports whether such a stream has no seed of its own. Engines take -1 for none.
@@ -148,7 +216,7 @@ func (a *Answer) seed() int {
 // endsThinking reports whether the engine must be told that thinking is over.
 // A grammar would otherwise put the client's text inside the thinking.
 func (a *Answer) endsThinking() bool {
-	return a.continuesText() && a.settings.Seam.ThinkingOff || a.bound && !a.settings.Seam.NoSwitch
+	return a.kind == callText && a.settings.Seam.ThinkingOff || a.bound && !a.settings.Seam.NoSwitch
 }
 
 // appendStreaming asks for running token counts, because a chunk is not always one token.
@@ -159,37 +227,4 @@ func appendStreaming(body []byte, options gjson.Result) []byte {
 		return name != "include_usage" && name != "continuous_usage_stats"
 	})
 	return append(body, '}')
-}
-
-func (a *Answer) appendContinuation(body []byte, top Fields) []byte {
-	if a.request.Endpoint == Completions {
-		return appendMember(body, `"prompt"`, string(quote(onlyPrompt(top["prompt"]).Str+a.given)))
-	}
-	messages := top["messages"].Array()
-	partial, text := []byte(`{"role":"assistant"`), a.given
-	prefilled := a.request.prefilled
-	if a.needsUserTurn(top) {
-		messages, prefilled = append(messages, gjson.Parse(emptyUserTurn)), false
-	}
-	if prefilled && (a.settings.Seam.Prefill || top["continue_final_message"].Bool()) { // the client began the answer itself
-		last := messages[len(messages)-1]
-		messages = messages[:len(messages)-1]
-		if !a.settings.Seam.Echoes { // or the text has it already
-			text = last.Get("content").Str + text
-		}
-		partial = appendMembers([]byte("{"), last, func(name string) bool { return name != "content" })
-	} else if reasoning := a.from.reasoning(); reasoning != "" && !a.settings.Seam.Echoes {
-		for _, name := range reasoningFields {
-			partial = appendMember(partial, string(quote(name)), string(quote(reasoning)))
-		}
-	}
-	var list strings.Builder
-	for _, message := range messages {
-		list.WriteString(message.Raw)
-		list.WriteByte(',')
-	}
-	list.Write(appendMember(partial, `"content"`, string(quote(text))))
-	body = appendMember(body, `"messages"`, "["+list.String()+"}]")
-	body = appendMember(body, `"continue_final_message"`, "true")
-	return appendMember(body, `"add_generation_prompt"`, "false")
 }

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/tidwall/sjson"
@@ -12,8 +13,17 @@ func (a *Answer) mayBind() bool {
 	return a.kind == callRepeat && !a.bound && a.settings.GrammarField != "" && !a.request.Tools
 }
 
+// VLLMRegexField is the GrammarField of vLLM. Its backends differ in the grammars that they read, and all read a regular expression.
+const VLLMRegexField = "structured_outputs.regex"
+
 // withGrammar returns a request whose answer must begin with the client's text, and may then go on in any way.
 func (a *Answer) withGrammar(body []byte) []byte {
+	if a.settings.GrammarField == VLLMRegexField {
+		pattern := regexp.QuoteMeta(string(a.text)) + `[\s\S]*`
+		body, _ = sjson.SetBytes(body, "guided_regex", pattern) // its name before release 0.11; the paths are well formed
+		body, _ = sjson.SetBytes(body, VLLMRegexField, pattern)
+		return body
+	}
 	var grammar strings.Builder
 	grammar.WriteString(`root ::= "`)
 	for _, r := range string(a.text) {

@@ -22,7 +22,7 @@ func (a *Answer) checkModel(event []byte) (err error) {
 	if a.identified {
 		return nil
 	}
-	asked := a.settings.AdapterNaming.Members(a.settings.Model, a.settings.Adapter)[0].Value
+	asked := a.weights()[0].Value
 	a.identified, err = CheckModel(event, asked, a.settings.served(), a.settings.Model)
 	return err
 }

@@ -3,16 +3,9 @@ package chat
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
-)
-
-// These end a call that has sent nothing wrong. The answer is then written afresh, and the client's part is left out.
-var (
-	errThoughtAgain = errors.New("the engine thought again instead of continuing the answer")
-	errMissedCall   = errors.New("the engine took the rest of the answer for reasoning, and may have missed a tool call in it")
 )
 
 // errOtherText ends a call that had to write some of the client's text again, and did not.
@@ -31,11 +24,8 @@ type joint struct {
 	// brokeLine is set once the model has written one of its line breaks again.
 	brokeLine bool
 
-	// mislabels is set once the rest of the text has come labelled as reasoning, and labels once it has come as content.
-	mislabels, labels bool
-	// unchecked is mislabelled text that may be thinking, or hold a tool call. relabelled is set once any has been passed on.
-	unchecked  []byte
-	relabelled bool
+	// overlapBytes is the length of the overlap, and overlapTokens the least that it is known to have.
+	overlapBytes, overlapTokens int
 
 	// offsetShift is added to the engine's text offsets. It is set by the first of them.
 	offsetShift *int64
@@ -48,136 +38,101 @@ func trimEnd(text string) string { return strings.TrimRightFunc(text, unicode.Is
 
 func blank(text string) bool { return strings.TrimSpace(text) == "" }
 
-// newJoint is for a call that goes on from the end of the client's text.
+// newJoint is for a call that goes on from the end of the client's output.
 func (a *Answer) newJoint() joint {
+	if a.kind == callReasoning {
+		return joint{}
+	}
 	text := string(a.text)
 	j := joint{given: text, echo: text}
 	j.opened = a.request.Endpoint == Completions
 	j.seamStops = seamStops{stops: a.request.stops(), seamBytes: len(text)}
-	if a.settings.Seam.Trims {
+	if a.kind == callText && a.settings.Seam.Trims {
 		j.echo = trimEnd(text)
 		j.unseen = text[len(j.echo):]
 	}
 	return j
 }
 
-// join leaves in a chunk only what the client lacks, with text as text.
-func (a *Answer) join(c *chunk) (err error) {
-	a.takeLastDelta(c)
-	first := &c.items[0]
-	content := first.content
-	switch a.kind {
-	case callFresh, callReasoning:
-		if a.unseen == "" || first.index > 0 {
-			return nil
-		}
-	case callText:
-		a.noteOutput(c)
-		if content, err = a.relabel(c, first); err != nil {
-			return err
-		}
-		content = a.dropEcho(content)
-		a.shiftOffsets(c, first)
-		if err = a.checkOpening(c, content); err != nil {
-			return err
-		}
-		if first.finishes && a.lostEnd() {
-			return errLostEnd
-		}
-	case callRepeat:
-	default:
-		return nil
+// join leaves in the first choice's part of a chunk only what the client lacks, with text as text.
+func (a *Answer) join(c *chunk, first *item) error {
+	text, err := a.textOf(c, first)
+	if err != nil {
+		return err
 	}
-	rest, err := a.dropExpected(c, content)
+	text = a.wholeSteps(c, first, text)
+	rest, err := a.dropExpected(c, first, text)
 	if err != nil {
 		return err
 	}
 	rest = a.dropRepeatedSpace(rest)
-	c.dropDetails(first, len(content)-len(rest), rest == "")
+	c.dropDetails(first, len(text)-len(rest), rest == "")
 	rest = a.cutAtStop(rest)
-	if rest != first.content {
-		c.setContent(rest)
+	if first.finishes && (a.handsOver || a.stoppedAt != "") {
+		c.dropFinish(first)
 	}
-	a.dropEarlyLength(c)
+	switch {
+	case a.kind == callIDs && a.request.Endpoint == Chat:
+		first.content = rest
+		c.asChat(first)
+	case rest != first.content:
+		c.setContent(first, rest)
+	}
 	return nil
 }
 
-// relabel returns the text in a chunk. A parser that takes all output for reasoning until a closing tag labels the
-// rest of the text so, since the tag came in an earlier run. Unless that is proved, only the model's own end shows that it is text.
-func (a *Answer) relabel(c *chunk, first *item) (string, error) {
-	a.labels = a.labels || !a.mislabels && first.reasoning == "" && first.produced()
-	if a.labels {
-		return first.content, nil
-	}
-	a.mislabels = a.mislabels || first.reasoning != ""
-	a.unchecked = append(a.unchecked, first.reasoning...)
-	c.dropReasoning(first)
-	doubted := a.mislabels && !a.settings.Seam.Mislabels
-	answers := !blank(first.content) || first.beyondText
-	holds := doubted || a.request.Tools // a call would be in it as raw text
-	if holds && !answers && !first.finishes {
-		if err := a.dropHeldOverlap(c); err != nil {
+// textOf returns the answer's text in a chunk, however the engine has labelled it.
+func (a *Answer) textOf(c *chunk, first *item) (text string, err error) {
+	switch a.kind {
+	case callIDs:
+		a.shiftOffsets(c, first)
+	case callParsed:
+		return a.unlabel(c, first)
+	case callText:
+		a.shiftOffsets(c, first)
+		a.noteOutput(c, first)
+		if text, err = a.relabel(c, first); err != nil {
 			return "", err
 		}
+		text = a.dropEcho(text)
+		if err = a.checkOpening(c, first, text); err == nil && first.finishes && a.lostEnd() {
+			err = errLostEnd
+		}
+		return text, err
+	default:
 	}
-	capped := a.pastOverlapAtCap()
-	switch {
-	case answers && a.relabelled:
-		failure := Failed("%v, so the end of the text is not part of it", errThoughtAgain)
-		failure.Final = true
-		return "", failure
-	case answers, doubted && (first.content != "" || first.cutOff || capped || first.finishes && len(a.request.stops()) > 0):
-		return "", errThoughtAgain
-	case holds && !first.finishes && !capped:
-		return "", nil
-	}
-	text := string(a.unchecked)
-	a.unchecked = a.unchecked[:0]
-	if a.namesATool(text) {
-		return "", errMissedCall
-	}
-	a.relabelled = a.relabelled || text != ""
-	return text, nil
-}
-
-// dropHeldOverlap matches the overlap in text that is held back. Another word, or the cap, must end the call as it comes.
-func (a *Answer) dropHeldOverlap(c *chunk) error {
-	if a.expected == "" || len(a.unchecked) == 0 {
-		return nil
-	}
-	rest, err := a.dropExpected(c, a.dropEcho(string(a.unchecked)))
-	a.unchecked = append(a.unchecked[:0], rest...)
-	if rest == "" {
-		c.dropAllDetails(&c.items[0])
-	}
-	return err
-}
-
-// namesATool is true of every tool call, whatever its model's syntax.
-func (a *Answer) namesATool(text string) bool {
-	return a.request.Tools && slices.ContainsFunc(a.request.toolOffer().names, func(name string) bool { return strings.Contains(text, name) })
+	return first.content, nil
 }
 
 // dropExpected removes what the model must write again, and any reasoning before that.
-func (a *Answer) dropExpected(c *chunk, content string) (string, error) {
+func (a *Answer) dropExpected(c *chunk, first *item, text string) (string, error) {
 	if a.expected == "" {
-		return content, nil
+		return text, nil
 	}
-	first := &c.items[0]
 	c.dropReasoning(first)
-	if len(a.expected) == a.overlapBytes && content != "" && !blank(content[:1]) { // a model may put its spaces after its words
+	if a.kind == callText && len(a.expected) == a.overlapBytes && text != "" && !blank(text[:1]) { // a model may put its spaces after its words
 		a.expected = strings.TrimLeft(a.expected, " ")
 	}
-	same := min(len(content), len(a.expected))
-	if content[:same] != a.expected[:same] || same < len(a.expected) && (first.finishes || first.beyondText) {
+	same := min(len(text), len(a.expected))
+	// A completion has shown that a call comes next, and its parser may drop the text that shares a step with the call's tag.
+	called := a.kind == callParsed && first.beyondText
+	if text[:same] != a.expected[:same] || same < len(a.expected) && (first.finishes || first.beyondText) && !called {
 		return "", errOtherText
 	}
 	a.expected = a.expected[same:]
-	a.discountOverlap(same, content)
-	if content == "" {
+	switch {
+	case called:
+		a.expected = ""
+	case text == "":
 		c.dropAllDetails(first)
+	case a.overlapBytes == 0:
+	case same == len(text):
+		a.discountOverlap(a.textTokens)
+	case a.kind == callText: // all but one of this chunk's tokens may be the overlap's
+		a.unsureBefore += max(a.textTokens-1-a.overlapTokens, 0)
+		a.discountOverlap(a.textTokens - 1)
 	}
-	return content[same:], nil
+	return text[same:], nil
 }
 
 // dropEcho removes the text being continued from the first output. Where no echo is proved, the
@@ -218,11 +173,13 @@ func (j *joint) dropRepeatedSpace(rest string) string {
 	return rest
 }
 
-// wouldBeMadeAgain reports whether a chunk is whitespace that the next engine would not see, and so would write too: the template
-// trims it, or it only follows the reasoning. Until text follows, it must count toward neither that engine's cap nor the usage.
+// wouldBeMadeAgain reports whether a chunk is whitespace that an engine which continues a message would not see, and so would write too:
+// its template trims that, or it only follows the reasoning. Until text follows, it must count toward neither the cap nor the usage.
 func (a *Answer) wouldBeMadeAgain(first *item) bool {
-	if first.reasoning != "" || !blank(first.content) {
+	if first.reasoning != "" || !blank(first.content) || a.suitsIDs() {
 		return false
 	}
-	return a.settings.Seam.Trims || a.at.thought() && len(bytes.TrimSpace(a.text)) == 0
+	return a.settings.Seam.Trims || a.at.thought() && a.sentNoText()
 }
+
+func (a *Answer) sentNoText() bool { return len(bytes.TrimSpace(a.text)) == 0 }

@@ -145,7 +145,7 @@ func (a *Answer) rewritePiece(piece gjson.Result, mended toolCall, opens bool) s
 func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 	calls := a.toolCalls[of.index]
 	cutOff := of.cutOff
-	if !cutOff && a.endsMidway(calls, of.index) {
+	if !cutOff && a.endsMidway(c, of, calls) {
 		cutOff = true
 		a.finishCut(c, of)
 	}
@@ -169,13 +169,15 @@ func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 }
 
 // endsMidway reports whether a choice's calls were cut short: by the client's cap, the engine's, or its context.
-func (a *Answer) endsMidway(calls toolCalls, index int) bool {
+func (a *Answer) endsMidway(c *chunk, of *item, calls toolCalls) bool {
 	last := &calls[len(calls)-1]
 	switch {
-	case a.atCap(index): // even after a whole call, since the next may have begun, or the engine may have closed its JSON
+	case a.atCap(of.index): // even after a whole call, since the next may have begun, or the engine may have closed its JSON
 		return true
 	case !last.hasArguments():
 		return a.tools.needsArguments(last.name)
+	case a.settings.CapTokens > 0 && a.counts && gjson.Get(c.choices, strconv.Itoa(of.place)+".stop_reason").Str == "":
+		return false // every limit is known and none was met, so arguments that break off are the model's or the parser's
 	}
 	err := json.NewDecoder(strings.NewReader(stringOf(last.arguments))).Decode(new(json.RawMessage))
 	return errors.Is(err, io.ErrUnexpectedEOF)
@@ -184,10 +186,7 @@ func (a *Answer) endsMidway(calls toolCalls, index int) bool {
 // atCap reports whether a choice is known to have made all the tokens that its client or its engine allows, or that its context holds.
 func (a *Answer) atCap(index int) bool {
 	const keptBackTokens = 2 // SGLang stops so far short of its context
-	before, tokens := a.tokensBefore, a.tokensHere
-	if a.kind == callOthers {
-		before = 0
-	}
+	tokens, most := a.tokensHere, a.callCapTokens()
 	switch {
 	case a.replied:
 		tokens /= a.choices
@@ -196,7 +195,7 @@ func (a *Answer) atCap(index int) bool {
 	}
 	room := a.settings.ContextTokens - a.enginePrompt - tokens // below 0 if the engine shifts its context
 	full := a.settings.ContextTokens > 0 && room >= 0 && room <= keptBackTokens
-	return full || tokens > 0 && tokens == a.settings.CapTokens || a.request.MaxTokens > 0 && before+tokens >= a.request.MaxTokens
+	return full || tokens > 0 && tokens == a.settings.CapTokens || most > 0 && tokens >= most
 }
 
 // giveEmptyArguments completes the call of a tool that takes none. Some parsers stream only its name.

@@ -1,9 +1,7 @@
 package chat_test
 
 import (
-	"context"
 	"io"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -34,27 +32,10 @@ func TestAnOverlapInMislabelledTextIsMatchedAsItComes(t *testing.T) {
 	_, err = answer.Next(err)
 	require.NoError(t, err)
 
-	_, err = c.play(answer, thought(" documentation"), thought(" a"), thought(" b"), thought(" c"), delta(0, "", "length"))
+	_, err = c.play(answer, thought(" documentation"), thought(" a"), thought(" b"), delta(0, "", "length"))
 	require.ErrorIs(t, err, io.EOF)
 	c.take(answer.End())
 	c.requireText("See documentation a b", 5, 4)
-}
-
-func TestAnOverlapNeedsNoMoreContextThanTheRequest(t *testing.T) {
-	pastContext := chat.Errorf(http.StatusBadRequest, chat.CodePastContext, "too long")
-	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("See"), text(" documentation"))
-	tight, err := answer.Next(pastContext)
-	require.NoError(t, err)
-	assert.JSONEq(t, `["See",3]`, gjson.GetBytes(tight, "[messages.1.content,max_tokens]").Raw)
-	_, err = answer.Next(pastContext)
-	require.ErrorIs(t, err, pastContext, "this one is the request's own")
-
-	last, err := c.play(answer, text(" documentation"), text(" a"), delta(0, `"content":" b"`, "length"))
-	require.NoError(t, err)
-	assert.JSONEq(t, `["See documentation a b",1]`, last.Get("[messages.1.content,max_tokens]").Raw)
-	c.feed(answer, delta(0, `"content":" c"`, "length"))
-	c.take(answer.End())
-	c.requireText("See documentation a b c", 5, 5)
 }
 
 func TestAStopStringsTokensAreNotTakenForLostText(t *testing.T) {
@@ -84,49 +65,6 @@ func TestAnAnswerOfOnlyWhitespaceIsWrittenAfresh(t *testing.T) {
 	assert.NotContains(t, string(answer.EngineBody()), "continue_final_message")
 	c.finish(answer, text(`\n`), text("Hello"))
 	c.requireText("\nHello", 5, 2)
-}
-
-func TestAnOverlapKeepsTheCapWhenAChunkHasSeveralTokens(t *testing.T) {
-	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("See"), text(" documentation"))
-	last, err := c.play(answer, counted(text(" documentation"), 6, 1), counted(text(" a"), 6, 2), counted(text(" b c d e"), 6, 6))
-	require.NoError(t, err)
-	assert.JSONEq(t, `["See documentation a",2]`, last.Get("[messages.1.content,max_tokens]").Raw)
-	c.feed(answer, counted(delta(0, `"content":" b c"`, "length"), 8, 2))
-	c.take(answer.End())
-	c.requireText("See documentation a b c", 5, 5)
-}
-
-func TestAnOverlapKeepsTheCapInAToolCall(t *testing.T) {
-	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("I"), text(" look."))
-	_, _ = c.play(answer, counted(text(" look."), 6, 1), counted(piece(0, `"name":"look_up","arguments":"{"`), 6, 3),
-		counted(piece(0, `"arguments":"\"late\":1}"`), 6, 7))
-	c.take(answer.End())
-	whole, _ := c.read()
-	assert.Equal(t, "length", whole.Choices[0].FinishReason)
-	assert.EqualValues(t, 5, whole.Usage.CompletionTokens)
-	assert.NotContains(t, strings.Join(c.events, ""), "late")
-}
-
-// A parser shows nothing of a call's first tokens, so asking again for just those that are left would give nothing.
-func TestACapInTheHiddenOpeningOfACallEndsAMovedAnswerForItsLength(t *testing.T) {
-	for _, past := range []string{piece(0, `"name":"look_up","arguments":"{"`), delta(0, "", "length")} {
-		answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":4`, text("I"), text(" look."))
-		next, _ := c.play(answer, counted(text(" look."), 6, 1), counted(text(" Now"), 6, 2), counted(past, 6, 7))
-		require.False(t, next.Exists(), past)
-		c.take(answer.End())
-		whole, _ := c.read()
-		assert.Equal(t, "I look. Now", whole.Choices[0].Message.Content)
-		assert.Empty(t, whole.Choices[0].Message.ToolCalls)
-		assert.Equal(t, "length", whole.Choices[0].FinishReason)
-		assert.EqualValues(t, 4, whole.Usage.CompletionTokens)
-	}
-}
-
-func TestACallWhoseCountComesLastKeepsTheCap(t *testing.T) {
-	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":5`, text("I"), text(" look."))
-	next, _ := c.play(answer, text(" look."), piece(0, `"name":"look_up","arguments":"{}"`), delta(0, "", "tool_calls"), counted(`{"choices":[]}`, 6, 9))
-	assert.JSONEq(t, `["I look.",3]`, next.Get("[messages.1.content,max_tokens]").Raw)
-	assert.NotContains(t, strings.Join(c.events, ""), "look_up")
 }
 
 func TestTextThatMayHaveBeenInAnotherKindOfMessageIsWrittenAfresh(t *testing.T) {
@@ -160,8 +98,6 @@ func TestACapInsideACharacterEndsAMovedAnswerForItsLength(t *testing.T) {
 	answer, c := moved(t, chat.Seam{Text: true}, `,"max_tokens":4`, text("See"), text(" this"))
 	cut := counted(delta(0, "", "length"), 7, 2)
 	_, _ = c.play(answer, cut)
-	_, _ = c.play(answer, counted(text(" this"), 6, 1), counted(text("😀"), 6, 5))
-	_, _ = c.play(answer, cut)
 	c.take(answer.End())
 	c.requireText("See this", 5, 4)
 }
@@ -180,86 +116,19 @@ func TestChoicesOpenInOrderAfterAFailover(t *testing.T) {
 	assert.EqualValues(t, 2, opened)
 }
 
-// movedWithLongContext has 20,000 tokens of prompt and tools on offer.
-func movedWithLongContext(t *testing.T) (*chat.Answer, *client) {
-	request, c := parse(t, body(streamed+offersTool)), &client{t: t}
-	c.feed(start(t, request, chat.Progress{}), counted(role, 20_000, 0), text("I"), text(" look."))
-	return start(t, request, c.progress()), c
+func TestAnOverlapNeverRaisesTheCapByMoreThanItsOwnTokens(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":6`, text("See"), text(" docu"), text("mentation"))
+	assert.JSONEq(t, `["See",4]`, gjson.GetBytes(answer.EngineBody(), "[messages.1.content,max_tokens]").Raw)
+	c.feed(answer, counted(text(" docu"), 6, 1), counted(text("mentation a"), 6, 3), counted(delta(0, `"content":" b"`, "length"), 6, 4))
+	c.take(answer.End())
+	c.requireText("See documentation a b", 5, 5)
 }
 
-// A parser that swallows an output says nothing until its end, so the client would wait for all the rest.
-func TestALongContextTriesEveryOverlapIfItsEndGivesNoText(t *testing.T) {
-	for name, end := range map[string]func(*chat.Answer, *client) gjson.Result{
-		"silence": func(answer *chat.Answer, c *client) gjson.Result {
-			c.feed(answer, role)
-			require.True(t, answer.GiveUp())
-			next, err := answer.Next(context.Canceled)
-			require.NoError(t, err)
-			return gjson.ParseBytes(next)
-		},
-		"a call": func(answer *chat.Answer, c *client) gjson.Result {
-			next, _ := c.play(answer, piece(0, `"name":"look_up","arguments":"{}"`))
-			return next
-		},
-	} {
-		answer, c := movedWithLongContext(t)
-		next, _ := c.play(answer, text(" see"))
-		require.Equal(t, "I look.", next.Get("messages.1.content").Str, name)
-		next = end(answer, c)
-		for range 2 {
-			require.Equal(t, "I", next.Get("messages.1.content").Str, name)
-			next, _ = c.play(answer, text(" see"))
-		}
-		assert.Equal(t, "I look.", next.Get("messages.1.content").Str, name)
-		assert.False(t, answer.GiveUp(), "nothing else is left to try")
-	}
-}
-
-func TestALongContextIsReadFewTimesBeforeItGoesOn(t *testing.T) {
-	answer, c := movedWithLongContext(t)
-	readings := 1
-	for next := gjson.ParseBytes(answer.EngineBody()); next.Get("messages.1.content").Str == "I"; readings++ {
-		next, _ = c.play(answer, text(" see"))
-	}
-	assert.LessOrEqual(t, readings, 2)
-	c.feed(answer, role, text(" Now"))
-	assert.False(t, answer.GiveUp())
-	c.finish(answer)
-	c.requireText("I look. Now", 20_000, 3)
-}
-
-func TestAContinuationOfAFirstWordThatGivesNoTextIsWrittenAfreshAtOnce(t *testing.T) {
+func TestAFirstWordThatGivesNoTextIsWrittenAfresh(t *testing.T) {
 	answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("```json"), text(`\n`))
-	c.feed(answer, role)
-	require.True(t, answer.GiveUp())
-	next, err := answer.Next(context.Canceled)
+	next, err := c.play(answer, role, counted(stop, 7, 2))
 	require.NoError(t, err)
-	assert.NotContains(t, string(next), "continue_final_message")
+	assert.False(t, next.Get("continue_final_message").Exists())
 	c.finish(answer, text("```json"), text(`\n`), text("{}"))
 	c.requireText("```json\n{}", 5, 3)
-
-	answer, _ = moved(t, findsCalls, offersTool, text("Okay"))
-	assert.False(t, answer.GiveUp(), "such a parser keeps only a call to itself")
-}
-
-func TestASilentContinuationWaitsOnlyForWhatItsEngineMayHoldBackUnseen(t *testing.T) {
-	empty := func(tokens int) string { return counted(delta(0, `"content":""`, ""), 5, tokens) }
-	for name, c := range map[string]struct {
-		holdsForStops bool
-		events        []string
-		tokens        int
-	}{
-		"it holds only a match":       {false, nil, 16},
-		"it holds all, in silence":    {true, []string{empty(1), empty(1)}, 55},
-		"it sends events as it holds": {true, []string{empty(1), empty(2)}, 0},
-	} {
-		settings, reader := settings, &client{t: t}
-		settings.HoldsForStops = c.holdsForStops
-		request := parse(t, body(streamed+offersTool+`,"stop":"`+strings.Repeat("#", 55)+`"`))
-		reader.feed(start(t, request, chat.Progress{}), role, text("Okay"))
-		answer, _ := chat.NewAnswer(request, settings, reader.progress())
-		reader.feed(answer, append([]string{counted(role, 5, 0)}, c.events...)...)
-		require.True(t, answer.AwaitsText(), name)
-		assert.Equal(t, c.tokens, answer.SilentTokens(), name)
-	}
 }

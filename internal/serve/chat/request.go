@@ -72,6 +72,9 @@ type Request struct {
 
 	detailed, hidesReasoning bool
 	scores                   scores
+	// holdsText is whether a token's details can come apart from its text, as they do in a parser or before a stop string.
+	// After a move some would then be missing or come twice.
+	holdsText bool
 	// runningUsage is whether each chunk should have the counts so far.
 	runningUsage bool
 	// ownPrompt is whether the request has its prompt made or cut in its own way.
@@ -131,6 +134,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	request.MayPause = e == Embeddings || request.hidesReasoning || top["stream_reasoning"].Type == gjson.False ||
 		request.Tools || request.Constrained || request.Choices > 1 || top["stream_interval"].Num > 1
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
+	request.holdsText = request.detailed && (request.Tools || filled(top["stop"]))
 	request.prefilled = prompt.prefilled
 	request.ownPrompt = top.asksFor(ownPromptFields)
 	request.truncateTokens = int(min(max(top["truncate_prompt_tokens"].Num, 0), math.MaxInt32))
@@ -157,6 +161,9 @@ func (r *Request) readInput(top Fields, o *outline) (prompt, *Error) {
 		return readPrompt(top, o)
 	}
 }
+
+// streamsText reports whether the client gets the first choice's text as it comes.
+func (r *Request) streamsText() bool { return r.Stream && r.Continuable && !r.holdsText }
 
 // trimMark drops a byte order mark.
 func trimMark(body []byte) []byte { return bytes.TrimPrefix(body, []byte("\ufeff")) }

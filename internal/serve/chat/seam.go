@@ -28,7 +28,13 @@ type Seam struct {
 }
 
 // Seams are an engine's proofs with the template's thinking left as it is, switched on, and switched off.
-type Seams struct{ Default, On, Off Seam }
+type Seams struct {
+	Default, On, Off Seam
+	Tokenizer        Tokenizer
+}
+
+// Continues reports whether the engine can go on from a plain answer's text in either way.
+func (s Seams) Continues() bool { return s.Tokenizer.Proved || s.Default.Text }
 
 // For returns the proof that holds for a request whose answer has come so far.
 func (s Seams) For(request *Request, from Progress) Seam {
@@ -69,5 +75,8 @@ func (r *Request) mayTruncate(from Progress) bool {
 
 // Continuable reports whether another run could go on from the output so far, without thinking again.
 func (a *Answer) Continuable() bool {
-	return a.request.Continuable && a.settings.Seam.Text && (a.settings.Seam.Reasoning || len(a.reasoning) == 0)
+	seam, thinks := &a.settings.Seam, len(a.reasoning) > 0
+	fromIDs := a.suitsIDs() && (!thinks || a.settings.Tokenizer.Close.Text != "")
+	fromMessage := seam.Text && (!thinks || seam.Reasoning)
+	return a.request.streamsText() && (fromIDs || fromMessage) && (!thinks || a.steps.lagChars == 0)
 }

@@ -125,10 +125,11 @@ func TestAContinuationThatOpensWithNoTextGoesOnFromAWordEarlier(t *testing.T) {
 		next, err := c.play(answer, chunks...)
 		require.NoError(t, err, name)
 		assert.Equal(t, "So", next.Get("messages.1.content").Str)
-		_, err = c.play(answer, text(" $"), text("frac"), text("{"), text("a"), text("}"))
+		require.EqualValues(t, 3, next.Get("max_tokens").Int(), "the word is known to have one token")
+		_, err = c.play(answer, text(" $"), text("frac"), delta(0, `"content":"{"`, "length"))
 		require.ErrorIs(t, err, io.EOF)
 		c.take(answer.End())
-		c.requireText("So $frac{a", 5, 5)
+		c.requireText("So $frac{", 5, 4)
 		assert.NotContains(t, strings.Join(c.events, ""), "tool_calls")
 	}
 }
@@ -157,7 +158,10 @@ func TestAModelThatNeverWritesTheSameWordAgain(t *testing.T) {
 			next, _ = c.play(answer, text(" see"))
 		}
 		require.Equal(t, "I look.", next.Get("messages.1.content").Str)
-		next, _ = c.play(answer, test.chunks...)
+		if next, _ = c.play(answer, test.chunks...); !test.whole {
+			require.Len(t, next.Get("messages").Array(), 1, "the last try is the whole answer afresh")
+			next, _ = c.play(answer, text("I see"))
+		}
 		require.False(t, next.Exists())
 		_, err := answer.End()
 		assert.Equal(t, test.whole, err == nil, test.chunks)

@@ -89,7 +89,7 @@ func (a *Answer) openInOrder(c *chunk) {
 
 // streams reports whether another engine could go on from the first choice's output in a chunk.
 func (a *Answer) streams(c *chunk, first *item) bool {
-	return !a.inTail && len(c.items) == 1 && !first.beyondText && (first.content == "" || a.request.Continuable)
+	return !a.inTail && len(c.items) == 1 && !first.beyondText && (first.content == "" || a.request.streamsText())
 }
 
 func (a *Answer) restartReasoning() {
@@ -98,14 +98,14 @@ func (a *Answer) restartReasoning() {
 		notice = restartMember
 	}
 	a.restarting, a.reasoning = false, nil
-	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.ReasoningTokens, a.at.Tokens = 0, 0, 0, 0
+	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.ReasoningTokens, a.at.Tokens, a.at.UnsureTokens = 0, 0, 0, 0, 0
 	a.at.Restarts++
 	a.sendEvent(a.composeDelta("", notice)) // even with no notice, its mark takes the count to the next run's seed
 }
 
 func (a *Answer) sendText(data []byte, first *item) {
 	for _, wordless := range a.wordless {
-		a.at.Tokens = wordless.at.Tokens
+		a.at.Tokens, a.at.UnsureTokens = wordless.at.Tokens, a.unsureBefore
 		a.sendEvent(wordless.data)
 	}
 	a.wordless = nil
@@ -125,7 +125,7 @@ func (a *Answer) sendText(data []byte, first *item) {
 	a.at.inFinal = a.at.inFinal || a.final && !blank(first.content)
 	a.at.Stage, a.at.ReasoningTokens = StageText, a.firstChoiceReasoning()
 	if !a.wouldBeMadeAgain(first) {
-		a.at.Tokens = a.firstChoiceTokens()
+		a.countSent(first)
 	}
 	a.at.TextBytes, a.at.Sum = len(a.text), checksum(a.at.Sum, a.text[start:])
 	a.keptBytes += len(first.reasoning) + len(first.content)
@@ -170,7 +170,7 @@ func (a *Answer) release() {
 			at = a.tail[a.released-1].at
 		}
 		at.Stage, at.Tokens, at.Sum = next.at.Stage, next.at.Tokens, checksum(at.Sum, next.data)
-		at.ReasoningTokens = next.at.ReasoningTokens
+		at.ReasoningTokens, at.UnsureTokens = next.at.ReasoningTokens, 0
 		next.at, a.inTail = at, true
 		a.emit(next.data, at)
 	}

@@ -6,14 +6,10 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
-	"github.com/tidwall/sjson"
 )
 
 // NameStopField asks for the stop string that ends an answer to be named, even on an engine that would not. Messages needs that.
 const NameStopField = "ebbgate_name_stop"
-
-// LastDeltaField is in a continuation's choice while text is held back for such a string. It is the delta to send if the answer ends there.
-const LastDeltaField = "ebbgate_last_delta"
 
 // seamStops finds a stop string that began before a continuation. An engine looks only in its own output.
 type seamStops struct {
@@ -61,20 +57,6 @@ func (a *Answer) cutAtStop(content string) string {
 	return content
 }
 
-// takeLastDelta takes LastDeltaField out of a chunk, and uses it at a cap that the engine cannot know of.
-func (a *Answer) takeLastDelta(c *chunk) {
-	if !strings.Contains(c.choices, LastDeltaField) {
-		return
-	}
-	last := gjson.Get(c.choices, "0."+LastDeltaField)
-	c.choices, _ = sjson.Delete(c.choices, "0."+LastDeltaField) // the paths are well formed
-	if last.IsObject() && a.pastOverlapAtCap() {
-		c.choices, _ = sjson.SetRaw(c.choices, "0.delta", last.Raw)
-		c.items[0].content = ""
-		c.items[0].parseDelta(last)
-	}
-}
-
 // sentStop returns the stop string that the client's text ends in, if its engine failed just before saying so.
 func (a *Answer) sentStop() string {
 	if len(a.text) == 0 || a.at.Tokens <= a.request.MinTokens || !a.request.keepsStop() {
@@ -91,4 +73,14 @@ func (a *Answer) sentStop() string {
 // endAtStop ends the first choice as vLLM would.
 func (a *Answer) endAtStop(stop string) {
 	a.endChoice(0, `"finish_reason":"stop","stop_reason":`+string(quote(stop)))
+}
+
+// texts returns the strings of a list that are not empty.
+func texts(list gjson.Result) (found []string) {
+	for _, value := range list.Array() {
+		if value.Str != "" {
+			found = append(found, value.Str)
+		}
+	}
+	return found
 }

@@ -16,9 +16,11 @@ const PromptTokensField = "ebbgate_prompt_tokens"
 
 // tally counts an answer's tokens.
 type tally struct {
-	tokensBefore int // produced by earlier runs
-	tokensHere   int
-	firstHere    int // of the first choice
+	// Earlier calls produced at least tokensBefore, and at most unsureBefore more.
+	tokensBefore, unsureBefore int
+	tokensHere                 int
+	// firstHere are the first choice's. textTokens are those of them whose text has been let out: see steps.
+	firstHere, textTokens int
 	// reasoningHere is the engine's count if it gives one, and otherwise the tokens of the chunks that held reasoning.
 	reasoningHere int
 	// reasoningBefore is the part of tokensBefore that was reasoning, and othersReasoning that of reasoningHere which is not the first choice's.
@@ -65,14 +67,35 @@ func (a *Answer) ChoicesBegun() bool {
 	return len(a.byChoice) > 1 && len(a.byChoice) == a.request.Choices && !slices.Contains(a.byChoice, 0)
 }
 
-func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.firstHere }
+func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.textTokens }
+
+// countSent gives the client's position the count of the output in a chunk. If the chunk counts several tokens, its last
+// may be a tag that a parser has swallowed, and that another engine would write again. Only bounds are then known.
+func (a *Answer) countSent(first *item) {
+	least, unsure := a.firstChoiceTokens(), 0
+	if mayHideTag := first.content == "" || a.request.Tools && a.kind != callIDs; mayHideTag {
+		unsure = max(least-(a.at.Tokens+a.at.UnsureTokens-a.unsureBefore+1), 0)
+	}
+	a.at.Tokens, a.at.UnsureTokens = least-unsure, a.unsureBefore+unsure
+}
+
+// settleEarlier takes this engine's count of the output that it was given, if that lies within the earlier bounds.
+// One that does not is of other tokens than the model chose, or has some of a template's.
+func (a *Answer) settleEarlier() {
+	if a.unsureBefore == 0 || a.enginePrompt == 0 || a.expected != "" {
+		return
+	}
+	hasReasoning := a.knowsReasoning() && (a.kind != callText || a.settings.Seam.Reasoning)
+	more := a.enginePrompt - a.origin.PromptTokens - a.tokensBefore
+	if (hasReasoning || !a.at.thought()) && a.origin.PromptTokens > 0 && more >= 0 && more <= a.unsureBefore {
+		a.tokensBefore, a.at.Tokens, a.at.UnsureTokens = a.tokensBefore+more, a.at.Tokens+more, max(a.at.UnsureTokens-a.unsureBefore, 0)
+		a.unsureBefore = 0
+	}
+}
 
 // count takes a chunk's tokens into the tally and returns how many the engine has made for it.
 func (a *Answer) count(c *chunk) int {
-	before, heldBefore := a.tokensHere, a.lag.heldTokens
-	if first := c.first(); first != nil && c.counted {
-		c.completionTokens = a.lag.shownTokens(first, c.completionTokens)
-	}
+	before := a.tokensHere
 	prompt, completion, counted := c.promptTokens, c.completionTokens, c.counted
 	if a.request.prompts > 1 {
 		prompt = a.countPrompts(c, prompt)
@@ -100,6 +123,7 @@ func (a *Answer) count(c *chunk) int {
 	} else if first != nil && first.produced() {
 		a.firstHere++
 	}
+	a.textTokens = a.firstHere
 	if counted && closes {
 		a.usageDetails = strings.Clone(c.usage.Raw)
 		a.timings = strings.Clone(c.timings.Raw)
@@ -108,7 +132,7 @@ func (a *Answer) count(c *chunk) int {
 		a.closing = slices.Clone(c.extra)
 	}
 	a.countReasoning(c, max(0, a.tokensHere-before))
-	return max(0, a.tokensHere-before+a.lag.heldTokens-heldBefore)
+	return max(0, a.tokensHere-before)
 }
 
 // countChoices adds a chunk's tokens to its choices. A running count is one choice's own.
@@ -125,7 +149,10 @@ func (a *Answer) countChoices(c *chunk) {
 
 // countReasoning takes a chunk of so many tokens into the count of reasoning.
 func (a *Answer) countReasoning(c *chunk, tokens int) {
-	if slices.ContainsFunc(c.items, func(i item) bool { return i.reasoning != "" }) {
+	if at := slices.IndexFunc(c.items, func(i item) bool { return i.reasoning != "" }); at >= 0 {
+		// No engine says where the reasoning ends in a chunk that also has text, so its tokens are shared out by their bytes.
+		thought, all := len(c.items[at].reasoning), len(c.items[at].reasoning)+len(c.items[at].content)
+		tokens = min(max((tokens*thought+all/2)/all, 1), tokens)
 		a.reasoningHere += tokens
 		if first := c.first(); first == nil || first.reasoning == "" {
 			a.othersReasoning += tokens
@@ -147,7 +174,7 @@ func ReasoningTokens(usage gjson.Result) int {
 
 // reasoningTokens is how many of the answer's Tokens are reasoning, over all its runs.
 func (a *Answer) reasoningTokens() int {
-	if a.continuesText() { // what this run labels as reasoning is text, or is dropped
+	if a.kind == callText || a.kind == callParsed { // what this run labels as reasoning is text, or is dropped
 		return a.reasoningBefore
 	}
 	return a.reasoningBefore + a.reasoningHere

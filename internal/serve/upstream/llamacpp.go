@@ -74,8 +74,6 @@ type stopFinder struct {
 	mayThink, thought, answered bool
 	// prefill is the start of the answer, which some builds send again before their first token.
 	prefill string
-	// continues is set if there is such a start.
-	continues bool
 	// reasoning and content are held back while they end in the start of a stop string.
 	reasoning, content string
 	found              string
@@ -93,7 +91,6 @@ func newStopFinder(request gjson.Result) *stopFinder {
 	if last := request.Get("messages.@reverse.0"); last.Get("role").Str == "assistant" {
 		f.thought, f.answered = last.Get("reasoning_content").Str != "", last.Get("content").Str != ""
 		f.prefill = strings.TrimRightFunc(last.Get("content").Str, unicode.IsSpace)
-		f.continues = f.answered
 	}
 	return f
 }
@@ -135,10 +132,6 @@ func (f *stopFinder) rewrite(data []byte) []byte {
 		set("finish_reason", "stop")
 		set("stop_reason", f.found)
 		return data
-	}
-	if f.continues && (f.reasoning != "" || f.content != "") {
-		set(chat.LastDeltaField+".reasoning_content", passedReasoning+f.reasoning)
-		set(chat.LastDeltaField+".content", passed+f.content)
 	}
 	return data
 }

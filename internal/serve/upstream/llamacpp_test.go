@@ -17,9 +17,9 @@ import (
 )
 
 func TestAStopStringIsFoundAndNamedForLlamaCpp(t *testing.T) {
-	// Bars divide the events' texts, and brackets have what would be sent if the answer ended there. The prefill is "END".
+	// Bars divide the events' texts. The prefill is "END".
 	for made, want := range map[string]string{
-		"a|bE|N|Dc|d": "a|(bE)|(bEN)|b END", "a|E|Nb|!": "a|(E)|ENb| !", "aE|N": "(aE)|(aEN)|aEN ",
+		"a|bE|N|Dc|d": "a|||b END", "a|E|Nb|!": "a||ENb| !", "aE|N": "||aEN ",
 		"a!END": "a !", "END": " END", "ENDa|b": "ENDa|b| ",
 	} {
 		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
@@ -45,9 +45,6 @@ func TestAStopStringIsFoundAndNamedForLlamaCpp(t *testing.T) {
 		for data, err := stream.Next(); err == nil; data, err = stream.Next() {
 			last = gjson.GetBytes(data, "choices.0")
 			texts = append(texts, last.Get("delta.content").Str)
-			if held := last.Get(chat.LastDeltaField + ".content").Str; held != "" {
-				texts[len(texts)-1] += "(" + held + ")"
-			}
 		}
 		stream.Close()
 		assert.Equal(t, "stop", last.Get("finish_reason").Str, made)

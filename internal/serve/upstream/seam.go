@@ -28,6 +28,7 @@ func (e *Engine) SeamProof(model string) *SeamProof {
 func (s *SeamProof) Try(ctx context.Context) (seams chat.Seams, err error) {
 	probe := seamProbe{SeamProof: s, found: map[shape]chat.Seam{}}
 	var defaultInBlock, onInBlock bool
+	seams.Tokenizer = probe.tokenizer(ctx)
 	seams.Default, defaultInBlock = probe.find(ctx, nil)
 	answered := probe.accepted
 	seams.Off, _ = probe.find(ctx, new(false))

@@ -1,0 +1,269 @@
+package chat
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// Where the engine allows it, a moved answer goes on from token ids. The engine's tokenizer gives those of the client's
+// prompt, which must be as many as the first engine counted, and those of the reasoning and text so far. The two are the
+// prompt of a completion. So no chat template sees the unfinished answer, and none can trim it or drop its reasoning.
+//
+// A completion runs no parsers. The gate tells reasoning from text by the closing tag, and leaves tool calls to the engine:
+// where one may begin, it hands the answer over to a chat request with the same prompt. See raw.go.
+
+// Tokenizer is what a probe has proved of an engine's tokenizer. The zero value continues nothing.
+type Tokenizer struct {
+	// Proved says that /tokenize gives the prompt that chat is served with, and that a completion takes those ids.
+	Proved bool
+	// Open and Close are the tokens around reasoning, if the vocabulary has a pair that is known.
+	Open, Close Token
+}
+
+// Token is one entry of a vocabulary.
+type Token struct {
+	ID   int64
+	Text string
+}
+
+// errNoIDs ends a call that shows that this request cannot be continued from ids on this engine.
+var errNoIDs = errors.New("the engine's tokenizer does not give the prompt that was served")
+
+// lookup is a question to the engine's tokenizer.
+type lookup struct {
+	path string
+	body func() []byte
+	take func(reply gjson.Result) error
+}
+
+// prompted is the client's prompt as the engine renders it. It is looked up once for all of a run's calls.
+type prompted struct {
+	// promptIDs is a JSON array without its brackets.
+	promptIDs, promptText string
+	// opensThinking is set if it ends inside a thinking block.
+	opensThinking bool
+}
+
+// exact is the part of a call that goes on from ids.
+type exact struct {
+	// givenIDs are those of the output that the call goes on from, in the form of promptIDs.
+	givenIDs    string
+	givenTokens int
+	// handsOver is set once a completion has come to what may be a tool call.
+	handsOver bool
+}
+
+// suitsIDs reports whether the request's prompt is all text, on an engine that takes ids.
+func (a *Answer) suitsIDs() bool {
+	return a.settings.Tokenizer.Proved && a.request.Continuable && a.request.MediaTokens == 0
+}
+
+// canContinueFromIDs reports whether the client's events show what the model wrote, and that is worth keeping.
+func (a *Answer) canContinueFromIDs() bool {
+	switch {
+	case !a.suitsIDs() || a.origin.PromptTokens == 0 || a.at.thought() && a.settings.Tokenizer.Close.Text == "":
+		return false
+	case !blank(string(a.text)), a.request.Endpoint == Completions:
+		return len(a.text) > 0
+	case len(a.text) > 0: // after a restart, that whitespace may be from before the reasoning that has come since
+		return a.at.thought() && a.at.Restarts == 0
+	}
+	// An engine that lags gives its tags as reasoning, and loses text in their place. Logprobs need a parser for the closing one.
+	return a.knowsReasoning() && a.lagChars() == 0 && !a.request.detailed
+}
+
+// knowsReasoning reports whether there has been reasoning, and the gate has all of it.
+func (a *Answer) knowsReasoning() bool {
+	return len(a.reasoning) > 0 && len(a.reasoning) == a.at.ReasoningBytes
+}
+
+func (a *Answer) beginFromIDs() {
+	a.thinking = len(a.text) == 0
+	if a.request.detailed && a.request.Endpoint == Chat { // a completion's logprobs have another form, which holds less
+		a.tries = mostOverlaps
+		a.beginParsed()
+		return
+	}
+	a.begin(callIDs)
+	a.lookups = append(a.promptLookups(), a.outputLookup(a.given))
+}
+
+// beginParsed readies the next try of a chat request that goes on from the exact prompt.
+func (a *Answer) beginParsed() {
+	if a.tries > mostOverlaps {
+		a.beginFromMessage()
+		return
+	}
+	if a.kind == callIDs && len(a.text) == 0 { // the tag that closed the reasoning has been made since the client's last event
+		a.at.Tokens, a.at.UnsureTokens = a.at.Tokens+1, max(a.Tokens()+a.unsureBefore-a.at.Tokens-1, 0)
+	}
+	a.begin(callParsed)
+	cut := len(a.given)
+	switch a.tries++; {
+	case a.tries < mostOverlaps:
+		cut = overlapStart(a.given, 0)
+	case a.tries == mostOverlaps:
+		cut = len(strings.TrimRightFunc(a.given, isSign))
+	}
+	a.lookups = append(a.promptLookups(), a.outputLookup(a.given))
+	if a.promptText == "" {
+		a.lookups = append(a.lookups, a.promptTextLookup())
+	}
+	if cut == len(a.given) {
+		return
+	}
+	a.overlapFrom(cut)
+	shorter := a.outputLookup(a.given)
+	a.lookups = append(a.lookups, lookup{shorter.path, shorter.body, func(reply gjson.Result) error {
+		whole := a.givenTokens
+		err := shorter.take(reply)
+		a.setOverlapTokens(whole - a.givenTokens)
+		return err
+	}})
+}
+
+// templateFields are those of a request that decide its prompt.
+var templateFields = []string{
+	"messages", "tools", "add_generation_prompt", "continue_final_message", "add_special_tokens", "chat_template",
+}
+
+func (a *Answer) promptLookups() []lookup {
+	if a.promptIDs != "" {
+		return nil
+	}
+	body := func() []byte {
+		root := view(a.request.Body)
+		body := appendMembers(a.openLookup(), root, func(name string) bool { return slices.Contains(templateFields, name) })
+		if a.request.Endpoint == Completions {
+			return append(appendMember(body, `"prompt"`, onlyPrompt(root.Get("prompt")).Raw), '}')
+		}
+		// A chat request gives these to its template, and /tokenize has no fields for them.
+		arguments := appendMembers([]byte("{"), root, func(name string) bool { return name == "reasoning_effort" || name == "documents" })
+		arguments = appendMembers(arguments, root.Get("chat_template_kwargs"), func(string) bool { return true })
+		return append(appendMember(body, `"chat_template_kwargs"`, string(arguments)+"}"), '}')
+	}
+	return []lookup{{"/tokenize", body, a.takePrompt}}
+}
+
+func (a *Answer) takePrompt(reply gjson.Result) error {
+	const openingTokens = 3 // the tag, and whitespace after it
+	tags, count, openedAt := &a.settings.Tokenizer, 0, -openingTokens
+	for _, id := range reply.Get("tokens").ForEach {
+		count++
+		if id.Int() == tags.Open.ID {
+			openedAt = count
+		} else if id.Int() == tags.Close.ID {
+			openedAt = -openingTokens
+		}
+	}
+	if count != a.origin.PromptTokens {
+		return errNoIDs
+	}
+	a.promptIDs, a.opensThinking = idsIn(reply), count-openedAt < openingTokens
+	return nil
+}
+
+// outputLookup asks for the ids of what the model wrote up to the end of some text.
+func (a *Answer) outputLookup(text string) lookup {
+	body := func() []byte {
+		body := appendMember(a.openLookup(), `"prompt"`, string(quote(a.written(text))))
+		return append(appendMember(body, `"add_special_tokens"`, "false"), '}')
+	}
+	return lookup{"/tokenize", body, func(reply gjson.Result) error {
+		if !reply.Get("tokens").IsArray() {
+			return errNoIDs
+		}
+		a.givenIDs, a.givenTokens = idsIn(reply), int(reply.Get("tokens.#").Int())
+		return nil
+	}}
+}
+
+func (a *Answer) promptTextLookup() lookup {
+	body := func() []byte { return append(appendMember(a.openLookup(), `"tokens"`, "["+a.promptIDs+"]"), '}') }
+	return lookup{"/detokenize", body, func(reply gjson.Result) error {
+		if a.promptText = strings.Clone(reply.Get("prompt").Str); a.promptText == "" {
+			return errNoIDs
+		}
+		return nil
+	}}
+}
+
+func (a *Answer) openLookup() []byte { return a.appendWeights([]byte("{")) }
+
+func idsIn(reply gjson.Result) string {
+	return strings.Clone(strings.Trim(reply.Get("tokens").Raw, "[] \n"))
+}
+
+// LooksUp reports whether the present call is to the engine's tokenizer, and so does no work on the answer.
+func (a *Answer) LooksUp() bool { return len(a.lookups) > 0 }
+
+func (a *Answer) takeLookup(data []byte) error {
+	if checkJSON(data) != nil {
+		return errNoIDs
+	}
+	a.over = true
+	return a.lookups[0].take(view(data))
+}
+
+// lacksIDs reports whether a call from ids has turned out to be impossible here. told is the engine's error, if it gave one.
+// A proxy may hide the tokenizer, and newer vLLM rejects a request's own template unless it was started to trust those.
+func (a *Answer) lacksIDs(told *Error) bool {
+	refused := told != nil && told.Status < http.StatusInternalServerError && !told.Refusal() && !told.InStream
+	return errors.Is(a.failure, errNoIDs) || a.fromIDs() && refused && told.Code != CodePastContext
+}
+
+// checkPrompt catches an engine that has made another prompt than it was given.
+func (a *Answer) checkPrompt(c *chunk) error {
+	const joinTokens = 2 // as text, the prompt's end and the output's start may be tokenized together
+	if off := c.promptTokens - a.inputTokens(); c.promptTokens > 0 && a.enginePrompt == 0 && max(off, -off) > joinTokens {
+		return errNoIDs
+	}
+	return nil
+}
+
+func (a *Answer) inputTokens() int { return a.origin.PromptTokens + a.givenTokens }
+
+// written is the model's output up to the end of some text, with the tags that a parser took out.
+func (a *Answer) written(text string) string {
+	if !a.at.thought() {
+		return text
+	}
+	tags, thought := &a.settings.Tokenizer, ""
+	if a.knowsReasoning() {
+		thought = strings.TrimPrefix(string(a.reasoning), tags.Open.Text)
+	}
+	if !a.opensThinking {
+		thought = tags.Open.Text + thought
+	}
+	// An engine that lags puts the characters that it had held back at the closing tag before its text.
+	closing, lag := tags.Close.Text, a.lagChars()
+	switch {
+	case a.thinking:
+		return thought
+	case lag >= len(closing) && bytes.Contains(a.text, []byte(closing)):
+		return thought + text
+	case lag < len(closing):
+		text = strings.TrimPrefix(text, closing[len(closing)-lag:])
+	}
+	return thought + closing + text
+}
+
+// appendExactPrompt adds the prompt of a call from ids.
+func (a *Answer) appendExactPrompt(body []byte) []byte {
+	body = appendMember(body, `"add_special_tokens"`, "false")
+	if a.kind == callParsed {
+		body = appendMember(body, `"messages"`, `[{"role":"user","content":""}]`)
+		body = appendMember(body, `"chat_template"`, strconv.Quote("{{ ebbgate_prompt }}"))
+		return appendMember(body, `"chat_template_kwargs"`, `{"ebbgate_prompt":`+string(quote(a.promptText+a.written(a.given)))+"}")
+	}
+	if a.request.Tools { // the tag that opens a call may be a special token
+		body = appendMember(body, `"skip_special_tokens"`, "false")
+	}
+	return appendMember(body, `"prompt"`, "["+strings.TrimSuffix(a.promptIDs+","+a.givenIDs, ",")+"]")
+}

@@ -1,0 +1,79 @@
+package chat
+
+import (
+	"strings"
+	"unicode/utf8"
+)
+
+// steps lets the first choice's text out a whole step of the engine at a time, so that the client's text always ends with
+// a token and has a known count. Any other end could be continued only from inside a token, which would then count twice.
+//
+// With stop strings, vLLM keeps back as many characters as could begin one, and counts their tokens at once.
+// So the step whose count is in a chunk ends that many characters after the chunk's text does.
+type steps struct {
+	lagChars int
+	// held has come and has not been let out. ends are those of the steps that it does not yet cover, in characters from its start.
+	held string
+	ends []stepEnd
+}
+
+type stepEnd struct{ chars, tokens int }
+
+// lagChars is how far this engine's text trails its count, for a request whose text is streamed.
+func (a *Answer) lagChars() (chars int) {
+	if !a.settings.HoldsForStops || !a.request.streamsText() || a.request.keepsStop() {
+		return 0
+	}
+	for _, stop := range a.request.stops() {
+		chars = max(chars, utf8.RuneCountInString(stop)-1)
+	}
+	return chars
+}
+
+// add takes a chunk's text, and the engine's count at that chunk.
+func (s *steps) add(text string, tokens int) {
+	if text != "" {
+		s.held += strings.Clone(text) // it points into the event
+		s.ends = append(s.ends, stepEnd{utf8.RuneCountInString(s.held) + s.lagChars, tokens})
+	}
+}
+
+// take returns the whole steps within the first so many bytes of what is held, and the count at their end.
+func (s *steps) take(mostBytes int) (text string, tokens int) {
+	var last stepEnd
+	for most := utf8.RuneCountInString(s.held[:mostBytes]); len(s.ends) > 0 && s.ends[0].chars <= most; {
+		last, s.ends = s.ends[0], s.ends[1:]
+	}
+	for at := range s.ends {
+		s.ends[at].chars -= last.chars
+	}
+	bytes := 0
+	for range last.chars {
+		_, size := utf8.DecodeRuneInString(s.held[bytes:])
+		bytes += size
+	}
+	text, s.held = s.held[:bytes], s.held[bytes:]
+	return text, last.tokens
+}
+
+// wholeSteps takes the first choice's text in a chunk, and returns the text that may go on to the client.
+func (a *Answer) wholeSteps(c *chunk, first *item, text string) string {
+	s, raw := &a.steps, a.kind == callIDs
+	if !raw && (s.lagChars == 0 || !c.counted && s.held == "" || a.inTail) {
+		return text
+	}
+	s.add(text, a.firstHere)
+	sure := len(s.held)
+	if raw {
+		sure = a.sureText(s.held, first.finishes)
+	}
+	if (first.finishes || first.beyondText) && !a.handsOver { // nothing after these is continued
+		text, s.held, s.ends = s.held, "", nil
+		return text
+	}
+	text, tokens := s.take(sure)
+	if text != "" {
+		a.textTokens = tokens
+	}
+	return text
+}
