@@ -33,6 +33,10 @@ def main() -> None:
 
         # Given only the class's name, vLLM starts one more interpreter to inspect it, which takes seconds.
         ModelRegistry.register_model("Qwen3ForCausalLM", Qwen3ForCausalLM)
+    if os.environ.get("UNMERGED_STEPS"):
+        import unmerged
+
+        unmerged.install()
     from vllm.entrypoints.cli.main import main as vllm_main
 
     vllm_main()

@@ -1,0 +1,192 @@
+package vllm_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/e2e/vllm"
+)
+
+// Each question is put to vLLM directly and through a site, whose connection to the engine may break. The answers must be equal,
+// with whatever faults vLLM's parsers have in that mode.
+
+// model is an engine's parsers, and the syntax that they read.
+type model struct {
+	vllm.Options
+	call func(arguments string) string
+}
+
+func tagged(arguments string) string {
+	return "<tool_call>\n" + `{"name": "run", "arguments": ` + arguments + "}\n</tool_call>"
+}
+
+var models = map[string]model{
+	"hermes and qwen3":       {vllm.Options{Template: vllm.ThinkingSwitch, ToolParser: "hermes", ReasoningParser: "qwen3"}, tagged},
+	"hermes and deepseek_r1": {vllm.Options{Template: vllm.AlwaysThinking, ToolParser: "hermes", ReasoningParser: "deepseek_r1"}, tagged},
+	"llama3_json": {vllm.Options{Template: vllm.Trimming, ToolParser: "llama3_json"}, func(arguments string) string {
+		return `{"name": "run", "parameters": ` + arguments + "}"
+	}},
+	"mistral": {vllm.Options{ToolParser: "mistral"}, func(arguments string) string {
+		return `[TOOL_CALLS][{"name": "run", "arguments": ` + arguments + "}]"
+	}},
+	"pythonic": {vllm.Options{ToolParser: "pythonic", Flags: []string{"--override-generation-config", `{"max_new_tokens": 70}`}}, func(arguments string) string {
+		var named []string
+		for name, value := range gjson.Parse(arguments).ForEach {
+			named = append(named, name.Str+"="+value.Raw)
+		}
+		return "[run(" + strings.Join(named, ", ") + ")]"
+	}},
+}
+
+var (
+	thoughts  = []string{"I should check.", "First this.\n\nThen {that}, à 世界."}
+	arguments = []string{`{"city": "Paris", "days": 3}`, `{"amount": 1250.75, "to": "bob"}`, `{"cmd": "awk '{print $1}' f"}`, `{"q": {"a": [1, 2]}}`}
+	stops     = [][]string{{"END"}, {"and the end", "Observation:"}}
+	// Each text is in parts, which are tokenized alone.
+	texts = [][]string{
+		{"Let me check the value.\n"},
+		{"Sure"},
+		{"<b>end</b> of it:\n\n  - one \n  - 世界 🙂 END and the end."},
+		{"Use ", "{", `"name": "run"} or `, "[", "run(a=1)] in a [function] call."},
+		{"The v", "al", "ue is re", "tur", "ned.\n"},
+	}
+)
+
+// script has the model think if it can and is asked to, and then write a text, a call, or both.
+func (m model) script(thinks bool, thought string, text []string, call string) string {
+	var parts []string
+	if thinks && m.ReasoningParser != "" || m.Template == vllm.AlwaysThinking {
+		parts = append(parts, "<think>\n"+thought+"\n</think>\n\n")
+	}
+	if parts = append(parts, text...); call != "" {
+		parts = append(parts, m.call(call))
+	}
+	return vllm.Say(parts...)
+}
+
+func (m model) draw(dice *rand.Rand) question {
+	oneIn := func(n int) bool { return dice.IntN(n) == 0 }
+	q := question{API: pick(dice, []string{chatAPI, chatAPI, chatAPI, completionsAPI, messagesAPI, responsesAPI}), Stream: !oneIn(3), Thinks: oneIn(2)}
+	q.Tools, q.MaxTokens = q.API != completionsAPI && !oneIn(3), pick(dice, []int{200, 200, 200, 17})
+	q.Logprobs = !q.translated() && oneIn(4)
+	if oneIn(3) && q.API != responsesAPI {
+		q.Stop = pick(dice, stops)
+	}
+	if oneIn(5) && !q.translated() && !(q.Stream && q.Tools) { // vLLM's choices share one streaming tool parser, which mixes them up
+		q.Choices = 2
+	}
+	text, call := pick(dice, texts), ""
+	if q.Tools && !oneIn(4) {
+		call, q.MaxTokens = pick(dice, arguments), 200
+		if oneIn(2) {
+			text = nil
+		}
+	}
+	q.Script = m.script(q.Thinks, pick(dice, thoughts), text, call)
+	return q
+}
+
+func pick[T any](dice *rand.Rand, from []T) T { return from[dice.IntN(len(from))] }
+
+// swept are the questions that are broken after every event.
+func (m model) swept() (all []question) {
+	for _, q := range []question{
+		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], texts[0], arguments[0])},
+		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], nil, arguments[1])},
+		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], texts[3], "")},
+		{API: chatAPI, Stop: stops[1], Script: m.script(true, thoughts[0], texts[2], "")},
+		{API: chatAPI, Logprobs: true, Script: m.script(true, thoughts[0], texts[4], "")},
+		{API: chatAPI, Script: vllm.Ramble(12)},
+		{API: completionsAPI, Script: vllm.Ramble(30), MaxTokens: 8, Logprobs: true},
+		{API: messagesAPI, Tools: true, MaxTokens: 200, Script: m.script(true, thoughts[0], texts[4], arguments[0])},
+		{API: responsesAPI, MaxTokens: 16, Script: m.script(true, thoughts[0], texts[2], "")},
+	} {
+		q.Stream, q.Thinks = true, true
+		all = append(all, q)
+	}
+	return all
+}
+
+// comparison puts questions to one engine and to its site.
+type comparison struct {
+	t      *testing.T
+	engine *vllm.Engine
+	site   *vllm.Site
+	// turns bounds the requests at once.
+	turns                   chan struct{}
+	asked, moved, corrected atomic.Int32
+}
+
+func (c *comparison) direct(q question) answer {
+	c.turns <- struct{}{}
+	defer func() { <-c.turns }()
+	translated := q.translated()
+	if translated { // vLLM 0.10.2 has no Messages API, and its own Responses API has no parsers
+		q.API = chatAPI
+	}
+	want := q.ask(c.engine.URL, "none", vllm.Model, "")
+	assert.Empty(c.t, want.Error, "%+v", q)
+	if translated {
+		return want.asTranslated()
+	}
+	return want
+}
+
+// compare reports whether the answer moved.
+func (c *comparison) compare(q question, want answer, breaks ...int) bool {
+	c.turns <- struct{}{}
+	defer func() { <-c.turns }()
+	id := c.site.Tap.Watch(breaks...)
+	got := q.ask(c.site.URL, c.site.APIKey, vllm.Class, id)
+	if q.translated() {
+		got = got.asTranslated()
+	}
+	moved := slices.ContainsFunc(c.site.Tap.Calls(id), func(call vllm.Call) bool { return call.Broken })
+	if c.asked.Add(1); moved {
+		c.moved.Add(1)
+	}
+	assert.Equal(c.t, want, got, "%+v, broken after %v events", q, breaks)
+	return moved
+}
+
+func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
+	t.Parallel()
+	for name, m := range models {
+		t.Run(name, func(t *testing.T) {
+			m.Env = []string{"UNMERGED_STEPS=1"}
+			engines := vllm.Start(t, m.Options)
+			c := &comparison{t: t, engine: engines[0], turns: make(chan struct{}, 16)}
+			c.site = vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true})
+			var all sync.WaitGroup
+			for seed := range uint64(60) {
+				all.Go(func() {
+					dice := rand.New(rand.NewPCG(seed, 44))
+					q := m.draw(dice)
+					want := c.direct(q)
+					c.compare(q, want)
+					c.compare(q, want, dice.IntN(int(want.Tokens)+1))
+				})
+			}
+			for _, q := range m.swept() {
+				all.Go(func() {
+					want := c.direct(q)
+					for events := range int(want.Tokens) + 2 {
+						all.Go(func() { c.compare(q, want, events) })
+					}
+				})
+			}
+			all.Wait()
+			t.Log(fmt.Sprintf("%d answers, of which %d moved", c.asked.Load(), c.moved.Load()))
+			require.Greater(t, c.moved.Load(), c.asked.Load()/2)
+		})
+	}
+}
