@@ -44,7 +44,7 @@ func (p *proofs) pending() bool { return !p.seamsKnown && p.failures < maxProofF
 // have to write the same text again, so others are tried first. While that is unknown, the answer had better wait a little.
 func (p *proofs) takesMoved(nowS float64, lastResort bool) bool {
 	waits := p.pending() && nowS-p.begunS < proofWaitS
-	return !waits && (lastResort || p.seams.Default.Text)
+	return !waits && (lastResort || p.seams.Continues())
 }
 
 // prover runs an engine's proofs beside its probes, since on a slow engine they outlast one. Only probe uses it.
@@ -130,7 +130,7 @@ func (in *instance) proveSeams(ctx context.Context, known *proofs, proof *upstre
 	if told, answered := errors.AsType[*chat.Error](err); answered && !told.Refusal() {
 		known.failures++
 	}
-	if err == nil && !known.seams.Default.Text {
-		in.gate.Log.Warn("an engine is not seen to continue a chat message, so answers that move to it start again", "engine", in.name())
+	if err == nil && !known.seams.Continues() {
+		in.gate.Log.Warn("an engine is not seen to continue an answer, so answers that move to it start again", "engine", in.name())
 	}
 }

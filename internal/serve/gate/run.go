@@ -38,12 +38,8 @@ type run struct {
 	// answer is nil until the commit.
 	answer     *chat.Answer
 	stopEngine context.CancelFunc
-	// stopCall ends the present call. hasty is set once one has awaited its first text, and eventS is its last event, on the awake clock.
-	stopCall func()
-	hasty    bool
-	eventS   float64
-	readers  []*reader
-	tokens   int
+	readers    []*reader
+	tokens     int
 	// unheard is set if events have been taken that the state machine has not been told of. heardTokens is what it knows.
 	unheard     bool
 	heardTokens int
@@ -114,6 +110,7 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 		Seam: seam, AdapterNaming: proved.adapters, CapTokens: proved.capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
 		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(),
 		HoldsForStops: proved.holdsForStops, NamesNoStop: r.in.engine.NamesNoStop(),
+		Tokenizer: proved.seams.Tokenizer, CutsAtLastMatch: r.in.engine.CutsAtLastMatch(),
 	}, from)
 	return answer, from, err
 }
@@ -151,20 +148,28 @@ func (r *run) next(cause error) ([]byte, error) {
 
 // read makes one call to the engine. It returns how many events were taken, and the error or io.EOF that ended them.
 func (r *run) read(ctx context.Context, call upstream.Call) (events int, err error) {
-	calling, cancel := context.WithCancel(ctx)
 	r.mu.Lock()
-	r.stopCall, r.served = cancel, call.Endpoint == chat.Embeddings // a reply of theirs is too large to look through
+	if r.ended { // its answer has been trimmed
+		r.mu.Unlock()
+		return 0, context.Canceled
+	}
+	looksUp := r.answer.LooksUp()
+	call.Path, r.served = r.answer.Path(), call.Endpoint == chat.Embeddings // a reply of theirs is too large to look through
 	r.mu.Unlock()
-	stream, err := r.engine.Start(calling, call)
+	stream, err := r.engine.Start(ctx, call)
 	if err != nil {
 		return 0, err
 	}
 	defer stream.Close()
-	err = r.awaitReply(calling, stream.ReplyBytes())
+	err = r.awaitReply(ctx, stream.ReplyBytes())
 	if err != nil {
 		return 0, err
 	}
-	return (&pump{run: r, stream: stream}).follow()
+	events, err = (&pump{run: r, stream: stream}).follow()
+	if looksUp {
+		return 0, err
+	}
+	return events, err
 }
 
 // feed takes one engine event.
@@ -175,16 +180,10 @@ func (r *run) feed(data []byte) error {
 		return context.Canceled
 	}
 	r.served = r.served || upstream.Serves(data)
+	looksUp := r.answer.LooksUp()
 	out, err := r.answer.Feed(data)
-	if err != nil {
+	if err != nil || looksUp { // the tokenizer's reply shows no work on the answer
 		return err
-	}
-	if r.answer.AwaitsText() {
-		r.eventS = r.in.gate.now().AwakeS
-		if !r.hasty { // only one call of a run can
-			r.hasty = true
-			go r.awaitText()
-		}
 	}
 	r.tokens, r.unheard = r.tokens+out.Tokens, true
 	added := r.answer.KeptBytes() - r.outputBytes
@@ -197,22 +196,6 @@ func (r *run) feed(data []byte) error {
 		return errOutgrown
 	}
 	return nil
-}
-
-// awaitText gives up the present call if its events stop before it has any text.
-func (r *run) awaitText() {
-	g := r.in.gate
-	for awaits := true; awaits && g.life.Err() == nil; {
-		g.Clock.Sleep(g.life, core.TickS)
-		r.mu.Lock()
-		if awaits = !r.ended && r.answer.AwaitsText(); awaits {
-			r.in.update(func(now core.Now) { awaits = now.AwakeS < r.state.EventDueS(now, r.eventS, r.answer.SilentTokens()) })
-			if !awaits && r.answer.GiveUp() {
-				r.stopCall()
-			}
-		}
-		r.mu.Unlock()
-	}
 }
 
 // flush passes on the events that have been taken, and returns how many sweeps the next may wait.

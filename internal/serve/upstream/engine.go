@@ -67,11 +67,11 @@ func (e *Engine) madeBy(maker string) bool {
 	return known != nil && *known == maker
 }
 
-// GrammarField is the path at which a request gives this engine a grammar in GBNF. It is empty for an engine that is not known.
+// GrammarField is the path at which a request gives this engine a grammar. It is empty for an engine that is not known.
 func (e *Engine) GrammarField() string {
 	switch {
 	case e.madeBy(vLLM):
-		return "structured_outputs.grammar"
+		return chat.VLLMRegexField
 	case e.madeBy(sgLang):
 		return "ebnf"
 	case e.madeBy(llamaCpp):

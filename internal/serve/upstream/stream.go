@@ -30,6 +30,8 @@ type Stream struct {
 // Call is one request to an engine.
 type Call struct {
 	Endpoint chat.Endpoint
+	// Path, if set, is where the body goes in place of the endpoint's own.
+	Path string
 	// RequestID, if not empty, goes to the engine's logs, and Trace to its traces.
 	RequestID string
 	Trace     map[string]string
@@ -56,7 +58,7 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		// vLLM names its run after this, and clients may reuse an ID.
 		header.Set("X-Request-Id", call.RequestID+"."+strconv.FormatUint(e.runs.Add(1), 10))
 	}
-	response, err := e.send(ctx, http.MethodPost, call.Endpoint.Path(), header, text) //nolint:bodyclose // Close does
+	response, err := e.send(ctx, http.MethodPost, cmp.Or(call.Path, call.Endpoint.Path()), header, text) //nolint:bodyclose // Close does
 	if err != nil {
 		return nil, err
 	}
