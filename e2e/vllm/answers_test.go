@@ -187,6 +187,8 @@ func (a *answer) takeResponse(event gjson.Result) {
 	}
 }
 
+const unreadable = "not JSON"
+
 // asTranslated leaves out what Messages and Responses do not carry over: blocks of only whitespace, and the layout of arguments.
 func (a answer) asTranslated() answer {
 	if a.Error != "" {
@@ -196,7 +198,9 @@ func (a answer) asTranslated() answer {
 	c.Reasoning, c.Text, c.Calls = strings.TrimSpace(c.Reasoning), strings.TrimSpace(c.Text), nil
 	for _, call := range a.Choices[0].Calls {
 		var arguments any
-		_ = json.Unmarshal([]byte(call.Arguments), &arguments) // nil stands for any that are broken
+		if json.Unmarshal([]byte(call.Arguments), &arguments) != nil {
+			arguments = unreadable
+		}
 		c.Calls = append(c.Calls, toolCall{call.Name, fmt.Sprint(arguments)})
 	}
 	return answer{Choices: []choice{c}, Tokens: a.Tokens}

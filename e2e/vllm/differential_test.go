@@ -49,7 +49,7 @@ var models = map[string]model{
 
 var (
 	thoughts  = []string{"I should check.", "First this.\n\nThen {that}, à 世界."}
-	arguments = []string{`{"city": "Paris", "days": 3}`, `{"amount": 1250.75, "to": "bob"}`, `{"cmd": "awk '{print $1}' f"}`, `{"q": {"a": [1, 2]}}`}
+	arguments = []string{`{"city": "Paris"}`, `{"amount": 1250.75, "to": "bob"}`, `{"cmd": "awk '{print $1}' f"}`, `{"q": {"a": [1, 2]}}`}
 	stops     = [][]string{{"END"}, {"and the end", "Observation:"}}
 	// Each text is in parts, which are tokenized alone.
 	texts = [][]string{
@@ -103,6 +103,7 @@ func (m model) swept() (all []question) {
 		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], texts[0], arguments[0])},
 		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], nil, arguments[1])},
 		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], texts[3], "")},
+		{API: chatAPI, Tools: true, Stop: stops[1], Script: m.script(true, thoughts[0], texts[0], arguments[0])},
 		{API: chatAPI, Stop: stops[1], Script: m.script(true, thoughts[0], texts[2], "")},
 		{API: chatAPI, Logprobs: true, Script: m.script(true, thoughts[0], texts[4], "")},
 		{API: chatAPI, Script: vllm.Ramble(12)},
@@ -122,8 +123,8 @@ type comparison struct {
 	engine *vllm.Engine
 	site   *vllm.Site
 	// turns bounds the requests at once.
-	turns                   chan struct{}
-	asked, moved, corrected atomic.Int32
+	turns                          chan struct{}
+	directs, asked, moved, refused atomic.Int32
 }
 
 func (c *comparison) direct(q question) answer {
@@ -133,7 +134,7 @@ func (c *comparison) direct(q question) answer {
 	if translated { // vLLM 0.10.2 has no Messages API, and its own Responses API has no parsers
 		q.API = chatAPI
 	}
-	want := q.ask(c.engine.URL, "none", vllm.Model, "")
+	want := q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
 	assert.Empty(c.t, want.Error, "%+v", q)
 	if translated {
 		return want.asTranslated()
@@ -141,8 +142,8 @@ func (c *comparison) direct(q question) answer {
 	return want
 }
 
-// compare reports whether the answer moved.
-func (c *comparison) compare(q question, want answer, breaks ...int) bool {
+// compare breaks the answer's first stream after breaks[0] events, its second after breaks[1], and so on.
+func (c *comparison) compare(q question, want answer, breaks ...int) {
 	c.turns <- struct{}{}
 	defer func() { <-c.turns }()
 	id := c.site.Tap.Watch(breaks...)
@@ -150,18 +151,45 @@ func (c *comparison) compare(q question, want answer, breaks ...int) bool {
 	if q.translated() {
 		got = got.asTranslated()
 	}
-	moved := slices.ContainsFunc(c.site.Tap.Calls(id), func(call vllm.Call) bool { return call.Broken })
-	if c.asked.Add(1); moved {
+	if c.asked.Add(1); slices.ContainsFunc(c.site.Tap.Calls(id), func(call vllm.Call) bool { return call.Broken }) {
 		c.moved.Add(1)
 	}
+	if reason := q.refusal(want); reason != "" {
+		c.refused.Add(1)
+		assert.Contains(c.t, got.Error, reason, "%+v, broken after %v events", q, breaks)
+		return
+	}
 	assert.Equal(c.t, want, got, "%+v, broken after %v events", q, breaks)
-	return moved
+}
+
+// refusal is the error that a client gets in place of a call that vLLM's streaming parser has spoilt beyond use, if any.
+func (q question) refusal(direct answer) string {
+	for _, call := range direct.Choices[0].Calls {
+		switch {
+		case call.Name == "":
+			return "a tool call with no name"
+		case q.API == messagesAPI && call.Arguments == unreadable: // that API gives them as an object
+			return "arguments that cannot be read"
+		}
+	}
+	return ""
+}
+
+// checkDrift has the model write other digits in each run, as a GPU may. So only an answer that is truly continued can be whole.
+func (c *comparison) checkDrift(m model) {
+	digits := strings.Repeat(vllm.AnyDigit, 8)
+	q := question{API: chatAPI, Stream: true, Thinks: true, Tools: true}
+	q.Script = m.script(true, "Of "+digits+".", []string{"It is " + digits + strings.Repeat(", and the value", 8) + ".\n"}, "")
+	got := q.ask(c.site.URL, c.site.APIKey, vllm.Class, c.site.Tap.Watch(40))
+	require.Empty(c.t, got.Error)
+	assert.Regexp(c.t, `^\s*It is \d{8}(, and the value){8}\.\n$`, got.Choices[0].Text)
 }
 
 func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 	t.Parallel()
 	for name, m := range models {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			m.Env = []string{"UNMERGED_STEPS=1"}
 			engines := vllm.Start(t, m.Options)
 			c := &comparison{t: t, engine: engines[0], turns: make(chan struct{}, 16)}
@@ -185,7 +213,10 @@ func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 				})
 			}
 			all.Wait()
-			t.Log(fmt.Sprintf("%d answers, of which %d moved", c.asked.Load(), c.moved.Load()))
+			c.checkDrift(m)
+			long := question{API: chatAPI, Stream: true, Script: vllm.Ramble(60)}
+			c.compare(long, c.direct(long), 15, 15, 15)
+			t.Logf("%d answers, of which %d moved, and %d were errors for calls that vLLM spoilt", c.asked.Load(), c.moved.Load(), c.refused.Load())
 			require.Greater(t, c.moved.Load(), c.asked.Load()/2)
 		})
 	}
