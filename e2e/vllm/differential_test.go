@@ -1,6 +1,7 @@
 package vllm_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -108,8 +109,8 @@ func (m model) swept() (all []question) {
 		{API: chatAPI, Logprobs: true, Script: m.script(true, thoughts[0], texts[4], "")},
 		{API: chatAPI, Script: vllm.Ramble(12)},
 		{API: completionsAPI, Script: vllm.Ramble(30), MaxTokens: 8, Logprobs: true},
-		{API: messagesAPI, Tools: true, MaxTokens: 200, Script: m.script(true, thoughts[0], texts[4], arguments[0])},
-		{API: responsesAPI, MaxTokens: 16, Script: m.script(true, thoughts[0], texts[2], "")},
+		{API: responsesAPI, Tools: true, Script: m.script(true, thoughts[0], texts[4], arguments[0])},
+		{API: messagesAPI, Tools: true, MaxTokens: 16, Script: m.script(true, thoughts[0], texts[2], "")},
 	} {
 		q.Stream, q.Thinks = true, true
 		all = append(all, q)
@@ -136,6 +137,11 @@ func (c *comparison) direct(q question) answer {
 	}
 	want := q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
 	assert.Empty(c.t, want.Error, "%+v", q)
+	for _, choice := range want.Choices {
+		for place, call := range choice.Calls { // a tool that requires no arguments always gets an object
+			choice.Calls[place].Arguments = cmp.Or(call.Arguments, "{}")
+		}
+	}
 	if translated {
 		return want.asTranslated()
 	}

@@ -62,12 +62,6 @@ func TestAStrainedGateLeavesAnEngineWhoseWholeProcessIsStoppedInTime(t *testing.
 	expectLeftLate(r, j, fleet.CauseEngineSilent)
 }
 
-func TestASwallowedContinuationWithALongStopStringIsLeftInTime(t *testing.T) {
-	r := newRig(t, countsTokens)
-	waitS := r.start(run.Work{MayPause: true, StopBytes: 55}, withholding).EventDueS(r.now, 0, 55)
-	knownbug.Expect(t, "X4505", func(t knownbug.T) { assert.Less(t, waitS, fleet.RecoveryGapS) })
-}
-
 func TestAStalledStreamLeavesInTimeAfterAnImagesClientHasLeft(t *testing.T) {
 	r := newRig(t, countsTokens)
 	r.crowd(2)

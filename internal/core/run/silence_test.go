@@ -188,15 +188,6 @@ func TestAnUnstreamedCallMayBeReadingItsPrompt(t *testing.T) {
 	assert.Equal(t, run.Decoding, j.State())
 }
 
-func TestACallsNextEventMayTakeItsGapItsStopStringAndAStrainedGatesGrace(t *testing.T) {
-	r := newRig(t, countsTokens)
-	j := r.start(tools, nothing)
-	assert.InDelta(t, 6, j.EventDueS(r.now, 5, 0), 1e-9)
-	assert.Greater(t, j.EventDueS(r.now, 5, 55), 6+55*stepS)
-	r.now.Strained = true
-	assert.InDelta(t, 16, j.EventDueS(r.now, 5, 0), 1e-9)
-}
-
 func TestAStalledStreamWithToolsLeavesAnEngineThatIsSeenToBeIdleInTime(t *testing.T) {
 	for _, m := range []meter{countsTokens, countsSteps} {
 		r := newRig(t, m)

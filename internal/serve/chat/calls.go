@@ -59,11 +59,11 @@ type call struct {
 // begin readies a call. One that continues the first choice counts on from the client's last event.
 func (a *Answer) begin(kind callKind) {
 	var earlier tally
+	soFar := tally{tokensBefore: a.Tokens(), reasoningBefore: a.reasoningTokens()}
 	a.call, a.wordless = call{kind: kind, choices: 1}, nil
 	switch {
 	case kind == callOthers:
-		earlier = tally{tokensBefore: a.Tokens(), reasoningBefore: a.reasoningTokens()}
-		a.choices = a.request.Choices - 1
+		earlier, a.choices = soFar, a.request.Choices-1
 	case kind == callFresh:
 		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0 || a.from.Started() && a.mayRepeat()
 		a.unseen = string(a.text) // whitespace after the reasoning, if anything
@@ -146,6 +146,9 @@ func (a *Answer) afterEnd(cause error) ([]byte, error) {
 	switch {
 	case a.handsOver:
 		a.beginParsed()
+		return a.EngineBody(), nil
+	case a.shortOfCap:
+		a.begin(callText)
 		return a.EngineBody(), nil
 	case allSent && a.enginePrompt > 0 && a.fillsContext(a.enginePrompt+a.tokensHere): // no engine of this length would take it over
 		a.cutShort(1)

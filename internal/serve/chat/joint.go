@@ -26,6 +26,8 @@ type joint struct {
 
 	// overlapBytes is the length of the overlap, and overlapTokens the least that it is known to have.
 	overlapBytes, overlapTokens int
+	// shortOfCap is set if the overlap took tokens that the client is still owed.
+	shortOfCap bool
 
 	// offsetShift is added to the engine's text offsets. It is set by the first of them.
 	offsetShift *int64
@@ -68,7 +70,8 @@ func (a *Answer) join(c *chunk, first *item) error {
 	rest = a.dropRepeatedSpace(rest)
 	c.dropDetails(first, len(text)-len(rest), rest == "")
 	rest = a.cutAtStop(rest)
-	if first.finishes && (a.handsOver || a.stoppedAt != "") {
+	a.shortOfCap = a.endsShortOfCap(first)
+	if first.finishes && (a.handsOver || a.shortOfCap || a.stoppedAt != "") {
 		c.dropFinish(first)
 	}
 	switch {

@@ -36,6 +36,12 @@ func (a *Answer) discountOverlap(tokens int) {
 	}
 }
 
+// endsShortOfCap reports whether a chunk ends a continued message at its call's cap, which allowed too few tokens for the overlap.
+func (a *Answer) endsShortOfCap(first *item) bool {
+	atCallCap := a.kind == callText && a.overlapTokens > 1 && first.cutOff && a.tokensHere == a.callCapTokens()
+	return atCallCap && !first.beyondText && !a.inTail && a.stoppedAt == "" && a.Tokens()+a.unsureBefore < a.capTokens()
+}
+
 // overlapStart returns where an overlap begins: at the last word that opens no call, or inside one that is too long to write again.
 // That may split a token, so each try that has failed doubles the length.
 func overlapStart(text string, failed int) int {

@@ -119,9 +119,11 @@ func TestChoicesOpenInOrderAfterAFailover(t *testing.T) {
 func TestAnOverlapNeverRaisesTheCapByMoreThanItsOwnTokens(t *testing.T) {
 	answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"max_tokens":6`, text("See"), text(" docu"), text("mentation"))
 	assert.JSONEq(t, `["See",4]`, gjson.GetBytes(answer.EngineBody(), "[messages.1.content,max_tokens]").Raw)
-	c.feed(answer, counted(text(" docu"), 6, 1), counted(text("mentation a"), 6, 3), counted(delta(0, `"content":" b"`, "length"), 6, 4))
+	next, _ := c.play(answer, counted(text(" docu"), 6, 1), counted(text("mentation a"), 6, 3), counted(delta(0, `"content":" b"`, "length"), 6, 4))
+	assert.JSONEq(t, `["See documentation a b",1]`, next.Get("[messages.1.content,max_tokens]").Raw)
+	c.feed(answer, counted(delta(0, `"content":" c"`, "length"), 10, 1))
 	c.take(answer.End())
-	c.requireText("See documentation a b", 5, 5)
+	c.requireText("See documentation a b c", 5, 6)
 }
 
 func TestAFirstWordThatGivesNoTextIsWrittenAfresh(t *testing.T) {

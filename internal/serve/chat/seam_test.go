@@ -127,9 +127,11 @@ func TestAContinuationThatOpensWithNoTextGoesOnFromAWordEarlier(t *testing.T) {
 		assert.Equal(t, "So", next.Get("messages.1.content").Str)
 		require.EqualValues(t, 3, next.Get("max_tokens").Int(), "the word is known to have one token")
 		_, err = c.play(answer, text(" $"), text("frac"), delta(0, `"content":"{"`, "length"))
+		require.NoError(t, err)
+		_, err = c.play(answer, delta(0, `"content":"a"`, "length"))
 		require.ErrorIs(t, err, io.EOF)
 		c.take(answer.End())
-		c.requireText("So $frac{", 5, 4)
+		c.requireText("So $frac{a", 5, 5)
 		assert.NotContains(t, strings.Join(c.events, ""), "tool_calls")
 	}
 }

@@ -17,7 +17,8 @@ type steps struct {
 	ends []stepEnd
 }
 
-type stepEnd struct{ chars, tokens int }
+// stepEnd has the engine's count at the end of a step, and how many tokens that step made.
+type stepEnd struct{ chars, tokens, made int }
 
 // lagChars is how far this engine's text trails its count, for a request whose text is streamed.
 func (a *Answer) lagChars() (chars int) {
@@ -31,16 +32,15 @@ func (a *Answer) lagChars() (chars int) {
 }
 
 // add takes a chunk's text, and the engine's count at that chunk.
-func (s *steps) add(text string, tokens int) {
+func (s *steps) add(text string, tokens, made int) {
 	if text != "" {
 		s.held += strings.Clone(text) // it points into the event
-		s.ends = append(s.ends, stepEnd{utf8.RuneCountInString(s.held) + s.lagChars, tokens})
+		s.ends = append(s.ends, stepEnd{utf8.RuneCountInString(s.held) + s.lagChars, tokens, made})
 	}
 }
 
-// take returns the whole steps within the first so many bytes of what is held, and the count at their end.
-func (s *steps) take(mostBytes int) (text string, tokens int) {
-	var last stepEnd
+// take returns the whole steps within the first so many bytes of what is held, and the end of the last.
+func (s *steps) take(mostBytes int) (text string, last stepEnd) {
 	for most := utf8.RuneCountInString(s.held[:mostBytes]); len(s.ends) > 0 && s.ends[0].chars <= most; {
 		last, s.ends = s.ends[0], s.ends[1:]
 	}
@@ -53,7 +53,7 @@ func (s *steps) take(mostBytes int) (text string, tokens int) {
 		bytes += size
 	}
 	text, s.held = s.held[:bytes], s.held[bytes:]
-	return text, last.tokens
+	return text, last
 }
 
 // wholeSteps takes the first choice's text in a chunk, and returns the text that may go on to the client.
@@ -62,7 +62,7 @@ func (a *Answer) wholeSteps(c *chunk, first *item, text string) string {
 	if !raw && (s.lagChars == 0 || !c.counted && s.held == "" || a.inTail) {
 		return text
 	}
-	s.add(text, a.firstHere)
+	s.add(text, a.firstHere, a.stepTokens)
 	sure := len(s.held)
 	if raw {
 		sure = a.sureText(s.held, first.finishes)
@@ -71,9 +71,9 @@ func (a *Answer) wholeSteps(c *chunk, first *item, text string) string {
 		text, s.held, s.ends = s.held, "", nil
 		return text
 	}
-	text, tokens := s.take(sure)
+	text, last := s.take(sure)
 	if text != "" {
-		a.textTokens = tokens
+		a.textTokens, a.stepTokens = last.tokens, last.made
 	}
 	return text
 }

@@ -20,7 +20,8 @@ type tally struct {
 	tokensBefore, unsureBefore int
 	tokensHere                 int
 	// firstHere are the first choice's. textTokens are those of them whose text has been let out: see steps.
-	firstHere, textTokens int
+	// The last of those steps made stepTokens.
+	firstHere, textTokens, stepTokens int
 	// reasoningHere is the engine's count if it gives one, and otherwise the tokens of the chunks that held reasoning.
 	reasoningHere int
 	// reasoningBefore is the part of tokensBefore that was reasoning, and othersReasoning that of reasoningHere which is not the first choice's.
@@ -74,7 +75,7 @@ func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.textTokens 
 func (a *Answer) countSent(first *item) {
 	least, unsure := a.firstChoiceTokens(), 0
 	if mayHideTag := first.content == "" || a.request.Tools && a.kind != callIDs; mayHideTag {
-		unsure = max(least-(a.at.Tokens+a.at.UnsureTokens-a.unsureBefore+1), 0)
+		unsure = max(a.stepTokens-1, 0)
 	}
 	a.at.Tokens, a.at.UnsureTokens = least-unsure, a.unsureBefore+unsure
 }
@@ -95,7 +96,7 @@ func (a *Answer) settleEarlier() {
 
 // count takes a chunk's tokens into the tally and returns how many the engine has made for it.
 func (a *Answer) count(c *chunk) int {
-	before := a.tokensHere
+	before, firstBefore := a.tokensHere, a.firstHere
 	prompt, completion, counted := c.promptTokens, c.completionTokens, c.counted
 	if a.request.prompts > 1 {
 		prompt = a.countPrompts(c, prompt)
@@ -123,7 +124,7 @@ func (a *Answer) count(c *chunk) int {
 	} else if first != nil && first.produced() {
 		a.firstHere++
 	}
-	a.textTokens = a.firstHere
+	a.textTokens, a.stepTokens = a.firstHere, a.firstHere-firstBefore
 	if counted && closes {
 		a.usageDetails = strings.Clone(c.usage.Raw)
 		a.timings = strings.Clone(c.timings.Raw)

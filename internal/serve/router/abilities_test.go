@@ -89,7 +89,7 @@ func TestACallThatItsEngineCutAndClosedEndsInLength(t *testing.T) {
 }
 
 func TestASampledAnswerIsWrittenAgainUnderAGrammar(t *testing.T) {
-	for maker, field := range map[string]string{"vllm": "structured_outputs.grammar", "sglang": "ebnf", "llamacpp": "grammar"} {
+	for maker, field := range map[string]string{"vllm": "guided_regex", "sglang": "ebnf", "llamacpp": "grammar"} {
 		t.Run(maker, func(t *testing.T) {
 			s := newSite(t, layout{machines: 2, prepare: func(m *machine) {
 				m.large.maker.Store(maker)
