@@ -185,7 +185,7 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 		tag = fmt.Sprintf("%04X", seed.Int()&0xffff)
 	}
 	if field, takes := e.grammarField.Load().(string); takes && body.Get(field).Exists() && body.Get("chat_template_kwargs.enable_thinking").Raw == "false" {
-		tag = strings.TrimPrefix(body.Get(field).Str, `root ::= "0.`)[:len(tag)]
+		tag = strings.TrimPrefix(strings.TrimPrefix(body.Get(field).Str, `root ::= "0.`), `0\.`)[:len(tag)]
 	}
 	padding := strings.Repeat(" ", int(body.Get("padding").Int()))
 	for k := current.from; k < int(body.Get("length").Int()); k++ {
