@@ -1,5 +1,7 @@
 # Continuing an answer
 
+Release 0.6.0 replaced parts of this: see [asking in the client's mode](asking-in-the-clients-mode.md) and [continuing from token ids](continuing-from-token-ids.md).
+
 ## The problem
 
 An accepted request must get one whole answer, even if its engine, its gate and its router all die. An engine can continue plain text,

@@ -5,3 +5,4 @@
 - **Cause:** A step is taken to end a fixed number of characters after the text that has come. While `</think>` is among those that the engine holds, that is too far, since the parser takes it out. So later tokens' text is sent without their details or count.
 - **Open:** No fix was tried. The tokens' own spellings would show where a step ends, but only with `logprobs`.
 - **Test:** `TestAnAnswerThatMovesJustAfterItsReasoningHasAllItsTextDescribed` is expected to fail.
+- **Fixed in 0.6.0:** Text with `logprobs` and `stop` is held until whole. See [continuing from token ids](../continuing-from-token-ids.md).

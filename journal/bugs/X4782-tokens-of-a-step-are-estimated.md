@@ -5,3 +5,4 @@
 - **Cause:** A step's tokens are taken to be of one length. The first steps, whose text is all held back, count as one.
 - **Open:** No fix was tried. An exact count needs the engine's tokenizer, or `logprobs`.
 - **Test:** `TestShortTokensThatWereHeldBackAllCountTowardsTheCap` is expected to fail.
+- **Fixed in 0.6.0:** Text is sent in whole steps, whose counts are known. See [continuing from token ids](../continuing-from-token-ids.md).

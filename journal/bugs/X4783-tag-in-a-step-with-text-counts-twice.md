@@ -5,3 +5,4 @@
 - **Cause:** The chunk's text is sent with all of its details and count. The next engine goes on from the text, and writes the tag again.
 - **Open:** No fix was tried.
 - **Test:** `TestATagThatSharedAStepWithTextIsDescribedAndCountedOnce` is expected to fail.
+- **Fixed in 0.6.0:** The event id has both bounds of the count, and text with `logprobs` and tools is held until whole. See [continuing from token ids](../continuing-from-token-ids.md).

@@ -1,0 +1,45 @@
+# Asking the engine in the client's mode
+
+## The problem
+
+Up to 0.5.0 a gate always streamed from its engine, and put a reply together for a client that did not stream. That gave admission a token at each step.
+The first run on real vLLM 0.10.2 showed the price. With no fault, 11 of 20 tool calls had corrupt arguments, and 20 of 20 with `stop`, against none directly.
+`1250.75` became `125`, in valid JSON. vLLM has two parsers for each model, one for streams and one for replies, and they have different faults.
+Our simulator and mocks had one, so no test could have seen it.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| Stream unless the request has tools, `stop` or reasoning | Most requests keep their tokens | The gate cannot tell which parsers an engine runs. A reasoning parser acts on every request |
+| Never stream from the engine | No streaming parser | No client could stream, and `llama3_json`'s reply parser misses nested arguments that its streaming one finds |
+| Parse in the gate | One behaviour | Over twenty parsers to copy and keep current |
+| **Ask as the client asked** | Right for every parser and release | Admission sees nothing of such a request until it ends |
+
+We took the last. Joining chunks remains for an engine that streams unasked, and for Messages' `stop_sequence` on llama.cpp, which has one parser for both modes.
+We first tried llama.cpp's `verbose` field for that, but build 9222 did not name the string in its reply.
+
+## Keeping the account
+
+`TestRequestsThatAreNotStreamedAreAdmittedAndAccountedAsStreamsAre` offers one simulated large engine 90 s of requests, each with 500 tokens of prompt and 100 to 500 of answer.
+At 25 a second it is overloaded. In the second column of figures the engine is 1.4 times slower than its profile, and the gate is not told. One seed; each row adds to the one before.
+
+| | As its profile: admitted, late, KV error | Slower: admitted, late, KV error |
+|---|---|---|
+| Streams, for comparison | 1,025, 0, 0.2% | 599, 0, 0.3% |
+| Presume the prompt read at its expected time, and a token each step. Learn speed from each reply | 955, 1, 1.6% | 553, **130**, 6.2% |
+| Correct that at each scrape by the engine's count of tokens | 936, 0, 0.4% | 486, 0, 0.3% |
+| Stop doubting the steps that the count has borne out | 1,013, 0, 0.3% | 555, 0, 0.3% |
+
+We had guessed that replies alone would do. They come ten seconds after the admissions that they should have stopped. At 3 requests a second every row admits all 276 on time.
+The second row is still what an engine with no running count gets, which is X6001.
+
+The old path for unstreamed `logprobs` took the prompt as read at the next tick, however long it was. The path for silent requests waits twice the expected time and 0.3 s more.
+We ran neither here: the first overbooks long prompts, and the second would keep several finished prompts owed at any useful rate.
+
+Hang detection needed no change, since it already rested on counters and canaries for tool calls. Only the limit of ten minutes of silence had to give way to the answer's own length.
+
+## What is lost
+
+A request that is not streamed cannot leave a slow engine early, since nothing shows that it is behind. Its reply has `reasoning_tokens` only if the engine counts them.
+The virtual drill runs the same account, but its clients all stream.
