@@ -40,8 +40,9 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 			c.checkFraming(name, request, answer)
 			c.Counts[request.kind()]++
 		}
-		// A client without a key cannot leave a paused router.
+		// A client without a key cannot leave a paused router, and a caller's key waits for the controllers' quorum.
 		stuck := request.Client == Keyless && slices.ContainsFunc(faults, func(f Fault) bool { return f.Role == Router && f.silent() })
+		stuck = stuck || c.tableMayBeAway(request, answer) && c.lostQuorum(answer.Span)
 		if answer.Outcome == Completed && !stuck && !answer.StartedOver && !request.stayedAway() && !slices.ContainsFunc(faults, isOutage) {
 			touched := slices.ContainsFunc(faults, answer.mayBeHeldUpBy) || c.tableMayBeAway(request, answer)
 			if first := request.streamedBefore(answer); first == nil {
@@ -68,6 +69,14 @@ func (q *Request) streamedBefore(answer *Answer) *Answer {
 func (c *checker) tableMayBeAway(request *Request, answer *Answer) bool {
 	return request.Client != Keyless && request.Client != Official &&
 		slices.ContainsFunc(c.faultsIn(answer.Span, Controller), func(f Fault) bool { return f.Kind != restart })
+}
+
+// lostQuorum reports whether two of the three controllers were away together in a span.
+func (c *checker) lostQuorum(span Span) bool {
+	faults := c.faultsIn(span, Controller)
+	return slices.ContainsFunc(faults, func(one Fault) bool {
+		return slices.ContainsFunc(faults, func(other Fault) bool { return other.Index != one.Index && other.overlaps(one.Span) })
+	})
 }
 
 // hadNoEventAt reports whether a client with a private key had nothing to resume from.

@@ -62,7 +62,7 @@ func TestAKeyHasOneAnswerAndEveryClientEnds(t *testing.T) {
 		assert.Positive(t, seen[fmt.Sprint("fate ", fate)], "fate %d", fate)
 	}
 	for verb, outcomes := range map[keytable.Verb][]keytable.Outcome{
-		keytable.Claim: {keytable.Done, keytable.Held, keytable.Closed}, keytable.Move: {keytable.Done, keytable.Held, keytable.Absent},
+		keytable.Claim: {keytable.Done, keytable.Held, keytable.Closed}, keytable.Move: {keytable.Done, keytable.Held},
 		keytable.Finish: {keytable.Done, keytable.Held}, keytable.Release: {keytable.Done}, keytable.Relocate: {keytable.Done},
 	} {
 		for _, outcome := range outcomes {

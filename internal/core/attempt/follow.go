@@ -16,7 +16,7 @@ const (
 	firstLookS, slowestLookS = 0.02, 0.25
 	// A run must have had no reader for graceS before a second client joins it. That outlasts the first client's move to another
 	// router, and ends before the gate would stop the run. A client that may be the first itself leaves only the time for a Move.
-	graceS, shortGraceS = 2.0, 0.25
+	graceS, shortGraceS = 2.0, 0.1
 	// takeOverS is how long the first client has to move a run that is lost, before a client with no text starts afresh.
 	takeOverS = 10.0
 	// A repeat waits goneS for the silent gate of a finished answer, and refusedS for one that refuses connections.

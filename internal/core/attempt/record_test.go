@@ -1,6 +1,7 @@
 package attempt_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -230,4 +231,15 @@ func TestAPrivateKeyGoesOnFromItsTextUnlessItsHandleLeadsToItsRun(t *testing.T) 
 		assert.Equal(t, 5, r.Proposal.Generated, name)
 		assert.Equal(t, c.recovery, r.Proposal.Recovery, "%s: only a run that may have been lost comes before new work", name)
 	}
+}
+
+func TestAnAnswerWhoseRecordHasLapsedClaimsItsKeyAgainToMove(t *testing.T) {
+	w := newWorld(1, 3)
+	w.length = int((keytable.LeaseS + 10) / tokenS)
+	c := w.addClient(0, false)
+	w.schedule(keytable.LeaseS+5, 100, nodeFaults[gateRestarts])
+	w.play(300)
+	assert.True(t, c.completed())
+	assert.Empty(t, w.breaches)
+	assert.Equal(t, 1, w.seen[fmt.Sprint("verb ", keytable.Move, " ", keytable.Absent)])
 }
