@@ -25,6 +25,7 @@ func newCurtail() *cobra.Command {
 		Use:   "curtail POWER --for DURATION",
 		Short: "Cut the site's power, and follow the cut until it is delivered",
 		Long: `Cut the site's power by POWER or, with --limit, keep it under POWER.
+With --feed and --limit, keep only that feed under POWER.
 
 Exit codes:
   0  recorded, and 90% delivered (or scheduled, or --no-wait)
@@ -33,7 +34,8 @@ Exit codes:
   4  unknown whether it was recorded: run it again with the --id that is printed
   5  recorded, but its delivery could not be confirmed, or this id has already ended`,
 		Example: `  ebbgate curtail 1.2MW --for 2h
-  ebbgate curtail 5.5MW --limit --for 30m --at 2027-01-05T17:00Z --ramp-down 3MW/min`,
+  ebbgate curtail 5.5MW --limit --for 30m --at 2027-01-05T17:00Z --ramp-down 3MW/min
+  ebbgate curtail 1.2MW --limit --feed ups-a --for 4h`,
 		Args:   func(cmd *cobra.Command, args []string) error { return readRequest(cmd, args, &request) },
 		PreRun: func(cmd *cobra.Command, _ []string) { o.mayRepeat = cmd.Flags().Changed("id") },
 	}, func(cmd *cobra.Command, client *api.Client, _ []string) error {
@@ -75,6 +77,7 @@ Exit codes:
 	flags.String("ramp-up", "", "the fastest that power may come back, if slower than --release")
 	flags.String("release", "", "the length of the ramp back up (default 1m)")
 	flags.StringVar(&request.ID, "id", "", "the command's id; the same id is never run twice (default: a new one)")
+	flags.StringVar(&request.Feed, "feed", "", "the feed that a --limit applies to (default: the whole site)")
 	flags.StringVar(&request.Replaces, "replaces", "", "a command that this one may weaken or shorten; a scheduled one is cancelled")
 	flags.BoolVar(&request.Alongside, "alongside", false, "leave other commands in force; the deepest binds")
 	flags.StringVar(&request.Note, "note", "", "text for the record")

@@ -20,23 +20,30 @@ type curtailResult struct {
 	Status *api.Status `json:"status,omitempty"`
 }
 
+// A command is followed every followPollS, for up to followPatienceS.
+const followPollS, followPatienceS = 0.25, 60.0
+
+func (r *curtailResult) unconfirmed(cause error) error {
+	return exitError{fmt.Errorf("%s is recorded, but its delivery is not confirmed: %w", r.ID, cause), exitUnconfirmed}
+}
+
 // follow polls status until the cut is at 90%, or is not going to be.
 func (r *curtailResult) follow(ctx context.Context, client *api.Client, progress io.Writer) error {
-	const pollS, promisedS, patienceS, reachedShare = 0.25, 10.0, 60.0, 0.9
-	r.Result = "unconfirmed"
-	unconfirmed := func(cause error) error {
-		return exitError{fmt.Errorf("%s is recorded, but its delivery is not confirmed: %w", r.ID, cause), exitUnconfirmed}
+	if r.Feed != "" {
+		return r.followFeed(ctx, client, progress)
 	}
-	for began, printedS := time.Now(), -1.0; ; time.Sleep(r.Real(pollS)) {
+	const promisedS, reachedShare = 10.0, 0.9
+	r.Result = "unconfirmed"
+	for began, printedS := time.Now(), -1.0; ; time.Sleep(r.Real(followPollS)) {
 		status, err := client.Status(ctx)
 		if err != nil {
-			return unconfirmed(err)
+			return r.unconfirmed(err)
 		}
 		r.Status = new(status)
 		waitedS := time.Since(began).Seconds() * r.ClockScale
 		rampS := r.rampS(status.TargetKW)
-		if waitedS > patienceS+rampS {
-			return unconfirmed(fmt.Errorf("after %.0f s the site is %s", waitedS, status.State))
+		if waitedS > followPatienceS+rampS {
+			return r.unconfirmed(fmt.Errorf("after %.0f s the site is %s", waitedS, status.State))
 		}
 		if status.CommandID != r.ID || status.State == planner.Releasing {
 			now, err := client.Command(ctx, r.ID)
@@ -45,14 +52,14 @@ func (r *curtailResult) follow(ctx context.Context, client *api.Client, progress
 			}
 			r.Command = now
 			if !now.Open() {
-				return unconfirmed(fmt.Errorf("it is %s", now.Outcome))
+				return r.unconfirmed(fmt.Errorf("it is %s", now.Outcome))
 			}
 			status = restated(status, now)
 		} else if status.Command != nil && status.Command.ID == r.ID {
 			r.Command = *status.Command
 		}
 		if dispute := r.Dispute(); dispute != "" {
-			return unconfirmed(errors.New(dispute))
+			return r.unconfirmed(errors.New(dispute))
 		}
 		sinceS := r.SinceStartS(status.At)
 		neededKW := min(reachedShare*status.TargetKW, status.TargetKW)

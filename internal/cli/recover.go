@@ -56,8 +56,8 @@ received are lost. The others must start with empty data directories.`,
 			w := cmd.OutOrStdout()
 			printFact(w, "Position", "generation %d, term %d, index %d", found.Generation, found.Term, found.Index)
 			printFact(w, "Controllers", "%s", strings.Join(found.Members, ", "))
-			printFact(w, "Holds", "commands: %d, cordons: %d, epoch: %d", len(found.State.Commands), len(found.State.Cordons), found.State.Epoch)
-			for _, c := range found.State.Commands {
+			printFact(w, "Holds", "commands: %d, cordons: %d, epoch: %d", len(found.State.AllCommands()), len(found.State.Cordons), found.State.Epoch)
+			for _, c := range found.State.AllCommands() {
 				if c.Open() {
 					printFact(w, string(c.Outcome), "%s", describeCommand(c))
 				}

@@ -76,6 +76,7 @@ func printStatus(w io.Writer, s api.Status) {
 	} else if s.Reason != "" {
 		printFact(w, "Note", "%s", s.Reason)
 	}
+	printLimits(w, s)
 	printFact(w, "Available", "%s firm, if called now; %s with %d minutes' notice",
 		formatPower(s.AvailableKW), formatPower(s.AvailableWithNoticeKW), plan.NoticeS/60)
 	if least := s.LeastOffer; least != nil {
@@ -154,6 +155,9 @@ func describeCommand(c command.Command) string {
 	asked := "stay under " + formatPower(c.Baseline.KW-c.TargetKW())
 	if c.CutKW != nil {
 		asked = "cut " + formatPower(*c.CutKW)
+	}
+	if c.Feed != "" {
+		asked = fmt.Sprintf("keep the feed %s under %s", c.Feed, formatPower(*c.LimitKW))
 	}
 	if !c.Open() && !c.Started() {
 		return fmt.Sprintf("%s: %s from %s", c.ID, asked, formatInstant(c.Start))

@@ -62,6 +62,9 @@ type Config struct {
 	EnergyPrice      EnergyPrice      `yaml:"energy_price,omitempty"`
 	Meter            Meter            `yaml:"meter,omitempty"`
 	Grid             Grid             `yaml:"grid,omitempty"`
+	// LimitKW is a standing ceiling on the whole site.
+	LimitKW    *float64 `yaml:"limit_kw,omitempty"`
+	PowerFeeds []Feed   `yaml:"feeds,omitempty"`
 	// JoinTokens lets gates join up to 50 ms of a stream's tokens into one write.
 	JoinTokens bool `yaml:"join_tokens"`
 
@@ -194,6 +197,7 @@ func (c *Config) Validate() error {
 	c.validateClasses(&found, c.ClassTable())
 	c.EnergyPrice.validate(&found)
 	c.Meter.validate(&found)
+	c.validateLimits(&found)
 	c.Grid.validate(&found)
 	c.validateMachines(&found)
 	return errors.Join(found...)

@@ -42,6 +42,9 @@ func (s *Server) Evidence(ctx context.Context, id string, pageFrom time.Time, li
 	s.storeRecord(ctx)
 	reply.At = s.cfg.Ledger.Now()
 	reply.Command, err = s.cfg.Ledger.Command(id)
+	if feed := reply.Command.Feed; feed != "" {
+		return reply, fmt.Errorf("%w: %s is a ceiling on the feed %s, and only the site's power is recorded for settlement", command.ErrInvalid, id, feed)
+	}
 	if reply.Command.Started() {
 		from, to := reply.Command.Observed()
 		if pageFrom.After(from) {

@@ -81,6 +81,7 @@ func (s *Server) describe(account loop.Account) Status {
 		status.Warnings = []string{"no controller leads: recorded commands go on, but none can be given, read or released"}
 	}
 	status.Warnings = append(status.Warnings, status.PowerWarnings...)
+	status.Warnings = append(status.Warnings, status.LimitWarnings...)
 	nodes := s.cfg.Site.Nodes()
 	if account.UnderCommitmentShare > mostlyShare && status.CommitmentKW > 0 && !isTrial(nodes) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf(

@@ -20,7 +20,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/dashboard"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
-	"github.com/ebbgate/ebbgate/internal/control/power"
 )
 
 // diskProbePeriod is real time, since disks do not follow the site's clock.
@@ -63,12 +62,9 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	if err != nil {
 		return err
 	}
-	var meter *power.Meter
-	if n.Config.Meter.Enabled() {
-		meter, err = power.NewMeter(n.Config.Meter)
-		if err != nil {
-			return err
-		}
+	meters, err := openMeters(n.Config)
+	if err != nil {
+		return err
 	}
 	commands, err := openLedger(n, dataDir, listeners.Raft)
 	if err != nil {
@@ -106,8 +102,8 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	running.Go(func() { runGrid(serving) })
 	running.Go(func() { n.WatchConfig(serving, site.reloader()) })
 	running.Go(func() { keys.Watch(serving, n.Log) })
-	if meter != nil {
-		running.Go(func() { meter.Run(serving, n.Clock, n.Log, site.meter) })
+	for feed, meter := range meters {
+		running.Go(func() { site.readMeter(serving, n, feed, meter) })
 	}
 	stopTable := runKeyTable(serving, table)
 	// Requests in flight need the ledger, and the key table needs its port, so it stops after them.

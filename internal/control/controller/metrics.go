@@ -50,6 +50,8 @@ var (
 	availableDesc     = describe("available_watts", "The firm cut on offer if called now.")
 	commitmentDesc    = describe("commitment_watts", "The site's commitment_kw, or 0 if it has none.")
 	readinessDesc     = describe("readiness_watts", "Power kept on only so that there is something to cut.")
+	feedPowerDesc     = describe("power_feed_watts", "What a feed's machines draw.", "feed")
+	limitDesc         = describe("limit_watts", "The lowest limit in force on a feed or, with no feed, on the site.", "feed")
 	flexDesc          = describe("flex_small_ratio", "The greatest share of any class's work that is sent to a pool other than its first.")
 	instancesDesc     = describe("instances", "Instances, by what they are doing.", "pool", "activity")
 	sharedDesc        = describe("shared_instances", "Instances that also take work from outside Ebbgate.", "pool")
@@ -103,6 +105,21 @@ func (e emitter) flag(desc *prometheus.Desc, set bool, labels ...string) {
 	}
 }
 
+func (e emitter) limits(limits *planner.Limits) {
+	for _, feed := range limits.Feeds {
+		e.gauge(feedPowerDesc, feed.PowerKW*1000, feed.Name)
+	}
+	lowestKW := map[string]float64{}
+	for _, limit := range limits.InForce {
+		if kw, found := lowestKW[limit.Feed]; !found || limit.LimitKW < kw {
+			lowestKW[limit.Feed] = limit.LimitKW
+		}
+	}
+	for feed, kw := range lowestKW {
+		e.gauge(limitDesc, kw*1000, feed)
+	}
+}
+
 func hubMetrics(hub *feed.Hub, c clock.Clock) collector {
 	return func(emit emitter) {
 		stats := hub.Stats()
@@ -142,6 +159,7 @@ func (s *site) metrics(emit emitter) {
 	} {
 		emit.gauge(desc, kw*1000)
 	}
+	emit.limits(&status.Limits)
 	if status.MeteredCutKW != nil {
 		emit.gauge(meteredDesc, *status.MeteredCutKW*1000)
 		emit.gauge(meteredAgeDesc, *status.MeteredAgeS)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"reflect"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
@@ -14,6 +15,7 @@ func settingsOf(c *config.Config) planner.Settings {
 	return planner.Settings{
 		Classes: c.ClassTable(), Site: site, Prepare: c.Placement == config.Prepared,
 		BetweenCuts: c.BetweenCuts, Allowances: c.Allowances(), CommitmentKW: c.Commitment.KW, FlexAheadShare: c.FlexAheadShare,
+		LimitKW: *cmp.Or(c.LimitKW, new(0.0)), Feeds: c.FeedTable(),
 	}
 }
 
@@ -35,7 +37,7 @@ func (s *site) reloader() node.Reloader {
 			fixed := c.Membership()
 			fixed.Credentials = c.Credentials
 			fixed.PublicTLS = c.PublicTLS
-			fixed.Meter = c.Meter
+			fixed.Meter, fixed.PowerFeeds = c.Meter, c.FeedMeters()
 			fixed.Grid = c.Grid
 			return fixed
 		},

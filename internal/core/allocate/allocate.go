@@ -17,6 +17,8 @@ type Settings struct {
 	Save bool
 	// ReadyForKW is the firm cut to keep on offer. nil is as much as can be.
 	ReadyForKW *float64
+	// LimitKW is a standing ceiling on the site, or 0 for none.
+	LimitKW float64
 	// NoticeKW is the largest cut that is about to start, from a baseline that has yet to be measured.
 	NoticeKW float64
 	// FlexAheadShare is the largest share of flexible requests that may move outside a command, for the commitment's sake.
@@ -31,6 +33,7 @@ type State struct {
 	// Lanes has one entry a pool.
 	Lanes     []Lanes
 	Readiness Readiness
+	Standing  Standing
 	Steering  Steering
 	Hold      Hold
 }
@@ -51,9 +54,11 @@ type Allocator struct {
 	// options are the deepest cuts that ever more use of the levers allows, and most is the greatest use of each.
 	options []option
 	most    Uses
-	// normal is the allocation with no command, fewest the tightest, and chosen the last plan's.
-	normal, fewest, chosen forecast.Allocation
-	sample                 sample // scratch space
+	// ready is the allocation with no limit at all, and normal that with no command on the site. fewest is the tightest, and chosen the last plan's.
+	ready, normal, fewest, chosen forecast.Allocation
+	// lasting is how many of each pool's instances the feeds will leave uncapped once their present work has ended.
+	lasting []int
+	sample  sample // scratch space
 }
 
 // New returns an allocator for so many pools.
@@ -81,8 +86,9 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	if order != nil && a.f.NowS >= order.EndS && a.Hold.Cutting(order) != nil {
 		a.Readiness.dropNotice()
 	}
-	a.normal = a.ready()
-	choice := Choice{Allocation: a.normal, Uses: a.aheadUses()}
+	a.ready = a.readyAllocation()
+	a.normal = a.keepStanding()
+	choice := Choice{Allocation: a.normal, Uses: a.Standing.Uses}
 	a.followHold(order)
 	switch {
 	case order == nil:

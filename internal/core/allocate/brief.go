@@ -18,7 +18,7 @@ const briefShare = 0.2
 // With the busy instances of the lanes, they never keep more awake than spreading would.
 func (s *sample) chooseBrief(p *forecast.Pool, l *Lanes, busy float64) *plan.Brief {
 	wastes := s.histogram(func(r *priced) (value, weight float64) { return r.WastedAloneS(), r.load.Requests * r.BusyS })
-	most := min(briefShare*(float64(len(p.Instances))-busy), p.Spread().Busy-busy)
+	most := min(briefShare*(float64(p.Uncapped())-busy), p.Spread().Busy-busy)
 	if wastes.Counts[0] >= most {
 		return nil
 	}

@@ -9,7 +9,8 @@
 // # One plan
 //
 //  1. With no limit, each pool draws what plain spreading would, or as little as a commitment allows (readiness.go).
-//  2. Each limit lowers that, so the plan meets them all. Commands give a target for the site (target.go, steer.go).
+//  2. Each limit lowers that, so the plan meets them all. Feeds cap instances (feeds.go), which with the site's
+//     standing limit gives normal operation (standing.go). Commands then give a target for the site (target.go, steer.go).
 //  3. A limit pulls the mildest levers with which the tightest packing would meet it (levers.go), and packing then gives
 //     back what is to spare (pack.go).
 //  4. The busy instances are divided into lanes (shape.go, terms.go, layout.go).

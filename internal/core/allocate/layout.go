@@ -26,16 +26,19 @@ const (
 func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) (result plan.PoolPlan) {
 	l := &a.Lanes[p.ID]
 	busy := min(a.chosen.Busy[p.ID], len(p.Instances))
-	for _, i := range p.Instances {
+	for at, i := range p.Instances {
 		roles[i.Slot] = plan.Closed
+		if at >= max(p.Uncapped(), busy) {
+			roles[i.Slot] = plan.Capped
+		}
 	}
 	if busy == 0 {
 		return result
 	}
 	uncut := 1.0
-	if commanded && busy < a.normal.Busy[p.ID] {
+	if ready := a.ready.Busy[p.ID]; busy < ready {
 		fewest := a.fewest.Busy[p.ID]
-		uncut = numeric.Clamp(numeric.Ratio(float64(busy-fewest), float64(a.normal.Busy[p.ID]-fewest)), 0, 1)
+		uncut = numeric.Clamp(numeric.Ratio(float64(busy-fewest), float64(ready-fewest)), 0, 1)
 	}
 	s := a.shape(p, busy, uncut)
 	saving := uncut < 1 || a.Readiness.Ease > 0
@@ -50,7 +53,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		lay.divide(p.Instances[:s.awake])
 		result.Lanes, result.Brief = &s.terms, s.brief
 	default:
-		open(p.Instances, roles)
+		open(p.Instances[:max(p.Uncapped(), busy)], roles)
 		l.CalmS, l.Fill = 0, 1
 	}
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
@@ -59,7 +62,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]
-		if role != plan.Open && role != plan.Heavy && role != plan.Cohort && i.Load < overflowLoad {
+		if role != plan.Open && role != plan.Heavy && role != plan.Cohort && role != plan.Capped && i.Load < overflowLoad {
 			result.Overflow = append(result.Overflow, i.Slot)
 		}
 		if len(result.Overflow) == overflowWindow {

@@ -59,8 +59,8 @@ func (a *Allocator) allowed() forecast.Allocation {
 	return least
 }
 
-// ready is the allocation when no command is in force.
-func (a *Allocator) ready() forecast.Allocation {
+// readyAllocation is the one for a site with no limit.
+func (a *Allocator) readyAllocation() forecast.Allocation {
 	moves := a.moves(a.aheadUses())
 	ready := forecast.Allocation{Busy: make([]int, len(a.f.Pools)), Moves: moves}
 	for id, p := range a.f.Pools {

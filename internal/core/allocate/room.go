@@ -34,7 +34,7 @@ func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
 			return 0
 		}
 		watts, instances := packedW(p, extra[id])
-		times = min(times, numeric.Ratio(spareInstances(p), instances))
+		times = min(times, numeric.Ratio(max(spareInstances(p)-guestShare*float64(p.Capped), 0), instances))
 		addedKW += a.f.Site.SettledGain * watts / 1000
 	}
 	return min(times, numeric.Ratio(max(a.spareKW(order), 0), addedKW))
@@ -42,10 +42,11 @@ func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
 
 // spareKW is how much more the site may draw when it is packed.
 func (a *Allocator) spareKW(order *plan.Order) float64 {
-	spareKW := math.Inf(1)
+	targetKW := a.StandingKW()
 	if order != nil {
-		spareKW = a.TargetKW(a.f.NowS, order) - a.options[0].worstHeld().Above(forecast.HoldDeviations)
+		targetKW = min(targetKW, a.TargetKW(a.f.NowS, order))
 	}
+	spareKW := targetKW - a.options[0].worstHeld().Above(forecast.HoldDeviations)
 	if a.ReadyForKW != nil && *a.ReadyForKW > 0 && a.Hold.Cutting(order) == nil {
 		// Readiness that is being saved can be bought back, but what a cut must still serve comes off the offer.
 		spareKW = min(spareKW, a.FirmKW(a.f.Site.KW, forecast.DeadlineS)+a.Readiness.SavedKW/a.f.Site.SettledGain-*a.ReadyForKW)

@@ -22,7 +22,7 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 	if leftS > forecast.DeadlineS-settlingS && a.f.NowS < order.EndS && order.RampDownKWPerS == 0 && (leftS > 0 || a.f.UnheardS == 0) {
 		aheadS = numeric.Clamp(leftS+a.f.UnheardS, plan.StaleS, forecast.DeadlineS)
 	}
-	least, targetKW := a.fewest, a.TargetKW(a.f.NowS, order)
+	least, targetKW := a.fewest, min(a.TargetKW(a.f.NowS, order), a.StandingKW())
 	least.Unsteered = true
 	return a.pack(least, a.everything(), forecast.HorizonAt(aheadS), targetKW)
 }
@@ -57,14 +57,15 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 		curveKW = append(curveKW, f.Power(stage, forecast.Settled).Mean)
 		var quiet, back *forecast.Allocation
 		switch {
-		case aim.CommandID == "":
+		case aim.CommandID == "" && a.LimitKW == 0:
 			stage = all
-		case aim.CommandID == a.Steering.CommandID && aim.KW == aims[0].KW && aheadS <= settlingS:
+		case aim.CommandID != "" && aim.CommandID == a.Steering.CommandID && aim.KW == aims[0].KW && aheadS <= settlingS:
 			stage = lastOpen
 		default:
 			cooledKW := slices.Clone(curveKW)
 			f.Site.AddCooling(horizonsS, cooledKW)
 			coolingKW := cooledKW[at+1] - curveKW[at+1]
+			aim = a.underLimit(aim)
 			stage = a.stageFor(aim, before, coolingKW)
 			if aim.BaselineAtS != 0 {
 				lower := a.quietAim(aim, all)
@@ -76,6 +77,14 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 		stages = append(stages, Stage{stage, quiet, back})
 	}
 	return lastOpen, stages
+}
+
+// underLimit lowers an aim to the site's standing limit.
+func (a *Allocator) underLimit(aim plan.Aim) plan.Aim {
+	if a.LimitKW > 0 && (aim.CommandID == "" || aim.KW > a.LimitKW) {
+		return plan.Aim{AtS: aim.AtS, CommandID: aim.CommandID, KW: a.LimitKW, MarginKW: a.Standing.NoiseKW}
+	}
+	return aim
 }
 
 // quietAim lowers an aim by what the uncut site would draw less, were traffic to fall by plan.QuietFall.

@@ -64,7 +64,7 @@ func (a *Allocator) shape(p *forecast.Pool, busy int, uncut float64) *shape {
 	vacant := numeric.Clamp(alonePerS*vacancyS, 0, s.busy)
 	numeric.Approach(&l.Vacant, vacant, a.f.ElapsedS, loadsS)
 	l.Vacant = min(l.Vacant, mostVacant*vacant)
-	s.awake = min(busy+int(math.Ceil(l.Vacant)), len(p.Instances))
+	s.awake = min(busy+int(math.Ceil(l.Vacant)), max(p.Uncapped(), busy))
 	return s
 }
 

@@ -34,7 +34,7 @@ func (s *Steering) Hurried(order *plan.Order) bool {
 func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	f, s := a.f, &a.Steering
 	if order.CommandID != s.CommandID {
-		*s = Steering{CommandID: order.CommandID, Uses: s.Uses.atLeast(a.aheadUses())}
+		*s = Steering{CommandID: order.CommandID, Uses: s.Uses.atLeast(a.Standing.Uses)}
 	}
 	if f.NowS >= order.EndS && s.ReleaseFromKW == 0 {
 		s.ReleaseFromKW, s.ReleasedShare = f.Site.NowKW, (f.NowS-order.EndS)/order.ReleaseS
@@ -46,7 +46,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 		a.fewest.Unsteered = true
 		return a.fewest
 	}
-	s.Uses = a.follow(s.Uses, a.neededFor(order, targetKW).atLeast(a.aheadUses()))
+	s.Uses = a.follow(s.Uses, a.neededFor(order, targetKW).atLeast(a.Standing.Uses))
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 	if f.UnheardS > 0 {
 		return a.fallback(order)

@@ -22,7 +22,9 @@ func (a *Allocator) heldKW(atS float64, order *plan.Order) float64 {
 }
 
 // UncutKW is the facility power that the present traffic would settle at with no command.
-func (a *Allocator) UncutKW() float64 { return a.f.Power(a.normal, forecast.Settled).Mean }
+func (a *Allocator) UncutKW() float64 {
+	return min(a.f.Power(a.normal, forecast.Settled).Mean, a.StandingKW())
+}
 
 // TargetKW is the facility power to aim for at a moment: the least that any command allows.
 // A release climbs in a straight line to normal operation.

@@ -7,7 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// Estimate is what the leader knows of the site at one moment. Those who are given it only read it.
+// Estimate is what the leader knows of the site at one moment. Those who are given it only read it, but for Pool.CapLast.
 type Estimate struct {
 	// ElapsedS is the time since the last estimate, or 0 if no node has been heard in it.
 	NowS, ElapsedS float64
@@ -29,6 +29,15 @@ type Estimate struct {
 	Classes [][]int
 	// Flows has an entry for each report.Flow, which is nil if it has never been seen.
 	Flows []*Flow
+	// FeedsOf has, for each slot, the places in Feeds of those that it is on. It is nil if the site has none.
+	Feeds   []Feed
+	FeedsOf [][]int
+}
+
+// Feed is the power of one.
+type Feed struct {
+	// UnsteeredKW is what it draws besides the accelerators of the instances that are ranked, and MarginKW how much too low that may be.
+	UnsteeredKW, MarginKW float64
 }
 
 // Site is the facility's power, and how it follows the accelerators'.
@@ -53,6 +62,11 @@ type Pool struct {
 	Instances []*Instance
 	// Pinned counts those at the front that would be busy even if they were closed, and Busy all that have work.
 	Pinned, Busy int
+	// Capped counts those at the end that a feed has no power for.
+	Capped int
+	// PackedDraw and LightDraw are the mean power of those in a packed lane and in a light one, over their power with one request.
+	// They are known only at a site with feeds.
+	PackedDraw, LightDraw float64
 	// Vacant is how many instances are open and wait for a request, on average lately.
 	Vacant float64
 	// NowW is what Instances draw, RecentW their mean between their last two reports, and MeanW what one draws.

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 const (
@@ -58,6 +59,31 @@ func (p *Pool) WakeW() float64 {
 		return 0
 	}
 	return p.BusyGain*p.Profile.DecodeW(1) - p.IdleGain*p.Profile.IdleW
+}
+
+// OpenW is what an instance would draw on average, if it took work in its present lane or, having none, in a light one.
+func (p *Pool) OpenW(i *Instance) float64 {
+	if i.Role == plan.Open || i.Role == plan.Heavy || i.Role == plan.Cohort {
+		return p.PackedDraw * i.Hardware.AloneW
+	}
+	return p.LightDraw * i.Hardware.AloneW
+}
+
+// Uncapped counts the instances that every feed has power for.
+func (p *Pool) Uncapped() int { return len(p.Instances) - p.Capped }
+
+// CapLast moves the capped instances to the end, in the same order.
+func (p *Pool) CapLast(capped func(*Instance) bool) {
+	var last []*Instance
+	first := p.Instances[:0]
+	for _, i := range p.Instances {
+		if capped(i) {
+			last = append(last, i)
+		} else {
+			first = append(first, i)
+		}
+	}
+	p.Capped = copy(p.Instances[len(first):], last)
 }
 
 // WorkW is what a load draws on so many busy instances, beyond what each would with one request.

@@ -26,3 +26,10 @@ func (a Account) CheckFeed(name string, limitKW float64) (warning string, err er
 	}
 	return "", fmt.Errorf("%w: feed is %q, but the site's feeds are %.500s", command.ErrInvalid, name, strings.Join(names, ", "))
 }
+
+// FeedMeter takes a reading of a feed's meter.
+func (l *Loop) FeedMeter(nowS float64, feed string, kw float64) {
+	if l.spell != nil {
+		l.spell.planner.FeedMeter(nowS, feed, kw)
+	}
+}

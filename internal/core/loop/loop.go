@@ -48,6 +48,8 @@ type Planner interface {
 	SetCordoned(names []string)
 	SetCommitment(kw float64)
 	SetNotice(cutKW float64)
+	SetFeedOrders([]plan.FeedOrder)
+	FeedMeter(nowS float64, feed string, kw float64)
 	Gate(nowS float64, gate report.Gate)
 	Router(nowS float64, router report.Router)
 	Meter(nowS, kw float64)

@@ -169,6 +169,7 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 	s.planner.SetCordoned(command.Selected(s.roster.Members, agenda.Cordons...))
 	s.advance(nowS, now, &agenda)
 	order := agenda.OrderAt(now, nowS, s.baseline(nowS, plan.DefaultBaselineS))
+	s.planner.SetFeedOrders(agenda.FeedOrders(now, nowS))
 	s.planner.SetNotice(noticeKW(now, &agenda))
 	made := s.step(nowS, now, order, l.week)
 	s.noteHeldBack(nowS, made.Status.HeldBackS)
@@ -260,7 +261,7 @@ func (s *spell) refreshSchedule(nowS float64, now time.Time, agenda *command.Age
 	aims, starts := agenda.Foresee(now, nowS, present, normalKW)
 	starts = s.withUnrecorded(starts, agenda)
 	s.schedule = nil
-	if starts == nil {
+	if starts == nil && s.status.LimitKW == 0 { // nodes must keep a standing limit without plans too
 		return
 	}
 	if aims == nil {

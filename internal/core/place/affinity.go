@@ -118,7 +118,7 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 	p, home := s.placer, s.context.home
 	role, load := p.role(nowS, home), p.load(nowS, home)
 	switch {
-	case role == plan.Out || role == plan.Barred:
+	case role == plan.Out || role == plan.Barred || role == plan.Capped:
 		return math.Inf(1)
 	case role == plan.Keeper:
 		return 0

@@ -17,10 +17,11 @@ type lanes struct {
 	// terms is nil where the pool spreads over its Open instances.
 	terms *plan.Lanes
 	// brief is nil unless some requests run alone on the instances that are Closed.
-	brief    *plan.Brief
-	overflow [][]*instance // built at first use, as is emptiest
-	emptiest []*instance
-	crowded  float64
+	brief     *plan.Brief
+	overflow  [][]*instance // built at first use, as is emptiest
+	emptiest  []*instance
+	crowded   float64
+	anyCapped bool
 }
 
 func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
@@ -55,19 +56,25 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 		if role == plan.Out || role == plan.Barred {
 			absent = append(absent, int32(at))
 		}
-		if role == plan.Solo {
-			l.byRole[plan.Quick] = append(l.byRole[plan.Quick], int32(at))
-		}
-		if role == plan.Spare {
-			l.byRole[plan.Solo] = append(l.byRole[plan.Solo], int32(at))
-			role = plan.Keeper
-		}
-		if role >= plan.Open && role <= plan.Keeper || role == plan.Closed && l.brief != nil {
-			l.byRole[role] = append(l.byRole[role], int32(at))
-		}
+		l.add(int32(at), role)
 	}
 	pool.heirs.setAbsent(absent)
 	return l
+}
+
+// add lists the instance at a position in the pool under each lane that its role serves.
+func (l *lanes) add(at int32, role plan.Role) {
+	l.anyCapped = l.anyCapped || role == plan.Capped
+	if role == plan.Solo {
+		l.byRole[plan.Quick] = append(l.byRole[plan.Quick], at)
+	}
+	if role == plan.Spare {
+		l.byRole[plan.Solo] = append(l.byRole[plan.Solo], at)
+		role = plan.Keeper
+	}
+	if role >= plan.Open && role <= plan.Keeper || role == plan.Closed && l.brief != nil {
+		l.byRole[role] = append(l.byRole[role], at)
+	}
 }
 
 // unplannedRole is an instance's role when no fresh plan gives it one.

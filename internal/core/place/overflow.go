@@ -40,6 +40,8 @@ const (
 	staysOpen
 	busy
 	empty
+	// capped is for those on a feed that is at its ceiling.
+	capped
 )
 
 // position is how far down the order a search has got.
@@ -66,7 +68,7 @@ func (p *Placer) overflowOf(nowS float64, pool *pool) [][]*instance {
 		}
 	}
 	l.overflow = [][]*instance{listed}
-	if p.Packs(nowS, pool.name) {
+	if p.Packs(nowS, pool.name) || l.anyCapped {
 		l.overflow = p.byCost(nowS, pool, listed)
 	}
 	return l.overflow
@@ -94,6 +96,8 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 		role := p.role(nowS, i)
 		switch {
 		case role == plan.Out || role == plan.Barred:
+		case role == plan.Capped:
+			all = append(all, priced{i, capped, i.rank - float32(load)})
 		case role == plan.Open || role == plan.Heavy || role == plan.Keeper:
 			all = append(all, priced{i, staysOpen, i.rank})
 		case load > 0 && isListed:
@@ -105,7 +109,7 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 		}
 	}
 	slices.SortFunc(all, func(a, b priced) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.within, b.within)) })
-	order := make([][]*instance, empty+1)
+	order := make([][]*instance, capped+1)
 	for _, i := range all {
 		order[i.cost] = append(order[i.cost], i.instance)
 	}

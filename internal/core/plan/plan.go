@@ -54,6 +54,7 @@ const (
 	Heavy              // takes the few requests that are most work
 	Keeper             // takes long contexts that are likely to return, and stays open in a cut
 	Spare              // a keeper that also takes a request that is to run alone, if it is empty
+	Capped             // Closed, on a feed that has no power for it: takes overflow only when no other instance can
 )
 
 // Plan is the leader's decision for the next PeriodS. A published plan is never modified.

@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -98,13 +99,24 @@ func (e *estimator) sharedKW() (kw float64) {
 
 // followMachines tells metering of a new roster, before the estimator takes it.
 func (e *estimator) followMachines(next *plan.Roster) {
-	present, stays := make([]metering.Machine, len(next.Members)), make(map[string]bool, len(next.Members))
-	for at := range next.Members {
-		present[at].Identity, stays[next.Members[at].Name] = identityOf(&next.Members[at].Gate), true
+	for _, f := range e.feeds {
+		f.power.FollowRoster(e.changeOf(next, &f.Feed))
 	}
-	var left []metering.Machine
+	e.power.FollowRoster(e.changeOf(next, &fleet.Feed{}))
+}
+
+// changeOf lists the machines that a new roster takes from a feed, and those that it has there. A feed with no labels is the whole site.
+func (e *estimator) changeOf(next *plan.Roster, feed *fleet.Feed) (left, present []metering.Machine) {
+	stays := make(map[string]bool, len(next.Members))
+	for at := range next.Members {
+		member := &next.Members[at]
+		stays[member.Name] = true // one whose labels have changed was never on the feed, and leaves nothing behind
+		if feed.Has(member.Labels) {
+			present = append(present, metering.Machine{Identity: identityOf(&member.Gate)})
+		}
+	}
 	for at, m := range e.machines {
-		if stays[m.name] {
+		if stays[m.name] || !feed.Has(e.roster.Members[at].Labels) {
 			continue
 		}
 		gone := metering.Machine{Identity: identityOf(&e.roster.Members[at].Gate)}
@@ -113,11 +125,13 @@ func (e *estimator) followMachines(next *plan.Roster) {
 			gone.Size.Accelerators += max(profile.Accelerators-int(i.uncounted), 0)
 			gone.Size.IdleW += share * profile.IdleW
 			gone.WorkW += share * max(i.pool.lastW(e.latest.NowS, i)-i.pool.IdleGain*profile.IdleW, 0)
-			delete(i.pool.guesses, i.Slot) // another gate may get the slot
+			if feed.Labels == nil { // the site comes last, and another gate may then get the slot
+				delete(i.pool.guesses, i.Slot)
+			}
 		}
 		left = append(left, gone)
 	}
-	e.power.FollowRoster(left, present)
+	return left, present
 }
 
 // identityOf is metering.Machine's Identity.

@@ -148,8 +148,9 @@ func fastest(usable []*instance, count int) []*instance {
 }
 
 // keeperPace is an instance's slowdown. A packed one counts as slower than any other, since its answers would stay for minutes.
+// So does one whose feed has no power for it.
 func (i *instance) keeperPace() float64 {
-	return i.pool.usualSlowdown(&i.Instance) + boolShare(i.Role == plan.Open || i.Role == plan.Heavy)
+	return i.pool.usualSlowdown(&i.Instance) + boolShare(i.Role == plan.Open || i.Role == plan.Heavy || i.Role == plan.Capped)
 }
 
 func (i *instance) hotShare() float64 {

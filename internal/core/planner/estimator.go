@@ -20,6 +20,7 @@ type estimator struct {
 	cordoned []string
 	routers  map[string]*routerState
 	pools    []*pool
+	feeds    []*feed
 	// shared has, for each accelerator that several instances have, those instances.
 	shared [][]*instance
 
@@ -95,6 +96,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 		}
 	}
 	l.Site = e.site()
+	e.observeFeeds(nowS, elapsedS)
 	return l
 }
 

@@ -30,6 +30,7 @@ type Memory struct {
 	Kinds     []estimate.Kind
 	Pools     []poolMemory
 	Power     metering.Memory
+	FeedPower map[string]metering.Memory
 	Errors    forecast.PastErrors
 	Allocator allocate.State
 	Numbering uint64
@@ -50,6 +51,10 @@ func (p *Planner) Memory() Memory {
 		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Clone(),
 		LeaderlessS: p.contact.unsettledS(p.latest.NowS), Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
 	}
+	memory.FeedPower = make(map[string]metering.Memory, len(p.feeds))
+	for _, f := range p.feeds {
+		memory.FeedPower[f.identity()] = f.memory()
+	}
 	for _, pool := range p.pools {
 		memory.Pools = append(memory.Pools, poolMemory{pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread})
 		for _, i := range pool.all {
@@ -67,6 +72,9 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	}
 	p.restoredAtS, p.contact.leaderlessS = &receivedS, memory.LeaderlessS
 	p.power.Restore(receivedS-memory.AtS, memory.Power)
+	for _, f := range p.feeds {
+		f.power.Restore(receivedS-memory.AtS, memory.FeedPower[f.identity()])
+	}
 	wasPools := append(memory.Classes.Pools(), unlisted)
 	if len(memory.Pools) != len(wasPools) || len(memory.Allocator.Lanes) != len(wasPools) || len(memory.Traffic.Bursts) != len(memory.Classes) {
 		return

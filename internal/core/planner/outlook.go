@@ -17,8 +17,6 @@ type Outlook struct {
 	SavedKW     float64           `json:"saved_kw"`
 	// Paces has an entry for each pool whose answers have been timed.
 	Paces []Pace `json:"paces"`
-	// Feeds has an entry for each of the site's.
-	Feeds []FeedStatus `json:"feeds"`
 	// GettingReady is set while power or the baseline is still rising for a scheduled cut.
 	GettingReady bool `json:"-"`
 }
@@ -56,13 +54,4 @@ func (p *Planner) renewOutlook() {
 		}
 	}
 	p.outlook.RoomShare = a.Room(present, p.order)
-}
-
-// FeedStatus is what a feed draws.
-type FeedStatus struct {
-	Name     string  `json:"name"`
-	Machines int     `json:"machines"`
-	PowerKW  float64 `json:"power_kw"`
-	// IdleKW is what it would draw with no work at all.
-	IdleKW float64 `json:"idle_kw"`
 }

@@ -32,6 +32,9 @@ type Settings struct {
 	CommitmentKW *float64
 	// FlexAheadShare is the largest share of flexible requests that may move outside a command, for the commitment's sake.
 	FlexAheadShare float64
+	// LimitKW is a standing ceiling on the site, or 0 for none.
+	LimitKW float64
+	Feeds   []fleet.Feed
 	// OneRanking is allocate.Settings'.
 	OneRanking bool
 }
@@ -41,6 +44,7 @@ type Planner struct {
 	estimator
 	forecaster forecast.Forecaster
 	allocator  *allocate.Allocator
+	feedOrders []plan.FeedOrder
 	// order is the last Step's.
 	order   *plan.Order
 	offer   offer
@@ -55,6 +59,7 @@ type Planner struct {
 func New(settings Settings) *Planner {
 	p := &Planner{}
 	p.init(settings.Classes, settings.Site)
+	p.initFeeds(settings.Feeds, settings.Site)
 	for _, pool := range p.pools {
 		if settings.Prepare {
 			pool.keepers = &keepers{}
@@ -63,7 +68,7 @@ func New(settings Settings) *Planner {
 	p.allocator = allocate.New(allocate.Settings{
 		Prepare: settings.Prepare, Allowances: cmp.Or(settings.Allowances, settings.BetweenCuts.Allowances()),
 		Save: settings.BetweenCuts == fleet.Save, ReadyForKW: settings.BetweenCuts.ReadyForKW(settings.CommitmentKW),
-		FlexAheadShare: settings.FlexAheadShare, OneRanking: settings.OneRanking,
+		LimitKW: settings.LimitKW, FlexAheadShare: settings.FlexAheadShare, OneRanking: settings.OneRanking,
 	}, &p.forecaster, len(p.pools))
 	return p
 }
@@ -97,6 +102,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		uncountedKW = p.power.UncountedKW(order.NextBaselineKW)
 	}
 	order = p.withEarlierFalls(order)
+	aimsKW := p.allocator.Cap(e, p.ceilings(nowS))
 	p.forecaster.Update(e, e.Renewed || commandID(order) != commandID(p.order), p.allocator.Steering.Hurried(cutting))
 	p.order = order
 
@@ -120,6 +126,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	}
 	status := p.status(nowS, &choice)
 	status.UncountedKW = uncountedKW
+	status.Limits = p.limits(nowS, &status, aimsKW)
 	return Decision{Plan: next, Loads: loads, Status: status, Kinds: p.traffic.kinds}
 }
 

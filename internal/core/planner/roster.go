@@ -48,6 +48,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 		pool.adoptInstances()
 	}
 	e.findShared()
+	e.findFeeds()
 	e.markCordons()
 }
 

@@ -58,7 +58,9 @@ func (p *Planner) wakeOrder(kept forecast.Allocation, groups []uint8) [][]float6
 			groups[i.Slot]--
 		}
 		for _, i := range pool.usable { // these are in scattered order already
-			places[groups[i.Slot]] = append(places[groups[i.Slot]], i.Slot.Scattered())
+			if i.Role != plan.Capped {
+				places[groups[i.Slot]] = append(places[groups[i.Slot]], i.Slot.Scattered())
+			}
 		}
 	}
 	return places

@@ -29,6 +29,7 @@ const (
 type Status struct {
 	metering.Status
 	Outlook
+	Limits
 	Figures
 	State      State   `json:"state"`
 	CommandID  string  `json:"command_id"`
@@ -182,7 +183,7 @@ func (i *instance) activity() Activity {
 		return Silent
 	case i.Role == plan.Out:
 		return Down
-	case i.Role != plan.Closed && i.Role != plan.Barred:
+	case i.Role != plan.Closed && i.Role != plan.Capped && i.Role != plan.Barred:
 		return Open
 	case i.Running() > 0:
 		return Draining

@@ -131,6 +131,9 @@ func clusterFor(options Options) local.Options {
 		Edit: func(site *config.Config) {
 			site.Placement, site.Commitment.KW = options.Placement, options.Scenario.CommitmentKW
 			site.BetweenCuts, site.FlexAheadShare = fleet.BetweenCuts(s.BetweenCuts), s.FlexAheadShare
+			if s.LimitKW > 0 {
+				site.LimitKW = &s.LimitKW
+			}
 			if allowed := options.Scenario.LatencyAllowance; allowed != nil {
 				site.LatencyAllowance = config.Stating(fleet.Allowances(*allowed))
 			}

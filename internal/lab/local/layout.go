@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/fitted"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/machine"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/meter"
 	"github.com/ebbgate/ebbgate/profiles"
@@ -153,8 +154,22 @@ func (l *layout) addMeter() {
 			feed.Machines = append(feed.Machines, SimName(index))
 		}
 		l.Meter.flag("feed", feed)
+		l.site.PowerFeeds = append(l.site.PowerFeeds, l.configured(declared))
 	}
 	l.site.Meter.URL = l.Meter.URL + "/power"
+}
+
+// configured is a feed as the site's config gives it.
+func (l *layout) configured(declared scenario.Feed) config.Feed {
+	key, value := declared.Label()
+	feed := config.Feed{Name: declared.Name, Labels: map[string]config.LabelValues{key: {value}}}
+	if declared.LimitKW > 0 {
+		feed.LimitKW = &declared.LimitKW
+	}
+	if declared.Meter {
+		feed.Meter.URL = meter.FeedURL(l.Meter.URL, declared.Name)
+	}
+	return feed
 }
 
 func (l *layout) addController(index int) {

@@ -81,6 +81,7 @@ func (w *world) newLoop() *loop.Loop {
 			Classes: fleet.DefaultClasses(), Site: model.DefaultSite(), Prepare: true, BetweenCuts: fleet.BetweenCuts(w.scenario.BetweenCuts),
 		}
 		settings.CommitmentKW, settings.FlexAheadShare = w.scenario.CommitmentKW, w.scenario.FlexAheadShare
+		settings.LimitKW, settings.Feeds = w.scenario.LimitKW, w.feedSettings()
 		if allowed := w.scenario.LatencyAllowance; allowed != nil {
 			settings.Allowances = fleet.Allowances(*allowed)
 		}
@@ -182,6 +183,7 @@ func (w *world) elect(winner *controller) {
 }
 
 func (w *world) pollMeter() {
+	w.pollFeedMeters()
 	kw, ok := w.meter.Read()
 	for _, member := range w.control.members {
 		if ok && member.running() {

@@ -1,6 +1,9 @@
 package virtual
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 )
@@ -39,4 +42,34 @@ func (w *world) sampleFeeds() (feedKW []float64) {
 		feedKW = append(feedKW, kw)
 	}
 	return feedKW
+}
+
+// feedSettings are the feeds as the site's config would give them.
+func (w *world) feedSettings() (feeds []fleet.Feed) {
+	for _, feed := range w.scenario.Feeds {
+		key, value := feed.Label()
+		feeds = append(feeds, fleet.Feed{Name: feed.Name, Labels: map[string][]string{key: {value}}, LimitKW: feed.LimitKW, Metered: feed.Meter})
+	}
+	return feeds
+}
+
+func (w *world) pollFeedMeters() {
+	for _, feed := range w.feeds {
+		if feed.meter == nil {
+			continue
+		}
+		kw, ok := feed.meter.Read()
+		for _, member := range w.control.members {
+			if ok && member.running() {
+				member.loop.FeedMeter(w.nowS, feed.Name, kw)
+			}
+		}
+	}
+}
+
+func recordedLimits(limits []planner.Limit) (recorded []record.Limit) {
+	for _, limit := range limits {
+		recorded = append(recorded, record.Limit{Feed: limit.Feed, LimitKW: limit.LimitKW, PowerKW: limit.PowerKW, ShortfallKW: limit.ShortfallKW})
+	}
+	return recorded
 }

@@ -146,7 +146,7 @@ func (w *world) call() {
 }
 
 func requestOf(call record.Call) *command.Request {
-	request := &command.Request{ID: call.CommandID, Replaces: call.Replaces, ForS: call.ForS, CutKW: &call.CutKW}
+	request := &command.Request{ID: call.CommandID, Feed: call.Feed, Replaces: call.Replaces, ForS: call.ForS, CutKW: &call.CutKW}
 	if call.LimitKW > 0 {
 		request.CutKW, request.LimitKW = nil, &call.LimitKW
 	}
@@ -199,7 +199,7 @@ func (w *world) readStatus() {
 		AtS: w.nowS, Leader: leader, State: string(s.State), CommandID: s.CommandID, Reason: s.Reason,
 		PowerKW: s.PowerKW, BaselineKW: s.BaselineKW, TargetKW: s.TargetKW, DeliveredKW: s.DeliveredKW,
 		DeliverableKW: s.DeliverableKW, ShortfallKW: s.ShortfallKW, AvailableKW: s.AvailableKW,
-		CommitmentKW: s.CommitmentKW, ReadinessKW: s.ReadinessKW,
+		CommitmentKW: s.CommitmentKW, ReadinessKW: s.ReadinessKW, Limits: recordedLimits(s.InForce),
 		Meter: string(s.Meter), UncertaintyKW: s.UncertaintyKW, Warnings: s.PowerWarnings,
 	})
 }

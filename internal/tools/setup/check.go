@@ -26,6 +26,7 @@ func Check(out io.Writer, path string) error {
 	fmt.Fprintf(out, "config: %d controllers, %d machine types, %d listed gates, placement %s\n",
 		len(site.Controllers), len(site.MachineTypes), len(site.Gates), site.Placement)
 	checkCommitment(out, site)
+	checkFeeds(out, site)
 	identities, certificatesErr := checkCertificates(out, site)
 	gateEnrols, routerEnrols := isBeside(path, gateJoinFile), isBeside(path, routerJoinFile)
 	uncertified := len(identities) == 0 && errors.Is(certificatesErr, fs.ErrNotExist) && (gateEnrols || routerEnrols)

@@ -1,0 +1,51 @@
+package allocate
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+)
+
+// Standing follows the limits that are no command on the whole site: its LimitKW, and the feeds' ceilings.
+// What they leave is normal operation, so a cut's baseline is measured under them, and its release climbs only as far as they allow.
+type Standing struct {
+	// Uses is how far the levers are pulled, for those limits or ahead of a cut.
+	Uses Uses
+	// NoiseKW is the standard deviation of power at LimitKW, and Binds is set while that limit holds the site back.
+	NoiseKW float64
+	Binds   bool
+}
+
+// StandingKW is the facility power to aim for under LimitKW. It is infinite if the site has none.
+func (a *Allocator) StandingKW() float64 {
+	if a.LimitKW == 0 {
+		return math.Inf(1)
+	}
+	return a.LimitKW - a.f.Site.UnconfirmedKW - forecast.MomentDeviations*a.Standing.NoiseKW
+}
+
+// keepStanding lowers the ready allocation as far as those limits need.
+func (a *Allocator) keepStanding() forecast.Allocation {
+	f, s := a.f, &a.Standing
+	if a.LimitKW == 0 && !slices.ContainsFunc(f.Pools, func(p *forecast.Pool) bool { return p.Capped > 0 }) {
+		*s = Standing{Uses: a.aheadUses()}
+		return a.ready
+	}
+	targetKW, leavesRoom := a.StandingKW(), a.leavesRoom()
+	needed := a.mildest(func(o option) bool { return o.holds(targetKW) && leavesRoom(o) })
+	s.Uses = a.follow(s.Uses, needed).atLeast(a.aheadUses())
+	a.fewest = f.Fewest(a.moves(s.Uses), 0)
+
+	most := a.each(func(p *forecast.Pool) int { return min(a.ready.Busy[p.ID], p.Uncapped()) })
+	most.Moves = a.ready.Moves
+	if s.Uses != a.aheadUses() || !slices.Equal(most.Busy, a.ready.Busy) {
+		most = between(a.fewest, most, 1)
+	}
+	s.Binds = f.Power(most, forecast.Soon).Mean > targetKW
+	if s.Binds {
+		most = a.pack(a.fewest, most, forecast.Soon, targetKW)
+	}
+	s.NoiseKW = f.NoiseKW(most)
+	return most
+}

@@ -1,0 +1,167 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// feedLeadS is how long before its start a scheduled ceiling is steered to, so that it is in place by then.
+	feedLeadS = forecast.HeldFromS
+	// A feed that has capped instances is taken to be held back from nearShare of its aim. Under that, it has capped only idle ones.
+	nearShare = 0.96
+)
+
+// Limits is the part of Status that says which limits are in force, and how each stands.
+type Limits struct {
+	// LimitKW is the site's standing limit, or 0.
+	LimitKW float64 `json:"limit_kw"`
+	// InForce lists the site's limits and then the feeds'.
+	InForce []Limit `json:"limits"`
+	// Binding names the limit that lacks most or, if none is short, the first that holds anything back.
+	Binding string       `json:"binding_limit"`
+	Feeds   []FeedStatus `json:"feeds"`
+	// LimitWarnings join the site's other warnings.
+	LimitWarnings []string `json:"-"`
+}
+
+// Limit is a set of machines, and the most that they may draw.
+type Limit struct {
+	Name string `json:"name"`
+	// Feed is empty for the whole site, and CommandID for a standing limit.
+	Feed      string  `json:"feed,omitempty"`
+	CommandID string  `json:"command_id,omitempty"`
+	LimitKW   float64 `json:"limit_kw"`
+	PowerKW   float64 `json:"power_kw"`
+	// Binds is set while it is what holds those machines back.
+	Binds bool `json:"binds"`
+	// ShortfallKW is how far they are over it, once it is due.
+	ShortfallKW float64 `json:"shortfall_kw"`
+	Reason      string  `json:"reason,omitempty"`
+}
+
+// SetFeedOrders gives the commands on feeds, for the next Step.
+func (p *Planner) SetFeedOrders(orders []plan.FeedOrder) { p.feedOrders = orders }
+
+// ceilings lists the feeds' limits that are steered to now.
+func (p *Planner) ceilings(nowS float64) (ceilings []allocate.Ceiling) {
+	for id, f := range p.feeds {
+		if f.LimitKW > 0 {
+			ceilings = append(ceilings, allocate.Ceiling{Feed: id, KW: f.LimitKW})
+		}
+	}
+	for _, order := range p.feedOrders {
+		id := p.feedID(order.Feed)
+		if id < 0 || nowS < order.StartS-feedLeadS || nowS >= order.EndS+order.ReleaseS {
+			continue
+		}
+		ceiling := allocate.Ceiling{Feed: id, KW: order.LimitKW}
+		if nowS > order.EndS {
+			ceiling.LiftedShare = (nowS - order.EndS) / order.ReleaseS
+		}
+		ceilings = append(ceilings, ceiling)
+	}
+	return ceilings
+}
+
+// limits follows the rest of a status. aimsKW is from allocate.Allocator.Cap.
+func (p *Planner) limits(nowS float64, status *Status, aimsKW []float64) Limits {
+	all := Limits{LimitKW: p.allocator.LimitKW, InForce: p.siteLimits(nowS, status), Feeds: []FeedStatus{}}
+	for id, f := range p.feeds {
+		feed := f.status()
+		all.Feeds = append(all.Feeds, feed)
+		all.InForce = append(all.InForce, p.feedLimits(nowS, f, feed, feed.PowerKW > nearShare*aimsKW[id])...)
+		if feed.Machines == 0 {
+			all.LimitWarnings = append(all.LimitWarnings, fmt.Sprintf("no machine has the labels of the feed %s, so nothing is kept within its limits", f.Name))
+			continue
+		}
+		for _, warning := range f.power.Status().PowerWarnings {
+			all.LimitWarnings = append(all.LimitWarnings, fmt.Sprintf("on the feed %s, %s", f.Name, warning))
+		}
+	}
+	for _, order := range p.feedOrders {
+		if p.feedID(order.Feed) < 0 && nowS < order.EndS {
+			all.LimitWarnings = append(all.LimitWarnings, fmt.Sprintf("the command %s is not kept: the config has no feed %s", order.CommandID, order.Feed))
+		}
+	}
+	var binding Limit
+	for _, limit := range all.InForce {
+		if limit.ShortfallKW > binding.ShortfallKW || limit.Binds && binding.Name == "" {
+			binding = limit
+		}
+		if limit.ShortfallKW > 0 && (limit.Feed != "" || limit.CommandID == "") { // State tells of the site's commands
+			all.LimitWarnings = append(all.LimitWarnings,
+				fmt.Sprintf("%s of %.1f kW is passed by %.1f kW: %s", limit.Name, limit.LimitKW, limit.ShortfallKW, limit.Reason))
+		}
+	}
+	all.Binding = binding.Name
+	return all
+}
+
+func (p *Planner) siteLimits(nowS float64, status *Status) []Limit {
+	a, limits := p.allocator, []Limit{}
+	commanded := p.order != nil && !a.Hold.Free && a.TargetKW(nowS, p.order) <= a.StandingKW()
+	for _, order := range p.order.All() {
+		if nowS >= order.EndS {
+			continue
+		}
+		limit := Limit{
+			Name: "the command " + order.CommandID, CommandID: order.CommandID, PowerKW: status.PowerKW,
+			LimitKW: order.BaselineKW - order.EarlierFallKW - order.CutKW, Binds: commanded && order == p.binding(nowS),
+		}
+		if order.CommandID == status.CommandID {
+			limit.ShortfallKW, limit.Reason = status.ShortfallKW, status.Reason
+		} else if at := slices.IndexFunc(status.OthersShort, func(s Shortfall) bool { return s.CommandID == order.CommandID }); at >= 0 {
+			limit.ShortfallKW, limit.Reason = status.OthersShort[at].KW, status.OthersShort[at].Reason
+		}
+		limits = append(limits, limit)
+	}
+	if a.LimitKW == 0 {
+		return limits
+	}
+	limit := Limit{Name: "the site's limit_kw", LimitKW: a.LimitKW, PowerKW: status.PowerKW, Binds: a.Standing.Binds && !commanded}
+	if limit.ShortfallKW = max(limit.PowerKW-limit.LimitKW, 0); limit.ShortfallKW > 0 {
+		limit.Reason = whyOver(a.Deepest().At(forecast.HeldForS).Mean > limit.LimitKW) + outOfHand(status.Pools)
+	}
+	return append(limits, limit)
+}
+
+// feedLimits lists those in force on a feed. If the feed is held back, the lowest binds.
+func (p *Planner) feedLimits(nowS float64, f *feed, feed FeedStatus, heldBack bool) (limits []Limit) {
+	add := func(limit Limit, due bool) {
+		limit.Feed, limit.PowerKW = f.Name, feed.PowerKW
+		if due && limit.PowerKW > limit.LimitKW {
+			limit.ShortfallKW, limit.Reason = limit.PowerKW-limit.LimitKW, whyOver(p.allocator.Crowded())
+			if feed.IdleKW > limit.LimitKW {
+				limit.Reason = fmt.Sprintf("the feed draws %.1f kW with no work at all", feed.IdleKW)
+			}
+		}
+		limits = append(limits, limit)
+	}
+	if f.LimitKW > 0 {
+		add(Limit{Name: fmt.Sprintf("the feed %s's limit_kw", f.Name), LimitKW: f.LimitKW}, true)
+	}
+	for _, order := range p.feedOrders {
+		if order.Feed == f.Name && order.StartS <= nowS && nowS < order.EndS {
+			name := fmt.Sprintf("the command %s on the feed %s", order.CommandID, f.Name)
+			add(Limit{Name: name, CommandID: order.CommandID, LimitKW: order.LimitKW}, nowS >= order.StartS+lastWordS)
+		}
+	}
+	slices.SortStableFunc(limits, func(a, b Limit) int { return cmp.Compare(a.LimitKW, b.LimitKW) })
+	if len(limits) > 0 {
+		limits[0].Binds = heldBack
+	}
+	return limits
+}
+
+func whyOver(lasting bool) string {
+	if lasting {
+		return "the traffic needs more power than the limits leave, with work packed as tightly as latency targets allow"
+	}
+	return "running answers have not finished yet"
+}
