@@ -111,7 +111,7 @@ func (h history) recall(past []Sample, now second) history {
 		if len(metered.since(s.AtS-apartS).before(s.AtS+apartS)) == 0 {
 			then := now
 			between, _ := whole.at(s.AtS)
-			then.AtS, then.Work = s.AtS, work{NowKW: now.Work.NowKW + s.KW, CooledKW: between.Work.CooledKW}
+			then.AtS, then.Work = s.AtS, work{NowKW: max(now.Work.NowKW+s.KW, 0), CooledKW: between.Work.CooledKW}
 			recalled = append(recalled, then)
 		}
 	}
