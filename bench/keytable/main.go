@@ -114,7 +114,7 @@ func connect(ctx context.Context, site *local.Cluster) (*load, error) {
 	return l, l.await(ctx)
 }
 
-// timeSyncs times the disk, which bounds the table: an entry takes two syncs at the leader, and then two at a follower.
+// timeSyncs times the disk, which bounds the table: an entry takes a sync at the leader, and then one at a follower.
 func timeSyncs(path string) (*timings, error) {
 	file, err := os.Create(path)
 	if err != nil {

@@ -50,6 +50,9 @@ type Group struct {
 	// Members work together only if they have the same EntryFormat.
 	Format, EntryFormat uint64
 	Machine             raft.FSM
+	// OneSync halves the time of a write, but cannot name damage to the last one: see logfile.go and journal/key-table.md.
+	// It is for data that matters only for minutes, and is part of the Format.
+	OneSync bool
 
 	// Check reads a directory's history at a start, without touching Machine, and says why it cannot be used.
 	// It returns the epoch of data from before 0.5.0: see inheritedGeneration.

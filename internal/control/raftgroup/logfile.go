@@ -20,6 +20,10 @@ import (
 // The log file is a header and then changes, in CBOR. A change is synced first, and then the header that counts it.
 // So bytes beyond the header's count were never acknowledged, and a file that has fewer has lost something.
 // The header lies in one sector, which a disk writes whole. It has no spare: falling back to one would lose the last change.
+//
+// With Group.OneSync a write takes half as long. Each change is followed by a receipt with the checksum so far, and is synced
+// together with a header that counts only the earlier ones. Changes beyond the count are kept if their receipts match.
+// The price is that damage to the last change looks like a crash before it was synced, and so like an old disk.
 
 // logHeader is stored big-endian, and followed by its own checksum. Every later format must begin the same way.
 type logHeader struct {
@@ -60,7 +64,29 @@ func (f *logFile) verify(data []byte) (h logHeader, changes []byte, err error) {
 	case crc32.Checksum(changes[:h.Bytes], castagnoli) != h.Checksum:
 		return h, nil, Damaged("%s fails its checksum", filepath.Base(f.path))
 	}
+	if f.oneSync {
+		h = h.withReceipted(changes)
+	}
 	return h, changes[:h.Bytes], nil
+}
+
+// receipt is a change that does nothing. It follows one that no header counts yet.
+func receipt(upTo logHeader) []byte {
+	encoded, _ := cbor.Marshal(change{Checksum: upTo.Checksum}) // A number always can be.
+	return encoded
+}
+
+// withReceipted also counts the changes beyond the header's own that are whole.
+func (h logHeader) withReceipted(changes []byte) logHeader {
+	for {
+		var next cbor.RawMessage
+		rest, err := cbor.UnmarshalFirst(changes[h.Bytes:], &next)
+		with := h.with(h.Format, next)
+		if err != nil || !bytes.HasPrefix(rest, receipt(with)) {
+			return h
+		}
+		h = with.with(h.Format, receipt(with))
+	}
 }
 
 // change is one write. The change that makes a whole log from nothing also serves as that log in memory.
@@ -72,6 +98,8 @@ type change struct {
 	Values  map[string][]byte `cbor:"values,omitempty"`
 	// Snapshot is the one that counts. Raft's own copy of these facts has no checksum.
 	Snapshot *raft.SnapshotMeta `cbor:"snapshot,omitempty"`
+	// Checksum is set only in a receipt.
+	Checksum uint32 `cbor:"checksum,omitempty"`
 }
 
 type logEntry struct {
@@ -112,8 +140,9 @@ func (c *change) add(next change) {
 type logFile struct {
 	path string
 	// format is the one that it writes, and the latest that it reads.
-	format uint64
-	sync   func(*os.File) error
+	format  uint64
+	oneSync bool
+	sync    func(*os.File) error
 
 	// writing guards header, and is held for a whole write, so that readers do not wait for the disk.
 	writing sync.Mutex
@@ -137,7 +166,9 @@ func (f *logFile) load(data []byte) error {
 		changes, err = decoding.UnmarshalFirst(changes, &next)
 		f.held.add(next)
 	}
-	f.header = header
+	if !f.oneSync { // Otherwise its last change may never have been synced, and no header may count it.
+		f.header = header
+	}
 	return err
 }
 
@@ -179,9 +210,15 @@ func (f *logFile) append(next change) error {
 		return f.sync(file)
 	}
 	header := f.header.with(f.format, encoded)
-	err = put(encoded, int64(logHeaderBytes)+f.header.Bytes)
+	end, counts := int64(logHeaderBytes)+f.header.Bytes, header
+	if f.oneSync {
+		_, err = file.WriteAt(append(encoded, receipt(header)...), end)
+		header, counts = header.with(f.format, receipt(header)), f.header
+	} else {
+		err = put(encoded, end)
+	}
 	if err == nil {
-		f.header, err = header, put(header.encode(), 0)
+		f.header, err = header, put(counts.encode(), 0)
 	}
 	return errors.Join(err, file.Close())
 }

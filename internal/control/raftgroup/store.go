@@ -59,7 +59,7 @@ func lockStore(cfg settings) (*store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", cfg.Dir, err)
 	}
-	s := &store{logFile: &logFile{path: filepath.Join(cfg.Dir, cfg.logName()), format: cfg.Format, sync: cfg.Sync}, cfg: cfg, lock: lock, suspected: make(chan struct{}, 1)}
+	s := &store{logFile: &logFile{path: filepath.Join(cfg.Dir, cfg.logName()), format: cfg.Format, oneSync: cfg.OneSync, sync: cfg.Sync}, cfg: cfg, lock: lock, suspected: make(chan struct{}, 1)}
 	s.snapshots, err = openSnapshots(cfg.Config, s.logFile, s.suspect)
 	// The directory's name must be as durable as its contents.
 	err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir))))
