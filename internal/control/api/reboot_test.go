@@ -2,12 +2,14 @@ package api_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 )
 
@@ -84,4 +86,38 @@ func TestACutThatAWrongTimePassedOverCanBeCancelledOnceThatIsCorrected(t *testin
 		time.Sleep(70 * time.Second)
 		assert.Equal(t, "cancelled", outcome())
 	})
+}
+
+func TestACutThatAWrongTimeEndedComesBackUnlessItWasReleased(t *testing.T) {
+	for released, want := range map[bool]string{false: "active", true: "released"} {
+		t.Run(want, func(t *testing.T) {
+			withSite(t, func(t *testing.T, s site) {
+				_, err := s.Client(s.Names...).Curtail(t.Context(), cut("a", 100, 600))
+				require.NoError(t, err)
+				outcome := func() any {
+					_, reply := s.call(s.leader, "GET /v1/curtailments/a", "")
+					return reply["outcome"]
+				}
+				s.Stop(s.Names...)
+				s.Skew.Store(int64(3 * time.Hour))
+				for _, name := range s.Names {
+					s.Start(name)
+				}
+				s.leader, _ = s.Leader()
+				require.Equal(t, "completed", outcome())
+				if released {
+					code, _ := s.call(s.leader, "DELETE /v1/curtailments/a", "")
+					require.Equal(t, http.StatusOK, code)
+				}
+				s.Skew.Store(0)
+				time.Sleep(3 * time.Second)
+				assert.Equal(t, want, outcome())
+				if from := time.Now().UnixMilli(); !released {
+					time.Sleep(time.Minute)
+					since := slices.DeleteFunc(s.evidence("a").Samples, func(sample command.Sample) bool { return sample.AtMS < from })
+					assert.InDelta(t, 60, len(since), 3)
+				}
+			})
+		})
+	}
 }

@@ -44,16 +44,13 @@ type phase struct {
 	inForce   bool
 }
 
-// rows is recent, less what was read before the site's time was put right. A lasting step is not followed so soon
-// after a start, so one that comes then shows that the host's clock was wrong. The caller holds the lock.
+// rows is recent, less what was read before the site's time last stepped. The caller holds the lock.
 func (r *recorder) rows() *command.Record {
-	if age := time.Since(r.began); age < command.DoubtStepFor {
-		origin := r.now().Add(-age)
-		if origin.Sub(r.origin).Abs() > command.SkewS*time.Second {
-			r.recent, r.plannedAtMS = command.Record{}, 0
-		}
-		r.origin = origin
+	origin := r.now().Add(-time.Since(r.began))
+	if origin.Sub(r.origin).Abs() > command.SkewS*time.Second {
+		r.recent, r.plannedAtMS = command.Record{}, 0
 	}
+	r.origin = origin
 	return &r.recent
 }
 
@@ -133,10 +130,6 @@ func (s *Server) observe() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.recent = s.rows().Since(now.Add(-s.cfg.Clock.Real(samplesKeptS)))
-	last := len(s.recent.Samples) - 1
-	if last >= 0 && s.recent.Samples[last].AtMS > now.Add(time.Minute).UnixMilli() {
-		s.recent = s.recent.Between(time.Time{}, now) // The time went back, and new rows would be taken for repeats.
-	}
 	age, countedToMS := now.Sub(time.UnixMilli(s.period.FromMS)), s.plannedAtMS
 	counting := countedToMS != 0 && age >= 0
 	if s.plannedAtMS = 0; status.State != "" {

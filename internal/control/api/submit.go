@@ -106,8 +106,6 @@ func (s *Server) change(ctx context.Context, entry command.Entry) (command.Resul
 		return command.Result{}, ledger.ErrNotLeader
 	}
 	entry.Restored = account.Restored
-	now := s.now()
-	s.cfg.Ledger.View(func(state *command.State) { entry.Reopened = state.MissedEarly(now) })
 	entry.Started, entry.Baseline.PowerKW, entry.Baseline.UncutKW = account.Started, account.PowerKW, account.UncutKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
 	if err == nil && !s.cfg.Site.Replan() {
@@ -128,14 +126,13 @@ func (s *Server) advance(ctx context.Context) {
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return
 	}
-	s.cfg.Ledger.FollowClockStep()
+	corrected := s.cfg.Ledger.FollowClockStep()
 	account, due := s.cfg.Site.Account(), false
 	s.cfg.Ledger.View(func(state *command.State) {
 		if account.Restored != "" {
 			due = state.Restored == "" // so that it outlasts this leader
 		} else {
-			now := s.now()
-			due = state.Lapsed(now) || len(account.Started) > 0 || len(state.MissedEarly(now)) > 0
+			due = corrected || state.Lapsed(s.now()) || len(account.Started) > 0
 		}
 	})
 	if account.State != "" && due {

@@ -116,9 +116,7 @@ func (s *site) follow() {
 }
 
 func (s *site) begin() {
-	if now, known := s.witnesses.now(s.clock); known {
-		s.commands.RecallTime(now)
-	}
+	s.recallTime(s.commands.Agenda().Guess, true)
 	left, leftAtS, err := inherit(s.lead.Inherit)
 	inherited := &left.Handover
 	s.history = left.History.Shifted(leftAtS - left.AtS)
@@ -139,6 +137,7 @@ func (s *site) plan() (sent bool) {
 	s.absorb()
 	nowS, agenda := s.clock.NowS(), s.commands.Agenda()
 	s.lead.Retire(agenda.RetiredMachines())
+	s.recallTime(agenda.Guess, false)
 	now := s.commands.Now()
 	decision := s.loop.Step(nowS, now, agenda)
 	decision.Plan.MadeAtMS = now.UnixMilli()

@@ -254,7 +254,7 @@ func TestARouterKeepsTheSitesTimeTooUnlessItsPlanIsFromItsDisk(t *testing.T) {
 	for ageS, want := range map[float64]bool{60: true, 0: false} {
 		w := witnesses{}
 		w.noteRouter(c, c.NowS(), report.Router{PlanVersion: version, Unled: &report.Unled{Version: version, MadeAtMS: madeAt.UnixMilli(), AgeS: ageS}})
-		now, known := w.now(c)
+		now, known := w.now(c, nil)
 		require.Equal(t, want, known)
 		assert.Equal(t, want, now.Sub(c.UTC()).Abs() < 10*time.Second)
 	}
@@ -311,4 +311,14 @@ func TestReportsAreTakenInBetweenPlans(t *testing.T) {
 		return between
 	})
 	assert.Positive(t, testutil.ToFloat64(a.absorbSeconds), "and the time is accounted for")
+}
+
+func TestANodeThatOnlyRepeatsAGuessIsNoWitness(t *testing.T) {
+	c, guess := clock.New(1), &command.Guess{Epoch: 1, Term: 5}
+	for term, want := range map[uint64]bool{4: true, 5: false} {
+		w := witnesses{}
+		w.noteGate(c, c.NowS(), report.Gate{Unled: &report.Unled{Version: plan.Version{Epoch: 1, Term: term, Seq: 9}, MadeAtMS: 1, AgeS: 1}})
+		_, known := w.now(c, guess)
+		assert.Equal(t, want, known)
+	}
 }

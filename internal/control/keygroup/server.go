@@ -106,7 +106,7 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 		// Only the founder knows that the site is new. Whoever leads first learns it from the two generations being equal.
 		group.FirstGeneration = s.Ledger.Generation
 	}
-	group.TakeLead = func(ctx context.Context) (uint64, error) {
+	group.TakeLead = func(ctx context.Context, _ uint64) (uint64, error) {
 		capacity := max(min(s.MemoryBytes/RecordBytes, keytable.DefaultCapacity), 1)
 		_, err := r.Propose(ctx, entryHeader{Capacity: uint32(capacity), NewSite: s.isFirst(r)}.append(nil))
 		return 0, err

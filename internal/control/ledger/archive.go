@@ -8,6 +8,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"slices"
 
@@ -51,6 +52,8 @@ type block struct {
 	checksum uint32 // of the contents
 	// ids has a hash for each command, so that a new id costs no reading.
 	ids []uint32
+	// commands covers the times of them all.
+	commands command.Span
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -127,7 +130,7 @@ func (a archive) withPacked(cfg Config, h header, packed io.Reader) (_ archive, 
 	}
 	added := block{header: h, offset: a.size() + int64(binary.Size(h)), checksum: sum.Sum32()}
 	if err == nil && h.ToMS == 0 {
-		added.ids, err = grown.readIDs(added)
+		err = grown.index(&added)
 	}
 	if err != nil {
 		if a.file == nil {
@@ -197,12 +200,15 @@ func (a archive) read(b block) (rows contents, err error) {
 	return rows, json.Unmarshal(text, &rows)
 }
 
-func (a archive) readIDs(b block) (ids []uint32, err error) {
-	rows, err := a.read(b)
+// index notes what a block of commands holds.
+func (a archive) index(b *block) error {
+	rows, err := a.read(*b)
+	b.commands = command.Span{FromMS: math.MaxInt64, ToMS: math.MinInt64}
 	for _, c := range rows.Retired {
-		ids = append(ids, hashOfID(c.ID))
+		b.ids = append(b.ids, hashOfID(c.ID))
+		b.commands = command.Span{FromMS: min(b.commands.FromMS, c.Span().FromMS), ToMS: max(b.commands.ToMS, c.Span().ToMS)}
 	}
-	return ids, err
+	return err
 }
 
 func (a archive) close() {

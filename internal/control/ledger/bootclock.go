@@ -35,19 +35,26 @@ func (l *Ledger) recallTime() {
 	}
 }
 
-// RecallTime takes the site's time from nodes that have kept it, unless this host has. Call it before the first plan.
+// RecallTime takes the site's time from nodes that have kept it, unless this host has. That settles a guess.
+// The leader calls it before its first plan, and under a guess whenever it hears a node that has counted since before that.
 func (l *Ledger) RecallTime(now time.Time) {
 	const tolerance = 5 * time.Second // for the drift of their clocks in a long outage
-	off, c := l.Now().Sub(now), &l.clocks
+	own, c := l.Now(), &l.clocks
+	guessed := l.guess().Open(own)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case c.recalled:
-	case off.Abs() > tolerance:
+	if guessed = guessed && !c.correction.Settled; c.recalled && !guessed {
+		return
+	}
+	step := now.Sub(own)
+	if step.Abs() > tolerance {
 		c.site.Set(time.Since(c.started), now)
-		l.cfg.Log.Warn("the controllers' clocks have stepped, so the site's time is taken from the gates", "step_s", off.Seconds())
-	default:
-		c.site.Confirm()
+		l.cfg.Log.Warn("the controllers' clocks have stepped, so the site's time is taken from the gates", "step_s", -step.Seconds())
+	} else {
+		step = 0
+	}
+	if guessed {
+		c.correction = c.correction.With(step, true)
 	}
 }
 

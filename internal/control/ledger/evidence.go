@@ -13,16 +13,22 @@ import (
 // Like View, it is current only after Confirm.
 func (l *Ledger) Record(from, to time.Time, limit int) (found command.Record, next time.Time, err error) {
 	l.machine.mu.RLock()
-	archived, newest := l.machine.archive, l.machine.state.Record
+	archived, newest, frames := l.machine.archive, l.machine.state.Record, l.machine.state.FramesMS
 	l.machine.mu.RUnlock()
+	shifts := frames.Shifts()
 	add := func(rows command.Record) {
-		found.Merge(rows.Between(from, to)) // Rows that came late make blocks overlap.
+		for _, shiftMS := range shifts {
+			found.Merge(frames.Between(rows, from, to, shiftMS)) // Rows that came late make blocks overlap.
+		}
 		if head, rest := found.Head(limit); !rest.IsZero() {
 			found, next, to = head, rest, rest.Add(-time.Millisecond)
 		}
 	}
 	for _, b := range archived.blocks {
-		if b.ToMS != 0 && b.ToMS >= from.UnixMilli() && b.FromMS <= to.UnixMilli() {
+		overlaps := func(shiftMS int64) bool {
+			return b.ToMS+shiftMS >= from.UnixMilli() && b.FromMS+shiftMS <= to.UnixMilli()
+		}
+		if b.ToMS != 0 && slices.ContainsFunc(shifts, overlaps) {
 			rows, err := archived.read(b)
 			if err != nil {
 				l.machine.suspect()
@@ -78,8 +84,7 @@ func (f Finder) retired(id string) (command.Command, error) {
 		if slices.Contains(b.ids, hash) {
 			commands, err := f.unpack(archived, b)
 			if err != nil {
-				l.machine.suspect()
-				return command.Command{}, fmt.Errorf("cannot read older commands from %s: %w", l.cfg.Dir, err)
+				return command.Command{}, err
 			}
 			if found, err := findAmong(commands, id); err == nil {
 				return found, nil
@@ -89,6 +94,33 @@ func (f Finder) retired(id string) (command.Command, error) {
 	return findAmong(newest, id)
 }
 
+// RetiredBetween returns the retired commands that were recorded, in force or asked to be at any moment between two times.
+func (f Finder) RetiredBetween(from, to time.Time) (found []command.Command, err error) {
+	l := f.ledger
+	l.machine.mu.RLock()
+	archived, newest := l.machine.archive, l.machine.state.Retired
+	l.machine.mu.RUnlock()
+	wanted := command.Span{FromMS: from.UnixMilli(), ToMS: to.UnixMilli()}
+	add := func(commands []command.Command) {
+		for i := range commands {
+			if commands[i].Span().Overlaps(wanted) {
+				found = append(found, commands[i])
+			}
+		}
+	}
+	for _, b := range archived.blocks {
+		if len(b.ids) > 0 && b.commands.Overlaps(wanted) {
+			commands, err := f.unpack(archived, b)
+			if err != nil {
+				return nil, err
+			}
+			add(commands)
+		}
+	}
+	add(newest)
+	return found, nil
+}
+
 func (f Finder) unpack(archived archive, b block) ([]command.Command, error) {
 	id := blockID{b.offset, b.checksum}
 	if commands, known := f.unpacked[id]; known {
@@ -96,7 +128,8 @@ func (f Finder) unpack(archived archive, b block) ([]command.Command, error) {
 	}
 	rows, err := archived.read(b)
 	if err != nil {
-		return nil, err
+		f.ledger.machine.suspect()
+		return nil, fmt.Errorf("cannot read older commands from %s: %w", f.ledger.cfg.Dir, err)
 	}
 	if len(f.unpacked) >= mostUnpackedBlocks {
 		clear(f.unpacked)

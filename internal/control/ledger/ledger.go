@@ -66,9 +66,12 @@ func (l *Ledger) Halt() error {
 	return err
 }
 
-// takeLead gives a ledger that has none its first epoch.
-func (l *Ledger) takeLead(ctx context.Context) (epoch uint64, err error) {
-	if l.machine.epoch() == 0 {
+// takeLead records whether the time is a guess, and gives a ledger that has none its first epoch.
+func (l *Ledger) takeLead(ctx context.Context, term uint64) (epoch uint64, err error) {
+	if guess := l.takeTime(term); guess != nil {
+		_, err = l.apply(ctx, command.Entry{Guess: guess})
+	}
+	if err == nil && l.machine.epoch() == 0 {
 		_, err = l.apply(ctx, command.Entry{RaiseEpoch: new(epochAt(l.Now()))})
 	}
 	return l.machine.epoch(), err
@@ -102,7 +105,7 @@ func (l *Ledger) Apply(ctx context.Context, entry command.Entry) (command.Result
 }
 
 func (l *Ledger) apply(ctx context.Context, entry command.Entry) (command.Result, error) {
-	entry.At = l.Now()
+	entry.At, entry.Correction = l.stamp()
 	if entry.Submit != nil {
 		entry.ClockScale = l.cfg.Clock.Scale()
 	}

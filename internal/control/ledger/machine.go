@@ -21,7 +21,7 @@ import (
 const (
 	format = 6 // 5 and 4 changed the rules; 3 put the log in a file with checksums; 2 added the archive, after a snapshot's state
 	// entryFormat is the one in which entries last changed. Members that agree on it can work together.
-	entryFormat = 6 // for 5, see command.Entry's OldRules; 4, its KeepsPostponed; 2 added Started
+	entryFormat = 6 // see command.Entry's FinalEnds; 5, its OldRules; 4, its KeepsPostponed; 2 added Started
 )
 
 // stored wraps an entry or a snapshot.
@@ -46,6 +46,7 @@ func decodeEntry(data []byte) (command.Entry, error) {
 	err := json.Unmarshal(data, &s)
 	s.Body.KeepsPostponed = s.Format < 4
 	s.Body.OldRules = s.Format < 5
+	s.Body.FinalEnds = s.Format < 6
 	return s.check(err)
 }
 

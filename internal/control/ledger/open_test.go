@@ -9,20 +9,66 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
-func TestACutOutlastsAClockStepThatNoNodeLivesThrough(t *testing.T) {
+// Until then, a reboot with clocks that are ahead cannot be told from a long outage.
+func TestACutThatClocksEndedAtABootIsBackOnceTheyArePutRight(t *testing.T) {
+	for _, leaderChanges := range []bool{false, true} {
+		t.Run(fmt.Sprint(leaderChanges), func(t *testing.T) {
+			withCluster(t, 3, func(t *testing.T, c *cluster) {
+				leader := c.rebootInACut(3 * time.Hour)
+				_, err := c.Member(leader).Apply(t.Context(), command.Entry{})
+				require.NoError(t, err)
+				require.Nil(t, c.Member(leader).Order())
+				if leaderChanges {
+					c.Crash(leader)
+					leader = c.Leader(c.Except(leader)...)
+				}
+				assert.Zero(t, c.offOncePutRight(leader))
+				assert.Equal(t, command.Active, c.submit(leader, "a").Outcome)
+				assert.Equal(t, "a", c.Member(leader).Order().CommandID)
+			})
+		})
+	}
+}
+
+func TestAWrongStepAfterARebootWithTrueClocksIsNotFollowed(t *testing.T) {
+	for _, step := range []time.Duration{3 * time.Hour, time.Minute, -time.Minute, -3 * time.Hour} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			withCluster(t, 3, func(t *testing.T, c *cluster) {
+				leader := c.rebootInACut(0)
+				for _, name := range c.Names {
+					c.Skews.Store(name, step)
+				}
+				assert.Zero(t, c.offOnceStepIsSeen(leader))
+				assert.Error(t, c.Member(leader).WrongClock())
+			})
+		})
+	}
+}
+
+func TestEvidenceThatWasStoredUnderAWrongTimeIsDatedAgain(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		leader, _ := c.StartAll()
-		require.Equal(t, command.Active, c.submit(leader, "a").Outcome)
-		c.Crash(c.Names...)
-		for _, name := range c.Names {
-			c.Skews.Store(name, 3*time.Hour)
+		const aheadS, storedS = 3 * 3600, blockSamples + 100
+		leader := c.rebootInACut(aheadS * time.Second)
+		want, wrong := observed(0, storedS), observed(0, storedS)
+		for i := range wrong.Samples {
+			wrong.Samples[i].AtMS += 1000 * aheadS
 		}
-		leader, _ = c.StartAll()
-		outcome := c.submit(leader, "a").Outcome
-		knownbug.Expect(t, "D9", func(t knownbug.T) { assert.Equal(t, command.Active, outcome) })
+		wrong.Periods, want.Periods = nil, observed(storedS, 2*storedS).Periods
+		_, err := c.Member(leader).Apply(t.Context(), command.Entry{Observed: &wrong})
+		require.NoError(t, err)
+		require.Zero(t, c.offOncePutRight(leader))
+		c.observe(leader, storedS, 2*storedS)
+
+		got := wholeRecord(t, c.Member(leader), 1000)
+		want.Samples = append(want.Samples, observed(storedS, 2*storedS).Samples...)
+		require.Len(t, got.Samples, len(want.Samples))
+		for i, sample := range got.Samples {
+			require.Equal(t, want.Samples[i].KW, sample.KW)
+			require.InDelta(t, want.Samples[i].AtMS, sample.AtMS, 10, "clocks are read over the network")
+		}
+		assert.Equal(t, want.Periods, got.Periods)
 	})
 }
 
@@ -32,14 +78,19 @@ func TestClocksThatBootBeforeTheRecordAreFollowedOnceTheyArePutRight(t *testing.
 			withCluster(t, 3, func(t *testing.T, c *cluster) {
 				const behind = 1000 * time.Hour
 				leader := c.rebootInACut(-behind)
-				var want time.Duration
-				if commandMeanwhile { // It must end by the time by which it started.
-					request := command.Request{ID: "b", CutKW: new(1.0), ForS: 600, Alongside: true}
-					_, err := c.Member(leader).Apply(t.Context(), command.Entry{Submit: &request, Baseline: command.Baseline{KW: 7000, Measured: true}})
+				entry := submission("b")
+				entry.Submit.Alongside = true
+				if commandMeanwhile {
+					_, err := c.Member(leader).Apply(t.Context(), entry)
 					require.NoError(t, err)
-					want = -behind
 				}
-				assert.Equal(t, want, c.offOncePutRight(leader))
+				given := time.Now()
+				assert.Zero(t, c.offOncePutRight(leader))
+				if b, err := c.Member(leader).Command("b"); commandMeanwhile {
+					require.NoError(t, err)
+					assert.Equal(t, command.Active, b.Outcome)
+					assert.WithinDuration(t, given.Add(7200*time.Second), b.End, time.Second, "it holds for as long as was asked")
+				}
 			})
 		})
 	}
@@ -48,7 +99,7 @@ func TestClocksThatBootBeforeTheRecordAreFollowedOnceTheyArePutRight(t *testing.
 func TestClocksThatBootALittleBehindAreFollowedOnceTheyArePutRight(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
 		off := c.offOncePutRight(c.rebootInACut(-30 * time.Second))
-		knownbug.Expect(t, "X4204", func(t knownbug.T) { assert.Zero(t, off) })
+		assert.Zero(t, off)
 	})
 }
 
@@ -57,7 +108,7 @@ func TestClocksThatBootBehindAreFollowedByTheNextLeaderOnceTheyArePutRight(t *te
 		first := c.rebootInACut(-1000 * time.Hour)
 		c.Crash(first)
 		off := c.offOncePutRight(c.Leader(c.Except(first)...))
-		knownbug.Expect(t, "X4204", func(t knownbug.T) { assert.Zero(t, off) })
+		assert.Zero(t, off)
 	})
 }
 
@@ -82,6 +133,9 @@ func (c *cluster) offOncePutRight(leader string) time.Duration {
 func (c *cluster) offOnceStepIsSeen(leader string) time.Duration {
 	time.Sleep(3 * time.Second)
 	c.Member(leader).Now()
-	c.Member(leader).FollowClockStep()
+	if c.Member(leader).FollowClockStep() {
+		_, err := c.Member(leader).Apply(c.T.Context(), command.Entry{})
+		require.NoError(c.T, err)
+	}
 	return time.Until(c.Member(leader).Now()).Round(time.Second)
 }

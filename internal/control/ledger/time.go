@@ -34,6 +34,8 @@ type clocks struct {
 	started time.Time
 	// recalled is set if site began from this host's own record.
 	recalled bool
+	// correction is how far this member, as leader, has moved site from the ledger's Guess.
+	correction command.Correction
 }
 
 func (c *clocks) note(name string, p raftgroup.Clocks) {
@@ -61,6 +63,42 @@ func (l *Ledger) wallClocks() (all map[string]time.Time, median time.Time) {
 
 // Now is the site's UTC.
 func (l *Ledger) Now() time.Time {
+	now, _ := l.read()
+	return now
+}
+
+// stamp returns the time for an entry and, under a guess, the correction that the time has had.
+func (l *Ledger) stamp() (time.Time, *command.Correction) {
+	guess := l.guess() // If it is settled after this, the entry is still known to be from before.
+	now, correction := l.read()
+	if guess == nil || !guess.Open(now) && guess.Correction == correction {
+		return now, nil
+	}
+	return now, &correction
+}
+
+func (l *Ledger) guess() (guess *command.Guess) {
+	l.View(func(s *command.State) { guess = s.Guess })
+	return guess
+}
+
+// takeTime readies a new leader's clock. If no member has kept the time, it returns the guess to record.
+func (l *Ledger) takeTime(term uint64) (guess *command.Guess) {
+	l.View(func(s *command.State) {
+		c := &l.clocks
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.correction = command.Correction{}
+		if floor := s.Floor(); !c.site.IsSet() && !floor.IsZero() {
+			guess = &command.Guess{Term: term, Floor: floor}
+		} else if s.Guess != nil {
+			c.correction = s.Guess.Correction
+		}
+	})
+	return guess
+}
+
+func (l *Ledger) read() (time.Time, command.Correction) {
 	_, leading := l.Leading()
 	c, jitter := &l.clocks, 2*l.cfg.Patience()
 	c.mu.Lock()
@@ -70,9 +108,9 @@ func (l *Ledger) Now() time.Time {
 		wall = own
 	}
 	if !c.site.IsSet() && !leading {
-		return wall
+		return wall, c.correction
 	}
-	return c.site.Now(time.Since(c.started), wall, jitter)
+	return c.site.Now(time.Since(c.started), wall, jitter), c.correction
 }
 
 // settledNow is Now, or zero if that is no more than what the wall clocks say.
@@ -86,15 +124,29 @@ func (l *Ledger) settledNow() time.Time {
 	return now
 }
 
-// FollowClockStep lets the site's time follow a lasting step of the wall clocks, when that does no harm. The leader calls it.
-func (l *Ledger) FollowClockStep() {
+// FollowClockStep lets the site's time follow a step of the wall clocks, when that does no harm. The leader calls it.
+// It reports whether a correction of the time has yet to be recorded, which any entry does.
+func (l *Ledger) FollowClockStep() (unrecorded bool) {
+	now := l.Now()
 	l.View(func(state *command.State) {
 		c := &l.clocks
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if state.Guess != nil && c.correction.Count > state.Guess.Correction.Count {
+			unrecorded = true // The record's times are not yet by the same clock.
+			return
+		}
 		_, wall := l.wallClocks()
-		c.site.FollowStep(time.Since(c.started), wall, state)
+		switch step, corrects := c.site.FollowStep(time.Since(c.started), wall, state); {
+		case corrects:
+			c.correction = c.correction.With(step, false)
+			l.cfg.Log.Warn("the controllers' clocks were wrong when they started, and have been put right", "step_s", step.Seconds())
+		case step != 0 && state.Guess.Open(now): // It moves no command, and leaves the guess with nothing to be compared with.
+			c.correction = c.correction.With(0, true)
+		}
+		unrecorded = state.Guess != nil && c.correction.Count > state.Guess.Correction.Count
 	})
+	return unrecorded
 }
 
 // WrongClock names a member whose wall clock is not followed, or returns nil.

@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // restartWith gives every controller another report_s, and leaves the site with none for a while.
@@ -210,6 +208,6 @@ func TestAReportKnowsOfARetiredCutWhoseIntervalWasEditedSince(t *testing.T) {
 		time.Sleep(80 * time.Second)
 		reports := l.reported("OPERATING_STATE")
 		require.Len(t, reports, 1)
-		knownbug.Expect(t, "X4805", func(t knownbug.T) { assert.NotContains(t, reports[0], "10 PT100S RUNNING_NORMAL OK") })
+		assert.Contains(t, reports[0], "10 PT100S RUNNING_CURTAILED OK")
 	})
 }

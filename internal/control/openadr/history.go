@@ -1,6 +1,7 @@
 package openadr
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -80,18 +81,24 @@ func (p *poller) recall(pieces []directive, now time.Time) (history, error) {
 	return p.history(), nil
 }
 
-// toReport returns the past week's intervals of the events that ask for reports, once their commands may have been retired.
-func (p *poller) toReport(events map[string]event, now time.Time) (past []directive) {
-	if len(p.commands()) < command.MaxCommands {
-		return nil
+// historyOver adds to a history the retired commands of a time. A report is of what ran, whatever its event says now.
+func (v *VEN) historyOver(known history, over span) (history, error) {
+	retired, err := v.cfg.Ledger.Finder().RetiredBetween(over.from, over.to)
+	if err != nil || len(retired) == 0 {
+		return known, err
 	}
-	for _, e := range events {
-		if t, err := timetableOf(e, p.cfg.Grid.ClientName); err == nil && len(e.ReportDescriptors) > 0 {
-			ran, _ := directivesOf(e, t, p.cfg.Grid, now.Add(-horizon), now) // The poll reports an event that cannot be used.
-			past = append(past, slices.DeleteFunc(ran, func(d directive) bool { return d.to.After(now) })...)
+	byID := map[string]command.Command{}
+	for _, c := range retired {
+		byID[c.ID] = c
+	}
+	for _, records := range known {
+		for _, r := range records {
+			byID[r.ID] = r.Command
 		}
 	}
-	return past
+	return historyOf(slices.SortedFunc(maps.Values(byID), func(a, b command.Command) int {
+		return cmp.Or(a.RecordedAt.Compare(b.RecordedAt), cmp.Compare(a.ID, b.ID))
+	})), nil
 }
 
 // history has the commands in the ledger's state, and the retired ones last recalled.

@@ -77,7 +77,7 @@ func (p *poller) poll(ctx context.Context) (map[string]error, error) {
 		}
 	}
 	asked.pieces = chop(resolve(slices.Concat(asked.intervals, asked.masks), now, now.Add(horizon)), now, p.cfg.Clock.Scale())
-	recorded, err = p.recall(slices.Concat(asked.pieces, p.toReport(events, now)), now)
+	recorded, err = p.recall(asked.pieces, now)
 	if err != nil {
 		return nil, err
 	}

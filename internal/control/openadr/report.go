@@ -123,7 +123,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 // one due, as the standard asks, and with any before it that an earlier leader may have failed to send.
 func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey]int, longOver bool) {
 	t := l.timetable()
-	f.commands, f.ofSite = f.recorded[eventID], l.hasNoIntervals()
+	f.ofSite = l.hasNoIntervals()
 	for i, d := range l.Asked {
 		s, whole := seriesOf(d, t, r.used[0].Period, r.used[1:]...), endless
 		if !l.Cancelled.IsZero() {
@@ -198,11 +198,28 @@ func (r report) hasValues() bool {
 	return slices.ContainsFunc(r.Resources[0].Intervals, func(in interval) bool { return len(in.Payloads) > 1 })
 }
 
+// coverOf runs from the earliest start of some slots to their latest end.
+func coverOf(slots []slot) span {
+	cover := slots[0].span
+	for _, s := range slots {
+		cover = span{earlier(cover.from, s.from), later(cover.to, s.to)}
+	}
+	return cover
+}
+
 // compose marks every interval MISSING if the site cannot give the type at all.
 func (r *reporter) compose(eventID string, d reportDescriptor, units string, slots []slot, f facts) report {
 	grid := r.cfg.Grid
 	payloadType := d.PayloadType
 	m := measureFor(d, units)
+	if payloadType == "BASELINE" || payloadType == "OPERATING_STATE" {
+		var err error
+		if f.recorded, err = r.historyOver(f.recorded, coverOf(slots)); err != nil {
+			r.cfg.Log.Error("a report to the grid says that its values are missing", "event", eventID, "error", err)
+			m.of = nil
+		}
+		f.commands = f.recorded[eventID]
+	}
 	intervals := make([]interval, len(slots))
 	for i, s := range slots {
 		value, quality := m.over(s.span, f)

@@ -65,7 +65,7 @@ type Group struct {
 	// FirstGeneration names the history that begins when all members are blank. The default is the present time.
 	FirstGeneration func() uint64
 	// TakeLead runs on a new leader, once all earlier entries are applied and before it is Leading. It returns the Lead's Epoch.
-	TakeLead func(context.Context) (epoch uint64, err error)
+	TakeLead func(ctx context.Context, term uint64) (epoch uint64, err error)
 	// SiteTime is sent to each member that asks for this one's position, and Heard is given each answer to this one.
 	SiteTime func() time.Time
 	Heard    func(name string, clocks Clocks)

@@ -185,7 +185,7 @@ func (m *Member) takeLead(ctx context.Context, j *joined) bool {
 	lead := Lead{Term: term}
 	if m.cfg.TakeLead != nil {
 		var err error
-		if lead.Epoch, err = m.cfg.TakeLead(ctx); err != nil {
+		if lead.Epoch, err = m.cfg.TakeLead(ctx, term); err != nil {
 			return false
 		}
 	}

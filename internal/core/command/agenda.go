@@ -37,7 +37,7 @@ func (a Agenda) Includes(epoch, digest uint64, marks plan.Marks) bool {
 // Agenda copies the commands that may still matter, and the cordons.
 func (s *State) Agenda() Agenda {
 	a := Agenda{State: State{Running: slices.Clone(s.Running), Cordons: slices.Clone(s.Cordons), Changes: s.Changes}}
-	a.Epoch, a.Restored, a.Marks = s.Epoch, s.Restored, s.Marks
+	a.Epoch, a.Restored, a.Marks, a.Guess = s.Epoch, s.Restored, s.Marks, s.Guess
 	var acts []byte
 	lenders := s.lenders()
 	for i := range s.Commands {
@@ -72,16 +72,6 @@ func (s *State) Agenda() Agenda {
 // missed may have been delivered by the routers alone, or have been judged by a wrong clock.
 func (c Command) Waiting() bool { return c.Outcome == Scheduled || c.Outcome == Missed }
 
-// MissedEarly names the commands that a wrong time has passed over. They will still start, so they must be open to a release.
-func (s *State) MissedEarly(now time.Time) (ids []string) {
-	for i := range s.Commands {
-		if c := &s.Commands[i]; c.Outcome == Missed && c.End.Sub(now) > SkewS*time.Second {
-			ids = append(ids, c.ID)
-		}
-	}
-	return ids
-}
-
 // SkewS is how far the clocks of two nodes may differ.
 const SkewS = 2
 
@@ -98,7 +88,7 @@ func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS flo
 		a.begin(start)
 	}
 	for i := range a.Commands {
-		if c := &a.Commands[i]; c.Outcome == Missed {
+		if c := &a.Commands[i]; c.Outcome == Missed && c.EndedBy == "" { // With no leader, no entry reopens it.
 			c.Outcome = Scheduled
 		}
 	}

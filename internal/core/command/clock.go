@@ -13,9 +13,7 @@ const DoubtStepFor = 15 * time.Minute
 // Each method takes steady, a reading of the monotonic clock.
 type Clock struct {
 	// origin is the site's time when steady was 0.
-	origin time.Time
-	// guessed is set while the time rests on nothing but a first reading of the wall clock.
-	guessed   bool
+	origin    time.Time
 	doubting  bool
 	steppedAt time.Duration
 }
@@ -24,12 +22,7 @@ type Clock struct {
 func (c *Clock) IsSet() bool { return !c.origin.IsZero() }
 
 // Set takes a time on trust.
-func (c *Clock) Set(steady time.Duration, now time.Time) {
-	c.origin, c.guessed = now.Round(0).Add(-steady), false
-}
-
-// Confirm notes that others have kept the same time.
-func (c *Clock) Confirm() { c.guessed = false }
+func (c *Clock) Set(steady time.Duration, now time.Time) { c.origin = now.Round(0).Add(-steady) }
 
 // Now is the site's time. A wall clock within jitter of it has not stepped.
 func (c *Clock) Now(steady time.Duration, wall time.Time, jitter time.Duration) time.Time {
@@ -39,39 +32,33 @@ func (c *Clock) Now(steady time.Duration, wall time.Time, jitter time.Duration) 
 		}
 		return now
 	}
-	guessed := c.guessed || !c.IsSet()
 	c.Set(steady, wall)
-	c.guessed, c.doubting = guessed, false
+	c.doubting = false
 	return wall
 }
 
-// FollowStep takes a lasting step for a correction, unless that would skip or repeat
-// any part of a command: its baseline window, its hold or its release. If the record shows a guessed time
-// to be behind, as after a boot with no clock, only a command that has started by that time holds the step back.
-// Any other time outranks the record, which a wrong clock may have stamped.
-func (c *Clock) FollowStep(steady time.Duration, wall time.Time, s *State) {
+// FollowStep follows a step of the wall clock at once if it corrects a Guess. It follows any other once that has lasted, unless it
+// would skip or repeat any part of a command: its baseline window, its hold or its release. It returns the step, or 0.
+func (c *Clock) FollowStep(steady time.Duration, wall time.Time, s *State) (step time.Duration, corrects bool) {
+	now := c.origin.Add(steady)
 	if !c.doubting {
-		return
+		return 0, false
 	}
-	early, late := c.origin.Add(steady), wall
-	behind := c.guessed && s.happenedBetween(early.Add(SkewS*time.Second), late)
-	if !behind && steady-c.steppedAt < DoubtStepFor {
-		return
+	corrects = s.correctedBy(now, wall)
+	if !corrects && (steady-c.steppedAt < DoubtStepFor || s.anyCommandBetween(now, wall)) {
+		return 0, false
 	}
+	c.Set(steady, wall)
+	c.doubting = false
+	return wall.Sub(now), corrects
+}
+
+func (s *State) anyCommandBetween(early, late time.Time) bool {
 	if late.Before(early) {
 		early, late = late, early
 	}
-	if !slices.ContainsFunc(s.Commands, func(other Command) bool {
-		from, to := other.Observed()
-		return (other.Open() || other.Started()) && from.Before(late) && to.After(early) && (!behind || !other.Start.After(early))
-	}) {
-		c.Set(steady, wall)
-		c.doubting = false
-	}
-}
-
-// happenedBetween reports whether a command was recorded or started after one time and before another.
-func (s *State) happenedBetween(from, to time.Time) bool {
-	between := func(at time.Time) bool { return at.After(from) && at.Before(to) }
-	return slices.ContainsFunc(s.Commands, func(c Command) bool { return between(c.RecordedAt) || between(c.StartedAt) })
+	return slices.ContainsFunc(s.Commands, func(c Command) bool {
+		from, to := c.Observed()
+		return (c.Open() || c.Started()) && from.Before(late) && to.After(early)
+	})
 }

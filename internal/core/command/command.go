@@ -12,7 +12,7 @@ import (
 // Outcome is where a command stands.
 type Outcome string
 
-// The outcomes. All but the first two are final.
+// The outcomes. An operator's act is final. Completed and Missed follow from the time, and may be taken back if that was wrong: see Guess.
 const (
 	Scheduled Outcome = "scheduled" // waits for its start, or for a baseline
 	Active    Outcome = "active"
@@ -54,7 +54,8 @@ type Command struct {
 	RiseKW float64 `json:"rise_kw,omitempty"`
 	// Warning says why it looked out of reach when it was scheduled.
 	Warning string `json:"warning,omitempty"`
-	// EndedBy is the credential that released it, or the command that replaced it.
+	// EndedBy is the credential that released it, or the command that replaced it. A release that comes after the end
+	// is noted too, if that end may be taken back.
 	EndedBy string `json:"ended_by,omitempty"`
 }
 
@@ -198,3 +199,12 @@ func valueOr(value *float64, fallback float64) float64 {
 	}
 	return *value
 }
+
+// Span covers the command from when it was due or took effect until it ended, or was to end.
+func (c Command) Span() Span {
+	from := min(c.BaselineTo().UnixMilli(), c.End.UnixMilli())
+	return Span{from, max(c.End.UnixMilli(), c.plannedEnd().UnixMilli())}
+}
+
+// Overlaps reports whether two spans share a millisecond.
+func (s Span) Overlaps(other Span) bool { return s.FromMS <= other.ToMS && other.FromMS <= s.ToMS }

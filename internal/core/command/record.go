@@ -29,6 +29,8 @@ type Sample struct {
 	KW float64 `json:"kw"`
 	// Verdict is the leader's, and is empty if this controller did not lead then.
 	metering.Verdict
+	// Frame is set only on a stored row: see Frames.
+	Frame int `json:"frame,omitempty"`
 }
 
 // Period is what the leader saw and said between two times, in Unix milliseconds.
@@ -42,6 +44,8 @@ type Period struct {
 	// Others has the same for each other command that was short.
 	Others []Shortfall `json:"others,omitempty"`
 	Users  Users       `json:"users,omitzero"`
+	// Frame is set only on a stored row: see Frames.
+	Frame int `json:"frame,omitempty"`
 }
 
 // Shortfall is the most that one command lacked in a Period, and why.

@@ -13,11 +13,11 @@ func (s *State) Due(now time.Time) (due bool, windowS float64) {
 	return false, 0
 }
 
-// Lapsed reports whether a command's end has come, or the start of one that began ahead,
-// so that the leader should record an entry that lets time pass.
+// Lapsed reports whether a command's end has come, or the start of one that began ahead, or whether one seems missed
+// before its end, so that the leader should record an entry that lets time pass.
 func (s *State) Lapsed(now time.Time) bool {
 	return s.feedsLapsed(now) || slices.ContainsFunc(s.Commands, func(c Command) bool {
-		return c.Open() && (!now.Before(c.End) || c.Ahead && !now.Before(c.Start))
+		return c.Open() && (!now.Before(c.End) || c.Ahead && !now.Before(c.Start)) || c.missedEarly(now)
 	})
 }
 

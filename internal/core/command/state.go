@@ -49,6 +49,9 @@ type State struct {
 	Forgotten Ticket    `json:"forgotten,omitzero"`
 	// Memos is replaced, never changed.
 	Memos map[string]Memo `json:"memos,omitempty"`
+	// Guess is nil unless a leader has had to guess the site's time.
+	Guess    *Guess `json:"guess,omitempty"`
+	FramesMS Frames `json:"frames_ms,omitempty"`
 	// Membership is nil until a leader has recorded the roster. It is replaced, never changed.
 	Membership *membership.Record `json:"membership,omitempty"`
 }
@@ -77,10 +80,13 @@ type Entry struct {
 	KeepsPostponed bool `json:"-"`
 	// OldRules is set on an entry that 0.4.0 or earlier wrote. Rules that came later do not apply to it.
 	OldRules bool `json:"-"`
-	// Reopened, Started and Restored may go with any change, and come before it. Reopened is from State.MissedEarly.
-	Reopened []string `json:"reopened,omitempty"`
-	Started  []Start  `json:"started,omitempty"`
-	Restored string   `json:"restored,omitempty"`
+	// FinalEnds is set on an entry that 0.5.0 or earlier wrote. It takes back only the misses in Reopened, and notes no late release.
+	FinalEnds bool     `json:"-"`
+	Reopened  []string `json:"reopened,omitempty"`
+	// Correction, Started and Restored may go with any change, and come before it.
+	Correction *Correction `json:"correction,omitempty"`
+	Started    []Start     `json:"started,omitempty"`
+	Restored   string      `json:"restored,omitempty"`
 
 	Submit   *Request  `json:"submit,omitempty"`
 	Release  *string   `json:"release,omitempty"`
@@ -93,6 +99,8 @@ type Entry struct {
 	Memos map[string]string `json:"memos,omitempty"`
 	// MemoKinds goes with Memos. The keys with each of these prefixes are one kind, and all the others are one more.
 	MemoKinds []string `json:"memo_kinds,omitempty"`
+	// Guess says that At is a guess, and does nothing else.
+	Guess *Guess `json:"guess,omitempty"`
 	// Membership changes the roster and nothing else. It lets no time pass for commands.
 	Membership *membership.Change `json:"membership,omitempty"`
 }
@@ -111,7 +119,15 @@ func (s *State) Apply(e Entry) (Result, error) {
 		s.Membership = s.Membership.Apply(e.At, e.Membership)
 		return Result{}, nil
 	}
+	if e.Guess != nil {
+		s.noteGuess(*e.Guess, e.At)
+		return Result{}, nil
+	}
 	s.Restored = cmp.Or(s.Restored, e.Restored)
+	if !e.FinalEnds {
+		s.reconcile(&e)
+		s.reopen(e)
+	}
 	for _, id := range e.Reopened {
 		if c := s.find(id); c != nil && c.Outcome == Missed {
 			c.Outcome = Scheduled
@@ -147,7 +163,11 @@ func (s *State) follow(e Entry) (Result, error) {
 	case e.Refusal != nil:
 		return Result{}, e.Refusal
 	case e.Submit != nil:
-		return s.submit(e)
+		result, err := s.submit(e)
+		if err == nil && !result.Repeat {
+			s.noteGiven(result.Command.ID, e.At)
+		}
+		return result, err
 	case e.Release != nil:
 		return s.release(e)
 	case e.Cordon != nil:
@@ -157,7 +177,7 @@ func (s *State) follow(e Entry) (Result, error) {
 	case e.Observed != nil && e.OldRules:
 		s.Record.Add(*e.Observed)
 	case e.Observed != nil:
-		s.Record.Merge(*e.Observed)
+		s.Record.Merge(s.framed(*e.Observed, e.At))
 	case e.Memos != nil:
 		s.remember(e.Memos, e.MemoKinds, e.At)
 	case e.RaiseEpoch != nil:
@@ -285,13 +305,19 @@ func (s *State) check(c Command, e Entry) error {
 
 func (s *State) release(e Entry) (Result, error) {
 	known, err := s.Find(*e.Release)
-	if err != nil || !known.Open() {
-		return Result{Command: known, Repeat: err == nil}, err
+	if err != nil {
+		return Result{}, err
+	}
+	c := s.findAny(known.ID)
+	if !c.Open() {
+		if !e.FinalEnds {
+			s.noteLateRelease(c, e)
+		}
+		return Result{Command: *c, Repeat: true}, nil
 	}
 	if err := s.checkAssumed(e); err != nil {
 		return Result{}, err
 	}
-	c := s.findAny(known.ID)
 	if !c.pending() {
 		c.finish(Released, e, e.By)
 	} else {

@@ -1,0 +1,265 @@
+package command
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// After every controller's host has rebooted, the site's time rests on their wall clocks alone, and a wrong clock looks like
+// a long outage. The leader records that its time is a guess. What operators do under a guess stands, but what the time
+// alone does is not final: once the time is corrected, each command's state follows from its record and the new time.
+
+// GuessFor is how long a guess that nothing has confirmed stays open to correction.
+const GuessFor = 24 * time.Hour
+
+// Guess records that a leader took the site's time from wall clocks alone. It is replaced, never changed. Its JSON form is a stored format.
+type Guess struct {
+	// Term is that leader's. Floor is the latest time that the record held before, so the true time was no earlier.
+	Term  uint64    `json:"term"`
+	Floor time.Time `json:"floor"`
+
+	// The rest is filled in by Apply. At is when the guess was made, by the time as corrected so far.
+	Epoch uint64    `json:"epoch,omitempty"`
+	At    time.Time `json:"at,omitzero"`
+	// Scheduled and Active name the commands that were so then, and Given those that have been recorded since.
+	Scheduled []string `json:"scheduled,omitempty"`
+	Active    []string `json:"active,omitempty"`
+	Given     []string `json:"given,omitempty"`
+	// FirstFrame is the first of State.FramesMS in which rows were stored under this guess.
+	FirstFrame int        `json:"first_frame,omitempty"`
+	Correction Correction `json:"correction,omitzero"`
+}
+
+// Correction is all that a guess has been corrected by. Every entry under a guess carries the one by which it was timed,
+// so it does not matter which is recorded first. Its JSON form is a stored format.
+type Correction struct {
+	// Count rises with each change of the others.
+	Count int           `json:"count,omitempty"`
+	Shift time.Duration `json:"shift_ns,omitempty"`
+	// Settled ends the guess, as when nodes that kept the time have been heard.
+	Settled bool `json:"settled,omitempty"`
+}
+
+// With returns the correction after one more step of the site's time.
+func (c Correction) With(step time.Duration, settled bool) Correction {
+	return Correction{Count: c.Count + 1, Shift: c.Shift + step, Settled: settled}
+}
+
+// Open reports whether the guess may still be corrected. g may be nil.
+func (g *Guess) Open(now time.Time) bool {
+	return g != nil && !g.Correction.Settled && (g.refuted(0) || now.Sub(g.At) < GuessFor)
+}
+
+// refuted reports whether the guess, moved by a step, lies before something that had already happened.
+func (g *Guess) refuted(step time.Duration) bool {
+	return g.Floor.Sub(g.At.Add(step)) > SkewS*time.Second
+}
+
+// Precedes reports whether a plan was made before the guess, so that a node which has counted on from it is a witness to the time.
+func (g *Guess) Precedes(made plan.Version) bool {
+	return made.Compare(plan.Version{Epoch: g.Epoch, Term: g.Term}) < 0
+}
+
+// every yields the site's commands, and then the feeds'.
+func (s *State) every() iter.Seq[*Command] {
+	return func(yield func(*Command) bool) {
+		for _, commands := range [...][]Command{s.Commands, s.FeedCommands} {
+			for i := range commands {
+				if !yield(&commands[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Floor is the latest time in the record, or zero if it has no command.
+func (s *State) Floor() (latest time.Time) {
+	note := func(at time.Time) {
+		if at.After(latest) {
+			latest = at
+		}
+	}
+	for c := range s.every() {
+		note(c.RecordedAt)
+		note(c.StartedAt)
+		if !c.Open() {
+			note(c.End)
+		}
+	}
+	if last := len(s.Record.Samples) - 1; last >= 0 {
+		sample := s.Record.Samples[last]
+		note(time.UnixMilli(sample.AtMS + s.FramesMS.shift(sample.Frame)).UTC())
+	}
+	return latest
+}
+
+// correctedBy reports whether a step of the wall clocks is to be taken at once as the correction of a guess. It must lead to
+// a time that the record allows. A step back must also give a command time that the supposed outage took from it.
+// Any other step might as well be a new error, and could end a cut early.
+func (s *State) correctedBy(now, wall time.Time) bool {
+	g := s.Guess
+	if !g.Open(now) || g.refuted(wall.Sub(now)) {
+		return false
+	}
+	return g.refuted(0) || wall.Before(now) && slices.ContainsFunc(slices.Concat(g.Scheduled, g.Active), func(id string) bool {
+		c := s.findAny(id)
+		return c != nil && c.EndedBy == "" && c.Start.Before(g.At) && c.End.After(wall)
+	})
+}
+
+func (s *State) noteGuess(g Guess, at time.Time) {
+	g.Epoch, g.At, g.FirstFrame = s.Epoch, at, len(s.FramesMS)
+	for c := range s.every() {
+		if c.Outcome == Scheduled {
+			g.Scheduled = append(g.Scheduled, c.ID)
+		} else if c.Outcome == Active {
+			g.Active = append(g.Active, c.ID)
+		}
+	}
+	s.Guess, s.FramesMS = &g, append(slices.Clip(s.FramesMS), 0)
+}
+
+// noteGiven is called for each command that is recorded.
+func (s *State) noteGiven(id string, at time.Time) {
+	if s.Guess.Open(at) {
+		g := *s.Guess
+		g.Given = append(slices.Clip(g.Given[max(len(g.Given)-MaxCommands, 0):]), id)
+		s.Guess = &g
+	}
+}
+
+// reconcile brings the state and an entry to the same correction, whichever of them is behind.
+func (s *State) reconcile(e *Entry) {
+	if s.Guess == nil || e.Correction == nil {
+		return
+	}
+	g := *s.Guess
+	step := e.Correction.Shift - g.Correction.Shift
+	if e.Correction.Count <= g.Correction.Count {
+		if e.At = e.At.Add(-step); step != 0 {
+			e.Started, e.Observed = nil, e.Observed.none() // The leader finds them again.
+		}
+		return
+	}
+	g.At, g.Correction = g.At.Add(step), *e.Correction
+	if s.Guess = &g; step != 0 {
+		s.FramesMS = s.FramesMS.moved(g.FirstFrame, step)
+		s.redate(step, *e)
+	}
+}
+
+// redate moves all that happened under the guess by a step, and takes back each start and end whose time has then yet to come.
+func (s *State) redate(step time.Duration, e Entry) {
+	g := s.Guess
+	var touched []*Command
+	unstarted := map[string]bool{}
+	for c := range s.every() {
+		given, wasActive := slices.Contains(g.Given, c.ID), slices.Contains(g.Active, c.ID)
+		if !given && !wasActive && !slices.Contains(g.Scheduled, c.ID) {
+			continue
+		}
+		touched = append(touched, c)
+		c.move(step, given, !wasActive)
+		if !wasActive && c.unstart(e.At) {
+			unstarted[c.ID] = true
+		}
+	}
+	s.Running = slices.DeleteFunc(s.Running, func(id string) bool { return unstarted[id] })
+	for _, c := range touched {
+		if c.Outcome == Replaced && c.Started() && unstarted[c.EndedBy] {
+			c.Outcome, c.End, c.EndedBy = Completed, c.plannedEnd(), ""
+		}
+		if c.Outcome == Completed && c.End.After(e.At) {
+			s.resume(c, e)
+		}
+	}
+}
+
+// move dates by the corrected time what has happened to a command under the guess. A time that an operator named stays.
+func (c *Command) move(step time.Duration, given, startedSince bool) {
+	if given {
+		c.RecordedAt = c.RecordedAt.Add(step)
+		if c.Start = c.RecordedAt; c.StartAt.After(c.Start) {
+			c.Start = c.StartAt
+		}
+	}
+	if startedSince && c.Started() {
+		c.StartedAt = c.StartedAt.Add(step)
+	}
+	endedEarly := c.Outcome == Released || c.Outcome == Cancelled || c.Outcome == Replaced
+	if c.End = c.End.Add(step); !endedEarly || c.End.After(c.plannedEnd()) {
+		c.End = c.plannedEnd()
+	}
+}
+
+// unstart takes back a start that was far too early, and reports whether it did. The command then seems missed, until reopen.
+// A cut whose start is near is kept, as if it had begun ahead, since its baseline could not be measured again so soon.
+func (c *Command) unstart(now time.Time) bool {
+	if c.Outcome != Active && c.Outcome != Completed || c.StartAt.IsZero() || !c.Start.After(now) {
+		return false
+	}
+	if c.Feed == "" && -c.SinceStartS(now) <= plan.NoticeS {
+		c.Ahead = true
+		return false
+	}
+	c.Outcome, c.StartedAt, c.Baseline, c.Ahead = Missed, time.Time{}, Frozen{}, false
+	c.FromKW, c.EndCutKW, c.RiseKW = 0, nil, 0
+	return true
+}
+
+// plannedEnd is when the command ends if nobody ends it.
+func (c *Command) plannedEnd() time.Time {
+	if c.StartAt.IsZero() {
+		return c.Start.Add(c.Real(c.ForS))
+	}
+	return c.StartAt.Add(c.Real(c.ForS))
+}
+
+// resume puts a command that seemed completed back in force, unless an operator has released it meanwhile.
+func (s *State) resume(c *Command, e Entry) {
+	if c.EndedBy != "" {
+		c.Outcome, c.End, c.Ahead = Released, e.At, false
+		c.EndCutKW, c.RiseKW = new(0.0), 0 // Its cut has gone, and no release brings it back.
+		s.count(e)
+		return
+	}
+	if c.Outcome, c.EndCutKW, c.RiseKW = Active, nil, 0; c.Feed != "" {
+		return
+	}
+	s.Running = slices.DeleteFunc(s.Running, func(id string) bool { return id == c.ID })
+	at := slices.IndexFunc(s.running(), func(other *Command) bool { return other.StartedAt.After(c.StartedAt) })
+	if at < 0 {
+		at = len(s.Running)
+	}
+	s.Running = slices.Insert(s.Running, at, c.ID)
+}
+
+// reopen takes back each miss that lies in the future. A command that an operator released while it seemed missed is cancelled.
+func (s *State) reopen(e Entry) {
+	for c := range s.every() {
+		switch {
+		case !c.missedEarly(e.At):
+		case c.EndedBy == "":
+			c.Outcome = Scheduled
+		default:
+			c.Outcome, c.End = Cancelled, e.At
+			s.count(e)
+		}
+	}
+}
+
+func (c *Command) missedEarly(now time.Time) bool {
+	return c.Outcome == Missed && c.End.Sub(now) > SkewS*time.Second
+}
+
+// noteLateRelease records who released a command that the time alone has ended, since that may be taken back.
+func (s *State) noteLateRelease(c *Command, e Entry) {
+	if c.EndedBy == "" && (c.Outcome == Missed || c.Outcome == Completed && s.Guess.Open(e.At)) {
+		c.EndedBy = cmp.Or(e.By, "unknown")
+	}
+}

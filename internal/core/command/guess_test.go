@@ -1,0 +1,136 @@
+package command
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// guess has the site reboot with clocks that read nowS, and lets that time pass.
+func (s *site) guess(nowS float64) {
+	_, err := s.Apply(Entry{At: at(nowS), Guess: &Guess{Term: 2, Floor: s.Floor()}})
+	require.NoError(s.t, err)
+	s.order(nowS)
+}
+
+// correct steps the site's time so that it reads nowS.
+func (s *site) correct(nowS, stepS float64) {
+	correction := s.Guess.Correction.With(time.Duration(stepS*float64(time.Second)), false)
+	_, err := s.Apply(Entry{At: at(nowS), Correction: &correction, Baseline: s.baseline()})
+	require.NoError(s.t, err)
+	s.order(nowS)
+}
+
+func onFeed(r *Request) {
+	ceiling(r)
+	r.Feed = "east"
+}
+
+// The same operators act at two sites. One reboots with a wrong clock, which is corrected later.
+func TestOnceTheTimeIsCorrectedEachCommandStandsAsIfItHadBeenRight(t *testing.T) {
+	const bootS, correctedS = 1000.5, 1400.5
+	var differed int
+	for seed := range uint64(2000) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		right, wrong := newSite(t), newSite(t)
+		skewS := []float64{-50_000, -700, -40, 40, 700, 5000, 50_000}[dice.IntN(7)]
+		var ids []string
+		act := func(nowS, skewS float64) {
+			if id := fmt.Sprint("c", dice.IntN(len(ids)+1)); dice.IntN(3) == 0 && right.findAny(id) != nil {
+				right.order(nowS)
+				wrong.order(nowS + skewS)
+				right.release(nowS, id)
+				wrong.release(nowS+skewS, id)
+				return
+			}
+			r := cut(fmt.Sprint("c", len(ids)), 100, float64(100*(1+dice.IntN(30))+50), alongside)
+			if skewS == 0 && dice.IntN(2) == 0 {
+				from(float64(1000 + 100*dice.IntN(60)))(&r)
+			}
+			if dice.IntN(4) == 0 {
+				onFeed(&r)
+			}
+			right.submit(nowS, r)
+			wrong.submit(nowS+skewS, r)
+			ids = append(ids, r.ID)
+		}
+		for _, nowS := range []float64{0, 100, 200, 300, 900} {
+			act(nowS, 0)
+		}
+		right.order(bootS)
+		wrong.guess(bootS + skewS)
+		act(1100, skewS)
+		act(1200, skewS)
+		right.order(correctedS)
+		wrong.order(correctedS + skewS)
+		if right.Situation(at(correctedS)) != wrong.Situation(at(correctedS+skewS)) {
+			differed++
+		}
+		wrong.correct(correctedS, -skewS)
+		for nowS := correctedS; nowS < 11_000; nowS += 100 {
+			right.order(nowS)
+			wrong.order(nowS)
+			for _, id := range ids {
+				want, got := right.findAny(id), wrong.findAny(id)
+				what := fmt.Sprintf("seed %d, %s at %v after a skew of %v", seed, id, nowS, skewS)
+				require.Equal(t, want.Open(), got.Open(), what)
+				if want.Open() {
+					require.Equal(t, want.End, got.End, what)
+					require.Equal(t, want.Outcome == Active, got.Outcome == Active && !got.Ahead, what)
+					require.Equal(t, got.Outcome == Active && got.Feed == "", slices.Contains(wrong.Running, id), what)
+				}
+			}
+		}
+	}
+	assert.Greater(t, differed, 500)
+}
+
+func TestACutThatWasReplacedTooEarlyIsBack(t *testing.T) {
+	s := newSite(t)
+	s.submit(0, cut("first", 500, 9000))
+	s.submit(1, cut("second", 200, 9000, from(5000), replacing("first")))
+	s.guess(6000)
+	require.Equal(t, Replaced, s.outcome("first"))
+	s.correct(100, -5950)
+	assert.Equal(t, "first", s.order(100).CommandID)
+	assert.Equal(t, Scheduled, s.outcome("second"))
+	assert.Equal(t, "second", s.order(5000).CommandID)
+}
+
+func TestAnEntryThatWasTimedBeforeACorrectionUndoesNothing(t *testing.T) {
+	s := newSite(t)
+	s.submit(0, cut("a", 500, 600))
+	s.guess(10_000)
+	s.correct(50, -9950)
+	_, err := s.Apply(Entry{At: at(10_000), Correction: &Correction{}})
+	require.NoError(t, err)
+	assert.Equal(t, Active, s.outcome("a"))
+}
+
+func TestAReleaseThatTakesEffectLateCountsAsAChange(t *testing.T) {
+	s := newSite(t)
+	s.submit(0, cut("a", 500, 600))
+	s.guess(10_000)
+	s.release(10_001, "a")
+	before := s.Agenda()
+	s.correct(50, -9951)
+	assert.Nil(t, s.order(51))
+	assert.True(t, s.Agenda().Includes(before.Epoch, before.Digest, before.Marks), "or nodes would take the ledger for a restored one")
+}
+
+func TestEntriesOfAnEarlierReleaseTakeNothingBack(t *testing.T) {
+	s := newSite(t)
+	s.submit(0, cut("a", 500, 600, from(100)))
+	for _, e := range []Entry{{At: at(10_000)}, {At: at(10_001), By: "bo", Release: new("a")}, {At: at(50)}} {
+		e.FinalEnds = true
+		_, err := s.Apply(e)
+		require.NoError(t, err)
+	}
+	assert.Equal(t, Missed, s.outcome("a"))
+	assert.Empty(t, s.find("a").EndedBy)
+}
