@@ -27,6 +27,7 @@ type load struct {
 	clients          []*keygroup.Client
 	claims, finishes timings
 	wrong            atomic.Int64
+	unfinished       sync.WaitGroup
 
 	mu      sync.Mutex
 	samples []sample
@@ -58,8 +59,7 @@ func (l *load) send(ctx context.Context, perS float64) {
 	for i := range places {
 		places[i] = keytable.Place(fmt.Sprintf("gate-%04d 10.0.%d.%d:7500 %s", i, i/250, i%250, strings.Repeat("m", 30)))
 	}
-	var keys sync.WaitGroup
-	defer keys.Wait()
+	defer l.unfinished.Wait()
 	for due := time.Now(); ctx.Err() == nil && perS > 0; {
 		due = due.Add(time.Duration(rand.ExpFloat64() / perS * float64(time.Second)))
 		time.Sleep(time.Until(due))
@@ -67,23 +67,30 @@ func (l *load) send(ctx context.Context, perS float64) {
 			Verb: keytable.Claim, Run: keytable.RunID(rand.Uint64() | 1), Digest: rand.Uint64(), Tenant: 1 << 63, Place: places[rand.IntN(len(places))],
 		}
 		binary.LittleEndian.PutUint64(op.Key[:], rand.Uint64())
-		keys.Go(func() { l.serve(l.clients[rand.IntN(len(l.clients))], op) })
+		l.unfinished.Add(1)
+		go l.claim(l.clients[rand.IntN(len(l.clients))], op)
 	}
 	<-ctx.Done()
 }
 
-func (l *load) serve(client *keygroup.Client, claim keytable.Op) {
-	timed := func(op keytable.Op, took *timings) {
-		began := time.Now()
-		result := do(context.Background(), client, op)
-		took.add(time.Since(began))
-		if r := result.Record; result.Outcome != keytable.Done || r.Run != claim.Run || r.Place != claim.Place || r.Digest != claim.Digest {
-			l.wrong.Add(1)
-		}
+func (l *load) timed(client *keygroup.Client, op, claim keytable.Op, took *timings) {
+	began := time.Now()
+	result := do(context.Background(), client, op)
+	took.add(time.Since(began))
+	if r := result.Record; result.Outcome != keytable.Done || r.Run != claim.Run || r.Place != claim.Place || r.Digest != claim.Digest {
+		l.wrong.Add(1)
 	}
-	timed(claim, &l.claims)
-	time.Sleep(streamTime)
-	timed(keytable.Op{Verb: keytable.Finish, Key: claim.Key, Run: claim.Run}, &l.finishes)
+}
+
+// claim leaves no goroutine to wait, since collecting 50,000 stacks would delay the clients more than the table does.
+func (l *load) claim(client *keygroup.Client, op keytable.Op) {
+	l.timed(client, op, op, &l.claims)
+	time.AfterFunc(streamTime, func() { l.finish(client, op) })
+}
+
+func (l *load) finish(client *keygroup.Client, claim keytable.Op) {
+	defer l.unfinished.Done()
+	l.timed(client, keytable.Op{Verb: keytable.Finish, Key: claim.Key, Run: claim.Run}, claim, &l.finishes)
 	client.Send(keytable.Op{Verb: keytable.Confirm, Key: claim.Key, Run: claim.Run})
 	if rand.IntN(sampleEvery) == 0 {
 		l.mu.Lock()

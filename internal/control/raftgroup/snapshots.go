@@ -18,6 +18,8 @@ const (
 	snapshotsDir = "snapshots" // Raft's own name
 	// unfinishedSuffix is Raft's mark on a snapshot that is being written.
 	unfinishedSuffix = ".tmp"
+	stateFile        = "state.bin" // Raft's own name
+	syncBytes        = 1 << 20
 )
 
 // snapshots is Raft's file store, which verifies a snapshot's contents when it opens them. But it trusts its
@@ -119,8 +121,18 @@ type snapshotSink struct {
 
 func (k *snapshotSink) Write(data []byte) (int, error) {
 	n, err := k.SnapshotSink.Write(data)
-	k.meta.Size += int64(n)
+	if k.meta.Size += int64(n); err == nil && k.meta.Size/syncBytes != (k.meta.Size-int64(n))/syncBytes {
+		k.syncSoFar()
+	}
 	return n, err
+}
+
+// syncSoFar keeps a large snapshot from reaching the disk all at once, which would hold up every log's syncs on it.
+// Raft does not lend its file, but a sync by any descriptor will do. Close makes the one that counts.
+func (k *snapshotSink) syncSoFar() {
+	if file, err := os.Open(filepath.Join(k.snapshots.dir, k.meta.ID+unfinishedSuffix, stateFile)); err == nil {
+		_, _ = file.Sync(), file.Close()
+	}
 }
 
 // Close makes the snapshot count, unless a later one does, and removes the others.
