@@ -93,7 +93,7 @@ func (l *leader) mark() mark {
 func (l *leader) keepTime() {
 	for l.server.Clock.Sleep(l.life, 1) {
 		if table := l.machine.summary.Load(); table.records > 0 || table.opensInS > 0 {
-			_, _ = l.Propose(l.life, entryHeader{Term: l.began.Term, Tick: true}.append(nil)) // A tick that is lost only keeps records for longer.
+			_, _ = l.Propose(l.life, entryHeader{Term: l.began.Term, Tick: true}.encode()) // A tick that is lost only keeps records for longer.
 		}
 	}
 }
@@ -109,7 +109,7 @@ func (l *leader) hearWitness(seen mark) error {
 	if leftS <= float64(l.machine.summary.Load().opensInS) {
 		return nil
 	}
-	_, err := l.Propose(l.life, entryHeader{Term: l.began.Term, CloseForS: uint32(leftS)}.append(nil))
+	_, err := l.Propose(l.life, entryHeader{Term: l.began.Term, CloseForS: uint32(leftS)}.encode())
 	if err == nil {
 		l.server.Log.Warn("the key table lacks answers that a router has seen, and refuses until they have lapsed", "for_s", leftS)
 	}
@@ -128,7 +128,7 @@ func (l *leader) propose() {
 		case <-l.life.Done():
 			return
 		}
-		entry := entryHeader{}.append(nil)
+		entry := entryHeader{}.encode()
 		for _, r := range batch {
 			entry = append(entry, r.ops...)
 		}

@@ -28,9 +28,9 @@ type entryHeader struct {
 	NewSite bool
 }
 
-func (h entryHeader) append(to []byte) []byte {
-	to, _ = binary.Append(to, binary.LittleEndian, h) // Its size is fixed.
-	return to
+func (h entryHeader) encode() []byte {
+	encoded, _ := binary.Append(nil, binary.LittleEndian, h) // Its size is fixed.
+	return encoded
 }
 
 // summary is what others may read of a table while Raft changes it.

@@ -108,7 +108,7 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 	}
 	group.TakeLead = func(ctx context.Context, _ uint64) (uint64, error) {
 		capacity := max(min(s.MemoryBytes/RecordBytes, keytable.DefaultCapacity), 1)
-		_, err := r.Propose(ctx, entryHeader{Capacity: uint32(capacity), NewSite: s.isFirst(r)}.append(nil))
+		_, err := r.Propose(ctx, entryHeader{Capacity: uint32(capacity), NewSite: s.isFirst(r)}.encode())
 		return 0, err
 	}
 	var err error

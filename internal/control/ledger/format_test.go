@@ -66,7 +66,11 @@ func unpackFixture(t *testing.T, fixture, dir string) {
 
 func stateJSON(t *testing.T, c *cluster) (text []byte) {
 	var err error
-	c.Member("c0").View(func(s *command.State) { text, err = json.MarshalIndent(s, "", " ") })
+	c.Member("c0").View(func(s *command.State) {
+		stored := *s
+		stored.Guess, stored.FramesMS = nil, nil // The test's own start has guessed the time.
+		text, err = json.MarshalIndent(stored, "", " ")
+	})
 	require.NoError(t, err)
 	return text
 }

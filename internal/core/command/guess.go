@@ -108,16 +108,17 @@ func (s *State) correctedBy(now, wall time.Time) bool {
 	}
 	return g.refuted(0) || wall.Before(now) && slices.ContainsFunc(slices.Concat(g.Scheduled, g.Active), func(id string) bool {
 		c := s.findAny(id)
-		return c != nil && c.EndedBy == "" && c.Start.Before(g.At) && c.End.After(wall)
+		return c != nil && c.Start.Before(g.At) && c.plannedEnd().After(wall)
 	})
 }
 
 func (s *State) noteGuess(g Guess, at time.Time) {
 	g.Epoch, g.At, g.FirstFrame = s.Epoch, at, len(s.FramesMS)
 	for c := range s.every() {
-		if c.Outcome == Scheduled {
+		switch c.Outcome {
+		case Scheduled:
 			g.Scheduled = append(g.Scheduled, c.ID)
-		} else if c.Outcome == Active {
+		case Active:
 			g.Active = append(g.Active, c.ID)
 		}
 	}

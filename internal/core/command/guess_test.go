@@ -75,19 +75,22 @@ func TestOnceTheTimeIsCorrectedEachCommandStandsAsIfItHadBeenRight(t *testing.T)
 		for nowS := correctedS; nowS < 11_000; nowS += 100 {
 			right.order(nowS)
 			wrong.order(nowS)
-			for _, id := range ids {
-				want, got := right.findAny(id), wrong.findAny(id)
-				what := fmt.Sprintf("seed %d, %s at %v after a skew of %v", seed, id, nowS, skewS)
-				require.Equal(t, want.Open(), got.Open(), what)
-				if want.Open() {
-					require.Equal(t, want.End, got.End, what)
-					require.Equal(t, want.Outcome == Active, got.Outcome == Active && !got.Ahead, what)
-					require.Equal(t, got.Outcome == Active && got.Feed == "", slices.Contains(wrong.Running, id), what)
-				}
-			}
+			requireSameStanding(t, right, wrong, fmt.Sprintf("seed %d, at %v after a skew of %v", seed, nowS, skewS))
 		}
 	}
 	assert.Greater(t, differed, 500)
+}
+
+func requireSameStanding(t *testing.T, right, wrong *site, what string) {
+	for want := range right.every() {
+		got := wrong.findAny(want.ID)
+		require.Equal(t, want.Open(), got.Open(), "%s: %s", what, got.ID)
+		if want.Open() {
+			require.Equal(t, want.End, got.End, "%s: %s", what, got.ID)
+			require.Equal(t, want.Outcome == Active, got.Outcome == Active && !got.Ahead, "%s: %s", what, got.ID)
+			require.Equal(t, got.Outcome == Active && got.Feed == "", slices.Contains(wrong.Running, got.ID), "%s: %s", what, got.ID)
+		}
+	}
 }
 
 func TestACutThatWasReplacedTooEarlyIsBack(t *testing.T) {
