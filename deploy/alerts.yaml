@@ -27,6 +27,13 @@ groups:
         annotations:
           summary: "No controller is planning, so no command can be taken and no delivery confirmed."
 
+      - alert: EbbgateKeyTableDown
+        expr: max(ebbgate_key_table_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The key table has no leader, so callers' own idempotency keys are refused."
+
       - alert: EbbgateGridPollFailing
         expr: max(ebbgate_grid_poll_age_seconds) > 60
         labels: {severity: critical}

@@ -55,6 +55,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'ebbgate_key_table_leader{instance="a"}', values: 1x9 0x30}
+      - {series: 'ebbgate_key_table_leader{instance="b"}', values: 0x9 1x9 0x20}
+    alert_rule_test:
+      - {alertname: EbbgateKeyTableDown, eval_time: 19m}
+      - alertname: EbbgateKeyTableDown
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The key table has no leader, so callers' own idempotency keys are refused."}
+
+  - interval: 1m
+    input_series:
       - {series: 'ebbgate_grid_poll_age_seconds', values: 5x19 300x20}
     alert_rule_test:
       - {alertname: EbbgateGridPollFailing, eval_time: 19m}
