@@ -39,7 +39,7 @@ const everyUser = "*"
 
 // runScript is what happens to one run.
 type runScript struct {
-	// stop, if set, is called in place of event number after, which counts from 0.
+	// stop, if set, is called in place of event number after, which counts from 0. In a reply that is one body, after counts bytes.
 	stop  func(http.ResponseWriter, *http.Request)
 	after int
 	// dribble sends each byte on its own, with CRLF line ends.
@@ -132,6 +132,13 @@ func (tap *engineTap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		var end func()
 		script, end = tap.begin(r.Header, body)
 		defer end()
+	}
+	if script.stop != nil && !gjson.GetBytes(body, "stream").Bool() {
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(w, `{"choices":[{"message":`[:script.after])
+		w.(http.Flusher).Flush()
+		script.stop(w, r)
+		return
 	}
 	request, _ := http.NewRequestWithContext(r.Context(), r.Method, tap.engines[index]+"/"+path, bytes.NewReader(body))
 	request.Header = r.Header.Clone()

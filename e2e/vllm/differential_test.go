@@ -82,7 +82,7 @@ func (m model) draw(dice *rand.Rand) question {
 	if oneIn(3) && q.API != responsesAPI {
 		q.Stop = pick(dice, stops)
 	}
-	if oneIn(5) && !q.translated() && !(q.Stream && q.Tools) { // vLLM's choices share one streaming tool parser, which mixes them up
+	if oneIn(5) && !q.translated() && (!q.Stream || !q.Tools) { // vLLM's choices share one streaming tool parser, which mixes them up
 		q.Choices = 2
 	}
 	text, call := pick(dice, texts), ""

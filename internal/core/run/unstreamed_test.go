@@ -47,73 +47,96 @@ type simulated struct {
 	heardTokens int
 }
 
-func serve(t *testing.T, m meter, work run.Work, perS, slowdown float64) (s served) {
-	const promptTokens, sweepS, sweeps = 500, 0.02, 4500
-	r, dice := newRig(t, m), rand.New(rand.NewPCG(1, 2))
-	e := engine.New(r.now.S, engine.Config{Physics: physics.Larkspur()[larkspur.Large]})
-	e.Slow(r.now.S, slowdown)
-	target := fleet.DefaultClasses().Named("large")
-	var running []*simulated
-	var errorTokens, usedTokens float64
-	read := func(one *simulated) (ended bool) {
-		ended = one.work.Ended()
-		if more := one.work.Tokens() - one.heardTokens; more > 0 && (ended || !work.Unstreamed) {
-			r.account.Counted(one.Ticket, promptTokens)
-			r.Heard(r.now.S, &one.Run, more)
-			one.heardTokens += more
-		}
-		if ended {
-			r.End(r.now, &one.Run, "")
-			s.madeTokens += one.heardTokens
-			if r.now.S > one.dueS {
-				s.late++
-			}
-		}
-		return ended
-	}
-	for sweep := 0; sweep < sweeps || len(running) > 0; sweep++ {
-		r.now.S, r.now.AwakeS = r.now.S+sweepS, r.now.AwakeS+sweepS
-		e.AdvanceTo(r.now.S)
-		running = slices.DeleteFunc(running, read)
+// site is a rig whose engine is simulated.
+type site struct {
+	*rig
+	served
+	engine                  *engine.Engine
+	work                    run.Work
+	running                 []*simulated
+	errorTokens, usedTokens float64
+}
+
+const promptTokens = 500
+
+func serve(t *testing.T, m meter, work run.Work, perS, slowdown float64) served {
+	const sweepS, sweeps = 0.02, 4500
+	s, dice := &site{rig: newRig(t, m), work: work}, rand.New(rand.NewPCG(1, 2))
+	s.engine = engine.New(s.now.S, engine.Config{Physics: physics.Larkspur()[larkspur.Large]})
+	s.engine.Slow(s.now.S, slowdown)
+	for sweep := 0; sweep < sweeps || len(s.running) > 0; sweep++ {
+		s.now.S, s.now.AwakeS = s.now.S+sweepS, s.now.AwakeS+sweepS
+		s.engine.AdvanceTo(s.now.S)
+		s.running = slices.DeleteFunc(s.running, s.read)
 		if arrives, tokens := dice.Float64() < perS*sweepS, 100+dice.IntN(400); arrives && sweep < sweeps {
-			if j, _ := r.proposal(admit.Proposal{PromptTokens: promptTokens, MaxTokens: 500}); j != nil {
-				one := &simulated{job: j, work: engine.Request{PromptTokens: promptTokens, OutputTokens: tokens}}
-				one.dueS = r.now.S + target.FirstTokenS(promptTokens) + float64(tokens-1)*target.PerTokenS()
-				require.True(t, r.Commit(r.now, &j.Run, work))
-				require.NoError(t, e.Submit(r.now.S, &one.work))
-				running, s.admitted = append(running, one), s.admitted+1
-			}
+			s.offer(tokens)
 		}
-		if sweep%10 != 9 && (sweep < sweeps || len(running) > 0) {
-			continue
-		}
-		checks, ended := r.Tick(r.now)
-		require.Empty(t, ended)
-		if stats := e.Stats(); checks.Scrape {
-			gauges := health.Gauges{Running: stats.Running, Progress: float64(stats.Steps), HasKV: true, KVShare: float64(stats.KVTokens) / kvTokens}
-			if gauges.Counted = m == countsTokens; gauges.Counted {
-				gauges.Generated = s.madeTokens
-				for _, one := range running {
-					gauges.Generated += one.work.Tokens()
-				}
-			}
-			r.Scraped(r.now, gauges)
-		}
-		report := r.account.Report(r.now.S)
-		errorTokens += math.Abs(float64(report.KVTokens) - float64(e.Stats().KVTokens))
-		usedTokens += float64(e.Stats().KVTokens)
-		if sweep < sweeps {
-			s.slowdown = float64(report.Slowdown)
-		}
-		for _, finished := range report.Finished {
-			s.toldTokens += int(finished.Growth.ToTokens)
-			if finished.Late {
-				s.toldLate++
-			}
+		if sweep%10 == 9 {
+			s.review(sweep < sweeps)
 		}
 	}
-	s.kvError = errorTokens / usedTokens
-	return s
+	s.review(false)
+	s.kvError = s.errorTokens / s.usedTokens
+	return s.served
+}
+
+func (s *site) offer(tokens int) {
+	j, _ := s.proposal(admit.Proposal{PromptTokens: promptTokens, MaxTokens: 500})
+	if j == nil {
+		return
+	}
+	target := fleet.DefaultClasses().Named("large")
+	one := &simulated{job: j, work: engine.Request{PromptTokens: promptTokens, OutputTokens: tokens}}
+	one.dueS = s.now.S + target.FirstTokenS(promptTokens) + float64(tokens-1)*target.PerTokenS()
+	require.True(s.t, s.Commit(s.now, &j.Run, s.work))
+	require.NoError(s.t, s.engine.Submit(s.now.S, &one.work))
+	s.running, s.admitted = append(s.running, one), s.admitted+1
+}
+
+func (s *site) read(one *simulated) (ended bool) {
+	ended = one.work.Ended()
+	if more := one.work.Tokens() - one.heardTokens; more > 0 && (ended || !s.work.Unstreamed) {
+		s.account.Counted(one.Ticket, promptTokens)
+		s.Heard(s.now.S, &one.Run, more)
+		one.heardTokens += more
+	}
+	if ended {
+		s.End(s.now, &one.Run, "")
+		s.madeTokens += one.heardTokens
+		if s.now.S > one.dueS {
+			s.late++
+		}
+	}
+	return ended
+}
+
+// review does the gate's periodic work. loaded says that requests still arrive.
+func (s *site) review(loaded bool) {
+	checks, ended := s.Tick(s.now)
+	require.Empty(s.t, ended)
+	stats := s.engine.Stats()
+	gauges := health.Gauges{Running: stats.Running, Progress: float64(stats.Steps), HasKV: true, KVShare: float64(stats.KVTokens) / kvTokens}
+	if gauges.Counted = s.meter == countsTokens; gauges.Counted {
+		gauges.Generated = s.madeTokens
+		for _, one := range s.running {
+			gauges.Generated += one.work.Tokens()
+		}
+	}
+	if checks.Scrape {
+		s.Scraped(s.now, gauges)
+	}
+	report := s.account.Report(s.now.S)
+	s.errorTokens += math.Abs(float64(report.KVTokens) - float64(stats.KVTokens))
+	s.usedTokens += float64(stats.KVTokens)
+	if loaded {
+		s.served.slowdown = float64(report.Slowdown)
+	}
+	for _, finished := range report.Finished {
+		s.toldTokens += int(finished.Growth.ToTokens)
+		if finished.Late {
+			s.toldLate++
+		}
+	}
 }
 
 func TestRequestsThatAreNotStreamedAreAdmittedAndAccountedAsStreamsAre(t *testing.T) {

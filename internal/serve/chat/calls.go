@@ -61,13 +61,13 @@ func (a *Answer) begin(kind callKind) {
 	var earlier tally
 	soFar := tally{tokensBefore: a.Tokens(), reasoningBefore: a.reasoningTokens()}
 	a.call, a.wordless = call{kind: kind, choices: 1}, nil
-	switch {
-	case kind == callOthers:
+	switch kind {
+	case callOthers:
 		earlier, a.choices = soFar, a.request.Choices-1
-	case kind == callFresh:
+	case callFresh:
 		a.choices, a.restarting = a.request.Choices, a.at.ReasoningBytes > 0 || a.from.Started() && a.mayRepeat()
 		a.unseen = string(a.text) // whitespace after the reasoning, if anything
-	case kind == callRepeat:
+	case callRepeat:
 		a.expected = string(a.text)
 	default:
 		earlier = tally{tokensBefore: a.at.Tokens, unsureBefore: a.at.UnsureTokens, reasoningBefore: a.at.ReasoningTokens}

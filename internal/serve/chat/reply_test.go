@@ -24,7 +24,7 @@ func TestAClientThatDoesNotStreamGetsItsEnginesReply(t *testing.T) {
 	out, err = answer.End()
 	require.NoError(t, err)
 	reply := gjson.ParseBytes(out.Bytes)
-	assert.Equal(t, choices, reply.Get("choices").Raw)
+	assert.JSONEq(t, choices, reply.Get("choices").Raw)
 	assert.JSONEq(t, `{"object":"chat.completion","model":"org/model 8B","prompt_logprobs":[null,{}],`+
 		`"usage":{"prompt_tokens":7,"completion_tokens":20,"total_tokens":27}}`, reply.Get("{object,model,prompt_logprobs,usage}").Raw)
 }

@@ -122,47 +122,66 @@ func (v *vllm) rest(prompt string) (tokens []string) {
 	return append(tokens, "")
 }
 
-func (v *vllm) stream(isChat bool, prompt []string, request gjson.Result) (events []string) {
-	rest, stop := v.rest(strings.Join(prompt, "")), request.Get("stop.0").Str
+// output is what the engine hands its server for one chunk.
+type output struct {
+	text, finish, stop string
+	tokens             []string
+}
+
+// generate keeps back as much text as could begin the stop string.
+func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output) {
+	stop, text, sent := request.Get("stop.0").Str, "", 0
 	most := min(cmp.Or(int(request.Get("max_tokens").Int()), vllmContextTokens), cmp.Or(v.capTokens, vllmContextTokens))
+	var next output
+	for k, token := range v.rest(strings.Join(prompt, "")) {
+		text, next.tokens = text+token, append(next.tokens, token)
+		switch before, _, found := strings.Cut(text, stop); {
+		case found && stop != "":
+			text, next.finish, next.stop = before, "stop", stop
+		case token == "":
+			next.finish = "stop"
+		case k+1 == most:
+			next.finish = "length"
+		}
+		if next.finish != "" {
+			break
+		}
+		if len(next.tokens) >= v.perChunk {
+			end := max(len(text)-max(len(stop)-1, 0), sent)
+			next.text, sent = text[sent:end], end
+			outputs, next = append(outputs, next), output{}
+		}
+	}
+	next.text = text[sent:]
+	return append(outputs, next)
+}
+
+func (v *vllm) stream(isChat bool, prompt []string, request gjson.Result) (events []string) {
 	p := parsers{vllm: v, offered: request.Get("tools").Exists() && v.tools != "", closedInPrompt: slices.Contains(prompt, closeThink)}
 	if isChat {
 		events = append(events, counted(role, len(prompt), 0))
 	}
-	for made, text, sent, finish := 0, "", 0, ""; finish == ""; {
-		from, reason := made, ""
-		for finish == "" && made < from+max(v.perChunk, 1) {
-			text, made = text+rest[made], made+1
-			if before, _, found := strings.Cut(text, stop); found && stop != "" {
-				text, finish, reason = before, "stop", fmt.Sprintf(`,"stop_reason":%q`, stop)
-			} else if rest[made-1] == "" {
-				finish = "stop"
-			} else if made == most {
-				finish = "length"
-			}
-		}
-		end, ending := max(len(text)-max(len(stop)-1, 0), sent), "null"
-		if finish != "" {
-			end = len(text)
-		}
-		output := fmt.Sprintf(`"text":%q`, text[sent:end])
+	made := 0
+	for _, out := range v.generate(prompt, request) {
+		made += len(out.tokens)
+		choice := fmt.Sprintf(`"text":%q`, out.text)
 		if isChat {
-			members, given := p.parse(text[sent:end], rest[from:made])
-			if p.called && finish != "" {
-				finish = "tool_calls"
-			}
-			if output = `"delta":{` + members + "}"; !given && finish == "" {
-				sent = end
+			members, given := p.parse(out.text, out.tokens)
+			if !given && out.finish == "" {
 				continue
 			}
-			if request.Get("logprobs").Bool() {
-				output += fmt.Sprintf(`,"logprobs":{"content":[{"token":%q}]}`, strings.Join(rest[from:made], ""))
-			}
+			choice = `"delta":{` + members + "}"
 		}
-		if sent = end; finish != "" {
-			ending = `"` + finish + `"`
+		if request.Get("logprobs").Bool() {
+			choice += fmt.Sprintf(`,"logprobs":{"content":[{"token":%q}]}`, strings.Join(out.tokens, ""))
 		}
-		events = append(events, counted(fmt.Sprintf(`{"choices":[{"index":0,%s,"finish_reason":%s%s}]}`, output, ending, reason), len(prompt), made))
+		if out.finish != "" && p.called {
+			out.finish = "tool_calls"
+		}
+		if out.finish != "" {
+			choice += fmt.Sprintf(`,"finish_reason":%q,"stop_reason":%q`, out.finish, out.stop)
+		}
+		events = append(events, counted(`{"choices":[{"index":0,`+choice+`}]}`, len(prompt), made))
 	}
 	return events
 }

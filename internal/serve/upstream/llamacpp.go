@@ -47,15 +47,20 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 		return body, nil
 	}
 	body, _ = sjson.SetBytes(chat.WithPlainToolChoice(body), "timings_per_token", true) // its only way to give running token counts
-	if !namesStop {
-		return body, nil
-	}
 	request := gjson.ParseBytes(body)
-	if request.Get("n").Int() > 1 || request.Get("logprobs").Bool() {
+	several := request.Get("n").Int() > 1 || request.Get("prompt.1").Exists() && request.Get("prompt.0").Type != gjson.Number
+	if request.Get("logprobs").Bool() || !namesStop && !several { // a stream lacks the logprobs of text that was held back
 		return body, nil
 	}
-	// Only a stream can be ended at the string. llama.cpp has one parser for both modes, so the answer is the same.
-	body, _ = sjson.SetBytes(body, "stream", true)
+	// Only a stream can be ended at a stop string, and a reply counts only the first of several choices.
+	// llama.cpp has one parser for both modes, so the answer is the same.
+	if !request.Get("stream").Bool() {
+		body, _ = sjson.SetBytes(body, "stream", true)
+		body, _ = sjson.SetBytes(body, "stream_options.include_usage", true)
+	}
+	if several {
+		return body, nil
+	}
 	stops = newStopFinder(request)
 	stops.markupStops = e.sortMarkup(ctx, stops.stops, request)
 	if len(stops.kept) > 0 {
