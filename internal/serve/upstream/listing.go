@@ -13,7 +13,7 @@ const (
 	SlowListing = time.Second
 	// lateListing leaves an answer just the time to go on elsewhere.
 	lateListing = 1500 * time.Millisecond
-	// An address whose model or weights change twice within mixedFor leads to several engines, until none has changed for so long.
+	// An address that goes back to a model or weights that it left within mixedFor leads to several engines, until it has not done so for as long.
 	mixedFor = 30 * time.Second
 )
 
@@ -41,9 +41,9 @@ func (e *Engine) Listing() Listing {
 type lists struct {
 	mu     sync.Mutex
 	latest Listing
-	// base is the base model of the last list, which differed from the one before at changed. It is zero after a restart.
+	// base is the base model of the last list, and left says when each earlier one gave way. A restart clears them.
 	base       Model
-	changed    time.Time
+	left       map[Model]time.Time
 	mixedUntil time.Time
 }
 
@@ -55,17 +55,27 @@ func (l *lists) note(begun time.Time, list *listed, err error) {
 	case errors.Is(err, ErrSlowListing):
 		l.latest.Hung = true
 	case errors.Is(err, syscall.ECONNREFUSED):
-		l.base, l.changed, l.mixedUntil = Model{}, time.Time{}, time.Time{}
+		l.base, l.left, l.mixedUntil = Model{}, nil, time.Time{}
 	case err == nil:
 		base := Model{Name: list.models[0].Name, Weights: list.models[0].Weights}
 		if l.base != base && l.base != (Model{}) {
-			if now.Sub(l.changed) < mixedFor {
-				l.mixedUntil = now.Add(mixedFor)
-			}
-			l.changed = now
+			l.change(now, base)
 		}
 		l.base, l.latest = base, Listing{Took: now.Sub(begun)}
 	}
+}
+
+func (l *lists) change(now time.Time, next Model) {
+	recent := map[Model]time.Time{l.base: now}
+	for model, at := range l.left {
+		if model != l.base && now.Sub(at) < mixedFor {
+			recent[model] = at
+		}
+	}
+	if _, returns := recent[next]; returns {
+		l.mixedUntil = now.Add(mixedFor)
+	}
+	l.left = recent
 }
 
 func (l *lists) mixed() bool {
