@@ -111,9 +111,9 @@ func (e *Engine) arguments(t *testing.T) []string {
 	}
 	args := []string{
 		"serve", root, "--served-model-name", e.model(), "--host", host, "--port", port, "--chat-template", template,
-		"--worker-cls", "worker.Worker", "--load-format", "dummy", "--enforce-eager", "--guided-decoding-backend", "guidance",
+		"--worker-cls", "worker.Worker", "--disable-uvicorn-access-log", "--load-format", "dummy", "--enforce-eager", "--guided-decoding-backend", "guidance",
 		// These agree with profile.yaml. A block holds 16 tokens.
-		"--max-num-seqs", "64", "--max-num-batched-tokens", "2048", "--num-gpu-blocks-override", "16384",
+		"--max-num-seqs", "256", "--max-num-batched-tokens", "2048", "--num-gpu-blocks-override", "16384",
 	}
 	if parser := e.Options.ToolParser; parser != "" {
 		args = append(args, "--enable-auto-tool-choice", "--tool-call-parser", parser)
@@ -194,10 +194,12 @@ func (e *Engine) Pause() { e.signal(-e.pid, syscall.SIGSTOP) }
 // Resume wakes a paused engine.
 func (e *Engine) Resume() { e.signal(-e.pid, syscall.SIGCONT) }
 
+// tailBytes of a program's log are shown when a test fails.
+const tailBytes = 6000
+
 func (e *Engine) logPath() string { return filepath.Join(e.dir, "vllm.log") }
 
 func (e *Engine) logTail() string {
-	const tailBytes = 6000
 	text, err := os.ReadFile(e.logPath())
 	if err != nil {
 		return err.Error()

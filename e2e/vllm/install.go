@@ -4,7 +4,7 @@
 // Only the network's forward pass is replaced, by one that writes what the test dictates: see Say.
 // So the tests show nothing of a real model's speed or power.
 //
-// An engine takes about 20 s of a core to start, and 1.5 GB. Start few, start them together, and share them among subtests.
+// An engine takes about 15 s of a core to start, and 1 GB. Start few, start them together, and share them among subtests.
 package vllm
 
 import (

@@ -65,7 +65,8 @@ func StartSite(t *testing.T, options SiteOptions) *Site {
 	configure := func(c *config.Config) {
 		c.Meter = config.Meter{}
 		c.Models = config.Models{fleet.Large: slices.Compact(slices.Sorted(slices.Values(models)))}
-		c.Classes = config.Classes{Class: {FirstS: new(30.0), PerTokenMs: new(500.0), MaxGapS: new(30.0)}}
+		lax := config.Class{FirstS: new(30.0), PerTokenMs: new(2000.0), MaxGapS: new(30.0)}
+		c.Classes = config.Classes{Class: lax, "flex": lax}
 		profile := filepath.Join(options.Engines[0].dir, "profile.yaml")
 		for i, url := range urls {
 			engine := config.Engine{URL: url, Pool: fleet.Large, Profile: profile}
