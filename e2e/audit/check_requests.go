@@ -58,7 +58,8 @@ func (c *checker) checkRequest(request *Request, starts []Start) {
 // streamedBefore returns the answer of another client of the key that got text first, or nil. A second client waits for its end.
 func (q *Request) streamedBefore(answer *Answer) *Answer {
 	for _, other := range q.Answers {
-		if len(other.Chunks) > 0 && len(answer.Chunks) > 0 && other.Chunks[0].AtS < answer.Chunks[0].AtS {
+		sooner := len(other.Chunks) > 0 && len(answer.Chunks) > 0 && other.Chunks[0].AtS < answer.Chunks[0].AtS
+		if sooner || other != answer && other.StartedOver {
 			return other
 		}
 	}
@@ -110,7 +111,7 @@ func (a *Answer) mayBeHeldUpBy(fault Fault) bool {
 // silent. A router's death is a reason only for a private key that has had no event. A shortage of CPU is none.
 func (c *checker) rerunsAllowed(request *Request, faults []Fault, starts []Start) (count int) {
 	for _, fault := range faults {
-		died := fault.Kind == kill && request.hadNoEventAt(fault.FromS)
+		died := fault.breaks() && request.hadNoEventAt(fault.FromS)
 		if fault.Role == Router && (fault.silent() || died) || fault.Role != Router && len(starts) == 0 && fault.Kind != starve {
 			count++
 		}

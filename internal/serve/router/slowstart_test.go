@@ -62,8 +62,7 @@ func TestADeadEngineDoesNotCutShortItsGatesWaitForTheOthers(t *testing.T) {
 	assert.False(t, g.Report(s.clock.NowS())[1].Hung)
 }
 
-// These gates keep no diaries, so a key may be refused. A router that knows of the frozen gate decides in 0.2 s.
-func TestARouterThatStartsBesideAFrozenGateDecidesOnKeysInTime(t *testing.T) {
+func TestARouterThatStartsBesideAFrozenGateServesKeysInTime(t *testing.T) {
 	s := newSite(t, layout{machines: 6, clockScale: 1})
 	for _, m := range s.machines[:3] {
 		m.kill()
@@ -77,7 +76,7 @@ func TestARouterThatStartsBesideAFrozenGateDecidesOnKeysInTime(t *testing.T) {
 	const keys = 12
 	replies := s.sendAll(keys, func(i int) ask { return ask{router: 1, key: fmt.Sprint("key-", i)} })
 	for range keys {
-		(<-replies).readAll()
+		(<-replies).requireWhole(t, answerTokens)
 	}
 	tookS := s.clock.NowS() - beganS
 	assert.Less(t, tookS, 1.0)
