@@ -164,3 +164,33 @@ func TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop(t *test
 	require.Eventually(t, serves, patience, poll)
 	assert.Equal(t, "answer_failed", requireStatus(t, ask(answered), http.StatusBadGateway).Code)
 }
+
+// On a large site the table opens long before the last gate has been upgraded.
+func TestAnswersPassBetweenGatesOfTheLastReleaseAndThisOne(t *testing.T) {
+	program, upgrade := mixedReleases(t)
+	upgrade("controller")
+	upgrade("router")
+	cluster := startCluster(t, func(o *local.Options) {
+		o.Binary, o.Fleet = program, scenario.Fleet{Large: 3, Machines: 3, Routers: 1, Controllers: 1}
+	})
+	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)
+	var ids []string
+	upgrade("gate")
+	for _, gate := range append(cluster.Gates(), cluster.Gates()[0]) {
+		for range 12 {
+			key := fmt.Sprint("order-", len(ids))
+			answer, err := client.New(t.Context(), question("large", key), simTokens(2), withKey(key))
+			require.NoError(t, err)
+			ids = append(ids, answer.ID)
+		}
+		gate.Stop(t.Context())
+		require.NoError(t, gate.Start())
+		require.NoError(t, gate.WaitReady(t.Context()))
+		for number, id := range ids {
+			key := fmt.Sprint("order-", number)
+			again, err := client.New(t.Context(), question("large", key), simTokens(2), withKey(key))
+			require.NoError(t, err)
+			assert.Equal(t, id, again.ID)
+		}
+	}
+}

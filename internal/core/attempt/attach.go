@@ -24,7 +24,7 @@ func (r *Request) resume() {
 	if gate, found := r.router.Gates.find(r.progress.Handle); found {
 		r.attach(Pointer{Gate: gate, Run: r.progress.Handle.run()})
 	} else if r.router.hadGates || !r.handBack() {
-		r.admit()
+		r.noRun()
 	}
 }
 
