@@ -29,9 +29,9 @@ type question struct {
 	API, Script             string
 	Stream, Tools, Logprobs bool
 	// Thinks is the template's switch.
-	Thinks             bool
-	Stop               []string
-	Choices, MaxTokens int
+	Thinks                             bool
+	Stop                               []string
+	Choices, MaxTokens, TruncateTokens int
 }
 
 // answer is what a caller uses of a reply.
@@ -70,6 +70,7 @@ func (q question) body(model string) members {
 		members
 	}{
 		{q.MaxTokens > 0, members{names[1]: q.MaxTokens}},
+		{q.TruncateTokens > 0, members{"truncate_prompt_tokens": q.TruncateTokens}},
 		{len(q.Stop) > 0, members{names[2]: q.Stop}},
 		{q.Tools, members{"tools": []members{tool}}},
 		{q.Choices > 1, members{"n": q.Choices, "temperature": 0.5, "seed": 7}},

@@ -191,6 +191,18 @@ func (c *comparison) checkDrift(m model) {
 	assert.Regexp(c.t, `^\s*It is \d{8}(, and the value){8}\.\n$`, got.Choices[0].Text)
 }
 
+// checkGrammar cuts the prompt, so that the answer cannot be continued. A fresh run then writes other digits, unless a grammar holds it.
+func (c *comparison) checkGrammar() {
+	q := question{API: chatAPI, Stream: true, Script: vllm.Say("It is (" + strings.Repeat(vllm.AnyDigit, 8) + ") à \"世界\".\nAnd that is the value of it.")}
+	q.TruncateTokens = int(c.direct(q).PromptTokens) - 1
+	id := c.site.Tap.Watch(28)
+	got := q.ask(c.site.URL, c.site.APIKey, vllm.Class, id)
+	require.Empty(c.t, got.Error)
+	assert.Regexp(c.t, `^It is \(\d{8}\) à "世界"\.\nAnd that is the value of it\.$`, got.Choices[0].Text)
+	calls := c.site.Tap.Calls(id)
+	assert.Contains(c.t, string(calls[len(calls)-1].Body), "guided_regex")
+}
+
 func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 	t.Parallel()
 	for name, m := range models {
@@ -220,6 +232,9 @@ func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 			}
 			all.Wait()
 			c.checkDrift(m)
+			if m.ReasoningParser == "" {
+				c.checkGrammar()
+			}
 			long := question{API: chatAPI, Stream: true, Script: vllm.Ramble(60)}
 			c.compare(long, c.direct(long), 15, 15, 15)
 			t.Logf("%d answers, of which %d moved, and %d were errors for calls that vLLM spoilt", c.asked.Load(), c.moved.Load(), c.refused.Load())

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -220,6 +221,11 @@ func (c *chunk) hideReasoning() (emptied bool) {
 
 func (c *chunk) setFinish(of *item, reason string) {
 	c.choices, _ = sjson.Set(c.choices, strconv.Itoa(of.place)+".finish_reason", reason) // the path is well formed
+}
+
+// stopString returns the one that the engine says has ended a choice, if any.
+func (c *chunk) stopString(of *item) string {
+	return cmp.Or(gjson.Get(c.choices, strconv.Itoa(of.place)+".stop_reason").Str, of.matched)
 }
 
 // finishMembers returns the engine's reasons for ending a choice.

@@ -130,10 +130,10 @@ func (a *Answer) callCapTokens() int {
 		return a.request.MaxTokens
 	case a.fromIDs() && a.request.MaxTokens == 0: // a completion with no cap would get 16 tokens
 		return max(min(cmp.Or(most, contextTokens)-a.spentTokens, contextTokens-a.inputTokens()), 1)
-	case a.PromptTokens()+most+templateTokens > contextTokens:
-		most = a.request.MaxTokens
+	case most == 0, a.request.MaxTokens == 0 && a.PromptTokens()+most+templateTokens > contextTokens:
+		return 0
 	}
-	return max(most-a.spentTokens, min(most, 1))
+	return max(most-a.spentTokens, 1)
 }
 
 // replacedFields are left out of a call from ids, whose prompt is whole.

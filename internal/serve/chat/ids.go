@@ -46,7 +46,7 @@ type lookup struct {
 type prompted struct {
 	// promptIDs is a JSON array without its brackets.
 	promptIDs, promptText string
-	// opensThinking is set if it ends inside a thinking block.
+	// opensThinking is set if the reasoning that follows it has no opening tag.
 	opensThinking bool
 }
 
@@ -72,7 +72,7 @@ func (a *Answer) canContinueFromIDs() bool {
 	case !blank(string(a.text)), a.request.Endpoint == Completions:
 		return len(a.text) > 0
 	case len(a.text) > 0: // after a restart, that whitespace may be from before the reasoning that has come since
-		return a.at.thought() && a.at.Restarts == 0
+		return a.knowsReasoning() && a.at.Restarts == 0
 	}
 	// An engine that lags gives its tags as reasoning, and loses text in their place. Logprobs need a parser for the closing one.
 	return a.knowsReasoning() && a.lagChars() == 0 && !a.request.detailed
@@ -180,6 +180,11 @@ func (a *Answer) outputLookup(text string) lookup {
 			return errNoIDs
 		}
 		a.givenIDs, a.givenTokens = idsIn(reply), int(reply.Get("tokens.#").Int())
+		// Some parsers take all output for reasoning with no opening tag. The model then made one token fewer than these.
+		if a.knowsReasoning() && !a.opensThinking && a.lagChars() == 0 && a.givenTokens == a.at.Tokens+a.at.UnsureTokens+1 {
+			_, a.givenIDs, _ = strings.Cut(a.givenIDs, ",")
+			a.givenTokens, a.opensThinking = a.givenTokens-1, true
+		}
 		return nil
 	}}
 }

@@ -107,6 +107,7 @@ func TestAMovedAnswerIsTheOneThatItsEngineWouldHaveGiven(t *testing.T) {
 		"a model that always thinks":      {always, thinking + prose},
 		"its call after text":             {always, thinking + "Let me check.\n" + tagCall},
 		"its call alone":                  {always, thinking + tagCall},
+		"reasoning with no tags":          {vllm{reasoning: "deepseek_r1"}, prose},
 		"the engine's own cap":            {vllm{capTokens: 12}, prose},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -171,4 +172,17 @@ func TestAPromptThatTheTokenizerRendersOtherwiseIsNotContinuedFromIDs(t *testing
 	next, err := c.play(answer, reply...)
 	require.NoError(t, err)
 	assert.True(t, next.Get("continue_final_message").Bool())
+}
+
+func TestTheTokensThatEndedAFirstChoiceAreNotCountedTwice(t *testing.T) {
+	engine := vllm{script: tokenize("One two and so on")}
+	request, c := parse(t, body(streamed+stops+`,"n":2`)), &client{t: t}
+	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
+	events, _ := engine.serve(first.Path(), gjson.ParseBytes(first.EngineBody()))
+	c.feed(first, events...) // the second choice has had no token when the engine dies
+	second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
+	engine.run(c, second, -1)
+	c.take(second.End())
+	whole, _ := c.read()
+	assert.EqualValues(t, 2*len(engine.script), whole.Usage.CompletionTokens)
 }

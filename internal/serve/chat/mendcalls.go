@@ -1,7 +1,6 @@
 package chat
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -51,7 +50,7 @@ func (a *Answer) judgeNoCall(c *chunk, of *item) error {
 	}
 	choice := gjson.Get(c.choices, strconv.Itoa(of.place))
 	switch {
-	case a.request.stopsAt(cmp.Or(choice.Get("stop_reason").Str, of.matched)):
+	case a.request.stopsAt(c.stopString(of)):
 	case a.metUnnamedStop(choice, of):
 	case a.atCap(of.index):
 		a.finishCut(c, of)
@@ -176,7 +175,7 @@ func (a *Answer) endsMidway(c *chunk, of *item, calls toolCalls) bool {
 		return true
 	case !last.hasArguments():
 		return a.tools.needsArguments(last.name)
-	case a.settings.CapTokens > 0 && a.counts && gjson.Get(c.choices, strconv.Itoa(of.place)+".stop_reason").Str == "":
+	case a.settings.CapTokens > 0 && a.counts && c.stopString(of) == "":
 		return false // every limit is known and none was met, so arguments that break off are the model's or the parser's
 	}
 	err := json.NewDecoder(strings.NewReader(stringOf(last.arguments))).Decode(new(json.RawMessage))

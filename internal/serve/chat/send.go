@@ -50,10 +50,13 @@ func (a *Answer) send(c *chunk) {
 	if a.restarting && (first == nil || first.produced() || first.finishes) {
 		a.restartReasoning()
 	}
-	if first != nil && first.finishes && first.produced() && a.unfinished > 0 && a.streams(c, first) {
+	if first != nil && first.finishes && first.produced() && a.unfinished > 0 && a.streams(c, first) && !a.cutInToken(c, first) {
 		// The finish waits for the other choices, but its text need not.
 		members := c.finishMembers(first)
 		c.dropFinish(first)
+		if !first.cutOff { // another engine would make the tokens that ended it again
+			a.stepTokens = a.firstChoiceTokens() - a.at.Tokens
+		}
 		a.send(c)
 		a.inTail = true
 		a.hold(a.composeFinish(0, members), a.tailStage())
@@ -75,6 +78,11 @@ func (a *Answer) send(c *chunk) {
 	case first.detailed:
 		a.wordless = append(a.wordless, a.keep(data, Position{Tokens: a.firstChoiceTokens()}))
 	}
+}
+
+// cutInToken reports whether a choice's last text may end inside a token, where a stop string began. It could not be continued with a known count.
+func (a *Answer) cutInToken(c *chunk, of *item) bool {
+	return c.stopString(of) != "" && !a.request.keepsStop()
 }
 
 // openInOrder gives an empty chunk to any other choice that a later one has overtaken. openai-python adds choices to a list as they come.

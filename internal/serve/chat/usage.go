@@ -74,7 +74,7 @@ func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.textTokens 
 // may be a tag that a parser has swallowed, and that another engine would write again. Only bounds are then known.
 func (a *Answer) countSent(first *item) {
 	least, unsure := a.firstChoiceTokens(), 0
-	if mayHideTag := first.content == "" || a.request.Tools && a.kind != callIDs; mayHideTag {
+	if mayHideTag := first.content == "" || a.request.Tools && a.kind != callIDs || a.finished[0] && !first.cutOff; mayHideTag {
 		unsure = max(a.stepTokens-1, 0)
 	}
 	a.at.Tokens, a.at.UnsureTokens = least-unsure, a.unsureBefore+unsure
