@@ -12,7 +12,10 @@ import (
 )
 
 // The environment variables with which a node enrols.
-const TokenVariable, PinVariable = "EBBGATE_JOIN_TOKEN", "EBBGATE_CA_PIN"
+const (
+	TokenVariable = "EBBGATE_JOIN_TOKEN"
+	PinVariable   = "EBBGATE_CA_PIN"
+)
 
 // The systemd units look for join tokens in these files, beside the config.
 const gateJoinFile, routerJoinFile = "join.env", "router-join.env"
