@@ -22,7 +22,8 @@ import (
 
 const (
 	// reportAgeS is the mean age of the reports behind an estimate, over the period in which it is shown.
-	reportAgeS = plan.PeriodS
+	// tickAgeS is their age at the tick itself, since gates report just before it.
+	reportAgeS, tickAgeS = plan.PeriodS, 0.05
 	// workError is one standard deviation of the model's error in a change of work: sensors are good to about 5%.
 	workError = 0.03
 )
@@ -141,7 +142,9 @@ func (e *Estimator) followWork(elapsedS float64) {
 		return numeric.Between(e.reportedKW, e.draw.workKW(), weight(s, model.PowerLagS))
 	}
 	e.Work.NowKW = afterKW(reportAgeS)
-	e.aheadKW = max(afterKW(reportAgeS/2)-e.Work.NowKW-noiseShare/2*e.PowerKW(), 0)
+	if e.aheadKW = 0; e.heldBack {
+		e.aheadKW = max(afterKW(tickAgeS)-e.Work.NowKW-noiseShare/2*e.PowerKW(), 0)
+	}
 	if len(e.history) > 0 { // cooling went on while nobody led
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
