@@ -172,3 +172,7 @@ Some reading said `holding` under 90% in 29 and 34 runs. All were within 3.3 s o
 
 - **Starting the controllers empty in a cut.** On real processes the only controller was wiped, and the command was repeated under its id 1.7 s later. It got its first baseline, 114.7 kW, from the nodes.
 - **A gate that had left counted in a new leader's power.** By reading: one in an old roster is a machine that was never heard, and may be on. That errs low while it lasts, a meter corrects it, and with none [its going is no longer a cut](bugs/X2901-absent-machines-pad-the-baseline.md).
+
+## Since then
+
+[Three figures](three-figures.md) replaced the one number, and says why the low readings remain.

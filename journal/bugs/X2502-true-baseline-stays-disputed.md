@@ -1,4 +1,6 @@
-# A true baseline that is given while the meter is down stays disputed (open)
+# A true baseline that is given while the meter is down stays disputed
+
+[Fixed in 0.6.0](../three-figures.md#a-given-baseline-that-only-the-model-disputed). The rest is as it stood before that.
 
 - **Found by:** the reading of the journal's leads.
 - **How it showed:** Other load came on while the meter was down, and a cut of 4 kW was given with its true baseline of 49 kW. The model had 34. Once the meter was back, the site was cut by 10.7 kW, and status said `short` at -4. These are simulated accelerators.

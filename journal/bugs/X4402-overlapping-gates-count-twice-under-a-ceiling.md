@@ -1,4 +1,6 @@
-# X4402: with no meter, an overlapped rename still counted twice under a ceiling (open in part)
+# X4402: with no meter, an overlapped rename still counted twice under a ceiling
+
+[Fixed in 0.6.0](../accelerator-ids.md). The rest is as it stood before that.
 
 - **Found by:** the second check of the fixes to status and clocks. [The fix for X4102](X4102-renamed-gate-counted-twice.md) was incomplete.
 - **How it showed:** Two gates were renamed, the new starting before the old stopped. A ceiling was given while both ran, or the leader changed as the old stopped. After they were retired, status gave 51 to 54 kW for a simulated 34 to 37.

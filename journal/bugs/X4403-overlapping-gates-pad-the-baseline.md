@@ -1,4 +1,6 @@
-# X4403: with no meter, two gates of the same engines padded the baseline (open in part)
+# X4403: with no meter, two gates of the same engines padded the baseline
+
+[Fixed in 0.6.0](../accelerator-ids.md). The rest is as it stood before that.
 
 - **Found by:** the second check of the fixes to status and clocks.
 - **How it showed:** Two gates were renamed, the new starting before the old stopped, and a cut of 7 kW was given while both ran. The baseline was 117 kW for a simulated 73. Once the old were retired the true cut was 0.2 kW, and status said `holding` at 14.

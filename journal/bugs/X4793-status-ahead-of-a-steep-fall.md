@@ -1,5 +1,7 @@
 # X4793: status is scored as ahead of a steep fall
 
+[Fixed in 0.6.0](../three-figures.md#faults-that-were-found-on-the-way). The rest is as it stood before that.
+
 All figures are from simulated accelerators.
 
 - **Found by:** the check of 500 offers: `workloads/patel` at a fifth of its size, seed 108, with 350 kW asked at 66 s.

@@ -1,4 +1,6 @@
-# X5301: foreign work from before a meter's outage hides a later overlap of gates (open)
+# X5301: foreign work from before a meter's outage hides a later overlap of gates
+
+[Fixed in 0.6.0](../accelerator-ids.md). The rest is as it stood before that.
 
 - **Found by:** the check of the fix to [X4403](X4403-overlapping-gates-pad-the-baseline.md), on real processes. It is a gap in that fix: cdc7b381 gave 13.0 kW for a true 2.2.
 - **How it shows:** The meter is lost within about a minute of any foreign work, which gates' own tests at their start are too. In that outage gates in different containers overlap, and a cut of 8 kW is given.

@@ -1,4 +1,6 @@
-# X5302: a true baseline is lowered if a returning meter reads more than the model (open)
+# X5302: a true baseline is lowered if a returning meter reads more than the model
+
+[Fixed in 0.6.0](../accelerator-ids.md). The rest is as it stood before that.
 
 - **Found by:** the check of the fix to X5001, on real processes. [The second fix for X4403](X4403-overlapping-gates-pad-the-baseline.md) caused it.
 - **How it shows:** Another balancer's work starts while the meter is out, and a cut of 8 kW is given. The meter returns and sees that work, which then ends. In 4 runs of 5, 2.6 to 5.1 kW came off the baseline. The cut ran at 18 to 20 kW, and status gave about 12. One report's mean was 6.5, under what was asked.
