@@ -48,6 +48,8 @@ type prompted struct {
 	promptIDs, promptText string
 	// opensThinking is set if the reasoning that follows it has no opening tag.
 	opensThinking bool
+	// closesThinking is set if it ends with the closing tag. A parser may still label some of the text that follows as reasoning.
+	closesThinking bool
 }
 
 // exact is the part of a call that goes on from ids.
@@ -100,16 +102,16 @@ func (a *Answer) beginParsed() {
 		a.beginFromMessage()
 		return
 	}
-	if a.kind == callIDs && len(a.text) == 0 { // the tag that closed the reasoning has been made since the client's last event
+	if a.kind == callIDs && len(a.text) == 0 && !a.closesThinking { // the tag that closed the reasoning has been made since the client's last event
 		a.at.Tokens, a.at.UnsureTokens = a.at.Tokens+1, max(a.Tokens()+a.unsureBefore-a.at.Tokens-1, 0)
 	}
+	// A tag that opens the text reads the same without the whitespace before it, which the model need not write again.
+	opensWithTag := a.kind == callIDs && a.sentNoText() && strings.HasPrefix(strings.TrimSpace(a.steps.held), "<")
 	a.begin(callParsed)
 	cut := len(a.given)
-	switch a.tries++; {
-	case a.tries < mostOverlaps:
-		cut = overlapStart(a.given, 0)
-	case a.tries == mostOverlaps:
-		cut = len(strings.TrimRightFunc(a.given, isSign))
+	if !opensWithTag {
+		a.tries++
+		cut = a.parsedFrom()
 	}
 	a.lookups = append(a.promptLookups(), a.outputLookup(a.given))
 	if a.promptText == "" {
@@ -126,6 +128,17 @@ func (a *Answer) beginParsed() {
 		a.setOverlapTokens(whole - a.givenTokens)
 		return err
 	}})
+}
+
+// parsedFrom is the place in the client's text from which the present try goes on: its last word, then its last signs, and then its end.
+func (a *Answer) parsedFrom() int {
+	switch {
+	case a.tries < mostOverlaps:
+		return overlapStart(a.given, 0)
+	case a.tries == mostOverlaps:
+		return len(strings.TrimRightFunc(a.given, isSign))
+	}
+	return len(a.given)
 }
 
 // templateFields are those of a request that decide its prompt.
@@ -152,20 +165,19 @@ func (a *Answer) promptLookups() []lookup {
 }
 
 func (a *Answer) takePrompt(reply gjson.Result) error {
-	const openingTokens = 3 // the tag, and whitespace after it
-	tags, count, openedAt := &a.settings.Tokenizer, 0, -openingTokens
+	const endTokens = 3 // a tag, and whitespace after it
+	tags, count := &a.settings.Tokenizer, 0
 	for _, id := range reply.Get("tokens").ForEach {
 		count++
-		if id.Int() == tags.Open.ID {
-			openedAt = count
-		} else if id.Int() == tags.Close.ID {
-			openedAt = -openingTokens
+		if opens, closes := id.Int() == tags.Open.ID, id.Int() == tags.Close.ID; (opens || closes) && count > a.origin.PromptTokens-endTokens {
+			a.opensThinking, a.closesThinking = opens, closes
 		}
 	}
 	if count != a.origin.PromptTokens {
 		return errNoIDs
 	}
-	a.promptIDs, a.opensThinking = idsIn(reply), count-openedAt < openingTokens
+	a.promptIDs = idsIn(reply)
+	a.thinking = a.thinking && (!a.closesThinking || !a.request.Tools) // with tools, vLLM labels only the first token so
 	return nil
 }
 
@@ -181,7 +193,8 @@ func (a *Answer) outputLookup(text string) lookup {
 		}
 		a.givenIDs, a.givenTokens = idsIn(reply), int(reply.Get("tokens.#").Int())
 		// Some parsers take all output for reasoning with no opening tag. The model then made one token fewer than these.
-		if a.knowsReasoning() && !a.opensThinking && a.lagChars() == 0 && a.givenTokens == a.at.Tokens+a.at.UnsureTokens+1 {
+		if a.knowsReasoning() && !a.opensThinking && !a.closesThinking && a.lagChars() == 0 &&
+			a.givenTokens == a.at.Tokens+a.at.UnsureTokens+1 {
 			_, a.givenIDs, _ = strings.Cut(a.givenIDs, ",")
 			a.givenTokens, a.opensThinking = a.givenTokens-1, true
 		}
@@ -242,6 +255,9 @@ func (a *Answer) written(text string) string {
 	tags, thought := &a.settings.Tokenizer, ""
 	if a.knowsReasoning() {
 		thought = strings.TrimPrefix(string(a.reasoning), tags.Open.Text)
+	}
+	if a.closesThinking {
+		return thought + text
 	}
 	if !a.opensThinking {
 		thought = tags.Open.Text + thought

@@ -95,20 +95,21 @@ func TestAMovedAnswerIsTheOneThatItsEngineWouldHaveGiven(t *testing.T) {
 		engine vllm
 		script string
 	}{
-		"prose":                           {vllm{tools: "hermes"}, prose},
-		"a call after text":               {vllm{tools: "hermes"}, "Let me check.\n" + tagCall},
-		"a call after one word":           {vllm{tools: "hermes"}, "Sure" + tagCall},
-		"a parser that goes by the start": {vllm{tools: "llama3_json"}, prose + " " + tagCall},
-		"its call":                        {vllm{tools: "llama3_json"}, jsonCall},
-		"thinking":                        {qwen, "<think>" + thinking + prose},
-		"thinking and a call":             {qwen, "<think>" + thinking + tagCall},
-		"thinking, text and a call":       {qwen, "<think>" + thinking + "Let me check.\n" + tagCall},
-		"thinking switched off":           {switchedOff, "Let me check.\n" + tagCall},
-		"a model that always thinks":      {always, thinking + prose},
-		"its call after text":             {always, thinking + "Let me check.\n" + tagCall},
-		"its call alone":                  {always, thinking + tagCall},
-		"reasoning with no tags":          {vllm{reasoning: "deepseek_r1"}, prose},
-		"the engine's own cap":            {vllm{capTokens: 12}, prose},
+		"prose":                             {vllm{tools: "hermes"}, prose},
+		"a call after text":                 {vllm{tools: "hermes"}, "Let me check.\n" + tagCall},
+		"a call after one word":             {vllm{tools: "hermes"}, "Sure" + tagCall},
+		"a parser that goes by the start":   {vllm{tools: "llama3_json"}, prose + " " + tagCall},
+		"its call":                          {vllm{tools: "llama3_json"}, jsonCall},
+		"thinking":                          {qwen, "<think>" + thinking + prose},
+		"thinking and a call":               {qwen, "<think>" + thinking + tagCall},
+		"thinking, text and a call":         {qwen, "<think>" + thinking + "Let me check.\n" + tagCall},
+		"thinking switched off":             {switchedOff, "Let me check.\n" + tagCall},
+		"a model that always thinks":        {always, thinking + prose},
+		"its call after text":               {always, thinking + "Let me check.\n" + tagCall},
+		"its call alone":                    {always, thinking + tagCall},
+		"a first token taken for reasoning": {vllm{reasoning: "deepseek_r1", tools: "hermes", opening: switchedOff.opening}, prose},
+		"reasoning with no tags":            {vllm{reasoning: "deepseek_r1"}, prose},
+		"the engine's own cap":              {vllm{capTokens: 12}, prose},
 	} {
 		t.Run(name, func(t *testing.T) {
 			engine := test.engine
@@ -174,15 +175,13 @@ func TestAPromptThatTheTokenizerRendersOtherwiseIsNotContinuedFromIDs(t *testing
 	assert.True(t, next.Get("continue_final_message").Bool())
 }
 
-func TestTheTokensThatEndedAFirstChoiceAreNotCountedTwice(t *testing.T) {
-	engine := vllm{script: tokenize("One two and so on")}
+func TestAFirstChoicesTextThatAStopStringCutsInsideATokenWaitsForTheOthers(t *testing.T) {
+	engine := vllm{script: tokenize("One two three four five and so on")}
 	request, c := parse(t, body(streamed+stops+`,"n":2`)), &client{t: t}
 	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
 	events, _ := engine.serve(first.Path(), gjson.ParseBytes(first.EngineBody()))
-	c.feed(first, events...) // the second choice has had no token when the engine dies
-	second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
-	engine.run(c, second, -1)
-	c.take(second.End())
-	whole, _ := c.read()
-	assert.EqualValues(t, 2*len(engine.script), whole.Usage.CompletionTokens)
+	c.feed(first, events...) // the second choice has had no token
+	sent := c.progress()
+	require.NotEmpty(t, sent.Text)
+	assert.Equal(t, strings.Join(engine.script[:sent.Tokens], ""), sent.Text)
 }
