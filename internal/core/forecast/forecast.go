@@ -226,7 +226,7 @@ func (f *Forecaster) Fewest(moves Moves, h Horizon) Allocation {
 }
 
 func (p *Pool) fewest(dr *drain, moves Moves) int {
-	tokenS := p.PackedS()
+	tokenS := p.PaceWithin(p.SteadyLoad(moves), p.PackedS())
 	load := p.Coming(moves, dr.horizonS/tokenS)
 	needed := load.Needs(&p.Typical, tokenS)
 	needed.WorkS += load.StallS(&p.Typical) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))

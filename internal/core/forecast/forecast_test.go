@@ -133,3 +133,15 @@ func TestASurpriseWidensTheNoiseForLongUnlessTrafficHasJustBegun(t *testing.T) {
 	}
 	assert.Less(t, noiseKW(10), 0.6*noiseKW(40))
 }
+
+func TestALaxerTargetNeverNeedsMoreInstances(t *testing.T) {
+	fewest := func(perTokenS float64) int {
+		e := forecasttest.Site(profiles.Larkspur, 100, 0)
+		forecasttest.AddFlow(e, forecasttest.Fixed, 0, 60, 600, 500)
+		e.Pools[forecasttest.Large].PerTokenS = perTokenS
+		var f forecast.Forecaster
+		f.Update(e, true, false)
+		return f.Fewest(nil, forecast.Settled).Busy[forecasttest.Large]
+	}
+	assert.LessOrEqual(t, fewest(2), fewest(0.05))
+}

@@ -11,7 +11,8 @@ func (f *Forecaster) RackLossKW(a Allocation) (worstKW float64) {
 	var racksKW []float64
 	for id, p := range f.Pools {
 		busy := p.Instances[:min(a.Busy[id], len(p.Instances))]
-		held := p.SteadyLoad(a.Moves).Needs(&p.Typical, p.PackedS())
+		load := p.SteadyLoad(a.Moves)
+		held := load.Needs(&p.Typical, p.PaceWithin(load, p.PackedS()))
 		readS := held.Running * p.Profile.PrefillSpanS(0, numeric.Ratio(held.KVTokens, held.Running))
 		readingKW := (p.BusyGain*p.Profile.PrefillW - p.IdleGain*p.Profile.IdleW) / 1000
 		kw := readS / float64(len(busy)) / rereadS * readingKW
