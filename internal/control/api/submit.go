@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -76,6 +77,10 @@ func (s *Server) OutOfReach(request command.Request) string {
 		return warning
 	}
 	preview, _ := s.cfg.Site.Preview(request.CutFromKW(account.BaselineKW))
+	if preview.LeadS == nil && account.BetweenCuts == fleet.Save { // only readiness can bring it within reach
+		const gettingReadyS = 120.0
+		preview.LeadS = new(gettingReadyS)
+	}
 	if preview.Firm || preview.LeadS == nil || *preview.LeadS <= leftS {
 		return ""
 	}

@@ -1,0 +1,81 @@
+# Saving power between cuts
+
+Figures are from virtual time on simulated accelerators, at a fifth of Larkspur with power multiplied by five. "Eight hours" are 0, 3 and so on to 21 of the real day, on which the design was tuned.
+The other sixteen were drawn with another seed, and played only at the end. Latency is a multiple of plain spreading's on the same traffic. Nobody was late or refused in any run.
+
+## The problem
+
+The default draws what spreading would, so that there is something to cut. That is about 1,400 kW more than the work needs, all year, and 0.5.0 called it 819.
+It could pack, but only with an hourly commitment of 0, and wide latency allowances then made it spread again.
+
+## What each change gave
+
+These are the first 10 minutes of the eight hours, where spreading draws 6,143 kW.
+
+| Change, on top of those above it | Allowances of 1.6: kW | Large pool's p99 | Small pool's | Allowances of 10: kW |
+|---|---|---|---|---|
+| No readiness, and memory sized at the pace that it allows | 4,666 | 2.1 to 3.9 | 2.4 to 3.7 | 4,618 |
+| Brief requests run alone, with a loop on the tail | 4,706 | 1.0 to 1.5 | 1.4 | 4,614 |
+| No cohorts, and no allowance past the latency target | 4,710 | 1.0 to 1.55 | 1.4 | 4,574 |
+| No Heavy lane for long answers, whose median was 1.64 and is now 1.58 | 4,721 | 1.1 to 1.56 | 1.4 | |
+
+### Packing broke the tail allowance
+
+Our wrong guess was that `save` needed only a new default. The first row meets the goal of 23%, but its 99th percentile is two to four times spreading's, where 1.6 is allowed.
+In hour 12, 98% of the large pool's slowest hundredth were answers of 2 to 4 tokens. On a packed instance a third of the time goes on prompts, so such an answer often waits for a whole one. No pace for a lane mends that.
+
+Alone on an idle instance, a request costs its own time and no more. For a long prompt with a short answer that is *less* than its share of a packed instance, where a second of prefill takes up over two seconds of room.
+So a request is **brief** if running alone wastes under some bound, and routers send it to any closed instance that is empty. On five hours:
+
+| Bound | kW | Large pool's p99 | Small pool's |
+|---|---|---|---|
+| Nothing is brief | 4,698 | 2.1 to 3.9 | 2.4 to 3.7 |
+| 0 s: only where it saves power | 4,684 | 2.1 to 3.2 | 2.4 to 3.7 |
+| 0.15 s | 4,706 | 1.1 to 1.8 | 1.5 to 1.8 |
+| 0.5 s | 4,765 | 1.0 to 1.5 | 1.2 to 1.4 |
+
+No one bound suits every hour, so a loop follows the tail. In hour 9 that loop ran away: brief requests used up the idle instances, fell back on lanes that had no room for them, and made the tail worse.
+162 instances were busy where 43 were planned. They may now keep at most a fifth of the closed instances busy, which took that hour from 4,836 kW to 4,750.
+
+### Wide allowances had two faults
+
+KV memory was sized at the allowed pace, which a full instance never reaches. That one was known. With it mended, hour 3 still drew more with allowances of 10 than of 1.6:
+cohorts are sized by the allowed median, and 80 instances were collecting them. They buy only readiness, so a site that keeps none has none. That hour fell from 4,922 kW to 4,638.
+The first fault also made the offer 0 under a lax `per_token_ms`.
+
+## The result
+
+Each hour was played for 23 minutes.
+
+| | Eight hours | The other sixteen | All 24 |
+|---|---|---|---|
+| `save`: kW, and the share under spreading | 4,730, 23.1% | 4,787, 22.4% | 4,768, 22.6% |
+| With allowances of 10 | 4,584, 25.4% | 4,624, 25.0% | 4,611, 25.1% |
+
+The least possible power for the eight hours, by a fluid model, is 4,506 kW, so wide allowances are within 1.7% of it.
+
+**With the default allowances, the day misses the goal of 23% by 0.4 points.** Keeping the tail costs about 0.9. We kept the tail, since an allowance is a promise to users.
+Even so, three of the 24 hours had a tail or a median of long answers at 1.61 or 1.62. A loop that rose half as fast gave 0.2 points more, and a tail of 1.68.
+
+## Readiness
+
+A ready site has no packed lanes to measure, so `readiness_kw` models them as one lane at the allowed median, with 12% more instances for brief requests, stray answers and rounding.
+With 25% it read 1 to 9% low on the eight hours and the production mix, and a grid should not be told of less than there is. With 12%, on six hours that had no part in that choice, it was from 4% low to 5% high. On `workloads/long-answers`, measured before its answers have built up, it reads a fifth high.
+
+## A commitment, and notice
+
+The loop that follows a commitment is the one that ready sites have. For 600 kW on plain chat, it keeps on about 625.
+
+A scheduled cut counts as a commitment from five minutes before its baseline. At first the site began to shed as soon as the cut was barely in reach: 170 s early, with all flexible work downgraded.
+It now waits until the cut is firm or its baseline has stopped rising, and then begins under 20 s early and moves a quarter.
+
+Cooling remembers that readiness. After a hold of only a minute, the release peaks 0.8 to 1.05% over the same traffic with no command, where 1% is allowed.
+
+With neither, the production mix is firm for about 125 kW, but status offers only 15. The forecast packs the brief requests in with the rest, as a cut does, and keeps its usual margins on so small a fall.
+Under an impossible command, status then gives the cut at 10 s about a seventh too low.
+
+## Tried, for nothing
+
+- Letting the tail's trim set every lane's pace, for plain chat, where no request is brief. One slow spell at the start held the trim down for minutes: 985 kW for 940, at a fifth of the size, and the offer wandered under its commitment.
+  A fixed bound, the allowed tail over 1.17, does the same job.
+- Giving each lane at least the instances that its long prompts' stalls need: no change.
