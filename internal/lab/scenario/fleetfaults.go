@@ -6,8 +6,13 @@ import (
 	"slices"
 )
 
-// mostFleetFaults is the most that a fleet's schedule has.
-const mostFleetFaults = 6
+const (
+	// mostFleetFaults is the most that a fleet's schedule has.
+	mostFleetFaults = 6
+	// A run in which a command is never acknowledged is invalid. So no loss of power or extra command comes after
+	// lastShare of the run, and power is back by backShare.
+	lastShare, backShare = 0.8, 0.9
+)
 
 // Schedule returns a copy with that seed and its random faults: of whole sites, of the links between them, and within them.
 // Half fall near a command's start, its deadline or its end. Some seeds also call a site that was to receive work.
@@ -32,7 +37,8 @@ func (m *MultiSite) Schedule(seed uint64) (*MultiSite, error) {
 	}
 	if site := dice.random.IntN(len(m.Sites)); !slices.Contains(dice.called, site) && dice.oneIn(2) {
 		command := &Command{CutKW: dice.between(3, 20) / 100 * dice.fleets[site].ImpossibleKW(), ForS: dice.between(40, 200)}
-		faulty.Events = append(faulty.Events, FleetEvent{Site: m.Sites[site].Name, Event: Event{AtS: dice.settledMoment(), Curtail: command}})
+		atS := min(dice.settledMoment(), lastShare*m.DurationS)
+		faulty.Events = append(faulty.Events, FleetEvent{Site: m.Sites[site].Name, Event: Event{AtS: atS, Curtail: command}})
 	}
 	return faulty, faulty.Complete()
 }
@@ -46,7 +52,7 @@ type fleetDice struct {
 	called    []int
 }
 
-// settledMoment leaves the sites time to fill, and a command time to be acknowledged.
+// settledMoment leaves the sites time to fill.
 func (d fleetDice) settledMoment() float64 {
 	return min(max(d.moment(d.timetable), min(settleS, d.plan.DurationS/2)), 0.99*d.plan.DurationS)
 }
@@ -76,7 +82,8 @@ func (d fleetDice) fault() FleetEvent {
 	d.fleet = d.fleets[site]
 	switch d.random.IntN(8) {
 	case 0:
-		e.Kill = Targets{sitePrefix + name}
+		e.Kill, e.AtS = Targets{sitePrefix + name}, min(e.AtS, lastShare*d.plan.DurationS)
+		e.BackAfterS = min(e.BackAfterS, backShare*d.plan.DurationS-e.AtS)
 	case 1, 2:
 		e.Isolate, e.OneWay = d.struck(site), pick(d.random, "", "", "in", "out")
 	case 3:

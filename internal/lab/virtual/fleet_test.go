@@ -203,3 +203,21 @@ func (l *cacheLog) Engine(e record.Engine) {
 		l.ends, l.hits, l.mostTokens = l.ends+1, l.hits+min(e.CachedTokens/1984, 1), max(l.mostTokens, e.CachedTokens)
 	}
 }
+
+// Sites so small cannot take a failed one's work on time, so only what must hold at any load is checked.
+func TestRandomFaultsInAFleetLoseAndMisplaceNothing(t *testing.T) {
+	t.Parallel()
+	m, moved := smallFleet(t, "{at_s: 40, area: south, curtail: {cut_kw: 8, for_s: 15}}"), 0
+	for seed := uint64(1); seed <= 12; seed++ {
+		schedule, err := m.Schedule(seed)
+		require.NoError(t, err)
+		report := playFleet(t, schedule, "", virtual.Options{})
+		for _, found := range report.Violations {
+			unsafe := []score.Kind{score.Lost, score.Doubled, score.Moved, score.Misrouted, score.OutOfPlace, score.DrawnIn, score.InvalidRun}
+			assert.NotContains(t, unsafe, found.Kind, "seed %d: %s", seed, found)
+		}
+		assert.NotEmpty(t, report.Faults)
+		moved += report.Requests.SentAway
+	}
+	assert.Positive(t, moved)
+}
