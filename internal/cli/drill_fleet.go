@@ -16,8 +16,20 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
-// fleetGCPercent trades time for memory, of which a fleet needs ten times what a site does. See journal/fleet-drills.md.
-const fleetGCPercent = 100
+// prepareHeap sets the process up to play so many copies of a fleet at once. See journal/fleet-drills.md.
+func prepareHeap(m *scenario.MultiSite, copies int) {
+	const (
+		gcPercent     = 100 // a third less memory than a single site's 200, for 6% more CPU
+		instanceBytes = 1 << 20
+	)
+	sites, _ := m.Scenarios() // loadFleet has checked them
+	instances := 0
+	for _, s := range sites {
+		instances += s.Fleet.Large + s.Fleet.Small
+	}
+	debug.SetGCPercent(gcPercent)
+	preferHugePages(uint64(copies*instances) * instanceBytes)
+}
 
 func loadFleet(path string, scale float64, seed uint64) (*scenario.MultiSite, error) {
 	m, err := scenario.LoadMultiSite(path)
@@ -27,7 +39,6 @@ func loadFleet(path string, scale float64, seed uint64) (*scenario.MultiSite, er
 	if !(scale > 0) {
 		return nil, fmt.Errorf("--scale is %g, but must be above 0", scale)
 	}
-	debug.SetGCPercent(fleetGCPercent)
 	m.Scale, m.Seed = m.Scale*scale, cmp.Or(seed, m.Seed)
 	return m, m.Complete()
 }
@@ -45,6 +56,7 @@ func (f *drillFlags) runFleet(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
+	prepareHeap(m, 1)
 	clerks := map[string]*receipt.Clerk{}
 	report, err := virtual.RunFleet(cmd.Context(), m, f.outDir, func(site string) (virtual.Options, error) {
 		policy, err := rival.Named(f.policy)

@@ -29,6 +29,7 @@ func (f *labFlags) loadFleets(paths []string, seeds int) (all []*scenario.MultiS
 			all[len(all)-1].Seed += uint64(i)
 		}
 	}
+	prepareHeap(all[0], min(len(all), max(1, f.parallel/len(all[0].Sites))))
 	return all, nil
 }
 

@@ -266,9 +266,7 @@ func readRow(table *table, routers int) Arrival {
 	} else if row.SystemPrompt != "" {
 		row.SystemTokens = table.optional(columnSystemTokens, 0, row.PromptTokens)
 	}
-	if text := table.text(columnMayRunIn); text != "" && row.MayRunIn.UnmarshalText([]byte(text)) != nil {
-		table.fail(columnMayRunIn, "site, area or any")
-	}
+	row.MayRunIn = readResidency(table)
 	if table.text(columnMayWait) != "" {
 		row.MayWaitS = table.number(columnMayWait)
 	}
@@ -276,6 +274,13 @@ func readRow(table *table, routers int) Arrival {
 		table.fail(columnMayWait, fmt.Sprint("at most ", scenario.MaxWaitS))
 	}
 	return row
+}
+
+func readResidency(table *table) (residency larkspur.Residency) {
+	if text := table.text(columnMayRunIn); text != "" && residency.UnmarshalText([]byte(text)) != nil {
+		table.fail(columnMayRunIn, "site, area or any")
+	}
+	return residency
 }
 
 // readTraits reads the optional columns that traces and request logs share.
