@@ -7,7 +7,7 @@
 //
 // # Fleets
 //
-// RunFleet gives each site a world and a thread of its own, and package wan keeps their clocks in step. The sites'
+// RunFleet gives each site a world of its own, and package wan runs those side by side with their clocks in step. The sites'
 // decisions do not yet know of each other: only the clients of a site that has lost power go elsewhere (outage.go).
 // Code that makes sites work together joins in as follows.
 //

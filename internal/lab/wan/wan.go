@@ -1,6 +1,6 @@
 // Package wan is the network between the sites of a virtual fleet, and keeps their clocks in step.
 //
-// Each site runs on its own goroutine. A message takes at least its link's one-way time, so a site may run
+// Sites run side by side, each on its own goroutine if there are cores enough. A message takes at least its link's one-way time, so a site may run
 // ahead of each other site by that much, and no message can reach it in its past. A site takes its messages
 // in order of arrival, sender and sending, and after its own events of the same instant. So a run's result
 // does not depend on how many cores it has, nor on how they are scheduled.
@@ -11,6 +11,7 @@ import (
 	"container/heap"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -27,8 +28,9 @@ type Network struct {
 	oneWayS [][]float64
 	faults  []scenario.LinkFault
 
-	mu    sync.Mutex // guards each port's clockS, inbox and waiting
-	ports []*Port
+	mu      sync.Mutex // guards each port's clockS and inbox, and each worker's waiting
+	ports   []*Port
+	workers []*worker
 }
 
 // Port is one site's end of the network. Only that site's goroutine may use it.
@@ -47,9 +49,6 @@ type Port struct {
 
 	clockS float64
 	inbox  []message
-	// wake is signalled when the site is waiting and may go on.
-	wake    sync.Cond
-	waiting bool
 }
 
 type message struct {
@@ -68,9 +67,9 @@ func New(m *scenario.MultiSite) *Network {
 			oneWayS[to] = m.RoundTripS(from, to) / 2
 		}
 		port := &Port{network: n, site: from, random: rand.New(rand.NewPCG(m.Seed, 0x3a9+uint64(from))), lastS: make([]float64, len(m.Sites))}
-		port.wake.L = &n.mu
 		n.oneWayS, n.ports = append(n.oneWayS, oneWayS), append(n.ports, port)
 	}
+	n.formWorkers(runtime.GOMAXPROCS(0))
 	return n
 }
 
@@ -116,14 +115,13 @@ func (p *Port) put(atS float64, to int, deliver func()) {
 	p.outbox = append(p.outbox, message{atS, p.site, to, p.sent, deliver})
 }
 
-// Advance runs every site up to untilS, each on its own goroutine, and returns when all are there.
+// Advance runs every site up to untilS, and returns when all are there.
 // run must do the site's own events up to and at a time, and set its clock to that.
 func (n *Network) Advance(untilS float64, run func(site int, toS float64)) {
 	var sites sync.WaitGroup
-	for _, p := range n.ports {
+	for _, w := range n.workers {
 		sites.Go(func() {
-			for reachedS := p.clockS; reachedS < untilS; {
-				reachedS = min(p.await(reachedS), untilS)
+			for p, reachedS := w.await(untilS); p != nil; p, reachedS = w.await(untilS) {
 				for len(p.due) > 0 && p.due[0].atS < reachedS {
 					next, _ := heap.Pop(&p.due).(message)
 					run(p.site, next.atS)
@@ -156,22 +154,6 @@ func (p *Port) horizonS() float64 {
 	return horizonS
 }
 
-// await returns the site's horizon once that is past reachedS, and collects its messages.
-func (p *Port) await(reachedS float64) float64 {
-	p.network.mu.Lock()
-	defer p.network.mu.Unlock()
-	for p.horizonS() <= reachedS {
-		p.waiting = true
-		p.wake.Wait()
-	}
-	for _, m := range p.inbox {
-		heap.Push(&p.due, m)
-	}
-	clear(p.inbox)
-	p.inbox = p.inbox[:0]
-	return p.horizonS()
-}
-
 // publish hands over what the site has sent, and lets the others know how far it has come.
 func (p *Port) publish(reachedS float64) {
 	p.network.mu.Lock()
@@ -182,11 +164,8 @@ func (p *Port) publish(reachedS float64) {
 	}
 	clear(p.outbox)
 	p.outbox, p.clockS = p.outbox[:0], reachedS
-	for _, other := range p.network.ports {
-		if other.waiting && other.horizonS() > other.clockS {
-			other.waiting = false
-			other.wake.Signal()
-		}
+	for _, w := range p.network.workers {
+		w.rouse()
 	}
 }
 
