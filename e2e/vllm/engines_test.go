@@ -65,6 +65,7 @@ func TestARolloutMovesNoAnswerBetweenWeights(t *testing.T) {
 		})
 	}
 	breakAnswers()
+	awaitStatus(t, operatorOf(site), "status to name the lone revision", func(s api.Status) bool { return warns(s, "gate-2/0: no other engine has") })
 	engines[0].Options.Weights = "new"
 	engines[0].Restart(t) // under the same gate
 	breakAnswers()

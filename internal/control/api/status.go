@@ -101,6 +101,7 @@ func (s *Server) describe(account loop.Account) Status {
 		}
 	}
 	status.describeNodes(nodes)
+	status.warnOfLoneRevisions(account.Roster)
 	agenda := s.cfg.Ledger.Agenda()
 	_, _ = agenda.Apply(command.Entry{At: status.At, Started: account.Started}) // It only lets time pass.
 	// The command is the one that the figures are of, though another may have come to bind since they were made.

@@ -98,6 +98,7 @@ type Engine struct {
 	silent bool
 
 	probe, scrape, canary check
+	probeWanted           bool
 	probes                int
 	// failures counts the canaries in a row that met an error. The next is not sent before canaryS.
 	failures int
@@ -169,10 +170,10 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 	if e.silent && e.state == Up {
 		e.state = Hung
 	}
-	requested := need.ProbeS > e.probe.answeredS
+	requested := e.probeWanted || need.ProbeS > e.probe.answeredS
 	due.Probe = e.probe.begin(nowS, requested || nowS >= e.probe.begunS+periodS)
 	if due.Probe {
-		e.probes++
+		e.probes, e.probeWanted = e.probes+1, false
 		due.Identify = requested || e.state != Up || e.probes%identifyEvery == 0
 	}
 	sinceScrapeS := nowS - e.scrape.begunS
@@ -192,6 +193,9 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 	}
 	return due
 }
+
+// ProbeSoon has the next Tick that can start a probe do so.
+func (e *Engine) ProbeSoon() { e.probeWanted = true }
 
 // Probed ends a probe.
 func (e *Engine) Probed(healthy bool) {

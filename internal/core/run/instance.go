@@ -473,6 +473,9 @@ func (in *Instance) lags(now Now, r *Run) bool {
 	return in.keptPace && steady && !in.stopped && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
 }
 
+// ProbeSoon asks for a probe before its time.
+func (in *Instance) ProbeSoon() { in.engine.ProbeSoon() }
+
 // Probed ends a probe. After it, as after Answered, the caller should Tick at once.
 func (in *Instance) Probed(healthy bool) {
 	in.engine.Probed(healthy)

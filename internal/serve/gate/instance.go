@@ -53,6 +53,7 @@ type instance struct {
 	probeErr, canaryErr error
 	shortage            shortage
 	adapters            adapters
+	postponed           postponement
 	symptoms            symptoms
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights string
@@ -154,6 +155,9 @@ func (in *instance) tick() {
 // leavesToOthers reports whether another instance had better be asked. An engine whose list is slow keeps
 // the conversations that it has cached. It keeps all its work in a cut, since the instances that would wake may be as slow.
 func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool {
+	if in.awaitsProofs(propose) {
+		return true
+	}
 	if in.engine.Listing().Took >= upstream.SlowListing && !propose.LastResort && !propose.Home && !cutting {
 		return true
 	}

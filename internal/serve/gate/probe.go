@@ -134,7 +134,11 @@ func (in *instance) probe(identify bool) {
 	if err != nil || identify && model.Weights != in.weights {
 		in.forgetProofs("")
 	}
-	if err == nil && identify && in.gate.Observed == nil {
+	proves := err == nil && identify && in.gate.Observed == nil
+	postponed := proves && in.postponesProofs(adapters)
+	if postponed {
+		in.forgetProofs(model.Name) // moved answers' wait for them starts again
+	} else if proves {
 		in.prove(ctx, model.Name, adapters)
 	}
 	if in.gate.life.Err() != nil {
@@ -144,6 +148,9 @@ func (in *instance) probe(identify bool) {
 	in.update(func(core.Now) {
 		in.state.Probed(err == nil)
 		in.probeErr = err
+		if !postponed {
+			in.postponed = postponement{}
+		}
 		if err != nil || identify && int64(model.ContextTokens) != in.engineContextTokens.Load() {
 			in.shortage.forget()
 		}

@@ -187,3 +187,27 @@ func TestAnEngineWhoseMetricsCannotBeReadIsNamedAndStillServes(t *testing.T) {
 	s.await("the warning", func() bool { return s.machines[0].hasProblem("engine large has metrics that cannot be read") })
 	s.send(ask{}).requireWhole(t, answerTokens)
 }
+
+func TestAGateThatStartsInACutLeavesAClosedEngineIdleUntilItIsAsked(t *testing.T) {
+	cut := &plan.Plan{
+		Version: plan.Version{Term: 1, Seq: 1}, Numbering: 1, Roles: []plan.Role{plan.Closed, plan.Closed},
+		Pools:    map[fleet.Pool]plan.PoolPlan{fleet.Large: {Overflow: []plan.Slot{0}}},
+		Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}, Groups: make([]uint8, 2)},
+	}
+	var own atomic.Int64
+	s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) {
+		m.feed.hold(cut)
+		answering(m.large, func(_ http.ResponseWriter, body gjson.Result) bool {
+			if !body.Get("length").Exists() {
+				own.Add(1)
+			}
+			return false
+		})
+	}})
+	s.routers[0].feed.hold(cut)
+	require.NoError(t, s.machines[0].gate.Ready())
+	s.clock.Sleep(t.Context(), 1.5) // past its next probe
+	assert.Zero(t, own.Load())
+	s.send(ask{}).requireWhole(t, answerTokens)
+	s.await("its proofs", func() bool { return own.Load() > 0 })
+}

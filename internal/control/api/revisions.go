@@ -1,0 +1,49 @@
+package api
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// warnOfLoneRevisions names the engines whose model runs elsewhere too, but never with their weights.
+// That is usual for a moment in a rollout. If it lasts, the same weights probably have different paths.
+func (s *Status) warnOfLoneRevisions(roster *plan.Roster) {
+	if roster == nil {
+		return
+	}
+	type model struct {
+		pool fleet.Pool
+		name string
+	}
+	engines := map[model]map[string][]string{}
+	for _, member := range roster.Members {
+		for _, instance := range member.Instances {
+			served := model{instance.Pool, instance.Model}
+			if engines[served] == nil {
+				engines[served] = map[string][]string{}
+			}
+			engines[served][instance.Revision] = append(engines[served][instance.Revision], instance.Name)
+		}
+	}
+	var alone []string
+	for _, byRevision := range engines {
+		for revision, names := range byRevision {
+			if len(names) == 1 && len(byRevision) > 1 && !continuesElsewhere(revision, byRevision) {
+				alone = append(alone, names[0])
+			}
+		}
+	}
+	if len(alone) > 0 {
+		s.Warnings = append(s.Warnings, someOf(alone)+": no other engine has its revision, so its answers fail if it does. "+
+			"If others have the same weights, give their gates one --revision")
+	}
+}
+
+func continuesElsewhere(revision string, byRevision map[string][]string) bool {
+	for other := range byRevision {
+		if other != revision && fleet.Continues(revision, other) {
+			return true
+		}
+	}
+	return false
+}
