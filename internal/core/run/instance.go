@@ -419,19 +419,24 @@ func (in *Instance) review(now Now) health.Need {
 			in.pausedS = now.AwakeS
 		}
 		if r.state == Diagnosing {
-			need.ProbeS = max(need.ProbeS, r.sinceS)
-			if r.broke != Full {
-				need.WorkS = max(need.WorkS, r.sinceS)
-			}
-			if r.broke == Blank || r.broke == Full && in.turnedDown >= doubtfulRefusals {
-				need.CanaryS = max(need.CanaryS, r.sinceS)
-			}
+			in.askForDiagnosis(r, &need)
 		}
 	}
 	if crowd >= crowdRuns {
 		need.DueS, need.SilenceS = need.DueS-(slackS-crowdSlackS), need.SilenceS-(slackS-crowdSlackS)
 	}
 	return need
+}
+
+// askForDiagnosis adds the evidence that a broken run waits for.
+func (in *Instance) askForDiagnosis(r *Run, need *health.Need) {
+	need.ProbeS = max(need.ProbeS, r.sinceS)
+	if r.broke != Full {
+		need.WorkS = max(need.WorkS, r.sinceS)
+	}
+	if r.broke == Blank || r.broke == Full && in.turnedDown >= doubtfulRefusals {
+		need.CanaryS = max(need.CanaryS, r.sinceS)
+	}
 }
 
 // streamsStopped reports whether at least so many answers that are read as they come have had no token for longer than a step explains.

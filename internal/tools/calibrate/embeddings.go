@@ -94,11 +94,12 @@ func fitEmbeddings(profile model.Profile, samples []Sample, stated *StatedPower)
 	setCosts(&profile, costsMs)
 	least, most := fitted[0], fitted[len(fitted)-1]
 	profile.PrefillTokensPerStep = int(rounded(most.PromptTokens))
-	if stated != nil {
+	switch {
+	case stated != nil:
 		stated.applyTo(&profile)
-	} else if most.W < leastRise*profile.IdleW {
+	case most.W < leastRise*profile.IdleW:
 		return nil, errNoRise(profile.IdleW, most.W)
-	} else {
+	default:
 		profile.Decode = []model.PowerPoint{{Running: 1, W: max(math.Round(least.W), profile.IdleW)}}
 		profile.PrefillW = fitPrefillW(&profile, fitted)
 	}
