@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -50,6 +52,9 @@ func (k *sharedKeys) run(ctx context.Context, load *steadyLoad, perS float64) {
 				load.wait(afterS)
 				whole, err := streamWhole(t.Context(), client, question("large", key), func(int) {}, simTokens(150), withKey(key),
 					option.WithJSONSet("sim_sampled", true), option.WithHTTPClient(&http.Client{Transport: transport}))
+				if reply, is := errors.AsType[*openai.Error](err); is { // its own text leaves out the message
+					err = fmt.Errorf("%d %s", reply.StatusCode, reply.Message)
+				}
 				k.mu.Lock()
 				defer k.mu.Unlock()
 				switch k.sent++; {
