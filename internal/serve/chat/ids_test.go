@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -184,4 +185,38 @@ func TestAFirstChoicesTextThatAStopStringCutsInsideATokenWaitsForTheOthers(t *te
 	sent := c.progress()
 	require.NotEmpty(t, sent.Text)
 	assert.Equal(t, strings.Join(engine.script[:sent.Tokens], ""), sent.Text)
+}
+
+// xLAM's parser sends a call in a code block as text until it has seen the word "arguments".
+func TestACallWhoseStartWasSentAsTextIsStillParsedAfterAMove(t *testing.T) {
+	const sent = "Here:\n```json\n[{\"name\": \"look_up\", "
+	engine := vllm{script: tokenize(sent + `"arguments": {}}]`)}
+	request, c := parse(t, body(streamed+offersTool)), &client{t: t}
+	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
+	events, _ := engine.serve(first.Path(), gjson.ParseBytes(first.EngineBody()))
+	c.feed(first, events[:len(tokenize(sent))]...)
+	second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
+	for second.LooksUp() {
+		reply, _ := engine.serve(second.Path(), gjson.ParseBytes(second.EngineBody()))
+		_, _ = c.play(second, reply...)
+	}
+	knownbug.Expect(t, "X6002", func(t knownbug.T) { assert.Equal(t, chat.Chat.Path(), second.Path()) })
+}
+
+func TestProseThatAParserSwallowsAfterAHandOverIsNeverLost(t *testing.T) {
+	engine := vllm{script: tokenize("See the [function] list")}
+	request, c := parse(t, body(streamed+offersTool)), &client{t: t}
+	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
+	events, _ := engine.serve(first.Path(), gjson.ParseBytes(first.EngineBody()))
+	c.feed(first, events[:3]...)
+	second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
+	for next := gjson.ParseBytes(second.EngineBody()); next.Exists(); {
+		events, _ = engine.serve(second.Path(), next)
+		if second.Path() == chat.Chat.Path() { // the model never writes a word again, and its parser keeps what follows a bracket
+			events = []string{counted(stop, len(engine.prompt(next)), 5)}
+		}
+		next, _ = c.play(second, events...)
+	}
+	_, err := second.End()
+	assert.Error(t, err)
 }

@@ -85,6 +85,11 @@ func (a *Answer) unlabel(c *chunk, first *item) (string, error) {
 	if a.request.Tools && !blank(first.reasoning) && len(first.reasoning) > len(a.expected) {
 		return "", errOtherText
 	}
+	// With no overlap, a parser that goes by the start of its output may swallow what was prose after the client's text.
+	a.opened = a.opened || first.produced() || a.sentNoText()
+	if !a.opened && first.finishes && !first.cutOff && a.tokensHere > 1 && c.stopString(first) == "" {
+		return "", errNoText
+	}
 	c.dropReasoning(first)
 	return text, nil
 }
