@@ -23,3 +23,4 @@ The rule is `command.Clock`, which the ledger and the virtual drill share. A res
 A true correction waits 15 minutes, or for as long as a command is in its way, and status warns of it meanwhile. A command scheduled by the true time is off by the step until then.
 At first, a restart of all controllers took the clocks on trust, so a running command could end early. Each now writes down the site's time against its host's boot id and uptime.
 That is void after a reboot, when [nodes give the time](bugs/D9-cut-ends-early-after-step-and-reboot.md), if they are heard before the first plan. Correcting it later was built and undone.
+It was [built again](correcting-the-time.md) for 0.6.0.

@@ -1,5 +1,7 @@
 # A cut ended early if the controllers' clocks stepped and their hosts rebooted
 
+From 0.6.0 [a corrected clock brings the cut back](../correcting-the-time.md). This is the note of 0.5.0.
+
 **Found by** the project's own journal.
 
 **How it showed.** With all controllers killed in a one-hour cut, their clocks put 3 hours ahead and their records of the time removed, they came back and marked the cut `completed`.

@@ -1,4 +1,6 @@
-# X4204: clocks that boot behind are not corrected, and the cut ends late (open)
+# X4204: clocks that boot behind were not corrected, and the cut ended late
+
+Fixed in 0.6.0 by [recording the guess](../correcting-the-time.md), which also says what is left. This is the note of 0.5.0.
 
 - **Found by:** the check of the fixes to the ledger.
 - **How it showed:** 10 s into a cut the controllers rebooted 30 s behind. Nodes were heard, or the clocks put right, 25 s later. The cut ended 30 s late.
