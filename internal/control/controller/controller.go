@@ -93,6 +93,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	server.Warn(table.Warning)
 	n.Ready(commands.Ready)
 	n.Ready(site.ready)
+	n.Ready(table.Ready)
 
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup

@@ -271,3 +271,18 @@ func TestTheTableIsHeldBesideOldRoutersAndThenOpensAtOnce(t *testing.T) {
 		c.answer(client, 1)
 	})
 }
+
+func TestAControllerWaitsOnlyAWhileForItsTable(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		_, followers := c.StartAll()
+		name := followers[0]
+		require.NoError(t, c.Member(name).Ready())
+		c.Crash(name)
+		c.FullDisks.Store(name, true)
+		c.Start(name)
+		time.Sleep(10 * time.Second)
+		assert.ErrorContains(t, c.Member(name).Ready(), "the key table")
+		time.Sleep(time.Minute)
+		assert.NoError(t, c.Member(name).Ready())
+	})
+}

@@ -161,6 +161,23 @@ func (r *replica) compact(ctx context.Context) {
 	}
 }
 
+// Ready holds a rolling restart back until this member is of use to the table. It does so only for a while after the start,
+// since a controller must take commands whatever becomes of the table.
+func (s *Server) Ready() error {
+	const longest = 30 * time.Second
+	switch r, age := s.replica.Load(), time.Since(s.started); {
+	case age > longest:
+		return nil
+	case r == nil || age < redialWait:
+		return errors.New("starting the key table")
+	default:
+		if err := r.Ready(); err != nil {
+			return fmt.Errorf("the key table: %w", err)
+		}
+		return nil
+	}
+}
+
 // Warning says why callers' keys are refused, or may soon be, or returns nil.
 func (s *Server) Warning() error {
 	const refused = "requests with a caller's own Idempotency-Key are refused"
