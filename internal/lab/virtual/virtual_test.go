@@ -143,10 +143,14 @@ func TestAnswersTenTimesLongerAreRefusedAndNotSlowed(t *testing.T) {
 
 func TestACappedRouterPassesItsLoadOn(t *testing.T) {
 	t.Parallel()
-	report := play(t, load(t, "faults/capped-router", 0.1))
-	assert.True(t, report.Passed, report.Summary())
-	assert.Positive(t, report.Requests.Recovered, "some were turned away, and served by another router")
-	assert.Less(t, report.Requests.Refused, report.Requests.Sent/1000)
+	turnedAway := 0 // on some seeds, clients leave the router before it must refuse any
+	for seed := range uint64(3) {
+		report := play(t, seeded(t, "faults/capped-router", 0.1, 1+seed))
+		assert.True(t, report.Passed, report.Summary())
+		assert.Less(t, report.Requests.Refused, report.Requests.Sent/1000)
+		turnedAway += report.Requests.Recovered
+	}
+	assert.Positive(t, turnedAway, "some were turned away, and served by another router")
 }
 
 func TestAnOverloadedSmallSiteTakesOverAMachineInTime(t *testing.T) {
