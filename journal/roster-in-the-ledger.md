@@ -84,3 +84,14 @@ The new controllers always set `Unsealed` on the wire, which makes 0.5.0's route
 `TestASiteRollsFromTheLastReleaseUnderLoadInACut` runs the old binary and replaces each process in turn. Its first run broke ten answers with callers' keys, which were all those that were running when the first new plan arrived.
 The import had dropped each member's `Origin`. An old router then took every gate that was under 2 minutes old for one that had lost its seals. On a site that had run for 150 s the same test passed, which showed the cause. Carrying the field over did not cure it at first, since the first entry lets every reporting gate join again, and that cleared it.
 On a site of two gates the controllers were the third registrar, and are no longer, so such answers can still break there.
+
+## On Kubernetes
+
+The chart ran on five real nodes in namespaces of one host, with 18 simulated engines and 16 requests a second. A third had callers' keys, and the client did not resume. Each case ran once, and 0.5.0 had failed over a third of keyed requests for 4 minutes when a node was lost.
+
+| Case | Result |
+|---|---|
+| Two gates are killed in a cut, and restart in their pods | None of 852 requests failed |
+| A node with three gates and the leading controller vanishes in a cut | None of 4,895 failed, and 2 were late. The dead gates had left when we looked, 110 s later |
+| A node with four gates, a controller and one of two routers vanishes | No key was refused. But 47 streams that were open on that router broke, and 18 requests that the Service still sent to it timed out, of 2,787 |
+| Routers are scaled from 2 to 5, and back | The new ones were ready in 2 s. Three of 614 requests got a 503 from a stopping router, probably on connections that the client had kept open |
