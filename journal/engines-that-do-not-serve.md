@@ -30,6 +30,8 @@ That also closes a wrong answer that nobody had reported: an answer that moved t
 | Canaries at intervals | They would keep emptied instances awake, and a cut is made of those |
 
 The cost is one canary's time, two steps, before a client gets a true empty answer or a 500. An idle engine that goes bad is found by its first request, which moves.
+A plain 400 is the exception: its client gets it at once, since the account must unlearn a rejected prompt, and bad requests are common. Two in a row ask for a canary.
+So an engine that begins to reject everything still costs about two requests, where three such engines of eight had cost 50 of 120.
 An engine that passes canaries and fails all clients stays in, since one client can cause that; status names it after eight in a row.
 
 ## Wrong guesses

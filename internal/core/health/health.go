@@ -106,6 +106,8 @@ type Engine struct {
 	// refusals counts those in a row that it refused while idle. clearedS is when the latest that met no error began.
 	refusals int
 	clearedS float64
+	// doubtedS is the time of the last Doubt.
+	doubtedS float64
 	// Until pressedUntilS its server has lately been slow to give its gauges.
 	pressedUntilS float64
 	// countedS is when the first scrape that gave the present counters ended.
@@ -116,7 +118,7 @@ type Engine struct {
 // New returns an engine that is Unknown.
 func New() Engine {
 	never := check{begunS: math.Inf(-1), answeredS: math.Inf(-1)}
-	return Engine{askedS: math.Inf(1), clearedS: math.Inf(-1), probe: never, scrape: never, canary: never}
+	return Engine{askedS: math.Inf(1), clearedS: math.Inf(-1), doubtedS: math.Inf(-1), probe: never, scrape: never, canary: never}
 }
 
 // State returns what is known of the engine.
@@ -184,7 +186,7 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 	if within(canaryShare) {
 		e.askedS = min(e.askedS, nowS)
 	}
-	doubted := need.CanaryS > e.clearedS || e.refusals > 0 || e.state == Broken
+	doubted := need.CanaryS > e.clearedS || e.doubtedS > e.clearedS && e.state == Up || e.refusals > 0 || e.state == Broken
 	wanted := doubted || within(canaryShare) || need.WorkS >= e.workedS || e.state == Hung
 	due.Canary = e.canary.begin(nowS, wanted && nowS >= e.canaryS)
 	if due.Canary {
@@ -196,6 +198,9 @@ func (e *Engine) Tick(nowS float64, need Need) (due Checks) {
 
 // ProbeSoon has the next Tick that can start a probe do so.
 func (e *Engine) ProbeSoon() { e.probeWanted = true }
+
+// Doubt asks for a strict canary for which no run waits.
+func (e *Engine) Doubt(nowS float64) { e.doubtedS = nowS }
 
 // Probed ends a probe.
 func (e *Engine) Probed(healthy bool) {

@@ -478,6 +478,9 @@ func (in *Instance) lags(now Now, r *Run) bool {
 	return in.keptPace && steady && !in.stopped && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
 }
 
+// Doubt asks for a canary for which no run waits.
+func (in *Instance) Doubt(now Now) { in.engine.Doubt(now.AwakeS) }
+
 // ProbeSoon asks for a probe before its time.
 func (in *Instance) ProbeSoon() { in.engine.ProbeSoon() }
 

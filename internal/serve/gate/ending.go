@@ -47,6 +47,9 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 		r.end(fleet.CauseEngineSlow)
 		return false
 	case answered && (told.ClientFault() && !told.InDoubt() && r.adapter == "" || told.Final && r.served): // a broken adapter can give a 400
+		if !r.served && told.Code != chat.CodePastContext {
+			r.in.rejected()
+		}
 		r.end(fleet.CauseRejected)
 		return false
 	case answered && events == 0 && told.Refusal():

@@ -202,7 +202,8 @@ func (in *instance) canary(strict bool) {
 	told, answered := errors.AsType[*chat.Error](err)
 	answer := health.Error
 	switch {
-	case err == nil, answered && told.ClientFault() && !told.InDoubt(): // a model that wants other prompts must not stay out for good
+	// A model that wants other prompts must not stay out for good. One whose proofs took such prompts has no such excuse.
+	case err == nil, answered && told.ClientFault() && !told.InDoubt() && !in.proved.Load().seams.Default.Text:
 		answer = health.Token
 	case ctx.Err() != nil:
 		answer = health.NoAnswer

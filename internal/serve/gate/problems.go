@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/health"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
@@ -25,6 +26,8 @@ type symptoms struct {
 	// blanks counts the runs in a row that gave nothing. The last ended at blankS, on the awake clock.
 	blanks int
 	blankS float64
+	// rejections counts the requests that the engine has called invalid since it last served one.
+	rejections int
 	// uncounted is set if the engine lacks the metrics that observing needs.
 	uncounted bool
 }
@@ -38,8 +41,18 @@ func (s *symptoms) scraped(err error) {
 // ended takes a run that its engine was sent.
 func (s *symptoms) ended(nowS float64, served bool) {
 	if s.blanks, s.blankS = s.blanks+1, nowS; served {
-		s.blanks = 0
+		s.blanks, s.rejections = 0, 0
 	}
+}
+
+// rejected takes a request that the engine has called invalid. Its client is told at once, but a few in a row put the engine in doubt.
+func (in *instance) rejected() {
+	const doubtful = 2
+	in.update(func(now core.Now) {
+		if in.symptoms.rejections++; in.symptoms.rejections%doubtful == 0 {
+			in.state.Doubt(now)
+		}
+	})
 }
 
 // Problems says, for status, which engines take less work than they should, and why.

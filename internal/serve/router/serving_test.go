@@ -92,6 +92,20 @@ func TestEnginesThatPassTheirHealthCheckAndDoNotServeCostNoRequest(t *testing.T)
 	}
 }
 
+func TestAnEngineThatBeginsToRejectEverythingIsTakenOut(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	m := s.machines[0]
+	for range 4 {
+		assert.Equal(t, http.StatusBadRequest, s.send(ask{extra: map[string]any{"temperature": -1}}).StatusCode)
+	}
+	s.send(ask{}).requireWhole(t, answerTokens)
+	rejecting(m.large, func(gjson.Result) bool { return true })
+	for range 2 {
+		s.send(ask{}).readAll()
+	}
+	s.await("it to be named", func() bool { return m.hasProblem("takes no work") })
+}
+
 func TestAMovedAnswerDoesNotEndOnAnEngineThatAnswersNothing(t *testing.T) {
 	s := newSite(t, layout{machines: 3, clockScale: 1})
 	var empty atomic.Pointer[engine]
