@@ -31,7 +31,7 @@ That also closes a wrong answer that nobody had reported: an answer that moved t
 
 The cost is one canary's time, two steps, before a client gets a true empty answer or a 500. An idle engine that goes bad is found by its first request, which moves.
 A plain 400 is the exception: its client gets it at once, since the account must unlearn a rejected prompt, and bad requests are common. Two in a row ask for a canary.
-So an engine that begins to reject everything still costs about two requests, where three such engines of eight had cost 50 of 120.
+So an engine that begins to reject everything still costs two requests: three such engines of eight cost 6 of 120, and 50 before. Its canary counts as failed only if it took such a request earlier, since some models want other prompts.
 An engine that passes canaries and fails all clients stays in, since one client can cause that; status names it after eight in a row.
 
 ## Wrong guesses
@@ -52,3 +52,8 @@ A probe at start would close that gap, but it adds work to a gate that starts in
 
 `calibrate` counts steps by the tokens of one decoding request, which an embedding engine rejects. For such an engine it times whole requests of rising size, one at a time, and fits a cost for each request and each token.
 It fits no cost for position, since the gate sees a batch as one long prompt and would square its length.
+
+## Proofs in a cut
+
+A gate that started in a cut sent its engine about ten requests at once, and seven such pods made a report's time to 90% 30.8 s for a cut that came in 5.1. Spacing them out would not help, since one request draws
+nearly a busy instance's power. They now wait until the plan opens the instance or a router asks it: 0 requests in a cut against 9. While they run, the instance takes only requests that have no other place.

@@ -203,7 +203,7 @@ func (in *instance) canary(strict bool) {
 	answer := health.Error
 	switch {
 	// A model that wants other prompts must not stay out for good. One whose proofs took such prompts has no such excuse.
-	case err == nil, answered && told.ClientFault() && !told.InDoubt() && !in.proved.Load().seams.Default.Text:
+	case err == nil, answered && told.ClientFault() && !told.InDoubt() && !in.engine.TookChat():
 		answer = health.Token
 	case ctx.Err() != nil:
 		answer = health.NoAnswer

@@ -60,6 +60,7 @@ func (in *instance) forgetProofs(model string) {
 	if in.prover.result != nil {
 		in.prover.stop()
 	}
+	in.engine.ForgetChat()
 	in.prover = prover{seams: in.engine.SeamProof(model)}
 	in.callsAfterText.Store(false)
 	// A run that was already accepted still needs its adapter's name.

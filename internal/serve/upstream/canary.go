@@ -45,6 +45,12 @@ func (e *Engine) Canary(ctx context.Context, canary Canary) error {
 	return err
 }
 
+// TookChat reports whether the engine has accepted a chat request of the gate's own since ForgetChat.
+func (e *Engine) TookChat() bool { return e.tookChat.Load() }
+
+// ForgetChat is for an engine that may have restarted with another template.
+func (e *Engine) ForgetChat() { e.tookChat.Store(false) }
+
 // OnlyEmbeds reports whether a model turns down chat, and gives embeddings.
 func (e *Engine) OnlyEmbeds(ctx context.Context, model string) bool {
 	canary := Canary{Model: model}

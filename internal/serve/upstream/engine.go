@@ -47,6 +47,8 @@ type server struct {
 	maker atomic.Pointer[string]
 	runs  atomic.Uint64
 	lists lists
+	// tookChat is set once it has accepted a chat request of the gate's own.
+	tookChat atomic.Bool
 }
 
 // New returns a client for the engine at baseURL, with or without its /v1. apiKey may be empty.

@@ -62,6 +62,9 @@ func (e *Engine) readSample(ctx context.Context, call Call) (sample, error) {
 	for {
 		data, err := stream.Next()
 		if errors.Is(err, io.EOF) {
+			if call.Endpoint == chat.Chat {
+				e.tookChat.Store(true)
+			}
 			return got, nil
 		}
 		if err != nil {
