@@ -12,6 +12,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 )
 
+func skewControllers(t *testing.T, cluster *local.Cluster, by string) {
+	for _, p := range cluster.Controllers {
+		require.NoError(t, os.WriteFile(cluster.SkewPath(p), []byte(by), 0o600))
+	}
+}
+
 func TestACutThatARebootWithWrongClocksEndedComesBack(t *testing.T) {
 	for _, by := range []string{"nodes that are heard late", "clocks that are put right"} {
 		t.Run(by, func(t *testing.T) {
@@ -19,11 +25,6 @@ func TestACutThatARebootWithWrongClocksEndedComesBack(t *testing.T) {
 			operator, nodes := operatorOf(cluster, cluster.Controllers...), slices.Concat(cluster.Gates(), cluster.Routers)
 			given, err := operator.Curtail(t.Context(), hourLongCut("a"))
 			require.NoError(t, err)
-			skew := func(by string) {
-				for _, p := range cluster.Controllers {
-					require.NoError(t, os.WriteFile(cluster.SkewPath(p), []byte(by), 0o600))
-				}
-			}
 			is := func(want string) func() bool {
 				return func() bool {
 					c, err := operator.Command(t.Context(), "a")
@@ -36,7 +37,7 @@ func TestACutThatARebootWithWrongClocksEndedComesBack(t *testing.T) {
 				p.Kill()
 				require.NoError(t, os.RemoveAll(filepath.Join(cluster.DataDir(p), "clock.json")))
 			}
-			skew("3h")
+			skewControllers(t, cluster, "3h")
 			for _, p := range nodes {
 				if p.Pause(); by == "clocks that are put right" {
 					p.Kill()
@@ -49,7 +50,7 @@ func TestACutThatARebootWithWrongClocksEndedComesBack(t *testing.T) {
 			require.Eventually(t, is("completed"), patience, poll)
 
 			if by == "clocks that are put right" {
-				skew("0s")
+				skewControllers(t, cluster, "0s")
 			}
 			for _, p := range nodes {
 				p.Resume()
