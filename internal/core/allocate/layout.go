@@ -50,7 +50,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		open(p.Instances[:busy], roles)
 	case limited || pay && a.f.UnheardS == 0:
 		lay := layout{Forecaster: a.f, pool: p, shape: s, roles: roles}
-		lay.divide(p.Instances[:s.awake])
+		lay.divide(lay.awake())
 		result.Lanes, result.Brief = &s.terms, s.brief
 	default:
 		open(p.Instances[:max(p.Uncapped(), busy)], roles)
@@ -129,6 +129,33 @@ func (l *layout) divide(awake []*forecast.Instance) {
 			l.roles[i.Slot] = plan.Solo
 		}
 	}
+}
+
+// awake chooses the instances to keep awake, which are the first in rank. A pool that saves power keeps only those of them that will be
+// busy for long anyway, and then the fastest of all: one that is 5% faster holds an eighth more at the same pace.
+func (l *layout) awake() (awake []*forecast.Instance) {
+	count := l.shape.awake
+	if l.shape.brief == nil {
+		return l.pool.Instances[:count]
+	}
+	instances := l.pool.Instances[:max(l.pool.Uncapped(), count)]
+	others := make(queue, 0, len(instances))
+	for at, i := range instances {
+		packed := i.Role == plan.Open || i.Role == plan.Heavy
+		switch {
+		case at < count && (at < l.pool.Pinned || packed || l.Outlasts(l.pool, i, forecast.HeldFromS) > 0.5):
+			awake = append(awake, i)
+		case i.Role == plan.Quick: // it gives way only to one that is clearly faster
+			others = append(others, candidate{l.slowness(i) - swapGain/2, at})
+		case i.Role != plan.Keeper:
+			others = append(others, candidate{l.slowness(i), at})
+		}
+	}
+	others.order()
+	for len(awake) < count && len(others) > 0 {
+		awake = append(awake, instances[others.pop().at])
+	}
+	return awake
 }
 
 // slowness is an instance's step time over that of its pool's typical one.

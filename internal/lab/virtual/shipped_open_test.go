@@ -32,9 +32,8 @@ var tooDeep = openBug{"X1004", score.TooDeep}
 // openBugs are the runs that still fail. Every other finding of theirs is judged as usual.
 // A change that shifts the seeds moves them: trace each new one before it goes in here.
 var openBugs = map[shippedRun][]openBug{
-	{"predictions/new-keys", 1}:          {{"C6", score.NotFirm}},   // 90 kW are asked where less is on offer, and take 12 s
+	{"predictions/new-keys", 3}:          {{"C6", score.NotFirm}},   // 90 kW are asked where 75 are on offer, and take 11.4 s
 	{"workloads/long-answers", 2}:        {{"C5", score.Dishonest}}, // 51.2 kW are promised, and 57.1 come
-	{"predictions/new-keys", 4}:          {{"C5", score.Dishonest}}, // on 100 instances 16.8 kW are promised, and 14.8 come
 	{"conditions/prefill-slows", 5}:      {tooDeep},                 // just over the bound of 131.1
 	{"faults/peak-with-faults", 4}:       {tooDeep},                 // 134.9, as machines die
 	{"workloads/bursty-keys", everySeed}: {tooDeep},                 // 134 to 140 as it first passes 131.1
