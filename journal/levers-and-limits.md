@@ -26,7 +26,7 @@ The first step changed no result: `lab check` on 13 scenarios printed the same t
 | `production` | 236, 225 | 236, 225 | 236, 226 |
 
 A plan for 5,000 instances took a mean of 2.0, 2.0 and 1.9 ms of CPU in 0.5.0, and 2.1, 1.9 and 2.0 reshaped, timed alternately by `bench/controller --virtual --scale 1`.
-The 99th percentiles were 6.0 to 6.2 ms, and 6.0 to 6.5.
+The 99th percentiles were 6.0 to 6.2 ms, and 6.0 to 6.5. With the four feeds of `limits/feeds`, one run took a mean of 2.7 ms.
 
 ## How the rest plug in
 
