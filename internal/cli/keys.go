@@ -58,6 +58,7 @@ func newKeysAdd(path *string) *cobra.Command {
 	cmd.Flags().StringVar((*string)(&key.Role), "role", string(auth.Chat), "chat, view or command; ebbgate join-token makes a join token")
 	cmd.Flags().IntVar(&key.MaxConcurrent, "max-concurrent", 0, "the most requests in progress at once (default: no cap)")
 	cmd.Flags().StringVar((*string)(&key.Priority), "priority", "", "high, normal (the default) or low: overload refuses the lowest first")
+	cmd.Flags().StringVar((*string)(&key.MayRunIn), "may-run-in", "", "site (the default), area or any: where this key's requests may be served")
 	cmd.Flags().BoolVar(&key.NeverDowngrade, "never-downgrade", false, "keep this key's flexible requests in their class's first pool")
 	cmd.Flags().BoolVar(&key.StreamUnsafe, "stream-unsafe", false,
 		"stream tool calls and other output that is held back, which then cannot survive an engine's failure")

@@ -12,6 +12,8 @@ import (
 	"regexp"
 	"strings"
 	"sync/atomic"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
 // Role is what a key may do.
@@ -43,6 +45,8 @@ type Key struct {
 	// StreamUnsafe streams output that cannot be continued, at the risk of an error in mid-answer.
 	StreamUnsafe bool     `yaml:"stream_unsafe,omitempty"`
 	Priority     Priority `yaml:"priority,omitempty"`
+	// MayRunIn lets the key's requests be served at other sites.
+	MayRunIn fleet.Residency `yaml:"may_run_in,omitempty"`
 
 	// running is shared by every version of the key, so that a reload does not reset it.
 	running  *atomic.Int64
@@ -102,6 +106,7 @@ func (k *Key) normalize() error {
 	k.Role = Role(strings.ToLower(string(k.Role)))
 	k.SHA256 = strings.ToLower(k.SHA256)
 	k.Priority = Priority(strings.ToLower(string(k.Priority)))
+	k.MayRunIn = fleet.Residency(strings.ToLower(string(k.MayRunIn)))
 	switch {
 	case !namePattern.MatchString(k.Name):
 		return errors.New("name must be 1 to 64 letters, digits or ._@-, and start with a letter or digit")
@@ -115,6 +120,10 @@ func (k *Key) normalize() error {
 		return errors.New("max_concurrent must not be negative")
 	case k.Priority.level() < 0:
 		return fmt.Errorf("unknown priority %.40q: use high, normal or low", k.Priority)
+	case !k.MayRunIn.Known():
+		return fmt.Errorf("unknown may_run_in %.40q: use site, area or any", k.MayRunIn)
+	case k.Role != Chat && k.MayRunIn != "":
+		return errors.New("may_run_in applies only to the chat role")
 	case k.Role != Chat && (k.MaxConcurrent > 0 || k.NeverDowngrade || k.StreamUnsafe || k.Priority != ""):
 		return errors.New("max_concurrent, priority, never_downgrade and stream_unsafe apply only to the chat role")
 	}

@@ -80,6 +80,10 @@ func (r *Request) refuse() {
 }
 
 func (r *Request) refuseWith(end End) {
+	if r.guest != nil { // its client is not refused
+		r.decline(end.Refusal, "")
+		return
+	}
 	r.router.Tally.Refused[end.Refusal]++
 	r.State, r.End = Ended, end
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 const (
@@ -99,7 +100,7 @@ func (r *Request) start(why goal) {
 		r.noRoom(fleet.RefusedBusy)
 	case r.standing < committed && r.congested():
 		r.noRoom(fleet.RefusedNetwork)
-	case r.locate():
+	case r.locate(), r.forward():
 	default:
 		r.searchS = r.nowS
 		r.beginSearch(0)
@@ -129,7 +130,7 @@ func (r *Request) proposeNext() {
 			r.noRoom(fleet.RefusedNetwork)
 			return
 		}
-		if r.hail() {
+		if r.hail() || r.overstays(0) {
 			return
 		}
 		if !r.beganPressed && r.pressed() {
@@ -139,6 +140,10 @@ func (r *Request) proposeNext() {
 		candidate, ok := r.search.Next(r.nowS)
 		if !ok {
 			break
+		}
+		if r.guest != nil && candidate.Overloaded { // the site's own requests come first
+			r.noRoom(fleet.RefusedBatch)
+			return
 		}
 		// A silent gate may cost a whole wait, which is worth it only once, and only if no other gate is up.
 		if candidate.Avoided && rt.Reach.IsSilent(GateOf(candidate.Member)) && (r.timedOut || r.search.Refusal().Overload()) {
@@ -151,7 +156,7 @@ func (r *Request) proposeNext() {
 			}
 		}
 		instance := &candidate.Member.Instances[candidate.Index]
-		if (!r.passOver || r.ranOn != instance) && !slices.Contains(r.full, instance) {
+		if (!r.passOver || r.ranOn != instance) && !slices.Contains(r.full, instance) && !r.barsGuest(instance) {
 			r.proposeTo(candidate)
 			return
 		}
@@ -313,14 +318,30 @@ func (r *Request) proposalUnanswered(found reach.Symptom) {
 	r.proposeNext()
 }
 
+// countCommit tallies a request's first run, and gives a guest its verdict.
+func (r *Request) countCommit() {
+	where := report.Pinned
+	if r.movable() {
+		where = report.Movable
+	}
+	if g := r.guest; g != nil && g.verdict == nil {
+		where, g.verdict = report.Guest, &Verdict{Model: r.reservation.Model}
+	}
+	if r.standing < committed {
+		r.router.Tally.Accepted++
+		r.countArrival(where)
+	}
+}
+
 func (r *Request) commit() {
 	if r.router.Reach.Beyond(r.reservation.Gate) { // found out since the proposal: a commit would only wait for the link to time out
 		r.noRoom(fleet.RefusedDown)
 		return
 	}
-	if r.standing < committed {
-		r.router.Tally.Accepted++
+	if r.overstays(0) {
+		return
 	}
+	r.countCommit()
 	r.raise(committed)
 	r.State, r.Source, r.Gate, r.passOver = Streaming, *r.reservation, r.reservation.Gate, false
 	r.replaying = false

@@ -23,6 +23,7 @@ const (
 	Pausing
 	Hailing
 	Withdrawing
+	Forwarding
 	Ended
 )
 
@@ -76,6 +77,8 @@ type Spec struct {
 	Conversation              uint64
 	Returning, NeverDowngrade bool
 	Tenant                    admit.Tenant
+	// MayRunIn is the API key's setting.
+	MayRunIn fleet.Residency
 	// Cap is the API key's cap of concurrent requests, or 0.
 	Cap int
 	// Key is zero for a request with no idempotency key. Digest identifies its body.
@@ -124,6 +127,7 @@ type Request struct {
 	Proposal Proposal
 	Op       keytable.Op
 	Attach   Attach
+	Forward  Forward
 	Source   Pointer
 	End      End
 
@@ -151,6 +155,9 @@ type Request struct {
 	following
 	attaching
 	recovery
+	forwarding
+	// guest is nil unless another site has forwarded the request.
+	guest *guest
 }
 
 // Begin finds the answer of a repeated request, or starts a new one.
@@ -219,6 +226,8 @@ func (r *Request) noRoom(refusal fleet.Refusal) {
 	}
 	r.refusable = r.goal == leaving || r.refusable && r.standing < worked
 	switch {
+	case r.guest != nil:
+		r.decline(refusal, "")
 	case r.refusable && refusal == fleet.RefusedDown, r.goal == leaving && r.overloads > 0:
 		r.State = Withdrawing
 	case r.goal == recovering && r.recorded() && !r.router.isolated() && r.nowS > r.consultedS+renewEveryS:
@@ -249,13 +258,16 @@ func (r *Request) noRun() {
 	}
 }
 
-// Unanswered says that the gate of a proposal or an attach gave no reply.
+// Unanswered says that the gate of a proposal or an attach, or the peer of a forward, gave no reply.
 // The shell has closed the stream, so a proposal can never start work.
 func (r *Request) Unanswered(nowS float64, found reach.Symptom) {
 	r.nowS = nowS
-	if r.State == Proposing {
+	switch r.State {
+	case Proposing:
 		r.proposalUnanswered(found)
-	} else {
+	case Forwarding:
+		r.forwardUnanswered()
+	default:
 		r.attachUnanswered(found)
 	}
 }

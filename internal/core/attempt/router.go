@@ -34,6 +34,7 @@ type Placer interface {
 	LostShare(nowS float64, pool fleet.Pool) float64
 	Packs(nowS float64, pool fleet.Pool) bool
 	Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool)
+	Foresee(place.Request) place.Foresight
 	Begin(nowS float64, request place.Request) Search
 }
 
@@ -85,6 +86,10 @@ type Router struct {
 	table   tableHealth
 	// isolatedS is when the router was last seen to be cut off from most gates.
 	isolatedS float64
+	// peers is empty at a site alone. arrivals are for the next report.
+	here     fleet.Location
+	peers    []*peer
+	arrivals []report.Arrivals
 }
 
 // NewRouter returns a router that knows no gate yet.
@@ -119,6 +124,7 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 func (rt *Router) Report() report.Router {
 	tally := rt.Tally
 	tally.SilentGates, rt.Tally = uint32(rt.Reach.Silent()), report.Router{}
+	tally.Fleet = rt.reportFleet()
 	return tally
 }
 

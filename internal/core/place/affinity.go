@@ -70,7 +70,7 @@ type context struct {
 // findContext looks up the request's home, and decides whether its context is worth keeping.
 func (s *Search) findContext() {
 	found := &s.request.Found
-	s.context.keep = s.pool.long(s.request.PromptTokens) && s.expect.Profile.ReturnShare(s.request.Returning) > keptShare
+	s.context.keep = s.pool.keeps(&s.request, &s.expect.Profile)
 	home := s.placer.instanceAt(found.Place, s.context.keep)
 	s.context.home = home
 	if home != nil && found.AgeS < prefix.KeepS(&home.spec.Profile) {

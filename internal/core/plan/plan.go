@@ -66,6 +66,9 @@ type Plan struct {
 	Roles     []Role
 	Pools     map[fleet.Pool]PoolPlan
 	Moves     Moves `cbor:",omitempty"`
+	// Away and Hosted are empty at a site with no peers.
+	Away   map[fleet.Pool]*Away `cbor:",omitempty"`
+	Hosted Hosted               `cbor:",omitempty"`
 	// Cut is nil in normal operation.
 	Cut *Cut
 	// Digest and Marks name the commands and cordons that the plan was made from.

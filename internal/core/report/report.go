@@ -179,4 +179,6 @@ type Router struct {
 	Starts []plan.Start `cbor:"15,keyasint,omitempty"`
 	// Unled names its last plan, be that only on its disk, while it lacks plans and for a moment after.
 	Unled *Unled `cbor:"16,keyasint,omitempty"`
+	// Fleet is nil at a site with no peers.
+	Fleet *Fleet `cbor:"50,keyasint,omitempty"`
 }

@@ -70,7 +70,7 @@ func (c *call) describe() {
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
 	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())))
 	c.replyBytes = c.request.ReplyBytes()
-	c.NeverDowngrade, c.Cap = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent
+	c.NeverDowngrade, c.Cap, c.MayRunIn = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent, c.apiKey.MayRunIn
 }
 
 // serve gives the client the whole answer, or returns why not.
