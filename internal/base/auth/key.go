@@ -67,6 +67,9 @@ func Hash(secret string) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// Alias stands for the key at other sites. Only a site that has the same secret can tell whose it is.
+func (k *Key) Alias() string { return Hash("alias " + k.SHA256)[:32] }
+
 // spell is a time that comes to an end.
 type spell struct {
 	ctx context.Context

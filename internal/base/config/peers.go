@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
 // MaxPeers bounds a fleet, in which every site talks to every other.
@@ -30,6 +31,17 @@ func (c *Config) Peer(name string) (Peer, bool) {
 		return Peer{}, false
 	}
 	return c.Peers[i], true
+}
+
+// Location is the site's own.
+func (c *Config) Location() fleet.Location { return fleet.Location{Site: c.Name, Area: c.Area} }
+
+// PeerLocations has each peer's.
+func (c *Config) PeerLocations() (locations []fleet.Location) {
+	for _, peer := range c.Peers {
+		locations = append(locations, fleet.Location{Site: peer.Name, Area: peer.Area})
+	}
+	return locations
 }
 
 // PeerPins has each peer's pin.

@@ -25,6 +25,12 @@ func (c *Cluster) writeCredentials(saved *state) error {
 		}
 	}
 	c.APIKey, c.OperatorToken = saved.APIKey, saved.OperatorToken
+	if c.member != nil {
+		if err := auth.EditFile(filepath.Join(c.Dir, name), c.addSharedKeys); err != nil {
+			return err
+		}
+		saved.APIKey, saved.OperatorToken = c.APIKey, c.OperatorToken
+	}
 	if c.options.Enrol {
 		if err := auth.EditFile(filepath.Join(c.Dir, name), c.addJoinTokens); err != nil {
 			return err

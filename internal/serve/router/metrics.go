@@ -18,6 +18,28 @@ type metrics struct {
 	invalid, proposals, unanswered, attaches, linksGivenUp prometheus.Counter
 	late                                                   *prometheus.CounterVec
 	gateQueueS, clientQueueS                               prometheus.Gauge
+
+	forwards, movedFromPeers, guests *prometheus.CounterVec
+	peerLinks, peerTripS             *prometheus.GaugeVec
+}
+
+func (m *metrics) addPeerMetrics(with promauto.Factory) {
+	counter := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return with.NewCounterVec(prometheus.CounterOpts{Name: "ebbgate_router_" + name, Help: help}, labels)
+	}
+	gauge := func(name, help string) *prometheus.GaugeVec {
+		return with.NewGaugeVec(prometheus.GaugeOpts{Name: "ebbgate_router_" + name, Help: help}, []string{"peer"})
+	}
+	m.forwards = counter("forwards_total", "Requests sent to another site: taken, declined or unanswered.", "peer", "outcome")
+	m.movedFromPeers = counter("moved_from_peer_total", "Answers that another site took, and did not finish.", "peer")
+	m.guests = counter("guests_total", "Requests from another site: admitted, or else why they were declined.", "peer", "verdict")
+	m.peerLinks = gauge("peer_links", "Links to another site's routers that can take a request now.")
+	m.peerTripS = gauge("peer_round_trip_seconds", "The round trip to another site, or 0 if it cannot be reached.")
+}
+
+func (m *metrics) forgetLinks(peer string) {
+	m.peerLinks.DeleteLabelValues(peer)
+	m.peerTripS.DeleteLabelValues(peer)
 }
 
 // addClasses starts each class's series at zero.
@@ -65,6 +87,7 @@ func newMetrics(rt *Router) *metrics {
 		attaches:     counter("attaches_total", "Repeats that attached to an answer already started.", nil),
 		linksGivenUp: counter("links_given_up_total", "Links that were closed because their gate fell silent.", nil),
 	}
+	m.addPeerMetrics(with)
 	for refusal := fleet.Admitted + 1; refusal < fleet.RefusalCount; refusal++ {
 		m.refusals[refusal] = counter("refusals_total", "Requests refused, by reason.", labels{"reason": refusal.String()})
 	}

@@ -39,7 +39,7 @@ func (c *call) record(err *chat.Error) {
 		Model: c.model.Name, Revision: c.model.Revision, CommandID: c.commandID, DurationS: durationS, Recoveries: c.Recoveries,
 		Effort: c.request.Effort.String(), Tools: c.request.Tools, SystemPrompt: c.request.SystemHash,
 		PromptBytes: c.request.PromptBytes, EnginePromptTokens: c.enginePromptTokens,
-		Choices: c.Choices, Prompts: c.Prompts, NeverDowngrade: c.NeverDowngrade,
+		Choices: c.Choices, Prompts: c.Prompts, NeverDowngrade: c.NeverDowngrade, MayRunIn: string(c.MayRunIn), RanAt: c.ranAt,
 	}
 	if c.request.Tools && c.request.Stream {
 		row.ToolCallTokens = max(c.tokens-c.textTokens, 0)

@@ -20,6 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -56,6 +57,10 @@ type Options struct {
 	DrainS float64
 	// MemoryBytes is the memory that the router may use. By default it follows the machine's.
 	MemoryBytes int
+	// Config, if set, gives the config in force, for its peers. Their requests are taken on Guests, if that is set, which they reach at PeerAddress.
+	Config      func() *config.Config
+	Guests      net.Listener
+	PeerAddress string
 	// Finished, if set, gets a row for each chat request that had a valid key and body. It must not block.
 	Finished func(requestlog.Row)
 
@@ -101,6 +106,7 @@ type Router struct {
 	view     *feed.View
 	path     ownPath
 	arrivals arrivals
+	peers    map[string]*peerSite
 }
 
 // senses give the decisions their readings.
@@ -116,6 +122,7 @@ func New(options Options) *Router {
 		links:   gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
 		placer:  place.New(rand.Uint64()),
 		view:    &feed.View{},
+		peers:   map[string]*peerSite{},
 	}
 	rt.core = attempt.NewRouter(attempt.Settings{
 		Placer: attempt.ShippedPlacer{Placer: rt.placer},
@@ -176,7 +183,11 @@ func (rt *Router) Tally(float64) (tally report.Router) {
 
 // About adds a router's own facts to those of any node.
 func (rt *Router) About(about report.About) report.About {
+	if !rt.stopping.Load() {
+		about.PeerAddress = rt.PeerAddress
+	}
 	rt.decide(func(nowS float64) {
+		about.Problems = append(slices.Clip(about.Problems), rt.peerProblems()...)
 		if trouble := rt.core.KeysTrouble(nowS); trouble != "" {
 			about.Problems = append(slices.Clip(about.Problems), "callers' idempotency keys are refused, because "+trouble)
 		}
@@ -197,6 +208,9 @@ func (rt *Router) Run(ctx context.Context) {
 	running.Go(func() { rt.watchReach(linked) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	running.Go(func() { rt.watchStart(ctx) })
+	if rt.Config != nil {
+		running.Go(func() { rt.joinFleet(linked) })
+	}
 	<-ctx.Done()
 
 	rt.stopping.Store(true)
