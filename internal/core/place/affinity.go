@@ -21,7 +21,7 @@ const (
 	returningShare, recentRequests = 0.2, 100
 	// A request is taken to return if over this share of its kind's prompts had been sent before, and lately.
 	keptShare = 0.45
-	// A short context's home is crowded above crowdedFactor times the open instances' mean load,
+	// A short context's home is crowded above crowdedFactor times the mean load of the fullest lane,
 	// plus crowdedSlack, which one long prompt must not fill. A prefix that many share then spills.
 	crowdedFactor, crowdedSlack = 1.5, 128
 	// bytesPerToken is the routers' guess at the size of a token.
@@ -159,13 +159,18 @@ func (s *Search) newHome(nowS float64, l *lanes) *instance {
 	return chosen
 }
 
+// crowdedLoad is the load above which a short context does better elsewhere. It goes by the lane that is fullest on average:
+// the Open lane is that in a cut, but on a busy pool of short answers it may be empty while the Quick lane is full.
 func (l *lanes) crowdedLoad(nowS float64, p *Placer, pool *pool) float64 {
-	if l.crowded == 0 {
+	if l.crowded > 0 {
+		return l.crowded
+	}
+	for _, lane := range [][]int32{l.byRole[plan.Open], l.byRole[plan.Quick]} {
 		sum := 0
-		for _, at := range l.byRole[plan.Open] {
+		for _, at := range lane {
 			sum += int(p.load(nowS, pool.instances[at]))
 		}
-		l.crowded = crowdedFactor*float64(sum)/float64(max(len(l.byRole[plan.Open]), 1)) + crowdedSlack
+		l.crowded = max(l.crowded, crowdedFactor*float64(sum)/float64(max(len(lane), 1))+crowdedSlack)
 	}
 	return l.crowded
 }

@@ -155,3 +155,13 @@ func TestASpareKeeperIsAHomeAndAVacancyButInNoLane(t *testing.T) {
 	assert.Empty(t, l.byRole[plan.Quick])
 	assert.True(t, first(t, placer, turn(60_000)).Home)
 }
+
+func TestAHomeIsNotCrowdedIfItsLaneIsAsFull(t *testing.T) {
+	placer, current := cachingSite(plan.Quick)
+	loads := make(plan.Loads, len(current.Roles))
+	for slot := 2; slot < len(loads); slot++ { // the first stays Open, and empty
+		current.Roles[slot], loads[slot] = plan.Quick, plan.FullLoad/4*3
+	}
+	placer.SetLoads(nowS, loads)
+	assert.True(t, first(t, placer, turn(4000)).Home)
+}
