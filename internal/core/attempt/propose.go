@@ -21,7 +21,8 @@ const (
 	// A prompt waits for slack in pauses of slackPauseS, for up to slackShare of the time that its length earns it.
 	slackPauseS, slackShare = 0.15, 0.35
 	// It waits for its home for only homeShare of that time, so that it can still be read afresh elsewhere.
-	homeShare = 0.23
+	// A short context earns too little for that. It may wait for all that its cached part earns, up to shortHomeShare of the fixed time.
+	homeShare, shortHomeShare = 0.23, 0.5
 	// While a gate says that room is about to come, a request asks again each awaitedPauseS, for at most awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.8
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
@@ -63,7 +64,7 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 	request := place.Request{
 		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits,
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
-		Found: r.lastSent, WaitsForHome: r.mayWait(homeShare),
+		Found: r.lastSent, WaitsForHome: r.mayPause(r.homeWaitS()),
 	}
 	proposal := admit.Proposal{
 		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
@@ -183,13 +184,19 @@ func (r *Request) searched() {
 
 // patient reports whether a new request has the time to search again shortly. A long prompt needs an
 // instance whose answers can wait for it, which comes and goes within a second.
-func (r *Request) patient() bool { return r.mayWait(slackShare) }
+func (r *Request) patient() bool { return r.mayPause(slackShare * r.earnedS(r.PromptTokens)) }
 
-// mayWait reports whether a new request can pause once more within a share of the time that its length earns it.
-func (r *Request) mayWait(share float64) bool {
-	target := &r.Class.Target
-	earnedS := target.FirstTokenS(r.PromptTokens) - target.FirstS
-	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < share*earnedS
+// homeWaitS is how long a turn may wait for the instance that has its context.
+func (r *Request) homeWaitS() float64 {
+	return max(homeShare*r.earnedS(r.PromptTokens), min(r.earnedS(r.lastSent.Tokens), shortHomeShare*r.Class.FirstS))
+}
+
+// earnedS is what so many prompt tokens add to the time for a first token.
+func (r *Request) earnedS(tokens int) float64 { return r.Class.FirstTokenS(tokens) - r.Class.FirstS }
+
+// mayPause reports whether a new request can pause once more, and have waited for less than mostS in all.
+func (r *Request) mayPause(mostS float64) bool {
+	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < mostS
 }
 
 func (r *Request) proposeTo(candidate place.Candidate) {

@@ -107,10 +107,10 @@ func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 }
 
 // awaitsHome reports whether a home that has refused is worth asking again. Room comes and goes within a second or two,
-// while going elsewhere costs seconds of prefill and pushes other contexts out.
+// while going elsewhere reads the whole context again, which takes the room of several other turns.
 func (s *Search) awaitsHome(refusal fleet.Refusal) bool {
 	full := refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory || refusal == fleet.RefusedBatch
-	return full && s.context.keep && s.request.WaitsForHome
+	return full && s.request.WaitsForHome
 }
 
 // homeCostS is how much longer instances would be busy, in a cut, if the request went home and not to its lane.

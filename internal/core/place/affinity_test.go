@@ -91,7 +91,7 @@ func TestLongContextsThatReturnGoToKeepers(t *testing.T) {
 	}
 }
 
-func TestAKeptTurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
+func TestATurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
 	for _, c := range []struct {
 		tokens         int
 		refusal        fleet.Refusal
@@ -99,7 +99,7 @@ func TestAKeptTurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
 	}{
 		{60_000, fleet.RefusedPrefill, true, true}, {60_000, fleet.RefusedMemory, true, true},
 		{60_000, fleet.RefusedPrefill, false, false}, {60_000, fleet.RefusedClosed, true, false},
-		{60_000, fleet.RefusedDown, true, false}, {1000, fleet.RefusedPrefill, true, false},
+		{60_000, fleet.RefusedDown, true, false}, {4000, fleet.RefusedPrefill, true, true},
 	} {
 		placer, _ := cachingSite(plan.Keeper)
 		request := turn(c.tokens)
