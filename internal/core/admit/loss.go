@@ -73,6 +73,9 @@ func (b *brace) note(nowS float64, braced bool, kvTokens int) {
 
 func (b *brace) holds(nowS float64) bool { return nowS < b.untilS }
 
+// movedTokens is what other instances would have to read if they took over all of this one's answers.
+func (a *Account) movedTokens() int { return max(a.kvTokens-a.commonTokens, 0) }
+
 // inheritance is the work of reading a share of so many tokens.
 func (a *Account) inheritance(share, heldTokens float64) prefill {
 	tokens := min(share*heldTokens, mostTokens)
@@ -88,7 +91,7 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, places int32) bo
 		return false
 	}
 	growth := 1 + float64(places)/float64(max(a.sequences, 1))
-	inherited := a.inheritance(share, growth*float64(a.kvTokens+candidate.kvTokens()))
+	inherited := a.inheritance(share, growth*float64(a.movedTokens()+candidate.kvTokens()-candidate.reuse.common()))
 	pace := pace{account: a, slowdown: a.observer.slowdown, stepS: a.observer.slowedStepS()}
 	needS := pace.stallS(inherited)
 	if a.brace.holds(nowS) && pace.stallS(a.inheritance(share, a.brace.peakTokens)) > bracedShare*readS {

@@ -39,6 +39,20 @@ type reuse struct {
 	prompt  prefix.Prompt
 	match   prefix.Match
 	context *prefix.Context
+	// commonTokens of the prompt would not have to be read again if the request moved. It never changes.
+	commonTokens int
+}
+
+func (r *reuse) common() int {
+	if r == nil {
+		return 0
+	}
+	return r.commonTokens
+}
+
+// shareFor is how much of a warm prefix is counted on, for a kind of request.
+func (p *prefixes) shareFor(kind *estimate.Profile) float32 {
+	return cmp.Or(kind.CachedShare, p.share())
 }
 
 // share is how much of a warm prefix the engine has supplied lately.
@@ -65,7 +79,10 @@ func (a *Account) lookUp(nowS float64, proposal *Proposal) *reuse {
 	}
 	if proposal.Home {
 		r.match.Returned()
+	} else if proposal.Expect.ReturnedTokens == 0 {
+		r.match.FoundByChance()
 	}
+	r.commonTokens = int(a.prefixes.shareFor(&proposal.Expect.Profile) * float32(r.match.CommonTokens))
 	return r
 }
 
@@ -120,8 +137,7 @@ func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) (
 	if r == nil {
 		return 0, 0, false
 	}
-	own := a.prefixes.share()
-	share := cmp.Or(kind.CachedShare, own)
+	own, share := a.prefixes.share(), a.prefixes.shareFor(kind)
 	countedOn = int(share * float32(min(r.match.SafeTokens, promptTokens)))
 	likely = int(share * float32(min(r.match.WarmTokens, promptTokens)))
 	if r.match.Tokens+r.match.AnswerTokens < promptTokens {
