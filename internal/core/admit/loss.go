@@ -86,7 +86,7 @@ func (a *Account) inheritance(share, heldTokens float64) prefill {
 // with so many more answers beside it like those that are running.
 func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, places int32) bool {
 	share := float64(candidate.inheritShare)
-	returns := candidate.started.Home && candidate.started.Kept // turning it away would have its whole context read elsewhere
+	returns := candidate.started.Home // turning it away would have its whole context read elsewhere
 	if candidate.recovery || returns || share <= 0 || a.spentReserve(nowS) {
 		return false
 	}
