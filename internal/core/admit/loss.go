@@ -86,7 +86,7 @@ func (a *Account) inheritance(share, heldTokens float64) prefill {
 // with so many more answers beside it like those that are running.
 func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, places int32) bool {
 	share := float64(candidate.inheritShare)
-	returns := candidate.started.Home // turning it away would have its whole context read elsewhere
+	returns := candidate.started.Home && candidate.started.Kept // turning it away would have its whole context read elsewhere
 	if candidate.recovery || returns || share <= 0 || a.spentReserve(nowS) {
 		return false
 	}
@@ -98,7 +98,11 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, places int32) bo
 		return true
 	}
 	// Prompts ahead count for no more than that: the less there is to inherit, the more easily it goes round a long one.
-	ahead := a.owed.plus(candidate.owed)
+	// They do not count against a turn at its home, which adds little to them here and would add much elsewhere.
+	var ahead prefill
+	if !candidate.started.Home {
+		ahead = a.owed.plus(candidate.owed)
+	}
 	queued := inherited.plus(prefill{min(ahead.tokens, inherited.tokens), min(ahead.s, inherited.s)})
 	if restS := readS - pace.stallS(queued); restS >= 0 && pace.affords(nowS, queued, restS) {
 		return false
