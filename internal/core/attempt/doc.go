@@ -13,6 +13,7 @@
 //	Hailing      waits Wait.MostS for a sign that the client is there Hailed
 //	Withdrawing  makes sure that the client has been sent nothing     Withdrawn
 //	Forwarding   sends Forward and the body to Site, for Wait.MostS   Forwarded or Unanswered
+//	Queued       finds it space, and waits for OnTurn                 Called or NoSpace
 //
 // After each call the shell closes the stream of its reservation unless Reserved is true, starts the client's
 // heartbeats once Accepted is, and sends what TakeEntry gives. It may call Cancel in any state, and must if it stops short of Ended.
@@ -28,6 +29,11 @@
 //     It relays that piece only if the request is then Streaming.
 //   - While it streams, it sends the table what Renewal gives, as often as that says.
 //   - At the end, it sends the table what Farewell gives.
+//
+// # Work that can wait
+//
+// A request with a MayWaitS is queued if the plan paces its pool, or if it finds no room. The shell calls TickQueues each QueueTickS.
+// Waiting is not acceptance: the request holds no reservation and no record in the key table, and its client has been sent nothing.
 //
 // # Other sites
 //

@@ -48,6 +48,7 @@ func (r *Request) Cancel() {
 	if r.State == Pausing {
 		r.endPause()
 	}
+	r.leaveQueue()
 	if r.State != Ended {
 		r.end(Cancelled, "")
 	}
@@ -63,6 +64,8 @@ func (r *Request) refuse() {
 	switch {
 	case r.refusal == fleet.RefusedKeyCap:
 		end.Reason = "this API key is at its cap of concurrent requests"
+	case r.refusal == fleet.RefusedExpired:
+		end.Reason = r.expiredReason()
 	case r.refusal == fleet.RefusedBusy && r.router.Senses.Strained():
 		end.Outcome, end.Reason = Busy, "this router is short of CPU: use another"
 	case r.router.isolated():
@@ -77,6 +80,12 @@ func (r *Request) refuse() {
 		end.Outcome, end.Reason = Unavailable, "no instance of this model can be reached"
 	}
 	r.refuseWith(end)
+}
+
+func (r *Request) refuseStopping() {
+	r.refuseWith(End{
+		Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: "this router is stopping: use another", RetryAfterS: r.retryAfterS() / 10,
+	})
 }
 
 func (r *Request) refuseWith(end End) {

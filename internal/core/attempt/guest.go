@@ -30,6 +30,7 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 		Batch: f.Batch, Prompts: f.Prompts, Chain: f.Chain, Traits: f.Traits, Conversation: f.Conversation, Returning: f.Returning,
 		NeverDowngrade: true, Tenant: f.Tenant, Repeated: f.Moved, WaitedS: f.WaitedS,
 	}
+	r.Traits.Waits = false // its turn has come
 	if refusal, reason := r.unwelcome(from, f); refusal != fleet.Admitted {
 		r.decline(refusal, reason)
 		return

@@ -24,6 +24,7 @@ const (
 	Hailing
 	Withdrawing
 	Forwarding
+	Queued
 	Ended
 )
 
@@ -49,6 +50,7 @@ const (
 	finding     goal = iota // the run of a repeat
 	starting                // its first run
 	checking                // that it is no repeat, before it is refused
+	queuing                 // that it is no repeat, before it is queued
 	leaving                 // an engine that never started it
 	reattaching             // to its run, after the link broke
 	recovering              // a new run of an accepted request
@@ -79,6 +81,10 @@ type Spec struct {
 	Tenant                    admit.Tenant
 	// MayRunIn is the API key's setting.
 	MayRunIn fleet.Residency
+	// MayWaitS is the API key's setting, or 0 to take the class's. AgeS is how long ago its client first sent it to any router.
+	MayWaitS, AgeS float64
+	// OnTurn tells the shell of a Queued request to call Called. It must not wait.
+	OnTurn func()
 	// Cap is the API key's cap of concurrent requests, or 0.
 	Cap int
 	// Key is zero for a request with no idempotency key. Digest identifies its body.
@@ -133,6 +139,8 @@ type Request struct {
 
 	// ArrivedS is when the request came, and FirstS, if not 0, when its client first got any of the answer.
 	ArrivedS, FirstS float64
+	// QueuedS is how long after that it last had its turn, if it has waited.
+	QueuedS float64
 	// Resumed is set if the answer began under an earlier request.
 	Resumed bool
 	// Recoveries counts the runs that failed under it, and Silences those whose engine fell silent.
@@ -156,6 +164,7 @@ type Request struct {
 	attaching
 	recovery
 	forwarding
+	queueing
 	// guest is nil unless another site has forwarded the request.
 	guest *guest
 }
@@ -164,12 +173,11 @@ type Request struct {
 func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	r.router, r.nowS, r.progress, r.Resumed = router, nowS, progress, progress.Model != nil
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
+	r.beginWaiting()
 	r.Deadlines.sentS = nowS - r.WaitedS - r.UnreadS - router.Reach.SiteS(r.queue())/2
 	switch {
 	case router.Stopping:
-		r.refuseWith(End{
-			Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: "this router is stopping: use another", RetryAfterS: r.retryAfterS() / 10,
-		})
+		r.refuseStopping()
 	case r.Key.Private() && r.Resumed:
 		r.resume()
 	case r.Key.Shared() && (r.Resumed || r.Repeated):
@@ -198,7 +206,7 @@ func (r *Request) admit() {
 		r.State, r.Limit = Entering, r.Cap
 	case r.Accepted():
 		r.restart(0)
-	default:
+	case !r.waitsFirst():
 		r.start(starting)
 	}
 }
@@ -221,6 +229,9 @@ func (r *Request) Entered(nowS float64, entered bool) {
 func (r *Request) noRoom(refusal fleet.Refusal) {
 	r.dropReservation()
 	r.refusal, r.passOver, r.full = refusal, false, nil
+	if r.waitsForRoom(refusal) {
+		return
+	}
 	if r.Repeated && refusal.Overload() {
 		r.raise(doubted)
 	}
@@ -251,6 +262,8 @@ func (r *Request) noRun() {
 	switch {
 	case r.goal == recovering:
 		r.pause()
+	case r.goal == queuing && r.canWait():
+		r.enqueue(false)
 	case r.goal == checking && !r.Accepted():
 		r.refuse()
 	default:

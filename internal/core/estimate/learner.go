@@ -222,6 +222,7 @@ func (k *Kind) describePrompts(p *Profile) {
 // Known describes a kind in a new Table.
 type Known struct {
 	Class fleet.ClassID
+	Waits bool
 	// Was is its tier in the last one.
 	Tier, Was Tier
 	PerS      float64
@@ -235,7 +236,7 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 	keep := math.Exp(-elapsedS / memoryS)
 	for at := range l.kinds {
 		if k := &l.kinds[at]; k.takeRecent(elapsedS) && int(k.Class) < len(quickTokens) {
-			known(Known{Class: k.Class, Tier: StrangerTier, Was: k.Tier, PerS: float64(k.PerS)})
+			known(Known{Class: k.Class, Waits: kindWaits(k.ID), Tier: StrangerTier, Was: k.Tier, PerS: float64(k.PerS)})
 			k.Tier = StrangerTier
 		}
 	}
@@ -260,7 +261,7 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 		if at < MostKinds && k.knowsAnswers() {
 			survival, was := k.Lives.Survival(nil), k.Tier
 			k.describeAnswers(&profile, survival, float64(quickTokens[k.Class]))
-			known(Known{k.Class, k.Tier, was, float64(k.PerS), survival})
+			known(Known{k.Class, kindWaits(k.ID), k.Tier, was, float64(k.PerS), survival})
 		}
 		if k.Changed && profile.UsualTokens == 0 {
 			profile.Tier, profile.Means, profile.UsualTokens = StrangerTier, strangerMeans, StrangerTokens

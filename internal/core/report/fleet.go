@@ -31,6 +31,8 @@ type Arrivals struct {
 	// Kept is set for long contexts that are likely to return.
 	Kept     bool    `cbor:"4,keyasint,omitempty"`
 	Requests float32 `cbor:"5,keyasint,omitempty"`
+	// Waits is set for requests that can wait.
+	Waits bool `cbor:"20,keyasint,omitempty"`
 	// These are expected from each request's kind, and are the same wherever it ran. Positions and KVReads are forecast.Load's.
 	PromptTokens  float32 `cbor:"6,keyasint,omitempty"`
 	PrefillTokens float32 `cbor:"7,keyasint,omitempty"`
