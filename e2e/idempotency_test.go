@@ -88,6 +88,32 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsDisk(t *testing.T) {
 	}, patience, poll)
 }
 
+func TestAKeyGetsNoSecondAnswerAfterABackupIsPutBackAndEveryRouterRestarts(t *testing.T) {
+	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Routers = 1 })
+	controller, router, backup := cluster.Controllers[0], cluster.Routers[0], t.TempDir()
+	client := officialClient(router.URL, cluster.APIKey)
+	ask := func() error {
+		_, err := client.New(t.Context(), question("large", "hello"), simTokens(2), withKey("first"))
+		return err
+	}
+	controller.Stop(t.Context())
+	require.NoError(t, os.CopyFS(backup, os.DirFS(cluster.DataDir(controller))))
+	require.NoError(t, controller.Start())
+	require.Eventually(t, func() bool { return ask() == nil }, patience, poll)
+
+	controller.Kill()
+	router.Kill()
+	require.NoError(t, os.RemoveAll(cluster.DataDir(controller)))
+	require.NoError(t, os.CopyFS(cluster.DataDir(controller), os.DirFS(backup)))
+	for _, node := range []*local.Process{controller, router} {
+		require.NoError(t, node.Start())
+		require.NoError(t, node.WaitReady(t.Context()))
+	}
+	require.Eventually(t, func() bool {
+		return strings.Contains(requireStatus(t, ask(), http.StatusServiceUnavailable).Message, "is closed")
+	}, patience, poll)
+}
+
 func TestOnlyCallersKeysAreRefusedWithNoController(t *testing.T) {
 	cluster := startCluster(t, oneController)
 	client := officialClient(cluster.Routers[0].URL, cluster.APIKey)

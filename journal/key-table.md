@@ -36,8 +36,10 @@ With the leader killed or paused every 10 s at 2,500 keys a second, no operation
 |---|---|
 | A flag or setting | It is still there at the next start, which is the one that matters |
 | A mark in the data directory, left by `init` | `init` does not run on the controllers' hosts, and Helm makes empty volumes |
-| **A young authority, and no note beside the certificate** | After its first day a site can never pass for new. Before that the note covers hosts that can write it |
+| **A young authority, and no note beside the certificate** | After its first day a site can never pass for new. Before that the note shows it |
 | **Routers as witnesses** | Each request carries the last count of finishes that its router saw. A leader with fewer closes. This also catches a restore of every disk, which nothing on those disks can show |
+
+An [independent check](checking-the-keys.md) later closed two gaps: a note that cannot be written now means that the site is not new, and a stamp shows a table that was copied back.
 
 The count is of finishes, and not the log's index: a restored leader adds three entries of its own before it serves, which could hide a small loss.
 

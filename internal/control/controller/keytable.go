@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
+
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/control/keygroup"
@@ -21,7 +23,7 @@ func newKeyTable(n *node.Node, dataDir string, commands *ledger.Ledger) *keygrou
 		Config: raftgroup.Config{
 			Name: n.Name, Members: voters(n.Config), Dir: filepath.Join(dataDir, "keytable"), Clock: n.Clock, Log: n.Log, ProbePeriod: diskProbePeriod,
 		},
-		Ledger: commands, MemoryBytes: budget.MemoryBytes() / 2,
+		Ledger: commands, StampPath: filepath.Join(dataDir, "keytable.stamp"), MemoryBytes: budget.MemoryBytes() / 2,
 		Held: func(newSite bool) (held bool) {
 			// A new site's roster may have yet to reach this controller's copy of the ledger.
 			commands.View(func(s *command.State) { held = !s.Membership.KeysAllowed() && (s.Membership != nil || !newSite) })
@@ -37,15 +39,11 @@ func newKeyTable(n *node.Node, dataDir string, commands *ledger.Ledger) *keygrou
 
 // siteIsNew is asked by a controller that has just begun an empty ledger. Empty disks alone do not show a new site, since all
 // may have been lost a moment ago. So the site's authority must be young, and the controller must not have begun a ledger
-// before, which it notes beside its certificate if it may write there.
+// before. It notes that beside its certificate, and cannot know it if it may not write there.
 func siteIsNew(age time.Duration, notePath string) bool {
 	const young = 24 * time.Hour
-	if age > young {
-		return false
-	}
 	_, err := os.Stat(notePath)
-	_ = os.WriteFile(notePath, nil, 0o600) // Without the note, routers that saw earlier answers still close the table.
-	return errors.Is(err, fs.ErrNotExist)
+	return age <= young && errors.Is(err, fs.ErrNotExist) && renameio.WriteFile(notePath, nil, 0o600) == nil
 }
 
 // runKeyTable returns a function that hands over the table's lead, and waits for it to stop.

@@ -32,6 +32,8 @@ type Options struct {
 	// Config needs no Listener or Dial. The server removes all in its Dir that it does not use.
 	raftgroup.Config
 	Ledger Ledger
+	// StampPath, if set, names a file outside Dir, by which the server tells its own files from copies of them.
+	StampPath string
 	// MemoryBytes is what the table may use. The leader's sets the table's capacity.
 	MemoryBytes int
 	// NewSite is asked if this process began the ledger, and reports whether no key can have had an answer before that.
@@ -94,6 +96,9 @@ func (s *Server) Run(ctx context.Context) {
 var errLost = errors.New("most controllers have lost theirs, or have begun another")
 
 func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
+	if err := s.dropCopy(); err != nil {
+		return err
+	}
 	if err := removeAllBut(s.Dir, dir); err != nil {
 		return err
 	}
