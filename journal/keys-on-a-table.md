@@ -71,6 +71,10 @@ At 80 keys a second nearly every write has a sync of its own, which is the contr
 
 In a rolling upgrade from 0.5.0 in a cut, of 2,316 requests, none with a private key failed. Callers' keys were refused until 118 s after the last router was upgraded.
 
+`EBBGATE_SOAK_MINUTES=20 go test ./e2e -run NeverStopsChanging -timeout 30m` replaces one gate of ten each minute, in a cut, while routers come and go. Half way it loses three gates, a router and the leader for two minutes.
+Of 11,340 requests with a caller's key, none was refused, and none of the 2,520 keys with three clients had two answers. The cut of 8 kW held 12.
+149 repeats got `answer_failed` because their answer had died with its gate. A first run failed, because the test could not read the message of 160 errors. All were 502s for repeats that came a minute late.
+
 ## What is left
 
 A first client that is away for over 2 s can find a second one streaming. A further fault can then fail one of them (K4).
