@@ -31,6 +31,15 @@ A gate compares the keys' shares of its own instance, by places and memory. One 
 the light one gets 98 to 100% of what it asks, and the others are within a fifth of each other. With no rule they got 14 to 26%, and a ratio of 3 to 4.4. A key's first request on an instance is not counted: among many small keys it
 was only noise.
 
+That tenth was too wide. Two heavy keys settle where they differ by about the margin, at 0.5 and 0.4 of an instance, which is the very ratio of 1.25 that the test allows. It failed on one seed of 12 in 0.5.0, and on three
+after an unrelated change. On those 12 seeds, the heavier key's admissions over the other's were:
+
+| Margin | Least | Median | Most | Admitted in all, median |
+|---|---|---|---|---|
+| 0.1 | 1.08 | 1.22 | 1.30 | 1,111 |
+| 0.06 | 1.10 | 1.14 | 1.25 | 1,116 |
+| 0.04, kept | 1.05 | 1.11 | 1.19 | 1,120 |
+
 ## Few places
 
 Waiting is no use where eight answers of 2 s all end together. So an instance of up to 32 places keeps its last from a key that others would come before. At first it did so only in an overload.

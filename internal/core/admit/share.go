@@ -13,7 +13,7 @@ const (
 	// A request waits for room for awaitedShare of its first token's time.
 	awaitedShare = 0.4
 	// Of two keys with one priority, one comes first if it holds leadShare of the instance's work less.
-	leadShare = 0.1
+	leadShare = 0.04
 	// Room need not be kept on an instance that could take ampleShare more answers.
 	ampleShare = 0.2
 	// holdingsS is how long the keys' holdings are relied on.
