@@ -70,12 +70,12 @@ func TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate(t *testing.T) {
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, onWorstSeed) })
 }
 
-// A rack loses 5% of its packets, and one of its machines has just been cut off. Any change of timing may move this to another seed.
+// A rack loses 5% of its packets, and one of its machines has just been cut off.
 func TestLightPacketLossAtOneRackMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	s, err := load(t, "conditions/random-faults", 0.04).Schedule(300927)
 	require.NoError(t, err)
 	report := play(t, s)
 	require.Positive(t, report.Requests.Completed)
-	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Zero(t, report.Requests.Late, report.Summary()) })
+	assert.Zero(t, report.Requests.Late, report.Summary())
 }
