@@ -34,6 +34,10 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [meter-as-witness](meter-as-witness.md): when to doubt the meter.
 - [calibration](calibration.md): measuring an engine from outside.
 - [spending-the-allowances](spending-the-allowances.md): using all the latency and power that the settings allow.
+- [levers-and-limits](levers-and-limits.md): the allocator's levers in order of harm, and feeds as capped instances.
+- [saving-power](saving-power.md): `between_cuts: save`, why packing broke the tail allowance, and what readiness really costs.
+- [three-figures](three-figures.md): the metered, own and forecast cuts, and why removing the bias does not end low readings.
+- [accelerator-ids](accelerator-ids.md): counting each accelerator once, and machines that leave in a cut.
 - [planning-at-scale](planning-at-scale.md): planning for 50,000 instances.
 
 ## Serving requests
@@ -49,11 +53,17 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [relay](relay.md): what a token costs in CPU and memory.
 - [data-path](data-path.md): the same with the gates counted: the roofline, each technique's gain, and the routers' own HTTP/2.
 - [waking-up](waking-up.md): why what is left of a token's cost is waking threads.
+- [keys-on-a-table](keys-on-a-table.md): why the registrars went, and what a router does with a handle, a record and a second client. It replaces the designs of the five entries after the next.
+- [key-table](key-table.md): the table's rules and model, telling a new site from a wiped one, and what each change gave its speed.
 - [keys](keys.md): running a request once for each idempotency key, up to 0.4.0.
 - [sealing-answers](sealing-answers.md): one answer for a key, whatever fails.
 - [arbiters-and-diaries](arbiters-and-diaries.md): keys on a site of two gates, and through restarts.
 - [fencing-rosters](fencing-rosters.md): one rule for changes of the gates, in a split too.
 - [runs-and-origins](runs-and-origins.md): why no node is believed on the word of its disk.
+- [asking-in-the-clients-mode](asking-in-the-clients-mode.md): why unstreamed requests stay unstreamed, and how admission follows them unseen.
+- [continuing-from-token-ids](continuing-from-token-ids.md): where the ids come from, who parses after a move, and the bounds on counts.
+- [checked-connections](checked-connections.md): where a model and its revision are checked, and what a proxy can still hide.
+- [engines-that-do-not-serve](engines-that-do-not-serve.md): one rule for draining, empty and sleeping engines, and for adapters.
 - [continuing-an-answer](continuing-an-answer.md): moving an answer to another engine.
 - [proof-on-the-serving-path](proof-on-the-serving-path.md): finding out that an engine continues answers and applies adapters.
 - [unforeseen-work](unforeseen-work.md): a slow engine, or only a longer prompt than it looked.
@@ -80,6 +90,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [rejoin-guard](rejoin-guard.md): why a controller does not trust its own disk.
 - [checksums](checksums.md): finding and mending damage in the ledger.
 - [clock-steps](clock-steps.md): surviving a step of the wall clocks.
+- [correcting-the-time](correcting-the-time.md): recording that the site's time is a guess, so that a correction can take back what it did.
+- [roster-in-the-ledger](roster-in-the-ledger.md): the roster as a record, when a silent node leaves, and why the stand-in and saved plans stay.
 - [feed](feed.md): how plans and load reports travel.
 - [changing-leader-at-scale](changing-leader-at-scale.md): keeping plans fresh when a leader of 50,000 instances is lost.
 - [detours](detours.md): reaching the leader through another node.
@@ -92,6 +104,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [enrolment](enrolment.md): gates that join, leave and reload their config.
 - [config-in-mid-write](config-in-mid-write.md): telling a stalled write from an edit.
 - [on-call-page](on-call-page.md): the dashboard.
+- [what-a-shift-lead-sees](what-a-shift-lead-sees.md): where lateness is counted, and what the least offer leaves out.
 - [grid-events](grid-events.md): following OpenADR events.
 - [grid-identity](grid-identity.md): what makes a grid call the same call.
 - [bidding](bidding.md): a day's bids from short drills.
@@ -106,6 +119,10 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [virtual-time](virtual-time.md): drills with no clock.
 - [drill-speed](drill-speed.md): what a drill, a plan and CI cost, and what made them cheaper.
 - [one-implementation](one-implementation.md): the same router code in both kinds of drill.
+- [fleet-drills](fleet-drills.md): keeping sites in step, and what a fleet's drill costs.
+- [groups-in-the-simulator](groups-in-the-simulator.md): ranks in lockstep, prefill workers and shared system prompts.
+- [real-vllm](real-vllm.md): running all of vLLM but its forward pass, and the main job on it.
+- [scoring-a-fleet](scoring-a-fleet.md): judging waits, trips and steps from witnesses alone.
 - [scoring](scoring.md): a scorer that stands outside.
 - [strict-checks](strict-checks.md): excuses with a size and an end.
 - [promise-check](promise-check.md): an independent record of what clients sent and got.
