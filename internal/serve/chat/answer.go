@@ -94,6 +94,9 @@ type Answer struct {
 	// tries counts the calls that went on from an overlap, and triedEnd is set once a message has been continued without one.
 	tries    int
 	triedEnd bool
+	// doubtsCall is set while that gave only a call which may be prose, and trials counts the calls that were to settle it.
+	doubtsCall bool
+	trials     int
 	// thinking is set while a continuation from ids has yet to close the reasoning.
 	thinking        bool
 	calledAfterText bool
@@ -211,6 +214,9 @@ func (a *Answer) takeChoices(c *chunk) error {
 	if a.request.Tools {
 		a.noteCalls(c)
 		a.noteChannel(c)
+	}
+	if a.onTrial {
+		return a.watchTrial(c.first())
 	}
 	if a.kind == callOthers {
 		for place := range c.items {

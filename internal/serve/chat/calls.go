@@ -36,6 +36,7 @@ type call struct {
 	bound bool
 	exact
 	joint
+	trial
 	channel
 	steps steps
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
@@ -164,10 +165,11 @@ func (a *Answer) afterEnd(cause error) ([]byte, error) {
 // afterFailure is Next for a call whose output did not fit the answer. The client has had none of the part that did not.
 func (a *Answer) afterFailure(cause error) ([]byte, error) {
 	misfit := errors.Is(a.failure, errNoText) || errors.Is(a.failure, errOtherText)
+	a.doubtsCall = a.doubtsCall || errors.Is(a.failure, errDoubtedCall)
 	switch {
 	case misfit && a.kind == callParsed:
 		a.beginParsed()
-	case misfit && a.kind == callText:
+	case misfit && (a.kind == callText || a.onTrial):
 		a.beginText()
 	case misfit && a.mayBind():
 		a.begin(callRepeat)
@@ -210,7 +212,9 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 }
 
 // owesText reports whether the present call has yet to show that it continues the client's text.
-func (a *Answer) owesText() bool { return a.expected != "" || a.swallowed() || len(a.unchecked) > 0 }
+func (a *Answer) owesText() bool {
+	return a.expected != "" || a.onTrial || a.swallowed() || len(a.unchecked) > 0
+}
 
 // noteCount takes each chunk of a call.
 func (a *Answer) noteCount(c *chunk) {

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -16,6 +17,7 @@ import (
 var (
 	errNoText       = errors.New("the engine kept the rest of the answer's text to itself")
 	errLostEnd      = errors.New("the engine kept the end of the answer to itself")
+	errDoubtedCall  = fmt.Errorf("%w, as a call that may be text which quotes one", errNoText)
 	errThoughtAgain = errors.New("the engine thought again instead of continuing the answer")
 	errMissedCall   = errors.New("the engine took the rest of the answer for reasoning, and may have missed a tool call in it")
 )
@@ -57,7 +59,7 @@ func (a *Answer) beginFromMessage() {
 	}
 }
 
-// beginText readies the next try of continuing the text: with an overlap, from its end, and last of all afresh.
+// beginText readies the next try of continuing the text: with an overlap, from its end, with trials if that gave only a call, and last of all afresh.
 // Overlaps come first if the tool parser may go by the start of its output, since it could then swallow all the rest unseen.
 func (a *Answer) beginText() {
 	a.begin(callText)
@@ -69,6 +71,10 @@ func (a *Answer) beginText() {
 		a.setOverlapTokens(1)
 	case !a.triedEnd:
 		a.triedEnd = true
+	case a.doubtsCall && a.findsCallsAnywhere():
+		a.doubtsCall = false
+	case a.doubtsCall && a.trials < mostTrials:
+		a.beginTrial()
 	default:
 		a.begin(callRepeat)
 	}
@@ -142,7 +148,9 @@ func (a *Answer) checkOpening(c *chunk, first *item, text string) error {
 	switch {
 	case first.beyondText: // it may have made a call of prose that quotes one
 		offered := slices.Contains(a.request.toolOffer().names, gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str)
-		if a.opened = !a.request.Tools || offered && a.findsCallsAnywhere(); !a.opened {
+		if a.opened = !a.request.Tools || offered && a.findsCallsAnywhere(); !a.opened && offered {
+			return errDoubtedCall
+		} else if !a.opened {
 			return errNoText
 		}
 	case !first.finishes:
