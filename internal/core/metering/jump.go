@@ -29,7 +29,7 @@ func (j jump) goesOn(missKW float64) bool { return math.Abs(missKW-j.MissKW) < m
 // mayHide reports whether a reading agrees only because work moved so fast that the meter's timing could hide the rise.
 // To drop the rise then would claim it as a cut, and wake instances that take many seconds to empty again.
 func (j jump) mayHide(r *reading) bool {
-	if j.RiseKW == 0 || j.HiddenForS+r.spanS >= stepS || r.timing.LessKW <= j.MissKW/2 {
+	if j.RiseKW == 0 || j.HiddenForS+r.spanS >= stepS {
 		return false
 	}
 	return j.goesOn(r.missKW - r.then.SilentKW + min(r.timing.LessKW, j.MissKW))

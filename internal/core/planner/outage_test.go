@@ -149,8 +149,12 @@ func TestALeaderThatHearsNobodyStillPlansTheCut(t *testing.T) {
 	assert.InDelta(t, 62, cutKW(), 6)
 	s.unheard = false
 	for range 10 {
-		s.run(1)
-		assert.InDelta(t, 62, cutKW(), 6, "it remembers the traffic")
+		meanKW := 0.0 // this site's power has no lag, so one tick shows every instance that waits for its next request
+		for range 5 {
+			s.run(plan.PeriodS)
+			meanKW += cutKW() / 5
+		}
+		assert.InDelta(t, 62, meanKW, 3, "it remembers the traffic")
 	}
 }
 
