@@ -155,7 +155,7 @@ func (e *Estimator) absentKW() float64 {
 }
 
 // window is the history that a baseline up to toS is the mean of, from fromS.
-// If hardly any of that time was watched, it is the last windowS that was.
+// If hardly any of that time was watched, it ends now instead. Older seconds count only if nothing since is known.
 func (e *Estimator) window(toS, windowS float64) (window history, fromS float64) {
 	known := e.history.known()
 	if then := known.before(toS).since(toS - windowS); toS < e.nowS && float64(len(then)) >= windowS/4 {
@@ -164,7 +164,7 @@ func (e *Estimator) window(toS, windowS float64) (window history, fromS float64)
 		return append(slices.Clip(then), last), toS - windowS
 	}
 	fromS = max(toS, e.nowS) - windowS
-	if recent := known.since(fromS); float64(len(recent)) >= windowS/2 {
+	if recent := known.since(fromS); len(recent) > 0 {
 		return recent, fromS
 	}
 	return known[max(len(known)-int(windowS), 0):], fromS

@@ -70,7 +70,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	if memory.Format != MemoryFormat {
 		return
 	}
-	p.restoredAtS, p.contact.leaderlessS = &receivedS, memory.LeaderlessS
+	p.restoredAtS, p.past.watchedToS, p.contact.leaderlessS = &receivedS, &receivedS, memory.LeaderlessS
 	p.power.Restore(receivedS-memory.AtS, memory.Power)
 	for _, f := range p.feeds {
 		f.power.Restore(receivedS-memory.AtS, memory.FeedPower[f.identity()])

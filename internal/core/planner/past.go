@@ -5,6 +5,8 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // recallS is how long the gates' pasts are of use once the first has come. They carry no times, and are taken to end now.
@@ -16,10 +18,16 @@ type past struct {
 	tellers      int
 	firstToldAtS float64
 	recalled     bool
+	// watchedToS is when the last leader's memory was taken, if there is one.
+	watchedToS *float64
 }
 
-func (p *past) hear(nowS float64, m *machine, pastW []float32) {
-	if p.recalled || len(pastW) == 0 {
+func (p *past) hear(nowS float64, m *machine, gate *report.Gate) {
+	if p.recalled {
+		return
+	}
+	pastW := p.withDowntime(nowS, m, gate)
+	if len(pastW) == 0 {
 		return
 	}
 	if p.tellers == 0 {
@@ -27,6 +35,22 @@ func (p *past) hear(nowS float64, m *machine, pastW []float32) {
 	}
 	m.pastW = pastW
 	p.tellers++
+}
+
+// withDowntime is a gate's past. One that has lacked plans and tells of less than a baseline has not run for longer,
+// so its engines count as idle before that, back to when a leader last watched them.
+func (p *past) withDowntime(nowS float64, m *machine, gate *report.Gate) []float32 {
+	const mostS = plan.DefaultBaselineS + 60 // a command's baseline ends up to a minute back, if it waited
+	toldS := len(gate.PastW)
+	if hadPlans := toldS == 0 && gate.PlanVersion != (plan.Version{}); hadPlans || p.watchedToS == nil || toldS >= plan.DefaultBaselineS {
+		return gate.PastW
+	}
+	idleW := 0.0
+	for _, i := range m.instances {
+		idleW += i.Hardware.Profile.IdleW
+	}
+	downS := int(min(nowS-*p.watchedToS, mostS)) - toldS
+	return slices.Concat(gate.PastW, slices.Repeat([]float32{float32(idleW)}, max(downS, 0)))
 }
 
 // recallPast returns the power history of a leaderless period, once 90% of gates have reported it. Otherwise nil.

@@ -21,7 +21,7 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 		m.versionAtS = nowS
 	}
 	if !m.heard {
-		e.past.hear(nowS, m, gate.PastW)
+		e.past.hear(nowS, m, &gate)
 	}
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
 	e.contact.lastS = max(e.contact.lastS, nowS)
