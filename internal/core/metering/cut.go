@@ -2,6 +2,7 @@ package metering
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
@@ -78,11 +79,24 @@ func (e *Estimator) doubtKW() float64 {
 	if riseKW < m.bandKW(e.PowerKW())/2+2*m.Shown.LateKW {
 		riseKW = 0
 	}
-	if !e.blind() { // machines that have joined since the last reading may have been switched on just then
-		then, _ := e.history.at(e.takenS(m.Believed.AtS) - timingS)
-		riseKW = max(riseKW, e.fleetFloorKW()-then.FleetKW)
+	return max(max(riseKW, e.switchedOnKW())-e.riseKW()-e.leastUnconfirmedKW, 0)
+}
+
+// switchedOnKW is the floor of the machines that have joined since the last reading, and may have been switched on just then.
+// Those that only make up for others that left are gates that have restarted, on machines that the meter has counted all along.
+func (e *Estimator) switchedOnKW() float64 {
+	if e.blind() {
+		return 0
 	}
-	return max(riseKW-e.riseKW()-e.leastUnconfirmedKW, 0)
+	then, _ := e.history.at(e.takenS(e.Meter.Believed.AtS) - timingS)
+	kw := e.fleetFloorKW() - then.FleetKW
+	for _, s := range slices.Backward(e.history.before(then.AtS)) {
+		if kw <= 0 {
+			break
+		}
+		kw = min(kw, e.fleetFloorKW()-s.FleetKW)
+	}
+	return max(kw, 0)
 }
 
 // riseKW is a rise that two readings show, and that may yet prove real. As far as it undoes an unconfirmed fall, it is allowed for already.

@@ -95,7 +95,7 @@ func (e *Estimator) FollowBaselines(order *plan.Order) { e.order = order }
 func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, heldBack bool) {
 	before := e.draw
 	e.nowS, e.draw, e.heldBack = nowS, now, heldBack
-	leftKW := e.followLeavers()
+	leftKW := e.followLeavers(elapsedS)
 	if before.Accelerators == 0 { // a new leader gives the meter a moment to be heard, and has no earlier work to lag behind
 		e.Meter.Last.AtS = max(e.Meter.Last.AtS, nowS-meterLostS/2)
 		e.reportedKW = e.draw.workKW()

@@ -2,6 +2,9 @@ package metering
 
 import "slices"
 
+// leftForS is how long a machine that has left counts under a standing limit. Nothing says when it is switched off, and the limit never ends.
+const leftForS = 24 * 3600
+
 // Machine is one gate's accelerators.
 type Machine struct {
 	// Identity has the ids of its accelerators, its address and its host. A gate that shares any of them stands in its place.
@@ -9,6 +12,8 @@ type Machine struct {
 	Size     Size
 	// WorkW is what it was last taken to draw above idle.
 	WorkW float64
+	// LeftAtS is when it left the roster, by fleet's ClockS.
+	LeftAtS float64
 }
 
 // Size is what idle power depends on.
@@ -23,8 +28,10 @@ type fleet struct {
 	Counted Size
 	// JoinedKW is what has been added to the floor for machines beyond that.
 	JoinedKW float64
-	// Left has the machines that left the roster while a command stood, and that no meter has counted since.
+	// Left has the machines that left the roster under a command or a limit, oldest first, and that no meter has counted since.
 	Left []Machine
+	// ClockS is how long this and earlier leaders have followed the fleet.
+	ClockS float64
 }
 
 // FollowRoster takes the machines that have just left the roster, and all that it now has.
@@ -33,6 +40,9 @@ func (e *Estimator) FollowRoster(left, present []Machine) {
 	e.machines = present
 	if e.Fleet.Left = slices.Concat(e.Fleet.Left, left); len(e.Fleet.Left) == 0 {
 		return
+	}
+	for at := range left {
+		e.Fleet.Left[len(e.Fleet.Left)-1-at].LeftAtS = e.Fleet.ClockS
 	}
 	taken := map[uint64]bool{}
 	for _, machine := range present {
@@ -47,9 +57,15 @@ func (e *Estimator) FollowRoster(left, present []Machine) {
 
 // followLeavers adds the machines that have left to the draw, as silent ones. If a meter is counting them,
 // it forgets them instead, and returns their work, which becomes other load.
-func (e *Estimator) followLeavers() (forgottenKW float64) {
-	for _, m := range e.Fleet.Left {
-		if e.order != nil && e.blind() {
+func (e *Estimator) followLeavers(elapsedS float64) (forgottenKW float64) {
+	f := &e.Fleet
+	f.ClockS += elapsedS
+	for e.order == nil && len(f.Left) > 0 && f.ClockS-f.Left[0].LeftAtS > leftForS {
+		f.Left = f.Left[1:]
+	}
+	counted := e.blind() && (e.order != nil || e.site.Limited)
+	for _, m := range f.Left {
+		if counted {
 			e.draw.Add(Draw{
 				Accelerators: m.Size.Accelerators, SilentAccelerators: m.Size.Accelerators, IdleW: m.Size.IdleW,
 				AcceleratorW: m.Size.IdleW + m.WorkW, RecentW: m.Size.IdleW + m.WorkW, SilentLessW: m.WorkW, AbsentW: m.WorkW,
@@ -58,8 +74,8 @@ func (e *Estimator) followLeavers() (forgottenKW float64) {
 			forgottenKW += m.WorkW / 1000
 		}
 	}
-	if e.order == nil || !e.blind() {
-		e.Fleet.Left = nil
+	if !counted {
+		f.Left = nil
 	}
 	return forgottenKW
 }

@@ -72,8 +72,12 @@ func (e *Estimator) warnings() (warnings []string) {
 	}
 	warn(missedKW > m.bandKW(powerKW), "the baseline came from the model, which the facility meter has since shown to be %.1f kW out; "+
 		"status allows for that, but a report needs --baseline", missedKW)
+	until := "no command stands"
+	if e.site.Limited {
+		until = "a day has passed; add any that stay on to other_load_kw"
+	}
 	warn(len(e.Fleet.Left) > 0,
-		"%d machines that have left may still be on, so they count until the facility meter is believed or no command stands", len(e.Fleet.Left))
+		"%d machines that have left may still be on, so they count until the facility meter is believed or %s", len(e.Fleet.Left), until)
 	warn(e.SensorsWrongForS > 0, "some of the accelerators' power readings are far from their profiles, and are left out")
 	return warnings
 }

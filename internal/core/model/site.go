@@ -11,6 +11,8 @@ type Site struct {
 	OtherLoadKW float64 `yaml:"other_load_kw,omitempty" json:"other_load_kw,omitempty"`
 	// Metered is set if the config has a meter, so that status warns of one that never answers.
 	Metered bool `yaml:"-" json:"-"`
+	// Limited is set if a ceiling may hold with no command on the site, so that an estimate must not err low even then.
+	Limited bool `yaml:"-" json:"-"`
 }
 
 // DefaultSite is Larkspur's.

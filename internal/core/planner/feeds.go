@@ -37,6 +37,7 @@ type FeedStatus struct {
 }
 
 func (e *estimator) initFeeds(feeds []fleet.Feed, site model.Site) {
+	site.Limited = true // a command may give any feed a ceiling
 	for _, declared := range feeds {
 		site.CoolingShare, site.OtherLoadKW, site.Metered = 0, declared.OtherLoadKW, declared.Metered
 		e.feeds = append(e.feeds, &feed{Feed: declared, power: metering.New(site)})

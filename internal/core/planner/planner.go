@@ -58,6 +58,7 @@ type Planner struct {
 // New returns a planner that has learned nothing yet.
 func New(settings Settings) *Planner {
 	p := &Planner{}
+	settings.Site.Limited = settings.LimitKW > 0
 	p.init(settings.Classes, settings.Site)
 	p.initFeeds(settings.Feeds, settings.Site)
 	for _, pool := range p.pools {
@@ -97,6 +98,9 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	p.power.FollowBaselines(order)
 	cutting := p.allocator.Hold.Cutting(order)
 	e := p.estimate(nowS, cutting != nil)
+	if p.allocator.Steering.Hurried(cutting) { // steering would otherwise give back a fall that is not going to come
+		e.Site.UnconfirmedKW += p.sharedKW()
+	}
 	uncountedKW := 0.0
 	if order != nil {
 		uncountedKW = p.power.UncountedKW(order.NextBaselineKW)
