@@ -269,7 +269,7 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 	switch {
 	case role == plan.Barred:
 		return false
-	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy,
+	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy, role == plan.Batch,
 		role == plan.Solo && (len(a.tickets) == 0 || !proposal.Solo), proposal.Recovery:
 		return true
 	}

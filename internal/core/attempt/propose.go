@@ -244,7 +244,7 @@ func (r *Request) firstLeftS() float64 {
 	if !r.Accepted() {
 		return firstS - r.waitedS()
 	}
-	dueS := r.ArrivedS + r.Class.FirstTokenS(r.PromptTokens) + float64(r.progress.Tokens)*r.Class.PerTokenS()
+	dueS := r.ArrivedS + r.QueuedS + r.Class.FirstTokenS(r.PromptTokens) + float64(r.progress.Tokens)*r.Class.PerTokenS()
 	if leftS := dueS - r.nowS - transitS - r.router.Senses.DelayS(); r.onTime && leftS > 0 {
 		return leftS
 	}

@@ -62,6 +62,10 @@ func (s *Search) lastResort(nowS float64) *instance {
 	if chosen != nil || len(s.tried) > 0 || s.guestIn > 0 {
 		return chosen
 	}
+	if s.request.Traits.Waits && slices.ContainsFunc(order, func(i *instance) bool { return s.serves(i) && s.placer.load(nowS, i) > guestLoad }) {
+		s.refusal = fleet.RefusedBatch
+		return nil
+	}
 	// Rather than refuse without having asked anyone, it tries a gate that failed a moment ago.
 	if at := slices.IndexFunc(order, s.serves); at >= 0 {
 		return order[at]
