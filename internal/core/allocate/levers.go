@@ -13,8 +13,13 @@ type Lever int
 
 // The levers.
 const (
+	// Guests takes back the room that other sites have been granted.
+	Guests Lever = iota
+	// Away sends requests to other sites, and AwayContexts also those whose long contexts are cached here.
+	Away
+	AwayContexts
 	// Downgrade sends flexible requests to a later pool of their class.
-	Downgrade Lever = iota
+	Downgrade
 	leverCount
 )
 
@@ -29,9 +34,13 @@ type lever interface {
 	pull(use float64, moves forecast.Moves)
 	// easePerS is how fast its use may fall once the limits no longer need it.
 	easePerS() float64
+	// after is the next use that is worth a forecast of its own.
+	after(use float64) float64
 }
 
-func newLevers() [leverCount]lever { return [...]lever{Downgrade: &flexible{}} }
+func newLevers() [leverCount]lever {
+	return [...]lever{Guests: &guests{}, Away: &away{}, AwayContexts: &awayContexts{}, Downgrade: &flexible{}}
+}
 
 // option is the deepest safe cut with some use of the levers.
 type option struct {
@@ -39,17 +48,14 @@ type option struct {
 	*forecast.Curve
 }
 
-// A lever's first option uses leastOptionUse of it, and each uses optionGrowth times the one before: the first few requests are most of the work.
-const leastOptionUse, optionGrowth = 0.04, 1.7
-
 // weighLevers lists the options in rising order of harm. The first only packs, and a lever is used only once all milder ones are in full.
 func (a *Allocator) weighLevers() {
 	var uses Uses
 	a.options = append(a.options[:0], option{uses, a.f.Deepest(nil)})
 	for id, l := range a.levers {
 		a.most[id] = l.weigh(a.f.Estimate)
-		for use := leastOptionUse; uses[id] < a.most[id]; use *= optionGrowth {
-			uses[id] = min(use, a.most[id])
+		for uses[id] < a.most[id] {
+			uses[id] = min(l.after(uses[id]), a.most[id])
 			a.options = append(a.options, option{uses, a.f.Deepest(a.moves(uses))})
 		}
 	}

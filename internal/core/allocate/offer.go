@@ -17,10 +17,12 @@ func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
 	return a.Deepest().FirmKW(baselineKW, deadlineS, 0)
 }
 
-// FirmWithoutKW is the largest cut from a baseline that would be firm if one lever could not be used.
-func (a *Allocator) FirmWithoutKW(unused Lever, baselineKW float64) float64 {
+// FirmWithoutKW is the largest cut from a baseline that would be firm if some levers could not be used.
+func (a *Allocator) FirmWithoutKW(baselineKW float64, unused ...Lever) float64 {
 	uses := a.deepest().uses
-	uses[unused] = 0
+	for _, id := range unused {
+		uses[id] = 0
+	}
 	if at := slices.IndexFunc(a.options, func(o option) bool { return o.uses == uses }); at >= 0 {
 		return a.options[at].FirmKW(baselineKW, forecast.DeadlineS, 0)
 	}

@@ -64,6 +64,9 @@ func (a *Allocator) neededFor(order *plan.Order, targetKW float64) (needed Uses)
 		}
 		needed = needed.atLeast(a.Needed(each.BaselineKW, each.CutKW, targetKW, deadlineS))
 	}
+	if !order.OnlyCeilings() {
+		needed[Guests] = 1
+	}
 	if a.f.NowS >= order.EndS {
 		return needed.atMost(a.Steering.Uses)
 	}

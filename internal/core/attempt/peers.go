@@ -59,12 +59,6 @@ func (rt *Router) LinkDown(site string) {
 	}
 }
 
-// Near reports whether a peer is close enough for a first token's target. A request that it declines must still be on time at home.
-func Near(roundTripS, firstS float64) bool {
-	const mostShare = 0.4
-	return roundTripS <= mostShare*firstS
-}
-
 // choosePeer returns the peer for a request with some draw, and the share of requests that the usable leases have room for.
 // It is weighted rendezvous hashing, so a lease that changes or ends moves only its own part of the conversations.
 func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64) {
@@ -84,7 +78,7 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 
 func (r *Request) mayUse(p *peer) bool {
 	return r.MayRunIn.Permits(r.router.here, p.Location) && p.up && r.nowS >= p.shunnedUntilS &&
-		Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
+		plan.Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
 }
 
 // unit turns a hash into a number from 0 to under 1.

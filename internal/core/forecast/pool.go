@@ -133,6 +133,9 @@ func (f *Flow) Load(withinTokens float64) (load Load) {
 	return load
 }
 
+// Steady is what they bring in the end.
+func (f *Flow) Steady() Load { return f.Load(math.Inf(1)) }
+
 // sequences is how many begin each second. PromptTokens is the sum of their prompts.
 func (f *Flow) sequences() float64 { return f.Arriving.Requests + f.ExtraSequences }
 

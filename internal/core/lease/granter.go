@@ -37,11 +37,7 @@ func NewGranter(nowS float64) *Granter { return &Granter{raisesFromS: nowS + dep
 func (g *Granter) Grant(nowS float64, site string, ask *Ask, capacity Capacity) Grant {
 	g.lapse(nowS)
 	grant := Grant{SentS: ask.SentS, ForS: TermS}
-	for at := range ask.Pools[:min(len(ask.Pools), fleet.MaxPools)] {
-		demand := &ask.Pools[at]
-		if !demand.valid() || slices.ContainsFunc(grant.Pools, func(r Room) bool { return r.Pool == demand.Pool }) {
-			continue
-		}
+	for _, demand := range ask.Demands() {
 		size, room := capacity(demand)
 		if size <= 0 {
 			continue
@@ -104,13 +100,8 @@ func (c *claim) fairPart(room float64, others totals) float64 {
 	return numeric.Between(c.need, c.want, min(numeric.Ratio(room-need, want-need), 1))
 }
 
-// Hosted lists the peers that may be using a grant in a pool.
-func (g *Granter) Hosted(nowS float64, pool fleet.Pool) (sites []string) {
+// MayHold reports whether a peer may be using a grant in a pool. At first any may be, from an earlier leader.
+func (g *Granter) MayHold(nowS float64, site string, pool fleet.Pool) bool {
 	g.lapse(nowS)
-	for _, c := range g.claims {
-		if c.pool == pool && c.inForce() > 0 {
-			sites = append(sites, c.site)
-		}
-	}
-	return sites
+	return nowS < g.raisesFromS || slices.ContainsFunc(g.claims, func(c *claim) bool { return c.site == site && c.pool == pool && c.inForce() > 0 })
 }

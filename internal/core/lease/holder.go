@@ -82,6 +82,14 @@ func (h *Holder) lease(site string) *Lease {
 	return nil
 }
 
+// InForce returns a peer's lease, or nil if it has none that is.
+func (h *Holder) InForce(nowS float64, site string) *Lease {
+	if l := h.lease(site); l != nil && nowS < l.EndsS {
+		return l
+	}
+	return nil
+}
+
 // part returns an empty one if there is no lease, or it has ended or has nothing in the pool.
 func (l *Lease) part(nowS float64, pool fleet.Pool) *Part {
 	if l != nil && nowS < l.EndsS {
@@ -129,12 +137,12 @@ func (h *Holder) Cover(nowS float64, pool fleet.Pool, load forecast.Load, work W
 	return leases
 }
 
-// Shifted is a copy for a clock that is byS ahead. It takes any answer to an ask that is sent from nowS on.
-func (h *Holder) Shifted(nowS, byS float64) Holder {
+// Shifted is a copy for a clock that is byS ahead.
+func (h *Holder) Shifted(byS float64) Holder {
 	shifted := Holder{Leases: slices.Clone(h.Leases)}
 	for at := range shifted.Leases {
 		l := &shifted.Leases[at]
-		l.SentS, l.EndsS, l.Pools = min(l.SentS+byS, nowS-plan.PeriodS), l.EndsS+byS, slices.Clone(l.Pools)
+		l.SentS, l.EndsS, l.Pools = l.SentS+byS, l.EndsS+byS, slices.Clone(l.Pools)
 	}
 	return shifted
 }

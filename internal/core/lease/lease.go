@@ -83,8 +83,16 @@ func (d *Demand) Serves(own []Model) bool {
 	})
 }
 
-// valid reports whether all of a demand's figures are finite, and none is negative.
-func (d *Demand) valid() bool { return sane(&d.Load, d.Need, d.Want, d.Held) }
+// Demands leaves out any that repeats a pool, or has a figure that is negative or not finite.
+func (a *Ask) Demands() (valid []*Demand) {
+	for at := range a.Pools[:min(len(a.Pools), fleet.MaxPools)] {
+		d := &a.Pools[at]
+		if sane(&d.Load, d.Need, d.Want, d.Held) && !slices.ContainsFunc(valid, func(other *Demand) bool { return other.Pool == d.Pool }) {
+			valid = append(valid, d)
+		}
+	}
+	return valid
+}
 
 func sane(l *forecast.Load, others ...float64) bool {
 	const most = 1e18

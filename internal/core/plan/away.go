@@ -37,3 +37,9 @@ func (h Held) Hosts(nowS float64, pool fleet.Pool) []string {
 	}
 	return h.Plan.Hosted[pool]
 }
+
+// Near reports whether a peer is close enough for a first token's target. A request that it declines must still be on time at home.
+func Near(roundTripS, firstS float64) bool {
+	const mostShare = 0.4
+	return roundTripS <= mostShare*firstS
+}

@@ -50,6 +50,7 @@ type rates struct {
 	MadeTokens, Listed, HeldTokens float64
 	// For LengthenedS more, LengthenedShare of its answers are taken to outlast the deadline.
 	LengthenedShare, LengthenedS float64
+	Departures                   departures
 }
 
 func (r *rates) sequences() float64 { return r.Arrived.Requests + r.ExtraSequences }
@@ -65,6 +66,7 @@ func (f *flow) fade(keep, keepMade float64) {
 	}
 	f.Arrived = f.Arrived.Times(keep)
 	f.Fixed *= keep
+	f.Departures.fade(keep)
 	f.ExtraSequences *= keep
 	f.PromptTokens *= keep
 	f.HomeTokens *= keep

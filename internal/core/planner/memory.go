@@ -33,6 +33,7 @@ type Memory struct {
 	FeedPower map[string]metering.Memory
 	Errors    forecast.PastErrors
 	Allocator allocate.State
+	Peers     peerMemory
 	Numbering uint64
 	// Roles has one entry a slot.
 	Roles []plan.Role
@@ -51,6 +52,7 @@ func (p *Planner) Memory() Memory {
 		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Clone(),
 		LeaderlessS: p.contact.unsettledS(p.latest.NowS), Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
 	}
+	memory.Peers = p.peers.remember()
 	memory.FeedPower = make(map[string]metering.Memory, len(p.feeds))
 	for _, f := range p.feeds {
 		memory.FeedPower[f.identity()] = f.memory()
@@ -82,6 +84,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	if !p.restoreTraffic(&memory) {
 		return
 	}
+	p.restorePeers(&memory, receivedS-memory.AtS)
 	lanes := p.allocator.Lanes
 	p.allocator.State = memory.Allocator
 	p.allocator.Lanes = lanes

@@ -26,6 +26,7 @@ type call struct {
 	need                     attempt.Need
 	// watched is set while the client is timing the router's silence.
 	watched bool
+	away    forwarded
 }
 
 func (c *call) begin() {
@@ -46,6 +47,7 @@ func (c *call) begin() {
 	if a.Key != "" { // so the site has several
 		c.Tenant.ID, c.Tenant.Rank = uint32(xxhash.Sum64String(a.Key))|1, r.world.options.Ranks[a.Key]
 	}
+	c.MayRunIn = fleet.Residency(a.MayRunIn.String())
 	c.describeText()
 	c.Key, c.Try = r.key(), attempt.Try{Call: 1, Number: uint32(len(r.Retries) + 1)}
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
@@ -63,6 +65,7 @@ func (c *call) act() {
 		c.reservation = nil
 	}
 	c.sendEntry()
+	c.sendVerdict()
 	if c.State != attempt.Streaming && !c.Finishing() {
 		c.ending = nil
 	}
@@ -74,6 +77,8 @@ func (c *call) act() {
 		c.act()
 	case attempt.Proposing:
 		c.propose()
+	case attempt.Forwarding:
+		c.forward()
 	case attempt.Consulting:
 		c.consult()
 	case attempt.Attaching:
@@ -155,6 +160,10 @@ func (c *call) attach() {
 }
 
 func (c *call) stream() {
+	if c.away.link != nil {
+		c.streamAway()
+		return
+	}
 	if c.ending != nil {
 		c.sendEnd()
 		return
@@ -240,6 +249,7 @@ func (c *call) closeSource() {
 // cancel is for a call whose client has left.
 func (c *call) cancel() {
 	c.closeSource()
+	c.closeAway(true)
 	c.Cancel()
 	if c.reservation != nil {
 		c.router.tell(c.reservation.machine(), c.reservation.revoke)
@@ -255,6 +265,9 @@ func (c *call) collect() {
 	if r.take(c.source, hopS+c.router.queueS+r.world.delayS(&c.router.node, &c.source.machine().node)) {
 		c.flowing = true
 		c.Advanced(r.SentS + r.LastS)
+		if r.guest != nil {
+			r.deliver()
+		}
 	}
 }
 

@@ -28,6 +28,9 @@ type member struct {
 	// outages counts the losses of power that keep clients away. They learn of the latest at noticedS.
 	outages  int
 	noticedS float64
+	// peerLinks has an entry for each site, and siteLinkFaults are those between sites.
+	peerLinks      []*peerLink
+	siteLinkFaults []scenario.LinkFault
 }
 
 // RunFleet plays a fleet to its end and scores it. optionsFor gives each site's options, but for OutDir and StopAtEnd.
@@ -65,7 +68,7 @@ func newMembers(plan *scenario.MultiSite, outDir string, optionsFor func(site st
 	}
 	network, members, options := wan.New(plan), make([]*member, len(scenarios)), make([]Options, len(scenarios))
 	for i, s := range scenarios {
-		members[i] = &member{plan: plan, network: network, members: members, index: i, port: network.Port(i)}
+		members[i] = &member{plan: plan, network: network, members: members, index: i, port: network.Port(i), siteLinkFaults: plan.Links()}
 		if options[i], err = optionsFor(s.Name); err != nil {
 			return nil, err
 		}
@@ -100,6 +103,7 @@ func playFleet(ctx context.Context, members []*member) error {
 	for _, m := range members {
 		m.scheduleOutages()
 		m.scheduleLinkFaults()
+		m.startPeering()
 		m.start()
 		lastS = max(lastS, m.lastS())
 	}
@@ -128,7 +132,7 @@ func playFleet(ctx context.Context, members []*member) error {
 }
 
 func (m *member) scheduleLinkFaults() {
-	for i, link := range m.plan.Links() {
+	for i, link := range m.siteLinkFaults {
 		fault, struck := record.DescribeLinkFault(m.plan, i, m.index)
 		note := func(atS float64, over bool) {
 			m.at(atS, func() {

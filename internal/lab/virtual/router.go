@@ -35,6 +35,12 @@ func (w *world) startRouter(r *router) {
 		r.core.Gates = w.routers[0].core.Gates
 	}
 	r.accepted = r.core.SetPlan
+	r.core.SetPeers(locations(w.scenario))
+	if w.member != nil {
+		for _, l := range w.member.peerLinks {
+			l.tell(r)
+		}
+	}
 }
 
 // These are attempt.Senses. CPU time is free, so nobody is short of it.
