@@ -40,6 +40,9 @@ func (l *away) pull(use float64, moves forecast.Moves) {
 // awayContexts is the AwayContexts lever. Each context that leaves is read again at its new site, and once more when it returns.
 type awayContexts struct{ away }
 
+// easePerS is slow, so that contexts do not go to and fro. Other work comes home in their place.
+func (*awayContexts) easePerS() float64 { return 0.005 }
+
 func (*awayContexts) after(use float64) float64 { return use + 0.25 }
 
 func (l *awayContexts) weigh(e *forecast.Estimate) (most float64) {

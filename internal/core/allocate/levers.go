@@ -68,7 +68,9 @@ func (a *Allocator) moves(uses Uses) forecast.Moves {
 	}
 	moves := make(forecast.Moves, len(a.f.Flows))
 	for id, l := range a.levers {
-		l.pull(uses[id], moves)
+		if uses[id] > 0 {
+			l.pull(uses[id], moves)
+		}
 	}
 	return moves
 }

@@ -47,6 +47,9 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 		return a.fewest
 	}
 	s.Uses = a.follow(s.Uses, a.neededFor(order, targetKW).atLeast(a.Standing.Uses))
+	if f.NowS >= order.EndS { // contexts come home all through the ramp, so that reading them again causes no rebound
+		s.Uses[AwayContexts] = max(min(s.Uses[AwayContexts], 1-(f.NowS-order.EndS)/order.ReleaseS), a.Standing.Uses[AwayContexts])
+	}
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 	if f.UnheardS > 0 {
 		return a.fallback(order)

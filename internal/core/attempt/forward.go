@@ -102,8 +102,13 @@ func (r *Request) forward() bool {
 		r.draw = r.router.random.Uint64()
 	}
 	chosen, leasedShare := r.choosePeer(away)
-	draw := unit(r.draw)
-	if draw >= min(float64(away.Share), leasedShare) || draw >= float64(away.ContextShare) && r.foresee().Cached {
+	share := away.Share
+	if sight := r.foresee(); sight.Cached {
+		share = away.ContextShare
+	} else if sight.Kept {
+		share = max(share, away.ContextShare)
+	}
+	if unit(r.draw) >= min(float64(share), leasedShare) {
 		return false
 	}
 	r.forwardTo(chosen)

@@ -56,6 +56,8 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 		return fleet.RefusedModel, "the key's may_run_in does not allow this site"
 	case len(r.Class.Pools) == 0:
 		return fleet.RefusedModel, "this site has no class of that name"
+	case f.Adapter != "" && !slices.Contains(r.Class.Adapters, f.Adapter):
+		return fleet.RefusedModel, "this site's class of that name does not list the adapter"
 	case min(f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts, f.Tokens, f.CountedTokens) < 0 || !(f.DecideS >= 0):
 		return fleet.RefusedModel, "a count or a time is negative"
 	case r.Class.PerTokenMs > f.PerTokenMs:

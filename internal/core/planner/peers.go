@@ -192,8 +192,8 @@ func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
 	ps.needed = p.allocator.NeededAway(uses, p.order)
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
 	for id, pool := range p.pools {
-		if share := uses[allocate.Away]; share > 0 && len(ps.leases[id]) > 0 {
-			next.Away[pool.name] = &plan.Away{Share: float32(share), ContextShare: float32(min(uses[allocate.AwayContexts], share)), Leases: ps.leases[id]}
+		if share, contexts := uses[allocate.Away], uses[allocate.AwayContexts]; share+contexts > 0 && len(ps.leases[id]) > 0 {
+			next.Away[pool.name] = &plan.Away{Share: float32(share), ContextShare: float32(contexts), Leases: ps.leases[id]}
 		}
 		for _, other := range ps.others {
 			if len(pool.Instances) > 0 && p.allocator.Hosts(p.order) && ps.granter.MayHold(nowS, other.Site, pool.name) {
