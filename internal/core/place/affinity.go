@@ -24,6 +24,8 @@ const (
 	// A short context's home is crowded above crowdedFactor times the mean load of the fullest lane,
 	// plus crowdedSlack, which one long prompt must not fill. A prefix that many share then spills.
 	crowdedFactor, crowdedSlack = 1.5, 128
+	// A kept context stays on a home with busyHomeLoad, though that is no keeper. Its pool has no time to spare for reading it again.
+	busyHomeLoad = plan.FullLoad / 4
 	// bytesPerToken is the routers' guess at the size of a token.
 	bytesPerToken = 4
 	// keeperWindow is how many of the plan's first keepers a new context draws from, since all routers have the same list.
@@ -126,7 +128,7 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 		return math.Inf(1)
 	case role == plan.Open || role == plan.Heavy: // it stays open, so the prefill is saved in a cut too
 		return 0
-	case s.context.keep && len(l.byRole[plan.Keeper]) > 0:
+	case s.context.keep && len(l.byRole[plan.Keeper]) > 0 && load < busyHomeLoad:
 		return math.Inf(1) // it would pay again at each turn, and lose its home when a cut comes
 	case role == plan.Closed && (load == 0 || p.held.CommandID(nowS) != ""):
 		return home.spec.Profile.DecodeS(1) * float64(s.job.Answer.Tokens)

@@ -84,6 +84,12 @@ func TestLongContextsThatReturnGoToKeepers(t *testing.T) {
 	assert.True(t, proposals[0].Keep && !proposals[0].Home)
 	assert.Greater(t, len(proposals), 10, "it is not refused for the keepers' sake")
 
+	loads := make(plan.Loads, len(current.Roles))
+	loads[homeSlot] = busyHomeLoad
+	placer.SetLoads(nowS, loads)
+	placer.bySlot[homeSlot].heardAtS = 0
+	assert.True(t, first(t, placer, turn(60_000)).Home, "its home is busy")
+
 	lone := Request{Class: large, PromptTokens: 60_000}
 	for range 100 {
 		assert.NotContains(t, keepers, first(t, placer, lone).Slot)
