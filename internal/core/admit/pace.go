@@ -48,6 +48,9 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 		doneS := a.observer.probablyDoneS()
 		p.owed = p.owed.minus(prefill{int(doneS / a.profile.PrefillS(1)), doneS})
 	}
+	if !p.outlastsAnyMiss(nowS, candidate) {
+		return false
+	}
 	p.owed.s += float64(missS)
 	stalled := p.owed.plus(candidate.owed)
 	if !p.meetsOwnDeadline(nowS, candidate) {
@@ -78,6 +81,20 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 		}
 	}
 	return true
+}
+
+// outlastsAnyMiss reports whether a new request would be on time if any one prompt ahead of it missed the cache, however sure its hit seems.
+// Only a first token proves a hit. That comes within a few steps, so a request that has a choice loses little by this.
+func (p pace) outlastsAnyMiss(nowS float64, candidate *Ticket) bool {
+	if candidate.reuse == nil || !candidate.reuse.wary || candidate.recovery {
+		return true
+	}
+	var missS float64
+	for t := range p.account.unread {
+		missS = max(missS, float64(t.missS))
+	}
+	p.owed = p.owed.plus(prefill{int(missS / p.account.profile.PrefillS(1)), missS})
+	return p.meetsOwnDeadline(nowS, candidate)
 }
 
 // earnedS is the part of a waiting prompt's work that, if it is needed at all, moves its deadline by as much.

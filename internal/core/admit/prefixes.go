@@ -41,6 +41,8 @@ type reuse struct {
 	context *prefix.Context
 	// commonTokens of the prompt would not have to be read again if the request moved. It never changes.
 	commonTokens int
+	// wary is set if the request has other instances to try, and so need not rely on the hits of the prompts ahead of it.
+	wary bool
 }
 
 func (r *reuse) common() int {
@@ -76,6 +78,7 @@ func (a *Account) lookUp(nowS float64, proposal *Proposal) *reuse {
 	r := &reuse{
 		prompt: prefix.Prompt{Chain: proposal.Chain, EstimatedTokens: proposal.estimatedTokens(), Kept: proposal.Keep},
 		match:  a.prefixes.cache.Match(nowS, proposal.Chain, busyTokens, doubtedTokens),
+		wary:   !proposal.LastResort,
 	}
 	if proposal.Home {
 		r.match.Returned()
