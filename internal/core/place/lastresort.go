@@ -51,7 +51,13 @@ func (s *Search) lastResort(nowS float64) *instance {
 	s.last.proposals++
 	if s.last.proposals > len(blindWindows) {
 		s.last.suspectsToo = true
-		return s.roomy(nowS, order)
+		if !s.shortened(nowS) {
+			return s.roomy(nowS, order)
+		}
+		if s.last.proposals > fullLastResorts {
+			return nil
+		}
+		return s.roomy(nowS, order[:min(len(order), fullScanned)])
 	}
 	window := blindWindows[s.last.proposals-1]
 	chosen := s.fromWindow(nowS, order, window)

@@ -120,6 +120,10 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 
 // overflow draws from the next band that has a usable instance, and returns nil after the last.
 func (s *Search) overflow(nowS float64) *instance {
+	if s.shortened(nowS) {
+		s.overflowed.cost = max(s.overflowed.cost, busy)
+		return nil
+	}
 	order, size := s.placer.overflowOf(nowS, s.pool), newBands
 	if s.request.Recovery != nil {
 		size = recoveryBands

@@ -215,6 +215,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			return candidate, true
 		}
 	}
+	s.noteFruitless(nowS)
 	for pools := s.request.Class.Pools; s.flexible() && s.guestIn < len(pools); {
 		other := pools[s.guestIn]
 		s.guestIn++
