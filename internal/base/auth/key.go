@@ -47,6 +47,8 @@ type Key struct {
 	Priority     Priority `yaml:"priority,omitempty"`
 	// MayRunIn lets the key's requests be served at other sites.
 	MayRunIn fleet.Residency `yaml:"may_run_in,omitempty"`
+	// MayWaitS is how long the key's requests may wait before they start. 0 leaves that to their class.
+	MayWaitS float64 `yaml:"may_wait_s,omitempty"`
 
 	// running is shared by every version of the key, so that a reload does not reset it.
 	running  *atomic.Int64
@@ -125,8 +127,10 @@ func (k *Key) normalize() error {
 		return fmt.Errorf("unknown priority %.40q: use high, normal or low", k.Priority)
 	case !k.MayRunIn.Known():
 		return fmt.Errorf("unknown may_run_in %.40q: use site, area or any", k.MayRunIn)
-	case k.Role != Chat && k.MayRunIn != "":
-		return errors.New("may_run_in applies only to the chat role")
+	case !(k.MayWaitS >= 0 && k.MayWaitS <= fleet.MaxWaitS):
+		return fmt.Errorf("may_wait_s must be from 0 to %d", fleet.MaxWaitS)
+	case k.Role != Chat && (k.MayRunIn != "" || k.MayWaitS > 0):
+		return errors.New("may_run_in and may_wait_s apply only to the chat role")
 	case k.Role != Chat && (k.MaxConcurrent > 0 || k.NeverDowngrade || k.StreamUnsafe || k.Priority != ""):
 		return errors.New("max_concurrent, priority, never_downgrade and stream_unsafe apply only to the chat role")
 	}

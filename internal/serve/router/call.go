@@ -57,6 +57,8 @@ type call struct {
 	away                  away
 	// stranded says why no new run could carry on the answer, and reason is the last engine's for turning it down.
 	stranded, reason *chat.Error
+	// turn is nil for a request that cannot wait.
+	turn chan struct{}
 	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
 	releasePlace func()
 }
@@ -99,6 +101,7 @@ func (c *call) describe() {
 func (c *call) serve() *chat.Error {
 	defer c.leave()
 	c.describe()
+	c.describeWait()
 	c.rt.Advise(c.client.w.Header(), c.client.request)
 	progress, accepted := c.progress(), false
 	c.drive(func(nowS float64) {
@@ -107,6 +110,7 @@ func (c *call) serve() *chat.Error {
 	}, func() {
 		if c.State != attempt.Ended && c.Accepted() && !accepted {
 			accepted = true
+			c.charge.endWait()
 			c.client.accept()
 			c.rt.heartbeats.start(c.client)
 		}
@@ -163,6 +167,8 @@ func (c *call) act() func(nowS float64) {
 	case attempt.Pausing:
 		c.rt.Clock.Sleep(c.ctx, c.Wait.LeastS)
 		return c.Woke
+	case attempt.Queued:
+		return c.awaitTurn()
 	case attempt.Hailing:
 		heard := c.to.answersWithin(c.ctx, c.rt.Clock.Real(c.Wait.MostS))
 		return func(nowS float64) { c.Hailed(nowS, heard) }

@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	requests, tokens *prometheus.CounterVec
 	firstTokenS      *prometheus.HistogramVec
+	waitS            prometheus.Histogram
 	refusals         [fleet.RefusalCount]prometheus.Counter
 	failures         map[fleet.Cause]prometheus.Counter
 
@@ -80,6 +81,10 @@ func newMetrics(rt *Router) *metrics {
 			Name: "ebbgate_router_first_token_seconds", Help: "Time to the first token of a streamed answer.",
 			Buckets: []float64{0.05, 0.1, 0.2, 0.35, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30},
 		}, []string{"class"}),
+		waitS: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "ebbgate_router_wait_seconds", Help: "Time that requests were queued, until they started or ended.",
+			Buckets: []float64{1, 10, 60, 300, 900, 3600, 4 * 3600},
+		}),
 		failures:     map[fleet.Cause]prometheus.Counter{},
 		invalid:      counter("invalid_requests_total", "Chat requests with a bad key, body or header.", nil),
 		proposals:    counter("offers_total", "Proposals that a gate answered.", nil),
@@ -98,6 +103,12 @@ func newMetrics(rt *Router) *metrics {
 		func() float64 { return float64(rt.links.Links()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_open_requests", Help: "Chat requests in progress."},
 		func() float64 { return float64(rt.open.Load()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_waiting_requests", Help: "Requests that are queued, unstarted."},
+		func() float64 {
+			rt.mu.Lock()
+			defer rt.mu.Unlock()
+			return float64(rt.core.Backlog())
+		})
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_unreachable_gates", Help: "Gates that do not answer this router."},
 		func() float64 {
 			rt.mu.Lock()

@@ -64,7 +64,10 @@ func (c *call) record(err *chat.Error) {
 		rt.metrics.tokens.WithLabelValues(c.Class.Name, string(c.model.Pool)).Add(float64(c.vouched(c.tokens)))
 	}
 	if c.request.Stream && c.FirstS > 0 && !c.Resumed {
-		rt.metrics.firstTokenS.WithLabelValues(c.Class.Name).Observe(row.FirstTokenS)
+		rt.metrics.firstTokenS.WithLabelValues(c.Class.Name).Observe(row.FirstTokenS - c.QueuedS)
+	}
+	if c.Waited() {
+		rt.metrics.waitS.Observe(cmp.Or(c.QueuedS, durationS))
 	}
 	if rt.Finished != nil {
 		rt.Finished(row)

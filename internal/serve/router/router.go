@@ -206,6 +206,7 @@ func (rt *Router) Run(ctx context.Context) {
 	running.Go(func() { rt.links.Run(linked) })
 	running.Go(func() { rt.Clock.Every(linked, beatS, rt.heartbeats.beat) })
 	running.Go(func() { rt.watchReach(linked) })
+	running.Go(func() { rt.tickQueues(linked) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	running.Go(func() { rt.watchStart(ctx) })
 	if rt.Config != nil {
@@ -214,6 +215,7 @@ func (rt *Router) Run(ctx context.Context) {
 	<-ctx.Done()
 
 	rt.stopping.Store(true)
+	rt.decide(func(float64) { rt.core.Leaving = true })
 	rt.Log.Info("draining", "requests", rt.open.Load())
 	rt.Clock.Sleep(linked, rt.NoticeS)
 	rt.decide(func(float64) { rt.core.Stopping = true })
