@@ -36,7 +36,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
 	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](), reflect.TypeFor[*Watch](),
-	reflect.TypeFor[*Forward](), reflect.TypeFor[*attempt.Verdict](), reflect.TypeFor[*PeerPing](),
+	reflect.TypeFor[*Forward](), reflect.TypeFor[*attempt.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
 }
 
 // unused holds the place of a kind that only earlier releases send.
@@ -48,6 +48,8 @@ const (
 	kindEvents kind = iota
 	kindFailure
 )
+
+var kindDelta = kindOf(new(deltaEvents))
 
 func kindOf(message Message) kind { return kind(slices.Index(messages, reflect.TypeOf(message))) }
 

@@ -15,6 +15,10 @@ type Stream struct {
 	// piece is reused for Events.
 	piece  Events
 	header [headerBytes]byte
+	// These are for a link between sites. frame is reused for each delta that is sent.
+	sendsDeltas bool
+	deltas      deltas
+	frame       []byte
 	// needS and patienceS are guarded by the link's mu.
 	needS, patienceS func(silentS float64) float64
 	// silenced is set if it was closed because it could wait no longer for a silent peer.

@@ -22,7 +22,7 @@ const guestBodyTimeout = 10 * time.Second
 
 // serveGuests takes other sites' links on the peer port until ctx ends.
 func (rt *Router) serveGuests(ctx context.Context, listener net.Listener) {
-	pins := func() pki.Pins { return rt.Config().PeerPins() }
+	pins := func() pki.Pins { return rt.fleetConfig().PeerPins() }
 	secured := rt.Identity.ForeignServerConfig(pins, pki.Router)
 	secured.NextProtos = []string{peerProtocol}
 	server := &gatelink.Server{Clock: rt.Clock, Strain: rt.Strain, Log: rt.Log}
@@ -122,6 +122,7 @@ func (g *guest) serve(f *gatelink.Forward) {
 		defer cancel()
 		_, _ = g.stream.Read(make([]byte, 1)) // the peer has nothing more to send, so this returns when it leaves
 	}()
+	g.stream.SendDeltas()
 	class := g.rt.classes.Load().Named(f.Class)
 	if class != nil && f.Adapter != "" && !slices.Contains(class.Adapters, f.Adapter) {
 		class = nil

@@ -73,15 +73,18 @@ func (rt *Router) joinFleet(ctx context.Context) {
 	if rt.Guests != nil {
 		serving.Go(func() { rt.serveGuests(ctx, rt.Guests) })
 	}
-	var given *config.Config
-	current := func() *config.Config {
-		if site := rt.Config(); site != given {
-			given = site
-			rt.decide(func(float64) { rt.core.SetPeers(site.Location(), site.PeerLocations()) })
+	peering.EachPeer(ctx, rt.Identity, rt.Dialer, rt.fleetConfig, func(listed context.Context, to *peering.Client) { rt.keepPeer(ctx, listed, to) })
+}
+
+// fleetConfig returns the config in force, once the decisions have its peers.
+func (rt *Router) fleetConfig() (site *config.Config) {
+	rt.decide(func(float64) {
+		if site = rt.Config(); site != rt.peersFrom {
+			rt.peersFrom = site
+			rt.core.SetPeers(site.Location(), site.PeerLocations())
 		}
-		return given
-	}
-	peering.EachPeer(ctx, rt.Identity, rt.Dialer, current, func(listed context.Context, client *peering.Client) { rt.keepPeer(ctx, listed, client) })
+	})
+	return site
 }
 
 // keepPeer keeps links to a site's routers until ctx ends. The links close at the latest when life does.
@@ -176,7 +179,7 @@ func (rt *Router) startLink(life, ctx context.Context, site *peerSite, address s
 
 // trusts reports whether the config still has all the authorities by which a link was made.
 func (rt *Router) trusts(site string, pin pki.Pin) bool {
-	peer, listed := rt.Config().Peer(site)
+	peer, listed := rt.fleetConfig().Peer(site)
 	return listed && peer.Pin.Covers(pin)
 }
 

@@ -106,7 +106,9 @@ type Router struct {
 	view     *feed.View
 	path     ownPath
 	arrivals arrivals
-	peers    map[string]*peerSite
+	// peers has the links to other sites. peersFrom is the config whose peers core was last given.
+	peers     map[string]*peerSite
+	peersFrom *config.Config
 }
 
 // senses give the decisions their readings.
