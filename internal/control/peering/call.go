@@ -9,6 +9,7 @@ import (
 	"errors"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/lease"
 )
 
 // Version is that of all that passes between sites. Sites that have different ones share no work.
@@ -39,6 +40,9 @@ type Call[Request, Reply any] struct {
 	// Commands is set if their site needs may_command too.
 	Commands bool
 }
+
+// Lease asks a site's leader for room.
+var Lease = Call[lease.Ask, lease.Grant]{Path: "/lease", Role: pki.Controller}
 
 // Routers asks for the addresses at which a site's routers take forwarded requests.
 var Routers = Call[struct{}, []string]{Path: "/routers", Role: pki.Router}
