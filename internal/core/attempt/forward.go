@@ -164,14 +164,16 @@ func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 	r.State, r.Source, r.Gate, r.ranOn = Streaming, Pointer{Model: verdict.Model}, reach.Gate{}, nil
 }
 
-// forwardUnanswered cannot tell whether the peer has started the request, so from here on it is a moved answer, and is never refused.
+// forwardUnanswered cannot tell whether the peer has started the request, so it can no longer be refused.
+// A new request can still be on time at home, but not if a second peer is silent too.
 func (r *Request) forwardUnanswered() {
 	r.peer.link.Declined++
 	r.peer.shunnedUntilS = r.nowS + shunS
 	if r.standing < committed {
 		r.router.Tally.Accepted++
 	}
-	r.moveFromPeer(r.nowS, r.progress, true)
+	r.onTime = !r.Accepted()
+	r.moveFromPeer(r.nowS, r.progress, false)
 }
 
 // PeerEnded says that the peer has given up the request short of a whole answer, with the End of its own Request.

@@ -13,6 +13,13 @@ import (
 // shunS is how long a router passes over a peer that has given no verdict, or has declined for a reason that holds for other requests too.
 const shunS = 1.0
 
+const (
+	// A link's round trip is the least of its last roundTripPings. One that is stallS longer has waited for a lost packet.
+	roundTripPings, stallS = 10, 0.12
+	// Each ping leaves stallsKept of the count of those. Over mostStalls the link gets no new requests, since their tokens would be late.
+	stallsKept, mostStalls = 0.99, 1.5
+)
+
 // peer is a router's view of another site.
 type peer struct {
 	fleet.Location
@@ -21,7 +28,12 @@ type peer struct {
 	link          report.Link
 	up            bool
 	shunnedUntilS float64
+	// tripsS has the last round trips, and stalls is a fading count.
+	tripsS []float64
+	stalls float64
 }
+
+func (p *peer) sound() bool { return p.up && p.stalls < mostStalls }
 
 // SetPeers gives the router's own site, and the others that it trusts. A link is down until LinkUp is called for it.
 func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
@@ -45,10 +57,17 @@ func (rt *Router) peer(site string) *peer {
 	return nil
 }
 
-// LinkUp says that a peer has answered a ping, with good credentials and a version that this router speaks.
+// LinkUp takes each ping that a peer answers, with good credentials and a version that this router speaks.
 func (rt *Router) LinkUp(site string, roundTripS float64) {
-	if p := rt.peer(site); p != nil {
-		p.up, p.link.RoundTripS = true, float32(roundTripS)
+	p := rt.peer(site)
+	if p == nil {
+		return
+	}
+	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
+	leastS := slices.Min(p.tripsS)
+	p.up, p.link.RoundTripS, p.stalls = true, float32(leastS), stallsKept*p.stalls
+	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) {
+		p.stalls = min(p.stalls+1, 2*mostStalls)
 	}
 }
 
@@ -77,7 +96,7 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 }
 
 func (r *Request) mayUse(p *peer) bool {
-	return r.MayRunIn.Permits(r.router.here, p.Location) && p.up && r.nowS >= p.shunnedUntilS &&
+	return r.MayRunIn.Permits(r.router.here, p.Location) && p.sound() && r.nowS >= p.shunnedUntilS &&
 		plan.Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
 }
 
@@ -121,7 +140,7 @@ func (rt *Router) reportFleet() *report.Fleet {
 	told := &report.Fleet{Arrivals: rt.arrivals}
 	rt.arrivals = nil
 	for _, p := range rt.peers {
-		if p.up {
+		if p.sound() {
 			told.Links = append(told.Links, p.link)
 		}
 		p.link.Taken, p.link.Declined = 0, 0

@@ -86,6 +86,9 @@ type Kind struct {
 
 // Learner keeps the evidence on a bounded number of kinds. Its zero value knows none.
 type Learner struct {
+	// Absent is set while other sites serve much of the traffic. A kind that is not seen is then remembered, since it may be one of theirs.
+	Absent bool
+
 	kinds []Kind
 	index map[uint32]int
 }
@@ -269,7 +272,11 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 		if profile != (Profile{}) {
 			table.Entries = append(table.Entries, Entry{Kind: k.ID, Profile: profile})
 		}
-		k.fade(keep)
+		if l.Absent && k.PerS*memoryS < 1 {
+			k.fade(1)
+		} else {
+			k.fade(keep)
+		}
 		k.AgeS += float32(elapsedS)
 	}
 	slices.SortFunc(table.Entries, func(a, b Entry) int { return cmp.Compare(a.Kind, b.Kind) })

@@ -28,7 +28,8 @@ type claim struct {
 	grants []granted
 }
 
-type granted struct{ size, lapsesS float64 }
+// granted is a grant. sentS is its ask's, on the peer's clock, and serves only as its name.
+type granted struct{ size, lapsesS, sentS float64 }
 
 // NewGranter is for a leader that was elected by nowS.
 func NewGranter(nowS float64) *Granter { return &Granter{raisesFromS: nowS + deposedS + countedS} }
@@ -44,13 +45,16 @@ func (g *Granter) Grant(nowS float64, site string, ask *Ask, capacity Capacity) 
 		}
 		c := g.claim(site, demand.Pool)
 		c.need, c.want, c.lapsesS = size*demand.Need, size*max(demand.Want, demand.Need), nowS+countedS
+		if kept := slices.IndexFunc(c.grants, func(old granted) bool { return old.sentS == ask.ReleasesS }); kept > 0 && ask.ReleasesS != 0 {
+			c.grants = c.grants[kept:]
+		}
 		others := g.others(c)
 		most := max(c.inForce(), room-others.inForce)
 		if nowS < g.raisesFromS {
 			most = size * demand.Held
 		}
 		given := min(c.fairPart(room, others), most)
-		c.grants = append(c.grants, granted{given, c.lapsesS})
+		c.grants = append(c.grants, granted{given, c.lapsesS, ask.SentS})
 		free := max(room-others.need, room*numeric.Ratio(c.need, c.need+others.need))
 		grant.Pools = append(grant.Pools, Room{Pool: demand.Pool, Load: demand.Load.Times(given / size), Free: free / size})
 	}

@@ -22,7 +22,12 @@ const (
 type Holder struct {
 	// Leases has an entry for each peer that has answered. It is exported only to be handed to a successor.
 	Leases []Lease
+	// usedUntilS is when no router can be going by a plan that sends work away.
+	usedUntilS float64
 }
+
+// Use says that routers are being given a plan that sends work away.
+func (h *Holder) Use(nowS float64) { h.usedUntilS = nowS + TermS }
 
 // Lease is a peer's newest grant, with its times on the holder's clock.
 type Lease struct {
@@ -106,6 +111,9 @@ func (h *Holder) Asks(nowS float64, peers []string, demands []Demand, work Work,
 	asks := make([]Ask, len(peers))
 	for at, site := range peers {
 		asks[at] = Ask{To: site, SentS: nowS}
+		if held := h.InForce(nowS, site); held != nil && nowS > h.usedUntilS {
+			asks[at].ReleasesS = held.SentS
+		}
 	}
 	for _, whole := range demands {
 		weights, sum := make([]float64, len(peers)), 0.0

@@ -13,6 +13,7 @@
 //   - No lease compares two clocks. The holder counts its term from when it sent the Ask, and the granter from when that arrived,
 //     and for a little longer. So the granter still counts every lease that a holder still uses.
 //   - A granter never raises a grant unless its room covers that and the largest grant in force of every other peer.
+//     A grant is in force until it lapses or is released. So room that only stood by moves within a second to a peer that needs it.
 //   - A new leader does not know what the last one granted. Until all of that has lapsed, it grants no peer more than the peer holds.
 //   - A granter may lower a grant at once, and its routers and gates may decline any request. A lease is a plan, not a promise of service.
 package lease
@@ -26,7 +27,7 @@ import (
 
 const (
 	// RenewS is the time between asks. TermS outlasts several lost ones, or an election at either end.
-	RenewS, TermS = 0.5, 4.0
+	RenewS, TermS = 0.25, 4.0
 	// countedS is how long a granter counts a grant. The excess allows for clocks that run at different rates.
 	countedS = 1.02 * TermS
 	// deposedS is the longest that a leader goes on granting once another has been elected.
@@ -39,7 +40,9 @@ type Ask struct {
 	To string
 	// SentS is on the holder's clock. The granter only returns it.
 	SentS float64
-	Pools []Demand
+	// ReleasesS, unless 0, is the SentS of the holder's present lease. It gives up all earlier ones, which no router can be using.
+	ReleasesS float64
+	Pools     []Demand
 }
 
 // Demand is what a site could send out of one pool.

@@ -188,8 +188,13 @@ func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
 	}
 	if ps.granter == nil {
 		ps.granter = lease.NewGranter(nowS)
+		ps.Holder.Use(nowS) // the last leader's plans may have
 	}
 	ps.needed = p.allocator.NeededAway(uses, p.order)
+	p.traffic.learner.Absent = uses[allocate.Away]+uses[allocate.AwayContexts] > 0
+	if p.traffic.learner.Absent {
+		ps.Holder.Use(nowS)
+	}
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
 	for id, pool := range p.pools {
 		if share, contexts := uses[allocate.Away], uses[allocate.AwayContexts]; share+contexts > 0 && len(ps.leases[id]) > 0 {

@@ -11,9 +11,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
-// roundTripPings is how many pings a link's round trip is the least of.
-const roundTripPings = 10
-
 // peerLink is one site's end of the links between its routers and another site's. They all take one path, so they are modelled as one.
 // Only its own site's goroutine may touch it, but for the fields down to to, which never change.
 type peerLink struct {
@@ -23,10 +20,8 @@ type peerLink struct {
 	// sent and got number the messages. A gap shows that a partition has outlasted the connections.
 	sent, got uint64
 	heardS    float64
-	// lagsS has the one-way times of the last pings. up and roundTripS are what the routers have been told.
-	lagsS      []float64
-	up         bool
-	roundTripS float64
+	// lagS is the one-way time of the last ping to arrive.
+	lagS float64
 	// away has the calls whose requests the other site has, and guests its own that are here, by the sender's number for the stream.
 	away    map[uint64]*call
 	guests  map[uint64]*request
@@ -97,31 +92,21 @@ func (l *peerLink) tick() {
 	if slices.ContainsFunc(m.siteLinkFaults, func(f scenario.LinkFault) bool { return f.InForce(m.nowS) && f.Joins(m.index, l.to) }) {
 		l.flush()
 	}
-	backS := 0.0
-	if len(l.lagsS) > 0 {
-		backS = slices.Min(l.lagsS)
-	}
+	backS := l.lagS
 	l.send(func(there *peerLink, lagS float64) {
-		there.lagsS = append(there.lagsS[max(len(there.lagsS)+1-roundTripPings, 0):], lagS)
-		there.tellRouters(hears, backS+slices.Min(there.lagsS))
+		there.lagS = lagS
+		there.tellRouters(hears, backS+lagS)
 	})
 }
 
-func (l *peerLink) tellRouters(up bool, roundTripS float64) {
-	if up == l.up && math.Abs(roundTripS-l.roundTripS) < hopS {
-		return
-	}
-	l.up, l.roundTripS = up, roundTripS
+// tellRouters gives them the outcome of a ping.
+func (l *peerLink) tellRouters(answered bool, roundTripS float64) {
 	for _, r := range l.site.routers {
-		l.tell(r)
-	}
-}
-
-func (l *peerLink) tell(r *router) {
-	if l.up {
-		r.core.LinkUp(l.name(), l.roundTripS)
-	} else {
-		r.core.LinkDown(l.name())
+		if answered {
+			r.core.LinkUp(l.name(), roundTripS)
+		} else {
+			r.core.LinkDown(l.name())
+		}
 	}
 }
 

@@ -36,11 +36,6 @@ func (w *world) startRouter(r *router) {
 	}
 	r.accepted = r.core.SetPlan
 	r.core.SetPeers(locations(w.scenario))
-	if w.member != nil {
-		for _, l := range w.member.peerLinks {
-			l.tell(r)
-		}
-	}
 }
 
 // These are attempt.Senses. CPU time is free, so nobody is short of it.

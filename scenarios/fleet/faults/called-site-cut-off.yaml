@@ -9,5 +9,5 @@ sites:
 round_trip_ms: {south: {east: 35, west: 50}, east: {east: 5, west: 70}}
 events:
   - {at_s: 150, area: south, curtail: {cut_kw: 1750, for_s: 110}}
-  - {at_s: 145, isolate: [site/south-1], from: sites, back_after_s: 30}
+  - {at_s: 145, isolate: [site/south-1], from: sites, back_after_s: 45}
   - {at_s: 245, isolate: [site/south-1], from: sites, back_after_s: 30}
