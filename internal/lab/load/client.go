@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -39,7 +41,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 
 	body, tag := chatBody(arrival, result.ID, g.Sampled)
 	checker := answer{result: &result, perTokenS: target.PerTokenS(), tag: tag, tagSet: !g.Sampled, sampled: g.Sampled}
-	err := g.stream(ctx, cmp.Or(g.TenantKeys[arrival.Key], g.APIKey), body, &checker)
+	err := g.stream(ctx, cmp.Or(g.TenantKeys[arrival.Key], g.APIKey), arrival.Session, body, &checker)
 	result.EndS = g.nowS()
 	if routers := visited.routers(); len(routers) > 0 {
 		result.Router, result.Retries = routers[0], routers[1:]
@@ -67,7 +69,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 	return result
 }
 
-func (g *Generator) stream(ctx context.Context, apiKey string, body []byte, checker *answer) error {
+func (g *Generator) stream(ctx context.Context, apiKey, session string, body []byte, checker *answer) error {
 	result := checker.result
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.Routers[result.Router]+"/v1/chat/completions", bytes.NewReader(body))
 	if err != nil {
@@ -77,6 +79,9 @@ func (g *Generator) stream(ctx context.Context, apiKey string, body []byte, chec
 		"Authorization":   {"Bearer " + apiKey},
 		"Content-Type":    {"application/json"},
 		"Idempotency-Key": {fmt.Sprintf("%sdrill-%.3f-%d", chat.PrivateKeyPrefix, g.OriginS, result.ID)},
+	}
+	if g.Direct && session != "" {
+		request.Header.Set(SessionHeader, name(xxhash.Sum64String(session)))
 	}
 	response, err := g.transport.RoundTrip(request)
 	if err != nil {

@@ -49,6 +49,9 @@ type Generator struct {
 	transport http.RoundTripper
 }
 
+// SessionHeader names the conversation of a Direct request, for a proxy that cannot read bodies.
+const SessionHeader = "X-Session"
+
 const (
 	// idleConnections is kept for each router: every open stream has a connection of its own.
 	idleConnections = 1 << 14
