@@ -26,7 +26,7 @@ func TestARefusalInAnOverloadCostsTheSameOnAnySizeOfPool(t *testing.T) {
 		refusalCost(placer, 98)
 		costs = append(costs, refusalCost(placer, 97))
 	}
-	assert.Equal(t, []int{22, 22, 22}, costs)
+	assert.Equal(t, []int{30, 30, 30}, costs)
 }
 
 func TestAMovedAnswerSearchesAllOfAFullPool(t *testing.T) {
@@ -42,12 +42,14 @@ func TestAMovedAnswerSearchesAllOfAFullPool(t *testing.T) {
 func TestAPoolIsFullOnlyWhileSearchesKeepFailing(t *testing.T) {
 	var pool fullness
 	for atS := 0.0; atS < 10; atS += 0.5 {
-		pool.add(atS)
-		assert.False(t, pool.full(atS))
+		pool.add(atS, 1000)
+		assert.False(t, pool.full(atS, 1000))
 	}
 	for range 1000 {
-		pool.add(10)
+		pool.add(10, 1000)
 	}
-	assert.True(t, pool.full(10.9))
-	assert.False(t, pool.full(11))
+	assert.True(t, pool.full(10.9, 1000))
+	assert.True(t, pool.full(10.9, 50_000))
+	assert.False(t, pool.full(10.9, 400), "a shorter prompt may still fit")
+	assert.False(t, pool.full(11, 1000))
 }
