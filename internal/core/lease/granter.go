@@ -32,7 +32,7 @@ type claim struct {
 type granted struct{ size, lapsesS, sentS float64 }
 
 // NewGranter is for a leader that was elected by nowS.
-func NewGranter(nowS float64) *Granter { return &Granter{raisesFromS: nowS + deposedS + countedS} }
+func NewGranter(nowS float64) *Granter { return &Granter{raisesFromS: nowS + countedS} }
 
 // Grant answers a peer. Room goes first to what peers need now, and then to what they would want, each in proportion.
 func (g *Granter) Grant(nowS float64, site string, ask *Ask, capacity Capacity) Grant {
@@ -45,18 +45,16 @@ func (g *Granter) Grant(nowS float64, site string, ask *Ask, capacity Capacity) 
 		}
 		c := g.claim(site, demand.Pool)
 		c.need, c.want, c.lapsesS = size*demand.Need, size*max(demand.Want, demand.Need), nowS+countedS
-		if kept := slices.IndexFunc(c.grants, func(old granted) bool { return old.sentS == ask.ReleasesS }); kept > 0 && ask.ReleasesS != 0 {
-			c.grants = c.grants[kept:]
-		}
+		c.release(ask.ReleasesS)
 		others := g.others(c)
-		most := max(c.inForce(), room-others.inForce)
+		unclaimed := room - others.inForce
 		if nowS < g.raisesFromS {
-			most = size * demand.Held
+			unclaimed = 0
 		}
-		given := min(c.fairPart(room, others), most)
+		given := min(c.fairPart(room, others), max(unclaimed, size*demand.Held))
 		c.grants = append(c.grants, granted{given, c.lapsesS, ask.SentS})
 		free := max(room-others.need, room*numeric.Ratio(c.need, c.need+others.need))
-		grant.Pools = append(grant.Pools, Room{Pool: demand.Pool, Load: demand.Load.Times(given / size), Free: free / size})
+		grant.Pools = append(grant.Pools, Room{Pool: demand.Pool, Load: demand.Load.Times(given / size), Free: free / size, Renews: given > max(unclaimed, 0)})
 	}
 	return grant
 }
@@ -74,6 +72,14 @@ func (g *Granter) claim(site string, pool fleet.Pool) *claim {
 		at, g.claims = len(g.claims), append(g.claims, &claim{site: site, pool: pool})
 	}
 	return g.claims[at]
+}
+
+// release drops the grants that were both asked for and made before the one that the peer holds. Asks may have passed each other.
+func (c *claim) release(heldSentS float64) {
+	if held := slices.IndexFunc(c.grants, func(old granted) bool { return old.sentS == heldSentS }); held > 0 && heldSentS != 0 {
+		earlier := slices.DeleteFunc(slices.Clone(c.grants[:held]), func(old granted) bool { return old.sentS < heldSentS })
+		c.grants = append(earlier, c.grants[held:]...)
+	}
 }
 
 // inForce is the most that the peer may be going by: it may not have heard of the later grants.

@@ -66,6 +66,9 @@ func (h *Holder) Granted(nowS float64, site string, grant *Grant) {
 			continue
 		}
 		part := *was.part(nowS, room.Pool)
+		if room.Renews && room.Load.Requests > part.Load.Requests {
+			room.Load = part.Load
+		}
 		part.Room, part.Weight = room, steady(part.Weight, room.Free)
 		next.Pools = append(next.Pools, part)
 	}
@@ -85,6 +88,11 @@ func (h *Holder) lease(site string) *Lease {
 		return &h.Leases[at]
 	}
 	return nil
+}
+
+// renewed reports whether the lease rests on an earlier one, which its granter must then go on counting.
+func (l *Lease) renewed() bool {
+	return slices.ContainsFunc(l.Pools, func(p Part) bool { return p.Renews })
 }
 
 // InForce returns a peer's lease, or nil if it has none that is.
@@ -111,7 +119,7 @@ func (h *Holder) Asks(nowS float64, peers []string, demands []Demand, work Work,
 	asks := make([]Ask, len(peers))
 	for at, site := range peers {
 		asks[at] = Ask{To: site, SentS: nowS}
-		if held := h.InForce(nowS, site); held != nil && nowS > h.usedUntilS {
+		if held := h.InForce(nowS, site); held != nil && !held.renewed() && nowS > h.usedUntilS {
 			asks[at].ReleasesS = held.SentS
 		}
 	}

@@ -14,7 +14,7 @@
 //     and for a little longer. So the granter still counts every lease that a holder still uses.
 //   - A granter never raises a grant unless its room covers that and the largest grant in force of every other peer.
 //     A grant is in force until it lapses or is released. So room that only stood by moves within a second to a peer that needs it.
-//   - A new leader does not know what the last one granted. Until all of that has lapsed, it grants no peer more than the peer holds.
+//   - A new leader does not know what the last one granted. Until all of that has lapsed, it only renews what each peer still holds.
 //   - A granter may lower a grant at once, and its routers and gates may decline any request. A lease is a plan, not a promise of service.
 package lease
 
@@ -28,8 +28,9 @@ import (
 const (
 	// RenewS is the time between asks. TermS outlasts several lost ones, or an election at either end.
 	RenewS, TermS = 0.25, 4.0
-	// countedS is how long a granter counts a grant. The excess allows for clocks that run at different rates.
-	countedS = 1.02 * TermS
+	// countedS is how long a granter counts a grant. That allows for clocks that run at different rates, and for a successor
+	// that renews the grant while this leader has yet to step down.
+	countedS = 1.02*TermS + deposedS
 	// deposedS is the longest that a leader goes on granting once another has been elected.
 	deposedS = 1.0
 )
@@ -77,6 +78,8 @@ type Room struct {
 	Load forecast.Load
 	// Free is the share of the Demand's Load that would fit if the holder needed it, beside what other peers need now.
 	Free float64
+	// Renews is set if the granter has only taken the holder's word for Held. The holder may keep no more than it still holds.
+	Renews bool `cbor:",omitempty"`
 }
 
 // Serves reports whether a granter has a model whose answers the holder could go on with.
