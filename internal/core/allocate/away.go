@@ -31,7 +31,7 @@ func (l *away) pull(use float64, moves forecast.Moves) {
 		}
 		pool, move := &l.e.Pools[f.FirstPool].Away, &moves[id]
 		leaving := pool.Leaving(use)
-		move.Taken = min(move.Taken+leaving*f.MovableShare, 1)
+		move.Taken = min(move.Taken+leaving*f.MovableShare*(1-move.Held), 1)
 		// A conversation that has left stays away, since its context is no longer cached here.
 		move.Contexts = min(leaving*pool.MovableContexts, pool.GoneContexts)
 	}

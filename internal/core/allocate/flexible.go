@@ -36,7 +36,9 @@ func (r *flexible) weigh(e *forecast.Estimate) (most float64) {
 		if len(pools) == 1 {
 			continue
 		}
-		flows := slices.DeleteFunc(slices.Clone(e.Pools[pools[0]].Flows), func(f *forecast.Flow) bool { return int(f.ID.Class()) != class })
+		flows := slices.DeleteFunc(slices.Clone(e.Pools[pools[0]].Flows), func(f *forecast.Flow) bool {
+			return int(f.ID.Class()) != class || f.ID.Waits() // those are all waiting by the time that this lever is pulled
+		})
 		for _, f := range flows {
 			r.perS += f.Arriving.Requests
 		}

@@ -15,6 +15,8 @@ type Lever int
 const (
 	// Guests takes back the room that other sites have been granted.
 	Guests Lever = iota
+	// Wait holds back requests that can wait.
+	Wait
 	// Away sends requests to other sites, and AwayContexts also those whose long contexts are cached here.
 	Away
 	AwayContexts
@@ -39,7 +41,7 @@ type lever interface {
 }
 
 func newLevers() [leverCount]lever {
-	return [...]lever{Guests: &guests{}, Away: &away{}, AwayContexts: &awayContexts{}, Downgrade: &flexible{}}
+	return [...]lever{Guests: &guests{}, Wait: &wait{}, Away: &away{}, AwayContexts: &awayContexts{}, Downgrade: &flexible{}}
 }
 
 // option is the deepest safe cut with some use of the levers.
@@ -110,7 +112,11 @@ func (a *Allocator) deepest() option {
 // mildest is the least harmful use of the levers that is enough, or the one that draws least if none is.
 func (a *Allocator) mildest(enough func(option) bool) Uses {
 	deepest := a.deepest()
-	return a.options[slices.IndexFunc(a.options, func(o option) bool { return o.uses == deepest.uses || enough(o) })].uses
+	at := slices.IndexFunc(a.options, func(o option) bool { return o.uses == deepest.uses || enough(o) })
+	if found := a.options[at]; at > 0 && found.uses[Wait] > a.options[at-1].uses[Wait] && enough(found) {
+		return a.leastWait(a.options[at-1].uses, found.uses, enough)
+	}
+	return a.options[at].uses
 }
 
 // holds reports whether an option keeps power under a level through a hold, with room left for steering.

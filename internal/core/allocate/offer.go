@@ -44,6 +44,7 @@ func (a *Allocator) Needed(baselineKW, cutKW, targetKW, deadlineS float64) Uses 
 	return a.mildest(func(o option) bool {
 		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW
 		bears := o.uses[Downgrade] >= worthShare || o.worstHeld().Mean+lostRacks*o.RackLossKW <= baselineKW-keptShare*cutKW
-		return inTime && o.holds(targetKW) && bears
+		// More work can be made to wait as soon as a rack is lost, so none waits for the chance of that.
+		return inTime && o.holds(targetKW) && (bears || o.uses[Wait] < a.most[Wait])
 	})
 }

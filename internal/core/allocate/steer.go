@@ -58,7 +58,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	return a.pack(a.fewest, a.normal, forecast.Soon, a.TargetKW(f.NowS+f.SoonS, order))
 }
 
-// neededFor is the use of the levers that the commands in force and their deadlines need. A release pulls none further.
+// neededFor is the use of the levers that the commands in force and their deadlines need. A release pulls none further but Wait.
 func (a *Allocator) neededFor(order *plan.Order, targetKW float64) (needed Uses) {
 	for _, each := range order.All() {
 		deadlineS := each.DeadlineFromS() + forecast.DeadlineS - a.f.NowS + a.f.AgeS
@@ -71,7 +71,9 @@ func (a *Allocator) neededFor(order *plan.Order, targetKW float64) (needed Uses)
 		needed[Guests] = 1
 	}
 	if a.f.NowS >= order.EndS {
-		return needed.atMost(a.Steering.Uses)
+		most := a.Steering.Uses
+		most[Wait] = 1 // such work may come in a burst
+		return needed.atMost(most)
 	}
 	return needed
 }

@@ -110,22 +110,15 @@ func (r *Request) countArrival(where report.Whereabouts) {
 		return
 	}
 	sight := r.foresee()
-	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept}
+	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
 	at := slices.IndexFunc(rt.arrivals, func(a report.Arrivals) bool {
-		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.Class == key.Class
+		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.Waits == key.Waits && a.Class == key.Class
 	})
 	if at < 0 {
 		at, rt.arrivals = len(rt.arrivals), append(rt.arrivals, key)
 	}
-	_, likely, _ := sight.Profile.PromptTokens(r.PromptTokens)
-	sum, prompt, answer := &rt.arrivals[at], float32(likely), sight.Profile.Means
-	prefill, tokens := prompt*(1-sight.Profile.Returned*sight.Profile.CachedShare), float32(max(r.Choices, 1))*answer.Tokens
-	sum.Requests++
-	sum.PromptTokens += prompt
-	sum.PrefillTokens += prefill
-	sum.Positions += prefill * (prompt - prefill/2)
-	sum.AnswerTokens += tokens
-	sum.KVReads += tokens * (prompt + answer.AgeTokens)
+	size := r.sizeBy(&sight.Profile)
+	rt.arrivals[at].Add(&size, 1)
 }
 
 func (r *Request) foresee() place.Foresight {

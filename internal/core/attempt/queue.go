@@ -46,6 +46,8 @@ type queue struct {
 	// window bounds the requests that one tick starts, so that a full pool is not asked by all of them at once.
 	window   float64
 	metLimit bool
+	// fromCut is report.Waiting's.
+	fromCut bool
 }
 
 // line is one API key's requests. It is a heap.
@@ -203,7 +205,16 @@ func (rt *Router) TickQueues(nowS float64) {
 			}
 		}
 		q.start(nowS, elapsedS, rt.held)
+		q.fromCut = len(q.backlog) > 0 && (q.fromCut || q.inCut(nowS, rt.held))
 	}
+}
+
+func (q *queue) inCut(nowS float64, held plan.Held) bool {
+	if held.Unsteered(nowS) {
+		return held.WaitShare(nowS) > 0
+	}
+	waiting := held.Waiting(q.pool)
+	return waiting != nil && waiting.Cut
 }
 
 // start calls as many requests as the plan and the window allow.
@@ -241,6 +252,7 @@ func (rt *Router) reportWaiting() *report.Waiting {
 		copy(q.reported[1:], q.reported[:])
 		q.reported[0] = q.arriving.cost() + q.backlog.cost()/plan.BacklogS
 		told.Arriving, told.Backlog = append(told.Arriving, q.arriving...), append(told.Backlog, q.backlog...)
+		told.FromCut = told.FromCut || q.fromCut
 		for _, l := range q.lines {
 			told.LongestS = max(told.LongestS, float32(rt.tickedS-l.requests[0].ArrivedS+l.requests[0].AgeS))
 		}

@@ -301,6 +301,8 @@ func (r *Request) Woke(nowS float64) {
 	switch {
 	case r.goal == waiting:
 		r.lookAgain()
+	case r.goal == starting && r.canWait() && r.Waited() && nowS >= r.expiresS:
+		r.expire()
 	case r.goal == starting && r.standing < committed:
 		r.start(starting)
 	case r.yields():

@@ -3,6 +3,7 @@ package attempt
 import (
 	"fmt"
 
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -56,7 +57,7 @@ func (r *Request) waitsFirst() bool {
 		return false
 	}
 	if r.pool == nil {
-		r.pool, r.size = r.router.queueOf(r.Class.Pools[0]), r.expectedSize()
+		r.pool, r.size = r.router.queueOf(r.Class.Pools[0]), r.sizeBy(new(r.foresee().Profile))
 		if r.AgeS < newS {
 			r.pool.arriving.add(&r.size, 1/arrivingS)
 		}
@@ -68,9 +69,8 @@ func (r *Request) waitsFirst() bool {
 	return true
 }
 
-// expectedSize goes by the request's kind.
-func (r *Request) expectedSize() report.Arrivals {
-	profile := r.foresee().Profile
+// sizeBy is the request's expected size, given its kind's profile.
+func (r *Request) sizeBy(profile *estimate.Profile) report.Arrivals {
 	_, likely, _ := profile.PromptTokens(r.PromptTokens)
 	prompt, tokens := float32(likely), float32(max(r.Choices, 1))*profile.Means.Tokens
 	prefill := prompt * (1 - profile.Returned*profile.CachedShare)

@@ -23,6 +23,10 @@ type Estimate struct {
 	// UnheardS, unless 0, is how long it is since any node's report arrived. The fleet is then given as it last was.
 	UnheardS float64
 
+	// Routers counts those that report. BacklogFromCut is set while any has work that has waited since a cut.
+	Routers        int
+	BacklogFromCut bool
+
 	Site  Site
 	Pools []*Pool
 	// Classes lists each class's pools, in order of preference.
@@ -157,6 +161,8 @@ type Flow struct {
 	Running, Coming *lengths.Survival
 	// LengthenedShare of its running answers are of a kind that has just turned longer, and are taken to outlast the deadline.
 	LengthenedShare float64
+	// Demand is zero unless ID.Waits.
+	Demand Demand
 	// Sample has some of its recent requests.
 	Sample []Sampled
 }
@@ -180,6 +186,8 @@ type Moves []Move
 type Move struct {
 	Taken, Given float64
 	To           int
+	// Held is the part of Taken that waits.
+	Held float64
 	// Contexts is the share of the work for its first pool's kept contexts that leaves the site. It is the same for all flows of that pool.
 	Contexts float64
 }

@@ -63,7 +63,7 @@ func (p *Pool) WakeW() float64 {
 
 // OpenW is what an instance would draw on average, if it took work in its present lane or, having none, in a light one.
 func (p *Pool) OpenW(i *Instance) float64 {
-	if i.Role == plan.Open || i.Role == plan.Heavy || i.Role == plan.Cohort {
+	if i.Role == plan.Open || i.Role == plan.Heavy || i.Role == plan.Cohort || i.Role == plan.Batch {
 		return p.PackedDraw * i.Hardware.AloneW
 	}
 	return p.LightDraw * i.Hardware.AloneW

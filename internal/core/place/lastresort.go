@@ -65,12 +65,13 @@ func (s *Search) lastResort(nowS float64) *instance {
 		s.last.suspectsToo = true
 		chosen = s.fromWindow(nowS, order, window)
 	}
-	if chosen != nil || len(s.tried) > 0 || s.guestIn > 0 {
-		return chosen
-	}
-	if s.request.Traits.Waits && slices.ContainsFunc(order, func(i *instance) bool { return s.serves(i) && s.placer.load(nowS, i) > guestLoad }) {
+	yielded := func(i *instance) bool { return s.serves(i) && s.placer.load(nowS, i) > guestLoad }
+	if chosen == nil && s.request.Traits.Waits && s.request.Recovery == nil && slices.ContainsFunc(order, yielded) {
 		s.refusal = fleet.RefusedBatch
 		return nil
+	}
+	if chosen != nil || len(s.tried) > 0 || s.guestIn > 0 {
+		return chosen
 	}
 	// Rather than refuse without having asked anyone, it tries a gate that failed a moment ago.
 	if at := slices.IndexFunc(order, s.serves); at >= 0 {

@@ -13,6 +13,8 @@ type Waiting struct {
 	// Paced is set if each router may start only Share of the demand that it has reported. Otherwise requests start when there is room.
 	Paced bool    `cbor:",omitempty"`
 	Share float32 `cbor:",omitempty"`
+	// Cut is set while a command holds the site back.
+	Cut bool `cbor:",omitempty"`
 	// CatchUpPerS is the Cost that each router may start from its backlog each second, should plans stop with no command in force.
 	CatchUpPerS float32 `cbor:",omitempty"`
 }

@@ -16,6 +16,8 @@ const (
 	forgottenRequests = 1e-6
 	// Its sample has up to sampleSize requests from about the last sampleS.
 	sampleSize, sampleS = 64, 8.0
+	// briskWeight is what a brisk answer counts for in an instance's backlog.
+	briskWeight = 1e-3
 	// relearnS is how long it takes to learn the lengths of answers that turned out longer than their kind's.
 	relearnS = 3 * forecast.DeadlineS
 )
@@ -80,7 +82,7 @@ func (f *flow) fade(keep, keepMade float64) {
 func (f *flow) sample(job forecast.Sampled) {
 	kept := &f.described.Sample
 	f.skipped++
-	job.Weight = float32(f.skipped)
+	job.Weight, job.Brisk = float32(f.skipped), f.ID.Brisk()
 	switch {
 	case len(*kept) < sampleSize:
 		*kept = append(*kept, job)
@@ -150,6 +152,9 @@ func (f *flow) renew(spanS float64) {
 		tokens := lengths.Edge(bin)
 		toGo := numeric.Ratio(d.Running.Past(tokens), d.Running.Beyond(tokens))
 		f.backlogs[bin] = float32(1 + toGo*toGo)
+		if f.ID.Brisk() { // a batch of them ends sooner than one answer that may be long
+			f.backlogs[bin] *= briskWeight
+		}
 	}
 }
 
@@ -168,11 +173,14 @@ func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 
 // seed gives a flow that was taken over from another leader a request like its mean one, until real ones come.
 func (f *flow) seed(quickTokens float64) {
-	d := &f.described
-	job := plan.Job{
-		PromptTokens:  float32(numeric.Ratio(f.PromptTokens, f.Arrived.Requests)),
-		PrefillTokens: float32(numeric.Ratio(f.Arrived.PrefillTokens, f.Arrived.Requests)),
-		Answer:        estimate.MeansOf(d.Coming, quickTokens),
+	mean := func(sum float64) float32 { return float32(numeric.Ratio(sum, f.Arrived.Requests)) }
+	if !f.ID.Waits() { // routers say what those are like, though none may have started for hours
+		f.seedWith(mean(f.PromptTokens), mean(f.Arrived.PrefillTokens), quickTokens)
 	}
+}
+
+func (f *flow) seedWith(promptTokens, prefillTokens float32, quickTokens float64) {
+	d := &f.described
+	job := plan.Job{PromptTokens: promptTokens, PrefillTokens: prefillTokens, Answer: estimate.MeansOf(d.Coming, quickTokens), Brisk: f.ID.Brisk()}
 	d.Sample = append(d.Sample, forecast.Sampled{Job: job, Weight: 1})
 }

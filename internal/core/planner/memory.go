@@ -10,7 +10,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // MemoryFormat is the version of Memory. It is only a cache, so one of any other version is dropped.
@@ -136,7 +135,7 @@ func (p *Planner) restoreTraffic(memory *Memory) bool {
 	}
 	learned.Flows = slices.DeleteFunc(learned.Flows, gone)
 	for _, f := range learned.Flows {
-		f.ID = report.FlowOf(idOf(f.ID.Class()), f.ID.Tier())
+		f.ID = f.ID.In(idOf(f.ID.Class()))
 	}
 	slices.SortFunc(learned.Flows, func(a, b *flow) int { return cmp.Compare(a.ID, b.ID) })
 	learned.Bursts = make([]bursts, len(p.classes))

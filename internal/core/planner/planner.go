@@ -113,6 +113,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	}
 	order = p.withEarlierFalls(order)
 	aimsKW := p.allocator.Cap(e, p.ceilings(nowS))
+	p.allocator.Admit(e, order)
 	p.forecaster.Update(e, e.Renewed || commandID(order) != commandID(p.order), p.allocator.Steering.Hurried(cutting))
 	p.order = order
 

@@ -72,19 +72,16 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 		return
 	}
 	pool := p.pools[p.latest.Classes[class][0]]
-	load := forecast.Load{
-		Requests: float64(a.Requests), PrefillTokens: float64(a.PrefillTokens), Positions: float64(a.Positions),
-		Tokens: float64(a.AnswerTokens), KVReads: float64(a.KVReads),
-	}
+	load := loadOf(a)
 	sums := &p.peers.Arrivals[pool.ID]
 	if a.Kept && pool.keepers != nil && !pool.keepers.capped { // as in pool.learn, it is no part of any flow
 		sums.Kept[a.Where].Add(&load, 1)
 		return
 	}
 	sums.Plain[a.Where].Add(&load, 1)
-	f := p.traffic.flow(report.FlowOf(class, a.Tier))
+	f := p.traffic.flow(a.Flow(class))
 	f.Departures.Seen[a.Where].Add(&load, 1)
-	if a.Where != report.Left {
+	if a.Where != report.Left || a.Waits { // the Demand of a flow that can wait has what leaves too
 		return
 	}
 	f.Arrived.Add(&load, 1)
@@ -98,6 +95,11 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 // describeDepartures completes the estimate of a flow whose first pool has that profile.
 func (f *flow) describeDepartures(profile *model.Profile, spanS, elapsedS float64) {
 	d, sums := &f.described, &f.Departures
+	if f.ID.Waits() {
+		seen := sums.Seen.shares(profile)
+		d.MovableShare = seen[report.Movable] + seen[report.Left]
+		return
+	}
 	// What has left is weighed as the forecast weighs the flow, so that the rest is just what the gates have.
 	left := forecast.Flow{Arriving: sums.Left.Times(numeric.Ratio(1, spanS)), PromptTokens: numeric.Ratio(sums.LeftPromptTokens, spanS), Coming: d.Coming}
 	leftLoad := left.Steady()

@@ -14,6 +14,8 @@ type Waiting struct {
 	Backlog  []Arrivals `cbor:"2,keyasint,omitempty"`
 	// LongestS is the age of the oldest request that is first in its key's line.
 	LongestS float32 `cbor:"3,keyasint,omitempty"`
+	// FromCut is set if the backlog has lasted since a command held the site back. Starting it all at once would be a rebound.
+	FromCut bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Add counts in a share of other requests.

@@ -3,6 +3,7 @@ package virtual
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -26,7 +27,9 @@ type call struct {
 	need                     attempt.Need
 	// watched is set while the client is timing the router's silence.
 	watched bool
-	away    forwarded
+	// space is what it holds while it waits.
+	space budget.Share
+	away  forwarded
 }
 
 func (c *call) begin() {
@@ -49,6 +52,7 @@ func (c *call) begin() {
 	}
 	c.MayRunIn = fleet.Residency(a.MayRunIn.String())
 	c.describeText()
+	c.describeWait()
 	c.Key, c.Try = r.key(), attempt.Try{Call: 1, Number: uint32(len(r.Retries) + 1)}
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
 		c.Placer = informedPlacer{c.router.placer, informed, *a}
@@ -65,6 +69,9 @@ func (c *call) act() {
 		c.reservation = nil
 	}
 	c.sendEntry()
+	if c.Accepted() || c.State == attempt.Ended {
+		c.endWait()
+	}
 	c.sendVerdict()
 	if c.State != attempt.Streaming && !c.Finishing() {
 		c.ending = nil
@@ -92,6 +99,8 @@ func (c *call) act() {
 				c.act()
 			}
 		})
+	case attempt.Queued:
+		c.keepWaiting()
 	case attempt.Hailing: // clients reach every router
 		c.Hailed(w.nowS, true)
 		c.act()
@@ -251,6 +260,7 @@ func (c *call) cancel() {
 	c.closeSource()
 	c.closeAway(true)
 	c.Cancel()
+	c.endWait()
 	if c.reservation != nil {
 		c.router.tell(c.reservation.machine(), c.reservation.revoke)
 	}

@@ -135,6 +135,7 @@ func (r *request) leave(c *call) {
 		return
 	}
 	r.call, r.search.Kept = nil, c.Accepted()
+	r.noteWait(c)
 	c.cancel()
 	r.failOver(c.router, failover.Broken)
 }
@@ -142,6 +143,7 @@ func (r *request) leave(c *call) {
 // answered takes the end of a call.
 func (r *request) answered(end attempt.End) {
 	from := r.call.router
+	r.noteWait(r.call)
 	r.search.Kept = end.Outcome == attempt.Interrupted && r.call.Accepted()
 	if r.world.run.PlannedFaults == 0 { // so no late reply or timeout is still to come for the call
 		r.world.spareCalls = append(r.world.spareCalls, r.call)
