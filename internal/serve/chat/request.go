@@ -26,9 +26,9 @@ const (
 // lengthFields cap an answer, weakest first: vLLM prefers the second, llama.cpp the third.
 var lengthFields = []string{"max_tokens", "max_completion_tokens", "n_predict"}
 
-// guardedFields decide class, cost or framing. Some JSON decoders ignore case,
+// guardedFields decide class, cost, framing or networking. Some JSON decoders ignore case,
 // so a second spelling could show the engine a value that Ebbgate never checked.
-var guardedFields = append([]string{"model", "messages", "prompt", "input", "stream", "stream_options", "n"}, lengthFields...)
+var guardedFields = slices.Concat([]string{"model", "messages", "prompt", "input", "stream", "stream_options", "n", "vllm_xargs"}, lengthFields, transferFields)
 
 // wholeOnlyFields ask for output that cannot be continued from its text. No engine would see a stop_regex that spans two runs.
 var wholeOnlyFields = []string{"use_beam_search", "audio", "stop_regex"}

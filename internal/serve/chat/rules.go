@@ -16,11 +16,13 @@ var NoModeration = fields.Reject("needs a moderation service, and Ebbgate has no
 var (
 	// These name a host or a rank to fetch KV memory from, or have the engine keep some for another.
 	// vLLM also reads the first two in vllm_xargs. Then come SGLang's and TensorRT-LLM's.
-	transferRules = fields.Each(fields.Reject("directs the engine's own networking, which clients may not do", "{}"),
+	transferFields = []string{
 		"kv_transfer_params", "ec_transfer_params",
 		"bootstrap_host", "bootstrap_port", "bootstrap_room", "bootstrap_pair_key", "disagg_prefill_dp_rank",
-		"routed_dp_rank", "data_parallel_rank", "disaggregated_params")
-	engineRules = fields.Members{"vllm_xargs": fields.Object(transferRules).AndOthers()}
+		"routed_dp_rank", "data_parallel_rank", "disaggregated_params",
+	}
+	transferRules = fields.Each(fields.Reject("directs the engine's own networking, which clients may not do", "{}"), transferFields...)
+	engineRules   = fields.Members{"vllm_xargs": fields.Object(transferRules).AndOthers()}
 
 	samplingRules = fields.Each(fields.Any, "model", "max_tokens", "n", "seed", "stop", "stream", "stream_options", "user",
 		"temperature", "top_p", "frequency_penalty", "presence_penalty", "logit_bias", "logprobs")
