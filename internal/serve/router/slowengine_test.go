@@ -80,6 +80,22 @@ func TestAnEngineThatIsSlowToNameItsModelIsALastResort(t *testing.T) {
 	s.send(ask{}).requireWhole(t, answerTokens)
 }
 
+// The first call gives up on such a list, and may have nowhere else to go.
+func TestAnEngineWhoseListOutlastsTheFirstCallStillServes(t *testing.T) {
+	for _, listsAfter := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(listsAfter.String(), func(t *testing.T) {
+			var large *engine
+			s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) { large = m.large }})
+			s.send(ask{}).requireWhole(t, answerTokens)
+			large.listsAfter.Store(int64(listsAfter))
+			for range 2 {
+				s.send(ask{}).requireWhole(t, answerTokens)
+			}
+			assert.EqualValues(t, 3, large.starts.Load(), "each runs once")
+		})
+	}
+}
+
 func TestAnAnswerLeavesAnEngineWhoseListHangs(t *testing.T) {
 	var engines []*engine
 	s := newSite(t, layout{machines: 3, clockScale: 1, prepare: func(m *machine) { engines = append(engines, m.large) }})
