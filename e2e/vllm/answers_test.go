@@ -32,6 +32,8 @@ type question struct {
 	Thinks                             bool
 	Stop                               []string
 	Choices, MaxTokens, TruncateTokens int
+	// More are further members of the body, which override the rest.
+	More members
 }
 
 // answer is what a caller uses of a reply.
@@ -82,6 +84,7 @@ func (q question) body(model string) members {
 			maps.Copy(body, optional.members)
 		}
 	}
+	maps.Copy(body, q.More)
 	return body
 }
 

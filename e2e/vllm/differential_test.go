@@ -128,6 +128,13 @@ type comparison struct {
 	directs, asked, moved, refused atomic.Int32
 }
 
+func newComparison(t *testing.T, options vllm.Options) *comparison {
+	options.Env = []string{"UNMERGED_STEPS=1"}
+	engines := vllm.Start(t, options)
+	site := vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true})
+	return &comparison{t: t, engine: engines[0], site: site, turns: make(chan struct{}, 16)}
+}
+
 func (c *comparison) direct(q question) answer {
 	c.turns <- struct{}{}
 	defer func() { <-c.turns }()
@@ -208,10 +215,7 @@ func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 	for name, m := range models {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m.Env = []string{"UNMERGED_STEPS=1"}
-			engines := vllm.Start(t, m.Options)
-			c := &comparison{t: t, engine: engines[0], turns: make(chan struct{}, 16)}
-			c.site = vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true})
+			c := newComparison(t, m.Options)
 			var all sync.WaitGroup
 			for seed := range uint64(60) {
 				all.Go(func() {

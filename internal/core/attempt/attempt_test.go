@@ -97,6 +97,7 @@ func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 		"a 500":                             {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 0, 2, attempt.Rejected},
 		"a 500 in mid-answer":               {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 1, 2, attempt.Rejected},
 		"closed unread":                     {attempt.Failure{Cause: fleet.CauseErrored}, 0, 2, attempt.Rejected},
+		"closed in output that is held":     {attempt.Failure{Cause: fleet.CauseErrored, Worked: true}, 0, 6, attempt.Failed},
 		"closed after one more token":       {attempt.Failure{Cause: fleet.CauseErrored}, 1, 6, attempt.Failed},
 		"closed after more tokens":          {attempt.Failure{Cause: fleet.CauseErrored}, 4, 20, attempt.Cancelled},
 		"it crashes them after a token":     {attempt.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, attempt.Failed},

@@ -41,6 +41,8 @@ type Failure struct {
 	Unstarted bool
 	// Explained says that the engine gave a reason, and PastContext that the reason was the request's length.
 	Explained, PastContext bool
+	// Worked says that the engine made tokens, though they may have been held back from the client.
+	Worked bool
 }
 
 // recovery is what a request's failed runs have taught it.
@@ -52,7 +54,7 @@ type recovery struct {
 	// lostGates are those whose links failed under it. Only one that is still down counts: a network does the same to any request.
 	lostGates []reach.Gate
 	// errors and overloads count the runs that working engines turned down, and drops those since the
-	// last token that they broke off without a word.
+	// last token that they broke off with no word and no work. Any other that they broke off is a strike.
 	errors, overloads, drops int
 	// quickBreaks counts the times in a row that its link broke at once. The last was at brokeS.
 	quickBreaks int
@@ -102,7 +104,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.refusable = false
 	if cause == fleet.CauseErrored && failure.Explained {
 		r.errors++
-	} else if cause == fleet.CauseErrored {
+	} else if cause == fleet.CauseErrored && !failure.Worked {
 		r.drops++
 	}
 	switch {

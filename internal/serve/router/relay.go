@@ -57,7 +57,7 @@ func (c *call) relay() func(nowS float64) {
 	progress := c.progress()
 	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted}
 	if c.reason != nil {
-		failed.Explained = !c.reason.Unexplained
+		failed.Explained, failed.Worked = !c.reason.Unexplained, c.reason.Worked
 		failed.PastContext = c.reason.Code == chat.CodePastContext
 	}
 	return func(nowS float64) { c.Failed(nowS, failed, progress) }
