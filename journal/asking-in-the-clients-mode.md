@@ -32,7 +32,25 @@ At 25 a second it is overloaded. In the second column of figures the engine is 1
 | Stop doubting the steps that the count has borne out | 1,013, 0, 0.3% | 555, 0, 0.3% |
 
 We had guessed that replies alone would do. They come ten seconds after the admissions that they should have stopped. At 3 requests a second every row admits all 276 on time.
-The second row is still what an engine with no running count gets, which is X6001.
+
+### An engine with no running count
+
+Such an engine was left with the second row. All of its late requests were of the first wave, admitted before any reply had come.
+These are at 25 a second on the same seed, admitted and late. Each row adds to the one before.
+
+| | As its profile | 1.4 times slower |
+|---|---|---|
+| Replies alone | 955, 1 | 553, 130 |
+| Until replies bear the speed out, fill the batch as if the engine were 1.5 times slower | 947, 6 | 538, 87 |
+| Also doubt 43% of the steps presumed for requests admitted meanwhile, and trust a speed for 10 s | 891, 0 | 497, 1 |
+| Doubt half | 890, 0 | 470, 0 |
+| Time a reply against the profile's steps over its life | 879, 0 | 436, 0 |
+| Trust a speed for 30 s | 879, 0 | 473, 0 |
+
+The smaller batch did little alone, since new prompts still used up slack that the running answers did not have. The fourth row looked like the end, but at 12 a second it made 11 late on an engine
+that was as its profile. Replies were timed against the present step, which is too long for one that began in a smaller batch, so a filling engine seemed fast.
+With the last row none was late on 8 seeds, at 3 to 45 a second and up to 1.4 times slower. At 1.6 times up to 3 were, which is what is left of X6001.
+The price is up to 22% fewer admissions than streams get in the first 90 s of an overload. Doubting every presumed step by 45% for good, with no regard to replies, cost 36% and more.
 
 The old path for unstreamed `logprobs` took the prompt as read at the next tick, however long it was. The path for silent requests waits twice the expected time and 0.3 s more.
 We ran neither here: the first overbooks long prompts, and the second would keep several finished prompts owed at any useful rate.

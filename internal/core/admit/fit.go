@@ -59,7 +59,7 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		share = 1
 	}
 	sequences += int(candidate.sequences)
-	pace := pace{account: a, slowdown: a.observer.slowdown * slowdownSlack, owed: a.owed, deliveryS: deliveryS}
+	pace := pace{account: a, slowdown: a.plannedSlowdown(nowS) * slowdownSlack, owed: a.owed, deliveryS: deliveryS}
 	busy := a.promptLoad() > busyPromptLoad
 	roomyS := roomyShare * a.classes[candidate.flow.Class()].FirstS
 	if lastResort && !busy && a.observer.backlogS+float64(candidate.likelyS) < roomyS {

@@ -18,8 +18,8 @@ const (
 
 // clocks run for each request alike. A request books its part of them when a token shows that it has advanced.
 type clocks struct {
-	// steps are those that the engine should have made.
-	steps float64
+	// steps are those that the engine should have made, and profileSteps those that it would have at its profile's speed.
+	steps, profileSteps float64
 	// busyS is time, and creditS the profile's time for finished prompts, each divided among the running requests.
 	busyS, creditS float64
 	// decodeS is time divided among those that decode.
@@ -78,6 +78,7 @@ func (o *observer) advance(nowS float64) {
 		o.clocks.decodeS += elapsedS / float64(max(o.decoding, 1))
 		steps := elapsedS / (o.slowedStepS() + o.slowdown*min(o.owedS, o.profile.PrefillS(float64(o.profile.PrefillTokensPerStep))))
 		o.clocks.steps += steps
+		o.clocks.profileSteps += steps * o.slowdown
 		o.dueTokens += steps * float64(o.decoding)
 	}
 }

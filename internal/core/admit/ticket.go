@@ -33,6 +33,8 @@ type Ticket struct {
 	silent, wasSilent bool
 	// unstreamed is set until the reply of a request that gives no token before then.
 	unstreamed bool
+	// speedUnknown is set if such a request was committed while nothing had borne out its engine's speed.
+	speedUnknown bool
 	// spansPause is set if the wait for its next token includes a pause of the gate.
 	spansPause bool
 	// copies is how many times the engine holds its prompt.
@@ -164,7 +166,10 @@ func (t *Ticket) generated() int { return int(t.resumedAt) + t.steps() }
 
 // nextDueS is when its next token is due. Steps that were only presumed count for less, since the engine's speed is not known exactly.
 func (t *Ticket) nextDueS() float64 {
-	const doubtedShare = 0.15
+	doubtedShare := 0.15
+	if t.speedUnknown {
+		doubtedShare = 0.5 // a slow engine is also later with its first token, and stalls for longer
+	}
 	return t.firstDueS + (float64(t.steps())-doubtedShare*float64(t.unseenSteps-t.countedSteps))*t.perTokenS
 }
 

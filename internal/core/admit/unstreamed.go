@@ -12,7 +12,7 @@ const witnessTokens = 32
 
 // Unstreamed says that a request which has just been committed will give all its tokens at once, at its end.
 func (a *Account) Unstreamed(nowS float64, t *Ticket) {
-	t.unstreamed = true
+	t.unstreamed, t.speedUnknown = true, a.speedUnknown(nowS)
 	t.MayWithhold()
 	if t.doubtful || t.media { // the profile does not say how long its prompt takes, so it is treated as any silent request
 		return
@@ -44,8 +44,27 @@ func (a *Account) presumeRead(nowS float64) {
 func (a *Account) presumeFirstToken(atS float64, t *Ticket) {
 	a.beginDecoding(atS, t)
 	t.silent, t.firstS, t.lastS = true, atS, atS
-	t.firstStep, t.seen.decodeS = a.observer.clocks.steps, a.observer.clocks.decodeS
+	t.firstStep, t.seen.decodeS, t.seen.profileSteps = a.observer.clocks.steps, a.observer.clocks.decodeS, a.observer.clocks.profileSteps
 	a.advanceTicket(t, 0, 1)
+}
+
+// speedUnknown reports whether only replies can show the engine's speed, and they have not lately borne it out.
+// They come long after the admissions that they should have stopped, so meanwhile the engine is given only what a slow one could serve.
+func (a *Account) speedUnknown(nowS float64) bool {
+	const borneOutS = 30 // replies make a measurement every few seconds, and not each bears it out
+	return !a.count.given && nowS > a.observer.confirmedAtS+borneOutS
+}
+
+// plannedSlowdown is the slowdown that admission allows for.
+func (a *Account) plannedSlowdown(nowS float64) float64 {
+	if a.speedUnknown(nowS) && a.followsUnstreamed() {
+		return max(a.observer.slowdown, alarmFactor)
+	}
+	return a.observer.slowdown
+}
+
+func (a *Account) followsUnstreamed() bool {
+	return slices.ContainsFunc(a.tickets, func(t *Ticket) bool { return t.unstreamed })
 }
 
 // engineCount is the engine's count of the tokens that it has made, and how the observer stood when that was read.
@@ -55,17 +74,20 @@ type engineCount struct {
 	clocks         clocks
 	// usedS is when a count last corrected the account.
 	usedS float64
+	// given is set once the engine has given any.
+	given bool
 }
 
 // Generated takes the engine's running count of all its tokens.
 func (a *Account) Generated(nowS float64, tokens int) {
 	const leastS, mostS = 0.5, 3.0 // a step is little of the first, and the second spans a failed scrape
 	o, last := &a.observer, a.count
-	if nowS < last.atS+leastS || !slices.ContainsFunc(a.tickets, func(t *Ticket) bool { return t.unstreamed }) {
+	a.count.given = true
+	if nowS < last.atS+leastS || !a.followsUnstreamed() {
 		return
 	}
 	a.presume(nowS)
-	a.count = engineCount{tokens: tokens, atS: nowS, dueTokens: o.dueTokens, clocks: o.clocks, usedS: last.usedS}
+	a.count = engineCount{tokens: tokens, atS: nowS, dueTokens: o.dueTokens, clocks: o.clocks, usedS: last.usedS, given: true}
 	made, due := float64(tokens-last.tokens), o.dueTokens-last.dueTokens
 	// The count would also have others' tokens, and lack those of a choice that has ended.
 	blurred := a.foreign.requests > 0 || a.sequences > len(a.tickets)
@@ -94,7 +116,9 @@ func (a *Account) replied(nowS float64, t *Ticket, count int) {
 	if t.stage == prefilling { // it was quicker than the profile, or its prompt was in doubt
 		a.presumeFirstToken(max(nowS-float64(count/int(t.sequences))*o.slowedStepS(), t.outset.atS), t)
 	} else if count >= witnessTokens && t.sequences == 1 && t.firstS > 0 && !t.spansPause && a.count.usedS < t.firstS {
-		o.book(t, count)
+		// The batch has changed since its first token, so the present step's time would not do.
+		busyS := o.clocks.busyS - t.seen.busyS
+		o.busyS, o.modelS = o.busyS+busyS, o.modelS+busyS*float64(count)/(1+o.clocks.profileSteps-t.seen.profileSteps)
 	}
 	if t.firstS == 0 {
 		t.firstS = t.lastS

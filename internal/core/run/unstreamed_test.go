@@ -157,7 +157,17 @@ func TestRequestsThatAreNotStreamedAreAdmittedAndAccountedAsStreamsAre(t *testin
 }
 
 func TestRequestsThatAreNotStreamedAreOnTimeOnAFullEngineThatCountsNoTokens(t *testing.T) {
-	wholes := serve(t, countsSteps, unstreamed, 25, 1.4)
-	assert.Equal(t, wholes.late, wholes.toldLate)
-	knownbug.Expect(t, "X6001", func(t knownbug.T) { assert.Zero(t, wholes.late) })
+	for _, perS := range []float64{12, 25, 45} {
+		for _, slowdown := range []float64{1, 1.2, 1.4} {
+			streams := serve(t, countsSteps, plain, perS, slowdown)
+			wholes := serve(t, countsSteps, unstreamed, perS, slowdown)
+			t.Logf("%v a second, %v times slower: %d admitted, against %d streams", perS, slowdown, wholes.admitted, streams.admitted)
+			assert.Zero(t, wholes.late)
+			assert.Zero(t, wholes.toldLate)
+			assert.InEpsilon(t, streams.admitted, wholes.admitted, 0.25)
+		}
+	}
+	slowest := serve(t, countsSteps, unstreamed, 25, 1.6)
+	assert.Equal(t, slowest.late, slowest.toldLate)
+	knownbug.Expect(t, "X6001", func(t knownbug.T) { assert.Zero(t, slowest.late) })
 }
