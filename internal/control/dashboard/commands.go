@@ -29,7 +29,7 @@ func (c Config) list(past int) listing {
 	now := c.Ledger.Now()
 	c.Ledger.View(func(state *command.State) {
 		list.Situation = state.Situation(now)
-		for _, recorded := range slices.Backward(state.Commands) {
+		for _, recorded := range slices.Backward(state.AllCommands()) {
 			if recorded.Open() {
 				list.Open = append(list.Open, recorded)
 			} else {

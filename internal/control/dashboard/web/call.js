@@ -37,6 +37,12 @@ function verdict(preview) {
  */
 const allowedKW = ({ limit_kw, cut_kw, baseline }) => limit_kw ?? (baseline?.kw ?? 0) - (cut_kw ?? 0);
 
+/**
+ * A cut neither replaces a feed's ceiling nor is measured against one.
+ * @param {Command[]} commands
+ */
+const onSite = (commands) => commands.filter(({ feed }) => !feed);
+
 export class CallForm {
   /** @type {Status | undefined} unset while there is no current one */
   #status;
@@ -71,7 +77,7 @@ export class CallForm {
 
   /** @param {Command[]} open */
   update(open) {
-    this.#open = open;
+    this.#open = onSite(open);
     if (dialog.open) this.#listOpen();
     if (this.#showing()) this.#forecast();
   }
@@ -185,7 +191,7 @@ export class CallForm {
     const draft = await getDraft(query).catch(problemOf);
     if (query !== typed() || !this.#showing()) return undefined;
     if (draft instanceof Error) return this.#showForecast(() => [make("p", "error", `The form cannot be checked: ${draft.message}.`)]);
-    [this.#open, this.#readAt] = [draft.open, Date.now()];
+    [this.#open, this.#readAt] = [onSite(draft.open), Date.now()];
     this.#show(draft);
     return draft;
   }

@@ -72,7 +72,7 @@ class Row {
     this.element.dataset.id = id;
     fill(this.end, `${verb}…`);
     [this.end.hidden, this.end.ariaLabel] = [!mayEnd, `${verb} ${id}`];
-    [this.report.hidden, this.report.ariaLabel] = [!command.started_at, `Report of ${id}`];
+    [this.report.hidden, this.report.ariaLabel] = [!command.started_at || Boolean(command.feed), `Report of ${id}`];
     this.report.onclick = () => openReport(id);
   }
 }

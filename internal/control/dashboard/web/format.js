@@ -66,9 +66,9 @@ export const sentence = (text) => `${upperFirst(text)}.`;
  * What was asked is never rounded.
  * @param {CutRequest} request
  */
-export function asked({ cut_kw, limit_kw }) {
+export function asked({ cut_kw, limit_kw, feed }) {
   const kw = (limit_kw ?? cut_kw ?? 0).toLocaleString("en-US", { maximumSignificantDigits: 12 });
-  return `${limit_kw === undefined ? "cut" : "ceiling"} of ${kw} kW`;
+  return `${limit_kw === undefined ? "cut" : "ceiling"} of ${kw} kW${feed ? ` on the feed ${feed}` : ""}`;
 }
 
 /** @param {Command} command */

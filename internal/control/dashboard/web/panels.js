@@ -54,6 +54,7 @@ function showTiles(status) {
   const inForce = state !== "normal" && state !== "releasing";
   showFigure("power", fine(status.power_kw), "kW");
   fill(byId("power-note"), `${status.estimated ? "estimated, not measured; " : ""}baseline ${kilowatts(status.baseline_kw)}`);
+  showLimit(status);
   showOffer(status);
   showReadiness(status);
 
@@ -87,6 +88,17 @@ function evidenceOf(status) {
     row("Engines", `${fine(status.own_cut_kw)} ± ${kilowatts(status.own_cut_error_kw)}`),
     row(`In ${figure(status.forecast_in_s)} s`, kilowatts(status.forecast_cut_kw)),
   ];
+}
+
+/**
+ * The site's own commands have tiles of their own.
+ * @param {Status} status
+ */
+function showLimit(status) {
+  const limit = status.limits?.find(({ name, feed, command_id }) => name === status.binding_limit && (feed || !command_id));
+  if (!limit) return fill(byId("limit"));
+  const text = `${limit.name} binds: ${kilowatts(limit.power_kw)} against ${kilowatts(limit.limit_kw)}`;
+  fill(byId("limit"), make("span", limit.shortfall_kw > 0 ? "error" : "", text));
 }
 
 /** @param {Status} status */

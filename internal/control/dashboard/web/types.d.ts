@@ -10,6 +10,8 @@ interface Status {
   deliverable_kw: number;
   shortfall_kw: number;
   slack: boolean;
+  limits: { name: string; feed?: string; command_id?: string; limit_kw: number; power_kw: number; shortfall_kw: number }[] | null;
+  binding_limit: string;
   available_kw: number;
   available_with_notice_kw: number;
   reason: string;
@@ -89,6 +91,7 @@ interface CutRequest {
   id: string;
   cut_kw?: number;
   limit_kw?: number;
+  feed?: string;
   for_s: number;
   start_at?: string;
   replaces?: string;
