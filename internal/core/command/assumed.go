@@ -17,8 +17,8 @@ type Assumed struct {
 // Situation stands for which commands are scheduled and which are in force. It changes when one is given, starts or ends.
 func (s *State) Situation(now time.Time) string {
 	digest := fnv.New64a()
-	for i := range s.Commands {
-		if c := &s.Commands[i]; c.openAt(now) {
+	for c := range s.every() {
+		if c.openAt(now) {
 			fmt.Fprintln(digest, c.ID, now.Before(c.Start))
 		}
 	}

@@ -89,3 +89,16 @@ func TestAFeedTakesOnlyAPlainCeiling(t *testing.T) {
 	assert.ErrorContains(t, command.Request{ID: "x", Feed: "a", CutKW: new(5.0), ForS: 60}.Validate(), "give limit_kw")
 	assert.ErrorContains(t, onFeed("x", "a b", 100, 60).Validate(), "not a feed's name")
 }
+
+func TestAFeedsCeilingChangesTheSituation(t *testing.T) {
+	var r feedRecord
+	before := r.Situation(feedTime(0))
+	_, err := r.submit(0, onFeed("row", "a", 100, 60))
+	require.NoError(t, err)
+	assert.NotEqual(t, before, r.Situation(feedTime(1)))
+	assert.Equal(t, before, r.Situation(feedTime(61)))
+
+	_, err = r.submit(1, command.Request{ID: "site", CutKW: new(5.0), ForS: 60, Replaces: "row"})
+	require.ErrorIs(t, err, command.ErrConflict)
+	assert.ErrorContains(t, err, "which is on a feed")
+}

@@ -275,8 +275,10 @@ func (s *State) check(c Command, e Entry) error {
 		return invalid("it would end at %s, which has passed", c.End.Format(time.RFC3339))
 	case c.Start.Sub(e.At) > MaxLead:
 		return invalid("start_at is more than a year ahead")
-	case c.Replaces != "" && s.find(c.Replaces) == nil:
+	case c.Replaces != "" && s.findAny(c.Replaces) == nil:
 		return conflict("replaces names %q, but no command has that id", c.Replaces)
+	case c.Replaces != "" && s.find(c.Replaces) == nil:
+		return conflict("replaces names %q, which is on a feed; release it instead", c.Replaces)
 	case c.Replaces != "" && !e.OldRules && !s.Replaceable(c.Replaces, e.At):
 		return conflict("replaces names %q, which is already %s; leave it out, or name one that is scheduled or in force",
 			c.Replaces, s.find(c.Replaces).Outcome)
