@@ -113,5 +113,8 @@ func (c *Ceiling) shortIn(status record.Status) bool {
 	if c.CommandID != "" && status.CommandID == c.CommandID && status.State == stateShort {
 		return true
 	}
-	return slices.ContainsFunc(status.Limits, func(limit record.Limit) bool { return limit.Feed == c.Feed && limit.ShortfallKW > 0 })
+	return slices.ContainsFunc(status.Limits, func(limit record.Limit) bool {
+		lower := limit.LimitKW < (1-ceilingOver)*c.LimitKW // its shortfall says nothing of this ceiling
+		return limit.Feed == c.Feed && limit.ShortfallKW > 0 && !lower
+	})
 }

@@ -28,7 +28,7 @@ func onFeed(s *story, limitKW, overKW, toS float64) {
 func reportsShortfall(feed string, untilS float64) func(float64, *record.Status) bool {
 	return func(afterS float64, status *record.Status) bool {
 		if commandS+afterS < untilS {
-			status.Limits = []record.Limit{{Feed: feed, ShortfallKW: 20}}
+			status.Limits = []record.Limit{{Feed: feed, LimitKW: 1000, ShortfallKW: 20}}
 		}
 		return true
 	}
@@ -48,6 +48,7 @@ func TestCeilingsAreJudgedByTenSecondMeans(t *testing.T) {
 		"reported":                   {func(s *story) { onFeed(s, 1000, 20, 260); s.status = reportsShortfall("a", 260) }, nil, missed},
 		"reported only at first":     {func(s *story) { onFeed(s, 1000, 20, 260); s.status = reportsShortfall("a", 220) }, over, missed},
 		"reported of the site":       {func(s *story) { onFeed(s, 1000, 20, 260); s.status = reportsShortfall("", 260) }, over, missed},
+		"reported of a lower one":    {func(s *story) { onFeed(s, 1100, 120, 260); s.status = reportsShortfall("a", 260) }, over, missed},
 		"the site at its ceiling":    {plant: func(s *story) { s.run.LimitKW = baselineKW }},
 		"the site 1.1% over":         {func(s *story) { s.run.LimitKW = baselineKW / 1.011 }, over, missed},
 		"a feed with no true power":  {func(s *story) { onFeed(s, 1000, 0, 0); s.feedKW = nil }, []score.Kind{score.InvalidRun}, nil},
