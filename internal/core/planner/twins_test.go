@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestAGateThatReturnsUnderANewNameCountsOnceThoughItsOldOneIsStillListed(t *testing.T) {
@@ -229,6 +230,21 @@ func (o *overlap) cordonNew() {
 		names = append(names, fmt.Sprint("new-", m))
 	}
 	o.SetCordoned(names)
+}
+
+// The gates reach their engines by different URLs, and have no exporter, so nothing shows that those are the same.
+func TestWorkThatTwoGatesWithNoCommonIDBothCountNeverPassesForACut(t *testing.T) {
+	o := &overlap{site: newSite()}
+	o.Planner, o.meter = newPlanner(o.roster), noMeter
+	o.run(40)
+	o.startNew()
+	o.cordonNew()
+	o.run(40)
+	beforeKW := o.trueKW()
+	o.command(30, 600)
+	o.order.Modelled, o.order.FreshBaseline = true, true
+	o.run(40)
+	knownbug.Expect(t, "C9", func(t knownbug.T) { assert.Less(t, o.last.Status.DeliveredKW, beforeKW-o.trueKW()+1) })
 }
 
 func TestWorkThatTwoGatesBothCountNeverPassesForACut(t *testing.T) {

@@ -33,8 +33,15 @@ func TestASmallPartOfTheOfferIsFirmThroughABurst(t *testing.T) {
 
 func TestStatusIsNotAheadOfTheFirstHalfSecondOfASteepCut(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{109, 120} {
+	for _, seed := range []uint64{108, 109, 120} {
 		report := called(t, seeded(t, "workloads/patel", 0.2, seed), 65.86346821665911, scenario.Command{CutKW: 350, ForS: 2})
 		assert.Empty(t, overstatements(report), "seed %d", seed)
 	}
+}
+
+// Any change of timing may move this to another seed.
+func TestStatusIsNeverAheadOfASteepCut(t *testing.T) {
+	t.Parallel()
+	report := called(t, seeded(t, "workloads/patel", 0.2, 113), 65.86346821665911, scenario.Command{CutKW: 350, ForS: 2})
+	knownbug.Sometimes(t, "X4793", func(t knownbug.T) { assert.Empty(t, overstatements(report)) })
 }

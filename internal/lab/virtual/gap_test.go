@@ -1,12 +1,16 @@
 package virtual_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -50,4 +54,29 @@ func TestABaselineCountsTheTimeInWhichASiteWasDown(t *testing.T) {
 			assert.InEpsilon(t, report.Sites[0].Report.Commands[0].BaselineKW, firstInCommand(seen).BaselineKW, 0.03)
 		})
 	}
+}
+
+// Clients wait 1.2 s for their silent site. A site that is packed for a cut must then read all of their prompts at once.
+func TestAnswersOfASiteThatLosesPowerGoOnInTimeAtOneInACut(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(`fleet: {large: 50, small: 200, routers: 6, machines: 50}
+duration_s: 175
+traffic:
+  rate: 100
+  classes: {large: 0.25, small: 0.4, flex: 0.35}
+  prompt_tokens: {mean: 600, sigma: 0.8, max: 8192}
+  output_tokens: {mean: 500, sigma: 0.5, max: 1024}
+  keys: {count: 40}
+  may_run_in: {site: 0.15, area: 0.1, any: 0.75}
+`), 0o600))
+	m, err := scenario.ReadMultiSite(strings.NewReader(`duration_s: 175
+seed: 19
+sites: [{name: s1, area: s, scenario: site.yaml}, {name: s2, area: s, scenario: site.yaml}]
+round_trip_ms: {s: {s: 20}}
+events: [{at_s: 90, area: s, curtail: {cut_kw: 90, for_s: 80}}, {at_s: 160, kill: site/s2}]`), dir)
+	require.NoError(t, err)
+	lost := playFleet(t, m, t.TempDir(), virtual.Options{NoHistory: true}).Sites[1].Report.Requests
+	require.Positive(t, lost.Recovered)
+	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.Zero(t, lost.Late) })
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
@@ -61,4 +62,16 @@ func TestACeilingThatCannotBeMetIsReportedAndRefusesNobody(t *testing.T) {
 	assert.Zero(t, report.Requests.Refused)
 	assert.False(t, report.Ceilings[0].Held)
 	assert.Greater(t, report.Normal.FlexMovedShare, 0.5, "every lever is pulled first")
+}
+
+func TestAFeedsScheduledCeilingStartsWithNoController(t *testing.T) {
+	t.Parallel()
+	s := load(t, "limits/feeds", 0.1)
+	s.DurationS, s.Events[0].AtS, s.Events[0].Curtail.StartInS, s.Events[0].Curtail.ForS = 130, 40, 50, 40
+	s.Events = append(s.Events, scenario.Event{AtS: 45, Kill: scenario.Targets{"controllers"}})
+	require.NoError(t, s.Complete())
+	ceilings := play(t, s).Ceilings
+	commanded := ceilings[len(ceilings)-1]
+	require.NotEmpty(t, commanded.CommandID)
+	knownbug.Expect(t, "C10", func(t knownbug.T) { assert.LessOrEqual(t, commanded.HighestKW, commanded.LimitKW) })
 }
