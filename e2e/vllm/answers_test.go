@@ -32,8 +32,6 @@ type question struct {
 	Thinks                             bool
 	Stop                               []string
 	Choices, MaxTokens, TruncateTokens int
-	// More are further members of the body, which override the rest.
-	More members
 }
 
 // answer is what a caller uses of a reply.
@@ -48,6 +46,8 @@ type choice struct {
 	Calls                   []toolCall
 	// Logprobs are the tokens that came with one.
 	Logprobs []string
+	// PromptIDs has the length of each list of the prompt's ids that came with it.
+	PromptIDs []int64
 }
 
 type toolCall struct{ Name, Arguments string }
@@ -84,7 +84,6 @@ func (q question) body(model string) members {
 			maps.Copy(body, optional.members)
 		}
 	}
-	maps.Copy(body, q.More)
 	return body
 }
 
@@ -136,6 +135,9 @@ func (a *answer) takeChat(event gjson.Result) {
 		c.Finish = cmp.Or(part.Get("finish_reason").Str, c.Finish)
 		for _, scored := range part.Get("[logprobs.content,logprobs.tokens]|@flatten").Array() {
 			c.Logprobs = append(c.Logprobs, cmp.Or(scored.Get("token").Str, scored.Str))
+		}
+		if ids := part.Get("prompt_token_ids.#").Int(); ids > 0 {
+			c.PromptIDs = append(c.PromptIDs, ids)
 		}
 		for place, piece := range output.Get("tool_calls").Array() {
 			if piece.Get("index").Exists() {

@@ -109,6 +109,10 @@ func (m model) swept() (all []question) {
 		{API: chatAPI, Logprobs: true, Script: m.script(true, thoughts[0], texts[4], "")},
 		{API: chatAPI, Script: vllm.Ramble(12)},
 		{API: completionsAPI, Script: vllm.Ramble(30), MaxTokens: 8, Logprobs: true},
+		// The first chunk of a completion has a token, and here no text.
+		{API: completionsAPI, Script: vllm.Say("世界 is it."), Logprobs: true},
+		{API: completionsAPI, Script: vllm.Say("It is and the end."), Logprobs: true, Stop: stops[1]},
+		{API: completionsAPI, Script: vllm.Say("世界 is it.")},
 		{API: responsesAPI, Tools: true, Script: m.script(true, thoughts[0], texts[4], arguments[0])},
 		{API: messagesAPI, Tools: true, MaxTokens: 16, Script: m.script(true, thoughts[0], texts[2], "")},
 	} {

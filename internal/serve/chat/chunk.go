@@ -48,6 +48,8 @@ type item struct {
 	beyondText bool
 	// detailed is whether it describes its tokens.
 	detailed bool
+	// promptIDs is whether it lists the prompt's tokens, as the first chunk of vLLM's completions does.
+	promptIDs bool
 	// texts counts its values of reasoning and content. The last lies in the event from textFrom to textTo.
 	texts, textFrom, textTo int
 }
@@ -142,6 +144,8 @@ func (i *item) parse(choice gjson.Result, choices int) error {
 			i.matched = value.Str
 		case "logprobs", "token_ids":
 			i.detailed = i.detailed || filled(value)
+		case "prompt_token_ids":
+			i.promptIDs = filled(value)
 		}
 	}
 	switch {
@@ -194,9 +198,13 @@ func (c *chunk) drop(from *item, member string) {
 	c.choices, _ = sjson.Delete(c.choices, strconv.Itoa(from.place)+".delta."+member) // the path is well formed
 }
 
-func (c *chunk) dropRole(from *item) {
+// dropOpening removes what an engine says only at the start of a choice.
+func (c *chunk) dropOpening(from *item) {
 	if from.role {
 		c.drop(from, "role")
+	}
+	if from.promptIDs {
+		c.choices, _ = sjson.Delete(c.choices, strconv.Itoa(from.place)+".prompt_token_ids") // the path is well formed
 	}
 }
 

@@ -48,7 +48,6 @@ func (j *joint) shiftOffsets(c *chunk, of *item) {
 	if !of.bare || !of.detailed {
 		return
 	}
-	c.choices, _ = sjson.Delete(c.choices, strconv.Itoa(of.place)+".prompt_token_ids") // they would have the text so far
 	path := strconv.Itoa(of.place) + ".logprobs.text_offset"
 	var offsets []int64
 	for _, offset := range gjson.Get(c.choices, path).Array() {

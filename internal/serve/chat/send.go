@@ -41,11 +41,14 @@ func (a *Answer) streamsTail() bool { return a.request.Stream && a.settings.Stre
 // send passes a chunk to the client, or holds it back.
 func (a *Answer) send(c *chunk) {
 	first := c.first()
+	if first != nil && a.at.Stage == 0 && first.bare {
+		a.openCompletion(c, first)
+	}
 	if first != nil && a.at.Stage != 0 {
 		if first.role && !first.produced() && !first.finishes && a.tokensHere == 1 {
 			c.dropAllDetails(first) // llama.cpp describes a run's first token there, even a tag that the client has had or would never see
 		}
-		c.dropRole(first)
+		c.dropOpening(first)
 	}
 	if a.restarting && (first == nil || first.produced() || first.finishes) {
 		a.restartReasoning()
@@ -78,6 +81,17 @@ func (a *Answer) send(c *chunk) {
 	case first.detailed:
 		a.wordless = append(a.wordless, a.keep(data, Position{Tokens: a.firstChoiceTokens()}))
 	}
+}
+
+// openCompletion starts a stream whose first token has no text yet. Its details wait for that text, since another run would give them again.
+func (a *Answer) openCompletion(c *chunk, first *item) {
+	if !first.detailed || first.produced() || first.finishes || !a.streams(c, first) {
+		return
+	}
+	described := c.choices
+	c.dropAllDetails(first)
+	a.send(c)
+	c.choices, first.detailed = described, true
 }
 
 // cutInToken reports whether a choice's last text may end inside a token, where a stop string began. It could not be continued with a known count.
