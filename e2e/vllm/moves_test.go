@@ -54,7 +54,20 @@ func TestACallSurvivesTwoMovesInARowAndKeepsItsCap(t *testing.T) {
 				})
 			}
 			all.Wait()
+			c.checkFullContext()
 		})
+	}
+}
+
+// checkFullContext has a cap that just fits. With a stop string, vLLM's parser splits the tags, so the output is more tokens when it is read again.
+func (c *comparison) checkFullContext() {
+	const contextTokens = 16384
+	q := question{API: chatAPI, Stream: true, Thinks: true, Stop: []string{"the end"}}
+	q.Script = vllm.Say("<think>\nI should check it.\n</think>\n\nThe value is returned and the end")
+	want := c.direct(q)
+	q.MaxTokens = contextTokens - int(want.PromptTokens)
+	for events := range int(want.Tokens) {
+		c.compare(q, want, events)
 	}
 }
 

@@ -128,7 +128,8 @@ func (a *Answer) callCapTokens() int {
 	switch {
 	case !a.continues():
 		return a.request.MaxTokens
-	case a.fromIDs() && a.request.MaxTokens == 0: // a completion with no cap would get 16 tokens
+	case a.fromIDs() && a.request.MaxTokens <= contextTokens-a.origin.PromptTokens:
+		// A completion with no cap would get 16 tokens. The output may be more tokens when it is read again, and must not unfit a request that fitted.
 		return max(min(cmp.Or(most, contextTokens)-a.spentTokens, contextTokens-a.inputTokens()), 1)
 	case most == 0, a.request.MaxTokens == 0 && a.PromptTokens()+most+templateTokens > contextTokens:
 		return 0
