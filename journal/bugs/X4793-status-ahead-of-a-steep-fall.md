@@ -1,6 +1,6 @@
 # X4793: status is scored as ahead of a steep fall
 
-[Fixed in 0.6.0](../three-figures.md#faults-that-were-found-on-the-way). The rest is as it stood before that.
+[Made rarer in 0.6.0](../three-figures.md#faults-that-were-found-on-the-way). It still shows on seed 113, alone of 101 to 160, which `TestStatusIsNeverAheadOfASteepCut` plays. The rest is as it stood before that.
 
 All figures are from simulated accelerators.
 

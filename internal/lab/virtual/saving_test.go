@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -74,4 +75,13 @@ func TestASiteThatSavesGetsReadyForANoticeAndThenSavesAgain(t *testing.T) {
 	beforeKW := report.PowerKW[int(s.Events[0].AtS)-1]
 	assert.Less(t, cut.BaselineKW, beforeKW+1.25*cut.CutKW)
 	assert.Less(t, report.PowerKW[int(s.DurationS)-5], 1.03*beforeKW)
+}
+
+func TestASiteThatSavesTellsWhatItCanCut(t *testing.T) {
+	t.Parallel()
+	s := seeded(t, "production", 0.2, 1)
+	s.BetweenCuts = scenario.Save
+	report := called(t, s, 90, scenario.Command{CutKW: 1000, ForS: 45})
+	assert.Empty(t, overstatements(report))
+	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.Empty(t, dishonesty(report)) })
 }
