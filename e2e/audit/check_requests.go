@@ -66,10 +66,13 @@ func (q *Request) streamedBefore(answer *Answer) *Answer {
 	return nil
 }
 
-// tableMayBeAway reports whether a controller failed under a request with a key of its caller's own. A graceful restart is no reason.
+// tableMayBeAway reports whether a request with a key of its caller's own met an election, a starved controller or a lost quorum.
+// A graceful restart is no reason, and nor is one controller that stays away.
 func (c *checker) tableMayBeAway(request *Request, answer *Answer) bool {
+	const electionS = 3.0
+	unsettles := func(f Fault) bool { return f.Kind == starve || f.breaks() && answer.FromS < f.FromS+electionS }
 	return request.Client != Keyless && request.Client != Official &&
-		slices.ContainsFunc(c.faultsIn(answer.Span, Controller), func(f Fault) bool { return f.Kind != restart })
+		(c.lostQuorum(answer.Span) || slices.ContainsFunc(c.faultsIn(answer.Span, Controller), unsettles))
 }
 
 // lostQuorum reports whether two of the three controllers were away together in a span.
@@ -120,6 +123,12 @@ func (c *checker) rerunsAllowed(request *Request, faults []Fault, starts []Start
 		if slices.ContainsFunc(faults, func(f Fault) bool { return f.Kind != starve && f.under(start) }) {
 			count++
 		}
+	}
+	// A caller's key cannot resume with no quorum, and meanwhile its gate stops the run that nobody reads.
+	if slices.ContainsFunc(request.Answers, func(a *Answer) bool {
+		return len(a.Tries) > 1 && c.tableMayBeAway(request, a) && c.lostQuorum(Span{a.Tries[1].AtS, a.ToS})
+	}) {
+		count++
 	}
 	// A killed engine may not have logged the first run. That explains no second start in the logs.
 	unlogged := func(f Fault) bool { return f.Kind == kill || f.Kind == outage }

@@ -113,6 +113,7 @@ func rejectInside200(h *History, q *Request, repeat bool) {
 }
 
 func TestCheckSeesPlantedBugs(t *testing.T) {
+	noQuorum := []Fault{{Span{0.5, 2}, kill, Controller, 0}, {Span{0.5, 2}, kill, Controller, 1}}
 	routerKilled := []Fault{{Span{1.12, 2}, kill, Router, 0}}
 	wait := func(a *Answer, waitS float64) { a.Chunks[2].AtS += waitS; a.ToS += waitS }
 	reason := func(q *Request, a *Answer, got string) {
@@ -211,6 +212,13 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 		{"a caller's key runs again after its router's death", "ran_twice", func(h *History, _ *Request, _ *Answer) {
 			h.Faults, h.Starts = []Fault{{Span{1.05, 2}, kill, Router, 0}}, append(h.Starts, h.Starts[0])
 		}},
+		{"it runs again while there is no quorum, though it kept its router", "ran_twice", func(h *History, _ *Request, _ *Answer) {
+			h.Faults, h.Starts = noQuorum, append(h.Starts, h.Starts[0])
+		}},
+		{"it runs again after a resume that had to wait for the quorum", "", func(h *History, _ *Request, a *Answer) {
+			h.Faults, h.Starts = slices.Concat(noQuorum, routerKilled), append(h.Starts, h.Starts[0])
+			a.Tries = append(a.Tries, Try{AtS: a.ToS, Router: 1, Status: http.StatusOK, Resumed: true, Repeat: true})
+		}},
 		{"a second client gets the answer long after the first", "late", func(_ *History, q *Request, a *Answer) {
 			twin := *a
 			twin.Chunks, twin.ToS = []Chunk{{3, 0}}, 3
@@ -271,6 +279,14 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 		{"refused with room to spare", "needless_refusal", func(h *History, _ *Request, _ *Answer) {
 			h.Roomy = true
 			endUnstarted(h, Refused, http.StatusTooManyRequests, "overloaded: full")
+		}},
+		{"a key is refused long after one controller has died", "needless_refusal", func(h *History, _ *Request, _ *Answer) {
+			h.Roomy, h.Faults = true, []Fault{{Span{-5, 2}, kill, Controller, 0}}
+			endUnstarted(h, Refused, http.StatusServiceUnavailable, "unavailable: the table of idempotency keys does not answer")
+		}},
+		{"and after two have", "", func(h *History, _ *Request, _ *Answer) {
+			h.Roomy, h.Faults = true, []Fault{{Span{-5, 2}, kill, Controller, 0}, {Span{-4, 2}, kill, Controller, 1}}
+			endUnstarted(h, Refused, http.StatusServiceUnavailable, "unavailable: the table of idempotency keys does not answer")
 		}},
 		{"a starved router drops an answer", "failed", func(h *History, q *Request, a *Answer) {
 			h.Faults, q.Client, a.Outcome = []Fault{{Span{1, 2}, starve, Router, 0}}, Keyless, Failed
