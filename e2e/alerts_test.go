@@ -9,6 +9,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 func repositoryText(t *testing.T, path string) string {
@@ -43,7 +47,13 @@ func TestEveryAlertHasATestAndAdvice(t *testing.T) {
 
 // A rule on a misspelt metric passes promtool and never fires.
 func TestAlertsAndTheirManualNameRealMetrics(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, func(o *local.Options) {
+		o.Feeds = []scenario.Feed{{Name: "a", Machines: scenario.MachineRange{End: 1}}}
+	}, editSite(func(site *config.Config) { site.LimitKW = new(1000.0) }))
+	operate(t, cluster, "curtail", "1kW", "--for", "1h", "--no-wait") // some metrics exist only under a limit or a command
+	require.Eventually(t, func() bool {
+		return strings.Contains(operate(t, cluster, "status", "--json"), "metered_cut_kw")
+	}, patience, poll)
 	var served strings.Builder
 	for _, process := range cluster.Processes() {
 		page, err := process.Get(t.Context(), "/metrics")

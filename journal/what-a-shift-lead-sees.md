@@ -13,7 +13,7 @@ Routers already judged each answer from when its bytes reached their host, but o
 | Show the larger of the two counts | It keeps two sources, and the quantiles would still be the gates' |
 | Routers report each class's answers, and status reads nothing else | Kept |
 
-A router's report has two floats for each answer that ended, which at Larkspur is about 12 answers a report. Answers that were held back or moved count toward lateness but give no timing, since their first token says nothing of the site's pace.
+A router's report has two floats for each answer that ended, which at Larkspur is about 12 answers a report. Answers that moved count toward lateness but give no timing. At first those that were held back gave none either, and a site whose clients do not stream then showed no latency at all. They now give their whole time over their tokens, if they have more than 16.
 An answer now counts when it ends in any way. Before, a client that gave up on a late answer took it out of the count, so the worst spells looked best.
 
 The planner still steers by the gates' timings. It needs the engines' pace, and a slow router must not make it wake instances.

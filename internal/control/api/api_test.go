@@ -267,7 +267,7 @@ func TestRecordSurvivesTheLeaderAndARestartOfAll(t *testing.T) {
 		flex := report.Instance{Started: []report.Started{{Flexible: true}}}
 		moved := report.Instance{Started: []report.Started{{Flexible: true, Moved: true}}}
 		s.Node(s.leader).Server.Gate(report.Gate{Name: "m1", Instances: []report.Instance{flex, moved}})
-		served := map[string]report.Served{"flex": {Timings: []report.Timing{{PerTokenS: 0.5}, {PerTokenS: 0.5}}}}
+		served := map[string]report.Served{"flex": {Timings: []report.Timing{{FirstTokenS: 2, PerTokenS: 0.5}, {PerTokenS: 0.5}}}}
 		s.Node(s.leader).Server.Router(report.Router{Accepted: 2, Late: 2, Served: served, Refused: [fleet.RefusalCount]uint32{1: 3}})
 		time.Sleep(10 * time.Second)
 		s.Cut(s.leader, s.followers...)
@@ -289,7 +289,7 @@ func TestRecordSurvivesTheLeaderAndARestartOfAll(t *testing.T) {
 			users.Add(period.Users)
 			shortfallKW = max(shortfallKW, period.ShortfallKW)
 		}
-		assert.Equal(t, command.Users{Accepted: 2, Refused: 3, Finished: 2, Late: 2, Flex: 2, FlexSmall: 1, PerTokenS: 1, Started: map[fleet.Pool]int{"large": 1, "small": 1}}, users)
+		assert.Equal(t, command.Users{Accepted: 2, Refused: 3, Finished: 2, Late: 2, Flex: 2, FlexSmall: 1, HeldBack: 1, FirstTokenS: 2, PerTokenS: 1, Started: map[fleet.Pool]int{"large": 1, "small": 1}}, users)
 		assert.Equal(t, 500.0, shortfallKW)
 	})
 }

@@ -98,6 +98,9 @@ func (r *recorder) Router(router report.Router) {
 	for _, served := range router.Served {
 		for _, timing := range served.Timings {
 			users.Finished++
+			if timing.FirstTokenS == 0 {
+				users.HeldBack++
+			}
 			users.FirstTokenS += float64(timing.FirstTokenS)
 			users.PerTokenS += float64(timing.PerTokenS)
 		}

@@ -55,6 +55,6 @@ func effectOf(u command.Users, observedS float64) Effect {
 	}
 	return Effect{
 		ObservedS: observedS, Accepted: u.Accepted, Refused: u.Refused, Late: u.Late, FlexToSmall: mean(float64(u.FlexSmall), u.Flex),
-		MeanFirstTokenS: mean(u.FirstTokenS, u.Finished), MeanPerTokenS: mean(u.PerTokenS, u.Finished), StartedByPool: u.Started,
+		MeanFirstTokenS: mean(u.FirstTokenS, u.Finished-u.HeldBack), MeanPerTokenS: mean(u.PerTokenS, u.Finished), StartedByPool: u.Started,
 	}
 }

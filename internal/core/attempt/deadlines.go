@@ -7,14 +7,18 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
+// leastHeldSteps is how long an answer that was held back must be to have its pace reported. Its client never sees
+// the first token alone, so the wait for that is spread over all of them, and would swamp a shorter answer's pace.
+const leastHeldSteps = 16
+
 // Deadlines judges an answer as its client sees it, so that time lost in the router or the network counts too.
 // A failover breaks the usual targets by design, so after one only the recovery gap counts.
 type Deadlines struct {
 	// sentS is when the client first asked. firstS and lastS are when it first and last got tokens.
 	sentS, firstS, lastS float64
 	tokens               int
-	// untimed is set if those times say nothing of the site's pace, because tokens were held back or the answer was interrupted.
-	untimed bool
+	// held is set if tokens were held back, and interrupted if the answer moved or was resumed.
+	held, interrupted bool
 	// Late is set once a token has missed its target.
 	Late bool
 }
@@ -30,14 +34,14 @@ func (r *Request) Delivered(nowS, queueS float64, tokens, promptTokens int, held
 			sinceS += r.Class.FirstTokenS(promptTokens)
 		}
 		d.Late = d.Late || !held && atS-sinceS > fleet.RecoveryGapS // one that is held back may start again, and has no deadline
-		d.lastS, d.untimed = atS, true
+		d.lastS, d.interrupted = atS, true
 		return
 	}
 	if tokens <= d.tokens {
 		return
 	}
 	if held {
-		dueAs, d.untimed = tokens-1, true
+		dueAs, d.held = tokens-1, true
 	}
 	dueS := d.sentS + r.Class.FirstTokenS(promptTokens) + float64(dueAs/max(r.Choices, 1))*r.Class.PerTokenS()
 	d.Late = d.Late || atS > dueS || !held && d.tokens > 0 && atS-d.lastS > r.Class.MaxGapS
@@ -58,9 +62,12 @@ func (r *Request) tallyDelivery() {
 		served.Late++
 		tally.Late++
 	}
-	if !d.untimed {
-		steps := (d.tokens - 1) / max(r.Choices, 1)
+	switch steps := (d.tokens - 1) / max(r.Choices, 1); {
+	case d.interrupted:
+	case !d.held:
 		served.Time(d.firstS-d.sentS, d.lastS-d.firstS, steps)
+	case steps >= leastHeldSteps:
+		served.Time(0, d.lastS-d.sentS, steps+1)
 	}
 	if tally.Served == nil {
 		tally.Served = map[string]report.Served{}

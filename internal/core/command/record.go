@@ -91,7 +91,8 @@ type Users struct {
 	FlexSmall int `json:"flex_small,omitempty"`
 	// Started counts the requests that began in each pool.
 	Started map[fleet.Pool]int `json:"started,omitempty"`
-	// FirstTokenS and PerTokenS are sums over the finished requests.
+	// FirstTokenS and PerTokenS are sums over the finished requests. HeldBack of those had no first token of their own.
+	HeldBack    int     `json:"held_back,omitempty"`
 	FirstTokenS float64 `json:"first_token_s,omitempty"`
 	PerTokenS   float64 `json:"per_token_s,omitempty"`
 }
@@ -102,6 +103,7 @@ func (u *Users) Add(other Users) {
 	u.Refused += other.Refused
 	u.Finished += other.Finished
 	u.Late += other.Late
+	u.HeldBack += other.HeldBack
 	u.Flex += other.Flex
 	u.FlexSmall += other.FlexSmall
 	u.FirstTokenS += other.FirstTokenS

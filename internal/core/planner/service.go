@@ -41,7 +41,9 @@ func (c *classService) add(served report.Served) {
 	c.answers += float64(served.Answers)
 	c.late += float64(served.Late)
 	for _, timing := range served.Timings {
-		c.firstToken.Add(uint32(timing.FirstTokenS / firstTokenUnitS))
+		if timing.FirstTokenS > 0 {
+			c.firstToken.Add(uint32(timing.FirstTokenS / firstTokenUnitS))
+		}
 		if timing.PerTokenS > 0 {
 			c.perToken.Add(uint32(timing.PerTokenS / perTokenUnitS))
 		}
@@ -72,7 +74,7 @@ type Service struct {
 	Latency     []Latency          `json:"latency"`
 }
 
-// Latency is one class's, as its clients saw it. The quantiles leave out answers that were held back or moved.
+// Latency is one class's, as its clients saw it. The quantiles leave out answers that moved, and the first tokens of those that were held back.
 type Latency struct {
 	Class             string  `json:"class"`
 	FirstTokenP50S    float64 `json:"first_token_p50_s"`

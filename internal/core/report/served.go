@@ -8,11 +8,11 @@ type Served struct {
 	// Answers counts those that ended, and Late those of them that missed a target.
 	Answers uint32 `cbor:"1,keyasint,omitempty"`
 	Late    uint32 `cbor:"2,keyasint,omitempty"`
-	// Timings has the answers that were streamed as their tokens were made.
+	// Timings leaves out the answers that were interrupted.
 	Timings []Timing `cbor:"3,keyasint,omitempty"`
 }
 
-// Timing is one answer's pace at its client. PerTokenS is 0 for an answer of one token.
+// Timing is one answer's pace at its client. FirstTokenS is 0 for one that was held back, and PerTokenS for one of a single token.
 type Timing struct {
 	_                      struct{} `cbor:",toarray"`
 	FirstTokenS, PerTokenS float32
