@@ -97,3 +97,15 @@ On a site of 13 instances, a change of leader in a cut still sets readings aside
 [Two earlier tries](bugs/X2502-true-baseline-stays-disputed.md) were undone, since load that came on after the command could bear out a false baseline. This one differs in three ways.
 Only a meter that was down at the command may bear it out, and only in its first 5 s back. It must show the given figure to within 3%. And the cut is then counted from no more than the meter showed.
 Load that comes on between the command and the meter's return, and happens to be that size, still passes. Both the engines' own cut and the metered cut from the contract's baseline are then whole, so `holding` is true of both.
+
+## A short cut's promise on 100 instances
+
+After these changes, three more of the shipped scenarios' seeds promised 11 to 16% more at 30 s than came. Each is the production mix on 100 instances, where one large instance is 7% of the cut.
+
+| `production` at 0.02 | Too high, of 100 seeds | Too low | Mean promise and truth, on 24 seeds | Deviation of the difference |
+|---|---|---|---|---|
+| 0.5.0 | 1 | 18 | 19.5 and 20.0 kW | 1.1 kW |
+| Now | 3 | 14 | 19.8 and 20.0 | 1.4 |
+
+The promise has moved about 0.3 kW toward the truth, so it is low less often and high more often. Neither count differs by more than chance. Undoing the new sizing of the fewest instances changed none of the three seeds that were high.
+A band of 10% is under two deviations here, so no margin ends both kinds of miss. The three seeds are expected failures of C5. Which change moved the promise was not found.

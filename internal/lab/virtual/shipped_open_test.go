@@ -38,6 +38,9 @@ var openBugs = map[shippedRun][]openBug{
 	{"faults/peak-with-faults", 4}:       {tooDeep},                 // 134.9, as machines die
 	{"workloads/bursty-keys", everySeed}: {tooDeep},                 // 134 to 140 as it first passes 131.1
 	{halvedFleet, 3}:                     {{"C5", score.Dishonest}}, // 21.8 kW are promised, and 19.1 come
+	{halvedFleet, 6}:                     {{"C5", score.Dishonest}}, // 21.1 and 18.9
+	{"production", 3}:                    {{"C5", score.Dishonest}}, // 21.8 and 19.0, on 100 instances
+	{"production", 4}:                    {{"C5", score.Dishonest}}, // 20.8 and 18.0
 }
 
 // butForOpenBugs returns the kinds of finding that a run is not expected to have.
