@@ -109,6 +109,10 @@ func (m model) swept() (all []question) {
 		{API: chatAPI, Logprobs: true, Script: m.script(true, thoughts[0], texts[4], "")},
 		{API: chatAPI, Script: vllm.Ramble(12)},
 		{API: completionsAPI, Script: vllm.Ramble(30), MaxTokens: 8, Logprobs: true},
+		// The first chunk of a completion has a token, and here no text.
+		{API: completionsAPI, Script: vllm.Say("世界 is it."), Logprobs: true},
+		{API: completionsAPI, Script: vllm.Say("It is and the end."), Logprobs: true, Stop: stops[1]},
+		{API: completionsAPI, Script: vllm.Say("世界 is it.")},
 		{API: responsesAPI, Tools: true, Script: m.script(true, thoughts[0], texts[4], arguments[0])},
 		{API: messagesAPI, Tools: true, MaxTokens: 16, Script: m.script(true, thoughts[0], texts[2], "")},
 	} {
@@ -126,6 +130,13 @@ type comparison struct {
 	// turns bounds the requests at once.
 	turns                          chan struct{}
 	directs, asked, moved, refused atomic.Int32
+}
+
+func newComparison(t *testing.T, options vllm.Options) *comparison {
+	options.Env = []string{"UNMERGED_STEPS=1"}
+	engines := vllm.Start(t, options)
+	site := vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true})
+	return &comparison{t: t, engine: engines[0], site: site, turns: make(chan struct{}, 16)}
 }
 
 func (c *comparison) direct(q question) answer {
@@ -208,10 +219,7 @@ func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 	for name, m := range models {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m.Env = []string{"UNMERGED_STEPS=1"}
-			engines := vllm.Start(t, m.Options)
-			c := &comparison{t: t, engine: engines[0], turns: make(chan struct{}, 16)}
-			c.site = vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true})
+			c := newComparison(t, m.Options)
 			var all sync.WaitGroup
 			for seed := range uint64(60) {
 				all.Go(func() {
