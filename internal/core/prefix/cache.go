@@ -31,8 +31,10 @@ type Cache struct {
 	byMark                map[uint64]*Context
 	// idle has the contexts whose requests have ended, the least recently used first. Only the first ever leaves.
 	// It is a slice since every report reads it, and a linked list made that wait for memory at each context.
-	idle          []*Context
-	idleTokens    int
+	idle       []*Context
+	idleTokens int
+	// openings has an entry for each way in which its contexts begin.
+	openings      map[uint64]*opening
 	doubtedUntilS float64
 	// keptAtS is when a context that is likely to return was last released.
 	keptAtS float64
@@ -57,6 +59,8 @@ type Context struct {
 	// commonTokens of its start are taken to be in other engines' caches too.
 	commonTokens int
 	marks        []uint64
+	// openingKey finds its opening, if it is the latest to have that.
+	openingKey uint64
 }
 
 func (x *Context) ownTokens() int { return max(x.tokens-x.sharedTokens, 0) }
@@ -157,6 +161,7 @@ func (c *Cache) Read(nowS float64, prompt Prompt, match *Match) *Context {
 		match.Returned()
 	}
 	match.from = nil
+	c.shareOpening(context, prompt.Chain)
 	if c.byMark == nil {
 		c.byMark = map[uint64]*Context{}
 	}
@@ -235,6 +240,7 @@ func (c *Cache) forget(context *Context) {
 			delete(c.byMark, mark)
 		}
 	}
+	c.forgetOpening(context)
 	context.idle, context.gone = false, true
 }
 
