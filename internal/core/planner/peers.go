@@ -139,6 +139,7 @@ func (p *Planner) describePeers(nowS float64) {
 	for id, pool := range p.pools {
 		ps.Arrivals[id].Plain.fade(keep)
 		ps.Arrivals[id].Kept.fade(keep)
+		ps.Arrivals[id].Contexts.fade(numeric.Fade(elapsedS, contextsS))
 		ps.leases = append(ps.leases, ps.Holder.Cover(nowS, pool.name, p.movable(id), p.work))
 		p.describeAway(pool)
 	}
@@ -156,6 +157,7 @@ func (p *Planner) describeAway(pool *pool) {
 		kept := ps.Arrivals[pool.ID].Kept.shares(&pool.Profile)
 		pool.Away.MovableContexts, pool.Away.GoneContexts = kept[report.Movable]+kept[report.Left], kept[report.Left]
 		pool.Away.ContextsW = pool.contextsW()
+		pool.keepers.guestShare = ps.Arrivals[pool.ID].Contexts.shares(&pool.Profile)[report.Guest]
 	}
 }
 

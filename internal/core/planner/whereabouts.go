@@ -14,6 +14,9 @@ import (
 // arrivalsS is how long routers' arrivals are averaged over. It is also about how long a kept context's answer runs.
 const arrivalsS = 10.0
 
+// contextsS is the same for the share of contexts that are guests'. They are few, and stay for minutes.
+const contextsS = 60.0
+
 // byWhereabouts has a fading sum of routers' arrivals for each report.Whereabouts.
 type byWhereabouts [report.WhereaboutsCount]forecast.Load
 
@@ -53,8 +56,9 @@ func (d *departures) fade(keep float64) {
 	d.Left, d.LeftPromptTokens = d.Left.Times(keep), keep*d.LeftPromptTokens
 }
 
-// poolArrivals has routers' arrivals for the classes that prefer one pool, with and without a kept context.
-type poolArrivals struct{ Plain, Kept byWhereabouts }
+// poolArrivals has routers' arrivals for the classes that prefer one pool, as Plain if they are part of a flow and otherwise as Kept.
+// Contexts has all with a long context that is likely to return, whether or not there are keepers enough for them.
+type poolArrivals struct{ Plain, Kept, Contexts byWhereabouts }
 
 // sum is the load that has any of some whereabouts.
 func (a *poolArrivals) sum(spanS float64, wheres ...report.Whereabouts) (load forecast.Load) {
@@ -74,6 +78,9 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 	pool := p.pools[p.latest.Classes[class][0]]
 	load := loadOf(a)
 	sums := &p.peers.Arrivals[pool.ID]
+	if a.Kept {
+		sums.Contexts[a.Where].Add(&load, 1)
+	}
 	if a.Kept && pool.keepers != nil && !pool.keepers.capped { // as in pool.learn, it is no part of any flow
 		sums.Kept[a.Where].Add(&load, 1)
 		return
@@ -110,6 +117,9 @@ func (f *flow) describeDepartures(profile *model.Profile, spanS, elapsedS float6
 
 	// Answers here give way to answers elsewhere over about the mean age of those that are running.
 	numeric.Approach(&sums.AwayTokens, leftLoad.Tokens, elapsedS, max(d.Coming.MeanAgeTokens, 1)*profile.DecodeS(1))
+	if sums.AwayTokens < forgottenRequests { // ratios of what has faded to almost nothing are not numbers
+		sums.AwayTokens = 0
+	}
 	d.Arriving.Tokens += sums.AwayTokens
 	d.Arriving.KVReads += sums.AwayTokens * (numeric.Ratio(d.PromptTokens, d.Arriving.Requests) + d.Coming.MeanAgeTokens)
 }
