@@ -7,9 +7,9 @@
 //
 // # Fleets
 //
-// RunFleet gives each site a world of its own, and package wan runs those side by side with their clocks in step. The sites'
-// decisions do not yet know of each other: only the clients of a site that has lost power go elsewhere (outage.go).
-// Code that makes sites work together joins in as follows.
+// RunFleet gives each site a world of its own, and package wan runs those side by side with their clocks in step.
+// Sites lease each other room (peers.go) and forward requests (forward.go, guest.go). The clients of a site that has lost
+// power go elsewhere by themselves (outage.go). Code that makes sites work together joins in as follows.
 //
 //   - world.member is nil for a site alone. In a fleet, member.members lists the sites, and member.plan their names and areas.
 //   - member.port.Send(w.nowS, to, deliver) carries a message over the links between sites, with their delays, losses and
