@@ -32,7 +32,7 @@ func (f *sitesFlags) register(set *pflag.FlagSet) {
 }
 
 // locations names each site for its area. It returns none for a single site, and those that last ran in dir if the flags are silent.
-func (f *sitesFlags) locations(cmd *cobra.Command, dir string) (locations []fleet.Location, err error) {
+func (f *sitesFlags) locations(cmd *cobra.Command, dir string) ([]fleet.Location, error) {
 	previous, err := local.PreviousSites(dir)
 	if err != nil {
 		return nil, err
@@ -50,7 +50,12 @@ func (f *sitesFlags) locations(cmd *cobra.Command, dir string) (locations []flee
 	if len(f.areas) == 0 && count == len(previous) {
 		return previous, nil
 	}
-	areas := slices.Concat(f.areas, []string{"south", "east", "west", "north"})
+	return nameSites(count, f.areas)
+}
+
+// nameSites gives each site past the areas an area of its own.
+func nameSites(count int, areas []string) (locations []fleet.Location, err error) {
+	areas = slices.Concat(areas, []string{"south", "east", "west", "north"})
 	inArea := map[string]int{}
 	for at := range count {
 		area := fmt.Sprint("area", at+1)

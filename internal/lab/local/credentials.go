@@ -49,6 +49,10 @@ func (c *Cluster) addTenants(keys []auth.Key) ([]auth.Key, error) {
 	c.TenantKeys = map[string]string{}
 	for i, tenant := range c.options.Tenants {
 		key, secret := auth.NewKey(prefix+strconv.Itoa(i), auth.Chat)
+		if c.member != nil {
+			secret = c.member.share(&key, secret)
+			key.MayRunIn = c.member.mayRunIn[tenant]
+		}
 		keys, c.TenantKeys[tenant] = append(keys, key), secret
 	}
 	return keys, nil

@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -95,10 +96,8 @@ func (l *layout) siteNode(role pki.Role, index, count int) *Process {
 	if l.options.Skewable {
 		p.flag("clock-skew-file", l.SkewPath(p))
 	}
-	if network := l.options.Network; network != nil {
-		p.flag("source-address", network.Join(p.Name))
-	} else if l.member != nil && l.member.network != nil {
-		p.flag("source-address", l.member.network.Join(l.Site))
+	if source := l.join(p); source.IsValid() {
+		p.flag("source-address", source)
 	}
 	if l.options.Enrol && role.Enrols() {
 		pin, err := pki.ReadPin(filepath.Join(l.Dir, l.site.Certificates))
@@ -110,6 +109,21 @@ func (l *layout) siteNode(role pki.Role, index, count int) *Process {
 	_, err := l.authority.Issue(pki.Peer{Role: role, Name: p.Name}, pki.DefaultLifetime)
 	l.err = cmp.Or(l.err, err)
 	return p
+}
+
+// join returns the address by which the site's network, and the one between sites, know a node. It has none if there is neither.
+func (l *layout) join(p *Process) (source netip.Addr) {
+	if l.options.Network != nil {
+		source = l.options.Network.Join(p.Name)
+	}
+	switch {
+	case l.member == nil || l.member.network == nil:
+	case source.IsValid():
+		l.member.network.Know(l.Site, source)
+	default:
+		source = l.member.network.Join(l.Site)
+	}
+	return source
 }
 
 func (l *layout) simulator(command, name string, count int) *Process {

@@ -39,6 +39,8 @@ type SitesOptions struct {
 type SiteOptions struct {
 	fleet.Location
 	Options
+	// MayRunIn has that setting of any of its Tenants.
+	MayRunIn map[string]fleet.Residency
 }
 
 // Sites is a running fleet. All of its sites have the same API keys and operator token.
@@ -50,6 +52,8 @@ type membership struct {
 	network *netfault.Network
 	// secrets has that of each key that the sites share, by its name.
 	secrets map[string]string
+	// mayRunIn is SiteOptions.MayRunIn.
+	mayRunIn map[string]fleet.Residency
 }
 
 type sitesState struct {
@@ -102,26 +106,31 @@ func (s *Sites) start(ctx context.Context, options SitesOptions) error {
 	}
 	saved.Sites = nil
 	processes := 0
+	var tenants []string
 	for _, site := range options.Sites {
 		saved.Sites, processes = append(saved.Sites, site.Location), processes+site.processes()
+		tenants = append(tenants, site.Tenants...)
 		if err := pki.CheckName(site.Site); err != nil {
 			return err
-		}
-		if site.Network != nil && options.Network != nil {
-			return errors.New("a fleet's network can have faults between its sites or within them, but not both")
 		}
 	}
 	if processes > MaxProcesses {
 		return fmt.Errorf("these sites need %d processes, and the limit on one machine is %d", processes, MaxProcesses)
 	}
 	var entries []config.Peer
-	for _, site := range options.Sites {
+	slices.Sort(tenants)
+	tenants = slices.Compact(tenants)
+	for at, site := range options.Sites {
+		if site.Network != nil {
+			site.Network.Subnet = 1 + at
+		}
+		site.Tenants = tenants
 		site.Dir = filepath.Join(options.Dir, site.Site)
 		c, err := newCluster(ctx, site.Options)
 		if err != nil {
 			return err
 		}
-		c.member, c.Location, *s = &membership{options.Network, saved.Secrets}, site.Location, append(*s, c)
+		c.member, c.Location, *s = &membership{options.Network, saved.Secrets, site.MayRunIn}, site.Location, append(*s, c)
 		entry, err := c.prepareAsPeer()
 		if err != nil {
 			return err

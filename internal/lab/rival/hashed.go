@@ -75,7 +75,9 @@ func (p *hashedPlacer) BeginFor(_ float64, request place.Request, arrival traffi
 			}
 		}
 	}
-	rank := func(c place.Candidate) uint64 { return rand.NewPCG(session, session^uint64(c.Slot)*0x9e3779b97f4a7c15).Uint64() }
+	rank := func(c place.Candidate) uint64 {
+		return rand.NewPCG(session, session^uint64(c.Slot)*0x9e3779b97f4a7c15).Uint64()
+	}
 	slices.SortFunc(order, func(a, b place.Candidate) int { return cmp.Compare(rank(a), rank(b)) })
 	return &order
 }

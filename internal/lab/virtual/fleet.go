@@ -83,7 +83,7 @@ func newMembers(plan *scenario.MultiSite, outDir string, optionsFor func(site st
 			if m.drill, err = newDrill(scenarios[i], options[i]); err != nil {
 				return m.blame(err)
 			}
-			m.member, m.sink = m, witness{m.recorder, m}
+			m.member, m.sink = m, record.Router{Sink: m.recorder, Run: &m.run, Index: i, Pass: m.pass}
 			return nil
 		})
 	}
@@ -149,32 +149,8 @@ func (m *member) scheduleLinkFaults() {
 	}
 }
 
-// witness is a site's sink. It also passes on what other sites' scorers need, as package record lists it.
-type witness struct {
-	record.Sink
-	site *member
-}
-
-func (w witness) pass(to int, write func(record.Sink)) {
-	other := w.site.members[to]
-	w.site.port.Post(w.site.nowS, 0, to, func() { write(other.recorder) })
-}
-
-func (w witness) Engine(e record.Engine) {
-	w.Sink.Engine(e)
-	if home := record.HomeOf(e.RequestID); home != w.site.index {
-		abroad := e
-		abroad.Site = w.site.run.Site
-		w.pass(home, func(sink record.Sink) { sink.Engine(abroad) })
-	}
-}
-
-func (w witness) Fault(f record.Fault) {
-	w.Sink.Fault(f)
-	abroad, matters := f.Abroad(w.site.run.Site)
-	for to := range w.site.members {
-		if matters && to != w.site.index {
-			w.pass(to, func(sink record.Sink) { sink.Fault(abroad) })
-		}
-	}
+// pass has write called with another site's sink, on that site's own goroutine.
+func (m *member) pass(to int, write func(record.Sink)) {
+	other := m.members[to]
+	m.port.Post(m.nowS, 0, to, func() { write(other.recorder) })
 }
