@@ -21,6 +21,9 @@ type diverter struct {
 }
 
 func (d diverter) RoundTrip(request *http.Request) (*http.Response, error) {
+	if d.divert == nil {
+		return d.tracker.RoundTrip(request)
+	}
 	site, routers := d.divert(d.residency)
 	if len(routers) == 0 {
 		return d.tracker.RoundTrip(request)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
@@ -124,9 +123,6 @@ func (g *guest) serve(f *gatelink.Forward) {
 	}()
 	g.stream.SendDeltas()
 	class := g.rt.classes.Load().Named(f.Class)
-	if class != nil && f.Adapter != "" && !slices.Contains(class.Adapters, f.Adapter) {
-		class = nil
-	}
 	g.to, g.releasePlace = g, func() {} // the first router holds the place under the key's cap
 	g.drive(func(nowS float64) { g.BeginGuest(nowS, g.rt.core, g.site, class, &f.Forward) }, func() {
 		if verdict, due := g.TakeVerdict(); due {

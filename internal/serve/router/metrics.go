@@ -35,7 +35,7 @@ func (m *metrics) addPeerMetrics(with promauto.Factory) {
 	m.movedFromPeers = counter("moved_from_peer_total", "Answers that another site took, and did not finish.", "peer")
 	m.guests = counter("guests_total", "Requests from another site: admitted, or else why they were declined.", "peer", "verdict")
 	m.peerLinks = gauge("peer_links", "Links to another site's routers that can take a request now.")
-	m.peerTripS = gauge("peer_round_trip_seconds", "The round trip to another site, or 0 if it cannot be reached.")
+	m.peerTripS = gauge("peer_round_trip_seconds", "The round trip of the last ping that another site answered.")
 }
 
 func (m *metrics) forgetLinks(peer string) {

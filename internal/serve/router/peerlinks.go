@@ -29,8 +29,6 @@ const (
 	peerProtocol = "ebbgate-forward/" + peering.Version
 	// linksPerPeer of a site's routers are kept linked, so that the loss of one costs no handshake and leaves the site in use.
 	linksPerPeer = 4
-	// A link's round trip is the least of its last tripsKept, which leaves out waits behind a large body.
-	tripsKept = 5
 )
 
 // These are in real time, like the network.
@@ -62,7 +60,6 @@ type peerLink struct {
 
 	// readyS is when its router last said that it takes requests, on the awake clock. It is 0 if that no longer holds.
 	readyS  float64
-	tripsS  []float64
 	trouble error
 }
 
@@ -195,13 +192,17 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 	rt.decide(func(float64) {
 		link.readyS, link.trouble = 0, nil
 		if err != nil {
-			link.tripsS, link.trouble = nil, peering.Explain(link.router.HostPort, err)
-		} else if reply.Ready {
-			link.readyS, link.tripsS = rt.Strain.AwakeS(), append(link.tripsS[max(len(link.tripsS)+1-tripsKept, 0):], tripS)
+			link.trouble = peering.Explain(link.router.HostPort, err)
 		}
-		if ctx.Err() == nil {
-			rt.reviewLinks(site)
+		if ctx.Err() != nil {
+			return
 		}
+		if err == nil && reply.Ready {
+			link.readyS = rt.Strain.AwakeS()
+			rt.core.LinkUp(site.Peer.Name, tripS)
+			rt.metrics.peerTripS.WithLabelValues(site.Peer.Name).Set(tripS)
+		}
+		rt.reviewLinks(site)
 	})
 	if err != nil {
 		rt.Clock.Sleep(ctx, rt.Clock.Seconds(redialPause))
@@ -222,19 +223,13 @@ func (rt *Router) usable(site *peerSite) (links []*peerLink) {
 	return links
 }
 
-// reviewLinks tells the decisions whether a site can be reached, and how far it is by the slowest link in use.
+// reviewLinks tells the decisions if none of a site's routers can be reached.
 func (rt *Router) reviewLinks(site *peerSite) {
-	links, tripS := rt.usable(site), 0.0
-	for _, link := range links {
-		tripS = max(tripS, slices.Min(link.tripsS))
-	}
-	if len(links) > 0 {
-		rt.core.LinkUp(site.Peer.Name, tripS)
-	} else {
+	links := rt.usable(site)
+	if len(links) == 0 {
 		rt.core.LinkDown(site.Peer.Name)
 	}
 	rt.metrics.peerLinks.WithLabelValues(site.Peer.Name).Set(float64(len(links)))
-	rt.metrics.peerTripS.WithLabelValues(site.Peer.Name).Set(tripS)
 }
 
 // takeLink returns a link to a site, or nil. The caller holds mu, and takes its answer off the link's count when it is done.
