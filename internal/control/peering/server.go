@@ -71,7 +71,7 @@ func (s *Server) admit(r *http.Request, role pki.Role, commands bool) (config.Pe
 	site := s.Config()
 	caller, err := s.Identity.Identify(*r.TLS, site.PeerPins(), role)
 	if err != nil {
-		return config.Peer{}, fmt.Errorf("the caller's certificate is not accepted: %w", err)
+		return config.Peer{}, fmt.Errorf("%s does not accept this node's certificate: %w", site.Name, err)
 	}
 	from, _ := site.Peer(caller.Site) // it has a pin
 	switch listed, own := located(from.Name, from.Area), located(site.Name, site.Area); {

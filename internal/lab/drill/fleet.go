@@ -189,9 +189,9 @@ func (d *drill) dark() bool {
 }
 
 // divert implements load.Diversion, with the nearest site that has power.
-func (d *drill) divert(residency larkspur.Residency) (site string, routers []string) {
+func (d *drill) divert(residency larkspur.Residency) (out bool, site string, routers []string) {
 	if !d.dark() {
-		return "", nil
+		return false, "", nil
 	}
 	plan, leastS := d.fleet.plan, 0.0
 	for i, other := range d.fleet.sites {
@@ -200,5 +200,5 @@ func (d *drill) divert(residency larkspur.Residency) (site string, routers []str
 			site, routers, leastS = other.Name, other.routers, tripS
 		}
 	}
-	return site, routers
+	return true, site, routers
 }

@@ -41,8 +41,8 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 
 	body, tag := chatBody(arrival, result.ID, g.Sampled)
 	checker := answer{result: &result, perTokenS: target.PerTokenS(), tag: tag, tagSet: !g.Sampled, sampled: g.Sampled}
-	err := g.stream(ctx, cmp.Or(g.TenantKeys[arrival.Key], g.APIKey), arrival.Session, body, &checker)
-	result.EndS = g.nowS()
+	err := g.stream(ctx, cmp.Or(g.TenantKeys[arrival.Key], g.ResidencyKeys[arrival.MayRunIn.String()], g.APIKey), arrival.Session, body, &checker)
+	result.EndS, result.Sites = g.nowS(), visited.otherSites()
 	if routers := visited.routers(); len(routers) > 0 {
 		result.Router, result.Retries = routers[0], routers[1:]
 	}
@@ -83,7 +83,7 @@ func (g *Generator) stream(ctx context.Context, apiKey, session string, body []b
 	if g.Direct && session != "" {
 		request.Header.Set(SessionHeader, name(xxhash.Sum64String(session)))
 	}
-	response, err := g.transport.RoundTrip(request)
+	response, err := g.transports[result.MayRunIn].RoundTrip(request)
 	if err != nil {
 		return err
 	}

@@ -168,7 +168,8 @@ func (rt *Router) startLink(life, ctx context.Context, site *peerSite, address s
 		for ctx.Err() == nil {
 			rt.pingPeer(ctx, site, link)
 		}
-		for rt.Clock.Sleep(open, housekeepingS) && link.answers.Load() > 0 && rt.trusts(peer.Name, peer.Pin) {
+		for open.Err() == nil && link.answers.Load() > 0 && rt.trusts(peer.Name, peer.Pin) {
+			rt.Clock.Sleep(open, housekeepingS)
 		}
 	}()
 	return link
