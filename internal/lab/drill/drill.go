@@ -124,7 +124,27 @@ func prepare(options Options) (run record.Run, cluster local.Options, err error)
 	}
 	run.Policy, cluster = string(options.Placement), clusterFor(options)
 	cluster.Tenants, err = traffic.Keys(options.Scenario)
+	if err == nil {
+		cluster.TenantTerms, err = termsOf(options.Scenario)
+	}
 	return run, cluster, err
+}
+
+// termsOf has the settings of each key that the traffic names. A trace that gives a key several gets the strictest.
+func termsOf(s *scenario.Scenario) (map[string]local.Terms, error) {
+	arrivals, err := traffic.Open(s)
+	if err != nil {
+		return nil, err
+	}
+	defer arrivals.Close()
+	strictest, terms := map[string]traffic.Arrival{}, map[string]local.Terms{}
+	for a, ok := arrivals.Next(); ok; a, ok = arrivals.Next() {
+		if was, seen := strictest[a.Key]; seen {
+			a.MayRunIn, a.MayWaitS = min(a.MayRunIn, was.MayRunIn), min(a.MayWaitS, was.MayWaitS)
+		}
+		strictest[a.Key], terms[a.Key] = a, local.Terms{MayRunIn: fleet.Residency(a.MayRunIn.String()), MayWaitS: a.MayWaitS}
+	}
+	return terms, arrivals.Err()
 }
 
 // recordPaths has this process's own records first.

@@ -19,7 +19,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
-	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
 // FleetOptions describe a fleet's drill. All of its clients run in this process.
@@ -60,9 +59,6 @@ func RunFleet(ctx context.Context, options FleetOptions) (*score.FleetReport, er
 		if runs[i], site.Options, err = prepare(options.Options); err != nil {
 			return nil, fmt.Errorf("site %s: %w", s.Name, err)
 		}
-		if site.MayRunIn, err = residencies(s); err != nil {
-			return nil, err
-		}
 		if err := local.Forget(filepath.Join(layout.Dir, s.Name)); err != nil {
 			return nil, err
 		}
@@ -91,22 +87,6 @@ func RunFleet(ctx context.Context, options FleetOptions) (*score.FleetReport, er
 	}
 	report, err := score.FleetFiles(options.OutDir, record.DescribeFleet(f.plan), paths)
 	return report, errors.Join(err, crashes)
-}
-
-// residencies has the may_run_in of each key that a site's traffic names. A trace that gives a key several gets the strictest.
-func residencies(s *scenario.Scenario) (map[string]fleet.Residency, error) {
-	arrivals, err := traffic.Open(s)
-	if err != nil {
-		return nil, err
-	}
-	defer arrivals.Close()
-	strictest, named := map[string]larkspur.Residency{}, map[string]fleet.Residency{}
-	for a, ok := arrivals.Next(); ok; a, ok = arrivals.Next() {
-		if was, seen := strictest[a.Key]; !seen || a.MayRunIn < was {
-			strictest[a.Key], named[a.Key] = a.MayRunIn, fleet.Residency(a.MayRunIn.String())
-		}
-	}
-	return named, arrivals.Err()
 }
 
 func (f *fleetDrill) record(ctx context.Context, options FleetOptions, clusters local.Sites, runs []record.Run) (err error) {

@@ -31,7 +31,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 	result := record.NewRequest(arrival)
 	result.Router, result.Pool = arrival.Router%len(g.Routers), arrival.Class.Home()
 	dueS := target.FirstTokenS(result.PromptTokens) + float64(result.WantTokens)*target.PerTokenS()
-	waitS, giveUp := dueS+patienceS, context.DeadlineExceeded
+	waitS, giveUp := arrival.MayWaitS+dueS+patienceS, context.DeadlineExceeded
 	if leftS := g.HangUpS - g.nowS(); g.HangUpS > 0 && leftS < waitS {
 		waitS, giveUp = leftS, errHungUp
 	}

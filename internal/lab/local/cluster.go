@@ -49,6 +49,8 @@ type Options struct {
 	Feeds []scenario.Feed
 	// Tenants names the API keys to make beside the cluster's own. They are new at each start.
 	Tenants []string
+	// TenantTerms has the settings of any of those.
+	TenantTerms map[string]Terms
 	// SimArgs, if set, gives more arguments for a machine's simulator.
 	SimArgs func(machine int) []string
 	// StreamIntervalMs is as in machine.Config.

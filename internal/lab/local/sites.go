@@ -39,8 +39,6 @@ type SitesOptions struct {
 type SiteOptions struct {
 	fleet.Location
 	Options
-	// MayRunIn has that setting of any of its Tenants.
-	MayRunIn map[string]fleet.Residency
 }
 
 // Sites is a running fleet. All of its sites have the same API keys and operator token.
@@ -52,8 +50,6 @@ type membership struct {
 	network *netfault.Network
 	// secrets has that of each key that the sites share, by its name.
 	secrets map[string]string
-	// mayRunIn is SiteOptions.MayRunIn.
-	mayRunIn map[string]fleet.Residency
 }
 
 type sitesState struct {
@@ -130,7 +126,7 @@ func (s *Sites) start(ctx context.Context, options SitesOptions) error {
 		if err != nil {
 			return err
 		}
-		c.member, c.Location, *s = &membership{options.Network, saved.Secrets, site.MayRunIn}, site.Location, append(*s, c)
+		c.member, c.Location, *s = &membership{options.Network, saved.Secrets}, site.Location, append(*s, c)
 		entry, err := c.prepareAsPeer()
 		if err != nil {
 			return err
