@@ -28,7 +28,7 @@ func TestTheDashboardGivesTheLeastOfferAndTheCostOfReadiness(t *testing.T) {
 		t.Skip("needs Chromium or Chrome")
 	}
 	fast := func(options *local.Options) { options.ClockScale = 6 } // the first 3 minutes of the site's time do not count
-	priced := editSite(func(site *config.Config) { site.EnergyPrice = config.EnergyPrice{PerMWh: 125, Currency: "EUR"} })
+	priced := editSite(func(site *config.Config) { site.EnergyPrice = &config.EnergyPrice{PerMWh: 125, Currency: "EUR"} })
 	cluster := startCluster(t, oneController, fast, priced)
 	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
 	b.sees("#readiness-note", "^€[0-9.]+ a day, at €125/MWh")

@@ -126,6 +126,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [scoring](scoring.md): a scorer that stands outside.
 - [strict-checks](strict-checks.md): excuses with a size and an end.
 - [promise-check](promise-check.md): an independent record of what clients sent and got.
+- [checking-the-power-side](checking-the-power-side.md): commands, status and limits under faults, and which changed tests had become less strict.
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.

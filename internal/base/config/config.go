@@ -59,7 +59,7 @@ type Config struct {
 	FlexAheadShare   float64          `yaml:"flex_ahead_share,omitempty"`
 	LatencyAllowance StatedAllowances `yaml:"latency_allowance,omitempty"`
 	Site             model.Site       `yaml:"site"`
-	EnergyPrice      EnergyPrice      `yaml:"energy_price,omitempty"`
+	EnergyPrice      *EnergyPrice     `yaml:"energy_price,omitempty"`
 	Meter            Meter            `yaml:"meter,omitempty"`
 	Grid             Grid             `yaml:"grid,omitempty"`
 	// LimitKW is a standing ceiling on the whole site.

@@ -28,10 +28,10 @@ type ReadinessCost struct {
 }
 
 func (s *Server) readinessCost(readinessKW float64) ReadinessCost {
-	var price config.EnergyPrice
+	var given *config.EnergyPrice
 	if s.cfg.EnergyPrice != nil {
-		price = s.cfg.EnergyPrice()
+		given = s.cfg.EnergyPrice()
 	}
-	price = price.OrDefault()
+	price := given.OrDefault()
 	return ReadinessCost{EnergyPrice: price, PerDay: readinessKW / 1000 * 24 * price.PerMWh}
 }

@@ -49,7 +49,7 @@ type Config struct {
 	Clock  clock.Clock
 	Log    *slog.Logger
 	// EnergyPrice, if set, gives the present setting.
-	EnergyPrice func() config.EnergyPrice
+	EnergyPrice func() *config.EnergyPrice
 }
 
 // Server answers the control API. Any controller checks the key; the leader does the rest.

@@ -74,7 +74,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	site := newSite(n, hub, commands, settingsOf(n.Config))
 	server := api.New(api.Config{
 		Ledger: commands, Site: site, Keys: keys, Clock: n.Clock, Log: n.Log,
-		EnergyPrice: func() config.EnergyPrice { return n.Current().EnergyPrice },
+		EnergyPrice: func() *config.EnergyPrice { return n.Current().EnergyPrice },
 	})
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, server).Serve
 	server.Warn(commands.Damage)
