@@ -6,10 +6,10 @@ The differential test had four tool parsers and one break to an answer. This che
 
 | | Answers | Result |
 |---|---|---|
-| 15 tool parsers and 5 reasoning parsers in 16 set-ups, streamed or not, broken after each event and twice in a row. Two set-ups also had 40 more kinds of request, on all four APIs | 6,908 | Ten set-ups had no difference from the direct answer. The others gave the finds below, corrections that the docs list, or 429s beside prompts that filled the memory |
+| 15 tool parsers and 5 reasoning parsers in 16 set-ups, streamed or not, broken after each event and twice in a row. Two set-ups also had 40 more kinds of request, on all four APIs | 6,908 | Nine set-ups had no difference from the direct answer. The others gave the finds below, corrections that the docs list, or 429s beside prompts that filled the memory |
 | Token ids, logprobs, offsets and `usage`, member by member, broken after each event | 276 | All equal, after the fix below |
 | Caps that just fit the context, or end in text that is held for a stop string | 129 | 20 failed, for the cause below |
-| Two engines under load: the core frozen or killed, all paused, SIGTERM, the gate killed, and the gate and router killed under `resume` | 224 | 212 equal. 12 were the error that Messages gives for a call that `hermes` has spoilt, as with no fault |
+| Two engines under load: no fault, the core frozen or killed, all paused, SIGTERM, the gate killed, and the gate and router killed under `resume` | 224 | 212 equal. 12 were the error that Messages gives for a call that `hermes` has spoilt, as with no fault |
 | 16 clients that hang up; one reply of 38 s that is not streamed | 17 | The engines were idle a second later; the reply did not move |
 
 ## What was wrong
