@@ -7,4 +7,4 @@ sites:
   - {name: west-1, area: west, scenario: site/ready.yaml, limit_kw: 7665}
 round_trip_ms: {south: {east: 35, west: 50}, east: {west: 70}}
 events:
-  - {at_s: 420, area: south, curtail: {cut_kw: 2200, for_s: 14400}}
+  - {at_s: 420, area: south, curtail: {cut_kw: 1750, for_s: 14400}}
