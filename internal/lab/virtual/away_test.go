@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -36,8 +37,13 @@ const busyCall, busyCutKW = "{at_s: 70, site: south-1, curtail: {cut_kw: 52, for
 // busyFleet has two sites in the south and one in each other area. Each limit is a few percent over a site's own draw.
 func busyFleet(t *testing.T, events ...string) *scenario.MultiSite {
 	t.Helper()
+	return fleetOf(t, busySite, events...)
+}
+
+func fleetOf(t *testing.T, site string, events ...string) *scenario.MultiSite {
+	t.Helper()
 	dir := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(busySite), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(site), 0o600))
 	text := fmt.Sprintf(`duration_s: 170
 sites:
   - {name: south-1, area: south, scenario: site.yaml}
@@ -142,7 +148,7 @@ func TestACutThatLosesItsRoomIsReportedAndComesBack(t *testing.T) {
 	t.Parallel()
 	report, sites := watchFleet(t, busyFleet(t, busyCall, "{at_s: 105, isolate: [site/south-1], from: sites, back_after_s: 20}"))
 	south := sites["south-1"]
-	assertNothingLostOrMisplaced(t, report)
+	assert.True(t, report.Passed, report.Summary())
 	assert.Positive(t, report.Requests.Recovered)
 	assert.Equal(t, []planner.State{planner.Holding, planner.Short, planner.Holding}, []planner.State{south.at(104).State, south.at(110).State, south.at(150).State})
 	assert.Equal(t, "its leader does not answer", south.at(115).Peers[1].Reason)
@@ -169,7 +175,7 @@ func assertNothingLostOrMisplaced(t *testing.T, report *score.FleetReport) {
 func TestAnswersSurviveTheLossOfTheSiteThatRunsThem(t *testing.T) {
 	t.Parallel()
 	report, _ := watchFleet(t, busyFleet(t, busyCall, "{at_s: 105, kill: site/east-1, back_after_s: 30}"))
-	assertNothingLostOrMisplaced(t, report)
+	assert.True(t, report.Passed, report.Summary())
 	assert.Greater(t, report.Sites[0].Report.Requests.Recovered, 50)
 }
 
@@ -182,4 +188,13 @@ func TestRandomFaultsLoseAndMisplaceNothingThatWasSentAway(t *testing.T) {
 		assertNothingLostOrMisplaced(t, report)
 		assert.Positive(t, report.Requests.SentAway)
 	}
+}
+
+func TestASiteThatLosesAllItsPeersTakesBackLongAnswersInTime(t *testing.T) {
+	t.Parallel()
+	longer := strings.NewReplacer("rate: 90", "rate: 30", "mean: 1500", "mean: 5000", "mean: 250", "mean: 1200", "max: 600", "max: 2000")
+	m := fleetOf(t, longer.Replace(busySite), busyCall, "{at_s: 130, isolate: [site/south-1], from: sites}")
+	report := playFleet(t, m, "", virtual.Options{})
+	assertNothingLostOrMisplaced(t, report)
+	knownbug.Expect(t, "F1", func(t knownbug.T) { assert.Zero(t, report.Requests.Late+report.Requests.Refused) })
 }
