@@ -21,8 +21,10 @@ const (
 	maxForwards = 3
 	// PeerPingS is how often each end of a link between sites says something, so that its silence has a meaning.
 	PeerPingS = 0.1
-	// An answer waits for a silent link for between these times. The longer outlasts a packet that is lost twice.
-	LeastPeerSilenceS, MostPeerSilenceS = 0.6, 1.1
+	// LeastPeerSilenceS is how long an answer with a long context waits for a silent link.
+	LeastPeerSilenceS = 0.6
+	// MostPeerSilenceS is how long any does. It outlasts a packet that is lost twice.
+	MostPeerSilenceS = 1.1
 )
 
 // Forward asks another site to run a request. It travels with the body and any text so far, and is both the proposal and the commit.

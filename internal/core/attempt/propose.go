@@ -146,23 +146,29 @@ func (r *Request) proposeNext() {
 			r.noRoom(fleet.RefusedBatch)
 			return
 		}
-		// A silent gate may cost a whole wait, which is worth it only once, and only if no other gate is up.
-		if candidate.Avoided && rt.Reach.IsSilent(GateOf(candidate.Member)) && (r.timedOut || r.search.Refusal().Overload()) {
-			continue
-		}
-		if !rt.held.Stale(r.nowS) && rt.held.Role(r.nowS, rt.numbering, candidate.Slot) == plan.Out {
-			r.downProposals++
-			if r.downProposals > maxDownProposals {
-				continue
-			}
-		}
-		instance := &candidate.Member.Instances[candidate.Index]
-		if (!r.passOver || r.ranOn != instance) && !slices.Contains(r.full, instance) && !r.barsGuest(instance) {
+		if !r.skips(&candidate) {
 			r.proposeTo(candidate)
 			return
 		}
 	}
 	r.searched()
+}
+
+// skips reports whether a candidate is not worth a proposal.
+func (r *Request) skips(candidate *place.Candidate) bool {
+	rt := r.router
+	// A silent gate may cost a whole wait, which is worth it only once, and only if no other gate is up.
+	if candidate.Avoided && rt.Reach.IsSilent(GateOf(candidate.Member)) && (r.timedOut || r.search.Refusal().Overload()) {
+		return true
+	}
+	if !rt.held.Stale(r.nowS) && rt.held.Role(r.nowS, rt.numbering, candidate.Slot) == plan.Out {
+		r.downProposals++
+		if r.downProposals > maxDownProposals {
+			return true
+		}
+	}
+	instance := &candidate.Member.Instances[candidate.Index]
+	return r.passOver && r.ranOn == instance || slices.Contains(r.full, instance) || r.barsGuest(instance)
 }
 
 // searched goes on from a search that has found no room.

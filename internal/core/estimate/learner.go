@@ -272,15 +272,19 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 		if profile != (Profile{}) {
 			table.Entries = append(table.Entries, Entry{Kind: k.ID, Profile: profile})
 		}
-		if l.Absent && k.PerS*memoryS < 1 {
-			k.fade(1)
-		} else {
-			k.fade(keep)
-		}
+		k.fade(l.kept(k, keep))
 		k.AgeS += float32(elapsedS)
 	}
 	slices.SortFunc(table.Entries, func(a, b Entry) int { return cmp.Compare(a.Kind, b.Kind) })
 	return table
+}
+
+// kept is the share of a kind's evidence to keep, where time alone would leave keep.
+func (l *Learner) kept(k *Kind, keep float64) float64 {
+	if l.Absent && k.PerS*memoryS < 1 {
+		return 1
+	}
+	return keep
 }
 
 // Evidence returns a copy of what lies behind the last Table, for a successor.

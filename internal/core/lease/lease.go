@@ -26,8 +26,10 @@ import (
 )
 
 const (
-	// RenewS is the time between asks. TermS outlasts several lost ones, or an election at either end.
-	RenewS, TermS = 0.25, 4.0
+	// RenewS is the time between asks.
+	RenewS = 0.25
+	// TermS outlasts several lost ones, or an election at either end.
+	TermS = 4.0
 	// countedS is how long a granter counts a grant. That allows for clocks that run at different rates, and for a successor
 	// that renews the grant while this leader has yet to step down.
 	countedS = 1.02*TermS + deposedS
@@ -102,6 +104,6 @@ func (a *Ask) Demands() (valid []*Demand) {
 
 func sane(l *forecast.Load, others ...float64) bool {
 	const most = 1e18
-	figures := append(others, l.Requests, l.PrefillTokens, l.Positions, l.StallTokens, l.Tokens, l.KVReads)
+	figures := append([]float64{l.Requests, l.PrefillTokens, l.Positions, l.StallTokens, l.Tokens, l.KVReads}, others...)
 	return !slices.ContainsFunc(figures, func(x float64) bool { return !(0 <= x && x < most) })
 }

@@ -107,7 +107,8 @@ func TestANewLeaderRenewsLeasesAndAtFirstRaisesNone(t *testing.T) {
 	before := []float64{sites[0].held(nowS), sites[1].held(nowS)}
 	next := lease.NewGranter(nowS)
 	nowS = play(sites[:2], next, nowS, lease.TermS)
-	assert.InDeltaSlice(t, before, []float64{sites[0].held(nowS), sites[1].held(nowS)}, 1e-6)
+	after := []float64{sites[0].held(nowS), sites[1].held(nowS)}
+	assert.InDeltaSlice(t, before, after, 1e-6)
 	nowS = play(sites[:2], next, nowS, 2)
 	assert.Greater(t, sites[1].held(nowS), before[1], "the silent site's room is free again")
 }
