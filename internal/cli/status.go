@@ -16,12 +16,15 @@ import (
 
 func newStatus() *cobra.Command {
 	var o operator
-	var all bool
+	var all, sites bool
 	cmd := o.command(&cobra.Command{
 		Use:   "status",
 		Short: "Show the site's power, the command in force and what could be cut now",
 		Args:  cobra.NoArgs,
 	}, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		if sites {
+			return o.printFleet(cmd, client)
+		}
 		if all {
 			return o.printCommands(cmd, client)
 		}
@@ -32,6 +35,8 @@ func newStatus() *cobra.Command {
 		return o.print(cmd, status, func(w io.Writer) { printStatus(w, status) })
 	})
 	cmd.Flags().BoolVar(&all, "commands", false, "list past, present and scheduled commands instead")
+	cmd.Flags().BoolVar(&sites, "fleet", false, "show all sites, and their parts of commands for areas, instead")
+	cmd.MarkFlagsMutuallyExclusive("commands", "fleet")
 	return cmd
 }
 
@@ -159,6 +164,9 @@ func describeCommand(c command.Command) string {
 	}
 	if c.Feed != "" {
 		asked = fmt.Sprintf("keep the feed %s under %s", c.Feed, formatPower(*c.LimitKW))
+	}
+	if c.Divided() {
+		asked += " in the area " + c.Area
 	}
 	if !c.Open() && !c.Started() {
 		return fmt.Sprintf("%s: %s from %s", c.ID, asked, formatInstant(c.Start))

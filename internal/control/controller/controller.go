@@ -73,10 +73,11 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	hub := newHub(n, filepath.Join(dataDir, "feed"), nil)
 	site := newSite(n, hub, commands, settingsOf(n.Config))
 	server := api.New(api.Config{
-		Ledger: commands, Site: site, Keys: keys, Clock: n.Clock, Log: n.Log,
+		Ledger: commands, Site: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,
 		EnergyPrice: func() *config.EnergyPrice { return n.Current().EnergyPrice },
 	})
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, server).Serve
+	site.peers.takeCommands(server)
 	server.Warn(commands.Damage)
 	server.Warn(site.duplicates)
 	server.Warn(site.silentRelays)

@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	greet   = Call[string, string]{Path: "/greet", Role: pki.Controller}
-	command = Call[string, string]{Path: "/command", Role: pki.Controller, Commands: true}
+	greet  = Call[string, string]{Path: "/greet", Role: pki.Controller}
+	giving = Call[string, string]{Path: "/command", Role: pki.Controller, Commands: true}
 )
 
 // site has three controllers that serve the channel, of which one leads.
@@ -45,7 +45,7 @@ func newSite(t *testing.T, name, area string) *site {
 			return words + ", " + from.Name, nil
 		}
 		greet.Handle(server, answer)
-		command.Handle(server, answer)
+		giving.Handle(server, answer)
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		ctx, stop := context.WithCancel(t.Context())
@@ -89,12 +89,12 @@ func TestACallFindsEachNewLeader(t *testing.T) {
 
 func TestCommandsNeedTheirOwnGrant(t *testing.T) {
 	south, east, toEast := twoSites(t)
-	_, err := command.Do(t.Context(), toEast, "cut")
+	_, err := giving.Do(t.Context(), toEast, "cut")
 	require.ErrorContains(t, err, "south-1 may not give commands to east-1")
 	granted := south.entry
 	granted.MayCommand = true
 	east.list(granted)
-	_, err = command.Do(t.Context(), toEast, "cut")
+	_, err = giving.Do(t.Context(), toEast, "cut")
 	assert.NoError(t, err)
 }
 
