@@ -42,10 +42,16 @@ func (a *Allocator) Needed(baselineKW, cutKW, targetKW, deadlineS float64) Uses 
 	// The heaviest worthShare of flexible requests hold nearly all the contexts, so no more are downgraded for that.
 	// With nothing to downgrade, no other lever is pulled for it: work that is sent away can be lost with its site.
 	const lostRacks, keptShare, worthShare = 2, 0.85, 0.3
+	meets := func(o option) bool {
+		return (deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW) && o.holds(targetKW)
+	}
+	if a.most[Wait] > 0 { // work that could be made to wait at once is reserve enough, and need not wait for the chance of a loss
+		if uses := a.mildest(meets); a.unheldKW(uses) > max((1-keptShare)*cutKW, 0) {
+			return uses
+		}
+	}
 	return a.mildest(func(o option) bool {
-		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW
 		bears := o.uses[Downgrade] >= worthShare || a.most[Downgrade] == 0 || o.worstHeld().Mean+lostRacks*o.RackLossKW <= baselineKW-keptShare*cutKW
-		// More work can be made to wait as soon as a rack is lost, so none waits for the chance of that.
-		return inTime && o.holds(targetKW) && (bears || o.uses[Wait] < a.most[Wait])
+		return meets(o) && bears
 	})
 }

@@ -45,7 +45,7 @@ func (a *Allocator) shape(p *forecast.Pool, busy int, uncut float64) *shape {
 	a.setTerms(p, s)
 	loads, _ := a.sample.loads(func(*priced) float64 { return 0 })
 	s.size(p, &loads)
-	if uncut == 1 && max(a.Steering.Uses[Wait], a.Standing.Uses[Wait]) == 0 {
+	if uncut == 1 {
 		l.Least = int(min(math.Ceil(sum(s.wanted)), float64(len(p.Instances))))
 		l.Packed = s.stuck()
 	}

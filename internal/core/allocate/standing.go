@@ -33,8 +33,12 @@ func (a *Allocator) keepStanding() forecast.Allocation {
 		return a.ready
 	}
 	targetKW, leavesRoom := a.StandingKW(), a.leavesRoom()
-	needed := a.mildest(func(o option) bool { return o.holds(targetKW) && leavesRoom(o) })
+	enough := func(o option) bool { return o.holds(targetKW) && leavesRoom(o) }
+	needed := a.mildest(enough)
 	s.Uses = a.follow(s.Uses, needed).atLeast(a.aheadUses())
+	if s.Uses[Wait] > 0 && s.Uses[Downgrade] > needed[Downgrade] { // that lever lets go slowly, and meanwhile leaves power for work that waits
+		s.Uses = a.leastWait(Uses{}, s.Uses, enough)
+	}
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 
 	most := a.each(func(p *forecast.Pool) int { return min(a.ready.Busy[p.ID], p.Uncapped()) })

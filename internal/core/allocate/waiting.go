@@ -2,6 +2,7 @@ package allocate
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
@@ -14,6 +15,8 @@ import (
 const (
 	// reboundShare of the site's power goes to a backlog after a cut. The promise is 3% in every second, and noise takes the rest.
 	reboundShare = 0.016
+	// It rises to that over reboundS, since lanes that have just formed again draw more than they will.
+	reboundS = 60.0
 	// A backlog gets spareUse of the power that a limit has to spare, so that it does not make the lever hold back arrivals.
 	spareUse = 0.8
 	// waitSteps divides the use between two options.
@@ -29,13 +32,26 @@ func (*wait) easePerS() float64 { return 0.1 }
 func (*wait) after(use float64) float64 { return use + 0.25 }
 
 func (l *wait) weigh(e *forecast.Estimate) (most float64) {
-	l.e = e
-	for _, f := range e.Flows {
-		if f != nil && f.ID.Waits() && f.Demand.Arriving.Requests+f.Demand.Backlog.Requests > 0 {
-			return 1
-		}
+	if l.e = e; hasDemand(e) {
+		return 1
 	}
 	return 0
+}
+
+func hasDemand(e *forecast.Estimate) bool {
+	return slices.ContainsFunc(e.Flows, func(f *forecast.Flow) bool {
+		return f != nil && f.ID.Waits() && f.Demand.Arriving.Requests+f.Demand.Backlog.Requests > 0
+	})
+}
+
+// Unweighed reports whether work that can wait has appeared since the last full forecast, as it does for a new leader.
+func (a *Allocator) Unweighed(e *forecast.Estimate) bool { return a.most[Wait] == 0 && hasDemand(e) }
+
+// unheldKW is how much more could be shed by holding back the rest of the work that can wait.
+func (a *Allocator) unheldKW(uses Uses) float64 {
+	all := slices.IndexFunc(a.options, func(o option) bool { return o.uses[Wait] == 1 })
+	none := slices.IndexFunc(a.options, func(o option) bool { return o.uses[Wait] > 0 }) - 1
+	return (1 - uses[Wait]) * (a.options[none].worstHeld().Mean - a.options[all].worstHeld().Mean)
 }
 
 func (l *wait) pull(use float64, moves forecast.Moves) {
@@ -63,6 +79,8 @@ type Backlog struct {
 	// Limited is set while a limit leaves it only SpareKW.
 	Limited bool
 	SpareKW float64
+	// SettlingS is what is left of reboundS.
+	SettlingS float64
 	// With no command it would have had UncutKW, for UncutForS more. An overload leaves such a backlog, and serving it is no rebound.
 	UncutKW, UncutForS float64
 }
@@ -70,7 +88,7 @@ type Backlog struct {
 // admission is how much of a pool's demand is in its flows.
 type admission struct {
 	arriving, backlog forecast.Requests
-	// arrivingShare and backlogShare are of those. spareShare is what the latter would be if only room bounded it.
+	// arrivingShare and backlogShare are of those. roomShare is what the latter would be if only room bounded it.
 	arrivingShare, backlogShare, roomShare float64
 	// backlogW is what all of the backlog would add when packed, and normalW in normal operation.
 	backlogW, normalW float64
@@ -88,7 +106,10 @@ func (a *Allocator) Admit(e *forecast.Estimate, order *plan.Order) {
 	if e.Renewed && a.options != nil {
 		a.followSpare(cutting)
 	}
-	b.UncutForS = max(b.UncutForS-e.ElapsedS, 0)
+	b.UncutForS, b.SettlingS = max(b.UncutForS-e.ElapsedS, 0), max(b.SettlingS-e.ElapsedS, 0)
+	if cutting != nil {
+		b.SettlingS = reboundS
+	}
 	mostKW := math.Inf(1)
 	if b.Limited {
 		mostKW = b.SpareKW
@@ -98,7 +119,7 @@ func (a *Allocator) Admit(e *forecast.Estimate, order *plan.Order) {
 	case cutting != nil && e.NowS >= cutting.EndS:
 		mostKW = min(mostKW, uncutKW)
 	case cutting == nil && e.BacklogFromCut:
-		mostKW = min(mostKW, uncutKW+reboundKW(e)*numeric.Ratio(backlogW, normalW))
+		mostKW = min(mostKW, uncutKW+reboundKW(e, 1-b.SettlingS/reboundS)*numeric.Ratio(backlogW, normalW))
 	}
 	b.KW = 0
 	for id, p := range e.Pools {
@@ -112,9 +133,9 @@ func (a *Allocator) Admit(e *forecast.Estimate, order *plan.Order) {
 	}
 }
 
-// reboundKW is what a backlog may add after a cut. On a small site that would not wake one instance, and the backlog would never start.
-func reboundKW(e *forecast.Estimate) float64 {
-	kw := reboundShare * e.Site.KW / e.Site.SettledGain
+// reboundKW is a share of what a backlog may add after a cut. On a small site that would not wake one instance, and the backlog would never start.
+func reboundKW(e *forecast.Estimate, share float64) float64 {
+	kw := share * reboundShare * e.Site.KW / e.Site.SettledGain
 	for _, p := range e.Pools {
 		kw = max(kw, p.WakeW()/1000)
 	}
@@ -200,7 +221,7 @@ func (a *Allocator) catchUpPerS(p *forecast.Pool, in *admission) float64 {
 		load = forecast.Load{Requests: 1, PrefillTokens: usualPromptTokens, Tokens: usualTokens, KVReads: usualPromptTokens * usualTokens}
 	}
 	watts, _ := packedW(p, load)
-	kw := min(reboundKW(a.f.Estimate), max(a.StandingKW()-a.f.Power(a.normal, forecast.Settled).Mean, 0))
+	kw := min(reboundKW(a.f.Estimate, 1), max(a.StandingKW()-a.f.Power(a.normal, forecast.Settled).Mean, 0))
 	pools := 0.0
 	for id := range a.admitted {
 		if id == p.ID || a.admitted[id].arriving.Requests+a.admitted[id].backlog.Requests > 0 {

@@ -117,8 +117,8 @@ func (rt *Router) queueOf(pool fleet.Pool) *queue {
 func (q *queue) pace(nowS float64, held plan.Held) (perS float64, paced bool) {
 	waiting := held.Waiting(q.pool)
 	if !held.Unsteered(nowS) {
-		if waiting == nil {
-			return 0, false
+		if waiting == nil { // a new leader has yet to hear of the backlog
+			return 0, q.fromCut
 		}
 		return float64(waiting.Share) * q.plannedDemand, waiting.Paced
 	}

@@ -44,6 +44,7 @@ func (r *Request) beginWaiting() {
 	r.Traits.Waits = r.MayWaitS > 0
 	if r.Traits.Waits { // it has no first-token target, so time at other routers counts only against its wait
 		r.WaitedS = 0
+		r.Tenant.Rank++ // so that gates keep the room that comes free for requests that cannot wait
 		r.expiresS = r.nowS - r.AgeS + r.MayWaitS - min(startingS, startingShare*r.MayWaitS)
 	}
 }

@@ -11,6 +11,8 @@ type Demand struct {
 	Arriving, Backlog Requests
 	// Choices is the mean of its requests', and StallShare the part of their prefill that is Load.StallTokens.
 	Choices, StallShare float64
+	// FromCut is set if some router's backlog has lasted since a cut.
+	FromCut bool
 }
 
 // Requests are so many a second, with the sizes that routers expect of them.

@@ -107,6 +107,9 @@ var sources = slices.Concat(
 // there, so that it never crowds out the class that has nowhere else to go.
 const guestLoad = plan.FullLoad / 4 * 3
 
+// waitingLoad is the same for work that can wait. Much lower, and it would wait beside instances that are half empty.
+const waitingLoad = 220
+
 // maxBusyGates ends a search: when so many are short of CPU, more proposals only take more of it.
 const maxBusyGates = 6
 
@@ -362,7 +365,7 @@ func (s *Search) fromWindow(nowS float64, order []*instance, window int) *instan
 }
 
 func (s *Search) usable(nowS float64, i *instance) bool {
-	if (s.guestIn > 0 && s.pool != s.first || s.yields(nowS, i)) && s.placer.load(nowS, i) > guestLoad {
+	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad || s.yields(nowS, i) && s.placer.load(nowS, i) > waitingLoad {
 		return false
 	}
 	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect ||

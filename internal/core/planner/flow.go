@@ -46,6 +46,8 @@ type rates struct {
 	PromptTokens, HomeTokens, MissedTokens float64
 	// Fixed of those requests may not leave their first pool.
 	Fixed float64
+	// Demand is what routers last reported of a flow that can wait.
+	Demand forecast.Demand
 	// ExtraSequences counts their choices beyond the first.
 	ExtraSequences float64
 	// MadeTokens are those that its answers have made. Reports have listed Listed of its answers, which held HeldTokens of KV memory.
@@ -160,7 +162,7 @@ func (f *flow) renew(spanS float64) {
 
 func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 	d, perS := &f.described, numeric.Ratio(1, spanS)
-	d.ID = f.ID
+	d.ID, d.Demand = f.ID, f.Demand
 	d.LengthenedShare = f.LengthenedShare
 	d.FixedShare = numeric.Ratio(f.Fixed, f.Arrived.Requests)
 	d.ExtraSequences = perS * f.ExtraSequences
@@ -173,14 +175,16 @@ func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 
 // seed gives a flow that was taken over from another leader a request like its mean one, until real ones come.
 func (f *flow) seed(quickTokens float64) {
-	mean := func(sum float64) float32 { return float32(numeric.Ratio(sum, f.Arrived.Requests)) }
-	if !f.ID.Waits() { // routers say what those are like, though none may have started for hours
-		f.seedWith(mean(f.PromptTokens), mean(f.Arrived.PrefillTokens), quickTokens)
+	d, like := &f.described, forecast.Requests{Load: f.Arrived, PromptTokens: f.PromptTokens}
+	if f.ID.Waits() { // none may have started for hours
+		like = f.Demand.Arriving
+		like.Add(&f.Demand.Backlog.Load, 1)
+		like.PromptTokens += f.Demand.Backlog.PromptTokens
 	}
-}
-
-func (f *flow) seedWith(promptTokens, prefillTokens float32, quickTokens float64) {
-	d := &f.described
-	job := plan.Job{PromptTokens: promptTokens, PrefillTokens: prefillTokens, Answer: estimate.MeansOf(d.Coming, quickTokens), Brisk: f.ID.Brisk()}
+	job := plan.Job{
+		PromptTokens:  float32(numeric.Ratio(like.PromptTokens, like.Requests)),
+		PrefillTokens: float32(numeric.Ratio(like.PrefillTokens, like.Requests)),
+		Answer:        estimate.MeansOf(d.Coming, quickTokens), Brisk: f.ID.Brisk(),
+	}
 	d.Sample = append(d.Sample, forecast.Sampled{Job: job, Weight: 1})
 }

@@ -114,7 +114,8 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	order = p.withEarlierFalls(order)
 	aimsKW := p.allocator.Cap(e, p.ceilings(nowS))
 	p.allocator.Admit(e, order)
-	p.forecaster.Update(e, e.Renewed || commandID(order) != commandID(p.order), p.allocator.Steering.Hurried(cutting))
+	anew := e.Renewed || commandID(order) != commandID(p.order) || p.allocator.Unweighed(e)
+	p.forecaster.Update(e, anew, p.allocator.Steering.Hurried(cutting))
 	p.order = order
 
 	next := &plan.Plan{Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount), Pools: map[fleet.Pool]plan.PoolPlan{}}

@@ -23,60 +23,69 @@ type Backlog struct {
 
 // learnDemand gives the flows that can wait what routers last reported of them. Call it before the flows are described.
 func (e *estimator) learnDemand(nowS float64) {
+	var reports []*report.Waiting
+	e.backlog, e.latest.Routers, e.latest.BacklogFromCut = Backlog{}, 0, false
+	for _, name := range slices.Sorted(maps.Keys(e.routers)) { // so that sums round alike in every run
+		if r := e.routers[name]; nowS-r.heardAtS <= plan.StaleS || e.contact.cutOff {
+			e.latest.Routers++
+			if r.waiting != nil {
+				reports = append(reports, r.waiting)
+				e.backlog.add(r.waiting)
+			}
+		}
+	}
+	// Until it has heard from them all, a new leader goes by its memory. Otherwise it would close the Batch lane, and then wake another.
+	if nowS >= e.contact.beganS+silentS {
+		e.sumDemand(reports)
+	}
+	for _, f := range e.traffic.Flows {
+		e.latest.BacklogFromCut = e.latest.BacklogFromCut || f.Demand.FromCut
+		if len(f.described.Sample) == 0 && f.Demand.Arriving.Requests+f.Demand.Backlog.Requests > 0 { // lanes are sized from a sample
+			f.seed(e.pools[e.latest.Classes[f.ID.Class()][0]].QuickTokens())
+		}
+	}
+}
+
+func (b *Backlog) add(told *report.Waiting) {
+	b.LongestS = max(b.LongestS, float64(told.LongestS))
+	for _, sum := range told.Arriving {
+		b.ArrivingPerS += float64(sum.Requests)
+	}
+	for _, sum := range told.Backlog {
+		b.Requests += int(sum.Requests)
+	}
+}
+
+func (e *estimator) sumDemand(reports []*report.Waiting) {
 	for _, f := range e.traffic.Flows {
 		if f.ID.Waits() {
-			f.described.Demand = forecast.Demand{
+			f.Demand = forecast.Demand{
 				Choices: numeric.Ratio(f.sequences(), f.Arrived.Requests), StallShare: numeric.Ratio(f.Arrived.StallTokens, f.Arrived.PrefillTokens),
 			}
 		}
 	}
-	e.backlog, e.latest.BacklogFromCut, e.latest.Routers = Backlog{}, false, 0
-	var reports map[string]*report.Waiting
-	for name, r := range e.routers {
-		if nowS-r.heardAtS > plan.StaleS && !e.contact.cutOff {
-			continue
-		}
-		e.latest.Routers++
-		if r.waiting != nil {
-			if reports == nil {
-				reports = map[string]*report.Waiting{}
+	for _, told := range reports {
+		for at := range told.Arriving {
+			if f := e.waitingFlow(&told.Arriving[at]); f != nil {
+				addRequests(&f.Demand.Arriving, &told.Arriving[at], 1)
 			}
-			reports[name] = r.waiting
 		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(reports)) { // so that sums round alike in every run
-		e.addDemand(reports[name])
-	}
-}
-
-func (e *estimator) addDemand(told *report.Waiting) {
-	e.latest.BacklogFromCut = e.latest.BacklogFromCut || told.FromCut
-	e.backlog.LongestS = max(e.backlog.LongestS, float64(told.LongestS))
-	for at := range told.Arriving {
-		e.backlog.ArrivingPerS += float64(told.Arriving[at].Requests)
-		if f := e.waitingFlow(&told.Arriving[at]); f != nil {
-			addRequests(&f.described.Demand.Arriving, &told.Arriving[at], 1)
-		}
-	}
-	for at := range told.Backlog {
-		e.backlog.Requests += int(told.Backlog[at].Requests)
-		if f := e.waitingFlow(&told.Backlog[at]); f != nil {
-			addRequests(&f.described.Demand.Backlog, &told.Backlog[at], 1/plan.BacklogS)
+		for at := range told.Backlog {
+			if f := e.waitingFlow(&told.Backlog[at]); f != nil {
+				addRequests(&f.Demand.Backlog, &told.Backlog[at], 1/plan.BacklogS)
+				f.Demand.FromCut = f.Demand.FromCut || told.FromCut
+			}
 		}
 	}
 }
 
-// waitingFlow returns nil for a class that the site does not have. Lanes are sized from a sample, so a flow that has never started gets one.
+// waitingFlow returns nil for a class that the site does not have.
 func (e *estimator) waitingFlow(a *report.Arrivals) *flow {
 	class := e.classes.ID(a.Class)
-	if class == fleet.NoClass || a.Requests <= 0 {
+	if class == fleet.NoClass {
 		return nil
 	}
-	f := e.traffic.flow(report.FlowFor(class, a.Tier, true))
-	if len(f.described.Sample) == 0 {
-		f.seedWith(a.PromptTokens/a.Requests, a.PrefillTokens/a.Requests, e.pools[e.latest.Classes[class][0]].QuickTokens())
-	}
-	return f
+	return e.traffic.flow(report.FlowFor(class, a.Tier, true))
 }
 
 func addRequests(to *forecast.Requests, a *report.Arrivals, share float64) {
