@@ -101,6 +101,10 @@ func printStatus(w io.Writer, s api.Status) {
 	if s.SavedKW > 0 {
 		printFact(w, "Saved", "%s, against keeping all the readiness that there could be", formatPower(s.SavedKW))
 	}
+	if b := s.Backlog; b.Requests > 0 {
+		printFact(w, "Backlog", "%d requests wait, the oldest for %s; %.0f%% of the work that can wait is held back",
+			b.Requests, time.Duration(b.LongestS)*time.Second, 100*b.HeldShare)
+	}
 	if s.FlexShare > 0 {
 		why := "for the cut"
 		if s.Uncut() {
