@@ -144,7 +144,10 @@ func (f *fleetDrill) playLinks(ctx context.Context, d *drill, faults *errgroup.G
 			rule.Delay, rule.Loss = d.clock.Real(link.DelayMs/1000), link.Percent/100
 		}
 		during(link.Event, func(over bool) {
-			fault.AtS, fault.Over = d.nowS(), over
+			fault.AtS, fault.Over = link.AtS, over // both ends give the same time, by which the fleet's report lists it once
+			if over {
+				fault.AtS += link.BackAfterS
+			}
 			d.sink.Fault(fault)
 		}, rule)
 	}
@@ -159,9 +162,8 @@ func (f *fleetDrill) playLinks(ctx context.Context, d *drill, faults *errgroup.G
 	}
 }
 
-// dark reports whether a site has no power, or has had it for too short a time to serve.
-func (d *drill) dark() bool {
-	const startingS = 10
+// dark reports whether a site has no power, or has had it for less than startingS.
+func (d *drill) dark(startingS float64) bool {
 	nowS := d.nowS()
 	return slices.ContainsFunc(d.Events, func(e scenario.Event) bool {
 		return e.Outage && e.AtS <= nowS && (e.BackAfterS == 0 || nowS < e.AtS+e.BackAfterS+startingS)
@@ -170,15 +172,16 @@ func (d *drill) dark() bool {
 
 // divert implements load.Diversion, with the nearest site that has power.
 func (d *drill) divert(residency larkspur.Residency) (out bool, site string, routers []string) {
-	if !d.dark() {
+	const startingS = 10 // clients that can go elsewhere stay there while their site's processes start
+	if !d.dark(startingS) {
 		return false, "", nil
 	}
 	plan, leastS := d.fleet.plan, 0.0
 	for i, other := range d.fleet.sites {
 		tripS := plan.RoundTripS(d.Location, i)
-		if !other.dark() && residency.Permits(d.Locations[d.Location], d.Locations[i]) && (routers == nil || tripS < leastS) {
+		if !other.dark(startingS) && residency.Permits(d.Locations[d.Location], d.Locations[i]) && (routers == nil || tripS < leastS) {
 			site, routers, leastS = other.Name, other.routers, tripS
 		}
 	}
-	return true, site, routers
+	return routers != nil || d.dark(0), site, routers
 }

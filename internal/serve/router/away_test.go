@@ -2,11 +2,14 @@ package router_test
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -20,10 +23,13 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/peering"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
 
@@ -243,6 +249,62 @@ func TestARequestThatThePeerDeclinesRunsAtHome(t *testing.T) {
 			p.awaitIdle()
 		})
 	}
+}
+
+// A peer that is trusted may still have a bug.
+func TestAPeersBadMessagesReachNoEngine(t *testing.T) {
+	p := newPair(t, layout{machines: 1})
+	identity := p.south.pki.Identity(pki.Router, "faulty")
+	link := gatelink.NewClient(identity, new(net.Dialer), p.south.clock, p.south.routers[0].lag.Monitor)
+	link.Secure = func(reach.Gate) *tls.Config {
+		config := identity.ForeignClientConfig("east", p.east.entry.Pin, pki.Router)
+		config.NextProtos = []string{"ebbgate-forward/" + peering.Version}
+		return config
+	}
+	go link.Run(t.Context())
+	to := reach.Gate{Name: "east", HostPort: p.east.guests[0].Addr().String()}
+	forward := func(edit func(*gatelink.Forward)) (verdict attempt.Verdict) {
+		f := gatelink.Forward{Commit: gatelink.Commit{Body: []byte(`{"model":"large","length":1,"messages":[{"role":"user","content":"a"}]}`)}}
+		f.Forward = attempt.Forward{
+			MayRunIn: fleet.Anywhere, Class: "large", PerTokenMs: 1000, Models: []attempt.Model{{Pool: fleet.Large, Name: largeModel}}, FirstLeftS: 1, DecideS: 1,
+		}
+		edit(&f)
+		stream, err := link.Open(t.Context(), to)
+		require.NoError(t, err)
+		require.NoError(t, stream.Forward(f))
+		require.NoError(t, stream.Expect(&verdict))
+		return verdict
+	}
+	for name, edit := range map[string]func(*gatelink.Forward){
+		"a pinned key":  func(f *gatelink.Forward) { f.MayRunIn = fleet.InArea },
+		"another model": func(f *gatelink.Forward) { f.Models[0].Name = smallModel },
+		"an adapter":    func(f *gatelink.Forward) { f.Adapter = "unlisted" },
+		"no such API":   func(f *gatelink.Forward) { f.Commit.Endpoint = 200 },
+		"no body":       func(f *gatelink.Forward) { f.Commit.Body = nil },
+		"no deadline":   func(f *gatelink.Forward) { f.DecideS = math.NaN() },
+		"a bad count":   func(f *gatelink.Forward) { f.Tokens = -1 },
+	} {
+		assert.NotEmpty(t, forward(edit).Reason, name)
+	}
+	for _, forGates := range []gatelink.Message{&attempt.Proposal{}, &attempt.Attach{}, &gatelink.Lease{}, &gatelink.Collect{}} {
+		_, err := link.Call(t.Context(), to, forGates, new(attempt.Reply))
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	}
+	assert.Zero(t, p.east.runs.Load())
+
+	headers := make(chan http.Header, 1)
+	p.east.setScript(func(r run, _ int) step {
+		if r.number == 1 {
+			headers <- r.Header
+		}
+		return emit
+	})
+	require.Equal(t, fleet.Admitted, forward(func(f *gatelink.Forward) {
+		f.Tenant.Rank, f.Commit.Trace = 255, map[string]string{"Traceparent": "00-1", "X-Admin": "1", "Baggage": "a\r\nX-Admin: 1"}
+	}).Refusal)
+	got := <-headers
+	assert.Equal(t, "00-1", got.Get("Traceparent"))
+	assert.Empty(t, got.Get("X-Admin")+got.Get("Baggage"))
 }
 
 func TestAnEnginesRejectionReachesTheClient(t *testing.T) {

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"hash/crc32"
 	"net"
+	"net/http"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
@@ -96,9 +99,11 @@ func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
 	}
 	g.charge.fixedBytes += cap(g.request.Body)
 	g.charge.keepText(0)
-	g.id, g.trace, g.mark, g.text = requestID(commit.RequestID), commit.Trace, []byte(commit.Mark), commit.Text
+	g.id, g.trace, g.mark, g.text = requestID(commit.RequestID), onlyTrace(commit.Trace), []byte(commit.Mark), commit.Text
 	g.apiKey.StreamUnsafe, g.eventIDs, g.replyBytes = commit.StreamUnsafe, commit.EventIDs, g.request.ReplyBytes()
-	g.unvouchedTokens = max(g.progress().Tokens-max(f.Tokens, 0), 0)
+	markedTokens := g.progress().Tokens
+	f.Tokens = min(f.Tokens, markedTokens)
+	g.unvouchedTokens = markedTokens - max(f.Tokens, 0)
 
 	f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts = g.request.PromptTokens, g.request.MaxTokens, g.request.Choices, g.request.Prompts()
 	f.Batch, f.Chain = g.request.Batch, g.request.Chain
@@ -110,6 +115,17 @@ func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
 	readingS := g.rt.Clock.NowS() - arrivedS
 	f.WaitedS, f.FirstLeftS, f.DecideS = f.WaitedS+readingS, f.FirstLeftS-readingS, max(f.DecideS-readingS, 0)
 	return attempt.Verdict{}
+}
+
+// onlyTrace keeps a peer from giving this site's engines any header that a client could not.
+func onlyTrace(given map[string]string) map[string]string {
+	header := http.Header{}
+	for name, value := range given {
+		if httpguts.ValidHeaderFieldValue(value) {
+			header[name] = []string{value}
+		}
+	}
+	return traceHeaders(header)
 }
 
 func (g *guest) serve(f *gatelink.Forward) {
