@@ -42,7 +42,7 @@ type fleetDrill struct {
 
 // RunFleet is Run for a fleet.
 func RunFleet(ctx context.Context, options FleetOptions) (*score.FleetReport, error) {
-	scenarios, err := options.Plan.Scenarios()
+	scenarios, err := localScenarios(options.Plan)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +87,16 @@ func RunFleet(ctx context.Context, options FleetOptions) (*score.FleetReport, er
 	}
 	report, err := score.FleetFiles(options.OutDir, record.DescribeFleet(f.plan), paths)
 	return report, errors.Join(err, crashes)
+}
+
+// localScenarios checks the fleet's size before anything else, since a large one's traffic takes minutes to count.
+func localScenarios(plan *scenario.MultiSite) ([]*scenario.Scenario, error) {
+	scenarios, err := plan.Scenarios()
+	var sizes []scenario.Fleet
+	for _, s := range scenarios {
+		sizes = append(sizes, s.Fleet)
+	}
+	return scenarios, cmp.Or(err, local.CheckSize(sizes...))
 }
 
 func (f *fleetDrill) record(ctx context.Context, options FleetOptions, clusters local.Sites, runs []record.Run) (err error) {

@@ -134,17 +134,25 @@ func newCluster(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-func (o *Options) processes() int {
-	return 2*o.Fleet.Machines + o.Fleet.Routers + o.Fleet.Controllers + 1
+// CheckSize says whether sites of these sizes have too many processes for one machine.
+func CheckSize(sites ...scenario.Fleet) error {
+	count := 0
+	for _, site := range sites {
+		count += 2*site.Machines + site.Routers + site.Controllers + 1
+	}
+	if count > MaxProcesses {
+		return fmt.Errorf("this fleet needs %d processes, and the limit on one machine is %d: "+
+			"use fewer machines or routers, a smaller --scale, or --virtual", count, MaxProcesses)
+	}
+	return nil
 }
 
 func (o *Options) complete() (err error) {
 	if o.Dir == "" {
 		return errors.New("a cluster needs a directory")
 	}
-	if count := o.processes(); count > MaxProcesses {
-		return fmt.Errorf("this fleet needs %d processes, and the limit on one machine is %d: "+
-			"use fewer machines or routers, a smaller --scale, or --virtual", count, MaxProcesses)
+	if err := CheckSize(o.Fleet); err != nil {
+		return err
 	}
 	if o.Binary == "" {
 		o.Binary, err = os.Executable()

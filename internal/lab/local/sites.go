@@ -18,6 +18,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 // sitesFile is what the directory of several sites remembers between runs.
@@ -101,17 +102,17 @@ func (s *Sites) start(ctx context.Context, options SitesOptions) error {
 		return err
 	}
 	saved.Sites = nil
-	processes := 0
+	var sizes []scenario.Fleet
 	var tenants []string
 	for _, site := range options.Sites {
-		saved.Sites, processes = append(saved.Sites, site.Location), processes+site.processes()
+		saved.Sites, sizes = append(saved.Sites, site.Location), append(sizes, site.Fleet)
 		tenants = append(tenants, site.Tenants...)
 		if err := pki.CheckName(site.Site); err != nil {
 			return err
 		}
 	}
-	if processes > MaxProcesses {
-		return fmt.Errorf("these sites need %d processes, and the limit on one machine is %d", processes, MaxProcesses)
+	if err := CheckSize(sizes...); err != nil {
+		return err
 	}
 	var entries []config.Peer
 	slices.Sort(tenants)
