@@ -111,7 +111,7 @@ listen chat
   hash-type consistent
   hash-balance-factor 125
   option httpchk GET /health
-  default-server check inter 500ms fall 1
+  default-server check inter 500ms fall 1 weight 256 # the most points on the ring
 `, load.SessionHeader)
 	for index, address := range engines[larkspur.Large] {
 		fmt.Fprintf(text, "  server e%d %s\n", index, address)

@@ -193,11 +193,15 @@ func (p *prefixes) noteWait(waitS, missS float64) {
 
 // Cached records how much of a prompt the engine says that it took from its cache.
 func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
-	if t.reuse == nil || t.reuse.match.Tokens == 0 {
+	if t.reuse == nil {
 		return
 	}
 	p, match := &a.prefixes, &t.reuse.match
 	cachedTokens = int(narrow(cachedTokens))
+	a.observer.needed.learn(t, cachedTokens)
+	if match.Tokens == 0 {
+		return
+	}
 	p.cache.Learn(nowS, match, cachedTokens)
 	if match.SafeTokens < leastWarmTokens {
 		return

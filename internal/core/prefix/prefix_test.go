@@ -197,8 +197,8 @@ func TestACacheIsBoundedAndForgetsARestartedEngine(t *testing.T) {
 func TestASystemPromptTakesItsRoomOnceForAllItsConversations(t *testing.T) {
 	held := func(sharedTokens int) bool {
 		c := NewCache(100_000)
-		for conversation := range uint64(30) {
-			for _, tokens := range []int{4500, 5000} {
+		for _, tokens := range []int{4500, 5000} {
+			for conversation := range uint64(30) {
 				chain := text(conversation+1, sharedTokens, tokens)
 				match := c.Match(0, chain, 0, 0)
 				c.Release(0, c.Read(0, Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens}, &match), 0, tokens)

@@ -2,12 +2,17 @@ package virtual_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	gatereport "github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -77,4 +82,29 @@ traffic:
 		medianS := func(report *score.Report) float64 { return report.Latency.Before[larkspur.Large].PerTokenS.P50 }
 		assert.Less(t, medianS(play(t, s)), 1.1*medianS(playRival(t, s, rival.Spread)), "%d a second", rate)
 	}
+}
+
+// speeds has what gates reported of their engines' speeds, once the pool was full.
+type speeds struct {
+	*admit.Account
+	slowdowns *[]float32
+}
+
+func (s *speeds) ReportInto(nowS float64, state *gatereport.Instance) {
+	s.Account.ReportInto(nowS, state)
+	if nowS > 70 {
+		*s.slowdowns = append(*s.slowdowns, state.Slowdown)
+	}
+}
+
+func TestCacheHitsDoNotPassForFastEngines(t *testing.T) {
+	t.Parallel()
+	var slowdowns []float32
+	policy := virtual.Policy{NewAccount: func(in plan.Instance, classes fleet.Classes) virtual.Account {
+		return &speeds{admit.New(in.Profile, in.Pool, classes), &slowdowns}
+	}}
+	_, err := virtual.Run(t.Context(), conversationsAt(t, 11), virtual.Options{Policy: policy})
+	require.NoError(t, err)
+	slices.Sort(slowdowns)
+	assert.InDelta(t, 1, slowdowns[len(slowdowns)/2], 0.08, "engines are within 5% of their profile, and the gate allows 5% more")
 }
