@@ -106,5 +106,5 @@ func TestCacheHitsDoNotPassForFastEngines(t *testing.T) {
 	_, err := virtual.Run(t.Context(), conversationsAt(t, 11), virtual.Options{Policy: policy})
 	require.NoError(t, err)
 	slices.Sort(slowdowns)
-	assert.InDelta(t, 1, slowdowns[len(slowdowns)/2], 0.08, "engines are within 5% of their profile, and the gate allows 5% more")
+	assert.InDelta(t, 1, slowdowns[len(slowdowns)/2], 0.05, "every engine is within 5% of its profile")
 }
