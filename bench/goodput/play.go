@@ -97,6 +97,7 @@ func hashConfig(_ int, _ string, engines [larkspur.PoolCount][]string) string {
 defaults
   mode http
   timeout connect 5s
+  timeout check 5s
   timeout client 5m
   timeout server 5m
   option http-no-delay
