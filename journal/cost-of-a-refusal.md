@@ -14,7 +14,14 @@ A router counts its searches that found nothing. After three in quick succession
 A search in a full pool skips the order of overflow, which saves no power once no instance is idle. It makes at most 24 last resorts, from the 96 emptiest instances, so 30 to 40 proposals in all.
 A moved answer always searches everything.
 
-B3TABLE
+| Large instances | Proposals for each request sent, before | After | CPU for each refusal, before | After |
+|---|---|---|---|---|
+| 100 | 48 | 31 | 0.70 ms | 0.34 ms |
+| 200 | 64 | 39 | 0.98 ms | 0.46 ms |
+| 400 | 73 | 38 | 1.17 ms | 0.63 ms |
+
+The CPU is the whole simulation's, over the refusals, from one run each on a busy machine. The counts are exact, and level off from 200 instances. The CPU still grows, and I did not profile why.
+As many requests are served as before, to within 1%.
 
 ## What was tried
 

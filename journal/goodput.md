@@ -47,7 +47,7 @@ Each row is 0.5.0 with that one change, on 16 instances and seed 1. Cells are th
 | The queue does not count against it in the room for a loss | 0.5% | 29.2% | 14.4% | 50.9% |
 | A crowded home is judged against the busy instances | 10.9% | 31.6% | 14.7% | 49.2% |
 | No room is kept for reading a shared system prompt | **33.0%** | **53.6%** | 22.0% | 51.8% |
-| All five, and no lanes in a pool over half full | 0 at 9 | 11.0% | 0 | 0.4% |
+| All five, and no lanes in a pool over half full | 0.9% at 10 | 11.0% | Not run | 0.4% |
 
 The smaller reserve is harmful alone. The larger one had stopped the pool short of the point where misses run away. With the waiting and the unpadded test, it takes shared traffic at 9 from 8% missed to none.
 
@@ -83,7 +83,11 @@ The best goodput came from exempting every returning turn from that room (commit
 
 On real processes, plain chat at 8.75 had a median token 26 to 35% slower than under least-connections. In steady virtual time it is within 1% of spreading's at every rate from 3 to 11, and after steps of load.
 It showed only from a cold start: 38 ms against 26 at 6.25, over the first 25 s. Lengths are then guesses, which are long, so the planner packed for answers that never came.
-Now a pool that those guesses put at over half full spreads for its traffic's first 30 s, and its median is spreading's. A large new tenant on an old, busy site may meet the same thing; that was not measured.
+On 200 instances it is 15% slower, and 12% on `workloads/patel`. A large new tenant on an old, busy site may meet the same thing; that was not measured.
+
+The commit "Spread a busy pool while its traffic is new" ends it: a pool that those guesses put at over half full spreads for its first 30 s, and its median is then spreading's. The reference runs did not change.
+I took it back. It changes the course of `workloads/patel`, and [X4793](bugs/X4793-status-ahead-of-a-steep-fall.md) then showed on 3 seeds of 30 where it had on 1. That may be chance, but one is a seed that a test holds to.
+It can return once X4793 is fixed.
 
 ## Where it stands
 
@@ -91,4 +95,9 @@ Now a pool that those guesses put at over half full spreads for its traffic's fi
 That is 85% and 77% of the roofline. With shared prompts the aim of 20% more than the hash is just missed.
 
 What is left is the spread of load between instances, and memory. Near 50 ms a token, running answers leave the cache too little for slow thinkers, and each miss slows the steps again.
-So a large pool, which keeps no room for a loss, saturates at about 10.2, a little under a pool of 16. On 16 instances with unshared prompts, the room for a loss is the limit.
+So 48 instances, which keep little room for a loss, saturate at about 10.2, a little under 16. On 96, nobody is missed at 10, or 0.02% unshared at 7. On 16 instances with unshared prompts, the room for a loss is the limit.
+
+## On real processes
+
+One pair of runs was valid, on a busy machine, at 9 with a ramp of 20 s and a hold of 40. Ebbgate refused nobody and had nobody late, with 87% of tokens cached and a median token of 38.6 ms, as in virtual time.
+HAProxy 2.6 was late for 37%, with 80% cached. Its servers then had the default weight, which makes an uneven ring; the benchmark now gives them the largest. So that figure may be unfair to it.
