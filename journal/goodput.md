@@ -3,6 +3,7 @@
 All figures are from simulated accelerators, in virtual time unless they say otherwise. Rates are requests a second for each large instance.
 The traffic is conversations of 2 to 8 turns: a first message of about 1,000 tokens, later ones of 300, and answers of 150. In **shared** traffic each opens with one of four
 system prompts of 2,000 tokens. In **unshared** traffic those 2,000 tokens are its own. The rate climbs for 60 s and holds for 120. "Missed" is refused or late, of all requests.
+"0.5.0" is the tree from which this work began, which had that release's placement and admission.
 
 ## The problem
 
@@ -23,7 +24,7 @@ Beside HAProxy's consistent hash, 0.5.0 served 12% less on real processes, and i
 With no text read twice, a mean request adds about 440 tokens of prefill, which is 31 ms. Its 150 steps add 0.075 ms each, and 0.10 ms for its 4,200 tokens of KV memory, which is 26 ms.
 A step's fixed 16.4 ms leave 67% of the 50 ms target for such work. So an instance can serve 0.67 / 0.057 = **11.7** a second: 187 on 16 instances, and 1,120 on 96.
 Unshared, each conversation reads 2,000 tokens more, and the roofline is **7.8**: 125 and 750. Running answers then hold 370,000 tokens of the 450,000, so memory is nearly a limit too.
-`bench/goodput` works this out from the arrivals. 0.5.0 reached 56% and under 45% of it.
+`bench/goodput` works this out from the arrivals. 0.5.0 reached about 55% and under 45% of it.
 
 ## Why it refused
 
@@ -70,6 +71,9 @@ The best goodput came from exempting every returning turn from that room (commit
 | Held to all of it | 4.3% | None in 12 runs |
 | Exempt | 0.7% | 2 in 12 runs; one gap of 3.09 s |
 | **Held to it, but for the prompts that wait ahead** | 0.9% | None in 36 runs; the longest gap 2.9 s |
+
+The other late answer of the exempt runs may have come from [the error in speed](trusting-a-cache.md#hits-that-passed-for-a-fast-engine) that was found later.
+One run of a variant below, with 15% more reserve, had a gap of 4.3 s, which I did not trace.
 
 ## What did not help
 
