@@ -14,7 +14,7 @@ import (
 
 const (
 	// reboundShare of the site's power goes to a backlog after a cut. The promise is 3% in every second, and noise takes the rest.
-	reboundShare = 0.016
+	reboundShare = 0.012
 	// It rises to that over reboundS, since lanes that have just formed again draw more than they will.
 	reboundS = 60.0
 	// A backlog gets spareUse of the power that a limit has to spare, so that it does not make the lever hold back arrivals.

@@ -27,7 +27,9 @@ func (f *front) holdBack() (release func()) {
 
 func (s *site) awaitBacklog(router, requests int) {
 	s.t.Helper()
-	s.await("the backlog", func() bool { return total(s.routers[router].metrics, "ebbgate_router_waiting_requests") == float64(requests) })
+	s.await("the backlog", func() bool {
+		return total(s.routers[router].metrics, "ebbgate_router_waiting_requests") == float64(requests)
+	})
 }
 
 func TestRequestsWaitForRoomInSilenceAndAllFinish(t *testing.T) {
@@ -42,7 +44,9 @@ func TestRequestsWaitForRoomInSilenceAndAllFinish(t *testing.T) {
 	})
 	running := []*reply{s.send(ask{}), s.send(ask{})}
 	replies := s.sendAll(requests, func(i int) ask { return ask{tenant: 1, whole: i%2 == 0} })
-	s.await("all to be queued", func() bool { return total(s.routers[0].metrics, "ebbgate_router_budget_used_bytes", "waiting") > requests*64<<10 })
+	s.await("all to be queued", func() bool {
+		return total(s.routers[0].metrics, "ebbgate_router_budget_used_bytes", "waiting") > requests*64<<10
+	})
 	s.send(ask{}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
 	assert.Empty(t, replies, "no status is sent")
 	assert.EqualValues(t, places, s.runs.Load())
