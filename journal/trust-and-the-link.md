@@ -69,4 +69,4 @@ So a key travels as a hash of its secret's hash. A site that has the same key ma
 - A router let a new peer link up to 200 ms before its decisions had heard of that peer, and so declined its first requests. Both now come from one reading of the config.
 - The receiver passed on any header that a peer called a trace, so a peer could have given its engines an `Authorization`. It now takes only what it would from a client.
 - Gates give events ids only for a run with an idempotency key, and a guest has none. Without a flag for that, an answer that was sent away could not have been resumed.
-- The first drill of a loss of power failed for 19 late answers. Their keys could not leave, and the real client waited 21 s for the power and then finished them. The drill's client now gives up, as the one in virtual time does.
+- The first drill of a loss of power failed for 19 late answers. Their keys could not leave, and the real client waited 21 s for the power and then finished them. A made-up error from the drill's own transport did not help, since `resume` sends nothing while its probes fail. Such clients now have a patience of 5 s, and give up as those in virtual time do.

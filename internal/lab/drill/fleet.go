@@ -172,8 +172,9 @@ func (f *fleetDrill) playLinks(ctx context.Context, d *drill, faults *errgroup.G
 	}
 }
 
-// dark reports whether a site has no power, or has had it for less than startingS.
-func (d *drill) dark(startingS float64) bool {
+// dark reports whether a site has no power, or has had it for so short a time that its processes may still be starting.
+func (d *drill) dark() bool {
+	const startingS = 10
 	nowS := d.nowS()
 	return slices.ContainsFunc(d.Events, func(e scenario.Event) bool {
 		return e.Outage && e.AtS <= nowS && (e.BackAfterS == 0 || nowS < e.AtS+e.BackAfterS+startingS)
@@ -181,17 +182,16 @@ func (d *drill) dark(startingS float64) bool {
 }
 
 // divert implements load.Diversion, with the nearest site that has power.
-func (d *drill) divert(residency larkspur.Residency) (out bool, site string, routers []string) {
-	const startingS = 10 // clients that can go elsewhere stay there while their site's processes start
-	if !d.dark(startingS) {
-		return false, "", nil
+func (d *drill) divert(residency larkspur.Residency) (site string, routers []string) {
+	if !d.dark() {
+		return "", nil
 	}
 	plan, leastS := d.fleet.plan, 0.0
 	for i, other := range d.fleet.sites {
 		tripS := plan.RoundTripS(d.Location, i)
-		if !other.dark(startingS) && residency.Permits(d.Locations[d.Location], d.Locations[i]) && (routers == nil || tripS < leastS) {
+		if !other.dark() && residency.Permits(d.Locations[d.Location], d.Locations[i]) && (routers == nil || tripS < leastS) {
 			site, routers, leastS = other.Name, other.routers, tripS
 		}
 	}
-	return routers != nil || d.dark(0), site, routers
+	return site, routers
 }

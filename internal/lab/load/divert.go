@@ -2,17 +2,19 @@ package load
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
-	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// Diversion reports whether the clients' own site is out of power. If so, it names the site, and its routers' URLs, to which those
-// with a residency turn. There are none if they may use no other site.
-type Diversion func(larkspur.Residency) (out bool, site string, routers []string)
+// Diversion names the site, and its routers' URLs, to which clients with a residency turn while their own site has no power.
+// It returns no routers at any other time, or if they may use no other site.
+type Diversion func(larkspur.Residency) (site string, routers []string)
+
+// strandedPatienceS is how long a client that may have nowhere else to go tries to finish an answer, at a site that will lose power.
+// By default it would wait for the power, and its answer would then be judged late. One in virtual time gives up too.
+const strandedPatienceS = 5
 
 // diverter stands for what moves a site's name to another site, such as DNS. It sits under the resume package, which
 // carries a broken answer on from the text that its client has.
@@ -26,14 +28,9 @@ func (d diverter) RoundTrip(request *http.Request) (*http.Response, error) {
 	if d.divert == nil {
 		return d.tracker.RoundTrip(request)
 	}
-	out, site, routers := d.divert(d.residency)
-	switch {
-	case !out || len(routers) == 0 && request.Method != http.MethodPost:
+	site, routers := d.divert(d.residency)
+	if len(routers) == 0 {
 		return d.tracker.RoundTrip(request)
-	case len(routers) == 0: // the client gives up, as in virtual time, and does not wait for the power to come back
-		reply := httptest.NewRecorder()
-		chat.Failed("the site does not answer, and the key may use no other").Write(reply)
-		return reply.Result(), nil
 	}
 	router, err := url.Parse(routers[d.byHost[request.URL.Host]%len(routers)])
 	if err != nil {

@@ -36,7 +36,7 @@ type Generator struct {
 	TenantKeys map[string]string
 	APIKey     string
 	Targets    record.Targets
-	// These are for a site of a fleet. ResidencyKeys takes the place of APIKey, by may_run_in.
+	// These are for a site of a fleet. ResidencyKeys takes the place of APIKey, by may_run_in. Divert is only for one that will lose power.
 	ResidencyKeys map[string]string
 	Divert        Diversion
 	// Of Shards generators given the same arrivals, this one sends those whose index leaves the remainder Shard.
@@ -113,7 +113,11 @@ func (g *Generator) connect(sockets http.RoundTripper) error {
 		case g.Divert == nil && residency > 0:
 			g.transports[residency] = g.transports[0]
 		default:
-			g.transports[residency], err = resume.New(resume.Config{Routers: g.Routers, Base: base, ClockScale: g.Clock.Scale()})
+			config := resume.Config{Routers: g.Routers, Base: base, ClockScale: g.Clock.Scale()}
+			if g.Divert != nil && base.residency != larkspur.Anywhere {
+				config.Patience = strandedPatienceS * time.Second
+			}
+			g.transports[residency], err = resume.New(config)
 		}
 	}
 	return err
