@@ -25,8 +25,7 @@ type Peers interface {
 
 // These are in real time. A call that waits for both still ends within a forwarded request's patience.
 const (
-	// askTimeout is how long a silent site delays the others' parts.
-	askTimeout = 700 * time.Millisecond
+	askTimeout = time.Duration(area.AskS * float64(time.Second))
 	// durableWait is how long a reply waits for sites to acknowledge.
 	durableWait = 1500 * time.Millisecond
 )

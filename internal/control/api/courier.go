@@ -18,9 +18,8 @@ import (
 const (
 	// deliverTimeout allows for a receiver that waits for a baseline, and for its disks.
 	deliverTimeout = 3 * time.Second
-	retryPause     = 250 * time.Millisecond
-	// watchPeriod is how often every controller asks its peers, so that a new leader has figures for one that is silent.
-	watchPeriod = 2 * time.Second
+	retryPause     = time.Duration(area.RetryS * float64(time.Second))
+	watchPeriod    = time.Duration(area.WatchS * float64(time.Second))
 )
 
 // runCourier delivers what the ledger owes to sites, while this controller leads. It keeps nothing that a successor would need.

@@ -8,6 +8,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
+// The giver's timing, in real seconds.
+const (
+	// AskS is how long a silent site delays the others' parts.
+	AskS = 0.7
+	// RetryS is the pause before a part is sent again.
+	RetryS = 0.25
+	// WatchS is how often every controller asks its peers, so that a new leader has figures for one that is silent.
+	WatchS = 2.0
+)
+
 // Site is what is known of one site.
 type Site struct {
 	Name, Area string

@@ -21,6 +21,5 @@
 //     The scorer infers waits and trips from those records, so nothing else need be reported.
 //   - Requests, calls and reservations are reused while run.PlannedFaults is 0, and links are watched only while it is not.
 //     It counts only the site's own faults, so a call that another site may still answer must not be reused.
-//   - Each site's operator sends its part of an area's command, which has scenario.Command.Area set. Once a site can divide
-//     such a command itself, one operator should send the whole of it, and each site must still record its part as a record.Call.
+//   - An area's command goes to one of its sites, which divides it. Each site records its part as a record.Call when that arrives.
 package virtual

@@ -104,6 +104,7 @@ func playFleet(ctx context.Context, members []*member) error {
 		m.scheduleOutages()
 		m.scheduleLinkFaults()
 		m.startPeering()
+		m.startAreaOperator()
 		m.start()
 		lastS = max(lastS, m.lastS())
 	}
