@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -80,6 +81,22 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 	}
 	result.Command = s.awaitParts(ctx, result.Command)
 	return result, nil
+}
+
+// PreviewParts divides a request by what sites last said. It is nil if none is known in the request's area.
+func (s *Server) PreviewParts(request command.Request) []command.Part {
+	var sites []area.Site
+	s.areas.mu.Lock()
+	for _, name := range slices.Sorted(maps.Keys(s.areas.heard)) {
+		if site := s.areas.heard[name].Site; site.Area == request.Area {
+			sites = append(sites, site)
+		}
+	}
+	s.areas.mu.Unlock()
+	if sites == nil {
+		return nil
+	}
+	return area.Divide(request, sites, nil)
 }
 
 // awaitParts returns a command as it is once no site is owed anything of it, or after durableWait.

@@ -64,11 +64,13 @@ export const sentence = (text) => `${upperFirst(text)}.`;
 
 /**
  * What was asked is never rounded.
- * @param {CutRequest} request
+ * @param {CutRequest & Partial<Command>} request
  */
-export function asked({ cut_kw, limit_kw, feed }) {
+export function asked({ cut_kw, limit_kw, feed, area, parts, by }) {
   const kw = (limit_kw ?? cut_kw ?? 0).toLocaleString("en-US", { maximumSignificantDigits: 12 });
-  return `${limit_kw === undefined ? "cut" : "ceiling"} of ${kw} kW${feed ? ` on the feed ${feed}` : ""}`;
+  let scope = feed ? ` on the feed ${feed}` : "";
+  if (area) scope = by && !parts ? ` as this site's part for the area ${area}` : ` in the area ${area}`;
+  return `${limit_kw === undefined ? "cut" : "ceiling"} of ${kw} kW${scope}`;
 }
 
 /** @param {Command} command */
