@@ -84,6 +84,7 @@ A request whose router died is in doubt all the same, and a 429 would claim that
 ## Still weak
 
 - With a backlog that fills the pool (70,000 jobs in 5 s on the small site), 58 kW were on offer of about 135, and a cut of 80 was held at 100. Giving the backlog the steering margin too changed nothing.
+  Keeping jobs off other lanes' instances that are over a load of 140 raised the offer to 79 and 107 kW on two seeds, but they then waited needlessly on three of three.
   One other request was late in the first second of that flood, by under 5 ms. The release climbed two thirds of the way, and then stepped.
 - When all controllers are lost in a cut, it sagged from 70 to 57 kW of 60 for 4 s.
 - Under a feed's ceiling the backlog is bounded only by the lever, in steps of a 128th of the pool's room.
