@@ -196,19 +196,19 @@ func start(p *forecast.Pool, arrivingShare, backlogShare float64) (load forecast
 }
 
 // pace tells routers how fast a pool's waiting work may start. Lack of room alone paces nothing, since gates know the room better.
-// Under a limit that binds, work that routers have yet to report waits until it has been weighed.
+// In a cut, work that routers have yet to report waits until it has been weighed. A standing limit that packing can meet paces nothing.
 func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Waiting {
 	if p.ID >= len(a.admitted) || len(p.Instances) == 0 {
 		return nil
 	}
-	in, binds := &a.admitted[p.ID], cutting || a.Standing.Binds
+	in := &a.admitted[p.ID]
 	demand := in.arriving.Cost() + in.backlog.Cost()
-	if demand == 0 && !binds {
+	if demand == 0 && !cutting {
 		return nil
 	}
 	started := (1 - use) * (in.arrivingShare*in.arriving.Cost() + in.backlogShare*in.backlog.Cost())
 	return &plan.Waiting{
-		Paced: binds || use > 0 || in.backlogShare < in.roomShare, Cut: cutting,
+		Paced: cutting || use > 0 || in.backlogShare < in.roomShare, Cut: cutting,
 		Share: float32(numeric.Ratio(started, demand)), CatchUpPerS: float32(a.catchUpPerS(p, in)),
 	}
 }
