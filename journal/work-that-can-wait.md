@@ -76,6 +76,11 @@ The price is time: each minute of a 1,100 kW cut leaves about 17 minutes of back
 Plans downgrade a third of flexible work if a cut could not bear the loss of two racks. On the ladder that first made every job wait, for a cut that needed three quarters of them.
 Now work that could still be made to wait counts as that reserve, if it is 15% of the cut.
 
+## A standing limit
+
+Pacing whenever such a limit bound made jobs in a fleet's drill wait two seconds for nothing, so now only holding back paces them. The other levers keep 4.3 deviations for steering,
+on top of the target's own margin. With that the small site ran over 3% under its limit while jobs waited. With one deviation, four seeds had no needless wait and kept the ceiling.
+
 ## Clients
 
 A waiting request gets no status, and `resume` left a silent stream after 22 s. Repeating it each time would have put every long wait in doubt. So after 5 s it asks, at any router, how long its key and model may wait.
@@ -88,4 +93,6 @@ A request whose router died is in doubt all the same, and a 429 would claim that
   One other request was late in the first second of that flood, by under 5 ms. The release climbed two thirds of the way, and then stepped.
 - When all controllers are lost in a cut, it sagged from 70 to 57 kW of 60 for 4 s.
 - Under a feed's ceiling the backlog is bounded only by the lever, in steps of a 128th of the pool's room.
+- A backlog after a cut gets 1.2% of the site's power however quiet the site is. In a fleet's drill with resold traffic, 300,000 of 696,000 waiters expired after the traffic had ended, when the share was 1.6%.
+  A large site has less noise, and could use more of the 3%.
 - Clients that keep a fixed number of requests open were not drilled.

@@ -33,11 +33,12 @@ func (a *Allocator) keepStanding() forecast.Allocation {
 		return a.ready
 	}
 	targetKW, leavesRoom := a.StandingKW(), a.leavesRoom()
-	enough := func(o option) bool { return o.holds(targetKW) && leavesRoom(o) }
-	needed := a.mildest(enough)
+	needed := a.mildest(func(o option) bool { return o.holds(targetKW) && leavesRoom(o) })
 	s.Uses = a.follow(s.Uses, needed).atLeast(a.aheadUses())
-	if s.Uses[Wait] > 0 && s.Uses[Downgrade] > needed[Downgrade] { // that lever lets go slowly, and meanwhile leaves power for work that waits
-		s.Uses = a.leastWait(Uses{}, s.Uses, enough)
+	// Waiting acts within a second, and the target has a margin already, so it needs less room for steering than other levers.
+	// It also takes up the power that Downgrade leaves while that lets go.
+	if s.Uses[Wait] > 0 && needed[Downgrade] == 0 && needed[Away] == 0 {
+		s.Uses = a.leastWait(Uses{}, s.Uses, func(o option) bool { return o.worstHeld().Above(1) <= targetKW && leavesRoom(o) })
 	}
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 
