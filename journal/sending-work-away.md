@@ -24,12 +24,12 @@ Shares are by work, not by requests. A site with no peers reports nothing, and i
 The downgrade lever moves the heaviest tiers first. We did not do so here, and did not measure it. A conversation's turns can fall in different tiers, and would then part from their cache.
 And a peer would get another mix of work than it had granted room for. The cost is that a partial cut sends more requests away than the fewest possible.
 
-Long cached contexts are a second lever, after the first. They first eased as fast as it, at a tenth a second. In a call of three steps they then left at 420 s, were all home by 432, and left again at 450, and each trip read them all again.
+Long cached contexts are a second lever, after the first. They first eased as fast as it, at a tenth a second. In a call of three steps their lever was pulled at 420 s, back at 0 by 432, and pulled again at 450. Each trip reads a context again.
 They now ease twenty times more slowly, and other work comes home in their place.
 
 ## Results
 
-At a fifth of the size, on seed 2, which was not used while the code was written. Each cell is the largest step that the power curve would have met, in kW at full size, for the worst of the three sites: firm / at 60 s / at 300 s.
+At a fifth of the size, on seed 2 alone. Earlier work used seed 1. Each site was sent an equal part of the call. Each cell is the largest step that the power curve would have met, in kW at full size, for the worst of the three sites: firm / at 60 s / at 300 s.
 
 | Sites | Work may wait | Goal | Reached | Baseline | Late, refused or out of place |
 |---|---|---|---|---|---|
@@ -41,7 +41,7 @@ No receiver passed its limit. The resold run still failed: 23 requests waited ne
 Before the call a ready site offered about 2,070 kW, and 1,320 alone.
 
 Receivers' long turns hit their caches 0 to 4 points less often when ready, from 1 more to 6 less when saving, and from 6 more to 2 less when resold.
-In the first two runs their keepers were at the bound that protects other traffic. Guests' contexts now raise that bound. The resold run had that change, but no run measured it alone.
+In the ready run their keepers were at the bound that protects other traffic. Guests' contexts now raise that bound. The resold run had that change, but no run measured it alone.
 
 Small sites do worse, since noise and whole instances take more of them. At a twentieth, with no waiting, the ready sites reached 2,000 / 2,380 / 2,700, and the resold ones 960 / 1,520 / 2,740.
 The built-in `fleet` reached 1,980 / 2,260 / 2,540 there, and one request of 2,758,224 was 0.01 s late at a receiver.
