@@ -121,3 +121,34 @@ func TestABacklogOutlastsFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestAFloodOfJobsIsServedAndCanBeCut(t *testing.T) {
+	t.Parallel()
+	const jobs, perS = 70_000, 14_000
+	dir, trace := t.TempDir(), []byte("at_s,class,prompt_tokens,output_tokens,max_tokens,key,may_wait_s\n")
+	for job := range jobs {
+		trace = fmt.Appendf(trace, "%.4f,large,2000,200,200,jobs,3600\n", 45+float64(job)/perS)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "jobs.csv"), trace, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "flood.yaml"), []byte(`
+fleet: {large: 100, small: 400, routers: 4, machines: 100}
+duration_s: 160
+between_cuts: save
+trace: jobs.csv
+extra_traffic:
+  - name: chat
+    rate: 250
+    classes: {large: 0.25, small: 0.40, flex: 0.35}
+    prompt_tokens: {mean: 600, sigma: 0.8, max: 8192}
+    output_tokens: {mean: 500, sigma: 0.5, max: 1024}
+events: [{at_s: 100, curtail: {cut_kw: 80, for_s: 50}}]
+`), 0o600))
+	s, err := scenario.Load(filepath.Join(dir, "flood.yaml"))
+	require.NoError(t, err)
+	report := play(t, s)
+	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+	knownbug.Sometimes(t, "X4802", func(t knownbug.T) {
+		assert.Empty(t, report.Violations)
+		assert.Empty(t, report.Misses)
+	})
+}
