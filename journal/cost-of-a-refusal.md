@@ -20,7 +20,7 @@ A moved answer always searches everything.
 | 200 | 64 | 39 | 0.98 ms | 0.46 ms |
 | 400 | 73 | 38 | 1.17 ms | 0.63 ms |
 
-The CPU is the whole simulation's, over the refusals, from one run each on a busy machine. The counts are exact, and level off from 200 instances. The CPU still grows, and I did not profile why.
+The CPU is the whole simulation's, over the refusals, from one run each on a busy machine. The counts are exact, and level off from 200 instances. The CPU still grows, but evenly: the search is 13% of it on 100 instances and 15% on 400, and admission 24% and 27%. So the likely cause is that one simulated site outgrows the processor's caches.
 As many requests are served as before, to within 1%.
 
 ## What was tried
