@@ -38,3 +38,6 @@ Then I printed the gates' measure of their engines' slowness. Its median was 0.8
 | And prompts that share a step are no sign of a miss | 0.96 | None in 20 runs, of 1.6 million requests |
 
 The second cause was a guard for prompts that prove longer than expected. It keeps the lower of two measurements, and among small cached prompts it fired whenever several were read in one step.
+
+These two changes may cost some of the cut, since the planner no longer takes engines with cache hits for fast ones. On 50 large instances of chats with hot keys, 14 seeds support 808 kW in all with them and 836 without.
+Chance alone moves that difference by about 20. The first three seeds fell from 172 to 163, under the 166 that `TestShippedAffinityKeepsBothReuseAndTheCut` asks of them, and that test fails. The changes stay, because they keep answers on time.
