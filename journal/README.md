@@ -127,6 +127,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [strict-checks](strict-checks.md): excuses with a size and an end.
 - [promise-check](promise-check.md): an independent record of what clients sent and got.
 - [checking-the-power-side](checking-the-power-side.md): commands, status and limits under faults, and which changed tests had become less strict.
+- [checking-answers-on-vllm](checking-answers-on-vllm.md): more parsers, two moves in a row, and what a move cannot keep.
+- [checking-the-keys](checking-the-keys.md): records of the key table and the handle under faults.
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.
