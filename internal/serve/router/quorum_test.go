@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -54,6 +55,19 @@ func TestAnAnswerEndsOnceTheQuorumIsBack(t *testing.T) {
 	regain()
 	first.requireWhole(t, answerTokens)
 	assert.EqualValues(t, 1, s.runs.Load())
+}
+
+func TestAGateThatStopsWhileThereIsNoQuorumPassesOnItsAnswers(t *testing.T) {
+	s := newSite(t, layout{machines: 3, clockScale: 1})
+	s.routers[0].feed.hold(s.onlyLargeOn(0, 0))
+	keys := []string{"k"}
+	firsts := s.awaitIDs(0, keys)
+	regain := s.loseQuorum()
+	s.restartFirst()
+	regain()
+	again := s.idsOf(0, keys)
+	assert.Contains(t, []string{"", firsts[0]}, again[0])
+	knownbug.Sometimes(t, "X6102", func(t knownbug.T) { assert.Equal(t, firsts, again) })
 }
 
 func TestRequestsThatWaitForTheTableDoNotHoldAGatesDrain(t *testing.T) {
