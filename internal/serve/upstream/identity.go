@@ -124,7 +124,12 @@ func (e *Engine) confirm(ctx context.Context, kept *conn) (*conn, error) {
 // Unless anew is set, a connection's earlier word on SGLang's weights stands, which saves a request.
 func (e *Engine) list(ctx context.Context, kept *conn, anew bool) (open *conn, list *listed, err error) {
 	begun := time.Now()
-	defer func() { e.lists.note(begun, list, err) }()
+	defer func() {
+		if err != nil && ctx.Err() != nil { // The end of ctx closes the connection, so whatever then failed is no fault of the engine's.
+			err = context.Cause(ctx)
+		}
+		e.lists.note(begun, list, err)
+	}()
 	for c, tries := kept, 1; ; c, tries = nil, tries+1 {
 		if c == nil {
 			if c, err = e.transport.dial(ctx); err != nil {
