@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"math"
+
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
@@ -62,6 +64,9 @@ func (f *flow) likelyKV(answer report.Answer) float64 {
 func (f *flow) fade(keep, keepMade float64) {
 	if f.Arrived.Requests < forgottenRequests {
 		keep = 0
+	}
+	if math.Abs(f.MadeTokens)+f.Listed < forgottenRequests { // ratios of what has faded to almost nothing are not numbers
+		keepMade = 0
 	}
 	f.Arrived = f.Arrived.Times(keep)
 	f.Fixed *= keep
