@@ -33,9 +33,13 @@ func TestNotesDoNotPileUpOnALinkThatNobodyReads(t *testing.T) {
 	near, _ := net.Pipe()
 	l := newLink(near, nil, nil)
 	defer l.close()
-	var err error
+	taken := 0
 	for range 10 {
-		_, err = noteWriter{l}.Write(make([]byte, maxNoteBytes/2))
+		if _, err := (noteWriter{l}).Write(make([]byte, maxNoteBytes/2)); err == nil {
+			taken++
+		} else {
+			assert.ErrorIs(t, err, errNoteDropped)
+		}
 	}
-	assert.ErrorIs(t, err, errNoteDropped)
+	assert.LessOrEqual(t, taken, 4, "two in the write that hangs, whenever that begins, and two in the queue")
 }
