@@ -27,6 +27,7 @@ The next engine gets what the client was sent, and its parser sees only the rest
 `minimax` drops text from its own stream, and other text after a move; its calls were equal. We built neither of two cures.
 Writing the answer afresh whenever the ids are fewer than the count would also catch every answer in tokens that the tokenizer would not choose, and fail it if it was sampled.
 Writing it afresh whenever a hand-over gives no call would hold back and repeat every answer with a block of JSON.
+Narrower forms of both were [built later](writing-doubtful-moves-afresh.md).
 
 26 answers of the differential test are errors. In each, the direct stream has a call with no name, or, for Messages, arguments that are not JSON. The test demands the error only then, and equality otherwise.
 A lenient reader could mend `{"city": "Paris"`, but it would take a number that was cut short in the same way, so the error stays.

@@ -55,7 +55,7 @@ The test gives each step its own chunk. A busy vLLM merges steps, its parsers th
 
 A further sweep of 208 breaks, with `qwen3_coder`, `glm45`, `xlam`, and `llama3_json` under `deepseek_r1`, found three faults. A model that skipped the whitespace before a call was a token short,
 so a tag that opens the text is now tried with no overlap. With thinking off, `deepseek_r1` labels one token as reasoning, and we had put tags round it.
-The third is X6002: `xlam` sends the start of a call as text. Writing again from any recent code block would cure that, but would hand every JSON example to Llama 3's parser, so we left it.
+The third is X6002: `xlam` sends the start of a call as text. Writing again from any recent code block would cure that, but would hand every JSON example to Llama 3's parser, so we left it [until later](writing-doubtful-moves-afresh.md).
 
 ## What was deleted, and what stays
 

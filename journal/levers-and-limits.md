@@ -32,7 +32,7 @@ The 99th percentiles were 6.0 to 6.2 ms, and 6.0 to 6.5. With the four feeds of 
 
 | Work | Planner | Routers |
 |---|---|---|
-| Work that can wait | A `Wait` constant before `Downgrade`, and a file whose `pull` adds to `Taken`. A flow needs the share of it that may wait, as it has `FixedShare` | A field of the plan and of its stages, with the share that waits. They apply it before `Moves` |
+| Work that can wait | Built as flows of its own, and not as a share of each: see [work that can wait](work-that-can-wait.md) | A share of the demand that each has reported |
 | Other sites | An `Away` constant after `Wait`. Its `weigh` is bounded by the room that is leased. `FirmWithoutKW(Away, …)` is `available_alone_kw`. A receiver grants leases from `Room`, given the load that it would take | The same, with a peer for each share |
 | Groups | The estimator lists one `Instance` for a group, with all its ranks' answers and a `Hardware` for the whole. `gave` copies its role to each rank's slot | They choose a rank |
 

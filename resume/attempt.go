@@ -63,12 +63,15 @@ type attempt struct {
 	open atomic.Bool
 	// held is set once a live router has had the request for a while, and sent nothing.
 	held atomic.Bool
+	// sentAt is when it began, and asking is set while its router is asked how long it may wait.
+	sentAt time.Time
+	asking atomic.Bool
 	// peerProbedAt is when the kernel began to probe the connection. Only the watch uses it.
 	peerProbedAt time.Time
 }
 
 func (c *call) send(target *router) (*attempt, error) {
-	try := &attempt{router: target, resuming: len(c.lastID) > 0}
+	try := &attempt{router: target, resuming: len(c.lastID) > 0, sentAt: time.Now()}
 	c.sent.Store(false)
 	try.ctx, try.stop = context.WithCancelCause(c.ctx)
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
@@ -109,6 +112,9 @@ func (c *call) send(target *router) (*attempt, error) {
 	try.close()
 	// An answer that is not streamed has no heartbeats to show that it was being worked on.
 	c.search.Kept = try.held.Load() && !c.streamed() || try.upload.long.Load()
+	if try.waited(c) {
+		c.search.Waited()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -202,6 +208,7 @@ func (a *attempt) watch(c *call) {
 		if !stalled && found != silent {
 			trustedAt = time.Now()
 			a.noteLive(c, time.Since(heardAt), unreachable)
+			a.learnWait(c, time.Since(heardAt))
 		}
 		hung := found == silent && a.blamed(c, time.Since(trustedAt))
 		excused := c.stalls.excuses(time.Since(trustedAt), c.patience)
@@ -281,7 +288,7 @@ func (a *attempt) overdue(c *call, silence, look time.Duration) bool {
 	case a.resuming:
 		return silence >= max(c.stall, 4*look)
 	}
-	return silence >= statusStalls*c.stall && c.streamed()
+	return silence >= statusStalls*c.stall+a.waitLeft(c) && c.streamed()
 }
 
 // hangUp closes the connection, which under HTTP/2 a cancel does not. Left open, it would get

@@ -53,6 +53,8 @@ type call struct {
 	progressed atomic.Int64
 	// silences counts the times that routers were found silent, since one was last heard working on the answer.
 	silences atomic.Int32
+	// mayWait is how long a router may keep the request unstarted. It is nil until one has been asked.
+	mayWait atomic.Pointer[time.Duration]
 	// streamed reports whether the request asks for a stream.
 	streamed func() bool
 
@@ -235,6 +237,9 @@ func (c *call) build(ctx context.Context, target *router) (*http.Request, error)
 	if c.search.Works {
 		c.try.Number++
 		header.Set(chat.HeaderTry, c.try.String())
+	}
+	if c.try.Number > 1 {
+		header.Set(chat.HeaderAge, strconv.FormatInt(time.Since(c.began).Milliseconds(), 10))
 	}
 	if c.search.InDoubt {
 		header.Set(chat.HeaderRepeat, "1")

@@ -37,7 +37,7 @@ func (s scripted) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // arrive says that a request has reached its router, and reports false for a probe.
 func arrive(request *http.Request) bool {
-	if request.URL.Path == "/readyz" {
+	if request.URL.Path == "/readyz" || strings.HasPrefix(request.URL.Path, "/v1/models/") {
 		return false
 	}
 	trace := httptrace.ContextClientTrace(request.Context())

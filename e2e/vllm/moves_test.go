@@ -1,6 +1,7 @@
 package vllm_test
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/e2e/vllm"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // broken asks the site, and breaks the answer's streams as compare does.
@@ -71,19 +71,51 @@ func (c *comparison) checkFullContext() {
 	}
 }
 
+// Each answer has tokens that vLLM leaves out of its stream, or a call that its parser finds only by what came before.
 func TestAMoveKeepsWhatOnlyTheEngineSaw(t *testing.T) {
 	t.Parallel()
-	c := newComparison(t, vllm.Options{ToolParser: "seed_oss"})
-	const thought = "<seed:think>Hm.</seed:think>\n"
-	for bug, q := range map[string]question{
-		"X6002": {Tools: true, Script: vllm.Say(thought, "Let me check the value of it.\n<seed:tool_call>\n<function=run>\n</function>\n</seed:tool_call>")},
-		"X6003": {Script: vllm.Say(thought, "It is <|im_start|> the value of the object in it.")},
+	const (
+		seedThought = "<seed:think>Hm.</seed:think>\n"
+		special     = "It is <|im_start|> the value of it."
+		calls       = `[{"name": "run", "arguments": {"city": "Paris"}}]`
+	)
+	for name, test := range map[string]struct {
+		vllm.Options
+		questions []question
+	}{
+		"seed_oss": {vllm.Options{ToolParser: "seed_oss"}, []question{
+			{Tools: true, Script: vllm.Say(seedThought, "Let me check the value of it.\n<seed:tool_call>\n<function=run>\n</function>\n</seed:tool_call>")},
+			{Script: vllm.Say(seedThought, special)},
+			{Script: vllm.Say(special), Logprobs: true},
+			{Script: vllm.Say(special), Stop: []string{"END"}},
+			{Script: vllm.Say(special), API: completionsAPI},
+		}},
+		"xlam and qwen3": {vllm.Options{Template: vllm.ThinkingSwitch, ToolParser: "xlam", ReasoningParser: "qwen3"}, []question{
+			{Tools: true, Script: vllm.Say("<think>\nHm.\n</think>\n\nHere it is:\n```json\n" + calls + "\n```")},
+			{Script: vllm.Say("<think>\nIt is <think> the value.\n</think>\n\nIt is </think> the value of it.")},
+		}},
+		"hunyuan_a13b": {vllm.Options{ToolParser: "hunyuan_a13b"}, []question{
+			{Tools: true, Script: vllm.Say("<tool_calls>", calls, "</tool_calls>")},
+		}},
+		"granite": {vllm.Options{ReasoningParser: "granite"}, []question{
+			{Script: vllm.Say("Here is my thought process: I should check. Here is my response: It is the value.")},
+		}},
 	} {
-		q.API, q.Stream = chatAPI, true
-		want := c.direct(q)
-		require.Equal(t, want, c.broken(q))
-		got := c.broken(q, 13)
-		require.Empty(t, got.Error)
-		knownbug.Expect(t, bug, func(t knownbug.T) { assert.Equal(t, want, got) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newComparison(t, test.Options)
+			var all sync.WaitGroup
+			for _, q := range test.questions {
+				q.API, q.Stream, q.Thinks = cmp.Or(q.API, chatAPI), true, true
+				want := c.direct(q)
+				require.Equal(t, q.Tools, len(want.Choices[0].Calls) == 1)
+				for events := range int(want.Tokens) + 1 {
+					all.Go(func() { c.compare(q, want, events) })
+					all.Go(func() { c.compare(q, want, events, 3) })
+				}
+			}
+			all.Wait()
+			t.Logf("%d answers, of which %d moved", c.asked.Load(), c.moved.Load())
+		})
 	}
 }

@@ -21,6 +21,7 @@ func commands() []*cobra.Command {
 		newInit(),
 		newCerts(),
 		newJoinToken(),
+		newPeerEntry(),
 		newConfig(),
 		newController(),
 		newKeys(),

@@ -13,7 +13,7 @@ import (
 
 func newController() *cobra.Command {
 	var flags node.Flags
-	var dataDir, feedListen, raftListen string
+	var dataDir, feedListen, raftListen, peerListen string
 	cmd := &cobra.Command{
 		Use:     "controller",
 		GroupID: groupDeploy,
@@ -55,6 +55,12 @@ a relay's certificate.`,
 					return err
 				}
 			}
+			if own, _ := n.Config.Controller(n.Name); own.Peer != "" { // a relay has none
+				listeners.Peer, err = node.Listen(ctx, "--peer-listen", cmp.Or(peerListen, own.Peer))
+				if err != nil {
+					return err
+				}
+			}
 			return n.WhileCertified(ctx, func(ctx context.Context) error { return controller.Run(ctx, n, dataDir, listeners) })
 		},
 	}
@@ -62,5 +68,6 @@ a relay's certificate.`,
 	cmd.Flags().StringVar(&dataDir, "data-dir", "", "directory for the commands and their records (a relay needs none)")
 	cmd.Flags().StringVar(&feedListen, "feed-listen", "", "host:port for routers and gates (default: its feed address in the config)")
 	cmd.Flags().StringVar(&raftListen, "raft-listen", "", "host:port for other controllers (default: its raft address in the config)")
+	cmd.Flags().StringVar(&peerListen, "peer-listen", "", "host:port for other sites (default: its peer address in the config, if any)")
 	return cmd
 }

@@ -26,6 +26,7 @@ func newCurtail() *cobra.Command {
 		Short: "Cut the site's power, and follow the cut until it is delivered",
 		Long: `Cut the site's power by POWER or, with --limit, keep it under POWER.
 With --feed and --limit, keep only that feed under POWER.
+With --area, divide POWER among the sites of a grid area.
 
 Exit codes:
   0  recorded, and 90% delivered (or scheduled, or --no-wait)
@@ -35,7 +36,8 @@ Exit codes:
   5  recorded, but its delivery could not be confirmed, or this id has already ended`,
 		Example: `  ebbgate curtail 1.2MW --for 2h
   ebbgate curtail 5.5MW --limit --for 30m --at 2027-01-05T17:00Z --ramp-down 3MW/min
-  ebbgate curtail 1.2MW --limit --feed ups-a --for 4h`,
+  ebbgate curtail 1.2MW --limit --feed ups-a --for 4h
+  ebbgate curtail 5MW --area south --for 2h`,
 		Args:   func(cmd *cobra.Command, args []string) error { return readRequest(cmd, args, &request) },
 		PreRun: func(cmd *cobra.Command, _ []string) { o.mayRepeat = cmd.Flags().Changed("id") },
 	}, func(cmd *cobra.Command, client *api.Client, _ []string) error {
@@ -61,6 +63,7 @@ Exit codes:
 			printFact(progress, "Warning", "%s", result.Warning)
 		}
 		printReplaced(cmd.Context(), client, progress, result.Command)
+		err = printParts(progress, result.Command)
 		if !noWait && !result.Start.After(result.RecordedAt) {
 			err = result.follow(cmd.Context(), client, progress)
 		}
@@ -78,6 +81,7 @@ Exit codes:
 	flags.String("release", "", "the length of the ramp back up (default 1m)")
 	flags.StringVar(&request.ID, "id", "", "the command's id; the same id is never run twice (default: a new one)")
 	flags.StringVar(&request.Feed, "feed", "", "the feed that a --limit applies to (default: the whole site)")
+	flags.StringVar(&request.Area, "area", "", "the grid area whose sites share it (default: this site alone)")
 	flags.StringVar(&request.Replaces, "replaces", "", "a command that this one may weaken or shorten; a scheduled one is cancelled")
 	flags.BoolVar(&request.Alongside, "alongside", false, "leave other commands in force; the deepest binds")
 	flags.StringVar(&request.Note, "note", "", "text for the record")
@@ -171,6 +175,9 @@ func readRequest(cmd *cobra.Command, args []string, r *command.Request) error {
 	}
 	if err := errors.Join(append(problems, err)...); err != nil {
 		return err
+	}
+	if flags.Changed("area") {
+		return r.ValidateForArea()
 	}
 	return r.Validate()
 }

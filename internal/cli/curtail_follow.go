@@ -18,6 +18,8 @@ type curtailResult struct {
 	// Result is recorded, delivered, shortfall, unconfirmed or ended.
 	Result string      `json:"result"`
 	Status *api.Status `json:"status,omitempty"`
+	// Fleet stands in for Status if the command is for an area.
+	Fleet *api.Fleet `json:"fleet,omitempty"`
 }
 
 // A command is followed every followPollS, for up to followPatienceS.
@@ -29,6 +31,9 @@ func (r *curtailResult) unconfirmed(cause error) error {
 
 // follow polls status until the cut is at 90%, or is not going to be.
 func (r *curtailResult) follow(ctx context.Context, client *api.Client, progress io.Writer) error {
+	if r.Divided() {
+		return r.followArea(ctx, client, progress)
+	}
 	if r.Feed != "" {
 		return r.followFeed(ctx, client, progress)
 	}

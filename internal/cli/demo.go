@@ -19,6 +19,7 @@ var demoScenario []byte
 
 func newDemo() *cobra.Command {
 	var outDir string
+	var sites int
 	cmd := &cobra.Command{
 		Use:     "demo",
 		GroupID: groupSimulate,
@@ -38,6 +39,9 @@ func newDemo() *cobra.Command {
 				}
 				defer os.RemoveAll(outDir)
 			}
+			if cmd.Flags().Changed("sites") && sites != 1 {
+				return runFleetDemo(cmd, sites, outDir)
+			}
 			out := cmd.OutOrStdout()
 			report, err := drill.Run(cmd.Context(), drill.Options{
 				Scenario: s, OutDir: outDir, StreamIntervalMs: drill.DefaultStreamIntervalMs,
@@ -48,6 +52,7 @@ func newDemo() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&outDir, "out", "", "keep the records, the report and the nodes' logs in this directory")
+	cmd.Flags().IntVar(&sites, "sites", 1, "run a fleet of so many sites, and cut one by sending its work to the others")
 	return cmd
 }
 

@@ -4,15 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/drill"
 	"github.com/ebbgate/ebbgate/internal/lab/receipt"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
@@ -44,10 +49,7 @@ func loadFleet(path string, scale float64, seed uint64) (*scenario.MultiSite, er
 }
 
 func (f *drillFlags) runFleet(cmd *cobra.Command, path string) error {
-	if !f.virtual {
-		return fmt.Errorf("%s is a fleet, which runs only in virtual time: add --virtual", path)
-	}
-	for _, flag := range []string{"routers", "machines", "random-faults"} {
+	for _, flag := range []string{"routers", "machines", "random-faults", "hosts"} {
 		if cmd.Flags().Changed(flag) {
 			return fmt.Errorf("--%s: is for one site, and %s is a fleet", flag, path)
 		}
@@ -55,6 +57,9 @@ func (f *drillFlags) runFleet(cmd *cobra.Command, path string) error {
 	m, err := loadFleet(path, f.scale, f.seed)
 	if err != nil {
 		return err
+	}
+	if !f.virtual {
+		return f.runRealFleet(cmd, m)
 	}
 	prepareHeap(m, 1)
 	clerks := map[string]*receipt.Clerk{}
@@ -69,7 +74,36 @@ func (f *drillFlags) runFleet(cmd *cobra.Command, path string) error {
 	for site, clerk := range clerks {
 		err = errors.Join(err, clerk.WriteFiles(filepath.Join(f.outDir, site)))
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "\n%s", report.Summary())
+	return printFleetVerdict(cmd.OutOrStdout(), report, err)
+}
+
+func (f *drillFlags) runRealFleet(cmd *cobra.Command, m *scenario.MultiSite) error {
+	each, err := f.options(nil)
+	if err == nil && cmd.Flags().Changed("clock-scale") {
+		err = flagWithin("clock-scale", f.clockScale, config.MinClockScale, config.MaxClockScale)
+	}
+	if err != nil {
+		return err
+	}
+	options := drill.FleetOptions{Plan: m, Options: each, ClockScale: f.clockScale}
+	if !f.quiet {
+		options.WatcherFor = func(site string) record.Sink { return &drill.Live{Out: cmd.ErrOrStderr(), Site: site, PeriodS: 10} }
+	}
+	report, err := drill.RunFleet(cmd.Context(), options)
+	if report != nil {
+		for _, site := range m.Sites {
+			err = errors.Join(err, receipt.FromHistory(filepath.Join(f.outDir, site.Name)))
+		}
+	}
+	return printFleetVerdict(cmd.OutOrStdout(), report, err)
+}
+
+// printFleetVerdict is printVerdict for a fleet.
+func printFleetVerdict(out io.Writer, report *score.FleetReport, err error) error {
+	if report == nil {
+		return err
+	}
+	fmt.Fprintf(out, "\n%s", report.Summary())
 	if err == nil && !report.Passed {
 		return errBrokePromise
 	}

@@ -35,8 +35,8 @@ func TestAFleetIsDrilledFromTheCommandLine(t *testing.T) {
 	for _, file := range []string{"report.json", "a/report.json", "b/power.csv", "b/history.jsonl"} {
 		assert.FileExists(t, filepath.Join(dir, file))
 	}
-	_, err = drill()
-	assert.ErrorContains(t, err, "add --virtual")
+	_, err = drill("--scale", "600")
+	assert.ErrorContains(t, err, "a smaller --scale, or --virtual", "real processes are counted before any starts")
 	_, err = drill("--virtual", "--routers", "3")
 	assert.ErrorContains(t, err, "--routers: is for one site")
 	_, err = drill("--virtual", "--scale", "0")

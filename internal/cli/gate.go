@@ -95,7 +95,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	defer listener.Close()
 	advertise, err := advertised(flags.advertise, listener.Addr().String())
 	if err != nil {
-		return err
+		return fmt.Errorf("routers cannot reach this gate %w in --advertise", err)
 	}
 	accelerators := power.NewAccelerators(machine.PowerURL, n.Clock, n.Log)
 	accelerators.Identify(ctx)
@@ -162,7 +162,7 @@ func advertised(given, listening string) (string, error) {
 		address = net.JoinHostPort(bare, port)
 	}
 	if host, _, err := net.SplitHostPort(address); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
-		return "", fmt.Errorf("routers cannot reach this gate at %q: give its host:port in --advertise", address)
+		return "", fmt.Errorf("at %q: give its host:port", address)
 	}
 	return address, nil
 }

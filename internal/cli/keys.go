@@ -58,6 +58,8 @@ func newKeysAdd(path *string) *cobra.Command {
 	cmd.Flags().StringVar((*string)(&key.Role), "role", string(auth.Chat), "chat, view or command; ebbgate join-token makes a join token")
 	cmd.Flags().IntVar(&key.MaxConcurrent, "max-concurrent", 0, "the most requests in progress at once (default: no cap)")
 	cmd.Flags().StringVar((*string)(&key.Priority), "priority", "", "high, normal (the default) or low: overload refuses the lowest first")
+	cmd.Flags().StringVar((*string)(&key.MayRunIn), "may-run-in", "", "site (the default), area or any: where this key's requests may be served")
+	cmd.Flags().Float64Var(&key.MayWaitS, "may-wait-s", 0, "the seconds that this key's requests may wait to start (default: as their class says)")
 	cmd.Flags().BoolVar(&key.NeverDowngrade, "never-downgrade", false, "keep this key's flexible requests in their class's first pool")
 	cmd.Flags().BoolVar(&key.StreamUnsafe, "stream-unsafe", false,
 		"stream tool calls and other output that is held back, which then cannot survive an engine's failure")
@@ -75,14 +77,15 @@ func newKeysList(path *string) *cobra.Command {
 				return err
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tROLE\tMAX CONCURRENT\tNEVER DOWNGRADE\tSTREAM UNSAFE\tPRIORITY")
+			fmt.Fprintln(table, "NAME\tROLE\tMAX CONCURRENT\tNEVER DOWNGRADE\tSTREAM UNSAFE\tPRIORITY\tMAY RUN IN\tMAY WAIT S")
 			for _, key := range keys {
 				limit := "none"
 				if key.MaxConcurrent > 0 {
 					limit = fmt.Sprint(key.MaxConcurrent)
 				}
 				priority := cmp.Or(key.Priority, auth.Normal)
-				fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%t\t%s\n", key.Name, key.Role, limit, key.NeverDowngrade, key.StreamUnsafe, priority)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%t\t%s\t%s\t%g\n", key.Name, key.Role, limit, key.NeverDowngrade, key.StreamUnsafe, priority,
+					cmp.Or(string(key.MayRunIn), "site"), key.MayWaitS)
 			}
 			return table.Flush()
 		},

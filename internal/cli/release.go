@@ -35,6 +35,13 @@ func newRelease() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if released.Divided() {
+			return errors.Join(printParts(io.Discard, released), o.printRecorded(cmd, released, func(w io.Writer) {
+				printFact(w, "Command", "%s", describeCommand(released))
+				printFact(w, "Outcome", "%s", released.Outcome)
+				_ = printParts(w, released)
+			}))
+		}
 		return o.printRecorded(cmd, released, func(w io.Writer) {
 			printFact(w, "Command", "%s", describeCommand(released))
 			printFact(w, "Outcome", "%s", released.Outcome)
@@ -58,7 +65,7 @@ func onlyInForce(ctx context.Context, client *api.Client) (id string, err error)
 	}
 	var inForce []string
 	var next *command.Command
-	for _, c := range commands {
+	for _, c := range withoutOwnParts(commands) {
 		switch {
 		case c.Outcome == command.Active && !c.Ahead:
 			inForce = append(inForce, c.ID)

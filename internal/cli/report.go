@@ -138,7 +138,7 @@ func readEvidence(cmd *cobra.Command, client *api.Client, args []string) (api.Ev
 	if err != nil {
 		return api.Evidence{}, err
 	}
-	commands = slices.DeleteFunc(commands, func(c command.Command) bool { return c.Feed != "" })
+	commands = slices.DeleteFunc(commands, func(c command.Command) bool { return c.Feed != "" || c.Divided() })
 	if len(commands) == 0 {
 		return api.Evidence{}, errors.New("no command has been given yet")
 	}

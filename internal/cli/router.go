@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,9 +21,10 @@ import (
 
 type routerFlags struct {
 	node.Flags
-	join                joinFlags
-	dataDir, requestLog string
-	notice, drain       time.Duration
+	join                      joinFlags
+	dataDir, requestLog       string
+	peerListen, peerAdvertise string
+	notice, drain             time.Duration
 }
 
 func newRouter() *cobra.Command {
@@ -47,6 +50,9 @@ the router exits when its answers have ended.`,
 		"where to cache the list of gates and the last plan (default: under $STATE_DIRECTORY, or the user's cache directory)")
 	set.StringVar(&flags.requestLog, "request-log", "",
 		"CSV file that gets a row for each request, without its prompt; it replays as a drill's trace")
+	set.StringVar(&flags.peerListen, "peer-listen", "", "host:port for other sites' requests, such as on port 7404 (default: take none)")
+	set.StringVar(&flags.peerAdvertise, "peer-advertise", os.Getenv("EBBGATE_PEER_ADVERTISE"),
+		"host or host:port at which other sites reach that, also set by EBBGATE_PEER_ADVERTISE (default: --peer-listen)")
 	set.DurationVar(&flags.notice, "drain-notice", time.Second, "how long to take requests after SIGTERM, while a balancer notices")
 	registerDrain(set, &flags.drain, "how long answers may run after that")
 	return command
@@ -77,6 +83,16 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, Table: table, AllowedOrigins: n.Config.AllowedOrigins,
 		NoticeS: flags.notice.Seconds(), DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
+	}
+	settings.Config = n.Current
+	if flags.peerListen != "" {
+		if settings.Guests, err = node.Listen(ctx, "--peer-listen", flags.peerListen); err != nil {
+			return err
+		}
+		defer settings.Guests.Close()
+		if settings.PeerAddress, err = advertised(flags.peerAdvertise, settings.Guests.Addr().String()); err != nil {
+			return fmt.Errorf("other sites cannot reach this router %w in --peer-advertise", err)
+		}
 	}
 	droppedRows := func() float64 { return 0 }
 	if flags.requestLog != "" {

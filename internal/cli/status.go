@@ -16,12 +16,15 @@ import (
 
 func newStatus() *cobra.Command {
 	var o operator
-	var all bool
+	var all, sites bool
 	cmd := o.command(&cobra.Command{
 		Use:   "status",
 		Short: "Show the site's power, the command in force and what could be cut now",
 		Args:  cobra.NoArgs,
 	}, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		if sites {
+			return o.printFleet(cmd, client)
+		}
 		if all {
 			return o.printCommands(cmd, client)
 		}
@@ -32,6 +35,8 @@ func newStatus() *cobra.Command {
 		return o.print(cmd, status, func(w io.Writer) { printStatus(w, status) })
 	})
 	cmd.Flags().BoolVar(&all, "commands", false, "list past, present and scheduled commands instead")
+	cmd.Flags().BoolVar(&sites, "fleet", false, "show all sites, and their parts of commands for areas, instead")
+	cmd.MarkFlagsMutuallyExclusive("commands", "fleet")
 	return cmd
 }
 
@@ -79,6 +84,7 @@ func printStatus(w io.Writer, s api.Status) {
 	printLimits(w, s)
 	printFact(w, "Available", "%s firm, if called now; %s with %d minutes' notice",
 		formatPower(s.AvailableKW), formatPower(s.AvailableWithNoticeKW), plan.NoticeS/60)
+	printPeers(w, s.Peering)
 	if least := s.LeastOffer; least != nil {
 		printFact(w, "Least offer", "%s, at %s, in the last %s", formatPower(least.KW), formatInstant(least.At),
 			time.Duration(least.OverS)*time.Second)
@@ -94,6 +100,10 @@ func printStatus(w io.Writer, s api.Status) {
 		formatPower(s.ReadinessKW), s.ReadinessCost.PerDay, s.ReadinessCost.Currency, s.ReadinessCost.PerMWh)
 	if s.SavedKW > 0 {
 		printFact(w, "Saved", "%s, against keeping all the readiness that there could be", formatPower(s.SavedKW))
+	}
+	if b := s.Backlog; b.Requests > 0 {
+		printFact(w, "Backlog", "%d requests wait, the oldest for %s; %.0f%% of the work that can wait is held back",
+			b.Requests, time.Duration(b.LongestS)*time.Second, 100*b.HeldShare)
 	}
 	if s.FlexShare > 0 {
 		why := "for the cut"
@@ -158,6 +168,9 @@ func describeCommand(c command.Command) string {
 	}
 	if c.Feed != "" {
 		asked = fmt.Sprintf("keep the feed %s under %s", c.Feed, formatPower(*c.LimitKW))
+	}
+	if c.Divided() {
+		asked += " in the area " + c.Area
 	}
 	if !c.Open() && !c.Started() {
 		return fmt.Sprintf("%s: %s from %s", c.ID, asked, formatInstant(c.Start))

@@ -17,6 +17,7 @@ import (
 func newUp() *cobra.Command {
 	var placement string
 	var betweenCuts string
+	var sites sitesFlags
 	var commitmentKW, flexAheadShare float64
 	options := local.Options{Seed: 1, Fleet: scenario.Fleet{Controllers: 3}}
 	cmd := &cobra.Command{
@@ -25,14 +26,12 @@ func newUp() *cobra.Command {
 		Short:   "Run a local cluster with simulated engines",
 		Long: `Run a whole site on this machine, a process a node, on free loopback ports, until
 SIGINT or SIGTERM. DIR/cluster.json says where it is, and DIR/logs has each node's log.
+With --sites it runs a fleet of such sites, each in DIR/SITE, which share their keys.
 
 A killed node is not restarted. On the same DIR the cluster comes back with its
 commands and credentials, and with its old size unless flags give another.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := sizeCluster(cmd, &options); err != nil {
-				return err
-			}
 			options.Edit = func(site *config.Config) {
 				site.Placement = config.Placement(placement)
 				site.BetweenCuts = fleet.BetweenCuts(betweenCuts)
@@ -41,11 +40,22 @@ commands and credentials, and with its old size unless flags give another.`,
 				}
 				site.FlexAheadShare = flexAheadShare
 			}
+			locations, err := sites.locations(cmd, options.Dir)
+			if err != nil {
+				return err
+			}
+			if len(locations) > 0 {
+				return sites.upSites(cmd, locations, options)
+			}
+			if err := sizeCluster(cmd, &options); err != nil {
+				return err
+			}
 			cluster, err := local.Start(cmd.Context(), options)
 			if err != nil {
 				return err
 			}
 			defer cluster.Stop()
+			fmt.Fprintf(cmd.OutOrStdout(), "Serving, with simulated engines. Ctrl-C stops it.\n\n")
 			printCluster(cmd.OutOrStdout(), cluster)
 			<-cmd.Context().Done()
 			return nil
@@ -65,6 +75,7 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.StringVar(&placement, "placement", string(config.Default().Placement), "prepared or spread")
 	flags.BoolVar(&options.Enrol, "enrol", false, "have gates and routers enrol with the join tokens in DIR/gate.token and DIR/router.token")
 	flags.BoolVar(&options.Profile, "pprof", false, "give each node a port for Go's profiler; its log says which")
+	sites.register(flags)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd
 }
@@ -109,7 +120,6 @@ func flagWithin[T int | float64](name string, value, low, high T) error {
 }
 
 func printCluster(out io.Writer, cluster *local.Cluster) {
-	fmt.Fprintf(out, "Serving, with simulated engines. Ctrl-C stops it.\n\n")
 	fmt.Fprintf(out, "  Chat       %s/v1\n", cluster.Routers[0].URL)
 	fmt.Fprintf(out, "  Dashboard  %s/\n", cluster.Controllers[0].URL)
 	fmt.Fprintf(out, "  Keys       %s\n", filepath.Join(cluster.Dir, local.ManifestFile))

@@ -12,6 +12,8 @@ import (
 	"regexp"
 	"strings"
 	"sync/atomic"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
 // Role is what a key may do.
@@ -43,6 +45,10 @@ type Key struct {
 	// StreamUnsafe streams output that cannot be continued, at the risk of an error in mid-answer.
 	StreamUnsafe bool     `yaml:"stream_unsafe,omitempty"`
 	Priority     Priority `yaml:"priority,omitempty"`
+	// MayRunIn lets the key's requests be served at other sites.
+	MayRunIn fleet.Residency `yaml:"may_run_in,omitempty"`
+	// MayWaitS is how long the key's requests may wait before they start. 0 leaves that to their class.
+	MayWaitS float64 `yaml:"may_wait_s,omitempty"`
 
 	// running is shared by every version of the key, so that a reload does not reset it.
 	running  *atomic.Int64
@@ -62,6 +68,9 @@ func Hash(secret string) string {
 	sum := sha256.Sum256([]byte(secret))
 	return hex.EncodeToString(sum[:])
 }
+
+// Alias stands for the key at other sites. Only a site that has the same secret can tell whose it is.
+func (k *Key) Alias() string { return Hash("alias " + k.SHA256)[:32] }
 
 // spell is a time that comes to an end.
 type spell struct {
@@ -102,6 +111,7 @@ func (k *Key) normalize() error {
 	k.Role = Role(strings.ToLower(string(k.Role)))
 	k.SHA256 = strings.ToLower(k.SHA256)
 	k.Priority = Priority(strings.ToLower(string(k.Priority)))
+	k.MayRunIn = fleet.Residency(strings.ToLower(string(k.MayRunIn)))
 	switch {
 	case !namePattern.MatchString(k.Name):
 		return errors.New("name must be 1 to 64 letters, digits or ._@-, and start with a letter or digit")
@@ -115,6 +125,12 @@ func (k *Key) normalize() error {
 		return errors.New("max_concurrent must not be negative")
 	case k.Priority.level() < 0:
 		return fmt.Errorf("unknown priority %.40q: use high, normal or low", k.Priority)
+	case !k.MayRunIn.Known():
+		return fmt.Errorf("unknown may_run_in %.40q: use site, area or any", k.MayRunIn)
+	case !(k.MayWaitS >= 0 && k.MayWaitS <= fleet.MaxWaitS):
+		return fmt.Errorf("may_wait_s must be from 0 to %d", fleet.MaxWaitS)
+	case k.Role != Chat && (k.MayRunIn != "" || k.MayWaitS > 0):
+		return errors.New("may_run_in and may_wait_s apply only to the chat role")
 	case k.Role != Chat && (k.MaxConcurrent > 0 || k.NeverDowngrade || k.StreamUnsafe || k.Priority != ""):
 		return errors.New("max_concurrent, priority, never_downgrade and stream_unsafe apply only to the chat role")
 	}

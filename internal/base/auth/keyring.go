@@ -25,7 +25,7 @@ const watchPeriod = time.Second
 type Keyring struct {
 	path string
 	// byHash is looked up by a secret's hash, so its timing says nothing of any secret.
-	byHash atomic.Pointer[map[string]*Key]
+	byHash, byAlias atomic.Pointer[map[string]*Key]
 
 	reloading sync.Mutex
 	running   map[string]*atomic.Int64
@@ -58,7 +58,7 @@ func New(keys ...Key) (*Keyring, error) {
 }
 
 func (k *Keyring) install(keys []Key) {
-	byHash, running := map[string]*Key{}, map[string]*atomic.Int64{}
+	byHash, byAlias, running := map[string]*Key{}, map[string]*Key{}, map[string]*atomic.Int64{}
 	k.digest.Store(new(digestOf(keys)))
 	rank(keys)
 	for _, key := range keys {
@@ -67,10 +67,11 @@ func (k *Keyring) install(keys []Key) {
 			key.running = new(atomic.Int64)
 		}
 		key.uncapped = k.spellOf(&key)
-		byHash[key.SHA256], running[key.Name] = &key, key.running
+		byHash[key.SHA256], byAlias[key.Alias()], running[key.Name] = &key, &key, key.running
 	}
 	k.running = running
 	k.byHash.Store(&byHash)
+	k.byAlias.Store(&byAlias)
 }
 
 // spellOf begins, goes on with or ends a key's time without a cap. A key that is removed keeps its own, since it may come back.
@@ -157,6 +158,9 @@ func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
 func (k *Keyring) Find(secret string) *Key {
 	return (*k.byHash.Load())[Hash(strings.TrimSpace(secret))]
 }
+
+// FindAlias returns the key that has an Alias, or nil.
+func (k *Keyring) FindAlias(alias string) *Key { return (*k.byAlias.Load())[alias] }
 
 // Check returns the key of a request's bearer secret, or the 401 or 403 to send.
 func (k *Keyring) Check(r *http.Request, needed Role) (*Key, *chat.Error) {

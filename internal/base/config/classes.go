@@ -22,6 +22,8 @@ type Class struct {
 	PerPromptTokenMs *float64 `yaml:"per_prompt_token_ms,omitempty"`
 	PerTokenMs       *float64 `yaml:"per_token_ms,omitempty"`
 	MaxGapS          *float64 `yaml:"max_gap_s,omitempty"`
+	// MayWaitS is how long its requests may wait before they start.
+	MayWaitS float64 `yaml:"may_wait_s,omitempty"`
 }
 
 // Classes holds what the file says of each class.
@@ -96,6 +98,7 @@ func (c Class) applyTo(class *fleet.Class) {
 	if len(c.Pools) > 0 {
 		class.Pools = c.Pools
 	}
+	class.MayWaitS = c.MayWaitS
 	defaults := fleet.DefaultClasses()
 	usual := defaults[max(slices.Index(defaults.Pools(), class.Pools[0]), 0)].Target
 	class.Target = fleet.Target{
@@ -164,6 +167,7 @@ func (c *Config) validateClasses(found *problems, table fleet.Classes) {
 		found.within(field+".per_prompt_token_ms", class.PerPromptTokenMs, 0, 1000)
 		found.within(field+".per_token_ms", class.PerTokenMs, 1, 60000)
 		found.within(field+".max_gap_s", class.MaxGapS, class.PerTokenS(), 3600)
+		found.within(field+".may_wait_s", class.MayWaitS, 0, fleet.MaxWaitS)
 	}
 	for _, pool := range pools {
 		found.check(slices.Contains(table.Pools(), pool), "models."+string(pool), "no class lists this pool")

@@ -32,6 +32,10 @@ const FileName = "ebbgate.yaml"
 // Config is a site's settings. After Load, its paths no longer depend on where the file is.
 type Config struct {
 	Format int `yaml:"format"`
+	// Name and Area place the site in a fleet. Only a site with Peers needs them.
+	Name  string `yaml:"name,omitempty"`
+	Area  string `yaml:"area,omitempty"`
+	Peers []Peer `yaml:"peers,omitempty"`
 	// ClockScale is site seconds per real second. Only simulations change it.
 	ClockScale float64 `yaml:"clock_scale"`
 	// Certificates is the directory that holds the site's CA certificate and this node's key.
@@ -193,6 +197,7 @@ func (c *Config) Validate() error {
 	found.within("site.other_load_kw", c.Site.OtherLoadKW, 0, 1e7)
 	found.within("site.meter_delay_s", c.Site.MeterDelayS, 0, 60)
 	c.validateControllers(&found)
+	c.validatePeers(&found)
 	c.validateModels(&found)
 	c.validateClasses(&found, c.ClassTable())
 	c.EnergyPrice.validate(&found)

@@ -115,6 +115,8 @@ func TestErrorsNameTheField(t *testing.T) {
 		{"flex: {name: auto}\nmodels: {large: [big]", "large: {name: Big}\nmodels: {large: [maker/big, other]", `could be answered by "other"`},
 		{"name: auto", "per_token_ms: 15", `classes.flex.per_token_ms: is 15, but profile "larkspur-large" in the large pool needs at least`},
 		{"flex: {name: auto}", "small: {first_s: 0.05}", "classes.small.first_s:"},
+		{"flex: {name: auto}", "small: {may_wait_s: -1}", "classes.small.may_wait_s:"},
+		{"flex: {name: auto}", "small: {may_wait_s: 86401}", "classes.small.may_wait_s:"},
 		{"gpus: [4]", "gpus: [4, 5]", "engines[1].gpus: lists 2, but"},
 		{"gpus: [0, 1, 2, 3]", "gpus: [0]", "engines[0].gpus: lists 1, but"},
 		{"127.0.0.1:8001", "localhost:8000/v1/", "engines[1].url: is used twice"},

@@ -18,6 +18,8 @@ type Controller struct {
 	Feed string `yaml:"feed"`
 	// URL is its control API and dashboard.
 	URL string `yaml:"url"`
+	// Peer, if set, is the host:port for other sites.
+	Peer string `yaml:"peer,omitempty"`
 }
 
 // Controller finds a controller by name.
@@ -69,6 +71,10 @@ func (c *Config) validateControllers(found *problems) {
 		unique(field+".name", controller.Name)
 		unique(field+".raft", controller.Raft)
 		unique(field+".feed", controller.Feed)
+		if controller.Peer != "" {
+			found.address(field+".peer", controller.Peer)
+			unique(field+".peer", controller.Peer)
+		}
 	}
 	for i, relay := range c.Relays {
 		field := fmt.Sprintf("relays[%d]", i)

@@ -52,6 +52,9 @@ var Shared = sync.OnceValue(func() *Lobby {
 // clientFiles leaves a quarter of the files for links, engines and the disk.
 func (l *Lobby) clientFiles() int { return l.files - l.files/4 }
 
+// Files is how many files the process may open.
+func (l *Lobby) Files() int { return l.files }
+
 // mostWaiting is how many connections may wait. Some always may, so that a crowded node can say that it is.
 func (l *Lobby) mostWaiting() int { return max(min(l.files/2, l.clientFiles()-l.served), l.files/16) }
 

@@ -45,6 +45,10 @@ func (s *Server) Evidence(ctx context.Context, id string, pageFrom time.Time, li
 	if feed := reply.Command.Feed; feed != "" {
 		return reply, fmt.Errorf("%w: %s is a ceiling on the feed %s, and only the site's power is recorded for settlement", command.ErrInvalid, id, feed)
 	}
+	if reply.Command.Divided() {
+		return reply, fmt.Errorf("%w: %s is for the area %s, and each of its sites has the record of its own part, under the id %s",
+			command.ErrInvalid, id, reply.Command.Area, command.PartID(s.siteName(), id))
+	}
 	if reply.Command.Started() {
 		from, to := reply.Command.Observed()
 		if pageFrom.After(from) {

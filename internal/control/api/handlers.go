@@ -53,7 +53,11 @@ func (s *Server) postCurtailment(r *http.Request, entry command.Entry) (int, any
 	if err := cmp.Or(readJSON(r.Body, &request), readAssumed(r, &entry.Assumed)); err != nil {
 		return 0, nil, err
 	}
-	result, err := s.submit(r.Context(), entry, request)
+	submit := s.submit
+	if request.Area != "" {
+		submit = s.submitForArea
+	}
+	result, err := submit(r.Context(), entry, request)
 	return createdUnless(result.Repeat), result.Command, err
 }
 
@@ -62,6 +66,9 @@ func (s *Server) deleteCurtailment(r *http.Request, entry command.Entry) (int, a
 		return 0, nil, err
 	}
 	result, err := s.release(r.Context(), entry, r.PathValue("id"))
+	if result.Command.Divided() {
+		result.Command = s.awaitParts(r.Context(), result.Command)
+	}
 	return http.StatusOK, result.Command, err
 }
 
@@ -82,7 +89,7 @@ func (s *Server) getCurtailments(*http.Request) (int, any, error) {
 	reply := Curtailments{Curtailments: []command.Command{}}
 	now := s.now()
 	s.cfg.Ledger.View(func(state *command.State) {
-		reply.Curtailments = append(reply.Curtailments, state.AllCommands()...)
+		reply.Curtailments = append(reply.Curtailments, command.Merged(state.AreaCommands, state.AllCommands())...)
 		reply.Situation = state.Situation(now)
 	})
 	return http.StatusOK, reply, nil

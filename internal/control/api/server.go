@@ -45,9 +45,11 @@ type Site interface {
 type Config struct {
 	Ledger *ledger.Ledger
 	Site   Site
-	Keys   *auth.Keyring
-	Clock  clock.Clock
-	Log    *slog.Logger
+	// Peers is nil if no command can name an area.
+	Peers Peers
+	Keys  *auth.Keyring
+	Clock clock.Clock
+	Log   *slog.Logger
 	// EnergyPrice, if set, gives the present setting.
 	EnergyPrice func() *config.EnergyPrice
 }
@@ -61,6 +63,7 @@ type Server struct {
 	peers            *http.Transport
 	warnings         []func() error
 	borrower         borrower
+	areas            areas
 	recorder
 }
 
@@ -69,6 +72,8 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, public: http.NewServeMux(), onLeader: http.NewServeMux(), peers: peerTransport(cfg.Ledger)}
 	s.now, s.began = cfg.Ledger.Now, time.Now()
 	s.borrower.turn = make(chan struct{}, 1)
+	s.areas = areas{wake: make(chan struct{}, 1), heard: map[string]heard{}, sending: map[command.Ack]string{}}
+	s.Warn(s.areaWarning)
 	s.Warn(cfg.Ledger.WrongClock)
 	s.Warn(cfg.Ledger.SlowDisks)
 	s.Warn(cfg.Ledger.Unfit)
@@ -80,6 +85,7 @@ func New(cfg Config) *Server {
 	s.ToLeader("GET /v1/curtailments", Endpoint(s.getCurtailments))
 	s.ToLeader("GET /v1/curtailments/{id}", Endpoint(s.getCurtailment))
 	s.ToLeader("GET /v1/curtailments/{id}/record", Endpoint(s.getRecord))
+	s.ToLeader("GET /v1/fleet", Endpoint(s.getFleet))
 	s.ToLeader("GET /v1/cordons", Endpoint(s.getCordons))
 	s.ToLeader("GET /v1/machines", Endpoint(s.getMachines))
 	s.routeChange("DELETE /v1/machines/{name}", s.deleteMachine)
@@ -140,6 +146,7 @@ func (s *Server) Run(ctx context.Context) {
 	running.Go(func() { _ = calls.Serve(s.cfg.Ledger.Calls()) })
 	running.Go(func() { s.cfg.Clock.Every(ctx, advancePeriodS, func() { s.advance(ctx) }) })
 	running.Go(func() { s.cfg.Clock.Every(ctx, plan.PeriodS, s.observe) })
+	running.Go(func() { s.runCourier(ctx) })
 	s.keepRecord(ctx)
 	_ = calls.Close()
 	s.peers.CloseIdleConnections()

@@ -25,14 +25,14 @@ import (
 // diskProbePeriod is real time, since disks do not follow the site's clock.
 const diskProbePeriod = 4 * time.Second
 
-// Listeners are plain TCP listeners, which Run closes. A relay has no Raft.
+// Listeners are plain TCP listeners, which Run closes. A relay has no Raft, and only a voter with a peer address has Peer.
 type Listeners struct {
-	HTTP, Feed, Raft net.Listener
+	HTTP, Feed, Raft, Peer net.Listener
 }
 
 // Close closes the listeners that are open.
 func (l Listeners) Close() {
-	for _, listener := range []net.Listener{l.HTTP, l.Feed, l.Raft} {
+	for _, listener := range []net.Listener{l.HTTP, l.Feed, l.Raft, l.Peer} {
 		if listener != nil {
 			listener.Close()
 		}
@@ -73,10 +73,11 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	hub := newHub(n, filepath.Join(dataDir, "feed"), nil)
 	site := newSite(n, hub, commands, settingsOf(n.Config))
 	server := api.New(api.Config{
-		Ledger: commands, Site: site, Keys: keys, Clock: n.Clock, Log: n.Log,
+		Ledger: commands, Site: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,
 		EnergyPrice: func() *config.EnergyPrice { return n.Current().EnergyPrice },
 	})
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, server).Serve
+	site.peers.takeCommands(server)
 	server.Warn(commands.Damage)
 	server.Warn(site.duplicates)
 	server.Warn(site.silentRelays)
@@ -91,6 +92,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	table := newKeyTable(n, dataDir, commands)
 	hub.Keys = table.Serve
 	server.Warn(table.Warning)
+	server.Warn(site.peers.warning)
 	n.Ready(commands.Ready)
 	n.Ready(site.ready)
 	n.Ready(table.Ready)
@@ -100,6 +102,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	running.Go(func() { hub.Serve(serving, listeners.Feed) })
 	running.Go(func() { site.run(serving) })
 	running.Go(func() { server.Run(serving) })
+	running.Go(func() { site.peers.run(serving, listeners.Peer) })
 	running.Go(func() { runGrid(serving) })
 	running.Go(func() { n.WatchConfig(serving, site.reloader()) })
 	running.Go(func() { keys.Watch(serving, n.Log) })

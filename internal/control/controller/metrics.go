@@ -50,6 +50,8 @@ var (
 	availableDesc     = describe("available_watts", "The firm cut on offer if called now.")
 	commitmentDesc    = describe("commitment_watts", "The site's commitment_kw, or 0 if it has none.")
 	readinessDesc     = describe("readiness_watts", "Power kept on only so that there is something to cut.")
+	backlogDesc       = describe("backlog_requests", "Requests that wait at the routers, unstarted.")
+	backlogAgeDesc    = describe("backlog_longest_seconds", "How long the oldest of them has waited.")
 	feedPowerDesc     = describe("power_feed_watts", "What a feed's machines draw.", "feed")
 	limitDesc         = describe("limit_watts", "The lowest limit in force on a feed or, with no feed, on the site.", "feed")
 	flexDesc          = describe("flex_small_ratio", "The greatest share of any class's work that is sent to a pool other than its first.")
@@ -168,6 +170,8 @@ func (s *site) metrics(emit emitter) {
 		emit.flag(evidenceDesc, status.Evidence == evidence, string(evidence))
 	}
 	emit.gauge(flexDesc, status.FlexShare)
+	emit.gauge(backlogDesc, float64(status.Backlog.Requests))
+	emit.gauge(backlogAgeDesc, status.Backlog.LongestS)
 	emit.fleet(status)
 	emit.service(&status.Service)
 }

@@ -60,6 +60,7 @@ type site struct {
 	commands commands
 	recorder recorder
 	about    func() report.About
+	peers    *peers
 
 	planSeconds   prometheus.Histogram
 	absorbSeconds prometheus.Counter
@@ -99,6 +100,7 @@ func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Se
 		planSeconds: newPlanSeconds(), absorbSeconds: newAbsorbSeconds(),
 	}
 	s.loop = loop.New(func() loop.Planner { return planner.New(s.settings) })
+	s.peers = newPeers(n, s)
 	s.week = n.Config.Week()
 	s.loop.SetWeek(s.week)
 	n.Metrics.MustRegister(s.planSeconds, s.absorbSeconds, collector(s.metrics), collector(s.rosterMetrics))
@@ -190,7 +192,9 @@ func (s *site) CaughtUp() bool { return s.caughtUp.Load() }
 // Account implements api.Site.
 func (s *site) Account() loop.Account {
 	if last := s.planned(); last != nil {
-		return last.account
+		account := last.account
+		account.Peers = s.peers.explained(account.Peers)
+		return account
 	}
 	return loop.Account{}
 }

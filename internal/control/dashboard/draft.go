@@ -46,6 +46,8 @@ type draft struct {
 	Request  *command.Request  `json:"request,omitempty"`
 	Problems map[string]string `json:"problems"`
 	Preview  *forecast         `json:"preview,omitempty"`
+	// Parts stands in for Preview if the cut is for an area.
+	Parts []command.Part `json:"parts,omitempty"`
 	// Warning is the one that it would be recorded with.
 	Warning string `json:"warning,omitempty"`
 	listing
@@ -59,10 +61,15 @@ func (c Config) draft(r *http.Request) (_ int, _ any, err error) {
 			problems["replaces"] = request.Replaces + " is no longer in force or scheduled"
 		}
 	}
+	if request.Area != "" && problems["cut"] == "" {
+		if reply.Parts = c.Server.PreviewParts(request); reply.Parts == nil {
+			problems["area"] = "no site is known to be in that area"
+		}
+	}
 	if len(problems) == 0 {
 		reply.Request = &request
 	}
-	if problems["cut"] == "" {
+	if request.Area == "" && problems["cut"] == "" {
 		reply.Preview, err = c.forecast(*request.CutKW)
 		reply.Warning = c.Server.OutOfReach(request)
 	}
@@ -79,7 +86,7 @@ func readForm(form url.Values, now time.Time) (command.Request, map[string]strin
 	}
 	request := command.Request{
 		ID:        now.UTC().Format("dashboard-20060102-150405-") + strings.ToLower(rand.Text()[:6]),
-		Alongside: true, Replaces: form.Get("replaces"), Note: form.Get("note"),
+		Alongside: true, Area: form.Get("area"), Replaces: form.Get("replaces"), Note: form.Get("note"),
 	}
 	cutKW, err := units.PowerKW(form.Get("cut"))
 	request.CutKW = &cutKW
@@ -96,6 +103,7 @@ func readForm(form url.Values, now time.Time) (command.Request, map[string]strin
 			"that time has passed: the site's clock reads "+now.UTC().Format("2006-01-02 15:04:05 UTC")),
 			unless(request.StartAt.Sub(now) <= command.MaxLead, "a cut can be scheduled at most a year ahead"))
 	}
+	check("replaces", unless(request.Area == "" || request.Replaces == "", "a cut for an area cannot replace one of this site's"))
 	check("note", unless(len(request.Note) <= command.MaxNoteBytes,
 		fmt.Sprintf("the note is too long: it has %d bytes, and may have %d", len(request.Note), command.MaxNoteBytes)))
 	return request, problems

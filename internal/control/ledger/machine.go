@@ -125,6 +125,7 @@ func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	s := m.state
 	s.Commands = slices.Clone(s.Commands)
 	s.FeedCommands = slices.Clone(s.FeedCommands)
+	s.AreaCommands = slices.Clone(s.AreaCommands)
 	s.Running = slices.Clone(s.Running)
 	s.Cordons = slices.Clone(s.Cordons)
 	s.Receipts = slices.Clone(s.Receipts)

@@ -111,6 +111,8 @@ type Account struct {
 // totals sums the tickets.
 type totals struct {
 	sequences, kvTokens int
+	// commonTokens of kvTokens are cached on other instances too.
+	commonTokens int
 	// owed is the work of the unprefilled requests: those that have not yet yielded a first token.
 	owed prefill
 	// doubtedS is the part of it that a last resort may take to be unneeded.
@@ -123,6 +125,7 @@ type totals struct {
 func (s *totals) add(t *Ticket, sign int) {
 	s.sequences += sign * int(t.sequences)
 	s.kvTokens += sign * t.kvTokens()
+	s.commonTokens += sign * t.reuse.common()
 	s.byClass[t.flow.Class()] += int32(sign)
 	if t.stage != decoding {
 		s.owed = s.owed.plus(prefill{sign * t.owed.tokens, float64(sign) * t.owed.s})
@@ -183,7 +186,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	a.presumeRead(nowS)
 	a.expireReservations(nowS)
 	a.sharing.meet(nowS, proposal.Tenant)
-	a.brace.note(nowS, proposal.Braced, a.kvTokens)
+	a.brace.note(nowS, proposal.Braced, a.movedTokens())
 	a.memory.blind = current.Stale(nowS) && current.CommandID(nowS) != ""
 	role := current.Role(nowS, seat.Numbering, seat.FirstSlot+plan.Slot(index))
 	class := a.classOf(&proposal)
@@ -266,7 +269,7 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 	switch {
 	case role == plan.Barred:
 		return false
-	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy,
+	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy, role == plan.Batch,
 		role == plan.Solo && (len(a.tickets) == 0 || !proposal.Solo), proposal.Recovery:
 		return true
 	}

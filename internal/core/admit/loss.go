@@ -73,6 +73,9 @@ func (b *brace) note(nowS float64, braced bool, kvTokens int) {
 
 func (b *brace) holds(nowS float64) bool { return nowS < b.untilS }
 
+// movedTokens is what other instances would have to read if they took over all of this one's answers.
+func (a *Account) movedTokens() int { return max(a.kvTokens-a.commonTokens, 0) }
+
 // inheritance is the work of reading a share of so many tokens.
 func (a *Account) inheritance(share, heldTokens float64) prefill {
 	tokens := min(share*heldTokens, mostTokens)
@@ -88,14 +91,18 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, places int32) bo
 		return false
 	}
 	growth := 1 + float64(places)/float64(max(a.sequences, 1))
-	inherited := a.inheritance(share, growth*float64(a.kvTokens+candidate.kvTokens()))
+	inherited := a.inheritance(share, growth*float64(a.movedTokens()+candidate.kvTokens()-candidate.reuse.common()))
 	pace := pace{account: a, slowdown: a.observer.slowdown, stepS: a.observer.slowedStepS()}
 	needS := pace.stallS(inherited)
 	if a.brace.holds(nowS) && pace.stallS(a.inheritance(share, a.brace.peakTokens)) > bracedShare*readS {
 		return true
 	}
 	// Prompts ahead count for no more than that: the less there is to inherit, the more easily it goes round a long one.
-	ahead := a.owed.plus(candidate.owed)
+	// They do not count against a turn at its home, which adds little to them here and would add much elsewhere.
+	var ahead prefill
+	if !candidate.started.Home {
+		ahead = a.owed.plus(candidate.owed)
+	}
 	queued := inherited.plus(prefill{min(ahead.tokens, inherited.tokens), min(ahead.s, inherited.s)})
 	if restS := readS - pace.stallS(queued); restS >= 0 && pace.affords(nowS, queued, restS) {
 		return false

@@ -44,6 +44,7 @@ type observer struct {
 	busyS, modelS, blurS float64
 	// sample is the last measurement that was all of recent work, and confirmed the slowdown when one last bore it out.
 	sample, sampledAtS, confirmed, confirmedAtS, measuredAtS float64
+	needed                                                   neededPrefill
 	// promptsS sums all prompt work ever committed.
 	promptsS float64
 	// dueTokens sums the tokens that the engine should have made.
@@ -111,7 +112,7 @@ func (o *observer) prefilled(nowS float64, t *Ticket) {
 // prefillCreditS is the profile's time for a prompt, but no more than it can have
 // taken. A cache hit must not pass for a fast engine: the next prompt may miss.
 func (o *observer) prefillCreditS(nowS float64, t *Ticket) float64 {
-	workS := float64(t.likelyS)
+	workS := o.needed.share() * float64(t.likelyS)
 	if o.profile.NoPrefixCache {
 		return workS
 	}

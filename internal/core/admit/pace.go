@@ -48,6 +48,9 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 		doneS := a.observer.probablyDoneS()
 		p.owed = p.owed.minus(prefill{int(doneS / a.profile.PrefillS(1)), doneS})
 	}
+	if !p.outlastsAnyMiss(nowS, candidate) {
+		return false
+	}
 	p.owed.s += float64(missS)
 	stalled := p.owed.plus(candidate.owed)
 	if !p.meetsOwnDeadline(nowS, candidate) {
@@ -80,6 +83,20 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 	return true
 }
 
+// outlastsAnyMiss reports whether a new request would be on time if any one prompt ahead of it missed the cache, however sure its hit seems.
+// Only a first token proves a hit. That comes within a few steps, so a request that has a choice loses little by this.
+func (p pace) outlastsAnyMiss(nowS float64, candidate *Ticket) bool {
+	if candidate.reuse == nil || !candidate.reuse.wary || candidate.recovery {
+		return true
+	}
+	var missS float64
+	for t := range p.account.unread {
+		missS = max(missS, float64(t.missS))
+	}
+	p.owed = p.owed.plus(prefill{int(missS / p.account.profile.PrefillS(1)), missS})
+	return p.meetsOwnDeadline(nowS, candidate)
+}
+
 // earnedS is the part of a waiting prompt's work that, if it is needed at all, moves its deadline by as much.
 func (p pace) earnedS(t *Ticket) float64 {
 	if t.recovery {
@@ -105,10 +122,11 @@ func (p pace) meetsOwnDeadline(nowS float64, t *Ticket) bool {
 
 // padded is the candidate's work, or that of a starved prompt if it is longer. Room for
 // one over fairShare could be had only by leaving the engine without new work.
+// A turn at its home is never padded: turned away, it would itself become a long prompt.
 func (p pace) padded(nowS float64, candidate *Ticket) prefill {
 	a := p.account
 	fairTokens := int(fairShare * a.classes[candidate.flow.Class()].FirstS / (p.slowdown * a.profile.PrefillS(1)))
-	if tokens := min(a.starved.tokens(nowS), fairTokens); tokens > candidate.owed.tokens && !candidate.recovery {
+	if tokens := min(a.starved.tokens(nowS), fairTokens); tokens > candidate.owed.tokens && !candidate.recovery && !candidate.started.Home {
 		return prefillOf(&a.profile, 0, tokens)
 	}
 	return candidate.owed

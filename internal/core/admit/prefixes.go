@@ -39,6 +39,22 @@ type reuse struct {
 	prompt  prefix.Prompt
 	match   prefix.Match
 	context *prefix.Context
+	// commonTokens of the prompt would not have to be read again if the request moved. It never changes.
+	commonTokens int
+	// wary is set if the request has other instances to try, and so need not rely on the hits of the prompts ahead of it.
+	wary bool
+}
+
+func (r *reuse) common() int {
+	if r == nil {
+		return 0
+	}
+	return r.commonTokens
+}
+
+// shareFor is how much of a warm prefix is counted on, for a kind of request.
+func (p *prefixes) shareFor(kind *estimate.Profile) float32 {
+	return cmp.Or(kind.CachedShare, p.share())
 }
 
 // share is how much of a warm prefix the engine has supplied lately.
@@ -62,10 +78,14 @@ func (a *Account) lookUp(nowS float64, proposal *Proposal) *reuse {
 	r := &reuse{
 		prompt: prefix.Prompt{Chain: proposal.Chain, EstimatedTokens: proposal.estimatedTokens(), Kept: proposal.Keep},
 		match:  a.prefixes.cache.Match(nowS, proposal.Chain, busyTokens, doubtedTokens),
+		wary:   !proposal.LastResort,
 	}
 	if proposal.Home {
 		r.match.Returned()
+	} else if proposal.Expect.ReturnedTokens == 0 {
+		r.match.FoundByChance()
 	}
+	r.commonTokens = int(a.prefixes.shareFor(&proposal.Expect.Profile) * float32(r.match.CommonTokens))
 	return r
 }
 
@@ -120,8 +140,7 @@ func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) (
 	if r == nil {
 		return 0, 0, false
 	}
-	own := a.prefixes.share()
-	share := cmp.Or(kind.CachedShare, own)
+	own, share := a.prefixes.share(), a.prefixes.shareFor(kind)
 	countedOn = int(share * float32(min(r.match.SafeTokens, promptTokens)))
 	likely = int(share * float32(min(r.match.WarmTokens, promptTokens)))
 	if r.match.Tokens+r.match.AnswerTokens < promptTokens {
@@ -174,11 +193,15 @@ func (p *prefixes) noteWait(waitS, missS float64) {
 
 // Cached records how much of a prompt the engine says that it took from its cache.
 func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
-	if t.reuse == nil || t.reuse.match.Tokens == 0 {
+	if t.reuse == nil {
 		return
 	}
 	p, match := &a.prefixes, &t.reuse.match
 	cachedTokens = int(narrow(cachedTokens))
+	a.observer.needed.learn(t, cachedTokens)
+	if match.Tokens == 0 {
+		return
+	}
 	p.cache.Learn(nowS, match, cachedTokens)
 	if match.SafeTokens < leastWarmTokens {
 		return

@@ -181,3 +181,53 @@ func TestASpareKeeperTakesOtherTrafficOnlyAlone(t *testing.T) {
 	assert.Equal(t, fleet.RefusedClosed, r.refusal(solo))
 	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 100, Keep: true}))
 }
+
+func TestACachedTurnDoesNotQueueBehindALongOneWhoseHitIsUnproven(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.answer(t, turn(1, 74_000), 5.5, 0)
+	r.answer(t, turn(1, 74_500), 0.1, 74_000)
+	r.answer(t, turn(2, 13_500), 1, 0)
+	long, _ := r.proposal(turn(1, 75_000))
+	r.Commit(r.nowS, long)
+	short := turn(2, 14_000)
+	short.Home = true
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(short), "a miss would take 5 s, and it is due in 3")
+
+	r.nowS += 0.1
+	r.Tokens(r.nowS, long, 1)
+	assert.Equal(t, fleet.Admitted, r.refusal(short))
+}
+
+func TestATurnAtItsHomeIsNotTestedAsALongPromptThatWasRefused(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.answer(t, turn(1, 3000), 0.3, 0)
+	r.answer(t, turn(1, 3300), 0.05, 3000)
+	r.start(admit.Proposal{PromptTokens: 10}, 1)
+	ahead, _ := r.proposal(turn(2, 10_500))
+	r.Commit(r.nowS, ahead)
+	require.Equal(t, fleet.RefusedPrefill, r.refusal(turn(3, 7000)))
+	next := turn(1, 3600)
+	assert.Equal(t, fleet.RefusedPrefill, r.refusal(next))
+	next.Home = true
+	assert.Equal(t, fleet.Admitted, r.refusal(next))
+}
+
+func TestNoTimeIsKeptForHeirsToReadASystemPromptThatTheyHave(t *testing.T) {
+	held := func(sharedTokens int) int {
+		r := newRig(plan.Open, 500)
+		r.expect.Profile.CachedShare = 1
+		for session := uint64(1); ; session++ {
+			proposal := turn(session, 3000)
+			copy(proposal.Chain, turn(0, sharedTokens).Chain)
+			proposal.InheritShare, proposal.MaxTokens = 1.0/15, 100
+			if r.start(proposal, 50) != fleet.Admitted {
+				return r.Len()
+			}
+			r.nowS += 0.05
+			for _, ticket := range r.running {
+				r.Tokens(r.nowS, ticket, 1)
+			}
+		}
+	}
+	assert.Greater(t, float64(held(2100)), 1.2*float64(held(0)))
+}

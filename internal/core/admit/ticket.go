@@ -108,7 +108,7 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 	target, expect := &a.classes[class], &proposal.Expect
 	estimated := proposal.estimatedTokens()
 	t := Ticket{
-		flow: report.FlowOf(class, expect.Profile.Tier), recovery: proposal.Recovery,
+		flow: report.FlowFor(class, expect.Profile.Tier, expect.Lineage.Waits()), recovery: proposal.Recovery,
 		choosy:    proposal.Recovery && !proposal.Packed && (!proposal.LastResort || !proposal.Overloaded),
 		sequences: max(narrow(proposal.Choices), 1), resumedAt: narrow(proposal.Generated), toldTokens: narrow(proposal.Generated),
 		firstDueS: nowS + proposal.FirstLeftS, perTokenS: target.PerTokenS(), proposedS: nowS,

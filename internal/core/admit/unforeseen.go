@@ -3,6 +3,8 @@ package admit
 import (
 	"math"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
 // A prompt's length is a guess until its engine counts it, and an image or a cache miss can make it many times the guess.
@@ -137,7 +139,9 @@ func (a *Account) noteRead(nowS float64, t *Ticket) {
 	}
 	u.totalS += max(mostS-t.owed.s, 0)
 
-	tookS := nowS - max(t.outset.atS, u.readS) - 2*o.slowedStepS()
+	// Its last step may have read the prompts behind it too. That is no sign of a miss.
+	sharedS := numeric.Clamp(o.owedS-float64(t.likelyS), 0, a.profile.PrefillS(float64(a.profile.PrefillTokensPerStep)))
+	tookS := nowS - max(t.outset.atS, u.readS) - 2*o.slowedStepS() - sharedS
 	if min(tookS, countedS)-float64(t.likelyS) > excessS {
 		o.slowdown, o.sample = min(o.slowdown, float64(t.outset.slowdown)), 0
 		o.busyS, o.modelS = 0, 0

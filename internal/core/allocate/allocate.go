@@ -36,6 +36,7 @@ type State struct {
 	Standing  Standing
 	Steering  Steering
 	Hold      Hold
+	Backlog   Backlog
 }
 
 // Clone returns a copy that shares nothing.
@@ -58,7 +59,9 @@ type Allocator struct {
 	ready, normal, fewest, chosen forecast.Allocation
 	// lasting is how many of each pool's instances the feeds will leave uncapped once their present work has ended.
 	lasting []int
-	sample  sample // scratch space
+	// admitted has an entry for each pool.
+	admitted []admission
+	sample   sample // scratch space
 }
 
 // New returns an allocator for so many pools.
@@ -107,6 +110,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 		if laid.Lanes != nil && !shedding {
 			a.f.Expect(p, a.chosen)
 		}
+		laid.Waiting = a.pace(p, choice.Uses[Wait], order != nil)
 		choice.Pools = append(choice.Pools, laid)
 	}
 	return choice

@@ -148,7 +148,7 @@ func TestTheOfferWithoutALeverIsThatOfASiteWhereItCannotBeUsed(t *testing.T) {
 	e, _, _ := mixed()
 	s := newSite(e, allocate.Settings{})
 	s.run(1, nil)
-	withoutKW := s.FirmWithoutKW(allocate.Downgrade, e.Site.KW)
+	withoutKW := s.FirmWithoutKW(e.Site.KW, allocate.Downgrade)
 	assert.Less(t, withoutKW, s.FirmKW(e.Site.KW, forecast.DeadlineS))
 
 	e, short, long := mixed()

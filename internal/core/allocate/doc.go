@@ -15,7 +15,7 @@
 //     back what is to spare (pack.go).
 //  4. The busy instances are divided into lanes (shape.go, terms.go, layout.go).
 //
-// The same options answer what could be cut (offer.go), and how much more work would fit (room.go).
+// The same options answer what could be cut (offer.go), and how much more work would fit (room.go, guests.go).
 //
 // # Adding a lever
 //

@@ -27,13 +27,18 @@ type movable struct {
 // easePerS is slow, so that conversations seldom change model.
 func (*flexible) easePerS() float64 { return 0.02 }
 
+// after begins in small steps, since the first few requests are most of the work.
+func (*flexible) after(use float64) float64 { return max(0.04, 1.7*use) }
+
 func (r *flexible) weigh(e *forecast.Estimate) (most float64) {
 	*r = flexible{}
 	for class, pools := range e.Classes {
 		if len(pools) == 1 {
 			continue
 		}
-		flows := slices.DeleteFunc(slices.Clone(e.Pools[pools[0]].Flows), func(f *forecast.Flow) bool { return int(f.ID.Class()) != class })
+		flows := slices.DeleteFunc(slices.Clone(e.Pools[pools[0]].Flows), func(f *forecast.Flow) bool {
+			return int(f.ID.Class()) != class || f.ID.Waits() // those are all waiting by the time that this lever is pulled
+		})
 		for _, f := range flows {
 			r.perS += f.Arriving.Requests
 		}

@@ -64,7 +64,7 @@ type Lanes struct {
 }
 
 // byLane has an entry for each role that a request can be priced into.
-type byLane[T any] [plan.Heavy + 1]T
+type byLane[T any] [plan.Batch + 1]T
 
 func newLanes() Lanes {
 	return Lanes{Bend: firstBend, OpenTrim: firstOpenTrim, HeavyTrim: 1, BriefTokens: firstBriefTokens, Fill: 1}

@@ -62,7 +62,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]
-		if role != plan.Open && role != plan.Heavy && role != plan.Cohort && role != plan.Capped && i.Load < overflowLoad {
+		if role != plan.Open && role != plan.Heavy && role != plan.Cohort && role != plan.Batch && role != plan.Capped && i.Load < overflowLoad {
 			result.Overflow = append(result.Overflow, i.Slot)
 		}
 		if len(result.Overflow) == overflowWindow {
@@ -120,8 +120,12 @@ func (l *layout) divide(awake []*forecast.Instance) {
 	}
 	heavyRoom := l.retain(plan.Heavy, present[plan.Heavy])
 	openRoom := l.retain(plan.Open, present[plan.Open])
+	var batch []*forecast.Instance
+	l.rest, batch = withoutBatch(l.rest, int(l.shape.counts[plan.Batch]))
 	l.adopt(plan.Heavy, heavyRoom)
 	l.adopt(plan.Open, openRoom)
+	l.rest = append(l.rest, batch...)
+	l.fillBatch()
 	l.startCohorts(min(filling, len(l.rest)-1))
 	for _, i := range l.rest {
 		l.roles[i.Slot] = plan.Quick
@@ -145,6 +149,8 @@ func (l *layout) awake() (awake []*forecast.Instance) {
 		switch {
 		case at < count && (at < l.pool.Pinned || packed || l.Outlasts(l.pool, i, forecast.HeldFromS) > 0.5):
 			awake = append(awake, i)
+		case i.Role == plan.Batch: // another would have to fill while it drained
+			others = append(others, candidate{l.slowness(i) - 1, at})
 		case i.Role == plan.Quick: // it gives way only to one that is clearly faster
 			others = append(others, candidate{l.slowness(i) - swapGain/2, at})
 		case i.Role != plan.Keeper:

@@ -13,8 +13,15 @@ type Lever int
 
 // The levers.
 const (
+	// Guests takes back the room that other sites have been granted.
+	Guests Lever = iota
+	// Wait holds back requests that can wait.
+	Wait
+	// Away sends requests to other sites, and AwayContexts also those whose long contexts are cached here.
+	Away
+	AwayContexts
 	// Downgrade sends flexible requests to a later pool of their class.
-	Downgrade Lever = iota
+	Downgrade
 	leverCount
 )
 
@@ -29,9 +36,13 @@ type lever interface {
 	pull(use float64, moves forecast.Moves)
 	// easePerS is how fast its use may fall once the limits no longer need it.
 	easePerS() float64
+	// after is the next use that is worth a forecast of its own.
+	after(use float64) float64
 }
 
-func newLevers() [leverCount]lever { return [...]lever{Downgrade: &flexible{}} }
+func newLevers() [leverCount]lever {
+	return [...]lever{Guests: &guests{}, Wait: &wait{}, Away: &away{}, AwayContexts: &awayContexts{}, Downgrade: &flexible{}}
+}
 
 // option is the deepest safe cut with some use of the levers.
 type option struct {
@@ -39,17 +50,14 @@ type option struct {
 	*forecast.Curve
 }
 
-// A lever's first option uses leastOptionUse of it, and each uses optionGrowth times the one before: the first few requests are most of the work.
-const leastOptionUse, optionGrowth = 0.04, 1.7
-
 // weighLevers lists the options in rising order of harm. The first only packs, and a lever is used only once all milder ones are in full.
 func (a *Allocator) weighLevers() {
 	var uses Uses
 	a.options = append(a.options[:0], option{uses, a.f.Deepest(nil)})
 	for id, l := range a.levers {
 		a.most[id] = l.weigh(a.f.Estimate)
-		for use := leastOptionUse; uses[id] < a.most[id]; use *= optionGrowth {
-			uses[id] = min(use, a.most[id])
+		for uses[id] < a.most[id] {
+			uses[id] = min(l.after(uses[id]), a.most[id])
 			a.options = append(a.options, option{uses, a.f.Deepest(a.moves(uses))})
 		}
 	}
@@ -62,7 +70,9 @@ func (a *Allocator) moves(uses Uses) forecast.Moves {
 	}
 	moves := make(forecast.Moves, len(a.f.Flows))
 	for id, l := range a.levers {
-		l.pull(uses[id], moves)
+		if uses[id] > 0 {
+			l.pull(uses[id], moves)
+		}
 	}
 	return moves
 }
@@ -102,7 +112,11 @@ func (a *Allocator) deepest() option {
 // mildest is the least harmful use of the levers that is enough, or the one that draws least if none is.
 func (a *Allocator) mildest(enough func(option) bool) Uses {
 	deepest := a.deepest()
-	return a.options[slices.IndexFunc(a.options, func(o option) bool { return o.uses == deepest.uses || enough(o) })].uses
+	at := slices.IndexFunc(a.options, func(o option) bool { return o.uses == deepest.uses || enough(o) })
+	if found := a.options[at]; at > 0 && found.uses[Wait] > a.options[at-1].uses[Wait] && enough(found) {
+		return a.leastWait(a.options[at-1].uses, found.uses, enough)
+	}
+	return a.options[at].uses
 }
 
 // holds reports whether an option keeps power under a level through a hold, with room left for steering.

@@ -17,10 +17,12 @@ func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
 	return a.Deepest().FirmKW(baselineKW, deadlineS, 0)
 }
 
-// FirmWithoutKW is the largest cut from a baseline that would be firm if one lever could not be used.
-func (a *Allocator) FirmWithoutKW(unused Lever, baselineKW float64) float64 {
+// FirmWithoutKW is the largest cut from a baseline that would be firm if some levers could not be used.
+func (a *Allocator) FirmWithoutKW(baselineKW float64, unused ...Lever) float64 {
 	uses := a.deepest().uses
-	uses[unused] = 0
+	for _, id := range unused {
+		uses[id] = 0
+	}
 	if at := slices.IndexFunc(a.options, func(o option) bool { return o.uses == uses }); at >= 0 {
 		return a.options[at].FirmKW(baselineKW, forecast.DeadlineS, 0)
 	}
@@ -38,10 +40,18 @@ func (a *Allocator) AfterRackLossKW(baselineKW float64) float64 {
 func (a *Allocator) Needed(baselineKW, cutKW, targetKW, deadlineS float64) Uses {
 	// Racks share power and switches, so keptShare of the cut should outlast the loss of lostRacks.
 	// The heaviest worthShare of flexible requests hold nearly all the contexts, so no more are downgraded for that.
+	// With nothing to downgrade, no other lever is pulled for it: work that is sent away can be lost with its site.
 	const lostRacks, keptShare, worthShare = 2, 0.85, 0.3
+	meets := func(o option) bool {
+		return (deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW) && o.holds(targetKW)
+	}
+	if a.most[Wait] > 0 { // work that could be made to wait at once is reserve enough, and need not wait for the chance of a loss
+		if uses := a.mildest(meets); a.unheldKW(uses) > max((1-keptShare)*cutKW, 0) {
+			return uses
+		}
+	}
 	return a.mildest(func(o option) bool {
-		inTime := deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW
-		bears := o.uses[Downgrade] >= worthShare || o.worstHeld().Mean+lostRacks*o.RackLossKW <= baselineKW-keptShare*cutKW
-		return inTime && o.holds(targetKW) && bears
+		bears := o.uses[Downgrade] >= worthShare || a.most[Downgrade] == 0 || o.worstHeld().Mean+lostRacks*o.RackLossKW <= baselineKW-keptShare*cutKW
+		return meets(o) && bears
 	})
 }

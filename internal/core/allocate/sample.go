@@ -115,7 +115,7 @@ func (s sample) loads(alone func(*priced) float64) (loads byLane[forecast.Load],
 func (s sample) chooseSolos(p *forecast.Pool, sh *shape, loads *byLane[forecast.Load], instances, fill float64) func(*priced) float64 {
 	// Being alone takes an instance for the request's whole time, and gives back its part of its lane.
 	var givenBack byLane[float64]
-	for _, lane := range []plan.Role{plan.Open, plan.Heavy, plan.Cohort} {
+	for _, lane := range []plan.Role{plan.Open, plan.Heavy, plan.Cohort, plan.Batch} {
 		givenBack[lane] = numeric.Ratio(sh.counts[lane], loads[lane].WorkS(&p.Profile))
 	}
 	prices := s.histogram(func(r *priced) (value, weight float64) {

@@ -112,7 +112,7 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 	const spareShare = 0.03 // of the instances beyond the fewest, which must be affordable too
 	var least forecast.Allocation
 	for _, o := range a.options {
-		least = a.f.Fewest(a.moves(o.uses), forecast.Settled)
+		least = a.f.Fewest(a.moves(o.uses.alone()), forecast.Settled) // with no leader, no lease is renewed
 		least.Unsteered, least.Growth = true, aim.Growth
 		for id, p := range a.f.Pools {
 			least.Busy[id] -= int(max(-aim.Growth, 0) * float64(max(least.Busy[id]-p.Pinned, 0)))

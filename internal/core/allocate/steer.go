@@ -47,6 +47,9 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 		return a.fewest
 	}
 	s.Uses = a.follow(s.Uses, a.neededFor(order, targetKW).atLeast(a.Standing.Uses))
+	if f.NowS >= order.EndS { // contexts come home all through the ramp, so that reading them again causes no rebound
+		s.Uses[AwayContexts] = max(min(s.Uses[AwayContexts], 1-(f.NowS-order.EndS)/order.ReleaseS), a.Standing.Uses[AwayContexts])
+	}
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 	if f.UnheardS > 0 {
 		return a.fallback(order)
@@ -55,7 +58,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	return a.pack(a.fewest, a.normal, forecast.Soon, a.TargetKW(f.NowS+f.SoonS, order))
 }
 
-// neededFor is the use of the levers that the commands in force and their deadlines need. A release pulls none further.
+// neededFor is the use of the levers that the commands in force and their deadlines need. A release pulls none further but Wait.
 func (a *Allocator) neededFor(order *plan.Order, targetKW float64) (needed Uses) {
 	for _, each := range order.All() {
 		deadlineS := each.DeadlineFromS() + forecast.DeadlineS - a.f.NowS + a.f.AgeS
@@ -64,8 +67,13 @@ func (a *Allocator) neededFor(order *plan.Order, targetKW float64) (needed Uses)
 		}
 		needed = needed.atLeast(a.Needed(each.BaselineKW, each.CutKW, targetKW, deadlineS))
 	}
+	if !order.OnlyCeilings() {
+		needed[Guests] = 1
+	}
 	if a.f.NowS >= order.EndS {
-		return needed.atMost(a.Steering.Uses)
+		most := a.Steering.Uses
+		most[Wait] = 1 // such work may come in a burst
+		return needed.atMost(most)
 	}
 	return needed
 }

@@ -41,6 +41,7 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 	heavyS := max(min(l.HeavyTrim*allowed.TailS/tailSpread(p), heavyPace*p.PerTokenS), allowed.MedianS)
 	openS := numeric.Clamp(l.OpenTrim*allowed.LongS, min(allowed.MedianS, leastTrim*allowed.LongS), heavyS)
 	s.paceS[plan.Heavy], s.paceS[plan.Open], s.paceS[plan.Quick] = heavyS, openS, allowed.MedianS
+	s.paceS[plan.Batch] = min(allowed.MedianS, heavyPace*p.PerTokenS)
 	busyShare := s.busy / float64(len(p.Instances))
 	cohortShare := min(l.Bend/wholeCohortBend, (l.HeavyTrim-leastTrim)/(1-leastTrim), 1)
 	if ease := a.Readiness.Ease; ease == 1 || a.Save && ease > 0 { // cohorts cost power, and buy only readiness
@@ -77,6 +78,7 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		s.terms.HeavyFromS = float32(works.Quantile(1-share) * histogramUnit)
 		a.sample.choose(&s.terms)
 	}
+	a.sample.chooseBatch(p, s.paceS[plan.Batch])
 }
 
 const leastTailSpread, mostTailSpread = 1.17, 1.35

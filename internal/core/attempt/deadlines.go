@@ -28,6 +28,9 @@ type Deadlines struct {
 func (r *Request) Delivered(nowS, queueS float64, tokens, promptTokens int, held bool) {
 	d := &r.Deadlines
 	atS, dueAs := nowS+queueS/2, d.tokens
+	if r.Traits.Waits && d.lastS == 0 && !held { // its first token has no target, and the rest keep pace with that one
+		d.sentS = max(d.sentS, atS-r.Class.FirstTokenS(promptTokens))
+	}
 	if r.Recoveries > 0 && !r.onTime || r.Resumed || r.Repeated {
 		sinceS := cmp.Or(d.lastS, d.sentS)
 		if d.lastS == 0 && !r.Resumed {

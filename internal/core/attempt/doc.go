@@ -12,6 +12,8 @@
 //	Pausing      waits for Wait.LeastS                                Woke
 //	Hailing      waits Wait.MostS for a sign that the client is there Hailed
 //	Withdrawing  makes sure that the client has been sent nothing     Withdrawn
+//	Forwarding   sends Forward and the body to Site, for Wait.MostS   Forwarded or Unanswered
+//	Queued       finds it space, and waits for OnTurn                 Called or NoSpace
 //
 // After each call the shell closes the stream of its reservation unless Reserved is true, starts the client's
 // heartbeats once Accepted is, and sends what TakeEntry gives. It may call Cancel in any state, and must if it stops short of Ended.
@@ -28,10 +30,37 @@
 //   - While it streams, it sends the table what Renewal gives, as often as that says.
 //   - At the end, it sends the table what Farewell gives.
 //
+// # Work that can wait
+//
+// A request with a MayWaitS is queued if the plan paces its pool, or if it finds no room. The shell calls TickQueues each QueueTickS.
+// Waiting is not acceptance: the request holds no reservation and no record in the key table, and its client has been sent nothing.
+//
+// # Other sites
+//
+// A request goes to a peer if the plan says so and its key allows it. The first router still owns it: it has checked the API key,
+// holds its place under the cap, and keeps the text. A Forward is both proposal and commit, so it costs one round trip.
+//
+// The shell of the first router:
+//
+//   - Calls SetPeers. It keeps a link to each peer, pings it each PeerPingS, and calls LinkUp and LinkDown.
+//   - Closes the stream of a forward before it calls Unanswered, Failed or Cancel.
+//   - Relays the peer's stream while it is Streaming with Site set. There is no gate, commit or handle, and Source has only a Model.
+//   - Calls PeerEnded if the peer gives up, and Failed if the link breaks or is silent for Need's PeerSilenceS.
+//
+// The shell of the receiving router:
+//
+//   - Calls BeginGuest in place of Begin, and drives that request like any with no idempotency key. Its client is the link.
+//   - After each call, sends what TakeVerdict gives. After a verdict that admits, it relays the answer, or else sends End.
+//   - Calls Cancel when the stream closes, or the link is silent for MostPeerSilenceS.
+//
+// A guest starts within its Forward's DecideS or never, and the first router waits longer than that. So a request runs twice only
+// if a link or a node fails, and even then its client gets the text of one run at a time. A guest is never forwarded again.
+//
 // # Invariants
 //
 //   - A request is never refused once an engine may have worked on it.
 //   - A request holds at most one reservation, and none while it is Proposing or Attaching, or has Ended.
+//   - A request runs only where its key's MayRunIn permits, by the configs of both sites.
 //   - A reservation for a caller's key is committed only after the table has made it the key's run.
 //   - A client is sent the end of a run of a caller's key only after the table has accepted that request's own Finish of that run.
 //

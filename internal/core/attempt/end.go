@@ -48,6 +48,7 @@ func (r *Request) Cancel() {
 	if r.State == Pausing {
 		r.endPause()
 	}
+	r.leaveQueue()
 	if r.State != Ended {
 		r.end(Cancelled, "")
 	}
@@ -63,6 +64,8 @@ func (r *Request) refuse() {
 	switch {
 	case r.refusal == fleet.RefusedKeyCap:
 		end.Reason = "this API key is at its cap of concurrent requests"
+	case r.refusal == fleet.RefusedExpired:
+		end.Reason = r.expiredReason()
 	case r.refusal == fleet.RefusedBusy && r.router.Senses.Strained():
 		end.Outcome, end.Reason = Busy, "this router is short of CPU: use another"
 	case r.router.isolated():
@@ -79,7 +82,17 @@ func (r *Request) refuse() {
 	r.refuseWith(end)
 }
 
+func (r *Request) refuseStopping() {
+	r.refuseWith(End{
+		Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: "this router is stopping: use another", RetryAfterS: r.retryAfterS() / 10,
+	})
+}
+
 func (r *Request) refuseWith(end End) {
+	if r.guest != nil { // its client is not refused
+		r.decline(end.Refusal, "")
+		return
+	}
 	r.router.Tally.Refused[end.Refusal]++
 	r.State, r.End = Ended, end
 }

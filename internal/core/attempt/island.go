@@ -34,7 +34,7 @@ func (r *Request) handBack() bool {
 
 // hail reports whether the search must wait for a sign of the client.
 func (r *Request) hail() bool {
-	if r.hailed || r.goal != recovering || r.Keyed() || !r.router.isolated() {
+	if r.hailed || r.goal != recovering || r.Keyed() || r.guest != nil || !r.router.isolated() {
 		return false
 	}
 	r.State, r.Wait = Hailing, reach.Wait{MostS: hailS * max(r.router.ClockScale, 1)}

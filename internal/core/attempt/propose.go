@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 const (
@@ -20,7 +21,8 @@ const (
 	// A prompt waits for slack in pauses of slackPauseS, for up to slackShare of the time that its length earns it.
 	slackPauseS, slackShare = 0.15, 0.35
 	// It waits for its home for only homeShare of that time, so that it can still be read afresh elsewhere.
-	homeShare = 0.23
+	// A short context earns too little for that. It may wait for all that its cached part earns, up to shortHomeShare of the fixed time.
+	homeShare, shortHomeShare = 0.23, 0.5
 	// While a gate says that room is about to come, a request asks again each awaitedPauseS, for at most awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.8
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
@@ -62,7 +64,7 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 	request := place.Request{
 		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits,
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
-		Found: r.lastSent, WaitsForHome: r.mayWait(homeShare),
+		Found: r.lastSent, WaitsForHome: r.mayPause(r.homeWaitS()),
 	}
 	proposal := admit.Proposal{
 		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
@@ -99,7 +101,7 @@ func (r *Request) start(why goal) {
 		r.noRoom(fleet.RefusedBusy)
 	case r.standing < committed && r.congested():
 		r.noRoom(fleet.RefusedNetwork)
-	case r.locate():
+	case r.locate(), r.forward():
 	default:
 		r.searchS = r.nowS
 		r.beginSearch(0)
@@ -129,7 +131,7 @@ func (r *Request) proposeNext() {
 			r.noRoom(fleet.RefusedNetwork)
 			return
 		}
-		if r.hail() {
+		if r.hail() || r.overstays(0) {
 			return
 		}
 		if !r.beganPressed && r.pressed() {
@@ -140,23 +142,33 @@ func (r *Request) proposeNext() {
 		if !ok {
 			break
 		}
-		// A silent gate may cost a whole wait, which is worth it only once, and only if no other gate is up.
-		if candidate.Avoided && rt.Reach.IsSilent(GateOf(candidate.Member)) && (r.timedOut || r.search.Refusal().Overload()) {
-			continue
+		if r.guest != nil && candidate.Overloaded { // the site's own requests come first
+			r.noRoom(fleet.RefusedBatch)
+			return
 		}
-		if !rt.held.Stale(r.nowS) && rt.held.Role(r.nowS, rt.numbering, candidate.Slot) == plan.Out {
-			r.downProposals++
-			if r.downProposals > maxDownProposals {
-				continue
-			}
-		}
-		instance := &candidate.Member.Instances[candidate.Index]
-		if (!r.passOver || r.ranOn != instance) && !slices.Contains(r.full, instance) {
+		if !r.skips(&candidate) {
 			r.proposeTo(candidate)
 			return
 		}
 	}
 	r.searched()
+}
+
+// skips reports whether a candidate is not worth a proposal.
+func (r *Request) skips(candidate *place.Candidate) bool {
+	rt := r.router
+	// A silent gate may cost a whole wait, which is worth it only once, and only if no other gate is up.
+	if candidate.Avoided && rt.Reach.IsSilent(GateOf(candidate.Member)) && (r.timedOut || r.search.Refusal().Overload()) {
+		return true
+	}
+	if !rt.held.Stale(r.nowS) && rt.held.Role(r.nowS, rt.numbering, candidate.Slot) == plan.Out {
+		r.downProposals++
+		if r.downProposals > maxDownProposals {
+			return true
+		}
+	}
+	instance := &candidate.Member.Instances[candidate.Index]
+	return r.passOver && r.ranOn == instance || slices.Contains(r.full, instance) || r.barsGuest(instance)
 }
 
 // searched goes on from a search that has found no room.
@@ -178,13 +190,19 @@ func (r *Request) searched() {
 
 // patient reports whether a new request has the time to search again shortly. A long prompt needs an
 // instance whose answers can wait for it, which comes and goes within a second.
-func (r *Request) patient() bool { return r.mayWait(slackShare) }
+func (r *Request) patient() bool { return r.mayPause(slackShare * r.earnedS(r.PromptTokens)) }
 
-// mayWait reports whether a new request can pause once more within a share of the time that its length earns it.
-func (r *Request) mayWait(share float64) bool {
-	target := &r.Class.Target
-	earnedS := target.FirstTokenS(r.PromptTokens) - target.FirstS
-	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < share*earnedS
+// homeWaitS is how long a turn may wait for the instance that has its context.
+func (r *Request) homeWaitS() float64 {
+	return max(homeShare*r.earnedS(r.PromptTokens), min(r.earnedS(r.lastSent.Tokens), shortHomeShare*r.Class.FirstS))
+}
+
+// earnedS is what so many prompt tokens add to the time for a first token.
+func (r *Request) earnedS(tokens int) float64 { return r.Class.FirstTokenS(tokens) - r.Class.FirstS }
+
+// mayPause reports whether a new request can pause once more, and have waited for less than mostS in all.
+func (r *Request) mayPause(mostS float64) bool {
+	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < mostS
 }
 
 func (r *Request) proposeTo(candidate place.Candidate) {
@@ -232,7 +250,7 @@ func (r *Request) firstLeftS() float64 {
 	if !r.Accepted() {
 		return firstS - r.waitedS()
 	}
-	dueS := r.ArrivedS + r.Class.FirstTokenS(r.PromptTokens) + float64(r.progress.Tokens)*r.Class.PerTokenS()
+	dueS := r.ArrivedS + r.QueuedS + r.Class.FirstTokenS(r.PromptTokens) + float64(r.progress.Tokens)*r.Class.PerTokenS()
 	if leftS := dueS - r.nowS - transitS - r.router.Senses.DelayS(); r.onTime && leftS > 0 {
 		return leftS
 	}
@@ -313,14 +331,30 @@ func (r *Request) proposalUnanswered(found reach.Symptom) {
 	r.proposeNext()
 }
 
+// countCommit tallies a request's first run, and gives a guest its verdict.
+func (r *Request) countCommit() {
+	where := report.Pinned
+	if r.movable() {
+		where = report.Movable
+	}
+	if g := r.guest; g != nil && g.verdict == nil {
+		where, g.verdict = report.Guest, &Verdict{Model: r.reservation.Model}
+	}
+	if r.standing < committed {
+		r.router.Tally.Accepted++
+		r.countArrival(where)
+	}
+}
+
 func (r *Request) commit() {
 	if r.router.Reach.Beyond(r.reservation.Gate) { // found out since the proposal: a commit would only wait for the link to time out
 		r.noRoom(fleet.RefusedDown)
 		return
 	}
-	if r.standing < committed {
-		r.router.Tally.Accepted++
+	if r.overstays(0) {
+		return
 	}
+	r.countCommit()
 	r.raise(committed)
 	r.State, r.Source, r.Gate, r.passOver = Streaming, *r.reservation, r.reservation.Gate, false
 	r.replaying = false

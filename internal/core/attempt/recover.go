@@ -91,6 +91,10 @@ func (r *Request) Advanced(nowS float64) {
 // Failed says that the stream has ended early, with so much of the answer sent. The shell also ends a stream that has had no token
 // once its gate is Beyond the island, as a broken link: the commit was probably lost, which the link could take 2 s to show.
 func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
+	if r.peer != nil {
+		r.moveFromPeer(nowS, progress, true)
+		return
+	}
 	cause := failure.Cause
 	stub := progress.Tokens-r.progress.Tokens < stubTokens
 	engineDied := cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent
@@ -278,6 +282,9 @@ func (r *Request) pause() {
 }
 
 func (r *Request) sleep(forS float64) {
+	if r.overstays(forS) {
+		return
+	}
 	r.router.pausing[r.Class.Name]++
 	r.State, r.Wait = Pausing, reach.Wait{LeastS: forS}
 }
@@ -296,6 +303,8 @@ func (r *Request) Woke(nowS float64) {
 	switch {
 	case r.goal == waiting:
 		r.lookAgain()
+	case r.goal == starting && r.canWait() && r.Waited() && nowS >= r.expiresS:
+		r.expire()
 	case r.goal == starting && r.standing < committed:
 		r.start(starting)
 	case r.yields():

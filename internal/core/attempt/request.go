@@ -23,6 +23,8 @@ const (
 	Pausing
 	Hailing
 	Withdrawing
+	Forwarding
+	Queued
 	Ended
 )
 
@@ -48,6 +50,7 @@ const (
 	finding     goal = iota // the run of a repeat
 	starting                // its first run
 	checking                // that it is no repeat, before it is refused
+	queuing                 // that it is no repeat, before it is queued
 	leaving                 // an engine that never started it
 	reattaching             // to its run, after the link broke
 	recovering              // a new run of an accepted request
@@ -76,6 +79,12 @@ type Spec struct {
 	Conversation              uint64
 	Returning, NeverDowngrade bool
 	Tenant                    admit.Tenant
+	// MayRunIn is the API key's setting.
+	MayRunIn fleet.Residency
+	// MayWaitS is the API key's setting, or 0 to take the class's. AgeS is how long ago its client first sent it to any router.
+	MayWaitS, AgeS float64
+	// OnTurn tells the shell of a Queued request to call Called. It must not wait.
+	OnTurn func()
 	// Cap is the API key's cap of concurrent requests, or 0.
 	Cap int
 	// Key is zero for a request with no idempotency key. Digest identifies its body.
@@ -124,11 +133,14 @@ type Request struct {
 	Proposal Proposal
 	Op       keytable.Op
 	Attach   Attach
+	Forward  Forward
 	Source   Pointer
 	End      End
 
 	// ArrivedS is when the request came, and FirstS, if not 0, when its client first got any of the answer.
 	ArrivedS, FirstS float64
+	// QueuedS is how long after that it last had its turn, if it has waited.
+	QueuedS float64
 	// Resumed is set if the answer began under an earlier request.
 	Resumed bool
 	// Recoveries counts the runs that failed under it, and Silences those whose engine fell silent.
@@ -151,18 +163,21 @@ type Request struct {
 	following
 	attaching
 	recovery
+	forwarding
+	queueing
+	// guest is nil unless another site has forwarded the request.
+	guest *guest
 }
 
 // Begin finds the answer of a repeated request, or starts a new one.
 func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	r.router, r.nowS, r.progress, r.Resumed = router, nowS, progress, progress.Model != nil
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
+	r.beginWaiting()
 	r.Deadlines.sentS = nowS - r.WaitedS - r.UnreadS - router.Reach.SiteS(r.queue())/2
 	switch {
 	case router.Stopping:
-		r.refuseWith(End{
-			Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: "this router is stopping: use another", RetryAfterS: r.retryAfterS() / 10,
-		})
+		r.refuseStopping()
 	case r.Key.Private() && r.Resumed:
 		r.resume()
 	case r.Key.Shared() && (r.Resumed || r.Repeated):
@@ -191,7 +206,7 @@ func (r *Request) admit() {
 		r.State, r.Limit = Entering, r.Cap
 	case r.Accepted():
 		r.restart(0)
-	default:
+	case !r.waitsFirst():
 		r.start(starting)
 	}
 }
@@ -214,11 +229,16 @@ func (r *Request) Entered(nowS float64, entered bool) {
 func (r *Request) noRoom(refusal fleet.Refusal) {
 	r.dropReservation()
 	r.refusal, r.passOver, r.full = refusal, false, nil
+	if r.waitsForRoom(refusal) {
+		return
+	}
 	if r.Repeated && refusal.Overload() {
 		r.raise(doubted)
 	}
 	r.refusable = r.goal == leaving || r.refusable && r.standing < worked
 	switch {
+	case r.guest != nil:
+		r.decline(refusal, "")
 	case r.refusable && refusal == fleet.RefusedDown, r.goal == leaving && r.overloads > 0:
 		r.State = Withdrawing
 	case r.goal == recovering && r.recorded() && !r.router.isolated() && r.nowS > r.consultedS+renewEveryS:
@@ -242,6 +262,8 @@ func (r *Request) noRun() {
 	switch {
 	case r.goal == recovering:
 		r.pause()
+	case r.goal == queuing && r.canWait():
+		r.enqueue(false)
 	case r.goal == checking && !r.Accepted():
 		r.refuse()
 	default:
@@ -249,13 +271,16 @@ func (r *Request) noRun() {
 	}
 }
 
-// Unanswered says that the gate of a proposal or an attach gave no reply.
+// Unanswered says that the gate of a proposal or an attach, or the peer of a forward, gave no reply.
 // The shell has closed the stream, so a proposal can never start work.
 func (r *Request) Unanswered(nowS float64, found reach.Symptom) {
 	r.nowS = nowS
-	if r.State == Proposing {
+	switch r.State {
+	case Proposing:
 		r.proposalUnanswered(found)
-	} else {
+	case Forwarding:
+		r.forwardUnanswered()
+	default:
 		r.attachUnanswered(found)
 	}
 }

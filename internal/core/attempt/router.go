@@ -34,6 +34,7 @@ type Placer interface {
 	LostShare(nowS float64, pool fleet.Pool) float64
 	Packs(nowS float64, pool fleet.Pool) bool
 	Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool)
+	Foresee(place.Request) place.Foresight
 	Begin(nowS float64, request place.Request) Search
 }
 
@@ -67,8 +68,8 @@ type Router struct {
 	Settings
 	Reach *reach.Reach
 	Gates Gates
-	// Stopping makes it refuse every request.
-	Stopping bool
+	// Stopping makes it refuse every request. Leaving, which comes first, makes it refuse those that would wait.
+	Stopping, Leaving bool
 	// Tally counts requests since the last Report.
 	Tally report.Router
 
@@ -85,6 +86,13 @@ type Router struct {
 	table   tableHealth
 	// isolatedS is when the router was last seen to be cut off from most gates.
 	isolatedS float64
+	// queues has one for each pool that has had a request that can wait. tickedS is when they last moved.
+	queues  []*queue
+	tickedS float64
+	// peers is empty at a site alone. arrivals are for the next report.
+	here     fleet.Location
+	peers    []*peer
+	arrivals []report.Arrivals
 }
 
 // NewRouter returns a router that knows no gate yet.
@@ -119,11 +127,18 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 func (rt *Router) Report() report.Router {
 	tally := rt.Tally
 	tally.SilentGates, rt.Tally = uint32(rt.Reach.Silent()), report.Router{}
+	tally.Fleet = rt.reportFleet()
+	tally.Waiting = rt.reportWaiting()
 	return tally
 }
 
 // SetPlan replaces the plan.
 func (rt *Router) SetPlan(held plan.Held) {
+	if held.Version() != rt.held.Version() {
+		for _, q := range rt.queues {
+			q.notePlan()
+		}
+	}
 	rt.held = held
 	rt.Placer.SetPlan(held)
 }

@@ -55,7 +55,7 @@ func (s *State) Agenda() Agenda {
 		if c.Outcome == Released || c.Outcome == Cancelled {
 			acts = append(acts, 2)
 		}
-		if c.limitsFeedAfter(s.FeedCommands[len(s.FeedCommands)-1].RecordedAt) {
+		if c.mattersAfter(s.FeedCommands[len(s.FeedCommands)-1].RecordedAt) {
 			a.FeedCommands = append(a.FeedCommands, c)
 		}
 	}

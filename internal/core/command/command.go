@@ -57,6 +57,8 @@ type Command struct {
 	// EndedBy is the credential that released it, or the command that replaced it. A release that comes after the end
 	// is noted too, if that end may be taken back.
 	EndedBy string `json:"ended_by,omitempty"`
+	// Parts is the division of a command for an area. It is replaced, never changed.
+	Parts []Part `json:"parts,omitempty"`
 }
 
 // Open reports whether the command is scheduled or active.

@@ -38,6 +38,8 @@ type Request struct {
 	ID string `json:"id"`
 	// Feed names the feed that LimitKW applies to. Without it the command is for the whole site.
 	Feed string `json:"feed,omitempty"`
+	// Area names the grid area among whose sites the command is divided. Each site's part has it too.
+	Area string `json:"area,omitempty"`
 	// Exactly one of CutKW (below the baseline) and LimitKW (a ceiling on the site's draw) is set.
 	CutKW   *float64 `json:"cut_kw,omitempty"`
 	LimitKW *float64 `json:"limit_kw,omitempty"`

@@ -16,7 +16,7 @@ func (s *State) Due(now time.Time) (due bool, windowS float64) {
 // Lapsed reports whether a command's end has come, or the start of one that began ahead, or whether one seems missed
 // before its end, so that the leader should record an entry that lets time pass.
 func (s *State) Lapsed(now time.Time) bool {
-	return s.feedsLapsed(now) || slices.ContainsFunc(s.Commands, func(c Command) bool {
+	return scopedLapsed(s.FeedCommands, now) || scopedLapsed(s.AreaCommands, now) || slices.ContainsFunc(s.Commands, func(c Command) bool {
 		return c.Open() && (!now.Before(c.End) || c.Ahead && !now.Before(c.Start)) || c.missedEarly(now)
 	})
 }
@@ -39,7 +39,8 @@ func (s *State) expectedAt(at, now time.Time, cancelled *Command) *Command {
 func (s *State) expire(now time.Time, site Baseline) {
 	// A command that follows another back to back is started a moment late, and must still find its baseline.
 	const lingerS = 5
-	s.advanceFeeds(now)
+	advanceScoped(s.FeedCommands, now)
+	advanceScoped(s.AreaCommands, now)
 	s.reachStarts(now)
 	for i := range s.Commands {
 		switch c := &s.Commands[i]; {

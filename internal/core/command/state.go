@@ -34,6 +34,8 @@ type State struct {
 	Cordons []Cordon `json:"cordons"`
 	// FeedCommands are those that name a feed, in the order in which they were recorded. They are not among Commands.
 	FeedCommands []Command `json:"feed_commands,omitempty"`
+	// AreaCommands are those that this site has divided, in the same order. Only its own parts of them are among Commands.
+	AreaCommands []Command `json:"area_commands,omitempty"`
 	// Record and Retired only grow here. The ledger moves their older part to disk, and merges it back
 	// when it is read. So no outcome may depend on more of them than the last sample and the last period.
 	Record  Record    `json:"record"`
@@ -73,6 +75,9 @@ type Entry struct {
 	Warning    string  `json:"warning,omitempty"`
 	ClockScale float64 `json:"clock_scale,omitempty"`
 	Vetted     bool    `json:"vetted,omitempty"`
+	// Parts goes with the Submit of a command for an area, and Withdraw with that of a part which is to end or never run.
+	Parts    []Part `json:"parts,omitempty"`
+	Withdraw bool   `json:"withdraw,omitempty"`
 	// Baseline is frozen for the command that this entry submits or finds due, unless it has another.
 	Baseline Baseline `json:"baseline,omitzero"`
 	// KeepsPostponed is set on an entry that 0.3.0 or earlier wrote, so that it replays as it first ran:
@@ -93,6 +98,7 @@ type Entry struct {
 	Cordon   *Cordon   `json:"cordon,omitempty"`
 	Uncordon *Selector `json:"uncordon,omitempty"`
 	Observed *Record   `json:"observed,omitempty"`
+	Ack      *Ack      `json:"ack,omitempty"`
 	// RaiseEpoch sets the epoch to at least this, and above what it was.
 	RaiseEpoch *uint64 `json:"raise_epoch,omitempty"`
 	// Memos has texts by key. An empty one drops its memo.
@@ -178,6 +184,8 @@ func (s *State) follow(e Entry) (Result, error) {
 		s.Record.Add(*e.Observed)
 	case e.Observed != nil:
 		s.Record.Merge(s.framed(*e.Observed, e.At))
+	case e.Ack != nil:
+		s.acknowledge(*e.Ack)
 	case e.Memos != nil:
 		s.remember(e.Memos, e.MemoKinds, e.At)
 	case e.RaiseEpoch != nil:
@@ -214,7 +222,7 @@ func (s *State) submit(e Entry) (Result, error) {
 	if err := request.Validate(); err != nil {
 		return Result{}, err
 	}
-	if known := s.findAny(request.ID); known != nil {
+	if known := s.findAny(request.ID); known != nil && !e.Withdraw {
 		return known.Resubmit(request)
 	}
 	c := Command{Request: request, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Vetted: e.Vetted, Outcome: Scheduled, Start: e.At}
@@ -226,8 +234,13 @@ func (s *State) submit(e Entry) (Result, error) {
 	if c.Start.Before(e.At) {
 		c.Start = e.At
 	}
-	if c.Feed != "" {
-		return s.submitOnFeed(c, e)
+	switch {
+	case e.Withdraw:
+		return s.withdraw(c, e)
+	case len(e.Parts) > 0:
+		return s.submitForArea(c, e)
+	case c.Feed != "":
+		return s.submitScoped(&s.FeedCommands, c, e)
 	}
 	if askedAt := request.AskedAt(e.TriedAt, e.At); askedAt.Before(e.At) {
 		c.WaitedS = e.At.Sub(askedAt).Seconds() * c.ClockScale
@@ -278,7 +291,7 @@ func (s *State) check(c Command, e Entry) error {
 	case c.Replaces != "" && s.findAny(c.Replaces) == nil:
 		return conflict("replaces names %q, but no command has that id", c.Replaces)
 	case c.Replaces != "" && s.find(c.Replaces) == nil:
-		return conflict("replaces names %q, which is on a feed; release it instead", c.Replaces)
+		return conflict("replaces names %q, which is on a feed or an area; release it instead", c.Replaces)
 	case c.Replaces != "" && !e.OldRules && !s.Replaceable(c.Replaces, e.At):
 		return conflict("replaces names %q, which is already %s; leave it out, or name one that is scheduled or in force",
 			c.Replaces, s.find(c.Replaces).Outcome)
@@ -333,7 +346,7 @@ func (c *Command) pending() bool { return c.Outcome == Scheduled || c.Open() && 
 
 func (c *Command) finish(outcome Outcome, e Entry, by string) {
 	c.Outcome, c.End, c.EndedBy, c.Ahead = outcome, e.At, by, false
-	if c.Feed == "" {
+	if c.Feed == "" && !c.Divided() {
 		c.measureEnd(e.At, e.Baseline)
 	}
 }

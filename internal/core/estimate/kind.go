@@ -22,6 +22,8 @@ type Traits struct {
 	MaxTokens, MinTokens int
 	// LastAnswerBytes is the size of the conversation's last answer.
 	LastAnswerBytes int
+	// Waits is set if the request can wait. Such requests are kinds of their own.
+	Waits bool `cbor:",omitempty"`
 }
 
 // Lineage names the kinds that a request belongs to, the most specific first.
@@ -44,14 +46,26 @@ func lineageOf(class string, traits *Traits, promptTokens int) Lineage {
 	}
 	shape ^= hash(class)
 	key, system := hash(traits.Key), traits.SystemHash
-	return Lineage{
+	lineage := Lineage{
 		mix(shape^1<<40^octave(traits.LastAnswerBytes)/2<<48, key^bits.RotateLeft64(system, 1)),
 		mix(shape^2<<40, key),
 		// Applications that give each user a key are told apart by their system prompts, or else by their prompts' size.
 		mix(shape^3<<40^octave(promptTokens)<<48, system),
 		mix(shape^4<<40, 0),
 	}
+	if traits.Waits {
+		for level := range lineage {
+			lineage[level] = lineage[level]<<1 | 1<<1
+		}
+	}
+	return lineage
 }
+
+// Waits reports whether the request can wait.
+func (l Lineage) Waits() bool { return kindWaits(l[0]) }
+
+// kindWaits reads that from a kind's number, which is even for requests that can wait, and odd for the rest.
+func kindWaits(kind uint32) bool { return kind != 0 && kind&1 == 0 }
 
 func hash(name string) uint64 {
 	sum := fnv.New64a()

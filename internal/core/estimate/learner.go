@@ -86,6 +86,9 @@ type Kind struct {
 
 // Learner keeps the evidence on a bounded number of kinds. Its zero value knows none.
 type Learner struct {
+	// Absent is set while other sites serve much of the traffic. A kind that is not seen is then remembered, since it may be one of theirs.
+	Absent bool
+
 	kinds []Kind
 	index map[uint32]int
 }
@@ -222,6 +225,7 @@ func (k *Kind) describePrompts(p *Profile) {
 // Known describes a kind in a new Table.
 type Known struct {
 	Class fleet.ClassID
+	Waits bool
 	// Was is its tier in the last one.
 	Tier, Was Tier
 	PerS      float64
@@ -235,7 +239,7 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 	keep := math.Exp(-elapsedS / memoryS)
 	for at := range l.kinds {
 		if k := &l.kinds[at]; k.takeRecent(elapsedS) && int(k.Class) < len(quickTokens) {
-			known(Known{Class: k.Class, Tier: StrangerTier, Was: k.Tier, PerS: float64(k.PerS)})
+			known(Known{Class: k.Class, Waits: kindWaits(k.ID), Tier: StrangerTier, Was: k.Tier, PerS: float64(k.PerS)})
 			k.Tier = StrangerTier
 		}
 	}
@@ -260,7 +264,7 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 		if at < MostKinds && k.knowsAnswers() {
 			survival, was := k.Lives.Survival(nil), k.Tier
 			k.describeAnswers(&profile, survival, float64(quickTokens[k.Class]))
-			known(Known{k.Class, k.Tier, was, float64(k.PerS), survival})
+			known(Known{k.Class, kindWaits(k.ID), k.Tier, was, float64(k.PerS), survival})
 		}
 		if k.Changed && profile.UsualTokens == 0 {
 			profile.Tier, profile.Means, profile.UsualTokens = StrangerTier, strangerMeans, StrangerTokens
@@ -268,11 +272,19 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 		if profile != (Profile{}) {
 			table.Entries = append(table.Entries, Entry{Kind: k.ID, Profile: profile})
 		}
-		k.fade(keep)
+		k.fade(l.kept(k, keep))
 		k.AgeS += float32(elapsedS)
 	}
 	slices.SortFunc(table.Entries, func(a, b Entry) int { return cmp.Compare(a.Kind, b.Kind) })
 	return table
+}
+
+// kept is the share of a kind's evidence to keep, where time alone would leave keep.
+func (l *Learner) kept(k *Kind, keep float64) float64 {
+	if l.Absent && k.PerS*memoryS < 1 {
+		return 1
+	}
+	return keep
 }
 
 // Evidence returns a copy of what lies behind the last Table, for a successor.

@@ -107,6 +107,12 @@ func (s *Search) Missed(nowS float64, router int, miss Miss) {
 	s.noteStall(nowS, miss)
 }
 
+// Waited records that the latest try was queued at a live router, as work that can wait. However it then
+// ended, that used no patience, and routers that missed before it may have come back. Call it before Missed.
+func (s *Search) Waited() {
+	s.tried, s.declined, s.rounds, s.stalled, s.gaveUp = s.tried[:0], 0, 0, false, false
+}
+
 // LostConnection records that a request was sent on an old connection that then broke. Its router has not been tried yet.
 func (s *Search) LostConnection(nowS float64) { s.noteStall(nowS, Broken) }
 

@@ -12,6 +12,8 @@ const (
 	MaxPools = 127
 	// MaxClasses leaves one ClassID for NoClass.
 	MaxClasses = 255
+	// MaxWaitS is the longest may_wait_s.
+	MaxWaitS = 24 * 3600
 )
 
 // Class is a kind of request: where it may be served, and how fast. It is never modified.
@@ -27,6 +29,8 @@ type Class struct {
 	Only, Never []string
 	// Superseded is set on an entry that a gate keeps for requests accepted under an earlier config.
 	Superseded bool `cbor:",omitempty"`
+	// MayWaitS is how long its requests may wait before they start, unless their key says.
+	MayWaitS float64 `cbor:",omitempty"`
 	Target
 }
 

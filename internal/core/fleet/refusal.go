@@ -17,11 +17,13 @@ const (
 	RefusedKeyCap          // the API key is at its concurrency cap
 	RefusedBusy            // a router or a gate is short of CPU
 	RefusedNetwork         // a router's own network is congested or slow
+	RefusedExpired         // it has waited for as long as it may
+	RefusedBacklog         // the router has no memory in which to keep it waiting
 	RefusalCount   = iota
 )
 
 var refusalNames = [RefusalCount]string{
-	"admitted", "closed", "batch", "prefill", "memory", "context", "model", "down", "key_cap", "busy", "network",
+	"admitted", "closed", "batch", "prefill", "memory", "context", "model", "down", "key_cap", "busy", "network", "expired", "backlog",
 }
 
 func (r Refusal) String() string { return refusalNames[r] }

@@ -23,6 +23,10 @@ type Estimate struct {
 	// UnheardS, unless 0, is how long it is since any node's report arrived. The fleet is then given as it last was.
 	UnheardS float64
 
+	// Routers counts those that report. BacklogFromCut is set while any has work that has waited since a cut.
+	Routers        int
+	BacklogFromCut bool
+
 	Site  Site
 	Pools []*Pool
 	// Classes lists each class's pools, in order of preference.
@@ -75,6 +79,7 @@ type Pool struct {
 	AsideW Normal
 	// AsideS is how long their draw takes to forget where it was.
 	AsideS float64
+	Away   Away
 
 	// Typical is the most common profile, and Profile the same at the observed speed: Slowdown times as slow.
 	Typical, Profile   model.Profile
@@ -88,6 +93,17 @@ type Pool struct {
 	// Paces are those of its recent answers, and SpreadPaces what plain spreading would have given the same answers.
 	Paces, SpreadPaces Paces
 }
+
+// Away is what other sites can do for a pool. It is zero at a site alone.
+type Away struct {
+	// LeasedShare of the work that may leave the area has room at other sites. They take TakenShare of what is sent to them.
+	LeasedShare, TakenShare float64
+	// The keepers draw ContextsW over idle for kept contexts. MovableContexts of all such work may leave, and GoneContexts lately has.
+	ContextsW, MovableContexts, GoneContexts float64
+}
+
+// Leaving is how much of the work that may leave does so, if routers are told to send a share of it.
+func (a *Away) Leaving(share float64) float64 { return min(share, a.LeasedShare) * a.TakenShare }
 
 // Paces are times a token: the median, the median of long answers, and the 99th percentile. 0 is unknown.
 type Paces struct{ MedianS, LongS, TailS float64 }
@@ -130,6 +146,8 @@ type Flow struct {
 	// FirstPool is where its class goes unless it is moved. FixedShare of it never is.
 	FirstPool  int
 	FixedShare float64
+	// MovableShare of its work may leave the area, whether or not it does. GuestShare comes from other sites.
+	MovableShare, GuestShare float64
 	// Arriving has its requests and prompts each second, and the tokens that its running answers make.
 	Arriving Load
 	// ExtraSequences counts, each second, the choices that its requests have beyond their first.
@@ -143,6 +161,8 @@ type Flow struct {
 	Running, Coming *lengths.Survival
 	// LengthenedShare of its running answers are of a kind that has just turned longer, and are taken to outlast the deadline.
 	LengthenedShare float64
+	// Demand is zero unless ID.Waits.
+	Demand Demand
 	// Sample has some of its recent requests.
 	Sample []Sampled
 }
@@ -166,6 +186,10 @@ type Moves []Move
 type Move struct {
 	Taken, Given float64
 	To           int
+	// Held is the part of Taken that waits.
+	Held float64
+	// Contexts is the share of the work for its first pool's kept contexts that leaves the site. It is the same for all flows of that pool.
+	Contexts float64
 }
 
 // Share is how much of a flow the pool gets.

@@ -63,7 +63,7 @@ func (p *Pool) WakeW() float64 {
 
 // OpenW is what an instance would draw on average, if it took work in its present lane or, having none, in a light one.
 func (p *Pool) OpenW(i *Instance) float64 {
-	if i.Role == plan.Open || i.Role == plan.Heavy || i.Role == plan.Cohort {
+	if i.Role == plan.Open || i.Role == plan.Heavy || i.Role == plan.Cohort || i.Role == plan.Batch {
 		return p.PackedDraw * i.Hardware.AloneW
 	}
 	return p.LightDraw * i.Hardware.AloneW
@@ -132,6 +132,9 @@ func (f *Flow) Load(withinTokens float64) (load Load) {
 	f.addComing(&load, withinTokens, 1)
 	return load
 }
+
+// Steady is what they bring in the end.
+func (f *Flow) Steady() Load { return f.Load(math.Inf(1)) }
 
 // sequences is how many begin each second. PromptTokens is the sum of their prompts.
 func (f *Flow) sequences() float64 { return f.Arriving.Requests + f.ExtraSequences }

@@ -17,6 +17,9 @@ type Spreading struct {
 // staleS is the usual age of the loads that routers choose by.
 const staleS = 0.3
 
+// leastTokensPerS is the least load that counts. An idle pool's rate fades toward numbers too small to divide by.
+const leastTokensPerS = 1e-100
+
 // Spread works out a pool's Spreading from the tokens that are being made, so no prediction of lengths can bias it.
 func (p *Pool) Spread() Spreading {
 	count := float64(len(p.Instances))
@@ -29,7 +32,7 @@ func (p *Pool) Spread() Spreading {
 		promptTokens += share * f.PromptTokens
 		extraSequences += share * f.ExtraSequences
 	}
-	if count == 0 || load.Tokens <= 0 {
+	if count == 0 || load.Tokens < leastTokensPerS {
 		return Spreading{W: count * p.IdleGain * p.Profile.IdleW, StepS: p.Profile.DecodeS(1)}
 	}
 	// Two choices avoid only the answers that are old enough for routers to have heard of.

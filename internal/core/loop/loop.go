@@ -9,6 +9,7 @@ package loop
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/commitment"
+	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -58,6 +59,9 @@ type Planner interface {
 	Step(nowS float64, order *plan.Order) planner.Decision
 	Schedule(aims []plan.Aim) plan.Schedule
 	Preview(cutKW float64) planner.Preview
+	Asks(nowS float64) []lease.Ask
+	Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant, bool)
+	Granted(nowS float64, from string, grant *lease.Grant)
 	Memory() planner.Memory
 	Restore(nowS float64, memory planner.Memory)
 }

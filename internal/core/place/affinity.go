@@ -21,9 +21,11 @@ const (
 	returningShare, recentRequests = 0.2, 100
 	// A request is taken to return if over this share of its kind's prompts had been sent before, and lately.
 	keptShare = 0.45
-	// A short context's home is crowded above crowdedFactor times the open instances' mean load,
+	// A short context's home is crowded above crowdedFactor times the mean load of the fullest lane,
 	// plus crowdedSlack, which one long prompt must not fill. A prefix that many share then spills.
 	crowdedFactor, crowdedSlack = 1.5, 128
+	// A kept context stays on a home with busyHomeLoad, though that is no keeper. Its pool has no time to spare for reading it again.
+	busyHomeLoad = plan.FullLoad / 4
 	// bytesPerToken is the routers' guess at the size of a token.
 	bytesPerToken = 4
 	// keeperWindow is how many of the plan's first keepers a new context draws from, since all routers have the same list.
@@ -70,7 +72,7 @@ type context struct {
 // findContext looks up the request's home, and decides whether its context is worth keeping.
 func (s *Search) findContext() {
 	found := &s.request.Found
-	s.context.keep = s.pool.long(s.request.PromptTokens) && s.expect.Profile.ReturnShare(s.request.Returning) > keptShare
+	s.context.keep = s.pool.keeps(&s.request, &s.expect.Profile)
 	home := s.placer.instanceAt(found.Place, s.context.keep)
 	s.context.home = home
 	if home != nil && found.AgeS < prefix.KeepS(&home.spec.Profile) {
@@ -107,10 +109,10 @@ func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 }
 
 // awaitsHome reports whether a home that has refused is worth asking again. Room comes and goes within a second or two,
-// while going elsewhere costs seconds of prefill and pushes other contexts out.
+// while going elsewhere reads the whole context again, which takes the room of several other turns.
 func (s *Search) awaitsHome(refusal fleet.Refusal) bool {
 	full := refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory || refusal == fleet.RefusedBatch
-	return full && s.context.keep && s.request.WaitsForHome
+	return full && s.request.WaitsForHome
 }
 
 // homeCostS is how much longer instances would be busy, in a cut, if the request went home and not to its lane.
@@ -126,7 +128,7 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 		return math.Inf(1)
 	case role == plan.Open || role == plan.Heavy: // it stays open, so the prefill is saved in a cut too
 		return 0
-	case s.context.keep && len(l.byRole[plan.Keeper]) > 0:
+	case s.context.keep && len(l.byRole[plan.Keeper]) > 0 && load < busyHomeLoad:
 		return math.Inf(1) // it would pay again at each turn, and lose its home when a cut comes
 	case role == plan.Closed && (load == 0 || p.held.CommandID(nowS) != ""):
 		return home.spec.Profile.DecodeS(1) * float64(s.job.Answer.Tokens)
@@ -159,13 +161,18 @@ func (s *Search) newHome(nowS float64, l *lanes) *instance {
 	return chosen
 }
 
+// crowdedLoad is the load above which a short context does better elsewhere. It goes by the lane that is fullest on average:
+// the Open lane is that in a cut, but on a busy pool of short answers it may be empty while the Quick lane is full.
 func (l *lanes) crowdedLoad(nowS float64, p *Placer, pool *pool) float64 {
-	if l.crowded == 0 {
+	if l.crowded > 0 {
+		return l.crowded
+	}
+	for _, lane := range [][]int32{l.byRole[plan.Open], l.byRole[plan.Quick]} {
 		sum := 0
-		for _, at := range l.byRole[plan.Open] {
+		for _, at := range lane {
 			sum += int(p.load(nowS, pool.instances[at]))
 		}
-		l.crowded = crowdedFactor*float64(sum)/float64(max(len(l.byRole[plan.Open]), 1)) + crowdedSlack
+		l.crowded = max(l.crowded, crowdedFactor*float64(sum)/float64(max(len(lane), 1))+crowdedSlack)
 	}
 	return l.crowded
 }

@@ -84,6 +84,12 @@ func TestLongContextsThatReturnGoToKeepers(t *testing.T) {
 	assert.True(t, proposals[0].Keep && !proposals[0].Home)
 	assert.Greater(t, len(proposals), 10, "it is not refused for the keepers' sake")
 
+	loads := make(plan.Loads, len(current.Roles))
+	loads[homeSlot] = busyHomeLoad
+	placer.SetLoads(nowS, loads)
+	placer.bySlot[homeSlot].heardAtS = 0
+	assert.True(t, first(t, placer, turn(60_000)).Home, "its home is busy")
+
 	lone := Request{Class: large, PromptTokens: 60_000}
 	for range 100 {
 		assert.NotContains(t, keepers, first(t, placer, lone).Slot)
@@ -91,7 +97,7 @@ func TestLongContextsThatReturnGoToKeepers(t *testing.T) {
 	}
 }
 
-func TestAKeptTurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
+func TestATurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
 	for _, c := range []struct {
 		tokens         int
 		refusal        fleet.Refusal
@@ -99,7 +105,7 @@ func TestAKeptTurnWaitsForAFullHomeWhileItHasTheTime(t *testing.T) {
 	}{
 		{60_000, fleet.RefusedPrefill, true, true}, {60_000, fleet.RefusedMemory, true, true},
 		{60_000, fleet.RefusedPrefill, false, false}, {60_000, fleet.RefusedClosed, true, false},
-		{60_000, fleet.RefusedDown, true, false}, {1000, fleet.RefusedPrefill, true, false},
+		{60_000, fleet.RefusedDown, true, false}, {4000, fleet.RefusedPrefill, true, true},
 	} {
 		placer, _ := cachingSite(plan.Keeper)
 		request := turn(c.tokens)
@@ -154,4 +160,14 @@ func TestASpareKeeperIsAHomeAndAVacancyButInNoLane(t *testing.T) {
 	assert.Equal(t, l.byRole[plan.Solo], l.byRole[plan.Keeper])
 	assert.Empty(t, l.byRole[plan.Quick])
 	assert.True(t, first(t, placer, turn(60_000)).Home)
+}
+
+func TestAHomeIsNotCrowdedIfItsLaneIsAsFull(t *testing.T) {
+	placer, current := cachingSite(plan.Quick)
+	loads := make(plan.Loads, len(current.Roles))
+	for slot := 2; slot < len(loads); slot++ { // the first stays Open, and empty
+		current.Roles[slot], loads[slot] = plan.Quick, plan.FullLoad/4*3
+	}
+	placer.SetLoads(nowS, loads)
+	assert.True(t, first(t, placer, turn(4000)).Home)
 }

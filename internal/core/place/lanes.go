@@ -13,7 +13,7 @@ type lanes struct {
 
 	// byRole lists the instances that take each lane's requests, by position in the pool. The Solo ones are also among the Quick,
 	// or among the keepers.
-	byRole [plan.Keeper + 1][]int32
+	byRole [plan.Batch + 1][]int32
 	// terms is nil where the pool spreads over its Open instances.
 	terms *plan.Lanes
 	// brief is nil unless some requests run alone on the instances that are Closed.
@@ -72,7 +72,7 @@ func (l *lanes) add(at int32, role plan.Role) {
 		l.byRole[plan.Solo] = append(l.byRole[plan.Solo], at)
 		role = plan.Keeper
 	}
-	if role >= plan.Open && role <= plan.Keeper || role == plan.Closed && l.brief != nil {
+	if role >= plan.Open && role <= plan.Keeper || role == plan.Batch || role == plan.Closed && l.brief != nil {
 		l.byRole[role] = append(l.byRole[role], at)
 	}
 }
@@ -84,7 +84,7 @@ func (p *Placer) unplannedRole(nowS float64, slot plan.Slot, keepsLanes bool) pl
 		return role
 	}
 	role = p.held.Plan.Roles[slot]
-	if role != plan.Open && role != plan.Heavy {
+	if role != plan.Open && role != plan.Heavy && role != plan.Batch {
 		return plan.Quick
 	}
 	return role
@@ -96,6 +96,9 @@ func (l *lanes) choose(job *plan.Job, blur float64) (own, other plan.Role, solo 
 	if l.terms != nil {
 		price := l.terms.Price(job, blur)
 		lane = l.terms.Lane(&price)
+		if job.Brisk && lane != plan.Heavy && len(l.byRole[plan.Batch]) > 0 {
+			lane = plan.Batch
+		}
 		solo = l.terms.SoloPrice(&price) < float64(l.terms.SoloBelow)
 	}
 	for _, role := range slices.Backward(preferences[lane]) {
@@ -127,6 +130,7 @@ var preferences = [...][]plan.Role{
 	plan.Heavy:  {plan.Heavy, plan.Open, plan.Quick},
 	plan.Cohort: {plan.Cohort, plan.Open, plan.Heavy, plan.Quick},
 	plan.Quick:  {plan.Quick, plan.Open, plan.Heavy},
+	plan.Batch:  {plan.Batch, plan.Quick, plan.Open, plan.Heavy},
 }
 
 // role counts a spare keeper as any other. Only a request that tries to be alone can tell them apart.

@@ -51,13 +51,24 @@ func (s *Search) lastResort(nowS float64) *instance {
 	s.last.proposals++
 	if s.last.proposals > len(blindWindows) {
 		s.last.suspectsToo = true
-		return s.roomy(nowS, order)
+		if !s.shortened(nowS) {
+			return s.roomy(nowS, order)
+		}
+		if s.last.proposals > fullLastResorts {
+			return nil
+		}
+		return s.roomy(nowS, order[:min(len(order), fullScanned)])
 	}
 	window := blindWindows[s.last.proposals-1]
 	chosen := s.fromWindow(nowS, order, window)
 	if chosen == nil {
 		s.last.suspectsToo = true
 		chosen = s.fromWindow(nowS, order, window)
+	}
+	yielded := func(i *instance) bool { return s.serves(i) && s.placer.load(nowS, i) > waitingLoad }
+	if chosen == nil && s.request.Traits.Waits && s.request.Recovery == nil && slices.ContainsFunc(order, yielded) {
+		s.refusal = fleet.RefusedBatch
+		return nil
 	}
 	if chosen != nil || len(s.tried) > 0 || s.guestIn > 0 {
 		return chosen

@@ -100,6 +100,8 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 			all = append(all, priced{i, capped, i.rank - float32(load)})
 		case role == plan.Open || role == plan.Heavy || role == plan.Keeper:
 			all = append(all, priced{i, staysOpen, i.rank})
+		case load > 0 && role == plan.Batch: // one long answer would keep it from emptying in a cut
+			all = append(all, priced{i, busy, i.rank})
 		case load > 0 && isListed:
 			all = append(all, priced{i, listedBusy, float32(at)})
 		case load > 0:
@@ -118,6 +120,10 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 
 // overflow draws from the next band that has a usable instance, and returns nil after the last.
 func (s *Search) overflow(nowS float64) *instance {
+	if s.shortened(nowS) {
+		s.overflowed.cost = max(s.overflowed.cost, busy)
+		return nil
+	}
 	order, size := s.placer.overflowOf(nowS, s.pool), newBands
 	if s.request.Recovery != nil {
 		size = recoveryBands

@@ -56,6 +56,7 @@ type pool struct {
 	overloadedUntilS float64
 	bracedUntilS     float64
 	heirs            heirs
+	fullness         fullness
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64
 }

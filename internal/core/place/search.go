@@ -7,6 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // Request is what placement knows about a request.
@@ -106,6 +107,9 @@ var sources = slices.Concat(
 // there, so that it never crowds out the class that has nowhere else to go.
 const guestLoad = plan.FullLoad / 4 * 3
 
+// waitingLoad is the same for work that can wait. Much lower, and it would wait beside instances that are half empty.
+const waitingLoad = 220
+
 // maxBusyGates ends a search: when so many are short of CPU, more proposals only take more of it.
 const maxBusyGates = 6
 
@@ -154,6 +158,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens)
 	_, likelyTokens, _ := s.expect.Profile.PromptTokens(request.PromptTokens)
 	s.job = plan.Job{PromptTokens: float32(likelyTokens), PrefillTokens: float32(likelyTokens), Answer: s.expect.Profile.Means}
+	s.job.Brisk = report.FlowFor(0, s.expect.Profile.Tier, request.Traits.Waits).Brisk()
 	s.blur = plan.Blur(p.random.Float64())
 	s.pool = s.first
 	if request.Recovery != nil {
@@ -213,6 +218,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			return candidate, true
 		}
 	}
+	s.noteFruitless(nowS)
 	for pools := s.request.Class.Pools; s.flexible() && s.guestIn < len(pools); {
 		other := pools[s.guestIn]
 		s.guestIn++
@@ -226,7 +232,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		s.enter(s.began, fromOverflow, position{cost: busy})
 		return s.Next(nowS)
 	}
-	if s.refusal.Overload() && s.request.Recovery == nil && (!s.request.Patient || s.refusal != fleet.RefusedPrefill) {
+	if s.refusal.Overload() && s.request.Recovery == nil && !s.request.Traits.Waits && (!s.request.Patient || s.refusal != fleet.RefusedPrefill) {
 		s.first.overloadedUntilS = nowS + overloadedS
 	}
 	return Candidate{}, false
@@ -359,7 +365,7 @@ func (s *Search) fromWindow(nowS float64, order []*instance, window int) *instan
 }
 
 func (s *Search) usable(nowS float64, i *instance) bool {
-	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad {
+	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad || s.yields(nowS, i) && s.placer.load(nowS, i) > waitingLoad {
 		return false
 	}
 	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect ||
@@ -372,6 +378,14 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 		return avoided && s.serves(i) && !slices.ContainsFunc(s.tried, func(tried *instance) bool { return tried.gate == i.gate })
 	}
 	return !avoided && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) && !slices.Contains(s.busy, i.gate)
+}
+
+// yields reports whether the request can wait, and so leaves an instance's last room to those that cannot. Its own lanes were sized for it.
+func (s *Search) yields(nowS float64, i *instance) bool {
+	if !s.request.Traits.Waits || s.request.Recovery != nil {
+		return false
+	}
+	return s.pool.lanes.terms == nil || sources[s.next] >= fromOverflow && s.placer.role(nowS, i) != plan.Batch
 }
 
 func (s *Search) serves(i *instance) bool {

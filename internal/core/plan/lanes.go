@@ -20,6 +20,8 @@ type Job struct {
 	// PrefillTokens are the PromptTokens that the engine has not cached.
 	PromptTokens, PrefillTokens float32
 	Answer                      estimate.Means
+	// Brisk is set if it can wait, and nearly all of its kind end by a cut's deadline. It goes to the Batch lane, if there is one.
+	Brisk bool
 }
 
 // Lanes are the terms on which a pool's requests are priced.

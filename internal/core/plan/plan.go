@@ -55,6 +55,7 @@ const (
 	Keeper             // takes long contexts that are likely to return, and stays open in a cut
 	Spare              // a keeper that also takes a request that is to run alone, if it is empty
 	Capped             // Closed, on a feed that has no power for it: takes overflow only when no other instance can
+	Batch              // takes only short requests that can wait, so it is sure to empty in a cut
 )
 
 // Plan is the leader's decision for the next PeriodS. A published plan is never modified.
@@ -66,6 +67,9 @@ type Plan struct {
 	Roles     []Role
 	Pools     map[fleet.Pool]PoolPlan
 	Moves     Moves `cbor:",omitempty"`
+	// Away and Hosted are empty at a site with no peers.
+	Away   map[fleet.Pool]*Away `cbor:",omitempty"`
+	Hosted Hosted               `cbor:",omitempty"`
 	// Cut is nil in normal operation.
 	Cut *Cut
 	// Digest and Marks name the commands and cordons that the plan was made from.
@@ -113,6 +117,8 @@ type PoolPlan struct {
 	Lanes *Lanes `cbor:",omitempty"`
 	// Brief is nil unless the pool saves power, and has Lanes.
 	Brief *Brief `cbor:",omitempty"`
+	// Waiting is nil while nothing limits a pool that has no work that can wait.
+	Waiting *Waiting `cbor:",omitempty"`
 	// Unaided is set if the lanes go on working once plans stop. Cohorts do not.
 	Unaided bool `cbor:",omitempty"`
 	// Overflow lists the instances to try when a request's own are full, those that will be busy longest first.

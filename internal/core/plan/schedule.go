@@ -28,6 +28,8 @@ type Stage struct {
 	// Open has the share of each group that takes work.
 	Open  []float32
 	Moves Moves `cbor:",omitempty"`
+	// WaitShare of the requests that can wait are held back.
+	WaitShare float32 `cbor:",omitempty"`
 	// Quiet is set if the command's baseline has yet to be measured.
 	Quiet *Quiet `cbor:",omitempty"`
 }
@@ -40,9 +42,10 @@ const QuietFall = 0.5
 type Quiet struct {
 	BaselineAtS float64
 	// WindowS is the baseline's window. 0 is DefaultBaselineS.
-	WindowS float64 `cbor:",omitempty"`
-	Open    []float32
-	Moves   Moves `cbor:",omitempty"`
+	WindowS   float64 `cbor:",omitempty"`
+	Open      []float32
+	Moves     Moves   `cbor:",omitempty"`
+	WaitShare float32 `cbor:",omitempty"`
 	// Back, if set, is the layout should the traffic then return.
 	Back *Quiet `cbor:",omitempty"`
 }

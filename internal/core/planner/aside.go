@@ -99,6 +99,12 @@ func (p *pool) setAside(nowS, elapsedS float64) {
 	p.AsideS = numeric.Ratio(2*a.variance, a.wander)
 }
 
+// contextsW is what the keepers usually draw for their contexts, beyond idle.
+func (p *pool) contextsW() float64 {
+	a := &p.keepers.aside
+	return float64(a.count) * max(a.meanW-p.gains.IdleGain*p.Profile.IdleW, 0)
+}
+
 // lend returns the keepers that the other traffic may use: those that it is using, and then those last in line for a new context.
 func (k *keepers) lend() []*instance {
 	a := &k.aside

@@ -20,7 +20,10 @@ const (
 	// keeperWork is the most of a keeper's time that its prompts and its contexts' reading should take.
 	keeperWork = 0.35
 	// Other traffic is left at least restShare of the instances that its share of the pool's work would give it.
-	restShare = 0.9
+	// That rises to all of them as work goes from calmUse to busyUse of the pool's time, since a busy pool has none to set aside.
+	restShare, calmUse, busyUse = 0.9, 0.2, 0.45
+	// Guests' contexts raise that bound by at most mostGuestShare of all.
+	mostGuestShare = 0.4
 	// The count follows its need over keeperS, and falls only once it is spareShare too high: each keeper let go costs its contexts.
 	keeperS, spareShare = 20.0, 0.15
 	// A keeper is replaced only by an instance that has incumbentWorth more of its memory in recent use.
@@ -51,6 +54,8 @@ type keepers struct {
 	need float64
 	// capped is set while the other traffic cannot spare that many.
 	capped bool
+	// guestShare of the contexts are other sites'. Their leases have room for keepers of their own, so they push out none of this site's.
+	guestShare float64
 	// kept and rest are the recent requests with and without such a context.
 	kept, rest contextWork
 	aside      aside
@@ -102,7 +107,9 @@ func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
 	keptS, restS := k.kept.workS(profile), k.rest.workS(profile)
 	count := max(keptTokens/(keeperFill*float64(profile.KVTokens)), keptS/drawS/keeperWork)
 	if restS > 0 {
-		most := math.Floor(float64(len(usable)) * (1 - restShare*restS/(restS+keptS)))
+		use := (restS + keptS) / drawS / float64(max(len(usable), 1))
+		left := numeric.Between(restShare, 1, numeric.Clamp((use-calmUse)/(busyUse-calmUse), 0, 1))
+		most := math.Floor(float64(len(usable)) * (1 - left*restS/(restS+keptS)) / (1 - min(k.guestShare, mostGuestShare)))
 		count, k.capped = min(count, most), count > most
 	}
 	return count

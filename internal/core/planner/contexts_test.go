@@ -72,3 +72,15 @@ func TestASlowKeeperGivesWayToAFastInstanceOnlyOutsideACut(t *testing.T) {
 	assert.Equal(t, []plan.Role{plan.Closed, plan.Open, plan.Keeper}, []plan.Role{slow.Role, packed.Role, fast.Role})
 	assert.Len(t, p.keepers.chosen, 20)
 }
+
+func TestABusyPoolSetsAsideOnlyAsManyKeepersAsTheirWorkFills(t *testing.T) {
+	wanted := func(use float64) float64 {
+		p := keeperPool()
+		tokens := use * 40 * drawS / p.Typical.PrefillS(1)
+		k := p.keepers
+		k.kept.prefillTokens, k.rest.prefillTokens, k.found.keptTokens = 0.06*tokens, 0.94*tokens, 20*float64(p.Typical.KVTokens)
+		return k.wanted(&p.Typical, p.all)
+	}
+	assert.InDelta(t, 6, wanted(0.1), 0)
+	assert.InDelta(t, 2, wanted(0.5), 0)
+}

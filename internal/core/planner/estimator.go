@@ -29,6 +29,7 @@ type estimator struct {
 	traffic traffic
 	power   *metering.Estimator
 	service service
+	backlog Backlog
 	latest  forecast.Estimate
 
 	stepped bool
@@ -84,6 +85,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 	}
 	l.Renewed = e.traffic.advance(l.ElapsedS, e.quickTokens)
 	l.WatchedS, l.Learned = e.traffic.SpanS, e.traffic.Ended >= learnedAnswers
+	e.learnDemand(nowS)
 	e.traffic.describe(l)
 	if l.Renewed {
 		e.traffic.kinds.Classes = e.classes.Names()

@@ -143,7 +143,7 @@ func (p *pool) averageRoles(elapsedS float64) {
 	var packedW, packedAloneW, lightW, lightAloneW float64
 	for _, i := range p.usable {
 		switch i.Role {
-		case plan.Open, plan.Heavy, plan.Cohort:
+		case plan.Open, plan.Heavy, plan.Cohort, plan.Batch:
 			packedW, packedAloneW = packedW+p.recentW(i), packedAloneW+i.Hardware.AloneW
 		case plan.Quick, plan.Solo:
 			lightW, lightAloneW = lightW+p.recentW(i), lightAloneW+i.Hardware.AloneW

@@ -120,4 +120,5 @@ type routerState struct {
 	heardAtS    float64
 	version     plan.Version
 	silentGates int
+	waiting     *report.Waiting
 }

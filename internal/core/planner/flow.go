@@ -18,6 +18,8 @@ const (
 	forgottenRequests = 1e-6
 	// Its sample has up to sampleSize requests from about the last sampleS.
 	sampleSize, sampleS = 64, 8.0
+	// briskWeight is what a brisk answer counts for in an instance's backlog.
+	briskWeight = 1e-3
 	// relearnS is how long it takes to learn the lengths of answers that turned out longer than their kind's.
 	relearnS = 3 * forecast.DeadlineS
 )
@@ -46,12 +48,15 @@ type rates struct {
 	PromptTokens, HomeTokens, MissedTokens float64
 	// Fixed of those requests may not leave their first pool.
 	Fixed float64
+	// Demand is what routers last reported of a flow that can wait.
+	Demand forecast.Demand
 	// ExtraSequences counts their choices beyond the first.
 	ExtraSequences float64
 	// MadeTokens are those that its answers have made. Reports have listed Listed of its answers, which held HeldTokens of KV memory.
 	MadeTokens, Listed, HeldTokens float64
 	// For LengthenedS more, LengthenedShare of its answers are taken to outlast the deadline.
 	LengthenedShare, LengthenedS float64
+	Departures                   departures
 }
 
 func (r *rates) sequences() float64 { return r.Arrived.Requests + r.ExtraSequences }
@@ -70,6 +75,7 @@ func (f *flow) fade(keep, keepMade float64) {
 	}
 	f.Arrived = f.Arrived.Times(keep)
 	f.Fixed *= keep
+	f.Departures.fade(keep)
 	f.ExtraSequences *= keep
 	f.PromptTokens *= keep
 	f.HomeTokens *= keep
@@ -83,7 +89,7 @@ func (f *flow) fade(keep, keepMade float64) {
 func (f *flow) sample(job forecast.Sampled) {
 	kept := &f.described.Sample
 	f.skipped++
-	job.Weight = float32(f.skipped)
+	job.Weight, job.Brisk = float32(f.skipped), f.ID.Brisk()
 	switch {
 	case len(*kept) < sampleSize:
 		*kept = append(*kept, job)
@@ -153,12 +159,15 @@ func (f *flow) renew(spanS float64) {
 		tokens := lengths.Edge(bin)
 		toGo := numeric.Ratio(d.Running.Past(tokens), d.Running.Beyond(tokens))
 		f.backlogs[bin] = float32(1 + toGo*toGo)
+		if f.ID.Brisk() { // a batch of them ends sooner than one answer that may be long
+			f.backlogs[bin] *= briskWeight
+		}
 	}
 }
 
 func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 	d, perS := &f.described, numeric.Ratio(1, spanS)
-	d.ID = f.ID
+	d.ID, d.Demand = f.ID, f.Demand
 	d.LengthenedShare = f.LengthenedShare
 	d.FixedShare = numeric.Ratio(f.Fixed, f.Arrived.Requests)
 	d.ExtraSequences = perS * f.ExtraSequences
@@ -171,11 +180,16 @@ func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 
 // seed gives a flow that was taken over from another leader a request like its mean one, until real ones come.
 func (f *flow) seed(quickTokens float64) {
-	d := &f.described
+	d, like := &f.described, forecast.Requests{Load: f.Arrived, PromptTokens: f.PromptTokens}
+	if f.ID.Waits() { // none may have started for hours
+		like = f.Demand.Arriving
+		like.Add(&f.Demand.Backlog.Load, 1)
+		like.PromptTokens += f.Demand.Backlog.PromptTokens
+	}
 	job := plan.Job{
-		PromptTokens:  float32(numeric.Ratio(f.PromptTokens, f.Arrived.Requests)),
-		PrefillTokens: float32(numeric.Ratio(f.Arrived.PrefillTokens, f.Arrived.Requests)),
-		Answer:        estimate.MeansOf(d.Coming, quickTokens),
+		PromptTokens:  float32(numeric.Ratio(like.PromptTokens, like.Requests)),
+		PrefillTokens: float32(numeric.Ratio(like.PrefillTokens, like.Requests)),
+		Answer:        estimate.MeansOf(d.Coming, quickTokens), Brisk: f.ID.Brisk(),
 	}
 	d.Sample = append(d.Sample, forecast.Sampled{Job: job, Weight: 1})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // MemoryFormat is the version of Memory. It is only a cache, so one of any other version is dropped.
@@ -33,6 +32,7 @@ type Memory struct {
 	FeedPower map[string]metering.Memory
 	Errors    forecast.PastErrors
 	Allocator allocate.State
+	Peers     peerMemory
 	Numbering uint64
 	// Roles has one entry a slot.
 	Roles []plan.Role
@@ -51,6 +51,7 @@ func (p *Planner) Memory() Memory {
 		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Clone(),
 		LeaderlessS: p.contact.unsettledS(p.latest.NowS), Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
 	}
+	memory.Peers = p.peers.remember()
 	memory.FeedPower = make(map[string]metering.Memory, len(p.feeds))
 	for _, f := range p.feeds {
 		memory.FeedPower[f.identity()] = f.memory()
@@ -82,6 +83,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	if !p.restoreTraffic(&memory) {
 		return
 	}
+	p.restorePeers(&memory, receivedS-memory.AtS)
 	lanes := p.allocator.Lanes
 	p.allocator.State = memory.Allocator
 	p.allocator.Lanes = lanes
@@ -133,7 +135,7 @@ func (p *Planner) restoreTraffic(memory *Memory) bool {
 	}
 	learned.Flows = slices.DeleteFunc(learned.Flows, gone)
 	for _, f := range learned.Flows {
-		f.ID = report.FlowOf(idOf(f.ID.Class()), f.ID.Tier())
+		f.ID = f.ID.In(idOf(f.ID.Class()))
 	}
 	slices.SortFunc(learned.Flows, func(a, b *flow) int { return cmp.Compare(a.ID, b.ID) })
 	learned.Bursts = make([]bursts, len(p.classes))

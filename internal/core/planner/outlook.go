@@ -8,6 +8,7 @@ import (
 
 // Outlook is the part of Status that says what the site could do, beyond the offer itself.
 type Outlook struct {
+	Peering
 	// AvailableWithoutDowngradeKW is the firm cut if no flexible request could go to a later pool.
 	AvailableWithoutDowngradeKW float64 `json:"available_without_downgrade_kw"`
 	// RoomShare is how much the present traffic could grow, within the latency targets, every limit and the commitment.
@@ -33,8 +34,8 @@ type Pace struct {
 func (p *Planner) renewOutlook() {
 	a := p.allocator
 	p.outlook = Outlook{
-		AvailableWithoutDowngradeKW: min(a.FirmWithoutKW(allocate.Downgrade, p.offer.baselineKW-p.sharedKW()), p.offer.availableKW),
-		BetweenCuts:                 fleet.Ready, SavedKW: a.Readiness.SavedKW, Paces: []Pace{},
+		AvailableWithoutDowngradeKW: min(a.FirmWithoutKW(p.offer.baselineKW-p.sharedKW(), allocate.Downgrade), p.offer.availableKW),
+		BetweenCuts:                 fleet.Ready, SavedKW: a.Readiness.SavedKW, Paces: []Pace{}, Peering: p.peering(),
 	}
 	if a.Save {
 		p.outlook.BetweenCuts = fleet.Save

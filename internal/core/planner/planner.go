@@ -35,6 +35,9 @@ type Settings struct {
 	// LimitKW is a standing ceiling on the site, or 0 for none.
 	LimitKW float64
 	Feeds   []fleet.Feed
+	// Here names the site and its area, and Peers the sites that it trusts.
+	Here  fleet.Location
+	Peers []fleet.Location
 	// OneRanking is allocate.Settings'.
 	OneRanking bool
 }
@@ -49,6 +52,7 @@ type Planner struct {
 	order   *plan.Order
 	offer   offer
 	outlook Outlook
+	peers   peers
 	// unconfirmedUntilS has that time of each command's last delivery.
 	unconfirmedUntilS map[string]float64
 	// holding names the commands that the last status found to be held.
@@ -71,6 +75,7 @@ func New(settings Settings) *Planner {
 		Save: settings.BetweenCuts == fleet.Save, ReadyForKW: settings.BetweenCuts.ReadyForKW(settings.CommitmentKW),
 		LimitKW: settings.LimitKW, FlexAheadShare: settings.FlexAheadShare, OneRanking: settings.OneRanking,
 	}, &p.forecaster, len(p.pools))
+	p.SetPeers(settings.Here, settings.Peers)
 	return p
 }
 
@@ -101,18 +106,22 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	if p.allocator.Steering.Hurried(cutting) { // steering would otherwise give back a fall that is not going to come
 		e.Site.UnconfirmedKW += p.sharedKW()
 	}
+	p.describePeers(nowS)
 	uncountedKW := 0.0
 	if order != nil {
 		uncountedKW = p.power.UncountedKW(order.NextBaselineKW)
 	}
 	order = p.withEarlierFalls(order)
 	aimsKW := p.allocator.Cap(e, p.ceilings(nowS))
-	p.forecaster.Update(e, e.Renewed || commandID(order) != commandID(p.order), p.allocator.Steering.Hurried(cutting))
+	p.allocator.Admit(e, order)
+	anew := e.Renewed || commandID(order) != commandID(p.order) || p.allocator.Unweighed(e)
+	p.forecaster.Update(e, anew, p.allocator.Steering.Hurried(cutting))
 	p.order = order
 
 	next := &plan.Plan{Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount), Pools: map[fleet.Pool]plan.PoolPlan{}}
 	choice := p.allocator.Step(order, next.Roles)
 	next.Moves = p.named(choice.Moves)
+	p.planPeers(nowS, choice.Uses, next)
 	for id, pool := range p.pools {
 		if pool.keepers != nil {
 			choice.Pools[id].Keepers = pool.keepers.list()

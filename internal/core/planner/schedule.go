@@ -30,8 +30,9 @@ func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
 	}
 	for at, a := range allocations {
 		stage := plan.Stage{AtS: aims[at].AtS, CommandID: aims[at].CommandID, Open: open(a.Allocation), Moves: p.named(a.Moves)}
+		stage.WaitShare = float32(p.allocator.WaitShare(a.Moves))
 		tighter := func(a *forecast.Allocation) *plan.Quiet {
-			quiet := &plan.Quiet{Open: open(*a), Moves: p.named(a.Moves)}
+			quiet := &plan.Quiet{Open: open(*a), Moves: p.named(a.Moves), WaitShare: float32(p.allocator.WaitShare(a.Moves))}
 			for group, share := range stage.Open {
 				quiet.Open[group] = min(quiet.Open[group], share)
 			}

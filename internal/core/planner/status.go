@@ -77,6 +77,7 @@ type Status struct {
 	Pools    []PoolStatus    `json:"pools"`
 	Forecast []ForecastPoint `json:"forecast"`
 	Service  Service         `json:"service"`
+	Backlog  Backlog         `json:"backlog"`
 	// Activity has one entry a slot.
 	Activity []Activity `json:"-"`
 }
@@ -139,6 +140,8 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 		ReadinessKW:              p.allocator.Readiness.KW,
 		Service:                  p.service.summary(p.classes),
 	}
+	status.Backlog = p.backlog
+	status.Backlog.HeldShare = choice.Uses[allocate.Wait]
 	status.CommitmentKW = *cmp.Or(p.allocator.ReadyForKW, new(0.0))
 	if !p.allocator.Hold.Free {
 		status.UncutKW = p.allocator.UncutKW()

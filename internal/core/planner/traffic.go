@@ -192,6 +192,9 @@ func (t *traffic) learnStart(started *report.Started, sequences int, p *forecast
 	f.PromptTokens += float64(started.PromptTokens)
 	f.MissedTokens += min(float64(started.MissedTokens), load.PrefillTokens)
 	f.sample(job)
+	if f.ID.Waits() { // plans set its rate, so a change of that is no burst
+		return
+	}
 	t.Bursts[started.Flow.Class()].Requests.Count++
 	t.Bursts[started.Flow.Class()].Prefill.Count += load.PrefillTokens
 }
@@ -260,7 +263,9 @@ func (t *traffic) renewRateMemory() {
 func (t *traffic) arrivedByClass() []forecast.Load {
 	arrived := make([]forecast.Load, len(t.Bursts))
 	for _, f := range t.Flows {
-		arrived[f.ID.Class()].Add(&f.Arrived, 1)
+		if !f.ID.Waits() {
+			arrived[f.ID.Class()].Add(&f.Arrived, 1)
+		}
 	}
 	return arrived
 }
@@ -270,8 +275,8 @@ func (t *traffic) renewKinds(quickTokens []float32) {
 		f.kinds = lengths.Mixture{}
 	}
 	t.kinds = t.learner.Table(t.sinceS, quickTokens, func(kind estimate.Known) {
-		f := t.flow(report.FlowOf(kind.Class, kind.Tier))
-		was := t.flow(report.FlowOf(kind.Class, kind.Was))
+		f := t.flow(report.FlowFor(kind.Class, kind.Tier, kind.Waits))
+		was := t.flow(report.FlowFor(kind.Class, kind.Was, kind.Waits))
 		if kind.Answers == nil {
 			was.lengthen(kind.PerS * t.SpanS)
 		} else {

@@ -31,8 +31,10 @@ type Cache struct {
 	byMark                map[uint64]*Context
 	// idle has the contexts whose requests have ended, the least recently used first. Only the first ever leaves.
 	// It is a slice since every report reads it, and a linked list made that wait for memory at each context.
-	idle          []*Context
-	idleTokens    int
+	idle       []*Context
+	idleTokens int
+	// openings has an entry for each way in which its contexts begin.
+	openings      map[uint64]*opening
 	doubtedUntilS float64
 	// keptAtS is when a context that is likely to return was last released.
 	keptAtS float64
@@ -54,7 +56,11 @@ type Context struct {
 	doubledTokens int
 	// deepestTokens is the most that is known to have been ahead of it in memory.
 	deepestTokens int
-	marks         []uint64
+	// commonTokens of its start are taken to be in other engines' caches too.
+	commonTokens int
+	marks        []uint64
+	// openingKey finds its opening, if it is the latest to have that.
+	openingKey uint64
 }
 
 func (x *Context) ownTokens() int { return max(x.tokens-x.sharedTokens, 0) }
@@ -69,6 +75,8 @@ type Match struct {
 	WarmTokens, AnswerTokens int
 	// SafeTokens of the warm ones are well within reach. Contexts at its edge tend to be missed together.
 	SafeTokens int
+	// CommonTokens of the warm ones are taken to be in other engines' caches too, as a popular system prompt is.
+	CommonTokens int
 	// Held is set if most of Tokens should be cached, and Sure if the engine has not lately surprised.
 	Held, Sure bool
 
@@ -82,6 +90,14 @@ type Match struct {
 func (m *Match) Returned() {
 	if m.from != nil && m.continues {
 		m.from.kept = false
+	}
+}
+
+// FoundByChance records that the prompt was placed with no regard to any cache. What it shares here with
+// a prompt that it does not continue, it would then be as likely to share on any other engine.
+func (m *Match) FoundByChance() {
+	if !m.continues {
+		m.CommonTokens = m.SafeTokens
 	}
 }
 
@@ -121,6 +137,7 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens, doubtedTokens int) 
 		safeTokens -= doubtedTokens
 	}
 	m.SafeTokens = max(min(safeTokens, m.WarmTokens), 0)
+	m.CommonTokens = min(context.commonTokens, m.WarmTokens)
 	m.Sure = nowS >= c.doubtedUntilS
 	return m
 }
@@ -137,13 +154,14 @@ type Prompt struct {
 func (c *Cache) Read(nowS float64, prompt Prompt, match *Match) *Context {
 	context := &Context{
 		filed: filed{len(prompt.Chain), nowS}, marks: slices.Collect(prompt.Chain.marks()), kept: prompt.Kept,
-		estimatedTokens: max(prompt.EstimatedTokens, 1), promptTokens: prompt.Tokens, tokens: prompt.Tokens,
+		estimatedTokens: max(prompt.EstimatedTokens, 1), promptTokens: prompt.Tokens, tokens: prompt.Tokens, commonTokens: match.CommonTokens,
 	}
 	if match.from != nil && !match.from.gone {
 		c.share(match.from, context, match.Tokens)
 		match.Returned()
 	}
 	match.from = nil
+	c.shareOpening(context, prompt.Chain)
 	if c.byMark == nil {
 		c.byMark = map[uint64]*Context{}
 	}
@@ -222,6 +240,7 @@ func (c *Cache) forget(context *Context) {
 			delete(c.byMark, mark)
 		}
 	}
+	c.forgetOpening(context)
 	context.idle, context.gone = false, true
 }
 

@@ -193,3 +193,20 @@ func TestACacheIsBoundedAndForgetsARestartedEngine(t *testing.T) {
 	assert.Zero(t, c.Match(2, chain, 0, 0))
 	assert.Zero(t, c.idleTokens)
 }
+
+func TestASystemPromptTakesItsRoomOnceForAllItsConversations(t *testing.T) {
+	held := func(sharedTokens int) bool {
+		c := NewCache(100_000)
+		for _, tokens := range []int{4500, 5000} {
+			for conversation := range uint64(30) {
+				chain := text(conversation+1, sharedTokens, tokens)
+				match := c.Match(0, chain, 0, 0)
+				c.Release(0, c.Read(0, Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens}, &match), 0, tokens)
+			}
+		}
+		return c.Match(0, text(1, sharedTokens, 5500), 0, 0).SafeTokens > 4800
+	}
+	assert.True(t, held(3000), "30 conversations add 2,000 tokens each")
+	assert.False(t, held(0), "they add 5,000 each")
+	assert.False(t, held(1000), "they add 4,000 each")
+}

@@ -19,6 +19,9 @@ type About struct {
 	Unreached   []string `cbor:"20,keyasint,omitempty"`
 	ReachesNone bool     `cbor:"21,keyasint,omitempty"`
 
+	// PeerAddress is where a router takes other sites' requests, while it does.
+	PeerAddress string `cbor:"90,keyasint,omitempty"`
+
 	// Enrolled is set if it joined with a token.
 	Enrolled bool `cbor:"4,keyasint,omitempty"`
 	// Answers counts those that a gate is running or sending. A node that is Stopping and has none leaves the roster.

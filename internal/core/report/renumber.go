@@ -10,7 +10,7 @@ import (
 func Renumbered(states []Instance, own func(index int, id fleet.ClassID) fleet.ClassID) []Instance {
 	states = slices.Clone(states)
 	for i := range states {
-		flow := func(f Flow) Flow { return FlowOf(own(i, f.Class()), f.Tier()) }
+		flow := func(f Flow) Flow { return f.In(own(i, f.Class())) }
 		s := &states[i]
 		s.Running = slices.Clone(s.Running)
 		s.Started = slices.Clone(s.Started)

@@ -106,8 +106,13 @@ func FlowOf(class fleet.ClassID, tier estimate.Tier) Flow {
 // Class is the flow's class.
 func (f Flow) Class() fleet.ClassID { return fleet.ClassID(f >> 4) }
 
-// Tier is the flow's tier.
-func (f Flow) Tier() estimate.Tier { return min(estimate.Tier(f&15), estimate.TierCount-1) }
+// Tier is the flow's tier, or the least of them if it Waits.
+func (f Flow) Tier() estimate.Tier {
+	if f.Waits() {
+		return waitingTiers[f&15-estimate.TierCount]
+	}
+	return estimate.Tier(f & 15)
+}
 
 // Answer is a running sequence: its flow, and its tokens so far.
 type Answer uint32
@@ -179,4 +184,8 @@ type Router struct {
 	Starts []plan.Start `cbor:"15,keyasint,omitempty"`
 	// Unled names its last plan, be that only on its disk, while it lacks plans and for a moment after.
 	Unled *Unled `cbor:"16,keyasint,omitempty"`
+	// Waiting is nil if no request that can wait has come lately.
+	Waiting *Waiting `cbor:"60,keyasint,omitempty"`
+	// Fleet is nil at a site with no peers.
+	Fleet *Fleet `cbor:"50,keyasint,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -65,6 +66,8 @@ type drill struct {
 	shards  []*local.Process
 	// routers are the URLs that clients use.
 	routers []string
+	// fleet is nil for a site alone.
+	fleet *fleetDrill
 }
 
 func (d *drill) nowS() float64 { return d.clock.NowS() - d.originS }
@@ -76,17 +79,7 @@ func (d *drill) sleepUntil(ctx context.Context, atS float64) bool {
 // Run runs and scores a drill. If a node crashed of its own accord, it returns both a report and an error.
 func Run(ctx context.Context, options Options) (*score.Report, error) {
 	s := options.Scenario
-	options.Placement = cmp.Or(options.Placement, config.Default().Placement)
-	if err := checkInjectable(s); err != nil {
-		return nil, err
-	}
-	run, err := record.Describe(s)
-	if err != nil {
-		return nil, err
-	}
-	run.Policy = string(options.Placement)
-	clusterOptions := clusterFor(options)
-	clusterOptions.Tenants, err = traffic.Keys(s)
+	run, clusterOptions, err := prepare(options)
 	if err != nil {
 		return nil, err
 	}
@@ -106,19 +99,61 @@ func Run(ctx context.Context, options Options) (*score.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	ownRecords := filepath.Join(cluster.Dir, "logs", "drill.jsonl")
-	if err := d.record(ctx, options, run, ownRecords); err != nil {
+	defer d.killShards()
+	if run.Start, err = d.startShards(options.Binary, run); err != nil {
+		return nil, err
+	}
+	d.originS = d.clock.At(run.Start)
+	if err := d.record(ctx, options, run); err != nil {
 		return nil, errors.Join(err, cluster.Crashes())
 	}
 	crashes := cluster.Crashes()
 	cluster.Kill()
-
-	paths := []string{ownRecords, cluster.RecordPath(cluster.Meter)}
-	for _, witness := range append(cluster.Sims(), d.shards...) {
-		paths = append(paths, cluster.RecordPath(witness))
-	}
-	report, err := score.Files(options.OutDir, paths...)
+	report, err := score.Files(options.OutDir, d.recordPaths()...)
 	return report, errors.Join(err, crashes)
+}
+
+// prepare describes a site's run, and the cluster for it.
+func prepare(options Options) (run record.Run, cluster local.Options, err error) {
+	options.Placement = cmp.Or(options.Placement, config.Default().Placement)
+	if err := checkInjectable(options.Scenario); err != nil {
+		return run, cluster, err
+	}
+	if run, err = record.Describe(options.Scenario); err != nil {
+		return run, cluster, err
+	}
+	run.Policy, cluster = string(options.Placement), clusterFor(options)
+	cluster.Tenants, err = traffic.Keys(options.Scenario)
+	if err == nil {
+		cluster.TenantTerms, err = termsOf(options.Scenario)
+	}
+	return run, cluster, err
+}
+
+// termsOf has the settings of each key that the traffic names. A trace that gives a key several gets the strictest.
+func termsOf(s *scenario.Scenario) (map[string]local.Terms, error) {
+	arrivals, err := traffic.Open(s)
+	if err != nil {
+		return nil, err
+	}
+	defer arrivals.Close()
+	strictest, terms := map[string]traffic.Arrival{}, map[string]local.Terms{}
+	for a, ok := arrivals.Next(); ok; a, ok = arrivals.Next() {
+		if was, seen := strictest[a.Key]; seen {
+			a.MayRunIn, a.MayWaitS = min(a.MayRunIn, was.MayRunIn), min(a.MayWaitS, was.MayWaitS)
+		}
+		strictest[a.Key], terms[a.Key] = a, local.Terms{MayRunIn: fleet.Residency(a.MayRunIn.String()), MayWaitS: a.MayWaitS}
+	}
+	return terms, arrivals.Err()
+}
+
+// recordPaths has this process's own records first.
+func (d *drill) recordPaths() []string {
+	paths := []string{filepath.Join(d.cluster.Dir, "logs", "drill.jsonl"), d.cluster.RecordPath(d.cluster.Meter)}
+	for _, witness := range append(d.cluster.Sims(), d.shards...) {
+		paths = append(paths, d.cluster.RecordPath(witness))
+	}
+	return paths
 }
 
 // clusterFor puts proxies only on the links that the scenario breaks, since they cost time and CPU.
@@ -152,18 +187,15 @@ func clusterFor(options Options) local.Options {
 	return cluster
 }
 
-func (d *drill) record(ctx context.Context, options Options, run record.Run, path string) error {
-	defer d.killShards()
-	start, err := d.startShards(options.Binary, run)
-	if err != nil {
+func (d *drill) record(ctx context.Context, options Options, run record.Run) error {
+	if err := os.MkdirAll(options.OutDir, 0o750); err != nil {
 		return err
 	}
-	d.originS, run.Start = d.clock.At(start), start
 	d.sleepUntil(ctx, 0)
 	if err := meter.Settle(ctx, d.cluster.Meter.URL); err != nil {
 		return err
 	}
-	records, err := record.Create(path, record.Header{OriginS: d.originS, Run: &run})
+	records, err := record.Create(d.recordPaths()[0], record.Header{OriginS: d.originS, Run: &run})
 	if err != nil {
 		return err
 	}
@@ -197,6 +229,16 @@ func (d *drill) play(ctx context.Context, resourcesPath string) error {
 	}
 	all, allCtx := errgroup.WithContext(ctx)
 	besideCtx, finish := context.WithCancel(allCtx)
+	if d.fleet != nil {
+		if slices.ContainsFunc(d.Events, func(e scenario.Event) bool { return e.Outage }) {
+			generator.Divert = d.divert
+		}
+		generator.ResidencyKeys = map[string]string{}
+		for residency, secret := range d.cluster.ResidencyKeys {
+			generator.ResidencyKeys[string(residency)] = secret
+		}
+		d.fleet.playLinks(besideCtx, d, all)
+	}
 	all.Go(func() error { return newInjector(d).run(besideCtx, d.faults()) })
 	all.Go(func() error { return d.sampleResources(besideCtx, resourcesPath) })
 	all.Go(func() error {

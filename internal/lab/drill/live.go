@@ -16,6 +16,8 @@ type Live struct {
 	record.Tee // empty: it ignores the records that Live has no method for
 	Out        io.Writer
 	PeriodS    float64
+	// Site, if set, begins each line.
+	Site string
 
 	mu                sync.Mutex
 	nextS             float64
@@ -50,7 +52,7 @@ func (l *Live) Fault(fault record.Fault) {
 func (l *Live) note(atS float64, format string, args ...any) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	fmt.Fprintf(l.Out, "%5.0f s  >> %s\n", atS, fmt.Sprintf(format, args...))
+	fmt.Fprintf(l.Out, "%s  >> %s\n", l.stamp(atS), fmt.Sprintf(format, args...))
 }
 
 // Status implements record.Sink.
@@ -69,10 +71,17 @@ func (l *Live) Status(status record.Status) {
 	if l.completed+l.others > 0 {
 		detail = fmt.Sprintf("%-32s %7d answered, %d not", detail, l.completed, l.others)
 	}
-	fmt.Fprintf(l.Out, "%5.0f s  %-9s %6.0f kW  %s\n", status.AtS, status.State, status.PowerKW, detail)
+	fmt.Fprintf(l.Out, "%s  %-9s %6.0f kW  %s\n", l.stamp(status.AtS), status.State, status.PowerKW, detail)
 	if changed && status.Reason != "" {
 		fmt.Fprintf(l.Out, "%9s%s\n", "", status.Reason)
 	}
+}
+
+func (l *Live) stamp(atS float64) string {
+	if l.Site == "" {
+		return fmt.Sprintf("%5.0f s", atS)
+	}
+	return fmt.Sprintf("%5.0f s  %-8s", atS, l.Site)
 }
 
 func bar(share float64) string {

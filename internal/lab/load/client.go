@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -29,7 +31,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 	result := record.NewRequest(arrival)
 	result.Router, result.Pool = arrival.Router%len(g.Routers), arrival.Class.Home()
 	dueS := target.FirstTokenS(result.PromptTokens) + float64(result.WantTokens)*target.PerTokenS()
-	waitS, giveUp := dueS+patienceS, context.DeadlineExceeded
+	waitS, giveUp := arrival.MayWaitS+dueS+patienceS, context.DeadlineExceeded
 	if leftS := g.HangUpS - g.nowS(); g.HangUpS > 0 && leftS < waitS {
 		waitS, giveUp = leftS, errHungUp
 	}
@@ -39,8 +41,8 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 
 	body, tag := chatBody(arrival, result.ID, g.Sampled)
 	checker := answer{result: &result, perTokenS: target.PerTokenS(), tag: tag, tagSet: !g.Sampled, sampled: g.Sampled}
-	err := g.stream(ctx, cmp.Or(g.TenantKeys[arrival.Key], g.APIKey), body, &checker)
-	result.EndS = g.nowS()
+	err := g.stream(ctx, cmp.Or(g.TenantKeys[arrival.Key], g.ResidencyKeys[arrival.MayRunIn.String()], g.APIKey), arrival.Session, body, &checker)
+	result.EndS, result.Sites = g.nowS(), visited.otherSites()
 	if routers := visited.routers(); len(routers) > 0 {
 		result.Router, result.Retries = routers[0], routers[1:]
 	}
@@ -67,7 +69,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 	return result
 }
 
-func (g *Generator) stream(ctx context.Context, apiKey string, body []byte, checker *answer) error {
+func (g *Generator) stream(ctx context.Context, apiKey, session string, body []byte, checker *answer) error {
 	result := checker.result
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.Routers[result.Router]+"/v1/chat/completions", bytes.NewReader(body))
 	if err != nil {
@@ -78,7 +80,10 @@ func (g *Generator) stream(ctx context.Context, apiKey string, body []byte, chec
 		"Content-Type":    {"application/json"},
 		"Idempotency-Key": {fmt.Sprintf("%sdrill-%.3f-%d", chat.PrivateKeyPrefix, g.OriginS, result.ID)},
 	}
-	response, err := g.transport.RoundTrip(request)
+	if g.Direct && session != "" {
+		request.Header.Set(SessionHeader, name(xxhash.Sum64String(session)))
+	}
+	response, err := g.transports[result.MayRunIn].RoundTrip(request)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 	"github.com/ebbgate/ebbgate/resume"
@@ -35,6 +36,9 @@ type Generator struct {
 	TenantKeys map[string]string
 	APIKey     string
 	Targets    record.Targets
+	// These are for a site of a fleet. ResidencyKeys takes the place of APIKey, by may_run_in. Divert is only for one that will lose power.
+	ResidencyKeys map[string]string
+	Divert        Diversion
 	// Of Shards generators given the same arrivals, this one sends those whose index leaves the remainder Shard.
 	Shard, Shards int
 	// Sampled makes engines choose each run's tag at random, so that an answer spliced from two runs shows.
@@ -46,8 +50,12 @@ type Generator struct {
 	// Sink must be safe for concurrent use.
 	Sink record.Sink
 
-	transport http.RoundTripper
+	// transports has one for each larkspur.Residency, since those may be diverted differently.
+	transports [larkspur.Anywhere + 1]http.RoundTripper
 }
+
+// SessionHeader names the conversation of a Direct request, for a proxy that cannot read bodies.
+const SessionHeader = "X-Session"
 
 const (
 	// idleConnections is kept for each router: every open stream has a connection of its own.
@@ -97,11 +105,21 @@ func (g *Generator) connect(sockets http.RoundTripper) error {
 		return errors.New("there is no router to send to")
 	}
 	tracked, err := trackRouters(sockets, g.Routers)
-	g.transport = tracked
-	if err != nil || g.Direct {
-		return err
+	for residency := 0; residency < len(g.transports) && err == nil; residency++ {
+		base := diverter{tracked, larkspur.Residency(residency), g.Divert}
+		switch {
+		case g.Direct:
+			g.transports[residency] = base
+		case g.Divert == nil && residency > 0:
+			g.transports[residency] = g.transports[0]
+		default:
+			config := resume.Config{Routers: g.Routers, Base: base, ClockScale: g.Clock.Scale()}
+			if g.Divert != nil && base.residency != larkspur.Anywhere {
+				config.Patience = strandedPatienceS * time.Second
+			}
+			g.transports[residency], err = resume.New(config)
+		}
 	}
-	g.transport, err = resume.New(resume.Config{Routers: g.Routers, Base: tracked, ClockScale: g.Clock.Scale()})
 	return err
 }
 

@@ -19,6 +19,8 @@ import (
 type visits struct {
 	mu   sync.Mutex
 	list []int
+	// sites are the others that it was diverted to.
+	sites []string
 	// sent and answered time the first try that got a 200, and serverTiming is its header.
 	sent, answered time.Time
 	serverTiming   string
@@ -35,6 +37,12 @@ func (v *visits) routers() []int {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.list
+}
+
+func (v *visits) otherSites() []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.sites
 }
 
 // hops is nil unless a router has said how long it took.

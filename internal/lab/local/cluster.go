@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
@@ -48,6 +49,8 @@ type Options struct {
 	Feeds []scenario.Feed
 	// Tenants names the API keys to make beside the cluster's own. They are new at each start.
 	Tenants []string
+	// TenantTerms has the settings of any of those.
+	TenantTerms map[string]Terms
 	// SimArgs, if set, gives more arguments for a machine's simulator.
 	SimArgs func(machine int) []string
 	// StreamIntervalMs is as in machine.Config.
@@ -72,6 +75,10 @@ type Options struct {
 
 // Cluster is a running site.
 type Cluster struct {
+	// Location is empty, and ResidencyKeys nil, unless the site is one of a fleet's. Those are secrets, by their keys' may_run_in.
+	fleet.Location
+	ResidencyKeys map[fleet.Residency]string
+
 	Dir         string
 	ConfigPath  string
 	Routers     []*Process
@@ -85,6 +92,9 @@ type Cluster struct {
 	TenantKeys map[string]string
 
 	options Options
+	member  *membership
+	// site is the config, once the cluster has been laid out.
+	site *config.Config
 	// spread is set while a cluster for separate hosts is laid out.
 	spread *Spread
 	ports  ports
@@ -101,25 +111,48 @@ type Machine struct{ Gate, Sim *Process }
 // Start returns once every node is ready. A directory that has held a cluster
 // keeps its commands, credentials and, where they are free, its ports.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	if err := options.complete(); err != nil {
+	c, err := newCluster(ctx, options)
+	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: options.Dir, ConfigPath: filepath.Join(options.Dir, config.FileName), options: options}
-	c.proxyCtx, c.stopProxies = context.WithCancel(context.WithoutCancel(ctx))
-	if err := c.start(ctx); err != nil {
+	if err = c.prepare(); err == nil {
+		err = c.launch(ctx)
+	}
+	if err != nil {
 		c.Kill()
 		return nil, err
 	}
 	return c, nil
 }
 
+func newCluster(ctx context.Context, options Options) (*Cluster, error) {
+	if err := options.complete(); err != nil {
+		return nil, err
+	}
+	c := &Cluster{Dir: options.Dir, ConfigPath: filepath.Join(options.Dir, config.FileName), options: options}
+	c.proxyCtx, c.stopProxies = context.WithCancel(context.WithoutCancel(ctx))
+	return c, nil
+}
+
+// CheckSize says whether sites of these sizes have too many processes for one machine.
+func CheckSize(sites ...scenario.Fleet) error {
+	count := 0
+	for _, site := range sites {
+		count += 2*site.Machines + site.Routers + site.Controllers + 1
+	}
+	if count > MaxProcesses {
+		return fmt.Errorf("this fleet needs %d processes, and the limit on one machine is %d: "+
+			"use fewer machines or routers, a smaller --scale, or --virtual", count, MaxProcesses)
+	}
+	return nil
+}
+
 func (o *Options) complete() (err error) {
 	if o.Dir == "" {
 		return errors.New("a cluster needs a directory")
 	}
-	if count := 2*o.Fleet.Machines + o.Fleet.Routers + o.Fleet.Controllers + 1; count > MaxProcesses {
-		return fmt.Errorf("this fleet needs %d processes, and the limit on one machine is %d: "+
-			"use fewer machines or routers, a smaller --scale, or --virtual", count, MaxProcesses)
+	if err := CheckSize(o.Fleet); err != nil {
+		return err
 	}
 	if o.Binary == "" {
 		o.Binary, err = os.Executable()
@@ -131,7 +164,8 @@ func (o *Options) complete() (err error) {
 	return err
 }
 
-func (c *Cluster) start(ctx context.Context) (err error) {
+// prepare claims the directory and the ports, and starts nothing.
+func (c *Cluster) prepare() (err error) {
 	c.lock, err = claim(c.Dir)
 	if err != nil {
 		return err
@@ -148,15 +182,16 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.writeCredentials(saved); err != nil {
 		return err
 	}
-	site, err := c.layOut()
+	c.site, err = c.layOut()
 	if err != nil {
 		return err
 	}
-	if err := site.Write(c.ConfigPath, "Written by each start of this local cluster; edits are lost."); err != nil {
-		return err
-	}
 	saved.Fleet, saved.ClockScale = c.options.Fleet, c.options.ClockScale
-	if err := saved.save(c.Dir); err != nil {
+	return saved.save(c.Dir)
+}
+
+func (c *Cluster) launch(ctx context.Context) error {
+	if err := c.site.Write(c.ConfigPath, "Written by each start of this local cluster; edits are lost."); err != nil {
 		return err
 	}
 	c.ports.handOver()

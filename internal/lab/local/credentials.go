@@ -11,7 +11,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
+
+// Terms are the settings of a tenant's key. Only a site of a fleet uses MayRunIn.
+type Terms struct {
+	MayRunIn fleet.Residency
+	MayWaitS float64
+}
 
 // writeCredentials makes the cluster's two keys once. Keys added to the file later are kept.
 func (c *Cluster) writeCredentials(saved *state) error {
@@ -25,6 +32,12 @@ func (c *Cluster) writeCredentials(saved *state) error {
 		}
 	}
 	c.APIKey, c.OperatorToken = saved.APIKey, saved.OperatorToken
+	if c.member != nil {
+		if err := auth.EditFile(filepath.Join(c.Dir, name), c.addSharedKeys); err != nil {
+			return err
+		}
+		saved.APIKey, saved.OperatorToken = c.APIKey, c.OperatorToken
+	}
 	if c.options.Enrol {
 		if err := auth.EditFile(filepath.Join(c.Dir, name), c.addJoinTokens); err != nil {
 			return err
@@ -43,6 +56,11 @@ func (c *Cluster) addTenants(keys []auth.Key) ([]auth.Key, error) {
 	c.TenantKeys = map[string]string{}
 	for i, tenant := range c.options.Tenants {
 		key, secret := auth.NewKey(prefix+strconv.Itoa(i), auth.Chat)
+		key.MayWaitS = c.options.TenantTerms[tenant].MayWaitS
+		if c.member != nil {
+			secret = c.member.share(&key, secret)
+			key.MayRunIn = c.options.TenantTerms[tenant].MayRunIn
+		}
 		keys, c.TenantKeys[tenant] = append(keys, key), secret
 	}
 	return keys, nil

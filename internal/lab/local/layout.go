@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/fitted"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/machine"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/meter"
@@ -32,6 +34,7 @@ type layout struct {
 
 func (c *Cluster) layOut() (*config.Config, error) {
 	site := config.Default()
+	site.Name, site.Area = c.Site, c.Area
 	site.ClockScale = c.options.ClockScale
 	site.Models = config.Models{fleet.Large: {profiles.LarkspurName(fleet.Large)}, fleet.Small: {profiles.LarkspurName(fleet.Small)}}
 	site.Gates = map[string]config.Gate{}
@@ -93,8 +96,8 @@ func (l *layout) siteNode(role pki.Role, index, count int) *Process {
 	if l.options.Skewable {
 		p.flag("clock-skew-file", l.SkewPath(p))
 	}
-	if network := l.options.Network; network != nil {
-		p.flag("source-address", network.Join(p.Name))
+	if source := l.join(p); source.IsValid() {
+		p.flag("source-address", source)
 	}
 	if l.options.Enrol && role.Enrols() {
 		pin, err := pki.ReadPin(filepath.Join(l.Dir, l.site.Certificates))
@@ -106,6 +109,21 @@ func (l *layout) siteNode(role pki.Role, index, count int) *Process {
 	_, err := l.authority.Issue(pki.Peer{Role: role, Name: p.Name}, pki.DefaultLifetime)
 	l.err = cmp.Or(l.err, err)
 	return p
+}
+
+// join returns the address by which the site's network, and the one between sites, know a node. It has none if there is neither.
+func (l *layout) join(p *Process) (source netip.Addr) {
+	if l.options.Network != nil {
+		source = l.options.Network.Join(p.Name)
+	}
+	switch {
+	case l.member == nil || l.member.network == nil:
+	case source.IsValid():
+		l.member.network.Know(l.Site, source)
+	default:
+		source = l.member.network.Join(l.Site)
+	}
+	return source
 }
 
 func (l *layout) simulator(command, name string, count int) *Process {
@@ -120,7 +138,22 @@ func (l *layout) simulator(command, name string, count int) *Process {
 
 // front returns the address at which other nodes reach a listener of p's.
 func (l *layout) front(p *Process, use, address string) string {
-	if l.options.Network == nil {
+	return l.proxy(l.options.Network, p.Name, p, use, address)
+}
+
+// peerPort gives a node of a fleet a listener for other sites, and returns the address at which they reach it.
+func (l *layout) peerPort(p *Process) string {
+	if l.member == nil {
+		return ""
+	}
+	address := l.port(p.Name + "/peer")
+	p.flag("peer-listen", address)
+	return l.proxy(l.member.network, l.Site, p, "peer", address)
+}
+
+// proxy puts a network, unless that is nil, before a listener of p's, which it knows by name.
+func (l *layout) proxy(network *netfault.Network, name string, p *Process, use, address string) string {
+	if network == nil {
 		return address
 	}
 	listener, err := node.Listen(l.proxyCtx, "proxy", l.port(p.Name+"/"+use+"/proxy"))
@@ -128,7 +161,7 @@ func (l *layout) front(p *Process, use, address string) string {
 		l.err = cmp.Or(l.err, err)
 		return address
 	}
-	l.proxies.Go(func() { l.options.Network.Proxy(l.proxyCtx, listener, p.Name, address) })
+	l.proxies.Go(func() { network.Proxy(l.proxyCtx, listener, name, address) })
 	return listener.Addr().String()
 }
 
@@ -184,12 +217,16 @@ func (l *layout) addController(index int) {
 		Raft: l.front(p, "raft", raft),
 		Feed: l.front(p, "feed", feed),
 		URL:  "http://" + l.front(p, "api", strings.TrimPrefix(p.URL, "http://")),
+		Peer: l.peerPort(p),
 	})
 }
 
 func (l *layout) addRouter(index int) {
 	p := l.siteNode(pki.Router, index, l.options.Fleet.Routers)
 	p.flag("data-dir", l.DataDir(p))
+	if address := l.peerPort(p); address != "" {
+		p.flag("peer-advertise", address)
+	}
 	l.Routers = append(l.Routers, p)
 }
 

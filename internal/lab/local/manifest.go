@@ -1,6 +1,10 @@
 package local
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
 
 // ManifestFile exists only while a cluster serves.
 const ManifestFile = "cluster.json"
@@ -16,6 +20,10 @@ type Manifest struct {
 	ClockScale    float64       `json:"clock_scale"`
 	// TenantKeys holds a secret for each key that a drill's traffic names.
 	TenantKeys map[string]string `json:"tenant_keys,omitempty"`
+	// The rest are for a site of a fleet. ResidencyKeys holds the secret of a key with each may_run_in.
+	Site          string                     `json:"site,omitempty"`
+	Area          string                     `json:"area,omitempty"`
+	ResidencyKeys map[fleet.Residency]string `json:"may_run_in_keys,omitempty"`
 }
 
 // Endpoint is a router or a controller.
@@ -46,6 +54,8 @@ func (c *Cluster) manifest() Manifest {
 		Machines: each(c.Machines, func(m Machine) MachinePIDs {
 			return MachinePIDs{GatePID: m.Gate.PID(), SimPID: m.Sim.PID(), GateURL: m.Gate.URL, SimURL: m.Sim.URL}
 		}),
+		Site: c.Site, Area: c.Area, ResidencyKeys: c.ResidencyKeys,
+
 		MeterURL:      c.Meter.URL,
 		APIKey:        c.APIKey,
 		TenantKeys:    c.TenantKeys,

@@ -52,6 +52,8 @@ func (q *Queue) join() time.Duration {
 
 // Network holds the rules in force. It is safe for concurrent use.
 type Network struct {
+	// Subnet, if set before any node joins, keeps its nodes' addresses apart from those of other networks.
+	Subnet     int
 	retransmit time.Duration
 
 	mu      sync.RWMutex
@@ -83,9 +85,16 @@ func (n *Network) Join(name string) netip.Addr {
 	defer n.mu.Unlock()
 	const perByte = 250 // clear of .0 and .255
 	i := len(n.sources)
-	source := netip.AddrFrom4([4]byte{127, byte(1 + i/perByte/perByte), byte(i / perByte % perByte), byte(1 + i%perByte)})
+	source := netip.AddrFrom4([4]byte{127, byte(1 + n.Subnet + i/perByte/perByte), byte(i / perByte % perByte), byte(1 + i%perByte)})
 	n.sources[source] = name
 	return source
+}
+
+// Know is Join for a node that has its address from another network.
+func (n *Network) Know(name string, source netip.Addr) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.sources[source] = name
 }
 
 // Apply puts rules in force until heal is called.

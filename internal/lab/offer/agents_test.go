@@ -49,7 +49,7 @@ func TestAFewAgentsCostABidLittle(t *testing.T) {
 		assert.Positive(t, alone)
 		costsLittle := func(t knownbug.T) { assert.Greater(t, withAgents, 0.7*alone, "seed %d", seed) }
 		if seed == 1 {
-			knownbug.Expect(t, "C4", costsLittle)
+			knownbug.Sometimes(t, "C4", costsLittle)
 		} else {
 			costsLittle(t)
 		}

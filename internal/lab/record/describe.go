@@ -38,7 +38,7 @@ func Describe(s *scenario.Scenario) (Run, error) {
 	}
 	run.FleetScale = float64(accelerators) / larkspurAccelerators
 	for i := range s.Events {
-		if kind := s.Events[i].Kind(); kind == scenario.Curtail {
+		if kind := s.Events[i].Kind(); kind == scenario.Curtail && !s.Events[i].MayNotArrive {
 			run.PlannedCommands++
 		} else if kind.IsFault() {
 			run.PlannedFaults++

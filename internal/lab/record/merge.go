@@ -51,19 +51,24 @@ func (f *Files) Close() {
 }
 
 // Replay merges the files by time into sink, holding one record of each in memory.
-func (f *Files) Replay(sink Sink) error {
+func (f *Files) Replay(sink Sink) error { return ReplayTogether([]*Files{f}, []Sink{sink}) }
+
+// ReplayTogether is Replay for runs that share a time 0. Each has the sink at its own position.
+func ReplayTogether(runs []*Files, sinks []Sink) error {
 	var queue sourceQueue
-	for _, s := range f.sources {
-		s.shiftS = s.header.OriginS - f.Header.OriginS
-		if err := s.advance(); err == nil {
-			queue = append(queue, s)
-		} else if !errors.Is(err, io.EOF) {
-			return err
+	for at, f := range runs {
+		for _, s := range f.sources {
+			s.shiftS, s.sink = s.header.OriginS-f.Header.OriginS, sinks[at]
+			if err := s.advance(); err == nil {
+				queue = append(queue, s)
+			} else if !errors.Is(err, io.EOF) {
+				return err
+			}
 		}
 	}
 	heap.Init(&queue)
 	for len(queue) > 0 {
-		queue[0].deliver(sink)
+		queue[0].deliver()
 		switch err := queue[0].advance(); {
 		case err == nil:
 			heap.Fix(&queue, 0)
@@ -84,7 +89,8 @@ type source struct {
 	header  Header
 	shiftS  float64
 	atS     float64
-	deliver func(Sink)
+	sink    Sink
+	deliver func()
 }
 
 func openSource(path string) (*source, error) {
@@ -159,7 +165,7 @@ func hold[T any](s *source, take func(Sink, T), value *T, timesS ...*float64) {
 		*timeS += s.shiftS
 		s.atS = *timeS
 	}
-	s.deliver = func(sink Sink) { take(sink, *value) }
+	s.deliver = func() { take(s.sink, *value) }
 }
 
 type sourceQueue []*source

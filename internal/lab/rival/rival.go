@@ -14,6 +14,7 @@ import (
 // The names of the policies that scoring itself needs.
 const (
 	Floor       = "floor"
+	Hashed      = "hashed"
 	Spread      = "spread"
 	ToldLengths = "told-lengths"
 )
@@ -33,6 +34,7 @@ func All() []Rival {
 			virtual.Policy{Name: Spread, NewPlanner: newSpreadPlanner, NewPlacer: sessions{}.newPlacer},
 			"no preparation: two choices over all instances until a command, with sessions kept on their instances",
 		},
+		{newHashed(), "a consistent hash of the session, bounded at 1.25 times the mean load, with no admission and no cut"},
 		{
 			virtual.Policy{Name: "fixed-cohorts", NewPlanner: steered(newFixedCohorts)},
 			"admits to 17% of the large pool for 3 s at a time, and cuts as deep as it can",

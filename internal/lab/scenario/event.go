@@ -108,6 +108,10 @@ type Event struct {
 
 	// Outage is set on the kill of all nodes that stands for a fleet's kill of this site.
 	Outage bool `yaml:"-"`
+	// ForArea is set on a site's part of an area's command or release. Virtual time has a site divide the whole instead.
+	ForArea bool `yaml:"-"`
+	// MayNotArrive is set on such a part if a site of the area is without power, or cut off, at the call's end.
+	MayNotArrive bool `yaml:"-"`
 
 	// BackAfterS undoes a fault or a surge. 0 is never.
 	BackAfterS float64 `yaml:"back_after_s,omitempty"`
@@ -124,8 +128,6 @@ type Command struct {
 	StartInS float64 `yaml:"start_in_s,omitempty"`
 	// DueInS is how long after it is sent a deeper step of a fleet's call is due. 0 leaves that to the scorer's rule.
 	DueInS float64 `yaml:"due_in_s,omitempty"`
-	// Area is set on a site's part of the command for that area.
-	Area string `yaml:"-"`
 	// Feed is the event's, written as the control API has it.
 	Feed string `yaml:"feed,omitempty"`
 }

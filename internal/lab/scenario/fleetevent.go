@@ -82,9 +82,17 @@ func (e *FleetEvent) at(m *MultiSite, i int) (event Event, happens bool) {
 // partAt is a site's part of an area's command, as an operator would divide it: by the sites' accelerators.
 func (e *FleetEvent) partAt(m *MultiSite, i int) Event {
 	event := e.Event
+	event.ForArea = true
 	if event.Curtail == nil {
 		return event
 	}
+	endS := e.AtS + e.Curtail.StartInS + e.Curtail.ForS
+	event.MayNotArrive = slices.ContainsFunc(m.Events, func(fault FleetEvent) bool {
+		const recoveryS = 10 // to elect a leader and plan
+		struck := m.sitesNamed(slices.Concat(fault.Kill, fault.Isolate))
+		return fault.Site == "" && fault.AtS < endS && (fault.BackAfterS == 0 || fault.AtS+fault.BackAfterS+recoveryS > endS) &&
+			slices.ContainsFunc(struck, func(at int) bool { return m.Sites[at].Area == e.Area })
+	})
 	size := func(site Site) float64 { return site.own.Fleet.ImpossibleKW() * cmp.Or(site.Scale, 1) }
 	areaSize := 0.0
 	for _, site := range m.Sites {
@@ -95,7 +103,7 @@ func (e *FleetEvent) partAt(m *MultiSite, i int) Event {
 	part := *e.Curtail
 	part.CutKW *= size(m.Sites[i]) / areaSize
 	part.LimitKW *= size(m.Sites[i]) / areaSize
-	part.Area, event.Curtail = e.Area, &part
+	event.Curtail = &part
 	return event
 }
 

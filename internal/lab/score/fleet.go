@@ -150,6 +150,11 @@ func (f *FleetReport) judgeArea(name string, sites []*Scorer) {
 			area.Sites, counted, everyOrder = append(area.Sites, site.run.Site), append(counted, site), append(everyOrder, own...)
 		}
 	}
+	for _, call := range f.Run.AreaCalls {
+		if call.Area == name && !slices.ContainsFunc(everyOrder, func(o *order) bool { return o.SentS >= call.AtS-togetherS }) {
+			(*findings)(&f.Violations).add(InvalidRun, "no site acknowledged a part of the call for %s at %.1f s", name, call.AtS)
+		}
+	}
 	if len(everyOrder) == 0 {
 		return
 	}

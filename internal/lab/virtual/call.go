@@ -3,6 +3,7 @@ package virtual
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -26,6 +27,9 @@ type call struct {
 	need                     attempt.Need
 	// watched is set while the client is timing the router's silence.
 	watched bool
+	// space is what it holds while it waits.
+	space budget.Share
+	away  forwarded
 }
 
 func (c *call) begin() {
@@ -46,7 +50,9 @@ func (c *call) begin() {
 	if a.Key != "" { // so the site has several
 		c.Tenant.ID, c.Tenant.Rank = uint32(xxhash.Sum64String(a.Key))|1, r.world.options.Ranks[a.Key]
 	}
+	c.MayRunIn = fleet.Residency(a.MayRunIn.String())
 	c.describeText()
+	c.describeWait()
 	c.Key, c.Try = r.key(), attempt.Try{Call: 1, Number: uint32(len(r.Retries) + 1)}
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
 		c.Placer = informedPlacer{c.router.placer, informed, *a}
@@ -63,6 +69,10 @@ func (c *call) act() {
 		c.reservation = nil
 	}
 	c.sendEntry()
+	if c.Accepted() || c.State == attempt.Ended {
+		c.endWait()
+	}
+	c.sendVerdict()
 	if c.State != attempt.Streaming && !c.Finishing() {
 		c.ending = nil
 	}
@@ -74,6 +84,8 @@ func (c *call) act() {
 		c.act()
 	case attempt.Proposing:
 		c.propose()
+	case attempt.Forwarding:
+		c.forward()
 	case attempt.Consulting:
 		c.consult()
 	case attempt.Attaching:
@@ -87,6 +99,8 @@ func (c *call) act() {
 				c.act()
 			}
 		})
+	case attempt.Queued:
+		c.keepWaiting()
 	case attempt.Hailing: // clients reach every router
 		c.Hailed(w.nowS, true)
 		c.act()
@@ -155,6 +169,10 @@ func (c *call) attach() {
 }
 
 func (c *call) stream() {
+	if c.away.link != nil {
+		c.streamAway()
+		return
+	}
 	if c.ending != nil {
 		c.sendEnd()
 		return
@@ -240,7 +258,9 @@ func (c *call) closeSource() {
 // cancel is for a call whose client has left.
 func (c *call) cancel() {
 	c.closeSource()
+	c.closeAway(true)
 	c.Cancel()
+	c.endWait()
 	if c.reservation != nil {
 		c.router.tell(c.reservation.machine(), c.reservation.revoke)
 	}
@@ -255,6 +275,9 @@ func (c *call) collect() {
 	if r.take(c.source, hopS+c.router.queueS+r.world.delayS(&c.router.node, &c.source.machine().node)) {
 		c.flowing = true
 		c.Advanced(r.SentS + r.LastS)
+		if r.guest != nil {
+			r.deliver()
+		}
 	}
 }
 

@@ -82,6 +82,7 @@ func (w *world) newLoop() *loop.Loop {
 		}
 		settings.CommitmentKW, settings.FlexAheadShare = w.scenario.CommitmentKW, w.scenario.FlexAheadShare
 		settings.LimitKW, settings.Feeds = w.scenario.LimitKW, w.feedSettings()
+		settings.Here, settings.Peers = locations(w.scenario)
 		if allowed := w.scenario.LatencyAllowance; allowed != nil {
 			settings.Allowances = fleet.Allowances(*allowed)
 		}

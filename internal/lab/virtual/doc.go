@@ -7,9 +7,9 @@
 //
 // # Fleets
 //
-// RunFleet gives each site a world of its own, and package wan runs those side by side with their clocks in step. The sites'
-// decisions do not yet know of each other: only the clients of a site that has lost power go elsewhere (outage.go).
-// Code that makes sites work together joins in as follows.
+// RunFleet gives each site a world of its own, and package wan runs those side by side with their clocks in step.
+// Sites lease each other room (peers.go) and forward requests (forward.go, guest.go). The clients of a site that has lost
+// power go elsewhere by themselves (outage.go). Code that makes sites work together joins in as follows.
 //
 //   - world.member is nil for a site alone. In a fleet, member.members lists the sites, and member.plan their names and areas.
 //   - member.port.Send(w.nowS, to, deliver) carries a message over the links between sites, with their delays, losses and
@@ -21,6 +21,5 @@
 //     The scorer infers waits and trips from those records, so nothing else need be reported.
 //   - Requests, calls and reservations are reused while run.PlannedFaults is 0, and links are watched only while it is not.
 //     It counts only the site's own faults, so a call that another site may still answer must not be reused.
-//   - Each site's operator sends its part of an area's command, which has scenario.Command.Area set. Once a site can divide
-//     such a command itself, one operator should send the whole of it, and each site must still record its part as a record.Call.
+//   - An area's command goes to one of its sites, which divides it. Each site records its part as a record.Call when that arrives.
 package virtual

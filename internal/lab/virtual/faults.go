@@ -24,6 +24,7 @@ func (w *world) scheduleEvents() {
 		event := &w.scenario.Events[i]
 		kind := event.Kind()
 		switch {
+		case event.ForArea: // The area's operator sends the whole of it.
 		case kind == scenario.Curtail:
 			w.at(event.AtS, func() { w.curtail(event.Curtail, event.FeedName()) })
 		case kind == scenario.Release:

@@ -28,6 +28,9 @@ type member struct {
 	// outages counts the losses of power that keep clients away. They learn of the latest at noticedS.
 	outages  int
 	noticedS float64
+	// peerLinks has an entry for each site, and siteLinkFaults are those between sites.
+	peerLinks      []*peerLink
+	siteLinkFaults []scenario.LinkFault
 }
 
 // RunFleet plays a fleet to its end and scores it. optionsFor gives each site's options, but for OutDir and StopAtEnd.
@@ -65,7 +68,7 @@ func newMembers(plan *scenario.MultiSite, outDir string, optionsFor func(site st
 	}
 	network, members, options := wan.New(plan), make([]*member, len(scenarios)), make([]Options, len(scenarios))
 	for i, s := range scenarios {
-		members[i] = &member{plan: plan, network: network, members: members, index: i, port: network.Port(i)}
+		members[i] = &member{plan: plan, network: network, members: members, index: i, port: network.Port(i), siteLinkFaults: plan.Links()}
 		if options[i], err = optionsFor(s.Name); err != nil {
 			return nil, err
 		}
@@ -80,7 +83,7 @@ func newMembers(plan *scenario.MultiSite, outDir string, optionsFor func(site st
 			if m.drill, err = newDrill(scenarios[i], options[i]); err != nil {
 				return m.blame(err)
 			}
-			m.member, m.sink = m, witness{m.recorder, m}
+			m.member, m.sink = m, record.Router{Sink: m.recorder, Run: &m.run, Index: i, Pass: m.pass}
 			return nil
 		})
 	}
@@ -100,6 +103,8 @@ func playFleet(ctx context.Context, members []*member) error {
 	for _, m := range members {
 		m.scheduleOutages()
 		m.scheduleLinkFaults()
+		m.startPeering()
+		m.startAreaOperator()
 		m.start()
 		lastS = max(lastS, m.lastS())
 	}
@@ -128,7 +133,7 @@ func playFleet(ctx context.Context, members []*member) error {
 }
 
 func (m *member) scheduleLinkFaults() {
-	for i, link := range m.plan.Links() {
+	for i, link := range m.siteLinkFaults {
 		fault, struck := record.DescribeLinkFault(m.plan, i, m.index)
 		note := func(atS float64, over bool) {
 			m.at(atS, func() {
@@ -145,32 +150,8 @@ func (m *member) scheduleLinkFaults() {
 	}
 }
 
-// witness is a site's sink. It also passes on what other sites' scorers need, as package record lists it.
-type witness struct {
-	record.Sink
-	site *member
-}
-
-func (w witness) pass(to int, write func(record.Sink)) {
-	other := w.site.members[to]
-	w.site.port.Post(w.site.nowS, 0, to, func() { write(other.recorder) })
-}
-
-func (w witness) Engine(e record.Engine) {
-	w.Sink.Engine(e)
-	if home := record.HomeOf(e.RequestID); home != w.site.index {
-		abroad := e
-		abroad.Site = w.site.run.Site
-		w.pass(home, func(sink record.Sink) { sink.Engine(abroad) })
-	}
-}
-
-func (w witness) Fault(f record.Fault) {
-	w.Sink.Fault(f)
-	abroad, matters := f.Abroad(w.site.run.Site)
-	for to := range w.site.members {
-		if matters && to != w.site.index {
-			w.pass(to, func(sink record.Sink) { sink.Fault(abroad) })
-		}
-	}
+// pass has write called with another site's sink, on that site's own goroutine.
+func (m *member) pass(to int, write func(record.Sink)) {
+	other := m.members[to]
+	m.port.Post(m.nowS, 0, to, func() { write(other.recorder) })
 }

@@ -69,7 +69,8 @@ func TestAnAreasCallIsScoredAtEachSiteAndOnTheirSum(t *testing.T) {
 	assert.True(t, report.Passed, report.Summary())
 	require.Len(t, report.Areas, 1)
 	area, one, two := report.Areas[0].Steps[0], report.Sites[0].Report.Steps[0], report.Sites[1].Report.Steps[0]
-	assert.Equal(t, []float64{8, 4, 4}, []float64{area.CutKW, one.CutKW, two.CutKW})
+	assert.InDeltaSlice(t, []float64{8, 8}, []float64{area.CutKW, one.CutKW + two.CutKW}, 1e-9)
+	assert.InDelta(t, one.CutKW, two.CutKW, 1, "sites of one size have like offers")
 	assert.InDelta(t, one.MeanKW+two.MeanKW, area.MeanKW, 1e-6)
 	assert.Empty(t, report.Sites[2].Report.Commands)
 	assert.NotEqual(t, report.Sites[2].Report.Requests.Sent, report.Sites[3].Report.Requests.Sent, "each site has its own seed")

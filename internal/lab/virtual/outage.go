@@ -83,7 +83,7 @@ func (m *member) ended(r *request) {
 
 // reportHome is a function of its own so that only a guest's record is put on the heap.
 func (m *member) reportHome(seen record.Request) {
-	witness{site: m}.pass(record.HomeOf(seen.ID), func(sink record.Sink) { sink.Request(seen) })
+	m.pass(record.HomeOf(seen.ID), func(sink record.Sink) { sink.Request(seen) })
 }
 
 // nearest picks among the sites that the client may use and has not tried. Those equally near share the clients, a conversation at a time.

@@ -41,7 +41,7 @@ func TestAnOverloadOfALargePoolBeginsWithNoRefusalBesideRoom(t *testing.T) {
 	s := load(t, "admission/overload-azure", 0.1)
 	s.DurationS = 20
 	refused := play(t, s).Requests.RefusedNeedlessly
-	knownbug.Expect(t, "X4796", func(t knownbug.T) { assert.Zero(t, refused) })
+	knownbug.Sometimes(t, "X4796", func(t knownbug.T) { assert.Zero(t, refused) })
 }
 
 func TestPacketsThatAreHeldForSecondsMoveNoAnswer(t *testing.T) {

@@ -39,6 +39,8 @@ type request struct {
 	resumedS float64
 	// visit is set if the client has come from another site of the fleet.
 	visit *visit
+	// guest is set if it is another site's router.
+	guest *guest
 
 	// reservations has its runs, whose IDs count from 1. What gates keep of the request is kept with it.
 	reservations []*reservation
@@ -128,7 +130,12 @@ func (r *request) review() {
 
 // leave gives up on a router that has died or hung.
 func (r *request) leave(c *call) {
+	if r.guest != nil {
+		r.dropGuest()
+		return
+	}
 	r.call, r.search.Kept = nil, c.Accepted()
+	r.noteWait(c)
 	c.cancel()
 	r.failOver(c.router, failover.Broken)
 }
@@ -136,9 +143,14 @@ func (r *request) leave(c *call) {
 // answered takes the end of a call.
 func (r *request) answered(end attempt.End) {
 	from := r.call.router
+	r.noteWait(r.call)
 	r.search.Kept = end.Outcome == attempt.Interrupted && r.call.Accepted()
 	if r.world.run.PlannedFaults == 0 { // so no late reply or timeout is still to come for the call
 		r.world.spareCalls = append(r.world.spareCalls, r.call)
+	}
+	if r.guest != nil {
+		r.endGuest(end)
+		return
 	}
 	r.call, r.Code, r.Error = nil, 0, ""
 	var miss failover.Miss
@@ -220,6 +232,7 @@ func (r *request) take(from *reservation, pathS float64) bool {
 	if from.restarts {
 		from.restarts = false
 		r.Restart()
+		r.pass(burst{restarts: true})
 	}
 	from.relay(pathS)
 	r.lastRun = from
@@ -229,6 +242,7 @@ func (r *request) take(from *reservation, pathS float64) bool {
 
 // receive notes count tokens, of which the first came at atS.
 func (r *request) receive(atS, everyS float64, count int) {
+	r.pass(burst{atS: atS, everyS: everyS, resumedS: r.resumedS, count: count})
 	perTokenS, firstS := r.world.run.Targets[r.Class].PerTokenS(), atS-r.SentS
 	for heldS := max(r.resumedS-r.SentS, r.LastS); count > 0 && firstS < heldS; count-- {
 		r.Add(heldS, perTokenS)
@@ -251,9 +265,12 @@ func (r *request) end(outcome record.Outcome) {
 	last := w.live[len(w.live)-1]
 	w.live[r.livePlace], last.livePlace = last, r.livePlace
 	w.live = w.live[:len(w.live)-1]
-	if w.member != nil {
+	switch {
+	case r.guest != nil: // its own site keeps the record
+		delete(r.guest.link.guests, r.guest.stream)
+	case w.member != nil:
 		w.member.ended(r)
-	} else {
+	default:
 		w.sink.Request(r.Request)
 	}
 }

@@ -35,6 +35,7 @@ func (w *world) startRouter(r *router) {
 		r.core.Gates = w.routers[0].core.Gates
 	}
 	r.accepted = r.core.SetPlan
+	r.core.SetPeers(locations(w.scenario))
 }
 
 // These are attempt.Senses. CPU time is free, so nobody is short of it.

@@ -7,6 +7,8 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/ebbgate/ebbgate/internal/base/budget"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -89,6 +91,8 @@ type world struct {
 	feeds    []powerFeed
 	faults   []*fault
 	err      error
+	// waitingMemory has an entry for each run of a router that has kept a request waiting.
+	waitingMemory map[*attempt.Router]*budget.Budget
 	// unswept are for the gates' next sweep.
 	unswept []lastToken
 	// What has been used saves a drill most of its garbage.
@@ -150,6 +154,9 @@ func (w *world) start() {
 	w.startOperator()
 	w.scheduleEvents()
 	w.scheduleArrivals()
+	if w.run.MayWaitS > 0 {
+		w.tickQueues()
+	}
 }
 
 // busy reports whether a request is yet to come or to end.

@@ -34,6 +34,8 @@ type call struct {
 	restarting bool
 	// bound is set if a grammar holds a repeat to the client's text.
 	bound bool
+	// unbindable is set if a repeat must not be made again under a grammar.
+	unbindable bool
 	exact
 	joint
 	trial
@@ -92,10 +94,13 @@ func (a *Answer) beginFirstCall() {
 	case a.from.Finished():
 		a.tokensBefore, a.reasoningBefore, a.unfinished = a.from.Tokens, a.from.ReasoningTokens, 0
 		return
+	case a.lacksTags(), a.sentCallHead():
+		a.beginAfresh()
 	case a.canContinueFromIDs():
 		a.beginFromIDs()
 	default:
 		a.beginFromMessage()
+		a.checkMessage()
 	}
 	// The last engine may have failed between the answer's end and its finish reason.
 	if stop := a.sentStop(); stop != "" {
@@ -124,6 +129,8 @@ func (a *Answer) fillsContext(tokens int) bool {
 func (a *Answer) Next(cause error) ([]byte, error) {
 	told, _ := errors.AsType[*Error](cause)
 	switch {
+	case errors.Is(a.failure, errUnshownTokens), errors.Is(a.failure, errUnparsed):
+		a.beginAfresh()
 	case a.lacksIDs(told):
 		a.beginFromMessage()
 	case a.LooksUp() && !a.over:

@@ -201,8 +201,10 @@ func (a *Answer) mayRepeat() bool {
 }
 
 // needsSeed reports whether such a stream has no seed of its own. Engines take -1 for none.
+// One that would go on from ids needs it too, since only the move shows whether it can: see afresh.go.
 func (a *Answer) needsSeed(top Fields) bool {
-	return a.mayRepeat() && a.kind != callOthers && (!given(top["seed"]) || top["seed"].Num == -1)
+	repeats := a.mayRepeat() || a.settings.Tokenizer.Proved && a.request.streamsText() && !a.continues()
+	return repeats && a.kind != callOthers && (!given(top["seed"]) || top["seed"].Num == -1)
 }
 
 // seed has a repeat draw the tokens of the run that wrote the client's text. A new start draws others, since the last may have been turned down.

@@ -34,6 +34,16 @@ const HeaderDistant = "Ebbgate-Distant"
 // last got any of the answer, or first asked for it.
 const HeaderWaited = "Ebbgate-Waited-Ms"
 
+// These headers concern work that can wait.
+const (
+	// HeaderAge is set on every try but the first, to give the milliseconds since the first was sent. They count against may_wait_s.
+	HeaderAge = "Ebbgate-Age-Ms"
+	// HeaderQueued is set on the response to a request that has waited, to give the milliseconds.
+	HeaderQueued = "Ebbgate-Queued-Ms"
+	// HeaderMayWait is set on the description of one model, to give the milliseconds that the caller's requests for it may wait.
+	HeaderMayWait = "Ebbgate-May-Wait-Ms"
+)
+
 const maxMessageBytes = 2000
 
 // Error is an OpenAI-shaped error, sent as a response or inside a stream.

@@ -59,6 +59,10 @@ type exact struct {
 	givenTokens int
 	// handsOver is set once a completion has come to what may be a tool call.
 	handsOver bool
+	// checksGiven is set until the ids of the client's output have been compared with the first engine's count.
+	checksGiven bool
+	// owesTag is set while those ids are short unless the model now writes a tag.
+	owesTag bool
 }
 
 // suitsIDs reports whether the request's prompt is all text, on an engine that takes ids.
@@ -90,10 +94,11 @@ func (a *Answer) beginFromIDs() {
 	if a.request.detailed && a.request.Endpoint == Chat { // a completion's logprobs have another form, which holds less
 		a.tries = mostOverlaps
 		a.beginParsed()
-		return
+	} else {
+		a.begin(callIDs)
+		a.lookups = append(a.promptLookups(), a.outputLookup(a.given))
 	}
-	a.begin(callIDs)
-	a.lookups = append(a.promptLookups(), a.outputLookup(a.given))
+	a.checksGiven = true
 }
 
 // beginParsed readies the next try of a chat request that goes on from the exact prompt.
@@ -197,6 +202,10 @@ func (a *Answer) outputLookup(text string) lookup {
 			a.givenTokens == a.at.Tokens+a.at.UnsureTokens+1 {
 			_, a.givenIDs, _ = strings.Cut(a.givenIDs, ",")
 			a.givenTokens, a.opensThinking = a.givenTokens-1, true
+		}
+		if a.checksGiven {
+			a.checksGiven = false
+			return a.checkGiven()
 		}
 		return nil
 	}}

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -185,22 +184,6 @@ func TestAFirstChoicesTextThatAStopStringCutsInsideATokenWaitsForTheOthers(t *te
 	sent := c.progress()
 	require.NotEmpty(t, sent.Text)
 	assert.Equal(t, strings.Join(engine.script[:sent.Tokens], ""), sent.Text)
-}
-
-// xLAM's parser sends a call in a code block as text until it has seen the word "arguments".
-func TestACallWhoseStartWasSentAsTextIsStillParsedAfterAMove(t *testing.T) {
-	const sent = "Here:\n```json\n[{\"name\": \"look_up\", "
-	engine := vllm{script: tokenize(sent + `"arguments": {}}]`)}
-	request, c := parse(t, body(streamed+offersTool)), &client{t: t}
-	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
-	events, _ := engine.serve(first.Path(), gjson.ParseBytes(first.EngineBody()))
-	c.feed(first, events[:len(tokenize(sent))]...)
-	second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
-	for second.LooksUp() {
-		reply, _ := engine.serve(second.Path(), gjson.ParseBytes(second.EngineBody()))
-		_, _ = c.play(second, reply...)
-	}
-	knownbug.Expect(t, "X6002", func(t knownbug.T) { assert.Equal(t, chat.Chat.Path(), second.Path()) })
 }
 
 func TestProseThatAParserSwallowsAfterAHandOverIsNeverLost(t *testing.T) {

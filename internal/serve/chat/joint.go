@@ -62,7 +62,14 @@ func (a *Answer) join(c *chunk, first *item) error {
 	if err != nil {
 		return err
 	}
-	text = a.wholeSteps(c, first, text)
+	if text, err = a.wholeSteps(c, first, text); err != nil {
+		return err
+	}
+	if a.kind == callIDs && a.request.Endpoint == Chat {
+		if err = a.checkRaw(first, text); err != nil {
+			return err
+		}
+	}
 	rest, err := a.dropExpected(c, first, text)
 	if err != nil {
 		return err

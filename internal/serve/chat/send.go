@@ -121,12 +121,14 @@ func (a *Answer) restartReasoning() {
 	}
 	a.restarting, a.reasoning = false, nil
 	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.ReasoningTokens, a.at.Tokens, a.at.UnsureTokens = 0, 0, 0, 0, 0
+	a.at.SilentTokens = 0
 	a.at.Restarts++
 	a.sendEvent(a.composeDelta("", notice)) // even with no notice, its mark takes the count to the next run's seed
 }
 
 func (a *Answer) sendText(data []byte, first *item) {
 	for _, wordless := range a.wordless {
+		a.at.SilentTokens += max(wordless.at.Tokens-a.at.Tokens, 0)
 		a.at.Tokens, a.at.UnsureTokens = wordless.at.Tokens, a.unsureBefore
 		a.sendEvent(wordless.data)
 	}

@@ -57,23 +57,30 @@ func (s *steps) take(mostBytes int) (text string, last stepEnd) {
 }
 
 // wholeSteps takes the first choice's text in a chunk, and returns the text that may go on to the client.
-func (a *Answer) wholeSteps(c *chunk, first *item, text string) string {
+func (a *Answer) wholeSteps(c *chunk, first *item, text string) (string, error) {
 	s, raw := &a.steps, a.kind == callIDs
-	if !raw && (s.lagChars == 0 || !c.counted && s.held == "" || a.inTail) {
-		return text
+	if !raw && (s.lagChars == 0 && !a.watchesCalls() || !c.counted && s.held == "" || a.inTail) {
+		return text, nil
 	}
 	s.add(text, a.firstHere, a.stepTokens)
 	sure := len(s.held)
 	if raw {
 		sure = a.sureText(s.held, first.finishes)
 	}
+	if a.watchesCalls() && !first.beyondText {
+		parsed, err := a.parsedText(s.held, first.finishes && !a.handsOver)
+		if err != nil {
+			return "", err
+		}
+		sure = min(sure, parsed)
+	}
 	if (first.finishes || first.beyondText) && !a.handsOver { // nothing after these is continued
 		text, s.held, s.ends = s.held, "", nil
-		return text
+		return text, nil
 	}
 	text, last := s.take(sure)
 	if text != "" {
 		a.textTokens, a.stepTokens = last.tokens, last.made
 	}
-	return text
+	return text, nil
 }

@@ -77,6 +77,11 @@ func (a *Answer) countSent(first *item) {
 	if mayHideTag := first.content == "" || a.request.Tools && a.kind != callIDs || a.finished[0] && !first.cutOff; mayHideTag {
 		unsure = max(a.stepTokens-1, 0)
 	}
+	made := least + a.unsureBefore - a.at.Tokens - a.at.UnsureTokens
+	if first.produced() {
+		made--
+	}
+	a.at.SilentTokens += max(made, 0)
 	a.at.Tokens, a.at.UnsureTokens = least-unsure, a.unsureBefore+unsure
 }
 

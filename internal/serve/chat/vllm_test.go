@@ -27,14 +27,20 @@ type vllm struct {
 	perChunk  int
 	capTokens int
 	// distrusts is set if a request may not bring a template, as in later releases.
-	distrusts  bool
-	vocabulary []string
+	distrusts bool
+	// awaits is text that the tool parser must have seen before it finds a call, as seed_oss's waits for the end of thinking.
+	awaits string
+	// unknownTags is set if the gate has found no tags for reasoning.
+	unknownTags  bool
+	grammarField string
+	vocabulary   []string
 }
 
 const (
 	openThink, closeThink = "<think>", "</think>"
 	openCall, closeCall   = "<tool_call>", "</tool_call>"
 	assistantTurn         = "<|assistant|>"
+	specialToken          = "<|skipped|>"
 	vllmContextTokens     = 500
 )
 
@@ -56,6 +62,10 @@ func (v *vllm) settings() chat.Settings {
 	with.Tokenizer = chat.Tokenizer{
 		Proved: true, Open: chat.Token{ID: v.id(openThink), Text: openThink}, Close: chat.Token{ID: v.id(closeThink), Text: closeThink},
 	}
+	if v.unknownTags {
+		with.Tokenizer = chat.Tokenizer{Proved: true}
+	}
+	with.GrammarField = cmp.Or(v.grammarField, with.GrammarField)
 	return with
 }
 
@@ -134,7 +144,9 @@ func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output
 	most := min(cmp.Or(int(request.Get("max_tokens").Int()), vllmContextTokens), cmp.Or(v.capTokens, vllmContextTokens))
 	var next output
 	for k, token := range v.rest(strings.Join(prompt, "")) {
-		text, next.tokens = text+token, append(next.tokens, token)
+		if next.tokens = append(next.tokens, token); token != specialToken {
+			text += token
+		}
 		switch before, _, found := strings.Cut(text, stop); {
 		case found && stop != "":
 			text, next.finish, next.stop = before, "stop", stop
@@ -225,7 +237,7 @@ func (p *parsers) parseCall(text string) (members string, given bool) {
 	if p.tools == "llama3_json" {
 		call, calls = p.text, strings.HasPrefix(p.text, "{")
 	}
-	if !p.offered || !calls {
+	if !p.offered || !calls || !strings.Contains(p.text, p.awaits) {
 		return fmt.Sprintf(`"content":%q`, text), true
 	}
 	call, _, _ = strings.Cut(call, closeCall)

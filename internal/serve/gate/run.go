@@ -106,7 +106,8 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	seam.CallsAfterText = r.in.callsAfterText.Load()
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
-		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed(), Handle: r.handle(), StreamUnsafe: commit.StreamUnsafe,
+		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed() || commit.EventIDs,
+		Handle: r.handle(), StreamUnsafe: commit.StreamUnsafe,
 		Seam: seam, AdapterNaming: proved.adapters, CapTokens: proved.capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
 		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(),
 		HoldsForStops: proved.holdsForStops, NamesNoStop: r.in.engine.NamesNoStop(),

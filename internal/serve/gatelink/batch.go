@@ -8,7 +8,10 @@ type Batch struct{ links []*link }
 // SendNow is Send for a caller that must not wait, and reports false if it has done nothing.
 // The events leave when batch is flushed, or at once if that is nil.
 func (s *Stream) SendNow(events *Events, batch *Batch) bool {
-	size := eventsHeaderBytes + len(events.Mark) + len(events.Text) + len(events.Bytes)
+	size, delta := events.size(), s.deltaFrame(events)
+	if delta != nil {
+		size = len(delta) - headerBytes
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.link
@@ -18,8 +21,12 @@ func (s *Stream) SendNow(events *Events, batch *Batch) bool {
 		return false
 	}
 	s.creditBytes -= headerBytes + size
-	l.enqueue(opData, s.id, headerBytes+size, nil)
-	*l.queued = appendEvents(binary.LittleEndian.AppendUint32(append(*l.queued, byte(kindEvents)), uint32(size)), events)
+	l.enqueue(opData, s.id, headerBytes+size, delta)
+	if delta != nil {
+		s.deltas.keep()
+	} else {
+		*l.queued = appendEvents(binary.LittleEndian.AppendUint32(append(*l.queued, byte(kindEvents)), uint32(size)), events)
+	}
 	l.wrote = true
 	switch {
 	case batch == nil:

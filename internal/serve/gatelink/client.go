@@ -35,12 +35,13 @@ type Client struct {
 	Noted NoteHandler
 	// Beckoned, if set before any link is made, is called on a goroutine of its own for each Beckon.
 	Beckoned func(reach.Gate)
+	// Secure says whom a link may be made with, and names its protocol. By default it is the site's gate of that name.
+	Secure func(reach.Gate) *tls.Config
 
-	identity *pki.Identity
-	dialer   *net.Dialer
-	clock    clock.Clock
-	strain   *strain.Monitor
-	links    links
+	dialer *net.Dialer
+	clock  clock.Clock
+	strain *strain.Monitor
+	links  links
 
 	mu    sync.Mutex
 	dials map[reach.Gate]*dial
@@ -57,7 +58,12 @@ type dial struct {
 
 // NewClient returns a client with no links. Run must be called.
 func NewClient(identity *pki.Identity, dialer *net.Dialer, clk clock.Clock, own *strain.Monitor) *Client {
-	return &Client{identity: identity, dialer: dialer, clock: clk, strain: own, dials: map[reach.Gate]*dial{}}
+	secure := func(gate reach.Gate) *tls.Config {
+		config := identity.ClientConfig(pki.Gate, gate.Name)
+		config.NextProtos = []string{Protocol}
+		return config
+	}
+	return &Client{Secure: secure, dialer: dialer, clock: clk, strain: own, dials: map[reach.Gate]*dial{}}
 }
 
 // Run closes links to silent gates until ctx ends, and then all links.
@@ -182,7 +188,6 @@ func (c *Client) latest(gate reach.Gate) *dial {
 }
 
 func (c *Client) handshake(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
-	config.NextProtos = []string{Protocol}
 	config.DynamicRecordSizingDisabled = true
 	dialer := *c.dialer
 	dialer.Timeout = dialTimeout
@@ -201,7 +206,7 @@ func (c *Client) handshake(ctx context.Context, address string, config *tls.Conf
 func (c *Client) connect(gate reach.Gate) (*link, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
-	conn, err := c.handshake(ctx, gate.HostPort, c.identity.ClientConfig(pki.Gate, gate.Name))
+	conn, err := c.handshake(ctx, gate.HostPort, c.Secure(gate))
 	if err != nil {
 		return nil, err
 	}

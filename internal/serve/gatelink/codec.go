@@ -34,8 +34,14 @@ var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements
 
 // Send writes one message. It blocks while the receiver leaves a window of data unread.
 func (s *Stream) Send(message Message) error {
-	if events, ok := message.(*Events); ok && len(events.Bytes) > maxCopiedBytes {
-		return s.sendLarge(events)
+	if events, ok := message.(*Events); ok {
+		if len(events.Bytes) > maxCopiedBytes {
+			return s.sendLarge(events)
+		}
+		if frame := s.deltaFrame(events); frame != nil {
+			s.deltas.keep()
+			return s.write(frame)
+		}
 	}
 	frame, err := encode(message)
 	if err != nil {

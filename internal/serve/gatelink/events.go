@@ -8,6 +8,9 @@ const (
 	flagWholeText     = 2
 )
 
+// size is that of the piece's payload.
+func (e *Events) size() int { return eventsHeaderBytes + len(e.Mark) + len(e.Text) + len(e.Bytes) }
+
 func appendEvents(frame []byte, events *Events) []byte {
 	var flags byte
 	if events.Final {

@@ -38,10 +38,11 @@ func (s *Stream) Follow(taker Taker) *Failure {
 			_, err = io.ReadFull(s, payload)
 		}
 		switch {
-		case err == nil && k == kindEvents && parseEvents(payload, &s.piece) == nil:
+		case err == nil && s.readPiece(k, payload):
 			if !taker.Take(&s.piece) || s.piece.Final {
 				return nil
 			}
+			s.tookPiece(k)
 		case err == nil && k == kindFailure:
 			failure := &Failure{Cause: fleet.CauseLinkBroken}
 			_ = decoding.Unmarshal(payload, failure) // one that cannot be read is a broken link
@@ -72,10 +73,10 @@ func (s *Stream) passOn(data []byte) []byte {
 	for len(data) >= headerBytes {
 		k, size, err := parseHeader(data)
 		end := headerBytes + size
-		if err != nil || k != kindEvents || len(data) < end ||
-			parseEvents(data[headerBytes:end], &s.piece) != nil || s.piece.Final || !s.taker.TakeNow(&s.piece) {
+		if err != nil || len(data) < end || !s.readPiece(k, data[headerBytes:end]) || s.piece.Final || !s.taker.TakeNow(&s.piece) {
 			break
 		}
+		s.tookPiece(k)
 		s.took(end)
 		data = data[end:]
 	}

@@ -12,7 +12,7 @@
 //	Collect  → Bequest, then Inherited
 //	Bequest  → Inherited
 //
-// Either end may also send notes, which belong to no stream.
+// Either end may also send notes, which belong to no stream. peer.go has the messages between sites.
 package gatelink
 
 import (
@@ -36,6 +36,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
 	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](), reflect.TypeFor[*Watch](),
+	reflect.TypeFor[*Forward](), reflect.TypeFor[*attempt.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
 }
 
 // unused holds the place of a kind that only earlier releases send.
@@ -47,6 +48,8 @@ const (
 	kindEvents kind = iota
 	kindFailure
 )
+
+var kindDelta = kindOf(new(deltaEvents))
 
 func kindOf(message Message) kind { return kind(slices.Index(messages, reflect.TypeOf(message))) }
 
@@ -66,6 +69,8 @@ type Commit struct {
 	StreamUnsafe bool `cbor:",omitempty"`
 	// Silences counts earlier runs that were ended for silence and gave nothing. Each doubles the gate's patience.
 	Silences int `cbor:",omitempty"`
+	// EventIDs asks for an id in each event, though the run has no idempotency key. Its request has one at another site.
+	EventIDs bool `cbor:",omitempty"`
 }
 
 // Events is a piece of an answer, ready for the client. Its slices are valid only while it is being taken.
@@ -94,6 +99,8 @@ type Failure struct {
 	Diverged bool `cbor:",omitempty"`
 	// Withheld says that most of the run's output was held back, so that the next run will grow as large. It comes with fleet.CauseOutgrown.
 	Withheld bool `cbor:",omitempty"`
+	// End is how another site has given up a forwarded request. It takes the place of a Cause.
+	End *attempt.End `cbor:",omitempty"`
 }
 
 // Lease takes one of an API key's places for as long as its stream is open.

@@ -33,6 +33,14 @@ type Server struct {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	config := s.Identity.ServerConfig(pki.Router)
 	config.NextProtos = []string{Protocol}
+	s.ServeWith(ctx, listener, config, func(conn *tls.Conn) error {
+		s.Adopt(conn)
+		return nil
+	})
+}
+
+// ServeWith is Serve for those whom config lets in. adopt serves each connection until it ends, or says why it will not.
+func (s *Server) ServeWith(ctx context.Context, listener net.Listener, config *tls.Config, adopt func(*tls.Conn) error) {
 	config.DynamicRecordSizingDisabled = true
 	go func() {
 		for {
@@ -45,30 +53,34 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 				s.Clock.Sleep(ctx, reach.LinkTickS)
 				continue
 			}
-			go s.serveLink(ctx, tls.Server(socket.Quick(conn), config))
+			go s.serveLink(ctx, tls.Server(socket.Quick(conn), config), adopt)
 		}
 	}()
 	defer listener.Close()
 	s.Watch(ctx)
 }
 
-func (s *Server) serveLink(ctx context.Context, conn *tls.Conn) {
+func (s *Server) serveLink(ctx context.Context, conn *tls.Conn, adopt func(*tls.Conn) error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	guest := lobby.Shared().Enter(conn)
 	err := conn.HandshakeContext(ctx)
 	guest.Leave()
 	cancel()
+	if err == nil {
+		err = adopt(conn)
+	}
 	if err != nil {
 		s.Log.Warn("a link did not start", "from", conn.RemoteAddr().String(), "error", err)
 		socket.HangUp(conn)
-		return
 	}
-	s.Adopt(conn)
 }
 
 // Adopt serves a connection that has been shown to be a router's, until it ends. Watch or Serve must be running.
-func (s *Server) Adopt(conn *tls.Conn) {
-	l := newLink(conn, s.Handle, s.Noted)
+func (s *Server) Adopt(conn *tls.Conn) { s.AdoptFor(conn, s.Handle) }
+
+// AdoptFor is Adopt, with a handler for that connection's streams alone.
+func (s *Server) AdoptFor(conn *tls.Conn, handle func(*Stream)) {
+	l := newLink(conn, handle, s.Noted)
 	defer l.close()
 	if s.links.add(l) == nil {
 		l.read()

@@ -15,8 +15,12 @@ type Stream struct {
 	// piece is reused for Events.
 	piece  Events
 	header [headerBytes]byte
-	// needS is guarded by the link's mu.
-	needS func(silentS float64) float64
+	// These are for a link between sites. frame is reused for each delta that is sent.
+	sendsDeltas bool
+	deltas      deltas
+	frame       []byte
+	// needS and patienceS are guarded by the link's mu.
+	needS, patienceS func(silentS float64) float64
 	// silenced is set if it was closed because it could wait no longer for a silent peer.
 	silenced atomic.Bool
 	// creditLeavesAt is the link's write that carries the last credit. It too is guarded by the link's mu.
@@ -61,8 +65,10 @@ func (s *Stream) SetNeed(needS func(silentS float64) float64) {
 // Widen gives a router the window that a gate has, for a large message that it will read at once.
 func (s *Stream) Widen() {
 	s.update(func() {
-		s.link.send(opCredit, s.id, gateWindowBytes-s.windowBytes, nil)
-		s.windowBytes = gateWindowBytes
+		if s.windowBytes < gateWindowBytes {
+			s.link.send(opCredit, s.id, gateWindowBytes-s.windowBytes, nil)
+			s.windowBytes = gateWindowBytes
+		}
 	})
 }
 

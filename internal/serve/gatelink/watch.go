@@ -96,8 +96,9 @@ func (l *link) overdue(shared *reach.SharedFailure) (streams []*Stream) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	silentS := l.liveness.SilentS()
 	for _, s := range l.streams {
-		if s.needS != nil && l.liveness.Overdue(shared, s.needS(l.liveness.SilentS())) {
+		if s.needS != nil && l.liveness.Overdue(shared, s.needS(silentS)) || s.patienceS != nil && silentS >= s.patienceS(silentS) {
 			streams = append(streams, s)
 		}
 	}

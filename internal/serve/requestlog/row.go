@@ -68,6 +68,8 @@ type Row struct {
 	Choices, Prompts int
 	// NeverDowngrade is set if its API key kept it in its class's first pool.
 	NeverDowngrade bool
+	// MayRunIn is its API key's setting, if it has one. RanAt names the other site that had its last run, if one did.
+	MayRunIn, RanAt string
 }
 
 // Header names the columns. New ones go at the end, so that rows can follow an earlier release's in one file.
@@ -76,7 +78,7 @@ var Header = []string{
 	"prompt_tokens", "output_tokens", "max_tokens", "model", "revision", "command",
 	"first_token_s", "duration_s", "outcome", "reason", "recoveries",
 	"effort", "tools", "tool_call_tokens", "prompt_bytes", "engine_prompt_tokens", "system_prompt",
-	"choices", "prompts", "never_downgrade",
+	"choices", "prompts", "never_downgrade", "may_run_in", "ran_at",
 }
 
 func (r *Row) cells() []string {
@@ -90,7 +92,7 @@ func (r *Row) cells() []string {
 		unlessZero(r.FirstTokenS, seconds), seconds(r.DurationS), string(r.Outcome), r.Reason, strconv.Itoa(r.Recoveries),
 		r.Effort, flag(r.Tools), unlessZero(r.ToolCallTokens, strconv.Itoa), strconv.Itoa(r.PromptBytes),
 		unlessZero(r.EnginePromptTokens, strconv.Itoa), unlessZero(r.SystemPrompt, hash),
-		strconv.Itoa(max(r.Choices, 1)), strconv.Itoa(max(r.Prompts, 1)), flag(r.NeverDowngrade),
+		strconv.Itoa(max(r.Choices, 1)), strconv.Itoa(max(r.Prompts, 1)), flag(r.NeverDowngrade), r.MayRunIn, r.RanAt,
 	}
 }
 

@@ -27,9 +27,16 @@ type call struct {
 	id        string
 	apiKey    *auth.Key
 	request   *chat.Request
-	client    *client
 	charge    *charge
 	commandID string
+	// to gets the answer. client is the same, or nil for a request from another site.
+	to     recipient
+	client *client
+	// from is the client's host, and trace the headers with which the engine joins its trace.
+	from  string
+	trace map[string]string
+	// eventIDs is set for a request from another site that has an idempotency key there.
+	eventIDs bool
 
 	// mark and text are how much of the answer the client has, and tokens is its length.
 	mark, text []byte
@@ -39,16 +46,33 @@ type call struct {
 	// textTokens is the length at its last text. It and the engine's count of the prompt are for the request log.
 	textTokens, enginePromptTokens int
 	model                          attempt.Model
+	// ranAt names the other site that had its last run, if one did.
+	ranAt string
 	// replyBytes is what a gate should set aside for the answer.
 	replyBytes int
 	// outgrown is set once output that was held back has outgrown a gate. The next must have room for the largest answer.
 	outgrown bool
 	// reservation and attached are the open streams of a proposal and of an attach.
 	reservation, attached *gatelink.Stream
+	away                  away
 	// stranded says why no new run could carry on the answer, and reason is the last engine's for turning it down.
 	stranded, reason *chat.Error
+	// turn is nil for a request that cannot wait.
+	turn chan struct{}
 	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
 	releasePlace func()
+}
+
+// recipient is where a call's answer goes: to a client, or to the router of another site.
+type recipient interface {
+	// pass may wait, and reports false if the recipient has gone. passNow never waits, and reports false if it has done nothing.
+	pass(*gatelink.Events) bool
+	passNow(*gatelink.Events) bool
+	gone() bool
+	// copies is how many of a large piece are live while it is passed.
+	copies() int
+	answersWithin(ctx context.Context, wait time.Duration) bool
+	withdraw() (unsent bool)
 }
 
 // describe fills in the part of the request's Spec that its body and its API key give.
@@ -70,25 +94,38 @@ func (c *call) describe() {
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
 	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())))
 	c.replyBytes = c.request.ReplyBytes()
-	c.NeverDowngrade, c.Cap = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent
+	c.NeverDowngrade, c.Cap, c.MayRunIn = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent, c.apiKey.MayRunIn
 }
 
 // serve gives the client the whole answer, or returns why not.
 func (c *call) serve() *chat.Error {
 	defer c.leave()
 	c.describe()
+	c.describeWait()
 	c.rt.Advise(c.client.w.Header(), c.client.request)
 	progress, accepted := c.progress(), false
-	c.rt.decide(func(nowS float64) {
-		c.ClientQueue = c.rt.path.clients.Queue(c.client.peer)
+	c.drive(func(nowS float64) {
+		c.ClientQueue = c.rt.path.clients.Queue(c.from)
 		c.Begin(nowS, c.rt.core, progress)
-	})
-	for c.State != attempt.Ended {
-		if c.Accepted() && !accepted {
+	}, func() {
+		if c.State != attempt.Ended && c.Accepted() && !accepted {
 			accepted = true
+			c.charge.endWait()
 			c.client.accept()
 			c.rt.heartbeats.start(c.client)
 		}
+	})
+	if farewell, due := c.Farewell(); due {
+		c.rt.Table.Send(farewell)
+	}
+	return c.verdict()
+}
+
+// drive does what the decisions ask for, from begin until the request has ended. It calls decided after each of them.
+func (c *call) drive(begin func(nowS float64), decided func()) {
+	defer c.away.close()
+	c.rt.decide(begin)
+	for decided(); c.State != attempt.Ended; decided() {
 		report := c.act()
 		if report == nil || c.ctx.Err() != nil && c.State != attempt.Streaming {
 			report = func(float64) { c.Cancel() }
@@ -104,10 +141,6 @@ func (c *call) serve() *chat.Error {
 			c.rt.metrics.attaches.Inc()
 		}
 	}
-	if farewell, due := c.Farewell(); due {
-		c.rt.Table.Send(farewell)
-	}
-	return c.verdict()
 }
 
 func closeStream(stream **gatelink.Stream) {
@@ -134,13 +167,20 @@ func (c *call) act() func(nowS float64) {
 	case attempt.Pausing:
 		c.rt.Clock.Sleep(c.ctx, c.Wait.LeastS)
 		return c.Woke
+	case attempt.Queued:
+		return c.awaitTurn()
 	case attempt.Hailing:
-		heard := c.client.answersWithin(c.ctx, c.rt.Clock.Real(c.Wait.MostS))
+		heard := c.to.answersWithin(c.ctx, c.rt.Clock.Real(c.Wait.MostS))
 		return func(nowS float64) { c.Hailed(nowS, heard) }
 	case attempt.Withdrawing:
-		unsent := c.client.withdraw()
+		unsent := c.to.withdraw()
 		return func(nowS float64) { c.Withdrawn(nowS, unsent) }
+	case attempt.Forwarding:
+		return c.forward()
 	default:
+		if c.Site() != "" {
+			return c.relayAway()
+		}
 		return c.relay()
 	}
 }

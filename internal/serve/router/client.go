@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 // client is the response to one request. All that it sends takes one path: chat's events or body, then
@@ -67,6 +68,16 @@ func (c *client) answersWithin(ctx context.Context, wait time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	return socket.AwaitPeer(ctx, node.Conn(c.request.Context()), since)
+}
+
+func (c *client) pass(events *gatelink.Events) bool    { return c.write(events.Bytes, events.Final) }
+func (c *client) passNow(events *gatelink.Events) bool { return c.writeNow(events.Bytes) }
+
+func (c *client) copies() int {
+	if c.translator != nil && !c.stream {
+		return dialect.WholeCopies
+	}
+	return 1
 }
 
 // write sends whole events of a stream, or the whole of any other answer. It reports false if the client has gone.

@@ -27,3 +27,6 @@ func (rt *Router) FillMemory(ctx context.Context) (free func()) {
 func (rt *Router) ForgetCause(cause fleet.Cause) {
 	rt.decide(func(float64) { delete(rt.metrics.failures, cause) })
 }
+
+// SkipWaitForFirstEngine makes the router ready though its plan gives no instance a role.
+func (rt *Router) SkipWaitForFirstEngine() { rt.started.Store(true) }

@@ -126,7 +126,7 @@ func (rt *Router) newCall(client *client, id string, charge *charge) (*call, *ch
 	client.stream, client.arrived = request.Stream, time.Now()
 	c := &call{
 		rt: rt, id: id, apiKey: charge.key, request: request, commandID: rt.commandInForce(rt.Clock.NowS()),
-		client: client, charge: charge,
+		to: client, client: client, from: client.peer, trace: traceHeaders(client.request.Header), charge: charge,
 	}
 	c.Class, c.Adapter = class, adapter
 	return c, c.readResume(client.request.Header)

@@ -44,6 +44,8 @@ type memory struct {
 	// requests has half of the router's memory, and refuses what does not fit. pieces has an eighth,
 	// for large pieces of answers on their way to clients. A piece that fits neither waits at its gate.
 	requests, pieces *budget.Budget
+	// waiting has another eighth, for requests that are queued.
+	waiting *budget.Budget
 
 	mu sync.Mutex
 	// open counts the requests of each capped key, from their headers on.
@@ -54,9 +56,10 @@ func newMemory(totalBytes int, keys *auth.Keyring, metrics prometheus.Registerer
 	m := &memory{
 		requests: budget.New(max(totalBytes/2, leastBudgetBytes), keys.Len),
 		pieces:   budget.New(totalBytes/8, keys.Len),
+		waiting:  budget.New(totalBytes/8, keys.Len),
 		open:     map[string]int{},
 	}
-	for name, b := range map[string]*budget.Budget{"requests": m.requests, "answers": m.pieces} {
+	for name, b := range map[string]*budget.Budget{"requests": m.requests, "answers": m.pieces, "waiting": m.waiting} {
 		gauge := func(metric, help string, read func() int) {
 			options := prometheus.GaugeOpts{Name: metric, Help: help, ConstLabels: prometheus.Labels{"budget": name}}
 			promauto.With(metrics).NewGaugeFunc(options, func() float64 { return float64(read()) })
@@ -86,6 +89,8 @@ type charge struct {
 	key            *auth.Key
 	header         http.Header
 	request, piece budget.Share
+	// waiting takes the place of request while it is queued.
+	waiting budget.Share
 	// translation is what the client's translator holds.
 	translation budget.Share
 	// scored is set if that keeps logprobs, which are charged before they come. It then holds scoredBytes.
@@ -102,6 +107,7 @@ func (rt *Router) newCharge(key *auth.Key, header http.Header) *charge {
 	return &charge{
 		rt: rt, key: key, header: header, fixedBytes: requestBytes + node.HeaderBytes(header),
 		request: rt.memory.requests.Share(key.Name), piece: rt.memory.pieces.Share(key.Name), translation: rt.memory.requests.Share(key.Name),
+		waiting: rt.memory.waiting.Share(key.Name),
 	}
 }
 
@@ -260,6 +266,7 @@ func (c *charge) release() {
 	c.request.Set(0)
 	c.piece.Set(0)
 	c.translation.Set(0)
+	c.waiting.Set(0)
 	if c.counted {
 		c.rt.memory.count(c.key.Name, -1, 0)
 	}

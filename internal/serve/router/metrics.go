@@ -12,12 +12,35 @@ import (
 type metrics struct {
 	requests, tokens *prometheus.CounterVec
 	firstTokenS      *prometheus.HistogramVec
+	waitS            prometheus.Histogram
 	refusals         [fleet.RefusalCount]prometheus.Counter
 	failures         map[fleet.Cause]prometheus.Counter
 
 	invalid, proposals, unanswered, attaches, linksGivenUp prometheus.Counter
 	late                                                   *prometheus.CounterVec
 	gateQueueS, clientQueueS                               prometheus.Gauge
+
+	forwards, movedFromPeers, guests *prometheus.CounterVec
+	peerLinks, peerTripS             *prometheus.GaugeVec
+}
+
+func (m *metrics) addPeerMetrics(with promauto.Factory) {
+	counter := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return with.NewCounterVec(prometheus.CounterOpts{Name: "ebbgate_router_" + name, Help: help}, labels)
+	}
+	gauge := func(name, help string) *prometheus.GaugeVec {
+		return with.NewGaugeVec(prometheus.GaugeOpts{Name: "ebbgate_router_" + name, Help: help}, []string{"peer"})
+	}
+	m.forwards = counter("forwards_total", "Requests sent to another site: taken, declined or unanswered.", "peer", "outcome")
+	m.movedFromPeers = counter("moved_from_peer_total", "Answers that another site took, and did not finish.", "peer")
+	m.guests = counter("guests_total", "Requests from another site: admitted, or else why they were declined.", "peer", "verdict")
+	m.peerLinks = gauge("peer_links", "Links to another site's routers that can take a request now.")
+	m.peerTripS = gauge("peer_round_trip_seconds", "The round trip of the last ping that another site answered.")
+}
+
+func (m *metrics) forgetLinks(peer string) {
+	m.peerLinks.DeleteLabelValues(peer)
+	m.peerTripS.DeleteLabelValues(peer)
 }
 
 // addClasses starts each class's series at zero.
@@ -58,6 +81,10 @@ func newMetrics(rt *Router) *metrics {
 			Name: "ebbgate_router_first_token_seconds", Help: "Time to the first token of a streamed answer.",
 			Buckets: []float64{0.05, 0.1, 0.2, 0.35, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30},
 		}, []string{"class"}),
+		waitS: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "ebbgate_router_wait_seconds", Help: "Time that requests were queued, until they started or ended.",
+			Buckets: []float64{1, 10, 60, 300, 900, 3600, 4 * 3600},
+		}),
 		failures:     map[fleet.Cause]prometheus.Counter{},
 		invalid:      counter("invalid_requests_total", "Chat requests with a bad key, body or header.", nil),
 		proposals:    counter("offers_total", "Proposals that a gate answered.", nil),
@@ -65,6 +92,7 @@ func newMetrics(rt *Router) *metrics {
 		attaches:     counter("attaches_total", "Repeats that attached to an answer already started.", nil),
 		linksGivenUp: counter("links_given_up_total", "Links that were closed because their gate fell silent.", nil),
 	}
+	m.addPeerMetrics(with)
 	for refusal := fleet.Admitted + 1; refusal < fleet.RefusalCount; refusal++ {
 		m.refusals[refusal] = counter("refusals_total", "Requests refused, by reason.", labels{"reason": refusal.String()})
 	}
@@ -75,6 +103,12 @@ func newMetrics(rt *Router) *metrics {
 		func() float64 { return float64(rt.links.Links()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_open_requests", Help: "Chat requests in progress."},
 		func() float64 { return float64(rt.open.Load()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_waiting_requests", Help: "Requests that are queued, unstarted."},
+		func() float64 {
+			rt.mu.Lock()
+			defer rt.mu.Unlock()
+			return float64(rt.core.Backlog())
+		})
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_unreachable_gates", Help: "Gates that do not answer this router."},
 		func() float64 {
 			rt.mu.Lock()

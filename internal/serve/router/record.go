@@ -39,7 +39,7 @@ func (c *call) record(err *chat.Error) {
 		Model: c.model.Name, Revision: c.model.Revision, CommandID: c.commandID, DurationS: durationS, Recoveries: c.Recoveries,
 		Effort: c.request.Effort.String(), Tools: c.request.Tools, SystemPrompt: c.request.SystemHash,
 		PromptBytes: c.request.PromptBytes, EnginePromptTokens: c.enginePromptTokens,
-		Choices: c.Choices, Prompts: c.Prompts, NeverDowngrade: c.NeverDowngrade,
+		Choices: c.Choices, Prompts: c.Prompts, NeverDowngrade: c.NeverDowngrade, MayRunIn: string(c.MayRunIn), RanAt: c.ranAt,
 	}
 	if c.request.Tools && c.request.Stream {
 		row.ToolCallTokens = max(c.tokens-c.textTokens, 0)
@@ -64,7 +64,10 @@ func (c *call) record(err *chat.Error) {
 		rt.metrics.tokens.WithLabelValues(c.Class.Name, string(c.model.Pool)).Add(float64(c.vouched(c.tokens)))
 	}
 	if c.request.Stream && c.FirstS > 0 && !c.Resumed {
-		rt.metrics.firstTokenS.WithLabelValues(c.Class.Name).Observe(row.FirstTokenS)
+		rt.metrics.firstTokenS.WithLabelValues(c.Class.Name).Observe(row.FirstTokenS - c.QueuedS)
+	}
+	if c.Waited() {
+		rt.metrics.waitS.Observe(cmp.Or(c.QueuedS, durationS))
 	}
 	if rt.Finished != nil {
 		rt.Finished(row)

@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
-	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -22,16 +21,12 @@ func (c *call) relay() func(nowS float64) {
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
 	if c.Reserved() {
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
-		_ = to.stream.Commit(&gatelink.Commit{
-			RequestID: c.id, Endpoint: c.request.Endpoint, Trace: traceHeaders(c.client.request.Header),
-			Body: c.request.Body, Mark: string(c.mark), Text: c.text,
-			StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.Silences,
-		})
+		_ = to.stream.Commit(c.commit())
 	}
 	if c.Key.Shared() {
 		defer c.keepRecord()()
 	}
-	c.model = c.Source.Model
+	c.model, c.ranAt = c.Source.Model, ""
 	c.enter(0)
 	if c.request.Stream {
 		var need attempt.Need
@@ -45,7 +40,7 @@ func (c *call) relay() func(nowS float64) {
 		return func(float64) {}
 	case failure == nil && to.delivered:
 		return func(float64) { c.Finished() }
-	case failure == nil || c.ctx.Err() != nil || c.client.gone():
+	case failure == nil || c.ctx.Err() != nil || c.to.gone():
 		c.leaveWithRun(to.gate)
 		return nil
 	}
@@ -63,12 +58,21 @@ func (c *call) relay() func(nowS float64) {
 	return func(nowS float64) { c.Failed(nowS, failed, progress) }
 }
 
+func (c *call) commit() *gatelink.Commit {
+	return &gatelink.Commit{
+		RequestID: c.id, Endpoint: c.request.Endpoint, Trace: c.trace, Body: c.request.Body, Mark: string(c.mark), Text: c.text,
+		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.Silences, EventIDs: c.eventIDs,
+	}
+}
+
 // delivery takes one stream's events for a call.
 type delivery struct {
 	*call
 	stream    *gatelink.Stream
 	gate      reach.Gate
 	delivered bool
+	// far is set if the stream is from another site.
+	far bool
 	// contextTokens is 0 until the first token.
 	contextTokens atomic.Int64
 }
@@ -89,10 +93,11 @@ func (d *delivery) AwaitRoom(bytes int) bool {
 	if !d.charge.awaitScores(d.ctx, bytes) { // first, so that it holds no piece's room while it waits
 		return false
 	}
-	if d.client.translator != nil && !d.request.Stream {
-		bytes *= dialect.WholeCopies
+	fits := d.charge.awaitPiece(d.ctx, bytes*d.to.copies())
+	if d.far {
+		d.stream.Widen()
 	}
-	return d.charge.awaitPiece(d.ctx, bytes)
+	return fits
 }
 
 func (d *delivery) Take(events *gatelink.Events) bool {
@@ -112,12 +117,12 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 	if events.Final {
 		d.leave() // first, so that the client's next request finds the place free
 	}
-	d.delivered = d.client.write(events.Bytes, events.Final)
+	d.delivered = d.to.pass(events)
 	return d.delivered
 }
 
 func (d *delivery) TakeNow(events *gatelink.Events) bool {
-	taken := !d.MustFinish(d.ends(events)) && d.client.writeNow(events.Bytes)
+	taken := !d.MustFinish(d.ends(events)) && d.to.passNow(events)
 	if taken {
 		d.note(events)
 	}
@@ -152,7 +157,7 @@ func (d *delivery) note(events *gatelink.Events) {
 	if len(d.text) > before || events.Final {
 		nowS := d.rt.Clock.NowS()
 		d.Advanced(nowS)
-		d.Delivered(nowS, d.rt.path.queueS(d.client.peer), d.tokens,
+		d.Delivered(nowS, d.rt.path.queueS(d.from), d.tokens,
 			cmp.Or(d.enginePromptTokens, d.PromptTokens), d.request.MayPause || !d.request.Stream)
 		d.contextTokens.Store(int64(cmp.Or(d.enginePromptTokens, d.PromptTokens, 1) + d.vouched(d.tokens)))
 	}

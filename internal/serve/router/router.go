@@ -20,6 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -56,6 +57,10 @@ type Options struct {
 	DrainS float64
 	// MemoryBytes is the memory that the router may use. By default it follows the machine's.
 	MemoryBytes int
+	// Config, if set, gives the config in force, for its peers. Their requests are taken on Guests, if that is set, which they reach at PeerAddress.
+	Config      func() *config.Config
+	Guests      net.Listener
+	PeerAddress string
 	// Finished, if set, gets a row for each chat request that had a valid key and body. It must not block.
 	Finished func(requestlog.Row)
 
@@ -101,6 +106,9 @@ type Router struct {
 	view     *feed.View
 	path     ownPath
 	arrivals arrivals
+	// peers has the links to other sites. peersFrom is the config whose peers core was last given.
+	peers     map[string]*peerSite
+	peersFrom *config.Config
 }
 
 // senses give the decisions their readings.
@@ -116,6 +124,7 @@ func New(options Options) *Router {
 		links:   gatelink.NewClient(options.Identity, options.Dialer, options.Clock, options.Strain),
 		placer:  place.New(rand.Uint64()),
 		view:    &feed.View{},
+		peers:   map[string]*peerSite{},
 	}
 	rt.core = attempt.NewRouter(attempt.Settings{
 		Placer: attempt.ShippedPlacer{Placer: rt.placer},
@@ -176,7 +185,11 @@ func (rt *Router) Tally(float64) (tally report.Router) {
 
 // About adds a router's own facts to those of any node.
 func (rt *Router) About(about report.About) report.About {
+	if !rt.stopping.Load() {
+		about.PeerAddress = rt.PeerAddress
+	}
 	rt.decide(func(nowS float64) {
+		about.Problems = append(slices.Clip(about.Problems), rt.peerProblems()...)
 		if trouble := rt.core.KeysTrouble(nowS); trouble != "" {
 			about.Problems = append(slices.Clip(about.Problems), "callers' idempotency keys are refused, because "+trouble)
 		}
@@ -195,11 +208,16 @@ func (rt *Router) Run(ctx context.Context) {
 	running.Go(func() { rt.links.Run(linked) })
 	running.Go(func() { rt.Clock.Every(linked, beatS, rt.heartbeats.beat) })
 	running.Go(func() { rt.watchReach(linked) })
+	running.Go(func() { rt.tickQueues(linked) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	running.Go(func() { rt.watchStart(ctx) })
+	if rt.Config != nil {
+		running.Go(func() { rt.joinFleet(linked) })
+	}
 	<-ctx.Done()
 
 	rt.stopping.Store(true)
+	rt.decide(func(float64) { rt.core.Leaving = true })
 	rt.Log.Info("draining", "requests", rt.open.Load())
 	rt.Clock.Sleep(linked, rt.NoticeS)
 	rt.decide(func(float64) { rt.core.Stopping = true })

@@ -41,7 +41,7 @@ func (rt *Router) Register(mux *http.ServeMux) {
 	if len(rt.AllowedOrigins) > 0 { // the library would take none for all
 		api = cors.New(cors.Options{
 			AllowedOrigins: rt.AllowedOrigins, AllowedHeaders: []string{"*"}, MaxAge: preflightS,
-			ExposedHeaders: []string{HeaderRequestID, "Retry-After", "Retry-After-Ms", "X-Should-Retry", chat.HeaderBusy},
+			ExposedHeaders: []string{HeaderRequestID, "Retry-After", "Retry-After-Ms", "X-Should-Retry", chat.HeaderBusy, chat.HeaderQueued},
 		}).Handler(api)
 	}
 	mux.Handle("/", api)
@@ -65,5 +65,6 @@ func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	})
+	rt.tellMayWait(w, r)
 	chat.WriteModels(w, classes, r.PathValue("name"))
 }

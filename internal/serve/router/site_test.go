@@ -58,6 +58,9 @@ type layout struct {
 	adjust func(*auth.Key)
 	// log, if set, takes the routers' logs.
 	log *slog.Logger
+	// mayRunIn is the first API key's. join, if set, makes each router one of a fleet's.
+	mayRunIn fleet.Residency
+	join     func(*site, *router.Options)
 }
 
 // site is real routers and gates on real sockets, with scripted engines and no controller.
@@ -75,6 +78,7 @@ type site struct {
 
 	memoryBytes, gateBytes int
 	log                    *slog.Logger
+	join                   func(*site, *router.Options)
 
 	script atomic.Value
 	// runs counts the answers that engines began, and errors the requests that they gave a status.
@@ -114,14 +118,20 @@ type front struct {
 
 func newSite(t *testing.T, l layout) *site {
 	t.Parallel()
+	return buildSite(t, l)
+}
+
+func buildSite(t *testing.T, l layout) *site {
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
 	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
-	s.log, s.table = l.log, s.newTable()
+	s.log, s.join, s.table = l.log, l.join, s.newTable()
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l.maxRunning)
 	for i := range s.secrets {
 		key, secret := auth.NewKey(fmt.Sprint("tenant-", i), auth.Chat)
-		if i == 1 && l.adjust != nil {
+		if i == 0 {
+			key.MayRunIn = l.mayRunIn
+		} else if l.adjust != nil {
 			l.adjust(&key)
 		}
 		s.keys, s.secrets[i] = append(s.keys, key), secret
@@ -236,11 +246,15 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	}
 	f.url = "http://" + f.listener.Addr().String()
 	f.feed.change(func(view *feed.View) { view.Roster = roster })
-	f.Router = router.New(router.Options{
+	options := router.Options{
 		Identity: s.pki.Identity(pki.Router, name), Dialer: n.Dialer, Classes: fleet.DefaultClasses(), Keys: keys, MemoryBytes: s.memoryBytes,
 		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Strain: f.lag.Monitor,
 		Table: f.table, Log: cmp.Or(s.log, n.Log), Metrics: n.Metrics,
-	})
+	}
+	if s.join != nil {
+		s.join(s, &options)
+	}
+	f.Router = router.New(options)
 	f.Follow(f.feed)
 	f.Register(n.Mux)
 	n.Ready(f.Ready)
@@ -314,6 +328,12 @@ func (l *trackingListener) Accept() (net.Conn, error) {
 		l.conns = append(l.conns, conn)
 	}
 	return conn, err
+}
+
+func (l *trackingListener) accepted() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.conns)
 }
 
 func (l *trackingListener) closeAll() {

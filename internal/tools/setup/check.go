@@ -27,6 +27,7 @@ func Check(out io.Writer, path string) error {
 		len(site.Controllers), len(site.MachineTypes), len(site.Gates), site.Placement)
 	checkCommitment(out, site)
 	checkFeeds(out, site)
+	peersErr := checkPeers(out, site)
 	identities, certificatesErr := checkCertificates(out, site)
 	gateEnrols, routerEnrols := isBeside(path, gateJoinFile), isBeside(path, routerJoinFile)
 	uncertified := len(identities) == 0 && errors.Is(certificatesErr, fs.ErrNotExist) && (gateEnrols || routerEnrols)
@@ -46,7 +47,7 @@ func Check(out io.Writer, path string) error {
 	for _, note := range notes(site) {
 		fmt.Fprintln(out, "note:", note)
 	}
-	if err := errors.Join(certificatesErr, err); err != nil {
+	if err := errors.Join(certificatesErr, err, peersErr); err != nil {
 		return err
 	}
 	fmt.Fprintln(out, "ok")

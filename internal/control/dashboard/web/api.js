@@ -152,6 +152,9 @@ export async function getSession() {
 /** @returns {Promise<Status>} */
 export const getStatus = () => call("GET", "v1/status");
 
+/** @returns {Promise<Fleet>} */
+export const getFleet = () => call("GET", "v1/fleet");
+
 /** @returns {Promise<Roster>} */
 export const getRoster = () => call("GET", "v1/dashboard/roster");
 

@@ -9,7 +9,7 @@ const dialog = control("call-dialog", HTMLDialogElement);
 const form = control("call-form", HTMLFormElement);
 const when = control("when", HTMLSelectElement);
 const replaces = control("replaces", HTMLSelectElement);
-const fields = ["cut", "hold", "at", "replaces", "note"];
+const fields = ["area", "cut", "hold", "at", "replaces", "note"];
 // A forecast is asked for more than twice a second.
 const staleMs = 2500;
 
@@ -29,6 +29,18 @@ function verdict(preview) {
   const shortKW = preview.cut_kw - preview.deliverable_kw;
   if (shortKW > 0) return make("p", "error", `Expect a shortfall of ${kilowatts(shortKW)}. No request is refused to make it up.`);
   return make("p", "warn", "Beyond the offer: it may be reached late, or not held in full.");
+}
+
+/** @param {Part[]} parts */
+function division(parts) {
+  const firm = parts.every(({ kw, offer_kw, basis }) => kw < 0.01 || (basis === "offer" && kw <= offer_kw));
+  return [
+    firm ? make("p", "good", "Firm: this is within the sites' offers.") : make("p", "warn", "Beyond the offers of the sites that answer."),
+    ...parts.map(({ site, kw, offer_kw, basis }) =>
+      row(site, `cuts ${kilowatts(kw)}, and ${basis === "offer" ? `offers ${kilowatts(offer_kw)}` : "does not answer"}`),
+    ),
+    make("p", "quiet", "This is the division by present offers. It is made again when the call is recorded."),
+  ];
 }
 
 /**
@@ -174,13 +186,14 @@ export class CallForm {
     ];
   }
 
-  /** @param {Pick<Draft, "problems" | "preview" | "warning">} draft */
-  #show({ problems, preview, warning }) {
+  /** @param {Pick<Draft, "problems" | "preview" | "parts" | "warning">} draft */
+  #show({ problems, preview, parts, warning }) {
     for (const id of fields) {
       const problem = this.#judged.has(id) && problems[id];
       field(id).ariaInvalid = String(Boolean(problem));
       fill(byId(`${id}-problem`), problem ? sentence(problem) : "");
     }
+    if (parts) return this.#showForecast(() => division(parts));
     const hint = `Enter a cut to see its forecast. ${kilowatts(this.#status?.available_kw ?? 0)} is on offer.`;
     this.#showForecast(() => (preview ? this.#describe(preview, warning) : (this.#outage() ?? [make("p", "quiet", hint)])));
   }
@@ -207,8 +220,8 @@ export class CallForm {
     this.#judged = new Set(fields);
     const draft = await this.#read();
     if (!draft || !dialog.open) return;
-    const { request, preview, problems, situation } = draft;
-    if (!request || !preview) return field(fields.find((id) => problems[id]) ?? "cut").focus();
+    const { request, preview, parts, problems, situation } = draft;
+    if (!request || !(preview || parts)) return field(fields.find((id) => problems[id]) ?? "cut").focus();
     dialog.close();
     const what = `${asked(request)} for ${span(request.for_s)}`;
     confirm({
@@ -249,6 +262,8 @@ export class CallForm {
 async function send(request, situation) {
   const recorded = await curtail(request, situation);
   let text = `recorded: the ${asked(recorded)} for ${span(recorded.for_s)} (${recorded.id}) ${fate(recorded)}`;
+  const lacking = (recorded.parts ?? []).filter(({ durable }) => !durable).map(({ site }) => site);
+  if (lacking.length > 0) text += `. It is not yet durable at ${lacking.join(" or ")}: see Sites`;
   const other = request.replaces && (await getCommand(request.replaces).catch(() => undefined));
   if (other) text += `. ${other.id} ${fate(other)}`;
   return { done: true, text, command: recorded };

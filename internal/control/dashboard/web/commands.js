@@ -35,7 +35,9 @@ async function end(shown, situation) {
     const rest = command.outcome === "replaced" ? ". That command has not been touched" : "";
     return { done: false, text: `nothing was released: ${what} ${fate(command)}${rest}` };
   }
-  return { done: true, text: `${what} ${fate(command)}` };
+  const holding = (command.parts ?? []).filter(({ withdrawn }) => !withdrawn).map(({ site }) => site);
+  const rest = holding.length > 0 ? `, but ${holding.join(" and ")} has yet to confirm that, and will be told until it does` : "";
+  return { done: true, text: `${what} ${fate(command)}${rest}` };
 }
 
 /** A row keeps its buttons, and so the focus, while its text changes. */
@@ -140,7 +142,7 @@ export class CommandList {
  * @param {string} now
  * @param {string} situation
  */
-function confirmEnd(command, active, now, situation) {
+export function confirmEnd(command, active, now, situation) {
   const scheduled = pending(command);
   const others = active.filter(({ id }) => id !== command.id);
   const after = others.length > 0 ? `This leaves in force the ${others.map(named).join(" and the ")}.` : "Power will ramp back up.";
@@ -153,6 +155,7 @@ function confirmEnd(command, active, now, situation) {
     body: [
       make("p", "", `It was called by ${command.by} and ${effect}`),
       ...(command.note ? [make("p", "note", command.note)] : []),
+      ...(command.area && !command.parts ? [make("p", "warn", "The other sites of the area keep their parts.")] : []),
       make("p", "quiet", `Command ${command.id}`),
     ],
     reviewed: { situation },

@@ -63,12 +63,15 @@ export const upperFirst = (text) => text.charAt(0).toUpperCase() + text.slice(1)
 export const sentence = (text) => `${upperFirst(text)}.`;
 
 /**
- * What was asked is never rounded.
- * @param {CutRequest} request
+ * What an operator asked is never rounded. A site's part was worked out, and is shown to the watt.
+ * @param {CutRequest & Partial<Command>} request
  */
-export function asked({ cut_kw, limit_kw, feed }) {
-  const kw = (limit_kw ?? cut_kw ?? 0).toLocaleString("en-US", { maximumSignificantDigits: 12 });
-  return `${limit_kw === undefined ? "cut" : "ceiling"} of ${kw} kW${feed ? ` on the feed ${feed}` : ""}`;
+export function asked({ cut_kw, limit_kw, feed, area, parts, by }) {
+  const isPart = area && by && !parts;
+  const kw = (limit_kw ?? cut_kw ?? 0).toLocaleString("en-US", isPart ? { maximumFractionDigits: 3 } : { maximumSignificantDigits: 12 });
+  let scope = feed ? ` on the feed ${feed}` : "";
+  if (area) scope = isPart ? ` as this site's part for the area ${area}` : ` in the area ${area}`;
+  return `${limit_kw === undefined ? "cut" : "ceiling"} of ${kw} kW${scope}`;
 }
 
 /** @param {Command} command */

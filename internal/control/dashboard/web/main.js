@@ -1,15 +1,16 @@
 // Signing in, and the loops that keep the page current.
 
-import { getLive, getRoster, getSession, getStatus, getToken, problemOf, serving, setToken } from "./api.js";
+import { getFleet, getLive, getRoster, getSession, getStatus, getToken, problemOf, serving, setToken } from "./api.js";
 import { CallForm } from "./call.js";
 import { Chart } from "./chart.js";
-import { CommandList } from "./commands.js";
+import { CommandList, confirmEnd } from "./commands.js";
 import { dropReceipt, followReceipt, followSituation } from "./confirm.js";
 import { byId, control, fill, markStale } from "./dom.js";
 import { age, sentence } from "./format.js";
 import { showHealth, showNoStatus } from "./health.js";
 import { FleetMap } from "./map.js";
 import { secondsLeft, showStatus } from "./panels.js";
+import { SiteList } from "./sites.js";
 
 const pollMs = 400;
 // An election takes about a second, and a page that waits for one is not yet out of date.
@@ -18,6 +19,7 @@ const staleS = 2;
 const chart = new Chart();
 const map = new FleetMap();
 const commands = new CommandList();
+const sites = new SiteList();
 const form = new CallForm();
 let signedIn = new AbortController();
 
@@ -92,6 +94,7 @@ function watch(session, signal) {
   [byId("sign-in").hidden, byId("room").hidden, byId("call").hidden] = [true, false, !session.can_command];
   const status = /** @type {Polled<Status>} */ (new Polled());
   const live = /** @type {Polled<Live>} */ (new Polled());
+  const fleet = /** @type {Polled<Fleet | undefined>} */ (new Polled());
   const windowS = () => Number(control("window", HTMLSelectElement).value);
 
   const showFreshness = () => {
@@ -100,6 +103,7 @@ function watch(session, signal) {
     else if (status.ageS > staleS) showNoStatus(status.cause, status.value && status.ageS);
     form.setStatus(current);
     markSources(status, live);
+    markStale("sites", fleet.staleness);
     const link = control("via", HTMLAnchorElement);
     fill(link, serving()?.name ?? "");
     link.href = serving()?.url ?? "";
@@ -111,6 +115,16 @@ function watch(session, signal) {
     showStatus(value);
     showFreshness();
     if (!live.value) commands.updateFromStatus(session, value);
+  });
+  const askFleet = async () => (status.value?.peers?.length || !byId("sites").hidden ? getFleet() : undefined);
+  fleet.run(signal, askFleet, (value) => {
+    if (!value) return;
+    /** @param {Command} command */
+    const end = (command) => {
+      const staying = live.value?.open.filter(({ id, outcome }) => outcome === "active" && !id.endsWith(`:${command.id}`));
+      if (live.value) confirmEnd(command, staying ?? [], value.at, live.value.situation);
+    };
+    sites.update(value, session.can_command ? end : undefined);
   });
   const askLive = async () => {
     const value = await getLive(windowS(), commands.pastShown);

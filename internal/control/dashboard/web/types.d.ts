@@ -10,6 +10,7 @@ interface Status {
   deliverable_kw: number;
   shortfall_kw: number;
   slack: boolean;
+  peers?: { site: string }[] | null;
   limits: { name: string; feed?: string; command_id?: string; limit_kw: number; power_kw: number; shortfall_kw: number }[] | null;
   binding_limit: string;
   available_kw: number;
@@ -92,6 +93,7 @@ interface CutRequest {
   cut_kw?: number;
   limit_kw?: number;
   feed?: string;
+  area?: string;
   for_s: number;
   start_at?: string;
   replaces?: string;
@@ -110,6 +112,49 @@ interface Command extends CutRequest {
   ahead?: boolean;
   warning?: string;
   baseline?: { kw: number };
+  parts?: Part[];
+}
+
+/** command.Part */
+interface Part {
+  site: string;
+  kw: number;
+  basis: "offer" | "last_offer" | "assumed";
+  offer_kw: number;
+  durable: boolean;
+  withdrawn?: boolean;
+}
+
+/** area.PartStanding */
+interface PartStanding extends Part {
+  outcome?: string;
+  delivered_kw: number;
+  shortfall_kw: number;
+  reason?: string;
+}
+
+/** area.Standing */
+interface Standing {
+  command: Command;
+  parts: PartStanding[];
+}
+
+/** api.FleetSite */
+interface FleetSite {
+  site: string;
+  area: string;
+  state?: string;
+  power_kw?: number;
+  available_kw?: number;
+  available_alone_kw?: number;
+  trouble?: string;
+}
+
+/** api.Fleet */
+interface Fleet {
+  at: string;
+  sites: FleetSite[];
+  commands: Standing[];
 }
 
 /** dashboard.draft */
@@ -117,6 +162,7 @@ interface Draft {
   request?: CutRequest;
   problems: Record<string, string>;
   preview?: Preview;
+  parts?: Part[];
   warning?: string;
   open: Command[];
   situation: string;

@@ -1,4 +1,4 @@
-package main
+package proxied
 
 import (
 	"bytes"
@@ -23,9 +23,11 @@ import (
 // site is a drill's simulated engines and meter, run in this process.
 type site struct {
 	// engines holds each instance's host:port.
-	engines  [larkspur.PoolCount][]string
-	meterURL string
-	stop     func()
+	engines [larkspur.PoolCount][]string
+	// faultURLs has where to break each.
+	faultURLs [larkspur.PoolCount][]string
+	meterURL  string
+	stop      func()
 }
 
 func startSite(ctx context.Context, s *scenario.Scenario, siteClock clock.Clock, log *record.Writer) (*site, error) {
@@ -33,6 +35,7 @@ func startSite(ctx context.Context, s *scenario.Scenario, siteClock clock.Clock,
 	servers := []*httptest.Server{httptest.NewServer(facility)}
 	config := machine.Config{
 		Name: "site", Clock: siteClock, Seed: s.Seed, MeterURL: servers[0].URL, Record: log.Engine, Physics: s.Engines.Physics(),
+		PrefixCache:      s.Engines.PrefixCache,
 		StreamIntervalMs: drill.DefaultStreamIntervalMs,
 		Error:            engine.Error{Time: s.Engines.StepFactor - 1, Power: s.Engines.PowerFactor - 1},
 	}
@@ -47,11 +50,14 @@ func startSite(ctx context.Context, s *scenario.Scenario, siteClock clock.Clock,
 		return nil, err
 	}
 
+	controls := httptest.NewServer(engines)
+	servers = append(servers, controls)
 	started := &site{meterURL: config.MeterURL}
 	for _, pool := range larkspur.Pools {
 		for _, index := range config.Instances[pool] {
 			server := httptest.NewServer(ownPort(engines, machine.InstanceURL("", pool, index), config.Physics[pool].Name))
 			servers = append(servers, server)
+			started.faultURLs[pool] = append(started.faultURLs[pool], machine.InstanceURL(controls.URL, pool, index))
 			started.engines[pool] = append(started.engines[pool], server.Listener.Addr().String())
 		}
 	}
@@ -74,7 +80,7 @@ func startSite(ctx context.Context, s *scenario.Scenario, siteClock clock.Clock,
 func ownPort(engines http.Handler, path, modelName string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
-		if err == nil {
+		if err == nil && len(body) > 0 { // a health check has none
 			body, err = sjson.SetBytes(body, "model", modelName)
 		}
 		if err != nil {

@@ -1,0 +1,86 @@
+// Goodput compares Ebbgate with HAProxy's consistent hash on conversations near the limit of a pool: the same
+// simulated engines, traffic and scorer, with every token checked.
+//
+//	go run ./bench/goodput --out /tmp/goodput
+//	go run ./bench/goodput --virtual --rates 8,8.5,9,9.5,10,10.5
+//
+// On real processes it needs haproxy on the PATH, about five idle cores, and must run from the repository's root.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"syscall"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	out       = pflag.String("out", "", "the directory for each run's records and report; not needed with --virtual")
+	inVirtual = pflag.Bool("virtual", false, "run in virtual time, where a model of HAProxy's hash stands in for it")
+	routers   = pflag.StringSlice("run", []string{ebbgate, haproxy}, "ebbgate, spread (Ebbgate with placement: spread) or haproxy")
+	rates     = pflag.Float64Slice("rates", []float64{8, 9, 10}, "requests a second for each instance")
+	seeds     = pflag.Int("seeds", 3, "runs of each router at each rate, taken in turn")
+	firstSeed = pflag.Uint64("seed", 1, "the first seed")
+	binary    = pflag.String("binary", "", "the ebbgate to run on real processes (default: this tree's)")
+	instances = pflag.Int("instances", 16, "large instances")
+	holdS     = pflag.Float64("hold-s", 120, "how long the rate holds, after its ramp")
+	rampS     = pflag.Float64("ramp-s", 60, "how long the rate takes to climb from a quarter")
+	unshared  = pflag.Bool("unshared", false, "give each conversation an opening of its own, in place of a shared system prompt")
+	kill      = pflag.Bool("kill", false, "kill an engine halfway through the hold")
+)
+
+func main() {
+	pflag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := compare(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "goodput:", err)
+		os.Exit(1)
+	}
+}
+
+func compare(ctx context.Context) error {
+	if *seeds < 1 || len(*rates) == 0 || !(*holdS > 0) {
+		return errors.New("--seeds, --rates and --hold-s must give something to run")
+	}
+	play, err := newPlayer(ctx)
+	if err != nil {
+		return err
+	}
+	load := workload{instances: *instances, rampS: *rampS, holdS: *holdS, unshared: *unshared, kill: *kill}
+	roofline, err := load.roofline()
+	if err != nil {
+		return err
+	}
+	rows := newRows(*routers, *rates, *seeds)
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(1)
+	if *inVirtual {
+		runs.SetLimit(runtime.GOMAXPROCS(0))
+	}
+	for turn := range *seeds {
+		for _, r := range rows {
+			runs.Go(func() error {
+				seed := *firstSeed + uint64(turn)
+				s, err := load.scenario(r.rateEach, seed)
+				if err != nil {
+					return err
+				}
+				r.reports[turn], err = play(ctx, r.router, s, filepath.Join(*out, fmt.Sprintf("%s-%g-%d", r.router, r.rateEach, seed)))
+				return err
+			})
+		}
+	}
+	if err := runs.Wait(); err != nil {
+		return err
+	}
+	return printTable(os.Stdout, &load, rows, roofline)
+}

@@ -1,0 +1,277 @@
+package e2e_test
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+)
+
+// startSites starts a small site in each area, named AREA-1. The test fails if a node crashes.
+func startSites(t *testing.T, controllers int, areas ...string) local.Sites {
+	t.Helper()
+	takeTurn(t)
+	options := local.SitesOptions{Dir: t.TempDir()}
+	for _, area := range areas {
+		options.Sites = append(options.Sites, local.SiteOptions{
+			Location: fleet.Location{Site: area + "-1", Area: area},
+			Options: local.Options{
+				ClockScale: 1, Seed: 1, Enrol: area == "west", Fleet: scenario.Fleet{Large: 4, Small: 1, Machines: 1, Routers: 1, Controllers: controllers},
+			},
+		})
+	}
+	sites, err := local.StartSites(t.Context(), options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		defer sites.Kill()
+		require.NoError(t, sites.Crashes())
+	})
+	return sites
+}
+
+// trickle sends a site requests that may run anywhere, until the test ends. A site asks for room only while it has some.
+func trickle(t *testing.T, site *local.Cluster) {
+	ctx, stop := context.WithCancel(t.Context())
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(2 * poll) {
+			code, reply := call(t, http.MethodPost, site.Routers[0].URL+"/v1/chat/completions", site.ResidencyKeys[fleet.Anywhere], chatBody("large", 5))
+			assert.True(t, code == http.StatusOK || ctx.Err() != nil, "%d %s", code, reply)
+		}
+	})
+	t.Cleanup(func() {
+		stop()
+		sending.Wait()
+	})
+}
+
+// awaitPeer waits until a site's status has something to say of a peer, and returns the whole status.
+func awaitPeer(t *testing.T, site *local.Cluster, peer string, holds func(peer gjson.Result) bool) (status gjson.Result) {
+	t.Helper()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		running := slices.IndexFunc(site.Controllers, (*local.Process).Running)
+		_, reply := call(t, http.MethodGet, site.Controllers[running].URL+"/v1/status", site.OperatorToken, "")
+		status = gjson.Parse(reply)
+		assert.True(c, holds(status.Get(`peers.#(site=="`+peer+`")`)), "%s %s", status.Get("peers"), status.Get("warnings"))
+	}, patience, poll)
+	return status
+}
+
+func leases(peer gjson.Result) bool { return peer.Get("leased.large").Float() > 0 }
+
+func because(reason string) func(gjson.Result) bool {
+	return func(peer gjson.Result) bool { return strings.Contains(peer.Get("reason").Str, reason) }
+}
+
+func editConfig(t *testing.T, site *local.Cluster, edit func(*config.Config)) {
+	t.Helper()
+	edited, err := config.Load(site.ConfigPath)
+	require.NoError(t, err)
+	edit(edited)
+	require.NoError(t, edited.Write(site.ConfigPath, "Edited by a test."))
+}
+
+func TestLeasesComeBackAfterEachSiteLosesItsLeader(t *testing.T) {
+	sites := startSites(t, 3, "south", "east")
+	south, east := sites[0], sites[1]
+	trickle(t, south)
+	awaitPeer(t, south, "east-1", leases)
+
+	leader, others := settledLeader(t, east)
+	leader.Kill()
+	for _, other := range others {
+		other.Pause()
+	}
+	awaitPeer(t, south, "east-1", because("does not answer"))
+	for _, other := range others {
+		other.Resume()
+	}
+	awaitPeer(t, south, "east-1", leases)
+
+	leader, _ = settledLeader(t, south)
+	leader.Kill()
+	time.Sleep(5 * time.Second) // past the term of any lease that it handed over
+	assert.NotEqual(t, leader.Name, awaitPeer(t, south, "east-1", leases).Get("leader").Str)
+}
+
+func TestAPeerThatIsNotTrustedIsNamedInStatusAndCostsNoRequest(t *testing.T) {
+	sites := startSites(t, 1, "south", "east", "west")
+	south, east, west := sites[0], sites[1], sites[2]
+	trickle(t, south)
+	awaitPeer(t, south, "east-1", leases)
+	awaitPeer(t, south, "west-1", leases) // whose routers have enrolled
+
+	editConfig(t, east, func(c *config.Config) { c.Peers = c.Peers[1:] })
+	status := awaitPeer(t, south, "east-1", because("does not accept this node's certificate"))
+	assert.Contains(t, status.Get("warnings").Raw, "no work can be sent to east-1")
+	awaitPeer(t, south, "west-1", leases)
+
+	output, exitCode := ebbgate(t, "peer-entry", "--config", south.ConfigPath)
+	require.Zero(t, exitCode, output)
+	var entry []config.Peer
+	require.NoError(t, yaml.Unmarshal([]byte(output), &entry))
+	editConfig(t, east, func(c *config.Config) { c.Peers = append(c.Peers, entry...) })
+	awaitPeer(t, south, "east-1", leases)
+
+	// An impostor takes west's place: the same name and addresses, under another authority.
+	forged := t.TempDir()
+	authority, err := pki.CreateAuthority(forged)
+	require.NoError(t, err)
+	_, err = authority.Issue(pki.Peer{Role: pki.Controller, Name: west.Controllers[0].Name}, pki.DefaultLifetime)
+	require.NoError(t, err)
+	west.Controllers[0].Kill()
+	editConfig(t, west, func(c *config.Config) { c.Certificates = forged })
+	require.NoError(t, west.Controllers[0].Start())
+	awaitPeer(t, south, "west-1", because("its authority matches no peer's pin"))
+	assert.Contains(t, operate(t, south, "status"), "west-1, in west, would take no work: the certificate at")
+}
+
+func TestAPeersCertificateOpensNoOtherPort(t *testing.T) {
+	sites := startSites(t, 1, "south", "east")
+	south, east := sites[0], sites[1]
+	site, err := config.Load(east.ConfigPath)
+	require.NoError(t, err)
+	var gateLink string
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, reply := call(t, http.MethodGet, east.Controllers[0].URL+"/v1/machines", east.OperatorToken, "")
+		gateLink = gjson.Get(reply, "machines.0.address").Str
+		assert.NotEmpty(c, gateLink, reply)
+	}, patience, poll)
+	rejected := func(node *local.Process, address string) bool {
+		identity, err := pki.Load(filepath.Join(south.Dir, "certs"), node.Name)
+		require.NoError(t, err)
+		shown := identity.ForeignClientConfig("", "", pki.Controller)
+		shown.VerifyConnection = nil
+		conn, err := (&tls.Dialer{Config: shown}).DialContext(t.Context(), "tcp", address)
+		require.NoError(t, err, "in TLS 1.3 the server's verdict comes later")
+		defer conn.Close()
+		_, _ = conn.Write([]byte("GET / HTTP/1.0\r\n\r\n"))
+		_, err = conn.Read(make([]byte, 1))
+		return err != nil && strings.Contains(err.Error(), "certificate")
+	}
+	own := site.Controllers[0]
+	for _, node := range []*local.Process{south.Controllers[0], south.Routers[0], south.Machines[0].Gate} {
+		for _, address := range []string{own.Raft, own.Feed, gateLink} {
+			assert.True(t, rejected(node, address), "%s at %s", node.Name, address)
+		}
+		assert.Equal(t, node == south.Machines[0].Gate, rejected(node, own.Peer), "%s at the peer port", node.Name)
+	}
+}
+
+func TestUpRunsAFleetAndBringsItBack(t *testing.T) {
+	takeTurn(t)
+	dir := t.TempDir()
+	run := func(flags ...string) (manifests []local.Manifest) {
+		cmd := command(t, append([]string{"up", "--dir", dir}, flags...)...)
+		cmd.Stderr = t.Output()
+		require.NoError(t, cmd.Start())
+		for _, site := range []string{"south-1", "south-2"} {
+			var manifest local.Manifest
+			require.Eventually(t, func() bool {
+				text, err := os.ReadFile(filepath.Join(dir, site, local.ManifestFile))
+				return err == nil && json.Unmarshal(text, &manifest) == nil
+			}, patience, poll)
+			manifests = append(manifests, manifest)
+		}
+		code, reply := call(t, http.MethodPost, manifests[1].Routers[0].URL+"/v1/chat/completions", manifests[0].ResidencyKeys["area"], chatBody("large", 2))
+		assert.Equal(t, http.StatusOK, code, reply)
+		require.NoError(t, cmd.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, cmd.Wait())
+		return manifests
+	}
+	first := run("--sites", "2", "--areas", "south,south", "--large", "1", "--small", "0", "--routers", "1")
+	again := run()
+	assert.Equal(t, "south", again[1].Area)
+	assert.Equal(t, first[0].APIKey, again[1].APIKey)
+	assert.Equal(t, first[0].ResidencyKeys, again[1].ResidencyKeys)
+	assert.Len(t, again[0].Routers, 1)
+}
+
+// runFleetDrill runs three sites, each in an area of its own, on real processes. Nothing in them is flexible.
+func runFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetReport, output string) {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		t.Skip("network faults need all of 127.0.0.0/8")
+	}
+	takeTurn(t)
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(`
+fleet: {large: 8, small: 1, routers: 2, machines: 1}
+duration_s: 60
+traffic:
+  rate: 9
+  classes: {large: 1, small: 0, flex: 0}
+  prompt_tokens: {mean: 600, sigma: 0.5, max: 2000}
+  output_tokens: {mean: 250, sigma: 0.3, max: 400}
+  keys: {count: 20}
+  may_run_in: `+mayRunIn), 0o600))
+	path := filepath.Join(dir, "fleet.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(`
+sites:
+  - {name: south-1, area: south, scenario: site.yaml}
+  - {name: east-1, area: east, scenario: site.yaml}
+  - {name: west-1, area: west, scenario: site.yaml}
+`+rest), 0o600))
+	output, _ = ebbgate(t, "drill", path, "--out", dir, "--stream-interval-ms", "100")
+	text, err := os.ReadFile(filepath.Join(dir, score.ReportFile))
+	require.NoError(t, err, output)
+	require.NoError(t, json.Unmarshal(text, &report))
+	for i := range report.Sites {
+		site := &report.Sites[i]
+		site.Report, err = score.Read(filepath.Join(dir, site.Name))
+		require.NoError(t, err)
+		assert.Empty(t, unexplained(t, site.Report), output)
+	}
+	assert.Zero(t, report.Requests.OutOfPlace, output)
+	return report, output
+}
+
+// The cut is more than packing could give: the same call on keys that may not leave falls short.
+func TestACutIsDeliveredBySendingWorkAwayWhereKeysAllow(t *testing.T) {
+	const call = "duration_s: 80\nevents: [{at_s: 40, site: south-1, curtail: {cut_kw: 7.5, for_s: 600}}]"
+	for mayRunIn, leaves := range map[string]bool{"{site: 0.05, area: 0.05, any: 0.9}": true, "{site: 0.5, area: 0.5}": false} {
+		t.Run(mayRunIn, func(t *testing.T) {
+			report, output := runFleetDrill(t, mayRunIn, call)
+			require.Len(t, report.Areas, 1, output)
+			assert.Equal(t, leaves, report.Requests.SentAway > 0, output)
+			assert.Equal(t, leaves, report.Areas[0].Steps[0].MeanKW >= 7.5, output)
+		})
+	}
+}
+
+// The call waits for a whole baseline. The faults come over 30 s after it, since status is judged by what it forecast for that moment.
+func TestAnswersSurviveAReceiversLossOfPowerAndACutLink(t *testing.T) {
+	report, output := runFleetDrill(t, "{site: 0.1, area: 0.1, any: 0.8}", `
+duration_s: 92
+events:
+  - {at_s: 40, site: south-1, curtail: {cut_kw: 11, for_s: 600}}
+  - {at_s: 72, kill: site/east-1}
+  - {at_s: 80, isolate: [site/south-1], from: sites, back_after_s: 6}
+`)
+	south := report.Sites[0].Report.Requests
+	assert.Positive(t, report.Sites[1].Guests, output)
+	assert.Positive(t, south.Recovered, output)
+	assert.Equal(t, south.Sent, south.Completed+south.Refused, output)
+	assert.Len(t, report.Faults, 2, output)
+}

@@ -1,0 +1,242 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/control/ledger"
+	"github.com/ebbgate/ebbgate/internal/core/area"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+// Peers is the way to other sites' leaders.
+type Peers interface {
+	// Locations has this site's and its peers', as the config now gives them.
+	Locations() (here fleet.Location, peers []fleet.Location)
+	Summary(ctx context.Context, site string) (area.Summary, error)
+	// Deliver returns nil once the site's ledger has the delivery.
+	Deliver(ctx context.Context, delivery command.Delivery) error
+}
+
+// These are in real time. A call that waits for both still ends within a forwarded request's patience.
+const (
+	askTimeout = time.Duration(area.AskS * float64(time.Second))
+	// durableWait is how long a reply waits for sites to acknowledge.
+	durableWait = 1500 * time.Millisecond
+)
+
+// areas is what a controller holds in memory about other sites. None of it is needed to deliver a part.
+type areas struct {
+	// dividing is held from reading the command that a new one takes over from until the new one is recorded.
+	dividing sync.Mutex
+	// wake has the courier look at the ledger at once.
+	wake chan struct{}
+
+	mu    sync.Mutex
+	heard map[string]heard
+	// sending has the deliveries that are under way, with the last failure of each, or "".
+	sending map[command.Ack]string
+}
+
+// heard is what is known of a site from an ask that was made at a time.
+type heard struct {
+	area.Site
+	askedAt time.Time
+}
+
+// submitForArea records a command and its division. Only then does any site hear of it.
+func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request command.Request) (command.Result, error) {
+	if err := request.ValidateForArea(); err != nil {
+		return command.Result{}, err
+	}
+	if !s.Planning() {
+		return command.Result{}, ledger.ErrNotLeader
+	}
+	entry.Submit = &request
+	var sites []area.Site
+	if _, unknown := s.cfg.Ledger.Command(request.ID); unknown != nil { // a repeat stands, whatever has become of its area
+		if sites = s.askSites(ctx, request.Area); len(sites) == 0 {
+			entry.Refusal = command.RefusalOf(fmt.Errorf("%w: area is %q, but neither this site nor any of its peers is in it", command.ErrInvalid, request.Area))
+		}
+	}
+	s.areas.dividing.Lock()
+	if len(sites) > 0 {
+		var earlier command.Command
+		s.cfg.Ledger.View(func(state *command.State) { earlier, _ = state.Superseded(request, s.now()) })
+		entry.Parts = area.Divide(request, sites, earlier.Parts)
+	}
+	result, err := s.change(ctx, entry)
+	s.areas.dividing.Unlock()
+	if err != nil {
+		return result, err
+	}
+	if c := result.Command; !result.Repeat {
+		s.cfg.Log.Info("command recorded", "id", c.ID, "by", entry.By, "area", c.Area, "start", c.Start, "end", c.End, "parts", c.Parts)
+	}
+	result.Command = s.awaitParts(ctx, result.Command)
+	return result, nil
+}
+
+// PreviewParts divides a request by what sites last said. It is nil if none is known in the request's area.
+func (s *Server) PreviewParts(request command.Request) []command.Part {
+	var sites []area.Site
+	s.areas.mu.Lock()
+	for _, name := range slices.Sorted(maps.Keys(s.areas.heard)) {
+		if site := s.areas.heard[name].Site; site.Area == request.Area {
+			sites = append(sites, site)
+		}
+	}
+	s.areas.mu.Unlock()
+	if sites == nil {
+		return nil
+	}
+	return area.Divide(request, sites, nil)
+}
+
+// awaitParts returns a command as it is once no site is owed anything of it, or after durableWait.
+func (s *Server) awaitParts(ctx context.Context, c command.Command) command.Command {
+	const pollPeriod = 10 * time.Millisecond
+	select {
+	case s.areas.wake <- struct{}{}:
+	default:
+	}
+	for giveUp := time.Now().Add(durableWait); ; time.Sleep(pollPeriod) {
+		owed := false
+		s.cfg.Ledger.View(func(state *command.State) {
+			if now, err := state.Find(c.ID); err == nil {
+				c = now
+			}
+			owed = slices.ContainsFunc(state.Owed(s.now()), func(d command.Delivery) bool { return d.Request.ID == c.ID })
+		})
+		if !owed || ctx.Err() != nil || time.Now().After(giveUp) {
+			return c
+		}
+	}
+}
+
+func (s *Server) siteName() string {
+	here, _ := s.cfg.Peers.Locations()
+	return here.Site
+}
+
+// TakePart records a delivery from the site giver, if this controller leads.
+func (s *Server) TakePart(ctx context.Context, giver string, delivery command.Delivery) error {
+	entry, err := delivery.Entry(giver)
+	if err == nil {
+		_, err = s.submit(ctx, entry, *entry.Submit)
+	}
+	return err
+}
+
+// Summary describes this site to the site giver, if this controller leads.
+func (s *Server) Summary(ctx context.Context, giver string) (summary area.Summary, err error) {
+	if s.cfg.Ledger.Confirm(ctx) != nil {
+		return summary, ledger.ErrNotLeader
+	}
+	account := s.cfg.Site.Account()
+	if account.State == "" || account.Leaderless {
+		return summary, ledger.ErrNotLeader
+	}
+	status := account.Shown()
+	s.cfg.Ledger.View(func(state *command.State) { summary = area.Summarize(&status, state, giver, s.now()) })
+	return summary, nil
+}
+
+// askSites asks the sites of an area, or all of them if that is empty. This site comes first.
+func (s *Server) askSites(ctx context.Context, inArea string) []area.Site {
+	if s.cfg.Peers == nil {
+		return nil
+	}
+	here, peers := s.cfg.Peers.Locations()
+	locations := slices.DeleteFunc(append([]fleet.Location{here}, peers...), func(l fleet.Location) bool {
+		return l.Site == "" || inArea != "" && l.Area != inArea
+	})
+	// A caller that gives up must not make sites seem silent to others.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+	defer cancel()
+	sites, askedAt := make([]area.Site, len(locations)), time.Now()
+	var asking sync.WaitGroup
+	for i, location := range locations {
+		ask := s.cfg.Peers.Summary
+		if location == here {
+			ask = s.Summary
+		}
+		asking.Go(func() {
+			summary, err := ask(ctx, location.Site)
+			sites[i] = s.areas.note(location, askedAt, &summary, err)
+		})
+	}
+	asking.Wait()
+	return sites
+}
+
+// note keeps the outcome of an ask, unless a later one has come back first. It returns what is then known of the site.
+func (a *areas) note(location fleet.Location, askedAt time.Time, summary *area.Summary, err error) area.Site {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := a.heard[location.Site]
+	if last.askedAt.After(askedAt) {
+		return last.Site
+	}
+	if err == nil {
+		err = summary.Validate()
+	}
+	site := area.Site{Name: location.Site, Area: location.Area, Summary: summary}
+	if err != nil {
+		site.Summary, site.Trouble = last.Summary, err.Error()
+	}
+	a.heard[location.Site] = heard{site, askedAt}
+	return site
+}
+
+// Fleet is the body of GET /v1/fleet.
+type Fleet struct {
+	At time.Time `json:"at"`
+	// Sites has this one, and then its peers.
+	Sites []FleetSite `json:"sites"`
+	// Commands has the open ones for areas that this site took.
+	Commands []area.Standing `json:"commands"`
+}
+
+// FleetSite has figures, or else the reason for none.
+type FleetSite struct {
+	Site string `json:"site"`
+	Area string `json:"area"`
+	*area.Summary
+	Trouble string `json:"trouble,omitempty"`
+}
+
+func (s *Server) getFleet(r *http.Request) (int, any, error) {
+	sites := s.askSites(r.Context(), "")
+	reply := Fleet{At: s.now(), Sites: []FleetSite{}, Commands: s.standings(sites)}
+	for _, site := range sites {
+		if site.Trouble != "" {
+			site.Summary = nil
+		}
+		reply.Sites = append(reply.Sites, FleetSite{site.Name, site.Area, site.Summary, site.Trouble})
+	}
+	return http.StatusOK, reply, nil
+}
+
+// Fleet reads how all sites stand.
+func (c *Client) Fleet(ctx context.Context) (Fleet, error) {
+	return call[Fleet](ctx, c, http.MethodGet, "/v1/fleet", nil)
+}
+
+func (s *Server) standings(sites []area.Site) []area.Standing {
+	standings := []area.Standing{}
+	s.cfg.Ledger.View(func(state *command.State) {
+		for _, c := range state.AreaCommands {
+			if c.Open() {
+				standings = append(standings, area.Judge(c, sites, s.areas.refusals(c.ID)))
+			}
+		}
+	})
+	return standings
+}

@@ -1,0 +1,57 @@
+package controller
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/control/api"
+	"github.com/ebbgate/ebbgate/internal/control/ledger"
+	"github.com/ebbgate/ebbgate/internal/control/peering"
+	"github.com/ebbgate/ebbgate/internal/core/area"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+var errNoPeer = errors.New("it is not among this site's peers")
+
+// takeCommands serves the peers that have may_command.
+func (p *peers) takeCommands(server *api.Server) {
+	peering.Summary.Handle(p.server, func(ctx context.Context, from config.Peer, _ struct{}) (area.Summary, error) {
+		summary, err := server.Summary(ctx, from.Name)
+		return summary, forPeer(err)
+	})
+	peering.Deliver.Handle(p.server, func(ctx context.Context, from config.Peer, delivery command.Delivery) (struct{}, error) {
+		return struct{}{}, forPeer(server.TakePart(ctx, from.Name, delivery))
+	})
+}
+
+// forPeer has a caller look for the leader again after any error that a change of leader can cause.
+func forPeer(err error) error {
+	if errors.Is(err, ledger.ErrNotLeader) || errors.Is(err, ledger.ErrUnknown) {
+		return peering.ErrNotLeader
+	}
+	return err
+}
+
+func (p *peers) Locations() (here fleet.Location, others []fleet.Location) {
+	site := p.node.Current()
+	return site.Location(), site.PeerLocations()
+}
+
+func (p *peers) Summary(ctx context.Context, site string) (area.Summary, error) {
+	client := p.client(site)
+	if client == nil {
+		return area.Summary{}, errNoPeer
+	}
+	return peering.Summary.Do(ctx, client, struct{}{})
+}
+
+func (p *peers) Deliver(ctx context.Context, delivery command.Delivery) error {
+	client := p.client(delivery.Site)
+	if client == nil {
+		return errNoPeer
+	}
+	_, err := peering.Deliver.Do(ctx, client, delivery)
+	return err
+}

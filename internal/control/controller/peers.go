@@ -1,0 +1,178 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/control/peering"
+	"github.com/ebbgate/ebbgate/internal/core/lease"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+// askTimeout, in real time, leaves most of a lease's term in which to find the successor of a leader that has fallen silent.
+const askTimeout = 1200 * time.Millisecond
+
+// peers is a controller's dealings with other sites. Every controller serves them, but only one that plans asks them for room.
+type peers struct {
+	node   *node.Node
+	site   *site
+	server *peering.Server
+
+	mu      sync.Mutex
+	clients map[string]*peering.Client
+	// failing has the peers whose last ask failed, while this controller plans.
+	failing map[string]failure
+}
+
+// failure is the last of a run of failed asks, the first of which was sent at sinceS.
+type failure struct {
+	error
+	sinceS float64
+}
+
+func newPeers(n *node.Node, s *site) *peers {
+	p := &peers{
+		node: n, site: s, server: &peering.Server{Identity: n.Identity, Config: n.Current, Log: n.Log},
+		clients: map[string]*peering.Client{}, failing: map[string]failure{},
+	}
+	peering.Routers.Handle(p.server, p.listRouters)
+	peering.Lease.Handle(p.server, p.grant)
+	return p
+}
+
+// run asks other sites for room, and serves them on the listener unless that is nil, until ctx ends.
+func (p *peers) run(ctx context.Context, listener net.Listener) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	if listener != nil {
+		running.Go(func() { p.server.Serve(ctx, listener) })
+	}
+	running.Go(func() { peering.EachPeer(ctx, p.node.Identity, p.node.Dialer, p.node.Current, p.keep) })
+	p.node.Clock.Every(ctx, lease.RenewS, func() {
+		p.site.mu.Lock()
+		asks := p.site.loop.Asks(p.node.Clock.NowS())
+		p.site.mu.Unlock()
+		if len(asks) == 0 {
+			p.mu.Lock()
+			clear(p.failing)
+			p.mu.Unlock()
+		}
+		for _, ask := range asks {
+			running.Go(func() { p.ask(ctx, ask) })
+		}
+	})
+}
+
+func (p *peers) keep(ctx context.Context, client *peering.Client) {
+	p.mu.Lock()
+	p.clients[client.Peer.Name] = client
+	p.mu.Unlock()
+	<-ctx.Done()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.clients, client.Peer.Name)
+	delete(p.failing, client.Peer.Name)
+}
+
+// client returns the way to a peer's leader, or nil if the config has no such peer.
+func (p *peers) client(name string) *peering.Client {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.clients[name]
+}
+
+func (p *peers) ask(ctx context.Context, ask lease.Ask) {
+	client := p.client(ask.To)
+	if client == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	grant, err := peering.Lease.Do(ctx, client, ask)
+	if err == nil {
+		p.site.mu.Lock()
+		p.site.loop.Granted(p.node.Clock.NowS(), ask.To, &grant)
+		p.site.mu.Unlock()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	was, failed := p.failing[ask.To]
+	switch {
+	case err == nil || p.clients[ask.To] != client:
+		delete(p.failing, ask.To)
+	case failed:
+		p.failing[ask.To] = failure{err, was.sinceS}
+	default:
+		p.failing[ask.To] = failure{err, ask.SentS}
+		p.node.Log.Info("a peer gave no lease", "peer", ask.To, "error", err)
+	}
+}
+
+func (p *peers) grant(_ context.Context, from config.Peer, ask lease.Ask) (lease.Grant, error) {
+	p.site.mu.Lock()
+	defer p.site.mu.Unlock()
+	grant, leads := p.site.loop.Asked(p.node.Clock.NowS(), from.Name, &ask)
+	if !leads {
+		return grant, peering.ErrNotLeader
+	}
+	return grant, nil
+}
+
+func (p *peers) listRouters(context.Context, config.Peer, struct{}) (addresses []string, err error) {
+	if p.site.current() == nil {
+		return nil, peering.ErrNotLeader
+	}
+	for _, node := range p.site.Nodes() {
+		if node.Router && node.PeerAddress != "" && node.SilentS < membership.LiveS {
+			addresses = append(addresses, node.PeerAddress)
+		}
+	}
+	return addresses, nil
+}
+
+// troubles has why each peer gives no lease, if an operator must mend that or it has outlasted the last lease.
+func (p *peers) troubles() map[string]error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	troubles := map[string]error{}
+	for name, failed := range p.failing {
+		if _, refused := errors.AsType[peering.RefusedError](failed.error); refused || p.node.Clock.NowS()-failed.sinceS > lease.TermS {
+			troubles[name] = failed.error
+		}
+	}
+	return troubles
+}
+
+// warning is for status.
+func (p *peers) warning() error {
+	troubles := p.troubles()
+	var lines []string
+	for _, name := range slices.Sorted(maps.Keys(troubles)) {
+		lines = append(lines, fmt.Sprintf("no work can be sent to %s: %v", name, troubles[name]))
+	}
+	if lines == nil {
+		return nil
+	}
+	return errors.New(strings.Join(lines, "; "))
+}
+
+// explained is a copy of the planner's statuses, which cannot tell why a peer's leader does not answer.
+func (p *peers) explained(statuses []planner.PeerStatus) []planner.PeerStatus {
+	statuses, troubles := slices.Clone(statuses), p.troubles()
+	for at, status := range statuses {
+		if trouble := troubles[status.Site]; trouble != nil && status.Reason != "" {
+			statuses[at].Reason = trouble.Error()
+		}
+	}
+	return statuses
+}

@@ -1,0 +1,84 @@
+// The other sites, and the calls for areas that this one took.
+
+import { byId, control, fill, make } from "./dom.js";
+import { asked, fate, kilowatts, pending, span, upperFirst } from "./format.js";
+
+/**
+ * @param {string[]} heads
+ * @param {HTMLElement[][]} rows
+ */
+const table = (heads, rows) =>
+  make("table", "", make("tr", "", ...heads.map((head) => make("th", "", head))), ...rows.map((cells) => make("tr", "", ...cells)));
+
+/** @type {(text: string, tone?: string) => HTMLElement} */
+const cell = (text, tone = "") => make("td", tone, text);
+
+/** @param {FleetSite} site */
+function siteCells(site) {
+  const where = [cell(site.site), cell(site.area)];
+  if (!site.state) return [...where, Object.assign(cell(site.trouble ?? "", "error"), { colSpan: 4 })];
+  return [...where, cell(site.state), ...[site.power_kw, site.available_kw, site.available_alone_kw].map((kw) => cell(kilowatts(kw ?? 0)))];
+}
+
+/** @param {PartStanding} part */
+const partCells = (part) => [
+  cell(part.site),
+  cell(kilowatts(part.kw)),
+  part.durable ? cell("yes") : cell("not yet", "warn"),
+  cell(part.outcome === "active" ? kilowatts(part.delivered_kw) : ""),
+  cell(part.shortfall_kw > 0 ? kilowatts(part.shortfall_kw) : "", "error"),
+  cell(part.reason ?? "", "quiet"),
+];
+
+/** A call keeps its button, and so the focus, while its figures change. */
+class Call {
+  text = make("div", "");
+  end = make("button", "end");
+  element = make("li", "", this.text, make("div", "actions", this.end));
+
+  /**
+   * @param {Standing} standing
+   * @param {string} now
+   */
+  update({ command, parts }, now) {
+    fill(
+      this.text,
+      make("h3", "", `${upperFirst(asked(command))} for ${span(command.for_s)}`),
+      make("p", "quiet", `By ${command.by} · ${command.id} · ${fate(command, now)}`),
+      table(["Site", command.limit_kw === undefined ? "Cut" : "Ceiling", "Durable", "Delivered", "Shortfall", ""], parts.map(partCells)),
+    );
+    const verb = pending(command) ? "Cancel" : "Release";
+    fill(this.end, `${verb}…`);
+    this.end.ariaLabel = `${verb} ${command.id} at every site`;
+  }
+}
+
+export class SiteList {
+  /** @type {Map<string, Call>} */
+  #calls = new Map();
+
+  /**
+   * @param {Fleet} fleet
+   * @param {((command: Command) => void) | undefined} end unset if the viewer may not
+   */
+  update({ sites, commands, at }, end) {
+    byId("sites").hidden = byId("area-label").hidden = sites.length < 2;
+    fill(byId("site-table"), table(["Site", "Area", "State", "Power", "On offer", "Alone"], sites.map(siteCells)));
+
+    const areas = control("area", HTMLSelectElement);
+    for (const { area } of sites) {
+      if (![...areas.options].some(({ value }) => value === area)) areas.add(new Option(`All sites in ${area}`, area));
+    }
+
+    const earlier = this.#calls;
+    this.#calls = new Map(commands.map(({ command: { id } }) => [id, earlier.get(id) ?? new Call()]));
+    for (const [id, call] of earlier) if (!this.#calls.has(id)) call.element.remove();
+    for (const standing of commands) {
+      const call = this.#calls.get(standing.command.id);
+      if (!call) continue;
+      call.update(standing, at);
+      [call.end.hidden, call.end.onclick] = [!end, () => end?.(standing.command)];
+      if (!call.element.isConnected) byId("area-calls").append(call.element);
+    }
+  }
+}

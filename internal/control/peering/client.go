@@ -1,0 +1,147 @@
+package peering
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+)
+
+// Client calls the leader of one other site. It is safe for concurrent use.
+type Client struct {
+	// Peer never changes: a change of config takes a new Client.
+	Peer config.Peer
+
+	identity  *pki.Identity
+	from      string
+	transport *http.Transport
+	// leader is the address that answered last, or nil if the last call failed.
+	leader atomic.Pointer[string]
+}
+
+// NewClient returns a client with no connections yet.
+func NewClient(identity *pki.Identity, dialer *net.Dialer, site *config.Config, peer config.Peer) *Client {
+	return &Client{
+		Peer: peer, identity: identity, from: located(site.Name, site.Area),
+		transport: &http.Transport{
+			DialContext: dialer.DialContext, TLSClientConfig: identity.ForeignClientConfig(peer.Name, peer.Pin, pki.Controller),
+			TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: idleTimeout / 2, MaxResponseHeaderBytes: 8 << 10, DisableCompression: true,
+		},
+	}
+}
+
+// Close drops the connections that are not in use.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// Do makes the call, and waits until ctx ends. An error is in words for this site's operator, and does not show that the call had no effect.
+func (c Call[Request, Reply]) Do(ctx context.Context, to *Client, request Request) (reply Reply, err error) {
+	body, err := cbor.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	if known := to.leader.Load(); known != nil {
+		if err = to.post(ctx, *known, c.Path, body, &reply); err == nil {
+			return reply, nil
+		}
+		to.leader.CompareAndSwap(known, nil)
+		if _, refused := errors.AsType[RefusedError](err); refused || ctx.Err() != nil {
+			return reply, err
+		}
+	}
+	type outcome struct {
+		address string
+		reply   Reply
+		err     error
+	}
+	outcomes := make(chan outcome, len(to.Peer.Controllers))
+	for _, address := range to.Peer.Controllers {
+		go func() {
+			got := outcome{address: address}
+			got.err = to.post(ctx, address, c.Path, body, &got.reply)
+			outcomes <- got
+		}()
+	}
+	var failures []error
+	for range to.Peer.Controllers {
+		got := <-outcomes
+		if got.err == nil {
+			to.leader.Store(&got.address)
+			return got.reply, nil
+		}
+		failures = append(failures, got.err)
+	}
+	return reply, slices.MaxFunc(failures, func(a, b error) int { return gravity(a) - gravity(b) })
+}
+
+func (c *Client) post(ctx context.Context, address, path string, body []byte, reply any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header = http.Header{headerVersion: {Version}, headerFrom: {c.from}, headerTo: {located(c.Peer.Name, c.Peer.Area)}}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return Explain(address, err)
+	}
+	defer response.Body.Close()
+	// The certificate may have expired since the handshake.
+	if _, err := c.identity.Identify(*response.TLS, pki.Pins{c.Peer.Name: c.Peer.Pin}, pki.Controller); err != nil {
+		return Explain(address, err)
+	}
+	switch response.StatusCode {
+	case http.StatusOK:
+		return decode(response.Body, reply)
+	case http.StatusMisdirectedRequest:
+		return ErrNotLeader
+	case http.StatusNotFound:
+		return RefusedError(fmt.Sprintf("it runs a release that has no %s: upgrade it", path))
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes)) // a part of the reason is better than none
+	return RefusedError(fmt.Sprintf("it refuses: %q", strings.TrimSpace(string(reason))))
+}
+
+// RefusedError is a failure that an operator must mend. Any other may pass by itself.
+type RefusedError string
+
+func (e RefusedError) Error() string { return string(e) }
+
+// gravity ranks the errors of a site's controllers by how much they tell an operator.
+func gravity(err error) int {
+	if _, refused := errors.AsType[RefusedError](err); refused {
+		return 2
+	}
+	if errors.Is(err, ErrNotLeader) {
+		return 1
+	}
+	return 0
+}
+
+// Explain puts the failure of a connection to another site's node in an operator's terms.
+func Explain(address string, err error) error {
+	if _, notTLS := errors.AsType[tls.RecordHeaderError](err); notTLS {
+		return RefusedError(address + " does not speak TLS, so it is not a peer address")
+	}
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "remote error" {
+		return RefusedError(fmt.Sprintf("%s does not accept this node's certificate (%v): "+
+			"its config must list this site as `ebbgate peer-entry` prints it, and the certificate must not have expired", address, failed.Err))
+	}
+	if _, untrusted := errors.AsType[pki.UntrustedError](err); untrusted {
+		return RefusedError(fmt.Sprintf("the certificate at %s is not accepted: %v", address, err))
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%s does not answer in time", address)
+	}
+	return fmt.Errorf("%s cannot be reached: %w", address, err)
+}

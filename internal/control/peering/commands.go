@@ -1,0 +1,13 @@
+package peering
+
+import (
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/area"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+// Summary asks a site's leader for its power and its offer, and for how the caller's parts stand.
+var Summary = Call[struct{}, area.Summary]{Path: "/summary", Role: pki.Controller, Commands: true}
+
+// Deliver gives a site its part of a command for an area, or withdraws it. The reply comes once its ledger has that.
+var Deliver = Call[command.Delivery, struct{}]{Path: "/part", Role: pki.Controller, Commands: true}

@@ -1,0 +1,74 @@
+package allocate
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// Guests are the requests that other sites send here. They are traffic like any other, but for two things: they get only
+// the room that this site's own limits leave, and they are the first to go when a limit needs it back.
+
+// guestPowerShare of the power that is to spare is granted, so that the site is not for ever on the edge of turning guests away.
+const guestPowerShare = 0.9
+
+// guests is the Guests lever. Its use is the share by which grants are lowered.
+type guests struct{ e *forecast.Estimate }
+
+func (*guests) easePerS() float64 { return 0.1 }
+
+func (*guests) after(use float64) float64 { return use + 0.25 }
+
+func (l *guests) weigh(e *forecast.Estimate) (most float64) {
+	const leastShare = 1e-3
+	l.e = e
+	for _, f := range e.Flows {
+		if f != nil && f.GuestShare > leastShare {
+			return 1
+		}
+	}
+	return 0
+}
+
+func (l *guests) pull(use float64, moves forecast.Moves) {
+	for id, f := range l.e.Flows {
+		if f != nil {
+			moves[id].Taken += use * f.GuestShare
+		}
+	}
+}
+
+// Hosts reports whether the site takes guests at all. It takes none in a cut, where they would only move power within the called area.
+// Nor does it before a scheduled cut, whose baseline they would raise.
+func (a *Allocator) Hosts(order *plan.Order) bool {
+	return (order == nil || order.OnlyCeilings()) && a.NoticeKW == 0 && a.f.UnheardS == 0 && a.f.WatchedS >= warmS
+}
+
+// GuestRoom is how many packed instances of each pool all guests together may fill: within the latency targets and every limit,
+// by packing alone, and with a commitment still on offer. present is their load now. Pools share the power in the proportions of asked.
+// Call it after Step, with the same order.
+func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order) []float64 {
+	rooms := make([]float64, len(a.f.Pools))
+	if !a.Hosts(order) {
+		return rooms
+	}
+	gainKW := a.f.Site.SettledGain / 1000
+	powerKW, askedKW, sizes := a.spareKW(order), 0.0, make([]float64, len(rooms))
+	for id, p := range a.f.Pools {
+		if len(p.Instances) == 0 {
+			continue
+		}
+		presentW, filled := packedW(p, present[id])
+		rooms[id] = max(guestShare*float64(p.Uncapped())-p.InstancesFor(p.SteadyLoad(nil), p.PackedS())+filled, 0)
+		askedW, size := packedW(p, asked[id])
+		powerKW, askedKW, sizes[id] = powerKW+gainKW*presentW, askedKW+gainKW*askedW, size
+	}
+	times := numeric.Ratio(guestPowerShare*max(powerKW, 0), askedKW)
+	kept := 1 - max(a.Standing.Uses[Guests], a.Steering.Uses[Guests])
+	for id, size := range sizes {
+		if size > 0 {
+			rooms[id] = kept * min(rooms[id], times*size)
+		}
+	}
+	return rooms
+}

@@ -1,0 +1,242 @@
+package allocate
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// Work that can wait is decided in two steps. Admit makes each such flow its arrivals, and as much of its backlog as the limits
+// have power to spare for. The Wait lever then holds back a share of that, if the limits need it.
+
+const (
+	// reboundShare of the site's power goes to a backlog after a cut. The promise is 3% in every second, and noise takes the rest.
+	reboundShare = 0.012
+	// It rises to that over reboundS, since lanes that have just formed again draw more than they will.
+	reboundS = 60.0
+	// A backlog gets spareUse of the power that a limit has to spare, so that it does not make the lever hold back arrivals.
+	spareUse = 0.8
+	// waitSteps divides the use between two options.
+	waitSteps = 32
+)
+
+// wait is the Wait lever. Its use is a share of every flow that can wait.
+type wait struct{ e *forecast.Estimate }
+
+// easePerS is quick, since nothing is lost by starting and stopping such work.
+func (*wait) easePerS() float64 { return 0.1 }
+
+func (*wait) after(use float64) float64 { return use + 0.25 }
+
+func (l *wait) weigh(e *forecast.Estimate) (most float64) {
+	if l.e = e; hasDemand(e) {
+		return 1
+	}
+	return 0
+}
+
+func hasDemand(e *forecast.Estimate) bool {
+	return slices.ContainsFunc(e.Flows, func(f *forecast.Flow) bool {
+		return f != nil && f.ID.Waits() && f.Demand.Arriving.Requests+f.Demand.Backlog.Requests > 0
+	})
+}
+
+// Unweighed reports whether work that can wait has appeared since the last full forecast, as it does for a new leader.
+func (a *Allocator) Unweighed(e *forecast.Estimate) bool { return a.most[Wait] == 0 && hasDemand(e) }
+
+// unheldKW is how much more could be shed by holding back the rest of the work that can wait.
+func (a *Allocator) unheldKW(uses Uses) float64 {
+	all := slices.IndexFunc(a.options, func(o option) bool { return o.uses[Wait] == 1 })
+	none := slices.IndexFunc(a.options, func(o option) bool { return o.uses[Wait] > 0 }) - 1
+	return (1 - uses[Wait]) * (a.options[none].worstHeld().Mean - a.options[all].worstHeld().Mean)
+}
+
+func (l *wait) pull(use float64, moves forecast.Moves) {
+	for id, f := range l.e.Flows {
+		if f != nil && f.ID.Waits() {
+			moves[id].Taken, moves[id].Held = use, use
+		}
+	}
+}
+
+// leastWait finds the least use of the Wait lever that is enough, between an option that is not and one that is.
+func (a *Allocator) leastWait(tooLittle, uses Uses, enough func(option) bool) Uses {
+	at := func(back float64) Uses {
+		tried := uses
+		tried[Wait] = numeric.Between(uses[Wait], tooLittle[Wait], back)
+		return tried
+	}
+	return at(numeric.MostShare(waitSteps, func(back float64) bool { return enough(option{at(back), a.f.Deepest(a.moves(at(back)))}) }))
+}
+
+// Backlog is how much power the work that has waited gets. Its figures are for that work when it is packed.
+type Backlog struct {
+	// KW is what the last plan gave it.
+	KW float64
+	// Limited is set while a limit leaves it only SpareKW.
+	Limited bool
+	SpareKW float64
+	// SettlingS is what is left of reboundS.
+	SettlingS float64
+	// With no command it would have had UncutKW, for UncutForS more. An overload leaves such a backlog, and serving it is no rebound.
+	UncutKW, UncutForS float64
+}
+
+// admission is how much of a pool's demand is in its flows.
+type admission struct {
+	arriving, backlog forecast.Requests
+	// arrivingShare and backlogShare are of those. roomShare is what the latter would be if only room bounded it.
+	arrivingShare, backlogShare, roomShare float64
+	// backlogW is what all of the backlog would add when packed, and normalW in normal operation.
+	backlogW, normalW float64
+}
+
+// Admit chooses the traffic of the flows that can wait. Call it before the forecaster takes the estimate.
+func (a *Allocator) Admit(e *forecast.Estimate, order *plan.Order) {
+	a.admitted = a.admitted[:0]
+	var backlogW, normalW float64
+	for _, p := range e.Pools {
+		a.admitted = append(a.admitted, a.admitArrivals(p))
+		backlogW, normalW = backlogW+a.admitted[p.ID].backlogW, normalW+a.admitted[p.ID].normalW
+	}
+	b, cutting := &a.Backlog, a.Hold.Cutting(order)
+	if e.Renewed && a.options != nil {
+		a.followSpare(cutting)
+	}
+	b.UncutForS, b.SettlingS = max(b.UncutForS-e.ElapsedS, 0), max(b.SettlingS-e.ElapsedS, 0)
+	if cutting != nil {
+		b.SettlingS = reboundS
+	}
+	mostKW := math.Inf(1)
+	if b.Limited {
+		mostKW = b.SpareKW
+	}
+	uncutKW := b.UncutKW * min(b.UncutForS, 1)
+	switch {
+	case cutting != nil && e.NowS >= cutting.EndS:
+		mostKW = min(mostKW, uncutKW)
+	case cutting == nil && e.BacklogFromCut:
+		mostKW = min(mostKW, uncutKW+reboundKW(e, 1-b.SettlingS/reboundS)*numeric.Ratio(backlogW, normalW))
+	}
+	b.KW = 0
+	for id, p := range e.Pools {
+		in := &a.admitted[id]
+		in.backlogShare = min(numeric.Ratio(1000*mostKW, backlogW), in.roomShare)
+		b.KW += in.backlogShare * in.backlogW / 1000
+		start(p, in.arrivingShare, in.backlogShare)
+	}
+	if cutting == nil && !e.BacklogFromCut {
+		b.UncutKW, b.UncutForS = b.KW, numeric.Ratio(plan.BacklogS*backlogW/1000, b.KW)
+	}
+}
+
+// reboundKW is a share of what a backlog may add after a cut. On a small site that would not wake one instance, and the backlog would never start.
+func reboundKW(e *forecast.Estimate, share float64) float64 {
+	kw := share * reboundShare * e.Site.KW / e.Site.SettledGain
+	for _, p := range e.Pools {
+		kw = max(kw, p.WakeW()/1000)
+	}
+	return kw
+}
+
+// followSpare gives the backlog what the limits had to spare at the last full forecast.
+func (a *Allocator) followSpare(cutting *plan.Order) {
+	b, levelKW := &a.Backlog, a.StandingKW()
+	if cutting != nil {
+		levelKW = min(levelKW, a.TargetKW(a.f.NowS, cutting))
+	}
+	b.Limited, b.SpareKW = !math.IsInf(levelKW, 1), 0
+	if b.Limited {
+		b.SpareKW = max(b.KW+spareUse*(levelKW-a.options[0].worstHeld().Above(forecast.HoldDeviations))/a.f.Site.SettledGain, 0)
+	}
+}
+
+// admitArrivals gives a pool's flows the arrivals that fit beside the work that cannot wait, and weighs their backlog.
+func (a *Allocator) admitArrivals(p *forecast.Pool) (in admission) {
+	for _, f := range p.Flows {
+		if f.ID.Waits() && f.FirstPool == p.ID {
+			in.arriving.Add(&f.Demand.Arriving.Load, 1)
+			in.backlog.Add(&f.Demand.Backlog.Load, 1)
+		}
+	}
+	if in.arriving.Requests+in.backlog.Requests == 0 || len(p.Instances) == 0 {
+		return in
+	}
+	backlog, arriving := start(p, 0, 1), start(p, 1, 0)
+	start(p, 0, 0)
+	room := spareInstances(p)
+	var backlogInstances float64
+	in.backlogW, backlogInstances = packedW(p, backlog)
+	_, arrivingInstances := packedW(p, arriving)
+	in.arrivingShare = 1
+	if arrivingInstances > room {
+		in.arrivingShare = room / arrivingInstances
+	}
+	in.roomShare = min(numeric.Ratio(max(room-arrivingInstances, 0), backlogInstances), 1)
+	start(p, in.arrivingShare, 0)
+	in.normalW = savingLooseness * in.backlogW
+	if !a.SavesAll() {
+		in.normalW = in.backlogW + p.WokenW(backlog)
+	}
+	return in
+}
+
+// start sets the traffic of the flows that can wait and prefer a pool, and returns their load.
+func start(p *forecast.Pool, arrivingShare, backlogShare float64) (load forecast.Load) {
+	for _, f := range p.Flows {
+		if f.ID.Waits() && f.FirstPool == p.ID {
+			f.Start(arrivingShare, backlogShare)
+			load.Add(&f.Arriving, 1)
+		}
+	}
+	return load
+}
+
+// pace tells routers how fast a pool's waiting work may start. Lack of room alone paces nothing, since gates know the room better.
+// In a cut, work that routers have yet to report waits until it has been weighed. A standing limit that packing can meet paces nothing.
+func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Waiting {
+	if p.ID >= len(a.admitted) || len(p.Instances) == 0 {
+		return nil
+	}
+	in := &a.admitted[p.ID]
+	demand := in.arriving.Cost() + in.backlog.Cost()
+	if demand == 0 && !cutting {
+		return nil
+	}
+	started := (1 - use) * (in.arrivingShare*in.arriving.Cost() + in.backlogShare*in.backlog.Cost())
+	return &plan.Waiting{
+		Paced: cutting || use > 0 || in.backlogShare < in.roomShare, Cut: cutting,
+		Share: float32(numeric.Ratio(started, demand)), CatchUpPerS: float32(a.catchUpPerS(p, in)),
+	}
+}
+
+// catchUpPerS is the plan.Cost of backlog that each router may start with nobody steering. Routers then spread their work.
+func (a *Allocator) catchUpPerS(p *forecast.Pool, in *admission) float64 {
+	const usualPromptTokens, usualTokens = 1000, 200
+	load := in.arriving.Load
+	if load.Requests == 0 {
+		load = forecast.Load{Requests: 1, PrefillTokens: usualPromptTokens, Tokens: usualTokens, KVReads: usualPromptTokens * usualTokens}
+	}
+	watts, _ := packedW(p, load)
+	kw := min(reboundKW(a.f.Estimate, 1), max(a.StandingKW()-a.f.Power(a.normal, forecast.Settled).Mean, 0))
+	pools := 0.0
+	for id := range a.admitted {
+		if id == p.ID || a.admitted[id].arriving.Requests+a.admitted[id].backlog.Requests > 0 {
+			pools++
+		}
+	}
+	return numeric.Ratio(1000*kw, watts+p.WokenW(load)) * plan.Cost(load.PrefillTokens, load.Tokens) / pools / float64(max(a.f.Routers, 1))
+}
+
+// WaitShare is the share of the arrivals that can wait which some moves hold back, or have no room for.
+func (a *Allocator) WaitShare(moves forecast.Moves) (share float64) {
+	for id, move := range moves {
+		if move.Held > 0 {
+			share = max(share, 1-(1-move.Held)*a.admitted[a.f.Flows[id].FirstPool].arrivingShare)
+		}
+	}
+	return share
+}

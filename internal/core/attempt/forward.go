@@ -1,0 +1,206 @@
+package attempt
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// This file is the first router's side of a request that runs at another site, and guest.go is that site's.
+
+const (
+	// A peer has decideShare of a first token's time for its verdict. The rest pays for the round trip, and for starting at home after all.
+	decideShare = 0.25
+	// A moved answer gives it movedDecideS.
+	movedDecideS = 0.3
+	// maxForwards bounds the peers that one request is sent to.
+	maxForwards = 3
+	// PeerPingS is how often each end of a link between sites says something, so that its silence has a meaning.
+	PeerPingS = 0.1
+	// LeastPeerSilenceS is how long an answer with a long context waits for a silent link.
+	LeastPeerSilenceS = 0.6
+	// MostPeerSilenceS is how long any does. It outlasts a packet that is lost twice.
+	MostPeerSilenceS = 1.1
+)
+
+// Forward asks another site to run a request. It travels with the body and any text so far, and is both the proposal and the commit.
+// It holds no API key and no idempotency key, and no time on either site's clock.
+type Forward struct {
+	MayRunIn fleet.Residency
+	// Class is a name. PerTokenMs is its target at the first site, which the receiver's must be as strict as.
+	Class      string
+	PerTokenMs float64
+	// Models are those that the first site has for the request. Only an answer of one of them could move back.
+	Models []Model
+	// WaitedS is how long the client will have been without a token if one is made on arrival, with the way back counted.
+	// FirstLeftS is the time from then until a new request's first token is due.
+	WaitedS, FirstLeftS float64
+	// DecideS is the time from its arrival after which no first run may start.
+	DecideS float64
+	// Moved is set if an earlier run has failed. Begun, Tokens and CountedTokens are then Progress's Model, Tokens and PromptTokens.
+	Moved                 bool   `cbor:",omitempty"`
+	Begun                 *Model `cbor:",omitempty"`
+	Tokens, CountedTokens int    `cbor:",omitempty"`
+
+	// The rest are Spec's.
+	Adapter                                   string `cbor:",omitempty"`
+	PromptTokens, MaxTokens, Choices, Prompts int    `cbor:",omitempty"`
+	Batch, Returning                          bool   `cbor:",omitempty"`
+	Chain                                     prefix.Chain
+	Traits                                    estimate.Traits
+	Conversation                              uint64
+	Tenant                                    admit.Tenant
+}
+
+// Verdict answers a Forward. Any refusal says that no engine has started the request, and that none will.
+type Verdict struct {
+	Refusal fleet.Refusal
+	// Model serves the whole of the stream that follows.
+	Model Model `cbor:",omitzero"`
+	// Reason is set for a refusal that is not for lack of room.
+	Reason string `cbor:",omitempty"`
+}
+
+// forwarding is a request's dealings with other sites.
+type forwarding struct {
+	// draw decides whether and where it goes. It is 0 until that is first asked.
+	draw uint64
+	// failedPeers have declined it, or have failed under it.
+	failedPeers []*peer
+	// peer has the request, or has been asked to take it.
+	peer *peer
+	// wasAway is set from a peer's failure until the next search. settled is set once the request is to look no further than home.
+	wasAway, settled bool
+}
+
+// Site names the peer that the request is Forwarding to, or Streaming from. It is empty for a run at this site.
+func (r *Request) Site() string {
+	if r.peer == nil {
+		return ""
+	}
+	return r.peer.Site
+}
+
+// movable reports whether the request could leave the site's area. A caller's key could not: its record must name a gate of this site.
+func (r *Request) movable() bool {
+	return r.MayRunIn == fleet.Anywhere && r.guest == nil && !r.Key.Shared()
+}
+
+// forward reports whether the request goes to a peer. A new one does if the plan says so, and so does one that another peer has dropped.
+func (r *Request) forward() bool {
+	again, settled := r.wasAway && len(r.failedPeers) < maxForwards && !r.pressed(), r.settled
+	r.wasAway, r.settled = false, true
+	away := r.router.held.Away(r.Class.Pools[0])
+	if away == nil || r.guest != nil || r.Key.Shared() || !again && (settled || r.Accepted() || r.Resumed || r.Repeated) {
+		return false
+	}
+	if r.draw == 0 && r.Conversation != 0 {
+		r.draw = scramble(r.Conversation)
+	} else if r.draw == 0 {
+		r.draw = r.router.random.Uint64()
+	}
+	chosen, leasedShare := r.choosePeer(away)
+	share := away.Share
+	if sight := r.foresee(); sight.Cached {
+		share = away.ContextShare
+	} else if sight.Kept {
+		share = max(share, away.ContextShare)
+	}
+	if unit(r.draw) >= min(float64(share), leasedShare) {
+		return false
+	}
+	r.forwardTo(chosen)
+	return true
+}
+
+func (r *Request) forwardTo(chosen *peer) {
+	roundTripS := float64(chosen.link.RoundTripS)
+	f := Forward{
+		MayRunIn: r.MayRunIn, Class: r.Class.Name, PerTokenMs: r.Class.PerTokenMs, Models: r.router.modelsOf(r.Class),
+		Moved: r.Accepted(), Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
+		Adapter: r.Adapter, PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
+		Batch: r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
+	}
+	f.WaitedS = r.waitedS() - r.networkS() + roundTripS // the peer allows for its own gates
+	f.FirstLeftS = r.Class.FirstTokenS(r.PromptTokens) - f.WaitedS
+	f.DecideS = max(decideShare*f.FirstLeftS, 0)
+	if f.Moved {
+		f.DecideS = movedDecideS
+	}
+	r.State, r.peer, r.Forward = Forwarding, chosen, f
+	r.Wait = reach.Wait{MostS: roundTripS + f.DecideS + reach.PromptS*max(r.router.ClockScale, 1)}
+}
+
+// modelsOf lists those of a class's first pool.
+func (rt *Router) modelsOf(class *fleet.Class) (models []Model) {
+	for _, known := range rt.contexts {
+		if known.Pool == class.Pools[0] && class.AllowsModel(known.Name) {
+			models = append(models, known.Model)
+		}
+	}
+	return models
+}
+
+// Forwarded takes the peer's verdict. After a refusal the request is as it was before, and looks for room at home.
+func (r *Request) Forwarded(nowS float64, verdict Verdict) {
+	r.nowS = nowS
+	if verdict.Refusal != fleet.Admitted {
+		r.peer.link.Declined++
+		if verdict.Refusal == fleet.RefusedClosed || verdict.Refusal == fleet.RefusedDown {
+			r.peer.shunnedUntilS = nowS + shunS
+		}
+		r.leavePeer()
+		r.start(r.goal)
+		return
+	}
+	r.peer.link.Taken++
+	if r.standing < committed {
+		r.router.Tally.Accepted++
+		r.countArrival(report.Left)
+	}
+	r.raise(committed)
+	r.State, r.Source, r.Gate, r.ranOn = Streaming, Pointer{Model: verdict.Model}, reach.Gate{}, nil
+}
+
+// forwardUnanswered cannot tell whether the peer has started the request, so it can no longer be refused.
+// A new request can still be on time at home, but not if a second peer is silent too.
+func (r *Request) forwardUnanswered() {
+	r.peer.link.Declined++
+	r.peer.shunnedUntilS = r.nowS + shunS
+	if r.standing < committed {
+		r.router.Tally.Accepted++
+	}
+	r.onTime = !r.Accepted()
+	r.moveFromPeer(r.nowS, r.progress, false)
+}
+
+// PeerEnded says that the peer has given up the request short of a whole answer, with the End of its own Request.
+// The shell reports a link that breaks or falls silent by Failed.
+func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
+	if end.Outcome == Failed { // it has brought down engines there, and must not go round the fleet
+		r.nowS, r.peer = nowS, nil
+		r.end(Failed, end.Reason)
+		return
+	}
+	r.moveFromPeer(nowS, progress, end.Outcome != Rejected) // only this site knows whether it has a longer context
+}
+
+func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bool) {
+	r.nowS, r.progress, r.wasAway = nowS, progress, mayLeaveAgain
+	r.leavePeer()
+	r.raise(worked)
+	r.Recoveries++
+	r.restart(0)
+}
+
+func (r *Request) leavePeer() { r.failedPeers, r.peer = append(r.failedPeers, r.peer), nil }
+
+// PeerSilenceS is how long a stream from a peer waits for its silent link. contextTokens is 0 until its first token.
+func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {
+	const travelS = 0.6 // to another peer, and home again if that declines
+	return numeric.Clamp(fleet.RecoveryGapS-travelS-n.S(silentFromS, contextTokens), LeastPeerSilenceS, MostPeerSilenceS)
+}

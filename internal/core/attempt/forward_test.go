@@ -1,0 +1,208 @@
+package attempt_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+var (
+	south = fleet.Location{Site: "south-1", Area: "south"}
+	east  = fleet.Location{Site: "east-1", Area: "east"}
+	west  = fleet.Location{Site: "west-1", Area: "west"}
+
+	anywhere = attempt.Spec{PromptTokens: 100, MayRunIn: fleet.Anywhere}
+)
+
+const peerTripS = 0.04
+
+func (s *site) sendAway(share float32, leases ...plan.Lease) {
+	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: {Share: share, Leases: leases}}}})
+}
+
+// newSender is a router in the south, whose plan sends away all that may go.
+func newSender() *site {
+	s := newSite(3, 1)
+	s.SetPeers(south, []fleet.Location{east, west})
+	s.LinkUp(east.Site, peerTripS)
+	s.LinkUp(west.Site, peerTripS)
+	s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4}, plan.Lease{Site: west.Site, Share: 1, ForS: 4})
+	return s
+}
+
+// newHost is a router in the east, whose plan has room for the south.
+func newHost() *site {
+	s := newSite(3, 2)
+	s.SetPeers(east, []fleet.Location{south, west})
+	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site}}}})
+	return s
+}
+
+func (s *site) host(from string, f attempt.Forward) *attempt.Request {
+	r := &attempt.Request{}
+	r.BeginGuest(s.nowS, s.Router, from, fleet.DefaultClasses().Named(f.Class), &f)
+	return r
+}
+
+// destinations gives the site of each of many conversations, which is empty for home.
+func (s *site) destinations() (sites []string, counts map[string]int) {
+	counts = map[string]int{}
+	for conversation := range uint64(2000) {
+		spec := anywhere
+		spec.Conversation = conversation + 1
+		site := s.begin(spec).Site()
+		sites = append(sites, site)
+		counts[site]++
+	}
+	return sites, counts
+}
+
+func TestOnlyAKeyThatAllowsItLeavesItsSite(t *testing.T) {
+	s := newSender()
+	for _, residency := range []fleet.Residency{"", fleet.InSite, fleet.InArea, "elsewhere"} {
+		assert.Equal(t, attempt.Proposing, s.begin(attempt.Spec{MayRunIn: residency}).State, residency)
+	}
+	assert.Equal(t, attempt.Proposing, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: attempt.Key{1}}).State, "a caller's key")
+	assert.Equal(t, attempt.Forwarding, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: attempt.Key{1}.WithPrivate(true)}).State)
+}
+
+func TestConversationsLeaveWholeAndWithinTheLeases(t *testing.T) {
+	s := newSender()
+	s.sendAway(0.6, plan.Lease{Site: east.Site, Share: 0.5, ForS: 4}, plan.Lease{Site: west.Site, Share: 0.25, ForS: 2})
+	before, counts := s.destinations()
+	assert.InDeltaMapValues(t, map[string]int{"": 800, east.Site: 800, west.Site: 400}, counts, 70)
+
+	s.nowS += 3
+	after, counts := s.destinations()
+	assert.InDeltaMapValues(t, map[string]int{"": 1000, east.Site: 1000}, counts, 70, "one lease has ended, and the other is not overdrawn")
+	for at, site := range after {
+		assert.False(t, site != "" && before[at] == "", "no conversation that was at home has left")
+	}
+	s.nowS += 2
+	_, counts = s.destinations()
+	assert.Len(t, counts, 1)
+}
+
+func TestALinkThatIsDownFarOrLosingPacketsGetsNothing(t *testing.T) {
+	for name, spoil := range map[string]func(*site){
+		"down": func(s *site) { s.LinkDown(west.Site) },
+		"lossy": func(s *site) {
+			s.LinkUp(west.Site, peerTripS+0.2)
+			s.LinkUp(west.Site, peerTripS+0.2)
+		},
+		"far": func(s *site) {
+			for range 200 {
+				s.LinkUp(west.Site, 0.5)
+			}
+		},
+	} {
+		s := newSender()
+		spoil(s)
+		_, counts := s.destinations()
+		assert.Equal(t, map[string]int{east.Site: 2000}, counts, name)
+	}
+}
+
+func TestARequestRunsAtAPeerAfterOneRoundTrip(t *testing.T) {
+	s, h := newSender(), newHost()
+	r := s.begin(anywhere)
+	assert.Greater(t, r.Wait.MostS, peerTripS+r.Forward.DecideS, "so that only a fault can leave it in doubt")
+	guest := h.host(south.Site, r.Forward)
+	_, due := guest.TakeVerdict()
+	require.False(t, due)
+	assert.Less(t, guest.Proposal.FirstLeftS, 1.015-peerTripS)
+	h.reply(guest, fleet.Admitted)
+	verdict, due := guest.TakeVerdict()
+	require.True(t, due)
+	r.Forwarded(s.nowS+peerTripS, verdict)
+	assert.Equal(t, []any{attempt.Streaming, big, true, false}, []any{r.State, r.Source.Model, r.Accepted(), r.Reserved()})
+	assert.Equal(t, report.Left, s.Report().Fleet.Arrivals[0].Where)
+	assert.Equal(t, report.Guest, h.Report().Fleet.Arrivals[0].Where)
+}
+
+func TestADeclinedRequestStartsAtHomeWithTheTimeThatIsLeft(t *testing.T) {
+	s, h := newSender(), newHost()
+	r := s.begin(anywhere)
+	guest := h.host(south.Site, r.Forward)
+	h.nowS += r.Forward.DecideS + 0.01
+	h.reply(guest, fleet.Admitted)
+	verdict, _ := guest.TakeVerdict()
+	assert.Equal(t, []any{attempt.Ended, false}, []any{guest.State, guest.Reserved()}, "its first router may have stopped waiting")
+	assert.Zero(t, h.Report().Refused, "no client was refused")
+
+	r.Forwarded(s.nowS+0.3, verdict)
+	assert.Equal(t, []any{attempt.Proposing, "", false}, []any{r.State, r.Site(), r.Accepted()})
+	assert.InDelta(t, 0.7, r.Proposal.FirstLeftS, 0.03)
+}
+
+func TestARequestWithNoVerdictIsNeverRefused(t *testing.T) {
+	s := newSender()
+	r := s.begin(anywhere)
+	s.nowS += r.Wait.MostS
+	r.Unanswered(s.nowS, reach.NoReply)
+	require.Equal(t, attempt.Proposing, r.State)
+	assert.Less(t, r.Proposal.FirstLeftS, 0.6, "it keeps its own target")
+	for r.State == attempt.Proposing {
+		s.reply(r, fleet.RefusedBatch)
+	}
+	assert.Equal(t, attempt.Pausing, r.State)
+}
+
+func TestAnAnswerMovesFromADeadPeerToAnotherAndThenHome(t *testing.T) {
+	s := newSender()
+	r, sites := s.begin(anywhere), map[string]bool{}
+	for tokens := 10; r.State == attempt.Forwarding; tokens += 10 {
+		sites[r.Site()] = true
+		assert.Equal(t, []any{tokens > 10, tokens - 10}, []any{r.Forward.Moved, r.Forward.Tokens})
+		r.Forwarded(s.nowS, attempt.Verdict{Model: big})
+		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: tokens})
+	}
+	assert.Len(t, sites, 2)
+	assert.Equal(t, []any{attempt.Proposing, 20, &big}, []any{r.State, r.Proposal.Generated, r.Proposal.Only})
+}
+
+func TestAReceiverChecksEverythingAgain(t *testing.T) {
+	for reason, spoil := range map[string]func(from *string, f *attempt.Forward, h *site){
+		"does not list":    func(from *string, _ *attempt.Forward, _ *site) { *from = "north-1" },
+		"grants west-1 no": func(from *string, _ *attempt.Forward, _ *site) { *from = west.Site },
+		"grants south-1":   func(_ *string, _ *attempt.Forward, h *site) { h.nowS += plan.StaleS + 1 },
+		"may_run_in":       func(_ *string, f *attempt.Forward, _ *site) { f.MayRunIn = fleet.InArea },
+		"no class":         func(_ *string, f *attempt.Forward, _ *site) { f.Class = "coder" },
+		"adapter":          func(_ *string, f *attempt.Forward, _ *site) { f.Adapter = "legal" },
+		"negative":         func(_ *string, f *attempt.Forward, _ *site) { f.Tokens = -1 },
+		"laxer":            func(_ *string, f *attempt.Forward, _ *site) { f.PerTokenMs = 20 },
+		"context":          func(_ *string, f *attempt.Forward, _ *site) { f.PromptTokens = 9000 },
+		"same model":       func(_ *string, f *attempt.Forward, _ *site) { f.Models[0].Name = "other" },
+		"and revision":     func(_ *string, f *attempt.Forward, _ *site) { f.Models[0].Revision = "v2" },
+	} {
+		from, f, h := south.Site, newSender().begin(anywhere).Forward, newHost()
+		spoil(&from, &f, h)
+		guest := h.host(from, f)
+		verdict, _ := guest.TakeVerdict()
+		assert.Equal(t, attempt.Ended, guest.State, reason)
+		assert.NotEqual(t, fleet.Admitted, verdict.Refusal, reason)
+		assert.Contains(t, verdict.Reason, reason)
+	}
+}
+
+func TestAGuestGoesNoFurtherAndWaitsForNoRoom(t *testing.T) {
+	h := newHost()
+	h.LinkUp(west.Site, peerTripS)
+	away := map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: west.Site, Share: 1, ForS: 4}}}}
+	h.SetPlan(plan.Held{MadeAtS: h.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site}}, Away: away}})
+	guest := h.host(south.Site, newSender().begin(anywhere).Forward)
+	require.Equal(t, attempt.Proposing, guest.State)
+	h.reply(guest, fleet.Admitted)
+	guest.Failed(h.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
+	for guest.State == attempt.Proposing {
+		h.reply(guest, fleet.RefusedBatch)
+	}
+	assert.Equal(t, []any{attempt.Ended, attempt.Interrupted}, []any{guest.State, guest.End.Outcome})
+}

@@ -1,0 +1,123 @@
+package attempt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// guest is the part of a request that has come from another site. A guest never waits for room: its first router can do better.
+type guest struct {
+	// models may serve it. Once one does, no other may.
+	models []Model
+	// byS is the last moment at which its first run may start.
+	byS float64
+	// verdict is nil until it has started or been declined. told is set once the shell has taken that.
+	verdict *Verdict
+	told    bool
+}
+
+// BeginGuest is Begin for a Forward, and fills in the Spec. from is the site that the link's certificate names, never one that
+// the message does. class is this site's of the name in the Forward, or nil.
+func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *fleet.Class, f *Forward) {
+	r.router, r.nowS, r.ArrivedS, r.progressS, r.entered = router, nowS, nowS, nowS, true
+	r.guest = &guest{models: f.Models, byS: nowS + f.DecideS}
+	r.progress = Progress{Model: f.Begun, Tokens: f.Tokens, PromptTokens: f.CountedTokens}
+	r.Spec = Spec{
+		Class: cmp.Or(class, &fleet.Class{}), Adapter: f.Adapter, PromptTokens: f.PromptTokens, MaxTokens: f.MaxTokens, Choices: f.Choices,
+		Batch: f.Batch, Prompts: f.Prompts, Chain: f.Chain, Traits: f.Traits, Conversation: f.Conversation, Returning: f.Returning,
+		NeverDowngrade: true, Tenant: f.Tenant, Repeated: f.Moved, WaitedS: f.WaitedS,
+	}
+	r.Traits.Waits = false // its turn has come
+	if refusal, reason := r.unwelcome(from, f); refusal != fleet.Admitted {
+		r.decline(refusal, reason)
+		return
+	}
+	if f.Moved {
+		r.Resumed = f.Begun != nil
+		r.raise(committed)
+		r.restart(0)
+		return
+	}
+	r.WaitedS = max(class.FirstTokenS(r.PromptTokens)-f.FirstLeftS, 0)
+	r.Deadlines.sentS = nowS - r.WaitedS
+	r.start(starting)
+}
+
+// unwelcome checks, by this site's own config and plan, all that the first router should have.
+func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
+	rt, sender := r.router, r.router.peer(from)
+	switch {
+	case sender == nil:
+		return fleet.RefusedClosed, "this site does not list " + from + " as a peer"
+	case !f.MayRunIn.Permits(sender.Location, rt.here):
+		return fleet.RefusedModel, "the key's may_run_in does not allow this site"
+	case len(r.Class.Pools) == 0:
+		return fleet.RefusedModel, "this site has no class of that name"
+	case f.Adapter != "" && !slices.Contains(r.Class.Adapters, f.Adapter):
+		return fleet.RefusedModel, "this site's class of that name does not list the adapter"
+	case min(f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts, f.Tokens, f.CountedTokens) < 0 || !(f.DecideS >= 0):
+		return fleet.RefusedModel, "a count or a time is negative"
+	case r.Class.PerTokenMs > f.PerTokenMs:
+		return fleet.RefusedModel, "this site's class of that name has a laxer per_token_ms"
+	case f.Begun != nil && f.Begun.Pool != r.Class.Pools[0], !slices.ContainsFunc(rt.modelsOf(r.Class), r.welcomes):
+		return fleet.RefusedModel, "this site does not serve the same model and revision"
+	case r.PromptTokens+f.Tokens >= r.longestContext():
+		return fleet.RefusedContext, "this site has no context long enough"
+	case rt.Stopping:
+		return fleet.RefusedDown, "this router is stopping"
+	case !slices.Contains(rt.held.Hosts(r.nowS, r.Class.Pools[0]), from):
+		return fleet.RefusedClosed, "this site grants " + from + " no room now"
+	default:
+		return fleet.Admitted, ""
+	}
+}
+
+// welcomes reports whether a model may serve a guest: it can go on with the answer so far, and the first site could go on from it.
+func (r *Request) welcomes(served Model) bool {
+	continues := func(begun, next Model) bool {
+		return begun.Pool == next.Pool && begun.Name == next.Name && fleet.Continues(begun.Revision, next.Revision)
+	}
+	if begun := r.progress.Model; begun != nil {
+		return continues(*begun, served)
+	}
+	if v := r.guest.verdict; v != nil {
+		return v.Model == served
+	}
+	return slices.ContainsFunc(r.guest.models, func(home Model) bool { return continues(served, home) })
+}
+
+// barsGuest reports whether a guest must pass over an instance.
+func (r *Request) barsGuest(instance *plan.Instance) bool {
+	return r.guest != nil && !r.welcomes(Model{Pool: instance.Pool, Name: instance.Model, Revision: instance.Revision})
+}
+
+// overstays ends a guest that could not start within its time if it waited for forS more, and reports whether it has.
+func (r *Request) overstays(forS float64) bool {
+	if r.guest == nil || r.guest.verdict != nil || r.nowS+forS <= r.guest.byS {
+		return false
+	}
+	r.decline(fleet.RefusedPrefill, "")
+	return true
+}
+
+// decline ends a guest for which this site has no room: before any work, or else with its answer left to its first router.
+func (r *Request) decline(refusal fleet.Refusal, reason string) {
+	if r.guest.verdict == nil {
+		r.guest.verdict = &Verdict{Refusal: refusal, Reason: reason}
+	}
+	r.search = nil
+	r.end(Interrupted, cmp.Or(reason, "this site has no room for the answer (limit: "+refusal.String()+")"))
+}
+
+// TakeVerdict returns a guest's verdict once, as soon as there is one. The shell must send it before anything of the answer.
+func (r *Request) TakeVerdict() (verdict Verdict, due bool) {
+	g := r.guest
+	if g == nil || g.verdict == nil || g.told {
+		return verdict, false
+	}
+	g.told = true
+	return *g.verdict, true
+}

@@ -1,0 +1,142 @@
+package attempt
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/place"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// shunS is how long a router passes over a peer that has given no verdict, or has declined for a reason that holds for other requests too.
+const shunS = 1.0
+
+const (
+	// A link's round trip is the least of its last roundTripPings. One that is stallS longer has waited for a lost packet.
+	roundTripPings, stallS = 10, 0.12
+	// Each ping leaves stallsKept of the count of those. Over mostStalls the link gets no new requests, since their tokens would be late.
+	stallsKept, mostStalls = 0.99, 1.5
+)
+
+// peer is a router's view of another site.
+type peer struct {
+	fleet.Location
+	hash uint64
+	// link has the verdicts since the last report. It is of use only while up is set.
+	link          report.Link
+	up            bool
+	shunnedUntilS float64
+	// tripsS has the last round trips, and stalls is a fading count.
+	tripsS []float64
+	stalls float64
+}
+
+func (p *peer) sound() bool { return p.up && p.stalls < mostStalls }
+
+// SetPeers gives the router's own site, and the others that it trusts. A link is down until LinkUp is called for it.
+func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
+	peers := make([]*peer, len(others))
+	for at, other := range others {
+		if peers[at] = rt.peer(other.Site); peers[at] == nil {
+			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}}
+		}
+		peers[at].Location = other
+	}
+	rt.here, rt.peers = here, peers
+}
+
+// peer returns nil for a site that is not trusted.
+func (rt *Router) peer(site string) *peer {
+	for _, p := range rt.peers {
+		if p.Site == site {
+			return p
+		}
+	}
+	return nil
+}
+
+// LinkUp takes each ping that a peer answers, with good credentials and a version that this router speaks.
+func (rt *Router) LinkUp(site string, roundTripS float64) {
+	p := rt.peer(site)
+	if p == nil {
+		return
+	}
+	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
+	leastS := slices.Min(p.tripsS)
+	p.up, p.link.RoundTripS, p.stalls = true, float32(leastS), stallsKept*p.stalls
+	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) {
+		p.stalls = min(p.stalls+1, 2*mostStalls)
+	}
+}
+
+// LinkDown says that the link to a peer has broken, or has been silent for LeastPeerSilenceS. No request is forwarded on it until LinkUp.
+func (rt *Router) LinkDown(site string) {
+	if p := rt.peer(site); p != nil {
+		p.up = false
+	}
+}
+
+// choosePeer returns the peer for a request with some draw, and the share of requests that the usable leases have room for.
+// It is weighted rendezvous hashing, so a lease that changes or ends moves only its own part of the conversations.
+func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64) {
+	rt, best := r.router, math.Inf(1)
+	for _, lease := range away.Leases {
+		p := rt.peer(lease.Site)
+		if p == nil || r.nowS > rt.held.MadeAtS+float64(lease.ForS) || !r.mayUse(p) {
+			continue
+		}
+		leasedShare += float64(lease.Share)
+		if cost := -math.Log(1-unit(scramble(r.draw^p.hash))) / float64(lease.Share); cost < best {
+			chosen, best = p, cost
+		}
+	}
+	return chosen, leasedShare
+}
+
+func (r *Request) mayUse(p *peer) bool {
+	return r.MayRunIn.Permits(r.router.here, p.Location) && p.sound() && r.nowS >= p.shunnedUntilS &&
+		plan.Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
+}
+
+// unit turns a hash into a number from 0 to under 1.
+func unit(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
+
+// countArrival adds a new request to the router's report, once it is known where it runs.
+func (r *Request) countArrival(where report.Whereabouts) {
+	rt := r.router
+	if len(rt.peers) == 0 || r.progress.Model != nil {
+		return
+	}
+	sight := r.foresee()
+	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
+	at := slices.IndexFunc(rt.arrivals, func(a report.Arrivals) bool {
+		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.Waits == key.Waits && a.Class == key.Class
+	})
+	if at < 0 {
+		at, rt.arrivals = len(rt.arrivals), append(rt.arrivals, key)
+	}
+	size := r.sizeBy(&sight.Profile)
+	rt.arrivals[at].Add(&size, 1)
+}
+
+func (r *Request) foresee() place.Foresight {
+	return r.router.Placer.Foresee(place.Request{Class: r.Class, PromptTokens: r.PromptTokens, Traits: r.Traits, Returning: r.Returning, Found: r.lastSent})
+}
+
+// reportFleet returns nil at a site with no peers.
+func (rt *Router) reportFleet() *report.Fleet {
+	if len(rt.peers) == 0 {
+		return nil
+	}
+	told := &report.Fleet{Arrivals: rt.arrivals}
+	rt.arrivals = nil
+	for _, p := range rt.peers {
+		if p.sound() {
+			told.Links = append(told.Links, p.link)
+		}
+		p.link.Taken, p.link.Declined = 0, 0
+	}
+	return told
+}

@@ -1,0 +1,274 @@
+package attempt
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+const (
+	// QueueTickS is how often a shell calls TickQueues.
+	QueueTickS = 0.05
+	// burstS is how much of its rate a paced queue may save up.
+	burstS = 0.2
+	// restS is how long a request that has found no room stands aside, so that one which fits nowhere holds up no other.
+	restS = 0.25
+	// arrivingS is the time over which the rate of arrivals is averaged. It counts as none below forgottenPerS.
+	arrivingS, forgottenPerS = 3.0, 1e-3
+	// A tick in which a request found no room leaves keptWindow of the window.
+	keptWindow = 0.7
+)
+
+// queue has the requests that wait for one pool. Higher priorities go first, keys of one priority get equal
+// shares of the work that starts, and each key's requests go in the order in which their time runs out.
+//
+// Invariants: a queued request is either in its key's line or in resting; no line is empty; and backlog sums all queued requests.
+type queue struct {
+	pool    fleet.Pool
+	lines   []*line
+	byKey   map[string]*line
+	resting []*Request
+	// served is that of the line which was last served. A new line starts from there.
+	served float64
+
+	arriving, backlog flowSums
+	// reported has the demand in the router's last reports. A plan is made from one of them, so it is applied to the least.
+	reported [3]float64
+	// plannedDemand is that least as of the last plan, and plannedArriving the rate of arrivals then.
+	plannedDemand, plannedArriving float64
+	// credit is the plan.Cost that a paced queue may still start. A large request leaves it in debt.
+	credit float64
+	// window bounds the requests that one tick starts, so that a full pool is not asked by all of them at once.
+	window   float64
+	metLimit bool
+	// fromCut is report.Waiting's.
+	fromCut bool
+}
+
+// line is one API key's requests. It is a heap.
+type line struct {
+	key      string
+	rank     uint8
+	served   float64
+	requests []*Request
+}
+
+func (l *line) Len() int           { return len(l.requests) }
+func (l *line) Less(a, b int) bool { return l.requests[a].expiresS < l.requests[b].expiresS }
+
+func (l *line) Swap(a, b int) {
+	l.requests[a], l.requests[b] = l.requests[b], l.requests[a]
+	l.requests[a].linePlace, l.requests[b].linePlace = a, b
+}
+
+func (l *line) Push(request any) {
+	r := request.(*Request)
+	r.line, r.linePlace, l.requests = l, len(l.requests), append(l.requests, r)
+}
+
+func (l *line) Pop() any {
+	last := len(l.requests) - 1
+	r := l.requests[last]
+	r.line, l.requests[last], l.requests = nil, nil, l.requests[:last]
+	return r
+}
+
+// flowSums has an entry for each class and tier.
+type flowSums []report.Arrivals
+
+func (s *flowSums) add(size *report.Arrivals, share float32) {
+	at := slices.IndexFunc(*s, func(sum report.Arrivals) bool { return sum.Tier == size.Tier && sum.Class == size.Class })
+	if at < 0 {
+		at, *s = len(*s), append(*s, report.Arrivals{Class: size.Class, Tier: size.Tier, Waits: true})
+	}
+	if (*s)[at].Add(size, share); (*s)[at].Requests <= 0 {
+		*s = slices.Delete(*s, at, at+1)
+	}
+}
+
+func (s *flowSums) fade(keep float64) {
+	for at := range *s {
+		(*s)[at].Add(&(*s)[at], float32(keep-1))
+	}
+	*s = slices.DeleteFunc(*s, func(sum report.Arrivals) bool { return sum.Requests < forgottenPerS })
+}
+
+func (s flowSums) cost() (cost float64) {
+	for at := range s {
+		cost += s[at].Cost()
+	}
+	return cost
+}
+
+func (rt *Router) queueOf(pool fleet.Pool) *queue {
+	at := slices.IndexFunc(rt.queues, func(q *queue) bool { return q.pool == pool })
+	if at < 0 {
+		at, rt.queues = len(rt.queues), append(rt.queues, &queue{pool: pool, byKey: map[string]*line{}, window: 1})
+	}
+	return rt.queues[at]
+}
+
+// pace is the plan.Cost that may start each second. If paced is false, requests start whenever there is room.
+func (q *queue) pace(nowS float64, held plan.Held) (perS float64, paced bool) {
+	waiting := held.Waiting(q.pool)
+	if !held.Unsteered(nowS) {
+		if waiting == nil { // a new leader has yet to hear of the backlog
+			return 0, q.fromCut
+		}
+		return float64(waiting.Share) * q.plannedDemand, waiting.Paced
+	}
+	// Arrivals may stop while their clients wait, so a share is of the rate that the schedule was made for.
+	if share := held.WaitShare(nowS); share > 0 {
+		return (1 - share) * q.plannedArriving, true
+	}
+	if waiting == nil || len(q.backlog) == 0 {
+		return 0, false
+	}
+	if held.CommandID(nowS) != "" {
+		return max(q.arriving.cost(), q.plannedArriving), true
+	}
+	return q.arriving.cost() + float64(waiting.CatchUpPerS), true
+}
+
+// letsPass reports whether a new request may start without queueing, and charges it if so.
+func (q *queue) letsPass(r *Request) bool {
+	if _, paced := q.pace(r.nowS, r.router.held); !paced {
+		return q.byKey[r.Traits.Key] == nil
+	}
+	if q.credit <= 0 || len(q.lines) > 0 {
+		return false
+	}
+	q.credit -= r.size.Cost()
+	return true
+}
+
+// add queues a request. One that has just found no room rests first, and gets back what it was charged.
+func (q *queue) add(r *Request, foundNoRoom bool) {
+	r.queued = true
+	q.backlog.add(&r.size, 1)
+	if foundNoRoom {
+		q.credit, q.metLimit = q.credit+r.size.Cost(), true
+		q.resting = append(q.resting, r)
+	} else {
+		q.lineUp(r)
+	}
+}
+
+func (q *queue) lineUp(r *Request) {
+	l := q.byKey[r.Traits.Key]
+	if l == nil {
+		l = &line{key: r.Traits.Key, served: q.served}
+		q.byKey[l.key], q.lines = l, append(q.lines, l)
+	}
+	l.rank = r.Tenant.Rank
+	heap.Push(l, r)
+}
+
+func (q *queue) remove(r *Request) {
+	r.queued = false
+	q.backlog.add(&r.size, -1)
+	l := r.line
+	if l == nil {
+		q.resting = slices.DeleteFunc(q.resting, func(other *Request) bool { return other == r })
+		return
+	}
+	if heap.Remove(l, r.linePlace); l.Len() == 0 {
+		delete(q.byKey, l.key)
+		q.lines = slices.DeleteFunc(q.lines, func(other *line) bool { return other == l })
+	}
+}
+
+// call takes a request out of the queue, and tells its shell.
+func (q *queue) call(r *Request) {
+	q.remove(r)
+	r.OnTurn()
+}
+
+// TickQueues calls the queued requests whose turn has come, or whose time has run out.
+func (rt *Router) TickQueues(nowS float64) {
+	elapsedS := max(nowS-rt.tickedS, 0)
+	rt.tickedS = nowS
+	for _, q := range rt.queues {
+		q.arriving.fade(numeric.Fade(elapsedS, arrivingS))
+		for len(q.resting) > 0 && (rt.Leaving || nowS >= min(q.resting[0].queuedS+restS, q.resting[0].expiresS)) {
+			q.lineUp(q.resting[0])
+			q.resting = slices.Delete(q.resting, 0, 1)
+		}
+		for _, l := range slices.Backward(q.lines) { // a line that empties is deleted
+			for l.Len() > 0 && (rt.Leaving || nowS >= l.requests[0].expiresS) {
+				q.call(l.requests[0])
+			}
+		}
+		q.start(nowS, elapsedS, rt.held)
+		q.fromCut = len(q.backlog) > 0 && (q.fromCut || q.inCut(nowS, rt.held))
+	}
+}
+
+func (q *queue) inCut(nowS float64, held plan.Held) bool {
+	if held.Unsteered(nowS) {
+		return held.WaitShare(nowS) > 0
+	}
+	waiting := held.Waiting(q.pool)
+	return waiting != nil && waiting.Cut
+}
+
+// start calls as many requests as the plan and the window allow.
+func (q *queue) start(nowS, elapsedS float64, held plan.Held) {
+	perS, paced := q.pace(nowS, held)
+	q.credit = min(q.credit+perS*elapsedS, perS*burstS)
+	if !paced {
+		q.credit = 0
+	}
+	if q.metLimit {
+		q.window, q.metLimit = max(keptWindow*q.window, 1), false
+	}
+	for started := 1.0; len(q.lines) > 0 && (!paced || q.credit > 0); started++ {
+		if started > q.window {
+			q.window++
+			return
+		}
+		l := slices.MinFunc(q.lines, func(a, b *line) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.served, b.served)) })
+		cost := l.requests[0].size.Cost()
+		q.served = l.served
+		l.served, q.credit = l.served+cost, q.credit-cost
+		q.call(l.requests[0])
+	}
+}
+
+// notePlan fixes the demand that a new plan's share applies to.
+func (q *queue) notePlan() {
+	q.plannedDemand, q.plannedArriving = slices.Min(q.reported[:]), q.arriving.cost()
+}
+
+// reportWaiting returns nil if no request that can wait has come lately.
+func (rt *Router) reportWaiting() *report.Waiting {
+	var told report.Waiting
+	for _, q := range rt.queues {
+		copy(q.reported[1:], q.reported[:])
+		q.reported[0] = q.arriving.cost() + q.backlog.cost()/plan.BacklogS
+		told.Arriving, told.Backlog = append(told.Arriving, q.arriving...), append(told.Backlog, q.backlog...)
+		told.FromCut = told.FromCut || q.fromCut
+		for _, l := range q.lines {
+			told.LongestS = max(told.LongestS, float32(rt.tickedS-l.requests[0].ArrivedS+l.requests[0].AgeS))
+		}
+	}
+	if len(told.Arriving)+len(told.Backlog) == 0 {
+		return nil
+	}
+	return new(told)
+}
+
+// Backlog counts the requests that are queued.
+func (rt *Router) Backlog() (requests int) {
+	for _, q := range rt.queues {
+		for _, sum := range q.backlog {
+			requests += int(sum.Requests)
+		}
+	}
+	return requests
+}

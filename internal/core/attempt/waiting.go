@@ -1,0 +1,152 @@
+package attempt
+
+import (
+	"fmt"
+
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+const (
+	// A wait ends startingS early, or startingShare of its length, so that a request which gets its turn last still starts in time.
+	startingS, startingShare = 0.6, 0.07
+	// A request counts as an arrival unless it is older than newS. It was then counted at another router.
+	newS = 1.0
+)
+
+// queueing is the part of a request that can wait.
+type queueing struct {
+	// pool is nil until the request is first to start, and for one that cannot wait.
+	pool *queue
+	size report.Arrivals
+	// expiresS is when its time runs out, and queuedS when it last joined the queue.
+	expiresS, queuedS float64
+	// queued is set while it is in the queue. line is nil while it rests there.
+	queued    bool
+	line      *line
+	linePlace int
+	// lookedUp is set once the key table has been asked whether it is a repeat.
+	lookedUp bool
+}
+
+// Waited reports whether the request has been queued at this router.
+func (r *Request) Waited() bool { return r.queuedS > 0 }
+
+// beginWaiting is for every new request.
+func (r *Request) beginWaiting() {
+	if r.MayWaitS == 0 {
+		r.MayWaitS = r.Class.MayWaitS
+	}
+	if r.Resumed {
+		r.MayWaitS = 0
+	}
+	r.Traits.Waits = r.MayWaitS > 0
+	if r.Traits.Waits { // it has no first-token target, so time at other routers counts only against its wait
+		r.WaitedS = 0
+		r.Tenant.Rank++ // so that gates keep the room that comes free for requests that cannot wait
+		r.expiresS = r.nowS - r.AgeS + r.MayWaitS - min(startingS, startingShare*r.MayWaitS)
+	}
+}
+
+// canWait reports whether the request may be queued. The table may hold a claimed run for its key, which only its end releases.
+func (r *Request) canWait() bool { return r.Traits.Waits && r.standing == fresh && r.claimed == 0 }
+
+// waitsFirst queues a request that is to start, unless it may start now.
+func (r *Request) waitsFirst() bool {
+	if !r.canWait() {
+		return false
+	}
+	if r.pool == nil {
+		r.pool, r.size = r.router.queueOf(r.Class.Pools[0]), r.sizeBy(new(r.foresee().Profile))
+		if r.AgeS < newS {
+			r.pool.arriving.add(&r.size, 1/arrivingS)
+		}
+	}
+	if r.pool.letsPass(r) {
+		return false
+	}
+	r.enqueue(false)
+	return true
+}
+
+// sizeBy is the request's expected size, given its kind's profile.
+func (r *Request) sizeBy(profile *estimate.Profile) report.Arrivals {
+	_, likely, _ := profile.PromptTokens(r.PromptTokens)
+	prompt, tokens := float32(likely), float32(max(r.Choices, 1))*profile.Means.Tokens
+	prefill := prompt * (1 - profile.Returned*profile.CachedShare)
+	return report.Arrivals{
+		Class: r.Class.Name, Tier: profile.Tier, Waits: r.Traits.Waits, Requests: 1, PromptTokens: prompt, PrefillTokens: prefill,
+		Positions: prefill * (prompt - prefill/2), AnswerTokens: tokens, KVReads: tokens * (prompt + profile.Means.AgeTokens),
+	}
+}
+
+// waitsForRoom queues a request whose search has failed. A new one learns at once of a dead pool, but a backlog outlasts its restart.
+func (r *Request) waitsForRoom(refusal fleet.Refusal) bool {
+	passing := refusal.Overload() || refusal == fleet.RefusedDown && r.Waited()
+	if r.pool == nil || !r.canWait() || !passing || r.router.isolated() {
+		return false
+	}
+	r.enqueue(true)
+	return true
+}
+
+func (r *Request) enqueue(foundNoRoom bool) {
+	r.goal = starting
+	switch {
+	case r.router.Leaving:
+		r.refuseStopping()
+	case r.nowS >= r.expiresS:
+		r.expire()
+	case r.recorded() && !r.lookedUp && !r.Repeated: // a repeat must get its key's answer, and not wait for another
+		r.lookedUp = true
+		r.lookUp(queuing)
+	default:
+		r.State, r.queuedS = Queued, r.nowS
+		r.pool.add(r, foundNoRoom)
+	}
+}
+
+// Called says that OnTurn has been called.
+func (r *Request) Called(nowS float64) {
+	r.nowS = nowS
+	r.QueuedS, r.progressS, r.Deadlines.sentS = nowS-r.ArrivedS, nowS, nowS
+	switch {
+	case r.router.Leaving:
+		r.refuseStopping()
+	case nowS >= r.expiresS:
+		r.expire()
+	default:
+		r.start(starting)
+	}
+}
+
+// NoSpace says that the shell has no memory in which to keep the request waiting.
+func (r *Request) NoSpace(nowS float64) {
+	r.nowS = nowS
+	r.leaveQueue()
+	r.refuseWith(End{
+		Outcome: Busy, Refusal: fleet.RefusedBacklog, RetryAfterS: r.retryAfterS(),
+		Reason: "this API key has no room left among the requests that wait at this router: send fewer at once, or use another router",
+	})
+}
+
+func (r *Request) leaveQueue() {
+	if r.queued {
+		r.pool.remove(r)
+	}
+}
+
+// expire ends a wait. A refusal says that no work has started, which a client that has lost a router cannot rule out. So its request starts.
+func (r *Request) expire() {
+	if !r.Repeated {
+		r.noRoom(fleet.RefusedExpired)
+		return
+	}
+	r.raise(doubted)
+	r.admit()
+}
+
+func (r *Request) expiredReason() string {
+	return fmt.Sprintf("the site had no power or room for this request in the %g s that it may wait (may_wait_s)", r.MayWaitS)
+}

@@ -1,0 +1,196 @@
+package attempt_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// waitingSite drives a site's queue, as a shell would.
+type waitingSite struct {
+	*site
+	// waiting is in each plan, and gates give refusal to each proposal.
+	waiting  *plan.Waiting
+	schedule *plan.Schedule
+	refusal  fleet.Refusal
+	// leaderless stops the plans.
+	leaderless bool
+	ticks      uint64
+	called     []*attempt.Request
+	// started counts the requests of each key, and proposals all that were made.
+	started   map[string]int
+	proposals int
+}
+
+func newWaitingSite(waiting *plan.Waiting) *waitingSite {
+	s := &waitingSite{site: newSite(3, 1), waiting: waiting, started: map[string]int{}}
+	s.run(plan.PeriodS)
+	return s
+}
+
+func (s *waitingSite) send(key string, spec attempt.Spec) *attempt.Request {
+	spec.Class, spec.Traits = &fleet.DefaultClasses()[0], estimate.Traits{Key: key, MaxTokens: 10}
+	r := &attempt.Request{Spec: spec}
+	r.OnTurn = func() { s.called = append(s.called, r) }
+	r.Begin(s.nowS, s.Router, attempt.Progress{})
+	s.answer(r)
+	return r
+}
+
+func (s *waitingSite) answer(r *attempt.Request) {
+	for r.State == attempt.Proposing {
+		s.proposals++
+		s.reply(r, s.refusal)
+	}
+	if r.State == attempt.Streaming {
+		s.started[r.Traits.Key]++
+	}
+}
+
+func (s *waitingSite) run(forS float64) {
+	for range int(forS/attempt.QueueTickS + 0.5) {
+		if s.ticks%4 == 0 && !s.leaderless {
+			s.Report()
+			s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{
+				Version: plan.Version{Seq: s.ticks + 1}, Numbering: 1, Roles: []plan.Role{plan.Open, plan.Open, plan.Open},
+				Pools: map[fleet.Pool]plan.PoolPlan{fleet.Large: {Waiting: s.waiting}}, Schedule: s.schedule,
+			}})
+		}
+		s.ticks, s.nowS = s.ticks+1, s.nowS+attempt.QueueTickS
+		s.TickQueues(s.nowS)
+		for _, r := range s.called {
+			r.Called(s.nowS)
+			s.answer(r)
+		}
+		s.called = nil
+	}
+}
+
+var heldBack = &plan.Waiting{Paced: true}
+
+func TestARequestWaitsOnlyIfItMayAndMust(t *testing.T) {
+	s := newWaitingSite(nil)
+	assert.Equal(t, attempt.Streaming, s.send("a", attempt.Spec{MayWaitS: 60}).State)
+
+	s = newWaitingSite(heldBack)
+	assert.Equal(t, attempt.Streaming, s.send("a", attempt.Spec{}).State)
+	r := s.send("b", attempt.Spec{MayWaitS: 60})
+	s.run(30)
+	assert.Equal(t, attempt.Queued, r.State)
+	assert.False(t, r.Accepted())
+	assert.Equal(t, 1, s.proposals, "no gate has heard of it")
+	assert.InDelta(t, 30, s.Report().Waiting.LongestS, 0.1)
+
+	s.waiting = nil
+	s.run(0.3)
+	require.Equal(t, attempt.Streaming, r.State)
+	assert.Zero(t, s.Backlog())
+	r.Delivered(s.nowS+5, 0, 1, 0, false)
+	r.Delivered(s.nowS+5.04, 0, 2, 0, false)
+	assert.False(t, r.Deadlines.Late, "its first token has no target")
+	r.Delivered(s.nowS+5.5, 0, 3, 0, false)
+	assert.True(t, r.Deadlines.Late, "the others do")
+}
+
+func TestAWaitRunsOutByTheTimeSinceTheFirstTry(t *testing.T) {
+	s := newWaitingSite(heldBack)
+	plain, doubted := s.send("a", attempt.Spec{MayWaitS: 60, AgeS: 50}), s.send("a", attempt.Spec{MayWaitS: 60, AgeS: 50, Repeated: true})
+	s.run(9)
+	require.Equal(t, 2, s.Backlog())
+	s.run(1)
+	assert.Equal(t, attempt.Overloaded, plain.End.Outcome)
+	assert.Equal(t, fleet.RefusedExpired, plain.End.Refusal)
+	assert.Equal(t, attempt.Streaming, doubted.State, "a refusal would say that its earlier try started no work")
+}
+
+func TestAWaitingCallersKeyIsLookedUpAndNotClaimed(t *testing.T) {
+	s := newWaitingSite(heldBack)
+	r := s.send("a", attempt.Spec{MayWaitS: 5, Key: attempt.Key{2}})
+	for _, then := range []attempt.State{attempt.Queued, attempt.Ended} {
+		require.Equal(t, attempt.Consulting, r.State)
+		assert.Equal(t, keytable.Lookup, r.Op.Verb)
+		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
+		require.Equal(t, then, r.State)
+		s.run(5)
+	}
+	assert.Equal(t, fleet.RefusedExpired, r.End.Refusal)
+	_, due := r.Farewell()
+	assert.False(t, due)
+}
+
+func TestRequestsLeaveTheQueueWhenTheirClientOrTheirRouterDoes(t *testing.T) {
+	s := newWaitingSite(heldBack)
+	spec := attempt.Spec{MayWaitS: 60}
+	gone, crowded, kept := s.send("a", spec), s.send("a", spec), s.send("a", spec)
+	gone.Cancel()
+	crowded.NoSpace(s.nowS)
+	assert.Equal(t, fleet.RefusedBacklog, crowded.End.Refusal)
+	assert.Equal(t, 1, s.Backlog())
+	s.Leaving = true
+	s.run(attempt.QueueTickS)
+	assert.Equal(t, attempt.Unavailable, kept.End.Outcome)
+	assert.Equal(t, attempt.Unavailable, s.send("a", spec).End.Outcome)
+	assert.Equal(t, attempt.Streaming, s.send("b", attempt.Spec{}).State)
+	assert.Zero(t, s.Backlog())
+}
+
+func TestKeysShareWhatStartsByItsWorkAndTheirPriority(t *testing.T) {
+	s := newWaitingSite(heldBack)
+	for range 1000 {
+		s.send("low", attempt.Spec{MayWaitS: 600, PromptTokens: 1000, Tenant: admit.Tenant{Rank: 1}})
+		s.send("long", attempt.Spec{MayWaitS: 600, PromptTokens: 4000})
+		s.send("short", attempt.Spec{MayWaitS: 600, PromptTokens: 1000})
+	}
+	s.run(60)
+	s.waiting = &plan.Waiting{Paced: true, Share: 0.01}
+	s.run(10)
+	work := func(key string, promptTokens float64) float64 {
+		return float64(s.started[key]) * plan.Cost(promptTokens, float64(s.Report().Waiting.Backlog[0].AnswerTokens/s.Report().Waiting.Backlog[0].Requests))
+	}
+	assert.Zero(t, s.started["low"])
+	assert.InEpsilon(t, work("long", 4000), work("short", 1000), 0.05)
+	assert.InDelta(t, 300, s.started["long"]+s.started["short"], 60, "a hundredth of the backlog's work each second")
+}
+
+func TestAFullPoolIsAskedByFewAndThenDrainsTheBacklog(t *testing.T) {
+	s := newWaitingSite(nil)
+	s.refusal = fleet.RefusedBatch
+	for range 1000 {
+		s.send("a", attempt.Spec{MayWaitS: 600})
+	}
+	s.run(1)
+	s.proposals = 0
+	s.run(10)
+	assert.Equal(t, 1000, s.Backlog())
+	assert.Less(t, s.proposals, 4000)
+	s.refusal = fleet.Admitted
+	s.run(3)
+	assert.Equal(t, 1000, s.started["a"])
+}
+
+func TestWithNoControllerTheBacklogFollowsTheSchedule(t *testing.T) {
+	s := newWaitingSite(&plan.Waiting{Paced: true, CatchUpPerS: 10_000})
+	open := []float32{1}
+	s.schedule = &plan.Schedule{Groups: make([]uint8, 3), Stages: []plan.Stage{
+		{CommandID: "c", Open: open, WaitShare: 1}, {AtS: 30, CommandID: "c", Open: open, WaitShare: 1}, {AtS: 31, Open: open},
+	}}
+	for range 100 {
+		s.send("a", attempt.Spec{MayWaitS: 600, PromptTokens: 5000})
+	}
+	s.run(60)
+	s.leaderless = true
+	s.run(29)
+	assert.Zero(t, s.started["a"])
+	s.run(12)
+	assert.InDelta(t, 17, s.started["a"], 5, "at the rate that the last plan allowed")
+	s.run(60)
+	assert.Equal(t, 100, s.started["a"])
+}

@@ -1,0 +1,174 @@
+package command_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+)
+
+// areaFleet is the ledgers of the sites a and b, of which a takes the calls.
+type areaFleet struct {
+	t     *testing.T
+	now   time.Time
+	sites map[string]*command.State
+}
+
+func newAreaFleet(t *testing.T) *areaFleet {
+	return &areaFleet{t, time.Date(2030, 1, 1, 0, 0, 0, 123, time.UTC), map[string]*command.State{"a": {}, "b": {}}}
+}
+
+func (f *areaFleet) apply(site string, e command.Entry) (command.Result, error) {
+	e.At, e.ClockScale, e.Baseline = f.now, 1, command.Baseline{KW: 1000, Measured: true}
+	return f.sites[site].Apply(e)
+}
+
+func (f *areaFleet) call(id string, cutKW float64, replaces string) (command.Result, error) {
+	return f.apply("a", command.Entry{
+		By: "operator", Submit: &command.Request{ID: id, Area: "south", CutKW: &cutKW, ForS: 600, Replaces: replaces},
+		Parts: []command.Part{{Site: "a", KW: cutKW / 2}, {Site: "b", KW: cutKW / 2}},
+	})
+}
+
+func (f *areaFleet) mustCall(id string, cutKW float64, replaces string) command.Command {
+	result, err := f.call(id, cutKW, replaces)
+	require.NoError(f.t, err)
+	return result.Command
+}
+
+func (f *areaFleet) release(id string) {
+	_, err := f.apply("a", command.Entry{By: "operator", Release: &id})
+	require.NoError(f.t, err)
+}
+
+func (f *areaFleet) arrive(d command.Delivery) {
+	entry, err := d.Entry("a")
+	require.NoError(f.t, err)
+	_, err = f.apply(d.Site, entry)
+	require.NoError(f.t, err)
+}
+
+// settle delivers all that is owed to a site.
+func (f *areaFleet) settle(site string) {
+	for range 5 {
+		for _, d := range f.sites["a"].Owed(f.now) {
+			if d.Site == site {
+				f.arrive(d)
+				_, _ = f.apply("a", command.Entry{Ack: new(d.Ack())})
+			}
+		}
+	}
+}
+
+func (f *areaFleet) inForce(site string) (ids []string) {
+	for _, c := range f.sites[site].Commands {
+		if c.Open() {
+			ids = append(ids, c.ID)
+		}
+	}
+	return ids
+}
+
+func TestALatePartKeepsTheCallsEndAndBaselineWindow(t *testing.T) {
+	f := newAreaFleet(t)
+	call := f.mustCall("c", 200, "")
+	assert.Empty(t, f.inForce("a"), "the call itself cuts nothing")
+	f.now = f.now.Add(100 * time.Second)
+	f.settle("b")
+	part, err := f.sites["b"].Find("area:a:c")
+	require.NoError(t, err)
+	assert.Equal(t, call.End, part.End)
+	assert.WithinDuration(t, call.Start, part.BaselineTo(), time.Millisecond)
+	assert.InDelta(t, 100, part.TargetKW(), 1e-9)
+	assert.Len(t, f.sites["a"].Owed(f.now), 1)
+	assert.Empty(t, f.sites["a"].Owed(call.End))
+}
+
+func TestCallsForAnAreaRepeatAndConflict(t *testing.T) {
+	f := newAreaFleet(t)
+	f.mustCall("c", 200, "")
+	again, err := f.call("c", 200, "")
+	require.NoError(t, err)
+	assert.True(t, again.Repeat)
+	_, err = f.call("c", 300, "")
+	require.ErrorIs(t, err, command.ErrConflict)
+	_, err = f.call("weaker", 100, "")
+	require.ErrorContains(t, err, `weaken or shorten the command "c" on the same area`)
+	_, err = f.apply("a", command.Entry{Submit: &command.Request{ID: "c", CutKW: new(200.0), ForS: 600}})
+	require.ErrorIs(t, err, command.ErrConflict)
+	f.mustCall("weaker", 100, "c")
+}
+
+func TestAPartAndASitesOwnCommandLeaveEachOtherAlone(t *testing.T) {
+	f := newAreaFleet(t)
+	_, err := f.apply("b", command.Entry{Submit: &command.Request{ID: "own", CutKW: new(400.0), ForS: 3600}})
+	require.NoError(t, err)
+	f.mustCall("c", 200, "")
+	stolen := f.sites["a"].Owed(f.now)[1]
+	f.settle("b")
+	assert.Equal(t, []string{"own", "area:a:c"}, f.inForce("b"))
+
+	stolen.Withdraw = true
+	entry, err := stolen.Entry("another")
+	require.NoError(t, err)
+	_, _ = f.apply("b", entry)
+	assert.Equal(t, []string{"own", "area:a:c"}, f.inForce("b"), "a peer reaches only its own parts")
+	stolen.Request.Replaces = "own"
+	_, err = stolen.Entry("a")
+	require.ErrorIs(t, err, command.ErrInvalid)
+}
+
+// Deliveries are delayed, repeated and reordered, acknowledgements are lost, and the giver restarts from its snapshot.
+func TestPartsConvergeWithNoGapAndNeverReturn(t *testing.T) {
+	for seed := range uint64(300) {
+		f, dice := newAreaFleet(t), rand.New(rand.NewPCG(seed, 0))
+		var sent []command.Delivery
+		var last string
+		held := false // whether b has had a part since the last release
+		for step := range 60 {
+			f.now = f.now.Add(time.Second)
+			switch roll := dice.IntN(12); {
+			case roll == 0:
+				last = f.mustCall(fmt.Sprint("c", step), 1+500*dice.Float64(), last).ID
+			case roll == 1 && last != "":
+				f.release(last)
+				last, held = "", false
+			case roll == 2:
+				stored, err := json.Marshal(f.sites["a"])
+				require.NoError(t, err)
+				f.sites["a"] = &command.State{}
+				require.NoError(t, json.Unmarshal(stored, f.sites["a"]))
+			case roll < 6:
+				sent = append(sent, f.sites["a"].Owed(f.now)...)
+			case len(sent) > 0:
+				d := sent[dice.IntN(len(sent))]
+				f.arrive(d)
+				if dice.IntN(3) > 0 {
+					_, _ = f.apply("a", command.Entry{Ack: new(d.Ack())})
+				}
+				held = held || d.Site == "b" && d.Request.ID == last
+			}
+			if held {
+				require.NotEmpty(t, f.inForce("b"), "seed %d, step %d", seed, step)
+			}
+		}
+		f.settle("a")
+		f.settle("b")
+		require.Empty(t, f.sites["a"].Owed(f.now))
+		for _, d := range sent {
+			f.arrive(d)
+		}
+		var want []string
+		if last != "" {
+			want = []string{command.PartID("a", last)}
+		}
+		require.Equal(t, want, f.inForce("a"), "seed %d", seed)
+		require.Equal(t, want, f.inForce("b"), "seed %d", seed)
+	}
+}

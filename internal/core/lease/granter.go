@@ -1,0 +1,117 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
+
+// Capacity is a granter's account of the pool that a demand is for, in a unit of its own such as instances. size is what the
+// whole of the demand's Load would take, and room what all peers' work together may. A size of 0 means that it cannot be served.
+type Capacity func(*Demand) (size, room float64)
+
+// Granter divides a site's room among its peers, for one spell of one leader.
+type Granter struct {
+	// raisesFromS is when every grant of an earlier leader has lapsed.
+	raisesFromS float64
+	claims      []*claim
+}
+
+// claim is one peer's in one pool, in the Capacity's unit.
+type claim struct {
+	site string
+	pool fleet.Pool
+	// need and want are from its last ask, and count until lapsesS.
+	need, want, lapsesS float64
+	// grants have not lapsed. The last is the newest.
+	grants []granted
+}
+
+// granted is a grant. sentS is its ask's, on the peer's clock, and serves only as its name.
+type granted struct{ size, lapsesS, sentS float64 }
+
+// NewGranter is for a leader that was elected by nowS.
+func NewGranter(nowS float64) *Granter { return &Granter{raisesFromS: nowS + countedS} }
+
+// Grant answers a peer. Room goes first to what peers need now, and then to what they would want, each in proportion.
+func (g *Granter) Grant(nowS float64, site string, ask *Ask, capacity Capacity) Grant {
+	g.lapse(nowS)
+	grant := Grant{SentS: ask.SentS, ForS: TermS}
+	for _, demand := range ask.Demands() {
+		size, room := capacity(demand)
+		if size <= 0 {
+			continue
+		}
+		c := g.claim(site, demand.Pool)
+		c.need, c.want, c.lapsesS = size*demand.Need, size*max(demand.Want, demand.Need), nowS+countedS
+		c.release(ask.ReleasesS)
+		others := g.others(c)
+		unclaimed := room - others.inForce
+		if nowS < g.raisesFromS {
+			unclaimed = 0
+		}
+		given := min(c.fairPart(room, others), max(unclaimed, size*demand.Held))
+		c.grants = append(c.grants, granted{given, c.lapsesS, ask.SentS})
+		free := max(room-others.need, room*numeric.Ratio(c.need, c.need+others.need))
+		grant.Pools = append(grant.Pools, Room{Pool: demand.Pool, Load: demand.Load.Times(given / size), Free: free / size, Renews: given > max(unclaimed, 0)})
+	}
+	return grant
+}
+
+func (g *Granter) lapse(nowS float64) {
+	g.claims = slices.DeleteFunc(g.claims, func(c *claim) bool {
+		c.grants = slices.DeleteFunc(c.grants, func(old granted) bool { return old.lapsesS < nowS })
+		return c.lapsesS < nowS
+	})
+}
+
+func (g *Granter) claim(site string, pool fleet.Pool) *claim {
+	at := slices.IndexFunc(g.claims, func(c *claim) bool { return c.site == site && c.pool == pool })
+	if at < 0 {
+		at, g.claims = len(g.claims), append(g.claims, &claim{site: site, pool: pool})
+	}
+	return g.claims[at]
+}
+
+// release drops the grants that were both asked for and made before the one that the peer holds. Asks may have passed each other.
+func (c *claim) release(heldSentS float64) {
+	if held := slices.IndexFunc(c.grants, func(old granted) bool { return old.sentS == heldSentS }); held > 0 && heldSentS != 0 {
+		earlier := slices.DeleteFunc(slices.Clone(c.grants[:held]), func(old granted) bool { return old.sentS < heldSentS })
+		c.grants = append(earlier, c.grants[held:]...)
+	}
+}
+
+// inForce is the most that the peer may be going by: it may not have heard of the later grants.
+func (c *claim) inForce() (size float64) {
+	for _, each := range c.grants {
+		size = max(size, each.size)
+	}
+	return size
+}
+
+type totals struct{ need, want, inForce float64 }
+
+// others sums the claims of the other peers on the same pool.
+func (g *Granter) others(own *claim) (sum totals) {
+	for _, c := range g.claims {
+		if c != own && c.pool == own.pool {
+			sum = totals{sum.need + c.need, sum.want + c.want, sum.inForce + c.inForce()}
+		}
+	}
+	return sum
+}
+
+func (c *claim) fairPart(room float64, others totals) float64 {
+	need, want := c.need+others.need, c.want+others.want
+	if need > room {
+		return room * c.need / need
+	}
+	return numeric.Between(c.need, c.want, min(numeric.Ratio(room-need, want-need), 1))
+}
+
+// MayHold reports whether a peer may be using a grant in a pool. At first any may be, from an earlier leader.
+func (g *Granter) MayHold(nowS float64, site string, pool fleet.Pool) bool {
+	g.lapse(nowS)
+	return nowS < g.raisesFromS || slices.ContainsFunc(g.claims, func(c *claim) bool { return c.site == site && c.pool == pool && c.inForce() > 0 })
+}

@@ -1,0 +1,109 @@
+// Package lease lets the leaders of sites lend each other room. It does no I/O. Nothing leads the fleet: each site is a Holder
+// toward the peers that it may send work to, and a Granter toward those that send work to it.
+//
+//	every RenewS   the holder's shell sends each peer its Ask
+//	at once        the peer's shell has its leader answer with a Grant. A controller that does not lead must give none
+//	on that reply  the holder's shell passes the Grant on
+//
+// Any message may be lost, repeated or late. The shells drive this through loop.Loop's Asks, Asked and Granted.
+// Package attempt has the other half of the protocol, which forwards a request.
+//
+// # Invariants
+//
+//   - No lease compares two clocks. The holder counts its term from when it sent the Ask, and the granter from when that arrived,
+//     and for a little longer. So the granter still counts every lease that a holder still uses.
+//   - A granter never raises a grant unless its room covers that and the largest grant in force of every other peer.
+//     A grant is in force until it lapses or is released. So room that only stood by moves within a second to a peer that needs it.
+//   - A new leader does not know what the last one granted. Until all of that has lapsed, it only renews what each peer still holds.
+//   - A granter may lower a grant at once, and its routers and gates may decline any request. A lease is a plan, not a promise of service.
+package lease
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+)
+
+const (
+	// RenewS is the time between asks.
+	RenewS = 0.25
+	// TermS outlasts several lost ones, or an election at either end.
+	TermS = 4.0
+	// countedS is how long a granter counts a grant. That allows for clocks that run at different rates, and for a successor
+	// that renews the grant while this leader has yet to step down.
+	countedS = 1.02*TermS + deposedS
+	// deposedS is the longest that a leader goes on granting once another has been elected.
+	deposedS = 1.0
+)
+
+// Ask asks one peer for room.
+type Ask struct {
+	// To names the peer. The receiver learns who asks from the link's certificate.
+	To string
+	// SentS is on the holder's clock. The granter only returns it.
+	SentS float64
+	// ReleasesS, unless 0, is the SentS of the holder's present lease. It gives up all earlier ones, which no router can be using.
+	ReleasesS float64
+	Pools     []Demand
+}
+
+// Demand is what a site could send out of one pool.
+type Demand struct {
+	Pool fleet.Pool
+	// Models are those that the pool serves at the holder.
+	Models []Model
+	// Load is all of the pool's work that may leave, each second. It is in units that no hardware changes.
+	Load forecast.Load
+	// These are shares of Load. The holder needs Need of it to run at this peer now, and would want Want there if it were called.
+	// Held is what its present lease from this peer covers.
+	Need, Want, Held float64
+}
+
+// Model names a set of weights.
+type Model struct{ Name, Revision string }
+
+// Grant answers an Ask, and replaces the answers to all earlier ones.
+type Grant struct {
+	SentS float64
+	// ForS counts from SentS.
+	ForS  float64
+	Pools []Room
+	// Reason says why a site grants nothing, if that is not for lack of room.
+	Reason string `cbor:",omitempty"`
+}
+
+// Room is what is granted in one pool.
+type Room struct {
+	Pool fleet.Pool
+	// Load may be sent each second.
+	Load forecast.Load
+	// Free is the share of the Demand's Load that would fit if the holder needed it, beside what other peers need now.
+	Free float64
+	// Renews is set if the granter has only taken the holder's word for Held. The holder may keep no more than it still holds.
+	Renews bool `cbor:",omitempty"`
+}
+
+// Serves reports whether a granter has a model whose answers the holder could go on with.
+func (d *Demand) Serves(own []Model) bool {
+	return slices.ContainsFunc(own, func(m Model) bool {
+		return slices.ContainsFunc(d.Models, func(theirs Model) bool { return m.Name == theirs.Name && fleet.Continues(m.Revision, theirs.Revision) })
+	})
+}
+
+// Demands leaves out any that repeats a pool, or has a figure that is negative or not finite.
+func (a *Ask) Demands() (valid []*Demand) {
+	for at := range a.Pools[:min(len(a.Pools), fleet.MaxPools)] {
+		d := &a.Pools[at]
+		if sane(&d.Load, d.Need, d.Want, d.Held) && !slices.ContainsFunc(valid, func(other *Demand) bool { return other.Pool == d.Pool }) {
+			valid = append(valid, d)
+		}
+	}
+	return valid
+}
+
+func sane(l *forecast.Load, others ...float64) bool {
+	const most = 1e18
+	figures := append([]float64{l.Requests, l.PrefillTokens, l.Positions, l.StallTokens, l.Tokens, l.KVReads}, others...)
+	return !slices.ContainsFunc(figures, func(x float64) bool { return !(0 <= x && x < most) })
+}

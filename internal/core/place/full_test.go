@@ -1,0 +1,55 @@
+package place
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// refusalCost counts the proposals of a search that every gate refuses. Each prompt should be shorter than the last,
+// or the router would remember the refusals.
+func refusalCost(placer *Placer, promptTokens int) int {
+	proposals, _ := exhaust(placer, Request{Class: large, PromptTokens: promptTokens}, fleet.RefusedPrefill)
+	return len(proposals)
+}
+
+func TestARefusalInAnOverloadCostsTheSameOnAnySizeOfPool(t *testing.T) {
+	var costs []int
+	for _, machines := range []int{50, 200, MaxGates} {
+		placer, current := site(1, machines, plan.Open)
+		current.Cut = &plan.Cut{CommandID: "cut", LeftS: 100}
+		assert.Greater(t, refusalCost(placer, 100), machines, "the first refusal follows a whole search")
+		refusalCost(placer, 99)
+		refusalCost(placer, 98)
+		costs = append(costs, refusalCost(placer, 97))
+	}
+	assert.Equal(t, []int{30, 30, 30}, costs)
+}
+
+func TestAMovedAnswerSearchesAllOfAFullPool(t *testing.T) {
+	placer, _ := site(1, MaxGates, plan.Open)
+	for tokens := 100; tokens > 90; tokens-- {
+		refusalCost(placer, tokens)
+	}
+	moved := Request{Class: large, Recovery: &Recovery{Pool: fleet.Large, Model: "big", Revision: "r0"}}
+	proposals, _ := exhaust(placer, moved, fleet.RefusedPrefill)
+	assert.Greater(t, len(proposals), MaxGates/10, "a tenth of the pool has its revision")
+}
+
+func TestAPoolIsFullOnlyWhileSearchesKeepFailing(t *testing.T) {
+	var pool fullness
+	for atS := 0.0; atS < 10; atS += 0.5 {
+		pool.add(atS, 1000)
+		assert.False(t, pool.full(atS, 1000))
+	}
+	for range 1000 {
+		pool.add(10, 1000)
+	}
+	assert.True(t, pool.full(10.9, 1000))
+	assert.True(t, pool.full(10.9, 50_000))
+	assert.False(t, pool.full(10.9, 400), "a shorter prompt may still fit")
+	assert.False(t, pool.full(11, 1000))
+}

@@ -1,0 +1,45 @@
+package plan
+
+import "github.com/ebbgate/ebbgate/internal/core/fleet"
+
+// Away says how many of a pool's new requests go to other sites. Its shares are of the requests that may leave the site's area.
+// A request leaves if its draw, which is the same for all turns of a conversation, is under the share.
+type Away struct {
+	// Share is for most requests. ContextShare is for those with a long context that is cached here. One that is not goes by the greater.
+	Share, ContextShare float32
+	// Leases bound both: no more leave than the sum of those that a router can use.
+	Leases []Lease
+}
+
+// Lease is the room that another site has granted.
+type Lease struct {
+	Site  string
+	Share float32
+	// ForS is how long it lasts, from when the plan was made.
+	ForS float32
+}
+
+// Hosted lists, for each pool, the sites that have been granted room in it.
+type Hosted map[fleet.Pool][]string
+
+// Away is nil if none of the pool's requests leave. It holds for as long as its leases do, even once the plan is stale.
+func (h Held) Away(pool fleet.Pool) *Away {
+	if h.Plan == nil {
+		return nil
+	}
+	return h.Plan.Away[pool]
+}
+
+// Hosts lists the sites whose requests a pool takes. With no leader to watch the site's limits, it takes none.
+func (h Held) Hosts(nowS float64, pool fleet.Pool) []string {
+	if h.Unsteered(nowS) {
+		return nil
+	}
+	return h.Plan.Hosted[pool]
+}
+
+// Near reports whether a peer is close enough for a first token's target. A request that it declines must still be on time at home.
+func Near(roundTripS, firstS float64) bool {
+	const mostShare = 0.4
+	return roundTripS <= mostShare*firstS
+}

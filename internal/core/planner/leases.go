@@ -1,0 +1,193 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/lease"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// Asks has one for each peer that work may be sent to. It is empty until the first Step.
+func (p *Planner) Asks(nowS float64) []lease.Ask {
+	ps := &p.peers
+	if ps.granter == nil {
+		return nil
+	}
+	var sites []string
+	for _, other := range ps.others {
+		if ps.sendsTo(other.Site) {
+			sites = append(sites, other.Site)
+		}
+	}
+	var demands []lease.Demand
+	for id, pool := range p.pools {
+		load := p.movable(id)
+		wholeS := p.work(pool.name, load)
+		if wholeS == 0 {
+			continue
+		}
+		kept := poolArrivals{Kept: ps.Arrivals[id].Kept}
+		keptShare := p.work(pool.name, kept.sum(ps.SpanS, report.Movable, report.Left)) / wholeS
+		gone := pool.Away.GoneContexts
+		need := numeric.Between(ps.needed[allocate.Away], max(ps.needed[allocate.AwayContexts], gone), keptShare)
+		demands = append(demands, lease.Demand{Pool: pool.name, Models: p.modelsOf(pool.name), Load: load, Need: need})
+	}
+	return ps.Holder.Asks(nowS, sites, demands, p.work, func(site string, pool fleet.Pool) float64 {
+		return ps.linkedShare(site, p.poolNamed(pool).FirstS) * ps.named(site).takenShare()
+	})
+}
+
+// Granted takes a peer's answer to one of those.
+func (p *Planner) Granted(nowS float64, from string, grant *lease.Grant) {
+	if p.peers.sendsTo(from) {
+		p.peers.Holder.Granted(nowS, from, grant)
+	}
+}
+
+// Asked answers a peer. It reports false until the first Step: an empty grant would take away the one that the peer holds.
+func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant, bool) {
+	ps := &p.peers
+	asker := ps.named(from)
+	switch {
+	case asker == nil:
+		return lease.Grant{SentS: ask.SentS, ForS: lease.TermS, Reason: "it does not list this site as a peer"}, true
+	case ps.granter == nil:
+		return lease.Grant{}, false
+	}
+	reason := ""
+	clear(asker.asked)
+	for _, demand := range ask.Demands() {
+		if pool := p.poolNamed(demand.Pool); pool != nil && demand.Serves(p.modelsOf(demand.Pool)) {
+			asker.asked[pool.ID] = demand.Load
+		} else {
+			reason = "it has no pool " + string(demand.Pool) + " with the same model and revision"
+		}
+	}
+	rooms := p.guestRoom()
+	grant := ps.granter.Grant(nowS, from, ask, func(demand *lease.Demand) (size, room float64) {
+		pool := p.poolNamed(demand.Pool)
+		if pool == nil || len(pool.Instances) == 0 {
+			return 0, 0
+		}
+		if size = pool.InstancesFor(asker.asked[pool.ID], pool.PackedS()); math.IsInf(size, 0) {
+			return 0, 0
+		}
+		return size, rooms[pool.ID]
+	})
+	if grant.Reason = reason; !p.allocator.Hosts(p.order) {
+		grant.Reason = "it has a cut in force or about to start, or does not hear from its machines"
+	}
+	return grant, true
+}
+
+func (p *Planner) guestRoom() []float64 {
+	present, asked := make([]forecast.Load, len(p.pools)), make([]forecast.Load, len(p.pools))
+	for id := range p.pools {
+		plain := poolArrivals{Plain: p.peers.Arrivals[id].Plain} // kept contexts are outside the pool's instances, as are their keepers
+		present[id] = plain.sum(p.peers.SpanS, report.Guest)
+		for _, other := range p.peers.others {
+			asked[id].Add(&other.asked[id], 1)
+		}
+	}
+	return p.allocator.GuestRoom(present, asked, p.order)
+}
+
+// modelsOf lists those that the roster has in a pool.
+func (p *Planner) modelsOf(pool fleet.Pool) (models []lease.Model) {
+	for m := range p.roster.Members {
+		for i := range p.roster.Members[m].Instances {
+			instance := &p.roster.Members[m].Instances[i]
+			if served := (lease.Model{Name: instance.Model, Revision: instance.Revision}); instance.Pool == pool && !slices.Contains(models, served) {
+				models = append(models, served)
+			}
+		}
+	}
+	return models
+}
+
+// Peering is the part of Status that concerns other sites.
+type Peering struct {
+	// AvailableAloneKW is the firm cut on offer with no other site's help.
+	AvailableAloneKW float64 `json:"available_alone_kw"`
+	// AwayPerS of this site's requests go to other sites each second, and GuestsPerS come from them.
+	AwayPerS   float64      `json:"away_per_s"`
+	GuestsPerS float64      `json:"guests_per_s"`
+	Peers      []PeerStatus `json:"peers"`
+}
+
+// PeerStatus says what one peer does for this site.
+type PeerStatus struct {
+	Site string `json:"site"`
+	Area string `json:"area"`
+	// Leased has, for each pool, the share of the work that may leave for which the peer has granted room.
+	Leased map[fleet.Pool]float64 `json:"leased"`
+	// Reason says why no work could go there now, and is empty if some could.
+	Reason string `json:"reason,omitempty"`
+}
+
+// peering follows renewOffer.
+func (p *Planner) peering() Peering {
+	ps := &p.peers
+	told := Peering{AvailableAloneKW: p.offer.availableKW, Peers: []PeerStatus{}}
+	if len(ps.others) == 0 {
+		return told
+	}
+	told.AvailableAloneKW = min(p.allocator.FirmWithoutKW(p.offer.baselineKW-p.sharedKW(), allocate.Away, allocate.AwayContexts), p.offer.availableKW)
+	for id := range ps.Arrivals {
+		told.AwayPerS += ps.Arrivals[id].sum(ps.SpanS, report.Left).Requests
+		told.GuestsPerS += ps.Arrivals[id].sum(ps.SpanS, report.Guest).Requests
+	}
+	for _, other := range ps.others {
+		told.Peers = append(told.Peers, p.peerStatus(other))
+	}
+	return told
+}
+
+func (p *Planner) peerStatus(other *peer) PeerStatus {
+	ps, status := &p.peers, PeerStatus{Site: other.Site, Area: other.Area, Leased: map[fleet.Pool]float64{}}
+	for id, pool := range p.pools {
+		for _, l := range ps.leases[id] {
+			if share := float64(l.Share) * ps.linkedShare(l.Site, pool.FirstS); l.Site == other.Site && share > 0 {
+				status.Leased[pool.name] = share
+			}
+		}
+	}
+	held := ps.Holder.InForce(p.latest.NowS, other.Site)
+	switch {
+	case len(status.Leased) > 0:
+	case !ps.sendsTo(other.Site):
+		status.Reason = "it is in this site's area"
+	case held == nil:
+		status.Reason = "its leader does not answer"
+	case held.Reason != "":
+		status.Reason = held.Reason
+	case ps.linkedShare(other.Site, loosestS) == 0:
+		status.Reason = "this site's routers cannot reach it"
+	case len(held.Pools) == 0:
+		status.Reason = "no request may leave this site's area"
+	default:
+		status.Reason = "it has no room, or is too far for the latency targets"
+	}
+	return status
+}
+
+// remember copies what a successor takes over.
+func (ps *peers) remember() peerMemory {
+	return peerMemory{Holder: ps.Holder.Shifted(0), Arrivals: slices.Clone(ps.Arrivals), SpanS: ps.SpanS}
+}
+
+// restorePeers takes a memory from a clock that is byS behind. It keeps no lease beyond its term, which began before the memory was sent.
+func (p *Planner) restorePeers(memory *Memory, byS float64) {
+	const transitS = 0.25 // the most that a handover is taken to have been under way
+	ps := &p.peers
+	if ps.Arrivals == nil || len(memory.Peers.Arrivals) != len(p.pools) || !slices.Equal(memory.Classes.Pools(), p.classes.Pools()) {
+		return
+	}
+	ps.peerMemory = peerMemory{Holder: memory.Peers.Holder.Shifted(byS - transitS), Arrivals: slices.Clone(memory.Peers.Arrivals), SpanS: memory.Peers.SpanS}
+	ps.Holder.Leases = slices.DeleteFunc(ps.Holder.Leases, func(l lease.Lease) bool { return !ps.sendsTo(l.Site) })
+}

@@ -1,0 +1,211 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/lease"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// verdictsS is how long peers' verdicts are remembered. Each peer is taken to have had trustedVerdicts more that were good.
+const verdictsS, trustedVerdicts = 3.0, 10
+
+// peers is a planner's dealings with other sites. At a site alone it is empty, and changes nothing.
+type peers struct {
+	here   fleet.Location
+	others []*peer
+	peerMemory
+	granter *lease.Granter
+	// links has each router's last word on its own.
+	links map[string][]report.Link
+	// leases has one entry a pool, for the plan that is being made. needed is the use of the levers to ask for.
+	leases [][]plan.Lease
+	needed allocate.Uses
+}
+
+// peerMemory is the part that a successor takes over, so that a change of leader brings no work home.
+type peerMemory struct {
+	Holder lease.Holder
+	// Arrivals has one entry a pool, with sums over SpanS.
+	Arrivals []poolArrivals
+	SpanS    float64
+}
+
+type peer struct {
+	fleet.Location
+	// taken and declined are fading sums of its verdicts.
+	taken, declined float64
+	// asked has one entry a pool, from its last ask.
+	asked []forecast.Load
+}
+
+// SetPeers gives the site's own name and area, and the sites that it trusts.
+func (p *Planner) SetPeers(here fleet.Location, others []fleet.Location) {
+	all := make([]*peer, len(others))
+	for at, other := range others {
+		if all[at] = p.peers.named(other.Site); all[at] == nil {
+			all[at] = &peer{asked: make([]forecast.Load, len(p.pools))}
+		}
+		all[at].Location = other
+	}
+	p.peers.here, p.peers.others = here, all
+	p.peers.Holder.Leases = slices.DeleteFunc(p.peers.Holder.Leases, func(l lease.Lease) bool { return !p.peers.sendsTo(l.Site) })
+	if len(all) > 0 && p.peers.Arrivals == nil {
+		p.peers.Arrivals = make([]poolArrivals, len(p.pools))
+	}
+}
+
+// named returns nil for a site that is no peer.
+func (ps *peers) named(site string) *peer {
+	if at := slices.IndexFunc(ps.others, func(other *peer) bool { return other.Site == site }); at >= 0 {
+		return ps.others[at]
+	}
+	return nil
+}
+
+// sendsTo reports whether work may go to a site. None stays in the area, since power that only moves within it is no cut.
+func (ps *peers) sendsTo(site string) bool {
+	other := ps.named(site)
+	return other != nil && !fleet.InArea.Permits(ps.here, other.Location)
+}
+
+// Router takes a router's report.
+func (p *Planner) Router(nowS float64, router report.Router) {
+	p.estimator.Router(nowS, router)
+	ps := &p.peers
+	if router.Fleet == nil || len(ps.others) == 0 {
+		delete(ps.links, router.Name)
+		return
+	}
+	for at := range router.Fleet.Arrivals {
+		p.learnArrivals(&router.Fleet.Arrivals[at])
+	}
+	if ps.links == nil {
+		ps.links = map[string][]report.Link{}
+	}
+	ps.links[router.Name] = router.Fleet.Links
+	for _, link := range router.Fleet.Links {
+		if other := ps.named(link.Site); other != nil {
+			other.taken, other.declined = other.taken+float64(link.Taken), other.declined+float64(link.Declined)
+		}
+	}
+}
+
+// linkedShare is the share of the routers that could send a peer requests with some target for their first token.
+// A new leader takes them all to, until one has reported.
+func (ps *peers) linkedShare(site string, firstS float64) float64 {
+	if len(ps.links) == 0 {
+		return 1
+	}
+	linked := 0.0
+	for _, links := range ps.links {
+		if slices.ContainsFunc(links, func(l report.Link) bool { return l.Site == site && plan.Near(float64(l.RoundTripS), firstS) }) {
+			linked++
+		}
+	}
+	return linked / float64(len(ps.links))
+}
+
+func (other *peer) takenShare() float64 {
+	return 1 - other.declined/(other.taken+other.declined+trustedVerdicts)
+}
+
+// describePeers adds to the latest estimate what could leave the site, and what has.
+func (p *Planner) describePeers(nowS float64) {
+	ps, elapsedS := &p.peers, p.latest.ElapsedS
+	if ps.Arrivals == nil {
+		return
+	}
+	maps.DeleteFunc(ps.links, func(router string, _ []report.Link) bool {
+		return p.routers[router] == nil || nowS-p.routers[router].heardAtS > silentS
+	})
+	for _, other := range ps.others {
+		keep := numeric.Fade(elapsedS, verdictsS)
+		other.taken, other.declined = keep*other.taken, keep*other.declined
+	}
+	for _, f := range p.traffic.Flows {
+		if pool := p.pools[f.described.FirstPool]; len(pool.all) > 0 {
+			f.describeDepartures(&pool.Profile, p.traffic.SpanS, elapsedS)
+		}
+	}
+	keep := numeric.Fade(elapsedS, arrivalsS)
+	ps.SpanS, ps.leases = (ps.SpanS+elapsedS)*keep, ps.leases[:0]
+	for id, pool := range p.pools {
+		ps.Arrivals[id].Plain.fade(keep)
+		ps.Arrivals[id].Kept.fade(keep)
+		ps.Arrivals[id].Contexts.fade(numeric.Fade(elapsedS, contextsS))
+		ps.leases = append(ps.leases, ps.Holder.Cover(nowS, pool.name, p.movable(id), p.work))
+		p.describeAway(pool)
+	}
+}
+
+func (p *Planner) describeAway(pool *pool) {
+	ps := &p.peers
+	var leased, taken float64
+	for _, l := range ps.leases[pool.ID] {
+		share := float64(l.Share) * ps.linkedShare(l.Site, pool.FirstS)
+		leased, taken = leased+share, taken+share*ps.named(l.Site).takenShare()
+	}
+	pool.Away = forecast.Away{LeasedShare: min(leased, 1), TakenShare: numeric.Ratio(taken, leased)}
+	if pool.keepers != nil && len(pool.all) > 0 {
+		kept := ps.Arrivals[pool.ID].Kept.shares(&pool.Profile)
+		pool.Away.MovableContexts, pool.Away.GoneContexts = kept[report.Movable]+kept[report.Left], kept[report.Left]
+		pool.Away.ContextsW = pool.contextsW()
+		pool.keepers.guestShare = ps.Arrivals[pool.ID].Contexts.shares(&pool.Profile)[report.Guest]
+	}
+}
+
+// movable is the load that may leave a pool for another area.
+func (p *Planner) movable(id int) forecast.Load {
+	return p.peers.Arrivals[id].sum(p.peers.SpanS, report.Movable, report.Left)
+}
+
+// poolNamed returns nil unless the site has instances of that pool.
+func (p *Planner) poolNamed(name fleet.Pool) *pool {
+	if at := slices.IndexFunc(p.pools, func(known *pool) bool { return known.name == name && len(known.all) > 0 }); at >= 0 && name != unlisted {
+		return p.pools[at]
+	}
+	return nil
+}
+
+// work is a lease.Work.
+func (p *Planner) work(name fleet.Pool, load forecast.Load) float64 {
+	if pool := p.poolNamed(name); pool != nil {
+		return load.WorkS(&pool.Typical)
+	}
+	return 0
+}
+
+// planPeers tells routers what to send away, and whose requests to take.
+func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
+	ps := &p.peers
+	if len(ps.others) == 0 {
+		return
+	}
+	if ps.granter == nil {
+		ps.granter = lease.NewGranter(nowS)
+		ps.Holder.Use(nowS) // the last leader's plans may have
+	}
+	ps.needed = p.allocator.NeededAway(uses, p.order)
+	p.traffic.learner.Absent = uses[allocate.Away]+uses[allocate.AwayContexts] > 0
+	if p.traffic.learner.Absent {
+		ps.Holder.Use(nowS)
+	}
+	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
+	for id, pool := range p.pools {
+		if share, contexts := uses[allocate.Away], uses[allocate.AwayContexts]; share+contexts > 0 && len(ps.leases[id]) > 0 {
+			next.Away[pool.name] = &plan.Away{Share: float32(share), ContextShare: float32(contexts), Leases: ps.leases[id]}
+		}
+		for _, other := range ps.others {
+			if len(pool.Instances) > 0 && p.allocator.Hosts(p.order) && ps.granter.MayHold(nowS, other.Site, pool.name) {
+				next.Hosted[pool.name] = append(next.Hosted[pool.name], other.Site)
+			}
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package planner
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// A flow is all that its clients send, wherever it runs. Gates report the part that runs here, and routers the part that has left.
+// So a lever that sends work away takes its share of a flow that does not shrink as it is pulled.
+
+// arrivalsS is how long routers' arrivals are averaged over. It is also about how long a kept context's answer runs.
+const arrivalsS = 10.0
+
+// contextsS is the same for the share of contexts that are guests'. They are few, and stay for minutes.
+const contextsS = 60.0
+
+// byWhereabouts has a fading sum of routers' arrivals for each report.Whereabouts.
+type byWhereabouts [report.WhereaboutsCount]forecast.Load
+
+func (b *byWhereabouts) fade(keep float64) {
+	for where := range b {
+		if b[where] = b[where].Times(keep); b[where].Requests < forgottenRequests {
+			b[where] = forecast.Load{}
+		}
+	}
+}
+
+// shares gives each one's part of the work.
+func (b *byWhereabouts) shares(profile *model.Profile) (shares [report.WhereaboutsCount]float64) {
+	sumS := 0.0
+	for where := range b {
+		shares[where] = b[where].WorkS(profile)
+		sumS += shares[where]
+	}
+	for where := range shares {
+		shares[where] = numeric.Ratio(shares[where], sumS)
+	}
+	return shares
+}
+
+// departures is the part of a flow's rates that concerns other sites.
+type departures struct {
+	// Seen is what routers expect of the flow's requests. Left and LeftPromptTokens are the part of Arrived and PromptTokens that has left.
+	Seen             byWhereabouts
+	Left             forecast.Load
+	LeftPromptTokens float64
+	// AwayTokens are made at other sites, each second.
+	AwayTokens float64
+}
+
+func (d *departures) fade(keep float64) {
+	d.Seen.fade(keep)
+	d.Left, d.LeftPromptTokens = d.Left.Times(keep), keep*d.LeftPromptTokens
+}
+
+// poolArrivals has routers' arrivals for the classes that prefer one pool, as Plain if they are part of a flow and otherwise as Kept.
+// Contexts has all with a long context that is likely to return, whether or not there are keepers enough for them.
+type poolArrivals struct{ Plain, Kept, Contexts byWhereabouts }
+
+// sum is the load that has any of some whereabouts.
+func (a *poolArrivals) sum(spanS float64, wheres ...report.Whereabouts) (load forecast.Load) {
+	for _, where := range wheres {
+		load.Add(&a.Plain[where], numeric.Ratio(1, spanS))
+		load.Add(&a.Kept[where], numeric.Ratio(1, spanS))
+	}
+	return load
+}
+
+// learnArrivals takes one entry of a router's report.
+func (p *Planner) learnArrivals(a *report.Arrivals) {
+	class := p.classes.ID(a.Class)
+	if class == fleet.NoClass || a.Where >= report.WhereaboutsCount {
+		return
+	}
+	pool := p.pools[p.latest.Classes[class][0]]
+	load := loadOf(a)
+	sums := &p.peers.Arrivals[pool.ID]
+	if a.Kept {
+		sums.Contexts[a.Where].Add(&load, 1)
+	}
+	if a.Kept && pool.keepers != nil && !pool.keepers.capped { // as in pool.learn, it is no part of any flow
+		sums.Kept[a.Where].Add(&load, 1)
+		return
+	}
+	sums.Plain[a.Where].Add(&load, 1)
+	f := p.traffic.flow(a.Flow(class))
+	f.Departures.Seen[a.Where].Add(&load, 1)
+	if a.Where != report.Left || a.Waits { // the Demand of a flow that can wait has what leaves too
+		return
+	}
+	f.Arrived.Add(&load, 1)
+	f.PromptTokens += float64(a.PromptTokens)
+	f.Departures.Left.Add(&load, 1)
+	f.Departures.LeftPromptTokens += float64(a.PromptTokens)
+	p.traffic.Bursts[class].Requests.Count += load.Requests
+	p.traffic.Bursts[class].Prefill.Count += load.PrefillTokens
+}
+
+// describeDepartures completes the estimate of a flow whose first pool has that profile.
+func (f *flow) describeDepartures(profile *model.Profile, spanS, elapsedS float64) {
+	d, sums := &f.described, &f.Departures
+	if f.ID.Waits() {
+		seen := sums.Seen.shares(profile)
+		d.MovableShare = seen[report.Movable] + seen[report.Left]
+		return
+	}
+	// What has left is weighed as the forecast weighs the flow, so that the rest is just what the gates have.
+	left := forecast.Flow{Arriving: sums.Left.Times(numeric.Ratio(1, spanS)), PromptTokens: numeric.Ratio(sums.LeftPromptTokens, spanS), Coming: d.Coming}
+	leftLoad := left.Steady()
+	leftShare := min(numeric.Ratio(leftLoad.WorkS(profile), d.Steady().WorkS(profile)), 1)
+	seen := sums.Seen.shares(profile)
+	hereShare := numeric.Ratio(1-leftShare, 1-seen[report.Left])
+	d.MovableShare, d.GuestShare = min(leftShare+hereShare*seen[report.Movable], 1), hereShare*seen[report.Guest]
+
+	// Answers here give way to answers elsewhere over about the mean age of those that are running.
+	numeric.Approach(&sums.AwayTokens, leftLoad.Tokens, elapsedS, max(d.Coming.MeanAgeTokens, 1)*profile.DecodeS(1))
+	if sums.AwayTokens < forgottenRequests { // ratios of what has faded to almost nothing are not numbers
+		sums.AwayTokens = 0
+	}
+	d.Arriving.Tokens += sums.AwayTokens
+	d.Arriving.KVReads += sums.AwayTokens * (numeric.Ratio(d.PromptTokens, d.Arriving.Requests) + d.Coming.MeanAgeTokens)
+}

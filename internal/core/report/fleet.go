@@ -1,0 +1,51 @@
+package report
+
+import "github.com/ebbgate/ebbgate/internal/core/estimate"
+
+// Fleet is what a router at a site with peers adds to its report. Gates cannot tell which requests could have left, and never see those that did.
+type Fleet struct {
+	Arrivals []Arrivals `cbor:"1,keyasint,omitempty"`
+	// Links has an entry for each peer that the router can reach now.
+	Links []Link `cbor:"2,keyasint,omitempty"`
+}
+
+// Whereabouts says where a new request ran, and where it could have.
+type Whereabouts uint8
+
+// The whereabouts. The numbers are sent between nodes.
+const (
+	// Pinned requests may not leave the site's area, and Movable ones may, but ran here.
+	Pinned Whereabouts = iota
+	Movable
+	// Left is for those that another site took, and Guest for those that came from one.
+	Left
+	Guest
+	WhereaboutsCount = iota
+)
+
+// Arrivals sums the new requests of one flow that have the same whereabouts.
+type Arrivals struct {
+	Class string        `cbor:"1,keyasint,omitempty"`
+	Tier  estimate.Tier `cbor:"2,keyasint,omitempty"`
+	Where Whereabouts   `cbor:"3,keyasint,omitempty"`
+	// Kept is set for long contexts that are likely to return.
+	Kept     bool    `cbor:"4,keyasint,omitempty"`
+	Requests float32 `cbor:"5,keyasint,omitempty"`
+	// Waits is set for requests that can wait.
+	Waits bool `cbor:"20,keyasint,omitempty"`
+	// These are expected from each request's kind, and are the same wherever it ran. Positions and KVReads are forecast.Load's.
+	PromptTokens  float32 `cbor:"6,keyasint,omitempty"`
+	PrefillTokens float32 `cbor:"7,keyasint,omitempty"`
+	Positions     float32 `cbor:"8,keyasint,omitempty"`
+	AnswerTokens  float32 `cbor:"9,keyasint,omitempty"`
+	KVReads       float32 `cbor:"10,keyasint,omitempty"`
+}
+
+// Link is a router's connection to a peer.
+type Link struct {
+	Site       string  `cbor:"1,keyasint,omitempty"`
+	RoundTripS float32 `cbor:"2,keyasint,omitempty"`
+	// Taken and Declined count the peer's verdicts since the last report. One that never came counts as declined.
+	Taken    uint32 `cbor:"3,keyasint,omitempty"`
+	Declined uint32 `cbor:"4,keyasint,omitempty"`
+}

@@ -1,0 +1,232 @@
+package virtual
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/area"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+// areaOperator sends one area's commands to one of its sites, one at a time. That site divides each, and delivers the parts.
+type areaOperator struct {
+	site *member
+	// members are the area's, and known is what the site has heard from each.
+	members []*member
+	known   []area.Site
+	queue   []*areaCall
+	last    *areaCall
+	calls   map[string]*areaCall
+}
+
+// areaCall is a command, or the release of one if command is nil. Its fields never change, so other sites may read them.
+type areaCall struct {
+	id, replaces string
+	command      *scenario.Command
+	atS          float64
+}
+
+// startAreaOperator starts the one that calls this site, if any. It calls the first site of its area that the scenario leaves its power.
+func (m *member) startAreaOperator() {
+	name := m.plan.Sites[m.index].Area
+	o := &areaOperator{site: m, calls: map[string]*areaCall{}}
+	for at, site := range m.plan.Sites {
+		if site.Area == name {
+			o.members, o.known = append(o.members, m.members[at]), append(o.known, area.Site{Name: site.Name})
+		}
+	}
+	powered := slices.IndexFunc(o.members, func(other *member) bool {
+		return !slices.ContainsFunc(other.scenario.Events, func(e scenario.Event) bool { return e.Outage })
+	})
+	called := slices.ContainsFunc(m.plan.Events, func(e scenario.FleetEvent) bool { return e.Area == name })
+	if !called || o.members[max(powered, 0)] != m {
+		return
+	}
+	for _, event := range m.plan.Events {
+		if event.Area == name {
+			m.at(event.AtS, func() { o.enqueue(event.Curtail) })
+		}
+	}
+	m.every(0.17, area.WatchS, func() { o.ask(func([]area.Site) {}) })
+	m.every(0.07, area.RetryS, o.deliver)
+}
+
+func (o *areaOperator) enqueue(c *scenario.Command) {
+	call := &areaCall{command: c, atS: o.site.nowS}
+	switch {
+	case c != nil:
+		call.id = fmt.Sprint("drill-", len(o.calls)+1)
+		if o.last != nil && !call.recorded().Follows(o.last.recorded(), call.atS) {
+			call.replaces = o.last.id
+		}
+		o.last, o.calls[call.id] = call, call
+	case o.last != nil:
+		call.id = o.last.id
+	default:
+		return
+	}
+	if o.queue = append(o.queue, call); len(o.queue) == 1 {
+		o.try()
+	}
+}
+
+// recorded is a command as the scorer is told of it, but for its id and size. It counts from the operator's first try.
+func (c *areaCall) recorded() record.Call {
+	call := record.Call{Op: record.Curtail, SentS: c.atS, ForS: c.command.ForS, Code: http.StatusCreated}
+	if c.command.StartInS > 0 {
+		call.StartS = c.atS + c.command.StartInS
+	}
+	if c.command.DueInS > 0 {
+		call.DueS = c.atS + c.command.StartInS + c.command.DueInS
+	}
+	return call
+}
+
+// try repeats the first call in the queue until it is recorded, and then goes on to the next.
+func (o *areaOperator) try() {
+	m, call := o.site, o.queue[0]
+	recordCall := func(sites []area.Site) {
+		m.after(commitS, func() {
+			if m.serving() == nil {
+				m.after(callRetryS, o.try)
+				return
+			}
+			if err := m.commit(o.entry(call, sites)); err != nil {
+				m.err = fmt.Errorf("the area's %s at %.1f s: %w", call.id, m.nowS, err)
+			}
+			o.deliver()
+			if o.queue = o.queue[1:]; len(o.queue) > 0 {
+				o.try()
+			}
+		})
+	}
+	if call.command == nil || m.serving() == nil {
+		recordCall(o.known)
+	} else {
+		o.ask(recordCall)
+	}
+}
+
+func (o *areaOperator) entry(call *areaCall, sites []area.Site) command.Entry {
+	if call.command == nil {
+		return command.Entry{By: "operator", Release: &call.id}
+	}
+	m, whole, offerKW := o.site, *call.command, 0.0
+	for _, site := range sites {
+		if site.Summary != nil && site.Trouble == "" {
+			offerKW += site.Summary.AvailableKW
+		}
+	}
+	whole.CutKW *= m.plan.Scale
+	sent := call.recorded()
+	sent.CommandID, sent.CutKW, sent.LimitKW = call.id, whole.AskedKW(offerKW), whole.LimitKW*m.plan.Scale
+	if m.control.log.Replaceable(call.replaces, m.siteTime()) {
+		sent.Replaces = call.replaces
+	}
+	request := requestOf(sent)
+	request.Area = m.plan.Sites[m.index].Area
+	earlier, _ := m.control.log.Superseded(*request, m.siteTime())
+	return command.Entry{By: "operator", Submit: request, Parts: area.Divide(*request, sites, earlier.Parts), ClockScale: 1}
+}
+
+// send has arrive called at a site, which may be the sender's own.
+func (m *member) send(to *member, arrive func()) {
+	if to == m {
+		arrive()
+	} else {
+		m.port.Send(m.nowS, to.index, arrive)
+	}
+}
+
+// ask calls done once every site of the area has given its figures, or the time for that is up.
+func (o *areaOperator) ask(done func([]area.Site)) {
+	m, sites, waiting := o.site, slices.Clone(o.known), len(o.known)
+	giver, over := m.plan.Sites[m.index].Name, false
+	finish := func() {
+		if !over {
+			over, o.known = true, sites
+			done(sites)
+		}
+	}
+	m.after(area.AskS, finish)
+	for at := range sites {
+		sites[at].Trouble = "it does not answer"
+	}
+	for at, there := range o.members {
+		m.send(there, func() {
+			leader := there.serving()
+			if leader == nil {
+				return
+			}
+			summary := area.Summarize(new(leader.account.Shown()), &there.control.log, giver, there.siteTime())
+			there.send(m, func() {
+				if over {
+					return
+				}
+				sites[at].Summary, sites[at].Trouble = &summary, ""
+				if waiting--; waiting == 0 {
+					finish()
+				}
+			})
+		})
+	}
+}
+
+// deliver sends all that the ledger owes. What is lost on the way is still owed at the next round.
+func (o *areaOperator) deliver() {
+	m := o.site
+	if m.serving() == nil {
+		return
+	}
+	giver := m.plan.Sites[m.index].Name
+	for _, delivery := range m.control.log.Owed(m.siteTime()) {
+		there, call := m.members[m.linkTo(delivery.Site).to], o.calls[delivery.Request.ID]
+		acknowledge := func() {
+			if m.serving() != nil {
+				_ = m.commit(command.Entry{Ack: new(delivery.Ack())}) // It cannot be refused.
+			}
+		}
+		m.send(there, func() {
+			there.after(commitS, func() {
+				if there.takePart(giver, delivery, call) {
+					there.send(m, acknowledge)
+				}
+			})
+		})
+	}
+}
+
+// takePart records a delivery, and tells the scorer of any change. It reports whether the ledger has it.
+func (m *member) takePart(giver string, delivery command.Delivery, call *areaCall) bool {
+	leader := m.serving()
+	entry, err := delivery.Entry(giver)
+	if leader == nil || err != nil {
+		m.err = cmp.Or(m.err, err)
+		return false
+	}
+	part, now := entry.Submit, m.siteTime()
+	before, unknown := m.control.log.Find(part.ID)
+	entry.ClockScale, entry.Vetted = 1, true
+	entry.Baseline = leader.loop.Baseline(m.nowS-now.Sub(part.AskedAt(entry.TriedAt, now)).Seconds(), part.WindowS())
+	if m.commit(entry) != nil { // Its end passed on the way.
+		return false
+	}
+	switch {
+	case delivery.Withdraw && before.Open():
+		m.sink.Call(record.Call{Op: record.Release, CommandID: part.ID, SentS: m.nowS - commitS, DoneS: m.nowS, Code: http.StatusOK})
+	case !delivery.Withdraw && unknown != nil:
+		told := call.recorded()
+		told.CommandID, told.DoneS = part.ID, m.nowS
+		if part.CutKW != nil {
+			told.CutKW = *part.CutKW
+		} else {
+			told.LimitKW = *part.LimitKW
+		}
+		m.sink.Call(told)
+	}
+	return true
+}

@@ -1,0 +1,73 @@
+package virtual
+
+import (
+	"github.com/ebbgate/ebbgate/internal/base/budget"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+)
+
+const (
+	// waitingBytes is what a router of 32 GiB has for requests that wait. Each takes requestBytes beside its text, as in package router.
+	waitingBytes, requestBytes = 32 << 30 / 8, 64 << 10
+	// waitingKeys is how many API keys a router is taken to share that among.
+	waitingKeys = 100
+)
+
+// tickQueues moves the requests that wait. Routers take turns, since real ones are not in step.
+func (w *world) tickQueues() {
+	w.waitingMemory = map[*attempt.Router]*budget.Budget{}
+	for _, r := range w.routers {
+		w.every(attempt.QueueTickS*float64(r.index)/float64(len(w.routers)), attempt.QueueTickS, func() {
+			if r.running() {
+				r.core.Leaving = r.stopped > 0
+				r.core.TickQueues(w.nowS)
+			}
+		})
+	}
+}
+
+// describeWait fills in the part of the request's Spec that concerns waiting.
+func (c *call) describeWait() {
+	r := c.client
+	if c.MayWaitS = r.arrival.MayWaitS; c.MayWaitS == 0 {
+		return
+	}
+	c.AgeS = r.world.nowS - r.SentS
+	c.OnTurn = func() {
+		c.router.later(0, func() {
+			if c.State == attempt.Queued {
+				c.Called(r.world.nowS)
+				c.act()
+			}
+		})
+	}
+}
+
+// keepWaiting finds space for a queued request.
+func (c *call) keepWaiting() {
+	w := c.client.world
+	if c.space.Bytes() > 0 {
+		return
+	}
+	if w.waitingMemory[c.core] == nil {
+		w.waitingMemory[c.core] = budget.New(waitingBytes, func() int { return waitingKeys })
+	}
+	c.space = w.waitingMemory[c.core].Share(c.Traits.Key)
+	if !c.space.Try(requestBytes + 4*c.PromptTokens) {
+		c.NoSpace(w.nowS)
+		c.act()
+	}
+}
+
+// endWait gives that space back.
+func (c *call) endWait() {
+	if c.space.Bytes() > 0 {
+		c.space.Set(0)
+	}
+}
+
+// noteWait tells the client's search if its try has waited, as package resume finds out from the router.
+func (r *request) noteWait(c *call) {
+	if c.Waited() && r.world.nowS-c.ArrivedS > r.search.NoticeS {
+		r.search.Waited()
+	}
+}

@@ -1,0 +1,154 @@
+package virtual_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+)
+
+// withJobs is a small site that saves power. About 75 of its 560 kW are for jobs that can wait.
+func withJobs(t *testing.T, jobsPerS, mayWaitS float64, rest string) *scenario.Scenario {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "jobs.yaml")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `
+fleet: {large: 100, small: 400, routers: 4, machines: 100}
+duration_s: 260
+between_cuts: save
+traffic:
+  rate: 250
+  classes: {large: 0.25, small: 0.40, flex: 0.35}
+  prompt_tokens: {mean: 600, sigma: 0.8, max: 8192}
+  output_tokens: {mean: 500, sigma: 0.5, max: 1024}
+extra_traffic:
+  - name: jobs
+    rate: %g
+    classes: {large: 1, small: 0, flex: 0}
+    prompt_tokens: {mean: 2000, sigma: 0.3}
+    output_tokens: {mean: 300, sigma: 0.5}
+    max_tokens: 200
+    may_wait_s: %g
+%s`, jobsPerS, mayWaitS, rest), 0o600))
+	s, err := scenario.Load(path)
+	require.NoError(t, err)
+	return s
+}
+
+func cutOf(kw float64, faults string) string {
+	return fmt.Sprintf("events:\n  - {at_s: 80, curtail: {cut_kw: %g, for_s: 50}}\n%s", kw, faults)
+}
+
+func playSoundly(t *testing.T, s *scenario.Scenario) *score.Report {
+	t.Helper()
+	report := play(t, s)
+	require.Empty(t, report.Violations)
+	return report
+}
+
+func TestJobsWaitBeforeAnythingIsDowngradedAndCauseNoRebound(t *testing.T) {
+	t.Parallel()
+	uncut := playSoundly(t, withJobs(t, 150, 3600, ""))
+	assert.Zero(t, uncut.Requests.Waited)
+	var waited []float64
+	for _, kw := range []float64{25, 45} {
+		report := playSoundly(t, withJobs(t, 150, 3600, cutOf(kw, "")))
+		cut := report.Commands[0]
+		assert.True(t, cut.Firm, kw)
+		assert.Greater(t, cut.AvailableKW, kw)
+		assert.Zero(t, cut.FlexMovedShare, kw)
+		assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+		assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
+		waited = append(waited, report.Requests.LongestWaitS)
+	}
+	assert.Less(t, waited[0], 0.7*waited[1], "a smaller cut holds back less")
+}
+
+func TestAWaitThatRunsOutIsRefusedInTime(t *testing.T) {
+	t.Parallel()
+	report := playSoundly(t, withJobs(t, 150, 10, cutOf(70, "")))
+	assert.Positive(t, report.Requests.Expired)
+	assert.Zero(t, report.Requests.Refused)
+	assert.True(t, report.Commands[0].Firm)
+}
+
+func TestJobsThatOverloadASiteWaitAndCrowdNobodyOut(t *testing.T) {
+	t.Parallel()
+	s := withJobs(t, 450, 3600, "")
+	s.DurationS = 60
+	report := playSoundly(t, s)
+	assert.Positive(t, report.Requests.Waited)
+	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+}
+
+func TestJobsWaitUnderAStandingLimit(t *testing.T) {
+	t.Parallel()
+	s := withJobs(t, 150, 3600, "limit_kw: 530")
+	s.DurationS = 120
+	report := playSoundly(t, s)
+	assert.Empty(t, report.Misses)
+	assert.Positive(t, report.Requests.Waited)
+	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+}
+
+func TestABacklogOutlastsFaults(t *testing.T) {
+	t.Parallel()
+	uncut := playSoundly(t, withJobs(t, 150, 3600, ""))
+	for name, faults := range map[string]string{
+		"routers die":    "  - {at_s: 110, kill: router/0, back_after_s: 10}\n  - {at_s: 200, kill: router/1}",
+		"a router stops": "  - {at_s: 110, stop: router/0, back_after_s: 10}",
+		"a router hangs": "  - {at_s: 110, pause: router/0, back_after_s: 10}",
+		"leaders die":    "  - {at_s: 110, kill: controller/leader, back_after_s: 10}\n  - {at_s: 200, kill: controller/leader}",
+		"no controllers": "  - {at_s: 110, kill: controller/0}\n  - {at_s: 110, kill: controller/1}\n  - {at_s: 110, kill: controller/2}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := playSoundly(t, withJobs(t, 150, 3600, cutOf(60, faults)))
+			assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+			if name == "no controllers" { // routers then spread their work, which draws more than a site that saves
+				knownbug.Sometimes(t, "X4801", func(t knownbug.T) { assert.True(t, report.Commands[0].Firm) })
+				assert.Greater(t, report.Commands[0].MeanKW, 0.95*60)
+				return
+			}
+			assert.True(t, report.Commands[0].Firm, "%v", report.Misses)
+			assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
+		})
+	}
+}
+
+func TestAFloodOfJobsIsServedAndCanBeCut(t *testing.T) {
+	t.Parallel()
+	const jobs, perS = 70_000, 14_000
+	dir, trace := t.TempDir(), []byte("at_s,class,prompt_tokens,output_tokens,max_tokens,key,may_wait_s\n")
+	for job := range jobs {
+		trace = fmt.Appendf(trace, "%.4f,large,2000,200,200,jobs,3600\n", 45+float64(job)/perS)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "jobs.csv"), trace, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "flood.yaml"), []byte(`
+fleet: {large: 100, small: 400, routers: 4, machines: 100}
+duration_s: 160
+between_cuts: save
+trace: jobs.csv
+extra_traffic:
+  - name: chat
+    rate: 250
+    classes: {large: 0.25, small: 0.40, flex: 0.35}
+    prompt_tokens: {mean: 600, sigma: 0.8, max: 8192}
+    output_tokens: {mean: 500, sigma: 0.5, max: 1024}
+events: [{at_s: 100, curtail: {cut_kw: 80, for_s: 50}}]
+`), 0o600))
+	s, err := scenario.Load(filepath.Join(dir, "flood.yaml"))
+	require.NoError(t, err)
+	report := play(t, s)
+	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+	knownbug.Sometimes(t, "X4802", func(t knownbug.T) {
+		assert.Empty(t, report.Violations)
+		assert.Empty(t, report.Misses)
+	})
+}

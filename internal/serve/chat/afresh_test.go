@@ -1,0 +1,112 @@
+package chat_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// move breaks an answer after so many events, and takes the next engine past its lookups.
+func (v *vllm) move(t *testing.T, request string, events int) (c *client, second *chat.Answer, firstBody gjson.Result) {
+	parsed, c := parse(t, request), &client{t: t}
+	first, _ := chat.NewAnswer(parsed, v.settings(), chat.Progress{})
+	firstBody = gjson.ParseBytes(first.EngineBody())
+	require.False(t, v.run(c, first, events))
+	second, _ = chat.NewAnswer(parsed, v.settings(), c.progress())
+	for second.LooksUp() {
+		reply, _ := v.serve(second.Path(), gjson.ParseBytes(second.EngineBody()))
+		_, _ = c.play(second, reply...)
+	}
+	return c, second, firstBody
+}
+
+const skipping = "It is" + specialToken + " the value of it and no more."
+
+func TestTokensThatAStreamLeavesOutAreNotLostInAMove(t *testing.T) {
+	for _, script := range []string{
+		"<think>" + thinking + skipping,
+		"<think>\nIt is<think> the value.\n</think>\n\nYes it is.",
+		"<think>" + thinking + "It is</think> the value of it.",
+	} {
+		engine := vllm{reasoning: "qwen3", tools: "hermes", script: tokenize(script)}
+		engine.eachBreak(t, "", func(want, got outcome, where string) {
+			got.Restarts = 0
+			require.Equal(t, want, got, "%q%s", script, where)
+		})
+	}
+	for perChunk := 1; perChunk <= 3; perChunk++ {
+		engine := vllm{tools: "hermes", perChunk: perChunk, script: tokenize(skipping)}
+		for _, members := range []string{"", offersTool, stops, `,"logprobs":true`} {
+			engine.eachBreak(t, members, func(want, got outcome, where string) {
+				require.Equal(t, want.Text, got.Text, "%d to a chunk%s", perChunk, where)
+			})
+		}
+	}
+}
+
+func TestAnAnswerWithUnshownTokensIsWrittenAgainWithItsSeedOrFails(t *testing.T) {
+	const image = `{"model":"m","stream":true,"messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"data:,"}}]}]}`
+	for _, request := range []string{body(streamed), image} {
+		engine := vllm{script: tokenize(skipping), grammarField: chat.VLLMRegexField}
+		c, second, firstBody := engine.move(t, request, 7)
+		require.True(t, firstBody.Get("seed").Exists())
+		require.JSONEq(t, firstBody.Raw, string(second.EngineBody()))
+
+		next, err := c.play(second, counted(text("Other"), 4, 1))
+		assert.False(t, next.Exists(), "a grammar would leave the token out")
+		assert.ErrorContains(t, err, "wrote another")
+	}
+}
+
+func TestAnswersThatAreInNoDoubtStillGoOnFromIDs(t *testing.T) {
+	for name, script := range map[string][]string{
+		"tokens that the tokenizer would not choose": strings.Split("<think>|Hm|</think>|L|et| m|e| ch|eck| it| now|.", "|"),
+		"a tool's name in prose":                     tokenize("```json\n{} I look_up the value of it."),
+	} {
+		engine := vllm{reasoning: "qwen3", tools: "hermes", script: script}
+		_, second, _ := engine.move(t, body(streamed+offersTool), len(script)-2)
+		assert.Equal(t, chat.Completions.Path(), second.Path(), name)
+	}
+}
+
+func TestReasoningInUnknownTagsIsWrittenAgain(t *testing.T) {
+	engine := vllm{reasoning: "qwen3", unknownTags: true, script: tokenize("<think>" + thinking + prose)}
+	_, second, firstBody := engine.move(t, body(streamed), 14)
+	assert.JSONEq(t, firstBody.Raw, string(second.EngineBody()))
+}
+
+// xLAM's parser sends a call in a code block as text until it has seen the word "arguments".
+func TestACallWhoseStartWasSentAsTextIsStillParsedAfterAMove(t *testing.T) {
+	const sent = "Here:\n```json\n[{\"name\": \"look_up\", "
+	engine := vllm{script: tokenize(sent + `"arguments": {}}]`)}
+	_, second, firstBody := engine.move(t, body(streamed+offersTool), len(tokenize(sent)))
+	assert.JSONEq(t, firstBody.Raw, string(second.EngineBody()))
+}
+
+func TestACallIsFoundByAParserThatWaitsForEarlierText(t *testing.T) {
+	for _, distrusts := range []bool{false, true} {
+		engine := vllm{tools: "hermes", awaits: "Ready", distrusts: distrusts, script: tokenize("Ready. Let me check it.\n" + tagCall)}
+		engine.eachBreak(t, offersTool, func(want, got outcome, where string) {
+			require.Equal(t, "tool_calls", want.Finish)
+			require.Equal(t, want, got, where)
+		})
+	}
+}
+
+// The last chunk has two tokens, so one id too few looks like the call's tag, which a parser would have swallowed.
+func TestAnUnshownTokenIsNotTakenForATagInTheLastChunk(t *testing.T) {
+	const sent = "So it is" + specialToken + " the value.\n"
+	engine := vllm{tools: "hermes", perChunk: 2, script: tokenize(sent + tagCall)}
+	require.Len(t, tokenize(sent), 8)
+	c, second, firstBody := engine.move(t, body(streamed+offersTool), 5)
+	promptTokens := len(engine.prompt(gjson.ParseBytes(second.EngineBody())))
+	next, err := c.play(second, counted(`{"choices":[{"index":0,"text":"<tool_call>"}]}`, promptTokens, 1))
+	require.NoError(t, err)
+	knownbug.Expect(t, "X6003", func(t knownbug.T) { assert.Equal(t, firstBody.Raw, next.Raw) })
+}

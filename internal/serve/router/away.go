@@ -1,0 +1,109 @@
+package router
+
+import (
+	"context"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+// This file is the first router's part in a request that runs at another site. guest.go is that site's.
+
+// away is a forward that a peer has taken.
+type away struct {
+	link   *peerLink
+	stream *gatelink.Stream
+}
+
+func (a *away) close() {
+	if a.link != nil {
+		if a.stream != nil {
+			a.stream.Close()
+		}
+		a.link.answers.Add(-1)
+	}
+	*a = away{}
+}
+
+// forward sends the request to the peer that was chosen, and waits for its verdict.
+func (c *call) forward() func(nowS float64) {
+	rt, site := c.rt, c.Site()
+	rt.decide(func(float64) { c.away.link = rt.takeLink(site) })
+	ctx, cancel := rt.Strain.WithTimeout(c.ctx, c.Wait.MostS)
+	defer cancel()
+	if link := c.away.link; link != nil {
+		c.away.stream, _ = link.Open(ctx, link.router) // the link's pings report why it has failed
+	}
+	stream, verdict := c.away.stream, attempt.Verdict{Refusal: fleet.RefusedDown}
+	if stream == nil { // nothing has left
+		c.away.close()
+		return func(nowS float64) { c.Forwarded(nowS, verdict) }
+	}
+	if !c.request.Stream { // the answer comes in one piece, which should not wait a round trip for each window
+		stream.Widen()
+	}
+	keep := context.AfterFunc(ctx, stream.Close)
+	err := stream.Forward(c.forwardMessage())
+	if err == nil {
+		err = stream.Expect(&verdict)
+	}
+	if !keep() {
+		err = context.Cause(ctx)
+	}
+	if err == nil && verdict.Refusal == fleet.Admitted {
+		rt.metrics.forwards.WithLabelValues(site, "taken").Inc()
+		return func(nowS float64) { c.Forwarded(nowS, verdict) }
+	}
+	c.away.close()
+	if err != nil {
+		rt.metrics.forwards.WithLabelValues(site, "unanswered").Inc()
+		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
+	}
+	rt.metrics.forwards.WithLabelValues(site, "declined").Inc()
+	if verdict.Reason != "" {
+		rt.Log.Debug("a peer declined a request", "request_id", c.id, "peer", site, "reason", verdict.Reason)
+	}
+	if verdict.Refusal >= fleet.RefusalCount { // a later release may have more
+		verdict.Refusal = fleet.RefusedBusy
+	}
+	return func(nowS float64) { c.Forwarded(nowS, verdict) }
+}
+
+// forwardMessage leaves out the API key's name, and the hashes of the prompt, which the peer makes again from the body.
+func (c *call) forwardMessage() gatelink.Forward {
+	message := gatelink.Forward{Forward: c.Forward, Commit: *c.commit()}
+	message.Traits.Key, message.Tenant, message.Chain = c.apiKey.Alias(), admit.Tenant{Rank: c.Tenant.Rank}, nil
+	message.Commit.EventIDs = c.Keyed()
+	return message
+}
+
+// relayAway passes a peer's events to the client, until the answer is whole, the peer gives up or its link fails.
+func (c *call) relayAway() func(nowS float64) {
+	to := &delivery{call: c, stream: c.away.stream, far: true}
+	defer c.away.close()
+	defer c.charge.piece.Set(0)
+	defer context.AfterFunc(c.ctx, to.stream.Close)()
+	c.model, c.ranAt = c.Source.Model, c.Site()
+	c.enter(0)
+	var need attempt.Need
+	c.rt.decide(func(float64) { need = c.Need() })
+	to.stream.SetPatience(func(silentS float64) float64 {
+		return need.PeerSilenceS(c.rt.Clock.NowS()-silentS, int(to.contextTokens.Load()))
+	})
+	failure := to.stream.Follow(to)
+	switch {
+	case failure == nil && to.delivered:
+		return func(float64) { c.Finished() }
+	case failure == nil || c.ctx.Err() != nil || c.to.gone():
+		return nil
+	}
+	c.rt.metrics.movedFromPeers.WithLabelValues(c.ranAt).Inc()
+	c.reason = failure.Reason
+	progress := c.progress()
+	if failure.End != nil {
+		return func(nowS float64) { c.PeerEnded(nowS, *failure.End, progress) }
+	}
+	return func(nowS float64) { c.Failed(nowS, attempt.Failure{Cause: failure.Cause}, progress) }
+}

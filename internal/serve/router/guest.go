@@ -1,0 +1,170 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"hash/crc32"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+// guestBodyTimeout, in real time, frees the memory of a Forward whose rest never comes.
+const guestBodyTimeout = 10 * time.Second
+
+// serveGuests takes other sites' links on the peer port until ctx ends.
+func (rt *Router) serveGuests(ctx context.Context, listener net.Listener) {
+	pins := func() pki.Pins { return rt.fleetConfig().PeerPins() }
+	secured := rt.Identity.ForeignServerConfig(pins, pki.Router)
+	secured.NextProtos = []string{peerProtocol}
+	server := &gatelink.Server{Clock: rt.Clock, Strain: rt.Strain, Log: rt.Log}
+	server.ServeWith(ctx, listener, secured, func(conn *tls.Conn) error {
+		trusted := pins()
+		from, err := rt.Identity.Identify(conn.ConnectionState(), trusted, pki.Router)
+		if err != nil || conn.ConnectionState().NegotiatedProtocol != peerProtocol {
+			return errors.Join(err, errors.New("it is not a peer's link"))
+		}
+		defer rt.Clock.Repeat(housekeepingS, func() float64 {
+			if !rt.trusts(from.Site, trusted[from.Site]) {
+				conn.NetConn().Close()
+			}
+			return rt.Clock.Seconds(directoryPeriod)
+		})()
+		server.AdoptFor(conn, func(stream *gatelink.Stream) { rt.servePeer(from.Site, stream) })
+		return nil
+	})
+}
+
+// servePeer serves one stream from another site. All of a site's requests share the memory that one API key would have.
+func (rt *Router) servePeer(site string, stream *gatelink.Stream) {
+	charge := rt.newCharge(&auth.Key{Name: "peer " + site}, nil) // no key's name has a space
+	defer charge.release()
+	deadline := time.AfterFunc(guestBodyTimeout, stream.Close)
+	defer deadline.Stop()
+	message, err := stream.ReceiveFromPeer()
+	forward, isForward := message.(*gatelink.Forward)
+	switch {
+	case err != nil:
+		rt.Log.Debug("a peer's message was not read", "peer", site, "error", err)
+	case !isForward:
+		_ = stream.Send(&gatelink.PeerPing{Ready: rt.Ready() == nil}) // the peer notices a dead stream
+	default:
+		rt.open.Add(1)
+		defer rt.open.Add(-1)
+		guest := &guest{call: call{rt: rt, charge: charge, apiKey: charge.key}, site: site, stream: stream}
+		if verdict := guest.read(forward); verdict.Refusal != fleet.Admitted {
+			guest.tell(verdict)
+		} else if deadline.Stop() {
+			guest.serve(forward)
+		}
+	}
+}
+
+// guest is a call that another site has forwarded. Its answer goes back on the stream that brought it.
+type guest struct {
+	call
+	site   string
+	stream *gatelink.Stream
+	// admitted is set once the peer has been told so.
+	admitted bool
+}
+
+// read takes the rest of a forward, if there is room for it. What the body itself gives is not taken on the peer's word.
+func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
+	arrivedS, commit := g.rt.Clock.NowS(), &f.Commit
+	full := attempt.Verdict{Refusal: fleet.RefusedBusy}
+	if !g.charge.request.Try(g.charge.fixedBytes+readingCopies*commit.BodyBytes+receivedCopies*f.TextBytes) || g.stream.ReadRest(f) != nil {
+		return full
+	}
+	g.charge.fixedBytes += receivedCopies * f.TextBytes
+	if !g.charge.request.Try(g.charge.parsingBytes(commit.Body, false)) {
+		return full
+	}
+	if commit.Endpoint > chat.Embeddings {
+		return attempt.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not know the request's API"}
+	}
+	var err *chat.Error
+	if g.request, err = commit.Endpoint.Parse(commit.Body); err != nil {
+		return attempt.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not accept the request's body"}
+	}
+	g.charge.fixedBytes += cap(g.request.Body)
+	g.charge.keepText(0)
+	g.id, g.trace, g.mark, g.text = requestID(commit.RequestID), onlyTrace(commit.Trace), []byte(commit.Mark), commit.Text
+	g.apiKey.StreamUnsafe, g.eventIDs, g.replyBytes = commit.StreamUnsafe, commit.EventIDs, g.request.ReplyBytes()
+	markedTokens := g.progress().Tokens
+	f.Tokens = min(f.Tokens, markedTokens)
+	g.unvouchedTokens = markedTokens - max(f.Tokens, 0)
+
+	f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts = g.request.PromptTokens, g.request.MaxTokens, g.request.Choices, g.request.Prompts()
+	f.Batch, f.Chain = g.request.Batch, g.request.Chain
+	if known := g.rt.Keys.FindAlias(f.Traits.Key); known != nil {
+		f.Traits.Key, f.Tenant.ID, f.Tenant.Rank = known.Name, known.Standing().Among, known.Standing().Rank
+	} else { // it is learned apart from this site's keys, and gates share out room as if all such keys of a peer were one
+		f.Traits.Key, f.Tenant.ID = g.site+" "+f.Traits.Key, crc32.ChecksumIEEE([]byte(g.apiKey.Name))|1
+	}
+	readingS := g.rt.Clock.NowS() - arrivedS
+	f.WaitedS, f.FirstLeftS, f.DecideS = f.WaitedS+readingS, f.FirstLeftS-readingS, max(f.DecideS-readingS, 0)
+	return attempt.Verdict{}
+}
+
+// onlyTrace keeps a peer from giving this site's engines any header that a client could not.
+func onlyTrace(given map[string]string) map[string]string {
+	header := http.Header{}
+	for name, value := range given {
+		if httpguts.ValidHeaderFieldValue(value) {
+			header[name] = []string{value}
+		}
+	}
+	return traceHeaders(header)
+}
+
+func (g *guest) serve(f *gatelink.Forward) {
+	var cancel context.CancelFunc
+	g.ctx, cancel = context.WithCancel(g.rt.life)
+	defer cancel()
+	defer context.AfterFunc(g.ctx, g.stream.Close)()
+	go func() {
+		defer cancel()
+		_, _ = g.stream.Read(make([]byte, 1)) // the peer has nothing more to send, so this returns when it leaves
+	}()
+	g.stream.SendDeltas()
+	class := g.rt.classes.Load().Named(f.Class)
+	g.to, g.releasePlace = g, func() {} // the first router holds the place under the key's cap
+	g.drive(func(nowS float64) { g.BeginGuest(nowS, g.rt.core, g.site, class, &f.Forward) }, func() {
+		if verdict, due := g.TakeVerdict(); due {
+			g.tell(verdict)
+		}
+	})
+	if g.admitted && g.End.Outcome != attempt.Cancelled {
+		if g.End.Outcome != attempt.Completed {
+			_ = g.stream.Send(&gatelink.Failure{End: &g.End, Reason: g.reason}) // the peer takes a dead stream in the same way
+		}
+		<-g.ctx.Done() // a draining router stays until the end has arrived
+	}
+}
+
+func (g *guest) tell(verdict attempt.Verdict) {
+	g.admitted = verdict.Refusal == fleet.Admitted
+	g.rt.metrics.guests.WithLabelValues(g.site, verdict.Refusal.String()).Inc()
+	_ = g.stream.Send(&verdict) // a dead stream ends the request
+}
+
+// The rest implements recipient.
+
+func (g *guest) pass(events *gatelink.Events) bool    { return g.stream.Send(events) == nil }
+func (g *guest) passNow(events *gatelink.Events) bool { return g.stream.SendNow(events, nil) }
+func (g *guest) gone() bool                           { return g.ctx.Err() != nil }
+func (g *guest) copies() int                          { return 1 }
+func (g *guest) withdraw() bool                       { return !g.admitted }
+
+func (g *guest) answersWithin(context.Context, time.Duration) bool { return true }

@@ -1,0 +1,88 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/lobby"
+	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// peerLookS is how often a waiting request looks at its connection. net/http stops watching one at any byte past the request.
+const peerLookS = 5
+
+// describeWait fills in the part of the request's Spec that concerns waiting.
+func (c *call) describeWait() {
+	c.MayWaitS = c.apiKey.MayWaitS
+	if cmp.Or(c.MayWaitS, c.Class.MayWaitS) == 0 {
+		return
+	}
+	ageMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderAge), 10, 32) // without it, this is the first try
+	c.AgeS = c.rt.Clock.Seconds(time.Duration(ageMS) * time.Millisecond)
+	c.turn = make(chan struct{}, 1) // a request is called once for each time that it is queued
+	c.OnTurn = func() { c.turn <- struct{}{} }
+}
+
+// awaitTurn keeps a queued request. Its client is sent nothing meanwhile.
+func (c *call) awaitTurn() func(nowS float64) {
+	if !c.charge.beginWait() {
+		return c.NoSpace
+	}
+	look := time.NewTicker(c.rt.Clock.Real(peerLookS))
+	defer look.Stop()
+	for {
+		select {
+		case <-c.turn:
+			waited := c.rt.Clock.Real(c.rt.Clock.NowS() - c.ArrivedS)
+			c.client.w.Header().Set(chat.HeaderQueued, strconv.FormatInt(waited.Milliseconds(), 10))
+			return c.Called
+		case <-c.ctx.Done():
+			return nil
+		case <-look.C:
+			if socket.PeerLeft(node.Conn(c.client.request.Context())) {
+				return nil
+			}
+		}
+	}
+}
+
+// beginWait moves the request to the memory for those that wait, so that a backlog takes none from the others.
+// Each counts for enough bytes that they cannot hold over a quarter of the router's open files either.
+func (c *charge) beginWait() bool {
+	if c.waiting.Bytes() > 0 {
+		return true
+	}
+	leastBytes := c.rt.memory.waiting.Limit() / max(lobby.Shared().Files()/4, 1)
+	if !c.waiting.Try(max(c.fixedBytes, leastBytes)) {
+		return false
+	}
+	c.request.Set(0)
+	return true
+}
+
+// endWait moves it back, once it is accepted.
+func (c *charge) endWait() {
+	if c.waiting.Bytes() > 0 {
+		c.request.Set(c.fixedBytes)
+		c.waiting.Set(0)
+	}
+}
+
+// tellMayWait lets a client know how long a silence to allow, in the description of one model.
+func (rt *Router) tellMayWait(w http.ResponseWriter, r *http.Request) {
+	if class, _ := rt.classes.Load().Resolve(r.PathValue("name")); class != nil {
+		wait := rt.Clock.Real(cmp.Or(auth.From(r.Context()).MayWaitS, class.MayWaitS))
+		w.Header().Set(chat.HeaderMayWait, strconv.FormatInt(wait.Milliseconds(), 10))
+	}
+}
+
+func (rt *Router) tickQueues(ctx context.Context) {
+	rt.Clock.Every(ctx, attempt.QueueTickS, func() { rt.decide(rt.core.TickQueues) })
+}

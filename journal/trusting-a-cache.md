@@ -1,0 +1,43 @@
+# How far a gate trusts its engine's cache
+
+All figures are from simulated accelerators in virtual time, on the shared conversations of [Goodput on a busy pool](goodput.md).
+
+## A turn behind a hit that was not one
+
+In a deep cut, a cached turn of 14,000 tokens was 1.45 s late. It had been admitted behind one of 75,000, whose hit the gate was sure of.
+I could not make the wrong belief happen again: eight runs of agents, six of them in a deep cut, had no hit that was over 4,000 tokens short. So the fix does not depend on why it was wrong.
+
+| Option | Verdict |
+|---|---|
+| Every deadline allows for one miss, always | No instance with a young answer could take an agent's turn. [That gave 19% hits](kept-contexts.md#the-problem) |
+| **The new request's own deadline allows for one** | Only a first token proves a hit, and it comes within a few steps. The request waits for it, or goes elsewhere. Agents' hits did not fall |
+| The same for a last resort | Not built. A lone instance would refuse short requests whenever an agent's turn was being read |
+
+Answers that are already running when such a prompt misses are still not protected. Only the first option would do that.
+
+## One system prompt, counted many times
+
+At 10 requests a second for each instance, homes said of 6% of turns that their context was gone. My arithmetic gave 1%. A turn matches its own last turn, so each conversation's
+context counted the system prompt again: 4,900 tokens for 2,900. The gate thought that the cache reached 60% as far as it did, and never learned better, since it turned away the turns that would have shown it.
+
+Now each prompt is also compared with the last that opened in the same way, and what they share moves to the later one. Turns thought gone fell from 971 to 102, and misses from 1.1% to 0.01%.
+
+Leaving out whatever seemed common to all instances would have been simpler. I did not build it: with many tenants' prompts nobody would count them, and the gate would be sure of hits that are not there.
+
+## Hits that passed for a fast engine
+
+With hits holding up in an overload, answers run at the edge of their deadlines. On 48 instances at 11, about one request in 200,000 was then late, by up to 0.18 s. No prompt had missed.
+
+Two wrong guesses came first. Neither withholding the credit for prefill that is probably done, nor up to 0.5 s more slack for new conversations, ended it.
+Then I printed the gates' measure of their engines' slowness. Its median was 0.89, and 0.97 on plain chat. Admission allows only 5% for that error.
+
+| Change | Median slowness | Late |
+|---|---|---|
+| None | 0.88 | 2 in 6 runs |
+| A prompt is credited only with the share of its expected prefill that such prompts need, by the engine's counts | 0.92 | 1 in 10 runs |
+| And prompts that share a step are no sign of a miss | 0.96 | None in 20 runs, of 1.6 million requests |
+
+The second cause was a guard for prompts that prove longer than expected. It keeps the lower of two measurements, and among small cached prompts it fired whenever several were read in one step.
+
+These two changes may cost some of the cut, since the planner no longer takes engines with cache hits for fast ones. On 50 large instances of chats with hot keys, 14 seeds support 808 kW in all with them and 836 without.
+Chance alone moves that difference by about 20. The first three seeds fell from 172 to 163, under the 166 that `TestShippedAffinityKeepsBothReuseAndTheCut` asks of them, and that test fails. The changes stay, because they keep answers on time.

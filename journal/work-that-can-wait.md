@@ -1,0 +1,98 @@
+# Work that can wait
+
+Figures are from virtual time on simulated accelerators. Those from smaller fleets are scaled to all of Larkspur, unless they are called the small site's (500 instances, 560 kW).
+
+## The problem
+
+A site that saves power has almost nothing to cut, and one that is ready burns about 1,400 kW all year. Short jobs that can wait are load that is useful, and stops on command.
+The goal was 1,100 kW, firm and on offer, from the production mix with `save` and 1,800 jobs a second, with nothing kept on to be cut. **We reached 1,000.**
+
+## What each change gains
+
+`waiting/jobs` at 0.3, seed 1, under a command for 1,100 kW. Differences under 40 kW are noise.
+
+| | Baseline | On offer | Cut at 10 s |
+|---|---|---|---|
+| The same jobs, which may not wait | 5,877 | 268 | 319 |
+| The Wait lever, with flows of their own | 5,865 | 895 | 908 |
+| And the Batch lane: what ships | 5,901 | 998 | 970 |
+| The lane at 44 ms a token, and not 40 | 5,894 | 986 | 966 |
+| Other requests join the lane, if their time past the deadline is under 1/2, 1/5, 1/12 or 1/30 of their packed price | 5,877 to 5,894 | 961, 955, 971, 1,005 | 922, 915, 932, 961 |
+| The same, if under 0.1% or 0.01% of their kind outlast the deadline | 5,881, 5,891 | 941, 996 | 923, 959 |
+| `commitment_kw: 1100` | 6,087 | 1,195 | 1,126 |
+
+At full size, on seeds 11 to 13, 21 and 22, which nothing was tuned on, 979 to 1,000 kW were on offer and 1,000 was firm in 4.8 to 6.9 s. Nobody was late or refused.
+A command for 1,100 on seed 1 took 17.9 s. With `commitment_kw: 1100`, seed 11 offered 1,137 and was firm in 4.4 s, for 177 kW of readiness.
+
+**Why not 1,100.** The estimate behind the goal gave the jobs 525 instances, and the site drew 6,012 kW. We pack them on 480, and draw 5,880. Ten seconds into a cut we are lower than that estimate was,
+but a cut counts from the baseline. A faster lane would meet the goal, and the scorer would not see it, since it measures readiness against `save` itself. That would be power kept on only to be cut, so it takes a commitment.
+The lane's 40 ms is the pace of other packed lanes. At 44 it needs 6% fewer instances, the other lanes take as many more, and the site draws the same.
+
+Our wrong guess was that production's short answers could share the lane, since its own 113 Quick instances are all stuck at the deadline. Each stray long answer then pins an instance by itself, where in the Quick lane they collide.
+No bound gained anything. It was never committed: it was one more condition beside `Job.Brisk`, in `lanes.choose` and `chooseBatch`.
+
+## How routers are paced
+
+| Design | Why not |
+|---|---|
+| A share of arrivals starts, as for the other levers | Batch clients keep a fixed number of requests open, or send everything at once. Once they wait nothing arrives, and nothing would ever start |
+| Only Batch instances take such work, and the plan sets their number | It needs no rates, but a site of four instances cannot set any aside, and long jobs belong in the packed lanes |
+| A rate for each router in the plan | Exact, but plans would grow with the routers |
+| **A share of the demand that each router has reported** | Chosen. Demand is its arrivals, and its backlog over one second |
+
+Only the last was built. A router applies the share to the least of its last three reports, so a burst is not multiplied by a share that was worked out before it.
+Gates see only work that starts, so the planner takes such a flow's rate from routers, and only its lengths from gates. The flows use the three tier numbers that were free, so no message changed its shape.
+
+Lack of room paces nothing. A stranger's length is guessed high, and one request on an idle site would have waited for that guess. In an overload each queue has a window, which shrinks when a search fails.
+
+## Overload
+
+The small site with three times the jobs, for 60 s. Waiting work skips an instance that is over a load, of 255.
+
+| Load | Needless waits | Other requests refused, of 15,000 |
+|---|---|---|
+| 191, as for flexible guests | Both seeds | 0 |
+| 205 | None | 0, 0, 1, 2 |
+| 220 | None | 5, 2 |
+| 250 | None | 2, 4 |
+| **220, and one priority lower at the gates** | None | 0 on four seeds |
+
+## The rebound
+
+| On the small site | Most over the run with no command |
+|---|---|
+| 1.6% for the backlog, from the ramp's end | 3.2% |
+| The same, with the leader killed then | 6.4 to 7.0% |
+| Rising to 1.6% over a minute, and a new leader remembers the demand | 1.6 to 3.04% |
+| **The same, to 1.2%** | 1.2 to 2.0% on four new seeds |
+
+After a cut, the lanes are sized by paces that were measured at a light load, so for 20 s they draw 1.5% more with no backlog at all. A new leader with no reports closed the Batch lane, and its next plan woke thirty other instances.
+Routers record that a backlog dates from a cut, so that holds with any leader, or none. An overload's backlog that was there before the command gets its old power back, for as long as it would have had it.
+
+The price is time: each minute of a 1,100 kW cut leaves about 17 minutes of backlog.
+
+## Rack losses
+
+Plans downgrade a third of flexible work if a cut could not bear the loss of two racks. On the ladder that first made every job wait, for a cut that needed three quarters of them.
+Now work that could still be made to wait counts as that reserve, if it is 15% of the cut.
+
+## A standing limit
+
+Pacing whenever such a limit bound made jobs in a fleet's drill wait two seconds for nothing, so now only holding back paces them. The other levers keep 4.3 deviations for steering,
+on top of the target's own margin. With that the small site ran over 3% under its limit while jobs waited. With one deviation, four seeds had no needless wait and kept the ceiling.
+
+## Clients
+
+A waiting request gets no status, and `resume` left a silent stream after 22 s. Repeating it each time would have put every long wait in doubt. So after 5 s it asks, at any router, how long its key and model may wait.
+A request whose router died is in doubt all the same, and a 429 would claim that no work had started. So it waits out its time elsewhere, and then starts.
+
+## Still weak
+
+- With a backlog that fills the pool (70,000 jobs in 5 s on the small site), 58 kW were on offer of about 135, and a cut of 80 was held at 100. Giving the backlog the steering margin too changed nothing.
+  Keeping jobs off other lanes' instances that are over a load of 140 raised the offer to 79 and 107 kW on two seeds, but they then waited needlessly on three of three.
+  One other request was late in the first second of that flood, by under 5 ms. The release climbed two thirds of the way, and then stepped.
+- When all controllers are lost in a cut, it sagged from 70 to 57 kW of 60 for 4 s.
+- Under a feed's ceiling the backlog is bounded only by the lever, in steps of a 128th of the pool's room.
+- A backlog after a cut gets 1.2% of the site's power however quiet the site is. In a fleet's drill with resold traffic, 300,000 of 696,000 waiters expired after the traffic had ended, when the share was 1.6%.
+  A large site has less noise, and could use more of the 3%.
+- Clients that keep a fixed number of requests open were not drilled.

@@ -1,0 +1,40 @@
+# Writing doubtful moves afresh
+
+## The problem
+
+A move on vLLM [infers the first engine's tokens from the client's text](continuing-from-token-ids.md). That gave other answers, silently, in two ways.
+The parser saw only the rest, so `seed_oss`, `xlam` and `hunyuan_a13b` gave a call as text (X6002). And tokens that vLLM left out of its stream were missing from the next prompt (X6003).
+`TestAMoveKeepsWhatOnlyTheEngineSaw` now breaks such answers after every event, once and twice, on real vLLM with a dictated model. Of its 432 answers, 173 differed from the direct one before this work, and none does after it.
+
+## Options
+
+Only the last two were built.
+
+| | |
+|---|---|
+| Record the ids, with `return_token_ids` | 0.10.2 gives none for a chunk that a parser swallows, which are the ones in question. A client that resumes has only text. Ids would not give the parser its state |
+| Prove at a gate's start that the parser needs no earlier text | The gate would have to know each model's syntax for calls, and what each parser waits for |
+| Write afresh whenever the ids are fewer than the count | It also catches each answer in tokens that the tokenizer would not choose, and may fail those that were sampled |
+| **The same, only if some token came with no text of its own** | The event id counts such tokens, in a seventh number that earlier releases ignore. The two known thinking tags are allowed for |
+| **Write afresh if the head of a call names a tool and no call comes** | Every syntax has the name near its opening. A block of JSON with no tool's name waits for 128 bytes, and is not repeated |
+
+A repeat takes no grammar here, since that would force the client's text without the tokens in doubt.
+
+## What we got wrong
+
+We first compared the ids with the lower bound of the count. But a dropped token just before the last chunk looks like a chunk of several tokens, whose last may be a swallowed tag.
+The upper bound would repeat each answer whose call's tag shared a chunk with text, as is common on a busy engine. So between the bounds the continuation decides: it must open with a tag.
+Our first form of that let it end at once instead, and `granite` showed the fault on real vLLM.
+
+## What it costs
+
+In the differential test, 11 of 1,563 moved answers are now written afresh that were continued before. All 11 are dictated in tokens that the tokenizer would not choose, and some also quote a call.
+A `stop` string, a character of several tokens or a merged chunk each make tokens look silent, and such an answer is then repeated if its spelling is unusual too. How often a real model does that was not measured.
+
+A sampled repeat needs the first run's seed, and only the move shows whether there will be one. So every stream to vLLM now has a seed. vLLM draws for each seeded request separately, which may slow a large batch on a GPU; we could not measure it.
+The other choice was to fail nearly every sampled answer that has to be repeated. A seed is no promise either: another batch may round otherwise, and an answer that has already moved once was drawn in two runs. The client then gets `answer_failed`.
+
+## What is left
+
+Counts can agree by chance, which is what remains of X6003. Only complete ids from the engine would end that.
+A call whose opening matches none of the patterns, or whose name comes over 128 bytes after it, would still pass as text.

@@ -1,0 +1,11 @@
+# One site is called for more than it could cut alone, holds that, and is released.
+name: fleet/hold
+duration_s: 330
+sites:
+  - {name: south-1, area: south, scenario: site/ready.yaml, limit_kw: 7665}
+  - {name: east-1, area: east, scenario: site/ready.yaml, limit_kw: 7665}
+  - {name: east-2, area: east, scenario: site/ready.yaml, limit_kw: 7665}
+  - {name: west-1, area: west, scenario: site/ready.yaml, limit_kw: 7665}
+round_trip_ms: {south: {east: 35, west: 50}, east: {east: 5, west: 70}}
+events:
+  - {at_s: 150, area: south, curtail: {cut_kw: 1750, for_s: 110}}
