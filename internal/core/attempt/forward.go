@@ -95,13 +95,8 @@ func (r *Request) forward() bool {
 	again, settled := r.wasAway && len(r.failedPeers) < maxForwards && !r.pressed(), r.settled
 	r.wasAway, r.settled = false, true
 	away := r.router.held.Away(r.Class.Pools[0])
-	if away == nil || r.guest != nil || r.Key.Shared() || !again && (settled || r.Accepted() || r.Resumed || r.Repeated) {
+	if !away.Sends() || r.guest != nil || r.Key.Shared() || !again && (settled || r.Accepted() || r.Resumed || r.Repeated) {
 		return false
-	}
-	if r.draw == 0 && r.Conversation != 0 {
-		r.draw = scramble(r.Conversation)
-	} else if r.draw == 0 {
-		r.draw = r.router.random.Uint64()
 	}
 	chosen, leasedShare := r.choosePeer(away)
 	share := away.Share

@@ -80,12 +80,15 @@ func TestConversationsLeaveWholeAndWithinTheLeases(t *testing.T) {
 	assert.InDeltaMapValues(t, map[string]int{"": 800, east.Site: 800, west.Site: 400}, counts, 70)
 
 	s.nowS += 3
+	s.LinkUp(east.Site, peerTripS)
+	s.LinkUp(west.Site, peerTripS)
 	after, counts := s.destinations()
 	assert.InDeltaMapValues(t, map[string]int{"": 1000, east.Site: 1000}, counts, 70, "one lease has ended, and the other is not overdrawn")
 	for at, site := range after {
 		assert.False(t, site != "" && before[at] == "", "no conversation that was at home has left")
 	}
 	s.nowS += 2
+	s.LinkUp(east.Site, peerTripS)
 	_, counts = s.destinations()
 	assert.Len(t, counts, 1)
 }

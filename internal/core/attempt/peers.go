@@ -28,6 +28,8 @@ type peer struct {
 	link          report.Link
 	up            bool
 	shunnedUntilS float64
+	// heardS is when the peer last answered a ping, on the awake clock.
+	heardS float64
 	// tripsS has the last round trips, and stalls is a fading count.
 	tripsS []float64
 	stalls float64
@@ -66,6 +68,7 @@ func (rt *Router) LinkUp(site string, roundTripS float64) {
 	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
 	leastS := slices.Min(p.tripsS)
 	p.up, p.link.RoundTripS, p.stalls = true, float32(leastS), stallsKept*p.stalls
+	p.heardS = rt.Senses.AwakeS()
 	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) {
 		p.stalls = min(p.stalls+1, 2*mostStalls)
 	}
@@ -81,6 +84,11 @@ func (rt *Router) LinkDown(site string) {
 // choosePeer returns the peer for a request with some draw, and the share of requests that the usable leases have room for.
 // It is weighted rendezvous hashing, so a lease that changes or ends moves only its own part of the conversations.
 func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64) {
+	if r.draw == 0 && r.Conversation != 0 {
+		r.draw = scramble(r.Conversation)
+	} else if r.draw == 0 {
+		r.draw = r.router.random.Uint64()
+	}
 	rt, best := r.router, math.Inf(1)
 	for _, lease := range away.Leases {
 		p := rt.peer(lease.Site)
@@ -96,8 +104,15 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 }
 
 func (r *Request) mayUse(p *peer) bool {
-	return r.MayRunIn.Permits(r.router.here, p.Location) && p.sound() && r.nowS >= p.shunnedUntilS &&
+	return r.MayRunIn.Permits(r.router.here, p.Location) && p.sound() && !r.router.missesPings(p) && r.nowS >= p.shunnedUntilS &&
 		plan.Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
+}
+
+// missesPings reports whether a link has just fallen silent. Links fail together, and an answer that leaves
+// the first to be given up has no time to try another that is as dead.
+func (rt *Router) missesPings(p *peer) bool {
+	const quietS = 2.5 * PeerPingS
+	return rt.Senses.AwakeS()-p.heardS > float64(p.link.RoundTripS)+quietS*max(rt.ClockScale, 1)
 }
 
 // unit turns a hash into a number from 0 to under 1.

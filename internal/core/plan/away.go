@@ -22,7 +22,10 @@ type Lease struct {
 // Hosted lists, for each pool, the sites that have been granted room in it.
 type Hosted map[fleet.Pool][]string
 
-// Away is nil if none of the pool's requests leave. It holds for as long as its leases do, even once the plan is stale.
+// Sends reports whether any new request leaves. Otherwise the leases serve only moved answers that find no room at home.
+func (a *Away) Sends() bool { return a != nil && a.Share+a.ContextShare > 0 }
+
+// Away is nil if no peer has room in the pool. It holds for as long as its leases do, even once the plan is stale.
 func (h Held) Away(pool fleet.Pool) *Away {
 	if h.Plan == nil {
 		return nil

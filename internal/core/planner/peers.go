@@ -199,8 +199,8 @@ func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
 	}
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
 	for id, pool := range p.pools {
-		if share, contexts := uses[allocate.Away], uses[allocate.AwayContexts]; share+contexts > 0 && len(ps.leases[id]) > 0 {
-			next.Away[pool.name] = &plan.Away{Share: float32(share), ContextShare: float32(contexts), Leases: ps.leases[id]}
+		if len(ps.leases[id]) > 0 {
+			next.Away[pool.name] = &plan.Away{Share: float32(uses[allocate.Away]), ContextShare: float32(uses[allocate.AwayContexts]), Leases: ps.leases[id]}
 		}
 		for _, other := range ps.others {
 			if len(pool.Instances) > 0 && p.allocator.Hosts(p.order) && ps.granter.MayHold(nowS, other.Site, pool.name) {

@@ -1,0 +1,49 @@
+package attempt_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+func (s *site) refuseAll(r *attempt.Request) {
+	for r.State == attempt.Proposing {
+		s.reply(r, fleet.RefusedPrefill)
+	}
+}
+
+// moveInFullPool starts an answer at a site that sends nothing away, and has its engine fail while no other has room.
+func moveInFullPool(spec attempt.Spec) (*site, *attempt.Request) {
+	s := newSender()
+	s.sendAway(0, plan.Lease{Site: east.Site, Share: 1, ForS: 4})
+	r := s.begin(spec)
+	s.reply(r, fleet.Admitted)
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
+	s.refuseAll(r)
+	return s, r
+}
+
+func TestAMovedAnswerThatFindsNoRoomTriesAPeerBeforeItWaits(t *testing.T) {
+	s, r := moveInFullPool(anywhere)
+	require.Equal(t, []any{attempt.Forwarding, east.Site, 5}, []any{r.State, r.Site(), r.Forward.Tokens})
+	r.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+	s.refuseAll(r)
+	assert.Equal(t, attempt.Pausing, r.State)
+
+	_, pinned := moveInFullPool(attempt.Spec{PromptTokens: 100})
+	assert.Equal(t, attempt.Pausing, pinned.State)
+}
+
+func TestAnAnswerThatLeavesASilentPeerTriesNoOtherThatIsSilent(t *testing.T) {
+	s := newSender()
+	r := s.begin(anywhere)
+	r.Forwarded(s.nowS, attempt.Verdict{Model: big})
+	s.nowS += attempt.LeastPeerSilenceS - attempt.PeerPingS
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 5})
+	assert.Equal(t, attempt.Proposing, r.State)
+}
