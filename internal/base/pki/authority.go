@@ -55,6 +55,9 @@ func CreateAuthority(dir string) (*Authority, error) {
 	if err := renameio.WriteFile(certificatePath, certificatePEM, 0o644); err != nil {
 		return nil, err
 	}
+	if err := markUnused(dir); err != nil {
+		return nil, err
+	}
 	return OpenAuthority(dir)
 }
 

@@ -60,7 +60,7 @@ type Client struct {
 	links   []*link
 	chosen  *link
 	waiting []*call
-	// seen is the last mark from a leader that had this client's earlier one, and seenAtS its time.
+	// seen is the last vouched mark from a leader that had this client's earlier one, and seenAtS its time.
 	seen    mark
 	seenAtS float64
 }
@@ -287,7 +287,7 @@ func (c *Client) hear(l *link, h header, results []keytable.Result) error {
 	if l == c.chosen && h.Mark.Spell != l.said.Spell {
 		c.takeBack()
 	}
-	if l.said = h.Mark; l == c.chosen && l.witnessed {
+	if l.said = h.Mark; l == c.chosen && l.witnessed && h.Mark.Vouched {
 		c.seen, c.seenAtS = h.Mark, c.Clock.NowS()
 	}
 	c.choose()

@@ -95,10 +95,8 @@ func (d *disk) loseUnsynced(t *testing.T) {
 type cluster struct {
 	*grouptest.Cluster[*controller]
 	oldSite, unguarded, forgetful bool
-	// Without stamped, a copy of a table passes for the original, as a snapshot of its whole disk does.
-	stamped     bool
-	memoryBytes int
-	held        atomic.Bool
+	memoryBytes                   int
+	held                          atomic.Bool
 }
 
 func withCluster(t *testing.T, size int, test func(t *testing.T, c *cluster)) {
@@ -133,9 +131,6 @@ func (c *cluster) open(name string, listener net.Listener) (*controller, error) 
 		Config: cfg, Ledger: commands, MemoryBytes: c.memoryBytes,
 		NewSite: func() bool { return isNew }, Held: func(bool) bool { return c.held.Load() },
 	})
-	if c.stamped {
-		node.StampPath = node.disk.dir + ".stamp"
-	}
 	node.running.Go(func() { node.Run(ctx) })
 	clients := c.Listen(feedOf(name))
 	context.AfterFunc(ctx, func() { _ = clients.Close() })

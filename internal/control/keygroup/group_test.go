@@ -102,15 +102,14 @@ func TestATableThatMayLackAnAnswerRefusesUntilItHasLapsed(t *testing.T) {
 	for name, story := range map[string]struct {
 		size    int
 		witness bool
-		stamped bool
 		lose    func(c *cluster, restore func())
 	}{
 		"every disk of an old site is empty":  {size: 3, lose: func(c *cluster, _ func()) { c.Wipe(c.Names...); c.oldSite = true }},
 		"every disk of a young site is empty": {size: 3, witness: true, lose: func(c *cluster, _ func()) { c.Wipe(c.Names...) }},
 		"every disk is old":                   {size: 3, witness: true, lose: func(_ *cluster, restore func()) { restore() }},
 		"the only disk is old":                {size: 1, witness: true, lose: func(_ *cluster, restore func()) { restore() }},
-		"every disk has a copy put back":      {size: 3, stamped: true, lose: func(_ *cluster, restore func()) { restore() }},
-		"the only disk has a copy put back":   {size: 1, stamped: true, lose: func(_ *cluster, restore func()) { restore() }},
+		"every disk is old, unwitnessed":      {size: 3, lose: func(_ *cluster, restore func()) { restore() }},
+		"the only disk is old, unwitnessed":   {size: 1, lose: func(_ *cluster, restore func()) { restore() }},
 		"the only table is damaged":           {size: 1, lose: func(c *cluster, _ func()) { c.damageTable("c0") }},
 		"most tables are damaged":             {size: 3, lose: func(c *cluster, _ func()) { c.damageTable("c1"); c.damageTable("c2") }},
 		"most tables are gone": {size: 3, lose: func(c *cluster, _ func()) {
@@ -126,7 +125,6 @@ func TestATableThatMayLackAnAnswerRefusesUntilItHasLapsed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, story.size, func(t *testing.T, c *cluster) {
-				c.stamped = story.stamped
 				c.StartAll()
 				c.Crash(c.Names...)
 				var restores []func()
@@ -134,6 +132,7 @@ func TestATableThatMayLackAnAnswerRefusesUntilItHasLapsed(t *testing.T) {
 					restores = append(restores, c.BackUp(name))
 				}
 				c.StartAll()
+				time.Sleep(keep + 5*time.Second) // Nobody has outlived the stop for the backup.
 				first, stop := c.client("first")
 				c.answer(first, 1)
 				if c.Crash(c.Names...); !story.witness {

@@ -2,7 +2,6 @@ package keygroup
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -16,8 +15,7 @@ const (
 	// An entry takes no more requests once it has entryBytes, so that none holds up the log for long.
 	entryBytes = 256 << 10
 
-	// Clients that can show a table to have lost answers get a moment to do so before others are served:
-	// witnessWait after an election, and redialWait after the process's start.
+	// Routers get witnessWait to be heard after an election, and redialWait after the process's start.
 	witnessWait, redialWait = 10 * time.Millisecond, 3 * redialPause
 )
 
@@ -28,6 +26,8 @@ type leader struct {
 	// began is the table's mark before this spell's first operation, and beganAtS the time of that.
 	began    mark
 	beganAtS float64
+	// witnessesUntil is when it begins to answer operations.
+	witnessesUntil time.Time
 	// life ends with the spell. Until then, requests takes what sessions have read.
 	life     context.Context
 	requests chan *request
@@ -60,6 +60,7 @@ func (s *Server) lead(ctx context.Context, r *replica, term uint64) {
 	ctx, end := context.WithCancel(ctx)
 	l := &leader{replica: r, server: s, life: ctx, requests: make(chan *request), beganAtS: s.Clock.NowS()}
 	l.began = mark{Generation: r.Generation(), Term: term, Spell: rand.Uint64() | 1, Finishes: r.machine.summary.Load().finishes}
+	l.witnessesUntil = time.Now().Add(max(witnessWait, redialWait-time.Since(s.started)))
 	var running sync.WaitGroup
 	running.Go(l.keepTime)
 	for range proposers {
@@ -84,7 +85,7 @@ func (l *leader) mark() mark {
 		return mark{}
 	}
 	now := l.began
-	now.Finishes = l.machine.summary.Load().finishes
+	now.Finishes, now.Vouched = l.machine.summary.Load().finishes, l.Vouched()
 	return now
 }
 
@@ -98,28 +99,10 @@ func (l *leader) keepTime() {
 	}
 }
 
-// hearWitness closes the table if a client has seen answers that it lacks, as after a restore of every controller.
-// Those answers came before this spell, so they lapse KeepS after its start.
-func (l *leader) hearWitness(seen mark) error {
-	lost := seen.Finishes > l.began.Finishes && seen.Spell != l.began.Spell || seen.Finishes > 0 && seen.Generation != l.began.Generation
-	if !lost {
-		return nil
-	}
-	leftS := math.Ceil(l.beganAtS + keytable.KeepS - l.server.Clock.NowS())
-	if leftS <= float64(l.machine.summary.Load().opensInS) {
-		return nil
-	}
-	_, err := l.Propose(l.life, entryHeader{Term: l.began.Term, CloseForS: uint32(leftS)}.encode())
-	if err == nil {
-		l.server.Log.Warn("the key table lacks answers that a router has seen, and refuses until they have lapsed", "for_s", leftS)
-	}
-	return err
-}
-
 // propose makes an entry of all the requests that are waiting, and answers them. It waits for no timer: requests gather
 // while the last entry is written.
 func (l *leader) propose() {
-	pause(l.life, max(witnessWait, redialWait-time.Since(l.server.started)))
+	l.awaitWitnesses()
 	for {
 		var batch []*request
 		select {

@@ -43,9 +43,9 @@ func (s *Server) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByCol
 
 // Collect implements prometheus.Collector.
 func (s *Server) Collect(to chan<- prometheus.Metric) {
-	table, quorum, leads := &summary{}, 0.0, 0.0
+	table, quorum, leads, opensInS := &summary{}, 0.0, 0.0, uint32(0)
 	if r := s.replica.Load(); r != nil {
-		if table = r.machine.summary.Load(); r.Leader() != "" {
+		if table, opensInS = r.machine.summary.Load(), r.opensInS(); r.Leader() != "" {
 			quorum = 1
 		}
 	}
@@ -54,7 +54,7 @@ func (s *Server) Collect(to chan<- prometheus.Metric) {
 	}
 	for desc, value := range map[*prometheus.Desc]float64{
 		quorumDesc: quorum, leaderDesc: leads,
-		recordsDesc: float64(table.records), capacityDesc: float64(table.capacity), opensDesc: float64(table.opensInS),
+		recordsDesc: float64(table.records), capacityDesc: float64(table.capacity), opensDesc: float64(opensInS),
 	} {
 		to <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value)
 	}

@@ -32,8 +32,6 @@ type Options struct {
 	// Config needs no Listener or Dial. The server removes all in its Dir that it does not use.
 	raftgroup.Config
 	Ledger Ledger
-	// StampPath, if set, names a file outside Dir, by which the server tells its own files from copies of them.
-	StampPath string
 	// MemoryBytes is what the table may use. The leader's sets the table's capacity.
 	MemoryBytes int
 	// NewSite is asked if this process began the ledger, and reports whether no key can have had an answer before that.
@@ -64,6 +62,8 @@ type Server struct {
 type replica struct {
 	*raftgroup.Member
 	machine *machine
+	// joinedS counts the seconds since the member joined, until it is vouched for.
+	joinedS atomic.Uint32
 }
 
 // NewServer returns a server that does nothing until Run.
@@ -96,9 +96,6 @@ func (s *Server) Run(ctx context.Context) {
 var errLost = errors.New("most controllers have lost theirs, or have begun another")
 
 func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
-	if err := s.dropCopy(); err != nil {
-		return err
-	}
 	if err := removeAllBut(s.Dir, dir); err != nil {
 		return err
 	}
@@ -125,7 +122,8 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 	defer s.replica.Store(nil)
 	r.Start()
 	r.Go(func(ctx context.Context) { s.followLead(ctx, r) })
-	r.Go(func(ctx context.Context) { r.compact(ctx) })
+	r.Go(func(ctx context.Context) { s.outwaitDoubt(ctx, r) })
+	r.Go(r.compact)
 	for pause(ctx, time.Second) {
 		if r.Lost(ctx) {
 			return errors.Join(errLost, r.Halt())
@@ -199,8 +197,9 @@ func (s *Server) Warning() error {
 	switch {
 	case s.held(r):
 		found = append(found, fmt.Errorf("%s until %d s after the last router of 0.5.0 has stopped", refused, keytable.KeepS))
-	case table.opensInS > 0:
-		found = append(found, fmt.Errorf("the key table may lack earlier answers, so %s for another %d s", refused, table.opensInS))
+	case r.opensInS() > 0:
+		found = append(found, fmt.Errorf("%s for another %d s: after a start of the whole site or a loss of data, the key table may lack earlier answers",
+			refused, r.opensInS()))
 	case table.records > table.capacity/5*4:
 		found = append(found, fmt.Errorf("the key table holds %d keys of %d, so the busiest API key's new ones will soon be refused: give the controllers more memory",
 			table.records, table.capacity))

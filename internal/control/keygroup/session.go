@@ -91,8 +91,8 @@ func (s *Server) take(r *request, seen mark) {
 	answer := reply{header: header{ID: r.id}}
 	switch l := s.leader.Load(); {
 	case l == nil || l.hearWitness(seen) != nil:
-	case r.count == 0 || s.held(l.replica):
-		answer.Mark, answer.results = l.mark(), slices.Repeat([]keytable.Result{{Outcome: keytable.Closed}}, r.count)
+	case r.count == 0 || s.held(l.replica) || l.doubted():
+		answer.Mark, answer.results = l.mark(), slices.Repeat([]keytable.Result{{Outcome: keytable.Closed, OpensInS: l.opensInS()}}, r.count)
 	default:
 		select {
 		case l.requests <- r:

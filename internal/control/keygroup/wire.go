@@ -44,6 +44,8 @@ type mark struct {
 	// Spell is random for each spell of leadership, because restored controllers use their terms again.
 	Spell    uint64
 	Finishes uint64
+	// Vouched is unset while the leader fears that its table was rolled back.
+	Vouched bool
 }
 
 func (m mark) leads() bool { return m.Spell != 0 }
@@ -52,14 +54,17 @@ func (m mark) compare(other mark) int {
 	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Term, other.Term))
 }
 
-const headerBytes = 5 * 8
+const headerBytes = 5*8 + 1
 
 // startFrame appends a header, and room for the length that endFrame fills in once the payload has been appended.
 func startFrame(to []byte, h header) []byte {
 	for _, field := range [...]uint64{h.ID, h.Mark.Generation, h.Mark.Term, h.Mark.Spell, h.Mark.Finishes} {
 		to = binary.LittleEndian.AppendUint64(to, field)
 	}
-	return append(to, 0, 0, 0, 0)
+	if h.Mark.Vouched {
+		return append(to, 1, 0, 0, 0, 0)
+	}
+	return append(to, 0, 0, 0, 0, 0)
 }
 
 func endFrame(frame []byte) []byte {
@@ -75,7 +80,7 @@ func readFrame(from io.Reader, buffer []byte) (h header, payload []byte, err err
 	}
 	field := func(i int) uint64 { return binary.LittleEndian.Uint64(raw[8*i:]) }
 	payload, err = readBlock(from, buffer, maxPayloadBytes)
-	return header{field(0), mark{field(1), field(2), field(3), field(4)}}, payload, err
+	return header{field(0), mark{field(1), field(2), field(3), field(4), raw[headerBytes-1] != 0}}, payload, err
 }
 
 // readBlock reads a four-byte length, and that many bytes.

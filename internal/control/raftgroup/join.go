@@ -52,6 +52,8 @@ type position struct {
 	WriteTook time.Duration `json:"write_ns,omitempty"`
 	// Committed is set if the member, asked to, has just committed an entry as leader.
 	Committed bool `json:"committed"`
+	// Vouched is what Member.Vouched reports.
+	Vouched bool `json:"vouched,omitempty"`
 	// Wall is its own wall clock, and Site the site's time, if it has led or been told it.
 	Wall time.Time `json:"wall"`
 	Site time.Time `json:"site"`
@@ -200,6 +202,7 @@ func (m *Member) findFloor(ctx context.Context) (position, error) {
 		return floor, fmt.Errorf("waiting for %s to begin the %s", first, m.cfg.Noun)
 	}
 	m.founded.Store(true)
+	m.Vouch()
 	floor.Generation = GenerationAt(m.cfg.Clock.UTC())
 	if m.cfg.FirstGeneration != nil {
 		floor.Generation = m.cfg.FirstGeneration()
@@ -242,7 +245,7 @@ func (m *Member) answer(ctx context.Context, asked kind) position {
 		p.raiseTo(j.guard.floor)
 	}
 	p.Members = m.cfg.Members
-	p.Committed = committed
+	p.Committed, p.Vouched = committed, m.Vouched()
 	p.Wall = m.cfg.Clock.UTC()
 	if m.cfg.SiteTime != nil {
 		p.Site = m.cfg.SiteTime()

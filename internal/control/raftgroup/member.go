@@ -39,6 +39,7 @@ type Member struct {
 	waiting atomic.Pointer[error]
 	lead    atomic.Pointer[Lead]
 	founded atomic.Bool
+	vouched atomic.Bool
 
 	life      context.Context
 	stop      context.CancelFunc
@@ -133,6 +134,19 @@ func (m *Member) Generation() uint64 {
 
 // Founded reports whether this process began the group's history, because it found every member blank.
 func (m *Member) Founded() bool { return m.founded.Load() }
+
+// Vouch says that a rollback of every member's disk, which those disks cannot show, need not be feared. It is never stored.
+func (m *Member) Vouch() { m.vouched.Store(true) }
+
+// Vouched reports whether this process began the history or was told to Vouch, or has heard from a member of which that holds.
+func (m *Member) Vouched() bool {
+	for _, name := range m.cfg.Members {
+		if other := m.peers.lastPosition(name); other.Vouched && other.Generation != 0 && other.Generation == m.Generation() {
+			m.Vouch()
+		}
+	}
+	return m.vouched.Load()
+}
 
 // Ready says why the member is of no use to the cluster yet, or returns nil.
 func (m *Member) Ready() error {

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -218,8 +219,11 @@ func (rt *Router) heardTable(nowS float64, result *keytable.Result) (reason stri
 	case keytable.Full: // perhaps only for one API key
 		return "the table of idempotency keys has no room for more of this API key's"
 	case keytable.Closed:
-		reason = "the table of idempotency keys is closed until 2 minutes after an upgrade from 0.5.0 or a loss of its data, " +
+		reason = "the table of idempotency keys is closed for 2 minutes after a start of the whole site, a loss of its data or an upgrade from 0.5.0, " +
 			"since it may lack keys that have had an answer"
+		if result.OpensInS > 0 {
+			reason += fmt.Sprintf(" (%d s are left)", result.OpensInS)
+		}
 	default:
 		reason = "the table of idempotency keys does not answer: it needs most of the controllers"
 	}

@@ -49,7 +49,7 @@ func (rt *Router) carry(from reach.Gate) bool {
 	return passed && stream.Send(&gatelink.Inherited{}) == nil
 }
 
-// passOn reports whether another gate has taken an answer, and the table has been told where that is.
+// passOn reports whether another gate has taken an answer.
 func (rt *Router) passOn(bequest *gatelink.Bequest, from reach.Gate) bool {
 	var heirs []reach.Gate
 	rt.decide(func(float64) { heirs = rt.core.Heirs(bequest.Key, from) })
@@ -64,7 +64,28 @@ func (rt *Router) passOn(bequest *gatelink.Bequest, from reach.Gate) bool {
 		relocate := keytable.Op{
 			Verb: keytable.Relocate, Key: keytable.Key(bequest.Key), Run: bequest.Run.ID, Place: attempt.PlaceOf(heir), Copies: bequest.Run.Copies,
 		}
-		return rt.askTable(rt.life, relocate, reach.LongestWaitS*max(rt.Clock.Scale(), 1)).Outcome != keytable.Unknown
+		rt.relocate(relocate, bequest.LeftS)
+		return true
 	}
 	return false
+}
+
+// relocate tells the table where an answer has gone, and keeps trying for the leftS that the answer lasts. It returns sooner
+// if the table is out of service, so that the gate need not stay for it.
+func (rt *Router) relocate(op keytable.Op, leftS float64) {
+	waitS, untilS := reach.LongestWaitS*max(rt.Clock.Scale(), 1), rt.Clock.NowS()+leftS
+	told := func(withinS float64) bool {
+		outcome := rt.askTable(rt.life, op, withinS).Outcome
+		return outcome != keytable.Unknown && outcome != keytable.Closed
+	}
+	if rt.untold.Load() == 0 && told(waitS) {
+		return
+	}
+	rt.untold.Add(1)
+	go func() {
+		defer rt.untold.Add(-1)
+		for rt.life.Err() == nil && rt.Clock.NowS() < untilS && !told(untilS-rt.Clock.NowS()) {
+			rt.Clock.Sleep(rt.life, waitS)
+		}
+	}()
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -65,9 +64,7 @@ func TestAGateThatStopsWhileThereIsNoQuorumPassesOnItsAnswers(t *testing.T) {
 	regain := s.loseQuorum()
 	s.restartFirst()
 	regain()
-	again := s.idsOf(0, keys)
-	assert.Contains(t, []string{"", firsts[0]}, again[0])
-	knownbug.Sometimes(t, "X6102", func(t knownbug.T) { assert.Equal(t, firsts, again) })
+	assert.Equal(t, firsts, s.idsOf(0, keys))
 }
 
 func TestRequestsThatWaitForTheTableDoNotHoldAGatesDrain(t *testing.T) {

@@ -90,6 +90,8 @@ type Router struct {
 	heartbeats  heartbeats
 	// collecting has the stopping gates whose bequests are being carried.
 	collecting sync.Map
+	// untold counts the answers whose new gate the key table has yet to record.
+	untold atomic.Int64
 
 	// life ends when a stopping router gives up on its answers.
 	life     context.Context

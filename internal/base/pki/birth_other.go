@@ -1,5 +1,5 @@
 //go:build !linux
 
-package keygroup
+package pki
 
 func birthNS(string) int64 { return 0 }

@@ -1,4 +1,4 @@
-package keygroup
+package pki
 
 import "golang.org/x/sys/unix"
 

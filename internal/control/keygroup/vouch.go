@@ -1,0 +1,60 @@
+package keygroup
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+)
+
+// Disks that were all rolled back look like disks after any restart, and their table may lack answers. So a table serves
+// only once a running process vouches for it: a member that has not restarted, or a router that remembers an earlier leader.
+// With neither, it refuses until any answer that it lacks has lapsed.
+
+// hearWitness takes what a router remembers. If that has answers which the table lacks, it closes the table.
+// Those answers came before this spell, so they lapse KeepS after its start.
+func (l *leader) hearWitness(seen mark) error {
+	sameHistory := seen.Generation == l.began.Generation
+	lost := seen.Finishes > l.began.Finishes && seen.Spell != l.began.Spell || seen.Finishes > 0 && !sameHistory
+	if leftS := math.Ceil(l.beganAtS + keytable.KeepS - l.server.Clock.NowS()); lost && leftS > float64(l.machine.summary.Load().opensInS) {
+		if _, err := l.Propose(l.life, entryHeader{Term: l.began.Term, CloseForS: uint32(leftS)}.encode()); err != nil {
+			return err
+		}
+		l.server.Log.Warn("the key table lacks answers that a router has seen, and refuses until they have lapsed", "for_s", leftS)
+	}
+	if seen.Vouched && sameHistory {
+		l.Vouch()
+	}
+	return nil
+}
+
+// awaitWitnesses gives routers a moment to say what they remember, before any operation is served or refused.
+func (l *leader) awaitWitnesses() { pause(l.life, time.Until(l.witnessesUntil)) }
+
+// doubted reports whether nobody has vouched for the table by then.
+func (l *leader) doubted() bool {
+	if l.Vouched() {
+		return false
+	}
+	l.awaitWitnesses()
+	return !l.Vouched()
+}
+
+// outwaitDoubt vouches for the table KeepS after the member has joined.
+func (s *Server) outwaitDoubt(ctx context.Context, r *replica) {
+	for !r.Vouched() && s.Clock.Sleep(ctx, 1) {
+		if r.Generation() != 0 && r.joinedS.Add(1) > keytable.KeepS {
+			r.Vouch()
+		}
+	}
+}
+
+// opensInS is 0 if the table serves, and otherwise the time for which it refuses unless a router vouches for it.
+func (r *replica) opensInS() uint32 {
+	leftS := r.machine.summary.Load().opensInS
+	if !r.Vouched() {
+		leftS = max(leftS, keytable.KeepS+1-r.joinedS.Load())
+	}
+	return leftS
+}
