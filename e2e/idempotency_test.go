@@ -62,8 +62,9 @@ func TestAKeyGetsNoSecondAnswerAfterEveryNodeIsKilled(t *testing.T) {
 	for _, node := range nodes {
 		require.NoError(t, node.Start())
 	}
-	require.Eventually(t, func() bool { return ask("second") == nil }, patience, poll)
-	assert.Equal(t, "answer_failed", requireStatus(t, ask("first"), http.StatusBadGateway).Code)
+	require.Eventually(t, func() bool { // nothing is left to show that no disk was rolled back
+		return strings.Contains(requireStatus(t, ask("first"), http.StatusServiceUnavailable).Message, "s are left")
+	}, patience, poll)
 }
 
 func TestAKeyGetsNoSecondAnswerAfterEveryNodeLosesItsDisk(t *testing.T) {
@@ -183,8 +184,12 @@ func TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop(t *test
 	for _, gate := range old {
 		require.NoError(t, gate.Process.Kill())
 	}
-	router.Stop(t.Context())
 	require.NoError(t, controller.Start())
+	require.Eventually(t, func() bool { // the router has then vouched for the key table
+		_, err := client.New(t.Context(), question("large", "another body"), withKey(answered), option.WithHeader("Ebbgate-Repeat", "1"))
+		return err != nil && strings.Contains(err.Error(), "idempotency_key_reused")
+	}, patience, poll)
+	router.Stop(t.Context())
 	require.NoError(t, router.Start())
 	deploy("x", "y", "z")
 	require.Eventually(t, serves, patience, poll)

@@ -42,3 +42,22 @@ So it could on a site's first day after every disk was lost, if the certificates
 | **A site is new only if that can be noted** | A read-only site refuses callers' keys for its first 2 minutes, once, as any site with an older authority already did |
 
 The time of last change would also catch a copy that is written over the same files. But Kubernetes changes it whenever it sets a volume's group, so the stamp is made anew at each start instead.
+
+### The first option after all
+
+The stamp left a second answer: a snapshot of a whole disk keeps inodes. So did the note, which a fresh host lacks. Nothing on a disk can show that the disk is current, and only a process that kept running can.
+The stamp is gone. A table now serves once a member that has not restarted, or a router that heard a serving leader in the last 2 minutes, vouches for it. Otherwise it waits 2 minutes.
+Vouching lives only in memory. Members pass it on with their positions, so a rolling restart pays nothing, and neither does a restart of the only controller beside a running router.
+
+The price is that a site which was wholly stopped refuses callers' keys for 2 minutes. Engines take about as long to load. Two tests that restarted the only controller and the only router together had expected service at once, and were changed.
+Gates could vouch in that case, but they hear nothing from the table, and the plan would have to carry its count.
+
+| To spare a new site its 2 minutes | Judgement |
+|---|---|
+| A note that the first start writes | Lost with the host |
+| A token from `init` that the first start removes | A fresh host gets it again with its certificates |
+| Helm's `.Release.IsInstall`, or a flag | It stays in the pod's spec for the next start |
+| **That token, valid only as the original file and until a reboot** | Safe, and it covers `up`, drills and a trial on one host. Real installs wait, and status and each 503 say for how long |
+| An operator's command that opens the table | Safe as a one-time act, but a new API to save 2 minutes once. Not built |
+
+Two cases cannot be told even so: a snapshot that restores memory too, and a router that vouches though it was cut off before the lost answers.
