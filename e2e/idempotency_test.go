@@ -187,7 +187,7 @@ func TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop(t *test
 	require.NoError(t, controller.Start())
 	require.Eventually(t, func() bool { // the router has then vouched for the key table
 		_, err := client.New(t.Context(), question("large", "another body"), withKey(answered), option.WithHeader("Ebbgate-Repeat", "1"))
-		return err != nil && strings.Contains(err.Error(), "idempotency_key_reused")
+		return err != nil && strings.Contains(err.Error(), http.StatusText(http.StatusUnprocessableEntity))
 	}, patience, poll)
 	router.Stop(t.Context())
 	require.NoError(t, router.Start())
