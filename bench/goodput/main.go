@@ -2,9 +2,10 @@
 // simulated engines, traffic and scorer, with every token checked.
 //
 //	go run ./bench/goodput --out /tmp/goodput
+//	go run ./bench/goodput --out /tmp/goodput --cores 0-3,4-7,8-11,12-15,16-19,20-23
 //	go run ./bench/goodput --virtual --rates 8,8.5,9,9.5,10,10.5
 //
-// On real processes it needs haproxy on the PATH, about five idle cores, and must run from the repository's root.
+// On real processes it needs haproxy on the PATH, about four idle cores for each run, and must run from the repository's root.
 package main
 
 import (
@@ -34,6 +35,8 @@ var (
 	rampS     = pflag.Float64("ramp-s", 60, "how long the rate takes to climb from a quarter")
 	unshared  = pflag.Bool("unshared", false, "give each conversation an opening of its own, in place of a shared system prompt")
 	kill      = pflag.Bool("kill", false, "kill an engine halfway through the hold")
+	cores     = pflag.StringSlice("cores", nil, "ranges of cores, such as 0-3,4-7, on which to play real runs side by side (default: one run at a time)")
+	only      = pflag.String("only", "", "play only the run of this name, such as haproxy-9-1, and print no table")
 )
 
 func main() {
@@ -62,24 +65,28 @@ func compare(ctx context.Context) error {
 	}
 	rows := newRows(*routers, *rates, *seeds)
 	runs, ctx := errgroup.WithContext(ctx)
-	runs.SetLimit(1)
+	runs.SetLimit(max(len(*cores), 1))
 	if *inVirtual {
 		runs.SetLimit(runtime.GOMAXPROCS(0))
 	}
 	for turn := range *seeds {
 		for _, r := range rows {
+			seed := *firstSeed + uint64(turn)
+			name := fmt.Sprintf("%s-%g-%d", r.router, r.rateEach, seed)
+			if *only != "" && *only != name {
+				continue
+			}
 			runs.Go(func() error {
-				seed := *firstSeed + uint64(turn)
 				s, err := load.scenario(r.rateEach, seed)
 				if err != nil {
 					return err
 				}
-				r.reports[turn], err = play(ctx, r.router, s, filepath.Join(*out, fmt.Sprintf("%s-%g-%d", r.router, r.rateEach, seed)))
+				r.reports[turn], err = play(ctx, r.router, s, filepath.Join(*out, name))
 				return err
 			})
 		}
 	}
-	if err := runs.Wait(); err != nil {
+	if err := runs.Wait(); err != nil || *only != "" {
 		return err
 	}
 	return printTable(os.Stdout, &load, rows, roofline)

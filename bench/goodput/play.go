@@ -40,16 +40,24 @@ func newPlayer(ctx context.Context) (player, error) {
 		return playVirtual, nil
 	case *out == "":
 		return nil, errors.New("--out is required on real processes")
-	case *binary != "":
-		return playReal, nil
+	case *binary == "":
+		if err := buildBinary(ctx); err != nil {
+			return nil, err
+		}
 	}
-	var err error
+	if len(*cores) > 0 && *only == "" {
+		return onCores(*cores)
+	}
+	return playReal, nil
+}
+
+func buildBinary(ctx context.Context) (err error) {
 	if *binary, err = filepath.Abs(filepath.Join(*out, "ebbgate")); err != nil {
-		return nil, err
+		return err
 	}
 	build := exec.CommandContext(ctx, "go", "build", "-o", *binary, "./cmd/ebbgate")
 	build.Stderr = os.Stderr
-	return playReal, build.Run()
+	return build.Run()
 }
 
 func playVirtual(ctx context.Context, router string, s *scenario.Scenario, _ string) (*score.Report, error) {
