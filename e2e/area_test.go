@@ -2,12 +2,15 @@ package e2e_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/control/api"
@@ -110,7 +113,7 @@ func TestAnOperatorCallsAnArea(t *testing.T) {
 	output, code = curtail("0kW", "--limit", "--area", "south", "--id", "hard")
 	assert.Equal(t, 3, code, output)
 	assert.Regexp(t, `south-2 is to stay under .*short by`, output)
-	f.awaitPart(f.other, "easy", commands.Released)
+	f.awaitPart(f.other, "easy", commands.Replaced)
 	output = operate(t, f.giver, "status", "--fleet")
 	t.Log(output)
 	assert.Contains(t, output, "east-1, in east, is normal")
@@ -120,6 +123,60 @@ func TestAnOperatorCallsAnArea(t *testing.T) {
 	assert.Contains(t, output, "hard: stay under")
 	f.awaitPart(f.giver, "hard", commands.Released)
 	f.awaitPart(f.other, "hard", commands.Released)
+}
+
+func TestAnySiteOfTheAreaShowsReportsAndReleasesACall(t *testing.T) {
+	f := startTwoAreas(t, 1)
+	operate(t, f.east, "curtail", "900kW", "--limit", "--for", "1h", "--area", "south", "--id", "peak", "--no-wait")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		report := gjson.Parse(operate(t, f.east, "report", "--json"))
+		one, two := report.Get("sites.0.delivered_kwh"), report.Get("sites.1.delivered_kwh")
+		assert.Equal(c, "met", report.Get("intervals.0.verdict").Str)
+		assert.InDelta(c, one.Num+two.Num, report.Get("delivered_kwh").Num, 1e-9)
+	}, patience, poll)
+	code, reply := call(t, http.MethodGet, f.other.Controllers[0].URL+"/v1/curtailments/peak/report", f.other.OperatorToken, "")
+	require.Equal(t, http.StatusOK, code, reply)
+	assert.JSONEq(t, `["area:east-1:peak", "area:east-1:peak"]`, gjson.Get(reply, "sites.#.parts.0.id").Raw)
+
+	f.east.Controllers[0].Kill()
+	assert.Regexp(t, `(?s)peak: stay under 900 kW in the area south.*south-1 is to stay under.*south-2 is to`, operate(t, f.other, "status", "--fleet"))
+	heal := f.isolateOther()
+	output, code := ebbgate(t, "report", "peak", "--dir", f.other.Dir)
+	t.Log(output)
+	assert.Equal(t, 5, code)
+	assert.Regexp(t, `(?s)Missing +south-1.*Intervals met +0 of`, output)
+	heal()
+
+	output, code = ebbgate(t, "release", "peak", "--dir", f.other.Dir)
+	t.Log(output)
+	assert.Equal(t, 5, code)
+	require.NoError(t, f.east.Controllers[0].Start())
+	for _, site := range []*local.Cluster{f.giver, f.other, f.east} {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			all, err := operatorOf(site, site.Controllers...).Commands(t.Context())
+			assert.True(c, err == nil && !slices.ContainsFunc(all, commands.Command.Open), "%v %+v", err, all)
+		}, patience, poll, site.Site)
+	}
+}
+
+func TestASiteThatIsRecoveredFromAnOldCopyGetsItsPartAgain(t *testing.T) {
+	f := startTwoAreas(t, 1)
+	controller, old := f.other.Controllers[0], filepath.Join(t.TempDir(), "old")
+	controller.Kill()
+	require.NoError(t, os.CopyFS(old, os.DirFS(f.other.DataDir(controller))))
+	require.NoError(t, controller.Start())
+	_, err := f.client().Curtail(t.Context(), southCut("call", 4))
+	require.NoError(t, err)
+	first := f.awaitPart(f.other, "call", commands.Active)
+	f.await("it has acknowledged its part", func(view api.Fleet) bool { return view.Commands[0].Parts[1].Durable })
+
+	controller.Kill()
+	require.NoError(t, os.RemoveAll(f.other.DataDir(controller)))
+	require.NoError(t, os.Rename(old, f.other.DataDir(controller)))
+	output, code := ebbgate(t, "recover", "--yes", "--name", controller.Name, "--data-dir", f.other.DataDir(controller), "--config", f.other.ConfigPath)
+	require.Zero(t, code, output)
+	require.NoError(t, controller.Start())
+	assert.Equal(t, first.End, f.awaitPart(f.other, "call", commands.Active).End)
 }
 
 func TestPartsOutliveBothLeaders(t *testing.T) {

@@ -25,6 +25,9 @@ func describePart(c command.Command, part command.Part) string {
 
 // printParts says what each site has of a command for an area. It returns an error that names those that still lack its start or its end.
 func printParts(w io.Writer, c command.Command) error {
+	if c.Origin.Withdrawn { // The site that ended it tells the others.
+		return nil
+	}
 	var lacking []string
 	for _, part := range c.Parts {
 		switch {
@@ -32,6 +35,10 @@ func printParts(w io.Writer, c command.Command) error {
 			printFact(w, "Part", "%s: durable there", describePart(c, part))
 		case c.Open():
 			printFact(w, "Part", "%s: not yet durable there", describePart(c, part))
+			lacking = append(lacking, part.Site)
+		case !slices.Contains(c.Sites(), part.Site) && part.Withdrawn:
+		case !slices.Contains(c.Sites(), part.Site):
+			printFact(w, "Area", "%s, which took the call, has yet to hear of its end", part.Site)
 			lacking = append(lacking, part.Site)
 		case part.Withdrawn:
 			printFact(w, "Part", "%s has ended its part", part.Site)
@@ -137,7 +144,6 @@ func (o *operator) printFleet(cmd *cobra.Command, client *api.Client) error {
 // withoutOwnParts leaves out this site's parts of the commands for areas that it took, which stand for them.
 func withoutOwnParts(commands []command.Command) []command.Command {
 	return slices.DeleteFunc(slices.Clone(commands), func(c command.Command) bool {
-		_, id, isPart := c.PartOf()
-		return isPart && slices.ContainsFunc(commands, func(whole command.Command) bool { return whole.Divided() && whole.ID == id })
+		return c.IsPart() && slices.ContainsFunc(commands, func(whole command.Command) bool { return whole.Divided() && whole.ID == c.Origin.ID })
 	})
 }

@@ -45,6 +45,10 @@ func newRelease() *cobra.Command {
 		return o.printRecorded(cmd, released, func(w io.Writer) {
 			printFact(w, "Command", "%s", describeCommand(released))
 			printFact(w, "Outcome", "%s", released.Outcome)
+			if released.IsPart() && !released.Origin.Withdrawn {
+				printFact(w, "Area", "the other sites keep their parts, and may take up this one's. To end the whole call, run: ebbgate release %s",
+					released.Origin.ID)
+			}
 			// Another command may have been waiting behind this one.
 			switch status, err := client.Status(cmd.Context()); {
 			case err != nil || status.Command == nil:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,8 @@ func newReport() *cobra.Command {
 	cmd := o.command(&cobra.Command{
 		Use:   "report [ID]",
 		Short: "Prove from the meter what a command delivered",
-		Long:  "Prove from the meter what a command delivered. Without ID, report on the last one that started.",
+		Long: "Prove from the meter what a command delivered. Without ID, report on the last one that started.\n" +
+			"For an area's call it adds up what each site's own meter shows, and exits with 5 if a site gives no record.",
 		Example: "  ebbgate report evening-peak --out reports\n  ebbgate report evening-peak --format csv --interval 15m --align\n" +
 			"  ebbgate report evening-peak --meter-file utility.csv --zone America/Chicago --baseline 6.8MW",
 		Args: cobra.MaximumNArgs(1),
@@ -34,9 +36,9 @@ func newReport() *cobra.Command {
 		if o.json {
 			format = "json"
 		}
-		write, known := map[string]func(*settlement.Report, io.Writer) error{
-			"text": printSettlement, "html": (*settlement.Report).WriteHTML, "json": (*settlement.Report).WriteJSON,
-			"csv": (*settlement.Report).WriteCSV, "samples": (*settlement.Report).WriteSamples,
+		write, known := map[string]func(settlement.Document, io.Writer) error{
+			"text": printReport, "html": settlement.Document.WriteHTML, "json": settlement.Document.WriteJSON,
+			"csv": settlement.Document.WriteCSV, "samples": settlement.Document.WriteSamples,
 		}[format]
 		if !known {
 			return fmt.Errorf("--format is %q: use text, html, csv, samples or json", format)
@@ -45,23 +47,22 @@ func newReport() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		evidence, err := readEvidence(cmd, client, args)
+		id, err := idToReport(cmd, client, args)
 		if err != nil {
 			return err
 		}
-		input.Command, input.Record, input.At = evidence.Command, evidence.Record, evidence.At
-		report, err := settlement.New(input)
+		report, err := client.Report(cmd.Context(), id, input)
 		if err != nil {
 			return err
 		}
 		if err := write(report, cmd.OutOrStdout()); err != nil || outDir == "" {
-			return err
+			return cmp.Or(err, missingSites(report))
 		}
 		paths, err := report.WriteFiles(outDir)
 		for _, path := range paths {
 			printFact(cmd.ErrOrStderr(), "Wrote", "%s", path)
 		}
-		return err
+		return cmp.Or(err, missingSites(report))
 	})
 	cmd.Flags().StringVar(&format, "format", "text", "what to print: text, html, csv (a row an interval), samples (CSV) or json")
 	cmd.Flags().StringVar(&outDir, "out", "", "a directory in which to write the report as HTML, CSV and JSON")
@@ -130,20 +131,42 @@ func (f *settlementFlags) input(notes io.Writer) (in settlement.Input, err error
 	return in, nil
 }
 
-func readEvidence(cmd *cobra.Command, client *api.Client, args []string) (api.Evidence, error) {
+func missingSites(report settlement.Document) error {
+	if r, forArea := report.(*settlement.AreaReport); forArea && len(r.Missing) > 0 {
+		return exitError{fmt.Errorf("the report is incomplete: it has no record from %s", strings.Join(r.Missing, ", ")), exitUnconfirmed}
+	}
+	return nil
+}
+
+func idToReport(cmd *cobra.Command, client *api.Client, args []string) (string, error) {
 	if len(args) > 0 {
-		return client.Evidence(cmd.Context(), args[0])
+		return args[0], nil
 	}
 	commands, err := client.Commands(cmd.Context())
 	if err != nil {
-		return api.Evidence{}, err
+		return "", err
 	}
-	commands = slices.DeleteFunc(commands, func(c command.Command) bool { return c.Feed != "" || c.Divided() })
+	commands = slices.DeleteFunc(withoutOwnParts(commands), func(c command.Command) bool { return c.Feed != "" })
 	if len(commands) == 0 {
-		return api.Evidence{}, errors.New("no command has been given yet")
+		return "", errors.New("no command has been given yet")
 	}
-	last := slices.MaxFunc(commands, func(a, b command.Command) int { return a.StartedAt.Compare(b.StartedAt) })
-	return client.Evidence(cmd.Context(), last.ID)
+	return slices.MaxFunc(commands, func(a, b command.Command) int { return a.StartedAt.Compare(b.StartedAt) }).ID, nil
+}
+
+func printReport(report settlement.Document, out io.Writer) error {
+	r, forArea := report.(*settlement.AreaReport)
+	if !forArea {
+		return printSettlement(report.(*settlement.Report), out)
+	}
+	w := bufio.NewWriter(out)
+	printFact(w, "Command", "%s", r.ID)
+	for _, fact := range r.Summary() {
+		printFact(w, fact.Name, "%s", fact.Value)
+	}
+	for _, caution := range r.Cautions {
+		printFact(w, "Caution", "%s", caution)
+	}
+	return w.Flush()
 }
 
 func printSettlement(r *settlement.Report, out io.Writer) error {

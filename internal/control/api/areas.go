@@ -22,6 +22,8 @@ type Peers interface {
 	Summary(ctx context.Context, site string) (area.Summary, error)
 	// Deliver returns nil once the site's ledger has the delivery.
 	Deliver(ctx context.Context, delivery command.Delivery) error
+	// Evidence reads a page of a site's record of its part.
+	Evidence(ctx context.Context, site string, ask area.EvidenceAsk) (Evidence, error)
 }
 
 // These are in real time. A call that waits for both still ends within a forwarded request's patience.
@@ -34,7 +36,9 @@ const (
 // areas is what a controller holds in memory about other sites. None of it is needed to deliver a part.
 type areas struct {
 	// dividing is held from reading the command that a new one takes over from until the new one is recorded.
+	// It also guards watch.
 	dividing sync.Mutex
+	watch    area.Watch
 	// wake has the courier look at the ledger at once.
 	wake chan struct{}
 
@@ -121,21 +125,32 @@ func (s *Server) awaitParts(ctx context.Context, c command.Command) command.Comm
 }
 
 func (s *Server) siteName() string {
+	if s.cfg.Peers == nil {
+		return ""
+	}
 	here, _ := s.cfg.Peers.Locations()
 	return here.Site
 }
 
-// TakePart records a delivery from the site giver, if this controller leads.
-func (s *Server) TakePart(ctx context.Context, giver string, delivery command.Delivery) error {
-	entry, err := delivery.Entry(giver)
-	if err == nil {
-		_, err = s.submit(ctx, entry, *entry.Submit)
+// TakePart records a delivery from a site, if this controller leads.
+func (s *Server) TakePart(ctx context.Context, from fleet.Location, delivery command.Delivery) error {
+	entry, err := delivery.Entry(from.Site, from.Area)
+	if err != nil {
+		return err
 	}
+	if giver := entry.Origin.Giver; giver == s.siteName() && giver != from.Site { // Another site has released this one's call.
+		if call, unknown := s.cfg.Ledger.Command(entry.Origin.ID); unknown == nil && call.Divided() && call.Area == from.Area {
+			if _, err := s.Release(ctx, entry.By, call.ID); err != nil || !slices.Contains(call.Sites(), giver) {
+				return err
+			}
+		}
+	}
+	_, err = s.submit(ctx, entry, *entry.Submit)
 	return err
 }
 
-// Summary describes this site to the site giver, if this controller leads.
-func (s *Server) Summary(ctx context.Context, giver string) (summary area.Summary, err error) {
+// Summary describes this site to its peers, if this controller leads.
+func (s *Server) Summary(ctx context.Context) (summary area.Summary, err error) {
 	if s.cfg.Ledger.Confirm(ctx) != nil {
 		return summary, ledger.ErrNotLeader
 	}
@@ -144,7 +159,7 @@ func (s *Server) Summary(ctx context.Context, giver string) (summary area.Summar
 		return summary, ledger.ErrNotLeader
 	}
 	status := account.Shown()
-	s.cfg.Ledger.View(func(state *command.State) { summary = area.Summarize(&status, state, giver, s.now()) })
+	s.cfg.Ledger.View(func(state *command.State) { summary = area.Summarize(&status, state, s.now()) })
 	return summary, nil
 }
 
@@ -165,7 +180,7 @@ func (s *Server) askSites(ctx context.Context, inArea string) []area.Site {
 	for i, location := range locations {
 		ask := s.cfg.Peers.Summary
 		if location == here {
-			ask = s.Summary
+			ask = func(ctx context.Context, _ string) (area.Summary, error) { return s.Summary(ctx) }
 		}
 		asking.Go(func() {
 			summary, err := ask(ctx, location.Site)
@@ -200,7 +215,7 @@ type Fleet struct {
 	At time.Time `json:"at"`
 	// Sites has this one, and then its peers.
 	Sites []FleetSite `json:"sites"`
-	// Commands has the open ones for areas that this site took.
+	// Commands has the open ones for areas that this site took, or in which it has a part.
 	Commands []area.Standing `json:"commands"`
 }
 
@@ -229,14 +244,8 @@ func (c *Client) Fleet(ctx context.Context) (Fleet, error) {
 	return call[Fleet](ctx, c, http.MethodGet, "/v1/fleet", nil)
 }
 
-func (s *Server) standings(sites []area.Site) []area.Standing {
-	standings := []area.Standing{}
-	s.cfg.Ledger.View(func(state *command.State) {
-		for _, c := range state.AreaCommands {
-			if c.Open() {
-				standings = append(standings, area.Judge(c, sites, s.areas.refusals(c.ID)))
-			}
-		}
-	})
+func (s *Server) standings(sites []area.Site) (standings []area.Standing) {
+	here, now := s.siteName(), s.now()
+	s.cfg.Ledger.View(func(state *command.State) { standings = area.Standings(state, here, sites, s.areas.refusals, now) })
 	return standings
 }

@@ -34,7 +34,7 @@ func (s *Server) runCourier(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-watches:
-			running.Go(func() { s.askSites(ctx, "") })
+			running.Go(func() { s.review(ctx) })
 			continue
 		case <-retries:
 		case <-s.areas.wake:
@@ -43,6 +43,30 @@ func (s *Server) runCourier(ctx context.Context) {
 			if s.areas.begin(delivery.Ack()) {
 				running.Go(func() { s.deliver(ctx, delivery) })
 			}
+		}
+	}
+}
+
+// review asks every site how it stands and, on the leader, divides again the calls that need it.
+func (s *Server) review(ctx context.Context) {
+	var calls []command.Command
+	if _, leading := s.cfg.Ledger.Leading(); leading {
+		s.cfg.Ledger.View(func(state *command.State) {
+			if state.Restored == "" {
+				calls = slices.Clone(state.AreaCommands)
+			}
+		})
+	}
+	sites := s.askSites(ctx, "")
+	if !s.areas.dividing.TryLock() { // The calls are about to change.
+		return
+	}
+	defer s.areas.dividing.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, deliverTimeout)
+	defer cancel()
+	for _, change := range s.areas.watch.Review(s.siteName(), calls, sites, s.now()) {
+		if _, err := s.change(ctx, command.Entry{Redivide: &change}); err == nil { // Otherwise the next review finds the same.
+			s.cfg.Log.Info("command divided again", "id", change.ID, "parts", change.Parts)
 		}
 	}
 }
@@ -75,8 +99,8 @@ func (s *Server) deliver(ctx context.Context, delivery command.Delivery) {
 func (s *Server) deliverOnce(ctx context.Context, delivery command.Delivery) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, deliverTimeout)
 	defer cancel()
-	if delivery.Site == s.siteName() {
-		err = s.TakePart(ctx, delivery.Site, delivery)
+	if here, _ := s.cfg.Peers.Locations(); delivery.Site == here.Site {
+		err = s.TakePart(ctx, here, delivery)
 	} else {
 		err = s.cfg.Peers.Deliver(ctx, delivery)
 	}
@@ -138,6 +162,9 @@ func (s *Server) areaWarning() error {
 	}
 	s.areas.mu.Unlock()
 	for _, standing := range s.standings(sites) {
+		if standing.Command.Origin.Giver != "" { // The site that took it warns, and this one may not be let to ask the others.
+			continue
+		}
 		id, refusals := standing.Command.ID, s.areas.refusals(standing.Command.ID)
 		for _, part := range standing.Parts {
 			silent := slices.ContainsFunc(sites, func(site area.Site) bool { return site.Name == part.Site && site.Trouble != "" })

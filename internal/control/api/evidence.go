@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -21,9 +22,13 @@ const (
 // Evidence is the body of GET /v1/curtailments/{id}/record: all that a settlement report is made from.
 type Evidence struct {
 	Command command.Command `json:"command"`
+	// Revisions has each that one site had of its part, in order, if Command is for an area. The record is then that site's.
+	Revisions []command.Command `json:"revisions,omitempty"`
 	// At is the site's time.
 	At time.Time `json:"at"`
 	command.Record
+	// Trouble says why that site gave no record, or is empty.
+	Trouble string `json:"trouble,omitempty"`
 	// Next is set if there are more rows. Ask again with it as from.
 	Next time.Time `json:"next,omitzero"`
 }
@@ -33,21 +38,25 @@ func (s *Server) getRecord(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	reply, err := s.Evidence(r.Context(), r.PathValue("id"), pageFrom, limit)
+	if site := r.URL.Query().Get("site"); site != "" {
+		reply, err := s.siteEvidence(r.Context(), r.PathValue("id"), site, pageFrom, limit)
+		return http.StatusOK, reply, err
+	}
+	reply, err := s.evidence(r.Context(), r.PathValue("id"), pageFrom, limit)
 	return http.StatusOK, reply, err
 }
 
-// Evidence reads one page of a command's record, on a confirmed leader.
-func (s *Server) Evidence(ctx context.Context, id string, pageFrom time.Time, limit int) (reply Evidence, err error) {
+// evidence reads one page of a command's record, on a confirmed leader.
+func (s *Server) evidence(ctx context.Context, id string, pageFrom time.Time, limit int) (reply Evidence, err error) {
 	s.storeRecord(ctx)
 	reply.At = s.cfg.Ledger.Now()
-	reply.Command, err = s.cfg.Ledger.Command(id)
+	reply.Command, err = s.command(id)
 	if feed := reply.Command.Feed; feed != "" {
 		return reply, fmt.Errorf("%w: %s is a ceiling on the feed %s, and only the site's power is recorded for settlement", command.ErrInvalid, id, feed)
 	}
 	if reply.Command.Divided() {
-		return reply, fmt.Errorf("%w: %s is for the area %s, and each of its sites has the record of its own part, under the id %s",
-			command.ErrInvalid, id, reply.Command.Area, command.PartID(s.siteName(), id))
+		return reply, fmt.Errorf("%w: %s is for the area %s, so add ?site= and one of %s",
+			command.ErrInvalid, id, reply.Command.Area, strings.Join(reply.Command.Sites(), ", "))
 	}
 	if reply.Command.Started() {
 		from, to := reply.Command.Observed()
@@ -76,19 +85,37 @@ func readPage(query url.Values) (from time.Time, limit int, err error) {
 	return from, limit, nil
 }
 
-// Evidence reads a command's whole record, a page at a time.
+// Evidence reads a command's whole record.
 func (c *Client) Evidence(ctx context.Context, id string) (Evidence, error) {
+	return c.evidence(ctx, id, "")
+}
+
+func (c *Client) evidence(ctx context.Context, id, site string) (Evidence, error) {
+	return readPages(func(from time.Time) (Evidence, error) {
+		query := url.Values{"limit": {strconv.Itoa(clientPageRows)}}
+		if site != "" {
+			query.Set("site", site)
+		}
+		if !from.IsZero() {
+			query.Set("from", from.Format(time.RFC3339Nano))
+		}
+		return call[Evidence](ctx, c, http.MethodGet, "/v1/curtailments/"+url.PathEscape(id)+"/record?"+query.Encode(), nil)
+	})
+}
+
+// readPages joins the pages of a record.
+func readPages(read func(from time.Time) (Evidence, error)) (Evidence, error) {
 	var record command.Record
-	for query := (url.Values{"limit": {strconv.Itoa(clientPageRows)}}); ; {
-		page, err := call[Evidence](ctx, c, http.MethodGet, "/v1/curtailments/"+url.PathEscape(id)+"/record?"+query.Encode(), nil)
+	for from := (time.Time{}); ; {
+		page, err := read(from)
 		if err != nil {
 			return Evidence{}, err
 		}
 		record.Add(page.Record)
-		if page.Next.IsZero() {
+		if !page.Next.After(from) {
 			page.Record = record
 			return page, nil
 		}
-		query.Set("from", page.Next.Format(time.RFC3339Nano))
+		from = page.Next
 	}
 }

@@ -96,7 +96,7 @@ func (s *Server) getCurtailments(*http.Request) (int, any, error) {
 }
 
 func (s *Server) getCurtailment(r *http.Request) (int, any, error) {
-	found, err := s.cfg.Ledger.Command(r.PathValue("id"))
+	found, err := s.command(r.PathValue("id"))
 	return http.StatusOK, found, err
 }
 

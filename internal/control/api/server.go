@@ -85,6 +85,7 @@ func New(cfg Config) *Server {
 	s.ToLeader("GET /v1/curtailments", Endpoint(s.getCurtailments))
 	s.ToLeader("GET /v1/curtailments/{id}", Endpoint(s.getCurtailment))
 	s.ToLeader("GET /v1/curtailments/{id}/record", Endpoint(s.getRecord))
+	s.ToLeader("GET /v1/curtailments/{id}/report", Endpoint(s.getReport))
 	s.ToLeader("GET /v1/fleet", Endpoint(s.getFleet))
 	s.ToLeader("GET /v1/cordons", Endpoint(s.getCordons))
 	s.ToLeader("GET /v1/machines", Endpoint(s.getMachines))

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
@@ -17,12 +18,19 @@ var errNoPeer = errors.New("it is not among this site's peers")
 
 // takeCommands serves the peers that have may_command.
 func (p *peers) takeCommands(server *api.Server) {
-	peering.Summary.Handle(p.server, func(ctx context.Context, from config.Peer, _ struct{}) (area.Summary, error) {
-		summary, err := server.Summary(ctx, from.Name)
+	peering.Summary.Handle(p.server, func(ctx context.Context, _ config.Peer, _ struct{}) (area.Summary, error) {
+		summary, err := server.Summary(ctx)
 		return summary, forPeer(err)
 	})
 	peering.Deliver.Handle(p.server, func(ctx context.Context, from config.Peer, delivery command.Delivery) (struct{}, error) {
-		return struct{}{}, forPeer(server.TakePart(ctx, from.Name, delivery))
+		return struct{}{}, forPeer(server.TakePart(ctx, fleet.Location{Site: from.Name, Area: from.Area}, delivery))
+	})
+	peering.Evidence.Handle(p.server, func(ctx context.Context, _ config.Peer, ask area.EvidenceAsk) ([]byte, error) {
+		evidence, err := server.PartEvidence(ctx, ask)
+		if err != nil {
+			return nil, forPeer(err)
+		}
+		return json.Marshal(evidence)
 	})
 }
 
@@ -45,6 +53,18 @@ func (p *peers) Summary(ctx context.Context, site string) (area.Summary, error) 
 		return area.Summary{}, errNoPeer
 	}
 	return peering.Summary.Do(ctx, client, struct{}{})
+}
+
+func (p *peers) Evidence(ctx context.Context, site string, ask area.EvidenceAsk) (evidence api.Evidence, err error) {
+	client := p.client(site)
+	if client == nil {
+		return evidence, errNoPeer
+	}
+	text, err := peering.Evidence.Do(ctx, client, ask)
+	if err == nil {
+		err = json.Unmarshal(text, &evidence)
+	}
+	return evidence, err
 }
 
 func (p *peers) Deliver(ctx context.Context, delivery command.Delivery) error {

@@ -1,18 +1,12 @@
 package dashboard
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/ebbgate/ebbgate/internal/control/settlement"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
-
-// reportRows spares the leader's memory. It is about 55 hours, at a sample a second.
-const reportRows = 200_000
 
 // listing is the commands as the page shows them.
 type listing struct {
@@ -46,17 +40,9 @@ func (c Config) list(past int) listing {
 
 // report gives the page of `ebbgate report --format html`.
 func (c Config) report(r *http.Request) (int, any, error) {
-	id := r.URL.Query().Get("id")
-	evidence, err := c.Server.Evidence(r.Context(), id, time.Time{}, reportRows)
+	report, err := c.Server.Report(r.Context(), r.URL.Query().Get("id"))
 	if err != nil {
 		return 0, nil, err
-	}
-	if !evidence.Next.IsZero() {
-		return 0, nil, fmt.Errorf("%w: this record is too long to settle here; run: ebbgate report %s --out DIR", command.ErrInvalid, id)
-	}
-	report, err := settlement.New(settlement.Input{Command: evidence.Command, Record: evidence.Record, At: evidence.At})
-	if err != nil {
-		return 0, nil, fmt.Errorf("%w: %w", command.ErrInvalid, err)
 	}
 	var page strings.Builder
 	err = report.WriteHTML(&page)

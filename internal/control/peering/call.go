@@ -39,6 +39,8 @@ type Call[Request, Reply any] struct {
 	Role pki.Role
 	// Commands is set if their site needs may_command too.
 	Commands bool
+	// MaxReplyBytes, if set, takes the place of maxBodyBytes.
+	MaxReplyBytes int64
 }
 
 // Lease asks a site's leader for room.

@@ -52,7 +52,7 @@ func (c Call[Request, Reply]) Do(ctx context.Context, to *Client, request Reques
 		return reply, err
 	}
 	if known := to.leader.Load(); known != nil {
-		if err = to.post(ctx, *known, c.Path, body, &reply); err == nil {
+		if err = c.post(ctx, to, *known, body, &reply); err == nil {
 			return reply, nil
 		}
 		to.leader.CompareAndSwap(known, nil)
@@ -69,7 +69,7 @@ func (c Call[Request, Reply]) Do(ctx context.Context, to *Client, request Reques
 	for _, address := range to.Peer.Controllers {
 		go func() {
 			got := outcome{address: address}
-			got.err = to.post(ctx, address, c.Path, body, &got.reply)
+			got.err = c.post(ctx, to, address, body, &got.reply)
 			outcomes <- got
 		}()
 	}
@@ -85,28 +85,28 @@ func (c Call[Request, Reply]) Do(ctx context.Context, to *Client, request Reques
 	return reply, slices.MaxFunc(failures, func(a, b error) int { return gravity(a) - gravity(b) })
 }
 
-func (c *Client) post(ctx context.Context, address, path string, body []byte, reply any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(body))
+func (c Call[Request, Reply]) post(ctx context.Context, to *Client, address string, body []byte, reply *Reply) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+c.Path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	request.Header = http.Header{headerVersion: {Version}, headerFrom: {c.from}, headerTo: {located(c.Peer.Name, c.Peer.Area)}}
-	response, err := c.transport.RoundTrip(request)
+	request.Header = http.Header{headerVersion: {Version}, headerFrom: {to.from}, headerTo: {located(to.Peer.Name, to.Peer.Area)}}
+	response, err := to.transport.RoundTrip(request)
 	if err != nil {
 		return Explain(address, err)
 	}
 	defer response.Body.Close()
 	// The certificate may have expired since the handshake.
-	if _, err := c.identity.Identify(*response.TLS, pki.Pins{c.Peer.Name: c.Peer.Pin}, pki.Controller); err != nil {
+	if _, err := to.identity.Identify(*response.TLS, pki.Pins{to.Peer.Name: to.Peer.Pin}, pki.Controller); err != nil {
 		return Explain(address, err)
 	}
 	switch response.StatusCode {
 	case http.StatusOK:
-		return decode(response.Body, reply)
+		return decode(response.Body, max(c.MaxReplyBytes, maxBodyBytes), reply)
 	case http.StatusMisdirectedRequest:
 		return ErrNotLeader
 	case http.StatusNotFound:
-		return RefusedError(fmt.Sprintf("it runs a release that has no %s: upgrade it", path))
+		return RefusedError(fmt.Sprintf("it runs a release that has no %s: upgrade it", c.Path))
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes)) // a part of the reason is better than none
 	return RefusedError(fmt.Sprintf("it refuses: %q", strings.TrimSpace(string(reason))))

@@ -46,7 +46,7 @@ func (c Call[Request, Reply]) Handle(s *Server, answer func(ctx context.Context,
 			return
 		}
 		var request Request
-		if err := decode(r.Body, &request); err != nil {
+		if err := decode(r.Body, maxBodyBytes, &request); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
@@ -62,8 +62,8 @@ func (c Call[Request, Reply]) Handle(s *Server, answer func(ctx context.Context,
 	})
 }
 
-func decode(body io.Reader, into any) error {
-	return cbor.NewDecoder(io.LimitReader(body, maxBodyBytes)).Decode(into)
+func decode(body io.Reader, maxBytes int64, into any) error {
+	return cbor.NewDecoder(io.LimitReader(body, maxBytes)).Decode(into)
 }
 
 // admit returns the peer that sent a request. Residency rests on areas, so two sites must agree on both of theirs.

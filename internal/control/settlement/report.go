@@ -122,12 +122,12 @@ type Effect struct {
 func New(in Input) (*Report, error) {
 	c := in.Command
 	if !c.Started() {
-		return nil, fmt.Errorf("the command %q is %s and has not been in force, so there is nothing to settle", c.ID, c.Outcome)
+		return nil, notStarted(c)
 	}
 	r := &Report{
 		Format: Format, ID: c.ID, Command: c, At: in.At, Simulated: in.Simulated, Final: !in.At.Before(c.ReleasedAt()),
 		BaselineKW: c.Baseline.KW, BaselineSource: c.Baseline.Source, Utility: in.Utility != nil,
-		HeldS: max(0, min(c.SinceStartS(c.End), c.SinceStartS(in.At))), Intervals: []Interval{},
+		HeldS: heldS(c, in.At), Intervals: []Interval{},
 		meter: newSeries(c, in.Record.Samples), input: in,
 	}
 	if c.Baseline.Readiness.ObservedS > 0 {
@@ -148,6 +148,14 @@ func New(in Input) (*Report, error) {
 	r.readPeriods(in.Record.Periods)
 	r.Cautions = r.cautions()
 	return r, nil
+}
+
+func notStarted(c command.Command) error {
+	return fmt.Errorf("%w: the command %q is %s and has not been in force, so there is nothing to settle", command.ErrInvalid, c.ID, c.Outcome)
+}
+
+func heldS(c command.Command, at time.Time) float64 {
+	return max(0, min(c.SinceStartS(c.End), c.SinceStartS(at)))
 }
 
 // covered refuses a file that has nothing for the hold.

@@ -53,34 +53,52 @@ func utc(at time.Time) string { return at.UTC().Format("2006-01-02 15:04:05 UTC"
 // Fact is one line of a report's summary.
 type Fact struct{ Name, Value string }
 
-// Summary is the head of the report, for the page and the terminal alike.
-func (r *Report) Summary() []Fact {
-	c := r.Command
-	asked := fmt.Sprintf("a cut of %.1f kW", r.TargetKW)
+// Document is a Report or an AreaReport.
+type Document interface {
+	Summary() []Fact
+	WriteHTML(w io.Writer) error
+	WriteJSON(w io.Writer) error
+	WriteCSV(w io.Writer) error
+	WriteSamples(w io.Writer) error
+	WriteFiles(dir string) (paths []string, err error)
+}
+
+func commandFacts(c command.Command, heldS float64) []Fact {
+	asked := fmt.Sprintf("a cut of %.1f kW", c.SizeKW())
 	if c.LimitKW != nil {
 		asked = fmt.Sprintf("a ceiling of %.1f kW", *c.LimitKW)
+	}
+	if c.Divided() {
+		asked += " in the area " + c.Area
 	}
 	outcome := string(c.Outcome)
 	if c.EndedBy != "" {
 		outcome += " by " + c.EndedBy
 	}
+	return []Fact{
+		{"Commanded by", c.By + " at " + utc(c.RecordedAt)},
+		{"Asked", fmt.Sprintf("%s for %.0f s from %s", asked, c.ForS, utc(c.Start))},
+		{"Outcome", fmt.Sprintf("%s, after %.0f s", outcome, heldS)},
+	}
+}
+
+// Summary is the head of the report, for the page and the terminal alike.
+func (r *Report) Summary() []Fact {
+	c := r.Command
 	t90 := figure(r.T90S, 1, 1, " s, with the meter's delay")
 	if r.Disputed {
 		t90 = missing
 	} else if r.T90S == nil {
 		t90 = "the meter does not show it reached and held"
 	}
-	facts := []Fact{
-		{"Commanded by", c.By + " at " + utc(c.RecordedAt)},
-		{"Asked", fmt.Sprintf("%s for %.0f s from %s", asked, c.ForS, utc(c.Start))},
-		{"Outcome", fmt.Sprintf("%s, after %.0f s", outcome, r.HeldS)},
+	facts := append(commandFacts(c, r.HeldS), []Fact{
 		{"Baseline", fmt.Sprintf("%.1f kW, %s", r.BaselineKW, r.baselineOrigin())},
 		{"Readiness", r.readinessText()},
 		{"Time to 90%", t90},
 		{"Mean cut", figure(r.MeanCutKW, 1, 1, " kW")},
 		{"Delivered", fmt.Sprintf("%s of %.2f kWh asked", figure(r.DeliveredKWh, 1, 2, " kWh"), r.AskedKWh)},
 		{"Intervals met", fmt.Sprintf("%d of %d", r.MetIntervals(), len(r.Intervals))},
-	}
+	}...)
 	if c.WaitedS >= 1 {
 		facts = append(facts, Fact{"Wait", fmt.Sprintf("it was first tried %.0f s before its start, and its baseline ends then", c.WaitedS)})
 	}
@@ -140,7 +158,9 @@ func (r *Report) WriteHTML(w io.Writer) error {
 }
 
 // WriteJSON writes everything, raw samples included.
-func (r *Report) WriteJSON(w io.Writer) error {
+func (r *Report) WriteJSON(w io.Writer) error { return writeJSON(w, r) }
+
+func writeJSON(w io.Writer, r Document) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(r)
@@ -166,21 +186,28 @@ func (r *Report) WriteCSV(w io.Writer) error {
 
 // WriteSamples writes the raw meter samples as CSV.
 func (r *Report) WriteSamples(w io.Writer) error {
-	rows := [][]string{{"at_utc", "at_s", "meter_kw", "quality", "unconfirmed_kw"}}
+	rows := [][]string{sampleHeads}
 	for _, s := range r.Samples {
-		rows = append(rows,
-			[]string{cellTime(s.At), cell(&s.AtS), strconv.FormatFloat(s.KW, 'f', -1, 64), string(s.Quality), cell(&s.UnconfirmedKW)})
+		rows = append(rows, s.cells())
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }
 
+var sampleHeads = []string{"at_utc", "at_s", "meter_kw", "quality", "unconfirmed_kw"}
+
+func (s Sample) cells() []string {
+	return []string{cellTime(s.At), cell(&s.AtS), strconv.FormatFloat(s.KW, 'f', -1, 64), string(s.Quality), cell(&s.UnconfirmedKW)}
+}
+
 // WriteFiles writes all four forms into dir, and returns their paths, the page first.
-func (r *Report) WriteFiles(dir string) (paths []string, err error) {
+func (r *Report) WriteFiles(dir string) ([]string, error) { return writeFiles(dir, r.ID, r) }
+
+func writeFiles(dir, id string, r Document) (paths []string, err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
 	// Windows has no colons in names, and an id has no plus signs.
-	stem := filepath.Join(dir, "settlement-"+strings.ReplaceAll(r.ID, ":", "+"))
+	stem := filepath.Join(dir, "settlement-"+strings.ReplaceAll(id, ":", "+"))
 	for _, form := range []struct {
 		suffix string
 		write  func(io.Writer) error

@@ -14,7 +14,7 @@ const (
 	AskS = 0.7
 	// RetryS is the pause before a part is sent again.
 	RetryS = 0.25
-	// WatchS is how often every controller asks its peers, so that a new leader has figures for one that is silent.
+	// WatchS is how often every controller asks its peers. The leader then reviews its calls, and a new one has figures for a silent site.
 	WatchS = 2.0
 )
 
@@ -27,11 +27,21 @@ type Site struct {
 	Trouble string
 }
 
+func (s Site) answers() bool { return s.Summary != nil && s.Trouble == "" }
+
+func find(sites []Site, name string) Site {
+	if at := slices.IndexFunc(sites, func(s Site) bool { return s.Name == name }); at >= 0 {
+		return sites[at]
+	}
+	return Site{Name: name, Trouble: "it is not among this site's peers"}
+}
+
 // Divide gives each site a part. sites must not be empty. earlier is the division of a command of the same kind that this one
 // takes over from, or nil. Only the difference from that is divided, so no site's power rises for a deeper command, or falls for a weaker.
 //
-// Sites that answer give first, by their offers. Silent ones then give by their last offers, and past all offers each gives
-// by what it would still draw. So a cut rests on a silent site only if it must, and a ceiling keeps room for all that such a site draws.
+// Sites that answer give first, by their offers. Silent ones then give by their last offers. Past all offers each gives by how
+// much deeper it can go in five minutes, and past that by what it would still draw. So a cut rests on a silent site only
+// if it must, and a ceiling keeps room for all that such a site draws.
 func Divide(request command.Request, sites []Site, earlier []command.Part) []command.Part {
 	parts := figures(sites)
 	// A cut counts down from the baseline, so a ceiling over it is a negative one.
@@ -64,6 +74,7 @@ func Divide(request command.Request, sites []Site, earlier []command.Part) []com
 		return part.OfferKW - cutKW
 	})
 	spread(1, func(part command.Part, cutKW float64) float64 { return part.OfferKW - cutKW })
+	spread(1, func(part command.Part, cutKW float64) float64 { return part.DeepestKW - cutKW })
 	spread(1, func(part command.Part, cutKW float64) float64 { return part.BaselineKW - cutKW })
 	spread(-1, func(_ command.Part, cutKW float64) float64 { return cutKW })
 	for i := range parts {
@@ -94,6 +105,8 @@ func figures(sites []Site) []command.Part {
 		parts[i] = command.Part{Site: site.Name, Basis: command.FromOthers}
 		if s := site.Summary; s != nil && s.BaselineKW >= command.LeastPositive {
 			parts[i].Basis, parts[i].BaselineKW, parts[i].OfferKW = command.FromOffer, s.BaselineKW, min(max(s.AvailableKW, 0), s.BaselineKW)
+			parts[i].DeepestKW = min(max(s.AvailableWithNoticeKW, parts[i].OfferKW), s.BaselineKW)
+			sum.DeepestKW += parts[i].DeepestKW
 			if site.Trouble != "" {
 				parts[i].Basis = command.FromLastOffer
 			}
@@ -105,7 +118,7 @@ func figures(sites []Site) []command.Part {
 	}
 	for i := range parts {
 		if parts[i].Basis == command.FromOthers {
-			parts[i].BaselineKW, parts[i].OfferKW = sum.BaselineKW/known, sum.OfferKW/known
+			parts[i].BaselineKW, parts[i].OfferKW, parts[i].DeepestKW = sum.BaselineKW/known, sum.OfferKW/known, sum.DeepestKW/known
 		}
 	}
 	return parts

@@ -34,13 +34,16 @@ func sizesKW(parts []command.Part) (sizes []float64) {
 
 func TestDivision(t *testing.T) {
 	a, b, never := site("a", 1000, 300), site("b", 3000, 100), silent(area.Site{Name: "c"})
+	deep := site("a", 1000, 300)
+	deep.Summary.AvailableWithNoticeKW = 600
 	for name, test := range map[string]struct {
 		request command.Request
 		sites   []area.Site
 		wantKW  []float64
 	}{
 		"a cut goes by offers, not sizes":            {cut(200), []area.Site{a, b}, []float64{150, 50}},
-		"past the offers it goes by what is left":    {cut(760), []area.Site{a, b}, []float64{370, 390}},
+		"deeper it goes by how deep each can go":     {cut(600), []area.Site{deep, b}, []float64{500, 100}},
+		"past that it goes by what is left":          {cut(760), []area.Site{a, b}, []float64{370, 390}},
 		"a silent site is not relied on":             {cut(200), []area.Site{a, silent(b)}, []float64{200, 0}},
 		"unless the others' offers fall short":       {cut(350), []area.Site{a, silent(b)}, []float64{300, 50}},
 		"a ceiling takes its cut by offers":          {ceiling(3800), []area.Site{a, b}, []float64{850, 2950}},
@@ -87,18 +90,18 @@ func TestPartsAddUpAndMoveOneWay(t *testing.T) {
 func TestOnlyWhatASiteConfirmsIsDelivered(t *testing.T) {
 	sites := []area.Site{site("a", 1000, 100), site("b", 1000, 100), site("c", 1000, 100), site("d", 1000, 100)}
 	call := command.Command{Request: cut(400), Outcome: command.Active, Parts: area.Divide(cut(400), sites, nil)}
-	holding := map[string]area.Progress{"call": {Outcome: command.Active, TargetKW: 100, DeliveredKW: 103}}
+	holding := map[string]area.Progress{"area:a:call": {Outcome: command.Active, HeldKW: 100, TargetKW: 100, DeliveredKW: 103}}
 	sites[0].Summary.Parts, sites[1].Summary.Parts = holding, holding
 	sites[1] = silent(sites[1])
-	sites[2].Summary.Parts = map[string]area.Progress{"call": {Outcome: command.Released, DeliveredKW: 60}}
+	sites[2].Summary.Parts = map[string]area.Progress{"area:a:call": {Outcome: command.Released, DeliveredKW: 60}}
 
-	standing := area.Judge(call, sites, map[string]string{"d": "it refuses"})
+	standing := area.Judge(call, "a", sites, map[string]string{"d": "it refuses"})
 	assert.InDelta(t, 103, standing.DeliveredKW, 0.01)
 	assert.InDelta(t, 300, standing.ShortfallKW, 0.01)
 	for i, reason := range []string{"", "it does not answer", "its part is released there", "it refuses"} {
 		assert.Equal(t, reason, standing.Parts[i].Reason)
 	}
 	call.Outcome = command.Scheduled
-	assert.Zero(t, area.Judge(call, sites, nil).ShortfallKW)
+	assert.Zero(t, area.Judge(call, "a", sites, nil).ShortfallKW)
 	assert.Error(t, (&area.Summary{PowerKW: math.NaN()}).Validate())
 }

@@ -1,22 +1,19 @@
 package command
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 	"time"
 )
 
 // A command for an area cuts nothing itself. It is kept in State.AreaCommands with its division, and starts, ends and is replaced
 // as a feed's does. Each site of the area, this one included, is then given its Part, which is an ordinary command there.
 //
-// Invariants: the division never changes. A part's id, start and end follow from the record alone, so every leader sends the same.
-// A part is withdrawn under the same request as it is given, so a withdrawal that comes first leaves a cancelled command for it to repeat.
+// Invariants: the parts add up to the command. A part's id, start and end follow from the record alone, so every leader sends the same.
+// No site is sent an eased part until the sites that make up for it have theirs, so the parts in force never add up to less.
 
-const (
-	// MaxAreaIDBytes leaves room in a part's id for the name of the site that gives it.
-	MaxAreaIDBytes = 120
-	partPrefix     = "area:"
-)
+// MaxAreaIDBytes leaves room in a part's id for the name of the site that gives it.
+const MaxAreaIDBytes = 120
 
 // Basis is what a site's part was worked out from.
 type Basis string
@@ -36,10 +33,14 @@ type Part struct {
 	// RampShare is its share of the command's ramps.
 	RampShare float64 `json:"ramp_share"`
 	Basis     Basis   `json:"basis"`
-	// BaselineKW and OfferKW are the figures that the division used.
+	// BaselineKW, OfferKW and DeepestKW, the offer with notice, are the figures that the first division used.
 	BaselineKW float64 `json:"baseline_kw"`
 	OfferKW    float64 `json:"offer_kw"`
-	// Durable is set once the site has said that its ledger has the part, and Withdrawn once it has the part's early end.
+	DeepestKW  float64 `json:"deepest_kw"`
+	// Revision rises with each change of KW. Eased is set if the last one let the site draw more.
+	Revision int  `json:"revision,omitempty"`
+	Eased    bool `json:"eased,omitempty"`
+	// Durable is set once the site has said that its ledger has that revision, and Withdrawn once it has the part's early end.
 	Durable   bool `json:"durable"`
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
@@ -50,46 +51,45 @@ type Delivery struct {
 	// Request has the id of the area's command, and no StartAt, since CBOR would round that.
 	Request       Request
 	StartUnixNano int64
-	Withdraw      bool
+	// Origin has no Giver if that is the sender.
+	Origin   Origin
+	Withdraw bool
+	// ReplacedBy goes with Withdraw, and is the id of the area's command that has taken over, if any.
+	ReplacedBy string
+}
+
+// Redivision replaces some parts of a command for an area. Its JSON form is a stored format.
+type Redivision struct {
+	ID string `json:"id"`
+	// After is the command's count of Redivisions that it was worked out from. It does nothing if that has changed.
+	After int    `json:"after"`
+	Parts []Part `json:"parts"`
 }
 
 // Ack says that a site's ledger has a Delivery. Its JSON form is a stored format.
 type Ack struct {
 	ID        string `json:"id"`
 	Site      string `json:"site"`
+	Revision  int    `json:"revision,omitempty"`
 	Withdrawn bool   `json:"withdrawn,omitempty"`
 }
 
 // Ack is what the giver records once the site has the delivery.
-func (d Delivery) Ack() Ack { return Ack{d.Request.ID, d.Site, d.Withdraw} }
-
-// PartID is the id under which sites keep their parts of a command that the site giver took.
-func PartID(giver, id string) string { return partPrefix + giver + ":" + id }
-
-// Entry is the change that a delivery from the site giver makes. It is built here, by the receiver, so that
-// a peer can reach no command but its own parts. A part runs alongside the site's own commands, and the deepest binds.
-func (d Delivery) Entry(giver string) (Entry, error) {
-	request := d.Request
-	if request.Area == "" || request.Replaces != "" {
-		return Entry{}, invalid("this is not a part of a command for an area")
-	}
-	if err := request.ValidateForArea(); err != nil {
-		return Entry{}, err
-	}
-	request.ID, request.Alongside, request.StartAt = PartID(giver, request.ID), true, time.Unix(0, d.StartUnixNano).UTC()
-	// A late part counts from the command's own start, so that the parts' baselines add up to the area's.
-	return Entry{By: "site " + giver, TriedAt: request.StartAt, Submit: &request, Withdraw: d.Withdraw}, nil
-}
+func (d Delivery) Ack() Ack { return Ack{d.Request.ID, d.Site, d.Origin.Revision, d.Withdraw} }
 
 // Divided reports whether this is a command for an area, and not one site's part of that.
 func (c Command) Divided() bool { return len(c.Parts) > 0 }
 
-// PartOf returns the site that gave a part, and the id of the area's command there.
-func (c Command) PartOf() (giver, id string, isPart bool) {
-	if c.Area == "" || c.Divided() {
-		return "", "", false
+// SizeKW is the cut or the ceiling, whichever is set.
+func (r Request) SizeKW() float64 { return *cmp.Or(r.CutKW, r.LimitKW) }
+
+func (r Request) sized(kw float64) Request {
+	if r.CutKW != nil {
+		r.CutKW = new(max(kw, LeastPositive))
+	} else {
+		r.LimitKW = &kw
 	}
-	return strings.Cut(strings.TrimPrefix(c.ID, partPrefix), ":")
+	return r
 }
 
 // ValidateForArea is Validate for a request that names an area.
@@ -131,19 +131,18 @@ func (s *State) Superseded(request Request, now time.Time) (found Command, exist
 	return found, exists
 }
 
-// withdraw ends a part early. One that has yet to arrive is recorded as cancelled, and so never runs.
-func (s *State) withdraw(c Command, e Entry) (Result, error) {
-	if known := s.findAny(c.ID); known != nil {
-		if _, err := known.Resubmit(c.Request); err != nil {
-			return Result{}, err
-		}
-		e.Release = &c.ID
-		return s.release(e)
+func (s *State) redivide(change Redivision) {
+	c := s.findAny(change.ID)
+	if c == nil || !c.Open() || c.Redivisions != change.After {
+		return
 	}
-	c.Outcome, c.End, c.EndedBy = Cancelled, e.At, e.By
-	s.retireOldest()
-	s.Commands = append(s.Commands, c)
-	return Result{Command: c}, nil
+	c.Redivisions++
+	c.Parts = slices.Clone(c.Parts) // Copies of the state share them.
+	for _, part := range change.Parts {
+		if at := slices.IndexFunc(c.Parts, func(p Part) bool { return p.Site == part.Site }); at >= 0 {
+			c.Parts[at] = part
+		}
+	}
 }
 
 func (s *State) acknowledge(ack Ack) {
@@ -153,7 +152,7 @@ func (s *State) acknowledge(ack Ack) {
 	}
 	c.Parts = slices.Clone(c.Parts) // Copies of the state share them.
 	for i := range c.Parts {
-		if part := &c.Parts[i]; part.Site == ack.Site {
+		if part := &c.Parts[i]; part.Site == ack.Site && part.Revision == ack.Revision {
 			part.Durable, part.Withdrawn = part.Durable || !ack.Withdrawn, part.Withdrawn || ack.Withdrawn
 		}
 	}
@@ -166,34 +165,51 @@ func (s *State) Owed(now time.Time) (owed []Delivery) {
 		if !now.Before(c.plannedEnd()) {
 			continue
 		}
+		deepening := slices.ContainsFunc(c.Parts, func(p Part) bool { return p.Revision > 0 && !p.Eased && !p.Durable })
+		successor := s.successor(c, now)
 		for _, part := range c.Parts {
-			if c.Open() && !part.Durable {
-				owed = append(owed, c.delivery(part, false))
-			} else if c.EndedBy != "" && !part.Withdrawn && !s.awaitsSuccessor(c, part.Site, now) {
-				owed = append(owed, c.delivery(part, true))
+			// A site keeps its part of a command that was replaced until it has its part of the new one.
+			keeps := slices.ContainsFunc(successor.Parts, func(p Part) bool { return p.Site == part.Site && !p.Durable })
+			if c.Open() && !part.Durable && (!part.Eased || !deepening) {
+				owed = append(owed, c.delivery(part))
+			} else if c.EndedBy != "" && !part.Withdrawn && !keeps {
+				withdrawal := c.delivery(part)
+				withdrawal.Withdraw, withdrawal.ReplacedBy = true, successor.ID
+				owed = append(owed, withdrawal)
 			}
 		}
 	}
 	return owed
 }
 
-// awaitsSuccessor reports whether a site has yet to get its part of what replaced a command in force. It keeps the old one until then.
-func (s *State) awaitsSuccessor(c *Command, site string, now time.Time) bool {
+// successor is the open command that has taken over from one in force, or else the zero value.
+func (s *State) successor(replaced *Command, now time.Time) Command {
+	c := replaced
 	for c != nil && c.Outcome == Replaced && c.Started() {
 		c = s.findAny(c.EndedBy)
 	}
-	return c != nil && c.openAt(now) && slices.ContainsFunc(c.Parts, func(p Part) bool { return p.Site == site && !p.Durable })
+	if c == nil || c == replaced || !c.openAt(now) {
+		return Command{}
+	}
+	return *c
 }
 
-func (c *Command) delivery(part Part, withdraw bool) Delivery {
-	request := c.Request
-	request.StartAt, request.Replaces = time.Time{}, ""
-	request.RampDownKWPerS *= part.RampShare
-	request.RampUpKWPerS *= part.RampShare
-	if c.CutKW != nil {
-		request.CutKW = &part.KW
-	} else {
-		request.LimitKW = &part.KW
+func (c *Command) delivery(part Part) Delivery {
+	d := Delivery{Site: part.Site, Request: c.sized(part.KW), StartUnixNano: c.plannedEnd().Add(-c.Real(c.ForS)).UnixNano()}
+	d.Request.StartAt, d.Request.Replaces = time.Time{}, ""
+	d.Request.RampDownKWPerS *= part.RampShare
+	d.Request.RampUpKWPerS *= part.RampShare
+	d.Origin = Origin{Giver: c.Origin.Giver, Revision: part.Revision, WholeKW: c.SizeKW(), Sites: c.Sites()}
+	return d
+}
+
+// Sites names those that share a command for an area.
+func (c Command) Sites() (sites []string) {
+	if c.Origin.Giver != "" {
+		return c.Origin.Sites
 	}
-	return Delivery{part.Site, request, c.plannedEnd().Add(-c.Real(c.ForS)).UnixNano(), withdraw}
+	for _, part := range c.Parts {
+		sites = append(sites, part.Site)
+	}
+	return sites
 }

@@ -48,7 +48,7 @@ func (f *areaFleet) release(id string) {
 }
 
 func (f *areaFleet) arrive(d command.Delivery) {
-	entry, err := d.Entry("a")
+	entry, err := d.Entry("a", "south")
 	require.NoError(f.t, err)
 	_, err = f.apply(d.Site, entry)
 	require.NoError(f.t, err)
@@ -115,13 +115,31 @@ func TestAPartAndASitesOwnCommandLeaveEachOtherAlone(t *testing.T) {
 	assert.Equal(t, []string{"own", "area:a:c"}, f.inForce("b"))
 
 	stolen.Withdraw = true
-	entry, err := stolen.Entry("another")
+	entry, err := stolen.Entry("another", "east")
 	require.NoError(t, err)
 	_, _ = f.apply("b", entry)
 	assert.Equal(t, []string{"own", "area:a:c"}, f.inForce("b"), "a peer reaches only its own parts")
+	stolen.Origin.Giver = "a"
+	_, err = stolen.Entry("another", "east")
+	require.ErrorIs(t, err, command.ErrInvalid, "a site outside the area releases no call but its own")
+	stolen.Withdraw = false
+	_, err = stolen.Entry("another", "south")
+	require.ErrorIs(t, err, command.ErrInvalid, "and none gives another's parts")
 	stolen.Request.Replaces = "own"
-	_, err = stolen.Entry("a")
+	_, err = stolen.Entry("a", "south")
 	require.ErrorIs(t, err, command.ErrInvalid)
+}
+
+func TestAWeakerCallTakesOverAtOnce(t *testing.T) {
+	f := newAreaFleet(t)
+	f.mustCall("deep", 400, "")
+	f.settle("b")
+	f.now = f.now.Add(time.Minute)
+	f.mustCall("weaker", 100, "deep")
+	f.settle("b")
+	order := f.sites["b"].Order(f.now, 0)
+	assert.Equal(t, "area:a:weaker", order.CommandID)
+	assert.Zero(t, order.RampKW, "as at one site, a command that is replaced has no release")
 }
 
 // Deliveries are delayed, repeated and reordered, acknowledgements are lost, and the giver restarts from its snapshot.

@@ -59,6 +59,10 @@ type Command struct {
 	EndedBy string `json:"ended_by,omitempty"`
 	// Parts is the division of a command for an area. It is replaced, never changed.
 	Parts []Part `json:"parts,omitempty"`
+	// Redivisions counts the changes to that division.
+	Redivisions int `json:"redivisions,omitempty"`
+	// Origin is set on a site's part, and on a command for an area that another site took.
+	Origin Origin `json:"origin,omitzero"`
 }
 
 // Open reports whether the command is scheduled or active.

@@ -75,9 +75,10 @@ type Entry struct {
 	Warning    string  `json:"warning,omitempty"`
 	ClockScale float64 `json:"clock_scale,omitempty"`
 	Vetted     bool    `json:"vetted,omitempty"`
-	// Parts goes with the Submit of a command for an area, and Withdraw with that of a part which is to end or never run.
-	Parts    []Part `json:"parts,omitempty"`
-	Withdraw bool   `json:"withdraw,omitempty"`
+	// Parts goes with the Submit of a command for an area. Origin and ReplacedBy go with that of a part, and are its Delivery's.
+	Parts      []Part `json:"parts,omitempty"`
+	Origin     Origin `json:"origin,omitzero"`
+	ReplacedBy string `json:"replaced_by,omitempty"`
 	// Baseline is frozen for the command that this entry submits or finds due, unless it has another.
 	Baseline Baseline `json:"baseline,omitzero"`
 	// KeepsPostponed is set on an entry that 0.3.0 or earlier wrote, so that it replays as it first ran:
@@ -98,7 +99,9 @@ type Entry struct {
 	Cordon   *Cordon   `json:"cordon,omitempty"`
 	Uncordon *Selector `json:"uncordon,omitempty"`
 	Observed *Record   `json:"observed,omitempty"`
-	Ack      *Ack      `json:"ack,omitempty"`
+	// Redivide and Ack are the leader's own, for a command for an area.
+	Redivide *Redivision `json:"redivide,omitempty"`
+	Ack      *Ack        `json:"ack,omitempty"`
 	// RaiseEpoch sets the epoch to at least this, and above what it was.
 	RaiseEpoch *uint64 `json:"raise_epoch,omitempty"`
 	// Memos has texts by key. An empty one drops its memo.
@@ -186,6 +189,8 @@ func (s *State) follow(e Entry) (Result, error) {
 		s.Record.Merge(s.framed(*e.Observed, e.At))
 	case e.Ack != nil:
 		s.acknowledge(*e.Ack)
+	case e.Redivide != nil:
+		s.redivide(*e.Redivide)
 	case e.Memos != nil:
 		s.remember(e.Memos, e.MemoKinds, e.At)
 	case e.RaiseEpoch != nil:
@@ -204,8 +209,10 @@ func (s *State) Find(id string) (Command, error) {
 	if c := s.findAny(id); c != nil {
 		return *c, nil
 	}
-	return Command{}, fmt.Errorf("%w: no command has the id %q", ErrNotFound, id)
+	return Command{}, notFound(id)
 }
+
+func notFound(id string) error { return fmt.Errorf("%w: no command has the id %q", ErrNotFound, id) }
 
 func (s *State) find(id string) *Command {
 	for i := range slices.Backward(s.Commands) {
@@ -222,11 +229,11 @@ func (s *State) submit(e Entry) (Result, error) {
 	if err := request.Validate(); err != nil {
 		return Result{}, err
 	}
-	if known := s.findAny(request.ID); known != nil && !e.Withdraw {
+	if known := s.findAny(request.ID); known != nil && e.Origin.Giver == "" {
 		return known.Resubmit(request)
 	}
 	c := Command{Request: request, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Vetted: e.Vetted, Outcome: Scheduled, Start: e.At}
-	c.Warning = e.Warning
+	c.Warning, c.Origin = e.Warning, e.Origin
 	if !request.StartAt.IsZero() {
 		c.Start = request.StartAt
 	}
@@ -235,14 +242,19 @@ func (s *State) submit(e Entry) (Result, error) {
 		c.Start = e.At
 	}
 	switch {
-	case e.Withdraw:
-		return s.withdraw(c, e)
+	case c.IsPart():
+		return s.submitPart(c, e)
 	case len(e.Parts) > 0:
 		return s.submitForArea(c, e)
 	case c.Feed != "":
 		return s.submitScoped(&s.FeedCommands, c, e)
 	}
-	if askedAt := request.AskedAt(e.TriedAt, e.At); askedAt.Before(e.At) {
+	return s.submitOnSite(c, e)
+}
+
+// submitOnSite records a new command for the whole site, whose Start and End are set.
+func (s *State) submitOnSite(c Command, e Entry) (Result, error) {
+	if askedAt := c.AskedAt(e.TriedAt, e.At); askedAt.Before(e.At) {
 		c.WaitedS = e.At.Sub(askedAt).Seconds() * c.ClockScale
 	}
 	if err := cmp.Or(s.checkAssumed(e), s.checkBaseline(c, e), s.check(c, e)); err != nil {
@@ -319,11 +331,10 @@ func (s *State) check(c Command, e Entry) error {
 }
 
 func (s *State) release(e Entry) (Result, error) {
-	known, err := s.Find(*e.Release)
-	if err != nil {
-		return Result{}, err
+	c := s.releasable(*e.Release, e)
+	if c == nil {
+		return Result{}, notFound(*e.Release)
 	}
-	c := s.findAny(known.ID)
 	if !c.Open() {
 		if !e.FinalEnds {
 			s.noteLateRelease(c, e)

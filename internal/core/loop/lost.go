@@ -49,6 +49,13 @@ func (l LostBaselines) of(request command.Request) (LostBaseline, bool) {
 	if !found {
 		lost, found = l[request.BaselineOf]
 	}
+	if !found && request.Area != "" { // Its call may have been divided again since, and every revision has the same baseline.
+		for id, part := range l {
+			if command.OfSameCall(id, request.ID) {
+				return part, true
+			}
+		}
+	}
 	return lost, found
 }
 

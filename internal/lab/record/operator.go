@@ -32,6 +32,15 @@ type Call struct {
 	DueS float64 `json:"due_s,omitempty"`
 	// ReleaseS is the ramp asked for, or 0 for the default.
 	ReleaseS float64 `json:"release_s,omitempty"`
+	// Revises is set on a site's new part of an area's command, which takes over from its last one. It is no new step of the call.
+	Revises bool `json:"revises,omitempty"`
+}
+
+// Revised is the command as a new part that a site was sent at a time. It keeps its end.
+func (c Call) Revised(sentS float64) Call {
+	c.ForS -= sentS - max(c.SentS, c.StartS)
+	c.SentS, c.StartS, c.Revises = sentS, 0, true
+	return c
 }
 
 // Acknowledged reports whether the call succeeded.

@@ -168,7 +168,7 @@ func (f *FleetReport) judgeArea(name string, sites []*Scorer) {
 	slices.SortStableFunc(everyOrder, func(a, b *order) int { return cmp.Compare(a.SentS, b.SentS) })
 	for _, o := range everyOrder {
 		last := len(area.Steps) - 1
-		if last >= 0 && o.SentS <= area.Steps[last].AtS+togetherS {
+		if o.Revises || last >= 0 && o.SentS <= area.Steps[last].AtS+togetherS {
 			continue
 		}
 		if last >= 0 {
@@ -195,7 +195,7 @@ func (f *FleetReport) areaStep(area string, opening *order, sites []*Scorer) Ste
 			continue
 		}
 		c := site.newCut(o, o.SentS)
-		step.CutKW, step.BaselineKW, step.ToS = step.CutKW+c.targetKW, step.BaselineKW+c.baselineKW, min(step.ToS, o.endS)
+		step.CutKW, step.BaselineKW, step.ToS = step.CutKW+c.targetKW, step.BaselineKW+c.baselineKW, min(step.ToS, site.partEndS(o))
 		earliestS = min(earliestS, c.baselineToS)
 	}
 	earliestS = min(earliestS, step.AtS)
@@ -212,6 +212,16 @@ func (f *FleetReport) areaStep(area string, opening *order, sites []*Scorer) Ste
 		}
 	}
 	return step
+}
+
+// partEndS is when the last revision of an order ends.
+func (s *Scorer) partEndS(o *order) float64 {
+	own := s.siteOrders()
+	at := slices.Index(own, o)
+	for at+1 < len(own) && own[at+1].Revises {
+		at++
+	}
+	return own[at].endS
 }
 
 // CompareRelease checks each site's releases against the same fleet with no command.

@@ -18,6 +18,8 @@ type Step struct {
 	BaselineKW float64 `json:"baseline_kw"`
 	// First is set for the step that opens a call. It must be firm.
 	First bool `json:"first"`
+	// Revises is set for a site's new part of the step before. It is due when that one was, or in 10 s.
+	Revises bool `json:"revises,omitempty"`
 	// AtDueKW is the cut when the step was due. MeanKW is its mean from then on or, in a first step, from 30 s on.
 	// LeastKW is its least 10 s mean or, in a first step, its least sample.
 	AtDueKW float64 `json:"at_due_kw"`
@@ -31,21 +33,26 @@ type Step struct {
 
 // scheduleSteps takes commands in order, each with ToS at its own end and DueS only if it was given one, and sets those as Step has them.
 func scheduleSteps(steps []Step) {
-	first := 0
+	first, later := 0, 0
 	for i := range steps {
 		step := &steps[i]
-		step.First = i == 0 || step.AtS > steps[i-1].ToS+roundingS || step.CutKW <= steps[i-1].CutKW
-		if step.First {
-			first, step.DueS = i, 0
+		step.First = i == 0 || !step.Revises && (step.AtS > steps[i-1].ToS+roundingS || step.CutKW <= steps[i-1].CutKW)
+		switch {
+		case step.First:
+			first, later, step.DueS = i, 0, 0
+		case step.Revises:
+			step.DueS = steps[i-1].DueS
+		default:
+			later++
 		}
 		if step.DueS == 0 {
-			step.DueS = steps[first].AtS + stepsDueS[min(i-first, len(stepsDueS)-1)]
+			step.DueS = steps[first].AtS + stepsDueS[min(later, len(stepsDueS)-1)]
 		}
 		step.DueS = max(step.DueS, step.AtS+deadlineS)
 	}
 	endS := 0.0
 	for i := range slices.Backward(steps) {
-		if i == len(steps)-1 || steps[i+1].First {
+		if i == len(steps)-1 || steps[i+1].First || steps[i+1].CutKW < steps[i].CutKW {
 			endS = steps[i].ToS
 		} else {
 			steps[i].ToS = min(endS, steps[i+1].DueS)
@@ -89,7 +96,9 @@ func (s *Step) judge(power series, whose string, misses *[]Finding) {
 func (s *Scorer) judgeSteps(r *Report, orders []*order) {
 	for _, o := range orders {
 		c := s.newCut(o, o.SentS)
-		r.Steps = append(r.Steps, Step{AtS: c.atS, DueS: o.DueS, ToS: min(o.endS, s.run.DurationS), CutKW: c.targetKW, BaselineKW: c.baselineKW})
+		r.Steps = append(r.Steps, Step{
+			AtS: c.atS, DueS: o.DueS, ToS: min(o.endS, s.run.DurationS), CutKW: c.targetKW, BaselineKW: c.baselineKW, Revises: o.Revises,
+		})
 	}
 	scheduleSteps(r.Steps)
 	for i, o := range orders {

@@ -21,6 +21,7 @@ type areaOperator struct {
 	queue   []*areaCall
 	last    *areaCall
 	calls   map[string]*areaCall
+	watch   area.Watch
 }
 
 // areaCall is a command, or the release of one if command is nil. Its fields never change, so other sites may read them.
@@ -51,7 +52,7 @@ func (m *member) startAreaOperator() {
 			m.at(event.AtS, func() { o.enqueue(event.Curtail) })
 		}
 	}
-	m.every(0.17, area.WatchS, func() { o.ask(func([]area.Site) {}) })
+	m.every(0.17, area.WatchS, o.review)
 	m.every(0.07, area.RetryS, o.deliver)
 }
 
@@ -145,7 +146,7 @@ func (m *member) send(to *member, arrive func()) {
 // ask calls done once every site of the area has given its figures, or the time for that is up.
 func (o *areaOperator) ask(done func([]area.Site)) {
 	m, sites, waiting := o.site, slices.Clone(o.known), len(o.known)
-	giver, over := m.plan.Sites[m.index].Name, false
+	over := false
 	finish := func() {
 		if !over {
 			over, o.known = true, sites
@@ -162,7 +163,7 @@ func (o *areaOperator) ask(done func([]area.Site)) {
 			if leader == nil {
 				return
 			}
-			summary := area.Summarize(new(leader.account.Shown()), &there.control.log, giver, there.siteTime())
+			summary := area.Summarize(new(leader.account.Shown()), &there.control.log, there.siteTime())
 			there.send(m, func() {
 				if over {
 					return
@@ -174,6 +175,24 @@ func (o *areaOperator) ask(done func([]area.Site)) {
 			})
 		})
 	}
+}
+
+// review asks the area's sites, and divides again the calls that need it.
+func (o *areaOperator) review() {
+	m, calls := o.site, slices.Clone(o.site.control.log.AreaCommands)
+	o.ask(func(sites []area.Site) {
+		if m.serving() == nil {
+			o.watch = area.Watch{}
+			return
+		}
+		for _, change := range o.watch.Review(m.plan.Sites[m.index].Name, calls, sites, m.siteTime()) {
+			m.after(commitS, func() {
+				if m.serving() != nil {
+					_ = m.commit(command.Entry{Redivide: &change}) // It cannot be refused.
+				}
+			})
+		}
+	})
 }
 
 // deliver sends all that the ledger owes. What is lost on the way is still owed at the next round.
@@ -203,24 +222,27 @@ func (o *areaOperator) deliver() {
 // takePart records a delivery, and tells the scorer of any change. It reports whether the ledger has it.
 func (m *member) takePart(giver string, delivery command.Delivery, call *areaCall) bool {
 	leader := m.serving()
-	entry, err := delivery.Entry(giver)
+	entry, err := delivery.Entry(giver, delivery.Request.Area)
 	if leader == nil || err != nil {
 		m.err = cmp.Or(m.err, err)
 		return false
 	}
 	part, now := entry.Submit, m.siteTime()
-	before, unknown := m.control.log.Find(part.ID)
+	before, held := m.control.log.HeldPart(giver, call.id)
 	entry.ClockScale, entry.Vetted = 1, true
 	entry.Baseline = leader.loop.Baseline(m.nowS-now.Sub(part.AskedAt(entry.TriedAt, now)).Seconds(), part.WindowS())
 	if m.commit(entry) != nil { // Its end passed on the way.
 		return false
 	}
-	switch {
+	switch after, _ := m.control.log.HeldPart(giver, call.id); {
 	case delivery.Withdraw && before.Open():
-		m.sink.Call(record.Call{Op: record.Release, CommandID: part.ID, SentS: m.nowS - commitS, DoneS: m.nowS, Code: http.StatusOK})
-	case !delivery.Withdraw && unknown != nil:
+		m.sink.Call(record.Call{Op: record.Release, CommandID: before.ID, SentS: m.nowS - commitS, DoneS: m.nowS, Code: http.StatusOK})
+	case !delivery.Withdraw && after.ID != before.ID:
 		told := call.recorded()
 		told.CommandID, told.DoneS = part.ID, m.nowS
+		if held {
+			told = told.Revised(m.nowS - commitS)
+		}
 		if part.CutKW != nil {
 			told.CutKW = *part.CutKW
 		} else {

@@ -1,12 +1,14 @@
 package virtual_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
@@ -16,10 +18,51 @@ func TestASiteThatIsCutOffAtTheCallGetsItsPartLate(t *testing.T) {
 	m.DurationS = 105
 	report := playFleet(t, m, "", virtual.Options{NoHistory: true})
 	one, two := report.Sites[0].Report.Steps, report.Sites[1].Report.Steps
-	require.Len(t, one, 1)
-	require.Len(t, two, 1)
+	require.Len(t, one, 2)
+	require.Len(t, two, 2)
 	assert.InDelta(t, 2, one[0].CutKW, 0.01, "the site that answers has the offer for all of it")
 	assert.InDelta(t, 0, two[0].CutKW, 0.01)
+	assert.InDeltaSlice(t, []float64{1.9, 0.1}, []float64{one[1].CutKW, two[1].CutKW}, 0.01, "it then starts to take its share")
+}
+
+// areaCutsKW is the south's true cut in each second.
+func areaCutsKW(report *score.FleetReport) (cutsKW []float64) {
+	for second, kw := range report.Sites[0].Report.PowerKW {
+		cutsKW = append(cutsKW, report.Areas[0].Steps[0].BaselineKW-kw-report.Sites[1].Report.PowerKW[second])
+	}
+	return cutsKW
+}
+
+func TestAnAreasCutComesBackAtTheSiteThatHasRoom(t *testing.T) {
+	t.Parallel()
+	for _, from := range []string{"[site/east-1, site/west-1]", "sites"} {
+		m := busyFleet(t, "{at_s: 70, area: south, curtail: {cut_kw: 88, for_s: 600}}", "{at_s: 105, isolate: [site/south-2], from: "+from+"}")
+		m.DurationS = 200
+		report := playFleet(t, m, "", virtual.Options{NoHistory: true})
+		cutsKW := areaCutsKW(report)
+		t.Logf("%.0f\n%s", cutsKW[100:200], report.Summary())
+		require.Len(t, report.Areas[0].Steps, 1, "a new division is no new step")
+		assert.InDelta(t, 200, report.Areas[0].Steps[0].ToS, 0.1)
+		assert.Less(t, slices.Min(cutsKW[105:125]), 0.9*88, "the fault must cost some of the cut")
+		for tenKW := range slices.Chunk(cutsKW[130:200], 10) {
+			assert.GreaterOrEqual(t, slices.Max(tenKW), 88.0)
+			assert.GreaterOrEqual(t, slices.Min(tenKW), 0.9*88)
+			assert.LessOrEqual(t, slices.Min(tenKW), 1.15*88)
+		}
+		assert.LessOrEqual(t, len(report.Sites[0].Report.Steps), 3, "the parts settle")
+	}
+}
+
+func TestAnAreaKeepsACeilingAndThenAWeakerOne(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, "{at_s: 70, area: south, curtail: {limit_kw: 300, for_s: 600}}", "{at_s: 120, area: south, curtail: {limit_kw: 340, for_s: 600}}")
+	report := playFleet(t, m, "", virtual.Options{NoHistory: true})
+	t.Logf("%.0f\n%s", areaCutsKW(report)[70:], report.Summary())
+	assert.True(t, report.Passed)
+	steps := report.Areas[0].Steps
+	require.Len(t, steps, 2)
+	assert.True(t, steps[0].Met && steps[1].Met)
+	assert.Less(t, steps[1].AtDueKW, (steps[0].CutKW+steps[1].CutKW)/2, "the weaker one does not wait for a release's ramp")
 }
 
 func TestADeeperCallForAnAreaTakesOverWithNoGap(t *testing.T) {

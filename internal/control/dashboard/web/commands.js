@@ -11,7 +11,7 @@ const pastPage = 10;
 const mostPast = 2000;
 
 /** @param {string} id */
-async function openReport(id) {
+export async function openReport(id) {
   // A tab may be opened only during the click itself.
   const tab = open("");
   const report = await getReport(id).catch(problemOf);
@@ -44,8 +44,9 @@ async function end(shown, situation) {
 class Row {
   text = make("div", "");
   report = make("button", "report", "Report");
+  areaReport = make("button", "area-report", "Area's report");
   end = make("button", "end");
-  element = make("li", "", this.text, make("div", "actions", this.report, this.end));
+  element = make("li", "", this.text, make("div", "actions", this.report, this.areaReport, this.end));
 
   /**
    * @param {Command} command
@@ -76,6 +77,9 @@ class Row {
     [this.end.hidden, this.end.ariaLabel] = [!mayEnd, `${verb} ${id}`];
     [this.report.hidden, this.report.ariaLabel] = [!command.started_at || Boolean(command.feed), `Report of ${id}`];
     this.report.onclick = () => openReport(id);
+    const call = command.origin?.id ?? "";
+    [this.areaReport.hidden, this.areaReport.ariaLabel] = [!call || !command.started_at, `Report of ${call} at every site`];
+    this.areaReport.onclick = () => openReport(call);
   }
 }
 
@@ -155,7 +159,7 @@ export function confirmEnd(command, active, now, situation) {
     body: [
       make("p", "", `It was called by ${command.by} and ${effect}`),
       ...(command.note ? [make("p", "note", command.note)] : []),
-      ...(command.area && !command.parts ? [make("p", "warn", "The other sites of the area keep their parts.")] : []),
+      ...(command.area && !command.parts ? [make("p", "warn", "The other sites of the area keep their parts, and may take up this one.")] : []),
       make("p", "quiet", `Command ${command.id}`),
     ],
     reviewed: { situation },

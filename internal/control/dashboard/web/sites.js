@@ -1,5 +1,6 @@
-// The other sites, and the calls for areas that this one took.
+// The other sites, and the calls for areas that this one took or has a part in.
 
+import { openReport } from "./commands.js";
 import { byId, control, fill, make } from "./dom.js";
 import { asked, fate, kilowatts, pending, span, upperFirst } from "./format.js";
 
@@ -33,8 +34,9 @@ const partCells = (part) => [
 /** A call keeps its button, and so the focus, while its figures change. */
 class Call {
   text = make("div", "");
+  report = make("button", "report", "Report");
   end = make("button", "end");
-  element = make("li", "", this.text, make("div", "actions", this.end));
+  element = make("li", "", this.text, make("div", "actions", this.report, this.end));
 
   /**
    * @param {Standing} standing
@@ -47,6 +49,8 @@ class Call {
       make("p", "quiet", `By ${command.by} · ${command.id} · ${fate(command, now)}`),
       table(["Site", command.limit_kw === undefined ? "Cut" : "Ceiling", "Durable", "Delivered", "Shortfall", ""], parts.map(partCells)),
     );
+    [this.report.hidden, this.report.ariaLabel] = [pending(command), `Report of ${command.id} at every site`];
+    this.report.onclick = () => openReport(command.id);
     const verb = pending(command) ? "Cancel" : "Release";
     fill(this.end, `${verb}…`);
     this.end.ariaLabel = `${verb} ${command.id} at every site`;

@@ -110,6 +110,7 @@ interface Command extends CutRequest {
   end: string;
   ended_by?: string;
   ahead?: boolean;
+  origin?: { giver: string; id: string };
   warning?: string;
   baseline?: { kw: number };
   parts?: Part[];
