@@ -22,6 +22,10 @@ type Traits struct {
 	MaxTokens, MinTokens int
 	// LastAnswerBytes is the size of the conversation's last answer.
 	LastAnswerBytes int
+	// UserHash and CacheKeyHash stand for the request's end user and its prompt_cache_key. 0 is none given.
+	UserHash, CacheKeyHash uint64 `cbor:",omitempty"`
+	// HintTokens is how long its caller expects the answer to be, or 0. It only names a kind, and is never taken for a length.
+	HintTokens int `cbor:",omitempty"`
 	// Waits is set if the request can wait. Such requests are kinds of their own.
 	Waits bool `cbor:",omitempty"`
 }

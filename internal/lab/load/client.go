@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -41,7 +42,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 
 	body, tag := chatBody(arrival, result.ID, g.Sampled)
 	checker := answer{result: &result, perTokenS: target.PerTokenS(), tag: tag, tagSet: !g.Sampled, sampled: g.Sampled}
-	err := g.stream(ctx, cmp.Or(g.TenantKeys[arrival.Key], g.ResidencyKeys[arrival.MayRunIn.String()], g.APIKey), arrival.Session, body, &checker)
+	err := g.stream(ctx, cmp.Or(g.TenantKeys[arrival.Key], g.ResidencyKeys[arrival.MayRunIn.String()], g.APIKey), &arrival, body, &checker)
 	result.EndS, result.Sites = g.nowS(), visited.otherSites()
 	if routers := visited.routers(); len(routers) > 0 {
 		result.Router, result.Retries = routers[0], routers[1:]
@@ -69,7 +70,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 	return result
 }
 
-func (g *Generator) stream(ctx context.Context, apiKey, session string, body []byte, checker *answer) error {
+func (g *Generator) stream(ctx context.Context, apiKey string, arrival *traffic.Arrival, body []byte, checker *answer) error {
 	result := checker.result
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.Routers[result.Router]+"/v1/chat/completions", bytes.NewReader(body))
 	if err != nil {
@@ -80,8 +81,11 @@ func (g *Generator) stream(ctx context.Context, apiKey, session string, body []b
 		"Content-Type":    {"application/json"},
 		"Idempotency-Key": {fmt.Sprintf("%sdrill-%.3f-%d", chat.PrivateKeyPrefix, g.OriginS, result.ID)},
 	}
-	if g.Direct && session != "" {
-		request.Header.Set(SessionHeader, name(xxhash.Sum64String(session)))
+	if arrival.ExpectedTokens > 0 {
+		request.Header.Set(chat.HeaderExpectedTokens, strconv.Itoa(arrival.ExpectedTokens))
+	}
+	if g.Direct && arrival.Session != "" {
+		request.Header.Set(SessionHeader, name(xxhash.Sum64String(arrival.Session)))
 	}
 	response, err := g.transports[result.MayRunIn].RoundTrip(request)
 	if err != nil {

@@ -41,6 +41,9 @@ func chatBody(arrival traffic.Arrival, id uint64, sampled bool) (body []byte, ta
 	if arrival.MaxTokens > 0 {
 		body = fmt.Appendf(body, `"max_tokens":%d,`, arrival.MaxTokens)
 	}
+	if arrival.User != "" {
+		body = fmt.Appendf(body, `"user":%s,`, gjson.AppendJSONString(nil, arrival.User))
+	}
 	if arrival.Effort != "" {
 		body = fmt.Appendf(body, `"reasoning_effort":%s,"sim_reasoning_tokens":%d,`,
 			gjson.AppendJSONString(nil, arrival.Effort), uncapped.ReasoningTokens())

@@ -87,7 +87,7 @@ type Clients struct {
 	Draw uint64 `yaml:"draw,omitempty"`
 	// KnownBy is what tells one client's requests from another's.
 	KnownBy string `yaml:"known_by,omitempty"`
-	// KeysEach, unless 0, divides each client's requests at random among so many keys.
+	// KeysEach, unless 0, divides each client's requests at random among so many keys, or end users if those tell clients apart.
 	KeysEach int `yaml:"keys_each,omitempty"`
 	// NewKeysAtS, unless 0, is when every client changes its key.
 	NewKeysAtS float64   `yaml:"new_keys_at_s,omitempty"`
@@ -106,6 +106,7 @@ type Lengthen struct {
 const (
 	KnownByKey          = "key"
 	KnownBySystemPrompt = "system_prompt"
+	KnownByUser         = "user"
 	KnownByNothing      = "nothing"
 )
 
@@ -283,7 +284,7 @@ func (t *Traffic) validateClients() error {
 		return errors.New("clients.table: is missing")
 	}
 	return cmp.Or(within("clients.reasoning_share", c.ReasoningShare, 0, 1), within("clients.tool_call_share", c.ToolCallShare, 0, 1),
-		oneOf("clients.known_by", cmp.Or(c.KnownBy, KnownByKey), KnownByKey, KnownBySystemPrompt, KnownByNothing))
+		oneOf("clients.known_by", cmp.Or(c.KnownBy, KnownByKey), KnownByKey, KnownBySystemPrompt, KnownByUser, KnownByNothing))
 }
 
 func (b *Burst) validate() error {

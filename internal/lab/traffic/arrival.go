@@ -31,6 +31,10 @@ type Arrival struct {
 	SystemPrompt string
 	// SystemTokens of PromptTokens are that prompt's, and so the same in every request that has it. 0 is too few to matter.
 	SystemTokens int
+	// User is its end user, or empty.
+	User string
+	// ExpectedTokens is its caller's hint of the answer's length, or 0.
+	ExpectedTokens int
 	// MayRunIn and MayWaitS are its key's settings of those names.
 	MayRunIn larkspur.Residency
 	MayWaitS float64

@@ -215,17 +215,24 @@ func (m *senders) request(c *client, atS float64) Arrival {
 	switch options.KnownBy {
 	case scenario.KnownBySystemPrompt:
 		a.SystemPrompt = c.name
+	case scenario.KnownByUser:
+		a.User = m.alias(c)
 	case scenario.KnownByNothing:
 	default:
-		a.Key = c.name
-		if options.KeysEach > 0 {
-			a.Key += "-" + strconv.Itoa(m.keys.IntN(options.KeysEach))
-		}
+		a.Key = m.alias(c)
 		if options.NewKeysAtS > 0 && a.AtS >= options.NewKeysAtS {
 			a.Key += "-new"
 		}
 	}
 	return a
+}
+
+// alias draws one of the names under which a client sends.
+func (m *senders) alias(c *client) string {
+	if each := m.traffic.Clients.KeysEach; each > 0 {
+		return c.name + "-" + strconv.Itoa(m.keys.IntN(each))
+	}
+	return c.name
 }
 
 func (c *client) length(quantiles []float64, longest int) int {

@@ -16,7 +16,7 @@ import (
 
 // A request log has a trace's columns, but for the router's, and these after them.
 const (
-	logFormat = columnMayWait + 1 + iota
+	logFormat = columnExpected + 1 + iota
 	logIdempotency
 	logOutcome
 	logTime

@@ -36,11 +36,14 @@ const (
 	columnSystemTokens
 	columnMayRunIn
 	columnMayWait
+	columnUser
+	columnExpected
 )
 
 var traceColumns = []string{
 	"at_s", "class", "prompt_tokens", "output_tokens", "max_tokens", "session", "router",
 	"key", "effort", "prompt_bytes", "tool_call_tokens", "system_prompt", "system_prompt_tokens", "may_run_in", "may_wait_s",
+	"user", "expected_tokens",
 }
 
 // usualSystemTokens is the length of a system prompt in a trace that names them, but has no column for their lengths.
@@ -266,6 +269,7 @@ func readRow(table *table, routers int) Arrival {
 	} else if row.SystemPrompt != "" {
 		row.SystemTokens = table.optional(columnSystemTokens, 0, row.PromptTokens)
 	}
+	row.User, row.ExpectedTokens = table.text(columnUser), table.optional(columnExpected, 1, scenario.MaxTokens)
 	row.MayRunIn = readResidency(table)
 	if table.text(columnMayWait) != "" {
 		row.MayWaitS = table.number(columnMayWait)

@@ -36,7 +36,7 @@ func (w Writer) Write(a Arrival) {
 		strconv.FormatFloat(a.AtS, 'f', -1, 64), a.Class.String(), strconv.Itoa(a.PromptTokens), strconv.Itoa(a.OutputTokens),
 		unlessZero(a.MaxTokens), a.Session, router,
 		a.Key, a.Effort, unlessZero(a.PromptBytes), unlessZero(a.ToolCallTokens), a.SystemPrompt, unlessZero(a.SystemTokens),
-		a.MayRunIn.String(), strconv.FormatFloat(a.MayWaitS, 'f', -1, 64),
+		a.MayRunIn.String(), strconv.FormatFloat(a.MayWaitS, 'f', -1, 64), a.User, unlessZero(a.ExpectedTokens),
 	})
 }
 

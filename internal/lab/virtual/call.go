@@ -47,6 +47,10 @@ func (c *call) begin() {
 	if a.SystemPrompt != "" {
 		c.Traits.SystemHash = xxhash.Sum64String(a.SystemPrompt)
 	}
+	if a.User != "" {
+		c.Traits.UserHash = xxhash.Sum64String(a.User)
+	}
+	c.Traits.HintTokens = a.ExpectedTokens
 	if a.Key != "" { // so the site has several
 		c.Tenant.ID, c.Tenant.Rank = uint32(xxhash.Sum64String(a.Key))|1, r.world.options.Ranks[a.Key]
 	}

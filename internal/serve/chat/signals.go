@@ -3,7 +3,10 @@ package chat
 import (
 	"cmp"
 	"math"
+	"net/http"
+	"strconv"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 )
 
@@ -49,6 +52,8 @@ type Signals struct {
 	MediaTokens int
 	// SystemHash identifies the system and developer messages that open the prompt. It is 0 if there are none.
 	SystemHash uint64
+	// UserHash identifies the end user, and CacheKeyHash the prompt_cache_key. Each is 0 if there is none.
+	UserHash, CacheKeyHash uint64
 	// LastAnswerBytes is the size of the conversation's last assistant turn, or 0.
 	LastAnswerBytes int
 	Effort          Effort
@@ -68,6 +73,7 @@ func readSignals(top Fields, read prompt) Signals {
 	return Signals{
 		PromptBytes: read.bytes, MediaTokens: read.mediaParts * MediaPartTokens,
 		SystemHash: read.system, LastAnswerBytes: read.lastAnswerBytes,
+		UserHash: nameHash(cmp.Or(top["user"].Str, top["safety_identifier"].Str)), CacheKeyHash: nameHash(top["prompt_cache_key"].Str),
 		Effort: top.effort(),
 		ThinkingTokens: cmp.Or(tokenCount(top["thinking_token_budget"]), tokenCount(top["thinking_budget_tokens"]),
 			tokenCount(top["custom_params"].Get("thinking_budget")), tokenCount(template.Get("thinking_budget"))),
@@ -76,6 +82,29 @@ func readSignals(top Fields, read prompt) Signals {
 		MinTokens:   tokenCount(top["min_tokens"]),
 		IgnoreEOS:   top["ignore_eos"].Bool(),
 	}
+}
+
+func nameHash(name string) uint64 {
+	if name == "" {
+		return 0
+	}
+	return xxhash.Sum64String(name)
+}
+
+// HeaderExpectedTokens is a caller's hint of how many tokens the answer will have.
+const HeaderExpectedTokens = "Ebbgate-Expected-Tokens" //nolint:gosec // the name of a header, not a credential
+
+// ExpectedTokens reads that hint. It is 0 if there is none.
+func ExpectedTokens(header http.Header) (int, *Error) {
+	text := header.Get(HeaderExpectedTokens)
+	if text == "" {
+		return 0, nil
+	}
+	tokens, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, Invalid("", HeaderExpectedTokens+" must be a whole number of tokens, from 0 to 2147483647")
+	}
+	return int(tokens), nil
 }
 
 // tokenCount reads a count that the engine will check, as 0 if it is none.

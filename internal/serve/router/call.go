@@ -75,15 +75,15 @@ type recipient interface {
 	withdraw() (unsent bool)
 }
 
-// describe fills in the part of the request's Spec that its body and its API key give.
-func (c *call) describe() {
+// describe fills in the part of the request's Spec that its body, its headers and its API key give.
+func (c *call) describe(hintTokens int) {
 	c.PromptTokens = c.request.PromptTokens
 	c.MaxTokens = c.request.MaxTokens
 	c.Choices = c.request.Choices
 	c.Traits = estimate.Traits{
 		Key: c.apiKey.Name, SystemHash: c.request.SystemHash, Effort: uint8(c.request.Effort), Tools: c.request.Tools,
 		MaxTokens: c.request.MaxTokens, MinTokens: c.request.MinTokens, LastAnswerBytes: c.request.LastAnswerBytes,
-		Media: c.request.MediaTokens > 0,
+		Media: c.request.MediaTokens > 0, UserHash: c.request.UserHash, CacheKeyHash: c.request.CacheKeyHash, HintTokens: hintTokens,
 	}
 	c.Batch, c.Prompts = c.request.Batch, c.request.Prompts()
 	c.Tenant.ID, c.Tenant.Rank = c.apiKey.Standing().Among, c.apiKey.Standing().Rank
@@ -100,7 +100,11 @@ func (c *call) describe() {
 // serve gives the client the whole answer, or returns why not.
 func (c *call) serve() *chat.Error {
 	defer c.leave()
-	c.describe()
+	hintTokens, invalid := chat.ExpectedTokens(c.client.request.Header)
+	if invalid != nil {
+		return invalid
+	}
+	c.describe(hintTokens)
 	c.describeWait()
 	c.rt.Advise(c.client.w.Header(), c.client.request)
 	progress, accepted := c.progress(), false
