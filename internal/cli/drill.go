@@ -23,6 +23,7 @@ import (
 type drillFlags struct {
 	outDir, policy, hosts              string
 	virtual, quiet, profile, history   bool
+	skipBacklog                        bool
 	scale, clockScale, streamMs, tailS float64
 	seed                               uint64
 	routers, machines, randomFaults    int
@@ -70,6 +71,7 @@ With --hosts nothing runs: DIR gets a plan, of which each host plays its part wi
 	flags.StringVar(&f.outDir, "out", "", "directory for the records and the report")
 	flags.BoolVar(&f.virtual, "virtual", false, "run in virtual time, on one thread for each site")
 	flags.BoolVar(&f.history, "history", false, "write history.jsonl for each site of a fleet; a single site always gets one")
+	flags.BoolVar(&f.skipBacklog, "skip-backlog", false, skipBacklogUsage)
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the fleet, the traffic and the cuts")
 	flags.Uint64Var(&f.seed, "seed", 0, "seed of the traffic and the faults (default: the scenario's)")
 	flags.StringVar(&f.policy, "policy", "", "ebbgate or spread; with --virtual, any that \"ebbgate lab --help\" lists")

@@ -21,6 +21,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
+const skipBacklogUsage = "end a virtual fleet once the scenario is over and only requests that may wait are left"
+
 // prepareHeap sets the process up to play so many copies of a fleet at once. See journal/fleet-drills.md.
 func prepareHeap(m *scenario.MultiSite, copies int) {
 	const (
@@ -66,7 +68,7 @@ func (f *drillFlags) runFleet(cmd *cobra.Command, path string) error {
 	report, err := virtual.RunFleet(cmd.Context(), m, f.outDir, func(site string) (virtual.Options, error) {
 		policy, err := rival.Named(f.policy)
 		clerks[site] = receipt.New(fleet.DefaultClasses())
-		return virtual.Options{Policy: policy, Sink: clerks[site], NoHistory: !f.history}, err
+		return virtual.Options{Policy: policy, Sink: clerks[site], NoHistory: !f.history, SkipBacklog: f.skipBacklog}, err
 	})
 	if err != nil {
 		return err

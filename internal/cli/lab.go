@@ -24,10 +24,11 @@ var errNoSeeds = errors.New("--seeds: must be at least 1")
 
 // labFlags are shared by the lab's commands.
 type labFlags struct {
-	scale    float64
-	seed     uint64
-	policy   string
-	parallel int
+	scale       float64
+	seed        uint64
+	policy      string
+	parallel    int
+	skipBacklog bool
 }
 
 func newLab() *cobra.Command {
@@ -43,6 +44,7 @@ func newLab() *cobra.Command {
 	cmd.PersistentFlags().Uint64Var(&flags.seed, "seed", 0, "the first seed (default: the scenario's)")
 	cmd.PersistentFlags().StringVar(&flags.policy, "policy", "", "the policy to run (default: Ebbgate's)")
 	cmd.PersistentFlags().IntVar(&flags.parallel, "parallel", runtime.GOMAXPROCS(0), "drills to run at once")
+	cmd.PersistentFlags().BoolVar(&flags.skipBacklog, "skip-backlog", false, skipBacklogUsage)
 	cmd.AddCommand(newLabCheckCommand(flags), newLabFirmCommand(flags), newLabOffersCommand(flags), newLabFaultsCommand(flags))
 	return cmd
 }

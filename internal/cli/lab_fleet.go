@@ -33,12 +33,18 @@ func (f *labFlags) loadFleets(paths []string, seeds int) (all []*scenario.MultiS
 	return all, nil
 }
 
+func (f *labFlags) fleetLab() *study.Lab {
+	lab := study.New(f.parallel)
+	lab.SkipBacklog = f.skipBacklog
+	return lab
+}
+
 func (f *labFlags) checkFleets(cmd *cobra.Command, paths []string, seeds int, alone bool) error {
 	all, err := f.loadFleets(paths, seeds)
 	if err != nil {
 		return err
 	}
-	reports, err := study.New(f.parallel).CheckFleets(cmd.Context(), all, f.policy, alone)
+	reports, err := f.fleetLab().CheckFleets(cmd.Context(), all, f.policy, alone)
 	if err != nil {
 		return err
 	}
@@ -57,7 +63,7 @@ func (f *labFlags) faultFleet(cmd *cobra.Command, path string, seeds int, show b
 	if show {
 		return yaml.NewEncoder(cmd.OutOrStdout()).Encode(schedules[0])
 	}
-	reports, err := study.New(f.parallel).CheckFleets(cmd.Context(), schedules, f.policy, true)
+	reports, err := f.fleetLab().CheckFleets(cmd.Context(), schedules, f.policy, true)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ const (
 	Failed Outcome = "failed"
 	// Lost requests never ended.
 	Lost Outcome = "lost"
-	// Unfinished answers were still running when a drill on separate hosts ended. They are judged up to then.
+	// Unfinished requests were still running or waiting when a drill was stopped early. They are judged up to then.
 	Unfinished Outcome = "unfinished"
 )
 

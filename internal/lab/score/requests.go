@@ -164,7 +164,7 @@ func (q *requests) checkOutcome(r *record.Request, runs []engineRun) {
 	case r.Outcome == record.Failed:
 		q.counts.Failed++
 		q.found.add(Failed, "request %d at %.2f s, after %d tokens: %s", r.ID, r.EndS, r.Tokens, r.Error)
-	case r.Outcome == record.Unfinished && r.Skipped == 0 && r.Garbled == 0 && len(runs) > 0:
+	case r.Outcome == record.Unfinished && r.Skipped == 0 && r.Garbled == 0 && (len(runs) > 0 || r.MayWaitS > 0):
 		q.counts.Unfinished++
 	case r.Outcome != record.Completed:
 		q.counts.Lost++

@@ -68,7 +68,7 @@ func (p *page) requests(r *Report) {
 			len(r.Faults), n.OnFailed, n.OnFailedMaxGapS)
 	}
 	if r.Requests.Unfinished > 0 {
-		p.line("          %d answers were still running when the hosts stopped, and are judged up to then", r.Requests.Unfinished)
+		p.line("          %d were still running or waiting when the drill stopped, and are judged up to then", r.Requests.Unfinished)
 	}
 	p.lateness(r.Lateness)
 	p.moves(r.Moves)

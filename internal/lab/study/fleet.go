@@ -20,7 +20,11 @@ func (l *Lab) RunFleet(ctx context.Context, m *scenario.MultiSite, policy string
 		return nil, err
 	}
 	defer l.cores.Release(cores)
-	return virtual.RunFleet(ctx, m, "", func(string) (virtual.Options, error) { return l.Resolve(policy) })
+	return virtual.RunFleet(ctx, m, "", func(string) (virtual.Options, error) {
+		options, err := l.Resolve(policy)
+		options.SkipBacklog = l.SkipBacklog
+		return options, err
+	})
 }
 
 // CheckFleets plays each fleet. Unless alone is set, it judges any release against the same traffic with no command.

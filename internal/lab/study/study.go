@@ -19,9 +19,11 @@ import (
 // Lab runs drills side by side. Its methods are safe for concurrent use, and share its cores.
 type Lab struct {
 	// Resolve turns a policy's name into a run's options. New sets it to the rivals.
-	Resolve  func(policyName string) (virtual.Options, error)
-	cores    *semaphore.Weighted
-	parallel int
+	Resolve func(policyName string) (virtual.Options, error)
+	// SkipBacklog is virtual.Options', for fleets.
+	SkipBacklog bool
+	cores       *semaphore.Weighted
+	parallel    int
 }
 
 // New returns a lab that runs up to parallel drills at once.

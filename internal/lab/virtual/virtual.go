@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -48,6 +49,10 @@ type Options struct {
 	// StopAtEnd leaves unfinished the answers that outlast the scenario, which saves a short drill of long answers an eighth of its CPU.
 	// It suits a drill of power alone, since those answers are judged only up to then. See journal/bidding.md.
 	StopAtEnd bool
+	// SkipBacklog ends the run once the scenario has, and only requests that may wait are left. A backlog can take an hour more,
+	// which is most of a fleet drill's CPU and changes no figure of power. It is off by default, since those requests are then
+	// judged only up to that time. Turn it on to study cuts. See journal/fleet-drills.md.
+	SkipBacklog bool
 	// Prefilled, if set, is called at each engine run's first token.
 	Prefilled func(atS float64, pool larkspur.Pool, promptTokens, cachedTokens int)
 }
@@ -160,7 +165,12 @@ func (w *world) start() {
 }
 
 // busy reports whether a request is yet to come or to end.
-func (w *world) busy() bool { return w.nowS <= w.run.DurationS || len(w.live) > 0 }
+func (w *world) busy() bool {
+	return w.nowS <= w.run.DurationS || slices.ContainsFunc(w.live, w.awaits)
+}
+
+// awaits reports whether the run goes on for a request's sake.
+func (w *world) awaits(r *request) bool { return !w.options.SkipBacklog || r.arrival.MayWaitS == 0 }
 
 // lastS is when the run ends even so.
 func (w *world) lastS() float64 {
@@ -174,14 +184,14 @@ func (w *world) failure() error { return errors.Join(w.arrivals.Err(), w.err) }
 
 // finish gives up the requests that are left.
 func (w *world) finish() {
-	leftOver := record.Lost
-	if w.options.StopAtEnd {
-		leftOver = record.Unfinished
-	}
 	for _, in := range w.instances {
 		in.engine.AdvanceTo(w.nowS)
 	}
 	for len(w.live) > 0 {
+		leftOver := record.Lost
+		if w.options.StopAtEnd || !w.awaits(w.live[0]) {
+			leftOver = record.Unfinished
+		}
 		w.live[0].call.collect()
 		w.live[0].end(leftOver)
 	}
