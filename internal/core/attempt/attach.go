@@ -40,6 +40,13 @@ func (r *Request) attach(run Pointer) {
 	} else if r.Attach.Yields {
 		r.Attach.GraceS = shortGraceS
 	}
+	if run.Site != "" {
+		r.joinAway()
+		return
+	}
+	if g := r.guest; g != nil && g.verdict == nil {
+		r.Attach.Yields, r.Attach.GraceS = g.join.Yields, g.join.GraceS
+	}
 	// A client waits for a run's gate as any stream does: until the link would be given up.
 	waitS := reach.SilenceS - max(r.nowS-r.askedS, r.router.Reach.DownS(r.Gate))
 	switch leftS := fleet.RecoveryGapS - r.WaitedS - (r.nowS - r.progressS); {
@@ -64,6 +71,9 @@ func (r *Request) Attached(nowS float64, reply Attached) {
 	case r.goal == reattaching: // the gate lives, so only the connection failed
 		r.replace(fleet.CauseReservationLost)
 	case reply.Fate == Joined:
+		if r.guest != nil {
+			r.guest.verdict = &Verdict{Fate: Joined, Model: reply.Model}
+		}
 		r.raise(committed)
 		r.State, r.Source.Model, r.Resumed, r.ranOn = Streaming, reply.Model, true, nil
 	case reply.Fate == OtherBody:
@@ -94,6 +104,11 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 
 // missedRun goes on from a run of an earlier request, which this one has not joined.
 func (r *Request) missedRun(fate Fate) {
+	if r.guest != nil {
+		r.decline(fleet.RefusedDown, "")
+		r.guest.verdict.Fate = fate
+		return
+	}
 	if r.recorded() {
 		r.missedRecorded(fate)
 		return

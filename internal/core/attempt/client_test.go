@@ -66,7 +66,7 @@ func (c *client) send() {
 	if c.try.Call != 0 {
 		c.try.Number++
 	}
-	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Digest: c.digest, Try: c.try, Repeated: c.inDoubt}
+	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Digest: c.digest, Try: c.try, Repeated: c.inDoubt, MayRunIn: fleet.Anywhere}
 	if len(c.text) > 0 {
 		next.WaitedS = c.nowS - c.lastS
 	}
@@ -117,7 +117,7 @@ func (c *call) act() {
 		reply := &attempt.Reply{Refusal: fleet.RefusedDown, Draining: true}
 		c.ask(func(g *gate) {
 			if !g.stopping {
-				held = w.reserve(g)
+				held = w.reserve(g, 0)
 				reply = &attempt.Reply{Run: held.id, Model: big}
 			}
 		}, func() {
@@ -137,6 +137,10 @@ func (c *call) act() {
 			w.seen["fate "+string(rune('0'+fate))]++
 			c.Attached(w.nowS, attempt.Attached{Fate: fate, Model: big})
 		})
+	case attempt.Forwarding:
+		c.forward()
+	case attempt.Copying:
+		c.copyHome()
 	case attempt.Streaming:
 		c.relay()
 	case attempt.Pausing:
@@ -166,17 +170,26 @@ func (c *call) relay() {
 		c.deliver(c.rest)
 		return
 	}
-	source, text := c.runs[c.Source.Run-1], c.text
+	source, text := c.run(c.Source.Run), c.text
 	if c.Reserved() {
 		c.router.ask(c.Gate, 0, func(g *gate) { c.commit(g, source, text) }, func(bool, reach.Symptom) {})
 	}
-	if renewal, firstS := c.Renewal(); c.key.Shared() && firstS == 0 { // this world sends no later ones
-		c.router.tellTable(renewal)
+	if renewal, firstS, everyS := c.Renewal(); c.key.Shared() && firstS == 0 { // no answer here lasts until a later first one
+		c.renew(renewal, everyS)
 	}
 	c.closeSource()
 	c.held, c.source, c.worked, source.readers = nil, source, true, append(source.readers, c)
-	c.sourceAt = c.Gate
+	c.sourceAt = c.Source.Gate
 	c.follow(0.6+0.5*c.random.Float64(), 0)
+}
+
+func (c *call) renew(renewal keytable.Op, everyS float64) {
+	c.router.tellTable(renewal)
+	c.on(&c.router.process, everyS, func() {
+		if c.source != nil && c.source.id == renewal.Run {
+			c.renew(renewal, everyS)
+		}
+	})
 }
 
 // closeSource tells the source's gate, if that can be reached.
@@ -194,7 +207,7 @@ func (c *call) closeSource() {
 // follow reads the source, whose gate has been silent for silentS of the limitS that it is allowed.
 func (c *call) follow(limitS, silentS float64) {
 	c.on(&c.router.process, c.readEveryS, func() {
-		g, source := c.gate(c.Gate), c.source
+		g, source := c.gate(c.sourceAt), c.source
 		var cause fleet.Cause
 		switch {
 		case c.current != c && c.random.IntN(5) == 0:

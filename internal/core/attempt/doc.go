@@ -13,6 +13,7 @@
 //	Hailing      waits Wait.MostS for a sign that the client is there Hailed
 //	Withdrawing  makes sure that the client has been sent nothing     Withdrawn
 //	Forwarding   sends Forward and the body to Site, for Wait.MostS   Forwarded or Unanswered
+//	Copying      gives Gate a peer's whole answer, within Wait        Copied
 //	Queued       finds it space, and waits for OnTurn                 Called or NoSpace
 //
 // After each call the shell closes the stream of its reservation unless Reserved is true, starts the client's
@@ -44,12 +45,12 @@
 //
 //   - Calls SetPeers. It keeps a link to each peer, pings it each PeerPingS, and calls LinkUp and LinkDown.
 //   - Closes the stream of a forward before it calls Unanswered, Failed or Cancel.
-//   - Relays the peer's stream while it is Streaming with Site set. There is no gate, commit or handle, and Source has only a Model.
+//   - Relays the peer's stream while it is Streaming with Site set. There is no commit. The duties for a caller's key are the same.
 //   - Calls PeerEnded if the peer gives up, and Failed if the link breaks or is silent for Need's PeerSilenceS.
 //
 // The shell of the receiving router:
 //
-//   - Calls BeginGuest in place of Begin, and drives that request like any with no idempotency key. Its client is the link.
+//   - Calls BeginGuest in place of Begin, and drives that request like any other. Its client is the link.
 //   - After each call, sends what TakeVerdict gives. After a verdict that admits, it relays the answer, or else sends End.
 //   - Calls Cancel when the stream closes, or the link is silent for MostPeerSilenceS.
 //
@@ -61,7 +62,7 @@
 //   - A request is never refused once an engine may have worked on it.
 //   - A request holds at most one reservation, and none while it is Proposing or Attaching, or has Ended.
 //   - A request runs only where its key's MayRunIn permits, by the configs of both sites.
-//   - A reservation for a caller's key is committed only after the table has made it the key's run.
+//   - A reservation for a caller's key is committed, or forwarded, only after the table has made it the key's run.
 //   - A client is sent the end of a run of a caller's key only after the table has accepted that request's own Finish of that run.
 //
 // The last alone keeps a key to one answer. Every judgement of who is alive, in follow.go, only spares clients an error or a wait.

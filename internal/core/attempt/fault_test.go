@@ -119,7 +119,7 @@ func (w *world) stop(g *gate) {
 			w.publish(w.roster.Leave(g.name.Name))
 			return
 		}
-		if run := w.runs[at]; w.whole(run) && w.key.Private() {
+		if run := w.runs[at]; w.whole(run) && (w.key.Private() || g.atPeer) {
 			passed[run] = true
 		} else if carrier := w.routers[w.random.IntN(len(w.routers))]; w.whole(run) && !carrier.dead {
 			carrier.carry(g, run, func() { passed[run] = true })

@@ -57,7 +57,7 @@ func (r *Request) follow(record *keytable.Record) {
 		r.noRun()
 	default:
 		r.replaying = record.Finished && !r.succeeds()
-		r.attach(Pointer{Gate: gateAt(record.Place), Run: record.Run})
+		r.attach(runOf(record))
 	}
 }
 

@@ -45,6 +45,9 @@ type Forward struct {
 	Moved                 bool   `cbor:",omitempty"`
 	Begun                 *Model `cbor:",omitempty"`
 	Tokens, CountedTokens int    `cbor:",omitempty"`
+	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.
+	Run  RunID `cbor:",omitempty"`
+	Join *Join `cbor:",omitempty"`
 
 	// The rest are Spec's.
 	Adapter                                   string `cbor:",omitempty"`
@@ -63,6 +66,9 @@ type Verdict struct {
 	Model Model `cbor:",omitzero"`
 	// Reason is set for a refusal that is not for lack of room.
 	Reason string `cbor:",omitempty"`
+	// Gate has the new run. Fate answers a Join.
+	Gate string `cbor:",omitempty"`
+	Fate Fate   `cbor:",omitempty"`
 }
 
 // forwarding is a request's dealings with other sites.
@@ -85,17 +91,15 @@ func (r *Request) Site() string {
 	return r.peer.Site
 }
 
-// movable reports whether the request could leave the site's area. A caller's key could not: its record must name a gate of this site.
-func (r *Request) movable() bool {
-	return r.MayRunIn == fleet.Anywhere && r.guest == nil && !r.Key.Shared()
-}
+// movable reports whether the request could leave the site's area.
+func (r *Request) movable() bool { return r.MayRunIn == fleet.Anywhere && r.guest == nil }
 
 // forward reports whether the request goes to a peer. A new one does if the plan says so, and so does one that another peer has dropped.
 func (r *Request) forward() bool {
 	again, settled := r.wasAway && len(r.failedPeers) < maxForwards && !r.pressed(), r.settled
 	r.wasAway, r.settled = false, true
 	away := r.router.held.Away(r.Class.Pools[0])
-	if !away.Sends() || r.guest != nil || r.Key.Shared() || !again && (settled || r.Accepted() || r.Resumed || r.Repeated) {
+	if !away.Sends() || r.guest != nil || !again && (settled || r.Accepted() || r.Resumed || r.Repeated) {
 		return false
 	}
 	chosen, leasedShare := r.choosePeer(away)
@@ -108,7 +112,7 @@ func (r *Request) forward() bool {
 	if unit(r.draw) >= min(float64(share), leasedShare) {
 		return false
 	}
-	r.forwardTo(chosen)
+	r.sendTo(chosen)
 	return true
 }
 
@@ -143,13 +147,17 @@ func (rt *Router) modelsOf(class *fleet.Class) (models []Model) {
 // Forwarded takes the peer's verdict. After a refusal the request is as it was before, and looks for room at home.
 func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 	r.nowS = nowS
+	if r.Forward.Join != nil {
+		r.joinedAway(verdict)
+		return
+	}
 	if verdict.Refusal != fleet.Admitted {
 		r.peer.link.Declined++
 		if verdict.Refusal == fleet.RefusedClosed || verdict.Refusal == fleet.RefusedDown {
 			r.peer.shunnedUntilS = nowS + shunS
 		}
 		r.leavePeer()
-		r.start(r.goal)
+		r.stayHome()
 		return
 	}
 	r.peer.link.Taken++
@@ -158,12 +166,18 @@ func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 		r.countArrival(report.Left)
 	}
 	r.raise(committed)
-	r.State, r.Source, r.Gate, r.ranOn = Streaming, Pointer{Model: verdict.Model}, reach.Gate{}, nil
+	r.State, r.Gate, r.ranOn, r.reservation = Streaming, reach.Gate{}, nil, nil
+	r.Source = Pointer{Site: r.peer.Site, Run: r.Forward.Run, Model: verdict.Model}
+	r.Source.Gate.Name = verdict.Gate[:min(len(verdict.Gate), maxGateNameBytes)]
 }
 
 // forwardUnanswered cannot tell whether the peer has started the request, so it can no longer be refused.
 // A new request can still be on time at home, but not if a second peer is silent too.
 func (r *Request) forwardUnanswered() {
+	if r.Forward.Join != nil {
+		r.missedAway(Silent)
+		return
+	}
 	r.peer.link.Declined++
 	r.peer.shunnedUntilS = r.nowS + shunS
 	if r.standing < committed {
@@ -181,12 +195,14 @@ func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 		r.end(Failed, end.Reason)
 		return
 	}
+	r.strikes++
 	r.moveFromPeer(nowS, progress, end.Outcome != Rejected) // only this site knows whether it has a longer context
 }
 
 func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bool) {
-	r.nowS, r.progress, r.wasAway = nowS, progress, mayLeaveAgain
+	r.nowS, r.progress, r.wasAway, r.reservation = nowS, progress, mayLeaveAgain, nil
 	r.leavePeer()
+	r.leaveSource()
 	r.raise(worked)
 	r.Recoveries++
 	r.restart(0)

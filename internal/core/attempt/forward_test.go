@@ -69,7 +69,7 @@ func TestOnlyAKeyThatAllowsItLeavesItsSite(t *testing.T) {
 	for _, residency := range []fleet.Residency{"", fleet.InSite, fleet.InArea, "elsewhere"} {
 		assert.Equal(t, attempt.Proposing, s.begin(attempt.Spec{MayRunIn: residency}).State, residency)
 	}
-	assert.Equal(t, attempt.Proposing, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: attempt.Key{1}}).State, "a caller's key")
+	assert.Equal(t, attempt.Consulting, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: attempt.Key{1}}).State, "a caller's key is claimed first")
 	assert.Equal(t, attempt.Forwarding, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: attempt.Key{1}.WithPrivate(true)}).State)
 }
 

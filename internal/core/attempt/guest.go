@@ -2,6 +2,7 @@ package attempt
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -17,13 +18,16 @@ type guest struct {
 	// verdict is nil until it has started or been declined. told is set once the shell has taken that.
 	verdict *Verdict
 	told    bool
+	// run and join are the Forward's.
+	run  RunID
+	join *Join
 }
 
 // BeginGuest is Begin for a Forward, and fills in the Spec. from is the site that the link's certificate names, never one that
 // the message does. class is this site's of the name in the Forward, or nil.
 func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *fleet.Class, f *Forward) {
 	r.router, r.nowS, r.ArrivedS, r.progressS, r.entered = router, nowS, nowS, nowS, true
-	r.guest = &guest{models: f.Models, byS: nowS + f.DecideS}
+	r.guest = &guest{models: f.Models, byS: nowS + f.DecideS, run: f.Run, join: f.Join}
 	r.progress = Progress{Model: f.Begun, Tokens: f.Tokens, PromptTokens: f.CountedTokens}
 	r.Spec = Spec{
 		Class: cmp.Or(class, &fleet.Class{}), Adapter: f.Adapter, PromptTokens: f.PromptTokens, MaxTokens: f.MaxTokens, Choices: f.Choices,
@@ -31,8 +35,15 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 		NeverDowngrade: true, Tenant: f.Tenant, Repeated: f.Moved, WaitedS: f.WaitedS,
 	}
 	r.Traits.Waits = false // its turn has come
+	if f.Run != 0 {
+		r.Key = guestKey(from)
+	}
 	if refusal, reason := r.unwelcome(from, f); refusal != fleet.Admitted {
 		r.decline(refusal, reason)
+		return
+	}
+	if f.Join != nil {
+		r.joinGuest()
 		return
 	}
 	if f.Moved {
@@ -46,16 +57,36 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	r.start(starting)
 }
 
+// guestKey stands for all callers' keys of one peer. It is private, so that gates keep its runs for repeats and the key table has no part.
+// No client's key and no other peer's equals it, so only that peer can join those runs.
+func guestKey(site string) (key Key) {
+	sum := hash([]byte(site))
+	binary.BigEndian.PutUint64(key[:], sum)
+	binary.BigEndian.PutUint32(key[TenantAt:], uint32(sum))
+	return key.WithPrivate(true)
+}
+
+// joinGuest passes a Join on to its gate.
+func (r *Request) joinGuest() {
+	if gate, found := r.router.Gates.find(NewHandle(r.guest.join.Gate, r.guest.run)); found {
+		r.attach(Pointer{Gate: gate, Run: r.guest.run})
+	} else {
+		r.missedRun(Lost)
+	}
+}
+
 // unwelcome checks, by this site's own config and plan, all that the first router should have.
 func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 	rt, sender := r.router, r.router.peer(from)
 	switch {
 	case sender == nil:
 		return fleet.RefusedClosed, "this site does not list " + from + " as a peer"
-	case !f.MayRunIn.Permits(sender.Location, rt.here):
-		return fleet.RefusedModel, "the key's may_run_in does not allow this site"
 	case len(r.Class.Pools) == 0:
 		return fleet.RefusedModel, "this site has no class of that name"
+	case f.Join != nil: // it brings no prompt, and starts no work
+		return fleet.Admitted, ""
+	case !f.MayRunIn.Permits(sender.Location, rt.here):
+		return fleet.RefusedModel, "the key's may_run_in does not allow this site"
 	case f.Adapter != "" && !slices.Contains(r.Class.Adapters, f.Adapter):
 		return fleet.RefusedModel, "this site's class of that name does not list the adapter"
 	case min(f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts, f.Tokens, f.CountedTokens) < 0 || !(f.DecideS >= 0):
@@ -95,8 +126,9 @@ func (r *Request) barsGuest(instance *plan.Instance) bool {
 }
 
 // overstays ends a guest that could not start within its time if it waited for forS more, and reports whether it has.
+// It also ends one with a caller's key that needs a second run, since only its first router can move the key's record.
 func (r *Request) overstays(forS float64) bool {
-	if r.guest == nil || r.guest.verdict != nil || r.nowS+forS <= r.guest.byS {
+	if g := r.guest; g == nil || g.verdict != nil && g.run == 0 || g.verdict == nil && r.nowS+forS <= g.byS {
 		return false
 	}
 	r.decline(fleet.RefusedPrefill, "")

@@ -30,6 +30,8 @@ type Proposal struct {
 	// Key and Digest are those of a request with an idempotency key.
 	Key    Key
 	Digest uint64 `cbor:",omitempty"`
+	// Run, if set, is the id that another site has recorded for the run.
+	Run RunID `cbor:",omitempty"`
 	// BodyBytes is the size of the body that a commit would bring, and of the reply if that can be foreseen.
 	BodyBytes int `cbor:",omitempty"`
 	// FirmBytes is the part of that for which the request cannot start without room. The rest is a guess at a stream's length.
@@ -63,6 +65,8 @@ type Reply struct {
 
 // Pointer says where a run is.
 type Pointer struct {
+	// Site is empty for this one. Of a peer's gate only the name is known, once the peer has given it.
+	Site  string
 	Gate  reach.Gate
 	Run   RunID
 	Model Model

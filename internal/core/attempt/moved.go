@@ -6,7 +6,7 @@ package attempt
 // forwardMoved reports whether an accepted request that has found no room here goes to a peer, instead of waiting.
 func (r *Request) forwardMoved() bool {
 	away := r.router.held.Away(r.Class.Pools[0])
-	if away == nil || !r.movable() || r.Key.Shared() || len(r.failedPeers) >= maxForwards {
+	if away == nil || !r.movable() || len(r.failedPeers) >= maxForwards {
 		return false
 	}
 	if begun := r.progress.Model; begun != nil && begun.Pool != r.Class.Pools[0] { // a peer takes no downgraded answer
@@ -14,7 +14,7 @@ func (r *Request) forwardMoved() bool {
 	}
 	chosen, _ := r.choosePeer(away)
 	if chosen != nil {
-		r.forwardTo(chosen)
+		r.sendTo(chosen)
 	}
 	return chosen != nil
 }

@@ -121,6 +121,9 @@ func (r *Request) beginSearch(leastWaitS float64) {
 	r.overdue = nil
 	r.roomKept, r.waitsForHome, r.beganPressed = false, request.WaitsForHome, r.pressed()
 	r.Proposal = Proposal{Proposal: proposal, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
+	if r.guest != nil {
+		r.Proposal.Run = r.guest.run
+	}
 	r.proposeNext()
 }
 
@@ -338,7 +341,7 @@ func (r *Request) countCommit() {
 		where = report.Movable
 	}
 	if g := r.guest; g != nil && g.verdict == nil {
-		where, g.verdict = report.Guest, &Verdict{Model: r.reservation.Model}
+		where, g.verdict = report.Guest, &Verdict{Model: r.reservation.Model, Gate: r.reservation.Gate.Name}
 	}
 	if r.standing < committed {
 		r.router.Tally.Accepted++
@@ -347,6 +350,10 @@ func (r *Request) countCommit() {
 }
 
 func (r *Request) commit() {
+	if r.reservation.Site != "" {
+		r.forwardClaimed()
+		return
+	}
 	if r.router.Reach.Beyond(r.reservation.Gate) { // found out since the proposal: a commit would only wait for the link to time out
 		r.noRoom(fleet.RefusedDown)
 		return

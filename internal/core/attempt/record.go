@@ -45,9 +45,22 @@ func (r *Request) recorded() bool { return r.Key.Shared() && !r.progress.Finishe
 // PlaceOf is how a record names a gate.
 func PlaceOf(gate reach.Gate) keytable.Place { return keytable.Place(gate.HostPort + " " + gate.Name) }
 
-func gateAt(place keytable.Place) (gate reach.Gate) {
-	gate.HostPort, gate.Name, _ = strings.Cut(string(place), " ")
-	return gate
+// sitePrefix begins the place of a run at a peer, which has the site's name for an address.
+const sitePrefix = "@"
+
+func (p *Pointer) place() keytable.Place {
+	if p.Site == "" {
+		return PlaceOf(p.Gate)
+	}
+	return PlaceOf(reach.Gate{HostPort: sitePrefix + p.Site, Name: p.Gate.Name})
+}
+
+func runOf(record *keytable.Record) Pointer {
+	address, name, _ := strings.Cut(string(record.Place), " ")
+	if site, away := strings.CutPrefix(address, sitePrefix); away {
+		return Pointer{Site: site, Gate: reach.Gate{Name: name}, Run: record.Run}
+	}
+	return Pointer{Gate: reach.Gate{Name: name, HostPort: address}, Run: record.Run}
 }
 
 func (r *Request) op(verb keytable.Verb, run RunID) keytable.Op {
@@ -75,7 +88,7 @@ func (r *Request) lookUp(why goal) {
 // claim asks for a run to become the key's.
 func (r *Request) claim(run *Pointer) {
 	op := r.op(keytable.Claim, run.Run)
-	op.Place, op.Digest, op.Tenant = PlaceOf(run.Gate), r.Digest, uint64(r.Key.Tenant())
+	op.Place, op.Digest, op.Tenant = run.place(), r.Digest, uint64(r.Key.Tenant())
 	if r.from != 0 {
 		op.Verb, op.From = keytable.Move, r.from
 	}
@@ -93,6 +106,9 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 	r.unservedS = 0
 	record := &result.Record
 	switch {
+	case r.Op.Verb == keytable.Release && result.Outcome != keytable.Held:
+		r.from = 0
+		r.start(r.goal)
 	case result.Outcome == keytable.Absent:
 		r.noRecord()
 	case r.finishing && record.Run == r.Source.Run && r.Op.Verb == keytable.Finish:
@@ -165,21 +181,28 @@ func (r *Request) MustFinish(last bool) bool {
 // Finish asks the table to make Source the key's answer for good. The client has so much of it.
 func (r *Request) Finish(nowS float64, progress Progress) {
 	r.nowS, r.progress, r.reservation, r.finishing = nowS, progress, nil, true
-	r.askToFinish()
+	if r.peer != nil {
+		heirs := r.router.Heirs(r.Key, reach.Gate{})
+		r.untried = heirs[:min(len(heirs), maxCopyTries)]
+	}
+	r.copyHome()
 }
 
-func (r *Request) askToFinish() { r.consult(r.op(keytable.Finish, r.Source.Run)) }
+func (r *Request) askToFinish() { r.consult(r.aboutSource(keytable.Finish)) }
 
 // Finishing reports whether the table has yet to decide on that.
 func (r *Request) Finishing() bool { return r.finishing && r.State != Ended }
 
-// Renewal keeps the record of a long answer from lapsing. It is due after firstS of a stream, and then each keytable.RenewS.
-// A request that has joined a run renews at once, since none of its client's connections may last that long.
-func (r *Request) Renewal() (op keytable.Op, firstS float64) {
-	if r.Reserved() || r.record.Finished {
-		firstS = keytable.RenewS
+// Renewal keeps the record of a long answer from lapsing. It is due after firstS of a stream, and then each everyS.
+// A request that has joined a run renews at once, since none of its client's connections may last that long. So does one that reads from a peer.
+func (r *Request) Renewal() (op keytable.Op, firstS, everyS float64) {
+	everyS = keytable.RenewS
+	if r.peer != nil {
+		everyS = awayRenewS
+	} else if r.Reserved() || r.record.Finished {
+		firstS = everyS
 	}
-	return r.op(keytable.Renew, r.Source.Run), firstS
+	return r.aboutSource(keytable.Renew), firstS, everyS
 }
 
 // Farewell returns what to tell the table of a request that has Ended, if anything. Its loss costs no answer.
@@ -193,6 +216,7 @@ func (r *Request) Farewell() (op keytable.Op, due bool) {
 // leaveSource gives up the run that the request was reading.
 func (r *Request) leaveSource() {
 	r.finishing, r.finished, r.replaying = false, false, false
+	r.peer, r.copying = nil, copying{}
 	if r.recorded() {
 		r.left, r.from = append(r.left, r.Source.Run), r.Source.Run
 	}

@@ -24,6 +24,7 @@ const (
 	Hailing
 	Withdrawing
 	Forwarding
+	Copying
 	Queued
 	Ended
 )
@@ -164,6 +165,7 @@ type Request struct {
 	attaching
 	recovery
 	forwarding
+	copying
 	queueing
 	// guest is nil unless another site has forwarded the request.
 	guest *guest

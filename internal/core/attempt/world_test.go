@@ -28,6 +28,7 @@ type world struct {
 	runs    []*run
 	roster  plan.Roster
 	key     attempt.Key
+	away    map[fleet.Pool]*plan.Away
 	// length is that of a whole answer.
 	length int
 
@@ -63,6 +64,7 @@ type gate struct {
 	name     reach.Gate
 	startedS float64
 	stopping bool
+	atPeer   bool
 	// kept has the runs that this process knows.
 	kept map[attempt.RunID]*run
 	// cutOff counts the partitions between it and each router, and rejects the firewalls.
@@ -143,7 +145,7 @@ func (w *world) plan() plan.Held {
 			roles[member.FirstSlot] = plan.Open
 		}
 	}
-	return plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: roles}, MadeAtS: w.nowS}
+	return plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: roles, Away: w.away}, MadeAtS: w.nowS}
 }
 
 func (w *world) log(format string, args ...any) {
@@ -226,6 +228,7 @@ func (r *router) start() {
 		if w.outages == 0 {
 			r.SetPlan(w.plan())
 		}
+		r.pingPeers()
 		for _, gate := range r.Reach.Tick() {
 			r.ping(gate)
 		}
@@ -334,8 +337,12 @@ func (w *world) apply(op keytable.Op) keytable.Result {
 	return result
 }
 
-func (w *world) reserve(g *gate) *run {
-	held := &run{id: attempt.RunID(len(w.runs) + 1)}
+func (w *world) run(id attempt.RunID) *run {
+	return w.runs[slices.IndexFunc(w.runs, func(r *run) bool { return r.id == id })]
+}
+
+func (w *world) reserve(g *gate, id attempt.RunID) *run {
+	held := &run{id: cmp.Or(id, attempt.RunID(len(w.runs)+1))}
 	w.runs, g.kept[held.id] = append(w.runs, held), held
 	w.on(&g.process, 3, held.revoke)
 	return held

@@ -146,7 +146,7 @@ func (m *model) stepWorld(w world) {
 		for number := range uint32(c.try) {
 			for run := range RunID(w.runs) {
 				for _, verb := range []Verb{Claim, Move, Finish, Renew} {
-					with(Op{Verb: verb, From: current, Run: run + 1, Try: Try{uint64(i + 1), number + 1}})
+					with(Op{Verb: verb, From: current, Run: run + 1, Try: Try{uint64(i + 1), number + 1}, Copies: uint8(i)}) // the second client relocates
 				}
 			}
 		}

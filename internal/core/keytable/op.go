@@ -19,7 +19,7 @@ type Key [16]byte
 // RunID names one attempt at an answer. It is random, and never 0.
 type RunID uint64
 
-// Place says where a run is: its gate and its model, as routers encode them. The table only stores it, and keeps one copy of equal places.
+// Place says where a run is: its gate and any other site, as routers encode them. The table only stores it, and keeps one copy of equal places.
 type Place string
 
 // Try names one try of a client's call. It is zero if the client does not say.
@@ -55,7 +55,7 @@ const (
 	// Release frees the key, if Run is current and unfinished. It is for a run that never started.
 	Release
 	// Relocate says that a stopping gate has copied the answer of Run to Place. Copies must be more than the record's,
-	// so that a late Relocate cannot point back at a gate that has stopped since.
+	// so that a late Relocate cannot point back at a gate that has stopped since. A Renew or a Finish with a Place and Copies does that too.
 	Relocate
 
 	verbs

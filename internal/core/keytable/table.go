@@ -129,7 +129,11 @@ func (t *Table) move(at slot, op *Op) {
 
 // update carries out an Op whose run is current. A Claim or a Move is then a repeat, and changes nothing.
 func (t *Table) update(at slot, op *Op) {
-	switch r := t.rows.write(at); {
+	r := t.rows.write(at)
+	if op.Copies > r.copies {
+		r.place, r.copies = t.places.replace(r.place, op.Place), op.Copies
+	}
+	switch {
 	case op.Verb == Finish:
 		r.setBy(finisher(r, op.Try))
 		r.finished = true
@@ -142,8 +146,6 @@ func (t *Table) update(at slot, op *Op) {
 	case op.Verb == Renew && !r.finished:
 		r.setBy(op.Try)
 		t.lapseIn(at, leaseTicks)
-	case op.Verb == Relocate && op.Copies > r.copies:
-		r.place, r.copies = t.places.replace(r.place, op.Place), op.Copies
 	}
 }
 

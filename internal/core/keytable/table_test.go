@@ -110,6 +110,15 @@ func TestALateRelocateDoesNotPointBack(t *testing.T) {
 	assert.Equal(t, Place("c"), table.Apply(&Op{Verb: Relocate, Run: 1, Place: "b", Copies: 1}).Record.Place)
 }
 
+func TestARenewOrAFinishRelocatesOnlyItsOwnRun(t *testing.T) {
+	table := opened()
+	table.do(Op{Verb: Claim, Run: 1, Place: "peer"})
+	assert.Equal(t, Place("peer"), table.Apply(&Op{Verb: Finish, Run: 2, Place: "other", Copies: 2}).Record.Place)
+	assert.Equal(t, Place("its gate"), table.Apply(&Op{Verb: Renew, Run: 1, Place: "its gate", Copies: 1}).Record.Place)
+	table.do(Op{Verb: Finish, Run: 1, Place: "home", Copies: 2})
+	assert.Equal(t, Place("home"), table.Apply(&Op{Verb: Renew, Run: 1, Place: "its gate", Copies: 1}).Record.Place)
+}
+
 func TestReleaseFreesTheKeyForAnotherBody(t *testing.T) {
 	table := opened()
 	table.do(Op{Verb: Claim, Run: 1, Digest: 1})

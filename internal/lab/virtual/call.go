@@ -90,6 +90,8 @@ func (c *call) act() {
 		c.propose()
 	case attempt.Forwarding:
 		c.forward()
+	case attempt.Copying:
+		c.copyHome()
 	case attempt.Consulting:
 		c.consult()
 	case attempt.Attaching:
@@ -165,6 +167,8 @@ func (c *call) attach() {
 			return
 		case !ok:
 			c.Unanswered(r.world.nowS, found)
+		case wanted == nil:
+			c.Attached(r.world.nowS, attempt.Attached{Fate: fate})
 		default:
 			c.Attached(r.world.nowS, attempt.Attached{Fate: fate, Model: wanted.model})
 		}
@@ -173,7 +177,7 @@ func (c *call) attach() {
 }
 
 func (c *call) stream() {
-	if c.away.link != nil {
+	if c.Site() != "" {
 		c.streamAway()
 		return
 	}
@@ -183,10 +187,10 @@ func (c *call) stream() {
 	}
 	r := c.client
 	source := r.run(c.Source.Run)
-	if source.endHeld = c.MustFinish(true); source.endHeld {
-		c.keepRecord(source)
-	}
 	c.source, c.reservation, c.need = source, nil, c.Need()
+	if source.endHeld = c.MustFinish(true); source.endHeld {
+		c.keepRecord()
+	}
 	c.router.advise() // in the response's headers
 	c.unsent, c.blocked, c.flowing = c.Reserved(), true, false
 	if !c.unsent {

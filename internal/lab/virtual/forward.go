@@ -69,8 +69,17 @@ func (c *call) takeVerdict(verdict attempt.Verdict) {
 	c.act()
 }
 
-// streamAway begins to relay another site's run.
+// streamAway begins to relay another site's run, or gives the client the last token once the key table has accepted that run.
 func (c *call) streamAway() {
+	if r := c.client; c.away.link == nil {
+		r.receive(r.world.nowS+hopS+c.router.queueS, 0, r.WantTokens-r.Tokens)
+		c.Finished()
+		c.act()
+		return
+	}
+	if c.MustFinish(true) {
+		c.keepRecord()
+	}
 	c.need, c.flowing = c.Need(), false
 	c.router.advise()
 }
@@ -89,6 +98,9 @@ func (c *call) relayAway(told *delivery, lagS float64) {
 			r.Restart()
 			continue
 		}
+		if c.MustFinish(true) {
+			b.count = min(b.count, r.WantTokens-1-r.Tokens)
+		}
 		r.resumedS = max(r.resumedS, b.resumedS+pathS)
 		r.receive(b.atS+pathS, b.everyS, b.count)
 	}
@@ -100,10 +112,13 @@ func (c *call) relayAway(told *delivery, lagS float64) {
 // takeEnd takes the End of the guest that the call was at the other site.
 func (c *call) takeEnd(end attempt.End) {
 	c.closeAway(false)
-	if end.Outcome == attempt.Completed {
-		c.Finished()
-	} else {
+	switch {
+	case end.Outcome != attempt.Completed:
 		c.PeerEnded(c.client.world.nowS, end, c.progress())
+	case c.MustFinish(true):
+		c.Finish(c.client.world.nowS, c.progress())
+	default:
+		c.Finished()
 	}
 	c.act()
 }

@@ -53,11 +53,32 @@ func (l *peerLink) host(p *parcel) {
 		r := w.newRequest(p.arrival)
 		r.Request, r.model, r.guest = p.seen, p.forward.Begun, &guest{link: l, stream: p.stream}
 		r.Foreign, l.guests[p.stream] = 0, r
+		if p.forward.Join != nil {
+			r.adopt(l.orphans[p.forward.Run])
+		}
 		r.call = reuse(&w.spareCalls)
 		*r.call = call{client: r, router: to, core: to.core}
 		r.call.BeginGuest(w.nowS, to.core, l.name(), w.classes.Named(p.forward.Class), &p.forward)
 		r.call.act()
 		return
+	}
+}
+
+// keepOrphan lets a later guest join the run of a caller's key, which outlives its stream.
+func (l *peerLink) keepOrphan(res *reservation) {
+	if l.orphans == nil {
+		l.orphans = map[attempt.RunID]*reservation{}
+	}
+	id := res.id
+	l.orphans[id] = res
+	l.site.after(attempt.KeepS, func() { delete(l.orphans, id) })
+}
+
+// adopt gives a guest such a run, from where its client is. Tokens that were on their way to the earlier guest's router are sent again.
+func (r *request) adopt(res *reservation) {
+	if res != nil && r.Tokens >= res.prefixTokens {
+		res.request, r.reservations = r, append(r.reservations, res)
+		res.relayed = min(res.relayed, r.Tokens-res.prefixTokens)
 	}
 }
 
@@ -102,6 +123,9 @@ func (l *peerLink) dismiss(stream uint64) {
 	if r := l.guests[stream]; r != nil {
 		c := r.call
 		r.call = nil
+		if c.Keyed() && c.source != nil {
+			l.keepOrphan(c.source)
+		}
 		c.cancel()
 		r.end(record.Failed)
 	}

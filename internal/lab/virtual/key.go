@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 const (
@@ -81,16 +82,27 @@ func (c *call) consult() {
 }
 
 // keepRecord renews the key's record for as long as the call relays a run.
-func (c *call) keepRecord(source *reservation) {
-	renewal, firstS := c.Renewal()
+func (c *call) keepRecord() {
+	renewal, firstS, everyS := c.Renewal()
+	source, away := c.source, c.away
 	var renew func()
 	renew = func() {
-		if c.source == source && c.Key == attempt.Key(renewal.Key) { // both may have been used again for another request
+		if c.source == source && c.away == away && c.Key == attempt.Key(renewal.Key) { // the call and the run may have been used again
 			c.router.tellTable(renewal)
-			c.router.later(keytable.RenewS, renew)
+			c.router.later(everyS, renew)
 		}
 	}
 	c.router.later(firstS, renew)
+}
+
+// copyHome takes the time that a gate needs to keep a peer's answer.
+func (c *call) copyHome() {
+	c.router.ask(c.Gate, c.Wait, func(*machine) {}, func(taken bool, _ reach.Symptom) {
+		if c.State == attempt.Copying {
+			c.Copied(c.client.world.nowS, taken)
+			c.act()
+		}
+	})
 }
 
 // finish gives the client all but the last token of a whole run, and asks the table whether it may have that one.

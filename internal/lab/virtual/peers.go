@@ -23,8 +23,10 @@ type peerLink struct {
 	// lagS is the one-way time of the last ping to arrive.
 	lagS float64
 	// away has the calls whose requests the other site has, and guests its own that are here, by the sender's number for the stream.
-	away    map[uint64]*call
-	guests  map[uint64]*request
+	away   map[uint64]*call
+	guests map[uint64]*request
+	// orphans has the runs that a Join may ask for.
+	orphans map[attempt.RunID]*reservation
 	streams uint64
 }
 

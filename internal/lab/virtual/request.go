@@ -3,6 +3,7 @@ package virtual
 import (
 	"cmp"
 	"net/http"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
@@ -207,7 +208,15 @@ func (r *request) failOver(from *router, miss failover.Miss) {
 	}
 }
 
-func (r *request) run(id attempt.RunID) *reservation { return r.reservations[id-1] }
+// run returns the last reservation with an id. It is nil for the copy of a peer's answer, which a key's only client never needs.
+func (r *request) run(id attempt.RunID) *reservation {
+	for _, res := range slices.Backward(r.reservations) {
+		if res.id == id {
+			return res
+		}
+	}
+	return nil
+}
 
 func (r *request) progress() attempt.Progress {
 	progress := attempt.Progress{Model: r.model, Tokens: r.Tokens}

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -41,7 +42,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 		ticket, refusal, load = in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	}
 	reply := attempt.Reply{
-		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: attempt.RunID(len(r.reservations) + 1),
+		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: cmp.Or(proposal.Run, attempt.RunID(len(r.reservations)+1)),
 		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
 	}
 	if ticket == nil {
@@ -115,7 +116,7 @@ func (res *reservation) revoke() {
 // attach says whether the run can give the client the rest of its answer.
 func (res *reservation) attach() attempt.Fate {
 	switch {
-	case !res.known():
+	case res == nil || !res.known():
 		return attempt.Lost
 	case !res.committed && res.state.State() == run.Ended:
 		return attempt.Void

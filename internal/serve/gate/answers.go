@@ -74,7 +74,16 @@ func (a *answers) fateOfUnknown(nowS float64, id attempt.RunID) attempt.Fate {
 func (a *answers) add(r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.byID[r.id] = r
+	if known := a.byID[r.id]; known == nil || known.key == r.key { // a peer chooses its ids, and must not hide another's run
+		a.byID[r.id] = r
+	}
+}
+
+// remove leaves a later reservation that has the same id. The caller holds mu.
+func (a *answers) remove(r *run) {
+	if a.byID[r.id] == r {
+		delete(a.byID, r.id)
+	}
 }
 
 // prolong keeps an answer for attempt.KeepS after a reader has left, since its key's record may last from then.
@@ -152,7 +161,7 @@ func (a *answers) inherit(r *run, copies uint8, untilS float64) bool {
 func (a *answers) forget(r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	delete(a.byID, r.id)
+	a.remove(r)
 }
 
 // find returns nil unless the run is known and belongs to key.
@@ -175,7 +184,7 @@ func (a *answers) keep(nowS float64, r *run) {
 func (a *answers) keepUntil(r *run, untilS float64) {
 	r.kept.untilS, r.kept.bytes = untilS, runBytes+r.keptBytes
 	if r.kept.bytes > a.limitBytes { // it would push out all of its tenant's others, and then itself
-		delete(a.byID, r.id)
+		a.remove(r)
 		return
 	}
 	tenant := r.key.Tenant()
@@ -210,7 +219,7 @@ func (a *answers) trim(limitBytes int) {
 
 func (a *answers) dropOldest(from *keptRuns) {
 	oldest := from.runs[0]
-	delete(a.byID, oldest.id)
+	a.remove(oldest)
 	from.runs[0] = nil
 	from.runs, from.bytes, a.keptBytes = from.runs[1:], from.bytes-oldest.kept.bytes, a.keptBytes-oldest.kept.bytes
 }

@@ -261,6 +261,8 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 		g.serveAttach(stream, message)
 	case *gatelink.Collect:
 		g.serveCollect(stream)
+	case *gatelink.Copy:
+		g.serveCopy(stream, message)
 	case *gatelink.Bequest:
 		g.serveBequest(stream, message)
 	case *prefix.Query:

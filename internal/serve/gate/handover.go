@@ -165,6 +165,20 @@ func (g *Gate) serveCollect(stream *gatelink.Stream) {
 	e.settle(g.Clock.NowS(), next, passed)
 }
 
+// serveCopy gives a router a whole answer that another site is to keep, unless it is too large.
+func (g *Gate) serveCopy(stream *gatelink.Stream, asked *gatelink.Copy) {
+	r, reply := g.answers.find(asked.Run, asked.Key), new(gatelink.Bequest)
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	if r.ended && r.failure == nil && r.answer != nil && r.keptBytes <= gatelink.MaxCopyBytes {
+		reply.Answer = r.answer.Pack()
+	}
+	r.mu.Unlock()
+	_ = stream.Send(reply) // the answer then stays only here
+}
+
 // serveBequest takes over another gate's answer. It closes the stream if it cannot.
 func (g *Gate) serveBequest(stream *gatelink.Stream, b *gatelink.Bequest) {
 	if b.Answer == nil || len(g.instances) == 0 {

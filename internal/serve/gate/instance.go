@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -216,7 +217,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
-	reply.Run = in.gate.answers.newID()
+	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
 	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))
 	r.state.Owner, r.generated, r.shortages = r, propose.Generated, in.shortage.count

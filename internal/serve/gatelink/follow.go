@@ -43,6 +43,10 @@ func (s *Stream) Follow(taker Taker) *Failure {
 				return nil
 			}
 			s.tookPiece(k)
+		case err == nil && k == kindBequest:
+			if copied := new(Bequest); size <= 4*MaxCopyBytes && decoding.Unmarshal(payload, copied) == nil {
+				s.copied = copied
+			}
 		case err == nil && k == kindFailure:
 			failure := &Failure{Cause: fleet.CauseLinkBroken}
 			_ = decoding.Unmarshal(payload, failure) // one that cannot be read is a broken link

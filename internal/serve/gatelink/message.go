@@ -11,6 +11,7 @@
 //	Entry
 //	Collect  → Bequest, then Inherited
 //	Bequest  → Inherited
+//	Copy     → Bequest
 //
 // Either end may also send notes, which belong to no stream. peer.go has the messages between sites.
 package gatelink
@@ -37,6 +38,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
 	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](), reflect.TypeFor[*Watch](),
 	reflect.TypeFor[*Forward](), reflect.TypeFor[*attempt.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
+	reflect.TypeFor[*Copy](),
 }
 
 // unused holds the place of a kind that only earlier releases send.
@@ -49,7 +51,7 @@ const (
 	kindFailure
 )
 
-var kindDelta = kindOf(new(deltaEvents))
+var kindDelta, kindBequest = kindOf(new(deltaEvents)), kindOf(new(Bequest))
 
 func kindOf(message Message) kind { return kind(slices.Index(messages, reflect.TypeOf(message))) }
 

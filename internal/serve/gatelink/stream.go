@@ -19,6 +19,7 @@ type Stream struct {
 	sendsDeltas bool
 	deltas      deltas
 	frame       []byte
+	copied      *Bequest
 	// needS and patienceS are guarded by the link's mu.
 	needS, patienceS func(silentS float64) float64
 	// silenced is set if it was closed because it could wait no longer for a silent peer.

@@ -52,16 +52,21 @@ func (c *call) forward() func(nowS float64) {
 	if !keep() {
 		err = context.Cause(ctx)
 	}
-	if err == nil && verdict.Refusal == fleet.Admitted {
-		rt.metrics.forwards.WithLabelValues(site, "taken").Inc()
+	count := func(outcome string) {
+		if c.Forward.Join == nil {
+			rt.metrics.forwards.WithLabelValues(site, outcome).Inc()
+		}
+	}
+	if err == nil && verdict.Refusal == fleet.Admitted && (c.Forward.Join == nil || verdict.Fate == attempt.Joined) {
+		count("taken")
 		return func(nowS float64) { c.Forwarded(nowS, verdict) }
 	}
 	c.away.close()
 	if err != nil {
-		rt.metrics.forwards.WithLabelValues(site, "unanswered").Inc()
+		count("unanswered")
 		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
 	}
-	rt.metrics.forwards.WithLabelValues(site, "declined").Inc()
+	count("declined")
 	if verdict.Reason != "" {
 		rt.Log.Debug("a peer declined a request", "request_id", c.id, "peer", site, "reason", verdict.Reason)
 	}
@@ -76,6 +81,9 @@ func (c *call) forwardMessage() gatelink.Forward {
 	message := gatelink.Forward{Forward: c.Forward, Commit: *c.commit()}
 	message.Traits.Key, message.Tenant, message.Chain = c.apiKey.Alias(), admit.Tenant{Rank: c.Tenant.Rank}, nil
 	message.Commit.EventIDs = c.Keyed()
+	if message.Join != nil {
+		message.Commit = gatelink.Commit{RequestID: c.id, Mark: message.Commit.Mark}
+	}
 	return message
 }
 
@@ -85,6 +93,9 @@ func (c *call) relayAway() func(nowS float64) {
 	defer c.away.close()
 	defer c.charge.piece.Set(0)
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
+	if c.Key.Shared() {
+		defer c.keepRecord()()
+	}
 	c.model, c.ranAt = c.Source.Model, c.Site()
 	c.enter(0)
 	var need attempt.Need
@@ -94,9 +105,12 @@ func (c *call) relayAway() func(nowS float64) {
 	})
 	failure := to.stream.Follow(to)
 	switch {
+	case c.State != attempt.Streaming: // the table did not accept the run, and the request has gone on
+		return func(float64) {}
 	case failure == nil && to.delivered:
 		return func(float64) { c.Finished() }
 	case failure == nil || c.ctx.Err() != nil || c.to.gone():
+		c.leaveWithRunAway()
 		return nil
 	}
 	c.rt.metrics.movedFromPeers.WithLabelValues(c.ranAt).Inc()
@@ -106,4 +120,17 @@ func (c *call) relayAway() func(nowS float64) {
 		return func(nowS float64) { c.PeerEnded(nowS, *failure.End, progress) }
 	}
 	return func(nowS float64) { c.Failed(nowS, attempt.Failure{Cause: failure.Cause}, progress) }
+}
+
+// copyHome gives a gate of this site the whole answer, if the peer has sent it.
+func (c *call) copyHome() func(nowS float64) {
+	bequest := &gatelink.Bequest{Key: c.Key, Answer: c.away.stream.WholeAnswer(), LeftS: attempt.KeepS}
+	bequest.Run = gatelink.KeptRun{ID: c.Source.Run, Model: c.Source.Model, Digest: c.Digest, Copies: attempt.HomeCopies}
+	var stream *gatelink.Stream
+	if bequest.Answer != nil {
+		stream, _ = c.rt.ask(c.ctx, c.Gate, c.Wait, bequest, &gatelink.Inherited{}) // pings find a gate that has failed
+	}
+	taken := stream != nil
+	closeStream(&stream)
+	return func(nowS float64) { c.Copied(nowS, taken) }
 }

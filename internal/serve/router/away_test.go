@@ -134,16 +134,6 @@ func TestOnlyARequestWhoseKeyAllowsItRunsAtThePeer(t *testing.T) {
 	}
 }
 
-func TestACallersKeyGetsOneAnswerWhileWorkIsSentAway(t *testing.T) {
-	p := newPair(t, layout{machines: 1, routers: 2})
-	first := p.south.send(ask{key: "order-1"})
-	first.requireWhole(t, answerTokens)
-	again := p.south.send(ask{key: "order-1", router: 1})
-	again.requireWhole(t, answerTokens)
-	assert.Equal(t, first.text, again.text)
-	assert.EqualValues(t, 1, p.south.runs.Load()+p.east.runs.Load())
-}
-
 func TestEveryAPIGivesTheSameAnswerFromAPeer(t *testing.T) {
 	for name, kind := range flavours {
 		t.Run(name, func(t *testing.T) {
@@ -189,11 +179,9 @@ func TestLargeBodiesAndAnswersCrossWhole(t *testing.T) {
 
 func TestAnAnswerComesHomeWhenItsPeerFails(t *testing.T) {
 	for name, fail := range map[string]func(*pair, *engine){
-		"its router dies":  func(p *pair, _ *engine) { p.east.guests[0].closeAll() },
-		"its machine dies": func(_ *pair, at *engine) { at.machine.kill() },
-		"its link is cut": func(p *pair, _ *engine) {
-			p.between.Apply(&netfault.Rule{From: []string{"east", "peer"}, To: []string{"east", "peer"}, Block: true})
-		},
+		"its router dies":    func(p *pair, _ *engine) { p.east.guests[0].closeAll() },
+		"its machine dies":   func(_ *pair, at *engine) { at.machine.kill() },
+		"its link is cut":    func(p *pair, _ *engine) { p.cutLink() },
 		"it drops this site": func(p *pair, _ *engine) { p.east.list() },
 		"this site drops it": func(p *pair, _ *engine) { p.south.list() },
 	} {

@@ -181,6 +181,8 @@ func (c *call) act() func(nowS float64) {
 		return func(nowS float64) { c.Withdrawn(nowS, unsent) }
 	case attempt.Forwarding:
 		return c.forward()
+	case attempt.Copying:
+		return c.copyHome()
 	default:
 		if c.Site() != "" {
 			return c.relayAway()

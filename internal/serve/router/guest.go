@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -61,7 +62,7 @@ func (rt *Router) servePeer(site string, stream *gatelink.Stream) {
 	default:
 		rt.open.Add(1)
 		defer rt.open.Add(-1)
-		guest := &guest{call: call{rt: rt, charge: charge, apiKey: charge.key}, site: site, stream: stream}
+		guest := &guest{call: call{rt: rt, charge: charge, apiKey: charge.key}, site: site, stream: stream, joins: forward.Join != nil}
 		if verdict := guest.read(forward); verdict.Refusal != fleet.Admitted {
 			guest.tell(verdict)
 		} else if deadline.Stop() {
@@ -77,6 +78,8 @@ type guest struct {
 	stream *gatelink.Stream
 	// admitted is set once the peer has been told so.
 	admitted bool
+	// joins is set if it only asks for the rest of a run.
+	joins bool
 }
 
 // read takes the rest of a forward, if there is room for it. What the body itself gives is not taken on the peer's word.
@@ -87,6 +90,10 @@ func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
 		return full
 	}
 	g.charge.fixedBytes += receivedCopies * f.TextBytes
+	if f.Join != nil {
+		g.id, g.mark, g.request = requestID(commit.RequestID), []byte(commit.Mark), new(chat.Request)
+		return attempt.Verdict{}
+	}
 	if !g.charge.request.Try(g.charge.parsingBytes(commit.Body, false)) {
 		return full
 	}
@@ -155,13 +162,31 @@ func (g *guest) serve(f *gatelink.Forward) {
 
 func (g *guest) tell(verdict attempt.Verdict) {
 	g.admitted = verdict.Refusal == fleet.Admitted
-	g.rt.metrics.guests.WithLabelValues(g.site, verdict.Refusal.String()).Inc()
+	if !g.joins {
+		g.rt.metrics.guests.WithLabelValues(g.site, verdict.Refusal.String()).Inc()
+	}
 	_ = g.stream.Send(&verdict) // a dead stream ends the request
+}
+
+// sendWholeAnswer lets the first site keep the answer of a caller's key.
+func (g *guest) sendWholeAnswer() {
+	var bequest gatelink.Bequest
+	wait := reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS * max(g.rt.Clock.Scale(), 1)}
+	if stream, err := g.rt.ask(g.ctx, g.Gate, wait, &gatelink.Copy{Run: g.Source.Run, Key: g.Key}, &bequest); err == nil {
+		stream.Close()
+		_ = g.stream.Send(&bequest) // the final events then fail too
+	}
 }
 
 // The rest implements recipient.
 
-func (g *guest) pass(events *gatelink.Events) bool    { return g.stream.Send(events) == nil }
+func (g *guest) pass(events *gatelink.Events) bool {
+	if events.Final && g.Keyed() {
+		g.sendWholeAnswer()
+	}
+	return g.stream.Send(events) == nil
+}
+
 func (g *guest) passNow(events *gatelink.Events) bool { return g.stream.SendNow(events, nil) }
 func (g *guest) gone() bool                           { return g.ctx.Err() != nil }
 func (g *guest) copies() int                          { return 1 }

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -12,6 +13,8 @@ import (
 const (
 	// settleS lets a place that a request has just given back reach the gates that count it.
 	settleS = 0.02
+	// orphanS is how long a gate usually goes on with a run that nobody reads.
+	orphanS = 3.0
 	// longestOrphanS is longer than any gate keeps a run that nobody reads. It frees the place if the gate falls silent.
 	longestOrphanS = 15.0
 )
@@ -77,6 +80,14 @@ func (c *call) leaveWithRun(gate reach.Gate) {
 		context.AfterFunc(ctx, stream.Close)
 		stream.Wait()
 	}()
+}
+
+// leaveWithRunAway is leaveWithRun for a run at a peer, where only that of a caller's key goes on.
+func (c *call) leaveWithRunAway() {
+	if c.Key.Shared() && c.releasePlace != nil {
+		time.AfterFunc(c.rt.Clock.Real(orphanS), c.releasePlace)
+		c.releasePlace = nil
+	}
 }
 
 // leave gives the place back.

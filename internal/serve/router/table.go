@@ -42,10 +42,14 @@ func (c *call) finish() bool {
 
 // keepRecord renews the key's record until stop is called.
 func (c *call) keepRecord() (stop func()) {
-	table := c.rt.Table
-	renewal, firstS := c.Renewal()
-	return c.rt.Clock.Repeat(firstS, func() float64 {
-		table.Send(renewal)
-		return keytable.RenewS
+	rt := c.rt
+	renewal, firstS, everyS := c.Renewal()
+	if renewal.Place != "" { // Send would wait for a batch, and until the table has the place no repeat can join the run
+		go rt.askTable(rt.life, renewal, everyS)
+		firstS = everyS
+	}
+	return rt.Clock.Repeat(firstS, func() float64 {
+		rt.Table.Send(renewal)
+		return everyS
 	})
 }

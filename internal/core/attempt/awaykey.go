@@ -1,0 +1,139 @@
+package attempt
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+// This file is the first site's side of a caller's key whose run is at a peer. The record stays in this site's table:
+//
+//  1. The router chooses the run's id, and claims or moves the record before it forwards the request.
+//  2. The verdict names the peer's gate, and the first renewal adds that to the record. A repeat can then join the run there.
+//  3. The whole answer is copied to a gate of this site, which Finish names. Later repeats need nothing from the peer.
+//
+// Only the first step is needed for one answer. If a later one is lost, a repeat finds the run as it would at a dead gate.
+
+const (
+	// HomeCopies is a record's Copies once the answer has been copied home, and peerGateCopies once its place has the peer's gate.
+	HomeCopies, peerGateCopies = 2, 1
+	// maxCopyTries is how many gates are offered that copy.
+	maxCopyTries = 3
+	// awayRenewS is how often the reader of a peer's run renews its record. A second client whose router cannot reach the peer
+	// has no other sign of that reader.
+	awayRenewS = takeOverS / 2
+	// maxGateNameBytes keeps a peer's word from making a place too long for the table.
+	maxGateNameBytes = 256
+)
+
+// Join makes a Forward ask for the rest of a run that an earlier one started. It is an Attach that the peer's router passes on.
+type Join struct {
+	Gate   string
+	Yields bool    `cbor:",omitempty"`
+	GraceS float64 `cbor:",omitempty"`
+}
+
+// copying is the search for a gate of this site that keeps a peer's whole answer.
+type copying struct {
+	untried []reach.Gate
+	// keeper is the zero Gate until one has taken it.
+	keeper reach.Gate
+}
+
+// sendTo forwards the request, once any record of its key names the run that this would start.
+func (r *Request) sendTo(chosen *peer) {
+	if r.recorded() {
+		r.reservation = &Pointer{Site: chosen.Site, Run: RunID(r.router.random.Uint64() | 1)}
+		r.claim(r.reservation)
+	} else {
+		r.forwardTo(chosen)
+	}
+}
+
+// forwardClaimed is commit for a run at a peer.
+func (r *Request) forwardClaimed() {
+	chosen := r.router.peer(r.reservation.Site)
+	if chosen == nil {
+		r.stayHome()
+		return
+	}
+	r.forwardTo(chosen)
+	r.Source, r.Forward.Run, r.replaying = *r.reservation, r.reservation.Run, false
+}
+
+// stayHome goes on from a forward that has started nothing. A new request frees its key, since it may yet be queued.
+func (r *Request) stayHome() {
+	if r.Reserved() {
+		r.from = r.claimed
+		r.dropReservation()
+		if r.standing < committed {
+			r.consult(r.op(keytable.Release, r.claimed))
+			return
+		}
+	}
+	r.start(r.goal)
+}
+
+// joinAway is attach for a Source at a peer.
+func (r *Request) joinAway() {
+	switch p := r.router.peer(r.Source.Site); {
+	case p == nil || r.Source.Gate.Name == "":
+		r.missedAway(Lost)
+	case !p.up:
+		r.missedAway(Silent)
+	default:
+		r.forwardTo(p)
+		r.Forward.Run, r.Forward.Join = r.Source.Run, &Join{Gate: r.Source.Gate.Name, Yields: r.Attach.Yields, GraceS: r.Attach.GraceS}
+		r.Wait.MostS += movedDecideS - r.Forward.DecideS
+	}
+}
+
+// joinedAway takes the verdict on a Join. One with no fate is from a router that has not asked its gate.
+func (r *Request) joinedAway(verdict Verdict) {
+	switch {
+	case verdict.Fate == Joined && verdict.Refusal == fleet.Admitted:
+		r.Attached(r.nowS, Attached{Fate: Joined, Model: verdict.Model})
+	case verdict.Fate <= Joined:
+		r.missedAway(Silent)
+	default:
+		r.missedAway(verdict.Fate)
+	}
+}
+
+func (r *Request) missedAway(fate Fate) {
+	r.peer, r.refused = nil, false
+	if r.progress.Stranded && (fate == Silent || fate == Lost) && r.nowS < r.progressS+strandedWaitS {
+		r.wait()
+	} else {
+		r.missedRun(fate)
+	}
+}
+
+// copyHome offers the whole answer to the next gate, and then asks to finish it.
+func (r *Request) copyHome() {
+	if len(r.untried) == 0 {
+		r.askToFinish()
+		return
+	}
+	r.State, r.Gate, r.untried = Copying, r.untried[0], r.untried[1:]
+	r.Wait = reach.Wait{LeastS: reach.PromptS, MostS: r.router.Reach.WaitS()}
+}
+
+// Copied says whether Gate has taken the answer.
+func (r *Request) Copied(nowS float64, taken bool) {
+	if r.nowS = nowS; taken {
+		r.copying = copying{keeper: r.Gate}
+	}
+	r.copyHome()
+}
+
+// aboutSource is an Op on Source that also says where a peer's run is now.
+func (r *Request) aboutSource(verb keytable.Verb) keytable.Op {
+	op := r.op(verb, r.Source.Run)
+	if r.keeper != (reach.Gate{}) {
+		op.Place, op.Copies = PlaceOf(r.keeper), HomeCopies
+	} else if r.Source.Site != "" {
+		op.Place, op.Copies = r.Source.place(), peerGateCopies
+	}
+	return op
+}
