@@ -85,10 +85,12 @@ func playReal(ctx context.Context, router string, s *scenario.Scenario, dir stri
 	return drill.Run(ctx, options)
 }
 
-func killEngine(ctx context.Context, t *proxied.Trial, _ record.Sink) error {
+// killEngine records the fault too, so that the scorer gives HAProxy's requests on that engine the time that it gives Ebbgate's.
+func killEngine(ctx context.Context, t *proxied.Trial, sink record.Sink) error {
 	for _, event := range t.Scenario.Events {
 		if event.Kind() == scenario.Kill {
 			t.SleepUntil(ctx, event.AtS)
+			sink.Fault(record.Fault{AtS: t.NowS(), Kind: string(scenario.Kill), Target: killedEngine, Instances: []record.Instance{{Pool: larkspur.Large}}})
 			return t.Break(ctx, larkspur.Large, 0, machine.Kill)
 		}
 	}
