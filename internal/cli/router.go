@@ -118,7 +118,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	rt.Follow(controllers)
 	rt.Register(n.Mux)
 	n.Ready(rt.Ready)
-	n.Advise, n.Streams = rt.Advise, true
+	n.Advise = rt.Advise
 	run := func(ctx context.Context) {
 		drainEnded, endDrain := context.WithCancel(context.WithoutCancel(ctx))
 		defer endDrain()

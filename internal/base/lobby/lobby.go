@@ -1,5 +1,5 @@
 // Package lobby bounds what a process spends on connections that have shown no credential, on all of its ports together.
-// Past the limit, the one that has waited longest is closed.
+// Past the limit, the one that has waited longest is closed. Large ones go first while they hold over half of it, so that a few cannot turn out all the others.
 package lobby
 
 import (
@@ -9,7 +9,6 @@ import (
 	"net"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
@@ -18,11 +17,8 @@ import (
 // ConnBytes is about what a connection costs, with TLS.
 const ConnBytes = 32 << 10
 
-// turnPeriod lets 4 KiB reads come at 2 MB/s, which take about a tenth of a core to parse at worst.
-const turnPeriod = 2 * time.Millisecond
-
-// UnpacedLines of headers are read at once from a connection that has shown no credential. Parsing costs by the line.
-const UnpacedLines = 400
+// largeBytes is more than a handshake and ordinary headers are charged.
+const largeBytes = 4 * ConnBytes
 
 // Lobby holds the connections that wait: new ones, those kept alive, and those whose request has no valid key.
 type Lobby struct {
@@ -31,12 +27,13 @@ type Lobby struct {
 	mu      sync.Mutex
 	waiting list.List
 	bytes   int
+	// large lists those of the waiting that are charged over largeBytes, and bytesOfLarge is their sum.
+	large        list.List
+	bytesOfLarge int
 	// served counts the connections that a request with a credential is using.
 	served int
 	// replyBytes is what the Visits hold whose replies may wait.
 	replyBytes int
-	// turns are shared by the connections that AwaitTurn.
-	turns *time.Ticker
 }
 
 // New returns a lobby that may use limitBytes, in a process that may open so many files.
@@ -69,17 +66,13 @@ func (l *Lobby) Crowded() bool {
 type Guest struct {
 	lobby *Lobby
 	conn  net.Conn
-	// inQueue is its place in the lobby's list, or nil if it is not waiting.
-	inQueue *list.Element
+	// inQueue is its place in the lobby's list, or nil if it is not waiting. inLarge is the same for the list of large ones.
+	inQueue, inLarge *list.Element
 	// authenticated counts its open requests that have shown a credential.
 	authenticated int
 	// bytes is what it is charged while it waits. requestBytes is the part of that for its open requests.
 	bytes, requestBytes int
 	left                bool
-	// lines is how many it has sent since it began to wait.
-	lines int
-	// stopped, if set, is closed when it stops waiting.
-	stopped chan struct{}
 }
 
 // Enter lets a connection wait. The caller must call Leave when it is closed, or has proved who it is for good.
@@ -123,16 +116,6 @@ func (g *Guest) Leave() {
 	g.left = true
 }
 
-// CountLines notes what a waiting connection has sent, for AwaitTurn. It reports what Charge does.
-func (g *Guest) CountLines(lines int) (open bool) {
-	g.lobby.mu.Lock()
-	defer g.lobby.mu.Unlock()
-	if g.inQueue != nil {
-		g.lines += lines
-	}
-	return !g.left
-}
-
 // Charge adds to the memory that a waiting connection is taken to hold, up to mostBytes beside its requests.
 // It reports false if the connection has been closed, or is about to be.
 func (g *Guest) Charge(bytes, mostBytes int) (open bool) {
@@ -142,32 +125,6 @@ func (g *Guest) Charge(bytes, mostBytes int) (open bool) {
 		g.setBytes(min(g.bytes+bytes, mostBytes+g.requestBytes))
 	}
 	return !g.left
-}
-
-// AwaitTurn holds back a waiting connection that has sent over UnpacedLines since its last request. All of those
-// together get one turn in each turnPeriod, which bounds the CPU that they take. It gives up after most.
-func (g *Guest) AwaitTurn(most time.Duration) (waited time.Duration) {
-	l := g.lobby
-	l.mu.Lock()
-	if g.inQueue == nil || g.lines <= UnpacedLines {
-		l.mu.Unlock()
-		return 0
-	}
-	if l.turns == nil {
-		l.turns = time.NewTicker(turnPeriod)
-	}
-	if g.stopped == nil {
-		g.stopped = make(chan struct{})
-	}
-	turns, stopped := l.turns.C, g.stopped
-	l.mu.Unlock()
-	begun := time.Now()
-	select {
-	case <-turns:
-	case <-stopped:
-	case <-time.After(most):
-	}
-	return time.Since(begun)
 }
 
 // restartWait adds to the count of authenticated requests. With none left, the connection goes to the back of the queue.
@@ -195,25 +152,44 @@ func (g *Guest) requeue() {
 
 func (g *Guest) setBytes(bytes int) {
 	l := g.lobby
-	l.bytes += bytes - g.bytes
-	g.bytes = bytes
+	g.record(bytes)
 	for l.bytes > l.limitBytes || l.waiting.Len() > l.mostWaiting() {
-		oldest := l.waiting.Front().Value.(*Guest)
+		queue := &l.waiting
+		if l.bytesOfLarge > l.limitBytes/2 {
+			queue = &l.large
+		}
+		oldest := queue.Front().Value.(*Guest)
 		oldest.stopWaiting()
 		oldest.left = true
 		go socket.HangUp(oldest.conn) // it waits for reads, which may wait for mu
 	}
 }
 
+// record keeps the lobby's sums and its list of large connections in step with the guest's charge.
+func (g *Guest) record(bytes int) {
+	l := g.lobby
+	l.bytes += bytes - g.bytes
+	if g.inLarge != nil {
+		l.bytesOfLarge -= g.bytes
+	}
+	g.bytes = bytes
+	switch {
+	case bytes > largeBytes:
+		l.bytesOfLarge += bytes
+		if g.inLarge == nil {
+			g.inLarge = l.large.PushBack(g)
+		}
+	case g.inLarge != nil:
+		l.large.Remove(g.inLarge)
+		g.inLarge = nil
+	}
+}
+
 func (g *Guest) stopWaiting() {
 	if g.inQueue != nil {
 		g.lobby.waiting.Remove(g.inQueue)
-		g.lobby.bytes -= g.bytes
-		g.inQueue, g.bytes, g.lines = nil, 0, 0
-	}
-	if g.stopped != nil {
-		close(g.stopped)
-		g.stopped = nil
+		g.inQueue = nil
+		g.record(0)
 	}
 }
 
@@ -222,14 +198,6 @@ type guestKey struct{}
 // Context returns ctx for the requests on the guest's connection.
 func (g *Guest) Context(ctx context.Context) context.Context {
 	return context.WithValue(ctx, guestKey{}, g)
-}
-
-// Pace follows a block of headers that may have had over UnpacedLines. It awaits a turn, if their connection is in a lobby.
-func Pace(conn context.Context, most time.Duration) {
-	if g, found := conn.Value(guestKey{}).(*Guest); found {
-		g.CountLines(UnpacedLines + 1)
-		g.AwaitTurn(most)
-	}
 }
 
 // Vouch keeps a request's connection open until the request ends. It does nothing if that is in no lobby.

@@ -3,12 +3,9 @@ package node
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +22,8 @@ const (
 	// A connection with a body unread is drained for up to lingerTimeout, or until lingerPause passes in silence.
 	lingerTimeout = 30 * time.Second
 	lingerPause   = 5 * time.Second
+
+	tooManyLines = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\n\r\nThe request has too many header lines.\n"
 )
 
 // clients is a listener whose connections wait in a lobby, except while a request with a credential uses them.
@@ -54,44 +53,36 @@ type conn struct {
 	unread atomic.Bool
 	// encrypted is set under TLS, above which the lines are counted.
 	encrypted bool
-
-	mu           sync.Mutex
-	readDeadline time.Time
+	// requests counts those that are being served.
+	requests atomic.Int32
+	// headerLines counts those of a request of HTTP/1 that is still arriving. Once its headers are whole, parsed is set.
+	headerLines atomic.Int32
+	parsed      atomic.Bool
+	// dismissed is set if the connection is to end at its next refusal. See Dismiss.
+	dismissed atomic.Bool
 }
 
-func (c *conn) SetDeadline(at time.Time) error {
-	return errors.Join(c.SetReadDeadline(at), c.SetWriteDeadline(at))
+// noteState follows net/http, for which a connection is active from the end of a request's headers.
+func noteState(served net.Conn, state http.ConnState) {
+	c := connBeneath(served)
+	c.parsed.Store(state != http.StateNew && state != http.StateIdle)
+	c.headerLines.Store(0)
 }
 
-func (c *conn) SetReadDeadline(at time.Time) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.readDeadline = at
-	return c.Conn.SetReadDeadline(at)
-}
-
-// awaitTurn gives the client back the time that it was held for.
-func (c *conn) awaitTurn() {
-	waited := c.guest.AwaitTurn(headerTimeout)
-	if waited == 0 {
-		return
+// readPlain reads the plain text of HTTP/1. It judges the lines only when more are asked for, since the last read may have held a body too.
+func (c *conn) readPlain(plain net.Conn, into []byte) (int, error) {
+	if c.parsed.Load() {
+		return plain.Read(into)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if time.Until(c.readDeadline) > -waited {
-		c.readDeadline = c.readDeadline.Add(waited)
-		_ = c.Conn.SetReadDeadline(c.readDeadline) // the read reports a closed connection
+	if c.headerLines.Load() > maxHeaderLines {
+		if !c.unread.Swap(true) {
+			_ = plain.SetWriteDeadline(time.Now().Add(unreadTimeout))
+			_, _ = io.WriteString(plain, tooManyLines) // the connection ends in any case
+		}
+		return 0, &net.OpError{Op: "read", Err: net.ErrClosed} // net/http adds no reply to this kind
 	}
-}
-
-// readInTurn reads the connection's plain text. TLS may still hold some after the lobby has closed it.
-func (c *conn) readInTurn(plain net.Conn, into []byte) (int, error) {
-	c.awaitTurn()
 	n, err := plain.Read(into)
-	if open := c.guest.CountLines(bytes.Count(into[:n], []byte{'\n'})); n > 0 && !open {
-		socket.HangUp(c.Conn)
-		return 0, net.ErrClosed
-	}
+	c.headerLines.Add(int32(bytes.Count(into[:n], []byte{'\n'})))
 	return n, err
 }
 
@@ -100,7 +91,7 @@ func (c *conn) Read(into []byte) (n int, err error) {
 	if c.encrypted {
 		n, err = c.Conn.Read(into)
 	} else {
-		n, err = c.readInTurn(c.Conn, into)
+		n, err = c.readPlain(c.Conn, into)
 	}
 	if n > 0 && !c.guest.Charge(headerCost*n, lobby.ConnBytes+headerCost*maxHeaderBytes) {
 		socket.HangUp(c.Conn) // on a busy node, the lobby's own close can be long in coming
@@ -153,6 +144,8 @@ func (n *Node) noteRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := connOf(r.Context())
 		c.unread.Store(false)
+		c.requests.Add(1)
+		defer c.requests.Add(-1)
 		bytes := handlerBytes + HeaderBytes(r.Header) + 2*len(r.RequestURI)
 		if r.URL.Path == "/metrics" {
 			bytes += metricsBytes
@@ -186,12 +179,13 @@ func connContext(ctx context.Context, served net.Conn) context.Context {
 }
 
 // connOf returns the connection of a request that a Node serves.
-func connOf(ctx context.Context) *conn {
-	served := ctx.Value(connKey{})
-	if above, ok := served.(*tls.Conn); ok {
-		served = above.NetConn()
+func connOf(ctx context.Context) *conn { return connBeneath(ctx.Value(connKey{}).(net.Conn)) }
+
+func connBeneath(served net.Conn) *conn {
+	if plain, ok := served.(*conn); ok {
+		return plain
 	}
-	return served.(*conn)
+	return served.(interface{ NetConn() net.Conn }).NetConn().(*conn)
 }
 
 // Conn returns the connection that a request came on, given its context, or nil if no Node served it.

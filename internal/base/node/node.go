@@ -44,8 +44,6 @@ type Node struct {
 	public    *publicCertificate
 	// Advise, if set before serving, adds headers to /readyz.
 	Advise func(http.Header, *http.Request)
-	// Streams has HTTP/2 served by package h2, which suits many small writes.
-	Streams bool
 	// FinishRequests makes Serve wait for open requests when it stops, however long they take.
 	FinishRequests bool
 

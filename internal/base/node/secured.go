@@ -79,4 +79,4 @@ type decrypted struct {
 	beneath *conn
 }
 
-func (c *decrypted) Read(into []byte) (int, error) { return c.beneath.readInTurn(c.Conn, into) }
+func (c *decrypted) Read(into []byte) (int, error) { return c.beneath.readPlain(c.Conn, into) }

@@ -10,7 +10,6 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/base/h2"
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
@@ -20,6 +19,8 @@ const (
 	headerTimeout  = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 64 << 10
+	// maxHeaderLines is for HTTP/1, where parsing costs by the line. HTTP/2 counts 32 bytes for each line toward maxHeaderBytes.
+	maxHeaderLines = 1100
 	// frameBytes is HTTP/2's least. Go's default would let any connection claim a buffer of 1 MiB.
 	frameBytes = 16 << 10
 	stopGrace  = 3 * time.Second
@@ -51,9 +52,6 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 		listener = secure(waiting, n.PublicTLS)
 	}
 	server := n.newServer(n.Mux)
-	if n.Streams {
-		h2.Configure(server, WriteTimeout)
-	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	n.Log.Info("serving", "address", listener.Addr().String(), "tls", n.PublicTLS != nil)
@@ -93,6 +91,7 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: WriteTimeout},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
 		ConnContext:       connContext,
+		ConnState:         noteState,
 	}
 }
 

@@ -31,10 +31,10 @@ const WriteTimeout = 5 * time.Minute
 // Deadlines fail only on a connection that is closed, which the next read or write reports.
 func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
-	reply := &timedWriter{ResponseWriter: w, control: control, multiplexed: r.ProtoMajor > 1, visit: visit}
-	defer reply.arm() // for what net/http still has to write
+	reply := &timedWriter{ResponseWriter: w, control: control, conn: connOf(r.Context()), multiplexed: r.ProtoMajor > 1, visit: visit}
 	if r.ContentLength == 0 {
 		next.ServeHTTP(reply, r)
+		reply.finish()
 		return
 	}
 	body := &timedBody{ReadCloser: r.Body, control: control}
@@ -43,9 +43,10 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 	timed := *r // net/http looks at the type of the original's body
 	timed.Body = body
 	next.ServeHTTP(reply, &timed)
+	reply.finish()
 	if !body.whole && !reply.multiplexed {
 		_ = control.SetReadDeadline(time.Now().Add(unreadTimeout))
-		connOf(r.Context()).unread.Store(true)
+		reply.conn.unread.Store(true)
 	}
 }
 
@@ -85,6 +86,7 @@ func (b *timedBody) earn(credit time.Duration) {
 type timedWriter struct {
 	http.ResponseWriter
 	control *http.ResponseController
+	conn    *conn
 	// multiplexed is set for HTTP/2, where a deadline ends a stream even if nothing is being written.
 	multiplexed bool
 	handlers    bool
@@ -97,6 +99,9 @@ type timedWriter struct {
 
 func (w *timedWriter) WriteHeader(status int) {
 	w.refused = status >= http.StatusMultipleChoices
+	if w.refused {
+		w.conn.dismissAtRefusal(w.Header())
+	}
 	w.ResponseWriter.WriteHeader(status)
 }
 
@@ -106,6 +111,15 @@ func (w *timedWriter) arm() {
 	} else if time.Since(w.armedAt) > deadlineStep {
 		w.armedAt = time.Now()
 		_ = w.control.SetWriteDeadline(w.armedAt.Add(WriteTimeout))
+	}
+}
+
+// finish sets a deadline for what net/http still has to write. On HTTP/2 it first waits for the client to take the rest,
+// since a request is charged to the lobby only until its handler returns.
+func (w *timedWriter) finish() {
+	w.arm()
+	if w.multiplexed {
+		_ = w.control.Flush() // the client has gone
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,7 +56,13 @@ func serveInMemory(t *testing.T, idleBytes int) (dial func() net.Conn, flooded <
 		_, err := w.Write(make([]byte, 8<<20))
 		ended <- err
 	})
-	network, server := grouptest.NewNetwork(t.Context()), n.newServer(n.Mux)
+	network := grouptest.NewNetwork(t.Context())
+	server := n.newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("dismiss") {
+			Dismiss(w, r)
+		}
+		n.Mux.ServeHTTP(w, r)
+	}))
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -213,8 +218,10 @@ func TestPastTheLimitTheLongestIdleConnectionsAreClosed(t *testing.T) {
 			all = append(all, open(""))
 		}
 		assert.Equal(t, "o....oooooooooo", survivors(), "the first is being served")
-		all = append(all, open("GET / HTTP/1.1\r\nA: "+strings.Repeat("a", 5*lobby.ConnBytes/headerCost-100)))
-		assert.Equal(t, "o..........ooooo", survivors(), "headers count")
+		all = append(all, open("GET / HTTP/1.1\r\nA: "+strings.Repeat("a", 3*lobby.ConnBytes/headerCost-100)))
+		assert.Equal(t, "o........ooooooo", survivors(), "headers count")
+		all = append(all, open("GET / HTTP/1.1\r\nA: "+strings.Repeat("a", 9*lobby.ConnBytes/headerCost-100)))
+		assert.Equal(t, "o............ooo.", survivors(), "one that takes over half is closed before the rest")
 	})
 }
 
@@ -289,53 +296,5 @@ func TestUnreadRefusalsAreBoundedOnAConnectionWithACredential(t *testing.T) {
 		assert.NoError(t, err, "the connection's other request goes on")
 		_, err = io.ReadAll(get("/explain").Body)
 		assert.NoError(t, err, "the room has been given back")
-	})
-}
-
-// readTogether has so many connections each send the same headers within headerTimeout, and returns how long it takes to read them all.
-func readTogether(t *testing.T, shared *lobby.Lobby, conns int, headers string) time.Duration {
-	begun := time.Now()
-	var readers sync.WaitGroup
-	for range conns {
-		client, server := net.Pipe()
-		go func() {
-			defer client.Close()
-			_, _ = io.WriteString(client, headers)
-		}()
-		readers.Go(func() {
-			c := &conn{Conn: server, guest: shared.Enter(server)}
-			defer server.Close()
-			_ = c.SetReadDeadline(begun.Add(headerTimeout))
-			for page, left := make([]byte, 4<<10), len(headers); left > 0; {
-				n, err := c.Read(page)
-				if !assert.NoError(t, err) {
-					return
-				}
-				left -= n
-			}
-		})
-	}
-	readers.Wait()
-	return time.Since(begun)
-}
-
-var manyLines = strings.Repeat("Name: \r\n", 8000)
-
-func TestHugeHeadersWithNoCredentialTakeTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shared := lobby.New(1<<30, 1000)
-		var flood sync.WaitGroup
-		flood.Go(func() { assert.Greater(t, readTogether(t, shared, 100, manyLines), time.Second) })
-		synctest.Wait()
-		assert.Zero(t, readTogether(t, shared, 1, strings.Repeat("Name: "+strings.Repeat("v", 200)+"\r\n", 100)), "an ordinary request, in several reads")
-		flood.Wait()
-	})
-}
-
-func TestNoClientIsDroppedForItsHeaders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shared := lobby.New(1<<30, 10_000)
-		assert.Zero(t, readTogether(t, shared, 100, "Cookie: "+strings.Repeat("a", 48_000)+"\r\n"), "a long line costs little")
-		assert.Greater(t, readTogether(t, shared, 500, manyLines), headerTimeout, "the wait for turns is not the client's")
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -35,7 +36,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	id := requestID(r.Header.Get(HeaderRequestID))
 	w.Header().Set(HeaderRequestID, id)
 	if rt.stopping.Load() {
-		w.Header().Set("Connection", "close")
+		node.Dismiss(w, r)
 	}
 	client := newClient(w, r)
 	apiKey, err := rt.Keys.Check(r, auth.Chat)

@@ -118,7 +118,7 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 		return nil, err
 	}
 	if lobby.Shared().Crowded() {
-		w.Header().Set("Connection", "close")
+		node.Dismiss(w, r)
 		return nil, c.refuseFor(w, fleet.RefusedBusy, "this router is near its limit of open files: use another, or raise the limit")
 	}
 	declared := int(r.ContentLength)

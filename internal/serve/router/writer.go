@@ -20,7 +20,7 @@ type writer struct {
 	request    *http.Request
 	extendedAt time.Time
 	failed     bool
-	// spooler is what lets a stream be written to without waiting, if anything does.
+	// spooler lets a stream be written to without waiting. HTTP/2 has none, since its streams share a socket.
 	spooler socket.Spooler
 }
 
@@ -31,20 +31,10 @@ func newWriter(w http.ResponseWriter, r *http.Request) writer {
 // beginStream must be followed by endStream.
 func (w *writer) beginStream() {
 	w.resetOnClose(true)
-	w.spooler = spoolerOf(w.w, w.request)
-	if w.spooler != nil {
-		w.spooler.Spool(true)
+	if spooler, ok := socket.Beneath(node.Conn(w.request.Context())).(socket.Spooler); ok && w.request.ProtoMajor == 1 {
+		w.spooler = spooler
+		spooler.Spool(true)
 	}
-}
-
-// spoolerOf finds the socket of HTTP/1, or the stream of HTTP/2.
-func spoolerOf(w http.ResponseWriter, r *http.Request) socket.Spooler {
-	var beneath any = socket.Beneath(node.Conn(r.Context()))
-	if wrapper, ok := w.(interface{ Unwrap() http.ResponseWriter }); ok && r.ProtoMajor > 1 {
-		beneath = wrapper.Unwrap()
-	}
-	spooler, _ := beneath.(socket.Spooler)
-	return spooler
 }
 
 func (w *writer) endStream() {

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"net/http"
+	"strings"
+)
+
+// Dismiss asks a request's client to take its later requests to another connection. Those that are open go on.
+//
+// On HTTP/2 that is a GOAWAY, at which Python's h2 fails every open stream. So a connection that may be Python's gets
+// it only with a refusal, when it has no other request.
+func Dismiss(w http.ResponseWriter, r *http.Request) {
+	agent := strings.ToLower(r.UserAgent())
+	if r.ProtoMajor > 1 && Conn(r.Context()) != nil && (agent == "" || strings.Contains(agent, "python")) {
+		connOf(r.Context()).dismissed.Store(true)
+		return
+	}
+	w.Header().Set("Connection", "close")
+}
+
+// dismissAtRefusal does what Dismiss put off.
+func (c *conn) dismissAtRefusal(header http.Header) {
+	if c.dismissed.Load() && c.requests.Load() == 1 {
+		header.Set("Connection", "close")
+	}
+}
