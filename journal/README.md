@@ -40,6 +40,21 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [accelerator-ids](accelerator-ids.md): counting each accelerator once, and machines that leave in a cut.
 - [planning-at-scale](planning-at-scale.md): planning for 50,000 instances.
 
+## The fleet
+
+- [leasing-room](leasing-room.md): leases with no shared clock, how fast standby room must move, and two races that a property test found.
+- [forwarding-a-request](forwarding-a-request.md): one round trip, never twice without a fault, and what silence and lost packets taught.
+- [sending-work-away](sending-work-away.md): the lever, flows that stay whole, and what the fleet reaches.
+- [trust-and-the-link](trust-and-the-link.md): pins for peers, finding their routers, one round trip, and why events cross as deltas.
+- [one-call-for-an-area](one-call-for-an-area.md): who records the division, why a release carries its part, and what a silent site is given.
+
+## A busy site
+
+- [goodput](goodput.md): the roofline for conversations, why misses ran away, and each change's gain.
+- [trusting-a-cache](trusting-a-cache.md): a turn behind a false hit, a system prompt counted many times, and hits that passed for speed.
+- [cost-of-a-refusal](cost-of-a-refusal.md): short searches in a full pool.
+- [work-that-can-wait](work-that-can-wait.md): pacing by reported demand, the Batch lane, rebounds, and why 1,000 kW and not 1,100.
+
 ## Serving requests
 
 - [admission](admission.md): why the gate decides, and how.
@@ -52,6 +67,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [transport](transport.md): the link between a router and a gate.
 - [relay](relay.md): what a token costs in CPU and memory.
 - [data-path](data-path.md): the same with the gates counted: the roofline, each technique's gain, and the routers' own HTTP/2.
+- [standard-http2](standard-http2.md): why that HTTP/2 was deleted, and plain limits on headers.
 - [waking-up](waking-up.md): why what is left of a token's cost is waking threads.
 - [keys-on-a-table](keys-on-a-table.md): why the registrars went, and what a router does with a handle, a record and a second client. It replaces the designs of the five entries after the next.
 - [key-table](key-table.md): the table's rules and model, telling a new site from a wiped one, and what each change gave its speed.
@@ -62,6 +78,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [runs-and-origins](runs-and-origins.md): why no node is believed on the word of its disk.
 - [asking-in-the-clients-mode](asking-in-the-clients-mode.md): why unstreamed requests stay unstreamed, and how admission follows them unseen.
 - [continuing-from-token-ids](continuing-from-token-ids.md): where the ids come from, who parses after a move, and the bounds on counts.
+- [writing-doubtful-moves-afresh](writing-doubtful-moves-afresh.md): how a move finds tokens and calls that it would lose, and what that costs.
 - [checked-connections](checked-connections.md): where a model and its revision are checked, and what a proxy can still hide.
 - [engines-that-do-not-serve](engines-that-do-not-serve.md): one rule for draining, empty and sleeping engines, and for adapters.
 - [continuing-an-answer](continuing-an-answer.md): moving an answer to another engine.

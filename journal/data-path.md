@@ -155,6 +155,7 @@ Its first version sent any request again that a kept connection left unanswered.
 
 That is 900 lines at the public edge, which we would rather not own, and nothing else reached the target. Only routers use it. It passes all 145 tests of h2spec, of which net/http passed 141.
 It bounds streams, handlers that outlive a reset, unread bodies and its own queue. A stream is a spooler, as a socket is, so the router has one path for both protocols.
+It was [later deleted](standard-http2.md).
 
 ### Long prompts
 

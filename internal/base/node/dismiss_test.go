@@ -26,7 +26,7 @@ func TestAClientThatFailsAtGoAwayGetsItOnlyWithNoAnswerOpen(t *testing.T) {
 			get := func(path string) (finish func()) {
 				request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://server"+path, nil)
 				request.Header.Set("User-Agent", agent)
-				response, err := transport.RoundTrip(request) //nolint:bodyclose // finish closes it
+				response, err := transport.RoundTrip(request)
 				require.NoError(t, err)
 				time.Sleep(time.Second)
 				return func() {
