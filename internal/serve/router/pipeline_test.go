@@ -58,7 +58,7 @@ func (s *site) secure(http2 bool) (client *http.Client, listener *trackingListen
 
 	n, err := node.NewStandalone(node.Flags{LogLevel: "error"}, 1)
 	require.NoError(s.t, err)
-	n.PublicTLS, n.Streams = issuer.TLS, true
+	n.PublicTLS = issuer.TLS
 	s.routers[0].Register(n.Mux)
 	listener = s.listen("")
 	go func() { _ = n.ServeOn(s.t.Context(), listener) }()
