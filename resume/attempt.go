@@ -98,6 +98,7 @@ func (c *call) send(target *router) (*attempt, error) {
 	c.http2 = try.http2.Load()
 	if err == nil {
 		target.noteAdvice(try.response)
+		c.noteTerms(try.response)
 	} else if c.repeats && !c.search.Works && try.reused.Load() {
 		err = fmt.Errorf("%w: %w", errOldConn, err)
 	}
@@ -275,7 +276,7 @@ func (a *attempt) noteLive(c *call, silence time.Duration, unreachable bool) {
 // blamed reports whether probes that have gone unanswered for so long speak of this try's router. The only
 // address may be a balancer, which gave them to another. A stream that has begun is cheap to resume, so it takes no such risk.
 func (a *attempt) blamed(c *call, unanswered time.Duration) bool {
-	return len(c.routers) > 1 || a.open.Load() || a.resuming || unanswered >= soleNotices*c.notice
+	return len(c.routers()) > 1 || a.open.Load() || a.resuming || unanswered >= soleNotices*c.notice
 }
 
 // overdue reports whether a live router would have sent a heartbeat in so long a silence.
@@ -283,7 +284,7 @@ func (a *attempt) overdue(c *call, silence, look time.Duration) bool {
 	switch {
 	case a.open.Load():
 		return silence >= max(c.stall, 2*look)
-	case a.resuming && len(c.routers) == 1: // A balancer may not know yet, and choose the same router again.
+	case a.resuming && len(c.routers()) == 1: // A balancer may not know yet, and choose the same router again.
 		return silence >= max(c.stall*2/3, look*4/3)
 	case a.resuming:
 		return silence >= max(c.stall, 4*look)

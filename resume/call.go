@@ -42,6 +42,11 @@ type call struct {
 	body    []byte
 	repeats bool // whether it is safe to send twice
 
+	// at is the site whose routers it tries. passed has the fallbacks that may not have it, or have not served it.
+	at     atomic.Pointer[site]
+	passed []*site
+	// downSince is when it found that site down, or zero.
+	downSince time.Time
 	// try names the latest try to the routers.
 	try chat.Try
 	// sent is whether the latest try got a connection, and http2 whether it spoke HTTP/2.
@@ -65,7 +70,8 @@ type call struct {
 
 func (t *Transport) newCall(request *http.Request, body []byte) *call {
 	c := &call{Transport: t, request: request, header: request.Header, body: body, began: time.Now()}
-	c.search = failover.Search{Routers: len(t.routers), NoticeS: t.notice.Seconds(), PatienceS: t.patience.Seconds()}
+	c.at.Store(t.sites[0])
+	c.search = failover.Search{Routers: len(c.routers()), NoticeS: t.notice.Seconds(), PatienceS: t.patience.Seconds()}
 	c.header.Set("Accept-Encoding", "identity") // events must be readable here
 	_, works := chat.EndpointAt(apiPath(request.URL.Path))
 	c.search.Works = works && request.Method == http.MethodPost
@@ -102,7 +108,7 @@ func (c *call) connect() (*attempt, error) {
 		if refused != nil && !c.search.InDoubt {
 			return refused, nil
 		}
-		return nil, err
+		return nil, c.explainStay(err)
 	}
 }
 
@@ -140,7 +146,7 @@ func (c *call) mostOldConns() int {
 func (c *call) judge(try *attempt) error {
 	status := try.response.StatusCode
 	busy := try.response.Header.Get(chat.HeaderBusy) != ""
-	if status < http.StatusTooManyRequests || status == http.StatusTooManyRequests && !busy && c.search.Settles(failover.Full) {
+	if status < http.StatusTooManyRequests || status == http.StatusTooManyRequests && !busy && c.atHome() && c.search.Settles(failover.Full) {
 		return nil
 	}
 	failure := chat.ParseError(status, try.whole)
@@ -175,7 +181,7 @@ func (c *call) giveUp(target *router, cause error) {
 	} else if miss > failover.Full { // the fault may be the site's: only its /readyz can tell
 		target.recheck(c.base, c.notice)
 	}
-	c.search.Missed(time.Since(c.began).Seconds(), slices.Index(c.routers, target), miss)
+	c.search.Missed(time.Since(c.began).Seconds(), slices.Index(c.routers(), target), miss)
 	if observe, ok := c.ctx.Value(traceKey{}).(func(Failover)); ok {
 		observe(Failover{Router: target.name, Cause: cause, Sent: miss != failover.Unreached})
 	}
@@ -208,6 +214,9 @@ func (c *call) mayGoOn(cause error) bool {
 	if c.stalls.starved(time.Now()) { // its tries may be failing only for their own slowness
 		c.search.PatienceS = starvedFactor * c.patience.Seconds()
 	}
+	if c.chooseSite() {
+		return false
+	}
 	pauseS, goOn := c.search.Next(time.Since(c.began).Seconds(), mathrand.Float64())
 	if !goOn || !c.repeats && c.sent.Load() || c.ctx.Err() != nil {
 		return false
@@ -223,6 +232,7 @@ func (c *call) mayGoOn(cause error) bool {
 func (c *call) progress() {
 	c.search.Progressed()
 	c.silences.Store(0)
+	c.downSince = time.Time{}
 	c.progressed.Store(int64(time.Since(c.began)))
 }
 

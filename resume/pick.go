@@ -21,14 +21,14 @@ const (
 func (c *call) pick() (*router, error) {
 	first, shunned := !c.search.Stalled(), c.shunned()
 	if first {
-		named := slices.IndexFunc(c.routers, func(r *router) bool { return r.base.Host == c.request.URL.Host })
-		if named >= 0 && !shunned(c.routers[named]) {
-			return c.routers[named], nil
+		named := slices.IndexFunc(c.routers(), func(r *router) bool { return r.base.Host == c.request.URL.Host })
+		if named >= 0 && !shunned(c.routers()[named]) {
+			return c.routers()[named], nil
 		}
 	}
 	var good, distant, failed []*router
-	for _, index := range rand.Perm(len(c.routers)) {
-		candidate := c.routers[index]
+	for _, index := range rand.Perm(len(c.routers())) {
+		candidate := c.routers()[index]
 		switch {
 		case c.search.Tried(index):
 		case candidate.failed.Load():
@@ -48,7 +48,7 @@ func (c *call) pick() (*router, error) {
 	if len(good) == 1 || len(good) > 0 && first {
 		return good[0], nil
 	}
-	if len(c.routers) == 1 { // there is no choice, and a balancer's probes say little
+	if len(c.routers()) == 1 { // there is no choice, and a balancer's probes say little
 		return untried[0], nil
 	}
 	if live, _ := c.race(good[:min(len(good), raceWidth)]); live != nil {
@@ -76,13 +76,13 @@ func (c *call) pick() (*router, error) {
 // shunned returns a test for the routers to use only when there is no other.
 func (c *call) shunned() func(*router) bool {
 	distant := 0
-	for _, r := range c.routers {
+	for _, r := range c.routers() {
 		if r.distant.Load() {
 			distant++
 		}
 	}
 	return func(r *router) bool {
-		return r.failed.Load() || r.distant.Load() && failover.Heeds(distant, len(c.routers))
+		return r.failed.Load() || r.distant.Load() && failover.Heeds(distant, len(c.routers()))
 	}
 }
 
@@ -125,7 +125,7 @@ func (c *call) race(candidates []*router) (live *router, silent []finding) {
 
 // reachesOtherThan reports whether any other router answers a probe.
 func (c *call) reachesOtherThan(this *router) bool {
-	live, _ := c.race(slices.DeleteFunc(slices.Clone(c.routers), func(r *router) bool { return r == this }))
+	live, _ := c.race(slices.DeleteFunc(slices.Clone(c.routers()), func(r *router) bool { return r == this }))
 	return live != nil
 }
 
@@ -154,7 +154,7 @@ func (t *Transport) look() time.Duration { return max(t.notice/looksPerNotice, t
 // the network that is slow. Among several routers the first is not counted, since one hung router is no sign of that.
 func (c *call) doublings() int {
 	silences := int(c.silences.Load())
-	if len(c.routers) > 1 {
+	if len(c.routers()) > 1 {
 		silences--
 	}
 	return min(max(silences, 0), maxDoublings)

@@ -38,6 +38,9 @@ var ErrUnreachable = errors.New("no router can be reached")
 type Config struct {
 	// Routers are base URLs, such as http://10.0.0.1:8080, with or without /v1.
 	Routers []string
+	// Fallbacks are other sites, nearest first, each as its routers. While none of Routers is ready, a request goes to the first
+	// that is up and that its API key's may_run_in allows. One with its caller's own Idempotency-Key never does.
+	Fallbacks [][]string
 	// Base carries the requests. The default is like http.DefaultTransport, with more idle connections.
 	Base http.RoundTripper
 	// Notice is the longest that a hung router goes unnoticed. The default is 1.5 s.
@@ -53,18 +56,16 @@ type Config struct {
 // every request to a router, whatever host its URL names, so give it a client of its own.
 type Transport struct {
 	stalls           stalls
-	routers          []*router
 	base             http.RoundTripper
 	notice, patience time.Duration
+	// sites has the home site, and then the fallbacks.
+	sites []*site
 	// stall is the silence that ends a stream even if probes are answered. Heartbeats come no faster for a shorter notice.
 	stall time.Duration
 }
 
 // New checks config and returns its Transport.
 func New(config Config) (*Transport, error) {
-	if len(config.Routers) == 0 {
-		return nil, errors.New("name at least one router")
-	}
 	scale := cmp.Or(config.ClockScale, 1)
 	if config.Notice < 0 || config.Patience < 0 || scale < 0 || math.IsNaN(scale) || math.IsInf(scale, 0) {
 		return nil, errors.New("notice, patience and clock scale must be positive")
@@ -83,12 +84,12 @@ func New(config Config) (*Transport, error) {
 			MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute,
 		}
 	}
-	for _, address := range config.Routers {
-		next, err := newRouter(address)
+	for _, addresses := range append([][]string{config.Routers}, config.Fallbacks...) {
+		next, err := newSite(addresses)
 		if err != nil {
 			return nil, err
 		}
-		transport.routers = append(transport.routers, next)
+		transport.sites = append(transport.sites, next)
 	}
 	return transport, nil
 }
@@ -101,6 +102,7 @@ func (t *Transport) exchange(request *http.Request, body []byte) (*http.Response
 		call.cancel()
 		return failure(chat.Overloaded("the process that sends this request is too short of CPU to read another answer", wait)), nil
 	}
+	call.chooseSite()
 	try, err := call.connect()
 	if err != nil {
 		call.cancel()
@@ -140,7 +142,7 @@ func (t *Transport) CloseIdleConnections() { (&http.Client{Transport: t.base}).C
 
 // Failover describes one router that a request gave up on.
 type Failover struct {
-	// Router is its URL, as in Config.Routers.
+	// Router is its URL, as in Config.
 	Router string
 	Cause  error
 	// Sent is false if no connection was made, so that the router cannot have seen the request.

@@ -27,6 +27,8 @@ type router struct {
 	base url.URL
 	// failed is set from a failure until the router answers a probe, and distant while it says that it is.
 	failed, distant atomic.Bool
+	// unready is set while it has failed its last probe.
+	unready atomic.Bool
 	// heard goes up when the router sends or takes any request's bytes, but only once each time that a probe sets listening.
 	heard     atomic.Uint64
 	listening atomic.Bool
@@ -181,7 +183,9 @@ func (r *router) probe(p *prober, base http.RoundTripper, timeout time.Duration)
 		p.verdict, p.cause = silent, err
 	}
 	// A router that is draining is not ready for new requests, but will finish those it has.
-	r.failed.Store(err != nil || response.StatusCode >= http.StatusInternalServerError)
+	unready := err != nil || response.StatusCode >= http.StatusInternalServerError
+	r.failed.Store(unready)
+	r.unready.Store(unready)
 	if err == nil {
 		r.noteAdvice(response)
 		_, _ = io.CopyN(io.Discard, response.Body, 1<<16) // only so that the connection is kept

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,7 @@ import (
 func newConnect() *cobra.Command {
 	var flags node.Flags
 	var config resume.Config
+	var fallbacks []string
 	cmd := &cobra.Command{
 		Use:     "connect ROUTER_URL...",
 		GroupID: groupDeploy,
@@ -26,6 +28,9 @@ On SIGTERM the proxy exits when its answers have ended.`,
   export ANTHROPIC_BASE_URL=http://127.0.0.1:8484`,
 		RunE: func(cmd *cobra.Command, routers []string) error {
 			config.Routers = routers
+			for _, site := range fallbacks {
+				config.Fallbacks = append(config.Fallbacks, strings.Split(site, ","))
+			}
 			transport, err := resume.New(config)
 			if err != nil {
 				return err
@@ -45,6 +50,8 @@ On SIGTERM the proxy exits when its answers have ended.`,
 		},
 	}
 	flags.RegisterStandalone(cmd.Flags(), "127.0.0.1:8484")
+	cmd.Flags().StringArrayVar(&fallbacks, "fallback", nil,
+		"the `URL,URL...` of another site's routers, for keys that may run there while this site is down; repeat it for each site, nearest first")
 	cmd.Flags().DurationVar(&config.Notice, "notice", resume.DefaultNotice,
 		"the longest that a hung router goes unnoticed, with no balancer between and CPU to spare")
 	cmd.Flags().DurationVar(&config.Patience, "patience", resume.DefaultPatience, "how long to keep trying to finish a broken answer")

@@ -92,6 +92,14 @@ func (s *Search) TurnedAway() bool { return s.stalled && !s.metFailure }
 // Tried reports whether a router has missed in this round.
 func (s *Search) Tried(router int) bool { return slices.Contains(s.tried, router) }
 
+// RoundOver reports whether every router has missed, or enough of them have declined.
+func (s *Search) RoundOver() bool { return len(s.tried) >= s.Routers || s.declined >= maxDeclines }
+
+// ChangedSite begins a round of another site's routers. It gives no more patience.
+func (s *Search) ChangedSite(routers int) {
+	s.Routers, s.tried, s.declined, s.rounds = routers, s.tried[:0], 0, 0
+}
+
 // Settles reports whether a miss is the request's outcome, with no other router asked.
 // A refusal says that no work has started, so it cannot be the outcome of a request in doubt.
 func (s *Search) Settles(miss Miss) bool { return miss == Full && !s.InDoubt }
@@ -139,7 +147,7 @@ func (s *Search) Next(nowS, draw float64) (pauseS float64, goOn bool) {
 		goOn, s.overtime = s.InDoubt && s.unanswered && !s.overtime, true
 		s.tried, s.declined = s.tried[:0], 0
 		return 0, goOn
-	case len(s.tried) < s.Routers && s.declined < maxDeclines:
+	case !s.RoundOver():
 		return 0, true
 	case !s.InDoubt:
 		return 0, false

@@ -42,6 +42,8 @@ const (
 	HeaderQueued = "Ebbgate-Queued-Ms"
 	// HeaderMayWait is set on the description of one model, to give the milliseconds that the caller's requests for it may wait.
 	HeaderMayWait = "Ebbgate-May-Wait-Ms"
+	// HeaderMayRunIn and HeaderArea are set on responses to an API key that may run at other sites. They give its may_run_in, and this site's area.
+	HeaderMayRunIn, HeaderArea = "Ebbgate-May-Run-In", "Ebbgate-Area"
 )
 
 const maxMessageBytes = 2000

@@ -45,6 +45,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 		rt.turnDown(client, err)
 		return
 	}
+	rt.tellResidency(w.Header(), apiKey)
 	charge := rt.newCharge(apiKey, r.Header)
 	defer charge.release()
 	client.chargeMemory = charge.keepTranslation

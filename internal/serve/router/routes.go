@@ -66,5 +66,17 @@ func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	rt.tellMayWait(w, r)
+	rt.tellResidency(w.Header(), auth.From(r.Context()))
 	chat.WriteModels(w, classes, r.PathValue("name"))
+}
+
+// tellResidency lets a client know where it may take its requests if a site is down.
+func (rt *Router) tellResidency(header http.Header, key *auth.Key) {
+	if key.MayRunIn != fleet.InArea && key.MayRunIn != fleet.Anywhere {
+		return
+	}
+	header.Set(chat.HeaderMayRunIn, string(key.MayRunIn))
+	if rt.Config != nil {
+		header.Set(chat.HeaderArea, rt.Config().Area)
+	}
 }
