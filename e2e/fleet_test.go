@@ -208,7 +208,7 @@ func TestUpRunsAFleetAndBringsItBack(t *testing.T) {
 	assert.Len(t, again[0].Routers, 1)
 }
 
-// runFleetDrill runs three sites, each in an area of its own, on real processes. Nothing in them is flexible.
+// runFleetDrill runs three sites, each in an area of its own, and any that rest begins with, on real processes. Nothing in them is flexible.
 func runFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetReport, output string) {
 	t.Helper()
 	if runtime.GOOS != "linux" {
@@ -258,6 +258,22 @@ func TestACutIsDeliveredBySendingWorkAwayWhereKeysAllow(t *testing.T) {
 			assert.Equal(t, leaves, report.Areas[0].Steps[0].MeanKW >= 7.5, output)
 		})
 	}
+}
+
+func TestADrillGivesAnAreasCallToOneSite(t *testing.T) {
+	report, output := runFleetDrill(t, "{site: 0.1, area: 0.1, any: 0.8}", `  - {name: south-2, area: south, scenario: site.yaml}
+duration_s: 100
+events:
+  - {at_s: 45, area: south, curtail: {cut_kw: 6, for_s: 600}}
+  - {at_s: 95, area: south, release: true}
+`)
+	t.Log(output)
+	one, two := report.Sites[0].Report, report.Sites[3].Report
+	require.Len(t, report.Areas, 1)
+	assert.Regexp(t, "^area:south-1:", two.Commands[0].ID)
+	assert.InDelta(t, 6, one.Steps[0].CutKW+two.Steps[0].CutKW, 0.01)
+	assert.GreaterOrEqual(t, report.Areas[0].Steps[0].MeanKW, 6.0)
+	assert.InDelta(t, 95, report.Areas[0].Steps[0].ToS, 3)
 }
 
 // The call waits for a whole baseline. The faults come over 30 s after it, since status is judged by what it forecast for that moment.

@@ -238,6 +238,13 @@ func (d *drill) play(ctx context.Context, resourcesPath string) error {
 			generator.ResidencyKeys[string(residency)] = secret
 		}
 		d.fleet.playLinks(besideCtx, d, all)
+		area := d.fleet.plan.Sites[d.Location].Area
+		if events, taker := d.fleet.plan.AreaEvents(area); events != nil {
+			all.Go(func() error { operator.WatchParts(besideCtx, area, events); return nil })
+			if taker == d.Location {
+				all.Go(func() error { return operator.CallArea(besideCtx, area, events, d.DurationS) })
+			}
+		}
 	}
 	all.Go(func() error { return newInjector(d).run(besideCtx, d.faults()) })
 	all.Go(func() error { return d.sampleResources(besideCtx, resourcesPath) })

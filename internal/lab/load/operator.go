@@ -19,6 +19,8 @@ import (
 const (
 	// callTimeoutS is how long the operator waits for a controller before it tries the next.
 	callTimeoutS = 1.0
+	// areaWait is how much longer, in real time, a controller may wait for silent sites.
+	areaWait     = 2200 * time.Millisecond
 	retryAfterS  = 0.05
 	auditPeriodS = 1.0
 	maxReply     = 4 << 20
@@ -36,6 +38,9 @@ type Operator struct {
 	Token       string
 	// Sink must be safe for concurrent use.
 	Sink record.Sink
+
+	// area, if set, is named in every command.
+	area string
 
 	mu sync.Mutex
 	// preferred counts up past each controller that fails to answer.
@@ -56,6 +61,7 @@ type body struct {
 	ReleaseS float64   `json:"release_s,omitempty"`
 	StartAt  time.Time `json:"start_at,omitzero"`
 	Feed     string    `json:"feed,omitempty"`
+	Area     string    `json:"area,omitempty"`
 }
 
 // Curtail repeats the command until it is acknowledged or refused. Unless it
@@ -74,7 +80,7 @@ func (o *Operator) Curtail(ctx context.Context, call record.Call) error {
 		startAt = o.Clock.UTC().Add(o.Clock.Real(call.StartS - o.nowS()))
 	}
 	submit := func() error {
-		payload, err := json.Marshal(body{call.CommandID, call.CutKW, call.LimitKW, call.ForS, call.Replaces, call.ReleaseS, startAt, call.Feed})
+		payload, err := json.Marshal(body{call.CommandID, call.CutKW, call.LimitKW, call.ForS, call.Replaces, call.ReleaseS, startAt, call.Feed, o.area})
 		if err != nil {
 			return err
 		}
@@ -200,7 +206,11 @@ func (o *Operator) read(ctx context.Context, controller int, id string) {
 
 // send returns the code 0 if no whole answer came.
 func (o *Operator) send(ctx context.Context, controller int, method, path string, payload []byte) (code int, reply []byte) {
-	ctx, cancel := context.WithTimeout(ctx, o.Clock.Real(callTimeoutS))
+	timeout := o.Clock.Real(callTimeoutS)
+	if o.area != "" {
+		timeout += areaWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, o.Controllers[controller%len(o.Controllers)]+path, bytes.NewReader(payload))
 	if err != nil {

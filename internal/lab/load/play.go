@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -29,26 +30,40 @@ func (o *Operator) Play(ctx context.Context, s *scenario.Scenario) error {
 	defer watching.Wait()
 	defer stop()
 
-	for i := range s.Events {
-		event := &s.Events[i]
-		kind := event.Kind()
-		if (kind != scenario.Curtail && kind != scenario.Release) || !o.Clock.Sleep(during, event.AtS-o.nowS()) {
-			continue
-		}
-		// A command that is never acknowledged is the scorer's business.
-		if err := o.obey(during, i, event); err != nil && during.Err() == nil {
-			return err
-		}
+	if err := o.give(during, s.Events); err != nil {
+		return err
 	}
 	<-during.Done()
 	o.Audit(ctx)
 	return ctx.Err()
 }
 
+func (o *Operator) give(ctx context.Context, events []scenario.Event) error {
+	for i := range events {
+		event := &events[i]
+		kind := event.Kind()
+		if (kind != scenario.Curtail && kind != scenario.Release) || event.ForArea || !o.Clock.Sleep(ctx, event.AtS-o.nowS()) {
+			continue
+		}
+		// A command that is never acknowledged is the scorer's business.
+		if err := o.obey(ctx, i, event); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Operator) commandID(area string, index int) string {
+	return fmt.Sprintf("%s-%.0f-%d", cmp.Or(area, "drill"), o.OriginS, index)
+}
+
 func (o *Operator) obey(ctx context.Context, index int, event *scenario.Event) error {
 	if command := event.Curtail; command != nil {
-		id := fmt.Sprintf("drill-%.0f-%d", o.OriginS, index)
-		call := record.Call{CommandID: id, CutKW: command.AskedKW(o.lastOfferKW()), LimitKW: command.LimitKW, ForS: command.ForS}
+		offerKW := o.lastOfferKW()
+		if o.area != "" && command.OfferShare > 0 {
+			offerKW = o.areaOfferKW(ctx)
+		}
+		call := record.Call{CommandID: o.commandID(o.area, index), CutKW: command.AskedKW(offerKW), LimitKW: command.LimitKW, ForS: command.ForS}
 		call.Feed = event.FeedName()
 		if command.StartInS > 0 {
 			call.StartS = event.AtS + command.StartInS

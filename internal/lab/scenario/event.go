@@ -108,7 +108,7 @@ type Event struct {
 
 	// Outage is set on the kill of all nodes that stands for a fleet's kill of this site.
 	Outage bool `yaml:"-"`
-	// ForArea is set on a site's part of an area's command or release. Virtual time has a site divide the whole instead.
+	// ForArea is set on a site's part of an area's command or release. No operator sends it: one site is given the whole.
 	ForArea bool `yaml:"-"`
 	// MayNotArrive is set on such a part if a site of the area is without power, or cut off, at the call's end.
 	MayNotArrive bool `yaml:"-"`

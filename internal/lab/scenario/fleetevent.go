@@ -79,7 +79,33 @@ func (e *FleetEvent) at(m *MultiSite, i int) (event Event, happens bool) {
 	}
 }
 
-// partAt is a site's part of an area's command, as an operator would divide it: by the sites' accelerators.
+// AreaEvents returns an area's commands and releases, in order and at the fleet's scale, and the site that is given them.
+// That is the area's first which never loses its power or, failing that, its first.
+func (m *MultiSite) AreaEvents(area string) (events []Event, taker int) {
+	var dark []int
+	for _, e := range m.Events {
+		if e.Site == "" {
+			dark = append(dark, m.sitesNamed(e.Kill)...)
+		}
+		if e.Area != area {
+			continue
+		}
+		if e.Curtail != nil {
+			e.Curtail = new(*e.Curtail)
+			e.Curtail.CutKW, e.Curtail.LimitKW = m.Scale*e.Curtail.CutKW, m.Scale*e.Curtail.LimitKW
+		}
+		events = append(events, e.Event)
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	for at, site := range m.Sites {
+		if site.Area == area && !slices.Contains(dark, at) {
+			return events, at
+		}
+	}
+	return events, slices.IndexFunc(m.Sites, func(site Site) bool { return site.Area == area })
+}
+
+// partAt stands for an area's command in one site's timetable. Its size goes by accelerators, and is never sent.
 func (e *FleetEvent) partAt(m *MultiSite, i int) Event {
 	event := e.Event
 	event.ForArea = true

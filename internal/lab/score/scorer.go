@@ -178,7 +178,7 @@ func (s *Scorer) checkCoverage(r *Report) {
 	if fired := s.faults.own(); fired < s.run.PlannedFaults {
 		s.found.add(InvalidRun, "%d of %d planned faults fired", fired, s.run.PlannedFaults)
 	}
-	if got := len(s.orders.acknowledged()); got < s.run.PlannedCommands {
+	if got := len(slices.DeleteFunc(s.orders.acknowledged(), func(o *order) bool { return o.Revises })); got < s.run.PlannedCommands {
 		s.found.add(InvalidRun, "%d of %d planned commands were acknowledged", got, s.run.PlannedCommands)
 	}
 	if fromS, toS := s.power.longestHole(s.run.DurationS); toS-fromS > 1 {

@@ -31,7 +31,7 @@ type areaCall struct {
 	atS          float64
 }
 
-// startAreaOperator starts the one that calls this site, if any. It calls the first site of its area that the scenario leaves its power.
+// startAreaOperator starts the one that calls this site, if any.
 func (m *member) startAreaOperator() {
 	name := m.plan.Sites[m.index].Area
 	o := &areaOperator{site: m, calls: map[string]*areaCall{}}
@@ -40,17 +40,12 @@ func (m *member) startAreaOperator() {
 			o.members, o.known = append(o.members, m.members[at]), append(o.known, area.Site{Name: site.Name})
 		}
 	}
-	powered := slices.IndexFunc(o.members, func(other *member) bool {
-		return !slices.ContainsFunc(other.scenario.Events, func(e scenario.Event) bool { return e.Outage })
-	})
-	called := slices.ContainsFunc(m.plan.Events, func(e scenario.FleetEvent) bool { return e.Area == name })
-	if !called || o.members[max(powered, 0)] != m {
+	events, taker := m.plan.AreaEvents(name)
+	if events == nil || taker != m.index {
 		return
 	}
-	for _, event := range m.plan.Events {
-		if event.Area == name {
-			m.at(event.AtS, func() { o.enqueue(event.Curtail) })
-		}
+	for _, event := range events {
+		m.at(event.AtS, func() { o.enqueue(event.Curtail) })
 	}
 	m.every(0.17, area.WatchS, o.review)
 	m.every(0.07, area.RetryS, o.deliver)
@@ -75,17 +70,7 @@ func (o *areaOperator) enqueue(c *scenario.Command) {
 	}
 }
 
-// recorded is a command as the scorer is told of it, but for its id and size. It counts from the operator's first try.
-func (c *areaCall) recorded() record.Call {
-	call := record.Call{Op: record.Curtail, SentS: c.atS, ForS: c.command.ForS, Code: http.StatusCreated}
-	if c.command.StartInS > 0 {
-		call.StartS = c.atS + c.command.StartInS
-	}
-	if c.command.DueInS > 0 {
-		call.DueS = c.atS + c.command.StartInS + c.command.DueInS
-	}
-	return call
-}
+func (c *areaCall) recorded() record.Call { return record.PlannedCall(c.command, c.atS) }
 
 // try repeats the first call in the queue until it is recorded, and then goes on to the next.
 func (o *areaOperator) try() {
@@ -122,9 +107,8 @@ func (o *areaOperator) entry(call *areaCall, sites []area.Site) command.Entry {
 			offerKW += site.Summary.AvailableKW
 		}
 	}
-	whole.CutKW *= m.plan.Scale
 	sent := call.recorded()
-	sent.CommandID, sent.CutKW, sent.LimitKW = call.id, whole.AskedKW(offerKW), whole.LimitKW*m.plan.Scale
+	sent.CommandID, sent.CutKW, sent.LimitKW = call.id, whole.AskedKW(offerKW), whole.LimitKW
 	if m.control.log.Replaceable(call.replaces, m.siteTime()) {
 		sent.Replaces = call.replaces
 	}
