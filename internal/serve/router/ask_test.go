@@ -141,7 +141,7 @@ func (r *reply) readTo(tokens int) *reply {
 func (r *reply) readAll() *reply { return r.readTo(-1) }
 
 // requireWhole checks that the client has one answer: every token once, from one sampled run, in one envelope.
-func (r *reply) requireWhole(t *testing.T, tokens int) {
+func (r *reply) requireWhole(t testing.TB, tokens int) {
 	t.Helper()
 	r.readAll()
 	require.NoError(t, r.broken)

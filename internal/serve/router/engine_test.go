@@ -67,7 +67,7 @@ type engine struct {
 	listsAfter atomic.Int64
 }
 
-func newEngine(t *testing.T, m *machine, model string) *engine {
+func newEngine(t testing.TB, m *machine, model string) *engine {
 	e := &engine{site: m.site, machine: m}
 	e.model.Store(model)
 	e.maker.Store("")

@@ -65,7 +65,7 @@ type layout struct {
 
 // site is real routers and gates on real sockets, with scripted engines and no controller.
 type site struct {
-	t        *testing.T
+	t        testing.TB
 	clock    clock.Clock
 	pki      *pkitest.Site
 	network  *netfault.Network
@@ -121,7 +121,7 @@ func newSite(t *testing.T, l layout) *site {
 	return buildSite(t, l)
 }
 
-func buildSite(t *testing.T, l layout) *site {
+func buildSite(t testing.TB, l layout) *site {
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
 	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
 	s.log, s.join, s.table = l.log, l.join, s.newTable()

@@ -17,7 +17,7 @@ type Lag struct {
 }
 
 // New returns a monitor with no lag.
-func New(t *testing.T, clk clock.Clock) *Lag {
+func New(t testing.TB, clk clock.Clock) *Lag {
 	l := &Lag{Monitor: strain.New(clk)}
 	go clk.Every(t.Context(), 0.05*max(clk.Scale(), 1), func() {
 		l.mu.Lock()
