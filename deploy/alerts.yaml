@@ -13,6 +13,20 @@ groups:
         annotations:
           summary: "The cut in force is short by {{ $value | humanize }}W."
 
+      - alert: EbbgateAreaShortfall
+        expr: max(ebbgate_area_shortfall_watts) > 100 # A silent site that is only held to its baseline lacks 1 W.
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "A call for an area is short by {{ $value | humanize }}W."
+
+      - alert: EbbgatePeerProblems
+        expr: max(ebbgate_peer_problems) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Work cannot be sent to {{ $value }} other sites."
+
       - alert: EbbgateOfferBelowCommitment
         expr: max(ebbgate_available_watts) < max(ebbgate:commitment_watts) and (max(ebbgate_state{state="normal"}) == 1 or max(ebbgate_slack) == 1)
         for: 1m

@@ -285,3 +285,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: gpu-017}
             exp_annotations: {summary: "Data waits 8ms for the CPU of gpu-017, which refuses new requests from 10ms."}
+
+  - interval: 1m
+    input_series:
+      - {series: ebbgate_area_shortfall_watts, values: 1x4 250000x5}
+      - {series: ebbgate_peer_problems, values: 0 1 0 0 0 2x5}
+    alert_rule_test:
+      - {alertname: EbbgateAreaShortfall, eval_time: 4m}
+      - {alertname: EbbgatePeerProblems, eval_time: 110s}
+      - alertname: EbbgateAreaShortfall
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A call for an area is short by 250kW."}
+      - alertname: EbbgatePeerProblems
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Work cannot be sent to 2 other sites."}

@@ -40,8 +40,10 @@ type workload struct {
 func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 	helm := needProgram(t, "helm")
 	rendered, err := exec.CommandContext(t.Context(), helm, "template", "ebbgate", "../deploy/helm/ebbgate",
-		"--values", "../deploy/helm/example-values.yaml", "--set", "router.statefulReplicas=2").Output()
+		"--values", "../deploy/helm/example-values.yaml", "--set", "router.statefulReplicas=2,peers.enabled=true,peers.routerHost=south.example").Output()
 	require.NoError(t, err)
+	assert.Equal(t, 3, bytes.Count(rendered, []byte("port: 7403")))
+	assert.Equal(t, 3, bytes.Count(rendered, []byte("--peer-listen")))
 	dir := t.TempDir()
 	succeeds := func(args ...string) {
 		output, code := ebbgate(t, args...)

@@ -58,6 +58,9 @@ operator token, which is printed once. It never replaces an existing site.`,
 	flags.StringArrayVar(&names.classes, "class", nil, "CLASS=POOL,POOL: a class and its pools, in order of preference; may be repeated")
 	flags.StringArrayVar(&names.aliases, "alias", nil, "CLASS=NAME,NAME: more names that clients may call a class")
 	flags.StringArrayVar(&names.adapters, "adapter", nil, "CLASS=NAME,NAME: LoRA adapters that a class's engines have loaded")
+	flags.StringVar(&site.Location.Site, "name", "", "the site's name in a fleet, such as south-1")
+	flags.StringVar(&site.Location.Area, "area", "", "its grid area, such as south")
+	cmd.MarkFlagsRequiredTogether("name", "area")
 	flags.BoolVar(&site.Enrol, "enrol", false, "also write a join token for gates to join.env, and one for routers to router-join.env")
 	flags.StringVar(&site.MeterURL, "meter", "", "URL at which the facility meter gives JSON")
 	flags.StringVar(&commitment, "commitment", "",

@@ -21,7 +21,7 @@ func printPeers(w io.Writer, p planner.Peering) {
 	for _, peer := range p.Peers {
 		var shares []string
 		for _, pool := range slices.Sorted(maps.Keys(peer.Leased)) {
-			shares = append(shares, fmt.Sprintf("%.0f%% in %s", 100*peer.Leased[pool], pool))
+			shares = append(shares, fmt.Sprintf("%.0f%% in %s", 100*min(peer.Leased[pool], 1), pool))
 		}
 		if peer.Reason != "" {
 			printFact(w, "Peer", "%s, in %s, would take no work: %s", peer.Site, peer.Area, peer.Reason)

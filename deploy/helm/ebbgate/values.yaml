@@ -20,6 +20,14 @@ publicTLS: false
 # The longest answer: 131,072 tokens at 50 ms. A router or gate exits as soon as its answers have ended.
 drainSeconds: 7200
 
+# For a site in a fleet (docs/fleet.md). It adds a Service for each controller, on port 7403, and one for the routers, on 7404.
+peers:
+  enabled: false
+  serviceType: LoadBalancer
+  serviceAnnotations: {}
+  # The host at which other sites reach the routers' Service. Those of the controllers' Services go in the config, as `peer`.
+  routerHost: ""
+
 controller:
   image: ""
   # Stops every controller and keeps its volume, of which a Job then shows the contents.

@@ -145,26 +145,39 @@ func (a *areas) refusals(id string) map[string]string {
 	return bySite
 }
 
-// areaWarning is for status. It goes by the last asks, so it leaves out a part that a site has taken since.
-func (s *Server) areaWarning() error {
-	var sites []area.Site
-	var lines []string
+// ownStandings judges the calls that this site took, by the last asks. Each other site warns of its own.
+func (s *Server) ownStandings() (standings []area.Standing, sites []area.Site) {
 	s.areas.mu.Lock()
 	for _, site := range s.areas.heard {
 		if site.Trouble == "" || site.Name != s.siteName() { // A follower gets no figures from itself.
 			sites = append(sites, site.Site)
 		}
 	}
+	s.areas.mu.Unlock()
+	return slices.DeleteFunc(s.standings(sites), func(s area.Standing) bool { return s.Command.Origin.Giver != "" }), sites
+}
+
+// AreaShortfallKW adds up the shortfalls of the calls that this site took.
+func (s *Server) AreaShortfallKW() (kw float64) {
+	standings, _ := s.ownStandings()
+	for _, standing := range standings {
+		kw += standing.ShortfallKW
+	}
+	return kw
+}
+
+// areaWarning is for status. It goes by the last asks, so it leaves out a part that a site has taken since.
+func (s *Server) areaWarning() error {
+	standings, sites := s.ownStandings()
+	var lines []string
+	s.areas.mu.Lock()
 	for ack, failure := range s.areas.sending {
 		if failure != "" && ack.Withdrawn {
 			lines = append(lines, fmt.Sprintf("%s may still hold its part of %s, which has ended: %s", ack.Site, ack.ID, failure))
 		}
 	}
 	s.areas.mu.Unlock()
-	for _, standing := range s.standings(sites) {
-		if standing.Command.Origin.Giver != "" { // The site that took it warns, and this one may not be let to ask the others.
-			continue
-		}
+	for _, standing := range standings {
 		id, refusals := standing.Command.ID, s.areas.refusals(standing.Command.ID)
 		for _, part := range standing.Parts {
 			silent := slices.ContainsFunc(sites, func(site area.Site) bool { return site.Name == part.Site && site.Trouble != "" })

@@ -16,8 +16,14 @@ import (
 
 var errNoPeer = errors.New("it is not among this site's peers")
 
-// takeCommands serves the peers that have may_command.
+// takeCommands serves the peers that have may_command, and the fleet's metrics.
 func (p *peers) takeCommands(server *api.Server) {
+	p.node.Metrics.MustRegister(collector(func(emit emitter) {
+		if p.site.current() != nil {
+			emit.gauge(peerProblemsDesc, float64(len(p.problems())))
+			emit.gauge(areaShortfallDesc, 1000*server.AreaShortfallKW())
+		}
+	}))
 	peering.Summary.Handle(p.server, func(ctx context.Context, _ config.Peer, _ struct{}) (area.Summary, error) {
 		summary, err := server.Summary(ctx)
 		return summary, forPeer(err)

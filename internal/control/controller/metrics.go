@@ -48,6 +48,9 @@ var (
 	evidenceDesc      = describe("holding_evidence", "1 for what a state of holding rests on.", "evidence")
 	shortfallDesc     = describe("shortfall_watts", "The part of the cut asked that is not being delivered.")
 	availableDesc     = describe("available_watts", "The firm cut on offer if called now.")
+	aloneDesc         = describe("available_alone_watts", "The firm cut on offer with no other site's help.")
+	peerProblemsDesc  = describe("peer_problems", "Other sites that do not answer this one, refuse it, or serve other models.")
+	areaShortfallDesc = describe("area_shortfall_watts", "What the sites lack, or do not confirm, of the calls for areas that this site took.")
 	commitmentDesc    = describe("commitment_watts", "The site's commitment_kw, or 0 if it has none.")
 	readinessDesc     = describe("readiness_watts", "Power kept on only so that there is something to cut.")
 	backlogDesc       = describe("backlog_requests", "Requests that wait at the routers, unstarted.")
@@ -156,7 +159,7 @@ func (s *site) metrics(emit emitter) {
 	for desc, kw := range map[*prometheus.Desc]float64{
 		powerDesc: status.PowerKW, baselineDesc: status.BaselineKW, targetDesc: status.TargetKW,
 		deliveredDesc: status.DeliveredKW, shortfallDesc: status.ShortfallKW, availableDesc: status.AvailableKW,
-		commitmentDesc: status.CommitmentKW, readinessDesc: status.ReadinessKW,
+		commitmentDesc: status.CommitmentKW, readinessDesc: status.ReadinessKW, aloneDesc: status.AvailableAloneKW,
 		ownDesc: status.OwnCutKW, ownErrorDesc: status.OwnCutErrorKW, forecastDesc: status.ForecastCutKW, forecastErrorDesc: status.ForecastErrorKW,
 	} {
 		emit.gauge(desc, kw*1000)

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
@@ -22,16 +22,24 @@ import (
 // askTimeout, in real time, leaves most of a lease's term in which to find the successor of a leader that has fallen silent.
 const askTimeout = 1200 * time.Millisecond
 
+// portsPeriodS is how often the routers are searched for a port for peers. A site may have thousands of nodes.
+const portsPeriodS = 1.0
+
 // peers is a controller's dealings with other sites. Every controller serves them, but only one that plans asks them for room.
 type peers struct {
 	node   *node.Node
 	site   *site
 	server *peering.Server
 
+	// portless is set while routers report to this leader, and none has a port for peers.
+	portless atomic.Bool
+
 	mu      sync.Mutex
 	clients map[string]*peering.Client
 	// failing has the peers whose last ask failed, while this controller plans.
 	failing map[string]failure
+	// mismatches has the lease.Grant.Mismatch of each peer's last answer.
+	mismatches map[string]string
 }
 
 // failure is the last of a run of failed asks, the first of which was sent at sinceS.
@@ -43,7 +51,7 @@ type failure struct {
 func newPeers(n *node.Node, s *site) *peers {
 	p := &peers{
 		node: n, site: s, server: &peering.Server{Identity: n.Identity, Config: n.Current, Log: n.Log},
-		clients: map[string]*peering.Client{}, failing: map[string]failure{},
+		clients: map[string]*peering.Client{}, failing: map[string]failure{}, mismatches: map[string]string{},
 	}
 	peering.Routers.Handle(p.server, p.listRouters)
 	peering.Lease.Handle(p.server, p.grant)
@@ -58,6 +66,12 @@ func (p *peers) run(ctx context.Context, listener net.Listener) {
 		running.Go(func() { p.server.Serve(ctx, listener) })
 	}
 	running.Go(func() { peering.EachPeer(ctx, p.node.Identity, p.node.Dialer, p.node.Current, p.keep) })
+	running.Go(func() {
+		p.node.Clock.Every(ctx, portsPeriodS, func() {
+			addresses, live := p.routers()
+			p.portless.Store(live > 0 && addresses == nil)
+		})
+	})
 	p.node.Clock.Every(ctx, lease.RenewS, func() {
 		p.site.mu.Lock()
 		asks := p.site.loop.Asks(p.node.Clock.NowS())
@@ -65,6 +79,7 @@ func (p *peers) run(ctx context.Context, listener net.Listener) {
 		if len(asks) == 0 {
 			p.mu.Lock()
 			clear(p.failing)
+			clear(p.mismatches)
 			p.mu.Unlock()
 		}
 		for _, ask := range asks {
@@ -82,6 +97,7 @@ func (p *peers) keep(ctx context.Context, client *peering.Client) {
 	defer p.mu.Unlock()
 	delete(p.clients, client.Peer.Name)
 	delete(p.failing, client.Peer.Name)
+	delete(p.mismatches, client.Peer.Name)
 }
 
 // client returns the way to a peer's leader, or nil if the config has no such peer.
@@ -106,6 +122,9 @@ func (p *peers) ask(ctx context.Context, ask lease.Ask) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if delete(p.mismatches, ask.To); grant.Mismatch != "" && p.clients[ask.To] == client {
+		p.mismatches[ask.To] = grant.Mismatch
+	}
 	was, failed := p.failing[ask.To]
 	switch {
 	case err == nil || p.clients[ask.To] != client:
@@ -119,6 +138,9 @@ func (p *peers) ask(ctx context.Context, ask lease.Ask) {
 }
 
 func (p *peers) grant(_ context.Context, from config.Peer, ask lease.Ask) (lease.Grant, error) {
+	if p.portless.Load() {
+		return lease.Grant{}, errors.New("none of its routers takes other sites' requests: start them with --peer-listen")
+	}
 	p.site.mu.Lock()
 	defer p.site.mu.Unlock()
 	grant, leads := p.site.loop.Asked(p.node.Clock.NowS(), from.Name, &ask)
@@ -132,12 +154,23 @@ func (p *peers) listRouters(context.Context, config.Peer, struct{}) (addresses [
 	if p.site.current() == nil {
 		return nil, peering.ErrNotLeader
 	}
+	addresses, _ = p.routers()
+	return addresses, nil
+}
+
+// routers counts the live ones, and lists where they take other sites' requests. It finds none unless this controller plans for a fleet's site.
+func (p *peers) routers() (addresses []string, live int) {
+	if len(p.node.Current().Peers) == 0 || p.site.current() == nil {
+		return nil, 0
+	}
 	for _, node := range p.site.Nodes() {
-		if node.Router && node.PeerAddress != "" && node.SilentS < membership.LiveS {
-			addresses = append(addresses, node.PeerAddress)
+		if node.Router && node.SilentS < membership.LiveS {
+			if live++; node.PeerAddress != "" {
+				addresses = append(addresses, node.PeerAddress)
+			}
 		}
 	}
-	return addresses, nil
+	return addresses, live
 }
 
 // troubles has why each peer gives no lease, if an operator must mend that or it has outlasted the last lease.
@@ -153,17 +186,26 @@ func (p *peers) troubles() map[string]error {
 	return troubles
 }
 
+// problems has a line for each peer that takes less work than it could, for a reason that an operator must look into.
+func (p *peers) problems() (lines []string) {
+	for name, trouble := range p.troubles() {
+		lines = append(lines, fmt.Sprintf("no work can be sent to %s: %v", name, trouble))
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for name, mismatch := range p.mismatches {
+		lines = append(lines, fmt.Sprintf("a pool's work cannot be sent to %s: %.500s", name, mismatch))
+	}
+	slices.Sort(lines)
+	return lines
+}
+
 // warning is for status.
 func (p *peers) warning() error {
-	troubles := p.troubles()
-	var lines []string
-	for _, name := range slices.Sorted(maps.Keys(troubles)) {
-		lines = append(lines, fmt.Sprintf("no work can be sent to %s: %v", name, troubles[name]))
+	if lines := p.problems(); lines != nil {
+		return errors.New(strings.Join(lines, "; "))
 	}
-	if lines == nil {
-		return nil
-	}
-	return errors.New(strings.Join(lines, "; "))
+	return nil
 }
 
 // explained is a copy of the planner's statuses, which cannot tell why a peer's leader does not answer.

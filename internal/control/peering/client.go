@@ -137,11 +137,14 @@ func Explain(address string, err error) error {
 		return RefusedError(fmt.Sprintf("%s does not accept this node's certificate (%v): "+
 			"its config must list this site as `ebbgate peer-entry` prints it, and the certificate must not have expired", address, failed.Err))
 	}
-	if _, untrusted := errors.AsType[pki.UntrustedError](err); untrusted {
-		return RefusedError(fmt.Sprintf("the certificate at %s is not accepted: %v", address, err))
+	if untrusted, ok := errors.AsType[pki.UntrustedError](err); ok {
+		return RefusedError(fmt.Sprintf("the certificate at %s is not accepted: %v", address, untrusted))
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%s does not answer in time", address)
+	}
+	if failed, ok := errors.AsType[*net.OpError](err); ok {
+		err = failed.Err
 	}
 	return fmt.Errorf("%s cannot be reached: %w", address, err)
 }

@@ -69,6 +69,8 @@ type Grant struct {
 	// ForS counts from SentS.
 	ForS  float64
 	Pools []Room
+	// Mismatch describes a pool that was asked for and has other models there. Other pools may still be granted.
+	Mismatch string `cbor:",omitempty"`
 	// Reason says why a site grants nothing, if that is not for lack of room.
 	Reason string `cbor:",omitempty"`
 }

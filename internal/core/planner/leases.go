@@ -1,8 +1,11 @@
 package planner
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -65,7 +68,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		if pool := p.poolNamed(demand.Pool); pool != nil && demand.Serves(p.modelsOf(demand.Pool)) {
 			asker.asked[pool.ID] = demand.Load
 		} else {
-			reason = "it has no pool " + string(demand.Pool) + " with the same model and revision"
+			reason = fmt.Sprintf("its pool %s has %s, and this site's has %s", demand.Pool, listModels(p.modelsOf(demand.Pool)), listModels(demand.Models))
 		}
 	}
 	rooms := p.guestRoom()
@@ -79,7 +82,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		}
 		return size, rooms[pool.ID]
 	})
-	if grant.Reason = reason; !p.allocator.Hosts(p.order) {
+	if grant.Reason, grant.Mismatch = reason, reason; !p.allocator.Hosts(p.order) {
 		grant.Reason = "it has a cut in force or about to start, or does not hear from its machines"
 	}
 	return grant, true
@@ -108,6 +111,14 @@ func (p *Planner) modelsOf(pool fleet.Pool) (models []lease.Model) {
 		}
 	}
 	return models
+}
+
+func listModels(models []lease.Model) string {
+	var names []string
+	for _, model := range models {
+		names = append(names, model.Name+" at revision "+cmp.Or(model.Revision, "none"))
+	}
+	return cmp.Or(strings.Join(names, " and "), "no engine")
 }
 
 // Peering is the part of Status that concerns other sites.

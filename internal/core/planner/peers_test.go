@@ -39,7 +39,7 @@ func TestASiteGrantsOnlyItsSpareRoomAndNoneInACut(t *testing.T) {
 	assert.InDelta(t, 450, perS, 350, "90 instances hold some hundreds a second")
 	assert.Empty(t, s.last.Plan.Away)
 
-	for reason, ask := range map[string][2]string{"does not list": {"north-1", ""}, "same model": {"east-1", "other"}} {
+	for reason, ask := range map[string][2]string{"does not list": {"north-1", ""}, "and this site's has": {"east-1", "other"}} {
 		perS, why := s.grantedPerS(t, ask[0], ask[1])
 		assert.Zero(t, perS)
 		assert.Contains(t, why, reason)

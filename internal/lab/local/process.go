@@ -80,6 +80,14 @@ func (p *Process) Start() error {
 	return nil
 }
 
+// Edit changes the program and the arguments of its later starts.
+func (p *Process) Edit(change func(argv []string) []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	argv := change(append([]string{p.binary}, p.args...))
+	p.binary, p.args = argv[0], argv[1:]
+}
+
 func (p *Process) current() life {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -57,6 +57,8 @@ type peerLink struct {
 	// retire ends its pings. It stays open until it carries no answers.
 	retire  context.CancelFunc
 	answers atomic.Int64
+	// expiry is that of the certificate which its router last showed, or nil.
+	expiry atomic.Pointer[time.Time]
 
 	// readyS is when its router last said that it takes requests, on the awake clock. It is 0 if that no longer holds.
 	readyS  float64
@@ -121,10 +123,13 @@ func (rt *Router) relink(life, ctx context.Context, site *peerSite) {
 		}
 		wanted := site.choose(addresses, rt.incarnation)
 		maps.DeleteFunc(site.links, func(address string, link *peerLink) bool {
-			if !slices.Contains(wanted, address) {
+			// A new link's handshake shows whether an expired certificate has been renewed.
+			expiry := link.expiry.Load()
+			over := !slices.Contains(wanted, address) || expiry != nil && time.Now().After(*expiry)
+			if over {
 				link.retire()
 			}
-			return !slices.Contains(wanted, address)
+			return over
 		})
 		for _, address := range wanted {
 			if site.links[address] == nil {
@@ -158,6 +163,14 @@ func (rt *Router) startLink(life, ctx context.Context, site *peerSite, address s
 	link.Secure = func(reach.Gate) *tls.Config {
 		config := rt.Identity.ForeignClientConfig(peer.Name, peer.Pin, pki.Router)
 		config.NextProtos = []string{peerProtocol}
+		verify := config.VerifyConnection
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			err := verify(state)
+			if err == nil {
+				link.expiry.Store(&state.PeerCertificates[0].NotAfter)
+			}
+			return err
+		}
 		return config
 	}
 	ctx, link.retire = context.WithCancel(ctx)

@@ -27,6 +27,7 @@ const (
 	apiPort  = "7400"
 	raftPort = "7401"
 	feedPort = "7402"
+	peerPort = "7403"
 )
 
 //go:embed ebbgate.yaml.tmpl
@@ -49,6 +50,8 @@ type Site struct {
 	MeterURL        string
 	BetweenCuts     fleet.BetweenCuts
 	CommitmentKW    *float64
+	// Location is empty for a site that is in no fleet.
+	Location fleet.Location
 	// Enrol adds a join token for gates, and one for routers.
 	Enrol bool
 }
@@ -100,11 +103,16 @@ func (s Site) config() *config.Config {
 	site.Format, site.Models, site.Meter.URL = config.Format, s.Models, s.MeterURL
 	site.Classes, site.Commitment.KW = s.Classes, s.CommitmentKW
 	site.BetweenCuts = cmp.Or(s.BetweenCuts, fleet.Ready)
+	site.Name, site.Area = s.Location.Site, s.Location.Area
 	for _, host := range s.ControllerHosts {
-		site.Controllers = append(site.Controllers, config.Controller{
+		controller := config.Controller{
 			Name: host, Raft: net.JoinHostPort(host, raftPort), Feed: net.JoinHostPort(host, feedPort),
 			URL: "http://" + net.JoinHostPort(host, apiPort),
-		})
+		}
+		if site.Name != "" {
+			controller.Peer = net.JoinHostPort(host, peerPort)
+		}
+		site.Controllers = append(site.Controllers, controller)
 	}
 	return site
 }

@@ -1,5 +1,8 @@
 {{- $node := dict "top" . "role" "controller" "port" 7400 "replicas" .Values.controller.replicas "graceSeconds" 30 "suffix" (printf ".%s-controller" .Release.Name) }}
 {{- $args := list "controller" "--data-dir" "/data/controller" "--listen" ":7400" "--raft-listen" ":7401" "--feed-listen" ":7402" }}
+{{- if (.Values.peers).enabled }}
+{{- $args = concat $args (list "--peer-listen" ":7403") }}
+{{- end }}
 {{- include "ebbgate.statefulSet" (set $node "args" $args) }}
 ---
 {{ include "ebbgate.disruptionBudget" $node }}

@@ -3,6 +3,10 @@
 {{- $node := dict "top" . "role" "router" "port" 8080 "own" $own "replicas" $own.statefulReplicas "graceSeconds" .Values.drainSeconds "suffix" "" }}
 {{- /* Nodes take some seconds to drop a stopping pod from a Service. */}}
 {{- $args := list "router" "--listen" ":8080" "--drain-notice" "10s" }}
+{{- if (.Values.peers).enabled }}
+{{- $host := required "peers.routerHost must be the host at which other sites reach the routers" .Values.peers.routerHost }}
+{{- $args = concat $args (list "--peer-listen" ":7404" "--peer-advertise" $host) }}
+{{- end }}
 {{- if $own.requestLog }}
 {{- $args = concat $args (list "--request-log" "/data/requests.csv") }}
 {{- end }}
