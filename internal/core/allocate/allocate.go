@@ -90,7 +90,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 		a.Readiness.dropNotice()
 	}
 	a.ready = a.readyAllocation()
-	a.normal = a.keepStanding()
+	a.normal = a.underRebound(a.keepStanding())
 	choice := Choice{Allocation: a.normal, Uses: a.Standing.Uses}
 	a.followHold(order)
 	switch {

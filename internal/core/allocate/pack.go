@@ -48,6 +48,11 @@ func (a *Allocator) everything() forecast.Allocation {
 
 // packedW is what a load adds to a pool's power when it is packed, and how many instances it then fills.
 func packedW(p *forecast.Pool, load forecast.Load) (watts, instances float64) {
-	instances = p.InstancesFor(load, p.PackedS())
-	return instances*p.WakeW() + p.WorkW(load, instances, load.Running(&p.Profile, p.PackedS())), instances
+	return pacedW(p, load, p.PackedS())
+}
+
+// pacedW is the same on as many instances as keep a time a token.
+func pacedW(p *forecast.Pool, load forecast.Load, tokenS float64) (watts, instances float64) {
+	instances = p.InstancesFor(load, tokenS)
+	return instances*p.WakeW() + p.WorkW(load, instances, load.Running(&p.Profile, tokenS)), instances
 }

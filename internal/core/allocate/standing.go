@@ -35,10 +35,9 @@ func (a *Allocator) keepStanding() forecast.Allocation {
 	targetKW, leavesRoom := a.StandingKW(), a.leavesRoom()
 	needed := a.mildest(func(o option) bool { return o.holds(targetKW) && leavesRoom(o) })
 	s.Uses = a.follow(s.Uses, needed).atLeast(a.aheadUses())
-	// Waiting acts within a second, and the target has a margin already, so it needs less room for steering than other levers.
-	// It also takes up the power that Downgrade leaves while that lets go.
+	// Waiting needs less room for steering than other levers. It also takes up the power that Downgrade leaves while that lets go.
 	if s.Uses[Wait] > 0 && needed[Downgrade] == 0 && needed[Away] == 0 {
-		s.Uses = a.leastWait(Uses{}, s.Uses, func(o option) bool { return o.worstHeld().Above(1) <= targetKW && leavesRoom(o) })
+		s.Uses = a.leastWait(Uses{}, s.Uses, func(o option) bool { return o.worstHeld().Above(waitDeviations) <= targetKW && leavesRoom(o) })
 	}
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 

@@ -13,12 +13,10 @@ import (
 // have power to spare for. The Wait lever then holds back a share of that, if the limits need it.
 
 const (
-	// reboundShare of the site's power goes to a backlog after a cut. The promise is 3% in every second, and noise takes the rest.
-	reboundShare = 0.012
-	// It rises to that over reboundS, since lanes that have just formed again draw more than they will.
-	reboundS = 60.0
 	// A backlog gets spareUse of the power that a limit has to spare, so that it does not make the lever hold back arrivals.
 	spareUse = 0.8
+	// Waiting acts within a second, and a standing limit's target has a margin already, so it keeps only waitDeviations for steering.
+	waitDeviations = 1
 	// waitSteps divides the use between two options.
 	waitSteps = 32
 )
@@ -79,10 +77,7 @@ type Backlog struct {
 	// Limited is set while a limit leaves it only SpareKW.
 	Limited bool
 	SpareKW float64
-	// SettlingS is what is left of reboundS.
-	SettlingS float64
-	// With no command it would have had UncutKW, for UncutForS more. An overload leaves such a backlog, and serving it is no rebound.
-	UncutKW, UncutForS float64
+	Rebound Rebound
 }
 
 // admission is how much of a pool's demand is in its flows.
@@ -90,72 +85,66 @@ type admission struct {
 	arriving, backlog forecast.Requests
 	// arrivingShare and backlogShare are of those. roomShare is what the latter would be if only room bounded it.
 	arrivingShare, backlogShare, roomShare float64
-	// backlogW is what all of the backlog would add when packed, and normalW in normal operation.
-	backlogW, normalW float64
+	// backlogW is what all of the backlog would add when packed.
+	backlogW float64
 }
 
 // Admit chooses the traffic of the flows that can wait. Call it before the forecaster takes the estimate.
 func (a *Allocator) Admit(e *forecast.Estimate, order *plan.Order) {
 	a.admitted = a.admitted[:0]
-	var backlogW, normalW float64
 	for _, p := range e.Pools {
-		a.admitted = append(a.admitted, a.admitArrivals(p))
-		backlogW, normalW = backlogW+a.admitted[p.ID].backlogW, normalW+a.admitted[p.ID].normalW
+		a.admitted = append(a.admitted, admitArrivals(p))
 	}
 	b, cutting := &a.Backlog, a.Hold.Cutting(order)
+	mostKW := a.followRebound(e, cutting)
 	if e.Renewed && a.options != nil {
 		a.followSpare(cutting)
 	}
-	b.UncutForS, b.SettlingS = max(b.UncutForS-e.ElapsedS, 0), max(b.SettlingS-e.ElapsedS, 0)
-	if cutting != nil {
-		b.SettlingS = reboundS
-	}
-	mostKW := math.Inf(1)
 	if b.Limited {
-		mostKW = b.SpareKW
+		mostKW = min(mostKW, b.SpareKW)
 	}
-	uncutKW := b.UncutKW * min(b.UncutForS, 1)
-	switch {
-	case cutting != nil && e.NowS >= cutting.EndS:
-		mostKW = min(mostKW, uncutKW)
-	case cutting == nil && e.BacklogFromCut:
-		mostKW = min(mostKW, uncutKW+reboundKW(e, 1-b.SettlingS/reboundS)*numeric.Ratio(backlogW, normalW))
-	}
-	b.KW = 0
-	for id, p := range e.Pools {
-		in := &a.admitted[id]
-		in.backlogShare = min(numeric.Ratio(1000*mostKW, backlogW), in.roomShare)
-		b.KW += in.backlogShare * in.backlogW / 1000
-		start(p, in.arrivingShare, in.backlogShare)
-	}
-	if cutting == nil && !e.BacklogFromCut {
-		b.UncutKW, b.UncutForS = b.KW, numeric.Ratio(plan.BacklogS*backlogW/1000, b.KW)
-	}
+	b.KW = a.admitBacklog(e, mostKW)
 }
 
-// reboundKW is a share of what a backlog may add after a cut. On a small site that would not wake one instance, and the backlog would never start.
-func reboundKW(e *forecast.Estimate, share float64) float64 {
-	kw := share * reboundShare * e.Site.KW / e.Site.SettledGain
-	for _, p := range e.Pools {
-		kw = max(kw, p.WakeW()/1000)
+// admitBacklog gives the flows as much of their backlog as has room and draws at most mostKW when packed. It returns that power.
+func (a *Allocator) admitBacklog(e *forecast.Estimate, mostKW float64) (kw float64) {
+	share := numeric.Ratio(mostKW, a.wholeBacklogKW())
+	for id, p := range e.Pools {
+		in := &a.admitted[id]
+		in.backlogShare = min(share, in.roomShare)
+		kw += in.backlogShare * in.backlogW / 1000
+		start(p, in.arrivingShare, in.backlogShare)
+	}
+	return kw
+}
+
+// wholeBacklogKW is the power that would serve all of the backlog, packed, in plan.BacklogS.
+func (a *Allocator) wholeBacklogKW() (kw float64) {
+	for id := range a.admitted {
+		kw += a.admitted[id].backlogW / 1000
 	}
 	return kw
 }
 
 // followSpare gives the backlog what the limits had to spare at the last full forecast.
 func (a *Allocator) followSpare(cutting *plan.Order) {
-	b, levelKW := &a.Backlog, a.StandingKW()
+	b := &a.Backlog
+	spareKW := a.backlogKWUnder(a.StandingKW(), waitDeviations)
 	if cutting != nil {
-		levelKW = min(levelKW, a.TargetKW(a.f.NowS, cutting))
+		spareKW = min(spareKW, a.backlogKWUnder(a.TargetKW(a.f.NowS, cutting), forecast.HoldDeviations))
 	}
-	b.Limited, b.SpareKW = !math.IsInf(levelKW, 1), 0
-	if b.Limited {
-		b.SpareKW = max(b.KW+spareUse*(levelKW-a.options[0].worstHeld().Above(forecast.HoldDeviations))/a.f.Site.SettledGain, 0)
+	if b.Limited, b.SpareKW = !math.IsInf(spareKW, 1), 0; b.Limited {
+		b.SpareKW = spareKW
 	}
 }
 
+// backlogKWUnder is the power that the backlog may have, if the tightest packing is to stay so many deviations under a level.
+func (a *Allocator) backlogKWUnder(levelKW, deviations float64) float64 {
+	return max(a.Backlog.KW+spareUse*(levelKW-a.options[0].worstHeld().Above(deviations))/a.f.Site.SettledGain, 0)
+}
+
 // admitArrivals gives a pool's flows the arrivals that fit beside the work that cannot wait, and weighs their backlog.
-func (a *Allocator) admitArrivals(p *forecast.Pool) (in admission) {
+func admitArrivals(p *forecast.Pool) (in admission) {
 	for _, f := range p.Flows {
 		if f.ID.Waits() && f.FirstPool == p.ID {
 			in.arriving.Add(&f.Demand.Arriving.Load, 1)
@@ -177,10 +166,6 @@ func (a *Allocator) admitArrivals(p *forecast.Pool) (in admission) {
 	}
 	in.roomShare = min(numeric.Ratio(max(room-arrivingInstances, 0), backlogInstances), 1)
 	start(p, in.arrivingShare, 0)
-	in.normalW = savingLooseness * in.backlogW
-	if !a.SavesAll() {
-		in.normalW = in.backlogW + p.WokenW(backlog)
-	}
 	return in
 }
 
@@ -216,12 +201,13 @@ func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Wait
 // catchUpPerS is the plan.Cost of backlog that each router may start with nobody steering. Routers then spread their work.
 func (a *Allocator) catchUpPerS(p *forecast.Pool, in *admission) float64 {
 	const usualPromptTokens, usualTokens = 1000, 200
+	const unsteeredShare = 0.5 // of what a backlog may add, since nothing corrects an error
 	load := in.arriving.Load
 	if load.Requests == 0 {
 		load = forecast.Load{Requests: 1, PrefillTokens: usualPromptTokens, Tokens: usualTokens, KVReads: usualPromptTokens * usualTokens}
 	}
 	watts, _ := packedW(p, load)
-	kw := min(reboundKW(a.f.Estimate, 1), max(a.StandingKW()-a.f.Power(a.normal, forecast.Settled).Mean, 0))
+	kw := min(a.Backlog.Rebound.addedKW(a.f.Estimate, unsteeredShare), max(a.StandingKW()-a.f.Power(a.normal, forecast.Settled).Mean, 0))
 	pools := 0.0
 	for id := range a.admitted {
 		if id == p.ID || a.admitted[id].arriving.Requests+a.admitted[id].backlog.Requests > 0 {
