@@ -22,7 +22,10 @@ func (a *Allocator) StandingKW() float64 {
 	if a.LimitKW == 0 {
 		return math.Inf(1)
 	}
-	return a.LimitKW - a.f.Site.UnconfirmedKW - forecast.MomentDeviations*a.Standing.NoiseKW
+	// A ceiling is kept if no 10 s mean passes it by overShare. A noisy site uses that before it leaves over mostSpareShare unused.
+	const overShare, mostSpareShare = 0.01, 0.015
+	marginKW := forecast.MomentDeviations * a.Standing.NoiseKW
+	return a.LimitKW - a.f.Site.UnconfirmedKW - min(marginKW, max(marginKW-overShare*a.LimitKW, mostSpareShare*a.LimitKW))
 }
 
 // keepStanding lowers the ready allocation as far as those limits need.

@@ -41,6 +41,3 @@ func (p *Pool) WokenW(l Load) float64 {
 	busyShare := numeric.Ratio(p.Spread().Busy, float64(len(p.Instances)))
 	return (1 - busyShare*busyShare) * l.Running(&p.Profile, p.Profile.DecodeS(1)) * p.WakeW()
 }
-
-// IdleW is what the pool's instances draw with no work.
-func (p *Pool) IdleW() float64 { return float64(len(p.Instances)) * p.IdleGain * p.Profile.IdleW }

@@ -70,6 +70,30 @@ func TestJobsWaitBeforeAnythingIsDowngradedAndCauseNoRebound(t *testing.T) {
 	assert.Less(t, waited[0], 0.7*waited[1], "a smaller cut holds back less")
 }
 
+func TestAReadySitePacksItsWorkToServeABacklog(t *testing.T) {
+	t.Parallel()
+	ready := func(events string) *score.Report {
+		s := withJobs(t, 60, 3600, events)
+		s.BetweenCuts = scenario.Ready
+		return playSoundly(t, s)
+	}
+	report := ready(cutOf(190, ""))
+	assert.Greater(t, report.Requests.LongestWaitS, 30.0)
+	assert.Less(t, report.Requests.LastWaitEndS, 240.0, "the ramp ends at 190 s, and the backlog takes less time than the cut did")
+	assert.True(t, report.CompareRelease(ready("")), "%v", report.Misses)
+}
+
+func TestASiteThatHasGoneIdleServesItsBacklog(t *testing.T) {
+	t.Parallel()
+	for _, betweenCuts := range []string{scenario.Ready, scenario.Save} {
+		s := withJobs(t, 60, 900, cutOf(190, ""))
+		s.BetweenCuts, s.DurationS = betweenCuts, 135
+		report := play(t, s)
+		assert.Greater(t, report.Requests.Waited, 2000)
+		assert.Equal(t, report.Requests.Sent, report.Requests.Completed, betweenCuts)
+	}
+}
+
 func TestAWaitThatRunsOutIsRefusedInTime(t *testing.T) {
 	t.Parallel()
 	report := playSoundly(t, withJobs(t, 150, 10, cutOf(70, "")))
