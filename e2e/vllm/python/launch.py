@@ -1,13 +1,11 @@
-"""vLLM's command line, on a CPU. `launch.py serve ...` and `launch.py bench ...` take vLLM's own arguments.
-
-Python runs this file's top level again in each process that vLLM spawns, so they all get the same set-up.
-"""
+"""vLLM's command line, on a CPU. `launch.py serve ...` and `launch.py bench ...` take vLLM's own arguments."""
 
 import os
 import signal
 import sys
 import threading
 
+import vllm.envs
 import vllm.platforms
 
 import absent
@@ -16,6 +14,8 @@ absent.install()
 # The package was built for CUDA, so it would not choose the CPU platform that it contains.
 vllm.platforms.builtin_platform_plugins.clear()
 vllm.platforms.builtin_platform_plugins["cpu"] = lambda: "vllm.platforms.cpu.CpuPlatform"
+# vLLM forks its engine's core on a GPU. On a CPU it would spawn it, and so import everything twice.
+vllm.envs.environment_variables["VLLM_WORKER_MULTIPROC_METHOD"] = lambda: "fork"
 
 
 def end_with_the_test() -> None:
