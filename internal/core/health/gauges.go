@@ -11,6 +11,8 @@ type Gauges struct {
 	// Generated counts tokens as they are made, sent or not, if Counted is set.
 	Generated int
 	Counted   bool
+	// Decoded is SGLang's running count of the tokens after each answer's first, or 0. It shows speed, but is too inexact to show hidden tokens.
+	Decoded int
 	// Lagging gauges may keep their last values for long after the work has ended.
 	Lagging bool
 }

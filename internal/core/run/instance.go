@@ -506,6 +506,8 @@ func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 	in.account.SetForeign(in.engine.Foreign())
 	if in.countsTokens() {
 		in.account.Generated(now.S, gauges.Generated)
+	} else if gauges.Decoded > 0 {
+		in.account.Generated(now.S, gauges.Decoded)
 	}
 }
 

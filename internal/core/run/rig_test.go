@@ -29,6 +29,8 @@ const (
 	countsTokens meter = iota
 	countsSteps
 	noMetrics
+	// countsDecoded has SGLang's gauges. Only a site gives them.
+	countsDecoded
 )
 
 var meters = map[string]meter{"token counter": countsTokens, "step counter": countsSteps, "no metrics": noMetrics}

@@ -55,6 +55,8 @@ type site struct {
 	work                    run.Work
 	running                 []*simulated
 	errorTokens, usedTokens float64
+	// logged are the gauges at the last line of SGLang's log.
+	logged health.Gauges
 }
 
 const promptTokens = 500
@@ -68,6 +70,7 @@ func serve(t *testing.T, m meter, work run.Work, perS, slowdown float64) served 
 		s.now.S, s.now.AwakeS = s.now.S+sweepS, s.now.AwakeS+sweepS
 		s.engine.AdvanceTo(s.now.S)
 		s.running = slices.DeleteFunc(s.running, s.read)
+		s.log()
 		if arrives, tokens := dice.Float64() < perS*sweepS, 100+dice.IntN(400); arrives && sweep < sweeps {
 			s.offer(tokens)
 		}
@@ -110,6 +113,25 @@ func (s *site) read(one *simulated) (ended bool) {
 	return ended
 }
 
+// decoded counts the tokens after each answer's first.
+func (s *site) decoded() int {
+	tokens := s.madeTokens - (s.admitted - len(s.running))
+	for _, one := range s.running {
+		tokens += max(one.work.Tokens()-1, 0)
+	}
+	return tokens
+}
+
+// log sets SGLang's gauges every 40 steps.
+func (s *site) log() {
+	stats := s.engine.Stats()
+	if lines := float64(stats.Steps / 40); lines > s.logged.Progress {
+		s.logged = health.Gauges{
+			Running: stats.Running, Progress: lines, HasKV: true, KVShare: float64(stats.KVTokens) / kvTokens, Lagging: true,
+		}
+	}
+}
+
 // review does the gate's periodic work. loaded says that requests still arrive.
 func (s *site) review(loaded bool) {
 	checks, ended := s.Tick(s.now)
@@ -121,6 +143,14 @@ func (s *site) review(loaded bool) {
 		for _, one := range s.running {
 			gauges.Generated += one.work.Tokens()
 		}
+	}
+	if s.meter == countsDecoded {
+		gauges = s.logged
+		gauges.Decoded = s.decoded()
+		gauges.Progress = float64(gauges.Decoded)
+	}
+	if checks.Canary {
+		s.Answered(s.now, health.Token)
 	}
 	if checks.Scrape {
 		s.Scraped(s.now, gauges)
@@ -153,6 +183,18 @@ func TestRequestsThatAreNotStreamedAreAdmittedAndAccountedAsStreamsAre(t *testin
 		assert.Zero(t, wholes.toldLate)
 		assert.Less(t, wholes.kvError, 0.05)
 		assert.Zero(t, wholes.late)
+	}
+}
+
+func TestRequestsThatAreNotStreamedAreOnTimeOnAFullSGLang(t *testing.T) {
+	for _, perS := range []float64{12, 25, 45} {
+		for _, slowdown := range []float64{1, 1.4, 1.6, 2} {
+			streams := serve(t, countsDecoded, plain, perS, slowdown)
+			wholes := serve(t, countsDecoded, unstreamed, perS, slowdown)
+			t.Logf("%v a second, %v times slower: %d admitted and %d late, against %d streams", perS, slowdown, wholes.admitted, wholes.late, streams.admitted)
+			assert.Zero(t, wholes.late)
+			assert.InEpsilon(t, streams.admitted, wholes.admitted, 0.25)
+		}
 	}
 }
 

@@ -30,8 +30,9 @@ var (
 	runningNames = spelled("vllm:num_requests_running", "llamacpp:requests_processing", "sglang:num_running_reqs")
 	waitingNames = spelled("vllm:num_requests_waiting", "llamacpp:requests_deferred", "sglang:num_queue_reqs")
 	kvNames      = spelled("vllm:kv_cache_usage_perc", "vllm:gpu_cache_usage_perc", "sglang:token_usage")
-	// Only vLLM counts tokens as it makes them. The others add an answer's when it ends, so their steps or their pace must serve.
+	// Only vLLM counts every token as it is made. The others add an answer's when it ends, so their steps or their pace must serve.
 	generatedNames = spelled("vllm:generation_tokens_total")
+	realtimeNames  = spelled("sglang:realtime_tokens_total")
 	progressNames  = spelled("llamacpp:n_decode_total", "sglang:realtime_tokens_total", "sglang:gen_throughput")
 	// While an engine works through a batch of embeddings, nothing else moves.
 	promptNames = spelled("vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total")
@@ -72,18 +73,19 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 		return health.Gauges{}, err
 	}
 	page = promtext.Lines(page, allNames...)
-	read := func(names []string) combined {
-		gauge, readErr := combine(page, names, e.lists.model())
+	readMode := func(names []string, mode string) combined {
+		gauge, readErr := combine(page, names, e.lists.model(), mode)
 		err = errors.Join(err, readErr)
 		return gauge
 	}
+	read := func(names []string) combined { return readMode(names, "") }
 	running := read(runningNames)
 	generated := read(generatedNames)
 	kv := read(kvNames)
 	gauges := health.Gauges{
 		Running: int(min(running.sum, math.MaxInt32)), Waiting: int(min(read(waitingNames).sum, math.MaxInt32)),
 		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + read(promptNames).sum,
-		Generated: int(generated.sum), Counted: generated.found, Lagging: e.madeBy(sgLang),
+		Generated: int(generated.sum), Counted: generated.found, Decoded: int(readMode(realtimeNames, "decode").sum), Lagging: e.madeBy(sgLang),
 	}
 	switch {
 	case err != nil:
@@ -100,11 +102,12 @@ type combined struct {
 	found     bool
 }
 
-// combine reads the first of the names that the page has.
-func combine(page []byte, names []string, model string) (gauge combined, err error) {
+// combine reads the first of the names that the page has. A mode, if given, picks the series with that label.
+func combine(page []byte, names []string, model, mode string) (gauge combined, err error) {
 	const mostExact = 1 << 53
 	for _, name := range names {
 		samples, err := promtext.Samples(page, name)
+		samples = slices.DeleteFunc(samples, func(s promtext.Sample) bool { return mode != "" && s.Labels["mode"] != mode })
 		shared := slices.ContainsFunc(samples, func(s promtext.Sample) bool { return s.Labels["model_name"] == model })
 		parts := map[string]float64{}
 		for _, s := range samples {

@@ -175,7 +175,7 @@ sglang:realtime_tokens_total{mode="prefill_compute"} 1e+09
 	require.NoError(t, engine.Health(t.Context()), "an older build has no /ready")
 	gauges, err := engine.Gauges(t.Context())
 	require.NoError(t, err)
-	assert.Equal(t, health.Gauges{Running: 4, Waiting: 2, KVShare: 0.5, HasKV: true, Progress: 4e9, Lagging: true}, gauges)
+	assert.Equal(t, health.Gauges{Running: 4, Waiting: 2, KVShare: 0.5, HasKV: true, Progress: 4e9, Decoded: 3e9, Lagging: true}, gauges)
 	assert.Equal(t, []string{"/v1/models", "/model_info", "/get_model_info", "/ready", "/metrics"}, asked())
 }
 
