@@ -1,4 +1,4 @@
-package vllm_test
+package answers_test
 
 import (
 	"cmp"

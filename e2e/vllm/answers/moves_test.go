@@ -1,8 +1,10 @@
-package vllm_test
+package answers_test
 
 import (
 	"cmp"
 	"fmt"
+	"regexp"
+	"strings"
 	"sync"
 	"testing"
 
@@ -116,6 +118,45 @@ func TestAMoveKeepsWhatOnlyTheEngineSaw(t *testing.T) {
 			}
 			all.Wait()
 			t.Logf("%d answers, of which %d moved", c.asked.Load(), c.moved.Load())
+		})
+	}
+}
+
+// Each run writes other digits, so no repeat can give the client's text. The gate still has a doubt about each of these answers.
+func TestASampledAnswerSurvivesADoubtfulMove(t *testing.T) {
+	t.Parallel()
+	const block = "```json\n" + `[{"name": "run", "arguments": {"city": "Paris"}}]` + "\n```"
+	digits, anyDigit := strings.Repeat(vllm.AnyDigit, 6), regexp.MustCompile(`\d`)
+	masked := func(a answer) answer {
+		for i, choice := range a.Choices {
+			a.Choices[i].Reasoning, a.Choices[i].Text = anyDigit.ReplaceAllString(choice.Reasoning, "0"), anyDigit.ReplaceAllString(choice.Text, "0")
+		}
+		return a
+	}
+	for _, parser := range []string{"xlam", "hermes"} { // the block is a call to the first, and prose to the second
+		t.Run(parser, func(t *testing.T) {
+			t.Parallel()
+			c := newComparison(t, vllm.Options{Template: vllm.ThinkingSwitch, ToolParser: parser, ReasoningParser: "qwen3"})
+			var all sync.WaitGroup
+			for _, q := range []question{
+				{Tools: true, Script: vllm.Say("<think>\nHm.\n</think>\n\nFor " + digits + " it is this:\n" + block)},
+				{Script: vllm.Say("<think>\nOf "+digits+" 世界 t", "he v", "al", "ue is it.\n</think>\n\nIt is "+digits+" now.")},
+			} {
+				q.API, q.Stream, q.Thinks = chatAPI, true, true
+				want := masked(c.direct(q))
+				for _, temperature := range []any{0.7, nil} {
+					q := q
+					q.Sampling = members{"temperature": temperature}
+					for events := range int(want.Tokens) + 1 {
+						all.Go(func() {
+							c.asked.Add(1)
+							assert.Equal(t, want, masked(c.broken(q, events)), "%+v, broken after %d events", q, events)
+						})
+					}
+				}
+			}
+			all.Wait()
+			t.Logf("%d answers", c.asked.Load())
 		})
 	}
 }

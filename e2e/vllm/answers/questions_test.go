@@ -1,4 +1,4 @@
-package vllm_test
+package answers_test
 
 import (
 	"bytes"
@@ -28,6 +28,8 @@ const (
 type question struct {
 	API, Script             string
 	Stream, Tools, Logprobs bool
+	// Sampling, if set, replaces the temperature of 0.
+	Sampling members
 	// Thinks is the template's switch.
 	Thinks                             bool
 	Stop                               []string
@@ -71,6 +73,7 @@ func (q question) body(model string) members {
 		asked bool
 		members
 	}{
+		{q.Sampling != nil, q.Sampling},
 		{q.MaxTokens > 0, members{names[1]: q.MaxTokens}},
 		{q.TruncateTokens > 0, members{"truncate_prompt_tokens": q.TruncateTokens}},
 		{len(q.Stop) > 0, members{names[2]: q.Stop}},

@@ -70,3 +70,9 @@ func TestAStalledStreamLeavesInTimeAfterAnImagesClientHasLeft(t *testing.T) {
 	r.End(r.now, &r.start(image, nothing).Run, fleet.CauseAbandoned)
 	expectLeftLate(r, j, fleet.CauseStalled)
 }
+
+func TestASwallowedContinuationWithALongStopStringIsLeftInTime(t *testing.T) {
+	r := newRig(t, countsTokens)
+	waitS := r.start(run.Work{MayPause: true, StopBytes: 55}, withholding).EventDueS(r.now, 0, 55)
+	knownbug.Expect(t, "X4505", func(t knownbug.T) { assert.Less(t, waitS, fleet.RecoveryGapS) })
+}

@@ -226,6 +226,11 @@ func (r *Run) Eager(nowS float64) bool { return r.tokens < EagerTokens && r.Swee
 // NextCall says that the answer needs another call to its engine, which will read its prompt again.
 func (r *Run) NextCall() { r.awaitsCall = true }
 
+// EventDueS is when a call that had an event at eventS, and may make silentTokens with none, must have had another.
+func (r *Run) EventDueS(now Now, eventS float64, silentTokens int) float64 {
+	return eventS + r.gapS + float64(silentTokens)*r.perTokenS + now.graceS()
+}
+
 // mayPause reports whether the engine may keep the run's output to itself.
 func (r *Run) mayPause() bool { return r.work.MayPause || r.work.Unstreamed }
 

@@ -344,3 +344,12 @@ func TestOutputThatIsHiddenWhileScrapesFailIsNotTakenForAStall(t *testing.T) {
 		assert.Equal(t, run.Decoding, j.State(), "scrapes failed for %v s", failedS)
 	}
 }
+
+func TestACallsNextEventMayTakeItsGapItsStopStringAndAStrainedGatesGrace(t *testing.T) {
+	r := newRig(t, countsTokens)
+	j := r.start(tools, nothing)
+	assert.InDelta(t, 6, j.EventDueS(r.now, 5, 0), 1e-9)
+	assert.Greater(t, j.EventDueS(r.now, 5, 55), 6+55*stepS)
+	r.now.Strained = true
+	assert.InDelta(t, 16, j.EventDueS(r.now, 5, 0), 1e-9)
+}

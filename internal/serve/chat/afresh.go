@@ -7,8 +7,11 @@ import (
 )
 
 // A continuation is the first engine's answer only if the model gets all that it wrote, and the parsers read the rest as they
-// would after that. This file checks both. Where either is in doubt the answer is written afresh, which gives the client's
-// text again or fails.
+// would after that. This file checks both. Where either is in doubt, the model writes the answer again from its start.
+//
+// Only an answer that comes out the same each time has one right text. A sampled answer has many, so it goes on from what its
+// client has, without any tokens that the stream left out. The gate adds no seed to make it repeatable, since one seeded
+// request slows the sampling of vLLM's whole batch.
 
 // These end a call before it has sent anything that the first engine might not have.
 var (
@@ -16,15 +19,47 @@ var (
 	errUnparsed      = errors.New("the engine's parsers might have read this otherwise in the whole answer")
 )
 
-// beginAfresh has the model write all of the answer again, with no grammar, since that would rule out the tokens in doubt.
+// samples reports whether the client asked for tokens at random. With no temperature, only a repeat shows what the engine's default is.
+func (r *Request) samples() bool {
+	asked := view(r.Body).Get("{temperature,top_k,seed}")
+	return asked.Get("temperature").Num > 0 && asked.Get("top_k").Num != 1 && !isSeed(asked.Get("seed"))
+}
+
+// beginAfresh has the model write the answer again. Until the answer is known to be sampled, the first word that differs ends the call.
 func (a *Answer) beginAfresh() {
 	a.thinking = false
-	if a.request.Endpoint == Chat && a.sentNoText() {
+	fromIDs := !a.sampled && a.canContinueFromIDs()
+	if a.request.Endpoint == Chat && a.sentNoText() && !fromIDs {
 		a.begin(callFresh)
 		return
 	}
 	a.begin(callRepeat)
-	a.unbindable = true
+	if a.testsSampling = !a.sampled; a.testsSampling && a.knowsReasoning() {
+		a.expectedReasoning = string(a.reasoning)
+	}
+}
+
+// dropExpectedReasoning removes the reasoning that such a call must write again. Text that follows other reasoning is another answer's.
+func (a *Answer) dropExpectedReasoning(c *chunk, first *item) error {
+	if !a.testsSampling || !a.knowsReasoning() {
+		return nil
+	}
+	same := min(len(first.reasoning), len(a.expectedReasoning))
+	shorter := same < len(a.expectedReasoning) && (first.content != "" || first.beyondText || first.finishes)
+	longer := same < len(first.reasoning) && a.expected != ""
+	if first.reasoning[:same] != a.expectedReasoning[:same] || shorter || longer {
+		return errOtherText
+	}
+	if a.expectedReasoning = a.expectedReasoning[same:]; same > 0 {
+		c.setReasoning(first, first.reasoning[same:])
+	}
+	return nil
+}
+
+// continueSampled goes on from the client's text, after a repeat has written other words.
+func (a *Answer) continueSampled() {
+	a.sampled, a.tries, a.prompted = true, 0, prompted{}
+	a.beginContinuation()
 }
 
 // lacksTags reports whether the engine has taken marks out of the answer, around its reasoning, that neither the gate nor the template can put back.
@@ -59,26 +94,31 @@ func (a *Answer) checkGiven() error {
 
 // checkMessage has the same check made of text that goes on as a message, where there is a tokenizer and no reasoning for a template to drop.
 func (a *Answer) checkMessage() {
-	if a.kind == callText && a.settings.Tokenizer.Proved && a.at.SilentTokens > 0 && !a.at.thought() {
+	if a.kind == callText && a.settings.Tokenizer.Proved && a.at.SilentTokens > 0 && !a.at.thought() && !a.sampled {
 		a.lookups, a.checksGiven = []lookup{a.outputLookup(string(a.text))}, true
 	}
 }
 
-// checkRaw takes each chunk of a completion that continues a chat answer, with the text that is ready for the client.
+// checkRaw takes each chunk of a completion that continues a chat answer, with the text that is ready, and returns what the client gets of it.
 // If the ids were short only by what may have been a tag at their end, the model must begin with that tag.
-func (a *Answer) checkRaw(first *item, text string) error {
+func (a *Answer) checkRaw(first *item, text string) (string, error) {
 	if a.owesTag && (first.reasoning != "" || text != "" || first.finishes && !a.handsOver) {
-		return errUnshownTokens
+		return "", errUnshownTokens
 	}
 	// A reasoning parser may drop its tags wherever they come. There is none if the thinking came as text.
 	tags := &a.settings.Tokenizer
 	hasTag := func(s string) bool {
 		return strings.Contains(s, tags.Open.Text) || strings.Contains(s, tags.Close.Text)
 	}
-	if tags.Close.Text != "" && (hasTag(first.reasoning) || hasTag(text)) && (a.at.thought() || !a.opensThinking && !hasTag(string(a.text))) {
-		return errUnparsed
+	switch {
+	case tags.Close.Text == "" || !hasTag(first.reasoning) && !hasTag(text):
+	case a.at.thought() && a.sampled:
+		untag := strings.NewReplacer(tags.Open.Text, "", tags.Close.Text, "")
+		first.reasoning, text = untag.Replace(first.reasoning), untag.Replace(text)
+	case a.at.thought(), !a.opensThinking && !hasTag(string(a.text)):
+		return "", errUnparsed
 	}
-	return nil
+	return text, nil
 }
 
 // callHeadBytes is how far from its opening a call is taken to have named its tool.
@@ -105,13 +145,30 @@ func (a *Answer) parsedText(held string, ends bool) (bytes int, err error) {
 	}
 	for _, opening := range callOpening.FindAllStringIndex(text, -1) {
 		head := text[opening[0]:]
-		if len(head) < callHeadBytes && !ends {
+		switch parserSawIt := a.kind != callIDs && opening[0] >= len(before)-a.parsedBytes(); {
+		case parserSawIt && head[0] == '`': // a parser that takes a block of JSON for a call needs nothing before that block
+		case len(head) < callHeadBytes && !ends:
 			sure = min(sure, opening[0])
-		} else if a.headNamesTool(head) {
+		case a.headNamesTool(head):
 			return 0, errUnparsed
 		}
 	}
 	return max(sure-len(before), overlap), nil
+}
+
+// parsedBytes is how much of the client's text the present call has written.
+func (a *Answer) parsedBytes() int { return len(a.text) - len(a.expected) - len(a.given) }
+
+// afterDoubt readies the call that follows errUnshownTokens or errUnparsed. A sampled answer is unlikely to come out the same,
+// so if a call may have opened in the client's text, the model first writes only that much again for the parser.
+func (a *Answer) afterDoubt() {
+	from := max(len(a.text)-callHeadBytes, 0)
+	if opening := callOpening.FindIndex(a.text[from:]); opening != nil && a.sampled && a.fromIDs() && a.headStart == nil {
+		a.headStart, a.tries = new(from+opening[0]), 0
+		a.beginParsed()
+		return
+	}
+	a.beginAfresh()
 }
 
 // sentCallHead reports whether the client's text has the head of a call, as some parsers send it before they know it for one.

@@ -26,7 +26,12 @@ func (v *vllm) move(t *testing.T, request string, events int) (c *client, second
 	return c, second, firstBody
 }
 
-const skipping = "It is" + specialToken + " the value of it and no more."
+const (
+	skipping     = "It is" + specialToken + " the value of it and no more."
+	shown        = "It is the value of it and no more."
+	sampled      = `,"temperature":0.7`
+	imageRequest = `{"model":"m"` + streamed + `,"messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"data:,"}}]}]}`
+)
 
 func TestTokensThatAStreamLeavesOutAreNotLostInAMove(t *testing.T) {
 	for _, script := range []string{
@@ -36,7 +41,6 @@ func TestTokensThatAStreamLeavesOutAreNotLostInAMove(t *testing.T) {
 	} {
 		engine := vllm{reasoning: "qwen3", tools: "hermes", script: tokenize(script)}
 		engine.eachBreak(t, "", func(want, got outcome, where string) {
-			got.Restarts = 0
 			require.Equal(t, want, got, "%q%s", script, where)
 		})
 	}
@@ -50,17 +54,66 @@ func TestTokensThatAStreamLeavesOutAreNotLostInAMove(t *testing.T) {
 	}
 }
 
-func TestAnAnswerWithUnshownTokensIsWrittenAgainWithItsSeedOrFails(t *testing.T) {
-	const image = `{"model":"m","stream":true,"messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"data:,"}}]}]}`
-	for _, request := range []string{body(streamed), image} {
+func TestAStreamToVLLMIsGivenNoSeed(t *testing.T) {
+	engine := vllm{script: tokenize(skipping)}
+	for _, request := range []string{body(streamed), body(streamed + offersTool + sampled), imageRequest} {
+		_, _, firstBody := engine.move(t, request, 1)
+		assert.False(t, firstBody.Get("seed").Exists(), request)
+	}
+}
+
+func TestAnAnswerWithUnshownTokensGoesOnFromItsTextIfARepeatDiffers(t *testing.T) {
+	for _, request := range []string{body(streamed), body(streamed + `,"temperature":0`), body(streamed + sampled + `,"seed":7`), imageRequest} {
 		engine := vllm{script: tokenize(skipping), grammarField: chat.VLLMRegexField}
 		c, second, firstBody := engine.move(t, request, 7)
-		require.True(t, firstBody.Get("seed").Exists())
 		require.JSONEq(t, firstBody.Raw, string(second.EngineBody()))
 
 		next, err := c.play(second, counted(text("Other"), 4, 1))
-		assert.False(t, next.Exists(), "a grammar would leave the token out")
-		assert.ErrorContains(t, err, "wrote another")
+		require.NoError(t, err)
+		assert.False(t, next.Get("guided_regex").Exists())
+		engine.script = tokenize(shown)
+		require.True(t, engine.run(c, second, -1))
+		c.take(second.End())
+		whole, _ := c.read()
+		assert.Equal(t, shown, whole.Choices[0].Message.Content)
+		assert.EqualValues(t, len(tokenize(skipping))+1, whole.Usage.CompletionTokens)
+	}
+}
+
+func TestASampledAnswerWithUnshownTokensIsNotRepeated(t *testing.T) {
+	engine := vllm{script: tokenize(skipping)}
+	_, second, _ := engine.move(t, body(streamed+sampled), 7)
+	assert.Equal(t, chat.Completions.Path(), second.Path())
+}
+
+func TestARepeatEndsAtTheFirstWordOfOtherReasoning(t *testing.T) {
+	engine := vllm{reasoning: "qwen3", script: tokenize("<think>" + skipping + "</think>Yes it is.")}
+	for _, events := range []int{7, len(engine.script) - 3} { // in the reasoning, and in the text
+		c, second, firstBody := engine.move(t, body(streamed), events)
+		require.JSONEq(t, firstBody.Raw, string(second.EngineBody()))
+		sent := len(c.events)
+		_, err := c.play(second, counted(thought("It"), 4, 2), counted(thought(" was"), 4, 3))
+		require.NoError(t, err)
+		assert.True(t, second.LooksUp(), "it goes on from ids")
+		assert.Len(t, c.events, sent)
+	}
+}
+
+// The second engine never begins as the first did, so a repeat would fail.
+func TestASampledAnswerThatQuotesACallInABlockSurvivesAMoveAnywhere(t *testing.T) {
+	const quoting = "So you send this:\n```json\n{\"name\": \"look_up\"}\n```\nAnd that is all."
+	for _, members := range []string{"", sampled} {
+		engine := vllm{tools: "hermes", script: tokenize(quoting)}
+		for events := 3; events < len(engine.script); events++ {
+			c, second, _ := engine.move(t, body(streamed+offersTool+members), events)
+			other := engine
+			other.drifts = true
+			require.True(t, other.run(c, second, -1))
+			c.take(second.End())
+			whole, _ := c.read()
+			require.Equal(t, quoting, whole.Choices[0].Message.Content, events)
+			require.EqualValues(t, len(engine.script)+1, whole.Usage.CompletionTokens, events)
+		}
 	}
 }
 

@@ -97,6 +97,12 @@ type Answer struct {
 	// doubtsCall is set while that gave only a call which may be prose, and trials counts the calls that were to settle it.
 	doubtsCall bool
 	trials     int
+	// hurried is set once a call has been hasty, and triedStop once a trial has looked for a stop string.
+	hurried, triedStop bool
+	// sampled is set once the request or a repeat has shown that the model writes other words in each run.
+	sampled bool
+	// headStart is where a call may have opened in the client's text, once the parser is known to need that.
+	headStart *int
 	// thinking is set while a continuation from ids has yet to close the reasoning.
 	thinking        bool
 	calledAfterText bool
@@ -150,6 +156,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		a.settings.Seam.Text, a.settings.Seam.Reasoning = false, false
 	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
+	a.sampled = from.Started() && request.samples()
 	a.beginFirstCall()
 	return a, nil
 }
@@ -215,7 +222,9 @@ func (a *Answer) takeChoices(c *chunk) error {
 		a.noteCalls(c)
 		a.noteChannel(c)
 	}
-	if a.onTrial {
+	if a.seeksStop {
+		return a.watchStopTrial(c.first())
+	} else if a.onTrial {
 		return a.watchTrial(c.first())
 	}
 	if a.kind == callOthers {

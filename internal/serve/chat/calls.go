@@ -34,11 +34,12 @@ type call struct {
 	restarting bool
 	// bound is set if a grammar holds a repeat to the client's text.
 	bound bool
-	// unbindable is set if a repeat must not be made again under a grammar.
-	unbindable bool
+	// testsSampling is set if a repeat that writes other words only shows that the answer is sampled; see afresh.go.
+	testsSampling bool
 	exact
 	joint
 	trial
+	haste
 	channel
 	steps steps
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
@@ -90,18 +91,11 @@ func (a *Answer) continues() bool {
 func (a *Answer) fromIDs() bool { return a.kind == callIDs || a.kind == callParsed }
 
 func (a *Answer) beginFirstCall() {
-	switch {
-	case a.from.Finished():
+	if a.from.Finished() {
 		a.tokensBefore, a.reasoningBefore, a.unfinished = a.from.Tokens, a.from.ReasoningTokens, 0
 		return
-	case a.lacksTags(), a.sentCallHead():
-		a.beginAfresh()
-	case a.canContinueFromIDs():
-		a.beginFromIDs()
-	default:
-		a.beginFromMessage()
-		a.checkMessage()
 	}
+	a.beginContinuation()
 	// The last engine may have failed between the answer's end and its finish reason.
 	if stop := a.sentStop(); stop != "" {
 		a.begin(callText) // for its counts
@@ -111,6 +105,18 @@ func (a *Answer) beginFirstCall() {
 		a.begin(callText)
 		a.cutShort(1)
 		a.begin(callOthers)
+	}
+}
+
+func (a *Answer) beginContinuation() {
+	switch {
+	case !a.sampled && (a.lacksTags() || a.sentCallHead()):
+		a.beginAfresh()
+	case a.canContinueFromIDs():
+		a.beginFromIDs()
+	default:
+		a.beginFromMessage()
+		a.checkMessage()
 	}
 }
 
@@ -130,7 +136,7 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 	told, _ := errors.AsType[*Error](cause)
 	switch {
 	case errors.Is(a.failure, errUnshownTokens), errors.Is(a.failure, errUnparsed):
-		a.beginAfresh()
+		a.afterDoubt()
 	case a.lacksIDs(told):
 		a.beginFromMessage()
 	case a.LooksUp() && !a.over:
@@ -174,6 +180,8 @@ func (a *Answer) afterFailure(cause error) ([]byte, error) {
 	misfit := errors.Is(a.failure, errNoText) || errors.Is(a.failure, errOtherText)
 	a.doubtsCall = a.doubtsCall || errors.Is(a.failure, errDoubtedCall)
 	switch {
+	case misfit && a.testsSampling:
+		a.continueSampled()
 	case misfit && a.kind == callParsed:
 		a.beginParsed()
 	case misfit && (a.kind == callText || a.onTrial):
@@ -220,7 +228,7 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 
 // owesText reports whether the present call has yet to show that it continues the client's text.
 func (a *Answer) owesText() bool {
-	return a.expected != "" || a.onTrial || a.swallowed() || len(a.unchecked) > 0
+	return a.expected != "" || a.expectedReasoning != "" || a.onTrial || a.swallowed() || len(a.unchecked) > 0
 }
 
 // noteCount takes each chunk of a call.

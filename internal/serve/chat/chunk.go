@@ -215,6 +215,15 @@ func (c *chunk) dropReasoning(from *item) {
 	from.reasoning, from.named = "", [2]bool{}
 }
 
+func (c *chunk) setReasoning(of *item, reasoning string) {
+	if of.reasoning = reasoning; reasoning == "" {
+		c.dropReasoning(of)
+	}
+	for _, name := range reasoningNames(of.named) {
+		c.choices, _ = sjson.Set(c.choices, strconv.Itoa(of.place)+".delta."+name, reasoning) // the path is well formed
+	}
+}
+
 // hideReasoning drops all reasoning, and reports whether that was all that the chunk had.
 func (c *chunk) hideReasoning() (emptied bool) {
 	emptied = true

@@ -160,6 +160,8 @@ func (a *Answer) passes(name string, top Fields) bool {
 		return false
 	case "include_reasoning": // hidden here, so that the engine's progress shows
 		return !a.request.Stream
+	case "stop":
+		return !a.seeksStop
 	case "seed":
 		return !a.movesSeed(top) && !a.needsSeed(top)
 	case "chat_template_kwargs":
@@ -200,12 +202,13 @@ func (a *Answer) mayRepeat() bool {
 	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.streamsText() && !a.suitsIDs()
 }
 
-// needsSeed reports whether such a stream has no seed of its own. Engines take -1 for none.
-// One that would go on from ids needs it too, since only the move shows whether it can: see afresh.go.
+// needsSeed reports whether such a stream has no seed of its own.
 func (a *Answer) needsSeed(top Fields) bool {
-	repeats := a.mayRepeat() || a.settings.Tokenizer.Proved && a.request.streamsText() && !a.continues()
-	return repeats && a.kind != callOthers && (!given(top["seed"]) || top["seed"].Num == -1)
+	return a.mayRepeat() && a.kind != callOthers && !isSeed(top["seed"])
 }
+
+// isSeed is false for -1, which engines take for none.
+func isSeed(seed gjson.Result) bool { return given(seed) && seed.Num != -1 }
 
 // seed has a repeat draw the tokens of the run that wrote the client's text. A new start draws others, since the last may have been turned down.
 func (a *Answer) seed() int {

@@ -10,7 +10,7 @@ import (
 
 // mayBind reports whether a repeat that wrote other text can be made again under a grammar. That would rule out a tool call's special tokens.
 func (a *Answer) mayBind() bool {
-	return a.kind == callRepeat && !a.bound && !a.unbindable && a.settings.GrammarField != "" && !a.request.Tools
+	return a.kind == callRepeat && !a.bound && a.settings.GrammarField != "" && !a.request.Tools
 }
 
 // VLLMRegexField is the GrammarField of vLLM. Its backends differ in the grammars that they read, and all read a regular expression.

@@ -98,7 +98,7 @@ func (a *Answer) beginFromIDs() {
 		a.begin(callIDs)
 		a.lookups = append(a.promptLookups(), a.outputLookup(a.given))
 	}
-	a.checksGiven = true
+	a.checksGiven = !a.sampled
 }
 
 // beginParsed readies the next try of a chat request that goes on from the exact prompt.
@@ -136,8 +136,11 @@ func (a *Answer) beginParsed() {
 }
 
 // parsedFrom is the place in the client's text from which the present try goes on: its last word, then its last signs, and then its end.
+// If a call may have opened in that text, each try goes on from the word before it.
 func (a *Answer) parsedFrom() int {
 	switch {
+	case a.headStart != nil:
+		return overlapStart(a.given[:*a.headStart], 0)
 	case a.tries < mostOverlaps:
 		return overlapStart(a.given, 0)
 	case a.tries == mostOverlaps:

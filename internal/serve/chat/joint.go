@@ -17,8 +17,8 @@ type joint struct {
 	given string
 	// echo is the text that may come again at the start of the output.
 	echo string
-	// expected is what is left of the client's text while the model writes it again.
-	expected string
+	// expected is what is left of the client's text while the model writes it again, and expectedReasoning that of its reasoning.
+	expected, expectedReasoning string
 	// unseen is whitespace that the client has, and that the model may still write again.
 	unseen string
 	// brokeLine is set once the model has written one of its line breaks again.
@@ -66,7 +66,7 @@ func (a *Answer) join(c *chunk, first *item) error {
 		return err
 	}
 	if a.kind == callIDs && a.request.Endpoint == Chat {
-		if err = a.checkRaw(first, text); err != nil {
+		if text, err = a.checkRaw(first, text); err != nil {
 			return err
 		}
 	}
@@ -96,6 +96,8 @@ func (a *Answer) textOf(c *chunk, first *item) (text string, err error) {
 	switch a.kind {
 	case callIDs:
 		a.shiftOffsets(c, first)
+	case callRepeat:
+		return first.content, a.dropExpectedReasoning(c, first)
 	case callParsed:
 		return a.unlabel(c, first)
 	case callText:

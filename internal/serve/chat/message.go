@@ -59,12 +59,14 @@ func (a *Answer) beginFromMessage() {
 	}
 }
 
-// beginText readies the next try of continuing the text: with an overlap, from its end, with trials if that gave only a call, and last of all afresh.
+// beginText readies the next try of continuing the text: with an overlap, from its end, with trials if that gave no text, and last of all afresh.
 // Overlaps come first if the tool parser may go by the start of its output, since it could then swallow all the rest unseen.
 func (a *Answer) beginText() {
 	a.begin(callText)
 	cut, doubted := overlapStart(a.echo, a.tries), a.request.Tools && !a.findsCallsAnywhere()
 	switch {
+	case doubted && !a.hurried && (cut == 0 || a.tries > 0 && a.readsSlowly()):
+		a.hasty, a.hurried, a.triedEnd = true, true, cut == 0
 	case cut > 0 && a.tries < mostOverlaps && (doubted || a.triedEnd):
 		a.tries++
 		a.overlapFrom(cut)
@@ -75,6 +77,8 @@ func (a *Answer) beginText() {
 		a.doubtsCall = false
 	case a.doubtsCall && a.trials < mostTrials:
 		a.beginTrial()
+	case doubted && !a.triedStop && len(a.stops) > 0 && !a.request.keepsStop():
+		a.onTrial, a.seeksStop, a.triedStop = true, true, true
 	default:
 		a.begin(callRepeat)
 	}
@@ -130,6 +134,9 @@ func (a *Answer) namesATool(text string) bool {
 // noteOutput takes each chunk of a continued message, as its engine sent it.
 func (a *Answer) noteOutput(c *chunk, first *item) {
 	a.cutOff = a.cutOff || first.cutOff
+	if c.counted && !first.produced() && a.tokensHere > a.emptyTokens {
+		a.emptyEvents, a.emptyTokens = a.emptyEvents+1, a.tokensHere
+	}
 	if first.produced() {
 		a.outputTokens = c.completionTokens
 	}
@@ -144,7 +151,7 @@ func (a *Answer) checkOpening(c *chunk, first *item, text string) error {
 	if text != "" {
 		a.shownTokens = a.tokensHere
 	}
-	lastTry := a.tries > 0
+	lastTry := a.tries > 0 && !a.hasty
 	switch {
 	case first.beyondText: // it may have made a call of prose that quotes one
 		offered := slices.Contains(a.request.toolOffer().names, gjson.Get(c.choices, "0.delta.tool_calls.0.function.name").Str)

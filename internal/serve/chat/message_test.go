@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -76,10 +75,4 @@ func TestReasoningIsCountedApartFromTextInTheSameChunk(t *testing.T) {
 	c.take(answer.End())
 	whole, _ := c.read()
 	assert.EqualValues(t, 3, whole.Usage.CompletionTokensDetails.ReasoningTokens)
-}
-
-func TestAFirstWordWithToolsIsNeverLeftToAParserThatMaySwallowTheRest(t *testing.T) {
-	answer, _ := moved(t, chat.Seam{Text: true}, offersTool, text("Example:"))
-	given := gjson.GetBytes(answer.EngineBody(), "messages.1.content").Str
-	knownbug.Expect(t, "X4505", func(t knownbug.T) { assert.NotEqual(t, "Example:", given) })
 }

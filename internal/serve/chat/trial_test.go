@@ -2,6 +2,7 @@ package chat_test
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -54,5 +55,30 @@ func TestOneCallAfterTextInAnyTrialSavesTheAnswer(t *testing.T) {
 		whole, _ := c.read()
 		assert.Equal(t, "I look.", whole.Choices[0].Message.Content)
 		assert.Len(t, whole.Choices[0].Message.ToolCalls, 1)
+	}
+}
+
+// The engine fails inside the stop string after one word, and the model samples another word when asked afresh.
+func TestAOneWordAnswerWithToolsSurvivesAFailoverInItsStopString(t *testing.T) {
+	for _, hidden := range [][]string{{counted(stop, 6, 3)}, {stop, counted(`{"choices":[]}`, 6, 3)}} {
+		for _, swallows := range []bool{false, true} { // or the same count is text that its parser keeps
+			answer, c := moved(t, chat.Seam{Text: true}, offersTool+`,"stop":"</score>"`, text("0.71"))
+			_ = c.answerWith(answer, func(request gjson.Result, given string) []string {
+				switch {
+				case given == "":
+					return []string{text("0.72")}
+				case swallows || request.Get("stop").Exists():
+					return hidden
+				}
+				return []string{text("</"), text("score"), text(">"), text(" and more"), stop}
+			})
+			out, err := answer.End()
+			require.Equal(t, swallows, err != nil)
+			if !swallows {
+				c.take(out, nil)
+				c.requireText("0.71", 5, 4)
+				assert.Equal(t, 1, strings.Count(strings.Join(c.events, ""), `"finish_reason":"stop"`))
+			}
+		}
 	}
 }

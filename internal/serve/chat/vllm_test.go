@@ -30,6 +30,8 @@ type vllm struct {
 	distrusts bool
 	// awaits is text that the tool parser must have seen before it finds a call, as seed_oss's waits for the end of thinking.
 	awaits string
+	// drifts is set if an answer from the start has other words than the script.
+	drifts bool
 	// unknownTags is set if the gate has found no tags for reasoning.
 	unknownTags  bool
 	grammarField string
@@ -116,6 +118,9 @@ func (v *vllm) serve(path string, request gjson.Result) ([]string, error) {
 // rest is what the model writes after a prompt. An empty token is its end.
 func (v *vllm) rest(prompt string) (tokens []string) {
 	_, said, _ := strings.Cut(prompt, assistantTurn)
+	if v.drifts && said == v.opening {
+		return []string{"Other", ""}
+	}
 	script := slices.Concat([]string{v.opening}, v.script)
 	if _, answer, closed := strings.Cut(said, closeThink); closed { // it does not mind what became of the reasoning
 		said, script = answer, v.script[slices.Index(v.script, closeThink)+1:]

@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -40,6 +41,8 @@ type run struct {
 	stopEngine context.CancelFunc
 	readers    []*reader
 	tokens     int
+	// eventS is the last event of a call that awaits its first text, on the awake clock. It is infinite while the prompt is read.
+	eventS float64
 	// unheard is set if events have been taken that the state machine has not been told of. heardTokens is what it knows.
 	unheard     bool
 	heardTokens int
@@ -156,6 +159,12 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 	}
 	looksUp := r.answer.LooksUp()
 	call.Path, r.served = r.answer.Path(), call.Endpoint == chat.Embeddings // a reply of theirs is too large to look through
+	if r.eventS = math.Inf(1); r.answer.AwaitsText() {
+		var stopCall context.CancelFunc
+		ctx, stopCall = context.WithCancel(ctx)
+		defer stopCall()
+		go r.awaitText(ctx, stopCall)
+	}
 	r.mu.Unlock()
 	stream, err := r.engine.Start(ctx, call)
 	if err != nil {
@@ -186,6 +195,9 @@ func (r *run) feed(data []byte) error {
 	if err != nil || looksUp { // the tokenizer's reply shows no work on the answer
 		return err
 	}
+	if r.answer.AwaitsText() {
+		r.eventS = r.in.gate.now().AwakeS
+	}
 	r.tokens, r.unheard = r.tokens+out.Tokens, true
 	added := r.answer.KeptBytes() - r.outputBytes
 	r.keptBytes, r.outputBytes = r.keptBytes+added, r.outputBytes+added
@@ -197,6 +209,23 @@ func (r *run) feed(data []byte) error {
 		return errOutgrown
 	}
 	return nil
+}
+
+// awaitText gives up the present call if its events stop before it has any text.
+func (r *run) awaitText(call context.Context, stopCall context.CancelFunc) {
+	for awaits := true; awaits; {
+		r.in.gate.Clock.Sleep(call, core.TickS)
+		r.mu.Lock()
+		if awaits = call.Err() == nil && !r.ended && r.answer.AwaitsText(); awaits {
+			r.in.update(func(now core.Now) {
+				awaits = now.AwakeS < r.state.EventDueS(now, r.eventS, r.answer.StopBufferTokens())
+			})
+			if !awaits && r.answer.GiveUp() {
+				stopCall()
+			}
+		}
+		r.mu.Unlock()
+	}
 }
 
 // flush passes on the events that have been taken, and returns how many sweeps the next may wait.
