@@ -52,6 +52,23 @@ that was as its profile. Replies were timed against the present step, which is t
 With the last row none was late on 8 seeds, at 3 to 45 a second and up to 1.4 times slower. At 1.6 times up to 3 were, which is what is left of X6001.
 The price is up to 22% fewer admissions than streams get in the first 90 s of an overload. Doubting every presumed step by 45% for good, with no regard to replies, cost 36% and more.
 
+### SGLang has a running count after all
+
+We had summed SGLang's `realtime_tokens_total` as a mere sign of life. In its source, the series with `mode="decode"` rises at every step by the batch and its accepted drafts, so it can stand in for vLLM's count.
+It lacks each answer's first token, which errs towards slow. These are simulated, at 25 a second on the same seed, admitted and late:
+
+| Times slower than its profile | 1 | 1.4 | 1.6 | 2 |
+|---|---|---|---|---|
+| Streams | 1,025, 0 | 599, 0 | 463, 0 | 273, 0 |
+| Replies, with the margins above | 879, 0 | 473, 0 | 355, 2 | 206, 26 |
+| A count that moves every 40 steps, as `gen_throughput` does | 977, 45 | 622, 202 | 452, 23 | 250, 33 |
+| **The count at each step** | 1,007, 0 | 564, 0 | 429, 0 | 217, 0 |
+
+We had expected the third row to help. It is worse than no count, so `gen_throughput` is not used. Two guards against such a count, which waited for it to rise at several scrapes in a row,
+left up to 25 and 4 late with a true one. We found no source in which this series moves in that way, and kept neither. X6001 remains for llama.cpp, and for SGLang releases without the series.
+
+### Paths that were not taken
+
 The old path for unstreamed `logprobs` took the prompt as read at the next tick, however long it was. The path for silent requests waits twice the expected time and 0.3 s more.
 We ran neither here: the first overbooks long prompts, and the second would keep several finished prompts owed at any useful rate.
 

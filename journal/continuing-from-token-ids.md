@@ -61,5 +61,6 @@ The third is X6002: `xlam` sends the start of a call as text. Writing again from
 
 Gone are the trials of parsers and stop strings, the timer for a swallowed continuation, spare tokens and their three corrections, and the pairing of `logprobs`.
 SGLang and llama.cpp still continue a message, since we have run neither from ids. Without trials, three wrong overlaps just before a call, on an engine never seen to call after text, ended in a fresh run, and so perhaps in `answer_failed`. [A record of faults](checking-the-keys.md) met that within minutes, so the parser's trial came back.
-Without the timer, X4505 is wider there.
+The rest came back too, with their tests, since the path from ids had replaced them only for vLLM. Without them a one-word answer could fail inside its stop string,
+a swallowed continuation kept its client waiting to its end, and a long context was read four times where two will do.
 We meant `serve/chat` to shrink. It grew from 6,139 lines to 6,389, since the path from ids stands beside the one from messages. Proving ids on SGLang and llama.cpp would let `message.go` and most of the probes go.

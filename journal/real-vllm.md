@@ -36,6 +36,11 @@ or with the same request sent to an engine directly. One run on four cores: 935 
 - **We took a moved answer that differed for a move between weights.** It was the harness: each engine trained its own tokenizer, on text that held objects' addresses.
 - `--backend openai-chat` alone still sends completions in this release. It needs `--endpoint-type` too.
 
+## Time on two cores
+
+With 24 engines, the package took 585 s of the 600 that `go test` allows, beside other packages. vLLM's CPU platform spawns the engine's core, which imports everything again; the harness now forks it, as vLLM does on a GPU.
+The comparisons of answers also became a package of their own. Alone on two cores, the two take 183 and 171 s, with two more engines. We did not time the fork by itself. Engines cannot be shared, since each comparison needs other parsers.
+
 ## Not shown
 
 Speed, power, LoRA adapters and sleep mode, none of which the CPU worker has in this package, and any release after 0.10.2.

@@ -31,10 +31,34 @@ Our first form of that let it end at once instead, and `granite` showed the faul
 In the differential test, 11 of 1,563 moved answers are now written afresh that were continued before. All 11 are dictated in tokens that the tokenizer would not choose, and some also quote a call.
 A `stop` string, a character of several tokens or a merged chunk each make tokens look silent, and such an answer is then repeated if its spelling is unusual too. How often a real model does that was not measured.
 
-A sampled repeat needs the first run's seed, and only the move shows whether there will be one. So every stream to vLLM now has a seed. vLLM draws for each seeded request separately, which may slow a large batch on a GPU; we could not measure it.
+A sampled repeat needs the first run's seed, and only the move shows whether there will be one. So at first every stream to vLLM was given a seed. vLLM draws for each seeded request separately, which may slow a large batch on a GPU; we could not measure it.
 The other choice was to fail nearly every sampled answer that has to be repeated. A seed is no promise either: another batch may round otherwise, and an answer that has already moved once was drawn in two runs. The client then gets `answer_failed`.
 
+## Taking the seed out again
+
+A review of "Write a moved answer afresh where vLLM would continue another" found that both costs were too high, and one more fault.
+
+- **The seed.** In 0.10.2's `topk_topp_sampler.py`, one request with a generator takes the whole batch off FlashInfer, so that `top_p` sorts the vocabulary for every row at every step.
+  `random_sample` also draws for each such request in a Python loop. PyTorch's profiler counted 256 draws a step for a batch of 256, against one. We did not time that on a GPU. 0.5.0 seeded only on engines that continue nothing.
+- **The failures.** `TestASampledAnswerSurvivesADoubtfulMove` has real vLLM write other digits in each run, which no seed repeats, and breaks each answer after every event. 156 of its 372 answers ended in `answer_failed`.
+- **The fault.** A repeat compared only the text. One that thought otherwise and then began with the same word went on as if it were the same answer.
+
+| | |
+|---|---|
+| Ids from `return_token_ids`, or from `logprobs` | Not built. `serving_chat.py` skips a swallowed step before it makes the chunk that would carry either, and every request would pay |
+| `skip_special_tokens: false`, with the gate removing them | Not built. Parsers and stop strings would see other text than they do directly, and it shows nothing that a parser drops |
+| Go by `temperature` and `seed` alone | Most requests give no temperature, and the gate does not know the model's default. A greedy run on a GPU may differ too, and would fail |
+| **Repeat until a word differs, and then go on from the client's text** | An answer that does not come out the same has no one right text. The reasoning is compared too, so the repeat ends early. A request with a temperature and no seed skips it |
+
+That settles doubts about tokens. A call must still not pass as text, and the commonest doubt of that kind is a block of JSON that names a tool: a call to `xlam`, and prose to the other parsers.
+`xlam` needs only the block, so a parser that has seen one from its opening is now believed. If a sampled answer broke inside the head of a call, the model writes again from the word before it, with three tries.
+
+Now none of the 372 fails or differs, and the 432 greedy answers are still exact. The price is that a sampled answer's next prompt lacks any token that the stream left out.
+The dictated model writes the head of a call the same each time; a real one may not, and then only a repeat is left.
+
 ## What is left
+
+With `seed_oss`, whose parser waits for the end of the thinking, a sampled answer that moves before its call nearly always fails (R1).
 
 Counts can agree by chance, which is what remains of X6003. Only complete ids from the engine would end that.
 A call whose opening matches none of the patterns, or whose name comes over 128 bytes after it, would still pass as text.

@@ -4,7 +4,8 @@
 // Only the network's forward pass is replaced, by one that writes what the test dictates: see Say.
 // So the tests show nothing of a real model's speed or power.
 //
-// An engine takes about 15 s of a core to start, and 1 GB. Start few, start them together, and share them among subtests.
+// An engine takes about 10 s of a core to start, and 1 GB. Start few, start them together, and share them among subtests.
+// go test allows a package ten minutes. Each here takes about three on two cores, so a large new test belongs in a new package.
 package vllm
 
 import (
