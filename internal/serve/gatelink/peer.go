@@ -43,6 +43,8 @@ type Forward struct {
 	// Commit is what the receiver's gate gets.
 	Commit    Commit
 	TextBytes int `cbor:",omitempty"`
+	// PackedBytes is the size in which the Body travels, if it is compressed.
+	PackedBytes int `cbor:",omitempty"`
 }
 
 // PeerPing measures a link between sites. In the reply, Ready says that the router takes forwarded requests.
@@ -54,6 +56,9 @@ type PeerPing struct {
 func (s *Stream) Forward(forward Forward) error {
 	body, text := forward.Commit.Body, forward.Commit.Text
 	forward.Commit.BodyBytes, forward.Commit.Text, forward.TextBytes = len(body), nil, len(text)
+	if packed := pack(body); packed != nil {
+		body, forward.PackedBytes = packed, len(packed)
+	}
 	frame, err := encode(&forward)
 	if err != nil {
 		return err
@@ -89,10 +94,16 @@ func (s *Stream) ReceiveFromPeer() (Message, error) {
 // ReadRest reads a Forward's body and text into its Commit.
 func (s *Stream) ReadRest(forward *Forward) error {
 	commit := &forward.Commit
-	commit.Body, commit.Text = make([]byte, commit.BodyBytes), make([]byte, forward.TextBytes)
+	if uint(forward.PackedBytes) > uint(commit.BodyBytes) {
+		return fmt.Errorf("%w: a body of %d bytes is compressed to %d", errMalformed, commit.BodyBytes, forward.PackedBytes)
+	}
+	commit.Body, commit.Text = make([]byte, cmp.Or(forward.PackedBytes, commit.BodyBytes)), make([]byte, forward.TextBytes)
 	_, err := io.ReadFull(s, commit.Body)
 	if err == nil {
 		_, err = io.ReadFull(s, commit.Text)
+	}
+	if err == nil && forward.PackedBytes > 0 {
+		commit.Body, err = unpack(commit.Body, commit.BodyBytes)
 	}
 	return err
 }

@@ -78,7 +78,7 @@ func delayPackets(b *testing.B) (crossedBytes *atomic.Int64) {
 }
 
 // farPair returns a site that sends its first tenant's requests over the long path, and keeps its second's. Engines give 40 tokens a second.
-func farPair(b *testing.B) (south, east *site) {
+func farPair(b *testing.B) *site {
 	var configs [2]atomic.Pointer[config.Config]
 	var sites [2]*site
 	var entries [2]config.Peer
@@ -100,7 +100,7 @@ func farPair(b *testing.B) (south, east *site) {
 		go leader.Serve(b.Context(), listener)
 		entries[i] = config.Peer{Name: name, Area: name, Pin: leader.Identity.Pin(), Controllers: []string{listener.Addr().String()}}
 	}
-	south, east = sites[0], sites[1]
+	south, east := sites[0], sites[1]
 	away := &plan.Away{Share: 1, ContextShare: 1, Leases: []plan.Lease{{Site: "east", Share: 1, ForS: 1e6}}}
 	south.routers[0].feed.hold(&plan.Plan{Version: plan.Version{Term: 1}, Away: map[fleet.Pool]*plan.Away{fleet.Large: away}})
 	east.routers[0].feed.hold(&plan.Plan{Version: plan.Version{Term: 1}, Hosted: plan.Hosted{fleet.Large: {"south"}}})
@@ -108,7 +108,7 @@ func farPair(b *testing.B) (south, east *site) {
 		configs[i].Store(&config.Config{Name: own.Name, Area: own.Area, Peers: entries[1-i : 2-i]})
 	}
 	south.await("the link to east", func() bool { return total(south.routers[0].metrics, "ebbgate_router_peer_links") == 1 })
-	return south, east
+	return south
 }
 
 // sourceText is this package's code, as an agent's prompt might have it.
@@ -138,7 +138,8 @@ func BenchmarkSentAway(b *testing.B) {
 		{"400KB/quiet", 400 << 10, time.Second, 0}, {"400KB/busy", 400 << 10, 100 * time.Millisecond, 20 * time.Millisecond},
 	} {
 		b.Run(test.name, func(b *testing.B) {
-			south, _ := farPair(b)
+			south := farPair(b)
+			time.Sleep(12 * time.Second) // Links stand long before a call.
 			prompt := func(size int) map[string]any {
 				return map[string]any{"length": 2, "messages": []map[string]string{{"role": "user", "content": sourceText(b, size)}}}
 			}
@@ -167,7 +168,7 @@ func BenchmarkSentAway(b *testing.B) {
 			b.ReportMetric(extraMs[0], "first-ms")
 			slices.Sort(extraMs)
 			b.ReportMetric(extraMs[len(extraMs)/2], "median-ms")
-			b.ReportMetric(extraMs[len(extraMs)*8/10], "p80-ms")
+			b.ReportMetric(extraMs[len(extraMs)-1], "worst-ms")
 			forwards := func(outcome ...string) float64 {
 				return total(south.routers[0].metrics, "ebbgate_router_forwards_total", outcome...)
 			}
@@ -177,7 +178,7 @@ func BenchmarkSentAway(b *testing.B) {
 	for tenant, name := range []string{away: "tokens/away", home: "tokens/home"} {
 		b.Run(name, func(b *testing.B) {
 			const streams, tokens = 50, 40
-			south, _ := farPair(b)
+			south := farPair(b)
 			cpuNs := func() int64 {
 				var usage unix.Rusage
 				require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))

@@ -29,6 +29,8 @@ const (
 	peerProtocol = "ebbgate-forward/" + peering.Version
 	// linksPerPeer of a site's routers are kept linked, so that the loss of one costs no handshake and leaves the site in use.
 	linksPerPeer = 4
+	// firstPaddingBytes is about what TCP sends in its first round trip.
+	firstPaddingBytes = 16 << 10
 )
 
 // These are in real time, like the network.
@@ -59,6 +61,8 @@ type peerLink struct {
 	answers atomic.Int64
 	// expiry is that of the certificate which its router last showed, or nil.
 	expiry atomic.Pointer[time.Time]
+	// paddingBytes is what widen sends next. Each handshake starts it again.
+	paddingBytes atomic.Int64
 
 	// readyS is when its router last said that it takes requests, on the awake clock. It is 0 if that no longer holds.
 	readyS  float64
@@ -168,6 +172,7 @@ func (rt *Router) startLink(life, ctx context.Context, site *peerSite, address s
 			err := verify(state)
 			if err == nil {
 				link.expiry.Store(&state.PeerCertificates[0].NotAfter)
+				link.paddingBytes.Store(firstPaddingBytes)
 			}
 			return err
 		}
@@ -223,7 +228,23 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 		return
 	}
 	stream.Close()
-	rt.Clock.Sleep(ctx, rt.pingS()-tripS)
+	rt.widen(pinging, link, tripS)
+	rt.Clock.Sleep(ctx, sentS+rt.pingS()-rt.Clock.NowS())
+}
+
+// widen doubles TCP's window on a new link, so that the first large prompt does not wait for that.
+// It stops once padding is slow to arrive, since requests wait behind it, and on a path too short to need it.
+func (rt *Router) widen(ctx context.Context, link *peerLink, tripS float64) {
+	const shortPath, slowTrips = 2 * time.Millisecond, 3.5
+	bytes, sentS := link.paddingBytes.Load(), rt.Clock.NowS()
+	if bytes == 0 || bytes > gatelink.MaxPaddingBytes {
+		return
+	}
+	if rt.Clock.Real(tripS) < shortPath || link.Pad(ctx, link.router, int(bytes)) != nil || rt.Clock.NowS()-sentS > slowTrips*tripS {
+		link.paddingBytes.CompareAndSwap(bytes, 0)
+	} else {
+		link.paddingBytes.CompareAndSwap(bytes, 2*bytes)
+	}
 }
 
 // usable lists the links that may take a new request.
