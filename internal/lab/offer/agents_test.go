@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
@@ -47,11 +46,6 @@ func TestAFewAgentsCostABidLittle(t *testing.T) {
 	for seed := uint64(1); seed <= 2; seed++ {
 		alone, withAgents := bidKW(0, seed), bidKW(8, seed)
 		assert.Positive(t, alone)
-		costsLittle := func(t knownbug.T) { assert.Greater(t, withAgents, 0.7*alone, "seed %d", seed) }
-		if seed == 1 {
-			knownbug.Sometimes(t, "C4", costsLittle)
-		} else {
-			costsLittle(t)
-		}
+		assert.Greater(t, withAgents, 0.7*alone, "seed %d", seed)
 	}
 }

@@ -1,7 +1,11 @@
 package virtual_test
 
 import (
+	"fmt"
+	"math"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,39 +20,111 @@ const halvedFleet = "faults/production-with-faults at 0.02"
 type shippedRun struct {
 	scenario string
 	seed     uint64
+	report   *score.Report
 }
 
-// everySeed stands for each seed of a scenario.
-const everySeed = 0
-
-// openBug is a kind of finding that a run is expected to have, and the known issue that causes it.
-type openBug struct {
-	id   string
-	kind score.Kind
+// chanceMiss is a small miss of a target that a few seeds have, and the known issue that causes it.
+type chanceMiss struct {
+	id string
+	// runs had it, of measuredRuns.
+	runs   int
+	covers func(shippedRun, score.Finding) bool
 }
 
-var tooDeep = openBug{"X1004", score.TooDeep}
+// measuredRuns is six seeds of every shipped scenario.
+const measuredRuns = 636
 
-// openBugs are the runs that still fail. Every other finding of theirs is judged as usual.
-// A change that shifts the seeds moves them: trace each new one before it goes in here.
-var openBugs = map[shippedRun][]openBug{
-	{"predictions/new-keys", 3}:          {{"C6", score.NotFirm}},   // 90 kW are asked where 75 are on offer, and take 11.4 s
-	{"workloads/long-answers", 2}:        {{"C5", score.Dishonest}}, // 51.2 kW are promised, and 57.1 come
-	{"conditions/prefill-slows", 5}:      {tooDeep},                 // just over the bound of 131.1
-	{"faults/peak-with-faults", 4}:       {tooDeep},                 // 134.9, as machines die
-	{"workloads/bursty-keys", everySeed}: {tooDeep},                 // 134 to 140 as it first passes 131.1
-	{halvedFleet, 3}:                     {{"C5", score.Dishonest}}, // 21.8 kW are promised, and 19.1 come
-	{halvedFleet, 6}:                     {{"C5", score.Dishonest}}, // 21.1 and 18.9
-	{"production", 3}:                    {{"C5", score.Dishonest}}, // 21.8 and 19.0, on 100 instances
-	{"production", 4}:                    {{"C5", score.Dishonest}}, // 20.8 and 18.0
+// chanceMisses each have a budget. Any finding that none of them covers fails its run at once.
+// If a budget is passed, trace the misses: do not raise a rate to fit them.
+var chanceMisses = []chanceMiss{
+	{"C5 (a promise too low)", 1, func(_ shippedRun, f score.Finding) bool {
+		return f.Kind == score.Dishonest && ratiosWithin(f, promisedAndTrue, 0.8, 1)
+	}},
+	{"C5 (a promise too high)", 4, func(run shippedRun, f score.Finding) bool {
+		realTenants := run.scenario == "production" || run.scenario == halvedFleet
+		return realTenants && f.Kind == score.Dishonest && ratiosWithin(f, promisedAndTrue, 1, 1.25)
+	}},
+	{"C6", 1, func(run shippedRun, f score.Finding) bool { // a command within the offer is a FalseOffer too, which has no budget
+		farFromFirm := func(c score.Command) bool { return c.MeanFromS == 30 && (c.T90S > 15 || c.MeanKW < c.CutKW) }
+		return f.Kind == score.NotFirm && !slices.ContainsFunc(run.report.Commands, farFromFirm)
+	}},
+	{"X1004", 2, func(run shippedRun, f score.Finding) bool {
+		noiseKW := 35 * math.Sqrt(run.report.Run.FleetScale)
+		farTooDeep := func(c score.Command) bool { return c.TooDeep && c.PeakKW > c.CutKW+max(0.1*c.CutKW, 4*noiseKW) }
+		return f.Kind == score.TooDeep && ratiosWithin(f, cutAndBound, 1, 1.1) && !slices.ContainsFunc(run.report.Commands, farTooDeep)
+	}},
+	{"T3", 1, func(_ shippedRun, f score.Finding) bool { return f.Kind == score.NeedlessRefusal && f.Count <= 3 }},
 }
 
-// butForOpenBugs returns the kinds of finding that a run is not expected to have.
-func butForOpenBugs(t *testing.T, played shippedRun, kinds []score.Kind) []score.Kind {
-	t.Helper()
-	for _, bug := range slices.Concat(openBugs[played], openBugs[shippedRun{played.scenario, everySeed}]) {
-		knownbug.Expect(t, bug.id, func(t knownbug.T) { assert.NotContains(t, kinds, bug.kind) })
-		kinds = slices.DeleteFunc(kinds, func(kind score.Kind) bool { return kind == bug.kind })
+var (
+	promisedAndTrue = regexp.MustCompile(`status promised (\S+) kW.* was (\S+)$`)
+	cutAndBound     = regexp.MustCompile(`cut was (\S+) kW.* over (\S+)$`)
+)
+
+// ratiosWithin reports whether every breach in a finding gives two figures whose ratio is within the bounds.
+func ratiosWithin(f score.Finding, figures *regexp.Regexp, least, most float64) bool {
+	return f.Count == len(f.Examples) && !slices.ContainsFunc(f.Examples, func(example string) bool {
+		pair := figures.FindStringSubmatch(example)
+		if pair == nil {
+			return true
+		}
+		first, _ := strconv.ParseFloat(pair[1], 64)
+		second, _ := strconv.ParseFloat(pair[2], 64)
+		return first < least*second || first > most*second
+	})
+}
+
+// shippedBudgets has a budget for each of chanceMisses, one for all of them together, and one for each scenario.
+// The last keeps a scenario that misses on every seed from hiding in the budgets of all the others.
+type shippedBudgets struct {
+	byMiss     []*knownbug.Budget
+	total      *knownbug.Budget
+	byScenario map[string]*knownbug.Budget
+}
+
+func newShippedBudgets(t *testing.T, scenarios []string) *shippedBudgets {
+	b, total := &shippedBudgets{byScenario: map[string]*knownbug.Budget{}}, 0
+	for _, miss := range chanceMisses {
+		b.byMiss = append(b.byMiss, knownbug.AtRate(t, miss.id, knownbug.Rate{Missed: miss.runs, Of: measuredRuns}))
+		total += miss.runs
 	}
-	return kinds
+	b.total = knownbug.AtRate(t, "of any kind", knownbug.Rate{Missed: total, Of: measuredRuns})
+	for _, name := range append([]string{halvedFleet}, scenarios...) {
+		b.byScenario[name] = knownbug.AtRate(t, "of "+name, knownbug.Rate{Missed: 1, Of: 4})
+	}
+	return b
+}
+
+// charge counts a run's chance misses, and returns its other findings.
+func (b *shippedBudgets) charge(t *testing.T, run shippedRun, found []score.Finding) []score.Finding {
+	t.Helper()
+	if run.scenario == "workloads/bursty-keys" { // on every seed, so not by chance
+		knownbug.Expect(t, "X1004", func(t knownbug.T) { assert.Zero(t, countOf(score.TooDeep, found)) })
+		found = slices.DeleteFunc(found, func(f score.Finding) bool { return f.Kind == score.TooDeep })
+	}
+	description, all := fmt.Sprintf("%s, seed %d: %v", run.scenario, run.seed, found), len(found)
+	for at, miss := range chanceMisses {
+		before := len(found)
+		found = slices.DeleteFunc(found, func(f score.Finding) bool { return miss.covers(run, f) })
+		b.byMiss[at].Count(len(found) < before, description)
+	}
+	b.total.Count(len(found) < all, description)
+	b.byScenario[run.scenario].Count(len(found) < all, description)
+	return found
+}
+
+func TestOnlySmallMissesOfATargetHaveABudget(t *testing.T) {
+	covered := func(kind score.Kind, example string) bool {
+		run, f := shippedRun{"production", 1, &score.Report{}}, score.Finding{Kind: kind, Count: 1, Examples: []string{example}}
+		return slices.ContainsFunc(chanceMisses, func(miss chanceMiss) bool { return miss.covers(run, f) })
+	}
+	const small = "status promised 21.8 kW at 30 s, but the cut was 19.0"
+	assert.True(t, covered(score.Dishonest, small))
+	assert.False(t, covered(score.Dishonest, "status promised 25.0 kW at 30 s, but the cut was 19.0"))
+	assert.False(t, covered(score.Dishonest, "status gave the cut as 21.8 kW, but it was 19.0"))
+	for _, kind := range []score.Kind{
+		score.Lost, score.Failed, score.Doubled, score.Misrouted, score.OutOfPlace, score.Late, score.RefusedButRun, score.CommandLost, score.FalseOffer,
+	} {
+		assert.False(t, covered(kind, small), kind)
+	}
 }

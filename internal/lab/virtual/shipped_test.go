@@ -105,22 +105,22 @@ var (
 	}
 )
 
-func requireSound(t *testing.T, name string, seed uint64, found []score.Finding, report *score.Report) {
+func (b *shippedBudgets) requireSound(t *testing.T, name string, seed uint64, found []score.Finding, report *score.Report) {
 	t.Helper()
 	if !slices.Contains(overAsked, name) {
 		found = append(found, slices.DeleteFunc(slices.Clone(report.Misses), func(f score.Finding) bool { return f.Kind != score.NotFirm })...)
 	}
-	var kinds []score.Kind
-	for _, finding := range found {
-		shallow := slices.Contains([]score.Kind{score.NotFirm, score.FalseOffer, score.NotSteady}, finding.Kind)
-		if !shallow || !slices.Contains(disturbed, name) {
-			kinds = append(kinds, finding.Kind)
-		}
+	if slices.Contains(disturbed, name) {
+		found = without(found, score.NotFirm, score.FalseOffer, score.NotSteady)
 	}
 	if !slices.Contains(overAsked, name) && !slices.Contains(disturbed, name) { // what is left is a small cut's margin
 		knownbug.Sometimes(t, "X1004", func(t knownbug.T) { assert.False(t, report.Missed(score.NotSteady), "not steady") })
 	}
-	assert.Empty(t, butForOpenBugs(t, shippedRun{name, seed}, kinds), "found: %v", found)
+	assert.Empty(t, b.charge(t, shippedRun{name, seed, report}, found))
+}
+
+func without(found []score.Finding, kinds ...score.Kind) []score.Finding {
+	return slices.DeleteFunc(found, func(f score.Finding) bool { return slices.Contains(kinds, f.Kind) })
 }
 
 // costliest are the scenarios that take half of this package's CPU.
@@ -153,6 +153,7 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(durationS[b], durationS[a]) }) // so that no core ends up alone with a long one
 	seeds, err := strconv.ParseUint(cmp.Or(os.Getenv("EBBGATE_SEEDS"), "1"), 10, 16)
 	require.NoError(t, err)
+	budgets := newShippedBudgets(t, names)
 	for _, name := range names {
 		for seed := uint64(1); seed <= seeds; seed++ {
 			t.Run(fmt.Sprintf("%s/seed_%d", name, seed), func(t *testing.T) {
@@ -160,27 +161,27 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 					t.Skip("with so few cores it needs -timeout 30m")
 				}
 				t.Parallel()
-				playShipped(t, name, seed)
+				budgets.playShipped(t, name, seed)
 			})
 		}
 	}
 }
 
-func playShipped(t *testing.T, name string, seed uint64) {
+func (b *shippedBudgets) playShipped(t *testing.T, name string, seed uint64) {
 	switch name {
 	case "predictions/longer-key": // in a smaller fleet its cut is within the noise of one second's power
 		report := play(t, seeded(t, name, 1, seed))
-		requireSound(t, name, seed, faults(report), report)
+		b.requireSound(t, name, seed, faults(report), report)
 	case "faults/overload-small-site":
 		report := play(t, seeded(t, name, 1, seed))
-		requireSound(t, name, seed, faults(report), report)
+		b.requireSound(t, name, seed, faults(report), report)
 	case "faults/production-with-faults":
 		report := play(t, seeded(t, name, 0.2, seed))
-		requireSound(t, name, seed, faults(report), report)
-		onlyRecoveriesAreLate(t, seeded(t, name, 0.02, seed))
+		b.requireSound(t, name, seed, faults(report), report)
+		b.onlyRecoveriesAreLate(t, seeded(t, name, 0.02, seed))
 	default:
 		found, report := judge(t, name, seed, virtual.Policy{})
-		requireSound(t, name, seed, found, report)
+		b.requireSound(t, name, seed, found, report)
 	}
 }
 
@@ -206,18 +207,13 @@ func (s *slowRecoveries) Request(r record.Request) {
 
 // onlyRecoveriesAreLate is for a fleet so small that the scenario kills half of it. The rest then take over 3 s to read long contexts again.
 // Its refusals are not judged.
-func onlyRecoveriesAreLate(t *testing.T, s *scenario.Scenario) {
+func (b *shippedBudgets) onlyRecoveriesAreLate(t *testing.T, s *scenario.Scenario) {
 	slow := &slowRecoveries{starts: map[uint64]int{}}
 	report, err := virtual.Run(t.Context(), s, virtual.Options{Sink: slow})
 	require.NoError(t, err)
 	assert.Equal(t, slow.count, report.Requests.Late)
-	var kinds []score.Kind
-	for _, f := range report.Violations {
-		if f.Kind != score.Late && f.Kind != score.UnavoidableGap && f.Kind != score.NeedlessRefusal {
-			kinds = append(kinds, f.Kind)
-		}
-	}
-	assert.Empty(t, butForOpenBugs(t, shippedRun{halvedFleet, s.Seed}, kinds), "found: %v", report.Violations)
+	found := without(report.Violations, score.Late, score.UnavoidableGap, score.NeedlessRefusal)
+	assert.Empty(t, b.charge(t, shippedRun{halvedFleet, s.Seed, report}, found))
 }
 
 // boaster promises a fifth more than it will deliver, and offers ten times as much.

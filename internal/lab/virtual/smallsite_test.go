@@ -13,14 +13,21 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
-// notFirm asks for the whole offer at a moment, and returns the misses if that was not firm.
-func notFirm(t *testing.T, s *scenario.Scenario, atS float64) []score.Finding {
+// askForOffer asks for the whole offer at a moment. The report has no command if nothing was on offer.
+func askForOffer(t *testing.T, s *scenario.Scenario, atS float64) *score.Report {
 	t.Helper()
 	const forS = 60
 	s.DurationS, s.Events = atS+forS, []scenario.Event{{AtS: atS, Curtail: &scenario.Command{OfferShare: 1, ForS: forS}}}
 	require.NoError(t, s.Complete())
 	report, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
 	require.NoError(t, err)
+	return report
+}
+
+// notFirm returns the misses of the whole offer, if that was not firm.
+func notFirm(t *testing.T, s *scenario.Scenario, atS float64) []score.Finding {
+	t.Helper()
+	report := askForOffer(t, s, atS)
 	require.Len(t, report.Commands, 1, "nothing was on offer")
 	if report.Commands[0].Firm {
 		return nil
@@ -45,6 +52,12 @@ func TestTheWholeOfferOfASmallSiteIsFirm(t *testing.T) {
 
 func TestTheOfferOfFortyInstancesWithRealTenantsIsFirm(t *testing.T) {
 	t.Parallel()
-	misses := notFirm(t, seeded(t, "production", 0.008, 603), 420)
-	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.Empty(t, misses) })
+	budget, offers := knownbug.AtRate(t, "C6", knownbug.Rate{Missed: 7, Of: 83}), 0
+	for seed := uint64(601); seed <= 612; seed++ {
+		if report := askForOffer(t, seeded(t, "production", 0.008, seed), 420); len(report.Commands) > 0 {
+			offers++
+			budget.Count(!report.Commands[0].Firm, fmt.Sprintf("seed %d: %v", seed, report.Misses))
+		}
+	}
+	assert.Greater(t, offers, 4)
 }
