@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strconv"
 	"sync"
 	"testing"
@@ -15,11 +16,12 @@ import (
 
 // Both rivals keep as many turns on their instances as can be, and the sticky one is what a baseline is held to.
 // On so small a site one run's cut moves by a tenth by chance, so the cuts of many are added up.
+// Over 74 seeds the ratios are about 0.89 and 1.3. Each bound is three standard errors below its ratio, or more.
 func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
-	cutKW, firstThreeKW := map[string]float64{}, map[string]float64{}
-	leastShare := 1.0
+	cutKW := map[string]float64{}
+	shallow := knownbug.AtRate(t, "C6", knownbug.Rate{Missed: 10, Of: 60})
 	playSeed := func(t *testing.T, seed uint64) {
 		t.Parallel()
 		w, err := chats("hot", mix{large: 50, perS: 80, turns: 4, messageTokens: 200, hotShare: 0.1}, seed)
@@ -33,17 +35,13 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			cutKW[design] += r.report.Commands[0].SupportedKW
-			if seed <= 3 {
-				firstThreeKW[design] += r.report.Commands[0].SupportedKW
-			}
 			return r
 		}
 		none, sticky, shipped := play("none"), play("sticky"), play(virtual.ShippedPolicy)
 		assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused)
 		assert.Greater(t, shipped.report.Commands[0].SupportedKW, sticky.report.Commands[0].SupportedKW)
-		mu.Lock()
-		leastShare = min(leastShare, shipped.report.Commands[0].SupportedKW/none.report.Commands[0].SupportedKW)
-		mu.Unlock()
+		share := shipped.report.Commands[0].SupportedKW / none.report.Commands[0].SupportedKW
+		shallow.Count(share <= 0.8, fmt.Sprintf("seed %d keeps %.0f%% of the cut", seed, 100*share))
 		if seed == 1 { // reuse hardly varies
 			pure := play("pure")
 			assert.Greater(t, pure.normal.share(), 0.85)
@@ -52,15 +50,13 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 		}
 	}
 	t.Run("seed", func(t *testing.T) {
-		for seed := uint64(1); seed <= 14; seed++ {
+		for seed := uint64(1); seed <= 24; seed++ {
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playSeed(t, seed) })
 		}
 	})
-	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.8*cutKW["none"])
-	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.1*cutKW["sticky"])
-	assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 1.1*firstThreeKW["sticky"])
-	assert.Greater(t, firstThreeKW[virtual.ShippedPolicy], 0.8*firstThreeKW["none"])
-	knownbug.Expect(t, "C6", func(t knownbug.T) { assert.Greater(t, leastShare, 0.8) })
+	t.Logf("kW in all: %v", cutKW)
+	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.81*cutKW["none"])
+	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.2*cutKW["sticky"])
 }
 
 func TestAgentsKeepTheirCachesThroughACutOfTheWholeOffer(t *testing.T) {
