@@ -22,8 +22,7 @@ import (
 
 const (
 	// reportAgeS is the mean age of the reports behind an estimate, over the period in which it is shown.
-	// tickAgeS is their age at the tick itself, since gates report just before it.
-	reportAgeS, tickAgeS = plan.PeriodS, 0.05
+	reportAgeS = plan.PeriodS
 	// workError is one standard deviation of the model's error in a change of work: sensors are good to about 5%.
 	workError = 0.03
 )
@@ -70,7 +69,7 @@ type Estimator struct {
 	history history
 	// reportedKW is what work drew when the gates last reported.
 	reportedKW float64
-	// aheadKW is the part of Work's fall that is still to come at the tick itself, beyond what is lost in noise.
+	// aheadKW is the part of Work's fall that no report has shown yet, or 0 if that is small enough to be noise.
 	aheadKW float64
 	// These are the extremes of unconfirmedKW among the commands.
 	leastUnconfirmedKW, mostUnconfirmedKW float64
@@ -138,12 +137,10 @@ func (e *Estimator) followSilence(before leeway, leftKW float64) {
 
 func (e *Estimator) followWork(elapsedS float64) {
 	numeric.Approach(&e.reportedKW, e.draw.recentKW(), elapsedS, model.PowerLagS)
-	afterKW := func(s float64) float64 {
-		return numeric.Between(e.reportedKW, e.draw.workKW(), weight(s, model.PowerLagS))
-	}
-	e.Work.NowKW = afterKW(reportAgeS)
-	if e.aheadKW = 0; e.heldBack {
-		e.aheadKW = max(afterKW(tickAgeS)-e.Work.NowKW-noiseShare/2*e.PowerKW(), 0)
+	e.Work.NowKW = numeric.Between(e.reportedKW, e.draw.workKW(), weight(reportAgeS, model.PowerLagS))
+	const steepShare = 0.75 * noiseShare
+	if e.aheadKW = e.reportedKW - e.Work.NowKW; !e.heldBack || e.aheadKW < steepShare*e.PowerKW() {
+		e.aheadKW = 0
 	}
 	if len(e.history) > 0 { // cooling went on while nobody led
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)

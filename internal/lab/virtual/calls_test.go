@@ -25,23 +25,20 @@ func called(t *testing.T, s *scenario.Scenario, atS float64, command scenario.Co
 
 func TestASmallPartOfTheOfferIsFirmThroughABurst(t *testing.T) {
 	t.Parallel()
-	report := called(t, seeded(t, "production", 0.04, 40), 60, scenario.Command{OfferShare: 0.25, ForS: 45})
-	c := report.Commands[0]
-	require.Greater(t, c.At10KW, c.CutKW)
-	knownbug.Expect(t, "X4792", func(t knownbug.T) { assert.True(t, c.Firm, report.Summary()) })
+	budget := knownbug.AtRate(t, "X4792", knownbug.Rate{Missed: 1, Of: 100})
+	for seed := uint64(31); seed <= 40; seed++ {
+		report := called(t, seeded(t, "production", 0.04, seed), 60, scenario.Command{OfferShare: 0.25, ForS: 45})
+		c := report.Commands[0]
+		assert.Greater(t, c.MeanKW, c.CutKW, "seed %d", seed)
+		assert.Less(t, c.LongestDipS, 1.0, "seed %d", seed)
+		budget.Count(!c.Firm, report.Summary())
+	}
 }
 
 func TestStatusIsNotAheadOfTheFirstHalfSecondOfASteepCut(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{108, 109, 120} {
+	for _, seed := range []uint64{108, 109, 113, 120} {
 		report := called(t, seeded(t, "workloads/patel", 0.2, seed), 65.86346821665911, scenario.Command{CutKW: 350, ForS: 2})
 		assert.Empty(t, overstatements(report), "seed %d", seed)
 	}
-}
-
-// Any change of timing may move this to another seed.
-func TestStatusIsNeverAheadOfASteepCut(t *testing.T) {
-	t.Parallel()
-	report := called(t, seeded(t, "workloads/patel", 0.2, 113), 65.86346821665911, scenario.Command{CutKW: 350, ForS: 2})
-	knownbug.Sometimes(t, "X4793", func(t knownbug.T) { assert.Empty(t, overstatements(report)) })
 }
