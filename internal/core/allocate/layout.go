@@ -18,6 +18,8 @@ const (
 	swapGain = 0.04
 	// Lanes gain nothing if there are under leastLasting long answers for each busy instance, or in a pool that is over mostFull.
 	leastLasting, mostFull = 0.02, 0.9
+	// For its first youngS, traffic's lengths are mostly guesses. Only a pool that is under mostFullYoung has the slack for lanes that are sized by those.
+	youngS, mostFullYoung = 30.0, 0.5
 	// A lane does without the last leastLacking of an instance. Its requests can go to the next best lane.
 	leastLacking = 0.5
 )
@@ -44,7 +46,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	saving := uncut < 1 || a.Readiness.Ease > 0
 	// Work that has moved here would wake every open instance, though the pool has no fewer busy than it normally does.
 	limited := saving || takesMovedWork(p, a.chosen.Moves) && busy < len(p.Instances)
-	pay := a.Prepare && p.SpreadPaces.MedianS > 0 && s.lanesPay(len(p.Instances))
+	pay := a.Prepare && p.SpreadPaces.MedianS > 0 && s.lanesPay(len(p.Instances), a.f.TrafficAgeS)
 	switch {
 	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
 		open(p.Instances[:busy], roles)
@@ -77,8 +79,12 @@ func takesMovedWork(p *forecast.Pool, moves forecast.Moves) bool {
 }
 
 // lanesPay reports whether lanes would do better than spreading. At each of its bounds the two do about the same.
-func (s *shape) lanesPay(instances int) bool {
-	return s.lasting > max(leastLasting*s.busy, 1) && sum(s.fewest) < mostFull*float64(instances)
+func (s *shape) lanesPay(instances int, trafficAgeS float64) bool {
+	most := mostFull
+	if trafficAgeS < youngS {
+		most = mostFullYoung
+	}
+	return s.lasting > max(leastLasting*s.busy, 1) && sum(s.fewest) < most*float64(instances)
 }
 
 func open(instances []*forecast.Instance, roles []plan.Role) {

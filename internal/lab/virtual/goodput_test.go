@@ -13,7 +13,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	gatereport "github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -68,7 +67,6 @@ func TestAFullPoolOfConversationsIsInTimeThroughALoss(t *testing.T) {
 
 func TestABusyPoolIsAsFastAsSpreadingWhileItsTrafficIsNew(t *testing.T) {
 	t.Parallel()
-	worst := 0.0
 	for _, rate := range []int{100, 140} {
 		s, err := scenario.Read(strings.NewReader(fmt.Sprintf(`
 fleet: {large: 16, small: 0, routers: 2, machines: 16}
@@ -82,9 +80,8 @@ traffic:
 `, rate)), ".")
 		require.NoError(t, err)
 		medianS := func(report *score.Report) float64 { return report.Latency.Before[larkspur.Large].PerTokenS.P50 }
-		worst = max(worst, medianS(play(t, s))/medianS(playRival(t, s, rival.Spread)))
+		assert.Less(t, medianS(play(t, s)), 1.1*medianS(playRival(t, s, rival.Spread)), "%d a second", rate)
 	}
-	knownbug.Expect(t, "B2", func(t knownbug.T) { assert.Less(t, worst, 1.1) })
 }
 
 // speeds has what gates reported of their engines' speeds, once the pool was full.
