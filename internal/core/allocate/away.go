@@ -31,7 +31,8 @@ func (l *away) pull(use float64, moves forecast.Moves) {
 		}
 		pool, move := &l.e.Pools[f.FirstPool].Away, &moves[id]
 		leaving := pool.Leaving(use)
-		move.Taken = min(move.Taken+leaving*f.MovableShare*(1-move.Held), 1)
+		move.Away = leaving * f.MovableShare * (1 - move.Held)
+		move.Taken = min(move.Taken+move.Away, 1)
 		// A conversation that has left stays away, since its context is no longer cached here.
 		move.Contexts = min(leaving*pool.MovableContexts, pool.GoneContexts)
 	}
@@ -66,11 +67,11 @@ func (l *awayContexts) pull(use float64, moves forecast.Moves) {
 
 // alone is the same use of the levers, with no work sent to other sites.
 func (u Uses) alone() Uses {
-	u[Away], u[AwayContexts] = 0, 0
+	u[Away], u[AwayContexts], u[Nearby] = 0, 0, 0
 	return u
 }
 
-// NeededAway is the use of the levers to lease room for. That is all of both, if the leases are too small for the limits.
+// NeededAway is the use of the levers to lease room for. That is all of them, if the leases are too small for the limits.
 // Call it after Step, with the same order.
 func (a *Allocator) NeededAway(uses Uses, order *plan.Order) Uses {
 	targetKW := a.StandingKW()
@@ -79,6 +80,9 @@ func (a *Allocator) NeededAway(uses Uses, order *plan.Order) Uses {
 	}
 	if !math.IsInf(targetKW, 1) && (uses[Downgrade] > a.aheadUses()[Downgrade] || !a.deepest().holds(targetKW)) {
 		uses[Away], uses[AwayContexts] = 1, 1
+	}
+	if a.Standing.LacksRoom {
+		uses[Away], uses[AwayContexts], uses[Nearby] = 1, 1, 1
 	}
 	return uses
 }

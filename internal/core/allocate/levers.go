@@ -17,9 +17,11 @@ const (
 	Guests Lever = iota
 	// Wait holds back requests that can wait.
 	Wait
-	// Away sends requests to other sites, and AwayContexts also those whose long contexts are cached here.
+	// Away sends requests to other areas, and AwayContexts also those whose long contexts are cached here.
 	Away
 	AwayContexts
+	// Nearby sends requests to other sites of the same area. It is never used for a command on the site.
+	Nearby
 	// Downgrade sends flexible requests to a later pool of their class.
 	Downgrade
 	leverCount
@@ -41,7 +43,7 @@ type lever interface {
 }
 
 func newLevers() [leverCount]lever {
-	return [...]lever{Guests: &guests{}, Wait: &wait{}, Away: &away{}, AwayContexts: &awayContexts{}, Downgrade: &flexible{}}
+	return [...]lever{Guests: &guests{}, Wait: &wait{}, Away: &away{}, AwayContexts: &awayContexts{}, Nearby: &nearby{}, Downgrade: &flexible{}}
 }
 
 // option is the deepest safe cut with some use of the levers.
@@ -56,7 +58,7 @@ func (a *Allocator) weighLevers() {
 	a.options = append(a.options[:0], option{uses, a.f.Deepest(nil)})
 	for id, l := range a.levers {
 		a.most[id] = l.weigh(a.f.Estimate)
-		for uses[id] < a.most[id] {
+		for uses[id] < a.most[id] && Lever(id) != Nearby {
 			uses[id] = min(l.after(uses[id]), a.most[id])
 			a.options = append(a.options, option{uses, a.f.Deepest(a.moves(uses))})
 		}

@@ -40,13 +40,22 @@ func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
 	return min(times, numeric.Ratio(max(a.spareKW(order), 0), addedKW))
 }
 
-// spareKW is how much more the site may draw when it is packed.
+// PackedKW is what a load adds to the power of a pool's accelerators when it is packed.
+func PackedKW(p *forecast.Pool, load forecast.Load) float64 {
+	if len(p.Instances) == 0 || load.Requests == 0 {
+		return 0
+	}
+	watts, _ := packedW(p, load)
+	return watts / 1000
+}
+
+// spareKW is how much more the site may draw once it is packed. Until then long answers keep more instances awake, but new work would share those.
 func (a *Allocator) spareKW(order *plan.Order) float64 {
 	targetKW := a.StandingKW()
 	if order != nil {
 		targetKW = min(targetKW, a.TargetKW(a.f.NowS, order))
 	}
-	spareKW := targetKW - a.options[0].worstHeld().Above(forecast.HoldDeviations)
+	spareKW := targetKW - a.options[0].At(plan.NoticeS).Above(forecast.HoldDeviations)
 	if a.ReadyForKW != nil && *a.ReadyForKW > 0 && a.Hold.Cutting(order) == nil {
 		// Readiness that is being saved can be bought back, but what a cut must still serve comes off the offer.
 		spareKW = min(spareKW, a.FirmKW(a.f.Site.KW, forecast.DeadlineS)+a.Readiness.SavedKW/a.f.Site.SettledGain-*a.ReadyForKW)

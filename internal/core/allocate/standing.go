@@ -15,6 +15,8 @@ type Standing struct {
 	// NoiseKW is the standard deviation of power at LimitKW, and Binds is set while that limit holds the site back.
 	NoiseKW float64
 	Binds   bool
+	// LacksRoom is set while the limits could use more room at other sites than is leased.
+	LacksRoom bool
 }
 
 // StandingKW is the facility power to aim for under LimitKW. It is infinite if the site has none.
@@ -28,6 +30,12 @@ func (a *Allocator) StandingKW() float64 {
 	return a.LimitKW - a.f.Site.UnconfirmedKW - min(marginKW, max(marginKW-overShare*a.LimitKW, mostSpareShare*a.LimitKW))
 }
 
+// keepsLimit reports whether an option is enough for LimitKW. While traffic is new, the forecast's margins are wide enough to pull
+// every lever at a site that is well within its limit. So only its mean counts then.
+func (a *Allocator) keepsLimit(o option) bool {
+	return o.holds(a.StandingKW()) || a.f.TrafficAgeS < forecast.HeldFromS && o.worstHeld().Mean <= a.StandingKW()
+}
+
 // keepStanding lowers the ready allocation as far as those limits need.
 func (a *Allocator) keepStanding() forecast.Allocation {
 	f, s := a.f, &a.Standing
@@ -36,7 +44,8 @@ func (a *Allocator) keepStanding() forecast.Allocation {
 		return a.ready
 	}
 	targetKW, leavesRoom := a.StandingKW(), a.leavesRoom()
-	needed := a.mildest(func(o option) bool { return o.holds(targetKW) && leavesRoom(o) })
+	needed, lacksRoom := a.mildestWithNearby(func(o option) bool { return a.keepsLimit(o) && leavesRoom(o) })
+	s.LacksRoom = lacksRoom
 	s.Uses = a.follow(s.Uses, needed).atLeast(a.aheadUses())
 	// Waiting needs less room for steering than other levers. It also takes up the power that Downgrade leaves while that lets go.
 	if s.Uses[Wait] > 0 && needed[Downgrade] == 0 && needed[Away] == 0 {

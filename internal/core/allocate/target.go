@@ -18,7 +18,11 @@ func AskedKW(atS float64, order *plan.Order) float64 {
 
 // heldKW is the power to aim for at a moment, for one command in force.
 func (a *Allocator) heldKW(atS float64, order *plan.Order) float64 {
-	return order.BaselineKW - AskedKW(atS, order) - a.f.Site.UnconfirmedKW - a.marginKW(math.Abs(order.CutKW), order.Margin)
+	kw := order.BaselineKW - AskedKW(atS, order) - a.f.Site.UnconfirmedKW - a.marginKW(math.Abs(order.CutKW), order.Margin)
+	if !order.Ceiling {
+		kw -= a.f.Site.NeighboursKW
+	}
+	return kw
 }
 
 // UncutKW is the facility power that the present traffic would settle at with no command.

@@ -5,6 +5,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -94,22 +95,54 @@ func (r *Request) Site() string {
 // movable reports whether the request could leave the site's area.
 func (r *Request) movable() bool { return r.MayRunIn == fleet.Anywhere && r.guest == nil }
 
+// whereabouts is for a request that has just started, here or at its peer.
+func (r *Request) whereabouts() report.Whereabouts {
+	switch {
+	case r.guest != nil && r.guest.neighbour:
+		return report.Neighbour
+	case r.guest != nil:
+		return report.Guest
+	case r.movable() && r.peer != nil:
+		return report.Left
+	case r.movable():
+		return report.Movable
+	case r.peer != nil:
+		return report.LeftInArea
+	case r.MayRunIn == fleet.InArea:
+		return report.InArea
+	default:
+		return report.Pinned
+	}
+}
+
 // forward reports whether the request goes to a peer. A new one does if the plan says so, and so does one that another peer has dropped.
 func (r *Request) forward() bool {
 	again, settled := r.wasAway && len(r.failedPeers) < maxForwards && !r.pressed(), r.settled
 	r.wasAway, r.settled = false, true
 	away := r.router.held.Away(r.Class.Pools[0])
+	if away != nil && !settled {
+		r.countEligible()
+	}
 	if !away.Sends() || r.guest != nil || !again && (settled || r.Accepted() || r.Resumed || r.Repeated) {
 		return false
 	}
+	return r.leaveBy(away, false) || away.Nearby.Sends() && r.leaveBy(away.Nearby, true)
+}
+
+// leaveBy sends the request to a peer if it is among the share that is to leave.
+func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 	chosen, leasedShare := r.choosePeer(away)
+	draw := r.draw
+	if nearby { // the requests that are left have only high draws
+		draw = scramble(draw)
+	}
 	share := away.Share
 	if sight := r.foresee(); sight.Cached {
 		share = away.ContextShare
 	} else if sight.Kept {
 		share = max(share, away.ContextShare)
 	}
-	if unit(r.draw) >= min(float64(share), leasedShare) {
+	if unit(draw) >= min(float64(share), leasedShare) {
 		return false
 	}
 	r.sendTo(chosen)
@@ -163,7 +196,7 @@ func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 	r.peer.link.Taken++
 	if r.standing < committed {
 		r.router.Tally.Accepted++
-		r.countArrival(report.Left)
+		r.countArrival(r.whereabouts())
 	}
 	r.raise(committed)
 	r.State, r.Gate, r.ranOn, r.reservation = Streaming, reach.Gate{}, nil, nil

@@ -13,6 +13,8 @@ import (
 type guest struct {
 	// models may serve it. Once one does, no other may.
 	models []Model
+	// neighbour is set if it comes from this site's own area.
+	neighbour bool
 	// byS is the last moment at which its first run may start.
 	byS float64
 	// verdict is nil until it has started or been declined. told is set once the shell has taken that.
@@ -42,6 +44,7 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 		r.decline(refusal, reason)
 		return
 	}
+	r.guest.neighbour = fleet.InArea.Permits(router.peer(from).Location, router.here)
 	if f.Join != nil {
 		r.joinGuest()
 		return

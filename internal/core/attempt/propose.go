@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
-	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 const (
@@ -336,16 +335,12 @@ func (r *Request) proposalUnanswered(found reach.Symptom) {
 
 // countCommit tallies a request's first run, and gives a guest its verdict.
 func (r *Request) countCommit() {
-	where := report.Pinned
-	if r.movable() {
-		where = report.Movable
-	}
 	if g := r.guest; g != nil && g.verdict == nil {
-		where, g.verdict = report.Guest, &Verdict{Model: r.reservation.Model, Gate: r.reservation.Gate.Name}
+		g.verdict = &Verdict{Model: r.reservation.Model, Gate: r.reservation.Gate.Name}
 	}
 	if r.standing < committed {
 		r.router.Tally.Accepted++
-		r.countArrival(where)
+		r.countArrival(r.whereabouts())
 	}
 }
 

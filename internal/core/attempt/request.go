@@ -249,6 +249,7 @@ func (r *Request) noRoom(refusal fleet.Refusal) {
 		r.pause()
 	case r.Accepted():
 		r.admit()
+	case r.overflow():
 	case r.recorded() && !r.Resumed && !r.Repeated: // a repeat looks like any request until its key is looked up, and must not be refused
 		r.lookUp(checking)
 	default:

@@ -90,9 +90,10 @@ type Router struct {
 	queues  []*queue
 	tickedS float64
 	// peers is empty at a site alone. arrivals are for the next report.
-	here     fleet.Location
-	peers    []*peer
-	arrivals []report.Arrivals
+	here      fleet.Location
+	peers     []*peer
+	arrivals  []report.Arrivals
+	overflows map[overflowKey]overflowCount
 }
 
 // NewRouter returns a router that knows no gate yet.

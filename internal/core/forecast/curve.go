@@ -36,7 +36,7 @@ type Curve struct {
 
 // Deepest forecasts the deepest safe cut with some moves.
 func (f *Forecaster) Deepest(moves Moves) *Curve {
-	c := &Curve{credit: f.Site.Credit, unconfirmedKW: f.Site.UnconfirmedKW}
+	c := &Curve{credit: f.Site.Credit, unconfirmedKW: f.Site.UnconfirmedKW + f.Site.NeighboursKW}
 	var meansKW [Settled]float64
 	meansKW[0] = f.Site.KW
 	var fewest Allocation

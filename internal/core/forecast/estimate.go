@@ -52,6 +52,8 @@ type Site struct {
 	SettledGain float64
 	// UnconfirmedKW is how much deeper than a cut to aim while no meter confirms it, and Credit the share of a cut that then counts.
 	UnconfirmedKW, Credit float64
+	// NeighboursKW is what it draws for other sites of its area, or drew before the cut in force. Shedding that is no cut.
+	NeighboursKW float64
 	// MeterNoiseKW is the standard deviation of one of the meter's readings.
 	MeterNoiseKW float64
 	// AddCooling adds the cooling plant's slow response to a curve of power. horizonsS starts at 0.
@@ -79,7 +81,8 @@ type Pool struct {
 	AsideW Normal
 	// AsideS is how long their draw takes to forget where it was.
 	AsideS float64
-	Away   Away
+	// Nearby is Away for the sites of the same area, and has no contexts.
+	Away, Nearby Away
 
 	// Typical is the most common profile, and Profile the same at the observed speed: Slowdown times as slow.
 	Typical, Profile   model.Profile
@@ -146,8 +149,8 @@ type Flow struct {
 	// FirstPool is where its class goes unless it is moved. FixedShare of it never is.
 	FirstPool  int
 	FixedShare float64
-	// MovableShare of its work may leave the area, whether or not it does. GuestShare comes from other sites.
-	MovableShare, GuestShare float64
+	// MovableShare of its work may leave the area, whether or not it does. InAreaShare may leave only the site. GuestShare comes from other sites.
+	MovableShare, InAreaShare, GuestShare float64
 	// Arriving has its requests and prompts each second, and the tokens that its running answers make.
 	Arriving Load
 	// ExtraSequences counts, each second, the choices that its requests have beyond their first.
@@ -186,8 +189,8 @@ type Moves []Move
 type Move struct {
 	Taken, Given float64
 	To           int
-	// Held is the part of Taken that waits.
-	Held float64
+	// Held is the part of Taken that waits, and Away the part that leaves the area.
+	Held, Away float64
 	// Contexts is the share of the work for its first pool's kept contexts that leaves the site. It is the same for all flows of that pool.
 	Contexts float64
 }

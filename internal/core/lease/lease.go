@@ -46,6 +46,8 @@ type Ask struct {
 	// ReleasesS, unless 0, is the SentS of the holder's present lease. It gives up all earlier ones, which no router can be using.
 	ReleasesS float64
 	Pools     []Demand
+	// Cutting is set while the holder has a cut in force, or is being released from one.
+	Cutting bool `cbor:",omitempty"`
 }
 
 // Demand is what a site could send out of one pool.

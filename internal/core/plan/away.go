@@ -9,6 +9,8 @@ type Away struct {
 	Share, ContextShare float32
 	// Leases bound both: no more leave than the sum of those that a router can use.
 	Leases []Lease
+	// Nearby is the same for the sites of this area, or nil. Its Share is of the requests that may run there and have not left by the shares above.
+	Nearby *Away `cbor:",omitempty"`
 }
 
 // Lease is the room that another site has granted.
@@ -22,8 +24,8 @@ type Lease struct {
 // Hosted lists, for each pool, the sites that have been granted room in it.
 type Hosted map[fleet.Pool][]string
 
-// Sends reports whether any new request leaves. Otherwise the leases serve only moved answers that find no room at home.
-func (a *Away) Sends() bool { return a != nil && a.Share+a.ContextShare > 0 }
+// Sends reports whether any new request leaves. Otherwise the leases serve only requests that find no room at home.
+func (a *Away) Sends() bool { return a != nil && (a.Share+a.ContextShare > 0 || a.Nearby.Sends()) }
 
 // Away is nil if no peer has room in the pool. It holds for as long as its leases do, even once the plan is stale.
 func (h Held) Away(pool fleet.Pool) *Away {

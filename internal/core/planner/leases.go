@@ -15,40 +15,62 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// Asks has one for each peer that work may be sent to. It is empty until the first Step.
+// Asks has one for each peer. It is empty until the first Step.
 func (p *Planner) Asks(nowS float64) []lease.Ask {
-	ps := &p.peers
-	if ps.granter == nil {
+	if p.peers.granter == nil {
 		return nil
 	}
+	near := p.asksIn(nowS, nearby)
+	for at := range near {
+		near[at].Cutting = p.cutting()
+		for pool := range near[at].Pools {
+			near[at].Pools[pool].Want *= nearbyStandbyShare
+		}
+	}
+	return append(p.asksIn(nowS, distant), near...)
+}
+
+func (p *Planner) asksIn(nowS float64, in scope) []lease.Ask {
+	ps := &p.peers
 	var sites []string
 	for _, other := range ps.others {
-		if ps.sendsTo(other.Site) {
+		if ps.scopeOf(other) == in {
 			sites = append(sites, other.Site)
 		}
 	}
 	var demands []lease.Demand
 	for id, pool := range p.pools {
-		load := p.movable(id)
-		wholeS := p.work(pool.name, load)
-		if wholeS == 0 {
-			continue
+		if load := p.movable(id, in); p.work(pool.name, load) > 0 {
+			demands = append(demands, lease.Demand{Pool: pool.name, Models: p.modelsOf(pool.name), Load: load, Need: p.need(pool, in)})
 		}
-		kept := poolArrivals{Kept: ps.Arrivals[id].Kept}
-		keptShare := p.work(pool.name, kept.sum(ps.SpanS, report.Movable, report.Left)) / wholeS
-		gone := pool.Away.GoneContexts
-		need := numeric.Between(ps.needed[allocate.Away], max(ps.needed[allocate.AwayContexts], gone), keptShare)
-		demands = append(demands, lease.Demand{Pool: pool.name, Models: p.modelsOf(pool.name), Load: load, Need: need})
 	}
-	return ps.Holder.Asks(nowS, sites, demands, p.work, func(site string, pool fleet.Pool) float64 {
+	return ps.Holders[in].Asks(nowS, sites, demands, p.work, func(site string, pool fleet.Pool) float64 {
 		return ps.linkedShare(site, p.poolNamed(pool).FirstS) * ps.named(site).takenShare()
 	})
 }
 
+// need is the share of a pool's movable load that must have room in a scope now, for the limits or for an overload.
+func (p *Planner) need(pool *pool, in scope) float64 {
+	// Refusals are a lagging mean, and fall on the larger requests.
+	const refusedWeight = 3
+	ps := &p.peers
+	overflow := p.leftShare(pool.ID, in) + refusedWeight*p.service.overloadedShare()
+	distantS := p.work(pool.name, p.movable(pool.ID, distant))
+	if in == nearby {
+		// Neighbours get only what other areas have no room for.
+		elsewhereS := min(p.leftShare(pool.ID, distant), pool.Away.LeasedShare) * distantS
+		return min(max(ps.needed[allocate.Nearby], overflow-elsewhereS/p.work(pool.name, p.movable(pool.ID, nearby))), 1)
+	}
+	kept := poolArrivals{Kept: ps.Arrivals[pool.ID].Kept}
+	keptShare := p.work(pool.name, kept.sum(ps.SpanS, report.Movable, report.Left)) / distantS
+	planned := numeric.Between(ps.needed[allocate.Away], max(ps.needed[allocate.AwayContexts], pool.Away.GoneContexts), keptShare)
+	return min(max(planned, overflow), 1)
+}
+
 // Granted takes a peer's answer to one of those.
 func (p *Planner) Granted(nowS float64, from string, grant *lease.Grant) {
-	if p.peers.sendsTo(from) {
-		p.peers.Holder.Granted(nowS, from, grant)
+	if other := p.peers.named(from); other != nil {
+		p.peers.Holders[p.peers.scopeOf(other)].Granted(nowS, from, grant)
 	}
 }
 
@@ -64,6 +86,9 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 	}
 	reason := ""
 	clear(asker.asked)
+	if ask.Cutting {
+		asker.cutsUntilS = nowS + lease.TermS
+	}
 	for _, demand := range ask.Demands() {
 		if pool := p.poolNamed(demand.Pool); pool != nil && demand.Serves(p.modelsOf(demand.Pool)) {
 			asker.asked[pool.ID] = demand.Load
@@ -71,7 +96,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 			reason = fmt.Sprintf("its pool %s has %s, and this site's has %s", demand.Pool, listModels(p.modelsOf(demand.Pool)), listModels(demand.Models))
 		}
 	}
-	rooms := p.guestRoom()
+	rooms := p.guestRoom(nowS)
 	grant := ps.granter.Grant(nowS, from, ask, func(demand *lease.Demand) (size, room float64) {
 		pool := p.poolNamed(demand.Pool)
 		if pool == nil || len(pool.Instances) == 0 {
@@ -82,22 +107,32 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		}
 		return size, rooms[pool.ID]
 	})
-	if grant.Reason, grant.Mismatch = reason, reason; !p.allocator.Hosts(p.order) {
+	grant.Reason, grant.Mismatch = reason, reason
+	if ps.neighbourCuts(nowS) {
+		grant.Reason = "another site of its area has a cut in force"
+	}
+	if !p.allocator.Hosts(p.order) {
 		grant.Reason = "it has a cut in force or about to start, or does not hear from its machines"
 	}
 	return grant, true
 }
 
-func (p *Planner) guestRoom() []float64 {
+func (p *Planner) guestRoom(nowS float64) []float64 {
 	present, asked := make([]forecast.Load, len(p.pools)), make([]forecast.Load, len(p.pools))
 	for id := range p.pools {
 		plain := poolArrivals{Plain: p.peers.Arrivals[id].Plain} // kept contexts are outside the pool's instances, as are their keepers
-		present[id] = plain.sum(p.peers.SpanS, report.Guest)
+		present[id] = plain.sum(p.peers.SpanS, report.Guest, report.Neighbour)
 		for _, other := range p.peers.others {
 			asked[id].Add(&other.asked[id], 1)
 		}
 	}
-	return p.allocator.GuestRoom(present, asked, p.order)
+	rooms := p.allocator.GuestRoom(present, asked, p.order)
+	for id, pool := range p.pools {
+		if rooms[id] > 0 && p.peers.neighbourCuts(nowS) {
+			rooms[id] = min(rooms[id], pool.InstancesFor(p.peers.Arrivals[id].GuestsBeforeCut, pool.PackedS()))
+		}
+	}
+	return rooms
 }
 
 // modelsOf lists those that the roster has in a pool.
@@ -150,8 +185,8 @@ func (p *Planner) peering() Peering {
 	}
 	told.AvailableAloneKW = min(p.allocator.FirmWithoutKW(p.offer.baselineKW-p.sharedKW(), allocate.Away, allocate.AwayContexts), p.offer.availableKW)
 	for id := range ps.Arrivals {
-		told.AwayPerS += ps.Arrivals[id].sum(ps.SpanS, report.Left).Requests
-		told.GuestsPerS += ps.Arrivals[id].sum(ps.SpanS, report.Guest).Requests
+		told.AwayPerS += ps.Arrivals[id].sum(ps.SpanS, report.Left, report.LeftInArea).Requests
+		told.GuestsPerS += ps.Arrivals[id].sum(ps.SpanS, report.Guest, report.Neighbour).Requests
 	}
 	for _, other := range ps.others {
 		told.Peers = append(told.Peers, p.peerStatus(other))
@@ -162,17 +197,17 @@ func (p *Planner) peering() Peering {
 func (p *Planner) peerStatus(other *peer) PeerStatus {
 	ps, status := &p.peers, PeerStatus{Site: other.Site, Area: other.Area, Leased: map[fleet.Pool]float64{}}
 	for id, pool := range p.pools {
-		for _, l := range ps.leases[id] {
+		for _, l := range ps.leases[id][ps.scopeOf(other)] {
 			if share := float64(l.Share) * ps.linkedShare(l.Site, pool.FirstS); l.Site == other.Site && share > 0 {
 				status.Leased[pool.name] = share
 			}
 		}
 	}
-	held := ps.Holder.InForce(p.latest.NowS, other.Site)
+	held := ps.Holders[ps.scopeOf(other)].InForce(p.latest.NowS, other.Site)
 	switch {
 	case len(status.Leased) > 0:
-	case !ps.sendsTo(other.Site):
-		status.Reason = "it is in this site's area"
+	case ps.scopeOf(other) == nearby && p.allocator.Hold.Cutting(p.order) != nil:
+		status.Reason = "it is in this site's area, so work sent there would be no cut"
 	case held == nil:
 		status.Reason = "its leader does not answer"
 	case held.Reason != "":
@@ -180,7 +215,7 @@ func (p *Planner) peerStatus(other *peer) PeerStatus {
 	case ps.linkedShare(other.Site, loosestS) == 0:
 		status.Reason = "this site's routers cannot reach it"
 	case len(held.Pools) == 0:
-		status.Reason = "no request may leave this site's area"
+		status.Reason = "no request's key lets it run there"
 	default:
 		status.Reason = "it has no room, or is too far for the latency targets"
 	}
@@ -188,8 +223,15 @@ func (p *Planner) peerStatus(other *peer) PeerStatus {
 }
 
 // remember copies what a successor takes over.
-func (ps *peers) remember() peerMemory {
-	return peerMemory{Holder: ps.Holder.Shifted(0), Arrivals: slices.Clone(ps.Arrivals), SpanS: ps.SpanS}
+func (ps *peers) remember() peerMemory { return ps.shifted(0) }
+
+// shifted is a copy for a clock that is byS ahead.
+func (m peerMemory) shifted(byS float64) peerMemory {
+	for in := range m.Holders {
+		m.Holders[in] = m.Holders[in].Shifted(byS)
+	}
+	m.Arrivals = slices.Clone(m.Arrivals)
+	return m
 }
 
 // restorePeers takes a memory from a clock that is byS behind. It keeps no lease beyond its term, which began before the memory was sent.
@@ -199,6 +241,6 @@ func (p *Planner) restorePeers(memory *Memory, byS float64) {
 	if ps.Arrivals == nil || len(memory.Peers.Arrivals) != len(p.pools) || !slices.Equal(memory.Classes.Pools(), p.classes.Pools()) {
 		return
 	}
-	ps.peerMemory = peerMemory{Holder: memory.Peers.Holder.Shifted(byS - transitS), Arrivals: slices.Clone(memory.Peers.Arrivals), SpanS: memory.Peers.SpanS}
-	ps.Holder.Leases = slices.DeleteFunc(ps.Holder.Leases, func(l lease.Lease) bool { return !ps.sendsTo(l.Site) })
+	ps.peerMemory = memory.Peers.shifted(byS - transitS)
+	ps.dropStrayLeases()
 }

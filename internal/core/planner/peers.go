@@ -25,16 +25,18 @@ type peers struct {
 	// links has each router's last word on its own.
 	links map[string][]report.Link
 	// leases has one entry a pool, for the plan that is being made. needed is the use of the levers to ask for.
-	leases [][]plan.Lease
+	leases [][scopeCount][]plan.Lease
 	needed allocate.Uses
 }
 
 // peerMemory is the part that a successor takes over, so that a change of leader brings no work home.
 type peerMemory struct {
-	Holder lease.Holder
+	Holders [scopeCount]lease.Holder
 	// Arrivals has one entry a pool, with sums over SpanS.
 	Arrivals []poolArrivals
 	SpanS    float64
+	// NeighboursKW is forecast.Site's.
+	NeighboursKW float64
 }
 
 type peer struct {
@@ -43,7 +45,18 @@ type peer struct {
 	taken, declined float64
 	// asked has one entry a pool, from its last ask.
 	asked []forecast.Load
+	// cutsUntilS is when its last word that it has a cut lapses.
+	cutsUntilS float64
 }
+
+// scope divides peers into those of other areas and those of the site's own. Each is asked for room for different work.
+type scope int
+
+const (
+	distant scope = iota
+	nearby
+	scopeCount
+)
 
 // SetPeers gives the site's own name and area, and the sites that it trusts.
 func (p *Planner) SetPeers(here fleet.Location, others []fleet.Location) {
@@ -55,7 +68,7 @@ func (p *Planner) SetPeers(here fleet.Location, others []fleet.Location) {
 		all[at].Location = other
 	}
 	p.peers.here, p.peers.others = here, all
-	p.peers.Holder.Leases = slices.DeleteFunc(p.peers.Holder.Leases, func(l lease.Lease) bool { return !p.peers.sendsTo(l.Site) })
+	p.peers.dropStrayLeases()
 	if len(all) > 0 && p.peers.Arrivals == nil {
 		p.peers.Arrivals = make([]poolArrivals, len(p.pools))
 	}
@@ -69,10 +82,21 @@ func (ps *peers) named(site string) *peer {
 	return nil
 }
 
-// sendsTo reports whether work may go to a site. None stays in the area, since power that only moves within it is no cut.
-func (ps *peers) sendsTo(site string) bool {
-	other := ps.named(site)
-	return other != nil && !fleet.InArea.Permits(ps.here, other.Location)
+func (ps *peers) scopeOf(other *peer) scope {
+	if fleet.InArea.Permits(ps.here, other.Location) {
+		return nearby
+	}
+	return distant
+}
+
+// dropStrayLeases forgets those of sites that are no longer peers, or have changed their scope.
+func (ps *peers) dropStrayLeases() {
+	for in := range scopeCount {
+		ps.Holders[in].Leases = slices.DeleteFunc(ps.Holders[in].Leases, func(l lease.Lease) bool {
+			other := ps.named(l.Site)
+			return other == nil || ps.scopeOf(other) != in
+		})
+	}
 }
 
 // Router takes a router's report.
@@ -140,30 +164,59 @@ func (p *Planner) describePeers(nowS float64) {
 		ps.Arrivals[id].Plain.fade(keep)
 		ps.Arrivals[id].Kept.fade(keep)
 		ps.Arrivals[id].Contexts.fade(numeric.Fade(elapsedS, contextsS))
-		ps.leases = append(ps.leases, ps.Holder.Cover(nowS, pool.name, p.movable(id), p.work))
+		var leases [scopeCount][]plan.Lease
+		for in := range scopeCount {
+			leases[in] = ps.Holders[in].Cover(nowS, pool.name, p.movable(id, in), p.work)
+		}
+		ps.leases = append(ps.leases, leases)
 		p.describeAway(pool)
 	}
+	p.followNeighbours(nowS)
+}
+
+// roomIn sums a pool's leases in one scope.
+func (ps *peers) roomIn(pool *pool, in scope) forecast.Away {
+	var leased, taken float64
+	for _, l := range ps.leases[pool.ID][in] {
+		share := float64(l.Share) * ps.linkedShare(l.Site, pool.FirstS)
+		leased, taken = leased+share, taken+share*ps.named(l.Site).takenShare()
+	}
+	return forecast.Away{LeasedShare: min(leased, 1), TakenShare: numeric.Ratio(taken, leased)}
 }
 
 func (p *Planner) describeAway(pool *pool) {
 	ps := &p.peers
-	var leased, taken float64
-	for _, l := range ps.leases[pool.ID] {
-		share := float64(l.Share) * ps.linkedShare(l.Site, pool.FirstS)
-		leased, taken = leased+share, taken+share*ps.named(l.Site).takenShare()
-	}
-	pool.Away = forecast.Away{LeasedShare: min(leased, 1), TakenShare: numeric.Ratio(taken, leased)}
+	pool.Away, pool.Nearby = ps.roomIn(pool, distant), ps.roomIn(pool, nearby)
 	if pool.keepers != nil && len(pool.all) > 0 {
 		kept := ps.Arrivals[pool.ID].Kept.shares(&pool.Profile)
 		pool.Away.MovableContexts, pool.Away.GoneContexts = kept[report.Movable]+kept[report.Left], kept[report.Left]
 		pool.Away.ContextsW = pool.contextsW()
-		pool.keepers.guestShare = ps.Arrivals[pool.ID].Contexts.shares(&pool.Profile)[report.Guest]
+		contexts := ps.Arrivals[pool.ID].Contexts.shares(&pool.Profile)
+		pool.keepers.guestShare = contexts[report.Guest] + contexts[report.Neighbour]
 	}
 }
 
-// movable is the load that may leave a pool for another area.
-func (p *Planner) movable(id int) forecast.Load {
-	return p.peers.Arrivals[id].sum(p.peers.SpanS, report.Movable, report.Left)
+// movable is the load that may leave a pool for the peers in a scope.
+func (p *Planner) movable(id int, in scope) forecast.Load {
+	arrivals, spanS := &p.peers.Arrivals[id], p.peers.SpanS
+	switch {
+	case in == distant:
+		return arrivals.sum(spanS, report.Movable, report.Left)
+	case p.allocator.Hold.Cutting(p.order) != nil:
+		return forecast.Load{}
+	default:
+		return arrivals.sum(spanS, report.Movable, report.Left, report.InArea, report.LeftInArea)
+	}
+}
+
+// leftShare is the part of that load which has lately run elsewhere.
+func (p *Planner) leftShare(id int, in scope) float64 {
+	wheres := []report.Whereabouts{report.Left}
+	if in == nearby {
+		wheres = append(wheres, report.LeftInArea)
+	}
+	name := p.pools[id].name
+	return numeric.Ratio(p.work(name, p.peers.Arrivals[id].sum(p.peers.SpanS, wheres...)), p.work(name, p.movable(id, in)))
 }
 
 // poolNamed returns nil unless the site has instances of that pool.
@@ -182,25 +235,36 @@ func (p *Planner) work(name fleet.Pool, load forecast.Load) float64 {
 	return 0
 }
 
+// overflows reports whether routers are using a scope's leases, as they may for requests that find no room here.
+func (p *Planner) overflows(in scope) bool {
+	const leastShare = 0.02
+	return slices.ContainsFunc(p.pools, func(pool *pool) bool { return p.leftShare(pool.ID, in) > leastShare })
+}
+
 // planPeers tells routers what to send away, and whose requests to take.
 func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
 	ps := &p.peers
 	if len(ps.others) == 0 {
 		return
 	}
+	for in, use := range [scopeCount]float64{distant: uses[allocate.Away] + uses[allocate.AwayContexts], nearby: uses[allocate.Nearby]} {
+		if use > 0 || ps.granter == nil || p.overflows(scope(in)) { // the last leader's plans may have sent work away
+			ps.Holders[in].Use(nowS)
+		}
+	}
 	if ps.granter == nil {
 		ps.granter = lease.NewGranter(nowS)
-		ps.Holder.Use(nowS) // the last leader's plans may have
 	}
 	ps.needed = p.allocator.NeededAway(uses, p.order)
-	p.traffic.learner.Absent = uses[allocate.Away]+uses[allocate.AwayContexts] > 0
-	if p.traffic.learner.Absent {
-		ps.Holder.Use(nowS)
-	}
+	p.traffic.learner.Absent = uses[allocate.Away]+uses[allocate.AwayContexts]+uses[allocate.Nearby] > 0
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
 	for id, pool := range p.pools {
-		if len(ps.leases[id]) > 0 {
-			next.Away[pool.name] = &plan.Away{Share: float32(uses[allocate.Away]), ContextShare: float32(uses[allocate.AwayContexts]), Leases: ps.leases[id]}
+		away := &plan.Away{Share: float32(uses[allocate.Away]), ContextShare: float32(uses[allocate.AwayContexts]), Leases: ps.leases[id][distant]}
+		if leases := ps.leases[id][nearby]; len(leases) > 0 && p.allocator.Hold.Cutting(p.order) == nil {
+			away.Nearby = &plan.Away{Share: float32(uses[allocate.Nearby]), Leases: leases}
+		}
+		if len(away.Leases) > 0 || away.Nearby != nil {
+			next.Away[pool.name] = away
 		}
 		for _, other := range ps.others {
 			if len(pool.Instances) > 0 && p.allocator.Hosts(p.order) && ps.granter.MayHold(nowS, other.Site, pool.name) {

@@ -111,3 +111,9 @@ func (s *service) summary(specs fleet.Classes) Service {
 	}
 	return summary
 }
+
+// overloadedShare is the share of recent requests that were refused for want of room on the instances.
+func (s *service) overloadedShare() float64 {
+	refused := s.refused[fleet.RefusedBatch] + s.refused[fleet.RefusedPrefill] + s.refused[fleet.RefusedMemory]
+	return refused / (s.accepted + refused + 1)
+}

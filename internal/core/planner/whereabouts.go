@@ -58,7 +58,11 @@ func (d *departures) fade(keep float64) {
 
 // poolArrivals has routers' arrivals for the classes that prefer one pool, as Plain if they are part of a flow and otherwise as Kept.
 // Contexts has all with a long context that is likely to return, whether or not there are keepers enough for them.
-type poolArrivals struct{ Plain, Kept, Contexts byWhereabouts }
+type poolArrivals struct {
+	Plain, Kept, Contexts byWhereabouts
+	// GuestsBeforeCut is the guests' load when no neighbour last had a cut.
+	GuestsBeforeCut forecast.Load
+}
 
 // sum is the load that has any of some whereabouts.
 func (a *poolArrivals) sum(spanS float64, wheres ...report.Whereabouts) (load forecast.Load) {
@@ -88,7 +92,7 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 	sums.Plain[a.Where].Add(&load, 1)
 	f := p.traffic.flow(a.Flow(class))
 	f.Departures.Seen[a.Where].Add(&load, 1)
-	if a.Where != report.Left || a.Waits { // the Demand of a flow that can wait has what leaves too
+	if a.Where != report.Left && a.Where != report.LeftInArea || a.Waits { // the Demand of a flow that can wait has what leaves too
 		return
 	}
 	f.Arrived.Add(&load, 1)
@@ -104,7 +108,7 @@ func (f *flow) describeDepartures(profile *model.Profile, spanS, elapsedS float6
 	d, sums := &f.described, &f.Departures
 	if f.ID.Waits() {
 		seen := sums.Seen.shares(profile)
-		d.MovableShare = seen[report.Movable] + seen[report.Left]
+		d.MovableShare, d.InAreaShare = seen[report.Movable]+seen[report.Left], seen[report.InArea]+seen[report.LeftInArea]
 		return
 	}
 	// What has left is weighed as the forecast weighs the flow, so that the rest is just what the gates have.
@@ -112,8 +116,11 @@ func (f *flow) describeDepartures(profile *model.Profile, spanS, elapsedS float6
 	leftLoad := left.Steady()
 	leftShare := min(numeric.Ratio(leftLoad.WorkS(profile), d.Steady().WorkS(profile)), 1)
 	seen := sums.Seen.shares(profile)
-	hereShare := numeric.Ratio(1-leftShare, 1-seen[report.Left])
-	d.MovableShare, d.GuestShare = min(leftShare+hereShare*seen[report.Movable], 1), hereShare*seen[report.Guest]
+	seenLeft := seen[report.Left] + seen[report.LeftInArea]
+	gone, here := numeric.Ratio(leftShare, seenLeft), numeric.Ratio(1-leftShare, 1-seenLeft)
+	d.MovableShare = min(gone*seen[report.Left]+here*seen[report.Movable], 1)
+	d.InAreaShare = min(gone*seen[report.LeftInArea]+here*seen[report.InArea], 1)
+	d.GuestShare = here * (seen[report.Guest] + seen[report.Neighbour])
 
 	// Answers here give way to answers elsewhere over about the mean age of those that are running.
 	numeric.Approach(&sums.AwayTokens, leftLoad.Tokens, elapsedS, max(d.Coming.MeanAgeTokens, 1)*profile.DecodeS(1))

@@ -14,12 +14,16 @@ type Whereabouts uint8
 
 // The whereabouts. The numbers are sent between nodes.
 const (
-	// Pinned requests may not leave the site's area, and Movable ones may, but ran here.
+	// Pinned requests may not leave the site. Movable ones may leave its area, but ran here.
 	Pinned Whereabouts = iota
 	Movable
-	// Left is for those that another site took, and Guest for those that came from one.
+	// Left is for movable ones that another site took, and Guest for those that came from another area.
 	Left
 	Guest
+	// InArea and LeftInArea are Movable and Left, for requests that must stay in the area. Neighbour is Guest for a site of this area.
+	InArea
+	LeftInArea
+	Neighbour
 	WhereaboutsCount = iota
 )
 

@@ -114,7 +114,7 @@ func TestASiteCutsMoreWithTheFleetThanItCouldAlone(t *testing.T) {
 	assert.Zero(t, guests(report)[1], "power that stays in the area is no cut")
 	assert.Less(t, south.at(69).AvailableAloneKW, 0.8*south.at(69).AvailableKW)
 	assert.Less(t, south.at(69).AvailableAloneKW, 0.8*busyCutKW)
-	assert.Equal(t, "it is in this site's area", south.at(69).Peers[0].Reason)
+	assert.Contains(t, south.at(75).Peers[0].Reason, "it is in this site's area")
 	assert.Zero(t, south.at(69).AwayPerS)
 
 	away := 0
