@@ -97,8 +97,8 @@ func TestALinkThatIsDownFarOrLosingPacketsGetsNothing(t *testing.T) {
 	for name, spoil := range map[string]func(*site){
 		"down": func(s *site) { s.LinkDown(west.Site) },
 		"lossy": func(s *site) {
-			s.LinkUp(west.Site, peerTripS+0.2)
-			s.LinkUp(west.Site, peerTripS+0.2)
+			s.pingPeers(peerTripS + 0.2)
+			s.pingPeers(peerTripS + 0.2)
 		},
 		"far": func(s *site) {
 			for range 200 {

@@ -13,29 +13,15 @@ import (
 // shunS is how long a router passes over a peer that has given no verdict, or has declined for a reason that holds for other requests too.
 const shunS = 1.0
 
-const (
-	// A link's round trip is the least of its last roundTripPings. One that is stallS longer has waited for a lost packet.
-	roundTripPings, stallS = 10, 0.12
-	// Each ping leaves stallsKept of the count of those. Over mostStalls the link gets no new requests, since their tokens would be late.
-	stallsKept, mostStalls = 0.99, 1.5
-)
-
 // peer is a router's view of another site.
 type peer struct {
 	fleet.Location
 	hash uint64
-	// link has the verdicts since the last report. It is of use only while up is set.
+	// link has the verdicts since the last report. It is of use only while the link is sound.
 	link          report.Link
-	up            bool
 	shunnedUntilS float64
-	// heardS is when the peer last answered a ping, on the awake clock.
-	heardS float64
-	// tripsS has the last round trips, and stalls is a fading count.
-	tripsS []float64
-	stalls float64
+	pings
 }
-
-func (p *peer) sound() bool { return p.up && p.stalls < mostStalls }
 
 // SetPeers gives the router's own site, and the others that it trusts. A link is down until LinkUp is called for it.
 func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
@@ -57,28 +43,6 @@ func (rt *Router) peer(site string) *peer {
 		}
 	}
 	return nil
-}
-
-// LinkUp takes each ping that a peer answers, with good credentials and a version that this router speaks.
-func (rt *Router) LinkUp(site string, roundTripS float64) {
-	p := rt.peer(site)
-	if p == nil {
-		return
-	}
-	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
-	leastS := slices.Min(p.tripsS)
-	p.up, p.link.RoundTripS, p.stalls = true, float32(leastS), stallsKept*p.stalls
-	p.heardS = rt.Senses.AwakeS()
-	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) {
-		p.stalls = min(p.stalls+1, 2*mostStalls)
-	}
-}
-
-// LinkDown says that the link to a peer has broken, or has been silent for LeastPeerSilenceS. No request is forwarded on it until LinkUp.
-func (rt *Router) LinkDown(site string) {
-	if p := rt.peer(site); p != nil {
-		p.up = false
-	}
 }
 
 // choosePeer returns the peer for a request with some draw, and the share of requests that the usable leases have room for.
@@ -104,15 +68,8 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 }
 
 func (r *Request) mayUse(p *peer) bool {
-	return r.MayRunIn.Permits(r.router.here, p.Location) && p.sound() && !r.router.missesPings(p) && r.nowS >= p.shunnedUntilS &&
+	return r.MayRunIn.Permits(r.router.here, p.Location) && r.router.sound(p) && !r.router.missesPings(p) && r.nowS >= p.shunnedUntilS &&
 		plan.Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
-}
-
-// missesPings reports whether a link has just fallen silent. Links fail together, and an answer that leaves
-// the first to be given up has no time to try another that is as dead.
-func (rt *Router) missesPings(p *peer) bool {
-	const quietS = 2.5 * PeerPingS
-	return rt.Senses.AwakeS()-p.heardS > float64(p.link.RoundTripS)+quietS*max(rt.ClockScale, 1)
 }
 
 // unit turns a hash into a number from 0 to under 1.
@@ -148,7 +105,7 @@ func (rt *Router) reportFleet() *report.Fleet {
 	told := &report.Fleet{Arrivals: rt.arrivals}
 	rt.arrivals = nil
 	for _, p := range rt.peers {
-		if p.sound() {
+		if rt.sound(p) {
 			told.Links = append(told.Links, p.link)
 		}
 		p.link.Taken, p.link.Declined = 0, 0

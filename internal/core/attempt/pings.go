@@ -1,0 +1,76 @@
+package attempt
+
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
+
+const (
+	// A link's round trip is the least of its last roundTripPings. A ping that takes stallS longer has waited for a lost packet.
+	roundTripPings, stallS = 10, 0.12
+	// Stalls fade over stallMemoryS. Past mostStalls the link is suspended: it gets no requests, since their tokens would be late.
+	stallMemoryS, mostStalls = 10.0, 1.5
+	// An idle link loses few packets, and soon looks sound. So a suspension that comes within longestSuspensionS of the last
+	// is suspensionGrowth times as long.
+	firstSuspensionS, suspensionGrowth, longestSuspensionS = 2.0, 4, 32.0
+	// A link that has answered no ping for quietS beyond its round trip has fallen silent.
+	quietS = 2.5 * PeerPingS
+)
+
+// pings is what a router's pings have shown of its link to a peer. Its times are on the awake clock.
+type pings struct {
+	up bool
+	// tripsS has the last round trips, of which the latest ended at heardS.
+	tripsS []float64
+	heardS float64
+	// stalls is a fading count, as of the latest at stalledS.
+	stalls, stalledS float64
+	// The last suspension was for suspensionS.
+	suspensionS, suspendedUntilS float64
+}
+
+// LinkUp takes each ping that a peer answers, with good credentials and a version that this router speaks.
+func (rt *Router) LinkUp(site string, roundTripS float64) {
+	p := rt.peer(site)
+	if p == nil {
+		return
+	}
+	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
+	leastS := slices.Min(p.tripsS)
+	p.up, p.heardS, p.link.RoundTripS = true, rt.Senses.AwakeS(), float32(leastS)
+	// Pings that were under way together have met the same stall.
+	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) && p.heardS-roundTripS >= p.stalledS {
+		p.stall()
+	}
+}
+
+func (p *pings) stall() {
+	nowS := p.heardS
+	p.stalls, p.stalledS = p.stalls*numeric.Fade(nowS-p.stalledS, stallMemoryS)+1, nowS
+	switch {
+	case nowS < p.suspendedUntilS: // the suspension starts again
+	case p.stalls < mostStalls:
+		return
+	case p.suspensionS > 0 && nowS < p.suspendedUntilS+longestSuspensionS:
+		p.suspensionS = min(suspensionGrowth*p.suspensionS, longestSuspensionS)
+	default:
+		p.suspensionS = firstSuspensionS
+	}
+	p.suspendedUntilS = nowS + p.suspensionS
+}
+
+// LinkDown says that the link to a peer has broken, or has been silent for LeastPeerSilenceS. No request is forwarded on it until LinkUp.
+func (rt *Router) LinkDown(site string) {
+	if p := rt.peer(site); p != nil {
+		p.up = false
+	}
+}
+
+func (rt *Router) sound(p *peer) bool { return p.up && rt.Senses.AwakeS() >= p.suspendedUntilS }
+
+// missesPings reports whether a link has just fallen silent. Links fail together, and an answer that leaves
+// the first to be given up has no time to try another that is as dead.
+func (rt *Router) missesPings(p *peer) bool {
+	return rt.Senses.AwakeS()-p.heardS > float64(p.link.RoundTripS)+quietS*max(rt.ClockScale, 1)
+}

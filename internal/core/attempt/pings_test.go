@@ -1,0 +1,47 @@
+package attempt_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+)
+
+// pingPeers has the next ping of the west take some time. The east's is always prompt.
+func (s *site) pingPeers(tripS float64) {
+	s.nowS += attempt.PeerPingS + tripS
+	s.LinkUp(west.Site, tripS)
+	s.LinkUp(east.Site, peerTripS)
+}
+
+// suspendedS lets prompt pings pass until both links are in use, and returns how long that took.
+func (s *site) suspendedS() float64 {
+	fromS := s.nowS
+	for len(s.Report().Fleet.Links) < 2 {
+		s.pingPeers(peerTripS)
+	}
+	return s.nowS - fromS
+}
+
+func TestALinkThatLosesPacketsWheneverItIsUsedIsSuspendedForLongerEachTime(t *testing.T) {
+	s := newSender()
+	lose := func() float64 {
+		s.pingPeers(peerTripS + 0.2)
+		s.pingPeers(peerTripS + 0.2)
+		return s.suspendedS()
+	}
+	assert.InDeltaSlice(t, []float64{2, 8, 32, 32}, []float64{lose(), lose(), lose(), lose()}, 0.2)
+	for range 300 {
+		s.pingPeers(peerTripS)
+	}
+	assert.InDelta(t, 2, lose(), 0.2, "a link that has long been sound starts afresh")
+}
+
+func TestOneStallOfSeveralPingsSuspendsNoLink(t *testing.T) {
+	s := newSender()
+	for range 4 {
+		s.LinkUp(west.Site, peerTripS+0.2)
+	}
+	assert.Zero(t, s.suspendedS())
+}
