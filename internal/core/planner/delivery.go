@@ -48,26 +48,33 @@ type delivery struct {
 	deliveredKW, deliverableKW, shortfallKW float64
 	reason                                  string
 	figures                                 Figures
-	// unconfirmedUntilS is the first moment at which it may be called held.
+	settling
+}
+
+// settling is what one delivery leaves for the command's next, so that its state does not flap.
+type settling struct {
+	// unconfirmedUntilS is the first moment at which the cut may be called held.
 	unconfirmedUntilS float64
+	// A cut that was short after its deadline stays so until shortUntilS, unless all of it is back.
+	shortUntilS float64
 }
 
 // describeDelivery gives the figures of the command that binds or, if only others are short, of the first of those.
 func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	var told delivery
 	var holding []string
-	binding, unconfirmed := p.binding(nowS), map[string]float64{}
+	binding, next := p.binding(nowS), map[string]settling{}
 	for _, order := range p.order.All() {
 		d := p.judge(nowS, order)
 		if d.state == Holding {
 			holding = append(holding, order.CommandID)
 		}
-		unconfirmed[order.CommandID] = d.unconfirmedUntilS
+		next[order.CommandID] = d.settling
 		if order.Ceiling {
 			status.CeilingBaselineLacksKW = max(status.CeilingBaselineLacksKW, p.power.BaselineMissedKW(order.CommandID))
 		}
 		if d.state == Short {
-			d.reason += outOfHand(status.Pools)
+			d.reason = p.lackOfPeers() + d.reason + outOfHand(status.Pools)
 		}
 		switch {
 		case d.state == Short && told.state == Short:
@@ -76,7 +83,7 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 			told = d
 		}
 	}
-	p.holding, p.unconfirmedUntilS = holding, unconfirmed
+	p.holding, p.settling = holding, next
 	order := told.order
 	status.CommandID, status.State, status.Reason, status.ShortfallKW = order.CommandID, told.state, told.reason, told.shortfallKW
 	status.BaselineKW, status.TargetKW = order.BaselineKW-order.MovedKW-order.EarlierFallKW, order.CutKW-order.MovedKW
@@ -130,7 +137,8 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	}
 	wholeKW := dueKW(toHoldS) - max((1-wholeShare)*math.Abs(dueKW(toHoldS)), noiseKW)
 
-	d.unconfirmedUntilS = max(p.unconfirmedUntilS[order.CommandID], order.StartS+confirmS)
+	d.settling = p.settling[order.CommandID]
+	d.unconfirmedUntilS = max(d.unconfirmedUntilS, order.StartS+confirmS)
 	if d.deliveredKW < p.promisedKW(order, order.CutKW) {
 		d.unconfirmedUntilS = nowS + confirmS
 		if sinceS > forecast.DeadlineS {
@@ -143,6 +151,15 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 		d.state, d.shortfallKW = Short, dueKW(toHoldS)-heldKW
 	case reachedKW-exposedKW < p.promisedKW(order, dueKW(0)):
 		d.state, d.shortfallKW = Short, dueKW(0)-reachedKW+exposedKW
+	}
+	lacksKW := max(dueKW(toHoldS)-heldKW, dueKW(0)-d.deliveredKW)
+	switch {
+	case d.state == Short:
+		if sinceS > forecast.DeadlineS {
+			d.shortUntilS = nowS + reconfirmS
+		}
+	case nowS < d.shortUntilS && lacksKW > 0:
+		d.state, d.shortfallKW = Short, lacksKW
 	case nowS < d.unconfirmedUntilS:
 		d.state = Shedding
 	default:

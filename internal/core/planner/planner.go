@@ -53,8 +53,8 @@ type Planner struct {
 	offer   offer
 	outlook Outlook
 	peers   peers
-	// unconfirmedUntilS has that time of each command's last delivery.
-	unconfirmedUntilS map[string]float64
+	// settling has that part of each command's last delivery.
+	settling map[string]settling
 	// holding names the commands that the last status found to be held.
 	holding []string
 }
