@@ -106,7 +106,11 @@ func (f *faults) under(run *engineRun) []int {
 	if run.Site == "" {
 		return f.instances[run.Instance]
 	}
-	return slices.Concat(f.instances[run.Instance], f.ways[run.Site])
+	indexes := slices.Concat(f.instances[run.Instance], f.ways[run.Site])
+	for _, site := range run.via {
+		indexes = append(indexes, f.ways[site]...)
+	}
+	return indexes
 }
 
 func (s *FaultSpan) overlaps(fromS, toS float64) bool {

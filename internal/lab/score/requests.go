@@ -22,6 +22,8 @@ type engineRun struct {
 	promptTokens, kvTokens int
 	cachedTokens           int
 	open                   bool
+	// via has the other sites that its client went to, and that may have forwarded it to this engine.
+	via []string
 }
 
 // requests joins what each client saw with what the engines logged.
@@ -134,6 +136,10 @@ func (q *requests) judge(r *record.Request) {
 	delete(q.runs, r.ID)
 	for i := range runs {
 		q.room.leave(&runs[i], 0) // a killed engine logs no end
+		runs[i].via = r.Sites
+	}
+	if last := len(runs) - 1; last >= 0 { // the client had left all but the last by then
+		runs[last].via = r.Sites[max(len(r.Sites)-1, 0):]
 	}
 
 	q.counts.Sent++
