@@ -110,7 +110,7 @@ type Event struct {
 	Outage bool `yaml:"-"`
 	// ForArea is set on a site's part of an area's command or release. No operator sends it: one site is given the whole.
 	ForArea bool `yaml:"-"`
-	// MayNotArrive is set on such a part if a site of the area is without power, or cut off, at the call's end.
+	// MayNotArrive is set on such a part if faults leave the area's sites no 10 s together in which to pass it on.
 	MayNotArrive bool `yaml:"-"`
 
 	// BackAfterS undoes a fault or a surge. 0 is never.

@@ -80,13 +80,9 @@ func (e *FleetEvent) at(m *MultiSite, i int) (event Event, happens bool) {
 }
 
 // AreaEvents returns an area's commands and releases, in order and at the fleet's scale, and the site that is given them.
-// That is the area's first which never loses its power or, failing that, its first.
+// That is the area's first which has power at each of them or, failing that, its first.
 func (m *MultiSite) AreaEvents(area string) (events []Event, taker int) {
-	var dark []int
 	for _, e := range m.Events {
-		if e.Site == "" {
-			dark = append(dark, m.sitesNamed(e.Kill)...)
-		}
 		if e.Area != area {
 			continue
 		}
@@ -98,11 +94,19 @@ func (m *MultiSite) AreaEvents(area string) (events []Event, taker int) {
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	for at, site := range m.Sites {
-		if site.Area == area && !slices.Contains(dark, at) {
+		if site.Area == area && !slices.ContainsFunc(events, func(e Event) bool { return m.darkAt(at, e.AtS) }) {
 			return events, at
 		}
 	}
 	return events, slices.IndexFunc(m.Sites, func(site Site) bool { return site.Area == area })
+}
+
+// darkAt reports whether a site has no power at some time in which it would record a call.
+func (m *MultiSite) darkAt(site int, callS float64) bool {
+	const recordingS = 1
+	return slices.ContainsFunc(m.Events, func(e FleetEvent) bool {
+		return e.Site == "" && slices.Contains(m.sitesNamed(e.Kill), site) && e.AtS < callS+recordingS && (e.BackAfterS == 0 || callS < e.AtS+e.BackAfterS)
+	})
 }
 
 // partAt stands for an area's command in one site's timetable. Its size goes by accelerators, and is never sent.
@@ -112,13 +116,7 @@ func (e *FleetEvent) partAt(m *MultiSite, i int) Event {
 	if event.Curtail == nil {
 		return event
 	}
-	endS := e.AtS + e.Curtail.StartInS + e.Curtail.ForS
-	event.MayNotArrive = slices.ContainsFunc(m.Events, func(fault FleetEvent) bool {
-		const recoveryS = 10 // to elect a leader and plan
-		struck := m.sitesNamed(slices.Concat(fault.Kill, fault.Isolate))
-		return fault.Site == "" && fault.AtS < endS && (fault.BackAfterS == 0 || fault.AtS+fault.BackAfterS+recoveryS > endS) &&
-			slices.ContainsFunc(struck, func(at int) bool { return m.Sites[at].Area == e.Area })
-	})
+	event.MayNotArrive = !e.canArrive(m)
 	size := func(site Site) float64 { return site.own.Fleet.ImpossibleKW() * cmp.Or(site.Scale, 1) }
 	areaSize := 0.0
 	for _, site := range m.Sites {
@@ -131,6 +129,25 @@ func (e *FleetEvent) partAt(m *MultiSite, i int) Event {
 	part.LimitKW *= size(m.Sites[i]) / areaSize
 	event.Curtail = &part
 	return event
+}
+
+// canArrive reports whether, between an area's command and its end, all sites of the area have power and their links for long enough to pass it on.
+func (e *FleetEvent) canArrive(m *MultiSite) bool {
+	const neededS = 10 // to elect a leader and plan
+	endS := min(e.AtS+e.Curtail.StartInS+e.Curtail.ForS, m.DurationS)
+	faults := slices.DeleteFunc(slices.Clone(m.Events), func(fault FleetEvent) bool {
+		struck := m.sitesNamed(slices.Concat(fault.Kill, fault.Isolate))
+		return fault.Site != "" || !slices.ContainsFunc(struck, func(at int) bool { return m.Sites[at].Area == e.Area })
+	})
+	slices.SortFunc(faults, func(a, b FleetEvent) int { return cmp.Compare(a.AtS, b.AtS) })
+	soundFromS := e.AtS
+	for _, fault := range faults {
+		if fault.AtS >= min(soundFromS+neededS, endS) {
+			break
+		}
+		soundFromS = max(soundFromS, fault.AtS+cmp.Or(fault.BackAfterS, endS))
+	}
+	return soundFromS == e.AtS || soundFromS+neededS <= endS
 }
 
 // LinkFault is a fault on every link that has one end among Struck and the other among Peers. Both hold positions in Sites.

@@ -128,6 +128,7 @@ func (w *world) change(f *fault, step int) {
 	for _, r := range w.routers {
 		r.wake()
 	}
+	w.member.severStreams()
 	w.reviewAll()
 }
 
@@ -139,7 +140,12 @@ func (w *world) reviewAll() {
 
 func (w *world) changeNode(f *fault, n scenario.Node, step int) {
 	process := w.nodeOf(n)
+	if process != nil && !process.silent() {
+		process.silentFromS = w.nowS
+	}
 	switch {
+	case f.kind == scenario.Isolate && (f.From == nil || slices.Contains(f.From, "all")):
+		process.cutOff += step
 	case f.kind.OnLinks() || f.kind == scenario.Slow:
 	case f.kind == scenario.Skew:
 		// Only a controller reads the wall clock.

@@ -12,6 +12,8 @@ import (
 type forwarded struct {
 	link   *peerLink
 	stream uint64
+	// severedS, unless 0, is when the router at either end was cut off.
+	severedS float64
 }
 
 func (c *call) forward() {
@@ -19,9 +21,11 @@ func (c *call) forward() {
 	l := r.world.member.linkTo(c.Site())
 	l.streams++
 	stream := l.streams
-	c.away, l.away[stream] = forwarded{l, stream}, c
+	c.away, l.away[stream] = forwarded{link: l, stream: stream}, c
 	sent := parcel{stream: stream, forward: c.Forward, arrival: r.arrival, seen: r.Request, router: c.router.index}
-	l.send(func(there *peerLink, _ float64) { there.host(&sent) })
+	if c.router.cutOff == 0 {
+		l.send(func(there *peerLink, _ float64) { there.host(&sent) })
+	}
 	c.router.later(c.Wait.MostS, func() {
 		if l.away[stream] != nil && c.State == attempt.Forwarding {
 			c.closeAway(true)

@@ -42,13 +42,16 @@ type delivery struct {
 	wantTokens, foreign int
 }
 
-// host gives a forwarded request to the router that has the sender's link: one of those that run.
+// host gives a forwarded request to the router that has the sender's link: any that the sender has not given up. A silent one loses it.
 func (l *peerLink) host(p *parcel) {
 	w := l.site.world
 	for i := range w.routers {
 		to := w.routers[(p.router+i)%len(w.routers)]
-		if !to.running() || to.stopped > 0 {
+		if to.killed > 0 || to.stopped > 0 || to.givenUp(w.nowS) {
 			continue
+		}
+		if to.silent() {
+			return
 		}
 		r := w.newRequest(p.arrival)
 		r.Request, r.model, r.guest = p.seen, p.forward.Begun, &guest{link: l, stream: p.stream}
@@ -85,7 +88,13 @@ func (r *request) adopt(res *reservation) {
 // reply does something for the guest's call at its own site.
 func (g *guest) reply(do func(c *call, lagS float64)) {
 	stream := g.stream
-	g.link.send(func(there *peerLink, lagS float64) { there.onStream(stream, func(c *call) { do(c, lagS) }) })
+	g.link.send(func(there *peerLink, lagS float64) {
+		there.onStream(stream, func(c *call) {
+			if c.away.severedS == 0 {
+				do(c, lagS)
+			}
+		})
+	})
 }
 
 func (c *call) sendVerdict() {

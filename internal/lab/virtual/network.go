@@ -16,6 +16,10 @@ const (
 type node struct {
 	id                      int
 	killed, paused, stopped int
+	// cutOff counts the partitions that part it from all other nodes, and so from other sites too.
+	cutOff int
+	// silentFromS is when it was paused or cut off, while it is.
+	silentFromS float64
 	// queueS is the wait, each way, in the link of a capped router.
 	queueS float64
 }

@@ -12,6 +12,7 @@ import (
 )
 
 // peerLink is one site's end of the links between its routers and another site's. They all take one path, so they are modelled as one.
+// cutoff.go adds what happens when a single router is cut off.
 // Only its own site's goroutine may touch it, but for the fields down to to, which never change.
 type peerLink struct {
 	site *member
@@ -22,6 +23,8 @@ type peerLink struct {
 	heardS    float64
 	// lagS is the one-way time of the last ping to arrive.
 	lagS float64
+	// By severedUntilS every stream that was severed has been given up.
+	severedUntilS float64
 	// away has the calls whose requests the other site has, and guests its own that are here, by the sender's number for the stream.
 	away   map[uint64]*call
 	guests map[uint64]*request
@@ -64,7 +67,7 @@ func (l *peerLink) name() string { return l.site.plan.Sites[l.to].Name }
 func (l *peerLink) send(deliver func(there *peerLink, lagS float64)) {
 	m := l.site
 	l.sent++
-	if !slices.ContainsFunc(m.routers, func(r *router) bool { return r.running() }) {
+	if !slices.ContainsFunc(m.routers, (*router).reachesPeers) {
 		return
 	}
 	number, sentS := l.sent, m.nowS
@@ -88,6 +91,9 @@ func (l *peerLink) tick() {
 		l.tellRouters(false, 0)
 		l.failAway(func(c *call) bool { return c.outwaited(silentS) }, fleet.CauseLinkSilent)
 	}
+	if m.nowS < l.severedUntilS {
+		l.failAway(func(c *call) bool { return c.away.severedS > 0 && c.outwaited(m.nowS-c.away.severedS) }, fleet.CauseLinkSilent)
+	}
 	if silentS > attempt.MostPeerSilenceS {
 		l.dropGuests()
 	}
@@ -104,10 +110,10 @@ func (l *peerLink) tick() {
 // tellRouters gives them the outcome of a ping.
 func (l *peerLink) tellRouters(answered bool, roundTripS float64) {
 	for _, r := range l.site.routers {
-		if answered {
-			r.core.LinkUp(l.name(), roundTripS)
-		} else {
+		if !answered || r.givenUp(l.site.nowS) {
 			r.core.LinkDown(l.name())
+		} else if !r.silent() {
+			r.core.LinkUp(l.name(), roundTripS)
 		}
 	}
 }
@@ -119,7 +125,7 @@ func inOrder[T any](streams map[uint64]T) []uint64 { return slices.Sorted(maps.K
 func (m *member) renewLeases() {
 	here := m.plan.Sites[m.index].Name
 	for _, asker := range m.control.members {
-		if !asker.running() {
+		if !asker.reachesPeers() {
 			continue
 		}
 		process := asker.loop
@@ -131,7 +137,7 @@ func (m *member) renewLeases() {
 					return
 				}
 				there.port.Send(there.nowS, m.index, func() {
-					if asker.running() && asker.loop == process {
+					if asker.reachesPeers() && asker.loop == process {
 						process.Granted(m.nowS, ask.To, &grant)
 					}
 				})
@@ -141,7 +147,7 @@ func (m *member) renewLeases() {
 }
 
 func (m *member) answer(from string, ask *lease.Ask) (lease.Grant, bool) {
-	if leader := m.control.leader; leader != nil && leader.running() {
+	if leader := m.control.leader; leader != nil && leader.reachesPeers() {
 		return leader.loop.Asked(m.nowS, from, ask)
 	}
 	return lease.Grant{}, false

@@ -1,0 +1,39 @@
+package virtual_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+func TestAnswersLeaveARouterThatIsCutOffAtEitherEndOfALink(t *testing.T) {
+	t.Parallel()
+	for _, site := range []string{"south-1", "east-1"} {
+		report, _ := watchFleet(t, busyFleet(t, busyCall, "{at_s: 105, site: "+site+", isolate: [router/0], back_after_s: 15}"))
+		assert.True(t, report.Passed, report.Summary())
+		assert.Greater(t, report.Sites[0].Report.Moves.Answers, 30, site)
+	}
+}
+
+func TestLeasesPassFromLeadersThatAreCutOffToTheirSuccessors(t *testing.T) {
+	t.Parallel()
+	report, sites := watchFleet(t, busyFleet(t, busyCall,
+		"{at_s: 110, site: south-1, isolate: [controller/leader]}", "{at_s: 110, site: east-1, isolate: [controller/leader]}"))
+	assert.True(t, report.Passed && report.Sites[0].Report.Steps[0].Met, report.Summary())
+	assert.Greater(t, sites["south-1"].at(118).AwayPerS, 0.9*sites["south-1"].at(109).AwayPerS)
+}
+
+func TestAnAreasCallOutlivesTheSiteThatTookIt(t *testing.T) {
+	t.Parallel()
+	report, sites := watchFleet(t, busyFleet(t,
+		"{at_s: 60, area: south, curtail: {cut_kw: 30, for_s: 100}}", "{at_s: 95, kill: site/south-1, back_after_s: 15}"))
+	assertNothingLostOrMisplaced(t, report)
+	assert.Contains(t, sites["south-2"].at(105).CommandID, ":south-1:")
+	for _, site := range []string{"south-1", "south-2"} {
+		assert.Equal(t, []planner.State{planner.Holding, planner.Releasing}, []planner.State{sites[site].at(158).State, sites[site].at(163).State}, site)
+	}
+	assert.InDelta(t, 30, sites["south-1"].at(158).TargetKW+sites["south-2"].at(158).TargetKW, 1)
+	t.Log(report.Summary())
+}
