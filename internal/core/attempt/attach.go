@@ -24,7 +24,7 @@ func (r *Request) resume() {
 	if gate, found := r.router.Gates.find(r.progress.Handle); found {
 		r.attach(Pointer{Gate: gate, Run: r.progress.Handle.run()})
 	} else if r.router.hadGates || !r.handBack() {
-		r.noRun()
+		r.missedRun(Void)
 	}
 }
 
@@ -113,7 +113,7 @@ func (r *Request) missedRun(fate Fate) {
 		r.missedRecorded(fate)
 		return
 	}
-	if fate != Void { // otherwise nothing bears out the client's word that it was accepted
+	if fate != Void || r.router.justLostPeer() { // otherwise nothing bears out the client's word that it was accepted
 		r.raise(committed)
 	}
 	r.noRun()

@@ -3,6 +3,7 @@ package attempt
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
@@ -73,4 +74,11 @@ func (rt *Router) sound(p *peer) bool { return p.up && rt.Senses.AwakeS() >= p.s
 // the first to be given up has no time to try another that is as dead.
 func (rt *Router) missesPings(p *peer) bool {
 	return rt.Senses.AwakeS()-p.heardS > float64(p.link.RoundTripS)+quietS*max(rt.ClockScale, 1)
+}
+
+// justLostPeer reports whether a peer has fallen silent so lately that its clients may still be arriving.
+func (rt *Router) justLostPeer() bool {
+	return slices.ContainsFunc(rt.peers, func(p *peer) bool {
+		return len(p.tripsS) > 0 && rt.missesPings(p) && rt.Senses.AwakeS()-p.heardS < fleet.RecoveryGapS
+	})
 }
