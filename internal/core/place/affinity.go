@@ -108,6 +108,19 @@ func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 	return home
 }
 
+// formerHome returns the instance to ask first for a long answer that comes back from another site, or nil.
+// It may still have the turns from before the conversation left, and no other could read them in time.
+func (s *Search) formerHome(nowS float64) *instance {
+	home := s.context.home
+	if s.request.Recovery == nil || len(s.tried) > 0 || home == nil || !s.pool.long(s.request.Found.Tokens) {
+		return nil
+	}
+	if home.spec.Pool != s.pool.name || !s.usable(nowS, home) || s.placer.role(nowS, home) == plan.Out {
+		return nil
+	}
+	return home
+}
+
 // awaitsHome reports whether a home that has refused is worth asking again. Room comes and goes within a second or two,
 // while going elsewhere reads the whole context again, which takes the room of several other turns.
 func (s *Search) awaitsHome(refusal fleet.Refusal) bool {

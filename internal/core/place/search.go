@@ -198,6 +198,11 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 	if len(s.busy) >= maxBusyGates || s.context.waits {
 		return Candidate{}, false
 	}
+	if home := s.formerHome(nowS); home != nil {
+		candidate := s.candidate(nowS, home, true)
+		candidate.Home, candidate.Keep = true, s.context.keep
+		return candidate, true
+	}
 	for s.next < len(sources) {
 		from := sources[s.next]
 		chosen := s.draw(nowS, from)
