@@ -63,9 +63,9 @@ var shapes = map[string]shape{
 	"burst":    {promptBytes: 400_000, streamed: true, turns: 200},
 }
 
-func (s shape) settle() time.Duration {
-	if s.gradual {
-		return answerTokens * steps[larkspur.Large]
+func (l *load) settle() time.Duration {
+	if l.gradual {
+		return time.Duration(l.length) * steps[larkspur.Large]
 	}
 	return quickSettle
 }
@@ -83,13 +83,15 @@ type load struct {
 	relay  *relay
 	client *http.Client
 	prompt string
+	// length is the tokens of a whole answer.
+	length int
 
 	tokens, open atomic.Int64
 	mu           sync.Mutex
 	samples      samples
 }
 
-func newLoad(shape shape, r *relay) *load {
+func newLoad(shape shape, length int, r *relay) *load {
 	const sentence = `The \"grid\" asked for a megawatt, and the site gave it in seconds.\n`
 	transport := cmp.Or(r.transport, new(http.Transport))
 	transport.MaxIdleConnsPerHost, transport.DisableCompression = 4096, true
@@ -99,7 +101,7 @@ func newLoad(shape shape, r *relay) *load {
 		code := strings.Repeat(line, shape.promptBytes/shape.turns/len(line))
 		prompt = strings.Repeat(code+`"},{"role":"assistant","content":"`+code+`"},{"role":"user","content":"`, shape.turns/2) + "Go on."
 	}
-	return &load{shape: shape, relay: r, prompt: prompt, client: &http.Client{Transport: transport}}
+	return &load{shape: shape, length: length, relay: r, prompt: prompt, client: &http.Client{Transport: transport}}
 }
 
 // start does not wait an answer's length for the load to build up. It soon sends what would be left of the answers that began earlier.
@@ -108,7 +110,7 @@ func (l *load) start(ctx context.Context, rate float64) (stop func()) {
 	var running sync.WaitGroup
 	began, random := time.Now(), rand.New(rand.NewPCG(1, 1))
 	settle := l.settle()
-	earliest := settle - answerTokens*steps[larkspur.Large]
+	earliest := min(settle-time.Duration(l.length)*steps[larkspur.Large], 0)
 	running.Go(func() {
 		for at, number := earliest, 0; ctx.Err() == nil; number++ {
 			at += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
@@ -119,8 +121,8 @@ func (l *load) start(ctx context.Context, rate float64) (stop func()) {
 			if at < 0 {
 				due = time.Duration(float64(settle) * 2 / 3 * (1 - float64(at)/float64(earliest)))
 			}
-			tokens := answerTokens - int((due-at)/steps[pool])
-			if !l.gradual && at+answerTokens*steps[pool] < settle {
+			tokens := l.length - int((due-at)/steps[pool])
+			if !l.gradual && at+time.Duration(l.length)*steps[pool] < settle {
 				continue
 			}
 			time.Sleep(time.Until(began.Add(at)))
@@ -190,7 +192,7 @@ func (l *load) read(body io.Reader, sent time.Time, want int, ending string) err
 		switch {
 		case errors.Is(err, io.EOF) && tokens == want && bytes.Contains(piece, []byte(ending)):
 			if !l.streamed { // it stands for a whole answer that began earlier
-				l.tokens.Add(int64(answerTokens - want))
+				l.tokens.Add(int64(l.length - want))
 			}
 			l.note(func(s *samples) { s.longestGaps = append(s.longestGaps, longestGap) })
 			return nil

@@ -25,6 +25,7 @@ type settings struct {
 	runs                 []string
 	rate                 float64
 	machines, rounds     int
+	controllers, tokens  int
 	threads, gateThreads int
 	measured             time.Duration
 	profileDir           string
@@ -42,9 +43,11 @@ func main() {
 	pflag.IntVar(&s.gateThreads, "gate-threads", runtime.NumCPU(), "the most threads of each gate")
 	pflag.Float64Var(&s.rate, "rate", 275, "requests a second; the default is Larkspur's busiest router")
 	pflag.IntVar(&s.machines, "machines", 100, "machines, each with a large engine and a small one")
+	pflag.IntVar(&s.controllers, "controllers", 1, "controllers, which keep the key table")
+	pflag.IntVar(&s.tokens, "tokens", answerTokens, "tokens in an answer")
 	pflag.IntVar(&s.threads, "threads", 4, "threads or workers of each relay")
 	pflag.DurationVar(&s.measured, "measure", 5*time.Second, "time measured")
-	pflag.StringVar(&s.profileDir, "profiles", "", "directory for CPU and heap profiles of the router and one gate")
+	pflag.StringVar(&s.profileDir, "profiles", "", "directory for CPU and heap profiles of the router, one gate and one controller")
 	pflag.StringVar(&s.binary, "binary", "", "the ebbgate to measure; the default is built from this tree")
 	pflag.StringVar(&s.other, "other", "", "a second ebbgate, to run as ebbgate-other")
 	pflag.Parse()
@@ -124,7 +127,7 @@ func (s settings) runOne(ctx context.Context, name string) (result, error) {
 		return result{}, err
 	}
 	defer r.stop()
-	return s.measure(ctx, r, newLoad(shape, r), strings.ReplaceAll(name, "/", "-"))
+	return s.measure(ctx, r, newLoad(shape, s.tokens, r), strings.ReplaceAll(name, "/", "-"))
 }
 
 func (s settings) measure(ctx context.Context, r *relay, l *load, label string) (result, error) {

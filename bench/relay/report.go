@@ -68,7 +68,27 @@ func report(out io.Writer, names []string, results map[string][]result) error {
 			fmt.Fprintln(table)
 		}
 	}
+	for _, name := range names {
+		if traffic, rest, _ := strings.Cut(name, "/"); shapes[traffic].keyPrefix != "" && results["stream/"+rest] != nil {
+			reportKeyCost(table, name, results[name], results["stream/"+rest])
+		}
+	}
 	return table.Flush()
+}
+
+// reportKeyCost compares the medians of runs with keys and without.
+func reportKeyCost(out io.Writer, name string, keyed, plain []result) {
+	added := func(value func(result) float64) (difference, percent float64) {
+		_, with, _ := spread(keyed, value)
+		_, without, _ := spread(plain, value)
+		return with - without, 100 * (with/without - 1)
+	}
+	_, serving := added(func(r result) float64 { return (r.relayCPUS + r.gateCPUS) / r.tokens })
+	_, all := added(func(r result) float64 { return (r.relayCPUS + r.gateCPUS + r.controllerCPUS) / r.tokens })
+	medianMs, _ := added(func(r result) float64 { return quantileMs(r.firsts, 0.5) })
+	p99Ms, _ := added(result.firstP99Ms)
+	fmt.Fprintf(out, "%s: a key adds %.0f%% to the CPU of the router and gates, or %.0f%% with the controllers; "+
+		"and %.1f ms to the first token at the median, %.1f at p99\n", name, serving, all, medianMs, p99Ms)
 }
 
 // split parts a run's name into its traffic with its clients, and its relay.

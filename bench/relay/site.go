@@ -23,14 +23,17 @@ const profileFormat = `{format: 1, name: %s, step_ms: %d, per_request_ms: 0.001,
   prefill_tokens_per_step: 131072, context_tokens: 131072, kv_tokens: 50000000, max_running: 1024, accelerators: 1,
   idle_w: 100, prefill_w: 400, decode: [{running: 1, w: 300}, {running: 1024, w: 400}]}`
 
-// site is one controller, one router and a gate for each machine, set up by the measured program's own commands.
+type controller struct{ Name, Raft, Feed, URL string }
+
+// site is the controllers, one router and a gate for each machine, set up by the measured program's own commands.
 // It keeps its first error, so that the steps read as a list.
 type site struct {
 	// These fill in the config.
-	Raft, Feed, URL, Certificate string
-	Join                         bool
-	Models                       []string
-	Engines                      engines
+	Controllers []controller
+	Certificate string
+	Join        bool
+	Models      []string
+	Engines     engines
 
 	settings
 	dir       string
@@ -43,28 +46,34 @@ func (s settings) startEbbgate(ctx context.Context, dir string, all engines, nam
 	if clients != "plain" {
 		t.Certificate = s.certificate.path
 	}
-	t.Raft, t.Feed = t.port(ctx), t.port(ctx)
-	t.URL = t.add(ctx, "controller", "controller", 1, "--data-dir", filepath.Join(dir, "data")).URL
-	var gates []string
+	var controllers, gates []string
+	for i := range s.controllers {
+		name := fmt.Sprint("controller-", i)
+		url := t.add(ctx, "controller", name, 1, "--data-dir", filepath.Join(dir, "data", name)).URL
+		controllers, t.Controllers = append(controllers, name), append(t.Controllers, controller{name, t.port(ctx), t.port(ctx), url})
+	}
 	for i := range s.machines {
 		gates = append(gates, t.add(ctx, "gate", fmt.Sprint("gate-", i), s.gateThreads, "--link-listen", t.port(ctx)).Name)
 	}
 	router := t.add(ctx, "router", "router", s.threads)
-	t.command(ctx, "init", "--dir", dir, "--controllers", "controller", "--large-model", "L", "--small-model", "S")
+	t.command(ctx, "init", "--dir", dir, "--controllers", strings.Join(controllers, ","), "--large-model", "L", "--small-model", "S")
 	t.writeConfig()
 	t.command(ctx, "certs", "router", "router")
 	t.command(ctx, append([]string{"certs", "gate"}, gates...)...)
 	r := &relay{
 		url: func(larkspur.Pool, int) string { return router.URL }, transport: s.certificate.transport(clients),
-		apiKey: t.command(ctx, "keys", "add", "load"), profiled: []*local.Process{router, t.processes[1]},
+		apiKey: t.command(ctx, "keys", "add", "load"), profiled: []*local.Process{router, t.processes[0], t.processes[s.controllers]},
 	}
 	r.stop = t.start(ctx, &http.Client{Transport: s.certificate.transport("tls")})
 	if t.err != nil {
 		r.stop()
 		return nil, t.err
 	}
-	r.pids, r.controllerPIDs = []int{router.PID()}, []int{t.processes[0].PID()}
-	for _, gate := range t.processes[1 : 1+s.machines] {
+	r.pids = []int{router.PID()}
+	for _, controller := range t.processes[:s.controllers] {
+		r.controllerPIDs = append(r.controllerPIDs, controller.PID())
+	}
+	for _, gate := range t.processes[s.controllers:][:s.machines] {
 		r.gatePIDs = append(r.gatePIDs, gate.PID())
 	}
 	return r, nil
@@ -115,7 +124,7 @@ func (t *site) writeConfig() {
 func (t *site) start(ctx context.Context, client *http.Client) (stop func()) {
 	var started []*local.Process
 	last := len(t.processes) - 1
-	for _, tier := range [][]*local.Process{t.processes[:1], t.processes[1:last], t.processes[last:]} {
+	for _, tier := range [][]*local.Process{t.processes[:t.controllers], t.processes[t.controllers:last], t.processes[last:]} {
 		for _, p := range tier {
 			if t.err == nil {
 				t.err = p.Start()
