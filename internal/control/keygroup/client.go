@@ -23,6 +23,9 @@ const (
 	// It is dropped after sendPatience, or if mostWaiting are waiting already.
 	flushPeriod, sendPatience = 50 * time.Millisecond, 10 * time.Second
 	mostWaiting               = 1 << 16
+	// Each request costs every controller a sync. So on a busy router a Finish, which delays no first token, waits up to
+	// finishPause to go with another operation.
+	finishPause = 10 * time.Millisecond
 )
 
 // ClientOptions describe a client.
@@ -60,6 +63,8 @@ type Client struct {
 	links   []*link
 	chosen  *link
 	waiting []*call
+	// urgentAt is when Do last had an operation that was no Finish.
+	urgentAt time.Time
 	// seen is the last vouched mark from a leader that had this client's earlier one, and seenAtS its time.
 	seen    mark
 	seenAtS float64
@@ -120,7 +125,14 @@ func (c *Client) Do(ctx context.Context, op keytable.Op) keytable.Result {
 	own := &call{op: op, life: ctx, result: make(chan keytable.Result, 1)}
 	c.mu.Lock()
 	c.waiting = append(c.waiting, own)
-	c.flush()
+	if op.Verb != keytable.Finish {
+		c.urgentAt = time.Now()
+	}
+	if op.Verb == keytable.Finish && time.Since(c.urgentAt) < finishPause {
+		defer time.AfterFunc(finishPause, c.lockAndFlush).Stop()
+	} else {
+		c.flush()
+	}
 	c.mu.Unlock()
 	select {
 	case result := <-own.result:
@@ -144,6 +156,12 @@ func (c *Client) Available() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.chosen != nil
+}
+
+func (c *Client) lockAndFlush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flush()
 }
 
 // flush wakes the chosen link if it has work. The caller holds the lock.
