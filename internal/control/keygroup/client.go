@@ -26,6 +26,8 @@ const (
 	// Each request costs every controller a sync. So on a busy router a Finish, which delays no first token, waits up to
 	// finishPause to go with another operation.
 	finishPause = 10 * time.Millisecond
+	// requestPause is the least time between two requests.
+	requestPause = 4 * time.Millisecond
 )
 
 // ClientOptions describe a client.
@@ -244,6 +246,7 @@ func (c *Client) write(ctx context.Context, l *link, conn net.Conn) {
 			if _, err := conn.Write(frame); err != nil {
 				return
 			}
+			time.Sleep(requestPause)
 		}
 	}
 }
