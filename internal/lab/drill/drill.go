@@ -230,9 +230,7 @@ func (d *drill) play(ctx context.Context, resourcesPath string) error {
 	all, allCtx := errgroup.WithContext(ctx)
 	besideCtx, finish := context.WithCancel(allCtx)
 	if d.fleet != nil {
-		if slices.ContainsFunc(d.Events, func(e scenario.Event) bool { return e.Outage }) {
-			generator.Divert = d.divert
-		}
+		generator.Fallbacks = d.fallbacks()
 		generator.ResidencyKeys = map[string]string{}
 		for residency, secret := range d.cluster.ResidencyKeys {
 			generator.ResidencyKeys[string(residency)] = secret

@@ -13,7 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/load"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
@@ -172,26 +172,13 @@ func (f *fleetDrill) playLinks(ctx context.Context, d *drill, faults *errgroup.G
 	}
 }
 
-// dark reports whether a site has no power, or has had it for so short a time that its processes may still be starting.
-func (d *drill) dark() bool {
-	const startingS = 10
-	nowS := d.nowS()
-	return slices.ContainsFunc(d.Events, func(e scenario.Event) bool {
-		return e.Outage && e.AtS <= nowS && (e.BackAfterS == 0 || nowS < e.AtS+e.BackAfterS+startingS)
-	})
-}
-
-// divert implements load.Diversion, with the nearest site that has power.
-func (d *drill) divert(residency larkspur.Residency) (site string, routers []string) {
-	if !d.dark() {
-		return "", nil
-	}
-	plan, leastS := d.fleet.plan, 0.0
-	for i, other := range d.fleet.sites {
-		tripS := plan.RoundTripS(d.Location, i)
-		if !other.dark() && residency.Permits(d.Locations[d.Location], d.Locations[i]) && (routers == nil || tripS < leastS) {
-			site, routers, leastS = other.Name, other.routers, tripS
+// fallbacks lists the other sites, nearest first. Clients find out for themselves which are up, and which their keys allow.
+func (d *drill) fallbacks() (list []load.Fallback) {
+	tripS := func(to *drill) float64 { return d.fleet.plan.RoundTripS(d.Location, to.Location) }
+	for _, other := range slices.SortedStableFunc(slices.Values(d.fleet.sites), func(a, b *drill) int { return cmp.Compare(tripS(a), tripS(b)) }) {
+		if other != d {
+			list = append(list, load.Fallback{Site: other.Name, Routers: other.routers})
 		}
 	}
-	return site, routers
+	return list
 }

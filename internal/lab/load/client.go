@@ -87,7 +87,7 @@ func (g *Generator) stream(ctx context.Context, apiKey string, arrival *traffic.
 	if g.Direct && arrival.Session != "" {
 		request.Header.Set(SessionHeader, name(xxhash.Sum64String(arrival.Session)))
 	}
-	response, err := g.transports[result.MayRunIn].RoundTrip(request)
+	response, err := g.transport.RoundTrip(request)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 	"github.com/ebbgate/ebbgate/resume"
@@ -36,9 +35,9 @@ type Generator struct {
 	TenantKeys map[string]string
 	APIKey     string
 	Targets    record.Targets
-	// These are for a site of a fleet. ResidencyKeys takes the place of APIKey, by may_run_in. Divert is only for one that will lose power.
+	// These are for a site of a fleet. ResidencyKeys takes the place of APIKey, by may_run_in. Fallbacks are nearest first.
 	ResidencyKeys map[string]string
-	Divert        Diversion
+	Fallbacks     []Fallback
 	// Of Shards generators given the same arrivals, this one sends those whose index leaves the remainder Shard.
 	Shard, Shards int
 	// Sampled makes engines choose each run's tag at random, so that an answer spliced from two runs shows.
@@ -50,8 +49,13 @@ type Generator struct {
 	// Sink must be safe for concurrent use.
 	Sink record.Sink
 
-	// transports has one for each larkspur.Residency, since those may be diverted differently.
-	transports [larkspur.Anywhere + 1]http.RoundTripper
+	transport http.RoundTripper
+}
+
+// Fallback is another site, to which clients may turn while their own is down.
+type Fallback struct {
+	Site    string
+	Routers []string
 }
 
 // SessionHeader names the conversation of a Direct request, for a proxy that cannot read bodies.
@@ -104,22 +108,16 @@ func (g *Generator) connect(sockets http.RoundTripper) error {
 	if len(g.Routers) == 0 {
 		return errors.New("there is no router to send to")
 	}
-	tracked, err := trackRouters(sockets, g.Routers)
-	for residency := 0; residency < len(g.transports) && err == nil; residency++ {
-		base := diverter{tracked, larkspur.Residency(residency), g.Divert}
-		switch {
-		case g.Direct:
-			g.transports[residency] = base
-		case g.Divert == nil && residency > 0:
-			g.transports[residency] = g.transports[0]
-		default:
-			config := resume.Config{Routers: g.Routers, Base: base, ClockScale: g.Clock.Scale()}
-			if g.Divert != nil && base.residency != larkspur.Anywhere {
-				config.Patience = strandedPatienceS * time.Second
-			}
-			g.transports[residency], err = resume.New(config)
-		}
+	tracked, err := trackRouters(sockets, g.Routers, g.Fallbacks)
+	if err != nil || g.Direct {
+		g.transport = tracked
+		return err
 	}
+	config := resume.Config{Routers: g.Routers, Base: tracked, ClockScale: g.Clock.Scale()}
+	for _, fallback := range g.Fallbacks {
+		config.Fallbacks = append(config.Fallbacks, fallback.Routers)
+	}
+	g.transport, err = resume.New(config)
 	return err
 }
 

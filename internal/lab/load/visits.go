@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -19,7 +20,7 @@ import (
 type visits struct {
 	mu   sync.Mutex
 	list []int
-	// sites are the others that it was diverted to.
+	// sites are the others that it was taken to.
 	sites []string
 	// sent and answered time the first try that got a 200, and serverTiming is its header.
 	sent, answered time.Time
@@ -62,12 +63,13 @@ func (v *visits) hops(siteClock clock.Clock, dueS float64) *record.Hops {
 
 // tracker sits under the resume package, where it sees every try.
 type tracker struct {
-	next   http.RoundTripper
-	byHost map[string]int
+	next      http.RoundTripper
+	byHost    map[string]int
+	fallbacks []Fallback
 }
 
-func trackRouters(next http.RoundTripper, routers []string) (*tracker, error) {
-	t := &tracker{next: next, byHost: map[string]int{}}
+func trackRouters(next http.RoundTripper, routers []string, fallbacks []Fallback) (*tracker, error) {
+	t := &tracker{next: next, byHost: map[string]int{}, fallbacks: fallbacks}
 	for index, router := range routers {
 		parsed, err := url.Parse(router)
 		if err != nil || parsed.Host == "" {
@@ -83,10 +85,14 @@ func trackRouters(next http.RoundTripper, routers []string) (*tracker, error) {
 func (t *tracker) RoundTrip(request *http.Request) (*http.Response, error) {
 	sent := time.Now()
 	response, err := t.next.RoundTrip(request)
-	if v, ok := request.Context().Value(visitsKey{}).(*visits); ok && !errors.Is(err, syscall.ECONNREFUSED) {
+	if v, ok := request.Context().Value(visitsKey{}).(*visits); ok && request.Method == http.MethodPost && !errors.Is(err, syscall.ECONNREFUSED) {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		v.list = append(v.list, t.byHost[request.URL.Host])
+		if index, atHome := t.byHost[request.URL.Host]; atHome {
+			v.list = append(v.list, index)
+		} else if site := t.siteOf(request.URL); !slices.Contains(v.sites, site) {
+			v.sites = append(v.sites, site)
+		}
 		if err == nil && response.StatusCode == http.StatusOK && v.sent.IsZero() {
 			v.sent = sent
 			v.answered = time.Now()
@@ -94,4 +100,9 @@ func (t *tracker) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 	}
 	return response, err
+}
+
+func (t *tracker) siteOf(address *url.URL) string {
+	has := func(f Fallback) bool { return slices.Contains(f.Routers, address.Scheme+"://"+address.Host) }
+	return t.fallbacks[slices.IndexFunc(t.fallbacks, has)].Site
 }
