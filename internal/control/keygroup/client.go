@@ -26,8 +26,6 @@ const (
 	// Each request costs every controller a sync. So on a busy router a Finish, which delays no first token, waits up to
 	// finishPause to go with another operation.
 	finishPause = 10 * time.Millisecond
-	// requestPause is the least time between two requests.
-	requestPause = 4 * time.Millisecond
 )
 
 // ClientOptions describe a client.
@@ -65,6 +63,8 @@ type Client struct {
 	links   []*link
 	chosen  *link
 	waiting []*call
+	// due is set while waiting has a call that is to wait no longer.
+	due bool
 	// urgentAt is when Do last had an operation that was no Finish.
 	urgentAt time.Time
 	// seen is the last vouched mark from a leader that had this client's earlier one, and seenAtS its time.
@@ -166,9 +166,15 @@ func (c *Client) lockAndFlush() {
 	c.flush()
 }
 
-// flush wakes the chosen link if it has work. The caller holds the lock.
+// flush has all that is waiting sent. The caller holds the lock.
 func (c *Client) flush() {
-	if l := c.chosen; l != nil && len(l.requests) < window && (len(c.waiting) > 0 || !l.greeted) {
+	c.due = len(c.waiting) > 0
+	c.wake()
+}
+
+// wake wakes the chosen link if it has work. The caller holds the lock.
+func (c *Client) wake() {
+	if l := c.chosen; l != nil && len(l.requests) < window && (c.due || !l.greeted) {
 		signal(l.wake)
 	}
 }
@@ -185,7 +191,7 @@ func (c *Client) choose() {
 		c.takeBack()
 		c.chosen = best
 	}
-	c.flush()
+	c.wake()
 }
 
 func (c *Client) takeBack() {
@@ -246,7 +252,6 @@ func (c *Client) write(ctx context.Context, l *link, conn net.Conn) {
 			if _, err := conn.Write(frame); err != nil {
 				return
 			}
-			time.Sleep(requestPause)
 		}
 	}
 }
