@@ -90,6 +90,24 @@ func (a *Allocator) Cap(e *forecast.Estimate, ceilings []Ceiling) (aimsKW []floa
 	return aimsKW
 }
 
+// WouldCap gives each pool's instances that one ceiling would cap once their present work had ended. It changes nothing.
+func (a *Allocator) WouldCap(ceiling Ceiling) []plan.SlotSet {
+	e := a.f.Estimate
+	budgets, slots := make([]budget, len(e.Feeds)), make([]plan.SlotSet, len(e.Pools))
+	b := &budgets[ceiling.Feed]
+	b.limited = true
+	claims := a.claims(e, budgets)
+	leftW := b.settledW + levels(e, []Ceiling{ceiling}, budgets)[ceiling.Feed]
+	for _, c := range claims {
+		if c.pinned || c.settledW <= leftW {
+			leftW -= c.settledW
+		} else {
+			slots[c.pool].Add(c.Slot)
+		}
+	}
+	return slots
+}
+
 // press takes a claim from its feeds' budgets, if they all have enough. A claim that lasts may yet have to wait for others' answers to end.
 func (c *claim) press(feeds []int, budgets []budget) (lasts, granted bool) {
 	lasts, granted = true, true

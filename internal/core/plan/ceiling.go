@@ -1,9 +1,49 @@
 package plan
 
+import "slices"
+
 // FeedOrder is a command's ceiling on a feed, as the planner sees it. Its times are on the planner's clock.
 type FeedOrder struct {
 	CommandID, Feed string
 	LimitKW         float64
 	// It holds from StartS to EndS, and is then lifted over ReleaseS.
 	StartS, EndS, ReleaseS float64
+}
+
+// ScheduledCap has the instances that routers treat as Capped during a feed's scheduled ceilings, if no newer plan comes.
+type ScheduledCap struct {
+	Slots SlotSet
+	Spans []Span
+}
+
+// Span is a time, counted from the making of its plan.
+type Span struct {
+	_          struct{} `cbor:",toarray"`
+	FromS, ToS float32
+}
+
+// SlotSet has a bit for each slot.
+type SlotSet []byte
+
+// Add counts a slot in.
+func (s *SlotSet) Add(slot Slot) {
+	for int(slot/8) >= len(*s) {
+		*s = append(*s, 0)
+	}
+	(*s)[slot/8] |= 1 << (slot % 8)
+}
+
+func (s SlotSet) has(slot Slot) bool { return int(slot/8) < len(s) && s[slot/8]&(1<<(slot%8)) != 0 }
+
+// scheduledCap reports whether a ceiling that the plan foresaw caps an instance now.
+func (h Held) scheduledCap(nowS float64, slot Slot) bool {
+	ageS := float32(nowS - h.MadeAtS)
+	for _, pool := range h.Plan.Pools {
+		for _, c := range pool.Caps {
+			if c.Slots.has(slot) && slices.ContainsFunc(c.Spans, func(s Span) bool { return s.FromS <= ageS && ageS < s.ToS }) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
@@ -70,8 +69,10 @@ func TestAFeedsScheduledCeilingStartsWithNoController(t *testing.T) {
 	s.DurationS, s.Events[0].AtS, s.Events[0].Curtail.StartInS, s.Events[0].Curtail.ForS = 130, 40, 50, 40
 	s.Events = append(s.Events, scenario.Event{AtS: 45, Kill: scenario.Targets{"controllers"}})
 	require.NoError(t, s.Complete())
-	ceilings := play(t, s).Ceilings
-	commanded := ceilings[len(ceilings)-1]
+	report := play(t, s)
+	commanded := report.Ceilings[len(report.Ceilings)-1]
 	require.NotEmpty(t, commanded.CommandID)
-	knownbug.Expect(t, "C10", func(t knownbug.T) { assert.LessOrEqual(t, commanded.HighestKW, commanded.LimitKW) })
+	assert.LessOrEqual(t, commanded.HighestKW, commanded.LimitKW)
+	assert.Greater(t, commanded.HighestKW, 0.95*commanded.LimitKW, "no more is capped than the ceiling needs")
+	assert.Zero(t, report.Requests.Late+report.Requests.Refused)
 }
