@@ -125,6 +125,8 @@ type PoolPlan struct {
 	Overflow []Slot
 	// Keepers lists some of the instances of that role, first those where a new context would push out the least.
 	Keepers []Slot `cbor:",omitempty"`
+	// Caps are for the feeds' ceilings that have yet to start.
+	Caps []ScheduledCap `cbor:",omitempty"`
 }
 
 // Cut is the command in force. Its times count from the moment the plan was

@@ -91,7 +91,7 @@ func (s *Site) addPart(c *config.Config, classes fleet.Classes, pools pair, grou
 		if as == larkspur.ClassLarge && counts[larkspur.Small] > 0 && class.Allows(pools[larkspur.Small]) {
 			as = larkspur.ClassFlex
 		}
-		s.routes[id] = append(s.routes[id], route{share: shareOf(groups[pools[place]], rank), part: len(s.Parts), as: as})
+		s.routes[id] = append(s.routes[id], route{share: shareOf(groups[pools[place]], rank), part: len(s.Parts), as: as, mayWaitS: class.MayWaitS})
 		targets[as] = append(targets[as], class.Target)
 	}
 	// A class with no requests must not hold its pool to a target that the site does not have.

@@ -1,6 +1,7 @@
 package offer
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -41,6 +42,8 @@ type route struct {
 	share float64
 	part  int
 	as    larkspur.Class
+	// mayWaitS is the class's own setting, since several classes may share one of a drill's.
+	mayWaitS float64
 }
 
 // Whole is the site that has only this part.
@@ -87,7 +90,7 @@ func (s Site) deal(source Traffic, fromS, toS float64) iter.Seq2[dealt, error] {
 			for left := float64(draw) / (1 << 64); len(routes) > 1 && left >= routes[0].share; routes = routes[1:] {
 				left -= routes[0].share
 			}
-			a.Class = a.ClassAs(routes[0].as)
+			a.Class, a.MayWaitS = a.ClassAs(routes[0].as), cmp.Or(a.MayWaitS, routes[0].mayWaitS)
 			if !yield(dealt{a, routes[0].part}, nil) {
 				return
 			}

@@ -96,7 +96,7 @@ func readLogRow(t *table) (row Arrival, choices int) {
 	if row.MaxTokens > scenario.MaxTokens {
 		row.MaxTokens = 0
 	}
-	row.NeverDowngrade = t.optional(logNeverDowngrade, 0, 1) == 1
+	row.NeverDowngrade, row.MayWaitS = t.optional(logNeverDowngrade, 0, 1) == 1, readMayWaitS(t)
 	if t.classes == nil {
 		row.Class = row.ClassAs(row.Class)
 	}

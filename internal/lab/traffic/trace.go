@@ -270,14 +270,18 @@ func readRow(table *table, routers int) Arrival {
 		row.SystemTokens = table.optional(columnSystemTokens, 0, row.PromptTokens)
 	}
 	row.User, row.ExpectedTokens = table.text(columnUser), table.optional(columnExpected, 1, scenario.MaxTokens)
-	row.MayRunIn = readResidency(table)
+	row.MayRunIn, row.MayWaitS = readResidency(table), readMayWaitS(table)
+	return row
+}
+
+func readMayWaitS(table *table) (waitS float64) {
 	if table.text(columnMayWait) != "" {
-		row.MayWaitS = table.number(columnMayWait)
+		waitS = table.number(columnMayWait)
 	}
-	if row.MayWaitS > scenario.MaxWaitS {
+	if waitS > scenario.MaxWaitS {
 		table.fail(columnMayWait, fmt.Sprint("at most ", scenario.MaxWaitS))
 	}
-	return row
+	return waitS
 }
 
 func readResidency(table *table) (residency larkspur.Residency) {

@@ -70,6 +70,8 @@ type Row struct {
 	NeverDowngrade bool
 	// MayRunIn is its API key's setting, if it has one. RanAt names the other site that had its last run, if one did.
 	MayRunIn, RanAt string
+	// MayWaitS is its API key's or its class's setting, and QueuedS how long it did wait at this router.
+	MayWaitS, QueuedS float64
 }
 
 // Header names the columns. New ones go at the end, so that rows can follow an earlier release's in one file.
@@ -78,7 +80,7 @@ var Header = []string{
 	"prompt_tokens", "output_tokens", "max_tokens", "model", "revision", "command",
 	"first_token_s", "duration_s", "outcome", "reason", "recoveries",
 	"effort", "tools", "tool_call_tokens", "prompt_bytes", "engine_prompt_tokens", "system_prompt",
-	"choices", "prompts", "never_downgrade", "may_run_in", "ran_at",
+	"choices", "prompts", "never_downgrade", "may_run_in", "ran_at", "may_wait_s", "queued_s",
 }
 
 func (r *Row) cells() []string {
@@ -93,6 +95,7 @@ func (r *Row) cells() []string {
 		r.Effort, flag(r.Tools), unlessZero(r.ToolCallTokens, strconv.Itoa), strconv.Itoa(r.PromptBytes),
 		unlessZero(r.EnginePromptTokens, strconv.Itoa), unlessZero(r.SystemPrompt, hash),
 		strconv.Itoa(max(r.Choices, 1)), strconv.Itoa(max(r.Prompts, 1)), flag(r.NeverDowngrade), r.MayRunIn, r.RanAt,
+		unlessZero(r.MayWaitS, seconds), unlessZero(r.QueuedS, seconds),
 	}
 }
 

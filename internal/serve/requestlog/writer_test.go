@@ -38,7 +38,7 @@ func TestALogThatIsMovedStartsAgainWithAHeader(t *testing.T) {
 	old, current := lines(t, path+".1"), lines(t, path)
 	assert.Equal(t, []string{
 		strings.Join(Header, ","),
-		`1,1970-01-01T00:01:00.000Z,60.000,a,shop,large,,,0,3,,,,"'=1+1,2",,0.000,completed,,0,,0,,0,,,1,1,0,,`,
+		`1,1970-01-01T00:01:00.000Z,60.000,a,shop,large,,,0,3,,,,"'=1+1,2",,0.000,completed,,0,,0,,0,,,1,1,0,,,,`,
 	}, old)
 	assert.Len(t, current, 2)
 	assert.Equal(t, old[0], current[0])

@@ -40,6 +40,7 @@ func (c *call) record(err *chat.Error) {
 		Effort: c.request.Effort.String(), Tools: c.request.Tools, SystemPrompt: c.request.SystemHash,
 		PromptBytes: c.request.PromptBytes, EnginePromptTokens: c.enginePromptTokens,
 		Choices: c.Choices, Prompts: c.Prompts, NeverDowngrade: c.NeverDowngrade, MayRunIn: string(c.MayRunIn), RanAt: c.ranAt,
+		MayWaitS: c.MayWaitS, QueuedS: c.QueuedS,
 	}
 	if c.request.Tools && c.request.Stream {
 		row.ToolCallTokens = max(c.tokens-c.textTokens, 0)

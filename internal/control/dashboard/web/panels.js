@@ -16,6 +16,9 @@ const refusals = {
   down: "no instance reachable",
   key_cap: "API key at its cap",
   busy: "routers or gates short of CPU",
+  network: "a router's network is full",
+  expired: "waited as long as it may",
+  backlog: "no space to wait",
 };
 
 /**
@@ -38,7 +41,7 @@ export function showStatus(status) {
   fill(byId("forecast-label"), uncut(status) ? "Deepest cut, if called now" : "Forecast");
   showTiles(status);
   fill(byId("latency"), ...status.service.latency.map(latencyOf));
-  showRequests(status.service);
+  showRequests(status);
 }
 
 /**
@@ -172,11 +175,26 @@ function gauge(label, medianMs, tailMs, targetMs, late, more) {
   return [row(label, `${figure(medianMs)} · ${figure(tailMs)} of ${figure(targetMs)}${more} ms`), bar];
 }
 
-/** @param {Status["service"]} service */
-function showRequests(service) {
+/** @param {Status} status */
+function showRequests({ service, backlog }) {
   const refused = Object.entries(service.refused_per_s).sort(([, a], [, b]) => b - a);
   const rows = refused.map(([reason, perS]) =>
     row(`Refused: ${refusals[reason] ?? reason}`, `${perS < 0.1 ? "<0.1" : fine(perS)}/s`, "error"),
   );
-  fill(byId("requests"), row("Accepted", `${fine(service.accepted_per_s)}/s`), ...(rows.length > 0 ? rows : [row("Refused", "none")]));
+  const accepted = row("Accepted", `${fine(service.accepted_per_s)}/s`);
+  fill(byId("requests"), accepted, ...backlogRows(backlog), ...(rows.length > 0 ? rows : [row("Refused", "none")]));
+}
+
+/**
+ * A site with no work that can wait gets no rows.
+ * @param {Status["backlog"]} backlog
+ */
+function backlogRows(backlog) {
+  if (!backlog || backlog.requests + backlog.arriving_per_s === 0) return [];
+  if (backlog.requests === 0) return [row("Waiting", "none")];
+  return [
+    row("Waiting", figure(backlog.requests)),
+    row("Longest wait", age(backlog.longest_s)),
+    row("Held back", `${percent(backlog.held_share)} of ${fine(backlog.arriving_per_s)}/s`),
+  ];
 }

@@ -13,6 +13,7 @@ interface Status {
   peers?: { site: string }[] | null;
   limits: { name: string; feed?: string; command_id?: string; limit_kw: number; power_kw: number; shortfall_kw: number }[] | null;
   binding_limit: string;
+  backlog?: { requests: number; longest_s: number; arriving_per_s: number; held_share: number };
   available_kw: number;
   available_with_notice_kw: number;
   reason: string;
