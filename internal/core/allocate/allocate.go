@@ -59,6 +59,8 @@ type Allocator struct {
 	ready, normal, fewest, chosen forecast.Allocation
 	// lasting is how many of each pool's instances the feeds will leave uncapped once their present work has ended.
 	lasting []int
+	// wouldCap has the results of WouldCap since the last full forecast.
+	wouldCap map[Ceiling][]plan.SlotSet
 	// admitted has an entry for each pool.
 	admitted []admission
 	sample   sample // scratch space
@@ -82,6 +84,7 @@ type Choice struct {
 func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	if a.f.Fresh {
 		a.weighLevers()
+		a.wouldCap = map[Ceiling][]plan.SlotSet{}
 	}
 	if a.f.Renewed && a.Hold.Cutting(order) == nil {
 		a.followCommitment()

@@ -90,8 +90,11 @@ func (a *Allocator) Cap(e *forecast.Estimate, ceilings []Ceiling) (aimsKW []floa
 	return aimsKW
 }
 
-// WouldCap gives each pool's instances that one ceiling would cap once their present work had ended. It changes nothing.
+// WouldCap gives each pool's instances that one ceiling would cap once their present work had ended. Call it after Step.
 func (a *Allocator) WouldCap(ceiling Ceiling) []plan.SlotSet {
+	if slots, known := a.wouldCap[ceiling]; known {
+		return slots
+	}
 	e := a.f.Estimate
 	budgets, slots := make([]budget, len(e.Feeds)), make([]plan.SlotSet, len(e.Pools))
 	b := &budgets[ceiling.Feed]
@@ -105,6 +108,7 @@ func (a *Allocator) WouldCap(ceiling Ceiling) []plan.SlotSet {
 			slots[c.pool].Add(c.Slot)
 		}
 	}
+	a.wouldCap[ceiling] = slots
 	return slots
 }
 

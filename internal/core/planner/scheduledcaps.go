@@ -17,18 +17,12 @@ func (p *Planner) scheduleCaps(nowS float64, pools []plan.PoolPlan) {
 		return order.StartS <= nowS || p.feedID(order.Feed) < 0
 	})
 	slices.SortStableFunc(orders, func(a, b plan.FeedOrder) int { return cmp.Compare(a.StartS, b.StartS) })
-	if p.forecaster.Fresh {
-		p.wouldCap = map[allocate.Ceiling][]plan.SlotSet{}
-	}
 	var ceilings []allocate.Ceiling
 	for _, order := range orders {
 		ceiling := allocate.Ceiling{Feed: p.feedID(order.Feed), KW: order.LimitKW}
 		if !slices.Contains(ceilings, ceiling) && len(ceilings) < mostScheduledCaps {
 			ceilings = append(ceilings, ceiling)
-			if p.wouldCap[ceiling] == nil {
-				p.wouldCap[ceiling] = p.allocator.WouldCap(ceiling)
-			}
-			for id, slots := range p.wouldCap[ceiling] {
+			for id, slots := range p.allocator.WouldCap(ceiling) {
 				pools[id].Caps = append(pools[id].Caps, plan.ScheduledCap{Slots: slots})
 			}
 		}

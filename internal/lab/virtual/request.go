@@ -274,6 +274,7 @@ func (r *request) end(outcome record.Outcome) {
 	last := w.live[len(w.live)-1]
 	w.live[r.livePlace], last.livePlace = last, r.livePlace
 	w.live = w.live[:len(w.live)-1]
+	w.sendNextJob(r)
 	switch {
 	case r.guest != nil: // its own site keeps the record
 		delete(r.guest.link.guests, r.guest.stream)

@@ -53,6 +53,9 @@ type Options struct {
 	// which is most of a fleet drill's CPU and changes no figure of power. It is off by default, since those requests are then
 	// judged only up to that time. Turn it on to study cuts. See journal/fleet-drills.md.
 	SkipBacklog bool
+	// OpenJobs, if set, is how many requests that may wait their clients keep open. Each further one is sent when another ends,
+	// as a batch client's are, and any that are left at the scenario's end never are.
+	OpenJobs int
 	// Prefilled, if set, is called at each engine run's first token.
 	Prefilled func(atS float64, pool larkspur.Pool, promptTokens, cachedTokens int)
 }
@@ -98,6 +101,7 @@ type world struct {
 	err      error
 	// waitingMemory has an entry for each run of a router that has kept a request waiting.
 	waitingMemory map[*attempt.Router]*budget.Budget
+	jobs          jobClients
 	// unswept are for the gates' next sweep.
 	unswept []lastToken
 	// What has been used saves a drill most of its garbage.
@@ -201,7 +205,9 @@ func (w *world) scheduleArrivals() {
 	arrival, ok := w.arrivals.Next()
 	var send func()
 	send = func() {
-		w.newRequest(arrival).connect()
+		if !w.defersJob(arrival) {
+			w.newRequest(arrival).connect()
+		}
 		arrival, ok = w.arrivals.Next()
 		if ok {
 			w.at(arrival.AtS, send)

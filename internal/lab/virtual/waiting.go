@@ -3,6 +3,7 @@ package virtual
 import (
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
 const (
@@ -70,4 +71,36 @@ func (r *request) noteWait(c *call) {
 	if c.Waited() && r.world.nowS-c.ArrivedS > r.search.NoticeS {
 		r.search.Waited()
 	}
+}
+
+// jobClients keeps Options.OpenJobs. unsent is empty unless that many are open.
+type jobClients struct {
+	open   int
+	unsent []traffic.Arrival
+}
+
+// defersJob reports whether an arrival's client has too many requests open to send it now.
+func (w *world) defersJob(a traffic.Arrival) bool {
+	if w.options.OpenJobs == 0 || a.MayWaitS == 0 {
+		return false
+	}
+	if w.jobs.open < w.options.OpenJobs {
+		w.jobs.open++
+		return false
+	}
+	w.jobs.unsent = append(w.jobs.unsent, a)
+	return true
+}
+
+func (w *world) sendNextJob(ended *request) {
+	if w.options.OpenJobs == 0 || ended.MayWaitS == 0 || ended.guest != nil {
+		return
+	}
+	if len(w.jobs.unsent) == 0 || w.nowS >= w.run.DurationS {
+		w.jobs.open--
+		return
+	}
+	next := w.jobs.unsent[0]
+	next.AtS, w.jobs.unsent = w.nowS, w.jobs.unsent[1:]
+	w.after(0, func() { w.newRequest(next).connect() })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
 // withJobs is a small site that saves power. About 75 of its 560 kW are for jobs that can wait.
@@ -91,6 +92,26 @@ func TestASiteThatHasGoneIdleServesItsBacklog(t *testing.T) {
 		report := play(t, s)
 		assert.Greater(t, report.Requests.Waited, 2000)
 		assert.Equal(t, report.Requests.Sent, report.Requests.Completed, betweenCuts)
+	}
+}
+
+// Such clients send nothing while their requests wait, so the backlog is all the demand that routers see.
+func TestClientsThatKeepSoManyJobsOpenAreCutAndReleased(t *testing.T) {
+	t.Parallel()
+	closedLoop := func(events string) *score.Report {
+		report, err := virtual.Run(t.Context(), withJobs(t, 400, 3600, events), virtual.Options{OpenJobs: 1000})
+		require.NoError(t, err)
+		assert.Empty(t, report.Violations)
+		for i := 60; i < 260; i += 10 { fmt.Printf("%.0f ", report.PowerKW[i]) }; fmt.Println() //DBG
+		return report
+	}
+	uncut := closedLoop("")
+	for _, kw := range []float64{30, 70} {
+		report := closedLoop(cutOf(kw, ""))
+		assert.True(t, report.Commands[0].Firm, kw)
+		assert.Positive(t, report.Requests.Waited)
+		assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
+		assert.Less(t, report.Requests.LastWaitEndS, 205.0, "the clients are back at full speed when the ramp ends")
 	}
 }
 

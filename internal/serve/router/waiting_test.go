@@ -71,6 +71,9 @@ func TestAWaitThatRunsOutLeavesItsKeyFree(t *testing.T) {
 	refused.requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
 	assert.Contains(t, refused.failure.Message, "may_wait_s")
 	assert.Zero(t, s.runs.Load())
+	row := <-s.routers[0].rows
+	assert.Equal(t, 0.1, row.MayWaitS)
+	assert.Greater(t, row.QueuedS, 0.09)
 
 	job.router = 1
 	s.send(job).requireWhole(t, answerTokens)
