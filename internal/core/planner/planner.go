@@ -121,6 +121,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	next := &plan.Plan{Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount), Pools: map[fleet.Pool]plan.PoolPlan{}}
 	choice := p.allocator.Step(order, next.Roles)
 	next.Moves = p.named(choice.Moves)
+	p.scheduleCaps(nowS, choice.Pools)
 	p.planPeers(nowS, choice.Uses, next)
 	for id, pool := range p.pools {
 		if pool.keepers != nil {
