@@ -37,6 +37,8 @@ type Rebound struct {
 
 	// With no command the backlog would have had UncutKW, for UncutForS more. An overload leaves such a backlog, and serving it is no rebound.
 	UncutKW, UncutForS float64
+	// ArrivingKW is the packed power of the arrivals that can wait, and Running how many of them were under way at once.
+	ArrivingKW, Running float64
 	// UnderSpreadShare is how far the pools' power above idle is under the model of spreading, as a share of that.
 	UnderSpreadShare float64
 }
@@ -45,20 +47,15 @@ type Rebound struct {
 func (a *Allocator) followRebound(e *forecast.Estimate, cutting *plan.Order) (mostKW float64) {
 	r := &a.Backlog.Rebound
 	r.UncutForS, r.SettlingS, r.CeilingKW = max(r.UncutForS-e.ElapsedS, 0), max(r.SettlingS-e.ElapsedS, 0), 0
-	uncutKW := r.UncutKW * min(r.UncutForS, 1)
-	switch {
-	case cutting != nil:
+	if cutting == nil && !e.BacklogFromCut {
+		a.learnUncut(e)
+		return math.Inf(1)
+	}
+	uncutKW := r.UncutKW*min(r.UncutForS, 1) + a.unsentKW(e)
+	if cutting != nil {
 		r.SettlingS, r.FreedKW = reboundS, 0
 		if e.NowS >= cutting.EndS {
 			return uncutKW
-		}
-		return math.Inf(1)
-	case !e.BacklogFromCut:
-		r.UncutKW, r.UncutForS, r.FreedKW = a.Backlog.KW, numeric.Ratio(plan.BacklogS*a.wholeBacklogKW(), a.Backlog.KW), 0
-		if a.ReadyForKW == nil && hasDemand(e) {
-			a.admitBacklog(e, r.UncutKW)
-			drawnW, spreadW := aboveIdleW(e)
-			numeric.Approach(&r.UnderSpreadShare, max(numeric.Ratio(spreadW-drawnW, spreadW), -1), e.ElapsedS, usualS)
 		}
 		return math.Inf(1)
 	}
@@ -75,6 +72,42 @@ func (a *Allocator) followRebound(e *forecast.Estimate, cutting *plan.Order) (mo
 		r.FreedKW = min(numeric.Between(r.FreedKW, freedKW, freedPerS), freedKW)
 	}
 	return max(r.FreedKW, mostKW)
+}
+
+func (a *Allocator) learnUncut(e *forecast.Estimate) {
+	r := &a.Backlog.Rebound
+	r.UncutKW, r.UncutForS, r.FreedKW = a.Backlog.KW, numeric.Ratio(plan.BacklogS*a.wholeBacklogKW(), a.Backlog.KW), 0
+	arrivingKW, running, _ := a.demand(e)
+	numeric.Approach(&r.ArrivingKW, arrivingKW, e.ElapsedS, forecast.DeadlineS)
+	numeric.Approach(&r.Running, running, e.ElapsedS, forecast.DeadlineS)
+	if a.ReadyForKW == nil && hasDemand(e) {
+		a.admitBacklog(e, r.UncutKW)
+		drawnW, spreadW := aboveIdleW(e)
+		numeric.Approach(&r.UnderSpreadShare, max(numeric.Ratio(spreadW-drawnW, spreadW), -1), e.ElapsedS, usualS)
+	}
+}
+
+// unsentKW is the power of the arrivals that have stopped only because their clients are waiting for answers. Such clients keep
+// a fixed number of requests open, so their backlog is never much more than was running. Giving that power back is no rebound.
+func (a *Allocator) unsentKW(e *forecast.Estimate) float64 {
+	const mostTimesRunning = 1.5
+	r := &a.Backlog.Rebound
+	arrivingKW, _, waiting := a.demand(e)
+	if waiting > mostTimesRunning*r.Running {
+		r.ArrivingKW = 0
+	}
+	return max(r.ArrivingKW-arrivingKW, 0)
+}
+
+// demand sums the pools': the packed power of the arrivals, how many of them would be running, and how many requests wait.
+func (a *Allocator) demand(e *forecast.Estimate) (arrivingKW, running, waiting float64) {
+	for id, p := range e.Pools {
+		in := &a.admitted[id]
+		arrivingKW += in.arrivingW / 1000
+		running += in.arriving.Running(&p.Profile, p.PackedS())
+		waiting += in.backlog.Requests * plan.BacklogS
+	}
+	return arrivingKW, running, waiting
 }
 
 // aboveIdleW is what the pools draw beyond their idle power, and what they would if their flows were spread.

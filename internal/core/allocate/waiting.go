@@ -85,8 +85,8 @@ type admission struct {
 	arriving, backlog forecast.Requests
 	// arrivingShare and backlogShare are of those. roomShare is what the latter would be if only room bounded it.
 	arrivingShare, backlogShare, roomShare float64
-	// backlogW is what all of the backlog would add when packed.
-	backlogW float64
+	// arrivingW and backlogW are what all of those would add when packed.
+	arrivingW, backlogW float64
 }
 
 // Admit chooses the traffic of the flows that can wait. Call it before the forecaster takes the estimate.
@@ -157,9 +157,9 @@ func admitArrivals(p *forecast.Pool) (in admission) {
 	backlog, arriving := start(p, 0, 1), start(p, 1, 0)
 	start(p, 0, 0)
 	room := spareInstances(p)
-	var backlogInstances float64
+	var backlogInstances, arrivingInstances float64
 	in.backlogW, backlogInstances = packedW(p, backlog)
-	_, arrivingInstances := packedW(p, arriving)
+	in.arrivingW, arrivingInstances = packedW(p, arriving)
 	in.arrivingShare = 1
 	if arrivingInstances > room {
 		in.arrivingShare = room / arrivingInstances

@@ -27,7 +27,7 @@ func TestABidCountsOnWorkThatCanWait(t *testing.T) {
 		const least = "format: 1\nmodels: {large: [m]}\ncontrollers: [{name: c, raft: 'c:1', feed: 'c:2', url: 'http://c:3'}]\n"
 		c, err := config.Read("site.yaml", strings.NewReader(least+fmt.Sprintf("classes: {large: {pools: [large], may_wait_s: %g}}", classWaitS)))
 		require.NoError(t, err)
-		site, err := SiteOfConfig(c, Sizing{Fleet: scenario.Fleet{Large: 40, Routers: 2}})
+		site, err := SiteOfConfig(c, Sizing{Fleet: scenario.Fleet{Large: 40, Routers: 2}, Profiles: [2]string{"larkspur-large"}})
 		require.NoError(t, err)
 		source, err := OfFiles(t.Context(), site, Options{}, path)
 		require.NoError(t, err)

@@ -71,6 +71,9 @@ func describe(s *scenario.Scenario, options Options) (run record.Run, profiles [
 	if run, err = record.Describe(s); err != nil {
 		return run, profiles, err
 	}
+	if options.OpenJobs > 0 { // how many are sent depends on the site
+		run.PlannedRequests = 0
+	}
 	if options.Site != nil {
 		for id, class := range options.Site.Classes {
 			run.Targets[id] = record.Target(class.Target)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
 
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -102,7 +103,6 @@ func TestClientsThatKeepSoManyJobsOpenAreCutAndReleased(t *testing.T) {
 		report, err := virtual.Run(t.Context(), withJobs(t, 400, 3600, events), virtual.Options{OpenJobs: 1000})
 		require.NoError(t, err)
 		assert.Empty(t, report.Violations)
-		for i := 60; i < 260; i += 10 { fmt.Printf("%.0f ", report.PowerKW[i]) }; fmt.Println() //DBG
 		return report
 	}
 	uncut := closedLoop("")
@@ -111,7 +111,7 @@ func TestClientsThatKeepSoManyJobsOpenAreCutAndReleased(t *testing.T) {
 		assert.True(t, report.Commands[0].Firm, kw)
 		assert.Positive(t, report.Requests.Waited)
 		assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
-		assert.Less(t, report.Requests.LastWaitEndS, 205.0, "the clients are back at full speed when the ramp ends")
+		assert.InEpsilon(t, stat.Mean(uncut.PowerKW[200:220], nil), stat.Mean(report.PowerKW[200:220], nil), 0.015, "the ramp ends at 190 s")
 	}
 }
 
