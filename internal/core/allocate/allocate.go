@@ -109,9 +109,10 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	// While power is falling, a small error of timing is a large one of power, and says nothing of the hold.
 	shedding := a.Steering.Hurried(order) && a.f.NowS < order.StartS+settlingS
 	for _, p := range a.f.Pools {
+		a.Lanes[p.ID].BriefBusy = 0
 		laid := a.layOut(p, order != nil, roles)
 		if laid.Lanes != nil && !shedding {
-			a.f.Expect(p, a.chosen)
+			a.f.Expect(p, a.chosen, a.Lanes[p.ID].BriefBusy)
 		}
 		laid.Waiting = a.pace(p, choice.Uses[Wait], order != nil)
 		choice.Pools = append(choice.Pools, laid)

@@ -27,6 +27,12 @@ func (s *sample) chooseBrief(p *forecast.Pool, l *Lanes, busy float64) *plan.Bri
 		l.BriefTokens = min(l.BriefTokens, wastes.Quantile(most/wastes.Total())*histogramUnit/tokenS)
 	}
 	brief := &plan.Brief{WorthS: float32(l.BriefTokens * tokenS)}
-	*s = slices.DeleteFunc(*s, func(r priced) bool { return r.job.Home == plan.Out && brief.Covers(&r.Price) })
+	*s = slices.DeleteFunc(*s, func(r priced) bool {
+		covered := r.job.Home == plan.Out && brief.Covers(&r.Price)
+		if covered {
+			l.BriefBusy += r.load.Requests * r.BusyS
+		}
+		return covered
+	})
 	return brief
 }

@@ -57,6 +57,8 @@ type Lanes struct {
 	Loads byLane[forecast.Load]
 	// Vacant is how many instances are meant to wait for a request.
 	Vacant float64
+	// BriefBusy is how many closed instances the last plan's brief requests keep busy.
+	BriefBusy float64
 	// Unaided is set if the lanes would go on working without plans.
 	Unaided bool
 	// Free is set if the last plan had lanes, and neither a command nor a commitment held the pool's power down.

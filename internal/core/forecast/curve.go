@@ -44,6 +44,7 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 	for h := Horizon(1); h < Settled; h++ {
 		if h == 1 || h > HorizonAt(2*DeadlineS) {
 			fewest = f.Fewest(moves, h)
+			fewest.Deepest = true
 			noiseKW = f.unsteeredNoiseKW(fewest)
 		}
 		if h == HorizonAt(HeldFromS) {

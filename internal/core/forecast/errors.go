@@ -27,6 +27,9 @@ const (
 type PastErrors struct {
 	// BiasW has one entry a pool. It is a loop: it moves toward each error, which it then takes away, so it settles where errors average 0.
 	BiasW []float64
+	// BriefW has one too. It is what brief requests draw on instances that no allocation counts, at a site that saves power.
+	// Its mean is the part of BiasW that was learned while they ran there.
+	BriefW []Normal
 	// Measured is the mean fourth power of the site's recent errors upward, and Modelled what that would be if they were
 	// normal, with the model's variance. A cut is lost to rare bursts, which a mean square would make too little of.
 	Measured, Modelled float64
@@ -42,6 +45,8 @@ type awaited struct {
 	pending []expectation
 	// steered is set if the last plan steered it.
 	steered bool
+	// briefBusy is how many closed instances that plan expected brief requests to keep busy.
+	briefBusy float64
 }
 
 type expectation struct {
@@ -51,26 +56,31 @@ type expectation struct {
 
 // Clone copies what has been learned, for a successor.
 func (past *PastErrors) Clone() PastErrors {
-	return PastErrors{BiasW: slices.Clone(past.BiasW), Measured: past.Measured, Modelled: past.Modelled}
+	return PastErrors{BiasW: slices.Clone(past.BiasW), BriefW: slices.Clone(past.BriefW), Measured: past.Measured, Modelled: past.Modelled}
 }
 
 // Expect records that a pool is being steered to an allocation, so that its forecast can be checked.
-func (f *Forecaster) Expect(p *Pool, a Allocation) {
-	watts := Normal{f.PoolW(p, a, Soon).Mean, p.noiseVariance(a.Busy[p.ID], a.Moves)}
+// Brief requests keep briefBusy other instances busy.
+func (f *Forecaster) Expect(p *Pool, a Allocation, briefBusy float64) {
+	watts := Normal{f.PoolW(p, a, Soon).Mean, p.noiseVariance(a.Busy[p.ID], a.Moves) + f.Errors.BriefW[p.ID].Variance}
 	own := &f.Errors.pools[p.ID]
 	own.pending = append(own.pending, expectation{f.NowS + f.SoonS, watts})
-	own.steered = true
+	own.steered, own.briefBusy = true, briefBusy
 }
 
 func (past *PastErrors) check(e *Estimate) {
 	if len(past.BiasW) != len(e.Pools) {
 		past.BiasW = make([]float64, len(e.Pools))
 	}
+	if len(past.BriefW) != len(e.Pools) {
+		past.BriefW = make([]Normal, len(e.Pools))
+	}
 	if past.pools == nil {
 		past.pools = make([]awaited, len(e.Pools))
 	}
 	var site Normal
 	for id, p := range e.Pools {
+		past.followBrief(e, p)
 		errorW, checked := past.pools[id].due(e, p)
 		if !checked {
 			if len(past.pools[id].pending) == 0 { // the pool is not being steered
@@ -114,12 +124,27 @@ func (w *awaited) due(e *Estimate, p *Pool) (errorW Normal, found bool) {
 	return errorW, found
 }
 
-// biasW corrects a pool's forecast. One that draws less than expected now may not under a deeper cut, so only steering counts on that.
-func (past *PastErrors) biasW(p *Pool, h Horizon) float64 {
-	if h == Soon {
-		return past.BiasW[p.ID]
+func (past *PastErrors) followBrief(e *Estimate, p *Pool) {
+	briefW, busy := &past.BriefW[p.ID], past.pools[p.ID].briefBusy
+	briefW.Variance = busy * p.WakeW() * p.WakeW() // their number is a Poisson one
+	if busy > 0 {
+		briefW.Mean = max(past.BiasW[p.ID], 0)
+	} else {
+		numeric.Approach(&briefW.Mean, 0, e.ElapsedS, biasS)
 	}
-	return max(past.BiasW[p.ID], 0)
+}
+
+// correctionW is added to a pool's forecast. One that draws less than expected now may not under a deeper cut, so only steering counts on that.
+func (past *PastErrors) correctionW(p *Pool, a Allocation, h Horizon) Normal {
+	briefW := past.BriefW[p.ID]
+	watts := Normal{past.BiasW[p.ID], past.factor() * briefW.Variance}
+	if a.Deepest {
+		watts = Normal{Mean: watts.Mean - briefW.Mean}
+	}
+	if h != Soon {
+		watts.Mean = max(watts.Mean, 0)
+	}
+	return watts
 }
 
 // factor scales the model's noise to what has been measured.

@@ -217,6 +217,8 @@ type Allocation struct {
 	Moves Moves
 	// Unsteered is set for nodes that have no plans. They place at random, so some of those instances are empty at any moment.
 	Unsteered bool
+	// Deepest is set for the deepest cut, in which no brief request runs alone.
+	Deepest bool
 	// Growth is the share by which traffic has grown.
 	Growth float64
 }

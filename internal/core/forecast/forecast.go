@@ -155,9 +155,10 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 	busy := a.Busy[p.ID]
 	dr, past := &f.drains[p.ID][h], &f.Errors
 	all, awake := dr.of(dr.count), dr.of(busy)
-	watts := Normal{Mean: all.watts + past.biasW(p, h)}
+	watts := past.correctionW(p, a, h)
+	watts.Mean += all.watts
 	if h != Soon { // that one's is part of the noise, as past errors measure it
-		watts.Variance = max(all.variance-awake.variance, 0)
+		watts.Variance += max(all.variance-awake.variance, 0)
 	}
 	if min(busy, dr.count) == 0 {
 		return watts

@@ -127,7 +127,7 @@ func TestASurpriseWidensTheNoiseForLongUnlessTrafficHasJustBegun(t *testing.T) {
 				p.NowW += 10 * p.WakeW()
 			}
 			f.Update(e, false, false)
-			f.Expect(p, half)
+			f.Expect(p, half, 0)
 		}
 		return f.NoiseKW(half)
 	}
