@@ -225,7 +225,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.Overloaded = proposal.Overloaded || proposal.Recovery && r.pauseS > firstPauseS
 	proposal.Solo = candidate.Solo
 	proposal.Home = candidate.Home
-	proposal.Expect = candidate.Expect
+	proposal.Expect = r.expectAt(&candidate)
 	proposal.Peers = r.overdue.ofPeers(&candidate)
 	proposal.FirstLeftS = r.firstLeftS()
 	proposal.PlanVersion = rt.held.Version()
