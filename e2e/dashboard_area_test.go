@@ -25,6 +25,13 @@ func TestTheDashboardCallsAndReleasesAnArea(t *testing.T) {
 	b.sees("#active h3", "as this site's part for the area south")
 	heal := f.isolateOther()
 	b.sees("#site-table", `south-2\s+south\s+.*(answer|reached)`)
+	opened := b.Timeout(patience).MustWaitOpen()
+	b.click("#area-calls .report")
+	report := tab{opened(), t}
+	report.sees("body", `(?s)Nothing is claimed for south-2.*in the area south.*area:south-1:.*incomplete`)
+	report.capture("area-report")
+	report.MustClose()
+	b.MustActivate()
 	b.capture("area")
 	heal()
 	b.click("#area-calls .end")

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 const (
@@ -35,6 +36,13 @@ func (s *Scorer) heardS(o *order) float64 {
 	const electionS = 3
 	if o.ackedTryS-o.SentS > electionS && s.quorumLosses.overlap(o.SentS, o.ackedTryS) {
 		return o.ackedTryS
+	}
+	// A site cannot report on a part of an area's call that a fault has kept from it. The area is still scored from the call.
+	cutOff := func(span FaultSpan) bool {
+		return span.Links != nil && span.is(scenario.Isolate) && span.overlaps(o.ackS-electionS, o.ackS)
+	}
+	if o.ackS-o.ackedTryS > electionS && (slices.ContainsFunc(s.faults.fired, cutOff) || s.quorumLosses.overlap(o.SentS, o.ackS)) {
+		return o.ackS
 	}
 	return o.SentS
 }

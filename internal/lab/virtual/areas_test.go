@@ -25,6 +25,16 @@ func TestASiteThatIsCutOffAtTheCallGetsItsPartLate(t *testing.T) {
 	assert.InDeltaSlice(t, []float64{1.9, 0.1}, []float64{one[1].CutKW, two[1].CutKW}, 0.01, "it then starts to take its share")
 }
 
+func TestASiteAnswersForItsPartFromWhenItArrives(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, "{at_s: 65, isolate: [site/south-2], from: sites, back_after_s: 20}", "{at_s: 70, area: south, curtail: {cut_kw: 95, for_s: 600}}")
+	m.DurationS = 125
+	report := playFleet(t, m, "", virtual.Options{NoHistory: true})
+	assert.True(t, report.Passed, report.Summary())
+	assert.False(t, report.Areas[0].Steps[0].Met, "the area's cut was late all the same")
+	assert.GreaterOrEqual(t, slices.Min(areaCutsKW(report)[100:124]), 0.9*95)
+}
+
 // areaCutsKW is the south's true cut in each second.
 func areaCutsKW(report *score.FleetReport) (cutsKW []float64) {
 	for second, kw := range report.Sites[0].Report.PowerKW {

@@ -172,13 +172,14 @@ func BenchmarkSentAway(b *testing.B) {
 			forwards := func(outcome ...string) float64 {
 				return total(south.routers[0].metrics, "ebbgate_router_forwards_total", outcome...)
 			}
-			b.ReportMetric(forwards()-forwards("taken"), "came-home")
+			b.ReportMetric(forwards("declined")+forwards("unanswered"), "came-home")
 		})
 	}
 	for tenant, name := range []string{away: "tokens/away", home: "tokens/home"} {
 		b.Run(name, func(b *testing.B) {
 			const streams, tokens = 50, 40
 			south := farPair(b)
+			time.Sleep(4 * time.Second) // A new link is padded at first.
 			cpuNs := func() int64 {
 				var usage unix.Rusage
 				require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))

@@ -159,7 +159,9 @@ export function confirmEnd(command, active, now, situation) {
     body: [
       make("p", "", `It was called by ${command.by} and ${effect}`),
       ...(command.note ? [make("p", "note", command.note)] : []),
-      ...(command.area && !command.parts ? [make("p", "warn", "The other sites of the area keep their parts, and may take up this one.")] : []),
+      ...(command.area && !command.parts
+        ? [make("p", "warn", "The other sites of the area keep their parts, and may take up this one.")]
+        : []),
       make("p", "quiet", `Command ${command.id}`),
     ],
     reviewed: { situation },
