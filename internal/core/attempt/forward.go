@@ -245,6 +245,12 @@ func (r *Request) leavePeer() { r.failedPeers, r.peer = append(r.failedPeers, r.
 
 // PeerSilenceS is how long a stream from a peer waits for its silent link. contextTokens is 0 until its first token.
 func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {
-	const travelS = 0.6 // to another peer, and home again if that declines
-	return numeric.Clamp(fleet.RecoveryGapS-travelS-n.S(silentFromS, contextTokens), LeastPeerSilenceS, MostPeerSilenceS)
+	// All of a link's answers move at once. Each waits for a share of the time that it can spare, so that the longest find room first.
+	// One that is too long for the gap has only a cache or the link's return to hope for. It outlasts a packet that is lost twice.
+	const spareShare, tooLongS = 0.34, 0.7
+	needS := n.S(silentFromS, contextTokens)
+	if needS == 0 {
+		return tooLongS
+	}
+	return numeric.Clamp(spareShare*(fleet.RecoveryGapS-needS), LeastPeerSilenceS, MostPeerSilenceS)
 }

@@ -6,13 +6,16 @@ package attempt
 // forwardMoved reports whether an accepted request that has found no room here goes to a peer, instead of waiting.
 func (r *Request) forwardMoved() bool {
 	away := r.router.held.Away(r.Class.Pools[0])
-	if away == nil || !r.movable() || len(r.failedPeers) >= maxForwards {
+	if away == nil || r.guest != nil || len(r.failedPeers) >= maxForwards {
 		return false
 	}
 	if begun := r.progress.Model; begun != nil && begun.Pool != r.Class.Pools[0] { // a peer takes no downgraded answer
 		return false
 	}
 	chosen, _ := r.choosePeer(away)
+	if chosen == nil && away.Nearby != nil {
+		chosen, _ = r.choosePeer(away.Nearby)
+	}
 	if chosen != nil {
 		r.sendTo(chosen)
 	}
