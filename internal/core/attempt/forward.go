@@ -137,7 +137,7 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 		draw = scramble(draw)
 	}
 	share := away.Share
-	if sight := r.foresee(); sight.Cached {
+	if sight := r.foresee(); sight.Cached || sight.Kept && !r.couldComeBack() {
 		share = away.ContextShare
 	} else if sight.Kept {
 		share = max(share, away.ContextShare)

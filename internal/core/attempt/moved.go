@@ -1,5 +1,7 @@
 package attempt
 
+import "github.com/ebbgate/ebbgate/internal/core/fleet"
+
 // A failure of a whole site, or of the link to one, moves more answers than one site can read again within the recovery gap.
 // An accepted answer outranks the cut, so it may use any lease that stands, whatever share of new requests the plan sends away.
 
@@ -20,4 +22,15 @@ func (r *Request) forwardMoved() bool {
 		r.sendTo(chosen)
 	}
 	return chosen != nil
+}
+
+// couldComeBack reports whether this site could read the request's prompt within the recovery gap, if its peer fell silent.
+// A conversation that could not leaves last. Once it has run here, its later turns have a cache to come back to.
+func (r *Request) couldComeBack() bool {
+	for _, known := range r.router.contexts {
+		if known.Pool == r.Class.Pools[0] {
+			return LeastPeerSilenceS+Need{profile: known.profile}.restartS(r.PromptTokens) < fleet.RecoveryGapS
+		}
+	}
+	return true
 }

@@ -47,3 +47,25 @@ func TestAnAnswerThatLeavesASilentPeerTriesNoOtherThatIsSilent(t *testing.T) {
 	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 5})
 	assert.Equal(t, attempt.Proposing, r.State)
 }
+
+func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.T) {
+	for silentS, believed := range map[float64]bool{0: false, 1.2: true, 10: false} {
+		s := newSender()
+		s.nowS += silentS
+		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), Repeated: true, WaitedS: 1.2}}
+		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+		assert.Equal(t, believed, r.Proposal.Recovery, silentS)
+	}
+}
+
+func TestAConversationTooLongToTakeBackLeavesLast(t *testing.T) {
+	s, slow := newSender(), bigInstance
+	slow.Profile.PrefillTokensPerStep, slow.Profile.PerPromptTokenMs = 2048, 0.5
+	s.SetRoster(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "gate-0", Instances: []plan.Instance{slow}}))
+	leaves := func(promptTokens int, contextShare float32) bool {
+		away := &plan.Away{Share: 1, ContextShare: contextShare, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4}}}
+		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
+		return s.begin(attempt.Spec{PromptTokens: promptTokens, MayRunIn: fleet.Anywhere, Returning: true}).State == attempt.Forwarding
+	}
+	assert.Equal(t, []bool{true, false, true}, []bool{leaves(2000, 0), leaves(6000, 0), leaves(6000, 1)})
+}

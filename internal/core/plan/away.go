@@ -5,7 +5,8 @@ import "github.com/ebbgate/ebbgate/internal/core/fleet"
 // Away says how many of a pool's new requests go to other sites. Its shares are of the requests that may leave the site's area.
 // A request leaves if its draw, which is the same for all turns of a conversation, is under the share.
 type Away struct {
-	// Share is for most requests. ContextShare is for those with a long context that is cached here. One that is not goes by the greater.
+	// Share is for most requests. ContextShare is for a long conversation that is cached here, or could not be read again within the recovery gap.
+	// Any other long conversation goes by the greater.
 	Share, ContextShare float32
 	// Leases bound both: no more leave than the sum of those that a router can use.
 	Leases []Lease
