@@ -55,8 +55,8 @@ type delivery struct {
 type settling struct {
 	// unconfirmedUntilS is the first moment at which the cut may be called held.
 	unconfirmedUntilS float64
-	// A cut that was short after its deadline stays so until shortUntilS, unless all of it is back.
-	shortUntilS float64
+	// A cut that was short after its deadline stays so until shortUntilS. lackedKW is the last that it lacked.
+	shortUntilS, lackedKW float64
 }
 
 // describeDelivery gives the figures of the command that binds or, if only others are short, of the first of those.
@@ -160,6 +160,8 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 		}
 	case nowS < d.shortUntilS && lacksKW > 0:
 		d.state, d.shortfallKW = Short, lacksKW
+	case nowS < d.shortUntilS: // all of it is back, which may be noise
+		d.state, d.shortfallKW, d.shortUntilS = Short, d.lackedKW, min(d.shortUntilS, nowS+confirmS)
 	case nowS < d.unconfirmedUntilS:
 		d.state = Shedding
 	default:
@@ -171,7 +173,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	if d.state != Short {
 		return d
 	}
-	d.reason = p.whyShort(order, dueKW(0), exposedKW)
+	d.reason, d.lackedKW = p.whyShort(order, dueKW(0), exposedKW), d.shortfallKW
 	if sinceS < forecast.HeldFromS {
 		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.claimError(order)))
 		d.deliverableKW = min(d.deliverableKW, p.surelyHeldKW(order, toHoldS, d.deliveredKW))
