@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -78,5 +77,5 @@ events: [{at_s: 90, area: s, curtail: {cut_kw: 90, for_s: 80}}, {at_s: 160, kill
 	require.NoError(t, err)
 	lost := playFleet(t, m, t.TempDir(), virtual.Options{NoHistory: true}).Sites[1].Report.Requests
 	require.Positive(t, lost.Recovered)
-	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.Zero(t, lost.Late) })
+	assert.Zero(t, lost.Late)
 }

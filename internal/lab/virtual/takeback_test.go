@@ -1,0 +1,102 @@
+package virtual_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// agentsSite adds conversations that take over 3 s to read.
+const agentsSite = busySite + `engines: {prefix_cache: true}
+extra_traffic:
+  - name: agent
+    rate: 1
+    classes: {large: 1, small: 0, flex: 0}
+    prompt_tokens: {mean: 50000, sigma: 0.1}
+    output_tokens: {mean: 500, sigma: 0.2, max: 800}
+    sessions: {turns: 40, gap_s: 3, think_s: 3, later_tokens: {mean: 300, sigma: 0.3}}
+    keys: {count: 5}
+    may_run_in: {any: 1}
+`
+
+// longAway counts the long contexts that started at other sites in a span of time.
+func (w *watched) longAway(fromS, toS float64) (count int) {
+	for _, start := range w.starts {
+		if start.Site != "" && start.PromptTokens > 33000 && fromS <= start.AtS && start.AtS < toS {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLongContextsComeBackToTheCachesThatTheyLeft(t *testing.T) {
+	t.Parallel()
+	report, sites := watchFleet(t, fleetOf(t, agentsSite,
+		"{at_s: 130, site: south-1, curtail: {cut_kw: 70, for_s: 60}}", "{at_s: 162, isolate: [site/south-1], from: sites}"))
+	away := sites["south-1"].longAway(152, 162)
+	t.Log(away, report.Summary())
+	require.GreaterOrEqual(t, away, 4)
+	assert.LessOrEqual(t, report.Requests.Late, away/2, "only a conversation that began at a peer must be read again whole")
+}
+
+func TestAnswersOfUnevenLengthsAllComeBackInTime(t *testing.T) {
+	t.Parallel()
+	uneven := `fleet: {large: 48, small: 8, routers: 3, machines: 28}
+duration_s: 170
+traffic:
+  rate: 60
+  classes: {large: 0.8, small: 0.2, flex: 0}
+  prompt_tokens: {mean: 1700, sigma: 1.3, max: 14000}
+  output_tokens: {mean: 400, sigma: 0.4, max: 900}
+  keys: {count: 60}
+  may_run_in: {site: 0.1, area: 0.1, any: 0.8}
+`
+	report := playFleet(t, fleetOf(t, uneven, busyCall, "{at_s: 130, isolate: [site/south-1], from: sites}"), "", virtual.Options{})
+	t.Log(report.Summary())
+	assert.Greater(t, report.Requests.Recovered, 200)
+	assert.Zero(t, report.Requests.Late)
+}
+
+func TestACutThatHoversAtItsTargetDoesNotFlap(t *testing.T) {
+	t.Parallel()
+	_, sites := watchFleet(t, busyFleet(t, "{at_s: 70, site: south-1, curtail: {cut_kw: 40, for_s: 100}}", "{at_s: 60, isolate: [site/south-1], from: sites}"))
+	south, beganS, spellsS := sites["south-1"], 0.0, []float64{}
+	for at := 1; at < len(south.statuses); at++ {
+		was, is := south.statuses[at-1].State == planner.Short, south.statuses[at].State == planner.Short
+		if is && !was {
+			beganS = south.atS[at]
+		} else if was && !is && beganS > 81 && south.statuses[at].State != planner.Releasing {
+			spellsS = append(spellsS, south.atS[at]-beganS)
+		}
+	}
+	t.Logf("%.1f", spellsS)
+	require.Greater(t, len(spellsS), 3)
+	assert.Greater(t, slices.Min(spellsS), 0.9)
+}
+
+func TestAPromiseHoldsThroughALaterLossOfPeers(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, "{at_s: 70, site: south-1, curtail: {cut_kw: 90, for_s: 60}}", "{at_s: 85, isolate: [site/south-1], from: sites}")
+	m.DurationS = 110
+	report := playFleet(t, m, "", virtual.Options{})
+	for _, found := range report.Violations {
+		require.Equal(t, []any{score.Dishonest, 1}, []any{found.Kind, found.Count}, "the change itself is reported in time")
+	}
+	knownbug.Expect(t, "F3", func(t knownbug.T) { assert.True(t, report.Passed) })
+}
+
+func TestASiteThatIsCalledWhileItHasNoPowerKeepsTheBaselineOfTheCall(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, "{at_s: 70, area: west, curtail: {cut_kw: 30, for_s: 100}}", "{at_s: 65, kill: site/west-1, back_after_s: 20}")
+	m.DurationS = 120
+	report := playFleet(t, m, "", virtual.Options{})
+	assertNothingLostOrMisplaced(t, report)
+	knownbug.Expect(t, "F4", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Dishonest)) })
+}
