@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
-	"text/tabwriter"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -55,35 +53,6 @@ func releases(site score.SiteOutline) bool {
 		}
 	}
 	return false
-}
-
-// WriteFleetChecks prints a row for each called area of each report, and then whatever went wrong.
-func WriteFleetChecks(out io.Writer, reports []*score.FleetReport) {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "scenario\tseed\tbroke\trefused\tlate\tsent away\twaited\tarea\tbaseline\tsteps asked, kW\twhen due\tenough for")
-	for _, f := range reports {
-		n := &f.Requests
-		start := fmt.Sprintf("%s\t%d\t%s\t%d\t%d\t%d\t%d", f.Run.Scenario, f.Run.Seed, brokenText(f.Violations), n.Refused, n.Late, n.SentAway, n.Waited)
-		if len(f.Areas) == 0 {
-			fmt.Fprintln(table, start+strings.Repeat("\t-", 5))
-		}
-		for _, area := range f.Areas {
-			each := func(kw func(score.Step) float64) string {
-				var figures []string
-				for _, step := range area.Steps {
-					figures = append(figures, fmt.Sprintf("%.0f", kw(step)))
-				}
-				return strings.Join(figures, " / ")
-			}
-			fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%s\t%s\n", start, area.Name, area.Steps[0].BaselineKW,
-				each(func(s score.Step) float64 { return s.CutKW }), each(func(s score.Step) float64 { return s.AtDueKW }),
-				each(func(s score.Step) float64 { return s.SupportedKW }))
-		}
-	}
-	_ = table.Flush()
-	for _, f := range reports {
-		writeFindings(out, f.Run.Scenario, f.Run.Seed, f.Violations, f.Misses)
-	}
 }
 
 // WriteFleetFaults prints the violations of fleets with faults, and sums them up.

@@ -30,5 +30,5 @@ events: [{at_s: 60, area: south, curtail: {cut_kw: 8, for_s: 40}}]`), dir)
 	assert.NotNil(t, reports[0].Sites[0].Report.Commands[0].ReleaseOverShare)
 	var text strings.Builder
 	study.WriteFleetChecks(&text, reports)
-	assert.Regexp(t, `pair +1 +- +0 +0 +0 +0 +south +\d+ +8 `, text.String())
+	assert.Regexp(t, `pair +1 +- +0 +0 +0 +0 +0 +- +- +south +\d+ +\d+ +8 +\d+ +1 of 1 +[-+][\d.]+%`, text.String())
 }
