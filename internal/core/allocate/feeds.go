@@ -198,7 +198,8 @@ func levels(e *forecast.Estimate, ceilings []Ceiling, budgets []budget) []float6
 // leavesRoom returns a test of whether an option lets the work fit on the instances that feeds leave uncapped in the end.
 // It asks that only of the pools that the levers can relieve.
 func (a *Allocator) leavesRoom() func(option) bool {
-	packed, deepest := a.f.Fewest(nil, 0), a.f.Fewest(a.moves(a.deepest().uses), 0)
+	all := a.deepest().uses.atLeast(Uses{Nearby: a.most[Nearby]})
+	packed, deepest := a.f.Fewest(nil, 0), a.f.Fewest(a.moves(all), 0)
 	return func(o option) bool {
 		for id, count := range a.f.Fewest(a.moves(o.uses), 0).Busy {
 			if count > a.lasting[id] && deepest.Busy[id] < packed.Busy[id] {

@@ -68,6 +68,9 @@ func (f *Forecaster) Expect(p *Pool, a Allocation, briefBusy float64) {
 	own.steered, own.briefBusy = true, briefBusy
 }
 
+// DropPending leaves the forecasts that are not yet due unchecked, since a fault has made them no measure of the traffic's noise.
+func (past *PastErrors) DropPending() { clear(past.pools) }
+
 func (past *PastErrors) check(e *Estimate) {
 	if len(past.BiasW) != len(e.Pools) {
 		past.BiasW = make([]float64, len(e.Pools))

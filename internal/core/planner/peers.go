@@ -27,6 +27,8 @@ type peers struct {
 	// leases has one entry a pool, for the plan that is being made. needed is the use of the levers to ask for.
 	leases [][scopeCount][]plan.Lease
 	needed allocate.Uses
+	// surgesUntilS is when the answers that a lost peer had will have been read again here.
+	surgesUntilS float64
 }
 
 // peerMemory is the part that a successor takes over, so that a change of leader brings no work home.
@@ -186,7 +188,15 @@ func (ps *peers) roomIn(pool *pool, in scope) forecast.Away {
 
 func (p *Planner) describeAway(pool *pool) {
 	ps := &p.peers
+	const lostShare = 0.2 // of the work that may leave
+	used := min(pool.Away.LeasedShare+pool.Nearby.LeasedShare, p.leftShare(pool.ID, distant))
 	pool.Away, pool.Nearby = ps.roomIn(pool, distant), ps.roomIn(pool, nearby)
+	if pool.Away.LeasedShare+pool.Nearby.LeasedShare < used-lostShare {
+		ps.surgesUntilS = p.latest.NowS + forecast.DeadlineS
+	}
+	if p.latest.NowS < ps.surgesUntilS {
+		p.forecaster.Errors.DropPending()
+	}
 	if pool.keepers != nil && len(pool.all) > 0 {
 		kept := ps.Arrivals[pool.ID].Kept.shares(&pool.Profile)
 		pool.Away.MovableContexts, pool.Away.GoneContexts = kept[report.Movable]+kept[report.Left], kept[report.Left]

@@ -108,3 +108,19 @@ func TestASiteWellWithinItsLimitPullsNoLeverAsTrafficBegins(t *testing.T) {
 	report, _ := watchFleet(t, m)
 	assert.Zero(t, report.Requests.SentAway)
 }
+
+func TestAFeedsCeilingSendsWorkWithinTheArea(t *testing.T) {
+	t.Parallel()
+	feed := []string{"traffic:", "feeds: [{name: hall, machines: 0-27, limit_kw: 108}]\ntraffic:"}
+	report, sites := watchFleet(t, pressedPair(t, append(keysThatMayRunIn("area"), feed...), 0, "south", ""))
+	assert.True(t, report.Passed, report.Summary())
+	assert.Less(t, sites["pressed"].at(160).Feeds[0].PowerKW, 108.0)
+	assert.Greater(t, sites["pressed"].at(160).AwayPerS, 10.0)
+}
+
+func TestAnswersThatComeHomeAreNotTakenForNoise(t *testing.T) {
+	t.Parallel()
+	_, sites := watchFleet(t, busyFleet(t, busyCall, "{at_s: 105, isolate: [site/south-1], from: sites, back_after_s: 3}"))
+	south := sites["south-1"]
+	assert.InDelta(t, south.meanKW(90, 15), south.meanKW(140, 15), 0.05*busyCutKW)
+}
