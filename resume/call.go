@@ -47,6 +47,8 @@ type call struct {
 	passed []*site
 	// downSince is when it found that site down, or zero.
 	downSince time.Time
+	// unavailable is set if a router has answered 503 since the last progress, as one does while its engines load.
+	unavailable bool
 	// try names the latest try to the routers.
 	try chat.Try
 	// sent is whether the latest try got a connection, and http2 whether it spoke HTTP/2.
@@ -176,6 +178,7 @@ func (c *call) giveUp(target *router, cause error) {
 		return
 	}
 	miss := c.missOf(cause)
+	c.unavailable = c.unavailable || miss == failover.Unavailable
 	if miss < failover.Busy {
 		target.failed.Store(true)
 	} else if miss > failover.Full { // the fault may be the site's: only its /readyz can tell
@@ -232,7 +235,7 @@ func (c *call) mayGoOn(cause error) bool {
 func (c *call) progress() {
 	c.search.Progressed()
 	c.silences.Store(0)
-	c.downSince = time.Time{}
+	c.downSince, c.unavailable = time.Time{}, false
 	c.progressed.Store(int64(time.Since(c.began)))
 }
 

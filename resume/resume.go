@@ -38,7 +38,7 @@ var ErrUnreachable = errors.New("no router can be reached")
 type Config struct {
 	// Routers are base URLs, such as http://10.0.0.1:8080, with or without /v1.
 	Routers []string
-	// Fallbacks are other sites, nearest first, each as its routers. While none of Routers is ready, a request goes to the first
+	// Fallbacks are other sites, nearest first, each as its routers. While Routers are down or answer 503, a request goes to the first
 	// that is up and that its API key's may_run_in allows. One with its caller's own Idempotency-Key never does.
 	Fallbacks [][]string
 	// Base carries the requests. The default is like http.DefaultTransport, with more idle connections.

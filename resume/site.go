@@ -107,7 +107,8 @@ func (c *call) noteTerms(response *http.Response) {
 	}
 }
 
-// chooseSite moves the call to the first site that is up and may have it, if its own is down, or is a fallback that has not served it.
+// chooseSite moves the call to the first site that is up and may have it, if its own is down or has not served it.
+// A home site that is only full keeps its requests, so that overload does not spread.
 // It reports whether the call is stranded, and should end.
 func (c *call) chooseSite() (stranded bool) {
 	if len(c.sites) == 1 || !c.repeats {
@@ -119,7 +120,7 @@ func (c *call) chooseSite() (stranded bool) {
 	}
 	if !c.isDown(from) {
 		c.downSince = time.Time{}
-		if c.atHome() || !c.search.RoundOver() {
+		if c.atHome() && !c.unavailable || !c.search.RoundOver() {
 			return false
 		}
 		c.passed = append(c.passed, from)

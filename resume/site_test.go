@@ -157,12 +157,12 @@ func TestAPinnedAnswerOutlastsAFaultOfItsClientsOwnNetwork(t *testing.T) {
 	assert.Equal(t, wholeText(), text)
 }
 
-func TestAHomeSiteThatIsUpKeepsItsRequests(t *testing.T) {
-	for _, status := range []int32{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+func TestARequestLeavesAHomeSiteWithNoEnginesButNotAFullOne(t *testing.T) {
+	for status, leaves := range map[int32]bool{http.StatusTooManyRequests: false, http.StatusServiceUnavailable: true} {
 		home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
 		home.refusal.Store(status)
 		_, err := overSites(t, home, other)("")
-		require.ErrorContains(t, err, fmt.Sprint(status))
-		assert.Zero(t, other.prompts.Load())
+		assert.Equal(t, leaves, err == nil, "%v", err)
+		assert.Equal(t, leaves, other.prompts.Load() > 0)
 	}
 }
