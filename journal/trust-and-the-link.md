@@ -21,6 +21,7 @@ Residency rests on areas, which each config states for itself. A typing slip cou
 **Expiry.** Calls between leaders check the certificate each time, since they are few. Links between routers check only that the pin is still listed.
 Closing a link when the certificate of its handshake expires would move running answers each time that an enrolled router renews. A router whose certificate has really expired is refused
 when it next asks where the peer's routers are, within a second, and then retires its links.
+That missed the other direction: a receiving router's certificate could expire, and its links went on with no word of it. A link now takes no new request once the certificate of its handshake has expired, and a new one is made beside it.
 
 ## Finding the other site's routers
 
@@ -45,6 +46,29 @@ In `demo --sites 3`, with 50 ms between sites, I summed each request's time from
 
 That is 4 to 5 ms more, of which about 1 is the test's proxy. It is one run. A body over 1 MiB needs more round trips, as does any large one while TCP's window is still small, which loopback does not show.
 A stream's window toward the first router is 32 KiB, which would have made a whole answer of 4 MB take 130 round trips. It is widened at once for requests that do not stream.
+
+## Large prompts over a long path
+
+A proxy that delays bytes ends TCP at each side, so it hides the congestion window. `BenchmarkSentAway` delays the packets themselves, by 70 ms there and back.
+The link's own window was no trouble: it is 1 MiB toward the receiver. TCP's was. Links stand idle until a call, so each began the cut with a window of ten packets.
+
+These are the milliseconds that a first token took beyond the round trip, against the same request at home: for the first request, and then the median. Prompts are Go source, a second apart.
+The first and last rows are three alternating runs of 15 requests. The middle two are one run of 10, with padding to 512 KiB.
+
+| | 40 KB, Reno | 400 KB, Reno | 40 KB, BBR | 400 KB, BBR |
+|---|---|---|---|---|
+| Neither | 134 to 142; 2 | 347 to 364; 3 to 5 | 106 to 326; 26 to 27 | 325 to 601; 30 to 31 |
+| Bodies over 8 KiB compressed with zstd | 75; 3 | 218; 7 | 26; 24 | 207; 38 |
+| A new link padded, twice as much each time | 3; 3 | 8; 5 | 5; 4 | 32; 28 |
+| **Both, padded up to 1 MiB** | 3; 3 | 9 to 16; 7 to 8 | 2 to 3; 2 to 3 | 10 to 20; 10 |
+
+A prompt of 2 KB took 2 ms throughout. Compression costs about 3 ms at 400 KB where the window is already open. It is kept because BBR paces a burst by the largest that it has seen, so only a smaller body helps there.
+Padding costs 2 MiB for each new link. It stops if a step is slow to arrive, since requests wait behind it.
+
+With 50 small requests a second beside them, the 400 KB medians were 7 to 8 ms under Reno, and 10 to 12 under BBR. There the first took 230 to 239 ms in all three runs.
+That fits the 200 ms for which BBR nearly stops, every 10 s, to measure its path, but I did not confirm it. CUBIC, the default of most hosts, could not be selected on the test machine.
+
+A token took 78 bytes with TCP and IP, both ways. The benchmark's process, which has the clients and engines too, used 99 µs of CPU for a token that was sent away and 77 to 82 for one at home. The difference includes the delaying of packets.
 
 ## The gates' link was not compact
 
