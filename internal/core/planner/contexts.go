@@ -55,7 +55,8 @@ type keepers struct {
 	// capped is set while the other traffic cannot spare that many.
 	capped bool
 	// guestShare of the contexts are other sites'. Their leases have room for keepers of their own, so they push out none of this site's.
-	guestShare float64
+	// comingShare is their share of the latest turns. That many more keepers are kept, since guests come all at once and cold.
+	guestShare, comingShare float64
 	// kept and rest are the recent requests with and without such a context.
 	kept, rest contextWork
 	aside      aside
@@ -105,11 +106,11 @@ func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
 		return 0
 	}
 	keptS, restS := k.kept.workS(profile), k.rest.workS(profile)
-	count := max(keptTokens/(keeperFill*float64(profile.KVTokens)), keptS/drawS/keeperWork)
+	count := max(keptTokens/(keeperFill*float64(profile.KVTokens)), keptS/drawS/keeperWork) * (1 + min(k.comingShare, mostGuestShare))
 	if restS > 0 {
 		use := (restS + keptS) / drawS / float64(max(len(usable), 1))
 		left := numeric.Between(restShare, 1, numeric.Clamp((use-calmUse)/(busyUse-calmUse), 0, 1))
-		most := math.Floor(float64(len(usable)) * (1 - left*restS/(restS+keptS)) / (1 - min(k.guestShare, mostGuestShare)))
+		most := math.Floor(float64(len(usable)) * (1 - left*restS/(restS+keptS)) / (1 - min(max(k.guestShare, k.comingShare), mostGuestShare)))
 		count, k.capped = min(count, most), count > most
 	}
 	return count

@@ -203,6 +203,7 @@ func (p *Planner) describeAway(pool *pool) {
 		pool.Away.ContextsW = pool.contextsW()
 		contexts := ps.Arrivals[pool.ID].Contexts.shares(&pool.Profile)
 		pool.keepers.guestShare = contexts[report.Guest] + contexts[report.Neighbour]
+		pool.keepers.comingShare = kept[report.Guest] + kept[report.Neighbour]
 	}
 }
 
