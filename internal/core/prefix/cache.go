@@ -33,6 +33,8 @@ type Cache struct {
 	// It is a slice since every report reads it, and a linked list made that wait for memory at each context.
 	idle       []*Context
 	idleTokens int
+	// releasedTokens is the most by which a depth can have fallen since depths were last recorded.
+	releasedTokens int
 	// openings has an entry for each way in which its contexts begin.
 	openings      map[uint64]*opening
 	doubtedUntilS float64
@@ -52,8 +54,6 @@ type Context struct {
 	// sharedTokens of its start are counted with sharer, which has used them since.
 	sharedTokens int
 	sharer       *Context
-	// doubledTokens of its start were asked for again while it ran.
-	doubledTokens int
 	// deepestTokens is the most that is known to have been ahead of it in memory.
 	deepestTokens int
 	// commonTokens of its start are taken to be in other engines' caches too.
@@ -122,8 +122,6 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens, doubtedTokens int) 
 		for at := len(c.idle) - 1; c.idle[at] != context; at-- {
 			m.depthTokens += c.idle[at].ownTokens()
 		}
-	} else {
-		context.doubledTokens = max(context.doubledTokens, m.Tokens)
 	}
 	m.depthTokens = max(max(m.depthTokens, context.deepestTokens)-context.sharedTokens, 0)
 	heldTokens := min(max(int(c.reachTokens)-m.depthTokens, 0), context.tokens)
@@ -205,12 +203,8 @@ func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens
 	if context.gone || context.idle {
 		return
 	}
-	// Two turns that ran at once may each have held their common start. What that pushed out does not come back.
-	if float64(context.doubledTokens) > (1-safeShare)/4*c.reachTokens {
-		for _, older := range slices.Backward(c.idle) {
-			older.deepestTokens = max(older.deepestTokens, busyTokens)
-			busyTokens += older.ownTokens()
-		}
+	if c.releasedTokens += context.promptTokens; float64(c.releasedTokens) > (1-safeShare)/4*c.reachTokens {
+		c.recordDepths(busyTokens)
 	}
 	c.takeBack(context)
 	context.tokens, context.atS = context.promptTokens+answerTokens, nowS
@@ -231,6 +225,16 @@ func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens
 		c.forget(oldest)
 		c.idle[0], c.idle = nil, c.idle[1:]
 		c.idleTokens -= oldest.ownTokens()
+	}
+}
+
+// recordDepths notes how much is ahead of each idle context. Running requests may each hold a copy of their common start,
+// so less is ahead once they end. But what they pushed out does not come back.
+func (c *Cache) recordDepths(busyTokens int) {
+	c.releasedTokens = 0
+	for _, older := range slices.Backward(c.idle) {
+		older.deepestTokens = max(older.deepestTokens, busyTokens)
+		busyTokens += older.ownTokens()
 	}
 }
 

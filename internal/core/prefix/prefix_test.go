@@ -210,3 +210,30 @@ func TestASystemPromptTakesItsRoomOnceForAllItsConversations(t *testing.T) {
 	assert.False(t, held(0), "they add 5,000 each")
 	assert.False(t, held(1000), "they add 4,000 each")
 }
+
+func TestWhatManyRequestsWithOneSystemPromptPushedOutStaysOut(t *testing.T) {
+	const tokens, requests = 4200, 105
+	c, old := NewCache(450_000), text(1000, 0, 20_000)
+	serve(&c, 0, old, 20_000)
+	var running []*Context
+	for name := range uint64(requests) {
+		chain := text(name+1, 4000, tokens)
+		match := c.Match(1, chain, len(running)*tokens, 0)
+		running = append(running, c.Read(1, Prompt{Chain: chain, EstimatedTokens: tokens, Tokens: tokens}, &match))
+	}
+	for at, context := range running {
+		c.Release(2, context, 0, (requests-at)*tokens)
+	}
+	assert.Zero(t, c.Match(3, old, 0, 0).SafeTokens)
+}
+
+func TestAHitOnWhatThePromptAheadHasJustReadDoesNotLengthenTheReach(t *testing.T) {
+	c, chain := NewCache(100_000), text(1, 0, 10_000)
+	serve(&c, 0, chain, 10_000)
+	serve(&c, 1, text(2, 0, 130_000), 130_000)
+	first, second := c.Match(2, chain, 0, 0), c.Match(2, chain, 10_000, 0)
+	c.Read(3, Prompt{Chain: chain, EstimatedTokens: 10_000, Tokens: 10_000}, &first)
+	c.Read(3, Prompt{Chain: chain, EstimatedTokens: 10_000, Tokens: 10_000}, &second)
+	c.Learn(4, &second, 10_000)
+	assert.InDelta(t, 100_000, c.reachTokens, 1)
+}
