@@ -102,6 +102,9 @@ func (a *Account) doubtedTokens() (tokens int) {
 // lost reports whether most of what the engine once had of the prompt has been pushed out.
 func (r *reuse) lost() bool { return r == nil || !r.match.Held }
 
+// atEdge reports whether some of the prompt is likely to be cached, but too near to being pushed out to count on.
+func (r *reuse) atEdge() bool { return r != nil && r.match.SafeTokens < r.match.WarmTokens }
+
 // stillReads reports whether the engine has yet to finish an earlier prompt that would then supply most of this one.
 func (a *Account) stillReads(proposal *Proposal) bool {
 	half := prefix.Blocks(proposal.estimatedTokens() / 2)

@@ -157,10 +157,10 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 
 // doubtedS is the work beyond its likely length that a last resort may chance.
 // A long prompt can be seconds past that length, which is too much. Nothing is chanced behind moved answers:
-// they come by the hundred, so some of them are sure to be longer than they seem.
+// they come by the hundred, so some of them are sure to be longer than they seem. Nor is a hit at the edge of the cache, since those miss together.
 func (t *Ticket) doubtedS() float64 {
 	const mostS = 0.6
-	if t.recovery || t.resumedAt > 0 {
+	if t.recovery || t.resumedAt > 0 || t.reuse.atEdge() {
 		return 0
 	}
 	return min(t.owed.s-float64(t.likelyS), mostS)

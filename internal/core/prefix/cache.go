@@ -84,6 +84,8 @@ type Match struct {
 	from        *Context
 	continues   bool
 	depthTokens int
+	// refreshed is set if a later prompt had used most of those tokens again, so that a hit says nothing of the cache's reach.
+	refreshed bool
 }
 
 // Returned records that the context which the prompt continues has had its next turn, here or elsewhere, and so is not expected again.
@@ -155,6 +157,7 @@ func (c *Cache) Read(nowS float64, prompt Prompt, match *Match) *Context {
 		estimatedTokens: max(prompt.EstimatedTokens, 1), promptTokens: prompt.Tokens, tokens: prompt.Tokens, commonTokens: match.CommonTokens,
 	}
 	if match.from != nil && !match.from.gone {
+		match.refreshed = 2*match.from.sharedTokens > match.Tokens
 		c.share(match.from, context, match.Tokens)
 		match.Returned()
 	}
@@ -266,7 +269,7 @@ func (c *Cache) Learn(nowS float64, match *Match, cachedTokens int) {
 	switch {
 	case match.WarmTokens-cachedTokens > surpriseTokens:
 		c.reachTokens += learnShare * min(shownTokens-c.reachTokens, 0)
-	case 2*cachedTokens > match.Tokens && shownTokens > c.reachTokens:
+	case 2*cachedTokens > match.Tokens && shownTokens > c.reachTokens && !match.refreshed:
 		c.reachTokens += learnShare * (shownTokens - c.reachTokens)
 	case nowS >= c.doubtedUntilS && c.reachTokens < c.kvTokens:
 		// A turn is not sent to where it seems to be gone, so a reach that is too short would never be shown wrong.

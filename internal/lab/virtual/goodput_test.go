@@ -84,6 +84,26 @@ traffic:
 	}
 }
 
+// manySystemPrompts has lone requests on 200 system prompts of 4,000 tokens, of which the nth is 1/n as popular as the first.
+func manySystemPrompts(t *testing.T, rateEach float64) *scenario.Scenario {
+	s := conversationsAt(t, rateEach)
+	s.Traffic.Sessions, s.Traffic.PromptTokens.Mean, s.Traffic.SystemPrompts = nil, 300, &scenario.SystemPrompts{Tokens: 4000}
+	for n := range 200 {
+		s.Traffic.SystemPrompts.Weights = append(s.Traffic.SystemPrompts.Weights, 1/float64(n+1))
+	}
+	require.NoError(t, s.Complete())
+	return s
+}
+
+// Spreading leaves the most prompts there.
+func TestAnOverloadOfPromptsAtTheEdgeOfTheCacheMakesNobodyLate(t *testing.T) {
+	t.Parallel()
+	for _, report := range []*score.Report{play(t, manySystemPrompts(t, 12)), playRival(t, manySystemPrompts(t, 8), rival.Spread)} {
+		require.Positive(t, report.Requests.Refused)
+		assert.True(t, report.Passed, report.Summary())
+	}
+}
+
 // speeds has what gates reported of their engines' speeds, once the pool was full.
 type speeds struct {
 	*admit.Account
