@@ -50,6 +50,8 @@ type Proposal struct {
 	// Chain names the prompt's prefixes. Keep is set if it is a long context that is likely to return.
 	Chain prefix.Chain `cbor:",omitempty"`
 	Keep  bool         `cbor:",omitempty"`
+	// Grouped is set if routers send the prompts with this opening to a few instances, so that others are unlikely to have it cached.
+	Grouped bool `cbor:",omitempty"`
 	// NeverDowngrade is set if its key keeps it in its class's first pool.
 	NeverDowngrade bool `cbor:",omitempty"`
 	// LastResort is set when the router is running out of instances to try. The gate then keeps less room for what may not happen.

@@ -82,7 +82,7 @@ func (a *Account) lookUp(nowS float64, proposal *Proposal) *reuse {
 	}
 	if proposal.Home {
 		r.match.Returned()
-	} else if proposal.Expect.ReturnedTokens == 0 {
+	} else if proposal.Expect.ReturnedTokens == 0 && !proposal.Grouped {
 		r.match.FoundByChance()
 	}
 	r.commonTokens = int(a.prefixes.shareFor(&proposal.Expect.Profile) * float32(r.match.CommonTokens))

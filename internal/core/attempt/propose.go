@@ -63,7 +63,7 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 	request := place.Request{
 		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits,
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
-		Found: r.lastSent, WaitsForHome: r.mayPause(r.homeWaitS()),
+		Opening: r.Chain.Opening(), Found: r.lastSent, WaitsForHome: r.mayPause(r.homeWaitS()),
 	}
 	proposal := admit.Proposal{
 		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
@@ -224,7 +224,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.Overloaded = candidate.Overloaded
 	proposal.Overloaded = proposal.Overloaded || proposal.Recovery && r.pauseS > firstPauseS
 	proposal.Solo = candidate.Solo
-	proposal.Home = candidate.Home
+	proposal.Home, proposal.Grouped = candidate.Home, candidate.Grouped
 	proposal.Expect = r.expectAt(&candidate)
 	proposal.Peers = r.overdue.ofPeers(&candidate)
 	proposal.FirstLeftS = r.firstLeftS()

@@ -67,6 +67,9 @@ type context struct {
 	keep bool
 	// waits is set once the search has ended, so that its home can be asked again shortly.
 	waits bool
+	// grouped is set if it goes by its opening, which openingShare of recent requests had.
+	grouped      bool
+	openingShare float64
 }
 
 // findContext looks up the request's home, and decides whether its context is worth keeping.

@@ -4,6 +4,7 @@ package place
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -50,6 +51,7 @@ type pool struct {
 	name      fleet.Pool
 	instances []*instance
 	slots     []plan.Slot // of instances, in the same order
+	hashes    []uint64    // of their names, likewise
 	lanes     lanes
 	// caches says whether any of its engines has a prefix cache.
 	caches           bool
@@ -57,6 +59,7 @@ type pool struct {
 	bracedUntilS     float64
 	heirs            heirs
 	fullness         fullness
+	popularity       popularity
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64
 }
@@ -113,7 +116,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 	p.roster, p.members = roster, p.subset(roster)
 	for _, known := range p.pools {
 		known.instances = nil
-		known.slots = nil
+		known.slots, known.hashes = nil, nil
 		known.lanes = lanes{}
 		known.caches = false
 		known.heirs = heirs{}
@@ -136,6 +139,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 			p.bySlot[slot].rank = float32(math.Mod(float64(len(own.instances)+1)*math.Phi, 1))
 			own.instances = append(own.instances, p.bySlot[slot])
 			own.slots = append(own.slots, slot)
+			own.hashes = append(own.hashes, mix(uint64(crc32.ChecksumIEEE([]byte(member.Name)))<<32|uint64(index)))
 			own.caches = own.caches || !spec.Profile.NoPrefixCache
 			own.prefillW = spec.Profile.PrefillW
 			own.heirs.addContext(spec.Profile.ContextTokens)

@@ -21,6 +21,8 @@ type Request struct {
 	Conversation uint64
 	// Returning is set when the prompt holds earlier turns, or the client named the conversation.
 	Returning bool
+	// Opening is a hash that is the same for all prompts that begin alike, or 0.
+	Opening uint64
 	// Found says where the start of its prompt was last sent.
 	Found          prefix.Found
 	NeverDowngrade bool
@@ -66,6 +68,8 @@ type Candidate struct {
 	Solo bool
 	// Home asks the gate to take the request only if its context is still cached. Keep says that it is long, and likely to return.
 	Home, Keep bool
+	// Grouped says that the instance is one of a few that get the prompts with this opening.
+	Grouped bool
 	// LastResort says that the request may be refused altogether if this proposal is.
 	LastResort bool
 	// Avoided says that its gate failed a moment ago.
@@ -86,6 +90,7 @@ const (
 	fromNewHome
 	fromIdle
 	fromSolo
+	fromOpening
 	fromOwnLane
 	fromOtherLane
 	fromOverflow
@@ -98,7 +103,7 @@ var sources = slices.Concat(
 	[]source{fromHome},
 	slices.Repeat([]source{fromNewHome}, 4),
 	slices.Repeat([]source{fromIdle}, 3),
-	[]source{fromSolo, fromSolo},
+	[]source{fromSolo, fromSolo, fromOpening, fromOpening},
 	slices.Repeat([]source{fromOwnLane}, 6),
 	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort, fromAvoided},
 )
@@ -171,6 +176,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 		}
 	}
 	s.findContext()
+	s.countOpening()
 	s.began, s.beganS = s.pool, nowS
 	if request.Recovery != nil && p.Packs(nowS, s.pool.name) {
 		s.next = slices.Index(sources, fromOverflow)
@@ -216,7 +222,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		if chosen != nil {
 			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle)
 			candidate.Solo = from == fromSolo || from == fromIdle
-			candidate.Home = from == fromHome
+			candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
 			candidate.LastResort = from >= fromLastResort
 			candidate.Avoided = from == fromAvoided
 			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
@@ -286,6 +292,8 @@ func (s *Search) draw(nowS float64, from source) *instance {
 			return nil
 		}
 		return s.takeSolo(nowS, &l.byRole[plan.Solo])
+	case fromOpening:
+		return s.fromGroup(nowS, l.byRole[role])
 	case fromOwnLane:
 		if heard := s.betterOfTwo(nowS, s.heardSince(l.byRole[role])); heard != nil {
 			return heard

@@ -6,6 +6,14 @@ package prefix
 // Prompts have the same opening if their first keyBlocks are the same, which is 256 tokens. Up to openingBlocks of it, or about 8,000 tokens, are compared.
 const keyBlocks, openingBlocks = 5, 64
 
+// Opening is a hash of the prompt's first 512 tokens, or 0 if it has fewer. Less would not be worth placing a request by.
+func (c Chain) Opening() uint64 {
+	if blocks := Blocks(512); blocks <= len(c) {
+		return c[blocks-1]
+	}
+	return 0
+}
+
 // opening is the start of the latest prompt that began in one way.
 type opening struct {
 	context *Context

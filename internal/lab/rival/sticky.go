@@ -27,6 +27,7 @@ func (*stickyPlacer) Follows(*fleet.Class, int, bool) (asks, tells bool) { retur
 
 // BeginFor implements virtual.ArrivalPlacer.
 func (p *stickyPlacer) BeginFor(nowS float64, request place.Request, arrival traffic.Arrival) virtual.Search {
+	request.Opening = 0
 	search := p.Begin(nowS, request)
 	if arrival.Session == "" || request.Recovery != nil {
 		return search

@@ -95,6 +95,14 @@ func manySystemPrompts(t *testing.T, rateEach float64) *scenario.Scenario {
 	return s
 }
 
+// Placed by load alone, a fifth of these are refused.
+func TestRequestsGoWhereTheirSystemPromptIsCached(t *testing.T) {
+	t.Parallel()
+	requests := play(t, manySystemPrompts(t, 8.5)).Requests
+	assert.Zero(t, requests.Late)
+	assert.Less(t, requests.Refused, requests.Sent/100)
+}
+
 // Spreading leaves the most prompts there.
 func TestAnOverloadOfPromptsAtTheEdgeOfTheCacheMakesNobodyLate(t *testing.T) {
 	t.Parallel()
