@@ -31,7 +31,7 @@ The receiver must have a revision that the *sender* could continue, even for a n
 
 ## What is left
 
-- **Callers' keys never leave.** The key table's record names a gate, where a repeat finds the finished text. A record would have to name a peer, and the peer keep the text and serve attaches. Routers count such requests as pinned, so the offer is true.
+- **Callers' keys did not leave** at first. [They now do](keys-across-sites.md).
 - **Losing every peer at once** brings three quarters of a site's running answers home in one second. At 0.04 that was 713 answers on 70 large instances: 162 new requests were refused in 2 s, and 7 gaps passed 3 s. No answer was lost.
 - **A dead site's clients** all go to the nearest site, even one in a cut. On `fleet/faults/receiver-loses-power` they doubled the called site's traffic: 24 were refused, and about 250 had gaps over 3 s. Their resumed answers are not forwarded.
 

@@ -71,3 +71,21 @@ The faults are cuts, one-way cuts, pauses, crashes, losses of power in mid-write
 
 300 schedules, with 535,105 answered operations, were linearizable, and the table never closed without cause. With the rejoin guard off, 14 of 20 failed. With the log's syncs made to do nothing, the check fails too.
 My first run without the guard failed every schedule, which proved nothing: with no generation the table never opened.
+
+## Fewer entries
+
+At 275 keys a second nearly every Claim and Finish had an entry of its own. A profile put three fifths of the controller's time in the log's write, and most of that in its sync.
+These are from `bench/relay --machines 6 --threads 2 --gate-threads 1 --tokens 200`, on three cores, with one controller: µs of CPU a token, as medians and ranges of three alternating runs. Answers of the usual 500 tokens overloaded those cores.
+
+| | Controller | Router | First token at the median, ms |
+|---|---|---|---|
+| No key | 0.5 (0.4 to 0.5) | 6.8 (6.3 to 7.7) | 2.1 (1.7 to 2.9) |
+| A caller's key, before (two sets of three) | 2.8, 2.9 (2.5 to 3.2) | 8.5, 8.6 (7.8 to 9.5) | 4.6, 4.8 (3.3 to 8.4) |
+| A Finish waits up to 10 ms for a Claim | 2.4 (2.4 to 2.6) | 8.0 (8.0 to 8.6) | 4.1 (3.8 to 5.0) |
+| That, and a request at most each 4 ms | 1.9 (1.9 to 2.1) | 7.9 (7.9 to 9.0) | 6.9 (6.8 to 8.6) |
+| **The first, and a reply flushes nothing** | 2.2 (2.1 to 2.6) | 8.0 (7.7 to 8.9) | 3.4 (2.7 to 5.5) |
+
+I had expected the first change to halve the entries. But every reply flushed whatever was waiting, Confirms included.
+Pacing saved most, and spent nearly all of the first token's 5 ms on it. It is the commit "Send the key table a request at most each 4 ms".
+With three controllers at 600 keys a second, a key cost them 0.80 ms in all, against 1.14 before. It added 2.7 ms to the first token at the median, and 6.3 at p99.
+A router with under about 100 keys a second gains little, since it seldom has a Claim for a Finish to go with.

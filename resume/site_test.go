@@ -110,7 +110,8 @@ func TestAnAnswerGoesOnAtTheFirstSiteThatItsKeyAllows(t *testing.T) {
 			t.Parallel()
 			east, south := newFakeSite(t, "east", test.elsewhere), newFakeSite(t, "south", test.elsewhere)
 			text, err := overSites(t, newFakeSite(t, "south", test.atHome).losesPower(), east, south)(test.idempotencyKey)
-			assert.Equal(t, test.prompts, [2]int32{east.prompts.Load(), south.prompts.Load()})
+			prompts := [2]int32{east.prompts.Load(), south.prompts.Load()}
+			assert.Equal(t, test.prompts, prompts)
 			if test.failure != "" {
 				require.ErrorContains(t, err, test.failure)
 				return

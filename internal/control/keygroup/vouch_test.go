@@ -11,7 +11,7 @@ import (
 )
 
 func TestControllersThatRestartInTurnVouchForEachOther(t *testing.T) {
-	withCluster(t, 3, func(t *testing.T, c *cluster) {
+	withCluster(t, 3, func(_ *testing.T, c *cluster) {
 		c.StartAll()
 		for _, name := range c.Names {
 			c.Crash(name)
@@ -38,7 +38,7 @@ func TestARouterThatHasOnlyHeardADoubtedTableCannotVouchForIt(t *testing.T) {
 }
 
 func TestOneRouterThatHasRunOnVouchesForThoseThatRestart(t *testing.T) {
-	withCluster(t, 1, func(t *testing.T, c *cluster) {
+	withCluster(t, 1, func(_ *testing.T, c *cluster) {
 		c.StartAll()
 		old, _ := c.client("old")
 		c.answer(old, 1)

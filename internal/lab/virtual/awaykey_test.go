@@ -29,3 +29,16 @@ func TestCallersKeysMakeACutByLeaving(t *testing.T) {
 		})
 	}
 }
+
+func TestRandomFaultsLoseAndDoubleNoCallersKeyThatWasSentAway(t *testing.T) {
+	t.Parallel()
+	sentAway := 0
+	for seed := uint64(1); seed <= 6; seed++ {
+		schedule, err := busyFleet(t, busyCall).Schedule(seed)
+		require.NoError(t, err)
+		report := playFleet(t, schedule, "", virtual.Options{CallersKeyShare: 1})
+		assertNothingLostOrMisplaced(t, report)
+		sentAway += report.Requests.SentAway // none, if the called site loses power
+	}
+	assert.Greater(t, sentAway, 5000)
+}
