@@ -30,17 +30,30 @@ type Traits struct {
 	Waits bool `cbor:",omitempty"`
 }
 
-// Lineage names the kinds that a request belongs to, the most specific first.
+// Lineage names the kinds that a request belongs to, the most specific first. Gates give it back with each Growth.
+// Once one of the sender's kinds is known, the general ones are not needed. Their two places then hold a kind that is on trial, or 0, and the owner.
 type Lineage [levels]uint32
 
 // The first senderLevels of them are one key's.
 const levels, senderLevels = 4, 2
 
+const trialPlace, ownerPlace = 2, 3
+
+// ownerOf numbers an API key. The number is a multiple of four, which no kind's is.
+func ownerOf(key string) uint32 { return mix(hash(key), 0) << 2 }
+
+// owner is the number of the request's API key, or 0 if the lineage has general kinds instead.
+func (l Lineage) owner() uint32 {
+	if l[ownerPlace]%4 != 0 {
+		return 0
+	}
+	return l[ownerPlace]
+}
+
 // SameSender reports whether two requests have one key, and the same class and settings.
 func (l Lineage) SameSender(other Lineage) bool { return l[senderLevels-1] == other[senderLevels-1] }
 
 func lineageOf(class string, traits *Traits, promptTokens int) Lineage {
-	octave := func(count int) uint64 { return uint64(bits.Len(uint(count))) }
 	shape := uint64(traits.Effort)<<8 | octave(traits.MaxTokens)<<16 | octave(traits.MinTokens)<<24
 	if traits.Tools {
 		shape |= 1 << 32
@@ -50,19 +63,20 @@ func lineageOf(class string, traits *Traits, promptTokens int) Lineage {
 	}
 	shape ^= hash(class)
 	key, system := hash(traits.Key), traits.SystemHash
-	lineage := Lineage{
-		mix(shape^1<<40^octave(traits.LastAnswerBytes)/2<<48, key^bits.RotateLeft64(system, 1)),
-		mix(shape^2<<40, key),
+	return Lineage{
+		kindOf(shape^1<<40^octave(traits.LastAnswerBytes)/2<<48, key^bits.RotateLeft64(system, 1), traits.Waits),
+		kindOf(shape^2<<40, key, traits.Waits),
 		// Applications that give each user a key are told apart by their system prompts, or else by their prompts' size.
-		mix(shape^3<<40^octave(promptTokens)<<48, system),
-		mix(shape^4<<40, 0),
+		kindOf(shape^3<<40^octave(promptTokens)<<48, system, traits.Waits),
+		kindOf(shape^4<<40, 0, traits.Waits),
 	}
-	if traits.Waits {
-		for level := range lineage {
-			lineage[level] = lineage[level]<<1 | 1<<1
-		}
+}
+
+func kindOf(a, b uint64, waits bool) uint32 {
+	if waits {
+		return mix(a, b) << 1
 	}
-	return lineage
+	return mix(a, b)
 }
 
 // Waits reports whether the request can wait.

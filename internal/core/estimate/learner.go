@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// MostKinds bounds a Table. A Learner holds as many again on trial, and as many again that it has just met.
+	// MostKinds bounds a Table. A Learner holds as many again unpublished, and as many again that it has just met.
 	MostKinds = 1024
+	// A key's ownKinds busiest kinds compete with other keys' for that room. Its further ones get only what is left over.
+	ownKinds = 64
 	// knownAnswers is the evidence at which a kind speaks for itself.
 	knownAnswers, knownPrompts = 8, 3
 	// Until knownS after its first, only a kind's shortest answers have been heard of.
@@ -82,6 +84,13 @@ type Kind struct {
 	// Sent counts all prompts, of which Returned of SentTokens had been sent before.
 	Sent, SentTokens, Returned float32
 	Warm, Cached               float32
+
+	// owner numbers its API key, or is 0 until a lineage has said which. Trials are scored against its odds.
+	owner uint32
+	odds  odds
+	// claim is its rank for room in a Table.
+	claim  float64
+	parent uint32
 }
 
 // Learner keeps the evidence on a bounded number of kinds. Its zero value knows none.
@@ -91,51 +100,104 @@ type Learner struct {
 
 	kinds []Kind
 	index map[uint32]int
+	// met counts, by owner, the kinds that were added since the last Table.
+	met    map[uint32]int
+	trials trials
+	round  uint32
 }
 
-// each calls learn for the kinds of a lineage, except new ones that there is no room for until the next Table.
-func (l *Learner) each(class fleet.ClassID, lineage *Lineage, learn func(*Kind)) {
+// learn counts a growth toward the kinds of its lineage, except new ones that there is no room for until the next Table.
+func (l *Learner) learn(g *Growth, ended bool) {
 	if l.index == nil {
 		l.reindex()
 	}
-	for _, id := range lineage {
-		at, known := l.index[id]
-		if !known && id != 0 && len(l.kinds) < 3*MostKinds {
-			at, known, l.index[id] = len(l.kinds), true, len(l.kinds)
-			l.kinds = append(l.kinds, Kind{
-				ID: id, Class: class, Tier: StrangerTier, Lives: lengths.LifeTable{Shift: bandShift}, recent: lengths.LifeTable{Shift: bandShift},
-			})
-		}
-		if known {
-			learn(&l.kinds[at])
+	ids, owner := g.Lineage[:], g.Lineage.owner()
+	if owner != 0 {
+		ids = ids[:trialPlace]
+		l.try(g, ended)
+	}
+	for _, id := range ids {
+		if k := l.findOrAdd(id, g.Class, owner); k != nil {
+			k.owner = cmp.Or(owner, k.owner)
+			k.learn(g, ended)
 		}
 	}
 }
 
+// try counts a growth toward its lineage's trial, or toward the kind that the trial has become.
+func (l *Learner) try(g *Growth, ended bool) {
+	id, owner := g.Lineage[trialPlace], g.Lineage.owner()
+	if id == 0 {
+		return
+	}
+	if at, won := l.index[id]; won {
+		l.kinds[at].learn(g, ended)
+		return
+	}
+	rival, known := l.index[g.Lineage[0]]
+	if known && l.trials.score(id, owner, &l.kinds[rival].odds, g, ended) && l.findOrAdd(id, g.Class, owner) != nil {
+		l.trials.drop(id)
+		l.kinds[l.index[id]].parent = g.Lineage[0]
+	}
+}
+
+// findOrAdd returns nil if the kind is new and there is no room for it.
+func (l *Learner) findOrAdd(id uint32, class fleet.ClassID, owner uint32) *Kind {
+	if id == 0 {
+		return nil
+	}
+	at, known := l.index[id]
+	if !known {
+		if len(l.kinds) >= 3*MostKinds || owner != 0 && l.met[owner] >= ownKinds {
+			return nil
+		}
+		at, l.index[id] = len(l.kinds), len(l.kinds)
+		l.met[owner]++
+		l.kinds = append(l.kinds, Kind{
+			ID: id, Class: class, Tier: StrangerTier, owner: owner,
+			Lives: lengths.LifeTable{Shift: bandShift}, recent: lengths.LifeTable{Shift: bandShift},
+		})
+	}
+	return &l.kinds[at]
+}
+
+// rank sorts the kinds by their evidence, but puts those beyond a key's ownKinds behind every kind that has enough to be published.
+func (l *Learner) rank() {
+	byClaim := func(a, b Kind) int { return cmp.Compare(b.claim, a.claim) }
+	for at := range l.kinds {
+		l.kinds[at].claim = l.kinds[at].evidence()
+	}
+	slices.SortStableFunc(l.kinds, byClaim)
+	owned := map[uint32]int{}
+	for at := range l.kinds {
+		k := &l.kinds[at]
+		if owned[k.owner]++; k.owner != 0 && owned[k.owner] > ownKinds {
+			k.claim = knownPrompts * k.claim / (k.claim + knownAnswers)
+		}
+	}
+	slices.SortStableFunc(l.kinds, byClaim)
+}
+
 func (l *Learner) reindex() {
-	l.index = make(map[uint32]int, len(l.kinds))
+	l.index, l.met = make(map[uint32]int, len(l.kinds)), map[uint32]int{}
 	for at := range l.kinds {
 		l.index[l.kinds[at].ID] = at
 	}
 }
 
 // Grow records a running answer.
-func (l *Learner) Grow(g *Growth) {
-	l.each(g.Class, &g.Lineage, func(k *Kind) {
-		k.recent.Grow(g.FromTokens, g.ToTokens)
-		k.count(g, false)
-	})
-}
+func (l *Learner) Grow(g *Growth) { l.learn(g, false) }
 
 // End records an answer's last growth.
-func (l *Learner) End(g *Growth) {
-	l.each(g.Class, &g.Lineage, func(k *Kind) {
-		k.recent.End(g.FromTokens, g.ToTokens)
-		k.count(g, true)
-	})
-}
+func (l *Learner) End(g *Growth) { l.learn(g, true) }
 
-func (k *Kind) count(g *Growth, ended bool) {
+func (k *Kind) learn(g *Growth, ended bool) {
+	if ended {
+		k.recent.End(g.FromTokens, g.ToTokens)
+	} else {
+		k.recent.Grow(g.FromTokens, g.ToTokens)
+	}
+	outcomes(g, ended, k.odds.add)
 	prompt := &g.Prompt
 	if g.FromTokens == 0 && g.ToTokens > 0 {
 		k.started, k.Begun = k.started+1, k.Begun+1
@@ -244,10 +306,12 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 		}
 	}
 	l.kinds = slices.DeleteFunc(l.kinds, func(k Kind) bool { return int(k.Class) >= len(quickTokens) || k.evidence() < 0.5 })
-	slices.SortStableFunc(l.kinds, func(a, b Kind) int { return cmp.Compare(b.evidence(), a.evidence()) })
+	l.rank()
 	l.kinds = l.kinds[:min(len(l.kinds), 2*MostKinds)]
 	l.reindex()
-	table := &Table{QuickTokens: quickTokens}
+	l.trials.expire(elapsedS)
+	l.round++
+	table := &Table{QuickTokens: quickTokens, Round: l.round}
 	for at := range l.kinds {
 		k := &l.kinds[at]
 		if elapsedS > 0 {
@@ -262,6 +326,10 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 			k.describePrompts(&profile)
 		}
 		if at < MostKinds && k.knowsAnswers() {
+			if p, ok := l.index[k.parent]; ok && xShrink > 0 {
+				l.kinds[p].Lives.Fade(1, float64(xShrink))
+				k.parent = 0
+			}
 			survival, was := k.Lives.Survival(nil), k.Tier
 			k.describeAnswers(&profile, survival, float64(quickTokens[k.Class]))
 			known(Known{k.Class, kindWaits(k.ID), k.Tier, was, float64(k.PerS), survival})

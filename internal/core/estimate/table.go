@@ -85,6 +85,8 @@ type Table struct {
 	QuickTokens []float32
 	// Classes names the class of each of those.
 	Classes []string
+	// Round counts the leader's tables. It varies which signal like requests put on trial.
+	Round uint32
 }
 
 func (t *Table) find(kind uint32) (*Profile, bool) {
@@ -100,35 +102,35 @@ func (t *Table) find(kind uint32) (*Profile, bool) {
 
 // Predict goes by the most specific of the request's kinds that is known.
 func (t *Table) Predict(class string, traits *Traits, promptTokens int) Prediction {
-	p := Prediction{Profile: stranger, Lineage: lineageOf(class, traits, promptTokens)}
-	sized := false
-	for level, kind := range p.Lineage {
-		known, found := t.find(kind)
-		// How dense a text is says little about another sender's.
-		sender := found && (level < senderLevels || level == senderLevels && traits.SystemHash != 0)
-		if sender && !sized && known.Mean > 0 {
-			sized = true
-			p.Profile.Least = known.Least
-			p.Profile.Mean = known.Mean
-			p.Profile.Most = known.Most
-		}
-		if sender && p.Profile.Prompts == 0 {
-			p.Profile.CachedShare = known.CachedShare
-			p.Profile.Returned = known.Returned
-			p.Profile.Prompts = known.Prompts
-		}
-		if found && known.UsualTokens > 0 && p.Profile.UsualTokens == 0 {
-			p.Profile.Tier = known.Tier
-			p.Profile.Curve = known.Curve
-			p.Profile.UsualTokens = known.UsualTokens
-			p.Profile.Means = known.Means
-			// More general kinds learn only from requests that had to fall back on them, so they describe newcomers.
-			clear(p.Lineage[level+1:])
-		}
-		if p.Profile.UsualTokens > 0 && sized {
+	p := Prediction{Lineage: lineageOf(class, traits, promptTokens)}
+	signals, lineage := signalsOf(traits, promptTokens), p.Lineage
+	for level, kind := range lineage[:senderLevels] {
+		if p.Profile.UsualTokens > 0 {
+			t.fill(&p.Profile, kind, true)
 			break
 		}
+		narrowest, used := t.narrowest(kind, &signals)
+		t.fill(&p.Profile, narrowest, true)
+		t.fill(&p.Profile, kind, true)
+		if p.Profile.UsualTokens == 0 {
+			continue
+		}
+		// More general kinds learn only from requests that had to fall back on them, so they describe newcomers.
+		p.Lineage = Lineage{narrowest, ownerPlace: ownerOf(traits.Key)}
+		copy(p.Lineage[1:], lineage[:level])
+		if set := signals.challenger(used, mix(uint64(promptTokens), uint64(t.Round))>>1); set != 0 {
+			p.Lineage[trialPlace] = signals.narrow(kind, set)
+		}
 	}
+	for level := senderLevels; level < levels; level++ {
+		unknown := p.Profile.UsualTokens == 0
+		// How dense a text is says little about another sender's.
+		t.fill(&p.Profile, lineage[level], level == senderLevels && traits.SystemHash != 0)
+		if unknown && p.Profile.UsualTokens > 0 {
+			clear(p.Lineage[level+1:])
+		}
+	}
+	p.Profile.fill(&stranger, true)
 	if traits.MaxTokens > 0 && t != nil {
 		if id := slices.Index(t.Classes, class); id >= 0 && id < len(t.QuickTokens) {
 			p.Profile.Tier = min(p.Profile.Tier, tierOf(float64(traits.MaxTokens)-float64(t.QuickTokens[id])))
@@ -136,6 +138,28 @@ func (t *Table) Predict(class string, traits *Traits, promptTokens int) Predicti
 		}
 	}
 	return p
+}
+
+// fill gives a profile what it lacks from a kind's, unless both its answers and its prompts are known.
+func (t *Table) fill(p *Profile, kind uint32, sameSender bool) {
+	if p.UsualTokens > 0 && p.Mean > 0 {
+		return
+	}
+	if known, found := t.find(kind); found {
+		p.fill(known, sameSender)
+	}
+}
+
+func (p *Profile) fill(from *Profile, sameSender bool) {
+	if sameSender && p.Mean == 0 {
+		p.Least, p.Mean, p.Most = from.Least, from.Mean, from.Most
+	}
+	if sameSender && p.Prompts == 0 {
+		p.CachedShare, p.Returned, p.Prompts = from.CachedShare, from.Returned, from.Prompts
+	}
+	if p.UsualTokens == 0 {
+		p.Tier, p.Curve, p.UsualTokens, p.Means = from.Tier, from.Curve, from.UsualTokens, from.Means
+	}
 }
 
 // tierRank is the tier, with a fraction, of answers that make so many tokens past the deadline.
