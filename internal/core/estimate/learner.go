@@ -89,8 +89,7 @@ type Kind struct {
 	owner uint32
 	odds  odds
 	// claim is its rank for room in a Table.
-	claim  float64
-	parent uint32
+	claim float64
 }
 
 // Learner keeps the evidence on a bounded number of kinds. Its zero value knows none.
@@ -137,7 +136,6 @@ func (l *Learner) try(g *Growth, ended bool) {
 	rival, known := l.index[g.Lineage[0]]
 	if known && l.trials.score(id, owner, &l.kinds[rival].odds, g, ended) && l.findOrAdd(id, g.Class, owner) != nil {
 		l.trials.drop(id)
-		l.kinds[l.index[id]].parent = g.Lineage[0]
 	}
 }
 
@@ -326,10 +324,6 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 			k.describePrompts(&profile)
 		}
 		if at < MostKinds && k.knowsAnswers() {
-			if p, ok := l.index[k.parent]; ok && xShrink > 0 {
-				l.kinds[p].Lives.Fade(1, float64(xShrink))
-				k.parent = 0
-			}
 			survival, was := k.Lives.Survival(nil), k.Tier
 			k.describeAnswers(&profile, survival, float64(quickTokens[k.Class]))
 			known(Known{k.Class, kindWaits(k.ID), k.Tier, was, float64(k.PerS), survival})

@@ -1,13 +1,6 @@
 package estimate
 
-import (
-	"math/bits"
-	"os"
-	"strconv"
-)
-
-var xSize, _ = strconv.Atoi(os.Getenv("SIZE"))
-var xShrink, _ = strconv.Atoi(os.Getenv("SHRINK"))
+import "math/bits"
 
 // signals are what may tell one sender's requests apart, in order of precedence. 0 stands for one that the request lacks.
 // Any set of them narrows one of the sender's kinds to another kind, which routers use once it has won its trial.
@@ -17,16 +10,7 @@ type signals [4]uint64
 type signalSet uint8
 
 func signalsOf(traits *Traits, promptTokens int) signals {
-	size := octave(promptTokens)
-	switch xSize {
-	case -1:
-		size = 0
-	case 1:
-		size = (size + 1) / 2
-	case 2:
-		size = octave(promptTokens * promptTokens)
-	}
-	return signals{traits.UserHash, traits.CacheKeyHash, octave(traits.HintTokens), size}
+	return signals{traits.UserHash, traits.CacheKeyHash, octave(traits.HintTokens), octave(promptTokens)}
 }
 
 func octave(count int) uint64 { return uint64(bits.Len(uint(count))) }
