@@ -12,8 +12,6 @@ import (
 const (
 	// MostKinds bounds a Table. A Learner holds as many again unpublished, and as many again that it has just met.
 	MostKinds = 1024
-	// A key's ownKinds busiest kinds compete with other keys' for that room. Its further ones get only what is left over.
-	ownKinds = 64
 	// knownAnswers is the evidence at which a kind speaks for itself.
 	knownAnswers, knownPrompts = 8, 3
 	// Until knownS after its first, only a kind's shortest answers have been heard of.
@@ -88,8 +86,6 @@ type Kind struct {
 	// owner numbers its API key, or is 0 until a lineage has said which. Trials are scored against its odds.
 	owner uint32
 	odds  odds
-	// claim is its rank for room in a Table.
-	claim float64
 }
 
 // Learner keeps the evidence on a bounded number of kinds. Its zero value knows none.
@@ -113,7 +109,9 @@ func (l *Learner) learn(g *Growth, ended bool) {
 	ids, owner := g.Lineage[:], g.Lineage.owner()
 	if owner != 0 {
 		ids = ids[:trialPlace]
-		l.try(g, ended)
+		if l.try(g, ended) {
+			ids = ids[:trialPlace+1]
+		}
 	}
 	for _, id := range ids {
 		if k := l.findOrAdd(id, g.Class, owner); k != nil {
@@ -123,57 +121,14 @@ func (l *Learner) learn(g *Growth, ended bool) {
 	}
 }
 
-// try counts a growth toward its lineage's trial, or toward the kind that the trial has become.
-func (l *Learner) try(g *Growth, ended bool) {
-	id, owner := g.Lineage[trialPlace], g.Lineage.owner()
-	if id == 0 {
-		return
-	}
-	if at, won := l.index[id]; won {
-		l.kinds[at].learn(g, ended)
-		return
+// try counts a growth toward its lineage's trial, and reports whether that has been won.
+func (l *Learner) try(g *Growth, ended bool) bool {
+	id := g.Lineage[trialPlace]
+	if _, won := l.index[id]; won {
+		return true
 	}
 	rival, known := l.index[g.Lineage[0]]
-	if known && l.trials.score(id, owner, &l.kinds[rival].odds, g, ended) && l.findOrAdd(id, g.Class, owner) != nil {
-		l.trials.drop(id)
-	}
-}
-
-// findOrAdd returns nil if the kind is new and there is no room for it.
-func (l *Learner) findOrAdd(id uint32, class fleet.ClassID, owner uint32) *Kind {
-	if id == 0 {
-		return nil
-	}
-	at, known := l.index[id]
-	if !known {
-		if len(l.kinds) >= 3*MostKinds || owner != 0 && l.met[owner] >= ownKinds {
-			return nil
-		}
-		at, l.index[id] = len(l.kinds), len(l.kinds)
-		l.met[owner]++
-		l.kinds = append(l.kinds, Kind{
-			ID: id, Class: class, Tier: StrangerTier, owner: owner,
-			Lives: lengths.LifeTable{Shift: bandShift}, recent: lengths.LifeTable{Shift: bandShift},
-		})
-	}
-	return &l.kinds[at]
-}
-
-// rank sorts the kinds by their evidence, but puts those beyond a key's ownKinds behind every kind that has enough to be published.
-func (l *Learner) rank() {
-	byClaim := func(a, b Kind) int { return cmp.Compare(b.claim, a.claim) }
-	for at := range l.kinds {
-		l.kinds[at].claim = l.kinds[at].evidence()
-	}
-	slices.SortStableFunc(l.kinds, byClaim)
-	owned := map[uint32]int{}
-	for at := range l.kinds {
-		k := &l.kinds[at]
-		if owned[k.owner]++; k.owner != 0 && owned[k.owner] > ownKinds {
-			k.claim = knownPrompts * k.claim / (k.claim + knownAnswers)
-		}
-	}
-	slices.SortStableFunc(l.kinds, byClaim)
+	return known && id != 0 && l.trials.score(id, g.Lineage.owner(), &l.kinds[rival].odds, g, ended)
 }
 
 func (l *Learner) reindex() {

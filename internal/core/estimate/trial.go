@@ -95,6 +95,9 @@ func (ts *trials) score(kind, owner uint32, rival *odds, g *Growth, ended bool) 
 		ts.byOwner[owner]++
 	}
 	t.leftS = min(t.leftS+trialS, mostTrialS)
+	if t.gain >= wonGain { // its kind lasts only from the first answer that it sees begin
+		return true
+	}
 	outcomes(g, ended, func(mark int, passed bool) {
 		expected := rival.chance(mark, passed, 0.5, 1)
 		t.gain += float32(math.Log(float64(t.odds.chance(mark, passed, expected, rivalAnswers) / expected)))
@@ -106,22 +109,18 @@ func (ts *trials) score(kind, owner uint32, rival *odds, g *Growth, ended bool) 
 	return t.gain >= wonGain
 }
 
-func (ts *trials) drop(kind uint32) {
-	owner := ts.byKind[kind].owner
-	delete(ts.byKind, kind)
-	if ts.byOwner[owner]--; ts.byOwner[owner] == 0 {
-		delete(ts.byOwner, owner)
-	}
-}
-
 // expire drops the trials whose time has run out.
 func (ts *trials) expire(elapsedS float64) {
 	if ts.sinceS += elapsedS; ts.sinceS < sweepS {
 		return
 	}
 	for kind, t := range ts.byKind {
-		if t.leftS -= float32(ts.sinceS); t.leftS <= 0 {
-			ts.drop(kind)
+		if t.leftS -= float32(ts.sinceS); t.leftS > 0 {
+			continue
+		}
+		delete(ts.byKind, kind)
+		if ts.byOwner[t.owner]--; ts.byOwner[t.owner] == 0 {
+			delete(ts.byOwner, t.owner)
 		}
 	}
 	ts.sinceS = 0

@@ -1,0 +1,5 @@
+package estimate
+
+const MostTrials = mostTrials
+
+func (l *Learner) Trials() int { return len(l.trials.byKind) }
