@@ -37,18 +37,24 @@ type Lineage [levels]uint32
 // The first senderLevels of them are one key's.
 const levels, senderLevels = 4, 2
 
-const trialPlace, ownerPlace = 2, 3
+// These are the places in a Lineage that has an owner.
+const widerPlace, trialPlace, ownerPlace = 1, 2, 3
 
-// ownerOf numbers an API key. The number is a multiple of four, which no kind's is.
-func ownerOf(key string) uint32 { return mix(hash(key), 0) << 2 }
+// narrowedBit is set beside the owner if a signal has narrowed the kind at widerPlace. That kind then learns only from the prompt.
+const narrowedBit = 4
+
+// ownerOf numbers an API key. With or without narrowedBit, the number is a multiple of four, which no kind's is.
+func ownerOf(key string) uint32 { return mix(hash(key), 0) << 3 }
 
 // owner is the number of the request's API key, or 0 if the lineage has general kinds instead.
 func (l Lineage) owner() uint32 {
 	if l[ownerPlace]%4 != 0 {
 		return 0
 	}
-	return l[ownerPlace]
+	return l[ownerPlace] &^ narrowedBit
 }
+
+func (l Lineage) narrowed() bool { return l.owner() != 0 && l[ownerPlace]&narrowedBit != 0 }
 
 // SameSender reports whether two requests have one key, and the same class and settings.
 func (l Lineage) SameSender(other Lineage) bool { return l[senderLevels-1] == other[senderLevels-1] }

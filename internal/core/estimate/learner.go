@@ -113,10 +113,15 @@ func (l *Learner) learn(g *Growth, ended bool) {
 			ids = ids[:trialPlace+1]
 		}
 	}
-	for _, id := range ids {
-		if k := l.findOrAdd(id, g.Class, owner); k != nil {
-			k.owner = cmp.Or(owner, k.owner)
-			k.learn(g, ended)
+	for place, id := range ids {
+		k := l.findOrAdd(id, g.Class, owner)
+		if k == nil {
+			continue
+		}
+		k.owner = cmp.Or(owner, k.owner)
+		k.learnPrompt(&g.Prompt)
+		if place != widerPlace || !g.Lineage.narrowed() {
+			k.learnAnswer(g, ended)
 		}
 	}
 }
@@ -128,7 +133,7 @@ func (l *Learner) try(g *Growth, ended bool) bool {
 		return true
 	}
 	rival, known := l.index[g.Lineage[0]]
-	return known && id != 0 && l.trials.score(id, g.Lineage.owner(), &l.kinds[rival].odds, g, ended)
+	return known && id != 0 && l.trials.score(id, g.Lineage.owner(), &l.kinds[rival], g, ended)
 }
 
 func (l *Learner) reindex() {
@@ -144,20 +149,22 @@ func (l *Learner) Grow(g *Growth) { l.learn(g, false) }
 // End records an answer's last growth.
 func (l *Learner) End(g *Growth) { l.learn(g, true) }
 
-func (k *Kind) learn(g *Growth, ended bool) {
+func (k *Kind) learnAnswer(g *Growth, ended bool) {
 	if ended {
 		k.recent.End(g.FromTokens, g.ToTokens)
 	} else {
 		k.recent.Grow(g.FromTokens, g.ToTokens)
 	}
-	outcomes(g, ended, k.odds.add)
-	prompt := &g.Prompt
+	outcomes(g, ended, k.AgeS, k.odds.add)
 	if g.FromTokens == 0 && g.ToTokens > 0 {
 		k.started, k.Begun = k.started+1, k.Begun+1
 	}
 	if g.FromTokens <= leastToldTokens && (ended || g.ToTokens > leastToldTokens) {
 		k.Heard++
 	}
+}
+
+func (k *Kind) learnPrompt(prompt *PromptCount) {
 	k.Warm, k.Cached = k.Warm+float32(prompt.Warm), k.Cached+float32(min(prompt.Cached, prompt.Warm))
 	if prompt.Estimated > 0 {
 		k.Sent, k.SentTokens = k.Sent+1, k.SentTokens+float32(prompt.Estimated)

@@ -105,6 +105,20 @@ func TestAHintIsWorthOnlyWhatItsKeyHasShown(t *testing.T) {
 	}
 }
 
+func TestANarrowKindAllowsForTheDenseTextOfItsWholeKey(t *testing.T) {
+	var s site
+	dense, plain := estimate.Traits{Key: "reseller", HintTokens: 1000}, estimate.Traits{Key: "reseller", HintTokens: 30}
+	s.run(180, func() {
+		for range 10 {
+			s.send(dense, 1, longTokens, estimate.PromptCount{Estimated: 1000, Counted: 1600})
+			s.send(plain, 1, shortTokens, estimate.PromptCount{Estimated: 1000, Counted: 1000})
+		}
+	})
+	if p := s.predict(plain); p.Tier > 0 || p.Most < 1.6 {
+		t.Errorf("short hints are in tier %d, and allow for %.2f tokens for each one estimated", p.Tier, p.Most)
+	}
+}
+
 func TestOneKeyCannotTakeAnothersRoom(t *testing.T) {
 	var s site
 	user := uint64(0)

@@ -118,6 +118,13 @@ func (t *Table) Predict(class string, traits *Traits, promptTokens int) Predicti
 		// More general kinds learn only from requests that had to fall back on them, so they describe newcomers.
 		p.Lineage = Lineage{narrowest, ownerPlace: ownerOf(traits.Key)}
 		copy(p.Lineage[1:], lineage[:level])
+		if used != 0 {
+			t.widen(&p.Profile, kind)
+		}
+		if used != 0 && level == 0 {
+			p.Lineage[widerPlace] = kind
+			p.Lineage[ownerPlace] |= narrowedBit
+		}
 		if set := signals.challenger(used, mix(uint64(promptTokens), uint64(t.Round))>>1); set != 0 {
 			p.Lineage[trialPlace] = signals.narrow(kind, set)
 		}
@@ -147,6 +154,13 @@ func (t *Table) fill(p *Profile, kind uint32, sameSender bool) {
 	}
 	if known, found := t.find(kind); found {
 		p.fill(known, sameSender)
+	}
+}
+
+// widen allows for any prompt of a wider kind. A few tenants may make up most of a narrow one, and then another's denser text comes.
+func (t *Table) widen(p *Profile, kind uint32) {
+	if wider, found := t.find(kind); found && wider.Mean > 0 {
+		p.Least, p.Most = min(p.Least, wider.Least), max(p.Most, wider.Most)
 	}
 }
 

@@ -29,8 +29,13 @@ var marks = [...]uint32{32, 128, 512, 2048}
 type odds [len(marks)]struct{ passed, all float32 }
 
 // outcomes calls visit for each mark that a growth has passed, and for the one that it has ended short of.
-func outcomes(g *Growth, ended bool, visit func(mark int, passed bool)) {
+// It leaves out the marks that answers may not reach within watchedS. Only those that end early have been heard of there.
+func outcomes(g *Growth, ended bool, watchedS float32, visit func(mark int, passed bool)) {
+	const slowTokenS = 0.04
 	for mark, tokens := range marks {
+		if watchedS < float32(tokens)*slowTokenS {
+			return
+		}
 		if g.ToTokens <= tokens {
 			if ended {
 				visit(mark, false)
@@ -70,18 +75,20 @@ type trial struct {
 	// gain is the log of how much likelier its answers were by its own odds than by its rivals', less the tolls.
 	gain float32
 	// leftS is how much longer it is kept.
-	leftS float32
+	leftS  float32
+	beganS float64
 }
 
 // trials holds at most mostTrials. byOwner counts them by owner, and has no entry of 0. The zero value holds none.
 type trials struct {
 	byKind  map[uint32]*trial
 	byOwner map[uint32]int
-	sinceS  float64
+	// nowS is the time that has elapsed, and sweptS what it was at the last sweep.
+	nowS, sweptS float64
 }
 
 // score counts a growth toward a kind's trial, if there is room for one. It reports whether the trial has been won.
-func (ts *trials) score(kind, owner uint32, rival *odds, g *Growth, ended bool) (won bool) {
+func (ts *trials) score(kind, owner uint32, rival *Kind, g *Growth, ended bool) (won bool) {
 	t := ts.byKind[kind]
 	if t == nil {
 		if ts.byOwner[owner] >= mostTrials-len(ts.byKind) {
@@ -90,7 +97,7 @@ func (ts *trials) score(kind, owner uint32, rival *odds, g *Growth, ended bool) 
 		if ts.byKind == nil {
 			ts.byKind, ts.byOwner = map[uint32]*trial{}, map[uint32]int{}
 		}
-		t = &trial{owner: owner}
+		t = &trial{owner: owner, beganS: ts.nowS}
 		ts.byKind[kind] = t
 		ts.byOwner[owner]++
 	}
@@ -98,8 +105,8 @@ func (ts *trials) score(kind, owner uint32, rival *odds, g *Growth, ended bool) 
 	if t.gain >= wonGain { // its kind lasts only from the first answer that it sees begin
 		return true
 	}
-	outcomes(g, ended, func(mark int, passed bool) {
-		expected := rival.chance(mark, passed, 0.5, 1)
+	outcomes(g, ended, min(rival.AgeS, float32(ts.nowS-t.beganS)), func(mark int, passed bool) {
+		expected := rival.odds.chance(mark, passed, 0.5, 1)
 		t.gain += float32(math.Log(float64(t.odds.chance(mark, passed, expected, rivalAnswers) / expected)))
 		t.odds.add(mark, passed)
 	})
@@ -111,11 +118,11 @@ func (ts *trials) score(kind, owner uint32, rival *odds, g *Growth, ended bool) 
 
 // expire drops the trials whose time has run out.
 func (ts *trials) expire(elapsedS float64) {
-	if ts.sinceS += elapsedS; ts.sinceS < sweepS {
+	if ts.nowS += elapsedS; ts.nowS-ts.sweptS < sweepS {
 		return
 	}
 	for kind, t := range ts.byKind {
-		if t.leftS -= float32(ts.sinceS); t.leftS > 0 {
+		if t.leftS -= float32(ts.nowS - ts.sweptS); t.leftS > 0 {
 			continue
 		}
 		delete(ts.byKind, kind)
@@ -123,5 +130,5 @@ func (ts *trials) expire(elapsedS float64) {
 			delete(ts.byOwner, t.owner)
 		}
 	}
-	ts.sinceS = 0
+	ts.sweptS = ts.nowS
 }
