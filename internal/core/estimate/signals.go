@@ -1,16 +1,22 @@
 package estimate
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/ebbgate/ebbgate/internal/core/lengths"
+)
 
 // signals are what may tell one sender's requests apart, in order of precedence. 0 stands for one that the request lacks.
 // Any set of them narrows one of the sender's kinds to another kind, which routers use once it has won its trial.
-type signals [4]uint64
+type signals [5]uint64
 
 // signalSet has a bit for each signal. The first has the highest, so a greater set takes precedence over a lesser.
 type signalSet uint8
 
 func signalsOf(traits *Traits, promptTokens int) signals {
-	return signals{traits.UserHash, traits.CacheKeyHash, octave(traits.HintTokens), octave(promptTokens)}
+	// An application that fills in a template sends prompts of nearly one size.
+	quarterOctave := uint64(1 + lengths.Bin(uint32(promptTokens))/binsPerPoint)
+	return signals{traits.UserHash, traits.CacheKeyHash, octave(traits.HintTokens), octave(promptTokens), quarterOctave}
 }
 
 func octave(count int) uint64 { return uint64(bits.Len(uint(count))) }

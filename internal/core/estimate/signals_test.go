@@ -39,6 +39,7 @@ func TestEachSignalTellsTenantsApart(t *testing.T) {
 		"cache key":       {resold(estimate.Traits{UserHash: 1, CacheKeyHash: 1}), resold(estimate.Traits{UserHash: 1, CacheKeyHash: 2})},
 		"hint":            {resold(estimate.Traits{HintTokens: 30}), resold(estimate.Traits{HintTokens: 1000})},
 		"inverted hint":   {resold(estimate.Traits{HintTokens: 1000}), resold(estimate.Traits{HintTokens: 30})},
+		"nearly one size": {request{key, 70}, request{key, 100}},
 		"prompt size":     {request{key, 400}, request{key, 50}},
 	} {
 		var s site
@@ -70,7 +71,7 @@ func TestSignalsThatAreNoiseMakeNoKinds(t *testing.T) {
 	before := len(s.table.Entries)
 	s.run(300, send)
 	if added := len(s.table.Entries) - before; added > 3 {
-		t.Errorf("%d of 324 meaningless values became kinds", added)
+		t.Errorf("%d meaningless values became kinds", added)
 	}
 }
 
