@@ -6,6 +6,7 @@
 package estimate
 
 import (
+	"cmp"
 	"hash/fnv"
 	"math/bits"
 	"math/rand/v2"
@@ -30,17 +31,20 @@ type Traits struct {
 	Waits bool `cbor:",omitempty"`
 }
 
-// Lineage names the kinds that a request belongs to, the most specific first. Gates give it back with each Growth.
-// Once one of the sender's kinds is known, the general ones are not needed. Their two places then hold a kind that is on trial, or 0, and the owner.
+// Lineage names the kinds that a request belongs to. Gates give it back with each Growth.
+//
+// Until one of the sender's kinds is known, it lists them and then the general kinds, the most specific first. After that it has
+// the request's most specific kind, its owner, a kind that is on trial or 0, and the known kind of the sender's that signals may narrow.
+// Either way, gates of every release find the request's kind first, its sender second, and the basis of its prediction last.
 type Lineage [levels]uint32
 
-// The first senderLevels of them are one key's.
+// The first senderLevels of a new sender's kinds are its key's.
 const levels, senderLevels = 4, 2
 
 // These are the places in a Lineage that has an owner.
-const widerPlace, trialPlace, ownerPlace = 1, 2, 3
+const ownerPlace, trialPlace, basisPlace = 1, 2, 3
 
-// narrowedBit is set beside the owner if a signal has narrowed the kind at widerPlace. That kind then learns only from the prompt.
+// narrowedBit is set beside the owner if signals have narrowed the basis, which then learns only from the request's prompt.
 const narrowedBit = 4
 
 // ownerOf numbers an API key. With or without narrowedBit, the number is a multiple of four, which no kind's is.
@@ -56,8 +60,10 @@ func (l Lineage) owner() uint32 {
 
 func (l Lineage) narrowed() bool { return l.owner() != 0 && l[ownerPlace]&narrowedBit != 0 }
 
-// SameSender reports whether two requests have one key, and the same class and settings.
-func (l Lineage) SameSender(other Lineage) bool { return l[senderLevels-1] == other[senderLevels-1] }
+// SameSender reports whether two requests have one key. While the key is new, they must also have the same class and settings.
+func (l Lineage) SameSender(other Lineage) bool {
+	return cmp.Or(l.owner(), l[ownerPlace]) == cmp.Or(other.owner(), other[ownerPlace])
+}
 
 func lineageOf(class string, traits *Traits, promptTokens int) Lineage {
 	shape := uint64(traits.Effort)<<8 | octave(traits.MaxTokens)<<16 | octave(traits.MinTokens)<<24

@@ -106,21 +106,24 @@ func (l *Learner) learn(g *Growth, ended bool) {
 	if l.index == nil {
 		l.reindex()
 	}
-	ids, owner := g.Lineage[:], g.Lineage.owner()
+	lineage, owner := g.Lineage, g.Lineage.owner()
 	if owner != 0 {
-		ids = ids[:trialPlace]
-		if l.try(g, ended) {
-			ids = ids[:trialPlace+1]
+		lineage[ownerPlace] = 0
+		if !l.try(g, ended) {
+			lineage[trialPlace] = 0
+		}
+		if lineage[basisPlace] == lineage[0] {
+			lineage[basisPlace] = 0
 		}
 	}
-	for place, id := range ids {
+	for place, id := range lineage {
 		k := l.findOrAdd(id, g.Class, owner)
 		if k == nil {
 			continue
 		}
 		k.owner = cmp.Or(owner, k.owner)
 		k.learnPrompt(&g.Prompt)
-		if place != widerPlace || !g.Lineage.narrowed() {
+		if place != basisPlace || !g.Lineage.narrowed() {
 			k.learnAnswer(g, ended)
 		}
 	}

@@ -51,6 +51,10 @@ func TestEachSignalTellsTenantsApart(t *testing.T) {
 		if short.Profile.Tier > 2 || long.Profile.Tier < 9 || !long.Profile.Curve.Settled() {
 			t.Errorf("%s: the short tenant is in tier %d, and the long one in %d", name, short.Profile.Tier, long.Profile.Tier)
 		}
+		// Gates limit the answers of unknown length that rest on one basis, so narrower kinds must not multiply that limit.
+		if !long.Lineage.SameSender(short.Lineage) || long.Lineage[3] != short.Lineage[3] {
+			t.Errorf("%s: a gate would take the tenants for unrelated senders", name)
+		}
 		if long.Lineage.Waits() != tenants.long.Waits {
 			t.Errorf("%s: a gate would be wrong about whether the request waits", name)
 		}
@@ -133,7 +137,7 @@ func TestOneKeyCannotTakeAnothersRoom(t *testing.T) {
 	}
 	s.run(40, flood)
 	short, long := resold(estimate.Traits{UserHash: 1}), resold(estimate.Traits{UserHash: 2})
-	s.run(90, func() {
+	s.run(180, func() {
 		flood()
 		s.ask(short, 1, shortTokens)
 		s.ask(long, 1, longTokens)

@@ -116,17 +116,18 @@ func (t *Table) Predict(class string, traits *Traits, promptTokens int) Predicti
 			continue
 		}
 		// More general kinds learn only from requests that had to fall back on them, so they describe newcomers.
-		p.Lineage = Lineage{narrowest, ownerPlace: ownerOf(traits.Key)}
-		copy(p.Lineage[1:], lineage[:level])
-		if used != 0 {
-			t.widen(&p.Profile, kind)
-		}
-		if used != 0 && level == 0 {
-			p.Lineage[widerPlace] = kind
-			p.Lineage[ownerPlace] |= narrowedBit
-		}
-		if set := signals.challenger(used, mix(uint64(promptTokens), uint64(t.Round))>>1); set != 0 {
+		p.Lineage = Lineage{lineage[0], ownerPlace: ownerOf(traits.Key), basisPlace: kind}
+		draw := mix(uint64(promptTokens), uint64(t.Round)) >> 1
+		if set := signals.challenger(used, draw>>1); set != 0 {
 			p.Lineage[trialPlace] = signals.narrow(kind, set)
+		}
+		if used == 0 {
+			continue
+		}
+		t.widen(&p.Profile, kind)
+		p.Lineage[0], p.Lineage[ownerPlace] = narrowest, p.Lineage[ownerPlace]|narrowedBit
+		if level > 0 && draw&1 == 0 { // the kind of its system prompt has no other place left
+			p.Lineage[trialPlace] = lineage[0]
 		}
 	}
 	for level := senderLevels; level < levels; level++ {
