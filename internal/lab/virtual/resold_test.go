@@ -1,0 +1,26 @@
+package virtual_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+)
+
+func TestTenantsOnOneKeyAreToldApartByWhatTheirRequestsShow(t *testing.T) {
+	t.Parallel()
+	// With a key each they are firm for about 115 kW, and when all are taken for alike, for about 50.
+	for knownBy, leastKW := range map[string]float64{scenario.KnownByUser: 90, scenario.KnownByNothing: 60} {
+		t.Run(knownBy, func(t *testing.T) {
+			t.Parallel()
+			s := commanded(t, "production", 300, 500)
+			s.Traffic.Clients.KnownBy, s.Resold = knownBy, true
+			report := play(t, s)
+			cut := report.Commands[0]
+			assert.True(t, report.CompareBaseline(spreading(t, s)), report.Summary())
+			assert.Zero(t, report.Requests.Late+report.Requests.Refused)
+			assert.Greater(t, cut.SupportedKW, max(leastKW, cut.AvailableKW))
+		})
+	}
+}
