@@ -86,6 +86,7 @@ The third site loses its links at 105 s. Figures are of the area's true cut from
 
 No rule helps the first seconds: the cut fell to 64 to 76% under all of them when the links were first lost.
 With a link that keeps failing, each silence took a little more from that site, since a site that has work away offers less alone. It then cut about 40 kW for a part of 20, which is the 117%.
+That was the planner learning the surge of returning answers as noise. With that mended, the same runs were under 97% for 9 to 18 s, and their highest 10 s was 103%.
 
 A site that missed a call of 110 kW could be given its whole share when it returns. The others rise sooner than it falls, so the area dipped to 83 to 87% for 5 s.
 In steps of 5% of the call the least second was 99 to 102%, and it had 75% of its share after five of them. Stopping there keeps noise in the offers from moving anything.
@@ -106,7 +107,7 @@ Counting a missing site as zero looked safe, but is not: that site may have rise
 
 ## Wrong guesses
 
-- The 40 kW for a part of 20 looked like the lever for sending work away being let go too slowly. It was not: the site aimed that deep with or without leases. That is probably the margin for noise, which is large on a site of 48 instances.
+- The 40 kW for a part of 20 looked like the lever for sending work away being let go too slowly. It was not: the site aimed that deep with or without leases. The cause was its margin for noise.
 - The scorer called a site dishonest for saying `normal` 10 s after a call that a partition had kept from it. A site's status is now judged from when such a part arrives. Its cut, and the area's, still count from the call.
 - Virtual time was expected to pass as it was. Two of twelve random schedules were scored as invalid, with "0 of 1 planned commands acknowledged":
   a site was still away when a 15 s call ended. The old operator had hidden that, since it repeated the part until the site was back and then ran it in full, after the call's end.
