@@ -52,7 +52,7 @@ func TestAnswersOfUnevenLengthsAllComeBackInTime(t *testing.T) {
 	uneven := `fleet: {large: 48, small: 8, routers: 3, machines: 28}
 duration_s: 170
 traffic:
-  rate: 60
+  rate: 84
   classes: {large: 0.8, small: 0.2, flex: 0}
   prompt_tokens: {mean: 1700, sigma: 1.3, max: 14000}
   output_tokens: {mean: 400, sigma: 0.4, max: 900}
