@@ -22,6 +22,8 @@ type peers struct {
 	others []*peer
 	peerMemory
 	granter *lease.Granter
+	// forecastShare is the peerRoomShare that the last whole forecast went by.
+	forecastShare float64
 	// links has each router's last word on its own.
 	links map[string][]report.Link
 	// leases has one entry a pool, for the plan that is being made. needed is the use of the levers to ask for.

@@ -114,7 +114,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	order = p.withEarlierFalls(order)
 	aimsKW := p.allocator.Cap(e, p.ceilings(nowS))
 	p.allocator.Admit(e, order)
-	anew := e.Renewed || commandID(order) != commandID(p.order) || p.allocator.Unweighed(e)
+	anew := e.Renewed || commandID(order) != commandID(p.order) || p.allocator.Unweighed(e) || p.peerRoomChanged()
 	p.forecaster.Update(e, anew, p.allocator.Steering.Hurried(cutting))
 	p.order = order
 
@@ -137,6 +137,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	if p.forecaster.Fresh {
 		p.renewOffer(nowS)
 		p.renewOutlook()
+		p.peers.forecastShare = p.peerRoomShare()
 	}
 	status := p.status(nowS, &choice)
 	status.UncountedKW = uncountedKW

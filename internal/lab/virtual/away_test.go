@@ -152,6 +152,7 @@ func TestACutThatLosesItsRoomIsReportedAndComesBack(t *testing.T) {
 	assert.Positive(t, report.Requests.Recovered)
 	assert.Equal(t, []planner.State{planner.Holding, planner.Short, planner.Holding}, []planner.State{south.at(104).State, south.at(110).State, south.at(150).State})
 	assert.Equal(t, "its leader does not answer", south.at(115).Peers[1].Reason)
+	assert.Less(t, south.at(106.1).AvailableKW, 0.75*south.at(104).AvailableKW, "the forecast does not wait for its next renewal")
 	assert.Contains(t, south.at(108).Reason, "other sites can take 0% of the work that may leave (east-1: this site's routers cannot reach it; west-1:")
 }
 
