@@ -24,6 +24,8 @@ const (
 	PeerPingS = 0.1
 	// LeastPeerSilenceS is how long an answer with a long context waits for a silent link.
 	LeastPeerSilenceS = 0.6
+	// UrgentPeerSilenceS is for one whose context could then only just be read in time. It outlasts a packet that is lost once.
+	UrgentPeerSilenceS = 0.4
 	// MostPeerSilenceS is how long any does. It outlasts a packet that is lost twice.
 	MostPeerSilenceS = 1.1
 )
@@ -249,8 +251,12 @@ func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {
 	// One that is too long for the gap has only a cache or the link's return to hope for. It outlasts a packet that is lost twice.
 	const spareShare, tooLongS = 0.34, 0.7
 	needS := n.S(silentFromS, contextTokens)
-	if needS == 0 {
+	switch spareS := fleet.RecoveryGapS - needS; {
+	case needS == 0:
 		return tooLongS
+	case spareS < UrgentPeerSilenceS:
+		return UrgentPeerSilenceS
+	default:
+		return numeric.Clamp(spareShare*spareS, LeastPeerSilenceS, MostPeerSilenceS)
 	}
-	return numeric.Clamp(spareShare*(fleet.RecoveryGapS-needS), LeastPeerSilenceS, MostPeerSilenceS)
 }

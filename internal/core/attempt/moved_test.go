@@ -55,6 +55,7 @@ func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.
 		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), Repeated: true, WaitedS: 1.2}}
 		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
 		assert.Equal(t, believed, r.Proposal.Recovery, silentS)
+		assert.InDelta(t, fleet.RecoveryGapS-1.2, r.Proposal.FirstLeftS, 0.05, "believed or not, it is due by the recovery gap")
 	}
 }
 

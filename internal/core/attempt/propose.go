@@ -181,7 +181,7 @@ func (r *Request) searched() {
 		r.beginSearch(r.leastWaitS)
 	case refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0:
 		r.beginSearch(r.router.patientWaitS())
-	case r.roomKept && r.goal == starting && r.standing < committed && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
+	case r.roomKept && r.mayLinger() && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
 		r.sleep(awaitedPauseS)
 	case refusal == fleet.RefusedPrefill && (r.waitsForHome && r.candidate.Home || r.patient() && !r.candidate.Overloaded):
 		r.sleep(slackPauseS)
@@ -204,8 +204,15 @@ func (r *Request) earnedS(tokens int) float64 { return r.Class.FirstTokenS(token
 
 // mayPause reports whether a new request can pause once more, and have waited for less than mostS in all.
 func (r *Request) mayPause(mostS float64) bool {
-	return r.goal == starting && r.standing < committed && r.nowS-r.progressS+slackPauseS < mostS
+	return r.mayLinger() && r.nowS-r.progressS+slackPauseS < mostS
 }
+
+// mayLinger reports whether the request has a first token's time, some of which it may spend on finding a better place.
+func (r *Request) mayLinger() bool { return r.goal == starting && !r.inGap() }
+
+// inGap reports whether the request's next token is due by the recovery gap. A resumed answer's is even before it is accepted,
+// as when its client comes from a site that has lost power.
+func (r *Request) inGap() bool { return r.Accepted() || r.Repeated && r.Resumed }
 
 func (r *Request) proposeTo(candidate place.Candidate) {
 	rt, proposal := r.router, &r.Proposal
@@ -249,7 +256,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 // firstLeftS is the time until the client is due its next token.
 func (r *Request) firstLeftS() float64 {
 	firstS := r.Class.FirstTokenS(r.PromptTokens + r.progress.Tokens)
-	if !r.Accepted() {
+	if !r.inGap() {
 		return firstS - r.waitedS()
 	}
 	dueS := r.ArrivedS + r.QueuedS + r.Class.FirstTokenS(r.PromptTokens) + float64(r.progress.Tokens)*r.Class.PerTokenS()
@@ -267,7 +274,7 @@ func (r *Request) firstLeftS() float64 {
 // waitedS is how long the client will have gone without a token, if one is made now.
 func (r *Request) waitedS() float64 {
 	waitedS := r.nowS - r.progressS + r.networkS() + r.router.Senses.DelayS()
-	if r.Accepted() && r.FirstS == 0 && (r.Resumed || r.Repeated) {
+	if r.inGap() && r.FirstS == 0 && (r.Resumed || r.Repeated) {
 		waitedS += cmp.Or(r.WaitedS, unknownWaitS)
 	} else if !r.Accepted() && !r.Repeated {
 		waitedS += r.WaitedS

@@ -89,6 +89,8 @@ func (l *peerLink) tick() {
 	hears := silentS < attempt.LeastPeerSilenceS
 	if !hears {
 		l.tellRouters(false, 0)
+	}
+	if silentS > attempt.UrgentPeerSilenceS {
 		l.failAway(func(c *call) bool { return c.outwaited(silentS) }, fleet.CauseLinkSilent)
 	}
 	if m.nowS < l.severedUntilS {
