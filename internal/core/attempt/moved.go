@@ -26,11 +26,20 @@ func (r *Request) forwardMoved() bool {
 
 // couldComeBack reports whether this site could read the request's prompt within the recovery gap, if its peer fell silent.
 // A conversation that could not leaves last. Once it has run here, its later turns have a cache to come back to.
-func (r *Request) couldComeBack() bool {
+func (r *Request) couldComeBack() bool { return LeastPeerSilenceS+r.readingS() < fleet.RecoveryGapS }
+
+// readingS is how long it takes to find an empty instance of this site, and have it read the prompt.
+func (r *Request) readingS() float64 {
 	for _, known := range r.router.contexts {
 		if known.Pool == r.Class.Pools[0] {
-			return LeastPeerSilenceS+Need{profile: known.profile}.restartS(r.PromptTokens) < fleet.RecoveryGapS
+			return Need{profile: known.profile}.restartS(r.PromptTokens)
 		}
 	}
-	return true
+	return 0
+}
+
+// needsItsCache reports whether a moved answer can be on time only at the instance that caches it, and has time to ask that again.
+func (r *Request) needsItsCache() bool {
+	const cachedS = 0.5 // to read the turns that it lacks
+	return r.progress.Model != nil && r.readingS() > hopelessS && r.waitedS()+slackPauseS+cachedS < fleet.RecoveryGapS
 }

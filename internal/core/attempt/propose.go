@@ -63,7 +63,7 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 	request := place.Request{
 		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits,
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
-		Opening: r.Chain.Opening(), Found: r.lastSent, WaitsForHome: r.mayPause(r.homeWaitS()),
+		Opening: r.Chain.Opening(), Found: r.lastSent, WaitsForHome: r.mayPause(r.homeWaitS()) || r.needsItsCache(),
 	}
 	proposal := admit.Proposal{
 		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,

@@ -43,7 +43,7 @@ func TestLongContextsComeBackToTheCachesThatTheyLeft(t *testing.T) {
 	away := sites["south-1"].longAway(152, 162)
 	t.Log(away, report.Summary())
 	require.GreaterOrEqual(t, away, 4)
-	assert.LessOrEqual(t, report.Requests.Late, 2*away/3, "only a conversation that began at a peer must be read again whole")
+	assert.LessOrEqual(t, report.Sites[0].Report.Requests.Late, away/2, "only a conversation that began at a peer must be read again whole")
 	knownbug.Sometimes(t, "F2", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }
 
