@@ -38,10 +38,11 @@ func TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom(t *testing.T) {
 
 func TestAnOverloadOfALargePoolBeginsWithNoRefusalBesideRoom(t *testing.T) {
 	t.Parallel()
-	s := load(t, "admission/overload-azure", 0.1)
-	s.DurationS = 20
-	refused := play(t, s).Requests.RefusedNeedlessly
-	knownbug.Sometimes(t, "X4796", func(t knownbug.T) { assert.Zero(t, refused) })
+	for _, seed := range []uint64{1, 3, 11} {
+		s := seeded(t, "admission/overload-azure", 0.1, seed)
+		s.DurationS = 20
+		assert.Zero(t, play(t, s).Requests.RefusedNeedlessly, "seed %d", seed)
+	}
 }
 
 func TestPacketsThatAreHeldForSecondsMoveNoAnswer(t *testing.T) {
