@@ -90,8 +90,7 @@ It showed only from a cold start: 38 ms against 26 at 6.25, over the first 25 s.
 On 200 instances it is 15% slower, and 12% on `workloads/patel`. A large new tenant on an old, busy site may meet the same thing; that was not measured.
 
 The commit "Spread a busy pool while its traffic is new" ends it: a pool that those guesses put at over half full spreads for its first 30 s, and its median is then spreading's. The reference runs did not change.
-I took it back. It changes the course of `workloads/patel`, and [X4793](bugs/X4793-status-ahead-of-a-steep-fall.md) then showed on 3 seeds of 30 where it had on 1. That may be chance, but one is a seed that a test holds to.
-It can return once X4793 is fixed.
+It made [X4793](bugs/X4793-status-ahead-of-a-steep-fall.md) commoner, and was left out until that was fixed.
 
 ## Where it stands
 

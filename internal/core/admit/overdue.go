@@ -2,6 +2,7 @@ package admit
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 )
@@ -34,12 +35,15 @@ func (o Overdue) Plus(other Overdue) Overdue {
 	return Overdue{Answers: o.Answers + other.Answers, Usual: o.Usual + other.Usual}
 }
 
-// Overdue is the instance's count. If its memory has not been in doubt lately, it has none that matters.
-func (a *Account) Overdue(nowS float64) Overdue {
+// Overdue is the instance's count. An instance with none is a witness that answers still end, but only if its own later ones have.
+func (a *Account) Overdue(nowS float64) (own Overdue) {
 	if f := a.memory.forecast; f != nil && nowS < f.atS+forecastS {
-		return f.ownOverdue()
+		own = f.ownOverdue()
 	}
-	return Overdue{Usual: 1}
+	if len(a.tickets) > 0 && slices.Max(a.memory.ended[:]) > a.tickets[len(a.tickets)/2].serial {
+		own.Usual = max(own.Usual, 1)
+	}
+	return own
 }
 
 func (f *forecast) ownOverdue() (own Overdue) {
@@ -48,7 +52,6 @@ func (f *forecast) ownOverdue() (own Overdue) {
 			own = own.Plus(Overdue{Answers: min(answers, mostPassedOn), Usual: 1})
 		}
 	}
-	own.Usual = max(own.Usual, 1)
 	return own
 }
 
