@@ -4,6 +4,20 @@ All figures are from simulated accelerators.
 
 - **Found by:** the reference runs: `admission/overload-azure` at a tenth of its size, seed 1.
 - **How it showed:** From 9.9 s on, 412 of 188,232 requests got a 429 while an instance was under half its limits. 193 fewer were served in all, and none was late. Three seeds each at a fiftieth and a twenty-fifth pass.
-- **Cause:** It came with `5177b32`, which [sums the instances' overdue answers](T6-longer-answers-taken-on-trust.md): its parent has none. The sum probably takes this traffic's long tail for answers that have turned longer. That was not traced.
-- **Open:** No fix was tried. That change stays, since the bug that it narrows makes hundreds of accepted answers late, and a refusal comes before any work.
-- **Test:** `TestAnOverloadOfALargePoolBeginsWithNoRefusalBesideRoom` is expected to fail.
+- **Cause:** It came with `5177b32`, which [sums the instances' overdue answers](T6-longer-answers-taken-on-trust.md): its parent has none.
+  An overload sorts requests: an instance with little slack takes only short prompts. In this traffic those have the longer answers, but their kind has one curve for all.
+  So a few instances had ten or more overdue answers each. The others gave no count, and those few made the whole pool expect tenfold answers.
+- **Tried:** An instance passes on at most six. One whose later answers have ended counts as a witness, though it has none overdue, and eight with no excess overrule an instance's own sign.
+- **Test:** `TestAnOverloadOfALargePoolBeginsWithNoRefusalBesideRoom` holds it to its rate.
+
+The danger is to miss a real surge of tenfold answers. The last two columns are late answers in eight runs of such a surge on 80 instances, and in sixteen on 4 or 20.
+
+| Witnesses | Seeds with refusals beside room | Late on 80 | On 4 or 20 |
+|---|---|---|---|
+| **None, as shipped** | 2 of 12 | 75 | 1,713 |
+| All, in the sum only, with no cap | Seed 11 still | Not run | Not run |
+| All that have none overdue (commit "Let any instance with room speak against a sign of longer answers") | 0 of 16 | 667 | 1,770 |
+| Only those whose later answers have ended (commit "Take only an instance whose later answers end for a witness") | 0 of 12 | 138 | 1,714 |
+
+The last looked nearly free. On 16 more seeds of 80 instances it made 1,031 answers late, against 262. A refusal can be retried and a late answer cannot, so it was taken back.
+The cure is a curve for each size of prompt from a kind's first seconds, which would remove the bias and leave the sign as keen.

@@ -2,7 +2,6 @@ package admit
 
 import (
 	"math"
-	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 )
@@ -14,9 +13,6 @@ import (
 const (
 	// A count is a sign if it is overdueSpreads standard deviations over the usual.
 	overdueSpreads = 4
-	// An overload sorts requests by their prompts' size, so a few instances may get only a kind's longer answers. They must not speak for the pool.
-	// An instance passes on at most mostPassedOn in each tier, and leastWitnesses with no excess between them overrule its own sign.
-	mostPassedOn, leastWitnesses = 6, 8
 	// A pool is small if each instance would inherit smallPoolShare of a lost one's work.
 	smallPoolShare = 1.0 / 3
 	// An answer of a kind that has not settled counts as strangerEnds, from strangerEndsTokens on.
@@ -35,21 +31,18 @@ func (o Overdue) Plus(other Overdue) Overdue {
 	return Overdue{Answers: o.Answers + other.Answers, Usual: o.Usual + other.Usual}
 }
 
-// Overdue is the instance's count. An instance with none is a witness that answers still end, but only if its own later ones have.
-func (a *Account) Overdue(nowS float64) (own Overdue) {
+// Overdue is the instance's count, or zero if memory has not been in doubt lately.
+func (a *Account) Overdue(nowS float64) Overdue {
 	if f := a.memory.forecast; f != nil && nowS < f.atS+forecastS {
-		own = f.ownOverdue()
+		return f.ownOverdue()
 	}
-	if len(a.tickets) > 0 && slices.Max(a.memory.ended[:]) > a.tickets[len(a.tickets)/2].serial {
-		own.Usual = max(own.Usual, 1)
-	}
-	return own
+	return Overdue{}
 }
 
 func (f *forecast) ownOverdue() (own Overdue) {
 	for _, answers := range f.knownOverdue {
 		if answers > 0 {
-			own = own.Plus(Overdue{Answers: min(answers, mostPassedOn), Usual: 1})
+			own = own.Plus(Overdue{Answers: answers, Usual: 1})
 		}
 	}
 	return own
@@ -76,9 +69,6 @@ func (f *forecast) failToEnd(candidate *Ticket) bool {
 	all := candidate.peers.Plus(f.ownOverdue())
 	if candidate.peers.Usual > 0 && float64(all.Answers-all.Usual) >= overdueSpreads*math.Sqrt(float64(all.Usual)) {
 		return true
-	}
-	if candidate.peers.Usual >= leastWitnesses && candidate.peers.Answers < candidate.peers.Usual {
-		return false
 	}
 	excess := float32(0)
 	for _, overdue := range f.overdue {
