@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -183,6 +185,18 @@ func (e *Engine) Running(ctx context.Context) int {
 func (e *Engine) Kill() {
 	e.signal(-e.pid, syscall.SIGKILL)
 	<-e.ended
+}
+
+// KillRank ends the process of one data-parallel rank, and leaves the others to find out.
+func (e *Engine) KillRank(t *testing.T, rank int) {
+	t.Helper()
+	log, err := os.ReadFile(e.logPath())
+	require.NoError(t, err)
+	lines := regexp.MustCompile(fmt.Sprintf(`EngineCore_DP%d pid=(\d+)`, rank)).FindAllSubmatch(log, -1)
+	require.NotEmpty(t, lines, "the log names no such rank")
+	pid, err := strconv.Atoi(string(lines[len(lines)-1][1]))
+	require.NoError(t, err)
+	e.signal(pid, syscall.SIGKILL)
 }
 
 // Terminate asks the engine to stop, as Kubernetes does, and returns at once.

@@ -50,14 +50,18 @@ func warns(status api.Status, words string) bool {
 }
 
 // movedAnswers counts the runs that ended because their engine had died.
-func movedAnswers(t *testing.T, site *vllm.Site) (runs int) {
+func movedAnswers(t *testing.T, site *vllm.Site) int {
+	return runsEndedBy(t, site, fleet.CauseEngineFailed)
+}
+
+func runsEndedBy(t *testing.T, site *vllm.Site, cause fleet.Cause) (runs int) {
 	for _, gate := range site.Gates() {
 		page, err := gate.Get(t.Context(), "/metrics")
 		require.NoError(t, err)
 		samples, err := promtext.Samples([]byte(page), "ebbgate_gate_runs_total")
 		require.NoError(t, err)
 		for _, sample := range samples {
-			if sample.Labels["outcome"] == string(fleet.CauseEngineFailed) {
+			if sample.Labels["outcome"] == string(cause) {
 				runs += int(sample.Value)
 			}
 		}

@@ -72,10 +72,10 @@ func newCalibrate() *cobra.Command {
 	flags.IntSliceVar(&options.GPUs, "gpus", nil, "the engine's accelerators, by their gpu label there")
 	flags.Float64Var(&options.Stated.IdleW, "idle-w", 0, "with no exporter, the watts that the engine draws when idle")
 	flags.Float64Var(&options.Stated.BusyW, "busy-w", 0, "with no exporter, the watts that it draws when busy")
-	flags.IntVar(&options.MaxRunning, "max-running", calibrate.DefaultMaxRunning, "the largest batch to try")
+	flags.IntVar(&options.MaxRunning, "max-running", calibrate.DefaultMaxRunning, "the largest batch to try on each data-parallel rank")
 	flags.StringVar(&options.Name, "name", "", "the profile's name (default: the model's)")
 	flags.IntVar(&options.ContextTokens, "context-tokens", 0, "the longest context (default: ask the engine)")
-	flags.IntVar(&options.KVTokens, "kv-tokens", 0, "KV memory in tokens (default: from the engine's gauge, or else one context)")
+	flags.IntVar(&options.KVTokens, "kv-tokens", 0, "KV memory in tokens, over all ranks (default: from the engine's gauge, or else one context)")
 	flags.Float64Var(&clockScale, "clock-scale", 1, "the clock scale of a simulated engine")
 	flags.BoolVar(&asJSON, "json", false, "print the fit as JSON")
 	return cmd

@@ -113,7 +113,7 @@ func (o *observer) prefilled(nowS float64, t *Ticket) {
 // taken. A cache hit must not pass for a fast engine: the next prompt may miss.
 func (o *observer) prefillCreditS(nowS float64, t *Ticket) float64 {
 	workS := o.needed.share() * float64(t.likelyS)
-	if o.profile.NoPrefixCache {
+	if o.profile.NoPrefixCache && !o.profile.EnginePicksRank {
 		return workS
 	}
 	const leastSteps = 1 // its own

@@ -156,6 +156,9 @@ func (a *Account) SetKVGauge(atS, kvShare float64, known bool) {
 	u.gaugeTokens, u.gaugeAtS = -1, atS
 	if known {
 		u.gaugeTokens = kvShare * float64(a.profile.KVTokens)
+		if a.profile.EnginePicksRank { // that is one rank's memory, and each of the others may hold as much
+			u.gaugeTokens *= float64(a.profile.Ranks)
+		}
 		u.takenTokens = max(u.takenTokens, u.gaugeTokens+u.freedTokens)
 	}
 }

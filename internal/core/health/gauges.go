@@ -6,6 +6,10 @@ type Gauges struct {
 	// KVShare is the share of KV memory in use, from 0 to 1, if HasKV is set. llama.cpp has no such gauge.
 	KVShare float64
 	HasKV   bool
+	// Ranks counts a group's data-parallel ranks, and is 0 for an engine that shows only one. FirstRank is the lowest of their numbers.
+	Ranks, FirstRank int
+	// A group's KVShare is that of its fullest rank, and MeanKVShare that of all together. It is 0 for any other engine.
+	MeanKVShare float64
 	// Progress is some figure that changes only when the engine works, or 0.
 	Progress float64
 	// Generated counts tokens as they are made, sent or not, if Counted is set.

@@ -18,6 +18,10 @@ type Profile struct {
 	Format       int    `yaml:"format" json:"format"`
 	Name         string `yaml:"name" json:"name"`
 	Accelerators int    `yaml:"accelerators" json:"accelerators"`
+	// Ranks counts the data-parallel ranks of a group. 0 leaves that to the engine's metrics.
+	Ranks int `yaml:"ranks,omitempty" json:"ranks,omitempty"`
+	// EnginePicksRank is set by OnAnyRank, and is in no file.
+	EnginePicksRank bool `yaml:"-" json:"engine_picks_rank,omitempty"`
 
 	// A step takes StepMs + PerRequestMs*running + PerPromptTokenMs*prefilled, and Per100kKVTokensMs for each 100,000 tokens in KV memory.
 	StepMs            float64 `yaml:"step_ms" json:"step_ms"`
@@ -93,7 +97,7 @@ func (p *Profile) Validate() error {
 		}
 		previous = point.Running
 	}
-	return nil
+	return p.validateRanks()
 }
 
 // DecodeS is the length of a step that prefills nothing.

@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -27,8 +28,8 @@ type instance struct {
 	gate   *Gate
 	index  int
 	engine *upstream.Engine
-	// contextTokens is the profile's limit. spec has the engine's own, if that is lower.
-	contextTokens int
+	// profile is the config's. spec has it with the engine's own ranks, and with its own context if that is shorter.
+	profile model.Profile
 	// engineContextTokens is the engine's own, or 0 if it does not say.
 	engineContextTokens atomic.Int64
 	// proved is what the engine has been seen to do. Only probe writes it.
@@ -56,6 +57,7 @@ type instance struct {
 	adapters            adapters
 	postponed           postponement
 	symptoms            symptoms
+	group               group
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights string
 }
@@ -70,7 +72,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		return nil, err
 	}
 	in := &instance{
-		gate: g, index: index, engine: engine, contextTokens: profile.ContextTokens, scraped: make(chan struct{}),
+		gate: g, index: index, engine: engine, profile: profile, scraped: make(chan struct{}),
 		spec:    plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile},
 		account: admit.New(profile, settings.Pool, g.Classes),
 	}

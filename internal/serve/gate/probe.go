@@ -134,6 +134,9 @@ func (in *instance) probe(identify bool) {
 	if err != nil || identify && model.Weights != in.weights {
 		in.forgetProofs("")
 	}
+	if err == nil {
+		in.countRanks(ctx)
+	}
 	proves := err == nil && identify && in.gate.Observed == nil
 	postponed := proves && in.postponesProofs(adapters)
 	if postponed {
@@ -146,6 +149,9 @@ func (in *instance) probe(identify bool) {
 	}
 	changed := false
 	in.update(func(core.Now) {
+		if err == nil {
+			changed, err = in.regroup()
+		}
 		in.state.Probed(err == nil)
 		in.probeErr = err
 		if !postponed {
@@ -155,7 +161,7 @@ func (in *instance) probe(identify bool) {
 			in.shortage.forget()
 		}
 		if err == nil && identify {
-			changed = in.describe(model, adapters)
+			changed = in.describe(model, adapters) || changed
 			in.recheckAdapters()
 		}
 	})
@@ -167,7 +173,7 @@ func (in *instance) probe(identify bool) {
 // describe notes what the engine serves. The caller holds mu.
 func (in *instance) describe(model upstream.Model, adapters []string) (changed bool) {
 	in.engineContextTokens.Store(int64(model.ContextTokens))
-	limit := min(in.contextTokens, cmp.Or(model.ContextTokens, in.contextTokens))
+	limit := min(in.profile.ContextTokens, cmp.Or(model.ContextTokens, in.profile.ContextTokens))
 	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, cmp.Or(in.gate.Revision, model.Weights))
 	changed = model.Name != in.spec.Model || revision != in.spec.Revision || limit != in.spec.Profile.ContextTokens
 	in.spec.Model, in.spec.Revision, in.spec.Profile.ContextTokens = model.Name, revision, limit
@@ -184,6 +190,9 @@ func (in *instance) scrapeUntil(ctx context.Context) {
 	in.update(func(now core.Now) {
 		in.state.Scraped(now, gauges)
 		in.symptoms.scraped(err)
+		if err == nil {
+			in.noteRanks(gauges)
+		}
 	})
 }
 

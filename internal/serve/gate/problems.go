@@ -89,7 +89,7 @@ func (in *instance) problems() (found []string) {
 	if s.blanks >= blankRuns && in.gate.Strain.AwakeS() < s.blankS+blankRunsS {
 		found = append(found, fmt.Sprintf("answers the gate's own requests, but gave no output for its last %d or more clients' requests", blankRuns))
 	}
-	return append(found, in.adapterProblems()...)
+	return slices.Concat(found, in.groupProblems(), in.adapterProblems())
 }
 
 func (in *instance) adapterProblems() (found []string) {

@@ -63,6 +63,8 @@ type engine struct {
 	starts        atomic.Int64
 	peakMu        sync.Mutex
 	hidesMetrics  atomic.Bool
+	// ranks is how many data-parallel ranks its metrics show. The first has all the work.
+	ranks atomic.Int64
 	// listsAfter delays /v1/models, in real nanoseconds.
 	listsAfter atomic.Int64
 }
@@ -88,7 +90,10 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 		if e.hidesMetrics.Load() {
 			w.WriteHeader(http.StatusForbidden)
 		}
-		fmt.Fprintf(w, "vllm:num_requests_running %d\n", e.running.Load()+e.foreign.Load())
+		fmt.Fprintf(w, "vllm:num_requests_running{engine=\"0\"} %d\n", e.running.Load()+e.foreign.Load())
+		for rank := int64(1); rank < e.ranks.Load(); rank++ {
+			fmt.Fprintf(w, "vllm:num_requests_running{engine=\"%d\"} 0\n", rank)
+		}
 	})
 	mux.HandleFunc("/v1/chat/completions", e.chat)
 	mux.HandleFunc("/v1/completions", e.chat)

@@ -48,8 +48,8 @@ const (
 type layout struct {
 	machines, routers int
 	clockScale        float64
-	// maxRunning, if set, replaces the profile's limit.
-	maxRunning int
+	// maxRunning, if set, replaces the profile's limit. ranks is the profile's too.
+	maxRunning, ranks int
 	// memoryBytes, if set, is each router's memory, and gateBytes each gate's.
 	memoryBytes, gateBytes int
 	// prepare may set up a machine's engines, before its gate starts.
@@ -126,7 +126,7 @@ func buildSite(t testing.TB, l layout) *site {
 	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
 	s.log, s.join, s.table = l.log, l.join, s.newTable()
 	s.setScript(func(run, int) step { return emit })
-	s.writeProfile(l.maxRunning)
+	s.writeProfile(l)
 	for i := range s.secrets {
 		key, secret := auth.NewKey(fmt.Sprint("tenant-", i), auth.Chat)
 		if i == 0 {
@@ -152,11 +152,11 @@ func buildSite(t testing.TB, l layout) *site {
 }
 
 // writeProfile gives engines so fast that only their count of requests limits them.
-func (s *site) writeProfile(maxRunning int) {
+func (s *site) writeProfile(l layout) {
 	profile, err := profiles.Load("larkspur-small")
 	require.NoError(s.t, err)
 	profile.StepMs, profile.PerRequestMs, profile.PerPromptTokenMs = 0.1, 0.0001, 0.0001
-	profile.MaxRunning = cmp.Or(maxRunning, profile.MaxRunning)
+	profile.MaxRunning, profile.Ranks = cmp.Or(l.maxRunning, profile.MaxRunning), l.ranks
 	text, err := yaml.Marshal(profile)
 	require.NoError(s.t, err)
 	s.profile = filepath.Join(s.t.TempDir(), "fast.yaml")

@@ -1,12 +1,14 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -87,6 +89,12 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + read(promptNames).sum,
 		Generated: int(generated.sum), Counted: generated.found, Decoded: int(readMode(realtimeNames, "decode").sum), Lagging: e.madeBy(sgLang),
 	}
+	if len(running.ranks) > 0 {
+		gauges.FirstRank = slices.Min(running.ranks)
+	}
+	if ranks := len(running.ranks); ranks > 1 {
+		gauges.Ranks, gauges.MeanKVShare = ranks, min(1, kv.sum/float64(ranks))
+	}
 	switch {
 	case err != nil:
 		return health.Gauges{}, fmt.Errorf("read the engine's metrics: %w", err)
@@ -100,6 +108,8 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 type combined struct {
 	sum, most float64
 	found     bool
+	// ranks has the number of each data-parallel rank once.
+	ranks []int
 }
 
 // combine reads the first of the names that the page has. A mode, if given, picks the series with that label.
@@ -109,10 +119,13 @@ func combine(page []byte, names []string, model, mode string) (gauge combined, e
 		samples, err := promtext.Samples(page, name)
 		samples = slices.DeleteFunc(samples, func(s promtext.Sample) bool { return mode != "" && s.Labels["mode"] != mode })
 		shared := slices.ContainsFunc(samples, func(s promtext.Sample) bool { return s.Labels["model_name"] == model })
-		parts := map[string]float64{}
+		parts, ranks := map[string]float64{}, map[int]bool{}
 		for _, s := range samples {
 			// SGLang gives each priority's part beside the total. A page that names this model may have other engines' series too.
 			if s.Value >= 0 && s.Value <= mostExact && s.Labels["priority"] == "" && (!shared || s.Labels["model_name"] == model) {
+				if rank, err := strconv.Atoi(cmp.Or(s.Labels["dp_rank"], s.Labels["engine"])); err == nil {
+					ranks[rank] = true
+				}
 				part := partOf(s.Labels)
 				parts[part] = max(parts[part], s.Value)
 			}
@@ -122,6 +135,7 @@ func combine(page []byte, names []string, model, mode string) (gauge combined, e
 			gauge = combined{sum: gauge.sum + value, most: value, found: true}
 		}
 		if gauge.found || err != nil {
+			gauge.ranks = slices.Collect(maps.Keys(ranks))
 			return gauge, err
 		}
 	}

@@ -48,13 +48,16 @@ vllm:generation_tokens_total{engine="0"} 4e+09
 vllm:generation_tokens_total{engine="1"} 5.0
 vllm:kv_cache_usage_perc{engine="0"} 0.25
 vllm:kv_cache_usage_perc{engine="1"} 0.5
-vllm:gpu_cache_usage_perc{engine="1"} 0.9`: {Running: 7, Waiting: 2, KVShare: 0.5, HasKV: true, Generated: 4e9 + 5, Counted: true},
+vllm:gpu_cache_usage_perc{engine="1"} 0.9`: {
+			Running: 7, Waiting: 2, KVShare: 0.5, HasKV: true, Ranks: 2, MeanKVShare: 0.375, Generated: 4e9 + 5, Counted: true,
+		},
 		`sglang:num_running_reqs{dp_rank="0",pp_rank="0",tp_rank="0"} 3
 sglang:num_running_reqs{dp_rank="0",pp_rank="1",tp_rank="1"} 3
 sglang:num_running_reqs{dp_rank="1",pp_rank="0",tp_rank="2"} 4
 sglang:num_running_reqs{dp_rank="1",pp_rank="0",tp_rank="3"} 4
 sglang_num_queue_reqs{moe_ep_rank="0"} 2
-sglang_num_queue_reqs{moe_ep_rank="1"} 2`: {Running: 7, Waiting: 2},
+sglang_num_queue_reqs{moe_ep_rank="1"} 2`: {Running: 7, Waiting: 2, Ranks: 2},
+		`vllm:num_requests_running{engine="3"} 1`:                            {Running: 1, FirstRank: 3},
 		"llamacpp:requests_processing 4\r\nllamacpp:requests_deferred 1\r\n": {Running: 4, Waiting: 1},
 		"vllm:num_requests_running 1\nvllm:gpu_cache_usage_perc NaN\n":       {Running: 1},
 	} {
@@ -175,7 +178,9 @@ sglang:realtime_tokens_total{mode="prefill_compute"} 1e+09
 	require.NoError(t, engine.Health(t.Context()), "an older build has no /ready")
 	gauges, err := engine.Gauges(t.Context())
 	require.NoError(t, err)
-	assert.Equal(t, health.Gauges{Running: 4, Waiting: 2, KVShare: 0.5, HasKV: true, Progress: 4e9, Decoded: 3e9, Lagging: true}, gauges)
+	assert.Equal(t, health.Gauges{
+		Running: 4, Waiting: 2, KVShare: 0.5, HasKV: true, Ranks: 2, MeanKVShare: 0.25, Progress: 4e9, Decoded: 3e9, Lagging: true,
+	}, gauges)
 	assert.Equal(t, []string{"/v1/models", "/model_info", "/get_model_info", "/ready", "/metrics"}, asked())
 }
 

@@ -36,10 +36,24 @@ const (
 	termCount
 )
 
+// evenLoad is the load that a group would have if every rank had as much as its fullest, which sets the pace. Engines balance ranks by count.
+func (s *Sample) evenLoad() (running, kvTokens float64) {
+	if s.ranks == 0 || s.Running == 0 {
+		return s.Running, s.KVTokens
+	}
+	ranks := float64(s.ranks)
+	running = ranks * math.Ceil(s.Running/ranks)
+	if s.PromptLength > 0 { // the prompt goes to the emptiest rank, and makes that the slowest
+		running = ranks * math.Floor(s.Running/ranks)
+	}
+	return running, (s.KVTokens-s.PromptLength)*running/s.Running + ranks*s.PromptLength
+}
+
 func (s *Sample) terms() [termCount]float64 {
+	running, kvTokens := s.evenLoad()
 	return [...]float64{
-		perStep: 1, perRequest: s.Running, perPromptToken: s.PromptTokens,
-		perKVToken: s.KVTokens, perPosition: s.PromptTokens * s.PromptLength / 2,
+		perStep: 1, perRequest: running, perPromptToken: s.PromptTokens,
+		perKVToken: kvTokens, perPosition: s.PromptTokens * s.PromptLength / 2,
 	}
 }
 
@@ -167,7 +181,8 @@ func (s *Sample) predict(profile *model.Profile) (decodeS, prefillS float64) {
 	if s.PromptLength > 0 {
 		prefillS = profile.PrefillSpanS(0, s.PromptLength) * s.PromptTokens / s.PromptLength
 	}
-	return profile.DecodeS(s.Running) + profile.ReadKVS(s.KVTokens), prefillS
+	running, kvTokens := s.evenLoad()
+	return profile.DecodeS(running) + profile.ReadKVS(kvTokens), prefillS
 }
 
 // rounded keeps three significant digits, which is more than a sweep can measure.

@@ -1,6 +1,7 @@
 package calibrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,8 @@ type Sample struct {
 	promptStepsS [][]float64
 	// kvCapacity is the size of KV memory, or 0 without a gauge.
 	kvCapacity float64
+	// ranks counts those of a group, and is 0 for any other engine.
+	ranks int
 }
 
 // trial is one load on the engine.
@@ -168,10 +171,10 @@ func (t *trial) observe(ctx context.Context) (Sample, error) {
 	if err != nil {
 		return Sample{}, err
 	}
-	sample := Sample{Running: float64(running), W: power.mean(math.Inf(-1), math.Inf(1)), HeldOut: t.heldOut}
+	sample := Sample{Running: float64(running), W: power.mean(math.Inf(-1), math.Inf(1)), HeldOut: t.heldOut, ranks: t.ranks}
 	sample.Load = load{batch: running, contextTokens: t.contextTokens, promptTokens: t.promptTokens}.String()
 	if gauges, ok := t.bench.Gauges(ctx); ok && gauges.KVShare > 0 {
-		sample.kvCapacity = float64(t.held) / gauges.KVShare
+		sample.kvCapacity = float64(t.held) / cmp.Or(gauges.MeanKVShare, gauges.KVShare)
 	}
 	if err := sample.addSteps(t.marks); err != nil {
 		return Sample{}, err

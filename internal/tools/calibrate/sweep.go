@@ -42,7 +42,7 @@ type Settings struct {
 	Embeds bool
 	// KVTokens, if set, replaces what the engine's gauge says.
 	KVTokens int
-	// MaxRunning is the largest batch to try.
+	// MaxRunning is the largest batch to try on each rank.
 	MaxRunning int
 	// StatedPower, if set, is for an engine whose power cannot be read. Only its speed is measured.
 	StatedPower *StatedPower
@@ -62,16 +62,20 @@ type sweep struct {
 	bench        Bench
 	samples      []Sample
 	answerTokens int
-	done, total  int
+	// ranks counts those of a group, and is 0 for any other engine.
+	ranks       int
+	done, total int
 }
 
 // Sweep measures the engine on a bench, and fits its profile.
 func Sweep(ctx context.Context, bench Bench, settings Settings) (*Result, error) {
+	gauges, _ := bench.Gauges(ctx) // an engine without any is taken for one rank
+	settings.MaxRunning = min(settings.MaxRunning*max(gauges.Ranks, 1), mostRunning)
 	s := &sweep{
-		Settings: settings, bench: bench, answerTokens: min(firstAnswer, settings.ContextTokens/2),
+		Settings: settings, bench: bench, ranks: gauges.Ranks, answerTokens: min(firstAnswer, settings.ContextTokens/2),
 		total: 1 + bits.Len(uint(settings.MaxRunning-1)) + 1 + stagesAfterBatches,
 	}
-	profile := model.Profile{Format: model.ProfileFormat, Name: s.Name, Accelerators: s.Accelerators, ContextTokens: s.ContextTokens}
+	profile := model.Profile{Format: model.ProfileFormat, Name: s.Name, Accelerators: s.Accelerators, Ranks: s.ranks, ContextTokens: s.ContextTokens}
 	if s.Embeds {
 		return s.sweepEmbeddings(ctx, profile)
 	}
@@ -130,7 +134,7 @@ func (s *sweep) sweepBatches(ctx context.Context, profile *model.Profile) error 
 // fillMemory takes up to half of KV memory with a few requests, which tells its cost from theirs.
 func (s *sweep) fillMemory(ctx context.Context, profile *model.Profile) error {
 	const few = 8
-	batch := min(few, profile.MaxRunning)
+	batch := min(few*profile.RankCount(), profile.MaxRunning)
 	sample, err := s.add(ctx, load{batch: batch, contextTokens: min(profile.KVTokens/2/batch, s.ContextTokens*3/8)})
 	// Engines give out KV memory in blocks, which matter least to long requests.
 	profile.KVTokens = cmp.Or(s.KVTokens, int(rounded(sample.kvCapacity)), profile.KVTokens)
@@ -161,7 +165,7 @@ func (s *sweep) sweepPrompts(ctx context.Context, profile *model.Profile) error 
 }
 
 func longestFor(profile *model.Profile) int {
-	return min(longestPrompt, min(profile.ContextTokens, profile.KVTokens)/2)
+	return min(longestPrompt, min(profile.ContextTokens, profile.KVTokens/profile.RankCount())/2)
 }
 
 // tryCache finds whether a prompt is answered much sooner when it is sent again.

@@ -1,0 +1,44 @@
+package router_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// acceptsOf sends so many requests at once, and counts those that are accepted.
+func (s *site) acceptsOf(t *testing.T, count int) int {
+	release := s.holdAll()
+	accepted, _ := split(t, s.sendAll(count, func(int) ask { return ask{} }), count)
+	release()
+	for _, r := range accepted {
+		r.requireWhole(t, answerTokens)
+	}
+	s.awaitIdle()
+	return len(accepted)
+}
+
+func (m *machine) ranks() int { return m.gate.Declaration().Instances[0].Profile.Ranks }
+
+func TestAGroupThatPicksItsOwnRanksGetsOnlyWhatFitsOnOne(t *testing.T) {
+	s := newSite(t, layout{machines: 1, maxRunning: 8, prepare: func(m *machine) { m.large.ranks.Store(4) }})
+	assert.Equal(t, 4, s.machines[0].ranks())
+	assert.Equal(t, 2, s.acceptsOf(t, 10))
+}
+
+func TestAGateFollowsAnEngineWhoseRanksChange(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	m := s.machines[0]
+	for _, ranks := range []int{2, 4, 0} {
+		m.large.ranks.Store(int64(ranks))
+		s.await("the gate to declare them", func() bool { return m.ranks() == ranks })
+	}
+}
+
+func TestAnEngineWithOtherRanksThanItsProfileTakesNoWork(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1, ranks: 4, prepare: func(m *machine) { m.large.ranks.Store(2) }})
+	m := s.machines[0]
+	assert.True(t, m.hasProblem("engine large takes no work: its profile has ranks: 4, but its metrics show 2"), m.gate.Problems())
+	m.large.ranks.Store(4)
+	s.await("it to be back", func() bool { return !m.hasProblem("engine large") })
+}
