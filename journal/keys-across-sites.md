@@ -49,3 +49,4 @@ The rule is now the client's own. It gives up 3 s after it finds its site down, 
 The price is that such an answer no longer outlasts a restart of every router that takes over 3 s.
 
 In that drill, of 13,524 requests, 490 went on at another site, with a longest gap of 2.3 s. None was late, lost or out of place. 129 were stranded, as many as with the stand-in for DNS that it replaces.
+A second run, with the rule on 503s, refused none, but failed on 7 first tokens that were under 0.2 s late. None of those used a fallback. In the 0.6 s after a cut link healed, all three sites and the load generator were slow together, on the three cores that they shared. The cause was not traced.
