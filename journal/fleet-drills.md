@@ -48,6 +48,9 @@ Together, on eight sites at a twentieth of the size for 400 s, alternated with 0
 So memory and history fell, and **CPU did not**: keeping in step costs at least what the changes save. At a fifth of the size, for 900 s, one run took 19 CPU-minutes and 6.0 GB. Full size was not run.
 What is left is in the product: gates' reports (19%), the planner's step (15%, of which a third rebuilds the table of lengths), and admission.
 
+Work that can wait then added up to an hour of idle sites draining a backlog. `--skip-backlog` leaves that out: at a twentieth, 532 CPU-seconds became 320 on three cores and 291 on one, each a single run, with the same power files.
+At a fifth 4.3 GB is live, of which gates' pictures of their caches have 1.2, waiting requests 1.3 and the engines 0.9. Nothing there was cheap to shrink.
+
 ## Does it agree with separate runs?
 
 These are kW for a southern site, as the mean of three at a fifth of the size, on one seed, scaled up. Each cell is firm, at 60 s and at 300 s. Nothing is sent away and nothing waits.

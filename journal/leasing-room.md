@@ -52,4 +52,7 @@ So it renews what each peer says that it holds, and raises nothing. A holder's l
 Its spare instances, up to 90% of the pool, and 90% of the power that its limits leave when it is packed. A ready receiver so pays for guests with its own readiness: its offer alone hardly moves, and it stays under `limit_kw`.
 
 It grants nothing in a cut, or before a scheduled one. We weighed taking guests' power off the baseline of a cut with no notice, and did not: the grid's meter has that power in it, so the site would overshoot by as much.
-This is less than "guests never raise a baseline". What holds is that no work is sent but for the sender's own limit, and none while a cut is known to be coming.
+[Sharing within an area](sharing-within-an-area.md) has the rules that make such a cut a real one.
+
+"When it is packed" first meant 30 s after packing began. With resold traffic most instances are still held awake by a long answer then, and guests would share those, yet each was charged for waking its own.
+Standing leases covered 62% of a southern site's work, and it offered 191 kW at a fifth of the size. Taking the power at 300 s gave 92% and 227 kW. Its offer alone also rose by 16 kW between those two runs, for other reasons, so the gain is about 20.

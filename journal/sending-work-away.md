@@ -55,8 +55,28 @@ Its two receivers' hits fell by 8 and 4 points. A hold of four hours has not bee
 - **Kinds that run elsewhere are never seen to end,** so in a long hold they would fade from the table, and be forecast as strangers. Unseen kinds are now kept while work is away. This was reasoned, and not seen.
 - **Forecasts became not a number 38 minutes after traffic stopped.** Two sums with a memory of 3 s had faded into subnormal numbers. One was new, and the other had been there for any idle site.
 
-## Still weak
+## What more seeds found
 
-- Nothing is sent within an area, even for a feed or a standing limit, where it would help. The offer and the limits share one ladder of options, and only a cut must leave the area.
-- In its first seconds a site's forecast is so unsure that its `limit_kw` can pull the lever. A few hundred requests leave, and contexts take a minute to return.
-- A saving site offers about 690 kW, where 810 is firm.
+These are from seeds 1 and 2. The [results](../docs/results.md) are from others.
+
+| Symptom | Cause | Change, and its gain by itself |
+|---|---|---|
+| Three requests were late in five runs of ten million, by 0.01 to 0.06 s | The two that we traced had just begun when a prompt of 16,000 or 25,000 tokens joined them. One of those had 2.5 bytes a token, under a reseller's key whose mean was 3.7. The other was a guest's, in the call's first second, and its key's text has another density at each site | A long prompt gets a stranger's allowance if it is a guest's, or if its kind's text varies. In tests built for each, 12 late became 0 and 14 became 2 |
+| A site well within `limit_kw` pulled every lever in its first seconds, and downgraded most flexible work for half a minute | The forecast's deviation was 56 kW where it later is 9, and 6.8 of them were kept as margin | For 30 s only the mean counts. A resold fleet's receivers sent 1,551 requests away, and now none |
+| After a partition of 3 s, a cut of 37 kW was held at 48 | The answers that came home passed for noise, which went from 1.2 kW to 3.8, and to 5 after the next partition. We first blamed the lever's easing | Forecasts go unchecked for 10 s after leases in use are lost. Noise stays at 1.3 |
+| Receivers' long turns hit 2 to 10 points less often | Guests' first turns are cold: a quarter of them hit in the first minute. Keepers also followed the contexts that had gathered, so they took three minutes to grow | Keepers grow at once by the guests' share of turns. Over all receivers, at a tenth of the size, the fall went from 2.4 points to 0.3 when saving, and from 3.4 to 2.4 when ready |
+
+We first doubled the allowance for every kind's long prompts. That seemed to cost `production` 1% of its cut at 10 s over four seeds, and a kind whose text is alike does not need it.
+A kind with only 3% of very dense prompts still makes some late: it remembers 200 prompts, and forgets them. That is known issue T3.
+
+## A long hold is not steady at a twentieth
+
+The band there is 7.8 kW either way, which is six large instances, and every second must be in it.
+
+| Cut, kW | Held for | Mean over the cut | Deviation of a second | Range | Seconds outside, all too deep |
+|---|---|---|---|---|---|
+| 87.5 | 3,570 s | 3.7 | 2.2 | -6.0 to +11.8 | 87 |
+| 137.5 | 2,190 s | 2.6 | 1.8 | -6.3 to +11.2 | 17 |
+
+The range is wider than the band, so no aim would do. Aiming lower would also lose the smaller cut's firmness: its least sample was 7.7 under, and 8.75 is allowed.
+The errors last a second or two, which is too short to steer against ([steering](steering.md) tried). We left it.
