@@ -29,6 +29,8 @@ const (
 	tierSlack = 0.5
 	// A prompt's count is taken to lie within spreads standard deviations of its kind's mean.
 	promptDeviations = 2.5
+	// In a prompt of longPromptTokens, the tokens that a chat template adds no longer matter.
+	longPromptTokens = 1000
 )
 
 // Growth says that an answer has gone from one length to another.
@@ -86,6 +88,8 @@ type Kind struct {
 	// owner numbers its API key, or is 0 until a lineage has said which. Trials are scored against its odds.
 	owner uint32
 	odds  odds
+	// densest is the greatest count over estimate of its recent long prompts.
+	densest float32
 }
 
 // Learner keeps the evidence on a bounded number of kinds. Its zero value knows none.
@@ -176,6 +180,9 @@ func (k *Kind) learnPrompt(prompt *PromptCount) {
 	if prompt.Estimated > 0 && prompt.Counted > 0 && !prompt.Repeat {
 		weight, ratio := float32(prompt.Estimated), float32(prompt.Counted)/float32(prompt.Estimated)
 		k.Prompts++
+		if prompt.Estimated >= longPromptTokens {
+			k.densest = max(k.densest, min(ratio, stranger.Most))
+		}
 		k.Weight += weight
 		k.Ratio += weight * ratio
 		k.RatioSquared += weight * ratio * ratio
@@ -202,6 +209,7 @@ func (k *Kind) takeRecent(elapsedS float64) (changed bool) {
 
 func (k *Kind) fade(keep float64) {
 	k.Lives.Fade(keep, mostAnswers)
+	k.densest *= float32(keep)
 	k.Begun, k.Heard = float32(keep)*k.Begun, float32(keep)*k.Heard
 	share := min(float32(keep), mostPrompts/max(k.Prompts, 1))
 	for _, sum := range []*float32{&k.Prompts, &k.Weight, &k.Ratio, &k.RatioSquared} {
@@ -245,6 +253,8 @@ func (k *Kind) describePrompts(p *Profile) {
 	prior := (stranger.Most - 1) / promptDeviations * p.Mean
 	spread := promptDeviations * float32(math.Sqrt(float64(max(k.RatioSquared/k.Weight-p.Mean*p.Mean, 0)+prior*prior/(1+k.Prompts))))
 	p.Least, p.Most = max(p.Mean-spread, stranger.Least*p.Mean), p.Mean+spread
+	// On a key that tenants share, a rare one's text may lie far outside the spread of the busy ones'.
+	p.Most = max(p.Most, k.densest)
 }
 
 // Known describes a kind in a new Table.

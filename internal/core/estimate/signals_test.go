@@ -124,6 +124,18 @@ func TestANarrowKindAllowsForTheDenseTextOfItsWholeKey(t *testing.T) {
 	}
 }
 
+func TestARareTenantsDenseTextIsAllowedFor(t *testing.T) {
+	var s site
+	key := estimate.Traits{Key: "reseller"}
+	s.run(20, func() {
+		s.send(key, 1, shortTokens, estimate.PromptCount{Estimated: 2000, Counted: 3200})
+		s.send(key, 200, shortTokens, estimate.PromptCount{Estimated: 2000, Counted: 2000})
+	})
+	if most := s.predict(key).Most; most < 1.55 {
+		t.Errorf("prompts are taken to have at most %.2f tokens for each one estimated", most)
+	}
+}
+
 func TestOneKeyCannotTakeAnothersRoom(t *testing.T) {
 	var s site
 	user := uint64(0)
