@@ -12,7 +12,7 @@ import (
 
 const (
 	// A group has leastGroup instances, and more for a popular opening, until that is only 1/groupSpread of each one's requests.
-	leastGroup, groupSpread = 2, 16
+	leastGroup, groupSpread = 2, 24
 	// An instance of the group is passed over if its load exceeds that of an ordinary choice by groupSlack.
 	groupSlack = int(plan.FullLoad / 2)
 	// A router halves its counts of openings whenever they sum to countedOpenings.

@@ -34,14 +34,14 @@ func TestAnOpeningGoesToMoreInstancesTheMorePopularItIs(t *testing.T) {
 
 func TestAnOpeningSpillsFromACrowdedGroup(t *testing.T) {
 	placer, _ := cachingSite(plan.Open)
-	for n := range uint64(1000) {
-		placer.Begin(nowS, opened(mix(n)))
-	}
 	search := placer.Begin(nowS, opened(7))
 	for range leastGroup {
 		candidate, _ := search.Next(nowS)
 		assert.True(t, candidate.Grouped)
 		placer.bySlot[candidate.Slot].heard = plan.FullLoad
+	}
+	for n := range uint64(countedOpenings) { // so that its group does not grow
+		placer.Begin(nowS, opened(mix(n)))
 	}
 	again := placer.Begin(nowS, opened(7))
 	candidate, _ := again.Next(nowS)
