@@ -11,7 +11,7 @@ So a refusal cost about 90 proposals on 50 instances and 220 on 400, and each on
 ## The rule
 
 A router counts its searches that found nothing. After three in quick succession the pool is full for prompts of that length and longer, until a second passes with few more.
-A search in a full pool skips the order of overflow, which saves no power once no instance is idle. It makes at most 24 last resorts, from the 96 emptiest instances, so 30 to 40 proposals in all.
+A search in a full pool skips the order of overflow, which saves no power once no instance is idle. It makes at most 24 last resorts, from 96 instances at a time, the emptiest first, so 30 to 40 proposals in all.
 A moved answer always searches everything.
 
 | Large instances | Proposals for each request sent, before | After | CPU for each refusal, before | After |
@@ -37,6 +37,20 @@ The danger is a refusal beside a half-empty instance. The test is a sudden surge
 
 The first version failed a test of the project's, which is how I knew. A pool that has no slack for 8,000 tokens still has room for 500, and a short search missed it.
 The last row would have saved an eighth of the proposals. Its cause was not traced.
+
+## At full size
+
+At first a short search looked only at the 96 emptiest instances. On 1,000 that refused beside room as an overload began: routers filled those within one plan's period, and then gave up.
+It had not shown on 400. A search now moves on to the next 96, at the price of one proposal.
+
+| The first 14 s on 1,000 instances, seeds 1 and 2 | Refused | Beside room |
+|---|---|---|
+| The 96 emptiest | 43,451; 42,267 | 510; 350 |
+| **96 at a time** | 42,081; 41,898 | 0; 0 |
+| The whole pool for each proposal, whose cost grows with the pool | 40,207 | 0 |
+| And 150 last resorts | 34,812 | 0 |
+
+Before that change, a whole overload of 90 s took 135 CPU-seconds at full size, for 257,000 refusals. The router's search took 0.07 ms for each, against 0.06 on 100 instances.
 
 ## What is left
 

@@ -29,6 +29,20 @@ func TestARefusalInAnOverloadCostsTheSameOnAnySizeOfPool(t *testing.T) {
 	assert.Equal(t, []int{30, 30, 30}, costs)
 }
 
+func TestAShortSearchGoesPastTheEmptiestOnceTheyHaveFilled(t *testing.T) {
+	placer, _ := site(1, MaxGates, plan.Open)
+	pool := placer.poolNamed(fleet.Large)
+	for range 3 {
+		pool.fullness.add(nowS, 100)
+	}
+	order := placer.emptiestOf(nowS, pool)
+	for _, filled := range order[:MaxGates-1] {
+		filled.heard, filled.heardAtS = plan.FullLoad, nowS
+	}
+	proposals, _ := exhaust(placer, Request{Class: large, PromptTokens: 100}, fleet.RefusedPrefill)
+	assert.Equal(t, order[MaxGates-1].slot, proposals[len(proposals)-1].Slot)
+}
+
 func TestAMovedAnswerSearchesAllOfAFullPool(t *testing.T) {
 	placer, _ := site(1, MaxGates, plan.Open)
 	for tokens := 100; tokens > 90; tokens-- {

@@ -30,6 +30,8 @@ var blindWindows = [...]int{emptiestWindow, emptiestWindow / 4, 1, 1}
 type lastResorts struct {
 	proposals int
 	fromS     float64
+	// passed counts the emptiest instances in which a search of a full pool has found no room.
+	passed int
 	// suspectsToo is set once the gates that have probably failed may be asked.
 	suspectsToo bool
 	// avoided counts the draws among the gates that did fail. Once they have begun, no other gate is usable.
@@ -54,10 +56,7 @@ func (s *Search) lastResort(nowS float64) *instance {
 		if !s.shortened(nowS) {
 			return s.roomy(nowS, order)
 		}
-		if s.last.proposals > fullLastResorts {
-			return nil
-		}
-		return s.roomy(nowS, order[:min(len(order), fullScanned)])
+		return s.roomyInFull(nowS, order)
 	}
 	window := blindWindows[s.last.proposals-1]
 	chosen := s.fromWindow(nowS, order, window)
@@ -79,6 +78,18 @@ func (s *Search) lastResort(nowS float64) *instance {
 	}
 	if s.request.Recovery == nil && slices.ContainsFunc(order, s.hasModel) {
 		s.refusal = fleet.RefusedContext
+	}
+	return nil
+}
+
+// roomyInFull scans the order fullScanned instances at a time. All routers fill the emptiest first, so room may be left further down.
+// A stretch with none counts as a proposal, which keeps the cost fixed.
+func (s *Search) roomyInFull(nowS float64, order []*instance) *instance {
+	for last := &s.last; last.proposals <= fullLastResorts && last.passed < len(order); last.proposals++ {
+		if chosen := s.roomy(nowS, order[last.passed:min(len(order), last.passed+fullScanned)]); chosen != nil {
+			return chosen
+		}
+		last.passed += fullScanned
 	}
 	return nil
 }
