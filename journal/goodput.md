@@ -102,5 +102,22 @@ So 48 instances, which keep little room for a loss, saturate at about 10.2, a li
 
 ## On real processes
 
-One pair of runs was valid, on a busy machine, at 9 with a ramp of 20 s and a hold of 40. Ebbgate refused nobody and had nobody late, with 87% of tokens cached and a median token of 38.6 ms, as in virtual time.
-HAProxy 2.6 was late for 37%, with 80% cached. Its servers then had the default weight, which makes an uneven ring; the benchmark now gives them the largest. So that figure may be unfair to it.
+Each run had four cores of an idle 32-core machine. These are the shares missed, by seed. Ebbgate's misses were all refusals, and HAProxy's were late or lost answers.
+They are from before [grouping by system prompt](grouping-by-opening.md) and the last fixes to the gate's picture of its cache, which in virtual time took this goodput from 9.9 to 9.8.
+
+| Rate | Ebbgate, % | HAProxy, % |
+|---|---|---|
+| Shared, 7.5 | 0, 0 | 0.3, 0.2 |
+| Shared, 8 | 0, 0, 0 | 0.8, 0.7, 7.6 |
+| Shared, 8.5 | 0, 0 | 7.3, 6.6 |
+| Shared, 9 | 0, 0, 0.2 | 59, 77, 79 |
+| Shared, 9.5 | 0.3, 0.7 | 82, 88 |
+| Shared, 10 | 3.7, 4.5, 5.1 | 100, 93, 98 |
+| Unshared, 3 | 0, 0, 0 | 0.4, 0.8, 0.9 |
+| Unshared, 3.5 | 0, 0, 0 | 1.6, 1.5, 2.5 |
+| Unshared, 5 | 0, 0, 0.1 | 15, 14, 17 |
+| Unshared, 6 | 1.7, 1.9, 2.0 | 67, 62, 70 |
+| Shared, 8, with an engine killed | 0 to 0.2 | 1.7 to 21 |
+
+Seed 14's shared runs are left out. The host took CPU away from them, and the scorer marked all four of Ebbgate's invalid. At 7.5, 8.5, 9.5 and 10.5, Ebbgate then missed 13, 23, 27 and 41%,
+with 293 late at 7.5. HAProxy missed 0.2, 48, 86 and 100%. So at 7.5, short of CPU, Ebbgate did far worse.

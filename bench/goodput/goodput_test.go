@@ -20,6 +20,12 @@ func TestTheRooflineAgreesWithArithmetic(t *testing.T) {
 	}
 }
 
+func TestARunThatIsLateFromItsRampOnMissesAllAndNoMore(t *testing.T) {
+	r := row{rateEach: 1, reports: []*score.Report{{Requests: score.Requests{Sent: 1300, Completed: 1300, Late: 1100}}}}
+	_, worst := r.missed(&workload{instances: 10, holdS: 100})
+	assert.InDelta(t, 1, worst, 0)
+}
+
 func TestGoodputEndsAtTheFirstRateThatMissesTooMany(t *testing.T) {
 	load := &workload{instances: 10, holdS: 100}
 	rows := newRows([]string{ebbgate}, []float64{3, 1, 2, 4}, 1)

@@ -42,11 +42,12 @@ func (r *row) median(figure func(*score.Report) float64) float64 {
 	return r.sorted(figure)[len(r.reports)/2]
 }
 
-// missed is the share of the hold's requests that were not whole and on time. A miss during the ramp counts against the hold too.
+// missed is the share of the hold's requests that were not whole and on time. A miss during the ramp counts against the hold too,
+// up to all of its requests.
 func (r *row) missed(load *workload) (median, worst float64) {
 	shares := r.sorted(func(report *score.Report) float64 {
 		n := &report.Requests
-		return float64(n.Sent-n.Completed+n.Late) / (r.rateEach * float64(load.instances) * load.holdS)
+		return min(float64(n.Sent-n.Completed+n.Late)/(r.rateEach*float64(load.instances)*load.holdS), 1)
 	})
 	return shares[len(shares)/2], slices.Max(shares)
 }
