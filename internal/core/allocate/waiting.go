@@ -198,6 +198,16 @@ func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Wait
 	}
 }
 
+// flooded reports whether a pool has more backlog than room, and no limit holds that back. Its gates then set its power,
+// so a forecast's error says nothing of a cut, in which those jobs would wait.
+func (a *Allocator) flooded(p *forecast.Pool) bool {
+	if p.ID >= len(a.admitted) {
+		return false
+	}
+	in := &a.admitted[p.ID]
+	return in.backlogW > 0 && in.roomShare < 1 && in.backlogShare == in.roomShare
+}
+
 // catchUpPerS is the plan.Cost of backlog that each router may start with nobody steering. Routers then spread their work.
 func (a *Allocator) catchUpPerS(p *forecast.Pool, in *admission) float64 {
 	const usualPromptTokens, usualTokens = 1000, 200
