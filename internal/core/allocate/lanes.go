@@ -52,8 +52,6 @@ type Lanes struct {
 	// Least is the fewest instances that keep the allowances, and Packed how many are not lightly loaded.
 	Least  int
 	Packed float64
-	// Wanted is how many instances the lanes have wanted, on average lately.
-	Wanted float64
 
 	// Loads has each lane's, on average lately.
 	Loads byLane[forecast.Load]
@@ -114,18 +112,6 @@ func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS f
 		briefSlack *= tailFall
 	}
 	l.BriefTokens = numeric.Clamp(l.BriefTokens-briefSlack*elapsedS/briefS, 0, mostBriefTokens)
-}
-
-// steadyLeast is Least for a pool that saves power. An instance that is closed stays awake until its last answer ends,
-// so the count follows what the lanes want on average, and falls only once that is well under it.
-func (l *Lanes) steadyLeast(wanted, fewest, elapsedS float64) float64 {
-	const wantedS, spareInstances, leastShare = 20, 2, 0.7
-	numeric.Approach(&l.Wanted, wanted, elapsedS, min(wantedS, l.CalmS/4+plan.PeriodS))
-	least := float64(l.Least)
-	if l.Wanted > least || l.Wanted < least-min(spareInstances, 1+least/20) {
-		least = l.Wanted
-	}
-	return max(least, leastShare*wanted, min(wanted, fewest))
 }
 
 // followVacancies turns the Fill loop. loose counts the instances that are neither packed nor in a cohort.

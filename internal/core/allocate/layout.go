@@ -141,11 +141,9 @@ func (l *layout) divide(awake []*forecast.Instance) {
 	}
 }
 
-// awake chooses the instances to keep awake, which are the first in rank. A pool that saves power keeps those that have
-// a lane, and then the fastest of all: one that is 5% faster holds an eighth more at the same pace.
+// awake chooses the instances to keep awake, which are the first in rank. A pool that saves power keeps only those of them that will be
+// busy for long anyway, and then the fastest of all: one that is 5% faster holds an eighth more at the same pace.
 func (l *layout) awake() (awake []*forecast.Instance) {
-	// These are taken off an instance's slowness. One in the Quick lane would stay busy if it were closed, so it seldom gives way.
-	const busyWorth, quickWorth = 0.1, 0.3
 	count := l.shape.awake
 	if l.shape.brief == nil {
 		return l.pool.Instances[:count]
@@ -155,16 +153,14 @@ func (l *layout) awake() (awake []*forecast.Instance) {
 	for at, i := range instances {
 		packed := i.Role == plan.Open || i.Role == plan.Heavy
 		switch {
-		case at < count && (at < l.pool.Pinned || packed):
+		case at < count && (at < l.pool.Pinned || packed || l.Outlasts(l.pool, i, forecast.HeldFromS) > 0.5):
 			awake = append(awake, i)
 		case i.Role == plan.Batch: // another would have to fill while it drained
 			others = append(others, candidate{l.slowness(i) - 1, at})
+		case i.Role == plan.Quick: // it gives way only to one that is clearly faster
+			others = append(others, candidate{l.slowness(i) - swapGain/2, at})
 		case i.Role != plan.Keeper:
-			cost := l.slowness(i) - busyWorth*l.Outlasts(l.pool, i, forecast.DeadlineS)
-			if i.Role == plan.Quick {
-				cost -= quickWorth
-			}
-			others = append(others, candidate{cost, at})
+			others = append(others, candidate{l.slowness(i), at})
 		}
 	}
 	others.order()

@@ -46,11 +46,7 @@ func (a *Allocator) shape(p *forecast.Pool, busy int, uncut float64) *shape {
 	loads, _ := a.sample.loads(func(*priced) float64 { return 0 })
 	s.size(p, &loads)
 	if uncut == 1 {
-		least := sum(s.wanted)
-		if a.SavesAll() {
-			least = l.steadyLeast(least, sum(s.fewest), a.f.ElapsedS)
-		}
-		l.Least = int(min(math.Ceil(least), float64(len(p.Instances))))
+		l.Least = int(min(math.Ceil(sum(s.wanted)), float64(len(p.Instances))))
 		l.Packed = s.stuck()
 	}
 
