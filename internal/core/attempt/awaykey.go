@@ -71,7 +71,7 @@ func (r *Request) stayHome() {
 			return
 		}
 	}
-	r.start(r.goal)
+	r.startAtHome()
 }
 
 // joinAway is attach for a Source at a peer.

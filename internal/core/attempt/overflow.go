@@ -5,8 +5,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// A new request that finds no room at its own site is offered to a peer before it is refused. It uses the part of
-// the leases that the plan leaves unused: first those of other areas, and then those of the site's own.
+// A new request that finds no room at its own site, or whose wait has run out, is offered to a peer before it is refused.
+// It uses the part of the leases that the plan leaves unused: first those of other areas, and then those of the site's own.
 
 const (
 	// overflowRequests is how many recent requests the share that has overflowed is taken over.
@@ -43,7 +43,7 @@ func (r *Request) countEligible() {
 func (r *Request) overflow() bool {
 	away := r.router.held.Away(r.Class.Pools[0])
 	full := r.refusal.Overload() && r.refusal != fleet.RefusedBusy && r.refusal != fleet.RefusedNetwork
-	if away == nil || !full || r.Resumed || r.Repeated || len(r.failedPeers) >= maxOverflows {
+	if away == nil || !full && r.refusal != fleet.RefusedExpired || r.Resumed || r.Repeated || len(r.failedPeers) >= maxOverflows {
 		return false
 	}
 	return r.overflowTo(away, false) || away.Nearby != nil && r.overflowTo(away.Nearby, true)

@@ -108,7 +108,7 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 	switch {
 	case r.Op.Verb == keytable.Release && result.Outcome != keytable.Held:
 		r.from = 0
-		r.start(r.goal)
+		r.startAtHome()
 	case result.Outcome == keytable.Absent:
 		r.noRecord()
 	case r.finishing && record.Run == r.Source.Run && r.Op.Verb == keytable.Finish:

@@ -140,11 +140,21 @@ func (r *Request) leaveQueue() {
 // expire ends a wait. A refusal says that no work has started, which a client that has lost a router cannot rule out. So its request starts.
 func (r *Request) expire() {
 	if !r.Repeated {
+		r.countEligible()
 		r.noRoom(fleet.RefusedExpired)
 		return
 	}
 	r.raise(doubted)
 	r.admit()
+}
+
+// startAtHome goes on once a peer has declined a request. One whose wait has run out still has no power here.
+func (r *Request) startAtHome() {
+	if r.refusal == fleet.RefusedExpired && !r.Accepted() {
+		r.noRoom(fleet.RefusedExpired)
+	} else {
+		r.start(r.goal)
+	}
 }
 
 func (r *Request) expiredReason() string {

@@ -20,6 +20,7 @@ type waitingSite struct {
 	// waiting is in each plan, and gates give refusal to each proposal.
 	waiting  *plan.Waiting
 	schedule *plan.Schedule
+	away     map[fleet.Pool]*plan.Away
 	refusal  fleet.Refusal
 	// leaderless stops the plans.
 	leaderless bool
@@ -61,7 +62,7 @@ func (s *waitingSite) run(forS float64) {
 			s.Report()
 			s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{
 				Version: plan.Version{Seq: s.ticks + 1}, Numbering: 1, Roles: []plan.Role{plan.Open, plan.Open, plan.Open},
-				Pools: map[fleet.Pool]plan.PoolPlan{fleet.Large: {Waiting: s.waiting}}, Schedule: s.schedule,
+				Pools: map[fleet.Pool]plan.PoolPlan{fleet.Large: {Waiting: s.waiting}}, Schedule: s.schedule, Away: s.away,
 			}})
 		}
 		s.ticks, s.nowS = s.ticks+1, s.nowS+attempt.QueueTickS
@@ -109,6 +110,33 @@ func TestAWaitRunsOutByTheTimeSinceTheFirstTry(t *testing.T) {
 	assert.Equal(t, attempt.Overloaded, plain.End.Outcome)
 	assert.Equal(t, fleet.RefusedExpired, plain.End.Refusal)
 	assert.Equal(t, attempt.Streaming, doubted.State, "a refusal would say that its earlier try started no work")
+}
+
+func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
+	s := newWaitingSite(heldBack)
+	s.SetPeers(south, []fleet.Location{east})
+	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Leases: []plan.Lease{{Site: east.Site, Share: 0.5, ForS: 4}}}}
+	bound := s.send("a", attempt.Spec{MayWaitS: 5})
+	var requests, forwarded []*attempt.Request
+	for range 100 {
+		requests = append(requests, s.send("b", attempt.Spec{MayWaitS: 5, MayRunIn: fleet.Anywhere}))
+	}
+	for range 50 {
+		s.LinkUp(east.Site, peerTripS)
+		s.run(0.1)
+	}
+	assert.Equal(t, fleet.RefusedExpired, bound.End.Refusal)
+	for _, r := range requests {
+		if r.State == attempt.Forwarding {
+			forwarded = append(forwarded, r)
+		}
+	}
+	require.InDelta(t, 50, len(forwarded), 2, "the lease is not overdrawn")
+	forwarded[0].Forwarded(s.nowS, attempt.Verdict{})
+	assert.Equal(t, attempt.Streaming, forwarded[0].State)
+	forwarded[1].Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+	assert.Equal(t, fleet.RefusedExpired, forwarded[1].End.Refusal)
+	assert.Zero(t, s.proposals, "none starts at home, in the cut")
 }
 
 func TestAWaitingCallersKeyIsLookedUpAndNotClaimed(t *testing.T) {
