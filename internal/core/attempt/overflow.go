@@ -54,7 +54,7 @@ func (r *Request) overflowTo(away *plan.Away, nearby bool) bool {
 	count := r.router.overflows[key]
 	chosen, leasedShare := r.choosePeer(away)
 	if count.overflowed >= (leasedShare-float64(away.Share))*count.eligible ||
-		!plan.Near(float64(chosen.link.RoundTripS), r.Class.FirstTokenS(r.PromptTokens)-r.waitedS()) {
+		!plan.Near(float64(chosen.link.RoundTripS), r.Class.FirstTokenS(r.PromptTokens)-r.waitedS()-r.readingS()) {
 		return false
 	}
 	count.overflowed++
