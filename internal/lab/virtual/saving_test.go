@@ -77,7 +77,18 @@ func TestASiteThatSavesGetsReadyForANoticeAndThenSavesAgain(t *testing.T) {
 	assert.Less(t, report.PowerKW[int(s.DurationS)-5], 1.03*beforeKW)
 }
 
-func TestASiteThatSavesTellsWhatItCanCut(t *testing.T) {
+func TestASiteThatSavesOffersAndPromisesMostOfWhatItCanCut(t *testing.T) {
+	t.Parallel()
+	s := seeded(t, "production", 0.6, 1)
+	s.BetweenCuts = scenario.Save
+	report := called(t, s, 150, scenario.Command{CutKW: 1000, ForS: 45})
+	assert.Empty(t, dishonesty(report))
+	cut := report.Commands[0]
+	assert.LessOrEqual(t, cut.AvailableKW, cut.SupportedKW)
+	assert.Greater(t, cut.AvailableKW, 0.6*cut.SupportedKW)
+}
+
+func TestASmallSiteThatSavesTellsWhatItCanCut(t *testing.T) {
 	t.Parallel()
 	s := seeded(t, "production", 0.2, 1)
 	s.BetweenCuts = scenario.Save

@@ -142,6 +142,18 @@ func TestJobsWaitUnderAStandingLimit(t *testing.T) {
 	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
 }
 
+func TestACeilingThatJobsCanMeetDowngradesNothing(t *testing.T) {
+	t.Parallel()
+	s := withJobs(t, 150, 3600, "events: [{at_s: 60, curtail: {limit_kw: 515, for_s: 60}}]")
+	s.DurationS = 120
+	report, err := virtual.Run(t.Context(), s, virtual.Options{SkipBacklog: true})
+	require.NoError(t, err)
+	assert.Empty(t, report.Violations)
+	assert.Empty(t, report.Misses)
+	assert.Positive(t, report.Requests.Waited)
+	assert.Zero(t, report.Commands[0].FlexMovedShare)
+}
+
 func TestABacklogOutlastsFaults(t *testing.T) {
 	t.Parallel()
 	uncut := playSoundly(t, withJobs(t, 150, 3600, ""))
@@ -156,13 +168,10 @@ func TestABacklogOutlastsFaults(t *testing.T) {
 			t.Parallel()
 			report := playSoundly(t, withJobs(t, 150, 3600, cutOf(60, faults)))
 			assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
-			if name == "no controllers" { // routers then spread their work, which draws more than a site that saves
-				knownbug.Sometimes(t, "X4801", func(t knownbug.T) { assert.True(t, report.Commands[0].Firm) })
-				assert.Greater(t, report.Commands[0].MeanKW, 0.95*60)
-				return
-			}
 			assert.True(t, report.Commands[0].Firm, "%v", report.Misses)
-			assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
+			if name != "no controllers" { // routers then spread their work, which draws more than a site that saves
+				assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
+			}
 		})
 	}
 }
@@ -192,6 +201,7 @@ events: [{at_s: 100, curtail: {cut_kw: 80, for_s: 50}}]
 	require.NoError(t, err)
 	report := play(t, s)
 	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+	assert.True(t, report.Commands[0].Steady, "%v", report.Misses)
 	knownbug.Sometimes(t, "X4802", func(t knownbug.T) {
 		assert.Empty(t, report.Violations)
 		assert.Empty(t, report.Misses)
