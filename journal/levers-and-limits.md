@@ -89,3 +89,8 @@ They are in a list of their own in the record, because every rule for the site's
 - With no controller, a feed's ceiling neither starts nor ends. Plans' schedules have no stages for feeds.
 - A feed is held about 2% under its ceiling. No loop trims that.
 - Status reports a feed's shortfall once it is due. It does not forecast one, as it does for the site.
+
+## A scheduled ceiling with no controller
+
+A cut's schedule opens shares of groups, which know nothing of feeds. So each plan lists, for each coming ceiling, the instances that it would cap once their work had ended. Routers treat those as capped from 30 s before its start.
+Overlapping ceilings are worked out apart, so together they cap a few too many. The list first went in the schedule, which every gate gets in every plan: a bit a slot for each gate grows with the square of the site. It is now in the pools' part, which only routers get.
