@@ -64,9 +64,6 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]
-		if role == plan.Closed && result.Brief != nil { // more work would keep it awake, so the lanes fill first
-			continue
-		}
 		if role != plan.Open && role != plan.Heavy && role != plan.Cohort && role != plan.Batch && role != plan.Capped && i.Load < overflowLoad {
 			result.Overflow = append(result.Overflow, i.Slot)
 		}

@@ -39,9 +39,6 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 	l.followPaces(p, allowed, a.f.ElapsedS)
 	// Only the median of long answers is bound, so where spreading has a slow tail anyway, a few may be slower than that.
 	heavyS := max(min(l.HeavyTrim*allowed.TailS/tailSpread(p), heavyPace*p.PerTokenS), allowed.MedianS)
-	if a.SavesAll() { // the tail is then that of brief requests, and their own loop keeps it
-		heavyS = max(heavyS, min(allowed.TailS/leastTailSpread, heavyPace*p.PerTokenS, l.OpenTrim*allowed.LongS))
-	}
 	openS := numeric.Clamp(l.OpenTrim*allowed.LongS, min(allowed.MedianS, leastTrim*allowed.LongS), heavyS)
 	s.paceS[plan.Heavy], s.paceS[plan.Open], s.paceS[plan.Quick] = heavyS, openS, allowed.MedianS
 	s.paceS[plan.Batch] = min(allowed.MedianS, heavyPace*p.PerTokenS)
