@@ -57,6 +57,8 @@ type Lanes struct {
 	Loads byLane[forecast.Load]
 	// Vacant is how many instances are meant to wait for a request.
 	Vacant float64
+	// Uncut has the allowed paces from before the last cut.
+	Uncut forecast.Paces
 	// BriefBusy is how many closed instances the last plan's brief requests keep busy.
 	BriefBusy float64
 	// Unaided is set if the lanes would go on working without plans.

@@ -154,3 +154,17 @@ func (a *Allocator) underRebound(normal forecast.Allocation) forecast.Allocation
 	a.fewest = a.f.Fewest(normal.Moves, 0)
 	return a.pack(a.fewest, normal, forecast.Soon, r.CeilingKW)
 }
+
+// lanePaces are the allowed ones. While work waits, spreading would be faster, and that is remembered for a while.
+// Lanes that were sized by it as the work returns would be a rebound, so they keep the paces that they had before the cut.
+func (a *Allocator) lanePaces(p *forecast.Pool) forecast.Paces {
+	l, allowed, settlingS := &a.Lanes[p.ID], allowedPaces(p, a.Allowances), a.Backlog.Rebound.SettlingS
+	switch {
+	case settlingS == 0:
+		l.Uncut = allowed
+	case a.Save && a.most[Wait] > 0 && (settlingS < reboundS || a.Steering.ReleaseFromKW > 0):
+		allowed.MedianS, allowed.LongS = max(allowed.MedianS, l.Uncut.MedianS), max(allowed.LongS, l.Uncut.LongS)
+		allowed.TailS = max(allowed.TailS, l.Uncut.TailS)
+	}
+	return allowed
+}

@@ -35,7 +35,7 @@ const (
 
 // setTerms chooses the lanes' paces and prices, and gives each sampled request its lane.
 func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
-	l, allowed := &a.Lanes[p.ID], allowedPaces(p, a.Allowances)
+	l, allowed := &a.Lanes[p.ID], a.lanePaces(p)
 	l.followPaces(p, allowed, a.f.ElapsedS)
 	// Only the median of long answers is bound, so where spreading has a slow tail anyway, a few may be slower than that.
 	heavyS := max(min(l.HeavyTrim*allowed.TailS/tailSpread(p), heavyPace*p.PerTokenS), allowed.MedianS)
