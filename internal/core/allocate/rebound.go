@@ -15,7 +15,7 @@ import (
 const (
 	// reboundShare leaves a little of the 3% for error in the model of the backlog's power. The promise is for every second,
 	// so reboundDeviations of the site's noise come off it too, but no further than to leastReboundShare.
-	reboundShare, reboundDeviations, leastReboundShare = 0.029, 2, 0.012
+	reboundShare, reboundDeviations, leastReboundShare = 0.029, 3, 0.012
 	// The backlog's power rises to that over reboundS, since lanes that have just formed again draw more than they will.
 	reboundS = 60.0
 	// Instances take a while to empty, so each second the backlog takes up only freedPerS of what packing could still free.
@@ -37,6 +37,8 @@ type Rebound struct {
 
 	// With no command the backlog would have had UncutKW, for UncutForS more. An overload leaves such a backlog, and serving it is no rebound.
 	UncutKW, UncutForS float64
+	// UsualKW is the facility's power. A site that saves is held near it until its lanes have settled.
+	UsualKW float64
 	// ArrivingKW is the packed power of the arrivals that can wait, and Running how many of them were under way at once.
 	ArrivingKW, Running float64
 	// UnderSpreadShare is how far the pools' power above idle is under the model of spreading, as a share of that.
@@ -55,12 +57,16 @@ func (a *Allocator) followRebound(e *forecast.Estimate, cutting *plan.Order) (mo
 	if cutting != nil {
 		r.SettlingS, r.FreedKW = reboundS, 0
 		if e.NowS >= cutting.EndS {
+			r.UsualKW = max(r.UsualKW, e.Site.KW-r.addedKW(e, 1)) // traffic may have grown in the cut
 			return uncutKW
 		}
 		return math.Inf(1)
 	}
 	addedKW := r.addedKW(e, 1-r.SettlingS/reboundS)
 	mostKW = uncutKW + addedKW*numeric.Ratio(a.wholeBacklogKW(), a.unpackedBacklogKW(e))
+	if a.SavesAll() && r.SettlingS > 0 {
+		r.CeilingKW = r.UsualKW + r.addedKW(e, 1)
+	}
 	if a.ReadyForKW != nil {
 		return mostKW
 	}
@@ -79,6 +85,7 @@ func (a *Allocator) learnUncut(e *forecast.Estimate) {
 	r.UncutKW, r.UncutForS, r.FreedKW = a.Backlog.KW, numeric.Ratio(plan.BacklogS*a.wholeBacklogKW(), a.Backlog.KW), 0
 	arrivingKW, running, _ := a.demand(e)
 	numeric.Approach(&r.ArrivingKW, arrivingKW, e.ElapsedS, forecast.DeadlineS)
+	numeric.Approach(&r.UsualKW, e.Site.KW, e.ElapsedS, forecast.DeadlineS)
 	numeric.Approach(&r.Running, running, e.ElapsedS, forecast.DeadlineS)
 	if a.ReadyForKW == nil && hasDemand(e) {
 		a.admitBacklog(e, r.UncutKW)
