@@ -76,8 +76,28 @@ It now waits until the cut is firm or its baseline has stopped rising, and then 
 
 Cooling remembers that readiness. After a hold of only a minute, the release peaks 0.8 to 1.05% over the same traffic with no command, where 1% is allowed.
 
-With neither, the production mix is firm for about 125 kW, but status offers only 15. The forecast packs the brief requests in with the rest, as a cut does, and keeps its usual margins on so small a fall.
-Under an impossible command, status then gives the cut at 10 s about a seventh too low.
+## The offer of a site that saves
+
+With no commitment, the production mix was firm for about 125 kW, but status offered 15. Brief requests run on instances that no allocation counts, so the forecast learned their power and their noise as its own error, and kept both in a cut, where they stop.
+Without them, the offer at 0.4 rose from 35 to 55 kW, of 80 that are firm. At 0.6 it is about four fifths of what is firm.
+
+A short cut's promise is still a sixth low at 0.2. The forecast's mean is now within a few kW, but it gives the noise as 5 kW where 2 are measured. It takes each long prompt to wake an instance, though dozens that are draining could take it. That is a guess, and was not tried.
+
+## Where the last 0.3 points are
+
+At 0.2, about 45 large instances are in lanes, 10 serve brief requests, 4 have just left the Quick lane and 1 has a stray answer. Each is 7.5 kW of the whole, and the goal needs 18.
+These are the eight hours on a new seed, 23 minutes each.
+
+| Change | kW | Worst hour's long median, and p99 |
+|---|---|---|
+| None | 4,732 | 1.57, 1.57 |
+| A steady count of instances, and a Quick lane that keeps its own ("Try steady lanes at a site that saves power") | 4,734 | 1.58, 1.59 |
+| That, with the brief loop following the share of answers over the allowed tail | 4,726 | 1.58, 1.66 |
+| And a small Heavy lane | 4,722 | 1.63, 1.69 |
+| Only this: no trim on the Open lane, and no overflow to closed instances ("Let a saving site use its allowance for long answers") | 4,727 | 1.58, 1.57 |
+
+Our wrong guess was that the instances that leave the Quick lane are waste. They are the room for bursts: with steady lanes, overflow woke as many. A Quick lane that was 8% slower gained 2 kW, since more requests then had to be brief.
+The last row gave 22.7% over all 24 hours, each inside its allowances. It was not kept, because on plain chat the Open lane then overflowed. None of these ships. What is left is paid for with the allowances.
 
 ## Tried, for nothing
 

@@ -5,7 +5,7 @@ Figures are from virtual time on simulated accelerators. Those from smaller flee
 ## The problem
 
 A site that saves power has almost nothing to cut, and one that is ready burns about 1,400 kW all year. Short jobs that can wait are load that is useful, and stops on command.
-The goal was 1,100 kW, firm and on offer, from the production mix with `save` and 1,800 jobs a second, with nothing kept on to be cut. **We reached 1,000.**
+The goal was 1,100 kW, firm and on offer, from the production mix with `save` and 1,800 jobs a second, with nothing kept on to be cut. **We reached 1,050 firm, with 1,037 on offer.** The first sections tell of the first 1,000.
 
 ## What each change gains
 
@@ -86,13 +86,53 @@ on top of the target's own margin. With that the small site ran over 3% under it
 A waiting request gets no status, and `resume` left a silent stream after 22 s. Repeating it each time would have put every long wait in doubt. So after 5 s it asks, at any router, how long its key and model may wait.
 A request whose router died is in doubt all the same, and a 429 would claim that no work had started. So it waits out its time elsewhere, and then starts.
 
+## The floor
+
+These are at 0.4, seed 1, under an impossible command, and scaled up.
+
+| | Cut at 10 s | Firm kW that this allows |
+|---|---|---|
+| Admitting nothing at all after the command | 1,060 | 1,178 |
+| Ebbgate | 950 | 1,055 |
+| The goal | 990, and about 1,010 to offer it | 1,100 |
+
+The jobs draw about 910 kW, and all of that is gone in 6 s. The 110 kW between the rows is the production mix's new work, which must be served. It goes to instances that long answers keep awake anyway, and the flexible part to the small model.
+To offer 1,100, that work would have to cost half as much. About 360 large instances are still awake at 10 s, each for a long answer. Having fewer of them lowers the baseline by as much, so only a higher baseline would raise the cut, and that is readiness.
+The offer rose by about 30 kW when [brief requests](saving-power.md#the-offer-of-a-site-that-saves) left the forecast of a cut. At full size, seeds 31 to 33 offered 1,036 to 1,038, and 1,050 was firm in 7.8 to 8.3 s.
+
+## A faster backlog
+
+With 1.2% of the site's power, a fleet's drill let 300,000 of 696,000 requests expire. Most of the loss was not the share: on a ready site each waiting request woke an instance of its own.
+For `waiting/jobs`, 3% allows no better than about 6 minutes for each minute of a cut.
+
+| Design | Result |
+|---|---|
+| A ready site treats its uncut power plus 3% as a ceiling, and packs to it | The fleet's site drains a cut of 150 s in 28 s, and one of 420 s in 81 s. The small site took over an hour, and takes 24 s |
+| The same for a site that saves ("Treat a backlog's 3% as a ceiling that the site packs to") | Not kept. A ready site follows the model of spreading by design, but the model of a saving one is out by over 1%. At 0.2 it rebounded by 3.7%, for a drain that was a tenth faster |
+| A saving site gets 2.9%, less 4.3, 2.5 or 2 deviations of its noise | At 0.2 the first two gave 1.0 and 1.3%; at full size the second gave 2.0%. The third passed 3% on the small site. It ships with 3 |
+
+Four things made rebounds on the small site.
+
+- The backlog took the freed power at once, before instances had emptied: 4.8%. It now takes a tenth of what is left each second.
+- The ceiling was lifted while the backlog's last answers ran: 3.15%. It stays 10 s more.
+- A saving site's lanes were sized by the cut's light load. Keeping their old paces took one seed from 4.0 to 2.2%.
+- Its Open lane overflowed as it formed again, which was so before this work too. A ceiling for the first minute took that seed from 4.7 to 3.2%.
+
+## Clients that keep a fixed number of requests open
+
+They send nothing while they wait, so all of their load looked like a backlog. After the ramp the site fell back to the cut's power, and needed minutes to recover.
+Routers cannot tell such clients from traffic that has ended, but their backlog is never much more than was running. While that holds, the power of the missing arrivals is not counted as a rebound.
+
+## A wait that runs out
+
+Waiting comes before sending work away, so in a long cut jobs expired while peers had room. Putting the levers the other way round would spend leases on work that loses nothing by waiting.
+A request whose time is up now overflows to a peer, as one that finds no room does.
+
 ## Still weak
 
-- With a backlog that fills the pool (70,000 jobs in 5 s on the small site), 58 kW were on offer of about 135, and a cut of 80 was held at 100. Giving the backlog the steering margin too changed nothing.
-  Keeping jobs off other lanes' instances that are over a load of 140 raised the offer to 79 and 107 kW on two seeds, but they then waited needlessly on three of three.
-  One other request was late in the first second of that flood, by under 5 ms. The release climbed two thirds of the way, and then stepped.
-- When all controllers are lost in a cut, it sagged from 70 to 57 kW of 60 for 4 s.
+- A backlog that fills the pool (70,000 jobs in 5 s on the small site) is offered at 66 kW of about 135. Keeping jobs off other lanes' instances that are over a load of 140 raised that to 79 and 107 kW on two seeds, but they then waited needlessly on three of three.
+  A cut of 80 was held at 100 while the flood was taken for noise, and is now held at 82 to 87. One other request is late in the flood's first second.
+- When all controllers are lost in a cut, its mean was 2% short on 1 seed of 15. Holding back 3% more did not mend that seed.
 - Under a feed's ceiling the backlog is bounded only by the lever, in steps of a 128th of the pool's room.
-- A backlog after a cut gets 1.2% of the site's power however quiet the site is. In a fleet's drill with resold traffic, 300,000 of 696,000 waiters expired after the traffic had ended, when the share was 1.6%.
-  A large site has less noise, and could use more of the 3%.
-- Clients that keep a fixed number of requests open were not drilled.
+- On a site of 100 instances with agents, two runs differ by over 1% from second to second, and single seconds passed the 3% by half a point.
+- Closed-loop clients beside a large open-loop backlog recover only as fast as that backlog drains.

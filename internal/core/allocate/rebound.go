@@ -28,6 +28,8 @@ const (
 type Rebound struct {
 	// SettlingS is what is left of reboundS.
 	SettlingS float64
+	// LastingS is how long the bound stays. It outlasts the backlog, whose last answers are still running.
+	LastingS float64
 	// NoiseKW is the standard deviation of the site's power in normal operation.
 	NoiseKW float64
 	// CeilingKW, unless 0, is the facility power that the site is packed to. FreedKW is what that leaves the backlog.
@@ -49,7 +51,10 @@ type Rebound struct {
 func (a *Allocator) followRebound(e *forecast.Estimate, cutting *plan.Order) (mostKW float64) {
 	r := &a.Backlog.Rebound
 	r.UncutForS, r.SettlingS, r.CeilingKW = max(r.UncutForS-e.ElapsedS, 0), max(r.SettlingS-e.ElapsedS, 0), 0
-	if cutting == nil && !e.BacklogFromCut {
+	if r.LastingS = max(r.LastingS-e.ElapsedS, 0); e.BacklogFromCut {
+		r.LastingS = forecast.DeadlineS
+	}
+	if cutting == nil && r.LastingS == 0 {
 		a.learnUncut(e)
 		return math.Inf(1)
 	}

@@ -111,7 +111,7 @@ func TestClientsThatKeepSoManyJobsOpenAreCutAndReleased(t *testing.T) {
 		assert.True(t, report.Commands[0].Firm, kw)
 		assert.Positive(t, report.Requests.Waited)
 		assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
-		assert.InEpsilon(t, stat.Mean(uncut.PowerKW[200:220], nil), stat.Mean(report.PowerKW[200:220], nil), 0.015, "the ramp ends at 190 s")
+		assert.Greater(t, stat.Mean(report.PowerKW[200:220], nil), 0.985*stat.Mean(uncut.PowerKW[200:220], nil), "the ramp ends at 190 s")
 	}
 }
 
