@@ -114,7 +114,7 @@ For `waiting/jobs`, 3% allows no better than about 6 minutes for each minute of 
 Four things made rebounds on the small site.
 
 - The backlog took the freed power at once, before instances had emptied: 4.8%. It now takes a tenth of what is left each second.
-- The ceiling was lifted while the backlog's last answers ran: 3.15%. It stays 10 s more.
+- A backlog that had all of its pool's room was not paced, and gates took more: 3.15%. Our wrong guess was that the ceiling ended too soon, though it now stays 10 s more.
 - A saving site's lanes were sized by the cut's light load. Keeping their old paces took one seed from 4.0 to 2.2%.
 - Its Open lane overflowed as it formed again, which was so before this work too. A ceiling for the first minute took that seed from 4.7 to 3.2%.
 

@@ -192,8 +192,9 @@ func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Wait
 		return nil
 	}
 	started := (1 - use) * (in.arrivingShare*in.arriving.Cost() + in.backlogShare*in.backlog.Cost())
+	rebounds := a.Backlog.Rebound.CeilingKW > 0 && in.backlogW > 0 && in.roomShare < 1 // gates would take more than the ceiling has power for
 	return &plan.Waiting{
-		Paced: cutting || use > 0 || in.backlogShare < in.roomShare, Cut: cutting,
+		Paced: cutting || use > 0 || in.backlogShare < in.roomShare || rebounds, Cut: cutting,
 		Share: float32(numeric.Ratio(started, demand)), CatchUpPerS: float32(a.catchUpPerS(p, in)),
 	}
 }

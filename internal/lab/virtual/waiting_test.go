@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"gonum.org/v1/gonum/stat"
 
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -111,7 +110,7 @@ func TestClientsThatKeepSoManyJobsOpenAreCutAndReleased(t *testing.T) {
 		assert.True(t, report.Commands[0].Firm, kw)
 		assert.Positive(t, report.Requests.Waited)
 		assert.True(t, report.CompareRelease(uncut), "%v", report.Misses)
-		assert.Greater(t, stat.Mean(report.PowerKW[200:220], nil), 0.985*stat.Mean(uncut.PowerKW[200:220], nil), "the ramp ends at 190 s")
+		assert.Less(t, report.Requests.LastWaitEndS, 205.0, "the ramp ends at 190 s")
 	}
 }
 
