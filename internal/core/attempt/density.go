@@ -10,6 +10,8 @@ import (
 const (
 	// A kind whose Most is over variedFactor times its mean mixes several sorts of text. Its prompts are long from variedPromptS of prefill.
 	variedFactor, variedPromptS = 1.25, 0.5
+	// Until it has sent variedPrompts, a wide Most shows only that it is new, and is allowance enough.
+	variedPrompts = 50
 	// A guest's kind was learned from this site's own clients, whose text may be half as dense. Its prompt is long from guestPromptS.
 	guestPromptS = 0.15
 )
@@ -20,7 +22,8 @@ func (r *Request) expectAt(candidate *place.Candidate) estimate.Prediction {
 	kind := &expect.Profile
 	_, likely, _ := kind.PromptTokens(r.PromptTokens)
 	prefillS := candidate.Member.Instances[candidate.Index].Profile.PrefillS(float64(likely))
-	if r.guest != nil && prefillS >= guestPromptS || kind.Most > variedFactor*kind.Mean && prefillS >= variedPromptS {
+	varied := kind.Prompts >= variedPrompts && kind.Most > variedFactor*kind.Mean
+	if r.guest != nil && prefillS >= guestPromptS || varied && prefillS >= variedPromptS {
 		kind.Most = kind.WithStrangers().Most
 	}
 	return expect
