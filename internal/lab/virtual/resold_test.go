@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
@@ -23,4 +24,12 @@ func TestTenantsOnOneKeyAreToldApartByWhatTheirRequestsShow(t *testing.T) {
 			assert.Greater(t, cut.SupportedKW, max(leastKW, cut.AvailableKW))
 		})
 	}
+}
+
+func TestResoldTrafficKeepsTheAllowanceForTheSlowestAnswers(t *testing.T) {
+	t.Parallel()
+	s := commanded(t, "fleet/site/resold", 200, 50)
+	report, spread := play(t, s), spreading(t, s)
+	assert.Zero(t, report.Requests.Late)
+	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.True(t, report.CompareBaseline(spread), "%v", report.Misses) })
 }

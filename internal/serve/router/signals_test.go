@@ -19,7 +19,7 @@ import (
 func tellingTable(telling *estimate.Traits, promptTokens int) (table *estimate.Table) {
 	var learner estimate.Learner
 	plain := &estimate.Traits{Key: telling.Key, MaxTokens: telling.MaxTokens, Effort: telling.Effort}
-	for range 60 {
+	for range 600 {
 		for _, traits := range []*estimate.Traits{plain, plain, telling} {
 			growth := estimate.Growth{Lineage: table.Predict("large", traits, promptTokens).Lineage, ToTokens: 10}
 			if traits == telling {
@@ -95,7 +95,7 @@ func TestABadHintIsRejectedBeforeAnyWork(t *testing.T) {
 	for _, hint := range []string{"long", "-1", "1.5", "2147483648"} {
 		request := s.request(ask{})
 		request.Header.Set(chat.HeaderExpectedTokens, hint)
-		got := new(reply).open(http.DefaultClient.Do(request)) //nolint:bodyclose // open closes it
+		got := new(reply).open(http.DefaultClient.Do(request))
 		assert.Equal(t, http.StatusBadRequest, got.StatusCode)
 		assert.ErrorContains(t, got.failure, chat.HeaderExpectedTokens)
 	}
