@@ -103,6 +103,7 @@ So 48 instances, which keep little room for a loss, saturate at about 10.2, a li
 ## On real processes
 
 Each run had four cores of an idle 32-core machine. These are the shares missed, by seed. Ebbgate's misses were all refusals, and HAProxy's were late or lost answers.
+An answer that was both counted twice then. That overstates HAProxy's share by up to 2.5 points at 10, and 0.4 with an engine killed.
 They are from before [grouping by system prompt](grouping-by-opening.md) and the last fixes to the gate's picture of its cache, which in virtual time took this goodput from 9.9 to 9.8.
 
 | Rate | Ebbgate, % | HAProxy, % |

@@ -50,6 +50,7 @@ Each figure is one seed that nothing was tuned on, found by bisection to about 2
 | 8 instances * | 7.5 | 7.4 | 8.2 |
 | 4 instances * | 8.1 | 8.0 | 8.7 |
 
+At 9.5, the benchmark's traffic missed 0.1% with one router, and 0.2% on 400 instances with 40. The hash missed 60 and 75%.
 The hash goes by session, so it places lone requests at random. One that hashed the system prompt would do better there, and was not run.
 
 ## What did not move

@@ -31,7 +31,7 @@ func TestGoodputEndsAtTheFirstRateThatMissesTooMany(t *testing.T) {
 	rows := newRows([]string{ebbgate}, []float64{3, 1, 2, 4}, 1)
 	for at, n := range []score.Requests{
 		{Sent: 1000, Completed: 1000},
-		{Sent: 2000, Completed: 1990, Refused: 10, Late: 9},
+		{Sent: 2000, Completed: 1990, Refused: 5, Failed: 5, Late: 14, LateAndBroken: 5},
 		{Sent: 3000, Completed: 2980, Refused: 10, Failed: 10, Late: 11},
 		{Sent: 4000, Completed: 4000},
 	} {

@@ -47,7 +47,7 @@ func (r *row) median(figure func(*score.Report) float64) float64 {
 func (r *row) missed(load *workload) (median, worst float64) {
 	shares := r.sorted(func(report *score.Report) float64 {
 		n := &report.Requests
-		return min(float64(n.Sent-n.Completed+n.Late)/(r.rateEach*float64(load.instances)*load.holdS), 1)
+		return min(float64(n.Sent-n.Completed+n.Late-n.LateAndBroken)/(r.rateEach*float64(load.instances)*load.holdS), 1)
 	})
 	return shares[len(shares)/2], slices.Max(shares)
 }

@@ -70,6 +70,8 @@ type Requests struct {
 	Doubled    int `json:"doubled"`
 	Misrouted  int `json:"misrouted"`
 	Late       int `json:"late"`
+	// LateAndBroken of the late ones never completed either.
+	LateAndBroken int `json:"late_and_broken,omitempty"`
 	// Recovered requests completed on a second router or engine.
 	Recovered int `json:"recovered"`
 	// Restarted requests began their reasoning again, with a mark, after their engine failed.

@@ -244,6 +244,9 @@ func (q *requests) checkLatency(r *record.Request, runs []engineRun, onFailing b
 	}
 	if by != onTime {
 		q.counts.Late++
+		if r.Outcome != record.Completed {
+			q.counts.LateAndBroken++
+		}
 		q.found.add(kind, "%s request %d sent to router %d at %.2f s: %s", r.Class, r.ID, r.Router, r.SentS, how).timed(r.SentS, r.EndS, overS)
 	}
 }
