@@ -118,7 +118,7 @@ func (p *placer) Begin(nowS float64, r place.Request) virtual.Search {
 	for at := range s.first {
 		s.first[at].Expect = p.kinds.Predict(r.Class.Name, &r.Traits, r.PromptTokens)
 	}
-	r.Conversation = 0
+	r.Conversation, r.Opening = 0, 0
 	s.Search = p.Placer.Begin(nowS, r)
 	return s
 }
