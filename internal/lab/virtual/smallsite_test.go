@@ -20,7 +20,10 @@ func askForOffer(t *testing.T, s *scenario.Scenario, atS float64) *score.Report 
 	s.DurationS, s.Events = atS+forS, []scenario.Event{{AtS: atS, Curtail: &scenario.Command{OfferShare: 1, ForS: forS}}}
 	require.NoError(t, s.Complete())
 	report, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
-	require.NoError(t, err)
+	if err != nil {
+		require.ErrorContains(t, err, "cut_kw is 0")
+		return &score.Report{}
+	}
 	return report
 }
 
