@@ -14,7 +14,7 @@ const (
 	stallMemoryS, mostStalls = 10.0, 1.5
 	// An idle link loses few packets, and soon looks sound. So a suspension that comes within longestSuspensionS of the last
 	// is suspensionGrowth times as long.
-	firstSuspensionS, suspensionGrowth, longestSuspensionS = 2.0, 4, 32.0
+	firstSuspensionS, suspensionGrowth, longestSuspensionS = 8.0, 4, 64.0
 	// A link that has answered no ping for quietS beyond its round trip has fallen silent.
 	quietS = 2.5 * PeerPingS
 )
@@ -40,8 +40,8 @@ func (rt *Router) LinkUp(site string, roundTripS float64) {
 	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
 	leastS := slices.Min(p.tripsS)
 	p.up, p.heardS, p.link.RoundTripS = true, rt.Senses.AwakeS(), float32(leastS)
-	// Pings that were under way together have met the same stall.
-	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) && p.heardS-roundTripS >= p.stalledS {
+	// Pings that were under way together have met the same stall. A router that is short of CPU may have caused it.
+	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) && p.heardS-roundTripS >= p.stalledS && !rt.Senses.Strained() {
 		p.stall()
 	}
 }

@@ -31,11 +31,11 @@ func TestALinkThatLosesPacketsWheneverItIsUsedIsSuspendedForLongerEachTime(t *te
 		s.pingPeers(peerTripS + 0.2)
 		return s.suspendedS()
 	}
-	assert.InDeltaSlice(t, []float64{2, 8, 32, 32}, []float64{lose(), lose(), lose(), lose()}, 0.2)
-	for range 300 {
+	assert.InDeltaSlice(t, []float64{8, 32, 64, 64}, []float64{lose(), lose(), lose(), lose()}, 0.2)
+	for range 500 {
 		s.pingPeers(peerTripS)
 	}
-	assert.InDelta(t, 2, lose(), 0.2, "a link that has long been sound starts afresh")
+	assert.InDelta(t, 8, lose(), 0.2, "a link that has long been sound starts afresh")
 }
 
 func TestOneStallOfSeveralPingsSuspendsNoLink(t *testing.T) {
