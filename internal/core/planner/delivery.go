@@ -55,8 +55,10 @@ type delivery struct {
 type settling struct {
 	// unconfirmedUntilS is the first moment at which the cut may be called held.
 	unconfirmedUntilS float64
-	// A cut that was short after its deadline stays so until shortUntilS. lackedKW is the last that it lacked.
-	shortUntilS, lackedKW float64
+	// A cut that was short after its deadline stays so until shortUntilS, unless all of it is back.
+	shortUntilS float64
+	// One that is back, but not yet confirmed, is not short again before backUntilS.
+	backUntilS float64
 }
 
 // describeDelivery gives the figures of the command that binds or, if only others are short, of the first of those.
@@ -153,15 +155,18 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 		d.state, d.shortfallKW = Short, dueKW(0)-reachedKW+exposedKW
 	}
 	lacksKW := max(dueKW(toHoldS)-heldKW, dueKW(0)-d.deliveredKW)
+	if lacksKW <= 0 && nowS < max(d.shortUntilS, min(d.backUntilS, d.unconfirmedUntilS)) {
+		d.shortUntilS, d.backUntilS = 0, nowS+confirmS
+	}
 	switch {
+	case d.state == Short && nowS < d.backUntilS:
+		d.state, d.shortfallKW = Shedding, 0
 	case d.state == Short:
 		if sinceS > forecast.DeadlineS {
 			d.shortUntilS = nowS + reconfirmS
 		}
 	case nowS < d.shortUntilS && lacksKW > 0:
 		d.state, d.shortfallKW = Short, lacksKW
-	case nowS < d.shortUntilS: // all of it is back, which may be noise
-		d.state, d.shortfallKW, d.shortUntilS = Short, d.lackedKW, min(d.shortUntilS, nowS+confirmS)
 	case nowS < d.unconfirmedUntilS:
 		d.state = Shedding
 	default:
@@ -173,7 +178,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	if d.state != Short {
 		return d
 	}
-	d.reason, d.lackedKW = p.whyShort(order, dueKW(0), exposedKW), d.shortfallKW
+	d.reason = p.whyShort(order, dueKW(0), exposedKW)
 	if sinceS < forecast.HeldFromS {
 		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.claimError(order)))
 		d.deliverableKW = min(d.deliverableKW, p.surelyHeldKW(order, toHoldS, d.deliveredKW))

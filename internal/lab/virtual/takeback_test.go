@@ -68,18 +68,18 @@ traffic:
 func TestACutThatHoversAtItsTargetDoesNotFlap(t *testing.T) {
 	t.Parallel()
 	_, sites := watchFleet(t, busyFleet(t, "{at_s: 70, site: south-1, curtail: {cut_kw: 40, for_s: 100}}", "{at_s: 60, isolate: [site/south-1], from: sites}"))
-	south, beganS, spellsS := sites["south-1"], 0.0, []float64{}
+	south, endedS, pausesS := sites["south-1"], 0.0, []float64{}
 	for at := 1; at < len(south.statuses); at++ {
-		was, is := south.statuses[at-1].State == planner.Short, south.statuses[at].State == planner.Short
-		if is && !was {
-			beganS = south.atS[at]
-		} else if was && !is && beganS > 81 && south.statuses[at].State != planner.Releasing {
-			spellsS = append(spellsS, south.atS[at]-beganS)
+		was, is := south.statuses[at-1].State, south.statuses[at].State
+		if was == planner.Short && is != was {
+			endedS = south.atS[at]
+		} else if was == planner.Shedding && is == planner.Short && endedS > 81 {
+			pausesS = append(pausesS, south.atS[at]-endedS)
 		}
 	}
-	t.Logf("%.1f", spellsS)
-	require.Greater(t, len(spellsS), 3)
-	assert.Greater(t, slices.Min(spellsS), 0.9)
+	t.Logf("%.1f", pausesS)
+	require.Greater(t, len(pausesS), 3)
+	assert.Greater(t, slices.Min(pausesS), 0.7)
 }
 
 func TestAPromiseHoldsThroughALaterLossOfPeers(t *testing.T) {
