@@ -33,8 +33,10 @@ The receiver must have a revision that the *sender* could continue, even for a n
 
 - **Callers' keys did not leave** at first. [They now do](keys-across-sites.md).
 - **Losing every peer at once** brings three quarters of a site's running answers home in one second. At 0.04 that was 713 answers on 70 large instances: 162 new requests were refused in 2 s, and 7 gaps passed 3 s. No answer was lost.
-- **A dead site's clients** all go to the nearest site, even one in a cut. On `fleet/faults/receiver-loses-power` they doubled the called site's traffic: 24 were refused, and about 250 had gaps over 3 s. Their resumed answers are not forwarded.
+- **A dead site's clients** all go to the nearest site, even one in a cut. On `fleet/faults/receiver-loses-power` they doubled the called site's traffic: 24 were refused, and about 250 had gaps over 3 s. Their resumed answers were not forwarded.
+
+[Taking work back](taking-work-back.md) deals with the last two.
 
 ## In virtual time
 
-Tokens cross with their times when an answer ends, just before any fault that could matter, and ten times a second while a link has one. All routers' links to a peer are modelled as one.
+Tokens cross with their times when an answer ends, just before any fault that could matter, and ten times a second while a link has one. All routers' links to a peer are modelled as one, but for a router that is cut off.

@@ -35,6 +35,7 @@ Each step is replaced before or when it is due, so judging a command only until 
 ## Where it is lenient
 
 - No witness can tell which of another site's routers a request used. A fault on any of them excuses that site's guests, as a fault on their own router would.
+- At small scales the noise is wider than a site's margin under its `limit_kw`, so that limit is often near, and `drawn_in` and `needless_wait` see little.
 - One feed near its ceiling excuses every wait on the site.
 - A request that may wait has no first-token target, so a slow first token moves all its later due times.
 - A real engine that is killed logs no end. A guest that was on it then counts as load for ever, which can only hide a needless refusal.
