@@ -38,7 +38,7 @@ Each line was measured on top of those above it, on the seeds that were used to 
 | A resumed answer is only its client's word, so gates gave it no priority | A peer that has fallen silent in the last 3 s bears that word out | With the line above and overflow to peers: on Short, 57 late became 8 |
 | A receiver's own requests were late. As a last resort, a gate chances that the prompts ahead are no longer than they seem | It chances nothing behind a moved answer | On four schedules that had shown it, one still did |
 | The instance with the cache was often busy for a moment, and the answer then went elsewhere | It asks again while there is time | Eight seeds of a site with many agents: 62 long answers late became 7, of 108 |
-| Near its target, status changed state several times a second | A shortfall lasts 3 s, unless the whole cut is back. One that is back is not short again for 0.7 s | A cut that hovers at its target had 30 shortfalls in 90 s, most under half a second. It now goes from `shedding` back to `short` 9 times |
+| Near its target, status changed state several times a second | A shortfall lasts 3 s, unless the whole cut is back. One that is back is not short again for 0.7 s | A cut that hovers at its target had 30 shortfalls in 90 s, most under half a second. It now goes from `shedding` back to `short` 8 times |
 
 Not measured alone: a context that can only just be read leaves after 0.4 s, and the forecast is renewed as soon as a peer comes or goes.
 
