@@ -55,7 +55,7 @@ func newKeysAdd(path *string) *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().StringVar((*string)(&key.Role), "role", string(auth.Chat), "chat, view or command; ebbgate join-token makes a join token")
+	cmd.Flags().StringVar((*string)(&key.Role), "role", string(auth.Chat), "chat, gateway, view or command; ebbgate join-token makes a join token")
 	cmd.Flags().IntVar(&key.MaxConcurrent, "max-concurrent", 0, "the most requests in progress at once (default: no cap)")
 	cmd.Flags().StringVar((*string)(&key.Priority), "priority", "", "high, normal (the default) or low: overload refuses the lowest first")
 	cmd.Flags().StringVar((*string)(&key.MayRunIn), "may-run-in", "", "site (the default), area or any: where this key's requests may be served")

@@ -146,7 +146,7 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 	one, two := auth.Hash("one"), auth.Hash("two")
 	for entries, cause := range map[string]string{
 		entry("a", "Chat", strings.ToUpper(one), ""):              "",
-		entry("a", "admin", one, ""):                              "use chat, view, command, join or join-router",
+		entry("a", "admin", one, ""):                              "use gateway, chat, view, command, join or join-router",
 		entry("a", "chat", "ebb-secret", ""):                      "not the secret itself",
 		entry("a", "chat", auth.Hash(""), ""):                     "empty secret",
 		entry("a b", "chat", one, ""):                             "name must be",

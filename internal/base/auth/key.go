@@ -3,6 +3,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -11,7 +12,6 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
@@ -20,8 +20,10 @@ import (
 type Role string
 
 // The roles. A command key may also view; a chat key may only chat. A join token may only enrol gates, and a join-router token only routers.
+// A gateway's key may only chat, and only for a tenant that it names.
 const (
 	Chat       Role = "chat"
+	Gateway    Role = "gateway"
 	View       Role = "view"
 	Command    Role = "command"
 	Join       Role = "join"
@@ -29,9 +31,11 @@ const (
 )
 
 // Allows reports whether a key with this role may do what needs the other.
-func (r Role) Allows(needed Role) bool { return r == needed || (r == Command && needed == View) }
+func (r Role) Allows(needed Role) bool {
+	return r == needed || r == Command && needed == View || r == Gateway && needed == Chat
+}
 
-// Key is one entry of the credentials file.
+// Key is one entry of the credentials file, or a gateway's tenant.
 type Key struct {
 	// Name stands for the key in logs and records.
 	Name string `yaml:"name"`
@@ -50,8 +54,10 @@ type Key struct {
 	// MayWaitS is how long the key's requests may wait before they start. 0 leaves that to their class.
 	MayWaitS float64 `yaml:"may_wait_s,omitempty"`
 
-	// running is shared by every version of the key, so that a reload does not reset it.
-	running  *atomic.Int64
+	// tenantAlias is set only for a tenant.
+	tenantAlias string
+	// running is the Keyring's, so that a reload does not reset it.
+	running  *running
 	standing Standing
 	// uncapped is set if the key has no cap, and is shared by its versions until one has.
 	uncapped *spell
@@ -70,7 +76,16 @@ func Hash(secret string) string {
 }
 
 // Alias stands for the key at other sites. Only a site that has the same secret can tell whose it is.
-func (k *Key) Alias() string { return Hash("alias " + k.SHA256)[:32] }
+func (k *Key) Alias() string {
+	if k.IsTenant() {
+		return k.tenantAlias
+	}
+	return Hash("alias " + k.SHA256)[:32]
+}
+
+// Sender is the name under which the lengths of the key's answers are learned.
+// A tenant's is its Alias, since a site that gets its requests from a peer is not told its name.
+func (k *Key) Sender() string { return cmp.Or(k.tenantAlias, k.Name) }
 
 // spell is a time that comes to an end.
 type spell struct {
@@ -79,27 +94,12 @@ type spell struct {
 }
 
 // AfterCapped calls do, in its own goroutine, once a reload has given a cap to this key. It must have none, and come from a Keyring.
-func (k *Key) AfterCapped(do func()) (stop func() bool) { return context.AfterFunc(k.uncapped.ctx, do) }
-
-// Acquire counts a request against the cap, in this process only, and reports
-// false if there is no room. The key must come from a Keyring. After true, call Release.
-func (k *Key) Acquire() bool {
-	for {
-		running := k.running.Load()
-		if k.MaxConcurrent > 0 && running >= int64(k.MaxConcurrent) {
-			return false
-		}
-		if k.running.CompareAndSwap(running, running+1) {
-			return true
-		}
+func (k *Key) AfterCapped(do func()) (stop func() bool) {
+	if k.uncapped == nil { // a tenant's header has lifted its gateway's cap, which no reload changes
+		return func() bool { return true }
 	}
+	return context.AfterFunc(k.uncapped.ctx, do)
 }
-
-// Count is Acquire for a request that has its place already.
-func (k *Key) Count() { k.running.Add(1) }
-
-// Release ends a request that was counted.
-func (k *Key) Release() { k.running.Add(-1) }
 
 var (
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
@@ -110,17 +110,24 @@ var (
 func (k *Key) normalize() error {
 	k.Role = Role(strings.ToLower(string(k.Role)))
 	k.SHA256 = strings.ToLower(k.SHA256)
-	k.Priority = Priority(strings.ToLower(string(k.Priority)))
-	k.MayRunIn = fleet.Residency(strings.ToLower(string(k.MayRunIn)))
 	switch {
 	case !namePattern.MatchString(k.Name):
 		return errors.New("name must be 1 to 64 letters, digits or ._@-, and start with a letter or digit")
-	case k.Role != Chat && k.Role != View && k.Role != Command && k.Role != Join && k.Role != JoinRouter:
-		return fmt.Errorf("unknown role %q: use chat, view, command, join or join-router", k.Role)
+	case !k.Role.Allows(Chat) && k.Role != View && k.Role != Command && k.Role != Join && k.Role != JoinRouter:
+		return fmt.Errorf("unknown role %q: use gateway, chat, view, command, join or join-router", k.Role)
 	case !hashPattern.MatchString(k.SHA256):
 		return errors.New("sha256 must be the secret's SHA-256 in 64 hex digits, not the secret itself")
 	case k.SHA256 == Hash(""):
 		return errors.New("sha256 is the hash of an empty secret")
+	}
+	return k.normalizeSettings()
+}
+
+// normalizeSettings is the part of normalize that concerns what a tenant's header can set too.
+func (k *Key) normalizeSettings() error {
+	k.Priority = Priority(strings.ToLower(string(k.Priority)))
+	k.MayRunIn = fleet.Residency(strings.ToLower(string(k.MayRunIn)))
+	switch {
 	case k.MaxConcurrent < 0:
 		return errors.New("max_concurrent must not be negative")
 	case k.Priority.level() < 0:
@@ -129,10 +136,10 @@ func (k *Key) normalize() error {
 		return fmt.Errorf("unknown may_run_in %.40q: use site, area or any", k.MayRunIn)
 	case !(k.MayWaitS >= 0 && k.MayWaitS <= fleet.MaxWaitS):
 		return fmt.Errorf("may_wait_s must be from 0 to %d", fleet.MaxWaitS)
-	case k.Role != Chat && (k.MayRunIn != "" || k.MayWaitS > 0):
-		return errors.New("may_run_in and may_wait_s apply only to the chat role")
-	case k.Role != Chat && (k.MaxConcurrent > 0 || k.NeverDowngrade || k.StreamUnsafe || k.Priority != ""):
-		return errors.New("max_concurrent, priority, never_downgrade and stream_unsafe apply only to the chat role")
+	case !k.Role.Allows(Chat) && (k.MayRunIn != "" || k.MayWaitS > 0):
+		return errors.New("may_run_in and may_wait_s apply only to the chat role and to gateways")
+	case !k.Role.Allows(Chat) && (k.MaxConcurrent > 0 || k.NeverDowngrade || k.StreamUnsafe || k.Priority != ""):
+		return errors.New("max_concurrent, priority, never_downgrade and stream_unsafe apply only to the chat role and to gateways")
 	}
 	return nil
 }

@@ -26,9 +26,10 @@ type Keyring struct {
 	path string
 	// byHash is looked up by a secret's hash, so its timing says nothing of any secret.
 	byHash, byAlias atomic.Pointer[map[string]*Key]
+	callers         atomic.Int64
+	running         running
 
 	reloading sync.Mutex
-	running   map[string]*atomic.Int64
 	uncapped  map[string]*spell
 	loaded    os.FileInfo
 
@@ -58,18 +59,14 @@ func New(keys ...Key) (*Keyring, error) {
 }
 
 func (k *Keyring) install(keys []Key) {
-	byHash, byAlias, running := map[string]*Key{}, map[string]*Key{}, map[string]*atomic.Int64{}
+	byHash, byAlias := map[string]*Key{}, map[string]*Key{}
 	k.digest.Store(new(digestOf(keys)))
 	rank(keys)
 	for _, key := range keys {
-		key.running = k.running[key.Name]
-		if key.running == nil {
-			key.running = new(atomic.Int64)
-		}
-		key.uncapped = k.spellOf(&key)
-		byHash[key.SHA256], byAlias[key.Alias()], running[key.Name] = &key, &key, key.running
+		key.running, key.uncapped = &k.running, k.spellOf(&key)
+		byHash[key.SHA256], byAlias[key.Alias()] = &key, &key
 	}
-	k.running = running
+	k.callers.Store(int64(countCallers(keys)))
 	k.byHash.Store(&byHash)
 	k.byAlias.Store(&byAlias)
 }
@@ -162,7 +159,7 @@ func (k *Keyring) Find(secret string) *Key {
 // FindAlias returns the key that has an Alias, or nil.
 func (k *Keyring) FindAlias(alias string) *Key { return (*k.byAlias.Load())[alias] }
 
-// Check returns the key of a request's bearer secret, or the 401 or 403 to send.
+// Check returns the key of a request's bearer secret, or the error to send. For a gateway's secret, that is the key of the request's tenant.
 func (k *Keyring) Check(r *http.Request, needed Role) (*Key, *chat.Error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
@@ -184,7 +181,7 @@ func (k *Keyring) Check(r *http.Request, needed Role) (*Key, *chat.Error) {
 		return nil, chat.Errorf(http.StatusForbidden, "wrong_role", "the %s %q has the role %s, and this needs %s", noun, key.Name, key.Role, needed)
 	}
 	lobby.Vouch(r.Context())
-	return key, nil
+	return key.caller(r.Header)
 }
 
 type contextKey struct{}

@@ -32,12 +32,19 @@ type Standing struct {
 // Standing is known once the key is in a Keyring.
 func (k *Key) Standing() Standing { return k.standing }
 
+func among(name string) uint32 { return max(crc32.ChecksumIEEE([]byte(name)), 1) }
+
 // rank gives each chat key its Standing.
 func rank(keys []Key) {
 	counts := make([]int, len(highestFirst))
 	for _, key := range keys {
 		if key.Role == Chat {
 			counts[key.Priority.level()]++
+		}
+		if key.Role == Gateway { // its tenants may have any priority, and every router must rank them alike
+			for level := range counts {
+				counts[level] += tenantsPerGateway
+			}
 		}
 	}
 	for at := range keys {
@@ -47,7 +54,7 @@ func rank(keys []Key) {
 			key.standing.Rank += uint8(min(count, 1))
 		}
 		if counts[level] > 1 {
-			key.standing.Among = max(crc32.ChecksumIEEE([]byte(key.Name)), 1)
+			key.standing.Among = among(key.Name)
 		}
 	}
 }

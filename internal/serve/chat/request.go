@@ -79,6 +79,8 @@ type Request struct {
 	runningUsage bool
 	// ownPrompt is whether the request has its prompt made or cut in its own way.
 	ownPrompt bool
+	// salted is whether it has any of the saltFields.
+	salted bool
 	// truncateTokens is where the engine is asked to cut the prompt, or 0.
 	truncateTokens int
 	// prefilled is whether the last message is the assistant's.
@@ -136,7 +138,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
 	request.holdsText = request.detailed && (request.Tools || filled(top["stop"]))
 	request.prefilled = prompt.prefilled
-	request.ownPrompt = top.asksFor(ownPromptFields)
+	request.ownPrompt, request.salted = top.asksFor(ownPromptFields), top.asksFor(saltFields)
 	request.truncateTokens = int(min(max(top["truncate_prompt_tokens"].Num, 0), math.MaxInt32))
 	request.scores = readScores(top, request.detailed)
 	if top[ReceivedField].Exists() || top[ReceivedReasoningField].Exists() {

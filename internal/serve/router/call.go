@@ -81,7 +81,7 @@ func (c *call) describe(hintTokens int) {
 	c.MaxTokens = c.request.MaxTokens
 	c.Choices = c.request.Choices
 	c.Traits = estimate.Traits{
-		Key: c.apiKey.Name, SystemHash: c.request.SystemHash, Effort: uint8(c.request.Effort), Tools: c.request.Tools,
+		Key: c.apiKey.Sender(), SystemHash: c.request.SystemHash, Effort: uint8(c.request.Effort), Tools: c.request.Tools,
 		MaxTokens: c.request.MaxTokens, MinTokens: c.request.MinTokens, LastAnswerBytes: c.request.LastAnswerBytes,
 		Media: c.request.MediaTokens > 0, UserHash: c.request.UserHash, CacheKeyHash: c.request.CacheKeyHash, HintTokens: hintTokens,
 	}

@@ -114,8 +114,8 @@ func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
 
 	f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts = g.request.PromptTokens, g.request.MaxTokens, g.request.Choices, g.request.Prompts()
 	f.Batch, f.Chain = g.request.Batch, g.request.Chain
-	if known := g.rt.Keys.FindAlias(f.Traits.Key); known != nil {
-		f.Traits.Key, f.Tenant.ID, f.Tenant.Rank = known.Name, known.Standing().Among, known.Standing().Rank
+	if sender, standing, known := g.rt.Keys.FindGuest(f.Traits.Key, f.Tenant.Rank); known {
+		f.Traits.Key, f.Tenant.ID, f.Tenant.Rank = sender, standing.Among, standing.Rank
 	} else { // it is learned apart from this site's keys, and gates share out room as if all such keys of a peer were one
 		f.Traits.Key, f.Tenant.ID = g.site+" "+f.Traits.Key, crc32.ChecksumIEEE([]byte(g.apiKey.Name))|1
 	}

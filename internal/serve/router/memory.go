@@ -54,9 +54,9 @@ type memory struct {
 
 func newMemory(totalBytes int, keys *auth.Keyring, metrics prometheus.Registerer) *memory {
 	m := &memory{
-		requests: budget.New(max(totalBytes/2, leastBudgetBytes), keys.Len),
-		pieces:   budget.New(totalBytes/8, keys.Len),
-		waiting:  budget.New(totalBytes/8, keys.Len),
+		requests: budget.New(max(totalBytes/2, leastBudgetBytes), keys.Callers),
+		pieces:   budget.New(totalBytes/8, keys.Callers),
+		waiting:  budget.New(totalBytes/8, keys.Callers),
 		open:     map[string]int{},
 	}
 	for name, b := range map[string]*budget.Budget{"requests": m.requests, "answers": m.pieces, "waiting": m.waiting} {
@@ -156,6 +156,11 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 	c.fixedBytes += cap(body)
 	if receivedBytes := len(body) - len(request.Body); receivedBytes > 0 {
 		c.fixedBytes += cap(request.Body) + receivedCopies*receivedBytes
+	}
+	if c.key.IsTenant() {
+		if request, err = request.SaltedFor(c.key.Name); err != nil { // its body takes the place of the one charged
+			return nil, err
+		}
 	}
 	if !c.request.Try(c.fixedBytes) {
 		return nil, c.refuse(w, fleet.RefusedBusy)

@@ -84,7 +84,9 @@ func checkCredentials(out io.Writer, path string) error {
 		count[key.Role]++
 	}
 	fmt.Fprintf(out, "credentials: %d to chat, %d to view, %d to command\n", count[auth.Chat], count[auth.View], count[auth.Command])
-	if count[auth.Chat] == 0 {
+	if count[auth.Gateway] > 0 {
+		fmt.Fprintf(out, "credentials: %d for gateways, which may speak for any tenant\n", count[auth.Gateway])
+	} else if count[auth.Chat] == 0 {
 		fmt.Fprintln(out, "note: no client can send a request until `ebbgate keys add` makes a key")
 	}
 	return nil
