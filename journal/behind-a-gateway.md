@@ -19,7 +19,7 @@ Only the last was built. The others were ruled out on paper.
 | One header for each setting | Traefik replaces only the headers that it is told to. A list that forgot `…-Priority` would let a client choose its own |
 | **Make an `auth.Key` for each request, from the gateway's key and one header** | |
 
-The router changed in three lines. Checking a request takes 1.8 µs for a tenant (1.76 to 1.93), and 0.25 µs for a key: `go test ./internal/base/auth -bench Check -count 3`.
+The router changed in a few lines. Checking a request takes 1.8 µs for a tenant (1.76 to 1.93), and 0.25 µs for a key: `go test ./internal/base/auth -bench Check -count 3`.
 That is too little to earn a cache of tenants, which would need a bound.
 
 A gateway's request with no header is refused, and not served as the gateway itself. A key service that fails to name a tenant would otherwise put customers back on one key, with no sign.
@@ -30,7 +30,7 @@ A gateway's request with no header is refused, and not served as the gateway its
 - **Ranks.** A key's rank counts the priorities above it that some key has. Routers cannot agree on which priorities tenants have, so a gateway counts as all three.
   The cost is the last place of an instance with up to 32, which a `normal` request now leaves free even if no tenant is `high`.
 - **Memory set aside.** A quarter of a budget is divided by the number of keys. With one gateway key, each tenant would have been promised the whole quarter, and four could have shut out all others.
-  A gateway counts as 256 keys. That is the most for which a part still holds a small request on the smallest router.
+  A gateway counts as 256 keys. On the smallest router a part is then 160 KiB, which still holds a small request.
 - **Peers.** A peer finds a key by a hash of its secret, and is never told its name. It cannot look a tenant up, so both sites learn a tenant's lengths under that hash.
 - **Cache salts.** We took these to be a key's own already. They were not: a salt goes to the engine as it came. A tenant's is now hashed with its name.
   A plain key's is left alone, since a changed body would make routers of two releases disagree on whether a repeat is the same request.

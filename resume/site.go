@@ -32,7 +32,7 @@ type site struct {
 	terms map[credential]terms
 }
 
-// credential is a hash of the headers that may hold an API key.
+// credential is a hash of the headers that may hold an API key, or name a gateway's tenant.
 type credential [sha256.Size]byte
 
 // terms are what a site last said of an API key.
@@ -92,7 +92,7 @@ func (c *call) routers() []*router { return c.at.Load().routers }
 func (c *call) atHome() bool { return c.at.Load() == c.sites[0] }
 
 func (c *call) credential() credential {
-	return sha256.Sum256([]byte(c.header.Get("Authorization") + "\n" + c.header.Get("X-Api-Key")))
+	return sha256.Sum256([]byte(c.header.Get("Authorization") + "\n" + c.header.Get("X-Api-Key") + "\n" + c.header.Get(chat.HeaderTenant)))
 }
 
 // hasCallersKey reports whether the request's idempotency key belongs to the home site. Any other would give it a second answer.
