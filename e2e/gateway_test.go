@@ -113,7 +113,7 @@ func TestBehindTraefik(t *testing.T) {
 		refused := func(url, key string, status int) {
 			params := site.ask(t)
 			_, err := officialClient(url, key).New(t.Context(), params, asAcme)
-			requireStatus(t, err, status)
+			_ = requireStatus(t, err, status)
 			assert.Empty(t, site.tap.runs(params.User.Value))
 		}
 		refused(url, "sk-unknown", http.StatusUnauthorized)
@@ -185,7 +185,7 @@ func TestBehindTraefik(t *testing.T) {
 		}()
 		<-running.Done()
 		servingRouter().Kill()
-		requireStatus(t, <-failed, http.StatusBadGateway)
+		_ = requireStatus(t, <-failed, http.StatusBadGateway)
 		assert.Len(t, site.tap.runs(params.User.Value), 1)
 	})
 }
