@@ -11,6 +11,7 @@ import (
 	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket"
@@ -221,12 +222,16 @@ func (a *attempt) watch(c *call) {
 
 // probe checks the try's router. If no new connection can be made anywhere, as when a balancer
 // stops, the try's own is the best that there is, for as long as it is heard from.
+// But hosts that do not even refuse a connection, while another site answers, have lost their power or their network.
 func (a *attempt) probe(c *call, doublings int, fresh, timeout time.Duration) (found verdict, unreachable bool) {
 	found, cause := a.router.check(c.base, doublings, fresh, timeout)
-	if found == silent && !errors.Is(cause, errSilent) && !c.reachesOtherThan(a.router) {
-		return prompt, true
+	if found != silent || errors.Is(cause, errSilent) || c.reachesOtherThan(a.router) {
+		return found, false
 	}
-	return found, false
+	if !errors.Is(cause, syscall.ECONNREFUSED) && c.reachesOtherSite() {
+		return silent, false
+	}
+	return prompt, true
 }
 
 // abandon ends the try, and if its router is hung or out of reach its connection too.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -95,6 +96,13 @@ func (c *call) credential() credential {
 	return sha256.Sum256([]byte(c.header.Get("Authorization") + "\n" + c.header.Get("X-Api-Key")))
 }
 
+// keyHeaders are all that a fallback gets until it may have the request. The others can name users and their work.
+func (c *call) keyHeaders() http.Header {
+	header := c.header.Clone()
+	maps.DeleteFunc(header, func(name string, _ []string) bool { return name != "Authorization" && name != "X-Api-Key" })
+	return header
+}
+
 // hasCallersKey reports whether the request's idempotency key belongs to the home site. Any other would give it a second answer.
 func (c *call) hasCallersKey() bool {
 	key := c.header.Get(chat.HeaderIdempotencyKey)
@@ -142,7 +150,11 @@ func (c *call) outwaited() bool {
 	if c.downSince.IsZero() {
 		c.downSince = time.Now()
 	}
-	return time.Since(c.downSince) > strandedNotices*c.notice && slices.ContainsFunc(c.sites, func(other *site) bool {
+	return time.Since(c.downSince) > strandedNotices*c.notice && c.reachesOtherSite()
+}
+
+func (c *call) reachesOtherSite() bool {
+	return slices.ContainsFunc(c.sites, func(other *site) bool {
 		if other == c.at.Load() {
 			return false
 		}
@@ -181,7 +193,7 @@ func (c *call) askTerms(fallback *site) bool {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, c.notice)
 	defer cancel()
-	status, header := c.describeModel(ctx, live)
+	status, header := c.describeModel(ctx, live, c.keyHeaders())
 	if status == http.StatusOK {
 		fallback.learn(c.credential(), header)
 	} else if status != 0 && status < http.StatusTooManyRequests {

@@ -3,10 +3,13 @@ package resume_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -166,4 +169,52 @@ func TestARequestLeavesAHomeSiteWithNoEnginesButNotAFullOne(t *testing.T) {
 		assert.Equal(t, leaves, err == nil, "%v", err)
 		assert.Equal(t, leaves, other.prompts.Load() > 0)
 	}
+}
+
+func TestAFallbackThatMayNotHaveARequestGetsNoneOfItsHeaders(t *testing.T) {
+	t.Parallel()
+	home, heard := newFakeSite(t, "south", "area"), make(chan http.Header, 100)
+	home.refusal.Store(http.StatusServiceUnavailable)
+	east := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" {
+			heard <- r.Header
+		}
+		w.Header().Set(chat.HeaderArea, "east")
+		w.Header().Set(chat.HeaderMayRunIn, "area")
+	}))
+	defer east.Close()
+	transport, err := resume.New(resume.Config{Routers: home.urls, Fallbacks: [][]string{{east.URL}}})
+	require.NoError(t, err)
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://ebbgate/v1/chat/completions", strings.NewReader(`{"model":"large"}`))
+	request.Header = http.Header{"Authorization": {"Bearer key"}, "Baggage": {"patient=17"}, "X-Request-Id": {"case-17"}}
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Len(t, heard, 1)
+	header := <-heard
+	header.Del("User-Agent") // net/http adds these two
+	header.Del("Accept-Encoding")
+	assert.Equal(t, http.Header{"Authorization": {"Bearer key"}}, header)
+}
+
+// A host with no power neither takes a connection nor refuses one.
+func TestARequestThatIsStillConnectingLeavesASiteWithNoPower(t *testing.T) {
+	t.Parallel()
+	home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
+	base := &http.Transport{DialContext: (&net.Dialer{Control: func(_, address string, _ syscall.RawConn) error {
+		if slices.Contains(home.urls, "http://"+address) {
+			<-t.Context().Done()
+		}
+		return t.Context().Err()
+	}}).DialContext}
+	defer base.CloseIdleConnections()
+	transport, err := resume.New(resume.Config{Routers: home.urls, Fallbacks: [][]string{other.urls}, Base: base})
+	require.NoError(t, err)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://ebbgate/v1/chat/completions",
+		strings.NewReader(`{"model":"large","stream":true,"messages":[{"role":"user","content":"hi"}]}`))
+	response, err := (&http.Client{Transport: transport, Timeout: 20 * time.Second}).Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	assert.Equal(t, http.StatusOK, response.StatusCode)
+	assert.EqualValues(t, 1, other.prompts.Load())
 }
