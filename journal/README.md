@@ -47,12 +47,15 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [sending-work-away](sending-work-away.md): the lever, flows that stay whole, and what the fleet reaches.
 - [trust-and-the-link](trust-and-the-link.md): pins for peers, finding their routers, one round trip, and why events cross as deltas.
 - [one-call-for-an-area](one-call-for-an-area.md): who records the division, why a release carries its part, and what a silent site is given.
+- [keys-across-sites](keys-across-sites.md): where a caller's key's run and text live when it leaves, and how a client learns where it may go.
 
 ## A busy site
 
 - [goodput](goodput.md): the roofline for conversations, why misses ran away, and each change's gain.
 - [trusting-a-cache](trusting-a-cache.md): a turn behind a false hit, a system prompt counted many times, and hits that passed for speed.
 - [cost-of-a-refusal](cost-of-a-refusal.md): short searches in a full pool.
+- [grouping-by-opening](grouping-by-opening.md): placing a new request by its system prompt, and goodput on workloads that nothing was tuned on.
+- [telling-tenants-apart](telling-tenants-apart.md): what each signal gains on a reseller's key, and why pinning survivors does not pay.
 - [work-that-can-wait](work-that-can-wait.md): pacing by reported demand, the Batch lane, rebounds, and why 1,000 kW and not 1,100.
 
 ## Serving requests
@@ -142,6 +145,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [scoring-a-fleet](scoring-a-fleet.md): judging waits, trips and steps from witnesses alone.
 - [scoring](scoring.md): a scorer that stands outside.
 - [strict-checks](strict-checks.md): excuses with a size and an end.
+- [budgets-for-chance](budgets-for-chance.md): how CI judges misses that only some seeds have.
 - [promise-check](promise-check.md): an independent record of what clients sent and got.
 - [checking-the-power-side](checking-the-power-side.md): commands, status and limits under faults, and which changed tests had become less strict.
 - [checking-answers-on-vllm](checking-answers-on-vllm.md): more parsers, two moves in a row, and what a move cannot keep.

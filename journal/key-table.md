@@ -89,3 +89,15 @@ I had expected the first change to halve the entries. But every reply flushed wh
 Pacing saved most, and spent nearly all of the first token's 5 ms on it. It is the commit "Send the key table a request at most each 4 ms".
 With three controllers at 600 keys a second, a key cost them 0.80 ms in all, against 1.14 before. It added 2.7 ms to the first token at the median, and 6.3 at p99.
 A router with under about 100 keys a second gains little, since it seldom has a Claim for a Finish to go with.
+
+## On 32 idle cores
+
+`bench/relay --run stream/ebbgate,keyed/ebbgate --rounds 1 --measure 10s`, three times for each build in turn. The last two columns add `--rate 2500 --tokens 20 --controllers 3 --threads 8 --machines 20`. No request failed.
+
+| What a key adds | CPU of router and gates, % | With the controller, % | First token at the median, ms | At p99, ms |
+|---|---|---|---|---|
+| Before fewer entries (2ae8ea06) | 3, 8, 7 | 12, 18, 16 | 3.5, 3.7, 3.5 | 4.8, 5.1, 5.2 |
+| After (268c03ae) | 12, 8, 6 | 18, 14, 12 | 3.8, 3.6, 3.2 | 6.2, 3.6, 4.0 |
+
+The sums differ by less than the noise, and one run of three is over the goal of 15%. The controller's own part is clear: 2.7 to 2.8 µs a token became 1.9 to 2.1, where no key costs 0.7.
+At 2,500 keys a second the change gains nothing, since entries were full already. Those answers have only 20 tokens, and a key adds 30 to 40% to their CPU with the controllers.

@@ -42,8 +42,10 @@ const (
 	HeaderQueued = "Ebbgate-Queued-Ms"
 	// HeaderMayWait is set on the description of one model, to give the milliseconds that the caller's requests for it may wait.
 	HeaderMayWait = "Ebbgate-May-Wait-Ms"
-	// HeaderMayRunIn and HeaderArea are set on responses to an API key that may run at other sites. They give its may_run_in, and this site's area.
-	HeaderMayRunIn, HeaderArea = "Ebbgate-May-Run-In", "Ebbgate-Area"
+	// HeaderMayRunIn is set on responses to an API key that may run at other sites, to give its may_run_in.
+	HeaderMayRunIn = "Ebbgate-May-Run-In"
+	// HeaderArea goes with HeaderMayRunIn, to give this site's area.
+	HeaderArea = "Ebbgate-Area"
 )
 
 const maxMessageBytes = 2000
