@@ -111,6 +111,8 @@ For `waiting/jobs`, 3% allows no better than about 6 minutes for each minute of 
 | The same for a site that saves ("Treat a backlog's 3% as a ceiling that the site packs to") | Not kept. A ready site follows the model of spreading by design, but the model of a saving one is out by over 1%. At 0.2 it rebounded by 3.7%, for a drain that was a tenth faster |
 | A saving site gets 2.9%, less 4.3, 2.5 or 2 deviations of its noise | At 0.2 the first two gave 1.0 and 1.3%; at full size the second gave 2.0%. The third passed 3% on the small site. It ships with 3 |
 
+With three sites of the resold fleet at 0.05, 559 of 28,391 requests that waited expired, and no wait was needless.
+
 Four things made rebounds on the small site.
 
 - The backlog took the freed power at once, before instances had emptied: 4.8%. It now takes a tenth of what is left each second.
