@@ -12,11 +12,21 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+)
+
+// net/http goes on connecting after a call has given up. Without these limits a partition would leave hundreds of connections
+// waiting, and their handshakes would all take CPU as it heals.
+const (
+	// maxConnections is for each of the peer's controllers. Further calls wait for one.
+	maxConnections = 8
+	// dialTimeout frees those places before TCP's retries grow far apart.
+	dialTimeout = 2 * time.Second
 )
 
 // Client calls the leader of one other site. It is safe for concurrent use.
@@ -33,11 +43,14 @@ type Client struct {
 
 // NewClient returns a client with no connections yet.
 func NewClient(identity *pki.Identity, dialer *net.Dialer, site *config.Config, peer config.Peer) *Client {
+	brief := *dialer
+	brief.Timeout = dialTimeout
 	return &Client{
 		Peer: peer, identity: identity, from: located(site.Name, site.Area),
 		transport: &http.Transport{
-			DialContext: dialer.DialContext, TLSClientConfig: identity.ForeignClientConfig(peer.Name, peer.Pin, pki.Controller),
+			DialContext: brief.DialContext, TLSClientConfig: identity.ForeignClientConfig(peer.Name, peer.Pin, pki.Controller),
 			TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: idleTimeout / 2, MaxResponseHeaderBytes: 8 << 10, DisableCompression: true,
+			MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections,
 		},
 	}
 }

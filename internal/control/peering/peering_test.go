@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -193,4 +194,27 @@ func shake(t *testing.T, server, client *tls.Config, serversVerdict bool) error 
 		return verdict
 	}
 	return err
+}
+
+// Each of them would be a handshake at the moment when the link heals.
+func TestCallsToASilentSiteLeaveFewConnectionsWaiting(t *testing.T) {
+	south, east, _ := twoSites(t)
+	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	entry := east.entry
+	entry.Controllers = []string{silent.Addr().String()}
+	var dials atomic.Int32
+	dialer := &net.Dialer{Control: func(_, _ string, _ syscall.RawConn) error {
+		dials.Add(1)
+		return nil
+	}}
+	client := NewClient(south.Identity(pki.Controller, "caller"), dialer, south.config.Load(), entry)
+	for range 40 {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond)
+		_, err := greet.Do(ctx, client, "hello")
+		cancel()
+		require.Error(t, err)
+	}
+	assert.LessOrEqual(t, dials.Load(), int32(8))
 }
