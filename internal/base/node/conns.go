@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -58,15 +59,22 @@ type conn struct {
 	// headerLines counts those of a request of HTTP/1 that is still arriving. Once its headers are whole, parsed is set.
 	headerLines atomic.Int32
 	parsed      atomic.Bool
+	// idle is set between one request and the next, and multiplexed for HTTP/2.
+	idle, multiplexed atomic.Bool
 	// dismissed is set if the connection is to end at its next refusal. See Dismiss.
 	dismissed atomic.Bool
 }
 
 // noteState follows net/http, for which a connection is active from the end of a request's headers.
-func noteState(served net.Conn, state http.ConnState) {
+func (n *Node) noteState(served net.Conn, state http.ConnState) {
 	c := connBeneath(served)
 	c.parsed.Store(state != http.StateNew && state != http.StateIdle)
 	c.headerLines.Store(0)
+	c.idle.Store(state == http.StateIdle)
+	// An idle connection of HTTP/2 may have the end of its last reply in a buffer still.
+	if state == http.StateIdle && n.closesIdle.Load() && !c.multiplexed.Load() {
+		served.Close()
+	}
 }
 
 // readPlain reads the plain text of HTTP/1. It judges the lines only when more are asked for, since the last read may have held a body too.
@@ -144,10 +152,11 @@ func (n *Node) noteRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := connOf(r.Context())
 		c.unread.Store(false)
+		c.multiplexed.Store(r.ProtoMajor > 1)
 		c.requests.Add(1)
 		defer c.requests.Add(-1)
 		bytes := handlerBytes + HeaderBytes(r.Header) + 2*len(r.RequestURI)
-		if r.URL.Path == "/metrics" {
+		if r.URL.Path == "/metrics" || strings.HasPrefix(r.URL.Path, "/engines/") {
 			bytes += metricsBytes
 		}
 		var visit *lobby.Visit

@@ -3,6 +3,7 @@ package node
 import (
 	"net/http"
 	"strings"
+	"time"
 )
 
 // Dismiss asks a request's client to take its later requests to another connection. Those that are open go on.
@@ -16,6 +17,17 @@ func Dismiss(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Connection", "close")
+}
+
+// CloseIdle ends the connections that clients keep for later requests, now and as their replies end. A balancer that works by
+// connection, such as a Kubernetes Service, can send those requests elsewhere only over new ones.
+func (n *Node) CloseIdle() {
+	n.closesIdle.Store(true)
+	for _, c := range n.conns.list() {
+		if c.delivered() && c.idle.Load() {
+			_ = c.SetReadDeadline(time.Now()) // it fails only if the connection has closed
+		}
+	}
 }
 
 // dismissAtRefusal does what Dismiss put off.

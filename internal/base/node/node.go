@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,7 +48,8 @@ type Node struct {
 	// FinishRequests makes Serve wait for open requests when it stops, however long they take.
 	FinishRequests bool
 
-	conns connSet
+	conns      connSet
+	closesIdle atomic.Bool
 
 	flags Flags
 

@@ -91,7 +91,7 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: WriteTimeout},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
 		ConnContext:       connContext,
-		ConnState:         noteState,
+		ConnState:         n.noteState,
 	}
 }
 

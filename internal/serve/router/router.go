@@ -53,6 +53,8 @@ type Options struct {
 	AllowedOrigins []string
 	// NoticeS is how long a stopping router still takes requests while it reports that it is not ready.
 	NoticeS float64
+	// NoticeEnded, if set, is called once it has begun to refuse them.
+	NoticeEnded func()
 	// DrainS is how long it then lets answers run.
 	DrainS float64
 	// MemoryBytes is the memory that the router may use. By default it follows the machine's.
@@ -223,6 +225,9 @@ func (rt *Router) Run(ctx context.Context) {
 	rt.Log.Info("draining", "requests", rt.open.Load())
 	rt.Clock.Sleep(linked, rt.NoticeS)
 	rt.decide(func(float64) { rt.core.Stopping = true })
+	if rt.NoticeEnded != nil {
+		rt.NoticeEnded()
+	}
 	rt.awaitIdle(linked, rt.DrainS)
 	rt.Log.Info("drained", "unfinished", rt.open.Load())
 	rt.giveUp()
