@@ -157,7 +157,7 @@ func (r *packedRoster) member(name string) *plan.Member {
 // digestOf leaves out the ids of the hardware, so that a gate whose host has rebooted needs no leader to be listed again.
 func digestOf(gate *plan.Gate) digest {
 	lasting := *gate
-	lasting.Hardware, lasting.Engines, lasting.Instances = 0, 0, slices.Clone(gate.Instances)
+	lasting.Hardware, lasting.Engines, lasting.Identified, lasting.Instances = 0, 0, false, slices.Clone(gate.Instances)
 	for i := range lasting.Instances {
 		lasting.Instances[i].Accelerators = nil
 	}

@@ -18,7 +18,8 @@ type Draw struct {
 	SilentVariance float64
 	// HungW is what hung engines with no sensor are assumed to draw above idle.
 	HungW float64
-	// AbsentW is the same for machines that are silent while others are heard.
+	// AbsentW is work that is counted though it may not be there: what machines that are silent while others are heard are
+	// assumed to draw above idle, and foreign work that a second gate may also report. A fall in it is never taken for a cut.
 	AbsentW float64
 	// StrandedW is what it would add to wake the instances that have just been found on an island.
 	StrandedW float64

@@ -45,6 +45,9 @@ type Gate struct {
 	Hardware uint64 `cbor:",omitempty"`
 	// Engines is the same only for gates that surely share their engines. Pods on one host can have the same Hardware. 0 is unknown.
 	Engines uint64 `cbor:",omitempty"`
+	// Identified is set if the config or an exporter names all of the gate's accelerators. Otherwise some of their ids come from
+	// an engine's URL, and a gate that reaches the same engine by another URL gives other ids.
+	Identified bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // RackLabel is the label that says which machines fail together.

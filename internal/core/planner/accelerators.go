@@ -39,14 +39,16 @@ func (e *estimator) findShared() {
 	first, groupAt := map[uint64]*instance{}, map[uint64]int{}
 	idsOf := acceleratorIDs(e.roster.Members)
 	e.shared = nil
+	e.identified = !slices.ContainsFunc(e.roster.Members, func(m plan.Member) bool { return !m.Identified })
 	for at, m := range e.machines {
 		for index, i := range m.instances {
-			i.uncounted = 0
+			i.uncounted, i.sharing = 0, false
 			for _, id := range idsOf(&e.roster.Members[at].Gate, index) {
 				if first[id] == nil {
 					first[id] = i
 					continue
 				}
+				i.sharing, first[id].sharing = true, true
 				if _, known := groupAt[id]; !known {
 					groupAt[id], e.shared = len(e.shared), append(e.shared, []*instance{first[id]})
 				}
@@ -87,6 +89,23 @@ func (e *estimator) countSharedOnce(nowS float64) {
 // countedShare is the share of an instance's accelerators that count with it.
 func (i *instance) countedShare() float64 {
 	return max(1-float64(i.uncounted)/float64(i.Hardware.Profile.Accelerators), 0)
+}
+
+// unidentifiedW is the part of the accelerators' draw that may be counted twice. While any gate's ids come from URLs,
+// foreign work may be that gate's own. Each gate of an engine reports the whole engine's power, so the excess is the foreign share of each report.
+func (e *estimator) unidentifiedW(nowS float64) (watts float64) {
+	if e.identified {
+		return 0
+	}
+	for _, p := range e.pools {
+		for _, i := range p.all {
+			if i.Foreign > 0 && !i.sharing {
+				workW := max(p.lastW(nowS, i)-p.IdleGain*i.Hardware.Profile.IdleW, 0)
+				watts += workW * float64(i.Foreign) / float64(i.Running())
+			}
+		}
+	}
+	return watts
 }
 
 // sharedKW is work that a forecast expects to fall as instances empty, though their accelerators would stay busy with other engines'.

@@ -23,6 +23,8 @@ type estimator struct {
 	feeds    []*feed
 	// shared has, for each accelerator that several instances have, those instances.
 	shared [][]*instance
+	// identified is set if every gate is plan.Gate's Identified, so that shared lacks nothing.
+	identified bool
 
 	contact contact
 	past    past
@@ -113,6 +115,7 @@ func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 		e.power.Calibrate(&p.gains, readings, len(p.all), elapsedS)
 		total.Add(p.draw)
 	}
+	total.AbsentW += e.unidentifiedW(nowS)
 	total.Guessed = e.guessing(nowS)
 	e.power.Advance(nowS, elapsedS, total, e.recallPast(nowS), commanded)
 }

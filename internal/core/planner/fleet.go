@@ -67,6 +67,8 @@ type instance struct {
 	// uncounted is how many of its accelerators count with another instance that has them too.
 	uncounted uint16
 	loan      loan
+	// sharing is set if another instance has any of its accelerators.
+	sharing bool
 	// From its last report:
 	up, hung                            bool
 	modelW, measuredW, reportedSlowdown float32

@@ -80,6 +80,7 @@ func (g *Gate) identify(declared *plan.Gate) {
 	v := vantage{gate: declared.Name, bootID: bootID(), network: networkID()}
 	declared.Hardware = hardwareID(v.bootID, g.Machine.Engines)
 	declared.Engines = enginesID(v.bootID, v.network, g.Machine.Engines)
+	declared.Identified = true
 	for index := range declared.Instances {
 		engine, spec := &g.Machine.Engines[index], &declared.Instances[index]
 		var uuids []string
@@ -87,6 +88,9 @@ func (g *Gate) identify(declared *plan.Gate) {
 			uuids = g.UUIDs(engine.GPUs)
 		}
 		spec.Accelerators = v.acceleratorIDs(engine, uuids, spec.Profile.Accelerators)
+		if len(engine.AcceleratorIDs) == 0 && len(uuids) == 0 {
+			declared.Identified = false
+		}
 	}
 }
 
