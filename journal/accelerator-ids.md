@@ -35,8 +35,35 @@ Silent gates now leave the roster after a minute, even in a cut, and may be busy
 A new pod with no exporter has new ids. If each added its idle power, replacing a tenth of the pods a minute would add the whole floor in ten minutes. So a leaver also ends when a gate has its address, or its host and URLs.
 The new pod usually joins before the old one is dropped, so what joining adds can fall back, though never below what the last reading or the baseline had. After 30 such replacements the own cut is right to 1 kW.
 
+## One engine behind two URLs (C9)
+
+Ids from URLs overstated a cut that 0.5.0 had not. Two gates that reach one engine by different URLs each take the other's requests for foreign work, and each reports the whole engine's power.
+
+**Asking the engine who it is** was considered, and not built. vLLM's `_created` series and llama.cpp's `Process-Start-Time-Unix` header give a start time. We found no such thing to rely on for every engine.
+Worse, engines that are restored from one snapshot would all give the same time. They would count as one, and a ceiling would be passed.
+
+**Doubting the foreign share** was chosen, because it errs only toward a deeper cut. A gate declares whether a config or an exporter named its accelerators (`Identified`). While any gate's were not,
+the foreign share of each engine's work may be a double. Over all the gates of one engine those shares add up to exactly the excess, however the requests are split. A fall in the sum that no meter accounts for is left out of the cut and the offer.
+
+The first build added that sum to what is assumed of absent machines, in one line ("Treat unidentified foreign work as a guess at absent machines"). That figure keeps its lowest value, so noise was withheld for good:
+a cut of 30 kW ran at 45.9, where it now runs at 40.9. Nor does it apply to a baseline from a meter that is later lost.
+
+| Status, for the true cut, in kW | Before | After |
+|---|---|---|
+| Real processes, 16 engines behind two gates, three runs | 17.9 for 10.9; 19.4 for 11.8; 18.1 for 10.9 | 11.3 for 12.9; 10.0 for 11.1; 10.8 for 11.9 |
+| The planner alone, 30 shared engines, a cut of 30 kW | 37.9 for 27.7 | 38.7 for 40.9 |
+| Both gates take work, and those engines drain | 72.5 for 37.2 | 41.1 for 43.8 |
+| The second gates left just before the call | 37.6 for 2.7 | 37.4 for 38.4 |
+| They leave in the cut | 36.5 for 27.6 | 38.1 for 50.9 |
+| The meter is lost in the cut | 63.4 for 37.2 | 49.1 for 51.3 |
+
+The price is paid by a site with another balancer, no names for its accelerators, and no meter at the call. With two foreign requests on each of 30 engines, status gave 35.7 kW for a true 43.4,
+since packing onto those engines shrinks the foreign share. When that work ended it gave 29.4 for 56.1. With names it gave 28.9 for 29.7, and 19.5 for 20.1.
+A meter that returns in the cut does not lift this, though it did in 0.5.0. We tried: once the second gates left, status gave 37.2 kW for a true 27.3.
+
 ## What is left
 
+- With no meter, `power_kw` still counts twice an engine that has two URLs, so a ceiling binds too soon. A feed whose meter is lost makes no allowance for such an engine.
 - Engines that share a GPU, and have neither an exporter nor declared ids, count twice. Nothing that a gate can see says otherwise.
 - With no meter, pods that move to other hosts add their idle power until the command ends, so the cut runs deep.
 - Two engines that work one GPU at once draw a little more than the harder alone. Only a meter sees that.

@@ -25,6 +25,7 @@ type basis struct {
 	Modelled, Corrects bool
 	// AbsentKW of it is a guess at machines that are still absent. UnfoundedKW is what has since proved to be no more than a guess.
 	AbsentKW, UnfoundedKW float64
+	Unidentified          unidentified
 	// EarlyFallKW is how far the floor was already under the baseline's when the command began.
 	EarlyFallKW float64
 	// CooledKW is the work that cooling had followed at the last tick.
@@ -45,6 +46,7 @@ func (e *Estimator) followBases(elapsedS float64) {
 		// Absent machines may have been idle all along, so a fall in the guess at them is no cut.
 		droppedKW := max(b.AbsentKW-e.absentKW(), 0)
 		b.AbsentKW, b.UnfoundedKW = b.AbsentKW-droppedKW, b.UnfoundedKW+droppedKW
+		e.followUnidentified(&b)
 		e.creditFall(&b, elapsedS)
 		e.bearOut(&b, order.DisputedKW, elapsedS)
 		bases = append(bases, b)
@@ -85,7 +87,7 @@ func (e *Estimator) newBasis(order *plan.Order) basis {
 		}
 	}
 	if !b.Modelled {
-		b.AbsentKW = 0
+		b.AbsentKW, b.Unidentified.FromKW = 0, max(b.Unidentified.FromKW, e.unidentifiedKW())
 	}
 	if e.blind() { // the model's error is then in the present figure too
 		b.ErrorKW = 0
@@ -106,8 +108,9 @@ func (e *Estimator) basisOver(toS, windowS float64) basis {
 		return basis{DriftKW: e.Floor.DriftKW}
 	}
 	return basis{
-		DriftKW:  window.mean(fromS, func(s *second) float64 { return s.DriftKW }),
-		AbsentKW: window.mean(fromS, func(s *second) float64 { return s.AbsentKW }),
+		DriftKW:      window.mean(fromS, func(s *second) float64 { return s.DriftKW }),
+		AbsentKW:     window.mean(fromS, func(s *second) float64 { return s.AbsentKW }),
+		Unidentified: unidentified{FromKW: window.mean(fromS, func(s *second) float64 { return s.UnidentifiedKW })},
 		// The gates' account of a gap in the readings has neither sensors nor exact times, which doubles the model's error.
 		ErrorKW: 2 * workError * window.mean(fromS, func(s *second) float64 {
 			if s.Metered || s.AtS > e.nowS-meterLostS {
@@ -185,15 +188,20 @@ func (e *Estimator) missedKW(b basis) float64 {
 	if !b.Modelled {
 		return 0
 	}
-	return e.Floor.LevelKW - b.LevelKW - b.UnfoundedKW + b.AllowedKW
+	return e.Floor.LevelKW - b.LevelKW - b.UnfoundedKW - b.Unidentified.FallKW + b.AllowedKW
 }
 
 // correctionKW is the same for the baseline that a cut is counted from. A given one stands, and a ceiling owes nothing to any.
+// Those two still allow for unidentified work that has fallen since a meter was lost, because its readings took any excess out of the floor.
 func (e *Estimator) correctionKW(b basis) float64 {
-	if !b.Corrects || b.Ceiling {
+	switch {
+	case b.Corrects && !b.Ceiling:
+		return e.missedKW(b)
+	case e.Meter.Believed != nil:
+		return -b.Unidentified.FallKW
+	default:
 		return 0
 	}
-	return e.missedKW(b)
 }
 
 func (e *Estimator) lacksKW(b basis) float64 {

@@ -18,9 +18,10 @@ type Draw struct {
 	SilentVariance float64
 	// HungW is what hung engines with no sensor are assumed to draw above idle.
 	HungW float64
-	// AbsentW is work that is counted though it may not be there: what machines that are silent while others are heard are
-	// assumed to draw above idle, and foreign work that a second gate may also report. A fall in it is never taken for a cut.
+	// AbsentW is the same for machines that are silent while others are heard.
 	AbsentW float64
+	// UnidentifiedW is foreign work that a second gate may also report as its own. Only a whole site's draw has it.
+	UnidentifiedW float64
 	// StrandedW is what it would add to wake the instances that have just been found on an island.
 	StrandedW float64
 	// ReturnedW is what instances that have just ended a silence, of up to ReturnedAfterS, draw beyond what was assumed.

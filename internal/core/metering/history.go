@@ -32,6 +32,8 @@ type second struct {
 	HungKW float64
 	// AbsentKW is the same for absent machines. A baseline keeps it, since they may stay away: see basis.
 	AbsentKW float64
+	// UnidentifiedKW is the part that may be counted twice.
+	UnidentifiedKW float64
 }
 
 // history has an entry a second, and ends at the last tick.
@@ -122,7 +124,7 @@ func (h history) recall(past []Sample, now second) history {
 // record ends the history at this tick, after any past that the gates have told of.
 func (e *Estimator) record(past []Sample) {
 	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, DriftKW: e.Floor.DriftKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
-	now.FleetKW = e.fleetFloorKW()
+	now.FleetKW, now.UnidentifiedKW = e.fleetFloorKW(), e.unidentifiedKW()
 	if e.draw.HungW > 0 && (e.blind() || e.Meter.periodS() > 0) {
 		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0)-e.meteredSilentKW(), 0)
 	}

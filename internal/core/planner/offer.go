@@ -37,18 +37,21 @@ func (p *Planner) renewOffer(nowS float64) {
 	} else {
 		o.baselineKW, _ = p.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
-	firmKW := p.allocator.FirmKW(o.baselineKW-p.sharedKW(), forecast.DeadlineS)
+	firmKW := p.allocator.FirmKW(o.baselineKW-p.unofferedKW(), forecast.DeadlineS)
 	firmKW *= 1 - youngLoss*max(p.traffic.YoungShare-p.traffic.UsualYoungShare, 0)
 	o.follow(nowS, firmKW)
 	o.afterRackLossKW = min(p.allocator.AfterRackLossKW(o.baselineKW), o.availableKW)
 }
+
+// unofferedKW is a fall from the baseline that the forecast includes, and a cut would not.
+func (p *Planner) unofferedKW() float64 { return p.sharedKW() + p.power.UnidentifiedFallKW() }
 
 // inPlaceKW is the largest cut that would be whole some time after shedding began now.
 func (p *Planner) inPlaceKW(baselineKW, afterS float64) float64 {
 	if !p.latest.Learned {
 		return 0
 	}
-	return p.allocator.Deepest().WholeKW(baselineKW-p.sharedKW(), afterS)
+	return p.allocator.Deepest().WholeKW(baselineKW-p.unofferedKW(), afterS)
 }
 
 // withNoticeKW is the firm cut for a command that is recorded plan.NoticeS before its start.

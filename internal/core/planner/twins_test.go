@@ -231,21 +231,6 @@ func (o *overlap) cordonNew() {
 	o.SetCordoned(names)
 }
 
-// The gates reach their engines by different URLs, and have no exporter, so nothing shows that those are the same.
-func TestWorkThatTwoGatesWithNoCommonIDBothCountNeverPassesForACut(t *testing.T) {
-	o := &overlap{site: newSite()}
-	o.Planner, o.meter = newPlanner(o.roster), noMeter
-	o.run(40)
-	o.startNew()
-	o.cordonNew()
-	o.run(40)
-	beforeKW := o.trueKW()
-	o.command(30, 600)
-	o.order.Modelled, o.order.FreshBaseline = true, true
-	o.run(40)
-	t.Log(o.last.Status.DeliveredKW, beforeKW-o.trueKW())
-}
-
 func TestWorkThatTwoGatesBothCountNeverPassesForACut(t *testing.T) {
 	const cutKW = 30
 	alone := newOverlap(true)
@@ -393,6 +378,7 @@ func shared(s *site) (end func()) {
 
 func TestForeignWorkThatAReturningMeterBearsOutPadsNothing(t *testing.T) {
 	s := newSite()
+	s.identifyGates()
 	meter := s.meter
 	s.meter = noMeter
 	end := shared(s)
@@ -464,6 +450,7 @@ func TestForeignWorkThatEndedUnderAMeterHidesNoLaterOverlap(t *testing.T) {
 func TestForeignWorkThatDrawsMoreThanItsModelPadsNothing(t *testing.T) {
 	check := func(t assert.TestingT, unmodelledKW float64) {
 		s := newSite()
+		s.identifyGates()
 		meter, extraKW := s.meter, unmodelledKW
 		s.run(20)
 		s.meter = noMeter

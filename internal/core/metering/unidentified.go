@@ -1,0 +1,33 @@
+package metering
+
+import "github.com/ebbgate/ebbgate/internal/core/plan"
+
+// unidentified keeps a fall in Draw's UnidentifiedW out of one command's cut, unless a meter accounts for that fall.
+type unidentified struct {
+	// FromKW is the level that a fall is counted from, and FallKW the fall so far, which is never negative.
+	FromKW, FallKW float64
+}
+
+func (e *Estimator) unidentifiedKW() float64 { return e.SettledGain() * e.draw.UnidentifiedW / 1000 }
+
+func (e *Estimator) followUnidentified(b *basis) {
+	// A baseline from the model keeps any excess until a meter sets a new level, which only its first readings do.
+	uncorrected := b.Corrects && !b.Ceiling && b.LevelKW == e.Floor.LevelKW
+	switch u := &b.Unidentified; {
+	case e.draw.Guessed: // gates that have yet to report may still have the work
+	case uncorrected || e.blind() && e.heldBack:
+		u.FallKW = max(u.FromKW-e.unidentifiedKW(), 0)
+	case b.Corrects && !b.Ceiling: // the new level lacks only the excess that was left by then
+		u.FromKW = e.unidentifiedKW() + u.FallKW
+	default:
+		*u = unidentified{FromKW: e.unidentifiedKW()}
+	}
+}
+
+// UnidentifiedFallKW is the part of a fresh baseline that a cut could not count on, if it were called now.
+func (e *Estimator) UnidentifiedFallKW() float64 {
+	if e.heldBack || !e.blind() || e.draw.Guessed {
+		return 0
+	}
+	return max(e.basisOver(e.nowS, plan.DefaultBaselineS).Unidentified.FromKW-e.unidentifiedKW(), 0)
+}
