@@ -161,7 +161,7 @@ func (r *Request) unserved(reason string) {
 		limitS = handBackS
 	}
 	switch {
-	case r.progress.Finished, r.goal == checking && !r.Accepted():
+	case r.progress.Finished, r.goal == checking && !r.Accepted(), r.goal == queuing && r.Waited() && r.canWait():
 		r.noRun()
 	case !r.Accepted() && !r.Resumed:
 		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: reason, RetryAfterS: r.retryAfterS()})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -13,6 +14,8 @@ const (
 	startingS, startingShare = 0.6, 0.07
 	// A request counts as an arrival unless it is older than newS. It was then counted at another router.
 	newS = 1.0
+	// A waiting request looks its caller's key up each lookAgainS. A finished answer is kept for two such looks, since one may fail.
+	lookAgainS = 0.4 * keytable.KeepS
 )
 
 // queueing is the part of a request that can wait.
@@ -109,8 +112,7 @@ func (r *Request) enqueue(foundNoRoom bool) {
 
 // Called says that OnTurn has been called.
 func (r *Request) Called(nowS float64) {
-	r.nowS = nowS
-	r.QueuedS, r.progressS, r.Deadlines.sentS = nowS-r.ArrivedS, nowS, nowS
+	r.wake(nowS)
 	switch {
 	case r.router.Leaving:
 		r.refuseStopping()
@@ -119,6 +121,27 @@ func (r *Request) Called(nowS float64) {
 	default:
 		r.start(starting)
 	}
+}
+
+// wake keeps the wait so far from counting against the request's latency targets.
+func (r *Request) wake(nowS float64) {
+	r.nowS, r.QueuedS, r.progressS, r.Deadlines.sentS = nowS, nowS-r.ArrivedS, nowS, nowS
+}
+
+// StillWaiting is for a Queued request with a caller's key, every few seconds. Another request of that key may have
+// had its turn, and that answer would lapse before this one's came. If there is none, the request gets its place back.
+func (r *Request) StillWaiting(nowS float64) {
+	if r.queued && nowS >= r.consultedS+lookAgainS {
+		r.wake(nowS)
+		r.leaveQueue()
+		r.lookUp(queuing)
+	}
+}
+
+// NoSpaceYet says that OnTurn has been called, but that the shell's memory for the answer is in use.
+func (r *Request) NoSpaceYet(nowS float64) {
+	r.wake(nowS)
+	r.enqueue(true)
 }
 
 // NoSpace says that the shell has no memory in which to keep the request waiting.

@@ -154,6 +154,23 @@ func TestAWaitingCallersKeyIsLookedUpAndNotClaimed(t *testing.T) {
 	assert.False(t, due)
 }
 
+func TestAWaitingRepeatFindsItsKeysAnswerBeforeThatLapses(t *testing.T) {
+	s := newWaitingSite(heldBack)
+	r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: attempt.Key{2}})
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
+	replies := []keytable.Result{{Outcome: keytable.Unknown}, {Outcome: keytable.Held, Record: keytable.Record{Run: 7, Finished: true}}}
+	for lapsesS := s.nowS + keytable.KeepS; s.nowS < lapsesS && r.State == attempt.Queued; s.run(5) {
+		require.Equal(t, 1, s.Backlog())
+		if r.StillWaiting(s.nowS); r.State == attempt.Consulting {
+			r.Consulted(s.nowS, replies[0])
+			replies = replies[1:]
+		}
+	}
+	assert.Equal(t, attempt.Attaching, r.State, "a table that does not answer once ends no wait")
+	assert.Zero(t, s.Backlog())
+	assert.Zero(t, s.proposals)
+}
+
 func TestRequestsLeaveTheQueueWhenTheirClientOrTheirRouterDoes(t *testing.T) {
 	s := newWaitingSite(heldBack)
 	spec := attempt.Spec{MayWaitS: 60}

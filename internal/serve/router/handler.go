@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -69,6 +70,9 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	err = c.serve()
 	if err == errCancelled && rt.life.Err() != nil {
 		err = chat.Interrupted(failover.StoppedReason)
+	}
+	if err == errCancelled && c.Waited() && !c.Accepted() {
+		err = cmp.Or(c.revoked(), err)
 	}
 	rt.heartbeats.stop(c.client)
 	c.client.finish(err)

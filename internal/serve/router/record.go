@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"encoding/binary"
+	"net/http"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -17,7 +18,7 @@ func (c *call) outcome(err *chat.Error) (outcome requestlog.Outcome, reason stri
 		return requestlog.Cancelled, ""
 	case err.Refusal():
 		return requestlog.Refused, c.End.Refusal.String()
-	case err.ClientFault(): // an engine's own code could say anything
+	case err.ClientFault(), err.Status == http.StatusUnauthorized: // an engine's own code could say anything
 		return requestlog.Rejected, ""
 	}
 	return requestlog.Failed, err.Code

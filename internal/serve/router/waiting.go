@@ -37,25 +37,48 @@ func (c *call) awaitTurn() func(nowS float64) {
 	}
 	look := time.NewTicker(c.rt.Clock.Real(peerLookS))
 	defer look.Stop()
+	defer c.tellQueued()
 	for {
 		select {
 		case <-c.turn:
-			waited := c.rt.Clock.Real(c.rt.Clock.NowS() - c.ArrivedS)
-			c.client.w.Header().Set(chat.HeaderQueued, strconv.FormatInt(waited.Milliseconds(), 10))
+			switch {
+			case c.revoked() != nil:
+				return nil
+			case c.charge.scored && !c.charge.reserveTranslation(c.request, c.client.translator):
+				return c.NoSpaceYet
+			}
 			return c.Called
 		case <-c.ctx.Done():
 			return nil
 		case <-look.C:
-			if socket.PeerLeft(node.Conn(c.client.request.Context())) {
+			if socket.PeerLeft(node.Conn(c.client.request.Context())) || c.revoked() != nil {
 				return nil
+			}
+			if c.Key.Shared() {
+				return c.StillWaiting
 			}
 		}
 	}
 }
 
+// tellQueued sets the header that gives the wait so far.
+func (c *call) tellQueued() {
+	waited := c.rt.Clock.Real(c.rt.Clock.NowS() - c.ArrivedS)
+	c.client.w.Header().Set(chat.HeaderQueued, strconv.FormatInt(waited.Milliseconds(), 10))
+}
+
+// revoked returns why the request's API key is no longer good, or nil. A wait may outlast it by hours.
+func (c *call) revoked() *chat.Error {
+	if key := c.rt.Keys.FindAlias(c.apiKey.Alias()); key != nil && key.Role.Allows(auth.Chat) {
+		return nil
+	}
+	return chat.Errorf(http.StatusUnauthorized, "invalid_api_key", "the key was removed while the request waited")
+}
+
 // beginWait moves the request to the memory for those that wait, so that a backlog takes none from the others.
 // Each counts for enough bytes that they cannot hold over a quarter of the router's open files either.
 func (c *charge) beginWait() bool {
+	c.translation.Set(0) // room for logprobs is taken again at its turn
 	if c.waiting.Bytes() > 0 {
 		return true
 	}

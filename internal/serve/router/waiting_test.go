@@ -3,12 +3,14 @@ package router_test
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -125,4 +127,60 @@ func TestAStoppingRouterRefusesItsBacklogAtOnce(t *testing.T) {
 		(<-replies).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
 	}
 	assert.Zero(t, s.runs.Load())
+}
+
+func TestAWaitingRepeatGetsTheAnswerThatItsKeyHasHadMeanwhile(t *testing.T) {
+	s := newSite(t, layout{machines: 1, routers: 2, clockScale: 2, adjust: mayWait(600)})
+	s.routers[0].holdBack()
+	s.routers[0].feed.change(func(view *feed.View) { view.Held.MadeAtS += 600 })
+	repeat := s.sendAll(1, func(int) ask { return ask{tenant: 1, key: "job"} })
+	s.awaitBacklog(0, 1)
+	first := s.send(ask{router: 1, tenant: 1, key: "job"})
+	first.requireWhole(t, answerTokens)
+	s.await("the repeat's answer", func() bool { return len(repeat) > 0 })
+	assert.Equal(t, first.text, (<-repeat).readAll().text)
+}
+
+func TestRemovingAnAPIKeyEndsItsWaitingRequestsUnstarted(t *testing.T) {
+	s := newSite(t, layout{machines: 1, adjust: mayWait(600)})
+	release := s.routers[0].holdBack()
+	replies := s.sendAll(3, func(int) ask { return ask{tenant: 1} })
+	s.awaitBacklog(0, 3)
+	require.NoError(t, auth.WriteFile(s.routers[0].keysPath, s.keys[0]))
+	_, err := s.routers[0].Keys.Reload()
+	require.NoError(t, err)
+	release()
+	for range 3 {
+		(<-replies).requireError(t, http.StatusUnauthorized, "invalid_api_key")
+	}
+	assert.Zero(t, s.runs.Load())
+}
+
+func TestWaitingStreamsTakeRoomForTheirLogprobsOnlyAsTheyStart(t *testing.T) {
+	const streams = 3 // the key has room for the logprobs of one
+	s := newSite(t, layout{machines: 1, clockScale: 0.2, memoryBytes: 256 << 20, adjust: mayWait(600)})
+	release := s.routers[0].holdBack()
+	replies := make(chan *reply, streams)
+	usedBytes := func() float64 { return total(s.routers[0].metrics, "ebbgate_router_budget_used_bytes", "requests") }
+	for sent := range streams {
+		body := strings.NewReader(`{"model":"large","input":"hi","stream":true,"length":2,"top_logprobs":20,"max_output_tokens":10000}`)
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+"/v1/responses", body)
+		request.Header.Set("Authorization", "Bearer "+s.secrets[1])
+		go func() { replies <- (&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)).readAll() }() //nolint:bodyclose // readAll does
+		s.awaitBacklog(0, sent+1)
+		s.await("those that wait to hold no other memory", func() bool { return usedBytes() == 0 })
+	}
+	s.setScript(func(_ run, k int) step {
+		if k == 0 {
+			assert.InDelta(t, 48<<20, usedBytes(), 16<<20, "each runs alone, with its room")
+		}
+		return emit
+	})
+	release()
+	for range streams {
+		r := <-replies
+		require.NoError(t, r.broken)
+		assert.Nil(t, r.failure)
+	}
+	assert.EqualValues(t, streams, s.runs.Load())
 }
