@@ -304,6 +304,7 @@ func TestPlantedErrorsInWaitingAreFound(t *testing.T) {
 	}{
 		"through a cut":                  {plant: func(s *story) { hold(s, 72, 80, 3600) }},
 		"in the backlog after its ramp":  {plant: func(s *story) { hold(s, 72, 170, 3600) }},
+		"in a backlog past the traffic":  {plant: func(s *story) { s.run.DurationS = 230; hold(s, 72, 170, 3600) }},
 		"slow to its first token":        {plant: func(s *story) { r := hold(s, 33, 0, 3600); r.FirstS, r.PaceS = 5, 5 }},
 		"under a standing ceiling":       {plant: func(s *story) { s.run.LimitKW = baselineKW + 50; hold(s, 33, 10, 3600) }},
 		"under a feed's ceiling":         {plant: func(s *story) { onFeed(s, 1010, 0, 0); hold(s, 33, 10, 3600) }},
@@ -313,6 +314,7 @@ func TestPlantedErrorsInWaitingAreFound(t *testing.T) {
 		"far under a ceiling":            {func(s *story) { s.run.LimitKW = baselineKW + 500; hold(s, 33, 3, 3600) }, needless},
 		"in a cut that is far too deep":  {func(s *story) { s.cutKW = rampTo(1500, 5); hold(s, 72, 80, 3600) }, needless},
 		"after the backlog has gone":     {func(s *story) { hold(s, 72, 150, 3600); hold(s, 240, 5, 3600) }, needless},
+		"past the traffic and backlog":   {func(s *story) { s.run.DurationS = 230; hold(s, 72, 163, 3600); hold(s, 240, 5, 3600) }, needless},
 		"expired with no limit":          {func(s *story) { expire(s, 33, 20, 20) }, needless},
 		"past its time":                  {func(s *story) { hold(s, 72, 80, 79) }, late},
 		"refused long after its time":    {func(s *story) { expire(s, 70, 25, 20) }, late},

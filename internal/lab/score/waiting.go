@@ -64,7 +64,7 @@ func (q *requests) overdueS(r *record.Request, runs []engineRun) float64 {
 // backlog marks the seconds in which any request waited.
 func (q *requests) backlog() seconds {
 	marked := make(seconds, int(max(q.run.DurationS, q.counts.LastWaitEndS))+1) // a backlog can outlast the traffic
-	untilS := make([]float64, len(marked)) // the latest end of the waits that began in each second
+	untilS := make([]float64, len(marked))                                      // the latest end of the waits that began in each second
 	for _, w := range q.waits {
 		second := min(max(int(w.fromS), 0), len(marked)-1)
 		untilS[second] = max(untilS[second], w.toS)
