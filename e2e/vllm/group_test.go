@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
@@ -55,7 +56,7 @@ func alternateLongAndShort(t *testing.T, site *vllm.Site) {
 	var served [2]int
 	for i := range 8 {
 		question := userSays(vllm.Class, strconv.Itoa(i)+strings.Repeat(" the", []int{5500, 5}[i%2]))
-		question.MaxCompletionTokens = openai.Int(2000)
+		question.MaxCompletionTokens = openai.Int(1200)
 		stream := chatClient(site.URL, site.APIKey).NewStreaming(ctx, question, option.WithMaxRetries(0))
 		if !stream.Next() {
 			refusal, answered := errors.AsType[*openai.Error](stream.Err())
@@ -71,6 +72,7 @@ func alternateLongAndShort(t *testing.T, site *vllm.Site) {
 			}
 			ended.Add(1)
 		})
+		time.Sleep(300 * time.Millisecond) // vLLM balances by counts that its ranks send every 100 ms
 	}
 	assert.NotContains(t, served, 0, "some of each length are served")
 }
