@@ -20,6 +20,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/e2e/vllm"
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/profiles"
 )
@@ -39,7 +40,11 @@ func TestTwoDataParallelRanks(t *testing.T) {
 		require.NoError(t, profiles.Save(engine.Profile, profile, "Two ranks."))
 	}
 	t.Run("long prompts do not overfill one rank", func(t *testing.T) {
-		alternateLongAndShort(t, vllm.StartSite(t, vllm.SiteOptions{Engines: engines[:1], Edit: describeGroup}))
+		site := vllm.StartSite(t, vllm.SiteOptions{Engines: engines[:1], Edit: describeGroup})
+		alternateLongAndShort(t, site)
+		awaitStatus(t, operatorOf(site), "status to tell of the ranks", func(s api.Status) bool {
+			return warns(s, "picks among its 2 data-parallel ranks") && len(s.Pools) > 0 && s.Pools[0].Ranks == 2
+		})
 	})
 	t.Run("a rank's death moves the answers of both", func(t *testing.T) {
 		killARank(t, vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Edit: describeGroup}), group, alone)

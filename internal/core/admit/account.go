@@ -79,6 +79,8 @@ type Account struct {
 	tickets []*Ticket // in the engine's prefill order, with reservations where their proposals came
 	totals
 	observer observer
+	// lockstep is nil unless the engine is a group whose ranks can be named.
+	lockstep *lockstep
 	memory   memory
 	foreign  foreignLoad
 	// A recovery that found no room anywhere shuts out new work until yieldUntilS, except what a roomy instance is the last resort for.
@@ -146,9 +148,9 @@ type foreignLoad struct {
 
 // New returns an empty account for an engine that is up. Some class must list its pool.
 func New(profile model.Profile, pool fleet.Pool, classes fleet.Classes) *Account {
-	account := &Account{profile: profile, pool: pool, up: true, unforeseen: unforeseen{gaugeTokens: -1}}
+	account := &Account{pool: pool, up: true, unforeseen: unforeseen{gaugeTokens: -1}}
 	account.SetClasses(classes)
-	account.prefixes.cache = prefix.NewCache(profile.KVTokens)
+	account.Regroup(profile)
 	account.observer = newObserver(&account.profile)
 	return account
 }
@@ -169,7 +171,9 @@ func (a *Account) SetUp(up bool) {
 		o.slowdown = min(o.slowdown, alarmFactor)
 		o.busyS = 0
 		o.modelS = 0
-		a.prefixes.cache.Clear()
+		for rank := range a.prefixes.caches {
+			a.prefixes.caches[rank].Clear()
+		}
 	}
 	a.up = up
 }
@@ -212,10 +216,10 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		}
 		return nil, fleet.RefusedClosed
 	}
-	if a.outOfTurn(nowS, &candidate, proposal.LastResort) {
+	if a.keptForLong(role, &proposal, &candidate) || a.outOfTurn(nowS, &candidate, proposal.LastResort) {
 		return nil, fleet.RefusedPrefill
 	}
-	if refusal := a.fit(nowS, &candidate, proposal.LastResort); refusal != fleet.Admitted {
+	if refusal := a.fitInRound(nowS, &candidate, proposal.LastResort); refusal != fleet.Admitted {
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
@@ -226,6 +230,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		return nil, refusal
 	}
 	a.turn.take(nowS, &candidate)
+	a.joinRound(&candidate)
 	a.unforeseen.admit(nowS, &candidate)
 	ticket := a.slab.keep(&candidate)
 	a.enter(ticket)
@@ -292,7 +297,7 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 
 func (a *Account) expireReservations(nowS float64) {
 	for i := len(a.tickets) - 1; i >= 0 && a.reservations > 0; i-- {
-		if t := a.tickets[i]; t.stage == reserved && nowS-t.proposedS > ReserveS {
+		if t := a.tickets[i]; t.stage == reserved && nowS-t.StartS() > ReserveS {
 			a.Abandon(nowS, t)
 		}
 	}
@@ -317,6 +322,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	}
 	a.queueLast(t)
 	a.move(t, prefilling)
+	a.queueOnRank(nowS, t)
 	a.observer.committed(nowS, t)
 	a.noteOutset(nowS, t)
 	a.sharing.claims.took(t.tenant.Rank)
@@ -344,7 +350,8 @@ func (a *Account) queueLast(t *Ticket) {
 func (a *Account) beginDecoding(nowS float64, t *Ticket) {
 	a.move(t, decoding)
 	a.observer.prefilled(nowS, t)
-	a.observer.setStep(a.kvTokens - a.owed.tokens)
+	a.correctQueues()
+	a.observer.setStep(a.kvTokens-a.owed.tokens, a.skewS(nil))
 	t.seen.steps = a.observer.clocks.steps
 	a.noteCached(t)
 }
@@ -449,12 +456,16 @@ func (a *Account) Abandon(nowS float64, t *Ticket) {
 	if t.stage != reserved {
 		a.unforeseen.freedTokens += float64(t.kvTokens())
 	}
+	a.release(nowS, t)
 	a.add(t, -1)
 	a.memory.leave(t)
-	a.release(nowS, t)
+	unread := t.stage == prefilling
 	t.stage = gone
 	at := slices.Index(a.tickets, t)
 	a.tickets = slices.Delete(a.tickets, at, at+1)
+	if unread {
+		a.correctQueues()
+	}
 }
 
 // growth is how the answer has grown since the last call.
@@ -478,12 +489,13 @@ func (a *Account) Report(nowS float64) (state report.Instance) {
 func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	a.expireReservations(nowS)
 	a.presume(nowS)
-	a.observer.setStep(a.kvTokens - a.owed.tokens)
+	a.observer.setStep(a.kvTokens-a.owed.tokens, a.skewS(nil))
 	state.Up = a.up
 	state.Load = a.Load()
 	state.Foreign = a.foreign.requests
 	state.KVTokens = uint32(a.kvTokens) + uint32(a.foreign.kvTokens)
 	a.reportContexts(nowS, state)
+	a.reportOverlap(state)
 	a.observer.measure(nowS, a.tickets)
 	state.ModelW, state.MeasuredW = float32(a.observer.meanW(nowS, a.foreign.requests)), 0
 	state.Slowdown = float32(a.observer.slowdown)

@@ -77,19 +77,20 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		ahead, own := a.surprises(candidate)
 		pace.owed, stalling = pace.owed.plus(ahead), stalling.plus(own)
 	}
-	decodeS := a.profile.DecodeS(float64(sequences))
+	skewS := a.skewS(candidate)
+	decodeS := a.profile.DecodeS(float64(sequences)) + skewS
 	perTokenS := a.strictestPerTokenS(candidate)
 	readS := a.profile.ReadKVS(a.foreign.kvTokens + float64(a.kvTokens+candidate.kvTokens()))
 	pace.stepS = pace.slowdown * (decodeS + readS)
 	kvLimit := min(share*float64(a.profile.KVTokens), a.usableKVTokens(perTokenS/pace.slowdown-decodeS))
 	// New work must also fit the whole of each limit with a lost machine's answers added.
 	growth := growthInLoss(candidate, len(a.tickets)+1)
-	grownDecodeS := a.profile.DecodeS(growth * float64(sequences))
+	grownDecodeS := a.profile.DecodeS(growth*float64(sequences)) + skewS
 	grownStepS := pace.slowdown * (grownDecodeS + growth*readS)
 	kvLimit = min(kvLimit, a.usableKVTokens(perTokenS/pace.slowdown-grownDecodeS)/growth)
 	switch {
 	case float64(sequences) > math.Ceil(share*float64(a.profile.MaxRunning)), pace.stepS > share*paceShare*perTokenS,
-		math.Round(growth*float64(sequences)) > float64(a.profile.MaxRunning), grownStepS > paceShare*perTokenS:
+		math.Round(growth*float64(sequences)) > float64(a.profile.MaxRunning), grownStepS > paceShare*perTokenS, a.rankIsFull(candidate, share):
 		return fleet.RefusedBatch
 	case !a.memoryFits(nowS, candidate, padded.tokens-candidate.owed.tokens, kvLimit, lastResort):
 		return fleet.RefusedMemory

@@ -82,7 +82,7 @@ func (m *memory) enter(t *Ticket, a *Account) {
 	}
 	t.kind.tickets++
 	m.longestTokens = max(m.longestTokens, a.longestTokens(t))
-	if m.forecast != nil && t.proposedS < m.forecast.atS+forecastS {
+	if m.forecast != nil && t.rank == m.forecast.rank && t.proposedS < m.forecast.atS+forecastS {
 		a.foresee(m.forecast, t)
 	}
 }
@@ -93,7 +93,7 @@ func (m *memory) leave(t *Ticket) {
 		at := slices.Index(m.kinds, t.kind)
 		m.kindIDs, m.kinds = slices.Delete(m.kindIDs, at, at+1), slices.Delete(m.kinds, at, at+1)
 	}
-	if m.forecast != nil {
+	if m.forecast != nil && t.rank == m.forecast.rank {
 		m.forecast.peakTokens -= float64(t.kvTokens())
 	}
 	if len(m.kinds) == 0 {
@@ -113,7 +113,7 @@ func (t *Ticket) tier() estimate.Tier { return min(t.kind.profile.Tier, estimate
 
 // surpriseTokens is the length of the request's answer in a surprise, or 0 where the forecast covers that already.
 func (a *Account) surpriseTokens(t *Ticket) int {
-	usual, most := t.kind.profile.Usual(), int(mostSurpriseShare*float64(a.profile.KVTokens))
+	usual, most := t.kind.profile.Usual(), int(mostSurpriseShare*float64(a.rankKVTokens()))
 	if !t.kind.profile.Curve.Settled() {
 		return most
 	}
@@ -141,8 +141,9 @@ var spanEnds = func() (ends [spanCount]int) {
 	return ends
 }()
 
-// forecast is the KV memory in use in each span, if no more is admitted.
+// forecast is the KV memory that one rank uses in each span, if no more is admitted.
 type forecast struct {
+	rank                 int16
 	atS                  float64
 	mean, variance, most [spanCount]float32
 	// surprise is what one would add to the mean.
@@ -220,27 +221,32 @@ func (a *Account) peaks(f *forecast, candidate *Ticket) (mean, predicted, surpri
 	return mean, predicted, surprised
 }
 
-func (a *Account) makeForecast(nowS float64) {
+func (a *Account) makeForecast(nowS float64, rank int16) {
 	m := &a.memory
 	if m.forecast == nil {
 		m.forecast = new(forecast)
 	}
-	*m.forecast, m.longestTokens = forecast{atS: nowS}, 0
+	*m.forecast, m.longestTokens = forecast{rank: rank, atS: nowS}, 0
 	for _, t := range a.tickets {
-		a.foresee(m.forecast, t)
+		if t.rank == rank {
+			a.foresee(m.forecast, t)
+		}
 		m.longestTokens = max(m.longestTokens, a.longestTokens(t))
 	}
 }
 
-// memoryFits tests the candidate against limitTokens, with extraTokens kept for a longer prompt.
+// memoryFits tests the candidate against its rank's part of limitTokens, with extraTokens kept for a longer prompt.
 func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, limitTokens float64, lastResort bool) bool {
 	m := &a.memory
 	if !lastResort && !candidate.recovery && !a.unknownFits(candidate) {
 		return false
 	}
-	limitTokens -= a.foreign.kvTokens + float64(a.foreign.requests*estimate.StrangerTokens+extraTokens)
-	growth := (a.sequences + int(candidate.sequences)) * max(m.longestTokens, a.longestTokens(candidate))
-	if float64(a.kvTokens+candidate.kvTokens()+growth) <= limitTokens {
+	ranks := a.profile.NamedRanks()
+	limitTokens -= a.foreign.kvTokens + float64(a.foreign.requests*estimate.StrangerTokens+ranks*extraTokens)
+	limitTokens /= float64(ranks)
+	sequences, kvTokens := a.onRank(candidate.rank)
+	growth := (sequences + int(candidate.sequences)) * max(m.longestTokens, a.longestTokens(candidate))
+	if float64(kvTokens+candidate.kvTokens()+growth) <= limitTokens {
 		return true
 	}
 	fits := func() bool {
@@ -248,7 +254,7 @@ func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, l
 		mean, predicted, surprised := a.peaks(f, candidate)
 		// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
 		unsuspecting := !m.blind && float64(f.unusual[tier]) <= suspectShare*float64(f.all[tier]) && !f.failToEnd(candidate)
-		roomy := float64(a.sequences) < roomyShare*float64(a.profile.MaxRunning) && mean < roomyShare*float64(a.profile.KVTokens)
+		roomy := float64(sequences) < roomyShare*float64(a.rankMaxRunning()) && mean < roomyShare*float64(a.rankKVTokens())
 		f.peakTokens = predicted
 		if predicted > limitTokens {
 			return false
@@ -258,16 +264,16 @@ func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, l
 		}
 		f.peakTokens = surprised // so that routers look elsewhere
 		if unsuspecting && roomy {
-			f.peakTokens = min(surprised, lastResortShare*float64(a.profile.KVTokens))
+			f.peakTokens = min(surprised, lastResortShare*float64(a.rankKVTokens()))
 		}
 		return false
 	}
-	if m.forecast != nil && nowS < m.forecast.atS+forecastS {
+	if m.forecast != nil && m.forecast.rank == candidate.rank && nowS < m.forecast.atS+forecastS {
 		if fit := fits(); fit || nowS < m.forecast.atS+refusalS {
 			return fit
 		}
 	}
-	a.makeForecast(nowS)
+	a.makeForecast(nowS, candidate.rank)
 	return fits()
 }
 
@@ -276,7 +282,8 @@ func (a *Account) memoryTokens() float64 {
 	tokens := float64(a.kvTokens)
 	if f := a.memory.forecast; f != nil && a.observer.atS < f.atS+forecastS {
 		// Answers that began together may all end before a router hears of it.
-		tokens = max(tokens, f.peakTokens) - f.endingTokens
+		ranks := float64(a.profile.NamedRanks())
+		tokens = max(tokens, ranks*f.peakTokens) - ranks*f.endingTokens
 	}
 	return a.foreign.kvTokens + max(tokens, 0)
 }
@@ -284,5 +291,11 @@ func (a *Account) memoryTokens() float64 {
 // Overfull reports whether the running answers may need more KV memory than there is. An engine rounds each up to whole blocks.
 func (a *Account) Overfull() bool {
 	const usableShare = 0.98
-	return a.foreign.kvTokens+float64(a.kvTokens) > usableShare*float64(a.profile.KVTokens)
+	kvTokens := a.kvTokens
+	if a.lockstep != nil {
+		for _, h := range a.holdings() {
+			kvTokens = max(kvTokens, a.profile.Ranks*h.kvTokens)
+		}
+	}
+	return a.foreign.kvTokens+float64(kvTokens) > usableShare*float64(a.profile.KVTokens)
 }

@@ -34,7 +34,8 @@ type observer struct {
 
 	atS, busyAtS      float64
 	running, decoding int
-	owedS             float64
+	// owedS is the time for which unread prompts hold up the engine. In a group, coveredS more of their work should pass in that time.
+	owedS, coveredS float64
 	// backlogS is the prompt work that the profile says is left, and prefillShare the recent share of time spent on it.
 	backlogS, prefillShare float64
 	// w follows from running, and stepS from decoding and KV memory.
@@ -42,6 +43,8 @@ type observer struct {
 
 	// busyS and modelS are booked since the last measurement, when blurS of prompts were owed.
 	busyS, modelS, blurS float64
+	// uncreditedS is the covered work that has been done in that time. If it was not covered after all, the engine only seems slow.
+	uncreditedS float64
 	// sample is the last measurement that was all of recent work, and confirmed the slowdown when one last bore it out.
 	sample, sampledAtS, confirmed, confirmedAtS, measuredAtS float64
 	needed                                                   neededPrefill
@@ -77,7 +80,7 @@ func (o *observer) advance(nowS float64) {
 		o.busyAtS = nowS
 		o.clocks.busyS += elapsedS / float64(o.running)
 		o.clocks.decodeS += elapsedS / float64(max(o.decoding, 1))
-		steps := elapsedS / (o.slowedStepS() + o.slowdown*min(o.owedS, o.profile.PrefillS(float64(o.profile.PrefillTokensPerStep))))
+		steps := elapsedS / (o.slowedStepS() + o.slowdown*min(o.owedS+o.coveredS, o.profile.PrefillS(float64(o.profile.PrefillTokensPerStep))))
 		o.clocks.steps += steps
 		o.clocks.profileSteps += steps * o.slowdown
 		o.dueTokens += steps * float64(o.decoding)
@@ -89,20 +92,26 @@ func (o *observer) promptsAfter(elapsedS float64) (backlogS, prefillShare float6
 	return o.backlogS - doneS, (o.prefillShare*prefillMemoryS + doneS) / (prefillMemoryS + elapsedS)
 }
 
+// owe counts a prompt in if sign is 1, and out if it is -1.
+func (o *observer) owe(t *Ticket, sign float64) {
+	o.owedS, o.coveredS = o.owedS+sign*t.stallS(), o.coveredS+sign*float64(t.coveredS)
+}
+
 func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
 	o.addRunning(int(t.sequences))
-	o.owedS += float64(t.likelyS)
+	o.owe(t, 1)
 	o.promptsS += t.owed.s + float64(t.missS)
 	o.prefillS += o.slowdown * float64(t.likelyS)
-	o.backlogS += o.slowdown * float64(t.likelyS)
+	o.backlogS += o.slowdown * t.stallS()
 	t.seen = o.clocks
 }
 
 func (o *observer) prefilled(nowS float64, t *Ticket) {
 	o.advance(nowS)
 	o.decoding += int(t.sequences)
-	o.owedS -= float64(t.likelyS)
+	o.owe(t, -1)
+	o.uncreditedS += float64(t.coveredS)
 	o.clocks.creditS += o.prefillCreditS(nowS, t) / float64(o.running)
 	// Prompts are prefilled in order, so the next can only just have begun.
 	o.backlogS = max(o.backlogS, o.slowdown*(o.owedS-o.profile.PrefillS(float64(o.profile.PrefillTokensPerStep))))
@@ -112,13 +121,13 @@ func (o *observer) prefilled(nowS float64, t *Ticket) {
 // prefillCreditS is the profile's time for a prompt, but no more than it can have
 // taken. A cache hit must not pass for a fast engine: the next prompt may miss.
 func (o *observer) prefillCreditS(nowS float64, t *Ticket) float64 {
-	workS := o.needed.share() * float64(t.likelyS)
+	workS := o.needed.share() * t.stallS()
 	if o.profile.NoPrefixCache && !o.profile.EnginePicksRank {
 		return workS
 	}
 	const leastSteps = 1 // its own
 	// Without the slack, no prompt could ever show that the engine is faster than was thought, and errors would only add up.
-	return min(workS, max(slowdownSlack*(nowS-t.proposedS)/o.slowdown-leastSteps*o.stepS, 0))
+	return min(workS, max(slowdownSlack*(nowS-t.StartS())/o.slowdown-leastSteps*o.stepS, 0))
 }
 
 // probablyDoneS gives the engine credit for the prompt work that it should have done
@@ -159,8 +168,8 @@ func (o *observer) finished(t *Ticket) {
 	}
 }
 
-func (o *observer) setStep(kvTokens int) {
-	o.stepS = o.profile.DecodeS(float64(max(o.decoding, 1))) + o.profile.ReadKVS(float64(kvTokens))
+func (o *observer) setStep(kvTokens int, skewS float64) {
+	o.stepS = o.profile.DecodeS(float64(max(o.decoding, 1))) + o.profile.ReadKVS(float64(kvTokens)) + skewS
 }
 
 func (o *observer) addRunning(sequences int) {
@@ -176,7 +185,7 @@ func (o *observer) left(nowS float64, t *Ticket) {
 	switch t.stage {
 	case prefilling:
 		o.addRunning(-int(t.sequences))
-		o.owedS -= float64(t.likelyS)
+		o.owe(t, -1)
 		o.busyS, o.modelS = 0, 0 // how much of its prompt was done is unknown
 	case decoding:
 		o.addRunning(-int(t.sequences))
@@ -201,12 +210,12 @@ func (o *observer) meanW(nowS float64, foreignRequests int) float64 {
 	if o.prefillS == 0 {
 		return joules / spanS
 	}
-	prefillS := min(o.prefillS, spanS)
+	prefillS := min(o.prefillS, spanS*float64(o.profile.RankCount()))
 	o.prefillS -= prefillS
 	if o.running == 0 {
 		o.prefillS = 0
 	}
-	return (joules + prefillS*(o.profile.PrefillW-o.profile.DecodeW(running))) / spanS
+	return (joules + prefillS*o.profile.PromptW(running)) / spanS
 }
 
 // measure folds a sample into the slowdown, unless prompts of unknown progress would blur it.
@@ -216,20 +225,20 @@ func (o *observer) measure(nowS float64, tickets []*Ticket) {
 	if o.busyS <= alarmS {
 		return
 	}
-	owedS := o.owedS
+	owedS := o.owedS + o.coveredS
 	for _, t := range tickets {
 		if t.stage == decoding && t.sequences == 1 && !t.silent {
 			owedS += o.clocks.creditS - t.seen.creditS
 		}
 	}
-	alarming := o.busyS > alarmFactor*o.slowdown*(o.modelS+owedS)
+	alarming := o.busyS > alarmFactor*o.slowdown*(o.modelS+owedS+o.uncreditedS)
 	if !alarming && o.busyS < sampleS || max(owedS, o.blurS) > blurShare*o.busyS {
 		return
 	}
 	sample := min(max(o.busyS/(o.modelS+owedS/2), minSlowdown), maxSlowdown)
 	recent := o.atS < o.measuredAtS+trustedS
 	if recent {
-		o.sample, o.sampledAtS = sample, o.atS
+		o.sample, o.sampledAtS = sample/(1+sample*o.uncreditedS/o.busyS), o.atS
 	}
 	o.measuredAtS = o.atS
 	if sample > 1.15*o.slowdown {
@@ -241,5 +250,5 @@ func (o *observer) measure(nowS float64, tickets []*Ticket) {
 			o.confirmedAtS = o.atS
 		}
 	}
-	o.busyS, o.modelS, o.blurS = 0, 0, owedS
+	o.busyS, o.modelS, o.blurS, o.uncreditedS = 0, 0, owedS, 0
 }

@@ -53,7 +53,7 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 	}
 	p.owed.s += float64(missS)
 	stalled := p.owed.plus(candidate.owed)
-	if !p.meetsOwnDeadline(nowS, candidate) {
+	if a.lockstep == nil && !p.meetsOwnDeadline(nowS, candidate) {
 		return false
 	}
 	longestStepS := p.longestStepS(stalled, int(longestPrompt))
@@ -61,6 +61,9 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 		if count > 0 && longestStepS+jitterS > a.classes[class].MaxGapS {
 			return false
 		}
+	}
+	if a.lockstep != nil {
+		return p.allowsOnRanks(nowS, candidate, padded)
 	}
 	stalled = p.owed.plus(padded)
 	endS := nowS + p.stallS(stalled)
@@ -94,6 +97,9 @@ func (p pace) outlastsAnyMiss(nowS float64, candidate *Ticket) bool {
 		missS = max(missS, float64(t.missS))
 	}
 	p.owed = p.owed.plus(prefill{int(missS / p.account.profile.PrefillS(1)), missS})
+	if p.account.lockstep != nil {
+		return missS == 0 || p.allowsOnRanks(nowS, candidate, candidate.owed)
+	}
 	return p.meetsOwnDeadline(nowS, candidate)
 }
 

@@ -27,7 +27,8 @@ const (
 
 // prefixes is what an account knows of its engine's prefix cache.
 type prefixes struct {
-	cache prefix.Cache
+	// caches has one for each rank that can be named.
+	caches []prefix.Cache
 	// warmTokens were counted on to be cached, and cachedTokens of them were, by the engine's counts. Both fade.
 	warmTokens, cachedTokens float64
 	// hitsSeen is set once a first token has come too soon for a miss. Many engines give no counts.
@@ -69,15 +70,16 @@ func (p *prefixes) share() float32 {
 	}
 }
 
-func (a *Account) lookUp(nowS float64, proposal *Proposal) *reuse {
+func (a *Account) lookUp(nowS float64, proposal *Proposal, rank int16) *reuse {
 	if a.profile.NoPrefixCache {
 		return nil
 	}
-	doubtedTokens := a.doubtedTokens()
-	busyTokens := a.kvTokens + int(a.foreign.kvTokens) - doubtedTokens
+	doubtedTokens := a.doubtedTokens(rank)
+	_, kvTokens := a.onRank(rank)
+	busyTokens := kvTokens + int(a.foreign.kvTokens)/a.profile.NamedRanks() - doubtedTokens
 	r := &reuse{
 		prompt: prefix.Prompt{Chain: proposal.Chain, EstimatedTokens: proposal.estimatedTokens(), Kept: proposal.Keep},
-		match:  a.prefixes.cache.Match(nowS, proposal.Chain, busyTokens, doubtedTokens),
+		match:  a.prefixes.caches[rank].Match(nowS, proposal.Chain, busyTokens, doubtedTokens),
 		wary:   !proposal.LastResort,
 	}
 	if proposal.Home {
@@ -89,10 +91,10 @@ func (a *Account) lookUp(nowS float64, proposal *Proposal) *reuse {
 	return r
 }
 
-// doubtedTokens is the memory that is kept for waiting prompts beyond their likely lengths.
-func (a *Account) doubtedTokens() (tokens int) {
+// doubtedTokens is the memory that a rank keeps for waiting prompts beyond their likely lengths.
+func (a *Account) doubtedTokens(rank int16) (tokens int) {
 	for t := range a.unread {
-		if !t.counted {
+		if !t.counted && t.rank == rank {
 			tokens += max(int(t.promptTokens)-int(t.started.PromptTokens), 0)
 		}
 	}
@@ -160,7 +162,7 @@ func (a *Account) recount(t *Ticket, counted int32) {
 	cached := min(int32(t.started.CachedTokens), counted)
 	likelyS := min(a.profile.PrefillSpanS(float64(cached), float64(counted+t.resumedAt))+float64(t.copiesS), float64(t.likelyS))
 	a.add(t, -1)
-	a.observer.owedS += likelyS - float64(t.likelyS)
+	a.observer.owedS += max(likelyS-float64(t.coveredS), 0) - t.stallS()
 	t.likelyS = float32(likelyS)
 	a.add(t, 1)
 }
@@ -172,7 +174,7 @@ func (a *Account) noteCached(t *Ticket) {
 		return
 	}
 	r.prompt.Tokens = int(t.started.PromptTokens)
-	r.context = a.prefixes.cache.Read(a.observer.atS, r.prompt, &r.match)
+	r.context = a.prefixes.caches[t.rank].Read(a.observer.atS, r.prompt, &r.match)
 	r.prompt.Chain = nil
 	if t.counted {
 		r.context.Count(int(t.promptTokens))
@@ -184,7 +186,7 @@ func (a *Account) noteFirstToken(nowS float64, t *Ticket) {
 	if t.reuse == nil {
 		return
 	}
-	a.prefixes.noteWait(nowS-t.proposedS, a.profile.PrefillS(float64(t.reuse.match.WarmTokens)))
+	a.prefixes.noteWait(nowS-t.StartS(), a.profile.PrefillS(float64(t.reuse.match.WarmTokens)))
 }
 
 // noteWait takes a wait that would have been at least missS without the cache.
@@ -205,7 +207,7 @@ func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
 	if match.Tokens == 0 {
 		return
 	}
-	p.cache.Learn(nowS, match, cachedTokens)
+	p.caches[t.rank].Learn(nowS, match, cachedTokens)
 	if match.SafeTokens < leastWarmTokens {
 		return
 	}
@@ -215,15 +217,21 @@ func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
 	t.untold.Warm, t.untold.Cached = uint32(match.SafeTokens), uint32(cachedTokens)
 }
 
+// release must come while the ticket still counts.
 func (a *Account) release(nowS float64, t *Ticket) {
 	if t.reuse != nil && t.reuse.context != nil {
-		a.prefixes.cache.Release(nowS, t.reuse.context, int(t.sequences)*t.generated(), a.kvTokens-a.doubtedTokens()+t.kvTokens())
+		_, kvTokens := a.onRank(t.rank)
+		a.prefixes.caches[t.rank].Release(nowS, t.reuse.context, int(t.sequences)*t.generated(), kvTokens-a.doubtedTokens(t.rank))
 	}
 }
 
 // reportContexts tells of those that are likely to return.
 func (a *Account) reportContexts(nowS float64, state *report.Instance) {
-	keptTokens, hotTokens := a.prefixes.cache.Kept(nowS, prefix.KeepS(&a.profile))
+	var keptTokens, hotTokens float64
+	for rank := range a.prefixes.caches {
+		kept, hot := a.prefixes.caches[rank].Kept(nowS, prefix.KeepS(&a.profile)/float64(a.profile.NamedRanks()))
+		keptTokens, hotTokens = keptTokens+kept, hotTokens+hot
+	}
 	for _, t := range a.tickets {
 		if t.reuse != nil && t.reuse.prompt.Kept {
 			keptTokens += float64(t.kvTokens())

@@ -37,6 +37,8 @@ type Ticket struct {
 	speedUnknown bool
 	// spansPause is set if the wait for its next token includes a pause of the gate.
 	spansPause bool
+	// rank is the one that it runs on, in a data-parallel group.
+	rank int16
 	// copies is how many times the engine holds its prompt.
 	sequences, copies int32
 	// tokens counts those received, over all sequences. resumedAt is how many an earlier engine made.
@@ -84,7 +86,12 @@ type Ticket struct {
 	proposedS, prefilledByS float64
 	// copiesS is the part of likelyS that comes after its first token.
 	copiesS float32
+	// In a group, it waits holdS for a round, and coveredS of likelyS passes while other ranks read.
+	holdS, coveredS float32
 }
+
+// stallS is how long its prompt is likely to hold up the engine's answers.
+func (t *Ticket) stallS() float64 { return float64(max(t.likelyS-t.coveredS, 0)) }
 
 // prefill is prompt work, by the profile.
 type prefill struct {
@@ -106,14 +113,14 @@ func narrow(count int) int32 { return int32(min(max(count, 0), mostTokens)) }
 
 func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassID) Ticket {
 	target, expect := &a.classes[class], &proposal.Expect
-	estimated := proposal.estimatedTokens()
+	estimated, rank := proposal.estimatedTokens(), a.chooseRank(nowS, proposal)
 	t := Ticket{
 		flow: report.FlowFor(class, expect.Profile.Tier, expect.Lineage.Waits()), recovery: proposal.Recovery,
 		choosy:    proposal.Recovery && !proposal.Packed && (!proposal.LastResort || !proposal.Overloaded),
 		sequences: max(narrow(proposal.Choices), 1), resumedAt: narrow(proposal.Generated), toldTokens: narrow(proposal.Generated),
 		firstDueS: nowS + proposal.FirstLeftS, perTokenS: target.PerTokenS(), proposedS: nowS,
 		kind: a.memory.kindOf(expect), lineage: expect.Lineage,
-		reuse: a.lookUp(nowS, proposal), returnedTokens: narrow(int(expect.ReturnedTokens)),
+		rank: rank, reuse: a.lookUp(nowS, proposal, rank), returnedTokens: narrow(int(expect.ReturnedTokens)),
 		doubtful: a.unforeseen.doubtful(nowS, proposal), media: proposal.Media, batch: proposal.Batch, tenant: proposal.Tenant,
 		inheritShare: proposal.InheritShare, inheritRank: proposal.InheritRank, peers: proposal.Peers,
 	}

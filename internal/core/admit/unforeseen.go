@@ -65,6 +65,9 @@ func (a *Account) surprises(candidate *Ticket) (ahead, own prefill) {
 	if candidate.started.Overflow && !candidate.recovery {
 		tokens = min(tokens, a.densestInBurst(candidate))
 	}
+	if a.profile.Ranks > 1 { // a busy group never has that much slack, so each such prompt would wake a whole group
+		tokens = min(tokens, a.densestDoubtful(candidate))
+	}
 	surprise := prefillOf(&a.profile, 0, tokens)
 	for t := range a.unread {
 		if t.doubtful {
@@ -89,6 +92,21 @@ func (a *Account) densestInBurst(candidate *Ticket) int {
 		longest = max(longest, t.estimatedTokens)
 	}
 	return densestFactor * int(longest)
+}
+
+// densestDoubtful is the most that any doubtful prompt can be, if none has media.
+func (a *Account) densestDoubtful(candidate *Ticket) (tokens int) {
+	note := func(t *Ticket) bool {
+		if t.doubtful && t.media {
+			tokens = max(tokens, surpriseTokens)
+		} else if t.doubtful {
+			tokens = max(tokens, densestFactor*int(t.estimatedTokens))
+		}
+		return true
+	}
+	note(candidate)
+	a.unread(note)
+	return tokens
 }
 
 // unread yields the requests that have had no first token, the latest first.

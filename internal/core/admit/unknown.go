@@ -39,13 +39,16 @@ func (a *Account) unknownFits(candidate *Ticket) bool {
 	}
 	basis := candidate.basis()
 	for _, t := range a.tickets {
-		if t.basis() == basis {
+		switch {
+		case t.rank != candidate.rank:
+		case t.basis() == basis:
 			tokens += a.unknownTokens(t)
-		} else {
+		default:
 			tokens += otherKindShare * a.unknownTokens(t)
 		}
 	}
-	return tokens+a.foreign.kvTokens+float64(a.kvTokens+candidate.kvTokens()) <= float64(a.profile.KVTokens)
+	_, kvTokens := a.onRank(candidate.rank)
+	return tokens+a.foreign.kvTokens/float64(a.profile.NamedRanks())+float64(kvTokens+candidate.kvTokens()) <= float64(a.rankKVTokens())
 }
 
 // basis is the kind on whose evidence the answer's length was predicted: the most general in its lineage.

@@ -47,6 +47,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	// Work that has moved here would wake every open instance, though the pool has no fewer busy than it normally does.
 	limited := saving || takesMovedWork(p, a.chosen.Moves) && busy < len(p.Instances)
 	pay := a.Prepare && p.SpreadPaces.MedianS > 0 && s.lanesPay(len(p.Instances), a.f.TrafficAgeS)
+	pay = pay || a.Prepare && grouped(p) && s.counts[plan.Heavy] > leastLacking
 	switch {
 	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
 		open(p.Instances[:busy], roles)

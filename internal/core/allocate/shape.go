@@ -30,7 +30,8 @@ type shape struct {
 	paceS, wanted, fewest, counts byLane[float64]
 	cohorts                       cohorts
 	// lasting counts the answers in the lanes that outlast a cut's deadline.
-	lasting float64
+	lasting     float64
+	trafficAgeS float64
 	// awake counts the instances that are busy or vacant.
 	awake int
 }
@@ -38,7 +39,7 @@ type shape struct {
 // shape prices the pool's traffic and sizes its lanes.
 func (a *Allocator) shape(p *forecast.Pool, busy int, uncut float64) *shape {
 	l := &a.Lanes[p.ID]
-	s := &shape{busy: float64(busy), uncut: uncut}
+	s := &shape{busy: float64(busy), uncut: uncut, trafficAgeS: a.f.TrafficAgeS}
 	if uncut < 1 {
 		l.CalmS = 0
 	}
@@ -100,6 +101,7 @@ func (s *shape) size(p *forecast.Pool, loads *byLane[forecast.Load]) {
 			s.wanted[lane] = p.InstancesFor(loads[lane], s.paceS[lane])
 		}
 	}
+	s.sizeLongPromptLane(p)
 	s.cohorts = cohortsFor(p, loads[plan.Cohort], float64(s.terms.CohortS))
 	s.wanted[plan.Cohort] = s.cohorts.instances
 	if s.cohorts.filling == 0 { // its requests go to the Open lane

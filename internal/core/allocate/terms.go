@@ -58,6 +58,9 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		// Vacant time costs little while there are instances to spare. When there are none, it is power that no cut can shed.
 		VacancyS: float32(2 * vacancyS * busyShare * busyShare),
 	}
+	if grouped(p) {
+		s.terms.StallFromS, heavyS = longPromptS(p), openS
+	}
 	if a.OneRanking {
 		s.terms.CohortS, s.terms.StallFromS, heavyS = 0, math.MaxFloat32, openS
 	}

@@ -89,7 +89,7 @@ func (p *Pool) CapLast(capped func(*Instance) bool) {
 // WorkW is what a load draws on so many busy instances, beyond what each would with one request.
 func (p *Pool) WorkW(l Load, busy, running float64) float64 {
 	decodeW := p.Profile.DecodeW(numeric.Ratio(running, busy))
-	prefillW := min(l.PrefillS(&p.Profile), busy) * (p.Profile.PrefillW - decodeW)
+	prefillW := min(l.PrefillS(&p.Profile), busy) * p.Profile.PromptW(numeric.Ratio(running, busy))
 	return p.BusyGain * (busy*(decodeW-p.Profile.DecodeW(1)) + prefillW)
 }
 

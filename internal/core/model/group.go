@@ -41,9 +41,36 @@ func (p Profile) WithRanks(shown int) (Profile, error) {
 // OnAnyRank is the profile of a group that cannot be told which rank to use. Every request may then go to the same rank,
 // and a conversation need not return to the rank that has it cached.
 func (p Profile) OnAnyRank() Profile {
-	if p.Ranks > 1 {
-		p.MaxRunning, p.KVTokens = p.MaxRunning/p.Ranks, p.KVTokens/p.Ranks
-		p.NoPrefixCache, p.EnginePicksRank = true, true
+	if p.EnginePicksRank = p.Ranks > 1; p.EnginePicksRank {
+		p.MaxRunning, p.KVTokens, p.NoPrefixCache = p.MaxRunning/p.Ranks, p.KVTokens/p.Ranks, true
 	}
+	return p
+}
+
+// NamedRanks is how many ranks a gate chooses among. It is 1 if it has no choice.
+func (p *Profile) NamedRanks() int {
+	if p.EnginePicksRank {
+		return 1
+	}
+	return p.RankCount()
+}
+
+// PromptW is what a busy instance draws beyond DecodeW while prompts hold it up.
+func (p *Profile) PromptW(running float64) float64 {
+	if p.Ranks <= 1 {
+		return p.PrefillW - p.DecodeW(running)
+	}
+	aloneW := p.DecodeW(1)
+	return p.Overlap() * (p.PrefillW - aloneW - (p.DecodeW(running)-aloneW)/float64(p.Ranks))
+}
+
+// Overlap is 1 unless the profile is from Overlapped.
+func (p *Profile) Overlap() float64 { return max(p.overlap, 1) }
+
+// Overlapped is the profile by which to plan for a group that reads prompts on so many ranks at once, on average.
+// A prompt then takes less of the group's time, and as much energy.
+func (p Profile) Overlapped(ranks float64) Profile {
+	p.PerPromptTokenMs /= ranks
+	p.overlap = ranks
 	return p
 }

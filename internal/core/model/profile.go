@@ -20,8 +20,8 @@ type Profile struct {
 	Accelerators int    `yaml:"accelerators" json:"accelerators"`
 	// Ranks counts the data-parallel ranks of a group. 0 leaves that to the engine's metrics.
 	Ranks int `yaml:"ranks,omitempty" json:"ranks,omitempty"`
-	// EnginePicksRank is set by OnAnyRank, and is in no file.
-	EnginePicksRank bool `yaml:"-" json:"engine_picks_rank,omitempty"`
+	// EnginePicksRank marks a group that cannot be told which rank to use. A file has it only for simulations, since a gate asks its engine.
+	EnginePicksRank bool `yaml:"engine_picks_rank,omitempty" json:"engine_picks_rank,omitempty"`
 
 	// A step takes StepMs + PerRequestMs*running + PerPromptTokenMs*prefilled, and Per100kKVTokensMs for each 100,000 tokens in KV memory.
 	StepMs            float64 `yaml:"step_ms" json:"step_ms"`
@@ -44,6 +44,9 @@ type Profile struct {
 	// An emptied instance draws LingerW over IdleW for LingerS.
 	LingerW float64 `yaml:"linger_w,omitempty" json:"linger_w,omitempty"`
 	LingerS float64 `yaml:"linger_s,omitempty" json:"linger_s,omitempty"`
+
+	// overlap is set by Overlapped.
+	overlap float64
 }
 
 // PowerPoint is the power drawn while decoding for a number of running requests.
@@ -147,6 +150,9 @@ func (p *Profile) DecodeW(running float64) float64 {
 
 // BusyW is the power of an instance that spends prefillShare of its time on prompts.
 func (p *Profile) BusyW(running, prefillShare float64) float64 {
+	if p.Ranks > 1 {
+		return p.DecodeW(running) + prefillShare*p.PromptW(running)
+	}
 	return p.DecodeW(running)*(1-prefillShare) + p.PrefillW*prefillShare
 }
 

@@ -22,6 +22,7 @@ const (
 // learn takes an instance's report, sinceS after its last.
 func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	p.traffic.learnKinds(next)
+	p.overlap.learn(next)
 	if p.keepers != nil {
 		p.keepers.learn(next)
 		i.followLoan(next)
@@ -103,6 +104,9 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 	p.assumeLikeTheRest(unheard, counted)
 	numeric.Approach(&p.Vacant, vacant, elapsedS, vacantS)
 	p.Slowdown = cmp.Or(numeric.Ratio(slowdowns, busy), p.Slowdown)
+	if p.commonest != nil {
+		p.Typical = p.overlap.applied(p.commonest.Profile, elapsedS)
+	}
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 	return readings
 }

@@ -36,6 +36,9 @@ type pool struct {
 	traffic  *traffic
 	paces    paces
 	guesses  guesses
+	// commonest is Typical as its gates declare it.
+	commonest *forecast.Hardware
+	overlap   overlap
 
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int
@@ -87,7 +90,8 @@ func (p *pool) adoptInstances() {
 		p.all[at], i.machine.instances[i.Slot-i.machine.firstSlot] = &inOrder[at], &inOrder[at]
 		counts[i.Hardware]++
 	}
-	p.Typical = slices.MaxFunc(p.hardware, func(a, b *forecast.Hardware) int { return counts[a] - counts[b] }).Profile
+	p.commonest = slices.MaxFunc(p.hardware, func(a, b *forecast.Hardware) int { return counts[a] - counts[b] })
+	p.Typical = p.overlap.applied(p.commonest.Profile, 0)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 }
 

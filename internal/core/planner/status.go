@@ -120,6 +120,9 @@ type PoolStatus struct {
 	// Shared counts instances that also take work from outside Ebbgate, which the offer leaves out.
 	Shared   int  `json:"shared"`
 	Prepared bool `json:"prepared"`
+	// Groups counts the instances that are data-parallel groups, and Ranks all of their ranks.
+	Groups int `json:"groups,omitempty"`
+	Ranks  int `json:"ranks,omitempty"`
 }
 
 func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
@@ -173,9 +176,11 @@ func (p *Planner) describeFleet(choice *allocate.Choice, status *Status) {
 		if pool.name == unlisted && len(pool.all) == 0 {
 			continue
 		}
+		groups, ranks := pool.countGroups()
 		status.Pools = append(status.Pools, PoolStatus{
 			Pool: pool.name, Open: counts[Open], Draining: counts[Draining], Idle: counts[Idle], Silent: counts[Silent],
 			Down: counts[Down], Cordoned: counts[Cordoned], Shared: pool.shared, Prepared: choice.Pools[pool.ID].Lanes != nil,
+			Groups: groups, Ranks: ranks,
 		})
 	}
 }

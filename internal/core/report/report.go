@@ -68,6 +68,9 @@ type Instance struct {
 	FinishedSequences Sequences `cbor:"24,keyasint,omitempty"`
 	// Hung is set while the engine is down for making no tokens. It may still draw a busy one's power.
 	Hung bool `cbor:"25,keyasint,omitempty"`
+	// Only a group gives these: the work of the prompts that it has begun, by its profile, and the time for which they hold it up.
+	PromptS  float32 `cbor:"26,keyasint,omitempty"`
+	StalledS float32 `cbor:"27,keyasint,omitempty"`
 }
 
 // Requests counts those that are running.

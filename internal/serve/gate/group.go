@@ -1,8 +1,10 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
@@ -16,6 +18,9 @@ type group struct {
 	ranks int
 	// partial is set if they lack the group's first rank, which is then behind another address.
 	partial bool
+	// named is set if the engine runs a request on the rank that it is told to. It was asked when it had askedRanks, or is yet to be if that is 0.
+	named      bool
+	askedRanks int
 }
 
 // noteRanks takes gauges that have been read. The caller holds mu.
@@ -30,10 +35,14 @@ func (in *instance) noteRanks(gauges health.Gauges) {
 	in.group.ranks, in.group.partial = ranks, gauges.FirstRank > 0 && !gauges.Lagging
 }
 
-// countRanks reads the ranks of an engine that is about to come up, since it may have restarted with others.
+// countRanks reads the ranks of an engine that is about to come up, since it may have restarted with others, or as another release.
 func (in *instance) countRanks(ctx context.Context) {
 	in.mu.Lock()
-	known := in.state.Health() == health.Up || !in.checked.Load() && in.group.ranks > 0 // the first checks begin with a scrape
+	state := in.state.Health()
+	known := state != health.Down && (state != health.Unknown || in.group.ranks > 0) // the first checks begin with a scrape
+	if !known {
+		in.group.askedRanks = 0
+	}
 	in.mu.Unlock()
 	if known {
 		return
@@ -43,24 +52,45 @@ func (in *instance) countRanks(ctx context.Context) {
 	}
 }
 
+// tryNamingRanks finds out whether a group can be told the rank. Until it has answered, it is taken to pick its own.
+func (in *instance) tryNamingRanks(ctx context.Context, model string) {
+	in.mu.Lock()
+	ranks := cmp.Or(in.group.ranks, in.profile.Ranks)
+	due := ranks > 1 && ranks != in.group.askedRanks
+	in.mu.Unlock()
+	if !due {
+		return
+	}
+	if named, err := in.engine.NamesRanks(ctx, model, ranks); err == nil {
+		in.update(func(core.Now) { in.group.named, in.group.askedRanks = named, ranks })
+	}
+}
+
 // regroup fits the instance's limits to the ranks that its engine has, or says why it must take no work. The caller holds mu.
 func (in *instance) regroup() (changed bool, err error) {
-	profile := in.profile
+	profile, present := in.profile, &in.spec.Profile
 	if in.group.ranks > 0 {
 		if profile, err = profile.WithRanks(in.group.ranks); err != nil {
 			return false, err
 		}
 	}
-	profile = profile.OnAnyRank()
-	if profile.Ranks == in.spec.Profile.Ranks && profile.EnginePicksRank == in.spec.Profile.EnginePicksRank {
-		return false, nil
+	profile.EnginePicksRank = false // whatever it did when it was calibrated
+	if !in.group.named || in.group.askedRanks != profile.Ranks {
+		profile = profile.OnAnyRank()
 	}
-	if !in.account.Regroup(profile) {
+	sameRanks := profile.Ranks == present.Ranks
+	switch {
+	case sameRanks && profile.EnginePicksRank == present.EnginePicksRank:
+		return false, nil
+	case in.account.Regroup(profile):
+		profile.ContextTokens = present.ContextTokens
+		*present = profile
+		return true, nil
+	case sameRanks && present.EnginePicksRank: // that is safe until the instance is next empty
+		return false, nil
+	default:
 		return false, errRegrouping
 	}
-	profile.ContextTokens = in.spec.Profile.ContextTokens
-	in.spec.Profile = profile
-	return true, nil
 }
 
 // groupProblems each finish a sentence about the engine. The caller holds mu.
@@ -68,6 +98,10 @@ func (in *instance) groupProblems() (found []string) {
 	if in.group.partial {
 		found = append(found, "has only some ranks of a data-parallel group. If they share expert layers with the rest, prompts there make its answers "+
 			"late and keep it from going idle: serve all the ranks at one address, and list that")
+	}
+	if profile := &in.spec.Profile; profile.EnginePicksRank && in.gate.Observed == nil {
+		found = append(found, fmt.Sprintf("picks among its %d data-parallel ranks by itself, so it gets only as much work as one could hold: "+
+			"run a vLLM that reads X-data-parallel-rank, and let that header through any proxy", profile.Ranks))
 	}
 	return found
 }

@@ -73,8 +73,8 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 	}
 	in := &instance{
 		gate: g, index: index, engine: engine, profile: profile, scraped: make(chan struct{}),
-		spec:    plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile},
-		account: admit.New(profile, settings.Pool, g.Classes),
+		spec:    plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile.OnAnyRank()},
+		account: admit.New(profile.OnAnyRank(), settings.Pool, g.Classes),
 	}
 	in.proved.Store(&proofs{})
 	in.adapters.failing = map[string]error{}
@@ -222,6 +222,9 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
 	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))
+	if r.startS = ticket.StartS(); in.spec.Profile.NamedRanks() > 1 {
+		r.rank = new(ticket.Rank())
+	}
 	r.state.Owner, r.generated, r.shortages = r, propose.Generated, in.shortage.count
 	in.state.Reserve(now, &r.state, ticket, &propose.Proposal, r.keyed())
 	if r.keyed() {

@@ -138,6 +138,9 @@ func (in *instance) probe(identify bool) {
 		in.countRanks(ctx)
 	}
 	proves := err == nil && identify && in.gate.Observed == nil
+	if proves {
+		in.tryNamingRanks(ctx, model.Name)
+	}
 	postponed := proves && in.postponesProofs(adapters)
 	if postponed {
 		in.forgetProofs(model.Name) // moved answers' wait for them starts again
@@ -147,7 +150,13 @@ func (in *instance) probe(identify bool) {
 	if in.gate.life.Err() != nil {
 		return
 	}
-	changed := false
+	if changed := in.probed(identify, postponed, model, adapters, err); changed {
+		in.gate.declare()
+	}
+}
+
+// probed takes what a probe has found, and reports whether that changes the gate's declaration.
+func (in *instance) probed(identify, postponed bool, model upstream.Model, adapters []string, err error) (changed bool) {
 	in.update(func(core.Now) {
 		if err == nil {
 			changed, err = in.regroup()
@@ -165,9 +174,7 @@ func (in *instance) probe(identify bool) {
 			in.recheckAdapters()
 		}
 	})
-	if changed {
-		in.gate.declare()
-	}
+	return changed
 }
 
 // describe notes what the engine serves. The caller holds mu.

@@ -28,6 +28,9 @@ func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *attempt.Proposal
 	if proposal.FirmBytes > smallBytes {
 		g.answers.makeRoom(g.memory.freeBytes())
 	}
+	if holdS := r.startS - g.Clock.NowS(); holdS > 0 {
+		g.Clock.Sleep(g.life, holdS)
+	}
 	g.follow(r, r.start(stream, commit))
 }
 

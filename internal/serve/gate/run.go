@@ -18,6 +18,10 @@ import (
 
 // run carries one run's bytes from its engine to its readers. Its state machine decides when and why it ends.
 type run struct {
+	// rank is nil unless its engine is told which of its ranks to use. It may then wait until startS, to begin with others.
+	rank   *int
+	startS float64
+
 	kept keeping
 
 	id      attempt.RunID
@@ -94,7 +98,7 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	ctx, r.stopEngine = context.WithCancel(r.in.gate.life)
 	r.answer, r.keptBytes = answer, len(commit.Body)+len(commit.Text)
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
-	call.MaxReplyBytes = r.in.gate.memory.maxReplyBytes
+	call.MaxReplyBytes, call.Rank = r.in.gate.memory.maxReplyBytes, r.rank
 	go r.work(ctx, call)
 	return rd
 }

@@ -1,6 +1,11 @@
 package router_test
 
 import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,6 +29,36 @@ func TestAGroupThatPicksItsOwnRanksGetsOnlyWhatFitsOnOne(t *testing.T) {
 	s := newSite(t, layout{machines: 1, maxRunning: 8, prepare: func(m *machine) { m.large.ranks.Store(4) }})
 	assert.Equal(t, 4, s.machines[0].ranks())
 	assert.Equal(t, 2, s.acceptsOf(t, 10))
+	assert.True(t, s.machines[0].hasProblem("engine large picks among its 4 data-parallel ranks by itself"))
+}
+
+func TestAGroupThatReadsTheHeaderIsFilledRankByRank(t *testing.T) {
+	const ranks, placesEach = 4, 2
+	var byRank [ranks]atomic.Int64
+	s := newSite(t, layout{machines: 1, maxRunning: ranks * placesEach, prepare: func(m *machine) {
+		m.large.ranks.Store(ranks)
+		m.large.maker.Store("vllm")
+		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			rank, err := strconv.Atoi(r.Header.Get("X-data-parallel-rank"))
+			switch {
+			case !strings.HasPrefix(r.URL.Path, "/v1/"):
+				http.NotFound(w, r)
+			case err != nil:
+				m.large.chat(w, r)
+			case rank >= ranks:
+				w.WriteHeader(http.StatusBadRequest)
+				fmt.Fprintf(w, `{"error":{"message":"data_parallel_rank %d is out of range [0, %d).","code":400}}`, rank, ranks)
+			default:
+				byRank[rank].Add(1)
+				m.large.chat(w, r)
+			}
+		}))
+	}})
+	assert.Equal(t, ranks*placesEach, s.acceptsOf(t, 20))
+	for rank := range byRank {
+		assert.EqualValues(t, placesEach, byRank[rank].Load(), "rank %d", rank)
+	}
+	assert.Empty(t, s.machines[0].gate.Problems())
 }
 
 func TestAGateFollowsAnEngineWhoseRanksChange(t *testing.T) {
@@ -40,5 +75,5 @@ func TestAnEngineWithOtherRanksThanItsProfileTakesNoWork(t *testing.T) {
 	m := s.machines[0]
 	assert.True(t, m.hasProblem("engine large takes no work: its profile has ranks: 4, but its metrics show 2"), m.gate.Problems())
 	m.large.ranks.Store(4)
-	s.await("it to be back", func() bool { return !m.hasProblem("engine large") })
+	s.await("it to be back", func() bool { return !m.hasProblem("engine large takes no work") })
 }

@@ -35,6 +35,8 @@ type Call struct {
 	// RequestID, if not empty, goes to the engine's logs, and Trace to its traces.
 	RequestID string
 	Trace     map[string]string
+	// Rank, if set, is the data-parallel rank that must run it, on an engine that NamesRanks.
+	Rank *int
 	// Body is chat.Answer's EngineBody.
 	Body []byte
 	// MaxReplyBytes, if set, bounds a reply that is one body, in place of chat.MaxAnswerBytes.
@@ -53,6 +55,9 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"text/event-stream"}}
 	for name, value := range call.Trace {
 		header.Set(name, value)
+	}
+	if call.Rank != nil {
+		header.Set(rankHeader, strconv.Itoa(*call.Rank))
 	}
 	if call.RequestID != "" {
 		// vLLM names its run after this, and clients may reuse an ID.

@@ -67,7 +67,14 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if options.PowerURL != "" {
 		b.workers.Go(func() { b.power.Run(b.ctx) })
 	}
-	return Sweep(ctx, b, settings)
+	result, err := Sweep(ctx, b, settings)
+	if err == nil && result.Profile.Ranks > 1 {
+		asking, cancel := context.WithTimeout(ctx, replyTimeout)
+		defer cancel()
+		named, _ := options.Engine.NamesRanks(asking, models[0].Name, result.Profile.Ranks) // with no answer, the safe case is recorded
+		result.Profile.EnginePicksRank = !named
+	}
+	return result, err
 }
 
 func (o *Options) validate() error {

@@ -76,6 +76,9 @@ func (r *Result) Print(w io.Writer) error {
 	if p.Ranks > 1 {
 		fmt.Fprintf(table, "The engine is a group of %d data-parallel ranks. These figures are for all of them together.\n", p.Ranks)
 	}
+	if p.EnginePicksRank {
+		fmt.Fprintln(table, "It cannot be told which rank to use, so it will get only as much work as one rank could hold.")
+	}
 	if p.LingerS > 0 {
 		fmt.Fprintf(table, "Once empty, it draws %.0f W over idle for %g s.\n", p.LingerW, p.LingerS)
 	}

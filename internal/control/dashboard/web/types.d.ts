@@ -73,6 +73,8 @@ interface PoolStatus {
   down: number;
   cordoned: number;
   shared: number;
+  groups?: number;
+  ranks?: number;
 }
 
 /** planner.Latency */

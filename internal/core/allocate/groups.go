@@ -1,0 +1,41 @@
+package allocate
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// A long prompt holds up every rank of a data-parallel group, and a group gets so many requests that some answer is always
+// too young to wait for it. So in a pool of groups the Heavy lane takes long prompts, and nothing else, whether or not there is a cut.
+
+const (
+	// A prompt is long if it takes longPromptShare of a first token's fixed time.
+	longPromptShare = 0.4
+	// For traffic's first unsureS, gates allow for prompts to be twice their estimates, so that lane needs twice the groups.
+	unsureS, unsureFactor = 60.0, 2
+	// For its first unseenS it has unseenShare of them, since a long prompt would find no group free once short ones had spread.
+	unseenS, unseenShare = 10.0, 0.5
+)
+
+func grouped(p *forecast.Pool) bool { return p.Profile.Ranks > 1 }
+
+// longPromptS is that bound as lanes price a prompt.
+func longPromptS(p *forecast.Pool) float32 {
+	return float32(longPromptShare * p.FirstS / p.Profile.Overlap())
+}
+
+// sizeLongPromptLane gives that lane the time to rest between its prompts, however fast it would be without.
+func (s *shape) sizeLongPromptLane(p *forecast.Pool) {
+	if !grouped(p) {
+		return
+	}
+	if s.trafficAgeS < unsureS {
+		s.fewest[plan.Heavy] *= unsureFactor
+	}
+	if s.trafficAgeS < unseenS {
+		s.fewest[plan.Heavy] = max(s.fewest[plan.Heavy], math.Floor(unseenShare*s.busy))
+	}
+	s.wanted[plan.Heavy] = max(s.wanted[plan.Heavy], s.fewest[plan.Heavy])
+}
