@@ -65,6 +65,7 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.StringVar(&options.Dir, "dir", "", "directory for the cluster's config, records and logs")
 	flags.IntVar(&options.Fleet.Large, "large", 8, "large-model instances")
 	flags.IntVar(&options.Fleet.Small, "small", 16, "small-model instances")
+	flags.IntVar(&options.Fleet.Group, "group", 0, "make the large instances ranks of data-parallel groups of so many")
 	flags.IntVar(&options.Fleet.Routers, "routers", 2, "routers")
 	flags.IntVar(&options.Fleet.Machines, "machines", 4, "machines that the instances are dealt to")
 	flags.BoolVar(&options.Engines.PrefixCache, "prefix-cache", false, "give the engines prefix caches, and so conversations a home")
@@ -90,18 +91,21 @@ func sizeCluster(cmd *cobra.Command, options *local.Options) error {
 	if previousScale > 0 {
 		setIf(!given("large"), &size.Large, previous.Large)
 		setIf(!given("small"), &size.Small, previous.Small)
+		setIf(!given("group"), &size.Group, previous.Group)
 		setIf(!given("routers"), &size.Routers, previous.Routers)
 		setIf(!given("machines"), &size.Machines, previous.Machines)
 		setIf(!given("clock-scale"), &options.ClockScale, previousScale)
 	}
-	instances := size.Large + size.Small
-	setIf(!given("machines"), &size.Machines, min(size.Machines, instances))
+	if err := size.ValidateGroup(); err != nil {
+		return fmt.Errorf("--%w", err)
+	}
+	setIf(!given("machines"), &size.Machines, min(size.Machines, size.MostMachines()))
 	return cmp.Or(
 		flagWithin("large", size.Large, 0, scenario.MaxInstances),
 		flagWithin("small", size.Small, 0, scenario.MaxInstances),
-		flagWithin("large plus --small", instances, 1, scenario.MaxInstances),
+		flagWithin("large plus --small", size.Large+size.Small, 1, scenario.MaxInstances),
 		flagWithin("routers", size.Routers, 1, local.MaxProcesses),
-		flagWithin("machines", size.Machines, 1, instances),
+		flagWithin("machines", size.Machines, 1, size.MostMachines()),
 		flagWithin("clock-scale", options.ClockScale, config.MinClockScale, config.MaxClockScale),
 	)
 }

@@ -15,9 +15,8 @@ import (
 // Its instance has no error of its own, and none in its sensor.
 type bench struct {
 	nowS        float64
-	engine      *engine.Engine
+	ranks       engine.Ranks
 	sensor      facility.Sensor
-	kvTokens    int
 	prefixCache bool
 	// prompts counts the different prompts, and so names the last.
 	prompts uint64
@@ -31,10 +30,10 @@ type stream struct {
 	told int
 }
 
-func newBench(truth physics.Engine, prefixCache bool) *bench {
+func newBench(truth physics.Engine, ranks int, prefixCache bool) *bench {
 	return &bench{
-		engine: engine.New(0, engine.Config{Physics: truth}), sensor: facility.ExactSensor(0, truth.IdleW),
-		kvTokens: truth.KVTokens, prefixCache: prefixCache,
+		ranks:  engine.NewGroup(0, slices.Repeat([]engine.Config{{Physics: truth}}, ranks)...),
+		sensor: facility.ExactSensor(0, float64(ranks)*truth.IdleW), prefixCache: prefixCache,
 	}
 }
 
@@ -48,12 +47,13 @@ func (b *bench) Send(r calibrate.Request) (cancel func()) {
 	if b.prefixCache {
 		s.run.Blocks, s.run.BlockTokens = []uint64{b.prompts}, r.PromptTokens
 	}
-	if err := b.engine.Submit(b.nowS, &s.run); err != nil {
+	rank := b.ranks[b.ranks.Balance()]
+	if err := rank.Submit(b.nowS, &s.run); err != nil {
 		b.err = err
 	}
 	b.streams = append(b.streams, s)
 	return func() {
-		b.engine.Abort(b.nowS, &s.run)
+		rank.Abort(b.nowS, &s.run)
 		b.forget(s)
 	}
 }
@@ -64,8 +64,8 @@ func (b *bench) forget(s *stream) {
 
 func (b *bench) Wait(_ context.Context, forS float64) error {
 	for untilS := b.nowS + forS; b.nowS < untilS && b.err == nil; {
-		b.nowS = min(untilS, b.nowS+facility.SampleS, b.engine.NextStepS())
-		b.sensor.Observe(b.nowS, b.engine.EnergyJ(b.nowS))
+		b.nowS = min(untilS, b.nowS+facility.SampleS, b.ranks[0].NextStepS())
+		b.sensor.Observe(b.nowS, b.ranks.EnergyJ(b.nowS))
 		var ended []*stream
 		for _, s := range b.streams {
 			if made := s.run.Tokens(); made > s.told {
@@ -87,6 +87,11 @@ func (b *bench) Wait(_ context.Context, forS float64) error {
 func (b *bench) Watts() (float64, error) { return b.sensor.W(), nil }
 
 func (b *bench) Gauges(context.Context) (health.Gauges, bool) {
-	stats := b.engine.Stats()
-	return health.Gauges{Running: stats.Running, Waiting: stats.Waiting, KVShare: float64(stats.KVTokens) / float64(b.kvTokens)}, true
+	stats := b.ranks.Stats()
+	most, mean := b.ranks.KVShares()
+	gauges := health.Gauges{Running: stats.Running, Waiting: stats.Waiting, KVShare: most}
+	if len(b.ranks) > 1 {
+		gauges.Ranks, gauges.MeanKVShare = len(b.ranks), mean
+	}
+	return gauges, true
 }

@@ -14,13 +14,14 @@ import (
 )
 
 // Profiles returns all that Ebbgate is told of a scenario's engines.
-func Profiles(engines scenario.Engines) (fits [larkspur.PoolCount]model.Profile, err error) {
+func Profiles(fleet scenario.Fleet, engines scenario.Engines) (fits [larkspur.PoolCount]model.Profile, err error) {
 	for pool, truth := range engines.Physics() {
-		result, err := sweep(truth, newBench(truth, engines.PrefixCache))
+		result, err := sweep(truth, newBench(truth, fleet.Ranks(larkspur.Pool(pool)), engines.PrefixCache))
 		if err != nil {
 			return fits, fmt.Errorf("calibrating the %s engines: %w", larkspur.Pool(pool), err)
 		}
 		fits[pool] = result.Profile
+		fits[pool].Accelerators *= fits[pool].RankCount()
 	}
 	return fits, nil
 }

@@ -23,7 +23,7 @@ var update = flag.Bool("update", false, "write the built-in profiles again")
 
 func TestBuiltInProfilesAreWhatCalibrateFits(t *testing.T) {
 	for pool, truth := range physics.Larkspur() {
-		result, err := sweep(truth, newBench(truth, true))
+		result, err := sweep(truth, newBench(truth, 1, true))
 		require.NoError(t, err)
 		if *update {
 			const comment = "Fitted by `ebbgate calibrate`'s sweep to a simulated engine; `go test ./internal/lab/fitted -update` writes it again."
@@ -44,7 +44,7 @@ func TestSweepFindsTheTruth(t *testing.T) {
 		{PrefillSlows: true, LingerW: 60, LingerS: 5},
 		{PrefillSlows: true, PrefillTokensPerStep: 16384},
 	} {
-		fits, err := Profiles(scenario.Engines{Variant: variant})
+		fits, err := Profiles(scenario.Fleet{}, scenario.Engines{Variant: variant})
 		require.NoError(t, err)
 		for pool, want := range variant.Of(physics.Larkspur()) {
 			t.Run(fmt.Sprintf("%s %+v", want.Name, variant), func(t *testing.T) {
@@ -109,7 +109,7 @@ func (b *sluggish) Wait(ctx context.Context, forS float64) error {
 func TestSweepWaitsOutItsOwnCancelledRequests(t *testing.T) {
 	truth := physics.Larkspur()[larkspur.Large]
 	for _, runOnS := range []float64{12, math.Inf(1)} {
-		result, err := sweep(truth, &sluggish{bench: newBench(truth, true), runOnS: runOnS})
+		result, err := sweep(truth, &sluggish{bench: newBench(truth, 1, true), runOnS: runOnS})
 		require.NoError(t, err)
 		assert.Equal(t, profiles.Larkspur(fleet.Large), result.Profile)
 	}
@@ -118,16 +118,32 @@ func TestSweepWaitsOutItsOwnCancelledRequests(t *testing.T) {
 func TestSweepStopsForAStrangerThatComesLate(t *testing.T) {
 	truth := physics.Larkspur()[larkspur.Large]
 	stranger := calibrate.Request{PromptTokens: 10, OutputTokens: 2000, Got: func(float64, int) {}, Done: func(float64, int) {}}
-	_, err := sweep(truth, &sluggish{bench: newBench(truth, true), runOnS: 12, stranger: &stranger})
+	_, err := sweep(truth, &sluggish{bench: newBench(truth, 1, true), runOnS: 12, stranger: &stranger})
 	assert.ErrorContains(t, err, "1 requests from elsewhere")
 }
 
 // A profile has no term for padding, so only the loads left out of the fit can show it.
 func TestPaddedBatchesShowAsError(t *testing.T) {
 	truth := physics.Variant{PaddedBatches: true}.Of(physics.Larkspur())[larkspur.Small]
-	result, err := sweep(truth, newBench(truth, false))
+	result, err := sweep(truth, newBench(truth, 1, false))
 	require.NoError(t, err)
 	for _, row := range result.Rows {
 		assert.Equal(t, row.HeldOut, row.FittedStepMs < 0.98*row.StepMs, row.Load)
+	}
+}
+
+func TestAGroupsProfileDescribesEachOfItsRanks(t *testing.T) {
+	truth := physics.Larkspur()[larkspur.Large]
+	for _, ranks := range []int{2, 3, 8} {
+		fits, err := Profiles(scenario.Fleet{Group: ranks}, scenario.Engines{})
+		require.NoError(t, err)
+		require.Equal(t, ranks, fits[larkspur.Large].Ranks)
+		figures := func(e physics.Engine) []float64 {
+			return []float64{
+				e.StepMs, e.PerRequestMs, e.Per100kKVTokensMs, e.PerPromptTokenMs, float64(e.PrefillTokensPerStep),
+				float64(e.MaxRunning), float64(e.KVTokens), e.IdleW, e.PrefillW, e.StepW(64, 0),
+			}
+		}
+		assert.InEpsilonSlice(t, figures(truth), figures(Twin(fits[larkspur.Large]).Rank(ranks)), 0.05, "%d ranks", ranks)
 	}
 }

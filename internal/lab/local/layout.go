@@ -167,7 +167,7 @@ func (l *layout) proxy(network *netfault.Network, name string, p *Process, use, 
 
 // addProfiles gives the site what calibration finds on its engines.
 func (l *layout) addProfiles() {
-	fits, err := fitted.Profiles(l.options.Engines)
+	fits, err := fitted.Profiles(l.options.Fleet, l.options.Engines)
 	l.err = cmp.Or(l.err, err)
 	for pool, profile := range fits {
 		l.profileNames[pool] = profile.Name + ".yaml"
@@ -233,7 +233,7 @@ func (l *layout) addRouter(index int) {
 func (l *layout) instancesByMachine() [][larkspur.PoolCount][]int {
 	machines := make([][larkspur.PoolCount][]int, l.options.Fleet.Machines)
 	for _, pool := range larkspur.Pools {
-		for index := range l.options.Fleet.Instances(pool) {
+		for index := 0; index < l.options.Fleet.Instances(pool); index += l.options.Fleet.Ranks(pool) {
 			on := &machines[l.options.Fleet.MachineOf(pool, index)][pool]
 			*on = append(*on, index)
 		}
@@ -253,6 +253,9 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 		fmt.Sprint("--padded-batches=", engines.PaddedBatches),
 		fmt.Sprint("--prefill-slows=", engines.PrefillSlows))
 	sim.flag("prefill-tokens-per-step", engines.PrefillTokensPerStep)
+	if group := l.options.Fleet.Group; group > 1 {
+		sim.args = append(sim.args, fmt.Sprint("--group=", group), fmt.Sprint("--picks-rank=", engines.PicksRank))
+	}
 	sim.flag("linger-w", engines.LingerW)
 	sim.flag("linger-s", engines.LingerS)
 	sim.flag("stream-interval-ms", l.options.StreamIntervalMs)
@@ -268,7 +271,7 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 			continue
 		}
 		sim.flag(pool.String(), strings.Join(each(instances[pool], strconv.Itoa), ","))
-		gpuCount := engines.Physics()[pool].Accelerators
+		gpuCount := l.options.Fleet.Ranks(pool) * engines.Physics()[pool].Accelerators
 		for _, instance := range instances[pool] {
 			engine := config.Engine{
 				Name: fmt.Sprintf("%s/%d", pool, instance), URL: machine.InstanceURL(sim.URL, pool, instance),

@@ -40,6 +40,8 @@ type Run struct {
 	Instances [larkspur.PoolCount]int `json:"instances"`
 	Physics   physics.Engines         `json:"profiles"`
 	Targets   Targets                 `json:"targets"`
+	// Group, if set, is how many consecutive large instances are the ranks of one group.
+	Group int `json:"group,omitempty"`
 	// Machines is how many the instances are dealt to, or 0 if that is unknown.
 	Machines int `json:"machines,omitempty"`
 	// Controllers is 0 for three.

@@ -13,6 +13,41 @@ type Fleet struct {
 	Routers     int `yaml:"routers"`
 	Machines    int `yaml:"machines"`
 	Controllers int `yaml:"controllers,omitempty"`
+	// Group, if set, makes the large instances ranks of groups of so many, each of consecutive ones.
+	Group int `yaml:"group,omitempty"`
+}
+
+// MaxGroup is the most ranks that a group may have.
+const MaxGroup = 256
+
+// Ranks is how many of a pool's instances make one engine.
+func (f Fleet) Ranks(pool larkspur.Pool) int {
+	if pool == larkspur.Large {
+		return max(f.Group, 1)
+	}
+	return 1
+}
+
+// Engines counts a pool's groups, or its instances if it has none.
+func (f Fleet) Engines(pool larkspur.Pool) int { return f.Instances(pool) / f.Ranks(pool) }
+
+// MostMachines is how many can each have an engine.
+func (f Fleet) MostMachines() int {
+	if f.Group > 1 {
+		return max(f.Engines(larkspur.Large), f.Small)
+	}
+	return f.Large + f.Small
+}
+
+// ValidateGroup checks that the large instances make whole groups.
+func (f Fleet) ValidateGroup() error {
+	if err := within("group", f.Group, 0, MaxGroup); err != nil {
+		return err
+	}
+	if f.Large%f.Ranks(larkspur.Large) != 0 {
+		return fmt.Errorf("group: %d large instances do not make whole groups of %d", f.Large, f.Group)
+	}
+	return nil
 }
 
 // ImpossibleKW is a cut that no policy can deliver, since no accelerator draws a kilowatt.
@@ -26,8 +61,11 @@ func (f Fleet) Instances(pool larkspur.Pool) int {
 	return f.Small
 }
 
-// MachineOf deals instances to machines in turn, the large pool first.
+// MachineOf deals instances to machines in turn, the large pool first. Groups are spaced evenly among the machines, each whole behind one gate.
 func (f Fleet) MachineOf(pool larkspur.Pool, index int) int {
+	if ranks := f.Ranks(pool); ranks > 1 {
+		return index / ranks * f.Machines / f.Engines(pool)
+	}
 	if pool == larkspur.Small {
 		index += f.Large
 	}
@@ -48,16 +86,26 @@ func (f Fleet) Labels(machine int) map[string]string {
 	return map[string]string{"rack": fmt.Sprint("r", f.RackOf(machine))}
 }
 
-// InstancesOf lists an instance, or those of a machine. Other nodes have none.
+// InstancesOf lists an instance with the rest of its group, or those of a machine. Other nodes have none.
 func (f Fleet) InstancesOf(node Node) (instances []Node) {
-	if _, isInstance := node.Role.Pool(); isInstance {
-		return []Node{node}
+	addEngine := func(role Role, first, ranks int) {
+		for rank := range ranks {
+			instances = append(instances, Node{role, first + rank})
+		}
+	}
+	if pool, isInstance := node.Role.Pool(); isInstance {
+		addEngine(node.Role, node.Index-node.Index%f.Ranks(pool), f.Ranks(pool))
+	}
+	for first := 0; node.Role == Machine && f.Group > 1 && first < f.Large; first += f.Group {
+		if f.MachineOf(larkspur.Large, first) == node.Index {
+			addEngine(LargeInstance, first, f.Group)
+		}
 	}
 	for dealt := node.Index; node.Role == Machine && dealt < f.Large+f.Small; dealt += f.Machines {
-		if dealt < f.Large {
-			instances = append(instances, Node{LargeInstance, dealt})
-		} else {
-			instances = append(instances, Node{SmallInstance, dealt - f.Large})
+		if dealt >= f.Large {
+			addEngine(SmallInstance, dealt-f.Large, 1)
+		} else if f.Group <= 1 {
+			addEngine(LargeInstance, dealt, 1)
 		}
 	}
 	return instances

@@ -92,6 +92,8 @@ type Engines struct {
 	PrefixCache bool `yaml:"prefix_cache,omitempty"`
 	// DropsReasoning gives engines a chat template that cannot continue reasoning.
 	DropsReasoning bool `yaml:"drops_reasoning,omitempty"`
+	// PicksRank has a group ignore the rank that a request names, as vLLM 0.10.2 does.
+	PicksRank bool `yaml:"picks_rank,omitempty"`
 	// ResetsConnections has engines close some kept connections unread. Virtual time has no connections.
 	ResetsConnections bool `yaml:"resets_connections,omitempty"`
 }
@@ -229,7 +231,8 @@ func (s *Scenario) validate() error {
 		within("fleet.small", f.Small, 0, MaxInstances),
 		within("fleet.large plus fleet.small", f.Large+f.Small, 1, MaxInstances),
 		within("fleet.routers", f.Routers, 1, MaxRouters),
-		within("fleet.machines", f.Machines, 1, f.Large+f.Small),
+		prefixed("fleet.", f.ValidateGroup()),
+		within("fleet.machines", f.Machines, 1, f.MostMachines()),
 		within("fleet.controllers", f.Controllers, 1, 9),
 		within("duration_s", s.DurationS, 0.1, MaxDurationS),
 		within("commitment_kw", *cmp.Or(s.CommitmentKW, new(0.0)), 0, maxKW),
@@ -272,9 +275,9 @@ func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
 	if s.CommitmentKW != nil {
 		scaled.CommitmentKW = new(*s.CommitmentKW * factor)
 	}
-	scaled.Fleet.Large = count(s.Fleet.Large)
+	scaled.Fleet.Large = count(s.Fleet.Engines(larkspur.Large)) * s.Fleet.Ranks(larkspur.Large)
 	scaled.Fleet.Small = count(s.Fleet.Small)
-	scaled.SetMachines(min(count(s.Fleet.Machines), scaled.Fleet.Large+scaled.Fleet.Small))
+	scaled.SetMachines(min(count(s.Fleet.Machines), scaled.Fleet.MostMachines()))
 	scaled.LimitKW *= factor
 	for i := range scaled.Feeds {
 		scaled.Feeds[i].LimitKW *= factor

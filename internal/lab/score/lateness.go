@@ -54,7 +54,8 @@ type lateNodes map[int]*LateNode
 
 func newLateness(run *record.Run) *lateness {
 	return &lateness{
-		fleet: scenario.Fleet{Large: run.Instances[larkspur.Large], Machines: run.Machines}, routers: lateNodes{}, gates: lateNodes{},
+		fleet:   scenario.Fleet{Large: run.Instances[larkspur.Large], Machines: run.Machines, Group: run.Group},
+		routers: lateNodes{}, gates: lateNodes{},
 	}
 }
 

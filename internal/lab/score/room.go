@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
@@ -25,6 +26,7 @@ const (
 // at its full length; the share of its time that prompts can take before steps
 // miss the target for a token; and the prompt work that it can owe at once,
 // which is the slack that the first token's target gives. A step reads only the memory that is in use.
+// The ranks of a group each lose the time in which any of them reads a prompt.
 type room struct {
 	run      *record.Run
 	faults   *faults
@@ -42,6 +44,8 @@ type load struct {
 	steps, startTokens float64
 	// owedS is prompt work not yet done at atS, and prefillShare the recent share of time spent on such work.
 	owedS, prefillShare, atS float64
+	// ownS is owedS without the time that a rank must wait for the others of its group.
+	ownS float64
 }
 
 func (l *load) residentTokens() int {
@@ -58,7 +62,7 @@ func (l *load) advance(nowS float64) {
 	if l.running > 0 {
 		l.steps += 1000 * (elapsedS - busyS) / l.engine.DecodeMs(l.running, l.residentTokens())
 	}
-	l.owedS, l.atS = l.owedS-busyS, l.atS+elapsedS
+	l.owedS, l.ownS, l.atS = l.owedS-busyS, max(l.ownS-busyS, 0), l.atS+elapsedS
 }
 
 func newRoom(run *record.Run, faults *faults) *room {
@@ -88,7 +92,13 @@ func (m *room) enter(e *record.Engine) engineRun {
 	l.running++
 	l.kvTokens += run.kvTokens
 	l.startTokens += run.startTokens
-	l.owedS += m.run.Physics[e.Pool].PrefillMs(0, e.PromptTokens) / 1000
+	l.ownS += m.run.Physics[e.Pool].PrefillMs(0, e.PromptTokens) / 1000
+	ranks := scenario.Fleet{Group: m.run.Group}.Ranks(e.Pool)
+	for rank := range ranks {
+		heldUp := &m.loads[e.Pool][e.Index-e.Index%ranks+rank]
+		heldUp.advance(e.AtS)
+		heldUp.owedS = max(heldUp.owedS, l.ownS)
+	}
 	return run
 }
 
@@ -100,8 +110,8 @@ func (m *room) leave(run *engineRun, atS float64) {
 		l.advance(atS)
 		l.running, l.startTokens = l.running-1, l.startTokens-run.startTokens
 		l.kvTokens -= run.kvTokens
-		if l.running == 0 {
-			l.owedS = 0 // aborted, or served from a cache
+		if l.running == 0 { // aborted, or served from a cache
+			l.owedS, l.ownS = l.owedS-l.ownS, 0
 		}
 	}
 }

@@ -212,7 +212,7 @@ func (c *call) review() {
 	r, m := c.client, c.source.machine()
 	if c.unsent && c.router.reaches(m) && c.source.known() {
 		c.unsent = false
-		c.source.commit(c.Silences)
+		c.source.commitInRound(c.Silences)
 	}
 	heard := c.router.hears(m)
 	if heard && c.blocked {

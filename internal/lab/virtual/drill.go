@@ -83,7 +83,7 @@ func describe(s *scenario.Scenario, options Options) (run record.Run, profiles [
 		run.Physics = fitted.Twins(*options.Profiles)
 		return run, *options.Profiles, nil
 	}
-	profiles, err = fitted.Profiles(s.Engines)
+	profiles, err = fitted.Profiles(s.Fleet, s.Engines)
 	return run, profiles, err
 }
 

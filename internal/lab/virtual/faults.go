@@ -206,7 +206,7 @@ func (w *world) settleEngine(in *instance) {
 			factor *= f.Factor
 		}
 	}
-	in.engine.Slow(w.nowS, factor)
+	in.ranks.Slow(w.nowS, factor)
 	switch {
 	case in.killed > 0 || in.machine.killed > 0:
 		in.crash()

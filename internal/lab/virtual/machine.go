@@ -3,6 +3,7 @@ package virtual
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/health"
@@ -39,11 +40,13 @@ func (m *machine) now(nowS float64) run.Now {
 	return run.Now{S: nowS, AwakeS: m.awakeS}
 }
 
-// instance is an engine, and its gate's state machine for it.
+// instance is an engine or a group, and its gate's state machine for it.
 type instance struct {
 	record.Instance
-	world   *world
+	world *world
+	// engine is the first of ranks. Whatever moves it in time moves them all.
 	engine  *engine.Engine
+	ranks   engine.Ranks
 	account Account
 	runs    []tally
 	// reportedSteps is the engine's step count at the last report.
@@ -93,15 +96,18 @@ func (w *world) buildMachines() {
 		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name})
 	}
 	for _, pool := range larkspur.Pools {
-		for index := range f.Instances(pool) {
+		for index := 0; index < f.Instances(pool); index += f.Ranks(pool) {
 			m := w.machines[f.MachineOf(pool, index)]
 			gate := &gates[f.MachineOf(pool, index)]
 			profile := w.profiles[pool]
+			if w.scenario.Engines.PicksRank || profile.EnginePicksRank {
+				profile = profile.OnAnyRank()
+			}
 			gate.Instances = append(gate.Instances,
 				plan.Instance{Name: fmt.Sprint(pool, "-", index), Pool: pool.Name(), Model: profile.Name, Profile: profile})
 			in := &instance{Instance: record.Instance{Pool: pool, Index: index}, world: w, machine: m, position: len(m.instances)}
 			m.instances = append(m.instances, in)
-			w.byPool[pool] = append(w.byPool[pool], in)
+			w.byPool[pool] = append(w.byPool[pool], slices.Repeat([]*instance{in}, f.Ranks(pool))...)
 		}
 	}
 	w.roster = plan.Roster{Numbering: 1}.Join(gates...)
@@ -112,7 +118,7 @@ func (w *world) buildMachines() {
 			in.declared = &gates[index].Instances[in.position]
 			in.start(uint64(len(w.instances)))
 			w.instances = append(w.instances, in)
-			w.engines[in.Pool] = append(w.engines[in.Pool], in.engine)
+			w.engines[in.Pool] = append(w.engines[in.Pool], in.ranks...)
 		}
 	}
 }
@@ -120,8 +126,12 @@ func (w *world) buildMachines() {
 func (in *instance) start(slot uint64) {
 	s, truth := in.world.scenario, in.world.run.Physics[in.Pool]
 	fleetError := engine.Error{Time: s.Engines.StepFactor - 1, Power: s.Engines.PowerFactor - 1}
-	in.engine = engine.New(0, engine.Config{
-		Physics: truth, Error: engine.SeededError(s.Seed, slot).And(fleetError),
+	ranks := in.declared.Profile.RankCount()
+	if ranks > s.Fleet.Ranks(in.Pool) { // the twin of a real group, which the scenario counts as one instance
+		truth = truth.Rank(ranks)
+	}
+	configs := slices.Repeat([]engine.Config{{
+		Physics: truth,
 		FirstToken: func(atS float64, r *engine.Request) {
 			if res, ok := r.Owner.(*reservation); ok {
 				res.begin(atS)
@@ -135,8 +145,13 @@ func (in *instance) start(slot uint64) {
 				in.answerCanary(health.Token)
 			}
 		},
-	})
-	in.sensor = facility.NewSensor(0, s.Seed, slot, truth.IdleW)
+	}}, ranks)
+	for rank := range configs {
+		configs[rank].Error = engine.SeededError(s.Seed, uint64(rank)<<32|slot).And(fleetError)
+	}
+	in.ranks = engine.NewGroup(0, configs...)
+	in.engine = in.ranks[0]
+	in.sensor = facility.NewSensor(0, s.Seed, slot, float64(ranks)*truth.IdleW)
 	in.wakeS = math.Inf(1)
 	in.wake = func() {
 		if in.wakeS <= in.world.nowS {
@@ -172,7 +187,7 @@ func (in *instance) catchUp() (stats engine.Stats) {
 	}
 	nowS := in.world.nowS
 	in.engine.AdvanceTo(nowS)
-	stats = in.engine.Stats()
+	stats = in.stats()
 	for i := range in.runs {
 		t := &in.runs[i]
 		switch {
@@ -265,11 +280,9 @@ func (in *instance) gauges() health.Gauges {
 	if in.killed > 0 {
 		return health.Gauges{}
 	}
-	stats := in.engine.Stats()
-	gauges := health.Gauges{
-		Running: stats.Running, Waiting: stats.Waiting, KVShare: float64(stats.KVTokens) / float64(in.world.run.Physics[in.Pool].KVTokens),
-		Generated: in.endedTokens, Counted: true, HasKV: true,
-	}
+	stats := in.stats()
+	gauges := health.Gauges{Running: stats.Running, Waiting: stats.Waiting, Generated: in.endedTokens, Counted: true, HasKV: true}
+	gauges.KVShare, _ = in.ranks.KVShares()
 	for i := range in.runs {
 		gauges.Generated += in.runs[i].reservation.work.Tokens()
 	}

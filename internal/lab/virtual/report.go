@@ -60,7 +60,7 @@ func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate
 		}
 		in.reportedSteps = stats.Steps
 		if sense {
-			in.sensor.Observe(nowS, in.engine.EnergyJ(nowS))
+			in.sensor.Observe(nowS, in.ranks.EnergyJ(nowS))
 		}
 		in.account.ReportInto(nowS, &states[i])
 		states[i].MeasuredW = float32(in.sensor.W())

@@ -24,12 +24,16 @@ type reservation struct {
 	account   Account
 	reservedS float64
 	work      engine.Request
+	// rank is the one of its instance's that has the work.
+	rank int
 	// place is its tally's among the instance's, while the engine has it.
 	place int
 	// prefixTokens of the answer came before this run, which has relayed so many more. Only shownTokens come as they are made.
 	prefixTokens, relayed, shownTokens int
 	// restarts is set until the client has been told that reasoning starts again.
 	restarts, committed bool
+	// held is set while its commit waits for a round, and the router that sent it is still there.
+	held bool
 	// endHeld is set while its last token must wait for the key table.
 	endHeld bool
 }
@@ -63,6 +67,12 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 
 func (res *reservation) machine() *machine { return res.instance.machine }
 
+// ranOn names the run's rank, if the scenario counts each as an instance.
+func (res *reservation) ranOn() record.Instance {
+	in := res.instance
+	return record.Instance{Pool: in.Pool, Index: in.Index + res.rank%in.world.scenario.Fleet.Ranks(in.Pool)}
+}
+
 // known reports whether the gate that gave the reservation still lives.
 func (res *reservation) known() bool { return res.account == res.instance.account }
 
@@ -78,11 +88,12 @@ func (res *reservation) commit(silences int) {
 	}
 	res.work = engine.Request{PromptTokens: r.PromptTokens + res.prefixTokens, OutputTokens: r.WantTokens - res.prefixTokens, Owner: res}
 	res.work.Blocks, res.work.BlockTokens = r.blocks()
+	res.rank = in.rankFor(res.state.Ticket)
 	switch {
 	case in.killed > 0:
 		res.broke(run.Unreached)
 		return
-	case in.engine.Submit(now.S, &res.work) != nil:
+	case in.ranks[res.rank].Submit(now.S, &res.work) != nil:
 		in.state.End(now, &res.state, fleet.CauseRejected)
 		return
 	}
@@ -93,7 +104,7 @@ func (res *reservation) commit(silences int) {
 		tally{reservation: res, ticket: res.state.Ticket, told: -1, shown: int32(res.shownTokens), followWithin: res.followWithin()})
 	in.watch()
 	in.world.sink.Engine(record.Engine{
-		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: in.Instance,
+		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: res.ranOn(),
 		PromptTokens: res.work.PromptTokens, PrefixTokens: res.prefixTokens, OutputTokens: res.work.OutputTokens,
 	})
 }
@@ -130,7 +141,9 @@ func (res *reservation) attach() attempt.Fate {
 
 func (res *reservation) detach() {
 	in := res.instance
-	if res.known() && res.state.State() != run.Ended {
+	if res.held {
+		res.held = false
+	} else if res.known() && res.state.State() != run.Ended {
 		in.state.Detach(in.now(), &res.state)
 		in.attend()
 		res.settle()
@@ -141,7 +154,7 @@ func (res *reservation) detach() {
 func (res *reservation) settle() {
 	in := res.instance
 	if res.state.State() == run.Ended {
-		if in.engine.Abort(in.world.nowS, &res.work) {
+		if in.ranks[res.rank].Abort(in.world.nowS, &res.work) {
 			res.leave(record.Abort)
 			in.watch()
 		}
@@ -260,7 +273,7 @@ func (res *reservation) leave(step record.EngineStep) tally {
 	in.read(&t)
 	in.runs[res.place], last.reservation.place = last, res.place
 	in.runs, in.endedTokens = slices.Delete(in.runs, len(in.runs)-1, len(in.runs)), in.endedTokens+res.work.Tokens()
-	line := record.Engine{AtS: in.world.nowS, Step: step, RequestID: res.request.ID, Instance: in.Instance}
+	line := record.Engine{AtS: in.world.nowS, Step: step, RequestID: res.request.ID, Instance: res.ranOn()}
 	if step == record.End {
 		line.CachedTokens = res.work.CachedTokens
 	}

@@ -172,6 +172,11 @@ func (b *shippedBudgets) playShipped(t *testing.T, name string, seed uint64) {
 	case "predictions/longer-key": // in a smaller fleet its cut is within the noise of one second's power
 		report := play(t, seeded(t, name, 1, seed))
 		b.requireSound(t, name, seed, faults(report), report)
+	case "groups": // a group is four instances, so it takes a larger fleet to have as little noise
+		report := play(t, seeded(t, name, 0.2, seed))
+		knownbug.Sometimes(t, "X4902", func(t knownbug.T) { assert.False(t, report.Missed(score.TooDeep), "too deep") }) // on most seeds, so not by chance
+		assert.Less(t, report.Commands[0].PeakKW, 1.2*report.Commands[0].CutKW)
+		b.requireSound(t, name, seed, without(faults(report), score.TooDeep), report)
 	case "faults/overload-small-site":
 		report := play(t, seeded(t, name, 1, seed))
 		b.requireSound(t, name, seed, faults(report), report)

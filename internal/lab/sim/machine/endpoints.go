@@ -75,7 +75,7 @@ func (i *instance) serveEmbeddings(w http.ResponseWriter, r *http.Request) {
 	request, a, status, err := i.prepare(w, r)
 	var j *job
 	if err == nil {
-		j, status, err = i.start(a)
+		j, status, err = i.start(a, r.Header)
 	}
 	if err != nil {
 		writeError(w, status, err)

@@ -72,7 +72,7 @@ func (i *instance) inject(fault Fault) {
 	i.with(func(nowS float64) {
 		switch fault.Kind {
 		case Slow:
-			i.engine.Slow(nowS, fault.Factor)
+			i.ranks.Slow(nowS, fault.Factor)
 		case Hang:
 			i.engine.Pause(nowS)
 		case Kill:
@@ -85,7 +85,7 @@ func (i *instance) inject(fault Fault) {
 			i.refusesWith = fault.Status
 		case Heal:
 			i.dead, i.refusesWith = false, 0
-			i.engine.Slow(nowS, 1)
+			i.ranks.Slow(nowS, 1)
 			i.engine.Resume(nowS)
 		}
 	})

@@ -19,6 +19,8 @@ type Habits struct {
 	NewTurn bool
 	// AdaptersAfterModel applies an adapter as SGLang does: only for "base:adapter" or lora_path. Any other name gets the base model.
 	AdaptersAfterModel bool
+	// PicksRank has a group ignore the rank that a request names, as vLLM 0.10.2 does.
+	PicksRank bool
 	// ResetsConnections closes some kept connections just as a request arrives, unread.
 	ResetsConnections bool
 }

@@ -3,9 +3,11 @@ package machine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +29,7 @@ var (
 	errRefusing = errors.New("the engine takes no new requests")
 )
 
-// instance is one engine and the answers that it is making.
+// instance is one engine or group, and the answers that it is making.
 type instance struct {
 	id               record.Instance
 	config           *Config
@@ -37,15 +39,17 @@ type instance struct {
 	// nudge tells run that the next step's time may have changed.
 	nudge chan struct{}
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// engine is the first of ranks. Whatever moves it in time moves them all.
 	engine *engine.Engine
+	ranks  engine.Ranks
 	sensor facility.Sensor
 	jobs   []*job
 	dead   bool
 	// refusesWith, unless 0, is the status that new requests get.
 	refusesWith int
-	// past counts the work of jobs that have stopped.
-	past tokenCounts
+	// past counts, by rank, the work of jobs that have stopped.
+	past []tokenCounts
 	// prompts and answers have the lengths of the sequences that ran to their end.
 	prompts, answers prometheus.Histogram
 }
@@ -64,6 +68,7 @@ func (c *tokenCounts) add(j *job) {
 
 // job is one request inside the engine, with a sequence for each choice.
 type job struct {
+	rank      int
 	sequences []sequence
 	// progress is signalled when there are new tokens, or killed is set.
 	progress chan struct{}
@@ -77,17 +82,35 @@ type sequence struct {
 	publishedS float64
 }
 
-func newInstance(config *Config, id record.Instance, firstAccelerator int) *instance {
+func newInstance(config *Config, id record.Instance, ranks, firstAccelerator int) *instance {
 	nowS, truth := config.Clock.NowS(), &config.Physics[id.Pool]
 	key := uint64(id.Pool)<<32 | uint64(id.Index)
-	e := engine.New(nowS, engine.Config{Physics: *truth, Error: engine.SeededError(config.Seed, key).And(config.Error)})
-	idleW := e.PowerW(nowS)
+	configs := make([]engine.Config, ranks)
+	for rank := range configs {
+		configs[rank] = engine.Config{Physics: *truth, Error: engine.SeededError(config.Seed, key+uint64(rank)).And(config.Error)}
+	}
+	group := engine.Ranks(engine.NewGroup(nowS, configs...))
+	idleW := group.PowerW(nowS)
 	return &instance{
-		id: id, config: config, physics: truth, firstAccelerator: firstAccelerator, idleW: idleW,
-		nudge: make(chan struct{}, 1), engine: e, sensor: facility.NewSensor(nowS, config.Seed, key, idleW),
+		id: id, config: config, physics: truth, firstAccelerator: firstAccelerator, idleW: idleW, past: make([]tokenCounts, ranks),
+		nudge: make(chan struct{}, 1), engine: group[0], ranks: group, sensor: facility.NewSensor(nowS, config.Seed, key, idleW),
 		prompts: lengthHistogram(truth, "vllm:request_prompt_tokens", "Prompt lengths of finished requests."),
 		answers: lengthHistogram(truth, "vllm:request_generation_tokens", "Answer lengths of finished requests."),
 	}
+}
+
+func (i *instance) accelerators() int { return len(i.ranks) * i.physics.Accelerators }
+
+// rankFor is where a request runs. Like vLLM, it ignores a header that is no number. The caller holds the lock.
+func (i *instance) rankFor(header http.Header) (int, error) {
+	rank, err := strconv.Atoi(header.Get("X-Data-Parallel-Rank"))
+	if named := err == nil && !i.config.PicksRank; !named {
+		return i.ranks.Balance(), nil
+	}
+	if rank < 0 || rank >= len(i.ranks) {
+		return 0, fmt.Errorf("data_parallel_rank %d is out of range [0, %d)", rank, len(i.ranks))
+	}
+	return rank, nil
 }
 
 func signal(c chan struct{}) {
@@ -146,7 +169,7 @@ func (j *job) publish(nowS, intervalS float64) {
 	}
 }
 
-func (i *instance) start(a *answer) (j *job, status int, err error) {
+func (i *instance) start(a *answer, header http.Header) (j *job, status int, err error) {
 	j = &job{sequences: make([]sequence, len(a.choices)), progress: make(chan struct{}, 1)}
 	status = http.StatusServiceUnavailable
 	i.with(func(nowS float64) {
@@ -158,19 +181,23 @@ func (i *instance) start(a *answer) (j *job, status int, err error) {
 			status, err = i.refusesWith, errRefusing
 			return
 		}
+		if j.rank, err = i.rankFor(header); err != nil {
+			status = http.StatusBadRequest
+			return
+		}
 		if math.IsInf(i.engine.NextStepS(), 1) {
 			signal(i.nudge)
 		}
 		for n := range j.sequences {
 			request := &j.sequences[n].request
 			*request = engine.Request{PromptTokens: a.promptTokens, OutputTokens: a.tokensOf(n), Blocks: a.blocks, BlockTokens: a.blockTokens}
-			err = i.engine.Submit(nowS, request)
+			err = i.ranks[j.rank].Submit(nowS, request)
 			if err != nil {
 				return // the first fails if any does
 			}
 		}
 		i.jobs = append(i.jobs, j)
-		i.log(nowS, a, record.Engine{Step: record.Start, PromptTokens: a.promptTokens, PrefixTokens: a.prefixTokens, OutputTokens: a.tokens})
+		i.log(nowS, a, j, record.Engine{Step: record.Start, PromptTokens: a.promptTokens, PrefixTokens: a.prefixTokens, OutputTokens: a.tokens})
 	})
 	return j, status, err
 }
@@ -185,28 +212,29 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 		i.jobs = slices.Delete(i.jobs, at, at+1)
 		for n := range j.sequences {
 			request := &j.sequences[n].request
-			i.engine.Abort(nowS, request)
+			i.ranks[j.rank].Abort(nowS, request)
 			if step == record.End {
 				i.prompts.Observe(float64(request.PromptTokens))
 				i.answers.Observe(float64(request.Tokens()))
 			}
 		}
-		i.past.add(j)
+		i.past[j.rank].add(j)
 		line := record.Engine{Step: step}
 		if step == record.End {
 			line.CachedTokens = j.sequences[0].request.CachedTokens
 		}
-		i.log(nowS, a, line)
+		i.log(nowS, a, j, line)
 	})
 }
 
-func (i *instance) log(nowS float64, a *answer, line record.Engine) {
+func (i *instance) log(nowS float64, a *answer, j *job, line record.Engine) {
 	if i.config.Record != nil && a.requestID != 0 {
 		line.AtS, line.RequestID, line.Instance = nowS, a.requestID, i.id
+		line.Index += j.rank
 		i.config.Record(line)
 	}
 }
 
 func (i *instance) sense() {
-	i.with(func(nowS float64) { i.sensor.Observe(nowS, i.engine.EnergyJ(nowS)) })
+	i.with(func(nowS float64) { i.sensor.Observe(nowS, i.ranks.EnergyJ(nowS)) })
 }

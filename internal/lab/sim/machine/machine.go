@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/knobs"
@@ -30,7 +31,9 @@ type Config struct {
 	Clock clock.Clock
 	// Instances lists, by pool, the fleet-wide indexes of this machine's engines.
 	Instances [larkspur.PoolCount][]int
-	Physics   physics.Engines
+	// Group, if set, makes each large engine a group of so many ranks. They have the indexes from the engine's on.
+	Group   int
+	Physics physics.Engines
 	// Seed, with an instance's index, decides how far it and its sensor are off.
 	Seed uint64
 	// Error puts every engine further off its kind.
@@ -71,17 +74,23 @@ func New(config Config) (*Machine, error) {
 	if !(config.Error.Time > -1 && config.Error.Power > -1) {
 		return nil, errors.New("the time and power errors must be above -1")
 	}
+	if config.Group < 0 || config.Group > scenario.MaxGroup {
+		return nil, fmt.Errorf("a group has from 1 to %d ranks", scenario.MaxGroup)
+	}
 	m := &Machine{ServeMux: http.NewServeMux(), config: config}
 	accelerators, seen := 0, map[record.Instance]bool{}
 	for _, pool := range larkspur.Pools {
+		ranks := scenario.Fleet{Group: config.Group}.Ranks(pool)
 		for _, index := range config.Instances[pool] {
-			id := record.Instance{Pool: pool, Index: index}
-			if seen[id] {
-				return nil, fmt.Errorf("%s instance %d is listed twice", pool, index)
+			for rank := range ranks {
+				id := record.Instance{Pool: pool, Index: index + rank}
+				if seen[id] {
+					return nil, fmt.Errorf("%s instance %d is listed twice", pool, id.Index)
+				}
+				seen[id] = true
 			}
-			seen[id] = true
-			m.add(newInstance(&m.config, id, accelerators))
-			accelerators += config.Physics[pool].Accelerators
+			m.add(newInstance(&m.config, record.Instance{Pool: pool, Index: index}, ranks, accelerators))
+			accelerators += ranks * config.Physics[pool].Accelerators
 		}
 	}
 	if len(m.instances) == 0 {
@@ -106,7 +115,9 @@ func (m *Machine) add(i *instance) {
 	m.HandleFunc("GET "+path+"/v1/models", i.serveModels)
 	m.HandleFunc("GET "+path+"/health", i.serveHealth)
 	m.Handle("GET "+path+"/metrics", metricsHandler(engineGauges{i}, acceleratorGauges{i}))
-	m.Handle("POST "+path+"/fault", faultHandler(i))
+	for rank := range i.ranks { // what strikes one rank strikes its group
+		m.Handle("POST "+InstanceURL("", i.id.Pool, i.id.Index+rank)+"/fault", faultHandler(i))
+	}
 }
 
 // Run drives the engines until ctx ends, and then breaks off their answers.
@@ -129,7 +140,7 @@ func (m *Machine) Run(ctx context.Context) {
 func (m *Machine) pushPower(ctx context.Context) {
 	hello := meter.Hello{Name: m.config.Name}
 	for _, i := range m.instances {
-		hello.Accelerators += i.physics.Accelerators
+		hello.Accelerators += i.accelerators()
 		hello.IdleW[i.id.Pool] += i.idleW
 	}
 	for warned := false; ctx.Err() == nil; time.Sleep(meterRetryPeriod) {
@@ -143,7 +154,7 @@ func (m *Machine) pushPower(ctx context.Context) {
 
 func (m *Machine) truePower() (poolW meter.PoolW) {
 	for _, i := range m.instances {
-		i.with(func(nowS float64) { poolW[i.id.Pool] += i.engine.PowerW(nowS) })
+		i.with(func(nowS float64) { poolW[i.id.Pool] += i.ranks.PowerW(nowS) })
 	}
 	return poolW
 }

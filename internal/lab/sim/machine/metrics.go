@@ -49,8 +49,8 @@ func (g acceleratorGauges) Collect(out chan<- prometheus.Metric) {
 	for _, i := range g {
 		var sensor facility.Sensor
 		i.with(func(float64) { sensor = i.sensor })
-		share := 1 / float64(i.physics.Accelerators)
-		for n := range i.physics.Accelerators {
+		share := 1 / float64(i.accelerators())
+		for n := range i.accelerators() {
 			gpu := strconv.Itoa(i.firstAccelerator + n)
 			labels := []string{gpu, fmt.Sprintf("GPU-%s-%d-%d", i.id.Pool, i.id.Index, n), "nvidia" + gpu, "Simulated H100", i.config.Name}
 			out <- prometheus.MustNewConstMetric(powerDesc, prometheus.GaugeValue, sensor.W()*share, labels...)
@@ -85,19 +85,27 @@ func (g engineGauges) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (g engineGauges) Collect(out chan<- prometheus.Metric) {
+	g.prompts.Collect(out)
+	g.answers.Collect(out)
+	for rank := range g.ranks {
+		g.collectRank(out, rank)
+	}
+}
+
+func (g engineGauges) collectRank(out chan<- prometheus.Metric, rank int) {
 	var stats engine.Stats
 	var tokens tokenCounts
 	g.with(func(float64) {
-		stats, tokens = g.engine.Stats(), g.past
+		stats, tokens = g.ranks[rank].Stats(), g.past[rank]
 		for _, j := range g.jobs {
-			tokens.add(j)
+			if j.rank == rank {
+				tokens.add(j)
+			}
 		}
 	})
 	emit := func(desc *prometheus.Desc, kind prometheus.ValueType, value float64) {
-		out <- prometheus.MustNewConstMetric(desc, kind, value, g.physics.Name, "0")
+		out <- prometheus.MustNewConstMetric(desc, kind, value, g.physics.Name, strconv.Itoa(rank))
 	}
-	g.prompts.Collect(out)
-	g.answers.Collect(out)
 	emit(runningDesc, prometheus.GaugeValue, float64(stats.Running))
 	emit(waitingDesc, prometheus.GaugeValue, float64(stats.Waiting))
 	emit(kvDesc, prometheus.GaugeValue, float64(stats.KVTokens)/float64(g.physics.KVTokens))

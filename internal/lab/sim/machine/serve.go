@@ -66,7 +66,7 @@ func (i *instance) serveChat(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w = request.applyQuirks(a, w)
-	j, status, err := i.start(a)
+	j, status, err := i.start(a, r.Header)
 	if err != nil {
 		writeError(w, status, err)
 		return
