@@ -23,7 +23,7 @@ func grouped(p *forecast.Pool) bool { return p.Profile.Ranks > 1 }
 
 // longPromptS is that bound as lanes price a prompt.
 func longPromptS(p *forecast.Pool) float32 {
-	return float32(longPromptShare * p.FirstS / p.Profile.Overlap())
+	return float32(longPromptShare * p.FirstS / max(p.Overlap, 1))
 }
 
 // sizeLongPromptLane gives that lane the time to rest between its prompts, however fast it would be without.

@@ -88,6 +88,8 @@ type Pool struct {
 	Typical, Profile   model.Profile
 	Slowdown           float64
 	IdleGain, BusyGain float64
+	// Overlap is how many ranks of a group read prompts at once, on average, or 0 for one. Both profiles have a prompt's time divided by it.
+	Overlap float64
 	// PerTokenS and FirstS are the strictest targets of the classes that it serves.
 	PerTokenS, FirstS float64
 

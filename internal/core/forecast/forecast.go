@@ -201,7 +201,7 @@ func (p *Pool) stalled(load Load) float64 {
 // Prompts come unevenly, each long one may wake an instance, and the instances that are not packed empty and fill.
 func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
 	load := p.Present(moves)
-	burstW := p.Profile.PrefillS(math.Sqrt(p.prefillVariance(moves))) * p.BusyGain * max(p.Profile.PromptW(1), 0)
+	burstW := p.Profile.PrefillS(math.Sqrt(p.prefillVariance(moves))) * p.BusyGain * max(p.promptW(1), 0)
 	running := load.Running(&p.Profile, p.Profile.DecodeS(1))
 	loose := max(min(float64(busy), running)-p.InstancesFor(load, p.PackedS()), 0)
 	turning := loose * min(numeric.Ratio(actS*load.Requests, running), 1) // those that do so before a plan can act

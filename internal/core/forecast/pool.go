@@ -86,10 +86,15 @@ func (p *Pool) CapLast(capped func(*Instance) bool) {
 	p.Capped = copy(p.Instances[len(first):], last)
 }
 
+// promptW is what a busy instance draws beyond its decoding, while prompts hold it up.
+func (p *Pool) promptW(running float64) float64 {
+	return max(p.Overlap, 1) * p.Profile.PromptW(running)
+}
+
 // WorkW is what a load draws on so many busy instances, beyond what each would with one request.
 func (p *Pool) WorkW(l Load, busy, running float64) float64 {
 	decodeW := p.Profile.DecodeW(numeric.Ratio(running, busy))
-	prefillW := min(l.PrefillS(&p.Profile), busy) * p.Profile.PromptW(numeric.Ratio(running, busy))
+	prefillW := min(l.PrefillS(&p.Profile), busy) * p.promptW(numeric.Ratio(running, busy))
 	return p.BusyGain * (busy*(decodeW-p.Profile.DecodeW(1)) + prefillW)
 }
 

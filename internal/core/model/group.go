@@ -55,22 +55,11 @@ func (p *Profile) NamedRanks() int {
 	return p.RankCount()
 }
 
-// PromptW is what a busy instance draws beyond DecodeW while prompts hold it up.
+// PromptW is what a busy instance draws beyond DecodeW while one rank prefills.
 func (p *Profile) PromptW(running float64) float64 {
 	if p.Ranks <= 1 {
 		return p.PrefillW - p.DecodeW(running)
 	}
 	aloneW := p.DecodeW(1)
-	return p.Overlap() * (p.PrefillW - aloneW - (p.DecodeW(running)-aloneW)/float64(p.Ranks))
-}
-
-// Overlap is 1 unless the profile is from Overlapped.
-func (p *Profile) Overlap() float64 { return max(p.overlap, 1) }
-
-// Overlapped is the profile by which to plan for a group that reads prompts on so many ranks at once, on average.
-// A prompt then takes less of the group's time, and as much energy.
-func (p Profile) Overlapped(ranks float64) Profile {
-	p.PerPromptTokenMs /= ranks
-	p.overlap = ranks
-	return p
+	return p.PrefillW - aloneW - (p.DecodeW(running)-aloneW)/float64(p.Ranks)
 }

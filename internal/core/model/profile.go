@@ -44,9 +44,6 @@ type Profile struct {
 	// An emptied instance draws LingerW over IdleW for LingerS.
 	LingerW float64 `yaml:"linger_w,omitempty" json:"linger_w,omitempty"`
 	LingerS float64 `yaml:"linger_s,omitempty" json:"linger_s,omitempty"`
-
-	// overlap is set by Overlapped.
-	overlap float64
 }
 
 // PowerPoint is the power drawn while decoding for a number of running requests.

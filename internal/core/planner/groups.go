@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -16,15 +15,19 @@ func (o *overlap) learn(state *report.Instance) {
 	o.promptS, o.stalledS = o.promptS+float64(state.PromptS), o.stalledS+float64(state.StalledS)
 }
 
-// applied is a profile with the overlap that has been seen.
-func (o *overlap) applied(profile model.Profile, elapsedS float64) model.Profile {
-	keep := numeric.Fade(elapsedS, overlapS)
-	o.promptS, o.stalledS = keep*o.promptS, keep*o.stalledS
-	if profile.NamedRanks() == 1 {
-		return profile
+// reviseTypical gives the pool its commonest profile, with the overlap that has been seen.
+func (p *pool) reviseTypical(elapsedS float64) {
+	if p.commonest == nil {
+		return
 	}
-	const priorS = 1 // of prompts that were read alone
-	return profile.Overlapped(numeric.Clamp((priorS+o.promptS)/(priorS+o.stalledS), 1, float64(profile.Ranks)))
+	p.Typical, p.Overlap = p.commonest.Profile, 0
+	if ranks := p.Typical.NamedRanks(); ranks > 1 {
+		const priorS = 1 // of prompts that were read alone
+		o, keep := &p.overlap, numeric.Fade(elapsedS, overlapS)
+		o.promptS, o.stalledS = keep*o.promptS, keep*o.stalledS
+		p.Overlap = numeric.Clamp((priorS+o.promptS)/(priorS+o.stalledS), 1, float64(ranks))
+		p.Typical.PerPromptTokenMs /= p.Overlap
+	}
 }
 
 func (p *pool) countGroups() (groups, ranks int) {

@@ -104,9 +104,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 	p.assumeLikeTheRest(unheard, counted)
 	numeric.Approach(&p.Vacant, vacant, elapsedS, vacantS)
 	p.Slowdown = cmp.Or(numeric.Ratio(slowdowns, busy), p.Slowdown)
-	if p.commonest != nil {
-		p.Typical = p.overlap.applied(p.commonest.Profile, elapsedS)
-	}
+	p.reviseTypical(elapsedS)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 	return readings
 }

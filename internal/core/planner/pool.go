@@ -91,7 +91,7 @@ func (p *pool) adoptInstances() {
 		counts[i.Hardware]++
 	}
 	p.commonest = slices.MaxFunc(p.hardware, func(a, b *forecast.Hardware) int { return counts[a] - counts[b] })
-	p.Typical = p.overlap.applied(p.commonest.Profile, 0)
+	p.reviseTypical(0)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 }
 
@@ -102,7 +102,9 @@ func (p *pool) compareHardware() {
 		return
 	}
 	for _, h := range p.hardware {
-		h.WorkRatio = load.WorkS(&h.Profile) / load.WorkS(&p.Typical)
+		profile := h.Profile
+		profile.PerPromptTokenMs /= numeric.Clamp(p.Overlap, 1, float64(profile.NamedRanks()))
+		h.WorkRatio = load.WorkS(&profile) / load.WorkS(&p.Typical)
 	}
 }
 
