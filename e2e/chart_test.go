@@ -17,6 +17,7 @@ import (
 
 // workload is the part of a StatefulSet or a Deployment that Ebbgate has a say in.
 type workload struct {
+	Kind     string
 	Metadata struct{ Name string }
 	Spec     struct {
 		Template struct {
@@ -68,8 +69,11 @@ func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 		for _, container := range pod.Containers {
 			roles = append(roles, container.Args[0])
 			succeeds(append(container.Args, "--help")...) // It still refuses an unknown flag.
+			if w.Kind != "StatefulSet" { // the others have no certificate file
+				continue
+			}
 			for _, variable := range container.Env {
-				if variable.Name == "EBBGATE_NAME" && variable.Value != "" {
+				if variable.Name == "EBBGATE_NAME" {
 					name := strings.Replace(variable.Value, "$(POD)", w.Metadata.Name+"-0", 1)
 					assert.FileExists(t, filepath.Join(dir, "certs", name+".pem"))
 				}
@@ -81,7 +85,7 @@ func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 			}
 		}
 	}
-	assert.ElementsMatch(t, []string{"controller", "router", "router", "gate"}, roles)
+	assert.ElementsMatch(t, []string{"controller", "router", "router", "gate", "annotate"}, roles)
 }
 
 func TestTheChartRecoversAndUpgradesOneRoleAtATime(t *testing.T) {
@@ -101,7 +105,7 @@ func TestTheChartRecoversAndUpgradesOneRoleAtATime(t *testing.T) {
 
 	text, err = render("router.replicas=null,router.requestLog=false")
 	require.NoError(t, err, text)
-	assert.Equal(t, 2, strings.Count(text, "  replicas: "), "an autoscaler's number of routers is left alone")
+	assert.Equal(t, 3, strings.Count(text, "  replicas: "), "an autoscaler's number of routers is left alone")
 	assert.NotContains(t, text, "emptyDir: {}")
 
 	text, err = render("controller.stopped=null,controller.recoverFrom=null")
@@ -127,11 +131,69 @@ func TestTheChartGivesOtherWeightsAnotherRevision(t *testing.T) {
 		text, err := exec.CommandContext(t.Context(), helm, "template", "ebbgate", "../deploy/helm/ebbgate",
 			"--values", "../deploy/helm/example-values.yaml", "--set", "machines.large-pod."+values).Output()
 		require.NoError(t, err)
-		_, rest, _ := strings.Cut(string(text), "EBBGATE_REVISION, value: ")
+		_, rest, _ := strings.Cut(string(text), `"EBBGATE_REVISION","value":`)
 		value, _, _ := strings.Cut(rest, "}")
 		return value
 	}
 	assert.Equal(t, revision("replicas=1"), revision("replicas=9"))
 	assert.NotEqual(t, revision("replicas=1"), revision("engine.image=next"))
 	assert.Equal(t, `"7"`, revision("revision=7"))
+}
+
+func renderChart(t *testing.T, flags ...string) (string, error) {
+	args := append([]string{"template", "ebbgate", "../deploy/helm/ebbgate"}, flags...)
+	text, err := exec.CommandContext(t.Context(), needProgram(t, "helm"), args...).CombinedOutput()
+	return string(text), err
+}
+
+func TestTheChartUsesOrRefusesEveryValue(t *testing.T) {
+	example := func(value string) (string, error) {
+		return renderChart(t, "--values", "../deploy/helm/example-values.yaml", "--set", value)
+	}
+	used := []string{"podLabels.a", "podAnnotations.a", "router.serviceAnnotations.a", "router.strategy.type", "machines.large-pod.strategy.type"}
+	for _, pod := range []string{"controller", "router", "annotator", "machines.large-pod"} {
+		for _, setting := range []string{
+			"podLabels.b", "podAnnotations.b", "podSecurityContext.a", "nodeSelector.a", "tolerations[0].key", "affinity.a",
+			"topologySpreadConstraints[0].topologyKey", "priorityClassName", "runtimeClassName", "schedulerName", "serviceAccountName",
+		} {
+			used = append(used, pod+"."+setting)
+		}
+	}
+	for _, container := range []string{"controller", "router", "annotator", "gate"} {
+		for _, setting := range []string{"image", "extraArgs[0]", "env[0].name", "envFrom[0].prefix", "volumeMounts[0].name", "volumes[0].name"} {
+			used = append(used, container+"."+setting)
+		}
+	}
+	for i := range used {
+		used[i] += fmt.Sprintf("=mark%dmark", i)
+	}
+	text, err := example(strings.Join(used, ","))
+	require.NoError(t, err, text)
+	for _, value := range used {
+		_, mark, _ := strings.Cut(value, "=")
+		assert.Positive(t, strings.Count(text, mark), value)
+	}
+
+	for value, named := range map[string]string{
+		"router.replcas=9":                                  "replcas",
+		"gate.args={--observe}":                             "args",
+		"gate.extraArgs={--observe,/data/o.csv}":            "trial",
+		"trial.large-pod.app=vllm":                          "a release of its own",
+		"gate.nodeLabels.rack=rack,annotator.replicas=0":    "annotator.replicas",
+		"machines.large-pod.revision=two words":             "revision",
+		"machines.router.engine.image=would-replace-router": "router",
+	} {
+		text, err := example(value)
+		assert.Error(t, err, value)
+		assert.Contains(t, text, named)
+	}
+}
+
+func TestTheChartsMonitorsCarryTheAlerts(t *testing.T) {
+	text, err := renderChart(t, "--set", "image=i,monitors.enabled=true,attached.pair.engineContainer=vllm,attached.pair.engines=2",
+		"--set-file", "monitors.alerts=../deploy/alerts.yaml", "--show-only", "templates/monitors.yaml")
+	require.NoError(t, err, text)
+	assert.Equal(t, 3, strings.Count(text, "kind: PodMonitor"))
+	assert.Equal(t, 2, strings.Count(text, "path: /engines/"))
+	assert.Contains(t, text, "alert: EbbgateShortfall")
 }

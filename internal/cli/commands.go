@@ -18,6 +18,8 @@ func commands() []*cobra.Command {
 		// Deploy.
 		newRouter(),
 		newGate(),
+		newObserve(),
+		newAnnotate(),
 		newInit(),
 		newCerts(),
 		newJoinToken(),

@@ -57,18 +57,24 @@ func feedOptions(n *node.Node) feed.Options {
 // serveUntilDrained runs a role that drains when ctx ends. The node's HTTP
 // server and the helpers run on until it has.
 func serveUntilDrained(ctx context.Context, n *node.Node, role func(context.Context), helpers ...func(context.Context)) error {
-	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	ctx, drain := context.WithCancel(ctx)
+	defer drain()
+	var err error
+	withHelpers(ctx, role, append(helpers, func(life context.Context) {
+		err = n.Serve(life)
+		drain()
+	})...)
+	return err
+}
+
+// withHelpers runs the helpers until the role has returned, which may be long after ctx has ended.
+func withHelpers(ctx context.Context, role func(context.Context), helpers ...func(context.Context)) {
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	for _, helper := range helpers {
 		running.Go(func() { helper(life) })
 	}
-	running.Go(func() {
-		role(ctx)
-		stop()
-	})
-	err := n.Serve(life)
-	drain()
+	role(ctx)
+	stop()
 	running.Wait()
-	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"regexp"
 	"strings"
@@ -29,6 +30,7 @@ import (
 type gateFlags struct {
 	node.Flags
 	join                                        joinFlags
+	place                                       placeFlags
 	linkListen, advertise, machineType, observe string
 	revision                                    string
 	drain                                       time.Duration
@@ -57,6 +59,7 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 	flags.Register(set, "127.0.0.1:7410")
 	flags.RegisterFeeds(set)
 	flags.join.register(set)
+	flags.place.register(set)
 	set.StringVar(&flags.linkListen, "link-listen", "127.0.0.1:7411", "host:port for routers' links, which use mutual TLS")
 	set.StringVar(&flags.advertise, "advertise", os.Getenv("EBBGATE_ADVERTISE"),
 		"host or host:port at which routers reach this gate, also set by EBBGATE_ADVERTISE (default: --link-listen)")
@@ -88,6 +91,9 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	if err != nil {
 		return err
 	}
+	if err := flags.place.describe(ctx, n, &machine); err != nil {
+		return err
+	}
 	listener, err := node.Listen(ctx, "--link-listen", flags.linkListen)
 	if err != nil {
 		return err
@@ -98,6 +104,9 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		return fmt.Errorf("routers cannot reach this gate %w in --advertise", err)
 	}
 	accelerators := power.NewAccelerators(machine.PowerURL, n.Clock, n.Log)
+	if accelerators != nil {
+		accelerators.Pod = flags.place.powerPod
+	}
 	accelerators.Identify(ctx)
 	lag, stopWatching, err := strain.Watch(n.Clock, n.Metrics)
 	if err != nil {
@@ -140,7 +149,10 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	options := feedOptions(n)
 	options.About = func() report.About { return g.About(n.About()) }
 	controllers := feed.NewGate(options, g.Declaration(), g.Report)
-	n.Ready(func() error { return cmp.Or(controllers.Listed(), g.Ready()) })
+	if flags.observe == "" { // an observer has no say in whether its engines get work
+		n.Ready(func() error { return cmp.Or(controllers.Listed(), g.Ready()) })
+	}
+	g.Register(n.Mux)
 	n.Warn(g.Problems)
 	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType), func(ctx context.Context) {
 		node.SpareThreads(ctx, n.Clock)
@@ -148,10 +160,31 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	if enrolment != nil {
 		enrolment.Granted, enrolment.Leader, enrolment.Detour = g.SetEnrolledBy, controllers.LeadersStage, controllers.DialAround
 	}
-	return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) error {
-		controllers.Declare(g.Declaration()) // enrolment has added to it
-		return serveUntilDrained(ctx, n, func(ctx context.Context) { g.Serve(ctx, listener, controllers) }, helpers...)
+	return serveGate(ctx, n, func(ctx context.Context) error {
+		return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) error {
+			controllers.Declare(g.Declaration()) // enrolment has added to it
+			withHelpers(ctx, func(ctx context.Context) { g.Serve(ctx, listener, controllers) }, helpers...)
+			return nil
+		})
 	})
+}
+
+// serveGate answers probes for all of a gate's life, also while it waits to enrol. A request for /drained is answered at the end of
+// that life, so an engine that makes one before it stops outlives its answers.
+func serveGate(ctx context.Context, n *node.Node, life func(context.Context) error) error {
+	drained := make(chan struct{})
+	n.Mux.HandleFunc("GET /drained", func(_ http.ResponseWriter, r *http.Request) {
+		select {
+		case <-drained:
+		case <-r.Context().Done():
+		}
+	})
+	var lifeErr error
+	err := serveUntilDrained(ctx, n, func(ctx context.Context) {
+		defer close(drained)
+		lifeErr = life(ctx)
+	})
+	return cmp.Or(err, lifeErr)
 }
 
 // advertised takes the listener's port for a bare host, since that is all that a pod is told of its address.

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: ebbgate
 description: Controllers, routers and gates of one Ebbgate site
-version: 0.1.0
+version: 0.2.0
 kubeVersion: ">=1.29.0-0" # for the engines' sidecars

@@ -1,8 +1,19 @@
-# docs/kubernetes.md says how to make the config map and the secrets that are named here.
+# docs/kubernetes.md says how to make the config map and the secrets that are named here. An unknown value is an error.
+#
+# controller, router, annotator, observer and each of machines also take these settings of a pod:
+#   podLabels, podAnnotations, podSecurityContext, nodeSelector, tolerations, affinity, topologySpreadConstraints,
+#   priorityClassName, runtimeClassName, schedulerName, serviceAccountName
+# controller, router, annotator, observer and gate also take these settings of a container:
+#   image, resources, extraArgs, env, envFrom, volumeMounts, volumes
 
 # An image built from the project's Dockerfile. A role's own image overrides it, so that roles can be upgraded in turn.
 image: ""
+imagePullPolicy: ""
 imagePullSecrets: []
+
+# For every pod.
+podLabels: {}
+podAnnotations: {}
 
 # ebbgate.yaml and the profiles that it names.
 configMap: ebbgate-config
@@ -41,14 +52,18 @@ controller:
   resources:
     requests: {cpu: "2", memory: 1Gi}
     limits: {memory: 1Gi}
-  nodeSelector: {}
-  tolerations: []
 
 router:
   image: ""
-  # Set this to null if an autoscaler owns the number.
+  # Upgrades leave the number alone while an HPA names the Deployment, or if this is null.
   replicas: 2
+  # An HPA that keeps routers at 40% of the CPU that they request. It may also have metrics and behavior.
+  # autoscaling: {minReplicas: 2, maxReplicas: 20}
+  # strategy: {rollingUpdate: {maxSurge: 25%, maxUnavailable: 0}}
+  # Their disruption budget.
+  maxUnavailable: 1
   serviceType: ClusterIP
+  serviceAnnotations: {}
   # Writes /data/requests.csv, for `ebbgate offer`. It is off because nothing in the pod rotates the file: turn it on to bid, and move the file daily.
   requestLog: false
   # More routers, as a StatefulSet. Each has a volume, on which its request log outlasts its pod, and needs a certificate in certificatesSecret.
@@ -59,26 +74,67 @@ router:
   resources:
     requests: {cpu: "4", memory: 2Gi}
     limits: {memory: 2Gi}
-  nodeSelector: {}
-  tolerations: []
 
 gate:
   image: ""
+  # A gate has the label `node`, and copies these from its node's labels when it starts, as in {rack: example.com/rack}.
+  nodeLabels: {}
+  # The DCGM exporter of a pod's own node, such as "http://$(NODE_IP):9400/metrics". The config's `gpus` then count from 0 within the pod.
+  powerURL: ""
   resources:
     requests: {cpu: "1", memory: 512Mi}
     limits: {memory: 1Gi}
 
 # A Deployment for each entry, named after a machine type in the config. Each pod has an engine and its gate.
-# `engine` is a container, which should listen on 127.0.0.1.
 machines: {}
 #  large-pod:
 #    replicas: 2
+#    # In place of replicas: an HPA that follows the instances that the pool needs. It may also have metrics and behavior.
+#    autoscaling: {pool: large, minReplicas: 2, maxReplicas: 40}
+#    # How many engines the machine type has.
+#    engines: 1
 #    # A name for the weights. The default is a digest of the engine and its volumes, so set one name on machine types that serve the same weights.
 #    revision: ""
+#    # A container, which should listen on 127.0.0.1.
 #    engine:
 #      image: vllm/vllm-openai
 #      args: [--model, meta-llama/Llama-3.1-70B-Instruct, --tensor-parallel-size, "4", --host, 127.0.0.1]
 #      resources: {limits: {nvidia.com/gpu: 4}}
 #    volumes: []
-#    nodeSelector: {}
-#    tolerations: []
+#    strategy: {rollingUpdate: {maxSurge: 0, maxUnavailable: 1}}
+#    # Its disruption budget.
+#    maxUnavailable: 10%
+
+# For each machine type, a patch that adds a gate to engine pods that are not this chart's. It may also have engines and revision.
+attached: {}
+#  large-pod: {engineContainer: vllm}
+
+# For each machine type, the labels of engine pods to observe from outside. The release then runs only an observer for each.
+trial: {}
+#  large-pod: {app: vllm}
+
+observer:
+  storage: 20Gi
+  storageClassName: ""
+  resources:
+    requests: {cpu: 500m, memory: 512Mi}
+    limits: {memory: 2Gi}
+
+# It gives gates their nodes' labels, has idle pods removed first, and hurries changed keys to routers. It may patch any pod in the namespace.
+annotator:
+  image: ""
+  # With 0, the chart asks for no right to the Kubernetes API.
+  replicas: 2
+  resources:
+    requests: {cpu: 100m, memory: 128Mi}
+    limits: {memory: 512Mi}
+
+# PodMonitors for the nodes and engines. They are off because they need the Prometheus Operator.
+monitors:
+  enabled: false
+  # For a PrometheusRule too, give --set-file monitors.alerts=deploy/alerts.yaml.
+  alerts: ""
+  # Those by which your Prometheus selects them.
+  labels: {}
+  # With publicTLS, how to verify the certificate, as in {serverName: llm.example}.
+  tlsConfig: {}

@@ -3,9 +3,11 @@ package power
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -35,6 +37,8 @@ const (
 type Accelerators struct {
 	// Identified, if set before Run, is called when the result of UUIDs may have changed.
 	Identified func()
+	// Pod, if set before the first poll, is NAMESPACE/NAME. Only that pod's accelerators are then read, numbered from 0 as its engines see them.
+	Pod string
 
 	url    string
 	clock  clock.Clock
@@ -131,6 +135,11 @@ func (a *Accelerators) observe(nowS float64, page []byte) error {
 	if err != nil {
 		return err
 	}
+	if a.Pod != "" {
+		if all = ofPod(all, a.Pod); len(all) == 0 {
+			return fmt.Errorf("the exporter labels no accelerator as pod %s's: it must be that of the pod's node, and run with --kubernetes", a.Pod)
+		}
+	}
 	next.refreshedAtS = 0
 	if next.lines != nil {
 		next.refreshedAtS = nowS
@@ -156,6 +165,21 @@ func (a *Accelerators) observe(nowS float64, page []byte) error {
 	next.uuidByGPU = uuids
 	a.latest.Store(&next)
 	return nil
+}
+
+// ofPod keeps a pod's samples, and renumbers their accelerators from 0.
+func ofPod(samples []promtext.Sample, pod string) (own []promtext.Sample) {
+	var gpus []int
+	for _, s := range samples {
+		if gpu, err := strconv.Atoi(s.Labels["gpu"]); err == nil && s.Labels["namespace"]+"/"+s.Labels["pod"] == pod {
+			own, gpus = append(own, s), append(gpus, gpu)
+		}
+	}
+	order := slices.Compact(slices.Sorted(slices.Values(gpus)))
+	for i, s := range own {
+		s.Labels["gpu"] = strconv.Itoa(slices.Index(order, gpus[i]))
+	}
+	return own
 }
 
 // Watts is the power of the given accelerators together, or 0 unless each has a fresh reading.

@@ -1,4 +1,5 @@
-{{- $node := dict "top" . "role" "controller" "port" 7400 "replicas" .Values.controller.replicas "graceSeconds" 30 "suffix" (printf ".%s-controller" .Release.Name) }}
+{{- if not .Values.trial }}
+{{- $node := dict "top" . "role" "controller" "own" .Values.controller "port" 7400 "replicas" .Values.controller.replicas "graceSeconds" 30 "suffix" (printf ".%s-controller" .Release.Name) }}
 {{- $args := list "controller" "--data-dir" "/data/controller" "--listen" ":7400" "--raft-listen" ":7401" "--feed-listen" ":7402" }}
 {{- if (.Values.peers).enabled }}
 {{- $args = concat $args (list "--peer-listen" ":7403") }}
@@ -20,3 +21,4 @@ spec:
     - {name: api, port: 7400}
     - {name: raft, port: 7401}
     - {name: feed, port: 7402}
+{{- end }}

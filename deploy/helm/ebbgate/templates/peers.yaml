@@ -1,4 +1,4 @@
-{{- if (.Values.peers).enabled }}
+{{- if and (.Values.peers).enabled (not .Values.trial) }}
 {{- $peers := .Values.peers }}
 {{- range until (int .Values.controller.replicas) }}
 ---

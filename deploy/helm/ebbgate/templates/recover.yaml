@@ -18,19 +18,16 @@ metadata:
   name: {{ $.Release.Name }}-recover-{{ . }}-r{{ $.Release.Revision }}
 spec:
   template:
-    metadata:
-      labels: {{- include "ebbgate.labels" (dict "top" $ "role" "recover") | nindent 8 }}
+    {{- $job := dict "top" $ "role" "recover" "own" $own }}
+    metadata: {{- include "ebbgate.podMetadata" $job | nindent 6 }}
     spec:
-      {{- include "ebbgate.placement" (dict "top" $ "own" $own) | nindent 6 }}
+      {{- include "ebbgate.pod" $job | nindent 6 }}
       # It is refused until the controller has stopped.
       restartPolicy: OnFailure
-      securityContext: {fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
       containers:
-        - {{- include "ebbgate.container" (dict "top" $ "role" "controller") | nindent 10 }}
-          args: {{ toJson (ternary (append $args "--yes") $args (ne $from "")) }}
-          volumeMounts:
-            - {name: site, mountPath: /etc/ebbgate, readOnly: true}
-            - {name: data, mountPath: /data}
+        {{- $_ := set $job "args" (ternary (append $args "--yes") $args (ne $from "")) }}
+        {{- $_ := set $job "mounts" (dict "site" "/etc/ebbgate" "data" "/data") }}
+        - {{- include "ebbgate.container" (set $job "container" (pick $own "image" "resources")) | nindent 10 }}
       volumes:
         - name: site
           configMap: {name: {{ $.Values.configMap | quote }}}

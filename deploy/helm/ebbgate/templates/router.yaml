@@ -1,3 +1,4 @@
+{{- if not .Values.trial }}
 {{- $own := .Values.router }}
 {{- $name := printf "%s-router" .Release.Name }}
 {{- $node := dict "top" . "role" "router" "port" 8080 "own" $own "replicas" $own.statefulReplicas "graceSeconds" .Values.drainSeconds "suffix" "" }}
@@ -7,49 +8,31 @@
 {{- $host := required "peers.routerHost must be the host at which other sites reach the routers" .Values.peers.routerHost }}
 {{- $args = concat $args (list "--peer-listen" ":7404" "--peer-advertise" $host) }}
 {{- end }}
+{{- $mounts := dict "site" "/etc/ebbgate" }}
 {{- if $own.requestLog }}
+{{- $_ := set $mounts "data" "/data" }}
 {{- $args = concat $args (list "--request-log" "/data/requests.csv") }}
 {{- end }}
 {{- if and (kindIs "invalid" $own.statefulReplicas) (lookup "apps/v1" "StatefulSet" .Release.Namespace $name) }}
 {{- fail "this would delete the routers' StatefulSet: set router.statefulReplicas, as the upgrade in docs/kubernetes.md says" }}
 {{- end }}
+{{- $enrolled := dict "top" . "role" "router" "own" $own "enrolled" true "port" 8080 "args" $args "mounts" $mounts "join" .Values.routerJoinSecret }}
 apiVersion: apps/v1
 kind: Deployment
 metadata:
   name: {{ $name }}
 spec:
-  {{- if not (kindIs "invalid" $own.replicas) }}
-  replicas: {{ $own.replicas }}
-  {{- end }}
-  strategy:
-    rollingUpdate: {maxSurge: 25%, maxUnavailable: 0}
+  {{- include "ebbgate.replicas" $node | nindent 2 }}
+  strategy: {{ toJson (default (dict "rollingUpdate" (dict "maxSurge" "25%" "maxUnavailable" 0)) $own.strategy) }}
   selector:
-    matchLabels:
-      {{- include "ebbgate.labels" $node | nindent 6 }}
-      ebbgate/enrolled: "true"
+    matchLabels: {{- include "ebbgate.labels" $enrolled | nindent 6 }}
   template:
-    metadata:
-      labels:
-        {{- include "ebbgate.labels" $node | nindent 8 }}
-        ebbgate/enrolled: "true"
+    metadata: {{- include "ebbgate.podMetadata" $enrolled | nindent 6 }}
     spec:
-      {{- include "ebbgate.placement" $node | nindent 6 }}
+      {{- include "ebbgate.pod" $node | nindent 6 }}
       terminationGracePeriodSeconds: {{ .Values.drainSeconds }}
-      securityContext: {fsGroup: 65532}
-      {{- include "ebbgate.spread" $node | nindent 6 }}
       containers:
-        - {{- include "ebbgate.container" $node | nindent 10 }}
-          args: {{ toJson $args }}
-          env:
-            - name: EBBGATE_NAME
-              valueFrom: {fieldRef: {fieldPath: metadata.name}}
-          envFrom:
-            - secretRef: {name: {{ .Values.routerJoinSecret | quote }}}
-          volumeMounts:
-            - {name: site, mountPath: /etc/ebbgate, readOnly: true}
-            {{- if $own.requestLog }}
-            - {name: data, mountPath: /data}
-            {{- end }}
+        - {{- include "ebbgate.container" $enrolled | nindent 10 }}
       volumes:
         - name: site
           projected:
@@ -59,6 +42,9 @@ spec:
               - secret: {name: {{ .Values.credentialsSecret | quote }}}
         {{- if $own.requestLog }}
         - {name: data, emptyDir: {}}
+        {{- end }}
+        {{- range $own.volumes }}
+        - {{ toJson . }}
         {{- end }}
 {{- if $own.statefulReplicas }}
 ---
@@ -71,8 +57,12 @@ apiVersion: v1
 kind: Service
 metadata:
   name: {{ .Release.Name }}-router
+  annotations: {{ toJson $own.serviceAnnotations }}
 spec:
   type: {{ .Values.router.serviceType }}
   selector: {{- include "ebbgate.labels" $node | nindent 4 }}
   ports:
     - {name: chat, port: 8080}
+{{- $cpu := dict "name" "cpu" "target" (dict "type" "Utilization" "averageUtilization" 40) }}
+{{- include "ebbgate.autoscaler" (set $node "metric" (dict "type" "Resource" "resource" $cpu)) }}
+{{- end }}

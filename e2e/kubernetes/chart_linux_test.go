@@ -1,0 +1,207 @@
+package kubernetes_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/control/api"
+)
+
+const (
+	cutKW     = 5.0
+	usualPerS = 6
+)
+
+func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
+	inSandbox(t, func(dir string) {
+		started := time.Now()
+		s := newSite(startCluster(t, dir))
+		s.runATrial()
+		s.install()
+		s.attachToTheSitesOwnPods()
+		traffic := startLoad(t, s.shell("cat client.key"), usualPerS)
+		s.checkWhatPodsLearn()
+		baselineKW := s.cut()
+		t.Logf("%3.0f s: cutting %g kW from %.1f", time.Since(started).Seconds(), cutKW, baselineKW)
+
+		step := func(name string, do func()) {
+			heldKW := baselineKW - meanKW(t.Context(), do)
+			t.Logf("%3.0f s: %s, with %.1f kW cut", time.Since(started).Seconds(), name, heldKW)
+			assert.GreaterOrEqual(t, heldKW, 0.9*cutKW, name)
+		}
+		step("changed keys, and removed idle pods", func() {
+			s.addAndRevokeAKey()
+			s.removeIdlePods()
+		})
+		step("rolled out an engine", s.rollOutAnEngine)
+		step("drained a node", s.drainANode)
+		step("lost a node", s.loseANode)
+		step("upgraded the chart", func() { s.upgrade("image: localhost/ebbgate:2") })
+
+		traffic.stop()
+		t.Logf("%d answers were whole, %d requests refused and %d lost", traffic.whole.Load(), traffic.refused.Load(), traffic.lost.Load())
+		assert.Zero(t, traffic.lost.Load())
+		assert.Greater(t, traffic.whole.Load(), 1000*max(traffic.refused.Load(), 1))
+	})
+}
+
+// runATrial observes engine pods that are the site's own, with no controller or secret in the cluster.
+func (s *site) runATrial() {
+	const requests = 10
+	s.apply(fmt.Sprintf(`
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: own}
+spec:
+  replicas: 2
+  selector: {matchLabels: {app: own}}
+  template:
+    metadata: {labels: {app: own}}
+    spec: {containers: [`+engineContainer+`]}`, ":8000"))
+	s.await("kubectl rollout status --timeout 20s deployment/own")
+	s.shell("kubectl expose deployment/own --port 8000")
+	before := s.pods("app=own")
+	send := func() {
+		response, err := http.Post("http://own:8000/large/0/v1/chat/completions", "application/json",
+			strings.NewReader(`{"sim_output_tokens": 3, "messages": [{"role": "user", "content": "hello"}]}`))
+		require.NoError(s.t, err)
+		response.Body.Close()
+		require.Equal(s.t, http.StatusOK, response.StatusCode)
+	}
+
+	s.shell("helm install trial %s --set image=localhost/ebbgate:1,trial.large-pod.app=own", s.chart)
+	s.await(`[ "$(kubectl logs trial-large-pod-0 | grep -c '"observing"')" = 2 ]`)
+	for range requests {
+		send()
+	}
+	s.start("port-forward", "kubectl port-forward trial-large-pod-0 7410")
+	s.eventually(func() error {
+		if log, err := get(s.t.Context(), "http://127.0.0.1:7410/observed.csv", ""); strings.Count(log, "\n") != 1+requests {
+			return errors.Join(err, fmt.Errorf("the trial's log is %q", log))
+		}
+		return nil
+	})
+
+	s.shell("helm upgrade trial %s --reuse-values --set image=localhost/missing:1,imagePullPolicy=Never", s.chart)
+	s.await("kubectl get pod trial-large-pod-0 | grep ErrImageNeverPull")
+	send()
+	s.shell("helm uninstall trial")
+	assert.Equal(s.t, before, s.pods("app=own"), "nothing may change the site's pods, or even their status")
+}
+
+func (s *site) attachToTheSitesOwnPods() {
+	s.shell(`kubectl patch deployment/own --patch "$(kubectl get configmap ebbgate-patches --output 'jsonpath={.data.large-pod}')"`)
+	s.settle()
+	require.Len(s.t, s.pods("app=own,ebbgate/role=gate"), 2)
+}
+
+func (s *site) checkWhatPodsLearn() {
+	pods := s.pods("ebbgate/role=gate")
+	list, err := s.operator.Machines(s.t.Context())
+	require.NoError(s.t, err)
+	for _, machine := range list.Machines {
+		node := pods[machine.Name].Spec.NodeName
+		assert.Equal(s.t, map[string]string{"node": node, "rack": strings.Replace(node, "node", "rack", 1)}, machine.Labels)
+		page, err := get(s.t.Context(), "http://"+pods[machine.Name].Status.PodIP+":7410/engines/0/metrics", "")
+		assert.NoError(s.t, err)
+		assert.Contains(s.t, page, "vllm:num_requests_running")
+	}
+}
+
+// cut returns the true power before it.
+func (s *site) cut() (baselineKW float64) {
+	time.Sleep(10 * time.Second) // for the first answers to end
+	baselineKW = meanKW(s.t.Context(), func() { time.Sleep(30 * time.Second) })
+	s.t.Log(s.shell("ebbgate status; ebbgate status --json > status.json"))
+	s.shell("ebbgate curtail %gkW --for 20m", cutKW)
+	return baselineKW
+}
+
+// addAndRevokeAKey allows each change half of the minute for which a kubelet would keep the old secret by itself.
+func (s *site) addAndRevokeAKey() {
+	key := s.shell("ebbgate keys add brief")
+	publish := func(works bool) {
+		s.shell("kubectl create secret generic ebbgate-credentials --from-file site/credentials.yaml --dry-run=client --output yaml | kubectl replace --filename -")
+		published := time.Now()
+		for _, router := range s.pods("ebbgate/role=router") {
+			require.Eventually(s.t, func() bool {
+				_, err := get(s.t.Context(), "http://"+router.Status.PodIP+":8080/v1/models", key)
+				return works && err == nil || !works && strings.Contains(fmt.Sprint(err), "401")
+			}, 30*time.Second, 200*time.Millisecond)
+		}
+		s.t.Logf("a change of keys took %.1f s", time.Since(published).Seconds())
+	}
+	publish(true)
+	s.shell("ebbgate keys remove brief")
+	publish(false)
+}
+
+// removeIdlePods shrinks both Deployments, since the pod on which the cut has packed the work may be in either.
+func (s *site) removeIdlePods() {
+	var busiest api.Machine
+	s.eventually(func() error {
+		list, err := s.operator.Machines(s.t.Context())
+		if err != nil {
+			return err
+		}
+		busiest = slices.MaxFunc(list.Machines, func(a, b api.Machine) int { return a.Answers - b.Answers })
+		_, err = s.try("kubectl get pod " + busiest.Name + ` --output yaml | grep 'pod-deletion-cost: "[2-9]"'`)
+		return err
+	})
+	s.shell("kubectl scale deployment/own --replicas 1")
+	s.upgrade("machines: {large-pod: {replicas: 7}}")
+	assert.Contains(s.t, s.pods("ebbgate/role=gate"), busiest.Name)
+}
+
+func (s *site) rollOutAnEngine() {
+	s.shell("kubectl set image deployment/own engine=localhost/engine:2")
+	s.upgrade(`machines: {large-pod: {engine: {image: "localhost/engine:2"}}}`)
+}
+
+// busiestNode is the node with the most answers, of those that have a pod of some role.
+func (s *site) busiestNode(role string) (busiest string) {
+	list, err := s.operator.Machines(s.t.Context())
+	require.NoError(s.t, err)
+	answers := map[string]int{}
+	for _, machine := range list.Machines {
+		answers[machine.Labels["node"]] += machine.Answers
+	}
+	for _, p := range s.pods("ebbgate/role=" + role) {
+		if answers[p.Spec.NodeName] >= answers[busiest] {
+			busiest = p.Spec.NodeName
+		}
+	}
+	s.t.Logf("%s has %d answers, and %s", busiest, answers[busiest],
+		s.shell("kubectl get pods --field-selector spec.nodeName=%s --output 'jsonpath={..labels.ebbgate/role}'", busiest))
+	return busiest
+}
+
+func (s *site) drainANode() {
+	node := s.busiestNode("controller")
+	s.shell("kubectl drain %s --delete-emptydir-data --timeout %s", node, patience)
+	s.settle()
+	s.shell("kubectl uncordon %s", node)
+}
+
+func (s *site) loseANode() {
+	node := s.busiestNode("router")
+	s.destroy(node)
+	for slot := range slotsPerNode {
+		response, err := http.Post(meterURL+"/power-off", "application/json", strings.NewReader(fmt.Sprintf(`{"machine": "%s-%d"}`, node, slot)))
+		require.NoError(s.t, err)
+		response.Body.Close()
+	}
+	// Kubernetes replaces a StatefulSet's pod only once it is told that the node is off, as a cloud's node controller would tell it.
+	s.await("kubectl wait --for condition=Ready=Unknown node/" + node)
+	s.shell("kubectl taint node %s node.kubernetes.io/out-of-service:NoExecute", node)
+	s.await("[ -z \"$(kubectl get pods --output name --field-selector spec.nodeName=" + node + ")\" ]")
+	s.settle()
+}

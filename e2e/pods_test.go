@@ -1,0 +1,61 @@
+package e2e_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+)
+
+// These test what nodes do for Kubernetes's sake, on hosts that cannot run e2e/kubernetes too.
+
+// A Service sends every request of a connection to one router, so a connection that outlived the notice would get a 503.
+func TestAStoppingRouterClosesTheConnectionsThatClientsKeep(t *testing.T) {
+	cluster := startCluster(t, oneController)
+	router := cluster.Routers[0]
+	ask := func(tokens int) (awaitClose func()) {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(router.URL, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		body := fmt.Sprintf(`{"model": "large", "stream": true, "sim_output_tokens": %d, "messages": [{"role": "user", "content": "hi"}]}`, tokens)
+		fmt.Fprintf(conn, "POST /v1/chat/completions HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", cluster.APIKey, len(body), body)
+		replies := bufio.NewReader(conn)
+		response, err := http.ReadResponse(replies, nil)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return func() {
+			require.NoError(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
+			text, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			assert.Contains(t, string(text), "[DONE]")
+			_, err = replies.ReadByte()
+			assert.ErrorIs(t, err, io.EOF)
+		}
+	}
+	ask(8000) // keeps the router running
+	endsInTheNotice, outlastsTheNotice := ask(1), ask(200)
+	router.Terminate()
+	endsInTheNotice()
+	outlastsTheNotice()
+}
+
+func TestAnObservingGateIsReadyWithNoController(t *testing.T) {
+	cluster := startCluster(t, oneController, func(o *local.Options) { o.Observe, o.Enrol = true, true })
+	cluster.Controllers[0].Kill()
+	gate := cluster.Gates()[0]
+	gate.Kill()
+	require.NoError(t, gate.Start())
+	require.Eventually(t, func() bool {
+		_, err := gate.Get(t.Context(), "/readyz")
+		return err == nil
+	}, patience, poll)
+}

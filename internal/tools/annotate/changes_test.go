@@ -1,0 +1,39 @@
+package annotate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func gateOn(node, name string, annotations map[string]string) (pod object) {
+	pod.Metadata = metadata{Name: name, Annotations: annotations}
+	pod.Spec.NodeName = node
+	return pod
+}
+
+func summary(changes []change) (lines []string) {
+	for _, c := range changes {
+		lines = append(lines, c.pod.Name+": "+c.value)
+	}
+	return lines
+}
+
+func TestAGateGetsLabelsOnlyOnceItsNodeIsKnown(t *testing.T) {
+	nodes := map[string]object{"racked": {Metadata: metadata{Labels: map[string]string{"example.com/rack": "r7", "other": "x"}}}, "bare": {}}
+	gates := []object{
+		gateOn("racked", "a", nil), gateOn("bare", "b", nil), gateOn("unseen", "c", nil),
+		gateOn("racked", "d", map[string]string{labelsKey: "node=racked rack=r7"}),
+	}
+	assert.Equal(t, []string{"a: node=racked rack=r7", "b: node=bare"}, summary(labelChanges(gates, nodes, map[string]string{"rack": "example.com/rack"})))
+}
+
+func TestCostsThatAreFurthestOffChangeFirst(t *testing.T) {
+	costs := func(cost string) map[string]string { return map[string]string{costKey: cost} }
+	gates := []object{
+		gateOn("n", "new and idle", nil), gateOn("n", "emptied", costs("1")), gateOn("n", "packed", nil),
+		gateOn("n", "a little busier", costs("2")), gateOn("n", "silent", costs("3")),
+	}
+	answers := map[string]uint{"new and idle": 0, "emptied": 0, "packed": 38, "a little busier": 15}
+	assert.Equal(t, []string{"packed: 3", "emptied: 0"}, summary(costChanges(gates, answers)))
+}
