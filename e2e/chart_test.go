@@ -69,7 +69,7 @@ func TestTheChartFitsASiteMadeByItsGuide(t *testing.T) {
 		for _, container := range pod.Containers {
 			roles = append(roles, container.Args[0])
 			succeeds(append(container.Args, "--help")...) // It still refuses an unknown flag.
-			if w.Kind != "StatefulSet" { // the others have no certificate file
+			if w.Kind != "StatefulSet" {                  // the others have no certificate file
 				continue
 			}
 			for _, variable := range container.Env {

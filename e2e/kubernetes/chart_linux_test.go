@@ -4,20 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/ebbgate/ebbgate/internal/control/api"
 )
 
 const (
-	cutKW     = 5.0
-	usualPerS = 6
+	cutKW        = 5.0
+	requestsPerS = 6
 )
 
 func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
@@ -26,8 +23,9 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 		s := newSite(startCluster(t, dir))
 		s.runATrial()
 		s.install()
+		s.serveExternalMetrics()
 		s.attachToTheSitesOwnPods()
-		traffic := startLoad(t, s.shell("cat client.key"), usualPerS)
+		traffic := startLoad(t, s.shell("cat client.key"), requestsPerS)
 		s.checkWhatPodsLearn()
 		baselineKW := s.cut()
 		t.Logf("%3.0f s: cutting %g kW from %.1f", time.Since(started).Seconds(), cutKW, baselineKW)
@@ -37,10 +35,9 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 			t.Logf("%3.0f s: %s, with %.1f kW cut", time.Since(started).Seconds(), name, heldKW)
 			assert.GreaterOrEqual(t, heldKW, 0.9*cutKW, name)
 		}
-		step("changed keys, and removed idle pods", func() {
-			s.addAndRevokeAKey()
-			s.removeIdlePods()
-		})
+		step("changed keys", s.addAndRevokeAKey)
+		step("scaled engines down and routers up", s.scaleEnginesDown)
+		step("scaled engines up and routers down", s.scaleEnginesUp)
 		step("rolled out an engine", s.rollOutAnEngine)
 		step("drained a node", s.drainANode)
 		step("lost a node", s.loseANode)
@@ -120,7 +117,7 @@ func (s *site) checkWhatPodsLearn() {
 func (s *site) cut() (baselineKW float64) {
 	time.Sleep(10 * time.Second) // for the first answers to end
 	baselineKW = meanKW(s.t.Context(), func() { time.Sleep(30 * time.Second) })
-	s.t.Log(s.shell("ebbgate status; ebbgate status --json > status.json"))
+	s.t.Log(s.shell("ebbgate status | grep Available"))
 	s.shell("ebbgate curtail %gkW --for 20m", cutKW)
 	return baselineKW
 }
@@ -142,23 +139,6 @@ func (s *site) addAndRevokeAKey() {
 	publish(true)
 	s.shell("ebbgate keys remove brief")
 	publish(false)
-}
-
-// removeIdlePods shrinks both Deployments, since the pod on which the cut has packed the work may be in either.
-func (s *site) removeIdlePods() {
-	var busiest api.Machine
-	s.eventually(func() error {
-		list, err := s.operator.Machines(s.t.Context())
-		if err != nil {
-			return err
-		}
-		busiest = slices.MaxFunc(list.Machines, func(a, b api.Machine) int { return a.Answers - b.Answers })
-		_, err = s.try("kubectl get pod " + busiest.Name + ` --output yaml | grep 'pod-deletion-cost: "[2-9]"'`)
-		return err
-	})
-	s.shell("kubectl scale deployment/own --replicas 1")
-	s.upgrade("machines: {large-pod: {replicas: 7}}")
-	assert.Contains(s.t, s.pods("ebbgate/role=gate"), busiest.Name)
 }
 
 func (s *site) rollOutAnEngine() {

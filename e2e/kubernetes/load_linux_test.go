@@ -22,20 +22,18 @@ import (
 
 // load is OpenAI's own client on the resume transport. It knows only the routers' Service, and never repeats a request itself.
 type load struct {
-	t      *testing.T
-	client openai.Client
-	// perS is the rate of requests, which may be changed.
-	perS, whole, refused, lost atomic.Int64
-	stop                       func()
+	t                    *testing.T
+	client               openai.Client
+	whole, refused, lost atomic.Int64
+	stop                 func()
 }
 
-func startLoad(t *testing.T, key string, perS int64) *load {
+func startLoad(t *testing.T, key string, perS float64) *load {
 	transport, err := resume.New(resume.Config{Routers: []string{routerURL}})
 	require.NoError(t, err)
 	l := &load{t: t, client: openai.NewClient(
 		option.WithBaseURL(routerURL+"/v1"), option.WithAPIKey(key), option.WithMaxRetries(0), option.WithHTTPClient(&http.Client{Transport: transport}),
 	)}
-	l.perS.Store(perS)
 	sending, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -46,7 +44,7 @@ func startLoad(t *testing.T, key string, perS int64) *load {
 				tokens += 800
 			}
 			running.Go(func() { l.judge(l.ask(fmt.Sprint("question ", number), tokens)) })
-			time.Sleep(time.Duration(dice.ExpFloat64() * float64(time.Second) / float64(l.perS.Load())))
+			time.Sleep(time.Duration(dice.ExpFloat64() * float64(time.Second) / perS))
 		}
 	})
 	l.stop = func() {

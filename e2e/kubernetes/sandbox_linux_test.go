@@ -38,7 +38,9 @@ func inSandbox(t *testing.T, body func(dir string)) {
 		t.Skip("EBBGATE_KUBERNETES does not name a directory from e2e/kubernetes/install")
 	}
 	groups, err := newCgroups(fmt.Sprint("ebbgate-test-", os.Getpid()))
-	defer func() { assert.Eventually(t, groups.remove, 30*time.Second, 100*time.Millisecond, "cgroups are left: %v", groups) }()
+	defer func() {
+		assert.Eventually(t, groups.remove, 30*time.Second, 100*time.Millisecond, "cgroups are left: %v", groups)
+	}()
 	if err == nil {
 		err = exec.CommandContext(t.Context(), unshare[0], slices.Concat(unshare[1:], []string{"sh", "-c", "ip link add type veth && nft list ruleset"})...).Run()
 	}
@@ -84,7 +86,7 @@ func newCgroups(name string) (cgroups, error) {
 		return nil, err
 	}
 	groups := cgroups{}
-	for _, line := range strings.Fields(string(own)) {
+	for line := range strings.FieldsSeq(string(own)) {
 		fields := strings.SplitN(line, ":", 3)
 		if fields[1] == "" {
 			continue

@@ -21,6 +21,7 @@ const (
 	slotsPerNode = 8
 	meterURL     = "http://" + hostAddress + ":8090"
 	routerURL    = "http://ebbgate-router:8080"
+	routers      = "deployment/ebbgate-router"
 	engines      = "deployment/ebbgate-large-pod"
 )
 
@@ -60,9 +61,6 @@ func newSite(c *cluster) *site {
 	c.shell("kubectl label namespace default pod-security.kubernetes.io/enforce=restricted")
 	c.shell(`ebbgate init --dir site --controllers "$(echo ebbgate-controller-{0..2}.ebbgate-controller | tr ' ' ,)" \
 		--large-model larkspur-large --meter %s/power --enrol >operator.token`, meterURL)
-	const machineTypes = `machine_types: {large-pod: {engines: [{url: "http://127.0.0.1:8000/large/0", profile: larkspur-large, gpus: [0, 1, 2, 3]}]}}`
-	c.write("site/ebbgate.yaml", strings.TrimSuffix(c.shell("cat site/ebbgate.yaml"), "# end")+machineTypes+"\n# end\n")
-	c.shell("kubectl create configmap ebbgate-config --from-file site/ebbgate.yaml")
 	c.t.Setenv("EBBGATE_CONFIG", c.dir+"/site/ebbgate.yaml")
 	c.t.Setenv("EBBGATE_TOKEN", c.shell("cat operator.token"))
 
@@ -79,11 +77,22 @@ func newSite(c *cluster) *site {
 		return err
 	})
 
-	var controllers []string
+	s := &site{cluster: c, chart: chart, operator: api.NewClient(controllerURLs(), os.Getenv("EBBGATE_TOKEN"), http.DefaultClient)}
+	s.configure(`machine_types: {large-pod: {engines: [{url: "http://127.0.0.1:8000/large/0", profile: larkspur-large, gpus: [0, 1, 2, 3]}]}}`)
+	return s
+}
+
+func controllerURLs() (urls []string) {
 	for i := range 3 {
-		controllers = append(controllers, fmt.Sprintf("http://ebbgate-controller-%d.ebbgate-controller:7400", i))
+		urls = append(urls, fmt.Sprintf("http://ebbgate-controller-%d.ebbgate-controller:7400", i))
 	}
-	return &site{cluster: c, chart: chart, operator: api.NewClient(controllers, os.Getenv("EBBGATE_TOKEN"), http.DefaultClient)}
+	return urls
+}
+
+// configure adds a setting to the config, and publishes that.
+func (s *site) configure(setting string) {
+	s.write("site/ebbgate.yaml", strings.TrimSuffix(s.shell("cat site/ebbgate.yaml"), "# end")+setting+"\n# end\n")
+	s.shell("kubectl create configmap ebbgate-config --from-file site/ebbgate.yaml --dry-run=client --output yaml | kubectl apply --filename -")
 }
 
 func (s *site) install() {

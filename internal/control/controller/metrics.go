@@ -59,6 +59,7 @@ var (
 	limitDesc         = describe("limit_watts", "The lowest limit in force on a feed or, with no feed, on the site.", "feed")
 	flexDesc          = describe("flex_small_ratio", "The greatest share of any class's work that is sent to a pool other than its first.")
 	instancesDesc     = describe("instances", "Instances, by what they are doing.", "pool", "activity")
+	neededDesc        = describe("pool_needed_instances", "Instances that a pool needs for its traffic and the commitment.", "pool")
 	sharedDesc        = describe("shared_instances", "Instances that also take work from outside Ebbgate.", "pool")
 	silentDesc        = describe("silent_nodes", "Gates and routers that have stopped reporting.")
 	oldPlanDesc       = describe("old_plan_nodes", "Gates and routers that report, but hold an old plan.")
@@ -182,6 +183,9 @@ func (s *site) metrics(emit emitter) {
 func (e emitter) fleet(status *planner.Status) {
 	e.gauge(silentDesc, float64(len(status.Silent)))
 	e.gauge(oldPlanDesc, float64(len(status.OldPlan)))
+	for pool, needed := range status.NeededInstances {
+		e.gauge(neededDesc, float64(needed), string(pool))
+	}
 	for _, pool := range status.Pools {
 		e.gauge(sharedDesc, float64(pool.Shared), string(pool.Pool))
 		for activity, count := range map[string]int{

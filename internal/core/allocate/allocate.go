@@ -96,6 +96,9 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	a.normal = a.underRebound(a.keepStanding())
 	choice := Choice{Allocation: a.normal, Uses: a.Standing.Uses}
 	a.followHold(order)
+	if a.f.Renewed {
+		a.followNeed(!a.Hold.Free)
+	}
 	switch {
 	case order == nil:
 		a.Steering = Steering{}

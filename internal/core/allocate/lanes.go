@@ -52,6 +52,8 @@ type Lanes struct {
 	// Least is the fewest instances that keep the allowances, and Packed how many are not lightly loaded.
 	Least  int
 	Packed float64
+	// Needed is how many instances the pool should have, on average lately. Only autoscalers act on it.
+	Needed float64
 
 	// Loads has each lane's, on average lately.
 	Loads byLane[forecast.Load]

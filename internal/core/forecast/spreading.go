@@ -21,8 +21,10 @@ const staleS = 0.3
 const leastTokensPerS = 1e-100
 
 // Spread works out a pool's Spreading from the tokens that are being made, so no prediction of lengths can bias it.
-func (p *Pool) Spread() Spreading {
-	count := float64(len(p.Instances))
+func (p *Pool) Spread() Spreading { return p.SpreadOver(float64(len(p.Instances))) }
+
+// SpreadOver is Spread if the pool had so many instances.
+func (p *Pool) SpreadOver(count float64) Spreading {
 	load := p.Present(nil)
 	var returningTokens, promptTokens, extraSequences float64
 	for _, f := range p.Flows { // other routers send every turn back

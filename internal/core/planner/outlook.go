@@ -18,6 +18,8 @@ type Outlook struct {
 	SavedKW     float64           `json:"saved_kw"`
 	// Paces has an entry for each pool whose answers have been timed.
 	Paces []Pace `json:"paces"`
+	// NeededInstances is how many each pool should have, for its traffic and the commitment. A pool is missing until that is known.
+	NeededInstances map[fleet.Pool]int `json:"needed_instances"`
 	// GettingReady is set while power or the baseline is still rising for a scheduled cut.
 	GettingReady bool `json:"-"`
 }
@@ -36,6 +38,12 @@ func (p *Planner) renewOutlook() {
 	p.outlook = Outlook{
 		AvailableWithoutDowngradeKW: min(a.FirmWithoutKW(p.offer.baselineKW-p.sharedKW(), allocate.Downgrade), p.offer.availableKW),
 		BetweenCuts:                 fleet.Ready, SavedKW: a.Readiness.SavedKW, Paces: []Pace{}, Peering: p.peering(),
+	}
+	p.outlook.NeededInstances = map[fleet.Pool]int{}
+	for _, pool := range p.pools {
+		if needed := a.NeededInstances(pool.ID); needed > 0 && pool.name != unlisted {
+			p.outlook.NeededInstances[pool.name] = needed
+		}
 	}
 	if a.Save {
 		p.outlook.BetweenCuts = fleet.Save

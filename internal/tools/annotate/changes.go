@@ -38,13 +38,13 @@ func withRole(pods map[string]object, roles ...string) (found []object) {
 func labelChanges(gates []object, nodes map[string]object, wanted map[string]string) (changes []change) {
 	for _, pod := range gates {
 		node, known := nodes[pod.Spec.NodeName]
-		text := "node=" + pod.Spec.NodeName
+		labels := []string{"node=" + pod.Spec.NodeName}
 		for _, name := range slices.Sorted(maps.Keys(wanted)) {
 			if value := node.Metadata.Labels[wanted[name]]; value != "" {
-				text += " " + name + "=" + value
+				labels = append(labels, name+"="+value)
 			}
 		}
-		if known && pod.Metadata.Annotations[labelsKey] != text {
+		if text := strings.Join(labels, " "); known && pod.Metadata.Annotations[labelsKey] != text {
 			changes = append(changes, change{pod.Metadata, labelsKey, text})
 		}
 	}

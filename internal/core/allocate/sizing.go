@@ -1,0 +1,86 @@
+package allocate
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
+
+// This file says how many instances each pool should have, for an autoscaler. No plan depends on it. See journal/sizing-a-pool.md.
+
+const (
+	// A pool's traffic, packed as tightly as its latency targets allow, should fill trafficShare of it.
+	trafficShare = 0.75
+	// The offer should exceed the commitment by commitmentMargin, which covers the error in the model of spreading.
+	commitmentMargin = 0.1
+	// Every need is raised by tolerance, since an HPA ignores one that is within so much of what it has.
+	tolerance = 0.1
+	// Past mostPerAnswer instances for each running answer, a further one would seldom be busy, and so would add little to the offer.
+	mostPerAnswer = 1.5
+	// sizingS is how long the need is averaged over.
+	sizingS = 15.0
+)
+
+// NeededInstances is how many instances a pool needs for its traffic and the site's commitment, or 0 if that is not known yet.
+func (a *Allocator) NeededInstances(pool int) int { return int(math.Round(a.Lanes[pool].Needed)) }
+
+// followNeed is called about once a second. While a command holds the site back, no need falls: the work that it has
+// moved will return, and a drained site seems to have more to offer than it will have once it is released.
+func (a *Allocator) followNeed(heldBack bool) {
+	const periodS = 1.0
+	if !a.f.Learned || !a.f.Obeyed {
+		return
+	}
+	perAnswer := a.instancesPerAnswer()
+	for _, p := range a.f.Pools {
+		if len(p.Instances) == 0 {
+			continue
+		}
+		needed := &a.Lanes[p.ID].Needed
+		if *needed == 0 {
+			*needed = float64(len(p.Instances))
+		}
+		if latest := (1 + tolerance) * a.sized(p, perAnswer); latest > *needed || !heldBack {
+			numeric.Approach(needed, latest, periodS, sizingS)
+		}
+	}
+}
+
+func (a *Allocator) committedKW() float64 {
+	if a.ReadyForKW == nil {
+		return 0
+	}
+	return *a.ReadyForKW
+}
+
+// sized is a pool's size with so many instances for each running answer, or what its traffic needs with one instance lost, if that is more.
+func (a *Allocator) sized(p *forecast.Pool, perAnswer float64) float64 {
+	present := p.Present(nil)
+	packed := max(p.InstancesFor(present, p.PackedS()), p.InstancesFor(p.SteadyLoad(nil), p.PackedS()))
+	if a.committedKW() > 0 { // a cut sends flexible work to the pool
+		packed = max(packed, p.InstancesFor(p.SteadyLoad(a.moves(a.deepest().uses)), p.PackedS()))
+	}
+	return max(packed/trafficShare+1, perAnswer*present.Running(&p.Profile, p.Profile.DecodeS(1)))
+}
+
+// instancesPerAnswer is the least, alike in all pools, at which the site could offer its commitment. What a cut must leave busy
+// depends little on the pools' sizes, so the offer follows what spreading would draw beyond idle.
+func (a *Allocator) instancesPerAnswer() float64 {
+	const steps = 1000
+	if a.committedKW() == 0 {
+		return 0
+	}
+	wantedKW := (1+commitmentMargin)*a.committedKW() + wanderDeviations*a.Deepest().At(forecast.DeadlineS).Deviation()
+	step := numeric.Most(0, steps, func(step int) bool {
+		baselineKW := a.f.Site.KW
+		for _, p := range a.f.Pools {
+			if now := float64(len(p.Instances)); now > 0 {
+				size := a.sized(p, mostPerAnswer*float64(step)/steps)
+				baselineKW += (p.SpreadOver(size).W - (size-now)*p.IdleGain*p.Profile.IdleW - p.RecentW) / 1000
+			}
+		}
+		return a.FirmKW(baselineKW, forecast.DeadlineS) < wantedKW
+	})
+	return mostPerAnswer * float64(step) / steps
+}

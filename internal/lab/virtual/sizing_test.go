@@ -1,0 +1,55 @@
+package virtual_test
+
+import (
+	"cmp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+const sizedS = 185
+
+type poolSizes struct{ large, small int }
+
+// needWatcher notes the pools' needs just before a command, and their least from then on.
+type needWatcher struct {
+	*planner.Planner
+	before, least *poolSizes
+	called        bool
+	startS        float64
+}
+
+func (w *needWatcher) Step(nowS float64, order *plan.Order) planner.Decision {
+	made := w.Planner.Step(nowS, order)
+	if w.startS = cmp.Or(w.startS, nowS); nowS-w.startS > sizedS-5 { // traffic then stops
+		return made
+	}
+	now := poolSizes{made.Status.NeededInstances[fleet.Large], made.Status.NeededInstances[fleet.Small]}
+	if w.called = w.called || order != nil; !w.called {
+		*w.before, *w.least = now, now
+	}
+	*w.least = poolSizes{min(w.least.large, now.large), min(w.least.small, now.small)}
+	return made
+}
+
+// playSized plays a scenario's traffic on pools of some sizes, and calls its commitment if it has one.
+func playSized(t *testing.T, s scenario.Scenario, sizes poolSizes, commitmentKW float64) (report *score.Report, before, least poolSizes) {
+	s.Fleet.Large, s.Fleet.Small, s.Fleet.Machines = sizes.large, sizes.small, min(s.Fleet.Machines, sizes.large)
+	s.CommitmentKW, s.DurationS, s.Events = &commitmentKW, sizedS, nil
+	if commitmentKW > 0 {
+		s.Events = load(t, "saving/committed", 1).Events
+		s.Events[0].Curtail.CutKW = commitmentKW
+	}
+	report, err := virtual.Run(t.Context(), &s, virtual.Options{Policy: virtual.Policy{NewPlanner: func(settings planner.Settings) virtual.Planner {
+		return &needWatcher{Planner: planner.New(settings), before: &before, least: &least}
+	}}})
+	require.NoError(t, err)
+	return report, before, least
+}
