@@ -37,10 +37,11 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 		}
 		step("changed keys", s.addAndRevokeAKey)
 		step("scaled engines down and routers up", s.scaleEnginesDown)
-		step("scaled engines up and routers down", s.scaleEnginesUp)
+		step("scaled engines up", s.scaleEnginesUp)
 		step("rolled out an engine", s.rollOutAnEngine)
-		step("drained a node", s.drainANode)
 		step("lost a node", s.loseANode)
+		step("scaled routers down", s.scaleRoutersDown)
+		step("drained a node", s.drainANode)
 		step("upgraded the chart", func() { s.upgrade("image: localhost/ebbgate:2") })
 
 		traffic.stop()
@@ -107,9 +108,13 @@ func (s *site) checkWhatPodsLearn() {
 	for _, machine := range list.Machines {
 		node := pods[machine.Name].Spec.NodeName
 		assert.Equal(s.t, map[string]string{"node": node, "rack": strings.Replace(node, "node", "rack", 1)}, machine.Labels)
-		page, err := get(s.t.Context(), "http://"+pods[machine.Name].Status.PodIP+":7410/engines/0/metrics", "")
-		assert.NoError(s.t, err)
-		assert.Contains(s.t, page, "vllm:num_requests_running")
+		for path, pattern := range map[string]string{"/metrics": `engine_measured_watts\S+ [1-9]`, "/engines/0/metrics": "vllm:num_requests_running"} {
+			require.EventuallyWithT(s.t, func(t *assert.CollectT) {
+				page, err := get(s.t.Context(), "http://"+pods[machine.Name].Status.PodIP+":7410"+path, "")
+				require.NoError(t, err)
+				assert.Regexp(t, pattern, page)
+			}, patience, time.Second)
+		}
 	}
 }
 

@@ -91,10 +91,15 @@ router:
 	assert.Contains(s.t, s.pods("ebbgate/role=gate"), busiest.Name)
 }
 
-// scaleEnginesUp commits the site to more than it could offer. Routers are then given a target that takes two.
+// scaleEnginesUp commits the site to more than it could offer.
 func (s *site) scaleEnginesUp() {
 	s.configure("commitment_kw: 10")
 	s.awaitReplicas(engines, "== 10")
+	s.settle()
+}
+
+// scaleRoutersDown gives them a target that takes two.
+func (s *site) scaleRoutersDown() {
 	s.upgrade(`
 router:
   autoscaling:

@@ -12,6 +12,8 @@ import (
 const (
 	// A pool's traffic, packed as tightly as its latency targets allow, should fill trafficShare of it.
 	trafficShare = 0.75
+	// It needs reserveInstances more: one may be lost, and one may be reading a long prompt.
+	reserveInstances = 2
 	// The offer should exceed the commitment by commitmentMargin, which covers the error in the model of spreading.
 	commitmentMargin = 0.1
 	// Every need is raised by tolerance, since an HPA ignores one that is within so much of what it has.
@@ -54,14 +56,14 @@ func (a *Allocator) committedKW() float64 {
 	return *a.ReadyForKW
 }
 
-// sized is a pool's size with so many instances for each running answer, or what its traffic needs with one instance lost, if that is more.
+// sized is a pool's size with so many instances for each running answer, or what its traffic needs, if that is more.
 func (a *Allocator) sized(p *forecast.Pool, perAnswer float64) float64 {
 	present := p.Present(nil)
-	packed := max(p.InstancesFor(present, p.PackedS()), p.InstancesFor(p.SteadyLoad(nil), p.PackedS()))
+	packed := max(p.InstancesFor(present, p.PackedS()), p.SteadyFewest(nil))
 	if a.committedKW() > 0 { // a cut sends flexible work to the pool
-		packed = max(packed, p.InstancesFor(p.SteadyLoad(a.moves(a.deepest().uses)), p.PackedS()))
+		packed = max(packed, p.SteadyFewest(a.moves(a.deepest().uses)))
 	}
-	return max(packed/trafficShare+1, perAnswer*present.Running(&p.Profile, p.Profile.DecodeS(1)))
+	return max(packed/trafficShare+reserveInstances, perAnswer*present.Running(&p.Profile, p.Profile.DecodeS(1)))
 }
 
 // instancesPerAnswer is the least, alike in all pools, at which the site could offer its commitment. What a cut must leave busy

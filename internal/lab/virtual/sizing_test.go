@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -52,4 +53,23 @@ func playSized(t *testing.T, s scenario.Scenario, sizes poolSizes, commitmentKW 
 	}}})
 	require.NoError(t, err)
 	return report, before, least
+}
+
+func TestPoolsOfTheSizeThatIsAskedForKeepTheCommitment(t *testing.T) {
+	t.Parallel()
+	const commitmentKW = 15
+	s := *load(t, "production", 0.02)
+	_, forTraffic, _ := playSized(t, s, poolSizes{s.Fleet.Large, s.Fleet.Small}, 0)
+	assert.Less(t, forTraffic.large+forTraffic.small, (s.Fleet.Large+s.Fleet.Small)/3)
+
+	report, needed, _ := playSized(t, s, forTraffic, commitmentKW)
+	assert.Less(t, report.Requests.Refused+report.Requests.Late, report.Requests.Sent/1000)
+	assert.Less(t, report.Commands[0].AvailableKW, commitmentKW/2.0, "sized for its traffic alone, the site has lost its offer")
+
+	_, needed, _ = playSized(t, s, needed, commitmentKW)
+	report, needed, least := playSized(t, s, needed, commitmentKW)
+	assert.GreaterOrEqual(t, report.Commands[0].AvailableKW, float64(commitmentKW))
+	assert.Less(t, report.Commands[0].AvailableKW, 2.0*commitmentKW)
+	assert.True(t, report.Commands[0].Firm)
+	assert.Equal(t, needed, least, "no need falls in the cut")
 }

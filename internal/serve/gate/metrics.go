@@ -19,7 +19,7 @@ type metrics struct {
 	instances []instanceGauges
 }
 
-type instanceGauges struct{ up, requests, foreign, load, slowdown prometheus.Gauge }
+type instanceGauges struct{ up, requests, foreign, load, slowdown, measured prometheus.Gauge }
 
 func newMetrics(g *Gate) *metrics {
 	with := promauto.With(g.Metrics)
@@ -57,6 +57,7 @@ func newMetrics(g *Gate) *metrics {
 			foreign:  gauge("foreign_requests", "Requests that reached the engine around this gate."),
 			load:     gauge("load_ratio", "How near the engine is to its admission limit."),
 			slowdown: gauge("slowdown_ratio", "Observed step time over the profile's."),
+			measured: gauge("measured_watts", "What its accelerators' exporter reads, or 0 with no fresh reading."),
 		})
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_gate_streams", Help: "Answers being sent to routers."},
@@ -80,6 +81,7 @@ func (m *metrics) reported(index int, state report.Instance) {
 	gauges.requests.Set(float64(state.Requests()))
 	gauges.foreign.Set(float64(state.Foreign))
 	gauges.load.Set(float64(state.Load) / float64(plan.FullLoad))
+	gauges.measured.Set(float64(state.MeasuredW))
 	gauges.slowdown.Set(float64(state.Slowdown))
 	for _, finished := range state.Finished {
 		if finished.Late {
