@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/e2e/vllm"
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/profiles"
 )
@@ -38,7 +40,11 @@ func TestTwoDataParallelRanks(t *testing.T) {
 		require.NoError(t, profiles.Save(engine.Profile, profile, "Two ranks."))
 	}
 	t.Run("long prompts do not overfill one rank", func(t *testing.T) {
-		alternateLongAndShort(t, vllm.StartSite(t, vllm.SiteOptions{Engines: engines[:1], Edit: describeGroup}))
+		site := vllm.StartSite(t, vllm.SiteOptions{Engines: engines[:1], Edit: describeGroup})
+		alternateLongAndShort(t, site)
+		awaitStatus(t, operatorOf(site), "status to tell of the ranks", func(s api.Status) bool {
+			return warns(s, "picks among its 2 data-parallel ranks") && len(s.Pools) > 0 && s.Pools[0].Ranks == 2
+		})
 	})
 	t.Run("a rank's death moves the answers of both", func(t *testing.T) {
 		killARank(t, vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Edit: describeGroup}), group, alone)
@@ -55,7 +61,7 @@ func alternateLongAndShort(t *testing.T, site *vllm.Site) {
 	var served [2]int
 	for i := range 8 {
 		question := userSays(vllm.Class, strconv.Itoa(i)+strings.Repeat(" the", []int{5500, 5}[i%2]))
-		question.MaxCompletionTokens = openai.Int(2000)
+		question.MaxCompletionTokens = openai.Int(1200)
 		stream := chatClient(site.URL, site.APIKey).NewStreaming(ctx, question, option.WithMaxRetries(0))
 		if !stream.Next() {
 			refusal, answered := errors.AsType[*openai.Error](stream.Err())
@@ -71,6 +77,7 @@ func alternateLongAndShort(t *testing.T, site *vllm.Site) {
 			}
 			ended.Add(1)
 		})
+		time.Sleep(300 * time.Millisecond) // vLLM balances by counts that its ranks send every 100 ms
 	}
 	assert.NotContains(t, served, 0, "some of each length are served")
 }

@@ -36,6 +36,9 @@ type pool struct {
 	traffic  *traffic
 	paces    paces
 	guesses  guesses
+	// commonest is Typical as its gates declare it.
+	commonest *forecast.Hardware
+	overlap   overlap
 
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int
@@ -87,7 +90,8 @@ func (p *pool) adoptInstances() {
 		p.all[at], i.machine.instances[i.Slot-i.machine.firstSlot] = &inOrder[at], &inOrder[at]
 		counts[i.Hardware]++
 	}
-	p.Typical = slices.MaxFunc(p.hardware, func(a, b *forecast.Hardware) int { return counts[a] - counts[b] }).Profile
+	p.commonest = slices.MaxFunc(p.hardware, func(a, b *forecast.Hardware) int { return counts[a] - counts[b] })
+	p.reviseTypical(0)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 }
 
@@ -98,7 +102,9 @@ func (p *pool) compareHardware() {
 		return
 	}
 	for _, h := range p.hardware {
-		h.WorkRatio = load.WorkS(&h.Profile) / load.WorkS(&p.Typical)
+		profile := h.Profile
+		profile.PerPromptTokenMs /= numeric.Clamp(p.Overlap, 1, float64(profile.NamedRanks()))
+		h.WorkRatio = load.WorkS(&profile) / load.WorkS(&p.Typical)
 	}
 }
 
