@@ -5,6 +5,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
+func (s *Status) warnOfWeights() {
+	for _, canary := range s.Canaries {
+		if warning := canary.Warning(); warning != "" {
+			s.Warnings = append(s.Warnings, warning)
+		}
+	}
+}
+
 // warnOfLoneRevisions names the engines whose model runs elsewhere too, but never with their weights.
 // That is usual for a moment in a rollout. If it lasts, the same weights probably have different paths.
 func (s *Status) warnOfLoneRevisions(roster *plan.Roster) {

@@ -101,6 +101,7 @@ func (s *Server) describe(account loop.Account) Status {
 		}
 	}
 	status.describeNodes(nodes)
+	status.warnOfWeights()
 	status.warnOfLoneRevisions(account.Roster)
 	agenda := s.cfg.Ledger.Agenda()
 	_, _ = agenda.Apply(command.Entry{At: status.At, Started: account.Started}) // It only lets time pass.

@@ -81,6 +81,8 @@ type Pool struct {
 	AsideW Normal
 	// AsideS is how long their draw takes to forget where it was.
 	AsideS float64
+	// CanaryShare of its traffic goes to canaries, whose instances are among those others.
+	CanaryShare float64
 	// Nearby is Away for the sites of the same area, and has no contexts.
 	Away, Nearby Away
 
@@ -197,7 +199,7 @@ type Move struct {
 	Contexts float64
 }
 
-// Share is how much of a flow the pool gets.
+// Share is how much of a flow the pool's Instances get.
 func (p *Pool) Share(f *Flow, moves Moves) float64 {
 	var move Move
 	if int(f.ID) < len(moves) {
@@ -205,9 +207,9 @@ func (p *Pool) Share(f *Flow, moves Moves) float64 {
 	}
 	switch p.ID {
 	case f.FirstPool:
-		return 1 - move.Taken
+		return (1 - move.Taken) * (1 - p.CanaryShare)
 	case move.To:
-		return move.Given
+		return move.Given * (1 - p.CanaryShare)
 	default:
 		return 0
 	}

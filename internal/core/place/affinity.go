@@ -70,6 +70,8 @@ type context struct {
 	// grouped is set if it goes by its opening, which openingShare of recent requests had.
 	grouped      bool
 	openingShare float64
+	// canaryHash chooses its revision. It is 0 until a pool with canaries needs it.
+	canaryHash uint64
 }
 
 // findContext looks up the request's home, and decides whether its context is worth keeping.
@@ -100,6 +102,9 @@ func (s *Search) savedTokens() int {
 func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 	home := s.context.home
 	if home == nil || home.spec.Pool != s.pool.name || !s.usable(nowS, home) {
+		return nil
+	}
+	if s.request.Recovery == nil && home.canary != s.canary() {
 		return nil
 	}
 	// A second of prefill draws more than one of decoding.

@@ -14,6 +14,8 @@ type lanes struct {
 	// byRole lists the instances that take each lane's requests, by position in the pool. The Solo ones are also among the Quick,
 	// or among the keepers.
 	byRole [plan.Batch + 1][]int32
+	// canaries lists the open instances of each, which are in no lane.
+	canaries map[canaryID][]int32
 	// terms is nil where the pool spreads over its Open instances.
 	terms *plan.Lanes
 	// brief is nil unless some requests run alone on the instances that are Closed.
@@ -45,6 +47,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 	if !unsteered && l.plan.Numbering == p.roster.Numbering {
 		planned, l.brief = l.plan.Roles, l.plan.Pools[pool.name].Brief
 	}
+	p.markCanaries(pool)
 	var absent []int32
 	for at, slot := range pool.slots {
 		var role plan.Role
@@ -56,7 +59,11 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 		if role == plan.Out || role == plan.Barred {
 			absent = append(absent, int32(at))
 		}
-		l.add(int32(at), role)
+		if pool.hasCanaries() && pool.instances[at].canary != 0 {
+			p.addCanary(pool, at, role)
+		} else {
+			l.add(int32(at), role)
+		}
 	}
 	pool.heirs.setAbsent(absent)
 	return l

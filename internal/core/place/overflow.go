@@ -40,6 +40,8 @@ const (
 	staysOpen
 	busy
 	empty
+	// otherRevision is for those of canaries, the open ones first.
+	otherRevision
 	// capped is for those on a feed that is at its ceiling.
 	capped
 )
@@ -98,6 +100,8 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 		case role == plan.Out || role == plan.Barred:
 		case role == plan.Capped:
 			all = append(all, priced{i, capped, i.rank - float32(load)})
+		case i.canary != 0:
+			all = append(all, priced{i, otherRevision, i.rank - float32(role)})
 		case role == plan.Open || role == plan.Heavy || role == plan.Keeper:
 			all = append(all, priced{i, staysOpen, i.rank})
 		case load > 0 && role == plan.Batch: // one long answer would keep it from emptying in a cut

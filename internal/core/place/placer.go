@@ -62,6 +62,8 @@ type pool struct {
 	popularity       popularity
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64
+	// revisions are those by which its instances were last marked as canaries.
+	revisions plan.Revisions
 }
 
 // poolNamed returns an empty pool if the roster has none of that name.
@@ -90,7 +92,8 @@ type instance struct {
 	// spec is that of any instance that serves the same requests. Sharing them keeps a search in the processor's cache.
 	spec *plan.Instance
 	// rank runs from 0 to 1. Any stretch of a pool's instances covers that evenly.
-	rank float32
+	rank   float32
+	canary canaryID
 
 	heard    plan.Load
 	heardAtS float64
@@ -120,6 +123,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 		known.lanes = lanes{}
 		known.caches = false
 		known.heirs = heirs{}
+		known.revisions = plan.Revisions{}
 	}
 	p.bySlot = make([]*instance, roster.SlotCount)
 	gates := make(map[string]*gate, len(p.members))

@@ -87,6 +87,7 @@ type source uint8
 
 const (
 	fromHome source = iota
+	fromCanary
 	fromNewHome
 	fromIdle
 	fromSolo
@@ -101,6 +102,7 @@ const (
 // sources is the order in which a pool is searched. The last three are drawn from until they have no more.
 var sources = slices.Concat(
 	[]source{fromHome},
+	slices.Repeat([]source{fromCanary}, canaryProposals),
 	slices.Repeat([]source{fromNewHome}, 4),
 	slices.Repeat([]source{fromIdle}, 3),
 	[]source{fromSolo, fromSolo, fromOpening, fromOpening},
@@ -220,7 +222,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			s.next++
 		}
 		if chosen != nil {
-			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle)
+			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
 			candidate.Solo = from == fromSolo || from == fromIdle
 			candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
 			candidate.LastResort = from >= fromLastResort
@@ -283,6 +285,8 @@ func (s *Search) draw(nowS float64, from source) *instance {
 	switch from {
 	case fromHome:
 		return s.home(nowS, l, role)
+	case fromCanary:
+		return s.ofCanary(nowS, l)
 	case fromNewHome:
 		return s.newHome(nowS, l)
 	case fromIdle:

@@ -127,6 +127,8 @@ type PoolPlan struct {
 	Keepers []Slot `cbor:",omitempty"`
 	// Caps are for the feeds' ceilings that have yet to start.
 	Caps []ScheduledCap `cbor:",omitempty"`
+	// Revisions is nil unless some have weights.
+	Revisions *Revisions `cbor:",omitempty"`
 }
 
 // Cut is the command in force. Its times count from the moment the plan was

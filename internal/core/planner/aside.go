@@ -47,7 +47,7 @@ func (i *instance) followLoan(next *report.Instance) {
 // free reports whether a keeper has no work for its contexts.
 func (i *instance) free() bool { return i.Foreign == 0 && (len(i.Answers) == 0 || i.loan.taken) }
 
-// aside follows what the keepers do for their contexts.
+// aside follows what the keepers do for their contexts. Another follows the draw of a pool's canaries.
 type aside struct {
 	// count keepers draw nowW for them. meanW is what each has drawn over the last ageS.
 	count             int
@@ -62,41 +62,64 @@ type aside struct {
 // setAside averages the keepers' draw, and gives it to the forecast.
 func (p *pool) setAside(nowS, elapsedS float64) {
 	a, keepers := &p.keepers.aside, p.keepers.chosen
-	if len(keepers) == 0 {
-		*a, p.AsideW = aside{}, forecast.Normal{}
-		return
-	}
-	var sumW, squares, free float64
+	var draws drawSums
+	free := 0.0
 	for _, i := range keepers {
 		watts := p.watts(nowS, i)
 		if i.free() {
 			watts = p.gains.IdleGain * i.Hardware.Profile.IdleW
 			free++
 		}
-		sumW += watts
-		squares += watts * watts
+		draws.add(watts)
+	}
+	p.addAside(a, draws, elapsedS)
+	if len(keepers) > 0 {
+		numeric.Approach(&a.free, free, elapsedS, a.memoryS())
+	}
+}
+
+// drawSums are over the power of some instances.
+type drawSums struct {
+	count         int
+	sumW, squares float64
+}
+
+func (d *drawSums) add(watts float64) {
+	d.count++
+	d.sumW += watts
+	d.squares += watts * watts
+}
+
+func (a *aside) memoryS() float64 { return min(a.ageS/2, drawS) }
+
+// addAside averages the draw of some instances that are not steered, and adds its wander to the forecast's.
+func (p *pool) addAside(a *aside, draws drawSums, elapsedS float64) {
+	if draws.count == 0 {
+		*a = aside{}
+		return
 	}
 	a.ageS += elapsedS
-	n, memoryS := float64(len(keepers)), min(a.ageS/2, drawS)
-	if a.count == len(keepers) && elapsedS > 0 {
+	n, sumW, memoryS := float64(draws.count), draws.sumW, a.memoryS()
+	if a.count == draws.count && elapsedS > 0 {
 		numeric.Approach(&a.wander, (sumW-a.nowW)*(sumW-a.nowW)/elapsedS, elapsedS, memoryS)
 	}
-	a.count, a.nowW = len(keepers), sumW
-	numeric.Approach(&a.free, free, elapsedS, memoryS)
+	a.count, a.nowW = draws.count, sumW
 	numeric.Approach(&a.meanW, sumW/n, elapsedS, memoryS)
 
-	// Keepers are alike and independent, so how they differ says how their sum varies, and a surge that they share is not taken for noise.
+	// The instances are alike and independent, so how they differ says how their sum varies, and a surge that they share is not taken for noise.
 	changeW := a.meanW*n - sumW
 	variance := changeW * changeW
 	if n > 1 {
-		variance = (squares - sumW*sumW/n) * n / (n - 1)
+		variance = (draws.squares - sumW*sumW/n) * n / (n - 1)
 	}
 	numeric.Approach(&a.variance, variance, elapsedS, memoryS)
 	mostW := shiftDeviations * math.Sqrt(a.variance)
 	changeW = numeric.Clamp(changeW, -mostW, mostW)
 	a.meanW = (sumW + changeW) / n
-	p.AsideW = forecast.Normal{Mean: changeW, Variance: a.variance}
-	p.AsideS = numeric.Ratio(2*a.variance, a.wander)
+	if a.variance >= p.AsideW.Variance { // the set that varies most gives the pace
+		p.AsideS = numeric.Ratio(2*a.variance, a.wander)
+	}
+	p.AsideW = p.AsideW.Plus(forecast.Normal{Mean: changeW, Variance: a.variance})
 }
 
 // contextsW is what the keepers usually draw for their contexts, beyond idle.

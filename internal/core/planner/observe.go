@@ -22,6 +22,7 @@ const (
 // learn takes an instance's report, sinceS after its last.
 func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	p.traffic.learnKinds(next)
+	p.revisions.learn(i, next)
 	p.overlap.learn(next)
 	if p.keepers != nil {
 		p.keepers.learn(next)
@@ -163,13 +164,16 @@ func (p *pool) use(i *instance) {
 		return
 	}
 	p.usable = append(p.usable, i)
-	if p.keepers != nil {
+	if p.keepers != nil && !p.revisions.isCanary(i) {
 		p.keepers.note(i)
 	}
 }
 
 // list gives the estimate the instances that are steered.
 func (p *pool) list(nowS, elapsedS float64, commanded bool) {
+	p.AsideW, p.AsideS = forecast.Normal{}, 0
+	p.takeCanaries(elapsedS)
+	p.setCanariesAside(nowS, elapsedS)
 	var lent []*instance
 	if p.keepers != nil {
 		lent = p.takeKeepers(nowS, elapsedS, commanded)

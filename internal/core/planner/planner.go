@@ -35,6 +35,8 @@ type Settings struct {
 	// LimitKW is a standing ceiling on the site, or 0 for none.
 	LimitKW float64
 	Feeds   []fleet.Feed
+	// Canaries has, for each pool, the shares of its requests that some revisions should get.
+	Canaries map[fleet.Pool]map[string]float64
 	// Here names the site and its area, and Peers the sites that it trusts.
 	Here  fleet.Location
 	Peers []fleet.Location
@@ -66,6 +68,7 @@ func New(settings Settings) *Planner {
 	p.init(settings.Classes, settings.Site)
 	p.initFeeds(settings.Feeds, settings.Site)
 	for _, pool := range p.pools {
+		pool.revisions = newRevisions(settings.Canaries[pool.name])
 		if settings.Prepare {
 			pool.keepers = &keepers{}
 		}
@@ -112,7 +115,9 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		uncountedKW = p.power.UncountedKW(order.NextBaselineKW)
 	}
 	order = p.withEarlierFalls(order)
-	aimsKW := p.allocator.Cap(e, p.ceilings(nowS))
+	ceilings := p.ceilings(nowS)
+	p.openCanaries(ceilings)
+	aimsKW := p.allocator.Cap(e, ceilings)
 	p.allocator.Admit(e, order)
 	anew := e.Renewed || commandID(order) != commandID(p.order) || p.allocator.Unweighed(e) || p.peerRoomChanged()
 	p.forecaster.Update(e, anew, p.allocator.Steering.Hurried(cutting))
@@ -126,6 +131,9 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	for id, pool := range p.pools {
 		if pool.keepers != nil {
 			choice.Pools[id].Keepers = pool.keepers.list()
+		}
+		if pool.revisions != nil {
+			choice.Pools[id].Revisions = new(pool.revisions.Revisions)
 		}
 		next.Pools[pool.name] = choice.Pools[id]
 	}

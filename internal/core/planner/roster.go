@@ -46,6 +46,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 	}
 	for _, pool := range e.pools {
 		pool.adoptInstances()
+		pool.revisions.find(pool.name, &roster)
 	}
 	e.findShared()
 	e.findFeeds()

@@ -78,6 +78,8 @@ type Status struct {
 	Forecast []ForecastPoint `json:"forecast"`
 	Service  Service         `json:"service"`
 	Backlog  Backlog         `json:"backlog"`
+	// Canaries has the revisions that have weights.
+	Canaries []RevisionStatus `json:"canaries,omitempty"`
 	// Activity has one entry a slot.
 	Activity []Activity `json:"-"`
 }
@@ -149,6 +151,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	if !p.allocator.Hold.Free {
 		status.UncutKW = p.allocator.UncutKW()
 	}
+	status.Canaries = p.describeRevisions()
 	p.describeFleet(choice, &status)
 	p.describeNodes(nowS, &status)
 	deepest := p.allocator.Deepest()

@@ -44,6 +44,8 @@ type Options struct {
 	Blocks func(traffic.Arrival) (names []uint64, blockTokens int)
 	// Ranks, if set, says how many priorities stand above each API key's.
 	Ranks map[string]uint8
+	// Revisions has that of each instance that has one.
+	Revisions map[record.Instance]string
 	// CallersKeyShare of the requests have a key that their caller chose, and so use the key table. The others have a private key.
 	CallersKeyShare float64
 	// StopAtEnd leaves unfinished the answers that outlast the scenario, which saves a short drill of long answers an eighth of its CPU.
@@ -143,6 +145,9 @@ func newWorld(
 
 func (w *world) with(options Options) *world {
 	w.options = options
+	if options.Revisions != nil {
+		w.giveRevisions(options.Revisions)
+	}
 	return w
 }
 

@@ -22,6 +22,8 @@ const (
 	HeaderRepeat = "Ebbgate-Repeat"
 	// HeaderBusy, on a 429, says that this router is short of CPU, memory or network, and another may have room.
 	HeaderBusy = "Ebbgate-Busy"
+	// HeaderRevision names the revision that gives an answer.
+	HeaderRevision = "Ebbgate-Revision"
 )
 
 const (

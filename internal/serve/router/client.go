@@ -51,6 +51,15 @@ func newClient(w http.ResponseWriter, r *http.Request) *client {
 // accept notes that a gate has the request. The heartbeats have not started yet.
 func (c *client) accept() { c.accepted = time.Now() }
 
+// nameRevision is called as the client gets some of the answer. Until then it could still start again on another revision.
+func (c *client) nameRevision(revision string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.started && revision != "" {
+		c.w.Header().Set(chat.HeaderRevision, revision)
+	}
+}
+
 // heartbeat does nothing while a write is under way, since that shows life too.
 func (c *client) heartbeat() {
 	if c.mu.TryLock() {

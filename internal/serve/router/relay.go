@@ -117,6 +117,9 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 	if events.Final {
 		d.leave() // first, so that the client's next request finds the place free
 	}
+	if d.client != nil && len(events.Bytes) > 0 {
+		d.client.nameRevision(d.model.Revision)
+	}
 	d.delivered = d.to.pass(events)
 	return d.delivered
 }

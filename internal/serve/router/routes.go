@@ -41,7 +41,7 @@ func (rt *Router) Register(mux *http.ServeMux) {
 	if len(rt.AllowedOrigins) > 0 { // the library would take none for all
 		api = cors.New(cors.Options{
 			AllowedOrigins: rt.AllowedOrigins, AllowedHeaders: []string{"*"}, MaxAge: preflightS,
-			ExposedHeaders: []string{HeaderRequestID, "Retry-After", "Retry-After-Ms", "X-Should-Retry", chat.HeaderBusy, chat.HeaderQueued},
+			ExposedHeaders: []string{HeaderRequestID, "Retry-After", "Retry-After-Ms", "X-Should-Retry", chat.HeaderBusy, chat.HeaderQueued, chat.HeaderRevision},
 		}).Handler(api)
 	}
 	mux.Handle("/", api)

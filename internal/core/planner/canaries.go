@@ -1,0 +1,265 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// Where a pool's revisions have weights, only the heaviest that has any instance is steered. The others are its canaries.
+// Each keeps its weight's share of the pool open, in a cut too. Like keepers, they are set aside from the forecast, so no offer counts on them.
+
+const (
+	// A weight is kept while its revision's share is within weightTolerance of it, or within weightDeviations by chance.
+	weightTolerance, weightDeviations = 0.2, 4
+	// Status judges a share over judgedShareS, and the forecast follows it over forecastShareS.
+	judgedShareS, forecastShareS = 60.0, 10.0
+	// The forecast takes a weight to be kept until about priorRequests have shown otherwise.
+	priorRequests = 20
+)
+
+// revisions is a pool's record of its weights. It is nil in a pool with none.
+type revisions struct {
+	plan.Revisions
+	// each has an entry for each weight, and bySlot the canary of each instance that is one's.
+	each   []revision
+	bySlot map[plan.Slot]*revision
+	aside  aside
+}
+
+type revision struct {
+	// usable has the instances that may take work. It stays empty for the main revision, whose instances are the pool's.
+	usable []*instance
+	// judged and recent are fading counts of its new requests.
+	judged, recent float64
+}
+
+// RevisionStatus is what one revision with a weight is getting.
+type RevisionStatus struct {
+	Pool     fleet.Pool `json:"pool"`
+	Revision string     `json:"revision"`
+	Weight   float64    `json:"weight"`
+	// Share is of the pool's requests of about the last minute.
+	Share float64 `json:"share"`
+	// Problem says why the weight is not kept, if it is not.
+	Problem string `json:"problem,omitempty"`
+}
+
+func newRevisions(shares map[string]float64) *revisions {
+	weights := fleet.NewWeights(shares)
+	if weights == nil {
+		return nil
+	}
+	return &revisions{Revisions: plan.Revisions{Weights: weights}, each: make([]revision, len(weights))}
+}
+
+// find sorts a pool's instances in a new roster.
+func (r *revisions) find(name fleet.Pool, roster *plan.Roster) {
+	if r == nil {
+		return
+	}
+	slots := make([][]plan.Slot, len(r.each))
+	for _, member := range roster.Members {
+		for index := range member.Instances {
+			if spec := &member.Instances[index]; spec.Pool == name {
+				at := r.Weights.Of(spec.Revision)
+				slots[at] = append(slots[at], member.FirstSlot+plan.Slot(index))
+			}
+		}
+	}
+	r.Main, r.bySlot = len(r.each)-1, map[plan.Slot]*revision{}
+	for at := range slots {
+		if len(slots[at]) > 0 && (len(slots[r.Main]) == 0 || r.Weights[at].Share > r.Weights[r.Main].Share) {
+			r.Main = at
+		}
+	}
+	slots[r.Main] = nil
+	for at := range slots {
+		for _, slot := range slots[at] {
+			r.bySlot[slot] = &r.each[at]
+		}
+	}
+}
+
+// isCanary reports whether an instance is set aside for a canary.
+func (r *revisions) isCanary(i *instance) bool { return r != nil && r.bySlot[i.Slot] != nil }
+
+// learn counts the new requests in an instance's report.
+func (r *revisions) learn(i *instance, state *report.Instance) {
+	if r == nil {
+		return
+	}
+	own := cmp.Or(r.bySlot[i.Slot], &r.each[r.Main])
+	for at := range state.Started {
+		if !state.Started[at].Moved {
+			own.judged, own.recent = own.judged+1, own.recent+1
+		}
+	}
+}
+
+// takeCanaries takes their instances from the pool's usable ones, and their share from its traffic.
+func (p *pool) takeCanaries(elapsedS float64) {
+	r := p.revisions
+	if r == nil {
+		return
+	}
+	requests := float64(priorRequests)
+	for at := range r.each {
+		own := &r.each[at]
+		own.usable = own.usable[:0]
+		own.judged *= numeric.Fade(elapsedS, judgedShareS)
+		own.recent *= numeric.Fade(elapsedS, forecastShareS)
+		requests += own.recent
+	}
+	p.usable = slices.DeleteFunc(p.usable, func(i *instance) bool {
+		own := r.bySlot[i.Slot]
+		if own != nil {
+			own.usable = append(own.usable, i)
+		}
+		return own != nil
+	})
+	p.CanaryShare = 0
+	for at, own := range r.each {
+		if len(own.usable) > 0 {
+			p.CanaryShare += (own.recent + priorRequests*r.Weights[at].Share) / requests
+		}
+	}
+}
+
+// setCanariesAside adds the wander of their draw to that of the keepers'.
+func (p *pool) setCanariesAside(nowS, elapsedS float64) {
+	if p.revisions == nil {
+		return
+	}
+	var draws drawSums
+	for _, own := range p.revisions.each {
+		for _, i := range own.usable {
+			if i.Role == plan.Open || i.Running() > 0 {
+				draws.add(p.watts(nowS, i))
+			}
+		}
+	}
+	p.addAside(&p.revisions.aside, draws, elapsedS)
+}
+
+// openCanaries gives the canaries' instances their roles. Those that were open come first, so that conversations keep their caches.
+func (p *Planner) openCanaries(ceilings []allocate.Ceiling) {
+	var feeds []canaryBudget
+	for _, pool := range p.pools {
+		if pool.revisions == nil {
+			continue
+		}
+		if feeds == nil {
+			feeds = p.canaryBudgets(ceilings)
+		}
+		for at, own := range pool.revisions.each {
+			const rounding = 1e-6
+			wanted := math.Ceil(pool.revisions.Weights[at].Share*float64(len(pool.all)) - rounding)
+			slices.SortStableFunc(own.usable, func(a, b *instance) int {
+				return cmp.Compare(boolShare(b.Role == plan.Open), boolShare(a.Role == plan.Open))
+			})
+			for _, i := range own.usable {
+				switch fits := p.fitsFeeds(i, feeds, wanted > 0); {
+				case !fits:
+					i.Role = plan.Capped
+				case wanted > 0:
+					i.Role, wanted = plan.Open, wanted-1
+				default:
+					i.Role = plan.Closed
+				}
+			}
+		}
+	}
+}
+
+// canaryBudget is what a feed's ceiling leaves above its idle power. Canaries may take more while they have under
+// their fair part of that, which goes by their count of its instances. The allocator gives the rest to the others.
+type canaryBudget struct{ allW, fairW, takenW float64 }
+
+func (p *Planner) canaryBudgets(ceilings []allocate.Ceiling) []canaryBudget {
+	budgets := slices.Repeat([]canaryBudget{{allW: math.Inf(1), fairW: math.Inf(1)}}, len(p.feeds))
+	for _, ceiling := range ceilings {
+		f, b := p.feeds[ceiling.Feed], &budgets[ceiling.Feed]
+		var canaries, all, mostW float64
+		for _, m := range f.machines {
+			for _, i := range m.instances {
+				canaries, all, mostW = canaries+boolShare(i.pool.revisions.isCanary(i)), all+1, mostW+i.openW()
+			}
+		}
+		allW := 1000 * (ceiling.KW - p.latest.Feeds[ceiling.Feed].MarginKW - f.status().IdleKW)
+		b.allW = min(b.allW, numeric.Between(allW, max(allW, mostW), ceiling.LiftedShare))
+		b.fairW = b.allW * numeric.Ratio(canaries, all)
+	}
+	return budgets
+}
+
+// openW is what a canary's instance is taken to draw above idle while it is open.
+func (i *instance) openW() float64 {
+	return max(i.pool.PackedDraw, i.pool.BusyGain)*i.Hardware.AloneW - i.pool.IdleGain*i.Hardware.Profile.IdleW
+}
+
+// fitsFeeds reports whether all of an instance's feeds have the power to keep it open. It then takes that, if told to.
+func (p *Planner) fitsFeeds(i *instance, budgets []canaryBudget, take bool) bool {
+	if len(budgets) == 0 {
+		return true
+	}
+	feeds, neededW := p.latest.FeedsOf[i.Slot], i.openW()
+	spareW := boolShare(i.Role != plan.Open) * neededW / 4 // so that noise does not open and cap it in turn
+	lacks := func(id int) bool {
+		b := &budgets[id]
+		return b.takenW+spareW >= b.fairW || b.takenW+spareW+neededW > b.allW
+	}
+	if slices.ContainsFunc(feeds, lacks) {
+		return false
+	}
+	for _, id := range feeds {
+		budgets[id].takenW += boolShare(take) * neededW
+	}
+	return true
+}
+
+// describeRevisions lists those that have a weight.
+func (p *Planner) describeRevisions() (all []RevisionStatus) {
+	for _, pool := range p.pools {
+		r := pool.revisions
+		if r == nil {
+			continue
+		}
+		requests := 0.0
+		for _, own := range r.each {
+			requests += own.judged
+		}
+		for at, weight := range r.Weights[:len(r.Weights)-1] {
+			own := &r.each[at]
+			status := RevisionStatus{Pool: pool.name, Revision: weight.Name, Weight: weight.Share, Share: numeric.Ratio(own.judged, requests)}
+			due := weight.Share * requests
+			slack := max(weightTolerance*due, weightDeviations*math.Sqrt(max(due, 1)))
+			switch {
+			case weight.Share > 0 && len(own.usable) == 0 && (at != r.Main || len(pool.usable) == 0):
+				status.Problem = "it has no instance that can take work"
+			case own.judged < due-slack:
+				status.Problem = "its instances are full or capped, or a few conversations send most requests"
+			case own.judged > due+slack:
+				status.Problem = "the other revisions lack room, or a few conversations send most requests"
+			}
+			all = append(all, status)
+		}
+	}
+	return all
+}
+
+// Warning is empty while the weight is kept.
+func (s RevisionStatus) Warning() string {
+	if s.Problem == "" {
+		return ""
+	}
+	return fmt.Sprintf("the revision %s has had %.1f%% of the pool %s lately, and its weight of %.1f%% cannot be kept: %s",
+		s.Revision, 100*s.Share, s.Pool, 100*s.Weight, s.Problem)
+}
