@@ -100,6 +100,10 @@ func (c *call) credential() credential {
 func (c *call) keyHeaders() http.Header {
 	header := c.header.Clone()
 	maps.DeleteFunc(header, func(name string, _ []string) bool { return name != "Authorization" && name != "X-Api-Key" })
+	if tenant := c.header.Get(chat.HeaderTenant); tenant != "" { // its settings decide where it may run, and its name does not
+		name, _, _ := strings.Cut(tenant, ";")
+		header.Set(chat.HeaderTenant, "unnamed"+tenant[len(name):])
+	}
 	return header
 }
 

@@ -21,6 +21,7 @@ func TestOneTenantsResidencyDoesNotLetAnothersPromptLeave(t *testing.T) {
 	fallback := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, mayRunIn, _ := strings.Cut(r.Header.Get(chat.HeaderTenant), "; may_run_in=")
 		w.Header().Set(chat.HeaderMayRunIn, mayRunIn)
+		assert.NotEqual(t, "clinic", name)
 		if r.Method == http.MethodPost {
 			arrived <- name
 		}
