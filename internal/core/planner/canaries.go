@@ -13,12 +13,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// Where a pool's revisions have weights, only the heaviest that has any instance is steered. The others are its canaries.
+// Where a pool's revisions have weights, only the heaviest that has instances enough is steered. The others are its canaries.
 // Each keeps its weight's share of the pool open, in a cut too. Like keepers, they are set aside from the forecast, so no offer counts on them.
 
 const (
 	// A weight is kept while its revision's share is within weightTolerance of it, or within weightDeviations by chance.
 	weightTolerance, weightDeviations = 0.2, 4
+	// The main revision takes what the others cannot, so it must have leastMainShare of the instances that its weight would give it.
+	leastMainShare = 1.0 / 3
 	// Status judges a share over judgedShareS, and the forecast follows it over forecastShareS.
 	judgedShareS, forecastShareS = 60.0, 10.0
 	// The forecast takes a weight to be kept until about priorRequests have shown otherwise.
@@ -65,18 +67,19 @@ func (r *revisions) find(name fleet.Pool, roster *plan.Roster) {
 	if r == nil {
 		return
 	}
-	slots := make([][]plan.Slot, len(r.each))
+	slots, all := make([][]plan.Slot, len(r.each)), 0.0
 	for _, member := range roster.Members {
 		for index := range member.Instances {
 			if spec := &member.Instances[index]; spec.Pool == name {
 				at := r.Weights.Of(spec.Revision)
-				slots[at] = append(slots[at], member.FirstSlot+plan.Slot(index))
+				slots[at], all = append(slots[at], member.FirstSlot+plan.Slot(index)), all+1
 			}
 		}
 	}
+	enough := func(at int) bool { return float64(len(slots[at])) > leastMainShare*r.Weights[at].Share*all }
 	r.Main, r.bySlot = len(r.each)-1, map[plan.Slot]*revision{}
 	for at := range slots {
-		if len(slots[at]) > 0 && (len(slots[r.Main]) == 0 || r.Weights[at].Share > r.Weights[r.Main].Share) {
+		if enough(at) && (!enough(r.Main) || r.Weights[at].Share > r.Weights[r.Main].Share) {
 			r.Main = at
 		}
 	}
@@ -90,6 +93,21 @@ func (r *revisions) find(name fleet.Pool, roster *plan.Roster) {
 
 // isCanary reports whether an instance is set aside for a canary.
 func (r *revisions) isCanary(i *instance) bool { return r != nil && r.bySlot[i.Slot] != nil }
+
+// openInstances counts those of the canaries.
+func (r *revisions) openInstances() (count int) {
+	if r == nil {
+		return 0
+	}
+	for _, own := range r.each {
+		for _, i := range own.usable {
+			if i.Role == plan.Open {
+				count++
+			}
+		}
+	}
+	return count
+}
 
 // learn counts the new requests in an instance's report.
 func (r *revisions) learn(i *instance, state *report.Instance) {

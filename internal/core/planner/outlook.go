@@ -42,7 +42,7 @@ func (p *Planner) renewOutlook() {
 	p.outlook.NeededInstances = map[fleet.Pool]int{}
 	for _, pool := range p.pools {
 		if needed := a.NeededInstances(pool.ID); needed > 0 && pool.name != unlisted {
-			p.outlook.NeededInstances[pool.name] = needed
+			p.outlook.NeededInstances[pool.name] = needed + pool.revisions.openInstances()
 		}
 	}
 	if a.Save {

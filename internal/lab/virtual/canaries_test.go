@@ -168,6 +168,13 @@ func TestAWeightThatCannotBeKeptHarmsNobodyAndStatusSaysSo(t *testing.T) {
 	}
 }
 
+func TestAHeavyWeightOnFewInstancesLeavesTheOffer(t *testing.T) {
+	t.Parallel()
+	r := cutByItsOffer(t, load(t, "larkspur-peak", 0.1), 90, 2, 1)
+	assert.True(t, r.Passed && r.Commands[0].Firm, r.Summary())
+	assert.Greater(t, r.Commands[0].CutKW, 100.0)
+}
+
 func TestACanaryOutlastsOneOfItsMachinesAndTheControllers(t *testing.T) {
 	t.Parallel()
 	s := load(t, "faults/no-controllers-in-cut", 0.1)
