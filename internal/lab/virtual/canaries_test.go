@@ -29,19 +29,16 @@ type rollout struct {
 	problems map[string]float64
 }
 
-type startsSink struct{ *rollout }
+type startsSink struct {
+	record.Tee
+	*rollout
+}
 
 func (s startsSink) Engine(e record.Engine) {
 	if e.Step == record.Start && e.Pool == larkspur.Large {
 		s.starts = append(s.starts, e)
 	}
 }
-func (startsSink) Request(record.Request)     {}
-func (startsSink) Power(record.Power)         {}
-func (startsSink) Call(record.Call)           {}
-func (startsSink) Status(record.Status)       {}
-func (startsSink) Fault(record.Fault)         {}
-func (startsSink) Generator(record.Generator) {}
 
 type problemsPlanner struct {
 	*planner.Planner
@@ -62,7 +59,7 @@ func (p problemsPlanner) Step(nowS float64, order *plan.Order) planner.Decision 
 func rollOut(t *testing.T, s *scenario.Scenario, instances int, weight float64) *rollout {
 	t.Helper()
 	r := &rollout{instances: instances, sessions: map[uint64]string{}, problems: map[string]float64{}}
-	options := virtual.Options{Sink: startsSink{r}, Revisions: map[record.Instance]string{}}
+	options := virtual.Options{Sink: startsSink{rollout: r}, Revisions: map[record.Instance]string{}}
 	for index := range s.Fleet.Large {
 		options.Revisions[record.Instance{Pool: larkspur.Large, Index: index}] = map[bool]string{false: "@v1", true: "@v2"}[index < instances]
 	}
@@ -198,7 +195,9 @@ func TestAConversationStaysOnOneRevision(t *testing.T) {
 
 func TestAFeedsCeilingComesBeforeAWeight(t *testing.T) {
 	t.Parallel()
-	r := rollOut(t, load(t, "limits/feeds", 0.1), 25, 0.25) // the whole canary is on the feed that is cut
+	s := load(t, "limits/feeds", 0.1)
+	s.Events[0].Curtail.LimitKW = 108 // the whole canary is on this feed, and would draw more by itself
+	r := rollOut(t, s, 25, 0.25)
 	assert.True(t, r.Passed, r.Summary())
 	assert.Zero(t, r.Requests.Refused+r.Requests.Late)
 	assert.InEpsilon(t, 0.25, r.share(10, 60), 0.2)
