@@ -32,7 +32,7 @@ A canary keeps a fixed count of instances open. Shrinking that in a cut would ad
 | The canaries' share taken from the forecast's traffic | 71.3, 67.6, 34.1 | The main revision keeps room for work that never comes |
 | Their wander in the forecast | 75.6, 74.1, 52.5 | Still firm in these runs, with only 1.6 to 2.1 kW to spare |
 
-Keepers ignore feeds' ceilings, since they are scattered. A canary is often one rack, so it has a budget on each feed. Without it, `TestAFeedsCeilingComesBeforeAWeight` breaks the ceiling.
+Keepers ignore feeds' ceilings, since they are scattered. A canary is often one rack, so it has a budget on each feed. Without it, `TestAFeedsCeilingComesBeforeAWeight` draws 117.9 kW under a ceiling of 108, and with it 107.7.
 The budget is the canary's fair part, and is cautious: under a ceiling that capping other pools could just have met, a weight of 25% got 21%.
 
 ## A wrong guess

@@ -201,4 +201,8 @@ func TestAFeedsCeilingComesBeforeAWeight(t *testing.T) {
 	assert.True(t, r.Passed, r.Summary())
 	assert.Zero(t, r.Requests.Refused+r.Requests.Late)
 	assert.InEpsilon(t, 0.25, r.share(10, 60), 0.2)
+	require.NotEmpty(t, r.Ceilings)
+	for _, ceiling := range r.Ceilings {
+		assert.True(t, ceiling.Held, r.Summary())
+	}
 }
