@@ -156,8 +156,11 @@ func (k *Keyring) Find(secret string) *Key {
 	return (*k.byHash.Load())[Hash(strings.TrimSpace(secret))]
 }
 
-// FindAlias returns the key that has an Alias, or nil.
-func (k *Keyring) FindAlias(alias string) *Key { return (*k.byAlias.Load())[alias] }
+// FindAlias returns the key that has an Alias, or nil. For a tenant's, that is its gateway's key.
+func (k *Keyring) FindAlias(alias string) *Key {
+	keyAlias, _, _ := strings.Cut(alias, tenantSeparator)
+	return (*k.byAlias.Load())[keyAlias]
+}
 
 // Check returns the key of a request's bearer secret, or the error to send. For a gateway's secret, that is the key of the request's tenant.
 func (k *Keyring) Check(r *http.Request, needed Role) (*Key, *chat.Error) {

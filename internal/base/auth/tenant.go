@@ -107,11 +107,10 @@ func (k *Key) set(setting, value string) (err error) {
 // FindGuest returns the Sender and Standing, at this site, of a key that another site names by its Alias and gives a rank.
 // It reports false unless this site has the same secret, of that key or of its gateway.
 func (k *Keyring) FindGuest(alias string, rank uint8) (sender string, standing Standing, known bool) {
-	keyAlias, _, isTenant := strings.Cut(alias, tenantSeparator)
-	switch key := k.FindAlias(keyAlias); {
+	switch key := k.FindAlias(alias); {
 	case key == nil:
 		return "", Standing{}, false
-	case isTenant && key.Role == Gateway: // sites that have a gateway rank priorities alike
+	case key.Role == Gateway: // sites that have a gateway rank priorities alike
 		return alias, Standing{Rank: rank, Among: among(alias)}, true
 	default:
 		return key.Sender(), key.Standing(), true
