@@ -64,6 +64,8 @@ router:
   maxUnavailable: 1
   serviceType: ClusterIP
   serviceAnnotations: {}
+  # An HTTPRoute from your gateway to the routers. It may also have hostnames and filters.
+  # httpRoute: {parentRefs: [{name: edge}]}
   # Writes /data/requests.csv, for `ebbgate offer`. It is off because nothing in the pod rotates the file: turn it on to bid, and move the file daily.
   requestLog: false
   # More routers, as a StatefulSet. Each has a volume, on which its request log outlasts its pod, and needs a certificate in certificatesSecret.
