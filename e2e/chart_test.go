@@ -151,7 +151,7 @@ func TestTheChartUsesOrRefusesEveryValue(t *testing.T) {
 		return renderChart(t, "--values", "../deploy/helm/example-values.yaml", "--set", value)
 	}
 	used := []string{"podLabels.a", "podAnnotations.a", "router.serviceAnnotations.a", "router.strategy.type", "machines.large-pod.strategy.type"}
-	used = append(used, "router.httpRoute.parentRefs[0].name", "router.httpRoute.hostnames[0]", "router.httpRoute.filters[0].type")
+	used = append(used, "machines.large-pod.machineType", "router.httpRoute.parentRefs[0].name", "router.httpRoute.hostnames[0]", "router.httpRoute.filters[0].type")
 	for _, pod := range []string{"controller", "router", "annotator", "machines.large-pod"} {
 		for _, setting := range []string{
 			"podLabels.b", "podAnnotations.b", "podSecurityContext.a", "nodeSelector.a", "tolerations[0].key", "affinity.a",

@@ -93,6 +93,8 @@ machines: {}
 #    replicas: 2
 #    # In place of replicas: an HPA that follows the instances that the pool needs. It may also have metrics and behavior.
 #    autoscaling: {pool: large, minReplicas: 2, maxReplicas: 40}
+#    # For a second entry of one machine type, such as a canary. The default is the entry's name.
+#    machineType: large-pod
 #    # How many engines the machine type has.
 #    engines: 1
 #    # A name for the weights. The default is a digest of the engine and its volumes, so set one name on machine types that serve the same weights.
@@ -107,7 +109,7 @@ machines: {}
 #    # Its disruption budget.
 #    maxUnavailable: 10%
 
-# For each machine type, a patch that adds a gate to engine pods that are not this chart's. It may also have engines and revision.
+# For each machine type, a patch that adds a gate to engine pods that are not this chart's. It may also have machineType, engines and revision.
 attached: {}
 #  large-pod: {engineContainer: vllm}
 

@@ -1,7 +1,7 @@
 {{/* A gate's container, for the machine type "type". "revisionEnv" sets EBBGATE_REVISION. */}}
 {{- define "ebbgate.gate" -}}
 {{- $gate := .top.Values.gate }}
-{{- $args := list "gate" "--machine-type" .type "--listen" ":7410" "--link-listen" ":7411" "--label" "node=$(NODE)" }}
+{{- $args := list "gate" "--machine-type" (default .type .own.machineType) "--listen" ":7410" "--link-listen" ":7411" "--label" "node=$(NODE)" }}
 {{- $mounts := dict "ebbgate-site" "/etc/ebbgate" }}
 {{- if $gate.nodeLabels }}
 {{- $args = concat $args (list "--labels-file" "/etc/pod/labels") }}

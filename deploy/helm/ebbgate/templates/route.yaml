@@ -7,7 +7,8 @@ metadata:
 spec:
   {{- toYaml (pick $own "parentRefs" "hostnames") | nindent 2 }}
   rules:
-    - matches: [{path: {type: PathPrefix, value: /v1}}]
+    # Clients that resume probe /readyz.
+    - matches: [{path: {type: PathPrefix, value: /v1}}, {path: {type: Exact, value: /readyz}}]
       backendRefs: [{name: {{ .Release.Name }}-router, port: 8080}]
       # An answer may stream for hours.
       timeouts: {request: 0s}
