@@ -51,6 +51,7 @@ func startCluster(t *testing.T, dir string) *cluster {
 		c.await("kubectl wait --for condition=Ready node/" + name)
 		c.shell(`kubectl patch node %s --subresource status --type merge --patch '{"status":{"capacity":{"nvidia.com/gpu":"%d"}}}'`, name, 4*slotsPerNode)
 	}
+	c.await(`kubectl wait nodes --all --for 'jsonpath={.status.allocatable.nvidia\.com/gpu}'`)
 	// Any node can mount these, as it could a network disk.
 	for i := range 4 {
 		c.shell("mkdir volume-%d", i)
@@ -123,6 +124,7 @@ clusterDNS: [10.70.0.1]
 clusterDomain: cluster.local
 resolvConf: ""
 nodeLeaseDurationSeconds: 12
+nodeStatusUpdateFrequency: 4s
 cgroupsPerQOS: false
 enforceNodeAllocatable: []
 protectKernelDefaults: true
