@@ -48,6 +48,10 @@ The chart repeats the live count until `managedFields` shows that the scale subr
 A stopping router added `Connection: close` to requests that came during its notice. Two kinds of connection escaped that, and brought a request to a 503: one that lay idle throughout, and one whose answer began before the notice and ended after it.
 I first closed only the idle ones, and a drain still got one 503. With both closed there has been none.
 
+## From 0.5.0
+
+The documented steps were run once from 0.5.0's chart and binary, under load: 516 answers were whole, none was lost, and routers of 0.5.0 refused 3 as they stopped. The steps for a lost quorum then worked on the same cluster.
+
 ## The test
 
 `e2e/kubernetes` runs four nodes in namespaces. Its first whole run on two cores refused 64 of 1,145 requests. 58 came while I compiled on the same cores, and one was the 503 above.

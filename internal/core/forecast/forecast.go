@@ -243,9 +243,7 @@ func (f *Forecaster) Fewest(moves Moves, h Horizon) Allocation {
 
 func (p *Pool) fewest(dr *drain, moves Moves) int {
 	tokenS := p.PaceWithin(p.SteadyLoad(moves), p.PackedS())
-	load := p.Coming(moves, dr.horizonS/tokenS)
-	needed := load.Needs(&p.Typical, tokenS)
-	needed.WorkS += load.StallS(&p.Typical) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))
+	needed := p.needsWithBursts(p.Coming(moves, dr.horizonS/tokenS), moves, tokenS)
 	// Gates keep memory for as long as answers will run, so that much is needed from the start.
 	kept := Room{KVTokens: p.SteadyLoad(moves).Needs(&p.Typical, tokenS).KVTokens}
 	rehomed := p.rehomed(moves, 0).PrefillS(&p.Typical)
