@@ -112,6 +112,24 @@ func TestSlowAnswersBendTheLanesByDegreesAndWithinBounds(t *testing.T) {
 	assert.InDelta(t, 0.75, lanes.HeavyTrim, 1e-9)
 }
 
+func TestTheOpenLaneSpeedsUpForATailThatTheHeavyLaneCannotMend(t *testing.T) {
+	e, _, _ := mixed()
+	p := e.Pools[forecasttest.Large]
+	p.Paces = forecast.Paces{MedianS: 0.001, LongS: 0.001, TailS: 1}
+	s := newSite(e, allocate.Settings{})
+	lanes := &s.Lanes[forecasttest.Large]
+	for range 2000 {
+		before := *lanes
+		if s.run(1, nil); lanes.HeavyTrim > 0.75 {
+			require.GreaterOrEqual(t, lanes.OpenTrim, before.OpenTrim, "the Heavy lane gives way first")
+		}
+	}
+	assert.InDelta(t, 0.75, lanes.OpenTrim, 1e-9)
+	p.Paces.TailS = 0.001
+	s.run(300, nil)
+	assert.Greater(t, lanes.OpenTrim, 0.76)
+}
+
 func TestAnySiteGetsAPlanOfFiniteNumbersThatKeepsSomeInstanceOpen(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -39,7 +39,7 @@ type Lanes struct {
 	// At 0 all lanes but the Heavy one run at about spreading's pace.
 	Bend float64
 	// OpenTrim and HeavyTrim scale the pace of those lanes.
-	// They fall while the long answers' median, or the 99th percentile, is over its allowance.
+	// They fall while the long answers' median, or the 99th percentile, is over its allowance. With HeavyTrim at its least, OpenTrim follows both.
 	OpenTrim, HeavyTrim float64
 	// BriefTokens is how many tokens' time a request may waste by running alone, at a site that saves. It rises while the 99th percentile is over its allowance.
 	BriefTokens float64
@@ -104,14 +104,17 @@ func (l *Lanes) followPaces(p *forecast.Pool, allowed forecast.Paces, elapsedS f
 		return numeric.Clamp(allowedS/measuredS-1, -mostSlack, mostSlack)
 	}
 	l.Bend = numeric.Clamp(l.Bend+slack(allowed.MedianS, p.Paces.MedianS)/mostSlack*elapsedS/bendS, 0, 1)
-	longS := max(trimS, trimAnswers*p.AnswerS())
-	l.OpenTrim = numeric.Clamp(l.OpenTrim+slack(allowed.LongS, p.Paces.LongS)*elapsedS/longS, leastTrim, mostOpenTrim)
+	openStep := slack(allowed.LongS, p.Paces.LongS) * elapsedS / max(trimS, trimAnswers*p.AnswerS())
 	tailSlack := slack(allowed.TailS, p.Paces.TailS)
 	briefSlack := tailSlack / mostSlack
 	if tailSlack < 0 && tailSpread(p) == mostTailSpread {
 		tailSlack *= tailFall
 	}
 	l.HeavyTrim = numeric.Clamp(l.HeavyTrim+tailSlack*elapsedS/trimS, leastTrim, mostHeavyTrim)
+	if l.HeavyTrim == leastTrim { // the slowest answers are then short ones in the Open lane, of kinds that are sometimes long
+		openStep = min(openStep, tailSlack*elapsedS/trimS)
+	}
+	l.OpenTrim = numeric.Clamp(l.OpenTrim+openStep, leastTrim, mostOpenTrim)
 	if briefSlack < 0 {
 		briefSlack *= tailFall
 	}
