@@ -55,11 +55,19 @@ type Demand struct {
 	Pool fleet.Pool
 	// Models are those that the pool serves at the holder.
 	Models []Model
+	// Classes are those that Load is made of.
+	Classes []Class `cbor:",omitempty"`
 	// Load is all of the pool's work that may leave, each second. It is in units that no hardware changes.
 	Load forecast.Load
 	// These are shares of Load. The holder needs Need of it to run at this peer now, and would want Want there if it were called.
 	// Held is what its present lease from this peer covers.
 	Need, Want, Held float64
+}
+
+// Class is one of the holder's, with its target and its share of a Demand's Load.
+type Class struct {
+	Name              string
+	PerTokenMs, Share float64
 }
 
 // Model names a set of weights.
@@ -71,7 +79,7 @@ type Grant struct {
 	// ForS counts from SentS.
 	ForS  float64
 	Pools []Room
-	// Mismatch describes a pool that was asked for and has other models there. Other pools may still be granted.
+	// Mismatch describes a pool that was asked for and has other models or classes there. Other pools may still be granted.
 	Mismatch string `cbor:",omitempty"`
 	// Reason says why a site grants nothing, if that is not for lack of room.
 	Reason string `cbor:",omitempty"`

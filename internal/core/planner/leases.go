@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -41,7 +40,9 @@ func (p *Planner) asksIn(nowS float64, in scope) []lease.Ask {
 	var demands []lease.Demand
 	for id, pool := range p.pools {
 		if load := p.movable(id, in); p.work(pool.name, load) > 0 {
-			demands = append(demands, lease.Demand{Pool: pool.name, Models: p.modelsOf(pool.name), Load: load, Need: p.need(pool, in)})
+			demands = append(demands, lease.Demand{
+				Pool: pool.name, Models: p.modelsOf(pool.name), Classes: p.movableClasses(pool.name, in), Load: load, Need: p.need(pool, in),
+			})
 		}
 	}
 	return ps.Holders[in].Asks(nowS, sites, demands, p.work, func(site string, pool fleet.Pool) float64 {
@@ -90,10 +91,9 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		asker.cutsUntilS = nowS + lease.TermS
 	}
 	for _, demand := range ask.Demands() {
-		if pool := p.poolNamed(demand.Pool); pool != nil && demand.Serves(p.modelsOf(demand.Pool)) {
-			asker.asked[pool.ID] = demand.Load
-		} else {
-			reason = fmt.Sprintf("its pool %s has %s, and this site's has %s", demand.Pool, listModels(p.modelsOf(demand.Pool)), listModels(demand.Models))
+		mismatch, serves := p.mismatch(demand)
+		if reason = cmp.Or(mismatch, reason); serves {
+			asker.asked[p.poolNamed(demand.Pool).ID] = demand.Load
 		}
 	}
 	rooms := p.guestRoom(nowS)

@@ -24,6 +24,7 @@ type peers struct {
 	granter *lease.Granter
 	// forecastShare is the peerRoomShare that the last whole forecast went by.
 	forecastShare float64
+	classWork     classWork
 	// links has each router's last word on its own.
 	links map[string][]report.Link
 	// leases has one entry a pool, for the plan that is being made. needed is the use of the levers to ask for.
@@ -162,6 +163,7 @@ func (p *Planner) describePeers(nowS float64) {
 			f.describeDepartures(&pool.Profile, p.traffic.SpanS, elapsedS)
 		}
 	}
+	ps.classWork.fade(numeric.Fade(elapsedS, contextsS))
 	keep := numeric.Fade(elapsedS, arrivalsS)
 	ps.SpanS, ps.leases = (ps.SpanS+elapsedS)*keep, ps.leases[:0]
 	for id, pool := range p.pools {

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -60,5 +61,37 @@ func TestForecastsStayNumbersLongAfterWorkHasStoppedLeaving(t *testing.T) {
 	for range 400 {
 		s.run(10)
 		require.False(t, math.IsNaN(s.last.Status.AvailableKW+s.last.Status.ReadinessKW), "at %.0f s", s.nowS)
+	}
+}
+
+// Routers would decline those requests, so a lease would put a cut on offer that cannot be made.
+func TestAPeerWhoseClassDiffersSaysSoAndGrantsNoRoomForIt(t *testing.T) {
+	sender := newPeeredSite()
+	sender.router = &report.Router{Name: "router", Fleet: &report.Fleet{Arrivals: []report.Arrivals{
+		{Class: "large", Where: report.Movable, Requests: 100, PromptTokens: 1e5, PrefillTokens: 1e5, AnswerTokens: 3e4},
+		{Class: "flex", Where: report.Movable, Requests: 1, PromptTokens: 1e3, PrefillTokens: 1e3, AnswerTokens: 300},
+	}}}
+	sender.run(2)
+	for _, test := range []struct {
+		class    string
+		change   func(*lease.Class)
+		mismatch string
+		granted  bool
+	}{
+		{"large", func(*lease.Class) {}, "^$", true},
+		{"large", func(c *lease.Class) { c.PerTokenMs = 40 }, "class large has a per_token_ms of 50, and this site's has 40", false},
+		{"large", func(c *lease.Class) { c.Name = "coder" }, "no class coder", false},
+		{"flex", func(c *lease.Class) { c.Name = "rare" }, "no class rare", true},
+	} {
+		ask := sender.Asks(sender.nowS)[0]
+		demand := &ask.Pools[0]
+		demand.Need = 1
+		at := slices.IndexFunc(demand.Classes, func(c lease.Class) bool { return c.Name == test.class })
+		require.GreaterOrEqual(t, at, 0)
+		test.change(&demand.Classes[at])
+		host := newPeeredSite()
+		grant, _ := host.Asked(host.nowS, "east-1", &ask)
+		assert.Regexp(t, test.mismatch, grant.Mismatch)
+		assert.Equal(t, test.granted, len(grant.Pools) > 0 && grant.Pools[0].Load.Requests > 0, test.mismatch)
 	}
 }

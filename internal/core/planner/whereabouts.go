@@ -81,6 +81,7 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 	}
 	pool := p.pools[p.latest.Classes[class][0]]
 	load := loadOf(a)
+	p.peers.classWork.add(class, a.Where, p.work(pool.name, load))
 	sums := &p.peers.Arrivals[pool.ID]
 	if a.Kept {
 		sums.Contexts[a.Where].Add(&load, 1)
