@@ -124,13 +124,20 @@ func (c *conn) Close() error {
 	}
 	go func() {
 		defer c.Close()
-		err := c.CloseWrite()
-		for end := time.Now().Add(lingerTimeout); err == nil && time.Now().Before(end); {
-			_ = c.SetReadDeadline(time.Now().Add(lingerPause)) // the read reports a closed connection
-			_, err = io.CopyN(io.Discard, c.Conn, leastBytesPerS)
+		if c.CloseWrite() == nil {
+			drain(c.Conn, c.SetReadDeadline)
 		}
 	}()
 	return nil
+}
+
+// drain discards what a client still sends of a refused body.
+func drain(rest io.Reader, setDeadline func(time.Time) error) {
+	var err error
+	for end := time.Now().Add(lingerTimeout); err == nil && time.Now().Before(end); {
+		_ = setDeadline(time.Now().Add(lingerPause)) // the read reports a closed connection
+		_, err = io.CopyN(io.Discard, rest, leastBytesPerS)
+	}
 }
 
 // NetConn serves socket.Beneath.

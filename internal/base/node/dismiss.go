@@ -11,12 +11,16 @@ import (
 // On HTTP/2 that is a GOAWAY, at which Python's h2 fails every open stream. So a connection that may be Python's gets
 // it only with a refusal, when it has no other request.
 func Dismiss(w http.ResponseWriter, r *http.Request) {
-	agent := strings.ToLower(r.UserAgent())
-	if r.ProtoMajor > 1 && Conn(r.Context()) != nil && (agent == "" || strings.Contains(agent, "python")) {
+	if r.ProtoMajor > 1 && Conn(r.Context()) != nil && mayBePython(r) {
 		connOf(r.Context()).dismissed.Store(true)
 		return
 	}
 	w.Header().Set("Connection", "close")
+}
+
+// mayBePython also knows OpenAI's library when a program has set its own User-Agent.
+func mayBePython(r *http.Request) bool {
+	return r.UserAgent() == "" || strings.Contains(strings.ToLower(r.UserAgent()), "python") || r.Header.Get("X-Stainless-Lang") == "python"
 }
 
 // CloseIdle ends the connections that clients keep for later requests, now and as their replies end. A balancer that works by

@@ -1,15 +1,20 @@
 package node
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 // Go's client dials again exactly when it has had a GOAWAY.
@@ -43,6 +48,41 @@ func TestAClientThatFailsAtGoAwayGetsItOnlyWithNoAnswerOpen(t *testing.T) {
 			get("/refuse")()
 			get("/refuse")()
 			assert.Greater(t, dials, 1, agent)
+		})
+	}
+}
+
+// Python's httpcore sends a whole body before it looks at the reply, and fails or hangs if the stream is reset meanwhile.
+func TestAClientThatFailsAtAResetMaySendAllOfARefusedBody(t *testing.T) {
+	for _, identity := range [][]string{{"user-agent", "OpenAI/Python 2.29.0"}, {"user-agent", "my-app/1", "x-stainless-lang", "python"}} {
+		synctest.Test(t, func(t *testing.T) {
+			dial, _ := serveInMemory(t, 1<<30)
+			conn := withSendBuffer(t, dial())
+			_, _ = io.WriteString(conn, http2.ClientPreface)
+			var block bytes.Buffer
+			fields := hpack.NewEncoder(&block)
+			for field := range slices.Chunk(append([]string{":method", "POST", ":scheme", "http", ":path", "/explain"}, identity...), 2) {
+				require.NoError(t, fields.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+			}
+			out, in := http2.NewFramer(conn, nil), http2.NewFramer(nil, conn)
+			var resets, ends atomic.Int32
+			go func() {
+				for frame, err := in.ReadFrame(); err == nil; frame, err = in.ReadFrame() {
+					if data, ok := frame.(*http2.DataFrame); ok && data.StreamEnded() {
+						ends.Add(1)
+					} else if frame.Header().Type == http2.FrameRSTStream {
+						resets.Add(1)
+					}
+				}
+			}()
+			require.NoError(t, out.WriteSettings())
+			require.NoError(t, out.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+			for left := 200; left >= 0; left-- {
+				require.NoError(t, out.WriteData(1, left == 0, make([]byte, frameBytes)))
+				time.Sleep(10 * time.Millisecond)
+			}
+			assert.Zero(t, resets.Load(), identity)
+			assert.EqualValues(t, 1, ends.Load(), identity)
 		})
 	}
 }

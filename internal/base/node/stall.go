@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"time"
@@ -44,9 +45,16 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 	timed.Body = body
 	next.ServeHTTP(reply, &timed)
 	reply.finish()
-	if !body.whole && !reply.multiplexed {
+	switch {
+	case body.whole:
+	case !reply.multiplexed:
 		_ = control.SetReadDeadline(time.Now().Add(unreadTimeout))
 		reply.conn.unread.Store(true)
+	// net/http resets the stream when this returns, and Python then loses the reply. Other clients stop sending at a refusal,
+	// so a wait for their body would only delay the reply's end.
+	case mayBePython(r):
+		defer context.AfterFunc(r.Context(), func() { _ = r.Body.Close() })()
+		drain(r.Body, control.SetReadDeadline)
 	}
 }
 
