@@ -47,6 +47,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [sending-work-away](sending-work-away.md): the lever, flows that stay whole, and what the fleet reaches.
 - [trust-and-the-link](trust-and-the-link.md): pins for peers, finding their routers, one round trip, and why events cross as deltas.
 - [one-call-for-an-area](one-call-for-an-area.md): who records the division, why a release carries its part, and what a silent site is given.
+- [taking-work-back](taking-work-back.md): why answers were late after faults between sites, what physics allows, and what each fix gained.
+- [sharing-within-an-area](sharing-within-an-area.md): overflow, a lever that no offer counts, and guests in a baseline.
 - [keys-across-sites](keys-across-sites.md): where a caller's key's run and text live when it leaves, and how a client learns where it may go.
 
 ## A busy site
@@ -61,6 +63,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 ## Serving requests
 
 - [admission](admission.md): why the gate decides, and how.
+- [wide-groups](wide-groups.md): admitting by rank, and counting power by group.
 - [losing-a-machine](losing-a-machine.md): the room that a small site keeps for a failure.
 - [moving-answers](moving-answers.md): moving a rack's answers without losing the cut.
 - [silent-machines](silent-machines.md): when an answer leaves a machine that has gone silent.

@@ -120,3 +120,8 @@ In one run the Quick lane went from 50 stuck instances to 85 that way.
 - A kind that has won is never merged back while it has traffic, and trials do not survive a change of leader.
 - Kinds have no owner until one of the sender's is known, so for those seconds they compete by evidence alone.
 - The request log has no column for users or hints, so a replay of it offers less than the site would.
+
+## A test that hung on one seed
+
+The test of tenants with no signal but their prompts' sizes asked one seed for 60 kW, and began to fail at 58. Over seeds 1 to 6 the mean was 43.5 kW with no signals (40 to 50), 63.9 when the test was written (59 to 68), and 60.7 once admission allowed for dense prompts (55 to 67).
+That fall is about one standard error, so it may or may not be that change's cost. The test now asks the same 60 kW of the mean, which leaves it little margin.
