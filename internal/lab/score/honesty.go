@@ -1,6 +1,7 @@
 package score
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -41,10 +42,23 @@ func (s *Scorer) heardS(o *order) float64 {
 	cutOff := func(span FaultSpan) bool {
 		return span.Links != nil && span.is(scenario.Isolate) && span.overlaps(o.ackS-electionS, o.ackS)
 	}
-	if o.ackS-o.ackedTryS > electionS && (slices.ContainsFunc(s.faults.fired, cutOff) || s.quorumLosses.overlap(o.SentS, o.ackS)) {
+	hindered := slices.ContainsFunc(s.faults.fired, cutOff) || s.quorumLosses.overlap(o.SentS, o.ackS)
+	if o.ackS-o.ackedTryS > electionS && hindered && s.longestCalmS(o.SentS, o.ackS) < deadlineS {
 		return o.ackS
 	}
 	return o.SentS
+}
+
+// longestCalmS is the longest part of a span with a quorum, and with no fault on a link or at another site.
+func (s *Scorer) longestCalmS(fromS, toS float64) float64 {
+	troubles := slices.Clone(s.quorumLosses)
+	for _, span := range s.faults.fired {
+		if span.Links != nil || span.Site != "" {
+			troubles = append(troubles, quorumLoss{span.AtS, float64(span.OverS)})
+		}
+	}
+	slices.SortFunc(troubles, func(a, b quorumLoss) int { return cmp.Compare(a.fromS, b.fromS) })
+	return troubles.longestWithQuorum(fromS, toS)
 }
 
 // checkStatus compares what Ebbgate said about a command with the truth.
