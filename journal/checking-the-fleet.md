@@ -1,0 +1,69 @@
+# Checking the fleet from outside
+
+The fleet had been judged mostly in virtual time, and only by the project's own scorer. This check used real processes, and a recorder and checker that were written from the docs and share no code with the product.
+All power is from simulated accelerators.
+
+## The method
+
+Each record runs `ebbgate up --sites 3 --areas south,south,east --round-trip-ms 50` in a network namespace of its own, for 60 to 160 s, on 2 to 6 cores.
+Sites have 16 large instances and take 30 to 42 requests a second in all, or have 4 and take up to 96 for the overloads. The south is called for 60 to 100% of its offer.
+
+- nftables drops packets for partitions and losses. A loss of power also drops those of the site's clients, so they hear no reset.
+- A proxy before each router's peer port ends TLS, adds the delay, and searches what passes. So does one before each fallback of `connect`. Every prompt names its residency and its home.
+  One that is long enough to be compressed names them in its `X-Request-Id` too. That shows a prompt that arrives only to be refused, which no engine's log would.
+- Clients use chat, Messages and Responses, streamed or not, with and without tools. Keys may run at their site, in their area or anywhere, and a tenth may wait 25 s.
+  Half of the calls have their caller's own key: they hang up and resume, come in pairs, and repeat up to 40 s later. All answers are `sim_sampled`, so a second one differs.
+
+The faults were a loss of power at the receiver and at the site that took the call; a called site cut off across the call's start and its end; the receiver cut off for 0.5 to 12 s; a leader killed at the call;
+the receiver called too; 150 and 400 ms more each way; 3% and 5% loss; routers killed, paused and stopped at both ends; a receiver's gate killed; ceilings on feeds; and surges to 8.5 times the traffic.
+A missing token, a second answer, a late token and a misplaced run were planted in one record, and the checker found each.
+
+## What held
+
+There were 18 records, with 86,661 calls. 16,566 ran at another site, 8,155 of them with a caller's key, and 269 of those changed site between runs.
+
+| Promise | The records |
+|---|---|
+| Every token once and in order, from the right model | No breach |
+| One answer for each key | No breach |
+| No engine starts a refused request, and none runs twice without a fault | No breach |
+| Nothing runs where its key forbids | No breach, and no prompt reached such a site. Headers did: see below |
+| Private keys that may leave outlive their site | All were whole. One first token took 7.1 s: see below |
+| No gap over 3 s after a fault | At most 2.2 s, except for clients that stayed on a paused router. Contexts were at most 7,500 tokens, so this says nothing of F1 and F2 |
+| Others are on time | Three were late, in an overload on 4 cores. One seems to have become its key's second client. Two had overflowed after 0.7 s, and were 0.02 and 0.14 s late. That was not traced, and seven overloads on 6 cores had none |
+| A wait ends within `may_wait_s` | No breach |
+| A shortfall is reported in 10 s, and the cut comes back | `short` within 2 s of the receiver's loss. The cut was back 6 s after the link. Steady status was within about 1 kW of the truth, on cuts of 15 to 18. These were read from tables with a row every 4 s |
+| The area's report claims no more than is true | 0.80, 0.41, 0.79, 0.88 and 0.63 kWh claimed, for 0.82, 0.43, 0.82, 0.91 and 0.65 |
+| A feed's ceiling holds from 10 s | Both did, one of them at the receiver |
+
+## What was fixed
+
+**A forbidden fallback got the caller's headers.** `connect` asked it for a key's terms with a copy of them all: the request's id, trace baggage and the private key. It now sends only the API key.
+The check saw this by luck, through the mark that was meant for compressed prompts.
+
+**A peer whose class differed was counted in the offer.** Its leader granted room by pool and model, and its routers then declined by class. An ask now lists its classes, each with its share of the work.
+Refusing the pool for any difference would let one request of a rare class end a lease in mid-cut. So any difference is a warning, and the grant goes at 5% of the work. Adapters are not compared.
+
+**A request that was still connecting stayed with a dead site.** `resume` keeps a try when no router takes new connections, since a stopping balancer looks like that. A killed process refuses connections at once, so drills never met it.
+Now hosts that do not even refuse, while another site answers, are left. In one record each, the slowest first token went from 7.1 to 0.6 s, and the longest wait for an error from 25 to 6.4 s.
+
+**Handshakes piled up behind a partition.** A drill had 7 late first tokens as a link healed, and the new padding was the suspect. But its record shows all three sites slowing from the instant of the heal, before any padding could start, and for under a second.
+Its `resources.csv` had the likelier cause: 10 s into the partition, one site's controllers held 408 files in place of 121. net/http goes on dialling after a call gives up, and each ask dials three controllers.
+A test's 40 calls left 39 connections waiting, and now leave 8. That drill was not run again. Dropped packets never made anyone late at a heal, before or after, probably since TCP's retries spread the handshakes out.
+
+**Python on HTTP/2 lost a 401 or 413.** With a body of 3 MB or more, openai 2.29.0 on httpx raised a connection error, and its next call hung. The standard server resets a stream whose body is still coming, and httpcore sends everything before it looks.
+The handler now drains such a body. It does so only for Python, since Go's client stops sending at a refusal and would wait for the drain to give up.
+Open streams did finish through a SIGTERM, also with a slow reader and beside new requests. Only the refusal that carries the GOAWAY seems to arrive as a protocol error.
+
+## What is left
+
+**A surge overruns a lease (X6201).** A receiver took up to 59 guests a second, then none for 4 to 5 s, up to three times in half a minute, while the sender refused requests.
+The first guess was that a guest which found no room marked the pool as overloaded, which shuts all guests out for 5 s. Exempting guests gained nothing, so it was dropped.
+In three alternating pairs the sender refused 135, 14 and 52 before, and 149, 74 and 46 after. The receiver's own requests find no room at the same moment.
+The cause is that routers get a lease as a share of a 10 s mean. One second into an eightfold surge, that is 4.6 times what was granted. Routers need a lease as a rate.
+
+Three smaller things have no row:
+
+- Where the processes stalled for 0.07 to 0.16 s at times, routers took a sound link for a lossy one, once for 33 s. Status then says that they "cannot reach" the peer.
+- An area's `shortfall_kw` adds up its parts'. So it can show one while the area delivers more than was asked.
+- A site that restarts shows its old `guests_per_s` for some seconds.
