@@ -48,6 +48,8 @@ type Forward struct {
 	Moved                 bool   `cbor:",omitempty"`
 	Begun                 *Model `cbor:",omitempty"`
 	Tokens, CountedTokens int    `cbor:",omitempty"`
+	// Doubted is set if nothing but its client's word says that a moved answer was ever accepted. The peer places it as new work.
+	Doubted bool `cbor:",omitempty"`
 	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.
 	Run  RunID `cbor:",omitempty"`
 	Join *Join `cbor:",omitempty"`
@@ -81,7 +83,8 @@ type forwarding struct {
 	// failedPeers have declined it, or have failed under it.
 	failedPeers []*peer
 	// peer has the request, or has been asked to take it.
-	peer *peer
+	peer    *peer
+	counted counted
 	// wasAway is set from a peer's failure until the next search. settled is set once the request is to look no further than home.
 	wasAway, settled bool
 }
@@ -155,7 +158,8 @@ func (r *Request) forwardTo(chosen *peer) {
 	roundTripS := float64(chosen.link.RoundTripS)
 	f := Forward{
 		MayRunIn: r.MayRunIn, Class: r.Class.Name, PerTokenMs: r.Class.PerTokenMs, Models: r.router.modelsOf(r.Class),
-		Moved: r.Accepted(), Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
+		Moved: r.Accepted(), Doubted: r.standing == doubted,
+		Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
 		Adapter: r.Adapter, PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
 		Batch: r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
 	}
@@ -165,7 +169,8 @@ func (r *Request) forwardTo(chosen *peer) {
 	if f.Moved {
 		f.DecideS = movedDecideS
 	}
-	r.State, r.peer, r.Forward = Forwarding, chosen, f
+	r.setPeer(chosen)
+	r.State, r.Forward = Forwarding, f
 	r.Wait = reach.Wait{MostS: roundTripS + f.DecideS + reach.PromptS*max(r.router.ClockScale, 1)}
 }
 
@@ -226,7 +231,8 @@ func (r *Request) forwardUnanswered() {
 // The shell reports a link that breaks or falls silent by Failed.
 func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 	if end.Outcome == Failed { // it has brought down engines there, and must not go round the fleet
-		r.nowS, r.peer = nowS, nil
+		r.nowS = nowS
+		r.setPeer(nil)
 		r.end(Failed, end.Reason)
 		return
 	}
@@ -243,7 +249,10 @@ func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bo
 	r.restart(0)
 }
 
-func (r *Request) leavePeer() { r.failedPeers, r.peer = append(r.failedPeers, r.peer), nil }
+func (r *Request) leavePeer() {
+	r.failedPeers = append(r.failedPeers, r.peer)
+	r.setPeer(nil)
+}
 
 // PeerSilenceS is how long a stream from a peer waits for its silent link. contextTokens is 0 until its first token.
 func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {

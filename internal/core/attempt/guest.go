@@ -51,7 +51,10 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	}
 	if f.Moved {
 		r.Resumed = f.Begun != nil
-		r.raise(committed)
+		r.raise(doubted)
+		if !f.Doubted {
+			r.raise(committed)
+		}
 		r.restart(0)
 		return
 	}

@@ -15,12 +15,6 @@ const (
 	maxOverflows = 2
 )
 
-// overflowKey names a pool's leases in the site's own area, or those in the others.
-type overflowKey struct {
-	pool   fleet.Pool
-	nearby bool
-}
-
 // overflowCount has fading counts of the new requests that may use some leases, and of those that overflowed to them.
 type overflowCount struct{ eligible, overflowed float64 }
 
@@ -28,10 +22,10 @@ type overflowCount struct{ eligible, overflowed float64 }
 func (r *Request) countEligible() {
 	rt := r.router
 	if rt.overflows == nil {
-		rt.overflows = map[overflowKey]overflowCount{}
+		rt.overflows = map[leaseScope]overflowCount{}
 	}
 	for _, nearby := range []bool{false, true} {
-		if key := (overflowKey{r.Class.Pools[0], nearby}); r.movable() || nearby && r.MayRunIn == fleet.InArea {
+		if key := (leaseScope{r.Class.Pools[0], nearby}); r.mayUseScope(nearby) {
 			const keep = 1 - 1.0/overflowRequests
 			count := rt.overflows[key]
 			rt.overflows[key] = overflowCount{keep*count.eligible + 1, keep * count.overflowed}
@@ -50,7 +44,7 @@ func (r *Request) overflow() bool {
 }
 
 func (r *Request) overflowTo(away *plan.Away, nearby bool) bool {
-	key := overflowKey{r.Class.Pools[0], nearby}
+	key := leaseScope{r.Class.Pools[0], nearby}
 	count := r.router.overflows[key]
 	chosen, leasedShare := r.choosePeer(away)
 	if count.overflowed >= (leasedShare-float64(away.Share))*count.eligible ||

@@ -93,7 +93,9 @@ type Router struct {
 	here      fleet.Location
 	peers     []*peer
 	arrivals  []report.Arrivals
-	overflows map[overflowKey]overflowCount
+	overflows map[leaseScope]overflowCount
+	// running counts the answers that began at this router and may use some leases, wherever they run.
+	running map[leaseScope]int
 }
 
 // NewRouter returns a router that knows no gate yet.
@@ -101,7 +103,7 @@ func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
 	rt := &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
-		random: random, pausing: map[string]int{},
+		random: random, pausing: map[string]int{}, running: map[leaseScope]int{},
 	}
 	rt.Reach.Vouched = rt.vouched
 	return rt
