@@ -125,5 +125,17 @@ func (r *Request) turnS() float64 {
 	if r.ranOn == nil || r.onTime || !r.candidate.Overloaded {
 		return 0
 	}
-	return turnShare * max(r.spareOn(r.Source.Model)-turnFromS, 0)
+	return r.turnOn(r.Source.Model)
+}
+
+// resumedTurnS is the same for the answers that a lost site's clients bring, which overload any pool for a moment.
+func (r *Request) resumedTurnS() float64 {
+	if r.goal != finding || r.progress.Model == nil || !r.router.justLostPeer() {
+		return 0
+	}
+	return r.turnOn(*r.progress.Model)
+}
+
+func (r *Request) turnOn(served Model) float64 {
+	return turnShare * max(r.spareOn(served)-turnFromS, 0)
 }

@@ -54,15 +54,39 @@ func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.
 		s.nowS += silentS
 		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), Repeated: true, WaitedS: 1.2}}
 		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+		if r.State == attempt.Pausing {
+			r.Woke(s.nowS)
+		}
 		assert.Equal(t, believed, r.Proposal.Recovery, silentS)
 		assert.InDelta(t, fleet.RecoveryGapS-1.2, r.Proposal.FirstLeftS, 0.05, "believed or not, it is due by the recovery gap")
 	}
 }
 
-func TestAConversationTooLongToTakeBackLeavesLast(t *testing.T) {
+// newSlowSender has an engine that can read 2,000 tokens again within the recovery gap, but not 6,000.
+func newSlowSender() *site {
 	s, slow := newSender(), bigInstance
 	slow.Profile.PrefillTokensPerStep, slow.Profile.PerPromptTokenMs = 2048, 0.5
 	s.SetRoster(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "gate-0", Instances: []plan.Instance{slow}}))
+	return s
+}
+
+func TestALostSitesLongestAnswersAskForRoomFirst(t *testing.T) {
+	s := newSlowSender()
+	s.nowS += 1.2
+	resume := func(promptTokens int) *attempt.Request {
+		r := &attempt.Request{Spec: attempt.Spec{
+			Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), PromptTokens: promptTokens, Repeated: true, WaitedS: 1.2,
+		}}
+		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+		return r
+	}
+	short, long := resume(100), resume(2000)
+	assert.Equal(t, []attempt.State{attempt.Pausing, attempt.Proposing}, []attempt.State{short.State, long.State})
+	assert.Less(t, short.Wait.LeastS, 0.1)
+}
+
+func TestAConversationTooLongToTakeBackLeavesLast(t *testing.T) {
+	s := newSlowSender()
 	leaves := func(promptTokens int, contextShare float32) bool {
 		away := &plan.Away{Share: 1, ContextShare: contextShare, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4}}}
 		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})

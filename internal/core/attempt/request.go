@@ -207,7 +207,7 @@ func (r *Request) admit() {
 	case !r.entered:
 		r.State, r.Limit = Entering, r.Cap
 	case r.Accepted():
-		r.restart(0)
+		r.restart(r.resumedTurnS())
 	case !r.waitsFirst():
 		r.start(starting)
 	}
