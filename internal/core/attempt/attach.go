@@ -113,7 +113,7 @@ func (r *Request) missedRun(fate Fate) {
 		r.missedRecorded(fate)
 		return
 	}
-	if fate != Void || r.router.justLostPeer() { // otherwise nothing bears out the client's word that it was accepted
+	if fate != Void || r.claimsLostAnswer() { // otherwise nothing bears out the client's word that it was accepted
 		r.raise(committed)
 	}
 	r.noRun()

@@ -20,6 +20,8 @@ const (
 	movedDecideS = 0.3
 	// maxForwards bounds the peers that one request is sent to.
 	maxForwards = 3
+	// LinksPerPeer of a site's routers are kept linked, so that the loss of one costs no handshake and leaves the site in use.
+	LinksPerPeer = 4
 	// PeerPingS is how often each end of a link between sites says something, so that its silence has a meaning.
 	PeerPingS = 0.1
 	// LeastPeerSilenceS is how long an answer with a long context waits for a silent link.

@@ -2,6 +2,7 @@ package attempt
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -130,7 +131,7 @@ func (r *Request) turnS() float64 {
 
 // resumedTurnS is the same for the answers that a lost site's clients bring, which overload any pool for a moment.
 func (r *Request) resumedTurnS() float64 {
-	if r.goal != finding || r.progress.Model == nil || !r.router.justLostPeer() {
+	if r.goal != finding || r.progress.Model == nil || !slices.ContainsFunc(r.router.peers, r.router.justLost) {
 		return 0
 	}
 	return r.turnOn(*r.progress.Model)

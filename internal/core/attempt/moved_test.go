@@ -48,41 +48,12 @@ func TestAnAnswerThatLeavesASilentPeerTriesNoOtherThatIsSilent(t *testing.T) {
 	assert.Equal(t, attempt.Proposing, r.State)
 }
 
-func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.T) {
-	for silentS, believed := range map[float64]bool{0: false, 1.2: true, 10: false} {
-		s := newSender()
-		s.nowS += silentS
-		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), Repeated: true, WaitedS: 1.2}}
-		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
-		if r.State == attempt.Pausing {
-			r.Woke(s.nowS)
-		}
-		assert.Equal(t, believed, r.Proposal.Recovery, silentS)
-		assert.InDelta(t, fleet.RecoveryGapS-1.2, r.Proposal.FirstLeftS, 0.05, "believed or not, it is due by the recovery gap")
-	}
-}
-
 // newSlowSender has an engine that can read 2,000 tokens again within the recovery gap, but not 6,000.
 func newSlowSender() *site {
 	s, slow := newSender(), bigInstance
 	slow.Profile.PrefillTokensPerStep, slow.Profile.PerPromptTokenMs = 2048, 0.5
 	s.SetRoster(plan.Roster{Numbering: 1}.Join(plan.Gate{Name: "gate-0", Instances: []plan.Instance{slow}}))
 	return s
-}
-
-func TestALostSitesLongestAnswersAskForRoomFirst(t *testing.T) {
-	s := newSlowSender()
-	s.nowS += 1.2
-	resume := func(promptTokens int) *attempt.Request {
-		r := &attempt.Request{Spec: attempt.Spec{
-			Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), PromptTokens: promptTokens, Repeated: true, WaitedS: 1.2,
-		}}
-		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
-		return r
-	}
-	short, long := resume(100), resume(2000)
-	assert.Equal(t, []attempt.State{attempt.Pausing, attempt.Proposing}, []attempt.State{short.State, long.State})
-	assert.Less(t, short.Wait.LeastS, 0.1)
 }
 
 func TestAConversationTooLongToTakeBackLeavesLast(t *testing.T) {

@@ -22,6 +22,7 @@ type peer struct {
 	shunnedUntilS float64
 	pools         map[fleet.Pool]atPeer
 	pings
+	censuses
 }
 
 // SetPeers gives the router's own site, and the others that it trusts. A link is down until LinkUp is called for it.
@@ -30,6 +31,7 @@ func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
 	for at, other := range others {
 		if peers[at] = rt.peer(other.Site); peers[at] == nil {
 			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}, pools: map[fleet.Pool]atPeer{}}
+			peers[at].believed = map[string]int{}
 		}
 		peers[at].Location = other
 	}

@@ -76,9 +76,7 @@ func (rt *Router) missesPings(p *peer) bool {
 	return rt.Senses.AwakeS()-p.heardS > float64(p.link.RoundTripS)+quietS*max(rt.ClockScale, 1)
 }
 
-// justLostPeer reports whether a peer has fallen silent so lately that its clients may still be arriving.
-func (rt *Router) justLostPeer() bool {
-	return slices.ContainsFunc(rt.peers, func(p *peer) bool {
-		return len(p.tripsS) > 0 && rt.missesPings(p) && rt.Senses.AwakeS()-p.heardS < fleet.RecoveryGapS
-	})
+// justLost reports whether a peer has failed so lately that its clients may still be arriving.
+func (rt *Router) justLost(p *peer) bool {
+	return len(p.tripsS) > 0 && (!p.up || rt.missesPings(p)) && rt.Senses.AwakeS()-p.heardS < fleet.RecoveryGapS
 }

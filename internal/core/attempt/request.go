@@ -82,6 +82,8 @@ type Spec struct {
 	Tenant                    admit.Tenant
 	// MayRunIn is the API key's setting.
 	MayRunIn fleet.Residency
+	// KeyAlias stands for the API key at other sites.
+	KeyAlias string
 	// MayWaitS is the API key's setting, or 0 to take the class's. AgeS is how long ago its client first sent it to any router.
 	MayWaitS, AgeS float64
 	// OnTurn tells the shell of a Queued request to call Called. It must not wait.
@@ -197,7 +199,10 @@ func (r *Request) Accepted() bool { return r.standing > fresh }
 // Reserved reports whether the last reservation that a gate gave is still wanted.
 func (r *Request) Reserved() bool { return r.reservation != nil }
 
-func (r *Request) raise(to standing) { r.standing = max(r.standing, to) }
+func (r *Request) raise(to standing) {
+	r.standing = max(r.standing, to)
+	r.countResumable(r.standing >= committed && r.State != Ended)
+}
 
 // admit starts a request that has no run, under its key's cap.
 func (r *Request) admit() {

@@ -19,8 +19,8 @@ type atPeer struct{ running, moved int }
 
 // counted says which of its router's counts a request is in. An Ended one is in none.
 type counted struct {
-	own, moved bool
-	at         *peer
+	own, resumable, moved bool
+	at                    *peer
 }
 
 // mayUseScope reports whether the request's key lets it use a pool's leases in the site's own area, or those in the others.
@@ -69,6 +69,7 @@ func (r *Request) addAtPeer(n int) {
 
 func (r *Request) uncount() {
 	r.countOwn(false)
+	r.countResumable(false)
 	r.countAt(nil)
 }
 

@@ -57,6 +57,7 @@ func (c *call) begin() {
 	c.MayRunIn = fleet.Residency(a.MayRunIn.String())
 	c.describeText()
 	c.describeWait()
+	c.KeyAlias = a.Key
 	c.Key, c.Try = r.key(), attempt.Try{Call: 1, Number: uint32(len(r.Retries) + 1)}
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
 		c.Placer = informedPlacer{c.router.placer, informed, *a}

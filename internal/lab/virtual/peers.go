@@ -23,6 +23,8 @@ type peerLink struct {
 	heardS    float64
 	// lagS is the one-way time of the last ping to arrive.
 	lagS float64
+	// census goes with the next ping.
+	census []attempt.Census
 	// By severedUntilS every stream that was severed has been given up.
 	severedUntilS float64
 	// away has the calls whose requests the other site has, and guests its own that are here, by the sender's number for the stream.
@@ -51,6 +53,7 @@ func (m *member) startPeering() {
 		m.peerLinks = append(m.peerLinks, l)
 		if to != m.index {
 			m.every(0.03, attempt.PeerPingS, l.tick)
+			m.every(0.07, attempt.CensusS, l.takeCensus)
 			l.scheduleFlushes()
 		}
 	}
@@ -102,20 +105,35 @@ func (l *peerLink) tick() {
 	if slices.ContainsFunc(m.siteLinkFaults, func(f scenario.LinkFault) bool { return f.InForce(m.nowS) && f.Joins(m.index, l.to) }) {
 		l.flush()
 	}
-	backS := l.lagS
+	backS, census := l.lagS, l.census
+	l.census = nil
 	l.send(func(there *peerLink, lagS float64) {
 		there.lagS = lagS
-		there.tellRouters(hears, backS+lagS)
+		there.tellRouters(hears, backS+lagS, census...)
 	})
 }
 
+// takeCensus is for the next ping, and of as many routers as a real one is linked to.
+func (l *peerLink) takeCensus() {
+	var told []attempt.Census
+	for _, r := range l.site.routers {
+		if r.reachesPeers() && len(told) < attempt.LinksPerPeer {
+			told = append(told, r.core.Census(l.name()))
+		}
+	}
+	l.census = told
+}
+
 // tellRouters gives them the outcome of a ping.
-func (l *peerLink) tellRouters(answered bool, roundTripS float64) {
+func (l *peerLink) tellRouters(answered bool, roundTripS float64, census ...attempt.Census) {
 	for _, r := range l.site.routers {
 		if !answered || r.givenUp(l.site.nowS) {
 			r.core.LinkDown(l.name())
 		} else if !r.silent() {
 			r.core.LinkUp(l.name(), roundTripS)
+			for _, told := range census {
+				r.core.HeardCensus(l.name(), told)
+			}
 		}
 	}
 }

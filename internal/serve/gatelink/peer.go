@@ -50,6 +50,9 @@ type Forward struct {
 // PeerPing measures a link between sites. In the reply, Ready says that the router takes forwarded requests.
 type PeerPing struct {
 	Ready bool `cbor:",omitempty"`
+	// WantsCensus asks for a Census in the reply.
+	WantsCensus bool           `cbor:",omitempty"`
+	Census      attempt.Census `cbor:",omitempty"`
 }
 
 // Forward sends one, with its body and its text.

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -95,6 +96,9 @@ func (c *call) describe(hintTokens int) {
 	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())))
 	c.replyBytes = c.request.ReplyBytes()
 	c.NeverDowngrade, c.Cap, c.MayRunIn = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent, c.apiKey.MayRunIn
+	if c.MayRunIn == fleet.InArea || c.MayRunIn == fleet.Anywhere {
+		c.KeyAlias = c.apiKey.Alias()
+	}
 }
 
 // serve gives the client the whole answer, or returns why not.

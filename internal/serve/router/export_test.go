@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
@@ -30,3 +31,15 @@ func (rt *Router) ForgetCause(cause fleet.Cause) {
 
 // SkipWaitForFirstEngine makes the router ready though its plan gives no instance a role.
 func (rt *Router) SkipWaitForFirstEngine() { rt.started.Store(true) }
+
+// WouldBelieve reports whether a key's resumed answer would count as accepted, if the link to a peer broke now.
+func (rt *Router) WouldBelieve(peer, keyAlias string) (believed bool) {
+	rt.decide(func(nowS float64) {
+		rt.core.LinkDown(peer)
+		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), KeyAlias: keyAlias}}
+		r.Begin(nowS, rt.core, attempt.Progress{Model: &attempt.Model{Pool: fleet.Large}, Tokens: 1})
+		believed = r.Accepted()
+		r.Cancel()
+	})
+	return believed
+}

@@ -58,7 +58,7 @@ func (rt *Router) servePeer(site string, stream *gatelink.Stream) {
 	case err != nil:
 		rt.Log.Debug("a peer's message was not read", "peer", site, "error", err)
 	case !isForward:
-		_ = stream.Send(&gatelink.PeerPing{Ready: rt.Ready() == nil}) // the peer notices a dead stream
+		_ = stream.Send(rt.pong(site, message)) // the peer notices a dead stream
 	default:
 		rt.open.Add(1)
 		defer rt.open.Add(-1)
@@ -69,6 +69,14 @@ func (rt *Router) servePeer(site string, stream *gatelink.Stream) {
 			guest.serve(forward)
 		}
 	}
+}
+
+func (rt *Router) pong(site string, message gatelink.Message) *gatelink.PeerPing {
+	reply := &gatelink.PeerPing{Ready: rt.Ready() == nil}
+	if ping, ok := message.(*gatelink.PeerPing); ok && ping.WantsCensus {
+		rt.decide(func(float64) { reply.Census = rt.core.Census(site) })
+	}
+	return reply
 }
 
 // guest is a call that another site has forwarded. Its answer goes back on the stream that brought it.

@@ -27,8 +27,6 @@ import (
 const (
 	// peerProtocol names the links between sites in their handshake.
 	peerProtocol = "ebbgate-forward/" + peering.Version
-	// linksPerPeer of a site's routers are kept linked, so that the loss of one costs no handshake and leaves the site in use.
-	linksPerPeer = 4
 	// firstPaddingBytes is about what TCP sends in its first round trip.
 	firstPaddingBytes = 16 << 10
 )
@@ -63,6 +61,8 @@ type peerLink struct {
 	expiry atomic.Pointer[time.Time]
 	// paddingBytes is what widen sends next. Each handshake starts it again.
 	paddingBytes atomic.Int64
+	// censusDueS is when a ping next asks for a census. Only the goroutine that pings uses it.
+	censusDueS float64
 
 	// readyS is when its router last said that it takes requests, on the awake clock. It is 0 if that no longer holds.
 	readyS  float64
@@ -150,7 +150,7 @@ func (s *peerSite) choose(addresses []string, seed uint64) (wanted []string) {
 	slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
 	hopeful := 0
 	for _, address := range slices.Compact(addresses) {
-		if hopeful == linksPerPeer || len(wanted) == 4*linksPerPeer {
+		if hopeful == attempt.LinksPerPeer || len(wanted) == 4*attempt.LinksPerPeer {
 			break
 		}
 		wanted = append(wanted, address)
@@ -206,7 +206,8 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 	link.Connect(link.router) // so that no handshake counts in the round trip
 	var reply gatelink.PeerPing
 	sentS := rt.Clock.NowS()
-	stream, err := link.Call(pinging, link.router, &gatelink.PeerPing{}, &reply)
+	ping := &gatelink.PeerPing{WantsCensus: sentS >= link.censusDueS}
+	stream, err := link.Call(pinging, link.router, ping, &reply)
 	tripS := rt.Clock.NowS() - sentS
 	rt.decide(func(float64) {
 		link.readyS, link.trouble = 0, nil
@@ -215,6 +216,10 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 		}
 		if ctx.Err() != nil {
 			return
+		}
+		if err == nil && ping.WantsCensus {
+			link.censusDueS = sentS + attempt.CensusS
+			rt.core.HeardCensus(site.Peer.Name, reply.Census)
 		}
 		if err == nil && reply.Ready {
 			link.readyS = rt.Strain.AwakeS()

@@ -1,0 +1,88 @@
+package attempt_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+// noticedS is when a client finds that its site has lost power.
+const noticedS = 1.2
+
+// resumeFromAfar begins an answer that its client says began at another site.
+func (s *site) resumeFromAfar(keyAlias string, promptTokens int) *attempt.Request {
+	r := &attempt.Request{Spec: attempt.Spec{
+		Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), KeyAlias: keyAlias,
+		PromptTokens: promptTokens, Repeated: true, WaitedS: noticedS,
+	}}
+	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+	return r
+}
+
+func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.T) {
+	for silentS, believed := range map[float64]bool{0: false, noticedS: true, 10: false} {
+		s := newSender()
+		s.HeardCensus(east.Site, attempt.Census{"a": 1})
+		s.nowS += silentS
+		r := s.resumeFromAfar("a", 0)
+		if r.State == attempt.Pausing {
+			r.Woke(s.nowS)
+		}
+		assert.Equal(t, believed, r.Proposal.Recovery, silentS)
+		assert.InDelta(t, fleet.RecoveryGapS-noticedS, r.Proposal.FirstLeftS, 0.05, "believed or not, it is due by the recovery gap")
+	}
+}
+
+func TestAKeyIsBelievedForNoMoreThanTwiceWhatItHadAtTheLostPeer(t *testing.T) {
+	s := newSender()
+	s.HeardCensus(east.Site, attempt.Census{"there": 3})
+	s.HeardCensus(east.Site, attempt.Census{"there": 2})
+	s.HeardCensus(west.Site, attempt.Census{"at a live peer": 9})
+	s.nowS += noticedS
+	s.LinkUp(west.Site, peerTripS)
+	believed := map[string]int{}
+	for range 20 {
+		for _, alias := range []string{"nowhere", "at a live peer", "there"} {
+			if s.resumeFromAfar(alias, 0).Accepted() {
+				believed[alias]++
+			}
+		}
+	}
+	assert.Equal(t, map[string]int{"there": 6}, believed)
+}
+
+func TestACensusHasTheBusiestKeysThatCouldResumeAtThePeer(t *testing.T) {
+	s := newSender()
+	s.sendAway(0)
+	run := func(alias string, mayRunIn fleet.Residency) *attempt.Request {
+		r := s.begin(attempt.Spec{Key: attempt.Key{1}.WithPrivate(true), KeyAlias: alias, MayRunIn: mayRunIn})
+		s.reply(r, fleet.Admitted)
+		return r
+	}
+	run("pinned", fleet.InSite)
+	run("of this area", fleet.InArea)
+	run("ended", fleet.Anywhere).Finished()
+	run("running", fleet.Anywhere)
+	run("running", fleet.Anywhere)
+	assert.Equal(t, attempt.Census{"running": 2}, s.Census(east.Site))
+	assert.Empty(t, s.Census("no peer"))
+
+	for key := range 300 {
+		run(strconv.Itoa(key), fleet.Anywhere)
+	}
+	assert.Len(t, s.Census(east.Site), 256)
+	assert.Contains(t, s.Census(east.Site), "running")
+}
+
+func TestALostSitesLongestAnswersAskForRoomFirst(t *testing.T) {
+	s := newSlowSender()
+	s.HeardCensus(east.Site, attempt.Census{"a": 2})
+	s.nowS += noticedS
+	short, long := s.resumeFromAfar("a", 100), s.resumeFromAfar("a", 2000)
+	assert.Equal(t, []attempt.State{attempt.Pausing, attempt.Proposing}, []attempt.State{short.State, long.State})
+	assert.Less(t, short.Wait.LeastS, 0.1)
+}
