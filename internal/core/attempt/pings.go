@@ -13,7 +13,7 @@ const (
 	// Stalls fade over stallMemoryS. Past mostStalls the link is suspended: it gets no requests, since their tokens would be late.
 	stallMemoryS, mostStalls = 10.0, 1.5
 	// An idle link loses few packets, and soon looks sound. So a suspension that comes within longestSuspensionS of the last
-	// is suspensionGrowth times as long.
+	// is suspensionGrowth times as long. It also lasts that many times the longest for which the link has looked sound during it.
 	firstSuspensionS, suspensionGrowth, longestSuspensionS = 8.0, 4, 64.0
 	// A link that has answered no ping for quietS beyond its round trip has fallen silent.
 	quietS = 2.5 * PeerPingS
@@ -47,10 +47,11 @@ func (rt *Router) LinkUp(site string, roundTripS float64) {
 }
 
 func (p *pings) stall() {
-	nowS := p.heardS
-	p.stalls, p.stalledS = p.stalls*numeric.Fade(nowS-p.stalledS, stallMemoryS)+1, nowS
+	nowS, soundS := p.heardS, p.heardS-p.stalledS
+	p.stalls, p.stalledS = p.stalls*numeric.Fade(soundS, stallMemoryS)+1, nowS
 	switch {
 	case nowS < p.suspendedUntilS: // the suspension starts again
+		p.suspensionS = numeric.Clamp(suspensionGrowth*soundS, p.suspensionS, longestSuspensionS)
 	case p.stalls < mostStalls:
 		return
 	case p.suspensionS > 0 && nowS < p.suspendedUntilS+longestSuspensionS:

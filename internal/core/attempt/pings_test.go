@@ -45,3 +45,14 @@ func TestOneStallOfSeveralPingsSuspendsNoLink(t *testing.T) {
 	}
 	assert.Zero(t, s.suspendedS())
 }
+
+func TestALinkThatStallsSeldomMustLookSoundForLonger(t *testing.T) {
+	s := newSender()
+	s.pingPeers(peerTripS + 0.2)
+	s.pingPeers(peerTripS + 0.2)
+	for untilS := s.nowS + 5; s.nowS < untilS; {
+		s.pingPeers(peerTripS)
+	}
+	s.pingPeers(peerTripS + 0.2)
+	assert.InDelta(t, 21, s.suspendedS(), 1)
+}
