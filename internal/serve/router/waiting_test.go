@@ -166,7 +166,7 @@ func TestWaitingStreamsTakeRoomForTheirLogprobsOnlyAsTheyStart(t *testing.T) {
 		body := strings.NewReader(`{"model":"large","input":"hi","stream":true,"length":2,"top_logprobs":20,"max_output_tokens":10000}`)
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+"/v1/responses", body)
 		request.Header.Set("Authorization", "Bearer "+s.secrets[1])
-		go func() { replies <- (&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)).readAll() }() //nolint:bodyclose // readAll does
+		go func() { replies <- (&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)).readAll() }()
 		s.awaitBacklog(0, sent+1)
 		s.await("those that wait to hold no other memory", func() bool { return usedBytes() == 0 })
 	}
