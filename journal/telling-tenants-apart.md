@@ -116,7 +116,7 @@ In one run the Quick lane went from 50 stuck instances to 85 that way.
 ## What is left
 
 - **The small pool's slowest answers got slower on resold traffic.** Its p99 time a token rose from 26 to 34 ms at hour 17, or from 1.6 to 2.1 times spreading's, where 1.5 is allowed. With `user` it is 27 ms, and with a key for each tenant 25.
-  Power, both medians and the large pool's p99 keep their limits. We suspect kinds that mix answers of a few tokens with long ones, and so are packed. Scoring trials at 8 tokens too did not help.
+  Power, both medians and the large pool's p99 keep their limits. We suspect kinds that mix answers of a few tokens with long ones, and so are packed. Scoring trials at 8 tokens too did not help. [A later change](checking-the-busy-site.md#the-small-pools-tail-on-resold-traffic) brought it to about 1.5.
 - A kind that has won is never merged back while it has traffic, and trials do not survive a change of leader.
 - Kinds have no owner until one of the sender's is known, so for those seconds they compete by evidence alone.
 - The request log has no column for users or hints, so a replay of it offers less than the site would.
