@@ -34,7 +34,8 @@ The second then found the key free. The existing test had released both at once.
 | Wake a key's other requests when one starts | Not built. They may be at other routers |
 | **Look the key up again every 48 s** | Two looks fit in the 2 minutes, so one may fail. A router with 29,000 keyed requests waiting makes 600 lookups a second |
 
-A look that fails ends no wait. So a router that cannot reach the table for two looks in a row, while another can, may still miss the answer.
+One look that fails ends no wait. After 2 minutes with no reply an answer could have come and lapsed, so the request gets a 503.
+The first version of the fix lacked that. It also looked only on a timer that restarted at each turn, so a request that kept finding no room never looked. Both were found by reading it again, and have unit tests.
 
 The other two bugs have the same root: what was settled on arrival was taken to hold for hours. The API key is now checked again while a request waits (`TestRemovingAnAPIKeyEndsItsWaitingRequestsUnstarted`),
 and room for logprobs is taken only at its turn (`TestWaitingStreamsTakeRoomForTheirLogprobsOnlyAsTheyStart`).

@@ -31,6 +31,8 @@ type queueing struct {
 	linePlace int
 	// lookedUp is set once the key table has been asked whether it is a repeat.
 	lookedUp bool
+	// keyFreeS is when the table last showed that its key had no answer.
+	keyFreeS float64
 }
 
 // Waited reports whether the request has been queued at this router.
@@ -101,10 +103,13 @@ func (r *Request) enqueue(foundNoRoom bool) {
 		r.refuseStopping()
 	case r.nowS >= r.expiresS:
 		r.expire()
-	case r.recorded() && !r.lookedUp && !r.Repeated: // a repeat must get its key's answer, and not wait for another
+	case r.recorded() && !r.lookedUp && !r.Repeated, r.lookIsDue(): // a repeat must get its key's answer, and not wait for another
 		r.lookedUp = true
 		r.lookUp(queuing)
 	default:
+		if r.unservedS == 0 {
+			r.keyFreeS = r.consultedS
+		}
 		r.State, r.queuedS = Queued, r.nowS
 		r.pool.add(r, foundNoRoom)
 	}
@@ -116,6 +121,8 @@ func (r *Request) Called(nowS float64) {
 	switch {
 	case r.router.Leaving:
 		r.refuseStopping()
+	case r.keyInDoubt():
+		r.refuseKeyInDoubt()
 	case nowS >= r.expiresS:
 		r.expire()
 	default:
@@ -131,11 +138,29 @@ func (r *Request) wake(nowS float64) {
 // StillWaiting is for a Queued request with a caller's key, every few seconds. Another request of that key may have
 // had its turn, and that answer would lapse before this one's came. If there is none, the request gets its place back.
 func (r *Request) StillWaiting(nowS float64) {
-	if r.queued && nowS >= r.consultedS+lookAgainS {
+	r.nowS = nowS
+	switch {
+	case !r.queued: // its turn has just come
+	case r.keyInDoubt():
+		r.refuseKeyInDoubt()
+	case r.lookIsDue():
 		r.wake(nowS)
 		r.leaveQueue()
 		r.lookUp(queuing)
 	}
+}
+
+func (r *Request) lookIsDue() bool { return r.recorded() && r.nowS >= r.consultedS+lookAgainS }
+
+// keyInDoubt reports whether an answer to the request's key could have come and lapsed unseen.
+func (r *Request) keyInDoubt() bool { return r.recorded() && r.nowS > r.keyFreeS+keytable.KeepS }
+
+func (r *Request) refuseKeyInDoubt() {
+	r.leaveQueue()
+	r.refuseWith(End{
+		Outcome: Unavailable, Refusal: fleet.RefusedDown, RetryAfterS: r.retryAfterS(),
+		Reason: "the table of idempotency keys has not answered for 2 minutes of this request's wait, so its key may have had an answer",
+	})
 }
 
 // NoSpaceYet says that OnTurn has been called, but that the shell's memory for the answer is in use.

@@ -171,6 +171,34 @@ func TestAWaitingRepeatFindsItsKeysAnswerBeforeThatLapses(t *testing.T) {
 	assert.Zero(t, s.proposals)
 }
 
+func TestARequestThatKeepsFindingNoRoomLooksItsKeyUpToo(t *testing.T) {
+	s := newWaitingSite(nil)
+	s.refusal = fleet.RefusedBatch
+	r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: attempt.Key{2}})
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
+	s.run(keytable.KeepS / 2)
+	assert.Equal(t, attempt.Consulting, r.State)
+}
+
+func TestAWaitingRequestThatMayHaveMissedItsKeysAnswerIsRefused(t *testing.T) {
+	for _, thenWaiting := range []*plan.Waiting{nil, heldBack} {
+		s := newWaitingSite(heldBack)
+		r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: attempt.Key{2}})
+		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
+		for range 2 {
+			s.run(50)
+			r.StillWaiting(s.nowS)
+			r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Unknown})
+		}
+		s.run(keytable.KeepS - 99)
+		s.waiting = thenWaiting
+		s.run(1)
+		r.StillWaiting(s.nowS)
+		assert.Equal(t, attempt.Unavailable, r.End.Outcome)
+		assert.Zero(t, s.proposals+s.Backlog())
+	}
+}
+
 func TestRequestsLeaveTheQueueWhenTheirClientOrTheirRouterDoes(t *testing.T) {
 	s := newWaitingSite(heldBack)
 	spec := attempt.Spec{MayWaitS: 60}

@@ -11,6 +11,8 @@ const (
 	waitingBytes, requestBytes = 32 << 30 / 8, 64 << 10
 	// waitingKeys is how many API keys a router is taken to share that among.
 	waitingKeys = 100
+	// stillWaitingS is how often a router looks at a request that waits with its caller's key.
+	stillWaitingS = 5
 )
 
 // tickQueues moves the requests that wait. Routers take turns, since real ones are not in step.
@@ -46,6 +48,14 @@ func (c *call) describeWait() {
 // keepWaiting finds space for a queued request.
 func (c *call) keepWaiting() {
 	w := c.client.world
+	if turnS := c.QueuedS; c.Key.Shared() {
+		c.router.later(stillWaitingS, func() {
+			if c.State == attempt.Queued && c.QueuedS == turnS { // a later wait has a timer of its own
+				c.StillWaiting(w.nowS)
+				c.act()
+			}
+		})
+	}
 	if c.space.Bytes() > 0 {
 		return
 	}
