@@ -2,6 +2,7 @@ package admit
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
@@ -40,10 +41,22 @@ func (a *Account) Regroup(profile model.Profile) bool {
 		a.prefixes.caches = append(a.prefixes.caches, prefix.NewCache(a.rankKVTokens()))
 	}
 	if ranks := profile.NamedRanks(); ranks > 1 {
-		a.lockstep = &lockstep{queuedS: make([]float64, ranks), holdings: make([]holding, ranks)}
+		a.lockstep = &lockstep{queuedS: make([]float64, ranks), doubted: make([]bool, ranks), holdings: make([]holding, ranks)}
 	}
 	return true
 }
+
+// RankDoubted reports whether SetRankDoubted has marked a rank since the last Regroup.
+func (a *Account) RankDoubted(rank int) bool { return a.namesRank(rank) && a.lockstep.doubted[rank] }
+
+// SetRankDoubted says whether a rank may have failed alone. Such a rank gets no request unless all are doubted, which is for the engine's health to judge.
+func (a *Account) SetRankDoubted(rank int, doubted bool) {
+	if a.namesRank(rank) {
+		a.lockstep.doubted[rank] = doubted
+	}
+}
+
+func (a *Account) namesRank(rank int) bool { return a.lockstep != nil && rank < a.profile.Ranks }
 
 func (a *Account) rankKVTokens() int { return a.profile.KVTokens / a.profile.NamedRanks() }
 
@@ -129,12 +142,19 @@ func (a *Account) chooseRank(nowS float64, proposal *Proposal) (chosen int16) {
 	fullness := func(h *holding) float64 {
 		return max(float64(h.sequences)/float64(a.rankMaxRunning()), float64(h.kvTokens+proposal.PromptTokens)/float64(a.rankKVTokens()))
 	}
+	anyTrusted := slices.Contains(a.lockstep.doubted, false)
+	passedOver := func(rank int) bool { return anyTrusted && a.lockstep.doubted[rank] }
 	emptiest := math.Inf(1)
 	for rank := range holdings {
-		emptiest = min(emptiest, fullness(&holdings[rank]))
+		if !passedOver(rank) {
+			emptiest = min(emptiest, fullness(&holdings[rank]))
+		}
 	}
 	leastS := math.Inf(1)
 	for rank := range holdings {
+		if passedOver(rank) {
+			continue
+		}
 		h := &holdings[rank]
 		costS := -a.profile.PrefillS(float64(a.prefixes.caches[rank].Match(nowS, proposal.Chain, h.kvTokens, 0).WarmTokens))
 		if !proposal.Home {

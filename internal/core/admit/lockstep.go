@@ -16,6 +16,8 @@ type lockstep struct {
 	roundS float64
 	// promptS and stalledS are sums for the next report.
 	promptS, stalledS float32
+	// doubted marks the ranks that may have failed while the rest work.
+	doubted []bool
 	// holdings is scratch space.
 	holdings []holding
 }

@@ -76,6 +76,7 @@ func (r *run) doubt(how core.Break) {
 	r.step(func(now core.Now) {
 		if how == core.Blank {
 			r.in.adapters.doubt(r.adapter)
+			r.in.group.noteBlank(r.rank)
 			r.in.symptoms.ended(now.AwakeS, false)
 		}
 		r.in.state.Broke(now, &r.state, how)
@@ -114,17 +115,19 @@ func (r *run) complete() (whole bool) {
 // step brings an event to the run's state machine, and closes the run if that has ended. The caller holds mu.
 func (r *run) step(event func(core.Now)) {
 	var failure *gatelink.Failure
+	var rankFails bool
 	r.in.update(func(now core.Now) {
 		event(now)
 		if r.ended || r.state.State() != core.Ended {
 			return
 		}
 		failure = &gatelink.Failure{Cause: r.state.Cause(), Unstarted: r.state.Unstarted() && !r.begun}
+		rankFails = r.in.noteFailure(r.rank, failure.Cause)
 		if failure.Cause == fleet.CauseErrored && r.adapter != "" && !slices.Contains(r.in.spec.Adapters, r.adapter) {
 			failure.Cause, failure.Unstarted = fleet.CauseEngineFailed, r.tokens == 0 // it has since been found to fail, or to be gone
 		}
 	})
-	if failure == nil || failure.Cause == fleet.CauseErrored && r.blank && r.complete() {
+	if failure == nil || failure.Cause == fleet.CauseErrored && r.blank && !rankFails && r.complete() {
 		return
 	}
 	if failure.Cause == fleet.CauseErrored && (r.reason.ClientFault() || r.reason.Final) { // the engine has survived it

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
@@ -21,6 +23,9 @@ type group struct {
 	// named is set if the engine runs a request on the rank that it is told to. It was asked when it had askedRanks, or is yet to be if that is 0.
 	named      bool
 	askedRanks int
+	// failing says why each doubted rank failed its last canary. blank lists the ranks that the next canary must ask too.
+	failing map[int]error
+	blank   []int
 }
 
 // noteRanks takes gauges that have been read. The caller holds mu.
@@ -102,6 +107,10 @@ func (in *instance) groupProblems() (found []string) {
 	if profile := &in.spec.Profile; profile.EnginePicksRank && in.gate.Observed == nil {
 		found = append(found, fmt.Sprintf("picks among its %d data-parallel ranks by itself, so it gets only as much work as one could hold: "+
 			"run a vLLM that reads X-data-parallel-rank, and let that header through any proxy", profile.Ranks))
+	}
+	if ranks := slices.Sorted(maps.Keys(in.group.failing)); len(ranks) > 0 {
+		found = append(found, fmt.Sprintf("gets no work on rank %d, which fails a request for one token (%d of its ranks do): %v",
+			ranks[0], len(ranks), in.group.failing[ranks[0]]))
 	}
 	return found
 }

@@ -203,23 +203,25 @@ func (in *instance) scrapeUntil(ctx context.Context) {
 	})
 }
 
-// canary asks the base model, and then each adapter that is in doubt, since runs wait for both.
+// canary asks the base model, and then each adapter and rank that is in doubt, since runs wait for all of them.
 func (in *instance) canary(strict bool) {
 	ctx, cancel := in.checkContext(in.gate.life)
 	defer cancel()
 	in.mu.Lock()
-	model, doubted := in.spec.Model, in.adapters.doubted
-	in.adapters.doubted = nil
+	model, doubted, ranks := in.spec.Model, in.adapters.doubted, in.group.blank
+	in.adapters.doubted, in.group.blank = nil, nil
 	in.mu.Unlock()
 	err := in.engine.Canary(ctx, upstream.Canary{Model: model, Strict: strict})
 	if err == nil {
 		in.tryAdapters(ctx, model, doubted)
+		for _, rank := range ranks {
+			in.tryRank(ctx, model, rank)
+		}
 	}
 	told, answered := errors.AsType[*chat.Error](err)
 	answer := health.Error
 	switch {
-	// A model that wants other prompts must not stay out for good. One whose proofs took such prompts has no such excuse.
-	case err == nil, answered && told.ClientFault() && !told.InDoubt() && !in.engine.TookChat():
+	case in.passesCanary(err):
 		answer = health.Token
 	case ctx.Err() != nil:
 		answer = health.NoAnswer
@@ -233,6 +235,12 @@ func (in *instance) canary(strict bool) {
 		in.canaryErr = cmp.Or(err, in.canaryErr)
 		in.state.Answered(now, answer)
 	})
+}
+
+// passesCanary judges a canary's result. A model that wants other prompts must not stay out for good. One whose proofs took such prompts has no such excuse.
+func (in *instance) passesCanary(err error) bool {
+	told, answered := errors.AsType[*chat.Error](err)
+	return err == nil || answered && told.ClientFault() && !told.InDoubt() && !in.engine.TookChat()
 }
 
 // checkModel returns what the engine serves, if the site counts that model in the engine's pool, and

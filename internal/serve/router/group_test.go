@@ -1,7 +1,9 @@
 package router_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -25,6 +27,26 @@ func (s *site) acceptsOf(t *testing.T, count int) int {
 
 func (m *machine) ranks() int { return m.gate.Declaration().Instances[0].Profile.Ranks }
 
+// readRankHeader makes the engine a group, and gives serve each request that names one of its ranks.
+func (e *engine) readRankHeader(ranks int, serve func(rank int, w http.ResponseWriter, r *http.Request)) {
+	e.ranks.Store(int64(ranks))
+	e.maker.Store("vllm")
+	e.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		rank, err := strconv.Atoi(r.Header.Get("X-data-parallel-rank"))
+		switch {
+		case !strings.HasPrefix(r.URL.Path, "/v1/"):
+			http.NotFound(w, r)
+		case err != nil:
+			e.chat(w, r)
+		case rank >= ranks:
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprintf(w, `{"error":{"message":"data_parallel_rank %d is out of range [0, %d).","code":400}}`, rank, ranks)
+		default:
+			serve(rank, w, r)
+		}
+	}))
+}
+
 func TestAGroupThatPicksItsOwnRanksGetsOnlyWhatFitsOnOne(t *testing.T) {
 	s := newSite(t, layout{machines: 1, maxRunning: 8, prepare: func(m *machine) { m.large.ranks.Store(4) }})
 	assert.Equal(t, 4, s.machines[0].ranks())
@@ -36,23 +58,10 @@ func TestAGroupThatReadsTheHeaderIsFilledRankByRank(t *testing.T) {
 	const ranks, placesEach = 4, 2
 	var byRank [ranks]atomic.Int64
 	s := newSite(t, layout{machines: 1, maxRunning: ranks * placesEach, prepare: func(m *machine) {
-		m.large.ranks.Store(ranks)
-		m.large.maker.Store("vllm")
-		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			rank, err := strconv.Atoi(r.Header.Get("X-data-parallel-rank"))
-			switch {
-			case !strings.HasPrefix(r.URL.Path, "/v1/"):
-				http.NotFound(w, r)
-			case err != nil:
-				m.large.chat(w, r)
-			case rank >= ranks:
-				w.WriteHeader(http.StatusBadRequest)
-				fmt.Fprintf(w, `{"error":{"message":"data_parallel_rank %d is out of range [0, %d).","code":400}}`, rank, ranks)
-			default:
-				byRank[rank].Add(1)
-				m.large.chat(w, r)
-			}
-		}))
+		m.large.readRankHeader(ranks, func(rank int, w http.ResponseWriter, r *http.Request) {
+			byRank[rank].Add(1)
+			m.large.chat(w, r)
+		})
 	}})
 	assert.Equal(t, ranks*placesEach, s.acceptsOf(t, 20))
 	for rank := range byRank {
@@ -76,4 +85,47 @@ func TestAnEngineWithOtherRanksThanItsProfileTakesNoWork(t *testing.T) {
 	assert.True(t, m.hasProblem("engine large takes no work: its profile has ranks: 4, but its metrics show 2"), m.gate.Problems())
 	m.large.ranks.Store(4)
 	s.await("it to be back", func() bool { return !m.hasProblem("engine large takes no work") })
+}
+
+// Ranks that share no expert layers fail apart. One that has failed is the emptiest, and its engine passes every check.
+func TestARankThatFailsAloneGetsNoWorkUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]http.HandlerFunc{
+		"errors": func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, `{"error":{"message":"device-side assert"}}`, http.StatusInternalServerError)
+		},
+		"gives empty answers": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "text/event-stream")
+			fmt.Fprintf(w, `data: {"model":%q,"choices":[{"index":0,"delta":{},"finish_reason":"stop"}]}`+"\n\ndata: [DONE]\n\n", largeModel)
+		},
+		"hangs": func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body) // only then does a server notice that its client has left
+			<-r.Context().Done()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var mended, usedAgain atomic.Bool
+			s := newSite(t, layout{machines: 1, clockScale: 2, prepare: func(m *machine) {
+				m.large.readRankHeader(4, func(rank int, w http.ResponseWriter, r *http.Request) {
+					if rank == 0 && !mended.Load() {
+						fail(w, r)
+						return
+					}
+					usedAgain.Store(rank == 0)
+					m.large.chat(w, r)
+				})
+			}})
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			for range 5 {
+				s.send(ask{ctx: ctx}).readAll().requireWhole(t, answerTokens)
+			}
+			const problem = "engine large gets no work on rank 0"
+			s.await("status to name the rank", func() bool { return s.machines[0].hasProblem(problem) })
+			mended.Store(true)
+			s.await("the rank to be back", func() bool { return !s.machines[0].hasProblem(problem) })
+			s.send(ask{}).readAll().requireWhole(t, answerTokens)
+			assert.True(t, usedAgain.Load())
+		})
+	}
 }

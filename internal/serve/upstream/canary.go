@@ -19,6 +19,8 @@ type Canary struct {
 	Naming         chat.AdapterNaming
 	// Strict asks a question that no sound model answers with nothing. Otherwise any one token will do, even one that ends the answer.
 	Strict bool
+	// Rank is as in a Call.
+	Rank *int
 }
 
 func (c Canary) body(request fields) []byte {
@@ -62,7 +64,7 @@ func (e *Engine) chatCanary(ctx context.Context, canary Canary) error {
 	if canary.Strict { // at a cap of one token, vLLM says "length" even if that token ends the answer
 		request["messages"], request["max_tokens"] = []fields{{"role": "user", "content": "Count from one to ten."}}, 2
 	}
-	stream, err := e.Start(ctx, Call{Body: canary.body(request)})
+	stream, err := e.Start(ctx, Call{Body: canary.body(request), Rank: canary.Rank})
 	if err != nil {
 		return err
 	}
