@@ -68,3 +68,34 @@ The need faded over two minutes, and lower ranks left it free. These are virtual
 It was not kept. It cost 11 to 25% of the pool, made the normal key worse off on six instances, and did nothing where answers of unknown length fill the memory's forecast.
 It also added to a fault that these drills show without it: with 100-token answers, 18 and 640 requests were refused while an instance was under half full. With one key none were.
 Keeping room only above three quarters full left 24 and 324, so that is not the whole cause. We did not trace the rest.
+
+## A reserve in place of foreseen claims
+
+Foreseen claims guess a priority's rate, and five bugs came of that: [X2902](bugs/X2902-one-request-claims-a-pool.md), X3303, X3501, X3704 and X4501. A fixed share for each higher priority would need no guess.
+We expected it to win, built several forms, and kept the claims. The reserves and the comparison are in the commit "Try reserves for higher priorities in place of foreseen claims". They never got a setting in the site's config.
+
+There were 53 loads of a minute, on 2 to 8 simulated instances. We wrote 17, of which seven are the tests' own. The other 36 were drawn at random: answers of one length or of many,
+and a high key that asks for 2 to 60% of the capacity, steadily, in spurts, or from 20 s on. The figures are from two seeds, and every form but the last was chosen on four others. Each row keeps the claims that refusals raise.
+
+| Lower priorities leave | High key refused: mean of the loads | In all, of 70,160 | Loads a point better, worse | Served: mean, worst | Normal key refused in four waves |
+|---|---|---|---|---|---|
+| **Foreseen claims (kept)** | 6.7% | 6,124 | | 100% | 1,274 |
+| Nothing beforehand | 13.4% | 11,416 | 0, 27 | 99.7%, 91% | 2,846 |
+| 20% of the places, for 10 s after a request | 4.5% | 8,085 | 11, 7 | 97.7%, 88% | 1,621 |
+| 20%, but at most 4 free for each one held | 5.3% | 8,273 | 11, 7 | 98.6%, 94% | 1,607 |
+| 30%, and 3 for each | 4.4% | 7,345 | 11, 7 | 97.8%, 91% | 1,890 |
+| 50%, and 2 for each | 3.3% | 5,377 | 13, 3 | 97.1%, 88% | 2,711 |
+| 50%, and 4 for each, once no lower answer has ended for 0.25 s | 4.5% | 5,266 | 10, 4 | 99.3%, 87% | 2,813 |
+
+Nobody was late under any of them. No one share was right:
+
+- **A small reserve fails a large key.** At 20%, a high key that asks for about 40% of the capacity had 662 of 2,950 requests refused, and none with claims.
+- **It also taxes a pool for a small key.** One high request a second cost a nearly full pool 4 to 6% of its output.
+- **A large reserve is paid for by the middle priority,** whose refusals doubled. It also broke a promise: one wave had 17 to 32 refusals beside a half-empty instance, where claims have none.
+- **It closes no bug.** With the last form, X3704's instance takes 38 requests, and 46 with claims. A burst of six leaves it 37 of 61, which is X2902 again. The wave with no `max_tokens` had 577 high refusals for 591.
+
+On the first two seeds we also tried a 20% reserve with no claims at all, which gave the normal key 3,831 refusals in those waves for 1,236.
+Keeping the whole 20% free, whatever the priority held, served as little as 84%.
+
+Reserves do win where a rate is hard to see, which the tests had not covered. Beside a wave, a key that asks for 2 s in every 6 had 334 of 1,200 requests refused, and one that starts once the pool is full had 133 of 780.
+A plain 20% refused neither any. `TestTheHighestPriorityIsServedBesideAWaveThoughItAsksInSpurts` marks that as open. A site that knows its high keys' size could be given a reserve beside the claims, but that would add a mechanism and remove none.

@@ -2,8 +2,6 @@ package admit
 
 import (
 	"math"
-	"os"
-	"strconv"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
@@ -31,15 +29,6 @@ const (
 	// Arrivals are random, so a claim has chanceShare of a standard deviation to spare.
 	chanceShare = 0.5
 )
-
-// knob reads one of the comparison's settings from the environment. FORE and RAISE turn on foreseen claims, and those that refusals raise.
-// R is the reserve's share of the places, which with HEAD is all kept free. It lasts for MEM seconds after a request, and only once no
-// lower answer has ended for DRY seconds. At most K places are free for each one held, and ONE counts as held by a priority that has asked lately.
-func knob(n string) float64 { v, _ := strconv.ParseFloat(os.Getenv(n), 64); return v }
-
-var kDry = knob("DRY")
-var kK = knob("K")
-var kFore, kRaise, kR, kMem, kHead = knob("FORE"), knob("RAISE"), knob("R"), knob("MEM"), knob("HEAD")
 
 // claim is the places that one priority has needed lately, as of atS.
 type claim struct {
@@ -91,9 +80,6 @@ func (c *claims) freed(nowS float64, rank uint8) {
 // foreseeClaims keeps places for those above a request before any is refused. It does so only while lower priorities
 // are filling the pool, or it is full, and room comes free too seldom to be waited for.
 func (a *Account) foreseeClaims(nowS float64, proposal *Proposal) {
-	if kFore == 0 {
-		return
-	}
 	dryS := longestDryS
 	if proposal.InheritShare > 0 {
 		dryS = min(poolDryS/float64(proposal.InheritShare), dryS)
@@ -166,7 +152,7 @@ func (a *Account) placesAskedBy(rank uint8, byS float64) (places float64) {
 // raiseClaim is told of a last resort that was refused while a lower priority has work on the instance.
 // Slack for a prompt comes back within a second, whatever the answers' lengths, so a lack of that raises none.
 func (a *Account) raiseClaim(nowS float64, rank uint8, refusal fleet.Refusal) {
-	if kRaise == 0 || rank >= claimedRanks || refusal == fleet.RefusedPrefill {
+	if rank >= claimedRanks || refusal == fleet.RefusedPrefill {
 		return
 	}
 	c := &a.sharing.claims[rank]
@@ -185,21 +171,6 @@ func (a *Account) claimedFrom(nowS float64, rank uint8) int32 {
 // unheldClaim is the part of a priority's claim that it does not hold just now.
 func (a *Account) unheldClaim(nowS float64, rank uint8) float64 {
 	c := &a.sharing.claims[rank]
-	if kR > 0 && (kDry == 0 || nowS > c.freedS+kDry) && (kMem == 0 || c.askedS > 0 && nowS < c.askedS+kMem) {
-		held := a.placesOf(rank)
-		want := kR / (1 - kR) * (float64(a.sequences) - held)
-		if kHead > 0 {
-			want = held + kR/(1-kR)*float64(a.sequences)
-		}
-		if kK > 0 {
-			least := 0.0
-			if !c.lapsed(nowS) {
-				least = knob("ONE")
-			}
-			want = min(want, held+kK*max(held, least))
-		}
-		return max(max(want, c.at(nowS))-held, 0)
-	}
 	if places := max(c.at(nowS), c.foreseen); places > 0 && !c.lapsed(nowS) {
 		return max(places-a.placesOf(rank), 0)
 	}

@@ -59,10 +59,15 @@ func share(t *testing.T, instances, promptTokens int, answers scenario.Burst, te
 	return counts
 }
 
-// playTenants takes the answers' lengths and cap from a burst.
-func playTenants(t *testing.T, instances, promptTokens int, answers scenario.Burst, tenants ...tenant) (*admissions, *score.Report) {
+func emptyLargePool(t *testing.T, instances int) *scenario.Scenario {
 	s := load(t, "overload", float64(instances)/1000)
 	s.DurationS, s.Traffic.Rate, s.Traffic.Classes = sharedS, 1, &scenario.Classes{Small: 1}
+	return s
+}
+
+// playTenants takes the answers' lengths and cap from a burst.
+func playTenants(t *testing.T, instances, promptTokens int, answers scenario.Burst, tenants ...tenant) (*admissions, *score.Report) {
+	s := emptyLargePool(t, instances)
 	counts, ranks := &admissions{promptTokens: promptTokens}, map[string]uint8{}
 	for at, tenant := range tenants {
 		ranks[tenant.key] = tenant.rank
@@ -175,5 +180,24 @@ func TestTheHighestPriorityIsServedBesideAWaveOfLongAnswers(t *testing.T) {
 func TestTheHighestPriorityIsServedBesideANewKeysWaveWithNoCap(t *testing.T) {
 	t.Parallel()
 	counts, _ := playTenants(t, 6, 20, scenario.Burst{OutputTokens: scenario.Lognormal{Mean: 400}}, threeKeys(106)...)
+	knownbug.Expect(t, "T5", func(t knownbug.T) { assert.Zero(t, counts.everRefused[0]) })
+}
+
+func TestTheHighestPriorityIsServedBesideAWaveThoughItAsksInSpurts(t *testing.T) {
+	t.Parallel()
+	s, counts := emptyLargePool(t, 6), &admissions{promptTokens: 100}
+	ranks := map[string]uint8{"high": 0, "low": 1}
+	send := func(key string, perS, atS, forS int) {
+		burst := exactly(600)
+		burst.Requests, burst.OverS, burst.Class, burst.Key = perS*forS, float64(forS), new(larkspur.ClassLarge), key
+		burst.PromptTokens.Mean = float64(counts.promptTokens + int(ranks[key]))
+		s.Events = append(s.Events, scenario.Event{AtS: float64(atS), Burst: &burst})
+	}
+	send("low", 200, 0, sharedS-1)
+	for atS := 0; atS < sharedS; atS += 6 {
+		send("high", 30, atS, 2)
+	}
+	_, err := virtual.Run(t.Context(), s, virtual.Options{Ranks: ranks, Sink: counts})
+	require.NoError(t, err)
 	knownbug.Expect(t, "T5", func(t knownbug.T) { assert.Zero(t, counts.everRefused[0]) })
 }
