@@ -125,6 +125,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 ## Running a site
 
 - [enrolment](enrolment.md): gates that join, leave and reload their config.
+- [behind-a-gateway](behind-a-gateway.md): a tenant is a key made for one request, and what did not follow from that.
+- [canaries](canaries.md): steering one revision and setting the others aside, and what that costs the offer.
 - [config-in-mid-write](config-in-mid-write.md): telling a stalled write from an edit.
 - [on-call-page](on-call-page.md): the dashboard.
 - [what-a-shift-lead-sees](what-a-shift-lead-sees.md): where lateness is counted, and what the least offer leaves out.
@@ -153,6 +155,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [checking-the-power-side](checking-the-power-side.md): commands, status and limits under faults, and which changed tests had become less strict.
 - [checking-answers-on-vllm](checking-answers-on-vllm.md): more parsers, two moves in a row, and what a move cannot keep.
 - [checking-the-keys](checking-the-keys.md): records of the key table and the handle under faults.
+- [checking-the-fleet](checking-the-fleet.md): 18 records of three real sites under faults, five fixes, and one that gained nothing.
+- [checking-the-busy-site](checking-the-busy-site.md): two answers for a key that waited, the resold tail, and why small pools keep their reserve.
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.
