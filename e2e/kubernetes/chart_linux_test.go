@@ -25,7 +25,7 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 		s.install()
 		s.serveExternalMetrics()
 		s.attachToTheSitesOwnPods()
-		traffic := startLoad(t, s.shell("cat client.key"), requestsPerS)
+		s.traffic = startLoad(t, s.shell("cat client.key"), requestsPerS)
 		s.checkWhatPodsLearn()
 		baselineKW := s.cut()
 		t.Logf("%3.0f s: cutting %g kW from %.1f", time.Since(started).Seconds(), cutKW, baselineKW)
@@ -38,16 +38,17 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 		step("changed keys", s.addAndRevokeAKey)
 		step("scaled engines down and routers up", s.scaleEnginesDown)
 		step("scaled engines up", s.scaleEnginesUp)
-		step("rolled out an engine", s.rollOutAnEngine)
+		step("tried a canary", s.tryACanary)
+		step("rolled out its revision", s.rollOutTheCanarysRevision)
 		step("lost a node", s.loseANode)
 		step("scaled routers down", s.scaleRoutersDown)
 		step("drained a node", s.drainANode)
 		step("upgraded the chart", func() { s.upgrade("image: localhost/ebbgate:2") })
 
-		traffic.stop()
-		t.Logf("%d answers were whole, %d requests refused and %d lost", traffic.whole.Load(), traffic.refused.Load(), traffic.lost.Load())
-		assert.Zero(t, traffic.lost.Load())
-		assert.Greater(t, traffic.whole.Load(), 1000*max(traffic.refused.Load(), 1))
+		s.traffic.stop()
+		t.Logf("%d answers were whole, %d requests refused and %d lost", s.traffic.whole.Load(), s.traffic.refused.Load(), s.traffic.lost.Load())
+		assert.Zero(t, s.traffic.lost.Load())
+		assert.Greater(t, s.traffic.whole.Load(), 1000*max(s.traffic.refused.Load(), 1))
 	})
 }
 
@@ -95,8 +96,10 @@ spec:
 	assert.Equal(s.t, before, s.pods("app=own"), "nothing may change the site's pods, or even their status")
 }
 
+const patchOwnPods = `kubectl patch deployment/own --patch "$(kubectl get configmap ebbgate-patches --output 'jsonpath={.data.large-pod}')"`
+
 func (s *site) attachToTheSitesOwnPods() {
-	s.shell(`kubectl patch deployment/own --patch "$(kubectl get configmap ebbgate-patches --output 'jsonpath={.data.large-pod}')"`)
+	s.shell(patchOwnPods)
 	s.settle()
 	require.Len(s.t, s.pods("app=own,ebbgate/role=gate"), 2)
 }
@@ -144,11 +147,6 @@ func (s *site) addAndRevokeAKey() {
 	publish(true)
 	s.shell("ebbgate keys remove brief")
 	publish(false)
-}
-
-func (s *site) rollOutAnEngine() {
-	s.shell("kubectl set image deployment/own engine=localhost/engine:2")
-	s.upgrade(`machines: {large-pod: {engine: {image: "localhost/engine:2"}}}`)
 }
 
 // busiestNode is the node with the most answers, of those that have a pod of some role.

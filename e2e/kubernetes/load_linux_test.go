@@ -25,7 +25,9 @@ type load struct {
 	t                    *testing.T
 	client               openai.Client
 	whole, refused, lost atomic.Int64
-	stop                 func()
+	// fromV2 counts the replies that name that revision.
+	fromV2 atomic.Int64
+	stop   func()
 }
 
 func startLoad(t *testing.T, key string, perS float64) *load {
@@ -59,15 +61,19 @@ func startLoad(t *testing.T, key string, perS float64) *load {
 func (l *load) ask(question string, tokens int) error {
 	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
 	defer cancel()
+	var reply *http.Response
 	stream := l.client.Chat.Completions.NewStreaming(ctx,
 		openai.ChatCompletionNewParams{Model: "large", Messages: []openai.ChatCompletionMessageParamUnion{openai.UserMessage(question)}},
-		option.WithJSONSet("sim_output_tokens", tokens), option.WithJSONSet("sim_prompt_tokens", 500))
+		option.WithJSONSet("sim_output_tokens", tokens), option.WithJSONSet("sim_prompt_tokens", 500), option.WithResponseInto(&reply))
 	defer stream.Close()
 	var got, want strings.Builder
 	for stream.Next() {
 		for _, choice := range stream.Current().Choices {
 			got.WriteString(choice.Delta.Content + choice.FinishReason)
 		}
+	}
+	if reply != nil && reply.Header.Get("Ebbgate-Revision") == "@v2" {
+		l.fromV2.Add(1)
 	}
 	sum := sha256.Sum256([]byte(question))
 	for k := range tokens {

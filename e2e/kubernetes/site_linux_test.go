@@ -52,6 +52,7 @@ type site struct {
 	*cluster
 	chart    string
 	operator *api.Client
+	traffic  *load
 }
 
 // newSite writes the site's files and its config map, which is all that a trial needs.
