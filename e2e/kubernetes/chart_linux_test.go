@@ -30,14 +30,15 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 		baselineKW := s.cut()
 		t.Logf("%3.0f s: cutting %g kW from %.1f", time.Since(started).Seconds(), cutKW, baselineKW)
 
-		step := func(name string, do func()) {
-			heldKW := baselineKW - meanKW(t.Context(), do)
-			t.Logf("%3.0f s: %s, with %.1f kW cut", time.Since(started).Seconds(), name, heldKW)
-			assert.GreaterOrEqual(t, heldKW, 0.9*cutKW, name)
+		step := func(name string, do func()) (leastCutKW float64) {
+			meanKW, peakKW := watchPower(t.Context(), do)
+			t.Logf("%3.0f s: %s, with %.1f kW cut, and %.1f at the least", time.Since(started).Seconds(), name, baselineKW-meanKW, baselineKW-peakKW)
+			assert.GreaterOrEqual(t, baselineKW-meanKW, 0.9*cutKW, name)
+			return baselineKW - peakKW
 		}
 		step("changed keys", s.addAndRevokeAKey)
 		step("scaled engines down and routers up", s.scaleEnginesDown)
-		step("scaled engines up", s.scaleEnginesUp)
+		assert.GreaterOrEqual(t, step("scaled engines up", s.scaleEnginesUp), 0.9*cutKW, "pods that start must not dent the cut")
 		step("tried a canary", s.tryACanary)
 		step("rolled out its revision", s.rollOutTheCanarysRevision)
 		step("lost a node", s.loseANode)
@@ -124,7 +125,7 @@ func (s *site) checkWhatPodsLearn() {
 // cut returns the true power before it.
 func (s *site) cut() (baselineKW float64) {
 	time.Sleep(10 * time.Second) // for the first answers to end
-	baselineKW = meanKW(s.t.Context(), func() { time.Sleep(30 * time.Second) })
+	baselineKW, _ = watchPower(s.t.Context(), func() { time.Sleep(30 * time.Second) })
 	s.t.Log(s.shell("ebbgate status | grep Available"))
 	s.shell("ebbgate curtail %gkW --for 20m", cutKW)
 	return baselineKW

@@ -103,21 +103,21 @@ func (l *load) judge(err error) {
 	}
 }
 
-// meanKW runs a step, and gives the site's mean true power meanwhile.
-func meanKW(ctx context.Context, step func()) float64 {
+// watchPower runs a step, and gives the site's true power meanwhile.
+func watchPower(ctx context.Context, step func()) (meanKW, peakKW float64) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	mean := make(chan float64, 1)
-	go func() {
-		var sumKW, samples float64
+	var sumKW, samples float64
+	var sampling sync.WaitGroup
+	sampling.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
 			if kw, err := trueKW(ctx); err == nil {
-				sumKW, samples = sumKW+kw, samples+1
+				sumKW, samples, peakKW = sumKW+kw, samples+1, max(peakKW, kw)
 			}
 		}
-		mean <- sumKW / samples
-	}()
+	})
 	step()
 	stop()
-	return <-mean
+	sampling.Wait()
+	return sumKW / samples, peakKW
 }
