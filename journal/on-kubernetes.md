@@ -56,3 +56,6 @@ The documented steps were run once from 0.5.0's chart and binary, under load: 51
 
 `e2e/kubernetes` runs four nodes in namespaces. Its first whole run on two cores refused 64 of 1,145 requests. 58 came while I compiled on the same cores, and one was the 503 above.
 The other five came as containers started: kubelets starved routers for about 100 ms, which routers took for a congested network. With Kubernetes's own programs at the lowest priority, as if they had cores of their own, none was refused.
+
+The three runs with every step took about 346 s each, on two cores. Each had about 1,580 whole answers, and none refused or lost. The canary gave 10 of 179 to 199.
+A command of 5 kW held 7.2 to 8.8 kW on average in each step, since this site cuts in steps of over 1 kW. In the two runs that recorded it, the least cut was 6.7 kW as pods started, and once 3.9 kW as a node was lost.
