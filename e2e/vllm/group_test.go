@@ -22,8 +22,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/health"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 	"github.com/ebbgate/ebbgate/profiles"
 )
+
+const longTokens = 5500
 
 func TestTwoDataParallelRanks(t *testing.T) {
 	t.Parallel()
@@ -41,7 +45,7 @@ func TestTwoDataParallelRanks(t *testing.T) {
 	}
 	t.Run("long prompts do not overfill one rank", func(t *testing.T) {
 		site := vllm.StartSite(t, vllm.SiteOptions{Engines: engines[:1], Edit: describeGroup})
-		alternateLongAndShort(t, site)
+		alternateLongAndShort(t, site, group)
 		awaitStatus(t, operatorOf(site), "status to tell of the ranks", func(s api.Status) bool {
 			return warns(s, "picks among its 2 data-parallel ranks") && len(s.Pools) > 0 && s.Pools[0].Ranks == 2
 		})
@@ -49,10 +53,18 @@ func TestTwoDataParallelRanks(t *testing.T) {
 	t.Run("a rank's death moves the answers of both", func(t *testing.T) {
 		killARank(t, vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Edit: describeGroup}), group, alone)
 	})
+	t.Run("named ranks each get a long prompt", func(t *testing.T) {
+		group.Options.Flags = append(group.Options.Flags, "--middleware", "rank_header.RankHeader")
+		group.Restart(t)
+		gauges := alternateLongAndShort(t, vllm.StartSite(t, vllm.SiteOptions{Engines: engines[:1], Edit: describeGroup}), group)
+		emptierShare := 2*gauges.MeanKVShare - gauges.KVShare
+		assert.Greater(t, emptierShare*rankTokens, float64(longTokens))
+	})
 }
 
 // alternateLongAndShort makes vLLM, which balances by count, give every long prompt to one rank. A third would wait there for an answer to end.
-func alternateLongAndShort(t *testing.T, site *vllm.Site) {
+// It returns the group's gauges while all that were accepted still run.
+func alternateLongAndShort(t *testing.T, site *vllm.Site, group *vllm.Engine) health.Gauges {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, hangUp := context.WithCancel(t.Context())
@@ -60,7 +72,7 @@ func alternateLongAndShort(t *testing.T, site *vllm.Site) {
 	var ended atomic.Int32
 	var served [2]int
 	for i := range 8 {
-		question := userSays(vllm.Class, strconv.Itoa(i)+strings.Repeat(" the", []int{5500, 5}[i%2]))
+		question := userSays(vllm.Class, strconv.Itoa(i)+strings.Repeat(" the", []int{longTokens, 5}[i%2]))
 		question.MaxCompletionTokens = openai.Int(1200)
 		stream := chatClient(site.URL, site.APIKey).NewStreaming(ctx, question, option.WithMaxRetries(0))
 		if !stream.Next() {
@@ -80,6 +92,12 @@ func alternateLongAndShort(t *testing.T, site *vllm.Site) {
 		time.Sleep(300 * time.Millisecond) // vLLM balances by counts that its ranks send every 100 ms
 	}
 	assert.NotContains(t, served, 0, "some of each length are served")
+	engine, err := upstream.New(group.URL, "")
+	require.NoError(t, err)
+	defer engine.Close()
+	gauges, err := engine.Gauges(ctx)
+	require.NoError(t, err)
+	return gauges
 }
 
 func killARank(t *testing.T, site *vllm.Site, group, alone *vllm.Engine) {
