@@ -310,7 +310,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	if t.stage == gone {
 		retry := *t
 		retry.recovery, retry.choosy, retry.firstDueS = true, false, t.firstDueS+nowS-t.proposedS
-		if a.fit(nowS, &retry, true) != fleet.Admitted {
+		if rankGone := t.Rank() >= a.profile.NamedRanks(); rankGone || a.fit(nowS, &retry, true) != fleet.Admitted {
 			return false
 		}
 		// Kept as the deadline, so that one overdue request does not shut the instance until it catches up.

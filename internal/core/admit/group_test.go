@@ -116,3 +116,14 @@ func TestAGroupInTheHeavyLaneTakesAShortPromptOnlyAsALastResort(t *testing.T) {
 	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 500, LastResort: true}))
 	assert.Equal(t, fleet.Admitted, r.refusal(admit.Proposal{PromptTokens: 10_000}))
 }
+
+func TestALapsedReservationCannotStartOnARankThatHasGone(t *testing.T) {
+	profile := groupProfile(450_000)
+	r := newGroupRig(t, plan.Open, profile)
+	r.proposal(admit.Proposal{PromptTokens: 100})
+	second, _ := r.proposal(admit.Proposal{PromptTokens: 100})
+	r.nowS += 2 * admit.ReserveS
+	r.Report(r.nowS)
+	require.True(t, r.Regroup(profile.OnAnyRank()))
+	assert.False(t, r.Commit(r.nowS, second))
+}
