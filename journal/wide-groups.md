@@ -69,7 +69,23 @@ On groups that room is now kept only for a request with media. Text is bounded a
 
 The scorer called a refusal needless if any rank was under half of its own limits, even while another held it up for seconds. A rank's time for prompts now includes the time that it waits for the others'. With no groups the rule is the same.
 
+## Where it ended
+
+[The manual](../docs/groups.md#what-groups-can-cut) has the table. Groups of eight hold 430 kW on five seeds, with t90 of 8.7 to 9.3 s. At 500 kW t90 is 13 to 17 s. Two of the five runs refused one request each, so strictly only three are firm.
+That is under half of the rough model's 937, and no steering after the command could close the gap: admitting nothing gives 532 kW at 10 s. Over half of the groups are packed with long answers before any cut, since lockstep leaves so little to spare.
+
+Plain chat has no long prompts, and does far better. We called all or part of the offer 48 times, on 5 to 75 groups of four or eight, and every call was firm. The offer was 23% of the truth on five groups of eight, 72% on 13 and 88% on 38.
+On the production mix, 13 or 25 groups of eight offer next to nothing, where about 17 and 45 kW could be cut. They refuse long prompts with or without a command, and 25 or 50 groups of four did in three runs of twelve.
+
+Of 24 random fault schedules on 20 groups of four, 23 kept every promise. In the other, status gave a cut as 23.4 kW when it was 26.9.
+
+Three overloads on groups of four made nobody late. But the scorer calls 3,589 of `overload`'s 60,000 refusals needless. With no rounds it calls 289 so, while 71,500 are refused.
+Our guess is that it sees a held request only once its engine starts it, so that a group with a full round waiting looks roomy. We have not checked that, and left the scorer as it is.
+
 ## Separate prefill
 
 Nearly all of the above is the cost of reading prompts in lockstep, which is why such sites have prefill workers. With them, a decoding ticket owes one token, so prompts never take the share at which rounds begin, and only the count of places and memory by rank remains.
+To see what that could give, we ran 100 groups of eight whose prompts cost only the handover, 0.002 ms a token, and no workers. They offered 799 kW, and cut 772 at 10 s, with nobody late or refused, on one seed.
+Workers would add a cut of their own.
+
 The seams are these. `newTicket` would take the context as supplied. The commit already waits until `Ticket.StartS`, with its reservation kept, as it would for the worker's reply. And `allocate.grouped` would be false for such a pool.

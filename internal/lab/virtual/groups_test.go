@@ -69,6 +69,18 @@ func TestTheProductionMixOnGroupsOfEightIsOnTime(t *testing.T) {
 	knownbug.Expect(t, "X4901", func(t knownbug.T) { assert.Zero(t, refused[false]) })
 }
 
+func TestAnOverloadOfGroupsMakesNobodyLate(t *testing.T) {
+	t.Parallel()
+	needless := 0.0
+	for _, name := range []string{"overload", "admission/overload-long-answers", "admission/overload-mooncake"} {
+		report := play(t, onGroups(t, name, 4, 0.02, load(t, name, 1).DurationS))
+		require.Positive(t, report.Requests.Refused, name)
+		needless += countOf(score.NeedlessRefusal, report.Violations)
+		assert.Empty(t, without(report.Violations, score.NeedlessRefusal), name)
+	}
+	knownbug.Expect(t, "X4901", func(t knownbug.T) { assert.Zero(t, needless) })
+}
+
 func TestTheOfferOfAFewGroupsIsFirm(t *testing.T) {
 	t.Parallel()
 	for _, scale := range []float64{0.04, 0.08} { // five groups, and ten
