@@ -85,8 +85,9 @@ type forwarding struct {
 	// failedPeers have declined it, or have failed under it.
 	failedPeers []*peer
 	// peer has the request, or has been asked to take it.
-	peer    *peer
-	counted counted
+	peer *peer
+	// inCensus is set while its router's Census counts it.
+	inCensus bool
 	// wasAway is set from a peer's failure until the next search. settled is set once the request is to look no further than home.
 	wasAway, settled bool
 }
@@ -171,8 +172,7 @@ func (r *Request) forwardTo(chosen *peer) {
 	if f.Moved {
 		f.DecideS = movedDecideS
 	}
-	r.setPeer(chosen)
-	r.State, r.Forward = Forwarding, f
+	r.State, r.peer, r.Forward = Forwarding, chosen, f
 	r.Wait = reach.Wait{MostS: roundTripS + f.DecideS + reach.PromptS*max(r.router.ClockScale, 1)}
 }
 
@@ -233,8 +233,7 @@ func (r *Request) forwardUnanswered() {
 // The shell reports a link that breaks or falls silent by Failed.
 func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 	if end.Outcome == Failed { // it has brought down engines there, and must not go round the fleet
-		r.nowS = nowS
-		r.setPeer(nil)
+		r.nowS, r.peer = nowS, nil
 		r.end(Failed, end.Reason)
 		return
 	}
@@ -251,10 +250,7 @@ func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bo
 	r.restart(0)
 }
 
-func (r *Request) leavePeer() {
-	r.failedPeers = append(r.failedPeers, r.peer)
-	r.setPeer(nil)
-}
+func (r *Request) leavePeer() { r.failedPeers, r.peer = append(r.failedPeers, r.peer), nil }
 
 // PeerSilenceS is how long a stream from a peer waits for its silent link. contextTokens is 0 until its first token.
 func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {

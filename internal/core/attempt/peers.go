@@ -20,7 +20,6 @@ type peer struct {
 	// link has the verdicts since the last report. It is of use only while the link is sound.
 	link          report.Link
 	shunnedUntilS float64
-	pools         map[fleet.Pool]atPeer
 	pings
 	censuses
 }
@@ -30,7 +29,7 @@ func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
 	peers := make([]*peer, len(others))
 	for at, other := range others {
 		if peers[at] = rt.peer(other.Site); peers[at] == nil {
-			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}, pools: map[fleet.Pool]atPeer{}}
+			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}}
 			peers[at].believed = map[string]int{}
 		}
 		peers[at].Location = other
@@ -59,7 +58,7 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 	rt, best := r.router, math.Inf(1)
 	for _, lease := range away.Leases {
 		p := rt.peer(lease.Site)
-		if p == nil || r.nowS > rt.held.MadeAtS+float64(lease.ForS) || !r.mayUse(p) || r.leaseIsFull(p, &lease) {
+		if p == nil || r.nowS > rt.held.MadeAtS+float64(lease.ForS) || !r.mayUse(p) {
 			continue
 		}
 		leasedShare += float64(lease.Share)
@@ -84,7 +83,6 @@ func (r *Request) countArrival(where report.Whereabouts) {
 	if len(rt.peers) == 0 || r.progress.Model != nil {
 		return
 	}
-	r.countOwn(true)
 	sight := r.foresee()
 	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
 	at := slices.IndexFunc(rt.arrivals, func(a report.Arrivals) bool {
