@@ -101,7 +101,8 @@ func (r *Request) joinedAway(verdict Verdict) {
 }
 
 func (r *Request) missedAway(fate Fate) {
-	r.peer, r.refused = nil, false
+	r.setPeer(nil)
+	r.refused = false
 	if r.progress.Stranded && (fate == Silent || fate == Lost) && r.nowS < r.progressS+strandedWaitS {
 		r.wait()
 	} else {

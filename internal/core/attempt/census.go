@@ -63,10 +63,10 @@ type resumableKey struct {
 
 // countResumable enters an accepted request in its router's Census, or takes it out.
 func (r *Request) countResumable(in bool) {
-	if in == r.inCensus || !r.Key.Private() || !r.mayUseScope(true) {
+	if in == r.counted.resumable || !r.Key.Private() || !r.mayUseScope(true) {
 		return
 	}
-	r.inCensus = in
+	r.counted.resumable = in
 	counts, key := r.router.resumable, resumableKey{r.KeyAlias, r.MayRunIn}
 	if in {
 		counts[key]++

@@ -52,6 +52,8 @@ type Forward struct {
 	Tokens, CountedTokens int    `cbor:",omitempty"`
 	// Doubted is set if nothing but its client's word says that a moved answer was ever accepted. The peer places it as new work.
 	Doubted bool `cbor:",omitempty"`
+	// Unleased asks for the same, because the lease has no room for it.
+	Unleased bool `cbor:",omitempty"`
 	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.
 	Run  RunID `cbor:",omitempty"`
 	Join *Join `cbor:",omitempty"`
@@ -85,11 +87,12 @@ type forwarding struct {
 	// failedPeers have declined it, or have failed under it.
 	failedPeers []*peer
 	// peer has the request, or has been asked to take it.
-	peer *peer
-	// inCensus is set while its router's Census counts it.
-	inCensus bool
+	peer    *peer
+	counted counted
 	// wasAway is set from a peer's failure until the next search. settled is set once the request is to look no further than home.
 	wasAway, settled bool
+	// unleased is set from when a moved answer finds every lease full until its next search.
+	unleased bool
 }
 
 // Site names the peer that the request is Forwarding to, or Streaming from. It is empty for a run at this site.
@@ -126,7 +129,7 @@ func (r *Request) whereabouts() report.Whereabouts {
 // forward reports whether the request goes to a peer. A new one does if the plan says so, and so does one that another peer has dropped.
 func (r *Request) forward() bool {
 	again, settled := r.wasAway && len(r.failedPeers) < maxForwards && !r.pressed(), r.settled
-	r.wasAway, r.settled = false, true
+	r.wasAway, r.settled, r.unleased = false, true, false
 	away := r.router.held.Away(r.Class.Pools[0])
 	if away != nil && !settled {
 		r.countEligible()
@@ -161,7 +164,7 @@ func (r *Request) forwardTo(chosen *peer) {
 	roundTripS := float64(chosen.link.RoundTripS)
 	f := Forward{
 		MayRunIn: r.MayRunIn, Class: r.Class.Name, PerTokenMs: r.Class.PerTokenMs, Models: r.router.modelsOf(r.Class),
-		Moved: r.Accepted(), Doubted: r.standing == doubted,
+		Moved: r.Accepted(), Doubted: r.standing == doubted, Unleased: r.unleased,
 		Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
 		Adapter: r.Adapter, PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
 		Batch: r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
@@ -172,7 +175,8 @@ func (r *Request) forwardTo(chosen *peer) {
 	if f.Moved {
 		f.DecideS = movedDecideS
 	}
-	r.State, r.peer, r.Forward = Forwarding, chosen, f
+	r.setPeer(chosen)
+	r.State, r.Forward = Forwarding, f
 	r.Wait = reach.Wait{MostS: roundTripS + f.DecideS + reach.PromptS*max(r.router.ClockScale, 1)}
 }
 
@@ -233,7 +237,8 @@ func (r *Request) forwardUnanswered() {
 // The shell reports a link that breaks or falls silent by Failed.
 func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 	if end.Outcome == Failed { // it has brought down engines there, and must not go round the fleet
-		r.nowS, r.peer = nowS, nil
+		r.nowS = nowS
+		r.setPeer(nil)
 		r.end(Failed, end.Reason)
 		return
 	}
@@ -250,7 +255,10 @@ func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bo
 	r.restart(0)
 }
 
-func (r *Request) leavePeer() { r.failedPeers, r.peer = append(r.failedPeers, r.peer), nil }
+func (r *Request) leavePeer() {
+	r.failedPeers = append(r.failedPeers, r.peer)
+	r.setPeer(nil)
+}
 
 // PeerSilenceS is how long a stream from a peer waits for its silent link. contextTokens is 0 until its first token.
 func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {

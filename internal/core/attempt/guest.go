@@ -52,7 +52,7 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	if f.Moved {
 		r.Resumed = f.Begun != nil
 		r.raise(doubted)
-		if !f.Doubted {
+		if !f.Doubted && !f.Unleased {
 			r.raise(committed)
 		}
 		r.restart(0)

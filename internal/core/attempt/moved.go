@@ -1,6 +1,9 @@
 package attempt
 
-import "github.com/ebbgate/ebbgate/internal/core/fleet"
+import (
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
 
 // A failure of a whole site, or of the link to one, moves more answers than one site can read again within the recovery gap.
 // An accepted answer outranks the cut, so it may use any lease that stands, whatever share of new requests the plan sends away.
@@ -14,14 +17,24 @@ func (r *Request) forwardMoved() bool {
 	if begun := r.progress.Model; begun != nil && begun.Pool != r.Class.Pools[0] { // a peer takes no downgraded answer
 		return false
 	}
-	chosen, _ := r.choosePeer(away)
-	if chosen == nil && away.Nearby != nil {
-		chosen, _ = r.choosePeer(away.Nearby)
+	chosen := r.chooseAnyPeer(away)
+	if chosen == nil {
+		r.unleased = true
+		chosen = r.chooseAnyPeer(away)
 	}
 	if chosen != nil {
 		r.sendTo(chosen)
 	}
 	return chosen != nil
+}
+
+// chooseAnyPeer prefers those of other areas.
+func (r *Request) chooseAnyPeer(away *plan.Away) *peer {
+	chosen, _ := r.choosePeer(away)
+	if chosen == nil && away.Nearby != nil {
+		chosen, _ = r.choosePeer(away.Nearby)
+	}
+	return chosen
 }
 
 // couldComeBack reports whether this site could read the request's prompt within the recovery gap, if its peer fell silent.

@@ -15,17 +15,6 @@ const (
 	maxOverflows = 2
 )
 
-// leaseScope names a pool's leases in the site's own area, or those in the others.
-type leaseScope struct {
-	pool   fleet.Pool
-	nearby bool
-}
-
-// mayUseScope reports whether the request's key lets it use the leases in the site's own area, or those in the others.
-func (r *Request) mayUseScope(nearby bool) bool {
-	return r.movable() || nearby && r.MayRunIn == fleet.InArea
-}
-
 // overflowCount has fading counts of the new requests that may use some leases, and of those that overflowed to them.
 type overflowCount struct{ eligible, overflowed float64 }
 

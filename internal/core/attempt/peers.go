@@ -20,6 +20,8 @@ type peer struct {
 	// link has the verdicts since the last report. It is of use only while the link is sound.
 	link          report.Link
 	shunnedUntilS float64
+	// running counts the router's requests that it has, or has been asked to take.
+	running map[fleet.Pool]int
 	pings
 	censuses
 }
@@ -29,7 +31,7 @@ func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
 	peers := make([]*peer, len(others))
 	for at, other := range others {
 		if peers[at] = rt.peer(other.Site); peers[at] == nil {
-			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}}
+			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}, running: map[fleet.Pool]int{}}
 			peers[at].believed = map[string]int{}
 		}
 		peers[at].Location = other
@@ -61,6 +63,9 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 		if p == nil || r.nowS > rt.held.MadeAtS+float64(lease.ForS) || !r.mayUse(p) {
 			continue
 		}
+		if r.Accepted() && !r.unleased && r.leaseIsFull(p, &lease) {
+			continue
+		}
 		leasedShare += float64(lease.Share)
 		if cost := -math.Log(1-unit(scramble(r.draw^p.hash))) / float64(lease.Share); cost < best {
 			chosen, best = p, cost
@@ -83,6 +88,7 @@ func (r *Request) countArrival(where report.Whereabouts) {
 	if len(rt.peers) == 0 || r.progress.Model != nil {
 		return
 	}
+	r.countOwn(true)
 	sight := r.foresee()
 	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
 	at := slices.IndexFunc(rt.arrivals, func(a report.Arrivals) bool {

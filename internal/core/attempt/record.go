@@ -216,7 +216,8 @@ func (r *Request) Farewell() (op keytable.Op, due bool) {
 // leaveSource gives up the run that the request was reading.
 func (r *Request) leaveSource() {
 	r.finishing, r.finished, r.replaying = false, false, false
-	r.peer, r.copying = nil, copying{}
+	r.setPeer(nil)
+	r.copying = copying{}
 	if r.recorded() {
 		r.left, r.from = append(r.left, r.Source.Run), r.Source.Run
 	}

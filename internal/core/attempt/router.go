@@ -94,6 +94,8 @@ type Router struct {
 	peers     []*peer
 	arrivals  []report.Arrivals
 	overflows map[leaseScope]overflowCount
+	// running counts the answers that began at this router and may use some leases, wherever they run.
+	running map[leaseScope]int
 	// resumable counts the answers that their clients could take to another site.
 	resumable map[resumableKey]int
 }
@@ -103,7 +105,7 @@ func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
 	rt := &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
-		random: random, pausing: map[string]int{}, resumable: map[resumableKey]int{},
+		random: random, pausing: map[string]int{}, running: map[leaseScope]int{}, resumable: map[resumableKey]int{},
 	}
 	rt.Reach.Vouched = rt.vouched
 	return rt
