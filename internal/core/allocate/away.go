@@ -9,6 +9,7 @@ import (
 
 // away is the Away lever. Its use is a share of the requests that may leave the area, the same in every flow. So a conversation
 // leaves whole, whichever tiers its turns are in, and peers get the mix of work that they have granted room for.
+// Routers send very long prompts last (plan.Away.Draw). That changes the mix, but not the share of the work.
 type away struct{ e *forecast.Estimate }
 
 // easePerS is quick: a site that has sent away too much cannot draw its target, however it spreads the rest.

@@ -147,13 +147,16 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 	if nearby { // the requests that are left have only high draws
 		draw = scramble(draw)
 	}
-	share := away.Share
-	if sight := r.foresee(); sight.Cached || sight.Kept && !r.couldComeBack() {
+	share, drawn := away.Share, unit(draw)
+	switch sight := r.foresee(); {
+	case sight.Cached || sight.Kept && !r.couldComeBack():
 		share = away.ContextShare
-	} else if sight.Kept {
+	case sight.Kept:
 		share = max(share, away.ContextShare)
+	default:
+		drawn = away.Draw(drawn, !r.couldComeBack())
 	}
-	if unit(draw) >= min(float64(share), leasedShare) {
+	if drawn >= min(float64(share), leasedShare) {
 		return false
 	}
 	r.sendTo(chosen)

@@ -65,3 +65,26 @@ func TestAConversationTooLongToTakeBackLeavesLast(t *testing.T) {
 	}
 	assert.Equal(t, []bool{true, false, true}, []bool{leaves(2000, 0), leaves(6000, 0), leaves(6000, 1)})
 }
+
+func TestPromptsTooLongToTakeBackLeaveOnlyOnceAllOthersDo(t *testing.T) {
+	for _, test := range []struct {
+		tooLongShare, share float32
+		short, long         float64
+	}{
+		{0.4, 0.3, 0.5, 0}, {0.4, 0.6, 1, 0}, {0.4, 0.8, 1, 0.5}, {0.4, 1, 1, 1},
+		{0, 0.5, 0.5, 0}, {0, 1, 1, 1}, {1, 0.5, 1, 0.5},
+	} {
+		s := newSlowSender()
+		away := &plan.Away{Share: test.share, TooLongShare: test.tooLongShare, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4}}}
+		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
+		leaving := func(promptTokens int) (share float64) {
+			for range 1000 {
+				if s.begin(attempt.Spec{PromptTokens: promptTokens, MayRunIn: fleet.Anywhere}).State == attempt.Forwarding {
+					share += 0.001
+				}
+			}
+			return share
+		}
+		assert.InDeltaSlice(t, []float64{test.short, test.long}, []float64{leaving(100), leaving(6000)}, 0.05, test)
+	}
+}

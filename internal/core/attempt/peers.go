@@ -91,8 +91,9 @@ func (r *Request) countArrival(where report.Whereabouts) {
 	r.countOwn(true)
 	sight := r.foresee()
 	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
+	key.TooLong = !sight.Kept && !r.couldComeBack()
 	at := slices.IndexFunc(rt.arrivals, func(a report.Arrivals) bool {
-		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.Waits == key.Waits && a.Class == key.Class
+		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.TooLong == key.TooLong && a.Waits == key.Waits && a.Class == key.Class
 	})
 	if at < 0 {
 		at, rt.arrivals = len(rt.arrivals), append(rt.arrivals, key)

@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/ebbgate/ebbgate/internal/core/fleet"
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
 
 // Away says how many of a pool's new requests go to other sites. Its shares are of the requests that may leave the site's area.
 // A request leaves if its draw, which is the same for all turns of a conversation, is under the share.
@@ -8,7 +12,9 @@ type Away struct {
 	// Share is for most requests. ContextShare is for a long conversation that is cached here, or could not be read again within the recovery gap.
 	// Any other long conversation goes by the greater.
 	Share, ContextShare float32
-	// Leases bound both: no more leave than the sum of those that a router can use.
+	// TooLongShare of the other work that may leave has prompts which could not be read again within that gap. They take the highest draws.
+	TooLongShare float32 `cbor:",omitempty"`
+	// Leases bound all: no more leave than the sum of those that a router can use.
 	Leases []Lease
 	// Nearby is the same for the sites of this area, or nil. Its Share is of the requests that may run there and have not left by the shares above.
 	Nearby *Away `cbor:",omitempty"`
@@ -27,6 +33,16 @@ type Hosted map[fleet.Pool][]string
 
 // Sends reports whether any new request leaves. Otherwise the leases serve only requests that find no room at home.
 func (a *Away) Sends() bool { return a != nil && (a.Share+a.ContextShare > 0 || a.Nearby.Sends()) }
+
+// Draw turns an even draw from 0 to 1 into that of a request which is no long conversation. Prompts that are too long
+// leave last and come home first, and any share still sends that share of the work.
+func (a *Away) Draw(even float64, tooLong bool) float64 {
+	shortShare := 1 - float64(a.TooLongShare)
+	if tooLong { // even if they are too rare to have been seen, a share of 1 sends them
+		return min(shortShare+even*float64(a.TooLongShare), math.Nextafter(1, 0))
+	}
+	return even * shortShare
+}
 
 // Away is nil if no peer has room in the pool. It holds for as long as its leases do, even once the plan is stale.
 func (h Held) Away(pool fleet.Pool) *Away {

@@ -167,9 +167,7 @@ func (p *Planner) describePeers(nowS float64) {
 	keep := numeric.Fade(elapsedS, arrivalsS)
 	ps.SpanS, ps.leases = (ps.SpanS+elapsedS)*keep, ps.leases[:0]
 	for id, pool := range p.pools {
-		ps.Arrivals[id].Plain.fade(keep)
-		ps.Arrivals[id].Kept.fade(keep)
-		ps.Arrivals[id].Contexts.fade(numeric.Fade(elapsedS, contextsS))
+		ps.Arrivals[id].fade(elapsedS)
 		var leases [scopeCount][]plan.Lease
 		for in := range scopeCount {
 			leases[in] = ps.Holders[in].Cover(nowS, pool.name, p.movable(id, in), p.work)
@@ -275,8 +273,9 @@ func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
 	for id, pool := range p.pools {
 		away := &plan.Away{Share: float32(uses[allocate.Away]), ContextShare: float32(uses[allocate.AwayContexts]), Leases: ps.leases[id][distant]}
+		away.TooLongShare = ps.Arrivals[id].tooLongShare()
 		if leases := ps.leases[id][nearby]; len(leases) > 0 && p.allocator.Hold.Cutting(p.order) == nil {
-			away.Nearby = &plan.Away{Share: float32(uses[allocate.Nearby]), Leases: leases}
+			away.Nearby = &plan.Away{Share: float32(uses[allocate.Nearby]), TooLongShare: away.TooLongShare, Leases: leases}
 		}
 		if len(away.Leases) > 0 || away.Nearby != nil {
 			next.Away[pool.name] = away

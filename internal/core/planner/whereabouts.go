@@ -60,8 +60,22 @@ func (d *departures) fade(keep float64) {
 // Contexts has all with a long context that is likely to return, whether or not there are keepers enough for them.
 type poolArrivals struct {
 	Plain, Kept, Contexts byWhereabouts
+	// Of the work that may leave the area and is no such context, TooLongS has prompts that could not be taken back in time, and ShortS the rest.
+	TooLongS, ShortS float64
 	// GuestsBeforeCut is the guests' load when no neighbour last had a cut.
 	GuestsBeforeCut forecast.Load
+}
+
+func (a *poolArrivals) fade(elapsedS float64) {
+	keep, keepRare := numeric.Fade(elapsedS, arrivalsS), numeric.Fade(elapsedS, contextsS)
+	a.Plain.fade(keep)
+	a.Kept.fade(keep)
+	a.Contexts.fade(keepRare)
+	a.TooLongS, a.ShortS = keepRare*a.TooLongS, keepRare*a.ShortS
+}
+
+func (a *poolArrivals) tooLongShare() float32 {
+	return float32(numeric.Ratio(a.TooLongS, a.TooLongS+a.ShortS))
 }
 
 // sum is the load that has any of some whereabouts.
@@ -83,8 +97,14 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 	load := loadOf(a)
 	p.peers.classWork.add(class, a.Where, p.work(pool.name, load))
 	sums := &p.peers.Arrivals[pool.ID]
-	if a.Kept {
+	switch {
+	case a.Kept:
 		sums.Contexts[a.Where].Add(&load, 1)
+	case a.Where != report.Movable && a.Where != report.Left:
+	case a.TooLong:
+		sums.TooLongS += p.work(pool.name, load)
+	default:
+		sums.ShortS += p.work(pool.name, load)
 	}
 	if a.Kept && pool.keepers != nil && !pool.keepers.capped { // as in pool.learn, it is no part of any flow
 		sums.Kept[a.Where].Add(&load, 1)

@@ -35,6 +35,8 @@ type Arrivals struct {
 	// Kept is set for long contexts that are likely to return.
 	Kept     bool    `cbor:"4,keyasint,omitempty"`
 	Requests float32 `cbor:"5,keyasint,omitempty"`
+	// TooLong is set for any other prompts that could not be read again within the recovery gap.
+	TooLong bool `cbor:"11,keyasint,omitempty"`
 	// Waits is set for requests that can wait.
 	Waits bool `cbor:"20,keyasint,omitempty"`
 	// These are expected from each request's kind, and are the same wherever it ran. Positions and KVReads are forecast.Load's.

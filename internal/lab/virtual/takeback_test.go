@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -45,6 +46,26 @@ func TestLongContextsComeBackToTheCachesThatTheyLeft(t *testing.T) {
 	require.GreaterOrEqual(t, away, 4)
 	assert.LessOrEqual(t, report.Sites[0].Report.Requests.Late, away/2, "only a conversation that began at a peer must be read again whole")
 	knownbug.Sometimes(t, "F2", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
+}
+
+func TestAPartialCutKeepsLongPromptsAtHome(t *testing.T) {
+	t.Parallel()
+	documents := strings.Replace(busySite, "rate: 90", "rate: 60", 1) + `extra_traffic:
+  - name: documents
+    rate: 1
+    classes: {large: 1, small: 0, flex: 0}
+    prompt_tokens: {mean: 45000, sigma: 0.1}
+    output_tokens: {mean: 500, sigma: 0.2, max: 800}
+    keys: {count: 5}
+    may_run_in: {any: 1}
+`
+	report, sites := watchFleet(t, fleetOf(t, documents, "{at_s: 70, site: south-1, curtail: {cut_kw: 32, for_s: 90}}"))
+	away := sites["south-1"].longAway(100, 160)
+	t.Log(away, report.Summary())
+	assert.True(t, report.Passed)
+	assert.True(t, report.Sites[0].Report.Commands[0].Firm)
+	assert.Greater(t, report.Requests.SentAway, 2200, "over half of the requests that may leave")
+	assert.Less(t, away, 15, "of about 60")
 }
 
 func TestAnswersOfUnevenLengthsAllComeBackInTime(t *testing.T) {
