@@ -270,6 +270,9 @@ func (r *request) receive(atS, everyS float64, count int) {
 
 func (r *request) end(outcome record.Outcome) {
 	w := r.world
+	if w.finished {
+		return
+	}
 	r.Outcome, r.EndS = outcome, w.nowS
 	last := w.live[len(w.live)-1]
 	w.live[r.livePlace], last.livePlace = last, r.livePlace

@@ -122,3 +122,21 @@ func TestASiteThatIsCalledWhileItHasNoPowerKeepsTheBaselineOfTheCall(t *testing.
 	assertNothingLostOrMisplaced(t, report)
 	knownbug.Expect(t, "F4", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Dishonest)) })
 }
+
+func TestARunMayEndWhileClientsAreAtAnotherSite(t *testing.T) {
+	t.Parallel()
+	const jobs = `extra_traffic:
+  - name: batch
+    rate: 5
+    classes: {large: 1, small: 0, flex: 0}
+    prompt_tokens: {mean: 500, sigma: 0.5}
+    output_tokens: {mean: 1500, sigma: 0.5}
+    may_wait_s: 200
+    may_run_in: {any: 1}
+`
+	m := fleetOf(t, busySite+jobs, "{at_s: 30, kill: site/west-1}")
+	m.DurationS = 40
+	report := playFleet(t, m, "", virtual.Options{SkipBacklog: true})
+	assert.Positive(t, report.Requests.Unfinished)
+	assert.Zero(t, report.Requests.Lost)
+}

@@ -111,6 +111,8 @@ type world struct {
 	spareStates       []report.Instance
 	// prefetched keeps the compiler from dropping the reads in memory.go.
 	prefetched float64
+	// finished is set once every request has been given up. A fleet runs on until their records have arrived.
+	finished bool
 }
 
 func newWorld(
@@ -199,6 +201,7 @@ func (w *world) finish() {
 		w.live[0].call.collect()
 		w.live[0].end(leftOver)
 	}
+	w.finished = true
 }
 
 func (w *world) scheduleArrivals() {
