@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestAGateThatReturnsUnderANewNameCountsOnceThoughItsOldOneIsStillListed(t *testing.T) {
@@ -377,8 +378,13 @@ func shared(s *site) (end func()) {
 }
 
 func TestForeignWorkThatAReturningMeterBearsOutPadsNothing(t *testing.T) {
-	s := newSite()
-	s.identifyGates()
+	named := newSite()
+	named.identifyGates()
+	checkReturningMeter(t, named)
+	knownbug.Expect(t, "C9", func(t knownbug.T) { checkReturningMeter(t, newSite()) })
+}
+
+func checkReturningMeter(t assert.TestingT, s *site) {
 	meter := s.meter
 	s.meter = noMeter
 	end := shared(s)
