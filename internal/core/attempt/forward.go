@@ -52,6 +52,8 @@ type Forward struct {
 	Tokens, CountedTokens int    `cbor:",omitempty"`
 	// Doubted is set if nothing but its client's word says that a moved answer was ever accepted. The peer places it as new work.
 	Doubted bool `cbor:",omitempty"`
+	// Unleased asks for the same, because the lease has no room for it.
+	Unleased bool `cbor:",omitempty"`
 	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.
 	Run  RunID `cbor:",omitempty"`
 	Join *Join `cbor:",omitempty"`
@@ -89,6 +91,8 @@ type forwarding struct {
 	counted counted
 	// wasAway is set from a peer's failure until the next search. settled is set once the request is to look no further than home.
 	wasAway, settled bool
+	// unleased is set from when a moved answer finds every lease full until its next search.
+	unleased bool
 }
 
 // Site names the peer that the request is Forwarding to, or Streaming from. It is empty for a run at this site.
@@ -125,7 +129,7 @@ func (r *Request) whereabouts() report.Whereabouts {
 // forward reports whether the request goes to a peer. A new one does if the plan says so, and so does one that another peer has dropped.
 func (r *Request) forward() bool {
 	again, settled := r.wasAway && len(r.failedPeers) < maxForwards && !r.pressed(), r.settled
-	r.wasAway, r.settled = false, true
+	r.wasAway, r.settled, r.unleased = false, true, false
 	away := r.router.held.Away(r.Class.Pools[0])
 	if away != nil && !settled {
 		r.countEligible()
@@ -143,13 +147,16 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 	if nearby { // the requests that are left have only high draws
 		draw = scramble(draw)
 	}
-	share := away.Share
-	if sight := r.foresee(); sight.Cached || sight.Kept && !r.couldComeBack() {
+	share, drawn := away.Share, unit(draw)
+	switch sight := r.foresee(); {
+	case sight.Cached || sight.Kept && !r.couldComeBack():
 		share = away.ContextShare
-	} else if sight.Kept {
+	case sight.Kept:
 		share = max(share, away.ContextShare)
+	default:
+		drawn = away.Draw(drawn, !r.couldComeBack())
 	}
-	if unit(draw) >= min(float64(share), leasedShare) {
+	if drawn >= min(float64(share), leasedShare) {
 		return false
 	}
 	r.sendTo(chosen)
@@ -160,7 +167,7 @@ func (r *Request) forwardTo(chosen *peer) {
 	roundTripS := float64(chosen.link.RoundTripS)
 	f := Forward{
 		MayRunIn: r.MayRunIn, Class: r.Class.Name, PerTokenMs: r.Class.PerTokenMs, Models: r.router.modelsOf(r.Class),
-		Moved: r.Accepted(), Doubted: r.standing == doubted,
+		Moved: r.Accepted(), Doubted: r.standing == doubted, Unleased: r.unleased,
 		Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
 		Adapter: r.Adapter, PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
 		Batch: r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,

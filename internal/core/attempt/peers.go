@@ -20,7 +20,8 @@ type peer struct {
 	// link has the verdicts since the last report. It is of use only while the link is sound.
 	link          report.Link
 	shunnedUntilS float64
-	pools         map[fleet.Pool]atPeer
+	// running counts the router's requests that it has, or has been asked to take.
+	running map[fleet.Pool]int
 	pings
 	censuses
 }
@@ -30,7 +31,7 @@ func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
 	peers := make([]*peer, len(others))
 	for at, other := range others {
 		if peers[at] = rt.peer(other.Site); peers[at] == nil {
-			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}, pools: map[fleet.Pool]atPeer{}}
+			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}, running: map[fleet.Pool]int{}}
 			peers[at].believed = map[string]int{}
 		}
 		peers[at].Location = other
@@ -59,7 +60,10 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 	rt, best := r.router, math.Inf(1)
 	for _, lease := range away.Leases {
 		p := rt.peer(lease.Site)
-		if p == nil || r.nowS > rt.held.MadeAtS+float64(lease.ForS) || !r.mayUse(p) || r.leaseIsFull(p, &lease) {
+		if p == nil || r.nowS > rt.held.MadeAtS+float64(lease.ForS) || !r.mayUse(p) {
+			continue
+		}
+		if r.Accepted() && !r.unleased && r.leaseIsFull(p, &lease) {
 			continue
 		}
 		leasedShare += float64(lease.Share)
@@ -87,8 +91,9 @@ func (r *Request) countArrival(where report.Whereabouts) {
 	r.countOwn(true)
 	sight := r.foresee()
 	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
+	key.TooLong = !sight.Kept && !r.couldComeBack()
 	at := slices.IndexFunc(rt.arrivals, func(a report.Arrivals) bool {
-		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.Waits == key.Waits && a.Class == key.Class
+		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.TooLong == key.TooLong && a.Waits == key.Waits && a.Class == key.Class
 	})
 	if at < 0 {
 		at, rt.arrivals = len(rt.arrivals), append(rt.arrivals, key)

@@ -7,6 +7,7 @@ import (
 
 // A lease has room for a share of the new requests that may use it, and so for that share of the answers that they keep running.
 // New requests stay within it by their draws. Moved answers come in one burst, so they are held to it by counting what runs at the peer.
+// One that finds every lease full is still offered to a peer, but with no claim there: it goes before nobody, and takes no reserve.
 
 // leaseScope names a pool's leases in the site's own area, or those in the others.
 type leaseScope struct {
@@ -14,13 +15,10 @@ type leaseScope struct {
 	nearby bool
 }
 
-// atPeer counts a router's requests in one pool that a peer has, or has been asked to take. Of those, moved were sent there as moved answers.
-type atPeer struct{ running, moved int }
-
 // counted says which of its router's counts a request is in. An Ended one is in none.
 type counted struct {
-	own, resumable, moved bool
-	at                    *peer
+	own, resumable bool
+	at             *peer
 }
 
 // mayUseScope reports whether the request's key lets it use a pool's leases in the site's own area, or those in the others.
@@ -52,18 +50,11 @@ func (r *Request) setPeer(p *peer) {
 }
 
 func (r *Request) countAt(p *peer) {
-	r.addAtPeer(-1)
-	r.counted.at, r.counted.moved = p, r.Accepted()
-	r.addAtPeer(1)
-}
-
-func (r *Request) addAtPeer(n int) {
-	if p := r.counted.at; p != nil {
-		count := p.pools[r.Class.Pools[0]]
-		if count.running += n; r.counted.moved {
-			count.moved += n
-		}
-		p.pools[r.Class.Pools[0]] = count
+	if was := r.counted.at; was != nil {
+		was.running[r.Class.Pools[0]]--
+	}
+	if r.counted.at = p; p != nil {
+		p.running[r.Class.Pools[0]]++
 	}
 }
 
@@ -73,13 +64,9 @@ func (r *Request) uncount() {
 	r.countAt(nil)
 }
 
-// leaseIsFull reports whether a peer runs all that its lease has room for. That stops a new request only while moved answers hold some of it.
+// leaseIsFull reports whether a peer runs all that its lease has room for.
 func (r *Request) leaseIsFull(p *peer, lease *plan.Lease) bool {
 	rt, pool := r.router, r.Class.Pools[0]
-	count := p.pools[pool]
-	if count.moved == 0 && !r.Accepted() {
-		return false
-	}
 	own := rt.running[leaseScope{pool, fleet.InArea.Permits(rt.here, p.Location)}]
-	return float64(count.running) >= max(float64(lease.Share)*float64(own), 1)
+	return float64(p.running[pool]) >= max(float64(lease.Share)*float64(own), 1)
 }

@@ -11,33 +11,40 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-func TestMovedAnswersCountAgainstALease(t *testing.T) {
-	s, quarter := newSender(), plan.Lease{Site: east.Site, Share: 0.25, ForS: 4}
-	s.sendAway(0, quarter)
-	var answers, moved []*attempt.Request
-	for range 40 {
+func TestMovedAnswersGoFirstAtAPeerOnlyWithinTheLease(t *testing.T) {
+	s := newSender()
+	s.sendAway(0, plan.Lease{Site: east.Site, Share: 0.25, ForS: 4})
+	start := func() *attempt.Request {
 		r := s.begin(anywhere)
 		s.reply(r, fleet.Admitted)
-		answers = append(answers, r)
+		return r
+	}
+	goesFirst := func(r *attempt.Request) bool {
+		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
+		s.refuseAll(r)
+		require.Equal(t, attempt.Forwarding, r.State)
+		guest := newHost().host(south.Site, r.Forward)
+		require.Equal(t, attempt.Proposing, guest.State)
+		if guest.Proposal.Recovery {
+			r.Forwarded(s.nowS, attempt.Verdict{Model: big})
+		} else {
+			r.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+		}
+		return guest.Proposal.Recovery
+	}
+	var answers, first []*attempt.Request
+	for range 40 {
+		answers = append(answers, start())
 	}
 	for _, r := range answers {
-		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
-		if s.refuseAll(r); r.State == attempt.Forwarding {
-			r.Forwarded(s.nowS, attempt.Verdict{Model: big})
-			moved = append(moved, r)
+		if goesFirst(r) {
+			first = append(first, r)
 		}
 	}
-	require.Len(t, moved, 10)
+	require.Len(t, first, 10)
 
-	s.sendAway(1, quarter)
-	_, counts := s.destinations()
-	assert.Zero(t, counts[east.Site], "new requests may not count on the same room")
-
-	for _, r := range moved {
-		r.Finished()
-	}
-	_, counts = s.destinations()
-	assert.InDelta(t, 500, counts[east.Site], 60, "they have all of it again")
+	first[0].Finished()
+	assert.True(t, goesFirst(start()), "an answer that ends frees its room")
 }
 
 func TestAClientsWordGainsNoPriorityByGoingToAPeer(t *testing.T) {

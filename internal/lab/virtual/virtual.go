@@ -113,6 +113,8 @@ type world struct {
 	spareStates       []report.Instance
 	// prefetched keeps the compiler from dropping the reads in memory.go.
 	prefetched float64
+	// finished is set once every request has been given up. A fleet runs on until their records have arrived.
+	finished bool
 }
 
 func newWorld(
@@ -204,6 +206,7 @@ func (w *world) finish() {
 		w.live[0].call.collect()
 		w.live[0].end(leftOver)
 	}
+	w.finished = true
 }
 
 func (w *world) scheduleArrivals() {
