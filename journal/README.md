@@ -125,6 +125,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 ## Running a site
 
 - [enrolment](enrolment.md): gates that join, leave and reload their config.
+- [on-kubernetes](on-kubernetes.md): a trial from outside the pods, a patch and not a webhook, the annotator, Helm and HPAs, and the cluster test.
+- [sizing-a-pool](sizing-a-pool.md): how many instances a pool needs for its traffic and its commitment, and whether that settles.
 - [behind-a-gateway](behind-a-gateway.md): a tenant is a key made for one request, and what did not follow from that.
 - [canaries](canaries.md): steering one revision and setting the others aside, and what that costs the offer.
 - [config-in-mid-write](config-in-mid-write.md): telling a stalled write from an edit.
