@@ -42,8 +42,7 @@ Each line was measured on top of those above it, on the seeds that were used to 
 
 Not measured alone: a context that can only just be read leaves after 0.4 s, and the forecast is renewed as soon as a peer comes or goes.
 
-Moved answers are not counted against a lease, since they are one burst and cannot be refused. The receiver must grant the sender some room, and its gates have the last word.
-For 3 s after a peer fails, a forged resume also gets their priority, within twice its key's cap.
+That left moved answers outside the leases, and gave a forged resume their priority for 3 s. The second pass, below, deals with both.
 
 ## What is sent
 
@@ -51,7 +50,7 @@ A new long conversation used to leave with the first share, since it had no cach
 That changed nothing in the drills above, in which both levers were in full: the same answers were late on five seeds, and firm kW was the same on three.
 
 We first held back *every* such prompt until all shorter ones were leaving. That was dropped before it was committed. The planner takes the lever to be linear, so on traffic of long single prompts a partial cut would have got nothing and then all.
-So a long prompt that is no conversation still leaves in proportion. And contexts still come home more slowly than other work, so some are away when shorter requests would do; those have a cache at home.
+The second pass found a way to keep it linear. Contexts still come home more slowly than other work, so some are away when shorter requests would do; those have a cache at home.
 
 ## Result
 
@@ -85,3 +84,88 @@ two had one to three unavoidable gaps, and two a promise just over 10% out, as s
 - **That a shortfall could outlast the return of the whole cut by a moment.** Status then said `short` beside a full `delivered_kw`, which an older test rightly forbids.
 - **That the ordering test tested anything.** At its first load it passed without the fix.
 - **That one link for all routers hid bugs.** Single routers and controllers now lose their peers when they are cut off, and the site that took an area's call can lose power. No new failure showed.
+
+## Second pass
+
+### Moved answers and leases
+
+A lease is a share of new requests, so it is also that share of the answers that are running. A router can count those by itself, with nothing new in the plan.
+We built four rules, and ran `receiver-loses-power`, shortened to 105 s, on four seeds. The lost site's clients go to the called site, whose own requests already fill its leases.
+
+| Rule | Late | Refused |
+|---|---|---|
+| No bound | 51 | 45 |
+| Moved answers stop at the lease, and new requests stay home while those hold it. Commit "Count moved answers against leases" | 125 | 444 |
+| The same, up to all room that no other peer needs now. Two senders could count on that at once. Not committed | 51 | 275 |
+| **Chosen.** They have priority within the lease. Past it they are still offered, and placed as new work | 51 | 26 |
+
+So no site can *claim* room beyond its lease. But a lease is still no cap on what runs at a peer just after a failure, and new requests go on using their share meanwhile.
+
+### Made-up resumes
+
+There were two holes. The worse was open at all times: at a full site, a request that only said that it was a repeat went to a peer as a moved answer, with that priority. A forward now says that it is doubted.
+
+For the 3 s after a peer's loss, we first tried giving no priority. When a site's clients all went to one other, 4 late answers in twelve seeds became 88.
+A signed event id was not built. It needs a secret that sites share, and one honest id could be used many times.
+Instead routers tell their peers each second how many answers each key has. Each router believes a key for twice what it had at one of the lost site's, and a key that had none for nothing.
+A key that did run there can still spend its allowance on made-up answers. And a router hears only four of a peer's, so a key with very few answers may be missed, and placed as new work.
+
+### Long prompts
+
+The planner measures the share *L* of movable work whose prompts could not be read again in time. Short prompts get the draws from 0 to 1 - *L*, and those the rest. Any share of draws is then still that share of the work.
+
+On a site with one prompt of 45,000 tokens a second, cut off from its peers late in a partial cut, 114 unavoidable gaps in sixteen runs became 55, and every cut stayed firm. In a lighter cut, 5 such prompts left in a minute, where 31 had.
+It gains nothing in the deepest cuts, which send everything.
+
+The three rows of the goal, at a scale of 0.04 on seed 11, were enough for these kW. "After" has this change and the strict bound above, but none of the later ones, which act only after faults.
+
+| | Before | After |
+|---|---|---|
+| Ready | 257 / 284 / 331 | 258 / 284 / 331 |
+| No readiness | 99 / 142 / 173 | 99 / 142 / 173 |
+| Resold | 178 / 246 / 330 | 178 / 246 / 329 |
+
+In the second row, "after" broke a promise that "before" kept: one site promised 39.3 kW for 30 s, and cut 44.1. The mix that stays at home does change, so we looked for a bias, by deepening a partial cut on the site above.
+On twelve seeds the promise was out by -5 to +3% before, and -4 to +2% after. That points to chance, but the row was not run again.
+
+### Late answers
+
+| Cause | Fix | Gain |
+|---|---|---|
+| A lost site's answers arrive together, and short ones take the slack that long ones need | Short ones wait up to 40 ms, as in an overloaded pool | One site takes another's clients, 24 seeds: 54 late became 13, and runs with a needless refusal 12 became 1. Waits three times as long left 24 late |
+| A lossy link has 8 quiet seconds by chance, and is used again | It must look sound for four times as long as it ever has in that suspension | Links that lose 3%, twelve seeds: two had late requests, and then none. That is weak evidence |
+
+Simulated clients all notice a loss at the same instant. Real ones do not, so the first fix will gain less there.
+
+### Result
+
+| Short, unused seeds 701 to 900 | Before | After |
+|---|---|---|
+| **Passed** | 162 of 200 | 163 |
+| Of those in which no site loses power | 133 of 146 | 133 |
+| Late requests in all | 479 | 367 |
+| Refused in all | 752 | 765 |
+| A promise overtaken (F3) | 11 | 12 |
+| Moved answers late (F1) | 5 | 4 |
+| A request late that no fault had struck | 7 | 6 |
+| A needless refusal | 2 | 0 |
+| Other errors of status | 15 | 14 |
+
+**Again the share that passes has not moved.** These seeds are easier than 501 to 600.
+
+To see what the fleet adds, we ran seeds 701 to 800 with the same faults and calls, but every key held to its own site. **Sites alone pass 92 of 100, and the fleet 83.** With no loss of power it is 72 and 66 of 73.
+Alone, nothing is late or refused, and all eight failures are of status. But such sites cut less, and a dead one's answers end in errors that are counted apart. The fleet saves them, and is scored on their gaps.
+
+What is left:
+
+- Five of the six with late bystanders have a lossy link. In three it had just come back, or its routers had just started, so pings had shown nothing yet (F5). A few seconds' trial would cure those, and delay every cut's return as long. It was not built.
+- All four with late moved answers have a loss of power together with a second loss or a partition.
+- Eleven of the 14 errors of status come with a loss of power, mostly F4. In each, the first error is too low.
+- One is too high: 47.6 kW for 38.2. The site was cut off 1.3 s before its deadline, and its power rose by 40 kW in half a second. Status had followed by the end of that.
+- In one, a step in a link's delay seems to have been taken for lost packets. The link was out of use for 8 s, and the promise too low.
+- About 80 requests still wait needlessly for a minute after the restart in `receiver-loses-power`. The same site, restarted alone, has no backlog. The cause was not found.
+
+### Wrong guesses
+
+- **That a strict bound cost nothing.** On 100 schedules of Short it even cut 178 late requests to 128, and we kept it. Only the shipped scenario, with full leases, showed its harm.
+- **That the count of keys had caused that harm,** by missing answers at a site of 40 routers. Without it no fewer were late.

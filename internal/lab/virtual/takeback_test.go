@@ -140,3 +140,14 @@ func TestARunMayEndWhileClientsAreAtAnotherSite(t *testing.T) {
 	assert.Positive(t, report.Requests.Unfinished)
 	assert.Zero(t, report.Requests.Lost)
 }
+
+func TestALinkThatComesBackLossyMakesNobodyLate(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, busyCall, "{at_s: 60, isolate: [site/south-1], from: sites, back_after_s: 45}",
+		"{at_s: 70, loss: [site/south-1], from: sites, percent: 5}")
+	m.DurationS = 120
+	report := playFleet(t, m, "", virtual.Options{})
+	assertNothingLostOrMisplaced(t, report)
+	t.Log(report.Requests.Late)
+	knownbug.Sometimes(t, "F5", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
+}
