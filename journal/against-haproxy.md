@@ -3,7 +3,7 @@
 ## The question
 
 `balance first` with a `maxconn` is the stock way to pack servers so that the rest can rest. If forty HAProxy replicas could shed as well
-by switching to it, Ebbgate would not be needed. `bench/power` runs real replicas on the same simulated engines, traffic and scorer.
+by switching to it, Ebbgate would not be needed. `bench/power` (kept at `685d1cd1`) runs real replicas on the same simulated engines, traffic and scorer.
 
 ## Making it as good as it can be
 

@@ -39,7 +39,7 @@ has to get right is the shape: the jump from idle to one request, and the cost o
 The sweep stops if the engine's gauges show requests from elsewhere, and waits up to 10 minutes for its own cancelled ones to end.
 
 On two simulated engines over HTTP, the worst error was 0.3% in step time and 0.1% in power, and 10 s of lingering power was measured as 10 and 10.5 s.
-On a heavily loaded host it was 1.2% and 0.3%. Steps that jump between the sweep's batches show only in the two mixed loads, as errors of up to 8%. To repeat it, and to see what a profile does to firm kW:
+On a heavily loaded host it was 1.2% and 0.3%. Steps that jump between the sweep's batches show only in the two mixed loads, as errors of up to 8%. To repeat it, and to see what a profile does to firm kW, check out `685d1cd1`:
 
 ```sh
 ebbgate sim &

@@ -116,7 +116,7 @@ The rows that cannot go are 8 µs, and twice the peer's speed is 13. So the goal
 
 ### Each technique by itself
 
-Each was switched off alone by [bench/relay/tricks.patch](../bench/relay/tricks.patch), with one change at the router and one at the gates in a run. These are µs a token, as medians of three runs with ranges.
+Each was switched off alone by `bench/relay/tricks.patch` (kept at `685d1cd1`), with one change at the router and one at the gates in a run. These are µs a token, as medians of three runs with ranges.
 
 | Technique | Where | With | Without | |
 |---|---|---|---|---|

@@ -51,12 +51,12 @@ That is from `go test ./e2e -run TestLeaderLoss -failovers 40 -v`, on loopback, 
 
 ## Against HAProxy
 
-In `go run ./bench/power --out out`, forty HAProxy replicas switch from `leastconn` to `balance first` at the command, on a tenth of Larkspur. [Tuned to the run's own traffic](against-haproxy.md),
+In `go run ./bench/power --out out` (kept at `685d1cd1`), forty HAProxy replicas switch from `leastconn` to `balance first` at the command, on a tenth of Larkspur. [Tuned to the run's own traffic](against-haproxy.md),
 they were firm for 102 kW and moved all flexible work. Ebbgate, shortly before 0.1.0, was firm for 160 kW, and delivered 120 kW in 4.8 s without moving any.
 
 ## Losing a rack
 
-These are [the runs of 0.4.0](../docs/racks.md) in virtual time, beside two seeds of 0.3.0 from `go run ./bench/racks --binary OLD_EBBGATE --seeds 2`.
+These are [the runs of 0.4.0](../docs/racks.md) in virtual time, beside two seeds of 0.3.0 from `go run ./bench/racks --binary OLD_EBBGATE --seeds 2` (that flag is kept at `685d1cd1`).
 
 | Fault | Least cut in the hold | 0.3.0 | Back at 90% after | 0.3.0 | t90 with the fault at the command | 0.3.0 |
 |---|---|---|---|---|---|---|

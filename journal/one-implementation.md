@@ -78,7 +78,7 @@ goroutine. Clients on TLS got none of it, since a peer can hold up TLS's write l
 That lock is held up only if the socket beneath it waits. So the socket now spools: during a stream it sends what it can, and keeps the rest for a goroutine. The reader
 can then call net/http's own `Write` and `Flush`, through TLS. With that, what we needed of smux was less than the code that got round it. The link is now five kinds of frame, a
 window for each stream, and one queue, so that one write carries every stream's tokens. An idle link has one goroutine. The old design is
-[bench/relay/smux.patch](../bench/relay/smux.patch), which applies at `16705d1`.
+`bench/relay/smux.patch` (kept at `685d1cd1`), which applies at `16705d1`.
 
 Thousands of tokens per router CPU-second, on `bench/relay` at 55,000 tokens a second. Each is the median of three alternating runs, on a busy host.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 `long-answers` at a tenth of Larkspur, on a saturated machine, failed 32,640 of 75,084 requests, and 4 never ended. Gates admitted by their engines' room,
-and nothing looked at the CPU that relays the tokens. To see it apart from a starved load generator, `bench/starve/run.sh` confines only the routers, or only
+and nothing looked at the CPU that relays the tokens. To see it apart from a starved load generator, `bench/starve/run.sh` (kept at `685d1cd1`) confines only the routers, or only
 the gates, to one core shared with busy loops, and then makes answers five times longer.
 
 ## Why answers failed instead of waiting

@@ -69,7 +69,7 @@ So the old timer is back, with a comment, and none of 21 runs beside those above
 
 ## Not taken
 
-[bench/relay/untaken.patch](../bench/relay/untaken.patch) has these. The load is unstreamed, and the gain is at the gates, out of about 8.3, unless the row says otherwise.
+`bench/relay/untaken.patch` (kept at `685d1cd1`) has these. The load is unstreamed, and the gain is at the gates, out of about 8.3, unless the row says otherwise.
 
 | Technique | Gain in each round | Why not |
 |---|---|---|

@@ -36,7 +36,6 @@ var (
 	shard        = pflag.Int("shard", -1, "run that copy of the fleet against the site in --dir; the benchmark passes this to itself")
 	relays       = pflag.Int("relays", 8, "relay-only controllers, beside the three that vote")
 	cores        = pflag.Int("cores", 8, "GOMAXPROCS of each controller")
-	crowd        = pflag.Int("crowd", 0, "also start this many handshakes with each voter at the same instant, as separate machines could")
 	measureFor   = pflag.Duration("for", time.Minute, "how long to measure; the cut is called half way")
 	inVirtual    = pflag.Bool("virtual", false, "time only the planner, on copies of a virtual drill's reports")
 	hosts        = pflag.StringSlice("hosts", nil, "only write a site into --dir, for three voters and any relays on these hosts")
@@ -154,11 +153,6 @@ func measure(ctx context.Context, site *site, fleet *shards, cutKW float64) erro
 
 	if err := printCosts(site, before, after, elapsedS); err != nil {
 		return err
-	}
-	if *crowd > 0 {
-		if err := dialAtOnce(ctx, site, fleet); err != nil {
-			return err
-		}
 	}
 	if err := reconnectAll(ctx, site, fleet); err != nil {
 		return err

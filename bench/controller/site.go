@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,9 +34,9 @@ type site struct {
 
 func startSite(ctx context.Context, dir string) (s *site, err error) {
 	s = &site{dir: dir, config: config.Default()}
-	binary := filepath.Join(dir, "ebbgate")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "./cmd/ebbgate").CombinedOutput(); err != nil {
-		return s, fmt.Errorf("go build: %w\n%s", err, output)
+	binary, err := local.Build(ctx, dir)
+	if err != nil {
+		return s, err
 	}
 	addresses, err := freeAddresses(portsEach * (voters + *relays))
 	if err != nil {

@@ -34,7 +34,6 @@ type mirror struct {
 	absorbMs, planMs, handOverMs            []float64
 	reports, reportBytes, mostHandoverBytes int
 	mostKinds, mostTableBytes               int
-	tables                                  tableCosts
 	err                                     error
 }
 
@@ -119,9 +118,7 @@ func (m *mirror) Step(nowS float64, order *plan.Order) planner.Decision {
 	if kinds := decision.Kinds; kinds != nil && len(kinds.Entries) >= m.mostKinds {
 		m.mostKinds, m.mostTableBytes = len(kinds.Entries), len(m.encode(kinds))
 	}
-	decision = m.Planner.Step(nowS, order)
-	m.tables.add(&decision)
-	return decision
+	return m.Planner.Step(nowS, order)
 }
 
 // Schedule is made along with some plans, and counts toward their time.
@@ -175,8 +172,6 @@ func runVirtual(ctx context.Context, s *scenario.Scenario) error {
 	fmt.Printf("the planner holds %.1f MB; a report is %d bytes on average; "+
 		"a handover is at most %d KB, and the routers' table %d kinds in %d KB\n",
 		withMB-liveMB(), m.reportBytes/m.reports, m.mostHandoverBytes/1000, m.mostKinds, m.mostTableBytes/1000)
-	fmt.Println("for one copy of the fleet, a plan:")
-	m.tables.print()
 	return m.err
 }
 

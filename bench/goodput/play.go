@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/drill"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/load"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -41,7 +41,8 @@ func newPlayer(ctx context.Context) (player, error) {
 	case *out == "":
 		return nil, errors.New("--out is required on real processes")
 	case *binary == "":
-		if err := buildBinary(ctx); err != nil {
+		var err error
+		if *binary, err = local.Build(ctx, *out); err != nil {
 			return nil, err
 		}
 	}
@@ -49,15 +50,6 @@ func newPlayer(ctx context.Context) (player, error) {
 		return onCores(*cores)
 	}
 	return playReal, nil
-}
-
-func buildBinary(ctx context.Context) (err error) {
-	if *binary, err = filepath.Abs(filepath.Join(*out, "ebbgate")); err != nil {
-		return err
-	}
-	build := exec.CommandContext(ctx, "go", "build", "-o", *binary, "./cmd/ebbgate")
-	build.Stderr = os.Stderr
-	return build.Run()
 }
 
 func playVirtual(ctx context.Context, router string, s *scenario.Scenario, _ string) (*score.Report, error) {
@@ -75,7 +67,7 @@ func playReal(ctx context.Context, router string, s *scenario.Scenario, dir stri
 	fmt.Fprintln(os.Stderr, "running", filepath.Base(dir))
 	if router == haproxy {
 		// One replica has exact counts of the engines' loads, which is HAProxy's best case.
-		trial := proxied.Trial{Scenario: s, Dir: dir, Replicas: 1, Config: hashConfig, Operate: killEngine}
+		trial := proxied.Trial{Scenario: s, Dir: dir, Config: hashConfig, Operate: killEngine}
 		return trial.Run(ctx)
 	}
 	options := drill.Options{Scenario: s, OutDir: dir, Binary: *binary, StreamIntervalMs: drill.DefaultStreamIntervalMs}
@@ -98,7 +90,7 @@ func killEngine(ctx context.Context, t *proxied.Trial, sink record.Sink) error {
 }
 
 // hashConfig also sends a request on to another engine if its own is dead, so that HAProxy loses only the answers that had begun.
-func hashConfig(_ int, _ string, engines [larkspur.PoolCount][]string) string {
+func hashConfig(engines [larkspur.PoolCount][]string) string {
 	text := &strings.Builder{}
 	fmt.Fprintf(text, `global
   maxconn 8000

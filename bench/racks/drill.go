@@ -4,11 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"os"
-	"os/exec"
-	"path/filepath"
-
-	"go.yaml.in/yaml/v3"
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -51,11 +46,7 @@ func span(role string, count, rack int, share float64) string {
 
 // newScenario strikes other racks with each seed.
 func newScenario(s *settings, f fault, seed uint64) (*scenario.Scenario, error) {
-	path, err := filepath.Abs(s.traffic) // another program reads the scenario's tables from elsewhere
-	if err != nil {
-		return nil, err
-	}
-	drill, err := scenario.Load(path)
+	drill, err := scenario.Load(s.traffic)
 	if err != nil {
 		return nil, err
 	}
@@ -94,43 +85,6 @@ func play(ctx context.Context, s *settings, f fault, seed uint64) (r result, err
 	if err != nil {
 		return r, err
 	}
-	if s.binary != "" {
-		err = playWith(ctx, s, drill, &r)
-	} else {
-		r.report, err = virtual.Run(ctx, drill, virtual.Options{Sink: &r})
-	}
+	r.report, err = virtual.Run(ctx, drill, virtual.Options{Sink: &r})
 	return r, err
-}
-
-// playWith has another program play the drill, and scores its history.
-func playWith(ctx context.Context, s *settings, drill *scenario.Scenario, r *result) error {
-	dir, err := os.MkdirTemp("", "racks")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	// Only the keys that every release knows.
-	text, err := yaml.Marshal(map[string]any{
-		"seed": drill.Seed, "duration_s": drill.DurationS, "fleet": drill.Fleet, "traffic": drill.Traffic, "events": drill.Events,
-	})
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(dir, "racks.yaml")
-	if err := os.WriteFile(path, text, 0o600); err != nil {
-		return err
-	}
-	// It also exits with an error if a promise was broken, so only a missing history counts as one.
-	said, _ := exec.CommandContext(ctx, s.binary, "drill", path, "--virtual", "--quiet", "--out", dir).CombinedOutput()
-	history, err := record.Open(filepath.Join(dir, record.HistoryFile))
-	if err != nil {
-		return fmt.Errorf("%w; the drill said: %s", err, said)
-	}
-	defer history.Close()
-	scorer := score.New(*history.Header.Run)
-	if err := history.Replay(record.Tee{scorer, r}); err != nil {
-		return err
-	}
-	r.report = scorer.Report()
-	return nil
 }

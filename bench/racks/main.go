@@ -19,9 +19,9 @@ type settings struct {
 	seeds, parallel int
 	firstSeed       uint64
 	faults          []string
-	// traffic is a scenario without events, and binary another release's program.
-	traffic, binary string
-	verbose         bool
+	// traffic is the path of a scenario, whose events are replaced.
+	traffic string
+	verbose bool
 }
 
 func main() {
@@ -33,7 +33,6 @@ func main() {
 	pflag.IntVar(&s.parallel, "parallel", runtime.GOMAXPROCS(0), "drills to run at once")
 	pflag.StringSliceVar(&s.faults, "faults", faultNames(), "the faults to run")
 	pflag.StringVar(&s.traffic, "scenario", "scenarios/production.yaml", "the fleet and traffic; its events are replaced")
-	pflag.StringVar(&s.binary, "binary", "", "play the drills with this ebbgate program, such as an earlier release, and score them here")
 	pflag.BoolVar(&s.verbose, "verbose", false, "print each run's cut second by second, and its findings")
 	pflag.Parse()
 	if err := study(context.Background(), &s); err != nil {

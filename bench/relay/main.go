@@ -8,15 +8,15 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 )
 
 var defaultRuns = []string{"stream/direct", "stream/nginx", "stream/haproxy", "stream/ebbgate"}
@@ -67,10 +67,8 @@ func (s settings) runAll(ctx context.Context) (err error) {
 	}
 	defer os.RemoveAll(s.dir)
 	if s.binary == "" {
-		s.binary = filepath.Join(s.dir, "ebbgate")
-		build := exec.CommandContext(ctx, "go", "build", "-o", s.binary, "github.com/ebbgate/ebbgate/cmd/ebbgate")
-		if output, err := build.CombinedOutput(); err != nil {
-			return fmt.Errorf("building ebbgate: %w\n%s", err, output)
+		if s.binary, err = local.Build(ctx, s.dir); err != nil {
+			return err
 		}
 	}
 	s.certificate, err = newCertificate(s.dir)

@@ -2,11 +2,8 @@ package local
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -49,7 +46,7 @@ type Sites []*Cluster
 type membership struct {
 	// network is the one between sites, or nil.
 	network *netfault.Network
-	// secrets has that of each key that the sites share, by its name.
+	// secrets maps the name of each key that the sites share to its secret.
 	secrets map[string]string
 }
 
@@ -59,7 +56,7 @@ type sitesState struct {
 	Secrets map[string]string `json:"secrets"`
 }
 
-// PreviousSites returns those that last ran in dir, if any.
+// PreviousSites returns the sites that last ran in dir, if any.
 func PreviousSites(dir string) ([]fleet.Location, error) {
 	saved, err := loadSites(dir)
 	return saved.Sites, err
@@ -67,20 +64,11 @@ func PreviousSites(dir string) ([]fleet.Location, error) {
 
 func loadSites(dir string) (sitesState, error) {
 	saved := sitesState{Format: stateFormat, Secrets: map[string]string{}}
-	text, err := os.ReadFile(filepath.Join(dir, sitesFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return saved, nil
+	err := readState(filepath.Join(dir, sitesFile), &saved, &saved.Format)
+	if err == nil && saved.Secrets == nil {
+		err = fmt.Errorf("%s: has no secrets", filepath.Join(dir, sitesFile))
 	}
-	if err == nil {
-		err = json.Unmarshal(text, &saved)
-	}
-	if err == nil && (saved.Format != stateFormat || saved.Secrets == nil) {
-		err = fmt.Errorf("has format %d, but this release reads format %d", saved.Format, stateFormat)
-	}
-	if err != nil {
-		return sitesState{}, fmt.Errorf("%s: %w", filepath.Join(dir, sitesFile), err)
-	}
-	return saved, nil
+	return saved, err
 }
 
 // StartSites returns once every node of every site is ready.
@@ -168,7 +156,7 @@ func (m *membership) share(key *auth.Key, secret string) string {
 	return m.secrets[key.Name]
 }
 
-// addSharedKeys replaces those of the last start, and keeps any others.
+// addSharedKeys gives the fleet's shared keys their secrets, and leaves the site's other keys alone.
 func (c *Cluster) addSharedKeys(keys []auth.Key) ([]auth.Key, error) {
 	put := func(name string, role auth.Role, residency fleet.Residency) string {
 		key, secret := auth.NewKey(name, role)
@@ -187,14 +175,6 @@ func (c *Cluster) addSharedKeys(keys []auth.Key) ([]auth.Key, error) {
 		c.ResidencyKeys[residency] = put("may-run-in-"+string(residency), auth.Chat, residency)
 	}
 	return keys, nil
-}
-
-// Named returns the site of a name, or nil.
-func (s Sites) Named(name string) *Cluster {
-	if at := slices.IndexFunc(s, func(c *Cluster) bool { return c.Site == name }); at >= 0 {
-		return s[at]
-	}
-	return nil
 }
 
 // Stop ends the sites, giving each node a moment to drain.

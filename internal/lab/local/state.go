@@ -33,22 +33,26 @@ type state struct {
 }
 
 func loadState(dir string) (*state, error) {
-	path := filepath.Join(dir, stateFile)
 	saved := &state{Format: stateFormat, Ports: map[string]int{}}
+	return saved, readState(filepath.Join(dir, stateFile), saved, &saved.Format)
+}
+
+// readState decodes a file into saved, and checks format, which is a field of saved. A missing file changes nothing.
+func readState(path string, saved any, format *int) error {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return saved, nil
+		return nil
 	}
 	if err == nil {
 		err = json.Unmarshal(text, saved)
 	}
-	if err == nil && saved.Format != stateFormat {
-		err = fmt.Errorf("has format %d, but this release reads format %d", saved.Format, stateFormat)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	return saved, nil
+	if *format != stateFormat {
+		return fmt.Errorf("%s: has format %d, but this release reads format %d", path, *format, stateFormat)
+	}
+	return nil
 }
 
 func (s *state) save(dir string) error { return writeJSON(filepath.Join(dir, stateFile), s) }
