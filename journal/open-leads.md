@@ -4,7 +4,7 @@
 
 ## Checks that are still too lenient
 
-- CI's audits that fail on lateness have no faults of routers or gates. With `-timing`, the audit flags a keyed answer that waits for its registrars.
+- CI's audits that fail on lateness have no faults of routers or gates.
 - The test of every scenario plays a larger fleet when a small one misses its deadline, and then drops a figure of the small one's that was over 10% too low at that deadline.
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
 - A drill's lateness is excused by the worst wait of any of the test's processes, so a busy host excuses most of it. Under 8 cores, CI's audits only log breaches of timing.
@@ -15,7 +15,6 @@
 
 - Preparing gained under a tenth on two seeds of heavy tails. That [no longer shows](bugs/C6-small-gain-on-some-seeds.md), but was not fixed.
 - `FAULTS(820415)` has three late answers. [Wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.
-- A private key ran twice, with one whole answer, after all three of its registrars had been down.
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
 - `power_kw` was 20% low for 15 s, in a cut that followed an outage of all gates.
 - With 6 bytes a token, a burst of long prompts on 100 instances made 79 late, on 0.4.0. On one load, keeping places for the high key cut the middle key's share from 91 to 72%.
@@ -24,17 +23,15 @@
 - A key with a cap of 12 had 14 streams, which its repeats may explain. Engines' hiccups of 0.9 s ran 2 of 152 answers twice, and made a pool of two refuse at about 25 answers each.
 - On TLS with a round trip of 250 ms, `resume` took 1.7 s to leave a router, where 0.4.0 took 0.9.
 - These did not show in smaller runs, which is weak evidence: lateness just after idle on hundreds of machines; gaps in a deep cut with no controller; long answers past `latency_allowance`; answers that fail or run twice on a starved host.
-- In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. Once, with no `Ebbgate-Try`, both clients of two keys failed within 0.4 s in a split of 2 s, perhaps by another path of X2102. A key capped at 12 had 13 streams for 0.2 s after a split.
+- In the last nine records under faults, 124 gaps over 3 s, 112 lost texts and 10 false readings of `holding` were only sampled, not each traced. A key capped at 12 had 13 streams for 0.2 s after a split.
 - In one record (109,033 clients), 101 readings of `power_kw` were out, as the load began or beside a gate's fault. Three lost texts probably followed a killed heir. One gap of 3.06 s, with tools, followed a reset of a router's links.
 - Two requests that no engine had read were still held 2.5 s after their pool died. In two sets of three runs of `bench/relay`, a few keyed requests were refused for a slow network on a healthy site.
 - The record at `972ea66` (18,990 clients) had 30 lost texts, 40 refused clients, 4 gaps over 3 s and 50 readings of status that were out. None was traced.
 - In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room.
 - In a trial with `--observe`, a cut of 90% of the offer was `short`. On llama.cpp, an unstreamed chat with a prefill and `logprobs` got the prefill back.
-- On a young site, one gate that had just joined was cut off with a controller, and all keys were refused for about 130 s. `cdc7b381` did so too.
 - With `logprobs` and a stop string of 250 characters, a failover paused for 3.1 s, against 1.8 before [X4801](bugs/X4801-logprobs-ahead-of-their-text.md)'s fix.
 - On a starved host, [T5](bugs/T5-high-priority-refused-in-waves.md)'s load still had the high key refused.
 - httpx over HTTP/2 hung on a body of 80 MB, and got no 413.
-- A client that shared a key, with no `Ebbgate-Try`, waited out all 9.3 s of a broken link.
 - With steady work from another balancer and no meter, status was about 20% low in one overloaded run, where `cdc7b381` was 2% low.
 - After every controller was replaced, the new leader's `/readyz` said that no plans were arriving, in both runs, while no node had the new config.
 - A router or gate whose certificate file has run out stays ready. Once it is silent, status no longer mentions the certificate.
@@ -42,24 +39,20 @@
 - On a very busy host, a router of 0.4.0 said that its network was congested: gates that wait briefly for CPU look like a queue.
 - `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
 - At full size, `conditions/meter-slow` is now not steady and too deep, with a mean of 1,241 kW for 1,200. At `ac146f9` it had no miss, and a mean of 1,240.
-- The last record, at `27b1c4c`, had 68,137 clients, 203 faults and 29 cuts, and no second answer in 28,539 whole pairs. It kept lost diaries apart from retirements, since together they hit X4784; two earlier records with both had none in 16,553 pairs.
-  13 readings of status were about 6 kW low beside silent gates. One router died while paused, with nothing logged, just as the check's own shell ended. That was not traced, and 48 more pauses killed none.
+- In the record at `27b1c4c`, one router died while paused, with nothing logged, just as the check's own shell ended. That was not traced, and 48 more pauses killed none.
 
 ## From reading alone
 
 - A ceiling's interval may be `short` with the meter under it. None of 240 was, in a test with random steps of other load.
 - A stopping gate with no router linked waits for none.
-- After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again. Gates that `2acbbaf` listed have origin 0, as does a diary that has begun again.
+- After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again.
 - A step of the clocks is followed if a command was once recorded under such a time, and no node has been heard since a reboot.
 - A gate's `/readyz` and a router's do not say whether routers can reach gates.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
-- An old roster may give a slot a second meaning, until its holder has the next. That cannot give a key two answers: proofs go by names, and slots only choose heirs and errors.
+- An old roster may give a slot a second meaning, until its holder has the next.
 - In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
-- A census may be costly above 100,000 keys. [X3604](bugs/X3604-retired-gate-passes-nothing-on.md) and [X3606](bugs/X3606-heir-outside-the-registrars-called-lost.md) have leads on the hand-over.
-- If a router brings a lost roster that still has a retired gate, that gate [is a member again](bugs/X5101-regain-after-a-retirement.md) until it is retired anew.
-- [X4752](bugs/X4752-seals-lapse-on-a-host-that-is-ahead.md)'s check of the clock may be circular while a router holds only its saved plan.
 - A keyless HTTP/2 client's frames other than headers are not paced.
 - A router with no plan has its overflow refused in a cut.
 - `retire` still returns early if no leader hears the gate for 3 s in its hand-over.
@@ -70,9 +63,9 @@
 
 - The fix of X4306's second part.
 - An upgrade with no meter, or with relays.
-- Real vLLM and SGLang, GPUs, meters, OpenADR servers, Kubernetes and systemd. HAProxy newer than 2.6.
+- Real SGLang, GPUs, meters, OpenADR servers and systemd. HAProxy newer than 2.6.
 - 0.5.0 on separate machines, and a paused follower at ten times Larkspur.
-- Copied diaries, a read-only mount, and two gates with one name and directory.
+- A read-only mount, and two gates with one name and directory.
 - Crowds of thousands of handshakes.
 - A router that loses its plans in a cut, a router's data directory from another site, and over 2,000 grid calls of "now".
 - Since their fixes: a cap in a tool call's opening, `resume`'s limits on dialling and on a lost connection, and rejected prompts.
