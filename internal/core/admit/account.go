@@ -68,6 +68,8 @@ type Proposal struct {
 	Braced bool `cbor:",omitempty"`
 	// Peers sums what the pool's instances that have turned it away said of their own answers.
 	Peers Overdue `cbor:",omitzero"`
+	// Workers is set if the router can have the prompt read by a prefill worker, and Prefill if this proposal is to one.
+	Workers, Prefill bool `cbor:",omitempty"`
 	// Expect is what requests of this kind have done before.
 	Expect estimate.Prediction
 }
@@ -88,9 +90,12 @@ type Account struct {
 	yieldFor    fleet.Refusal
 	brace       brace
 	up          bool
-	pool        fleet.Pool
-	arrivals    []arrival
-	finished    []report.Finished
+	// pool is the one that it serves. A worker only reads that pool's prompts, and has heldTokens of contexts waiting for their decoders.
+	pool       fleet.Pool
+	worker     bool
+	heldTokens int
+	arrivals   []arrival
+	finished   []report.Finished
 	// finishedSequences goes with finished.
 	finishedSequences report.Sequences
 
@@ -148,7 +153,7 @@ type foreignLoad struct {
 
 // New returns an empty account for an engine that is up. Some class must list its pool.
 func New(profile model.Profile, pool fleet.Pool, classes fleet.Classes) *Account {
-	account := &Account{pool: pool, up: true, unforeseen: unforeseen{gaugeTokens: -1}}
+	account := &Account{pool: pool.Served(), worker: pool.Prefills(), up: true, unforeseen: unforeseen{gaugeTokens: -1}}
 	account.SetClasses(classes)
 	account.Regroup(profile)
 	account.observer = newObserver(&account.profile)
@@ -196,7 +201,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	a.memory.blind = current.Stale(nowS) && current.CommandID(nowS) != ""
 	role := current.Role(nowS, seat.Numbering, seat.FirstSlot+plan.Slot(index))
 	class := a.classOf(&proposal)
-	if class == fleet.NoClass {
+	if class == fleet.NoClass || proposal.Prefill != a.worker {
 		return nil, fleet.RefusedModel
 	}
 	switch {
@@ -216,6 +221,9 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		}
 		return nil, fleet.RefusedClosed
 	}
+	if proposal.Workers {
+		a.considerWorkers(&candidate)
+	}
 	if a.keptForLong(role, &proposal, &candidate) || a.outOfTurn(nowS, &candidate, proposal.LastResort) {
 		return nil, fleet.RefusedPrefill
 	}
@@ -223,7 +231,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
-	if a.keepsForLoss(nowS, &candidate, 0) {
+	if !proposal.Workers && a.keepsForLoss(nowS, &candidate, 0) { // workers would read a lost machine's answers
 		return nil, a.lossRefusal(nowS)
 	}
 	if refusal := a.standsAside(nowS, &proposal, &candidate); refusal != fleet.Admitted {
@@ -297,7 +305,7 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 
 func (a *Account) expireReservations(nowS float64) {
 	for i := len(a.tickets) - 1; i >= 0 && a.reservations > 0; i-- {
-		if t := a.tickets[i]; t.stage == reserved && nowS-t.StartS() > ReserveS {
+		if t := a.tickets[i]; t.stage == reserved && !t.awaited && nowS-t.StartS() > ReserveS {
 			a.Abandon(nowS, t)
 		}
 	}
@@ -320,6 +328,9 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	if t.stage != reserved {
 		return true
 	}
+	if t.handed {
+		t.beginFetch(nowS)
+	}
 	a.queueLast(t)
 	a.move(t, prefilling)
 	a.queueOnRank(nowS, t)
@@ -327,7 +338,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	a.noteOutset(nowS, t)
 	a.sharing.claims.took(t.tenant.Rank)
 	steps := pace{account: a}.steps(a.owed)
-	t.prefilledByS = nowS + prefillPatience*(a.observer.slowdown*a.owed.s+float64(t.missS)+(1+steps)*a.observer.slowedStepS()) + quietS
+	t.prefilledByS = nowS + prefillPatience*(a.observer.slowdown*a.owed.s+float64(t.missS+t.fetchS)+(1+steps)*a.observer.slowedStepS()) + quietS
 	if !t.recovery {
 		a.arrivals = append(a.arrivals, arrival{t, nowS})
 	}

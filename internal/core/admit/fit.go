@@ -50,6 +50,9 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		return fleet.RefusedDown
 	}
 	a.presume(nowS)
+	if a.worker {
+		return a.fitWorker(nowS, candidate, lastResort)
+	}
 	sequences := a.sequences + a.foreign.requests
 	if sequences == 0 {
 		return a.fitAlone(nowS, candidate, lastResort)
@@ -162,6 +165,9 @@ func (a *Account) promptLoad() float64 { return a.promptLoadIn(0) }
 func (a *Account) promptLoadIn(aheadS float64) float64 {
 	backlogS, prefillShare := a.observer.promptsAfter(aheadS)
 	target, slowdown := a.home, a.observer.slowdown
+	if a.worker { // all of its time is for prompts
+		return backlogS / target.FirstS
+	}
 	spareShare := 1 - slowdown*a.observer.stepS/target.PerTokenS()
 	return max(backlogS/target.FirstS, prefillShare/max(spareShare, 0.01))
 }

@@ -130,6 +130,9 @@ func (p pace) meetsOwnDeadline(nowS float64, t *Ticket) bool {
 // one over fairShare could be had only by leaving the engine without new work.
 // A turn at its home is never padded: turned away, it would itself become a long prompt.
 func (p pace) padded(nowS float64, candidate *Ticket) prefill {
+	if candidate.handed {
+		return candidate.owed
+	}
 	a := p.account
 	fairTokens := int(fairShare * a.classes[candidate.flow.Class()].FirstS / (p.slowdown * a.profile.PrefillS(1)))
 	if tokens := min(a.starved.tokens(nowS), fairTokens); tokens > candidate.owed.tokens && !candidate.recovery && !candidate.started.Home {

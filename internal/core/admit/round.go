@@ -40,7 +40,7 @@ func (a *Account) holdS(nowS float64, t *Ticket) float32 {
 
 // fitInRound is fit for a proposal, which waits for a round if it should and can. A recovery never waits.
 func (a *Account) fitInRound(nowS float64, candidate *Ticket, lastResort bool) fleet.Refusal {
-	if a.lockstep == nil || candidate.recovery {
+	if a.lockstep == nil || candidate.recovery || candidate.handed || a.worker {
 		return a.fit(nowS, candidate, lastResort)
 	}
 	candidate.holdS = a.holdS(nowS, candidate)
@@ -67,7 +67,7 @@ func (a *Account) joinRound(t *Ticket) {
 // keptForLong reports whether a group that the plan has set aside for long prompts should leave a request to the others.
 // A short prompt's answer has little slack at first, so no long prompt could then start on any rank.
 func (a *Account) keptForLong(role plan.Role, proposal *Proposal, candidate *Ticket) bool {
-	if a.profile.Ranks <= 1 || role != plan.Heavy || proposal.LastResort || proposal.Recovery || proposal.Home {
+	if a.profile.Ranks <= 1 || role != plan.Heavy || proposal.LastResort || proposal.Recovery || proposal.Home || proposal.Workers {
 		return false
 	}
 	place := float64(proposal.InheritRank) // spreads the pool's groups evenly from 0 to 1

@@ -40,7 +40,7 @@ func (a *Account) presume(nowS float64) {
 			a.beginDecoding(nowS, t)
 			t.silent, t.lastS, t.seen.decodeS = true, nowS, clocks.decodeS
 			// Its first token would have come by half that time.
-			a.advanceTicket(t, 0, (nowS-t.proposedS)/prefillPatience/a.observer.slowedStepS())
+			a.advanceTicket(t, 0, (nowS-t.StartS())/prefillPatience/a.observer.slowedStepS())
 			t.seen.steps = clocks.steps
 		case t.stage == decoding && (t.silent || nowS-t.lastS > quietS && clocks.steps-t.seen.steps > quietSteps):
 			a.advanceTicket(t, 0, float64(t.unseenSteps)+clocks.steps-t.seen.steps)

@@ -35,8 +35,10 @@ type Ticket struct {
 	unstreamed bool
 	// speedUnknown is set if such a request was committed while nothing had borne out its engine's speed.
 	speedUnknown bool
-	// spansPause is set if the wait for its next token includes a pause of the gate.
+	// spansPause is set if the wait for its next token includes a pause of the gate, or the fetch of its context.
 	spansPause bool
+	// handed is set if a prefill worker reads its prompt, and awaited once that worker has been asked to.
+	handed, awaited bool
 	// rank is the one that it runs on, in a data-parallel group.
 	rank int16
 	// copies is how many times the engine holds its prompt.
@@ -88,6 +90,8 @@ type Ticket struct {
 	copiesS float32
 	// In a group, it waits holdS for a round, and coveredS of likelyS passes while other ranks read.
 	holdS, coveredS float32
+	// fetchS is the time to fetch its context from its worker.
+	fetchS float32
 }
 
 // stallS is how long its prompt is likely to hold up the engine's answers.

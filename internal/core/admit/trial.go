@@ -29,7 +29,7 @@ type outset struct {
 func (a *Account) noteOutset(nowS float64, t *Ticket) {
 	o := &a.observer
 	t.outset = outset{
-		atS: nowS, aheadS: a.owed.s + float64(t.missS), promptsS: o.promptsS, unforeseenS: a.unforeseen.totalS,
+		atS: nowS, aheadS: a.owed.s + float64(t.missS+t.fetchS), promptsS: o.promptsS, unforeseenS: a.unforeseen.totalS,
 		takenTokens: a.unforeseen.takenTokens, decodedS: a.unforeseen.decodedS, slowdown: float32(o.slowdown),
 		slowFrom: float32(min(alarmFactor*max(o.confirmed, 1), max(t.perTokenS/a.profile.DecodeS(1), alarmFactor))),
 		trial:    o.running == int(t.sequences) || nowS > o.confirmedAtS+trustedS,

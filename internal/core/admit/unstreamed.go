@@ -19,7 +19,7 @@ func (a *Account) Unstreamed(nowS float64, t *Ticket) {
 	}
 	o := &a.observer
 	readS := o.backlogS + o.slowdown*(t.owed.s-float64(t.likelyS)+float64(t.riskS))
-	t.prefilledByS = nowS + readS + (1+readS/o.slowdown/a.fullStepS())*o.slowedStepS()
+	t.prefilledByS = nowS + float64(t.fetchS) + readS + (1+readS/o.slowdown/a.fullStepS())*o.slowedStepS()
 	if n := len(a.unstreamed); n > 0 {
 		t.prefilledByS = max(t.prefilledByS, a.unstreamed[n-1].prefilledByS)
 	}

@@ -36,6 +36,12 @@
 // A request with a MayWaitS is queued if the plan paces its pool, or if it finds no room. The shell calls TickQueues each QueueTickS.
 // Waiting is not acceptance: the request holds no reservation and no record in the key table, and its client has been sent nothing.
 //
+// # Prefill workers
+//
+// A Proposal with Prefill set is for a second reservation, at a worker. The shell keeps that stream while WorkerReserved is true.
+// It commits only to the decoder, passes the prompt from there to the worker, and passes the worker's reply back.
+// If either run fails, it closes both streams and calls Failed.
+//
 // # Other sites
 //
 // A request goes to a peer if the plan says so and its key allows it. The first router still owns it: it has checked the API key,
@@ -60,7 +66,7 @@
 // # Invariants
 //
 //   - A request is never refused once an engine may have worked on it.
-//   - A request holds at most one reservation, and none while it is Proposing or Attaching, or has Ended.
+//   - A request holds at most one reservation and its worker's. It has none while it is Attaching or seeks a decoder, or has Ended.
 //   - A request runs only where its key's MayRunIn permits, by the configs of both sites.
 //   - A reservation for a caller's key is committed, or forwarded, only after the table has made it the key's run.
 //   - A client is sent the end of a run of a caller's key only after the table has accepted that request's own Finish of that run.

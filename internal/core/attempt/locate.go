@@ -58,13 +58,20 @@ func (r *Request) Located(nowS float64, found prefix.Found) {
 	r.start(r.goal)
 }
 
-// enterPlace has the directory told of the instance that the request is committed to.
+// enterPlace has the directory told of the instance that is to read the prompt of a committed request.
 func (r *Request) enterPlace() {
+	reader := prefix.Place{Gate: r.reader.Member.Name, Index: r.reader.Index}
 	if r.directory != (reach.Gate{}) {
-		r.entry = prefix.EntryOf(r.Conversation, r.Chain, prefix.Place{Gate: r.candidate.Member.Name, Index: r.candidate.Index})
+		r.entry = prefix.EntryOf(r.Conversation, r.Chain, reader)
 	}
-	r.lastSent = prefix.Found{}
+	r.forgetReader()
+	if r.worker != nil { // its cache outlives the decoder, so a moved answer has only its own tokens to be read
+		r.lastSent = prefix.Found{Place: reader, Tokens: prefix.Tokens(len(r.Chain))}
+	}
 }
+
+// forgetReader is called when the instance that has the prompt cached is of no use to the request's next run.
+func (r *Request) forgetReader() { r.lastSent = prefix.Found{} }
 
 // TakeEntry returns an entry for the shell to send to a gate, or nil. Like Advanced, it touches only its own request.
 func (r *Request) TakeEntry() (reach.Gate, *prefix.Entry) {

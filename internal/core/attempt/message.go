@@ -57,10 +57,12 @@ type Reply struct {
 	Stopped bool `cbor:",omitempty"`
 	// Overdue comes with a refusal, and counts the instance's answers that should have ended by now.
 	Overdue admit.Overdue `cbor:",omitzero"`
-	Load    plan.Load
-	Run     RunID
-	Model   Model
-	Loss    reach.LossReport
+	// HandoverS, if set, asks for a prefill worker to read the prompt. It is the time from that worker's reply to the first token.
+	HandoverS float64 `cbor:",omitempty"`
+	Load      plan.Load
+	Run       RunID
+	Model     Model
+	Loss      reach.LossReport
 }
 
 // Pointer says where a run is.

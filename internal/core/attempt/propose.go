@@ -85,12 +85,17 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 			Pool: model.Pool, Model: model.Name, Revision: model.Revision, Tokens: r.progress.Tokens, Pressed: r.pressed(),
 		}
 	}
+	if r.seeksWorker() {
+		served := r.reservation.Model
+		request.Decoder = &place.Decoder{Pool: served.Pool, Model: served.Name, Revision: served.Revision}
+		proposal.Prefill, proposal.MaxTokens = true, 1
+	}
 	return request, proposal
 }
 
 // start looks for a reservation, to run the request from what its client has.
 func (r *Request) start(why goal) {
-	r.goal = why
+	r.goal, r.worker, r.workersFull = why, nil, false
 	switch {
 	case r.progress.Stranded:
 		if !r.handBack() { // the run that could finish it may be alive, beyond this router's reach
@@ -120,7 +125,9 @@ func (r *Request) beginSearch(leastWaitS float64) {
 	r.overdue = nil
 	r.roomKept, r.waitsForHome, r.beganPressed = false, request.WaitsForHome, r.pressed()
 	r.Proposal = Proposal{Proposal: proposal, Adapter: r.Adapter, Key: r.Key, Digest: r.Digest}
-	if r.guest != nil {
+	if r.seeksWorker() { // nobody comes back to a worker's run
+		r.Proposal.Key, r.Proposal.Digest = Key{}, 0
+	} else if r.guest != nil {
 		r.Proposal.Run = r.guest.run
 	}
 	r.proposeNext()
@@ -175,7 +182,8 @@ func (r *Request) skips(candidate *place.Candidate) bool {
 
 // searched goes on from a search that has found no room.
 func (r *Request) searched() {
-	refusal := r.search.Refusal()
+	refusal, soughtWorker := r.search.Refusal(), r.seeksWorker()
+	r.dropReservation()
 	switch {
 	case r.lossy.settle():
 		r.beginSearch(r.leastWaitS)
@@ -185,6 +193,9 @@ func (r *Request) searched() {
 		r.sleep(awaitedPauseS)
 	case refusal == fleet.RefusedPrefill && (r.waitsForHome && r.candidate.Home || r.patient() && !r.candidate.Overloaded):
 		r.sleep(slackPauseS)
+	case soughtWorker:
+		r.workersFull = true
+		r.beginSearch(r.leastWaitS)
 	default:
 		r.noRoom(refusal)
 	}
@@ -222,6 +233,10 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	r.proposedS = r.nowS
 	proposal.Index = candidate.Index
 	proposal.Only, proposal.AnyRevision = r.progress.Model, r.progress.Model == nil
+	proposal.Workers = r.mayHandOver(&candidate)
+	if proposal.Prefill {
+		proposal.Only, proposal.AnyRevision = nil, false
+	}
 	if proposal.Only == nil {
 		listed := &candidate.Member.Instances[candidate.Index]
 		proposal.Only = &Model{Pool: listed.Pool, Name: listed.Model, Revision: listed.Revision}
@@ -235,11 +250,14 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.Expect = r.expectAt(&candidate)
 	proposal.Peers = r.overdue.ofPeers(&candidate)
 	proposal.FirstLeftS = r.firstLeftS()
+	if proposal.Prefill {
+		proposal.FirstLeftS -= r.handoverS + r.networkS()
+	}
 	proposal.PlanVersion = rt.held.Version()
 	proposal.Keep = candidate.Keep
 	proposal.Packed = r.packs()
 	proposal.NeverDowngrade = r.NeverDowngrade
-	if !r.Accepted() { // a repeat that waits for room is owed the recovery gap too
+	if !r.Accepted() && !proposal.Prefill { // a repeat that waits for room is owed the recovery gap too
 		proposal.InheritShare, proposal.InheritRank = candidate.InheritShare, candidate.InheritRank
 		proposal.Braced = candidate.Braced
 	}
@@ -317,11 +335,13 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 		r.noRoom(fleet.RefusedNetwork)
 		return
 	}
-	r.reservation = &Pointer{Gate: r.Gate, Run: reply.Run, Model: reply.Model}
 	r.search = nil
-	if r.recorded() {
+	switch {
+	case !r.reserve(reply):
+		r.beginSearch(r.leastWaitS)
+	case r.recorded():
 		r.claim(r.reservation)
-	} else {
+	default:
 		r.commit()
 	}
 }

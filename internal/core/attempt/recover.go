@@ -43,6 +43,8 @@ type Failure struct {
 	Explained, PastContext bool
 	// Worked says that the engine made tokens, though they may have been held back from the client.
 	Worked bool
+	// AtWorker says that it is the prefill worker's run, or the link to its gate, that has failed.
+	AtWorker bool
 }
 
 // recovery is what a request's failed runs have taught it.
@@ -95,6 +97,16 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		r.moveFromPeer(nowS, progress, true)
 		return
 	}
+	switch {
+	case failure.AtWorker:
+		r.workerFailed()
+	case r.fetchFailed(&failure, &progress):
+		r.failedFetches++
+		r.forgetReader()
+		failure = Failure{Cause: fleet.CausePrefillFailed}
+	case r.WorkerReserved(): // the worker may have read the prompt, whatever the decoder did
+		r.raise(worked)
+	}
 	cause := failure.Cause
 	stub := progress.Tokens-r.progress.Tokens < stubTokens
 	engineDied := cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent
@@ -125,7 +137,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.Recoveries++
 	r.setbacks++
 	switch {
-	case cause == fleet.CauseLinkBroken:
+	case cause == fleet.CauseLinkBroken && !failure.AtWorker:
 		r.reconnect()
 	case engineDied:
 		r.deadEngines++

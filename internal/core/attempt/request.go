@@ -73,6 +73,8 @@ type Spec struct {
 	Batch bool
 	// Prompts is how many of them share out the choices.
 	Prompts int
+	// NoHandover is set if the engine that answers must read the prompt itself.
+	NoHandover bool
 	// Chain names the prompt's prefixes.
 	Chain prefix.Chain
 	// Traits, Conversation, Returning and NeverDowngrade are place.Request's.
@@ -162,6 +164,7 @@ type Request struct {
 	refusal fleet.Refusal
 	locating
 	placing
+	handover
 	recording
 	following
 	attaching

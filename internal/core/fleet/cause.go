@@ -26,10 +26,14 @@ const (
 	CauseAbandoned       Cause = "abandoned"
 	CauseLinkBroken      Cause = "link_broken"
 	CauseLinkSilent      Cause = "link_silent"
+	// CausePrefillFailed ends a decoder's run whose prefill worker has not given it the context in time.
+	CausePrefillFailed Cause = "prefill_failed"
+	// CauseUnfetched ends a prefill worker's run whose context no decoder is known to have fetched.
+	CauseUnfetched Cause = "unfetched"
 )
 
 // Causes lists every Cause, for metrics.
 var Causes = []Cause{
 	CauseRejected, CauseErrored, CauseStalled, CauseOutgrown, CauseOverloaded, CauseEngineSlow, CauseEngineFailed, CauseEngineSilent,
-	CauseGateStopped, CauseReservationLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent,
+	CauseGateStopped, CauseReservationLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent, CausePrefillFailed, CauseUnfetched,
 }

@@ -2,6 +2,7 @@
 package model
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -30,6 +31,8 @@ type Profile struct {
 	Per100kKVTokensMs float64 `yaml:"per_100k_kv_tokens_ms,omitempty" json:"per_100k_kv_tokens_ms,omitempty"`
 	// PrefillDoublesAtTokens, if set, is the position in a prompt at which a token costs twice PerPromptTokenMs.
 	PrefillDoublesAtTokens float64 `yaml:"prefill_doubles_at_tokens,omitempty" json:"prefill_doubles_at_tokens,omitempty"`
+	// PerHandedTokenMs is the time to fetch one token's context from a prefill worker. 0 is a tenth of PerPromptTokenMs.
+	PerHandedTokenMs float64 `yaml:"per_handed_token_ms,omitempty" json:"per_handed_token_ms,omitempty"`
 
 	PrefillTokensPerStep int `yaml:"prefill_tokens_per_step" json:"prefill_tokens_per_step"`
 	MaxRunning           int `yaml:"max_running" json:"max_running"`
@@ -80,6 +83,7 @@ func (p *Profile) Validate() error {
 	for _, field := range []field{
 		{"per_100k_kv_tokens_ms", p.Per100kKVTokensMs},
 		{"prefill_doubles_at_tokens", p.PrefillDoublesAtTokens},
+		{"per_handed_token_ms", p.PerHandedTokenMs},
 		{"linger_w", p.LingerW},
 		{"linger_s", p.LingerS},
 	} {
@@ -119,6 +123,11 @@ func (p *Profile) PrefillSpanS(from, to float64) float64 {
 		return p.PrefillS(to - from)
 	}
 	return p.PrefillS(to-from) * (1 + (from+to)/2/p.PrefillDoublesAtTokens)
+}
+
+// FetchS is the time to fetch a context from a prefill worker. No step waits for it.
+func (p *Profile) FetchS(tokens float64) float64 {
+	return cmp.Or(p.PerHandedTokenMs, p.PerPromptTokenMs/10) * tokens / 1000
 }
 
 // EmptiedW is the power of an instance whose last request ended sinceS ago.

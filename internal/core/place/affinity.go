@@ -40,7 +40,7 @@ type affinity struct {
 
 // Follows counts a new request. It reports whether to ask a directory for its home, and whether to tell one where it goes.
 func (p *Placer) Follows(class *fleet.Class, promptTokens int, returning bool) (asks, tells bool) {
-	first := p.poolNamed(class.Pools[0])
+	first := p.poolNamed(class.Pools[0]).readers()
 	if !first.caches {
 		return false, false
 	}
@@ -77,14 +77,14 @@ type context struct {
 // findContext looks up the request's home, and decides whether its context is worth keeping.
 func (s *Search) findContext() {
 	found := &s.request.Found
-	s.context.keep = s.pool.keeps(&s.request, &s.expect.Profile)
+	s.context.keep = s.pool.readers().keeps(&s.request, &s.expect.Profile)
 	home := s.placer.instanceAt(found.Place, s.context.keep)
 	s.context.home = home
 	if home != nil && found.AgeS < prefix.KeepS(&home.spec.Profile) {
 		s.expect.ReturnedTokens = uint32(s.savedTokens())
 	}
 	// A kept conversation is not moved to a cheaper pool: its instance stays open anyway, and the other would read it all again.
-	if s.context.keep && home != nil && home.spec.Pool == s.first.name && s.request.Recovery == nil {
+	if s.context.keep && home != nil && home.spec.Pool.Served() == s.first.name && s.request.Recovery == nil {
 		s.pool = s.first
 	}
 }

@@ -11,7 +11,7 @@ type Foresight struct {
 
 // Foresee looks a request up, and changes nothing.
 func (p *Placer) Foresee(request Request) Foresight {
-	first := p.poolNamed(request.Class.Pools[0])
+	first := p.poolNamed(request.Class.Pools[0]).readers()
 	sight := Foresight{Profile: p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens).Profile}
 	sight.Kept = first.keeps(&request, &sight.Profile)
 	sight.Cached = sight.Kept && first.long(request.Found.Tokens)

@@ -44,7 +44,7 @@ func (p *popularity) count(opening uint64) float64 {
 
 // countOpening decides whether the request goes by its opening. A moved answer has no time for that.
 func (s *Search) countOpening() {
-	if s.context.grouped = s.request.Opening != 0 && s.request.Recovery == nil && s.pool.caches; s.context.grouped {
+	if s.context.grouped = s.request.Opening != 0 && s.request.Recovery == nil && s.pool.caches && s.pool.workers == nil; s.context.grouped {
 		s.context.openingShare = s.pool.popularity.count(s.request.Opening)
 	}
 }

@@ -64,6 +64,9 @@ type pool struct {
 	prefillW float64
 	// revisions are those by which its instances were last marked as canaries.
 	revisions plan.Revisions
+	// workers is nil unless it has prefill workers. workerSpecs has one of theirs for each model and revision.
+	workers     *pool
+	workerSpecs []*plan.Instance
 }
 
 // poolNamed returns an empty pool if the roster has none of that name.
@@ -151,6 +154,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 	}
 	p.gates = gates
 	p.assignRacks()
+	p.pairWorkers()
 }
 
 // subset ranks gates by a hash of their slot, so that a join or leave changes few of them.

@@ -32,6 +32,8 @@ type Request struct {
 	WaitsForHome bool
 	// Recovery is set for an answer that must go on with the model that began it.
 	Recovery *Recovery
+	// Decoder is set if the search is for a prefill worker.
+	Decoder *Decoder
 	// Suspect names a gate where an engine fell silent under this request. Its other engines may
 	// have hung too, unnoticed while they are idle, so they are asked only as a last resort.
 	Suspect string
@@ -76,6 +78,8 @@ type Candidate struct {
 	Avoided bool
 	// Overloaded says that requests for its pool have just been refused altogether.
 	Overloaded bool
+	// HasWorkers says that prefill workers serve the instance's model and revision.
+	HasWorkers bool
 	// These go in the proposal.
 	Braced                    bool
 	Expect                    estimate.Prediction
@@ -168,9 +172,13 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s.job.Brisk = report.FlowFor(0, s.expect.Profile.Tier, request.Traits.Waits).Brisk()
 	s.blur = plan.Blur(p.random.Float64())
 	s.pool = s.first
-	if request.Recovery != nil {
+	switch {
+	case request.Decoder != nil:
+		s.first = p.poolNamed(request.Decoder.Pool.Workers())
+		s.pool, s.counted = s.first, true
+	case request.Recovery != nil:
 		s.pool = p.poolNamed(request.Recovery.Pool)
-	} else if s.flexible() {
+	case s.flexible():
 		// The plan may come from another config, so it only chooses among this one's pools.
 		move := p.held.Move(nowS, request.Class.Name)
 		if p.flexDraw(request) < move.ShareOf(s.expect.Profile.Tier) && request.Class.Allows(move.To) {
@@ -198,7 +206,7 @@ func (p *Placer) flexDraw(request Request) float64 {
 }
 
 func (s *Search) flexible() bool {
-	return s.request.Class.Flexible() && !s.request.NeverDowngrade && s.request.Recovery == nil
+	return s.request.Class.Flexible() && !s.request.NeverDowngrade && s.request.Recovery == nil && s.request.Decoder == nil
 }
 
 // Next returns the instance to try next, or false when there is no room.
@@ -273,7 +281,7 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	// Counted at once, so that requests in flight from this router spread too.
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
 	return Candidate{
-		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect,
+		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, HasWorkers: s.pool.hasWorkersFor(chosen.spec),
 		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS,
 	}
 }
@@ -411,6 +419,9 @@ func (s *Search) serves(i *instance) bool {
 
 func (s *Search) hasModel(i *instance) bool {
 	spec := i.spec
+	if decoder := s.request.Decoder; decoder != nil && (spec.Model != decoder.Model || spec.Revision != decoder.Revision) {
+		return false
+	}
 	recovery := s.request.Recovery
 	if recovery != nil && (spec.Model != recovery.Model || !fleet.Continues(recovery.Revision, spec.Revision)) {
 		return false

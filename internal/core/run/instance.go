@@ -41,6 +41,8 @@ type Account interface {
 	Tokens(nowS float64, ticket *admit.Ticket, count int)
 	Finish(nowS float64, ticket *admit.Ticket)
 	Abandon(nowS float64, ticket *admit.Ticket)
+	Hold(ticket *admit.Ticket)
+	LetGo(ticket *admit.Ticket)
 	Lags(nowS float64, ticket *admit.Ticket) bool
 	TooSlowFor(nowS float64, ticket *admit.Ticket) bool
 	Slowed(nowS float64, ticket *admit.Ticket)
@@ -164,6 +166,7 @@ func (in *Instance) Reserve(now Now, r *Run, ticket *admit.Ticket, proposal *adm
 		lengthS: float64(cmp.Or(proposal.MaxTokens, in.contextTokens)) * target.PerTokenS(),
 		rereadS: target.FirstTokenS(1) - target.FirstS, neverRead: proposal.Generated == 0, recovery: proposal.Recovery,
 	}
+	r.worker = proposal.Prefill
 	r.mostTokens = cmp.Or(proposal.MaxTokens, in.contextTokens) * int(r.sequences)
 	if !in.engine.ShowsPrompts() { // it may be reading others' for as long as this one could wait, or this one may be dense
 		denseTokens := denseFactor*proposal.PromptTokens + proposal.Generated
@@ -177,15 +180,30 @@ func (in *Instance) Reserve(now Now, r *Run, ticket *admit.Ticket, proposal *adm
 }
 
 // Commit turns a reservation into work, with its sender as a reader.
-// If it returns false the run has Ended; otherwise the caller starts the engine.
+// If it returns false the run has Ended; otherwise the caller starts the engine, unless the run is Awaiting.
 func (in *Instance) Commit(now Now, r *Run, work Work) bool {
 	r.readers++
-	if r.state != Reserved || !in.account.Commit(now.S, r.Ticket) {
+	if r.state != Reserved {
 		in.End(now, r, fleet.CauseReservationLost)
 		return false
 	}
-	r.state = Prefilling
 	r.work = work
+	if r.Ticket.HandoverS() == 0 {
+		return in.start(now, r)
+	}
+	r.state, r.awaitedS = Awaiting, now.S
+	r.Ticket.Await()
+	return true
+}
+
+// start gives a committed run to its engine, unless it has lost its room.
+func (in *Instance) start(now Now, r *Run) bool {
+	if !in.account.Commit(now.S, r.Ticket) {
+		in.End(now, r, fleet.CauseReservationLost)
+		return false
+	}
+	work := r.work
+	r.state = Prefilling
 	r.sinceS = now.AwakeS
 	r.asleepS, r.committedS = now.asleepS(), now.AwakeS
 	if work.MayPause {
@@ -280,10 +298,13 @@ func (in *Instance) Broke(now Now, r *Run, how Break) {
 // Attach adds a reader.
 func (in *Instance) Attach(r *Run) { r.readers++ }
 
-// Detach removes a reader. A run that nobody can come back to ends at once.
+// Detach removes a reader. A run that nobody can come back to ends at once, and so does one that its reader was to bring a context.
+// A worker's run goes on: an engine that is stopped just as it finishes may keep the context without saying so.
 func (in *Instance) Detach(now Now, r *Run) {
 	r.readers, r.leftS = r.readers-1, now.AwakeS
-	if !r.keyed {
+	if r.state == Awaiting {
+		in.End(now, r, fleet.CausePrefillFailed)
+	} else if !r.keyed && !r.worker {
 		in.End(now, r, fleet.CauseAbandoned)
 	}
 }
@@ -334,7 +355,10 @@ func (in *Instance) leave(now Now, r *Run, to State, finished bool) {
 	in.unshown.watched = false
 	from := r.state
 	r.state = to
-	if from == Diagnosing {
+	if from == Holding {
+		in.account.LetGo(r.Ticket)
+	}
+	if from == Diagnosing || from == Holding {
 		return
 	}
 	in.noteFirstTokenOrEnd(r)
@@ -399,7 +423,7 @@ func (in *Instance) review(now Now) health.Need {
 	need, crowd := health.NoNeed(), 0
 	heldS := in.account.GaugedPromptS()
 	for _, r := range in.runs {
-		if r.state == Reserved {
+		if r.state == Reserved || r.state == Awaiting || r.state == Holding {
 			continue
 		}
 		if r.state == Prefilling {

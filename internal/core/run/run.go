@@ -15,9 +15,11 @@ type State uint8
 // The states, in order. A run can skip to Ended from any.
 const (
 	Reserved   State = iota // room is kept for it, and no work has started
+	Awaiting                // it has been committed, and a prefill worker is reading its prompt
 	Prefilling              // the engine has it, and has given no token
 	Decoding
 	Diagnosing // its stream broke, and it is not yet known whether it or the engine is at fault
+	Holding    // its engine is a prefill worker, which has read the prompt and keeps the context
 	Ended
 )
 
@@ -129,6 +131,10 @@ type Run struct {
 	recovery bool
 	// lagged is set if its first token was slow to come.
 	lagged bool
+	// worker is set if its engine only reads the prompt, for a decoder.
+	worker bool
+	// It began Awaiting at awaitedS, and trusts its worker's context until fetchByS. Both are in the site's time, or 0.
+	awaitedS, fetchByS float64
 	// neverRead is set unless an earlier engine has shown, with a token, that its prompt can be read.
 	neverRead bool
 	// asleepS is the gate's at committedS.
@@ -262,10 +268,15 @@ func (r *Run) verdict(now Now, in *Instance) fleet.Cause {
 		}
 		return ""
 	}
+	if r.state == Awaiting || r.state == Holding {
+		return r.handoverVerdict(now)
+	}
 	// A run that may itself be what stops the engine would stop the next one too.
 	suspect := r.work.Silences > 0 || r.work.Media && r.state == Prefilling && (!r.metStopped || engine.WorkedS() >= r.committedS)
 	switch {
-	case r.readers == 0 && now.AwakeS-r.leftS > orphanS+now.graceS():
+	case r.fetchOverdue(now.S):
+		return fleet.CausePrefillFailed
+	case r.readers == 0 && !r.worker && now.AwakeS-r.leftS > orphanS+now.graceS():
 		return fleet.CauseAbandoned
 	case engine.Silent() && (!suspect || now.AwakeS > in.dueS(now, r)):
 		return fleet.CauseEngineSilent

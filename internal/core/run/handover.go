@@ -1,0 +1,55 @@
+package run
+
+import "github.com/ebbgate/ebbgate/internal/core/fleet"
+
+// With separate prefill a request has two runs. The decoder's is committed first, and is Awaiting while the worker's reads the prompt.
+// The worker's is then Holding its context, until the decoder has fetched that.
+//
+// An engine that fetches a context which has been freed gets another request's, and does not notice. So a worker keeps a context for
+// longer than any decoder will trust one. They need no common clock: the worker says how long it took to reply, and began after the decoder's commit.
+
+const (
+	// A decoder trusts a context if its engine's first event comes within FetchS of the worker's reply. The worker keeps the context for HoldS.
+	FetchS, HoldS = 8.0, 10.0
+)
+
+// Prefilled says that a worker has read the prompt of an Awaiting run. readS is what Hold returned there.
+// If it returns false the run has Ended; otherwise the caller starts the engine, which fetches the context.
+func (in *Instance) Prefilled(now Now, r *Run, readS float64) bool {
+	r.fetchByS = min(r.awaitedS+readS, now.S) + FetchS
+	if r.state != Awaiting || r.fetchOverdue(now.S) {
+		in.End(now, r, fleet.CausePrefillFailed)
+		return false
+	}
+	return in.start(now, r)
+}
+
+// fetchOverdue reports whether the worker may have freed a context that the run's engine has yet to show that it has.
+func (r *Run) fetchOverdue(nowS float64) bool {
+	return r.fetchByS > 0 && !r.opened && r.state != Diagnosing && nowS > r.fetchByS
+}
+
+// Hold takes the place of End for a worker's run whose engine has replied, and now keeps the context. It returns the time since the commit.
+// The caller ends it with no cause once a decoder has fetched that. If it ends with any cause, the caller must have the engine free it.
+func (in *Instance) Hold(now Now, r *Run) (readS float64) {
+	if !r.working() {
+		return 0
+	}
+	in.leave(now, r, Holding, true)
+	in.account.Hold(r.Ticket)
+	r.ticked, r.sinceS = r.tokens, now.AwakeS
+	in.engine.Worked(now.AwakeS)
+	in.applyHealth()
+	return now.AwakeS - r.committedS
+}
+
+// handoverVerdict is verdict for a run that is Awaiting or Holding, and so asks nothing of its engine.
+func (r *Run) handoverVerdict(now Now) fleet.Cause {
+	switch {
+	case r.state == Holding && now.AwakeS > r.sinceS+HoldS:
+		return fleet.CauseUnfetched
+	case r.state == Awaiting && now.S > r.awaitedS+longestSilenceS: // the worker's gate and the router notice a failure long before
+		return fleet.CausePrefillFailed
+	}
+	return ""
+}
