@@ -58,8 +58,11 @@ func (c Clock) Real(siteS float64) time.Duration {
 func (c Clock) Seconds(elapsed time.Duration) float64 { return elapsed.Seconds() * c.scale }
 
 // Sleep waits for siteS site seconds, and reports false if ctx ended first.
-func (c Clock) Sleep(ctx context.Context, siteS float64) bool {
-	timer := time.NewTimer(c.Real(siteS))
+func (c Clock) Sleep(ctx context.Context, siteS float64) bool { return Wait(ctx, c.Real(siteS)) }
+
+// Wait waits in real time, and reports false if ctx ended first.
+func Wait(ctx context.Context, period time.Duration) bool {
+	timer := time.NewTimer(period)
 	defer timer.Stop()
 	select {
 	case <-timer.C:

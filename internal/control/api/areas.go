@@ -35,11 +35,10 @@ const (
 
 // areas is what a controller holds in memory about other sites. None of it is needed to deliver a part.
 type areas struct {
-	// dividing is held from reading the command that a new one takes over from until the new one is recorded.
-	// It also guards watch.
+	// dividing guards watch. It is also held from reading the command that a new one replaces until the new one is recorded.
 	dividing sync.Mutex
 	watch    area.Watch
-	// wake has the courier look at the ledger at once.
+	// wake makes runDeliveries read the ledger at once.
 	wake chan struct{}
 
 	mu    sync.Mutex
@@ -48,7 +47,7 @@ type areas struct {
 	sending map[command.Ack]string
 }
 
-// heard is what is known of a site from an ask that was made at a time.
+// heard is what is known of a site, with the time at which it was last asked.
 type heard struct {
 	area.Site
 	askedAt time.Time
@@ -103,7 +102,8 @@ func (s *Server) PreviewParts(request command.Request) []command.Part {
 	return area.Divide(request, sites, nil)
 }
 
-// awaitParts returns a command as it is once no site is owed anything of it, or after durableWait.
+// awaitParts waits up to durableWait for every site to acknowledge its part of a command, and returns the command as it
+// then is.
 func (s *Server) awaitParts(ctx context.Context, c command.Command) command.Command {
 	const pollPeriod = 10 * time.Millisecond
 	select {

@@ -14,8 +14,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
-// Every controller reads the meter, and one that leads or stands in counts requests, so what the leader missed another may have. The leader also
-// has rows that are older than the newest in the ledger, once a baseline window reaches back to them.
+// The leader fills gaps in the ledger's evidence from other controllers. Every controller reads the meter, and each
+// leader or stand-in counts requests, so another may have the rows that this leader missed. The leader also fills in from
+// its own older rows, once a baseline's window reaches back to them.
 
 // samplesPath is served only to other controllers.
 const samplesPath = "/samples"
@@ -27,13 +28,13 @@ const (
 	settleS = 2.0
 )
 
-// borrower knows, for one spell of leadership, for which times each controller has given what it had.
+// borrower records the spans of time for which each controller has already given its rows. It is reset for each new lead.
 type borrower struct {
-	// turn is held by sending to it, so that a wait for it can be given up.
+	// turn is a lock that is taken by sending, so that a wait for it can be cancelled.
 	turn  chan struct{}
 	lead  ledger.Lead
 	given map[string]command.Spans
-	// since is when the spell began. Others can have counted requests only before that.
+	// since is when this lead began. Other controllers can have counted requests only before that.
 	since time.Time
 }
 
@@ -94,7 +95,7 @@ func (s *Server) fillGaps(ctx context.Context) {
 	}
 }
 
-// fillFrom reports whether the ledger now has all that it needs of one controller's rows in a span.
+// fillFrom stores one controller's rows for a span, where the ledger lacks them. It reports whether that succeeded.
 func (s *Server) fillFrom(ctx context.Context, name string, span command.Span) bool {
 	from, to, gap := time.UnixMilli(span.FromMS), time.UnixMilli(span.ToMS), s.cfg.Clock.Real(gapS)
 	stored, _, err := s.cfg.Ledger.Record(from.Add(-gap), to.Add(gap), maxPageRows)

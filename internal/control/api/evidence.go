@@ -22,7 +22,7 @@ const (
 // Evidence is the body of GET /v1/curtailments/{id}/record: all that a settlement report is made from.
 type Evidence struct {
 	Command command.Command `json:"command"`
-	// Revisions has each that one site had of its part, in order, if Command is for an area. The record is then that site's.
+	// Revisions lists the revisions of one site's part, in order, if Command is for an area. The record is then that site's.
 	Revisions []command.Command `json:"revisions,omitempty"`
 	// At is the site's time.
 	At time.Time `json:"at"`

@@ -25,7 +25,7 @@ func tellWait(r *http.Request) {
 	}
 }
 
-// waited reads the header. A caller that has tried for over a minute gets no older baseline than that.
+// waited reads WaitedHeader. It returns at most a minute, which bounds the age of a baseline.
 func waited(r *http.Request) time.Duration {
 	ms, _ := strconv.ParseUint(r.Header.Get(WaitedHeader), 10, 32) // Without it, this is the first try.
 	return min(time.Duration(ms)*time.Millisecond, time.Minute)

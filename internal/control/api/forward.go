@@ -46,7 +46,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, get func(ctx cont
 	_, _ = got.body.WriteTo(w)
 }
 
-// askLeader rides out an election instead of handing that job to the operator. Every request is safe to repeat.
+// askLeader repeats a request through an election, so that the operator need not. Every request is safe to repeat.
 func (s *Server) askLeader(ctx context.Context, r *http.Request, body []byte) *reply {
 	const electionS, leastWait = 2.0, time.Second
 	giveUp := time.Now().Add(max(s.cfg.Clock.Real(electionS), leastWait))
@@ -72,7 +72,7 @@ func (s *Server) askLeader(ctx context.Context, r *http.Request, body []byte) *r
 	return failed
 }
 
-// tryLeader returns a final reply or, failing that, what the try did.
+// tryLeader returns the leader's final reply. With none, the outcome says whether the request may have been recorded.
 func (s *Server) tryLeader(ctx context.Context, r *http.Request, body []byte) (*reply, Outcome) {
 	leader := s.cfg.Ledger.Leader()
 	if leader == "" {

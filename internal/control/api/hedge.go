@@ -22,9 +22,8 @@ type message struct {
 	request              any
 }
 
-// do tries controllers until one gives a final answer. Every request is safe
-// to repeat, so a controller that is slow to answer, as a paused one is, gets
-// company rather than a timeout.
+// do tries controllers until one gives a final answer. Every request is safe to repeat, so tries are hedged: if a
+// controller is slow to answer, as a paused one is, the next is tried while the first try goes on.
 func (c *Client) do(ctx context.Context, m message, reply any) (int, error) {
 	const hedgeAfter, roundPause = 500 * time.Millisecond, 100 * time.Millisecond
 	body, err := json.Marshal(m.request)
@@ -84,7 +83,7 @@ type try struct {
 	status     int
 	body       []byte
 	err        error
-	// settled is set if the reply holds for every copy of the call. A read has no ticket, so any reply does.
+	// settled is set if the reply holds for every copy of the request. That is true of any reply to a read.
 	settled bool
 }
 
@@ -112,7 +111,8 @@ func (c *Client) try(ctx context.Context, controller int, m message, body []byte
 	return t
 }
 
-// watchConnection tells a request that cannot have been sent from one that may have been, which its error does not.
+// watchConnection reports whether a request got a connection, and so may have been sent. The request's error does not
+// say.
 func watchConnection(ctx context.Context) (_ context.Context, connected *atomic.Bool) {
 	connected = new(atomic.Bool)
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}), connected
@@ -120,8 +120,8 @@ func watchConnection(ctx context.Context) (_ context.Context, connected *atomic.
 
 func (t try) final() bool { return t.err == nil && t.status < http.StatusInternalServerError }
 
-// decides reports whether the try ends the call. A refusal that is not the leader's, such as that of a key,
-// says nothing of a change's other copies.
+// decides reports whether this try's reply is the call's result. A refusal that the leader did not make, such as that of
+// a wrong token, decides nothing while another copy of the change may be recorded.
 func (t try) decides(othersInDoubt bool) bool { return t.final() && (t.settled || !othersInDoubt) }
 
 func (t try) untrusted() bool {

@@ -58,7 +58,7 @@ func (l *MeterLog) Run(ctx context.Context) {
 	})
 }
 
-// hear reports whether the other controller answered.
+// hear adds another controller's judged samples since fromMS, and reports whether it answered.
 func (l *MeterLog) hear(ctx context.Context, name string, fromMS int64) bool {
 	theirs, answered := l.server.askSamples(ctx, name, fmt.Sprintf("%s?from=%d", judgedPath, fromMS))
 	l.add(theirs.Samples)
@@ -132,7 +132,7 @@ func filled(samples, spare []command.Sample) []command.Sample {
 	return inOrder(samples, inGaps(samples, spare))
 }
 
-// inGaps returns the spare samples that are further from any other than most of their own period.
+// inGaps returns the spare samples that fill gaps: those with none of samples within three quarters of their own period.
 func inGaps(samples, spare []command.Sample) (added []command.Sample) {
 	for i, s := range spare {
 		periodMS := int64(1000)

@@ -9,7 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// liveS is how long a node's word on itself counts.
+// liveS is how long a node may be silent before its last report.About is ignored.
 const liveS = 3.0
 
 // describeNodes adds what live nodes say of themselves. The first is this controller.

@@ -41,8 +41,8 @@ type Detail struct {
 
 func (p *Error) Error() string { return p.Detail.Message }
 
-// Doubt is for a call that may repeat an earlier one. Unless the change itself was judged, its failure says nothing
-// of that earlier call, and so the outcome is Unknown.
+// Doubt adjusts the error of a call that may repeat an earlier one. Unless the leader judged the change itself, the
+// earlier call may be in force, so the outcome becomes Unknown.
 func Doubt(err error) error {
 	if err == nil {
 		return nil
@@ -58,7 +58,7 @@ func Doubt(err error) error {
 	return problem
 }
 
-// verdicts are the codes that speak of a change itself, and not of the caller or the way to the leader.
+// verdicts are the codes that judge a change itself, and not its caller or the way to the leader.
 var verdicts = []string{"invalid_request", "too_large", "conflict", "not_found"}
 
 func refusal(status int, code, message string) *Error {

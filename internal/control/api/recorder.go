@@ -27,12 +27,13 @@ type recorder struct {
 
 	mu     sync.Mutex
 	recent command.Record
-	// began is when the recorder did, and origin is that moment by the site's time.
+	// began is when the recorder started, and origin is that moment by the site's time.
 	began, origin time.Time
 	period        command.Period
 	// phase changes when a command starts or ends, so that no period straddles that.
 	phase phase
-	// plannedAtMS is when this controller last looked, if it then planned and so was sent reports. Otherwise it is 0.
+	// plannedAtMS is the time of the last observe, if this controller was then planning and so receiving reports. Otherwise
+	// it is 0.
 	plannedAtMS int64
 
 	rosterVersion [2]uint64
@@ -44,7 +45,7 @@ type phase struct {
 	inForce   bool
 }
 
-// rows is recent, less what was read before the site's time last stepped. The caller holds the lock.
+// rows returns recent, after emptying it if the site's time has stepped. The caller holds the lock.
 func (r *recorder) rows() *command.Record {
 	origin := r.now().Add(-time.Since(r.began))
 	if origin.Sub(r.origin).Abs() > command.SkewS*time.Second {
@@ -152,7 +153,8 @@ func (s *Server) observe() {
 	}
 }
 
-// periodS is shorter once users have been harmed, so that little of that is lost if this controller dies.
+// periodS is how long a period stays open. A period with late or refused requests closes sooner, so that this
+// controller's death loses few of them.
 func periodS(users command.Users) float64 {
 	if users.Late+users.Refused > 0 {
 		return storePeriodS

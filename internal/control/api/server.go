@@ -1,4 +1,12 @@
-// Package api is the operator's API: its server, on every controller, and its client.
+// Package api is the operator's API: its server, on every controller, and its client. docs/control-api.md has the
+// endpoints.
+//
+// Any controller checks the caller's token and forwards the request to the leader (forward.go). A change carries a
+// ticket, so that late copies of it do nothing (ticket.go). The leader records the change and sends the new plan before
+// it replies (submit.go). The Client tries several controllers (hedge.go).
+//
+// The server also does the leader's work on commands: it records their starts and ends, keeps the evidence for settlement
+// (recorder.go), and gives other sites their parts of an area's calls (deliveries.go).
 package api
 
 import (
@@ -35,9 +43,10 @@ type Site interface {
 	Roster() plan.Roster
 	// Nodes has this controller, and then those that report to it.
 	Nodes() []report.Node
-	// Keepers returns those of some gates that may have the only copy of a finished answer. It reports false if this controller no longer plans.
+	// Keepers returns those of the named gates that may hold the only copy of a finished answer. It reports false if this
+	// controller no longer plans.
 	Keepers(gates []string) ([]string, bool)
-	// Claim keeps a name for a gate that enrols, or says why another node may have it.
+	// Claim reserves a name for a node that enrols, or says why the node cannot have it.
 	Claim(gate pki.Application) error
 }
 
@@ -125,7 +134,7 @@ func (s *Server) route(pattern string, role auth.Role, onLeader http.Handler) {
 	s.onLeader.Handle(pattern, onLeader)
 }
 
-// Warn has status carry check's error, while it has one. Call it before Register.
+// Warn adds a check whose error, if any, appears among status's warnings. Call it before Register.
 func (s *Server) Warn(check func() error) { s.warnings = append(s.warnings, check) }
 
 // Register mounts the API.
@@ -147,7 +156,7 @@ func (s *Server) Run(ctx context.Context) {
 	running.Go(func() { _ = calls.Serve(s.cfg.Ledger.Calls()) })
 	running.Go(func() { s.cfg.Clock.Every(ctx, advancePeriodS, func() { s.advance(ctx) }) })
 	running.Go(func() { s.cfg.Clock.Every(ctx, plan.PeriodS, s.observe) })
-	running.Go(func() { s.runCourier(ctx) })
+	running.Go(func() { s.runDeliveries(ctx) })
 	s.keepRecord(ctx)
 	_ = calls.Close()
 	s.peers.CloseIdleConnections()

@@ -17,9 +17,10 @@ import (
 const statusPattern = "GET /v1/status"
 
 const (
-	// mostlyShare of the time under the commitment makes status warn.
+	// mostlyShare is the share of time that the offer may be under the commitment before status warns.
 	mostlyShare = 0.5
-	// nearS is how long before a scheduled command present traffic says enough of it for status to warn.
+	// nearS is how long before a scheduled command status may warn that it is out of reach. Earlier traffic says too little
+	// about it.
 	nearS = 900
 )
 
@@ -105,7 +106,7 @@ func (s *Server) describe(account loop.Account) Status {
 	status.warnOfLoneRevisions(account.Roster)
 	agenda := s.cfg.Ledger.Agenda()
 	_, _ = agenda.Apply(command.Entry{At: status.At, Started: account.Started}) // It only lets time pass.
-	// The command is the one that the figures are of, though another may have come to bind since they were made.
+	// Show the command that the figures are about, even if another has started since they were made.
 	current, err := agenda.Find(account.CommandID)
 	if err != nil && account.CommandID != "" { // it has just been replaced
 		s.cfg.Ledger.View(func(state *command.State) { current, err = state.Find(account.CommandID) })

@@ -65,7 +65,7 @@ func (s *Server) submitOnFeed(ctx context.Context, entry command.Entry) (command
 // Lost names the commands that nodes have started and the record lacks. One that is given again keeps its first baseline.
 func (s *Server) Lost() []string { return slices.Collect(maps.Keys(s.cfg.Site.Account().Lost)) }
 
-// OutOfReach says why a valid request that is scheduled looks like too much, or is empty.
+// OutOfReach says why a valid, scheduled request looks like more than the site can deliver, or is empty.
 func (s *Server) OutOfReach(request command.Request) string {
 	leftS := s.cfg.Clock.Seconds(request.StartAt.Sub(s.now()))
 	if leftS <= 0 {
@@ -126,7 +126,7 @@ func (s *Server) stillLeads(ctx context.Context, lead ledger.Lead) bool {
 	return err == nil && now == lead
 }
 
-// advance records the starts that the loop has made or heard of, and the ends that have come.
+// advance records the starts and ends of commands that are due, including starts that nodes made with no leader.
 func (s *Server) advance(ctx context.Context) {
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return

@@ -31,8 +31,8 @@ func (s *Server) getTicket(r *http.Request) (int, any, error) {
 // changeEndpoint is an Endpoint that completes an entry and records it.
 type changeEndpoint func(r *http.Request, entry command.Entry) (status int, reply any, err error)
 
-// routeChange adds an endpoint that changes the ledger. Any refusal of its that depends on the site must go
-// into the entry, and so into the receipt: a later copy could otherwise be judged differently.
+// routeChange adds an endpoint that changes the ledger. If the endpoint refuses a change for the site's state, it must
+// record that refusal in the entry. A later copy of the same change could otherwise be accepted.
 func (s *Server) routeChange(pattern string, change changeEndpoint) {
 	s.patterns = append(s.patterns, pattern)
 	s.public.Handle(pattern, s.cfg.Keys.Require(auth.Command, http.HandlerFunc(s.forwardChange)))
@@ -73,7 +73,7 @@ func (s *Server) forwardChange(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// change sends a change with a ticket, so that the copies which it leaves behind do nothing.
+// change sends a change with a ticket, so that copies which arrive late do nothing.
 func (c *Client) change(ctx context.Context, method, path string, request, reply any) (int, error) {
 	ctx = withFirstTry(ctx, time.Now())
 	asking, cancel := context.WithTimeout(ctx, c.Patience)

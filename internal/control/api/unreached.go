@@ -7,7 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// liveRouters is what the routers that are heard say of the gates that they reach.
+// liveRouters holds the last reports of the routers that are not silent. Each names the gates that it cannot reach.
 type liveRouters []report.Node
 
 func liveRoutersOf(nodes []report.Node) liveRouters {

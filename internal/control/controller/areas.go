@@ -40,7 +40,8 @@ func (p *peers) takeCommands(server *api.Server) {
 	})
 }
 
-// forPeer has a caller look for the leader again after any error that a change of leader can cause.
+// forPeer turns each error that a change of leader can cause into ErrNotLeader, so that the calling site looks for the
+// leader again.
 func forPeer(err error) error {
 	if errors.Is(err, ledger.ErrNotLeader) || errors.Is(err, ledger.ErrUnknown) {
 		return peering.ErrNotLeader

@@ -110,7 +110,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 		running.Go(func() { site.readMeter(serving, n, feed, meter) })
 	}
 	stopTable := runKeyTable(serving, table)
-	// Requests in flight need the ledger, and the key table needs its port, so it stops after them.
+	// The ledger closes last: requests in flight need it, and the key table shares its port.
 	err = n.ServeOn(ctx, listeners.HTTP)
 	stopTable()
 	err = errors.Join(err, commands.Close())

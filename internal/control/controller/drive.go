@@ -68,7 +68,8 @@ func (s *site) tick() (waitS float64) {
 	return min(leftS, max(leftS/2, tickS/4), tickS)
 }
 
-// review reports whether the loop has started over, and if so has the feed do the same.
+// review gives the loop the ledger's leadership, and reports whether the loop changed role or started over. If so, it
+// restarts the feed's lead too.
 func (s *site) review() bool {
 	lead, _ := s.commands.Leading()
 	standing := loop.Standing{
@@ -174,8 +175,8 @@ func (s *site) plan() (sent bool) {
 	return !decision.Withheld
 }
 
-// absorbAhead leaves the next plan few reports to take in. While the roster is
-// changing they wait, since the planner ignores a gate that it does not know yet.
+// absorbAhead takes in reports between plans, so that few are left for the next plan. While the roster is changing the
+// reports wait, since the planner ignores a gate that it does not know yet.
 func (s *site) absorbAhead() {
 	if s.lead.RosterSettled() {
 		began := time.Now()
@@ -187,7 +188,7 @@ func (s *site) absorbAhead() {
 // absorb gives the loop and the recorder the reports that are waiting.
 func (s *site) absorb() {
 	reports := s.lead.Collect()
-	go func() { // it would be a quarter of the planning thread's time on reports
+	go func() { // counting here would take a quarter of the planning thread's time on reports
 		for _, heard := range reports.Gates {
 			s.recorder.Gate(heard.Report)
 		}

@@ -25,7 +25,7 @@ func openMeters(c *config.Config) (meters map[string]*power.Meter, err error) {
 	return meters, nil
 }
 
-// readMeter passes one of those meters' readings to the loop, until ctx ends.
+// readMeter passes a meter's readings to the loop until ctx ends. feed is empty for the site's own meter.
 func (s *site) readMeter(ctx context.Context, n *node.Node, feed string, meter *power.Meter) {
 	if feed == "" {
 		meter.Run(ctx, n.Clock, n.Log, s.meter)

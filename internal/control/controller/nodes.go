@@ -92,7 +92,7 @@ func (s *site) silentRelays() error {
 
 var absentDesc = describe("absent_gates", "Gates with certificate files that have left the roster, and have not been retired.")
 
-// rosterMetrics keeps a dead machine in sight once it is no longer listed as silent.
+// rosterMetrics counts absent gates, so that a dead machine still shows after it has left the roster.
 func (s *site) rosterMetrics(emit emitter) {
 	if last := s.current(); last != nil {
 		emit.gauge(absentDesc, float64(len(last.roster.Absent)))

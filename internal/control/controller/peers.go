@@ -25,13 +25,14 @@ const askTimeout = 1200 * time.Millisecond
 // portsPeriodS is how often the routers are searched for a port for peers. A site may have thousands of nodes.
 const portsPeriodS = 1.0
 
-// peers is a controller's dealings with other sites. Every controller serves them, but only one that plans asks them for room.
+// peers holds a controller's connections to other sites. Every controller answers them, but only the one that plans asks
+// them for room.
 type peers struct {
 	node   *node.Node
 	site   *site
 	server *peering.Server
 
-	// portless is set while routers report to this leader, and none has a port for peers.
+	// portless is set while routers report to this leader, and none of them listens for other sites.
 	portless atomic.Bool
 
 	mu      sync.Mutex
@@ -158,7 +159,8 @@ func (p *peers) listRouters(context.Context, config.Peer, struct{}) (addresses [
 	return addresses, nil
 }
 
-// routers counts the live ones, and lists where they take other sites' requests. It finds none unless this controller plans for a fleet's site.
+// routers counts the live routers, and lists the addresses at which they take other sites' requests. It returns none
+// unless this controller plans, and the site has peers.
 func (p *peers) routers() (addresses []string, live int) {
 	if len(p.node.Current().Peers) == 0 || p.site.current() == nil {
 		return nil, 0
@@ -173,7 +175,8 @@ func (p *peers) routers() (addresses []string, live int) {
 	return addresses, live
 }
 
-// troubles has why each peer gives no lease, if an operator must mend that or it has outlasted the last lease.
+// troubles maps each peer that gives no lease to the reason. It leaves out failures that may pass by themselves, until
+// they outlast a lease.
 func (p *peers) troubles() map[string]error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -200,7 +203,7 @@ func (p *peers) problems() (lines []string) {
 	return lines
 }
 
-// warning is for status.
+// warning joins the problems into one warning for status.
 func (p *peers) warning() error {
 	if lines := p.problems(); lines != nil {
 		return errors.New(strings.Join(lines, "; "))
@@ -208,7 +211,7 @@ func (p *peers) warning() error {
 	return nil
 }
 
-// explained is a copy of the planner's statuses, which cannot tell why a peer's leader does not answer.
+// explained copies the planner's statuses, and adds why a peer's leader does not answer, which the planner cannot know.
 func (p *peers) explained(statuses []planner.PeerStatus) []planner.PeerStatus {
 	statuses, troubles := slices.Clone(statuses), p.troubles()
 	for at, status := range statuses {

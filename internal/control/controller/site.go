@@ -69,6 +69,7 @@ type site struct {
 	latest   atomic.Pointer[outcome]
 	caughtUp atomic.Bool
 
+	// mu guards the fields below, and is held for the whole of each plan.
 	mu       sync.Mutex
 	loop     *loop.Loop
 	settings planner.Settings
@@ -107,7 +108,8 @@ func newSite(n *node.Node, hub *feed.Hub, commands commands, settings planner.Se
 	return s
 }
 
-// ready does not wait for the plans that restored controllers withhold, since operators must reach them to learn why.
+// ready returns nil once plans arrive. Restored controllers withhold plans but count as ready, since operators must reach
+// them to learn why.
 func (s *site) ready() error {
 	err := plansFlow(s.hub, s.clock.NowS())
 	if err != nil && s.commands.Agenda().Restored != "" {

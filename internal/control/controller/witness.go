@@ -10,12 +10,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// witnesses has, for each node that has lacked plans, what the site's time was by its last one when this controller's
-// clock read 0. Controllers whose hosts have all rebooted have nothing else but their wall clocks, which may have stepped.
+// witnesses recovers the site's time from nodes that have gone without plans, by node name. A node knows when its last
+// plan was made, and how long ago that was. Controllers whose hosts have all rebooted have only their wall clocks
+// otherwise, which may have stepped.
 type witnesses map[string]witness
 
 type witness struct {
-	plan   plan.Version
+	plan plan.Version
+	// origin is the site's time, by this node's count, when this controller's NowS was 0.
 	origin time.Time
 }
 
@@ -27,14 +29,16 @@ func (w witnesses) noteRouter(c clock.Clock, atS float64, router report.Router) 
 	w.note(c, atS, "router "+router.Name, router.Unled)
 }
 
-// note passes over a saved plan, which has no age. It keeps a node's first word on a plan, since the age stops once another comes.
+// note records a node's count of the time. A plan from disk has no age, and is ignored. Only the first report about a
+// plan counts, since the reported age stops growing once a new plan arrives.
 func (w witnesses) note(c clock.Clock, atS float64, node string, unled *report.Unled) {
 	if unled != nil && unled.MadeAtMS != 0 && unled.AgeS > 0 && w[node].plan != unled.Version {
 		w[node] = witness{unled.Version, time.UnixMilli(unled.MadeAtMS).Add(c.Real(unled.AgeS - atS))}
 	}
 }
 
-// now is their median. Under a guess, which may be nil, it leaves out those that only repeat it.
+// now is the median of the nodes' times. If the site's time is a guess, it leaves out nodes whose plans were made under
+// that guess.
 func (w witnesses) now(c clock.Clock, guess *command.Guess) (now time.Time, known bool) {
 	var origins []time.Time
 	for _, heard := range w {
@@ -49,7 +53,8 @@ func (w witnesses) now(c clock.Clock, guess *command.Guess) (now time.Time, know
 	return origins[(len(origins)-1)/2].Add(c.Real(c.NowS())).UTC(), true
 }
 
-// recallTime passes on what witnesses say of the time: before the first plan, and later for as long as the time is a guess.
+// recallTime gives the ledger the nodes' time: before the first plan, and afterwards for as long as the site's time is a
+// guess.
 func (s *site) recallTime(guess *command.Guess, first bool) {
 	if !guess.Open(s.commands.Now()) {
 		guess = nil

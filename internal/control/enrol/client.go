@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 )
 
@@ -32,9 +33,10 @@ const (
 type Client struct {
 	// Identity is from pki.NewApplicant.
 	Identity *pki.Identity
-	// Pin follows the authorities that the node adopts, so that it renews under a new one, and never again under one that was dropped.
+	// Pin identifies the authorities that the node trusts. It is updated with each certificate, so that the node renews
+	// under a new authority, and never again under one that was dropped.
 	Pin pki.Pin
-	// Leader, if set, gives the stage that the node must follow.
+	// Leader, if set, gives the leader's step in a change of the site's authority, which the node must follow.
 	Leader func() pki.Stage
 	// Token is called for each request, so that a token in a file can be replaced.
 	Token func() (string, error)
@@ -109,7 +111,8 @@ func (c *Client) awaitRenewal(ctx context.Context, failed bool) bool {
 	askedAt := time.Now()
 	dueAt := askedAt.Add(jitter(period))
 	for pause(ctx, min(lookPeriod, period)) {
-		// While the authority changes, it asks at once, and then ever less often until there is news.
+		// While the site's authority is changing, the node asks at once, and then backs off until the leader's stage changes
+		// again.
 		stranger, metAt := c.Identity.MetStranger()
 		waited := time.Since(askedAt)
 		if !time.Now().Before(dueAt) || stranger && waited >= askedAt.Sub(metAt) ||
@@ -145,12 +148,7 @@ func (c *Client) Problems() []string {
 func jitter(period time.Duration) time.Duration { return period - rand.N(period/2) }
 
 func pause(ctx context.Context, period time.Duration) bool {
-	select {
-	case <-time.After(jitter(period)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return clock.Wait(ctx, jitter(period))
 }
 
 // errOtherStage passes over a controller that is not at the leader's step of a change of authority.
@@ -162,7 +160,7 @@ type way struct {
 	dial func(context.Context) (net.Conn, error)
 }
 
-// ways lists each controller, from any one on, and then the detours.
+// ways lists the controllers, starting at a random one, and then the detours to them.
 func (c *Client) ways() (ways []way) {
 	first := rand.N(len(c.Controllers))
 	for _, address := range slices.Concat(c.Controllers[first:], c.Controllers[:first]) {

@@ -17,7 +17,8 @@ const (
 	batchS = 0.005
 	// batchReports bounds a frame, so that the leader decodes one while the next arrives.
 	batchReports = 512
-	// replayS is the age of the oldest report worth giving to a new leader. It would wait for a node that is only a little late.
+	// replayS is the age of the oldest report that a hub sends again to a new leader. It spans three periods, so that the
+	// leader need not wait for a node whose report is only a little late.
 	replayS = 3 * plan.PeriodS
 	// rememberS is how long a node's last report is kept, to recognise older ones.
 	rememberS = 60.0
@@ -42,7 +43,7 @@ type heardEnvelope struct {
 	atS float64
 }
 
-// covers reports whether next is this report again, or an earlier one of its process.
+// covers reports whether next is no news: the same report again, or an earlier one from the same process.
 func (h heardEnvelope) covers(next *envelope) bool {
 	return h.Name != "" && h.Boot == next.Boot && h.Seq >= next.Seq
 }
@@ -51,7 +52,7 @@ func newBatcher(c clock.Clock, send func([]byte)) *batcher {
 	return &batcher{clock: c, send: send, due: newSignal(), latest: map[string]heardEnvelope{}, declared: map[uint64]declared{}}
 }
 
-// report takes ownership of reports, and drops those that it has seen or seen overtaken.
+// report passes reports toward the leader, except repeated and overtaken ones. It takes ownership of the slice.
 func (b *batcher) report(reports []envelope) {
 	nowS := b.clock.NowS()
 	b.mu.Lock()
@@ -114,7 +115,7 @@ func (b *batcher) replay() {
 	}
 }
 
-// run passes batches up. With nothing to pass it still sends one each period, to keep the stream alive.
+// run sends batches up until ctx ends. It also sends an empty batch each period, to keep the stream alive.
 func (b *batcher) run(ctx context.Context) {
 	idle := time.NewTicker(b.clock.Real(plan.PeriodS))
 	defer idle.Stop()

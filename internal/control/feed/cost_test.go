@@ -17,11 +17,11 @@ func BenchmarkNode(b *testing.B) {
 		for i := range slots / 5 {
 			gates = append(gates, declaration(b, fmt.Sprint("gate-", i), 5))
 		}
-		roster, signed := packRoster(plan.Roster{}.Join(gates...)), seal(leader, cutPlan(slots), digest{})
+		roster, signed := packRoster(plan.Roster{}.Join(gates...)), signPlan(leader, cutPlan(slots), digest{})
 		whole := signed.detail.patchFrom(nil)
 		b.Run(fmt.Sprint("plan/", slots), func(b *testing.B) {
 			for b.Loop() {
-				must(must(unseal(leader, signed.bytes)).whole(must(patched(nil, whole))))
+				must(must(verifyOutline(leader, signed.bytes)).whole(must(patched(nil, whole))))
 			}
 			b.ReportMetric(float64(len(signed.bytes)+len(whole)), "wire-bytes")
 		})

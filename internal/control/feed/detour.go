@@ -13,45 +13,49 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// noticeableS is how long a detour lasts before operators are told of it. It outlasts a move to another hub.
+// noticeableS is how long a detour lasts before status warns of it. A move to another hub takes less.
 const noticeableS = 2.0
 
 // The queues of notes hold one period's worth: from every router at a gate, and from every gate at a router.
 const gateNotes, routerNotes = 64, 1024
 
-// staleLagPlans is the lag of a plan that is stale.
+// staleLagPlans is how many plans a node must have missed for its own to be stale.
 const staleLagPlans = plan.StaleS / plan.PeriodS
 
 // detourProblem is what status says of a node on a detour.
 const detourProblem = "no controller answers directly, so reports and plans go by way of other nodes"
 
-// ask goes to a neighbour in each period that a node's own stream does not work.
+// ask requests a neighbour's hop count and any newer plan. A node sends one each period while its own stream is down.
 type ask struct {
-	// Holds is the version of its plan. If Whole is set, an excerpt is of no use to it, and does not count.
-	Holds          plan.Version
+	// Holds is the version of the asker's plan.
+	Holds plan.Version
+	// Whole is set if the asker needs a whole plan, and not a gate's excerpt. Holds is then its newest whole plan. Follows
+	// also asks for the next plan, as soon as the neighbour has it.
 	Whole, Follows bool
 	// Gate is a gate's name, and Declared the digest of its declaration, for a router to find its seat by.
 	Gate     string `cbor:",omitempty"`
 	Declared digest
-	// Roster names the one that it holds, if it is a router or serves one.
+	// Roster is the digest of the asker's roster. Only a router sets it, or a gate that passes plans to one.
 	Roster *digest `cbor:",omitempty"`
 }
 
-// answer comes back, behind any newer plan.
+// answer is the reply to an ask. Any newer plan comes before it in the same note.
 type answer struct {
 	Hops int
 	// Unlisted asks a gate to enclose its declaration.
 	Unlisted bool
 }
 
-// detours is the shell around a node's detour.Route. Its peers write notes.
+// detours is the shell around a node's detour.Route. A neighbour is an io.Writer, and each Write sends it one note: a few
+// frames, which may be lost.
 type detours struct {
 	mu         sync.Mutex
 	route      detour.Route[io.Writer]
 	neighbours func() []io.Writer
-	// followers are owed the next plan.
+	// followers are the neighbours that have asked for the next plan.
 	followers map[io.Writer]ask
-	// unlisted is set when the router that a gate goes by lacks its declaration, which it last sent at declaredAtS.
+	// unlisted is set on a gate whose neighbour's roster lacks the gate's declaration. The gate last sent the declaration at
+	// declaredAtS.
 	unlisted    bool
 	declaredAtS float64
 	// wantsWholeUntilS is how long a gate keeps whole plans for a router.
@@ -60,7 +64,7 @@ type detours struct {
 	streamedAtS float64
 }
 
-// Neighbours says where to send notes when the node's own stream does not work. Those that come back go to Hear.
+// Neighbours sets where the node may send notes while its own stream is down. The caller passes incoming notes to Hear.
 func (n *Node) Neighbours(list func() []io.Writer) {
 	n.detours.mu.Lock()
 	defer n.detours.mu.Unlock()
@@ -78,7 +82,7 @@ func (n *Node) takeFromHub(k kind, payload []byte, from *link) error {
 	return n.take(k, payload, &from.ahead)
 }
 
-// detoured reports whether the node has gone by a neighbour for long enough to say so.
+// detoured reports whether the node has been on a detour for longer than noticeableS.
 func (d *detours) detoured(nowS float64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -92,7 +96,7 @@ func (d *detours) detoured(nowS float64) bool {
 func (n *Node) askAround(nowS float64, cover *envelope) {
 	d := &n.detours
 	stream := n.uplink.current.Load()
-	connected := stream.standing() != standingDead
+	connected := stream.hubRank() != rankDead
 	d.mu.Lock()
 	asks := d.route.Asks(nowS, connected, d.neighbours)
 	whole := cover.Router || nowS < d.wantsWholeUntilS
@@ -101,11 +105,11 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 		d.unlisted, d.declaredAtS = false, nowS
 	}
 	d.mu.Unlock()
-	// A node that is behind with its reading must not blame its stream, and take on more.
+	// A node with unread frames or notes is short of CPU. Its stream may be sound, and a detour would add to its load.
 	if len(asks) == 0 || stream.open() && unread(stream.conn) || len(n.notes) > cap(n.notes)/2 {
 		return
 	}
-	asked, enclosed := ask{Holds: n.View().Held.Version(), Whole: whole}, letter{Report: *cover}
+	asked, enclosed := ask{Holds: n.View().Held.Version(), Whole: whole}, carriedReport{Report: *cover}
 	if whole {
 		asked.Holds, asked.Roster = n.View().wholeVersion(), new(n.View().roster.name())
 	}
@@ -119,7 +123,7 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 	for _, next := range asks {
 		var note []byte
 		if next.Report {
-			note = appendFrame(note, kindLetter, []byte{detour.MostHops}, signed())
+			note = appendFrame(note, kindCarriedReport, []byte{detour.MostHops}, signed())
 		}
 		asked.Follows = next.Follows
 		sendNote(next.To, appendFrame(note, kindAsk, encode(asked)))
@@ -135,7 +139,8 @@ type heardNote struct {
 	note []byte
 }
 
-// Hear takes a neighbour's note, and never waits. A node that is short of time drops some, since it is then that most come.
+// Hear queues a neighbour's note, and never waits. It drops the note if the queue is full, since an overloaded node is
+// sent the most.
 func (n *Node) Hear(from io.Writer, note []byte) {
 	select {
 	case n.notes <- heardNote{from, note}:
@@ -173,7 +178,7 @@ func (n *Node) readNote(from io.Writer, note []byte) {
 
 func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *preamble) error {
 	switch k {
-	case kindLetter:
+	case kindCarriedReport:
 		n.passOn(payload, from)
 	case kindAsk:
 		asked, err := decode[ask](payload)
@@ -199,11 +204,12 @@ func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *
 	return nil
 }
 
-// takeRoster takes a neighbour's roster if it is the one that the plan names, and so a controller's.
+// takeRoster accepts a neighbour's roster only if the signed plan names its digest, which proves that a controller made
+// it.
 func (n *Node) takeRoster(packed []byte) error {
 	name := digest(sha256.Sum256(packed))
 	lacks := func(view *View) bool {
-		return view.sealed != nil && view.sealed.Roster == name && view.roster.name() != name
+		return view.whole != nil && view.whole.Roster == name && view.roster.name() != name
 	}
 	if !lacks(n.View()) {
 		return nil
@@ -219,22 +225,23 @@ func (n *Node) takeRoster(packed []byte) error {
 	return err
 }
 
-// passOn sends another node's letter toward the leader. Its first byte is the hops that it has left.
+// passOn sends another node's signed report toward the leader. The payload's first byte is the hops that remain.
 func (n *Node) passOn(payload []byte, from io.Writer) {
 	if len(payload) == 0 {
 		return
 	}
 	hopsLeft, signed := min(payload[0], detour.MostHops), payload[1:]
-	n.uplink.send(appendFrame(nil, kindLetter, signed))
+	n.uplink.send(appendFrame(nil, kindCarriedReport, signed))
 	n.detours.mu.Lock()
 	via, found := n.detours.route.Via(n.Clock.NowS())
 	n.detours.mu.Unlock()
 	if found && via != from && hopsLeft > 1 {
-		sendNote(via, appendFrame(nil, kindLetter, []byte{hopsLeft - 1}, signed))
+		sendNote(via, appendFrame(nil, kindCarriedReport, []byte{hopsLeft - 1}, signed))
 	}
 }
 
-// wantWholeFor has a gate get whole plans while a router goes by it, or holds a stale one.
+// wantWholeFor makes a gate ask its hub for whole plans, while a router's detour uses the gate or the router's plan is
+// stale.
 func (n *Node) wantWholeFor(asked ask) {
 	if n.declared.Load() == nil || !asked.Follows && !asked.Holds.Lags(n.View().Held.Version(), staleLagPlans) {
 		return
@@ -263,16 +270,16 @@ func (n *Node) answer(to io.Writer, asked ask, follows bool) {
 		note = appendFrame(note, kindSeat, encode(plan.Seat{}))
 	}
 	switch {
-	case view.sealed == nil || view.wholeVersion().Compare(asked.Holds) <= 0:
+	case view.whole == nil || view.wholeVersion().Compare(asked.Holds) <= 0:
 	case asked.Whole && !follows && !asked.Holds.Lags(view.wholeVersion(), staleLagPlans) && answered.Hops < detour.NoWay:
-		// It is about to choose a neighbour, and need not have a whole plan from each that it asks.
+		// The asker is still choosing among neighbours, and does not need a whole plan from each.
 	case asked.Whole || view.confirmedRoster() == nil:
 		note = n.appendWhole(note, view, nil)
 	default:
 		note = n.appendExcerpt(note, view, member)
 	}
 	sendNote(to, appendFrame(note, kindAnswer, encode(answered)))
-	// The roster goes apart, since it may be too long for a note.
+	// The roster has a note of its own, so that a roster too long for a note does not lose the answer too.
 	if roster := view.confirmedRoster(); roster != nil && asked.Roster != nil && *asked.Roster != roster.digest && follows {
 		sendNote(to, appendFrame(nil, kindRoster, roster.bytes))
 	}

@@ -59,7 +59,7 @@ func TestAGateThatNeverReachesAControllerJoinsByWayOfARouter(t *testing.T) {
 		})
 	}
 	s.eventually("operators are told", warned)
-	gate.uplink.aim(root.address)
+	gate.uplink.setHubs(root.address)
 	s.eventually("until its own stream works", func() bool { return !warned() })
 }
 
@@ -79,8 +79,8 @@ func TestACutOffRouterGetsWholePlansFromAGateThatHadOnlyExcerpts(t *testing.T) {
 		return seated(far) && seated(near) && len(near.View().Held.Plan.Roles) == 2 && len(router.View().Loads) == 4
 	})
 
-	router.uplink.aim()
-	far.uplink.aim()
+	router.uplink.setHubs()
+	far.uplink.setHubs()
 	for range 2 {
 		s.keepsUp(leader, router)
 		s.keepsUp(leader, far)
@@ -99,7 +99,7 @@ func TestACutOffRouterLearnsOfANewGate(t *testing.T) {
 		return func() bool { return router.View().Roster != nil && len(router.View().Roster.Members) == gates }
 	}
 	s.eventually("it has the roster", lists(1))
-	router.uplink.aim()
+	router.uplink.setHubs()
 	s.eventually("its stream has ended", func() bool { return !router.uplink.current.Load().open() })
 	s.gate("new", root)
 	s.eventually("it has the next", lists(2))
@@ -112,18 +112,18 @@ func TestARouterCannotSpeakForAGate(t *testing.T) {
 	s := newSite(t)
 	hub := NewHub(s.options(pki.Controller, "root"))
 	gate, router := trust{s.authority.Identity(pki.Gate, "a")}, trust{s.authority.Identity(pki.Router, "router")}
-	own, other := &letter{Report: envelope{Name: "a", Seq: 1}}, declaration(t, "b", 1)
-	altered := must(decode[signedLetter](own.sign(gate)))
-	altered.Letter = encode(letter{Report: envelope{Name: "a", Seq: 2}})
+	own, other := &carriedReport{Report: envelope{Name: "a", Seq: 1}}, declaration(t, "b", 1)
+	altered := must(decode[signedReport](own.sign(gate)))
+	altered.Report = encode(carriedReport{Report: envelope{Name: "a", Seq: 2}})
 	for name, forged := range map[string][]byte{
 		"signed by the router": own.sign(router), "signed by another gate": own.sign(trust{s.authority.Identity(pki.Gate, "b")}),
-		"altered": encode(altered), "nameless": (&letter{}).sign(gate), "as a hub": (&letter{Report: envelope{Name: "a", Hub: true}}).sign(gate),
+		"altered": encode(altered), "nameless": (&carriedReport{}).sign(gate), "as a hub": (&carriedReport{Report: envelope{Name: "a", Hub: true}}).sign(gate),
 	} {
-		require.Error(t, hub.takeLetter(forged), name)
+		require.Error(t, hub.takeCarriedReport(forged), name)
 	}
 	assert.Empty(t, hub.batcher.latest)
-	require.NoError(t, hub.takeLetter(own.sign(gate)))
+	require.NoError(t, hub.takeCarriedReport(own.sign(gate)))
 	assert.Len(t, hub.batcher.latest, 1)
 	own.Declared = &other
-	assert.ErrorContains(t, hub.takeLetter(own.sign(gate)), "declared a gate that it is not")
+	assert.ErrorContains(t, hub.takeCarriedReport(own.sign(gate)), "declared a gate that it is not")
 }

@@ -63,8 +63,9 @@ func (h *holder) load(name string, use func([]byte) error) {
 	}
 }
 
-// claimStateDir removes what a node of another site has saved. Its plan would pass for one that the controllers have lost.
-// A controller's directory is of the site whose ledger it holds, whatever becomes of the authority.
+// claimStateDir removes files that a node of another site has saved. That site's plan would look like one that this
+// site's controllers have lost. A controller's directory is exempt: its ledger says which site it belongs to, even after
+// a change of authority.
 func (h *holder) claimStateDir() error {
 	if h.Identity.Role == pki.Controller {
 		return nil
@@ -89,7 +90,8 @@ func (h *holder) claimStateDir() error {
 	return nil
 }
 
-// save reports whether it did. If not, the caller must try again, and status says so until that succeeds.
+// save writes a cache file, and reports whether it succeeded. After a failure the caller must try again, and status warns
+// meanwhile.
 func (h *holder) save(name string, data []byte) bool {
 	err := os.MkdirAll(h.StateDir, 0o700)
 	if err == nil {
@@ -106,7 +108,7 @@ func (h *holder) save(name string, data []byte) bool {
 	return err == nil
 }
 
-// remove needs no room on the disk.
+// remove deletes a cache file durably. Unlike save, it works on a full disk.
 func (h *holder) remove(name string) error {
 	if err := os.Remove(filepath.Join(h.StateDir, name)); err != nil {
 		return err
@@ -149,7 +151,7 @@ func (h *holder) loadRoster() {
 	})
 }
 
-// saveRosters keeps the disk off the path that plans take.
+// saveRosters saves each new roster in the background, so that no plan waits for the disk.
 func (h *holder) saveRosters(ctx context.Context) {
 	for h.StateDir != "" && h.unsaved.wait(ctx) {
 		if !h.save(rosterFile, h.View().roster.bytes) && h.Clock.Sleep(ctx, retryS) {

@@ -294,7 +294,7 @@ func TestNodesStayOnALeaderThatNeedsItsLastFollower(t *testing.T) {
 	gate := s.gate("a", root, follower)
 	s.eventually("the gate uses the leader", func() bool { return streamsTo(gate, root) })
 	follower.Follow(root.address)
-	assert.Equal(t, standingRelaying, gate.uplink.current.Load().standing(), "so it does not even search")
+	assert.Equal(t, rankRelaying, gate.uplink.current.Load().hubRank(), "so it does not even search")
 	root.batcher.lead.Load().KeepNodes(false)
 	s.eventually("it moves once there is a follower to spare", func() bool { return streamsTo(gate, follower) })
 }

@@ -16,7 +16,7 @@ const (
 	handoverFile = "memory.bin"
 	// saveHandoverS is how much learning is lost when every controller dies at once.
 	saveHandoverS = 5.0
-	// keepHandoverS is the age beyond which a saved memory says more about another hour's traffic than about this one's.
+	// keepHandoverS is the age at which a saved memory is dropped, since the traffic has changed by then.
 	keepHandoverS = 15 * 60.0
 )
 
@@ -64,7 +64,7 @@ func (h *Hub) takeHandover(payload []byte) error {
 	if size <= 0 {
 		return errors.New("the leader's memory is cut short")
 	}
-	// Transit makes every age look a little younger, so one that is only a little older may still be the newer.
+	// An age leaves out the time in transit, so a handover that seems up to a period older than the held one may be newer.
 	madeAtS := h.Clock.NowS() - ageS
 	if held := h.handover.Load(); held == nil || madeAtS > held.madeAtS-plan.PeriodS {
 		h.handover.Store(&handover{madeAtS: madeAtS, gatesHeard: int(heard), memory: rest[size:]})

@@ -29,8 +29,6 @@ type Options struct {
 	// while every controller is down. A hub keeps the leader's memory there.
 	StateDir string
 	Log      *slog.Logger
-	// OnChange, if set, gets each new View, in order. It must be quick.
-	OnChange func(*View)
 	// About, if set, is told to the leader each second.
 	About func() report.About
 	// Shared is for a process that runs many nodes. It may be nil.
@@ -38,6 +36,9 @@ type Options struct {
 }
 
 // holder keeps the newest plan, whichever way it came.
+//
+// Invariants: a published View is never modified. The version of its plan never falls, and a plan never replaces one that
+// has a change which it lacks.
 type holder struct {
 	Options
 	trust trust
@@ -66,7 +67,7 @@ func newHolder(options Options, changed func(*View)) *holder {
 // View returns what is held now.
 func (h *holder) View() *View { return h.view.Load() }
 
-// LeadersStage is that of the controller that made the last plan.
+// LeadersStage says how far the signer of the last plan has come in a change of the site's authority.
 func (h *holder) LeadersStage() pki.Stage { return pki.Stage(h.leadersStage.Load()) }
 
 // change publishes the view that edit makes of the current one, if edit returns true.
@@ -79,13 +80,10 @@ func (h *holder) change(edit func(*View) bool) {
 		return
 	}
 	h.view.Store(&next)
-	if next.roster != nil && next.sealed != nil && (next.roster != before.roster || before.sealed == nil) {
+	if next.roster != nil && next.whole != nil && (next.roster != before.roster || before.whole == nil) {
 		h.unsaved.raise()
 	}
 	h.changed(&next)
-	if h.OnChange != nil {
-		h.OnChange(&next)
-	}
 }
 
 // take handles the frames that carry a plan and its preamble.
@@ -127,7 +125,8 @@ func (h *holder) takeKinds(packed []byte) (err error) {
 	return err
 }
 
-// takePlan takes a plan if it is newer than the one held and a controller signed it. An older one costs next to nothing and is no error.
+// takePlan accepts a plan that is newer than the one held, and that a controller signed. An older plan is ignored
+// unchecked.
 func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 	version, ageS, err := peekPlan(aged)
 	if err != nil {
@@ -143,7 +142,7 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 	}
 	var install func(*View) bool
 	if isNews(h.View()) {
-		signed, err := h.Shared.unseal(h.trust, aged[ageBytes:])
+		signed, err := h.Shared.verifyOutline(h.trust, aged[ageBytes:])
 		if err == nil {
 			install, err = h.open(signed, madeAtS, ahead, excerpt)
 		}
@@ -164,7 +163,8 @@ func (h *holder) takePlan(aged []byte, ahead *preamble) error {
 	return nil
 }
 
-// open decodes a plan, and returns the change that it makes to a view, which reports whether the view took it.
+// open decodes a plan, and returns a function that installs it in a view. That function reports false if it refuses the
+// plan.
 func (h *holder) open(signed *outline, madeAtS float64, ahead *preamble, excerpt *plan.Excerpt) (func(*View) bool, error) {
 	unlessItForgets := func(install func(*View)) func(*View) bool {
 		return func(view *View) bool {
@@ -189,28 +189,30 @@ func (h *holder) open(signed *outline, madeAtS float64, ahead *preamble, excerpt
 	return unlessItForgets(func(view *View) { view.setPlan(whole, madeAtS) }), err
 }
 
-// forgets reports whether a plan would replace the one held, or the one saved before a restart, and lose a change that it had.
+// forgets reports whether next lacks a change, such as a command, that the held plan has. Before a router's first plan,
+// next is compared with the saved plan. Such a plan comes from controllers that were restored from a backup.
 func (h *holder) forgets(view *View, next *plan.Plan) bool {
-	if saved := h.saved.Load(); saved != nil && view.sealed == nil {
+	if saved := h.saved.Load(); saved != nil && view.whole == nil {
 		return next.Forgets(saved.Plan)
 	}
 	return next.Version.Compare(view.Held.Version()) > 0 && next.Forgets(view.Held.Plan)
 }
 
-// appendWhole appends a view's whole plan, for a peer that holds the detail base, or none.
+// appendWhole appends a view's whole plan. The detail is a patch from base, which is what the peer holds, or nil.
 func (h *holder) appendWhole(frames []byte, view *View, base *table) []byte {
-	return h.appendOutline(appendFrame(frames, kindDetail, view.sealed.detail.patchFrom(base)), view)
+	return h.appendOutline(appendFrame(frames, kindDetail, view.whole.detail.patchFrom(base)), view)
 }
 
-// appendExcerpt appends what concerns a gate, which is nothing but the outline if member is nil.
+// appendExcerpt appends the outline and a gate's own slots. A gate that is not in the roster has a nil member, and no
+// slots.
 func (h *holder) appendExcerpt(frames []byte, view *View, member *plan.Member) []byte {
 	var excerpt plan.Excerpt
 	if member != nil {
-		excerpt = view.sealed.plan.Excerpt(member.FirstSlot, len(member.Instances))
+		excerpt = view.whole.plan.Excerpt(member.FirstSlot, len(member.Instances))
 	}
 	return h.appendOutline(appendFrame(frames, kindExcerpt, encode(excerpt)), view)
 }
 
 func (h *holder) appendOutline(frames []byte, view *View) []byte {
-	return appendFrame(frames, kindPlan, age(h.Clock.NowS()-view.sealedAtS), view.sealed.bytes)
+	return appendFrame(frames, kindPlan, age(h.Clock.NowS()-view.wholeAtS), view.whole.bytes)
 }

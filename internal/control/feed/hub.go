@@ -56,13 +56,13 @@ func NewHub(options Options) *Hub {
 // Follow streams to the leader at address from now on, or to nobody if it is empty.
 func (h *Hub) Follow(address string) {
 	if address == "" {
-		h.uplink.aim()
+		h.uplink.setHubs()
 		return
 	}
-	h.uplink.aim(address)
+	h.uplink.setHubs(address)
 }
 
-// SetBehind says whether this controller lacks what it would need to plan, so that nodes gather on another.
+// SetBehind says whether this controller's ledger is too old to plan from. Nodes then gather at another controller.
 func (h *Hub) SetBehind(behind bool) { h.behind.Store(behind) }
 
 // Serve accepts gates, routers and other hubs on a plain TCP listener, which it
@@ -86,7 +86,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	if h.Enrol != nil {
 		config = h.Identity.WithEnrolment(config)
 	}
-	handshakes := newTurnstile(max(cores/2, 1))
+	handshakes := newHandshakeLimiter(max(cores/2, 1))
 	for pace := rate.NewLimiter(rate.Limit(cores*acceptsPerS), cores*acceptBurst); pace.Wait(ctx) == nil; {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -140,21 +140,22 @@ func (h *Hub) eachPeer(visit func(*peer)) {
 	}
 }
 
-// heartbeat is for a peer that has been silent for unheardS.
+// heartbeat encodes a heartbeat for a peer, which this hub last heard unheardS ago.
 func (h *Hub) heartbeat(view *View, unheardS float64) []byte {
 	p := heartbeat{Format: protocol, Plan: view.Held.Version(), UnheardS: float32(max(unheardS, h.uplink.current.Load().unheardS()))}
 	if lead := h.batcher.lead.Load(); lead != nil {
 		p.Leading, p.StandIn = !lead.keepsNodes.Load(), lead.standsIn && !h.behind.Load()
 		p.Elected = !lead.standsIn && !h.behind.Load()
 	}
-	if view.sealed != nil {
+	if view.whole != nil {
 		p.PlanAgeS = h.Clock.NowS() - view.Held.MadeAtS
-		p.Seeking = h.Identity.Role == pki.Relay && h.uplink.current.Load().standing() != standingDead
+		p.Seeking = h.Identity.Role == pki.Relay && h.uplink.current.Load().hubRank() != rankDead
 	}
 	return encode(p)
 }
 
-// beat lets peers tell a hub that has no plans from one that is dead. Nodes are many, and hear from it only when plans are late.
+// beat sends heartbeats, which let peers tell a hub with no plans from a dead one. Hubs get every beat. Nodes are many,
+// so they get one only when plans are late.
 func (h *Hub) beat() {
 	if h.Clock.NowS()-*h.wokeAtS.Load() > 1.25*plan.PeriodS {
 		h.wakePeers()

@@ -8,7 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// reportBatch is some reports that are decoded together.
+// reportBatch is reports that are decoded together. Only the decoder may touch Reports until decoded is set.
 type reportBatch struct {
 	Reports
 	size    int
@@ -46,8 +46,8 @@ func (l *Lead) Collect() (reports Reports) {
 	return reports
 }
 
-// receive has reports decoded on other cores, while their stream reads on.
-// A large fleet's come on one or two streams, and a new leader's all at once.
+// receive queues reports, and decodes them on other cores while their stream reads on. A large fleet's reports come on
+// only one or two streams, and a new leader gets them all at once.
 func (l *Lead) receive(nowS float64, envelopes []envelope) {
 	heard := make([]envelope, 0, len(envelopes))
 	l.members.track(func(t *membership.Tracker, _ float64) {
@@ -78,7 +78,7 @@ func (l *Lead) routerLeft(name string) {
 	}
 }
 
-// enqueue keeps a place for so many reports, or returns nil if too many wait.
+// enqueue reserves a batch's place in the inbox, or returns nil if the inbox is full.
 func (l *Lead) enqueue(size int) *reportBatch {
 	l.mu.Lock()
 	defer l.mu.Unlock()

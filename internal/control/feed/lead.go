@@ -28,9 +28,9 @@ type Lead struct {
 	standsIn   bool
 	keepsNodes atomic.Bool
 	stop       func()
-	// inheritedGates counts those in the roster from which it started.
+	// inheritedGates counts the gates in the roster from which this lead started.
 	inheritedGates int
-	// roster is the one last given to the planner, and so the one that its plan is for.
+	// roster is the one last given to the planner. The next published plan names it.
 	roster  *packedRoster
 	kinds   *estimate.Table
 	retired []string
@@ -76,8 +76,8 @@ func (l *Lead) Expected() int {
 // Begin reports whether there is a roster to plan by. If not, the ledger is recording one, and the caller must ask again.
 func (l *Lead) Begin() bool { return l.members.begin() }
 
-// KeepNodes says whether nodes should stay on this hub, though it leads. They should while it needs every
-// follower for its quorum: a crowd moving to one would delay its heartbeats, and bring an election.
+// KeepNodes says whether nodes should stay on this hub although it leads. They should while the quorum needs every
+// follower: a crowd of nodes that moved to a follower would delay its heartbeats, and cause an election.
 func (l *Lead) KeepNodes(keep bool) { l.keepsNodes.Store(keep) }
 
 // Retire names the gates that must leave the roster once they have no work, and stay out.
@@ -88,7 +88,7 @@ func (l *Lead) Retire(gates []string) {
 	}
 }
 
-// Ask lets any goroutine put a quick question to what this lead has heard of the nodes.
+// Ask calls question with the lead's tracker of nodes locked. Any goroutine may call it, and question must be quick.
 func Ask[Answer any](l *Lead, question func(t *membership.Tracker, nowS float64) Answer) (answer Answer) {
 	l.members.track(func(t *membership.Tracker, nowS float64) { answer = question(t, nowS) })
 	return answer
@@ -105,7 +105,7 @@ func (l *Lead) RosterSettled() bool { return l.members.settledAt(l.roster) }
 
 // Publish signs and sends a plan for the last Roster. It fails, and sends nothing, if the hub has seen a later plan.
 func (l *Lead) Publish(madeAtS float64, p *plan.Plan, loads plan.Loads, kinds *estimate.Table) error {
-	signed := seal(l.hub.trust, p, l.roster.digest)
+	signed := signPlan(l.hub.trust, p, l.roster.digest)
 	packed := l.hub.View().kinds
 	if kinds != nil && kinds != l.kinds {
 		l.kinds, packed = kinds, &packedKinds{pack(kinds)}

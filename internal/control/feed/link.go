@@ -18,8 +18,8 @@ import (
 const (
 	// QuietS is how long a stream may go without a plan before its node looks for a better hub.
 	QuietS = 3.5 * plan.PeriodS
-	// muteS is how long a hub may send nothing at all before its node takes any other. The
-	// node must have reported through that one before the planner takes it for silent.
+	// muteS is how long a hub may send nothing before its node moves to any other hub. It is short enough for the node to
+	// report through the new hub before the planner counts the node as silent.
 	muteS = 2.5 * plan.PeriodS
 	// A relay hears a heartbeat each beatS, and waits only relayMuteS. So it has moved before most of its nodes take detours.
 	beatS, relayMuteS = plan.PeriodS / 4, plan.PeriodS
@@ -57,8 +57,8 @@ func (s stream) write(frames []byte) error {
 	return err
 }
 
-// readAll hands frames to handle until the stream fails. A process that was
-// paused finds old frames waiting, which claim to be fresh: it drops them with the stream.
+// readAll hands frames to handle until the stream fails. A process that wakes from a pause finds frames whose stated ages
+// are too low, so it drops them with the stream.
 func (s stream) readAll(limitBytes int, handle func(kind, []byte) error) error {
 	deadline := time.Now().Add(s.patience)
 	for {
@@ -80,14 +80,14 @@ func (s stream) readAll(limitBytes int, handle func(kind, []byte) error) error {
 	}
 }
 
-// standing ranks hubs, as seen from below.
-type standing int
+// hubRank says how useful a hub is to the nodes below it. Higher is better.
+type hubRank int
 
 const (
-	standingDead     standing = iota
-	standingUnfed             // answers, but gets no plans
-	standingLeading           // fed, but its failure would cost reports as well as plans
-	standingRelaying          // fed by another
+	rankDead     hubRank = iota
+	rankNoPlans          // answers, but gets no plans
+	rankLeading          // fed, but its failure would cost reports as well as plans
+	rankRelaying         // fed by another
 )
 
 // link is a stream to a hub.
@@ -139,7 +139,7 @@ func (l *link) hear(p heartbeat) { l.last.Store(&lastHeartbeat{heartbeat: p, atS
 
 func (l *link) open() bool { return l != nil && !l.closed.Load() }
 
-// unheardS is what the hub last said of the way up.
+// unheardS is the hub's last heartbeat.UnheardS: how long reports have failed to pass some link toward the leader.
 func (l *link) unheardS() float64 {
 	if !l.open() {
 		return 0
@@ -147,53 +147,54 @@ func (l *link) unheardS() float64 {
 	return float64(l.last.Load().UnheardS)
 }
 
-func (l *link) standing() standing {
+func (l *link) hubRank() hubRank {
 	if !l.open() {
-		return standingDead
+		return rankDead
 	}
 	last := l.last.Load()
 	sinceS := l.clock.NowS() - last.atS
 	switch {
 	case sinceS > muteS, sinceS > relayMuteS && l.byRelay:
-		return standingDead
+		return rankDead
 	case last.Plan == plan.Version{} || last.PlanAgeS+sinceS > QuietS:
-		return standingUnfed
+		return rankNoPlans
 	case last.Leading:
-		return standingLeading
+		return rankLeading
 	default:
-		return standingRelaying
+		return rankRelaying
 	}
 }
 
 // interim reports whether the hub's last plan is a stand-in's.
 func (l *link) interim() bool { return l.last.Load().Plan.Interim > 0 }
 
-// supersedes reports whether the hub has a leader that has come after the other's stand-in. Only a leader takes commands.
+// supersedes reports whether other follows a stand-in, and l has a leader that came later. A leader is preferred, since
+// only it takes commands.
 func (l *link) supersedes(other *link) bool {
 	own, others := l.last.Load(), other.last.Load()
 	switch {
-	case l.standing() == standingDead || other.standing() == standingDead || !other.interim() || others.Elected:
+	case l.hubRank() == rankDead || other.hubRank() == rankDead || !other.interim() || others.Elected:
 		return false
 	case own.Elected:
 		return own.Plan.Epoch >= others.Plan.Epoch
 	default:
-		return l.standing() > standingUnfed && !l.interim() && own.Plan.Compare(others.Plan) > 0
+		return l.hubRank() > rankNoPlans && !l.interim() && own.Plan.Compare(others.Plan) > 0
 	}
 }
 
-// betterThan puts a later leader or epoch first. It breaks a tie between hubs without plans in the
-// same way on every node, so that the fleet gathers on one of the controllers that would stand in.
+// betterThan prefers a later leader or epoch, and then the higher rank. Every node breaks a tie between hubs with no
+// plans in the same way, so that the fleet gathers at one of the controllers that could stand in.
 func (l *link) betterThan(other *link) bool {
 	if later, earlier := l.supersedes(other), other.supersedes(l); later || earlier {
 		return later
 	}
-	own, others := l.standing(), other.standing()
-	if own > standingUnfed && others > standingUnfed {
+	own, others := l.hubRank(), other.hubRank()
+	if own > rankNoPlans && others > rankNoPlans {
 		if epoch, held := l.last.Load().Plan.Epoch, other.last.Load().Plan.Epoch; epoch != held {
 			return epoch > held
 		}
 	}
-	if own != standingUnfed || others != standingUnfed {
+	if own != rankNoPlans || others != rankNoPlans {
 		return own > others
 	}
 	heard := other.last.Load()

@@ -37,7 +37,8 @@ type members struct {
 
 	mu      sync.Mutex
 	tracker *membership.Tracker
-	// waiting has the declarations that came since the last change, by process. recording is set until that change is in next.
+	// waiting has the declarations that came since the last change, by process id. recording is set from when a change is
+	// drawn up until the ledger has answered, and next has any new roster.
 	waiting   map[uint64]declared
 	recording bool
 }
@@ -46,8 +47,9 @@ func newMembers(hub *Hub, ledger Ledger) *members {
 	return &members{hub: hub, ledger: ledger, begun: newSignal(), tracker: membership.NewTracker(hub.Clock.NowS()), waiting: map[uint64]declared{}}
 }
 
-// inherited is the record from which a lead starts. That is the ledger's, unless it has none of this epoch or this is a stand-in.
-// Then the roster of the last plan comes first, since the nodes are following it, and hubs pass up no declaration that it has.
+// inherited is the record from which a lead starts. A leader takes the ledger's record of this epoch. Without one, and on
+// a stand-in, the last plan's roster is preferred: nodes are following that roster, and hubs send up no declaration that
+// it already has.
 func (m *members) inherited() *membership.Record {
 	var record *membership.Record
 	if m.ledger != nil {
@@ -177,7 +179,7 @@ func (m *members) track(use func(t *membership.Tracker, nowS float64)) {
 	use(m.tracker, m.hub.Clock.NowS())
 }
 
-// declare drops a stand-in's, since hubs send them again.
+// declare queues declarations for the next change. A stand-in drops them, since hubs will send them again.
 func (m *members) declare(gates []declared) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

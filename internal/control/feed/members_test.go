@@ -69,8 +69,8 @@ func TestTheFirstPlanAfterARecoveryHasGatesThatTheBackupLacks(t *testing.T) {
 				s.eventually("the relay hands its roster up", func() bool { return recovered.View().Roster != nil })
 			} else {
 				relay.stop()
-				early.uplink.aim(recovered.address)
-				late.uplink.aim(recovered.address)
+				early.uplink.setHubs(recovered.address)
+				late.uplink.setHubs(recovered.address)
 				s.eventually("both have moved", func() bool { return recovered.Stats().Streams[pki.Gate] == 2 })
 			}
 			leader := s.lead(recovered, 2)

@@ -112,8 +112,8 @@ func (n *Node) Declare(gate plan.Gate) {
 	n.uplink.send(n.declaration())
 }
 
-// Listed says why routers would not find a gate, or returns nil. A rolling update must not stop the next gate until they do.
-// With no controller to ask, a gate takes it that they know it from before.
+// Listed returns nil if routers can find this gate, and otherwise the reason. A rolling update must wait for it before
+// stopping the next gate. A gate that reaches no controller assumes that routers know it from its last run.
 func (n *Node) Listed() error {
 	view, nowS, refusal := n.View(), n.Clock.NowS(), n.uplink.refusal.Load()
 	switch {
@@ -156,7 +156,7 @@ func (n *Node) reportAll(ctx context.Context) {
 	place := rand.Float64()
 	lastS := n.Clock.NowS()
 	aboutDueS := lastS
-	// A gate needs this to be Go's own timer. It wakes the runtime's monitor, without which nothing would preempt long work.
+	// This must be Go's own timer. It wakes the runtime's monitor, without which nothing would preempt a gate's long work.
 	timer := time.NewTimer(n.Clock.Real(plan.PeriodS))
 	defer timer.Stop()
 	for {

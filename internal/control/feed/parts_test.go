@@ -40,7 +40,7 @@ func cutPlan(slots int) *plan.Plan {
 func TestPlanPassesFromPeerToPeerWithItsAge(t *testing.T) {
 	s := newSite(t)
 	p := cutPlan(5000)
-	signed := seal(trust{s.authority.Identity(pki.Controller, "leader")}, p, digest{1})
+	signed := signPlan(trust{s.authority.Identity(pki.Controller, "leader")}, p, digest{1})
 	sent := wholeFrames(signed, signed.bytes)
 	assert.Less(t, float64(len(sent)), 5000*5.5/8+1024, "even random roles take under five and a half bits a slot")
 
@@ -58,10 +58,10 @@ func TestPlanPassesFromPeerToPeerWithItsAge(t *testing.T) {
 func TestOnlyThisSitesControllersMakePlans(t *testing.T) {
 	s := newSite(t)
 	signedBy := func(identity *pki.Identity) []byte {
-		return append(age(0), seal(trust{identity}, cutPlan(8), digest{}).bytes...)
+		return append(age(0), signPlan(trust{identity}, cutPlan(8), digest{}).bytes...)
 	}
 	router := NewRouter(s.options(pki.Router, "router"), nil)
-	signed := seal(trust{s.authority.Identity(pki.Controller, "leader")}, cutPlan(8), digest{})
+	signed := signPlan(trust{s.authority.Identity(pki.Controller, "leader")}, cutPlan(8), digest{})
 	good := append(age(0), signed.bytes...)
 	bad := [][]byte{
 		signedBy(s.authority.Identity(pki.Gate, "gate")),
@@ -80,7 +80,7 @@ func TestOnlyThisSitesControllersMakePlans(t *testing.T) {
 	}
 	otherRoles := cutPlan(8)
 	otherRoles.Roles[3]++
-	swapped := wholeFrames(seal(router.trust, otherRoles, digest{}), good)
+	swapped := wholeFrames(signPlan(router.trust, otherRoles, digest{}), good)
 	assert.ErrorContains(t, takeFrames(router.holder, swapped), "not those that were signed")
 	require.NoError(t, takeFrames(router.holder, appendFrame(appendFrame(nil, kindExcerpt, encode(plan.Excerpt{})), kindPlan, good)))
 	assert.Nil(t, router.View().Held.Plan)
@@ -96,8 +96,8 @@ func TestStaleHubCannotUndoANewerRoster(t *testing.T) {
 		packed, ahead := packRoster(roster), &preamble{}
 		p := &plan.Plan{Version: plan.Version{Term: 1, Seq: seq}, Numbering: 5}
 		require.NoError(t, router.take(kindRoster, packed.bytes, ahead))
-		require.NoError(t, router.take(kindLoads, Patch(nil, bytes.Repeat([]byte{byte(seq)}, roster.SlotCount)), ahead))
-		signed := seal(signer, p, packed.digest)
+		require.NoError(t, router.take(kindLoads, encodePatch(nil, bytes.Repeat([]byte{byte(seq)}, roster.SlotCount)), ahead))
+		signed := signPlan(signer, p, packed.digest)
 		require.NoError(t, router.take(kindDetail, signed.detail.patchFrom(nil), ahead))
 		require.NoError(t, router.take(kindPlan, append(age(0), signed.bytes...), ahead))
 	}

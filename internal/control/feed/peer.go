@@ -33,7 +33,8 @@ type peer struct {
 	wantedAtS atomic.Pointer[float64]
 }
 
-// seating remembers what a roster says of a declaration, since comparing them is not free.
+// seating caches a gate's seat in a roster, and whether the roster has its current declaration. Comparing the two is
+// costly.
 type seating struct {
 	roster   *packedRoster
 	declared *declared
@@ -98,7 +99,7 @@ func (h *Hub) servePeer(ctx context.Context, queued *queuedConn, config *tls.Con
 	p.logEnd("dropped a feed stream", p.readAll(maxNodeFrameBytes, p.takeFromNode))
 }
 
-// logEnd leaves out peers that only went away: each time a node compares hubs, one is left unused.
+// logEnd logs why a stream ended, unless the peer merely left. A node leaves one hub each time that it compares two.
 func (p *peer) logEnd(message string, err error) {
 	if _, isNetwork := errors.AsType[*net.OpError](err); isNetwork || errors.Is(err, io.EOF) {
 		return
@@ -164,8 +165,8 @@ func (p *peer) takeFromNode(k kind, payload []byte) error {
 	case kindWant:
 		p.wantedAtS.Store(new(p.hub.Clock.NowS()))
 		p.wake()
-	case kindLetter:
-		if err := p.hub.takeLetter(payload); err != nil { // its carrier has not read it, and keeps its stream
+	case kindCarriedReport:
+		if err := p.hub.takeCarriedReport(payload); err != nil { // its carrier has not read it, and keeps its stream
 			p.hub.Log.Warn("ignoring a report that came by way of another node", "by", p.Name, "error", err)
 		}
 	default: // a frame from a later release

@@ -9,9 +9,10 @@ import (
 type preamble struct {
 	roster *packedRoster
 	seat   *plan.Seat
-	// detail and loads stay after their plan, for the next patches to start from. freshLoads and excerpt do not.
+	// detail and loads are kept after their plan, as the bases of the next patches. freshLoads and excerpt last for one
+	// plan.
 	detail, loads *table
-	// patch has yet to be applied to detail. It waits, since its plan may be no news.
+	// patch has yet to be applied to detail. That work is put off, since the plan may turn out to be an old one.
 	patch      []byte
 	freshLoads bool
 	excerpt    *plan.Excerpt
@@ -29,13 +30,13 @@ func (b *preamble) applyPatch(shared *Shared) (err error) {
 // version and madeAtS are those of the plan that the preamble came with.
 func (b *preamble) applyTo(view *View, version plan.Version, madeAtS float64) (changed bool) {
 	unheld := b.roster != nil && b.roster.digest != view.roster.name()
-	if unheld && view.sealed != nil && (b.roster.digest == view.sealed.Roster || view.roster == nil) {
+	if unheld && view.whole != nil && (b.roster.digest == view.whole.Roster || view.roster == nil) {
 		view.setRoster(b.roster)
 		changed = true
 	}
 	newest := version == view.Held.Version()
 	if b.seat != nil && *b.seat != view.Seat && (newest || b.seat.Numbering == view.Held.Plan.Numbering) {
-		// A leader that has lost the roster starts another numbering, and has sent nobody away.
+		// A gate has left only if it lost its seat within one numbering. A new numbering means that the leader lost the roster.
 		view.Left = *b.seat == plan.Seat{} && view.Seat.Numbering == view.Held.Plan.Numbering
 		view.Seat, changed = *b.seat, true
 	}

@@ -35,14 +35,14 @@ func TestOnlyARelayThatReachesAVoterSlowsItsNodesSearch(t *testing.T) {
 	underRelay, underFollower := s.gate("a", relay), s.gate("b", follower)
 	searchesAt := func(node *Node, want pace) bool {
 		current := node.uplink.current.Load()
-		return current.standing() == standingUnfed && paceUnder(current, standingUnfed) == want
+		return current.hubRank() == rankNoPlans && paceUnder(current, rankNoPlans) == want
 	}
 	s.eventually("both are seated", func() bool { return seated(underRelay) && seated(underFollower) })
 	leader.stop()
 	s.eventually("the relay's gate holds off", func() bool { return searchesAt(underRelay, seekingPace) })
-	s.eventually("the follower's does not", func() bool { return searchesAt(underFollower, searchPace[standingUnfed]) })
+	s.eventually("the follower's does not", func() bool { return searchesAt(underFollower, searchPace[rankNoPlans]) })
 	relay.Follow("")
-	s.eventually("nor does that of a relay cut off", func() bool { return searchesAt(underRelay, searchPace[standingUnfed]) })
+	s.eventually("nor does that of a relay cut off", func() bool { return searchesAt(underRelay, searchPace[rankNoPlans]) })
 	assert.Less(t, QuietS+seekingPace.holdS+seekingPace.firstS+2*watchS, plan.StaleS)
 }
 
@@ -65,14 +65,14 @@ func TestARelayGivesUpOnAMuteVoterBeforeANodeWould(t *testing.T) {
 	s.lead(root, 1)
 	relay, gate := s.hubAs(pki.Relay, "relay", root), s.gate("a", root)
 	s.eventually("the gate is seated", func() bool { return seated(gate) })
-	standingWhenMute := func(from *holder) standing {
+	standingWhenMute := func(from *holder) hubRank {
 		l, err := dial(t.Context(), from, root.address)
 		require.NoError(t, err)
 		defer l.close()
 		l.clock = clock.New(1e-6) // it all but stands still
 		l.last.Store(&lastHeartbeat{heartbeat{Plan: plan.Version{Seq: 1}}, l.clock.NowS() - 1.5*plan.PeriodS})
-		return l.standing()
+		return l.hubRank()
 	}
-	assert.Equal(t, standingDead, standingWhenMute(relay.holder))
-	assert.Equal(t, standingRelaying, standingWhenMute(gate.holder))
+	assert.Equal(t, rankDead, standingWhenMute(relay.holder))
+	assert.Equal(t, rankRelaying, standingWhenMute(gate.holder))
 }

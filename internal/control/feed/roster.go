@@ -154,7 +154,8 @@ func (r *packedRoster) member(name string) *plan.Member {
 	return r.byName[name]
 }
 
-// digestOf leaves out the ids of the hardware, so that a gate whose host has rebooted needs no leader to be listed again.
+// digestOf hashes a declaration without its hardware ids, so that a gate whose host has rebooted needs no leader to be
+// listed again.
 func digestOf(gate *plan.Gate) digest {
 	lasting := *gate
 	lasting.Hardware, lasting.Engines, lasting.Identified, lasting.Instances = 0, 0, false, slices.Clone(gate.Instances)

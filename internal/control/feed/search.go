@@ -9,8 +9,8 @@ import (
 // Overload makes hubs look dead, and handshakes add to overload. So that a fleet's
 // search cannot feed itself, whatever shows overload slows the search down.
 const (
-	// Dials overlap, since a paused hub accepts connections and then says nothing. One has overlapS to
-	// itself if the node has only just lost its hub, and may yet move before it is missed. Else it has unhurriedOverlapS.
+	// Dials overlap, since a paused hub accepts connections and then says nothing. A node that has only just lost its hub
+	// starts a second dial after overlapS, to move before the leader misses it. Any other node waits unhurriedOverlapS.
 	overlapS, unhurriedOverlapS = 0.15, 1.0
 	// After a handshake, a node keeps its stream for restFactor times as long as that took, up to longestRestS.
 	restFactor, longestRestS = 8, 5.0
@@ -19,22 +19,21 @@ const (
 // pace is how long a search holds off, and its first and longest wait between dials.
 type pace struct{ holdS, firstS, longestS float64 }
 
-// searchPace goes by the standing of the hub in use. A whole fleet dials at this
-// pace, so it is slow unless the need is great.
-var searchPace = [standingRelaying]pace{
-	standingDead:    {0, 0.05, 0.25},
-	standingUnfed:   {0, 0.2, 2},
-	standingLeading: {0, 1, 15},
+// searchPace has a pace for each rank of the hub in use. A whole fleet dials at this pace, so it is slow unless the need
+// is great.
+var searchPace = [rankRelaying]pace{
+	rankDead:    {0, 0.05, 0.25},
+	rankNoPlans: {0, 0.2, 2},
+	rankLeading: {0, 1, 15},
 }
 
-// seekingPace is for the nodes of a relay that is itself looking for plans. Most
-// likely no hub has any, and a large fleet's handshakes would hold up the new
-// leader. The first dial still comes before the plan is stale.
-// It is also for the nodes of a stand-in, which cannot tell that the site has been recovered without it.
+// seekingPace is for the nodes of a relay that is itself looking for plans. Probably no hub has any, and a large fleet's
+// handshakes would delay the new leader. The first dial still comes before the plan is stale. A stand-in's nodes search
+// at this pace too, since a stand-in cannot tell that the site has been recovered without it.
 var seekingPace = pace{0.5, 0.6, 5}
 
-func paceUnder(l *link, now standing) pace {
-	if now == standingUnfed && l.last.Load().Seeking || now > standingUnfed && l.interim() {
+func paceUnder(l *link, now hubRank) pace {
+	if now == rankNoPlans && l.last.Load().Seeking || now > rankNoPlans && l.interim() {
 		return seekingPace
 	}
 	return searchPace[now]
@@ -61,8 +60,8 @@ func newSearch() *search {
 
 // next picks a hub to try now, if one is due.
 func (s *search) next(nowS float64, addresses *[]string, current *link) (string, bool) {
-	now := current.standing()
-	settled := now == standingRelaying && !current.interim()
+	now := current.hubRank()
+	settled := now == rankRelaying && !current.interim()
 	for address, cancel := range s.dialling {
 		if settled || !slices.Contains(*addresses, address) {
 			cancel()
@@ -72,14 +71,14 @@ func (s *search) next(nowS float64, addresses *[]string, current *link) (string,
 		s.pace = pace{}
 		return "", false
 	}
-	// A node that is behind with its reading must not blame its hub.
-	if now < standingLeading && current.open() && unread(current.conn) {
+	// Unread frames show that this node is slow, and not its hub.
+	if now < rankLeading && current.open() && unread(current.conn) {
 		return "", false
 	}
 	if next := paceUnder(current, now); next != s.pace || addresses != s.addresses {
 		s.pace, s.addresses, s.waitS = next, addresses, next.firstS
 		s.dueS = nowS + next.holdS
-		if now != standingDead {
+		if now != rankDead {
 			s.dueS += s.waitS * rand.Float64()
 		}
 	}
@@ -112,7 +111,8 @@ func (s *search) earliestS(nowS float64, current *link) float64 {
 	return max(s.dueS, s.dialledAtS+gapS)
 }
 
-// finish takes the end of a dial. One that failed earns no rest, so a dead hub does not slow the way to a live one.
+// finish records the end of a dial. Only a success is followed by a rest, so a dead hub does not delay the dial to a live
+// one.
 func (s *search) finish(nowS float64, result dialled) {
 	s.dialling[result.address]()
 	delete(s.dialling, result.address)

@@ -94,7 +94,7 @@ func TestSlowHandshakeIsSeenThrough(t *testing.T) {
 	conn, err := listener.Accept()
 	require.NoError(t, err)
 	time.Sleep(patience(s.clock) + 200*time.Millisecond)
-	go hub.servePeer(t.Context(), &queuedConn{Conn: conn, places: newTurnstile(1)}, hub.Identity.ServerConfig(pki.Gate))
+	go hub.servePeer(t.Context(), &queuedConn{Conn: conn, places: newHandshakeLimiter(1)}, hub.Identity.ServerConfig(pki.Gate))
 	s.eventually("the first dial becomes the stream", func() bool { return gate.uplink.moves.Load() == 1 })
 }
 
@@ -122,7 +122,7 @@ func TestHubPacesACrowdOfCallers(t *testing.T) {
 
 func TestHandshakesComputeInTurnAndASilentCallerHoldsNoTurn(t *testing.T) {
 	s := newSite(t)
-	config, places := s.authority.Identity(pki.Controller, "root").ServerConfig(pki.Gate), newTurnstile(1)
+	config, places := s.authority.Identity(pki.Controller, "root").ServerConfig(pki.Gate), newHandshakeLimiter(1)
 	var computing atomic.Int64
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (same *tls.Config, err error) {
 		defer computing.Add(-1)

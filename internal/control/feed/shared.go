@@ -11,23 +11,23 @@ import (
 // gates on one machine. The zero value is ready, and nil shares nothing.
 type Shared struct {
 	outlines recent[*outline]
-	plans    recent[*sealed]
+	plans    recent[*wholePlan]
 	details  recent[*table]
 	rosters  recent[*packedRoster]
 }
 
-func (s *Shared) unseal(verifier trust, data []byte) (*outline, error) {
+func (s *Shared) verifyOutline(verifier trust, data []byte) (*outline, error) {
 	if s == nil {
-		return unseal(verifier, data)
+		return verifyOutline(verifier, data)
 	}
-	return s.outlines.decode(data, func(own []byte) (*outline, error) { return unseal(verifier, own) })
+	return s.outlines.decode(data, func(own []byte) (*outline, error) { return verifyOutline(verifier, own) })
 }
 
-func (s *Shared) whole(o *outline, detail *table) (*sealed, error) {
+func (s *Shared) whole(o *outline, detail *table) (*wholePlan, error) {
 	if s == nil {
 		return o.whole(detail)
 	}
-	return s.plans.decode(o.bytes, func([]byte) (*sealed, error) { return o.whole(detail) })
+	return s.plans.decode(o.bytes, func([]byte) (*wholePlan, error) { return o.whole(detail) })
 }
 
 func (s *Shared) patched(base *table, patch []byte) (*table, error) {
@@ -55,7 +55,7 @@ type decoded[T any] struct {
 	value func() (T, error)
 }
 
-// decode holds up only the callers that want the same thing.
+// decode returns the cached result for data, or makes it. Only callers with the same data wait for each other.
 func (r *recent[T]) decode(data []byte, decode func([]byte) (T, error)) (T, error) {
 	r.mu.Lock()
 	at := slices.IndexFunc(r.entries[:], func(d decoded[T]) bool { return d.value != nil && bytes.Equal(d.data, data) })

@@ -211,7 +211,7 @@ func (l *testLeader) heard(name string) int {
 
 func streamsTo(node *Node, hub *testHub) bool {
 	current := node.uplink.current.Load()
-	return current != nil && current.address == hub.address && current.standing() >= standingLeading
+	return current != nil && current.address == hub.address && current.hubRank() >= rankLeading
 }
 
 func seated(node *Node) bool {
@@ -240,6 +240,6 @@ func takeFramesAfter(to *holder, frames []byte, ahead *preamble) error {
 	}
 }
 
-func wholeFrames(p *sealed, agedOutline []byte) []byte {
+func wholeFrames(p *wholePlan, agedOutline []byte) []byte {
 	return appendFrame(appendFrame(nil, kindDetail, p.detail.patchFrom(nil)), kindPlan, agedOutline)
 }

@@ -12,7 +12,7 @@ type table struct {
 	bytes  []byte
 	serial uint64
 
-	// patches has its patch from each table that a peer held, by serial. Most peers hold the same one.
+	// patches caches the patch to this table from each earlier one, by serial. Most peers hold the same earlier table.
 	mu      sync.Mutex
 	patches map[uint64][]byte
 }
@@ -42,13 +42,13 @@ func (t *table) patchFrom(base *table) []byte {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.patches[base.serial] == nil {
-		t.patches[base.serial] = Patch(base.bytes, t.bytes)
+		t.patches[base.serial] = encodePatch(base.bytes, t.bytes)
 	}
 	return t.patches[base.serial]
 }
 
-// Patch encodes what has changed in a list. It is exported to be measured.
-func Patch(before, now []byte) []byte {
+// encodePatch encodes what has changed in a list.
+func encodePatch(before, now []byte) []byte {
 	var gaps, differences []byte
 	next := 0
 	for at, value := range now {

@@ -30,7 +30,7 @@ type piece struct {
 	Data []byte   `cbor:",omitempty"`
 }
 
-// opening picks one of the carrier's own voters, so that a neighbour cannot aim it anywhere else.
+// opening starts a tunnel. Turn picks among the carrier's own voters, so that a neighbour cannot choose another address.
 type opening struct{ Turn, HopsLeft uint }
 
 type tunnelEnd struct {
@@ -43,8 +43,8 @@ type tunnels struct {
 	open map[tunnelEnd]chan []byte
 }
 
-// DialAround connects to a voter by way of the neighbour that the node goes by, or else of any.
-// It returns errors.ErrUnsupported if there is none.
+// DialAround connects to a voter through the neighbour on the node's detour or, with no detour, through any neighbour. It
+// returns errors.ErrUnsupported if there is none.
 func (n *Node) DialAround(ctx context.Context, turn int) (net.Conn, error) {
 	return n.dialAround(ctx, opening{Turn: uint(turn), HopsLeft: detour.MostHops}, nil)
 }
@@ -73,7 +73,7 @@ func (n *Node) dialAround(ctx context.Context, open opening, notBy io.Writer) (n
 	return near, nil
 }
 
-// dialOnward goes by the node's own neighbour if it is on a detour too.
+// dialOnward connects a neighbour's tunnel to a voter. If this node is on a detour too, the tunnel takes another hop.
 func (n *Node) dialOnward(ctx context.Context, open opening, from io.Writer) (net.Conn, error) {
 	if hops := min(open.HopsLeft, detour.MostHops); hops > 1 {
 		if conn, err := n.dialAround(ctx, opening{open.Turn, hops - 1}, from); err == nil {

@@ -32,12 +32,12 @@ type uplink struct {
 
 func newUplink(h *holder, opened func(heartbeat) []byte, handle func(kind, []byte, *link) error) *uplink {
 	u := &uplink{holder: h, opened: opened, handle: handle, look: newSignal()}
-	u.aim(h.Controllers...)
+	u.setHubs(h.Controllers...)
 	return u
 }
 
-// aim sets the hubs to choose among.
-func (u *uplink) aim(addresses ...string) {
+// setHubs sets the hubs to choose among.
+func (u *uplink) setHubs(addresses ...string) {
 	addresses = slices.Clone(addresses)
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	u.addresses.Store(&addresses)
@@ -115,8 +115,8 @@ func (u *uplink) adopt(hunt *search, result dialled) bool {
 	}
 	view := u.holder.View()
 	greeting := hello{Format: protocol, Roster: view.roster.name()}
-	if view.sealed != nil {
-		greeting.Commands = view.sealed.plan.Digest
+	if view.whole != nil {
+		greeting.Commands = view.whole.plan.Digest
 	}
 	l.ahead.roster = view.roster
 	l.send(appendFrame(nil, kindHello, encode(greeting)))

@@ -11,7 +11,7 @@ type View struct {
 	Held plan.Held
 	// Seat is set on gates, once the roster lists them.
 	Seat plan.Seat
-	// Left is set on a gate that the roster has listed, and no longer does.
+	// Left is set on a gate that was in the roster, and has been removed from it.
 	Left bool
 	// Roster is set on routers and hubs, and on a gate that has carried one to a router. The pointer changes when the roster does.
 	Roster *plan.Roster
@@ -21,10 +21,10 @@ type View struct {
 	// Kinds is set on routers, which keep the last one for as long as no other comes.
 	Kinds *estimate.Table
 
-	// sealed is the newest whole plan, made at sealedAtS. Only on a gate can it be older than Held.
-	sealed    *sealed
-	sealedAtS float64
-	// slotCount is that of the whole of Held.
+	// whole is the newest whole plan, made at wholeAtS. Only on a gate can it be older than Held.
+	whole    *wholePlan
+	wholeAtS float64
+	// slotCount is the number of slots in Held's plan, even if Held is only an excerpt.
 	slotCount int
 	roster    *packedRoster
 	// loads is Loads as it is sent.
@@ -36,7 +36,7 @@ type packedKinds struct{ bytes []byte }
 
 // confirmedRoster is the roster, unless the plan held names another or there is no plan.
 func (v *View) confirmedRoster() *packedRoster {
-	if v.sealed == nil || v.sealed.Roster != v.roster.name() {
+	if v.whole == nil || v.whole.Roster != v.roster.name() {
 		return nil
 	}
 	return v.roster
@@ -51,15 +51,15 @@ func (v *View) setRoster(roster *packedRoster) {
 
 // wholeVersion is that of the newest plan which the node could give a router.
 func (v *View) wholeVersion() plan.Version {
-	if v.sealed == nil {
+	if v.whole == nil {
 		return plan.Version{}
 	}
-	return v.sealed.plan.Version
+	return v.whole.plan.Version
 }
 
 // setPlan takes a plan that is newer than any whole one held.
-func (v *View) setPlan(p *sealed, madeAtS float64) {
-	v.sealed, v.sealedAtS = p, madeAtS
+func (v *View) setPlan(p *wholePlan, madeAtS float64) {
+	v.whole, v.wholeAtS = p, madeAtS
 	if p.plan.Version.Compare(v.Held.Version()) >= 0 {
 		v.Held, v.slotCount = plan.Held{Plan: p.plan, MadeAtS: madeAtS}, p.SlotCount
 	}

@@ -2,12 +2,9 @@ package feed
 
 import (
 	"bufio"
-	"bytes"
-	"compress/flate"
 	"encoding/binary"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -32,23 +29,23 @@ const (
 type kind byte
 
 const (
-	kindHeartbeat kind = iota + 1 // down: a heartbeat. The first one is the greeting
-	kindHello                     // up: a hello
-	kindRoster                    // a packed roster, ahead of the first plan that names it
-	kindPlan                      // an aged outline, behind its detail or a gate's excerpt
-	kindSeat                      // down to a gate: a plan.Seat
-	kindLoads                     // down to routers and hubs: a patch of the loads, ahead of their plan
-	kindHandover                  // to hubs: an aged handover
-	kindDeclare                   // up: []declared
-	kindReports                   // up: []envelope
-	kindKinds                     // down to routers and hubs: a packed estimate.Table
-	kindLetter                    // up, or to a neighbour: another node's signed letter
-	kindAsk                       // to a neighbour: an ask
-	kindAnswer                    // from a neighbour: an answer
-	kindDetail                    // a patch of the detail, ahead of its plan
-	kindExcerpt                   // down to a gate: a plan.Excerpt, in place of the detail
-	kindWant                      // up from a gate: it wants whole plans for a while
-	kindPiece                     // between neighbours: a piece of a tunnel
+	kindHeartbeat     kind = iota + 1 // down: a heartbeat. The first one is the greeting
+	kindHello                         // up: a hello
+	kindRoster                        // a packed roster, ahead of the first plan that names it
+	kindPlan                          // an aged outline, behind its detail or a gate's excerpt
+	kindSeat                          // down to a gate: a plan.Seat
+	kindLoads                         // down to routers and hubs: a patch of the loads, ahead of their plan
+	kindHandover                      // to hubs: an aged handover
+	kindDeclare                       // up: []declared
+	kindReports                       // up: []envelope
+	kindKinds                         // down to routers and hubs: a packed estimate.Table
+	kindCarriedReport                 // up, or to a neighbour: a signedReport from another node
+	kindAsk                           // to a neighbour: an ask
+	kindAnswer                        // from a neighbour: an answer
+	kindDetail                        // a patch of the detail, ahead of its plan
+	kindExcerpt                       // down to a gate: a plan.Excerpt, in place of the detail
+	kindWant                          // up from a gate: it wants whole plans for a while
+	kindPiece                         // between neighbours: a piece of a tunnel
 )
 
 const frameHeaderBytes = 5
@@ -66,7 +63,8 @@ type heartbeat struct {
 	StandIn bool
 	// Elected is set by a leader that will plan once nodes come to it, though it may send nothing until then.
 	Elected bool `cbor:",omitempty"`
-	// UnheardS is the longest that any hub on the way up has gone without hearing from the one below it, or from this peer.
+	// UnheardS is the longest silence on any link from this peer up to the leader. It shows a stream that has failed in one
+	// direction.
 	UnheardS float32 `cbor:",omitempty"`
 }
 
@@ -180,74 +178,4 @@ func checkFormat(theirs, ours int) error {
 		return fmt.Errorf("its format is %d, but this release reads format %d", theirs, ours)
 	}
 	return nil
-}
-
-var (
-	deflaters = newDeflaterPool(flate.DefaultCompression)
-	// A patch has few kinds of byte and few long repeats. Searching for repeats gains nothing, and takes 14 ms at 50,000 slots.
-	tableDeflaters = newDeflaterPool(flate.HuffmanOnly)
-	inflaters      = sync.Pool{New: func() any { return flate.NewReader(nil) }}
-)
-
-// deflaterPool holds as many compressors as were ever busy at once. Each is
-// nearly 1 MB, and a sync.Pool would in time hold one for every core.
-type deflaterPool struct {
-	level int
-	idle  chan *flate.Writer
-}
-
-func newDeflaterPool(level int) deflaterPool {
-	const mostIdle = 8
-	return deflaterPool{level, make(chan *flate.Writer, mostIdle)}
-}
-
-func (p *deflaterPool) get() *flate.Writer {
-	select {
-	case deflater := <-p.idle:
-		return deflater
-	default:
-		return must(flate.NewWriter(nil, p.level))
-	}
-}
-
-func (p *deflaterPool) put(deflater *flate.Writer) {
-	select {
-	case p.idle <- deflater:
-	default:
-	}
-}
-
-// pack encodes and compresses a value.
-func pack(value any) []byte { return deflate(&deflaters, encode(value)) }
-
-func deflate(deflaters *deflaterPool, data []byte) []byte {
-	var packed bytes.Buffer
-	deflater := deflaters.get()
-	defer deflaters.put(deflater)
-	deflater.Reset(&packed)
-	must(deflater.Write(data))
-	must(0, deflater.Close())
-	return packed.Bytes()
-}
-
-func unpack[T any](packed []byte) (value T, err error) {
-	data, err := inflate(packed)
-	if err != nil {
-		return value, err
-	}
-	return decode[T](data)
-}
-
-func inflate(packed []byte) ([]byte, error) {
-	inflater, _ := inflaters.Get().(interface {
-		io.Reader
-		flate.Resetter
-	})
-	defer inflaters.Put(inflater)
-	must(0, inflater.Reset(bytes.NewReader(packed), nil))
-	data, err := io.ReadAll(io.LimitReader(inflater, maxInflatedBytes))
-	if err != nil {
-		return nil, fmt.Errorf("inflate: %w", err)
-	}
-	return data, nil
 }

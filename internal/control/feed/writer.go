@@ -22,14 +22,15 @@ const (
 
 // sent is what a peer has been given.
 type sent struct {
-	// plan is the last of which it has had anything, and whole the last of which it has had all.
-	plan, whole *sealed
+	// plan is the last plan that the peer was sent any part of, and whole is the last that it was sent in full.
+	plan, whole *wholePlan
 	loads       *table
 	roster      digest
 	seat        *plan.Seat
 	kinds       *packedKinds
 	handover    *handover
-	// For a gate: the Digest of its whole plan, and how near it is to its turn for another, from 0 to 1.
+	// These are for a gate. commands is the Digest of its last whole plan. turn grows with each plan, and at 1 the gate gets
+	// a whole one.
 	commands uint64
 	turn     float64
 }
@@ -60,7 +61,7 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 		frames, given.handover = p.hub.appendHandover(frames, left), left
 	}
 	switch {
-	case view.sealed == nil:
+	case view.whole == nil:
 		return frames
 	case p.Role == pki.Gate:
 		return p.catchUpGate(frames, view, given)
@@ -78,20 +79,20 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 			given.loads = view.loads
 		}
 	}
-	if given.whole == view.sealed && len(frames) == plain {
+	if given.whole == view.whole && len(frames) == plain {
 		return frames
 	}
 	var base *table
 	if given.whole != nil {
 		base = given.whole.detail
 	}
-	given.whole = view.sealed
+	given.whole = view.whole
 	return p.hub.appendWhole(frames, view, base)
 }
 
-// catchUpGate sends a gate its own slots. It sends them all if the gate has asked, or has its turn.
+// catchUpGate appends a gate's own slots, or the whole plan if the gate has asked for that or its turn has come.
 func (p *peer) catchUpGate(frames []byte, view *View, given *sent) []byte {
-	roster, news := view.confirmedRoster(), given.plan != view.sealed
+	roster, news := view.confirmedRoster(), given.plan != view.whole
 	if now := p.seatIn(roster); roster != nil && now != nil && (given.seat == nil || *given.seat != now.seat) {
 		frames = appendFrame(frames, kindSeat, encode(now.seat))
 		given.seat = &now.seat
@@ -99,21 +100,21 @@ func (p *peer) catchUpGate(frames []byte, view *View, given *sent) []byte {
 	}
 	if news && roster != nil {
 		turns := max(float64(len(roster.Members))/gatesPerWholePlan, 1)
-		if given.commands != view.sealed.plan.Digest {
+		if given.commands != view.whole.plan.Digest {
 			turns = min(turns, urgentTurns)
 		}
 		given.turn += 1 / turns
 	}
 	wantedAtS := p.wantedAtS.Load()
-	wanted := wantedAtS != nil && p.hub.Clock.NowS()-*wantedAtS < wantS && given.whole != view.sealed
-	given.plan = view.sealed
+	wanted := wantedAtS != nil && p.hub.Clock.NowS()-*wantedAtS < wantS && given.whole != view.whole
+	given.plan = view.whole
 	if wanted && roster != nil && given.roster != roster.digest { // the router needs it too
 		frames, given.roster = appendFrame(frames, kindRoster, roster.bytes), roster.digest
 	}
 	switch {
 	case wanted, news && (roster == nil || given.turn >= 1):
-		given.whole = view.sealed
-		given.commands = view.sealed.plan.Digest
+		given.whole = view.whole
+		given.commands = view.whole.plan.Digest
 		given.turn = math.Mod(given.turn, 1)
 		return p.hub.appendWhole(frames, view, nil)
 	case news:

@@ -31,7 +31,7 @@ func TestPatchesRebuildAnyRunOfTables(t *testing.T) {
 		sent, held = next, must(patched(held, encoded))
 		require.True(t, slices.Equal(list, held.bytes))
 	}
-	_, err := patched(nil, Patch([]byte{1}, []byte{2}))
+	_, err := patched(nil, encodePatch([]byte{1}, []byte{2}))
 	require.ErrorIs(t, err, errBadPatch, "it has no table to start from")
 	beyond := patch{Whole: true, Size: 2, Gaps: deflate(&deflaters, []byte{2}), Differences: deflate(&deflaters, []byte{1})}
 	_, err = patched(nil, encode(beyond))
@@ -97,7 +97,7 @@ func TestAGateGetsItsOwnSlotsInBytesThatDoNotGrowWithTheFleet(t *testing.T) {
 		for range urgentTurns + 1 {
 			p.publish()
 		}
-		assert.Equal(t, p.plan.Digest, p.node.View().sealed.plan.Digest, "a new command reaches it whole")
+		assert.Equal(t, p.plan.Digest, p.node.View().whole.plan.Digest, "a new command reaches it whole")
 	}
 	assert.Less(t, float64(bytes[2000]), 1.2*float64(bytes[200]))
 }
@@ -114,7 +114,7 @@ func TestARouterGetsWhatHasChanged(t *testing.T) {
 
 func TestAnExcerptThatDoesNotFitItsScheduleIsRefused(t *testing.T) {
 	s := newSite(t)
-	signed, gate := seal(trust{s.authority.Identity(pki.Controller, "leader")}, cutPlan(8), digest{}), newNode(s.options(pki.Gate, "a"))
+	signed, gate := signPlan(trust{s.authority.Identity(pki.Controller, "leader")}, cutPlan(8), digest{}), newNode(s.options(pki.Gate, "a"))
 	for _, groups := range [][]uint8{nil, {2}} {
 		frames := appendFrame(nil, kindExcerpt, encode(plan.Excerpt{Roles: []plan.Role{plan.Open}, Groups: groups}))
 		assert.Error(t, takeFrames(gate.holder, appendFrame(frames, kindPlan, age(0), signed.bytes)))

@@ -19,8 +19,8 @@ import (
 
 const (
 	redialPause = 200 * time.Millisecond
-	// An operation that nobody waits for goes with the next that somebody does, or after flushPeriod.
-	// It is dropped after sendPatience, or if mostWaiting are waiting already.
+	// An operation from Send goes out with the next from Do, or after flushPeriod. It is dropped after sendPatience, or if
+	// mostWaiting operations are queued already.
 	flushPeriod, sendPatience = 50 * time.Millisecond, 10 * time.Second
 	mostWaiting               = 1 << 16
 	// Each request costs every controller a sync. So on a busy router a Finish, which delays no first token, waits up to
@@ -63,12 +63,13 @@ type Client struct {
 	links   []*link
 	chosen  *link
 	waiting []*call
-	// due is set while waiting has a call that is to wait no longer.
+	// due is set while waiting has a call that must be sent now.
 	due bool
-	// urgentAt is when Do last had an operation that was no Finish.
+	// urgentAt is when Do was last given an operation other than Finish.
 	urgentAt time.Time
-	// seen is the last vouched mark from a leader that had this client's earlier one, and seenAtS its time.
-	seen    mark
+	// seen is the table's progress as this client remembers it, which it shows to each new leader (see vouch.go). It is
+	// replaced only by a vouched leader that has been shown the old value. seenAtS is when that last happened.
+	seen    progress
 	seenAtS float64
 }
 
@@ -91,12 +92,13 @@ func (c *call) givenUp(now time.Time) bool {
 type link struct {
 	// wake tells its writer that there may be something to send.
 	wake chan struct{}
-	// said is the controller's last mark.
-	said mark
+	// said is the progress that the controller last sent.
+	said progress
 	// requests has the calls of each unanswered request since the link was last chosen. They have ids up to lastID.
 	requests map[uint64][]*call
 	lastID   uint64
-	// Once it is chosen, the link sends the client's mark at once, even with no operations. It is then greeted, and witnessed once it has a reply.
+	// A newly chosen link sends Client.seen at once, even with no operations. greeted is set once it has, and witnessed once
+	// the leader has replied.
 	greeted, witnessed bool
 }
 
@@ -110,7 +112,7 @@ func (c *Client) Run(ctx context.Context) {
 	for _, address := range c.Addresses {
 		running.Go(func() { c.keepLink(ctx, address) })
 	}
-	for pause(ctx, flushPeriod) {
+	for clock.Wait(ctx, flushPeriod) {
 		now := time.Now()
 		c.mu.Lock()
 		c.waiting = slices.DeleteFunc(c.waiting, func(waiting *call) bool { return waiting.givenUp(now) })
@@ -166,7 +168,7 @@ func (c *Client) lockAndFlush() {
 	c.flush()
 }
 
-// flush has all that is waiting sent. The caller holds the lock.
+// flush makes the chosen link send every waiting call. The caller holds the lock.
 func (c *Client) flush() {
 	c.due = len(c.waiting) > 0
 	c.wake()
@@ -179,7 +181,8 @@ func (c *Client) wake() {
 	}
 }
 
-// choose takes the latest leader, and takes back what the last one has not answered. The caller holds the lock.
+// choose picks the link to the latest leader, and queues again the calls that the previous one has not answered. The
+// caller holds the lock.
 func (c *Client) choose() {
 	var best *link
 	for _, l := range c.links {
@@ -205,7 +208,7 @@ func (c *Client) takeBack() {
 }
 
 func (c *Client) keepLink(ctx context.Context, address string) {
-	for wait := time.Duration(0); pause(ctx, wait); {
+	for wait := time.Duration(0); clock.Wait(ctx, wait); {
 		dialing, cancel := context.WithTimeout(ctx, silence)
 		conn, err := c.Dial(dialing, address)
 		cancel()
@@ -264,7 +267,7 @@ func (c *Client) nextRequest(l *link, frame []byte) []byte {
 		return frame
 	}
 	if c.Clock.NowS() > c.seenAtS+keytable.KeepS {
-		c.seen = mark{} // The answers that it stood for have lapsed.
+		c.seen = progress{} // The answers that it stood for have lapsed.
 	}
 	now, count := time.Now(), min(len(c.waiting), requestOps)
 	calls := slices.DeleteFunc(c.waiting[:count:count], func(waiting *call) bool { return waiting.givenUp(now) })
@@ -298,7 +301,7 @@ func (c *Client) read(l *link, conn net.Conn) (err error) {
 func (c *Client) hear(l *link, h header, results []keytable.Result) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if calls, asked := l.requests[h.ID]; asked && h.Mark.leads() {
+	if calls, asked := l.requests[h.ID]; asked && h.Progress.leads() {
 		if len(calls) != len(results) {
 			return keytable.ErrMalformed
 		}
@@ -310,11 +313,11 @@ func (c *Client) hear(l *link, h header, results []keytable.Result) error {
 		delete(l.requests, h.ID)
 		l.witnessed = true
 	}
-	if l == c.chosen && h.Mark.Spell != l.said.Spell {
+	if l == c.chosen && h.Progress.LeadID != l.said.LeadID {
 		c.takeBack()
 	}
-	if l.said = h.Mark; l == c.chosen && l.witnessed && h.Mark.Vouched {
-		c.seen, c.seenAtS = h.Mark, c.Clock.NowS()
+	if l.said = h.Progress; l == c.chosen && l.witnessed && h.Progress.Vouched {
+		c.seen, c.seenAtS = h.Progress, c.Clock.NowS()
 	}
 	c.choose()
 	return nil

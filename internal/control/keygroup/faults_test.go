@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 )
 
@@ -132,7 +133,7 @@ func (h *history) operations() (all []porcupine.Operation) {
 
 // operate acts as routers do that race for the latest keys.
 func (h *history) operate(ctx context.Context, client *Client, dice *rand.Rand, latestKey func() int) {
-	for pause(ctx, time.Duration(dice.IntN(200))*time.Millisecond) {
+	for clock.Wait(ctx, time.Duration(dice.IntN(200))*time.Millisecond) {
 		fresh := func() keytable.RunID { return keytable.RunID(dice.Uint64() | 1) }
 		op := claim(max(latestKey()-dice.IntN(4), 0), fresh())
 		if op.Run = h.do(client, op).Record.Run; op.Run == 0 {

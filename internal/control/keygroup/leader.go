@@ -19,16 +19,16 @@ const (
 	witnessWait, redialWait = 10 * time.Millisecond, 3 * redialPause
 )
 
-// leader is one spell of leadership.
+// leader is this member's state for one period of leadership.
 type leader struct {
 	*replica
 	server *Server
-	// began is the table's mark before this spell's first operation, and beganAtS the time of that.
-	began    mark
+	// began is the table's progress before this lead's first operation, and beganAtS is when the lead began.
+	began    progress
 	beganAtS float64
-	// witnessesUntil is when it begins to answer operations.
+	// witnessesUntil is the end of the wait for routers to say what they remember. No operation is answered before it.
 	witnessesUntil time.Time
-	// life ends with the spell. Until then, requests takes what sessions have read.
+	// life ends with the lead. Until then, requests takes what sessions have read.
 	life     context.Context
 	requests chan *request
 }
@@ -59,7 +59,7 @@ func (s *Server) followLead(ctx context.Context, r *replica) {
 func (s *Server) lead(ctx context.Context, r *replica, term uint64) {
 	ctx, end := context.WithCancel(ctx)
 	l := &leader{replica: r, server: s, life: ctx, requests: make(chan *request), beganAtS: s.Clock.NowS()}
-	l.began = mark{Generation: r.Generation(), Term: term, Spell: rand.Uint64() | 1, Finishes: r.machine.summary.Load().finishes}
+	l.began = progress{Generation: r.Generation(), Term: term, LeadID: rand.Uint64() | 1, Finishes: r.machine.summary.Load().finishes}
 	l.witnessesUntil = time.Now().Add(max(witnessWait, redialWait-time.Since(s.started)))
 	var running sync.WaitGroup
 	running.Go(l.keepTime)
@@ -79,10 +79,10 @@ func (s *Server) lead(ctx context.Context, r *replica, term uint64) {
 	running.Wait()
 }
 
-// mark is zero for a member that does not lead.
-func (l *leader) mark() mark {
+// progress is the table's progress now. It is zero for a member that does not lead.
+func (l *leader) progress() progress {
 	if l == nil {
-		return mark{}
+		return progress{}
 	}
 	now := l.began
 	now.Finishes, now.Vouched = l.machine.summary.Load().finishes, l.Vouched()
@@ -126,7 +126,7 @@ func (l *leader) propose() {
 				r.from.replies <- reply{header: header{ID: r.id}}
 				continue
 			}
-			r.from.replies <- reply{header{r.id, l.mark()}, results[:r.count]}
+			r.from.replies <- reply{header{r.id, l.progress()}, results[:r.count]}
 			results = results[r.count:]
 		}
 	}

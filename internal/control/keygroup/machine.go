@@ -16,7 +16,7 @@ import (
 // format is the version of the table's files and entries, and of the rules in keytable.
 const format = 1
 
-// entryHeader is stored little-endian, and followed by operations. What it asks for is done before them.
+// entryHeader is stored little-endian. It is applied before the operations that follow it.
 type entryHeader struct {
 	// Tick and CloseForS count only if the entry was recorded in Term. So a leader that has lost the lead and won it back
 	// cannot add what it decided while another led.

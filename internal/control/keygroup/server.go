@@ -74,7 +74,7 @@ func NewServer(options Options) *Server {
 // Run takes part in the table until ctx ends, and then hands over the lead. No fault of the table's stops the controller.
 func (s *Server) Run(ctx context.Context) {
 	for s.Ledger.Generation() == 0 {
-		if !pause(ctx, s.Patience()/10) {
+		if !clock.Wait(ctx, s.Patience()/10) {
 			return
 		}
 	}
@@ -89,7 +89,7 @@ func (s *Server) Run(ctx context.Context) {
 		if err != nil && s.problem.Swap(&err) == nil {
 			s.Log.Error("cannot run the key table", "error", err)
 		}
-		pause(ctx, s.Patience())
+		clock.Wait(ctx, s.Patience())
 	}
 }
 
@@ -122,9 +122,9 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 	defer s.replica.Store(nil)
 	r.Start()
 	r.Go(func(ctx context.Context) { s.followLead(ctx, r) })
-	r.Go(func(ctx context.Context) { s.outwaitDoubt(ctx, r) })
+	r.Go(func(ctx context.Context) { s.vouchAfterKeepS(ctx, r) })
 	r.Go(r.compact)
-	for pause(ctx, time.Second) {
+	for clock.Wait(ctx, time.Second) {
 		if r.Lost(ctx) {
 			return errors.Join(errLost, r.Halt())
 		}
@@ -157,7 +157,7 @@ func (r *replica) compact(ctx context.Context) {
 		// keepEntries lets a follower that is a moment behind do without the snapshot.
 		keepEntries = 512
 	)
-	for pause(ctx, time.Second) {
+	for clock.Wait(ctx, time.Second) {
 		if r.machine.loggedBytes.Load() > max(leastBytes, rowBytes*int64(r.machine.summary.Load().records)) {
 			_ = r.Snapshot(ctx, keepEntries) // A disk that fails is reported by the log's writes.
 		}
@@ -206,6 +206,3 @@ func (s *Server) Warning() error {
 	}
 	return errors.Join(found...)
 }
-
-// pause waits in real time, and reports false if ctx ended first.
-func pause(ctx context.Context, d time.Duration) bool { return clock.New(1).Sleep(ctx, d.Seconds()) }

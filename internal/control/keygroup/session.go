@@ -82,17 +82,17 @@ func (s *Server) read(ctx context.Context, c *session) error {
 		if err := keytable.DecodeOps(ops, func(*keytable.Op) { r.count++ }); err != nil || r.count > requestOps {
 			return keytable.ErrMalformed
 		}
-		s.take(r, h.Mark)
+		s.take(r, h.Progress)
 	}
 }
 
 // take passes a request to the proposers, or replies to it.
-func (s *Server) take(r *request, seen mark) {
+func (s *Server) take(r *request, seen progress) {
 	answer := reply{header: header{ID: r.id}}
 	switch l := s.leader.Load(); {
 	case l == nil || l.hearWitness(seen) != nil:
-	case r.count == 0 || s.held(l.replica) || l.doubted():
-		answer.Mark, answer.results = l.mark(), slices.Repeat([]keytable.Result{{Outcome: keytable.Closed, OpensInS: l.opensInS()}}, r.count)
+	case r.count == 0 || s.held(l.replica) || l.unvouched():
+		answer.Progress, answer.results = l.progress(), slices.Repeat([]keytable.Result{{Outcome: keytable.Closed, OpensInS: l.opensInS()}}, r.count)
 	default:
 		select {
 		case l.requests <- r:
@@ -107,7 +107,7 @@ func (s *Server) write(ctx context.Context, c *session) error {
 	period := time.NewTicker(statusPeriod)
 	defer period.Stop()
 	var frame []byte
-	for next := (reply{header: header{Mark: s.leader.Load().mark()}}); ; {
+	for next := (reply{header: header{Progress: s.leader.Load().progress()}}); ; {
 		frame = startFrame(frame[:0], next.header)
 		for i := range next.results {
 			frame = keytable.AppendResult(frame, &next.results[i])
@@ -125,6 +125,6 @@ func (s *Server) write(ctx context.Context, c *session) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		next = reply{header: header{Mark: s.leader.Load().mark()}}
+		next = reply{header: header{Progress: s.leader.Load().progress()}}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 )
 
@@ -12,11 +13,12 @@ import (
 // only once a running process vouches for it: a member that has not restarted, or a router that remembers an earlier leader.
 // With neither, it refuses until any answer that it lacks has lapsed.
 
-// hearWitness takes what a router remembers. If that has answers which the table lacks, it closes the table.
-// Those answers came before this spell, so they lapse KeepS after its start.
-func (l *leader) hearWitness(seen mark) error {
+// hearWitness compares the progress that a router remembers with the table's. If the router has seen answers that the
+// table lacks, the table closes until KeepS after this lead began. The lost answers came earlier, and so have lapsed by
+// then.
+func (l *leader) hearWitness(seen progress) error {
 	sameHistory := seen.Generation == l.began.Generation
-	lost := seen.Finishes > l.began.Finishes && seen.Spell != l.began.Spell || seen.Finishes > 0 && !sameHistory
+	lost := seen.Finishes > l.began.Finishes && seen.LeadID != l.began.LeadID || seen.Finishes > 0 && !sameHistory
 	if leftS := math.Ceil(l.beganAtS + keytable.KeepS - l.server.Clock.NowS()); lost && leftS > float64(l.machine.summary.Load().opensInS) {
 		if _, err := l.Propose(l.life, entryHeader{Term: l.began.Term, CloseForS: uint32(leftS)}.encode()); err != nil {
 			return err
@@ -30,10 +32,10 @@ func (l *leader) hearWitness(seen mark) error {
 }
 
 // awaitWitnesses gives routers a moment to say what they remember, before any operation is served or refused.
-func (l *leader) awaitWitnesses() { pause(l.life, time.Until(l.witnessesUntil)) }
+func (l *leader) awaitWitnesses() { clock.Wait(l.life, time.Until(l.witnessesUntil)) }
 
-// doubted reports whether nobody has vouched for the table by then.
-func (l *leader) doubted() bool {
+// unvouched reports whether nobody has vouched for the table, after waiting for routers to do so.
+func (l *leader) unvouched() bool {
 	if l.Vouched() {
 		return false
 	}
@@ -41,8 +43,8 @@ func (l *leader) doubted() bool {
 	return !l.Vouched()
 }
 
-// outwaitDoubt vouches for the table KeepS after the member has joined.
-func (s *Server) outwaitDoubt(ctx context.Context, r *replica) {
+// vouchAfterKeepS vouches for the table KeepS after the member has joined.
+func (s *Server) vouchAfterKeepS(ctx context.Context, r *replica) {
 	for !r.Vouched() && s.Clock.Sleep(ctx, 1) {
 		if r.Generation() != 0 && r.joinedS.Add(1) > keytable.KeepS {
 			r.Vouch()

@@ -17,7 +17,7 @@ const Protocol = "ebbgate-keys/1"
 // These times are real, since networks and schedulers do not follow the site's clock.
 const (
 	statusPeriod = 200 * time.Millisecond
-	// silence ends a connection. Failover does not wait for it.
+	// silence is how long a connection may carry nothing before it is closed. Failover does not wait for it.
 	silence = 2 * time.Second
 )
 
@@ -33,24 +33,24 @@ const (
 type header struct {
 	// ID is a request's, and its reply's. It is 0 in a status.
 	ID uint64
-	// Mark is, in a request, the last that the client had from any leader. From a server it is zero unless that server leads.
-	// A reply with a zero Mark has no results, and the operations may or may not have taken effect.
-	Mark mark
+	// In a request, Progress is the last progress that the client had from any leader. From a server it is zero unless that
+	// server leads. A reply with a zero Progress has no results, and its operations may or may not have taken effect.
+	Progress progress
 }
 
-// mark says how far a leader's table has come.
-type mark struct {
+// progress says how far a leader's table has come.
+type progress struct {
 	Generation, Term uint64
-	// Spell is random for each spell of leadership, because restored controllers use their terms again.
-	Spell    uint64
+	// LeadID is random for each period of leadership, because restored controllers use their terms again.
+	LeadID   uint64
 	Finishes uint64
-	// Vouched is unset while the leader fears that its table was rolled back.
+	// Vouched is false while the leader cannot rule out that its table was rolled back.
 	Vouched bool
 }
 
-func (m mark) leads() bool { return m.Spell != 0 }
+func (m progress) leads() bool { return m.LeadID != 0 }
 
-func (m mark) compare(other mark) int {
+func (m progress) compare(other progress) int {
 	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Term, other.Term))
 }
 
@@ -58,10 +58,10 @@ const headerBytes = 5*8 + 1
 
 // startFrame appends a header, and room for the length that endFrame fills in once the payload has been appended.
 func startFrame(to []byte, h header) []byte {
-	for _, field := range [...]uint64{h.ID, h.Mark.Generation, h.Mark.Term, h.Mark.Spell, h.Mark.Finishes} {
+	for _, field := range [...]uint64{h.ID, h.Progress.Generation, h.Progress.Term, h.Progress.LeadID, h.Progress.Finishes} {
 		to = binary.LittleEndian.AppendUint64(to, field)
 	}
-	if h.Mark.Vouched {
+	if h.Progress.Vouched {
 		return append(to, 1, 0, 0, 0, 0)
 	}
 	return append(to, 0, 0, 0, 0, 0)
@@ -80,7 +80,7 @@ func readFrame(from io.Reader, buffer []byte) (h header, payload []byte, err err
 	}
 	field := func(i int) uint64 { return binary.LittleEndian.Uint64(raw[8*i:]) }
 	payload, err = readBlock(from, buffer, maxPayloadBytes)
-	return header{field(0), mark{field(1), field(2), field(3), field(4), raw[headerBytes-1] != 0}}, payload, err
+	return header{field(0), progress{field(1), field(2), field(3), field(4), raw[headerBytes-1] != 0}}, payload, err
 }
 
 // readBlock reads a four-byte length, and that many bytes.

@@ -23,11 +23,11 @@ const (
 	blockCommands = 128
 )
 
-// archive is the older part of the evidence: a file of blocks that only grows.
-// A copy of an archive stays valid when it does.
+// archive is the older part of the evidence, in an append-only file of blocks. A copy of this struct stays valid as the
+// file grows.
 //
-// The file has no name and is never synced. Snapshots hold its bytes and the
-// log holds the rest, so each start makes it again, and no crash can damage it.
+// The file has no name and is never synced. Snapshots hold its bytes and the log holds the rest, so each start builds it
+// again, and no crash can damage it.
 type archive struct {
 	file   *os.File // nil until the first block
 	blocks []block

@@ -24,7 +24,7 @@ type bootClock struct {
 	Booted time.Time `json:"booted"`
 }
 
-func (l *Ledger) recallTime() {
+func (l *Ledger) loadBootClock() {
 	var saved bootClock
 	id, uptime := l.cfg.Boot()
 	data, err := os.ReadFile(filepath.Join(l.cfg.Dir, bootClockFile))
@@ -35,8 +35,9 @@ func (l *Ledger) recallTime() {
 	}
 }
 
-// RecallTime takes the site's time from nodes that have kept it, unless this host has. That settles a guess.
-// The leader calls it before its first plan, and under a guess whenever it hears a node that has counted since before that.
+// RecallTime sets the site's time from nodes that have kept counting it, unless this host has kept it too. That settles
+// any command.Guess. The leader calls it before its first plan and, while the time is a guess, whenever it hears a node
+// whose count began before the guess.
 func (l *Ledger) RecallTime(now time.Time) {
 	const tolerance = 5 * time.Second // for the drift of their clocks in a long outage
 	own, c := l.Now(), &l.clocks
@@ -58,10 +59,10 @@ func (l *Ledger) RecallTime(now time.Time) {
 	}
 }
 
-func (l *Ledger) keepTime(ctx context.Context) {
-	const periodS, drift = 1, 100 * time.Millisecond
+func (l *Ledger) saveBootClock(ctx context.Context) {
+	const drift = 100 * time.Millisecond
 	var saved time.Time
-	for clock.New(1).Sleep(ctx, periodS) {
+	for clock.Wait(ctx, time.Second) {
 		now := l.settledNow()
 		id, uptime := l.cfg.Boot()
 		if booted := now.Add(-uptime); !now.IsZero() && id != "" && booted.Sub(saved).Abs() > drift {

@@ -62,10 +62,10 @@ type blockID struct {
 // mostUnpackedBlocks bounds a Finder's memory, and is more than a week of one command a minute.
 const mostUnpackedBlocks = 256
 
-// Finder returns one that has read nothing.
+// Finder returns a Finder with an empty cache.
 func (l *Ledger) Finder() Finder { return Finder{l, map[blockID][]command.Command{}} }
 
-// Command is as the Ledger's.
+// Command returns the command with an id, even a retired one, or command.ErrNotFound.
 func (f Finder) Command(id string) (found command.Command, err error) {
 	f.ledger.View(func(s *command.State) { found, err = s.Find(id) })
 	if err != nil {

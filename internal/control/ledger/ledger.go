@@ -24,7 +24,7 @@ var (
 type (
 	// Config describes one member.
 	Config = raftgroup.Config
-	// Lead is one spell of leadership.
+	// Lead identifies one period of leadership.
 	Lead = raftgroup.Lead
 )
 
@@ -49,8 +49,8 @@ func Open(cfg Config) (l *Ledger, err error) {
 	}
 	l.machine.suspect = l.Suspect
 	if cfg.Boot != nil {
-		l.recallTime()
-		l.Go(l.keepTime)
+		l.loadBootClock()
+		l.Go(l.saveBootClock)
 	}
 	l.Start()
 	return l, nil

@@ -19,9 +19,12 @@ import (
 // every earlier format, and refuses a later one. The rules in command.State.Apply
 // are part of it: members replay the same entries, and must reach the same state.
 const (
-	format = 6 // 5 and 4 changed the rules; 3 put the log in a file with checksums; 2 added the archive, after a snapshot's state
+	// Format 2 added the archive, after a snapshot's state. 3 put the log in a file with checksums. 4, 5 and 6 changed the
+	// rules.
+	format = 6
 	// entryFormat is the one in which entries last changed. Members that agree on it can work together.
-	entryFormat = 6 // see command.Entry's FinalEnds; 5, its OldRules; 4, its KeepsPostponed; 2 added Started
+	// Format 2 added Started. For what 4, 5 and 6 changed, see command.Entry's KeepsPostponed, OldRules and FinalEnds.
+	entryFormat = 6
 )
 
 // stored wraps an entry or a snapshot.
@@ -55,10 +58,10 @@ type machine struct {
 	cfg Config
 	// suspect is told when the archive cannot be read.
 	suspect func()
-	// changing is held by whoever changes what follows, who may then read it without mu.
+	// changing is held by any writer of the fields below. Its holder may read them without mu.
 	changing sync.Mutex
-	// index is that of the last entry in the state, or 0 if there has been none since the snapshot.
-	// Entries before next are in it already, after a rebuild from a snapshot that Raft has yet to restore.
+	// index is that of the last entry applied, or 0 if there has been none since the snapshot. Apply skips entries before
+	// next: rebuildArchive may have read them from a snapshot that Raft has yet to restore.
 	index, next uint64
 
 	mu      sync.RWMutex

@@ -8,8 +8,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
-// storedGroup describes a ledger's files. Whenever they are checked, it leaves in state what they hold,
-// committed or not, but for the archive.
+// storedGroup describes a ledger's files. Each check of the files replays them into state, committed or not, without the
+// archive.
 func storedGroup(state *command.State) raftgroup.Group {
 	return raftgroup.Group{
 		Noun: "ledger", Format: format, EntryFormat: entryFormat,

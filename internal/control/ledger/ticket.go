@@ -30,9 +30,9 @@ func (l *Ledger) checkTicket(ctx context.Context, lead Lead, ticket command.Tick
 	return command.StaleTicket(ticket)
 }
 
-// answerFinished answers an entry about a command that has ended, and reports whether it did.
-// The rules do not know a retired command, and any finished one may be retired before the entry commits.
-// No copy of such an entry can change anything, so it needs no receipt.
+// answerFinished answers an entry about a command that has ended, and reports whether it did. Such an entry cannot be
+// left to command.State, which forgets a command once it is retired to the archive, as may happen before the entry
+// commits. The entry changes nothing, so it needs no receipt.
 func (l *Ledger) answerFinished(entry command.Entry) (result command.Result, answered bool, err error) {
 	if entry.CommandID() == "" {
 		return result, false, nil
@@ -47,7 +47,8 @@ func (l *Ledger) answerFinished(entry command.Entry) (result command.Result, ans
 		result, err = known.Resubmit(*entry.Submit)
 		return result, true, err
 	}
-	// A release goes by the rules while they know the command: one that seems missed may yet be found to have started.
+	// A release is left to command.State while that knows the command, since a command that seems missed may yet be found to
+	// have started.
 	l.View(func(s *command.State) { _, err = s.Find(known.ID) })
 	return command.Result{Command: known, Repeat: true}, err != nil, nil
 }

@@ -29,7 +29,7 @@ type clocks struct {
 	mu sync.Mutex
 	// walls has the other members' wall clocks.
 	walls map[string]reading
-	// site is unset until this member has recalled it, has led, or has heard from one whose is set.
+	// site is unset until this member has read it from clock.json, has led, or has heard it from another member.
 	site    command.Clock
 	started time.Time
 	// recalled is set if site began from this host's own record.
@@ -113,7 +113,7 @@ func (l *Ledger) read() (time.Time, command.Correction) {
 	return c.site.Now(time.Since(c.started), wall, jitter), c.correction
 }
 
-// settledNow is Now, or zero if that is no more than what the wall clocks say.
+// settledNow is Now, or zero while this member knows only what the wall clocks say.
 func (l *Ledger) settledNow() time.Time {
 	now, c := l.Now(), &l.clocks
 	c.mu.Lock()
@@ -124,8 +124,8 @@ func (l *Ledger) settledNow() time.Time {
 	return now
 }
 
-// FollowClockStep lets the site's time follow a step of the wall clocks, when that does no harm. The leader calls it.
-// It reports whether a correction of the time has yet to be recorded, which any entry does.
+// FollowClockStep lets the site's time follow a step of the wall clocks, when that does no harm. The leader calls it. If
+// it reports true, the leader must apply an entry, since every entry records the correction.
 func (l *Ledger) FollowClockStep() (unrecorded bool) {
 	now := l.Now()
 	l.View(func(state *command.State) {

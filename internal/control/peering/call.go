@@ -12,8 +12,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 )
 
-// Version is that of all that passes between sites. Sites that have different ones share no work.
-// It changes only when a field cannot simply be added.
+// Version is the version of the protocol between sites. Sites with different versions share no work. It changes only when
+// a field cannot simply be added.
 const Version = "1"
 
 // The headers of a request. The last two have a name and an area, such as "south-1 in south", as the caller's config gives them.
@@ -35,9 +35,9 @@ var ErrNotLeader = errors.New("none of its controllers leads")
 // Call is one kind of request between sites, with its reply.
 type Call[Request, Reply any] struct {
 	Path string
-	// Role is that of the nodes that may make it.
+	// Role is the role that a caller must have.
 	Role pki.Role
-	// Commands is set if their site needs may_command too.
+	// Commands is set if the caller's site needs may_command too.
 	Commands bool
 	// MaxReplyBytes, if set, takes the place of maxBodyBytes.
 	MaxReplyBytes int64

@@ -95,7 +95,7 @@ func (c Call[Request, Reply]) Do(ctx context.Context, to *Client, request Reques
 		}
 		failures = append(failures, got.err)
 	}
-	return reply, slices.MaxFunc(failures, func(a, b error) int { return gravity(a) - gravity(b) })
+	return reply, slices.MaxFunc(failures, func(a, b error) int { return severity(a) - severity(b) })
 }
 
 func (c Call[Request, Reply]) post(ctx context.Context, to *Client, address string, body []byte, reply *Reply) error {
@@ -130,8 +130,8 @@ type RefusedError string
 
 func (e RefusedError) Error() string { return string(e) }
 
-// gravity ranks the errors of a site's controllers by how much they tell an operator.
-func gravity(err error) int {
+// severity ranks the errors of a site's controllers by how much they tell an operator.
+func severity(err error) int {
 	if _, refused := errors.AsType[RefusedError](err); refused {
 		return 2
 	}

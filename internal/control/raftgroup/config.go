@@ -54,8 +54,8 @@ type Group struct {
 	// It is for data that matters only for minutes, and is part of the Format.
 	OneSync bool
 
-	// Check reads a directory's history at a start, without touching Machine, and says why it cannot be used.
-	// It returns the epoch of data from before 0.5.0: see inheritedGeneration.
+	// Check reads a directory's history at a start, without touching Machine, and returns an error if the history cannot be
+	// used. The epoch that it returns matters only for data from before 0.5.0: see inheritedGeneration.
 	Check func(History) (epoch uint64, err error)
 	// Scrub verifies files that Machine keeps beside the member's, and makes damaged ones again from the history.
 	// It returns the damage that it mended, and the error that it could not.
@@ -66,7 +66,7 @@ type Group struct {
 	FirstGeneration func() uint64
 	// TakeLead runs on a new leader, once all earlier entries are applied and before it is Leading. It returns the Lead's Epoch.
 	TakeLead func(ctx context.Context, term uint64) (epoch uint64, err error)
-	// SiteTime is sent to each member that asks for this one's position, and Heard is given each answer to this one.
+	// SiteTime is sent with this member's position. Heard is called with the clocks in each other member's position.
 	SiteTime func() time.Time
 	Heard    func(name string, clocks Clocks)
 }
@@ -79,8 +79,8 @@ type Clocks struct {
 	AskedAt    time.Time
 }
 
-// History gives what a directory holds: its snapshot with that snapshot's index, if there is one,
-// and then each entry after it, committed or not, up to an index.
+// History replays a directory. It calls restore with the snapshot, if there is one, and then apply with each later entry
+// up to the index last, committed or not.
 type History func(last uint64, restore func(index uint64, snapshot io.Reader) error, apply func(entry []byte) error) error
 
 // AllEntries asks a History for every entry that it has.

@@ -11,11 +11,13 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 )
 
-// A member that finds damage when it starts believes nothing on its disk. It sets the files aside and joins
-// as one that was wiped, which the floor makes safe (see join.go). One that finds damage while it
-// runs still has the truth in memory, or in its other files, and writes the damaged file again.
+// A member that finds damage at its start trusts nothing on its disk. It sets the files aside and joins as if wiped,
+// which the floor makes safe (see join.go). A member that finds damage while it runs still has the data in memory or in
+// its other files, and writes the damaged file again.
 
 // ErrDamaged marks an error as damage to the stored data.
 var ErrDamaged = errors.New("the data is damaged")
@@ -23,7 +25,7 @@ var ErrDamaged = errors.New("the data is damaged")
 const (
 	// asidePrefix begins the name of a directory of damaged files, within the data directory.
 	asidePrefix = "damaged-"
-	// ScrubPeriod is how often a member reads its files back. Damage that nobody finds could one day be on all of them.
+	// ScrubPeriod is how often a member verifies its files. Unfound damage could otherwise build up on every member.
 	ScrubPeriod = 10 * time.Minute
 	// mendPause spaces the tries at mending.
 	mendPause = 10 * time.Second
@@ -78,9 +80,10 @@ func (s *store) startOver(cause error) error {
 	return errors.Join(os.MkdirAll(s.snapshots.dir, 0o700), s.replace())
 }
 
-// watchAside notices files that were set aside before, and that a person has removed them, until ctx ends.
+// watchAside keeps s.aside current until ctx ends. It finds files that an earlier run set aside, and notices when an
+// operator removes them.
 func (s *store) watchAside(ctx context.Context) {
-	for more := true; more; more = pause(ctx, time.Second/2) {
+	for more := true; more; more = clock.Wait(ctx, time.Second/2) {
 		known := s.aside.Load()
 		entries, _ := os.ReadDir(s.cfg.Dir) // Writes report a directory that cannot be used.
 		var aside *string
@@ -123,12 +126,12 @@ func (m *Member) Damage() error {
 	return errors.Join(found...)
 }
 
-// Suspect has the member read its files back now, because one has failed to be read.
+// Suspect makes the member verify its files now. Call it when a read has failed.
 func (m *Member) Suspect() { m.store.suspect() }
 
-// tend mends the member's files until ctx ends.
-func (m *Member) tend(ctx context.Context, j *joined) {
-	for m.store.number(keyMending) != 0 && pause(ctx, m.RetryPause()) {
+// keepMended mends the member's files until ctx ends.
+func (m *Member) keepMended(ctx context.Context, j *joined) {
+	for m.store.number(keyMending) != 0 && clock.Wait(ctx, m.RetryPause()) {
 		if !m.store.lastEntry().before(j.guard.floor.Last) && m.store.SetUint64([]byte(keyMending), 0) == nil {
 			m.cfg.Log.Info("mended the " + m.cfg.Noun + " from the other controllers")
 		}
@@ -141,7 +144,7 @@ func (m *Member) tend(ctx context.Context, j *joined) {
 		case <-time.After(wait):
 		}
 		wait = ScrubPeriod
-		if !m.scrub(ctx, j) && pause(ctx, mendPause) {
+		if !m.scrub(ctx, j) && clock.Wait(ctx, mendPause) {
 			wait = 0
 		}
 	}

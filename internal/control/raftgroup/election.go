@@ -6,19 +6,22 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 )
 
-// Raft looks at a follower's last contact only every one to two timeouts, at random, and a pre-vote needs a quorum that has given up.
-// So a leader's loss would take up to three timeouts to notice. Here each follower has Raft look as soon as its timeout has passed.
-// That deposes no leader that would have stayed: its own lease is no longer.
+// hashicorp/raft checks a follower's last contact only every one to two timeouts, at random, and a pre-vote needs a
+// quorum that has given up on the leader. A leader's loss would therefore take up to three timeouts to notice. Here each
+// follower makes Raft check as soon as one timeout has passed. No healthy leader is deposed by that, since a leader's own
+// lease is just as short.
 
-// turnShare of the timeout lies between one follower's look and the next's, so that two do not split the vote.
-// It is more than the time between heartbeats.
+// turnShare staggers the followers' checks by this share of the timeout, so that two followers do not split the vote. The
+// stagger is longer than the time between heartbeats.
 const turnShare = 0.25
 
-// watchLeader runs until ctx ends.
+// watchLeader makes Raft start an election as soon as this follower's timeout has passed, until ctx ends.
 func (m *Member) watchLeader(ctx context.Context, j *joined) {
-	for wait := m.cfg.Patience(); pause(ctx, wait); {
+	for wait := m.cfg.Patience(); clock.Wait(ctx, wait); {
 		m.allowForWrites(j)
 		_, leader := j.raft.LeaderWithID()
 		if leader != "" && j.raft.State() == raft.Candidate {
@@ -34,13 +37,14 @@ func (m *Member) watchLeader(ctx context.Context, j *joined) {
 		if left := timeout - time.Since(j.raft.LastContact()); left > 0 {
 			wait = left
 		} else {
-			j.lookAtContact()
+			j.checkContactNow()
 		}
 	}
 }
 
-// allowForWrites gives an election the time that the disks need. A candidate writes its term, and then each voter does.
-// If it gave up sooner it would begin the next term, for ever. As much again keeps two candidates apart.
+// allowForWrites lengthens the election timeout by four of the disks' writes. The candidate writes its term, and then
+// each voter does; with less time than that, elections would time out for ever. Two more writes keep rival candidates
+// apart.
 func (m *Member) allowForWrites(j *joined) {
 	const writes, longest = 4, 30 * time.Second
 	own := m.store.timer.writeTook()
@@ -56,12 +60,14 @@ func (m *Member) allowForWrites(j *joined) {
 	before := time.Duration(j.guard.voting.Swap(int64(allowed)))
 	_ = j.reload(func(c *raft.ReloadableConfig) { c.ElectionTimeout = c.HeartbeatTimeout + allowed }) // It is valid if the one before was.
 	if before-allowed > time.Second && j.raft.State() == raft.Candidate {
-		j.lookAtContact() // A candidate then draws its timeout again, which was for disks that have since recovered.
+		// The candidate then draws a new, shorter timeout.
+		j.checkContactNow()
 	}
 }
 
-// lookAtContact relies on a follower's doing so whenever its timeout is shortened.
-func (j *joined) lookAtContact() {
+// checkContactNow makes Raft check a follower's last contact now. Raft has no call for that, but it does check whenever the
+// timeout is shortened. So the timeout is raised by a nanosecond, and lowered again.
+func (j *joined) checkContactNow() {
 	for _, by := range []time.Duration{1, -1} { // Both are as valid as the config that Raft started with.
 		_ = j.reload(func(c *raft.ReloadableConfig) {
 			c.HeartbeatTimeout, c.ElectionTimeout = c.HeartbeatTimeout+by, c.ElectionTimeout+by

@@ -25,7 +25,8 @@ func inheritedGeneration(recoveredAtS, epoch uint64) uint64 {
 	return epoch * perSecond
 }
 
-// siteGeneration is that of the member that leads or, if none does, the latest that is not outlived. It is 0 if none has begun.
+// siteGeneration is the leader's generation or, with no leader, the latest generation that is not outlived. It is 0 if no
+// history has begun.
 func siteGeneration(cfg settings, heard map[string]position) (generation uint64) {
 	for _, p := range heard {
 		if p.mismatch(cfg) != "" {
@@ -41,8 +42,8 @@ func siteGeneration(cfg settings, heard map[string]position) (generation uint64)
 	return generation
 }
 
-// outlived reports whether a member has a recovery that never led, while the ledger that it was to replace went on.
-// That one had not lost its quorum, and has changes that the recovery lacks.
+// outlived reports whether a member holds a recovery that never led, while the history that it was to replace recorded
+// later entries. That history had not lost its quorum, and has changes that the recovery lacks.
 func (p position) outlived(heard map[string]position) bool {
 	for _, other := range heard {
 		if p.Recovered && other.Generation < p.Generation && GenerationAt(other.RecordedAt) > p.Generation {

@@ -18,9 +18,11 @@ var (
 	errVoting = errors.New("not campaigning: another controller's election may still succeed")
 )
 
-// guard is the transport that Raft sees. It holds the member to its floor (see
-// join.go) and notes when each follower was last in touch. It embeds the
-// concrete transport, or Raft would silently do without pre-votes.
+// guard is the transport that Raft sees. It embeds the concrete transport, or Raft would silently do without pre-votes.
+// It notes when each follower was last in touch, and enforces the member's floor (see join.go).
+//
+// Invariants: the member grants no vote in a term up to floor.Term, and none to a log that ends before floor.Last. It
+// does not campaign while its own log ends before floor.Last.
 type guard struct {
 	*raft.NetworkTransport
 	floor    position
@@ -39,9 +41,9 @@ type guard struct {
 
 	mu       sync.Mutex
 	contacts map[string]contact
-	// preVotes has the last that this member has granted to each other.
+	// preVotes has the last pre-vote that this member granted to each other member.
 	preVotes map[string]contact
-	// asked is the last request for its vote, and ledTerm the latest term that it knows to have had a leader.
+	// asked is the last request for this member's vote. ledTerm is the latest term that is known to have had a leader.
 	asked   contact
 	ledTerm uint64
 }
@@ -65,7 +67,8 @@ func newGuard(ctx context.Context, inner *raft.NetworkTransport, floor position,
 // Consumer yields the messages that pass the filter.
 func (g *guard) Consumer() <-chan raft.RPC { return g.incoming }
 
-// SetHeartbeatHandler notes each heartbeat for as long as Raft takes over it.
+// SetHeartbeatHandler keeps each heartbeat in g.heartbeat while Raft handles it, so that Leader can name a new leader
+// before a slow disk has saved its term.
 func (g *guard) SetHeartbeatHandler(handle func(raft.RPC)) {
 	g.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) {
 		if g.stuck() {
@@ -136,8 +139,9 @@ func (g *guard) deliver(rpc raft.RPC) {
 	rpc.Respond(nil, errStuck)
 }
 
-// forgetLeader gives Raft a heartbeat from nobody. A member that is handed the lead goes on taking the old leader's heartbeats
-// while it writes its term. If it then loses, it names that leader for as long as it campaigns, and so votes for no other.
+// forgetLeader clears Raft's idea of the leader, with a heartbeat that names nobody. A member that is handed the lead
+// goes on taking the old leader's heartbeats while it writes its term. If it then loses the election, it would name that
+// leader for as long as it campaigns, and so vote for nobody else.
 func (g *guard) forgetLeader(term uint64) {
 	beat := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, Term: term}
 	select {
@@ -146,8 +150,7 @@ func (g *guard) forgetLeader(term uint64) {
 	}
 }
 
-// refusal is the reply to a request for a vote that the member might not have
-// given with a perfect memory, or nil.
+// refusal returns the reply that denies a vote or pre-vote which the floor forbids. For any other message it returns nil.
 func (g *guard) refusal(request any) any {
 	switch r := request.(type) {
 	case *raft.RequestVoteRequest:
@@ -165,14 +168,14 @@ func (g *guard) refusal(request any) any {
 	return nil
 }
 
-func (g *guard) behind(term, index uint64) bool { return mark{term, index}.before(g.floor.Last) }
+func (g *guard) behind(term, index uint64) bool { return entryID{term, index}.before(g.floor.Last) }
 
 // RequestVote keeps the member from counting its own vote while it is behind. It waits for a voter whose disk is slow.
 func (g *guard) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
 	if g.behind(r.LastLogTerm, r.LastLogIndex) {
 		return errBehind
 	}
-	return g.persist(raft.Candidate, r.Term, func() error { return g.NetworkTransport.RequestVote(id, to, r, reply) })
+	return g.sendUntilAnswered(raft.Candidate, r.Term, func() error { return g.NetworkTransport.RequestVote(id, to, r, reply) })
 }
 
 // RequestPreVote also keeps a voter with a quick disk from spoiling an election that waits for a slow one.
@@ -188,8 +191,9 @@ func (g *guard) RequestPreVote(
 	return g.NetworkTransport.RequestPreVote(id, to, r, reply)
 }
 
-// electionUnderWay reports whether another member has lately begun a term that has no leader yet. It asks for votes
-// only once it has written that, so each that was granted a pre-vote is asked how it fared. One that cannot win asks again for ever.
+// electionUnderWay reports whether another member has lately begun a term that has no leader yet. A candidate asks for
+// votes only after writing its term, which may be slow, so each member that was granted a pre-vote is asked for its term.
+// A pre-vote alone shows nothing: a member that cannot win asks for pre-votes for ever.
 func (g *guard) electionUnderWay() bool {
 	over := func(c contact) bool {
 		return c.term <= g.ledTerm || time.Since(c.sentAt) >= time.Duration(g.voting.Load())
@@ -229,7 +233,7 @@ func (g *guard) electionUnderWay() bool {
 func (g *guard) AppendEntries(
 	id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse,
 ) error {
-	return g.persist(raft.Leader, r.Term, func() error {
+	return g.sendUntilAnswered(raft.Leader, r.Term, func() error {
 		sentAt := time.Now()
 		err := g.NetworkTransport.AppendEntries(id, to, r, reply)
 		if err == nil && reply.Term == r.Term {
@@ -239,8 +243,8 @@ func (g *guard) AppendEntries(
 	})
 }
 
-// persist sends until there is an answer, for as long as the member keeps its state and term.
-func (g *guard) persist(state raft.RaftState, term uint64, send func() error) error {
+// sendUntilAnswered sends until there is an answer, for as long as the member keeps its state and term.
+func (g *guard) sendUntilAnswered(state raft.RaftState, term uint64, send func() error) error {
 	for {
 		err := send()
 		if err == nil {

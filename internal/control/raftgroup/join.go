@@ -10,35 +10,38 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 )
 
-// A member that starts cannot tell what its disk has forgotten. Whatever it
-// once promised, a vote or a stored entry, another member knows of. So before
-// it answers any Raft message it takes a floor: the highest term and last entry
-// among either every member, or a leader that has just committed without it.
-// From then on it behaves as if it had voted in that term and held that entry.
+// A member that starts cannot tell whether its disk has lost a vote or an entry. But some other member knows of every
+// vote and entry that counted. So before it answers any Raft message, a member learns its floor: the highest term and
+// last entry among all members, or those of a leader that has just committed without it. From then on it behaves as if it
+// had voted in that term, and held that entry.
 
-// mark identifies a log entry.
-type mark struct {
+// entryID identifies a log entry.
+type entryID struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
 }
 
-func (m mark) before(other mark) bool {
+func (m entryID) before(other entryID) bool {
 	return cmp.Or(cmp.Compare(m.Term, other.Term), cmp.Compare(m.Index, other.Index)) < 0
 }
 
-// position is what a member tells one that is joining.
+// position is a member's account of its log, disk and clocks. Members ask each other for it when they join, and then each
+// second.
 type position struct {
 	Format  uint64   `json:"format"`
 	Members []string `json:"members"`
-	// Generation is 0 until the member has one. Earlier releases would misread it under the name that they use.
+	// Generation is 0 until the member has one. Its JSON name differs from that in releases before 0.5.0, which counted
+	// seconds.
 	Generation uint64 `json:"generation_us"`
 	// Recovered is set from a recovery until the next entry.
-	Recovered bool   `json:"recovered"`
-	Term      uint64 `json:"term"`
-	Last      mark   `json:"last"`
-	Leading   bool   `json:"leading"`
+	Recovered bool    `json:"recovered"`
+	Term      uint64  `json:"term"`
+	Last      entryID `json:"last"`
+	Leading   bool    `json:"leading"`
 	// NextTerm is the last term that it has begun to write.
 	NextTerm uint64 `json:"next_term,omitempty"`
 	// RecordedAt is the time of the last entry in its log that has one.
@@ -69,7 +72,7 @@ func (p *position) raiseTo(other position) {
 	}
 }
 
-// lossError says that no wait will help: the member's data is not of a history that a quorum still has.
+// lossError says that waiting will not help, because no quorum still has the history that this member's data belongs to.
 type lossError string
 
 func (e lossError) Error() string { return string(e) }
@@ -86,8 +89,8 @@ func (m *Member) Lost(ctx context.Context) bool {
 	return lost
 }
 
-// floorOf returns a member's floor from the positions heard since it started,
-// its own included, or says what it must wait for.
+// floorOf computes a member's floor from the positions heard since it started, its own included. The error says what the
+// member must wait for.
 func floorOf(cfg settings, heard map[string]position) (position, error) {
 	floor := position{Generation: siteGeneration(cfg, heard)}
 	if why := heard[cfg.Name].foreign(cfg.Noun, floor.Generation); why != "" {
@@ -151,7 +154,7 @@ func (m *Member) join(ctx context.Context) *joined {
 			logged = err.Error()
 			m.cfg.Log.Warn("cannot join the controllers yet", "reason", err)
 		}
-		if !pause(ctx, 2*m.RetryPause()) {
+		if !clock.Wait(ctx, 2*m.RetryPause()) {
 			return nil
 		}
 	}
@@ -197,7 +200,8 @@ func (m *Member) findFloor(ctx context.Context) (position, error) {
 	if err != nil || floor.Generation != 0 {
 		return floor, err
 	}
-	// All have answered, and none has a history. One begins it, so that all take the same generation.
+	// Every member has answered, and is blank. Only the first by name begins the history, so that all take the same
+	// generation.
 	if first := m.cfg.Members[0]; first != m.cfg.Name {
 		return floor, fmt.Errorf("waiting for %s to begin the %s", first, m.cfg.Noun)
 	}

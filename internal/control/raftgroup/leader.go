@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 )
 
-// Lead is one spell of leadership. A later one has a higher Epoch, or the same and a higher Term.
+// Lead identifies one period of leadership. A later one has a higher Epoch, or the same Epoch and a higher Term.
 type Lead struct {
 	Epoch uint64
 	Term  uint64
@@ -61,7 +63,7 @@ func (m *Member) Confirm(ctx context.Context) error {
 		if _, led := m.ledSince(began); led {
 			return nil
 		}
-		if _, leading := m.Leading(); !leading || !pause(ctx, time.Millisecond) {
+		if _, leading := m.Leading(); !leading || !clock.Wait(ctx, time.Millisecond) {
 			return ErrNotLeader
 		}
 	}
@@ -86,15 +88,15 @@ func (m *Member) Leader() string {
 			return ""
 		}
 	case hung:
-		return m.leaderByHearsay()
+		return m.leaderByPositions()
 	case m.Slow() && time.Since(j.raft.LastContact()) > 3*m.cfg.Patience():
 		return ""
 	}
 	return string(id)
 }
 
-// leaderByHearsay is for a member that takes no heartbeats.
-func (m *Member) leaderByHearsay() string {
+// leaderByPositions finds the leader from the other members' positions. A member whose disk hangs takes no heartbeats.
+func (m *Member) leaderByPositions() string {
 	for _, name := range m.cfg.others() {
 		if p := m.peers.lastPosition(name); p.Leading && m.peers.heardLately(name) && m.store.position().foreign(m.cfg.Noun, p.Generation) == "" {
 			return name
@@ -166,7 +168,7 @@ func (m *Member) followLeadership(ctx context.Context, j *joined) {
 		if m.lead.Swap(nil) != nil {
 			m.cfg.Log.Warn("no longer leading")
 		}
-		for j.raft.State() == raft.Leader && !m.takeLead(ctx, j) && pause(ctx, m.RetryPause()) {
+		for j.raft.State() == raft.Leader && !m.takeLead(ctx, j) && clock.Wait(ctx, m.RetryPause()) {
 			m.cfg.Log.Debug("elected, but cannot commit yet")
 		}
 		select {

@@ -70,13 +70,14 @@ func (f *logFile) verify(data []byte) (h logHeader, changes []byte, err error) {
 	return h, changes[:h.Bytes], nil
 }
 
-// receipt is a change that does nothing. It follows one that no header counts yet.
+// receipt encodes the checksum of the file so far, as a change that does nothing. It proves the change before it whole,
+// while no header counts that change.
 func receipt(upTo logHeader) []byte {
 	encoded, _ := cbor.Marshal(change{Checksum: upTo.Checksum}) // A number always can be.
 	return encoded
 }
 
-// withReceipted also counts the changes beyond the header's own that are whole.
+// withReceipted extends a header over the later changes whose receipts match.
 func (h logHeader) withReceipted(changes []byte) logHeader {
 	for {
 		var next cbor.RawMessage
@@ -89,14 +90,14 @@ func (h logHeader) withReceipted(changes []byte) logHeader {
 	}
 }
 
-// change is one write. The change that makes a whole log from nothing also serves as that log in memory.
+// change is one write to the file. The log in memory is a change too: the sum of all of them.
 type change struct {
 	// Delete is a range of indexes, both ends included.
 	Delete *[2]uint64 `cbor:"delete,omitempty"`
 	// Entries are in order.
 	Entries []logEntry        `cbor:"entries,omitempty"`
 	Values  map[string][]byte `cbor:"values,omitempty"`
-	// Snapshot is the one that counts. Raft's own copy of these facts has no checksum.
+	// Snapshot describes the current snapshot. Raft's own copy of this description has no checksum.
 	Snapshot *raft.SnapshotMeta `cbor:"snapshot,omitempty"`
 	// Checksum is set only in a receipt.
 	Checksum uint32 `cbor:"checksum,omitempty"`
@@ -263,18 +264,18 @@ func (f *logFile) scrub(setAside func(error)) error {
 	return f.replace()
 }
 
-// ends returns the first and last entries' marks, or zeros.
-func (f *logFile) ends() (first, last mark) {
+// ends returns the first and last entries' ids, or zeros.
+func (f *logFile) ends() (first, last entryID) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if n := len(f.held.Entries); n > 0 {
-		first = mark{f.held.Entries[0].Term, f.held.Entries[0].Index}
-		last = mark{f.held.Entries[n-1].Term, f.held.Entries[n-1].Index}
+		first = entryID{f.held.Entries[0].Term, f.held.Entries[0].Index}
+		last = entryID{f.held.Entries[n-1].Term, f.held.Entries[n-1].Index}
 	}
 	return first, last
 }
 
-// snapshot describes the one that counts, or is nil.
+// snapshot describes the current snapshot, or is nil.
 func (f *logFile) snapshot() *raft.SnapshotMeta {
 	f.mu.RLock()
 	defer f.mu.RUnlock()

@@ -1,9 +1,9 @@
-// Package raftgroup keeps a state machine on a quorum of controllers' disks, with Raft.
-// The ledger of commands and the key table are each one group.
-//
-// Raft assumes that a disk never forgets. Disks get wiped and restored, and a
-// restored one looks like any restart, so a member trusts its own disk only
-// after it has asked the others what it may have promised: see join.go.
+// Package raftgroup keeps a state machine on a quorum of controllers' disks, with hashicorp/raft. The ledger of commands
+// and the key table are each one group. The package adds what the library lacks:
+//   - Raft assumes that a disk never forgets, but disks get wiped and restored. So a member votes only after asking the
+//     others what it may have promised (join.go, guard.go), and only within one history (generation.go).
+//   - The log and snapshots have checksums (logfile.go, snapshots.go), and damage is repaired (damage.go).
+//   - Elections start promptly (election.go), and a leader with a slow disk hands over (slowdisk.go).
 package raftgroup
 
 import (
@@ -87,7 +87,7 @@ func (m *Member) Start() {
 	}
 	m.Go(func(ctx context.Context) {
 		if j := m.join(ctx); j != nil {
-			m.running.Go(func() { m.tend(ctx, j) })
+			m.running.Go(func() { m.keepMended(ctx, j) })
 			m.running.Go(func() { m.yieldWhenSlow(ctx, j) })
 			m.running.Go(func() { m.watchLeader(ctx, j) })
 			m.followLeadership(ctx, j)
@@ -111,7 +111,7 @@ func (m *Member) Halt() (err error) {
 		m.running.Wait()
 		if j := m.joined.Load(); j != nil {
 			// Raft never answers for an entry that is committed and not yet applied when it stops.
-			for pause(context.Background(), time.Millisecond) && j.raft.Stats()["fsm_pending"] != "0" {
+			for clock.Wait(context.Background(), time.Millisecond) && j.raft.Stats()["fsm_pending"] != "0" {
 				m.cfg.Log.Debug("applying the last entries")
 			}
 			err = j.raft.Shutdown().Error()
@@ -135,10 +135,12 @@ func (m *Member) Generation() uint64 {
 // Founded reports whether this process began the group's history, because it found every member blank.
 func (m *Member) Founded() bool { return m.founded.Load() }
 
-// Vouch says that a rollback of every member's disk, which those disks cannot show, need not be feared. It is never stored.
+// Vouch declares that the group's disks were not all rolled back, or that a rollback no longer matters. The disks cannot
+// show that themselves, so it is never stored.
 func (m *Member) Vouch() { m.vouched.Store(true) }
 
-// Vouched reports whether this process began the history or was told to Vouch, or has heard from a member of which that holds.
+// Vouched reports whether this process began the history, has had Vouch called, or has heard from a member that is
+// vouched for.
 func (m *Member) Vouched() bool {
 	for _, name := range m.cfg.Members {
 		if other := m.peers.lastPosition(name); other.Vouched && other.Generation != 0 && other.Generation == m.Generation() {
@@ -239,6 +241,3 @@ func (m *Member) SharePort() (net.Listener, func(ctx context.Context, name strin
 
 // RetryPause is a sensible wait before trying the leader again.
 func (m *Member) RetryPause() time.Duration { return m.cfg.Patience() / 10 }
-
-// pause waits in real time, and reports false if ctx ended first.
-func pause(ctx context.Context, d time.Duration) bool { return clock.New(1).Sleep(ctx, d.Seconds()) }

@@ -15,6 +15,7 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 )
 
@@ -48,7 +49,7 @@ type greeting struct {
 	Generation uint64
 }
 
-// peers shares one port among the kinds of connection.
+// peers is a member's network. It carries every kind of connection on one port.
 type peers struct {
 	ctx    context.Context
 	cfg    settings
@@ -73,15 +74,15 @@ func (p *peers) serve() {
 		conn, err := p.cfg.Listener.Accept()
 		if err == nil {
 			guest := lobby.Shared().Enter(conn)
-			serving.Go(func() { p.sort(p.own(conn), guest) })
-		} else if !pause(p.ctx, p.cfg.Patience()) {
+			serving.Go(func() { p.dispatch(p.own(conn), guest) })
+		} else if !clock.Wait(p.ctx, p.cfg.Patience()) {
 			_ = p.cfg.Listener.Close()
 			return
 		}
 	}
 }
 
-func (p *peers) sort(conn net.Conn, guest *lobby.Guest) {
+func (p *peers) dispatch(conn net.Conn, guest *lobby.Guest) {
 	var hello greeting
 	_ = conn.SetDeadline(time.Now().Add(peerTimeout))
 	err := binary.Read(conn, binary.BigEndian, &hello)
@@ -147,7 +148,7 @@ func (p *peers) ask(ctx context.Context, name string, k kind) (answer position, 
 
 // keepAsking keeps a member's last position fresh until ctx ends.
 func (p *peers) keepAsking(ctx context.Context, name string) {
-	for pause(ctx, time.Second) {
+	for clock.Wait(ctx, time.Second) {
 		_, _ = p.ask(ctx, name, kindPosition) // The last answer stands.
 	}
 }
@@ -183,7 +184,7 @@ func (p *peers) transport(generation uint64) *raft.NetworkTransport {
 	})
 }
 
-// own closes a connection when the member stops, so that stopping waits for no peer.
+// own wraps a connection so that it closes when the member stops. Stopping then waits for no peer.
 func (p *peers) own(conn net.Conn) net.Conn {
 	return ownedConn{conn, context.AfterFunc(p.ctx, func() { _ = conn.Close() })}
 }

@@ -36,7 +36,7 @@ func Recover(cfg Config, group Group, entry []byte) (Contents, error) {
 		own := s.position()
 		term, last := own.Term+1, own.Last.Index+2
 		next := change{
-			Entries: []logEntry{{Term: term, Index: last - 1, Type: raft.LogCommand, Data: entry}, membersEntry(mark{term, last}, s.cfg.Members)},
+			Entries: []logEntry{{Term: term, Index: last - 1, Type: raft.LogCommand, Data: entry}, membersEntry(entryID{term, last}, s.cfg.Members)},
 			Values: numbers(map[string]uint64{
 				keyGeneration: max(own.Generation+1, GenerationAt(cfg.Clock.UTC())), keyTerm: term, keyRecoveredIndex: last, keyMending: 0,
 			}),

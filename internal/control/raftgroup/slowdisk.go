@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 )
 
 // A Raft leader writes each entry to its own disk before it sends it, and its heartbeats go on meanwhile. So a slow
@@ -78,7 +80,7 @@ func (w *writeTimer) pendingFor() time.Duration {
 
 func (w *writeTimer) hung() bool { return w.pendingFor() > hungWrite }
 
-// stale reports whether the disk is idle, and its last write is too old or too odd to go by.
+// stale reports whether the disk needs a probe: it is idle, and its last write is older than span or was unusually slow.
 func (w *writeTimer) stale(span time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -88,7 +90,7 @@ func (w *writeTimer) stale(span time.Duration) bool {
 // probeDisk times a write whenever there has been none for a while, so that a slow or full disk
 // is found before a command needs it, and one that has recovered is trusted again.
 func (m *Member) probeDisk(ctx context.Context) {
-	for pause(ctx, min(m.cfg.ProbePeriod/4, m.cfg.Patience())) {
+	for clock.Wait(ctx, min(m.cfg.ProbePeriod/4, m.cfg.Patience())) {
 		if m.store.timer.stale(m.cfg.ProbePeriod) {
 			m.store.probeNow()
 		}
@@ -113,7 +115,7 @@ func (s *store) probe() error {
 
 // yieldWhenSlow hands the lead over while this member's disk is slow, until ctx ends.
 func (m *Member) yieldWhenSlow(ctx context.Context, j *joined) {
-	for pause(ctx, slowWrite/8) {
+	for clock.Wait(ctx, slowWrite/8) {
 		// It need not be Leading: the write that hangs may be its first entry's.
 		term := j.raft.CurrentTerm()
 		elected := func() bool { return m.electedIn(j, term, m.cfg.lately()) }
@@ -122,13 +124,13 @@ func (m *Member) yieldWhenSlow(ctx context.Context, j *joined) {
 		}
 		nextProbe := time.Now().Add(slowWrite/2 + peerTimeout) // Probes add to the load on slow disks.
 		successor, theirWrite := m.probeFollowers(ctx)
-		// Disks that are not quick take over only from a write that has already cost more than the handover will.
-		// So the lead does not go round among disks that are all slow.
+		// A successor whose disk is slow too takes over only once this leader's write has cost more than the handover will. So
+		// the lead does not circulate among disks that are all slow.
 		worthIt := func() bool {
 			return successor != "" && (theirWrite <= slowWrite/2 || m.store.timer.pendingFor() >= handoverWrites*theirWrite)
 		}
 		for !worthIt() && time.Now().Before(nextProbe) {
-			if !pause(ctx, slowWrite/8) {
+			if !clock.Wait(ctx, slowWrite/8) {
 				return
 			}
 		}
@@ -140,9 +142,10 @@ func (m *Member) yieldWhenSlow(ctx context.Context, j *joined) {
 		err := j.guard.TimeoutNow(raft.ServerID(successor), raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{})
 		m.cfg.Log.Warn("handing leadership over, since this controller's disk is slow",
 			"to", successor, "dir", m.cfg.Dir, "write_s", m.store.timer.writeTook().Seconds(), "error", err)
-		// Another would spoil this election, if it has begun. A heartbeat may have called it off.
+		// A second request would spoil this election, so wait while the successor is writing a new term. A heartbeat may
+		// instead have called the election off.
 		until := time.Now().Add(handoverWrites * theirWrite)
-		for wait := peerTimeout; pause(ctx, wait); wait = slowWrite {
+		for wait := peerTimeout; clock.Wait(ctx, wait); wait = slowWrite {
 			if time.Now().After(until) || m.peers.lastPosition(successor).NextTerm <= term {
 				break
 			}
@@ -150,8 +153,8 @@ func (m *Member) yieldWhenSlow(ctx context.Context, j *joined) {
 	}
 }
 
-// probeFollowers times a write by a quorum of followers, and names the quickest of those with the longest log, or nobody.
-// Each must write now: a leader writes first, so when shared storage slows down, the followers have yet to notice.
+// probeFollowers has a quorum of followers time a write, and names the quickest of those with the longest log, or nobody.
+// Their earlier writes would mislead: a leader writes first, so it is the first to notice when shared storage slows down.
 func (m *Member) probeFollowers(ctx context.Context) (successor string, took time.Duration) {
 	type proof struct {
 		name string

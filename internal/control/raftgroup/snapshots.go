@@ -22,15 +22,16 @@ const (
 	syncBytes        = 1 << 20
 )
 
-// snapshots is Raft's file store, which verifies a snapshot's contents when it opens them. But it trusts its
-// description of them, and passes over one that it cannot read. So the log file names the one snapshot that counts.
+// snapshots wraps Raft's file store. That store verifies a snapshot's contents, but trusts its description, and silently
+// skips a snapshot that it cannot read. So the log file names the current snapshot, and no other is used.
 type snapshots struct {
 	dir   string
 	files *raft.FileSnapshotStore
 	log   *logFile
-	// suspect is told when that snapshot cannot be read.
+	// suspect is called when the current snapshot cannot be read.
 	suspect func()
-	// closing keeps a snapshot from being removed before it has had its chance to count.
+	// closing is held from finishing a snapshot until the log names it, so that another snapshot's Close cannot remove it
+	// meanwhile.
 	closing sync.Mutex
 }
 
@@ -50,7 +51,8 @@ func (s *snapshots) names() (names []string) {
 	return names
 }
 
-// newestUnnamed finds the snapshot of formats 1 and 2, whose log did not name it. Its directory's name is a second witness.
+// newestUnnamed finds the snapshot of formats 1 and 2, whose log did not name it. Each description is checked against its
+// directory's name.
 func (s *snapshots) newestUnnamed() (*raft.SnapshotMeta, error) {
 	listed, err := s.files.List()
 	if err != nil {
@@ -127,15 +129,15 @@ func (k *snapshotSink) Write(data []byte) (int, error) {
 	return n, err
 }
 
-// syncSoFar keeps a large snapshot from reaching the disk all at once, which would hold up every log's syncs on it.
-// Raft does not lend its file, but a sync by any descriptor will do. Close makes the one that counts.
+// syncSoFar keeps a large snapshot from reaching the disk all at once, which would delay every log's syncs. Raft does not
+// expose its file, but a sync through any descriptor works. Durability rests on the sync in Close.
 func (k *snapshotSink) syncSoFar() {
 	if file, err := os.Open(filepath.Join(k.snapshots.dir, k.meta.ID+unfinishedSuffix, stateFile)); err == nil {
 		_, _ = file.Sync(), file.Close()
 	}
 }
 
-// Close makes the snapshot count, unless a later one does, and removes the others.
+// Close makes the snapshot the current one, unless a later one is, and removes the others.
 func (k *snapshotSink) Close() error {
 	s := k.snapshots
 	s.closing.Lock()

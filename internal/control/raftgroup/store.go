@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 )
 
 // The keys of the numbers kept beside the log.
@@ -59,7 +61,10 @@ func lockStore(cfg settings) (*store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", cfg.Dir, err)
 	}
-	s := &store{logFile: &logFile{path: filepath.Join(cfg.Dir, cfg.logName()), format: cfg.Format, oneSync: cfg.OneSync, sync: cfg.Sync}, cfg: cfg, lock: lock, suspected: make(chan struct{}, 1)}
+	s := &store{
+		logFile: &logFile{path: filepath.Join(cfg.Dir, cfg.logName()), format: cfg.Format, oneSync: cfg.OneSync, sync: cfg.Sync},
+		cfg:     cfg, lock: lock, suspected: make(chan struct{}, 1),
+	}
 	s.snapshots, err = openSnapshots(cfg.Config, s.logFile, s.suspect)
 	// The directory's name must be as durable as its contents.
 	err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir))))
@@ -189,8 +194,8 @@ func (s *store) write(do func() error) error {
 	return err
 }
 
-// voteStore holds Raft's term and vote. Only the term goes to the disk: a member that starts takes it that it has
-// voted in that term (see join.go). So a vote costs one write, and its term is never kept without its candidate.
+// voteStore holds Raft's term and vote. Only the term goes to disk, since a member that starts assumes that it has voted
+// in that term (see join.go). So a vote costs one write, and no crash can come between saving a term and saving its vote.
 type voteStore struct {
 	*raft.InmemStore
 	disk *store
@@ -204,7 +209,8 @@ func (s voteStore) GetUint64(key []byte) (uint64, error) {
 	return s.InmemStore.GetUint64(key)
 }
 
-// SetUint64 waits for room on a full disk, and the member promises nothing meanwhile. Raft panics if it cannot save a term.
+// SetUint64 retries until a term is saved, because Raft panics on an error. Raft is blocked meanwhile, and so promises
+// nothing.
 func (s voteStore) SetUint64(key []byte, value uint64) error {
 	if string(key) != keyTerm {
 		return s.InmemStore.SetUint64(key, value)
@@ -217,7 +223,7 @@ func (s voteStore) SetUint64(key []byte, value uint64) error {
 	s.disk.unsavedTerms.Add(1)
 	defer s.disk.unsavedTerms.Add(-1)
 	// A member that is stopping gives up, and takes a new floor when it starts.
-	for pause(s.ctx, s.disk.cfg.Patience()) {
+	for clock.Wait(s.ctx, s.disk.cfg.Patience()) {
 		if saved() {
 			break
 		}
@@ -238,10 +244,10 @@ func (s *store) failure() error {
 	return nil
 }
 
-func (s *store) lastEntry() mark {
+func (s *store) lastEntry() entryID {
 	_, last := s.ends()
 	if meta := s.snapshot(); meta != nil && last.Index < meta.Index {
-		return mark{meta.Term, meta.Index}
+		return entryID{meta.Term, meta.Index}
 	}
 	return last
 }
@@ -267,12 +273,12 @@ func (s *store) adopt(floor position, members []string) error {
 	next := change{Values: numbers(map[string]uint64{keyGeneration: floor.Generation, keyTerm: max(own.Term, floor.Term, 1)})}
 	next.Values[keyMembers], _ = json.Marshal(members) // Strings always can be.
 	if own.Last.Index == 0 {
-		next.Entries = []logEntry{membersEntry(mark{1, 1}, members)}
+		next.Entries = []logEntry{membersEntry(entryID{1, 1}, members)}
 	}
 	return s.commit(next)
 }
 
-func membersEntry(at mark, members []string) logEntry {
+func membersEntry(at entryID, members []string) logEntry {
 	var c raft.Configuration
 	for _, name := range members {
 		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})

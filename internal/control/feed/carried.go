@@ -8,30 +8,30 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// letter is a report that other nodes carry to a hub. Its author signs it, so that they cannot speak in its name.
-type letter struct {
+// carriedReport is a report that other nodes carry to a hub. Its author signs it, so that they cannot forge one.
+type carriedReport struct {
 	Report envelope
-	// Declared is enclosed while the roster lacks it.
+	// Declared is a gate's declaration, which is enclosed while the roster lacks it.
 	Declared *plan.Gate `cbor:",omitempty"`
 }
 
-type signedLetter struct {
+type signedReport struct {
 	_             struct{} `cbor:",toarray"`
-	Proof, Letter []byte
+	Proof, Report []byte
 }
 
-func (l *letter) sign(author trust) []byte {
+func (l *carriedReport) sign(author trust) []byte {
 	body := encode(l)
-	return encode(signedLetter{Proof: author.prove(body), Letter: body})
+	return encode(signedReport{Proof: author.prove(body), Report: body})
 }
 
-// takeLetter passes a letter up as if its author had streamed it.
-func (h *Hub) takeLetter(payload []byte) error {
-	signed, err := decode[signedLetter](payload)
+// takeCarriedReport checks a carried report's signature, and passes the report up as if its author had streamed it.
+func (h *Hub) takeCarriedReport(payload []byte) error {
+	signed, err := decode[signedReport](payload)
 	if err != nil {
 		return err
 	}
-	opened, err := decode[letter](signed.Letter)
+	opened, err := decode[carriedReport](signed.Report)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (h *Hub) takeLetter(payload []byte) error {
 	if author.Name == "" {
 		return errors.New("it names no author")
 	}
-	if err := h.trust.checkFrom(author, signed.Letter, signed.Proof); err != nil {
+	if err := h.trust.checkFrom(author, signed.Report, signed.Proof); err != nil {
 		return fmt.Errorf("it is not signed by %s: %w", author, err)
 	}
 	if err := h.reportFrom(author, []envelope{cover}); err != nil || opened.Declared == nil {

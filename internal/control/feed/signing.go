@@ -27,14 +27,14 @@ type outline struct {
 type outlineBody struct {
 	Plan      *plan.Plan
 	SlotCount int
-	// The signature reaches the roster and the detail through their digests.
+	// The signature covers the roster and the detail through their digests.
 	Roster, Detail digest
-	// Stage is the signer's, for enrolled gates to follow.
+	// Stage is the signer's step in a change of authority, which enrolled nodes follow.
 	Stage pki.Stage `cbor:",omitempty"`
 }
 
-// sealed is a whole plan. Its detail is the roles, any schedule's groups, and then the pools.
-type sealed struct {
+// wholePlan is a signed outline with its detail: the roles, then any schedule's groups, then the pools.
+type wholePlan struct {
 	*outline
 	plan   *plan.Plan
 	detail *table
@@ -44,7 +44,7 @@ const versionBytes, ageBytes = 32, 8
 
 var errShortPlan = errors.New("the plan is cut short")
 
-func seal(signer trust, p *plan.Plan, roster digest) *sealed {
+func signPlan(signer trust, p *plan.Plan, roster digest) *wholePlan {
 	lists := p.Excerpt(0, len(p.Roles))
 	detail := slices.Concat(convert[byte](lists.Roles), lists.Groups, encode(p.Pools))
 	body := outlineBody{Plan: p.With(plan.Excerpt{}, nil), SlotCount: len(p.Roles), Roster: roster, Detail: sha256.Sum256(detail)}
@@ -54,11 +54,11 @@ func seal(signer trust, p *plan.Plan, roster digest) *sealed {
 	body.Plan.Version = p.Version
 	proof := signer.prove(signed)
 	data := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(proof))), proof, signed)
-	return &sealed{outline: &outline{body, data}, plan: p, detail: newTable(detail)}
+	return &wholePlan{outline: &outline{body, data}, plan: p, detail: newTable(detail)}
 }
 
 // whole joins an outline and its detail.
-func (o *outline) whole(detail *table) (*sealed, error) {
+func (o *outline) whole(detail *table) (*wholePlan, error) {
 	if detail == nil || sha256.Sum256(detail.bytes) != o.Detail {
 		return nil, errors.New("the plan's roles are not those that were signed")
 	}
@@ -68,10 +68,11 @@ func (o *outline) whole(detail *table) (*sealed, error) {
 		lists.Groups, rest = rest[:o.SlotCount], rest[o.SlotCount:]
 	}
 	pools, err := decode[map[fleet.Pool]plan.PoolPlan](rest)
-	return &sealed{outline: o, plan: o.Plan.With(lists, pools), detail: detail}, err
+	return &wholePlan{outline: o, plan: o.Plan.With(lists, pools), detail: detail}, err
 }
 
-// withExcerpt joins an outline and a gate's excerpt. That is not signed, so it is checked against what is.
+// withExcerpt joins an outline and a gate's excerpt. The excerpt is not signed, so its bounds are checked against the
+// outline.
 func (o *outline) withExcerpt(excerpt *plan.Excerpt) (*plan.Plan, error) {
 	if schedule := o.Plan.Schedule; schedule != nil {
 		if len(excerpt.Groups) != len(excerpt.Roles) {
@@ -86,8 +87,8 @@ func (o *outline) withExcerpt(excerpt *plan.Excerpt) (*plan.Plan, error) {
 	return o.Plan.With(*excerpt, nil), nil
 }
 
-// splitSealed reads a plan's version without checking its proof.
-func splitSealed(data []byte) (version plan.Version, proof, signed []byte, err error) {
+// splitSigned reads a plan's version without checking its proof.
+func splitSigned(data []byte) (version plan.Version, proof, signed []byte, err error) {
 	if len(data) < 2 {
 		return version, nil, nil, errShortPlan
 	}
@@ -99,8 +100,8 @@ func splitSealed(data []byte) (version plan.Version, proof, signed []byte, err e
 	return version, data[2:proofEnd], data[proofEnd:], err
 }
 
-func unseal(verifier trust, data []byte) (*outline, error) {
-	version, proof, signed, err := splitSealed(data)
+func verifyOutline(verifier trust, data []byte) (*outline, error) {
+	version, proof, signed, err := splitSigned(data)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +116,7 @@ func unseal(verifier trust, data []byte) (*outline, error) {
 	return &outline{body, data}, nil
 }
 
-// age goes ahead of a sealed plan. It changes at each hop, so it is not signed.
+// age encodes the age that goes ahead of a signed plan. It changes at each hop, so it is not signed.
 func age(ageS float64) []byte {
 	return binary.BigEndian.AppendUint64(nil, math.Float64bits(max(ageS, 0)))
 }
@@ -124,7 +125,7 @@ func age(ageS float64) []byte {
 func peekPlan(aged []byte) (version plan.Version, ageS float64, err error) {
 	ageS, data, err := splitAged(aged)
 	if err == nil {
-		version, _, _, err = splitSealed(data)
+		version, _, _, err = splitSigned(data)
 	}
 	return version, ageS, err
 }

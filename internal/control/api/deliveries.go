@@ -22,8 +22,9 @@ const (
 	watchPeriod    = time.Duration(area.WatchS * float64(time.Second))
 )
 
-// runCourier delivers what the ledger owes to sites, while this controller leads. It keeps nothing that a successor would need.
-func (s *Server) runCourier(ctx context.Context) {
+// runDeliveries sends other sites their parts of area commands, while this controller leads. The ledger says what is owed,
+// so a successor needs nothing from here.
+func (s *Server) runDeliveries(ctx context.Context) {
 	if s.cfg.Peers == nil {
 		return
 	}
@@ -47,7 +48,7 @@ func (s *Server) runCourier(ctx context.Context) {
 	}
 }
 
-// review asks every site how it stands and, on the leader, divides again the calls that need it.
+// review asks every site for its summary. On the leader, it then divides again the calls that need it.
 func (s *Server) review(ctx context.Context) {
 	var calls []command.Command
 	if _, leading := s.cfg.Ledger.Leading(); leading {
@@ -132,7 +133,7 @@ func (a *areas) end(ack command.Ack) {
 	delete(a.sending, ack)
 }
 
-// refusals has why each site last failed to take its part of a command.
+// refusals maps each site to its last failure to take its part of a command.
 func (a *areas) refusals(id string) map[string]string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -145,7 +146,7 @@ func (a *areas) refusals(id string) map[string]string {
 	return bySite
 }
 
-// ownStandings judges the calls that this site took, by the last asks. Each other site warns of its own.
+// ownStandings judges the calls that this site took, by the sites' last summaries. Other sites warn of their own calls.
 func (s *Server) ownStandings() (standings []area.Standing, sites []area.Site) {
 	s.areas.mu.Lock()
 	for _, site := range s.areas.heard {
@@ -166,7 +167,8 @@ func (s *Server) AreaShortfallKW() (kw float64) {
 	return kw
 }
 
-// areaWarning is for status. It goes by the last asks, so it leaves out a part that a site has taken since.
+// areaWarning warns of parts that a site has not taken, has not released or is not delivering, by the sites' last
+// summaries.
 func (s *Server) areaWarning() error {
 	standings, sites := s.ownStandings()
 	var lines []string

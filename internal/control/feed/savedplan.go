@@ -20,7 +20,7 @@ const (
 	planFileFormat = 1
 	// resaveS keeps a saved schedule close to the traffic that it was sized for.
 	resaveS = 10.0
-	// retellS is how long a router goes on telling of a saved plan's starts once plans return.
+	// retellS is how long a router goes on reporting its old plan, and what it started by that plan, once plans return.
 	retellS = 2.0
 )
 
@@ -29,11 +29,12 @@ type savedPlan struct {
 	// MadeAtMS is by the router's own wall clock, which is all that it has after a reboot.
 	MadeAtMS int64
 	Plan     *plan.Plan
-	// Started is what the router had started by it, with no newer plan, when it was last saved.
+	// Started lists the commands that the router had started from this plan's schedule, while no newer plan came.
 	Started []plan.Start `cbor:",omitempty"`
 }
 
-// keepPlans takes up the saved plan if no controller or gate has a plan to give, and saves those that come, until ctx ends.
+// keepPlans saves plans as they come, until ctx ends. If no controller or gate gives a plan after a start, it follows the
+// saved one.
 func (n *Node) keepPlans(ctx context.Context) {
 	if n.StateDir == "" {
 		return
@@ -46,19 +47,20 @@ func (n *Node) keepPlans(ctx context.Context) {
 	}
 	startsOnDisk := 0
 	save := func() {
-		// A plan from an earlier run is always replaced, since only its version shows a restored leader what it lacks.
+		// A file from an earlier run is always replaced, since the newest plan's version is what shows a restored leader that
+		// it lacks changes.
 		_, failed := n.unwritten.Load(planFile)
 		view, nowS := n.View(), n.Clock.NowS()
 		var started []plan.Start
 		if view.Held.Stale(nowS) {
 			started = view.Held.Started(nowS)
 		}
-		if view.sealed != nil && (failed || math.IsInf(onDisk.MadeAtS, -1) || len(started) > startsOnDisk || worthSaving(view.Held, onDisk)) {
+		if view.whole != nil && (failed || math.IsInf(onDisk.MadeAtS, -1) || len(started) > startsOnDisk || worthSaving(view.Held, onDisk)) {
 			onDisk, startsOnDisk = n.savePlan(view.Held, onDisk, started), len(started)
 		}
 	}
 	n.Clock.Every(ctx, plan.PeriodS, func() {
-		if n.View().sealed == nil && n.Clock.NowS()-startedAtS > plan.StaleS {
+		if n.View().whole == nil && n.Clock.NowS()-startedAtS > plan.StaleS {
 			recall()
 		}
 		save()
@@ -77,7 +79,8 @@ func worthSaving(held, last plan.Held) bool {
 	return (held.Plan.Schedule != nil || last.Plan.Schedule != nil) && held.MadeAtS-last.MadeAtS > resaveS
 }
 
-// savePlan returns what is then on the disk. A file of other commands must not stay, or a cancelled cut would run from it.
+// savePlan returns the plan that is on disk afterwards. If the save fails, it removes a file with other commands, from
+// which a cancelled cut could run.
 func (n *Node) savePlan(held, onDisk plan.Held, started []plan.Start) plan.Held {
 	madeAt := n.Clock.UTC().Add(n.Clock.Real(held.MadeAtS - n.Clock.NowS()))
 	if n.save(planFile, encode(savedPlan{planFileFormat, madeAt.UnixMilli(), held.Plan, started})) {
@@ -120,7 +123,8 @@ func (n *Node) recallPlan() {
 	})
 }
 
-// lastPlan is what a router tells of the plan that it had before a gap. It may be all that shows a restored leader what it lacks.
+// lastPlan is a router's report of the plan that it held before plans stopped. That report may be the only sign that the
+// leader was restored from a backup.
 type lastPlan struct {
 	told   *report.Unled
 	untilS float64
@@ -130,9 +134,9 @@ func (l *lastPlan) at(nowS float64, view *View, saved *savedPlan) *report.Unled 
 	var last *plan.Plan
 	ageS := 0.0
 	switch {
-	case saved != nil && (view.sealed == nil || l.told == nil): // A plan may come before the first report.
+	case saved != nil && (view.whole == nil || l.told == nil): // A plan may come before the first report.
 		last = saved.Plan
-	case view.sealed != nil && nowS-view.Held.MadeAtS > plan.OverdueS:
+	case view.whole != nil && nowS-view.Held.MadeAtS > plan.OverdueS:
 		last, ageS = view.Held.Plan, nowS-view.Held.MadeAtS
 	}
 	if last != nil {
@@ -145,8 +149,8 @@ func (l *lastPlan) at(nowS float64, view *View, saved *savedPlan) *report.Unled 
 	return l.told
 }
 
-// startedEarlier puts what the router's last process had started by the saved plan in place of what this one makes of those
-// commands. It does so for as long as the router tells of that plan.
+// startedEarlier merges the starts that the router's previous process saved into starts. For a command in both, the saved
+// start wins. It does so only while the router still reports the saved plan.
 func (s *savedPlan) startedEarlier(starts []plan.Start, told *report.Unled) []plan.Start {
 	if s == nil || told == nil || told.Version != s.Plan.Version {
 		return starts
@@ -156,7 +160,7 @@ func (s *savedPlan) startedEarlier(starts []plan.Start, told *report.Unled) []pl
 	}))
 }
 
-// recalledStarts is what a router has started by its saved plan. No gate knows of that.
+// recalledStarts tracks the commands that a router has started from its saved plan. No gate can report those starts.
 type recalledStarts struct {
 	starts []plan.Start
 	// sinceS is when the router was first seen to follow that plan.
@@ -164,7 +168,7 @@ type recalledStarts struct {
 }
 
 func (r *recalledStarts) at(nowS float64, view *View) []plan.Start {
-	if view.Held.Plan != nil && view.sealed == nil {
+	if view.Held.Plan != nil && view.whole == nil {
 		r.sinceS = cmp.Or(r.sinceS, nowS)
 		r.starts, r.untilS = view.Held.StartedSince(r.sinceS, nowS), nowS+retellS
 	}
