@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +22,8 @@ func describePart(c command.Command, part command.Part) string {
 	return part.Site + " is to stay under " + formatPower(part.KW)
 }
 
-// printParts says what each site has of a command for an area. It returns an error that names those that still lack its start or its end.
+// printParts prints each site's part of a command for an area. Its error names the sites that have yet to confirm the
+// start or the end.
 func printParts(w io.Writer, c command.Command) error {
 	if c.Origin.Withdrawn { // The site that ended it tells the others.
 		return nil
@@ -52,47 +52,6 @@ func printParts(w io.Writer, c command.Command) error {
 	}
 	return exitError{fmt.Errorf("it is recorded, but not yet confirmed by %s: this site keeps trying, and `ebbgate status` gives the reason",
 		strings.Join(lacking, ", ")), exitUnconfirmed}
-}
-
-// followArea polls all sites until the area's cut is at 90%, or is not going to be.
-func (r *curtailResult) followArea(ctx context.Context, client *api.Client, progress io.Writer) error {
-	const promisedS, reachedShare = 10.0, 0.9
-	r.Result = "unconfirmed"
-	for printedS := -1.0; ; time.Sleep(r.Real(followPollS)) {
-		sites, err := client.Fleet(ctx)
-		if err != nil {
-			return r.unconfirmed(err)
-		}
-		at := slices.IndexFunc(sites.Commands, func(s area.Standing) bool { return s.Command.ID == r.ID })
-		if at < 0 {
-			return r.unconfirmed(errors.New("it has ended"))
-		}
-		standing := sites.Commands[at]
-		r.Command, r.Fleet = standing.Command, &sites
-		sinceS, rampS := r.SinceStartS(sites.At), r.rampS(standing.TargetKW)
-		// What a silent site draws is not known, so no ceiling is met while there is one.
-		unknown := slices.ContainsFunc(standing.Parts, func(p area.PartStanding) bool {
-			return p.Outcome != command.Active && (p.Confirmed || r.LimitKW != nil)
-		})
-		figures := fmt.Sprintf("%s of %s", formatPower(standing.DeliveredKW), formatPower(standing.TargetKW))
-		switch {
-		case !unknown && standing.DeliveredKW >= min(reachedShare*standing.TargetKW, standing.TargetKW):
-			r.Result = "delivered"
-			printFact(progress, "Delivered", "%s, after %.1f s", figures, sinceS)
-			printStanding(progress, standing)
-			return nil
-		case sinceS >= promisedS+rampS && standing.ShortfallKW > 0:
-			r.Result = "shortfall"
-			printStanding(progress, standing)
-			return exitError{fmt.Errorf("%s stays in force with a shortfall of %s", r.ID, formatPower(standing.ShortfallKW)), exitShortfall}
-		case sinceS >= promisedS+rampS && unknown || sinceS > followPatienceS+rampS:
-			printStanding(progress, standing)
-			return r.unconfirmed(fmt.Errorf("after %.0f s the sites that answer deliver %s", sinceS, figures))
-		case sinceS >= printedS+1:
-			printedS = sinceS
-			printFact(progress, fmt.Sprintf("%5.1f s", sinceS), "%s", figures)
-		}
-	}
 }
 
 func printStanding(w io.Writer, standing area.Standing) {
@@ -141,7 +100,7 @@ func (o *operator) printFleet(cmd *cobra.Command, client *api.Client) error {
 	})
 }
 
-// withoutOwnParts leaves out this site's parts of the commands for areas that it took, which stand for them.
+// withoutOwnParts leaves out this site's part of each area call that is itself in the list.
 func withoutOwnParts(commands []command.Command) []command.Command {
 	return slices.DeleteFunc(slices.Clone(commands), func(c command.Command) bool {
 		return c.IsPart() && slices.ContainsFunc(commands, func(whole command.Command) bool { return whole.Divided() && whole.ID == c.Origin.ID })

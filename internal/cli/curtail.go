@@ -112,7 +112,8 @@ func (r *curtailResult) reportEnded(cmd *cobra.Command, o *operator, progress io
 	return errors.Join(exitError{ended, exitUnconfirmed}, o.print(cmd, r, func(io.Writer) {}))
 }
 
-// printReplaced says what a command does to the one that it names. It is recorded whether or not that can be read.
+// printReplaced says what becomes of the command that c replaces. A failure to read that is ignored, since c is recorded
+// either way.
 func printReplaced(ctx context.Context, client *api.Client, w io.Writer, c command.Command) {
 	if c.Replaces == "" {
 		return

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -73,7 +71,7 @@ func (o *operator) command(cmd *cobra.Command, run func(*cobra.Command, *api.Cli
 	return cmd
 }
 
-// doubt keeps a failed call from denying an earlier one.
+// doubt makes a failure's outcome unknown if the call may repeat an earlier one, which may have been recorded.
 func (o *operator) doubt(err error) error {
 	if o.mayRepeat {
 		return api.Doubt(err)
@@ -154,24 +152,4 @@ func (o *operator) printRecorded(cmd *cobra.Command, value any, describe func(io
 		return exitError{fmt.Errorf("the change is recorded, but cannot be printed: %w", err), exitUnconfirmed}
 	}
 	return nil
-}
-
-func printJSON(w io.Writer, value any) error {
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
-}
-
-// printFact writes one labelled line. Someone's note must not move the cursor or forge a line.
-func printFact(w io.Writer, name, format string, args ...any) {
-	fmt.Fprintf(w, "%-14s %s\n", name, oneLine(fmt.Sprintf(format, args...)))
-}
-
-func oneLine(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsControl(r) {
-			return ' '
-		}
-		return r
-	}, text)
 }

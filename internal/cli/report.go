@@ -154,27 +154,31 @@ func idToReport(cmd *cobra.Command, client *api.Client, args []string) (string, 
 }
 
 func printReport(report settlement.Document, out io.Writer) error {
-	r, forArea := report.(*settlement.AreaReport)
-	if !forArea {
-		return printSettlement(report.(*settlement.Report), out)
-	}
 	w := bufio.NewWriter(out)
-	printFact(w, "Command", "%s", r.ID)
-	for _, fact := range r.Summary() {
-		printFact(w, fact.Name, "%s", fact.Value)
+	var cautions []string
+	switch r := report.(type) {
+	case *settlement.AreaReport:
+		printSummary(w, r.ID, r.Summary())
+		cautions = r.Cautions
+	case *settlement.Report:
+		printSummary(w, r.ID, r.Summary())
+		printSiteDetails(w, r)
+		cautions = r.Cautions
 	}
-	for _, caution := range r.Cautions {
+	for _, caution := range cautions {
 		printFact(w, "Caution", "%s", caution)
 	}
 	return w.Flush()
 }
 
-func printSettlement(r *settlement.Report, out io.Writer) error {
-	w := bufio.NewWriter(out)
-	printFact(w, "Command", "%s", r.ID)
-	for _, fact := range r.Summary() {
+func printSummary(w io.Writer, id string, facts []settlement.Fact) {
+	printFact(w, "Command", "%s", id)
+	for _, fact := range facts {
 		printFact(w, fact.Name, "%s", fact.Value)
 	}
+}
+
+func printSiteDetails(w io.Writer, r *settlement.Report) {
 	const mostListed = 20
 	disagreeing := slices.DeleteFunc(slices.Clone(r.Intervals), func(row settlement.Interval) bool { return !row.Disagree })
 	for _, row := range disagreeing[:min(len(disagreeing), mostListed)] {
@@ -188,8 +192,4 @@ func printSettlement(r *settlement.Report, out io.Writer) error {
 		printFact(w, "Reported short", "by up to %s from %.0f to %.0f s: %s", formatPower(s.ReportedKW), s.FromS, s.ToS, s.Reason)
 	}
 	printFact(w, "Requests", "%d accepted, %d refused, %d late", r.During.Accepted, r.During.Refused, r.During.Late)
-	for _, caution := range r.Cautions {
-		printFact(w, "Caution", "%s", caution)
-	}
-	return w.Flush()
 }

@@ -1,4 +1,5 @@
-// Package cli holds the commands of the ebbgate binary, one file each.
+// Package cli holds the commands of the ebbgate binary. commands.go lists them, and each has a file of its name. The
+// commands router, gate and controller show how each kind of node is put together.
 package cli
 
 import (

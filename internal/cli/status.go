@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -149,15 +148,6 @@ func printHealth(w io.Writer, s api.Status) {
 		printFact(w, "Leader", "none; %s stands in, with a record that is %.0f s old", s.StandIn, s.RecordAgeS)
 	} else {
 		printFact(w, "Leader", "%s", s.Leader)
-	}
-}
-
-func printNames(w io.Writer, label, kind string, names []string) {
-	const most = 8
-	if len(names) > most {
-		printFact(w, label, "%s%s and %d more (--json lists all)", kind, strings.Join(names[:most], ", "), len(names)-most)
-	} else if len(names) > 0 {
-		printFact(w, label, "%s%s", kind, strings.Join(names, ", "))
 	}
 }
 

@@ -110,19 +110,6 @@ func sizeCluster(cmd *cobra.Command, options *local.Options) error {
 	)
 }
 
-func setIf[T any](applies bool, setting *T, value T) {
-	if applies {
-		*setting = value
-	}
-}
-
-func flagWithin[T int | float64](name string, value, low, high T) error {
-	if value >= low && value <= high {
-		return nil
-	}
-	return fmt.Errorf("--%s is %v, but must be from %v to %v", name, value, low, high)
-}
-
 func printCluster(out io.Writer, cluster *local.Cluster) {
 	fmt.Fprintf(out, "  Chat       %s/v1\n", cluster.Routers[0].URL)
 	fmt.Fprintf(out, "  Dashboard  %s/\n", cluster.Controllers[0].URL)
