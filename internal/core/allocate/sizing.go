@@ -18,8 +18,9 @@ const (
 	commitmentMargin = 0.1
 	// Every need is raised by tolerance, since an HPA ignores one that is within so much of what it has.
 	tolerance = 0.1
-	// Past mostPerAnswer instances for each running answer, a further one would seldom be busy, and so would add little to the offer.
-	mostPerAnswer = 1.5
+	// Past mostPerAnswer instances for each running answer, a further one would be busy under a third of the time.
+	// It would then add less to the offer than it draws while idle.
+	mostPerAnswer = 1.0
 	// sizingS is how long the need is averaged over.
 	sizingS = 15.0
 )
@@ -34,7 +35,13 @@ func (a *Allocator) followNeed(heldBack bool) {
 	if !a.f.Learned || !a.f.Obeyed {
 		return
 	}
-	perAnswer := a.instancesPerAnswer()
+	ranges := make([]sizeRange, len(a.f.Pools))
+	for id, p := range a.f.Pools {
+		if len(p.Instances) > 0 {
+			ranges[id] = a.sizeRange(p)
+		}
+	}
+	perAnswer := a.instancesPerAnswer(ranges)
 	for _, p := range a.f.Pools {
 		if len(p.Instances) == 0 {
 			continue
@@ -43,7 +50,7 @@ func (a *Allocator) followNeed(heldBack bool) {
 		if *needed == 0 {
 			*needed = float64(len(p.Instances))
 		}
-		if latest := (1 + tolerance) * a.sized(p, perAnswer); latest > *needed || !heldBack {
+		if latest := (1 + tolerance) * ranges[p.ID].at(perAnswer); latest > *needed || !heldBack {
 			numeric.Approach(needed, latest, periodS, sizingS)
 		}
 	}
@@ -56,19 +63,38 @@ func (a *Allocator) committedKW() float64 {
 	return *a.ReadyForKW
 }
 
-// sized is a pool's size with so many instances for each running answer, or what its traffic needs, if that is more.
-func (a *Allocator) sized(p *forecast.Pool, perAnswer float64) float64 {
-	present := p.Present(nil)
+// sizeRange is what a pool's size is chosen from.
+type sizeRange struct {
+	// least is what its traffic needs. Beyond useful, further instances would add nothing to the offer.
+	least, useful float64
+	// running counts its answers.
+	running float64
+}
+
+// at is the size with so many instances for each running answer.
+func (r sizeRange) at(perAnswer float64) float64 {
+	return max(r.least, min(perAnswer*r.running, r.useful))
+}
+
+func (a *Allocator) sizeRange(p *forecast.Pool) sizeRange {
+	present, tokenS := p.Present(nil), p.Profile.DecodeS(1)
 	packed := max(p.InstancesFor(present, p.PackedS()), p.SteadyFewest(nil))
-	if a.committedKW() > 0 { // a cut sends flexible work to the pool
-		packed = max(packed, p.SteadyFewest(a.moves(a.deepest().uses)))
+	r := sizeRange{running: present.Running(&p.Profile, tokenS)}
+	if a.committedKW() > 0 {
+		packed = max(packed, p.SteadyFewest(a.moves(a.deepest().uses))) // a cut sends flexible work to the pool
+		// However answers are placed, a cut empties no more instances than there are answers that end by its deadline.
+		ending := r.running * numeric.Ratio(p.Coming(nil, forecast.DeadlineS/tokenS).Tokens, p.SteadyLoad(nil).Tokens)
+		r.useful = float64(numeric.Most(0, int(mostPerAnswer*r.running)+1, func(size int) bool {
+			return p.SpreadOver(float64(size)).Busy <= packed+ending
+		}))
 	}
-	return max(packed/trafficShare+reserveInstances, perAnswer*present.Running(&p.Profile, p.Profile.DecodeS(1)))
+	r.least = packed/trafficShare + reserveInstances
+	return r
 }
 
 // instancesPerAnswer is the least, alike in all pools, at which the site could offer its commitment. What a cut must leave busy
 // depends little on the pools' sizes, so the offer follows what spreading would draw beyond idle.
-func (a *Allocator) instancesPerAnswer() float64 {
+func (a *Allocator) instancesPerAnswer(ranges []sizeRange) float64 {
 	const steps = 1000
 	if a.committedKW() == 0 {
 		return 0
@@ -78,7 +104,7 @@ func (a *Allocator) instancesPerAnswer() float64 {
 		baselineKW := a.f.Site.KW
 		for _, p := range a.f.Pools {
 			if now := float64(len(p.Instances)); now > 0 {
-				size := a.sized(p, mostPerAnswer*float64(step)/steps)
+				size := ranges[p.ID].at(mostPerAnswer * float64(step) / steps)
 				baselineKW += (p.SpreadOver(size).W - (size-now)*p.IdleGain*p.Profile.IdleW - p.RecentW) / 1000
 			}
 		}

@@ -73,3 +73,18 @@ func TestPoolsOfTheSizeThatIsAskedForKeepTheCommitment(t *testing.T) {
 	assert.True(t, report.Commands[0].Firm)
 	assert.Equal(t, needed, least, "no need falls in the cut")
 }
+
+// Most of this traffic's answers outlast a cut's deadline, so the instances that they keep busy offer nothing.
+func TestACommitmentOutOfReachAsksOnlyForInstancesThatAddToTheOffer(t *testing.T) {
+	t.Parallel()
+	const commitmentKW, idleKW = 1000, 0.486
+	s := *load(t, "day/long-reasoning", 0.05)
+	_, needed, _ := playSized(t, s, poolSizes{50, 20}, commitmentKW)
+	offerKW := func(large int) float64 {
+		report, _, _ := playSized(t, s, poolSizes{large, needed.small}, commitmentKW)
+		return report.Commands[0].AvailableKW
+	}
+	askedKW := offerKW(needed.large)
+	assert.Greater(t, askedKW/float64(needed.large), idleKW/2, "%v offer only %.0f kW", needed, askedKW)
+	assert.Greater(t, askedKW, 2.0/3*offerKW(2*needed.large), "more than %v would have added much", needed)
+}
