@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,4 +59,35 @@ func TestAnObservingGateIsReadyWithNoController(t *testing.T) {
 		_, err := gate.Get(t.Context(), "/readyz")
 		return err == nil
 	}, patience, poll)
+}
+
+// A kubelet also runs an engine's preStop hook when its liveness probe fails, and restarts the engine only when the hook returns.
+func TestAnEnginesStopWaitsOnlyForAGateThatIsStopping(t *testing.T) {
+	cluster := startCluster(t, oneController, func(o *local.Options) { o.Fleet.Machines = 1 })
+	gate := cluster.Gates()[0]
+	preStop := func() error {
+		response, err := (&http.Client{Timeout: patience}).Get(gate.URL + "/drained")
+		if err == nil {
+			response.Body.Close()
+		}
+		return err
+	}
+	require.NoError(t, preStop())
+
+	const tokens = 600 // they outlast the wait above
+	var hookReturned atomic.Bool
+	_, err := streamWhole(t.Context(), officialClient(cluster.Routers[0].URL, cluster.APIKey), question("large", "hello"), func(count int) {
+		switch count {
+		case 1:
+			go func() {
+				_ = preStop() // the gate may exit before it replies
+				hookReturned.Store(true)
+			}()
+			gate.Terminate()
+		case 2 * tokens / 3:
+			assert.False(t, hookReturned.Load(), "the engine would stop in mid-answer")
+		}
+	}, simTokens(tokens))
+	require.NoError(t, err)
+	require.Eventually(t, hookReturned.Load, patience, poll)
 }

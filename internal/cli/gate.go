@@ -169,11 +169,19 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	})
 }
 
-// serveGate answers probes for all of a gate's life, also while it waits to enrol. A request for /drained is answered at the end of
-// that life, so an engine that makes one before it stops outlives its answers.
+// serveGate answers probes for all of a gate's life, also while it waits to enrol.
+//
+// An engine asks for /drained before it stops. A stopping gate replies at the end of its life, so that the engine outlives its answers.
+// Any other gate replies after stopsTogetherWithin: its engine is being restarted alone, as after a failed liveness probe.
 func serveGate(ctx context.Context, n *node.Node, life func(context.Context) error) error {
+	const stopsTogetherWithin = 5 * time.Second
 	drained := make(chan struct{})
 	n.Mux.HandleFunc("GET /drained", func(_ http.ResponseWriter, r *http.Request) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(stopsTogetherWithin):
+			return
+		}
 		select {
 		case <-drained:
 		case <-r.Context().Done():
