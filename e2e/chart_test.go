@@ -137,7 +137,7 @@ func TestTheChartGivesOtherWeightsAnotherRevision(t *testing.T) {
 	}
 	assert.Equal(t, revision("replicas=1"), revision("replicas=9"))
 	assert.NotEqual(t, revision("replicas=1"), revision("engine.image=next"))
-	assert.Equal(t, `"7"`, revision("revision=7"))
+	assert.Equal(t, `"v7"`, revision("revision=v7"))
 }
 
 func renderChart(t *testing.T, flags ...string) (string, error) {
@@ -176,13 +176,15 @@ func TestTheChartUsesOrRefusesEveryValue(t *testing.T) {
 	}
 
 	for value, named := range map[string]string{
-		"router.replcas=9":                                  "replcas",
-		"gate.args={--observe}":                             "args",
-		"gate.extraArgs={--observe,/data/o.csv}":            "trial",
-		"trial.large-pod.app=vllm":                          "a release of its own",
-		"gate.nodeLabels.rack=rack,annotator.replicas=0":    "annotator.replicas",
-		"machines.large-pod.revision=two words":             "revision",
-		"machines.router.engine.image=would-replace-router": "router",
+		"router.replcas=9":                                          "replcas",
+		"gate.args={--observe}":                                     "args",
+		"gate.extraArgs={--observe,/data/o.csv}":                    "trial",
+		"trial.large-pod.app=vllm":                                  "a release of its own",
+		"gate.nodeLabels.rack=rack,annotator.replicas=0":            "annotator.replicas",
+		"machines.large-pod.revision=two words":                     "revision",
+		"machines.large-pod.revision=20270108":                      "want string", // YAML's numbers would also make 3.1 and 3.10 one revision
+		"attached.own.engineContainer=vllm,attached.own.revision=3": "want string",
+		"machines.router.engine.image=would-replace-router":         "router",
 	} {
 		text, err := example(value)
 		assert.Error(t, err, value)
@@ -197,4 +199,27 @@ func TestTheChartsMonitorsCarryTheAlerts(t *testing.T) {
 	assert.Equal(t, 3, strings.Count(text, "kind: PodMonitor"))
 	assert.Equal(t, 2, strings.Count(text, "path: /engines/"))
 	assert.Contains(t, text, "alert: EbbgateShortfall")
+}
+
+// A filter such as the gateway's check of keys would answer a probe with 401, which a client that resumes takes for a ready router.
+func TestTheChartsRouteFiltersOnlyTheAPI(t *testing.T) {
+	text, err := renderChart(t, "--set", "image=i,router.httpRoute.parentRefs[0].name=edge,router.httpRoute.filters[0].type=ExtensionRef",
+		"--show-only", "templates/route.yaml")
+	require.NoError(t, err, text)
+	var route struct {
+		Spec struct {
+			Rules []struct {
+				Matches []struct{ Path struct{ Value string } }
+				Filters []any
+			}
+		}
+	}
+	require.NoError(t, yaml.Unmarshal([]byte(text), &route))
+	filters := map[string]int{}
+	for _, rule := range route.Spec.Rules {
+		for _, match := range rule.Matches {
+			filters[match.Path.Value] = len(rule.Filters)
+		}
+	}
+	assert.Equal(t, map[string]int{"/v1": 1, "/readyz": 0}, filters)
 }

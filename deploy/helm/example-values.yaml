@@ -1,7 +1,6 @@
 # helm install ebbgate deploy/helm/ebbgate --values deploy/helm/example-values.yaml
-image: registry.example/ebbgate:0.5.0
+image: registry.example/ebbgate:0.6.0
 controller: {replicas: 3}
-router: {requestLog: true}
 machines:
   large-pod:
     replicas: 2

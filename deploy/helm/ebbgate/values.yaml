@@ -97,7 +97,8 @@ machines: {}
 #    machineType: large-pod
 #    # How many engines the machine type has.
 #    engines: 1
-#    # A name for the weights. The default is a digest of the engine and its volumes, so set one name on machine types that serve the same weights.
+#    # A name for the weights, in quotes if it looks like a number. The default is a digest of the engine and its volumes,
+#    # so set one name on all machine types and sites that serve the same weights.
 #    revision: ""
 #    # A container, which should listen on 127.0.0.1.
 #    engine:

@@ -38,7 +38,7 @@ metadata:
   labels: {{- include "ebbgate.roleLabels" $ | nindent 4 }}
 spec:
   scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: {{ $name }}}
-  minReplicas: {{ default 2 .minReplicas }}
+  minReplicas: {{ default (min 2 .maxReplicas) .minReplicas }}
   maxReplicas: {{ .maxReplicas }}
   metrics: {{ toJson (default (list $.metric) .metrics) }}
   {{- with .behavior }}

@@ -30,7 +30,7 @@ data:
   {{- range $name, $label := dict "DEPLOYMENT_HASH" "pod-template-hash" "STATEFULSET_HASH" "controller-revision-hash" }}
   {{- $env = append $env (dict "name" $name "valueFrom" (dict "fieldRef" (dict "fieldPath" (printf "metadata.labels['%s']" $label)))) }}
   {{- end }}
-  {{- $env = append $env (dict "name" "EBBGATE_REVISION" "value" (toString (default "$(DEPLOYMENT_HASH)$(STATEFULSET_HASH)" $own.revision))) }}
+  {{- $env = append $env (dict "name" "EBBGATE_REVISION" "value" (default "$(DEPLOYMENT_HASH)$(STATEFULSET_HASH)" $own.revision)) }}
   {{ $type }}: |
     {{- include "ebbgate.patch" (dict "top" $ "role" "gate" "type" $type "own" $own "containerName" "ebbgate-gate" "revisionEnv" $env) | nindent 4 }}
   {{- end }}

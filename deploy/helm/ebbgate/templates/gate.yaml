@@ -3,7 +3,7 @@
 {{- $node := dict "top" $ "role" "gate" "type" $type "own" $machine }}
 {{- /* Answers move only within a revision, so a rollout must not mix old weights with new. */}}
 {{- $weights := list (pick $machine.engine "image" "command" "args" "env" "envFrom" "volumeMounts") $machine.volumes }}
-{{- $revision := $machine.revision | default (toJson $weights | sha256sum | trunc 8) | toString }}
+{{- $revision := $machine.revision | default (toJson $weights | sha256sum | trunc 8) }}
 {{- $_ := set $node "revisionEnv" (list (dict "name" "EBBGATE_REVISION" "value" $revision)) }}
 ---
 apiVersion: apps/v1

@@ -7,8 +7,10 @@ metadata:
 spec:
   {{- toYaml (pick $own "parentRefs" "hostnames") | nindent 2 }}
   rules:
-    # Clients that resume probe /readyz.
-    - matches: [{path: {type: PathPrefix, value: /v1}}, {path: {type: Exact, value: /readyz}}]
+    # Clients that resume probe /readyz with no key, so no filter may answer for it.
+    - matches: [{path: {type: Exact, value: /readyz}}]
+      backendRefs: [{name: {{ .Release.Name }}-router, port: 8080}]
+    - matches: [{path: {type: PathPrefix, value: /v1}}]
       backendRefs: [{name: {{ .Release.Name }}-router, port: 8080}]
       # An answer may stream for hours.
       timeouts: {request: 0s}
