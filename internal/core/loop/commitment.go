@@ -69,7 +69,7 @@ func (s *spell) leadS(levelKW float64) float64 {
 	}
 	leadS := preview.LeadS
 	if leadS == nil {
-		leadS = s.planner.Preview(deepShare * s.status.AvailableWithNoticeKW).LeadS
+		leadS = s.planner.FallS(deepShare)
 	}
 	if leadS == nil || *leadS == 0 {
 		return 0

@@ -69,6 +69,17 @@ func (p *Planner) leadS(cutKW float64) *float64 {
 	return new(float64(1 + numeric.Most(-1, plan.NoticeS, func(afterS int) bool { return inPlaceKW(afterS) < cutKW })))
 }
 
+// FallS is how long power is expected to take over a share of all the fall that notice could bring, or nil before traffic is known.
+// It uses the forecast's mean, since on a small site the margin for noise can be more than the whole fall.
+func (p *Planner) FallS(share float64) *float64 {
+	if !p.stepped || !p.latest.Learned {
+		return nil
+	}
+	meanKW := func(afterS int) float64 { return p.allocator.Deepest().At(float64(afterS)).Mean }
+	levelKW := numeric.Between(max(p.offer.baselineKW, meanKW(0)), meanKW(plan.NoticeS), share)
+	return new(float64(1 + numeric.Most(0, plan.NoticeS-1, func(afterS int) bool { return meanKW(afterS) > levelKW })))
+}
+
 // Preview is what a cut would do if it were called now.
 type Preview struct {
 	CutKW      float64 `json:"cut_kw"`

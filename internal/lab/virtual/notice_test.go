@@ -32,3 +32,20 @@ func TestNoticeGivesACutThatASurpriseCannot(t *testing.T) {
 	assert.InDelta(t, startS-70, before.AtS, 55, "it begins about an answer's length ahead")
 	assert.InEpsilon(t, seen.meanKW(before.AtS-30, before.AtS), seen.statuses[began].BaselineKW, 0.02)
 }
+
+// On a few instances the margin for noise is more than all that could be cut, so no cut is sure even with notice.
+func TestACutBeginsAheadThoughNoPartOfItIsSure(t *testing.T) {
+	t.Parallel()
+	const startS = 200
+	s, seen := load(t, "larkspur-peak", 0.002), &witness{}
+	s.Traffic.Rate, s.DurationS = s.Traffic.Rate/2, startS+20
+	s.Events = []scenario.Event{{AtS: 60, Curtail: &scenario.Command{CutKW: 5, ForS: 20, StartInS: startS - 60}}}
+	require.NoError(t, s.Complete())
+	_, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen})
+	require.NoError(t, err)
+
+	began := slices.IndexFunc(seen.statuses, func(status record.Status) bool { return status.CommandID != "" })
+	require.Positive(t, began)
+	require.Zero(t, seen.statuses[began-1].AvailableKW)
+	assert.InDelta(t, startS-55, seen.statuses[began].AtS, 45, "answers must end, and the cooling begin to follow")
+}
