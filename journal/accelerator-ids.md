@@ -59,7 +59,11 @@ a cut of 30 kW ran at 45.9, where it now runs at 40.9. Nor does it apply to a ba
 
 The price is paid by a site with another balancer, no names for its accelerators, and no meter at the call. With two foreign requests on each of 30 engines, status gave 35.7 kW for a true 43.4,
 since packing onto those engines shrinks the foreign share. When that work ended it gave 29.4 for 56.1. With names it gave 28.9 for 29.7, and 19.5 for 20.1.
-A meter that returns in the cut does not lift this, though it did in 0.5.0. We tried: once the second gates left, status gave 37.2 kW for a true 27.3.
+Status gives what it leaves out as `uncertainty_kw`, and names the remedy.
+
+**A meter that returns** should end the doubt, as it did in 0.5.0. Simply dropping the doubt then failed: once the second gates left, status gave 37.2 kW for a true 27.3.
+What works is to let the meter bound it. Work that is counted twice makes the meter read under the model, or makes the floor rise when it goes. So a later fall is doubted only as far as one of those has been seen.
+With another balancer, status went from 30.5 kW for a true 56.0 to within 3 kW, and no row of the table above moved.
 
 ## What is left
 

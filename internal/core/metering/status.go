@@ -28,7 +28,7 @@ func (e *Estimator) Status() Status {
 	if !e.heldBack || len(e.Bases) == 0 {
 		return status
 	}
-	status.UncertaintyKW = fallKW + e.uncheckedKW() + e.riseKW() + e.doubtKW()
+	status.UncertaintyKW = fallKW + e.uncheckedKW() + e.riseKW() + e.doubtKW() + e.withheldKW()
 	if e.blind() {
 		status.UncertaintyKW += e.draw.silent().LessKW + e.SilentKW // silent machines may have gone idle unseen
 	}
@@ -78,6 +78,8 @@ func (e *Estimator) warnings() (warnings []string) {
 	}
 	warn(len(e.Fleet.Left) > 0,
 		"%d machines that have left may still be on, so they count until the facility meter is believed or %s", len(e.Fleet.Left), until)
+	warn(e.withheldKW() > m.bandKW(powerKW), "%.1f kW of work that came around the gates has ended, and is not counted as delivered, "+
+		"since two gates may have reported it; give each engine power_url or accelerator_ids", e.withheldKW())
 	warn(e.SensorsWrongForS > 0, "some of the accelerators' power readings are far from their profiles, and are left out")
 	return warnings
 }

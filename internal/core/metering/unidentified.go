@@ -6,6 +6,10 @@ import "github.com/ebbgate/ebbgate/internal/core/plan"
 type unidentified struct {
 	// FromKW is the level that a fall is counted from, and FallKW the fall so far, which is never negative.
 	FromKW, FallKW float64
+	// BlindFallKW is what FallKW was when the meter last returned.
+	BlindFallKW float64
+	// ShownKW is the most that the meter has read under the model since the baseline. Work that is counted twice shows that way.
+	ShownKW float64
 }
 
 func (e *Estimator) unidentifiedKW() float64 { return e.SettledGain() * e.draw.UnidentifiedW / 1000 }
@@ -17,6 +21,14 @@ func (e *Estimator) followUnidentified(b *basis) {
 	case e.draw.Guessed: // gates that have yet to report may still have the work
 	case uncorrected || e.blind() && e.heldBack:
 		u.FallKW = max(u.FromKW-e.unidentifiedKW(), 0)
+		if e.blind() {
+			u.BlindFallKW = u.FallKW
+			break
+		}
+		// Other load may have hidden an excess. The floor then rises as the excess goes.
+		riseKW := e.Floor.DriftKW - b.DriftKW
+		u.ShownKW = max(u.ShownKW, -riseKW)
+		u.FallKW = min(u.FallKW, u.BlindFallKW+u.ShownKW+max(riseKW, 0))
 	case b.Corrects && !b.Ceiling: // the new level lacks only the excess that was left by then
 		u.FromKW = e.unidentifiedKW() + u.FallKW
 	default:
@@ -30,4 +42,15 @@ func (e *Estimator) UnidentifiedFallKW() float64 {
 		return 0
 	}
 	return max(e.basisOver(e.nowS, plan.DefaultBaselineS).Unidentified.FromKW-e.unidentifiedKW(), 0)
+}
+
+// withheldKW is the most that is kept out of any command's cut.
+func (e *Estimator) withheldKW() (kw float64) {
+	if !e.heldBack {
+		return 0
+	}
+	for _, b := range e.Bases {
+		kw = max(kw, b.Unidentified.FallKW)
+	}
+	return kw
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestAGateThatReturnsUnderANewNameCountsOnceThoughItsOldOneIsStillListed(t *testing.T) {
@@ -381,7 +380,12 @@ func TestForeignWorkThatAReturningMeterBearsOutPadsNothing(t *testing.T) {
 	named := newSite()
 	named.identifyGates()
 	checkReturningMeter(t, named)
-	knownbug.Expect(t, "C9", func(t knownbug.T) { checkReturningMeter(t, newSite()) })
+	assert.Empty(t, named.MeterVerdict().BaselineOverKW)
+
+	// With no names, only the small part of that work which went while the meter was down stays in doubt.
+	unnamed := newSite()
+	checkReturningMeter(t, unnamed)
+	assert.Less(t, unnamed.MeterVerdict().BaselineOverKW[unnamed.order.CommandID], 3.0)
 }
 
 func checkReturningMeter(t assert.TestingT, s *site) {
@@ -397,7 +401,6 @@ func checkReturningMeter(t assert.TestingT, s *site) {
 	end()
 	s.run(20)
 	assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 3)
-	assert.Empty(t, s.MeterVerdict().BaselineOverKW)
 }
 
 func TestForeignWorkThatEndsWhileTheMeterIsDownMakesRoomUnderACeiling(t *testing.T) {

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -149,5 +150,7 @@ func TestAFallInAnotherBalancersWorkCountsIfAllAcceleratorsAreNamed(t *testing.T
 		t.Logf("named: %v: and %.1f for %.1f after it", named, s.last.Status.DeliveredKW, cutKW())
 		assert.Less(t, s.last.Status.DeliveredKW, cutKW()+1)
 		assert.Equal(t, named, s.last.Status.DeliveredKW > cutKW()-5)
+		assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW+s.last.Status.UncertaintyKW, 2, "what is left out is given as uncertain")
+		assert.Equal(t, !named, strings.Contains(strings.Join(s.last.Status.PowerWarnings, ""), "accelerator_ids"))
 	}
 }
