@@ -128,8 +128,8 @@ type comparison struct {
 	engine *vllm.Engine
 	site   *vllm.Site
 	// turns bounds the requests at once.
-	turns                          chan struct{}
-	directs, asked, moved, refused atomic.Int32
+	turns                                  chan struct{}
+	directs, asked, moved, afresh, refused atomic.Int32
 }
 
 func newComparison(t *testing.T, options vllm.Options) *comparison {
@@ -171,12 +171,21 @@ func (c *comparison) compare(q question, want answer, breaks ...int) {
 	if c.asked.Add(1); slices.ContainsFunc(c.site.Tap.Calls(id), func(call vllm.Call) bool { return call.Broken }) {
 		c.moved.Add(1)
 	}
+	if c.wroteAfresh(id) {
+		c.afresh.Add(1)
+	}
 	if reason := q.refusal(want); reason != "" {
 		c.refused.Add(1)
 		assert.Contains(c.t, got.Error, reason, "%+v, broken after %v events", q, breaks)
 		return
 	}
 	assert.Equal(c.t, want, got, "%+v, broken after %v events", q, breaks)
+}
+
+// wroteAfresh reports whether the engine was sent a request's first call again.
+func (c *comparison) wroteAfresh(id string) bool {
+	calls := c.site.Tap.Calls(id)
+	return len(calls) > 1 && slices.ContainsFunc(calls[1:], func(call vllm.Call) bool { return slices.Equal(call.Body, calls[0].Body) })
 }
 
 // refusal is the error that a client gets in place of a call that vLLM's streaming parser has spoilt beyond use, if any.
@@ -245,7 +254,8 @@ func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 			}
 			long := question{API: chatAPI, Stream: true, Script: vllm.Ramble(60)}
 			c.compare(long, c.direct(long), 15, 15, 15)
-			t.Logf("%d answers, of which %d moved, and %d were errors for calls that vLLM spoilt", c.asked.Load(), c.moved.Load(), c.refused.Load())
+			t.Logf("%d answers, of which %d moved, %d were written afresh, and %d were errors for calls that vLLM spoilt",
+				c.asked.Load(), c.moved.Load(), c.afresh.Load(), c.refused.Load())
 			require.Greater(t, c.moved.Load(), c.asked.Load()/2)
 		})
 	}

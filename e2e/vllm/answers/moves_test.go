@@ -122,6 +122,26 @@ func TestAMoveKeepsWhatOnlyTheEngineSaw(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAnswerWhoseTextGivesOtherIDsIsWrittenAfresh(t *testing.T) {
+	t.Parallel()
+	const thought, end = "<think>\nÀ 世界.\n</think>\n\n", " is it, and the value, and the value, and the value, and the value."
+	c := newComparison(t, models["hermes and qwen3"].Options)
+	for script, afresh := range map[string]bool{
+		vllm.Say(thought + "The 🙂" + end):           false,
+		vllm.Say(thought+"The v", "al", "ue"+end):   true,
+		vllm.Say(thought + "The<|im_start|>" + end): true,
+	} {
+		for _, q := range []question{{}, {Tools: true}, {Logprobs: true}, {Stop: []string{"END"}}, {API: completionsAPI}} {
+			q.API, q.Script, q.Stream, q.Thinks = cmp.Or(q.API, chatAPI), script, true, true
+			want := c.direct(q)
+			id := c.site.Tap.Watch(int(want.Tokens) - 6)
+			assert.Equal(t, want, q.ask(c.site.URL, c.site.APIKey, vllm.Class, id), "%+v", q)
+			// With a stop string, the parser sends parts of its tags as reasoning, and swallows some reasoning in their place.
+			assert.Equal(t, afresh || q.Stop != nil, c.wroteAfresh(id), "%+v", q)
+		}
+	}
+}
+
 // Each run writes other digits, so no repeat can give the client's text. The gate still has a doubt about each of these answers.
 func TestASampledAnswerSurvivesADoubtfulMove(t *testing.T) {
 	t.Parallel()

@@ -19,12 +19,6 @@ var (
 	errUnparsed      = errors.New("the engine's parsers might have read this otherwise in the whole answer")
 )
 
-// samples reports whether the client asked for tokens at random. With no temperature, only a repeat shows what the engine's default is.
-func (r *Request) samples() bool {
-	asked := view(r.Body).Get("{temperature,top_k,seed}")
-	return asked.Get("temperature").Num > 0 && asked.Get("top_k").Num != 1 && !isSeed(asked.Get("seed"))
-}
-
 // beginAfresh has the model write the answer again. Until the answer is known to be sampled, the first word that differs ends the call.
 func (a *Answer) beginAfresh() {
 	a.thinking = false
@@ -67,44 +61,26 @@ func (a *Answer) lacksTags() bool {
 	return a.suitsIDs() && a.knowsReasoning() && a.settings.Tokenizer.Close.Text == "" && !a.settings.Seam.Reasoning
 }
 
-// checkGiven compares the ids of the output so far with the first engine's count. Fewer ids may only mean that the model
-// spelt a word in more tokens than the tokenizer would. That is certain if every token but the known tags came with text of its own.
-func (a *Answer) checkGiven() error {
-	made, silent := a.at.Tokens, a.at.SilentTokens
-	if a.at.thought() && !a.closesThinking {
-		if !a.opensThinking {
-			silent--
-		}
-		if !a.thinking {
-			silent--
-		}
+// checkGiven compares the ids of the client's output with those that the engine made. Reasoning that the gate lacks is left out knowingly.
+func (a *Answer) checkGiven(given idSums) error {
+	if a.at.thought() && !a.knowsReasoning() {
+		given.thought = a.at.ids.thought
 	}
-	if !a.knowsReasoning() { // it is left out knowingly
-		made -= a.at.ReasoningTokens
-	}
-	if a.at.ReasoningBytes == 0 {
-		silent -= a.at.ReasoningTokens
-	}
-	if silent > 0 && a.givenTokens < made {
+	if given != a.at.ids {
 		return errUnshownTokens
 	}
-	a.owesTag = silent > 0 && a.givenTokens < made+a.at.UnsureTokens
 	return nil
 }
 
 // checkMessage has the same check made of text that goes on as a message, where there is a tokenizer and no reasoning for a template to drop.
 func (a *Answer) checkMessage() {
-	if a.kind == callText && a.settings.Tokenizer.Proved && a.at.SilentTokens > 0 && !a.at.thought() && !a.sampled {
+	if a.kind == callText && a.settings.Tokenizer.Proved && !a.at.thought() && !a.sampled {
 		a.lookups, a.checksGiven = []lookup{a.outputLookup(string(a.text))}, true
 	}
 }
 
 // checkRaw takes each chunk of a completion that continues a chat answer, with the text that is ready, and returns what the client gets of it.
-// If the ids were short only by what may have been a tag at their end, the model must begin with that tag.
 func (a *Answer) checkRaw(first *item, text string) (string, error) {
-	if a.owesTag && (first.reasoning != "" || text != "" || first.finishes && !a.handsOver) {
-		return "", errUnshownTokens
-	}
 	// A reasoning parser may drop its tags wherever they come. There is none if the thinking came as text.
 	tags := &a.settings.Tokenizer
 	hasTag := func(s string) bool {

@@ -1,6 +1,7 @@
 package chat_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -19,11 +19,15 @@ func (v *vllm) move(t *testing.T, request string, events int) (c *client, second
 	firstBody = gjson.ParseBytes(first.EngineBody())
 	require.False(t, v.run(c, first, events))
 	second, _ = chat.NewAnswer(parsed, v.settings(), c.progress())
-	for second.LooksUp() {
-		reply, _ := v.serve(second.Path(), gjson.ParseBytes(second.EngineBody()))
-		_, _ = c.play(second, reply...)
-	}
+	v.lookUp(c, second)
 	return c, second, firstBody
+}
+
+func (v *vllm) lookUp(c *client, answer *chat.Answer) {
+	for answer.LooksUp() {
+		reply, _ := v.serve(answer.Path(), gjson.ParseBytes(answer.EngineBody()))
+		_, _ = c.play(answer, reply...)
+	}
 }
 
 const (
@@ -82,7 +86,8 @@ func TestAnAnswerWithUnshownTokensGoesOnFromItsTextIfARepeatDiffers(t *testing.T
 
 func TestASampledAnswerWithUnshownTokensIsNotRepeated(t *testing.T) {
 	engine := vllm{script: tokenize(skipping)}
-	_, second, _ := engine.move(t, body(streamed+sampled), 7)
+	_, second, firstBody := engine.move(t, body(streamed+sampled), 7)
+	assert.False(t, firstBody.Get("return_token_ids").Exists())
 	assert.Equal(t, chat.Completions.Path(), second.Path())
 }
 
@@ -118,12 +123,14 @@ func TestASampledAnswerThatQuotesACallInABlockSurvivesAMoveAnywhere(t *testing.T
 }
 
 func TestAnswersThatAreInNoDoubtStillGoOnFromIDs(t *testing.T) {
-	for name, script := range map[string][]string{
-		"tokens that the tokenizer would not choose": strings.Split("<think>|Hm|</think>|L|et| m|e| ch|eck| it| now|.", "|"),
-		"a tool's name in prose":                     tokenize("```json\n{} I look_up the value of it."),
+	script := tokenize("<think>" + thinking + "```json\n{} I look_up the value of it.")
+	for name, engine := range map[string]vllm{
+		"swallowed tags":         {reasoning: "qwen3", perChunk: 1},
+		"tags in empty chunks":   {reasoning: "qwen3", perChunk: 1, namesAll: true},
+		"chunks of three tokens": {perChunk: 3},
 	} {
-		engine := vllm{reasoning: "qwen3", tools: "hermes", script: script}
-		_, second, _ := engine.move(t, body(streamed+offersTool), len(script)-2)
+		engine.tools, engine.script = "hermes", script
+		_, second, _ := engine.move(t, body(streamed+offersTool), (len(script)-2)/engine.perChunk)
 		assert.Equal(t, chat.Completions.Path(), second.Path(), name)
 	}
 }
@@ -152,14 +159,43 @@ func TestACallIsFoundByAParserThatWaitsForEarlierText(t *testing.T) {
 	}
 }
 
-// The last chunk has two tokens, so one id too few looks like the call's tag, which a parser would have swallowed.
-func TestAnUnshownTokenIsNotTakenForATagInTheLastChunk(t *testing.T) {
-	const sent = "So it is" + specialToken + " the value.\n"
-	engine := vllm{tools: "hermes", perChunk: 2, script: tokenize(sent + tagCall)}
-	require.Len(t, tokenize(sent), 8)
-	c, second, firstBody := engine.move(t, body(streamed+offersTool), 5)
-	promptTokens := len(engine.prompt(gjson.ParseBytes(second.EngineBody())))
-	next, err := c.play(second, counted(`{"choices":[{"index":0,"text":"<tool_call>"}]}`, promptTokens, 1))
-	require.NoError(t, err)
-	knownbug.Expect(t, "X6003", func(t knownbug.T) { assert.Equal(t, firstBody.Raw, next.Raw) })
+// In each of these, a count of the ids would miss the difference.
+func TestAnAnswerIsWrittenAfreshUnlessItsTextGivesTheVeryIDs(t *testing.T) {
+	for name, engine := range map[string]vllm{
+		"one id too few, as if the last chunk ended in a tag": {perChunk: 2, script: tokenize("So it is" + specialToken + " the value.\n" + tagCall)},
+		"a text that is one more token when it is read again": {script: []string{"So", specialToken, " therefore", " it", " is", "."}},
+		"as many tokens, but others":                          {script: []string{"So", " the", "refore", " it", " is", "."}},
+		"an engine that names no ids":                         {namesNone: true, script: tokenize(shown)},
+	} {
+		engine.tools = "hermes"
+		_, second, firstBody := engine.move(t, body(streamed+offersTool), 5)
+		assert.JSONEq(t, firstBody.Raw, string(second.EngineBody()), name)
+	}
+}
+
+func TestAnAnswerThatHasMovedGoesOnFromIDsAgain(t *testing.T) {
+	for _, members := range []string{"", offersTool, stops} {
+		engine := vllm{tools: "hermes", perChunk: 2, script: tokenize(strings.Repeat(shown+" ", 4))}
+		c, second, _ := engine.move(t, body(streamed+members), 6)
+		require.False(t, engine.run(c, second, 6))
+		third, _ := chat.NewAnswer(parse(t, body(streamed+members)), engine.settings(), c.progress())
+		engine.lookUp(c, third)
+		assert.Equal(t, chat.Completions.Path(), third.Path(), members)
+	}
+}
+
+func TestAClientGetsIDsOnlyIfItAsksForThem(t *testing.T) {
+	events := func(engine vllm, members string, breakAfter int) string {
+		engine.reasoning, engine.tools, engine.script = "qwen3", "hermes", tokenize("<think>"+thinking+shown+tagCall)
+		c, second, _ := engine.move(t, body(streamed+members), breakAfter)
+		require.True(t, engine.run(c, second, -1))
+		c.take(second.End())
+		return fmt.Sprint(c.events)
+	}
+	for _, members := range []string{offersTool, `,"return_token_ids":false`, `,"logprobs":true`} {
+		older, newer := events(vllm{}, members, 4), events(vllm{namesAll: true}, members, 5) // the opening tag has a chunk
+		assert.NotContains(t, older+newer, `token_ids":[`)
+		assert.Equal(t, strings.Count(older, `"choices"`), strings.Count(newer, `"choices"`))
+	}
+	assert.Contains(t, events(vllm{}, `,"return_token_ids":true`, 4), `"token_ids":[`)
 }

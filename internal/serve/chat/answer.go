@@ -117,9 +117,11 @@ type Answer struct {
 	keptBytes  int
 	ended      bool
 
-	chunk   chunk
-	scratch []byte
-	out     Output
+	chunk chunk
+	// chunkIDs is the JSON list of the ids of chunk's tokens, if the engine gave one.
+	chunkIDs []byte
+	scratch  []byte
+	out      Output
 }
 
 // NewAnswer starts an answer, or continues one if from has started.
@@ -156,7 +158,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		a.settings.Seam.Text, a.settings.Seam.Reasoning = false, false
 	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
-	a.sampled = from.Started() && request.samples()
+	a.sampled = from.Started() && request.samples
 	a.beginFirstCall()
 	return a, nil
 }
@@ -191,6 +193,7 @@ func (a *Answer) take(data []byte) error {
 	if bytes.IndexByte(data, '\n') >= 0 && a.request.Stream { // so that each event's data is one line
 		data = bytes.ReplaceAll(data, []byte("\n"), []byte(" "))
 	}
+	data = a.takeIDs(data)
 	if err := c.parse(data, a.choices); err != nil {
 		return err
 	}
@@ -213,6 +216,12 @@ func (a *Answer) take(data []byte) error {
 	a.noteCount(c)
 	if len(c.items) == 0 {
 		return a.checkClosing()
+	}
+	if c.first() != nil {
+		a.recordIDs()
+	}
+	if a.onlyCarriesIDs(c) {
+		return nil
 	}
 	return a.takeChoices(c)
 }

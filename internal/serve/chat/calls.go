@@ -74,7 +74,7 @@ func (a *Answer) begin(kind callKind) {
 	case callRepeat:
 		a.expected = string(a.text)
 	default:
-		earlier = tally{tokensBefore: a.at.Tokens, unsureBefore: a.at.UnsureTokens, reasoningBefore: a.at.ReasoningTokens}
+		earlier = tally{tokensBefore: a.at.Tokens, unsureBefore: a.at.UnsureTokens, reasoningBefore: a.at.ReasoningTokens, madeIDs: a.at.ids}
 		a.spentTokens, a.joint = a.at.Tokens+a.at.UnsureTokens, a.newJoint()
 	}
 	a.tally = earlier

@@ -54,6 +54,9 @@ func (a *Answer) EngineBody() []byte {
 	if a.request.Stream {
 		body = appendStreaming(body, top["stream_options"])
 	}
+	if a.asksForIDs() {
+		body = appendMember(body, `"return_token_ids"`, "true")
+	}
 	body = append(a.appendLengths(a.appendPrompt(a.appendSampling(body, top), top)), '}')
 	if a.bound {
 		return a.withGrammar(body)
@@ -160,6 +163,8 @@ func (a *Answer) passes(name string, top Fields) bool {
 		return false
 	case "include_reasoning": // hidden here, so that the engine's progress shows
 		return !a.request.Stream
+	case "return_token_ids":
+		return !a.asksForIDs()
 	case "stop":
 		return !a.seeksStop
 	case "seed":

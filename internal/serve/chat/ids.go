@@ -59,10 +59,8 @@ type exact struct {
 	givenTokens int
 	// handsOver is set once a completion has come to what may be a tool call.
 	handsOver bool
-	// checksGiven is set until the ids of the client's output have been compared with the first engine's count.
+	// checksGiven is set until the ids of the client's output have been compared with those that the engine made.
 	checksGiven bool
-	// owesTag is set while those ids are short unless the model now writes a tag.
-	owesTag bool
 }
 
 // suitsIDs reports whether the request's prompt is all text, on an engine that takes ids.
@@ -206,9 +204,10 @@ func (a *Answer) outputLookup(text string) lookup {
 			_, a.givenIDs, _ = strings.Cut(a.givenIDs, ",")
 			a.givenTokens, a.opensThinking = a.givenTokens-1, true
 		}
+		a.madeIDs = sumIDs(a.givenIDs, &a.settings.Tokenizer)
 		if a.checksGiven {
 			a.checksGiven = false
-			return a.checkGiven()
+			return a.checkGiven(a.madeIDs)
 		}
 		return nil
 	}}

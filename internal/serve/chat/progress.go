@@ -70,8 +70,8 @@ type Position struct {
 	TextBytes int
 	// UnsureTokens may have been made up to here beyond Tokens. The usage leaves them out, and the cap counts them.
 	UnsureTokens int
-	// SilentTokens came with no event of their own, so the text may not show them.
-	SilentTokens int
+	// ids covers all of those tokens, on an engine that names them.
+	ids idSums
 	// Sum is a checksum of the text and the tail before this point. It tells two sampled runs apart.
 	Sum uint32
 	// ReasoningBytes and ReasoningSum are of the reasoning since the last of its Restarts.
@@ -169,14 +169,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
 
-// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and after any reasoning .<bytes>.<sum>.<restarts>.<tokens>.<names>.<unsure>.<silent>.
+// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and if any is set .<bytes>.<sum>.<restarts>.<tokens>.<names>.<unsure>.<id sums>.
 func appendMark(mark []byte, at Position, origin []byte) []byte {
 	mark = append(append(mark, markVersion...), byte(at.Stage), '.')
 	mark = append(strconv.AppendInt(mark, int64(at.Tokens), 10), '.')
 	mark = append(strconv.AppendInt(mark, int64(at.TextBytes), 10), '.')
 	mark = append(strconv.AppendUint(mark, uint64(at.Sum), 10), '.')
 	mark = append(mark, origin...)
-	if at.ReasoningBytes > 0 || at.Restarts > 0 || at.ReasoningTokens > 0 || at.UnsureTokens > 0 || at.SilentTokens > 0 {
+	if at.ReasoningBytes > 0 || at.Restarts > 0 || at.ReasoningTokens > 0 || at.UnsureTokens > 0 || at.ids != (idSums{}) {
 		var names int64
 		for which, named := range at.named {
 			if named {
@@ -188,7 +188,7 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 		}
 		numbers := [...]int64{
 			int64(at.ReasoningBytes), int64(at.ReasoningSum), int64(at.Restarts), int64(at.ReasoningTokens), names,
-			int64(at.UnsureTokens), int64(at.SilentTokens),
+			int64(at.UnsureTokens), int64(at.ids.thought), int64(at.ids.rest),
 		}
 		for _, number := range numbers {
 			mark = strconv.AppendInt(append(mark, '.'), number, 10)
@@ -223,10 +223,10 @@ func parseMark(mark string) (Progress, error) {
 	encoded, reasoning, thought := strings.Cut(encoded, ".")
 	plain, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err == nil && thought {
-		// The marks of earlier releases, which a client may hold during an upgrade, lack up to four of the last numbers.
+		// The marks of earlier releases, which a client may hold during an upgrade, lack up to five of the last numbers.
 		var names uint8
-		_, err = fmt.Sscanf(reasoning+".0.0.0.0", "%d.%d.%d.%d.%d.%d.%d",
-			&p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens, &names, &p.UnsureTokens, &p.SilentTokens)
+		_, err = fmt.Sscanf(reasoning+".0.0.0.0.0", "%d.%d.%d.%d.%d.%d.%d.%d",
+			&p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens, &names, &p.UnsureTokens, &p.ids.thought, &p.ids.rest)
 		p.named, p.inFinal = [2]bool{names&1 != 0, names&2 != 0}, names&finalFlag != 0
 	}
 	if err == nil {
@@ -241,8 +241,8 @@ func parseMark(mark string) (Progress, error) {
 	}
 	p.ID = idPrefix + p.ID
 	known := p.Stage == StageText || p.Stage == StageHeld || p.Stage == StageUnheld || p.Finished()
-	if !known || min(p.Tokens, p.TextBytes, p.PromptTokens, p.ReasoningBytes, p.Restarts, p.ReasoningTokens, p.UnsureTokens, p.SilentTokens) < 0 ||
-		max(p.Tokens, p.TextBytes, p.PromptTokens, p.ReasoningBytes, p.ReasoningTokens, p.UnsureTokens, p.SilentTokens) > math.MaxInt32 {
+	if !known || min(p.Tokens, p.TextBytes, p.PromptTokens, p.ReasoningBytes, p.Restarts, p.ReasoningTokens, p.UnsureTokens) < 0 ||
+		max(p.Tokens, p.TextBytes, p.PromptTokens, p.ReasoningBytes, p.ReasoningTokens, p.UnsureTokens) > math.MaxInt32 {
 		return p, errors.New("a value is out of range")
 	}
 	return p, nil

@@ -30,7 +30,6 @@ func (a *Answer) splitRaw(c *chunk) {
 	var closed bool
 	first.reasoning, first.content, closed = strings.Cut(first.content, a.settings.Tokenizer.Close.Text)
 	first.named, a.thinking = a.at.named, !closed
-	a.owesTag = a.owesTag && (!closed || first.reasoning != "")
 }
 
 // sureText returns how much of some raw text, which follows the client's, is no part of a tool call. It sets handsOver if one may follow.

@@ -75,6 +75,10 @@ type Request struct {
 	// holdsText is whether a token's details can come apart from its text, as they do in a parser or before a stop string.
 	// After a move some would then be missing or come twice.
 	holdsText bool
+	// samples is whether the client asked for tokens at random. With no temperature, only a repeat shows what the engine's default is.
+	samples bool
+	// wantsIDs is whether the client asked for token ids, and echoes whether it asked for its prompt back.
+	wantsIDs, echoes bool
 	// runningUsage is whether each chunk should have the counts so far.
 	runningUsage bool
 	// ownPrompt is whether the request has its prompt made or cut in its own way.
@@ -138,6 +142,8 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
 	request.holdsText = request.detailed && (request.Tools || filled(top["stop"]))
 	request.prefilled = prompt.prefilled
+	request.samples = top["temperature"].Num > 0 && top["top_k"].Num != 1 && !isSeed(top["seed"])
+	request.wantsIDs, request.echoes = top["return_token_ids"].Bool(), top["echo"].Bool()
 	request.ownPrompt, request.salted = top.asksFor(ownPromptFields), top.asksFor(saltFields)
 	request.truncateTokens = int(min(max(top["truncate_prompt_tokens"].Num, 0), math.MaxInt32))
 	request.scores = readScores(top, request.detailed)

@@ -79,7 +79,7 @@ func (a *Answer) send(c *chunk) {
 	case first.produced() || a.at.Stage == 0: // a second role chunk says nothing new
 		a.sendText(data, first)
 	case first.detailed:
-		a.wordless = append(a.wordless, a.keep(data, Position{Tokens: a.firstChoiceTokens()}))
+		a.wordless = append(a.wordless, a.keep(data, Position{Tokens: a.firstChoiceTokens(), ids: a.textIDs}))
 	}
 }
 
@@ -121,15 +121,14 @@ func (a *Answer) restartReasoning() {
 	}
 	a.restarting, a.reasoning = false, nil
 	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.ReasoningTokens, a.at.Tokens, a.at.UnsureTokens = 0, 0, 0, 0, 0
-	a.at.SilentTokens = 0
+	a.at.ids = idSums{}
 	a.at.Restarts++
 	a.sendEvent(a.composeDelta("", notice)) // even with no notice, its mark takes the count to the next run's seed
 }
 
 func (a *Answer) sendText(data []byte, first *item) {
 	for _, wordless := range a.wordless {
-		a.at.SilentTokens += max(wordless.at.Tokens-a.at.Tokens, 0)
-		a.at.Tokens, a.at.UnsureTokens = wordless.at.Tokens, a.unsureBefore
+		a.at.Tokens, a.at.UnsureTokens, a.at.ids = wordless.at.Tokens, a.unsureBefore, wordless.at.ids
 		a.sendEvent(wordless.data)
 	}
 	a.wordless = nil

@@ -17,8 +17,11 @@ type steps struct {
 	ends []stepEnd
 }
 
-// stepEnd has the engine's count at the end of a step, and how many tokens that step made.
-type stepEnd struct{ chars, tokens, made int }
+// stepEnd has the engine's count at the end of a step, how many tokens that step made, and the sums of all ids so far.
+type stepEnd struct {
+	chars, tokens, made int
+	ids                 idSums
+}
 
 // lagChars is how far this engine's text trails its count, for a request whose text is streamed.
 func (a *Answer) lagChars() (chars int) {
@@ -32,10 +35,10 @@ func (a *Answer) lagChars() (chars int) {
 }
 
 // add takes a chunk's text, and the engine's count at that chunk.
-func (s *steps) add(text string, tokens, made int) {
+func (s *steps) add(text string, tokens, made int, ids idSums) {
 	if text != "" {
 		s.held += strings.Clone(text) // it points into the event
-		s.ends = append(s.ends, stepEnd{utf8.RuneCountInString(s.held) + s.lagChars, tokens, made})
+		s.ends = append(s.ends, stepEnd{utf8.RuneCountInString(s.held) + s.lagChars, tokens, made, ids})
 	}
 }
 
@@ -62,7 +65,7 @@ func (a *Answer) wholeSteps(c *chunk, first *item, text string) (string, error) 
 	if !raw && (s.lagChars == 0 && !a.watchesCalls() || !c.counted && s.held == "" || a.inTail) {
 		return text, nil
 	}
-	s.add(text, a.firstHere, a.stepTokens)
+	s.add(text, a.firstHere, a.stepTokens, a.madeIDs)
 	sure := len(s.held)
 	if raw {
 		sure = a.sureText(s.held, first.finishes)
@@ -80,7 +83,7 @@ func (a *Answer) wholeSteps(c *chunk, first *item, text string) (string, error) 
 	}
 	text, last := s.take(sure)
 	if text != "" {
-		a.textTokens, a.stepTokens = last.tokens, last.made
+		a.textTokens, a.stepTokens, a.textIDs = last.tokens, last.made, last.ids
 	}
 	return text, nil
 }

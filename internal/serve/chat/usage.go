@@ -22,6 +22,8 @@ type tally struct {
 	// firstHere are the first choice's. textTokens are those of them whose text has been let out: see steps.
 	// The last of those steps made stepTokens.
 	firstHere, textTokens, stepTokens int
+	// madeIDs covers the output that this call was given and its firstHere tokens. textIDs covers that output and its textTokens.
+	madeIDs, textIDs idSums
 	// reasoningHere is the engine's count if it gives one, and otherwise the tokens of the chunks that held reasoning.
 	reasoningHere int
 	// reasoningBefore is the part of tokensBefore that was reasoning, and othersReasoning that of reasoningHere which is not the first choice's.
@@ -77,12 +79,7 @@ func (a *Answer) countSent(first *item) {
 	if mayHideTag := first.content == "" || a.request.Tools && a.kind != callIDs || a.finished[0] && !first.cutOff; mayHideTag {
 		unsure = max(a.stepTokens-1, 0)
 	}
-	made := least + a.unsureBefore - a.at.Tokens - a.at.UnsureTokens
-	if first.produced() {
-		made--
-	}
-	a.at.SilentTokens += max(made, 0)
-	a.at.Tokens, a.at.UnsureTokens = least-unsure, a.unsureBefore+unsure
+	a.at.Tokens, a.at.UnsureTokens, a.at.ids = least-unsure, a.unsureBefore+unsure, a.textIDs
 }
 
 // settleEarlier takes this engine's count of the output that it was given, if that lies within the earlier bounds.

@@ -32,6 +32,8 @@ type vllm struct {
 	awaits string
 	// drifts is set if an answer from the start has other words than the script.
 	drifts bool
+	// namesAll is set if a swallowed step has a chunk for its ids, as in later releases. namesNone gives no ids, as in earlier ones.
+	namesAll, namesNone bool
 	// unknownTags is set if the gate has found no tags for reasoning.
 	unknownTags  bool
 	grammarField string
@@ -55,6 +57,14 @@ func (v *vllm) id(token string) int64 {
 		v.vocabulary = append(v.vocabulary, token)
 	}
 	return int64(slices.Index(v.vocabulary, token))
+}
+
+func (v *vllm) ids(tokens []string) string {
+	var ids []string
+	for _, token := range tokens {
+		ids = append(ids, fmt.Sprint(v.id(token)))
+	}
+	return "[" + strings.Join(ids, ",") + "]"
 }
 
 func (v *vllm) settings() chat.Settings {
@@ -99,11 +109,7 @@ func (v *vllm) serve(path string, request gjson.Result) ([]string, error) {
 	var reply any
 	switch {
 	case path == "/tokenize":
-		ids := []int64{}
-		for _, token := range prompt {
-			ids = append(ids, v.id(token))
-		}
-		reply = map[string]any{"tokens": ids}
+		reply = map[string]any{"tokens": json.RawMessage(v.ids(prompt))}
 	case path == "/detokenize":
 		reply = map[string]any{"prompt": strings.Join(prompt, "")}
 	case v.distrusts && request.Get("chat_template").Exists():
@@ -175,19 +181,29 @@ func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output
 
 func (v *vllm) stream(isChat bool, prompt []string, request gjson.Result) (events []string) {
 	p := parsers{vllm: v, offered: request.Get("tools").Exists() && v.tools != "", closedInPrompt: slices.Contains(prompt, closeThink)}
+	names, promptIDs := request.Get("return_token_ids").Bool() && !v.namesNone, ""
+	if names {
+		promptIDs = `"prompt_token_ids":` + v.ids(prompt) + ","
+	}
 	if isChat {
-		events = append(events, counted(role, len(prompt), 0))
+		events = append(events, counted("{"+promptIDs+role[1:], len(prompt), 0))
 	}
 	made := 0
 	for _, out := range v.generate(prompt, request) {
 		made += len(out.tokens)
-		choice := fmt.Sprintf(`"text":%q`, out.text)
+		choice := fmt.Sprintf(`%s"text":%q`, promptIDs, out.text)
+		promptIDs = ""
 		if isChat {
 			members, given := p.parse(out.text, out.tokens)
 			if !given && out.finish == "" {
-				continue
+				if members = ""; !names || !v.namesAll {
+					continue
+				}
 			}
 			choice = `"delta":{` + members + "}"
+		}
+		if names {
+			choice += `,"token_ids":` + v.ids(out.tokens)
 		}
 		if request.Get("logprobs").Bool() {
 			choice += fmt.Sprintf(`,"logprobs":{"content":[{"token":%q}]}`, strings.Join(out.tokens, ""))

@@ -1,0 +1,97 @@
+package chat
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+)
+
+// A stream's text does not show which tokens the model made: vLLM skips special tokens, and a word can be spelt in several ways.
+// So the gate asks vLLM for the ids, and each event's mark has their checksums. After a move, those prove or disprove that
+// the client's text, tokenized again, is what the first engine made.
+
+// idSums are checksums of the ids of the first choice's tokens.
+type idSums struct {
+	// thought covers those up to the first tag that closes reasoning, and is 0 until then. rest covers all the others.
+	thought, rest uint32
+}
+
+func (s idSums) with(id int64, tags *Tokenizer) idSums {
+	var pair [8]byte
+	binary.LittleEndian.PutUint64(pair[:], uint64(s.rest)<<32|uint64(uint32(id)))
+	s.rest = uint32(xxhash.Sum64(pair[:]))
+	if s.thought == 0 && tags.Close.Text != "" && id == tags.Close.ID {
+		return idSums{thought: s.rest}
+	}
+	return s
+}
+
+// sumIDs takes a JSON array without its brackets.
+func sumIDs(ids string, tags *Tokenizer) (sums idSums) {
+	for _, id := range gjson.Parse("[" + ids + "]").ForEach {
+		sums = sums.with(id.Int(), tags)
+	}
+	return sums
+}
+
+// asksForIDs reports whether the gate adds return_token_ids. A sampled answer has no one right text, so its engine is spared the work.
+// With that field vLLM would not echo a completion's prompt.
+func (a *Answer) asksForIDs() bool {
+	return a.settings.Tokenizer.Proved && a.request.Stream && !a.request.samples && !a.request.wantsIDs && !a.request.echoes
+}
+
+// takeIDs keeps the ids of an event's tokens for recordIDs. It returns the event without the ids that only the gate asked for.
+func (a *Answer) takeIDs(event []byte) []byte {
+	if !a.asksForIDs() && !a.request.wantsIDs {
+		return event
+	}
+	ids := view(event).Get("choices.0.token_ids")
+	a.chunkIDs = append(a.chunkIDs[:0], ids.Raw...)
+	if a.request.wantsIDs {
+		return event
+	}
+	event = withNull(event, ids)
+	if a.tokensHere == 0 { // A completion has these in its choice, where they stay: 0.10.2 sends them there unasked.
+		event = withNull(event, view(event).Get("prompt_token_ids"))
+	}
+	return event
+}
+
+func withNull(event []byte, list gjson.Result) []byte {
+	if !list.IsArray() {
+		return event
+	}
+	return slices.Concat(event[:list.Index], []byte("null"), event[list.Index+len(list.Raw):])
+}
+
+// recordIDs adds the first choice's last step to the sums.
+//
+// vLLM 0.10.2 gives no ids for a step that a parser swallows. Each such token is recorded as a thinking tag. The sums then
+// agree only if it lay just where the reasoning began or ended, and there a parser swallows nothing else.
+func (a *Answer) recordIDs() {
+	const mostUnnamed = 3 // more than the tags can explain
+	if !a.settings.Tokenizer.Proved {
+		return
+	}
+	tags, ids := &a.settings.Tokenizer, view(a.chunkIDs)
+	for range min(a.stepTokens-int(ids.Get("#").Int()), mostUnnamed) {
+		tag := tags.Close
+		if a.madeIDs == (idSums{}) {
+			tag = tags.Open
+		}
+		a.madeIDs = a.madeIDs.with(tag.ID, tags)
+	}
+	if ids.IsArray() {
+		for _, id := range ids.ForEach {
+			a.madeIDs = a.madeIDs.with(id.Int(), tags)
+		}
+	}
+	a.textIDs = a.madeIDs
+}
+
+// onlyCarriesIDs reports whether a chunk is of a step that a parser swallowed. Releases after 0.10.2 send those only if asked for ids.
+func (a *Answer) onlyCarriesIDs(c *chunk) bool {
+	return a.asksForIDs() && !c.items[0].produced() && !c.items[0].finishes && gjson.Get(c.choices, "0.delta").Raw == "{}"
+}
