@@ -1,19 +1,22 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -26,7 +29,7 @@ var steps = [larkspur.PoolCount]time.Duration{larkspur.Large: 19 * time.Millisec
 // engines has each pool's host:ports.
 type engines [larkspur.PoolCount][]string
 
-func startEngines(ctx context.Context, machines int) (engines, error) {
+func startEngines(ctx context.Context, machines, ranks int) (engines, error) {
 	var all engines
 	for _, pool := range larkspur.Pools {
 		for range machines {
@@ -34,7 +37,7 @@ func startEngines(ctx context.Context, machines int) (engines, error) {
 			if err != nil {
 				return all, err
 			}
-			e := &engine{model: profiles.LarkspurName(pool.Name()), step: steps[pool], epoch: time.Now().Add(-rand.N(steps[pool]))}
+			e := &engine{model: profiles.LarkspurName(pool.Name()), ranks: ranks, step: steps[pool], epoch: time.Now().Add(-rand.N(steps[pool]))}
 			server := &http.Server{Handler: e, ReadHeaderTimeout: time.Minute}
 			go func() { _ = server.Serve(listener) }() // it ends with Close
 			context.AfterFunc(ctx, func() { server.Close() })
@@ -46,6 +49,7 @@ func startEngines(ctx context.Context, machines int) (engines, error) {
 
 type engine struct {
 	model string
+	ranks int
 	// As in a batch, all of an engine's answers get a token at the same steps.
 	step  time.Duration
 	epoch time.Time
@@ -54,63 +58,146 @@ type engine struct {
 func (e *engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/v1/models":
-		fmt.Fprintf(w, `{"data":[{"id":%q}]}`, e.model)
+		fmt.Fprintf(w, `{"data":[{"id":%q,"owned_by":"vllm"}]}`, e.model)
 	case "/metrics":
-		fmt.Fprintln(w, "vllm:num_requests_running 0")
-	case "/v1/chat/completions":
-		body, _ := io.ReadAll(r.Body) // a short one is a request that is not streamed
-		fields := gjson.GetManyBytes(body, "stream", "stream_options.continuous_usage_stats", "max_tokens", "stream_interval")
-		tokens := cmp.Or(int(fields[2].Int()), answerTokens)
-		head := fmt.Sprintf(`{"id":"chatcmpl-%016x%016x","created":%d,"model":%q`, rand.Uint64(), rand.Uint64(), time.Now().Unix(), e.model)
-		if fields[0].Bool() {
-			e.stream(w, r, head, fields[1].Bool(), tokens, max(int(fields[3].Int()), 1))
+		for rank := range e.ranks {
+			fmt.Fprintf(w, "vllm:num_requests_running{engine=\"%d\"} 0\n", rank)
+		}
+	case "/tokenize": // so that gates ask for token ids, as they do of vLLM
+		reply(w, fmt.Appendf(nil, `{"tokens":%s}`, tokenIDs(leastPromptTokens)))
+	case chat.Chat.Path(), chat.Completions.Path(), chat.Embeddings.Path():
+		if rank, _ := strconv.Atoi(r.Header.Get("X-Data-Parallel-Rank")); rank >= e.ranks {
+			http.Error(w, `{"error":{"message":"data_parallel_rank is out of range"}}`, http.StatusBadRequest)
+		} else if c := e.read(r); c.streamed {
+			e.stream(r.Context(), w, c)
 		} else {
-			e.whole(w, r, head, tokens)
+			e.whole(r.Context(), w, c)
 		}
 	}
 }
 
-func (e *engine) stream(w http.ResponseWriter, r *http.Request, head string, counted bool, length, interval int) {
+// leastPromptTokens is the count of every short prompt, such as those of a gate's probes.
+const leastPromptTokens = 150
+
+// call is what an engine reads of a request.
+type call struct {
+	path, head                  string
+	streamed, counted, namesIDs bool
+	// number opens the prompt, and decides the answer.
+	number, parts                  int
+	promptTokens, length, interval int
+}
+
+// read walks the body once, so that it takes as long in whatever order a relay has left the fields.
+func (e *engine) read(r *http.Request) call {
+	body := bytes.NewBuffer(make([]byte, 0, max(r.ContentLength, 0)+bytes.MinRead))
+	_, _ = body.ReadFrom(r.Body) // a short one gives a wrong answer, which its client reports
+	fields := gjson.Parse(body.String()).Map()
+	c := call{
+		path: r.URL.Path, promptTokens: max(body.Len()/4, leastPromptTokens), parts: int(fields["input"].Get("#").Int()),
+		streamed: fields["stream"].Bool(), counted: fields["stream_options"].Get("continuous_usage_stats").Bool(),
+		length: cmp.Or(int(fields["max_tokens"].Int()), 1), interval: cmp.Or(int(fields["stream_interval"].Int()), 1),
+		head:     fmt.Sprintf(`{"id":"chatcmpl-%016x%016x","created":%d,"model":%q`, rand.Uint64(), rand.Uint64(), time.Now().Unix(), e.model),
+		namesIDs: fields["return_token_ids"].Bool(),
+	}
+	prompt := cmp.Or(fields["messages"].Get("0.content").Raw, fields["prompt"].Raw, fields["input"].Raw)
+	_, _ = fmt.Sscan(strings.TrimLeft(prompt, `["`), &c.number) // a probe has none
+	return c
+}
+
+func (e *engine) stream(ctx context.Context, w http.ResponseWriter, c call) {
 	w.Header().Set("Content-Type", "text/event-stream")
+	open, closing := `"delta":{"content":"`, `"}`
+	if c.path == chat.Completions.Path() {
+		open, closing = `"text":"`, `"`
+	}
 	var event []byte
-	write := func(delta, finish string, tokens int) {
-		event = append(append(append(event[:0], "data: "...), head...), `,"object":"chat.completion.chunk","choices":[{"index":0,"delta":`...)
-		event = append(append(append(append(event, delta...), `,"logprobs":null,"finish_reason":`...), finish...), "}]"...)
-		if counted {
-			event = strconv.AppendInt(append(event, `,"usage":{"prompt_tokens":600,"total_tokens":`...), int64(600+tokens), 10)
-			event = append(strconv.AppendInt(append(event, `,"completion_tokens":`...), int64(tokens), 10), '}')
+	write := func(open, finish string, from, to int) {
+		event = append(append(append(event[:0], "data: "...), c.head...), `,"object":"chat.completion.chunk","choices":[{"index":0,`...)
+		event = append(appendText(append(event, open...), c.number+from, to-from), closing...)
+		event = append(append(event, `,"logprobs":null,"finish_reason":`...), finish...)
+		if c.namesIDs && to > from {
+			event = append(append(event, `,"token_ids":`...), tokenIDs(to-from)...)
+		}
+		event = append(event, "}]"...)
+		if c.counted {
+			event = c.appendUsage(event, to)
+		}
+		if c.namesIDs && to == 0 {
+			event = append(append(event, `,"prompt_token_ids":`...), tokenIDs(c.promptTokens)...)
 		}
 		event = append(event, "}\n\n"...)
 		_, _ = w.Write(event) // the request's context says when the client has gone
 	}
-	write(`{"role":"assistant","content":""}`, "null", 0)
-	for k, sent := 1, 0; k <= length && r.Context().Err() == nil; k++ {
-		if k == 1 || k == length || k-sent == interval {
-			write(`{"content":"`+text(sent, k)+`"}`, "null", k)
+	if c.path == chat.Chat.Path() {
+		write(`"delta":{"role":"assistant","content":"`, "null", 0, 0)
+		event = nil // it may be large
+	}
+	for k, sent := 1, 0; k <= c.length && ctx.Err() == nil; k++ {
+		if k == 1 || k == c.length || k-sent == c.interval {
+			write(open, "null", sent, k)
 			w.(http.Flusher).Flush()
 			sent = k
 		}
 		time.Sleep(e.step - time.Since(e.epoch)%e.step)
 	}
-	write("{}", `"stop"`, length)
+	write(open, `"stop"`, c.length, c.length)
 	fmt.Fprint(w, "data: [DONE]\n\n")
 }
 
-func (e *engine) whole(w http.ResponseWriter, r *http.Request, head string, length int) {
+func (e *engine) whole(ctx context.Context, w http.ResponseWriter, c call) {
 	select {
-	case <-time.After(time.Duration(length) * e.step):
-	case <-r.Context().Done():
+	case <-time.After(time.Duration(c.length-1) * e.step):
+	case <-ctx.Done():
 	}
-	w.Header().Set("Content-Type", "application/json")
-	fmt.Fprintf(w, `%s,"object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":%q},"finish_reason":"stop"}]}`,
-		head, text(0, length))
+	body, text := []byte(c.head), appendText(nil, c.number, c.length)
+	switch c.path {
+	case chat.Embeddings.Path():
+		body = append(append(body, `,"object":"list","data":`...), embeddings(c.number, c.parts)...)
+	case chat.Completions.Path():
+		body = fmt.Appendf(body, `,"object":"text_completion","choices":[{"index":0,"text":"%s","finish_reason":"stop"}]`, text)
+	default:
+		body = fmt.Appendf(body, `,"object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":"%s"},"finish_reason":"stop"}]`, text)
+	}
+	reply(w, append(c.appendUsage(body, c.length), '}'))
 }
 
-// text is a stretch of every answer. Each token says where it belongs, so a client can check them all.
-func text(from, to int) string {
-	var tokens []byte
-	for k := from; k < to; k++ {
-		tokens = append(strconv.AppendInt(append(tokens, ' '), int64(k), 10), tokenEnd)
-	}
-	return string(tokens)
+// reply declares its length, as vLLM does.
+func reply(w http.ResponseWriter, body []byte) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = w.Write(body) // the client reports a short one
 }
+
+func (c call) appendUsage(to []byte, tokens int) []byte {
+	to = strconv.AppendInt(append(to, `,"usage":{"prompt_tokens":`...), int64(c.promptTokens), 10)
+	to = strconv.AppendInt(append(to, `,"total_tokens":`...), int64(c.promptTokens+tokens), 10)
+	return append(strconv.AppendInt(append(to, `,"completion_tokens":`...), int64(tokens), 10), '}')
+}
+
+func tokenIDs(count int) string { return "[" + strings.Repeat("1234,", count-1) + "1234]" }
+
+// appendText adds a stretch of an answer. Its tokens count up from the request's number, so a client can check that each is its own and in its place.
+func appendText(to []byte, first, count int) []byte {
+	for k := range count {
+		to = append(strconv.AppendInt(append(to, ' '), int64(first+k), 10), tokenEnd)
+	}
+	return to
+}
+
+// embeddings is a list of vectors of 1,024 dimensions. The first of each is the request's number.
+func embeddings(number, count int) []byte {
+	list := append(make([]byte, 0, count*(len(vectorEnd())+64)), '[')
+	for index := range count {
+		list = append(fmt.Appendf(list, `{"index":%d,"object":"embedding","embedding":[%d`, index, number), vectorEnd()...)
+	}
+	return append(bytes.TrimSuffix(list, []byte(",")), ']')
+}
+
+var vectorEnd = sync.OnceValue(func() (text []byte) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 1023 {
+		text = strconv.AppendFloat(append(text, ','), float64(float32(random.NormFloat64()/32)), 'g', -1, 64)
+	}
+	return append(text, "]},"...)
+})

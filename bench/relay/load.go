@@ -13,15 +13,12 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
-	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
 const (
@@ -34,34 +31,6 @@ const (
 	// poolHeader saves HAProxy and nginx from reading the body to choose a pool.
 	poolHeader = "X-Pool"
 )
-
-// shape is a kind of request.
-type shape struct {
-	promptBytes int
-	streamed    bool
-	// keyPrefix, if set, begins each request's idempotency key.
-	keyPrefix string
-	// interval is vLLM's stream_interval: the tokens in each event.
-	interval int
-	// turns, if set, parts the prompt into so many messages of code, as in an agent's session.
-	turns int
-	// gradual leaves out the opening burst, of over four times the rate, and so waits for the longest answer to end.
-	gradual bool
-	// translated asks by Anthropic's Messages API, which only Ebbgate speaks.
-	translated bool
-}
-
-var shapes = map[string]shape{
-	"stream":   {promptBytes: 2400, streamed: true},
-	"keyed":    {promptBytes: 2400, streamed: true, keyPrefix: "order-"},
-	"private":  {promptBytes: 2400, streamed: true, keyPrefix: chat.PrivateKeyPrefix},
-	"gathered": {promptBytes: 2400, streamed: true, interval: 3},
-	"whole":    {promptBytes: 2400},
-	"long":     {promptBytes: 100_000, streamed: true},
-	"agent":    {promptBytes: 400_000, streamed: true, turns: 200, gradual: true},
-	"messages": {promptBytes: 400_000, streamed: true, turns: 200, gradual: true, translated: true},
-	"burst":    {promptBytes: 400_000, streamed: true, turns: 200},
-}
 
 func (l *load) settle() time.Duration {
 	if l.gradual {
@@ -82,26 +51,17 @@ type load struct {
 	shape
 	relay  *relay
 	client *http.Client
-	prompt string
-	// length is the tokens of a whole answer.
-	length int
+	lines  corpus
 
 	tokens, open atomic.Int64
 	mu           sync.Mutex
 	samples      samples
 }
 
-func newLoad(shape shape, length int, r *relay) *load {
-	const sentence = `The \"grid\" asked for a megawatt, and the site gave it in seconds.\n`
+func newLoad(shape shape, lines corpus, r *relay) *load {
 	transport := cmp.Or(r.transport, new(http.Transport))
 	transport.MaxIdleConnsPerHost, transport.DisableCompression = 4096, true
-	prompt := strings.Repeat(sentence, shape.promptBytes/len(sentence))
-	if shape.turns > 0 {
-		const line = `\tif cut := site[\"kw\"]; cut > 0 {\n\t\treturn fmt.Errorf(\"%d kW short\", cut)\n\t}\n`
-		code := strings.Repeat(line, shape.promptBytes/shape.turns/len(line))
-		prompt = strings.Repeat(code+`"},{"role":"assistant","content":"`+code+`"},{"role":"user","content":"`, shape.turns/2) + "Go on."
-	}
-	return &load{shape: shape, length: length, relay: r, prompt: prompt, client: &http.Client{Transport: transport}}
+	return &load{shape: shape, relay: r, lines: lines, client: &http.Client{Transport: transport}}
 }
 
 // start does not wait an answer's length for the load to build up. It soon sends what would be left of the answers that began earlier.
@@ -144,20 +104,8 @@ func (l *load) start(ctx context.Context, rate float64) (stop func()) {
 func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) error {
 	l.open.Add(1)
 	defer l.open.Add(-1)
-	var options string
-	if tokens != answerTokens || l.translated {
-		options += fmt.Sprintf(`"max_tokens":%d,`, tokens)
-	}
-	if l.interval > 0 {
-		options += fmt.Sprintf(`"stream_interval":%d,`, l.interval)
-	}
-	body := fmt.Sprintf(`{"model":%q,"stream":%t,%s"messages":[{"role":"user","content":"%d %s"}]}`,
-		pool, l.streamed, options, number, l.prompt)
-	path, ending := chat.Chat.Path(), `"finish_reason":"stop"`
-	if l.translated {
-		path, ending = dialect.MessagesPath, `"stop_reason":"end_turn"`
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.relay.url(pool, number)+path, strings.NewReader(body))
+	body := bytes.NewReader(l.body(l.lines, pool.String(), number, tokens))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.relay.url(pool, number)+l.path, body)
 	if err != nil {
 		return err
 	}
@@ -166,6 +114,10 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 	}
 	if l.keyPrefix != "" {
 		request.Header.Set(chat.HeaderIdempotencyKey, l.keyPrefix+cryptorand.Text())
+	}
+	if l.tenants {
+		const tenants = 1000
+		request.Header.Set(chat.HeaderTenant, fmt.Sprintf("tenant-%d; priority=low", number%tenants))
 	}
 	sent := time.Now()
 	response, err := l.client.Do(request)
@@ -177,30 +129,27 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 		text, _ := io.ReadAll(response.Body) // the status is enough
 		return fmt.Errorf("status %d: %s", response.StatusCode, text)
 	}
-	return l.read(response.Body, sent, tokens, ending)
+	switch {
+	case l.api == embeddingsAPI:
+		return l.readEmbeddings(response.Body, sent, number)
+	case !l.streamed:
+		return l.readWhole(response.Body, sent, number, tokens)
+	}
+	return l.readStream(response.Body, sent, number, tokens)
 }
 
 var errWrong = errors.New("a wrong answer")
 
-func (l *load) read(body io.Reader, sent time.Time, want int, ending string) error {
-	reader := bufio.NewReader(body)
+func (l *load) readStream(body io.Reader, sent time.Time, number, want int) error {
+	reader, last := bufio.NewReader(body), sent
 	var longestGap time.Duration
 	var expected []byte
-	for tokens, last := 0, sent; ; tokens++ {
+	for tokens := range want {
 		piece, err := reader.ReadSlice(tokenEnd)
-		expected = append(strconv.AppendInt(append(expected[:0], ' '), int64(tokens), 10), tokenEnd)
-		switch {
-		case errors.Is(err, io.EOF) && tokens == want && bytes.Contains(piece, []byte(ending)):
-			if !l.streamed { // it stands for a whole answer that began earlier
-				l.tokens.Add(int64(l.length - want))
-			}
-			l.note(func(s *samples) { s.longestGaps = append(s.longestGaps, longestGap) })
-			return nil
-		case errors.Is(err, io.EOF):
-			return fmt.Errorf("the answer ended after %d of %d tokens: %q", tokens, want, piece)
-		case err != nil:
-			return err
-		case !bytes.HasSuffix(piece, expected):
+		if err != nil {
+			return fmt.Errorf("the answer ended after %d of %d tokens: %w: %q", tokens, want, err, piece)
+		}
+		if expected = appendText(expected[:0], number+tokens, 1); !bytes.HasSuffix(piece, expected) {
 			return fmt.Errorf("%w: token %d is %q", errWrong, tokens, piece)
 		}
 		now := time.Now()
@@ -212,6 +161,46 @@ func (l *load) read(body io.Reader, sent time.Time, want int, ending string) err
 		last = now
 		l.tokens.Add(1)
 	}
+	rest, err := io.ReadAll(reader)
+	if err != nil || !bytes.Contains(rest, []byte(l.ending)) {
+		return errors.Join(err, fmt.Errorf("the answer has no end: %.300q", rest))
+	}
+	if l.api == responsesAPI { // its last events repeat the whole text
+		rest = bytes.ReplaceAll(rest, appendText(nil, number, want), nil)
+	}
+	if bytes.IndexByte(rest, tokenEnd) >= 0 {
+		return fmt.Errorf("%w: it goes on with %.300q", errWrong, rest)
+	}
+	l.note(func(s *samples) { s.longestGaps = append(s.longestGaps, longestGap) })
+	return nil
+}
+
+func (l *load) readWhole(body io.Reader, sent time.Time, number, want int) error {
+	reply, err := l.readReply(body, sent)
+	text := append(appendText([]byte(`"`), number, want), '"')
+	if err == nil && (!bytes.Contains(reply, text) || !bytes.Contains(reply, []byte(l.ending))) {
+		return fmt.Errorf("%w: %.300q", errWrong, reply)
+	}
+	return err
+}
+
+func (l *load) readEmbeddings(body io.Reader, sent time.Time, number int) error {
+	reply, err := l.readReply(body, sent)
+	_, data, _ := bytes.Cut(reply, []byte(`"data":`))
+	if err == nil && !bytes.HasPrefix(data, embeddings(number, l.parts)) {
+		return fmt.Errorf("%w: %.300q", errWrong, reply)
+	}
+	return err
+}
+
+// readReply counts an answer as whole even if it is shorter, since it then stands for one that began earlier.
+func (l *load) readReply(body io.Reader, sent time.Time) ([]byte, error) {
+	reply, err := io.ReadAll(body)
+	if took := time.Since(sent); err == nil {
+		l.note(func(s *samples) { s.firsts = append(s.firsts, took) })
+		l.tokens.Add(int64(l.length))
+	}
+	return reply, err
 }
 
 func (l *load) fail(err error) {

@@ -7,6 +7,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"runtime"
@@ -32,12 +33,13 @@ type settings struct {
 
 	dir, binary, other string
 	certificate        certificate
+	corpus             corpus
 }
 
 func main() {
 	var s settings
 	pflag.StringSliceVar(&s.runs, "run", defaultRuns,
-		"TRAFFIC/RELAY[/CLIENTS]: stream, keyed, private, gathered, whole, long, agent, messages or burst; "+
+		"TRAFFIC/RELAY[/CLIENTS]: "+strings.Join(slices.Sorted(maps.Keys(traits)), ", ")+", or several joined by +; "+
 			strings.Join(relayNames, ", ")+"; tls (the default), h2 or plain")
 	pflag.IntVar(&s.rounds, "rounds", 3, "times to make each run, in turn")
 	pflag.IntVar(&s.gateThreads, "gate-threads", runtime.NumCPU(), "the most threads of each gate")
@@ -75,6 +77,10 @@ func (s settings) runAll(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	s.corpus, err = readCorpus(ctx)
+	if err != nil {
+		return err
+	}
 	results := map[string][]result{}
 	for range s.rounds {
 		for _, name := range s.runs {
@@ -85,7 +91,7 @@ func (s settings) runAll(ctx context.Context) (err error) {
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-			fmt.Fprintf(os.Stderr, "%s: %.0f thousand tokens per CPU-second, of %.0f a second\n", name, r.speed(), r.tokens/r.seconds/1000)
+			fmt.Fprintf(os.Stderr, "%s: %.0f µs of CPU a request\n", name, r.requestUs())
 			results[name] = append(results[name], r)
 		}
 	}
@@ -106,8 +112,11 @@ type result struct {
 
 func (s settings) runOne(ctx context.Context, name string) (result, error) {
 	parts := strings.Split(name, "/")
-	shape, known := shapes[parts[0]]
-	if !known || len(parts) < 2 || !slices.Contains(relayNames, parts[1]) {
+	shape, err := parseShape(parts[0], s.tokens)
+	if err != nil {
+		return result{}, err
+	}
+	if len(parts) < 2 || !slices.Contains(relayNames, parts[1]) {
 		return result{}, fmt.Errorf("write it like stream/%s", relayNames[1])
 	}
 	clients := append(parts, "tls")[2]
@@ -116,16 +125,16 @@ func (s settings) runOne(ctx context.Context, name string) (result, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	fleet, err := startEngines(ctx, s.machines)
+	fleet, err := startEngines(ctx, s.machines, shape.ranks)
 	if err != nil {
 		return result{}, err
 	}
-	r, err := s.startRelay(ctx, parts[1], clients, fleet)
+	r, err := s.startRelay(ctx, parts[1], clients, fleet, shape.keyFlags)
 	if err != nil {
 		return result{}, err
 	}
 	defer r.stop()
-	return s.measure(ctx, r, newLoad(shape, s.tokens, r), strings.ReplaceAll(name, "/", "-"))
+	return s.measure(ctx, r, newLoad(shape, s.corpus, r), strings.ReplaceAll(name, "/", "-"))
 }
 
 func (s settings) measure(ctx context.Context, r *relay, l *load, label string) (result, error) {

@@ -18,13 +18,17 @@ func (r result) speed() float64 {
 	return r.tokens / (r.relayCPUS + r.gateCPUS) / 1000
 }
 
+// requestUs is the CPU of the relay and its gates for each request.
+func (r result) requestUs() float64 { return (r.relayCPUS + r.gateCPUS) / float64(len(r.firsts)) * 1e6 }
+
 func (r result) firstP99Ms() float64 { return quantileMs(r.firsts, 0.99) }
 
 var columns = []struct {
 	title, format string
 	value         func(result) float64
 }{
-	{"ktok/CPU-s", "%.0f", result.speed},
+	{"ktok/CPU-s", "%.1f", result.speed},
+	{"µs/request", "%.0f", result.requestUs},
 	{"relay µs/tok", "%.1f", func(r result) float64 { return r.relayCPUS / r.tokens * 1e6 }},
 	{"gates µs/tok", "%.1f", func(r result) float64 { return r.gateCPUS / r.tokens * 1e6 }},
 	{"controller µs/tok", "%.1f", func(r result) float64 { return r.controllerCPUS / r.tokens * 1e6 }},
@@ -69,7 +73,7 @@ func report(out io.Writer, names []string, results map[string][]result) error {
 		}
 	}
 	for _, name := range names {
-		if traffic, rest, _ := strings.Cut(name, "/"); shapes[traffic].keyPrefix != "" && results["stream/"+rest] != nil {
+		if traffic, rest, _ := strings.Cut(name, "/"); (traffic == "keyed" || traffic == "private") && results["stream/"+rest] != nil {
 			reportKeyCost(table, name, results[name], results["stream/"+rest])
 		}
 	}

@@ -41,7 +41,7 @@ type site struct {
 	err       error
 }
 
-func (s settings) startEbbgate(ctx context.Context, dir string, all engines, name, clients string) (*relay, error) {
+func (s settings) startEbbgate(ctx context.Context, dir string, all engines, name, clients string, keyFlags []string) (*relay, error) {
 	t := &site{settings: s, dir: dir, Engines: all, Join: name != "ebbgate-unjoined"}
 	if clients != "plain" {
 		t.Certificate = s.certificate.path
@@ -62,7 +62,8 @@ func (s settings) startEbbgate(ctx context.Context, dir string, all engines, nam
 	t.command(ctx, append([]string{"certs", "gate"}, gates...)...)
 	r := &relay{
 		url: func(larkspur.Pool, int) string { return router.URL }, transport: s.certificate.transport(clients),
-		apiKey: t.command(ctx, "keys", "add", "load"), profiled: []*local.Process{router, t.processes[0], t.processes[s.controllers]},
+		apiKey:   t.command(ctx, append([]string{"keys", "add", "load"}, keyFlags...)...),
+		profiled: []*local.Process{router, t.processes[0], t.processes[s.controllers]},
 	}
 	r.stop = t.start(ctx, &http.Client{Transport: s.certificate.transport("tls")})
 	if t.err != nil {
