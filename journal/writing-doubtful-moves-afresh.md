@@ -56,9 +56,31 @@ That settles doubts about tokens. A call must still not pass as text, and the co
 Now none of the 372 fails or differs, and the 432 greedy answers are still exact. The price is that a sampled answer's next prompt lacks any token that the stream left out.
 The dictated model writes the head of a call the same each time; a real one may not, and then only a repeat is left.
 
+## Recording the ids after all
+
+Counts could still agree by chance (X6003): a skipped special token beside a word that is one token more when it is read again, or just before a chunk of several tokens.
+We had twice turned `return_token_ids` down because 0.10.2 gives no ids for a swallowed step. That was the wrong question. The ids need not rebuild the prompt. They only have to test the one that the tokenizer gives.
+
+- A skipped special token is not swallowed. Its chunk has no text, but it has its id.
+- A swallowed step shows as a gap in the running count. The gate records a thinking tag there. If the tokenizer has that tag at that very place, and every other id agrees, the guess was right, since the parser changed its label there.
+- Later releases send the swallowed steps too, with an empty delta, if asked for ids. We read that in their source, and tested it only on our model of vLLM.
+
+So the mark has two checksums of ids, one up to the closing tag and one for the rest. There are two because a client may resume without its reasoning. The count of silent tokens, its three allowances and the tag that a continuation owed are gone.
+
+| Option | Why not, or why |
+|---|---|
+| Write afresh after any token that had no event of its own | Not built. It costs nothing until a move. But a busy vLLM merges chunks, and `stop` or one emoji hides a token, so most greedy answers would pause for as long as they had run |
+| A checksum of where each chunk's text ends | Not built. Within a merged chunk it is still a count |
+| The ids themselves, sent to the router | Not built. A client that resumes elsewhere would lack them, and event ids would grow with the answer |
+| **Checksums of the ids** | Exact, for about 10 bytes in each mark. vLLM then also lists the prompt's ids in its first chunk, so a request that says it is sampled is not asked for any |
+
+All four cases of `TestAnAnswerIsWrittenAfreshUnlessItsTextGivesTheVeryIDs` went on from an unproved prompt before. One had not been counted as a fault: the same text in other tokens, after which a greedy model may write other words.
+On real vLLM all 2,124 answers of the differential test are as before.
+
+We first removed the prompt's ids from completions too. The differential test failed at once: 0.10.2 sends them there to every client, unasked.
+
 ## What is left
 
 With `seed_oss`, whose parser waits for the end of the thinking, a sampled answer that moves before its call nearly always fails (R1).
 
-Counts can agree by chance, which is what remains of X6003. Only complete ids from the engine would end that.
 A call whose opening matches none of the patterns, or whose name comes over 128 bytes after it, would still pass as text.

@@ -131,7 +131,7 @@ func TestOnlyAnAnswerWhoseTextGivesOtherIDsIsWrittenAfresh(t *testing.T) {
 		vllm.Say(thought+"The v", "al", "ue"+end):   true,
 		vllm.Say(thought + "The<|im_start|>" + end): true,
 	} {
-		for _, q := range []question{{}, {Tools: true}, {Logprobs: true}, {Stop: []string{"END"}}, {API: completionsAPI}} {
+		for _, q := range []question{{}, {Tools: true}, {Logprobs: true}, {Stop: []string{"END"}}, {API: completionsAPI, MaxTokens: 200}} {
 			q.API, q.Script, q.Stream, q.Thinks = cmp.Or(q.API, chatAPI), script, true, true
 			want := c.direct(q)
 			id := c.site.Tap.Watch(int(want.Tokens) - 6)
