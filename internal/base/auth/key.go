@@ -59,8 +59,8 @@ type Key struct {
 	// running is the Keyring's, so that a reload does not reset it.
 	running  *running
 	standing Standing
-	// uncapped is set if the key has no cap, and is shared by its versions until one has.
-	uncapped *spell
+	// uncapped is set if the key has no cap. Each reload's copy of the key shares it, until a reload adds a cap.
+	uncapped *uncappedPeriod
 }
 
 // NewKey makes a key and its secret, which is not kept anywhere.
@@ -87,13 +87,14 @@ func (k *Key) Alias() string {
 // A tenant's is its Alias, since a site that gets its requests from a peer is not told its name.
 func (k *Key) Sender() string { return cmp.Or(k.tenantAlias, k.Name) }
 
-// spell is a time that comes to an end.
-type spell struct {
+// uncappedPeriod is a time in which a key has no max_concurrent. Its context ends when the key gets one.
+type uncappedPeriod struct {
 	ctx context.Context
 	end context.CancelFunc
 }
 
-// AfterCapped calls do, in its own goroutine, once a reload has given a cap to this key. It must have none, and come from a Keyring.
+// AfterCapped calls do, in its own goroutine, once a reload gives this key a cap. The key must have no cap yet, and must
+// come from a Keyring.
 func (k *Key) AfterCapped(do func()) (stop func() bool) {
 	if k.uncapped == nil { // a tenant's header has lifted its gateway's cap, which no reload changes
 		return func() bool { return true }
@@ -123,7 +124,7 @@ func (k *Key) normalize() error {
 	return k.normalizeSettings()
 }
 
-// normalizeSettings is the part of normalize that concerns what a tenant's header can set too.
+// normalizeSettings checks the settings that both the credentials file and a tenant's header can give.
 func (k *Key) normalizeSettings() error {
 	k.Priority = Priority(strings.ToLower(string(k.Priority)))
 	k.MayRunIn = fleet.Residency(strings.ToLower(string(k.MayRunIn)))

@@ -30,7 +30,7 @@ type Keyring struct {
 	running         running
 
 	reloading sync.Mutex
-	uncapped  map[string]*spell
+	uncapped  map[string]*uncappedPeriod
 	loaded    os.FileInfo
 
 	// These are read without the lock, which a hung disk may hold.
@@ -40,7 +40,7 @@ type Keyring struct {
 
 // Open loads a credentials file.
 func Open(path string) (*Keyring, error) {
-	ring := &Keyring{path: path, uncapped: map[string]*spell{}}
+	ring := &Keyring{path: path, uncapped: map[string]*uncappedPeriod{}}
 	if _, err := ring.Reload(); err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func New(keys ...Key) (*Keyring, error) {
 	if err := normalizeAll(keys); err != nil {
 		return nil, err
 	}
-	ring := &Keyring{uncapped: map[string]*spell{}}
+	ring := &Keyring{uncapped: map[string]*uncappedPeriod{}}
 	ring.install(keys)
 	return ring, nil
 }
@@ -63,7 +63,7 @@ func (k *Keyring) install(keys []Key) {
 	k.digest.Store(new(digestOf(keys)))
 	rank(keys)
 	for _, key := range keys {
-		key.running, key.uncapped = &k.running, k.spellOf(&key)
+		key.running, key.uncapped = &k.running, k.uncappedPeriodOf(&key)
 		byHash[key.SHA256], byAlias[key.Alias()] = &key, &key
 	}
 	k.callers.Store(int64(countCallers(keys)))
@@ -71,12 +71,13 @@ func (k *Keyring) install(keys []Key) {
 	k.byAlias.Store(&byAlias)
 }
 
-// spellOf begins, goes on with or ends a key's time without a cap. A key that is removed keeps its own, since it may come back.
-func (k *Keyring) spellOf(key *Key) *spell {
+// uncappedPeriodOf returns a key's uncappedPeriod, which it begins if need be. For a key with a cap it ends any period, and
+// returns nil. A removed key keeps its period, since the key may come back.
+func (k *Keyring) uncappedPeriodOf(key *Key) *uncappedPeriod {
 	current := k.uncapped[key.Name]
 	switch {
 	case key.MaxConcurrent == 0 && current == nil:
-		current = new(spell)
+		current = new(uncappedPeriod)
 		current.ctx, current.end = context.WithCancel(context.Background())
 		k.uncapped[key.Name] = current
 	case key.MaxConcurrent > 0 && current != nil:

@@ -29,7 +29,7 @@ type Standing struct {
 	Among uint32
 }
 
-// Standing is known once the key is in a Keyring.
+// Standing is the key's place among the others. It is zero until the key is in a Keyring.
 func (k *Key) Standing() Standing { return k.standing }
 
 func among(name string) uint32 { return max(crc32.ChecksumIEEE([]byte(name)), 1) }

@@ -12,8 +12,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// A tenant is a Key that is made for one request, from its gateway's key and a header. So all that tells API keys apart
-// tells tenants apart too, and a Keyring keeps nothing for a tenant between its requests.
+// A tenant is a Key that is made for one request, from its gateway's key and a header. So every feature that tells API
+// keys apart also tells tenants apart, and a Keyring keeps nothing for a tenant between its requests.
 
 const (
 	// tenantSeparator follows the gateway's part of a tenant's name and alias. No name in a credentials file can hold it.
@@ -28,7 +28,8 @@ var tenantPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@:/|+-]{0,127}$`
 // IsTenant reports whether the key was made from a gateway's header.
 func (k *Key) IsTenant() bool { return k.tenantAlias != "" }
 
-// caller returns the key that a request counts under: k itself, or the tenant that it names if it is a gateway's.
+// caller returns the key that a request counts under. That is k or, if k is a gateway's, the tenant that the header
+// names.
 func (k *Key) caller(header http.Header) (*Key, *chat.Error) {
 	values := header[chat.HeaderTenant]
 	switch {
@@ -104,8 +105,8 @@ func (k *Key) set(setting, value string) (err error) {
 	return nil
 }
 
-// FindGuest returns the Sender and Standing, at this site, of a key that another site names by its Alias and gives a rank.
-// It reports false unless this site has the same secret, of that key or of its gateway.
+// FindGuest looks up a key that another site names by its Alias and rank, and returns the key's Sender and Standing here.
+// It reports false unless this site has the same secret, for that key or for its gateway.
 func (k *Keyring) FindGuest(alias string, rank uint8) (sender string, standing Standing, known bool) {
 	switch key := k.FindAlias(alias); {
 	case key == nil:

@@ -10,13 +10,16 @@ import (
 const (
 	// spareWait is how often AwaitEither looks for room in its second budget.
 	spareWait = 100 * time.Millisecond
-	// longestRest is how long an overdrawn share keeps its turn with nothing to take.
+	// longestRest is how long the overdrawn share may be idle before another share takes its place.
 	longestRest = 5 * time.Second
 )
 
-// Budget is a number of bytes. A quarter is set aside, in equal parts, so that no keys can shut another out.
-// Beyond its part, a key may hold as much as it leaves free: half of the budget if it is alone, and less as others
-// fill it. That is Choudhury and Hahne's dynamic threshold, by which switches share a buffer among ports.
+// Budget is a number of bytes. A quarter is reserved, in equal parts for each key, so that no keys can shut another out.
+// Beyond its part, a key may hold as much as it leaves free: half of the budget if it is alone, and less as others fill
+// it. That is Choudhury and Hahne's dynamic threshold, by which switches share a buffer among ports.
+//
+// Invariant: used is the sum of held, and of all shares' bytes. Try never takes used over the limit; the methods for work
+// that is already owed can.
 type Budget struct {
 	limit int
 	keys  func() int
@@ -26,7 +29,8 @@ type Budget struct {
 	held map[string]int
 	// freed, if not nil, is closed at the next release.
 	freed chan struct{}
-	// overdrawn is the one share that may grow without room. It has had nothing to take since rested, unless that is zero.
+	// overdrawn is the one share that may grow without room: see Grow. rested is when it became idle, or zero if it is not
+	// idle.
 	overdrawn *Share
 	rested    time.Time
 }
@@ -77,7 +81,7 @@ type Share struct {
 // Share returns an empty share, charged to key.
 func (b *Budget) Share(key string) Share { return Share{budget: b, key: key} }
 
-// Key is whose the share is.
+// Key names the API key that the share is charged to.
 func (s *Share) Key() string { return s.key }
 
 // Bytes is what the share holds.
@@ -131,10 +135,11 @@ func (s *Share) Await(ctx context.Context, bytes int) bool {
 	return s.setWhen(ctx, bytes, func() bool { return b.fits(s.key, min(bytes, b.Largest())) })
 }
 
-// Grow waits for room for a share that cannot give back what it holds, and reports false if ctx ends first.
-// Its work is owed, so its key may have as much as if it were alone, while an eighth is left for the others' parts.
-// Such shares would wait for each other for ever, so one at a time goes on without room, until it is empty or has long been at rest.
-// That one may be slow, so meanwhile other keys may bring the total an eighth past the limit.
+// Grow enlarges a share that cannot give back what it holds. It waits for room, and reports false if ctx ends first.
+//
+// The work is already owed, so its key may have half of the budget, as long as an eighth stays free for other keys.
+// Growing shares could deadlock, so one at a time is overdrawn: it grows without room, until it is emptied or has been
+// idle for longestRest. That share may be slow, so meanwhile other keys may take the total an eighth past the limit.
 func (s *Share) Grow(ctx context.Context, bytes int) bool {
 	b := s.budget
 	s.setRested(time.Time{})
@@ -157,7 +162,8 @@ func (s *Share) Grow(ctx context.Context, bytes int) bool {
 	return bytes <= s.bytes
 }
 
-// Rest says that the share has used what it grew for, and waits for more to come. That may depend on those that wait for its turn.
+// Rest marks the share as idle until its next Grow. An idle share loses its overdraft in time, since its next bytes may
+// depend on a share that is waiting.
 func (s *Share) Rest() { s.setRested(time.Now()) }
 
 func (s *Share) setRested(since time.Time) {
@@ -191,8 +197,8 @@ func (s *Share) setWhen(ctx context.Context, bytes int, ready func() bool) bool 
 	}
 }
 
-// AwaitEither waits for a share of so many bytes, and reports false if ctx ends first. It is for memory that is held until
-// a client has read it, which can take minutes. So what a slow client leaves no room for in first takes its own key's part of spare.
+// AwaitEither waits for a share of first or, if that is full, of spare. It reports false if ctx ends first. It is for
+// memory that is held until a client has read it, since one slow client can keep first full for minutes.
 func AwaitEither(ctx context.Context, key string, bytes int, first, spare *Budget) (share Share, fits bool) {
 	share, overflow := first.Share(key), spare.Share(key)
 	for !fits && ctx.Err() == nil {

@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// metronome is one alarm that serves all of a process's periodic work, so that it wakes once for all of it.
+// metronome is one alarm that serves all of a process's periodic work, so that the process wakes only once for each beat.
 type metronome struct {
 	clock Clock
 	beatS float64
@@ -19,7 +19,7 @@ type metronome struct {
 }
 
 type listener struct {
-	// beats is its period, and leftBeats the wait for its next ring.
+	// beats is the listener's period, and leftBeats is the wait for its next ring.
 	beats, leftBeats int
 	rings            chan float64
 }

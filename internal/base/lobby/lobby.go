@@ -1,5 +1,8 @@
-// Package lobby bounds what a process spends on connections that have shown no credential, on all of its ports together.
-// Past the limit, the one that has waited longest is closed. Large ones go first while they hold over half of it, so that a few cannot turn out all the others.
+// Package lobby bounds the memory and files that a process spends on unauthenticated connections, over all of its ports.
+//
+// A connection waits in the lobby unless a request with a valid credential is using it. Past the limit, the connection
+// that has waited longest is closed. While large connections hold over half of the limit they are closed first, so that a
+// few cannot evict all the others.
 package lobby
 
 import (
@@ -20,19 +23,21 @@ const ConnBytes = 32 << 10
 // largeBytes is more than a handshake and ordinary headers are charged.
 const largeBytes = 4 * ConnBytes
 
-// Lobby holds the connections that wait: new ones, those kept alive, and those whose request has no valid key.
+// Lobby holds the waiting connections: new ones, idle ones, and those whose request has no valid key.
+//
+// Invariant: bytes is the sum of the waiting guests' charges, and is at most limitBytes whenever mu is free.
 type Lobby struct {
 	limitBytes, files int
 
 	mu      sync.Mutex
 	waiting list.List
 	bytes   int
-	// large lists those of the waiting that are charged over largeBytes, and bytesOfLarge is their sum.
+	// large lists the waiting guests that are charged over largeBytes, and bytesOfLarge is the sum of their charges.
 	large        list.List
 	bytesOfLarge int
 	// served counts the connections that a request with a credential is using.
 	served int
-	// replyBytes is what the Visits hold whose replies may wait.
+	// replyBytes is the memory held by Visits whose replies may wait for their readers.
 	replyBytes int
 }
 
@@ -52,7 +57,7 @@ func (l *Lobby) clientFiles() int { return l.files - l.files/4 }
 // Files is how many files the process may open.
 func (l *Lobby) Files() int { return l.files }
 
-// mostWaiting is how many connections may wait. Some always may, so that a crowded node can say that it is.
+// mostWaiting is how many connections may wait. It is never zero, so that a crowded node can still send refusals.
 func (l *Lobby) mostWaiting() int { return max(min(l.files/2, l.clientFiles()-l.served), l.files/16) }
 
 // Crowded reports whether requests with a credential hold all the files that clients may have.
@@ -82,8 +87,9 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 	return g
 }
 
-// Begin charges a request until End. If no other is open, the wait counts from now, and what was read is forgotten.
-// It reports false, and End need not follow, if the connection has been closed.
+// Begin charges a request to the connection until End. If no other request is open, the connection goes to the back of
+// the queue, and its earlier charges are dropped. Begin reports false if the connection has been closed; End need not
+// follow.
 func (g *Guest) Begin(bytes int) (open bool) {
 	g.lobby.mu.Lock()
 	defer g.lobby.mu.Unlock()
@@ -200,7 +206,8 @@ func (g *Guest) Context(ctx context.Context) context.Context {
 	return context.WithValue(ctx, guestKey{}, g)
 }
 
-// Vouch keeps a request's connection open until the request ends. It does nothing if that is in no lobby.
+// Vouch marks a request as authenticated, which takes its connection out of the lobby until the request ends. It does
+// nothing for a connection that is in no lobby.
 func Vouch(request context.Context) {
 	if v, found := request.Value(visitKey{}).(*Visit); found {
 		v.vouched.Store(true)

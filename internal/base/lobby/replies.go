@@ -5,10 +5,11 @@ import (
 	"sync/atomic"
 )
 
-// One request with a credential takes its whole connection out of the lobby, and on HTTP/2 hundreds of others may share that.
-// Closing it would end accepted answers. So the replies that nobody is charged for have room of their own, in which to wait for their readers.
+// One authenticated request takes its whole connection out of the lobby. On HTTP/2, hundreds of unauthenticated requests
+// may share that connection, and closing it would end accepted answers. So their replies, which no key is charged for,
+// have a bounded space of their own in which to wait for their readers.
 
-// Visit is one of a connection's many requests.
+// Visit is one request on an HTTP/2 connection.
 type Visit struct {
 	guest   *Guest
 	bytes   int

@@ -52,11 +52,11 @@ type conn struct {
 	open  *connSet
 	// unread is set if the last request's body was not read to its end.
 	unread atomic.Bool
-	// encrypted is set under TLS, above which the lines are counted.
+	// encrypted is set if the connection carries TLS. Header lines are then counted by decrypted.
 	encrypted bool
 	// requests counts those that are being served.
 	requests atomic.Int32
-	// headerLines counts those of a request of HTTP/1 that is still arriving. Once its headers are whole, parsed is set.
+	// headerLines counts the lines of an HTTP/1 request whose headers are still arriving. parsed is set once they are whole.
 	headerLines atomic.Int32
 	parsed      atomic.Bool
 	// idle is set between one request and the next, and multiplexed for HTTP/2.
@@ -77,7 +77,8 @@ func (n *Node) noteState(served net.Conn, state http.ConnState) {
 	}
 }
 
-// readPlain reads the plain text of HTTP/1. It judges the lines only when more are asked for, since the last read may have held a body too.
+// readPlain reads HTTP/1 and limits its header lines. It checks the count only at the next read, since the last one may
+// have held part of a body.
 func (c *conn) readPlain(plain net.Conn, into []byte) (int, error) {
 	if c.parsed.Load() {
 		return plain.Read(into)
@@ -94,7 +95,7 @@ func (c *conn) readPlain(plain net.Conn, into []byte) (int, error) {
 	return n, err
 }
 
-// Read takes what a waiting connection sends for headers.
+// Read charges the lobby for what a waiting connection sends, as if all of it were headers.
 func (c *conn) Read(into []byte) (n int, err error) {
 	if c.encrypted {
 		n, err = c.Conn.Read(into)
@@ -153,8 +154,9 @@ func HeaderBytes(header http.Header) (bytes int) {
 	return bytes
 }
 
-// noteRequests charges each request to its connection, which on HTTP/2 may have hundreds. A site's node leaves the vouching to its keyring. A standalone
-// node has none, so it vouches for every request but /metrics, whose reply is long enough to be left unread.
+// noteRequests charges each request to its connection's place in the lobby. On a site's node, the keyring calls
+// lobby.Vouch for each valid key. A standalone node has no keys, so every request is vouched for here, except /metrics,
+// whose long reply a client could leave unread.
 func (n *Node) noteRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := connOf(r.Context())

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
 )
 
 const certificateRereadPeriod = 5 * time.Second
@@ -60,7 +61,8 @@ func (c *publicCertificate) reread() {
 	}
 }
 
-// problems also tells of a renewal that never came. It is called each second, and so keeps an idle node's certificate fresh.
+// problems warns of files that cannot be read, and of a certificate that is about to expire. It is called each second,
+// which also keeps an idle node's certificate fresh.
 func (c *publicCertificate) problems() []string {
 	c.refresh()
 	leaf := c.current.Load().Leaf
@@ -71,5 +73,18 @@ func (c *publicCertificate) problems() []string {
 	case time.Until(leaf.NotAfter) < min(7*24*time.Hour, leaf.NotAfter.Sub(leaf.NotBefore)/10):
 		return []string{"its public_tls certificate is valid only until " + until}
 	}
+	return nil
+}
+
+func (n *Node) loadPublicTLS() error {
+	if !n.Config.PublicTLS.Enabled() || n.Identity.Role == pki.Gate {
+		return nil
+	}
+	n.public = &publicCertificate{files: n.Config.PublicTLS, period: certificateRereadPeriod, log: n.Log}
+	if err := n.public.read(); err != nil {
+		return err
+	}
+	n.PublicTLS = n.public.config()
+	n.Warn(n.public.problems)
 	return nil
 }

@@ -30,7 +30,7 @@ func (n *Node) Current() *config.Config {
 	return cmp.Or(n.reloaded, n.Config)
 }
 
-// Warn has the leader's status carry what check returns.
+// Warn adds a check, whose problems appear in the leader's status under this node's name.
 func (n *Node) Warn(check func() []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -77,8 +77,8 @@ func (n *Node) WatchConfig(ctx context.Context, role Reloader) {
 	file := newConfigFile(n.flags.ConfigPath, n.Config)
 	settled := false
 	n.Clock.Every(ctx, n.Clock.Seconds(reloadPeriod), func() {
-		// A file that is still being written can be valid, so it must first rest for a period.
-		// One that was refused is tried again, since a profile that it names may follow it.
+		// A file that is still being written can be valid, so it must first be unchanged for a period. A refused file is tried
+		// again, since a profile that it names may be written later.
 		if file.reread() {
 			settled = false
 		} else if !settled {

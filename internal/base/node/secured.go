@@ -39,7 +39,8 @@ func (l *secured) acceptAll(ctx context.Context) {
 	}
 }
 
-// shakeHands also passes on a connection that has failed. It keeps its error, which net/http answers and logs.
+// shakeHands passes a connection on even if its handshake fails. The connection keeps the error, which net/http answers
+// and logs.
 func (l *secured) shakeHands(ctx context.Context, beneath *conn) {
 	beneath.encrypted = true
 	above := tls.Server(beneath, l.config)

@@ -11,7 +11,7 @@ import (
 
 // These limits are in real time: they guard against clients, who keep no site clock.
 const (
-	// A body has bodyTimeout in hand, and earns a second, up to that again, for each leastBytesPerS that it sends.
+	// A body's deadline starts bodyTimeout ahead. Each leastBytesPerS received adds a second, up to bodyTimeout from now.
 	bodyTimeout    = time.Minute
 	leastBytesPerS = 8 << 10
 	// unreadTimeout is how long a reply waits for the rest of a body that nobody wants, in the hope of keeping the connection.
@@ -19,7 +19,8 @@ const (
 	// Each writeBytes of a reply has a deadline, which is moved at most once a deadlineStep.
 	writeBytes   = 64 << 10
 	deadlineStep = time.Second
-	// unchargedTimeout is for a reply that there is no room to keep. It is sent if its client has a window open.
+	// unchargedTimeout is the deadline of a reply that the lobby has no room for. Such a reply is sent only if the client
+	// can take it at once.
 	unchargedTimeout = 10 * time.Millisecond
 )
 
@@ -39,7 +40,7 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 		return
 	}
 	body := &timedBody{ReadCloser: r.Body, control: control}
-	body.earn(bodyTimeout)
+	body.extendDeadline(bodyTimeout)
 	reply.body = body
 	timed := *r // net/http looks at the type of the original's body
 	timed.Body = body
@@ -62,24 +63,24 @@ type timedBody struct {
 	io.ReadCloser
 	control  *http.ResponseController
 	due, set time.Time
-	// handlers is set once the handler has set a deadline of its own.
-	whole, handlers bool
+	// whole is set at the body's end, and handlerDeadline once the handler has set a deadline of its own.
+	whole, handlerDeadline bool
 }
 
 func (b *timedBody) Read(into []byte) (int, error) {
 	n, err := b.ReadCloser.Read(into)
 	switch {
-	case b.whole, b.handlers && err == nil:
+	case b.whole, b.handlerDeadline && err == nil:
 	case err == io.EOF:
 		b.whole = true
 		_ = b.control.SetReadDeadline(time.Time{}) // from here on it would cancel the request
 	case err == nil:
-		b.earn(time.Duration(n) * time.Second / leastBytesPerS)
+		b.extendDeadline(time.Duration(n) * time.Second / leastBytesPerS)
 	}
 	return n, err
 }
 
-func (b *timedBody) earn(credit time.Duration) {
+func (b *timedBody) extendDeadline(credit time.Duration) {
 	b.due = b.due.Add(credit)
 	if latest := time.Now().Add(bodyTimeout); b.set.IsZero() || b.due.After(latest) {
 		b.due = latest
@@ -96,10 +97,10 @@ type timedWriter struct {
 	control *http.ResponseController
 	conn    *conn
 	// multiplexed is set for HTTP/2, where a deadline ends a stream even if nothing is being written.
-	multiplexed bool
-	handlers    bool
-	armedAt     time.Time
-	body        *timedBody
+	multiplexed     bool
+	handlerDeadline bool
+	armedAt         time.Time
+	body            *timedBody
 	// visit is set for HTTP/2.
 	visit   *lobby.Visit
 	refused bool
@@ -132,7 +133,7 @@ func (w *timedWriter) finish() {
 }
 
 func (w *timedWriter) timed(write func() error) error {
-	if w.handlers {
+	if w.handlerDeadline {
 		return write()
 	}
 	w.arm()
@@ -159,13 +160,13 @@ func (w *timedWriter) Write(data []byte) (written int, err error) {
 func (w *timedWriter) FlushError() error { return w.timed(w.control.Flush) }
 
 func (w *timedWriter) SetWriteDeadline(deadline time.Time) error {
-	w.handlers = true
+	w.handlerDeadline = true
 	return w.control.SetWriteDeadline(deadline)
 }
 
 func (w *timedWriter) SetReadDeadline(deadline time.Time) error {
 	if w.body != nil {
-		w.body.handlers = true
+		w.body.handlerDeadline = true
 	}
 	return w.control.SetReadDeadline(deadline)
 }

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// A process gets all its threads as soon as it uses busyCores, and goes back to one after calmLooks under half of that.
+	// CPU use is sampled every lookS. A process gets all its threads as soon as it uses busyCores, and goes back to one
+	// thread after calmLooks samples under half of that.
 	busyCores = 0.2
 	calmLooks = 10
 	lookS     = 0.5
@@ -19,27 +20,27 @@ const (
 // SpareThreads runs Go code on one thread while the process has little to do, until ctx ends. With
 // more, each goroutine that becomes ready wakes another thread, which mostly finds nothing.
 func SpareThreads(ctx context.Context, clk clock.Clock) {
-	most, thrift := runtime.GOMAXPROCS(0), thrift{}
+	most, chooser := runtime.GOMAXPROCS(0), threadChooser{}
 	defer runtime.GOMAXPROCS(most)
 	lastAt, lastUsed := time.Now(), cpuUsed()
 	clk.Every(ctx, lookS*clk.Scale(), func() {
 		at, used := time.Now(), cpuUsed()
-		runtime.GOMAXPROCS(thrift.threads(float64(used-lastUsed)/float64(at.Sub(lastAt)), most)) // it stops the world only for a change
+		runtime.GOMAXPROCS(chooser.threads(float64(used-lastUsed)/float64(at.Sub(lastAt)), most)) // it stops the world only for a change
 		lastAt, lastUsed = at, used
 	})
 }
 
-// thrift counts the calm looks that a process still owes.
-type thrift struct{ owed int }
+// threadChooser chooses the number of threads. calmLeft is how many more calm samples it takes to go back to one.
+type threadChooser struct{ calmLeft int }
 
-func (t *thrift) threads(cores float64, most int) int {
+func (t *threadChooser) threads(cores float64, most int) int {
 	switch {
 	case cores > busyCores:
-		t.owed = calmLooks
-	case cores < busyCores/2 && t.owed > 0:
-		t.owed--
+		t.calmLeft = calmLooks
+	case cores < busyCores/2 && t.calmLeft > 0:
+		t.calmLeft--
 	}
-	if t.owed > 0 {
+	if t.calmLeft > 0 {
 		return most
 	}
 	return 1

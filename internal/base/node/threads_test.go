@@ -7,7 +7,7 @@ import (
 )
 
 func TestThreadsComeAtOnceAndGoSlowly(t *testing.T) {
-	var th thrift
+	var th threadChooser
 	assert.Equal(t, 1, th.threads(0.15, 8))
 	assert.Equal(t, 8, th.threads(0.25, 8))
 	for range 3 * calmLooks {

@@ -43,7 +43,9 @@ func ReadPin(dir string) (Pin, error) {
 }
 
 // Pin names the authorities that the node trusts now.
-func (id *Identity) Pin() Pin { return Pin(strings.Join(pinsOf(id.papers.Load().authorities), ",")) }
+func (id *Identity) Pin() Pin {
+	return Pin(strings.Join(pinsOf(id.credentials.Load().authorities), ","))
+}
 
 // Replace takes some authorities out of a pin, and then puts others in.
 func (p Pin) Replace(out, in Pin) Pin {
@@ -67,16 +69,16 @@ func stageOf(issuerID []byte, authorities []*x509.Certificate) Stage {
 	return Stage(crc32.ChecksumIEEE(slices.Concat(issuerID, []byte(strings.Join(pins, ",")))) | 1)
 }
 
-// Stage is the node's own. An enrolled node has that of the controller that last signed for it.
+// Stage is the node's own stage. An enrolled node has the stage of the controller that last signed its certificate.
 func (id *Identity) Stage() Stage {
-	own := id.papers.Load()
+	own := id.credentials.Load()
 	if own.authorityID != nil {
 		return stageOf(own.authorityID, own.authorities)
 	}
 	return stageOf(own.Leaf.AuthorityKeyId, own.authorities)
 }
 
-// StageOf is that of the controller at the other end of an enrolment.
+// StageOf is the stage of the controller at the other end of an enrolment.
 func StageOf(state tls.ConnectionState) Stage {
 	return stageOf(state.PeerCertificates[0].AuthorityKeyId, state.PeerCertificates[1:])
 }
@@ -133,35 +135,37 @@ func (id *Identity) Adopt(state tls.ConnectionState, certificate []byte) error {
 		return fmt.Errorf("the new certificate: %w", err)
 	}
 	chain := tls.Certificate{Certificate: [][]byte{leaf.Raw, controller.Raw}, PrivateKey: id.key, Leaf: leaf}
-	id.papers.Store(&papers{Certificate: chain, trust: site, authorityID: controller.AuthorityKeyId})
+	id.credentials.Store(&credentials{Certificate: chain, trust: site, authorityID: controller.AuthorityKeyId})
 	id.signers.Clear() // it may have dropped their authority
 	return nil
 }
 
-// meeting is what a handshake showed of a controller or a relay.
-type meeting struct {
+// handshake records when a controller or a relay showed its certificate, and whether this node trusted it.
+type handshake struct {
 	at      time.Time
 	trusted bool
 }
 
-func (id *Identity) noteMeeting(peer *x509.Certificate, trusted bool) {
+func (id *Identity) noteHandshake(peer *x509.Certificate, trusted bool) {
 	if role := peerIn(peer).Role; role == Controller || role == Relay {
-		id.met.Store(&meeting{at: time.Now(), trusted: trusted})
+		id.lastHandshake.Store(&handshake{at: time.Now(), trusted: trusted})
 	}
 }
 
-// MetStranger reports whether the last controller or relay that a node met was of no authority that it trusts, and when that was.
-func (id *Identity) MetStranger() (stranger bool, metAt time.Time) {
-	met := id.met.Load()
+// LastDistrusted reports whether this node distrusted the last controller or relay that it dialled, and when that was. It is
+// a sign that the site's authority has changed.
+func (id *Identity) LastDistrusted() (stranger bool, metAt time.Time) {
+	met := id.lastHandshake.Load()
 	if met == nil {
 		return false, time.Time{}
 	}
 	return !met.trusted, met.at
 }
 
-// WithEnrolment lets in, beside those whom config does, anyone who asks for EnrolProtocol. Such a caller has proved only its key.
+// WithEnrolment extends a server's config to accept anyone who asks for EnrolProtocol. Such a caller has proved only that
+// it holds its key.
 func (id *Identity) WithEnrolment(config *tls.Config) *tls.Config {
-	own := id.papers.Load()
+	own := id.credentials.Load()
 	chain := tls.Certificate{Certificate: [][]byte{own.Leaf.Raw}, PrivateKey: id.key}
 	for _, authority := range own.authorities {
 		chain.Certificate = append(chain.Certificate, authority.Raw)
@@ -182,7 +186,7 @@ func (id *Identity) WithEnrolment(config *tls.Config) *tls.Config {
 
 // Application is what a caller of EnrolProtocol has proved.
 type Application struct {
-	// Peer has the role and the name that it asks for. Renewal is set if the site already knows Key by those.
+	// Peer has the role and the name that the caller asks for. Renewal is set if its certificate already has those.
 	Peer
 	Key     ed25519.PublicKey
 	Renewal bool
@@ -198,13 +202,13 @@ func (id *Identity) Application(state tls.ConnectionState) (Application, error) 
 	if !isEd25519 || !peer.Role.Enrols() {
 		return Application{}, errors.New("only a gate or a router can enrol, with an Ed25519 key")
 	}
-	renewal := id.papers.Load().check(state.PeerCertificates, peer.Name, peer.Role) == nil
+	renewal := id.credentials.Load().check(state.PeerCertificates, peer.Name, peer.Role) == nil
 	return Application{Peer: peer, Key: key, Renewal: renewal}, CheckName(peer.Name)
 }
 
 // Vouch signs an applicant's certificate with this controller's own key, so that the authority's can stay offline.
 func (id *Identity) Vouch(node Application, lifetime time.Duration) ([]byte, error) {
-	own := id.papers.Load().Leaf
+	own := id.credentials.Load().Leaf
 	template := nodeTemplate(node.Peer, lifetime)
 	if own.NotAfter.Before(template.NotAfter) {
 		template.NotAfter = own.NotAfter

@@ -104,7 +104,7 @@ func (id *Identity) foreignConfig(pins func() Pins, roles ...Role) *tls.Config {
 
 // withAuthorities is the node's chain and then its site's authorities, for a far end that has only their pin.
 func (id *Identity) withAuthorities() *tls.Certificate {
-	own := id.papers.Load()
+	own := id.credentials.Load()
 	shown := own.Certificate
 	shown.Certificate = slices.Clone(shown.Certificate)
 	for _, authority := range own.authorities {

@@ -21,16 +21,17 @@ import (
 // It is safe for concurrent use.
 type Identity struct {
 	Peer
-	key    ed25519.PrivateKey
-	papers atomic.Pointer[papers]
+	key         ed25519.PrivateKey
+	credentials atomic.Pointer[credentials]
 	// signers maps each signerClaim already checked to its signer.
 	signers sync.Map
-	// met is the last controller or relay that this node dialed.
-	met atomic.Pointer[meeting]
+	// lastHandshake is the outcome of this node's last handshake with a controller or a relay.
+	lastHandshake atomic.Pointer[handshake]
 }
 
-// papers are what an enrolled node replaces when it renews.
-type papers struct {
+// credentials is a node's certificate chain and the authorities that it trusts. An enrolled node replaces both at each
+// renewal.
+type credentials struct {
 	tls.Certificate
 	trust
 	// authorityID names the authority at the top of an enrolled node's chain.
@@ -53,7 +54,7 @@ func Load(dir, name string) (*Identity, error) {
 	}
 	id, err := newIdentity(own, authorities)
 	if err == nil {
-		err = id.papers.Load().check([]*x509.Certificate{own.Leaf}, name, Roles...)
+		err = id.credentials.Load().check([]*x509.Certificate{own.Leaf}, name, Roles...)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -73,7 +74,7 @@ func newIdentity(own tls.Certificate, authorities []*x509.Certificate) (*Identit
 		return nil, errors.New("the key must be Ed25519")
 	}
 	id := &Identity{Peer: peerIn(own.Leaf), key: key}
-	id.papers.Store(&papers{Certificate: own, trust: newTrust(authorities)})
+	id.credentials.Store(&credentials{Certificate: own, trust: newTrust(authorities)})
 	return id, nil
 }
 
@@ -99,11 +100,11 @@ func LoadAll(dir string) (identities []*Identity, err error) {
 }
 
 // Expires is when the certificate stops being accepted.
-func (id *Identity) Expires() time.Time { return id.papers.Load().Leaf.NotAfter }
+func (id *Identity) Expires() time.Time { return id.credentials.Load().Leaf.NotAfter }
 
 // ExpiryWarning says that the certificate will soon run out, or is empty: for its last 30 days, or the last third of a short life.
 func (id *Identity) ExpiryWarning() string {
-	leaf := id.papers.Load().Leaf
+	leaf := id.credentials.Load().Leaf
 	if time.Until(leaf.NotAfter) > min(30*24*time.Hour, leaf.NotAfter.Sub(leaf.NotBefore.Add(backdating))/3) {
 		return ""
 	}
@@ -113,16 +114,17 @@ func (id *Identity) ExpiryWarning() string {
 
 // Site is a short name for the authority that vouches for the node, and so for its site.
 func (id *Identity) Site() string {
-	own := id.papers.Load()
+	own := id.credentials.Load()
 	if own.authorityID != nil {
 		return siteOf(own.authorityID)
 	}
 	return siteOf(own.Leaf.AuthorityKeyId)
 }
 
-// TrustedSites has that name for each authority that the node trusts. There are two while one replaces the other.
+// TrustedSites has a name, as Site gives it, for each authority that the node trusts. There are two while one replaces
+// the other.
 func (id *Identity) TrustedSites() (sites []string) {
-	for _, authority := range id.papers.Load().authorities {
+	for _, authority := range id.credentials.Load().authorities {
 		sites = append(sites, siteOf(authority.SubjectKeyId))
 	}
 	return sites
@@ -158,7 +160,7 @@ func (id *Identity) clientConfig(name string, roles ...Role) *tls.Config {
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		err := verify(state)
-		id.noteMeeting(state.PeerCertificates[0], err == nil)
+		id.noteHandshake(state.PeerCertificates[0], err == nil)
 		return err
 	}
 	return config
@@ -166,11 +168,13 @@ func (id *Identity) clientConfig(name string, roles ...Role) *tls.Config {
 
 func (id *Identity) tlsConfig(name string, roles ...Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &id.papers.Load().Certificate, nil },
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &id.papers.Load().Certificate, nil },
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &id.credentials.Load().Certificate, nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &id.credentials.Load().Certificate, nil
+		},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return id.papers.Load().check(state.PeerCertificates, name, roles...)
+			return id.credentials.Load().check(state.PeerCertificates, name, roles...)
 		},
 	}
 }
@@ -180,7 +184,7 @@ var feedSigning = &ed25519.Options{Context: "ebbgate plan"}
 
 // Certificate is the DER chain that travels with this node's signatures.
 func (id *Identity) Certificate() []byte {
-	return slices.Concat(id.papers.Load().Certificate.Certificate...)
+	return slices.Concat(id.credentials.Load().Certificate.Certificate...)
 }
 
 // Sign signs a controller's plan, or another node's report.
@@ -202,7 +206,7 @@ func (id *Identity) VerifyFrom(want Peer, certificate, message, signature []byte
 		if err != nil {
 			return err
 		}
-		if err := id.papers.Load().check(chain, want.Name, want.Role); err != nil {
+		if err := id.credentials.Load().check(chain, want.Name, want.Role); err != nil {
 			return err
 		}
 		key, isEd25519 := chain[0].PublicKey.(ed25519.PublicKey)

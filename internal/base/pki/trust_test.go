@@ -26,11 +26,11 @@ func TestOnlyAControllerVouchesAndOnlyForAGateOrARouter(t *testing.T) {
 	site, foreign := identities(), identities()
 	// accepted says whether the site takes a certificate that signer made, shown beside that of shown.
 	accepted := func(role Role, signer, shown *Identity) bool {
-		der, err := x509.CreateCertificate(rand.Reader, nodeTemplate(Peer{role, "new"}, time.Hour), signer.papers.Load().Leaf, signer.key.Public(), signer.key)
+		der, err := x509.CreateCertificate(rand.Reader, nodeTemplate(Peer{role, "new"}, time.Hour), signer.credentials.Load().Leaf, signer.key.Public(), signer.key)
 		require.NoError(t, err)
 		leaf, err := x509.ParseCertificate(der)
 		require.NoError(t, err)
-		return site[Router].papers.Load().check([]*x509.Certificate{leaf, shown.papers.Load().Leaf}, "new", role) == nil
+		return site[Router].credentials.Load().check([]*x509.Certificate{leaf, shown.credentials.Load().Leaf}, "new", role) == nil
 	}
 	for _, role := range Roles {
 		for _, by := range Roles {

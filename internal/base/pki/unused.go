@@ -8,8 +8,8 @@ import (
 	"syscall"
 )
 
-// unusedFile lies beside a new authority until a site first starts under it. It holds its own inode number and time of birth,
-// and the host's boot id. So neither a copy of it nor a disk image that is booted again passes for it.
+// unusedFile lies beside a new authority until a site first starts under it. The file holds its own inode number and
+// creation time, and the host's boot id. So neither a copy nor a disk image that is booted again passes for the original.
 const unusedFile = "ca.unused"
 
 func markUnused(dir string) error {

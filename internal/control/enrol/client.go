@@ -113,7 +113,7 @@ func (c *Client) awaitRenewal(ctx context.Context, failed bool) bool {
 	for pause(ctx, min(lookPeriod, period)) {
 		// While the site's authority is changing, the node asks at once, and then backs off until the leader's stage changes
 		// again.
-		stranger, metAt := c.Identity.MetStranger()
+		stranger, metAt := c.Identity.LastDistrusted()
 		waited := time.Since(askedAt)
 		if !time.Now().Before(dueAt) || stranger && waited >= askedAt.Sub(metAt) ||
 			c.behind() && (c.leadersStage() != c.wanted || waited >= min(askedAt.Sub(c.wantedSince), followRetry)) {

@@ -16,9 +16,9 @@ const (
 	reservePeriodS    = 0.5
 )
 
-// LimitGarbage keeps the collector's reserve small until ctx ends. Go's reserve is a share of the
-// whole heap. A router's is mostly prompts and buffers, which cost nothing to collect, so they earn none.
-// But long prompts make much garbage, so the reserve also holds a second of that.
+// LimitGarbage lowers GOGC until ctx ends. Go lets garbage grow in proportion to the whole heap. But a router's heap is
+// mostly prompts and buffers, which cost nothing to scan, so here only the scanned bytes count. Long prompts make garbage
+// fast, so at least one second's allocation is always allowed.
 func LimitGarbage(ctx context.Context) { paceCollector(ctx, gcPercent) }
 
 // heap is what the collector's pace is chosen by.
