@@ -15,11 +15,12 @@ import (
 type change struct {
 	submit  *command.Request
 	release string
-	// by is zero for one that cannot wait.
+	// by is when the change must be in the ledger. It is zero for a change that cannot wait.
 	by time.Time
 }
 
-// inTurn puts first the changes that cannot wait, and then the soonest. A submission stays ahead of the release that it makes up for.
+// inTurn orders the changes: those that cannot wait, and then the soonest. A submission stays ahead of the release of the
+// command that it replaces.
 func (todo changes) inTurn(h history, now time.Time) (turns []change) {
 	by := func(start time.Time, lead time.Duration) time.Time {
 		if start.Before(now.Add(command.SkewS * time.Second)) {
@@ -47,8 +48,8 @@ func (todo changes) inTurn(h history, now time.Time) (turns []change) {
 	return turns
 }
 
-// apply adds to problems the events whose commands the ledger refuses. When the next poll is due, it leaves
-// what can wait, so that a long timetable and a slow disk do not keep an urgent call from being seen.
+// apply makes the changes, and adds to problems each event whose command the ledger refuses. Once the next poll is due it
+// leaves the changes that can wait, so that a long timetable and a slow disk cannot delay an urgent call.
 func (p *poller) apply(ctx context.Context, turns []change, problems map[string]error) error {
 	began, couldWait := time.Now(), false
 	for _, turn := range turns {

@@ -17,9 +17,9 @@ func (r record) goesOnIn(d directive, now time.Time) bool {
 		r.Start.Before(d.whole.to) && r.until.After(d.whole.from.Add(rounding)) && !d.whole.from.After(latestStart)
 }
 
-// baselineGroup finds the baseline of an interval that is counted from present power, or returns "".
-// An interval goes on, with its baseline, if another event splits it or the utility only moves its end.
-// A baseline that has been measured outranks that of a command which only waits.
+// baselineGroup names the baseline that an interval shares under relative_to_present, or returns "" if it needs a new
+// one. An interval keeps its baseline if another event splits it, or if the utility only moves its end. A started
+// command's measured baseline is preferred to that of a scheduled one.
 func (h history) baselineGroup(d directive, noted memos, now time.Time) (group string) {
 	records := slices.DeleteFunc(slices.Clone(h[d.eventID]), func(r record) bool { return !r.goesOnIn(d, now) })
 	isPaused := func(r record) bool { return noted.get(pausedKey+r.ID) != "" }
@@ -44,7 +44,8 @@ func (h history) baselineGroup(d directive, noted memos, now time.Time) (group s
 	return group
 }
 
-// notePauses marks the started commands that are released while their intervals go on, until those end or are withdrawn.
+// notePauses marks each started command that is released while its interval goes on, as when another event outranks it.
+// The mark lasts until the interval ends or is withdrawn.
 func (asked demands) notePauses(h history, releasing []string, now time.Time) {
 	paused := map[string]bool{}
 	for eventID, records := range h {

@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// An event that starts "now" for no time and has no intervals may be a standing request for reports, or the cancellation of
-// one that had other times. Only its past tells which. In doubt it is a request: better a report too many than none.
+// An event is bare if it starts "now", lasts no time and has no intervals. That may be a standing request for reports, or
+// the cancellation of an event that had other times. Only its history tells which. In doubt it is a request, since an
+// extra report does less harm than a missing one.
 
 // creationStamp tells an event from a deleted one that had its id.
 func (e event) creationStamp() string { return e.Created.UTC().Format(time.RFC3339Nano) }
@@ -19,8 +20,9 @@ func (e event) isDraft() bool {
 	return len(t.slots) == 0 && (e.Period.Start == nil || e.Period.Start.IsZero())
 }
 
-// noteTimed notes the events that ask for reports and have had other times. Each is noted once in a spell, and again while it is bare,
-// so that more events than the ledger has room for do not push each other out at every round.
+// noteTimed records which events ask for reports and have had other times than a bare event's. Each is written once for
+// each lead, and again while it is bare. Otherwise more events than the ledger has room for would evict each other at
+// every round.
 func (r *reporter) noteTimed(events map[string]event, kept map[string]layout, recorded history, noted memos) {
 	timed := map[string]string{}
 	for id, e := range events {

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// masksOf returns the times and priorities of an event in doubt, which need no unit. They ask nothing, but outrank.
-// An event that may never be usable has none unless it has commands open, since it would keep the site from any call.
+// masksOf returns directives with the times and priority of an unusable event. They ask for nothing, but still outrank
+// other events. An event that may never be usable gets none unless it has open commands, or it could block every call.
 func (v *VEN) masksOf(e event, doubt error, records []record, now time.Time) (masks []directive) {
 	t, err := timetableOf(e, v.cfg.Grid.ClientName)
 	hasCommands := slices.ContainsFunc(records, func(r record) bool { return r.Open() })
@@ -31,7 +31,8 @@ func (v *VEN) masksOf(e event, doubt error, records []record, now time.Time) (ma
 	return masks
 }
 
-// awaitsDoubt reports whether a command's interval is still asked for, and an event in doubt bears on it. It then stays as it is.
+// awaitsDoubt reports whether a command's interval is still asked for, but an unusable event outranks it. The command is
+// then left as it is.
 func (asked demands) awaitsDoubt(r record) bool {
 	i := slices.IndexFunc(asked.intervals, r.isOf)
 	return i >= 0 && slices.ContainsFunc(asked.masks, func(mask directive) bool {

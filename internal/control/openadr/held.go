@@ -10,21 +10,23 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// holds is when commands held the site back, as far as this leader has seen. A ceiling that is in force need not.
+// holds records when commands held the site's power down, as far as this leader has seen. A ceiling can be in force
+// without doing so.
 type holds struct {
-	// watched is the time that it speaks for.
+	// watched is the time for which this leader has kept the record.
 	watched span
 	// spans are in order. One that goes on ends at forever.
 	spans []hold
 }
 
-// hold has the most that the site would have drawn in it. A ceiling far above that was not the cause.
+// hold is one such time. uncutKW is the most that the site would have drawn, so a ceiling far above that was not the
+// cause.
 type hold struct {
 	span
 	uncutKW float64
 }
 
-// note takes a look at status. A hold lasts for a baseline's window at least, so looks that are closer than that miss none.
+// note samples status. A hold lasts at least a baseline's window, so samples that are closer than that miss none.
 func (h *holds) note(now time.Time, status *api.Status, clockScale float64) {
 	const mostSpans = 1000
 	held := !status.Uncut()

@@ -209,7 +209,7 @@ func TestTheSameCallOfNowRunsAgainLongAfterLevel0(t *testing.T) {
 		l.publish("e", asks(startNow, "PT10S", simpleLevel, 1))
 		time.Sleep(10 * time.Second)
 		l.publish("e", asks(startNow, "PT10S", simpleLevel, 0))
-		time.Sleep(afterlife + 20*time.Second)
+		time.Sleep(keepAfterEnd + 20*time.Second)
 		l.publish("e", asks(startNow, "PT10S", simpleLevel, 1))
 		assert.Equal(t, []string{"e 400 completed", "e 400 active"}, l.ledger())
 	})

@@ -11,8 +11,9 @@ import (
 	"time"
 )
 
-// layout is what an event's reports are laid out by. An event may be cancelled, rewritten or no longer listed while reports
-// on what has run are owed, so the ledger keeps it for whoever leads then. Its JSON form is a stored format.
+// layout is the times and descriptors from which an event's reports are made. An event may be cancelled, rewritten or
+// unlisted while reports are still owed, so the ledger keeps the layout for whoever leads then. Its JSON form is a stored
+// format.
 type layout struct {
 	Created time.Time     `json:"created,omitzero"`
 	Rows    []row         `json:"rows,omitempty"`
@@ -132,15 +133,15 @@ func (l layout) asideID(eventID string) string {
 	return eventID + "." + digestOf([]any{l.start().UnixMilli(), l.Replaced.UnixMilli(), l.Asked})
 }
 
-// eventOfLayout takes a layout's id.
+// eventOfLayout returns the event's id, given a layout's.
 func eventOfLayout(id string) string {
 	eventID, _, _ := strings.Cut(id, ".")
 	return eventID
 }
 
-// keepLayout notes that of an event which asks for reports, from a while before it begins.
+// keepLayout records the layout of an event that asks for reports, from shortly before the event begins.
 func (r *reporter) keepLayout(noted memos, eventID string, l layout, now time.Time) {
-	ahead := afterlife + time.Duration(r.cfg.Grid.PollPeriodS()*float64(time.Second))
+	ahead := keepAfterEnd + time.Duration(r.cfg.Grid.PollPeriodS()*float64(time.Second))
 	if len(l.Asked) > 0 && l.beginsBy(now.Add(ahead)) {
 		noted.setLayout(eventID, l)
 	} else {
@@ -148,7 +149,8 @@ func (r *reporter) keepLayout(noted memos, eventID string, l layout, now time.Ti
 	}
 }
 
-// outlived returns the layouts of the events that the polls no longer give, or give as cancelled or with other series, and that may be owed reports.
+// outlived returns the kept layouts that may still be owed reports, although their events are now unlisted, cancelled or
+// rewritten.
 func (r *reporter) outlived(ctx context.Context, noted memos, events map[string]event, recorded history, now time.Time) map[string]layout {
 	waiting := r.outbox.eventIDs()
 	layouts, reachable := map[string]layout{}, events != nil
@@ -173,7 +175,7 @@ func (r *reporter) outlived(ctx context.Context, noted memos, events map[string]
 			}
 		}
 		// The VTN's clock may be a little ahead, but an event that is unlisted long before its end is not the site's.
-		if len(l.Asked) == 0 || l.end().Sub(now) > afterlife || now.Sub(l.end()) > owedFor {
+		if len(l.Asked) == 0 || l.end().Sub(now) > keepAfterEnd || now.Sub(l.end()) > owedFor {
 			noted.forgetLayout(id)
 			continue
 		}

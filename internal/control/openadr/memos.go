@@ -52,7 +52,8 @@ func (v *VEN) memos() (m memos) {
 	return m
 }
 
-// save comes before the commands that follow from the memos, so that a leader which dies in between leaves its verdicts.
+// save records the changed memos. It must come before the commands that follow from them, so that a successor decides
+// alike if this leader dies in between.
 func (v *VEN) save(ctx context.Context, m memos) error {
 	if len(m.changed) == 0 {
 		return nil

@@ -34,7 +34,7 @@ type owed struct {
 	failure          error
 	// unsure is set while an earlier leader may have sent it.
 	unsure bool
-	// ifMissing is set if it is so old that only a list of those sent can show that it is owed.
+	// ifMissing is set for a report so old that it is sent only if a list of sent reports shows it to be missing.
 	ifMissing bool
 }
 
@@ -90,9 +90,10 @@ func (o outbox) trim(now time.Time) (lost []*owed) {
 	return lost
 }
 
-// strikeStored drops the doubtful reports that the ledger or the VTN shows to be sent. If the VTN will not say,
-// the rest go: better twice than never. Only the old ones of a series that no leader has noted do not.
-func (o outbox) strikeStored(ctx context.Context, v *vtn, noted memos) {
+// dropSent drops the unsure reports that the ledger or the VTN shows to have been sent. If the VTN refuses to list
+// its reports, the rest are sent, since a duplicate does less harm than a gap. The exception is an ifMissing report of a
+// series that no leader has recorded.
+func (o outbox) dropSent(ctx context.Context, v *vtn, noted memos) {
 	doubtful := map[string][]*owed{}
 	for name, r := range o {
 		if r.unsure && noted.wasSent(r) {

@@ -51,7 +51,7 @@ func TestAFailedReportOutlivesItsEvent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withLink(t, func(t *testing.T, l *link) {
 				l.with(func() { l.interfere = unavailable("/reports") })
-				l.put("e", asks(in(-afterlife), "PT10S", simpleLevel, 0)+`, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`)
+				l.put("e", asks(in(-keepAfterEnd), "PT10S", simpleLevel, 0)+`, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`)
 				time.Sleep(20 * time.Second)
 				assert.ErrorContains(t, l.ven().Problem(), "HTTP 503")
 				if failOver {
@@ -148,7 +148,7 @@ func TestACancelledEventGetsEachReportOnceWhoeverLeads(t *testing.T) {
 			withLink(t, func(t *testing.T, l *link) {
 				start, length, ran := in(0), "PT20S", 30*time.Second
 				if c.saysNow {
-					start, length, ran = now, "PT15M", afterlife+20*time.Second
+					start, length, ran = now, "PT15M", keepAfterEnd+20*time.Second
 				}
 				l.put("e", asks(start, length, simpleLevel, 1, 2, 3)+eachInterval)
 				time.Sleep(ran)
@@ -171,7 +171,7 @@ func TestACancelledEventGetsEachReportOnceWhoeverLeads(t *testing.T) {
 
 func TestTheLedgerForgetsTheLayoutOfAnEventThatHasGone(t *testing.T) {
 	withLink(t, func(t *testing.T, l *link) {
-		l.put("ends", asks(in(-afterlife), "PT50S", simpleLevel, 0)+eachInterval)
+		l.put("ends", asks(in(-keepAfterEnd), "PT50S", simpleLevel, 0)+eachInterval)
 		l.put("deleted", asks(in(0), "PT1H", simpleLevel, 0)+eachInterval)
 		l.put("ahead", asks(in(time.Hour), "PT1H", simpleLevel, 0)+eachInterval)
 		time.Sleep(3 * aPoll)
@@ -236,7 +236,7 @@ func TestAServerThatListsNoReportsGetsEachOnce(t *testing.T) {
 	for name, c := range map[string]struct{ downFrom, leaderLostAt time.Duration }{
 		"all were sent":             {time.Hour, 25 * time.Second},
 		"the last failed":           {15 * time.Second, 25 * time.Second},
-		"the last failed, long ago": {15 * time.Second, afterlife + time.Minute},
+		"the last failed, long ago": {15 * time.Second, keepAfterEnd + time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withLink(t, func(t *testing.T, l *link) {

@@ -13,7 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
-// poller keeps the ledger in line with the VTN during one spell of leadership.
+// poller keeps the ledger in line with the VTN, for one period of leadership.
 type poller struct {
 	*VEN
 	listings []*listing
@@ -95,10 +95,10 @@ func (p *poller) gather(ctx context.Context, noted memos) (map[string]event, err
 	now := p.cfg.Ledger.Now()
 	isLive := func(e event) bool {
 		t, err := timetableOf(e, p.cfg.Grid.ClientName)
-		return err != nil || now.Sub(t.end) < afterlife
+		return err != nil || now.Sub(t.end) < keepAfterEnd
 	}
 	// An event that is over but was just edited may be edited again.
-	events, err := p.list(ctx, p.listings, func(e event) bool { return isLive(e) || now.Sub(e.changed()) < afterlife })
+	events, err := p.list(ctx, p.listings, func(e event) bool { return isLive(e) || now.Sub(e.changed()) < keepAfterEnd })
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (p *poller) addAbsent(ctx context.Context, events map[string]event) error {
 	for _, c := range p.commands() {
 		r, fromGrid := recordOf(c)
 		// A new leader may owe the last report of an event that has just ended, or have to keep its opt-out.
-		inherited := known == nil && (now.Sub(c.End) < afterlife || r.isOptOut() && now.Before(r.until))
+		inherited := known == nil && (now.Sub(c.End) < keepAfterEnd || r.isOptOut() && now.Before(r.until))
 		if fromGrid && (c.Open() || inherited) {
 			absent[r.interval.eventID] = true
 		}
@@ -170,7 +170,7 @@ func (p *poller) addAbsent(ctx context.Context, events map[string]event) error {
 		}
 		if now.Before(t.end) {
 			absent[id] = true
-		} else if now.Sub(t.end) < afterlife {
+		} else if now.Sub(t.end) < keepAfterEnd {
 			events[id] = e
 		}
 	}

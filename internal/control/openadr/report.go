@@ -25,7 +25,7 @@ type resource struct {
 // maxBacklog is how many of a series' latest reports a leader takes on when it first sees the series.
 const maxBacklog = 20
 
-// reporter sends reports during one spell of leadership.
+// reporter sends reports for one period of leadership.
 type reporter struct {
 	*VEN
 	// made counts the reports of each series that have gone into the outbox.
@@ -36,7 +36,7 @@ type reporter struct {
 	timed map[string]string
 	// unsaved has the memos that the ledger has yet to take.
 	unsaved map[string]string
-	// ended brings, once, the events that ended before this spell and may still be owed reports.
+	// ended delivers, once, the events that ended before this lead and may still be owed reports.
 	ended      chan []event
 	lookedBack bool
 	holds      holds
@@ -94,7 +94,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 		for _, e := range ended {
 			l, err := layoutOf(e, r.cfg.Grid.ClientName)
 			if _, live := events[e.ID]; !live && err == nil && len(kept[e.ID].Asked) == 0 {
-				r.makeDue(e.ID, l, f, made, f.now.Sub(l.End) >= afterlife)
+				r.makeDue(e.ID, l, f, made, f.now.Sub(l.End) >= keepAfterEnd)
 			}
 		}
 	default:
@@ -103,7 +103,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 	for _, lost := range r.outbox.trim(f.now) {
 		r.cfg.Log.Error("a report to the grid is given up", "report", lost.ReportName, "event", lost.EventID, "error", lost.failure)
 	}
-	r.outbox.strikeStored(ctx, r.vtn, noted)
+	r.outbox.dropSent(ctx, r.vtn, noted)
 	if err := r.outbox.send(ctx, r.vtn, noted, f.now); ctx.Err() == nil {
 		r.reported(err)
 	}

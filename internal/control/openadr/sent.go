@@ -18,7 +18,8 @@ func sentKeyOf(series seriesKey) string { return sentKey + digestOf(series) }
 // sent lists the latest reports of r's series that any leader is known to have sent.
 func (m memos) sent(r *owed) []string { return strings.Fields(m.get(sentKeyOf(r.series))) }
 
-// wasSent goes by a report's place, since an edit of the event may change its intervals and so its name. Older notes have names.
+// wasSent reports whether any leader has sent a report. It compares places in the series, since an edit of the event may
+// change the report's name. Older memos hold names.
 func (m memos) wasSent(r *owed) bool {
 	sent := m.sent(r)
 	return slices.Contains(sent, digestOf(r.place)) || slices.Contains(sent, digestOf(r.ReportName))

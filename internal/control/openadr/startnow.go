@@ -12,8 +12,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 )
 
-// version is what one version of an event asked, counted from its call. The ledger keeps the last one
-// of each event that has said "now", so every leader judges the next edit alike. Its JSON form is a stored format.
+// An event whose start is "now" gives no time, so each edit of it is ambiguous: it may change the running call, or make a
+// new call that starts at the edit. isNewCall decides, by comparing the edit with the event's previous version.
+//
+// version is what one version of an event asked, counted from its call. The ledger keeps the last version of each event
+// that has said "now", so every leader judges the next edit alike. Its JSON form is a stored format.
 type version struct {
 	Edited time.Time `json:"edited"`
 	Digest string    `json:"digest,omitempty"`
@@ -22,9 +25,10 @@ type version struct {
 	End    time.Time `json:"end,omitzero"`
 	// Asks has the first maxDirectives of its intervals that ask something.
 	Asks []ask `json:"asks,omitempty"`
-	// Idle is set if it is known to have asked nothing.
+	// Idle is set if the version is known to have asked for no cut or ceiling.
 	Idle bool `json:"idle,omitempty"`
-	// Slots counts the intervals of an idle version, and Shape is a digest of their times, but for the Length of the last.
+	// These describe an idle version's intervals. Slots counts them, Length is that of the last, and Shape is a digest of
+	// their other times.
 	Slots  int           `json:"slots,omitempty"`
 	Shape  string        `json:"shape,omitempty"`
 	Length time.Duration `json:"length_ns,omitempty"`
@@ -46,9 +50,9 @@ func (m memos) setVersion(eventID string, v version) {
 	m.set(versionKey+eventID, string(text))
 }
 
-// calledAt is what "now" stands for in an event, or zero if it does not say that. An edit keeps that time,
-// unless it is what made the event say "now", or it is a new call. polled is the event at the last poll, if there was one.
-// A version that cannot be used is not judged, and the error says why.
+// calledAt is the time that "now" stands for in an event, or zero if the event gives its start. An edit keeps that time,
+// unless the edit made the event say "now", or is a new call. polled is the event as of the last poll, if any. An
+// unusable version is not judged, and the error says why.
 func (m memos) calledAt(e, polled event, records []record, grid config.Grid, now time.Time) (time.Time, error) {
 	was, remembered := m.version(e.ID)
 	edited := e.changed()
@@ -86,8 +90,9 @@ func (e event) saysNow() bool {
 	return !t.immediate.IsZero()
 }
 
-// presumed stands in for an earlier version that the ledger lacks. Commands hold the time of the call in their ids.
-// With none, the event is taken to have been the same since its creation, unless it would have been over by its edit.
+// presumed guesses the previous version when the ledger has none. If the event has commands, their ids give the time of
+// the call. Otherwise the event is taken to be unchanged since its creation, unless it would have been over by the time
+// of its edit.
 func presumed(e event, records []record, grid config.Grid, now time.Time) version {
 	if len(records) > 0 {
 		return version{Called: lastCalled(records)}
@@ -99,7 +104,7 @@ func presumed(e event, records []record, grid config.Grid, now time.Time) versio
 	return first.version
 }
 
-// lastCalled is zero if the last of an event's commands was given its start.
+// lastCalled is the time that "now" stood for in an event's last command, or zero if that command had a stated start.
 func lastCalled(records []record) time.Time {
 	if len(records) == 0 || records[len(records)-1].interval.calledMS == 0 {
 		return time.Time{}
@@ -107,7 +112,7 @@ func lastCalled(records []record) time.Time {
 	return time.UnixMilli(records[len(records)-1].interval.calledMS)
 }
 
-// run is a version with all that it asks.
+// run is a version, with its intervals in full.
 type run struct {
 	version
 	intervals []directive
@@ -126,7 +131,8 @@ func (r run) shape(count int) string {
 	return fmt.Sprintf("%x", digest.Sum64())
 }
 
-// keepsTimes reports whether an idle version's intervals stand. The last may get another length as it is filled in.
+// keepsTimes reports whether r keeps the times of was, an idle version. The last interval may change its length if it now
+// asks for something.
 func (r run) keepsTimes(was version) bool {
 	if was.Slots == 0 { // Its memo is from before they had times.
 		return !r.End.Before(was.End)
@@ -172,16 +178,14 @@ func runOf(e event, called time.Time, grid config.Grid, now time.Time) (run, err
 
 func (d directive) ask() ask { return ask{d.what, d.whole.to.UnixMilli()} }
 
-// isNewCall judges an edit. r is the edited event, still counted from the earlier call, which had the given commands.
+// isNewCall reports whether an edit makes a new call. r is the edited event, with its times still counted from the
+// earlier call. was is the version before the edit, and records are the earlier call's commands.
 func (r run) isNewCall(was version, records []record) bool {
 	if r.Idle {
 		return false
 	}
-	hasTimeLeft := r.Edited.Before(r.End)
 	if was.Idle {
-		stillRuns := hasTimeLeft && r.Edited.Before(was.End)
-		asksLater := r.intervals[0].whole.from.After(r.slots[0].from)
-		return !stillRuns || !asksLater || !r.keepsTimes(was)
+		return !r.fillsIn(was)
 	}
 	ranUntil := was.End
 	for _, c := range records {
@@ -189,25 +193,41 @@ func (r run) isNewCall(was version, records []record) bool {
 			ranUntil = later(ranUntil, c.until)
 		}
 	}
-	newValue, newInterval := false, false
-	for _, d := range r.intervals {
-		newValue = newValue || !slices.ContainsFunc(was.Asks, func(old ask) bool { return old.What == d.what }) &&
-			!slices.ContainsFunc(records, func(c record) bool { return c.asksAs(d) })
-		newInterval = newInterval || !slices.Contains(was.Asks, d.ask()) && !slices.ContainsFunc(records, func(c record) bool {
-			// What was asked before is new again if the last version had taken it back.
-			takenBack := c.EndedBy == Sender && !was.Edited.IsZero()
-			return !takenBack && c.isOf(d) && c.until.Sub(d.whole.to).Abs() < rounding
-		})
-	}
-	switch {
-	case newValue && !hasTimeLeft:
+	switch newValue := r.hasNewValue(was, records); {
+	case newValue && !r.Edited.Before(r.End):
 		return true // Nobody changes the value of a time that has passed.
 	case r.Edited.Before(ranUntil), !newValue && justEnded(records, r.Edited):
 		return false
 	default:
 		// A write that changes nothing can only mean "now" again.
-		return newInterval || r.Digest == was.Digest
+		return r.hasNewInterval(was, records) || r.Digest == was.Digest
 	}
+}
+
+// fillsIn reports whether the edit only fills in later intervals of was, an idle timetable that is still running.
+func (r run) fillsIn(was version) bool {
+	stillRuns := r.Edited.Before(r.End) && r.Edited.Before(was.End)
+	asksLater := r.intervals[0].whole.from.After(r.slots[0].from)
+	return stillRuns && asksLater && r.keepsTimes(was)
+}
+
+// hasNewValue reports whether the edit asks for a value that neither the last version nor any command of the call had.
+func (r run) hasNewValue(was version, records []record) bool {
+	return slices.ContainsFunc(r.intervals, func(d directive) bool {
+		return !slices.ContainsFunc(was.Asks, func(old ask) bool { return old.What == d.what }) &&
+			!slices.ContainsFunc(records, func(c record) bool { return c.asksAs(d) })
+	})
+}
+
+// hasNewInterval is like hasNewValue, but also counts an old value with a new end.
+func (r run) hasNewInterval(was version, records []record) bool {
+	return slices.ContainsFunc(r.intervals, func(d directive) bool {
+		return !slices.Contains(was.Asks, d.ask()) && !slices.ContainsFunc(records, func(c record) bool {
+			// An interval is new again if the last version had taken it back.
+			takenBack := c.EndedBy == Sender && !was.Edited.IsZero()
+			return !takenBack && c.isOf(d) && c.until.Sub(d.whole.to).Abs() < rounding
+		})
+	})
 }
 
 // justEnded reports whether an edit is the one that ended a run early, or corrects that one.

@@ -18,7 +18,7 @@ func TestACancellationThatTheServerDoesNotListIsStillSeen(t *testing.T) {
 		want      []string
 	}{
 		"soon":       {time.Minute, true, []string{"e 400 completed", "e 400 active"}},
-		"much later": {afterlife + time.Minute, true, []string{"e 400 completed", "e 400 active"}},
+		"much later": {keepAfterEnd + time.Minute, true, []string{"e 400 completed", "e 400 active"}},
 		"none":       {time.Minute, false, []string{"e 400 completed"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,9 +1,14 @@
-// Package openadr is an OpenADR 3.1 client, a VEN. On the leading controller it
-// polls the utility's server, keeps the ledger's commands in line with the
-// events there, and sends the reports that they ask for.
+// Package openadr is an OpenADR 3.1 client, a VEN. On the leading controller it polls the utility's server (the VTN),
+// keeps the ledger's commands in line with the events there, and sends the reports that they ask for. docs/grid.md has
+// the rules.
 //
-// Each poll derives the wanted commands afresh and compares them with the ledger. What
-// it must remember besides is in the ledger's memos, so a new leader just carries on.
+// Each poll derives the wanted commands afresh and compares them with the ledger. Anything else that must be remembered
+// is in the ledger's memos (memos.go), so a new leader just carries on. A poll (poll.go) has these steps:
+//   - List the events (listing.go), and lay out their times (timing.go, startnow.go).
+//   - Turn their payloads into directives, and resolve conflicts by priority (directive.go).
+//   - Compare the result with the ledger (reconcile.go), and submit or release the difference (apply.go).
+//
+// Reports run beside the polls: report.go makes those that are due, and owed.go sends them.
 package openadr
 
 import (
@@ -27,8 +32,8 @@ import (
 const (
 	// horizon is how far ahead events become commands, and so how long a lost VTN can be done without.
 	horizon = 7 * 24 * time.Hour
-	// afterlife is how long an event that has ended is kept for its last report.
-	afterlife = 15 * time.Minute
+	// keepAfterEnd is how long an ended event is kept, for its last report.
+	keepAfterEnd = 15 * time.Minute
 	// callTimeout bounds one call to the VTN.
 	callTimeout = 10 * time.Second
 )
