@@ -22,8 +22,8 @@ type Start struct {
 // Agenda is a copy of the part of a State that plans are made from. Its holder may let time pass in it.
 type Agenda struct {
 	State
-	// Digest is the same for two states that have taken the same from operators: commands, releases and cordons.
-	// It is the count of Changes, and then plan.HashBits of a hash.
+	// Digest is the same for two states that have had the same commands, releases and cordons. Its high bits are the count
+	// of Changes, and its low plan.HashBits are a hash.
 	Digest uint64
 }
 
@@ -75,14 +75,14 @@ func (c Command) Waiting() bool { return c.Outcome == Scheduled || c.Outcome == 
 // SkewS is how far the clocks of two nodes may differ.
 const SkewS = 2
 
-// Takes reports whether a Start would change the command. One that came clearly before the start in force outranks that:
-// a leader that had not heard of it measured a site that was already cut.
+// Takes reports whether a Start would change the command. A start that is clearly earlier than the recorded one replaces
+// it, since the leader that recorded the later start measured its baseline on a site that was already cut.
 func (c Command) Takes(start Start) bool {
 	earlier := (c.Outcome == Active || c.Outcome == Replaced && c.Started()) && start.Baseline.HeldBackS != nil && start.At.Before(c.StartedAt.Add(-c.Real(SkewS)))
 	return (c.Waiting() || earlier) && start.At.Before(c.End)
 }
 
-// Advance applies starts that are known, starts what else is due by now, and returns the starts that it added.
+// Advance applies the known starts, starts any other command that is due by now, and returns the starts that it added.
 func (a *Agenda) Advance(now time.Time, known []Start, baseline func(windowS float64) Baseline) (added []Start) {
 	for _, start := range known {
 		a.begin(start)
@@ -120,15 +120,16 @@ func (s *State) Rebase(start Start) bool {
 		return false
 	}
 	c.Baseline = first
-	// Heirs name the command that first had a baseline. Those that got it by way of this one now have this one's.
+	// InheritedFrom names the command that first froze a baseline. Commands that inherited the old baseline through c now
+	// inherit from c.
 	for i := range s.Commands {
-		heir := &s.Commands[i]
-		source := heir.Baseline.InheritedFrom
-		if source != "" && source == old.InheritedFrom && source != heir.BaselineOf && heir.StartedAt.After(c.StartedAt) {
-			heir.Baseline.InheritedFrom = c.ID
+		other := &s.Commands[i]
+		source := other.Baseline.InheritedFrom
+		if source != "" && source == old.InheritedFrom && source != other.BaselineOf && other.StartedAt.After(c.StartedAt) {
+			other.Baseline.InheritedFrom = c.ID
 		}
 	}
-	s.correctHeirs(c, old)
+	s.updateInherited(c, old)
 	return true
 }
 
@@ -143,7 +144,7 @@ func (s *State) begin(start Start) {
 		return
 	}
 	if c.Started() {
-		defer s.correctHeirs(c, c.Baseline)
+		defer s.updateInherited(c, c.Baseline)
 		if !c.Open() {
 			s.refreeze(c, start)
 			return
@@ -173,19 +174,20 @@ func (s *State) refreeze(c *Command, start Start) {
 	c.StartedAt, s.Running = start.At, running
 }
 
-// correctHeirs passes a command's new baseline on to those that kept its old one, or only the site's own part of that.
-func (s *State) correctHeirs(c *Command, old Frozen) {
+// updateInherited gives c's new baseline to each command that inherited the old one. A command that inherited only the
+// site's own baseline, and not a contract's, again gets only that.
+func (s *State) updateInherited(c *Command, old Frozen) {
 	for i := range s.Commands {
-		heir := &s.Commands[i]
-		if heir.Baseline.InheritedFrom != c.ID || c.Baseline.KW <= 0 {
+		other := &s.Commands[i]
+		if other.Baseline.InheritedFrom != c.ID || c.Baseline.KW <= 0 {
 			continue
 		}
-		whole := heir.Baseline.Source == old.Source && heir.Baseline.SiteKW == old.SiteKW
-		heir.Baseline = c.Baseline
+		whole := other.Baseline.Source == old.Source && other.Baseline.SiteKW == old.SiteKW
+		other.Baseline = c.Baseline
 		if !whole {
-			heir.Baseline = c.Baseline.own()
+			other.Baseline = c.Baseline.own()
 		}
-		heir.Baseline.InheritedFrom = cmp.Or(c.Baseline.InheritedFrom, c.ID)
+		other.Baseline.InheritedFrom = cmp.Or(c.Baseline.InheritedFrom, c.ID)
 	}
 }
 

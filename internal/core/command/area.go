@@ -6,11 +6,15 @@ import (
 	"time"
 )
 
-// A command for an area cuts nothing itself. It is kept in State.AreaCommands with its division, and starts, ends and is replaced
-// as a feed's does. Each site of the area, this one included, is then given its Part, which is an ordinary command there.
+// A command for an area cuts nothing itself. It is kept in State.AreaCommands with its division, and starts, ends and is
+// replaced as a feed's command is. Each site of the area, this one included, is then given its Part, which is an ordinary
+// command there.
 //
-// Invariants: the parts add up to the command. A part's id, start and end follow from the record alone, so every leader sends the same.
-// No site is sent an eased part until the sites that make up for it have theirs, so the parts in force never add up to less.
+// Invariants:
+//   - The parts add up to the command.
+//   - A part's id, start and end follow from the record alone, so every leader sends the same part.
+//   - No site's part is eased until the sites that make up for it have their new parts. So the parts in force never add
+//     up to less than the command.
 
 // MaxAreaIDBytes leaves room in a part's id for the name of the site that gives it.
 const MaxAreaIDBytes = 120
@@ -40,7 +44,7 @@ type Part struct {
 	// Revision rises with each change of KW. Eased is set if the last one let the site draw more.
 	Revision int  `json:"revision,omitempty"`
 	Eased    bool `json:"eased,omitempty"`
-	// Durable is set once the site has said that its ledger has that revision, and Withdrawn once it has the part's early end.
+	// Durable is set once the site's ledger has this revision, and Withdrawn once it has the part's early end.
 	Durable   bool `json:"durable"`
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
@@ -61,7 +65,8 @@ type Delivery struct {
 // Redivision replaces some parts of a command for an area. Its JSON form is a stored format.
 type Redivision struct {
 	ID string `json:"id"`
-	// After is the command's count of Redivisions that it was worked out from. It does nothing if that has changed.
+	// After is the command's count of Redivisions when this one was worked out. If the count has changed, this one is
+	// ignored.
 	After int    `json:"after"`
 	Parts []Part `json:"parts"`
 }
@@ -203,7 +208,7 @@ func (c *Command) delivery(part Part) Delivery {
 	return d
 }
 
-// Sites names those that share a command for an area.
+// Sites names the sites that share a command for an area.
 func (c Command) Sites() (sites []string) {
 	if c.Origin.Giver != "" {
 		return c.Origin.Sites

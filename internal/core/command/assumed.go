@@ -14,7 +14,8 @@ type Assumed struct {
 	Before time.Time `json:"before,omitzero"`
 }
 
-// Situation stands for which commands are scheduled and which are in force. It changes when one is given, starts or ends.
+// Situation is a digest of which commands are scheduled and which are in force. It changes when a command is given,
+// starts or ends.
 func (s *State) Situation(now time.Time) string {
 	digest := fnv.New64a()
 	for c := range s.every() {
@@ -31,10 +32,11 @@ func (s *State) Replaceable(id string, now time.Time) bool {
 	return c != nil && c.openAt(now)
 }
 
-// openAt is Open, for a state in which that much time may not have passed yet.
+// openAt is Open at a time that the state may not have been advanced to yet.
 func (c *Command) openAt(now time.Time) bool { return c.Open() && now.Before(c.End) }
 
-// checkAssumed comes after the check for a repeat, since a change itself alters the situation.
+// checkAssumed refuses a change whose assumptions no longer hold. It must run after the check for a repeat, since the
+// first copy of a change alters the situation.
 func (s *State) checkAssumed(e Entry) error {
 	switch assumed := e.Assumed; {
 	case !assumed.Before.IsZero() && !e.At.Before(assumed.Before):

@@ -29,14 +29,17 @@ type Baseline struct {
 	PowerKW float64 `json:"power_kw,omitempty"`
 	// UncutKW is what it would draw with no command, or 0 if that is not known or nothing is held back.
 	UncutKW float64 `json:"uncut_kw,omitempty"`
-	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now.
-	// An entry that lacks it must replay as it first ran.
+	// HeldBackS is how long commands have kept the site under what it would draw, or 0 if they do not now. It is nil in
+	// older entries, which must replay as they first ran.
 	HeldBackS *float64 `json:"held_back_s,omitempty"`
-	// CeilingLacksKW is how much too low the meter has shown a standing ceiling's baseline to be, if that came from the model.
+	// CeilingLacksKW is for a standing ceiling whose baseline came from the model. It is how far the meter has shown that
+	// baseline to be too low.
 	CeilingLacksKW float64 `json:"ceiling_lacks_kw,omitempty"`
-	// UncountedKW is how much more than PowerKW a cut that keeps another's baseline is taken to start from, as after other load has gone off.
+	// UncountedKW is added to PowerKW for a cut that inherits a baseline. It covers a fall that no command caused, such as
+	// other load that went off.
 	UncountedKW float64 `json:"uncounted_kw,omitempty"`
-	// First is set if KW is what the command had before a recovery lost it. It then outranks any other command's.
+	// First is set if KW is the baseline that the command had before a recovery lost it. It is then preferred to an
+	// inherited baseline.
 	First bool `json:"first,omitempty"`
 	// GivenKW goes with First, if the command had kept a contract's baseline from another.
 	GivenKW float64 `json:"given_kw,omitempty"`
@@ -51,14 +54,15 @@ type Frozen struct {
 	// SiteKW and SiteSource are the site's own baseline, where another was given.
 	SiteKW     float64 `json:"site_kw,omitempty"`
 	SiteSource Source  `json:"site_source,omitempty"`
-	// Disputed is set if the given one was far from that. KW is then the lower, and status claims no delivery.
+	// Disputed is set if the given baseline was far from the site's own. KW is then the lower of the two, and status claims
+	// no delivery.
 	Disputed bool `json:"disputed,omitempty"`
 	// Readiness is that of the site's own baseline.
 	Readiness Readiness `json:"readiness,omitzero"`
 }
 
-// Far reports whether a baseline is too far from what a site drew to count a cut from. One from a contract's
-// history is seldom a quarter out. A tenth too high is far enough if the cut would then need nothing done.
+// Far reports whether a baseline is too far from what a site drew to count a cut from. A contract's baseline is seldom a
+// quarter out. One that is a tenth too high is also far, if the gap alone would pass for the cut.
 func Far(baselineKW, siteKW, cutKW float64) bool {
 	gapKW := baselineKW - siteKW
 	return math.Abs(gapKW) > siteKW/4 || gapKW > siteKW/10 && gapKW >= 0.9*cutKW
@@ -76,7 +80,7 @@ func (c Command) Dispute() string {
 		"the cut is counted from the lower, and only the report can say what it delivers", c.BaselineKW, c.Baseline.SiteKW)
 }
 
-// freeze picks a baseline.
+// freeze picks the baseline of a command that starts.
 func (s *State) freeze(c *Command, e Entry) Frozen {
 	if shared, found := s.sharedBaseline(c); found {
 		return shared
@@ -84,7 +88,7 @@ func (s *State) freeze(c *Command, e Entry) Frozen {
 	return c.heldTo(s.kept(c, e))
 }
 
-// heldTo is the command's baseline, if the site's is kept.
+// heldTo is the command's baseline, given kept, the one that it would have if it gave none itself.
 func (c *Command) heldTo(kept Frozen) Frozen {
 	if c.BaselineKW == 0 {
 		return kept
@@ -102,7 +106,8 @@ func (c *Command) heldTo(kept Frozen) Frozen {
 	return given
 }
 
-// checkBaseline refuses a slip of a digit or a unit, while whoever made it is there to be told.
+// checkBaseline refuses a given baseline with a wrong digit or unit. It checks only a command that starts now, whose
+// sender can still be told.
 func (s *State) checkBaseline(c Command, e Entry) error {
 	if !c.Vetted || c.BaselineKW == 0 || c.Start.After(e.At) {
 		return nil
@@ -158,7 +163,8 @@ func (b Baseline) frozen() Frozen {
 	return fresh
 }
 
-// runningWhenAsked adds those whose release ended while a new command waited, since its baseline is measured up to its first try.
+// runningWhenAsked is the running commands, and also those whose release ended while a new command waited to be recorded.
+// The new command's baseline is measured up to its first try.
 func (s *State) runningWhenAsked(c *Command, e Entry) []*Command {
 	running := s.running()
 	if e.Submit == nil || e.OldRules || c.WaitedS == 0 {
@@ -174,8 +180,8 @@ func (s *State) runningWhenAsked(c *Command, e Entry) []*Command {
 	return running
 }
 
-// predecessor is the command whose baseline a new one keeps, or nil. That is the latest cut or, with none,
-// the lowest ceiling that has held the site under its baseline ever since that was frozen.
+// predecessor is the command whose baseline a new command inherits, or nil. That is the latest cut. With no cut, it is
+// the lowest ceiling that has held the site's power down ever since its baseline was frozen.
 func predecessor(running []*Command, e Entry) (ceiling *Command) {
 	site := e.Baseline
 	for _, c := range slices.Backward(running) {
@@ -203,8 +209,8 @@ func (c *Command) outdated(now time.Time, site Baseline) bool {
 	return site.HeldBackS != nil && now.Sub(c.StartedAt).Seconds()*c.ClockScale > *site.HeldBackS+plan.DefaultBaselineS
 }
 
-// standingBaselineKW is what a started command is steered and judged from now. That is its own baseline,
-// but for a ceiling that has outlived it, which asks only to be kept.
+// standingBaselineKW is the baseline from which a started command is steered and judged now. That is its frozen baseline,
+// except for a ceiling whose baseline no longer describes the site. A ceiling asks only that power stay under it.
 func (c *Command) standingBaselineKW(now time.Time, site Baseline) float64 {
 	if c.LimitKW == nil || site.KW <= 0 || c.rampedKW(now) > c.allowedKW(now) {
 		return c.Baseline.KW

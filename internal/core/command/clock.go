@@ -37,8 +37,9 @@ func (c *Clock) Now(steady time.Duration, wall time.Time, jitter time.Duration) 
 	return wall
 }
 
-// FollowStep follows a step of the wall clock at once if it corrects a Guess. It follows any other once that has lasted, unless it
-// would skip or repeat any part of a command: its baseline window, its hold or its release. It returns the step, or 0.
+// FollowStep follows a step of the wall clock at once if the step corrects a Guess. It follows any other step after
+// DoubtStepFor, unless that would skip or repeat part of a command's baseline window, hold or release. It returns the
+// step, or 0.
 func (c *Clock) FollowStep(steady time.Duration, wall time.Time, s *State) (step time.Duration, corrects bool) {
 	now := c.origin.Add(steady)
 	if !c.doubting {

@@ -42,20 +42,23 @@ type Command struct {
 	// End is when its release starts or started, or when it was replaced.
 	End      time.Time `json:"end"`
 	Baseline Frozen    `json:"baseline,omitzero"`
-	// Vetted is set if its baseline is checked against the site. One recorded without that must replay as it first ran.
+	// Vetted is set if the command's baseline is checked against the site's power. Older commands lack it, and must replay
+	// as they first ran.
 	Vetted bool `json:"vetted,omitempty"`
 	// FromKW is the cut that was already in force when it started. A ramp down goes on from there.
 	FromKW float64 `json:"from_kw,omitempty"`
-	// Yields is set on a command with a limited ramp. Unless it names one, it replaces no command that its ramp has yet to reach.
+	// Yields is set on a command with a limited ramp down. Such a command replaces another only once its ramp has reached
+	// that one's level, unless it names that one in Replaces.
 	Yields bool `json:"yields,omitempty"`
 	// EndCutKW is how much of its cut was really there when it ended, if that is known. Its release starts from there.
 	EndCutKW *float64 `json:"end_cut_kw,omitempty"`
-	// RiseKW is how much it held back of the traffic at its end, if its rise is limited. Traffic may have grown since its baseline.
+	// RiseKW is how far power has to rise after the command's end, if its ramp up is limited. That may exceed the cut, since
+	// traffic may have grown.
 	RiseKW float64 `json:"rise_kw,omitempty"`
 	// Warning says why it looked out of reach when it was scheduled.
 	Warning string `json:"warning,omitempty"`
-	// EndedBy is the credential that released it, or the command that replaced it. A release that comes after the end
-	// is noted too, if that end may be taken back.
+	// EndedBy is the credential that released the command, or the command that replaced it. A release after the end is noted
+	// too, if a correction of the time may yet undo that end.
 	EndedBy string `json:"ended_by,omitempty"`
 	// Parts is the division of a command for an area. It is replaced, never changed.
 	Parts []Part `json:"parts,omitempty"`
@@ -121,8 +124,8 @@ func (c Command) unreleasedShare(at time.Time) float64 {
 	return max(0, 1-at.Sub(c.End).Seconds()/c.ReleasedAt().Sub(c.End).Seconds())
 }
 
-// measureEnd notes the cut that a command which has just ended leaves, given the site's power at a time.
-// An end may be noticed late, so the ramp is laid through that power.
+// measureEnd records how much of an ended command's cut was really in place, from the site's power at a time. An end may
+// be noticed late, so the release's ramp is made to pass through that power.
 func (c *Command) measureEnd(at time.Time, site Baseline) {
 	share := c.unreleasedShare(at)
 	if site.PowerKW <= 0 || !c.Started() || share == 0 {
@@ -137,7 +140,7 @@ func (c *Command) measureEnd(at time.Time, site Baseline) {
 	}
 }
 
-// outgrown reports whether the command is a ceiling over its own baseline that traffic had reached by its end.
+// outgrown reports whether the command is a ceiling above its own baseline, which traffic had grown to reach by its end.
 func (c Command) outgrown() bool { return c.RiseKW > 0 && c.TargetKW() <= 0 }
 
 // ReleasedAt is when the ramp back up is over. A replaced or cancelled command has none, unless its rise is limited.

@@ -7,8 +7,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// A command on a feed is a ceiling from its Start to its End. It has no baseline, so nothing need be recorded for it to start,
-// and it has no part in the site's commands but to share their ids. It is kept in State.FeedCommands.
+// A command on a feed is a ceiling from its Start to its End. It has no baseline, so nothing need be recorded for it to
+// start. It is kept in State.FeedCommands, apart from the site's commands, but its id must differ from theirs.
 
 // validateFeed refuses what has no meaning on a feed.
 func (r Request) validateFeed() error {

@@ -11,15 +11,15 @@ import (
 // MaxAhead is how many of the scheduled commands get layouts of their own in a plan: the first to start.
 const MaxAhead = 16
 
-// mostApart is how many commands can each have all their turns.
-const mostApart = 3 * MaxAhead
+// maxPlayedInFull is the most commands that are each played out in full. Beyond it, only the ones that bind are.
+const maxPlayedInFull = 3 * MaxAhead
 
 // instant is how long a jump in the allowed power takes.
 const instant = time.Millisecond
 
-// Foresee plays the commands out, were nobody to change them and the site to draw normalKW without them.
-// nowS is the planner's reading of now, and present has the site's HeldBackS and UncutKW.
-// It returns nothing if no command will limit power.
+// Foresee plays the commands forward to make a plan's schedule, which nodes follow if plans stop. It assumes that nobody
+// changes the commands, and that the site would draw normalKW without them. nowS is the planner's reading of now, and
+// present has the site's HeldBackS and UncutKW. It returns nothing if no command will limit power.
 func (a *Agenda) Foresee(
 	now time.Time, nowS float64, present Baseline, normalKW func(windowS float64) float64,
 ) (aims []plan.Aim, starts []plan.Start) {
@@ -98,7 +98,7 @@ func (a *Agenda) ahead() (future *Agenda, scheduled []Command) {
 	return future, scheduled
 }
 
-// addLenders copies from a whole agenda the commands whose baselines these will take, and names them.
+// addLenders copies from whole each command whose baseline one of a's commands will share, and returns their ids.
 func (a *Agenda) addLenders(whole *Agenda) map[string]bool {
 	added := map[string]bool{}
 	var lenders []Command
@@ -115,8 +115,9 @@ func (a *Agenda) addLenders(whole *Agenda) map[string]bool {
 	return added
 }
 
-// mergeLateEnds bounds the work of foreseeing. Of the commands that only hold a level, the first MaxAhead to end stay as they are.
-// The deepest of the rest stands for them all until the last has ended, which errs deep.
+// mergeLateEnds bounds the work of Foresee. Among the commands that only hold a level, the first MaxAhead to end are
+// kept. The rest are merged into the deepest of them, which lasts until the last has ended. That errs toward cutting too
+// much.
 func (s *State) mergeLateEnds() {
 	held := slices.DeleteFunc(s.running(), func(c *Command) bool { return !c.Open() || c.Ahead || c.RampDownKWPerS > 0 })
 	if len(held) <= MaxAhead {
@@ -142,7 +143,7 @@ var turnsS = [...]float64{plan.ArrivalS - plan.WakeS, 10, 13, 18, 30, 60, 120, 2
 
 // nextTurn is the first moment after a time at which the allowed power jumps or bends.
 func (s *State) nextTurn(after, now time.Time, agesS []float64) (next time.Time, found bool) {
-	// By unsteeredS, the layout that was steered to has given way to one made for doing without.
+	// unsteeredS after plans stop, the last steered layout has given way to one that needs no steering.
 	const unsteeredS = 16
 	consider := func(turns ...time.Time) {
 		for _, at := range turns {
@@ -152,7 +153,7 @@ func (s *State) nextTurn(after, now time.Time, agesS []float64) (next time.Time,
 		}
 	}
 	// In a crowd of ramps and releases, which cannot be merged, only those that bind get every turn.
-	crowded := len(s.Commands) > mostApart
+	crowded := len(s.Commands) > maxPlayedInFull
 	deepest, active := lowest(s.running(), after)
 	for i := range s.Commands {
 		c := &s.Commands[i]
@@ -175,7 +176,7 @@ func (s *State) nextTurn(after, now time.Time, agesS []float64) (next time.Time,
 	return next, found
 }
 
-// aim is what the commands allow at a time, which is atS to a planner for whom it is nowS.
+// aim is the power that the commands allow at a time. On the planner's clock that time is atS, and the present is nowS.
 func (s *State) aim(at time.Time, atS, nowS float64) plan.Aim {
 	order, _ := s.binding(at, func(c *Command) *plan.Order { return c.order(at, atS) })
 	if order == nil {

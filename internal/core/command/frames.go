@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// Frames has, for each spell in which rows were stored under a guessed time, how many milliseconds that time has since been
-// corrected by. Stored rows are never changed: each names its frame, from 1, and is dated again whenever it is read.
-// A Frames is replaced, never changed.
+// Frames has an entry for each period in which rows were stored under a guessed time: the milliseconds by which that time
+// has since been corrected. Stored rows are never changed. Each names its frame, from 1, and is shifted whenever it is
+// read. A Frames is replaced, never changed.
 type Frames []int64
 
 func (f Frames) shift(frame int) int64 {

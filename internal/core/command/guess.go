@@ -18,14 +18,14 @@ const GuessFor = 24 * time.Hour
 
 // Guess records that a leader took the site's time from wall clocks alone. It is replaced, never changed. Its JSON form is a stored format.
 type Guess struct {
-	// Term is that leader's. Floor is the latest time that the record held before, so the true time was no earlier.
+	// Term is that leader's term. Floor is the latest time that the record already held, so the true time was no earlier.
 	Term  uint64    `json:"term"`
 	Floor time.Time `json:"floor"`
 
 	// The rest is filled in by Apply. At is when the guess was made, by the time as corrected so far.
 	Epoch uint64    `json:"epoch,omitempty"`
 	At    time.Time `json:"at,omitzero"`
-	// Scheduled and Active name the commands that were so then, and Given those that have been recorded since.
+	// Scheduled and Active name the commands in those states when the guess was made. Given names those recorded since.
 	Scheduled []string `json:"scheduled,omitempty"`
 	Active    []string `json:"active,omitempty"`
 	Given     []string `json:"given,omitempty"`
@@ -34,10 +34,10 @@ type Guess struct {
 	Correction Correction `json:"correction,omitzero"`
 }
 
-// Correction is all that a guess has been corrected by. Every entry under a guess carries the one by which it was timed,
-// so it does not matter which is recorded first. Its JSON form is a stored format.
+// Correction is the sum of the corrections to a guess. Every entry under a guess carries the Correction by which it was
+// timed, so the order in which entries are recorded does not matter. Its JSON form is a stored format.
 type Correction struct {
-	// Count rises with each change of the others.
+	// Count rises with each change of Shift or Settled.
 	Count int           `json:"count,omitempty"`
 	Shift time.Duration `json:"shift_ns,omitempty"`
 	// Settled ends the guess, as when nodes that kept the time have been heard.
@@ -59,7 +59,8 @@ func (g *Guess) refuted(step time.Duration) bool {
 	return g.Floor.Sub(g.At.Add(step)) > SkewS*time.Second
 }
 
-// Precedes reports whether a plan was made before the guess, so that a node which has counted on from it is a witness to the time.
+// Precedes reports whether a plan was made before the guess. A node that has counted time from such a plan knows the true
+// time.
 func (g *Guess) Precedes(made plan.Version) bool {
 	return made.Compare(plan.Version{Epoch: g.Epoch, Term: g.Term}) < 0
 }
@@ -98,9 +99,10 @@ func (s *State) Floor() (latest time.Time) {
 	return latest
 }
 
-// correctedBy reports whether a step of the wall clocks is to be taken at once as the correction of a guess. It must lead to
-// a time that the record allows. A step back must also give a command time that the supposed outage took from it.
-// Any other step might as well be a new error, and could end a cut early.
+// correctedBy reports whether a step of the wall clocks should be taken at once as the correction of a guess. The new
+// time must not be before the record's Floor. Then either the guess was before the Floor, or the step goes back and
+// returns to a command some time that the supposed outage took from it. Any other step may as well be a new error, and
+// could end a cut early.
 func (s *State) correctedBy(now, wall time.Time) bool {
 	g := s.Guess
 	if !g.Open(now) || g.refuted(wall.Sub(now)) {
@@ -154,7 +156,8 @@ func (s *State) reconcile(e *Entry) {
 	}
 }
 
-// redate moves all that happened under the guess by a step, and takes back each start and end whose time has then yet to come.
+// redate shifts everything that happened under the guess by a step, and undoes each start and end that then lies in the
+// future.
 func (s *State) redate(step time.Duration, e Entry) {
 	g := s.Guess
 	var touched []*Command
@@ -181,7 +184,7 @@ func (s *State) redate(step time.Duration, e Entry) {
 	}
 }
 
-// move dates by the corrected time what has happened to a command under the guess. A time that an operator named stays.
+// move shifts the times that were recorded for a command under the guess. A time that an operator named stays.
 func (c *Command) move(step time.Duration, given, startedSince bool) {
 	if given {
 		c.RecordedAt = c.RecordedAt.Add(step)
@@ -198,8 +201,9 @@ func (c *Command) move(step time.Duration, given, startedSince bool) {
 	}
 }
 
-// unstart takes back a start that was far too early, and reports whether it did. The command then seems missed, until reopen.
-// A cut whose start is near is kept, as if it had begun ahead, since its baseline could not be measured again so soon.
+// unstart undoes a start that was far too early, and reports whether it did. The command is then Missed, until reopen
+// schedules it again. A cut whose start is near stays in force as if it had begun ahead, since its baseline could not be
+// measured again so soon.
 func (c *Command) unstart(now time.Time) bool {
 	if c.Outcome != Active && c.Outcome != Completed || c.StartAt.IsZero() || !c.Start.After(now) {
 		return false
@@ -240,7 +244,8 @@ func (s *State) resume(c *Command, e Entry) {
 	s.Running = slices.Insert(s.Running, at, c.ID)
 }
 
-// reopen takes back each miss that lies in the future. A command that an operator released while it seemed missed is cancelled.
+// reopen schedules again each Missed command whose end is still to come. If an operator released it meanwhile, it is
+// cancelled.
 func (s *State) reopen(e Entry) {
 	for c := range s.every() {
 		switch {

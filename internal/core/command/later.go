@@ -7,8 +7,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// ForeseeLater is Foresee from just before the first scheduled command that that leaves out, with fewer turns.
-// It plays only the commands that matter at each moment, so its work grows no faster than their number.
+// ForeseeLater continues Foresee past the first MaxAhead scheduled commands, in less detail. It plays only the commands
+// that matter at each moment, so its work is linear in their number.
 func (a *Agenda) ForeseeLater(
 	now time.Time, nowS float64, present Baseline, normalKW func(windowS float64) float64,
 ) (aims []plan.Aim, starts []plan.Start) {
@@ -59,7 +59,7 @@ func (s *State) admit(c Command, lenders map[string]Command) {
 	if lender, found := lenders[c.BaselineOf]; found && s.find(lender.ID) == nil {
 		s.Commands = slices.Insert(s.Commands, 0, lender)
 	}
-	if len(s.Running) > mostApart { // Ramps and releases cannot be merged, so it only holds its level.
+	if len(s.Running) > maxPlayedInFull { // Ramps and releases cannot be merged, so it only holds its level.
 		c.RampDownKWPerS, c.RampUpKWPerS, c.ReleaseS = 0, 0, new(0.0)
 	}
 	s.Commands = append(s.Commands, c)

@@ -7,8 +7,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// BeginAhead begins each scheduled command that could wait no longer and still be in place at its start, and returns those starts.
-// leadS is the time that power needs to fall from powerKW to a level. The baseline is frozen first, so the early fall is no part of it.
+// BeginAhead begins each scheduled command that must start shedding now to be in place at its start, and returns those
+// starts. leadS is the time that power needs to fall from powerKW to a level. The baseline is frozen first, so the early
+// fall does not lower it.
 func (a *Agenda) BeginAhead(
 	now time.Time, powerKW float64, baseline func(windowS float64) Baseline, leadS func(levelKW float64) float64,
 ) (added []Start) {

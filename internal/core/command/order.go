@@ -49,8 +49,9 @@ func (s *State) orderOf(now time.Time, describe func(*Command) *plan.Order) *pla
 	return order
 }
 
-// binding prefers a cut in force to a deeper one's release, which then only leads up to it. A ceiling above
-// the released command's baseline may never be reached, so it leaves that release alone, and only bounds it.
+// binding returns the order of the command that binds. A cut in force is preferred to the release of a deeper one, which
+// then only ramps up to the cut. But a ceiling above the released command's baseline may never be reached, so that
+// release stays the order, and the ceiling only bounds it.
 func (s *State) binding(now time.Time, describe func(*Command) *plan.Order) (order *plan.Order, running []*Command) {
 	running = s.running()
 	deepest, active := lowest(running, now)
@@ -69,7 +70,8 @@ func (s *State) binding(now time.Time, describe func(*Command) *plan.Order) (ord
 	return order, running
 }
 
-// lowest returns the command that allows least power at a time, and that among those in force. Either may be nil.
+// lowest returns the command that allows the least power at a time, first among all that run and then among those in
+// force. Either may be nil.
 func lowest(running []*Command, at time.Time) (deepest, active *Command) {
 	inForce := slices.DeleteFunc(slices.Clone(running), func(c *Command) bool { return !c.inForce(at) })
 	return least(running, at, (*Command).rampedKW), least(inForce, at, (*Command).rampedKW)
@@ -144,7 +146,7 @@ func least(commands []*Command, at time.Time, levelKW func(*Command, time.Time) 
 	return found
 }
 
-// dropRunning takes the commands for which over holds out of Running. It asks in order.
+// dropRunning removes from Running each command for which over is true. It calls over in Running's order.
 func (s *State) dropRunning(over func(*Command) bool) {
 	kept := s.Running[:0]
 	for _, c := range s.running() {

@@ -123,7 +123,8 @@ func (s *State) withdraw(c Command, held *Command, e Entry) (Result, error) {
 	return s.release(e)
 }
 
-// Whole is what a part shows of its call. The Parts have only their sites, since the giver alone knows the division.
+// Whole rebuilds an area's call from one site's part of it. Its Parts name only their sites, since only the giver knows
+// the division.
 func (c Command) Whole(now time.Time) Command {
 	whole := Command{Request: c.Request, By: "site " + c.Origin.Giver, RecordedAt: c.RecordedAt, ClockScale: c.ClockScale, Origin: c.Origin}
 	whole.Request = whole.sized(c.Origin.WholeKW)

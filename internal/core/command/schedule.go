@@ -13,16 +13,16 @@ func (s *State) Due(now time.Time) (due bool, windowS float64) {
 	return false, 0
 }
 
-// Lapsed reports whether a command's end has come, or the start of one that began ahead, or whether one seems missed
-// before its end, so that the leader should record an entry that lets time pass.
+// Lapsed reports whether the leader should record an entry that only lets time pass. That is so when a command's end has
+// come, when one that began ahead has reached its start, or when one is Missed although its end is still to come.
 func (s *State) Lapsed(now time.Time) bool {
 	return scopedLapsed(s.FeedCommands, now) || scopedLapsed(s.AreaCommands, now) || slices.ContainsFunc(s.Commands, func(c Command) bool {
 		return c.Open() && (!now.Before(c.End) || c.Ahead && !now.Before(c.Start)) || c.missedEarly(now)
 	})
 }
 
-// expectedAt is the command that a new one starting at a time would replace, if nothing changes
-// but that cancelled, which may be nil, never runs.
+// expectedAt is the command that a new one would replace if it started at a time. It assumes that the command cancelled,
+// which may be nil, never runs.
 func (s *State) expectedAt(at, now time.Time, cancelled *Command) *Command {
 	var expected *Command
 	for i := range s.Commands {
@@ -99,7 +99,7 @@ func (s *State) start(c *Command, e Entry) {
 	s.Running = append(s.Running, c.ID)
 }
 
-// takeOver ends the commands that one replaces as it starts, and their releases.
+// takeOver ends the commands that c replaces as it starts, and their releases.
 func (s *State) takeOver(c *Command, e Entry) {
 	replaceable := func(other *Command) bool { return other != c && other.Open() && other.End.After(e.At) }
 	if named := s.find(c.Replaces); named != nil && replaceable(named) {

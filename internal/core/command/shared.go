@@ -19,7 +19,8 @@ func (s *State) lender(c *Command) *Command {
 	return nil
 }
 
-// lenders names the commands whose baselines those that wait will take, or those in force have kept.
+// lenders returns the ids of the commands whose baselines still matter: a waiting command will share one, or an active
+// command has inherited it.
 func (s *State) lenders() map[string]bool {
 	ids := map[string]bool{}
 	for i := range s.Commands {

@@ -140,7 +140,8 @@ func (s *State) changeOnce(e Entry) (Result, error) {
 	return result, err
 }
 
-// overtakenBy reports whether the change could undo what a later caller was told. Its own caller may long have given up.
+// overtakenBy reports whether other is a later change to the same subject, which r could undo. r's caller may have given
+// up long ago.
 func (r Receipt) overtakenBy(other Receipt) bool {
 	repeats := other.Digest == r.Digest && other.Refusal == nil
 	return other.Subject == r.Subject && other.Ticket.After(r.Ticket) && !repeats

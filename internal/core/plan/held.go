@@ -81,7 +81,8 @@ func (h Held) Move(nowS float64, class string) Move {
 	}
 }
 
-// UnmeasuredBaseline is the Quiet of the command in force, if its baseline was due after the plan was made, or else nil.
+// UnmeasuredBaseline returns the Quiet layout of the command in force, if plans stopped before that command's baseline
+// could be measured. Otherwise it returns nil.
 func (h Held) UnmeasuredBaseline(nowS float64) *Quiet {
 	if h.Plan == nil || h.Plan.Schedule == nil || !h.Unsteered(nowS) {
 		return nil

@@ -6,8 +6,8 @@ const HashBits = 32
 // ChangesIn is the count of changes in a Digest.
 func ChangesIn(digest uint64) uint64 { return digest >> HashBits }
 
-// Marks has a hash of the time of each of a record's latest changes, in order. They tell a record from an old copy
-// of it, even one that has since taken as many changes of its own.
+// Marks has a hash of the time of each of the ledger's latest changes, in order. Marks tell a ledger from a restored
+// copy, even one that has since taken as many changes of its own.
 type Marks []uint32
 
 // Latest is the part that a plan carries.

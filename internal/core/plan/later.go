@@ -7,8 +7,9 @@ import (
 	"sort"
 )
 
-// Later is a schedule's tail, for when more commands are scheduled than it has stages for. Every plan carries it, so
-// its stages share a few layouts, and its times are steps that repeat in a timetable and so pack well.
+// Later is a schedule's tail, for when more commands are scheduled than get stages of their own. Every plan carries it,
+// so it is kept small: its stages share a few layouts, and its times are differences, which repeat in a timetable and so
+// compress well.
 type Later struct {
 	// FromS is when it takes over from the schedule's own stages.
 	FromS    float64
@@ -44,16 +45,17 @@ type LaterStart struct {
 // LaterAgesS are the ages of a command at which a Later changes its layout.
 var LaterAgesS = [...]float64{0, 10, 30, 240}
 
-// Ladder stands a few levels in for many aims, each of which takes the next level down.
+// Ladder replaces many aims with a few levels of power. Each aim is rounded down to the next level.
 type Ladder struct {
-	// Aims are to be laid out: for each level, no limit and then one for each of LaterAgesS.
+	// Aims are what the planner must lay out. For each level they have no limit, and then an aim for each of LaterAgesS.
 	Aims []Aim
 	of   []Aim
-	// layouts has a place in Aims for each aim that it was made of.
+	// layouts has an index into Aims for each of the original aims, which are in of.
 	layouts []int
 }
 
-// NewLadder takes aims in order of time, and has its own from afterS on. Levels over slackKW count as one.
+// NewLadder takes aims in order of time. The ladder's own Aims have times after afterS. All levels over slackKW count as
+// one.
 func NewLadder(aims []Aim, afterS, slackKW float64) Ladder {
 	// restS lets cooling recover between two levels.
 	const mostLevels, restS = 16, 3600

@@ -28,10 +28,11 @@ type Order struct {
 	RampKW float64
 	// Ceiling is set if the command gives a level and not a cut. It may then hold nothing back.
 	Ceiling bool
-	// MovedKW is how far BaselineKW and CutKW have followed the site from a ceiling's frozen ones. Status gives the frozen ones, as the report does.
+	// MovedKW is how far BaselineKW and CutKW have been moved from a ceiling's frozen values, to follow the site's recent
+	// power. Status and the report show the frozen values.
 	MovedKW float64
-	// EarlierFallKW is what the planner has added to BaselineKW, for other load that went off between an older command's baseline and this.
-	// It is negative if that baseline has proved too high.
+	// EarlierFallKW is what the planner has added to BaselineKW, for other load that went off since an older command's
+	// baseline. It is negative if that baseline has proved too high.
 	EarlierFallKW float64
 	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
 	FreshBaseline bool

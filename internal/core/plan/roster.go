@@ -70,8 +70,12 @@ type Member struct {
 	Origin uint64 `cbor:",omitempty" json:",omitempty"`
 }
 
-// Roster lists the gates. It is the part of the ledger's membership.Record that plans are made and read by, and is never modified.
-// Within one Numbering a slot goes to another gate only long after the last has left, so a roster that is a little old still reads a newer plan.
+// Roster lists the gates. It is the part of the ledger's membership.Record that plans are made and read with, and is
+// never modified.
+//
+// Invariants: each member has one slot for each instance, from its FirstSlot on, and no two members share a slot. Within
+// one Numbering a slot is reused only long after its gate has left, so a slightly old roster still reads a newer plan
+// correctly.
 type Roster struct {
 	Numbering uint64
 	Revision  uint64
@@ -81,7 +85,7 @@ type Roster struct {
 	Absent []string
 }
 
-// Addresses has each member's, by name.
+// Addresses maps each member's name to its address.
 func (r *Roster) Addresses() map[string]*string {
 	addresses := make(map[string]*string, len(r.Members))
 	for i := range r.Members {

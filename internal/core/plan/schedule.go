@@ -37,8 +37,9 @@ type Stage struct {
 // QuietFall is the share by which traffic has fallen in a Quiet layout.
 const QuietFall = 0.5
 
-// Quiet is a stage's layout should traffic fall, and the baseline with it, before that is measured at BaselineAtS.
-// It opens nothing that the stage closes, so gates need not know which of the two a router follows.
+// Quiet is another layout for a stage, in case traffic falls before the baseline is measured at BaselineAtS. The baseline
+// is then lower, so more must close. Quiet opens nothing that the stage closes, so gates need not know which of the two a
+// router follows.
 type Quiet struct {
 	BaselineAtS float64
 	// WindowS is the baseline's window. 0 is DefaultBaselineS.
@@ -50,7 +51,8 @@ type Quiet struct {
 	Back *Quiet `cbor:",omitempty"`
 }
 
-// Lull is how far a router's traffic had fallen by a baseline, and how much of that has come Back, both as shares of QuietFall.
+// Lull is a router's own view of the traffic. Fall is how far it had fallen by the baseline, and Back is how much of that
+// has since returned. Both are shares of QuietFall.
 type Lull struct{ Fall, Back float64 }
 
 // open is the share of a group that takes work after a lull.
@@ -111,7 +113,7 @@ const (
 	WakeS = 2
 )
 
-// DrainS is that of an Aim for a command of some age.
+// DrainS is the Aim.DrainS of a command that started ageS ago.
 func DrainS(ageS float64) float64 { return max(ageS+WakeS, ArrivalS) }
 
 // at returns the stages on either side of a time, and how far it is from the first to the second.
@@ -141,8 +143,9 @@ func (s *Schedule) started(atS float64) []Start {
 	return s.Starts[:sort.Search(len(s.Starts), func(i int) bool { return s.Starts[i].AtS > atS })]
 }
 
-// StartedSince is Started for a holder that has followed the plan only from sinceS.
-// A command that fell due between the plan's making and then started then, or never if it was no longer in force.
+// StartedSince is Started for a node that has followed the plan only since sinceS, such as a router that has restarted. A
+// command that fell due before that, and after the plan was made, counts as started at sinceS, or not at all if it was
+// over by then.
 func (h Held) StartedSince(sinceS, nowS float64) (starts []Start) {
 	for _, start := range h.Started(nowS) {
 		schedule, fromS := h.Plan.Schedule, h.scheduleS(sinceS)
