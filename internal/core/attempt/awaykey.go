@@ -46,7 +46,7 @@ func (r *Request) sendTo(chosen *peer) {
 		r.reservation = &Pointer{Site: chosen.Site, Run: RunID(r.router.random.Uint64() | 1)}
 		r.claim(r.reservation)
 	} else {
-		r.forwardTo(chosen)
+		r.startAt(chosen)
 	}
 }
 
@@ -57,7 +57,7 @@ func (r *Request) forwardClaimed() {
 		r.stayHome()
 		return
 	}
-	r.forwardTo(chosen)
+	r.startAt(chosen)
 	r.Source, r.Forward.Run, r.replaying = *r.reservation, r.reservation.Run, false
 }
 

@@ -63,10 +63,10 @@ type resumableKey struct {
 
 // countResumable enters an accepted request in its router's Census, or takes it out.
 func (r *Request) countResumable(in bool) {
-	if in == r.counted.resumable || !r.Key.Private() || !r.mayUseScope(true) {
+	if in == r.resumable || !r.Key.Private() || !r.movable() && r.MayRunIn != fleet.InArea {
 		return
 	}
-	r.counted.resumable = in
+	r.resumable = in
 	counts, key := r.router.resumable, resumableKey{r.KeyAlias, r.MayRunIn}
 	if in {
 		counts[key]++
@@ -74,6 +74,8 @@ func (r *Request) countResumable(in bool) {
 		delete(counts, key)
 	}
 }
+
+func (r *Request) uncount() { r.countResumable(false) }
 
 // claimsLostAnswer reports whether a peer that has just been lost had another answer of the request's key, and counts it as taken.
 func (r *Request) claimsLostAnswer() bool {

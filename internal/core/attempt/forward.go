@@ -4,6 +4,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
@@ -52,8 +53,8 @@ type Forward struct {
 	Tokens, CountedTokens int    `cbor:",omitempty"`
 	// Doubted is set if nothing but its client's word says that a moved answer was ever accepted. The peer places it as new work.
 	Doubted bool `cbor:",omitempty"`
-	// Unleased asks for the same, because the lease has no room for it.
-	Unleased bool `cbor:",omitempty"`
+	// Load is what both sites charge the lease.
+	Load forecast.Load
 	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.
 	Run  RunID `cbor:",omitempty"`
 	Join *Join `cbor:",omitempty"`
@@ -67,6 +68,9 @@ type Forward struct {
 	Conversation                              uint64
 	Tenant                                    admit.Tenant
 }
+
+// owed reports whether the request is known to have been accepted, and so may use the lease's reserve for moved answers.
+func (f *Forward) owed() bool { return f.Moved && !f.Doubted }
 
 // Verdict answers a Forward. Any refusal says that no engine has started the request, and that none will.
 type Verdict struct {
@@ -88,11 +92,11 @@ type forwarding struct {
 	failedPeers []*peer
 	// peer has the request, or has been asked to take it.
 	peer    *peer
-	counted counted
+	charged charge
+	// resumable is set while the request is in its router's Census.
+	resumable bool
 	// wasAway is set from a peer's failure until the next search. settled is set once the request is to look no further than home.
 	wasAway, settled bool
-	// unleased is set from when a moved answer finds every lease full until its next search.
-	unleased bool
 }
 
 // Site names the peer that the request is Forwarding to, or Streaming from. It is empty for a run at this site.
@@ -129,11 +133,8 @@ func (r *Request) whereabouts() report.Whereabouts {
 // forward reports whether the request goes to a peer. A new one does if the plan says so, and so does one that another peer has dropped.
 func (r *Request) forward() bool {
 	again, settled := r.wasAway && len(r.failedPeers) < maxForwards && !r.pressed(), r.settled
-	r.wasAway, r.settled, r.unleased = false, true, false
+	r.wasAway, r.settled = false, true
 	away := r.router.held.Away(r.Class.Pools[0])
-	if away != nil && !settled {
-		r.countEligible()
-	}
 	if !away.Sends() || r.guest != nil || !again && (settled || r.Accepted() || r.Resumed || r.Repeated) {
 		return false
 	}
@@ -156,18 +157,25 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 	default:
 		drawn = away.Draw(drawn, !r.couldComeBack())
 	}
-	if drawn >= min(float64(share), leasedShare) {
+	if chosen == nil || drawn >= min(float64(share), leasedShare) {
 		return false
 	}
 	r.sendTo(chosen)
 	return true
 }
 
+// startAt asks a peer for a new run.
+func (r *Request) startAt(chosen *peer) {
+	r.forwardTo(chosen)
+	r.Forward.Load = r.expectedLoad()
+	r.chargeLease(chosen, &r.Forward)
+}
+
 func (r *Request) forwardTo(chosen *peer) {
 	roundTripS := float64(chosen.link.RoundTripS)
 	f := Forward{
 		MayRunIn: r.MayRunIn, Class: r.Class.Name, PerTokenMs: r.Class.PerTokenMs, Models: r.router.modelsOf(r.Class),
-		Moved: r.Accepted(), Doubted: r.standing == doubted, Unleased: r.unleased,
+		Moved: r.Accepted(), Doubted: r.standing == doubted,
 		Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
 		Adapter: r.Adapter, PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
 		Batch: r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
@@ -202,6 +210,7 @@ func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 	}
 	if verdict.Refusal != fleet.Admitted {
 		r.peer.link.Declined++
+		r.refundLease()
 		if verdict.Refusal == fleet.RefusedClosed || verdict.Refusal == fleet.RefusedDown {
 			r.peer.shunnedUntilS = nowS + shunS
 		}
@@ -257,6 +266,9 @@ func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bo
 	r.Recoveries++
 	r.restart(0)
 }
+
+// setPeer changes the peer that has the request. It is nil for none.
+func (r *Request) setPeer(p *peer) { r.peer = p }
 
 func (r *Request) leavePeer() {
 	r.failedPeers = append(r.failedPeers, r.peer)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -49,10 +50,11 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 		r.joinGuest()
 		return
 	}
+	r.chargeLease(router.peer(from), f)
 	if f.Moved {
 		r.Resumed = f.Begun != nil
 		r.raise(doubted)
-		if !f.Doubted && !f.Unleased {
+		if f.owed() {
 			r.raise(committed)
 		}
 		r.restart(0)
@@ -95,7 +97,7 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 		return fleet.RefusedModel, "the key's may_run_in does not allow this site"
 	case f.Adapter != "" && !slices.Contains(r.Class.Adapters, f.Adapter):
 		return fleet.RefusedModel, "this site's class of that name does not list the adapter"
-	case min(f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts, f.Tokens, f.CountedTokens) < 0 || !(f.DecideS >= 0):
+	case min(f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts, f.Tokens, f.CountedTokens) < 0 || !(f.DecideS >= 0) || !lease.Sane(&f.Load):
 		return fleet.RefusedModel, "a count or a time is negative"
 	case r.Class.PerTokenMs > f.PerTokenMs:
 		return fleet.RefusedModel, "this site's class of that name has a laxer per_token_ms"
@@ -105,8 +107,12 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 		return fleet.RefusedContext, "this site has no context long enough"
 	case rt.Stopping:
 		return fleet.RefusedDown, "this router is stopping"
-	case !slices.Contains(rt.held.Hosts(r.nowS, r.Class.Pools[0]), from):
+	}
+	switch allowance, granted := rt.held.Hosts(r.nowS, r.Class.Pools[0])[from]; {
+	case !granted:
 		return fleet.RefusedClosed, "this site grants " + from + " no room now"
+	case !r.useOf(sender).allows(r.nowS, allowance, f.owed()):
+		return fleet.RefusedBatch, ""
 	default:
 		return fleet.Admitted, ""
 	}
@@ -145,6 +151,7 @@ func (r *Request) overstays(forS float64) bool {
 func (r *Request) decline(refusal fleet.Refusal, reason string) {
 	if r.guest.verdict == nil {
 		r.guest.verdict = &Verdict{Refusal: refusal, Reason: reason}
+		r.refundLease()
 	}
 	r.search = nil
 	r.end(Interrupted, cmp.Or(reason, "this site has no room for the answer (limit: "+refusal.String()+")"))

@@ -2,11 +2,12 @@ package attempt
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // A failure of a whole site, or of the link to one, moves more answers than one site can read again within the recovery gap.
-// An accepted answer outranks the cut, so it may use any lease that stands, whatever share of new requests the plan sends away.
+// An accepted answer outranks the cut, so it may use the reserve of any lease that stands, whatever share of new requests the plan sends away.
 
 // forwardMoved reports whether an accepted request that has found no room here goes to a peer, instead of waiting.
 func (r *Request) forwardMoved() bool {
@@ -18,10 +19,6 @@ func (r *Request) forwardMoved() bool {
 		return false
 	}
 	chosen := r.chooseAnyPeer(away)
-	if chosen == nil {
-		r.unleased = true
-		chosen = r.chooseAnyPeer(away)
-	}
 	if chosen != nil {
 		r.sendTo(chosen)
 	}
@@ -43,12 +40,17 @@ func (r *Request) couldComeBack() bool { return LeastPeerSilenceS+r.readingS() <
 
 // readingS is how long it takes to find an empty instance of this site, and have it read the prompt.
 func (r *Request) readingS() float64 {
-	for _, known := range r.router.contexts {
-		if known.Pool == r.Class.Pools[0] {
-			return Need{profile: known.profile}.restartS(r.PromptTokens)
+	return Need{profile: r.router.profileOf(r.Class.Pools[0])}.restartS(r.PromptTokens)
+}
+
+// profileOf is that of an instance of a pool, or nil if it has none.
+func (rt *Router) profileOf(pool fleet.Pool) *model.Profile {
+	for _, known := range rt.contexts {
+		if known.Pool == pool {
+			return known.profile
 		}
 	}
-	return 0
+	return nil
 }
 
 // needsItsCache reports whether a moved answer can be on time only at the instance that caches it, and has time to ask that again.

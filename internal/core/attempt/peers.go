@@ -20,8 +20,7 @@ type peer struct {
 	// link has the verdicts since the last report. It is of use only while the link is sound.
 	link          report.Link
 	shunnedUntilS float64
-	// running counts the router's requests that it has, or has been asked to take.
-	running map[fleet.Pool]int
+	uses          []*leaseUse
 	pings
 	censuses
 }
@@ -31,7 +30,7 @@ func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
 	peers := make([]*peer, len(others))
 	for at, other := range others {
 		if peers[at] = rt.peer(other.Site); peers[at] == nil {
-			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}, running: map[fleet.Pool]int{}}
+			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}}
 			peers[at].believed = map[string]int{}
 		}
 		peers[at].Location = other
@@ -51,6 +50,7 @@ func (rt *Router) peer(site string) *peer {
 
 // choosePeer returns the peer for a request with some draw, and the share of requests that the usable leases have room for.
 // It is weighted rendezvous hashing, so a lease that changes or ends moves only its own part of the conversations.
+// It returns no peer if the router has used its allowance under each of them.
 func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64) {
 	if r.draw == 0 && r.Conversation != 0 {
 		r.draw = scramble(r.Conversation)
@@ -63,10 +63,10 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 		if p == nil || r.nowS > rt.held.MadeAtS+float64(lease.ForS) || !r.mayUse(p) {
 			continue
 		}
-		if r.Accepted() && !r.unleased && r.leaseIsFull(p, &lease) {
+		leasedShare += float64(lease.Share)
+		if !r.useOf(p).allows(r.nowS, lease.Allowance, r.standing >= committed) {
 			continue
 		}
-		leasedShare += float64(lease.Share)
 		if cost := -math.Log(1-unit(scramble(r.draw^p.hash))) / float64(lease.Share); cost < best {
 			chosen, best = p, cost
 		}
@@ -88,7 +88,6 @@ func (r *Request) countArrival(where report.Whereabouts) {
 	if len(rt.peers) == 0 || r.progress.Model != nil {
 		return
 	}
-	r.countOwn(true)
 	sight := r.foresee()
 	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
 	key.TooLong = !sight.Kept && !r.couldComeBack()
@@ -118,6 +117,7 @@ func (rt *Router) reportFleet() *report.Fleet {
 			told.Links = append(told.Links, p.link)
 		}
 		p.link.Taken, p.link.Declined = 0, 0
+		told.Charges = append(told.Charges, p.takeCharges()...)
 	}
 	return told
 }

@@ -90,12 +90,9 @@ type Router struct {
 	queues  []*queue
 	tickedS float64
 	// peers is empty at a site alone. arrivals are for the next report.
-	here      fleet.Location
-	peers     []*peer
-	arrivals  []report.Arrivals
-	overflows map[leaseScope]overflowCount
-	// running counts the answers that began at this router and may use some leases, wherever they run.
-	running map[leaseScope]int
+	here     fleet.Location
+	peers    []*peer
+	arrivals []report.Arrivals
 	// resumable counts the answers that their clients could take to another site.
 	resumable map[resumableKey]int
 }
@@ -105,7 +102,7 @@ func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
 	rt := &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
-		random: random, pausing: map[string]int{}, running: map[leaseScope]int{}, resumable: map[resumableKey]int{},
+		random: random, pausing: map[string]int{}, resumable: map[resumableKey]int{},
 	}
 	rt.Reach.Vouched = rt.vouched
 	return rt

@@ -188,7 +188,6 @@ func (r *Request) leaveQueue() {
 // expire ends a wait. A refusal says that no work has started, which a client that has lost a router cannot rule out. So its request starts.
 func (r *Request) expire() {
 	if !r.Repeated {
-		r.countEligible()
 		r.noRoom(fleet.RefusedExpired)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // Load is the work that arrives each second, in units that no hardware changes.
@@ -16,6 +17,14 @@ type Load struct {
 	StallTokens float64
 	// Tokens are generated, and KVReads is the KV memory that they read.
 	Tokens, KVReads float64
+}
+
+// LoadOf is the load of the requests that a router has summed up.
+func LoadOf(a *report.Arrivals) Load {
+	return Load{
+		Requests: float64(a.Requests), PrefillTokens: float64(a.PrefillTokens), Positions: float64(a.Positions),
+		Tokens: float64(a.AnswerTokens), KVReads: float64(a.KVReads),
+	}
 }
 
 // Add counts in a share of another load.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
@@ -29,7 +30,10 @@ type claim struct {
 }
 
 // granted is a grant. sentS is its ask's, on the peer's clock, and serves only as its name.
-type granted struct{ size, lapsesS, sentS float64 }
+type granted struct {
+	size, lapsesS, sentS float64
+	load                 forecast.Load
+}
 
 // NewGranter is for a leader that was elected by nowS.
 func NewGranter(nowS float64) *Granter { return &Granter{raisesFromS: nowS + countedS} }
@@ -52,9 +56,10 @@ func (g *Granter) Grant(nowS float64, site string, ask *Ask, capacity Capacity) 
 			unclaimed = 0
 		}
 		given := min(c.fairPart(room, others), max(unclaimed, size*demand.Held))
-		c.grants = append(c.grants, granted{given, c.lapsesS, ask.SentS})
+		load := demand.Load.Times(given / size)
+		c.grants = append(c.grants, granted{given, c.lapsesS, ask.SentS, load})
 		free := max(room-others.need, room*numeric.Ratio(c.need, c.need+others.need))
-		grant.Pools = append(grant.Pools, Room{Pool: demand.Pool, Load: demand.Load.Times(given / size), Free: free / size, Renews: given > max(unclaimed, 0)})
+		grant.Pools = append(grant.Pools, Room{Pool: demand.Pool, Load: load, Free: free / size, Renews: given > max(unclaimed, 0)})
 	}
 	return grant
 }
@@ -83,11 +88,13 @@ func (c *claim) release(heldSentS float64) {
 }
 
 // inForce is the most that the peer may be going by: it may not have heard of the later grants.
-func (c *claim) inForce() (size float64) {
+func (c *claim) inForce() (largest granted) {
 	for _, each := range c.grants {
-		size = max(size, each.size)
+		if each.size > largest.size {
+			largest = each
+		}
 	}
-	return size
+	return largest
 }
 
 type totals struct{ need, want, inForce float64 }
@@ -96,7 +103,7 @@ type totals struct{ need, want, inForce float64 }
 func (g *Granter) others(own *claim) (sum totals) {
 	for _, c := range g.claims {
 		if c != own && c.pool == own.pool {
-			sum = totals{sum.need + c.need, sum.want + c.want, sum.inForce + c.inForce()}
+			sum = totals{sum.need + c.need, sum.want + c.want, sum.inForce + c.inForce().size}
 		}
 	}
 	return sum
@@ -110,8 +117,13 @@ func (c *claim) fairPart(room float64, others totals) float64 {
 	return numeric.Between(c.need, c.want, min(numeric.Ratio(room-need, want-need), 1))
 }
 
-// MayHold reports whether a peer may be using a grant in a pool. At first any may be, from an earlier leader.
-func (g *Granter) MayHold(nowS float64, site string, pool fleet.Pool) bool {
+// InForce is the largest grant that a peer may be using in a pool. It is not known while one of an earlier leader may be, and the peer has yet to ask.
+func (g *Granter) InForce(nowS float64, site string, pool fleet.Pool) (load forecast.Load, known bool) {
 	g.lapse(nowS)
-	return nowS < g.raisesFromS || slices.ContainsFunc(g.claims, func(c *claim) bool { return c.site == site && c.pool == pool && c.inForce() > 0 })
+	for _, c := range g.claims {
+		if c.site == site && c.pool == pool {
+			return c.inForce().load, true
+		}
+	}
+	return load, nowS >= g.raisesFromS
 }

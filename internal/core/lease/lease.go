@@ -16,6 +16,7 @@
 //     A grant is in force until it lapses or is released. So room that only stood by moves within a second to a peer that needs it.
 //   - A new leader does not know what the last one granted. Until all of that has lapsed, it only renews what each peer still holds.
 //   - A granter may lower a grant at once, and its routers and gates may decline any request. A lease is a plan, not a promise of service.
+//   - A lease is a rate of work. Each end holds its own routers to it with a Budget, so neither relies on the other's count.
 package lease
 
 import (
@@ -113,6 +114,9 @@ func (a *Ask) Demands() (valid []*Demand) {
 	}
 	return valid
 }
+
+// Sane reports whether a load that a peer has sent has no figure that is negative or not finite.
+func Sane(l *forecast.Load) bool { return sane(l) }
 
 func sane(l *forecast.Load, others ...float64) bool {
 	const most = 1e18

@@ -172,6 +172,8 @@ type PeerStatus struct {
 	Area string `json:"area"`
 	// Leased has, for each pool, the share of the work that may leave for which the peer has granted room.
 	Leased map[fleet.Pool]float64 `json:"leased"`
+	// Granted has, for each pool, what this site lets the peer send it.
+	Granted map[fleet.Pool]GrantStatus `json:"granted"`
 	// Reason says why no work could go there now, and is empty if some could.
 	Reason string `json:"reason,omitempty"`
 }
@@ -195,7 +197,7 @@ func (p *Planner) peering() Peering {
 }
 
 func (p *Planner) peerStatus(other *peer) PeerStatus {
-	ps, status := &p.peers, PeerStatus{Site: other.Site, Area: other.Area, Leased: map[fleet.Pool]float64{}}
+	ps, status := &p.peers, PeerStatus{Site: other.Site, Area: other.Area, Leased: map[fleet.Pool]float64{}, Granted: p.grantedTo(other.Site)}
 	for id, pool := range p.pools {
 		for _, l := range ps.leases[id][ps.scopeOf(other)] {
 			if share := float64(l.Share) * ps.linkedShare(l.Site, pool.FirstS); l.Site == other.Site && share > 0 {

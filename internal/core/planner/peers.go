@@ -22,6 +22,7 @@ type peers struct {
 	others []*peer
 	peerMemory
 	granter *lease.Granter
+	budgets budgets
 	// forecastShare is the peerRoomShare that the last whole forecast went by.
 	forecastShare float64
 	classWork     classWork
@@ -75,7 +76,7 @@ func (p *Planner) SetPeers(here fleet.Location, others []fleet.Location) {
 	p.peers.here, p.peers.others = here, all
 	p.peers.dropStrayLeases()
 	if len(all) > 0 && p.peers.Arrivals == nil {
-		p.peers.Arrivals = make([]poolArrivals, len(p.pools))
+		p.peers.Arrivals, p.peers.budgets = make([]poolArrivals, len(p.pools)), newBudgets()
 	}
 }
 
@@ -115,6 +116,7 @@ func (p *Planner) Router(nowS float64, router report.Router) {
 	for at := range router.Fleet.Arrivals {
 		p.learnArrivals(&router.Fleet.Arrivals[at])
 	}
+	ps.budgets.hear(nowS, router.Name, router.Fleet)
 	if ps.links == nil {
 		ps.links = map[string][]report.Link{}
 	}
@@ -280,10 +282,6 @@ func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
 		if len(away.Leases) > 0 || away.Nearby != nil {
 			next.Away[pool.name] = away
 		}
-		for _, other := range ps.others {
-			if len(pool.Instances) > 0 && p.allocator.Hosts(p.order) && ps.granter.MayHold(nowS, other.Site, pool.name) {
-				next.Hosted[pool.name] = append(next.Hosted[pool.name], other.Site)
-			}
-		}
+		p.planAllowances(nowS, pool, next.Hosted)
 	}
 }

@@ -89,14 +89,7 @@ func (e *estimator) waitingFlow(a *report.Arrivals) *flow {
 }
 
 func addRequests(to *forecast.Requests, a *report.Arrivals, share float64) {
-	load := loadOf(a)
+	load := forecast.LoadOf(a)
 	to.Add(&load, share)
 	to.PromptTokens += share * float64(a.PromptTokens)
-}
-
-func loadOf(a *report.Arrivals) forecast.Load {
-	return forecast.Load{
-		Requests: float64(a.Requests), PrefillTokens: float64(a.PrefillTokens), Positions: float64(a.Positions),
-		Tokens: float64(a.AnswerTokens), KVReads: float64(a.KVReads),
-	}
 }

@@ -94,7 +94,7 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 		return
 	}
 	pool := p.pools[p.latest.Classes[class][0]]
-	load := loadOf(a)
+	load := forecast.LoadOf(a)
 	p.peers.classWork.add(class, a.Where, p.work(pool.name, load))
 	sums := &p.peers.Arrivals[pool.ID]
 	switch {

@@ -1,12 +1,30 @@
 package report
 
-import "github.com/ebbgate/ebbgate/internal/core/estimate"
+import (
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
 
 // Fleet is what a router at a site with peers adds to its report. Gates cannot tell which requests could have left, and never see those that did.
 type Fleet struct {
 	Arrivals []Arrivals `cbor:"1,keyasint,omitempty"`
 	// Links has an entry for each peer that the router can reach now.
-	Links []Link `cbor:"2,keyasint,omitempty"`
+	Links   []Link   `cbor:"2,keyasint,omitempty"`
+	Charges []Charge `cbor:"3,keyasint,omitempty"`
+}
+
+// Lease names the one that this site holds from a peer in a pool or, if Granted is set, the one that the peer holds here.
+type Lease struct {
+	Site    string     `cbor:"1,keyasint,omitempty"`
+	Pool    fleet.Pool `cbor:"2,keyasint,omitempty"`
+	Granted bool       `cbor:"3,keyasint,omitempty"`
+}
+
+// Charge is the work that a router has started under a lease since its last report, less what has been declined since.
+type Charge struct {
+	Lease Lease     `cbor:"1,keyasint"`
+	Work  plan.Work `cbor:"2,keyasint"`
 }
 
 // Whereabouts says where a new request ran, and where it could have.

@@ -1,5 +1,7 @@
 package record
 
+import "github.com/ebbgate/ebbgate/internal/core/fleet"
+
 // Op is one of the operator's calls to the control API.
 type Op string
 
@@ -74,6 +76,20 @@ type Status struct {
 	UncertaintyKW float64  `json:"uncertainty_kw,omitempty"`
 	Warnings      []string `json:"warnings,omitempty"`
 	Limits        []Limit  `json:"limits,omitempty"`
+	Peers         []Peer   `json:"peers,omitempty"`
+}
+
+// Peer is what status says that the site has granted another, by pool.
+type Peer struct {
+	Site    string               `json:"site"`
+	Granted map[fleet.Pool]Grant `json:"granted,omitempty"`
+}
+
+// Grant is what a peer may send each second.
+type Grant struct {
+	RequestsPerS     float64 `json:"requests_per_s"`
+	PromptTokensPerS float64 `json:"prompt_tokens_per_s"`
+	AnswerTokensPerS float64 `json:"answer_tokens_per_s"`
 }
 
 // Limit is what status says of the ceiling on a feed or, with no Feed, on the site.

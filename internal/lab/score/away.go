@@ -15,25 +15,6 @@ type trip struct {
 	sentS, startS, endS float64
 }
 
-// guestRun names a guest's work on one engine.
-type guestRun struct {
-	id       uint64
-	instance record.Instance
-}
-
-// hostEngine follows a guest on this site's engines. A guest takes room here, but is judged where it arrived.
-func (q *requests) hostEngine(e *record.Engine, from string) {
-	key := guestRun{e.RequestID, e.Instance}
-	if run, running := q.guestRuns[key]; running {
-		q.room.leave(&run, e.AtS)
-		delete(q.guestRuns, key)
-	}
-	if e.Step == record.Start {
-		q.guestRuns[key] = q.room.enter(e)
-		q.guests[from]++
-	}
-}
-
 // checkPlace requires every run to be at a site that the request's key allows.
 func (q *requests) checkPlace(r *record.Request, runs []engineRun) {
 	first := slices.IndexFunc(runs, func(run engineRun) bool { return run.Site != "" })

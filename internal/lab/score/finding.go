@@ -26,6 +26,8 @@ const (
 	OutOfPlace      Kind = "out_of_place"
 	NeedlessWait    Kind = "needless_wait"
 	DrawnIn         Kind = "drawn_in"
+	OverLease       Kind = "over_lease"
+	Displaced       Kind = "displaced_by_guests"
 	InvalidRun      Kind = "invalid_run"
 )
 

@@ -77,6 +77,7 @@ func Fleet(run record.Fleet, sites []*Scorer) *FleetReport {
 			f.judgeArea(area, slices.DeleteFunc(slices.Clone(sites), func(other *Scorer) bool { return !inArea(other) }))
 		}
 	}
+	f.checkLeases(sites)
 	f.Passed = len(f.Violations) == 0
 	return f
 }

@@ -45,17 +45,17 @@ type requests struct {
 	cache    *cacheTally
 	counts   Requests
 
-	waits []wait
-	trips []trip
-	// guestRuns are those under way, and guests counts all by their site.
-	guestRuns map[guestRun]engineRun
-	guests    map[string]int
+	waits  []wait
+	trips  []trip
+	guests hosting
+	leases leaseLogs
 }
 
 func newRequests(run *record.Run, found *findings, faults *faults, orders *orders) *requests {
 	return &requests{
-		run: run, found: found, faults: faults, orders: orders, guestRuns: map[guestRun]engineRun{}, guests: map[string]int{},
-		runs: map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
+		run: run, found: found, faults: faults, orders: orders, leases: leaseLogs{},
+		guests: hosting{map[guestRun]engineRun{}, map[string]int{}, make(seconds, int(run.DurationS)+1)},
+		runs:   map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
 		room: newRoom(run, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
 		moves: &moves{run: run, faults: faults},
 		cache: &cacheTally{run: run, orders: orders},
@@ -113,6 +113,8 @@ func (q *requests) checkRefusal(r *record.Request) {
 		q.counts.RefusedNeedlessly++
 		q.found.add(NeedlessRefusal, "%s request %d got %d at %.2f s, while %s instance %d was under half its limits",
 			r.Class, r.ID, r.Code, r.EndS, instance.Pool, instance.Index).timed(r.SentS, r.EndS, patienceS)
+	} else {
+		q.checkDisplaced(r)
 	}
 }
 
@@ -147,6 +149,8 @@ func (q *requests) judge(r *record.Request) {
 	q.checkOnce(r, runs)
 	q.checkPool(r, runs)
 	q.checkPlace(r, runs)
+	q.checkDowngrade(r, runs)
+	q.leases.noteRuns(q.run.Site, r, runs)
 	q.noteWait(r, runs)
 	q.checkLatency(r, runs, q.faults.onFailing(r, runs) || q.faults.placedAsMachineFailed(r, runs, q.mayRunAt))
 	q.tally.add(r)
@@ -308,8 +312,8 @@ func (q *requests) finish(report *Report) {
 		q.found.add(Lost, "request %d started at %.2f s, but no client recorded its end", id, q.runs[id][0].startS)
 	}
 	report.Requests = q.counts
-	if len(q.guests) > 0 {
-		report.Guests = q.guests
+	if len(q.guests.bySite) > 0 {
+		report.Guests = q.guests.bySite
 	}
 	q.tally.finish(report)
 	report.Lateness, report.Moves = q.lateness.report(), q.moves.report()

@@ -34,6 +34,8 @@ type Scorer struct {
 	statuses     []record.Status
 	generators   []record.Generator
 	slack        *slack
+	// grantsS is when a status last listed the peers.
+	grantsS float64
 	// needlessTrips is set by Report, for the fleet's.
 	needlessTrips []trip
 	report        *Report
@@ -71,6 +73,10 @@ func (s *Scorer) Call(c record.Call) {
 
 // Status implements record.Sink.
 func (s *Scorer) Status(status record.Status) {
+	if len(status.Peers) > 0 {
+		s.requests.leases.noteGrants(s.run.Site, &status, s.grantsS)
+		s.grantsS, status.Peers = status.AtS, nil
+	}
 	s.statuses = append(s.statuses, status)
 	s.orders.shown(status)
 }

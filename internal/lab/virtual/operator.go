@@ -200,6 +200,6 @@ func (w *world) readStatus() {
 		PowerKW: s.PowerKW, BaselineKW: s.BaselineKW, TargetKW: s.TargetKW, DeliveredKW: s.DeliveredKW,
 		DeliverableKW: s.DeliverableKW, ShortfallKW: s.ShortfallKW, AvailableKW: s.AvailableKW,
 		CommitmentKW: s.CommitmentKW, ReadinessKW: s.ReadinessKW, Limits: recordedLimits(s.InForce),
-		Meter: string(s.Meter), UncertaintyKW: s.UncertaintyKW, Warnings: s.PowerWarnings,
+		Meter: string(s.Meter), UncertaintyKW: s.UncertaintyKW, Warnings: s.PowerWarnings, Peers: recordedPeers(s.Peers),
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
@@ -171,4 +173,15 @@ func (m *member) answer(from string, ask *lease.Ask) (lease.Grant, bool) {
 		return leader.loop.Asked(m.nowS, from, ask)
 	}
 	return lease.Grant{}, false
+}
+
+func recordedPeers(peers []planner.PeerStatus) (recorded []record.Peer) {
+	for _, peer := range peers {
+		granted := map[fleet.Pool]record.Grant{}
+		for pool, grant := range peer.Granted {
+			granted[pool] = record.Grant(grant)
+		}
+		recorded = append(recorded, record.Peer{Site: peer.Site, Granted: granted})
+	}
+	return recorded
 }

@@ -1,0 +1,55 @@
+package lease
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+const (
+	// New requests may run burstS ahead of a lease's rate, so that ordinary noise moves no conversation.
+	burstS = 4.0
+	// Moved answers come all at once, and have a reserve of their own. It holds reserveS of the rate, which is about the work
+	// that the lease keeps running. It refills at refillShare of the rate, out of the room that a granter leaves ungranted.
+	reserveS, refillShare = 20.0, 0.1
+	// A granter allows granterSlack times those bursts. So it declines work only if the holder has failed to keep count.
+	granterSlack = 1.5
+)
+
+// Budget holds all of a site's routers together to one lease. It is a pair of leaky buckets, kept by the leader at each end,
+// since one router's part of a lease is often less than one long prompt. Work is in engine seconds.
+//
+// Invariant: routers are allowed nothing while what they have reported is more than a burst ahead of the rate. What they start
+// before they hear of that is charged too, and is paid off before they are allowed more.
+type Budget struct {
+	// Granted is set at the granter's end.
+	Granted bool
+	// newS and movedS are the work that has started and that the rate has yet to cover.
+	newS, movedS float64
+}
+
+// Charge takes what a router has reported. Work that was declined after all is negative.
+func (b *Budget) Charge(work plan.Work) {
+	b.newS, b.movedS = b.newS+float64(work.NewS), b.movedS+float64(work.MovedS)
+}
+
+// Allow lets elapsedS pass at a rate of perS, and returns what each of so many routers may then start in a plan.PeriodS.
+func (b *Budget) Allow(elapsedS, perS float64, routers int) plan.Work {
+	b.newS, b.movedS = max(b.newS-perS*elapsedS, 0), max(b.movedS-refillShare*perS*elapsedS, 0)
+	if b.Granted {
+		perS *= granterSlack
+	}
+	// While the bucket is empty, few routers will use their parts, so those are generous. As it fills they all will, and
+	// each has half of an even part, because two plans go out before their use is reported.
+	even := float64(max(routers, 1))
+	parts := numeric.Between(math.Sqrt(even), 2*even, numeric.Ratio(b.newS, burstS*perS))
+	return plan.Work{NewS: float32(max(burstS*perS-b.newS, 0) / parts), MovedS: float32(max(reserveS*perS-b.movedS, 0) / even)}
+}
+
+// Load is what a peer's lease has room for in a pool.
+func (h *Holder) Load(nowS float64, site string, pool fleet.Pool) forecast.Load {
+	return h.lease(site).part(nowS, pool).Load
+}
