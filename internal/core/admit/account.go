@@ -54,6 +54,8 @@ type Proposal struct {
 	Grouped bool `cbor:",omitempty"`
 	// NeverDowngrade is set if its key keeps it in its class's first pool.
 	NeverDowngrade bool `cbor:",omitempty"`
+	// Guest is set for a request that another site has sent.
+	Guest bool `cbor:",omitempty"`
 	// LastResort is set when the router is running out of instances to try. The gate then keeps less room for what may not happen.
 	LastResort bool
 	// Packed is set for a recovery in a cut. It may queue behind other prompts for as long as its deadline allows, to save waking an instance.
@@ -213,6 +215,9 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	if nowS < a.yieldUntilS && !proposal.Recovery && len(a.tickets) > 0 &&
 		(!proposal.LastResort || float64(a.Load()) > roomyShare*float64(plan.FullLoad)) {
 		return nil, a.yieldFor
+	}
+	if a.keepsFromGuest(&proposal) {
+		return nil, fleet.RefusedBatch
 	}
 	candidate := a.newTicket(nowS, &proposal, class)
 	if proposal.Home && candidate.reuse.lost() {

@@ -11,40 +11,48 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-func TestMovedAnswersGoFirstAtAPeerOnlyWithinTheLease(t *testing.T) {
+func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
 	s := newSender()
-	s.sendAway(0, plan.Lease{Site: east.Site, Share: 0.25, ForS: 4})
-	start := func() *attempt.Request {
+	s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: plan.Work{NewS: 1e-6}})
+	first := s.begin(anywhere)
+	require.Equal(t, east.Site, first.Site(), "any allowance is enough for one request")
+	second := s.begin(anywhere)
+	s.refuseAll(second)
+	assert.Equal(t, attempt.Ended, second.State, "an overflow is held to the lease too")
+
+	first.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+	assert.Empty(t, s.Report().Fleet.Charges, "a declined request costs nothing")
+	assert.Equal(t, east.Site, s.begin(anywhere).Site())
+	assert.Positive(t, s.Report().Fleet.Charges[0].Work.NewS)
+
+	s.nowS += plan.PeriodS
+	s.LinkUp(east.Site, peerTripS)
+	assert.Equal(t, east.Site, s.begin(anywhere).Site(), "the allowance is renewed while no plan comes")
+}
+
+func TestMovedAnswersHaveAnAllowanceOfTheirOwn(t *testing.T) {
+	s := newSender()
+	s.sendAway(0, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: plan.Work{MovedS: 1e-6}})
+	move := func() attempt.State {
 		r := s.begin(anywhere)
 		s.reply(r, fleet.Admitted)
-		return r
-	}
-	goesFirst := func(r *attempt.Request) bool {
 		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
 		s.refuseAll(r)
-		require.Equal(t, attempt.Forwarding, r.State)
-		guest := newHost().host(south.Site, r.Forward)
-		require.Equal(t, attempt.Proposing, guest.State)
-		if guest.Proposal.Recovery {
-			r.Forwarded(s.nowS, attempt.Verdict{Model: big})
-		} else {
-			r.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
-		}
-		return guest.Proposal.Recovery
+		return r.State
 	}
-	var answers, first []*attempt.Request
-	for range 40 {
-		answers = append(answers, start())
-	}
-	for _, r := range answers {
-		if goesFirst(r) {
-			first = append(first, r)
-		}
-	}
-	require.Len(t, first, 10)
+	assert.Equal(t, []attempt.State{attempt.Forwarding, attempt.Pausing}, []attempt.State{move(), move()})
+}
 
-	first[0].Finished()
-	assert.True(t, goesFirst(start()), "an answer that ends frees its room")
+func TestAReceiverHoldsASenderToTheLeaseByItsOwnCount(t *testing.T) {
+	h, forward := newHost(), newSender().begin(anywhere).Forward
+	h.SetPlan(plan.Held{MadeAtS: h.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site: {NewS: 1e-6}}}}})
+	negative := forward
+	negative.Load.Tokens = -1e9
+	assert.Equal(t, attempt.Ended, h.host(south.Site, negative).State)
+	assert.Equal(t, attempt.Proposing, h.host(south.Site, forward).State)
+	verdict, _ := h.host(south.Site, forward).TakeVerdict()
+	assert.Equal(t, fleet.RefusedBatch, verdict.Refusal)
+	assert.True(t, h.Report().Fleet.Charges[0].Lease.Granted)
 }
 
 func TestAClientsWordGainsNoPriorityByGoingToAPeer(t *testing.T) {

@@ -101,7 +101,7 @@ func (r *Request) joinedAway(verdict Verdict) {
 }
 
 func (r *Request) missedAway(fate Fate) {
-	r.setPeer(nil)
+	r.peer = nil
 	r.refused = false
 	if r.progress.Stranded && (fate == Silent || fate == Lost) && r.nowS < r.progressS+strandedWaitS {
 		r.wait()

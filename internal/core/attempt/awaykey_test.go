@@ -19,7 +19,7 @@ import (
 func (w *world) withPeers() *world {
 	w.away = map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1}}
 	for _, peer := range []fleet.Location{east, west} {
-		w.away[fleet.Large].Leases = append(w.away[fleet.Large].Leases, plan.Lease{Site: peer.Site, Share: 1, ForS: 4})
+		w.away[fleet.Large].Leases = append(w.away[fleet.Large].Leases, plan.Lease{Site: peer.Site, Share: 1, ForS: 4, Allowance: ample})
 		w.gates = append(w.gates, &gate{
 			name: reach.Gate{Name: peer.Site}, atPeer: true, kept: map[attempt.RunID]*run{}, cutOff: map[*router]int{}, rejects: map[*router]int{},
 		})

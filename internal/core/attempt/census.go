@@ -75,8 +75,6 @@ func (r *Request) countResumable(in bool) {
 	}
 }
 
-func (r *Request) uncount() { r.countResumable(false) }
-
 // claimsLostAnswer reports whether a peer that has just been lost had another answer of the request's key, and counts it as taken.
 func (r *Request) claimsLostAnswer() bool {
 	for _, p := range r.router.peers {

@@ -56,7 +56,7 @@ func (r *Request) Cancel() {
 
 func (r *Request) end(outcome Outcome, reason string) {
 	r.tallyDelivery()
-	r.uncount()
+	r.countResumable(false)
 	r.State, r.End, r.reservation = Ended, End{Outcome: outcome, Reason: reason}, nil
 }
 
@@ -95,7 +95,7 @@ func (r *Request) refuseWith(end End) {
 		return
 	}
 	r.router.Tally.Refused[end.Refusal]++
-	r.uncount()
+	r.countResumable(false)
 	r.State, r.End = Ended, end
 }
 

@@ -62,7 +62,7 @@ type Forward struct {
 	// The rest are Spec's.
 	Adapter                                   string `cbor:",omitempty"`
 	PromptTokens, MaxTokens, Choices, Prompts int    `cbor:",omitempty"`
-	Batch, Returning                          bool   `cbor:",omitempty"`
+	Batch, Returning, NoHandover              bool   `cbor:",omitempty"`
 	Chain                                     prefix.Chain
 	Traits                                    estimate.Traits
 	Conversation                              uint64
@@ -178,7 +178,8 @@ func (r *Request) forwardTo(chosen *peer) {
 		Moved: r.Accepted(), Doubted: r.standing == doubted,
 		Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
 		Adapter: r.Adapter, PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
-		Batch: r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
+		NoHandover: r.NoHandover,
+		Batch:      r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
 	}
 	f.WaitedS = r.waitedS() - r.networkS() + roundTripS // the peer allows for its own gates
 	f.FirstLeftS = r.Class.FirstTokenS(r.PromptTokens) - f.WaitedS
@@ -186,7 +187,7 @@ func (r *Request) forwardTo(chosen *peer) {
 	if f.Moved {
 		f.DecideS = movedDecideS
 	}
-	r.setPeer(chosen)
+	r.peer = chosen
 	r.State, r.Forward = Forwarding, f
 	r.Wait = reach.Wait{MostS: roundTripS + f.DecideS + reach.PromptS*max(r.router.ClockScale, 1)}
 }
@@ -250,7 +251,7 @@ func (r *Request) forwardUnanswered() {
 func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 	if end.Outcome == Failed { // it has brought down engines there, and must not go round the fleet
 		r.nowS = nowS
-		r.setPeer(nil)
+		r.peer = nil
 		r.end(Failed, end.Reason)
 		return
 	}
@@ -267,12 +268,9 @@ func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bo
 	r.restart(0)
 }
 
-// setPeer changes the peer that has the request. It is nil for none.
-func (r *Request) setPeer(p *peer) { r.peer = p }
-
 func (r *Request) leavePeer() {
 	r.failedPeers = append(r.failedPeers, r.peer)
-	r.setPeer(nil)
+	r.peer = nil
 }
 
 // PeerSilenceS is how long a stream from a peer waits for its silent link. contextTokens is 0 until its first token.

@@ -21,6 +21,9 @@ var (
 	anywhere = attempt.Spec{PromptTokens: 100, MayRunIn: fleet.Anywhere}
 )
 
+// ample is an allowance that no test uses up.
+var ample = plan.Work{NewS: 1e9, MovedS: 1e9}
+
 const peerTripS = 0.04
 
 func (s *site) sendAway(share float32, leases ...plan.Lease) {
@@ -33,7 +36,7 @@ func newSender() *site {
 	s.SetPeers(south, []fleet.Location{east, west})
 	s.LinkUp(east.Site, peerTripS)
 	s.LinkUp(west.Site, peerTripS)
-	s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4}, plan.Lease{Site: west.Site, Share: 1, ForS: 4})
+	s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}, plan.Lease{Site: west.Site, Share: 1, ForS: 4, Allowance: ample})
 	return s
 }
 
@@ -41,7 +44,7 @@ func newSender() *site {
 func newHost() *site {
 	s := newSite(3, 2)
 	s.SetPeers(east, []fleet.Location{south, west})
-	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site}}}})
+	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site: ample}}}})
 	return s
 }
 
@@ -75,7 +78,7 @@ func TestOnlyAKeyThatAllowsItLeavesItsSite(t *testing.T) {
 
 func TestConversationsLeaveWholeAndWithinTheLeases(t *testing.T) {
 	s := newSender()
-	s.sendAway(0.6, plan.Lease{Site: east.Site, Share: 0.5, ForS: 4}, plan.Lease{Site: west.Site, Share: 0.25, ForS: 2})
+	s.sendAway(0.6, plan.Lease{Site: east.Site, Share: 0.5, ForS: 4, Allowance: ample}, plan.Lease{Site: west.Site, Share: 0.25, ForS: 2, Allowance: ample})
 	before, counts := s.destinations()
 	assert.InDeltaMapValues(t, map[string]int{"": 800, east.Site: 800, west.Site: 400}, counts, 70)
 
@@ -198,8 +201,8 @@ func TestAReceiverChecksEverythingAgain(t *testing.T) {
 func TestAGuestGoesNoFurtherAndWaitsForNoRoom(t *testing.T) {
 	h := newHost()
 	h.LinkUp(west.Site, peerTripS)
-	away := map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: west.Site, Share: 1, ForS: 4}}}}
-	h.SetPlan(plan.Held{MadeAtS: h.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site}}, Away: away}})
+	away := map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: west.Site, Share: 1, ForS: 4, Allowance: ample}}}}
+	h.SetPlan(plan.Held{MadeAtS: h.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site: ample}}, Away: away}})
 	guest := h.host(south.Site, newSender().begin(anywhere).Forward)
 	require.Equal(t, attempt.Proposing, guest.State)
 	h.reply(guest, fleet.Admitted)

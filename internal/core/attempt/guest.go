@@ -35,7 +35,7 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	r.Spec = Spec{
 		Class: cmp.Or(class, &fleet.Class{}), Adapter: f.Adapter, PromptTokens: f.PromptTokens, MaxTokens: f.MaxTokens, Choices: f.Choices,
 		Batch: f.Batch, Prompts: f.Prompts, Chain: f.Chain, Traits: f.Traits, Conversation: f.Conversation, Returning: f.Returning,
-		NeverDowngrade: true, Tenant: f.Tenant, Repeated: f.Moved, WaitedS: f.WaitedS,
+		NeverDowngrade: true, NoHandover: f.NoHandover, Tenant: f.Tenant, Repeated: f.Moved, WaitedS: f.WaitedS,
 	}
 	r.Traits.Waits = false // its turn has come
 	if f.Run != 0 {

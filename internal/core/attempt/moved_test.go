@@ -20,7 +20,7 @@ func (s *site) refuseAll(r *attempt.Request) {
 // moveInFullPool starts an answer at a site that sends nothing away, and has its engine fail while no other has room.
 func moveInFullPool(spec attempt.Spec) (*site, *attempt.Request) {
 	s := newSender()
-	s.sendAway(0, plan.Lease{Site: east.Site, Share: 1, ForS: 4})
+	s.sendAway(0, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: ample})
 	r := s.begin(spec)
 	s.reply(r, fleet.Admitted)
 	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
@@ -59,7 +59,7 @@ func newSlowSender() *site {
 func TestAConversationTooLongToTakeBackLeavesLast(t *testing.T) {
 	s := newSlowSender()
 	leaves := func(promptTokens int, contextShare float32) bool {
-		away := &plan.Away{Share: 1, ContextShare: contextShare, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4}}}
+		away := &plan.Away{Share: 1, ContextShare: contextShare, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}
 		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
 		return s.begin(attempt.Spec{PromptTokens: promptTokens, MayRunIn: fleet.Anywhere, Returning: true}).State == attempt.Forwarding
 	}
@@ -75,7 +75,7 @@ func TestPromptsTooLongToTakeBackLeaveOnlyOnceAllOthersDo(t *testing.T) {
 		{0, 0.5, 0.5, 0}, {0, 1, 1, 1}, {1, 0.5, 1, 0.5},
 	} {
 		s := newSlowSender()
-		away := &plan.Away{Share: test.share, TooLongShare: test.tooLongShare, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4}}}
+		away := &plan.Away{Share: test.share, TooLongShare: test.tooLongShare, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}
 		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
 		leaving := func(promptTokens int) (share float64) {
 			for range 1000 {

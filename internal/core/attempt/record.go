@@ -216,7 +216,7 @@ func (r *Request) Farewell() (op keytable.Op, due bool) {
 // leaveSource gives up the run that the request was reading.
 func (r *Request) leaveSource() {
 	r.finishing, r.finished, r.replaying = false, false, false
-	r.setPeer(nil)
+	r.peer = nil
 	r.copying = copying{}
 	if r.recorded() {
 		r.left, r.from = append(r.left, r.Source.Run), r.Source.Run

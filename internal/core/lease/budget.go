@@ -11,7 +11,7 @@ import (
 
 const (
 	// New requests may run burstS ahead of a lease's rate, so that ordinary noise moves no conversation.
-	burstS = 4.0
+	burstS = 2.0
 	// Moved answers come all at once, and have a reserve of their own. It holds reserveS of the rate, which is about the work
 	// that the lease keeps running. It refills at refillShare of the rate, out of the room that a granter leaves ungranted.
 	reserveS, refillShare = 20.0, 0.1

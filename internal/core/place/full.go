@@ -41,7 +41,7 @@ func (s *Search) shortened(nowS float64) bool {
 
 // noteFruitless is called when a search leaves a pool. A guest, or a request that can wait, has passed over instances with room, and so shows nothing.
 func (s *Search) noteFruitless(nowS float64) {
-	choosy := s.guestIn > 0 && s.pool != s.first || s.request.Traits.Waits
+	choosy := s.guestIn > 0 && s.pool != s.first || s.request.takesSpareRoom()
 	if s.next == len(sources) && s.refusal.Overload() && s.request.Recovery == nil && !choosy {
 		s.pool.fullness.add(nowS, s.request.PromptTokens)
 	}

@@ -26,6 +26,8 @@ type Request struct {
 	// Found says where the start of its prompt was last sent.
 	Found          prefix.Found
 	NeverDowngrade bool
+	// Guest is set if another site has sent it. Gates keep room from it, so its refusal does not show that the pool is full.
+	Guest bool
 	// Patient is set if the request will search again, should it find no instance with slack for its prompt.
 	Patient bool
 	// WaitsForHome is set if it also has the time to ask its home again, before it looks elsewhere.
@@ -57,6 +59,9 @@ func (r *Request) contextTokens() int {
 	}
 	return r.PromptTokens + r.Recovery.Tokens
 }
+
+// takesSpareRoom reports whether the request leaves a pool's last room to others.
+func (r *Request) takesSpareRoom() bool { return r.Traits.Waits || r.Guest }
 
 // Candidate is an instance to propose the request to.
 type Candidate struct {
@@ -128,7 +133,8 @@ const maxBusyGates = 6
 const timedOutS = 0.04
 
 // overloadedS is how long a pool counts as overloaded after a request found no room in it.
-const overloadedS = 5.0
+// It takes no guests for the first noGuestsS of that.
+const overloadedS, noGuestsS = 5.0, 1.0
 
 // Search is one request's sequence of proposals.
 type Search struct {
@@ -236,6 +242,9 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			candidate.LastResort = from >= fromLastResort
 			candidate.Avoided = from == fromAvoided
 			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
+			if s.request.Guest {
+				candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
+			}
 			return candidate, true
 		}
 	}
@@ -253,7 +262,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		s.enter(s.began, fromOverflow, position{cost: busy})
 		return s.Next(nowS)
 	}
-	if s.refusal.Overload() && s.request.Recovery == nil && !s.request.Traits.Waits && (!s.request.Patient || s.refusal != fleet.RefusedPrefill) {
+	if s.refusal.Overload() && s.request.Recovery == nil && !s.request.takesSpareRoom() && (!s.request.Patient || s.refusal != fleet.RefusedPrefill) {
 		s.first.overloadedUntilS = nowS + overloadedS
 	}
 	return Candidate{}, false

@@ -72,6 +72,9 @@ func Fleet(run record.Fleet, sites []*Scorer) *FleetReport {
 	for i, site := range sites {
 		f.Sites = append(f.Sites, site.outline(sites, &everyOrder))
 		f.checkBaselines(site, sites)
+		for _, home := range sites {
+			site.slack.checkWaits(home.requests.waitsAt(site.run.Site), (*findings)(&f.Violations))
+		}
 		area := site.run.Here().Area
 		if inArea := func(other *Scorer) bool { return other.run.Here().Area == area }; slices.IndexFunc(sites, inArea) == i {
 			f.judgeArea(area, slices.DeleteFunc(slices.Clone(sites), func(other *Scorer) bool { return !inArea(other) }))

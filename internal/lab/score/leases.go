@@ -67,10 +67,7 @@ func (l leaseLogs) noteGrants(granter string, status *record.Status, sinceS floa
 
 // noteRuns takes a request's runs at sites that its client did not go to. The last site that it did go to has sent them.
 func (l leaseLogs) noteRuns(home string, r *record.Request, runs []engineRun) {
-	holder := home
-	if len(r.Sites) > 0 {
-		holder = r.Sites[len(r.Sites)-1]
-	}
+	holder := cmp.Or(lastSite(r), home)
 	for at, run := range runs {
 		if run.Site == "" || slices.Contains(r.Sites, run.Site) {
 			continue

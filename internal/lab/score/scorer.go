@@ -123,7 +123,7 @@ func (s *Scorer) Report() *Report {
 		s.judgeCeiling(r, &r.Ceilings[i])
 	}
 	s.slack.finish(s, r.Ceilings, s.requests.backlog())
-	s.requests.checkWaits(s.slack)
+	s.slack.checkWaits(s.requests.waitsAt(""), s.found)
 	s.needlessTrips = s.requests.needlessTrips(s.slack)
 
 	r.Violations = s.found.list()

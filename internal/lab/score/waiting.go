@@ -2,6 +2,7 @@ package score
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 )
@@ -18,6 +19,8 @@ type wait struct {
 	demand
 	id         uint64
 	fromS, toS float64
+	// site is set if it waited at another, to which its client had gone.
+	site string
 }
 
 // waitedS is how long a request that may wait went before its first start or, if it had none, its end.
@@ -45,7 +48,7 @@ func (q *requests) noteWait(r *record.Request, runs []engineRun) {
 	q.counts.Waited++
 	q.counts.LongestWaitS, q.counts.LastWaitEndS = max(q.counts.LongestWaitS, forS), max(q.counts.LastWaitEndS, r.SentS+forS)
 	if !q.faults.onRouters(r) {
-		q.waits = append(q.waits, wait{demandOf(r), r.ID, r.SentS, r.SentS + forS})
+		q.waits = append(q.waits, wait{demandOf(r), r.ID, r.SentS, r.SentS + forS, lastSite(r)})
 	}
 }
 
@@ -65,7 +68,7 @@ func (q *requests) overdueS(r *record.Request, runs []engineRun) float64 {
 func (q *requests) backlog() seconds {
 	marked := make(seconds, int(max(q.run.DurationS, q.counts.LastWaitEndS))+1) // a backlog can outlast the traffic
 	untilS := make([]float64, len(marked))                                      // the latest end of the waits that began in each second
-	for _, w := range q.waits {
+	for _, w := range q.waitsAt("") {
 		second := min(max(int(w.fromS), 0), len(marked)-1)
 		untilS[second] = max(untilS[second], w.toS)
 	}
@@ -77,11 +80,23 @@ func (q *requests) backlog() seconds {
 	return marked
 }
 
-// checkWaits requires that no request waited through two seconds in which it could have run.
-func (q *requests) checkWaits(slack *slack) {
-	for _, w := range q.waits {
-		if second, could := slack.couldRun(w.demand, w.fromS+waitedFromS, w.toS); could {
-			q.found.add(NeedlessWait, "%s request %d waited from %.2f to %.2f s, but could have run within every limit at %d s",
+// lastSite is the other site to which a request's client last went, if any.
+func lastSite(r *record.Request) string {
+	if len(r.Sites) == 0 {
+		return ""
+	}
+	return r.Sites[len(r.Sites)-1]
+}
+
+func (q *requests) waitsAt(site string) []wait {
+	return slices.DeleteFunc(slices.Clone(q.waits), func(w wait) bool { return w.site != site })
+}
+
+// checkWaits requires that no request waited at the site through two seconds in which it could have run there.
+func (s *slack) checkWaits(waits []wait, found *findings) {
+	for _, w := range waits {
+		if second, could := s.couldRun(w.demand, w.fromS+waitedFromS, w.toS); could {
+			found.add(NeedlessWait, "%s request %d waited from %.2f to %.2f s, but could have run within every limit at %d s",
 				w.class, w.id, w.fromS, w.toS, second)
 		}
 	}

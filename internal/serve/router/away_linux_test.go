@@ -101,9 +101,9 @@ func farPair(b *testing.B) *site {
 		entries[i] = config.Peer{Name: name, Area: name, Pin: leader.Identity.Pin(), Controllers: []string{listener.Addr().String()}}
 	}
 	south, east := sites[0], sites[1]
-	away := &plan.Away{Share: 1, ContextShare: 1, Leases: []plan.Lease{{Site: "east", Share: 1, ForS: 1e6}}}
+	away := &plan.Away{Share: 1, ContextShare: 1, Leases: []plan.Lease{{Site: "east", Share: 1, ForS: 1e6, Allowance: ample}}}
 	south.routers[0].feed.hold(&plan.Plan{Version: plan.Version{Term: 1}, Away: map[fleet.Pool]*plan.Away{fleet.Large: away}})
-	east.routers[0].feed.hold(&plan.Plan{Version: plan.Version{Term: 1}, Hosted: plan.Hosted{fleet.Large: {"south"}}})
+	east.routers[0].feed.hold(&plan.Plan{Version: plan.Version{Term: 1}, Hosted: plan.Hosted{fleet.Large: {"south": ample}}})
 	for i, own := range entries {
 		configs[i].Store(&config.Config{Name: own.Name, Area: own.Area, Peers: entries[1-i : 2-i]})
 	}

@@ -54,11 +54,11 @@ func newPair(t *testing.T, l layout) *pair {
 	p := &pair{between: netfault.New(1, 0)}
 	p.south, p.east = p.newMember(t, "south", l), p.newMember(t, "east", l)
 	for _, f := range p.south.routers {
-		leases := []plan.Lease{{Site: "east", Share: 1, ForS: 1e6}}
+		leases := []plan.Lease{{Site: "east", Share: 1, ForS: 1e6, Allowance: ample}}
 		f.feed.hold(&plan.Plan{Version: plan.Version{Term: 1}, Away: map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, ContextShare: 1, Leases: leases}}})
 	}
 	for _, f := range p.east.routers {
-		f.feed.hold(&plan.Plan{Version: plan.Version{Term: 1}, Hosted: plan.Hosted{fleet.Large: {"south"}}})
+		f.feed.hold(&plan.Plan{Version: plan.Version{Term: 1}, Hosted: plan.Hosted{fleet.Large: {"south": ample}}})
 	}
 	p.south.list(p.east.entry)
 	p.east.list(p.south.entry)
@@ -344,3 +344,6 @@ func TestAnEditOfAPeersEntryMovesNoAnswer(t *testing.T) {
 	r.requireWhole(t, answerTokens)
 	assert.Zero(t, p.south.runs.Load())
 }
+
+// ample is an allowance that no test uses up.
+var ample = plan.Work{NewS: 1e9, MovedS: 1e9}
