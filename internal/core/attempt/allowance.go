@@ -54,9 +54,9 @@ func (c charge) apply(times float32) {
 
 // chargeLease weighs a forward's load by this site's engines, as its leader weighs the lease.
 func (r *Request) chargeLease(p *peer, f *Forward) {
-	var workS float32
+	workS := float32(1e-6) // nothing is free
 	if profile := r.router.profileOf(r.Class.Pools[0]); profile != nil {
-		workS = float32(f.Load.WorkS(profile))
+		workS = max(workS, float32(f.Load.WorkS(profile)))
 	}
 	r.charged = charge{r.useOf(p), plan.Work{NewS: workS}}
 	if f.owed() {

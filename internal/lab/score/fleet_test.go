@@ -184,7 +184,7 @@ func TestGuestsTakeRoom(t *testing.T) {
 			f.c.work(uint64(1000+i), record.Instance{Index: i % 2}, 70.1, 71)
 		}
 	})
-	assert.True(t, report.Passed, report.Summary())
+	assert.Equal(t, rules{score.Displaced}, kinds(report.Violations), "the refusal was not needless")
 }
 
 func TestPowerThatMovesWithinTheAreaIsNoCut(t *testing.T) {
