@@ -71,3 +71,23 @@ With another balancer, status went from 30.5 kW for a true 56.0 to within 3 kW, 
 - Engines that share a GPU, and have neither an exporter nor declared ids, count twice. Nothing that a gate can see says otherwise.
 - With no meter, pods that move to other hosts add their idle power until the command ends, so the cut runs deep.
 - Two engines that work one GPU at once draw a little more than the harder alone. Only a meter sees that.
+
+## The rules in detail, as of 0.6.0
+
+### Each accelerator counts once
+
+A gate gives each accelerator an id, from the first of these that it has:
+
+1. The engine's `accelerator_ids` in the config.
+2. The `UUID` that `power_url` gives for its `gpus`.
+3. The engine's URL. A loopback URL names an engine within one network namespace, a machine type's URL within one host, and any other throughout the site.
+
+An accelerator that several engines or gates share counts at the hardest work that any of them reports. The offer leaves out the rest of their work.
+The URL cannot show that two engines share a GPU, so give such engines `power_url` and `gpus`, or `accelerator_ids`.
+
+Two gates that reach one engine by different URLs both count it. So while any gate's ids come from URLs, a fall in work that reaches engines around their gates counts toward a cut only if a meter accounts for it.
+Beside another balancer, such a site cuts deeper than status says, by up to that balancer's work. Status gives the difference in `uncertainty_kw`, and warns.
+
+While a command stands and no meter is believed, a machine that joins adds its idle power. One that leaves may still be on and busy, so it goes on counting, and status warns.
+On a feed, or under the site's `limit_kw`, it does so for a day with no command too; add machines that stay on for longer to `other_load_kw`.
+The count ends when a gate has its accelerators, its address, or the same engine URLs on its host. What a baseline only assumed of silent machines never counts toward a cut.

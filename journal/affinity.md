@@ -65,3 +65,43 @@ The Mooncake trace is `FAST25-release/traces/conversation_trace.jsonl` in https:
 
 Measuring again for 0.3.0 showed a case that the docs had left out: every request names a conversation, and none comes back. They crowded the anchors, which were resized only after cache hits.
 On three seeds the large pool's p99 was 41 to 43 ms a token, against 28 without affinity, and firm kW fell by 3 to 7%. With the anchors sized for such requests the p99 is 25 ms on two seeds, and firm kW falls by 13%.
+
+## The rules in detail, as of 0.6.0
+
+### How a turn finds its cache
+
+1. The router hashes the prompt's prefixes, in blocks of about 128 tokens that grow with its length. No text or hash goes to a controller.
+2. It asks one gate, the conversation's **directory**, which instance was last sent the most of that prompt. That instance is the turn's **home**.
+   A conversation is told by `session_id` or `prompt_cache_key`, or else by its messages up to the first user message. Branches of one conversation are told apart by their hashes.
+3. The turn goes home if the prefill saved is worth more than going there costs. Otherwise it goes by its [lane](../docs/planning.md#before-a-command).
+4. The home's gate follows its engine's cache, and takes the turn only if most of it should still be there. The engine's counts correct that picture.
+5. If the home has no room yet, or is still reading the turn before, the turn asks again every 0.15 s. A turn of 4,000 tokens waits for up to 0.5 s, one of 70,000 for 2.4 s, and one under 1,000 not at all.
+
+| The home is | Going there costs |
+|---|---|
+| A keeper or a packed instance, which stay open in a cut | Nothing |
+| About to empty | How much longer the answer would run past a cut's deadline than in its own lane |
+| Closed | Waking it for the whole answer |
+| Far fuller than the other instances, and the context is short | Too much, so a prefix that many share spreads over several instances |
+
+A directory that is lost, or that does not answer within 50 to 150 ms, costs one prefill for each of its conversations.
+
+### Keepers
+
+A context is **long** if it takes 0.5 s to prefill, which is about 7,000 tokens on Larkspur's large model. It is **kept** if its [kind](../docs/planning.md#kinds-of-request) of request mostly comes back in time.
+So agents are kept, while slow chats and named conversations that never return are not.
+
+With `placement: prepared`, the planner sets aside **keepers** for kept contexts: enough to hold all that were used in the last 5.5 times an instance's time to prefill its whole memory, or about three minutes.
+No cut closes a keeper. A new context starts on one where little is in recent use.
+A busy pool has only as many keepers as their work fills, and a long context stays on any home that is over a quarter full.
+
+- **Most idle keepers are spare.** Each is lent to one short request at a time, once all other instances are awake. So the pool still draws about what spreading would, and the offer loses little but the keepers that are at work.
+  A cut takes them back first. Other traffic uses a keeper only when it finds no room in its lane.
+- **Keepers are fast instances**, since their prefills are the longest waits for a first token. Outside a cut, one gives way to an instance that is about 9% faster, and loses its contexts.
+
+### Admission
+
+A gate owes a prompt only for what the cache will not supply, once the engine has been seen to hit. While the engine's counts are missing or have lately surprised it, every deadline must also survive one miss.
+A new request's own deadline must always survive a miss of one prompt ahead of it, unless it has no other instance to try.
+A system prompt that conversations share counts once in the cache, and not at all in the [time that is kept](../docs/requests.md#failures) for reading a lost machine's answers.
+The gate never counts on the oldest 8% of the cache, and it allows for a kept context's new text to be as dense as 2 bytes a token.

@@ -78,3 +78,22 @@ Hang detection needed no change, since it already rested on counters and canarie
 
 A request that is not streamed cannot leave a slow engine early, since nothing shows that it is behind. Its reply has `reasoning_tokens` only if the engine counts them.
 The virtual drill runs the same account, but its clients all stream.
+
+## The rules in detail, as of 0.6.0
+
+### What is corrected in an engine's answer
+
+These apply to whole replies too.
+
+| The engine | The client gets |
+|---|---|
+| Gives several tool calls one `index` or `id`, or none | An index and an id for each call |
+| Repeats a call's name in each piece, or gives no `arguments` for a tool that needs none | The name once, and `{}` |
+| Says `tool_calls` or `stop` of a call that a cap, the context or a stop string has cut short | `length`, for that choice |
+| Gives a call with no name, or with no arguments where its tool requires some and another call follows | The answer of another run, or `answer_failed` |
+| Calls a tool that `tool_choice` does not name, or ends of its own accord without a call that it requires | The same. llama.cpp cannot read a named choice, so it is offered only those tools |
+| Says `stop` after a bad token, as SGLang does with `NaN happened` | The answer of another run |
+| Does not say which stop string it met, as llama.cpp does | In Messages, `stop_sequence`. The gate looks for the strings itself, and so always streams from that engine |
+| Counts only the first of several choices in a reply, as llama.cpp does | The `usage` of all, since the gate streams from it |
+| Ignores an embedding's `dimensions`, or a completion's `echo`, `suffix` or `best_of`, as llama.cpp does | A 400 that names it |
+| Does not count reasoning | In a stream, `reasoning_tokens`. A chunk with both reasoning and text is divided by their bytes |

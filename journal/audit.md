@@ -218,3 +218,13 @@ The data of `b03519c` opened whole (`-run EarlierRel`), and each of the 20 scrip
 One of them still printed a 503 for a new command, with one controller dead and a second restarted; it judges only the scheduled cut, which completed.
 
 After the last fixes, `e2e/audit/all 8` completed 17,509 answers and passed eight plans of nine. `overload` had one gap of 4.83 s, which is not traced.
+
+## The rules in detail, as of 0.6.0
+
+### The audit
+
+`e2e/audit` is a second checker, written from the docs, that shares no code with the product's scorer. Several kinds of client use every API while real nodes are killed, paused and restarted.
+It then judges what clients and operators saw against the engines' logs and true power. Its tests plant a breach of every rule, to show that each can fail.
+
+`go test ./e2e/audit` only logs breaches of timing, since a busy test machine causes them. With `-timing` they fail it. A second answer always does. So does a second run or a wrong status, unless the audit itself had one stall that is long enough to explain it.
+CI runs a cut and a shortfall that way, and `e2e/audit/all` every local plan, in four minutes on eight cores. The script `e2e/audit/hosts` runs it on separate hosts, and its first lines give the steps.

@@ -56,3 +56,17 @@ The longest gap in 20 failovers was 0.002 s for a killed router and 1.2 s for a 
 `go test ./resume -run '^$' -bench Failover -benchtime 20x`. A real router adds the time to find the answer's gate.
 
 Anthropic's Python client, 1.4.0, was tried once and is not in the tests.
+
+## The rules in detail, as of 0.6.0
+
+Both give each request that has no `Idempotency-Key` a [private one](../docs/chat-api.md#private-keys), and [get the rest of its answer](../docs/chat-api.md#resuming) from another router: at once if a connection breaks, and within 1.5 s if a router hangs.
+An answer that is not streamed, or has had no event yet, runs again. To keep that work too, send an `Idempotency-Key` of your own, which [needs the controllers](../docs/requests.md#idempotency-keys).
+If one router is busy or unavailable, they try two more. When nothing has worked for 30 s, the answer ends in `answer_failed`.
+Time that a router spent on the answer does not count. If no instance can take an answer over, two routers each look for one first. A reply over 256 MiB is `answer_failed` too.
+On Linux, an upload that is still being acknowledged shows that its router is alive.
+A client that keeps stalling for want of CPU cannot judge a router's silence. It gives an answer 5 minutes, and a router ten times its longest stall, with up to 30 s more as that stall grows from 0.25 to 0.5 s.
+While its stalls last over a second, it refuses new requests itself, with a 429.
+To trust a private certificate authority, set `SSL_CERT_FILE` or `Config.Base`.
+
+`connect` and `resume` work through a balancer. Their probes may reach any router, so there they know a hung one by a stream's missing heartbeats, and move within 3 s.
+Heartbeats start with the first event, or after 20 s without one. So a stream that has had none moves after 22 s, and an answer that is not streamed waits for the balancer's timeout. With one address, a request that has had no event is also sent again if no probe is answered for 6 s. Give them the routers themselves if you can.

@@ -72,3 +72,52 @@ A continuation has `add_generation_prompt: false`, and `max_tokens` and `min_tok
 
 A prompt is first estimated, at a token for 4 bytes of text, tool calls and tool definitions, and 1,024 for an image, sound or file. The estimate never rejects one, so a prompt that is far too long
 needs room like any long one, and may get a 429 before its 400. Checking a 1 KiB request takes 5 µs (`go test ./internal/serve/chat -run '^$' -bench .`, on a shared AMD EPYC).
+
+## The rules in detail, as of 0.6.0
+
+When an engine comes up, its gate finds which ways work, with about 25 requests for one token. It compares the lengths that the engine gives for their prompts, with thinking on, off and left alone.
+It also learns vLLM's own cap on an answer, and whether the engine rejects the switch for thinking that a Messages request implies. Moved answers wait up to 15 s for that test.
+They go last to an engine that continues nothing, and the gate logs a warning.
+
+### From token ids
+
+The gate asks `/tokenize` for the ids of the prompt, which must be as many as the first engine counted, and for those of the output so far. It sends both to `/v1/completions`.
+That endpoint has no parsers, so the gate tells reasoning from text by `</think>` itself. Reasoning starts again if the request has `stop` or `logprobs`, or the model has other tags.
+
+The gate parses no tool calls. Where one may begin, it sends the same prompt to the chat endpoint from one word earlier, and the engine's own parser reads the rest. That request brings its own `chat_template`.
+Releases of vLLM after 0.10 accept one only with `--trust-request-chat-template`; without it, the answer goes on from there as a message.
+
+### When vLLM writes an answer afresh
+
+vLLM leaves some tokens out of its stream, and some of its parsers go by earlier text. So a move is in doubt if:
+
+- the text, tokenized again, does not give the very ids that the first engine made. A special token causes that, as does an unusual spelling, or `stop` with reasoning
+- the reasoning had tags that the gate does not know, or the continuation has a stray thinking tag
+- the text names an offered tool within 128 bytes of what may open a call, and the next engine's parser gives no call there. After a move, such text is held back for those bytes
+
+The model then writes the answer again, so a greedy or seeded one stays exact. An answer is sampled if it has a `temperature` and no `seed`, or as soon as that repeat writes another word.
+A sampled answer goes on from the client's text, without the tokens that were left out. It can fail only if the doubt is about a parser, as with a call for `seed_oss`. The gate adds no `seed`, since one slows vLLM's sampler for the whole batch.
+
+To learn the ids, the gate adds `return_token_ids` to each stream that may be greedy, and keeps their checksums in the event ids. With no ids every move is in doubt, as on vLLM before 0.10.2, with `echo`, or from a gate of 0.5.0.
+Ids are not compared on other engines, nor for an answer with both images and reasoning. Reasoning that is hidden, or that a resuming client does not send back, is left out of the next prompt.
+
+### As an unfinished message
+
+The next engine gets the text with `continue_final_message: true`. Its parsers take the rest for new output, so the gate checks how that begins and ends:
+
+| The continuation | The gate |
+|---|---|
+| Offers tools, on an engine not yet seen to find a call after text | Asks from a word earlier, and leaves that word out. After three tries that give other words, or one with over 6,000 tokens of context, it asks from the end |
+| Falls silent before any text, gives none for its tokens, or opens with a call that may have been prose | Asks from a word earlier, and then has the answer written afresh |
+| Still opens with a call | Believes it only if one of four trials, which the client never sees, shows that the parser finds a call after text |
+| Still gives no text, and has `stop` | Asks once without `stop`, and ends the answer if a stop string comes |
+| Comes labelled as reasoning | Sends it as text, once it is known not to be thinking |
+| Completes a `stop` string that began before it | Ends the answer there |
+
+A request with `input_ids`, `prompt_embeds`, its own `chat_template` or a `truncate_prompt_tokens` within reach is not continued as a message. Nor, with tools, is text that may have been outside gpt-oss's final channel.
+
+### Counts
+
+`usage` counts the prompt once, and each token as the engine that made it did. The client's cap and vLLM's own both cover the whole answer. `cached_tokens` is the last engine's.
+If the last chunk before a move had several tokens, one may have been a tag that the client never saw. The next engine's count of the text usually settles that.
+Otherwise `usage` takes the lower bound and the cap the upper, so an answer can be a few tokens short, but is never overcharged or over its cap.

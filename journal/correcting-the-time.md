@@ -55,3 +55,18 @@ One wrong guess: a step back was at first followed only for a command that nobod
 - Reports that the grid already has cannot be taken back.
 
 The code grew by about 350 lines. The witnesses, `clock.json` and the doubt of steps all stay, because the guarantee about steps needs them.
+
+## The rules in detail, as of 0.6.0
+
+### Clocks
+
+A command's times follow the median of the controllers' clocks. A sudden step of those clocks is ignored for 15 minutes, and for as long as it would skip part of a command, even if all controllers restart. Status warns meanwhile.
+
+If all their hosts reboot, the controllers take the time from the gates and routers, which count on from their last plan. If no node has kept it, a wrong clock cannot be told from a long outage, so commands run by that clock until the time is corrected. Within a day, any of these corrects it at once:
+
+- A node that kept the time is heard.
+- The clocks step back, and so return time to a command that the supposed outage had taken it from.
+- The clocks started at a time before the ledger's last record, and step past that.
+
+A cut that the wrong time ended is then `active` again, and one that it missed or began is `scheduled`, unless you have released it meanwhile. A command that was given for "now" keeps its length, and samples are dated again. Reports that the grid already has stay as they were sent.
+Any other step could be a new error, and is ignored as above. So clocks that start behind by less than the outage's length make a cut end late by that much.

@@ -56,3 +56,10 @@ Before that change, a whole overload of 90 s took 135 CPU-seconds at full size, 
 
 The bound is on refusals. A short prompt that is admitted in the end may still go a long way down the order of overflow, since gates keep slack for longer ones until it asks as a last resort.
 That grows with the logarithm of the pool, and is bounded by time.
+
+## The rules in detail, as of 0.6.0
+
+Under overload, short prompts would take all the room. So a busy instance that turns away a very long prompt saves room for the next one.
+A request that finds an instance half empty, but with no slack yet, asks again for up to 40% of its first token's target.
+
+A router waits 0.15 s for a gate's reply, or up to 1 s on a slow network, before it tries another. A gate that replies 0.12 s more slowly than the rest is asked last for 3 s. A router spends up to 0.25 s on instances that may be half empty before it refuses. Once several searches in a row have found no room, it asks at most about 40 instances for each new request of that length, whatever the size of the pool.

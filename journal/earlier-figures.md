@@ -83,3 +83,120 @@ These are thousands of tokens per CPU-second, from [the same alternating runs](.
 | `stream/RELAY`: HTTP/1.1 | 45 (44 to 51) | **52** (50 to 53) |
 | `stream/RELAY/h2`: HTTP/2 | 33 (32 to 35) | **57** (56 to 58) |
 | `whole/RELAY`: not streamed | 66 (63 to 73) | 102 (97 to 107) |
+
+## Affinity in 0.4.0
+
+These figures are of 0.4.0, from simulated accelerators in virtual time. The **sticky** rival is `--policy spread`: it is told each request's session, and sends the turn back whenever it would be on time.
+
+### Agents
+
+These replay real coding-agent sessions at 15 turns a second, beside a real day's traffic. They are on a fifth of Larkspur, with kW times five, and each hour has two draws of traffic and engines.
+[Scoring](../docs/scoring.md#sessions) defines long turns and hits. The offer is its median over the two minutes before the command, and the cost is how much higher it is with no sessions.
+The command is for the whole offer. Each was firm, with honest status and nobody late or refused.
+
+| Hour | Hits before the cut | During it | First token, p50 and p99 | Sticky rival's hits and p99 | Offer | Cost |
+|---|---|---|---|---|---|---|
+| 9 | 86% | 83% | 0.11 s, 8.6 s | 82%, 9.4 s | 1,102 kW | 186 kW |
+| 9 | 89% | 85% | 0.09 s, 8.3 s | 88%, 8.7 s | 1,309 kW | 152 kW |
+| 11 | 82% | 86% | 0.09 s, 8.2 s | 77%, 9.4 s | 1,080 kW | 160 kW |
+| 11 | 83% | 88% | 0.09 s, 8.7 s | 73%, 9.4 s | 1,093 kW | 162 kW |
+| 20 | 85% | 90% | 0.09 s, 8.5 s | 78%, 9.3 s | 1,321 kW | 168 kW |
+| 20 | 88% | 81% | 0.08 s, 8.6 s | 81%, 9.5 s | 1,321 kW | 157 kW |
+| 9, with 60 chat turns a second | 69% | 65% | 0.17 s, 8.8 s | 63%, 9.4 s | 1,089 kW | 199 kW |
+| 11, the same | 63% | 67% | 0.17 s, 9.1 s | 60%, 9.4 s | 1,069 kW | 171 kW |
+| 20, the same | 65% | 73% | 0.17 s, 9.0 s | 61%, 9.2 s | 1,274 kW | 215 kW |
+
+About a tenth of agents' long turns are a context's first, which no placement can find. With the chats, it is about a quarter.
+
+With agents alone, memory is the limit. These are on 200 large instances for 575 s, with rates times five. Caches start cold, so the first 180 s are also left out.
+
+| Turns a second | Ebbgate's hits | Refused, in all and after 180 s | Sticky rival's hits | Refused |
+|---|---|---|---|---|
+| 140 | 74% | 0 and 0 | 41% | 0 and 0 |
+| 150 | 73% | 3 and 0 | 44% | 43 and 0 |
+| 160 | 72% | 22 and 0 | 28% | 410 and 273 |
+| 190 | 54% | 221 and 0 | | |
+| 210 | 46% | 1,559 and 965 | 29% | 3,676 and 2,628 |
+
+Nobody was late in those, or among 90,000 turns at 200 a second. On other sessions, refusals went on at 190.
+
+### Chats
+
+These are means of seeds 3 and 4 of `go run ./bench/affinity -designs none,sticky,pure,ebbgate`, on a quarter of Larkspur. Mooncake's trace is given with `-mooncake`.
+Each cell has the share of prompt tokens found in a cache, and the largest firm command that the run's deepest cut supports. Pure hashing ignores the plan.
+
+| Workload | No affinity | Sticky | Pure hashing | Ebbgate |
+|---|---|---|---|---|
+| Chats of four turns | 1%, 348 kW | 89%, 232 kW | 89%, 214 kW | 86%, 297 kW |
+| The same, with three very busy conversations | 10%, 362 kW | 87%, 225 kW | 88%, 216 kW | 85%, 307 kW |
+| Named conversations that never return | 0%, 422 kW | 0%, 294 kW | 0%, 269 kW | 0%, 408 kW |
+| Mooncake | 4%, 90 kW | 29%, 89 kW | 28%, 56 kW | 25%, 103 kW |
+
+A cut moves by about 15 kW from seed to seed. Over seeds 3 to 8, conversations that never return support 415 kW, and 416 with no affinity.
+
+## Losing a rack in 0.4.0
+
+The site is all of Larkspur on the production mix, holding 1,000 kW. A rack is 5% of the machines. Each run has its fault for 40 s at the command, and again on other racks 80 s later.
+Ranges are over five seeds. [The journal](earlier-figures.md#losing-a-rack) sets these figures beside earlier ones.
+
+### The cut
+
+| Fault | Least cut in the hold | Back at 90% after | t90 with the fault at the command | Flexible requests moved |
+|---|---|---|---|---|
+| A rack is killed | 95 to 96% | Never under | 7.0 to 7.6 s | 39% |
+| A rack and two routers are cut off | 90 to 95% | 1.7 s | 7.1 to 7.7 s | 38% |
+| Two racks are killed | 87 to 91% | 1.7 s | 7.8 to 9.2 s | 43% |
+| Four racks and eight routers are cut off | 45 to 64% | 12 s | 22 to 30 s | 68% |
+
+With four racks cut off at the command, status on one seed promised 11% less than was then delivered. It does not count on silent machines' answers ending.
+
+### The answers
+
+A gap is a moved answer's longest wait for a token. Times are the worst of the seeds, and counts are of all five.
+An [unavoidable](../docs/scoring.md) gap is one whose context no idle instance could have read within the 3 s.
+
+| Fault | Moved | Gap, p50 | p99 | Worst | Unavoidable | Their worst, over the reading | Other late |
+|---|---|---|---|---|---|---|---|
+| A rack is killed | 7,108 | 1.3 s | 2.7 s | 2.8 s | 0 | | 0 |
+| A rack and two routers are cut off | 6,853 | 1.7 s | 2.7 s | 3.2 s | 12 | 0.63 s | 0 |
+| Two racks are killed | 14,910 | 1.3 s | 2.7 s | 2.9 s | 0 | | 0 |
+| Four racks and eight routers are cut off | 24,754 | 1.7 s | 2.7 s | 3.4 s | 55 | 0.70 s | **6** |
+
+Nothing was lost, doubled or needlessly refused. With one rack cut off, one other wait reached 3.06 s, and was within its own target.
+With four, at least three of the six were new small requests on healthy machines. They were sent in the fault's first 0.3 s, and were up to 0.05 s late.
+
+### With agents
+
+This is a fifth of the size: hour 11 of the real day with coding agents beside it, holding 160 kW of the 200 to 221 on offer. Each of the five seeds has its own trace, given with `--scenario`.
+An agent's context takes up to 10 s to read again.
+
+| Fault | Least cut in the hold | Back at 90% after | t90 with the fault at the command |
+|---|---|---|---|
+| A rack is killed | 77 to 93% | 1.8 s | 5.2 to 6.7 s |
+| A rack and two routers are cut off | 75 to 88% | 2.3 s | 5.5 to 6.7 s |
+| Two racks are killed | 62 to 84% | 2.6 s | 12 to 23 s |
+| Four racks and eight routers are cut off | -30 to 1% | 38 s to over 80 | 36 s to over 80 |
+
+| Fault | Gap, p50 | p99 | Worst | Unavoidable | Their worst, over the reading | Other late | Needless refusals |
+|---|---|---|---|---|---|---|---|
+| A rack is killed | 1.2 s | 2.7 s | 9.7 s | 7 | 0.19 s | 0 | 0 |
+| A rack and two routers are cut off | 1.7 s | 2.7 s | 10.0 s | 8 | 0.72 s | 0 | 0 |
+| Two racks are killed | 1.3 s | 2.7 s | 9.7 s | 13 | 0.38 s | 0 | 0 |
+| Four racks and eight routers are cut off | 1.6 s | 2.9 s | 10.2 s | 24 | 0.72 s | **20** | **118** |
+
+Nothing was lost or doubled. With four racks cut off, the moved contexts fill every survivor for a second or two.
+In three of the twenty runs, each with two or more racks lost at the command, status promised over 10% too little.
+
+### What it costs
+
+Each row is a build with one part left out, and no fault. [The journal](moving-answers.md#what-each-part-costs) has the method.
+
+| Without | Firm kW at a tenth of the size, by seed | Output in an overload | Flexible requests moved for 1,000 kW |
+|---|---|---|---|
+| Nothing | 115, 125, 117 | 100% | 33% |
+| Packing of moved answers and overflow | 114, 124, 114 | 99.7% | 33 to 40% |
+| Spreading of packed instances over racks | 112, 125, 115 | 100.1% | 33% |
+| [Flexible work moved for racks' sake](../docs/planning.md#during-a-command) | 115, 125, 117 | 100% | **5 to 6%** |
+
+So the one large price is flexible work: about six times as many requests change model as the cut alone needs.
+Faster notice and the rules for islands change nothing until something fails. But a rack that stalls for 0.3 to 0.5 s has its longest contexts moved, which is about 3% of its answers.

@@ -99,3 +99,27 @@ That found one gap: Codex's `agent_message`, which is only in the SDK's beta typ
 
 A streamed token costs about what it did. The check first tripled the cost of a long body, because gjson decodes every string that it passes.
 A cursor that skips strings removed most of that, and was dropped when the outline made it needless: the check now walks a copy whose long strings are cut.
+
+## The rules in detail, as of 0.6.0
+
+| Fate | Examples |
+|---|---|
+| Rejected | What needs stored state, moderation or compaction on the server. Citations, `task_budget`, a document by its URL, and two different tools of one name. Chat's `functions` and `web_search_options`, which engines ignore |
+| Rejected, since they direct an engine's networking | vLLM's `kv_transfer_params` and `ec_transfer_params`, also inside `vllm_xargs`. SGLang's `bootstrap_*` fields and choices of rank. `disaggregated_params` |
+| Ignored | Hints for caches, billing and speed. The ids, citations and redacted thinking of earlier answers. `store`, and `truncation`, since a prompt that does not fit is rejected |
+
+An effort that the engine lacks gets a 400 that names your field. vLLM 0.10.2 has only `low`, `medium` and `high`.
+A `thread` in Messages is rejected in the words at which the tool runner of Anthropic's SDK goes on without one.
+
+Many chat templates skip or reject some forms of message, so the model gets these in another form. Only the first four rows apply to chat itself.
+
+| Sent | The model gets |
+|---|---|
+| Opening system and developer messages | One system message |
+| A later one | Its text between `<system>` tags, in a user's turn at the same place |
+| Tool results in another order than their calls | Each in its call's place. A call that has none yet gets a note, if a later call has one |
+| A last message from the assistant, in Responses or with `add_generation_prompt: true` | A new turn after it. An engine that would continue the message, as llama.cpp does, gets an empty user's turn between them |
+| Messages in a row with one role | One message, with a blank line between them |
+| A failed or unfinished tool result | The result, after a sentence that says so. In Responses, `success` and the like mean `completed`, and any unknown `status` is quoted to the model |
+| An image or file in a tool result, or a result that comes turns later | A user's turn after the tool results |
+| A document's title and context | Tags around the document |

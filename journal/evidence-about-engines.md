@@ -70,3 +70,37 @@ Nor did the code shrink: the copy had been small because it knew the answers.
 
 A silence is explained by tokens that the engine counts and no stream shows, by a queue in the engine, or by an image or grammar being prepared. Where the engine counts no tokens,
 tools or hidden output explain it too. A request that moved for silence gets twice the time on its next engine.
+
+## The rules in detail, as of 0.6.0
+
+### Whose fault it is
+
+One bad request never takes an engine out of service. After an error or a silence, the gate checks the engine's health, counters and other streams.
+If those do not settle it, the gate sends a **canary**, its own request for a token or two. A request that gave no output at all always waits for a canary, with the same adapter.
+
+| The gate sees | The request | The engine |
+|---|---|---|
+| 400, 413 or 422 before any token | Gets the engine's reason. If it may be too long for this engine's context, a longer one is tried first | Gets a canary after two in a row |
+| Another error, from a working engine | Runs once more elsewhere, and then gets the reason | Stays |
+| A stream that closes midway with no reason, on a working engine | Moves | Stays |
+| An empty answer, from an engine that answers its canary | Gets it | Stays. Status names it after eight in a row |
+| A failed health check, or two canaries that fail, are aborted or come back empty | Moves | Is out until it passes one |
+| Two failed canaries with an adapter, or an adapter that has left the list | Moves | Loses only that adapter's requests, and is asked again every 5 s |
+| Another model or other weights | Moves, with nothing taken from that engine | Is out unless its pool lists that model |
+| 429, or 503 while healthy | Goes elsewhere, or is refused | Gets no new work for 0.25 s. It is out if it refuses canaries for 5 s while idle |
+| llama.cpp's error for a full KV memory | Moves, unless it ran alone | Gets half as many requests at once, and one more for each eight that it finishes |
+| A list of models that takes over 1 s | Waits for it, and moves if it takes 1.5 s more than twice the last | Outside a cut, takes only its cached conversations and requests with no other place |
+| Streams that come in blocks of 16 tokens or more | Gets them as they come | Is judged as if its requests were not streamed |
+| No sign of work for 0.4 s past the latency target, or 0.1 s with 8 answers streaming | Moves. One that waits on an image gets 10 s more | Is out until it makes a token |
+| An engine that is 1.5 times slower than it was, with [no unforeseen work](../docs/engines.md#unforeseen-work) | Moves if its first token is overdue, or if it is alone there and would be late | Stays |
+| One silent stream, on a working engine | Moves after 10 s, or from 2 s if counters prove that nothing is made for it. A tool call, say, may be silent for 10 minutes | Stays |
+| An answer that its engine has evicted for lack of memory | Waits while older answers go on, and then up to 10 minutes, or until eight later requests have had tokens | Stays |
+
+### Unforeseen work
+
+A prompt's length is an estimate until its engine counts it. So time before a first token shows slowness only if the engine's KV gauge says that it has read little.
+llama.cpp and SGLang have no such gauge: a prompt there gets the time to read four times its estimate, and leaves for slowness only once it has a token.
+Time spent on an image, or beside requests that came around the gate, never shows slowness.
+
+A gate leaves slack for a doubtful prompt to be 16,384 tokens longer than estimated, unless it would then have to refuse a request. A prompt is doubtful if it has an image, is overdue,
+or comes from a sender whose prompts are few or vary widely.

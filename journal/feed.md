@@ -150,3 +150,12 @@ Nodes change nothing until a plan is 2 s old, unless a scheduled command is due.
 
 Choosing a lane's instances scanned every instance for each one chosen, and single plans took 325 to 640 ms. Sorting once gave the same plans, by a checksum over 602 of them, with none over 91 ms on the same busy machine.
 What is left is spread out. Of a plan's CPU time, ranking takes 22%, mostly in waiting for each instance's answers to come from memory; laying out 26%; the drain's forecast 20%; and adding up power 15%.
+
+## The rules in detail, as of 0.6.0
+
+| Node | Is sent |
+|---|---|
+| Gate | The plan's outline, which does not grow with the fleet, and the roles of its own instances |
+| Router, follower, relay | The outline, and the roles and loads that have changed |
+
+Each plan also goes whole to about 50 gates, in turn, and every gate has a whole plan within a second of a new command. So a router that restarts while every controller is down can learn of a cut from any gate.

@@ -60,3 +60,27 @@ a report and still not close the gap between sending and storing.
 The client asks for the scopes `read_targets`, `read_ven_objects` and `write_reports`, and for none if those are refused. It follows no redirect, and needs `https` except on loopback.
 An edit to an event that is long over is seen within 30 polls. Of two capacity reservations, the newer counts. An event's `duration` cuts its intervals short or repeats them.
 Reports follow the descriptor's `startInterval`, `numIntervals`, `historical`, `frequency` and `repeat`, and a `READING` is its interval's last 5 s.
+
+## The rules in detail, as of 0.6.0
+
+- Each interval becomes one command, whose id starts with `oadr.`, or several if another event splits it. The next 200 within 7 days are recorded ahead, the soonest first, and run even if the server cannot be reached.
+- `randomizeStart` delays the start and the end by up to that much, alike on every controller.
+- Between payloads of one type, the lower `priority` wins. Otherwise all stand, and the deepest binds.
+- An event is cancelled when it is deleted, asks for nothing, or is no longer addressed to the site. A start of `0001-01-01` with a duration of `PT0S` cancels it, whatever its intervals say.
+  An event with those times and no intervals only asks for reports, unless the site knows it to have had other times. A failed poll cancels nothing.
+- A start of "now" counts from when the server stamped the event. An edit keeps that time, unless it follows a version that asked nothing, or comes after the run is over and either asks for something new or changes nothing at all.
+  Filling in any interval but the first of a timetable that still runs, or appending one, is no new call, if the other intervals keep their times. The ledger keeps the last version of up to 2,000 such events, so a new leader judges alike.
+  A server may not list a cancellation that is written after the run. So for 25 hours each poll also asks by id for one such event, in turn.
+- An event that cannot be used keeps the commands that it already has, and raises a warning. While it has any, or only waits for its program's unit, what it outranks stays as it is.
+
+The server may list up to 200,000 events. Each poll reads a list of up to 1,000 whole. Of a longer one, it reads the pages with live events, the two ends, and those where the priority changes, which is where OpenLEADR puts a new event.
+There, an edit to an event that is long over, or one put elsewhere while another is deleted, may take 30 polls to be seen. A poll waits half a second at most for a program.
+
+Anything else is sent as `MISSING`. The standard has no type for a shortfall, so the utility sees one as `DEMAND` against `BASELINE`.
+An event that is cancelled by a start of `0001-01-01` gets its reports on the time that it ran.
+If the intervals repeat, a request for all of them with `repeat: -1` gets a report for each lap.
+Intervals are counted and reported in order of time. A report has at most 1,000, and a longer one goes in up to 20 parts.
+
+Each failed report is tried again by itself for 25 hours, even if its event is edited, and status warns meanwhile. Up to 2,000 wait. One that is refused because its event is deleted is dropped.
+A new leader learns from the ledger and the server which reports were sent, and sends what is missing of each series' last 20, also for events that ended in the last 25 hours.
+A server that will not list reports gets one twice, under the same name, only if a leader dies as it sends it.

@@ -99,3 +99,17 @@ Keeping the whole 20% free, whatever the priority held, served as little as 84%.
 
 Reserves do win where a rate is hard to see, which the tests had not covered. Beside a wave, a key that asks for 2 s in every 6 had 334 of 1,200 requests refused, and one that starts once the pool is full had 133 of 780.
 A plain 20% refused neither any. `TestTheHighestPriorityIsServedBesideAWaveThoughItAsksInSpurts` marks that as open. A site that knows its high keys' size could be given a reserve beside the claims, but that would add a mechanism and remove none.
+
+## The rules in detail, as of 0.6.0
+
+### A key's cap
+
+Two gates count an API key's `max_concurrent` for the whole site, so the cap holds while one of them fails. A router that reaches no counting gate counts alone.
+Repeats of accepted requests are never refused for the cap, up to twice its size.
+A request with an `Idempotency-Key` keeps its place after its client has left, until its answer stops or a repeat takes it over: 3 s at most, unless its gate is short of CPU or silent.
+If its router dies, it keeps the place for 4 s, or until a repeat takes it over. Any other request keeps it for up to 1.75 s after a broken link, so that a live router can count it again.
+A repeat that names its call with `Ebbgate-Try` shares the place of the try that it replaces. A cap that is added to a key counts the requests that are already running.
+
+A request whose key comes first may wait for room, for up to 40% of its first token's target. Where answers end less often than that, as those of one length do,
+lower priorities leave it the places that it will need at its present rate, until it has asked for none for 10 s. That can leave a sixth of the pool idle, and at times up to 45% of an instance's places.
+An instance that can run only 3 to 32 requests keeps one place free for the keys that come first. It does so in an overload, or if it has seen another key in the last 10 minutes.

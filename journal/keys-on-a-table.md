@@ -79,3 +79,40 @@ Of 11,340 requests with a caller's key, none was refused, and none of the 2,520 
 
 A first client that is away for over 2 s can find a second one streaming. A further fault can then fail one of them (K4).
 A router of 0.5.0 that runs on beyond a split, with most of the gates, cannot be told to stop answering keys. The table opens 2 minutes after the last one was heard.
+
+## The rules in detail, as of 0.6.0
+
+### The key table
+
+The controllers keep one record for each caller's key, in a Raft group apart from their commands. The record holds a hash of the body and says where the run is. It holds no text.
+
+1. Before a run starts, the router **claims** the key. If the key has a run already, the router joins that one.
+2. To replace a run that has failed, the router **moves** the record. Only one such move succeeds.
+3. Before it sends an answer's end, the router **finishes** the record. That succeeds only for the record's run, which then cannot be replaced.
+
+So all clients that get a whole answer get the same one, whichever routers and gates fail, come or go. The one exception is safe: a [later try](../docs/chat-api.md#resuming) may replace an answer that only its own call finished.
+A key is free again 2 minutes after a client first gets its end, or 3 minutes after an unfinished run was last read.
+
+| If the table | A new key | A running answer |
+|---|---|---|
+| Has no quorum, or the router cannot reach it | Gets a 503 before any work, within its first token's target | Streams on. To move, resume or end, it waits for 20 s, or 1 s if its client has shown that it repeats requests. It then gets `answer_interrupted` |
+| [May lack data](../docs/recovery.md#the-key-table), as when the whole site has just started or is being [upgraded](../CHANGELOG.md) from 0.5.0 | Gets a 503 for 2 minutes, until any answer that the table lacks has lapsed | The same |
+| Is full, or the API key has used its share | Gets a 503 | Is not affected |
+
+`ebbgate status` warns while routers refuse keys. [Controller failures](../docs/recovery.md#the-key-table) has the table's limits, and what each loss costs.
+
+### Several clients of one key
+
+One client streams the answer. Any other waits, even on a full site, and gets the answer when it is whole. A client with `Last-Event-ID`, or a later `Ebbgate-Try` of the same call, never waits.
+
+A waiting client takes over once the run has had no reader for 2 s. A plain retry, where neither try is named, does so after 0.1 s.
+If the run is lost, the first client has 10 s to move it, before a waiting one starts afresh. An `Ebbgate-Repeat` where neither try is named may be that client itself, and waits only 1 s.
+A first client that comes back after that gets `answer_failed` if the answer has gone on from other text than it has.
+
+### Repeats of a finished answer
+
+| The gate that has the text | A repeat |
+|---|---|
+| Has stopped on SIGTERM, or was retired | Gets the answer from another gate, to which a router has copied it |
+| Cannot be reached | Waits for up to 30 s, or 10 s if the gate refuses connections. It then gets `answer_failed` if the controllers have lost the gate too, and otherwise `answer_interrupted` |
+| Has died or restarted | Gets `answer_failed` |

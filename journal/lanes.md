@@ -65,3 +65,21 @@ With Azure's lengths lanes buy speed but no size: t90 fell from 7.2 to 4.0 s, an
 
 We first aimed the median at 1.096 times spreading's. Real processes then measured 1.097 to 1.102, over the limit on two seeds of three, and the scorer's
 histogram had been too coarse to show how near we were. The aim is now 1.089, and five seeds still give 1,711 to 1,730 kW.
+
+## The rules in detail, as of 0.6.0
+
+| Lane | Takes | What it costs a cut |
+|---|---|---|
+| Quick | Requests that should end within about 10 s, on lightly loaded instances | How long the request would run past the deadline |
+| Cohort | A group of requests that start within a few seconds, and so end together. The instance then closes until it is empty | The request's share of how long the group's last answer would run past the deadline |
+| Open | Longer requests, packed onto instances that a cut will keep | The request's share of an instance's capacity |
+| Heavy | The longer requests that are most work, and prompts whose prefill would make new answers late. It is packed tighter than Open | The same |
+| Keeper | Long contexts that will return | The whole instance while it works for them, since [no cut closes a keeper](../docs/affinity.md#keepers) |
+| Solo | One request, on an instance that would otherwise be empty | None. It keeps the pool drawing what spreading would, and no more |
+| Batch | Short requests that [can wait](../docs/waiting.md#jobs-as-the-cut), packed | None. They stop coming in a cut, and the lane empties |
+
+An instance in no lane is **closed**, and takes only moved answers and **overflow**: requests that found no room in their lane.
+One that is [capped](../docs/limits.md#how-a-feed-is-held) takes overflow last. One that is cordoned takes nothing, and one that is down or silent is tried only when all others are full.
+
+Kinds are sorted into 13 **tiers**, by how far their answers run past a cut's 10 s deadline: an answer in tier t makes about 2^t tokens after it.
+So tier 0 ends in time, and an unknown kind starts in tier 9. Tiers decide which flexible work moves first. They are not priorities.

@@ -92,3 +92,21 @@ the price of needless refusals. So on this site the 3 s for half the machines, t
 
 One more late request, in 200 random schedules at a hundredth of Larkspur, was 0.05 s late on a router that was losing 4% of its packets. It took 0.35 s to reach
 its engine, and its first token 0.24 s more, which fits one resend on the way back. Its target was 0.54 s. Nothing was changed for it.
+
+## The rules in detail, as of 0.6.0
+
+An instance keeps room for its part of the pool's largest machine: places and KV memory to hold those answers, and time to read them again within the 3 s.
+Only instances that could take a request over share that work: those that are up and not cordoned, with its revision, its adapter and a long enough context.
+So it binds only where few machines can. A pool of four machines fills to 75%, and long prompts are refused first.
+At most 40% of an instance is kept, and none where one machine is half of the pool or more, as in a pool of two.
+
+| What fails | Noticed | Then |
+|---|---|---|
+| An engine or gate dies | At once | Its answers move to other instances of the same model and revision |
+| An engine hangs | 0.4 s after a token was due; 0.1 s if 8 answers wait | The same, if the [engine is at fault](../docs/engines.md#whose-fault-it-is). Once 8 have waited 0.3 s, a small, busy pool holds back new requests |
+| A machine freezes or is cut off | Within 1.1 s, or 2 s if it can still send. An answer with a long context, or in an overloaded pool, waits as little as 0.6 s | The same |
+| Three or more do so together | Within 0.6 s. An answer that needs the rest of the 3 s for reading waits as little as 0.3 s. As for one machine if a link has stalled and come back in the last 10 s | The same. Once two gates with one `rack` label have failed, the rest of that rack is asked last |
+| A connection between a router and a gate breaks | At once | The router connects again. An answer with an `Idempotency-Key` goes on where it is, and any other is moved |
+| A router dies | By the client | A request with an `Idempotency-Key` continues through another router |
+| A router reaches under half of the gates | Within 1 s, or 2 s if a firewall rejects its packets | It advises clients to use another, and ends keyed answers that it would have to move with `answer_interrupted`. It moves any other only once the client's host acknowledges a packet, on Linux. It serves new requests and repeats from the gates that it reaches, or else gives a 503 |
+| A client leaves | At once | The engine stops, after 3 s if there is an `Idempotency-Key` |

@@ -77,3 +77,34 @@ check stopped every node of the site for one wrong label. An end-to-end test cau
 | A gate's answers kept for repeats | A quarter, and at most 256 MiB | The API key with the most loses its oldest |
 
 At a gate, requests with no `Idempotency-Key` count as one API key's.
+
+## The rules in detail, as of 0.6.0
+
+### Memory
+
+A node may use `GOMEMLIMIT`, or else 90% of its cgroup's or machine's memory, so set that variable where nodes share a host. A router needs 512 MiB.
+
+Open requests may fill half of that, and no one API key can take another's share. Past its share, a key's requests get a 429.
+A router counts 64 KiB for each request, plus its body (three times over while it is read, with 512 bytes for each list item) and its answer.
+Large pieces of answers have another eighth while their clients read them. One that does not fit there takes its key's share of the half, or else waits at its gate.
+A gate counts each request and its answer twice, from the reservation until the answer has been read, in half of its memory. Embeddings are taken to have 4,096 dimensions
+unless the request gives `dimensions`. What does not fit goes to another gate, or gets a 429.
+
+Logprobs are reserved in advance, at a gate and at the router of a Responses stream: 100 bytes for each token and each of its alternatives, and 384 more for each token of a stream.
+So are the tokens of a stream's further choices. An answer with no `max_tokens` is taken to have 8,192 tokens, so set it to fit more such requests.
+No one reservation is over three sixteenths of a node's memory.
+
+An answer that outgrows its reservation takes more of its key's share. It is never cut short for want of memory:
+
+| Past the share | What happens |
+|---|---|
+| At a gate | It takes spare room, which is no key's share. Once that is full, a stream drops the `logprobs` that have been read. If it still holds over 256 KiB and has no room, it moves, as after a failure. If it cannot, it ends in `answer_failed` |
+| At the router of a Responses stream | Its `logprobs` are compressed, from three quarters of its reservation on. If they still do not fit, one such stream at a time goes on. The others wait at their gates, and may be late. Other keys' streams wait for it only once the router is an eighth past its budget |
+
+A stream that moves to a gate needs room only for its request, unless that gate's spare room is half full. Moved answers may pass their key's share until a gate has counted three quarters of its memory, and then large ones wait.
+A gate keeps finished answers for [repeats](../docs/chat-api.md#resuming) in a quarter of its memory, up to 256 MiB. Their requests are not kept. They give up to three quarters of that to large requests that move there.
+
+Connections that have shown no credential, on all of a node's ports together, may take a quarter of its memory and half of its limit of open files. Each of their open requests counts 64 KiB, or 1 MiB for `/metrics`. Past that, the one that has waited longest is closed.
+Those that count over 128 KiB are closed first, while they hold over half of that memory.
+On any HTTP/2 connection, refusals that wait to be read may take a sixteenth of it. Past that, one is reset unless its client has room for it.
+A router whose clients' requests hold three quarters of its files answers new ones with a 429.

@@ -51,3 +51,19 @@ The other events are still maps, which are easier to read. They make a whole str
 
 Against llama.cpp 9222 with a tiny model, the Node SDKs of OpenAI, Anthropic and Vercel each stream an answer whose engine is killed in its reasoning or its text, and get every token once.
 Their tool loops run against the simulator, since the tiny model makes no calls. vLLM and SGLang were not run.
+
+## The rules in detail, as of 0.6.0
+
+| | Responses | Messages |
+|---|---|---|
+| An answer that the engine cut off | `incomplete`, with the engine's reason | `max_tokens`, with any other reason in `ebbgate_finish_reason` |
+| Tool arguments that are not a JSON object | Given as they are for a function, and `answer_failed` for any other tool | `answer_failed` |
+| Such a call in an answer that was cut off | `incomplete` for a function, and otherwise left out | Left out |
+| A stream that fails | `error`, then `response.failed` | `error` |
+| A stream with no event for 10 s | `keepalive` | `ping` |
+| Reasoning | Its text, which is also its summary if one is asked for | A thinking block, empty with `display: omitted`. A model that always thinks gives one unasked |
+
+| | Served | Rejected, since the server would run them |
+|---|---|---|
+| Responses | `function`, `custom`, `namespace`, `shell`, `local_shell`, `apply_patch`, `computer`, `computer_use_preview`, `tool_search` | `file_search`, `mcp`, `code_interpreter`, `image_generation`, programmatic calls, a shell in a container |
+| Messages | Custom tools, `bash`, `text_editor`, `memory`, `computer`, `wait`, and the computer and browser toolsets | `web_search`, `web_fetch`, `code_execution`, `advisor`, MCP servers |

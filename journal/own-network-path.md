@@ -72,3 +72,15 @@ All of this is in virtual time. The two that remain were 0.05 s late or less.
 - When the link shrinks at once, a 429 can take longer than a first token may. At Larkspur's size in virtual time, 15 requests were then refused, and none was late. On real processes at a twenty-fifth, none was either.
 - Loss with no queue only points clients elsewhere. We had no way to make a real link lossy, so that is tested only in virtual time and through proxies.
 - On a machine with a load average over 100, an uncapped router also said that its network was congested. Gates that wait for CPU, but too briefly to say so, look like a queue.
+
+## The rules in detail, as of 0.6.0
+
+### When a router's network is full
+
+A router watches how far its connections' round trips have risen above their usual value. At 15 ms it fails `/readyz/preferred` and adds the header `Ebbgate-Distant`, so that
+[clients and balancers](../docs/clients.md#behind-a-load-balancer) prefer other routers. From 30 to 80 ms it goes from refusing no new requests to refusing all, with the reason `network`. A queue that is growing counts as it will be 0.9 s later.
+One that has stood for 3 s is taken to drain over 20 s, so that no wave of new answers fills it again.
+A gate that is much further away than the rest is used last, until pings find it near. A steady delay to all counts as distance, and refuses only what could not be on time.
+
+On Linux a gate counts the packets that TCP sends again. If half of its links lose over 0.3%, new requests use it only when others have no room.
+If half of a router's links do, it advises clients as above. Either lasts until 15 s after the last such loss.

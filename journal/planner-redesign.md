@@ -79,3 +79,37 @@ This was the state before [spending-the-allowances](spending-the-allowances.md),
 - Times that are 50 ms too long still cost the day's least offer 20%. The planner takes them for real lateness, and a loop that ignored them would ignore that too.
 - On `heavy-tail` at a tenth of the size, nine seeds give 1.16 to 1.38 times spreading's firm cut. Its test wanted 1.2 on one seed and got 1.19. It now wants 1.2 over three, and 1.1 on each, which is weaker on that seed.
 - Cuts overshoot 105% for a second more often than 0.3.0's did, since vacant instances come in waves.
+
+## The rules in detail, as of 0.6.0
+
+### The planner's parts
+
+Five times a second the leader runs three parts, which pass each other plain values:
+
+| Part | Package | Gives |
+|---|---|---|
+| Estimate | `core/planner` | Each instance's answers and speed, each flow's rate and lengths, and the site's power |
+| Forecast | `core/forecast` | Power at any time ahead under any allocation, as a mean and a variance |
+| Allocate | `core/allocate` | How many instances of each pool stay busy, which flexible work moves, and each instance's role |
+
+Traffic is forecast by **flow**, which is one class's requests in one [tier](../docs/planning.md#kinds-of-request).
+The variance comes from which instances will have emptied, from uneven arrivals, and from the forecast's own recent errors.
+
+### Feedback
+
+Eight feedback loops correct the model, and are named here as in the code. Each moves one number within bounds, slowly enough to see the effect first.
+
+| Loop | Follows | Moves | Range |
+|---|---|---|---|
+| Bend | The median time a token | The share of requests that may run slower than the allowed median: none at 0, and half at 1 | 0 to 1 |
+| OpenTrim | The median of long answers, and the 99th percentile once HeavyTrim is at its least | The Open lane's pace | 0.75 to 1.25 |
+| HeavyTrim | The 99th percentile | The Heavy lane's pace, and the size of cohorts | 0.75 to 1.1 |
+| BriefTokens | The 99th percentile, at a site that saves | How many tokens' time a request may waste by running alone | 0 to 64 |
+| Fill | Instances that stand empty | How many requests try to be alone | 1 to 3 |
+| Lean | A pool's power against spreading's, outside a command | How many more instances are kept awake than spreading keeps busy | -10 to 30% |
+| Bias | The forecast's last errors | The forecast's mean | -2.5 to 5% of waking the pool |
+| Ease | The offer against the commitment | Power kept on, or flexible work moved ahead | -1 to 1 |
+
+Each second the planner forecasts the deepest safe cut over the next 90 s. The offer is the largest command that this forecast makes firm, with 2.5 standard deviations to spare
+at the deadline and in the mean, and 4.3 at the worst second of the hold. It allows for one more instance awake than the fewest, which costs 2 to 3 kW, so a site of under 20 may offer nothing. It assumes that traffic stays as it is, and leaves out instances that another balancer still feeds.
+When a tenant's answers turn longer, the offer is too high until some of them have outlasted the usual length. It is up to a quarter lower while more of the traffic than usual is of kinds under 14 s old.

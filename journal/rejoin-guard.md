@@ -60,3 +60,18 @@ spent vote, and the fence against members from before a recovery. Each now has a
 ## A lead that was no bug
 
 Status once gave no leader with two of three controllers and one of three gates in reach. On real processes that split alone had a leader within 2 s. It has none if one of the two has also restarted, which is this guard at work, and that one's `/readyz` says so.
+
+## The rules in detail, as of 0.6.0
+
+### Another ledger
+
+A ledger begins when all controllers start empty, and again at each recovery. The time of that is its **generation**. Data from 0.4.0 or earlier takes it from its last recovery, or else from its first leader.
+A controller whose data is of another generation than the leader's, or with no leader than the latest, is kept out and changes nothing. Its `/readyz` and status say so, with both times.
+A recovery that has yet to lead does not count as the latest if another controller has recorded something since, as when `recover` was run on a site that still had its quorum.
+The others treat a controller that is kept out as one that lost its disk. Stop it, move its data directory aside, and start it again. If its data is the one that you want, recover from it instead.
+
+### Restored controllers
+
+Controllers that were all restored learn it from nodes: one holds a plan that is later than the leader's, or that was made from a change that the ledger lacks. A router's saved plan counts too.
+The leader records that. From then until a recovery, whoever leads refuses every change with `needs_recovery` and sends no plan, and status warns and offers nothing. Nodes keep to their last plan and its schedule.
+They cannot learn it if every node has restarted and every router has lost its data directory. A node that is heard late refuses the backup's plans, unless operators have by then made 8 more changes than were lost. So always recover after such a restore.

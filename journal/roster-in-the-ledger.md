@@ -95,3 +95,16 @@ The chart ran on five real nodes in namespaces of one host, with 18 simulated en
 | A node with three gates and the leading controller vanishes in a cut | None of 4,895 failed, and 2 were late. The dead gates had left when we looked, 110 s later |
 | A node with four gates, a controller and one of two routers vanishes | No key was refused. But 47 streams that were open on that router broke, and 18 requests that the Service still sent to it timed out, of 2,787 |
 | Routers are scaled from 2 to 5, and back | The new ones were ready in 2 s. Three of 614 requests got a 503 from a stopping router, probably on connections that the client had kept open |
+
+## The rules in detail, as of 0.6.0
+
+### The roster
+
+The roster lists the gates and routers, each with the random id of its process. It is in the ledger, so a plan names only a roster that a majority of controllers have on disk.
+[Machines](../docs/machines.md#join-and-leave) says when a node joins and leaves.
+
+The leader records the joins and leaves of each half second as one entry, with at most 2,048 gates and instances, and has one such entry in flight. So a whole fleet that starts at once joins over a few entries, and commands pass between them.
+
+Each instance has a **slot**, its place in a plan's lists. The slots of a gate that leaves are barred for 60 s, and then reused. A gate that restarts before it has left keeps its slots.
+
+After [a recovery](../docs/recovery.md#recover-from-a-lost-quorum), the first entry adds every gate that is reporting, so the first plan has the gates that the recovered data lacks. Those that are gone are dropped for their silence.

@@ -44,3 +44,9 @@ Each step is replaced before or when it is due, so judging a command only until 
 
 A missed step is a miss, as a cut that is not firm always was, since an honest shortfall keeps the promise. A ceiling that is passed with no shortfall reported is a violation.
 That rule now also holds for a single site's `limit_kw` command. `commands/ceiling` kept it on three seeds at each of three scales.
+
+## The rules in detail, as of 0.6.0
+
+A **step** is a command that replaces a weaker one. The second is due 60 s after the first was sent, and later ones 300 s after, or at the `due_in_s` that they give. Each has at least 10 s.
+A called area is judged in the same way on the sum of its called sites, and of those that took work from within it. So power that moves within the area is no cut.
+A site's [changed part](../docs/fleet.md#when-a-site-falls-short) is no new step: it is due when the last one was, or in 10 s, and the area is still held to the whole call. If a fault kept a part from its site, that site's status is judged from its arrival. If a fault kept a part from its site, that site's status is judged from its arrival.

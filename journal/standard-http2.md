@@ -29,3 +29,7 @@ Closing the heaviest first had been tried, and dropped because the peak of memor
 ## What is left
 
 An unfinished block of headers on HTTP/2 is now ended by the idle limit or by a full room, not after 10 s. A flood of handshakes or of small requests can starve any host, and needs a balancer or firewall in front.
+
+## The rules in detail, as of 0.6.0
+
+A stopping router sends HTTP/2 clients a GOAWAY. Python's clients would fail their open answers at one, so a connection whose headers name Python, or that has no `User-Agent`, gets it only with a refusal, once its last answer has ended.

@@ -123,3 +123,13 @@ The starved runs above were not repeated on quiet cores. On a machine too busy f
 
 A standing connection to each engine would not have closed the second in which a gate does not know that it is dead: an engine whose core has died keeps its HTTP server. So the request finds out.
 If the engine refuses the connection or answers with an error status, and then fails its health check, it started nothing, and a 503 is still true.
+
+## The rules in detail, as of 0.6.0
+
+### When a router or gate is short of CPU
+
+Each node measures its **lag**, the time that arrived data waits to be read (`ebbgate_lag_seconds`). As lag rises from 10 to 30 ms, the node goes from refusing no new requests to refusing all, with the reason `busy`.
+It keeps the answers that it has, and its peers allow it twice the usual silence before they move them, or up to 15 s if they are short of CPU too and have seen other links stall. Running short of memory shows as lag too.
+
+While a gate's lag has averaged over 3 ms for some seconds, it takes no engine for slow, since the engines share its CPU.
+Over 10 ms it gives a silent engine 10 s more, or 0.8 s if the engine's server still answers promptly while its counters, or its plain streams, stand still.

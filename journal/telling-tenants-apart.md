@@ -125,3 +125,10 @@ In one run the Quick lane went from 50 stuck instances to 85 that way.
 
 The test of tenants with no signal but their prompts' sizes asked one seed for 60 kW, and began to fail at 58. Over seeds 1 to 6 the mean was 43.5 kW with no signals (40 to 50), 63.9 when the test was written (59 to 68), and 60.7 once admission allowed for dense prompts (55 to 67).
 That fall is about one standard error, so it may or may not be that change's cost. The test now asks the same 60 kW of the mean, which leaves it little margin.
+
+## The rules in detail, as of 0.6.0
+
+**Signals** may narrow a kind: the end user, `prompt_cache_key`, the caller's hint and the prompt's size. Each value is first on trial, and becomes a kind only once it has predicted clearly better than the kind in use.
+
+The table holds the 1,024 busiest kinds. A key's kinds beyond its first 64 get only the room that other keys leave. The leader holds at most 32,768 trials, and one key at most half of those that the others leave.
+A new kind is known after a few answers. Until then it borrows from a more general kind, or is taken to be long. A kind whose answers stop ending when expected is learned again.

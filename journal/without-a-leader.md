@@ -67,3 +67,18 @@ held 50 to 55 kW and ramped back on time, with none of 34,478 requests late. At 
 
 Nodes prefer a follower, so after a leader's death all 1,040 streams moved to the one follower that the quorum needed. A leader with no follower to spare now ranks with them.
 In `bench/controller` the streams then stayed at 539 and 502. After a follower's death its nodes choose at random, which left 830 on the other and 211 on the leader.
+
+## The rules in detail, as of 0.6.0
+
+### Without a leader
+
+**With no controller**, nodes follow the schedule in their last plan, which covers every command that is in force or scheduled. After the next 16, commands share up to 16 levels, and each takes the next one down. Outside a command they open every instance that is not cordoned.
+A cut that has yet to start also has a layout for half the traffic. A router moves toward it by as much as the requests that it has had admitted have fallen, over the baseline's window, between the last plan and the start. It tightens the cut again if they return.
+Nobody corrects the cut, so it [drifts with traffic](../docs/known-issues.md#cuts-and-status). Gates tell the next leader which commands they started, and it records them.
+A router caches its roster and its plan in `--data-dir`, which defaults to a directory under `$STATE_DIRECTORY` or the user's cache directory. With that cache and a certificate file, it can restart while every controller is down.
+If no controller or gate then gives it a plan within 2 s, it follows the saved one by its own wall clock, and tells the next leader what it started. A command that fell due while the router was down counts as started at its return, or not at all if it was over.
+
+**With a controller but no quorum**, that controller stands in after 1 s, if it has caught up since it started and most gates reach it. Its record must have every change that the nodes' plan has, and may have more; one that lacks a change, or is from before a recovery, sends the gates on to another. Its nodes keep looking, and leave it for a later leader that they can reach, usually within 5 s.
+A stand-in steers the recorded commands, answers for status, and enrols nodes. It takes no new command, and cannot change the roster: new routers serve, and so does a gate that restarts at its old address, but a gate that is new, or had already left, waits for a leader.
+
+Nodes that hear of a cancellation from nobody still deliver the cut.

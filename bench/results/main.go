@@ -1,4 +1,4 @@
-// Command results regenerates the tables and plots of docs/results.md from
+// Command results regenerates tables.md and its plots from
 // virtual-time drills. Run it from the repository's root.
 package main
 
@@ -72,7 +72,7 @@ func main() {
 	only := pflag.StringSlice("only", slices.Sorted(maps.Keys(sections)), "the sections to regenerate")
 	parallel := pflag.Int("parallel", runtime.GOMAXPROCS(0), "drills to run at once")
 	pflag.Float64Var(&b.scale, "scale", 1, "shrink every run, for a quick look")
-	pflag.StringVar(&b.dir, "dir", "docs", "the folder that holds results.md")
+	pflag.StringVar(&b.dir, "dir", "bench/results", "the folder that holds tables.md")
 	split := strings.Join(splitSections, ", ")
 	pflag.Uint64Var(&b.seed, "seed", 101, "the first seed of "+split)
 	pflag.StringVar(&b.dayTable, "day", "", "a table of a service's clients through a day; sections that need one are skipped without it")
@@ -127,7 +127,7 @@ func regenerate(b *bench, names []string) error {
 			page.Lock()
 			defer page.Unlock()
 			log.Println("finished", name)
-			return replaceSection(b.dir+"/results.md", name, text)
+			return replaceSection(b.dir+"/tables.md", name, text)
 		})
 	}
 	return group.Wait()
