@@ -29,7 +29,7 @@ func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
 		switch {
 		case err != nil:
 			return err
-		case entry.Name() == "node_modules" || entry.Name() == ".git":
+		case entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git"):
 			return fs.SkipDir
 		case path.Ext(file) != ".md":
 			return nil
