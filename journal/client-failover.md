@@ -59,7 +59,7 @@ Anthropic's Python client, 1.4.0, was tried once and is not in the tests.
 
 ## The rules in detail, as of 0.6.0
 
-Both give each request that has no `Idempotency-Key` a [private one](../docs/chat-api.md#private-keys), and [get the rest of its answer](../docs/chat-api.md#resuming) from another router: at once if a connection breaks, and within 1.5 s if a router hangs.
+Both give each request that has no `Idempotency-Key` a [private one](../docs/clients.md#private-keys), and [get the rest of its answer](../docs/clients.md#resuming-in-your-own-client) from another router: at once if a connection breaks, and within 1.5 s if a router hangs.
 An answer that is not streamed, or has had no event yet, runs again. To keep that work too, send an `Idempotency-Key` of your own, which [needs the controllers](../docs/requests.md#idempotency-keys).
 If one router is busy or unavailable, they try two more. When nothing has worked for 30 s, the answer ends in `answer_failed`.
 Time that a router spent on the answer does not count. If no instance can take an answer over, two routers each look for one first. A reply over 256 MiB is `answer_failed` too.

@@ -34,7 +34,7 @@ For 0.3.0, virtual time gives the same cuts within 3% and offers within 9%. Its 
 
 A soak of 0.2.0, for 30 minutes at a fiftieth of Larkspur, had ten cuts and 60 random faults. All 89,651 requests completed on time, status was honest, and memory levelled off. Only six of the cuts were firm.
 
-[The audit](../docs/guarantees.md#the-audit) gave these results:
+[The audit](audit.md) gave these results:
 
 | Run | Version | Result |
 |---|---|---|
@@ -56,7 +56,7 @@ they were firm for 102 kW and moved all flexible work. Ebbgate, shortly before 0
 
 ## Losing a rack
 
-These are [the runs of 0.4.0](../docs/racks.md) in virtual time, beside two seeds of 0.3.0 from `go run ./bench/racks --binary OLD_EBBGATE --seeds 2` (that flag is kept at `685d1cd1`).
+These are [the runs of 0.4.0](earlier-figures.md#losing-a-rack-in-040) in virtual time, beside two seeds of 0.3.0 from `go run ./bench/racks --binary OLD_EBBGATE --seeds 2` (that flag is kept at `685d1cd1`).
 
 | Fault | Least cut in the hold | 0.3.0 | Back at 90% after | 0.3.0 | t90 with the fault at the command | 0.3.0 |
 |---|---|---|---|---|---|---|
@@ -91,7 +91,7 @@ These figures are of 0.4.0, from simulated accelerators in virtual time. The **s
 ### Agents
 
 These replay real coding-agent sessions at 15 turns a second, beside a real day's traffic. They are on a fifth of Larkspur, with kW times five, and each hour has two draws of traffic and engines.
-[Scoring](../docs/scoring.md#sessions) defines long turns and hits. The offer is its median over the two minutes before the command, and the cost is how much higher it is with no sessions.
+[Scoring](../docs/scoring.md#fleets) defines long turns and hits. The offer is its median over the two minutes before the command, and the cost is how much higher it is with no sessions.
 The command is for the whole offer. Each was firm, with honest status and nobody late or refused.
 
 | Hour | Hits before the cut | During it | First token, p50 and p99 | Sticky rival's hits and p99 | Offer | Cost |

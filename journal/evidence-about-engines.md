@@ -92,7 +92,7 @@ If those do not settle it, the gate sends a **canary**, its own request for a to
 | A list of models that takes over 1 s | Waits for it, and moves if it takes 1.5 s more than twice the last | Outside a cut, takes only its cached conversations and requests with no other place |
 | Streams that come in blocks of 16 tokens or more | Gets them as they come | Is judged as if its requests were not streamed |
 | No sign of work for 0.4 s past the latency target, or 0.1 s with 8 answers streaming | Moves. One that waits on an image gets 10 s more | Is out until it makes a token |
-| An engine that is 1.5 times slower than it was, with [no unforeseen work](../docs/engines.md#unforeseen-work) | Moves if its first token is overdue, or if it is alone there and would be late | Stays |
+| An engine that is 1.5 times slower than it was, with [no unforeseen work](evidence-about-engines.md#unforeseen-work) | Moves if its first token is overdue, or if it is alone there and would be late | Stays |
 | One silent stream, on a working engine | Moves after 10 s, or from 2 s if counters prove that nothing is made for it. A tool call, say, may be silent for 10 minutes | Stays |
 | An answer that its engine has evicted for lack of memory | Waits while older answers go on, and then up to 10 minutes, or until eight later requests have had tokens | Stays |
 

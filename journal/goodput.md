@@ -94,7 +94,7 @@ It made [X4793](bugs/X4793-status-ahead-of-a-steep-fall.md) commoner, and was le
 
 ## Where it stands
 
-[The docs](../docs/affinity.md#a-busy-pool) have the goodput, on seeds that nothing was tuned on. Between the rates tried, 1% is missed at about 9.9 against the hash's 8.4, and unshared at 6.0 against 3.7.
+[The docs](../docs/results.md#a-busy-pool) have the goodput, on seeds that nothing was tuned on. Between the rates tried, 1% is missed at about 9.9 against the hash's 8.4, and unshared at 6.0 against 3.7.
 That is 85% and 77% of the roofline. With shared prompts the aim of 20% more than the hash is just missed.
 
 What is left is the spread of load between instances, and memory. Near 50 ms a token, running answers leave the cache too little for slow thinkers, and each miss slows the steps again.

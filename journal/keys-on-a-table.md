@@ -90,7 +90,7 @@ The controllers keep one record for each caller's key, in a Raft group apart fro
 2. To replace a run that has failed, the router **moves** the record. Only one such move succeeds.
 3. Before it sends an answer's end, the router **finishes** the record. That succeeds only for the record's run, which then cannot be replaced.
 
-So all clients that get a whole answer get the same one, whichever routers and gates fail, come or go. The one exception is safe: a [later try](../docs/chat-api.md#resuming) may replace an answer that only its own call finished.
+So all clients that get a whole answer get the same one, whichever routers and gates fail, come or go. The one exception is safe: a [later try](../docs/clients.md#resuming-in-your-own-client) may replace an answer that only its own call finished.
 A key is free again 2 minutes after a client first gets its end, or 3 minutes after an unfinished run was last read.
 
 | If the table | A new key | A running answer |

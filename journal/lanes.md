@@ -79,7 +79,7 @@ histogram had been too coarse to show how near we were. The aim is now 1.089, an
 | Batch | Short requests that [can wait](../docs/waiting.md#jobs-as-the-cut), packed | None. They stop coming in a cut, and the lane empties |
 
 An instance in no lane is **closed**, and takes only moved answers and **overflow**: requests that found no room in their lane.
-One that is [capped](../docs/limits.md#how-a-feed-is-held) takes overflow last. One that is cordoned takes nothing, and one that is down or silent is tried only when all others are full.
+One that is [capped](../docs/limits.md) takes overflow last. One that is cordoned takes nothing, and one that is down or silent is tried only when all others are full.
 
 Kinds are sorted into 13 **tiers**, by how far their answers run past a cut's 10 s deadline: an answer in tier t makes about 2^t tokens after it.
 So tier 0 ends in time, and an unknown kind starts in tier 9. Tiers decide which flexible work moves first. They are not priorities.

@@ -103,7 +103,7 @@ At most 40% of an instance is kept, and none where one machine is half of the po
 | What fails | Noticed | Then |
 |---|---|---|
 | An engine or gate dies | At once | Its answers move to other instances of the same model and revision |
-| An engine hangs | 0.4 s after a token was due; 0.1 s if 8 answers wait | The same, if the [engine is at fault](../docs/engines.md#whose-fault-it-is). Once 8 have waited 0.3 s, a small, busy pool holds back new requests |
+| An engine hangs | 0.4 s after a token was due; 0.1 s if 8 answers wait | The same, if the [engine is at fault](../docs/engines.md#when-an-engine-fails). Once 8 have waited 0.3 s, a small, busy pool holds back new requests |
 | A machine freezes or is cut off | Within 1.1 s, or 2 s if it can still send. An answer with a long context, or in an overloaded pool, waits as little as 0.6 s | The same |
 | Three or more do so together | Within 0.6 s. An answer that needs the rest of the 3 s for reading waits as little as 0.3 s. As for one machine if a link has stalled and come back in the last 10 s | The same. Once two gates with one `rack` label have failed, the rest of that rack is asked last |
 | A connection between a router and a gate breaks | At once | The router connects again. An answer with an `Idempotency-Key` goes on where it is, and any other is moved |

@@ -102,7 +102,7 @@ An answer that outgrows its reservation takes more of its key's share. It is nev
 | At the router of a Responses stream | Its `logprobs` are compressed, from three quarters of its reservation on. If they still do not fit, one such stream at a time goes on. The others wait at their gates, and may be late. Other keys' streams wait for it only once the router is an eighth past its budget |
 
 A stream that moves to a gate needs room only for its request, unless that gate's spare room is half full. Moved answers may pass their key's share until a gate has counted three quarters of its memory, and then large ones wait.
-A gate keeps finished answers for [repeats](../docs/chat-api.md#resuming) in a quarter of its memory, up to 256 MiB. Their requests are not kept. They give up to three quarters of that to large requests that move there.
+A gate keeps finished answers for [repeats](../docs/clients.md#resuming-in-your-own-client) in a quarter of its memory, up to 256 MiB. Their requests are not kept. They give up to three quarters of that to large requests that move there.
 
 Connections that have shown no credential, on all of a node's ports together, may take a quarter of its memory and half of its limit of open files. Each of their open requests counts 64 KiB, or 1 MiB for `/metrics`. Past that, the one that has waited longest is closed.
 Those that count over 128 KiB are closed first, while they hold over half of that memory.

@@ -4,7 +4,7 @@
 
 When a tenth of the machines died in a 1,000 kW cut, 0.3.0's cut fell to 38%. Their contexts take 350 to 450 instance-seconds to read again, all within 3 s.
 Each recovery tried eight open instances, refused to queue behind more than 0.3 s of prompts, and then woke one of the emptiest at random. The moved answers are the longest, so those instances stayed awake.
-All figures are from simulated accelerators. [Losing a rack](../docs/racks.md) has the result at full size, and [silent-machines](silent-machines.md) says when answers leave.
+All figures are from simulated accelerators. [Losing a rack](earlier-figures.md#losing-a-rack-in-040) has the result at full size, and [silent-machines](silent-machines.md) says when answers leave.
 
 ## One order, in bands
 
@@ -84,7 +84,7 @@ This also explains why the same idea had once gained only a point: it was judged
 
 ## What each part costs
 
-The [manual's table](../docs/racks.md#what-it-costs) is from commit cdc9e26, a little before the other figures, with one condition forced at a time: `Placer.Packs` false, no cost for a crowded rack in `adopt`, and `bears` true in `NeededShare`.
+The [manual's table](earlier-figures.md#what-it-costs) is from commit cdc9e26, a little before the other figures, with one condition forced at a time: `Placer.Packs` false, no cost for a crowded rack in `adopt`, and `bears` true in `NeededShare`.
 Firm kW is `ebbgate lab firm scenarios/production.yaml --scale 0.1` on seeds 1 to 3. Output is one seed of `overload` at 0.03 with a cut of 1,000 kW, and flexible work is three seeds of the production mix at a fifth.
 Without faster notice, or without handing answers back, those last two gave the same results, and the same power sample for sample in the three holds.
 
