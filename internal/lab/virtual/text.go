@@ -57,8 +57,11 @@ func (r *request) chain() prefix.Chain {
 	estimated := a.EstimatedTokens()
 	chain := make(prefix.Chain, prefix.Blocks(estimated))
 	system, session := pieces(a)
+	// Engines here keep no name for a lone request's text. So it is new text once its client has gone to another site,
+	// or a gate that has run it as a guest would count on a cache hit that only a real engine would give.
+	lone := ^r.ID ^ uint64(len(r.Sites))<<56
 	for at := range chain {
-		end, piece := prefix.Tokens(at+1), ^r.ID
+		end, piece := prefix.Tokens(at+1), lone
 		own := (end*a.PromptTokens/estimated - 1) / max(r.ownBlockTokens, 1)
 		switch {
 		case r.ownBlockTokens > 0:
