@@ -21,7 +21,7 @@ func (t *Ticket) Reject() { t.rejected = true }
 // tellArrivals reports the new requests that are work for the site. A rejected one is not, so each
 // waits for its first token, or until its engine has had time to reject it.
 func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
-	state.Started, state.StartedSequences = state.Started[:0], nil
+	state.Started, state.StartedSequences, state.HandedTokens = state.Started[:0], nil, 0
 	a.arrivals = slices.DeleteFunc(a.arrivals, func(next arrival) bool {
 		t := next.ticket
 		if t.stage != gone && t.tokens == 0 && nowS < next.committedS+verdictS {
@@ -29,7 +29,11 @@ func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
 		}
 		if !t.rejected {
 			state.StartedSequences = state.StartedSequences.With(len(state.Started), int(t.sequences))
-			state.Started = append(state.Started, a.withEveryChoice(t))
+			started := a.withEveryChoice(t)
+			state.Started = append(state.Started, started)
+			if t.handed {
+				state.HandedTokens += started.PromptTokens - started.CachedTokens
+			}
 		}
 		return true
 	})

@@ -76,7 +76,7 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 			dueS += p.earnedS(t)
 			steps, later = min(p.steps(later), allSteps), later.plus(t.owed)
 		}
-		if t.stage == reserved && (candidate.recovery || nowS > t.proposedS+promptCommitS) {
+		if t.stage == reserved && (candidate.recovery || t.handed || nowS > t.proposedS+promptCommitS) {
 			steps = 0 // its commit may come after the candidate's
 		}
 		if endS > dueS+steps*t.perTokenS {
@@ -119,6 +119,9 @@ func (p pace) meetsOwnDeadline(nowS float64, t *Ticket) bool {
 	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
 	target := &p.account.classes[t.flow.Class()]
 	most := p.owed.plus(t.owed)
+	if t.handed { // its length is the worker's concern
+		extra = prefill{}
+	}
 	if t.recovery && t.firstDueS < t.proposedS+hurriedS {
 		p.deliveryS = hurriedDeliveryS
 	}

@@ -66,6 +66,9 @@ func (p pace) allowsOnRanks(nowS float64, candidate *Ticket, padded prefill) boo
 		if t.stage == decoding {
 			return startedEndS <= dueS+startedSteps*t.perTokenS && heldEndS <= dueS+allSteps*t.perTokenS
 		}
+		if t.handed && t.stage == reserved { // its context may come at any time, so no step of the stall is sure to be its own
+			return heldEndS+p.stepS <= dueS
+		}
 		ahead := &holdings[t.rank]
 		ahead.owe(t.owed, t.held(nowS))
 		stepWorthS := min(t.perTokenS, p.stepS+a.fullStepS()) // a later token's time must not excuse the first

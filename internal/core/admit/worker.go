@@ -40,6 +40,8 @@ func (a *Account) readsInTime(nowS float64, candidate *Ticket, lastResort bool) 
 	p.stepS = p.slowdown * (a.profile.DecodeS(1) + a.profile.ReadKVS(float64(a.kvTokens+candidate.kvTokens())))
 	workOf := func(timeS float64) prefill { return prefill{int(timeS / a.profile.PrefillS(1)), timeS} }
 	p.owed = prefill{}.minus(workOf(a.observer.probablyDoneS()))
+	// Prompts are seldom all at their longest. A half-empty worker does not turn a client away for that.
+	roomy := lastResort && a.observer.backlogS+float64(candidate.likelyS) < roomyShare*a.home.FirstS
 	behind, riskS := a.owed.plus(candidate.owed), float32(0)
 	for _, t := range a.tickets {
 		if t.stage == decoding {
@@ -56,7 +58,9 @@ func (a *Account) readsInTime(nowS float64, candidate *Ticket, lastResort bool) 
 		if delayed := sharedS > behind.s-candidate.owed.s; delayed && !own.meetsOwnDeadline(nowS, t) {
 			return false
 		}
-		p.owed = p.owed.plus(t.owed)
+		if p.owed = p.owed.plus(t.owed); roomy {
+			p.owed = p.owed.minus(workOf(t.doubtedS()))
+		}
 	}
 	if !lastResort {
 		ahead, _ := a.surprises(candidate)

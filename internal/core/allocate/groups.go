@@ -19,7 +19,12 @@ const (
 	unseenS, unseenShare = 10.0, 0.5
 )
 
-func grouped(p *forecast.Pool) bool { return p.Profile.Ranks > 1 }
+func grouped(p *forecast.Pool) bool { return p.Profile.Ranks > 1 && !p.HasWorkers() }
+
+// Saves reports whether the last plan had a pool draw less than plain spreading would.
+func (a *Allocator) Saves(pool int) bool {
+	return a.chosen.Busy[pool] < a.ready.Busy[pool] || a.Readiness.Ease > 0
+}
 
 // longPromptS is that bound as lanes price a prompt.
 func longPromptS(p *forecast.Pool) float32 {

@@ -33,9 +33,12 @@ func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
 		if len(p.Instances) == 0 {
 			return 0
 		}
-		watts, instances := packedW(p, extra[id])
+		_, instances := packedW(p, extra[id])
 		times = min(times, numeric.Ratio(max(spareInstances(p)-guestShare*float64(p.Capped), 0), instances))
-		addedKW += a.f.Site.SettledGain * watts / 1000
+		if p.HasWorkers() && extra[id].PrefillTokens > 0 {
+			times = min(times, max(guestShare-p.WorkersUse(nil), 0)*p.Workers.TokensPerS/extra[id].PrefillTokens)
+		}
+		addedKW += a.f.Site.SettledGain * PackedKW(p, extra[id])
 	}
 	return min(times, numeric.Ratio(max(a.spareKW(order), 0), addedKW))
 }
@@ -46,7 +49,7 @@ func PackedKW(p *forecast.Pool, load forecast.Load) float64 {
 		return 0
 	}
 	watts, _ := packedW(p, load)
-	return watts / 1000
+	return (watts + p.Workers.TokenJ*load.PrefillTokens) / 1000
 }
 
 // spareKW is how much more the site may draw once it is packed. Until then long answers keep more instances awake, but new work would share those.

@@ -115,11 +115,11 @@ func (past *PastErrors) check(e *Estimate) {
 func (w *awaited) due(e *Estimate, p *Pool) (errorW Normal, found bool) {
 	// What the fleet does says nothing about the forecast if it did not get the plans, or is no longer the same fleet.
 	if !w.steered || !e.Obeyed || e.UnheardS > 0 || len(p.Instances) != w.count {
-		*w = awaited{drawnW: p.NowW, count: len(p.Instances)}
+		*w = awaited{drawnW: p.NowW + p.Workers.NowW, count: len(p.Instances)}
 		return errorW, false
 	}
 	w.steered = false
-	numeric.Approach(&w.drawnW, p.NowW, e.ElapsedS, model.PowerLagS)
+	numeric.Approach(&w.drawnW, p.NowW+p.Workers.NowW, e.ElapsedS, model.PowerLagS)
 	for len(w.pending) > 0 && w.pending[0].dueS <= e.NowS {
 		errorW, found = Normal{w.drawnW - w.pending[0].watts.Mean, w.pending[0].watts.Variance}, true
 		w.pending = w.pending[1:]

@@ -92,6 +92,8 @@ type Pool struct {
 	IdleGain, BusyGain float64
 	// Overlap is how many ranks of a group read prompts at once, on average, or 0 for one. Both profiles have a prompt's time divided by it.
 	Overlap float64
+	// Workers read most of the prompts, if there are any. Both profiles then have only the rest of a prompt's time.
+	Workers Workers
 	// PerTokenS and FirstS are the strictest targets of the classes that it serves.
 	PerTokenS, FirstS float64
 

@@ -110,7 +110,7 @@ func (f *Forecaster) Power(a Allocation, h Horizon) Normal {
 		keptW := float64(len(p.Instances)-f.drains[id][h].count) * p.MeanW
 		asideW := p.asideW(f.drains[id][h].horizonS + actS)
 		changeW = changeW.Plus(f.PoolW(p, a, h)).Plus(asideW)
-		changeW.Mean += keptW - p.NowW + p.contextsW(a.Moves, f.drains[id][h].horizonS)
+		changeW.Mean += keptW - p.NowW - p.Workers.NowW + p.contextsW(a.Moves, f.drains[id][h].horizonS)
 	}
 	kw := changeW.Times(1.0 / 1000)
 	kw.Mean += f.Site.KW
@@ -150,13 +150,13 @@ func (f *Forecaster) unsteeredNoiseKW(a Allocation) float64 {
 	return f.Power(a, Soon).Plus(wanderW.Times(1.0 / 1000)).Deviation()
 }
 
-// PoolW is what one pool's instances draw.
+// PoolW is what one pool's instances draw, and its prefill workers beyond idle.
 func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 	busy := a.Busy[p.ID]
 	dr, past := &f.drains[p.ID][h], &f.Errors
 	all, awake := dr.of(dr.count), dr.of(busy)
 	watts := past.correctionW(p, a, h)
-	watts.Mean += all.watts
+	watts.Mean += all.watts + p.workersW(a)
 	if h != Soon { // that one's is part of the noise, as past errors measure it
 		watts.Variance += max(all.variance-awake.variance, 0)
 	}
@@ -202,6 +202,7 @@ func (p *Pool) stalled(load Load) float64 {
 func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
 	load := p.Present(moves)
 	burstW := p.Profile.PrefillS(math.Sqrt(p.prefillVariance(moves))) * p.BusyGain * max(p.promptW(1), 0)
+	burstW += p.Workers.TokenJ * math.Sqrt(p.prefillVariance(moves))
 	running := load.Running(&p.Profile, p.Profile.DecodeS(1))
 	loose := max(min(float64(busy), running)-p.InstancesFor(load, p.PackedS()), 0)
 	turning := loose * min(numeric.Ratio(actS*load.Requests, running), 1) // those that do so before a plan can act

@@ -16,6 +16,7 @@ func (f *Forecaster) RackLossKW(a Allocation) (worstKW float64) {
 		readS := held.Running * p.Profile.PrefillSpanS(0, numeric.Ratio(held.KVTokens, held.Running))
 		readingKW := (p.BusyGain*p.Profile.PrefillW - p.IdleGain*p.Profile.IdleW) / 1000
 		kw := readS / float64(len(busy)) / rereadS * readingKW
+		kw += held.KVTokens * p.Workers.TokenJ / float64(len(busy)) / rereadS / 1000
 		for _, i := range busy {
 			for int(i.Rack) >= len(racksKW) {
 				racksKW = append(racksKW, 0)

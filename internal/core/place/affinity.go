@@ -147,6 +147,8 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 		return 0
 	case !s.pool.long(s.request.Found.Tokens) && float64(load) > l.crowdedLoad(nowS, p, s.pool):
 		return math.Inf(1)
+	case s.request.Decoder != nil: // a worker that is woken is soon empty again
+		return 0
 	case role == plan.Open || role == plan.Heavy: // it stays open, so the prefill is saved in a cut too
 		return 0
 	case s.context.keep && len(l.byRole[plan.Keeper]) > 0 && load < busyHomeLoad:

@@ -93,6 +93,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 		e.traffic.kinds.Classes = e.classes.Names()
 	}
 	for _, p := range e.pools {
+		p.describeWorkers(nowS, l.ElapsedS)
 		p.list(nowS, l.ElapsedS, commanded)
 		if l.Renewed && len(p.Instances) > 0 {
 			p.compareHardware()

@@ -78,6 +78,8 @@ type instance struct {
 	few     [6]report.Answer
 	pool    *pool
 	machine *machine
+	// serves is set for a prefill worker. It is the pool whose prompts it reads.
+	serves *pool
 }
 
 // setAnswers copies them into the instance or, if there are too many, to the end of more, which it returns.

@@ -21,6 +21,7 @@ func (p *pool) reviseTypical(elapsedS float64) {
 		return
 	}
 	p.Typical, p.Overlap = p.commonest.Profile, 0
+	p.Typical.PerPromptTokenMs *= p.workers.ownShare()
 	if ranks := p.Typical.NamedRanks(); ranks > 1 {
 		const priorS = 1 // of prompts that were read alone
 		o, keep := &p.overlap, numeric.Fade(elapsedS, overlapS)
@@ -30,8 +31,8 @@ func (p *pool) reviseTypical(elapsedS float64) {
 	}
 }
 
-func (p *pool) countGroups() (groups, ranks int) {
-	for _, i := range p.all {
+func countGroups(instances []*instance) (groups, ranks int) {
+	for _, i := range instances {
 		if own := i.Hardware.Profile.Ranks; own > 1 {
 			groups, ranks = groups+1, ranks+own
 		}

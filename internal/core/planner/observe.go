@@ -21,6 +21,10 @@ const (
 
 // learn takes an instance's report, sinceS after its last.
 func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
+	if i.serves != nil { // the decoders tell of the same requests
+		return
+	}
+	p.workers.learn(next)
 	p.traffic.learnKinds(next)
 	p.revisions.learn(i, next)
 	p.overlap.learn(next)
@@ -89,7 +93,11 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			} else if i.Role == plan.Solo || i.Role == plan.Quick || i.loan.spare {
 				vacant++
 			}
-			if nowS-i.ChangedAtS > settledReadingS && i.up && i.uncounted == 0 {
+			switch {
+			case !i.up || i.uncounted > 0:
+			case i.serves != nil:
+				readings.Add(float64(i.measuredW), float64(i.modelW), true)
+			case nowS-i.ChangedAtS > settledReadingS:
 				readings.Add(float64(i.measuredW), i.profileW(nowS), i.Running() > 0)
 			}
 			p.use(i)
@@ -159,8 +167,12 @@ func (p *pool) assumeLikeTheRest(unheard []*instance, heard float64) {
 
 // use counts an instance as usable, if it may take work.
 func (p *pool) use(i *instance) {
-	if i.cordoned || !i.up || p.name == unlisted {
+	if i.cordoned || !i.up || p.name == unlisted && i.serves == nil {
 		i.takeOut()
+		return
+	}
+	if i.serves != nil {
+		i.Role = plan.Open // until openWorkers
 		return
 	}
 	p.usable = append(p.usable, i)

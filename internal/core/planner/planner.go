@@ -129,6 +129,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	p.scheduleCaps(nowS, choice.Pools)
 	p.planPeers(nowS, choice.Uses, next)
 	for id, pool := range p.pools {
+		pool.openWorkers(choice.Moves, p.allocator.Saves(id))
 		if pool.keepers != nil {
 			choice.Pools[id].Keepers = pool.keepers.list()
 		}

@@ -40,6 +40,7 @@ type pool struct {
 	// commonest is Typical as its gates declare it.
 	commonest *forecast.Hardware
 	overlap   overlap
+	workers   workers
 
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int
@@ -105,6 +106,7 @@ func (p *pool) compareHardware() {
 	for _, h := range p.hardware {
 		profile := h.Profile
 		profile.PerPromptTokenMs /= numeric.Clamp(p.Overlap, 1, float64(profile.NamedRanks()))
+		profile.PerPromptTokenMs *= p.workers.ownShare()
 		h.WorkRatio = load.WorkS(&profile) / load.WorkS(&p.Typical)
 	}
 }
@@ -117,6 +119,9 @@ func (p *pool) usualSlowdown(i *forecast.Instance) float64 {
 }
 
 func (p *pool) watts(nowS float64, i *instance) float64 {
+	if i.serves != nil {
+		return p.recentW(i)
+	}
 	if i.Running() == 0 {
 		return p.gains.IdleGain * i.profileW(nowS)
 	}
@@ -129,6 +134,9 @@ func (p *pool) recentW(i *instance) float64 {
 	watts := max(float64(i.modelW), idleW)
 	if i.Foreign > 0 { // a gate's own tests are not in its figure
 		watts = max(watts, i.Hardware.AloneW)
+	}
+	if i.serves != nil { // it wakes and empties several times between two readings, so it has one gain
+		return p.gains.BusyGain * watts
 	}
 	busyShare := min(numeric.Ratio(watts-idleW, i.Hardware.AloneW-idleW), 1)
 	return watts * numeric.Between(p.gains.IdleGain, p.gains.BusyGain, busyShare)

@@ -39,7 +39,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 		}
 		rack := e.rackOf(member.Labels[plan.RackLabel])
 		for index, i := range m.instances {
-			i.Rack = rack
+			i.Rack, i.serves = rack, e.servedBy(&member.Instances[index])
 			i.pool.add(i, &member.Instances[index])
 		}
 		e.machines, e.byName[m.name] = append(e.machines, m), m
@@ -48,6 +48,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 		pool.adoptInstances()
 		pool.revisions.find(pool.name, &roster)
 	}
+	e.findWorkers()
 	e.findShared()
 	e.findFeeds()
 	e.markCordons()

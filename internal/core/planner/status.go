@@ -171,20 +171,32 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 func (p *Planner) describeFleet(choice *allocate.Choice, status *Status) {
 	status.Activity = make([]Activity, p.roster.SlotCount)
 	for _, pool := range p.pools {
-		var counts [Cordoned + 1]int
-		for _, i := range pool.all {
-			status.Activity[i.Slot] = i.activity()
-			counts[status.Activity[i.Slot]]++
+		own := pool.all
+		if pool.name == unlisted {
+			if own = slices.DeleteFunc(slices.Clone(own), func(i *instance) bool { return i.serves != nil }); len(own) == 0 {
+				continue
+			}
 		}
-		if pool.name == unlisted && len(pool.all) == 0 {
-			continue
+		described := status.describePool(pool.name, own)
+		described.Shared, described.Prepared = pool.shared, choice.Pools[pool.ID].Lanes != nil
+		status.Pools = append(status.Pools, described)
+		if len(pool.workers.all) > 0 {
+			status.Pools = append(status.Pools, status.describePool(pool.name.Workers(), pool.workers.all))
 		}
-		groups, ranks := pool.countGroups()
-		status.Pools = append(status.Pools, PoolStatus{
-			Pool: pool.name, Open: counts[Open], Draining: counts[Draining], Idle: counts[Idle], Silent: counts[Silent],
-			Down: counts[Down], Cordoned: counts[Cordoned], Shared: pool.shared, Prepared: choice.Pools[pool.ID].Lanes != nil,
-			Groups: groups, Ranks: ranks,
-		})
+	}
+}
+
+// describePool counts some instances, and notes the activity of each.
+func (s *Status) describePool(name fleet.Pool, instances []*instance) PoolStatus {
+	var counts [Cordoned + 1]int
+	for _, i := range instances {
+		s.Activity[i.Slot] = i.activity()
+		counts[s.Activity[i.Slot]]++
+	}
+	groups, ranks := countGroups(instances)
+	return PoolStatus{
+		Pool: name, Open: counts[Open], Draining: counts[Draining], Idle: counts[Idle], Silent: counts[Silent],
+		Down: counts[Down], Cordoned: counts[Cordoned], Groups: groups, Ranks: ranks,
 	}
 }
 

@@ -71,6 +71,8 @@ type Instance struct {
 	// Only a group gives these: the work of the prompts that it has begun, by its profile, and the time for which they hold it up.
 	PromptS  float32 `cbor:"26,keyasint,omitempty"`
 	StalledS float32 `cbor:"27,keyasint,omitempty"`
+	// HandedTokens counts the uncached prompt tokens in Started that prefill workers have read.
+	HandedTokens uint32 `cbor:"28,keyasint,omitempty"`
 }
 
 // Requests counts those that are running.

@@ -1,0 +1,121 @@
+package attempt_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// newSiteWithWorkers has four decoders, and four prefill workers of a revision.
+func newSiteWithWorkers(revision string) *site {
+	s, worker := newSite(4, 1), bigInstance
+	worker.Pool, worker.Revision = big.Pool.Workers(), revision
+	for i := range 4 {
+		s.roster = s.roster.Join(plan.Gate{Name: fmt.Sprint("worker-", i), Instances: []plan.Instance{worker}})
+	}
+	s.SetRoster(s.roster)
+	return s
+}
+
+const handoverS = 0.2
+
+// placeBothLegs drives a request until it streams or ends. Every decoder admits it, and wants a worker if it may have one.
+func (s *site) placeBothLegs(r *attempt.Request, atWorkers fleet.Refusal) {
+	for r.State == attempt.Proposing || r.State == attempt.Pausing {
+		switch {
+		case r.State == attempt.Pausing:
+			s.nowS += r.Wait.LeastS
+			r.Woke(s.nowS)
+		case r.Proposal.Prefill:
+			s.reply(r, atWorkers)
+		case r.Proposal.Workers:
+			s.runs++
+			r.Replied(s.nowS, &attempt.Reply{Run: s.runs, Model: big, HandoverS: handoverS})
+		default:
+			s.reply(r, fleet.Admitted)
+		}
+	}
+}
+
+func TestBothReservationsComeBeforeTheCommit(t *testing.T) {
+	s := newSiteWithWorkers("")
+	r := s.begin(attempt.Spec{PromptTokens: 1000, Key: attempt.Key{1}.WithPrivate(true)})
+	decoder, leftS := r.Gate, r.Proposal.FirstLeftS
+	require.True(t, r.Proposal.Workers)
+	r.Replied(s.nowS, &attempt.Reply{Run: 77, Model: big, HandoverS: handoverS})
+
+	require.Equal(t, attempt.Proposing, r.State)
+	assert.True(t, r.Reserved() && r.Proposal.Prefill && !r.Accepted())
+	assert.Contains(t, r.Gate.Name, "worker")
+	assert.Less(t, r.Proposal.FirstLeftS, leftS-handoverS)
+	assert.Zero(t, r.Proposal.Key)
+
+	s.reply(r, fleet.Admitted)
+	require.Equal(t, attempt.Streaming, r.State)
+	assert.True(t, r.WorkerReserved())
+	assert.Equal(t, attempt.Pointer{Gate: decoder, Run: 77, Model: big}, r.Source)
+}
+
+func TestADecoderReadsThePromptIfNoWorkerCan(t *testing.T) {
+	for name, c := range map[string]struct {
+		revision  string
+		spec      attempt.Spec
+		atWorkers fleet.Refusal
+	}{
+		"full workers":      {atWorkers: fleet.RefusedPrefill},
+		"dead workers":      {atWorkers: fleet.RefusedDown},
+		"other weights":     {revision: "next"},
+		"several prompts":   {spec: attempt.Spec{Batch: true}},
+		"a prompt's scores": {spec: attempt.Spec{NoHandover: true}},
+	} {
+		s := newSiteWithWorkers(c.revision)
+		r := s.begin(c.spec)
+		s.placeBothLegs(r, c.atWorkers)
+		assert.Equal(t, attempt.Streaming, r.State, name)
+		assert.False(t, r.WorkerReserved() || r.Proposal.Workers, name)
+	}
+}
+
+func TestAWorkersFailureIsNotBlamedOnTheDecoder(t *testing.T) {
+	s := newSiteWithWorkers("")
+	r := s.begin(attempt.Spec{PromptTokens: 1000})
+	s.placeBothLegs(r, fleet.Admitted)
+	decoder, worker := r.Gate, r.Worker().Gate
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken, AtWorker: true}, attempt.Progress{})
+	assert.False(t, r.Reserved() || r.WorkerReserved())
+	assert.False(t, s.Reach.IsDown(decoder))
+
+	s.placeBothLegs(r, fleet.Admitted)
+	require.Equal(t, attempt.Streaming, r.State)
+	assert.NotEqual(t, worker, r.Worker().Gate)
+}
+
+func TestARequestWhosePromptWasReadIsNeverRefused(t *testing.T) {
+	s := newSiteWithWorkers("")
+	r := s.begin(attempt.Spec{PromptTokens: 1000})
+	s.placeBothLegs(r, fleet.Admitted)
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, attempt.Progress{})
+	for r.State == attempt.Proposing {
+		s.reply(r, fleet.RefusedBatch)
+	}
+	assert.Equal(t, attempt.Pausing, r.State)
+}
+
+func TestFetchesThatAlwaysFailEndInAnAnswer(t *testing.T) {
+	s := newSiteWithWorkers("")
+	r := s.begin(attempt.Spec{PromptTokens: 1000})
+	for range 2 {
+		s.placeBothLegs(r, fleet.Admitted)
+		require.True(t, r.WorkerReserved())
+		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, attempt.Progress{})
+	}
+	s.placeBothLegs(r, fleet.Admitted)
+	assert.Equal(t, attempt.Streaming, r.State)
+	assert.False(t, r.WorkerReserved())
+}
