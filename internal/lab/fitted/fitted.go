@@ -16,7 +16,8 @@ import (
 // Profiles returns all that Ebbgate is told of a scenario's engines.
 func Profiles(fleet scenario.Fleet, engines scenario.Engines) (fits [larkspur.PoolCount]model.Profile, err error) {
 	for pool, truth := range engines.Physics() {
-		result, err := sweep(truth, newBench(truth, fleet.Ranks(larkspur.Pool(pool)), engines.PrefixCache))
+		handed := larkspur.Pool(pool) == larkspur.Large && fleet.Prefill > 0 // the workers then hold the prefix cache
+		result, err := sweep(truth, newBench(truth, fleet.Ranks(larkspur.Pool(pool)), engines.PrefixCache && !handed))
 		if err != nil {
 			return fits, fmt.Errorf("calibrating the %s engines: %w", larkspur.Pool(pool), err)
 		}
@@ -24,6 +25,12 @@ func Profiles(fleet scenario.Fleet, engines scenario.Engines) (fits [larkspur.Po
 		fits[pool].Accelerators *= fits[pool].RankCount()
 	}
 	return fits, nil
+}
+
+// Worker returns the profile of a scenario's prefill workers.
+func Worker(engines scenario.Engines) (model.Profile, error) {
+	fits, err := Profiles(scenario.Fleet{}, engines)
+	return fits[larkspur.Large], err
 }
 
 // sweep calibrates with the defaults of the command.

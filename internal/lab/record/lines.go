@@ -38,8 +38,14 @@ func (e *Engine) appendLine(t text) text {
 	if e.Site != "" { // a site's name needs no escaping
 		t = append(t.word(`,"site":"`, e.Site), '"')
 	}
+	if e.Worker {
+		t = append(t, `,"worker":true`...)
+	}
 	t = t.unlessZero(`,"cached_tokens":`, e.CachedTokens).unlessZero(`,"prompt_tokens":`, e.PromptTokens)
 	t = t.unlessZero(`,"prefix_tokens":`, e.PrefixTokens).unlessZero(`,"output_tokens":`, e.OutputTokens)
+	if e.Handed {
+		t = append(t, `,"handed":true`...)
+	}
 	return append(t, "}}\n"...)
 }
 

@@ -42,6 +42,8 @@ type Run struct {
 	Targets   Targets                 `json:"targets"`
 	// Group, if set, is how many consecutive large instances are the ranks of one group.
 	Group int `json:"group,omitempty"`
+	// Prefill is how many of the large instances, the last ones, are prefill workers.
+	Prefill int `json:"prefill,omitempty"`
 	// Machines is how many the instances are dealt to, or 0 if that is unknown.
 	Machines int `json:"machines,omitempty"`
 	// Controllers is 0 for three.
@@ -99,6 +101,8 @@ const (
 	Start EngineStep = "start"
 	End   EngineStep = "end"
 	Abort EngineStep = "abort"
+	// Free follows a prefill worker's End, once the context has been fetched or given up.
+	Free EngineStep = "free"
 )
 
 // RequestIDField is the request body's field in which clients give simulated
@@ -111,6 +115,8 @@ type Engine struct {
 	Step      EngineStep `json:"step"`
 	RequestID uint64     `json:"id"`
 	Instance
+	// Worker is set on each line of a run that only reads the prompt, and keeps its context for a decoder.
+	Worker bool `json:"worker,omitempty"`
 	// CachedTokens is set at End only. It is how much of the prompt the prefix cache held.
 	CachedTokens int `json:"cached_tokens,omitempty"`
 	// The rest is set at Start only. PromptTokens includes PrefixTokens, the
@@ -118,6 +124,8 @@ type Engine struct {
 	PromptTokens int `json:"prompt_tokens,omitempty"`
 	PrefixTokens int `json:"prefix_tokens,omitempty"`
 	OutputTokens int `json:"output_tokens,omitempty"`
+	// Handed is set if a prefill worker has read the prompt.
+	Handed bool `json:"handed,omitempty"`
 }
 
 // Power is the facility's draw at one moment.

@@ -15,12 +15,14 @@ type Fleet struct {
 	Controllers int `yaml:"controllers,omitempty"`
 	// Group, if set, makes the large instances ranks of groups of so many, each of consecutive ones.
 	Group int `yaml:"group,omitempty"`
+	// Prefill makes so many of the large instances, the last ones, prefill workers. They are in no group.
+	Prefill int `yaml:"prefill,omitempty"`
 }
 
 // MaxGroup is the most ranks that a group may have.
 const MaxGroup = 256
 
-// Ranks is how many of a pool's instances make one engine.
+// Ranks is how many of a pool's instances make one engine that answers.
 func (f Fleet) Ranks(pool larkspur.Pool) int {
 	if pool == larkspur.Large {
 		return max(f.Group, 1)
@@ -28,23 +30,49 @@ func (f Fleet) Ranks(pool larkspur.Pool) int {
 	return 1
 }
 
-// Engines counts a pool's groups, or its instances if it has none.
-func (f Fleet) Engines(pool larkspur.Pool) int { return f.Instances(pool) / f.Ranks(pool) }
+// Decoders counts a pool's instances that are not prefill workers.
+func (f Fleet) Decoders(pool larkspur.Pool) int {
+	if pool == larkspur.Large {
+		return f.Large - f.Prefill
+	}
+	return f.Small
+}
+
+// IsWorker reports whether an instance is a prefill worker.
+func (f Fleet) IsWorker(pool larkspur.Pool, index int) bool {
+	return f.Prefill > 0 && pool == larkspur.Large && index >= f.Decoders(pool)
+}
+
+// RanksAt is how many instances make the engine that one belongs to.
+func (f Fleet) RanksAt(pool larkspur.Pool, index int) int {
+	if f.IsWorker(pool, index) {
+		return 1
+	}
+	return f.Ranks(pool)
+}
+
+// Engines counts a pool's groups, or its instances if it has none. Prefill workers are left out.
+func (f Fleet) Engines(pool larkspur.Pool) int { return f.Decoders(pool) / f.Ranks(pool) }
 
 // MostMachines is how many can each have an engine.
 func (f Fleet) MostMachines() int {
 	if f.Group > 1 {
-		return max(f.Engines(larkspur.Large), f.Small)
+		return max(f.Engines(larkspur.Large), f.Prefill+f.Small)
 	}
 	return f.Large + f.Small
 }
 
-// ValidateGroup checks that the large instances make whole groups.
+// ValidateGroup checks that the large instances make whole groups, beside any prefill workers.
 func (f Fleet) ValidateGroup() error {
 	if err := within("group", f.Group, 0, MaxGroup); err != nil {
 		return err
 	}
-	if f.Large%f.Ranks(larkspur.Large) != 0 {
+	if f.Prefill < 0 || f.Prefill > 0 && f.Prefill >= f.Large {
+		return fmt.Errorf("prefill: is %d, but must be from 0 to %d, so that some large instance can answer", f.Prefill, max(f.Large-1, 0))
+	}
+	if decoders := f.Decoders(larkspur.Large); f.Prefill > 0 && decoders%f.Ranks(larkspur.Large) != 0 {
+		return fmt.Errorf("group: the %d large instances that are not prefill workers do not make whole groups of %d", decoders, f.Group)
+	} else if decoders%f.Ranks(larkspur.Large) != 0 {
 		return fmt.Errorf("group: %d large instances do not make whole groups of %d", f.Large, f.Group)
 	}
 	return nil
@@ -63,7 +91,7 @@ func (f Fleet) Instances(pool larkspur.Pool) int {
 
 // MachineOf deals instances to machines in turn, the large pool first. Groups are spaced evenly among the machines, each whole behind one gate.
 func (f Fleet) MachineOf(pool larkspur.Pool, index int) int {
-	if ranks := f.Ranks(pool); ranks > 1 {
+	if ranks := f.RanksAt(pool, index); ranks > 1 {
 		return index / ranks * f.Machines / f.Engines(pool)
 	}
 	if pool == larkspur.Small {
@@ -94,9 +122,10 @@ func (f Fleet) InstancesOf(node Node) (instances []Node) {
 		}
 	}
 	if pool, isInstance := node.Role.Pool(); isInstance {
-		addEngine(node.Role, node.Index-node.Index%f.Ranks(pool), f.Ranks(pool))
+		ranks := f.RanksAt(pool, node.Index)
+		addEngine(node.Role, node.Index-node.Index%ranks, ranks)
 	}
-	for first := 0; node.Role == Machine && f.Group > 1 && first < f.Large; first += f.Group {
+	for first := 0; node.Role == Machine && f.Group > 1 && first < f.Decoders(larkspur.Large); first += f.Group {
 		if f.MachineOf(larkspur.Large, first) == node.Index {
 			addEngine(LargeInstance, first, f.Group)
 		}
@@ -104,7 +133,7 @@ func (f Fleet) InstancesOf(node Node) (instances []Node) {
 	for dealt := node.Index; node.Role == Machine && dealt < f.Large+f.Small; dealt += f.Machines {
 		if dealt >= f.Large {
 			addEngine(SmallInstance, dealt-f.Large, 1)
-		} else if f.Group <= 1 {
+		} else if f.RanksAt(larkspur.Large, dealt) == 1 {
 			addEngine(LargeInstance, dealt, 1)
 		}
 	}

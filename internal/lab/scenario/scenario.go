@@ -275,7 +275,8 @@ func (s *Scenario) Scaled(factor float64) (*Scenario, error) {
 	if s.CommitmentKW != nil {
 		scaled.CommitmentKW = new(*s.CommitmentKW * factor)
 	}
-	scaled.Fleet.Large = count(s.Fleet.Engines(larkspur.Large)) * s.Fleet.Ranks(larkspur.Large)
+	scaled.Fleet.Prefill = count(s.Fleet.Prefill)
+	scaled.Fleet.Large = count(s.Fleet.Engines(larkspur.Large))*s.Fleet.Ranks(larkspur.Large) + scaled.Fleet.Prefill
 	scaled.Fleet.Small = count(s.Fleet.Small)
 	scaled.SetMachines(min(count(s.Fleet.Machines), scaled.Fleet.MostMachines()))
 	scaled.LimitKW *= factor

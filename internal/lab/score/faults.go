@@ -3,6 +3,7 @@ package score
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -31,6 +32,8 @@ type faults struct {
 	byID      map[faultID]int
 	routers   map[int][]int
 	instances map[record.Instance][]int
+	// decoders has, for each site, the faults that stop or cut off any of its large instances.
+	decoders map[string][]int
 	// ways has the faults on the way to another site's engines: on the link to it, or on any of its routers. No witness can tell which of those a request used.
 	ways map[string][]int
 	// outages has each site's losses of power, and this one's under no name.
@@ -45,6 +48,7 @@ type faultID struct {
 func newFaults() *faults {
 	return &faults{
 		byID: map[faultID]int{}, routers: map[int][]int{}, instances: map[record.Instance][]int{}, ways: map[string][]int{}, outages: map[string][]int{},
+		decoders: map[string][]int{},
 	}
 }
 
@@ -83,6 +87,9 @@ func (f *faults) note(fault record.Fault) {
 	}
 	for _, instance := range fault.Instances {
 		f.instances[instance] = append(f.instances[instance], index)
+		if instance.Pool == larkspur.Large && !span.onlySlows() && !slices.Contains(f.decoders[instance.Site], index) {
+			f.decoders[instance.Site] = append(f.decoders[instance.Site], index)
+		}
 	}
 }
 
@@ -104,9 +111,9 @@ func (f *faults) inOutage(site string, r *record.Request) bool {
 // under lists the faults on a run's engine, and on the way to it.
 func (f *faults) under(run *engineRun) []int {
 	if run.Site == "" {
-		return f.instances[run.Instance]
+		return f.onLegs(run)
 	}
-	indexes := slices.Concat(f.instances[run.Instance], f.ways[run.Site])
+	indexes := slices.Concat(f.onLegs(run), f.ways[run.Site])
 	for _, site := range run.via {
 		indexes = append(indexes, f.ways[site]...)
 	}

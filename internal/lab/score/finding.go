@@ -28,6 +28,7 @@ const (
 	DrawnIn         Kind = "drawn_in"
 	OverLease       Kind = "over_lease"
 	Displaced       Kind = "displaced_by_guests"
+	BlocksHeld      Kind = "blocks_held"
 	InvalidRun      Kind = "invalid_run"
 )
 

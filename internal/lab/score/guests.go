@@ -29,6 +29,8 @@ func (q *requests) hostEngine(e *record.Engine, from string) {
 	}
 	if e.Step == record.Start {
 		q.guests.runs[key] = q.room.enter(e)
+	}
+	if e.Step == record.Start && !e.Worker {
 		q.guests.bySite[from]++
 		if e.Pool == larkspur.Large && q.sentHere(e.RequestID, e.AtS) {
 			q.guests.inLarge.mark(e.AtS, e.AtS)
@@ -71,7 +73,9 @@ func (l *load) takeOut(run *engineRun) {
 	alone := load{engine: l.engine, owedS: l.engine.PrefillMs(0, run.promptTokens) / 1000, atS: run.startS}
 	alone.advance(l.atS)
 	l.running, l.kvTokens, l.startTokens = l.running-1, l.kvTokens-run.kvTokens, l.startTokens-run.startTokens
-	l.owedS, l.prefillShare = max(l.owedS-alone.owedS, 0), max(l.prefillShare-alone.prefillShare, 0)
+	if !run.handed {
+		l.owedS, l.prefillShare = max(l.owedS-alone.owedS, 0), max(l.prefillShare-alone.prefillShare, 0)
+	}
 }
 
 // checkDowngrade requires that a site which takes guests serves its own flexible requests in the large pool.

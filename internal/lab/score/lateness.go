@@ -54,7 +54,7 @@ type lateNodes map[int]*LateNode
 
 func newLateness(run *record.Run) *lateness {
 	return &lateness{
-		fleet:   scenario.Fleet{Large: run.Instances[larkspur.Large], Machines: run.Machines, Group: run.Group},
+		fleet:   scenario.Fleet{Large: run.Instances[larkspur.Large], Machines: run.Machines, Group: run.Group, Prefill: run.Prefill},
 		routers: lateNodes{}, gates: lateNodes{},
 	}
 }

@@ -22,6 +22,9 @@ type engineRun struct {
 	promptTokens, kvTokens int
 	cachedTokens           int
 	open                   bool
+	// worker and handed are the log's. reader is set once a handed run has been joined to its worker's.
+	worker, handed bool
+	reader         *reading
 	// via has the other sites that its client went to, and that may have forwarded it to this engine.
 	via []string
 }
@@ -43,6 +46,7 @@ type requests struct {
 	lateness *lateness
 	moves    *moves
 	cache    *cacheTally
+	holds    holds
 	counts   Requests
 
 	waits  []wait
@@ -59,13 +63,18 @@ func newRequests(run *record.Run, found *findings, faults *faults, orders *order
 		room: newRoom(run, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
 		moves: &moves{run: run, faults: faults},
 		cache: &cacheTally{run: run, orders: orders},
+		holds: holds{found: found, faults: faults, sinceS: map[guestRun][]float64{}},
 	}
 }
 
 func (q *requests) engine(e *record.Engine) {
+	if e.Worker && e.Site == "" {
+		q.holds.note(e)
+	}
 	switch from := q.run.GuestFrom(e.RequestID); {
 	case e.Site == "" && !q.room.has(e.Instance):
 		q.found.add(InvalidRun, "%s instance %d logged a request, but is not in the fleet", e.Pool, e.Index)
+	case e.Step == record.Free:
 	case from != "":
 		q.hostEngine(e, from)
 	case e.Step != record.Start:
@@ -140,6 +149,7 @@ func (q *requests) judge(r *record.Request) {
 		q.room.leave(&runs[i], 0) // a killed engine logs no end
 		runs[i].via = r.Sites
 	}
+	runs = joinLegs(runs)
 	if last := len(runs) - 1; last >= 0 { // the client had left all but the last by then
 		runs[last].via = r.Sites[max(len(r.Sites)-1, 0):]
 	}
@@ -311,6 +321,7 @@ func (q *requests) finish(report *Report) {
 		q.counts.Lost++
 		q.found.add(Lost, "request %d started at %.2f s, but no client recorded its end", id, q.runs[id][0].startS)
 	}
+	q.holds.finish(q.run.DurationS)
 	report.Requests = q.counts
 	if len(q.guests.bySite) > 0 {
 		report.Guests = q.guests.bySite

@@ -27,6 +27,7 @@ const (
 // miss the target for a token; and the prompt work that it can owe at once,
 // which is the slack that the first token's target gives. A step reads only the memory that is in use.
 // The ranks of a group each lose the time in which any of them reads a prompt.
+// A prefill worker is no room for an answer, but spares an instance the prompt if it is under half of its own limits.
 type room struct {
 	run      *record.Run
 	faults   *faults
@@ -46,6 +47,9 @@ type load struct {
 	owedS, prefillShare, atS float64
 	// ownS is owedS without the time that a rank must wait for the others of its group.
 	ownS float64
+	// worker is set for a prefill worker. Any other load has as its reader the emptiest healthy one when it was last judged, or nil.
+	worker bool
+	reader *load
 }
 
 func (l *load) residentTokens() int {
@@ -71,6 +75,7 @@ func newRoom(run *record.Run, faults *faults) *room {
 		m.loads[pool] = make([]load, run.Instances[pool])
 		for index := range m.loads[pool] {
 			m.loads[pool][index].engine = &run.Physics[pool]
+			m.loads[pool][index].worker = scenario.Fleet{Large: run.Instances[larkspur.Large], Prefill: run.Prefill}.IsWorker(pool, index)
 		}
 	}
 	return m
@@ -83,6 +88,7 @@ func (m *room) has(instance record.Instance) bool {
 // enter and leave count a run's load, unless it is at another site.
 func (m *room) enter(e *record.Engine) engineRun {
 	run := engineRun{Instance: e.Instance, startS: e.AtS, promptTokens: e.PromptTokens, kvTokens: e.PromptTokens + e.OutputTokens, open: true}
+	run.worker, run.handed = e.Worker, e.Handed
 	if e.Site != "" {
 		return run
 	}
@@ -92,8 +98,11 @@ func (m *room) enter(e *record.Engine) engineRun {
 	l.running++
 	l.kvTokens += run.kvTokens
 	l.startTokens += run.startTokens
+	if e.Handed {
+		return run
+	}
 	l.ownS += m.run.Physics[e.Pool].PrefillMs(0, e.PromptTokens) / 1000
-	ranks := scenario.Fleet{Group: m.run.Group}.Ranks(e.Pool)
+	ranks := scenario.Fleet{Large: m.run.Instances[larkspur.Large], Group: m.run.Group, Prefill: m.run.Prefill}.RanksAt(e.Pool, e.Index)
 	for rank := range ranks {
 		heldUp := &m.loads[e.Pool][e.Index-e.Index%ranks+rank]
 		heldUp.advance(e.AtS)
@@ -141,6 +150,35 @@ func (m *room) scan(nowS float64) {
 			}
 		}
 	}
+	if m.run.Prefill > 0 {
+		m.loads[larkspur.Large][m.emptiest[larkspur.Large]].reader = m.emptiestWorker(nowS)
+	}
+}
+
+// emptiestWorker returns a copy of the load of a healthy prefill worker, or nil if there is none.
+func (m *room) emptiestWorker(nowS float64) (emptiest *load) {
+	loads, probe, least := m.loads[larkspur.Large], probeOf(larkspur.Large, nowS), math.Inf(1)
+	for index := len(loads) - m.run.Prefill; index < len(loads); index++ {
+		l := loads[index]
+		if fullness := m.readingFullness(&l, &probe); fullness < least && m.healthy(record.Instance{Pool: larkspur.Large, Index: index}, nowS) {
+			least, emptiest = fullness, new(l)
+		}
+	}
+	return emptiest
+}
+
+// readingFullness is fullness for a prefill worker, which has all of its time for prompts.
+func (m *room) readingFullness(l *load, r *record.Request) float64 {
+	l.advance(r.EndS)
+	return max(float64(l.kvTokens+r.PromptTokens)/float64(l.engine.KVTokens), l.prefillShare, m.owedShare(l, r, r.PromptTokens))
+}
+
+// owedShare is the prompt work that an instance would owe with so many tokens more, over the most that it can.
+func (m *room) owedShare(l *load, r *record.Request, promptTokens int) float64 {
+	if l.running == 0 { // it has nobody to delay
+		return 0
+	}
+	return (l.owedS + l.engine.PrefillMs(0, promptTokens)/1000) / m.run.Targets[r.Class].FirstS
 }
 
 // probeOf is the smallest request that a pool serves.
@@ -163,17 +201,17 @@ func (m *room) fullness(l *load, r *record.Request) float64 {
 	l.advance(r.EndS)
 	stepMs := engine.DecodeMs(l.running+1, l.residentTokens()+r.PromptTokens)
 	spareShare := 1 - stepMs/m.run.Targets[r.Class].PerTokenMs
-	if tokens > engine.ContextTokens || spareShare <= 0 {
+	if tokens > engine.ContextTokens || spareShare <= 0 || l.worker {
 		return math.Inf(1)
 	}
-	owedS := 0.0
-	if l.running > 0 { // an empty instance has nobody to delay
-		owedS = l.owedS + engine.PrefillMs(0, r.PromptTokens)/1000
+	owedShare := m.owedShare(l, r, r.PromptTokens)
+	if l.reader != nil {
+		owedShare = min(owedShare, max(m.owedShare(l, r, 0), m.readingFullness(l.reader, r)))
 	}
 	return max(
 		float64(l.running+1)/float64(engine.MaxRunning),
 		float64(l.kvTokens+tokens)/float64(engine.KVTokens),
 		l.prefillShare/spareShare,
-		owedS/m.run.Targets[r.Class].FirstS,
+		owedShare,
 	)
 }

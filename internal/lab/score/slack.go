@@ -30,6 +30,9 @@ func (s *slack) observe(nowS float64) {
 				}
 			}
 		}
+		if large := found[larkspur.Large]; large != nil {
+			large.reader = s.room.emptiestWorker(nowS)
+		}
 		s.emptiest = append(s.emptiest, found)
 	}
 }

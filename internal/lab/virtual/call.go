@@ -20,6 +20,7 @@ type call struct {
 	core *attempt.Router
 	// reservation is the open stream of a proposal, and source the one that is being relayed.
 	reservation, source *reservation
+	worker              workerStream
 	// ending is a whole run whose last token waits for the key table.
 	ending *reservation
 	// unsent is set while the commit has not reached its gate, blocked while tokens cannot reach the client, and flowing once any have.
@@ -72,6 +73,9 @@ func (c *call) act() {
 	if c.reservation != nil && !c.Reserved() {
 		c.router.tell(c.reservation.machine(), c.reservation.revoke)
 		c.reservation = nil
+	}
+	if !c.WorkerReserved() {
+		c.closeWorker()
 	}
 	c.sendEntry()
 	if c.Accepted() || c.State == attempt.Ended {
@@ -142,6 +146,9 @@ func (c *call) propose() {
 			return
 		case !ok:
 			c.Unanswered(w.nowS, found)
+		case c.Proposal.Prefill:
+			c.worker = workerStream{reservation: given}
+			c.Replied(w.nowS, &reply)
 		default:
 			c.reservation = given
 			c.Replied(w.nowS, &reply)
@@ -215,6 +222,9 @@ func (c *call) review() {
 		c.unsent = false
 		c.source.commitInRound(c.Silences)
 	}
+	if c.worker.reservation != nil && c.reviewWorker() {
+		return
+	}
 	heard := c.router.hears(m)
 	if heard && c.blocked {
 		r.resumedS = r.world.nowS
@@ -234,14 +244,18 @@ func (c *call) review() {
 }
 
 // fail ends the stream, which is no failure if the client has the whole answer.
-func (c *call) fail(cause fleet.Cause, unstarted bool) {
+func (c *call) fail(cause fleet.Cause, unstarted bool) { c.failAt(c.source, cause, unstarted) }
+
+// failAt is fail for a failure of either leg.
+func (c *call) failAt(leg *reservation, cause fleet.Cause, unstarted bool) {
 	r := c.client
+	failure := attempt.Failure{Cause: cause, Unstarted: unstarted, PastContext: cause == fleet.CauseRejected, AtWorker: leg != c.source}
 	c.collect()
 	c.closeSource()
 	if r.Tokens == r.WantTokens {
 		c.Finished()
 	} else {
-		c.Failed(r.world.nowS, attempt.Failure{Cause: cause, Unstarted: unstarted, PastContext: cause == fleet.CauseRejected}, c.progress())
+		c.Failed(r.world.nowS, failure, c.progress())
 	}
 	c.act()
 }
@@ -262,6 +276,7 @@ func (c *call) closeSource() {
 		c.router.tell(source.machine(), source.detach)
 	}
 	c.source = nil
+	c.closeWorker()
 }
 
 // cancel is for a call whose client has left.

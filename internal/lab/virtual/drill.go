@@ -66,8 +66,14 @@ func newDrill(s *scenario.Scenario, options Options) (*drill, error) {
 	return d, nil
 }
 
+// engineProfiles has the profile of each pool's engines, and that of the prefill workers.
+type engineProfiles struct {
+	byPool [larkspur.PoolCount]model.Profile
+	worker model.Profile
+}
+
 // describe returns what the scorer is told of a run, and what Ebbgate is told of its engines.
-func describe(s *scenario.Scenario, options Options) (run record.Run, profiles [larkspur.PoolCount]model.Profile, err error) {
+func describe(s *scenario.Scenario, options Options) (run record.Run, profiles engineProfiles, err error) {
 	if run, err = record.Describe(s); err != nil {
 		return run, profiles, err
 	}
@@ -81,9 +87,12 @@ func describe(s *scenario.Scenario, options Options) (run record.Run, profiles [
 	}
 	if options.Profiles != nil {
 		run.Physics = fitted.Twins(*options.Profiles)
-		return run, *options.Profiles, nil
+		return run, engineProfiles{byPool: *options.Profiles}, nil
 	}
-	profiles, err = fitted.Profiles(s.Fleet, s.Engines)
+	profiles.byPool, err = fitted.Profiles(s.Fleet, s.Engines)
+	if err == nil && s.Fleet.Prefill > 0 {
+		profiles.worker, err = fitted.Worker(s.Engines)
+	}
 	return run, profiles, err
 }
 

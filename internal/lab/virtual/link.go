@@ -116,11 +116,9 @@ func (w *world) tickLinks() {
 func (w *world) listen() {
 	for _, r := range w.live {
 		if c := r.call; c != nil && c.source != nil {
-			if m := c.source.machine(); !w.connected(&c.router.node, &m.node) {
-				l := c.router.trouble(m, true)
-				l.calls = append(l.calls, c)
-			} else {
-				c.router.sharedFailure.Heard()
+			c.listenTo(c.source.machine())
+			if c.worker.reservation != nil {
+				c.listenTo(c.worker.machine())
 			}
 		}
 	}
@@ -130,6 +128,15 @@ func (w *world) listen() {
 		}
 	}
 	w.links = slices.DeleteFunc(w.links, func(l *link) bool { return l == nil })
+}
+
+func (c *call) listenTo(m *machine) {
+	if c.client.world.connected(&c.router.node, &m.node) {
+		c.router.sharedFailure.Heard()
+	} else {
+		l := c.router.trouble(m, true)
+		l.calls = append(l.calls, c)
+	}
 }
 
 // tick reports whether the link is still in trouble.
@@ -174,12 +181,12 @@ func (l *link) judge() {
 		cause, l.lost, l.asked = fleet.CauseLinkSilent, true, false
 	}
 	for _, c := range calls {
-		switch {
-		case !r.running():
+		switch leg := c.streamsTo(m); {
+		case !r.running() || leg == nil:
 		case cause != "":
-			c.fail(cause, false)
+			c.failAt(leg, cause, false)
 		case l.atRouter.Overdue(&r.sharedFailure, c.needS(l.atRouter.SilentS())):
-			c.fail(fleet.CauseLinkSilent, false)
+			c.failAt(leg, fleet.CauseLinkSilent, false)
 		}
 	}
 }

@@ -96,18 +96,21 @@ func (w *world) buildMachines() {
 		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name})
 	}
 	for _, pool := range larkspur.Pools {
-		for index := 0; index < f.Instances(pool); index += f.Ranks(pool) {
+		for index := 0; index < f.Instances(pool); index += f.RanksAt(pool, index) {
 			m := w.machines[f.MachineOf(pool, index)]
 			gate := &gates[f.MachineOf(pool, index)]
-			profile := w.profiles[pool]
+			profile, declared := w.profiles.byPool[pool], pool.Name()
+			if f.IsWorker(pool, index) {
+				profile, declared = w.profiles.worker, declared.Workers()
+			}
 			if w.scenario.Engines.PicksRank || profile.EnginePicksRank {
 				profile = profile.OnAnyRank()
 			}
 			gate.Instances = append(gate.Instances,
-				plan.Instance{Name: fmt.Sprint(pool, "-", index), Pool: pool.Name(), Model: profile.Name, Profile: profile})
+				plan.Instance{Name: fmt.Sprint(pool, "-", index), Pool: declared, Model: profile.Name, Profile: profile})
 			in := &instance{Instance: record.Instance{Pool: pool, Index: index}, world: w, machine: m, position: len(m.instances)}
 			m.instances = append(m.instances, in)
-			w.byPool[pool] = append(w.byPool[pool], slices.Repeat([]*instance{in}, f.Ranks(pool))...)
+			w.byPool[pool] = append(w.byPool[pool], slices.Repeat([]*instance{in}, f.RanksAt(pool, index))...)
 		}
 	}
 	w.roster = plan.Roster{Numbering: 1}.Join(gates...)
@@ -131,7 +134,7 @@ func (in *instance) start(slot uint64) {
 		truth = truth.Rank(ranks)
 	}
 	configs := slices.Repeat([]engine.Config{{
-		Physics: truth,
+		Physics: truth, PrefillOnly: in.isWorker(),
 		FirstToken: func(atS float64, r *engine.Request) {
 			if res, ok := r.Owner.(*reservation); ok {
 				res.begin(atS)
@@ -141,6 +144,9 @@ func (in *instance) start(slot uint64) {
 			if res, ok := r.Owner.(*reservation); ok {
 				res.finish(atS)
 			} else if r == in.canary {
+				if in.isWorker() { // nobody asked for its context to be kept
+					in.engine.Abort(atS, r)
+				}
 				in.endedTokens++
 				in.answerCanary(health.Token)
 			}
@@ -308,10 +314,13 @@ func (in *instance) answerCanary(answer health.Answer) {
 // crash ends all the engine's work, and breaks its streams.
 func (in *instance) crash() {
 	for _, dropped := range in.engine.Kill(in.world.nowS) {
-		if res, ok := dropped.Owner.(*reservation); ok {
+		switch res, ok := dropped.Owner.(*reservation); {
+		case ok && res.holds:
+			res.free()
+		case ok:
 			res.leave(record.Abort)
 			res.broke(run.Cut)
-		} else if dropped == in.canary {
+		case dropped == in.canary:
 			in.answerCanary(health.Error)
 		}
 	}

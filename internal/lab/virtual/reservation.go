@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
 )
@@ -36,6 +37,9 @@ type reservation struct {
 	held bool
 	// endHeld is set while its last token must wait for the key table.
 	endHeld bool
+	// holds is set while a prefill worker's engine keeps the context, which it took replyS to read.
+	holds  bool
+	replyS float64
 }
 
 func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservation, attempt.Reply) {
@@ -54,6 +58,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
+	reply.HandoverS = ticket.HandoverS()
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
 	res.state.Owner = res
@@ -78,7 +83,7 @@ func (res *reservation) known() bool { return res.account == res.instance.accoun
 
 func (res *reservation) commit(silences int) {
 	in, r, now := res.instance, res.request, res.instance.now()
-	if !in.state.Commit(now, &res.state, run.Work{MayPause: r.arrival.ToolCallTokens > 0, Silences: silences}) {
+	if !in.state.Commit(now, &res.state, run.Work{MayPause: r.arrival.ToolCallTokens > 0 && !in.isWorker(), Silences: silences}) {
 		return
 	}
 	res.committed = true
@@ -87,8 +92,18 @@ func (res *reservation) commit(silences int) {
 		res.prefixTokens = r.Tokens
 	}
 	res.work = engine.Request{PromptTokens: r.PromptTokens + res.prefixTokens, OutputTokens: r.WantTokens - res.prefixTokens, Owner: res}
-	res.work.Blocks, res.work.BlockTokens = r.blocks()
+	if in.isWorker() || in.Pool != larkspur.Large || in.world.scenario.Fleet.Prefill == 0 { // where there are workers, they hold the prefix cache
+		res.work.Blocks, res.work.BlockTokens = r.blocks()
+	}
 	res.rank = in.rankFor(res.state.Ticket)
+	if res.work.Received = res.state.State() == run.Awaiting; !res.work.Received {
+		res.submit()
+	}
+}
+
+// submit gives the engine a committed run.
+func (res *reservation) submit() {
+	in, r, now := res.instance, res.request, res.instance.now()
 	switch {
 	case in.killed > 0:
 		res.broke(run.Unreached)
@@ -97,14 +112,16 @@ func (res *reservation) commit(silences int) {
 		in.state.End(now, &res.state, fleet.CauseRejected)
 		return
 	}
-	r.WantTokens = res.prefixTokens + res.work.OutputTokens // the context can end the answer, as on any engine
-	res.shownTokens = max(res.work.OutputTokens-r.HeldTokens, 0)
+	if res.shownTokens = 1; !in.isWorker() {
+		r.WantTokens = res.prefixTokens + res.work.OutputTokens // the context can end the answer, as on any engine
+		res.shownTokens = max(res.work.OutputTokens-r.HeldTokens, 0)
+	}
 	res.place = len(in.runs)
 	in.runs = append(in.runs,
 		tally{reservation: res, ticket: res.state.Ticket, told: -1, shown: int32(res.shownTokens), followWithin: res.followWithin()})
 	in.watch()
 	in.world.sink.Engine(record.Engine{
-		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: res.ranOn(),
+		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: res.ranOn(), Worker: in.isWorker(), Handed: res.work.Received,
 		PromptTokens: res.work.PromptTokens, PrefixTokens: res.prefixTokens, OutputTokens: res.work.OutputTokens,
 	})
 }
@@ -154,7 +171,9 @@ func (res *reservation) detach() {
 func (res *reservation) settle() {
 	in := res.instance
 	if res.state.State() == run.Ended {
-		if in.ranks[res.rank].Abort(in.world.nowS, &res.work) {
+		if res.holds {
+			res.free()
+		} else if in.ranks[res.rank].Abort(in.world.nowS, &res.work) {
 			res.leave(record.Abort)
 			in.watch()
 		}
@@ -169,7 +188,7 @@ func (res *reservation) end() (cause fleet.Cause, unstarted, ended bool) {
 
 func (res *reservation) begin(atS float64) {
 	in := res.instance
-	if prefilled := in.world.options.Prefilled; prefilled != nil {
+	if prefilled := in.world.options.Prefilled; prefilled != nil && !res.work.Received {
 		prefilled(atS, in.Pool, res.work.PromptTokens, res.work.CachedTokens)
 	}
 	t := &in.runs[res.place]
@@ -213,6 +232,7 @@ func nextSweepS(nowS float64) float64 { return run.SweepS * (math.Floor(nowS/run
 // finish takes the engine's last token, which like any other may lie unread until a sweep.
 func (res *reservation) finish(atS float64) {
 	w, last := res.instance.world, lastToken{res, res.leave(record.End).told}
+	res.holds = res.instance.isWorker()
 	readS := res.readS(res.work.OutputTokens-1, atS)
 	if readS == atS || res.shownTokens < res.work.OutputTokens {
 		last.read(atS)
@@ -258,6 +278,11 @@ func (l lastToken) read(atS float64) {
 	}
 	in.state.Heard(atS, &res.state, res.work.OutputTokens-max(int(l.told), 0))
 	res.account.Cached(atS, res.state.Ticket, res.work.CachedTokens)
+	if res.holds {
+		res.replyS = in.state.Hold(in.now(), &res.state)
+		in.world.after(0, res.request.review)
+		return
+	}
 	in.state.End(in.now(), &res.state, "")
 	w, r := in.world, res.request
 	r.review()
@@ -273,7 +298,7 @@ func (res *reservation) leave(step record.EngineStep) tally {
 	in.read(&t)
 	in.runs[res.place], last.reservation.place = last, res.place
 	in.runs, in.endedTokens = slices.Delete(in.runs, len(in.runs)-1, len(in.runs)), in.endedTokens+res.work.Tokens()
-	line := record.Engine{AtS: in.world.nowS, Step: step, RequestID: res.request.ID, Instance: res.ranOn()}
+	line := record.Engine{AtS: in.world.nowS, Step: step, RequestID: res.request.ID, Instance: res.ranOn(), Worker: in.isWorker()}
 	if step == record.End {
 		line.CachedTokens = res.work.CachedTokens
 	}

@@ -69,7 +69,7 @@ type world struct {
 	run      record.Run
 	// profiles are all that Ebbgate knows of the engines.
 	classes  fleet.Classes
-	profiles [larkspur.PoolCount]model.Profile
+	profiles engineProfiles
 	policy   Policy
 	options  Options
 	sink     record.Sink
@@ -118,7 +118,7 @@ type world struct {
 }
 
 func newWorld(
-	s *scenario.Scenario, run record.Run, profiles [larkspur.PoolCount]model.Profile,
+	s *scenario.Scenario, run record.Run, profiles engineProfiles,
 	policy Policy, sink record.Sink, arrivals *traffic.Stream,
 ) *world {
 	w := &world{
