@@ -13,10 +13,12 @@ import (
 // before anything else does. Each instance assumes that its peers are as loaded as itself, and caps its own load accordingly.
 
 const (
-	// noticeS is the longest that a failure goes unnoticed: that of a hung engine with few answers.
-	noticeS = 1.6
-	// readS is what that leaves of the recovery gap.
-	readS = fleet.RecoveryGapS - noticeS - deliveryS
+	// CrowdAnswers are so many streams that their silence together shows a hung engine sooner than one stream's can.
+	CrowdAnswers = 8
+	// noticeS is the longest that a failure goes unnoticed, and crowdNoticeS the same for an instance with a crowd.
+	noticeS, crowdNoticeS = 1.6, 1.2
+	// readS and crowdReadS are what those leave of the recovery gap.
+	readS, crowdReadS = fleet.RecoveryGapS - noticeS - deliveryS, fleet.RecoveryGapS - crowdNoticeS - deliveryS
 	// Keeping places and memory never holds an instance under worthShare of them.
 	worthShare = 0.6
 	// No time for reading is kept if that would leave the instance using under worthUse of a token's spare time.
@@ -104,13 +106,27 @@ func (a *Account) keepsForLoss(nowS float64, candidate *Ticket, places int32) bo
 		ahead = a.owed.plus(candidate.owed)
 	}
 	queued := inherited.plus(prefill{min(ahead.tokens, inherited.tokens), min(ahead.s, inherited.s)})
-	if restS := readS - pace.stallS(queued); restS >= 0 && pace.affords(nowS, queued, restS) {
+	if restS := a.timeToReadS() - pace.stallS(queued); restS >= 0 && pace.affords(nowS, queued, restS) {
 		return false
 	}
 	if places == 0 && a.takesLeftPlace(candidate) { // with one priority, the instance would hold as much already
 		return false
 	}
 	return !a.roomy(nowS, growth) && (needS <= readS || a.steadyUse(readS/needS) >= worthUse)
+}
+
+// timeToReadS is how long other instances would have to read this one's answers, once its failure had been noticed.
+func (a *Account) timeToReadS() float64 {
+	streams := 0
+	for _, t := range a.tickets {
+		if t.stage == decoding && !t.unstreamed && !t.outset.withholds {
+			streams++
+		}
+		if streams == CrowdAnswers {
+			return crowdReadS
+		}
+	}
+	return readS
 }
 
 // lossRefusal names what an instance that keeps that time is short of. With few prompts to read, only the end of an answer gives it more.

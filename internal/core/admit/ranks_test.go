@@ -72,7 +72,7 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 func TestAPriorityTakesOnlyAsMuchOfTheTimeForALossAsWasLeftToIt(t *testing.T) {
 	r := newRig(plan.Open, 0)
 	r.nowS, r.expect = 100, learnBetween(800, 1000)
-	high := admit.Proposal{MaxTokens: 900, LastResort: true, InheritShare: 0.2}
+	high := admit.Proposal{MaxTokens: 900, LastResort: true, InheritShare: 0.264}
 	low := high
 	low.Tenant.Rank = 1
 	grow := func(tokens int) {

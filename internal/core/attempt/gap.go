@@ -112,7 +112,14 @@ func (r *Request) yieldS() float64 {
 	age := r.progress.Tokens
 	curve, capped := &r.candidate.Expect.Profile.Curve, r.MaxTokens > 0
 	lingers := estimate.Share(curve.Drop(estimate.PointOf(age+lingeringTokens), capped) - curve.Drop(estimate.PointOf(age), capped))
-	return yieldShare * max(r.spareS(), 0) * float64(1-lingers)
+	return yieldShare * max(r.spareS()-r.inheritedS(), 0) * float64(1-lingers)
+}
+
+// inheritedS is the most that each other instance has to read, if the answer's machine has failed with its memory full.
+// In a small pool that takes all the time there is, so no instance may stand waiting for answers that yield.
+func (r *Request) inheritedS() float64 {
+	profile := &r.ranOn.Profile
+	return profile.PrefillS(float64(r.candidate.InheritShare) * float64(profile.KVTokens))
 }
 
 // yields reports whether the answer goes on yielding after surveyS.

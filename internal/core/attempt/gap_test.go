@@ -16,8 +16,12 @@ import (
 
 // admitOnLarkspur starts a request on a site of Larkspur's engines.
 func admitOnLarkspur(promptTokens int) (*site, *attempt.Request) {
+	return admitOnMachines(5, promptTokens)
+}
+
+func admitOnMachines(machines, promptTokens int) (*site, *attempt.Request) {
 	s, roster := newSite(0, 1), plan.Roster{Numbering: 1}
-	for i := range 5 {
+	for i := range machines {
 		instance := plan.Instance{Pool: big.Pool, Model: big.Name, Profile: profiles.Larkspur(fleet.Large)}
 		roster = roster.Join(plan.Gate{Name: fmt.Sprint("gate-", i), Instances: []plan.Instance{instance}})
 	}
@@ -29,7 +33,11 @@ func admitOnLarkspur(promptTokens int) (*site, *attempt.Request) {
 
 // breakOff fails an answer 0.5 s after its 3,000th token.
 func breakOff(inCut bool, promptTokens int) (*site, *attempt.Request) {
-	s, r := admitOnLarkspur(promptTokens)
+	return breakOffOn(5, inCut, promptTokens)
+}
+
+func breakOffOn(machines int, inCut bool, promptTokens int) (*site, *attempt.Request) {
+	s, r := admitOnMachines(machines, promptTokens)
 	r.Advanced(s.nowS)
 	if inCut {
 		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}}}, MadeAtS: s.nowS})
@@ -49,15 +57,20 @@ func pausedS(s *site, r *attempt.Request) (totalS float64) {
 }
 
 func TestNoAnswerYieldsOnceMuchOfItsPoolHasFailed(t *testing.T) {
-	s, r := breakOff(true, 100)
-	s.Placer.Avoid(s.nowS, "gate-0")
-	s.Placer.Avoid(s.nowS, "gate-1")
-	assert.LessOrEqual(t, pausedS(s, r), 0.1)
+	s, r := breakOffOn(200, true, 100)
+	for i := range 80 {
+		s.Placer.Avoid(s.nowS, fmt.Sprint("gate-", i))
+	}
+	assert.InDelta(t, 0.1, pausedS(s, r), 1e-9)
+}
+
+func TestNoAnswerYieldsInAPoolThatNeedsAllTheTimeForReading(t *testing.T) {
+	assert.Zero(t, pausedS(breakOffOn(8, true, 100)))
 }
 
 func TestInACutShortContextsYieldToLongOnes(t *testing.T) {
 	waitS := func(inCut bool, promptTokens int) float64 {
-		return pausedS(breakOff(inCut, promptTokens))
+		return pausedS(breakOffOn(200, inCut, promptTokens))
 	}
 	assert.Greater(t, waitS(true, 100), waitS(true, 15_000))
 	assert.Positive(t, waitS(true, 15_000))

@@ -76,7 +76,7 @@ func (p *pool) countHeirs(wanted *needs) (all, mostOnAGate int) {
 	return all, mostOnAGate
 }
 
-// Brace says that one of a pool's engines may have hung. Its gate says so again with each reply, until it knows.
+// Brace says that one of a pool's engines or machines may have hung. An engine's gate says so again with each reply, until it knows.
 func (p *Placer) Brace(nowS float64, name fleet.Pool) {
 	const bracedS = 0.5
 	p.poolNamed(name).bracedUntilS = nowS + bracedS

@@ -6,6 +6,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
+// A Quick instance that is over sharedLoad shares its lane's requests with emptier Open ones.
+const sharedLoad = plan.FullLoad / 4
+
 // lanes sorts one pool's instances by role, once for each plan.
 type lanes struct {
 	plan   *plan.Plan
@@ -114,6 +117,24 @@ func (l *lanes) choose(job *plan.Job, blur float64) (own, other plan.Role, solo 
 		}
 	}
 	return own, other, solo
+}
+
+// fromLane draws an instance of the request's own lane.
+//
+// Lanes have whole instances, so in a small, busy pool an Open one can stand nearly empty while the Quick lane is full.
+// A quick request then goes there. That costs a cut nothing, since the Open instance would stay awake anyway.
+func (s *Search) fromLane(nowS float64, l *lanes, lane plan.Role) *instance {
+	if heard := s.betterOfTwo(nowS, s.heardSince(l.byRole[lane])); heard != nil {
+		return heard
+	}
+	p, chosen := s.placer, s.betterOfTwo(nowS, l.byRole[lane])
+	if lane != plan.Quick || chosen == nil || p.load(nowS, chosen) <= sharedLoad {
+		return chosen
+	}
+	if open := s.betterOfTwo(nowS, l.byRole[plan.Open]); open != nil && p.load(nowS, open) < p.load(nowS, chosen) {
+		return open
+	}
+	return chosen
 }
 
 // idleFor draws a closed instance that seems empty, if the request is brief. The gate knows whether it still is.

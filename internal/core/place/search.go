@@ -316,10 +316,7 @@ func (s *Search) draw(nowS float64, from source) *instance {
 	case fromOpening:
 		return s.fromGroup(nowS, l.byRole[role])
 	case fromOwnLane:
-		if heard := s.betterOfTwo(nowS, s.heardSince(l.byRole[role])); heard != nil {
-			return heard
-		}
-		return s.betterOfTwo(nowS, l.byRole[role])
+		return s.fromLane(nowS, l, role)
 	case fromOtherLane:
 		return s.betterOfTwo(nowS, l.byRole[other])
 	case fromOverflow:
@@ -448,6 +445,9 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 		asked.gate.repliedS = nowS
 	} else if nowS-s.askedS > timedOutS {
 		s.unansweredS = s.askedS
+		if s.request.Recovery == nil && !candidate.Avoided { // the first sign of a frozen machine, whose answers have yet to move
+			s.placer.Brace(nowS, s.pool.name)
+		}
 	}
 	if candidate.LastResort && refusal.Overload() {
 		asked.refused = refused{s.request.contextTokens(), nowS + refusedS}

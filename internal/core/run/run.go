@@ -57,7 +57,7 @@ const (
 	// slackS is how far past its target a token may be before an engine that shows no other work is hung.
 	slackS = 0.4
 	// When crowdRuns answers have all stopped, and are all late, it is crowdSlackS: so many take long to read again elsewhere.
-	crowdRuns, crowdSlackS = 8, 0.05
+	crowdRuns, crowdSlackS = admit.CrowdAnswers, 0.05
 	// mediaS is how long an image may stop its whole engine, as llama.cpp does while it encodes one.
 	mediaS = 10.0
 	// A run that is silent on a working engine must have a reason each reviewS, and ends after longestSilenceS anyway.

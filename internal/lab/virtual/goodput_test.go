@@ -65,6 +65,41 @@ func TestAFullPoolOfConversationsIsInTimeThroughALoss(t *testing.T) {
 	assert.Greater(t, report.Requests.Recovered, 100)
 }
 
+func smallPoolAt(t *testing.T, instances int, rateEach float64, seed uint64) *scenario.Scenario {
+	s, rate := load(t, "conversations", 1), rateEach*float64(instances)
+	s.Fleet.Large, s.Fleet.Machines, s.Seed = instances, instances, seed
+	s.Traffic.Rate, *s.Events[0].Traffic.Rate = rate/4, rate
+	require.NoError(t, s.Complete())
+	return s
+}
+
+func TestSmallPoolsMissFewerConversationsThanAConsistentHashAtItsLimit(t *testing.T) {
+	t.Parallel()
+	for _, instances := range []int{4, 8} {
+		var refused, lateIfHashed int
+		for seed := range uint64(3) {
+			ours := play(t, smallPoolAt(t, instances, 8.6, 1+seed)).Requests
+			assert.Zero(t, ours.Late)
+			refused += ours.Refused
+			lateIfHashed += playRival(t, smallPoolAt(t, instances, 8.6, 1+seed), rival.Hashed).Requests.Late
+		}
+		assert.Less(t, refused, lateIfHashed, "%d instances", instances)
+	}
+}
+
+// The other instances need all of the recovery gap for reading, so no moved answer may wait its turn.
+func TestASmallBusyPoolIsInTimeThroughHangs(t *testing.T) {
+	t.Parallel()
+	s := smallPoolAt(t, 8, 8.5, 1)
+	for i, target := range []string{"instance/large/0", "machine/1", "instance/large/2", "instance/large/3", "machine/4", "instance/large/5"} {
+		s.Events = append(s.Events, scenario.Event{AtS: float64(70 + 19*i), Pause: scenario.Targets{target}, BackAfterS: 4})
+	}
+	require.NoError(t, s.Complete())
+	report := play(t, s)
+	assert.True(t, report.Passed, report.Summary())
+	assert.Greater(t, report.Requests.Recovered, 200)
+}
+
 func TestABusyPoolIsAsFastAsSpreadingWhileItsTrafficIsNew(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{100, 140} {
