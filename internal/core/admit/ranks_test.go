@@ -72,7 +72,7 @@ func TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree(t *testi
 func TestAPriorityTakesOnlyAsMuchOfTheTimeForALossAsWasLeftToIt(t *testing.T) {
 	r := newRig(plan.Open, 0)
 	r.nowS, r.expect = 100, learnBetween(800, 1000)
-	high := admit.Proposal{MaxTokens: 900, LastResort: true, InheritShare: 0.264}
+	high := admit.Proposal{MaxTokens: 900, LastResort: true, InheritShare: 0.2}
 	low := high
 	low.Tenant.Rank = 1
 	grow := func(tokens int) {
@@ -87,6 +87,10 @@ func TestAPriorityTakesOnlyAsMuchOfTheTimeForALossAsWasLeftToIt(t *testing.T) {
 	}
 	r.fill(low, 50)
 	grow(400)
+	require.NotEqual(t, fleet.RefusedMemory, r.refusal(low), "so many streams would show a hang sooner")
+	for _, ticket := range r.running {
+		ticket.MayWithhold()
+	}
 	require.Equal(t, fleet.RefusedMemory, r.refusal(low))
 	assert.Equal(t, fleet.Admitted, r.refusal(high))
 
