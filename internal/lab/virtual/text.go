@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,6 +37,8 @@ func (r *request) blocks() (names []uint64, blockTokens int) {
 		return nil, 0
 	}
 	system, session := pieces(&r.arrival)
+	losses, _ := slices.BinarySearch(r.world.options.CachesLostAtS, r.world.nowS)
+	system, session = system+uint64(losses)<<32, session+uint64(losses)<<32
 	systemBlocks := r.arrival.SystemTokens / cacheBlockTokens
 	count := systemBlocks
 	if r.arrival.Session != "" {

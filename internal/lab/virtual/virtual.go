@@ -42,6 +42,9 @@ type Options struct {
 	Sink record.Sink
 	// Blocks, if set, names the pieces of each request for the engines' prefix caches, in place of its session.
 	Blocks func(traffic.Arrival) (names []uint64, blockTokens int)
+	// CachesLostAtS are the times, in order, at which engines cease to find what they have cached, though no router or gate can tell.
+	// So it is after a reset, or when the date in a chat template changes.
+	CachesLostAtS []float64
 	// Ranks, if set, says how many priorities stand above each API key's.
 	Ranks map[string]uint8
 	// Revisions has that of each instance that has one.
