@@ -39,6 +39,8 @@ type Engine struct {
 	URL string `yaml:"url"`
 	// Pool is one of the keys under models.
 	Pool fleet.Pool `yaml:"pool"`
+	// Role is prefill for a worker that only reads the pool's prompts.
+	Role Role `yaml:"role,omitempty"`
 	// Revision tells weights apart. An answer continues only on the same model and revision.
 	Revision string `yaml:"revision,omitempty"`
 	// Profile is a built-in profile's name, or a .yaml file from `ebbgate calibrate`.
@@ -108,6 +110,7 @@ func (c *Config) validateMachines(found *problems) {
 				"would be the same on every machine of the type: give them under gates, or use power_url and gpus")
 		}
 	}
+	c.validateWorkers(found)
 	users := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(c.Gates)) {
 		field, gate := "gates."+name, c.Gates[name]
@@ -132,14 +135,14 @@ func (c *Config) profileLoader(found *problems) func(Engine) (model.Profile, err
 	}
 	loaded := map[use]model.Profile{}
 	return func(engine Engine) (model.Profile, error) {
-		profile, known := loaded[use{engine.Profile, engine.Pool}]
+		profile, known := loaded[use{engine.Profile, engine.DeclaredPool()}]
 		if known {
 			return profile, nil
 		}
 		profile, err := profiles.Load(engine.Profile)
 		if err == nil {
-			loaded[use{engine.Profile, engine.Pool}] = profile
-			checkTargets(found, c.ClassTable(), engine.Pool, &profile)
+			loaded[use{engine.Profile, engine.DeclaredPool()}] = profile
+			checkTargets(found, c.ClassTable(), engine.DeclaredPool(), &profile)
 		}
 		return profile, err
 	}
@@ -209,6 +212,7 @@ func (m Machine) validate(found *problems, field string, models Models, load fun
 		if err != nil {
 			continue
 		}
+		checkRanks(found, field+".profile", &profile)
 		found.check(len(engine.GPUs) == 0 || len(engine.GPUs) == profile.Accelerators, field+".gpus",
 			"lists %d, but profile %q is for %d accelerators", len(engine.GPUs), profile.Name, profile.Accelerators)
 		ids := slices.Compact(slices.Sorted(slices.Values(engine.AcceleratorIDs)))

@@ -69,7 +69,7 @@ func (c *Config) CheckRoster(roster plan.Roster) error {
 			if k := (kind{in.Pool, in.Model, in.Profile.Name, in.Profile.StepMs}); !seen[k] {
 				seen[k], joined[in.Pool] = true, true
 				var own problems
-				own.check(slices.Contains(table.Pools(), in.Pool), "models", "has no pool %q, so its instances are not steered", in.Pool)
+				own.check(slices.Contains(table.Pools(), in.Pool.Served()), "models", "has no pool %q, so its instances are not steered", in.Pool)
 				c.checkNamesake(&own, table, in.Pool, in.Model)
 				checkTargets(&own, table, in.Pool, &in.Profile)
 				for _, err := range own {
