@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
@@ -36,6 +37,9 @@ type answer struct {
 	promptTokens, prefixTokens int
 	blocks                     []uint64
 	blockTokens                int
+	// promptHash names the whole prompt. received is set once a prefill worker's context has been fetched for it.
+	promptHash uint64
+	received   bool
 
 	// choices holds each choice's tag.
 	choices []string
@@ -92,6 +96,13 @@ func (i *instance) compose(r *chatRequest) (*answer, error) {
 		choices: tags(r, prompt, cmp.Or(string(given.Text), given.Reasoning)), finishReason: "stop", shortTokens: r.ShortChoiceTokens,
 		promptTokens: promptTokens + thought + said, prefixTokens: thought + said,
 	}
+	a.promptHash = seed + uint64(a.promptTokens)
+	if r.CacheSalt != "" {
+		salt := xxhash.Sum64String(r.CacheSalt)
+		for n := range blocks {
+			blocks[n] ^= salt
+		}
+	}
 	if strings.HasSuffix(string(given.Text), "\n") { // the template trims nothing
 		a.promptTokens++
 	}
@@ -106,6 +117,9 @@ func (i *instance) compose(r *chatRequest) (*answer, error) {
 	}
 	if r.MinTokens > limit {
 		return nil, fmt.Errorf("min_tokens must be less than or equal to max_tokens=%d, got %d", limit, r.MinTokens)
+	}
+	if i.worker { // its engine makes no more
+		limit = 1
 	}
 	length := min(wantedTokens(r, seed), context)
 	if r.IgnoreEOS {

@@ -78,6 +78,7 @@ func (i *instance) inject(fault Fault) {
 		case Kill:
 			i.dead = true
 			i.engine.Kill(nowS)
+			clear(i.held)
 			for _, j := range i.jobs {
 				j.kill()
 			}

@@ -36,6 +36,8 @@ type instance struct {
 	physics          *physics.Engine
 	firstAccelerator int
 	idleW            float64
+	// worker is set if it only reads prompts.
+	worker bool
 	// nudge tells run that the next step's time may have changed.
 	nudge chan struct{}
 
@@ -46,6 +48,8 @@ type instance struct {
 	sensor facility.Sensor
 	jobs   []*job
 	dead   bool
+	// held has a worker's contexts, by their requests' ids.
+	held map[string]heldContext
 	// refusesWith, unless 0, is the status that new requests get.
 	refusesWith int
 	// past counts, by rank, the work of jobs that have stopped.
@@ -73,6 +77,8 @@ type job struct {
 	// progress is signalled when there are new tokens, or killed is set.
 	progress chan struct{}
 	killed   atomic.Bool
+	// held is set if its context is to outlast it.
+	held bool
 }
 
 type sequence struct {
@@ -85,14 +91,16 @@ type sequence struct {
 func newInstance(config *Config, id record.Instance, ranks, firstAccelerator int) *instance {
 	nowS, truth := config.Clock.NowS(), &config.Physics[id.Pool]
 	key := uint64(id.Pool)<<32 | uint64(id.Index)
+	worker := config.prefills(id)
 	configs := make([]engine.Config, ranks)
 	for rank := range configs {
-		configs[rank] = engine.Config{Physics: *truth, Error: engine.SeededError(config.Seed, key+uint64(rank)).And(config.Error)}
+		configs[rank] = engine.Config{Physics: *truth, Error: engine.SeededError(config.Seed, key+uint64(rank)).And(config.Error), PrefillOnly: worker}
 	}
 	group := engine.Ranks(engine.NewGroup(nowS, configs...))
 	idleW := group.PowerW(nowS)
 	return &instance{
 		id: id, config: config, physics: truth, firstAccelerator: firstAccelerator, idleW: idleW, past: make([]tokenCounts, ranks),
+		worker: worker, held: map[string]heldContext{},
 		nudge: make(chan struct{}, 1), engine: group[0], ranks: group, sensor: facility.NewSensor(nowS, config.Seed, key, idleW),
 		prompts: lengthHistogram(truth, "vllm:request_prompt_tokens", "Prompt lengths of finished requests."),
 		answers: lengthHistogram(truth, "vllm:request_generation_tokens", "Answer lengths of finished requests."),
@@ -190,7 +198,9 @@ func (i *instance) start(a *answer, header http.Header) (j *job, status int, err
 		}
 		for n := range j.sequences {
 			request := &j.sequences[n].request
-			*request = engine.Request{PromptTokens: a.promptTokens, OutputTokens: a.tokensOf(n), Blocks: a.blocks, BlockTokens: a.blockTokens}
+			*request = engine.Request{
+				PromptTokens: a.promptTokens, OutputTokens: a.tokensOf(n), Blocks: a.blocks, BlockTokens: a.blockTokens, Received: a.received,
+			}
 			err = i.ranks[j.rank].Submit(nowS, request)
 			if err != nil {
 				return // the first fails if any does
@@ -212,7 +222,9 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 		i.jobs = slices.Delete(i.jobs, at, at+1)
 		for n := range j.sequences {
 			request := &j.sequences[n].request
-			i.ranks[j.rank].Abort(nowS, request)
+			if !j.held {
+				i.ranks[j.rank].Abort(nowS, request)
+			}
 			if step == record.End {
 				i.prompts.Observe(float64(request.PromptTokens))
 				i.answers.Observe(float64(request.Tokens()))
@@ -236,5 +248,8 @@ func (i *instance) log(nowS float64, a *answer, j *job, line record.Engine) {
 }
 
 func (i *instance) sense() {
-	i.with(func(nowS float64) { i.sensor.Observe(nowS, i.ranks.EnergyJ(nowS)) })
+	i.with(func(nowS float64) {
+		i.sensor.Observe(nowS, i.ranks.EnergyJ(nowS))
+		i.expireContexts(nowS)
+	})
 }

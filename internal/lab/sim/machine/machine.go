@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,7 +33,9 @@ type Config struct {
 	// Instances lists, by pool, the fleet-wide indexes of this machine's engines.
 	Instances [larkspur.PoolCount][]int
 	// Group, if set, makes each large engine a group of so many ranks. They have the indexes from the engine's on.
-	Group   int
+	Group int
+	// Prefill lists those of the large engines that are prefill workers. None of them is a group.
+	Prefill []int
 	Physics physics.Engines
 	// Seed, with an instance's index, decides how far it and its sensor are off.
 	Seed uint64
@@ -52,6 +55,10 @@ type Config struct {
 	// Record, if set, gets each numbered request's start, end and abort.
 	Record func(record.Engine)
 	Log    *slog.Logger
+}
+
+func (c *Config) prefills(id record.Instance) bool {
+	return id.Pool == larkspur.Large && slices.Contains(c.Prefill, id.Index)
 }
 
 // Machine is an http.Handler, which answers only while Run runs.
@@ -77,11 +84,19 @@ func New(config Config) (*Machine, error) {
 	if config.Group < 0 || config.Group > scenario.MaxGroup {
 		return nil, fmt.Errorf("a group has from 1 to %d ranks", scenario.MaxGroup)
 	}
+	for _, index := range config.Prefill {
+		if !slices.Contains(config.Instances[larkspur.Large], index) {
+			return nil, fmt.Errorf("prefill worker %d is not among the large engines", index)
+		}
+	}
 	m := &Machine{ServeMux: http.NewServeMux(), config: config}
 	accelerators, seen := 0, map[record.Instance]bool{}
 	for _, pool := range larkspur.Pools {
-		ranks := scenario.Fleet{Group: config.Group}.Ranks(pool)
 		for _, index := range config.Instances[pool] {
+			ranks := scenario.Fleet{Group: config.Group}.Ranks(pool)
+			if config.prefills(record.Instance{Pool: pool, Index: index}) {
+				ranks = 1
+			}
 			for rank := range ranks {
 				id := record.Instance{Pool: pool, Index: index + rank}
 				if seen[id] {
@@ -112,6 +127,7 @@ func (m *Machine) add(i *instance) {
 	m.HandleFunc("POST "+path+"/v1/completions", i.serveChat)
 	m.HandleFunc("POST "+path+"/v1/embeddings", i.serveEmbeddings)
 	m.HandleFunc("POST "+path+"/tokenize", i.serveTokenize)
+	m.HandleFunc("POST "+path+"/blocks", i.serveBlocks)
 	m.HandleFunc("GET "+path+"/v1/models", i.serveModels)
 	m.HandleFunc("GET "+path+"/health", i.serveHealth)
 	m.Handle("GET "+path+"/metrics", metricsHandler(engineGauges{i}, acceleratorGauges{i}))

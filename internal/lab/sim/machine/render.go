@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"encoding/json"
 	"fmt"
 	"sort"
 	"strconv"
@@ -22,6 +23,7 @@ type renderer struct {
 	reportsCache    bool
 	completes       bool
 	cachedTokens    int
+	transfer        *transferParams
 }
 
 func newRenderer(a *answer, model string, r *chatRequest, reportsCache bool) *renderer {
@@ -242,5 +244,9 @@ func (r *renderer) whole() {
 	}
 	r.add("]")
 	r.addUsage(r.allTokens(), true)
+	if r.transfer != nil {
+		params, _ := json.Marshal(r.transfer) // these types always can be
+		r.add(`,"kv_transfer_params":` + string(params))
+	}
 	r.add("}\n")
 }

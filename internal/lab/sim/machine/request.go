@@ -63,6 +63,9 @@ type chatRequest struct {
 	inputs    []string
 	completes bool
 
+	Transfer  transferParams `json:"kv_transfer_params"`
+	CacheSalt string         `json:"cache_salt"`
+
 	RequestID         uint64 `json:"sim_request_id"`
 	OutputTokens      *int   `json:"sim_output_tokens"`
 	PromptTokens      int    `json:"sim_prompt_tokens"`

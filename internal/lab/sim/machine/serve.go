@@ -65,6 +65,10 @@ func (i *instance) serveChat(w http.ResponseWriter, r *http.Request) {
 		writeError(w, status, err)
 		return
 	}
+	if err := i.fetch(r, request, a); err != nil {
+		writeError(w, http.StatusInternalServerError, err)
+		return
+	}
 	w = request.applyQuirks(a, w)
 	j, status, err := i.start(a, r.Header)
 	if err != nil {
@@ -91,6 +95,7 @@ func (i *instance) serveChat(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	}
+	out.transfer = i.hold(r, request, a, j)
 	// The end is on record before a client can have seen it, even if the process is then killed.
 	i.stop(a, j, record.End)
 	out.cachedTokens = j.sequences[0].request.CachedTokens
