@@ -32,6 +32,8 @@ type Proposal struct {
 	Digest uint64 `cbor:",omitempty"`
 	// Run, if set, is the id that another site has recorded for the run.
 	Run RunID `cbor:",omitempty"`
+	// Unstreamed goes with Workers, since such a request can use one only if its decoder has a prefix cache.
+	Unstreamed bool `cbor:",omitempty"`
 	// BodyBytes is the size of the body that a commit would bring, and of the reply if that can be foreseen.
 	BodyBytes int `cbor:",omitempty"`
 	// FirmBytes is the part of that for which the request cannot start without room. The rest is a guess at a stream's length.

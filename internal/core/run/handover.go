@@ -24,6 +24,15 @@ func (in *Instance) Prefilled(now Now, r *Run, readS float64) bool {
 	return in.start(now, r)
 }
 
+// Fetched says that the engine has shown that it has the context, and reports whether that was soon enough to trust.
+func (in *Instance) Fetched(now Now, r *Run) bool {
+	if r.fetchOverdue(now.S) {
+		return false
+	}
+	r.fetchByS = 0
+	return true
+}
+
 // fetchOverdue reports whether the worker may have freed a context that the run's engine has yet to show that it has.
 func (r *Run) fetchOverdue(nowS float64) bool {
 	return r.fetchByS > 0 && !r.opened && r.state != Diagnosing && nowS > r.fetchByS

@@ -108,6 +108,8 @@ type Answer struct {
 	calledAfterText bool
 	sent
 	tally
+	// handover is set if a prefill worker has read the prompt.
+	handover *Handover
 	// whole gathers an answer that is not streamed, and body is its result.
 	whole node
 	body  []byte

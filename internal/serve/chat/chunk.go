@@ -87,6 +87,7 @@ func (c *chunk) parse(data []byte, choices int) error {
 	for key, value := range root.ForEach {
 		switch key.Str {
 		case "id", "created", "model", "data": // the last holds embeddings, which pass whole
+		case TransferField:
 		case "object":
 			if value.Str == "error" {
 				return ParseError(0, data)

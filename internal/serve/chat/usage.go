@@ -59,6 +59,9 @@ func (a *Answer) EngineInputTokens() int { return a.enginePrompt }
 // CachedTokens is how much of this run's prompt the engine found in its cache. Most engines say so only at the end, and some never.
 func (a *Answer) CachedTokens() (tokens int, known bool) {
 	cached := gjson.Get(a.usageDetails, "prompt_tokens_details.cached_tokens")
+	if a.handover != nil {
+		return a.handover.cachedTokens(cached)
+	}
 	if !given(cached) {
 		cached = gjson.Get(a.timings, "cache_n")
 	}

@@ -31,6 +31,11 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 	if r.complete() {
 		return false
 	}
+	return r.fail(calls, events, err)
+}
+
+// fail is finish for a run that its engine has not completed. The caller holds mu.
+func (r *run) fail(calls, events int, err error) (broke bool) {
 	told, answered := errors.AsType[*chat.Error](err)
 	how := core.Cut
 	if !r.served || events == 0 {
@@ -79,6 +84,9 @@ func (r *run) doubt(how core.Break) {
 			r.in.group.noteBlank(r.rank)
 			r.in.symptoms.ended(now.AwakeS, false)
 		}
+		if r.state.State() == core.Awaiting { // the engine's tokenizer has failed
+			r.in.state.End(now, &r.state, fleet.CausePrefillFailed)
+		}
 		r.in.state.Broke(now, &r.state, how)
 	})
 }
@@ -101,7 +109,7 @@ func (r *run) complete() (whole bool) {
 			return
 		}
 		r.in.account.Counted(r.state.Ticket, r.answer.EnginePromptTokens()) // llama.cpp counts only at the end
-		if known {
+		if known && r.fetch == nil {
 			r.in.account.Cached(now.S, r.state.Ticket, cachedTokens)
 		}
 		r.in.shortage.wholeAnswers++
@@ -162,8 +170,11 @@ func (r *run) close(failure *gatelink.Failure) {
 		failure.Cause = fleet.CauseAbandoned
 	}
 	g := r.in.gate
-	if r.answer != nil {
+	if r.answer != nil || r.context != nil {
 		g.metrics.ended(cause, r.tokens)
+	}
+	if r.context != nil && failure != nil {
+		r.context.abandon()
 	}
 	for _, rd := range r.readers {
 		r.deliver(rd, nil)

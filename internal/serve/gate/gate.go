@@ -89,6 +89,7 @@ type Gate struct {
 	memory    memory
 	contexts  contexts
 	leases    leases
+	unfetched unfetched
 	sweepers  sweepers
 	metrics   *metrics
 
@@ -221,10 +222,11 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle, Noted: controllers.Hear}
 	controllers.Neighbours(server.Neighbours)
 	running.Go(func() { server.Serve(life, listener) })
+	running.Go(func() { g.beckonForReleases(life, server.Neighbours) })
 	running.Go(func() { g.firstChecks(ctx) })
 	running.Go(func() { g.Clock.Every(life, core.TickS, g.tick) })
 	for _, in := range g.instances {
-		if g.Observed != nil {
+		if g.Observed != nil && !g.Machine.Engines[in.index].Prefills() { // a decoder counts the same requests
 			running.Go(func() { in.observe(life) })
 		}
 	}
@@ -260,7 +262,11 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	case *attempt.Attach:
 		g.serveAttach(stream, message)
 	case *gatelink.Collect:
-		g.serveCollect(stream)
+		if !g.offerRelease(stream) {
+			g.serveCollect(stream)
+		}
+	case *gatelink.Release:
+		g.serveRelease(stream, message)
 	case *gatelink.Copy:
 		g.serveCopy(stream, message)
 	case *gatelink.Bequest:
@@ -320,9 +326,10 @@ func (g *Gate) takeLeave(ctx context.Context) {
 	}
 }
 
-// active counts reservations and running answers, or the streams still being sent, whichever is more.
+// active counts reservations, running answers and contexts to release, or the streams still being sent, whichever is more.
 func (g *Gate) active() int {
-	runs := 0
+	waiting, carried := g.unfetched.count(g.Clock.NowS())
+	runs := waiting + carried
 	for _, in := range g.instances {
 		in.mu.Lock()
 		runs += len(in.state.Runs())

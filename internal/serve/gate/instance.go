@@ -35,6 +35,8 @@ type instance struct {
 	// proved is what the engine has been seen to do. Only probe writes it.
 	proved atomic.Pointer[proofs]
 	prover prover
+	// outages counts the probes that have found a prefill worker's engine gone.
+	outages atomic.Int64
 	// tries counts the tries of proofs that are under way.
 	tries atomic.Int32
 	// scraped is closed once its first scrape has ended.
@@ -73,8 +75,8 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 	}
 	in := &instance{
 		gate: g, index: index, engine: engine, profile: profile, scraped: make(chan struct{}),
-		spec:    plan.Instance{Name: settings.Name, Pool: settings.Pool, Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile.OnAnyRank()},
-		account: admit.New(profile.OnAnyRank(), settings.Pool, g.Classes),
+		spec:    plan.Instance{Name: settings.Name, Pool: settings.DeclaredPool(), Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile.OnAnyRank()},
+		account: admit.New(profile.OnAnyRank(), settings.DeclaredPool(), g.Classes),
 	}
 	in.proved.Store(&proofs{})
 	in.adapters.failing = map[string]error{}
@@ -164,6 +166,9 @@ func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool
 	if in.engine.Listing().Took >= upstream.SlowListing && !propose.LastResort && !propose.Home && !cutting {
 		return true
 	}
+	if propose.Prefill { // its decoder is the one that must be able to continue an answer
+		return in.gate.Strain.AwakeS() < in.symptoms.noConnectorUntilS
+	}
 	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort)
 }
 
@@ -210,6 +215,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() // The instance still has room for others.
 		return nil, reply
 	}
+	propose.Workers = propose.Workers && in.canFetch(propose)
 	var ticket *admit.Ticket
 	ticket, reply.Refusal, reply.Load = in.state.Propose(now, &propose.Proposal, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)
 	reply.Stopped = in.state.Stopped()
@@ -219,6 +225,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
+	reply.HandoverS = ticket.HandoverS()
 	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
 	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))

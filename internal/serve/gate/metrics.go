@@ -17,6 +17,8 @@ type metrics struct {
 	late      prometheus.Counter
 	attaches  prometheus.Counter
 	instances []instanceGauges
+	// fetched counts a decoder's contexts. released and expired count a worker's that no decoder was known to have fetched.
+	fetched, released, expired prometheus.Counter
 }
 
 type instanceGauges struct{ up, requests, foreign, load, slowdown, measured prometheus.Gauge }
@@ -29,7 +31,13 @@ func newMetrics(g *Gate) *metrics {
 	runs := func(outcome string) prometheus.Counter {
 		return counter("runs_total", "Engine runs, by how they ended.", prometheus.Labels{"outcome": outcome})
 	}
+	unfetched := func(outcome string) prometheus.Counter {
+		return counter("unfetched_contexts_total", "Contexts of prefill workers that were released, or left to expire.", prometheus.Labels{"outcome": outcome})
+	}
 	m := &metrics{
+		released: unfetched("released"),
+		expired:  unfetched("expired"),
+		fetched:  counter("fetched_contexts_total", "Contexts that decoders have fetched from prefill workers.", nil),
 		runs:     map[fleet.Cause]prometheus.Counter{"": runs("completed")},
 		tokens:   counter("tokens_total", "Tokens of the runs that have ended.", nil),
 		late:     counter("late_total", "Answers with a token that left the engine after its target.", nil),
@@ -48,7 +56,7 @@ func newMetrics(g *Gate) *metrics {
 		gauge := func(name, help string) prometheus.Gauge {
 			return with.NewGauge(prometheus.GaugeOpts{
 				Name: "ebbgate_gate_engine_" + name, Help: help,
-				ConstLabels: prometheus.Labels{"engine": engine.Name, "pool": string(engine.Pool)},
+				ConstLabels: prometheus.Labels{"engine": engine.Name, "pool": string(engine.DeclaredPool())},
 			})
 		}
 		m.instances = append(m.instances, instanceGauges{

@@ -134,6 +134,9 @@ func (in *instance) probe(identify bool) {
 	if err != nil || identify && model.Weights != in.weights {
 		in.forgetProofs("")
 	}
+	if err != nil && ctx.Err() == nil && in.gate.Machine.Engines[in.index].Prefills() { // one that is only slow still has its contexts
+		in.loseContexts()
+	}
 	if err == nil {
 		in.countRanks(ctx)
 	}
@@ -255,6 +258,8 @@ func (in *instance) checkModel(ctx context.Context) (base upstream.Model, adapte
 	switch {
 	case !listed:
 		return base, nil, fmt.Errorf("it serves %q, which the config does not list under models", base.Name)
+	case in.gate.Machine.Engines[in.index].Prefills() && !in.engine.HandsOver():
+		return base, nil, errors.New("the config gives it the role prefill, which only vLLM can have")
 	case pool != want:
 		return base, nil, fmt.Errorf("the config puts it in the %s pool, but it serves the %s model %q", want, pool, base.Name)
 	}

@@ -30,6 +30,8 @@ type symptoms struct {
 	rejections int
 	// uncounted is set if the engine lacks the metrics that observing needs.
 	uncounted bool
+	// These are on the awake clock. Until then, a worker is taken to have no KV connector, and a decoder to make other prompts than its workers.
+	noConnectorUntilS, otherPromptUntilS float64
 }
 
 func (s *symptoms) scraped(err error) {
@@ -89,6 +91,12 @@ func (in *instance) problems() (found []string) {
 	if s.blanks >= blankRuns && in.gate.Strain.AwakeS() < s.blankS+blankRunsS {
 		found = append(found, fmt.Sprintf("answers the gate's own requests, but gave no output for its last %d or more clients' requests", blankRuns))
 	}
+	if in.gate.Strain.AwakeS() < s.noConnectorUntilS {
+		found = append(found, "gets no prompts, since it read one and did not offer the context: start it with --kv-transfer-config and NixlConnector")
+	}
+	if in.gate.Strain.AwakeS() < s.otherPromptUntilS {
+		found = append(found, "counts other prompt tokens than a prefill worker, and so cannot use its contexts: give both the same tokenizer and chat template")
+	}
 	return slices.Concat(found, in.groupProblems(), in.adapterProblems())
 }
 
@@ -96,7 +104,7 @@ func (in *instance) adapterProblems() (found []string) {
 	var missing []string
 	for _, class := range *in.gate.classes.Load() {
 		for _, name := range class.Adapters {
-			if class.Allows(in.spec.Pool) && class.AllowsModel(in.spec.Model) && !slices.Contains(in.adapters.listed, name) {
+			if class.Allows(in.spec.Pool.Served()) && class.AllowsModel(in.spec.Model) && !slices.Contains(in.adapters.listed, name) {
 				missing = append(missing, name)
 			}
 		}

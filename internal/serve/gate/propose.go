@@ -17,6 +17,10 @@ func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *attempt.Proposal
 	if r == nil {
 		return
 	}
+	if proposal.Prefill {
+		g.servePrefill(stream, r)
+		return
+	}
 	var commit *gatelink.Commit
 	if err == nil {
 		commit, err = stream.AwaitCommit()

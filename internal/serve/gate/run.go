@@ -38,6 +38,9 @@ type run struct {
 	shortages int
 	// state is guarded by the instance's mutex.
 	state core.Run
+	// From the commit, fetch is set if a prefill worker is to read the prompt, and context if this is that worker's run.
+	fetch   *fetch
+	context *heldContext
 
 	mu sync.Mutex
 	// answer is nil until the commit.
@@ -88,7 +91,12 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	} else {
 		work := core.Work{MayPause: request.MayPause, Media: request.MediaTokens > 0, StopBytes: request.LongestStop(), Silences: commit.Silences}
 		work.Unstreamed = !request.Stream && commit.Endpoint != chat.Embeddings // those are all prefill
-		r.step(func(now core.Now) { r.in.state.Commit(now, &r.state, work) })
+		r.step(func(now core.Now) {
+			if r.in.state.Commit(now, &r.state, work); r.state.State() == core.Awaiting {
+				atWorker := core.Work{MayPause: request.Constrained, Media: work.Media, Silences: work.Silences}
+				r.fetch = &fetch{run: r, router: rd, work: atWorker, streamsOne: request.Stream && request.Choices == 1}
+			}
+		})
 	}
 	if r.ended {
 		r.deliver(rd, nil)
@@ -170,16 +178,25 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 		go r.awaitText(ctx, stopCall)
 	}
 	r.mu.Unlock()
-	stream, err := r.engine.Start(ctx, call)
+	var first []byte
+	p := &pump{run: r}
+	if r.fetch == nil || looksUp {
+		p.stream, err = r.engine.Start(ctx, call)
+	} else {
+		p.stream, first, err = r.fetch.start(ctx, call)
+	}
 	if err != nil {
 		return 0, err
 	}
-	defer stream.Close()
-	err = r.awaitReply(ctx, stream.ReplyBytes())
+	defer p.stream.Close()
+	err = r.awaitReply(ctx, p.stream.ReplyBytes())
+	if err == nil && first != nil {
+		err = p.take(first)
+	}
 	if err != nil {
 		return 0, err
 	}
-	events, err = (&pump{run: r, stream: stream}).follow()
+	events, err = p.follow()
 	if looksUp {
 		return 0, err
 	}

@@ -33,11 +33,16 @@ func (s *Stream) Follow(taker Taker) *Failure {
 		if err == nil && size > largePieceBytes && !taker.AwaitRoom(size) {
 			return nil
 		}
+		if err == nil && size > largePieceBytes && k == kindPrefill {
+			s.advanceCredit(size)
+		}
 		payload = slices.Grow(payload[:0], size)[:size]
 		if err == nil {
 			_, err = io.ReadFull(s, payload)
 		}
-		switch {
+		switch other := s.relayed(k, payload); {
+		case err == nil && other != nil:
+			s.relay(other)
 		case err == nil && s.readPiece(k, payload):
 			if !taker.Take(&s.piece) || s.piece.Final {
 				return nil

@@ -13,7 +13,7 @@
 //	Bequest  → Inherited
 //	Copy     → Bequest
 //
-// Either end may also send notes, which belong to no stream. peer.go has the messages between sites.
+// Either end may also send notes, which belong to no stream. peer.go has the messages between sites, and prefill.go those of separate prefill.
 package gatelink
 
 import (
@@ -38,7 +38,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
 	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](), reflect.TypeFor[*Watch](),
 	reflect.TypeFor[*Forward](), reflect.TypeFor[*attempt.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
-	reflect.TypeFor[*Copy](),
+	reflect.TypeFor[*Copy](), reflect.TypeFor[*Prefill](), reflect.TypeFor[*Prefilled](), reflect.TypeFor[*Fetched](), reflect.TypeFor[*Release](),
 }
 
 // unused holds the place of a kind that only earlier releases send.

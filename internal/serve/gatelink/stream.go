@@ -20,6 +20,8 @@ type Stream struct {
 	deltas      deltas
 	frame       []byte
 	copied      *Bequest
+	// relay, if set, takes the messages of separate prefill.
+	relay func(Message)
 	// needS and patienceS are guarded by the link's mu.
 	needS, patienceS func(silentS float64) float64
 	// silenced is set if it was closed because it could wait no longer for a silent peer.
@@ -32,6 +34,8 @@ type Stream struct {
 	unread  bytes.Buffer
 	// creditBytes is how much this end may still send. takenBytes have been read, and not yet credited to the peer.
 	creditBytes, takenBytes, windowBytes int
+	// advancedBytes is the last credit that was given ahead of the window.
+	advancedBytes int
 	// closed is set by this end, and ended by the other or by the link's failure, which sets broken too.
 	closed, ended, broken bool
 	// taker is set while the stream's follower waits between two messages.
@@ -78,7 +82,7 @@ func (s *Stream) write(data []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(data) > 0 {
-		part := data[:min(len(data), s.creditBytes)]
+		part := data[:min(len(data), s.creditBytes, gateWindowBytes)] // no frame may be longer
 		switch {
 		case s.closed || s.ended:
 			return net.ErrClosed
@@ -115,7 +119,7 @@ func (s *Stream) arrived(data []byte) bool {
 		s.unread.Write(data)
 		s.changed.Broadcast()
 	}
-	return s.unread.Len() <= s.windowBytes
+	return s.unread.Len() <= s.windowBytes+s.advancedBytes
 }
 
 // took credits the peer with bytes that have been read, a third of a window at a time. A credit waits to share a write,

@@ -55,7 +55,9 @@ type call struct {
 	outgrown bool
 	// reservation and attached are the open streams of a proposal and of an attach.
 	reservation, attached *gatelink.Stream
-	away                  away
+	// workerReservation is that of a proposal to a prefill worker.
+	workerReservation *gatelink.Stream
+	away              away
 	// stranded says why no new run could carry on the answer, and reason is the last engine's for turning it down.
 	stranded, reason *chat.Error
 	// turn is nil for a request that cannot wait.
@@ -132,6 +134,7 @@ func (c *call) serve() *chat.Error {
 // drive does what the decisions ask for, from begin until the request has ended. It calls decided after each of them.
 func (c *call) drive(begin func(nowS float64), decided func()) {
 	defer c.away.close()
+	c.NoHandover = !c.request.CanHandOver()
 	c.rt.decide(begin)
 	for decided(); c.State != attempt.Ended; decided() {
 		report := c.act()
@@ -142,6 +145,9 @@ func (c *call) drive(begin func(nowS float64), decided func()) {
 		c.sendEntry()
 		if !c.Reserved() {
 			closeStream(&c.reservation)
+		}
+		if !c.WorkerReserved() {
+			closeStream(&c.workerReservation)
 		}
 		if c.State != attempt.Streaming {
 			closeStream(&c.attached)

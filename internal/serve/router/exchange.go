@@ -55,7 +55,14 @@ func (c *call) propose() func(nowS float64) {
 	var reply attempt.Reply
 	var err error
 	c.Proposal.BodyBytes, c.Proposal.FirmBytes = c.gateBytes()
-	c.reservation, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Proposal, &reply)
+	c.Proposal.Unstreamed = c.Proposal.Workers && !c.request.Stream
+	stream := &c.reservation
+	if c.Proposal.Prefill {
+		stream = &c.workerReservation
+		c.Proposal.BodyBytes = len(c.request.Body) + len(c.text)
+		c.Proposal.FirmBytes = c.Proposal.BodyBytes
+	}
+	*stream, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Proposal, &reply)
 	if err != nil {
 		if c.ctx.Err() == nil {
 			c.rt.metrics.unanswered.Inc()

@@ -15,7 +15,7 @@ const carriers = 16
 // slowestBytesPerS is the least speed that an heir is allowed. One that falls silent loses its link sooner.
 const slowestBytesPerS = 1 << 20
 
-// collect carries a departing gate's finished answers to other gates, until it has no more to give.
+// collect carries a departing gate's finished answers to other gates, and a worker's unfetched contexts to decoders, until it has no more to give.
 func (rt *Router) collect(from reach.Gate) {
 	if _, busy := rt.collecting.LoadOrStore(from, true); busy {
 		return
@@ -32,7 +32,7 @@ func (rt *Router) collect(from reach.Gate) {
 	running.Wait()
 }
 
-// carry reports whether it has passed on one bequest.
+// carry reports whether it has passed on one bequest or context.
 func (rt *Router) carry(from reach.Gate) bool {
 	stream, err := rt.links.Open(rt.life, from)
 	if err != nil {
@@ -41,12 +41,21 @@ func (rt *Router) carry(from reach.Gate) bool {
 	defer stream.Close()
 	stream.Widen()
 	// Its size is unknown, so the wait ends only with the link: when the gate falls silent, or exits.
-	var bequest gatelink.Bequest
-	if stream.Send(&gatelink.Collect{}) != nil || stream.Expect(&bequest) != nil {
+	if stream.Send(&gatelink.Collect{}) != nil {
 		return false
 	}
-	passed := bequest.Answer == nil || rt.passOn(&bequest, from) // a gate of 0.5.0 also offers its own records of keys
-	return passed && stream.Send(&gatelink.Inherited{}) == nil
+	offered, err := stream.Receive()
+	if err != nil {
+		return false
+	}
+	switch offered := offered.(type) {
+	case *gatelink.Bequest:
+		passed := offered.Answer == nil || rt.passOn(offered, from) // a gate of 0.5.0 also offers its own records of keys
+		return passed && stream.Send(&gatelink.Inherited{}) == nil
+	case *gatelink.Release:
+		return rt.release(offered) && stream.Send(&gatelink.Fetched{}) == nil
+	}
+	return false
 }
 
 // passOn reports whether another gate has taken an answer.

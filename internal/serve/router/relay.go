@@ -23,6 +23,11 @@ func (c *call) relay() func(nowS float64) {
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
 		_ = to.stream.Commit(c.commit())
 	}
+	var prefill *prefillRelay
+	if c.WorkerReserved() {
+		prefill = c.relayPrefill()
+		defer prefill.worker.Close()
+	}
 	if c.Key.Shared() {
 		defer c.keepRecord()()
 	}
@@ -32,6 +37,9 @@ func (c *call) relay() func(nowS float64) {
 		var need attempt.Need
 		c.rt.decide(func(float64) { need = c.Need() })
 		to.stream.SetNeed(func(silentS float64) float64 { return need.S(c.rt.Clock.NowS()-silentS, int(to.contextTokens.Load())) })
+		if prefill != nil {
+			prefill.worker.SetNeed(func(silentS float64) float64 { return need.S(c.rt.Clock.NowS()-silentS, 0) })
+		}
 		defer c.rt.Clock.Repeat(reach.PromptS, to.leaveIfUnheard)()
 	}
 	failure := to.stream.Follow(to)
@@ -44,13 +52,17 @@ func (c *call) relay() func(nowS float64) {
 		c.leaveWithRun(to.gate)
 		return nil
 	}
+	atWorker := false
+	if prefill != nil {
+		failure, atWorker = prefill.blame(failure, len(c.mark) > 0)
+	}
 	if counter, known := c.rt.metrics.failures[failure.Cause]; known && failure.Cause != fleet.CauseRejected { // a later gate may have more
 		counter.Inc()
 	}
 	c.noteOutgrown(failure)
 	c.reason = cmp.Or(failure.Rejection, failure.Reason)
 	progress := c.progress()
-	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted}
+	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, AtWorker: atWorker}
 	if c.reason != nil {
 		failed.Explained, failed.Worked = !c.reason.Unexplained, c.reason.Worked
 		failed.PastContext = c.reason.Code == chat.CodePastContext

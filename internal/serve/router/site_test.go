@@ -89,6 +89,8 @@ type machine struct {
 	site         *site
 	name         string
 	large, small *engine
+	// role is the large engine's.
+	role config.Role
 	// address is the proxy in front of listen.
 	address, listen string
 	feed            *fakeFeed
@@ -196,7 +198,7 @@ func (m *machine) start() {
 	m.gate, err = gate.New(s.t.Context(), gate.Options{
 		Identity: s.pki.Identity(pki.Gate, m.name), Advertise: m.address,
 		Machine: config.Machine{Engines: []config.Engine{
-			{Name: "large", URL: m.large.URL, Pool: fleet.Large, Profile: s.profile},
+			{Name: "large", URL: m.large.URL, Pool: fleet.Large, Role: m.role, Profile: s.profile},
 			{Name: "small", URL: m.small.URL, Pool: fleet.Small, Profile: s.profile},
 		}},
 		Models:  config.Models{fleet.Large: {largeModel}, fleet.Small: {smallModel}},

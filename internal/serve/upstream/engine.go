@@ -85,6 +85,9 @@ func (e *Engine) GrammarField() string {
 // GivesUsage reports whether the engine is one that is known to end each stream with its counts.
 func (e *Engine) GivesUsage() bool { return e.madeBy(vLLM) || e.madeBy(sgLang) || e.madeBy(llamaCpp) }
 
+// HandsOver reports whether the engine speaks vLLM's protocol for separate prefill.
+func (e *Engine) HandsOver() bool { return e.madeBy(vLLM) }
+
 // NamesNoStop reports whether the engine is known not to say that it has met a stop string.
 func (e *Engine) NamesNoStop() bool { return e.madeBy(llamaCpp) }
 

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -35,6 +36,8 @@ type Call struct {
 	// RequestID, if not empty, goes to the engine's logs, and Trace to its traces.
 	RequestID string
 	Trace     map[string]string
+	// SharedID sends RequestID as it is, since another engine knows the request by that name. The caller has made it unique.
+	SharedID bool
 	// Rank, if set, is the data-parallel rank that must run it, on an engine that NamesRanks.
 	Rank *int
 	// Body is chat.Answer's EngineBody.
@@ -59,7 +62,9 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 	if call.Rank != nil {
 		header.Set(rankHeader, strconv.Itoa(*call.Rank))
 	}
-	if call.RequestID != "" {
+	if call.SharedID {
+		header.Set("X-Request-Id", call.RequestID)
+	} else if call.RequestID != "" {
 		// vLLM names its run after this, and clients may reuse an ID.
 		header.Set("X-Request-Id", call.RequestID+"."+strconv.FormatUint(e.runs.Add(1), 10))
 	}
@@ -78,6 +83,18 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		}
 	}
 	return stream, nil
+}
+
+// Reply makes a call that is not streamed, and returns the engine's body.
+func (e *Engine) Reply(ctx context.Context, call Call) ([]byte, error) {
+	call.MaxReplyBytes = maxReplyBytes
+	stream, err := e.Start(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	reply, err := stream.Next()
+	return bytes.Clone(reply), err
 }
 
 // Next returns the next event's data, which is valid until the next call. It returns io.EOF at [DONE], and

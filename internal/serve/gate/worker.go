@@ -1,0 +1,107 @@
+package gate
+
+import (
+	"errors"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
+)
+
+// misconfiguredS is how long status names an engine that has shown it cannot hand over or fetch. A worker gets no prompts meanwhile.
+const misconfiguredS = 60.0
+
+// servePrefill has a worker read the prompt that its reservation was for, and waits to hear that the context has been fetched.
+func (g *Gate) servePrefill(stream *gatelink.Stream, r *run) {
+	asked := new(gatelink.Prefill)
+	if stream.Expect(asked) != nil {
+		r.revoke()
+		return
+	}
+	r.mu.Lock()
+	rd := r.addReader(stream, chat.Progress{})
+	r.step(func(now core.Now) { r.in.state.Commit(now, &r.state, asked.Work) })
+	if r.ended {
+		r.deliver(rd, nil)
+	} else {
+		r.context = r.in.newContext(r.model, asked)
+		go r.prefill(rd, asked)
+	}
+	r.mu.Unlock()
+	if stream.Expect(new(gatelink.Fetched)) == nil {
+		r.endHold()
+	}
+	stream.Wait()
+	r.detach(rd)
+}
+
+// prefill makes the worker's call. That outlasts the run, since an engine that is stopped just as it finishes keeps the context
+// and never says where. Only the reply lets the gate have it freed.
+func (r *run) prefill(rd *reader, asked *gatelink.Prefill) {
+	call := upstream.Call{Endpoint: asked.Endpoint, RequestID: asked.CallID, SharedID: true, Trace: asked.Trace, Rank: r.rank, Body: asked.Body}
+	var prefilled gatelink.Prefilled
+	reply, err := r.engine.Reply(r.context.call, call)
+	r.context.stopCall()
+	if err == nil {
+		prefilled.Handover, err = chat.ReadHandover(reply)
+	}
+	switch {
+	case err != nil:
+		r.failPrefill(hideTransfer(err))
+		r.in.tick()
+	case r.hold(&prefilled):
+		r.tell(rd, &prefilled)
+	}
+}
+
+func (r *run) failPrefill(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case errors.Is(err, chat.ErrNoConnector):
+		r.in.update(func(now core.Now) { r.in.symptoms.noConnectorUntilS = now.AwakeS + misconfiguredS })
+		r.end(fleet.CausePrefillFailed)
+	case !r.ended:
+		r.fail(1, 0, err)
+	}
+}
+
+// hold records that the engine keeps the context, and reports whether a decoder still waits for it.
+func (r *run) hold(prefilled *gatelink.Prefilled) (wanted bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	in := r.in
+	r.context.Params = prefilled.Params
+	if r.ended {
+		in.gate.unfetched.add(in.gate.Clock.NowS(), r.context)
+		return false
+	}
+	r.step(func(now core.Now) {
+		if r.state.State() == core.Ended { // by a tick that has yet to close the run
+			return
+		}
+		in.account.Counted(r.state.Ticket, prefilled.PromptTokens-r.generated)
+		in.state.Heard(now.S, &r.state, 1)
+		if prefilled.CachedTokens != nil {
+			in.account.Cached(now.S, r.state.Ticket, *prefilled.CachedTokens)
+		}
+		in.symptoms.ended(now.AwakeS, true)
+		prefilled.ReadS = in.state.Hold(now, &r.state)
+	})
+	if len(r.readers) == 0 { // no decoder can learn of the context, so it may be freed at once
+		r.end(fleet.CauseUnfetched)
+	}
+	return !r.ended
+}
+
+// endHold ends a worker's run whose context has been fetched.
+func (r *run) endHold() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.ended {
+		r.in.update(func(now core.Now) { r.in.state.End(now, &r.state, "") })
+		r.close(nil)
+	}
+}

@@ -1,0 +1,91 @@
+package router
+
+import (
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+// prefillRelay passes the messages of separate prefill between a request's two gates.
+// The worker's failure closes the decoder's stream, unless the decoder has already said that it has the context.
+type prefillRelay struct {
+	decoder, worker *gatelink.Stream
+
+	mu      sync.Mutex
+	fetched bool
+	failure *gatelink.Failure
+}
+
+// relayPrefill starts to relay. The caller then follows the decoder's stream, and closes both at its end.
+func (c *call) relayPrefill() *prefillRelay {
+	p := &prefillRelay{decoder: c.reservation, worker: c.workerReservation}
+	p.decoder.RelayTo(func(message gatelink.Message) {
+		p.fromDecoder(message)
+		c.charge.piece.Set(0)
+	})
+	go p.followWorker()
+	return p
+}
+
+func (p *prefillRelay) fromDecoder(message gatelink.Message) {
+	_, fetched := message.(*gatelink.Fetched)
+	p.mu.Lock()
+	p.fetched = fetched
+	p.mu.Unlock()
+	_ = p.worker.Send(message) // followWorker finds a stream that has failed
+	if fetched {
+		p.worker.Close()
+	}
+}
+
+func (p *prefillRelay) followWorker() {
+	p.worker.RelayTo(func(message gatelink.Message) { _ = p.decoder.Send(message) }) // the decoder's follower finds a stream that has failed
+	failure := p.worker.Follow(noAnswer{})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.fetched {
+		p.failure = failure
+		p.decoder.Close()
+	}
+}
+
+// blame returns the failure that came first, given how the decoder's stream ended. moved says that the client has some of the answer.
+func (p *prefillRelay) blame(atDecoder *gatelink.Failure, moved bool) (failure *gatelink.Failure, atWorker bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.failure == nil:
+		return atDecoder, false
+	case p.failure.Cause == fleet.CausePrefillFailed, p.failure.Cause == fleet.CauseRejected && moved:
+		// A decoder that reads the prompt itself has other ways to continue an answer than the one that was rejected.
+		return &gatelink.Failure{Cause: fleet.CausePrefillFailed}, false
+	}
+	return p.failure, true
+}
+
+// noAnswer is the taker for a worker's stream, which has no events.
+type noAnswer struct{}
+
+func (noAnswer) Take(*gatelink.Events) bool    { return false }
+func (noAnswer) TakeNow(*gatelink.Events) bool { return false }
+func (noAnswer) AwaitRoom(int) bool            { return true }
+
+// release reports whether some decoder has fetched a context that its worker wants to be rid of.
+func (rt *Router) release(release *gatelink.Release) bool {
+	var decoder attempt.Releaser
+	var found bool
+	rt.decide(func(nowS float64) { decoder, found = rt.core.Releaser(nowS, rt.placer.Members(), &release.Model) })
+	if !found {
+		return false
+	}
+	release.Index = decoder.Index
+	stream, err := rt.ask(rt.life, decoder.Gate, reach.Wait{LeastS: reach.PromptS, MostS: run.FetchS}, release, new(gatelink.Fetched))
+	if err == nil {
+		stream.Close()
+	}
+	return err == nil
+}

@@ -1,0 +1,141 @@
+package router_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+)
+
+// twoLegs is a site of one prefill worker and one decoder. The worker counts each prompt as 7 tokens.
+type twoLegs struct {
+	*site
+	worker, decoder         *machine
+	read, fetched, released atomic.Int64
+}
+
+// A leg may answer a call that has kv_transfer_params in its engine's place, and reports whether it has.
+type leg func(w http.ResponseWriter, r *http.Request, body gjson.Result) bool
+
+func asUsual(http.ResponseWriter, *http.Request, gjson.Result) bool { return false }
+
+func newTwoLegs(t *testing.T, clockScale float64, atWorker, atDecoder leg) *twoLegs {
+	p := new(twoLegs)
+	p.site = newSite(t, layout{machines: 2, clockScale: clockScale, prepare: func(m *machine) {
+		if m.name == "machine-0" {
+			m.role = config.RolePrefill
+		}
+		m.large.maker.Store("vllm")
+		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			raw, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(raw))
+			if !strings.HasPrefix(r.URL.Path, "/v1/") {
+				http.NotFound(w, r)
+			} else if !p.serveLeg(w, r, gjson.ParseBytes(raw), atWorker, atDecoder) {
+				m.large.chat(w, r)
+			}
+		}))
+	}})
+	p.worker, p.decoder = p.machines[0], p.machines[1]
+	return p
+}
+
+func (p *twoLegs) serveLeg(w http.ResponseWriter, r *http.Request, body gjson.Result, atWorker, atDecoder leg) (served bool) {
+	w.Header().Set("Content-Type", "application/json")
+	switch params := body.Get("kv_transfer_params"); {
+	case !params.Exists():
+		return false
+	case params.Get("do_remote_decode").Bool():
+		if p.read.Add(1); !atWorker(w, r, body) {
+			fmt.Fprintf(w, `{"usage":{"prompt_tokens":7},"kv_transfer_params":{"remote_host":"inner.example","remote_block_ids":[%s1]}}`,
+				strings.Repeat("123456,", 8000))
+		}
+	case body.Get("truncate_prompt_tokens").Exists():
+		p.released.Add(1)
+		fmt.Fprint(w, "{}")
+	default:
+		p.fetched.Add(1)
+		return atDecoder(w, r, body)
+	}
+	return true
+}
+
+// longQuestion is one that a decoder leaves to a worker, and then counts as so many tokens.
+func longQuestion(counted int) ask {
+	return ask{extra: map[string]any{"counted": counted, "messages": []map[string]string{{"role": "user", "content": strings.Repeat("word", 5000)}}}}
+}
+
+func TestABodyOfSeveralWindowsReachesTheWorkerWhole(t *testing.T) {
+	question, padding := longQuestion(7), strings.Repeat("x", 3<<20)
+	question.extra["metadata"] = padding
+	p := newTwoLegs(t, slowClock, func(_ http.ResponseWriter, _ *http.Request, body gjson.Result) bool {
+		assert.Len(t, body.Get("metadata").Str, len(padding))
+		return false
+	}, asUsual)
+	p.send(question).readAll().requireWhole(t, answerTokens)
+	p.awaitIdle()
+	assert.Equal(t, []int64{1, 1, 0}, []int64{p.read.Load(), p.fetched.Load(), p.released.Load()})
+}
+
+func TestAWorkerWithNoConnectorIsNamedAndLeftOut(t *testing.T) {
+	p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		fmt.Fprint(w, `{"choices":[{"finish_reason":"length"}],"kv_transfer_params":null}`)
+		return true
+	}, asUsual)
+	for range 2 {
+		p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+	}
+	assert.EqualValues(t, 1, p.read.Load())
+	assert.True(t, p.worker.hasProblem("engine large gets no prompts"), p.worker.gate.Problems())
+}
+
+func TestAContextOfAnotherPromptIsNeverUsed(t *testing.T) {
+	p := newTwoLegs(t, slowClock, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":8,"completion_tokens":1}}`+"\n\n")
+		return true
+	})
+	p.send(longQuestion(8)).readAll().requireWhole(t, answerTokens)
+	assert.True(t, p.decoder.hasProblem("engine large counts other prompt tokens"), p.decoder.gate.Problems())
+}
+
+func TestADecodersErrorDoesNotShowWhereItWasToFetch(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, body gjson.Result) bool {
+		w.WriteHeader(http.StatusBadRequest)
+		fmt.Fprintf(w, `{"error":{"message":%q}}`, "bad logprobs in "+body.Get("{model,kv_transfer_params}").Raw)
+		return true
+	})
+	failure := p.send(longQuestion(7)).readAll().failure
+	require.NotNil(t, failure)
+	assert.Contains(t, failure.Message, "bad logprobs")
+	assert.NotContains(t, failure.Message, "inner.example")
+	p.await("the context to be released", func() bool { return p.released.Load() == 1 })
+}
+
+// A decoder that fetches a context after its release gets another request's, and goes on without a word.
+func TestAContextIsReleasedOnlyOnceItsDecoderHasGivenUp(t *testing.T) {
+	var p *twoLegs
+	var releasedMeanwhile atomic.Int64
+	p = newTwoLegs(t, 2, asUsual, func(_ http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+		if p.fetched.Load() > 1 {
+			return false
+		}
+		p.worker.listener.breakConnections()
+		assert.False(t, p.clock.Sleep(r.Context(), 3*core.HoldS), "the decoder's gate still waits")
+		releasedMeanwhile.Store(p.released.Load())
+		return true
+	})
+	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+	p.await("the context to be released", func() bool { return p.released.Load() > 0 })
+	assert.Zero(t, releasedMeanwhile.Load())
+}
