@@ -19,10 +19,10 @@ import (
 
 func newCalibrate() *cobra.Command {
 	var (
-		options       calibrate.Options
-		out           string
-		clockScale    float64
-		asJSON, force bool
+		options        calibrate.Options
+		out, workerURL string
+		clockScale     float64
+		asJSON, force  bool
 	)
 	cmd := &cobra.Command{
 		Use:     "calibrate ENGINE_URL",
@@ -44,6 +44,12 @@ func newCalibrate() *cobra.Command {
 				return err
 			}
 			defer options.Engine.Close()
+			if workerURL != "" {
+				if options.Worker, err = upstream.New(workerURL, os.Getenv("EBBGATE_ENGINE_KEY")); err != nil {
+					return fmt.Errorf("--prefill-url: %w", err)
+				}
+				defer options.Worker.Close()
+			}
 			options.Clock = clock.New(clockScale)
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			var endBar func()
@@ -73,6 +79,7 @@ func newCalibrate() *cobra.Command {
 	flags.Float64Var(&options.Stated.IdleW, "idle-w", 0, "with no exporter, the watts that the engine draws when idle")
 	flags.Float64Var(&options.Stated.BusyW, "busy-w", 0, "with no exporter, the watts that it draws when busy")
 	flags.IntVar(&options.MaxRunning, "max-running", calibrate.DefaultMaxRunning, "the largest batch to try on each data-parallel rank")
+	flags.StringVar(&workerURL, "prefill-url", "", "a prefill worker, to check and time the engine's fetching of contexts from it")
 	flags.StringVar(&options.Name, "name", "", "the profile's name (default: the model's)")
 	flags.IntVar(&options.ContextTokens, "context-tokens", 0, "the longest context (default: ask the engine)")
 	flags.IntVar(&options.KVTokens, "kv-tokens", 0, "KV memory in tokens, over all ranks (default: from the engine's gauge, or else one context)")

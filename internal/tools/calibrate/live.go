@@ -20,6 +20,8 @@ import (
 type Options struct {
 	Settings
 	Engine *upstream.Engine
+	// Worker, if set, is a prefill worker from which the engine is to fetch contexts.
+	Worker *upstream.Engine
 	// Without a PowerURL, power is Stated.
 	PowerURL string
 	GPUs     []int
@@ -67,14 +69,33 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if options.PowerURL != "" {
 		b.workers.Go(func() { b.power.Run(b.ctx) })
 	}
-	result, err := Sweep(ctx, b, settings)
-	if err == nil && result.Profile.Ranks > 1 {
+	return b.measure(ctx, settings)
+}
+
+// measure adds to the sweep what only a live engine can show. The handover comes first, since that is quick to fail.
+func (b *liveBench) measure(ctx context.Context, settings Settings) (result *Result, err error) {
+	var perHandedTokenMs float64
+	if b.Worker != nil {
+		if perHandedTokenMs, err = b.measureHandover(ctx, settings.ContextTokens); err != nil {
+			return nil, fmt.Errorf("--prefill-url: %w", err)
+		}
+	}
+	if result, err = Sweep(ctx, b, settings); err != nil {
+		return nil, err
+	}
+	profile := &result.Profile
+	profile.PerHandedTokenMs = perHandedTokenMs
+	if profile.Ranks > 1 {
 		asking, cancel := context.WithTimeout(ctx, replyTimeout)
 		defer cancel()
-		named, _ := options.Engine.NamesRanks(asking, models[0].Name, result.Profile.Ranks) // with no answer, the safe case is recorded
-		result.Profile.EnginePicksRank = !named
+		named, _ := b.Engine.NamesRanks(asking, b.client.model, profile.Ranks) // with no answer, the safe case is recorded
+		profile.EnginePicksRank = !named
+		profile.ContextTokens = min(profile.ContextTokens, profile.KVTokens/profile.Ranks)
 	}
-	return result, err
+	if len(b.GPUs) == 0 {
+		profile.Accelerators = profile.RankCount()
+	}
+	return result, nil
 }
 
 func (o *Options) validate() error {

@@ -73,6 +73,9 @@ func (r *Result) Print(w io.Writer) error {
 	if p.PrefillDoublesAtTokens > 0 {
 		fmt.Fprintf(table, "A prompt token costs twice that after %.0f others.\n", p.PrefillDoublesAtTokens)
 	}
+	if p.PerHandedTokenMs > 0 {
+		fmt.Fprintf(table, "Fetching a context from the prefill worker takes %.3g ms a token.\n", p.PerHandedTokenMs)
+	}
 	if p.Ranks > 1 {
 		fmt.Fprintf(table, "The engine is a group of %d data-parallel ranks. These figures are for all of them together.\n", p.Ranks)
 	}
