@@ -18,12 +18,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
 // Model is the name under which engines serve, unless their Options give another.
 const Model = "tiny"
+
+// blocks is the size of an engine's KV memory.
+const blocks = 16384
 
 // Template is a style of chat template.
 type Template string
@@ -49,6 +53,8 @@ type Options struct {
 	ToolParser, ReasoningParser string
 	// Weights is a word. Engines that differ in it load their model from different paths, and ramble differently.
 	Weights string
+	// Role, if set, gives the engine a KV connector, and is its role in a site.
+	Role config.Role
 	// Flags follow the usual ones of `vllm serve` and override them: --data-parallel-size or --kv-transfer-config, say.
 	Flags []string
 	// Env has more variables, each as NAME=value.
@@ -115,13 +121,16 @@ func (e *Engine) arguments(t *testing.T) []string {
 		"serve", root, "--served-model-name", e.model(), "--host", host, "--port", port, "--chat-template", template,
 		"--worker-cls", "worker.Worker", "--disable-uvicorn-access-log", "--load-format", "dummy", "--enforce-eager", "--guided-decoding-backend", "guidance",
 		// These agree with profile.yaml. A block holds 16 tokens.
-		"--max-num-seqs", "256", "--max-num-batched-tokens", "2048", "--num-gpu-blocks-override", "16384",
+		"--max-num-seqs", "256", "--max-num-batched-tokens", "2048", "--num-gpu-blocks-override", strconv.Itoa(blocks),
 	}
 	if parser := e.Options.ToolParser; parser != "" {
 		args = append(args, "--enable-auto-tool-choice", "--tool-call-parser", parser)
 	}
 	if parser := e.Options.ReasoningParser; parser != "" {
 		args = append(args, "--reasoning-parser", parser)
+	}
+	if e.Options.Role != "" {
+		args = append(args, "--kv-transfer-config", connector)
 	}
 	return append(args, e.Options.Flags...)
 }
@@ -133,6 +142,9 @@ func (e *Engine) launch(t *testing.T) {
 	defer log.Close()
 	cmd := e.python("launch.py", e.arguments(t)...)
 	cmd.Env = append(append(cmd.Env, "EBBGATE_VLLM_WEIGHTS="+e.Options.Weights), e.Options.Env...)
+	if e.Options.Role != "" {
+		cmd.Env = append(cmd.Env, sideChannel(t)...)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	_, err = cmd.StdinPipe() // launch.py ends when this closes
 	require.NoError(t, err)
@@ -190,13 +202,24 @@ func (e *Engine) Kill() {
 // KillRank ends the process of one data-parallel rank, and leaves the others to find out.
 func (e *Engine) KillRank(t *testing.T, rank int) {
 	t.Helper()
+	e.signal(e.corePID(t, rank), syscall.SIGKILL)
+}
+
+// PauseCore freezes the engine's scheduler until Resume. Its API server still takes requests.
+func (e *Engine) PauseCore(t *testing.T) {
+	t.Helper()
+	e.signal(e.corePID(t, 0), syscall.SIGSTOP)
+}
+
+func (e *Engine) corePID(t *testing.T, rank int) int {
+	t.Helper()
 	log, err := os.ReadFile(e.logPath())
 	require.NoError(t, err)
 	lines := regexp.MustCompile(fmt.Sprintf(`EngineCore_DP%d pid=(\d+)`, rank)).FindAllSubmatch(log, -1)
 	require.NotEmpty(t, lines, "the log names no such rank")
 	pid, err := strconv.Atoi(string(lines[len(lines)-1][1]))
 	require.NoError(t, err)
-	e.signal(pid, syscall.SIGKILL)
+	return pid
 }
 
 // Terminate asks the engine to stop, as Kubernetes does, and returns at once.

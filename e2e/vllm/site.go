@@ -69,7 +69,7 @@ func StartSite(t *testing.T, options SiteOptions) *Site {
 		c.Classes = config.Classes{Class: lax, "flex": lax}
 		profile := filepath.Join(options.Engines[0].dir, "profile.yaml")
 		for i, url := range urls {
-			engine := config.Engine{URL: url, Pool: fleet.Large, Profile: profile}
+			engine := config.Engine{URL: url, Pool: fleet.Large, Role: options.Engines[i].Options.Role, Profile: profile}
 			c.Gates["gate-"+strconv.Itoa(i)] = config.Gate{Machine: config.Machine{Engines: []config.Engine{engine}}}
 		}
 		if options.Edit != nil {

@@ -36,6 +36,9 @@ type Call struct {
 
 func newTap() *Tap { return &Tap{watched: map[string]*watched{}} }
 
+// Unbroken stands for a call that Watch leaves alone.
+const Unbroken = -1
+
 // Watch returns a new id, for a client to send as X-Request-Id. That request's first call that generates loses its connection
 // after breakAfter[0] events of its stream, the second after breakAfter[1], and so on. A reply that is not streamed is lost whole.
 // A stream that has no more events than that is not broken.
@@ -68,6 +71,9 @@ func (tap *Tap) record(requestID string, call Call) (events int, broke func()) {
 			break
 		}
 		events, request.breaks = request.breaks[0], request.breaks[1:]
+		if events == Unbroken {
+			break
+		}
 		return events, func() {
 			tap.mu.Lock()
 			defer tap.mu.Unlock()

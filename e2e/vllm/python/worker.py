@@ -53,6 +53,9 @@ class Worker(CPUWorker):  # type: ignore[misc]  # vLLM's own types are not check
         requests, tokens = len(self.scheduled), sum(self.scheduled.values())
         time.sleep(STEP_S + PER_REQUEST_S * requests + PER_PROMPT_TOKEN_S * (tokens - requests))
         hidden = self.embeddings[input_ids]
+        if self.vllm_config.kv_transfer_config:
+            slots = self.model_runner.input_batch.block_table[0].slot_mapping_cpu[:tokens]
+            self.kv_memory()[slots] = input_ids[:tokens].short()
         if self.model_runner.is_pooling_model or not self.scheduled:
             return hidden
         following = hidden.numpy()[:, 0]
@@ -63,10 +66,25 @@ class Worker(CPUWorker):  # type: ignore[misc]  # vLLM's own types are not check
             following[row] = self.next_token(request_id)
         return hidden
 
+    def kv_memory(self) -> torch.Tensor:
+        """One number of each token's key. With a KV connector it holds the token's id, and the model reads its prompt there.
+
+        So a context that is handed over wrongly gives another answer, as it would with real attention.
+        """
+        keys: torch.Tensor = self.model_runner.kv_caches[0][0]
+        return keys.view(torch.int16).view(-1, self.model_config.get_head_size())[:, 0]
+
     def next_token(self, request_id: str) -> int:
         request = self.model_runner.requests[request_id]
         if request_id not in self.writers:
-            self.writers[request_id] = writer_for(self.vocabulary, self.weights, request.prompt_token_ids), 0
+            prompt = request.prompt_token_ids
+            if self.vllm_config.kv_transfer_config:
+                print(f"read {self.scheduled[request_id]} prompt tokens of {request_id}")  # for engine.go
+                if request.num_computed_tokens + self.scheduled[request_id] < len(prompt):
+                    return 0  # vLLM samples nothing until the prompt's last part
+                blocks = self.kv_memory().reshape(-1, self.cache_config.block_size)[request.block_ids[0]]
+                prompt = blocks.flatten()[: len(prompt)].long().tolist()
+            self.writers[request_id] = writer_for(self.vocabulary, self.weights, prompt), 0
         writer, told = self.writers[request_id]
         for token in request.output_token_ids[told:]:
             writer.wrote(token)
