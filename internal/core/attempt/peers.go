@@ -75,7 +75,7 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 }
 
 func (r *Request) mayUse(p *peer) bool {
-	return r.MayRunIn.Permits(r.router.here, p.Location) && r.router.sound(p) && !r.router.missesPings(p) && r.nowS >= p.shunnedUntilS &&
+	return r.MayRunIn.Permits(r.router.here, p.Location) && r.router.sound(p, r.Accepted()) && !r.router.missesPings(p) && r.nowS >= p.shunnedUntilS &&
 		plan.Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
 }
 
@@ -113,7 +113,7 @@ func (rt *Router) reportFleet() *report.Fleet {
 	told := &report.Fleet{Arrivals: rt.arrivals}
 	rt.arrivals = nil
 	for _, p := range rt.peers {
-		if rt.sound(p) {
+		if rt.sound(p, false) {
 			told.Links = append(told.Links, p.link)
 		}
 		p.link.Taken, p.link.Declined = 0, 0

@@ -15,6 +15,8 @@ const (
 	// An idle link loses few packets, and soon looks sound. So a suspension that comes within longestSuspensionS of the last
 	// is suspensionGrowth times as long. It also lasts that many times the longest for which the link has looked sound during it.
 	firstSuspensionS, suspensionGrowth, longestSuspensionS = 8.0, 4, 64.0
+	// A link that comes back may be losing packets. It takes no new request for trialS, and one stall in that time suspends it.
+	trialS = 3.0
 	// A link that has answered no ping for quietS beyond its round trip has fallen silent.
 	quietS = 2.5 * PeerPingS
 )
@@ -29,6 +31,7 @@ type pings struct {
 	stalls, stalledS float64
 	// The last suspension was for suspensionS.
 	suspensionS, suspendedUntilS float64
+	trialUntilS                  float64
 }
 
 // LinkUp takes each ping that a peer answers, with good credentials and a version that this router speaks.
@@ -37,22 +40,26 @@ func (rt *Router) LinkUp(site string, roundTripS float64) {
 	if p == nil {
 		return
 	}
+	if !p.up && len(p.tripsS) > 0 {
+		p.trialUntilS = rt.Senses.AwakeS() + trialS
+	}
 	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
 	leastS := slices.Min(p.tripsS)
 	p.up, p.heardS, p.link.RoundTripS = true, rt.Senses.AwakeS(), float32(leastS)
 	// Pings that were under way together have met the same stall. A router that is short of CPU may have caused it.
 	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) && p.heardS-roundTripS >= p.stalledS && !rt.Senses.Strained() {
-		p.stall()
+		p.stall(p.heardS - roundTripS)
 	}
 }
 
-func (p *pings) stall() {
+// stall takes a ping that was sent at sentS. One from before a trial shows only the outage itself.
+func (p *pings) stall(sentS float64) {
 	nowS, soundS := p.heardS, p.heardS-p.stalledS
 	p.stalls, p.stalledS = p.stalls*numeric.Fade(soundS, stallMemoryS)+1, nowS
 	switch {
 	case nowS < p.suspendedUntilS: // the suspension starts again
 		p.suspensionS = numeric.Clamp(suspensionGrowth*soundS, p.suspensionS, longestSuspensionS)
-	case p.stalls < mostStalls:
+	case p.stalls < mostStalls && !(p.trialUntilS-trialS < sentS && sentS < p.trialUntilS):
 		return
 	case p.suspensionS > 0 && nowS < p.suspendedUntilS+longestSuspensionS:
 		p.suspensionS = min(suspensionGrowth*p.suspensionS, longestSuspensionS)
@@ -69,7 +76,11 @@ func (rt *Router) LinkDown(site string) {
 	}
 }
 
-func (rt *Router) sound(p *peer) bool { return p.up && rt.Senses.AwakeS() >= p.suspendedUntilS }
+// sound reports whether a link may be used. An accepted request, which has no room elsewhere, may use one that is on trial.
+func (rt *Router) sound(p *peer, accepted bool) bool {
+	nowS := rt.Senses.AwakeS()
+	return p.up && nowS >= p.suspendedUntilS && (accepted || nowS >= p.trialUntilS)
+}
 
 // missesPings reports whether a link has just fallen silent. Links fail together, and an answer that leaves
 // the first to be given up has no time to try another that is as dead.

@@ -56,3 +56,16 @@ func TestALinkThatStallsSeldomMustLookSoundForLonger(t *testing.T) {
 	s.pingPeers(peerTripS + 0.2)
 	assert.InDelta(t, 21, s.suspendedS(), 1)
 }
+
+func TestALinkThatComesBackIsOnTrial(t *testing.T) {
+	s := newSender()
+	s.LinkDown(west.Site)
+	s.pingPeers(peerTripS + 1)
+	assert.InDelta(t, 3, s.suspendedS(), 0.2, "the ping that waited out the outage is no evidence of loss")
+
+	s = newSender()
+	s.LinkDown(west.Site)
+	s.pingPeers(peerTripS)
+	s.pingPeers(peerTripS + 0.2)
+	assert.InDelta(t, 8, s.suspendedS(), 0.2)
+}
