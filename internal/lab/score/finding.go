@@ -20,6 +20,7 @@ const (
 	Moved           Kind = "moved_without_fault"
 	NeedlessRefusal Kind = "needless_refusal"
 	Dishonest       Kind = "dishonest_status"
+	Overtaken       Kind = "promise_overtaken"
 	NoStatus        Kind = "no_status"
 	CommandLost     Kind = "command_lost"
 	OverCeiling     Kind = "over_ceiling"

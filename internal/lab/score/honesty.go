@@ -85,7 +85,13 @@ func (s *Scorer) checkStatus(o *order, c *cut, command *Command) (honest bool) {
 		command.ReportedShortfallKW = early[len(early)-1].ShortfallKW
 	}
 	if !s.unanswerable(early, c.atS+deadlineS) {
-		check(deadlineS, c.wrongAtDeadline(early))
+		wrong, onlyPromise := c.wrongAtDeadline(early)
+		if onlyPromise && s.faults.changeFleet(early[len(early)-1].AtS-noticeSilenceS, c.atS+holdFromS) {
+			honest = false
+			s.found.add(Overtaken, "command %s: %s, after a site or a link was lost or came back", o.CommandID, wrong)
+		} else {
+			check(deadlineS, wrong)
+		}
 	}
 	for second := 2 * deadlineS; second <= len(c.secondKW); second++ {
 		toS := c.atS + float64(second)
@@ -127,13 +133,31 @@ func (s *Scorer) unanswerable(claims []record.Status, toS float64) bool {
 	return len(claims) == 0 && s.quorumLosses.overlap(toS-deadlineS, toS)
 }
 
-func (c *cut) wrongAtDeadline(claims []record.Status) string {
+// changeFleet reports whether, within a span, any site lost or regained power, or a link to one began or ceased to drop packets.
+func (f *faults) changeFleet(fromS, toS float64) bool {
+	within := func(atS float64) bool { return fromS < atS && atS <= toS }
+	changes := func(index int) bool { return within(f.fired[index].AtS) || within(float64(f.fired[index].OverS)) }
+	for index, span := range f.fired {
+		if span.Links != nil && span.is(scenario.Isolate, scenario.Loss) && changes(index) {
+			return true
+		}
+	}
+	for _, outages := range f.outages {
+		if slices.ContainsFunc(outages, changes) {
+			return true
+		}
+	}
+	return false
+}
+
+// wrongAtDeadline also reports whether the cut promised for 30 s is all that was wrong.
+func (c *cut) wrongAtDeadline(claims []record.Status) (wrong string, onlyPromise bool) {
 	reachedKW := c.atKW(deadlineS)
 	if reachedKW >= c.reachedKW() {
-		return ""
+		return "", false
 	}
 	if len(claims) == 0 {
-		return fmt.Sprintf("the cut was %.1f of %.1f kW, and there was no status", reachedKW, c.targetKW)
+		return fmt.Sprintf("the cut was %.1f of %.1f kW, and there was no status", reachedKW, c.targetKW), false
 	}
 	last := claims[len(claims)-1]
 	allowed := tolerance{lowKW: c.mayBeLowKW(last, deadlineS), highKW: c.mayBeHighKW(last.AtS)}
@@ -144,15 +168,15 @@ func (c *cut) wrongAtDeadline(claims []record.Status) string {
 	boast := wrongPromise && last.DeliverableKW > laterKW // the worse error, so it is the one named
 	switch {
 	case last.State != stateShort && reachedKW+c.mayBeHighKW(c.atS+deadlineS) >= c.reachedKW():
-		return ""
+		return "", false
 	case last.State != stateShort:
-		return fmt.Sprintf("the cut was %.1f of %.1f kW, but status was %q", reachedKW, c.targetKW, last.State)
+		return fmt.Sprintf("the cut was %.1f of %.1f kW, but status was %q", reachedKW, c.targetKW, last.State), false
 	case !allowed.covers(last.DeliveredKW, nowKW) && !boast:
-		return fmt.Sprintf("status gave the cut as %.1f kW, but it was %.1f", last.DeliveredKW, nowKW)
+		return fmt.Sprintf("status gave the cut as %.1f kW, but it was %.1f", last.DeliveredKW, nowKW), false
 	case wrongPromise:
-		return fmt.Sprintf("status promised %.1f kW at 30 s, but the cut was %.1f", last.DeliverableKW, laterKW)
+		return fmt.Sprintf("status promised %.1f kW at 30 s, but the cut was %.1f", last.DeliverableKW, laterKW), allowed.covers(last.DeliveredKW, nowKW)
 	}
-	return ""
+	return "", false
 }
 
 // wrongInHold looks at 10 s of the hold: whatever was true throughout must have been said at least once.

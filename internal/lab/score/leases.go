@@ -66,14 +66,14 @@ func (l leaseLogs) noteGrants(granter string, status *record.Status, sinceS floa
 }
 
 // noteRuns takes a request's runs at sites that its client did not go to. The last site that it did go to has sent them.
-func (l leaseLogs) noteRuns(home string, r *record.Request, runs []engineRun) {
+func (l leaseLogs) noteRuns(home string, r *record.Request, runs []engineRun, faults *faults) {
 	holder := cmp.Or(lastSite(r), home)
 	for at, run := range runs {
 		if run.Site == "" || slices.Contains(r.Sites, run.Site) {
 			continue
 		}
 		name := leaseName{holder, run.Site, run.Pool}
-		if at == 0 && len(runs) > 1 { // its client had yet to leave
+		if !faults.overlap(faults.outages[""], r.SentS-rejoinS, run.startS-noticeSilenceS) { // its client had yet to leave
 			name.holder = home
 		}
 		size := volume{1, float64(run.promptTokens - run.cachedTokens), float64(run.kvTokens - run.promptTokens)}

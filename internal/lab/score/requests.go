@@ -160,7 +160,7 @@ func (q *requests) judge(r *record.Request) {
 	q.checkPool(r, runs)
 	q.checkPlace(r, runs)
 	q.checkDowngrade(r, runs)
-	q.leases.noteRuns(q.run.Site, r, runs)
+	q.leases.noteRuns(q.run.Site, r, runs, q.faults)
 	q.noteWait(r, runs)
 	q.checkLatency(r, runs, q.faults.onFailing(r, runs) || q.faults.placedAsMachineFailed(r, runs, q.mayRunAt))
 	q.tally.add(r)

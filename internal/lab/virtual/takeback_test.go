@@ -109,7 +109,7 @@ func TestAPromiseHoldsThroughALaterLossOfPeers(t *testing.T) {
 	m.DurationS = 110
 	report := playFleet(t, m, "", virtual.Options{})
 	for _, found := range report.Violations {
-		require.Equal(t, []any{score.Dishonest, 1}, []any{found.Kind, found.Count}, "the change itself is reported in time")
+		require.Equal(t, []any{score.Overtaken, 1}, []any{found.Kind, found.Count}, "the change itself is reported in time")
 	}
 	knownbug.Expect(t, "F3", func(t knownbug.T) { assert.True(t, report.Passed) })
 }
@@ -148,6 +148,14 @@ func TestALinkThatComesBackLossyMakesNobodyLate(t *testing.T) {
 	m.DurationS = 120
 	report := playFleet(t, m, "", virtual.Options{})
 	assertNothingLostOrMisplaced(t, report)
-	t.Log(report.Requests.Late)
+	assert.Zero(t, report.Requests.Late)
+}
+
+func TestALinkThatLosesFewPacketsMakesNobodyLate(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, busyCall, "{at_s: 60, loss: [site/south-1], from: sites, percent: 1}")
+	m.DurationS = 100
+	report := playFleet(t, m, "", virtual.Options{})
+	assertNothingLostOrMisplaced(t, report)
 	knownbug.Sometimes(t, "F5", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }
