@@ -66,9 +66,10 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.IntVar(&options.Fleet.Large, "large", 8, "large-model instances")
 	flags.IntVar(&options.Fleet.Small, "small", 16, "small-model instances")
 	flags.IntVar(&options.Fleet.Group, "group", 0, "make the large instances ranks of data-parallel groups of so many")
+	flags.IntVar(&options.Fleet.Prefill, "prefill", 0, "make so many of the large instances prefill workers, which read prompts for the rest")
 	flags.IntVar(&options.Fleet.Routers, "routers", 2, "routers")
 	flags.IntVar(&options.Fleet.Machines, "machines", 4, "machines that the instances are dealt to")
-	flags.BoolVar(&options.Engines.PrefixCache, "prefix-cache", false, "give the engines prefix caches, and so conversations a home")
+	flags.BoolVar(&options.Engines.PrefixCache, "prefix-cache", false, "give the engines prefix caches, and so conversations a home (default: only with --prefill)")
 	flags.Float64Var(&options.ClockScale, "clock-scale", 1, "simulated seconds per real second")
 	flags.Float64Var(&commitmentKW, "commitment-kw", 0, "the firm cut to keep on offer (default: all it can be if ready, and none if save)")
 	flags.StringVar(&betweenCuts, "between-cuts", string(fleet.Ready), "ready keeps power on so that cuts are fast and deep; save packs work")
@@ -92,6 +93,7 @@ func sizeCluster(cmd *cobra.Command, options *local.Options) error {
 		setIf(!given("large"), &size.Large, previous.Large)
 		setIf(!given("small"), &size.Small, previous.Small)
 		setIf(!given("group"), &size.Group, previous.Group)
+		setIf(!given("prefill"), &size.Prefill, previous.Prefill)
 		setIf(!given("routers"), &size.Routers, previous.Routers)
 		setIf(!given("machines"), &size.Machines, previous.Machines)
 		setIf(!given("clock-scale"), &options.ClockScale, previousScale)
@@ -99,6 +101,7 @@ func sizeCluster(cmd *cobra.Command, options *local.Options) error {
 	if err := size.ValidateGroup(); err != nil {
 		return fmt.Errorf("--%w", err)
 	}
+	setIf(!given("prefix-cache"), &options.Engines.PrefixCache, size.Prefill > 0)
 	setIf(!given("machines"), &size.Machines, min(size.Machines, size.MostMachines()))
 	return cmp.Or(
 		flagWithin("large", size.Large, 0, scenario.MaxInstances),

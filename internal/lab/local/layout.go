@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/lab/fitted"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
@@ -165,14 +166,24 @@ func (l *layout) proxy(network *netfault.Network, name string, p *Process, use, 
 	return listener.Addr().String()
 }
 
+const workerProfile = "larkspur-prefill.yaml"
+
 // addProfiles gives the site what calibration finds on its engines.
 func (l *layout) addProfiles() {
 	fits, err := fitted.Profiles(l.options.Fleet, l.options.Engines)
 	l.err = cmp.Or(l.err, err)
+	save := func(name string, profile model.Profile) string {
+		l.err = cmp.Or(l.err, profiles.Save(filepath.Join(l.Dir, name), profile, "Written by each start of this local cluster; edits are lost."))
+		return name
+	}
+	if l.options.Fleet.Prefill > 0 {
+		worker, err := fitted.Worker(l.options.Engines)
+		l.err = cmp.Or(l.err, err)
+		save(workerProfile, worker)
+		fits[larkspur.Large].NoPrefixCache = worker.NoPrefixCache // a machine's engines all have a cache, or none has
+	}
 	for pool, profile := range fits {
-		l.profileNames[pool] = profile.Name + ".yaml"
-		l.err = cmp.Or(l.err,
-			profiles.Save(filepath.Join(l.Dir, l.profileNames[pool]), profile, "Written by each start of this local cluster; edits are lost."))
+		l.profileNames[pool] = save(profile.Name+".yaml", profile)
 	}
 }
 
@@ -233,7 +244,7 @@ func (l *layout) addRouter(index int) {
 func (l *layout) instancesByMachine() [][larkspur.PoolCount][]int {
 	machines := make([][larkspur.PoolCount][]int, l.options.Fleet.Machines)
 	for _, pool := range larkspur.Pools {
-		for index := 0; index < l.options.Fleet.Instances(pool); index += l.options.Fleet.Ranks(pool) {
+		for index := 0; index < l.options.Fleet.Instances(pool); index += l.options.Fleet.RanksAt(pool, index) {
 			on := &machines[l.options.Fleet.MachineOf(pool, index)][pool]
 			*on = append(*on, index)
 		}
@@ -271,13 +282,16 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 			continue
 		}
 		sim.flag(pool.String(), strings.Join(each(instances[pool], strconv.Itoa), ","))
-		gpuCount := l.options.Fleet.Ranks(pool) * engines.Physics()[pool].Accelerators
 		for _, instance := range instances[pool] {
 			engine := config.Engine{
 				Name: fmt.Sprintf("%s/%d", pool, instance), URL: machine.InstanceURL(sim.URL, pool, instance),
 				Pool: pool.Name(), Profile: l.profileNames[pool],
 			}
-			for range gpuCount {
+			if l.options.Fleet.IsWorker(pool, instance) {
+				engine.Role, engine.Profile = config.RolePrefill, workerProfile
+				sim.flag("prefill", instance)
+			}
+			for range l.options.Fleet.RanksAt(pool, instance) * engines.Physics()[pool].Accelerators {
 				engine.GPUs = append(engine.GPUs, nextGPU)
 				nextGPU++
 			}

@@ -40,6 +40,8 @@ type answer struct {
 	// promptHash names the whole prompt. received is set once a prefill worker's context has been fetched for it.
 	promptHash uint64
 	received   bool
+	// onlyFetches is set for a call of one token that brings a context into the cache. The record leaves it out.
+	onlyFetches bool
 
 	// choices holds each choice's tag.
 	choices []string

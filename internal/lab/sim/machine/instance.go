@@ -50,6 +50,8 @@ type instance struct {
 	dead   bool
 	// held has a worker's contexts, by their requests' ids.
 	held map[string]heldContext
+	// fetchedAhead has the numbers of the requests whose contexts have been fetched, and whose own calls are yet to come.
+	fetchedAhead map[uint64]bool
 	// refusesWith, unless 0, is the status that new requests get.
 	refusesWith int
 	// past counts, by rank, the work of jobs that have stopped.
@@ -100,7 +102,7 @@ func newInstance(config *Config, id record.Instance, ranks, firstAccelerator int
 	idleW := group.PowerW(nowS)
 	return &instance{
 		id: id, config: config, physics: truth, firstAccelerator: firstAccelerator, idleW: idleW, past: make([]tokenCounts, ranks),
-		worker: worker, held: map[string]heldContext{},
+		worker: worker, held: map[string]heldContext{}, fetchedAhead: map[uint64]bool{},
 		nudge: make(chan struct{}, 1), engine: group[0], ranks: group, sensor: facility.NewSensor(nowS, config.Seed, key, idleW),
 		prompts: lengthHistogram(truth, "vllm:request_prompt_tokens", "Prompt lengths of finished requests."),
 		answers: lengthHistogram(truth, "vllm:request_generation_tokens", "Answer lengths of finished requests."),
@@ -207,7 +209,7 @@ func (i *instance) start(a *answer, header http.Header) (j *job, status int, err
 			}
 		}
 		i.jobs = append(i.jobs, j)
-		i.log(nowS, a, j, record.Engine{Step: record.Start, PromptTokens: a.promptTokens, PrefixTokens: a.prefixTokens, OutputTokens: a.tokens})
+		i.log(nowS, a, j, record.Engine{Step: record.Start, PromptTokens: a.promptTokens, PrefixTokens: a.prefixTokens, OutputTokens: a.tokens, Handed: i.handed(a)})
 	})
 	return j, status, err
 }
@@ -240,9 +242,9 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 }
 
 func (i *instance) log(nowS float64, a *answer, j *job, line record.Engine) {
-	if i.config.Record != nil && a.requestID != 0 {
+	if i.config.Record != nil && a.requestID != 0 && !a.onlyFetches {
 		line.AtS, line.RequestID, line.Instance = nowS, a.requestID, i.id
-		line.Index += j.rank
+		line.Index, line.Worker = line.Index+j.rank, i.worker
 		i.config.Record(line)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
@@ -42,8 +43,8 @@ type transferParams struct {
 // heldContext is a finished job whose blocks a worker keeps.
 type heldContext struct {
 	job    *job
+	answer *answer
 	block  uint32
-	prompt uint64
 	untilS float64
 }
 
@@ -72,7 +73,7 @@ func (i *instance) hold(r *http.Request, request *chatRequest, a *answer, j *job
 	}
 	host, portText, _ := net.SplitHostPort(r.Host) // without a port, the fetch fails
 	port, _ := strconv.Atoi(portText)
-	kept, id := heldContext{job: j, block: rand.Uint32(), prompt: a.promptHash}, engineRequestID(r, request, a)
+	kept, id := heldContext{job: j, block: rand.Uint32(), answer: a}, engineRequestID(r, request, a)
 	i.with(func(nowS float64) {
 		i.free(nowS, id)
 		j.held, kept.untilS = true, nowS+expiryS
@@ -93,6 +94,7 @@ func (i *instance) free(nowS float64, requestID string) {
 	for n := range kept.job.sequences {
 		i.ranks[kept.job.rank].Abort(nowS, &kept.job.sequences[n].request)
 	}
+	i.log(nowS, kept.answer, kept.job, record.Engine{Step: record.Free})
 	signal(i.nudge) // a request may have been waiting for the room
 }
 
@@ -118,7 +120,7 @@ func (i *instance) serveBlocks(w http.ResponseWriter, r *http.Request) {
 		}
 		for _, kept := range i.held {
 			if kept.block == read.Block {
-				prompt = kept.prompt
+				prompt = kept.answer.promptHash
 			}
 		}
 		i.free(nowS, read.RequestID)
@@ -140,13 +142,22 @@ func (i *instance) fetch(r *http.Request, request *chatRequest, a *answer) error
 		i.config.Log.Warn("cannot fetch a context", "error", err)
 		return errors.New("the KV cache could not be loaded")
 	}
-	a.received = true
+	a.received, a.onlyFetches = true, !request.Stream && a.tokens == 1
 	if prompt != a.promptHash {
 		for n := range a.choices {
 			a.choices[n] = wrongTag
 		}
 	}
 	return nil
+}
+
+// handed reports whether a call that starts has its context from a worker, for the record. The caller holds the lock.
+func (i *instance) handed(a *answer) bool {
+	ahead := i.fetchedAhead[a.requestID]
+	if delete(i.fetchedAhead, a.requestID); a.onlyFetches {
+		i.fetchedAhead[a.requestID] = true
+	}
+	return a.received || ahead
 }
 
 // transfers keeps a connection for each fetch that runs at once, and uses no proxy.
