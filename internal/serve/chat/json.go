@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidwall/gjson"
 )
@@ -42,11 +43,28 @@ func nestsPast(text []byte, limit int) bool {
 			if depth > limit {
 				return true
 			}
+			if c == '[' {
+				i += flatBytes(text[i+1:])
+			}
 		case c == '}' || c == ']':
 			depth--
 		}
 	}
 	return false
+}
+
+// flatBytes measures a start of text that has no string, object or list, nor the end of one, as most of a list of numbers has not.
+func flatBytes(text []byte) (count int) {
+	const blockBytes = 512
+	for block := range slices.Chunk(text, blockBytes) {
+		for _, sign := range []byte(`"{}[]`) {
+			if bytes.IndexByte(block, sign) >= 0 { // five of these are far quicker than one IndexAny
+				return count
+			}
+		}
+		count += len(block)
+	}
+	return count
 }
 
 // view parses text without the copy that gjson.ParseBytes makes. The result,
