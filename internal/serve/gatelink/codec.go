@@ -97,8 +97,8 @@ func (s *Stream) AwaitCommit() (*Commit, error) {
 	if commit.BodyBytes < 0 || commit.BodyBytes > chat.MaxBodyBytes {
 		return nil, fmt.Errorf("%w: a body of %d bytes", errMalformed, commit.BodyBytes)
 	}
-	commit.Body = make([]byte, commit.BodyBytes)
-	_, err := io.ReadFull(s, commit.Body)
+	var err error
+	commit.Body, err = s.readBytes(commit.BodyBytes)
 	return commit, err
 }
 

@@ -238,7 +238,7 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 // readData drops what comes for a stream that this end has closed.
 func (l *link) readData(reader *bufio.Reader, s *Stream, count int) error {
 	if s != nil && count > readBufferBytes {
-		s.expect(count)
+		return l.readLarge(reader, s, count)
 	}
 	for count > 0 {
 		data, err := l.next(reader, min(count, readBufferBytes))
