@@ -154,9 +154,8 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	}
 	g.Register(n.Mux)
 	n.Warn(g.Problems)
-	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType), func(ctx context.Context) {
-		node.SpareThreads(ctx, n.Clock)
-	})
+	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType),
+		func(ctx context.Context) { node.SpareThreads(ctx, n.Clock) }, func(ctx context.Context) { node.LimitGarbage(ctx, n.Clock) })
 	if enrolment != nil {
 		enrolment.Granted, enrolment.Leader, enrolment.Detour = g.SetEnrolledBy, controllers.LeadersStage, controllers.DialAround
 	}

@@ -74,7 +74,9 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	table := keygroup.NewClient(keygroup.ClientOptions{
 		Addresses: n.FeedsOr(n.Config.VoterFeeds()), Dial: keygroup.DialTLS(n.Identity, n.Dialer), Clock: n.Clock, Log: n.Log,
 	})
-	helpers := []func(context.Context){node.LimitGarbage, table.Run, func(ctx context.Context) { keys.Watch(ctx, n.Log) }}
+	helpers := []func(context.Context){
+		table.Run, func(ctx context.Context) { node.LimitGarbage(ctx, n.Clock) }, func(ctx context.Context) { keys.Watch(ctx, n.Log) },
+	}
 	lag, stopWatching, err := strain.Watch(n.Clock, n.Metrics)
 	if err != nil {
 		return err

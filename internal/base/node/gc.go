@@ -16,10 +16,10 @@ const (
 	reservePeriodS    = 0.5
 )
 
-// LimitGarbage lowers GOGC until ctx ends. Go lets garbage grow in proportion to the whole heap. But a router's heap is
+// LimitGarbage sets GOGC until ctx ends. Go lets garbage grow in proportion to the whole heap. But a router's or a gate's heap is
 // mostly prompts and buffers, which cost nothing to scan, so here only the scanned bytes count. Long prompts make garbage
 // fast, so at least one second's allocation is always allowed.
-func LimitGarbage(ctx context.Context) { paceCollector(ctx, gcPercent) }
+func LimitGarbage(ctx context.Context, clk clock.Clock) { paceCollector(ctx, clk, gcPercent) }
 
 // heap is what the collector's pace is chosen by.
 type heap struct {
@@ -30,11 +30,11 @@ type heap struct {
 // AllowGarbage trades memory for fewer collections until ctx ends: a leader's
 // reports are all garbage, and a collection slows any plan that it overlaps.
 func AllowGarbage(ctx context.Context) {
-	paceCollector(ctx, func(h heap) int { return voterGCPercent(h.liveBytes) })
+	paceCollector(ctx, clock.New(1), func(h heap) int { return voterGCPercent(h.liveBytes) })
 }
 
 // paceCollector keeps GOGC at what choose returns, unless the environment sets it.
-func paceCollector(ctx context.Context, choose func(heap) int) {
+func paceCollector(ctx context.Context, clk clock.Clock, choose func(heap) int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -42,7 +42,7 @@ func paceCollector(ctx context.Context, choose func(heap) int) {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 	}
 	current, allocatedBytes := 100, uint64(0)
-	clock.New(1).Every(ctx, reservePeriodS, func() {
+	clk.Every(ctx, reservePeriodS*clk.Scale(), func() {
 		metrics.Read(samples)
 		percent := choose(heap{
 			liveBytes: samples[0].Value.Uint64(), pointerBytes: samples[1].Value.Uint64(), stackBytes: samples[2].Value.Uint64(),
@@ -67,5 +67,9 @@ func voterGCPercent(liveBytes uint64) int {
 
 func gcPercent(h heap) int {
 	reserveBytes := max(reserveShare*float64(h.pointerBytes+h.stackBytes), h.allocatedBytesPerS, leastReserveBytes)
-	return int(min(max(100*reserveBytes/float64(h.liveBytes+h.stackBytes+1), 5), 100))
+	liveBytes := float64(h.liveBytes + h.stackBytes + 1)
+	// At Go's own pace, a small heap would be collected after every few long prompts. Go takes no heap for less than leastLiveBytes.
+	const leastLiveBytes, roomBytes = 4 << 20, 32 << 20
+	most := min(max(100*min(h.allocatedBytesPerS, roomBytes)/max(liveBytes, leastLiveBytes), 100), 400)
+	return int(min(max(100*reserveBytes/liveBytes, 5), most))
 }

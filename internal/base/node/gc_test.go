@@ -14,6 +14,7 @@ func TestPromptsEarnNoReserve(t *testing.T) {
 	assert.InDelta(t, 28, reserveMB(60), 1)
 	assert.InDelta(t, 28, reserveMB(260), 3)
 	assert.Equal(t, 100, gcPercent(heap{}), "a small heap is left to Go")
+	assert.Equal(t, 199, gcPercent(heap{16 * mb, mb, 0, 400 * mb}), "unless it makes garbage fast")
 	assert.Equal(t, 5, gcPercent(heap{10_000 * mb, mb, mb, 0}), "a huge one is not collected without pause")
 	assert.Equal(t, 49, gcPercent(heap{800 * mb, 30 * mb, 10 * mb, 400 * mb}), "nor more than once a second")
 }
