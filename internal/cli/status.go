@@ -111,8 +111,22 @@ func printStatus(w io.Writer, s api.Status) {
 		}
 		printFact(w, "Flexible work", "%.0f%% is moved off its first pool, %s", 100*s.FlexShare, why)
 	}
+	printLayout(w, s.Pools)
 	if s.Next != nil {
 		printFact(w, "Next", "%s", describeCommand(*s.Next))
+	}
+}
+
+// printLayout describes the pools that have groups or prefill workers.
+func printLayout(w io.Writer, pools []planner.PoolStatus) {
+	for _, pool := range pools {
+		if pool.Groups > 0 {
+			printFact(w, "Groups", "%d in %s, with %d ranks in all", pool.Groups, pool.Pool, pool.Ranks)
+		}
+		if pool.Pool.Prefills() {
+			printFact(w, "Prefill", "workers for %s: %d open, %d closed, %d out of service",
+				pool.Pool.Served(), pool.Open, pool.Draining+pool.Idle, pool.Silent+pool.Down+pool.Cordoned)
+		}
 	}
 }
 

@@ -86,6 +86,9 @@ func gatesServing(account loop.Account, routers liveRouters) map[fleet.Pool]int 
 		var counted []fleet.Pool
 		reached := !routers.miss(member.Name)
 		for i, instance := range member.Instances {
+			if instance.Pool.Prefills() { // with no workers, decoders read the prompts
+				continue
+			}
 			count := gates[instance.Pool]
 			activity := account.Activity[int(member.FirstSlot)+i]
 			inService := activity == planner.Open || activity == planner.Idle || activity == planner.Draining

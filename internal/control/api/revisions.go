@@ -13,7 +13,7 @@ func (s *Status) warnOfWeights() {
 	}
 }
 
-// warnOfLoneRevisions names the engines whose model runs elsewhere too, but never with their weights.
+// warnOfLoneRevisions names the engines whose model runs elsewhere too, but never with their weights, and the prefill workers with no decoder.
 // That is usual for a moment in a rollout. If it lasts, the same weights probably have different paths.
 func (s *Status) warnOfLoneRevisions(roster *plan.Roster) {
 	if roster == nil {
@@ -33,13 +33,19 @@ func (s *Status) warnOfLoneRevisions(roster *plan.Roster) {
 			engines[served][instance.Revision] = append(engines[served][instance.Revision], instance.Name)
 		}
 	}
-	var alone []string
-	for _, byRevision := range engines {
+	var alone, unpaired []string
+	for served, byRevision := range engines {
 		for revision, names := range byRevision {
-			if len(names) == 1 && len(byRevision) > 1 && !continuesElsewhere(revision, byRevision) {
+			if engines[model{served.pool.Served(), served.name}][revision] == nil {
+				unpaired = append(unpaired, names...)
+			} else if !served.pool.Prefills() && len(names) == 1 && len(byRevision) > 1 && !continuesElsewhere(revision, byRevision) {
 				alone = append(alone, names[0])
 			}
 		}
+	}
+	if len(unpaired) > 0 {
+		s.Warnings = append(s.Warnings, someOf(unpaired)+": no decoder has this prefill worker's model and revision, so it gets no prompts. "+
+			"If they have the same weights, give their gates one --revision")
 	}
 	if len(alone) > 0 {
 		s.Warnings = append(s.Warnings, someOf(alone)+": no other engine has its revision, so its answers fail if it does. "+

@@ -32,11 +32,12 @@ type Handover struct {
 // CanHandOver reports whether one engine can read the request's prompt for another. A decoder would not score a prompt that it
 // has not read, and vLLM names only one context in a reply.
 func (r *Request) CanHandOver() bool {
-	return r.Endpoint != Embeddings && !r.Batch && !r.readsOnly && r.scores.prompt == 0 && !r.ownSequences
+	return r.Endpoint != Embeddings && !r.Batch && !r.readsOnly && r.scores.prompt == 0 && !r.oneEngine
 }
 
-// sequenceFields make an engine run sequences that are not the request's choices.
-var sequenceFields = []string{"use_beam_search", "best_of", "prompt_embeds"}
+// oneEngineFields make an engine run sequences that are not the request's choices, or may give two engines different prompts,
+// as a linked image may. A vLLM decoder exits if its prompt has more blocks than its worker's.
+var oneEngineFields = append([]string{"use_beam_search", "best_of", "truncate_prompt_tokens"}, ownPromptFields...)
 
 // outputFields say only how an answer is to be made or sent, so a call for its prompt alone leaves them out.
 var outputFields = append([]string{

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
@@ -31,10 +32,14 @@ type prompt struct {
 }
 
 // size is how much a prompt, or a part of one, holds.
-type size struct{ bytes, mediaParts int }
+type size struct {
+	bytes, mediaParts int
+	// linked is set if the engine is to download any of the media.
+	linked bool
+}
 
 func (s *size) add(more size) {
-	s.bytes, s.mediaParts = s.bytes+more.bytes, s.mediaParts+more.mediaParts
+	s.bytes, s.mediaParts, s.linked = s.bytes+more.bytes, s.mediaParts+more.mediaParts, s.linked || more.linked
 }
 
 func (s size) tokens() int {
@@ -107,6 +112,19 @@ func readMessage(o *outline, value gjson.Result, chain *chainer) (read message) 
 	return read
 }
 
+// isLink reports whether a URL, or an object that has one, leads outside the request.
+func isLink(o *outline, value gjson.Result) bool {
+	if !value.IsObject() {
+		return !strings.HasPrefix(o.raw(value), `"data:`)
+	}
+	for key, member := range value.ForEach {
+		if key.Str == "url" && isLink(o, member) {
+			return true
+		}
+	}
+	return false
+}
+
 func contentSize(o *outline, content gjson.Result, chain *chainer) (total size) {
 	addText := func(value gjson.Result) {
 		text := o.text(value)
@@ -125,6 +143,7 @@ func contentSize(o *outline, content gjson.Result, chain *chainer) (total size) 
 				addText(member)
 			case "image_url", "input_audio", "audio_url", "video_url", "image_embeds", "file":
 				total.mediaParts++
+				total.linked = total.linked || strings.HasSuffix(key.Str, "_url") && isLink(o, member)
 				chain.mark(o.raw(member))
 				chain.skip(MediaPartTokens * BytesPerToken)
 			}

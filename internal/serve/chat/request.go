@@ -83,8 +83,8 @@ type Request struct {
 	runningUsage bool
 	// ownPrompt is whether the request has its prompt made or cut in its own way.
 	ownPrompt bool
-	// ownSequences is whether it has any of the sequenceFields.
-	ownSequences bool
+	// oneEngine is whether it has linked media, or any of the oneEngineFields.
+	oneEngine bool
 	// salted is whether it has any of the saltFields.
 	salted bool
 	// truncateTokens is where the engine is asked to cut the prompt, or 0.
@@ -143,7 +143,7 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 		request.Tools || request.Constrained || request.Choices > 1 || top["stream_interval"].Num > 1
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
 	request.holdsText = request.detailed && (request.Tools || filled(top["stop"]))
-	request.ownSequences = top.asksFor(sequenceFields)
+	request.oneEngine = prompt.linked || top.asksFor(oneEngineFields)
 	request.prefilled = prompt.prefilled
 	request.samples = top["temperature"].Num > 0 && top["top_k"].Num != 1 && !isSeed(top["seed"])
 	request.wantsIDs, request.echoes = top["return_token_ids"].Bool(), top["echo"].Bool()
