@@ -194,7 +194,8 @@ func serveGate(ctx context.Context, n *node.Node, life func(context.Context) err
 	return cmp.Or(err, lifeErr)
 }
 
-// advertised takes the listener's port for a bare host, since that is all that a pod is told of its address.
+// advertised returns the host:port at which others reach this node. A bare host gets the listener's port, since a pod is
+// told only its IP address.
 func advertised(given, listening string) (string, error) {
 	address := cmp.Or(given, listening)
 	if bare := strings.Trim(address, "[]"); net.ParseIP(bare) != nil || !strings.Contains(bare, ":") {

@@ -175,7 +175,6 @@ func (w *world) forget(n scenario.Node, diskToo bool) {
 		w.startRouter(w.routers[n.Index])
 	case scenario.Machine:
 		m := w.machines[n.Index]
-		m.startedS = w.nowS
 		m.forget()
 		m.contexts = prefix.Directory{}
 		for _, in := range m.instances {

@@ -103,7 +103,7 @@ func (a *answers) prolong(nowS float64, r *run) {
 
 func (k *keptRuns) insert(r *run) {
 	at := len(k.runs)
-	for at > 0 && k.runs[at-1].kept.untilS > r.kept.untilS { // an inherited answer is older than the latest
+	for at > 0 && k.runs[at-1].kept.untilS > r.kept.untilS { // an answer from another gate is older than the latest
 		at--
 	}
 	k.runs = slices.Insert(k.runs, at, r)
@@ -142,8 +142,8 @@ func (a *answers) reopen() {
 	a.closed = false
 }
 
-// inherit keeps another gate's whole answer until untilS, and reports whether it is kept.
-func (a *answers) inherit(r *run, copies uint8, untilS float64) bool {
+// takeOver keeps another gate's whole answer until untilS, and reports whether it is kept.
+func (a *answers) takeOver(r *run, copies uint8, untilS float64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch known := a.byID[r.id]; {

@@ -48,9 +48,9 @@ func TestAnAnswerIsKeptFromWhenItWasLastRead(t *testing.T) {
 
 func TestAnAnswerThatIsTooLargeToKeepPushesOutNoOther(t *testing.T) {
 	kept, key := newAnswers(0), gatelink.NewKey("tenant", "small")
-	assert.True(t, kept.inherit(&run{id: 1, key: key}, 1, 1))
+	assert.True(t, kept.takeOver(&run{id: 1, key: key}, 1, 1))
 	large := &run{id: 2, key: gatelink.NewKey("tenant", "large"), keptBytes: kept.limitBytes}
-	assert.False(t, kept.inherit(large, 1, 2))
+	assert.False(t, kept.takeOver(large, 1, 2))
 	assert.NotNil(t, kept.find(1, key))
 }
 
@@ -58,7 +58,7 @@ func TestAnAnswerThatIsTooLargeToKeepPushesOutNoOther(t *testing.T) {
 func TestAnAnswerThatComesBackCountsItsCopies(t *testing.T) {
 	kept, key := newAnswers(0), gatelink.NewKey("tenant", "k")
 	for _, copies := range []uint8{1, 3} {
-		assert.True(t, kept.inherit(&run{id: 1, key: key}, copies, 1))
+		assert.True(t, kept.takeOver(&run{id: 1, key: key}, copies, 1))
 		assert.Equal(t, copies, kept.close()[0].copies)
 		kept.reopen()
 	}
@@ -71,7 +71,7 @@ func TestEveryWholeRunOfACallersKeyIsPassedOn(t *testing.T) {
 		kept.add(r)
 		kept.keep(0, r)
 	}
-	assert.True(t, kept.inherit(&run{id: 4, key: key}, 1, attempt.KeepS))
+	assert.True(t, kept.takeOver(&run{id: 4, key: key}, 1, attempt.KeepS))
 	var passed []attempt.RunID
 	for _, finished := range kept.close() {
 		passed = append(passed, finished.run.id)

@@ -99,8 +99,8 @@ type Gate struct {
 	stopped  atomic.Bool
 	// keeps is set from when it joins the roster until it has passed on its answers.
 	keeps atomic.Bool
-	// estate is set while it passes them on, and handedOver once a stopping gate has.
-	estate     atomic.Pointer[estate]
+	// transfers is set while the gate passes its finished answers on. handedOver is set once a stopping gate has done so.
+	transfers  atomic.Pointer[transfers]
 	handedOver atomic.Bool
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
@@ -269,8 +269,8 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 		g.serveRelease(stream, message)
 	case *gatelink.Copy:
 		g.serveCopy(stream, message)
-	case *gatelink.Bequest:
-		g.serveBequest(stream, message)
+	case *gatelink.KeptAnswer:
+		g.serveKeptAnswer(stream, message)
 	case *prefix.Query:
 		_ = stream.Send(g.contexts.find(g.Clock.NowS(), message)) // the router goes on without it
 	case *prefix.Entry:

@@ -11,9 +11,9 @@ import (
 
 func TestAnAnswerOfVeryManyEventsCanBePassedOn(t *testing.T) {
 	const events = 150_000 // 16 choices of 9,000 tokens
-	frame, err := encode(&Bequest{Answer: &chat.Packed{Tail: make([]chat.PackedEvent, events)}})
+	frame, err := encode(&KeptAnswer{Answer: &chat.Packed{Tail: make([]chat.PackedEvent, events)}})
 	require.NoError(t, err)
-	var got Bequest
+	var got KeptAnswer
 	require.NoError(t, decoding.Unmarshal(frame[headerBytes:], &got))
 	assert.Len(t, got.Answer.Tail, events)
 }

@@ -48,8 +48,8 @@ func (s *Stream) Follow(taker Taker) *Failure {
 				return nil
 			}
 			s.tookPiece(k)
-		case err == nil && k == kindBequest:
-			if copied := new(Bequest); size <= 4*MaxCopyBytes && decoding.Unmarshal(payload, copied) == nil {
+		case err == nil && k == kindKeptAnswer:
+			if copied := new(KeptAnswer); size <= 4*MaxCopyBytes && decoding.Unmarshal(payload, copied) == nil {
 				s.copied = copied
 			}
 		case err == nil && k == kindFailure:

@@ -2,16 +2,16 @@
 // connection for each pair, and on it one stream for each exchange. The router
 // speaks first, and closing a stream gives up whatever it held.
 //
-//	Proposal → Reply, then Commit → Events... (the last is Final) or Failure
-//	Attach   → Attached, then Events... or Failure
-//	Lease    → Leased
-//	Watch    → Watch, then the stream's end
-//	Ping     → Ping
-//	Query    → Found
+//	Proposal   → Reply, then Commit → Events... (the last is Final) or Failure
+//	Attach     → Attached, then Events... or Failure
+//	Lease      → Leased
+//	Watch      → Watch, then the stream's end
+//	Ping       → Ping
+//	Query      → Found
 //	Entry
-//	Collect  → Bequest, then Inherited
-//	Bequest  → Inherited
-//	Copy     → Bequest
+//	Collect    → KeptAnswer, then Kept
+//	KeptAnswer → Kept
+//	Copy       → KeptAnswer
 //
 // Either end may also send notes, which belong to no stream. peer.go has the messages between sites, and prefill.go those of separate prefill.
 package gatelink
@@ -36,7 +36,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*attempt.Attach](), reflect.TypeFor[*attempt.Attached](), reflect.TypeFor[*unused](), reflect.TypeFor[*unused](),
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
-	reflect.TypeFor[*Collect](), reflect.TypeFor[*Bequest](), reflect.TypeFor[*Inherited](), reflect.TypeFor[*Watch](),
+	reflect.TypeFor[*Collect](), reflect.TypeFor[*KeptAnswer](), reflect.TypeFor[*Kept](), reflect.TypeFor[*Watch](),
 	reflect.TypeFor[*Forward](), reflect.TypeFor[*attempt.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
 	reflect.TypeFor[*Copy](), reflect.TypeFor[*Prefill](), reflect.TypeFor[*Prefilled](), reflect.TypeFor[*Fetched](), reflect.TypeFor[*Release](),
 }
@@ -51,7 +51,7 @@ const (
 	kindFailure
 )
 
-var kindDelta, kindBequest = kindOf(new(deltaEvents)), kindOf(new(Bequest))
+var kindDelta, kindKeptAnswer = kindOf(new(deltaEvents)), kindOf(new(KeptAnswer))
 
 func kindOf(message Message) kind { return kind(slices.Index(messages, reflect.TypeOf(message))) }
 
@@ -133,8 +133,8 @@ type Ping struct{}
 // Collect asks a gate that has beckoned for one answer to pass on. With nothing to give, it closes the stream.
 type Collect struct{}
 
-// Bequest is a finished answer, which a stopping gate passes on to another.
-type Bequest struct {
+// KeptAnswer is a finished answer, which a stopping gate passes on to another.
+type KeptAnswer struct {
 	Key attempt.Key
 	Run KeptRun `cbor:"Pointer"`
 	// Answer is to be kept for LeftS more.
@@ -142,7 +142,7 @@ type Bequest struct {
 	LeftS  float64      `cbor:",omitempty"`
 }
 
-// KeptRun describes the run of a Bequest.
+// KeptRun describes the run of a KeptAnswer.
 type KeptRun struct {
 	ID     attempt.RunID `cbor:"Run"`
 	Model  attempt.Model
@@ -151,5 +151,5 @@ type KeptRun struct {
 	Copies uint8 `cbor:"Moves,omitempty"`
 }
 
-// Inherited says that a bequest has been taken.
-type Inherited struct{}
+// Kept says that a gate has taken over a KeptAnswer.
+type Kept struct{}

@@ -15,18 +15,18 @@ import (
 //	Forward  → Verdict, then Events... (the last is Final) or Failure
 //	PeerPing → PeerPing
 //
-// For a caller's key, a Bequest with the whole answer comes before the final Events, so that the first site can keep it.
+// For a caller's key, a KeptAnswer with the whole answer comes before the final Events, so that the first site can keep it.
 
 // MaxCopyBytes bounds such an answer. Its message may be a few times as large.
 const MaxCopyBytes = 1 << 20
 
-// Copy asks a gate for that Bequest.
+// Copy asks a gate for that KeptAnswer.
 type Copy struct {
 	Run attempt.RunID
 	Key attempt.Key
 }
 
-// WholeAnswer returns the answer of a Bequest that Follow has read, or nil.
+// WholeAnswer returns the answer of a KeptAnswer that Follow has read, or nil.
 func (s *Stream) WholeAnswer() *chat.Packed {
 	if s.copied == nil {
 		return nil

@@ -19,7 +19,7 @@ type Stream struct {
 	sendsDeltas bool
 	deltas      deltas
 	frame       []byte
-	copied      *Bequest
+	copied      *KeptAnswer
 	// relay, if set, takes the messages of separate prefill.
 	relay func(Message)
 	// needS and patienceS are guarded by the link's mu.

@@ -124,11 +124,11 @@ func (c *call) relayAway() func(nowS float64) {
 
 // copyHome gives a gate of this site the whole answer, if the peer has sent it.
 func (c *call) copyHome() func(nowS float64) {
-	bequest := &gatelink.Bequest{Key: c.Key, Answer: c.away.stream.WholeAnswer(), LeftS: attempt.KeepS}
-	bequest.Run = gatelink.KeptRun{ID: c.Source.Run, Model: c.Source.Model, Digest: c.Digest, Copies: attempt.HomeCopies}
+	kept := &gatelink.KeptAnswer{Key: c.Key, Answer: c.away.stream.WholeAnswer(), LeftS: attempt.KeepS}
+	kept.Run = gatelink.KeptRun{ID: c.Source.Run, Model: c.Source.Model, Digest: c.Digest, Copies: attempt.HomeCopies}
 	var stream *gatelink.Stream
-	if bequest.Answer != nil {
-		stream, _ = c.rt.ask(c.ctx, c.Gate, c.Wait, bequest, &gatelink.Inherited{}) // pings find a gate that has failed
+	if kept.Answer != nil {
+		stream, _ = c.rt.ask(c.ctx, c.Gate, c.Wait, kept, &gatelink.Kept{}) // pings find a gate that has failed
 	}
 	taken := stream != nil
 	closeStream(&stream)

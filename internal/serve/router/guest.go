@@ -178,11 +178,11 @@ func (g *guest) tell(verdict attempt.Verdict) {
 
 // sendWholeAnswer lets the first site keep the answer of a caller's key.
 func (g *guest) sendWholeAnswer() {
-	var bequest gatelink.Bequest
+	var kept gatelink.KeptAnswer
 	wait := reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS * max(g.rt.Clock.Scale(), 1)}
-	if stream, err := g.rt.ask(g.ctx, g.Gate, wait, &gatelink.Copy{Run: g.Source.Run, Key: g.Key}, &bequest); err == nil {
+	if stream, err := g.rt.ask(g.ctx, g.Gate, wait, &gatelink.Copy{Run: g.Source.Run, Key: g.Key}, &kept); err == nil {
 		stream.Close()
-		_ = g.stream.Send(&bequest) // the final events then fail too
+		_ = g.stream.Send(&kept) // the final events then fail too
 	}
 }
 

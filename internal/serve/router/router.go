@@ -90,7 +90,7 @@ type Router struct {
 	metrics     *metrics
 	memory      *memory
 	heartbeats  heartbeats
-	// collecting has the stopping gates whose bequests are being carried.
+	// collecting has the stopping gates whose answers are being carried to other gates.
 	collecting sync.Map
 	// untold counts the answers whose new gate the key table has yet to record.
 	untold atomic.Int64

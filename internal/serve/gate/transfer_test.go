@@ -9,7 +9,7 @@ import (
 
 func TestAHandOverEndsEarlyOnlyIfCarriersComeStraightBack(t *testing.T) {
 	lastsS := func(carriedS float64, passed bool) (nowS float64) {
-		e := &estate{waiting: make([]bequest, 10)}
+		e := &transfers{waiting: make([]transfer, 10)}
 		for !e.over(nowS) {
 			next, found := e.take(nowS)
 			require.True(t, found)

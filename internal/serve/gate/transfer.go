@@ -26,23 +26,25 @@ const (
 	carriedBytes = 8 << 20
 )
 
-// bequest is one answer to pass on. A router took it at takenS.
-type bequest struct {
+// transfer is one answer to pass on. A router took it at takenS.
+type transfer struct {
 	finishedRun
 	takenS float64
 }
 
-// estate is what a gate has yet to pass on.
-type estate struct {
+// transfers tracks the answers that a gate is passing on. Each answer is in one state: waiting, carried by a router, or
+// passed. A carrier that fails puts its answer back at the end of waiting.
+type transfers struct {
 	mu      sync.Mutex
-	waiting []bequest
-	// carried counts the bequests that routers have.
+	waiting []transfer
+	// carried counts the answers that routers hold now, and bytes is their size. passed counts those that another gate has
+	// taken.
 	carried, bytes, passed int
-	// passedS is when one was last passed on, and hopedS when a carrier last did so or was slow.
+	// passedS is when an answer was last passed on. hopedS is when a carrier last succeeded, or failed only after slowS.
 	passedS, hopedS float64
 }
 
-func (e *estate) take(nowS float64) (next bequest, found bool) {
+func (e *transfers) take(nowS float64) (next transfer, found bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if len(e.waiting) == 0 || nowS > e.hopedS+refusedS || e.bytes > 0 && e.bytes+e.waiting[0].bytes > carriedBytes {
@@ -54,7 +56,7 @@ func (e *estate) take(nowS float64) (next bequest, found bool) {
 	return next, true
 }
 
-func (e *estate) settle(nowS float64, taken bequest, passed bool) {
+func (e *transfers) settle(nowS float64, taken transfer, passed bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.carried, e.bytes = e.carried-1, e.bytes-taken.bytes
@@ -63,19 +65,19 @@ func (e *estate) settle(nowS float64, taken bequest, passed bool) {
 	}
 	if passed {
 		e.passed, e.passedS = e.passed+1, nowS
-	} else { // another router may reach an heir, or a new gate be about to join
+	} else { // another router may reach a gate that takes it, or a new gate be about to join
 		e.waiting = append(e.waiting, taken)
 	}
 }
 
 // over reports whether nothing more will be passed on.
-func (e *estate) over(nowS float64) bool {
+func (e *transfers) over(nowS float64) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.carried == 0 && (len(e.waiting) == 0 || nowS > e.hopedS+refusedS) || nowS > e.passedS+stalledS
 }
 
-func (e *estate) count() (open, passed int) {
+func (e *transfers) count() (open, passed int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return len(e.waiting) + e.carried, e.passed
@@ -115,22 +117,22 @@ func (g *Gate) handOver(ctx context.Context, routers func() []io.Writer) {
 	g.keeps.Store(false)
 }
 
-// newEstate has the gate's finished answers. The smallest come first, so that a large one holds up no other.
-func (g *Gate) newEstate() *estate {
+// newTransfers lists the gate's finished answers. The smallest come first, so that a large one holds up no other.
+func (g *Gate) newTransfers() *transfers {
 	nowS := g.Clock.NowS()
-	e := &estate{passedS: nowS, hopedS: nowS}
+	e := &transfers{passedS: nowS, hopedS: nowS}
 	for _, finished := range g.answers.close() {
-		e.waiting = append(e.waiting, bequest{finishedRun: finished})
+		e.waiting = append(e.waiting, transfer{finishedRun: finished})
 	}
-	slices.SortStableFunc(e.waiting, func(a, b bequest) int { return a.bytes - b.bytes })
+	slices.SortStableFunc(e.waiting, func(a, b transfer) int { return a.bytes - b.bytes })
 	return e
 }
 
 // passOn beckons routers until the gate's finished answers have been passed on, or cannot be.
 func (g *Gate) passOn(ctx context.Context, routers func() []io.Writer) {
-	e := g.newEstate()
-	g.estate.Store(e)
-	defer g.estate.Store(nil)
+	e := g.newTransfers()
+	g.transfers.Store(e)
+	defer g.transfers.Store(nil)
 	for ctx.Err() == nil && !e.over(g.Clock.NowS()) {
 		linked := routers()
 		if len(linked) == 0 {
@@ -144,9 +146,9 @@ func (g *Gate) passOn(ctx context.Context, routers func() []io.Writer) {
 	}
 }
 
-// serveCollect gives a router one bequest, if there is any.
+// serveCollect gives a router one answer to pass on, if there is any.
 func (g *Gate) serveCollect(stream *gatelink.Stream) {
-	e := g.estate.Load()
+	e := g.transfers.Load()
 	if e == nil {
 		return
 	}
@@ -155,19 +157,19 @@ func (g *Gate) serveCollect(stream *gatelink.Stream) {
 		return
 	}
 	r := next.run
-	message := &gatelink.Bequest{
+	message := &gatelink.KeptAnswer{
 		Key: r.key, Run: gatelink.KeptRun{ID: r.id, Model: r.model, Digest: r.digest, Copies: next.copies}, LeftS: next.untilS - g.Clock.NowS(),
 	}
 	r.mu.Lock()
 	message.Answer = r.answer.Pack()
 	r.mu.Unlock()
-	passed := stream.Send(message) == nil && stream.Expect(&gatelink.Inherited{}) == nil
+	passed := stream.Send(message) == nil && stream.Expect(&gatelink.Kept{}) == nil
 	e.settle(g.Clock.NowS(), next, passed)
 }
 
 // serveCopy gives a router a whole answer that another site is to keep, unless it is too large.
 func (g *Gate) serveCopy(stream *gatelink.Stream, asked *gatelink.Copy) {
-	r, reply := g.answers.find(asked.Run, asked.Key), new(gatelink.Bequest)
+	r, reply := g.answers.find(asked.Run, asked.Key), new(gatelink.KeptAnswer)
 	if r == nil {
 		return
 	}
@@ -179,8 +181,8 @@ func (g *Gate) serveCopy(stream *gatelink.Stream, asked *gatelink.Copy) {
 	_ = stream.Send(reply) // the answer then stays only here
 }
 
-// serveBequest takes over another gate's answer. It closes the stream if it cannot.
-func (g *Gate) serveBequest(stream *gatelink.Stream, b *gatelink.Bequest) {
+// serveKeptAnswer takes over another gate's answer. It closes the stream if it cannot.
+func (g *Gate) serveKeptAnswer(stream *gatelink.Stream, b *gatelink.KeptAnswer) {
 	if b.Answer == nil || len(g.instances) == 0 {
 		return
 	}
@@ -193,7 +195,7 @@ func (g *Gate) serveBequest(stream *gatelink.Stream, b *gatelink.Bequest) {
 		id: b.Run.ID, key: b.Key, digest: b.Run.Digest, model: b.Run.Model, in: g.instances[0],
 		state: core.Inherited(), answer: answer, keptBytes: bytes, outputBytes: bytes, ended: true,
 	}
-	if g.answers.inherit(r, b.Run.Copies, g.Clock.NowS()+b.LeftS) {
-		_ = stream.Send(&gatelink.Inherited{}) // the router then gives it to one more gate
+	if g.answers.takeOver(r, b.Run.Copies, g.Clock.NowS()+b.LeftS) {
+		_ = stream.Send(&gatelink.Kept{}) // the router then gives it to one more gate
 	}
 }

@@ -9,10 +9,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
-// carriers bequests of one stopping gate are on their way at once.
+// carriers is how many answers of one stopping gate a router carries at once.
 const carriers = 16
 
-// slowestBytesPerS is the least speed that an heir is allowed. One that falls silent loses its link sooner.
+// slowestBytesPerS is the least speed at which a gate must receive an answer. One that falls silent loses its link
+// sooner.
 const slowestBytesPerS = 1 << 20
 
 // collect carries a departing gate's finished answers to other gates, and a worker's unfetched contexts to decoders, until it has no more to give.
@@ -32,7 +33,7 @@ func (rt *Router) collect(from reach.Gate) {
 	running.Wait()
 }
 
-// carry reports whether it has passed on one bequest or context.
+// carry reports whether it has passed on one answer or context.
 func (rt *Router) carry(from reach.Gate) bool {
 	stream, err := rt.links.Open(rt.life, from)
 	if err != nil {
@@ -49,9 +50,9 @@ func (rt *Router) carry(from reach.Gate) bool {
 		return false
 	}
 	switch offered := offered.(type) {
-	case *gatelink.Bequest:
+	case *gatelink.KeptAnswer:
 		passed := offered.Answer == nil || rt.passOn(offered, from) // a gate of 0.5.0 also offers its own records of keys
-		return passed && stream.Send(&gatelink.Inherited{}) == nil
+		return passed && stream.Send(&gatelink.Kept{}) == nil
 	case *gatelink.Release:
 		return rt.release(offered) && stream.Send(&gatelink.Fetched{}) == nil
 	}
@@ -59,21 +60,21 @@ func (rt *Router) carry(from reach.Gate) bool {
 }
 
 // passOn reports whether another gate has taken an answer.
-func (rt *Router) passOn(bequest *gatelink.Bequest, from reach.Gate) bool {
-	var heirs []reach.Gate
-	rt.decide(func(float64) { heirs = rt.core.Heirs(bequest.Key, from) })
-	bequest.Run.Copies++
-	wait := reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS + float64(bequest.Answer.Bytes())/slowestBytesPerS}
-	for _, heir := range heirs {
-		stream, err := rt.ask(rt.life, heir, wait, bequest, &gatelink.Inherited{})
+func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
+	var receivers []reach.Gate
+	rt.decide(func(float64) { receivers = rt.core.Heirs(kept.Key, from) })
+	kept.Run.Copies++
+	wait := reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS + float64(kept.Answer.Bytes())/slowestBytesPerS}
+	for _, receiver := range receivers {
+		stream, err := rt.ask(rt.life, receiver, wait, kept, &gatelink.Kept{})
 		if err != nil {
 			continue
 		}
 		stream.Close()
 		relocate := keytable.Op{
-			Verb: keytable.Relocate, Key: keytable.Key(bequest.Key), Run: bequest.Run.ID, Place: attempt.PlaceOf(heir), Copies: bequest.Run.Copies,
+			Verb: keytable.Relocate, Key: keytable.Key(kept.Key), Run: kept.Run.ID, Place: attempt.PlaceOf(receiver), Copies: kept.Run.Copies,
 		}
-		rt.relocate(relocate, bequest.LeftS)
+		rt.relocate(relocate, kept.LeftS)
 		return true
 	}
 	return false
