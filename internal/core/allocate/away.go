@@ -79,6 +79,9 @@ func (a *Allocator) NeededAway(uses Uses, order *plan.Order) Uses {
 	if a.Hold.Cutting(order) != nil {
 		targetKW = min(targetKW, a.TargetKW(a.f.NowS, order))
 	}
+	if a.Steering.Uses[Away] > 0 {
+		uses[Away] = min(uses[Away]+trimRoom, 1)
+	}
 	if !math.IsInf(targetKW, 1) && (uses[Downgrade] > a.aheadUses()[Downgrade] || !a.deepest().holds(targetKW)) {
 		uses[Away], uses[AwayContexts] = 1, 1
 	}

@@ -21,7 +21,8 @@ type Steering struct {
 	// Uses is how far the levers are pulled.
 	Uses Uses
 	// NoiseKW is the standard deviation of power at the target.
-	NoiseKW, MissKW, Extra float64
+	NoiseKW float64
+	Trim    Trim
 	// ReleaseFromKW is the power at which the release began, ReleasedShare of the way through it.
 	ReleaseFromKW, ReleasedShare float64
 }
@@ -39,6 +40,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	if f.NowS >= order.EndS && s.ReleaseFromKW == 0 {
 		s.ReleaseFromKW, s.ReleasedShare = f.Site.NowKW, (f.NowS-order.EndS)/order.ReleaseS
 	}
+	s.Trim.Share = 0
 	targetKW := a.TargetKW(f.NowS, order)
 	s.Arrived = s.Arrived || f.Site.KW <= targetKW
 	if f.WatchedS < warmS && f.NowS-order.StartS > warmS { // a leader with no memory leaves a cut as it finds it
@@ -50,45 +52,19 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	if f.NowS >= order.EndS { // contexts come home all through the ramp, so that reading them again causes no rebound
 		s.Uses[AwayContexts] = max(min(s.Uses[AwayContexts], 1-(f.NowS-order.EndS)/order.ReleaseS), a.Standing.Uses[AwayContexts])
 	}
-	s.Uses[Away] = max(s.Uses[Away], min(kAway, a.most[Away]))
-	s.Uses[AwayContexts] = max(s.Uses[AwayContexts], min(kCtx, a.most[AwayContexts]))
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 	if f.UnheardS > 0 {
 		return a.fallback(order)
 	}
 	s.NoiseKW = f.NoiseKW(a.pack(a.fewest, a.normal, forecast.HorizonAt(forecast.HeldFromS), targetKW))
-	miss := 0.0
-	for _, p := range f.Pools {
-		w := p.NowW
-		for _, i := range p.Instances {
-			if i.Running() > 0 {
-				w -= p.BusyGain * i.Hardware.Profile.DecodeW(float64(i.Running()))
-			} else {
-				w -= p.IdleGain * i.Hardware.Profile.IdleW
-			}
-		}
-		if len(p.Instances) > 0 {
-			w -= p.Present(a.fewest.Moves).PrefillS(&p.Profile) * p.BusyGain * p.Profile.PromptW(8)
-		}
-		miss += w / 1000
+	missKW := f.Site.NowKW - targetKW
+	if s.Uses[Away] > 0 || s.Trim.MissMoment > 0 {
+		s.NoiseKW = s.Trim.followNoise(missKW, s.NoiseKW, f.ElapsedS)
 	}
-	s.MissKW += (miss - s.MissKW) * f.ElapsedS / 4
-	chosen := a.pack(a.fewest, a.normal, forecast.Soon, a.TargetKW(f.NowS+f.SoonS, order)-kRho*(miss-s.MissKW))
-	if lack := targetKW - kFloor - max(f.Site.KW, f.Site.NowKW); lack > 0 {
-		now := a.each(func(p *forecast.Pool) int { return p.Busy })
-		woken := roomiest(now, a.normal, func(t forecast.Allocation) bool {
-			w := 0.0
-			for id, p := range f.Pools {
-				w += float64(t.Busy[id]-p.Busy) * p.WakeW()
-			}
-			return w <= 1000*lack
-		})
-		for id := range chosen.Busy {
-			chosen.Busy[id] = max(chosen.Busy[id], min(woken.Busy[id], a.normal.Busy[id]))
-		}
+	chosen := a.pack(a.fewest, a.normal, forecast.Soon, a.TargetKW(f.NowS+f.SoonS, order))
+	if s.Uses[Away] > 0 && f.NowS < order.EndS {
+		s.Trim.Share = a.trimShare(chosen, missKW)
 	}
-	s.Extra = kFast*(f.Site.KW+kSoon*(f.Site.NowKW-f.Site.KW)-targetKW)
-	if s.Extra < 0 { s.Extra = max(s.Extra*kEase, -s.Uses[Away]) }
 	return chosen
 }
 

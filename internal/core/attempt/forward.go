@@ -19,6 +19,8 @@ const (
 	decideShare = 0.25
 	// A moved answer gives it movedDecideS.
 	movedDecideS = 0.3
+	// A plan's Trim applies to prompts that are placed and read within trimmedS. A longer one would outlast the miss that it was to offset.
+	trimmedS = 0.8
 	// maxForwards bounds the peers that one request is sent to.
 	maxForwards = 3
 	// LinksPerPeer of a site's routers are kept linked, so that the loss of one costs no handshake and leaves the site in use.
@@ -156,6 +158,9 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 		share = max(share, away.ContextShare)
 	default:
 		drawn = away.Draw(drawn, !r.couldComeBack())
+		if !r.Returning && r.readingS() < trimmedS {
+			share += away.TrimAfter(r.nowS - r.router.held.MadeAtS)
+		}
 	}
 	if chosen == nil || drawn >= min(float64(share), leasedShare) {
 		return false

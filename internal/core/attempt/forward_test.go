@@ -212,3 +212,16 @@ func TestAGuestGoesNoFurtherAndWaitsForNoRoom(t *testing.T) {
 	}
 	assert.Equal(t, []any{attempt.Ended, attempt.Interrupted}, []any{guest.State, guest.End.Outcome})
 }
+
+func TestATrimMovesOnlyShortNewPromptsAndSoonLapses(t *testing.T) {
+	s := newSlowSender()
+	away := &plan.Away{Share: 1, Trim: -1, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}
+	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
+	turn, long := anywhere, anywhere
+	turn.Returning, long.PromptTokens = true, 15_000
+	assert.Equal(t, []string{"", east.Site, east.Site}, []string{s.begin(anywhere).Site(), s.begin(turn).Site(), s.begin(long).Site()})
+
+	s.nowS++
+	s.LinkUp(east.Site, peerTripS)
+	assert.Equal(t, east.Site, s.begin(anywhere).Site())
+}

@@ -12,6 +12,8 @@ type Away struct {
 	// Share is for most requests. ContextShare is for a long conversation that is cached here, or could not be read again within the recovery gap.
 	// Any other long conversation goes by the greater.
 	Share, ContextShare float32
+	// Trim is added to Share for a short prompt that continues no conversation, to offset the site's present miss of its target.
+	Trim float32 `cbor:",omitempty"`
 	// TooLongShare of the other work that may leave has prompts which could not be read again within that gap. They take the highest draws.
 	TooLongShare float32 `cbor:",omitempty"`
 	// Leases bound all: no more leave than the sum of those that a router can use.
@@ -55,6 +57,14 @@ func (a *Away) Draw(even float64, tooLong bool) float64 {
 		return min(shortShare+even*float64(a.TooLongShare), math.Nextafter(1, 0))
 	}
 	return even * shortShare
+}
+
+// TrimAfter is Trim when the plan is so old. A miss lasts about a second, so a trim soon lapses if no plan follows.
+func (a *Away) TrimAfter(ageS float64) float32 {
+	if ageS > 3*PeriodS {
+		return 0
+	}
+	return a.Trim
 }
 
 // Away is nil if no peer has room in the pool. It holds for as long as its leases do, even once the plan is stale.
