@@ -83,9 +83,9 @@ func bestMove(e *forecast.Estimate, flows []*forecast.Flow, pools []int) (best [
 		totalW := 0.0
 		for _, f := range flows {
 			load := f.Load(math.Inf(1)).Times(1 - f.FixedShare)
-			fromW, _ := packedW(e.Pools[pools[0]], load)
-			toW, instances := packedW(e.Pools[to], load)
+			fromW, toW := 1000*PackedKW(e.Pools[pools[0]], load), 1000*PackedKW(e.Pools[to], load)
 			if fromW > toW {
+				instances := e.Pools[to].InstancesFor(load, e.Pools[to].PackedS())
 				moved = append(moved, movable{flow: f, to: to, perS: load.Requests, savedJ: (fromW - toW) / load.Requests, instances: instances})
 				totalW += fromW - toW
 			}
