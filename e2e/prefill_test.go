@@ -10,13 +10,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-rod/rod/lib/launcher"
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/promtext"
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/machine"
 )
 
 // Instances 8 to 10 are the workers. The scorer fails a run in which one holds a context for long.
@@ -34,6 +37,26 @@ events:
 `, "--policy", "spread")
 	requireRightAnswers(t, report, output)
 	assert.Positive(t, report.Requests.Recovered)
+}
+
+func TestStatusAndTheDashboardShowGroupsAndWorkers(t *testing.T) {
+	cluster := startCluster(t, func(o *local.Options) {
+		o.Fleet = scenario.Fleet{Large: 10, Group: 4, Prefill: 2, Small: 2, Machines: 2, Routers: 1, Controllers: 1}
+	})
+	for _, worker := range []int{8, 9} {
+		url := machine.InstanceURL(cluster.Machines[worker%2].Sim.URL, larkspur.Large, worker)
+		require.NoError(t, machine.Inject(t.Context(), url, machine.Fault{Kind: machine.Kill}))
+	}
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		status, _ := ebbgate(t, "status", "--dir", cluster.Dir)
+		assert.Regexp(c, `(?s)Health +degraded.*2 in large, with 8 ranks.*workers for large: 0 open, 0 closed, 2 out of service`, status)
+	}, patience, poll)
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("the rest needs Chromium or Chrome")
+	}
+	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
+	b.sees("body", `(?s)8 ranks in 2 of them.*large/prefill\s*2 down`)
+	b.capture("prefill")
 }
 
 // sumOf adds up a metric's series on one page.

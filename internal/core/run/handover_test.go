@@ -64,6 +64,16 @@ func TestADecoderThatLosesItsRouterStopsWaiting(t *testing.T) {
 	assert.Zero(t, r.account.Len())
 }
 
+// A gate that wakes from a pause may read the engine's first event before any Tick.
+func TestAFetchThatIsSeenLateIsNotTrusted(t *testing.T) {
+	for afterS, trusted := range map[float64]bool{run.FetchS - 1: true, run.FetchS + 1: false} {
+		r := newRig(t, countsTokens)
+		j := r.commit(admit.Proposal{Workers: true, PromptTokens: 4000})
+		require.True(t, r.Prefilled(r.now, &j.Run, 0))
+		assert.Equal(t, trusted, r.Fetched(run.Now{S: r.now.S + afterS, AwakeS: r.now.AwakeS}, &j.Run))
+	}
+}
+
 func TestADecoderNeverTrustsAContextThatMayHaveBeenFreed(t *testing.T) {
 	r := newRig(t, countsTokens)
 	lateReply := r.commit(admit.Proposal{Workers: true, PromptTokens: 4000})
