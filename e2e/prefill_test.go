@@ -55,7 +55,7 @@ func TestStatusAndTheDashboardShowGroupsAndWorkers(t *testing.T) {
 		t.Skip("the rest needs Chromium or Chrome")
 	}
 	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
-	b.sees("body", `(?s)8 ranks in 2 of them.*large/prefill\s*2 down`)
+	b.sees("body", `(?s)groups: 2, with 8 ranks.*large/prefill\s*2 down`)
 	b.capture("prefill")
 }
 

@@ -39,7 +39,9 @@ type request struct {
 	err        error
 }
 
-func newPrompt() string { return rand.Text() + strings.Repeat(" the", promptTokens) + vllm.Ramble(words) }
+func newPrompt() string {
+	return rand.Text() + strings.Repeat(" the", promptTokens) + vllm.Ramble(words)
+}
 
 func send(ctx context.Context, url, key, model, id, prompt string) *request {
 	r := &request{id: id, prompt: prompt, done: make(chan struct{})}

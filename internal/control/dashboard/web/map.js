@@ -115,7 +115,7 @@ class PoolMap {
     const tally = Object.entries(counts ?? {}).flatMap(([name, count]) =>
       activities.includes(name) && count ? `${figure(count)} ${name}` : [],
     );
-    if (counts?.groups) tally.push(`${figure(counts.ranks ?? 0)} ranks in ${figure(counts.groups)} of them`);
+    if (counts?.groups) tally.push(`groups: ${figure(counts.groups)}, with ${figure(counts.ranks ?? 0)} ranks`);
     fill(this.#caption, make("b", "", this.pool.pool), tally.join(" · "));
     this.#layOut();
     [this.#activity, this.#loads] = [activity, loads];
