@@ -34,8 +34,8 @@ type unforeseen struct {
 	gaugeTokens, gaugeAtS float64
 	// freedTokens sums the memory of the requests that have left, and takenTokens all that the engine had ever taken by gaugeAtS.
 	freedTokens, takenTokens float64
-	// decodedS sums the profile's time for the steps that streams have shown.
-	decodedS float64
+	// decodedS sums the profile's time for the steps that streams have shown. It was decodedAtReadS at readS.
+	decodedS, decodedAtReadS float64
 	// doubts is a fading count, as of doubtedAtS, of the doubtful prompts admitted since one last proved past its bound.
 	doubts, doubtedAtS float64
 }
@@ -165,7 +165,7 @@ func (a *Account) noteRead(nowS float64, t *Ticket) {
 		o.busyS, o.modelS = 0, 0
 		t.seen = o.clocks
 	}
-	u.readS, u.readFromS = nowS, max(u.readFromS, t.outset.atS)
+	u.readS, u.readFromS, u.decodedAtReadS = nowS, max(u.readFromS, t.outset.atS), u.decodedS
 }
 
 // SetKVGauge records the share of KV memory that the engine's own gauge showed at atS. known is false if it has no gauge that is current.

@@ -180,6 +180,8 @@ func (r *Request) replace(cause fleet.Cause) {
 	switch cause {
 	case fleet.CauseErrored:
 		r.passOver = true
+	case fleet.CauseCacheMissed: // the same instance may take it at its whole length, once it has the slack
+		r.onTime = !r.Resumed && !r.Repeated
 	case fleet.CauseEngineSlow:
 		r.passOver, r.onTime = true, !r.Resumed && !r.Repeated
 	case fleet.CauseStalled:

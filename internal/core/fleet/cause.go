@@ -19,6 +19,8 @@ const (
 	CauseOverloaded Cause = "engine_overloaded"
 	// CauseEngineSlow is an engine that works, but has slowed too much to keep the answer on time.
 	CauseEngineSlow Cause = "engine_slow"
+	// CauseCacheMissed is a prompt that its engine no longer had cached, and could not read with its other requests on time.
+	CauseCacheMissed Cause = "cache_missed"
 	// CauseEngineFailed and CauseEngineSilent are an engine that is dead or hung, and is now out of service.
 	CauseEngineFailed    Cause = "engine_failed"
 	CauseEngineSilent    Cause = "engine_silent"
@@ -36,4 +38,5 @@ const (
 var Causes = []Cause{
 	CauseRejected, CauseErrored, CauseStalled, CauseOutgrown, CauseOverloaded, CauseEngineSlow, CauseEngineFailed, CauseEngineSilent,
 	CauseGateStopped, CauseReservationLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent, CausePrefillFailed, CauseUnfetched,
+	CauseCacheMissed,
 }

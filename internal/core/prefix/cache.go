@@ -38,6 +38,8 @@ type Cache struct {
 	// openings has an entry for each way in which its contexts begin.
 	openings      map[uint64]*opening
 	doubtedUntilS float64
+	// Contexts that were read before trustedFromS are not counted on: one of them missed at missedS, and a reset takes them all.
+	trustedFromS, missedS float64
 	// keptAtS is when a context that is likely to return was last released.
 	keptAtS float64
 }
@@ -59,6 +61,8 @@ type Context struct {
 	// commonTokens of its start are taken to be in other engines' caches too.
 	commonTokens int
 	marks        []uint64
+	// readS is when the engine read it.
+	readS float64
 	// openingKey finds its opening, if it is the latest to have that.
 	openingKey uint64
 }
@@ -84,6 +88,8 @@ type Match struct {
 	from        *Context
 	continues   bool
 	depthTokens int
+	// The context was read at readS, and matched at atS.
+	readS, atS float64
 	// refreshed is set if a later prompt had used most of those tokens again, so that a hit says nothing of the cache's reach.
 	refreshed bool
 }
@@ -136,7 +142,9 @@ func (c *Cache) Match(nowS float64, chain Chain, busyTokens, doubtedTokens int) 
 	if context.idle {
 		safeTokens -= doubtedTokens
 	}
-	m.SafeTokens = max(min(safeTokens, m.WarmTokens), 0)
+	if m.readS, m.atS = context.readS, nowS; m.readS >= c.trustedFromS {
+		m.SafeTokens = max(min(safeTokens, m.WarmTokens), 0)
+	}
 	m.CommonTokens = min(context.commonTokens, m.WarmTokens)
 	m.Sure = nowS >= c.doubtedUntilS
 	return m
@@ -153,7 +161,7 @@ type Prompt struct {
 // Read records that the engine has read a prompt.
 func (c *Cache) Read(nowS float64, prompt Prompt, match *Match) *Context {
 	context := &Context{
-		filed: filed{len(prompt.Chain), nowS}, marks: slices.Collect(prompt.Chain.marks()), kept: prompt.Kept,
+		filed: filed{len(prompt.Chain), nowS}, marks: slices.Collect(prompt.Chain.marks()), kept: prompt.Kept, readS: nowS,
 		estimatedTokens: max(prompt.EstimatedTokens, 1), promptTokens: prompt.Tokens, tokens: prompt.Tokens, commonTokens: match.CommonTokens,
 	}
 	if match.from != nil && !match.from.gone {
@@ -259,12 +267,25 @@ func (c *Cache) Clear() {
 	c.idle, c.idleTokens = nil, 0
 }
 
+// Distrust stops counting on what was read before a miss, until a later hit shows that it is still there.
+func (c *Cache) Distrust(missedS float64) {
+	if missedS > c.missedS {
+		c.trustedFromS, c.missedS = missedS, missedS
+	}
+}
+
+// MissedS is the time of the latest miss that was not foreseen, or 0.
+func (c *Cache) MissedS() float64 { return c.missedS }
+
 // Learn corrects the cache by how much of a matched prompt the engine says that it had.
 func (c *Cache) Learn(nowS float64, match *Match, cachedTokens int) {
 	cachedTokens = min(cachedTokens, match.Tokens)
 	shownTokens := float64(match.depthTokens + cachedTokens)
 	if float64(match.SafeTokens-cachedTokens) > max(surpriseShare*float64(match.SafeTokens), surpriseTokens) {
 		c.doubtedUntilS = nowS + doubtS
+		c.Distrust(match.atS)
+	} else if match.atS > c.missedS && match.continues && cachedTokens >= match.Tokens-roundingTokens {
+		c.trustedFromS = min(c.trustedFromS, match.readS)
 	}
 	switch {
 	case match.WarmTokens-cachedTokens > surpriseTokens:

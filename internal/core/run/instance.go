@@ -46,6 +46,7 @@ type Account interface {
 	Lags(nowS float64, ticket *admit.Ticket) bool
 	TooSlowFor(nowS float64, ticket *admit.Ticket) bool
 	Slowed(nowS float64, ticket *admit.Ticket)
+	Missed(nowS float64, ticket *admit.Ticket) bool
 	Load() plan.Load
 	SetUp(up bool)
 	SetForeign(running, waiting int, kvShare float64)
@@ -115,7 +116,7 @@ func (in *Instance) Runs() []*Run { return in.runs }
 
 // Waits reports whether a Tick could change anything even though every stream has tokens.
 func (in *Instance) Waits() bool {
-	waits := func(r *Run) bool { return !r.working() || r.readers == 0 }
+	waits := func(r *Run) bool { return !r.working() || r.readers == 0 || r.Ticket.ReliesOnHit() }
 	return in.engine.State() != health.Up || in.stopped || slices.ContainsFunc(in.runs, waits)
 }
 
@@ -408,6 +409,9 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 			r.cause = fleet.CauseEngineSlow
 			in.account.Slowed(now.S, r.Ticket)
 		}
+		if r.cause == "" && r.state == Prefilling && in.timesAreSound(now, r) && in.account.Missed(now.S, r.Ticket) {
+			r.cause = fleet.CauseCacheMissed
+		}
 		if r.cause != "" {
 			ended = append(ended, r)
 		}
@@ -494,12 +498,16 @@ func (in *Instance) showsSteps(r *Run) bool {
 }
 
 // lags reports whether a run could leave, and should if its engine has slowed. An engine that has never kept pace
-// has the wrong profile, as the next would, and a host that is short of CPU, or has paused, makes any engine seem slow.
-// So do evictions, to the runs that wait and to those beside which they are read again. One that has stopped
-// is not slow either: a run that left it early would keep its own deadline, and use up the slack that all the rest need.
+// has the wrong profile, as the next would.
 func (in *Instance) lags(now Now, r *Run) bool {
-	steady := !now.Strained && !now.Crowded && now.asleepS() < r.asleepS+hiccupS && in.evictedS <= r.committedS
-	return in.keptPace && steady && !in.stopped && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
+	return in.keptPace && in.timesAreSound(now, r) && r.behind(now.S) && in.account.Lags(now.S, r.Ticket)
+}
+
+// timesAreSound reports whether a run's delay says something about its engine's work. A host that is short of CPU, or has paused,
+// makes any engine seem slow. So do evictions, to the runs that wait and to those beside which they are read again. An engine that
+// has stopped is not slow either: a run that left it early would keep its own deadline, and use up the slack that all the rest need.
+func (in *Instance) timesAreSound(now Now, r *Run) bool {
+	return !now.Strained && !now.Crowded && now.asleepS() < r.asleepS+hiccupS && in.evictedS <= r.committedS && !in.stopped
 }
 
 // Doubt asks for a canary for which no run waits.

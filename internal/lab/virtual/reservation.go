@@ -120,6 +120,13 @@ func (res *reservation) submit() {
 	in.runs = append(in.runs,
 		tally{reservation: res, ticket: res.state.Ticket, told: -1, shown: int32(res.shownTokens), followWithin: res.followWithin()})
 	in.watch()
+	if ticket := res.state.Ticket; ticket.ReliesOnHit() {
+		in.world.after(2*run.TickS, func() { // no miss shows sooner
+			if ticket.ReliesOnHit() && !in.ticking {
+				in.tick()
+			}
+		})
+	}
 	in.world.sink.Engine(record.Engine{
 		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: res.ranOn(), Worker: in.isWorker(), Handed: res.work.Received,
 		PromptTokens: res.work.PromptTokens, PrefixTokens: res.prefixTokens, OutputTokens: res.work.OutputTokens,
