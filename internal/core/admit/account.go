@@ -239,6 +239,9 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	if !proposal.Workers && a.keepsForLoss(nowS, &candidate, 0) { // workers would read a lost machine's answers
 		return nil, a.lossRefusal(nowS)
 	}
+	if a.keepsForCache(&proposal, &candidate) {
+		return nil, fleet.RefusedMemory
+	}
 	if refusal := a.standsAside(nowS, &proposal, &candidate); refusal != fleet.Admitted {
 		return nil, refusal
 	}

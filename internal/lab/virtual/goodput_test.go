@@ -138,6 +138,12 @@ func TestRequestsGoWhereTheirSystemPromptIsCached(t *testing.T) {
 	assert.Less(t, requests.Refused, requests.Sent/100)
 }
 
+// If answers may take all of the cache's memory, the pool finishes a third fewer at the higher rate.
+func TestAnOverloadDoesNotPushSystemPromptsOutOfTheCache(t *testing.T) {
+	t.Parallel()
+	assert.Greater(t, play(t, manySystemPrompts(t, 12)).Requests.Completed, play(t, manySystemPrompts(t, 9.5)).Requests.Completed)
+}
+
 // Spreading leaves the most prompts there.
 func TestAnOverloadOfPromptsAtTheEdgeOfTheCacheMakesNobodyLate(t *testing.T) {
 	t.Parallel()
