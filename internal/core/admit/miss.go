@@ -10,6 +10,8 @@ const (
 	missNoiseS = 0.2
 	// stoppingS is the prompt work that can pass before the gate has looked again, and its engine has stopped reading.
 	stoppingS = 0.3
+	// noticeMissS is what deadlines allow for the miss of a long context, however sure its hit seems.
+	noticeMissS = missNoiseS + stoppingS
 )
 
 // ReliesOnHit reports whether a prompt that the engine has was admitted as partly cached, and will show when it has been read.

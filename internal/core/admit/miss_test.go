@@ -62,7 +62,7 @@ func TestAfterAMissNoOlderContextIsCountedOnUntilOneHits(t *testing.T) {
 	r, prompt := sureHit(t, 0)
 	r.stepsUntilMissed(prompt, readingStepS)
 	r.Abandon(r.nowS, prompt)
-	assert.False(t, r.fitsBesideANewAnswer(turn(1, 62_000)))
+	assert.False(t, r.fitsBeside(noticeTokens, turn(1, 62_000)))
 	r.answer(t, turn(2, 61_000), 0.1, 60_000)
-	assert.True(t, r.fitsBesideANewAnswer(turn(1, 62_000)))
+	assert.True(t, r.fitsBeside(noticeTokens, turn(1, 62_000)))
 }

@@ -40,8 +40,14 @@ func (r *rig) answer(t *testing.T, proposal admit.Proposal, firstS float64, cach
 }
 
 // fitsBesideANewAnswer reports whether a prompt is admitted next to an answer that can wait for only a second.
-func (r *rig) fitsBesideANewAnswer(proposal admit.Proposal) bool {
-	r.start(admit.Proposal{PromptTokens: 10}, 1)
+func (r *rig) fitsBesideANewAnswer(proposal admit.Proposal) bool { return r.fitsBeside(1, proposal) }
+
+// noticeTokens give an answer the slack that a gate keeps to notice the miss of a sure hit.
+const noticeTokens = 9
+
+// fitsBeside is the same for an answer that has had so many tokens at once.
+func (r *rig) fitsBeside(tokens int, proposal admit.Proposal) bool {
+	r.start(admit.Proposal{PromptTokens: 10}, tokens)
 	defer r.Abandon(r.nowS, r.running[len(r.running)-1])
 	return r.refusal(proposal) == fleet.Admitted
 }
@@ -51,11 +57,11 @@ func TestACachedContextIsOwedOnlyOnceTheEngineHasShownItsCache(t *testing.T) {
 	r.answer(t, turn(1, 60_000), 4.5, 0)
 	assert.False(t, r.fitsBesideANewAnswer(turn(1, 61_000)), "the cache may be off")
 	r.answer(t, turn(1, 61_000), 0.1, 60_000)
-	assert.True(t, r.fitsBesideANewAnswer(turn(1, 62_000)))
-	assert.False(t, r.fitsBesideANewAnswer(turn(2, 62_000)), "the same length is not the same text")
+	assert.True(t, r.fitsBeside(noticeTokens, turn(1, 62_000)))
+	assert.False(t, r.fitsBeside(noticeTokens, turn(2, 62_000)), "the same length is not the same text")
 
 	r.answer(t, turn(1, 62_000), 4.5, 0)
-	assert.False(t, r.fitsBesideANewAnswer(turn(1, 63_000)), "the engine has just missed")
+	assert.False(t, r.fitsBeside(noticeTokens, turn(1, 63_000)), "the engine has just missed")
 }
 
 func TestAnEngineThatGivesNoCountsIsAllowedOneMiss(t *testing.T) {
@@ -127,7 +133,7 @@ func TestATurnsNewTextMayBeAsDenseAsItsEarlierText(t *testing.T) {
 		r.start(turn(1, 40_000), 1)
 		r.Counted(r.running[0], countedTokens)
 		r.Finish(r.nowS, r.running[0])
-		return r.fitsBesideANewAnswer(turn(1, 50_000))
+		return r.fitsBeside(noticeTokens, turn(1, 50_000))
 	}
 	assert.True(t, fits(40_000))
 	assert.False(t, fits(80_000))
