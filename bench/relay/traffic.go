@@ -43,8 +43,8 @@ type shape struct {
 	streamed bool
 	// keyPrefix, if set, begins each request's idempotency key.
 	keyPrefix string
-	// interval is vLLM's stream_interval: the tokens in each event.
-	interval int
+	// options are more members of the body, each before a comma.
+	options string
 	// gradual leaves out the opening burst, of over four times the rate, and so waits for the longest answer to end.
 	gradual bool
 	// keyFlags are given to `ebbgate keys add`. With tenants set, each request names one, as a gateway's does.
@@ -59,7 +59,8 @@ var traits = map[string]func(*shape){
 	"stream":      func(*shape) {},
 	"whole":       func(s *shape) { s.streamed = false },
 	"short":       func(s *shape) { s.streamed, s.length, s.promptBytes = false, 4, 600 },
-	"gathered":    func(s *shape) { s.interval = 3 },
+	"gathered":    func(s *shape) { s.options += `"stream_interval":3,` },
+	"sampled":     func(s *shape) { s.options += `"temperature":1,` },
 	"long":        func(s *shape) { s.promptBytes = 100_000 },
 	"agent":       func(s *shape) { s.promptBytes, s.parts, s.gradual = 400_000, 201, true },
 	"burst":       func(s *shape) { s.gradual = false },
@@ -119,10 +120,7 @@ func (s *shape) body(lines corpus, model string, number, tokens int) []byte {
 	if s.api != embeddingsAPI {
 		body = fmt.Appendf(body, `"stream":%t,%q:%d,`, s.streamed, s.capField, tokens)
 	}
-	if s.interval > 0 {
-		body = fmt.Appendf(body, `"stream_interval":%d,`, s.interval)
-	}
-	body = fmt.Appendf(body, `%q:[`, s.promptField)
+	body = fmt.Appendf(body, `%s%q:[`, s.options, s.promptField)
 	start, line := len(body), rand.New(rand.NewPCG(2, uint64(number))).IntN(len(lines))
 	for part := range s.parts {
 		before, after := "", `",`

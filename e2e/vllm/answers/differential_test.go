@@ -104,6 +104,7 @@ func (m model) swept() (all []question) {
 		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], texts[0], arguments[0])},
 		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], nil, arguments[1])},
 		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], texts[3], "")},
+		{API: chatAPI, Tools: true, Script: m.script(true, thoughts[0], []string{strings.Join(texts[3], "")}, "")}, // only this spelling is continued
 		{API: chatAPI, Tools: true, Stop: stops[1], Script: m.script(true, thoughts[0], texts[0], arguments[0])},
 		{API: chatAPI, Stop: stops[1], Script: m.script(true, thoughts[0], texts[2], "")},
 		{API: chatAPI, Logprobs: true, Script: m.script(true, thoughts[0], texts[4], "")},

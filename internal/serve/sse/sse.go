@@ -63,6 +63,9 @@ func (r *Reader) Next() (Event, error) {
 	if r.given {
 		r.event.ID, r.event.Data = r.event.ID[:0], r.event.Data[:0]
 		r.hasData, r.given = false, false
+		if cap(r.event.Data) > bufferBytes { // A stream's first event may list a long prompt's ids.
+			r.event.Data = nil
+		}
 	}
 	for {
 		if data, found := r.plainEvent(); found {
