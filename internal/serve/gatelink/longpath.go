@@ -3,9 +3,8 @@ package gatelink
 import (
 	"context"
 	"fmt"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -20,24 +19,12 @@ const (
 	MaxPaddingBytes = gateWindowBytes
 )
 
-// Each body is compressed by itself, so that no tenant's text changes the size of another's. Neither constructor fails with these options.
-var (
-	packer = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(256<<10))
-		return encoder
-	})
-	unpacker = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
-		return decoder
-	})
-)
-
-// pack returns a body compressed, or nil if that would gain little.
+// pack returns a body compressed, or nil if that would gain little. Each is compressed by itself, so that no tenant's text changes the size of another's.
 func pack(body []byte) []byte {
 	if len(body) < leastPackedBytes {
 		return nil
 	}
-	if packed := packer().EncodeAll(body, make([]byte, 0, len(body)/3)); len(packed) < len(body)*9/10 {
+	if packed := s2.EncodeBetter(nil, body); len(packed) < len(body)*9/10 {
 		return packed
 	}
 	return nil
@@ -45,11 +32,12 @@ func pack(body []byte) []byte {
 
 // unpack makes no more than bodyBytes, whatever a peer has sent.
 func unpack(packed []byte, bodyBytes int) ([]byte, error) {
-	body, err := unpacker().DecodeAll(packed, make([]byte, 0, bodyBytes))
-	if err != nil || len(body) != bodyBytes {
-		return nil, fmt.Errorf("%w: a compressed body does not give its %d bytes", errMalformed, bodyBytes)
+	if size, err := s2.DecodedLen(packed); err == nil && size == bodyBytes {
+		if body, err := s2.Decode(nil, packed); err == nil {
+			return body, nil
+		}
 	}
-	return body, nil
+	return nil, fmt.Errorf("%w: a compressed body does not give its %d bytes", errMalformed, bodyBytes)
 }
 
 // Pad sends another site's router bytes that it drops, and returns once they have arrived.
