@@ -49,7 +49,7 @@ func EndpointAt(path string) (Endpoint, bool) {
 	return Chat, false
 }
 
-func (r *Request) readCompletion(top Fields) (prompt, *Error) {
+func (r *Request) readCompletion(top Fields, o *outline) (prompt, *Error) {
 	r.readsOnly = top["max_tokens"].Raw == "0"
 	if r.readsOnly { // with echo, it scores the prompt
 		delete(top, "max_tokens")
@@ -58,7 +58,7 @@ func (r *Request) readCompletion(top Fields) (prompt, *Error) {
 	if err := r.readCounts(top); err != nil {
 		return prompt{}, err
 	}
-	read, prompts, err := readTexts(top["prompt"], "prompt")
+	read, prompts, err := readTexts(o, "prompt")
 	if err != nil {
 		return read, err
 	}
@@ -70,11 +70,10 @@ func (r *Request) readCompletion(top Fields) (prompt, *Error) {
 		r.MaxTokens = defaultCompletionTokens
 	}
 	r.Batch = prompts > 1
-	read.extendable = prompts == 1 && onlyPrompt(top["prompt"]).Type == gjson.String && !top["echo"].Bool()
-	if text := onlyPrompt(top["prompt"]); prompts == 1 && text.Type == gjson.String {
+	if text := onlyPrompt(o.member("prompt")); prompts == 1 && text.Type == gjson.String {
 		chain := newChainer(top)
-		chain.text(text.Str)
-		read.chain = chain.chain
+		chain.text(o.text(text))
+		read.chain, read.extendable = chain.chain, !top["echo"].Bool()
 	}
 	r.detailed = given(top["logprobs"]) // a number, and 0 asks for the chosen token's
 	return read, nil
@@ -88,8 +87,8 @@ func onlyPrompt(value gjson.Result) gjson.Result {
 	return value
 }
 
-func (r *Request) readEmbedding(top Fields) (prompt, *Error) {
-	read, inputs, err := readTexts(top["input"], "input")
+func (r *Request) readEmbedding(top Fields, o *outline) (prompt, *Error) {
+	read, inputs, err := readTexts(o, "input")
 	format := top["encoding_format"]
 	switch {
 	case err != nil:
@@ -101,7 +100,7 @@ func (r *Request) readEmbedding(top Fields) (prompt, *Error) {
 		err = Invalid("encoding_format", "encoding_format must be float or base64")
 	}
 	r.Choices, r.MaxTokens = 1, 1 // it is all prefill
-	r.Batch = inputs > 1
+	r.inputs, r.Batch = inputs, inputs > 1
 	return read, err
 }
 
@@ -109,14 +108,13 @@ func (r *Request) readEmbedding(top Fields) (prompt, *Error) {
 // Cutting the vector here would be right only for a model that was trained for that.
 func (r *Request) checkDimensions(reply []byte) error {
 	const float32Bytes = 4
-	request := view(r.Body)
-	asked := request.Get("dimensions")
+	asked := r.field("dimensions")
 	if !given(asked) {
 		return nil
 	}
 	vector := view(reply).Get("data.0.embedding")
 	got := int(vector.Get("#").Int())
-	if vector.Type == gjson.String && !given(request.Get("embed_dtype")) { // vLLM's choice of a narrower number
+	if vector.Type == gjson.String && !given(r.field("embed_dtype")) { // vLLM's choice of a narrower number
 		got = base64.RawStdEncoding.DecodedLen(len(strings.TrimRight(vector.Str, "="))) / float32Bytes
 	}
 	if got == 0 || float64(got) == asked.Float() {
@@ -126,8 +124,10 @@ func (r *Request) checkDimensions(reply []byte) error {
 }
 
 // readTexts measures a string, an array of token ids, or an array of either, and counts the texts.
-func readTexts(value gjson.Result, name string) (read prompt, texts int, err *Error) {
-	read.conversation = xxhash.Sum64String(value.Raw[:min(len(value.Raw), openingBytes)])
+func readTexts(o *outline, name string) (read prompt, texts int, err *Error) {
+	value := o.member(name)
+	raw := o.raw(value)
+	read.conversation = xxhash.Sum64String(raw[:min(len(raw), openingBytes)])
 	items := []gjson.Result{value}
 	if value.IsArray() && !strings.ContainsAny(strings.TrimSpace(value.Raw[1:])[:1], "0123456789") {
 		items = items[:0]
@@ -140,7 +140,7 @@ func readTexts(value gjson.Result, name string) (read prompt, texts int, err *Er
 	}
 	valid := len(items) > 0
 	for _, item := range items {
-		read.bytes += len(item.Str)
+		read.bytes += len(o.text(item))
 		if item.Type == gjson.String {
 			continue
 		}

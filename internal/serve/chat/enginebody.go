@@ -40,14 +40,15 @@ func (a *Answer) EngineBody() []byte {
 		return body
 	}
 	body := append(make([]byte, 0, len(a.request.Body)+len(a.from.Text)+256), '{')
-	// Each lookup in the request would walk through the whole prompt again.
-	top, keys := Fields{}, []gjson.Result{}
-	for key, value := range view(a.request.Body).ForEach {
-		top[key.Str], keys = value, append(keys, key)
+	top := Fields{}
+	for _, member := range a.request.members {
+		if member.name != "prompt" { // which would be decoded for nothing
+			top[member.name] = gjson.Parse(member.value)
+		}
 	}
-	for _, key := range keys {
-		if a.passes(key.Str, top) {
-			body = appendMember(body, key.Raw, top[key.Str].Raw)
+	for _, member := range a.request.members {
+		if a.passes(member.name, top) {
+			body = appendMember(body, member.key, member.value)
 		}
 	}
 	body = a.appendWeights(body)
@@ -163,6 +164,8 @@ func (a *Answer) passes(name string, top Fields) bool {
 		return false
 	case "include_reasoning": // hidden here, so that the engine's progress shows
 		return !a.request.Stream
+	case NameStopField:
+		return a.settings.NamesNoStop
 	case "return_token_ids":
 		return !a.asksForIDs()
 	case "stop":

@@ -27,5 +27,5 @@ func (a *Answer) checkStops(c *chunk) error {
 }
 
 func (r *Request) stopsAt(text string) bool {
-	return slices.Contains(texts(view(r.Body).Get("[stop,stop_regex]|@flatten")), text)
+	return slices.Contains(r.stops(), text) || slices.Contains(texts(r.field("stop_regex")), text)
 }

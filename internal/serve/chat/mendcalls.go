@@ -64,7 +64,7 @@ func (a *Answer) judgeNoCall(c *chunk, of *item) error {
 // Text shows that no grammar held it to the call. In Messages the gate would have named the string.
 func (a *Answer) metUnnamedStop(choice gjson.Result, of *item) bool {
 	prose := slices.Contains(a.proseChoices, of.index) || !blank(choice.Get("message.content").Str)
-	return a.settings.NamesNoStop && !prose && len(a.request.stops()) > 0 && !view(a.request.Body).Get(NameStopField).Bool()
+	return a.settings.NamesNoStop && !prose && len(a.request.stops()) > 0 && !a.request.field(NameStopField).Bool()
 }
 
 // finishCut says that a choice was cut short, where its engine has not.

@@ -229,7 +229,7 @@ func (a *Answer) noteCalls(c *chunk) {
 // appendMessage adds the prompt of a call that goes on from text.
 func (a *Answer) appendMessage(body []byte, top Fields) []byte {
 	if a.request.Endpoint == Completions {
-		return appendMember(body, `"prompt"`, string(quote(onlyPrompt(top["prompt"]).Str+a.given)))
+		return appendMember(body, `"prompt"`, string(quote(onlyPrompt(a.request.field("prompt")).Str+a.given)))
 	}
 	messages := top["messages"].Array()
 	partial, text := []byte(`{"role":"assistant"`), a.given

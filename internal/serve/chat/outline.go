@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"sort"
 	"strconv"
+	"strings"
 	"sync"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -226,9 +227,8 @@ func (o *outline) string(value gjson.Result) string {
 
 // expand gives the value as the full text has it. The result outlasts the outline.
 func (o *outline) expand(value gjson.Result) gjson.Result {
-	full := gjson.Parse(o.raw(value)) // which does not look inside an object or an array
-	full.Index = o.fullAt(value.Index)
-	return full
+	value.Str, value.Raw, value.Index = strings.Clone(o.text(value)), o.raw(value), o.fullAt(value.Index)
+	return value
 }
 
 func stringOf(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }

@@ -67,13 +67,11 @@ func (r *Request) ReplyBytes() int {
 }
 
 func (r *Request) embeddingBytes() int {
-	root := view(r.Body)
-	_, inputs, _ := readTexts(root.Get("input"), "input") // Parse has checked it
-	dimensions := min(cmp.Or(tokenCount(root.Get("dimensions")), assumedDimensions), 16*assumedDimensions)
-	if root.Get("encoding_format").Str == "base64" {
-		return inputs * dimensions * base64Bytes
+	dimensions := min(cmp.Or(tokenCount(r.field("dimensions")), assumedDimensions), 16*assumedDimensions)
+	if r.field("encoding_format").Str == "base64" {
+		return r.inputs * dimensions * base64Bytes
 	}
-	return inputs * dimensions * floatBytes
+	return r.inputs * dimensions * floatBytes
 }
 
 // KeptBytes is about what the answer holds.

@@ -8,9 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
-	"github.com/tidwall/pretty"
 
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 )
@@ -70,6 +68,7 @@ type Request struct {
 	// Received is the reasoning and then the content that a resuming client has, for ParseProgress.
 	Received string
 
+	members                  []rawMember
 	detailed, hidesReasoning bool
 	scores                   scores
 	// holdsText is whether a token's details can come apart from its text, as they do in a parser or before a stop string.
@@ -94,6 +93,8 @@ type Request struct {
 	// prompts share the Choices. readsOnly is set for a completion that asks for no token.
 	prompts   int
 	readsOnly bool
+	// inputs counts the texts to be embedded.
+	inputs int
 }
 
 // Parse is Chat.Parse.
@@ -152,7 +153,10 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	request.scores = readScores(top, request.detailed)
 	if top[ReceivedField].Exists() || top[ReceivedReasoningField].Exists() {
 		request.Body = append(openWithoutReceived(body), '}')
+		o = newOutline(request.Body)
+		defer o.release()
 	}
+	request.members = o.members()
 	if len(request.Body) > MaxBodyBytes {
 		return nil, tooLarge()
 	}
@@ -162,9 +166,9 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 func (r *Request) readInput(top Fields, o *outline) (prompt, *Error) {
 	switch r.Endpoint {
 	case Completions:
-		return r.readCompletion(top)
+		return r.readCompletion(top, o)
 	case Embeddings:
-		return r.readEmbedding(top)
+		return r.readEmbedding(top, o)
 	default:
 		if err := r.readCounts(top); err != nil {
 			return prompt{}, err
@@ -178,16 +182,6 @@ func (r *Request) streamsText() bool { return r.Stream && r.Continuable && !r.ho
 
 // trimMark drops a byte order mark.
 func trimMark(body []byte) []byte { return bytes.TrimPrefix(body, []byte("\ufeff")) }
-
-// Digest identifies the request whatever its spacing and field order, so that
-// an idempotency key which is reused for another request can be told from a repeat.
-func (r *Request) Digest() uint64 {
-	digest := uint64(r.Endpoint)
-	for key, value := range view(r.Body).ForEach {
-		digest += xxhash.Sum64(pretty.UglyInPlace([]byte(key.Raw + ":" + value.Raw)))
-	}
-	return digest
-}
 
 // Fields holds a request's top-level members by name.
 type Fields map[string]gjson.Result

@@ -20,7 +20,7 @@ type seamStops struct {
 	stoppedAt string
 }
 
-func (r *Request) stops() []string { return texts(view(r.Body).Get("[stop]|@flatten")) }
+func (r *Request) stops() []string { return texts(r.field("stop")) }
 
 // LongestStop is the length of the request's longest stop string.
 func (r *Request) LongestStop() (bytes int) {
@@ -32,7 +32,7 @@ func (r *Request) LongestStop() (bytes int) {
 
 // keepsStop reports whether the text includes its stop string, by vLLM's switch or SGLang's.
 func (r *Request) keepsStop() bool {
-	return view(r.Body).Get("include_stop_str_in_output").Bool() || view(r.Body).Get("no_stop_trim").Bool()
+	return r.field("include_stop_str_in_output").Bool() || r.field("no_stop_trim").Bool()
 }
 
 // cutAtStop returns the part of some new text that belongs to the answer.

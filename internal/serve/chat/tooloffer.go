@@ -17,9 +17,8 @@ type toolOffer struct {
 }
 
 func (r *Request) toolOffer() toolOffer {
-	root := view(r.Body)
-	tools := root.Get("tools")
-	return toolOffer{tools: tools.Array(), names: texts(tools.Get("#.function.name")), chosen: chosenTools(root.Get("tool_choice"))}
+	tools := r.field("tools")
+	return toolOffer{tools: tools.Array(), names: texts(tools.Get("#.function.name")), chosen: chosenTools(r.field("tool_choice"))}
 }
 
 func chosenTools(choice gjson.Result) []string {
@@ -27,7 +26,7 @@ func chosenTools(choice gjson.Result) []string {
 }
 
 func (r *Request) requiresCall() bool {
-	choice := view(r.Body).Get("tool_choice")
+	choice := r.field("tool_choice")
 	return choice.Str == "required" || choice.Get("function.name").Exists() || choice.Get("allowed_tools.mode").Str == "required"
 }
 

@@ -39,12 +39,12 @@ func llamaCompletion(body []byte) ([]byte, error) {
 
 // inEnginesTerms returns a request as this engine must get it, and what finds its stop strings if the engine is not to.
 func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, stops *stopFinder) {
+	if !e.madeBy(llamaCpp) {
+		return body, nil
+	}
 	namesStop := bytes.Contains(body, []byte(chat.NameStopField)) && gjson.GetBytes(body, chat.NameStopField).Bool()
 	if namesStop {
 		body, _ = sjson.DeleteBytes(body, chat.NameStopField) // the paths are well formed
-	}
-	if !e.madeBy(llamaCpp) {
-		return body, nil
 	}
 	body, _ = sjson.SetBytes(chat.WithPlainToolChoice(body), "timings_per_token", true) // its only way to give running token counts
 	request := gjson.ParseBytes(body)
