@@ -21,7 +21,7 @@ const (
 	// maxListItems is more events than an answer can keep.
 	maxListItems = chat.MaxAnswerBytes / 16
 	// A body up to this size is copied, which costs less than a second packet.
-	maxCopiedBytes = 16 << 10
+	maxCopiedBytes = 32 << 10
 )
 
 // MaxReplyBytes is the largest answer that can be sent in one piece. It holds 2,048 embeddings of 4,096 dimensions, as floats.

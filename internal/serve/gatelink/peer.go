@@ -100,10 +100,10 @@ func (s *Stream) ReadRest(forward *Forward) error {
 	if uint(forward.PackedBytes) > uint(commit.BodyBytes) {
 		return fmt.Errorf("%w: a body of %d bytes is compressed to %d", errMalformed, commit.BodyBytes, forward.PackedBytes)
 	}
-	commit.Body, commit.Text = make([]byte, cmp.Or(forward.PackedBytes, commit.BodyBytes)), make([]byte, forward.TextBytes)
-	_, err := io.ReadFull(s, commit.Body)
+	var err error
+	commit.Body, err = s.readBytes(cmp.Or(forward.PackedBytes, commit.BodyBytes))
 	if err == nil {
-		_, err = io.ReadFull(s, commit.Text)
+		commit.Text, err = s.readBytes(forward.TextBytes)
 	}
 	if err == nil && forward.PackedBytes > 0 {
 		commit.Body, err = unpack(commit.Body, commit.BodyBytes)

@@ -96,15 +96,6 @@ func (s *Stream) write(data []byte) error {
 	return nil
 }
 
-// expect makes room at once for data that will arrive in many parts.
-func (s *Stream) expect(bytes int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.closed {
-		s.unread.Grow(min(bytes, s.windowBytes))
-	}
-}
-
 // arrived runs on the link's reader, and only borrows data. It reports false if that overruns the window.
 func (s *Stream) arrived(data []byte) bool {
 	s.mu.Lock()

@@ -106,7 +106,7 @@ func (d *delivery) AwaitRoom(bytes int) bool {
 		return false
 	}
 	fits := d.charge.awaitPiece(d.ctx, bytes*d.to.copies())
-	if d.far {
+	if d.far || !d.request.Stream { // Nothing follows a whole answer, so the wider window cannot fill with more than was charged.
 		d.stream.Widen()
 	}
 	return fits
