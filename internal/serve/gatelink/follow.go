@@ -44,6 +44,9 @@ func (s *Stream) Follow(taker Taker) *Failure {
 		case err == nil && other != nil:
 			s.relay(other)
 		case err == nil && s.readPiece(k, payload):
+			if s.piece.Final && size <= largePieceBytes {
+				s.closeLater()
+			}
 			if !taker.Take(&s.piece) || s.piece.Final {
 				return nil
 			}

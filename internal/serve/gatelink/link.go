@@ -71,7 +71,9 @@ type link struct {
 	batch *Batch
 	// writes counts the times that the queue has been taken.
 	writes uint32
-	closed bool
+	// closesLeaveAt is the write that carries the last close that was put off.
+	closesLeaveAt uint32
+	closed        bool
 	// wrote is set until the next tick. asked is set from a stream's opening until the peer is
 	// heard, so that its silence is noticed even if the stream is closed.
 	wrote, asked bool

@@ -59,6 +59,21 @@ func (s *Stream) Close() {
 	})
 }
 
+// closeLater is Close for an exchange that is over. The peer hears of it with the link's next write or tick, which spares both ends a wake-up.
+func (s *Stream) closeLater() {
+	s.update(func() {
+		l := s.link
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !s.closed && !s.ended && !l.closed {
+			delete(l.streams, s.id)
+			l.enqueue(opClose, s.id, 0, nil)
+			l.closesLeaveAt = l.writes + 1
+		}
+		s.closed, s.unread = true, bytes.Buffer{}
+	})
+}
+
 // SetNeed gives the stream's part in reach.Traffic.NeedS, once its link has been silent for silentS.
 // Another goroutine calls it, until Close.
 func (s *Stream) SetNeed(needS func(silentS float64) float64) {

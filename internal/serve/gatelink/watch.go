@@ -55,6 +55,9 @@ func (l *link) tick(awakeTicks float64, strained, pressed bool, shared *reach.Sh
 	if l.pressed.Swap(pressed) != pressed && l.handle == nil && !l.closed {
 		l.enqueue(opPressure, 0, countOf(pressed), nil) // it leaves with the next frame
 	}
+	if l.closesLeaveAt == l.writes+1 {
+		l.push()
+	}
 	l.asked = l.asked && !traffic.Heard
 	owes := l.owes // a stream that needed no reply, or was closed before it, must not leave its router waiting
 	traffic.Busy = len(l.streams) > 0
