@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"sync"
+
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -35,7 +37,11 @@ func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *attempt.Proposal
 	if holdS := r.startS - g.Clock.NowS(); holdS > 0 {
 		g.Clock.Sleep(g.life, holdS)
 	}
-	g.follow(r, r.start(stream, commit))
+	rd, work := r.start(stream, commit)
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { g.follow(r, rd) })
+	work() // on this goroutine, whose stack has grown already
 }
 
 func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {

@@ -127,7 +127,8 @@ func (r *run) deliver(rd *reader, batch *gatelink.Batch) {
 	pending := &rd.pending
 	switch {
 	case rd.busy || !r.owes(rd):
-	case !rd.behind && !r.ended && rd.stream.SendNow(r.stamp(pending), batch):
+	case !rd.behind && r.failure == nil && rd.stream.SendNow(r.stamp(pending), batch):
+		rd.busy = r.ended
 		rd.reached(pending.Mark)
 		*pending = gatelink.Events{Bytes: pending.Bytes[:0], Text: pending.Text[:0], Mark: pending.Mark[:0]}
 	default:

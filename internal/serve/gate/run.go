@@ -74,8 +74,8 @@ type run struct {
 
 func (r *run) keyed() bool { return r.key != attempt.Key{} }
 
-// start begins the work, if the reservation still stands, and returns the committing router's reader.
-func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
+// start commits the run, if the reservation still stands. It returns the committing router's reader, and the work for the caller to do.
+func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader, work func()) {
 	request, rejection := commit.Endpoint.Parse(commit.Body)
 	var answer *chat.Answer
 	var from chat.Progress
@@ -100,15 +100,14 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) *reader {
 	}
 	if r.ended {
 		r.deliver(rd, nil)
-		return rd
+		return rd, func() {}
 	}
 	var ctx context.Context
 	ctx, r.stopEngine = context.WithCancel(r.in.gate.life)
 	r.answer, r.keptBytes = answer, len(commit.Body)+len(commit.Text)
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
 	call.MaxReplyBytes, call.Rank = r.in.gate.memory.maxReplyBytes, r.rank
-	go r.work(ctx, call)
-	return rd
+	return rd, func() { r.work(ctx, call) }
 }
 
 func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.Answer, chat.Progress, *chat.Error) {
