@@ -38,10 +38,7 @@ func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *attempt.Proposal
 		g.Clock.Sleep(g.life, holdS)
 	}
 	rd, work := r.start(stream, commit)
-	var following sync.WaitGroup
-	defer following.Wait()
-	following.Go(func() { g.follow(r, rd) })
-	work() // on this goroutine, whose stack has grown already
+	g.follow(r, rd, work)
 }
 
 func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
@@ -75,19 +72,24 @@ func (g *Gate) serveAttach(stream *gatelink.Stream, attach *attempt.Attach) {
 	_ = stream.Send(&reply) // follow notices a dead stream
 	if joined != nil {
 		g.metrics.attaches.Inc()
-		go r.send(joined)
-		g.follow(r, joined)
+		g.follow(r, joined, func() { r.send(joined) })
 	}
 }
 
 // follow keeps a reader until the router closes its stream. Waiting for that,
 // even after the last event, is how a draining gate knows that it arrived.
-func (g *Gate) follow(r *run, rd *reader) {
+// Meanwhile it does work, on the caller's goroutine, since a new one would have to grow as deep a stack again.
+func (g *Gate) follow(r *run, rd *reader, work func()) {
 	g.readers.Add(1)
-	defer g.readers.Add(-1)
-	rd.stream.Wait()
-	r.detach(rd)
-	if r.key.Shared() {
-		g.answers.prolong(g.Clock.NowS(), r)
-	}
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	waiting.Go(func() {
+		defer g.readers.Add(-1)
+		rd.stream.Wait()
+		r.detach(rd)
+		if r.key.Shared() {
+			g.answers.prolong(g.Clock.NowS(), r)
+		}
+	})
+	work()
 }

@@ -44,10 +44,11 @@ func (s *Stream) Follow(taker Taker) *Failure {
 		case err == nil && other != nil:
 			s.relay(other)
 		case err == nil && s.readPiece(k, payload):
-			if s.piece.Final && size <= largePieceBytes {
+			taken := taker.Take(&s.piece)
+			if s.piece.Final && size <= largePieceBytes { // a gate should soon be rid of a large one
 				s.closeLater()
 			}
-			if !taker.Take(&s.piece) || s.piece.Final {
+			if !taken || s.piece.Final {
 				return nil
 			}
 			s.tookPiece(k)

@@ -23,7 +23,7 @@ func (l *link) readLarge(reader *bufio.Reader, s *Stream, count int) error {
 	s.update(func() {
 		switch {
 		case s.closed:
-		case s.unread.Len()+count > s.windowBytes:
+		case s.unread.Len()+count > s.windowBytes+s.advancedBytes:
 			err = errProtocol
 		case s.unread.Len() == 0:
 			s.unread = *bytes.NewBuffer(data)
