@@ -57,6 +57,8 @@ type keepers struct {
 	// guestShare of the contexts are other sites'. Their leases have room for keepers of their own, so they push out none of this site's.
 	// comingShare is their share of the latest turns. That many more keepers are kept, since guests come all at once and cold.
 	guestShare, comingShare float64
+	// restGuestShare of the other work is guests'. It leaves the keepers' bound as it was, since guests get only the room that is to spare.
+	restGuestShare float64
 	// kept and rest are the recent requests with and without such a context.
 	kept, rest contextWork
 	aside      aside
@@ -105,7 +107,7 @@ func (k *keepers) wanted(profile *model.Profile, usable []*instance) float64 {
 	if keptTokens == 0 {
 		return 0
 	}
-	keptS, restS := k.kept.workS(profile), k.rest.workS(profile)
+	keptS, restS := k.kept.workS(profile), (1-k.restGuestShare)*k.rest.workS(profile)
 	count := max(keptTokens/(keeperFill*float64(profile.KVTokens)), keptS/drawS/keeperWork) * (1 + min(k.comingShare, mostGuestShare))
 	if restS > 0 {
 		use := (restS + keptS) / drawS / float64(max(len(usable), 1))

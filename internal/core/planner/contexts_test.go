@@ -74,13 +74,15 @@ func TestASlowKeeperGivesWayToAFastInstanceOnlyOutsideACut(t *testing.T) {
 }
 
 func TestABusyPoolSetsAsideOnlyAsManyKeepersAsTheirWorkFills(t *testing.T) {
-	wanted := func(use float64) float64 {
+	wanted := func(use, guestShare float64) float64 {
 		p := keeperPool()
 		tokens := use * 40 * drawS / p.Typical.PrefillS(1)
 		k := p.keepers
 		k.kept.prefillTokens, k.rest.prefillTokens, k.found.keptTokens = 0.06*tokens, 0.94*tokens, 20*float64(p.Typical.KVTokens)
+		k.restGuestShare, k.rest.prefillTokens = guestShare, k.rest.prefillTokens/(1-guestShare)
 		return k.wanted(&p.Typical, p.all)
 	}
-	assert.InDelta(t, 6, wanted(0.1), 0)
-	assert.InDelta(t, 2, wanted(0.5), 0)
+	assert.InDelta(t, 6, wanted(0.1, 0), 0)
+	assert.InDelta(t, 2, wanted(0.5, 0), 0)
+	assert.InDelta(t, 6, wanted(0.1, 0.8), 0, "guests' short requests take no keeper away")
 }

@@ -208,6 +208,8 @@ func (p *Planner) describeAway(pool *pool) {
 		contexts := ps.Arrivals[pool.ID].Contexts.shares(&pool.Profile)
 		pool.keepers.guestShare = contexts[report.Guest] + contexts[report.Neighbour]
 		pool.keepers.comingShare = kept[report.Guest] + kept[report.Neighbour]
+		plain := ps.Arrivals[pool.ID].Plain.shares(&pool.Profile)
+		pool.keepers.restGuestShare = plain[report.Guest] + plain[report.Neighbour]
 	}
 }
 
