@@ -49,6 +49,8 @@ type SiteOutline struct {
 	LimitKW   float64 `json:"limit_kw,omitempty"`
 	// Cache is of the turns that were served here, wherever they arrived. During is while any site had a command.
 	Cache *Cache `json:"cache,omitempty"`
+	// Uncalled is of the same traffic with no command, if that was played. Cache.Before has far fewer turns, and other ones.
+	Uncalled *Turns `json:"uncalled,omitempty"`
 
 	// Report is the site's own, which has a file of its own.
 	Report *Report `json:"-"`
@@ -232,6 +234,9 @@ func (s *Scorer) partEndS(o *order) float64 {
 func (f *FleetReport) CompareRelease(uncut *FleetReport) bool {
 	held := true
 	for i, site := range f.Sites {
+		if cache := uncut.Sites[i].Cache; cache != nil {
+			f.Sites[i].Uncalled = &cache.Before
+		}
 		if !site.Report.CompareRelease(uncut.Sites[i].Report) {
 			held = false
 			released := slices.DeleteFunc(slices.Clone(site.Report.Misses), func(miss Finding) bool { return miss.Kind != BadRelease })

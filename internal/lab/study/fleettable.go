@@ -15,16 +15,18 @@ import (
 func WriteFleetChecks(out io.Writer, reports []*score.FleetReport) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "scenario\tseed\tbroke\trefused\tlate\tsent away\twaited\texpired\tof limit\thits all/worst\t"+
-		"area\tbaseline\toffered\tsteps asked, kW\tenough for\tmet\trebound")
+		"area\tbaseline\toffered\tsteps asked, kW\tenough for\tmet\trebound\thits against uncalled")
 	for _, f := range reports {
 		n := &f.Requests
 		start := fmt.Sprintf("%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%s\t%s",
-			f.Run.Scenario, f.Run.Seed, brokenText(f.Violations), n.Refused, n.Late, n.SentAway, n.Waited, n.Expired, limitText(f), hitsText(f))
+			f.Run.Scenario, f.Run.Seed, brokenText(f.Violations), n.Refused, n.Late, n.SentAway, n.Waited, n.Expired, limitText(f),
+			hitsText(f, func(site score.SiteOutline) *score.Turns { return &site.Cache.Before }))
+		againstUncalled := hitsText(f, func(site score.SiteOutline) *score.Turns { return site.Uncalled })
 		if len(f.Areas) == 0 {
-			fmt.Fprintln(table, start+strings.Repeat("\t-", 7))
+			fmt.Fprintln(table, start+strings.Repeat("\t-", 8))
 		}
 		for _, area := range f.Areas {
-			fmt.Fprintf(table, "%s\t%s\n", start, areaText(f, area))
+			fmt.Fprintf(table, "%s\t%s\t%s\n", start, areaText(f, area), againstUncalled)
 		}
 	}
 	_ = table.Flush()
@@ -77,11 +79,15 @@ func limitText(f *score.FleetReport) string {
 }
 
 // hitsText is how many points long turns' cache hits changed in the call: at all the receivers together, and at the worst.
-func hitsText(f *score.FleetReport) string {
+func hitsText(f *score.FleetReport, normalAt func(score.SiteOutline) *score.Turns) string {
 	sum, turns, worst := 0.0, 0.0, math.Inf(1)
 	for _, site := range f.Sites {
-		if c := site.Cache; c != nil && site.Guests > 0 && len(site.Report.Commands) == 0 && min(c.Before.Long, c.During.Long) > 0 {
-			points := 100 * (c.During.LongHitShare - c.Before.LongHitShare)
+		c := site.Cache
+		if c == nil || site.Guests == 0 || len(site.Report.Commands) > 0 {
+			continue
+		}
+		if normal := normalAt(site); normal != nil && min(normal.Long, c.During.Long) > 0 {
+			points := 100 * (c.During.LongHitShare - normal.LongHitShare)
 			sum, turns, worst = sum+points*float64(c.During.Long), turns+float64(c.During.Long), min(worst, points)
 		}
 	}
