@@ -2,8 +2,12 @@ package admit
 
 import "github.com/ebbgate/ebbgate/internal/core/plan"
 
-// keepsFromGuest reports whether a request from another site would take room that this site's own need as a last resort.
-// A guest that fits in no lane can still go elsewhere, so it gets only an instance that is roomy.
+// keepsFromGuest reports whether a request from another site would take room that this site's own may need. A guest can still go elsewhere.
+// So it gets no instance that is busy with prompts, which a burst uses up first, and beyond its lanes it gets only a roomy one.
+// A turn at its home is exempt, since it would add far more work at any other instance.
 func (a *Account) keepsFromGuest(proposal *Proposal) bool {
-	return proposal.Guest && proposal.Overflow && !proposal.Home && float64(a.Load()) > roomyShare*float64(plan.FullLoad)
+	if !proposal.Guest || proposal.Home {
+		return false
+	}
+	return a.promptLoad() > busyPromptLoad || proposal.Overflow && float64(a.Load()) > roomyShare*float64(plan.FullLoad)
 }

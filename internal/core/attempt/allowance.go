@@ -3,6 +3,7 @@ package attempt
 import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -30,15 +31,21 @@ func (r *Request) useOf(p *peer) *leaseUse {
 	return p.uses[len(p.uses)-1]
 }
 
-// allows reports whether any of the allowance is left. So a request of any size can start, and later ones pay for it.
-func (u *leaseUse) allows(nowS float64, allowance plan.Work, moved bool) bool {
-	if nowS >= u.untilS {
-		u.used, u.untilS = plan.Work{}, nowS+plan.PeriodS
+// fitsLease reports whether any of the allowance is left. So a request of any size can start, and later ones pay for it.
+func (r *Request) fitsLease(p *peer, allowance plan.Allowance, moved bool) bool {
+	u := r.useOf(p)
+	if r.nowS >= u.untilS {
+		u.used, u.untilS = plan.Work{}, r.nowS+plan.PeriodS
 	}
 	if moved {
 		return u.used.MovedS < allowance.MovedS
 	}
-	return u.used.NewS < allowance.NewS
+	return u.used.NewS < allowance.NewS || allowance.LongTurns && r.longTurn()
+}
+
+func (r *Request) longTurn() bool {
+	profile := r.router.profileOf(r.Class.Pools[0])
+	return r.Returning && profile != nil && prefix.Long(profile, r.PromptTokens)
 }
 
 // charge is what a request has cost a lease.

@@ -13,7 +13,7 @@ import (
 
 func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
 	s := newSender()
-	s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: plan.Work{NewS: 1e-6}})
+	s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: plan.Allowance{NewS: 1e-6}})
 	first := s.begin(anywhere)
 	require.Equal(t, east.Site, first.Site(), "any allowance is enough for one request")
 	second := s.begin(anywhere)
@@ -32,7 +32,7 @@ func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
 
 func TestMovedAnswersHaveAnAllowanceOfTheirOwn(t *testing.T) {
 	s := newSender()
-	s.sendAway(0, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: plan.Work{MovedS: 1e-6}})
+	s.sendAway(0, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: plan.Allowance{MovedS: 1e-6}})
 	move := func() attempt.State {
 		r := s.begin(anywhere)
 		s.reply(r, fleet.Admitted)

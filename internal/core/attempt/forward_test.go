@@ -22,7 +22,7 @@ var (
 )
 
 // ample is an allowance that no test uses up.
-var ample = plan.Work{NewS: 1e9, MovedS: 1e9}
+var ample = plan.Allowance{NewS: 1e9, MovedS: 1e9}
 
 const peerTripS = 0.04
 

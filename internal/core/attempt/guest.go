@@ -111,7 +111,7 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 	switch allowance, granted := rt.held.Hosts(r.nowS, r.Class.Pools[0])[from]; {
 	case !granted:
 		return fleet.RefusedClosed, "this site grants " + from + " no room now"
-	case !r.useOf(sender).allows(r.nowS, allowance, f.owed()):
+	case !r.fitsLease(sender, allowance, f.owed()):
 		return fleet.RefusedBatch, ""
 	default:
 		return fleet.Admitted, ""

@@ -64,7 +64,7 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 			continue
 		}
 		leasedShare += float64(lease.Share)
-		if !r.useOf(p).allows(r.nowS, lease.Allowance, r.standing >= committed) {
+		if !r.fitsLease(p, lease.Allowance, r.standing >= committed) {
 			continue
 		}
 		if cost := -math.Log(1-unit(scramble(r.draw^p.hash))) / float64(lease.Share); cost < best {

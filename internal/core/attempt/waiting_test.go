@@ -115,7 +115,7 @@ func TestAWaitRunsOutByTheTimeSinceTheFirstTry(t *testing.T) {
 func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 	s := newWaitingSite(heldBack)
 	s.SetPeers(south, []fleet.Location{east})
-	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Leases: []plan.Lease{{Site: east.Site, Share: 0.5, ForS: 4, Allowance: plan.Work{NewS: 50e-6}}}}}
+	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Leases: []plan.Lease{{Site: east.Site, Share: 0.5, ForS: 4, Allowance: plan.Allowance{NewS: 50e-6}}}}}
 	bound := s.send("a", attempt.Spec{MayWaitS: 5})
 	var requests, forwarded []*attempt.Request
 	for range 100 {

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// New requests may run burstS ahead of a lease's rate, so that ordinary noise moves no conversation.
-	burstS = 2.0
+	// New requests may run burstS ahead of a lease's rate, since more would fill a receiver's pool. Noise can pass that,
+	// so long conversations may run longTurnsBurstS ahead. Other requests then pay for them.
+	burstS, longTurnsBurstS = 2.0, 6.0
 	// Moved answers come all at once, and have a reserve of their own. It holds reserveS of the rate, which is about the work
 	// that the lease keeps running. It refills at refillShare of the rate, out of the room that a granter leaves ungranted.
 	reserveS, refillShare = 20.0, 0.1
@@ -37,7 +38,7 @@ func (b *Budget) Charge(work plan.Work) {
 }
 
 // Allow lets elapsedS pass at a rate of perS, and returns what each of so many routers may then start in a plan.PeriodS.
-func (b *Budget) Allow(elapsedS, perS float64, routers int) plan.Work {
+func (b *Budget) Allow(elapsedS, perS float64, routers int) plan.Allowance {
 	b.newS, b.movedS = max(b.newS-perS*elapsedS, 0), max(b.movedS-refillShare*perS*elapsedS, 0)
 	if b.Granted {
 		perS *= granterSlack
@@ -46,7 +47,10 @@ func (b *Budget) Allow(elapsedS, perS float64, routers int) plan.Work {
 	// each has half of an even part, because two plans go out before their use is reported.
 	even := float64(max(routers, 1))
 	parts := numeric.Between(math.Sqrt(even), 2*even, numeric.Ratio(b.newS, burstS*perS))
-	return plan.Work{NewS: float32(max(burstS*perS-b.newS, 0) / parts), MovedS: float32(max(reserveS*perS-b.movedS, 0) / even)}
+	return plan.Allowance{
+		NewS: float32(max(burstS*perS-b.newS, 0) / parts), MovedS: float32(max(reserveS*perS-b.movedS, 0) / even),
+		LongTurns: b.newS < longTurnsBurstS*perS,
+	}
 }
 
 // Load is what a peer's lease has room for in a pool.

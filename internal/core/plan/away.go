@@ -28,8 +28,16 @@ type Lease struct {
 	Share float32
 	// ForS is how long it lasts, from when the plan was made.
 	ForS float32
-	// Allowance is what each router may send under it in one PeriodS, whatever the shares say.
-	Allowance Work
+	// Allowance holds whatever the shares say.
+	Allowance Allowance
+}
+
+// Allowance is the Work that each router may start under a lease in one PeriodS.
+type Allowance struct {
+	_            struct{} `cbor:",toarray"`
+	NewS, MovedS float32
+	// LongTurns lets later turns of long conversations go beyond NewS. At any other site their contexts would be read again.
+	LongTurns bool
 }
 
 // Work is engine time under a lease: that of new requests, and that of moved answers.
@@ -43,8 +51,8 @@ func (w *Work) Add(other Work, times float32) {
 	w.NewS, w.MovedS = w.NewS+times*other.NewS, w.MovedS+times*other.MovedS
 }
 
-// Hosted lists, for each pool, the sites that have been granted room in it, with what each router may take from them in one PeriodS.
-type Hosted map[fleet.Pool]map[string]Work
+// Hosted lists, for each pool, the sites that have been granted room in it.
+type Hosted map[fleet.Pool]map[string]Allowance
 
 // Sends reports whether any new request leaves. Otherwise the leases serve only requests that find no room at home.
 func (a *Away) Sends() bool { return a != nil && (a.Share+a.ContextShare > 0 || a.Nearby.Sends()) }
@@ -76,7 +84,7 @@ func (h Held) Away(pool fleet.Pool) *Away {
 }
 
 // Hosts lists the sites whose requests a pool takes. With no leader to watch the site's limits, it takes none.
-func (h Held) Hosts(nowS float64, pool fleet.Pool) map[string]Work {
+func (h Held) Hosts(nowS float64, pool fleet.Pool) map[string]Allowance {
 	if h.Unsteered(nowS) {
 		return nil
 	}

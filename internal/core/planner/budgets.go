@@ -40,11 +40,11 @@ func (b *budgets) hear(nowS float64, router string, told *report.Fleet) {
 }
 
 // allowance is each router's under a lease for some load. Call it once for each plan.
-func (p *Planner) allowance(name report.Lease, load forecast.Load) plan.Work {
+func (p *Planner) allowance(name report.Lease, load forecast.Load) plan.Allowance {
 	b, perS := &p.peers.budgets, p.work(name.Pool, load)
 	if perS == 0 {
 		delete(b.byLease, name)
-		return plan.Work{}
+		return plan.Allowance{}
 	}
 	if b.byLease[name] == nil {
 		b.byLease[name] = &lease.Budget{Granted: name.Granted}
@@ -70,12 +70,12 @@ func (p *Planner) planAllowances(nowS float64, pool *pool, hosted plan.Hosted) {
 			leases[at].Allowance = p.allowance(report.Lease{Site: held.Site, Pool: pool.name}, load)
 		}
 	}
-	allowances := map[string]plan.Work{}
+	allowances := map[string]plan.Allowance{}
 	for _, other := range ps.others {
 		load, known := ps.granter.InForce(nowS, other.Site, pool.name)
 		allowance := p.allowance(report.Lease{Site: other.Site, Pool: pool.name, Granted: true}, load)
 		if !known { // until the peer's next ask, only its own leader keeps count
-			allowances[other.Site] = plan.Work{NewS: math.MaxFloat32, MovedS: math.MaxFloat32}
+			allowances[other.Site] = plan.Allowance{NewS: math.MaxFloat32, MovedS: math.MaxFloat32}
 		} else if load.Requests > 0 {
 			allowances[other.Site] = allowance
 		}

@@ -42,16 +42,29 @@ func busyFleet(t *testing.T, events ...string) *scenario.MultiSite {
 
 func fleetOf(t *testing.T, site string, events ...string) *scenario.MultiSite {
 	t.Helper()
-	dir := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(site), 0o600))
-	text := fmt.Sprintf(`duration_s: 170
+	return readFleet(t, site, fmt.Sprintf(`duration_s: 170
 sites:
   - {name: south-1, area: south, scenario: site.yaml}
   - {name: south-2, area: south, scenario: site.yaml}
   - {name: east-1, area: east, scenario: site.yaml, limit_kw: 205}
   - {name: west-1, area: west, scenario: site.yaml, limit_kw: 205}
 round_trip_ms: {south: {south: 5, east: 35, west: 50}, east: {west: 70}}
-events: [%s]`, strings.Join(events, ", "))
+events: [%s]`, strings.Join(events, ", ")))
+}
+
+// pairOf is two like sites in different areas, with no limits.
+func pairOf(t *testing.T, site string, durationS int, events ...string) *scenario.MultiSite {
+	t.Helper()
+	return readFleet(t, site, fmt.Sprintf(`duration_s: %d
+sites: [{name: south-1, area: south, scenario: site.yaml}, {name: east-1, area: east, scenario: site.yaml}]
+round_trip_ms: {south: {east: 35}}
+events: [%s]`, durationS, strings.Join(events, ", ")))
+}
+
+func readFleet(t *testing.T, site, text string) *scenario.MultiSite {
+	t.Helper()
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(site), 0o600))
 	m, err := scenario.ReadMultiSite(strings.NewReader(text), dir)
 	require.NoError(t, err)
 	return m

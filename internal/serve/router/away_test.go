@@ -346,4 +346,4 @@ func TestAnEditOfAPeersEntryMovesNoAnswer(t *testing.T) {
 }
 
 // ample is an allowance that no test uses up.
-var ample = plan.Work{NewS: 1e9, MovedS: 1e9}
+var ample = plan.Allowance{NewS: 1e9, MovedS: 1e9}

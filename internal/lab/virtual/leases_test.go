@@ -1,0 +1,23 @@
+package virtual_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+func TestAReceiverTakesASurgeSteadilyAndKeepsRoomForItsOwn(t *testing.T) {
+	t.Parallel()
+	flexible := strings.NewReplacer("rate: 90", "rate: 120", "large: 0.8, small: 0.2, flex: 0", "large: 0.6, small: 0.2, flex: 0.2")
+	m := pairOf(t, flexible.Replace(busySite), 75, "{at_s: 40, site: south-1, curtail: {cut_kw: 52, for_s: 90}}", "{at_s: 52, site: south-1, surge: 4}")
+	report := playFleet(t, m, "", virtual.Options{})
+	t.Log(report.Summary())
+	assert.True(t, report.Sites[1].Passed)
+	assert.Zero(t, report.Sites[1].Report.Requests.Refused+report.Requests.Late)
+	assert.NotContains(t, report.Summary(), string(score.OverLease))
+	assert.Less(t, report.Requests.Refused, 150, "a receiver that shuts guests out for seconds at a time leaves about 400")
+}
