@@ -60,7 +60,6 @@ type pool struct {
 	heirs            heirs
 	fullness         fullness
 	popularity       popularity
-	strata           strata
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64
 	// revisions are those by which its instances were last marked as canaries.

@@ -101,7 +101,6 @@ const (
 	fromIdle
 	fromSolo
 	fromOpening
-	fromStratum
 	fromOwnLane
 	fromOtherLane
 	fromOverflow
@@ -115,7 +114,7 @@ var sources = slices.Concat(
 	slices.Repeat([]source{fromCanary}, canaryProposals),
 	slices.Repeat([]source{fromNewHome}, 4),
 	slices.Repeat([]source{fromIdle}, 3),
-	[]source{fromSolo, fromSolo, fromOpening, fromOpening, fromStratum},
+	[]source{fromSolo, fromSolo, fromOpening, fromOpening},
 	slices.Repeat([]source{fromOwnLane}, 6),
 	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort, fromAvoided},
 )
@@ -316,8 +315,6 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		return s.takeSolo(nowS, &l.byRole[plan.Solo])
 	case fromOpening:
 		return s.fromGroup(nowS, l.byRole[role])
-	case fromStratum:
-		return s.fromStratum(nowS, l, role)
 	case fromOwnLane:
 		return s.fromLane(nowS, l, role)
 	case fromOtherLane:
