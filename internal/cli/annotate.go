@@ -16,6 +16,7 @@ func newAnnotate() *cobra.Command {
 		Short:   "Keep the annotations of a Helm release's pods up to date",
 		Long: `Tell gates their nodes' labels, mark busy engine pods so that Kubernetes removes
 idle ones first, and make kubelets deliver a changed config or key at once.
+When a controller's node is lost, delete its pod by force, so that it is replaced.
 The Helm chart runs this. No other part of Ebbgate calls the Kubernetes API.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

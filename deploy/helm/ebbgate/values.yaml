@@ -125,7 +125,8 @@ observer:
     requests: {cpu: 500m, memory: 512Mi}
     limits: {memory: 2Gi}
 
-# It gives gates their nodes' labels, has idle pods removed first, and hurries changed keys to routers. It may patch any pod in the namespace.
+# It gives gates their nodes' labels, has idle pods removed first, hurries changed keys to routers, and has a controller on a lost node replaced.
+# It may patch any pod in the namespace, and delete the controllers' pods.
 annotator:
   image: ""
   # With 0, the chart asks for no right to the Kubernetes API.

@@ -1,5 +1,5 @@
-// Package annotate is the one part of Ebbgate that calls the Kubernetes API. It only sets annotations on the pods of one Helm release.
-// It keeps no state, and each annotation follows from what it sees now, so several copies may run at once.
+// Package annotate is the one part of Ebbgate that calls the Kubernetes API. It sets annotations on the pods of one Helm release,
+// and frees those of its controllers from lost nodes. It keeps no state, and each act follows from what it sees now, so several copies may run at once.
 package annotate
 
 import (
@@ -104,6 +104,12 @@ func (a *Annotator) Run(ctx context.Context) {
 		a.apply(ctx, fileChanges(withRole(pods, "router", "controller"), version))
 		version = a.filesVersion()
 		a.apply(ctx, labelChanges(withRole(pods, "gate"), a.nodes.snapshot(), a.NodeLabels))
+		for _, pod := range stranded(pods, a.Clock.UTC()) {
+			a.Log.Warn("deleting a controller's pod by force, since its node does not answer", "pod", pod.Name)
+			if err := a.API.forceDelete(ctx, pod); err != nil && ctx.Err() == nil {
+				a.Log.Warn("cannot delete the pod", "error", err)
+			}
+		}
 	})
 }
 

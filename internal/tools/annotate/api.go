@@ -20,14 +20,14 @@ import (
 
 const (
 	accountDir   = "/var/run/secrets/kubernetes.io/serviceaccount/"
-	patchTimeout = 5 * time.Second
+	writeTimeout = 5 * time.Second
 	// watchTimeout bounds how long a connection that has died in silence can hide changes.
 	watchTimeout = 2 * time.Minute
 	// metadataOnly keeps a secret's contents, and a node's long status, at the server.
 	metadataOnly = "application/json;as=PartialObjectMetadata;g=meta.k8s.io;v=v1"
 )
 
-// API is a Kubernetes API server. Only two of its calls are needed, which does not justify client-go: see journal/on-kubernetes.md.
+// API is a Kubernetes API server. Only three of its calls are needed, which does not justify client-go: see journal/on-kubernetes.md.
 type API struct {
 	URL, Namespace string
 	// TokenFile is read for each call, since kubelets rotate it.
@@ -57,7 +57,10 @@ func (a *API) call(ctx context.Context, method, path, accept string, body []byte
 	if err != nil {
 		return nil, err
 	}
-	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Accept": {accept}, "Content-Type": {"application/merge-patch+json"}}
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Accept": {accept}, "Content-Type": {"application/json"}}
+	if method == http.MethodPatch {
+		request.Header.Set("Content-Type", "application/merge-patch+json")
+	}
 	response, err := a.Client.Do(request)
 	if err != nil {
 		return nil, err
@@ -71,15 +74,23 @@ func (a *API) call(ctx context.Context, method, path, accept string, body []byte
 	return response.Body, nil
 }
 
+// annotate and forceDelete give the pod's uid, which keeps them from a later pod of the same name.
 func (a *API) annotate(ctx context.Context, c change) error {
-	ctx, cancel := context.WithTimeout(ctx, patchTimeout)
+	return a.write(ctx, http.MethodPatch, c.pod, map[string]any{"metadata": map[string]any{"uid": c.pod.UID, "annotations": map[string]string{c.key: c.value}}})
+}
+
+func (a *API) forceDelete(ctx context.Context, pod metadata) error {
+	return a.write(ctx, http.MethodDelete, pod, map[string]any{"gracePeriodSeconds": 0, "preconditions": map[string]string{"uid": pod.UID}})
+}
+
+func (a *API) write(ctx context.Context, method string, pod metadata, fields map[string]any) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	// The uid keeps the patch from a later pod of the same name, which may be on another node.
-	patch, err := json.Marshal(map[string]any{"metadata": map[string]any{"uid": c.pod.UID, "annotations": map[string]string{c.key: c.value}}})
+	body, err := json.Marshal(fields)
 	if err != nil {
 		return err
 	}
-	reply, err := a.call(ctx, http.MethodPatch, "namespaces/"+a.Namespace+"/pods/"+c.pod.Name, metadataOnly, patch)
+	reply, err := a.call(ctx, method, "namespaces/"+a.Namespace+"/pods/"+pod.Name, metadataOnly, body)
 	if err != nil {
 		return err
 	}
@@ -89,8 +100,10 @@ func (a *API) annotate(ctx context.Context, c change) error {
 }
 
 type metadata struct {
-	Name, UID, ResourceVersion, DeletionTimestamp string
-	Labels, Annotations                           map[string]string
+	Name, UID, ResourceVersion string
+	// DeletionTimestamp is when the grace period of a deleted pod ends.
+	DeletionTimestamp   time.Time
+	Labels, Annotations map[string]string
 }
 
 // object has what is needed of a pod, a node, a config map or a secret.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// filesKey is read by nobody. Any change to a pod makes its kubelet refresh its volumes, which otherwise takes up to 90 s.
 	filesKey = "ebbgate/files-version"
 	costKey  = "controller.kubernetes.io/pod-deletion-cost"
+	// reportWithin is how long a live node takes to say that it has killed a pod.
+	reportWithin = 5 * time.Second
 )
 
 // change sets one annotation of one pod.
@@ -28,8 +31,22 @@ type change struct {
 // withRole lists the pods that have one of the roles and a node, and are not being deleted.
 func withRole(pods map[string]object, roles ...string) (found []object) {
 	for _, name := range slices.Sorted(maps.Keys(pods)) {
-		if pod := pods[name]; slices.Contains(roles, pod.Metadata.Labels[roleLabel]) && pod.Spec.NodeName != "" && pod.Metadata.DeletionTimestamp == "" {
+		if pod := pods[name]; slices.Contains(roles, pod.Metadata.Labels[roleLabel]) && pod.Spec.NodeName != "" && pod.Metadata.DeletionTimestamp.IsZero() {
 			found = append(found, pod)
+		}
+	}
+	return found
+}
+
+// stranded lists the controllers' pods that were deleted, and whose grace period has ended with no word from their node.
+// Their StatefulSet would wait for that node for ever.
+//
+// Deleting such a pod by force is safe even if it still runs, because its claim stays. Its successor needs the same volume,
+// which one node mounts at a time and one process locks, and a controller cannot vote or confirm a record without writing to it.
+func stranded(pods map[string]object, now time.Time) (found []metadata) {
+	for _, pod := range pods {
+		if m := pod.Metadata; m.Labels[roleLabel] == "controller" && !m.DeletionTimestamp.IsZero() && now.Sub(m.DeletionTimestamp) > reportWithin {
+			found = append(found, m)
 		}
 	}
 	return found

@@ -2,6 +2,7 @@ package annotate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -36,4 +37,16 @@ func TestCostsThatAreFurthestOffChangeFirst(t *testing.T) {
 	}
 	answers := map[string]uint{"new and idle": 0, "emptied": 0, "packed": 38, "a little busier": 15}
 	assert.Equal(t, []string{"packed: 3", "emptied: 0"}, summary(costChanges(gates, answers)))
+}
+
+func TestOnlyAControllerThatOutstaysItsGracePeriodIsStranded(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	pod := func(role string, graceEnds time.Time) object {
+		return object{Metadata: metadata{Labels: map[string]string{roleLabel: role}, DeletionTimestamp: graceEnds}}
+	}
+	pods := map[string]object{
+		"running": pod("controller", time.Time{}), "stopping": pod("controller", now.Add(time.Second)), "just killed": pod("controller", now.Add(-time.Second)),
+		"lost": pod("controller", now.Add(-time.Minute)), "the site's own": pod("gate", now.Add(-time.Minute)),
+	}
+	assert.Equal(t, []metadata{pods["lost"].Metadata}, stranded(pods, now))
 }

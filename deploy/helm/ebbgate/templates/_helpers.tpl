@@ -39,6 +39,12 @@ annotations: {{ toJson (merge dict (default dict .own.podAnnotations) (default d
 {{- end }}
 {{- $_ := set $spec "securityContext" (merge dict (default dict .own.podSecurityContext) $security) }}
 {{- $given := pick .own "nodeSelector" "tolerations" "affinity" "topologySpreadConstraints" "priorityClassName" "runtimeClassName" "schedulerName" "serviceAccountName" }}
+{{- if has .role (list "controller" "router" "annotator") }}
+{{- /* These pods start in seconds, so they leave a lost node sooner than the usual 5 minutes. A toleration in the values comes first, and so prevails. */}}
+{{- range list "node.kubernetes.io/unreachable" "node.kubernetes.io/not-ready" }}
+{{- $_ := set $given "tolerations" (append (default list $given.tolerations) (dict "key" . "operator" "Exists" "effect" "NoExecute" "tolerationSeconds" 10)) }}
+{{- end }}
+{{- end }}
 {{- toYaml (mergeOverwrite $spec (default dict .defaults) $given) }}
 {{- end }}
 

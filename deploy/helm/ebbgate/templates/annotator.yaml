@@ -41,6 +41,13 @@ metadata:
   name: {{ $name }}
 rules:
   - {apiGroups: [""], resources: [pods], verbs: [watch, patch]}
+  - apiGroups: [""]
+    resources: [pods]
+    verbs: [delete]
+    resourceNames:
+      {{- range until (int .Values.controller.replicas) }}
+      - {{ $.Release.Name }}-controller-{{ . }}
+      {{- end }}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [{{ quote .Values.configMap }}], verbs: [watch]}
   - {apiGroups: [""], resources: [secrets], resourceNames: [{{ quote .Values.credentialsSecret }}], verbs: [watch]}
 ---
