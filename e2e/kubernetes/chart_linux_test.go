@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +41,7 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 		step("scaled engines down and routers up", s.scaleEnginesDown)
 		assert.GreaterOrEqual(t, step("scaled engines up", s.scaleEnginesUp), 0.9*cutKW, "pods that start must not dent the cut")
 		step("tried a canary", s.tryACanary)
+		s.traffic.awaitCallersKeys()
 		step("rolled out its revision", s.rollOutTheCanarysRevision)
 		step("lost a node", s.loseANode)
 		step("scaled routers down", s.scaleRoutersDown)
@@ -47,7 +49,8 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 		step("upgraded the chart", func() { s.upgrade("image: localhost/ebbgate:2") })
 
 		s.traffic.stop()
-		t.Logf("%d answers were whole, %d requests refused and %d lost", s.traffic.whole.Load(), s.traffic.refused.Load(), s.traffic.lost.Load())
+		t.Logf("%d answers were whole, %d requests refused and %d lost; %d had their callers' own keys",
+			s.traffic.whole.Load(), s.traffic.refused.Load(), s.traffic.lost.Load(), s.traffic.keyed.Load())
 		assert.Zero(t, s.traffic.lost.Load())
 		assert.Greater(t, s.traffic.whole.Load(), 1000*max(s.traffic.refused.Load(), 1))
 	})
@@ -150,17 +153,20 @@ func (s *site) addAndRevokeAKey() {
 	publish(false)
 }
 
-// busiestNode is the node with the most answers, of those that have a pod of some role.
-func (s *site) busiestNode(role string) (busiest string) {
+// busiestNode is the node with the most answers, of those that have a pod of each role.
+func (s *site) busiestNode(roles ...string) (busiest string) {
 	list, err := s.operator.Machines(s.t.Context())
 	require.NoError(s.t, err)
 	answers := map[string]int{}
 	for _, machine := range list.Machines {
 		answers[machine.Labels["node"]] += machine.Answers
 	}
-	for _, p := range s.pods("ebbgate/role=" + role) {
-		if answers[p.Spec.NodeName] >= answers[busiest] {
-			busiest = p.Spec.NodeName
+	for node := range s.nodes {
+		lacks := func(role string) bool {
+			return len(s.pods("ebbgate/role="+role+" --field-selector spec.nodeName="+node)) == 0
+		}
+		if answers[node] >= answers[busiest] && !slices.ContainsFunc(roles, lacks) {
+			busiest = node
 		}
 	}
 	s.t.Logf("%s has %d answers, and %s", busiest, answers[busiest],
@@ -175,17 +181,21 @@ func (s *site) drainANode() {
 	s.shell("kubectl uncordon %s", node)
 }
 
+// loseANode never tells Kubernetes that the node is off, as nobody would outside a cloud.
 func (s *site) loseANode() {
-	node := s.busiestNode("router")
+	node := s.busiestNode("router", "controller")
 	s.destroy(node)
 	for slot := range slotsPerNode {
 		response, err := http.Post(meterURL+"/power-off", "application/json", strings.NewReader(fmt.Sprintf(`{"machine": "%s-%d"}`, node, slot)))
 		require.NoError(s.t, err)
 		response.Body.Close()
 	}
-	// Kubernetes replaces a StatefulSet's pod only once it is told that the node is off, as a cloud's node controller would tell it.
 	s.await("kubectl wait --for condition=Ready=Unknown node/" + node)
-	s.shell("kubectl taint node %s node.kubernetes.io/out-of-service:NoExecute", node)
-	s.await("[ -z \"$(kubectl get pods --output name --field-selector spec.nodeName=" + node + ")\" ]")
+	s.eventually(func() error {
+		if controllers := s.pods("ebbgate/role=controller"); len(controllers) < len(controllerURLs()) {
+			return errors.New("the lost controller has not been replaced")
+		}
+		return nil
+	})
 	s.settle()
 }

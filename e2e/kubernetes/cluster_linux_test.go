@@ -25,13 +25,18 @@ const (
 
 // cluster is a running Kubernetes. Its processes end with the sandbox.
 type cluster struct {
-	t     *testing.T
-	dir   string
+	t       *testing.T
+	dir     string
+	cgroups cgroups
+	// nodes has those that are alive.
 	nodes map[string]*os.Process
 }
 
 func startCluster(t *testing.T, dir string) *cluster {
-	c := &cluster{t: t, dir: dir, nodes: map[string]*os.Process{}}
+	own, err := ownCgroups()
+	require.NoError(t, err)
+	require.NoError(t, own.delegate())
+	c := &cluster{t: t, dir: dir, cgroups: own, nodes: map[string]*os.Process{}}
 	c.write("resolv.conf", "nameserver "+hostAddress+"\nsearch default.svc.cluster.local\noptions ndots:3\n")
 	c.shell(`mount -t tmpfs tmpfs /run
 		mount --bind resolv.conf /etc/resolv.conf
@@ -89,7 +94,7 @@ conntrack: {maxPerCore: 0}`, c.dir))
 	c.write("Corefile", "cluster.local {\n bind 10.70.0.1\n kubernetes {\n  kubeconfig kubeconfig test\n }\n}\n")
 	c.shell("openssl req -x509 -newkey rsa:2048 -nodes -keyout api.key -out api.crt -subj /CN=api -addext subjectAltName=IP:10.70.0.1,IP:10.72.0.1")
 	c.start("etcd", "nice -n 19 etcd --data-dir /run/etcd")
-	// A lost node's pods are evicted after 20 s, where the defaults take 6 minutes. This etcd is too old for the watch cache.
+	// A lost node's engines are evicted after 20 s, where the defaults take 6 minutes. This etcd is too old for the watch cache.
 	c.start("kube-apiserver", `nice -n 19 kube-apiserver --etcd-servers http://127.0.0.1:2379 --watch-cache=false --advertise-address 10.70.0.1
 		--tls-cert-file api.crt --tls-private-key-file api.key --token-auth-file tokens.csv --authorization-mode RBAC
 		--service-account-issuer https://kubernetes.default.svc --service-account-key-file api.key --service-account-signing-key-file api.key
@@ -137,18 +142,17 @@ evictionHard: {memory.available: 1Mi}
 volumePluginDir: /var/lib/plugins`)
 	script, err := filepath.Abs("node")
 	require.NoError(c.t, err)
-	groups, err := newCgroups(name)
+	groups, err := c.cgroups.child(name)
 	require.NoError(c.t, err)
 
-	// The process gets its network first, and its other namespaces once it has a link and its cgroups.
-	command := slices.Concat(unshare, []string{script, strconv.Itoa(number), strconv.Itoa(nodeCount)}, groups.controllers())
-	command[slices.Index(command, "--net")] = "--cgroup"
-	node := c.logged(name, "sh", awaitingStdin(command)...)
+	// The process gets its network first, and goes on once it has a link and its standard input is closed.
+	args := slices.Concat([]string{"-c", `read -r _; exec "$@"`, "sh"}, unshare, groups.entering(),
+		[]string{"unshare", "--cgroup", script, strconv.Itoa(number), strconv.Itoa(nodeCount)}, groups.hierarchies())
+	node := c.logged(name, "sh", slices.DeleteFunc(args, func(arg string) bool { return arg == "--net" })...)
 	node.Dir, node.SysProcAttr = dir, &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	release, err := node.StdinPipe()
 	require.NoError(c.t, err)
 	require.NoError(c.t, node.Start())
-	require.NoError(c.t, groups.add(node.Process.Pid))
 	c.shell(`ip link add %s master nodes up type veth peer name eth0 netns %d
 		ip route add 10.71.%d.0/24 via 10.70.0.%d`, name, node.Process.Pid, number, 10+number)
 	release.Close()
@@ -159,6 +163,7 @@ volumePluginDir: /var/lib/plugins`)
 func (c *cluster) destroy(node string) {
 	c.shell("ip link delete %s", node)
 	require.NoError(c.t, c.nodes[node].Kill())
+	delete(c.nodes, node)
 }
 
 func (c *cluster) write(name, text string) {

@@ -3,6 +3,9 @@
 //	e2e/kubernetes/install DIR
 //	EBBGATE_KUBERNETES=DIR go test -v ./e2e/kubernetes
 //
-// It needs root, cgroup v1, iproute2 and nftables, and skips without them. The control plane, kubelets, kube-proxy, containerd, CoreDNS
-// and Helm are real. Engines and the meter are simulated, and the GPU exporter and the metrics adapter are fakes.
+// It needs root, cgroups, iproute2 and nftables, and skips without them. Where systemd owns the cgroups, run it under
+// `systemd-run --scope --property Delegate=yes`. With cgroup v2, the other processes of its cgroup move to a child while it runs.
+//
+// The control plane, kubelets, kube-proxy, containerd, CoreDNS and Helm are real.
+// Engines and the meter are simulated, and the GPU exporter and the metrics adapter are fakes.
 package kubernetes

@@ -27,7 +27,9 @@ type load struct {
 	whole, refused, lost atomic.Int64
 	// fromV2 counts the replies that name that revision.
 	fromV2 atomic.Int64
-	stop   func()
+	// keyed counts the requests with their caller's own key. A third have one, from when the new site first takes such a key.
+	keyed atomic.Int64
+	stop  func()
 }
 
 func startLoad(t *testing.T, key string, perS float64) *load {
@@ -39,13 +41,23 @@ func startLoad(t *testing.T, key string, perS float64) *load {
 	sending, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
+		for sending.Err() == nil && l.ask("is the key table open?", 1, option.WithHeader("Idempotency-Key", "first")) != nil {
+			time.Sleep(time.Second)
+		}
+		l.keyed.Add(1)
+	})
+	running.Go(func() {
 		dice := rand.New(rand.NewPCG(1, 1))
 		for number := 0; sending.Err() == nil; number++ {
 			tokens := 20 + dice.IntN(200)
 			if dice.IntN(20) == 0 { // these outlast a cut's deadline, and a stopping router's notice
 				tokens += 800
 			}
-			running.Go(func() { l.judge(l.ask(fmt.Sprint("question ", number), tokens)) })
+			var options []option.RequestOption
+			if number%3 == 0 && l.keyed.Load() > 0 {
+				options = append(options, option.WithHeader("Idempotency-Key", fmt.Sprint("order-", l.keyed.Add(1))))
+			}
+			running.Go(func() { l.judge(l.ask(fmt.Sprint("question ", number), tokens, options...)) })
 			time.Sleep(time.Duration(dice.ExpFloat64() * float64(time.Second) / perS))
 		}
 	})
@@ -57,14 +69,18 @@ func startLoad(t *testing.T, key string, perS float64) *load {
 	return l
 }
 
+func (l *load) awaitCallersKeys() {
+	require.Eventually(l.t, func() bool { return l.keyed.Load() > 0 }, patience, 100*time.Millisecond)
+}
+
 // ask returns nil if the answer is exactly the simulator's for the question.
-func (l *load) ask(question string, tokens int) error {
+func (l *load) ask(question string, tokens int, options ...option.RequestOption) error {
 	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
 	defer cancel()
 	var reply *http.Response
 	stream := l.client.Chat.Completions.NewStreaming(ctx,
 		openai.ChatCompletionNewParams{Model: "large", Messages: []openai.ChatCompletionMessageParamUnion{openai.UserMessage(question)}},
-		option.WithJSONSet("sim_output_tokens", tokens), option.WithJSONSet("sim_prompt_tokens", 500), option.WithResponseInto(&reply))
+		append(options, option.WithJSONSet("sim_output_tokens", tokens), option.WithJSONSet("sim_prompt_tokens", 500), option.WithResponseInto(&reply))...)
 	defer stream.Close()
 	var got, want strings.Builder
 	for stream.Next() {

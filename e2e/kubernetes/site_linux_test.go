@@ -144,12 +144,15 @@ type pod struct {
 	Status   struct{ PodIP string }
 }
 
+// pods leaves out those on lost nodes, which Kubernetes lists for ever.
 func (c *cluster) pods(selector string) map[string]pod {
 	var list struct{ Items []pod }
 	require.NoError(c.t, json.Unmarshal([]byte(c.shell("kubectl get pods --output json --selector %s", selector)), &list))
 	pods := map[string]pod{}
 	for _, p := range list.Items {
-		pods[p.Metadata.Name] = p
+		if p.Spec.NodeName == "" || c.nodes[p.Spec.NodeName] != nil {
+			pods[p.Metadata.Name] = p
+		}
 	}
 	return pods
 }
