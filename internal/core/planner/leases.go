@@ -105,7 +105,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		if size = pool.InstancesFor(asker.asked[pool.ID], pool.PackedS()); math.IsInf(size, 0) {
 			return 0, 0
 		}
-		return size, rooms[pool.ID]
+		return numeric.Ratio(size, p.servingShare(pool, demand)), rooms[pool.ID]
 	})
 	grant.Reason, grant.Mismatch = reason, reason
 	if ps.neighbourCuts(nowS) {
