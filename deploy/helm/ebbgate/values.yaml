@@ -67,6 +67,7 @@ router:
   # An HTTPRoute from your gateway to the routers. It may also have hostnames and filters.
   # httpRoute: {parentRefs: [{name: edge}]}
   # Writes /data/requests.csv, for `ebbgate offer`. It is off because nothing in the pod rotates the file: turn it on to bid, and move the file daily.
+  # It is lost with its pod. The image has no shell, so use `kubectl debug --target router` as user 65532, and read /proc/1/root/data/requests.csv.
   requestLog: false
   # More routers, as a StatefulSet. Each has a volume, on which its request log outlasts its pod, and needs a certificate in certificatesSecret.
   # The chart of 0.5.0 had only these.
@@ -81,7 +82,8 @@ gate:
   image: ""
   # A gate has the label `node`, and copies these from its node's labels when it starts, as in {rack: example.com/rack}.
   nodeLabels: {}
-  # The DCGM exporter of a pod's own node, such as "http://$(NODE_IP):9400/metrics". The config's `gpus` then count from 0 within the pod.
+  # The DCGM exporter of a pod's own node, run with --kubernetes, such as "http://$(NODE_IP):9400/metrics".
+  # The config's `gpus` then count from 0 within the pod.
   powerURL: ""
   resources:
     requests: {cpu: "1", memory: 512Mi}
@@ -111,6 +113,7 @@ machines: {}
 #    maxUnavailable: 10%
 
 # For each machine type, a patch that adds a gate to engine pods that are not this chart's. It may also have machineType, engines and revision.
+# With no revision, any change to the pods' template is a new one. Their disruption budget and autoscaler stay yours.
 attached: {}
 #  large-pod: {engineContainer: vllm}
 
