@@ -74,6 +74,7 @@ func (n *Node) noteState(served net.Conn, state http.ConnState) {
 	// An idle connection of HTTP/2 may have the end of its last reply in a buffer still.
 	if state == http.StateIdle && n.closesIdle.Load() && !c.multiplexed.Load() {
 		served.Close()
+		_ = c.CloseWrite() // Close may be waiting for an acknowledgement, and the client would reuse the connection meanwhile
 	}
 }
 
