@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"cmp"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,6 +11,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -42,13 +45,25 @@ func (w *needWatcher) Step(nowS float64, order *plan.Order) planner.Decision {
 
 // playSized plays a scenario's traffic on pools of some sizes, and calls its commitment if it has one.
 func playSized(t *testing.T, s scenario.Scenario, sizes poolSizes, commitmentKW float64) (report *score.Report, before, least poolSizes) {
+	return playSizedWithCanary(t, s, sizes, commitmentKW, 0)
+}
+
+// playSizedWithCanary gives a canary its weight's share of the large pool.
+func playSizedWithCanary(t *testing.T, s scenario.Scenario, sizes poolSizes, commitmentKW, weight float64) (report *score.Report, before, least poolSizes) {
+	revisions := map[record.Instance]string{}
+	for index := range int(math.Ceil(weight * float64(sizes.large))) {
+		revisions[record.Instance{Pool: larkspur.Large, Index: index}] = "@v2"
+	}
 	s.Fleet.Large, s.Fleet.Small, s.Fleet.Machines = sizes.large, sizes.small, min(s.Fleet.Machines, sizes.large)
 	s.CommitmentKW, s.DurationS, s.Events = &commitmentKW, sizedS, nil
 	if commitmentKW > 0 {
 		s.Events = load(t, "saving/committed", 1).Events
 		s.Events[0].Curtail.CutKW = commitmentKW
 	}
-	report, err := virtual.Run(t.Context(), &s, virtual.Options{Policy: virtual.Policy{NewPlanner: func(settings planner.Settings) virtual.Planner {
+	report, err := virtual.Run(t.Context(), &s, virtual.Options{Revisions: revisions, Policy: virtual.Policy{NewPlanner: func(settings planner.Settings) virtual.Planner {
+		if weight > 0 {
+			settings.Canaries = map[fleet.Pool]map[string]float64{fleet.Large: {"v2": weight}}
+		}
 		return &needWatcher{Planner: planner.New(settings), before: &before, least: &least}
 	}}})
 	require.NoError(t, err)
@@ -87,4 +102,16 @@ func TestACommitmentOutOfReachAsksOnlyForInstancesThatAddToTheOffer(t *testing.T
 	askedKW := offerKW(needed.large)
 	assert.Greater(t, askedKW/float64(needed.large), idleKW/2, "%v offer only %.0f kW", needed, askedKW)
 	assert.Greater(t, askedKW, 2.0/3*offerKW(2*needed.large), "more than %v would have added much", needed)
+}
+
+func TestTheSizeThatIsAskedForMakesUpForACanary(t *testing.T) {
+	t.Parallel()
+	const commitmentKW, weight = 40, 0.25
+	s := *load(t, "production", 0.05)
+	_, plain, _ := playSized(t, s, poolSizes{70, 18}, commitmentKW)
+	_, needed, _ := playSizedWithCanary(t, s, plain, commitmentKW, weight)
+	assert.Greater(t, needed.large, plain.large)
+	report, _, _ := playSizedWithCanary(t, s, needed, commitmentKW, weight)
+	assert.GreaterOrEqual(t, report.Commands[0].AvailableKW, float64(commitmentKW))
+	assert.True(t, report.Commands[0].Firm)
 }
