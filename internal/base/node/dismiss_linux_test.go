@@ -38,7 +38,9 @@ func TestAConnectionEndsWithItsLastReplyThoughTheClientIsSlowToAcknowledge(t *te
 	n.CloseIdle()
 	raw, err := client.(*net.TCPConn).SyscallConn()
 	require.NoError(t, err)
-	require.NoError(t, raw.Control(func(fd uintptr) { assert.NoError(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)) }))
+	require.NoError(t, raw.Control(func(fd uintptr) {
+		assert.NoError(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
+	}))
 	close(end)
 	_, err = io.ReadAll(response.Body)
 	require.NoError(t, err)
