@@ -41,6 +41,7 @@ func (a *Account) readsInTime(nowS float64, candidate *Ticket, lastResort bool) 
 	workOf := func(timeS float64) prefill { return prefill{int(timeS / a.profile.PrefillS(1)), timeS} }
 	p.owed = prefill{}.minus(workOf(a.observer.probablyDoneS()))
 	// Prompts are seldom all at their longest. A half-empty worker does not turn a client away for that.
+	// It chances no more on any one prompt than a deadline has to spare.
 	roomy := lastResort && a.observer.backlogS+float64(candidate.likelyS) < roomyShare*a.home.FirstS
 	behind, riskS := a.owed.plus(candidate.owed), float32(0)
 	for _, t := range a.tickets {
@@ -59,7 +60,7 @@ func (a *Account) readsInTime(nowS float64, candidate *Ticket, lastResort bool) 
 			return false
 		}
 		if p.owed = p.owed.plus(t.owed); roomy {
-			p.owed = p.owed.minus(workOf(t.doubtedS()))
+			p.owed = p.owed.minus(workOf(min(t.doubtedS(), deliveryS)))
 		}
 	}
 	if !lastResort {
