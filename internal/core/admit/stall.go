@@ -44,16 +44,18 @@ func (p pace) allowsOnRanks(nowS float64, candidate *Ticket, padded prefill) boo
 	a := p.account
 	a.stepTo(nowS)
 	holdings := a.holdings()
+	started, held := a.stalls(holdings)
+	_, startedWithoutS := p.span(&started)
+	_, heldWithoutS := p.span(&held)
 	holdings[candidate.rank].owe(padded, candidate.held(nowS))
-	var started, held stall
-	for rank, h := range holdings {
-		done := a.done(rank, &h)
-		started.add(rank, h.started.minus(done))
-		held.add(rank, h.held)
-		holdings[rank] = holding{started: prefill{}.minus(done)} // from here on it counts what is ahead of each prompt
+	started, held = a.stalls(holdings)
+	for rank, h := range holdings { // from here on they count what is ahead of each prompt
+		holdings[rank] = holding{started: prefill{}.minus(a.done(rank, &h))}
 	}
 	startedSteps, startedS := p.span(&started)
 	heldSteps, heldS := p.span(&held)
+	// A prompt that is read while another rank reads a longer one, or by a worker, holds up nobody.
+	harmless := candidate.handed || startedS+heldS <= startedWithoutS+heldWithoutS && candidate.riskS == 0
 	startedS += p.slowdown * max(p.owed.s-a.owed.s, 0) // what a miss or a surprise would add
 	restS := max(max(a.lockstep.roundS, candidate.StartS())-nowS-startedS, 0)
 	allSteps := startedSteps + math.Floor(restS/p.stepS) + heldSteps
@@ -79,5 +81,16 @@ func (p pace) allowsOnRanks(nowS float64, candidate *Ticket, padded prefill) boo
 		ownSteps := p.steps(ahead.started)
 		return startedEndS <= dueS+(startedSteps-ownSteps)*stepWorthS && heldEndS <= dueS+(allSteps-ownSteps)*t.perTokenS
 	}
-	return !slices.ContainsFunc(a.tickets, func(t *Ticket) bool { return !onTime(t) }) && onTime(candidate)
+	madeLate := func(t *Ticket) bool { return !onTime(t) && !harmless } // onTime also counts what is ahead of the candidate
+	return !slices.ContainsFunc(a.tickets, madeLate) && onTime(candidate)
+}
+
+// stalls returns those of the prompts that have started, and of those that wait for a round.
+func (a *Account) stalls(holdings []holding) (started, held stall) {
+	for rank := range holdings {
+		h := &holdings[rank]
+		started.add(rank, h.started.minus(a.done(rank, h)))
+		held.add(rank, h.held)
+	}
+	return started, held
 }
