@@ -102,13 +102,21 @@ func (m *room) enter(e *record.Engine) engineRun {
 		return run
 	}
 	l.ownS += m.run.Physics[e.Pool].PrefillMs(0, e.PromptTokens) / 1000
-	ranks := scenario.Fleet{Large: m.run.Instances[larkspur.Large], Group: m.run.Group, Prefill: m.run.Prefill}.RanksAt(e.Pool, e.Index)
-	for rank := range ranks {
-		heldUp := &m.loads[e.Pool][e.Index-e.Index%ranks+rank]
-		heldUp.advance(e.AtS)
-		heldUp.owedS = max(heldUp.owedS, l.ownS)
-	}
+	m.shareStall(e.Instance, e.AtS)
 	return run
+}
+
+// shareStall has each rank of an instance's group owe the most that any does. No overlap of their prompts could make the stall shorter.
+func (m *room) shareStall(instance record.Instance, nowS float64) {
+	count := scenario.Fleet{Large: m.run.Instances[larkspur.Large], Group: m.run.Group, Prefill: m.run.Prefill}.RanksAt(instance.Pool, instance.Index)
+	ranks, mostS := m.loads[instance.Pool][instance.Index-instance.Index%count:][:count], 0.0
+	for rank := range ranks {
+		ranks[rank].advance(nowS)
+		mostS = max(mostS, ranks[rank].ownS)
+	}
+	for rank := range ranks {
+		ranks[rank].owedS = mostS
+	}
 }
 
 func (m *room) leave(run *engineRun, atS float64) {
@@ -120,7 +128,8 @@ func (m *room) leave(run *engineRun, atS float64) {
 		l.running, l.startTokens = l.running-1, l.startTokens-run.startTokens
 		l.kvTokens -= run.kvTokens
 		if l.running == 0 { // aborted, or served from a cache
-			l.owedS, l.ownS = l.owedS-l.ownS, 0
+			l.ownS = 0
+			m.shareStall(run.Instance, atS)
 		}
 	}
 }

@@ -85,3 +85,24 @@ func TestRoomAgreesWithTheEngineItself(t *testing.T) {
 		assert.Zero(t, over.Report().Requests.RefusedNeedlessly, name)
 	}
 }
+
+func TestOnlyAPromptThatIsStillReadExcusesTheRestOfItsGroup(t *testing.T) {
+	needless := func(promptEndsS float64) int {
+		scorer := score.New(record.Run{Instances: [2]int{2, 0}, Group: 2, Physics: physics.Larkspur(), Targets: record.LarkspurTargets()})
+		start := func(atS float64, id uint64, on record.Instance, promptTokens int) {
+			scorer.Engine(record.Engine{AtS: atS, Step: record.Start, RequestID: id, Instance: on, PromptTokens: promptTokens, OutputTokens: 500})
+		}
+		start(0, 1, large0, 10)
+		start(0, 2, large1, 100_000)
+		if promptEndsS > 0 {
+			scorer.Engine(record.Engine{AtS: promptEndsS, Step: record.Abort, RequestID: 2, Instance: large1})
+		}
+		for id := range uint64(130) { // so that only the first rank could have room
+			start(1, 10+id, large1, 1)
+		}
+		scorer.Request(record.Request{ID: 3, PromptTokens: 200, WantTokens: 200, EndS: 3, Outcome: record.Refused})
+		return scorer.Report().Requests.RefusedNeedlessly
+	}
+	assert.Zero(t, needless(0))
+	assert.Equal(t, 1, needless(0.1))
+}
