@@ -67,6 +67,8 @@ type Request struct {
 	Chain prefix.Chain
 	// Received is the reasoning and then the content that a resuming client has, for ParseProgress.
 	Received string
+	// Summary is nil unless the messages are long.
+	Summary *Summary
 
 	members                  []rawMember
 	detailed, hidesReasoning bool
@@ -101,7 +103,10 @@ type Request struct {
 func Parse(body []byte) (*Request, *Error) { return Chat.Parse(body) }
 
 // Parse checks a request body, which the caller must not change afterwards.
-func (e Endpoint) Parse(body []byte) (*Request, *Error) {
+func (e Endpoint) Parse(body []byte) (*Request, *Error) { return e.parse(body, nil) }
+
+// parse takes summarized, if that is set, in place of what the body's own messages say.
+func (e Endpoint) parse(body []byte, summarized *prompt) (*Request, *Error) {
 	body = trimMark(body)
 	o := newOutline(body)
 	defer o.release()
@@ -134,6 +139,9 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 	if err != nil {
 		return nil, err
 	}
+	if summarized != nil {
+		prompt = *summarized
+	}
 	request.PromptTokens = prompt.tokens()
 	request.Conversation = prompt.conversation
 	request.Returning = prompt.returning
@@ -157,6 +165,9 @@ func (e Endpoint) Parse(body []byte) (*Request, *Error) {
 		defer o.release()
 	}
 	request.members = o.members()
+	if e == Chat {
+		request.Summary = summarize(o, prompt)
+	}
 	if len(request.Body) > MaxBodyBytes {
 		return nil, tooLarge()
 	}

@@ -76,7 +76,7 @@ func (r *run) keyed() bool { return r.key != attempt.Key{} }
 
 // start commits the run, if the reservation still stands. It returns the committing router's reader, and the work for the caller to do.
 func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader, work func()) {
-	request, rejection := commit.Endpoint.Parse(commit.Body)
+	request, rejection := commit.Endpoint.ParseAgain(commit.Body, commit.Summary)
 	var answer *chat.Answer
 	var from chat.Progress
 	if rejection == nil {

@@ -247,3 +247,17 @@ func TestAStreamThatGetsNoReplyDoesNotMakeItsGateSeemSilent(t *testing.T) {
 		require.True(t, router.judge(new(reach.SharedFailure)))
 	}
 }
+
+func TestAGateHearsOfAFinishedStreamsCloseOnALinkThatFallsIdle(t *testing.T) {
+	broken := make(chan bool)
+	p := newPairWith(t, func(s *Stream) {
+		assert.NoError(t, s.Send(&Events{Bytes: []byte("{}"), Final: true}))
+		s.Wait()
+		broken <- s.Broken()
+	})
+	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
+	stream, err := client.Call(t.Context(), p.gate, &attempt.Attach{}, &attempt.Attached{})
+	require.NoError(t, err)
+	require.Nil(t, stream.Follow(taker(func(*Events, bool) bool { return true })))
+	assert.False(t, <-broken)
+}

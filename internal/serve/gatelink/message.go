@@ -64,6 +64,8 @@ type Commit struct {
 	// Body travels after the message, as it is, to spare copies of a long prompt.
 	Body      []byte `cbor:"-"`
 	BodyBytes int
+	// Summary, if set, spares the gate from reading the Body's messages.
+	Summary *chat.Summary `cbor:",omitempty"`
 	// Mark and Text are how much of the answer the client already has.
 	Mark string `cbor:",omitempty"`
 	Text []byte `cbor:",omitempty"`
