@@ -5,7 +5,7 @@ All figures are from simulated accelerators.
 ## The problem
 
 Go source outside tests was 114,314 lines in 0.5.0, and 137,600 once the fleet, feeds, waiting work, groups and the chart were in. The aim was that deletions would pay for features.
-We guessed that several thousand lines were dead, written twice, or part of mechanisms that no promise needs. **That guess was wrong: about 800 were.**
+We guessed that several thousand lines were dead, written twice, or part of mechanisms that no promise needs. **That guess was wrong: about 700 were.**
 
 ## Where we looked
 
@@ -62,4 +62,4 @@ Only dropping features or their checks. The growth is where the features are:
 | `bench` | 5,192 | 6,067 |
 | `e2e` | 3,306 | 4,087 |
 
-Comments were 7% of the lines, and many were too short to follow. Rewriting them as plain sentences added lines, and we took that trade.
+Comments were 7% of the lines, and many were too short to follow. Rewriting them as plain sentences, and splitting files, added about 270 lines. We took that trade, so the pass saved about 400 in all.
