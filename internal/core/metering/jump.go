@@ -39,33 +39,16 @@ func (j jump) mayHide(r *reading) bool {
 // in the meter's error look alike, so a step is followed, but a fall never counts toward a cut.
 func (e *Estimator) judgeJump(r *reading) State {
 	j, missKW := &e.Meter.Jump, r.missKW-r.then.SilentKW
-	bandKW := e.Meter.bandKW(r.KW - missKW)
 	j.Possible = e.possible(r)
 	likely := j.Possible && e.likelyStep(r)
-	switch {
-	case j.MissKW == 0 && math.Abs(missKW) < 2*bandKW:
-		e.Meter.noteMiss(bandKW/r.KW, 1) // the site may be noisy. Spikes that widened the band would end up inside it
-	case j.MissKW == 0:
-	case math.Abs(missKW-j.MissKW) <= max(bandKW, math.Abs(missKW)/4):
-		j.ForS += r.spanS
-	case missKW < j.MissKW && j.MissKW < 0: // a second fall bears out the first, and needs only one more reading like it
-		j.ForS, j.MissKW = min(j.ForS+r.spanS, stepS-1), missKW
-	default:
-		j.ForS = 0
+	if likely && missKW < 0 {
+		e.recordFall(r.AtS, missKW)
 	}
-	if likely && missKW < 0 { // a command may come before the fall is confirmed, and must not get the credit for it
-		since := e.history.since(r.AtS - 0.5)
-		for at := range since {
-			since[at].DriftKW = e.Floor.DriftKW + missKW
-		}
-	}
-	if j.RiseKW = 0; likely && (j.MissKW > 0 || e.blind()) { // one reading may be a spike, unless the rise has had time to hide
+	j.RiseKW = 0
+	if likely && (j.MissKW > 0 || e.blind()) { // one reading may be a spike, unless the rise has had time to hide
 		j.RiseKW = max(missKW, 0)
 	}
-	if j.ForS == 0 {
-		j.MissKW = missKW
-	}
-	j.MissKW = (j.MissKW + missKW) / 2
+	e.extendJump(r, missKW)
 
 	lasted := j.ForS >= stepS-pollS
 	distinct := r.steady() || math.Abs(r.slopeKW) < math.Abs(j.MissKW)/3
@@ -78,6 +61,35 @@ func (e *Estimator) judgeJump(r *reading) State {
 	default:
 		return Suspect
 	}
+}
+
+// recordFall writes a fall in other load into the history before it is confirmed. A command that comes
+// meanwhile takes its baseline from the history, and must not get the credit for the fall.
+func (e *Estimator) recordFall(atS, missKW float64) {
+	since := e.history.since(atS - 0.5)
+	for at := range since {
+		since[at].DriftKW = e.Floor.DriftKW + missKW
+	}
+}
+
+// extendJump adds a reading to the jump. One that is unlike those before it starts the jump afresh.
+func (e *Estimator) extendJump(r *reading, missKW float64) {
+	j, bandKW := &e.Meter.Jump, e.Meter.bandKW(r.KW-missKW)
+	switch {
+	case j.MissKW == 0 && math.Abs(missKW) < 2*bandKW:
+		e.Meter.noteMiss(bandKW/r.KW, 1) // the site may be noisy. Spikes that widened the band would end up inside it
+	case j.MissKW == 0:
+	case math.Abs(missKW-j.MissKW) <= max(bandKW, math.Abs(missKW)/4):
+		j.ForS += r.spanS
+	case missKW < j.MissKW && j.MissKW < 0: // a second fall bears out the first, and needs only one more reading like it
+		j.ForS, j.MissKW = min(j.ForS+r.spanS, stepS-1), missKW
+	default:
+		j.ForS = 0
+	}
+	if j.ForS == 0 {
+		j.MissKW = missKW
+	}
+	j.MissKW = (j.MissKW + missKW) / 2
 }
 
 // likelyStep reports whether other load could well have taken power from the estimate to a reading.
