@@ -141,11 +141,11 @@ func (h *Holder) Asks(nowS float64, peers []string, demands []Demand, work Work,
 }
 
 // Cover gives the leases in force in a pool, as shares of the load that may leave it now.
-func (h *Holder) Cover(nowS float64, pool fleet.Pool, load forecast.Load, work Work) (leases []plan.Lease) {
+func (h *Holder) Cover(nowS float64, pool fleet.Pool, load forecast.Load, work Work, back TakeBack) (leases []plan.Lease) {
 	for at := range h.Leases {
 		l := &h.Leases[at]
 		part := l.part(nowS, pool)
-		part.Share = steady(part.Share, min(numeric.Ratio(work(pool, part.Load), work(pool, load)), headroom))
+		part.Share = steady(part.Share, min(numeric.Ratio(work(pool, part.Load), work(pool, load)), h.mostShare(nowS, l, pool, work, back)))
 		if part.Share > 0 {
 			leases = append(leases, plan.Lease{Site: l.Site, Share: float32(part.Share), ForS: float32(l.EndsS - nowS)})
 		}

@@ -130,7 +130,7 @@ func TestFiguresThatMakeNoSenseTakeNoRoom(t *testing.T) {
 		ask := lease.Ask{Pools: []lease.Demand{{Pool: fleet.Large, Load: forecast.Load{Requests: 1}, Need: bad}}}
 		assert.Empty(t, g.Grant(0, "x", &ask, capacity).Pools)
 		sites[1].Granted(1, "host", &lease.Grant{SentS: bad, ForS: 4, Pools: []lease.Room{{Pool: fleet.Large, Load: forecast.Load{Requests: bad}}}})
-		assert.Empty(t, sites[1].Cover(1, fleet.Large, forecast.Load{Requests: demand}, work))
+		assert.Empty(t, sites[1].Cover(1, fleet.Large, forecast.Load{Requests: demand}, work, lease.TakeBack{}))
 	}
 	assert.GreaterOrEqual(t, sites[0].held(play(sites[:1], g, 0, 2)), demand)
 }

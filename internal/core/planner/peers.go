@@ -49,6 +49,8 @@ type peer struct {
 	fleet.Location
 	// taken and declined are fading sums of its verdicts.
 	taken, declined float64
+	// linked is set while most routers can use it.
+	linked bool
 	// asked has one entry a pool, from its last ask.
 	asked []forecast.Load
 	// cutsUntilS is when its last word that it has a cut lapses.
@@ -165,6 +167,7 @@ func (p *Planner) describePeers(nowS float64) {
 			f.describeDepartures(&pool.Profile, p.traffic.SpanS, elapsedS)
 		}
 	}
+	ps.noteLostPeers(nowS)
 	ps.classWork.fade(numeric.Fade(elapsedS, contextsS))
 	keep := numeric.Fade(elapsedS, arrivalsS)
 	ps.SpanS, ps.leases = (ps.SpanS+elapsedS)*keep, ps.leases[:0]
@@ -172,7 +175,7 @@ func (p *Planner) describePeers(nowS float64) {
 		ps.Arrivals[id].fade(elapsedS)
 		var leases [scopeCount][]plan.Lease
 		for in := range scopeCount {
-			leases[in] = ps.Holders[in].Cover(nowS, pool.name, p.movable(id, in), p.work)
+			leases[in] = ps.Holders[in].Cover(nowS, pool.name, p.movable(id, in), p.work, p.takeBack(pool))
 		}
 		ps.leases = append(ps.leases, leases)
 		p.describeAway(pool)

@@ -1,0 +1,31 @@
+package planner
+
+import (
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/lease"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// takeBack weighs the answers that a pool could have running in other areas. It leaves out kept contexts, which have a cache to return to.
+func (p *Planner) takeBack(pool *pool) lease.TakeBack {
+	// An instance has readingS of the recovery gap left once a silent link is given up. Tokens come in paceShare of their target's time.
+	const readingS, paceShare = 2.1, 0.67
+	if len(pool.all) == 0 {
+		return lease.TakeBack{}
+	}
+	plain := poolArrivals{Plain: p.peers.Arrivals[pool.ID].Plain}
+	heldTokens := plain.sum(p.peers.SpanS, report.Movable, report.Left).KVReads * paceShare * pool.PerTokenS
+	return lease.TakeBack{ReadS: pool.Typical.PrefillS(heldTokens), HomeS: readingS * float64(len(pool.Instances))}
+}
+
+// noteLostPeers marks a surge when routers lose a peer. If it has lost power, its clients bring all their answers here at once.
+// Taken for noise, that would hold the site well under its limits for minutes.
+func (ps *peers) noteLostPeers(nowS float64) {
+	for _, other := range ps.others {
+		linked := ps.linkedShare(other.Site, loosestS) >= 0.5
+		if other.linked && !linked {
+			ps.surgesUntilS = nowS + forecast.DeadlineS
+		}
+		other.linked = linked
+	}
+}
