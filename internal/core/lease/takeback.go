@@ -8,17 +8,18 @@ type TakeBack struct {
 	ReadS, HomeS float64
 }
 
-// mostShare is the share of that work which one peer may have.
+// mostShare is the share of that work which one peer may have, if the site and its other peers are to take over its answers in time.
+// A bound for the loss of all peers at once would cost much of a deep cut: see journal/taking-work-back.md.
 func (h *Holder) mostShare(nowS float64, own *Lease, pool fleet.Pool, work Work, back TakeBack) float64 {
+	const readingShare = 0.5 // of a reserve. The rest pays for the answers' remaining tokens
 	if back.ReadS == 0 {
 		return headroom
 	}
-	sumS := 0.0
+	roomS := back.HomeS
 	for at := range h.Leases {
-		sumS += work(pool, h.Leases[at].part(nowS, pool).Load)
+		if other := &h.Leases[at]; other != own {
+			roomS += readingShare * reserveS * work(pool, other.part(nowS, pool).Load)
+		}
 	}
-	if sumS == 0 {
-		return 0
-	}
-	return min(back.HomeS/back.ReadS*work(pool, own.part(nowS, pool).Load)/sumS, headroom)
+	return min(roomS/back.ReadS, headroom)
 }

@@ -8,13 +8,13 @@ import (
 
 // takeBack weighs the answers that a pool could have running in other areas. It leaves out kept contexts, which have a cache to return to.
 func (p *Planner) takeBack(pool *pool) lease.TakeBack {
-	// An instance has readingS of the recovery gap left once a silent link is given up. Tokens come in paceShare of their target's time.
-	const readingS, paceShare = 2.1, 0.67
-	if len(pool.all) == 0 {
+	// This much of the recovery gap is left for reading, after a silent link has been given up and beside an instance's other steps.
+	const readingS = 2.0
+	if len(pool.Instances) == 0 {
 		return lease.TakeBack{}
 	}
 	plain := poolArrivals{Plain: p.peers.Arrivals[pool.ID].Plain}
-	heldTokens := plain.sum(p.peers.SpanS, report.Movable, report.Left).KVReads * paceShare * pool.PerTokenS
+	heldTokens := plain.sum(p.peers.SpanS, report.Movable, report.Left).KVReads * pool.PackedS()
 	return lease.TakeBack{ReadS: pool.Typical.PrefillS(heldTokens), HomeS: readingS * float64(len(pool.Instances))}
 }
 
