@@ -47,9 +47,16 @@ func (rt *Router) LinkUp(site string, roundTripS float64) {
 	leastS := slices.Min(p.tripsS)
 	p.up, p.heardS, p.link.RoundTripS = true, rt.Senses.AwakeS(), float32(leastS)
 	// Pings that were under way together have met the same stall. A router that is short of CPU may have caused it.
-	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) && p.heardS-roundTripS >= p.stalledS && !rt.Senses.Strained() {
+	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) && p.heardS-roundTripS >= p.stalledS && !p.steady() && !rt.Senses.Strained() {
 		p.stall(p.heardS - roundTripS)
 	}
+}
+
+// steady reports whether the last three round trips were alike. They then show a longer path, since pings behind a lost packet each wait a different time.
+func (p *pings) steady() bool {
+	const pings, alikeS = 3, 0.01
+	last := p.tripsS[max(len(p.tripsS)-pings, 0):]
+	return slices.Max(last)-slices.Min(last) < alikeS
 }
 
 // stall takes a ping that was sent at sentS. One from before a trial shows only the outage itself.

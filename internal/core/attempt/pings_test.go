@@ -69,3 +69,12 @@ func TestALinkThatComesBackIsOnTrial(t *testing.T) {
 	s.pingPeers(peerTripS + 0.2)
 	assert.InDelta(t, 8, s.suspendedS(), 0.2)
 }
+
+func TestAStepInALinksDelayIsNoLoss(t *testing.T) {
+	s := newSender()
+	for range 20 {
+		s.nowS += attempt.PeerPingS
+		s.LinkUp(west.Site, peerTripS+0.2)
+	}
+	assert.Zero(t, s.suspendedS())
+}
