@@ -150,7 +150,8 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 	t.missS = float32(a.profile.PrefillSpanS(0, float64(cached)))
 	if !sure {
 		t.riskS = t.missS
-	} else if t.missS > 2*noticeMissS { // a shorter miss is nearly over before it shows
+	} else if t.missS > 2*noticeMissS && !proposal.Recovery {
+		// A shorter miss is nearly over before it shows. A moved answer that is turned away from its cache is sure to be late.
 		t.riskS = noticeMissS
 	}
 	t.likelyS = float32(a.profile.PrefillSpanS(float64(likelyCached), float64(likely+int(t.resumedAt))))
