@@ -22,7 +22,9 @@ type Steering struct {
 	Uses Uses
 	// NoiseKW is the standard deviation of power at the target.
 	NoiseKW float64
-	Trim    Trim
+	// Trim is for the next plan alone.
+	Trim   plan.Trim
+	Misses Misses
 	// ReleaseFromKW is the power at which the release began, ReleasedShare of the way through it.
 	ReleaseFromKW, ReleasedShare float64
 }
@@ -40,7 +42,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	if f.NowS >= order.EndS && s.ReleaseFromKW == 0 {
 		s.ReleaseFromKW, s.ReleasedShare = f.Site.NowKW, (f.NowS-order.EndS)/order.ReleaseS
 	}
-	s.Trim.Share = 0
+	s.Trim = plan.Trim{}
 	targetKW := a.TargetKW(f.NowS, order)
 	s.Arrived = s.Arrived || f.Site.KW <= targetKW
 	if f.WatchedS < warmS && f.NowS-order.StartS > warmS { // a leader with no memory leaves a cut as it finds it
@@ -57,13 +59,12 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 		return a.fallback(order)
 	}
 	s.NoiseKW = f.NoiseKW(a.pack(a.fewest, a.normal, forecast.HorizonAt(forecast.HeldFromS), targetKW))
-	missKW := f.Site.NowKW - targetKW
-	if s.Uses[Away] > 0 || s.Trim.MissMoment > 0 {
-		s.NoiseKW = s.Trim.followNoise(missKW, s.NoiseKW, f.ElapsedS)
+	if s.Uses[Away] > 0 || s.Misses.Moment > 0 {
+		s.NoiseKW = s.Misses.followNoise(f.Site.NowKW-targetKW, s.NoiseKW, f.ElapsedS)
 	}
 	chosen := a.pack(a.fewest, a.normal, forecast.Soon, a.TargetKW(f.NowS+f.SoonS, order))
 	if s.Uses[Away] > 0 && f.NowS < order.EndS {
-		s.Trim.Share = a.trimShare(chosen, missKW)
+		s.Trim = a.trim(chosen, targetKW)
 	}
 	return chosen
 }

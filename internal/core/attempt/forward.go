@@ -19,7 +19,7 @@ const (
 	decideShare = 0.25
 	// A moved answer gives it movedDecideS.
 	movedDecideS = 0.3
-	// A plan's Trim applies to prompts that are placed and read within trimmedS. A longer one would outlast the miss that it was to offset.
+	// A plan's Trim.Share applies to prompts that are placed and read within trimmedS. A longer one would outlast the miss that it was to offset.
 	trimmedS = 0.8
 	// maxForwards bounds the peers that one request is sent to.
 	maxForwards = 3
@@ -151,7 +151,10 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 		draw = scramble(draw)
 	}
 	share, drawn := away.Share, unit(draw)
+	trim := away.TrimAfter(r.nowS - r.router.held.MadeAtS)
 	switch sight := r.foresee(); {
+	case trim.Over && r.lastSent.Tokens == 0:
+		share = 1
 	case sight.Cached || sight.Kept && !r.couldComeBack():
 		share = away.ContextShare
 	case sight.Kept:
@@ -159,7 +162,7 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 	default:
 		drawn = away.Draw(drawn, !r.couldComeBack())
 		if !r.Returning && r.readingS() < trimmedS {
-			share += away.TrimAfter(r.nowS - r.router.held.MadeAtS)
+			share += trim.Share
 		}
 	}
 	if chosen == nil || drawn >= min(float64(share), leasedShare) {

@@ -215,7 +215,7 @@ func TestAGuestGoesNoFurtherAndWaitsForNoRoom(t *testing.T) {
 
 func TestATrimMovesOnlyShortNewPromptsAndSoonLapses(t *testing.T) {
 	s := newSlowSender()
-	away := &plan.Away{Share: 1, Trim: -1, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}
+	away := &plan.Away{Share: 1, Trim: plan.Trim{Share: -1}, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}
 	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
 	turn, long := anywhere, anywhere
 	turn.Returning, long.PromptTokens = true, 15_000
@@ -224,4 +224,13 @@ func TestATrimMovesOnlyShortNewPromptsAndSoonLapses(t *testing.T) {
 	s.nowS++
 	s.LinkUp(east.Site, peerTripS)
 	assert.Equal(t, east.Site, s.begin(anywhere).Site())
+}
+
+func TestASiteThatIsWellOverItsTargetSendsEvenTheLongestPromptsAway(t *testing.T) {
+	for over, want := range map[bool]string{false: "", true: east.Site} {
+		s := newSlowSender()
+		away := &plan.Away{Share: 0.5, Trim: plan.Trim{Over: over}, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}
+		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
+		assert.Equal(t, want, s.begin(attempt.Spec{PromptTokens: 60_000, MayRunIn: fleet.Anywhere}).Site())
+	}
 }

@@ -12,14 +12,21 @@ type Away struct {
 	// Share is for most requests. ContextShare is for a long conversation that is cached here, or could not be read again within the recovery gap.
 	// Any other long conversation goes by the greater.
 	Share, ContextShare float32
-	// Trim is added to Share for a short prompt that continues no conversation, to offset the site's present miss of its target.
-	Trim float32 `cbor:",omitempty"`
+	Trim                Trim `cbor:",omitzero"`
 	// TooLongShare of the other work that may leave has prompts which could not be read again within that gap. They take the highest draws.
 	TooLongShare float32 `cbor:",omitempty"`
 	// Leases bound all: no more leave than the sum of those that a router can use.
 	Leases []Lease
 	// Nearby is the same for the sites of this area, or nil. Its Share is of the requests that may run there and have not left by the shares above.
 	Nearby *Away `cbor:",omitempty"`
+}
+
+// Trim offsets the site's present miss of a cut's target.
+type Trim struct {
+	// Share is added to Away's, for a short prompt that continues no conversation.
+	Share float32
+	// Over is set while the site is well over its target. Every request that has no context cached here then leaves, as far as the leases allow.
+	Over bool `cbor:",omitempty"`
 }
 
 // Lease is the room that another site has granted.
@@ -68,9 +75,9 @@ func (a *Away) Draw(even float64, tooLong bool) float64 {
 }
 
 // TrimAfter is Trim when the plan is so old. A miss lasts about a second, so a trim soon lapses if no plan follows.
-func (a *Away) TrimAfter(ageS float64) float32 {
+func (a *Away) TrimAfter(ageS float64) Trim {
 	if ageS > 3*PeriodS {
-		return 0
+		return Trim{}
 	}
 	return a.Trim
 }

@@ -280,7 +280,7 @@ func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
 	for id, pool := range p.pools {
 		away := &plan.Away{Share: float32(uses[allocate.Away]), ContextShare: float32(uses[allocate.AwayContexts]), Leases: ps.leases[id][distant]}
-		away.TooLongShare, away.Trim = ps.Arrivals[id].tooLongShare(), float32(p.allocator.Steering.Trim.Share)
+		away.TooLongShare, away.Trim = ps.Arrivals[id].tooLongShare(), p.allocator.Steering.Trim
 		if leases := ps.leases[id][nearby]; len(leases) > 0 && p.allocator.Hold.Cutting(p.order) == nil {
 			away.Nearby = &plan.Away{Share: float32(uses[allocate.Nearby]), TooLongShare: away.TooLongShare, Leases: leases}
 		}
