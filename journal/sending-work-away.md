@@ -79,4 +79,4 @@ The band there is 7.8 kW either way, which is six large instances, and every sec
 | 137.5 | 2,190 s | 2.6 | 1.8 | -6.3 to +11.2 | 17 |
 
 The range is wider than the band, so no aim would do. Aiming lower would also lose the smaller cut's firmness: its least sample was 7.7 under, and 8.75 is allowed.
-The errors last a second or two, which is too short to steer against ([steering](steering.md) tried). We left it.
+The errors last a second or two, which is too short to steer against ([steering](steering.md) tried). We left it, and [later](trimming-a-cut.md) found a lever that is fast enough.

@@ -9,7 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
-// The band is only four instances wide either way on a site this small. With no trim, about 25 seconds are outside it.
+// The band is only four instances wide either way on a site this small. With no trim, about 20 seconds are outside it.
 func TestACutThatSendsWorkAwayOffsetsUnevenPrompts(t *testing.T) {
 	t.Parallel()
 	uneven := strings.NewReplacer("sigma: 0.6, max: 8192", "sigma: 1.2, max: 24000", "170", "400").Replace(busySite)
