@@ -3,6 +3,7 @@ package gatelink
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -15,8 +16,8 @@ import (
 const (
 	// leastPackedBytes is about where a body stops fitting into the first round trip.
 	leastPackedBytes = 8 << 10
-	// MaxPaddingBytes is the most that Pad may send.
-	MaxPaddingBytes = gateWindowBytes
+	// MaxPaddingBytes is the most that Pad may send. BBR spreads a burst out, at the pace of the largest that it has seen in one round trip.
+	MaxPaddingBytes = 2 << 20
 )
 
 // pack returns a body compressed, or nil if that would gain little. Each is compressed by itself, so that no tenant's text changes the size of another's.
@@ -47,7 +48,9 @@ func (c *Client) Pad(ctx context.Context, router reach.Gate, bytes int) error {
 		return err
 	}
 	stream.Close()
-	stream.link.send(opData, stream.id, bytes, make([]byte, bytes))
+	for frame := range slices.Chunk(make([]byte, bytes), gateWindowBytes) {
+		stream.link.send(opData, stream.id, len(frame), frame)
+	}
 	if stream, err = c.Call(ctx, router, &PeerPing{}, &PeerPing{}); err == nil {
 		stream.Close()
 	}
