@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -57,6 +58,31 @@ func TestStatusAndTheDashboardShowGroupsAndWorkers(t *testing.T) {
 	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
 	b.sees("body", `(?s)groups: 2, with 8 ranks.*large/prefill\s*2 down`)
 	b.capture("prefill")
+}
+
+func TestTheChartGivesWorkersTheRevisionOfTheirDecoders(t *testing.T) {
+	render := func(more string) (string, error) {
+		return renderChart(t, "--values", "../deploy/helm/example-values.yaml",
+			"--set", "machines.worker.prefillFor=large-pod,machines.worker.engine.image=first,machines.worker."+more)
+	}
+	revision := func(more string) string {
+		text, err := render(more)
+		require.NoError(t, err, text)
+		assert.Equal(t, 1, strings.Count(text, "VLLM_NIXL_SIDE_CHANNEL_HOST"))
+		both := regexp.MustCompile(`"EBBGATE_REVISION","value":"\w+"`).FindAllString(text, -1)
+		require.Len(t, both, 2)
+		assert.Equal(t, both[0], both[1])
+		return both[0]
+	}
+	assert.NotEqual(t, revision("replicas=1"), revision("engine.env[0].name=VLLM_NIXL_SIDE_CHANNEL_HOST"))
+	for value, want := range map[string]string{
+		"prefillFor=worker": "must name an entry", "prefillFor=none": "must name an entry",
+		"revision=v2": "set it there", "autoscaling.maxReplicas=4": "needs metrics",
+	} {
+		text, err := render(value)
+		require.Error(t, err, value)
+		assert.Contains(t, text, want)
+	}
 }
 
 // sumOf adds up a metric's series on one page.

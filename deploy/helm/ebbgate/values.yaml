@@ -97,11 +97,13 @@ machines: {}
 #    autoscaling: {pool: large, minReplicas: 2, maxReplicas: 40}
 #    # For a second entry of one machine type, such as a canary. The default is the entry's name.
 #    machineType: large-pod
-#    # How many engines the machine type has.
+#    # How many engines the machine type has. A data-parallel group is one, and goes under attached if it spans pods.
 #    engines: 1
 #    # A name for the weights, in quotes if it looks like a number. The default is a digest of the engine and its volumes,
 #    # so set one name on all machine types and sites that serve the same weights.
 #    revision: ""
+#    # For a machine type whose engines have the role prefill: the entry of their decoders, whose revision they share.
+#    prefillFor: ""
 #    # A container, which should listen on 127.0.0.1.
 #    engine:
 #      image: vllm/vllm-openai

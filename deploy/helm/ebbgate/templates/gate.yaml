@@ -2,8 +2,30 @@
 {{- range $type, $machine := .Values.machines }}
 {{- $node := dict "top" $ "role" "gate" "type" $type "own" $machine }}
 {{- /* Answers move only within a revision, so a rollout must not mix old weights with new. */}}
-{{- $weights := list (pick $machine.engine "image" "command" "args" "env" "envFrom" "volumeMounts") $machine.volumes }}
-{{- $revision := $machine.revision | default (toJson $weights | sha256sum | trunc 8) }}
+{{- /* A prefill worker serves only its own revision, so it and its decoders have one between them. */}}
+{{- $decoderType := default $type $machine.prefillFor }}
+{{- $decoder := get $.Values.machines $decoderType | default dict }}
+{{- $engine := merge (dict "name" "engine" "restartPolicy" "Always") $machine.engine }}
+{{- if $machine.prefillFor }}
+{{- if or (not $decoder) $decoder.prefillFor }}
+{{- fail (printf "machines.%s.prefillFor must name an entry of machines whose engines decode" $type) }}
+{{- else if $machine.revision }}
+{{- fail (printf "machines.%s has the revision of machines.%s: set it there" $type $decoderType) }}
+{{- else if and $machine.autoscaling (not $machine.autoscaling.metrics) }}
+{{- fail (printf "machines.%s.autoscaling needs metrics, since a pool's needed instances are its decoders" $type) }}
+{{- end }}
+{{- $host := dict "name" "VLLM_NIXL_SIDE_CHANNEL_HOST" "valueFrom" (dict "fieldRef" (dict "fieldPath" "status.podIP")) }}
+{{- if not (contains $host.name (toJson $engine.env)) }}
+{{- $_ := set $engine "env" (prepend (default list $engine.env) $host) }}
+{{- end }}
+{{- end }}
+{{- $weights := list }}
+{{- range $otherType, $other := $.Values.machines }}
+{{- if eq (default $otherType $other.prefillFor) $decoderType }}
+{{- $weights = concat $weights (list (pick $other.engine "image" "command" "args" "env" "envFrom" "volumeMounts") $other.volumes) }}
+{{- end }}
+{{- end }}
+{{- $revision := $decoder.revision | default (toJson $weights | sha256sum | trunc 8) }}
 {{- $_ := set $node "revisionEnv" (list (dict "name" "EBBGATE_REVISION" "value" $revision)) }}
 ---
 apiVersion: apps/v1
@@ -23,7 +45,7 @@ spec:
       terminationGracePeriodSeconds: {{ $.Values.drainSeconds }}
       initContainers:
         # A sidecar is stopped only after the gate has drained.
-        - {{ toJson (merge (dict "name" "engine" "restartPolicy" "Always") $machine.engine) }}
+        - {{ toJson $engine }}
       containers:
         - {{- include "ebbgate.gate" $node | nindent 10 }}
       volumes: {{- include "ebbgate.gateVolumes" $node | nindent 8 }}
