@@ -58,12 +58,12 @@ A worker's call is not aborted when its client leaves. An abort that meets the f
 
 ## Testing it
 
-The NIXL library was not to be had here. Writing a whole connector would have tested my reading of vLLM against itself.
+The tests do not install the NIXL library. Writing a whole connector would have tested my reading of vLLM against itself.
 So the tests run vLLM's own `NixlConnector`, and replace only the library beneath it, with reads over a socket. The scripted model writes each token's id into KV memory and reads its prompt back from there, so a wrong block gives another answer.
 On a stream the decoder computes exactly one token of a 3,000-token prompt.
 
 ## What is left
 
-- A decoder with no connector ignores the parameters and reads the prompt itself. Nothing in its reply need say so. Only `calibrate --prefill-url` finds it, by timing.
+- A decoder with no connector ignores the parameters and reads the prompt itself. Nothing in its reply need say so. Only `calibrate --prefill-url` finds it, by timing: such a vLLM took 0.25 s for a prompt either way.
 - Prompts are compared by their token counts alone. Two templates that differ and give the same count would pass.
 - A worker's gate keeps nothing on disk, so the contexts that it had yet to release outlive it until vLLM's timeout.

@@ -30,20 +30,19 @@ func (s *Stream) Follow(taker Taker) *Failure {
 	for {
 		s.lend(taker)
 		k, size, err := s.readHeader()
-		if err == nil && size > largePieceBytes && !taker.AwaitRoom(size) {
+		if err == nil && !s.awaitRoom(taker, k, size) {
 			return nil
-		}
-		if err == nil && size > largePieceBytes && k == kindPrefill {
-			s.advanceCredit(size)
 		}
 		payload = slices.Grow(payload[:0], size)[:size]
 		if err == nil {
 			_, err = io.ReadFull(s, payload)
 		}
 		switch other := s.relayed(k, payload); {
-		case err == nil && other != nil:
+		case err != nil:
+			return s.linkFailure()
+		case other != nil:
 			s.relay(other)
-		case err == nil && s.readPiece(k, payload):
+		case s.readPiece(k, payload):
 			taken := taker.Take(&s.piece)
 			if s.piece.Final && size <= largePieceBytes { // a gate should soon be rid of a large one
 				s.closeLater()
@@ -52,24 +51,43 @@ func (s *Stream) Follow(taker Taker) *Failure {
 				return nil
 			}
 			s.tookPiece(k)
-		case err == nil && k == kindKeptAnswer:
+		case k == kindKeptAnswer:
 			if copied := new(KeptAnswer); size <= 4*MaxCopyBytes && decoding.Unmarshal(payload, copied) == nil {
 				s.copied = copied
 			}
-		case err == nil && k == kindFailure:
+		case k == kindFailure:
 			failure := &Failure{Cause: fleet.CauseLinkBroken}
 			_ = decoding.Unmarshal(payload, failure) // one that cannot be read is a broken link
 			return failure
-		case s.silenced.Load() || s.link.silenced.Load():
-			return &Failure{Cause: fleet.CauseLinkSilent}
 		default:
-			return &Failure{Cause: fleet.CauseLinkBroken}
+			return s.linkFailure()
 		}
 		s.piece = (Events{})
 		if cap(payload) > readBufferBytes {
 			payload = nil
 		}
 	}
+}
+
+// awaitRoom comes before a message's payload is read. It reports false if the taker has ended the answer.
+func (s *Stream) awaitRoom(taker Taker, k kind, size int) bool {
+	if size <= largePieceBytes {
+		return true
+	}
+	if !taker.AwaitRoom(size) {
+		return false
+	}
+	if k == kindPrefill {
+		s.advanceCredit(size)
+	}
+	return true
+}
+
+func (s *Stream) linkFailure() *Failure {
+	if s.silenced.Load() || s.link.silenced.Load() {
+		return &Failure{Cause: fleet.CauseLinkSilent}
+	}
+	return &Failure{Cause: fleet.CauseLinkBroken}
 }
 
 // lend leaves the taker to the link's reader, until something arrives that it cannot pass on.
