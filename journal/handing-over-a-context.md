@@ -62,6 +62,16 @@ The tests do not install the NIXL library. Writing a whole connector would have 
 So the tests run vLLM's own `NixlConnector`, and replace only the library beneath it, with reads over a socket. The scripted model writes each token's id into KV memory and reads its prompt back from there, so a wrong block gives another answer.
 On a stream the decoder computes exactly one token of a 3,000-token prompt.
 
+On simulated engines I paused, for 12 s each, a decoder's gate, a decoder, a worker's gate, a worker and a router. That outlasts both timers.
+Of 856 requests, 126 hung up at random moments and the other 730 got the right text. The workers had 113 contexts released, and ended with no blocks held.
+
+One drill with a cut ran both ways, with 8 workers, 8 groups of four, and 4,649 requests. Nobody was late or refused. Both cuts ran about half as deep again as the 20 kW asked, as cuts on few groups do.
+
+| | Offer, kW | t90, s | Mean cut, kW | First token before the cut, p50 and p99, ms |
+|---|---|---|---|---|
+| Virtual time | 30 | 4.5 | 29.3 | 199, 737 |
+| Real processes | 29 | 4.0 | 31.4 | 205, 696 |
+
 ## What is left
 
 - A decoder with no connector ignores the parameters and reads the prompt itself. Nothing in its reply need say so. Only `calibrate --prefill-url` finds it, by timing: such a vLLM took 0.25 s for a prompt either way.
