@@ -302,7 +302,7 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 	if role == plan.Spare && proposal.Solo {
 		return len(a.tickets) == 0
 	}
-	if proposal.Solo && len(a.tickets) > 0 {
+	if proposal.Solo && len(a.tickets) > 0 && (role != plan.Closed || !a.quietFor(proposal)) {
 		return false
 	}
 	if proposal.LastResort && !proposal.PlanVersion.Lags(version, lastResortSkew) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -14,25 +15,32 @@ import (
 // that is empty, and fall back on lanes that have no room for them.
 const briefShare = 0.2
 
-// chooseBrief takes the brief requests out of the sample, since no lane needs room for them. It returns nil if there can be none.
+// Brief requests are faster than the median, so the Quick lane may be slower: by their share, up to mostQuickSlowing.
+const mostQuickSlowing = 0.15
+
+// chooseBrief takes the brief requests out of the sample, since no lane needs room for them, and returns their share of it.
+// It returns nil if there can be none.
 // With the busy instances of the lanes, they never keep more awake than spreading would.
-func (s *sample) chooseBrief(p *forecast.Pool, l *Lanes, busy float64) *plan.Brief {
+func (s *sample) chooseBrief(p *forecast.Pool, l *Lanes, busy float64) (brief *plan.Brief, share float64) {
 	wastes := s.histogram(func(r *priced) (value, weight float64) { return r.WastedAloneS(), r.load.Requests * r.BusyS })
 	most := min(briefShare*(float64(p.Uncapped())-busy), p.Spread().Busy-busy)
 	if wastes.Counts[0] >= most {
-		return nil
+		return nil, 0
 	}
 	tokenS := p.Profile.DecodeS(1)
 	if wastes.Total() > most {
 		l.BriefTokens = min(l.BriefTokens, wastes.Quantile(most/wastes.Total())*histogramUnit/tokenS)
 	}
-	brief := &plan.Brief{WorthS: float32(l.BriefTokens * tokenS)}
+	var briefPerS, allPerS float64
+	brief = &plan.Brief{WorthS: float32(l.BriefTokens * tokenS)}
 	*s = slices.DeleteFunc(*s, func(r priced) bool {
 		covered := r.job.Home == plan.Out && brief.Covers(&r.Price)
+		allPerS += r.load.Requests
 		if covered {
+			briefPerS += r.load.Requests
 			l.BriefBusy += r.load.Requests * r.BusyS
 		}
 		return covered
 	})
-	return brief
+	return brief, numeric.Ratio(briefPerS, allPerS)
 }

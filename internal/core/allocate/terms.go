@@ -66,7 +66,10 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 	}
 	a.sample.price(p, a.chosen.Moves, &s.terms)
 	if a.Save && s.uncut == 1 && a.Readiness.Ease > 0 {
-		s.brief = a.sample.chooseBrief(p, l, s.busy)
+		var share float64
+		s.brief, share = a.sample.chooseBrief(p, l, s.busy)
+		slowedS := min((1+min(share, mostQuickSlowing))*allowed.MedianS, heavyPace*p.PerTokenS)
+		s.paceS[plan.Quick] = max(slowedS, allowed.MedianS)
 	}
 	a.sample.hasten(p, s, l.Bend)
 	a.sample.choose(&s.terms)

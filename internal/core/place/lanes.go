@@ -21,9 +21,10 @@ type lanes struct {
 	canaries map[canaryID][]int32
 	// terms is nil where the pool spreads over its Open instances.
 	terms *plan.Lanes
-	// brief is nil unless some requests run alone on the instances that are Closed.
+	// brief is nil unless some requests run alone on the instances that are Closed. awake lists those of them that have answers.
 	brief     *plan.Brief
-	overflow  [][]*instance // built at first use, as is emptiest
+	awake     []int32
+	overflow  [][]*instance // built at first use, as are awake and emptiest
 	emptiest  []*instance
 	crowded   float64
 	anyCapped bool
@@ -135,21 +136,6 @@ func (s *Search) fromLane(nowS float64, l *lanes, lane plan.Role) *instance {
 		return open
 	}
 	return chosen
-}
-
-// idleFor draws a closed instance that seems empty, if the request is brief. The gate knows whether it still is.
-func (s *Search) idleFor(nowS float64, l *lanes) *instance {
-	const draws = 4
-	closed := l.byRole[plan.Closed]
-	if l.brief == nil || l.terms == nil || len(closed) == 0 || !l.brief.Covers(new(l.terms.Price(&s.job, s.blur))) {
-		return nil
-	}
-	for range draws {
-		if drawn := s.pool.instances[closed[s.placer.random.IntN(len(closed))]]; s.placer.load(nowS, drawn) == 0 && s.usable(nowS, drawn) {
-			return drawn
-		}
-	}
-	return nil
 }
 
 // preferences orders the lanes for each one's requests.

@@ -113,7 +113,7 @@ var sources = slices.Concat(
 	[]source{fromHome},
 	slices.Repeat([]source{fromCanary}, canaryProposals),
 	slices.Repeat([]source{fromNewHome}, 4),
-	slices.Repeat([]source{fromIdle}, 3),
+	slices.Repeat([]source{fromIdle}, awakeProposals+emptyProposals),
 	[]source{fromSolo, fromSolo, fromOpening, fromOpening},
 	slices.Repeat([]source{fromOwnLane}, 6),
 	[]source{fromOtherLane, fromOtherLane, fromOverflow, fromLastResort, fromAvoided},
@@ -307,7 +307,7 @@ func (s *Search) draw(nowS float64, from source) *instance {
 	case fromNewHome:
 		return s.newHome(nowS, l)
 	case fromIdle:
-		return s.idleFor(nowS, l)
+		return s.closedFor(nowS, l)
 	case fromSolo:
 		if !solo || len(l.byRole[plan.Solo]) == 0 {
 			return nil
