@@ -65,14 +65,10 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 	pace := pace{account: a, slowdown: a.plannedSlowdown(nowS) * slowdownSlack, owed: a.owed, deliveryS: deliveryS}
 	busy := a.promptLoad() > busyPromptLoad
 	roomyS := roomyShare * a.classes[candidate.flow.Class()].FirstS
-	tooLate := false
 	if lastResort && !busy && a.observer.backlogS+float64(candidate.likelyS) < roomyS {
 		// Prompts are seldom all at their longest, or not begun. A half-empty engine does not turn a client away for that.
-		pace.owed = pace.owed.minus(a.prefillFor(a.observer.probablyDoneS() + a.doubtedS))
-		pace.deliveryS = leastDeliveryS
-		// The candidate's own deadline moves with its length, so it gains nothing by being short.
-		tooLate = a.lockstep == nil && !pace.meetsOwnDeadline(nowS, candidate)
-		pace.owed = pace.owed.minus(a.prefillFor(candidate.doubtedS()))
+		pace.owed = pace.owed.minus(a.prefillFor(a.observer.probablyDoneS() + a.doubtedS + candidate.doubtedS()))
+		pace.deliveryS, pace.chances = leastDeliveryS, a.lockstep == nil
 	}
 	padded := pace.padded(nowS, candidate)
 	stalling := candidate.owed
@@ -100,7 +96,7 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 		return fleet.RefusedBatch
 	case !a.memoryFits(nowS, candidate, padded.tokens-candidate.owed.tokens, kvLimit, lastResort):
 		return fleet.RefusedMemory
-	case tooLate, !pace.allowsPrefill(nowS, candidate, stalling), candidate.choosy && pace.slowdown*a.owed.s > candidate.choosyQueueS(nowS):
+	case !pace.allowsPrefill(nowS, candidate, stalling), candidate.choosy && pace.slowdown*a.owed.s > candidate.choosyQueueS(nowS):
 		return fleet.RefusedPrefill
 	}
 	return fleet.Admitted

@@ -1,6 +1,10 @@
 package admit
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+)
 
 // pace is how fast an engine would run with the candidate added.
 type pace struct {
@@ -8,6 +12,8 @@ type pace struct {
 	stepS, slowdown float64
 	deliveryS       float64
 	owed            prefill
+	// chances is set if owed leaves out the doubted work of each prompt, and of the candidate's.
+	chances bool
 }
 
 func (p pace) steps(work prefill) float64 {
@@ -46,7 +52,7 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 	}
 	if candidate.started.Home { // turned away, it would be read again whole, so it is not for work that is probably done
 		doneS := a.observer.probablyDoneS()
-		p.owed = p.owed.minus(prefill{int(doneS / a.profile.PrefillS(1)), doneS})
+		p.owed = p.owed.minus(a.prefillFor(doneS))
 	}
 	if !p.outlastsAnyMiss(nowS, candidate) {
 		return false
@@ -96,11 +102,21 @@ func (p pace) outlastsAnyMiss(nowS float64, candidate *Ticket) bool {
 	for t := range p.account.unread {
 		missS = max(missS, float64(t.missS))
 	}
-	p.owed = p.owed.plus(prefill{int(missS / p.account.profile.PrefillS(1)), missS})
+	p.owed = p.owed.plus(p.account.prefillFor(missS))
 	if p.account.lockstep != nil {
 		return missS == 0 || p.allowsOnRanks(nowS, candidate, candidate.owed)
 	}
 	return p.meetsOwnDeadline(nowS, candidate)
+}
+
+// extra is the work that a stall has for a prompt, beyond the length on which its deadline rests.
+func (p pace) extra(t *Ticket) prefill {
+	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
+	if p.chances {
+		left := numeric.Ratio(max(extra.s-t.doubtedS(), 0), extra.s)
+		return prefill{int(left * float64(extra.tokens)), left * extra.s}
+	}
+	return extra
 }
 
 // earnedS is the part of a waiting prompt's work that, if it is needed at all, moves its deadline by as much.
@@ -108,7 +124,7 @@ func (p pace) earnedS(t *Ticket) float64 {
 	if t.recovery {
 		return 0
 	}
-	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
+	extra := p.extra(t)
 	target := &p.account.classes[t.flow.Class()]
 	extraStepsS := float64(min(extra.tokens, t.owed.tokens)/p.account.profile.PrefillTokensPerStep) * p.stepS
 	return min(p.slowdown*min(extra.s, t.owed.s)+extraStepsS, target.FirstTokenS(extra.tokens)-target.FirstS)
@@ -116,7 +132,7 @@ func (p pace) earnedS(t *Ticket) float64 {
 
 // meetsOwnDeadline tries both ends of what the prompt may be, since its deadline moves with its length.
 func (p pace) meetsOwnDeadline(nowS float64, t *Ticket) bool {
-	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
+	extra := p.extra(t)
 	target := &p.account.classes[t.flow.Class()]
 	most := p.owed.plus(t.owed)
 	if t.handed { // its length is the worker's concern
