@@ -63,7 +63,11 @@ func (o *Operator) obey(ctx context.Context, index int, event *scenario.Event) e
 		if o.area != "" && command.OfferShare > 0 {
 			offerKW = o.areaOfferKW(ctx)
 		}
-		call := record.Call{CommandID: o.commandID(o.area, index), CutKW: command.AskedKW(offerKW), LimitKW: command.LimitKW, ForS: command.ForS}
+		cutKW, err := command.AskedKW(offerKW)
+		if err != nil {
+			return err
+		}
+		call := record.Call{CommandID: o.commandID(o.area, index), CutKW: cutKW, LimitKW: command.LimitKW, ForS: command.ForS}
 		call.Feed = event.FeedName()
 		if command.StartInS > 0 {
 			call.StartS = event.AtS + command.StartInS

@@ -133,7 +133,15 @@ type Command struct {
 }
 
 // AskedKW is the cut to send while offerKW is on offer. It is 0 for a ceiling.
-func (c *Command) AskedKW(offerKW float64) float64 { return cmp.Or(c.CutKW, c.OfferShare*offerKW) }
+func (c *Command) AskedKW(offerKW float64) (float64, error) {
+	if c.OfferShare > 0 && offerKW <= 0 {
+		return 0, ErrNoOffer
+	}
+	return cmp.Or(c.CutKW, c.OfferShare*offerKW), nil
+}
+
+// ErrNoOffer stops a drill that has no cut to ask for.
+var ErrNoOffer = errors.New("offer_share asks for part of an offer of 0 kW: call later, use a larger site, or give cut_kw")
 
 type action struct {
 	kind    Kind

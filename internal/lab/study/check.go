@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/rival"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -30,6 +31,10 @@ func unready(s *scenario.Scenario, commandS float64) *scenario.Scenario {
 // spreading, with no command, with nothing admitted after the first command, and with nothing kept ready.
 // A cut that falls short is also played under rivals.
 func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*score.Report, error) {
+	s, err := l.withAskedCuts(ctx, s, policy)
+	if err != nil {
+		return nil, err
+	}
 	drills := []drill{{s, policy}, {s, rival.Spread}}
 	first := firstCommand(s)
 	if first >= 0 {
@@ -56,6 +61,42 @@ func (l *Lab) Check(ctx context.Context, s *scenario.Scenario, policy string) (*
 	report.CompareFloor(reports[3])
 	report.CompareReadiness(reports[4])
 	return report, l.checkDepth(ctx, s, report)
+}
+
+// withAskedCuts replaces each share of the offer by the cut that it comes to under the policy. A rival has another offer, or none.
+func (l *Lab) withAskedCuts(ctx context.Context, s *scenario.Scenario, policy string) (*scenario.Scenario, error) {
+	if !slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Curtail != nil && e.Curtail.OfferShare > 0 }) {
+		return s, nil
+	}
+	options, err := l.Resolve(policy)
+	if err != nil {
+		return nil, err
+	}
+	asked := &askedCuts{}
+	options.Sink = asked
+	if _, err := l.play(ctx, s, options); err != nil {
+		return nil, err
+	}
+	s = s.Clone()
+	for _, event := range s.Events {
+		if c := event.Curtail; c != nil && len(asked.kw) > 0 {
+			c.CutKW, c.OfferShare, asked.kw = asked.kw[0], 0, asked.kw[1:]
+		}
+	}
+	return s, nil
+}
+
+// askedCuts is a record.Sink that keeps each command's cut, in the order of the scenario's events.
+type askedCuts struct {
+	record.Tee
+	kw []float64
+}
+
+// Call implements record.Sink.
+func (a *askedCuts) Call(call record.Call) {
+	if call.Op == record.Curtail && call.Acknowledged() {
+		a.kw = append(a.kw, call.CutKW)
+	}
 }
 
 // checkDepth compares a lasting shortfall with what the two strongest rivals hold.

@@ -81,7 +81,7 @@ func (o *areaOperator) try() {
 				m.after(callRetryS, o.try)
 				return
 			}
-			if err := m.commit(o.entry(call, sites)); err != nil {
+			if err := o.commit(call, sites); err != nil {
 				m.err = fmt.Errorf("the area's %s at %.1f s: %w", call.id, m.nowS, err)
 			}
 			o.deliver()
@@ -97,9 +97,9 @@ func (o *areaOperator) try() {
 	}
 }
 
-func (o *areaOperator) entry(call *areaCall, sites []area.Site) command.Entry {
+func (o *areaOperator) commit(call *areaCall, sites []area.Site) error {
 	if call.command == nil {
-		return command.Entry{By: "operator", Release: &call.id}
+		return o.site.commit(command.Entry{By: "operator", Release: &call.id})
 	}
 	m, whole, offerKW := o.site, *call.command, 0.0
 	for _, site := range sites {
@@ -107,15 +107,19 @@ func (o *areaOperator) entry(call *areaCall, sites []area.Site) command.Entry {
 			offerKW += site.Summary.AvailableKW
 		}
 	}
+	cutKW, err := whole.AskedKW(offerKW)
+	if err != nil {
+		return err
+	}
 	sent := call.recorded()
-	sent.CommandID, sent.CutKW, sent.LimitKW = call.id, whole.AskedKW(offerKW), whole.LimitKW
+	sent.CommandID, sent.CutKW, sent.LimitKW = call.id, cutKW, whole.LimitKW
 	if m.control.log.Replaceable(call.replaces, m.siteTime()) {
 		sent.Replaces = call.replaces
 	}
 	request := requestOf(sent)
 	request.Area = m.plan.Sites[m.index].Area
 	earlier, _ := m.control.log.Superseded(*request, m.siteTime())
-	return command.Entry{By: "operator", Submit: request, Parts: area.Divide(*request, sites, earlier.Parts), ClockScale: 1}
+	return m.commit(command.Entry{By: "operator", Submit: request, Parts: area.Divide(*request, sites, earlier.Parts), ClockScale: 1})
 }
 
 // send has arrive called at a site, which may be the sender's own.

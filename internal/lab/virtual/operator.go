@@ -81,7 +81,11 @@ func (w *world) curtail(c *scenario.Command, feed string) {
 	o := &w.operator
 	o.commands++
 	call := record.Call{Op: record.Curtail, CommandID: fmt.Sprint("drill-", o.commands), LimitKW: c.LimitKW, ForS: c.ForS, Feed: feed}
-	call.CutKW = c.AskedKW(o.offerKW)
+	var err error
+	if call.CutKW, err = c.AskedKW(o.offerKW); err != nil {
+		w.err = fmt.Errorf("at %.1f s, %w", w.nowS, err)
+		return
+	}
 	if c.StartInS > 0 {
 		call.StartS = w.nowS + c.StartInS
 	}

@@ -21,7 +21,7 @@ func askForOffer(t *testing.T, s *scenario.Scenario, atS float64) *score.Report 
 	require.NoError(t, s.Complete())
 	report, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
 	if err != nil {
-		require.ErrorContains(t, err, "cut_kw is 0")
+		require.ErrorIs(t, err, scenario.ErrNoOffer)
 		return &score.Report{}
 	}
 	return report
