@@ -54,8 +54,11 @@ func (t *Ticket) reviseOverdue() {
 	profile, age := &t.kind.profile, t.generated()
 	curve, point := &profile.Curve, estimate.PointOf(age)
 	drop := min(curve.Drop(point, true)+1, curve.Drop(point+1, true)) // drops are rounded down
-	t.knownOverdue = max(t.knownOverdue, 1-estimate.Share(drop))
-	t.overdue = max(t.overdue, t.knownOverdue)
+	ended := 1 - estimate.Share(drop)
+	t.overdue = max(t.overdue, ended)
+	if t.known { // a new kind's first answers are what its curve is learned from, so they cannot show that it has changed
+		t.knownOverdue = max(t.knownOverdue, ended)
+	}
 	switch {
 	case profile.Changed():
 		t.overdue = 1

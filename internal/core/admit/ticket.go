@@ -23,6 +23,8 @@ type Ticket struct {
 	late, recovery bool
 	// choosy is set for a recovery that may yet find an instance with less prompt work ahead of it.
 	choosy bool
+	// known is set if its kind's lengths had settled when it was admitted.
+	known bool
 	// rejected is set once its engine has refused it as the client's mistake.
 	rejected bool
 	// batch is set if its prompt is several, which its sequences share out.
@@ -123,7 +125,7 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		choosy:    proposal.Recovery && !proposal.Packed && (!proposal.LastResort || !proposal.Overloaded),
 		sequences: max(narrow(proposal.Choices), 1), resumedAt: narrow(proposal.Generated), toldTokens: narrow(proposal.Generated),
 		firstDueS: nowS + proposal.FirstLeftS, perTokenS: target.PerTokenS(), proposedS: nowS,
-		kind: a.memory.kindOf(expect), lineage: expect.Lineage,
+		kind: a.memory.kindOf(expect), lineage: expect.Lineage, known: expect.Profile.Curve.Settled(),
 		rank: rank, reuse: a.lookUp(nowS, proposal, rank), returnedTokens: narrow(int(expect.ReturnedTokens)),
 		doubtful: a.unforeseen.doubtful(nowS, proposal), media: proposal.Media, batch: proposal.Batch, tenant: proposal.Tenant,
 		inheritShare: proposal.InheritShare, inheritRank: proposal.InheritRank, peers: proposal.Peers,

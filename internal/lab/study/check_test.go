@@ -10,7 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/study"
 )
 
-func TestAShareOfTheOfferIsCheckedThoughASavingSiteOffersNothing(t *testing.T) {
+func TestAShareOfTheOfferIsCheckedUnlessNothingIsOnOffer(t *testing.T) {
 	t.Parallel()
 	s := load(t)
 	s.DurationS, s.Events = 110, []scenario.Event{{AtS: 60, Curtail: &scenario.Command{OfferShare: 0.5, ForS: 40}}}
@@ -20,7 +20,7 @@ func TestAShareOfTheOfferIsCheckedThoughASavingSiteOffersNothing(t *testing.T) {
 	cut := report.Commands[0]
 	assert.InEpsilon(t, cut.AvailableKW/2, cut.CutKW, 0.02)
 
-	s.BetweenCuts = scenario.Save
+	s.Events[0].AtS = 1
 	_, err = study.New(2).Check(t.Context(), s, "")
 	require.ErrorIs(t, err, scenario.ErrNoOffer)
 }

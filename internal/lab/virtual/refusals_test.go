@@ -1,7 +1,6 @@
 package virtual_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,13 +38,12 @@ func TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom(t *testing.T) {
 
 func TestAnOverloadOfALargePoolBeginsWithNoRefusalBesideRoom(t *testing.T) {
 	t.Parallel()
-	budget := knownbug.AtRate(t, "X4796", knownbug.Rate{Missed: 2, Of: 12})
 	for seed := uint64(1); seed <= 4; seed++ {
 		s := seeded(t, "admission/overload-azure", 0.1, seed)
 		s.DurationS = 20
-		refused := play(t, s).Requests.RefusedNeedlessly
-		assert.Less(t, refused, 1500, "seed %d", seed)
-		budget.Count(refused > 0, fmt.Sprintf("seed %d refused %d beside room", seed, refused))
+		requests := play(t, s).Requests
+		assert.Zero(t, requests.RefusedNeedlessly, "seed %d", seed)
+		assert.Zero(t, requests.Late, "seed %d", seed)
 	}
 }
 
