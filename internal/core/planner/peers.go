@@ -250,7 +250,7 @@ func (p *Planner) poolNamed(name fleet.Pool) *pool {
 // work is a lease.Work.
 func (p *Planner) work(name fleet.Pool, load forecast.Load) float64 {
 	if pool := p.poolNamed(name); pool != nil {
-		return load.WorkS(&pool.Typical)
+		return load.WorkS(&pool.commonest.Profile) // as routers weigh it. Typical leaves out the prompts that overlap, or that workers read
 	}
 	return 0
 }
