@@ -39,6 +39,8 @@ type Need struct {
 	// sinceS is when the client last got anything.
 	sinceS     float64
 	overloaded bool
+	// handed is set if a prefill worker would read the context.
+	handed bool
 }
 
 // Need is for the stream just begun.
@@ -54,6 +56,7 @@ func (r *Request) needOn(served Model) Need {
 		if known.Model == served {
 			need.profile = known.profile
 		}
+		need.handed = need.handed || known.Pool.Prefills() && known.Pool.Served() == served.Pool
 	}
 	return need
 }
@@ -82,7 +85,11 @@ func (n Need) restartS(contextTokens int) float64 {
 	}
 	tokens := float64(contextTokens)
 	steps := 1 + tokens/float64(max(n.profile.PrefillTokensPerStep, 1))
-	return placingS + readingFactor*(n.profile.PrefillSpanS(0, tokens)+steps*(n.profile.DecodeS(1)+n.profile.ReadKVS(tokens)))
+	restartS := placingS + readingFactor*(n.profile.PrefillSpanS(0, tokens)+steps*(n.profile.DecodeS(1)+n.profile.ReadKVS(tokens)))
+	if n.handed { // a second gate may not reply
+		restartS += placingS + n.profile.FetchS(tokens)
+	}
+	return restartS
 }
 
 // spareS is what is left of the gap beyond that, for an answer that has begun.
