@@ -44,3 +44,31 @@ func (s *shape) sizeLongPromptLane(p *forecast.Pool) {
 	}
 	s.wanted[plan.Heavy] = max(s.wanted[plan.Heavy], s.fewest[plan.Heavy])
 }
+
+// aroundGroups returns the allocations to steer between while a cut is held. A group takes many seconds to empty, so closing one does nothing
+// for the next moment, and steering would close them all by turns. So groups keep the count that the hold needs, while other pools can make up the difference.
+func (a *Allocator) aroundGroups(held forecast.Allocation, targetKW float64) (least, most forecast.Allocation) {
+	least, most = between(a.fewest, a.normal, 0), between(a.fewest, a.normal, 1)
+	found := false
+	for id, p := range a.f.Pools {
+		if p.Profile.Ranks > 1 {
+			least.Busy[id], most.Busy[id], found = held.Busy[id], held.Busy[id], true
+		}
+	}
+	if !found || a.f.Power(least, forecast.Soon).Mean > targetKW || a.f.Power(most, forecast.Soon).Mean < targetKW {
+		return a.fewest, a.normal
+	}
+	return least, most
+}
+
+// fillVacantGroups has enough requests try to be alone that a group which empties while it is open is soon at work again.
+// Lanes are sized for the mean, and a pool has so few groups that several can empty together. That would take a cut far too deep.
+func (s sample) fillVacantGroups(p *forecast.Pool, terms *plan.Lanes) {
+	if p.Profile.Ranks <= 1 {
+		return
+	}
+	// Like requests have nearly one price, and routers' predictions are newer than the sample's. So the bound is well clear of the median.
+	const clearance = 2
+	prices := s.histogram(func(r *priced) (value, weight float64) { return terms.SoloPrice(&r.Price), r.load.Requests })
+	terms.SoloBelow = max(terms.SoloBelow, float32(clearance*max(prices.Quantile(0.5), 1)*histogramUnit))
+}

@@ -59,6 +59,7 @@ func (a *Allocator) shape(p *forecast.Pool, busy int, uncut float64) *shape {
 	}
 	// In a deep cut the Quick lane's instances are full of its own requests.
 	loads, alonePerS := a.sample.loads(a.sample.chooseSolos(p, s, &loads, loose-(1-uncut)*s.counts[plan.Quick], fill))
+	a.sample.fillVacantGroups(p, &s.terms)
 	l.averageLoads(&loads, a.f.ElapsedS)
 	s.size(p, &l.Loads)
 

@@ -58,11 +58,16 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	if f.UnheardS > 0 {
 		return a.fallback(order)
 	}
-	s.NoiseKW = f.NoiseKW(a.pack(a.fewest, a.normal, forecast.HorizonAt(forecast.HeldFromS), targetKW))
+	held := a.pack(a.fewest, a.normal, forecast.HorizonAt(forecast.HeldFromS), targetKW)
+	s.NoiseKW = f.NoiseKW(held)
 	if s.Uses[Away] > 0 || s.Misses.Moment > 0 {
 		s.NoiseKW = s.Misses.followNoise(f.Site.NowKW-targetKW, s.NoiseKW, f.ElapsedS)
 	}
-	chosen := a.pack(a.fewest, a.normal, forecast.Soon, a.TargetKW(f.NowS+f.SoonS, order))
+	least, most, soonKW := a.fewest, a.normal, a.TargetKW(f.NowS+f.SoonS, order)
+	if s.Arrived && f.NowS < order.EndS {
+		least, most = a.aroundGroups(held, soonKW)
+	}
+	chosen := a.pack(least, most, forecast.Soon, soonKW)
 	if s.Uses[Away] > 0 && f.NowS < order.EndS {
 		s.Trim = a.trim(chosen, targetKW)
 	}
