@@ -1,14 +1,18 @@
 package virtual_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/study"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
@@ -91,6 +95,18 @@ func TestDecodersServeAloneWhileEveryWorkerIsDead(t *testing.T) {
 	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
 }
 
+func TestAnOverloadWithWorkersMakesNobodyLate(t *testing.T) {
+	t.Parallel()
+	needless := 0.0
+	for _, name := range []string{"overload", "admission/overload-long-answers", "admission/overload-mooncake"} {
+		report := play(t, withWorkers(t, name, 4, 0.02, load(t, name, 1).DurationS))
+		require.Positive(t, report.Requests.Refused, name)
+		needless += countOf(score.NeedlessRefusal, report.Violations)
+		assert.Empty(t, without(report.Violations, score.NeedlessRefusal), name)
+	}
+	knownbug.Expect(t, "X4901", func(t knownbug.T) { assert.Zero(t, needless) })
+}
+
 func TestConversationsFindTheirWorkers(t *testing.T) {
 	t.Parallel()
 	reused := func(workerShare float64) float64 {
@@ -106,6 +122,36 @@ func TestConversationsFindTheirWorkers(t *testing.T) {
 		return float64(cached) / float64(prompts)
 	}
 	assert.InDelta(t, reused(0), reused(0.5), 0.1, "a worker lacks only the last answer")
+}
+
+func TestRandomFaultsWithWorkersBreakNoPromise(t *testing.T) {
+	t.Parallel()
+	base := load(t, "groups", 0.1)
+	schedules, err := study.FaultSchedules(withWorkers(t, "groups", 4, 0.1, base.DurationS, base.Events...), 10)
+	require.NoError(t, err)
+	reports, err := study.New(2).CheckAll(t.Context(), schedules, "", true)
+	require.NoError(t, err)
+	for _, report := range reports {
+		for _, found := range report.Violations {
+			overstates := func(example string) bool { return !atDeadline.MatchString(example) || !understates(example) }
+			assert.False(t, found.Kind != score.Dishonest || slices.ContainsFunc(found.Examples, overstates), "%s: %v", report.Run.Scenario, found)
+		}
+		knownbug.Sometimes(t, "X4902", func(t knownbug.T) { assert.Empty(t, report.Violations) })
+	}
+}
+
+// Routers and leaders must weigh a lease alike, though the decoders of this site read almost no prompts.
+func TestASiteWithWorkersSendsAwayWhatItOffered(t *testing.T) {
+	t.Parallel()
+	m, err := scenario.LoadMultiSite("fleet/separate-prefill")
+	require.NoError(t, err)
+	m.Scale = 0.05
+	require.NoError(t, m.Complete())
+	report, _ := watchFleet(t, m)
+	assert.True(t, report.Passed, report.Summary())
+	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
+	assert.Positive(t, report.Requests.SentAway)
+	assert.Zero(t, countOf(score.NotFirm, report.Misses), report.Summary())
 }
 
 func TestWorkersMustLeaveWholeGroups(t *testing.T) {

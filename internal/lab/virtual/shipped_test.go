@@ -97,7 +97,7 @@ func judge(t *testing.T, name string, seed uint64, policy virtual.Policy) (found
 // Every command must be firm, but in these scenarios.
 var (
 	// overAsked ones ask for more than is on offer.
-	overAsked = []string{"impossible-cut", "production", "workloads/long-answers", "predictions/longer-key", "waiting/jobs"}
+	overAsked = []string{"impossible-cut", "production", "separate-prefill", "workloads/long-answers", "predictions/longer-key", "waiting/jobs"}
 	// disturbed ones change after the offer, in their traffic, their other load or their machines.
 	disturbed = []string{
 		"admission/tenfold-answers", "admission/tenfold-exact", "admission/tenfold-no-controllers", "conditions/other-load",
@@ -172,11 +172,14 @@ func (b *shippedBudgets) playShipped(t *testing.T, name string, seed uint64) {
 	case "predictions/longer-key": // in a smaller fleet its cut is within the noise of one second's power
 		report := play(t, seeded(t, name, 1, seed))
 		b.requireSound(t, name, seed, faults(report), report)
-	case "groups": // a group is four instances, so it takes a larger fleet to have as little noise
+	case "separate-prefill":
 		report := play(t, seeded(t, name, 0.2, seed))
 		knownbug.Sometimes(t, "X4902", func(t knownbug.T) { assert.False(t, report.Missed(score.TooDeep), "too deep") }) // on most seeds, so not by chance
 		assert.Less(t, report.Commands[0].PeakKW, 1.2*report.Commands[0].CutKW)
 		b.requireSound(t, name, seed, without(faults(report), score.TooDeep), report)
+	case "groups": // a group is four instances, so it takes a larger fleet to have as little noise
+		report := play(t, seeded(t, name, 0.2, seed))
+		b.requireSound(t, name, seed, faults(report), report)
 	case "faults/overload-small-site":
 		report := play(t, seeded(t, name, 1, seed))
 		b.requireSound(t, name, seed, faults(report), report)
