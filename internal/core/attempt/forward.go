@@ -92,6 +92,9 @@ type forwarding struct {
 	draw uint64
 	// failedPeers have declined it, or have failed under it.
 	failedPeers []*peer
+	// fullPeers are those of them that only lacked room, the last at declinedS.
+	fullPeers []*peer
+	declinedS float64
 	// peer has the request, or has been asked to take it.
 	peer    *peer
 	charged charge
@@ -222,6 +225,9 @@ func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 		r.refundLease()
 		if verdict.Refusal == fleet.RefusedClosed || verdict.Refusal == fleet.RefusedDown {
 			r.peer.shunnedUntilS = nowS + shunS
+		}
+		if verdict.Refusal.Overload() {
+			r.fullPeers, r.declinedS = append(r.fullPeers, r.peer), nowS
 		}
 		r.leavePeer()
 		r.stayHome()

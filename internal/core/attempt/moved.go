@@ -1,6 +1,8 @@
 package attempt
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -11,6 +13,7 @@ import (
 
 // forwardMoved reports whether an accepted request that has found no room here goes to a peer, instead of waiting.
 func (r *Request) forwardMoved() bool {
+	r.retryFullPeers()
 	away := r.router.held.Away(r.Class.Pools[0])
 	if away == nil || r.guest != nil || len(r.failedPeers) >= maxForwards {
 		return false
@@ -23,6 +26,16 @@ func (r *Request) forwardMoved() bool {
 		r.sendTo(chosen)
 	}
 	return chosen != nil
+}
+
+// retryFullPeers lets an answer that can still make the gap ask again where there was no room. An instance takes only as much
+// reading at once as its youngest answer can wait for, and has room for more a moment later.
+func (r *Request) retryFullPeers() {
+	const afterS = 0.15
+	if r.nowS >= r.declinedS+afterS && r.waitedS() < fleet.RecoveryGapS {
+		r.failedPeers = slices.DeleteFunc(r.failedPeers, func(p *peer) bool { return slices.Contains(r.fullPeers, p) })
+		r.fullPeers = nil
+	}
 }
 
 // chooseAnyPeer prefers those of other areas.

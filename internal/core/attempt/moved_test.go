@@ -33,7 +33,13 @@ func TestAMovedAnswerThatFindsNoRoomTriesAPeerBeforeItWaits(t *testing.T) {
 	require.Equal(t, []any{attempt.Forwarding, east.Site, 5}, []any{r.State, r.Site(), r.Forward.Tokens})
 	r.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
 	s.refuseAll(r)
-	assert.Equal(t, attempt.Pausing, r.State)
+	require.Equal(t, attempt.Pausing, r.State)
+
+	s.nowS += 0.2
+	r.Woke(s.nowS)
+	s.refuseAll(r)
+	require.Equal(t, attempt.Forwarding, r.State, "a peer that was full is asked again")
+	assert.True(t, newHost().host(south.Site, r.Forward).Proposal.Packed)
 
 	_, pinned := moveInFullPool(attempt.Spec{PromptTokens: 100})
 	assert.Equal(t, attempt.Pausing, pinned.State)

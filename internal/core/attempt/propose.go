@@ -256,7 +256,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	}
 	proposal.PlanVersion = rt.held.Version()
 	proposal.Keep = candidate.Keep
-	proposal.Packed = r.packs()
+	proposal.Packed = r.packs() || proposal.Recovery && r.guest != nil // a guest has only one search, so it cannot be choosy
 	proposal.NeverDowngrade = r.NeverDowngrade
 	if !r.Accepted() && !proposal.Prefill { // a repeat that waits for room is owed the recovery gap too
 		proposal.InheritShare, proposal.InheritRank = candidate.InheritShare, candidate.InheritRank
