@@ -9,8 +9,10 @@ import "github.com/ebbgate/ebbgate/internal/core/fleet"
 // longer than any decoder will trust one. They need no common clock: the worker says how long it took to reply, and began after the decoder's commit.
 
 const (
-	// A decoder trusts a context if its engine's first event comes within FetchS of the worker's reply. The worker keeps the context for HoldS.
-	FetchS, HoldS = 8.0, 10.0
+	// FetchS is how soon after the worker's reply a decoder's engine must give its first event, for the context to be trusted.
+	FetchS = 8.0
+	// HoldS is how long the worker keeps the context.
+	HoldS = 10.0
 )
 
 // Prefilled says that a worker has read the prompt of an Awaiting run. readS is what Hold returned there.
@@ -34,8 +36,9 @@ func (in *Instance) Fetched(now Now, r *Run) bool {
 }
 
 // fetchOverdue reports whether the worker may have freed a context that the run's engine has yet to show that it has.
+// Only Fetched or a token shows that. An unstreamed run counts as opened when its first token is merely due.
 func (r *Run) fetchOverdue(nowS float64) bool {
-	return r.fetchByS > 0 && !r.opened && r.state != Diagnosing && nowS > r.fetchByS
+	return r.fetchByS > 0 && r.tokens == 0 && r.state != Diagnosing && nowS > r.fetchByS
 }
 
 // Hold takes the place of End for a worker's run whose engine has replied, and now keeps the context. It returns the time since the commit.

@@ -86,6 +86,21 @@ func TestADecoderNeverTrustsAContextThatMayHaveBeenFreed(t *testing.T) {
 	assert.Equal(t, fleet.CausePrefillFailed, lateFetch.Cause())
 }
 
+// The account presumes such a request's first token from the time alone, which shows nothing of its fetch.
+func TestAnUnstreamedRequestTrustsItsContextForNoLonger(t *testing.T) {
+	r := newRig(t, countsTokens)
+	j, refusal := r.proposal(admit.Proposal{Workers: true, PromptTokens: 60_000})
+	require.Equal(t, fleet.Admitted, refusal)
+	require.True(t, r.Commit(r.now, &j.Run, run.Work{Unstreamed: true}))
+	r.pass(run.FetchS - 1) // its router holds up the worker's reply
+	require.True(t, r.Prefilled(r.now, &j.Run, 0))
+	r.pass(0.8)
+	require.True(t, j.Ticket.Decodes())
+	assert.False(t, r.Fetched(run.Now{S: r.now.S + run.HoldS, AwakeS: r.now.AwakeS}, &j.Run))
+	r.pass(0.5)
+	assert.Equal(t, fleet.CausePrefillFailed, j.Cause())
+}
+
 func TestAWorkerKeepsAnUnwantedContextForItsWholeTime(t *testing.T) {
 	r := newWorkerRig(t)
 	j := r.commit(admit.Proposal{Prefill: true, PromptTokens: 4000, MaxTokens: 1})
