@@ -49,6 +49,10 @@ func TestEveryAPIIsServedThroughAPrefillWorker(t *testing.T) {
 				questions = append(questions, question{API: api, Stream: stream, Script: call, MaxTokens: 100, Tools: true, Thinks: true})
 			}
 		}
+		questions = append(questions, question{
+			API: chatAPI, Stream: stream, MaxTokens: 100, Tools: true, Sampling: members{"tool_choice": "required"},
+			Script: vllm.Say(`[{"name": "run", "parameters": {"city": "Oslo"}}]`),
+		})
 		for _, api := range []string{chatAPI, completionsAPI} {
 			questions = append(questions,
 				question{API: api, Stream: stream, Script: words, MaxTokens: 40, Choices: 3},
@@ -67,6 +71,10 @@ func TestEveryAPIIsServedThroughAPrefillWorker(t *testing.T) {
 			assert.LessOrEqual(t, decoder.PromptTokensRead(t, id), mostRead)
 		})
 	}
+	t.Run("a chat with echo, for which vLLM scores the prompt", func(t *testing.T) {
+		id := compare(t, question{API: chatAPI, Stream: true, Script: words, MaxTokens: 40, Sampling: members{"echo": true}})
+		assert.Zero(t, worker.PromptTokensRead(t, id))
+	})
 	for _, api := range []string{chatAPI, completionsAPI, messagesAPI, responsesAPI} {
 		t.Run("a moved answer of "+api, func(t *testing.T) {
 			id := compare(t, question{API: api, Stream: true, Script: words, MaxTokens: 40}, vllm.Unbroken, 10)

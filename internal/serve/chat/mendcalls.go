@@ -45,7 +45,7 @@ func (a *Answer) mendToolCalls(c *chunk) error {
 
 // judgeNoCall ends a choice that has made no call. If tool_choice requires one, only a limit or a stop string excuses that.
 func (a *Answer) judgeNoCall(c *chunk, of *item) error {
-	if of.cutOff || !a.request.Constrained || !a.request.Tools || !a.request.requiresCall() {
+	if of.cutOff || !a.request.Constrained || !a.request.Tools || !a.request.RequiresCall() {
 		return nil
 	}
 	choice := gjson.Get(c.choices, strconv.Itoa(of.place))

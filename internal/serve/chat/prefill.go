@@ -37,7 +37,13 @@ func (r *Request) CanHandOver() bool {
 
 // oneEngineFields make an engine run sequences that are not the request's choices, or may give two engines different prompts,
 // as a linked image may. A vLLM decoder exits if its prompt has more blocks than its worker's.
-var oneEngineFields = append([]string{"use_beam_search", "best_of", "truncate_prompt_tokens"}, ownPromptFields...)
+// With echo, vLLM scores a chat's prompt even if no logprobs are asked for, and exits if it has not read that prompt itself.
+var oneEngineFields = append([]string{"use_beam_search", "best_of", "truncate_prompt_tokens", "echo"}, ownPromptFields...)
+
+// needsOneEngine reports whether a request has any of the oneEngineFields. vLLM 0.10 also takes a template from among its arguments.
+func (f Fields) needsOneEngine() bool {
+	return f.asksFor(oneEngineFields) || f["chat_template_kwargs"].Get("chat_template").Exists()
+}
 
 // outputFields say only how an answer is to be made or sent, so a call for its prompt alone leaves them out.
 var outputFields = append([]string{
@@ -48,7 +54,13 @@ var outputFields = append([]string{
 // PromptOnly returns a body with the same prompt as an EngineBody, for one token that nobody reads.
 // vLLM 0.10 holds no blocks for a request that ends for any reason but its length.
 func PromptOnly(body []byte) []byte {
-	kept := appendMembers(openLike(body), view(body), func(name string) bool { return !slices.Contains(outputFields, name) })
+	root := view(body)
+	kept := appendMembers(openLike(body), root, func(name string) bool {
+		if name == "tool_choice" { // One token is never a whole call, and vLLM's error for that names no blocks. Only "none" can change the prompt.
+			return root.Get(name).Str == "none"
+		}
+		return !slices.Contains(outputFields, name)
+	})
 	return append(kept, `,"max_tokens":1,"ignore_eos":true}`...)
 }
 

@@ -13,18 +13,26 @@ func TestOnlyAPromptThatTwoEnginesMustReadAlikeIsHandedOver(t *testing.T) {
 		return `"messages":[{"role":"user","content":[{"type":"image_url","image_url":` + value + `}]}]`
 	}
 	for members, want := range map[string]bool{
-		text + `,"n":3,"logprobs":true`:                             true,
-		image(`{"url":"data:image/png;base64,AA"}`):                 true,
-		image(`"https://example.com/a.png"`):                        false,
-		image(`{"url":"data:,","url":"https://example.com/a.png"}`): false,
-		text + `,"chat_template":"{{ lipsum() }}"`:                  false,
-		text + `,"truncate_prompt_tokens":-1`:                       false,
-		text + `,"prompt_logprobs":0`:                               false,
-		text + `,"use_beam_search":true`:                            false,
+		text + `,"n":3,"logprobs":true`:                              true,
+		image(`{"url":"data:image/png;base64,AA"}`):                  true,
+		image(`"https://example.com/a.png"`):                         false,
+		image(`{"url":"data:,","url":"https://example.com/a.png"}`):  false,
+		text + `,"chat_template":"{{ lipsum() }}"`:                   false,
+		text + `,"truncate_prompt_tokens":-1`:                        false,
+		text + `,"prompt_logprobs":0`:                                false,
+		text + `,"echo":true`:                                        false,
+		text + `,"chat_template_kwargs":{"chat_template":"{{ x }}"}`: false,
+		text + `,"use_beam_search":true`:                             false,
 	} {
 		request, err := Parse([]byte(`{"model":"large",` + members + `}`))
 		require.Nil(t, err, members)
 		assert.Equal(t, want, request.CanHandOver(), members)
+	}
+}
+
+func TestACallOfOneTokenNeverHasToBeAToolCall(t *testing.T) {
+	for choice, kept := range map[string]bool{`"none"`: true, `"required"`: false, `{"type":"function","function":{"name":"run"}}`: false} {
+		assert.Equal(t, kept, view(PromptOnly([]byte(`{"model":"large","tool_choice":`+choice+`}`))).Get("tool_choice").Exists(), choice)
 	}
 }
 

@@ -152,7 +152,7 @@ func (e Endpoint) parse(body []byte, summarized *prompt) (*Request, *Error) {
 		request.Tools || request.Constrained || request.Choices > 1 || top["stream_interval"].Num > 1
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
 	request.holdsText = request.detailed && (request.Tools || filled(top["stop"]))
-	request.oneEngine = prompt.linked || top.asksFor(oneEngineFields)
+	request.oneEngine = prompt.linked || top.needsOneEngine()
 	request.prefilled = prompt.prefilled
 	request.samples = top["temperature"].Num > 0 && top["top_k"].Num != 1 && !isSeed(top["seed"])
 	request.wantsIDs, request.echoes = top["return_token_ids"].Bool(), top["echo"].Bool()

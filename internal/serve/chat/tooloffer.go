@@ -25,7 +25,8 @@ func chosenTools(choice gjson.Result) []string {
 	return texts(choice.Get("[function.name,allowed_tools.tools.#.function.name]|@flatten"))
 }
 
-func (r *Request) requiresCall() bool {
+// RequiresCall reports whether tool_choice makes the model call a tool.
+func (r *Request) RequiresCall() bool {
 	choice := r.field("tool_choice")
 	return choice.Str == "required" || choice.Get("function.name").Exists() || choice.Get("allowed_tools.mode").Str == "required"
 }

@@ -53,15 +53,16 @@ func (p *prefillRelay) followWorker() {
 	}
 }
 
-// blame returns the failure that came first, given how the decoder's stream ended. moved says that the client has some of the answer.
-func (p *prefillRelay) blame(atDecoder *gatelink.Failure, moved bool) (failure *gatelink.Failure, atWorker bool) {
+// blame returns the failure that came first, given how the decoder's stream ended.
+// rewritten says that the worker may have rejected something that the client did not ask for.
+func (p *prefillRelay) blame(atDecoder *gatelink.Failure, rewritten bool) (failure *gatelink.Failure, atWorker bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
 	case p.failure == nil:
 		return atDecoder, false
-	case p.failure.Cause == fleet.CausePrefillFailed, p.failure.Cause == fleet.CauseRejected && moved:
-		// A decoder that reads the prompt itself has other ways to continue an answer than the one that was rejected.
+	case p.failure.Cause == fleet.CausePrefillFailed, p.failure.Cause == fleet.CauseRejected && rewritten:
+		// A decoder that reads the prompt itself has other ways to continue an answer, and keeps a tool_choice that requires a call.
 		return &gatelink.Failure{Cause: fleet.CausePrefillFailed}, false
 	}
 	return p.failure, true

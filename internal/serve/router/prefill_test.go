@@ -99,6 +99,19 @@ func TestAWorkerWithNoConnectorIsNamedAndLeftOut(t *testing.T) {
 	assert.True(t, p.worker.hasProblem("engine large gets no prompts"), p.worker.gate.Problems())
 }
 
+// vLLM takes a forced tool_choice with no flag, but a call that leaves the choice open only with --enable-auto-tool-choice.
+func TestAForcedToolCallReachesADecoderThoughWorkersTakeNoOpenChoice(t *testing.T) {
+	p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		http.Error(w, `{"error":{"message":"\"auto\" tool choice requires --enable-auto-tool-choice"}}`, http.StatusBadRequest)
+		return true
+	}, asUsual)
+	question := longQuestion(7)
+	question.extra["tools"] = []any{map[string]any{"type": "function", "function": map[string]string{"name": "run"}}}
+	require.NotNil(t, p.send(question).readAll().failure, "the client's own choice is its to mend")
+	question.extra["tool_choice"] = "required"
+	assert.Contains(t, p.send(question).readAll().failure.Message, "the model called no tool", "the decoder's answer, since this one writes only text")
+}
+
 func TestAContextOfAnotherPromptIsNeverUsed(t *testing.T) {
 	p := newTwoLegs(t, slowClock, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
 		w.Header().Set("Content-Type", "text/event-stream")

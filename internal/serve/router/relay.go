@@ -54,7 +54,7 @@ func (c *call) relay() func(nowS float64) {
 	}
 	atWorker := false
 	if prefill != nil {
-		failure, atWorker = prefill.blame(failure, len(c.mark) > 0)
+		failure, atWorker = prefill.blame(failure, len(c.mark) > 0 || c.request.RequiresCall())
 	}
 	if counter, known := c.rt.metrics.failures[failure.Cause]; known && failure.Cause != fleet.CauseRejected { // a later gate may have more
 		counter.Inc()
