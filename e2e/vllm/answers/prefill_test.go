@@ -17,7 +17,9 @@ import (
 func TestEveryAPIIsServedThroughAPrefillWorker(t *testing.T) {
 	t.Parallel()
 	const promptTokens, blockTokens = 1500, 16
-	options := vllm.Options{Template: vllm.ThinkingSwitch, ToolParser: "hermes", ReasoningParser: "qwen3", Role: config.RoleDecode}
+	// The hermes parser would drop the last brace of a streamed call, which the Messages API then cannot give.
+	options := vllm.Options{Template: vllm.ThinkingSwitch, ToolParser: "deepseek_v31", ReasoningParser: "qwen3", Role: config.RoleDecode}
+	options.Env = []string{"UNMERGED_STEPS=1"} // or what a streaming parser makes of a call depends on timing
 	prefills := options
 	prefills.Role = config.RolePrefill
 	engines := vllm.Start(t, prefills, options)
@@ -40,7 +42,8 @@ func TestEveryAPIIsServedThroughAPrefillWorker(t *testing.T) {
 		assert.False(t, worker.HoldsBlocks(t))
 		return requestID
 	}
-	words, call := vllm.Ramble(30), vllm.Say("<think>\nHm.\n</think>\n\nI look.<tool_call>\n", `{"name": "run", "arguments": {"city": "Oslo"}}`, "\n</tool_call>")
+	words := vllm.Ramble(30)
+	call := vllm.Say("<think>\nHm.\n</think>\n\nI look.", `<｜tool▁calls▁begin｜><｜tool▁call▁begin｜>run<｜tool▁sep｜>{"city": "Oslo"}<｜tool▁call▁end｜><｜tool▁calls▁end｜>`)
 	var questions []question
 	for _, stream := range []bool{true, false} {
 		for _, api := range []string{chatAPI, completionsAPI, messagesAPI, responsesAPI} {
