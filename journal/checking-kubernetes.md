@@ -103,7 +103,10 @@ So every rollout across a fleet made offers false. A peer now grants those insta
 - **Revisions.** YAML made `3.10` the same as `3.1`, so answers could move between different weights. `20270108` became `2.0270108e+07`, which no weight names.
 - **The chart's route** sent `/readyz` through the gateway's check of keys, and clients that resume take a 401 for a ready router. I found this by reading.
 
-## The test on cgroup v2
+## The cluster test
+
+It now loses a node that has a controller, never taints it, and sends callers' keys. Two runs took 324 and 335 s, with 1,569 and 1,585 whole answers, and none refused or lost.
+As the node was lost, their 5 kW cuts dipped to 3.1 and 2.4 kW. I did not time those dips.
 
 My host has cgroup v1, so I ran the harness under QEMU with Debian's kernel 6.1. The first try failed at once: `unshare`'s own process stayed in the cgroup, where the sandbox could not see or move it.
 With that fixed, four nodes became ready. With one node, a pod ran under its memory limit and every cgroup was put back. The emulator is too slow for the whole test, and had no systemd, so neither has been run on v2.
