@@ -19,6 +19,8 @@ type Deadlines struct {
 	tokens               int
 	// held is set if tokens were held back, and interrupted if the answer moved or was resumed.
 	held, interrupted bool
+	// secondClient is set if it has waited while another client of its key read the answer. Its first token then has no target.
+	secondClient bool
 	// Late is set once a token has missed its target.
 	Late bool
 }
@@ -31,7 +33,10 @@ func (r *Request) Delivered(nowS, queueS float64, tokens, promptTokens int, held
 	if r.Traits.Waits && d.lastS == 0 && !held { // its first token has no target, and the rest keep pace with that one
 		d.sentS = max(d.sentS, atS-r.Class.FirstTokenS(promptTokens))
 	}
-	if r.Recoveries > 0 && !r.onTime || r.Resumed || r.Repeated {
+	if d.secondClient && d.lastS == 0 {
+		d.sentS = atS
+	}
+	if r.Recoveries > 0 && !r.onTime || r.Resumed || r.Repeated || d.secondClient {
 		sinceS := cmp.Or(d.lastS, d.sentS)
 		if d.lastS == 0 && !r.Resumed {
 			sinceS += r.Class.FirstTokenS(promptTokens)

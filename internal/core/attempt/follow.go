@@ -111,6 +111,7 @@ func (r *Request) awaitReader() {
 	if r.progress.Model != nil && r.keptWaiting {
 		r.end(Failed, divergedReason)
 	} else {
+		r.Deadlines.secondClient = r.progress.Model == nil && !r.Repeated
 		r.wait()
 	}
 }
