@@ -15,6 +15,9 @@ func (p *Planner) takeBack(pool *pool) lease.TakeBack {
 	}
 	plain := poolArrivals{Plain: p.peers.Arrivals[pool.ID].Plain}
 	heldTokens := plain.sum(p.peers.SpanS, report.Movable, report.Left).KVReads * pool.PackedS()
+	if workers := float64(len(pool.workers.usable)); pool.HasWorkers() { // Typical leaves out the prompts that these read
+		return lease.TakeBack{ReadS: workers * heldTokens / pool.Workers.TokensPerS, HomeS: readingS * workers}
+	}
 	return lease.TakeBack{ReadS: pool.Typical.PrefillS(heldTokens), HomeS: readingS * float64(len(pool.Instances))}
 }
 

@@ -22,6 +22,16 @@ func TestAReceiverTakesASurgeSteadilyAndKeepsRoomForItsOwn(t *testing.T) {
 	assert.Less(t, report.Requests.Refused, 150, "a receiver that shuts guests out for seconds at a time leaves about 400")
 }
 
+func TestASiteWithWorkersSendsNoMoreThanThoseCanReadAgain(t *testing.T) {
+	t.Parallel()
+	longer := strings.NewReplacer("large: 48,", "large: 48, prefill: 16, group: 4,", "machines: 28", "machines: 24",
+		"rate: 90", "rate: 20", "mean: 1500", "mean: 5000", "mean: 250", "mean: 1200", "max: 600", "max: 2000")
+	m := pairOf(t, longer.Replace(busySite), 140, busyCall, "{at_s: 130, isolate: [site/south-1], from: sites}")
+	report := playFleet(t, m, "", virtual.Options{})
+	assert.Greater(t, report.Requests.Recovered, 30)
+	assert.Zero(t, report.Requests.Late+report.Requests.Refused, report.Summary())
+}
+
 func TestASiteWithOnePeerSendsItNoMoreThanItCanTakeBack(t *testing.T) {
 	t.Parallel()
 	longer := strings.NewReplacer("rate: 90", "rate: 30", "mean: 1500", "mean: 5000", "mean: 250", "mean: 1200", "max: 600", "max: 2000")
