@@ -68,3 +68,15 @@ func TestAClientsWordGainsNoPriorityByGoingToAPeer(t *testing.T) {
 		assert.Equal(t, first, guest.Proposal.Recovery)
 	}
 }
+
+func TestASiteTakesNoGuestsWhileALostNeighboursClientsArrive(t *testing.T) {
+	h, forward := newHost(), newSender().begin(anywhere).Forward
+	h.SetPeers(east, []fleet.Location{south, west, {Site: "east-2", Area: east.Area}})
+	afterLosing := func(site string) attempt.State {
+		h.LinkUp(site, peerTripS)
+		h.LinkDown(site)
+		return h.host(south.Site, forward).State
+	}
+	assert.Equal(t, attempt.Proposing, afterLosing(west.Site))
+	assert.Equal(t, attempt.Ended, afterLosing("east-2"))
+}

@@ -105,6 +105,8 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 		return fleet.RefusedModel, "this site does not serve the same model and revision"
 	case r.PromptTokens+f.Tokens >= r.longestContext():
 		return fleet.RefusedContext, "this site has no context long enough"
+	case rt.justLostNeighbour():
+		return fleet.RefusedClosed, "this site keeps its room for the clients of a site that has just been lost"
 	case rt.Stopping:
 		return fleet.RefusedDown, "this router is stopping"
 	}

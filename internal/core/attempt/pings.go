@@ -99,3 +99,8 @@ func (rt *Router) missesPings(p *peer) bool {
 func (rt *Router) justLost(p *peer) bool {
 	return len(p.tripsS) > 0 && (!p.up || rt.missesPings(p)) && rt.Senses.AwakeS()-p.heardS < fleet.RecoveryGapS
 }
+
+// justLostNeighbour is the same for any peer of this area. Clients go to the nearest site, so all of its answers are about to come here.
+func (rt *Router) justLostNeighbour() bool {
+	return slices.ContainsFunc(rt.peers, func(p *peer) bool { return fleet.InArea.Permits(rt.here, p.Location) && rt.justLost(p) })
+}
