@@ -65,8 +65,8 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 	pace := pace{account: a, slowdown: a.plannedSlowdown(nowS) * slowdownSlack, owed: a.owed, deliveryS: deliveryS}
 	busy := a.promptLoad() > busyPromptLoad
 	roomyS := roomyShare * a.classes[candidate.flow.Class()].FirstS
-	if lastResort && !busy && a.observer.backlogS+float64(candidate.likelyS) < roomyS {
-		// Prompts are seldom all at their longest, or not begun. A half-empty engine does not turn a client away for that.
+	if lastResort && !busy && !candidate.flow.Waits() && a.observer.backlogS+float64(candidate.likelyS) < roomyS {
+		// Prompts are seldom all at their longest, or not begun. A half-empty engine does not turn a client away for that, unless it can wait.
 		pace.owed = pace.owed.minus(a.prefillFor(a.observer.probablyDoneS() + a.doubtedS + candidate.doubtedS()))
 		pace.deliveryS, pace.chances = leastDeliveryS, a.lockstep == nil
 	}

@@ -54,6 +54,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	if f.NowS >= order.EndS { // contexts come home all through the ramp, so that reading them again causes no rebound
 		s.Uses[AwayContexts] = max(min(s.Uses[AwayContexts], 1-(f.NowS-order.EndS)/order.ReleaseS), a.Standing.Uses[AwayContexts])
 	}
+	s.Uses[Wait] = max(min(s.Uses[Wait], mostWaitInRelease(f.NowS, order)), a.Standing.Uses[Wait])
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 	if f.UnheardS > 0 {
 		return a.fallback(order)

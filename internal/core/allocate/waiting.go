@@ -17,6 +17,8 @@ const (
 	spareUse = 0.8
 	// Waiting acts within a second, and a standing limit's target has a margin already, so it keeps only waitDeviations for steering.
 	waitDeviations = 1
+	// Arrivals that can wait surge if they are over surgeFactor times their recent mean.
+	surgeFactor = 2
 	// waitSteps divides the use between two options.
 	waitSteps = 32
 )
@@ -68,6 +70,16 @@ func (a *Allocator) leastWait(tooLittle, uses Uses, enough func(option) bool) Us
 		return tried
 	}
 	return at(numeric.MostShare(waitSteps, func(back float64) bool { return enough(option{at(back), a.f.Deepest(a.moves(at(back)))}) }))
+}
+
+// mostWaitInRelease bounds the Wait lever as a release nears normal operation. Its margin for steering would otherwise hold back
+// a third of the arrivals until the ramp's last moment. They would then come at once, and overflow lanes that had not grown for them.
+func mostWaitInRelease(nowS float64, order *plan.Order) float64 {
+	const lastShare = 2.0 / 3 // of the ramp, over which the bound falls to 0
+	if nowS < order.EndS || order.ReleaseToKW > 0 || order.RampKW > 0 || len(order.Others) > 0 {
+		return 1
+	}
+	return (1 - (nowS-order.EndS)/order.ReleaseS) / lastShare
 }
 
 // Backlog is how much power the work that has waited gets. Its figures are for that work when it is packed.
@@ -200,13 +212,15 @@ func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Wait
 }
 
 // flooded reports whether a pool has more backlog than room, and no limit holds that back. Its gates then set its power,
-// so a forecast's error says nothing of a cut, in which those jobs would wait.
+// so a forecast's error says nothing of a cut, in which those jobs would wait. Nor does it while their arrivals surge.
 func (a *Allocator) flooded(p *forecast.Pool) bool {
 	if p.ID >= len(a.admitted) {
 		return false
 	}
 	in := &a.admitted[p.ID]
-	return in.backlogW > 0 && in.roomShare < 1 && in.backlogShare == in.roomShare
+	r := &a.Backlog.Rebound // its mean is not kept up in a cut, or while that cut's backlog lasts
+	surges := in.arrivingW > surgeFactor*1000*r.ArrivingKW+p.WakeW() && a.Steering.CommandID == "" && r.LastingS == 0
+	return surges || in.backlogW > 0 && in.roomShare < 1 && in.backlogShare == in.roomShare
 }
 
 // catchUpPerS is the plan.Cost of backlog that each router may start with nobody steering. Routers then spread their work.

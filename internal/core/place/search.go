@@ -416,7 +416,7 @@ func (s *Search) yields(nowS float64, i *instance) bool {
 	if !s.request.Traits.Waits || s.request.Recovery != nil {
 		return false
 	}
-	return s.pool.lanes.terms == nil || sources[s.next] >= fromOverflow && s.placer.role(nowS, i) != plan.Batch
+	return s.pool.lanes.terms == nil || sources[s.next] >= fromOtherLane && s.placer.role(nowS, i) != plan.Batch
 }
 
 func (s *Search) serves(i *instance) bool {
