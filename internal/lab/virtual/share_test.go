@@ -67,7 +67,10 @@ func emptyLargePool(t *testing.T, instances int) *scenario.Scenario {
 
 // playTenants takes the answers' lengths and cap from a burst.
 func playTenants(t *testing.T, instances, promptTokens int, answers scenario.Burst, tenants ...tenant) (*admissions, *score.Report) {
-	s := emptyLargePool(t, instances)
+	return playTenantsOn(t, emptyLargePool(t, instances), promptTokens, answers, tenants...)
+}
+
+func playTenantsOn(t *testing.T, s *scenario.Scenario, promptTokens int, answers scenario.Burst, tenants ...tenant) (*admissions, *score.Report) {
 	counts, ranks := &admissions{promptTokens: promptTokens}, map[string]uint8{}
 	for at, tenant := range tenants {
 		ranks[tenant.key] = tenant.rank
@@ -97,8 +100,8 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			answers := scenario.Burst{OutputTokens: scenario.Lognormal{Mean: c.outputTokens, Sigma: 0.5, Max: 1024}}
 			play := func(tenants ...tenant) *admissions {
-				answers := scenario.Burst{OutputTokens: scenario.Lognormal{Mean: c.outputTokens, Sigma: 0.5, Max: 1024}}
 				return share(t, c.instances, c.promptTokens, answers, tenants...)
 			}
 			tenth, whole := max(c.capacity/10, 1), c.capacity
@@ -108,10 +111,18 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 			assert.Greater(t, ranked.share(0), 0.97)
 			assert.Greater(t, ranked.admitted[0]+ranked.admitted[1], 0.9*alone)
 
-			equal := play(tenant{"light", 0, tenth}, tenant{"heavy", 0, whole}, tenant{"heavier", 0, 3 * whole})
-			assert.Greater(t, equal.share(0), 0.9)
-			assert.InEpsilon(t, equal.admitted[1], equal.admitted[2], 0.25)
-			assert.Greater(t, equal.admitted[0]+equal.admitted[1]+equal.admitted[2], 0.9*alone)
+			var heavy, heavier float64 // one run admits so few that these can differ by a quarter by chance
+			for seed := range uint64(3) {
+				s := emptyLargePool(t, c.instances)
+				s.Seed = 1 + seed
+				equal, report := playTenantsOn(t, s, c.promptTokens, answers,
+					tenant{"light", 0, tenth}, tenant{"heavy", 0, whole}, tenant{"heavier", 0, 3 * whole})
+				assert.True(t, report.Passed, report.Summary())
+				assert.Greater(t, equal.share(0), 0.9)
+				assert.Greater(t, equal.admitted[0]+equal.admitted[1]+equal.admitted[2], 0.9*alone)
+				heavy, heavier = heavy+equal.admitted[1], heavier+equal.admitted[2]
+			}
+			assert.InEpsilon(t, heavy, heavier, 0.25)
 		})
 	}
 }
