@@ -11,6 +11,9 @@ import (
 // settlingS is how long after a command the fleet is unlike its steady state.
 const settlingS = 15.0
 
+// unsteeredDeviations of the site's noise are added to a cut that waiting work delivers, if plans stop.
+const unsteeredDeviations = 4
+
 // fallback is what nodes keep open if plans stop now. Nobody would then make up for instances that are still draining,
 // so until the deadline it is less than the hold needs.
 func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
@@ -23,6 +26,12 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 		aheadS = numeric.Clamp(leftS+a.f.UnheardS, plan.StaleS, forecast.DeadlineS)
 	}
 	least, targetKW := a.fewest, min(a.TargetKW(a.f.NowS, order), a.StandingKW())
+	if uses := a.Steering.Uses; uses[Wait] > 0 && uses[Wait] < 1 {
+		// Routers would go on starting such work at one plan's rate, with that plan's error. Only less of it makes room for a margin.
+		marginKW := unsteeredDeviations * a.Steering.NoiseKW
+		uses[Wait] = numeric.Clamp(uses[Wait]+numeric.Ratio(marginKW, a.unheldKW(Uses{})), uses[Wait], 1)
+		least, targetKW = a.f.Fewest(a.moves(uses), 0), targetKW-marginKW
+	}
 	least.Unsteered = true
 	return a.pack(least, a.everything(), forecast.HorizonAt(aheadS), targetKW)
 }
