@@ -27,8 +27,6 @@ type workers struct {
 	all, usable []*instance
 	// Of so many prefill tokens of the pool's requests, they have read handedTokens, and drawn joules beyond idle. All three fade.
 	tokens, handedTokens, joules float64
-	// keepers is how many the long contexts that are likely to return have lately needed.
-	keepers float64
 }
 
 // findWorkers gives each pool its workers in a new roster.
@@ -75,7 +73,6 @@ func (w *workers) ownShare() float64 {
 func (p *pool) describeWorkers(nowS, elapsedS float64) {
 	w := &p.workers
 	w.usable, p.Workers = w.usable[:0], forecast.Workers{}
-	keepers := 0.0
 	for _, i := range w.all {
 		profile := &i.Hardware.Profile
 		if !i.silent {
@@ -83,12 +80,10 @@ func (p *pool) describeWorkers(nowS, elapsedS float64) {
 		}
 		if i.Role != plan.Out && i.Role != plan.Barred {
 			w.usable = append(w.usable, i)
-			keepers += float64(i.keptTokens) / (keeperFill * float64(profile.KVTokens))
 			fullTokens := float64(profile.PrefillTokensPerStep)
 			p.Workers.TokensPerS += fullTokens / (profile.PrefillS(fullTokens) + profile.DecodeS(1)) / i.pool.SlowdownOf(&i.Instance)
 		}
 	}
-	numeric.Approach(&w.keepers, keepers, elapsedS, keeperS)
 	w.joules += p.Workers.NowW * elapsedS
 	p.Workers.TokenJ = w.joules / (w.tokens + priorTokens)
 	keep := numeric.Fade(elapsedS, workersS)
@@ -96,21 +91,15 @@ func (p *pool) describeWorkers(nowS, elapsedS float64) {
 }
 
 // openWorkers gives the pool's workers their roles. A worker's step takes as long for one short prompt as for several,
-// so a pool that is saving power opens only as many as its prompts need. Of the rest, some keep long contexts from being pushed out.
+// so a pool that is saving power opens only as many as its prompts need.
 func (p *pool) openWorkers(moves forecast.Moves, saving bool) {
-	usable := float64(len(p.workers.usable))
-	if usable == 0 {
-		return
+	needed := float64(len(p.workers.usable))
+	if saving && needed > 0 {
+		needed = math.Ceil(needed*p.WorkersUse(moves)/workerFill) + 1
 	}
-	needed, keepersFrom := math.Ceil(usable*p.WorkersUse(moves)/workerFill)+1, usable-math.Round(p.workers.keepers)
 	for at, i := range p.workers.usable {
-		switch {
-		case float64(at) >= max(keepersFrom, needed):
-			i.Role = plan.Keeper
-		case float64(at) >= needed && saving:
+		if i.Role = plan.Open; float64(at) >= needed {
 			i.Role = plan.Closed
-		default:
-			i.Role = plan.Open
 		}
 	}
 }
