@@ -99,6 +99,26 @@ These are the eight hours on a new seed, 23 minutes each.
 Our wrong guess was that the instances that leave the Quick lane are waste. They are the room for bursts: with steady lanes, overflow woke as many. A Quick lane that was 8% slower gained 2 kW, since more requests then had to be brief.
 The last row gave 22.7% over all 24 hours, each inside its allowances. It was not kept, because on plain chat the Open lane then overflowed. None of these ships. What does ship gave 22.6% over those 24 hours, with no hour over 1.58. What is left is paid for with the allowances.
 
+## Brief requests on instances that are awake anyway
+
+The last sentence above was wrong. Counting instances by role showed 5 to 24 closed ones in each pool with a brief request, beside several that were awake only to finish a lane's last answers.
+Those get no prompts, so they are as good a place for a brief request as an empty instance, and cost nothing. The median was also far inside its allowance, at 1.0 to 1.5, since brief requests are fast.
+
+These are the first 10 minutes of hours 3, 9, 15 and 21 on seed 1, where spreading draws 6,129 kW.
+
+| Change | kW |
+|---|---|
+| None | 4,677 |
+| A brief request may join any closed instance that is not reading a prompt | 4,677 |
+| Only one with at most 30 answers, all past their fourth token | 4,658 |
+| That, and the Open lane's pace is not bound by the tail's trim (not kept) | 4,656 |
+| That sharing, and a Quick lane that is a tenth slower | 4,652 |
+| **A prompt may add half to any answer's time so far. The Quick lane is slower by the share of brief requests, up to 15%** | 4,651 |
+
+In the second row brief requests stalled each other and joined full instances, so the tail's loops woke as many as sharing had saved.
+On all 24 hours of 23 minutes, with the new seed 7, the site draws **4,727 kW, 23.3% under spreading**. No hour's median, long median or p99 is over 1.59, and nobody was late or refused.
+A lower baseline is less to cut: a saving site's deep cuts should be up to 25 kW smaller. Beside waiting jobs, one seed's firm cut was 1,061 kW for 1,055.
+
 ## Tried, for nothing
 
 - Letting the tail's trim set every lane's pace, for plain chat, where no request is brief. One slow spell at the start held the trim down for minutes: 985 kW for 940, at a fifth of the size, and the offer wandered under its commitment.

@@ -124,7 +124,7 @@ In one run the Quick lane went from 50 stuck instances to 85 that way.
 ## A test that hung on one seed
 
 The test of tenants with no signal but their prompts' sizes asked one seed for 60 kW, and began to fail at 58. Over seeds 1 to 6 the mean was 43.5 kW with no signals (40 to 50), 63.9 when the test was written (59 to 68), and 60.7 once admission allowed for dense prompts (55 to 67).
-That fall is about one standard error, so it may or may not be that change's cost. The test now asks the same 60 kW of the mean, which leaves it little margin.
+That fall is about one standard error, so it may or may not be that change's cost. Those six were unlucky: over 16 seeds the mean is 66.3, with a standard deviation of 7.9. The test asks the same 60 kW of that mean.
 
 ## The rules in detail, as of 0.6.0
 

@@ -13,7 +13,7 @@ I could not make the wrong belief happen again: eight runs of agents, six of the
 | **The new request's own deadline allows for one** | Only a first token proves a hit, and it comes within a few steps. The request waits for it, or goes elsewhere. Agents' hits did not fall |
 | The same for a last resort | Not built. A lone instance would refuse short requests whenever an agent's turn was being read |
 
-Answers that are already running when such a prompt misses are still not protected. Only the first option would do that.
+Answers that are already running when such a prompt misses were [protected later](#a-miss-that-cannot-be-foreseen).
 
 ## One system prompt, counted many times
 
@@ -57,4 +57,33 @@ The wrong belief showed at last on lone requests with 200 system prompts of 4,00
 | 1, and a floor of 0.97 on the measured slowness (a wrong guess) | Not counted | 59 | 16% |
 | 1, 2 and 3 | 0 | 0 | 15% |
 
-The late answers that I looked at were running ones. Those still have no protection from a miss that the gate cannot foresee, as when an operator empties an engine's cache.
+The late answers that I looked at were running ones.
+
+## A miss that cannot be foreseen
+
+An operator can reset a cache, and a chat template with the date in it makes every cache useless at midnight. `CachesLostAtS` does the second to a virtual drill, here twice a run.
+**Agents** are 24 instances with contexts of 50,000 tokens beside plain chat. **Chats** are 8 instances at 8 conversations' turns a second each.
+
+No admission can allow for a miss of 4 s beside an answer with 1 s of slack. But the prompt's own target has the time to be read whole, so it can leave and be placed again.
+Engines give their count of cached tokens only as an answer ends, so the gate must go by time.
+
+| Design, each on top of the last | Late in a run of agents | Of chats |
+|---|---|---|
+| None | 17 | 76 |
+| A prompt leaves if its first token is overdue and another request is about to be late. No older context is counted on until one hits | 14 | 39 |
+| Reading time is the wait less the steps that streams have shown. Once it is too long, every waiting prompt is owed whole, or leaves | 4.6 | 34 |
+| That is timed from the last first token too, at the engine's speed from before the prompt came | 2.1 | Not run |
+| A hit restores trust only if it was matched after the miss, and a prompt is timed against the work up to its own | 1.1 to 2.5, by the seeds | 10 |
+| **Deadlines keep 0.4 s to notice the miss of a sure, long hit** | 2.3 | Not run |
+
+The second row is unfair to its design: virtual gates did not yet tick while a prompt waited. The miss itself was also taken for a slow engine, which then explained the wait.
+Before the last row, 24 runs of agents had at least seven short chats late, by up to 0.17 s. With it they had none, and agents' hits did not fall. Moved answers are exempt from the 0.4 s, which kept them from their caches.
+
+What is left among agents is the prompts that move: about one in five is late, by up to 15 s. All of the pool's contexts need reading at once, and another gate must allow for text that is twice as dense.
+Asking the home again first, since it knows the true length, changed nothing as built, because a moved request has no home. Among chats a miss of 0.2 s is over before it can be told from noise.
+
+**False alarms** would move a request with no fault. With 0.1 s allowed for noise there were 11 in 425,000 hits, and with 0.2 s one in 285,000. That one came from a rule that took a long context's likely time for its bound.
+It now applies only to a last resort, and 1.8 million hits in overloads had none. Steps that streams show are not counted as reading, so a slow tokenizer is no alarm beside running answers. None of this was tried on a real engine.
+
+A fleet's request had been 0.04 s late behind a returning turn of 62,841 tokens. That run was not repeated. So small an excess does not look like an unforeseen miss, which costs seconds, and four runs of that site had none in 3,510 hits.
+[Doubted work counted twice](small-pools.md#found-on-the-way) and dense text are likelier causes. A kind's first long prompt is still judged by the density of its short ones.

@@ -130,11 +130,37 @@ Routers cannot tell such clients from traffic that has ended, but their backlog 
 Waiting comes before sending work away, so in a long cut jobs expired while peers had room. Putting the levers the other way round would spend leases on work that loses nothing by waiting.
 A request whose time is up now overflows to a peer, as one that finds no room does.
 
+## A second look
+
+**1,100 kW.** At 0.4, 143 large instances outside the Batch lane are awake before the cut, and 141 at its deadline. Each has a long answer. Their idle and waking power is 370 kW of the pool's 406.
+The goal needs 18 kW more: half of all the work that is still being done, or 14 instances that empty in time. The Batch lane has emptied by 5 s. We found nothing to move without readiness, and changed nothing.
+
+**The rebound** passed 3% on 2 seeds of 12 with leaders killed, both 2 s after the ramp's end. It was not the backlog. The Wait lever keeps room for steering, so it still held a third of the arrivals at the ramp's last moment.
+They then came at once, to a Batch lane of 30 instances that needed 42.
+
+| 12 seeds of the small site | Most over the run with no command, in the 30 s after the ramp |
+|---|---|
+| Unchanged | 3.87% |
+| The lever lets go at 3% a second after the ramp (not kept: work waits longer) | 2.92% |
+| **It must reach 0 with the ramp** | 2.67% |
+
+**A flood** had three faults.
+
+| Fault | Fix | Before, and after |
+|---|---|---|
+| Its first two seconds passed for noise, before any backlog was reported, and were remembered for as long as it lasted | Errors are not learned while such arrivals surge | A cut of 80 kW was held at 82 to 95, and now at 82 to 85 |
+| Jobs took a last resort's chances | Work that can wait takes none | One run in 4 to 8 had a late request, and now none of 12 |
+| Jobs filled the other lane beyond their usual limit | That limit applies there too | The offer rose by about 2 kW |
+
+Lower limits of 140 or 170 again raised the offer, to 78 to 137 kW, and again made waits needless by the scorer's rule. So X4802 stays open.
+
+**With no controllers** the mean of a 60 kW cut was short on 3 seeds of 32. A lower target alone left 2, since the schedule's packing was already the tightest.
+Holding back more work to make room for 2 deviations of noise left 2 of 48. **With 4 it is 1 of 64,** at 59.7 kW, and the median is 64.2 where it was 61.9.
+
 ## Still weak
 
 - A backlog that fills the pool (70,000 jobs in 5 s on the small site) is offered at 66 kW of about 135. Keeping jobs off other lanes' instances that are over a load of 140 raised that to 79 and 107 kW on two seeds, but they then waited needlessly on three of three.
-  A cut of 80 was held at 100 while the flood was taken for noise, and is now held at 82 to 87. One other request is late in the flood's first second.
-- When all controllers are lost in a cut, its mean was 2% short on 1 seed of 15. Holding back 3% more did not mend that seed.
+- When all controllers are lost in a cut, its mean is now and then just short.
 - Under a feed's ceiling the backlog is bounded only by the lever, in steps of a 128th of the pool's room.
 - On a site of 100 instances with agents, two runs differ by over 1% from second to second, and single seconds passed the 3% by half a point.
 - Closed-loop clients beside a large open-loop backlog recover only as fast as that backlog drains.

@@ -11,13 +11,13 @@ import (
 
 func TestTenantsOnOneKeyAreToldApartByWhatTheirRequestsShow(t *testing.T) {
 	t.Parallel()
-	// With a key each they are firm for about 115 kW, and when all are taken for alike, for about 44. Seeds differ by about 5 kW.
-	for knownBy, leastKW := range map[string]float64{scenario.KnownByUser: 90, scenario.KnownByNothing: 60} {
+	// With a key each they are firm for about 115 kW, and when all are taken for alike, for about 44.
+	// By their prompts alone the mean is 66 and seeds differ by 8, so that bound needs 16 seeds to be three standard errors away.
+	for knownBy, c := range map[string]struct{ leastKW, seeds float64 }{scenario.KnownByUser: {90, 6}, scenario.KnownByNothing: {60, 16}} {
 		t.Run(knownBy, func(t *testing.T) {
 			t.Parallel()
-			const seeds = 6
 			var meanKW float64
-			for seed := range uint64(seeds) {
+			for seed := range uint64(c.seeds) {
 				s := commanded(t, "production", 300, 500)
 				s.Seed, s.Traffic.Clients.KnownBy, s.Resold = seed+1, knownBy, true
 				report := play(t, s)
@@ -27,9 +27,9 @@ func TestTenantsOnOneKeyAreToldApartByWhatTheirRequestsShow(t *testing.T) {
 				}
 				assert.Zero(t, report.Requests.Late+report.Requests.Refused)
 				assert.Greater(t, cut.SupportedKW, cut.AvailableKW)
-				meanKW += cut.SupportedKW / seeds
+				meanKW += cut.SupportedKW / c.seeds
 			}
-			assert.Greater(t, meanKW, leastKW)
+			assert.Greater(t, meanKW, c.leastKW)
 		})
 	}
 }
