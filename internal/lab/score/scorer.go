@@ -77,6 +77,9 @@ func (s *Scorer) Status(status record.Status) {
 		s.requests.leases.noteGrants(s.run.Site, &status, s.grantsS)
 		s.grantsS, status.Peers = status.AtS, nil
 	}
+	if s.run.InFleet() && status.AtS > s.run.DurationS { // only its grants are judged, since no power is recorded to set it against
+		return
+	}
 	s.statuses = append(s.statuses, status)
 	s.orders.shown(status)
 }

@@ -213,3 +213,21 @@ func TestASiteThatLosesAllItsPeersTakesBackLongAnswersInTime(t *testing.T) {
 	assertNothingLostOrMisplaced(t, report)
 	knownbug.Expect(t, "F1", func(t knownbug.T) { assert.Zero(t, report.Requests.Late+report.Requests.Refused) })
 }
+
+func TestWorkThatLeavesAfterTheTrafficEndsIsJudgedByTheGrantsOfThatTime(t *testing.T) {
+	t.Parallel()
+	jobs := busySite + `extra_traffic:
+  - name: jobs
+    rate: 30
+    classes: {large: 1, small: 0, flex: 0}
+    prompt_tokens: {mean: 300, sigma: 0.3}
+    output_tokens: {mean: 50, sigma: 0.3}
+    keys: {count: 5}
+    may_run_in: {any: 1}
+    may_wait_s: 20
+`
+	m := fleetOf(t, jobs, "{at_s: 40, site: south-1, curtail: {cut_kw: 45, for_s: 200}}")
+	m.DurationS = 70
+	report, _ := watchFleet(t, m)
+	assert.Empty(t, report.Violations)
+}

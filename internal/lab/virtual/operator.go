@@ -194,7 +194,7 @@ func (w *world) readStatus() {
 	} else if at := slices.IndexFunc(w.control.members, standsIn); at >= 0 {
 		from = w.control.members[at]
 	}
-	if from == nil || w.nowS > w.run.DurationS {
+	if from == nil || w.nowS > w.run.DurationS && w.member == nil { // a fleet's backlog may still use its leases
 		return
 	}
 	s := from.account
