@@ -4,7 +4,7 @@ package admit
 // Otherwise it keeps a place and memory for the answer, and says how much of the first token's time it needs once a worker has read the prompt.
 
 const (
-	// A decoder reads a prompt that takes at most ownPromptSteps of its empty steps, while prompts have under ownPromptsShare of its time.
+	// A decoder reads a prompt that costs all its ranks together at most ownPromptSteps of an empty step, while prompts have under ownPromptsShare of its time.
 	ownPromptSteps, ownPromptsShare = 0.5, 0.05
 	// A context that has been fetched waits for the step in progress, for one that reads its last token, and for one that gives the first.
 	handoverSteps = 3
@@ -23,7 +23,8 @@ func (t *Ticket) Await() { t.awaited = true }
 
 // considerWorkers leaves a candidate's prompt to a prefill worker, unless it is too little work to be worth the handover.
 func (a *Account) considerWorkers(t *Ticket) {
-	if !t.media && t.owed.s+float64(t.riskS) <= ownPromptSteps*a.profile.DecodeS(0) && a.observer.prefillShare < ownPromptsShare {
+	heldUpS := float64(a.profile.RankCount()) * (t.owed.s + float64(t.riskS))
+	if !t.media && heldUpS <= ownPromptSteps*a.profile.DecodeS(0) && a.observer.prefillShare < ownPromptsShare {
 		return
 	}
 	t.handed, t.doubtful, t.media, t.reuse = true, false, false, nil
