@@ -37,6 +37,7 @@ func (r *Request) hail() bool {
 	if r.hailed || r.goal != recovering || r.Keyed() || r.guest != nil || !r.router.isolated() {
 		return false
 	}
+	r.dropReservation() // a decoder's, if a worker was being sought
 	r.State, r.Wait = Hailing, reach.Wait{MostS: hailS * max(r.router.ClockScale, 1)}
 	return true
 }

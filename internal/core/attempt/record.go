@@ -227,7 +227,7 @@ func (r *Request) dropReservation() {
 	if r.Reserved() && r.reservation.Run == r.claimed { // the table may yet record it
 		r.left = append(r.left, r.claimed)
 	}
-	r.reservation = nil
+	r.reservation, r.worker, r.handoverS = nil, nil, 0
 }
 
 // tableHealth is what a router's requests have last found of the key table.
