@@ -100,6 +100,8 @@ That is 85% and 77% of the roofline. With shared prompts the aim of 20% more tha
 What is left is the spread of load between instances, and memory. Near 50 ms a token, running answers leave the cache too little for slow thinkers, and each miss slows the steps again.
 So 48 instances, which keep little room for a loss, saturate at about 10.2, a little under 16. On 96, nobody is missed at 10, or 0.02% unshared at 7. On 16 instances with unshared prompts, the room for a loss is the limit.
 
+[Small pools](small-pools.md) has later work, and a roofline that allows for memory.
+
 ## On real processes
 
 Each run had four cores of an idle 32-core machine. These are the shares missed, by seed. Ebbgate's misses were all refusals, and HAProxy's were late or lost answers.

@@ -36,7 +36,8 @@ Sharing gains as much as giving up lanes, and costs no readiness.
 A frozen machine says nothing, so no gate held back new work for it. Now a proposal that times out does that, for 0.5 s. In 288 freezes of overloaded pools, late answers went from 3 before this work, to 11, to 1.
 Doing so for 1 s after any failed gate gave `overload-small-site` 511 needless refusals in 120 runs. As shipped it has none, and one late answer where it had none.
 
-Whether the time is worth keeping at all is still judged at 1.6 s. Judged at 1.2, four instances began to keep it, and their goodput fell to 7.4.
+Whether the time is worth keeping at all is still judged at 1.6 s. Judged at 1.2, as in the table above, four instances began to keep it, and their goodput fell to 7.4.
+As shipped, 24 hangs made 11 answers late on six instances and 8 on seven, about as before.
 
 ## Five to seven instances: not level
 
@@ -57,7 +58,7 @@ Letting heirs read the prompts ahead, while the hang is only suspected, would ga
 
 ## Hits collapsed in an overload
 
-With less time kept, 16 instances on 200 system prompts refused 55% at a rate of 12, where they had refused 28%. On 32 instances it had been 57% all along.
+With less time kept, 16 instances on 200 system prompts refused 55% at a rate of 12, where they had refused 28%. On 32 instances it had been 57% all along, and is now 36%.
 Misses slow the steps, so answers hold more memory, and the cache has less. The time kept for a loss had been stopping small pools short of that by accident.
 
 Now an instance that depends on its cache refuses a request that mostly misses, once its answers hold over 60% of its memory and the pool has lately refused somebody.
@@ -73,7 +74,31 @@ Now an instance that depends on its cache refuses a request that mostly misses, 
 
 60% is where an instance counts as roomy elsewhere. Without the overload it would also keep a cut from packing.
 
+## Where it stands
+
+Goodput, by bisection to 2%, on seeds 51 and 52, which nothing was tuned on. The 96 instances are one seed, at rates 0.5 apart.
+
+| Instances | 4 | 5 | 6 | 7 | 8 | 12 | 16 | 32 | 96 |
+|---|---|---|---|---|---|---|---|---|---|
+| Shared prompts: before | 8.4 | 6.9 | 6.4 | 6.7 | 7.1 | 9.1 | 9.7 | | |
+| **Now** | 9.6 | 7.6 | 7.2 | 7.8 | 8.4 | 9.7 | 9.7 | 9.8 | 9.5 to 10 |
+| The hash | 8.8 | 8.6 | 8.6 | 8.4 | 7.9 | 8.3 | 8.3 | 8.6 | 8.5 |
+| No shared text: **now** | 3.9 | 3.8 | 3.9 | | 4.7 | | 6.4 | | 7 |
+| The hash | 2.6 | 2.7 | 3.2 | | 3.4 | | 3.6 | | 3.5 to 4 |
+| 200 prompts of 4,000 tokens, of uneven popularity: **now** | 4.7 | | 4.4 | | 4.8 | | 6.4 | | |
+| The hash | 3.6 | | 3.3 | | 3.9 | | 4.1 | | |
+| Lone requests on those: **now** | 4.2 | | | | 6.9 | | 9.7 | | |
+| The hash | 3.4 | | | | 3.5 | | 3.8 | | |
+
+On 4 and 8 instances we are 3 and 11% ahead with slow thinkers, and level with answers of 500 tokens.
+
+From 12 instances on the lead stays at 15 to 17%, and the aim of 20% is missed. Keeping no time for a loss gains nothing there.
+The roofline of 11.7 assumes that no context is pushed out. A model with one pooled cache, even load and every token at 50 ms gives **10.6** once they are, and we reach 92% of that. With no shared text it stays at 7.8.
+
 ## Found on the way
 
 A last resort may take prompts at their likely lengths. It left their doubted work out of the stall, and then took it off again, or moved their deadlines by it.
 A turn that had waited 1.5 s was accepted with 0.59 s left for 0.78 s of work. In `overload-azure`, 11 requests in 24 runs were late by 0.01 s. Now none is.
+
+In a surge of long prompts on 300 instances, one that had just read a very long prompt still reported over four fifths of a full load, so no search asked it for half a second.
+Requests were refused beside it on 9 seeds of 16, and on 4 of 8 before this work. Asking up to 85% left 3 of 16, and **up to 90%** leaves 1. As many prompt tokens are admitted, with 4% more refusals, and that drill takes a quarter more CPU.
