@@ -13,8 +13,8 @@ import (
 const (
 	// emptiestWindow is how many instances a proposal is drawn from, so that routers do not crowd the same one.
 	emptiestWindow = 16
-	// roomyLoad is well over half, since a load is up to a plan old and prompts pass quickly.
-	roomyLoad = plan.FullLoad / 5 * 4
+	// roomyLoad is nine tenths and not a half, since a load is up to a plan old and prompts pass quickly.
+	roomyLoad = 230
 	// An instance that has refused a prompt is taken to refuse any as long for refusedS.
 	refusedS = 0.1
 	// lastResortS bounds the time that a refusal takes.
