@@ -31,7 +31,7 @@ func (w *world) sampleFeeds() (feedKW []float64) {
 		accelerators, acceleratorW := 0, 0.0
 		for _, m := range w.machines[feed.Machines.First:feed.Machines.End] {
 			for _, in := range m.instances {
-				accelerators += w.scenario.Fleet.Ranks(in.Pool) * w.run.Physics[in.Pool].Accelerators
+				accelerators += w.scenario.Fleet.RanksAt(in.Pool, in.Index) * w.run.Physics[in.Pool].Accelerators
 				acceleratorW += in.ranks.PowerW(w.nowS)
 			}
 		}

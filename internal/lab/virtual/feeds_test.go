@@ -39,3 +39,16 @@ func TestFeedsCarryAcceleratorsAndHostsWithoutCooling(t *testing.T) {
 		assert.InDelta(t, p.TrueKW, 1.2*p.FeedKW[2], 1e-6)
 	}
 }
+
+func TestAFeedCountsAWorkerAsOneInstanceBesideGroups(t *testing.T) {
+	t.Parallel()
+	s := load(t, "larkspur-peak", 0.02)
+	s.DurationS, s.Events, s.Fleet.Group, s.Fleet.Prefill = 5, nil, 4, 4
+	s.Feeds = []scenario.Feed{{Name: "all", Machines: scenario.MachineRange{End: 20}}}
+	require.NoError(t, s.Complete())
+	log := &powerLog{}
+	_, err := virtual.Run(t.Context(), s, virtual.Options{Sink: log})
+	require.NoError(t, err)
+	last := log.samples[len(log.samples)-1]
+	assert.InDelta(t, last.TrueKW, 1.2*last.FeedKW[0], 1e-6)
+}
