@@ -168,14 +168,10 @@ func (p *pool) setCanariesAside(nowS, elapsedS float64) {
 }
 
 // openCanaries gives the canaries' instances their roles. Those that were open come first, so that conversations keep their caches.
-func (p *Planner) openCanaries(ceilings []allocate.Ceiling) {
-	var feeds []canaryBudget
+func (p *Planner) openCanaries(feeds []asideBudget) {
 	for _, pool := range p.pools {
 		if pool.revisions == nil {
 			continue
-		}
-		if feeds == nil {
-			feeds = p.canaryBudgets(ceilings)
 		}
 		for at, own := range pool.revisions.each {
 			const rounding = 1e-6
@@ -197,34 +193,37 @@ func (p *Planner) openCanaries(ceilings []allocate.Ceiling) {
 	}
 }
 
-// canaryBudget is what a feed's ceiling leaves above its idle power. Canaries may take more while they have under
+// asideBudget is what a feed's ceiling leaves above its idle power. Canaries and prefill workers may take more while they have under
 // their fair part of that, which goes by their count of its instances. The allocator gives the rest to the others.
-type canaryBudget struct{ allW, fairW, takenW float64 }
+type asideBudget struct{ allW, fairW, takenW float64 }
 
-func (p *Planner) canaryBudgets(ceilings []allocate.Ceiling) []canaryBudget {
-	budgets := slices.Repeat([]canaryBudget{{allW: math.Inf(1), fairW: math.Inf(1)}}, len(p.feeds))
+func (p *Planner) asideBudgets(ceilings []allocate.Ceiling) []asideBudget {
+	budgets := slices.Repeat([]asideBudget{{allW: math.Inf(1), fairW: math.Inf(1)}}, len(p.feeds))
 	for _, ceiling := range ceilings {
 		f, b := p.feeds[ceiling.Feed], &budgets[ceiling.Feed]
-		var canaries, all, mostW float64
+		var aside, all, mostW float64
 		for _, m := range f.machines {
 			for _, i := range m.instances {
-				canaries, all, mostW = canaries+boolShare(i.pool.revisions.isCanary(i)), all+1, mostW+i.openW()
+				aside, all, mostW = aside+boolShare(i.serves != nil || i.pool.revisions.isCanary(i)), all+1, mostW+i.openW()
 			}
 		}
 		allW := 1000 * (ceiling.KW - p.latest.Feeds[ceiling.Feed].MarginKW - f.status().IdleKW)
 		b.allW = min(b.allW, numeric.Between(allW, max(allW, mostW), ceiling.LiftedShare))
-		b.fairW = b.allW * numeric.Ratio(canaries, all)
+		b.fairW = b.allW * numeric.Ratio(aside, all)
 	}
 	return budgets
 }
 
-// openW is what a canary's instance is taken to draw above idle while it is open.
+// openW is what a canary's instance or a prefill worker is taken to draw above idle while it is open.
 func (i *instance) openW() float64 {
+	if profile := &i.Hardware.Profile; i.serves != nil {
+		return i.pool.gains.BusyGain * (profile.PrefillW - profile.IdleW)
+	}
 	return max(i.pool.PackedDraw, i.pool.BusyGain)*i.Hardware.AloneW - i.pool.IdleGain*i.Hardware.Profile.IdleW
 }
 
 // fitsFeeds reports whether all of an instance's feeds have the power to keep it open. It then takes that, if told to.
-func (p *Planner) fitsFeeds(i *instance, budgets []canaryBudget, take bool) bool {
+func (p *Planner) fitsFeeds(i *instance, budgets []asideBudget, take bool) bool {
 	if len(budgets) == 0 {
 		return true
 	}

@@ -172,7 +172,9 @@ func (p *pool) use(i *instance) {
 		return
 	}
 	if i.serves != nil {
-		i.Role = plan.Open // until openWorkers
+		if i.Role != plan.Capped { // which fitsFeeds must know
+			i.Role = plan.Open // until openWorkers
+		}
 		return
 	}
 	p.usable = append(p.usable, i)

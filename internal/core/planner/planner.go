@@ -116,7 +116,8 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	}
 	order = p.withEarlierFalls(order)
 	ceilings := p.ceilings(nowS)
-	p.openCanaries(ceilings)
+	budgets := p.asideBudgets(ceilings)
+	p.openCanaries(budgets)
 	aimsKW := p.allocator.Cap(e, ceilings)
 	p.allocator.Admit(e, order)
 	anew := e.Renewed || commandID(order) != commandID(p.order) || p.allocator.Unweighed(e) || p.peerRoomChanged()
@@ -129,7 +130,9 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	p.scheduleCaps(nowS, choice.Pools)
 	p.planPeers(nowS, choice.Uses, next)
 	for id, pool := range p.pools {
+		capped := p.unpowered(pool, budgets)
 		pool.openWorkers(choice.Moves, p.allocator.Saves(id))
+		pool.capWorkers(capped)
 		if pool.keepers != nil {
 			choice.Pools[id].Keepers = pool.keepers.list()
 		}

@@ -22,7 +22,12 @@ func (p *Planner) scheduleCaps(nowS float64, pools []plan.PoolPlan) {
 		ceiling := allocate.Ceiling{Feed: p.feedID(order.Feed), KW: order.LimitKW}
 		if !slices.Contains(ceilings, ceiling) && len(ceilings) < mostScheduledCaps {
 			ceilings = append(ceilings, ceiling)
+			budgets := p.asideBudgets([]allocate.Ceiling{ceiling})
 			for id, slots := range p.allocator.WouldCap(ceiling) {
+				slots = slices.Clone(slots) // the allocator keeps its own
+				for _, worker := range p.unpowered(p.pools[id], budgets) {
+					slots.Add(worker.Slot)
+				}
 				pools[id].Caps = append(pools[id].Caps, plan.ScheduledCap{Slots: slots})
 			}
 		}
