@@ -82,14 +82,21 @@ func DecodeBody(body, params []byte, salt string) []byte {
 
 func openLike(body []byte) []byte { return append(make([]byte, 0, len(body)+512), '{') }
 
-// ReleaseBody returns the least request that makes a decoder fetch a context, which is the only way to have a worker free one.
-// Its prompt is cut to one block. That block gets another prompt's contents, so salt must be used for nothing else.
-func (e Endpoint) ReleaseBody(model string, params []byte, salt string) []byte {
-	prompt := `"messages":[{"role":"user","content":"x"}]`
+// ReleaseBodies returns the least requests that make a decoder fetch a context, which is the only way to have a worker free one.
+// Each has a prompt of one block. That block gets another prompt's contents, so salt must be used for nothing else.
+//
+// They are tried in order. Truncation comes last, for an engine that takes no template: it is a setting of vLLM's one tokenizer,
+// and a change of it can fail another client's request.
+func (e Endpoint) ReleaseBodies(model string, params []byte, salt string) (bodies [][]byte) {
+	const messages = `"messages":[{"role":"user","content":"x"}],`
+	prompts := []string{messages + `"chat_template":"x x"`, messages + `"truncate_prompt_tokens":2`}
 	if e == Completions {
-		prompt = `"prompt":"x x"`
+		prompts = []string{`"prompt":"x x"`}
 	}
-	return DecodeBody([]byte(`{"model":`+string(quote(model))+`,`+prompt+`,"truncate_prompt_tokens":2,"max_tokens":1}`), params, salt)
+	for _, prompt := range prompts {
+		bodies = append(bodies, DecodeBody([]byte(`{"model":`+string(quote(model))+`,`+prompt+`,"max_tokens":1}`), params, salt))
+	}
+	return bodies
 }
 
 // ReadHandover reads a worker's reply to a PrefillBody.

@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	random "math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -164,8 +166,13 @@ func (g *Gate) serveRelease(stream *gatelink.Stream, release *gatelink.Release) 
 	}
 	ctx, cancel := g.Strain.WithTimeout(g.life, core.FetchS)
 	defer cancel()
-	body := release.Endpoint.ReleaseBody(release.Model.Name, release.Params, rand.Text())
-	if _, err := engine.Reply(ctx, upstream.Call{Endpoint: release.Endpoint, RequestID: release.CallID, SharedID: true, Body: body}); err == nil {
-		_ = stream.Send(new(gatelink.Fetched)) // it is then released once more
+	for _, body := range release.Endpoint.ReleaseBodies(release.Model.Name, release.Params, rand.Text()) {
+		_, err := engine.Reply(ctx, upstream.Call{Endpoint: release.Endpoint, RequestID: release.CallID, SharedID: true, Body: body})
+		if err == nil {
+			_ = stream.Send(new(gatelink.Fetched)) // it is then released once more
+		}
+		if told, answered := errors.AsType[*chat.Error](err); !answered || !told.ClientFault() {
+			return
+		}
 	}
 }

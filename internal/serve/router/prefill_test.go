@@ -22,6 +22,8 @@ type twoLegs struct {
 	*site
 	worker, decoder         *machine
 	read, fetched, released atomic.Int64
+	// truncated says whether the last release cut its prompt.
+	truncated, distrustsTemplates atomic.Bool
 }
 
 // A leg may answer a call that has kv_transfer_params in its engine's place, and reports whether it has.
@@ -60,7 +62,10 @@ func (p *twoLegs) serveLeg(w http.ResponseWriter, r *http.Request, body gjson.Re
 			fmt.Fprintf(w, `{"usage":{"prompt_tokens":7},"kv_transfer_params":{"remote_host":"inner.example","remote_block_ids":[%s1]}}`,
 				strings.Repeat("123456,", 8000))
 		}
-	case body.Get("truncate_prompt_tokens").Exists():
+	case body.Get("chat_template").Exists() && p.distrustsTemplates.Load():
+		http.Error(w, `{"error":{"message":"Refused request with untrusted chat template."}}`, http.StatusBadRequest)
+	case body.Get("messages.0.content").Str == "x":
+		p.truncated.Store(body.Get("truncate_prompt_tokens").Exists())
 		p.released.Add(1)
 		fmt.Fprint(w, "{}")
 	default:
@@ -133,6 +138,22 @@ func TestADecodersErrorDoesNotShowWhereItWasToFetch(t *testing.T) {
 	assert.Contains(t, failure.Message, "bad logprobs")
 	assert.NotContains(t, failure.Message, "inner.example")
 	p.await("the context to be released", func() bool { return p.released.Load() == 1 })
+}
+
+// Truncation is a setting of vLLM's one tokenizer, and changing that can fail another client's request.
+func TestAReleaseTruncatesOnlyIfItsDecoderTakesNoTemplate(t *testing.T) {
+	for _, distrusts := range []bool{false, true} {
+		t.Run(fmt.Sprint(distrusts), func(t *testing.T) {
+			p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+				http.Error(w, `{"error":{"message":"bad logprobs"}}`, http.StatusBadRequest)
+				return true
+			})
+			p.distrustsTemplates.Store(distrusts)
+			require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
+			p.await("the context to be released", func() bool { return p.released.Load() == 1 })
+			assert.Equal(t, distrusts, p.truncated.Load())
+		})
+	}
 }
 
 // A decoder that fetches a context after its release gets another request's, and goes on without a word.
