@@ -208,7 +208,7 @@ It was the gate's verdict of a slow engine, since at that speed a few millisecon
 
 ### Real partitions and a real loss of power
 
-Forty machines with 84 cores ran a fifth of Larkspur at d0731b0: three controllers, the meter, ten routers, six for load, and one for each rack. [The manual](../docs/performance.md#a-rack-and-a-split-on-40-machines) has the figures.
+Forty machines with 84 cores ran a fifth of Larkspur at d0731b0: three controllers, the meter, ten routers, six for load, and one for each rack. [The manual of that time](earlier-performance.md#a-rack-and-a-split-on-40-machines) has the figures.
 
 ```yaml
 events:
@@ -262,7 +262,7 @@ The empty instances keep theirs too, which holds a refusal under 0.6 s. Virtual 
 
 ### The real day on 772 machines
 
-We could afford one run, and start-up is paid for, so it had 772 machines and not 1,000. [The manual](../docs/performance.md#all-of-larkspur-on-separate-machines) has the figures.
+We could afford one run, and start-up is paid for, so it had 772 machines and not 1,000. [The manual of that time](earlier-performance.md#all-of-larkspur-on-separate-machines) has the figures.
 
 | Role | Machines (cores each) | Busy cores before the cut, tunnel included | On the busiest machine |
 |---|---|---|---|

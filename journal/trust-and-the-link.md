@@ -68,6 +68,8 @@ Padding costs 2 MiB for each new link. It stops if a step is slow to arrive, sin
 With 50 small requests a second beside them, the 400 KB medians were 7 to 8 ms under Reno, and 10 to 12 under BBR. There the first took 230 to 239 ms in all three runs.
 That fits the 200 ms for which BBR nearly stops, every 10 s, to measure its path, but I did not confirm it. CUBIC, the default of most hosts, could not be selected on the test machine.
 
+Bodies have since gone to S2, and padding to 2 MiB: [the gains](speed-through-every-interface.md#a-prompt-at-a-peer).
+
 A token took 78 bytes with TCP and IP, both ways. The benchmark's process, which has the clients and engines too, used 99 µs of CPU for a token that was sent away and 77 to 82 for one at home. The difference includes the delaying of packets.
 
 ## The gates' link was not compact

@@ -75,7 +75,11 @@ So the mark has two checksums of ids, one up to the closing tag and one for the 
 | **Checksums of the ids** | Exact, for about 10 bytes in each mark. vLLM then also lists the prompt's ids in its first chunk, so a request that says it is sampled is not asked for any |
 
 All four cases of `TestAnAnswerIsWrittenAfreshUnlessItsTextGivesTheVeryIDs` went on from an unproved prompt before. One had not been counted as a fault: the same text in other tokens, after which a greedy model may write other words.
-On real vLLM all 2,124 answers of the differential test are as before.
+Nor had a second: with `stop`, 0.10.2's reasoning parser sends parts of its tags as reasoning and swallows some reasoning, and we had continued from that text.
+
+On real vLLM all 2,124 answers of the differential test are still equal. Of its 1,563 moved answers, 825 now run again from the start, against about 472, which include those that broke before any text.
+On the two thinking models we listed the streams that were repeated after a lookup. Each was dictated in an unusual spelling, or had `stop` with reasoning. How often a real model spells unusually was not measured.
+A greedy answer that does so pauses at a move for as long as it had run. Writing 100,000 prompt ids took pydantic about 8 ms on a busy machine, which vLLM's server pays before the first token.
 
 We first removed the prompt's ids from completions too. The differential test failed at once: 0.10.2 sends them there to every client, unasked.
 

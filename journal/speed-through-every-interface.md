@@ -1,0 +1,76 @@
+# Speed through every interface
+
+## The problem
+
+`bench/relay` had measured only chat, on one repeated line of code, with engines that named no maker. The goals for 0.6.0 were nginx's CPU for streams, a third of 0.5.0's for embeddings and short requests,
+under 5 ms added to a 400 KB prompt, and under 10 ms more at a peer. **The second is missed by far,** and the third by 0.7 ms on Messages and Responses. [The manual](../docs/performance.md#relay-cost) has the figures.
+
+The benchmark now speaks every API, cuts its prompts from Go's source, and makes each answer depend on its request. Its first run found gaps that nobody had looked for:
+a 400 KB completion added 18 ms, and a batch of 64 embeddings took 23 ms of CPU against nginx's 3.6. Streams met their goal already, and a gateway's header, a waiting key and a group cost nothing that we could see.
+
+The machine was busy, and one binary's runs differed by up to half from one minute to the next. So gains were measured [side by side](waking-up.md#measure-side-by-side), on four gates. Engines are stand-ins.
+
+## What each change gains by itself
+
+| Change | Load | CPU saved in each round, ms a request | Off the median wait, ms |
+|---|---|---|---|
+| Skip flat blocks in the check of nesting (in turn, not side by side) | `embeddings+batch` | 1.9 of the gates' 13.4, at the median | 2.2 |
+| The wide window, and one write, for a whole answer | `embeddings+batch` | 2.5, 3.5, 3.3 of 16 | 3.7, 2.3, 3.8 |
+| Read a large frame once, into its own memory | `agent` | 0.2, 0.3, 0.1 of 15 | 0.5, 1.0, 0.9 |
+| Room for a second of garbage in a small heap | `agent` | 0.4, 0.7, 0.9 | 0.7, 0.3, 0.0 |
+| Keep a request's members, and never search its body again | `agent` | 0.8, 0.3, 0.6 of 10 | 1.0, 0.6, 0.4 |
+| The same, with the digest made without a copy | `agent+private` | 0.8, 0.6, 1.4 | 1.6, 1.0, 0.1 |
+| The same, with a completion's prompt read from the outline | `agent+completions` | 12.5, 12.6, 12.1 of 21 | 12.3, 12.2, 12.5 |
+| The router's summary of the messages, in place of the gate's reading | `agent` | 1.3, 1.4, 0.6 of 12 | 1.3, 1.8, 1.9 |
+| A finished stream's close shares the next write | `short` | 0.05, 0.04, 0.10 of 1.8 | |
+| One deep goroutine for a run, not three | `short` | 0.05, 0.06, -0.03 | |
+
+The room for garbage costs a busy node up to 32 MB. The wide window lets 1 MiB of a large reply queue ahead of other streams' tokens, as a prompt already could in the other direction.
+A gate hears of a close up to 0.1 s later. It still reads a whole body that comes with no summary, as from a router of 0.5.0, and a peer's summary is never believed.
+
+## The roofline for short requests
+
+We expected to find the `/v1/models` call and the dials, which had been a quarter of 0.5.0's gates. Both had gone already. The list keeps an answer from another model, and is now [read once for each connection](checked-connections.md)
+on vLLM and llama.cpp, whose replies name their model. SGLang's do not, so it still pays for each call. The dial made an unstreamed answer's end wake the gate at once, which [a whole reply](asking-in-the-clients-mode.md) does by itself.
+
+These are `perf`'s µs for a request at 500 a second, before the changes above:
+
+| | Router | Gates |
+|---|---|---|
+| In the kernel: sending, receiving, waiting and waking | 316 | 230 |
+| Growing stacks, allocating and collecting | 70 | 157 |
+| All the rest, in which no function of ours has over 10 by itself | 342 | 396 |
+
+nginx takes 180 µs and is woken twice, by the request and by the reply. Ebbgate is woken six times: by the request, the proposal, its reply, the commit, the engine's reply and the last piece.
+At nginx's price for each, that is 540 µs before any JSON is read or anything decided. A third of 0.5.0 is 490. So we think that the goal cannot be met while a gate reserves before it works.
+Sending the body with the proposal would save two of the six. But an unanswered proposal might then have started work, so the router could neither refuse cleanly nor ask another gate. We did not build it.
+
+At 1,500 requests a second the wake-ups are shared, for all alike: `short` takes 833 µs against 0.5.0's 1,224, and `embeddings` 879 against 958 and nginx's 126.
+
+| Not taken | Gain on `short` | Why not |
+|---|---|---|
+| A build guided by profiles of these loads | -23, 9, -49 µs of 1,200 | Nothing |
+| One thread for the router | 107 of 1,230, at the median | One long prompt would hold up every stream, and it helps only a router with little to do |
+
+An unstreamed answer of 500 tokens took 4.7 ms against 0.5.0's 4.1, with ranges that overlap. We did not look into it.
+
+## What is left of a long prompt
+
+Chat adds 4.2 ms. The router's one reading takes 1.4, of which decoding strings is half. Two hops of TLS take about 1.3, and two round trips to gates come before the commit.
+Messages and Responses are read twice, before and after translation. A translator that gave the outline of its own output would save about 0.8 ms, but a mistake there would change a prompt unseen.
+[The ids](writing-doubtful-moves-afresh.md#recording-the-ids-after-all) that vLLM lists for a prompt that may be greedy took 0.3 and 0.5 ms, in one run each.
+
+## A prompt at a peer
+
+These are median ms beyond the round trip of 70, under BBR, in three runs of 15 prompts. Each pair ran side by side.
+
+| | Quiet link | Beside 50 small requests a second |
+|---|---|---|
+| zstd | 10.6, 11.2, 11.3 | |
+| S2, its better level | 9.5, 9.6, 10.2 | |
+| S2, its fastest | 10.1, 10.4, 10.5 | |
+| S2, padded to 1 MiB a round trip | 7.9, 9.7, 9.8 | 10.6, 11.6, 12.2 |
+| **S2, padded to 2 MiB** | 7.3, 7.4, 7.9 | 7.5, 7.7, 8.9 |
+
+A profile had given zstd 6 ms, so we expected most of the gain from S2. It gains about 1, and sends 12% more bytes. The rest was BBR, which paces a burst by the largest that it has seen.
+A new link now carries 4 MiB of padding. The first large prompt on a busy link still waits about 200 ms, [as before](trust-and-the-link.md#large-prompts-over-a-long-path).
