@@ -102,3 +102,5 @@ A turn that had waited 1.5 s was accepted with 0.59 s left for 0.78 s of work. I
 
 In a surge of long prompts on 300 instances, one that had just read a very long prompt still reported over four fifths of a full load, so no search asked it for half a second.
 Requests were refused beside it on 9 seeds of 16, and on 4 of 8 before this work. Asking up to 85% left 3 of 16, and **up to 90%** leaves 1. As many prompt tokens are admitted, with 4% more refusals, and that drill takes a quarter more CPU.
+
+A site of 20 large instances had bid nothing beside a spike of over five times its traffic. It then bid 11 kW, which that spike broke. Bids drilled a spike only as the cut falls due, and now also 15 s later.

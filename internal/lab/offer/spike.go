@@ -10,8 +10,9 @@ import (
 const (
 	spikeS                           = 10
 	leastSpikeShare, spikeDeviations = 0.25, 5
-	// spikeAtS is when a drill plays a spike: as the cut falls due, which is the worst time.
-	spikeAtS = callAtS + deadlineS - 2
+	// spikeAtS is when a drill plays a spike: as the cut falls due. By laterSpikeAtS, steering has given back what the cut did not need.
+	spikeAtS      = callAtS + deadlineS - 2
+	laterSpikeAtS = spikeAtS + 15
 )
 
 type spike struct {
@@ -78,20 +79,29 @@ func worstSpike(blocks []block) (worst int, found bool) {
 // drillSpike finds how much of a block's firm cut its spike takes away. A spike adds to whatever level
 // is held, so the deepest cut says little of a shallower one, and each is tried in turn.
 func (d *day) drillSpike(ctx context.Context, source Traffic, site Site, index int) (lostShare float64, err error) {
-	// One drill can be lucky, so a cut must keep half of what it may dip by.
-	const keptShare = 0.95
 	b := &d.blocks[index]
 	if b.firmKW <= 0 {
 		return 1, nil
 	}
 	for _, lostShare := range []float64{0, 0.25, 0.5, 0.75} {
-		cutKW := (1 - lostShare) * b.firmKW
-		found, err := d.probe(ctx, source, site, d.atS(index)+b.spike.intoS+leadInS-spikeAtS, asked{cutKW: cutKW})
-		if err != nil || found.dipKW >= keptShare*cutKW && !found.overloaded {
+		if held, err := d.holdsThrough(ctx, source, site, d.atS(index)+b.spike.intoS, (1-lostShare)*b.firmKW); err != nil || held {
 			return lostShare, err
 		}
 	}
 	return 1, nil
+}
+
+// holdsThrough reports whether a cut bears the spike at spikeFromS, both as it falls due and once it has settled.
+func (d *day) holdsThrough(ctx context.Context, source Traffic, site Site, spikeFromS, cutKW float64) (bool, error) {
+	// A drill can be lucky, so a cut must keep half of what it may dip by.
+	const keptShare = 0.95
+	for _, atS := range []float64{spikeAtS, laterSpikeAtS} {
+		found, err := d.probe(ctx, source, site, spikeFromS+leadInS-atS, asked{cutKW: cutKW})
+		if err != nil || found.dipKW < keptShare*cutKW || found.overloaded {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // allowForSpikes drills each hour's worst spike. What that one cost, each of the others pays by its own size.
