@@ -28,3 +28,4 @@ A rate that rests on one miss is itself uncertain by several times, so false ala
 | A quarter of the offer is not firm (X4792) | Seed 40 | 1 of 100 | A budget |
 
 I first set affinity's bound at 0.83, from the new seeds' ratio of 0.90. The test's own seeds have 0.86, which left only two standard errors.
+Later, seeds 1 to 64 gave 0.880, and the test's own 0.882, which is four standard errors over its bound. They also showed that one seed in 64 cuts less than the sticky rival, so that is now judged on pairs of seeds.

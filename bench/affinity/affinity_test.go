@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -16,11 +17,13 @@ import (
 
 // Both rivals keep as many turns on their instances as can be, and the sticky one is what a baseline is held to.
 // On so small a site one run's cut moves by a tenth by chance, so the cuts of many are added up.
-// Over 74 seeds the ratios are about 0.89 and 1.3. Each bound is three standard errors below its ratio, or more.
+// Over 64 seeds the ratios are 0.88 and 1.28. Each bound is three standard errors below its ratio, or more.
 func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
 	cutKW := map[string]float64{}
+	const seeds = 24
+	overStickyKW := make([]float64, seeds)
 	shallow := knownbug.AtRate(t, "C6", knownbug.Rate{Missed: 10, Of: 60})
 	playSeed := func(t *testing.T, seed uint64) {
 		t.Parallel()
@@ -39,7 +42,7 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 		}
 		none, sticky, shipped := play("none"), play("sticky"), play(virtual.ShippedPolicy)
 		assert.Zero(t, shipped.report.Requests.Late+shipped.report.Requests.Refused)
-		assert.Greater(t, shipped.report.Commands[0].SupportedKW, sticky.report.Commands[0].SupportedKW)
+		overStickyKW[seed-1] = shipped.report.Commands[0].SupportedKW - sticky.report.Commands[0].SupportedKW
 		share := shipped.report.Commands[0].SupportedKW / none.report.Commands[0].SupportedKW
 		shallow.Count(share <= 0.8, fmt.Sprintf("seed %d keeps %.0f%% of the cut", seed, 100*share))
 		if seed == 1 { // reuse hardly varies
@@ -50,10 +53,13 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 		}
 	}
 	t.Run("seed", func(t *testing.T) {
-		for seed := uint64(1); seed <= 24; seed++ {
+		for seed := uint64(1); seed <= seeds; seed++ {
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playSeed(t, seed) })
 		}
 	})
+	for pair := range slices.Chunk(overStickyKW, 2) { // one seed alone loses by chance about once in 64
+		assert.Positive(t, pair[0]+pair[1])
+	}
 	t.Logf("kW in all: %v", cutKW)
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.81*cutKW["none"])
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.2*cutKW["sticky"])
