@@ -21,6 +21,8 @@ We suspected conversations that go to and fro between sites. So we logged every 
 One receiver's first turns, which no placement can hit, went from 8.5 to 11.9. So `lab check` now also compares hits with the same fleet uncalled, whenever it plays that. The old figure stays beside it.
 
 **A host lost keepers.** Their number is bounded by their share of the pool's work, and guests' short requests lowered that share. In the hold, the called site lost 1.2% of turns at its keepers, and the receivers 4.9%. Guests' work no longer counts toward that bound.
+In two holds of four hours they then lost 3.5 and 3.2%. The worst receiver's hits were 2.0 and 0.5 points under those of the same fleet uncalled.
+Against the 210 s before the call they were 8.2 and 4.4 under: on the first seed only 8.4% of those turns were first ones, and 13.0% later.
 
 **Each conversation that moves misses once.** In the fleet that is about 440 contexts at a fifth of the size. It is 12 points over a call's first 70 s, 4 over 250 s and 2.2 over 475 s.
 So no call of under four minutes that moves them all can meet the goal. Moving them more slowly would, but they are a fifth of what a saving site cuts in 10 s, and a resold site would downgrade requests in their place. We kept the cut.
@@ -34,7 +36,7 @@ At a site that saves, long prompts that fit in no lane overflow onto keepers.
 | All overflow tries keepers last | No clear change in hits. More instances held a long answer at a cut's deadline, though another change to placement came in between the runs |
 | Only long prompts pass them over | 3.0% lost at keepers for 3.4%, in 790 turns, which is within chance |
 
-# The offer and the depth of a site that saves
+## The offer and the depth of a site that saves
 
 These were measured on the same runs, at a fifth of the size, and led to no change.
 

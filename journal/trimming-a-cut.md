@@ -63,7 +63,18 @@ Our first version lowered the margin for the trim but not for packing. The two t
 
 ## Results
 
-RESULTS
+These are `ebbgate lab check fleet/long-hold --scale 0.05 --skip-backlog`, with tracing compiled in, on the change "Start long prompts elsewhere while a cut is well over its target" as it stood before the bound on each peer's work.
+We had seen five minutes of seed 21's hold before that change, and nothing of seed 22.
+
+| Seed | Mean over the cut | Deviation | Range of seconds, of ±7.8 | Least sample, of -8.75 | Seconds outside | Rebound, of 3% |
+|---|---|---|---|---|---|---|
+| 21 | 1.7 | 1.22 | -7.2 to +6.0 | -7.8 | 0 | 2.5% |
+| 22 | 2.3 | 1.24 | -4.4 to +7.3 | -6.3 | 0 | 2.9% |
+
+Both were firm and steady, but each came within 0.7 kW of an edge. Some other seeds will have a second outside. In seed 21's worst moment, seven long prompts began within 2 s, and five of them could not leave.
+
+Both runs were also reported as `over_lease`, minutes after their traffic had ended. Virtual time recorded no statuses after that, so the scorer saw no grants while the backlog drained.
+A short run showed the same, and is clean now that they are recorded. The four hours were not run again. Twenty minutes of seed 22 with the later bound had a deviation of 1.28, and no second outside.
 
 ## What it does not do
 
