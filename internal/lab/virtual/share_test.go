@@ -122,7 +122,7 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 				assert.Greater(t, equal.admitted[0]+equal.admitted[1]+equal.admitted[2], 0.9*alone)
 				heavy, heavier = heavy+equal.admitted[1], heavier+equal.admitted[2]
 			}
-			assert.InEpsilon(t, heavy, heavier, 0.25)
+			assert.InEpsilon(t, heavy, heavier, 0.2)
 		})
 	}
 }
