@@ -78,7 +78,9 @@ func TestALargeGateSharesItsAnswersAmongSweepers(t *testing.T) {
 		for range 2*maxPumps + 1 {
 			s.add(sweptFunc(func(count int) bool { return count < 3 }))
 		}
+		s.mu.Lock()
 		assert.Len(t, s.all, 3)
+		s.mu.Unlock()
 		time.Sleep(time.Second)
 	})
 }
