@@ -115,6 +115,8 @@ func (rt *Router) reportFleet() *report.Fleet {
 	for _, p := range rt.peers {
 		if rt.sound(p, false) {
 			told.Links = append(told.Links, p.link)
+		} else if p.up {
+			told.Suspended = append(told.Suspended, p.Site)
 		}
 		p.link.Taken, p.link.Declined = 0, 0
 		told.Charges = append(told.Charges, p.takeCharges()...)

@@ -214,6 +214,8 @@ func (p *Planner) peerStatus(other *peer) PeerStatus {
 		status.Reason = "its leader does not answer"
 	case held.Reason != "":
 		status.Reason = held.Reason
+	case ps.linkedShare(other.Site, loosestS) == 0 && p.latest.NowS < other.suspendedUntilS:
+		status.Reason = "this site's routers reach it, but have suspended the link since packets were lost or delayed"
 	case ps.linkedShare(other.Site, loosestS) == 0:
 		status.Reason = "this site's routers cannot reach it"
 	case len(held.Pools) == 0:

@@ -51,6 +51,8 @@ type peer struct {
 	taken, declined float64
 	// linked is set while most routers can use it.
 	linked bool
+	// suspendedUntilS is when a router's last word that it has suspended its link lapses.
+	suspendedUntilS float64
 	// asked has one entry a pool, from its last ask.
 	asked []forecast.Load
 	// cutsUntilS is when its last word that it has a cut lapses.
@@ -123,6 +125,11 @@ func (p *Planner) Router(nowS float64, router report.Router) {
 		ps.links = map[string][]report.Link{}
 	}
 	ps.links[router.Name] = router.Fleet.Links
+	for _, site := range router.Fleet.Suspended {
+		if other := ps.named(site); other != nil {
+			other.suspendedUntilS = nowS + 1
+		}
+	}
 	for _, link := range router.Fleet.Links {
 		if other := ps.named(link.Site); other != nil {
 			other.taken, other.declined = other.taken+float64(link.Taken), other.declined+float64(link.Declined)

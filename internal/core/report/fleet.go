@@ -12,6 +12,8 @@ type Fleet struct {
 	// Links has an entry for each peer that the router can reach now.
 	Links   []Link   `cbor:"2,keyasint,omitempty"`
 	Charges []Charge `cbor:"3,keyasint,omitempty"`
+	// Suspended names the peers that answer the router's pings, but whose links it does not yet trust with new requests.
+	Suspended []string `cbor:"4,keyasint,omitempty"`
 }
 
 // Lease names the one that this site holds from a peer in a pool or, if Granted is set, the one that the peer holds here.
