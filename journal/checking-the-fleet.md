@@ -67,3 +67,5 @@ Three smaller things have no row:
 - Where the processes stalled for 0.07 to 0.16 s at times, routers took a sound link for a lossy one, once for 33 s. Status then says that they "cannot reach" the peer.
 - An area's `shortfall_kw` adds up its parts'. So it can show one while the area delivers more than was asked.
 - A site that restarts shows its old `guests_per_s` for some seconds.
+
+X6201 was closed later: see [enforcing a lease](enforcing-a-lease.md).

@@ -169,3 +169,62 @@ What is left:
 
 - **That a strict bound cost nothing.** On 100 schedules of Short it even cut 178 late requests to 128, and we kept it. Only the shipped scenario, with full leases, showed its harm.
 - **That the count of keys had caused that harm,** by missing answers at a site of 40 routers. Without it no fewer were late.
+
+## Third pass
+
+### How much may be away
+
+The test case is a site with long answers, of which 700 are away when it loses its peers.
+
+| Bound | Late, with one peer | With two, lost together | The ready row at 0.05, which needs 279 / 345 / 412 kW |
+|---|---|---|---|
+| None | 400 to 465 | About 420 | |
+| What the site alone can read again. Commit "Send away no more than the site could take back from all its peers" | | 0, in a stricter draft | 292 / 313 / **340** |
+| **Chosen:** at each peer, what the site and its other peers can | 0 | About 400 | 312 / 359 / 417 |
+
+Larkspur's deep cut keeps about 3.1 million tokens away from a site that can read 2.3 million in time. So the goal and safety against the loss of all peers cannot both be had.
+The chosen bound is the rule that a site already keeps for its largest machine. With one peer it took the test case's cut from 53 kW to 39.
+
+Never sending an uncached context that is too long to read again gave 308 / 351 / **408** kW, which misses the goal. It was one line, and was not committed. Such contexts still leave last.
+
+### What is unavoidable, and what is ours
+
+In `receiver-loses-power` every unavoidable gap is of the dead site's own clients, so no rule about sending could help. Nearly all its other late answers have 18,000 to 29,000 tokens.
+Those are late because a client takes 1.2 s to notice the loss, where the scorer allows 0.65. On eight hard schedules of Short, noticing in 0.65 s left 14 late of 302.
+That is the largest gain left. It was not taken, since a client that wrongly leaves a site runs its request twice.
+
+### Mechanisms that were found
+
+| Cause | Fix | Gain, on the seeds that showed it |
+|---|---|---|
+| A peer at a third of its capacity declined 440 of 500 answers that came in one instant, and was never asked again | A full peer is asked again after 0.15 s, and lets the answer queue | Two schedules: 164 late became 3 |
+| A called site's answers left a dead peer for its neighbour, just before the dead site's clients got there | A site takes no guests for 3 s after it loses a neighbour | Two schedules: 36 late and 81 displaced became none |
+| The arrival of a lost site's clients was taken for noise. The survivor then stayed 7% under its limit, and sent work into another site's baseline | Forecasts that span a peer's loss are not checked | `drawn_in` on 3 of 200 fresh schedules, then none |
+| A link that came back was used at its first ping | It is on trial for 3 s | Back with 3% loss, 20 seeds: 45 late became 4. With 1 s, 31 |
+| A step in delay looked like two lost packets | Three like round trips are no stall | Two schedules pass |
+| Time kept for a cache miss turned long answers from their caches | Moved answers keep none | Four seeds: 17 late became 2 |
+
+Two were the lab's own errors. The needless waits after a restart were scored against the restarted site's room, while its clients were queued at a called site. And virtual gates expected a cache hit for a lone request that virtual engines could not give.
+
+### Result
+
+"After" also has the same day's other changes.
+
+| | Short, unused seeds 3001 to 3200: before | After | Agents, unused seeds 401 to 430: before | After |
+|---|---|---|---|---|
+| **Passed** | 164 of 200 | 168 | 14 of 30 | 13 |
+| Would pass but for `promise_overtaken` | 171 | 175 | 17 | 16 |
+| Late requests in all | 545 | 529 | 457 | 724 |
+| Refused in all | 958 | 952 | 1,248 | 1,448 |
+| Schedules with `displaced_by_guests` | 3 | 0 | 3 | 2 |
+| `over_lease` or `drawn_in` | 3 | 0 | 1 | 0 |
+| Late, with a loss of power (F1) | 6 | 7 | 9 | 10 |
+| Late, with none | 1 | 1 | 2 | 2 |
+| An unavoidable gap (F2) | 0 | 0 | 9 | 10 |
+| A needless refusal | 1 | 1 | 5 | 4 |
+| A promise overtaken (F3) | 7 | 7 | 7 | 7 |
+| Wrong status at a site that had lost power (mostly F4) | 10 | 9 | 2 | 3 |
+| Other wrong status | 10 | 9 | 3 | 2 |
+
+**A third time, the share that passes has not moved,** and with agents more are late. Most of that rise is [the bound on moved answers](enforcing-a-lease.md#moved-answers).
+F4 needs a record of power that outlives the whole site, which nothing keeps.
