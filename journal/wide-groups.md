@@ -88,4 +88,4 @@ Nearly all of the above is the cost of reading prompts in lockstep, which is why
 To see what that could give, we ran 100 groups of eight whose prompts cost only the handover, 0.002 ms a token, and no workers. They offered 799 kW, and cut 772 at 10 s, with nobody late or refused, on one seed.
 Workers would add a cut of their own.
 
-The seams are these. `newTicket` would take the context as supplied. The commit already waits until `Ticket.StartS`, with its reservation kept, as it would for the worker's reply. And `allocate.grouped` would be false for such a pool.
+That has since been built: see [separate prefill](separate-prefill.md).
