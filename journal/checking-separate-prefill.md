@@ -29,9 +29,10 @@ They had no key, a private one, or their own. Some resumed, shared a key or repe
 | 3 | 4,038 | A cut; all workers and half of the groups lost at once; engines that refuse, fail or slow down |
 | 4 | 3,105 | A canary, and then a whole rollout, with a cut and kills in the middle |
 | 5 | 1,652 | An adapter; groups that pick their own ranks; a group killed; a worker hung, and one restarted at once |
-FINAL
+| 6, 7 | 3,711 and 1,986 | Much as 2 and 1, after all the fixes. The link between the sites was also cut |
 
-The errors that clients got were those that the guarantees name, such as a caller's key with no quorum. One gap was 3.9 s, while the only small instances of a revision were dead for 3 s.
+The errors that clients got were those that the guarantees name, such as a caller's key with no quorum. Such keys' answers also waited for the quorum to end. Eight requests were refused for lack of room, with all workers lost or as a quorum came back.
+Otherwise one gap was 3.9 s, while the only small instances of a revision were dead for 3 s.
 Two first tokens were 0.6 and 1.2 s late on a worker that had just become four times slower.
 
 ## What was wrong
@@ -44,7 +45,7 @@ Two first tokens were 0.6 and 1.2 s late on a worker that had just become four t
 | 4 | Freeing a context could give a bystander a 400, "Already borrowed". The release truncated its prompt, which changes a setting of vLLM's one tokenizer | 1 of 1,080 answers, beside 714 clients that left. Then 0 of 1,069, which alone proves little | A release brings its own template |
 | 5 | The bound on work at a peer used the decoders' profile, which leaves out the prompts that workers read | Virtual time: losing the peer made 297 late and 87 refused, and then none. The mean cut fell from 27 to 23 kW | It uses the workers' speed |
 | 6 | No feed's ceiling capped a worker | Below | Workers share a feed's power as canaries do |
-| 7 | Leaders weighed a lease by that same profile, and routers did not. A site sent 1 request a second on a lease of 20, and 93 of 102 waits that ran out were refused beside that room | Record 2 | Already found and fixed with the fleet's scenario |
+| 7 | Leaders weighed a lease by that same profile, and routers did not. A site sent 1 request a second on a lease of 20, and 93 of 102 waits that ran out were refused beside that room | Record 2 | Already found and fixed with the fleet's scenario. In record 6, 26 of 30 such waits went to the peer while the link was up |
 | 8 | Status counted a key's second client as late, about 2% of answers here | Record 2, in which no client saw any | It has no target |
 | 9 | In virtual time a feed counted a worker's hosts as a whole group's | A feed of all machines drew more than its site | Count them once |
 
