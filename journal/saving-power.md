@@ -118,7 +118,7 @@ These are the first 10 minutes of hours 3, 9, 15 and 21 on seed 1, where spreadi
 In the second row brief requests stalled each other and joined full instances, so the tail's loops woke as many as sharing had saved.
 On all 24 hours of 23 minutes, with the new seed 7, the site draws **4,727 kW, 23.3% under spreading**. No hour's median, long median or p99 is over 1.59, and nobody was late or refused.
 With allowances of 10 the eight hours draw 4,555 kW, 25.9% under spreading and 1.1% over the fluid model's least, which is for another draw of them.
-A lower baseline is less to cut: a saving site's deep cuts should be up to 25 kW smaller. Beside waiting jobs, one seed's firm cut was 1,061 kW for 1,055.
+A lower baseline is less to cut: a saving site's deep cuts should be up to 25 kW smaller. Beside waiting jobs at full size, [the offer is now about 30 kW lower](work-that-can-wait.md#a-second-look).
 
 ## Tried, for nothing
 

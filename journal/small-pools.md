@@ -92,6 +92,8 @@ Goodput, by bisection to 2%, on seeds 51 and 52, which nothing was tuned on. The
 
 On 4 and 8 instances we are 3 and 11% ahead with slow thinkers, and level with answers of 500 tokens.
 
+One run on real processes, on a shared host, had 8 instances at 8.5. Ebbgate refused 7.6% and made nobody late, and behind HAProxy 32% were late. In virtual time that seed gave 2.3 and 6.4%.
+
 From 12 instances on the lead stays at 15 to 17%, and the aim of 20% is missed. Keeping no time for a loss gains nothing there.
 The roofline of 11.7 assumes that no context is pushed out. A model with one pooled cache, even load and every token at 50 ms gives **10.6** once they are, and we reach 92% of that. With no shared text it stays at 7.8.
 

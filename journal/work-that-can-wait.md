@@ -5,7 +5,7 @@ Figures are from virtual time on simulated accelerators. Those from smaller flee
 ## The problem
 
 A site that saves power has almost nothing to cut, and one that is ready burns about 1,400 kW all year. Short jobs that can wait are load that is useful, and stops on command.
-The goal was 1,100 kW, firm and on offer, from the production mix with `save` and 1,800 jobs a second, with nothing kept on to be cut. **We reached 1,050 firm, with 1,037 on offer.** The first sections tell of the first 1,000.
+The goal was 1,100 kW, firm and on offer, from the production mix with `save` and 1,800 jobs a second, with nothing kept on to be cut. **We reached 1,050 firm, and [1,030](#a-second-look) once the site drew less.** The first sections tell of the first 1,000.
 
 ## What each change gains
 
@@ -134,6 +134,8 @@ A request whose time is up now overflows to a peer, as one that finds no room do
 
 **1,100 kW.** At 0.4, 143 large instances outside the Batch lane are awake before the cut, and 141 at its deadline. Each has a long answer. Their idle and waking power is 370 kW of the pool's 406.
 The goal needs 18 kW more: half of all the work that is still being done, or 14 instances that empty in time. The Batch lane has emptied by 5 s. We found nothing to move without readiness, and changed nothing.
+At full size, seeds 31 to 33 now draw about 35 kW less before the cut, and offer 1,003 to 1,014 kW. A command for 1,030, held for a minute, was firm in 5.6 to 8.2 s.
+[Cheaper brief requests](saving-power.md#brief-requests-on-instances-that-are-awake-anyway) are the likely cause, though other changes came between.
 
 **The rebound** passed 3% on 2 seeds of 12 with leaders killed, both 2 s after the ramp's end. It was not the backlog. The Wait lever keeps room for steering, so it still held a third of the arrivals at the ramp's last moment.
 They then came at once, to a Batch lane of 30 instances that needed 42.
