@@ -5,7 +5,8 @@ and are the cut at 10 s under a command too large to meet. That moves by about 4
 
 ## The problem
 
-Groups of eight that read their own prompts held 430 kW, and refused some long ones. One rank's prompt holds up all eight, so over half of the groups were packed before any cut. See [wide groups](wide-groups.md).
+Groups of eight that read their own prompts cut about 360 kW at 10 s, and refused some long ones. The 430 kW firm that was first measured did not repeat: at 685d1cd1, seeds 1 and 5 took 16 s to reach 90% of it.
+One rank's prompt holds up all eight, so over half of the groups were packed before any cut. See [wide groups](wide-groups.md).
 
 ## What a worker is to the rest
 
@@ -25,7 +26,7 @@ and the pool's profile keeps only the rest of a prompt's time.
 
 | Step | Seeds | Without | With | Also |
 |---|---|---|---|---|
-| Workers at all, against 125 groups with none | 1 | 416 | 771 | Nobody refused |
+| Workers at all, against 125 groups with none | 1 | 362 | 771 | Nobody refused |
 | Opening only the workers that a busy second needs, while the pool saves power | 1 | 771 | 782 | The median first token in a cut took 230 ms, not 182 |
 | Counting workers' power in what a moved flexible request saves | 1, 2 | 769, 830 | 854, 848 | All flexible work moves, not 66%. We had first blamed the small pool's room |
 | A decoder's own prompt costs it once for each rank | 1, 2 | 854, 848 | 895, 890 | The median first token took 214 ms, not 197 |
