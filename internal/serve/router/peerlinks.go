@@ -27,8 +27,6 @@ import (
 const (
 	// peerProtocol names the links between sites in their handshake.
 	peerProtocol = "ebbgate-forward/" + peering.Version
-	// firstPaddingBytes is about what TCP sends in its first round trip.
-	firstPaddingBytes = 16 << 10
 )
 
 // These are in real time, like the network.
@@ -59,8 +57,8 @@ type peerLink struct {
 	answers atomic.Int64
 	// expiry is that of the certificate which its router last showed, or nil.
 	expiry atomic.Pointer[time.Time]
-	// paddingBytes is what widen sends next. Each handshake starts it again.
-	paddingBytes atomic.Int64
+	// padding is replaced at each handshake. Only the goroutine that pings uses its contents.
+	padding atomic.Pointer[attempt.Padding]
 	// censusDueS is when a ping next asks for a census. Only the goroutine that pings uses it.
 	censusDueS float64
 
@@ -172,7 +170,7 @@ func (rt *Router) startLink(life, ctx context.Context, site *peerSite, address s
 			err := verify(state)
 			if err == nil {
 				link.expiry.Store(&state.PeerCertificates[0].NotAfter)
-				link.paddingBytes.Store(firstPaddingBytes)
+				link.padding.Store(new(attempt.NewPadding()))
 			}
 			return err
 		}
@@ -240,15 +238,15 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 // widen doubles TCP's window on a new link, so that the first large prompt does not wait for that.
 // It stops once padding is slow to arrive, since requests wait behind it, and on a path too short to need it.
 func (rt *Router) widen(ctx context.Context, link *peerLink, tripS float64) {
-	const shortPath, slowTrips = 2 * time.Millisecond, 3.5
-	bytes, sentS := link.paddingBytes.Load(), rt.Clock.NowS()
-	if bytes == 0 || bytes > gatelink.MaxPaddingBytes {
+	const shortPath = 2 * time.Millisecond
+	padding, trip, sentS := link.padding.Load(), rt.Clock.Real(tripS), rt.Clock.NowS()
+	if padding.Bytes == 0 || padding.Bytes > gatelink.MaxPaddingBytes {
 		return
 	}
-	if rt.Clock.Real(tripS) < shortPath || link.Pad(ctx, link.router, int(bytes)) != nil || rt.Clock.NowS()-sentS > slowTrips*tripS {
-		link.paddingBytes.CompareAndSwap(bytes, 0)
+	if trip < shortPath || link.Pad(ctx, link.router, padding.Bytes) != nil {
+		padding.Bytes = 0
 	} else {
-		link.paddingBytes.CompareAndSwap(bytes, 2*bytes)
+		padding.Sent(rt.Clock.Real(rt.Clock.NowS()-sentS).Seconds(), trip.Seconds())
 	}
 }
 
