@@ -43,6 +43,9 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 ## The fleet
 
 - [leasing-room](leasing-room.md): leases with no shared clock, how fast standby room must move, and two races that a property test found.
+- [enforcing-a-lease](enforcing-a-lease.md): leaky buckets at both leaders, why a rate alone made things worse, and the price of bounding moved answers.
+- [trimming-a-cut](trimming-a-cut.md): where a hold's noise comes from, and the one lever that is fast enough.
+- [guests-and-caches](guests-and-caches.md): why receivers' hits fall, and a saving site's offer and depth.
 - [forwarding-a-request](forwarding-a-request.md): one round trip, never twice without a fault, and what silence and lost packets taught.
 - [sending-work-away](sending-work-away.md): the lever, flows that stay whole, and what the fleet reaches.
 - [trust-and-the-link](trust-and-the-link.md): pins for peers, finding their routers, one round trip, and why events cross as deltas.
@@ -57,6 +60,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [trusting-a-cache](trusting-a-cache.md): a turn behind a false hit, a system prompt counted many times, and hits that passed for speed.
 - [cost-of-a-refusal](cost-of-a-refusal.md): short searches in a full pool.
 - [grouping-by-opening](grouping-by-opening.md): placing a new request by its system prompt, and goodput on workloads that nothing was tuned on.
+- [small-pools](small-pools.md): why 4 to 8 instances fell behind a hash, what the recovery gap costs on 5 to 7, and hits that collapsed in an overload.
 - [telling-tenants-apart](telling-tenants-apart.md): what each signal gains on a reseller's key, and why pinning survivors does not pay.
 - [work-that-can-wait](work-that-can-wait.md): pacing by reported demand, the Batch lane, rebounds, and why 1,000 kW and not 1,100.
 
@@ -64,6 +68,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 
 - [admission](admission.md): why the gate decides, and how.
 - [wide-groups](wide-groups.md): admitting by rank, and counting power by group.
+- [separate-prefill](separate-prefill.md): workers as a pool of their own, what each step gained, the first token as a hint, and why cuts on groups ran too deep.
+- [handing-over-a-context](handing-over-a-context.md): what vLLM's NIXL connector requires of the two legs, and how a context is freed without a wrong answer.
 - [losing-a-machine](losing-a-machine.md): the room that a small site keeps for a failure.
 - [moving-answers](moving-answers.md): moving a rack's answers without losing the cut.
 - [silent-machines](silent-machines.md): when an answer leaves a machine that has gone silent.
@@ -73,6 +79,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [transport](transport.md): the link between a router and a gate.
 - [relay](relay.md): what a token costs in CPU and memory.
 - [data-path](data-path.md): the same with the gates counted: the roofline, each technique's gain, and the routers' own HTTP/2.
+- [speed-through-every-interface](speed-through-every-interface.md): what each change to the relay gains, and why short requests still cost far more than through nginx.
 - [standard-http2](standard-http2.md): why that HTTP/2 was deleted, and plain limits on headers.
 - [waking-up](waking-up.md): why what is left of a token's cost is waking threads.
 - [keys-on-a-table](keys-on-a-table.md): why the registrars went, and what a router does with a handle, a record and a second client. It replaces the designs of the five entries after the next.
@@ -158,10 +165,14 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [checking-answers-on-vllm](checking-answers-on-vllm.md): more parsers, two moves in a row, and what a move cannot keep.
 - [checking-the-keys](checking-the-keys.md): records of the key table and the handle under faults.
 - [checking-the-fleet](checking-the-fleet.md): 18 records of three real sites under faults, five fixes, and one that gained nothing.
+- [checking-kubernetes](checking-kubernetes.md): an independent check of the chart, canaries and the gateway.
+- [checking-separate-prefill](checking-separate-prefill.md): seven records under faults and comparisons on real vLLM, which found nine faults.
 - [checking-the-busy-site](checking-the-busy-site.md): two answers for a key that waited, the resold tail, and why small pools keep their reserve.
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.
 - [versions-compared](versions-compared.md): 0.4.0 against 0.3.0 and the first version, on real processes.
 - [earlier-figures](earlier-figures.md): what the manual said of earlier versions.
+- [earlier-performance](earlier-performance.md): 0.5.0's page on performance, with the runs on 772 and 40 machines.
+- [what-can-be-deleted](what-can-be-deleted.md): the search for dead and repeated code, and why longer detours and renewal through them stay.
 - [separate-machines](separate-machines.md): all of Larkspur on many hosts.
