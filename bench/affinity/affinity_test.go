@@ -60,6 +60,8 @@ func TestShippedAffinityKeepsBothReuseAndTheCut(t *testing.T) {
 	for pair := range slices.Chunk(overStickyKW, 2) { // one seed alone loses by chance about once in 64
 		assert.Positive(t, pair[0]+pair[1])
 	}
+	losses := slices.DeleteFunc(overStickyKW, func(kw float64) bool { return kw > 0 })
+	assert.LessOrEqual(t, len(losses), 3, "chance gives more less than once in 1,000 tries")
 	t.Logf("kW in all: %v", cutKW)
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 0.81*cutKW["none"])
 	assert.Greater(t, cutKW[virtual.ShippedPolicy], 1.2*cutKW["sticky"])
