@@ -69,3 +69,50 @@ Three smaller things have no row:
 - A site that restarts shows its old `guests_per_s` for some seconds.
 
 X6201 was closed later: see [enforcing a lease](enforcing-a-lease.md).
+
+# The second check
+
+This followed enforced leases, the trim, the changes to small pools and the new data path. The recorder gained conversations of up to 26,000 tokens on engines with prefix caches,
+prompts of up to 400 KB, a receiver's `limit_kw` and a limit on bandwidth. The checker now also compares each unsampled answer's tag with its prompt's hash, and the engine's count of each prompt with the client's.
+
+There were ten records with 40,159 calls, of which 5,191 ran at a peer. None had wrong text, another prompt's answer, a second answer, a misplaced run, a refused request that started, or a late token away from a fault.
+One gap was over 3 s: 3.11 s, for 25,000 tokens whose site had lost power (F2). Grants, power and status were read from tables with a row every 4 s.
+
+| Case | The records |
+|---|---|
+| A sixfold surge at both senders | Guests stayed within the sum of the grants, at 6 to 9 a second of 8 to 11, and the receiver refused none of its own. The senders refused 12 and 6. In two faster surges, the first 4 s were up to 30% over, which the lease's burst allows |
+| A receiver's `limit_kw` | Its highest 10 s means were 50.5 kW of 52, 47.8 of 50 and 53.7 of 56 |
+| A leader killed at the call | Acknowledged within 0.5 s |
+| A site cut off across the start, and one across the end | The first had its part within 4 s of the heal. The second released on time |
+| The receiver called too | Guests stopped within 2 s, status said `short`, and the cut was back within 5 s of the receiver's release |
+
+## Padding got sound links suspended
+
+After one partition, a link stayed out of use for 14 s or more, where its trial takes 3. Two changes had met. A new link is padded, doubling until that took 3.5 round trips. And on trial, one ping that is 0.12 s slow suspends a link.
+A site's links share one path, so their pings wait behind each other's padding. That showed only once status told a suspended link from a dead one, which it now does.
+
+| On a sound path of 100 Mbit/s, padding doubles while it | Seconds out of use after each outage | 400 KB beyond the round trip on a fast path, BBR and Reno |
+|---|---|---|
+| Takes under 3.5 round trips | Over 18 and over 12, until the next outage or the record's end. Also 8 or more at the start | 5.4 and 7.2 ms |
+| Queues for under 24 ms | 4, over 18, 3, 4 | Not run |
+| **Queues for under 12 ms** | 4, 4, 11 | 9.3 and 8.5 ms |
+
+A size can be slow only because TCP's window is still small, so each gets four tries. The last column is from one run of nine prompts each.
+The two long times after the change came while a compiler shared the cores, and were not traced. So padding may still cause some.
+
+## What is left
+
+**An offer that rests on a receiver near its limit was not firm.** With conversations, and a limit 6 kW over the receiver's draw, a call for the whole 30.1 kW gave 22.4 at 10 s. Status said so.
+Contexts arrived uncached, beside one prompt of 33,000 tokens. The receiver reached its limit, and had taken its grant back by 7 s. Many turns that stayed at home missed their caches too. With no limit and no such prompts, a whole offer was firm. Each is one record.
+
+**A surge still downgrades a few of a small receiver's own requests:** 4 of 43 flexible ones, and 4 of 56, on four large instances.
+
+**One router's stalls suspend its whole site.** Pings of all links to a peer are judged together. Two pauses of 0.25 s at one router cost both senders that peer: one for about 8 s, and one, which had been suspended before, for over 30.
+Stalls of the recorder's own proxy did the same in three records. A step of 120 ms each way still suspended one sender of two.
+
+**One large prompt moves a small site's plan for a minute.** After one of 61,000 tokens, a site 4 kW under its limit planned to downgrade over 90% of its flexible work, and took 50 s to stop.
+
+## The data path
+
+Reading found no shared buffer and no skipped check: a receiver parses a guest's body itself, and ignores the peer's summary of it.
+7,000 random bodies gave the same errors, digests, sizes and engine bodies, first and moved, before and after the change. The race detector found only a test's own unlocked read.
