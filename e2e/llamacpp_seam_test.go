@@ -62,7 +62,7 @@ func TestLlamaCppProvesWhatItContinues(t *testing.T) {
 func answerOn(t *testing.T, engine *upstream.Engine, members, text string) (events gjson.Result, err error) {
 	request, rejection := chat.Parse([]byte(`{"model":"tiny","stream":true,"stream_options":{"include_usage":true},"temperature":0,` + members + `}`))
 	require.Nil(t, rejection)
-	settings := chat.Settings{Pool: fleet.Small, Model: "tiny", GrammarField: engine.GrammarField()}
+	settings := chat.Settings{Pool: fleet.Small, Model: "tiny", GrammarField: engine.GrammarField(), NamesNoStop: engine.NamesNoStop()}
 	answer, _ := chat.NewAnswer(request, settings, chat.Progress{})
 	if text != "" {
 		first, _ := sjson.Set(`{"choices":[{"delta":{}}]}`, "choices.0.delta.content", text)
@@ -117,7 +117,7 @@ func TestLlamaCppsStopIsNamedInAReplyThatIsNotStreamed(t *testing.T) {
 	engine, stop := startLlamaEngine(t, tinymodel.Write), tinymodel.Recite(8)[5:]
 	body, _ := sjson.Set(`{"model":"tiny","temperature":0,"max_tokens":40,"`+chat.NameStopField+`":true,`+sayHi+`}`, "stop", []string{"~~", stop})
 	request, _ := chat.Parse([]byte(body))
-	answer, _ := chat.NewAnswer(request, chat.Settings{Pool: fleet.Small, Model: "tiny"}, chat.Progress{})
+	answer, _ := chat.NewAnswer(request, chat.Settings{Pool: fleet.Small, Model: "tiny", NamesNoStop: engine.NamesNoStop()}, chat.Progress{})
 	stream, err := engine.Start(t.Context(), upstream.Call{Body: answer.EngineBody()})
 	require.NoError(t, err)
 	defer stream.Close()
