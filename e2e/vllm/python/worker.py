@@ -20,6 +20,11 @@ DICTATED_LOGIT, CLOSING_LOGIT = 60.0, 20.0
 
 
 class Worker(CPUWorker):  # type: ignore[misc]  # vLLM's own types are not checked
+    def init_device(self) -> None:
+        # vLLM picks a free port seconds before it listens there, and on a busy host another test can take it.
+        self.distributed_init_method = Path(f"rendezvous-{os.getpid()}").absolute().as_uri()
+        super().init_device()
+
     def load_model(self) -> None:
         super().load_model()
         self.vocabulary = Vocabulary(str(Path(self.model_config.tokenizer) / "tokenizer.json"))
