@@ -41,3 +41,16 @@ ebbgate drill bench/power/scenario.yaml --scale 0.1 --machines 20 --seed N --out
 Here 0.4.0 is **worse than 0.3.0**: it offers 4 to 5% less, and reaches 90% half a second later on two seeds. Its tokens are 5 to 6% faster before the cut.
 
 A rehearsal of seed 1, with 0.4.0 at `5aca9d4`, agreed. At the peak the three versions had t90s of 10.5, 4.3 and 5.5 s. In the afternoon 0.3.0 offered 41 kW and took 26.2 s, and 0.4.0 offered 122 and took 5.1.
+
+## The reference runs of 0.6.0
+
+The fleet, the busy site and groups all changed the planner, and a lone site could have paid for that. So 0.5.0 (`1d313e1a`) and `7886e71a` alternated three times on an idle 32-core AMD EPYC, each time on five new seeds from 201.
+Each drill is the whole of Larkspur in virtual time, with its cut raised to 4,000 kW. The figure is `supported_kw`. All 60 drills passed.
+
+| | 0.5.0, mean and range | `7886e71a` |
+|---|---|---|
+| `larkspur-peak` | 1,679 (1,626 to 1,739) | 1,683 (1,649 to 1,739) |
+| `production` | 1,234 (1,194 to 1,268) | 1,238 (1,201 to 1,269) |
+| CPU-seconds for ten drills | 1,607, 1,665, 1,721 | 1,838, 1,590, 1,535 |
+
+Nothing was lost, and a gain of 0.3% is within chance.
