@@ -50,6 +50,7 @@ func (rt *Router) peer(site string) *peer {
 
 // choosePeer returns the peer for a request with some draw, and the share of requests that the usable leases have room for.
 // It is weighted rendezvous hashing, so a lease that changes or ends moves only its own part of the conversations.
+// A moved answer weighs peers by what is left of their reserves.
 // It returns no peer if the router has used its allowance under each of them.
 func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64) {
 	if r.draw == 0 && r.Conversation != 0 {
@@ -64,10 +65,14 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 			continue
 		}
 		leasedShare += float64(lease.Share)
-		if !r.fitsLease(p, lease.Allowance, r.standing >= committed) {
+		moved, weight := r.standing >= committed, lease.Share
+		if !r.fitsLease(p, lease.Allowance, moved) {
 			continue
 		}
-		if cost := -math.Log(1-unit(scramble(r.draw^p.hash))) / float64(lease.Share); cost < best {
+		if moved {
+			weight = lease.Allowance.MovedS
+		}
+		if cost := -math.Log(1-unit(scramble(r.draw^p.hash))) / float64(weight); cost < best {
 			chosen, best = p, cost
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -13,8 +12,8 @@ const (
 	// New requests may run burstS ahead of a lease's rate, since more would fill a receiver's pool. Noise can pass that,
 	// so long conversations may run longTurnsBurstS ahead. Other requests then pay for them.
 	burstS, longTurnsBurstS = 2.0, 6.0
-	// Moved answers come all at once, and have a reserve of their own. It holds reserveS of the rate, which is about the work
-	// that the lease keeps running. It refills at refillShare of the rate, out of the room that a granter leaves ungranted.
+	// Moved answers come all at once, and have a reserve of their own. It holds reserveS of Room.Reserve, which is about the work
+	// that such a rate keeps running. It refills at refillShare of that rate, out of the room that a granter leaves ungranted.
 	reserveS, refillShare = 20.0, 0.1
 	// A granter allows granterSlack times those bursts. So it declines work only if the holder has failed to keep count.
 	granterSlack = 1.5
@@ -37,23 +36,23 @@ func (b *Budget) Charge(work plan.Work) {
 	b.newS, b.movedS = b.newS+float64(work.NewS), b.movedS+float64(work.MovedS)
 }
 
-// Allow lets elapsedS pass at a rate of perS, and returns what each of so many routers may then start in a plan.PeriodS.
-func (b *Budget) Allow(elapsedS, perS float64, routers int) plan.Allowance {
-	b.newS, b.movedS = max(b.newS-perS*elapsedS, 0), max(b.movedS-refillShare*perS*elapsedS, 0)
+// Allow lets elapsedS pass at the rates of a lease and its reserve, and returns what each of so many routers may then start in a plan.PeriodS.
+func (b *Budget) Allow(elapsedS, perS, reservePerS float64, routers int) plan.Allowance {
+	b.newS, b.movedS = max(b.newS-perS*elapsedS, 0), max(b.movedS-refillShare*reservePerS*elapsedS, 0)
 	if b.Granted {
-		perS *= granterSlack
+		perS, reservePerS = granterSlack*perS, granterSlack*reservePerS
 	}
 	// While the bucket is empty, few routers will use their parts, so those are generous. As it fills they all will, and
 	// each has half of an even part, because two plans go out before their use is reported.
 	even := float64(max(routers, 1))
 	parts := numeric.Between(math.Sqrt(even), 2*even, numeric.Ratio(b.newS, burstS*perS))
 	return plan.Allowance{
-		NewS: float32(max(burstS*perS-b.newS, 0) / parts), MovedS: float32(max(reserveS*perS-b.movedS, 0) / even),
+		NewS: float32(max(burstS*perS-b.newS, 0) / parts), MovedS: float32(max(reserveS*reservePerS-b.movedS, 0) / even),
 		LongTurns: b.newS < longTurnsBurstS*perS,
 	}
 }
 
-// Load is what a peer's lease has room for in a pool.
-func (h *Holder) Load(nowS float64, site string, pool fleet.Pool) forecast.Load {
-	return h.lease(site).part(nowS, pool).Load
+// Room is what a peer's lease has in a pool.
+func (h *Holder) Room(nowS float64, site string, pool fleet.Pool) Room {
+	return h.lease(site).part(nowS, pool).Room
 }

@@ -16,7 +16,7 @@ func TestRoutersInASurgeKeepToTheRateTogether(t *testing.T) {
 		var unreported plan.Work
 		sentS := 0.0
 		for made := range plans {
-			allowance := budget.Allow(plan.PeriodS, perS, routers)
+			allowance := budget.Allow(plan.PeriodS, perS, 0, routers)
 			budget.Charge(unreported) // a plan late
 			unreported.NewS = min(allowance.NewS*float32(routers), surge*perS*plan.PeriodS)
 			sentS += float64(unreported.NewS)
@@ -29,8 +29,12 @@ func TestRoutersInASurgeKeepToTheRateTogether(t *testing.T) {
 func TestLongTurnsAndMovedAnswersOutlastABurstOfNewWork(t *testing.T) {
 	var budget lease.Budget
 	budget.Charge(plan.Work{NewS: 3})
-	assert.Equal(t, plan.Allowance{MovedS: 20, LongTurns: true}, budget.Allow(0, 1, 1))
+	assert.Equal(t, plan.Allowance{MovedS: 20, LongTurns: true}, budget.Allow(0, 1, 1, 1))
 	budget.Charge(plan.Work{NewS: 4, MovedS: 20})
-	assert.Zero(t, budget.Allow(0, 1, 1))
-	assert.Equal(t, plan.Allowance{NewS: 2, MovedS: 1, LongTurns: true}, budget.Allow(10, 1, 1))
+	assert.Zero(t, budget.Allow(0, 1, 1, 1))
+	assert.Equal(t, plan.Allowance{NewS: 2, MovedS: 1, LongTurns: true}, budget.Allow(10, 1, 1, 1))
+}
+
+func TestAReserveAloneLetsNoNewWorkStart(t *testing.T) {
+	assert.Equal(t, plan.Allowance{MovedS: 30}, new(lease.Budget).Allow(0, 0, 3, 2))
 }

@@ -32,14 +32,15 @@ type claim struct {
 // granted is a grant. sentS is its ask's, on the peer's clock, and serves only as its name.
 type granted struct {
 	size, lapsesS, sentS float64
-	load                 forecast.Load
+	load, reserve        forecast.Load
 }
 
 // NewGranter is for a leader that was elected by nowS.
 func NewGranter(nowS float64) *Granter { return &Granter{raisesFromS: nowS + countedS} }
 
 // Grant answers a peer. Room goes first to what peers need now, and then to what they would want, each in proportion.
-func (g *Granter) Grant(nowS float64, site string, ask *Ask, capacity Capacity) Grant {
+// Reserves do not follow need, since a failure moves its answers before any ask could. peers counts all that the site has.
+func (g *Granter) Grant(nowS float64, site string, ask *Ask, peers int, capacity Capacity) Grant {
 	g.lapse(nowS)
 	grant := Grant{SentS: ask.SentS, ForS: TermS}
 	for _, demand := range ask.Demands() {
@@ -56,10 +57,10 @@ func (g *Granter) Grant(nowS float64, site string, ask *Ask, capacity Capacity) 
 			unclaimed = 0
 		}
 		given := min(c.fairPart(room, others), max(unclaimed, size*demand.Held))
-		load := demand.Load.Times(given / size)
-		c.grants = append(c.grants, granted{given, c.lapsesS, ask.SentS, load})
+		load, reserve := demand.Load.Times(given/size), demand.Load.Times(room/float64(peers)/size)
+		c.grants = append(c.grants, granted{given, c.lapsesS, ask.SentS, load, reserve})
 		free := max(room-others.need, room*numeric.Ratio(c.need, c.need+others.need))
-		grant.Pools = append(grant.Pools, Room{Pool: demand.Pool, Load: load, Free: free / size, Renews: given > max(unclaimed, 0)})
+		grant.Pools = append(grant.Pools, Room{Pool: demand.Pool, Load: load, Reserve: reserve, Free: free / size, Renews: given > max(unclaimed, 0)})
 	}
 	return grant
 }
@@ -117,13 +118,20 @@ func (c *claim) fairPart(room float64, others totals) float64 {
 	return numeric.Between(c.need, c.want, min(numeric.Ratio(room-need, want-need), 1))
 }
 
-// InForce is the largest grant that a peer may be using in a pool. It is not known while one of an earlier leader may be, and the peer has yet to ask.
-func (g *Granter) InForce(nowS float64, site string, pool fleet.Pool) (load forecast.Load, known bool) {
+// InForce has the largest Load and Reserve that a peer may be using in a pool.
+// They are not known while a grant of an earlier leader may be in force, and the peer has yet to ask.
+func (g *Granter) InForce(nowS float64, site string, pool fleet.Pool) (room Room, known bool) {
 	g.lapse(nowS)
 	for _, c := range g.claims {
 		if c.site == site && c.pool == pool {
-			return c.inForce().load, true
+			room.Load = c.inForce().load
+			for _, each := range c.grants {
+				if each.reserve.Requests > room.Reserve.Requests {
+					room.Reserve = each.reserve
+				}
+			}
+			return room, true
 		}
 	}
-	return load, nowS >= g.raisesFromS
+	return room, nowS >= g.raisesFromS
 }

@@ -62,7 +62,7 @@ func (h *Holder) Granted(nowS float64, site string, grant *Grant) {
 	}
 	next := Lease{Site: site, SentS: grant.SentS, EndsS: grant.SentS + min(grant.ForS, TermS), Reason: grant.Reason}
 	for _, room := range grant.Pools[:min(len(grant.Pools), fleet.MaxPools)] {
-		if !sane(&room.Load, room.Free) {
+		if !sane(&room.Load, room.Free) || !sane(&room.Reserve) {
 			continue
 		}
 		part := *was.part(nowS, room.Pool)
@@ -140,13 +140,13 @@ func (h *Holder) Asks(nowS float64, peers []string, demands []Demand, work Work,
 	return asks
 }
 
-// Cover gives the leases in force in a pool, as shares of the load that may leave it now.
+// Cover gives the leases in force in a pool, as shares of the load that may leave it now. One with no share has only its reserve.
 func (h *Holder) Cover(nowS float64, pool fleet.Pool, load forecast.Load, work Work, back TakeBack) (leases []plan.Lease) {
 	for at := range h.Leases {
 		l := &h.Leases[at]
 		part := l.part(nowS, pool)
 		part.Share = steady(part.Share, min(numeric.Ratio(work(pool, part.Load), work(pool, load)), h.mostShare(nowS, l, pool, work, back)))
-		if part.Share > 0 {
+		if part.Share > 0 || part.Reserve.Requests > 0 {
 			leases = append(leases, plan.Lease{Site: l.Site, Share: float32(part.Share), ForS: float32(l.EndsS - nowS)})
 		}
 	}

@@ -17,6 +17,7 @@
 //   - A new leader does not know what the last one granted. Until all of that has lapsed, it only renews what each peer still holds.
 //   - A granter may lower a grant at once, and its routers and gates may decline any request. A lease is a plan, not a promise of service.
 //   - A lease is a rate of work. Each end holds its own routers to it with a Budget, so neither relies on the other's count.
+//   - Each peer's reserve for moved answers is an equal part of the granter's room, whoever asks. So all may use theirs at once.
 package lease
 
 import (
@@ -91,11 +92,16 @@ type Room struct {
 	Pool fleet.Pool
 	// Load may be sent each second.
 	Load forecast.Load
+	// Reserve sizes the room for moved answers, which may bring reserveS of it at once. It stands even where Load is nothing.
+	Reserve forecast.Load
 	// Free is the share of the Demand's Load that would fit if the holder needed it, beside what other peers need now.
 	Free float64
 	// Renews is set if the granter has only taken the holder's word for Held. The holder may keep no more than it still holds.
 	Renews bool `cbor:",omitempty"`
 }
+
+// WholeReserve is what moved answers may bring at once.
+func (r *Room) WholeReserve() forecast.Load { return r.Reserve.Times(reserveS) }
 
 // Serves reports whether a granter has a model whose answers the holder could go on with.
 func (d *Demand) Serves(own []Model) bool {

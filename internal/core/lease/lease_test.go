@@ -18,6 +18,8 @@ import (
 // In these tests a load's size is its Requests. Each site could send 100, and the one granter has room for 150.
 const demand, room, stepS = 100.0, 150.0, 0.05
 
+const peers = 3
+
 func work(_ fleet.Pool, load forecast.Load) float64  { return load.Requests }
 func usable(string, fleet.Pool) float64              { return 1 }
 func capacity(d *lease.Demand) (size, inAll float64) { return d.Load.Requests, room }
@@ -65,7 +67,7 @@ func (s *site) counted(trueS float64) float64 {
 
 func (s *site) renew(trueS float64, g *lease.Granter) {
 	ask := s.ask(trueS)
-	grant := g.Grant(trueS, s.name, &ask, capacity)
+	grant := g.Grant(trueS, s.name, &ask, peers, capacity)
 	s.Granted(s.clockS(trueS), "host", &grant)
 }
 
@@ -100,6 +102,19 @@ func TestRoomStandsBeforeACallAndThenFollowsNeed(t *testing.T) {
 	assert.InDeltaSlice(t, []float64{room / 2, room / 2, 0}, []float64{sites[0].held(nowS), sites[1].held(nowS), sites[2].held(nowS)}, 1e-6)
 }
 
+func TestEachPeerKeepsItsReserveWhileOthersNeedAllTheRoom(t *testing.T) {
+	sites, g := newSites(), lease.NewGranter(0)
+	sites[0].need, sites[1].need = 1, 1
+	nowS := play(sites, g, 0, 15)
+	require.Zero(t, sites[2].held(nowS))
+	for _, s := range sites {
+		counted, _ := g.InForce(nowS, s.name, fleet.Large)
+		assert.InDelta(t, room/peers, counted.Reserve.Requests, 1e-6, "together they are the room")
+		assert.Equal(t, counted.Reserve, s.Room(s.clockS(nowS), "host", fleet.Large).Reserve)
+		assert.Len(t, s.Cover(s.clockS(nowS), fleet.Large, forecast.Load{Requests: demand}, work, lease.TakeBack{}), 1, "routers are told of it")
+	}
+}
+
 func TestANewLeaderRenewsLeasesAndAtFirstRaisesNone(t *testing.T) {
 	sites := newSites()
 	sites[0].need = 1
@@ -117,7 +132,7 @@ func TestALeaseEndsByItsHoldersOwnClock(t *testing.T) {
 	s, g := newSites()[0], lease.NewGranter(-100)
 	nowS := play([]*site{s}, g, 0, 2)
 	ask := s.ask(nowS + 1)
-	late := g.Grant(nowS+3, s.name, &ask, capacity)
+	late := g.Grant(nowS+3, s.name, &ask, peers, capacity)
 	late.ForS = 3600
 	s.Granted(s.clockS(nowS+4), "host", &late)
 	assert.Positive(t, s.held(nowS+0.9+lease.TermS))
@@ -128,7 +143,7 @@ func TestFiguresThatMakeNoSenseTakeNoRoom(t *testing.T) {
 	sites, g := newSites(), lease.NewGranter(-100)
 	for _, bad := range []float64{math.NaN(), math.Inf(1), -1} {
 		ask := lease.Ask{Pools: []lease.Demand{{Pool: fleet.Large, Load: forecast.Load{Requests: 1}, Need: bad}}}
-		assert.Empty(t, g.Grant(0, "x", &ask, capacity).Pools)
+		assert.Empty(t, g.Grant(0, "x", &ask, peers, capacity).Pools)
 		sites[1].Granted(1, "host", &lease.Grant{SentS: bad, ForS: 4, Pools: []lease.Room{{Pool: fleet.Large, Load: forecast.Load{Requests: bad}}}})
 		assert.Empty(t, sites[1].Cover(1, fleet.Large, forecast.Load{Requests: demand}, work, lease.TakeBack{}))
 	}
@@ -183,7 +198,7 @@ func TestNoRoomIsCountedTwice(t *testing.T) {
 						if atS < electedS+0.9 && net.random.IntN(2) == 0 {
 							g = deposed
 						}
-						grant := g.Grant(atS, s.name, &ask, capacity)
+						grant := g.Grant(atS, s.name, &ask, peers, capacity)
 						net.send(atS, func(backS float64) { s.Granted(s.clockS(backS), "host", &grant) })
 					})
 				}

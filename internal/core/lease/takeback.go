@@ -18,7 +18,7 @@ func (h *Holder) mostShare(nowS float64, own *Lease, pool fleet.Pool, work Work,
 	roomS := back.HomeS
 	for at := range h.Leases {
 		if other := &h.Leases[at]; other != own {
-			roomS += readingShare * reserveS * work(pool, other.part(nowS, pool).Load)
+			roomS += readingShare * reserveS * work(pool, other.part(nowS, pool).Reserve)
 		}
 	}
 	return min(roomS/back.ReadS, headroom)

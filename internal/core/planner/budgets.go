@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -39,10 +38,10 @@ func (b *budgets) hear(nowS float64, router string, told *report.Fleet) {
 	}
 }
 
-// allowance is each router's under a lease for some load. Call it once for each plan.
-func (p *Planner) allowance(name report.Lease, load forecast.Load) plan.Allowance {
-	b, perS := &p.peers.budgets, p.work(name.Pool, load)
-	if perS == 0 {
+// allowance is each router's under a lease. Call it once for each plan.
+func (p *Planner) allowance(name report.Lease, room lease.Room) plan.Allowance {
+	b, perS, reservePerS := &p.peers.budgets, p.work(name.Pool, room.Load), p.work(name.Pool, room.Reserve)
+	if perS+reservePerS == 0 {
 		delete(b.byLease, name)
 		return plan.Allowance{}
 	}
@@ -58,7 +57,7 @@ func (p *Planner) allowance(name report.Lease, load forecast.Load) plan.Allowanc
 	if routers == 0 {
 		routers = len(p.peers.links)
 	}
-	return b.byLease[name].Allow(p.latest.ElapsedS, perS, routers)
+	return b.byLease[name].Allow(p.latest.ElapsedS, perS, reservePerS, routers)
 }
 
 // planAllowances adds those of one pool to its leases, and to the plan's list of the peers whose requests it takes.
@@ -66,17 +65,17 @@ func (p *Planner) planAllowances(nowS float64, pool *pool, hosted plan.Hosted) {
 	ps := &p.peers
 	for in, leases := range ps.leases[pool.ID] {
 		for at, held := range leases {
-			load := ps.Holders[in].Load(nowS, held.Site, pool.name)
-			leases[at].Allowance = p.allowance(report.Lease{Site: held.Site, Pool: pool.name}, load)
+			room := ps.Holders[in].Room(nowS, held.Site, pool.name)
+			leases[at].Allowance = p.allowance(report.Lease{Site: held.Site, Pool: pool.name}, room)
 		}
 	}
 	allowances := map[string]plan.Allowance{}
 	for _, other := range ps.others {
-		load, known := ps.granter.InForce(nowS, other.Site, pool.name)
-		allowance := p.allowance(report.Lease{Site: other.Site, Pool: pool.name, Granted: true}, load)
+		room, known := ps.granter.InForce(nowS, other.Site, pool.name)
+		allowance := p.allowance(report.Lease{Site: other.Site, Pool: pool.name, Granted: true}, room)
 		if !known { // until the peer's next ask, only its own leader keeps count
 			allowances[other.Site] = plan.Allowance{NewS: math.MaxFloat32, MovedS: math.MaxFloat32}
-		} else if load.Requests > 0 {
+		} else if room.Load.Requests+room.Reserve.Requests > 0 {
 			allowances[other.Site] = allowance
 		}
 	}
@@ -91,6 +90,10 @@ type GrantStatus struct {
 	// PromptTokensPerS leaves out those that are cached.
 	PromptTokensPerS float64 `json:"prompt_tokens_per_s"`
 	AnswerTokensPerS float64 `json:"answer_tokens_per_s"`
+	// The rest are what it may send at once besides, in answers that a failure has moved.
+	ReserveRequests     float64 `json:"reserve_requests"`
+	ReservePromptTokens float64 `json:"reserve_prompt_tokens"`
+	ReserveAnswerTokens float64 `json:"reserve_answer_tokens"`
 }
 
 func (p *Planner) grantedTo(site string) map[fleet.Pool]GrantStatus {
@@ -99,8 +102,9 @@ func (p *Planner) grantedTo(site string) map[fleet.Pool]GrantStatus {
 		return granted
 	}
 	for _, pool := range p.pools {
-		if load, _ := p.peers.granter.InForce(p.latest.NowS, site, pool.name); load.Requests > 0 {
-			granted[pool.name] = GrantStatus{load.Requests, load.PrefillTokens, load.Tokens}
+		if room, _ := p.peers.granter.InForce(p.latest.NowS, site, pool.name); room.Load.Requests+room.Reserve.Requests > 0 {
+			load, reserve := room.Load, room.WholeReserve()
+			granted[pool.name] = GrantStatus{load.Requests, load.PrefillTokens, load.Tokens, reserve.Requests, reserve.PrefillTokens, reserve.Tokens}
 		}
 	}
 	return granted

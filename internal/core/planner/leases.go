@@ -97,7 +97,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		}
 	}
 	rooms := p.guestRoom(nowS)
-	grant := ps.granter.Grant(nowS, from, ask, func(demand *lease.Demand) (size, room float64) {
+	grant := ps.granter.Grant(nowS, from, ask, len(ps.others), func(demand *lease.Demand) (size, room float64) {
 		pool := p.poolNamed(demand.Pool)
 		if pool == nil || len(pool.Instances) == 0 {
 			return 0, 0

@@ -90,6 +90,10 @@ type Grant struct {
 	RequestsPerS     float64 `json:"requests_per_s"`
 	PromptTokensPerS float64 `json:"prompt_tokens_per_s"`
 	AnswerTokensPerS float64 `json:"answer_tokens_per_s"`
+	// The rest may come at once besides, in moved answers.
+	ReserveRequests     float64 `json:"reserve_requests"`
+	ReservePromptTokens float64 `json:"reserve_prompt_tokens"`
+	ReserveAnswerTokens float64 `json:"reserve_answer_tokens"`
 }
 
 // Limit is what status says of the ceiling on a feed or, with no Feed, on the site.

@@ -14,8 +14,12 @@ import (
 const (
 	// Leases are charged with expected sizes, so true ones may come at leaseRateSlack times the granted rate.
 	leaseRateSlack = 1.25
-	// New requests may be newBurstS of that rate ahead of it, and all of them, with moved answers, wholeBurstS.
-	newBurstS, wholeBurstS = 8.0, 40.0
+	// New requests may be newBurstS of that rate ahead of it, and all of them, with moved answers, wholeBurstS and the reserve.
+	newBurstS, wholeBurstS = 8.0, 10.0
+	// A granter lets moved answers take reserveSlack times their reserve, which refills in refillS.
+	reserveSlack, refillS = 1.5, 200.0
+	// refillShare of the granted rate is the part of leaseRateSlack that already allows for that refill.
+	refillShare = 0.1
 	// leastExcess requests are too few to tell from noise.
 	leastExcess = 30
 	// leaseTermS is how long a grant may still be in use after status last showed it.
@@ -41,7 +45,7 @@ type leaseName struct {
 }
 
 // leaseLog is what one site's history shows of a lease.
-type leaseLog struct{ granted, newWork, allWork volumes }
+type leaseLog struct{ granted, reserve, newWork, allWork volumes }
 
 type leaseLogs map[leaseName]*leaseLog
 
@@ -58,8 +62,8 @@ func (l leaseLogs) noteGrants(granter string, status *record.Status, sinceS floa
 		for pool, grant := range peer.Granted {
 			log := l.of(leaseName{peer.Site, granter, larkspur.PoolNamed(pool)})
 			for atS := sinceS; atS <= status.AtS+leaseTermS; atS++ {
-				most := log.granted.at(atS)
-				*most = volume{max(most[0], grant.RequestsPerS), max(most[1], grant.PromptTokensPerS), max(most[2], grant.AnswerTokensPerS)}
+				log.granted.at(atS).raise(volume{grant.RequestsPerS, grant.PromptTokensPerS, grant.AnswerTokensPerS})
+				log.reserve.at(atS).raise(volume{grant.ReserveRequests, grant.ReservePromptTokens, grant.ReserveAnswerTokens})
 			}
 		}
 	}
@@ -90,24 +94,32 @@ func (v *volume) add(other volume) {
 	}
 }
 
+func (v *volume) raise(least volume) {
+	for at := range v {
+		v[at] = max(v[at], least[at])
+	}
+}
+
 func (v *volumes) add(others volumes) {
 	for second, other := range others {
 		v.at(float64(second)).add(other)
 	}
 }
 
-// overrun returns the first second at whose end the work was over burstS ahead of the grant, by all three measures.
+// overrun returns the first second at whose end the work was over burstS ahead of the grant and its reserve, by all three measures.
 // One alone would not show it, since short requests leave first.
-func (v volumes) overrun(granted volumes, burstS float64) (second int, excess float64, found bool) {
-	var ahead, most volume
+func (v volumes) overrun(granted, reserve volumes, burstS float64) (second int, excess float64, found bool) {
+	var ahead, most, mostKept volume
 	for second, started := range v {
 		over := true
 		for at, perS := range granted.at(float64(second)) {
-			ahead[at] = max(ahead[at]+started[at]-leaseRateSlack*perS, 0)
-			if most[at] = max(most[at], perS); ahead[at] == 0 { // a burst is judged by the largest grant since it began
-				most[at] = 0
+			kept := reserve.at(float64(second))[at]
+			ahead[at] = max(ahead[at]+started[at]-leaseRateSlack*perS-max(kept/refillS-refillShare*perS, 0), 0)
+			most[at], mostKept[at] = max(most[at], perS), max(mostKept[at], kept)
+			if ahead[at] == 0 { // a burst is judged by the largest grant since it began
+				most[at], mostKept[at] = 0, 0
 			}
-			over = over && ahead[at] > burstS*most[at]
+			over = over && ahead[at] > burstS*most[at]+reserveSlack*mostKept[at]
 		}
 		if over && ahead[0] > leastExcess {
 			return second, ahead[0], true
@@ -123,6 +135,7 @@ func (f *FleetReport) checkLeases(sites []*Scorer) {
 		for name, log := range site.requests.leases {
 			sum := whole.of(name)
 			sum.granted.add(log.granted)
+			sum.reserve.add(log.reserve)
 			sum.newWork.add(log.newWork)
 			sum.allWork.add(log.allWork)
 		}
@@ -131,9 +144,9 @@ func (f *FleetReport) checkLeases(sites []*Scorer) {
 		return cmp.Or(cmp.Compare(a.granter, b.granter), cmp.Compare(a.holder, b.holder), cmp.Compare(a.pool, b.pool))
 	}) {
 		log := whole[name]
-		second, excess, found := log.newWork.overrun(log.granted, newBurstS)
+		second, excess, found := log.newWork.overrun(log.granted, nil, newBurstS)
 		if !found {
-			second, excess, found = log.allWork.overrun(log.granted, wholeBurstS)
+			second, excess, found = log.allWork.overrun(log.granted, log.reserve, wholeBurstS)
 		}
 		if found {
 			(*findings)(&f.Violations).add(OverLease, "by %d s, %s had run %.0f more %s requests of %s than its grant of %.1f a second covers",

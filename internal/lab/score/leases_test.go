@@ -1,6 +1,7 @@
 package score_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,10 +13,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
-// sendMany has site a send c so many large requests a second from 80 s, under a grant for 10.
+// sendMany has site a send c so many large requests a second from 80 s, under a grant for 10 with a reserve for 200.
 func (f *fleetStory) sendMany(perS, forS int) {
 	f.c.status = func(_ float64, status *record.Status) bool {
 		grant := record.Grant{RequestsPerS: 10, PromptTokensPerS: 10_000, AnswerTokensPerS: 510}
+		grant.ReserveRequests, grant.ReservePromptTokens, grant.ReserveAnswerTokens = 200, 200_000, 10_200
 		status.Peers = []record.Peer{{Site: "a", Granted: map[fleet.Pool]record.Grant{fleet.Large: grant}}}
 		return true
 	}
@@ -32,6 +34,19 @@ func TestWorkBeyondALeaseIsFound(t *testing.T) {
 	}{{10, 60, nil}, {40, 2, nil}, {46, 3, rules{score.OverLease}}, {15, 60, rules{score.OverLease}}} {
 		report := scoreFleetWith(func(f *fleetStory) { f.sendMany(c.perS, c.forS) })
 		assert.Equal(t, c.want, kinds(report.Violations), "%d a second for %d s", c.perS, c.forS)
+	}
+}
+
+func TestMovedAnswersBeyondTheReserveAreFound(t *testing.T) {
+	for perS, over := range map[int]bool{40: false, 60: true} {
+		report := scoreFleetWith(func(f *fleetStory) {
+			first := len(f.a.requests)
+			f.sendMany(perS, 10)
+			for at := first; at < len(f.a.requests); at++ {
+				f.a.requests[at].Retries = []int{1}
+			}
+		})
+		assert.Equal(t, over, slices.Contains(kinds(report.Violations), score.OverLease), "%d a second", perS)
 	}
 }
 
