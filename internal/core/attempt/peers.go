@@ -13,6 +13,9 @@ import (
 // shunS is how long a router passes over a peer that has given no verdict, or has declined for a reason that holds for other requests too.
 const shunS = 1.0
 
+// leastMovedWeight lets moved answers reach a peer whose lease has a reserve, but little or no share of new requests.
+const leastMovedWeight = 0.1
+
 // peer is a router's view of another site.
 type peer struct {
 	fleet.Location
@@ -50,7 +53,6 @@ func (rt *Router) peer(site string) *peer {
 
 // choosePeer returns the peer for a request with some draw, and the share of requests that the usable leases have room for.
 // It is weighted rendezvous hashing, so a lease that changes or ends moves only its own part of the conversations.
-// A moved answer weighs peers by what is left of their reserves.
 // It returns no peer if the router has used its allowance under each of them.
 func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64) {
 	if r.draw == 0 && r.Conversation != 0 {
@@ -70,7 +72,7 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 			continue
 		}
 		if moved {
-			weight = lease.Allowance.MovedS
+			weight = max(weight, leastMovedWeight)
 		}
 		if cost := -math.Log(1-unit(scramble(r.draw^p.hash))) / float64(weight); cost < best {
 			chosen, best = p, cost
