@@ -47,7 +47,9 @@ var (
 
 // attempt is one request to one router.
 type attempt struct {
-	router   *router
+	router *router
+	// site is the router's, if the call could leave it for another.
+	site     *site
 	resuming bool // whether the caller has had part of the stream
 	response *http.Response
 	// whole is the body of a response that is not a stream.
@@ -72,7 +74,7 @@ type attempt struct {
 }
 
 func (c *call) send(target *router) (*attempt, error) {
-	try := &attempt{router: target, resuming: len(c.lastID) > 0, sentAt: time.Now()}
+	try := &attempt{router: target, site: c.leavableSite(), resuming: len(c.lastID) > 0, sentAt: time.Now()}
 	c.sent.Store(false)
 	try.ctx, try.stop = context.WithCancelCause(c.ctx)
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
@@ -173,7 +175,7 @@ func (a *attempt) Read(into []byte) (int, error) {
 func (a *attempt) watch(c *call) {
 	a.router.tries.Store(a, nil)
 	defer a.router.tries.Delete(a)
-	ticker := time.NewTicker(c.look())
+	ticker := time.NewTicker(a.period(c, c.look()))
 	defer ticker.Stop()
 	// trustedAt is when there was last no reason to leave.
 	seen := a.reads.Load()
@@ -196,11 +198,13 @@ func (a *attempt) watch(c *call) {
 		}
 		doublings := c.doublings()
 		period, timeout := a.router.pace(c.look(), doublings, hurried)
-		ticker.Reset(period)
+		ticker.Reset(a.period(c, period))
 		if reads%2 == 0 || uploading || !quiet && !hurried {
 			continue
 		}
+		cancel := a.suspectSite(c, seen)
 		found, unreachable := a.probe(c, doublings, period/2, timeout)
+		cancel()
 		if a.uploading(c) { // the probe waited behind it
 			heardAt, trustedAt = time.Now(), time.Now()
 			continue

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -26,6 +27,9 @@ const (
 // site is what all requests know of the home site, or of a fallback.
 type site struct {
 	routers []*router
+	// surveys lets one probe of all its routers run at a time. lostAt is when the last one found it lost, or nil.
+	surveys prober
+	lostAt  atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// area is empty until the site has named it.
@@ -42,11 +46,16 @@ type terms struct {
 	heardAt  time.Time
 }
 
+// permit reports whether they let a request run at another site, in some area.
+func (t terms) permit(homeArea, area string) bool {
+	return t.mayRunIn.Permits(fleet.Location{Site: "home", Area: homeArea}, fleet.Location{Area: area})
+}
+
 func newSite(addresses []string) (*site, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("name at least one router")
 	}
-	s := &site{terms: map[credential]terms{}}
+	s := &site{terms: map[credential]terms{}, surveys: prober{turn: make(chan struct{}, 1)}}
 	for _, address := range addresses {
 		next, err := newRouter(address)
 		if err != nil {
@@ -127,7 +136,7 @@ func (c *call) chooseSite() (stranded bool) {
 		return false
 	}
 	from := c.at.Load()
-	if c.search.Stalled() {
+	if c.search.Stalled() && !c.foundLost(from) {
 		c.race(from.routers)
 	}
 	if !c.isDown(from) {
@@ -172,17 +181,14 @@ func (c *call) reachesOtherSite() bool {
 func (c *call) mayRunAt(fallback *site) bool {
 	key := c.credential()
 	atHome, homeArea := c.sites[0].termsOf(key)
-	permits := func(said terms, area string) bool {
-		return said.mayRunIn.Permits(fleet.Location{Site: "home", Area: homeArea}, fleet.Location{Area: area})
-	}
-	homePermits := func(area string) bool { return atHome.heardAt.IsZero() || permits(atHome, area) }
+	homePermits := func(area string) bool { return atHome.heardAt.IsZero() || atHome.permit(homeArea, area) }
 	if c.hasCallersKey() || !homePermits(homeArea) {
 		return false
 	}
 	if there, _ := fallback.termsOf(key); time.Since(there.heardAt) > c.notice && !c.askTerms(fallback) {
 		return false
 	}
-	if there, area := fallback.termsOf(key); !permits(there, area) || !homePermits(area) {
+	if there, area := fallback.termsOf(key); !there.permit(homeArea, area) || !homePermits(area) {
 		c.passed = append(c.passed, fallback)
 		return false
 	}

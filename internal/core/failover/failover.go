@@ -18,6 +18,28 @@ const (
 	PatienceS = 30.0
 )
 
+// A client with fallbacks finds a whole site lost sooner, since it has more evidence. These are in notices.
+const (
+	// It looks every SiteLookNotices, and so sees a silence within two. A probe that is then OverdueNotices late has all routers probed.
+	SiteLookNotices, OverdueNotices = 0.1, 1.0 / 30
+	// FallbackTrips are the round trips in which it then finds a fallback's router, and asks for its terms.
+	FallbackTrips = 2
+)
+
+// SurveyNotices is how long all routers must be silent. By its end a stream has been so for 0.65 s, which outlasts the time between
+// heartbeats, and a packet that is lost twice. Any other request has only the probes to go by, so they get their usual time.
+func SurveyNotices(streaming bool) float64 {
+	if streaming {
+		return 0.3
+	}
+	return 0.4
+}
+
+// LostSiteNotices is the longest that it takes, for a client beside its site.
+func LostSiteNotices(streaming bool) float64 {
+	return 2*SiteLookNotices + OverdueNotices + SurveyNotices(streaming)
+}
+
 // hurryFromNotices is how long an answer has stalled when its client stops waiting for silence, and probes the router
 // continually. The router is then moving the answer, and if it hung too, the usual notice would pass the recovery gap.
 const hurryFromNotices = 0.8

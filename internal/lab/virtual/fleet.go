@@ -25,9 +25,9 @@ type member struct {
 	port    *wan.Port
 
 	*drill
-	// outages counts the losses of power that keep clients away. They learn of the latest at noticedS.
-	outages  int
-	noticedS float64
+	// outages counts the losses of power that keep clients away. The latest began at lostS.
+	outages int
+	lostS   float64
 	// peerLinks has an entry for each site, and siteLinkFaults are those between sites.
 	peerLinks      []*peerLink
 	siteLinkFaults []scenario.LinkFault

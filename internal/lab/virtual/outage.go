@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 )
 
@@ -28,7 +29,7 @@ func (m *member) scheduleOutages() {
 		}
 		m.at(e.AtS, func() {
 			if m.outages++; m.outages == 1 {
-				m.noticedS = m.nowS + clientSilenceS
+				m.lostS = m.nowS
 			}
 		})
 		if e.BackAfterS > 0 {
@@ -42,7 +43,7 @@ func (m *member) diverts(r *request) bool {
 	if m == nil || m.outages == 0 {
 		return false
 	}
-	m.at(m.noticedS, func() {
+	m.at(m.lostS+m.leavingS(r), func() {
 		switch {
 		case m.outages == 0:
 			r.connect()
@@ -55,6 +56,17 @@ func (m *member) diverts(r *request) bool {
 		}
 	})
 	return true
+}
+
+// leavingS is how long after a loss of power a client gives up on the site. Package resume has a test that it is no slower.
+// A site's clients share what they find, as those of one process do.
+func (m *member) leavingS(r *request) float64 {
+	home := record.HomeOf(r.ID)
+	next, found := m.nearest(r, home)
+	if !found || len(m.routers) == 1 {
+		return clientSilenceS
+	}
+	return failover.LostSiteNotices(r.Streams() && r.Tokens > 0)*failover.NoticeS + failover.FallbackTrips*2*m.network.OneWayS(home, next)
 }
 
 // ended takes a client that has no more to do at this site. Unless it has its answer, or its own site has
