@@ -32,7 +32,7 @@ func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
 
 func TestMovedAnswersHaveAnAllowanceOfTheirOwn(t *testing.T) {
 	s := newSender()
-	s.sendAway(0, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: plan.Allowance{MovedS: 1e-6}})
+	s.sendAway(0, plan.Lease{Site: east.Site, ForS: 4, Allowance: plan.Allowance{MovedS: 1e-6}}) // it has no share of new requests
 	move := func() attempt.State {
 		r := s.begin(anywhere)
 		s.reply(r, fleet.Admitted)

@@ -20,8 +20,10 @@ const (
 
 // A client with fallbacks finds a whole site lost sooner, since it has more evidence. These are in notices.
 const (
-	// It looks every SiteLookNotices, and so sees a silence within two. A probe that is then OverdueNotices late has all routers probed.
-	SiteLookNotices, OverdueNotices = 0.1, 1.0 / 30
+	// SiteLookNotices is the time between its looks, so it sees a silence within two.
+	SiteLookNotices = 0.1
+	// OverdueNotices is how late a probe must then be for all routers to be probed.
+	OverdueNotices = 1.0 / 30
 	// FallbackTrips are the round trips in which it then finds a fallback's router, and asks for its terms.
 	FallbackTrips = 2
 )
