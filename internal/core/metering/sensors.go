@@ -43,11 +43,23 @@ func (r *Readings) Add(measuredW, profileW float64, busy bool) {
 	if busy {
 		s = &r.busy
 	}
-	if measuredW > profileW/wildFactor && measuredW < profileW*wildFactor {
+	if plausible(measuredW, profileW) {
 		s.measuredW, s.profileW, s.count = s.measuredW+measuredW, s.profileW+profileW, s.count+1
 	} else if measuredW != 0 {
 		r.wild++
 	}
+}
+
+// AddUnsettled takes the reading of an instance whose load changes faster than its sensor shows, as a prefill worker's does.
+// If that is far from its present load it is left out, but it is wild only if no load would explain it.
+func (r *Readings) AddUnsettled(measuredW, profileW, idleW, peakW float64) {
+	if plausible(measuredW, profileW) || !plausible(measuredW, numeric.Clamp(measuredW, idleW, peakW)) {
+		r.Add(measuredW, profileW, true)
+	}
+}
+
+func plausible(measuredW, profileW float64) bool {
+	return measuredW > profileW/wildFactor && measuredW < profileW*wildFactor
 }
 
 // Calibrate moves the gains of a pool of so many instances. The more of them the readings cover, the more they count.

@@ -96,7 +96,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			switch {
 			case !i.up || i.uncounted > 0:
 			case i.serves != nil:
-				readings.Add(float64(i.measuredW), float64(i.modelW), true)
+				readings.AddUnsettled(float64(i.measuredW), float64(i.modelW), i.Hardware.Profile.IdleW, i.Hardware.Profile.PrefillW)
 			case nowS-i.ChangedAtS > settledReadingS:
 				readings.Add(float64(i.measuredW), i.profileW(nowS), i.Running() > 0)
 			}
