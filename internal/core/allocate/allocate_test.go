@@ -206,4 +206,9 @@ func TestRoomIsWhatTheInstancesAndTheLimitsLeave(t *testing.T) {
 	assert.Less(t, inCut, free)
 	assert.Zero(t, roomUnder(allocate.Settings{}, 1000))
 	assert.Zero(t, roomUnder(allocate.Settings{ReadyForKW: new(1000.0)}, 0))
+
+	large.Workers.TokensPerS = 4 * extra[forecasttest.Large].PrefillTokens
+	assert.Positive(t, roomUnder(allocate.Settings{}, 0))
+	large.Workers.CappedTokensPerS = 3 * extra[forecasttest.Large].PrefillTokens
+	assert.Zero(t, roomUnder(allocate.Settings{}, 0), "the site's own prompts fill the workers that are not capped")
 }

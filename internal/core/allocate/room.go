@@ -36,7 +36,8 @@ func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
 		_, instances := packedW(p, extra[id])
 		times = min(times, numeric.Ratio(max(spareInstances(p)-guestShare*float64(p.Capped), 0), instances))
 		if p.HasWorkers() && extra[id].PrefillTokens > 0 {
-			times = min(times, max(guestShare-p.WorkersUse(nil), 0)*p.Workers.TokensPerS/extra[id].PrefillTokens)
+			spareTokensPerS := (guestShare-p.WorkersUse(nil))*p.Workers.TokensPerS - guestShare*p.Workers.CappedTokensPerS
+			times = min(times, max(spareTokensPerS, 0)/extra[id].PrefillTokens)
 		}
 		addedKW += a.f.Site.SettledGain * PackedKW(p, extra[id])
 	}

@@ -165,6 +165,8 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 	}
 	watts.Mean += p.arrivalsW(&awake, float64(min(busy, dr.count)), a, max(dr.horizonS, 0))
 	watts.Variance += past.factor() * p.noiseVariance(busy, a.Moves)
+	// Past errors come from workers' reports, which average away part of each burst. So they may add to that noise, but not take from it.
+	watts.Variance += max(1-past.factor(), 0) * math.Pow(p.workersBurstW(a.Moves), 2)
 	watts.Variance += math.Pow(p.clumpW(busy, a.Moves)/HoldDeviations, 2)
 	return watts
 }
@@ -202,7 +204,7 @@ func (p *Pool) stalled(load Load) float64 {
 func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
 	load := p.Present(moves)
 	burstW := p.Profile.PrefillS(math.Sqrt(p.prefillVariance(moves))) * p.BusyGain * max(p.promptW(1), 0)
-	burstW += p.Workers.TokenJ * math.Sqrt(p.prefillVariance(moves))
+	burstW += p.workersBurstW(moves)
 	running := load.Running(&p.Profile, p.Profile.DecodeS(1))
 	loose := max(min(float64(busy), running)-p.InstancesFor(load, p.PackedS()), 0)
 	turning := loose * min(numeric.Ratio(actS*load.Requests, running), 1) // those that do so before a plan can act

@@ -81,7 +81,9 @@ func (p *pool) describeWorkers(nowS, elapsedS float64) {
 		if i.Role != plan.Out && i.Role != plan.Barred {
 			w.usable = append(w.usable, i)
 			fullTokens := float64(profile.PrefillTokensPerStep)
-			p.Workers.TokensPerS += fullTokens / (profile.PrefillS(fullTokens) + profile.DecodeS(1)) / i.pool.SlowdownOf(&i.Instance)
+			tokensPerS := fullTokens / (profile.PrefillS(fullTokens) + profile.DecodeS(1)) / i.pool.SlowdownOf(&i.Instance)
+			p.Workers.TokensPerS += tokensPerS
+			p.Workers.CappedTokensPerS += boolShare(i.Role == plan.Capped) * tokensPerS
 		}
 	}
 	w.joules += p.Workers.NowW * elapsedS
