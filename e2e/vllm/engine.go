@@ -55,6 +55,8 @@ type Options struct {
 	Weights string
 	// Role, if set, gives the engine a KV connector, and is its role in a site.
 	Role config.Role
+	// NoConnector leaves that connector out, as an operator might by mistake.
+	NoConnector bool
 	// Flags follow the usual ones of `vllm serve` and override them: --data-parallel-size or --kv-transfer-config, say.
 	Flags []string
 	// Env has more variables, each as NAME=value.
@@ -129,7 +131,7 @@ func (e *Engine) arguments(t *testing.T) []string {
 	if parser := e.Options.ReasoningParser; parser != "" {
 		args = append(args, "--reasoning-parser", parser)
 	}
-	if e.Options.Role != "" {
+	if e.Options.Role != "" && !e.Options.NoConnector {
 		args = append(args, "--kv-transfer-config", connector)
 	}
 	return append(args, e.Options.Flags...)

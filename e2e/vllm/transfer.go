@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -48,7 +49,11 @@ func (e *Engine) HoldsBlocks(t *testing.T) bool {
 	require.NoError(t, client.Canary(t.Context(), upstream.Canary{Model: e.model()}))
 	gauges, err := client.Gauges(t.Context())
 	require.NoError(t, err)
-	return gauges.KVShare*blocks > 1.5 // vLLM counts one block that it never uses
+	unused := 1.0 // vLLM counts one block that it never uses
+	if e.Options.Role == config.RoleDecode {
+		unused++ // and may still keep the one from the test of its connector
+	}
+	return gauges.KVShare*blocks > unused+0.5
 }
 
 // StallTransfers keeps decoders from fetching anything from a worker, until resume is called or the test ends.

@@ -127,6 +127,19 @@ func TestSeparatePrefill(t *testing.T) {
 	}
 }
 
+func TestADecoderWithNoConnectorIsHandedNothing(t *testing.T) {
+	engines := vllm.Start(t, vllm.Options{Role: config.RolePrefill}, vllm.Options{Role: config.RoleDecode, NoConnector: true})
+	s := &site{vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true}), engines[0], engines[1:]}
+	for i := range 3 {
+		r := s.send(t.Context(), newPrompt())
+		r.requireAsFrom(t, s.decoders[0])
+		assert.Equal(t, i == 0, s.worker.PromptTokensRead(t, r.id) > 0, "only the first prompt goes to the worker")
+		for _, call := range s.Tap.Calls(r.id) {
+			assert.NotContains(t, string(call.Body), "remote_block_ids")
+		}
+	}
+}
+
 func (s *site) handOver(t *testing.T) {
 	first := s.send(t.Context(), newPrompt())
 	decoder, _ := s.awaitDecoder(t, first)

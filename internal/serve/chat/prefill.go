@@ -99,6 +99,11 @@ func (e Endpoint) ReleaseBodies(model string, params []byte, salt string) (bodie
 	return bodies
 }
 
+// ConnectorTestBody is the least PrefillBody, for Completions. An engine with a connector keeps its one block until vLLM's timeout.
+func ConnectorTestBody(model string) []byte {
+	return PrefillBody([]byte(`{"model":` + string(quote(model)) + `,"prompt":"x x"}`))
+}
+
 // ReadHandover reads a worker's reply to a PrefillBody.
 func ReadHandover(reply []byte) (Handover, error) {
 	if err := checkJSON(reply); err != nil {

@@ -37,7 +37,7 @@ type fetch struct {
 // canFetch reports whether the engine could take a request's context from a worker. The caller holds mu.
 func (in *instance) canFetch(proposal *attempt.Proposal) bool {
 	needsCache := proposal.Unstreamed || proposal.Choices > 1
-	return in.engine.HandsOver() && (!needsCache || !in.spec.Profile.NoPrefixCache)
+	return in.engine.HandsOver() && !in.lacksConnector() && (!needsCache || !in.spec.Profile.NoPrefixCache)
 }
 
 // start is Engine.Start for a call that generates. first, unless it is nil, is an event that has been read from the stream.
@@ -72,6 +72,9 @@ func (f *fetch) askWorker(call upstream.Call) bool {
 	var reply gatelink.Prefilled
 	asked := &gatelink.Prefill{Endpoint: endpoint, CallID: call.RequestID, Trace: call.Trace, Body: chat.PrefillBody(call.Body), Work: f.work}
 	if !r.tell(f.router, asked) || f.router.stream.Expect(&reply) != nil {
+		return false
+	}
+	if !r.in.proveConnector(r.engine, r.model.Name, r.rank) { // only now is the pool's connector known to speak this protocol
 		return false
 	}
 	f.handover = reply.Handover

@@ -35,6 +35,8 @@ type instance struct {
 	// proved is what the engine has been seen to do. Only probe writes it.
 	proved atomic.Pointer[proofs]
 	prover prover
+	// connector is a decoder's, and is found at its first fetch. It is never nil.
+	connector atomic.Pointer[connectorProof]
 	// outages counts the probes that have found a prefill worker's engine gone.
 	outages atomic.Int64
 	// tries counts the tries of proofs that are under way.
@@ -78,6 +80,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		spec:    plan.Instance{Name: settings.Name, Pool: settings.DeclaredPool(), Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile.OnAnyRank()},
 		account: admit.New(profile.OnAnyRank(), settings.DeclaredPool(), g.Classes),
 	}
+	in.connector.Store(new(connectorProof))
 	in.proved.Store(&proofs{})
 	in.adapters.failing = map[string]error{}
 	in.state = core.NewInstance(in.account, g.Classes, profile.ContextTokens)

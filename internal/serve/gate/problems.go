@@ -94,6 +94,9 @@ func (in *instance) problems() (found []string) {
 	if in.gate.Strain.AwakeS() < s.noConnectorUntilS {
 		found = append(found, "gets no prompts, since it read one and did not offer the context: start it with --kv-transfer-config and NixlConnector")
 	}
+	if in.lacksConnector() {
+		found = append(found, "reads its prompts itself, since it cannot fetch them from prefill workers: start it with --kv-transfer-config and NixlConnector")
+	}
 	if in.gate.Strain.AwakeS() < s.otherPromptUntilS {
 		found = append(found, "counts other prompt tokens than a prefill worker, and so cannot use its contexts: give both the same tokenizer and chat template")
 	}

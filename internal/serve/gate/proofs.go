@@ -63,6 +63,7 @@ func (in *instance) forgetProofs(model string) {
 	in.engine.ForgetChat()
 	in.prover = prover{seams: in.engine.SeamProof(model)}
 	in.callsAfterText.Store(false)
+	in.connector.Store(new(connectorProof))
 	// A run that was already accepted still needs its adapter's name.
 	in.proved.Store(&proofs{model: model, adapters: in.proved.Load().adapters, begunS: in.gate.Strain.AwakeS()})
 }

@@ -161,7 +161,7 @@ func (g *Gate) serveRelease(stream *gatelink.Stream, release *gatelink.Release) 
 	suits := in.state.Up() && in.engine.HandsOver() && (&attempt.Proposal{Only: &release.Model}).Suits(&in.spec)
 	engine := in.engine.Serving(in.wanted(g.now(), ""))
 	in.mu.Unlock()
-	if !suits {
+	if !suits || !in.proveConnector(engine, release.Model.Name, nil) {
 		return
 	}
 	ctx, cancel := g.Strain.WithTimeout(g.life, core.FetchS)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // twoLegs is a site of one prefill worker and one decoder. The worker counts each prompt as 7 tokens.
@@ -24,6 +25,9 @@ type twoLegs struct {
 	read, fetched, released atomic.Int64
 	// truncated says whether the last release cut its prompt.
 	truncated, distrustsTemplates atomic.Bool
+	// tested counts the tests of the decoder's connector.
+	tested      atomic.Int64
+	noConnector atomic.Bool
 }
 
 // A leg may answer a call that has kv_transfer_params in its engine's place, and reports whether it has.
@@ -57,6 +61,12 @@ func (p *twoLegs) serveLeg(w http.ResponseWriter, r *http.Request, body gjson.Re
 	switch params := body.Get("kv_transfer_params"); {
 	case !params.Exists():
 		return false
+	case params.Get("do_remote_decode").Bool() && body.Get("prompt").Exists():
+		if p.tested.Add(1); p.noConnector.Load() {
+			fmt.Fprint(w, `{"choices":[{"finish_reason":"length"}],"kv_transfer_params":null}`)
+		} else {
+			fmt.Fprint(w, `{"kv_transfer_params":{"remote_block_ids":[1]}}`)
+		}
 	case params.Get("do_remote_decode").Bool():
 		if p.read.Add(1); !atWorker(w, r, body) {
 			fmt.Fprintf(w, `{"usage":{"prompt_tokens":7},"kv_transfer_params":{"remote_host":"inner.example","remote_block_ids":[%s1]}}`,
@@ -102,6 +112,51 @@ func TestAWorkerWithNoConnectorIsNamedAndLeftOut(t *testing.T) {
 	}
 	assert.EqualValues(t, 1, p.read.Load())
 	assert.True(t, p.worker.hasProblem("engine large gets no prompts"), p.worker.gate.Problems())
+}
+
+func TestADecodersConnectorIsTestedOnce(t *testing.T) {
+	for _, lacks := range []bool{false, true} {
+		t.Run(fmt.Sprint("lacks=", lacks), func(t *testing.T) {
+			p := newTwoLegs(t, slowClock, asUsual, asUsual)
+			p.noConnector.Store(lacks)
+			for range 3 {
+				p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+				p.awaitIdle()
+			}
+			want := map[bool][]int64{false: {1, 3, 3}, true: {1, 1, 0}}[lacks]
+			assert.Equal(t, want, []int64{p.tested.Load(), p.read.Load(), p.fetched.Load()})
+			assert.Equal(t, lacks, p.decoder.hasProblem("engine large reads its prompts itself"), p.decoder.gate.Problems())
+		})
+	}
+}
+
+func TestADecoderWithNoConnectorReleasesNothingUntilItRestartsWithOne(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.noConnector.Store(true)
+	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+	p.clock.Sleep(t.Context(), core.HoldS+2)
+	require.Zero(t, p.released.Load())
+	p.noConnector.Store(false)
+	p.decoder.large.down.Store(true)
+	p.await("the gate to miss its engine", func() bool { return p.decoder.hasProblem("engine large takes no work") })
+	p.decoder.large.down.Store(false)
+	p.await("the context to be released", func() bool { return p.released.Load() > 0 })
+	assert.False(t, p.decoder.hasProblem("engine large reads its prompts itself"))
+}
+
+// The router has seen the context's parameters. But it cannot tell a dead gate from a dead machine, and a fetch from that can stop a decoder.
+func TestAContextIsFreedThoughItsWorkersGateDies(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		http.Error(w, `{"error":{"message":"bad logprobs"}}`, http.StatusBadRequest)
+		return true
+	})
+	require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
+	require.Positive(t, p.read.Load())
+	p.worker.kill()
+	before := p.released.Load()
+	p.worker.start()
+	p.clock.Sleep(t.Context(), 2*core.HoldS)
+	knownbug.Expect(t, "X4903", func(t knownbug.T) { assert.Greater(t, p.released.Load(), before) })
 }
 
 // vLLM takes a forced tool_choice with no flag, but a call that leaves the choice open only with --enable-auto-tool-choice.

@@ -68,8 +68,11 @@ func engineRequestID(r *http.Request, request *chatRequest, a *answer) string {
 
 // hold keeps a finished job's context if its request asks for that, and returns the parameters for a decoder, or nil.
 func (i *instance) hold(r *http.Request, request *chatRequest, a *answer, j *job) *transferParams {
-	if !i.worker || !request.Transfer.RemoteDecode || a.finishReason != "length" {
+	if !request.Transfer.RemoteDecode || a.finishReason != "length" {
 		return nil
+	}
+	if !i.worker { // any engine with a connector offers a context, but a decoder's is not simulated
+		return &transferParams{RemotePrefill: true}
 	}
 	host, portText, _ := net.SplitHostPort(r.Host) // without a port, the fetch fails
 	port, _ := strconv.Atoi(portText)

@@ -1,0 +1,47 @@
+package gate
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
+)
+
+// A vLLM decoder with no KV connector reads a handed prompt itself, and nothing in its answer says so.
+// So before an engine's first fetch, its gate asks it to act as a worker once. Only an engine with a connector then offers a context.
+
+// connectorProof is what that call has shown, since the engine last failed. lacks does not change once known is set.
+type connectorProof struct {
+	// mu is held during the call, so that fetches which begin together make only one.
+	mu           sync.Mutex
+	known, lacks atomic.Bool
+}
+
+// lacksConnector reports whether the engine has been shown to have none.
+func (in *instance) lacksConnector() bool { return in.connector.Load().lacks.Load() }
+
+// proveConnector reports whether the engine may be sent a context to fetch. The caller does not hold mu.
+// It may if the call fails, since the fetch will then find what is wrong with the engine.
+func (in *instance) proveConnector(engine *upstream.Engine, model string, rank *int) bool {
+	proof := in.connector.Load()
+	if proof.known.Load() {
+		return !proof.lacks.Load()
+	}
+	ctx, cancel := in.gate.Strain.WithTimeout(in.gate.life, core.FetchS)
+	defer cancel()
+	proof.mu.Lock()
+	defer proof.mu.Unlock()
+	if !proof.known.Load() {
+		reply, err := engine.Reply(ctx, upstream.Call{Endpoint: chat.Completions, Rank: rank, Body: chat.ConnectorTestBody(model)})
+		if err == nil {
+			_, err = chat.ReadHandover(reply)
+		}
+		told, answered := errors.AsType[*chat.Error](err)
+		proof.lacks.Store(errors.Is(err, chat.ErrNoConnector))
+		proof.known.Store(err == nil || proof.lacks.Load() || answered && told.ClientFault())
+	}
+	return !proof.lacks.Load()
+}
