@@ -126,6 +126,8 @@ type Engine struct {
 	OutputTokens int `json:"output_tokens,omitempty"`
 	// Handed is set if a prefill worker has read the prompt.
 	Handed bool `json:"handed,omitempty"`
+	// Decoder is the index of the large instance for which a worker reads. Only virtual time knows it.
+	Decoder *int `json:"decoder,omitempty"`
 }
 
 // Power is the facility's draw at one moment.

@@ -3,7 +3,6 @@ package score
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -32,8 +31,8 @@ type faults struct {
 	byID      map[faultID]int
 	routers   map[int][]int
 	instances map[record.Instance][]int
-	// decoders has, for each site, the faults that stop or cut off any of its large instances.
-	decoders map[string][]int
+	// workers has the instances that have logged a prefill worker's run.
+	workers map[record.Instance]bool
 	// ways has the faults on the way to another site's engines: on the link to it, or on any of its routers. No witness can tell which of those a request used.
 	ways map[string][]int
 	// outages has each site's losses of power, and this one's under no name.
@@ -48,7 +47,7 @@ type faultID struct {
 func newFaults() *faults {
 	return &faults{
 		byID: map[faultID]int{}, routers: map[int][]int{}, instances: map[record.Instance][]int{}, ways: map[string][]int{}, outages: map[string][]int{},
-		decoders: map[string][]int{},
+		workers: map[record.Instance]bool{},
 	}
 }
 
@@ -87,9 +86,6 @@ func (f *faults) note(fault record.Fault) {
 	}
 	for _, instance := range fault.Instances {
 		f.instances[instance] = append(f.instances[instance], index)
-		if instance.Pool == larkspur.Large && !span.onlySlows() && !slices.Contains(f.decoders[instance.Site], index) {
-			f.decoders[instance.Site] = append(f.decoders[instance.Site], index)
-		}
 	}
 }
 

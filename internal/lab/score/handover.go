@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 )
 
@@ -77,16 +78,38 @@ type reading struct {
 	untilS float64
 }
 
-// onLegs lists the faults on a run's engine, and on its other leg. No witness can tell which decoder a worker's run was for, if none took it up.
+// onLegs lists the faults on a run's engine, and on its other leg.
 func (f *faults) onLegs(run *engineRun) []int {
 	own := f.instances[run.Instance]
 	switch {
 	case run.worker:
-		return slices.Concat(own, f.decoders[run.Site])
+		return slices.Concat(own, f.onDecoderOf(run))
 	case run.reader != nil:
 		after := func(index int) bool { return !f.fired[index].overlaps(run.startS, run.reader.untilS) }
 		return slices.Concat(own, slices.DeleteFunc(slices.Clone(f.instances[run.reader.Instance]), after))
 	default:
 		return own
 	}
+}
+
+// A decoder may have hung unnoticedS before a worker begins to read for it. It fetches the context within fetchingS of that worker's reply.
+const unnoticedS, fetchingS = 12, 1
+
+// onDecoderOf lists the faults that can have kept a decoder from taking up a worker's run.
+// If the log does not name that decoder, it is any of the site's that stopped or was cut off at about that time.
+func (f *faults) onDecoderOf(run *engineRun) (indexes []int) {
+	for instance, own := range f.instances {
+		if instance.Site != run.Site || instance.Pool != larkspur.Large || f.workers[instance] || run.decoder != nil && instance.Index != *run.decoder {
+			continue
+		}
+		for _, index := range own {
+			span := &f.fired[index]
+			meanwhile := span.AtS >= run.startS-unnoticedS && span.overlaps(run.startS, max(run.startS, run.endS)+fetchingS)
+			if !span.onlySlows() && (run.decoder != nil || meanwhile) {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }

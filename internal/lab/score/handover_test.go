@@ -1,6 +1,7 @@
 package score_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -34,18 +35,28 @@ func TestBothLegsAreScored(t *testing.T) {
 		s.readAtWorker(30, 30.08)
 		s.readAtWorker(30.04, 40)
 	}
+	// The first reading is for decoder, if that is not nil.
+	readTwiceAsDies := func(dead record.Instance, atS float64, decoder *int) func(*story) {
+		return func(s *story) {
+			readTwice(s)
+			s.engines[slices.IndexFunc(s.engines, func(e record.Engine) bool { return e.Worker })].Decoder = decoder
+			s.fault(record.Fault{Kind: "kill", Instances: []record.Instance{dead}}, atS-commandS, 35-commandS)
+		}
+	}
+	twice := []score.Kind{score.Moved, score.Doubled}
 	for name, c := range map[string]struct {
 		plant func(*story)
 		want  []score.Kind
 	}{
-		"a context that is fetched": {func(s *story) { s.readAtWorker(30, 30.08) }, nil},
-		"one that is never freed":   {func(s *story) { s.readAtWorker(30, 0) }, []score.Kind{score.BlocksHeld}},
-		"one that is left to lapse": {func(s *story) { s.readAtWorker(30, 60) }, []score.Kind{score.BlocksHeld}},
-		"a prompt read twice":       {readTwice, []score.Kind{score.Moved, score.Doubled}},
-		"the same as a decoder dies": {func(s *story) {
-			readTwice(s)
-			s.fault(record.Fault{Kind: "kill", Instances: []record.Instance{large1}}, 30.01-commandS, 35-commandS)
-		}, nil},
+		"a context that is fetched":  {func(s *story) { s.readAtWorker(30, 30.08) }, nil},
+		"one that is never freed":    {func(s *story) { s.readAtWorker(30, 0) }, []score.Kind{score.BlocksHeld}},
+		"one that is left to lapse":  {func(s *story) { s.readAtWorker(30, 60) }, []score.Kind{score.BlocksHeld}},
+		"a prompt read twice":        {readTwice, twice},
+		"the same as a decoder dies": {readTwiceAsDies(large1, 30.01, nil), nil},
+		"as its own decoder dies":    {readTwiceAsDies(large1, 30.01, new(1)), nil},
+		"as another's decoder dies":  {readTwiceAsDies(large1, 30.01, new(0)), twice},
+		"long after a decoder died":  {readTwiceAsDies(large1, 15, nil), twice},
+		"well before a decoder dies": {readTwiceAsDies(large1, 31.5, nil), twice},
 		"a gap as the worker dies, after the handover": {func(s *story) {
 			s.readAtWorker(30, 30.08)
 			s.fault(record.Fault{Kind: "kill", Instances: []record.Instance{worker}}, 30.5-commandS, 35-commandS)

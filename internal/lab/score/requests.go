@@ -25,6 +25,9 @@ type engineRun struct {
 	// worker and handed are the log's. reader is set once a handed run has been joined to its worker's.
 	worker, handed bool
 	reader         *reading
+	// A worker's run is for decoder, if the log says. It ended at endS, or 0 if it logged no end.
+	decoder *int
+	endS    float64
 	// via has the other sites that its client went to, and that may have forwarded it to this engine.
 	via []string
 }
@@ -68,6 +71,9 @@ func newRequests(run *record.Run, found *findings, faults *faults, orders *order
 }
 
 func (q *requests) engine(e *record.Engine) {
+	if e.Worker {
+		q.faults.workers[e.Instance] = true
+	}
 	if e.Worker && e.Site == "" {
 		q.holds.note(e)
 	}
@@ -80,7 +86,7 @@ func (q *requests) engine(e *record.Engine) {
 	case e.Step != record.Start:
 		runs := q.runs[e.RequestID]
 		if i := slices.IndexFunc(runs, func(r engineRun) bool { return r.open && r.Instance == e.Instance }); i >= 0 {
-			runs[i].cachedTokens = e.CachedTokens
+			runs[i].cachedTokens, runs[i].endS = e.CachedTokens, e.AtS
 			q.room.leave(&runs[i], e.AtS)
 		}
 	case q.judged.has(e.RequestID):

@@ -88,7 +88,7 @@ func (m *room) has(instance record.Instance) bool {
 // enter and leave count a run's load, unless it is at another site.
 func (m *room) enter(e *record.Engine) engineRun {
 	run := engineRun{Instance: e.Instance, startS: e.AtS, promptTokens: e.PromptTokens, kvTokens: e.PromptTokens + e.OutputTokens, open: true}
-	run.worker, run.handed = e.Worker, e.Handed
+	run.worker, run.handed, run.decoder = e.Worker, e.Handed, e.Decoder
 	if e.Site != "" {
 		return run
 	}

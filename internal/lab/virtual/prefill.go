@@ -53,6 +53,7 @@ func (c *call) reviewWorker() (failed bool) {
 		w.at(worker.arrivesS, c.client.review)
 	case worker.stage == promptSent && arrived && worker.known():
 		worker.stage++
+		worker.decoder = new(decoder.ranOn().Index)
 		worker.commit(c.Silences)
 		worker.settle()
 	case worker.stage == replySent && arrived:

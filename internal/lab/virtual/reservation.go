@@ -40,6 +40,8 @@ type reservation struct {
 	// holds is set while a prefill worker's engine keeps the context, which it took replyS to read.
 	holds  bool
 	replyS float64
+	// decoder is set on a worker's run, for the record.
+	decoder *int
 }
 
 func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservation, attempt.Reply) {
@@ -129,7 +131,7 @@ func (res *reservation) submit() {
 	}
 	in.world.sink.Engine(record.Engine{
 		AtS: now.S, Step: record.Start, RequestID: r.ID, Instance: res.ranOn(), Worker: in.isWorker(), Handed: res.work.Received,
-		PromptTokens: res.work.PromptTokens, PrefixTokens: res.prefixTokens, OutputTokens: res.work.OutputTokens,
+		PromptTokens: res.work.PromptTokens, PrefixTokens: res.prefixTokens, OutputTokens: res.work.OutputTokens, Decoder: res.decoder,
 	})
 }
 
