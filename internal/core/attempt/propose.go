@@ -190,7 +190,7 @@ func (r *Request) searched() {
 		r.beginSearch(r.leastWaitS)
 	case refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0:
 		r.beginSearch(r.router.patientWaitS())
-	case r.roomKept && r.mayLinger() && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
+	case r.roomKept && r.mayLinger() && !r.fromBacklog() && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
 		r.sleep(awaitedPauseS)
 	case refusal == fleet.RefusedPrefill && (r.waitsForHome && r.candidate.Home || r.patient() && !r.candidate.Overloaded):
 		r.sleep(slackPauseS)
@@ -221,6 +221,9 @@ func (r *Request) mayPause(mostS float64) bool {
 
 // mayLinger reports whether the request has a first token's time, some of which it may spend on finding a better place.
 func (r *Request) mayLinger() bool { return r.goal == starting && !r.inGap() }
+
+// fromBacklog reports whether the request has come from a queue and can go back there. The queue then paces its tries, for all that wait together.
+func (r *Request) fromBacklog() bool { return r.canWait() && r.Waited() }
 
 // inGap reports whether the request's next token is due by the recovery gap. A resumed answer's is even before it is accepted,
 // as when its client comes from a site that has lost power.
