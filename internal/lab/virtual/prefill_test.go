@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -97,13 +98,15 @@ func TestDecodersServeAloneWhileEveryWorkerIsDead(t *testing.T) {
 
 func TestAnOverloadWithWorkersMakesNobodyLate(t *testing.T) {
 	t.Parallel()
-	needless := 0.0
+	needless, refused := 0.0, 0.0
 	for _, name := range []string{"overload", "admission/overload-long-answers", "admission/overload-mooncake"} {
 		report := play(t, withWorkers(t, name, 4, 0.02, load(t, name, 1).DurationS))
 		require.Positive(t, report.Requests.Refused, name)
+		refused += float64(report.Requests.Refused)
 		needless += countOf(score.NeedlessRefusal, report.Violations)
 		assert.Empty(t, without(report.Violations, score.NeedlessRefusal), name)
 	}
+	assert.Less(t, needless, 0.005*refused, "four seeds had from 0.17 to 0.26 in a hundred")
 	knownbug.Expect(t, "X4901", func(t knownbug.T) { assert.Zero(t, needless) })
 }
 
@@ -131,12 +134,13 @@ func TestRandomFaultsWithWorkersBreakNoPromise(t *testing.T) {
 	require.NoError(t, err)
 	reports, err := study.New(2).CheckAll(t.Context(), schedules, "", true)
 	require.NoError(t, err)
+	tooLow := knownbug.AtRate(t, "X4902", knownbug.Rate{Missed: 4, Of: 120})
 	for _, report := range reports {
 		for _, found := range report.Violations {
 			overstates := func(example string) bool { return !atDeadline.MatchString(example) || !understates(example) }
 			assert.False(t, found.Kind != score.Dishonest || slices.ContainsFunc(found.Examples, overstates), "%s: %v", report.Run.Scenario, found)
 		}
-		knownbug.Sometimes(t, "X4902", func(t knownbug.T) { assert.Empty(t, report.Violations) })
+		tooLow.Count(len(report.Violations) > 0, fmt.Sprintf("seed %d: %v", report.Run.Seed, report.Violations))
 	}
 }
 

@@ -97,7 +97,7 @@ func judge(t *testing.T, name string, seed uint64, policy virtual.Policy) (found
 // Every command must be firm, but in these scenarios.
 var (
 	// overAsked ones ask for more than is on offer.
-	overAsked = []string{"impossible-cut", "production", "separate-prefill", "workloads/long-answers", "predictions/longer-key", "waiting/jobs"}
+	overAsked = []string{"impossible-cut", "production", "workloads/long-answers", "predictions/longer-key", "waiting/jobs"}
 	// disturbed ones change after the offer, in their traffic, their other load or their machines.
 	disturbed = []string{
 		"admission/tenfold-answers", "admission/tenfold-exact", "admission/tenfold-no-controllers", "conditions/other-load",

@@ -42,7 +42,7 @@ events: [{at_s: 90, curtail: {cut_kw: 60, for_s: 70}}]
 `
 	path := filepath.Join(t.TempDir(), "site.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(site), 0o600))
-	notFirm := knownbug.AtRate(t, "X4902", knownbug.Rate{Missed: 1, Of: 100})
+	notFirm := knownbug.AtRate(t, "X4902", knownbug.Rate{Missed: 1, Of: 100}) // none of 100 seeds missed, which shows no lower rate
 	for _, seed := range []uint64{6, 13, 31, 35, 77} {
 		s, err := scenario.Load(path)
 		require.NoError(t, err)
