@@ -80,6 +80,8 @@ All of the comparisons in `e2e/vllm/answers` were also run once with a worker in
 
 ## What is left
 
+[A later pass](what-separate-prefill-left.md) took up the first three of these.
+
 - Contexts stay held until vLLM's timeout if their worker's gate dies. That is a stated limit.
 - On small sites, bursts of prompts can take a cut under 90% for a moment. With 120 instances, 60 kW was not firm though 74 was on offer, and the mean was 70. Status was 3 to 5 kW low at 10 s in three runs. This was not studied over seeds.
 - A peer is granted room on workers that a feed has capped.

@@ -74,6 +74,6 @@ One drill with a cut ran both ways, with 8 workers, 8 groups of four, and 4,649 
 
 ## What is left
 
-- A decoder with no connector ignores the parameters and reads the prompt itself. Nothing in its reply need say so. Only `calibrate --prefill-url` finds it, by timing: such a vLLM took 0.25 s for a prompt either way.
+- A decoder with no connector ignores the parameters and reads the prompt itself. Nothing in its reply need say so. Only `calibrate --prefill-url` finds it, by timing: such a vLLM took 0.25 s for a prompt either way. Gates [now test it](what-separate-prefill-left.md#a-decoder-with-no-connector).
 - Prompts are compared by their token counts alone. Two templates that differ and give the same count would pass.
 - A worker's gate keeps nothing on disk, so the contexts that it had yet to release outlive it until vLLM's timeout.

@@ -20,7 +20,7 @@ const (
 )
 
 // measureHandover returns the milliseconds that the engine takes to fetch one token's context from the Worker.
-// It is also the only check that the engine fetches at all: vLLM with no connector reads the prompt itself, and says nothing.
+// It also checks that the engine fetches at all: vLLM with no connector reads the prompt itself, and says nothing.
 func (b *liveBench) measureHandover(ctx context.Context, contextTokens int) (perTokenMs float64, err error) {
 	lengths := [2]int{shortHandoverTokens, min(longHandoverTokens, contextTokens/2)}
 	fetchS, readS := [2]float64{math.Inf(1), math.Inf(1)}, [2]float64{math.Inf(1), math.Inf(1)}
