@@ -46,6 +46,9 @@ func (e *Engine) appendLine(t text) text {
 	if e.Handed {
 		t = append(t, `,"handed":true`...)
 	}
+	if e.Decoder != nil {
+		t = t.whole(`,"decoder":`, *e.Decoder)
+	}
 	return append(t, "}}\n"...)
 }
 
