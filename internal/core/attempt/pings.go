@@ -21,21 +21,42 @@ const (
 	quietS = 2.5 * PeerPingS
 )
 
-// pings is what a router's pings have shown of its link to a peer. Its times are on the awake clock.
+// pings is what a router's pings have shown of its links to a peer's routers. Its times are on the awake clock.
+//
+// Invariant: stalls on one link alone suspend only that link. The path, which all of them share, counts a stall only if
+// the one before it was on another link.
 type pings struct {
 	up bool
 	// tripsS has the last round trips, of which the latest ended at heardS.
 	tripsS []float64
 	heardS float64
-	// stalls is a fading count, as of the latest at stalledS.
-	stalls, stalledS float64
-	// The last suspension was for suspensionS.
-	suspensionS, suspendedUntilS float64
-	trialUntilS                  float64
+	links  []*routerLink
+	path   stalls
+	// lastStalled had the latest stall, or is nil.
+	lastStalled *routerLink
+	trialUntilS float64
 }
 
-// LinkUp takes each ping that a peer answers, with good credentials and a version that this router speaks.
-func (rt *Router) LinkUp(site string, roundTripS float64) {
+// routerLink is the link to one router of a peer, which last answered at heardS.
+type routerLink struct {
+	address string
+	heardS  float64
+	stalls
+}
+
+// stalls suspends a link or a path whose pings are held up.
+type stalls struct {
+	// count fades. It is as of the latest stall, which ended at stalledS.
+	count, stalledS float64
+	// The last suspension was for suspensionS.
+	suspensionS, suspendedUntilS float64
+}
+
+// LinkUp is PingAnswered for a shell that has only one link to a peer.
+func (rt *Router) LinkUp(site string, roundTripS float64) { rt.PingAnswered(site, "", roundTripS) }
+
+// PingAnswered takes each ping that a peer's router answers, with good credentials and a version that this router speaks.
+func (rt *Router) PingAnswered(site, address string, roundTripS float64) {
 	p := rt.peer(site)
 	if p == nil {
 		return
@@ -46,10 +67,22 @@ func (rt *Router) LinkUp(site string, roundTripS float64) {
 	p.tripsS = append(slices.Delete(p.tripsS, 0, max(len(p.tripsS)+1-roundTripPings, 0)), roundTripS)
 	leastS := slices.Min(p.tripsS)
 	p.up, p.heardS, p.link.RoundTripS = true, rt.Senses.AwakeS(), float32(leastS)
-	// Pings that were under way together have met the same stall. A router that is short of CPU may have caused it.
-	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) && p.heardS-roundTripS >= p.stalledS && !p.steady() && !rt.Senses.Strained() {
-		p.stall(p.heardS - roundTripS)
+	link := p.hear(address)
+	// A router that is short of CPU may have caused the stall itself.
+	if roundTripS > leastS+stallS*max(rt.ClockScale, 1) && !p.steady() && !rt.Senses.Strained() {
+		p.stall(link, p.heardS-roundTripS)
 	}
+}
+
+// hear returns the link that has just answered, and forgets those to routers that have long been gone.
+func (p *pings) hear(address string) *routerLink {
+	p.links = slices.DeleteFunc(p.links, func(l *routerLink) bool { return l.heardS < p.heardS-2*longestSuspensionS })
+	at := slices.IndexFunc(p.links, func(l *routerLink) bool { return l.address == address })
+	if at < 0 {
+		at, p.links = len(p.links), append(p.links, &routerLink{address: address})
+	}
+	p.links[at].heardS = p.heardS
+	return p.links[at]
 }
 
 // steady reports whether the last three round trips were alike. They then show a longer path, since pings behind a lost packet each wait a different time.
@@ -60,20 +93,34 @@ func (p *pings) steady() bool {
 }
 
 // stall takes a ping that was sent at sentS. One from before a trial shows only the outage itself.
-func (p *pings) stall(sentS float64) {
-	nowS, soundS := p.heardS, p.heardS-p.stalledS
-	p.stalls, p.stalledS = p.stalls*numeric.Fade(soundS, stallMemoryS)+1, nowS
-	switch {
-	case nowS < p.suspendedUntilS: // the suspension starts again
-		p.suspensionS = numeric.Clamp(suspensionGrowth*soundS, p.suspensionS, longestSuspensionS)
-	case p.stalls < mostStalls && !(p.trialUntilS-trialS < sentS && sentS < p.trialUntilS):
-		return
-	case p.suspensionS > 0 && nowS < p.suspendedUntilS+longestSuspensionS:
-		p.suspensionS = min(suspensionGrowth*p.suspensionS, longestSuspensionS)
-	default:
-		p.suspensionS = firstSuspensionS
+// A stall that several links meet together fails the trial of only the first.
+func (p *pings) stall(link *routerLink, sentS float64) {
+	first := p.lastStalled == nil || sentS >= p.lastStalled.stalledS
+	link.add(sentS, p.heardS, first && p.trialUntilS-trialS < sentS && sentS < p.trialUntilS)
+	if link != p.lastStalled {
+		p.path.add(sentS, p.heardS, false)
 	}
-	p.suspendedUntilS = nowS + p.suspensionS
+	p.lastStalled = link
+}
+
+// add takes a ping that was held up until nowS. Pings that were under way together have met the same stall.
+func (s *stalls) add(sentS, nowS float64, failsTrial bool) {
+	if sentS < s.stalledS {
+		return
+	}
+	soundS := nowS - s.stalledS
+	s.count, s.stalledS = s.count*numeric.Fade(soundS, stallMemoryS)+1, nowS
+	switch {
+	case nowS < s.suspendedUntilS: // the suspension starts again
+		s.suspensionS = numeric.Clamp(suspensionGrowth*soundS, s.suspensionS, longestSuspensionS)
+	case s.count < mostStalls && !failsTrial:
+		return
+	case s.suspensionS > 0 && nowS < s.suspendedUntilS+longestSuspensionS:
+		s.suspensionS = min(suspensionGrowth*s.suspensionS, longestSuspensionS)
+	default:
+		s.suspensionS = firstSuspensionS
+	}
+	s.suspendedUntilS = nowS + s.suspensionS
 }
 
 // LinkDown says that the link to a peer has broken, or has been silent for LeastPeerSilenceS. No request is forwarded on it until LinkUp.
@@ -83,10 +130,18 @@ func (rt *Router) LinkDown(site string) {
 	}
 }
 
-// sound reports whether a link may be used. An accepted request, which has no room elsewhere, may use one that is on trial.
+// Suspended reports whether the link to one router of a peer should get no new requests.
+func (rt *Router) Suspended(site, address string) bool {
+	p, nowS := rt.peer(site), rt.Senses.AwakeS()
+	return p != nil && slices.ContainsFunc(p.links, func(l *routerLink) bool { return l.address == address && nowS < l.suspendedUntilS })
+}
+
+// sound reports whether any link to a peer may be used. An accepted request, which has no room elsewhere, may use one that is on trial.
 func (rt *Router) sound(p *peer, accepted bool) bool {
 	nowS := rt.Senses.AwakeS()
-	return p.up && nowS >= p.suspendedUntilS && (accepted || nowS >= p.trialUntilS)
+	sinceS := p.heardS - LeastPeerSilenceS*max(rt.ClockScale, 1)
+	return p.up && nowS >= p.path.suspendedUntilS && (accepted || nowS >= p.trialUntilS) &&
+		slices.ContainsFunc(p.links, func(l *routerLink) bool { return l.heardS > sinceS && nowS >= l.suspendedUntilS })
 }
 
 // missesPings reports whether a link has just fallen silent. Links fail together, and an answer that leaves

@@ -1,6 +1,7 @@
 package attempt_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -77,4 +78,57 @@ func TestAStepInALinksDelayIsNoLoss(t *testing.T) {
 		s.LinkUp(west.Site, peerTripS+0.2)
 	}
 	assert.Zero(t, s.suspendedS())
+}
+
+// pingRouters has three routers of the west answer a ping that was sent to all at once. Those named take a quarter of a second more.
+func (s *site) pingRouters(stalled ...string) {
+	s.nowS += attempt.PeerPingS
+	for _, address := range []string{"a", "b", "c"} {
+		if !slices.Contains(stalled, address) {
+			s.PingAnswered(west.Site, address, peerTripS)
+		}
+	}
+	sentS := s.nowS - peerTripS
+	for at, address := range stalled {
+		s.nowS = sentS + peerTripS + 0.25 + 0.02*float64(at)
+		s.PingAnswered(west.Site, address, s.nowS-sentS)
+	}
+	s.LinkUp(east.Site, peerTripS)
+}
+
+func TestOneRoutersPausesSuspendOnlyItsOwnLink(t *testing.T) {
+	s := newSender()
+	for range 5 {
+		s.pingRouters("a")
+		assert.Empty(t, s.Report().Fleet.Suspended)
+	}
+	assert.True(t, s.Suspended(west.Site, "a"))
+	assert.False(t, s.Suspended(west.Site, "b"))
+
+	s.nowS += attempt.LeastPeerSilenceS + attempt.PeerPingS
+	s.PingAnswered(west.Site, "a", peerTripS)
+	assert.Equal(t, []string{west.Site}, s.Report().Fleet.Suspended, "its other routers have fallen silent")
+}
+
+func TestStallsOnDifferentLinksSuspendThePeer(t *testing.T) {
+	for _, stalls := range [][2][]string{{{"a"}, {"b"}}, {{"a", "b"}, {"a", "b"}}, {{"a", "b"}, {"b", "a"}}} {
+		s := newSender()
+		s.pingRouters(stalls[0]...)
+		assert.Empty(t, s.Report().Fleet.Suspended)
+		s.pingRouters(stalls[1]...)
+		assert.Equal(t, []string{west.Site}, s.Report().Fleet.Suspended, stalls)
+	}
+}
+
+func TestOneStallOnTrialCostsOnlyOneLink(t *testing.T) {
+	s := newSender()
+	s.LinkDown(west.Site)
+	s.pingRouters()
+	backS := s.nowS
+	s.pingRouters("a", "b", "c")
+	for len(s.Report().Fleet.Suspended) > 0 {
+		s.pingRouters()
+	}
+	assert.InDelta(t, 3, s.nowS-backS, 0.2)
+	assert.True(t, s.Suspended(west.Site, "a"))
 }

@@ -221,7 +221,7 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 		}
 		if err == nil && reply.Ready {
 			link.readyS = rt.Strain.AwakeS()
-			rt.core.LinkUp(site.Peer.Name, tripS)
+			rt.core.PingAnswered(site.Peer.Name, link.router.HostPort, tripS)
 			rt.metrics.peerTripS.WithLabelValues(site.Peer.Name).Set(tripS)
 		}
 		rt.reviewLinks(site)
@@ -279,6 +279,10 @@ func (rt *Router) takeLink(name string) *peerLink {
 	links := rt.usable(site)
 	if len(links) == 0 {
 		return nil
+	}
+	// A repeat must join its run even if every link is suspended.
+	if sound := slices.DeleteFunc(slices.Clone(links), func(l *peerLink) bool { return rt.core.Suspended(name, l.router.HostPort) }); len(sound) > 0 {
+		links = sound
 	}
 	link := links[rand.IntN(len(links))]
 	link.answers.Add(1)
