@@ -45,8 +45,8 @@ func (a *Allocator) Hosts(order *plan.Order) bool {
 }
 
 // GuestRoom is how many packed instances of each pool all guests together may fill: within the latency targets and every limit,
-// by packing alone, and with a commitment still on offer. present is their load now. Pools share the power in the proportions of asked.
-// Call it after Step, with the same order.
+// by packing alone, and with a commitment still on offer. present is their load now, outside the keepers.
+// Pools share the power in the proportions of asked. Call it after Step, with the same order.
 func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order) []float64 {
 	rooms := make([]float64, len(a.f.Pools))
 	if !a.Hosts(order) {
@@ -58,10 +58,10 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 		if len(p.Instances) == 0 {
 			continue
 		}
-		presentW, filled := packedW(p, present[id])
-		rooms[id] = max(guestShare*float64(p.Uncapped())-p.InstancesFor(p.SteadyLoad(nil), p.PackedS())+filled, 0)
-		askedW, size := packedW(p, asked[id])
-		powerKW, askedKW, sizes[id] = powerKW+gainKW*presentW, askedKW+gainKW*askedW, size
+		own := p.InstancesFor(p.SteadyLoad(nil), p.PackedS()) - p.InstancesFor(present[id], p.PackedS())
+		rooms[id], sizes[id] = max(guestShare*float64(p.Uncapped())-own, 0), p.InstancesFor(asked[id], p.PackedS())
+		powerKW += gainKW * (guestsW(p, present[id]) + guestsW(p, p.Away.KeptGuests))
+		askedKW += gainKW * guestsW(p, asked[id])
 	}
 	times := numeric.Ratio(guestPowerShare*max(powerKW, 0), askedKW)
 	kept := 1 - max(a.Standing.Uses[Guests], a.Steering.Uses[Guests])
@@ -71,4 +71,11 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 		}
 	}
 	return rooms
+}
+
+// guestsW is the power that a grant sets aside for a load. Its contexts are cached only at the site that sends it, so it is priced
+// as if none were. Guests who are here have the same price, so a grant grows by the power that they prove not to need.
+func guestsW(p *forecast.Pool, load forecast.Load) float64 {
+	watts, _ := packedW(p, load.Uncached())
+	return watts
 }

@@ -109,6 +109,8 @@ type Away struct {
 	LeasedShare, TakenShare float64
 	// The keepers draw ContextsW over idle for kept contexts. MovableContexts of all such work may leave, and GoneContexts lately has.
 	ContextsW, MovableContexts, GoneContexts float64
+	// KeptGuests is the load of the guests whose contexts are on keepers.
+	KeptGuests Load
 }
 
 // Leaving is how much of the work that may leave does so, if routers are told to send a share of it.

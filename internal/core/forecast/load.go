@@ -15,6 +15,8 @@ type Load struct {
 	PrefillTokens, Positions float64
 	// StallTokens are those beyond what a young answer has the slack to wait for.
 	StallTokens float64
+	// CachedTokens are the prompt tokens that are expected to hit the cache. Only loads that routers have summed up have any.
+	CachedTokens float64
 	// Tokens are generated, and KVReads is the KV memory that they read.
 	Tokens, KVReads float64
 }
@@ -23,7 +25,7 @@ type Load struct {
 func LoadOf(a *report.Arrivals) Load {
 	return Load{
 		Requests: float64(a.Requests), PrefillTokens: float64(a.PrefillTokens), Positions: float64(a.Positions),
-		Tokens: float64(a.AnswerTokens), KVReads: float64(a.KVReads),
+		Tokens: float64(a.AnswerTokens), KVReads: float64(a.KVReads), CachedTokens: float64(max(a.PromptTokens-a.PrefillTokens, 0)),
 	}
 }
 
@@ -33,6 +35,7 @@ func (l *Load) Add(other *Load, share float64) {
 	l.PrefillTokens += share * other.PrefillTokens
 	l.Positions += share * other.Positions
 	l.StallTokens += share * other.StallTokens
+	l.CachedTokens += share * other.CachedTokens
 	l.Tokens += share * other.Tokens
 	l.KVReads += share * other.KVReads
 }
@@ -63,6 +66,13 @@ func (l *Load) Scale(by *Load) {
 func (l Load) Times(factor float64) (scaled Load) {
 	scaled.Add(&l, factor)
 	return scaled
+}
+
+// Uncached is the same load at a site whose caches have none of its prompts.
+func (l Load) Uncached() Load {
+	l.Positions *= 1 + numeric.Ratio(l.CachedTokens, l.PrefillTokens)
+	l.PrefillTokens, l.CachedTokens = l.PrefillTokens+l.CachedTokens, 0
+	return l
 }
 
 // PrefillS is the engine time a second that the prompts take.

@@ -215,6 +215,8 @@ func (p *Planner) describeAway(pool *pool) {
 		kept := ps.Arrivals[pool.ID].Kept.shares(&pool.Profile)
 		pool.Away.MovableContexts, pool.Away.GoneContexts = kept[report.Movable]+kept[report.Left], kept[report.Left]
 		pool.Away.ContextsW = pool.contextsW()
+		onKeepers := poolArrivals{Kept: ps.Arrivals[pool.ID].Kept}
+		pool.Away.KeptGuests = onKeepers.sum(ps.SpanS, report.Guest, report.Neighbour)
 		contexts := ps.Arrivals[pool.ID].Contexts.shares(&pool.Profile)
 		pool.keepers.guestShare = contexts[report.Guest] + contexts[report.Neighbour]
 		pool.keepers.comingShare = kept[report.Guest] + kept[report.Neighbour]
