@@ -17,6 +17,8 @@ type Standing struct {
 	Binds   bool
 	// LacksRoom is set while the limits could use more room at other sites than is leased.
 	LacksRoom bool
+	// DowngradeS rises while the limits need the Downgrade lever, and falls while they do not.
+	DowngradeS float64
 }
 
 // StandingKW is the facility power to aim for under LimitKW. It is infinite if the site has none.
@@ -36,6 +38,17 @@ func (a *Allocator) keepsLimit(o option) bool {
 	return o.holds(a.StandingKW()) || a.f.TrafficAgeS < forecast.HeldFromS && o.worstHeld().Mean <= a.StandingKW()
 }
 
+// endBriefDowngrade lets go of that lever once the limits have done without it for as long as they needed it.
+// One huge prompt can pull it in full at a small site, and it would otherwise take most of a minute to ease.
+func (a *Allocator) endBriefDowngrade(needed Uses) {
+	s := &a.Standing
+	if needed[Downgrade] > 0 {
+		s.DowngradeS = min(s.DowngradeS+a.f.ElapsedS, 1/a.levers[Downgrade].easePerS())
+	} else if s.DowngradeS = max(s.DowngradeS-a.f.ElapsedS, 0); s.DowngradeS == 0 {
+		s.Uses[Downgrade] = 0
+	}
+}
+
 // keepStanding lowers the ready allocation as far as those limits need.
 func (a *Allocator) keepStanding() forecast.Allocation {
 	f, s := a.f, &a.Standing
@@ -46,6 +59,7 @@ func (a *Allocator) keepStanding() forecast.Allocation {
 	targetKW, leavesRoom := a.StandingKW(), a.leavesRoom()
 	needed, lacksRoom := a.mildestWithNearby(func(o option) bool { return a.keepsLimit(o) && leavesRoom(o) })
 	s.LacksRoom = lacksRoom
+	a.endBriefDowngrade(needed)
 	s.Uses = a.follow(s.Uses, needed).atLeast(a.aheadUses())
 	// Waiting needs less room for steering than other levers. It also takes up the power that Downgrade leaves while that lets go.
 	if s.Uses[Wait] > 0 && needed[Downgrade] == 0 && needed[Away] == 0 {

@@ -1,0 +1,97 @@
+package virtual_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+const chatSite = `fleet: {large: 16, small: 4, routers: 2, machines: 10}
+duration_s: 170
+engines: {prefix_cache: true}
+traffic:
+  rate: 11
+  classes: {large: 0.6, small: 0.2, flex: 0.2}
+  prompt_tokens: {mean: 700, sigma: 0.8, max: 8192}
+  output_tokens: {mean: 200, sigma: 0.4, max: 600}
+  keys: {count: 10}
+  may_run_in: {site: 0.1, area: 0.1, any: 0.8}
+`
+
+const conversationsSite = chatSite + `extra_traffic:
+  - name: agent
+    rate: 1.5
+    classes: {large: 1, small: 0, flex: 0}
+    prompt_tokens: {mean: 14000, sigma: 0.3, max: 26000}
+    output_tokens: {mean: 200, sigma: 0.3, max: 600}
+    sessions: {turns: 14, gap_s: 2.5, think_s: 2.5, later_tokens: {mean: 500, sigma: 0.3}}
+    keys: {count: 2}
+    may_run_in: {any: 1}
+`
+
+// trioOf has two like sites in the south, and one receiver for both.
+func trioOf(t *testing.T, site string, seed, durationS int, limitKW float64, events ...string) *scenario.MultiSite {
+	t.Helper()
+	return readFleet(t, site, fmt.Sprintf(`duration_s: %d
+seed: %d
+sites:
+  - {name: south-1, area: south, scenario: site.yaml}
+  - {name: south-2, area: south, scenario: site.yaml}
+  - {name: east-1, area: east, scenario: site.yaml, limit_kw: %g}
+round_trip_ms: {south: {south: 5, east: 35}}
+events: [%s]`, durationS, seed, limitKW, strings.Join(events, ", ")))
+}
+
+func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.T) {
+	t.Parallel()
+	const limitKW = 62 // the receiver draws 59
+	for seed := 1; seed <= 3; seed++ {
+		_, sites := watchFleet(t, trioOf(t, conversationsSite, seed, 91, limitKW))
+		one, other := sites["south-1"].at(89.7), sites["south-2"].at(89.7)
+		offerKW := one.AvailableKW + other.AvailableKW
+		assert.Greater(t, offerKW, 1.2*(one.AvailableAloneKW+other.AvailableAloneKW))
+
+		call := fmt.Sprintf("{at_s: 90, area: south, curtail: {cut_kw: %.1f, for_s: 65}}", offerKW)
+		report := playFleet(t, trioOf(t, conversationsSite, seed, 160, limitKW, call), "", virtual.Options{})
+		leastKW := offerKW
+		for second := 100; second < 154; second++ {
+			cutKW := 0.0
+			for _, site := range report.Sites[:2] {
+				cutKW += site.Report.Commands[0].BaselineKW - site.Report.PowerKW[second]
+			}
+			leastKW = min(leastKW, cutKW)
+		}
+		assert.Greater(t, leastKW, 0.9*offerKW, "seed %d", seed)
+		assert.Less(t, report.Sites[2].Report.Ceilings[0].HighestKW, 1.01*limitKW, "seed %d", seed)
+	}
+}
+
+func TestOneHugePromptMovesASmallSitesFlexibleWorkOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	report, sites := watchFleet(t, readFleet(t, strings.Replace(chatSite, "rate: 11", "rate: 6", 1), `duration_s: 110
+seed: 1
+sites: [{name: east-1, area: east, scenario: site.yaml, limit_kw: 48}]
+events:
+  - at_s: 70
+    site: east-1
+    burst: {requests: 1, over_s: 0.1, class: large, key: doc, prompt_tokens: {mean: 61000, sigma: 0}, output_tokens: {mean: 200, sigma: 0}}`))
+	assert.Zero(t, sites["east-1"].at(90).FlexShare)
+	requireCeilingsHeld(t, report.Sites[0].Report)
+}
+
+func TestASmallReceiverDowngradesNobodyForASurgeOfGuests(t *testing.T) {
+	t.Parallel()
+	tiny := strings.NewReplacer("large: 16", "large: 4", "machines: 10", "machines: 4", "rate: 11", "rate: 4", "700, sigma: 0.8", "2200, sigma: 0.6")
+	report := playFleet(t, trioOf(t, tiny.Replace(chatSite), 4, 120, 0, "{at_s: 45, area: south, curtail: {cut_kw: 6, for_s: 200}}",
+		"{at_s: 60, site: south-1, surge: 6}", "{at_s: 60, site: south-2, surge: 6}"), "", virtual.Options{})
+	require.Greater(t, report.Requests.SentAway, 500)
+	knownbug.Sometimes(t, "X6301", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Displaced)) })
+}
