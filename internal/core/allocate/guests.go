@@ -59,7 +59,7 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 			continue
 		}
 		own := p.InstancesFor(p.SteadyLoad(nil), p.PackedS()) - p.InstancesFor(present[id], p.PackedS())
-		rooms[id], sizes[id] = max(hostInstances(p)-own, 0), p.InstancesFor(asked[id], p.PackedS())
+		rooms[id], sizes[id] = max(guestShare*float64(p.Uncapped())-own, 0), p.InstancesFor(asked[id], p.PackedS())
 		powerKW += gainKW * (guestsW(p, present[id]) + guestsW(p, p.Away.KeptGuests))
 		askedKW += gainKW * guestsW(p, asked[id])
 	}
@@ -78,12 +78,4 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 func guestsW(p *forecast.Pool, load forecast.Load) float64 {
 	watts, _ := packedW(p, load.Uncached())
 	return watts
-}
-
-// hostInstances is how many of a pool's instances its own work and its guests' may fill. In a small pool, what guestShare leaves
-// is less than one burst of the site's own requests. So that keeps a whole instance, or mostKeptShare of the pool if that is less.
-func hostInstances(p *forecast.Pool) float64 {
-	const mostKeptShare = 0.25
-	all := float64(p.Uncapped())
-	return min(guestShare*all, max(all-1, (1-mostKeptShare)*all))
 }
