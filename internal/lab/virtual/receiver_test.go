@@ -53,6 +53,7 @@ events: [%s]`, durationS, seed, limitKW, strings.Join(events, ", ")))
 func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.T) {
 	t.Parallel()
 	const limitKW = 62 // the receiver draws 59
+	notFirm := knownbug.AtRate(t, "X6302", knownbug.Rate{Missed: 7, Of: 28})
 	for seed := 1; seed <= 3; seed++ {
 		_, sites := watchFleet(t, trioOf(t, conversationsSite, seed, 91, limitKW))
 		one, other := sites["south-1"].at(89.7), sites["south-2"].at(89.7)
@@ -71,7 +72,22 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 		}
 		assert.Greater(t, leastKW, 0.9*offerKW, "seed %d", seed)
 		assert.Less(t, report.Sites[2].Report.Ceilings[0].HighestKW, 1.01*limitKW, "seed %d", seed)
+		for _, site := range report.Sites[:2] {
+			notFirm.Count(!site.Report.Commands[0].Firm, fmt.Sprint("seed ", seed))
+		}
 	}
+}
+
+func TestAReadyReceiverKeepsItsLimitAsGuestsArriveAllAtOnce(t *testing.T) {
+	t.Parallel()
+	const limitKW = 248 // the receiver draws 237
+	larger := strings.NewReplacer("large: 16, small: 4", "large: 64, small: 16", "machines: 10", "machines: 40", "rate: 11", "rate: 44", "rate: 1.5", "rate: 6")
+	m := trioOf(t, larger.Replace(conversationsSite), 1, 110, limitKW, "{at_s: 90, area: south, curtail: {cut_kw: 150, for_s: 65}}")
+	report := playFleet(t, m, "", virtual.Options{})
+	t.Log(report.Summary())
+	highestKW := report.Sites[2].Report.Ceilings[0].HighestKW
+	assert.Less(t, highestKW, 1.03*limitKW)
+	knownbug.Sometimes(t, "X6303", func(t knownbug.T) { assert.Less(t, highestKW, 1.01*limitKW) })
 }
 
 func TestOneHugePromptMovesASmallSitesFlexibleWorkOnlyBriefly(t *testing.T) {
