@@ -126,6 +126,6 @@ func Sane(l *forecast.Load) bool { return sane(l) }
 
 func sane(l *forecast.Load, others ...float64) bool {
 	const most = 1e18
-	figures := append([]float64{l.Requests, l.PrefillTokens, l.Positions, l.StallTokens, l.Tokens, l.KVReads}, others...)
+	figures := append([]float64{l.Requests, l.PrefillTokens, l.Positions, l.StallTokens, l.CachedTokens, l.Tokens, l.KVReads}, others...)
 	return !slices.ContainsFunc(figures, func(x float64) bool { return !(0 <= x && x < most) })
 }
