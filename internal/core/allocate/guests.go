@@ -74,8 +74,10 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 }
 
 // guestsW is the power that a grant sets aside for a load. Its contexts are cached only at the site that sends it, so it is priced
-// as if none were. Guests who are here have the same price, so a grant grows by the power that they prove not to need.
+// as if none were. Each context is read only once, so that reading may also use the power that guestPowerShare leaves.
+// Guests who are here have the same price, so a grant grows by the power that they prove not to need.
 func guestsW(p *forecast.Pool, load forecast.Load) float64 {
-	watts, _ := packedW(p, load.Uncached())
-	return watts
+	cachedW, _ := packedW(p, load)
+	uncachedW, _ := packedW(p, load.Uncached())
+	return max(cachedW, guestPowerShare*uncachedW)
 }

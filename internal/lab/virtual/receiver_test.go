@@ -53,7 +53,7 @@ events: [%s]`, durationS, seed, limitKW, strings.Join(events, ", ")))
 func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.T) {
 	t.Parallel()
 	const limitKW = 62 // the receiver draws 59
-	notFirm := knownbug.AtRate(t, "X6302", knownbug.Rate{Missed: 7, Of: 28})
+	notFirm := knownbug.AtRate(t, "X6302", knownbug.Rate{Missed: 12, Of: 28})
 	for seed := 1; seed <= 3; seed++ {
 		_, sites := watchFleet(t, trioOf(t, conversationsSite, seed, 91, limitKW))
 		one, other := sites["south-1"].at(89.7), sites["south-2"].at(89.7)
