@@ -116,3 +116,5 @@ Stalls of the recorder's own proxy did the same in three records. A step of 120 
 
 Reading found no shared buffer and no skipped check: a receiver parses a guest's body itself, and ignores the peer's summary of it.
 7,000 random bodies gave the same errors, digests, sizes and engine bodies, first and moved, before and after the change. The race detector found only a test's own unlocked read.
+
+The four problems that this check left are taken up in [pricing a grant](pricing-a-grant.md).
