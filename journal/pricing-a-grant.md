@@ -42,7 +42,7 @@ Still unpriced (X6302): guests' keepers are not packed, and guests add noise, wh
 
 Each link now has its own count of stalls and its own suspension. Judging links only apart would slow the finding of a lossy path, whose stalls fall on any of four links. So the path keeps a count too, of stalls that follow one on another link.
 The 11 s of a sound link's return are a trial of 3 and a suspension of 8, which one stall could cause. One stall now fails the trial of only one link. That record's stall was not traced.
-Virtual time has one link to each peer, so it is unchanged and does not test this.
+On real processes, three pauses of 0.25 s at one of two routers cost both senders the peer for 9 and 10 s before, and not at all after. That is one record each. Virtual time has one link to each peer, so it is unchanged.
 
 ## A small receiver's downgrades
 
