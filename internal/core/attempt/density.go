@@ -14,7 +14,7 @@ const (
 	// Until it has sent variedPrompts, a wide Most shows only that it is new.
 	variedPrompts = 50
 	// A kind's first youngPrompts may all be a few tenants', and then bound nobody else's. Its prompt is long from youngPromptS for
-	// the text that no instance has seen, which is all the slack that an answer starts with. There is no evidence against Most,
+	// the text that no instance has seen, which is all the slack that a large answer starts with. There is no evidence against Most,
 	// so a last resort is not refused for this. journal/unforeseen-work.md has the price of wider rules.
 	youngPrompts, youngPromptS = 150, 1.0
 	// A guest's kind was learned from this site's own clients, whose text may be half as dense. Its prompt is long from guestPromptS.
