@@ -31,7 +31,7 @@ These are from `lab check --scale 0.05 --skip-backlog --alone`: the offer, then 
 | fleet, 1 | 246; 312 / 350 / 393 | 233; 313 / 350 / 393 | 240; 313 / 350 / 393 |
 | fleet, 2 | 240; 307 / 342 / 396 | 233; 305 / 342 / 395 | 237; 305 / 341 / 396 |
 | fleet/save, 1 | 26; 98 / 170 / 200 | 20; 98 / 171 / 202 | 24; 98 / 171 / 200 |
-| fleet/resold, 1 | 145; 194 / 277 / 411 | 139; 194 / 272 / 412 | Not run |
+| fleet/resold, 1 | 145; 194 / 277 / 411 | 139; 194 / 272 / 412 | 142; 196 / 271 / 411 |
 
 At four times the test's size the result was mixed, on three seeds. Under a limit of 228 kW, firm parts rose from 0 of 6 to 4. Under 248 kW they fell from 6 to 3, though the offer was 2% lower: in a traced run the lease shrank by a tenth as guests came.
 That receiver's highest 10 s mean was up to 2.2% over its limit, where it had been 2.5% (X6303).
