@@ -59,7 +59,7 @@ They have a bucket of their own, of 20 s of the rate. Charging them to the one f
 
 **This bound has a price.** A site that is not called may hold a very small lease, while another's need has the room. If a lost neighbour's clients then come to it, it can pass few of them on.
 On two of 30 schedules with agents, 319 answers were late, where 111 were with no bound. In one of them the old code had run 489 requests beyond a grant of 1.2 a second, and refused the receiver's own.
-A reserve that is sized by the granter's idle instances, and is granted even during a cut, should get most of that back. It was not built.
+The reserve is [now sized by the granter's room](a-reserve-for-moved-answers.md).
 
 ## The scorer
 
