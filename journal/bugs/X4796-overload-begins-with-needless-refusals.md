@@ -36,3 +36,18 @@ So the trouble was the cold start: a new kind's first answers were judged by the
 That surge has six times the traffic, and is harsher than the one above. An instance's own count still has all of its answers.
 
 The same runs had 11 requests late by 0.01 s in their first two seconds. That was [doubted work counted twice](../small-pools.md#found-on-the-way).
+
+## The leader had the same fault
+
+CI then failed on 20 instances, with 729 refusals beside room. The gates' sum played no part. About 12 s in, the leader had declared that the kind's answers had turned longer, and so every gate stopped trusting them.
+Its table is biased in the same way: an answer that ends is reported at once, and one that goes on only from 128 tokens. In an overload answers start in a wave, and a lull in their ends then looks like a change.
+
+A new kind now cannot change in its first 20 s. That covers the 4 s until it is known, 128 tokens at the slowest pace, and three of the test's time constants. The false verdicts that we traced came at 12 to 17 s.
+
+| `overload-azure` at a fiftieth | Runs | With hundreds refused beside room | With under 50 |
+|---|---|---|---|
+| `685d1cd1` | 280 | 1 | 2 |
+| Before this | 280 | 6 | 2 |
+| After | 300 | 0 | 3 |
+
+Those are the same seeds, with 20 more. The few that are left come at about 10 s, and were not traced. The price is that only the gates notice a kind that really turns longer in its first 20 s.

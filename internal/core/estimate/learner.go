@@ -23,6 +23,9 @@ const (
 	// A kind has changed if, over about changeS, under changeShare of the expected answers end, and that is changeDeviations beyond chance.
 	// They must also be under pilingShare of those that begin.
 	changeS, changeShare, changeDeviations, pilingShare = 3.0, 0.5, 4, 0.7
+	// A new kind cannot change before pastS. Its short answers are heard of seconds before its long ones,
+	// so until then its table expects too many ends, and a lull in them is no sign.
+	pastS = 20.0
 	// A kind forgets over memoryS, or sooner where it has seen over mostAnswers or mostPrompts.
 	memoryS, mostAnswers, mostPrompts = 300.0, 1000, 200
 	// tierSlack is how far past its bounds a kind keeps its tier, so that noise does not move it to and fro.
@@ -197,7 +200,8 @@ func (k *Kind) takeRecent(elapsedS float64) (changed bool) {
 	k.Ended, k.Expected = keep*k.Ended+float32(ended), keep*k.Expected+float32(expected)
 	// Answers that still end as fast as they come are not piling up, however much longer they are than a few tokens.
 	piling := k.Ended < min(changeShare*k.Expected, pilingShare*k.PerS*changeS)
-	changed = k.knowsAnswers() && piling && k.Expected-k.Ended > changeDeviations*float32(math.Sqrt(float64(k.Expected)))
+	hasPast := k.knowsAnswers() && (k.Changed || k.AgeS >= pastS)
+	changed = hasPast && piling && k.Expected-k.Ended > changeDeviations*float32(math.Sqrt(float64(k.Expected)))
 	if changed {
 		k.Lives, k.Changed = lengths.LifeTable{Shift: bandShift}, true
 		k.AgeS, k.Begun, k.Heard, k.Ended, k.Expected = 0, 0, 0, 0, 0

@@ -95,3 +95,13 @@ func TestACommitmentKeepsEachPoolWithinThePowerOfSpreading(t *testing.T) {
 func TestAgentsThatStartTogetherAreServedByAPoolWithRoom(t *testing.T) {
 	expectBreach(t, "T3", "agents-start", func(r *score.Report) float64 { return float64(r.Requests.Refused) }, 0)
 }
+
+// On these seeds the first wave of answers has a lull in its ends about 12 s in.
+func TestALullInANewKindsEndsIsNotTakenForLongerAnswers(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{2, 57, 115, 135} {
+		s := seeded(t, "admission/overload-azure", 0.02, seed)
+		s.DurationS = 25
+		assert.Zero(t, play(t, s).Requests.RefusedNeedlessly, "seed %d", seed)
+	}
+}
