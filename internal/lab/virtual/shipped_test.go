@@ -129,9 +129,12 @@ var costliest = []string{
 	"admission/tenfold-answers", "admission/tenfold-exact", "admission/tenfold-no-controllers",
 }
 
-// hasTimeForAll is false on two cores with go test's default timeout. .ci/run gives enough on any machine.
+// hasTimeForAll is false on two cores, unless EBBGATE_SEEDS asks for everything, as .ci/run does.
 func hasTimeForAll(t *testing.T) bool {
 	const neededCPU = 25 * time.Minute
+	if runtime.GOMAXPROCS(0) <= 2 && os.Getenv("EBBGATE_SEEDS") == "" {
+		return false
+	}
 	deadline, limited := t.Deadline()
 	return !limited || time.Until(deadline)*time.Duration(runtime.GOMAXPROCS(0)) > neededCPU
 }
@@ -158,7 +161,7 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 		for seed := uint64(1); seed <= seeds; seed++ {
 			t.Run(fmt.Sprintf("%s/seed_%d", name, seed), func(t *testing.T) {
 				if !all && slices.Contains(costliest, name) {
-					t.Skip("with so few cores it needs -timeout 30m")
+					t.Skip("with so few cores it needs EBBGATE_SEEDS=1 and -timeout 1h")
 				}
 				t.Parallel()
 				budgets.playShipped(t, name, seed)
