@@ -44,6 +44,9 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 
 - [leasing-room](leasing-room.md): leases with no shared clock, how fast standby room must move, and two races that a property test found.
 - [enforcing-a-lease](enforcing-a-lease.md): leaky buckets at both leaders, why a rate alone made things worse, and the price of bounding moved answers.
+- [a-reserve-for-moved-answers](a-reserve-for-moved-answers.md): why the reserve follows the granter's room, and not the lease.
+- [pricing-a-grant](pricing-a-grant.md): why a limited receiver withdrew its grants, and why a small one still downgrades.
+- [leaving-a-lost-site](leaving-a-lost-site.md): the real client was slower than drills assumed, and a dark site's last baseline would overstate its cut.
 - [trimming-a-cut](trimming-a-cut.md): where a hold's noise comes from, and the one lever that is fast enough.
 - [guests-and-caches](guests-and-caches.md): why receivers' hits fall, and a saving site's offer and depth.
 - [forwarding-a-request](forwarding-a-request.md): one round trip, never twice without a fault, and what silence and lost packets taught.
@@ -70,6 +73,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [wide-groups](wide-groups.md): admitting by rank, and counting power by group.
 - [separate-prefill](separate-prefill.md): workers as a pool of their own, what each step gained, the first token as a hint, and why cuts on groups ran too deep.
 - [handing-over-a-context](handing-over-a-context.md): what vLLM's NIXL connector requires of the two legs, and how a context is freed without a wrong answer.
+- [what-separate-prefill-left](what-separate-prefill-left.md): a false offer from workers' bursts, testing a decoder's connector, and why a dead gate's contexts stay.
 - [losing-a-machine](losing-a-machine.md): the room that a small site keeps for a failure.
 - [moving-answers](moving-answers.md): moving a rack's answers without losing the cut.
 - [silent-machines](silent-machines.md): when an answer leaves a machine that has gone silent.

@@ -54,3 +54,14 @@ Each drill is the whole of Larkspur in virtual time, with its cut raised to 4,00
 | CPU-seconds for ten drills | 1,607, 1,665, 1,721 | 1,838, 1,590, 1,535 |
 
 Nothing was lost, and a gain of 0.3% is within chance.
+
+## The relay of 0.6.0
+
+0.5.0 and `993519e0` alternated three times on a 32-core virtual machine, both under the later `bench/relay`. Its host was contended: the CPUs waited 48 to 453 s in runs of 66 s. In three runs, of both versions, the router refused some streams as congested.
+
+| CPU for a request, ms | 0.5.0 | `993519e0` |
+|---|---|---|
+| `stream`, 100 machines at 275 a second | 15.6, 17.2, 14.5 | 12.2, 15.8, 13.1 |
+| nginx, in the same runs | 13.8, 13.9, 14.1 | 11.0, 13.8, 14.1 |
+| `embeddings`, 8 machines at 500 | 3.06, 2.66, 2.64 | 2.25, 2.38, 1.97 |
+| `short`, the same | 3.17, 3.00, 2.76 | 2.08, 2.03, 1.82 |
