@@ -45,3 +45,15 @@ A site that is called while it has no power understates its cut (known issue F4)
 | That for the same time and nothing for the rest, if this is over its own | 3 | Never took effect |
 
 Claiming too much is the worse error, so F4 stays. It needs a record of the meter that outlives the site.
+
+## What a second reading found
+
+The drills gave every client the quick verdict, as if all shared one process. The real client is slower in three cases.
+
+| Case | Real client | Drills assumed |
+|---|---|---|
+| A fresh client sends 0.5 s into the outage | 1.37 s | 1.02 s |
+| No reply yet, 35 ms from the lost site | 1.15 s | 1.02 s |
+| A stream whose first fallback rejects its key | 0.94 s | 0.87 s |
+
+So drills again take 1.2 s for all but a running stream. The figures above predate that, and are somewhat too kind. The first and last rows still are not modelled.

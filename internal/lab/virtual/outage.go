@@ -58,15 +58,15 @@ func (m *member) diverts(r *request) bool {
 	return true
 }
 
-// leavingS is how long after a loss of power a client gives up on the site. Package resume has a test that it is no slower.
-// A site's clients share what they find, as those of one process do.
+// leavingS is how long after a loss of power a client gives up on the site. Package resume has a test that a stream is no slower.
+// Any other request may come from a client that has yet to notice the silence, so it gets no credit for the quick verdict.
 func (m *member) leavingS(r *request) float64 {
 	home := record.HomeOf(r.ID)
 	next, found := m.nearest(r, home)
-	if !found || len(m.routers) == 1 {
+	if !found || len(m.routers) == 1 || !r.Streams() || r.Tokens == 0 {
 		return clientSilenceS
 	}
-	return failover.LostSiteNotices(r.Streams() && r.Tokens > 0)*failover.NoticeS + failover.FallbackTrips*2*m.network.OneWayS(home, next)
+	return failover.LostSiteNotices(true)*failover.NoticeS + failover.FallbackTrips*2*m.network.OneWayS(home, next)
 }
 
 // ended takes a client that has no more to do at this site. Unless it has its answer, or its own site has
