@@ -65,6 +65,41 @@ and the wait is the prompt's own target. None of the 80 runs then failed.
 - An overdue prompt used to be presumed done, which opened the instance to more just as it was most behind. It now keeps the instance shut to all but last resorts, until a later prompt
   overtakes it or the gauge shows that it is not being read.
 
+## A young kind's bound
+
+The fleet's resold traffic had a few late requests that were sent in its first seconds. We guessed at dense text under a key of which nothing was known yet. But a stranger is safe: it is allowed 2 bytes a token.
+The harm came once a little was known. Three prompts replace that allowance with a learned bound, and under a reseller's key the first prompts are a few tenants'.
+A long prompt of a varied kind got the allowance back, but only from the kind's 50th prompt on, since a new kind's bound was taken to be wide enough. It is wide only beside its own mean.
+
+We traced six prompts that put an answer behind its gate's deadlines. Each had 30,000 to 116,000 tokens, and a kind that had seen 11 to 50 prompts. In the worst, 11 prompts gave a bound of 56,138 tokens,
+the engine counted 84,090, and an answer beside it was 1.19 s late.
+
+A kind is now young until it has sent 150 prompts, of the 200 that it remembers. Its long prompts keep a stranger's allowance, except as a last resort.
+
+| Who keeps it, while there is a choice | Refused by `bench/goodput --virtual` at rate 10, seeds 1 to 3 | Production mix at 0.2, mean kW under an impossible command, seeds 41 to 43 |
+|---|---|---|
+| As before | 522 | 261 |
+| Every prompt of 0.5 s ("Allow for dense text in every long prompt that has a choice") | 1,160 | 258 |
+| A kind under 50 prompts, for 0.5 s of text that no instance has seen | 429 | 261 |
+| The same under 190 | 518 | 261 |
+| **Under 150, for 1 s of such text** | 522 | 261 |
+
+Fifty prompts are too few: at full size, one kind's first 47 were so alike that it would not have counted as varied. On seeds 11 to 16 the chosen rule's goodput is the same as before, to the request.
+Giving last resorts the allowance too tripled the refusals in 200 cold starts of 12 busy instances, from 5 to 15. The chosen rule has 2.
+
+These are cold starts of one resold site at 0.2 for 8 s, on seeds 1001 to 1600, which played no part in the diagnosis or the choice:
+
+| 600 runs, 5.5 million requests | Before | After |
+|---|---|---|
+| Late | 15 in 11 runs, by up to 0.91 s | 0 |
+| Prompts over 2,000 tokens past their bound, beside another request | 438 | 70 |
+| Refused | 0 | 0 |
+
+The whole fleet's first 7 s on seed 17 had one request 0.20 s late, and has none.
+
+Prompts under the threshold can still pass their bound. So can a new tenant's under a key whose text has long been alike: eight such prompts after 300 others made 2 answers late. Only the rule that costs goodput covers that.
+A kind that sends under a prompt in 2 s never stops being young.
+
 ## What is left
 
 Nothing tells a frozen engine with no metrics from one that is reading. It gets time for the densest text, a token for each byte, and 10 s for an image. Longer work still looks like a hang.

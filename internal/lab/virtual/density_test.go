@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
@@ -60,5 +61,34 @@ events: [`+c.events+"]"), dir)
 			assert.Zero(t, report.Sites[1].Report.Requests.Refused)
 			assert.LessOrEqual(t, report.Requests.Late, c.mostLate, report.Summary())
 		})
+	}
+}
+
+// playNewKey has a key send short prompts of 5 bytes a token for 6 s. A second later long ones of 2.5 come, before any of those is counted.
+func playNewKey(t *testing.T, shortPrompts, longPrompts int) *score.Report {
+	t.Helper()
+	var trace strings.Builder
+	trace.WriteString("at_s,class,prompt_tokens,output_tokens,key,prompt_bytes\n")
+	for at := range shortPrompts {
+		fmt.Fprintf(&trace, "%.4f,large,1000,600,shop,5000\n", 6*float64(at)/float64(shortPrompts))
+	}
+	for at := range longPrompts {
+		tokens := 60_000 + 8000*at
+		fmt.Fprintf(&trace, "%.4f,large,%d,50,shop,%.0f\n", 7+0.1*float64(at), tokens, 2.5*float64(tokens))
+	}
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "trace.csv"), []byte(trace.String()), 0o600))
+	site := fmt.Sprintf("fleet: {large: %d, small: 4, routers: 3, machines: 10}\nduration_s: 10\ntrace: trace.csv\n", shortPrompts*2/3)
+	s, err := scenario.Read(strings.NewReader(site), dir)
+	require.NoError(t, err)
+	return play(t, s)
+}
+
+func TestANewKeysFirstTenantDoesNotBoundTheLongPromptsOfItsNext(t *testing.T) {
+	t.Parallel()
+	for shortPrompts := 20; shortPrompts <= 140; shortPrompts += 10 {
+		requests := playNewKey(t, shortPrompts, 8).Requests
+		assert.Zero(t, requests.Late, "after %d prompts", shortPrompts)
+		assert.Equal(t, shortPrompts+8, requests.Completed)
 	}
 }
