@@ -97,6 +97,12 @@ These are cold starts of one resold site at 0.2 for 8 s, on seeds 1001 to 1600, 
 
 The whole fleet's first 7 s on seed 17 had one request 0.20 s late, and has none.
 
+The three largest of those 70 were in the small pool, whose answers start with half the slack. So the threshold is now the class's first-token time, where that is under 1 s.
+The figures above predate that. With it, 67 seeds chosen for their late requests and passed bounds have nobody late and 23 such prompts, and goodput is the same.
+
+The rule moves the test of an offer that rests on a limited receiver, whose least cut must be 0.9 of the offer. On seed 3 that went from 0.93 to 0.83.
+Over 18 seeds its mean went from 0.95 to 0.94, and four were already under 0.9. We have not traced whether that is chance.
+
 Prompts under the threshold can still pass their bound. So can a new tenant's under a key whose text has long been alike: eight such prompts after 300 others made 2 answers late. Only the rule that costs goodput covers that.
 A kind that sends under a prompt in 2 s never stops being young.
 
