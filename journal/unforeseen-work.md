@@ -74,7 +74,9 @@ A long prompt of a varied kind got the allowance back, but only from the kind's 
 We traced six prompts that put an answer behind its gate's deadlines. Each had 30,000 to 116,000 tokens, and a kind that had seen 11 to 50 prompts. In the worst, 11 prompts gave a bound of 56,138 tokens,
 the engine counted 84,090, and an answer beside it was 1.19 s late.
 
-A kind is now young until it has sent 150 prompts, of the 200 that it remembers. Its long prompts keep a stranger's allowance, except as a last resort.
+**The fix below does not ship yet (X6304).** It is the commit "Allow for dense text in a young kind's long, unseen prompts". It adds a third case to the rule for dense text, where one rule for when a kind's bound can be trusted is wanted, and it fails a test that is described below.
+
+In it, a kind is young until it has sent 150 prompts, of the 200 that it remembers. Its long prompts keep a stranger's allowance, except as a last resort.
 
 | Who keeps it, while there is a choice | Refused by `bench/goodput --virtual` at rate 10, seeds 1 to 3 | Production mix at 0.2, mean kW under an impossible command, seeds 41 to 43 |
 |---|---|---|
@@ -97,7 +99,7 @@ These are cold starts of one resold site at 0.2 for 8 s, on seeds 1001 to 1600, 
 
 The whole fleet's first 7 s on seed 17 had one request 0.20 s late, and has none.
 
-The three largest of those 70 were in the small pool, whose answers start with half the slack. So the threshold is now the class's first-token time, where that is under 1 s.
+The three largest of those 70 were in the small pool, whose answers start with half the slack. So we made the threshold the class's first-token time, where that is under 1 s.
 The figures above predate that. With it, 67 seeds chosen for their late requests and passed bounds have nobody late and 23 such prompts, and goodput is the same.
 
 The rule moves the test of an offer that rests on a limited receiver, whose least cut must be 0.9 of the offer. On seed 3 that went from 0.93 to 0.83.
