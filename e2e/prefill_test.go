@@ -119,10 +119,10 @@ func TestClientsThatLeaveAtAnyMomentLeaveNoBlocksHeld(t *testing.T) {
 	require.Eventually(t, func() bool { return sumOf(t, worker.Sim, "/large/1/metrics", "vllm:kv_cache_usage_perc") == 0 }, patience, poll)
 	assert.Positive(t, sumOf(t, worker.Gate, "/metrics", "ebbgate_gate_unfetched_contexts_total"))
 
-	read := sumOf(t, worker.Gate, "/metrics", "ebbgate_gate_runs_total")
+	read := sumOf(t, worker.Sim, "/large/1/metrics", "vllm:prompt_tokens_total")
 	for path, input := range map[string]string{"embeddings": `"input":%q`, "completions": `"prompt":[%q,"and another"]`} {
 		code, reply := call(t, http.MethodPost, cluster.Routers[0].URL+"/v1/"+path, cluster.APIKey, fmt.Sprintf(`{"model":"large",`+input+`}`, newPrompt()))
 		assert.Equal(t, http.StatusOK, code, reply)
 	}
-	assert.InDelta(t, read, sumOf(t, worker.Gate, "/metrics", "ebbgate_gate_runs_total"), 0, "the decoder reads these itself")
+	assert.InDelta(t, read, sumOf(t, worker.Sim, "/large/1/metrics", "vllm:prompt_tokens_total"), 0, "the decoder reads these itself")
 }
