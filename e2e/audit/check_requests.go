@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"math"
 	"slices"
 	"strings"
 )
@@ -89,6 +90,16 @@ func (q *Request) hadNoEventAt(atS float64) bool {
 	return q.Client == Official && (!q.Stream || len(chunks) == 0 || chunks[0].AtS > atS)
 }
 
+// mayHaveJustMoved reports whether a private key's machine died at the same moment as a router. That router may have lived long enough
+// to start another run, whose handle never reached the client.
+func (q *Request) mayHaveJustMoved(routerDiedS float64, faults []Fault, starts []Start) bool {
+	const togetherS = 0.05
+	return q.Client == Official && slices.ContainsFunc(faults, func(f Fault) bool {
+		wasOnIt := func(s Start) bool { return f.under(s) && s.AtS <= f.FromS }
+		return f.breaks() && math.Abs(f.FromS-routerDiedS) <= togetherS && slices.ContainsFunc(starts, wasOnIt)
+	})
+}
+
 func (q *Request) String() string {
 	return fmt.Sprintf("request %d (%s, %s, %d+%d tokens with %d in a call)",
 		q.ID, q.kind(), q.Client, q.ReasoningTokens, q.OutputTokens, q.CallTokens)
@@ -111,10 +122,10 @@ func (a *Answer) mayBeHeldUpBy(fault Fault) bool {
 }
 
 // rerunsAllowed counts the reasons to run an answer again: each start on a machine that then failed, and each router that fell
-// silent. A router's death is a reason only for a private key that has had no event. A shortage of CPU is none.
+// silent. A router's death is a reason only for a private key that has had no event from its latest run. A shortage of CPU is none.
 func (c *checker) rerunsAllowed(request *Request, faults []Fault, starts []Start) (count int) {
 	for _, fault := range faults {
-		died := fault.breaks() && request.hadNoEventAt(fault.FromS)
+		died := fault.breaks() && (request.hadNoEventAt(fault.FromS) || request.mayHaveJustMoved(fault.FromS, faults, starts))
 		if fault.Role == Router && (fault.silent() || died) || fault.Role != Router && len(starts) == 0 && fault.Kind != starve {
 			count++
 		}

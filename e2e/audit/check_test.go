@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -115,6 +116,12 @@ func rejectInside200(h *History, q *Request, repeat bool) {
 func TestCheckSeesPlantedBugs(t *testing.T) {
 	noQuorum := []Fault{{Span{0.5, 2}, kill, Controller, 0}, {Span{0.5, 2}, kill, Controller, 1}}
 	routerKilled := []Fault{{Span{1.12, 2}, kill, Router, 0}}
+	movedAndRepeated := func(client Client, gateKilledS float64, reruns int) func(*History, *Request, *Answer) {
+		return func(h *History, q *Request, _ *Answer) {
+			q.Client, h.Faults = cmp.Or(client, q.Client), []Fault{routerKilled[0], {Span{gateKilledS, 2}, kill, Gate, 0}}
+			h.Starts = append(h.Starts, slices.Repeat([]Start{{AtS: 1.125, Request: 1, Machine: 1, Pool: "large"}}, reruns)...)
+		}
+	}
 	wait := func(a *Answer, waitS float64) { a.Chunks[2].AtS += waitS; a.ToS += waitS }
 	reason := func(q *Request, a *Answer, got string) {
 		q.ReasoningTokens, a.Reasoning, a.Usages[0].CompletionTokens = 2, got, 5
@@ -209,6 +216,10 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 		{"and after one", "ran_twice", func(h *History, q *Request, _ *Answer) {
 			q.Client, h.Faults, h.Starts = Official, routerKilled, append(h.Starts, h.Starts[0])
 		}},
+		{"a private key is moved by a router that dies with its gate", "", movedAndRepeated(Official, 1.12, 2)},
+		{"and runs once more", "ran_twice", movedAndRepeated(Official, 1.12, 3)},
+		{"and its router dies well after its gate", "ran_twice", movedAndRepeated(Official, 1.03, 2)},
+		{"a caller's key is moved by such a router", "ran_twice", movedAndRepeated("", 1.12, 2)},
 		{"a caller's key runs again after its router's death", "ran_twice", func(h *History, _ *Request, _ *Answer) {
 			h.Faults, h.Starts = []Fault{{Span{1.05, 2}, kill, Router, 0}}, append(h.Starts, h.Starts[0])
 		}},
