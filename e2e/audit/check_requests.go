@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"math"
 	"slices"
 	"strings"
 )
@@ -93,10 +92,11 @@ func (q *Request) hadNoEventAt(atS float64) bool {
 // mayHaveJustMoved reports whether a private key's machine died at the same moment as a router. That router may have lived long enough
 // to start another run, whose handle never reached the client.
 func (q *Request) mayHaveJustMoved(routerDiedS float64, faults []Fault, starts []Start) bool {
-	const togetherS = 0.05
 	return q.Client == Official && slices.ContainsFunc(faults, func(f Fault) bool {
 		wasOnIt := func(s Start) bool { return f.under(s) && s.AtS <= f.FromS }
-		return f.breaks() && math.Abs(f.FromS-routerDiedS) <= togetherS && slices.ContainsFunc(starts, wasOnIt)
+		moved := func(s Start) bool { return s.Machine != f.Index && f.FromS <= s.AtS && s.AtS <= routerDiedS+dyingS }
+		together := f.breaks() && !f.silent() && routerDiedS <= f.FromS+dyingS
+		return together && slices.ContainsFunc(starts, wasOnIt) && slices.ContainsFunc(starts, moved)
 	})
 }
 

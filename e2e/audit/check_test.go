@@ -217,6 +217,15 @@ func TestCheckSeesPlantedBugs(t *testing.T) {
 			q.Client, h.Faults, h.Starts = Official, routerKilled, append(h.Starts, h.Starts[0])
 		}},
 		{"a private key is moved by a router that dies with its gate", "", movedAndRepeated(Official, 1.12, 2)},
+		{"and both runs precede the gate's death", "ran_twice", movedAndRepeated(Official, 1.16, 2)},
+		{"and both follow the router's", "ran_twice", func(h *History, q *Request, a *Answer) {
+			movedAndRepeated(Official, 1.12, 2)(h, q, a)
+			h.Starts[1].AtS, h.Starts[2].AtS = 1.19, 1.195
+		}},
+		{"and the gate is only paused", "ran_twice", func(h *History, q *Request, a *Answer) {
+			movedAndRepeated(Official, 1.12, 2)(h, q, a)
+			h.Faults[1].Kind = pause
+		}},
 		{"and runs once more", "ran_twice", movedAndRepeated(Official, 1.12, 3)},
 		{"and its router dies well after its gate", "ran_twice", movedAndRepeated(Official, 1.03, 2)},
 		{"a caller's key is moved by such a router", "ran_twice", movedAndRepeated("", 1.12, 2)},
