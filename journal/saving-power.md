@@ -125,3 +125,15 @@ A lower baseline is less to cut: a saving site's deep cuts should be up to 25 kW
 - Letting the tail's trim set every lane's pace, for plain chat, where no request is brief. One slow spell at the start held the trim down for minutes: 985 kW for 940, at a fifth of the size, and the offer wandered under its commitment.
   A fixed bound, the allowed tail over 1.17, does the same job.
 - Giving each lane at least the instances that its long prompts' stalls need: no change.
+
+## What the last gain costs a fleet
+
+A saving fleet's deepest step is close to all that it can cut, so a lower baseline comes straight off it. These are the area's kW at a fifth of the size, where the step asks for 900.
+
+| Code | Seeds | Baseline | Enough for |
+|---|---|---|---|
+| `79faf574` | 11 to 15, the worst | 3,690 | 912 |
+| `2dd58cd8`: brief requests share instances, and leases are enforced | 31 to 33 | 3,629 to 3,641 | 904, 904, 901 |
+| `a1084653`: also the reserve for moved answers, and grants priced for uncached contexts | The same | 3,623 to 3,639 | 886, 907, just under 900 |
+
+The changes were not measured apart. On seed 33 of the last, one answer at a receiver ran twice with no fault, 6 s apart, before the call. We suspect the move after an unforeseen cache miss, and have not traced it.
