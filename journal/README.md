@@ -9,6 +9,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [cost-of-the-fixes](cost-of-the-fixes.md): the relay path and the planner, beside 0.4.0.
 - [promises-restored](promises-restored.md): what became of each promise that 0.4.0 had weakened.
 - [open-leads](open-leads.md): what has not been shown or tried, and checks that are still too lenient.
+- [open-bugs-in-detail](open-bugs-in-detail.md): the conditions and rates of each known issue.
 
 ## The job
 

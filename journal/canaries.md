@@ -56,3 +56,14 @@ Seed 1, with 5 instances and a weight of 5%. All were firm, with nothing late or
 | `production` with `save` and a commitment of 50 kW | 4.9, 4.5 | 59, 58, and it draws 1% more |
 
 With no weights, `power.csv` and `history.jsonl` were the same to the byte as before, in five scenarios with keepers, feeds, `save` and faults.
+
+## The rules in detail, as of 0.6.0
+
+| Weight | Instances of 100 | Share in a cut, % | Offer, kW |
+|---|---|---|---|
+| None | 5 | 1.9–4.7 | 102–108 |
+| 0.05 | 5 | 4.4–5.2 | 95–100 |
+| 0.05 | 30 | 4.4–5.2 | 59–68 |
+| 0.5 | 50 | 49.7–50.7 | 48–54 |
+
+These are from simulated accelerators in virtual time: `production` at a tenth of its size, seeds 1 to 3, cut for 60 s by its whole offer.

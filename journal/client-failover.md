@@ -70,3 +70,5 @@ To trust a private certificate authority, set `SSL_CERT_FILE` or `Config.Base`.
 
 `connect` and `resume` work through a balancer. Their probes may reach any router, so there they know a hung one by a stream's missing heartbeats, and move within 3 s.
 Heartbeats start with the first event, or after 20 s without one. So a stream that has had none moves after 22 s, and an answer that is not streamed waits for the balancer's timeout. With one address, a request that has had no event is also sent again if no probe is answered for 6 s. Give them the routers themselves if you can.
+
+A client that is short of CPU gives routers longer, and refuses new requests itself while its stalls last over a second.

@@ -121,3 +121,8 @@ A request with `input_ids`, `prompt_embeds`, its own `chat_template` or a `trunc
 `usage` counts the prompt once, and each token as the engine that made it did. The client's cap and vLLM's own both cover the whole answer. `cached_tokens` is the last engine's.
 If the last chunk before a move had several tokens, one may have been a tag that the client never saw. The next engine's count of the text usually settles that.
 Otherwise `usage` takes the lower bound and the cap the upper, so an answer can be a few tokens short, but is never overcharged or over its cap.
+
+An answer ends in `answer_failed` if:
+
+- it fails on six instances in a row, each time within four tokens or by the death of its engine or machine within a minute. That stops a request that crashes engines. An engine that dies counts unless it refused the connection
+- two engines in a row die under it, and then none is left

@@ -64,3 +64,7 @@ SGLang and llama.cpp still continue a message, since we have run neither from id
 The rest came back too, with their tests, since the path from ids had replaced them only for vLLM. Without them a one-word answer could fail inside its stop string,
 a swallowed continuation kept its client waiting to its end, and a long context was read four times where two will do.
 We meant `serve/chat` to shrink. It grew from 6,139 lines to 6,389, since the path from ids stands beside the one from messages. Proving ids on SGLang and llama.cpp would let `message.go` and most of the probes go.
+
+## The rules in detail, as of 0.6.0
+
+That is not checked on other engines, nor with both images and reasoning. Reasoning that is hidden, or that a resuming client does not send back, is left out of the next prompt.

@@ -70,3 +70,5 @@ If all their hosts reboot, the controllers take the time from the gates and rout
 
 A cut that the wrong time ended is then `active` again, and one that it missed or began is `scheduled`, unless you have released it meanwhile. A command that was given for "now" keeps its length, and samples are dated again. Reports that the grid already has stay as they were sent.
 Any other step could be a new error, and is ignored as above. So clocks that start behind by less than the outage's length make a cut end late by that much.
+
+Within a day, a node that kept the time corrects them, and so does a step of the clocks that undoes the supposed outage. A cut that the wrong time ended or missed then stands again. Clocks that start behind by less than the outage's length make a cut end late by that much.

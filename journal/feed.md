@@ -159,3 +159,5 @@ What is left is spread out. Of a plan's CPU time, ranking takes 22%, mostly in w
 | Router, follower, relay | The outline, and the roles and loads that have changed |
 
 Each plan also goes whole to about 50 gates, in turn, and every gate has a whole plan within a second of a new command. So a router that restarts while every controller is down can learn of a cut from any gate.
+
+Reports and plans go through a follower where they can. A slow node skips to the newest plan and delays nobody. Followers get a copy of what the planner has learned, so a new leader starts with it.

@@ -40,3 +40,15 @@ The receiver must have a revision that the *sender* could continue, even for a n
 ## In virtual time
 
 Tokens cross with their times when an answer ends, just before any fault that could matter, and ten times a second while a link has one. All routers' links to a peer are modelled as one, but for a router that is cut off.
+
+## The rules in detail, as of 0.6.0
+
+### What it costs
+
+Over a path of 70 ms, a first token comes the round trip plus 2 ms later than at home for a prompt of 2 KB, plus 3 ms for 40 KB, and plus 7 to 12 ms for 400 KB.
+Those are medians, under Reno and BBR. Under BBR one prompt of 400 KB in 30 took 230 ms more. A token takes 78 bytes on the wire.
+Large prompts are compressed, and each new link carries padding, which opens TCP's window. That doubles up to 2 MiB a round trip, and stops once it queues. To measure that, as root:
+
+```sh
+ip netns add far && ip netns exec far go test ./internal/serve/router -run '^$' -bench SentAway -benchtime 15x
+```

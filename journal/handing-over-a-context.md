@@ -77,3 +77,13 @@ One drill with a cut ran both ways, with 8 workers, 8 groups of four, and 4,649 
 - A decoder with no connector ignores the parameters and reads the prompt itself. Nothing in its reply need say so. Only `calibrate --prefill-url` finds it, by timing: such a vLLM took 0.25 s for a prompt either way. Gates [now test it](what-separate-prefill-left.md#a-decoder-with-no-connector).
 - Prompts are compared by their token counts alone. Two templates that differ and give the same count would pass.
 - A worker's gate keeps nothing on disk, so the contexts that it had yet to release outlive it until vLLM's timeout.
+
+## The rules in detail, as of 0.6.0
+
+These are the milliseconds to a first token on idle simulated engines. Each is the worst of three alternating runs' medians. "Directly" is a client that makes both calls itself.
+
+| Prompt tokens | One engine | Worker and decoder | The same, directly | The same, unstreamed |
+|---|---|---|---|---|
+| 1,000 | 104 | 143 | 140 | 177 |
+| 8,000 | 632 | 691 | 688 | 726 |
+| 32,000 | 2,477 | 2,609 | 2,599 | 2,651 |

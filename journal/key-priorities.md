@@ -113,3 +113,5 @@ A repeat that names its call with `Ebbgate-Try` shares the place of the try that
 A request whose key comes first may wait for room, for up to 40% of its first token's target. Where answers end less often than that, as those of one length do,
 lower priorities leave it the places that it will need at its present rate, until it has asked for none for 10 s. That can leave a sixth of the pool idle, and at times up to 45% of an instance's places.
 An instance that can run only 3 to 32 requests keeps one place free for the keys that come first. It does so in an overload, or if it has seen another key in the last 10 minutes.
+
+A request whose key comes first may wait for room, for up to 40% of its first token's target. Where answers end less often than that, lower priorities leave it the places that it will need, which can leave a sixth of the pool idle.

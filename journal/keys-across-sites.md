@@ -50,3 +50,7 @@ The price is that such an answer no longer outlasts a restart of every router th
 
 In that drill, of 13,524 requests, 490 went on at another site, with a longest gap of 2.3 s. None was late, lost or out of place. 129 were stranded, as many as with the stand-in for DNS that it replaces.
 A second run, with the rule on 503s, refused none, but failed on 7 first tokens that were under 0.2 s late. None of those used a fallback. In the 0.6 s after a cut link healed, all three sites and the load generator were slow together, on the three cores that they shared. The cause was not traced.
+
+## The rules in detail, as of 0.6.0
+
+The whole answer is copied home before its end is sent, so later repeats need no peer. The exceptions are answers over 1 MiB, and some with `stream_unsafe`. The peer's gate also keeps the text, for 145 s.

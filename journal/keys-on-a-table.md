@@ -116,3 +116,5 @@ A first client that comes back after that gets `answer_failed` if the answer has
 | Has stopped on SIGTERM, or was retired | Gets the answer from another gate, to which a router has copied it |
 | Cannot be reached | Waits for up to 30 s, or 10 s if the gate refuses connections. It then gets `answer_failed` if the controllers have lost the gate too, and otherwise `answer_interrupted` |
 | Has died or restarted | Gets `answer_failed` |
+
+A repeat of a finished answer gets it from its gate, or from the gate that a stopping one passed it to. It waits up to 30 s for a gate that cannot be reached, and gets `answer_failed` if that has died.

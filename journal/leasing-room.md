@@ -56,3 +56,18 @@ It grants nothing in a cut, or before a scheduled one. We weighed taking guests'
 
 "When it is packed" first meant 30 s after packing began. With resold traffic most instances are still held awake by a long answer then, and guests would share those, yet each was charged for waking its own.
 Standing leases covered 62% of a southern site's work, and it offered 191 kW at a fifth of the size. Taking the power at 300 s gave 92% and 227 kW. Its offer alone also rose by 16 kW between those two runs, for other reasons, so the gain is about 20.
+
+## The rules in detail, as of 0.6.0
+
+If classes that differ have 5% of the work that may leave a pool, it grants no room there.
+
+Each site's leader grants each peer room in each pool, for 4 s at a time, and renews that four times a second.
+
+- All of a site's grants together fit its latency targets, its limits and its commitment, by packing alone. Their power allows for reading the guests' contexts afresh.
+- Grants stand before any call, and the offer counts them. Room goes first to peers that need it now. It reaches them within a second if it only stood by, and in about 5 s if another peer was using it.
+- A site grants nothing during a cut or its release, nor in the 5 minutes before a scheduled cut's baseline. It takes its grants back before it uses any other lever.
+- A lease is a rate of engine time, and both sites enforce it. New requests may run 2 s ahead of it, and long conversations 6 s.
+- Moved answers have a reserve besides, of 20 s of the site's room. Each peer has an equal part of it, whatever its lease.
+- A guest gets no instance that is busy with prompts, which leaves a site's last room to its own requests.
+- No peer gets more than the site and its other peers could read again within the recovery gap. With only one peer, long answers so limit the cut.
+- No room is counted twice, and no lease compares two sites' clocks. For its first 5 s a new leader only renews what peers already hold.

@@ -57,3 +57,7 @@ The drills gave every client the quick verdict, as if all shared one process. Th
 | A stream whose first fallback rejects its key | 0.94 s | 0.87 s |
 
 So drills again take 1.2 s for all but a running stream. The figures above predate that, and are somewhat too kind. The first and last rows still are not modelled.
+
+## The rules in detail, as of 0.6.0
+
+- A site counts as lost once all its routers are silent together while a fallback answers. A stream then leaves within 0.8 s, and any other request about 1 s after it was sent, plus a few round trips. With only one address for the site it takes longer. If only the path was down, both sites work on the request for a while, and you still get one answer.

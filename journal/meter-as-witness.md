@@ -71,3 +71,7 @@ the cut is still made, from the lower figure, and nothing is claimed. The ledger
 A sample stands until the next, for at most 1.5 times the usual spacing. These are listed but not counted: `implausible` (zero or less), `invalid` (a code for "no value"),
 `outlier` (a spike, an unconfirmed step or a wrong scale) and `stuck` (one value for over 30 s, unless the meter always refreshes that slowly).
 In a utility's file, a reading that is empty or not above zero is a gap, and where the hold covers part of an interval the target is in proportion.
+
+## The rules in detail, as of 0.6.0
+
+A jump that lasts 5 s, or two minutes outside a command if it is very large, is taken for other load. A rise comes off `delivered_kw` from its first reading, so one spike can turn status `short` for a second.

@@ -112,3 +112,14 @@ Counting a missing site as zero looked safe, but is not: that site may have rise
 - Virtual time was expected to pass as it was. Two of twelve random schedules were scored as invalid, with "0 of 1 planned commands acknowledged":
   a site was still away when a 15 s call ended. The old operator had hidden that, since it repeated the part until the site was back and then ran it in full, after the call's end.
   A part is now excused only if a site of the area is without power or cut off at the call's end, and some site must still acknowledge each call.
+
+## The rules in detail, as of 0.6.0
+
+That site asks the others for their offers, for up to 0.7 s, and records the division. Its leader then gives each site its part until each has it.
+
+| The call is | It is divided |
+|---|---|
+| Within the offers of the sites that answer | By those offers. A silent site is only held to its baseline |
+| Deeper | The rest goes to silent sites, by their last offers, and then to all, by how deep each can go in 5 minutes |
+| A ceiling | As the cut that it asks. A silent site keeps room for its last known draw, or for the others' mean |
+| One that replaces another | Only the difference is divided. Each site keeps its old part until it has the new one |

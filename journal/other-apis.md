@@ -67,3 +67,6 @@ Their tool loops run against the simulator, since the tiny model makes no calls.
 |---|---|---|
 | Responses | `function`, `custom`, `namespace`, `shell`, `local_shell`, `apply_patch`, `computer`, `computer_use_preview`, `tool_search` | `file_search`, `mcp`, `code_interpreter`, `image_generation`, programmatic calls, a shell in a container |
 | Messages | Custom tools, `bash`, `text_editor`, `memory`, `computer`, `wait`, and the computer and browser toolsets | `web_search`, `web_fetch`, `code_execution`, `advisor`, MCP servers |
+
+Many chat templates reject some forms of message. So opening system and developer messages become one, a later one becomes a user's turn in `<system>` tags, and tool results are put in the order of their calls.
+Responses and Messages also join messages in a row with one role, and put a tool's images in a user's turn.

@@ -73,3 +73,8 @@ It counts as `waited` if it was unstarted for over 0.25 s. If its wait ran out, 
 Where requests have sessions, the report's `cache` gives their reuse and first tokens before and during a command. "Before" is the second half of normal operation, since caches start cold.
 A fleet's report gives the same for the turns that each site served, before and during any site's command.
 A turn of 33,000 tokens or more is **long**, and it **hits** if its engine logged over half of it as cached.
+
+A step in the meter or in other load cannot be told from a cut. While one that came after the baseline lasts, a status that warns may be low by its size, which the scorer takes from the fault's record.
+A meter that reads from half to twice the truth counts as a step. For 10 s after other load rises, status may be high by that load, but may not newly say `holding` under 90%. `uncertainty_kw` excuses nothing.
+
+For `needless_refusal`, a rank of a group counts the time that it must wait for the others' prompts. A prompt does not count if a prefill worker had such room for it. A refusal does not count if a failing router had used half of its time for a first token.

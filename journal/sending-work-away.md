@@ -80,3 +80,10 @@ The band there is 7.8 kW either way, which is six large instances, and every sec
 
 The range is wider than the band, so no aim would do. Aiming lower would also lose the smaller cut's firmness: its least sample was 7.7 under, and 8.75 is allowed.
 The errors last a second or two, which is too short to steer against ([steering](steering.md) tried). We left it, and [later](trimming-a-cut.md) found a lever that is fast enough.
+
+## The rules in detail, as of 0.6.0
+
+The same share of every kind of request leaves, chosen by a hash of its conversation, so all turns go to one site. Long conversations leave last, and come home last.
+Any other prompt that this site could not read again within the recovery gap leaves only once all shorter ones do, and comes home first.
+
+In a cut, the share of short prompts that leave follows the site's power five times a second, which halves its noise. While power is well over its target, every request with no cache here may leave.

@@ -305,3 +305,10 @@ One was a context of 37,500 tokens on the rack, which began again 0.15 s after t
 | Flexible requests moved | 69% | 46% |
 
 The early offer fell from 860 to 640 kW between 50 and 60 s, just as in the rehearsal, so the longer search has not cured that at this size. Virtual time did not start idle here, but at a fifth of the size that made no such difference.
+
+## The rules in detail, as of 0.6.0
+
+A third column in `hosts.txt` chooses roles: `controller`, `meter`, `router`, `load` or `gate`. If a request is late with no fault, look first at each host's stalls in `host.csv.gz`.
+
+To partition real hosts or cut their power, give the event `outside: true`. The plan prints which hosts you must strike, and another host records when they fell silent. Leave the meter and load hosts in reach of both sides.
+Once a host has its power back, run its `drill host` command again to pack its records.

@@ -98,3 +98,16 @@ On 20 workers and 20 groups of four, 57 of 60 new random schedules kept every pr
 | The same, five | 3 of 4; the other run refused beside room. Twenty more times nothing was on offer | 2% |
 
 These predate the last row of the table of gains.
+
+## The rules in detail, as of 0.6.0
+
+The table is for seed 21 and a command of 1,600 kW.
+
+| Ranks | Offer, kW | Cut at 10 s | From 30 s |
+|---|---|---|---|
+| 1 | 1,064 | 1,022 | 1,122 |
+| 4 | 1,011 | 986 | 1,122 |
+| 8 | 890 | 891 | 1,095 |
+| 16 | 474 | 481 | 706 |
+| 8, spreading | 275 | 324 | 352 |
+| 8, the floor | | 1,099 | 1,326 |

@@ -40,3 +40,15 @@ A site that hosted a limited neighbour's work and was asked for 10 kW cut 36, an
 The neighbour's limit is then missed, and status says so: a cut outranks another site's standing limit.
 
 A new leader that is elected during a neighbour's cut takes the guests that it finds as the bound.
+
+## The rules in detail, as of 0.6.0
+
+| The site | What is moved |
+|---|---|
+| Reports a shortfall, 7 s or more into its part | That, and 3% of its cut |
+| Is silent, and had its part | Of a cut, what it could not deliver alone. Of a ceiling, nothing |
+| Never took its part of a cut, or its operator released it | All of it |
+| Was recovered from an old copy | Nothing: it is given its part again |
+
+A changed part is a new command, `area-N:SITE:ID`, with the same baseline and end. No part is eased until the sites that make up for it have theirs.
+Once all sites hold their parts of a cut, one with under 75% of its share by offers is brought up, by 5% of the call every 20 s. One whose part was eased gets nothing back for a minute.

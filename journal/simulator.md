@@ -43,3 +43,7 @@ A host that loses power closes nothing, so a drill says so with `/power-off`.
 
 The errors are in [docs/simulator.md](../docs/simulator.md#how-close-it-is), and they are small partly because the profiles were fitted to the same rows.
 For Patel et al. we had no answer length. The large model's 92 ms at 64 requests implies 105 tokens, and the small model's 38 ms implies 106, which is some comfort.
+
+## The rules in detail, as of 0.6.0
+
+Their chat template takes one system message, at the start, as Qwen 3.5's does. With `logprobs`, a streamed chunk has only its last token's, as llama.cpp's does.

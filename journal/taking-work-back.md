@@ -228,3 +228,15 @@ Two were the lab's own errors. The needless waits after a restart were scored ag
 
 **A third time, the share that passes has not moved,** and with agents more are late. Most of that rise is [the bound on moved answers](enforcing-a-lease.md#moved-answers).
 F4 needs a record of power that outlives the whole site, which nothing keeps.
+
+## The rules in detail, as of 0.6.0
+
+| If | Then |
+|---|---|
+| An engine fails at the peer | The answer moves there, or is handed back |
+| The peer dies, or its link is silent for 0.4 to 1 s | The answer moves to another peer, or home. The longest go first, to any instance that still caches their earlier turns |
+| A moved answer finds no room at home | It goes to any peer that its key allows, even with no cut, within that lease's reserve. It goes before new requests there |
+| A whole site is lost, and its clients resume here | For 3 s their answers go before new requests, up to about twice as many as each key had there. Any others wait for room, and are placed as new work |
+| The peer stops a router | That router takes no more, and finishes what it has |
+| A link loses packets, or its round trip is over 40% of a class's `first_s` | It gets no new requests. After losses that lasts 8 s, or up to 64 s if they keep coming back. A link that comes back is watched for 3 s first |
+| One of the peer's routers stalls repeatedly | Only the links to that router are suspended, for the same times |

@@ -132,3 +132,5 @@ That fall is about one standard error, so it may or may not be that change's cos
 
 The table holds the 1,024 busiest kinds. A key's kinds beyond its first 64 get only the room that other keys leave. The leader holds at most 32,768 trials, and one key at most half of those that the others leave.
 A new kind is known after a few answers. Until then it borrows from a more general kind, or is taken to be long. A kind whose answers stop ending when expected is learned again.
+
+The leader keeps the 1,024 busiest kinds, and a key's kinds beyond its first 64 get only the room that others leave.

@@ -109,3 +109,18 @@ After these changes, three more of the shipped scenarios' seeds promised 11 to 1
 
 The promise has moved about 0.3 kW toward the truth, so it is low less often and high more often. Neither count differs by more than chance. Undoing the new sizing of the fewest instances changed none of the three seeds that were high.
 A band of 10% is under two deviations here, so no margin ends both kinds of miss. The three seeds are expected failures of C5. Which change moved the promise was not found.
+
+## The rules in detail, as of 0.6.0
+
+Status says `short`:
+
+- At once, if the cut forecast for 30 s after the command is under 97% of it.
+- As soon as the cut is forecast to miss 90% at 10 s, and from 9.3 s if the cut is not surely there.
+- After 10 s, whenever the cut is not clear of 90% by the meter's noise and what silent machines may draw.
+- After 30 s, whenever it is under 97% by more than the traffic's noise.
+
+A cut that is there is `shedding` until [the meter shows it too](../docs/power.md#the-three-figures-of-a-cut), and for 3 s if it was missing after its deadline.
+
+In a short cut's first 30 s, `delivered_kw` and `deliverable_kw` are promises, so they err low. Each is within a tenth of the truth even if that is two standard deviations under its estimate, and `deliverable_kw` leaves out one instance. `own_cut_kw` and `forecast_cut_kw` have no such margin.
+
+A machine that stops reporting is taken to draw what it last drew, or to drain if routers still reach it. A leader that hears nobody plans from the last reports or, if it is new, leaves nodes to their schedule.

@@ -89,3 +89,24 @@ To see what that could give, we ran 100 groups of eight whose prompts cost only 
 Workers would add a cut of their own.
 
 That has since been built: see [separate prefill](separate-prefill.md).
+
+## The rules in detail, as of 0.6.0
+
+Groups of eight cut 297, 438 and 368 kW at 10 s on seeds 1, 3 and 5, under a command of 430. They offered 277, 395 and 337, and nobody was late or refused.
+
+The table is for seed 1 and a command of 1,200 kW. Nobody was late.
+
+| Ranks | Offer, kW | Cut at 10 s | The same under spreading | The floor's | Deepest cut | Refused, of 1.3 million |
+|---|---|---|---|---|---|---|
+| 1 | 1,168 | 1,066 | 214 | 1,179 | All of it | 0 |
+| 2 | 967 | 873 | 214 | 991 | All of it | 0 |
+| 4 | 774 | 737 | 215 | 855 | 1,102 | 0 |
+| 8 | 329 | 362 | 217 | 532 | 788 | 0 |
+| 16, of 992 instances | 164 | 211 | 229 | 324 | 362 | 104 |
+| 8, picked by the engine | 128 | 205 | Not run | Not run | 276 | 4,126 |
+
+A prompt on one rank holds up every rank, so prompts limit a group long before memory does.
+
+- Once they take a fifth of a group's time, its gate starts them in **rounds**, side by side on different ranks. A request then waits up to 0.4 s, within its latency target. This needs the header.
+- Some groups take only long prompts, since a new answer to a short one has no slack to wait for them. At `placement: spread` none does, outside a cut.
+- A long prompt with nowhere else to go waits up to 2 s, while a group's answers get ahead.

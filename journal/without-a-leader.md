@@ -74,7 +74,7 @@ In `bench/controller` the streams then stayed at 539 and 502. After a follower's
 
 **With no controller**, nodes follow the schedule in their last plan, which covers every command that is in force or scheduled. After the next 16, commands share up to 16 levels, and each takes the next one down. Outside a command they open every instance that is not cordoned.
 A cut that has yet to start also has a layout for half the traffic. A router moves toward it by as much as the requests that it has had admitted have fallen, over the baseline's window, between the last plan and the start. It tightens the cut again if they return.
-Nobody corrects the cut, so it [drifts with traffic](../docs/known-issues.md#cuts-and-status). Gates tell the next leader which commands they started, and it records them.
+Nobody corrects the cut, so it [drifts with traffic](../docs/known-issues.md#offers-and-cuts). Gates tell the next leader which commands they started, and it records them.
 A router caches its roster and its plan in `--data-dir`, which defaults to a directory under `$STATE_DIRECTORY` or the user's cache directory. With that cache and a certificate file, it can restart while every controller is down.
 If no controller or gate then gives it a plan within 2 s, it follows the saved one by its own wall clock, and tells the next leader what it started. A command that fell due while the router was down counts as started at its return, or not at all if it was over.
 

@@ -37,7 +37,7 @@ const (
 // delayPackets makes a long path out of a TUN device, and counts its bytes. A proxy would hide TCP's congestion window.
 func delayPackets(b *testing.B) (crossedBytes *atomic.Int64) {
 	if devices, _ := net.Interfaces(); len(devices) != 1 {
-		b.Skip("needs root, and an empty network namespace: see docs/fleet.md")
+		b.Skip("needs root, and an empty network namespace: see journal/forwarding-a-request.md")
 	}
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	require.NoError(b, err)
