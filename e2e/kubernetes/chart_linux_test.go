@@ -21,12 +21,14 @@ const (
 func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 	inSandbox(t, func(dir string) {
 		started := time.Now()
-		s := newSite(startCluster(t, dir))
+		s := newSite(startCluster(t, dir), "ebbgate init --enrol")
 		s.runATrial()
-		s.install()
+		s.shell(publishRoutersToken)
+		s.install(s.chart, values)
 		s.serveExternalMetrics()
 		s.attachToTheSitesOwnPods()
 		s.traffic = startLoad(t, s.shell("cat client.key"), requestsPerS)
+		s.traffic.sendCallersKeys()
 		s.checkWhatPodsLearn()
 		baselineKW := s.cut()
 		t.Logf("%3.0f s: cutting %g kW from %.1f", time.Since(started).Seconds(), cutKW, baselineKW)
@@ -138,7 +140,7 @@ func (s *site) cut() (baselineKW float64) {
 func (s *site) addAndRevokeAKey() {
 	key := s.shell("ebbgate keys add brief")
 	publish := func(works bool) {
-		s.shell("kubectl create secret generic ebbgate-credentials --from-file site/credentials.yaml --dry-run=client --output yaml | kubectl replace --filename -")
+		s.shell(replaceCredentials)
 		published := time.Now()
 		for _, router := range s.pods("ebbgate/role=router") {
 			require.Eventually(s.t, func() bool {

@@ -58,7 +58,7 @@ func startCluster(t *testing.T, dir string) *cluster {
 	}
 	c.await(`kubectl wait nodes --all --for 'jsonpath={.status.allocatable.nvidia\.com/gpu}'`)
 	// Any node can mount these, as it could a network disk.
-	for i := range 4 {
+	for i := range 5 {
 		c.shell("mkdir volume-%d", i)
 		c.apply(fmt.Sprintf(`
 apiVersion: v1

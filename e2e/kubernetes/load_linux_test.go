@@ -25,11 +25,13 @@ type load struct {
 	t                    *testing.T
 	client               openai.Client
 	whole, refused, lost atomic.Int64
+	// refusedByStopping counts those of the refusals that came from a router that was stopping.
+	refusedByStopping atomic.Int64
 	// fromV2 counts the replies that name that revision.
 	fromV2 atomic.Int64
-	// keyed counts the requests with their caller's own key. A third have one, from when the new site first takes such a key.
-	keyed atomic.Int64
-	stop  func()
+	// keyed counts the requests with their caller's own key. A third have one, from when the site first takes one after sendCallersKeys.
+	keyed                 atomic.Int64
+	sendCallersKeys, stop func()
 }
 
 func startLoad(t *testing.T, key string, perS float64) *load {
@@ -37,15 +39,18 @@ func startLoad(t *testing.T, key string, perS float64) *load {
 	require.NoError(t, err)
 	l := &load{t: t, client: openai.NewClient(
 		option.WithBaseURL(routerURL+"/v1"), option.WithAPIKey(key), option.WithMaxRetries(0), option.WithHTTPClient(&http.Client{Transport: transport}),
+		option.WithJSONSet("sim_prompt_tokens", 500),
 	)}
 	sending, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() {
-		for sending.Err() == nil && l.ask("is the key table open?", 1, option.WithHeader("Idempotency-Key", "first")) != nil {
-			time.Sleep(time.Second)
-		}
-		l.keyed.Add(1)
-	})
+	l.sendCallersKeys = func() {
+		running.Go(func() {
+			for sending.Err() == nil && l.ask("is the key table open?", 1, option.WithHeader("Idempotency-Key", "first")) != nil {
+				time.Sleep(time.Second)
+			}
+			l.keyed.Add(1)
+		})
+	}
 	running.Go(func() {
 		dice := rand.New(rand.NewPCG(1, 1))
 		for number := 0; sending.Err() == nil; number++ {
@@ -80,7 +85,7 @@ func (l *load) ask(question string, tokens int, options ...option.RequestOption)
 	var reply *http.Response
 	stream := l.client.Chat.Completions.NewStreaming(ctx,
 		openai.ChatCompletionNewParams{Model: "large", Messages: []openai.ChatCompletionMessageParamUnion{openai.UserMessage(question)}},
-		append(options, option.WithJSONSet("sim_output_tokens", tokens), option.WithJSONSet("sim_prompt_tokens", 500), option.WithResponseInto(&reply))...)
+		append(options, option.WithJSONSet("sim_output_tokens", tokens), option.WithResponseInto(&reply))...)
 	defer stream.Close()
 	var got, want strings.Builder
 	for stream.Next() {
@@ -112,6 +117,9 @@ func (l *load) judge(err error) {
 	case l.t.Context().Err() != nil: // the test has failed already
 	case errors.Is(err, resume.ErrUnreachable), answered && (status.StatusCode == http.StatusTooManyRequests || status.StatusCode == http.StatusServiceUnavailable):
 		l.refused.Add(1)
+		if strings.Contains(err.Error(), "this router is stopping") {
+			l.refusedByStopping.Add(1)
+		}
 		l.t.Log("refused: ", err)
 	default:
 		l.lost.Add(1)

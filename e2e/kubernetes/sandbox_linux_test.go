@@ -20,10 +20,12 @@ const dirVariable = "EBBGATE_KUBERNETES_SANDBOX"
 // unshare runs a command as the first process of new namespaces. Every process in them ends when that one does.
 var unshare = []string{"unshare", "--net", "--mount", "--uts", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc"}
 
+func sandboxed() bool { return os.Getenv(dirVariable) != "" && os.Getpid() == 1 }
+
 // inSandbox runs the calling test again in namespaces of its own, and calls body only there.
 func inSandbox(t *testing.T, body func(dir string)) {
-	if dir := os.Getenv(dirVariable); dir != "" && os.Getpid() == 1 {
-		body(dir)
+	if sandboxed() {
+		body(os.Getenv(dirVariable))
 		return
 	}
 	tools := os.Getenv("EBBGATE_KUBERNETES")
@@ -51,6 +53,9 @@ func inSandbox(t *testing.T, body func(dir string)) {
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	if *previousCommit != "" {
+		buildPrevious(t, dir)
+	}
 
 	runtime.LockOSThread() // Pdeathsig is sent when the starting thread ends
 	defer runtime.UnlockOSThread()

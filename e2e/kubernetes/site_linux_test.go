@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -55,13 +56,13 @@ type site struct {
 	traffic  *load
 }
 
-// newSite writes the site's files and its config map, which is all that a trial needs.
-func newSite(c *cluster) *site {
+// newSite has initCommand write the site's files. It publishes their config map, which is all that a trial needs.
+func newSite(c *cluster, initCommand string) *site {
 	chart, err := filepath.Abs("../../deploy/helm/ebbgate")
 	require.NoError(c.t, err)
 	c.shell("kubectl label namespace default pod-security.kubernetes.io/enforce=restricted")
-	c.shell(`ebbgate init --dir site --controllers "$(echo ebbgate-controller-{0..2}.ebbgate-controller | tr ' ' ,)" \
-		--large-model larkspur-large --meter %s/power --enrol >operator.token`, meterURL)
+	c.shell(`%s --dir site --controllers "$(echo ebbgate-controller-{0..2}.ebbgate-controller | tr ' ' ,)" \
+		--large-model larkspur-large --meter %s/power >operator.token`, initCommand, meterURL)
 	c.t.Setenv("EBBGATE_CONFIG", c.dir+"/site/ebbgate.yaml")
 	c.t.Setenv("EBBGATE_TOKEN", c.shell("cat operator.token"))
 
@@ -96,15 +97,19 @@ func (s *site) configure(setting string) {
 	s.shell("kubectl create configmap ebbgate-config --from-file site/ebbgate.yaml --dry-run=client --output yaml | kubectl apply --filename -")
 }
 
-func (s *site) install() {
+const publishRoutersToken = "kubectl create secret generic ebbgate-router-join --from-env-file=site/router-join.env"
+
+const replaceCredentials = "kubectl create secret generic ebbgate-credentials --from-file site/credentials.yaml --dry-run=client --output yaml" +
+	" | kubectl replace --filename -"
+
+func (s *site) install(chart, values string) {
 	s.write("values.yaml", fmt.Sprintf(values, "127.0.0.1:8000"))
 	s.shell(`ebbgate keys add first-client >client.key
 		cd site
 		kubectl create secret generic ebbgate-credentials --from-file=credentials.yaml
 		kubectl create secret generic ebbgate-certificates --from-file=certs/ca.crt $(printf -- '--from-file=%%s ' certs/*.pem)
 		kubectl create secret generic ebbgate-join --from-env-file=join.env
-		kubectl create secret generic ebbgate-router-join --from-env-file=router-join.env
-		helm install ebbgate %s --values ../values.yaml`, s.chart)
+		helm install ebbgate %s --values ../values.yaml`, chart)
 	s.settle()
 }
 
@@ -126,6 +131,7 @@ func (s *site) settle() {
 			return err
 		}
 		pods := s.pods("ebbgate/role=gate")
+		maps.Copy(pods, s.pods("app.kubernetes.io/component=gate")) // the only label in the chart of 0.5.0
 		for _, machine := range list.Machines {
 			if _, exists := pods[machine.Name]; !exists || machine.State != "serving" {
 				return fmt.Errorf("%s is %s", machine.Name, machine.State)

@@ -140,6 +140,7 @@ func newSim() *cobra.Command {
 	}
 	cmd.Flags().IntVar(&config.Group, "group", 0, "make each large engine a group of so many data-parallel ranks, which take the indexes from its own on")
 	cmd.Flags().IntSliceVar(&config.Prefill, "prefill", nil, "the indexes of those large engines that are prefill workers, such as 8,9")
+	cmd.Flags().StringVar(&config.SideChannelHost, "side-channel-host", "", "the host at which decoders reach these workers, like VLLM_NIXL_SIDE_CHANNEL_HOST")
 	cmd.Flags().BoolVar(&config.PicksRank, "picks-rank", false, "have a group ignore the rank that a request names, as vLLM 0.10.2 does")
 	cmd.Flags().StringVar(&config.MeterURL, "meter", "", "URL of the simulated meter, to which true power is pushed")
 	cmd.Flags().Float64Var(&config.Error.Time, "time-error", 0, "make every step this much longer: 0.15 is 15%")

@@ -21,6 +21,8 @@ type Habits struct {
 	AdaptersAfterModel bool
 	// PicksRank has a group ignore the rank that a request names, as vLLM 0.10.2 does.
 	PicksRank bool
+	// SideChannelHost is where a worker tells decoders to fetch its contexts. If empty, it is the host that the request named.
+	SideChannelHost string
 	// ResetsConnections closes some kept connections just as a request arrives, unread.
 	ResetsConnections bool
 }

@@ -75,6 +75,7 @@ func (i *instance) hold(r *http.Request, request *chatRequest, a *answer, j *job
 		return &transferParams{RemotePrefill: true}
 	}
 	host, portText, _ := net.SplitHostPort(r.Host) // without a port, the fetch fails
+	host = cmp.Or(i.config.SideChannelHost, host)
 	port, _ := strconv.Atoi(portText)
 	kept, id := heldContext{job: j, block: rand.Uint32(), answer: a}, engineRequestID(r, request, a)
 	i.with(func(nowS float64) {
