@@ -8,13 +8,23 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// version is the tag or commit that Go stamped into the binary.
+// releaseNumber is in the source, so that a build with no tag, or with no repository at all, still knows it.
+const releaseNumber = "0.6.0"
+
+// version also gives the commit, if Go stamped one into the binary.
 func version() string {
-	stamp := "(devel)"
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		stamp = info.Main.Version
+	commit := ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			switch {
+			case setting.Key == "vcs.revision":
+				commit += fmt.Sprintf("commit %.12s, ", setting.Value)
+			case setting.Key == "vcs.modified" && setting.Value == "true":
+				commit += "modified, "
+			}
+		}
 	}
-	return fmt.Sprintf("%s (%s, %s/%s)", stamp, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s (%s%s, %s/%s)", releaseNumber, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersion() *cobra.Command {
