@@ -30,7 +30,7 @@ type recording struct {
 	left []RunID
 	// from is the one of them that the record is thought to name. If it is 0, the next reservation claims the key.
 	from RunID
-	// claimed is the last reservation that the table was told of.
+	// claimed is the last reservation that the table was told of. It is 0 again once the table has released that.
 	claimed RunID
 	// finishing is set from Finish until the table has decided, and finished once it has accepted Source.
 	finishing, finished bool
@@ -107,7 +107,7 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 	record := &result.Record
 	switch {
 	case r.Op.Verb == keytable.Release && result.Outcome != keytable.Held:
-		r.from = 0
+		r.from, r.claimed = 0, 0
 		r.startAtHome()
 	case result.Outcome == keytable.Absent:
 		r.noRecord()

@@ -54,7 +54,7 @@ func (r *Request) beginWaiting() {
 	}
 }
 
-// canWait reports whether the request may be queued. The table may hold a claimed run for its key, which only its end releases.
+// canWait reports whether the request may be queued. It may not while the table could hold a claimed run for its key.
 func (r *Request) canWait() bool { return r.Traits.Waits && r.standing == fresh && r.claimed == 0 }
 
 // waitsFirst queues a request that is to start, unless it may start now.
@@ -111,6 +111,7 @@ func (r *Request) enqueue(foundNoRoom bool) {
 			r.keyFreeS = r.consultedS
 		}
 		r.State, r.queuedS = Queued, r.nowS
+		r.failedPeers, r.fullPeers = nil, nil // a peer that is full now may have room when the wait runs out
 		r.pool.add(r, foundNoRoom)
 	}
 }

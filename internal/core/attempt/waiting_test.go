@@ -139,6 +139,45 @@ func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 	assert.Zero(t, s.proposals, "none starts at home, in the cut")
 }
 
+// declinedByPeer returns a request that may wait for a minute, and that has found no room at its site's only peer or at home.
+func declinedByPeer(t *testing.T, key attempt.Key, table *keytable.Table) (*waitingSite, *attempt.Request) {
+	s := newWaitingSite(nil)
+	s.SetPeers(south, []fleet.Location{east})
+	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}}
+	s.LinkUp(east.Site, peerTripS)
+	s.run(plan.PeriodS)
+	s.refusal = fleet.RefusedBatch
+	r, declined := s.send("a", attempt.Spec{MayWaitS: 60, MayRunIn: fleet.Anywhere, Key: key}), false
+	for ; r.State == attempt.Consulting || r.State == attempt.Forwarding; s.answer(r) {
+		if r.State == attempt.Consulting {
+			r.Consulted(s.nowS, table.Apply(&r.Op))
+		} else {
+			r.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+			declined = true
+		}
+	}
+	require.True(t, declined)
+	return s, r
+}
+
+func TestACallersKeyThatAPeerHasDeclinedStillWaits(t *testing.T) {
+	table := keytable.New()
+	table.Open()
+	_, r := declinedByPeer(t, attempt.Key{2}, table)
+	assert.Equal(t, attempt.Queued, r.State, r.End.Reason)
+	assert.Zero(t, table.Len())
+}
+
+func TestAWaitThatRunsOutAsksAPeerThatDeclinedItEarlier(t *testing.T) {
+	s, r := declinedByPeer(t, attempt.Key{}, nil)
+	s.waiting = heldBack
+	for r.State == attempt.Queued {
+		s.LinkUp(east.Site, peerTripS)
+		s.run(0.1)
+	}
+	assert.Equal(t, attempt.Forwarding, r.State, r.End.Reason)
+}
+
 func TestAWaitingCallersKeyIsLookedUpAndNotClaimed(t *testing.T) {
 	s := newWaitingSite(heldBack)
 	r := s.send("a", attempt.Spec{MayWaitS: 5, Key: attempt.Key{2}})
