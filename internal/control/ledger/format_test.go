@@ -112,6 +112,19 @@ func makeFixture(t *testing.T, c *cluster, fixture string) {
 				Leave: []string{"pod-1"}, Restarted: map[string]membership.ProcessID{"pod-2": 9}, LeaveRouters: []membership.Router{{Name: "r", Process: 1}},
 				Release: []string{"a"}, KeysHeld: new(true), HoldFor: time.Minute,
 			}},
+			{Submit: &command.Request{ID: round + "-feed", Feed: "ups-a", LimitKW: new(900.0), ForS: 600}},
+			{
+				Submit: &command.Request{ID: round + "-area", Area: "south", CutKW: new(30.0), ForS: 600},
+				Parts: []command.Part{
+					{Site: "a", KW: 10, RampShare: 0.4, Basis: command.FromOffer, BaselineKW: 100, OfferKW: 12, DeepestKW: 20},
+					{Site: "b", KW: 20, RampShare: 0.6, Basis: command.FromLastOffer},
+				},
+			},
+			{Redivide: &command.Redivision{
+				ID: round + "-area", Parts: []command.Part{{Site: "a", KW: 15, Revision: 1}, {Site: "b", KW: 15, Revision: 1, Eased: true}},
+			}},
+			{Ack: &command.Ack{ID: round + "-area", Site: "a", Revision: 1}},
+			{Memos: map[string]string{"kind." + round: "text"}, MemoKinds: []string{"kind."}},
 			{RaiseEpoch: new(uint64(5))},
 			{},
 		} {

@@ -19,7 +19,7 @@ import (
 var releases = []struct {
 	name        string
 	entryFormat uint64
-}{{"0.2.0", 1}, {"0.3.0", 2}, {"0.4.0", 4}, {"0.5.0", 5}}
+}{{"0.2.0", 1}, {"0.3.0", 2}, {"0.4.0", 4}, {"0.5.0", 5}, {"0.1.0", 1}, {"0.6.0", 6}}
 
 // unpackRelease puts a release's files in place: the members named, or else all.
 func (c *cluster) unpackRelease(name string, members ...string) {
@@ -99,7 +99,7 @@ func TestAReleasesLedgerOpensWholeWhenUpgradedOneMemberAtATime(t *testing.T) {
 					time.Sleep(time.Second)
 					c.Start(name)
 					time.Sleep(3 * time.Second)
-					if len(stops) > 0 {
+					if len(stops) > 0 && release.entryFormat != entryFormat {
 						assert.ErrorContains(t, c.Member(name).Ready(), "all controllers must run one release")
 					}
 				}
