@@ -164,7 +164,7 @@ func (s *site) place(states []report.Instance) {
 		}
 	}
 	for left > 0 {
-		if s.next = (s.next + 1) % machines; roles[s.next] >= plan.Open {
+		if s.next = (s.next + 1) % machines; roles[s.next] >= plan.Open && roles[s.next] != plan.Capped {
 			start(s.next)
 		}
 	}
