@@ -63,7 +63,7 @@ func (a *Allocator) Cap(e *forecast.Estimate, ceilings []Ceiling) (aimsKW []floa
 	for _, c := range ceilings {
 		budgets[c.Feed].limited = true
 	}
-	claims := a.claims(e, budgets)
+	claims := a.claims(e, budgets, surgeW)
 	levelsW := levels(e, ceilings, budgets)
 	for id := range budgets {
 		budgets[id].settledW += levelsW[id]
@@ -99,7 +99,7 @@ func (a *Allocator) WouldCap(ceiling Ceiling) []plan.SlotSet {
 	budgets, slots := make([]budget, len(e.Feeds)), make([]plan.SlotSet, len(e.Pools))
 	b := &budgets[ceiling.Feed]
 	b.limited = true
-	claims := a.claims(e, budgets)
+	claims := a.claims(e, budgets, (*forecast.Pool).OpenW) // no room is left for a surge, since no controller could give it back
 	leftW := b.settledW + levels(e, []Ceiling{ceiling}, budgets)[ceiling.Feed]
 	for _, c := range claims {
 		if c.pinned || c.settledW <= leftW {
@@ -133,8 +133,15 @@ func (c *claim) press(feeds []int, budgets []budget) (lasts, granted bool) {
 	return lasts, granted
 }
 
+// surgeW is what an open instance would draw if it always had work. At a quiet site most are idle, but a surge would wake them
+// all before a plan could cap any.
+func surgeW(p *forecast.Pool, i *forecast.Instance) float64 {
+	return max(p.OpenW(i), p.BusyGain*i.Hardware.AloneW)
+}
+
 // claims lists those of the instances on limited feeds, in order. It takes from each budget what its feed would draw with all of them capped.
-func (a *Allocator) claims(e *forecast.Estimate, budgets []budget) (claims []claim) {
+// openW gives the power of one that is left uncapped.
+func (a *Allocator) claims(e *forecast.Estimate, budgets []budget, openW func(*forecast.Pool, *forecast.Instance) float64) (claims []claim) {
 	for id, feed := range e.Feeds {
 		budgets[id].settledW, budgets[id].aheadW = -1000*feed.UnsteeredKW, -1000*feed.UnsteeredKW
 	}
@@ -145,7 +152,7 @@ func (a *Allocator) claims(e *forecast.Estimate, budgets []budget) (claims []cla
 				continue
 			}
 			idleW := p.IdleGain * i.Hardware.Profile.IdleW
-			c := claim{Instance: i, pool: p.ID, place: a.place(p, at), settledW: max(p.OpenW(i)-idleW, 0), pinned: at < p.Pinned}
+			c := claim{Instance: i, pool: p.ID, place: a.place(p, at), settledW: max(openW(p, i)-idleW, 0), pinned: at < p.Pinned}
 			// One that will hardly empty by a cut's deadline keeps its lane, unless the ceiling needs it in the end.
 			stays := e.Outlasts(p, i, feedAheadS)
 			if stays > forecast.DeadlineShare && e.Outlasts(p, i, forecast.DeadlineS) > 0.5 {

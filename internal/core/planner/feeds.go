@@ -150,8 +150,7 @@ func (p *pool) averageRoles(elapsedS float64) {
 		default:
 		}
 	}
-	// At a quiet site most open instances are idle, but a surge would wake them all before any could be capped.
-	packed := max(numeric.Ratio(packedW, packedAloneW), p.BusyGain)
+	packed := cmp.Or(numeric.Ratio(packedW, packedAloneW), p.BusyGain)
 	light := cmp.Or(numeric.Ratio(lightW, lightAloneW), packed)
 	p.PackedDraw, p.LightDraw = cmp.Or(p.PackedDraw, packed), cmp.Or(p.LightDraw, light)
 	numeric.Approach(&p.PackedDraw, packed, elapsedS, memoryS)
