@@ -28,20 +28,26 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
-// startSites starts a small site in each area, named AREA-1. The test fails if a node crashes.
+// startSites starts a small site in each area, named AREA-1.
 func startSites(t *testing.T, controllers int, areas ...string) local.Sites {
 	t.Helper()
-	takeTurn(t)
-	options := local.SitesOptions{Dir: t.TempDir()}
+	var options []local.SiteOptions
 	for _, area := range areas {
-		options.Sites = append(options.Sites, local.SiteOptions{
+		options = append(options, local.SiteOptions{
 			Location: fleet.Location{Site: area + "-1", Area: area},
 			Options: local.Options{
 				ClockScale: 1, Seed: 1, Enrol: area == "west", Fleet: scenario.Fleet{Large: 4, Small: 1, Machines: 1, Routers: 1, Controllers: controllers},
 			},
 		})
 	}
-	sites, err := local.StartSites(t.Context(), options)
+	return startFleet(t, options...)
+}
+
+// startFleet starts sites that are each other's peers. The test fails if a node crashes.
+func startFleet(t *testing.T, options ...local.SiteOptions) local.Sites {
+	t.Helper()
+	takeTurn(t)
+	sites, err := local.StartSites(t.Context(), local.SitesOptions{Dir: t.TempDir(), Sites: options})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		defer sites.Kill()
