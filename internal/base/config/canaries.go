@@ -4,10 +4,31 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
 // Every plan carries the weights, so they are few and their names short.
 const maxCanaries, maxCanaryNameBytes = 16, 255
+
+// Canaries has weights by pool and revision.
+type Canaries map[fleet.Pool]map[string]float64
+
+// UnmarshalYAML refuses a name with no weight. YAML reads {v2:0.05} as one such name, which would leave v2's share unbounded.
+func (c *Canaries) UnmarshalYAML(decode func(any) error) error {
+	var given map[fleet.Pool]map[string]*float64
+	if err := decode(&given); err != nil {
+		return err
+	}
+	for pool, weights := range given {
+		for name, weight := range weights {
+			if weight == nil {
+				return fmt.Errorf("canaries.%s: %q has no weight: write it as in {v2: 0.05}, with a space after the colon", pool, name)
+			}
+		}
+	}
+	return decode((*map[fleet.Pool]map[string]float64)(c))
+}
 
 func (c *Config) validateCanaries(found *problems) {
 	const rounding = 1e-9

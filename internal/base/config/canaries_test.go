@@ -3,10 +3,12 @@ package config
 import (
 	"errors"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/base/textfile"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
@@ -23,4 +25,16 @@ func TestWeightsAreSharesOfAKnownPool(t *testing.T) {
 	assert.ErrorContains(t, check(fleet.Large, map[string]float64{"a": 0.6, "b": 0.6}), "sum to 1.2")
 	assert.ErrorContains(t, check(fleet.Large, map[string]float64{"": 0.5}), "whose name")
 	assert.ErrorContains(t, check("larg", map[string]float64{"v2": 0.5}), "canaries.larg: is not a pool")
+}
+
+func TestARevisionWithNoWeightIsRefused(t *testing.T) {
+	var site Config
+	read := func(weights string) error {
+		return textfile.DecodeYAML(strings.NewReader("canaries:\n  large: "+weights), &site)
+	}
+	for weights, name := range map[string]string{"{v2:0.05}": "v2:0.05", "{v2}": "v2", "{v2: 0,05}": "05"} {
+		assert.ErrorContains(t, read(weights), `canaries.large: "`+name+`" has no weight`)
+	}
+	assert.NoError(t, read("{v2: 0, v3: 0.05}"))
+	assert.Equal(t, map[string]float64{"v2": 0, "v3": 0.05}, site.Canaries[fleet.Large])
 }

@@ -52,7 +52,7 @@ type Config struct {
 	Models      Models       `yaml:"models"`
 	Placement   Placement    `yaml:"placement"`
 	// Canaries has, for each pool, the shares of its requests that some revisions should get.
-	Canaries map[fleet.Pool]map[string]float64 `yaml:"canaries,omitempty"`
+	Canaries Canaries `yaml:"canaries,omitempty"`
 	// BetweenCuts set to save draws about 23% less than the default over a day. It is off because tokens then come up to 1.6 times
 	// as slowly, and little can be cut without a commitment or notice: turn it on unless fast cuts pay for that power. See journal/saving-power.md.
 	BetweenCuts fleet.BetweenCuts `yaml:"between_cuts,omitempty"`

@@ -37,6 +37,7 @@ func TestYAMLErrorsNameTheCause(t *testing.T) {
 	} {
 		assert.ErrorContains(t, DecodeYAML(strings.NewReader(text), &sample{}), want)
 	}
+	assert.ErrorContains(t, DecodeYAML(strings.NewReader("ups=a"), new(map[string]string)), "line 1: expected keys and values")
 	assert.ErrorContains(t, DecodeYAML(strings.NewReader(strings.Repeat("#", MaxYAMLBytes+1)), &sample{}), "32 MiB")
 }
 
