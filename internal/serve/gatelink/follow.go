@@ -1,6 +1,7 @@
 package gatelink
 
 import (
+	"bytes"
 	"io"
 	"slices"
 
@@ -33,8 +34,9 @@ func (s *Stream) Follow(taker Taker) *Failure {
 		if err == nil && !s.awaitRoom(taker, k, size) {
 			return nil
 		}
-		payload = slices.Grow(payload[:0], size)[:size]
-		if err == nil {
+		if final := s.takeFinal(k, size); final != nil {
+			payload = final
+		} else if payload = slices.Grow(payload[:0], size)[:size]; err == nil {
 			_, err = io.ReadFull(s, payload)
 		}
 		switch other := s.relayed(k, payload); {
@@ -67,6 +69,19 @@ func (s *Stream) Follow(taker Taker) *Failure {
 			payload = nil
 		}
 	}
+}
+
+// takeFinal returns the payload of an answer's final piece if all of it has come, and otherwise nil.
+// It gives no credit for it, since nothing follows and a credit would wake the gate.
+func (s *Stream) takeFinal(k kind, size int) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	payload := s.unread.Bytes()
+	if k != kindEvents || size == 0 || len(payload) != size || payload[0]&flagFinal == 0 {
+		return nil
+	}
+	s.unread = bytes.Buffer{}
+	return payload
 }
 
 // awaitRoom comes before a message's payload is read. It reports false if the taker has ended the answer.
