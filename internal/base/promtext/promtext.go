@@ -19,8 +19,8 @@ type Sample struct {
 func Lines(page []byte, metrics ...string) (lines []byte) {
 	for line := range bytes.Lines(page) {
 		for _, metric := range metrics {
-			rest, ok := bytes.CutPrefix(line, []byte(metric))
-			if ok && len(rest) > 0 && bytes.IndexByte([]byte("{ \t"), rest[0]) >= 0 {
+			end := len(metric) // The byte after the name rules out most lines, so it is compared first.
+			if end < len(line) && (line[end] == '{' || line[end] == ' ' || line[end] == '\t') && string(line[:end]) == metric {
 				lines = append(append(lines, bytes.TrimSpace(line)...), '\n')
 			}
 		}

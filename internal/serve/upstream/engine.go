@@ -121,11 +121,12 @@ func (e *Engine) call(ctx context.Context, method, path string, header http.Head
 		return nil, fmt.Errorf("%s %s: %w", method, path, err)
 	}
 	defer response.Body.Close()
-	reply, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes+1))
-	if len(reply) > maxReplyBytes {
+	reply := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxReplyBytes)+bytes.MinRead))
+	_, err = reply.ReadFrom(io.LimitReader(response.Body, maxReplyBytes+1))
+	if reply.Len() > maxReplyBytes {
 		return nil, fmt.Errorf("%s %s: the reply is over %d MiB", method, path, maxReplyBytes>>20)
 	}
-	return reply, err
+	return reply.Bytes(), err
 }
 
 // send returns a 200 response, or an error: a *chat.Error if the engine answered. It follows no redirect.
