@@ -38,6 +38,7 @@ func startEngines(ctx context.Context, machines, ranks int) (engines, error) {
 				return all, err
 			}
 			e := &engine{model: profiles.LarkspurName(pool.Name()), ranks: ranks, step: steps[pool], epoch: time.Now().Add(-rand.N(steps[pool]))}
+			e.metrics = metricsPage(e.model, ranks)
 			server := &http.Server{Handler: e, ReadHeaderTimeout: time.Minute}
 			go func() { _ = server.Serve(listener) }() // it ends with Close
 			context.AfterFunc(ctx, func() { server.Close() })
@@ -48,8 +49,9 @@ func startEngines(ctx context.Context, machines, ranks int) (engines, error) {
 }
 
 type engine struct {
-	model string
-	ranks int
+	model   string
+	ranks   int
+	metrics []byte
 	// As in a batch, all of an engine's answers get a token at the same steps.
 	step  time.Duration
 	epoch time.Time
@@ -60,9 +62,8 @@ func (e *engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/v1/models":
 		fmt.Fprintf(w, `{"data":[{"id":%q,"owned_by":"vllm"}]}`, e.model)
 	case "/metrics":
-		for rank := range e.ranks {
-			fmt.Fprintf(w, "vllm:num_requests_running{engine=\"%d\"} 0\n", rank)
-		}
+		w.Header().Set("Content-Length", strconv.Itoa(len(e.metrics)))
+		_, _ = w.Write(e.metrics) // the gate asks again
 	case "/tokenize": // so that gates ask for token ids, as they do of vLLM
 		reply(w, fmt.Appendf(nil, `{"tokens":%s}`, tokenIDs(leastPromptTokens)))
 	case chat.Chat.Path(), chat.Completions.Path(), chat.Embeddings.Path():
@@ -76,6 +77,18 @@ func (e *engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// metricsPage is about as large as that of vLLM 0.10.2, which has 327 lines and 37 KB for each rank, mostly of histograms.
+func metricsPage(model string, ranks int) (page []byte) {
+	for rank := range ranks {
+		labels := fmt.Sprintf(`engine="%d",model_name=%q`, rank, model)
+		page = fmt.Appendf(page, "vllm:num_requests_running{%s} 0.0\nvllm:num_requests_waiting{%[1]s} 0.0\n", labels)
+		for bucket := range 400 {
+			page = fmt.Appendf(page, "vllm:request_inference_time_seconds_bucket{le=\"%d.0\",%s} 0.0\n", bucket, labels)
+		}
+	}
+	return page
+}
+
 // leastPromptTokens is the count of every short prompt, such as those of a gate's probes.
 const leastPromptTokens = 150
 
@@ -83,6 +96,8 @@ const leastPromptTokens = 150
 type call struct {
 	path, head                  string
 	streamed, counted, namesIDs bool
+	// handsOver is set for a prefill worker's call.
+	handsOver bool
 	// number opens the prompt, and decides the answer.
 	number, parts                  int
 	promptTokens, length, interval int
@@ -98,7 +113,7 @@ func (e *engine) read(r *http.Request) call {
 		streamed: fields["stream"].Bool(), counted: fields["stream_options"].Get("continuous_usage_stats").Bool(),
 		length: cmp.Or(int(fields["max_tokens"].Int()), 1), interval: cmp.Or(int(fields["stream_interval"].Int()), 1),
 		head:     fmt.Sprintf(`{"id":"chatcmpl-%016x%016x","created":%d,"model":%q`, rand.Uint64(), rand.Uint64(), time.Now().Unix(), e.model),
-		namesIDs: fields["return_token_ids"].Bool(),
+		namesIDs: fields["return_token_ids"].Bool(), handsOver: fields[chat.TransferField].Get("do_remote_decode").Bool(),
 	}
 	prompt := cmp.Or(fields["messages"].Get("0.content").Raw, fields["prompt"].Raw, fields["input"].Raw)
 	_, _ = fmt.Sscan(strings.TrimLeft(prompt, `["`), &c.number) // a probe has none
@@ -158,6 +173,9 @@ func (e *engine) whole(ctx context.Context, w http.ResponseWriter, c call) {
 		body = fmt.Appendf(body, `,"object":"text_completion","choices":[{"index":0,"text":"%s","finish_reason":"stop"}]`, text)
 	default:
 		body = fmt.Appendf(body, `,"object":"chat.completion","choices":[{"index":0,"message":{"role":"assistant","content":"%s"},"finish_reason":"stop"}]`, text)
+	}
+	if c.handsOver {
+		body = fmt.Appendf(body, `,%q:{"do_remote_prefill":true,"remote_block_ids":%s}`, chat.TransferField, tokenIDs(c.promptTokens/16))
 	}
 	reply(w, append(c.appendUsage(body, c.length), '}'))
 }

@@ -129,7 +129,7 @@ func (s settings) runOne(ctx context.Context, name string) (result, error) {
 	if err != nil {
 		return result{}, err
 	}
-	r, err := s.startRelay(ctx, parts[1], clients, fleet, shape.keyFlags)
+	r, err := s.startRelay(ctx, parts[1], clients, fleet, shape)
 	if err != nil {
 		return result{}, err
 	}

@@ -32,7 +32,7 @@ type relay struct {
 	stop                           func()
 }
 
-func (s settings) startRelay(ctx context.Context, name, clients string, all engines, keyFlags []string) (*relay, error) {
+func (s settings) startRelay(ctx context.Context, name, clients string, all engines, traffic shape) (*relay, error) {
 	dir, err := os.MkdirTemp(s.dir, name)
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (s settings) startRelay(ctx context.Context, name, clients string, all engi
 		s.binary = s.other
 		fallthrough
 	case "ebbgate", "ebbgate-unjoined":
-		return s.startEbbgate(ctx, dir, all, name, clients, keyFlags)
+		return s.startEbbgate(ctx, dir, all, name, clients, traffic)
 	}
 	p := peer{Name: name, Dir: dir, Threads: s.threads, Engines: all}
 	if clients != "plain" {

@@ -34,6 +34,7 @@ type site struct {
 	Join        bool
 	Models      []string
 	Engines     engines
+	IsWorker    []bool
 
 	settings
 	dir       string
@@ -41,7 +42,7 @@ type site struct {
 	err       error
 }
 
-func (s settings) startEbbgate(ctx context.Context, dir string, all engines, name, clients string, keyFlags []string) (*relay, error) {
+func (s settings) startEbbgate(ctx context.Context, dir string, all engines, name, clients string, traffic shape) (*relay, error) {
 	t := &site{settings: s, dir: dir, Engines: all, Join: name != "ebbgate-unjoined"}
 	if clients != "plain" {
 		t.Certificate = s.certificate.path
@@ -53,6 +54,7 @@ func (s settings) startEbbgate(ctx context.Context, dir string, all engines, nam
 		controllers, t.Controllers = append(controllers, name), append(t.Controllers, controller{name, t.port(ctx), t.port(ctx), url})
 	}
 	for i := range s.machines {
+		t.IsWorker = append(t.IsWorker, traffic.workers && i%2 == 1)
 		gates = append(gates, t.add(ctx, "gate", fmt.Sprint("gate-", i), s.gateThreads, "--link-listen", t.port(ctx)).Name)
 	}
 	router := t.add(ctx, "router", "router", s.threads)
@@ -62,7 +64,7 @@ func (s settings) startEbbgate(ctx context.Context, dir string, all engines, nam
 	t.command(ctx, append([]string{"certs", "gate"}, gates...)...)
 	r := &relay{
 		url: func(larkspur.Pool, int) string { return router.URL }, transport: s.certificate.transport(clients),
-		apiKey:   t.command(ctx, append([]string{"keys", "add", "load"}, keyFlags...)...),
+		apiKey:   t.command(ctx, append([]string{"keys", "add", "load"}, traffic.keyFlags...)...),
 		profiled: []*local.Process{router, t.processes[0], t.processes[s.controllers]},
 	}
 	r.stop = t.start(ctx, &http.Client{Transport: s.certificate.transport("tls")})

@@ -52,6 +52,8 @@ type shape struct {
 	tenants  bool
 	// ranks is how many data-parallel ranks each engine has.
 	ranks int
+	// workers makes the engines of every second machine prefill workers.
+	workers bool
 }
 
 // traits each change a stream of chat with a short prompt. A run's traffic is one or more of them, as in agent+messages+keyed.
@@ -73,6 +75,7 @@ var traits = map[string]func(*shape){
 	"private":     func(s *shape) { s.keyPrefix = chat.PrivateKeyPrefix },
 	"gateway":     func(s *shape) { s.keyFlags, s.tenants = append(s.keyFlags, "--role", "gateway"), true },
 	"waiting":     func(s *shape) { s.keyFlags = append(s.keyFlags, "--may-wait-s", "600") },
+	"prefill":     func(s *shape) { s.workers = true },
 	"group":       func(s *shape) { s.ranks = 4 },
 }
 
