@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"bytes"
 	"sort"
 
 	"github.com/tidwall/gjson"
@@ -23,6 +24,41 @@ func ReadDocument(body []byte, rule *fields.Rule) (Document, *Error) {
 		err = Rejection(rule.Check(o.root()))
 	}
 	return Document{Fields: top, outline: o}, err
+}
+
+// ParseTranslation is Parse for a body that has been written from a document, and so repeats its long strings. from may be zero.
+func (e Endpoint) ParseTranslation(body []byte, from Document) (*Request, *Error) {
+	return e.parse(body, nil, from.longStrings())
+}
+
+// knownStrings are valid JSON strings, by their first longBytes. Of several that begin alike, only one is kept.
+type knownStrings map[string]knownString
+
+// knownString has its quotes in raw.
+type knownString struct{ raw, decoded []byte }
+
+func (d Document) longStrings() knownStrings {
+	o := d.outline
+	if o == nil {
+		return nil
+	}
+	known := make(knownStrings, len(o.cuts))
+	for _, c := range o.cuts {
+		raw := o.full[o.fullAt(c.shortAt) : closingQuote(stringOf(o.short), c.shortAt)+1+c.removedBytes]
+		known[stringOf(raw[:longBytes])] = knownString{raw: raw, decoded: o.decoded[c.decodedFrom:c.decodedTo]}
+	}
+	return known
+}
+
+// recall does decode's work for the string that opens at full[at], if every byte of it is that of a known one.
+func (o *outline) recall(at int, known knownStrings) (end int, found bool) {
+	rest := o.full[at:]
+	same, found := known[stringOf(rest[:min(len(rest), longBytes)])]
+	if !found || !bytes.HasPrefix(rest, same.raw) {
+		return 0, false
+	}
+	o.decoded = append(o.decoded, same.decoded...)
+	return at + len(same.raw), true
 }
 
 // Each calls read with the members of every object in one of the document's lists, and says where in it a problem lies.

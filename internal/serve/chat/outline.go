@@ -33,13 +33,19 @@ type cut struct{ shortAt, removedBytes, decodedFrom, decodedTo int }
 var outlines = sync.Pool{New: func() any { return new(outline) }}
 
 // newOutline cuts only strings that are valid, so the outline is valid JSON exactly if text is. The caller may call release.
-func newOutline(text []byte) *outline {
+func newOutline(text []byte) *outline { return newOutlineKnowing(text, nil) }
+
+// newOutlineKnowing gives the same result as newOutline, and does not decode the known strings again.
+func newOutlineKnowing(text []byte, known knownStrings) *outline {
 	o := outlines.Get().(*outline)
 	*o = outline{full: text, cuts: o.cuts[:0], decoded: o.decoded[:0]}
 	copied := 0
 	for at := bytes.IndexByte(text, '"'); at >= 0; {
 		from := len(o.decoded)
-		end, valid := o.decode(at + 1)
+		end, valid := o.recall(at, known)
+		if !valid {
+			end, valid = o.decode(at + 1)
+		}
 		if !valid {
 			break
 		}
@@ -126,10 +132,11 @@ func (o *outline) decode(at int) (end int, valid bool) {
 			word := binary.LittleEndian.Uint64(text[at:])
 			binary.LittleEndian.PutUint64(out[n:], word)
 			plain := plainBytes(word)
-			n, at = n+plain, at+plain
-			if plain == wordBytes {
+			if plain == wordBytes { // With a constant step, the processor can load the next word before it has judged this one.
+				n, at = n+wordBytes, at+wordBytes
 				continue
 			}
+			n, at = n+plain, at+plain
 		}
 		c := text[at]
 		switch {

@@ -50,10 +50,14 @@ func TestAnOutlineSaysWhatItsTextSays(t *testing.T) {
 	cuts, invalid := 0, 0
 	for range 3000 {
 		text := []byte(" [" + value(0) + "]")
+		before := Document{outline: newOutline(slices.Clone(text))}.longStrings()
 		if at := random.IntN(2 * len(text)); at > 1 && at < len(text) {
 			text = slices.Replace(text, at, at+random.IntN(2), []byte("\"\\\n:,u")[random.IntN(6)])
 		}
-		o := newOutline(text)
+		o, knowing := newOutline(text), newOutlineKnowing(text, before)
+		require.Equal(t, string(o.short), string(knowing.short), "the strings that it knows may since have changed")
+		require.Equal(t, string(o.decoded), string(knowing.decoded))
+		require.True(t, slices.Equal(o.cuts, knowing.cuts))
 		require.Equal(t, gjson.ValidBytes(text), gjson.ValidBytes(o.short), "%s", text)
 		if gjson.ValidBytes(text) {
 			compareMembers(t, o.root(), view(text), func(short, full gjson.Result) { same(o, short, full) })

@@ -103,12 +103,12 @@ type Request struct {
 func Parse(body []byte) (*Request, *Error) { return Chat.Parse(body) }
 
 // Parse checks a request body, which the caller must not change afterwards.
-func (e Endpoint) Parse(body []byte) (*Request, *Error) { return e.parse(body, nil) }
+func (e Endpoint) Parse(body []byte) (*Request, *Error) { return e.parse(body, nil, nil) }
 
 // parse takes summarized, if that is set, in place of what the body's own messages say.
-func (e Endpoint) parse(body []byte, summarized *prompt) (*Request, *Error) {
+func (e Endpoint) parse(body []byte, summarized *prompt, known knownStrings) (*Request, *Error) {
 	body = trimMark(body)
-	o := newOutline(body)
+	o := newOutlineKnowing(body, known)
 	defer o.release()
 	top, err := o.fields()
 	if err != nil {
@@ -119,7 +119,7 @@ func (e Endpoint) parse(body []byte, summarized *prompt) (*Request, *Error) {
 	}
 	if e == Chat && needsRewriting(o) {
 		body = withPlainMessages(body, top)
-		o = newOutline(body)
+		o = newOutlineKnowing(body, known)
 		defer o.release()
 	}
 	request := &Request{

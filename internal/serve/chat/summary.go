@@ -31,7 +31,7 @@ func (e Endpoint) ParseAgain(body []byte, s *Summary) (*Request, *Error) {
 		return e.Parse(body)
 	}
 	read := prompt{size: size{s.Bytes, s.MediaParts, s.Linked}, extendable: s.Extendable, prefilled: s.Prefilled}
-	request, err := e.parse(slices.Concat(body[:s.From], []byte("["+emptyUserTurn+"]"), body[s.To:]), &read)
+	request, err := e.parse(slices.Concat(body[:s.From], []byte("["+emptyUserTurn+"]"), body[s.To:]), &read, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -29,11 +29,11 @@ func BenchmarkRequest(b *testing.B) {
 				endpoint, _ := chat.EndpointAt(api.path)
 				b.SetBytes(int64(len(original)))
 				for b.Loop() {
-					body := original
+					body, document := original, chat.Document{}
 					if translator := dialect.For(api.path); translator != nil {
-						body, _ = translator.Request(body)
+						body, document, _ = translator.Translate(body)
 					}
-					if _, err := endpoint.Parse(body); err != nil {
+					if _, err := endpoint.ParseTranslation(body, document); err != nil {
 						b.Fatal(err)
 					}
 				}

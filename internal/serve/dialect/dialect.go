@@ -69,20 +69,26 @@ func (t *Translator) Rule() *fields.Rule { return t.dialect.rule() }
 
 // Request returns the chat request that asks for the same. Fields that the API does not have pass unchanged, as in chat.
 func (t *Translator) Request(body []byte) ([]byte, *chat.Error) {
+	translated, _, err := t.Translate(body)
+	return translated, err
+}
+
+// Translate is Request, and also returns the document that it read, for chat's ParseTranslation.
+func (t *Translator) Translate(body []byte) ([]byte, chat.Document, *chat.Error) {
 	document, err := chat.ReadDocument(body, t.Rule())
 	if err != nil {
-		return nil, err
+		return nil, document, err
 	}
 	top, to := document.Fields, newRequest(document)
 	if problem := t.dialect.request(top, to); problem != nil {
-		return nil, chat.Rejection(problem)
+		return nil, document, chat.Rejection(problem)
 	}
 	t.reply.tools = to.names()
 	for name := range repeatedFields {
 		t.reply.keptBytes += len(top[name].Raw)
 	}
 	translated, problem := to.finish(t.Rule(), len(body))
-	return translated, chat.Rejection(problem)
+	return translated, document, chat.Rejection(problem)
 }
 
 // Whole translates a chat response that is not a stream. It returns an error in place of an answer that the API cannot give.

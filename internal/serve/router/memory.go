@@ -142,14 +142,15 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 	if err == nil && !c.request.Try(c.parsingBytes(body, client.translator != nil)) {
 		return nil, c.refuse(w, fleet.RefusedBusy)
 	}
+	var original chat.Document
 	if client.translator != nil && err == nil {
-		body, err = client.translator.Request(body)
+		body, original, err = client.translator.Translate(body)
 	}
 	if err != nil {
 		return nil, err
 	}
 	endpoint, _ := chat.EndpointAt(r.URL.Path) // what is translated becomes chat
-	request, err := endpoint.Parse(body)
+	request, err := endpoint.ParseTranslation(body, original)
 	if err != nil {
 		return nil, err
 	}
