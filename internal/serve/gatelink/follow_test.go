@@ -1,6 +1,7 @@
 package gatelink
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -93,6 +94,23 @@ func TestAStalledFollowerHoldsLittleAndDelaysNoOther(t *testing.T) {
 	assert.LessOrEqual(t, sent.Load()-taken, int64(routerWindowBytes+50<<10), "a window, and the piece being taken")
 	close(resume)
 	assert.Nil(t, <-ended)
+}
+
+func TestAFinalPieceIsNotCredited(t *testing.T) {
+	final := &Events{Bytes: bytes.Repeat([]byte("0.25,"), 4000), Final: true}
+	creditBytes := make(chan int, 1)
+	open := newPairWith(t, func(s *Stream) {
+		_ = s.Send(final)
+		s.Wait()
+		s.update(func() { creditBytes <- s.creditBytes })
+	}).opener(t)
+	var got []byte
+	require.Nil(t, open().Follow(taker(func(events *Events, _ bool) bool {
+		got = append(got, events.Bytes...)
+		return true
+	})))
+	assert.Equal(t, final.Bytes, got)
+	assert.Less(t, <-creditBytes, routerWindowBytes-len(final.Bytes))
 }
 
 func TestFollowingEndsHoweverTheStreamDoes(t *testing.T) {
