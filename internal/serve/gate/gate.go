@@ -250,7 +250,17 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	}
 }
 
+// growStack gives a new goroutine, in one step, the stack that a run needs. Go would double it several times, adjusting every frame
+// on it each time. The index is an argument so that the compiler keeps the frame. journal/speed-through-every-interface.md has the gain.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
+}
+
 func (g *Gate) handle(stream *gatelink.Stream) {
+	growStack(0)
 	first, err := stream.Receive()
 	if err != nil {
 		return
