@@ -109,13 +109,14 @@ func (e *engine) read(r *http.Request) call {
 	_, _ = body.ReadFrom(r.Body) // a short one gives a wrong answer, which its client reports
 	fields := gjson.Parse(body.String()).Map()
 	c := call{
-		path: r.URL.Path, promptTokens: max(body.Len()/4, leastPromptTokens), parts: int(fields["input"].Get("#").Int()),
+		path: r.URL.Path, parts: int(fields["input"].Get("#").Int()),
 		streamed: fields["stream"].Bool(), counted: fields["stream_options"].Get("continuous_usage_stats").Bool(),
 		length: cmp.Or(int(fields["max_tokens"].Int()), 1), interval: cmp.Or(int(fields["stream_interval"].Int()), 1),
 		head:     fmt.Sprintf(`{"id":"chatcmpl-%016x%016x","created":%d,"model":%q`, rand.Uint64(), rand.Uint64(), time.Now().Unix(), e.model),
 		namesIDs: fields["return_token_ids"].Bool(), handsOver: fields[chat.TransferField].Get("do_remote_decode").Bool(),
 	}
 	prompt := cmp.Or(fields["messages"].Get("0.content").Raw, fields["prompt"].Raw, fields["input"].Raw)
+	c.promptTokens = max(len(prompt)/4, leastPromptTokens)
 	_, _ = fmt.Sscan(strings.TrimLeft(prompt, `["`), &c.number) // a probe has none
 	return c
 }
