@@ -63,6 +63,7 @@ type Allocator struct {
 	wouldCap map[Ceiling][]plan.SlotSet
 	// admitted has an entry for each pool.
 	admitted []admission
+	opening  opening
 	sample   sample // scratch space
 }
 

@@ -9,9 +9,6 @@ import (
 // Guests are the requests that other sites send here. They are traffic like any other, but for two things: they get only
 // the room that this site's own limits leave, and they are the first to go when a limit needs it back.
 
-// guestPowerShare of the power that is to spare is granted, so that the site is not for ever on the edge of turning guests away.
-const guestPowerShare = 0.9
-
 // guests is the Guests lever. Its use is the share by which grants are lowered.
 type guests struct{ e *forecast.Estimate }
 
@@ -53,17 +50,17 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 		return rooms
 	}
 	gainKW := a.f.Site.SettledGain / 1000
-	powerKW, askedKW, sizes := a.spareKW(order), 0.0, make([]float64, len(rooms))
+	presentKW, askedKW, sizes := 0.0, 0.0, make([]float64, len(rooms))
 	for id, p := range a.f.Pools {
 		if len(p.Instances) == 0 {
 			continue
 		}
 		own := p.InstancesFor(p.SteadyLoad(nil), p.PackedS()) - p.InstancesFor(present[id], p.PackedS())
 		rooms[id], sizes[id] = max(guestShare*float64(p.Uncapped())-own, 0), p.InstancesFor(asked[id], p.PackedS())
-		powerKW += gainKW * (guestsW(p, present[id]) + guestsW(p, p.Away.KeptGuests))
+		presentKW += gainKW * (guestsW(p, present[id]) + guestsW(p, p.Away.KeptGuests))
 		askedKW += gainKW * guestsW(p, asked[id])
 	}
-	times := numeric.Ratio(guestPowerShare*max(powerKW, 0), askedKW)
+	times := numeric.Ratio(a.grantKW(presentKW, order), askedKW)
 	kept := 1 - max(a.Standing.Uses[Guests], a.Steering.Uses[Guests])
 	for id, size := range sizes {
 		if size > 0 {

@@ -55,14 +55,18 @@ func PackedKW(p *forecast.Pool, load forecast.Load) float64 {
 
 // spareKW is how much more the site may draw once it is packed. Until then long answers keep more instances awake, but new work would share those.
 func (a *Allocator) spareKW(order *plan.Order) float64 {
-	targetKW := a.StandingKW()
-	if order != nil {
-		targetKW = min(targetKW, a.TargetKW(a.f.NowS, order))
-	}
-	spareKW := targetKW - a.options[0].At(plan.NoticeS).Above(forecast.HoldDeviations)
+	spareKW := a.lowestTargetKW(order) - a.options[0].At(plan.NoticeS).Above(forecast.HoldDeviations)
 	if a.ReadyForKW != nil && *a.ReadyForKW > 0 && a.Hold.Cutting(order) == nil {
 		// Readiness that is being saved can be bought back, but what a cut must still serve comes off the offer.
 		spareKW = min(spareKW, a.FirmKW(a.f.Site.KW, forecast.DeadlineS)+a.Readiness.SavedKW/a.f.Site.SettledGain-*a.ReadyForKW)
 	}
 	return spareKW
+}
+
+// lowestTargetKW is the power to aim for under both LimitKW and an order, which may be nil.
+func (a *Allocator) lowestTargetKW(order *plan.Order) float64 {
+	if order == nil {
+		return a.StandingKW()
+	}
+	return min(a.StandingKW(), a.TargetKW(a.f.NowS, order))
 }

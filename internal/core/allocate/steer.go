@@ -62,7 +62,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	held := a.pack(a.fewest, a.normal, forecast.HorizonAt(forecast.HeldFromS), targetKW)
 	s.NoiseKW = f.NoiseKW(held)
 	if s.Uses[Away] > 0 || s.Misses.Moment > 0 {
-		s.NoiseKW = s.Misses.followNoise(f.Site.NowKW-targetKW, s.NoiseKW, f.ElapsedS)
+		s.NoiseKW = s.Misses.followNoise(f.Site.NowKW-targetKW, s.NoiseKW, a.largestWakeKW(), f.ElapsedS)
 	}
 	least, most, soonKW := a.fewest, a.normal, a.TargetKW(f.NowS+f.SoonS, order)
 	if s.Arrived && f.NowS < order.EndS {

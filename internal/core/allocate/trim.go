@@ -47,7 +47,8 @@ type Misses struct {
 
 // followNoise returns the standard deviation of a trimmed cut's power. The forecast's figure knows nothing of the trim, whose effect
 // depends on the room that the lever has either way. So the cut goes by its own misses, starting from that figure and never passing it.
-func (m *Misses) followNoise(missKW, forecastKW, elapsedS float64) float64 {
+// No trim offsets an instance that a long prompt wakes, which is too rare to measure in a short hold. So wakeKW is a floor too.
+func (m *Misses) followNoise(missKW, forecastKW, wakeKW, elapsedS float64) float64 {
 	const normalMoment = 3 // a standard normal distribution's fourth
 	untrimmed := normalMoment * math.Pow(forecastKW, 4)
 	if m.Moment == 0 {
@@ -56,5 +57,13 @@ func (m *Misses) followNoise(missKW, forecastKW, elapsedS float64) float64 {
 	m.AgeS += elapsedS
 	numeric.Approach(&m.Moment, math.Pow(missKW, 4), elapsedS, numeric.Clamp(m.AgeS/2, leastTrimMemoryS, mostTrimMemoryS))
 	m.Moment = min(m.Moment, untrimmed)
-	return max(math.Pow(m.Moment/normalMoment, 0.25), leastNoiseShare*forecastKW)
+	return max(math.Pow(m.Moment/normalMoment, 0.25), leastNoiseShare*forecastKW, min(wakeKW, forecastKW))
+}
+
+// largestWakeKW is the most that one request can add by waking an instance.
+func (a *Allocator) largestWakeKW() (kw float64) {
+	for _, p := range a.f.Pools {
+		kw = max(kw, p.WakeW()/1000)
+	}
+	return kw
 }

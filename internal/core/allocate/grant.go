@@ -1,0 +1,73 @@
+package allocate
+
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// Other sites' offers rest on this site's grants, and a call sends all of that work at once. So a grant has only the power that
+// the site could give up at once and go on giving. It grows as guests arrive. See journal/pricing-a-grant.md.
+
+const (
+	// guestPowerShare of the power that is to spare is granted in the end, so that the site is not for ever on the edge of turning guests away.
+	guestPowerShare = 0.9
+	// Only unusedShare of that is granted before guests use it. The rest is for what their price leaves out: they add noise,
+	// which widens the site's margins, and their keepers are not packed.
+	unusedShare = 0.7
+	// No mean over limitWindowS may pass a limit.
+	limitWindowS = 10
+	// Packing begins packLagS after guests arrive, once reports have shown their power.
+	packLagS = 1.0
+	// openingS is about how long guests take to settle: their contexts are read, and the estimates of traffic count them.
+	openingS = 20.0
+)
+
+// opening is the recent mean of the power that guests had or could have been given at once.
+//
+// Arriving guests use up that room some seconds before they count as present. A grant that followed the dip would be
+// taken back just as it is first used, so it stays at this mean. It never passes what the site can spare in the end.
+type opening struct{ meanKW, atS float64 }
+
+func (o *opening) follow(nowS, kw float64) float64 {
+	if o.meanKW == 0 {
+		o.meanKW = kw
+	}
+	numeric.Approach(&o.meanKW, kw, nowS-o.atS, openingS)
+	o.atS = nowS
+	return max(kw, o.meanKW)
+}
+
+// grantKW is the power that all guests together may draw, when those that are here are priced at presentKW.
+func (a *Allocator) grantKW(presentKW float64, order *plan.Order) float64 {
+	spareKW := a.spareKW(order)
+	if math.IsInf(spareKW, 1) {
+		return spareKW
+	}
+	lastingKW := guestPowerShare * max(presentKW+spareKW, 0)
+	atOnceKW := min(guestPowerShare*(presentKW+unusedShare*spareKW), presentKW+a.suddenKW(order))
+	return min(lastingKW, a.opening.follow(a.f.NowS, max(atOnceKW, 0)))
+}
+
+// suddenKW is the largest step in load that keeps every limit on the site, while packing makes room for it.
+// A ready site draws nearly its limit, and its instances take seconds to empty.
+func (a *Allocator) suddenKW(order *plan.Order) float64 {
+	limitKW := math.Inf(1)
+	if a.LimitKW > 0 {
+		limitKW = a.LimitKW
+	}
+	for _, each := range order.All() {
+		if a.f.NowS < each.EndS {
+			limitKW = min(limitKW, each.BaselineKW-each.CutKW)
+		}
+	}
+	fromKW := min(a.f.Site.KW, a.lowestTargetKW(order))
+	// roomKJ is the energy that the step may add to the window which ends afterS after it.
+	roomKJ, mostKW := limitWindowS*max(limitKW-fromKW, 0), math.Inf(1)
+	for afterS := 1.0; afterS <= limitWindowS; afterS++ {
+		roomKJ += max(fromKW-a.options[0].At(afterS-0.5-packLagS).Mean, 0)
+		mostKW = min(mostKW, roomKJ/afterS)
+	}
+	return mostKW
+}
