@@ -137,8 +137,11 @@ func (p *Pool) contextsW(moves Moves, aheadS float64) float64 {
 	if at := slices.IndexFunc(p.Flows, func(f *Flow) bool { return f.FirstPool == p.ID }); at >= 0 && moves != nil {
 		leaving = moves[p.Flows[at].ID].Contexts
 	}
-	wholeW := p.Away.ContextsW / (1 - min(p.Away.GoneContexts, mostGone))
-	return wholeW * (p.Away.GoneContexts - leaving) * (1 - numeric.Fade(max(aheadS, 0), answerS))
+	// A keeper draws nearly as much for one answer as for several, so the first contexts to leave save least.
+	// The share of power saved is taken as the square of the share that leaves, which errs low (journal/pricing-a-grant.md).
+	saved, toSave := p.Away.GoneContexts*p.Away.GoneContexts, leaving*leaving
+	wholeW := p.Away.ContextsW / (1 - min(saved, mostGone))
+	return wholeW * (saved - toSave) * (1 - numeric.Fade(max(aheadS, 0), answerS))
 }
 
 // unsteeredNoiseKW is NoiseKW where no instance is left to close, so that nothing makes up for the wander of those set aside.

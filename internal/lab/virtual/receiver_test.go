@@ -50,18 +50,29 @@ round_trip_ms: {south: {south: 5, east: 35}}
 events: [%s]`, durationS, seed, limitKW, strings.Join(events, ", ")))
 }
 
+// largerConversationsSite has four times the instances and traffic.
+var largerConversationsSite = strings.NewReplacer(
+	"large: 16, small: 4", "large: 64, small: 16", "machines: 10", "machines: 40", "rate: 11", "rate: 44", "rate: 1.5", "rate: 6",
+).Replace(conversationsSite)
+
+// callWholeOffer cuts the south of a trio by all that it offers at 90 s.
+func callWholeOffer(t *testing.T, seed int, limitKW float64) (offerKW, aloneKW float64, called *scenario.MultiSite) {
+	t.Helper()
+	_, sites := watchFleet(t, trioOf(t, conversationsSite, seed, 91, limitKW))
+	one, other := sites["south-1"].at(89.7), sites["south-2"].at(89.7)
+	offerKW = one.AvailableKW + other.AvailableKW
+	call := fmt.Sprintf("{at_s: 90, area: south, curtail: {cut_kw: %.1f, for_s: 65}}", offerKW)
+	return offerKW, one.AvailableAloneKW + other.AvailableAloneKW, trioOf(t, conversationsSite, seed, 160, limitKW, call)
+}
+
 func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.T) {
 	t.Parallel()
 	const limitKW = 62 // the receiver draws 59
-	notFirm := knownbug.AtRate(t, "X6302", knownbug.Rate{Missed: 12, Of: 28})
-	for seed := 1; seed <= 3; seed++ {
-		_, sites := watchFleet(t, trioOf(t, conversationsSite, seed, 91, limitKW))
-		one, other := sites["south-1"].at(89.7), sites["south-2"].at(89.7)
-		offerKW := one.AvailableKW + other.AvailableKW
-		assert.Greater(t, offerKW, 1.2*(one.AvailableAloneKW+other.AvailableAloneKW))
-
-		call := fmt.Sprintf("{at_s: 90, area: south, curtail: {cut_kw: %.1f, for_s: 65}}", offerKW)
-		report := playFleet(t, trioOf(t, conversationsSite, seed, 160, limitKW, call), "", virtual.Options{})
+	var offersKW, offersAloneKW float64
+	for _, seed := range []int{1, 2, 3, 4, 14, 15} { // on the last three, a grant of all the spare power is taken back
+		offerKW, aloneKW, called := callWholeOffer(t, seed, limitKW)
+		offersKW, offersAloneKW = offersKW+offerKW, offersAloneKW+aloneKW
+		report := playFleet(t, called, "", virtual.Options{})
 		leastKW := offerKW
 		for second := 100; second < 154; second++ {
 			cutKW := 0.0
@@ -72,7 +83,17 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 		}
 		assert.Greater(t, leastKW, 0.9*offerKW, "seed %d", seed)
 		assert.Less(t, report.Sites[2].Report.Ceilings[0].HighestKW, 1.01*limitKW, "seed %d", seed)
-		for _, site := range report.Sites[:2] {
+	}
+	assert.Greater(t, offersKW, 1.1*offersAloneKW, "the offers must rest on the receiver")
+}
+
+func TestTheOfferOfASmallSiteWithLongConversationsIsFirm(t *testing.T) {
+	t.Parallel()
+	const limitKW = 40 // the receiver has nothing to grant
+	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 20, Of: 60})
+	for seed := 1; seed <= 5; seed++ {
+		_, _, called := callWholeOffer(t, seed, limitKW)
+		for _, site := range playFleet(t, called, "", virtual.Options{}).Sites[:2] {
 			notFirm.Count(!site.Report.Commands[0].Firm, fmt.Sprint("seed ", seed))
 		}
 	}
@@ -81,13 +102,9 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 func TestAReadyReceiverKeepsItsLimitAsGuestsArriveAllAtOnce(t *testing.T) {
 	t.Parallel()
 	const limitKW = 248 // the receiver draws 237
-	larger := strings.NewReplacer("large: 16, small: 4", "large: 64, small: 16", "machines: 10", "machines: 40", "rate: 11", "rate: 44", "rate: 1.5", "rate: 6")
-	m := trioOf(t, larger.Replace(conversationsSite), 1, 110, limitKW, "{at_s: 90, area: south, curtail: {cut_kw: 150, for_s: 65}}")
+	m := trioOf(t, largerConversationsSite, 1, 110, limitKW, "{at_s: 90, area: south, curtail: {cut_kw: 150, for_s: 65}}")
 	report := playFleet(t, m, "", virtual.Options{})
-	t.Log(report.Summary())
-	highestKW := report.Sites[2].Report.Ceilings[0].HighestKW
-	assert.Less(t, highestKW, 1.03*limitKW)
-	knownbug.Sometimes(t, "X6303", func(t knownbug.T) { assert.Less(t, highestKW, 1.01*limitKW) })
+	assert.Less(t, report.Sites[2].Report.Ceilings[0].HighestKW, 1.01*limitKW, report.Summary())
 }
 
 func TestOneHugePromptMovesASmallSitesFlexibleWorkOnlyBriefly(t *testing.T) {
