@@ -3,6 +3,7 @@ package allocate
 import (
 	"math"
 
+	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -67,7 +68,7 @@ func (a *Allocator) suddenKW(order *plan.Order) float64 {
 	roomKJ, mostKW := limitWindowS*max(limitKW-fromKW, 0), math.Inf(1)
 	for afterS := 1.0; afterS <= limitWindowS; afterS++ {
 		roomKJ += max(fromKW-a.options[0].At(afterS-0.5-packLagS).Mean, 0)
-		mostKW = min(mostKW, roomKJ/afterS)
+		mostKW = min(mostKW, roomKJ/(afterS+lease.BurstS)) // a lease may run that far ahead of its rate
 	}
 	return mostKW
 }

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// New requests may run burstS ahead of a lease's rate, since more would fill a receiver's pool. Noise can pass that,
+	// BurstS is how far new requests may run ahead of a lease's rate, since more would fill a receiver's pool. Noise can pass that,
 	// so long conversations may run longTurnsBurstS ahead. Other requests then pay for them.
-	burstS, longTurnsBurstS = 2.0, 6.0
+	BurstS, longTurnsBurstS = 2.0, 6.0
 	// Moved answers come all at once, and have a reserve of their own. It holds reserveS of Room.Reserve, which is about the work
 	// that such a rate keeps running. It refills at refillShare of that rate, out of the room that a granter leaves ungranted.
 	reserveS, refillShare = 20.0, 0.1
@@ -45,9 +45,9 @@ func (b *Budget) Allow(elapsedS, perS, reservePerS float64, routers int) plan.Al
 	// While the bucket is empty, few routers will use their parts, so those are generous. As it fills they all will, and
 	// each has half of an even part, because two plans go out before their use is reported.
 	even := float64(max(routers, 1))
-	parts := numeric.Between(math.Sqrt(even), 2*even, numeric.Ratio(b.newS, burstS*perS))
+	parts := numeric.Between(math.Sqrt(even), 2*even, numeric.Ratio(b.newS, BurstS*perS))
 	return plan.Allowance{
-		NewS: float32(max(burstS*perS-b.newS, 0) / parts), MovedS: float32(max(reserveS*reservePerS-b.movedS, 0) / even),
+		NewS: float32(max(BurstS*perS-b.newS, 0) / parts), MovedS: float32(max(reserveS*reservePerS-b.movedS, 0) / even),
 		LongTurns: b.newS < longTurnsBurstS*perS,
 	}
 }
