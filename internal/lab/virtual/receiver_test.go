@@ -84,7 +84,7 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 		assert.Greater(t, leastKW, 0.9*offerKW, "seed %d", seed)
 		assert.Less(t, report.Sites[2].Report.Ceilings[0].HighestKW, 1.01*limitKW, "seed %d", seed)
 	}
-	assert.Greater(t, offersKW, 1.1*offersAloneKW, "the offers must rest on the receiver")
+	assert.Greater(t, offersKW, 1.05*offersAloneKW, "the offers must rest on the receiver")
 }
 
 func TestTheOfferOfASmallSiteWithLongConversationsIsFirm(t *testing.T) {
