@@ -116,7 +116,7 @@ func (e *engine) read(r *http.Request) call {
 		namesIDs: fields["return_token_ids"].Bool(), handsOver: fields[chat.TransferField].Get("do_remote_decode").Bool(),
 	}
 	prompt := cmp.Or(fields["messages"].Get("0.content").Raw, fields["prompt"].Raw, fields["input"].Raw)
-	c.promptTokens = max(len(prompt)/4, leastPromptTokens)
+	c.promptTokens = max(len(cmp.Or(fields["messages"].Raw, prompt))/4, leastPromptTokens)
 	_, _ = fmt.Sscan(strings.TrimLeft(prompt, `["`), &c.number) // a probe has none
 	return c
 }
