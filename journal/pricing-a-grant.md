@@ -36,7 +36,50 @@ These are from `lab check --scale 0.05 --skip-backlog --alone`: the offer, then 
 At four times the test's size the result was mixed, on three seeds. Under a limit of 228 kW, firm parts rose from 0 of 6 to 4. Under 248 kW they fell from 6 to 3, though the offer was 2% lower: in a traced run the lease shrank by a tenth as guests came.
 That receiver's highest 10 s mean was up to 2.2% over its limit, where it had been 2.5% (X6303).
 
-Still unpriced (X6302): guests' keepers are not packed, and guests add noise, which widens the receiver's margin. A better design would lease room for contexts apart from other work, since they leave last.
+That left X6302: such an offer was not firm two times in five, and dipped to 74%.
+
+## Granting only what can be given at once, and kept
+
+We guessed at one cause for X6302 and X6303. Traces of the planners showed four:
+
+1. **The first grant left no slack.** Guests doubled the receiver's noise, and its margin grew by 3 of its 15 spare kW. The Guests lever then took back three quarters of the grant in one plan.
+2. **A grant went by power at 300 s.** A ready receiver takes about 8 s to pack, and guests arrive in one.
+3. **The sender's forecast was linear in the contexts that leave.** But a keeper stays awake for those that remain. With 30% gone, keepers still drew about 80% of their power.
+4. **A trimmed cut may halve its margin for noise.** On 16 instances one woken instance is 8% of the cut, and no trim offsets that. Even with no limit at the receiver, 8 of 36 parts were not firm. With that wake as a floor, 2 of 60 were.
+
+These are on the seeds that we tuned to. The small sites have 16 large instances and a limit of 62 kW, and the larger ones 64 and 248 kW. Each cell has the offer in kW, the parts that were not firm, the area's least second, and the receiver's highest 10 s in kW.
+
+| Design | Small | Larger |
+|---|---|---|
+| No room at the receiver, for comparison | 21.1; 20 of 60; 88% | 122; 6 of 24; 95% |
+| As it was | 27.7; 17 of 36; 74%; 63.0 | 152; 5 of 24; 92%; 255.8 |
+| The floor on noise, and a Guests lever that counts keepers | 27.9; 13 of 60; 84%; 63.1 | |
+| Those, with 70% of the room on standby and all of it at the call | 25.6; 7 of 60; 87%; 63.2 | |
+| Those, with 70% of the unused power granted (the larger had no floor) | 25.4; 8 of 60; 94%; 61.9 | 145; 4 of 24; 93%; 252.8 |
+| And at most 80% of the step that packing can absorb | 25.3; 7 of 60; 96%; 62.2 | 141; 6 of 24; 91%; 248.5 |
+| The whole step, with packing 1 s late, held at its mean over 20 s | 25.6; 12 of 60; 96%; 61.9 | 142; 5 of 24; 92%; 249.5 |
+| And keepers save the square of the share that leaves | 24.7; 9 of 60; 94%; 61.9 | 139; 0 of 24; 95%; 249.5 |
+
+The first bound on the step had no memory. Guests' own arrival used up the room that it measured, so it halved each lease 2 s into the call: the very fault that it was to cure.
+The lever that counts keepers changed nothing once grants had slack, and was dropped. Neither it nor the standby share was committed.
+
+On 18 new seeds the last row ("Count on little power from the first contexts that leave a site") reached 250.4 kW, where the tolerance ends at 250.5. So the step now also allows for a lease's burst of 2 s.
+This is the shipped design, on 36 and 18 further seeds that no choice had seen:
+
+| | Offer, kW | Alone | Not firm | Least second | Highest 10 s, kW |
+|---|---|---|---|---|---|
+| Small | 23.5 | 21.3 | 8 of 72 | 98% | 61.9 |
+| Larger | 134 | 127 | 0 of 36 | 93% | 248.8 |
+
+On the seeds before those it gave 7 of 72 and 2 of 36, and one larger area dipped to 89%.
+
+**The price is the offer.** At a twentieth of the fleet, on one seed, ready sites' offer fell from 263 to 211 kW, and that with resold traffic from 222 to 195. The allowance for a burst is 13 kW of the first.
+Grants grow in a cut, so the steps hardly moved: from 314 / 360 / 416 to 309 / 359 / 416, and from 209 / 300 / 410 to 212 / 299 / 410.
+The bound takes all of a guest's power to come at once. For long answers it builds up slowly, so pricing that could win some of the offer back.
+
+The misses that are left look like those of the first row, which has no receiver: bursts of a few seconds at the sender (X6305). Their cause was not traced.
+
+When a site lost all its peers with about 500 answers away, one first token was 0.65 s late on one seed of 18, and on none before. The numbers of moved answers were alike. That was not traced either.
 
 ## One router's stalls
 
