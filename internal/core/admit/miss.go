@@ -14,9 +14,10 @@ const (
 	noticeMissS = missNoiseS + stoppingS
 )
 
-// ReliesOnHit reports whether a prompt that the engine has was admitted as partly cached, and will show when it has been read.
+// ReliesOnHit reports whether a prompt that the engine has was admitted with no time kept for a whole miss,
+// and will show when it has been read. A hit that was in doubt misses in ordinary traffic, and is no sign of a lost cache.
 func (t *Ticket) ReliesOnHit() bool {
-	return t.stage == prefilling && t.missS > 0 && !t.unstreamed && !t.media
+	return t.stage == prefilling && t.missS > t.riskS && !t.unstreamed && !t.media
 }
 
 // Missed reports whether a prompt seems to have missed the cache, and must leave if all are to be on time.
@@ -25,7 +26,8 @@ func (a *Account) Missed(nowS float64, t *Ticket) bool {
 	if !t.ReliesOnHit() || a.profile.Ranks > 1 || a.worker || a.foreign.requests > 0 {
 		return false
 	}
-	slowdown := float64(t.outset.slowdown) * slowdownSlack // a miss makes later measurements too high
+	// A miss makes later measurements too high, and hits make earlier ones too low.
+	slowdown := max(float64(t.outset.slowdown), 1) * slowdownSlack
 	p := pace{account: a, slowdown: slowdown, stepS: slowdown * a.observer.stepS, deliveryS: leastDeliveryS}
 	if cache := &a.prefixes.caches[t.rank]; t.proposedS >= cache.MissedS() {
 		if !p.showsMiss(nowS, t) {
@@ -50,12 +52,23 @@ func (a *Account) Missed(nowS float64, t *Ticket) bool {
 // A last resort may have been admitted for only its likely work, so it is enough to pass that with a deadline near.
 func (p pace) showsMiss(nowS float64, t *Ticket) bool {
 	a, u := p.account, &p.account.unforeseen
-	allS := p.readingS(nowS, t.outset.atS, t.outset.decodedS)
-	latestS := min(allS, p.readingS(nowS, u.readS, u.decodedAtReadS))
+	allS := p.readingS(nowS, t.outset.atS, t.outset.decodedS) - a.doubtedHitsS()
+	latestS := min(allS, p.readingS(nowS, u.readS, u.decodedAtReadS)-a.doubtedHitsS())
+	allS -= u.totalS - t.outset.unforeseenS // finished prompts may have taken that much more than they were owed
 	if allS > t.outset.aheadS-float64(t.missS)+a.laterS(t) || latestS > min(a.owed.s, a.owedThrough(t)+a.fullStepS()) {
 		return true
 	}
 	return !t.reuse.wary && t.doubtedS() > missNoiseS && latestS > a.observer.owedS && !p.survives(nowS, t, a.prefillFor(stoppingS))
+}
+
+// doubtedHitsS is what the waiting prompts would add by the misses that their admission allowed for.
+func (a *Account) doubtedHitsS() (missS float64) {
+	for t := range a.unread {
+		if t.riskS >= t.missS {
+			missS += float64(t.missS)
+		}
+	}
+	return missS
 }
 
 // owedThrough is the work of the waiting prompts, up to and including one of them.

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/profiles"
 )
 
 // sureHit commits a long turn that the gate is sure of, beside so many new answers.
@@ -20,10 +21,7 @@ func sureHit(t *testing.T, answers int) (*rig, *admit.Ticket) {
 	for range answers {
 		r.start(admit.Proposal{PromptTokens: 10}, 1)
 	}
-	ticket, refusal := r.proposal(turn(1, 62_000))
-	require.Equal(t, fleet.Admitted, refusal)
-	r.Commit(r.nowS, ticket)
-	return r, ticket
+	return r, r.commit(t, turn(1, 62_000))
 }
 
 // stepsUntilMissed gives the answers a token each stepS, and returns when the prompt has to leave, or 0 if it may stay for 2 s.
@@ -65,4 +63,47 @@ func TestAfterAMissNoOlderContextIsCountedOnUntilOneHits(t *testing.T) {
 	assert.False(t, r.fitsBeside(noticeTokens, turn(1, 62_000)))
 	r.answer(t, turn(2, 61_000), 0.1, 60_000)
 	assert.True(t, r.fitsBeside(noticeTokens, turn(1, 62_000)))
+}
+
+func (r *rig) commit(t *testing.T, proposal admit.Proposal) *admit.Ticket {
+	t.Helper()
+	ticket, refusal := r.proposal(proposal)
+	require.Equal(t, fleet.Admitted, refusal)
+	r.Commit(r.nowS, ticket)
+	return ticket
+}
+
+func TestAMissThatWasAllowedForMovesNoSureHitBehindIt(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.answer(t, turn(2, 30_000), 2.2, untold)
+	r.answer(t, turn(1, 60_000), 4.5, untold)
+	r.answer(t, turn(1, 61_000), 0.1, untold)
+	r.start(admit.Proposal{PromptTokens: 10}, 50)
+	doubted := r.commit(t, turn(2, 31_000))
+	r.answer(t, turn(1, 62_000), 0.1, 61_000) // the engine's first count makes later hits sure
+	sure := r.commit(t, turn(1, 63_000))
+	for range 13 { // the doubted prompt is read whole
+		r.nowS += readingStepS
+		r.Tokens(r.nowS, r.running[0], 1)
+		require.False(t, r.Missed(r.nowS, doubted))
+		require.False(t, r.Missed(r.nowS, sure))
+	}
+	assert.Positive(t, r.stepsUntilMissed(sure, readingStepS), "a longer wait is its own miss")
+}
+
+func TestALongPromptReadAtTheProfilesSpeedHasNotMissed(t *testing.T) {
+	r, first := sureHit(t, 0)
+	r.Abandon(r.nowS, first)
+	r.start(admit.Proposal{PromptTokens: 10}, 1)
+	profile := profiles.Larkspur(fleet.Large)
+	for range 2000 {
+		r.nowS += 0.8 * profile.DecodeS(1)
+		r.Tokens(r.nowS, r.running[0], 1)
+		r.Report(r.nowS)
+	}
+	require.Less(t, r.Report(r.nowS).Slowdown, float32(0.85))
+	prompt := r.commit(t, turn(1, 120_000))
+	r.nowS += profile.PrefillSpanS(61_000, 120_000)
+	assert.False(t, r.Missed(r.nowS, prompt))
+	assert.True(t, prompt.ReliesOnHit())
 }
