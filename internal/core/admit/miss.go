@@ -2,7 +2,7 @@ package admit
 
 // A prompt is admitted for the work that the cache leaves. If the engine has lost its cache unseen, that prompt can take seconds
 // longer, and no answer beside it has so much slack. Engines count cached tokens only as an answer ends, so the first sign is
-// time: the engine has been reading for longer than it should have. Every waiting prompt is then taken to have missed.
+// time: the engine has been reading for longer than it should have. If the hit was sure, every waiting prompt is then taken to have missed.
 // One that no longer fits leaves, and is placed again at its whole length, for which its own target has the time.
 
 const (
@@ -14,10 +14,9 @@ const (
 	noticeMissS = missNoiseS + stoppingS
 )
 
-// ReliesOnHit reports whether a prompt that the engine has was admitted with no time kept for a whole miss,
-// and will show when it has been read. A hit that was in doubt misses in ordinary traffic, and is no sign of a lost cache.
+// ReliesOnHit reports whether a prompt that the engine has was admitted as partly cached, and will show when it has been read.
 func (t *Ticket) ReliesOnHit() bool {
-	return t.stage == prefilling && t.missS > t.riskS && !t.unstreamed && !t.media
+	return t.stage == prefilling && t.missS > 0 && !t.unstreamed && !t.media
 }
 
 // Missed reports whether a prompt seems to have missed the cache, and must leave if all are to be on time.
@@ -29,15 +28,31 @@ func (a *Account) Missed(nowS float64, t *Ticket) bool {
 	// A miss makes later measurements too high, and hits make earlier ones too low.
 	slowdown := max(float64(t.outset.slowdown), 1) * slowdownSlack
 	p := pace{account: a, slowdown: slowdown, stepS: slowdown * a.observer.stepS, deliveryS: leastDeliveryS}
+	miss := a.prefillFor(float64(t.missS))
 	if cache := &a.prefixes.caches[t.rank]; t.proposedS >= cache.MissedS() {
 		if !p.showsMiss(nowS, t) {
 			return false
 		}
+		if t.riskS >= t.missS { // such hits miss in ordinary traffic too, and every deadline has allowed for that
+			a.oweMiss(t, miss)
+			return false
+		}
 		cache.Distrust(nowS)
 	}
-	miss := a.prefillFor(float64(t.missS))
 	if !p.survives(nowS, t, t.owed.plus(miss)) {
 		return true
+	}
+	a.oweMiss(t, miss)
+	return false
+}
+
+// oweMiss adds a miss to a prompt's work, and to the wait that is foreseen for the prompts behind it.
+func (a *Account) oweMiss(t *Ticket, miss prefill) {
+	for later := range a.unread {
+		if later == t {
+			break
+		}
+		later.outset.aheadS += miss.s
 	}
 	a.add(t, -1)
 	a.observer.owe(t, -1)
@@ -45,30 +60,18 @@ func (a *Account) Missed(nowS float64, t *Ticket) bool {
 	a.add(t, 1)
 	a.observer.owe(t, 1)
 	a.observer.backlogS += miss.s
-	return false
 }
 
 // showsMiss reports whether the engine has read for longer than a hit would explain, since the prompt came or since the last first token.
 // A last resort may have been admitted for only its likely work, so it is enough to pass that with a deadline near.
 func (p pace) showsMiss(nowS float64, t *Ticket) bool {
 	a, u := p.account, &p.account.unforeseen
-	allS := p.readingS(nowS, t.outset.atS, t.outset.decodedS) - a.doubtedHitsS()
-	latestS := min(allS, p.readingS(nowS, u.readS, u.decodedAtReadS)-a.doubtedHitsS())
-	allS -= u.totalS - t.outset.unforeseenS // finished prompts may have taken that much more than they were owed
+	allS := p.readingS(nowS, t.outset.atS, t.outset.decodedS)
+	latestS := min(allS, p.readingS(nowS, u.readS, u.decodedAtReadS))
 	if allS > t.outset.aheadS-float64(t.missS)+a.laterS(t) || latestS > min(a.owed.s, a.owedThrough(t)+a.fullStepS()) {
 		return true
 	}
 	return !t.reuse.wary && t.doubtedS() > missNoiseS && latestS > a.observer.owedS && !p.survives(nowS, t, a.prefillFor(stoppingS))
-}
-
-// doubtedHitsS is what the waiting prompts would add by the misses that their admission allowed for.
-func (a *Account) doubtedHitsS() (missS float64) {
-	for t := range a.unread {
-		if t.riskS >= t.missS {
-			missS += float64(t.missS)
-		}
-	}
-	return missS
 }
 
 // owedThrough is the work of the waiting prompts, up to and including one of them.

@@ -78,9 +78,14 @@ func TestAMissThatWasAllowedForMovesNoSureHitBehindIt(t *testing.T) {
 	r.answer(t, turn(2, 30_000), 2.2, untold)
 	r.answer(t, turn(1, 60_000), 4.5, untold)
 	r.answer(t, turn(1, 61_000), 0.1, untold)
+	counted := r.commit(t, turn(1, 62_000))
+	r.nowS += 0.1
+	r.Counted(counted, 62_000)
+	r.Tokens(r.nowS, counted, 1)
 	r.start(admit.Proposal{PromptTokens: 10}, 50)
 	doubted := r.commit(t, turn(2, 31_000))
-	r.answer(t, turn(1, 62_000), 0.1, 61_000) // the engine's first count makes later hits sure
+	r.Cached(r.nowS, counted, 61_000) // the engine's first count makes later hits sure
+	r.Finish(r.nowS, counted)
 	sure := r.commit(t, turn(1, 63_000))
 	for range 13 { // the doubted prompt is read whole
 		r.nowS += readingStepS
