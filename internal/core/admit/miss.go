@@ -28,17 +28,15 @@ func (a *Account) Missed(nowS float64, t *Ticket) bool {
 	// A miss makes later measurements too high, and hits make earlier ones too low.
 	slowdown := max(float64(t.outset.slowdown), 1) * slowdownSlack
 	p := pace{account: a, slowdown: slowdown, stepS: slowdown * a.observer.stepS, deliveryS: leastDeliveryS}
-	miss := a.prefillFor(float64(t.missS))
 	if cache := &a.prefixes.caches[t.rank]; t.proposedS >= cache.MissedS() {
 		if !p.showsMiss(nowS, t) {
 			return false
 		}
-		if t.riskS >= t.missS { // such hits miss in ordinary traffic too, and every deadline has allowed for that
-			a.oweMiss(t, miss)
-			return false
+		if t.riskS < t.missS { // a hit that admission doubted misses in ordinary traffic too, and says nothing of the others
+			cache.Distrust(nowS)
 		}
-		cache.Distrust(nowS)
 	}
+	miss := a.prefillFor(float64(t.missS))
 	if !p.survives(nowS, t, t.owed.plus(miss)) {
 		return true
 	}

@@ -112,3 +112,14 @@ func TestALongPromptReadAtTheProfilesSpeedHasNotMissed(t *testing.T) {
 	assert.False(t, r.Missed(r.nowS, prompt))
 	assert.True(t, prompt.ReliesOnHit())
 }
+
+func TestAMissThatWasAllowedForStaysBesideTheLeastSlackThatAdmitsIt(t *testing.T) {
+	r := newRig(plan.Open, 500)
+	r.answer(t, turn(1, 60_000), 4.5, untold)
+	r.answer(t, turn(1, 61_000), 0.1, untold)
+	r.start(admit.Proposal{PromptTokens: 10}, 1)
+	for tokens := 1; tokens < 400 && r.refusal(turn(1, 62_000)) != fleet.Admitted; tokens++ {
+		r.Tokens(r.nowS, r.running[0], 1)
+	}
+	assert.Zero(t, r.stepsUntilMissed(r.commit(t, turn(1, 62_000)), readingStepS))
+}
