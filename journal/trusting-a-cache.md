@@ -87,3 +87,37 @@ It now applies only to a last resort, and 1.8 million hits in overloads had none
 
 A fleet's request had been 0.04 s late behind a returning turn of 62,841 tokens. That run was not repeated. So small an excess does not look like an unforeseen miss, which costs seconds, and four runs of that site had none in 3,510 hits.
 [Doubted work counted twice](small-pools.md#found-on-the-way) and dense text are likelier causes. A kind's first long prompt is still judged by the density of its short ones.
+
+## A move with no fault
+
+One run of the saving fleet (a fifth of the size, seed 33) started an agent's turn of 111,895 tokens twice, 6 s apart, with no fault. The answer was whole and on time.
+So it moved before its first token: reading that context again would have broken the limit on gaps. That leaves a missed cache, a slow engine or a stall as the verdict.
+
+**Which it was is not known.** I repeated the run with every verdict printed, on the commit that it was thought to come from and on the one before.
+Both passed, with no alarm and no verdict at all, and neither gave the first run's other figures. The first run's binary had been overwritten.
+
+Reading the code showed two false alarms that ordinary traffic can raise. Each has a test that failed.
+
+1. **A hit that admission had doubted missed, and passed for a lost cache.** A sure hit behind it was then taken to have missed too, and moved. Now only a sure hit's miss discredits the cache, and a miss that stays is added to the foreseen wait of the prompts behind it.
+2. **An engine that had seemed fast was held to that speed.** [Hits do that](#hits-that-passed-for-a-fast-engine). Over some seconds of reading, the error is more than the 0.2 s allowed for noise. Now reading is never expected to beat the profile.
+
+These are sums over six runs (seeds 11 to 16) with two losses each. They show what each design costs when a cache is really lost.
+
+| Design | Late among agents | Of those, never moved | Late chats |
+|---|---|---|---|
+| Before | 12 | 0 | 78 |
+| No prompt ever moves | 68 | 68 | 228 |
+| Fix 2 alone | 9 | 0 | 90 |
+| Fix 2; only sure hits worth over 1 s move, and a last resort has no rule of its own | 11 | 4 | 269 |
+| The same, once reading has taken 1.5 times too long | 23 | 9 | 488 |
+| Fix 2; doubted hits are not watched ("Ignore the misses that admission allowed for") | 16 | 8 | 310 |
+| Fixes 1 and 2; a doubted hit never moves on its own alarm ("Owe a doubted hit whole when it misses, and never move it") | 10 | 2 | 89 |
+| **Fixes 1 and 2** | 15 | 0 | 94 |
+
+The last but one failed the test that a loss makes no bystander late. Admission allows for one doubted miss, and a loss brings several.
+
+**Time cannot prove a loss.** Text far denser than its kind, or a sure hit that was evicted after all, looks the same. Only deleting the move would rule out a second start.
+I kept it. Without it a loss makes three to five times as many requests late, and an unforeseen miss of 9 s in ordinary traffic would make its neighbours late, which fails a run too.
+A prompt that moves has given its client nothing yet.
+
+X4791 is another mechanism, in the measure of an engine's speed, and stays.
