@@ -54,7 +54,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	case limited || pay && a.f.UnheardS == 0:
 		lay := layout{Forecaster: a.f, pool: p, shape: s, roles: roles}
 		lay.divide(lay.awake())
-		result.Lanes, result.Brief = &s.terms, s.brief
+		result.Lanes, result.Brief, result.Lasting = &s.terms, s.brief, s.gathered
 	default:
 		open(p.Instances[:max(p.Uncapped(), busy)], roles)
 		l.CalmS, l.Fill = 0, 1

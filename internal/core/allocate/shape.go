@@ -25,6 +25,7 @@ type shape struct {
 	busy, uncut float64
 	terms       plan.Lanes
 	brief       *plan.Brief
+	gathered    *plan.Lasting
 	// paceS is the time a token that each lane should keep. wanted is how many typical instances that takes,
 	// fewest how many would just meet the latency targets, and counts how many it gets.
 	paceS, wanted, fewest, counts byLane[float64]

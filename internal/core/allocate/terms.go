@@ -84,6 +84,9 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		s.terms.HeavyFromS = float32(works.Quantile(1-share) * histogramUnit)
 		a.sample.choose(&s.terms)
 	}
+	if s.brief != nil && a.most[Away] > 0 && !grouped(p) && !a.OneRanking {
+		s.gathered = a.sample.gatherLasting(p, s, p.SteadyFewest(a.moves(a.deepest().uses)))
+	}
 	a.sample.chooseBatch(p, s.paceS[plan.Batch])
 }
 

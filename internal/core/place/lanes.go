@@ -21,6 +21,8 @@ type lanes struct {
 	canaries map[canaryID][]int32
 	// terms is nil where the pool spreads over its Open instances.
 	terms *plan.Lanes
+	// lasting is nil unless the longest answers have the Heavy lane to themselves.
+	lasting *plan.Lasting
 	// brief is nil unless some requests run alone on the instances that are Closed. awake lists those of them that have answers.
 	brief     *plan.Brief
 	awake     []int32
@@ -44,7 +46,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 	unsteered := p.held.Unsteered(nowS)
 	if l.plan != nil && l.plan.Numbering == p.roster.Numbering &&
 		(!unsteered || l.plan.Schedule != nil && p.held.CommandID(nowS) == "" && l.plan.Pools[pool.name].Unaided) {
-		l.terms = l.plan.Pools[pool.name].Lanes
+		l.terms, l.lasting = l.plan.Pools[pool.name].Lanes, l.plan.Pools[pool.name].Lasting
 	}
 	// This runs for every plan, so it stays out of the instances themselves.
 	var planned []plan.Role
@@ -107,6 +109,9 @@ func (l *lanes) choose(job *plan.Job, blur float64) (own, other plan.Role, solo 
 	if l.terms != nil {
 		price := l.terms.Price(job, blur)
 		lane = l.terms.Lane(&price)
+		if lane == plan.Open && l.lasting.Covers(&price) {
+			lane = plan.Heavy
+		}
 		if job.Brisk && lane != plan.Heavy && len(l.byRole[plan.Batch]) > 0 {
 			lane = plan.Batch
 		}

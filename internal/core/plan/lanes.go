@@ -131,7 +131,21 @@ func (b *Brief) Covers(p *Price) bool {
 }
 
 // WastedAloneS is how much more of an instance's time a request takes alone than packed.
-func (p *Price) WastedAloneS() float64 { return p.blur*p.BusyS - p.PackedS }
+func (p *Price) WastedAloneS() float64 { return p.LifeS() - p.PackedS }
+
+// Lasting says which of the Open lane's requests go to the Heavy lane, so that the Open instances empty sooner in a long cut.
+type Lasting struct {
+	// FromS is the least LifeS of those.
+	FromS float32
+}
+
+// Covers reports whether a request is one of them.
+func (l *Lasting) Covers(p *Price) bool {
+	return l != nil && p.LifeS() >= float64(l.FromS)
+}
+
+// LifeS is BusyS, blurred.
+func (p *Price) LifeS() float64 { return p.blur * p.BusyS }
 
 // Blur turns a number from 0 to 1 into a factor for Price.
 func Blur(draw float64) float64 {

@@ -117,6 +117,8 @@ type PoolPlan struct {
 	Lanes *Lanes `cbor:",omitempty"`
 	// Brief is nil unless the pool saves power, and has Lanes.
 	Brief *Brief `cbor:",omitempty"`
+	// Lasting is nil unless it also gathers its longest answers.
+	Lasting *Lasting `cbor:",omitempty"`
 	// Waiting is nil while nothing limits a pool that has no work that can wait.
 	Waiting *Waiting `cbor:",omitempty"`
 	// Unaided is set if the lanes go on working once plans stop. Cohorts do not.
