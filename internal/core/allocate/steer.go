@@ -2,7 +2,6 @@ package allocate
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -57,9 +56,6 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	}
 	s.Uses[Wait] = max(min(s.Uses[Wait], mostWaitInRelease(f.NowS, order)), a.Standing.Uses[Wait])
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
-	if f.NowS > order.StartS+forecast.DeadlineS {
-		a.fewest = f.FewestWith(a.moves(s.Uses), 0, numeric.BD)
-	}
 	if f.UnheardS > 0 {
 		return a.fallback(order)
 	}

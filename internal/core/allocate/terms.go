@@ -84,21 +84,7 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		s.terms.HeavyFromS = float32(works.Quantile(1-share) * histogramUnit)
 		a.sample.choose(&s.terms)
 	}
-	if s.brief != nil && a.most[Away] > 0 && numeric.HV > 0 {
-		works := a.sample.histogram(func(r *priced) (value, weight float64) {
-			if r.lane != plan.Open {
-				return 0, 0
-			}
-			return r.WorkS, r.load.WorkS(&p.Typical)
-		})
-		roomS := numeric.HV * p.SteadyFewest(a.moves(a.deepest().uses)) * p.RoomAt(s.paceS[plan.Open]).WorkS
-		if roomS < works.Total() {
-			s.paceS[plan.Heavy] = s.paceS[plan.Open]
-			s.terms.HeavyFromS = float32(works.Quantile(1-roomS/works.Total()) * histogramUnit)
-			a.sample.choose(&s.terms)
-		}
-	}
-	if numeric.LIFE > 0 && s.brief != nil && a.most[Away] > 0 && !grouped(p) && !a.OneRanking {
+	if s.brief != nil && a.most[Away] > 0 && !grouped(p) && !a.OneRanking {
 		s.gathered = a.sample.gatherLasting(p, s, p.SteadyFewest(a.moves(a.deepest().uses)))
 	}
 	a.sample.chooseBatch(p, s.paceS[plan.Batch])

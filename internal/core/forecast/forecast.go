@@ -236,23 +236,20 @@ func (f *Forecaster) spareKW(a Allocation) (kw Normal) {
 
 // Fewest packs work as tightly as latency targets allow, for the work that there will be at a horizon.
 func (f *Forecaster) Fewest(moves Moves, h Horizon) Allocation {
-	return f.FewestWith(moves, h, burstDeviations)
-}
-func (f *Forecaster) FewestWith(moves Moves, h Horizon, d float64) Allocation {
 	// Work on the awake instances takes a while to give way, so they need room further ahead than the deadline.
 	h = max(h, HorizonAt(2*DeadlineS))
 	a := Allocation{Busy: make([]int, len(f.Pools)), Moves: moves}
 	for id, p := range f.Pools {
 		if len(p.Instances) > 0 {
-			a.Busy[id] = p.fewest(&f.drains[id][h], moves, d)
+			a.Busy[id] = p.fewest(&f.drains[id][h], moves)
 		}
 	}
 	return a
 }
 
-func (p *Pool) fewest(dr *drain, moves Moves, d float64) int {
+func (p *Pool) fewest(dr *drain, moves Moves) int {
 	tokenS := p.PaceWithin(p.SteadyLoad(moves), p.PackedS())
-	needed := p.needsWithBursts(p.Coming(moves, dr.horizonS/tokenS), moves, tokenS, d)
+	needed := p.needsWithBursts(p.Coming(moves, dr.horizonS/tokenS), moves, tokenS)
 	// Gates keep memory for as long as answers will run, so that much is needed from the start.
 	kept := Room{KVTokens: p.SteadyLoad(moves).Needs(&p.Typical, tokenS).KVTokens}
 	rehomed := p.rehomed(moves, 0).PrefillS(&p.Typical)

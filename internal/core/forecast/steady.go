@@ -6,12 +6,12 @@ import "math"
 func (p *Pool) SteadyFewest(moves Moves) float64 {
 	load := p.SteadyLoad(moves)
 	tokenS := p.PaceWithin(load, p.PackedS())
-	return p.needsWithBursts(load, moves, tokenS, burstDeviations).Over(p.RoomAt(tokenS))
+	return p.needsWithBursts(load, moves, tokenS).Over(p.RoomAt(tokenS))
 }
 
 // needsWithBursts adds to a load's needs the room for its long prompts, and for prompts that come together.
-func (p *Pool) needsWithBursts(load Load, moves Moves, tokenS, deviations float64) Room {
+func (p *Pool) needsWithBursts(load Load, moves Moves, tokenS float64) Room {
 	needed := load.Needs(&p.Typical, tokenS)
-	needed.WorkS += load.StallS(&p.Typical) + p.Typical.PrefillS(deviations*math.Sqrt(p.prefillVariance(moves)))
+	needed.WorkS += load.StallS(&p.Typical) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))
 	return needed
 }

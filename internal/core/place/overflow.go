@@ -102,10 +102,6 @@ func (p *Placer) byCost(nowS float64, pool *pool, listed []*instance) [][]*insta
 			all = append(all, priced{i, capped, i.rank - float32(load)})
 		case i.canary != 0:
 			all = append(all, priced{i, otherRevision, i.rank - float32(role)})
-		case role == plan.Keeper && load == 0 && numeric.IK > 0 && p.held.CommandID(nowS) != "":
-			all = append(all, priced{i, empty, i.rank + 1})
-		case role == plan.Closed && load > 0 && isListed && numeric.IK > 1 && p.held.CommandID(nowS) != "":
-			all = append(all, priced{i, busy, float32(at) - 1000})
 		case role == plan.Open || role == plan.Heavy || role == plan.Keeper:
 			all = append(all, priced{i, staysOpen, i.rank})
 		case load > 0 && role == plan.Batch: // one long answer would keep it from emptying in a cut

@@ -130,21 +130,8 @@ func (k *keepers) choose(usable []*instance, commanded bool) (count int) {
 	if lacking > 0 {
 		order = append(order, fastest(usable, lacking)...)
 	}
-	stays := func(i *instance) bool {
-		if !commanded || numeric.SW == 0 || i.pool.Away.GoneContexts < 0.3 || i.Role != plan.Closed && i.Role != plan.Keeper || i.Foreign > 0 {
-			return false
-		}
-		return math.Sqrt(float64(i.pool.backlog(&i.Instance)))*i.pool.Profile.DecodeS(1) > 30
-	}
-	if count > 0 {
-		for _, i := range usable {
-			if i.Role == plan.Closed && i.hotTokens == 0 && stays(i) && !slices.Contains(order, i) {
-				order = append(order, i)
-			}
-		}
-	}
 	worth := func(i *instance) float64 {
-		return numeric.SW*boolShare(stays(i)) + i.hotShare() + incumbentWorth*boolShare(i.Role == plan.Keeper) - speedWorth*i.keeperPace()
+		return i.hotShare() + incumbentWorth*boolShare(i.Role == plan.Keeper) - speedWorth*i.keeperPace()
 	}
 	slices.SortStableFunc(order, func(a, b *instance) int { return cmp.Compare(worth(b), worth(a)) })
 	for rank, i := range order {
