@@ -137,3 +137,4 @@ A saving fleet's deepest step is close to all that it can cut, so a lower baseli
 | `a1084653`: also the reserve for moved answers, and grants priced for uncached contexts | The same | 3,623 to 3,639 | 886, 907, just under 900 |
 
 The changes were not measured apart. On seed 33 of the last, one answer at a receiver ran twice with no fault, 6 s apart, before the call. We suspect the move after an unforeseen cache miss, and have not traced it.
+[Gathering the longest answers](gathering-long-answers.md) later won the step back.
