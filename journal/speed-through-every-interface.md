@@ -3,7 +3,7 @@
 ## The problem
 
 `bench/relay` had measured only chat, on one repeated line of code, with engines that named no maker. The goals for 0.6.0 were nginx's CPU for streams, a third of 0.5.0's for embeddings and short requests,
-under 5 ms added to a 400 KB prompt, and under 10 ms more at a peer. **The second is missed by far,** and the third by 0.7 ms on Messages and Responses. [The manual](../docs/performance.md#relay-cost) has the figures.
+under 5 ms added to a 400 KB prompt, and under 10 ms more at a peer. **The second is missed by far.** After [a second pass](#the-second-pass), the third is missed only with separate prefill. [The manual](../docs/performance.md#relay-cost) has the figures.
 
 The benchmark now speaks every API, cuts its prompts from Go's source, and makes each answer depend on its request. Its first run found gaps that nobody had looked for:
 a 400 KB completion added 18 ms, and a batch of 64 embeddings took 23 ms of CPU against nginx's 3.6. Streams met their goal already, and a gateway's header, a waiting key and a group cost nothing that we could see.
@@ -74,3 +74,47 @@ These are median ms beyond the round trip of 70, under BBR, in three runs of 15 
 
 A profile had given zstd 6 ms, so we expected most of the gain from S2. It gains about 1, and sends 12% more bytes. The rest was BBR, which paces a burst by the largest that it has seen.
 A new link now carries 4 MiB of padding. The first large prompt on a busy link still waits about 200 ms, [as before](trust-and-the-link.md#large-prompts-over-a-long-path).
+
+## The second pass
+
+**Wake-ups are not the whole reason that short requests are dear.** At 500 a second the kernel has 38% of the samples, and Go's scheduler a third of the router's. At 3,000 a second those are 26% and a tenth.
+Yet at 2,500 a second `short` still takes 63% of 0.5.0's CPU, and `embeddings` 70%, because 0.5.0 shares its wake-ups too. With no kernel time at all, `short` would take about 46%.
+The rest is flat. At 3,000 a second, allocating and collecting are 14%, the two readings of the body 8%, and placing and admitting 5%. Most of what is left is `net/http`, TLS and CBOR.
+By the code, a request makes six writes: the proposal, its reply, the commit, the engine's call, the final piece and the response. Each waits for the one before, so none can be joined. Embeddings made a seventh, which is gone.
+
+These ran side by side, on a machine whose speed changed by up to twice between rounds.
+
+| Change | Load | Gain in each round | |
+|---|---|---|---|
+| No credit for a final piece, and no copy of it | `embeddings` | 55, 103, 112 µs of 1,200 to 1,600 | Kept |
+| A gate grows each stream's stack in one step | `short` | 59, 134, 131 µs of 1,300 to 2,100 | Kept. [On long answers](waking-up.md#not-taken) it had been lost in the noise |
+| Instead, eight goroutines wait for the next stream | `short` | 52, 100, 130 µs | No better, and it needs shared state |
+| No goroutine to put a connection back in the lobby, as a bound | `short` | -12, -24, 20 µs | Nothing |
+| One thread for the router | `short`, 200 a second | about 150 µs of 1,000 | That is 0.03 cores, and one long prompt would hold up every stream |
+| A translation's long strings are compared with the original's, and not decoded again | `agent+messages` | 0.7, 1.1, 0.7 ms of the router's 9 to 11 | Kept. Every byte is compared, so a translator's mistake cannot pass unseen |
+| The decoder of strings steps by a constant | 380 KB of source, alone | 0.10 to 0.12 ms of 0.35 | Kept. It is too small to see in `bench/relay` |
+| A metrics page is read into a buffer of its size, and lines are ruled out by one byte | A scrape, alone | See below | Kept |
+
+We did not try to let the link's reader send the commit. That would spare one of the router's two hand-offs, but would move the decision that accepts a request onto a goroutine that must never wait.
+
+**Metrics.** vLLM 0.10.2's own logger gives a page of 45 KB for one rank, and 595 KB for sixteen. A scrape took 0.12 and 1.0 ms at the median, with its server, and now takes 0.07 and 0.5.
+The slowest runs took 0.12 and 1.7 before, and 0.14 and 1.3 after. Once a second, that is no gap. The stand-ins' page had one line, and is now of that size.
+
+**Streams** took 0.79 of nginx's CPU on four cores, with that page. The profile had nothing new to remove: a third of the router is the kernel's writes to clients. We changed nothing for them.
+
+**Features.** Side by side, `short` took 0.90 to 1.05 ms, 0.89 to 1.06 for a gateway's tenant, and 0.87 to 1.05 for a key that may wait, though none had to. A caller's key took 1.10 to 1.35, and 0.4 to 0.5 more at the controller. It added about 2 ms to the answer.
+
+**Separate prefill** gave a 400 KB prompt its first token in 11.4 (11.3–12.2) ms, against 5.9 (5.7–6.3) with no workers and 1.8 (1.7–1.8) with no relay. It took 14.1 ms of CPU, against 9.1.
+The prompt crosses a link three times, and two engines read it. We left that, since a real worker takes seconds over such a prompt.
+Our first runs gave 70 ms and then 5, and both were the stand-in's fault. It counted the whole body, so gates rightly gave up each handover. Then it counted one message, so gates learned that the prompts were short, and kept them.
+
+**The 200 ms at a peer is BBR's, and not the first prompt's.** Sampled with `ss`, a busy link's window fell from over 2,000 packets to 4, with both gains at 1, for over 200 ms. That is BBR's measuring of the path, at most once in 10 s.
+It holds up whatever is sent then. In three runs of 100 prompts each, side by side:
+
+| ms beyond the round trip | First | Median | Worst |
+|---|---|---|---|
+| BBR | 7.0, 7.6, 7.0 | 6.9, 7.2, 7.3 | 152, 187, 34 |
+| Reno | 11.5, 14.2, 7.9 | 5.3, 4.1, 4.1 | 12, 14, 11 |
+
+A router could choose another algorithm for its own sockets. But an operator picks BBR for a path that loses packets, where Reno would do worse, so we leave the host's choice alone. CUBIC was not run.
+In one more BBR run, on cores that were also running tests, 9 forwards came home. We did not find whether the pause or the CPU caused that.
