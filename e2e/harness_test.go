@@ -26,6 +26,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/testlock"
 )
 
 const (
@@ -40,7 +41,7 @@ func TestMain(m *testing.M) {
 		os.Exit(cli.Run(os.Args[1:]))
 	}
 	os.Setenv(asEbbgate, "1")
-	m.Run()
+	testlock.Run(m)
 }
 
 var turns = make(chan struct{}, max(2, runtime.NumCPU()/4))

@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/testlock"
 )
 
 // Class is what a site's clients give as their model.
@@ -26,7 +27,7 @@ func Main(m *testing.M) {
 		os.Exit(cli.Run(os.Args[1:]))
 	}
 	os.Setenv(asEbbgate, "1")
-	m.Run()
+	testlock.Run(m)
 }
 
 // Site is a controller, a router, and a gate for each engine, all real processes. It has no meter.

@@ -26,11 +26,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+	"github.com/ebbgate/ebbgate/internal/testlock"
 )
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // small fleets have heaps so small that collecting them would take a fifth of the time
-	os.Exit(m.Run())
+	os.Exit(testlock.Run(m))
 }
 
 // playWithin plays a scenario whole, on as large a fleet as so many requests buy, from a fiftieth to a tenth of its own.

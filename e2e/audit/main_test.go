@@ -1,0 +1,9 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/ebbgate/ebbgate/internal/testlock"
+)
+
+func TestMain(m *testing.M) { testlock.Run(m) }
