@@ -220,7 +220,7 @@ func runFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetRepo
 	if runtime.GOOS != "linux" {
 		t.Skip("network faults need all of 127.0.0.0/8")
 	}
-	takeTurn(t)
+	takeLargeTurn(t) // to routers that wait for a core, every link looks delayed, so they send nothing away
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(`
 fleet: {large: 8, small: 1, routers: 2, machines: 1}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ebbgate/ebbgate/internal/cli"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -44,17 +45,32 @@ func TestMain(m *testing.M) {
 	testlock.Run(m)
 }
 
-var turns = make(chan struct{}, max(2, runtime.NumCPU()/4))
+var turns = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/4)))
 
 // takeTurn lets the test run beside a few others. startCluster and runDrill call it.
 func takeTurn(t *testing.T) {
+	t.Helper()
+	takeTurns(t, 1)
+}
+
+// takeLargeTurn is for a test that needs a core to itself. With under four cores it runs alone.
+func takeLargeTurn(t *testing.T) {
+	t.Helper()
+	count := int64(1)
+	if runtime.GOMAXPROCS(0) < 4 {
+		count = 2
+	}
+	takeTurns(t, count)
+}
+
+func takeTurns(t *testing.T, count int64) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts processes")
 	}
 	t.Parallel()
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
+	require.NoError(t, turns.Acquire(t.Context(), count))
+	t.Cleanup(func() { turns.Release(count) })
 	watchStalls(t)
 }
 
