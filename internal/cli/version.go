@@ -13,18 +13,18 @@ const releaseNumber = "0.6.0"
 
 // version also gives the commit, if Go stamped one into the binary.
 func version() string {
-	commit := ""
+	var commit, modified string
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
 			switch {
 			case setting.Key == "vcs.revision":
-				commit += fmt.Sprintf("commit %.12s, ", setting.Value)
+				commit = fmt.Sprintf("commit %.12s, ", setting.Value)
 			case setting.Key == "vcs.modified" && setting.Value == "true":
-				commit += "modified, "
+				modified = "modified, "
 			}
 		}
 	}
-	return fmt.Sprintf("%s (%s%s, %s/%s)", releaseNumber, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s (%s%s, %s/%s)", releaseNumber, commit+modified, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersion() *cobra.Command {
