@@ -63,6 +63,7 @@ Nobody was late or refused. Other commits came between each pair, and seed 31 wa
 ## What is left
 
 - Where the longest answers cannot be told from the rest, as behind a reseller, there is nothing to gather.
-- Latency against the allowances was not measured with this lane. The loop that trims the Open lane's pace trims it too.
-- The offer is still under 420, and the built-in `fleet/save` was not run again.
+- Latency was compared with and without the lane, but not with spreading. On seed 33, before any call, one site drew 1,200.2 kW for 1,200.1. Its large pool's median and long median were the same, and each pool's p99 was 2% higher.
+- The offer is still under 420.
+- The built-in `fleet/save` misses all three steps on seed 31, with 398 / 651 / 870 and 215 on offer. That run also has later changes to grants, and we have no run of the same code without the lane.
 - About 10 keepers stay awake for 14 answers, which is now the largest waste.
