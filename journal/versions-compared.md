@@ -65,3 +65,21 @@ Nothing was lost, and a gain of 0.3% is within chance.
 | nginx, in the same runs | 13.8, 13.9, 14.1 | 11.0, 13.8, 14.1 |
 | `embeddings`, 8 machines at 500 | 3.06, 2.66, 2.64 | 2.25, 2.38, 1.97 |
 | `short`, the same | 3.17, 3.00, 2.76 | 2.08, 2.03, 1.82 |
+
+## 0.6.0 against the first version
+
+0.0.1 (`584faa1`) and `31cb6826` alternated three times on an idle 32-core AMD EPYC. Each version's own simulator and scorer were used, which is a weaker comparison than one scorer for both.
+The virtual drills ask for an impossible cut on seeds 301 to 309, and give `supported_kw`. The real one is Larkspur's peak at a tenth, as above, on 18 cores.
+
+| | 0.0.1 | `31cb6826` |
+|---|---|---|
+| The production mix at 0.3 of the size, firm kW | 72 (66 to 77) | 373 (364 to 380) |
+| Of those nine, runs that broke a promise | 2 | 0 |
+| `larkspur-peak` at full size, firm kW | 1,731 (1,714 to 1,749) | 1,686 (1,637 to 1,760) |
+| Real processes: t90 for 120 kW, s | 10.1, 10.5, 10.1 | 4.8, 5.7, 6.2 |
+| Flexible work moved | 46%, 47%, 44% | 12%, 0, 0 |
+| Large pool's median first token before the cut, ms | 86, 84, 87 | 129, 131, 140 |
+| The whole drill's CPU-seconds | 1,247, 1,255, 1,226 | 1,116, 1,044, 1,124 |
+
+Nobody was late or refused in any run. On real tenants' traffic the cut is five times the first version's.
+On plain chat in virtual time it is **2.6% less**. The real drills of 0.0.1 ran with its defaults, and its latencies there are those of spreading.
