@@ -79,7 +79,7 @@ The bound takes all of a guest's power to come at once. For long answers it buil
 
 The misses that are left look like those of the first row, which has no receiver: bursts of a few seconds at the sender (X6305). Their cause was not traced.
 
-When a site lost all its peers with about 500 answers away, one first token was 0.65 s late on one seed of 18, and on none before. The numbers of moved answers were alike. That was not traced either.
+When a site lost all its peers with about 500 answers away, one first token was 0.65 s late on one seed of 18, and on none before. The numbers of moved answers were alike. That proved to be [an older fault](taking-work-back.md#a-long-prompt-came-home-last).
 
 ## One router's stalls
 

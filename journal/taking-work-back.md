@@ -229,6 +229,14 @@ Two were the lab's own errors. The needless waits after a restart were scored ag
 **A third time, the share that passes has not moved,** and with agents more are late. Most of that rise is [the bound on moved answers](enforcing-a-lease.md#moved-answers).
 F4 needs a record of power that outlives the whole site, which nothing keeps.
 
+## A long prompt came home last
+
+A change to grants, which had nothing to do with it, made one first token 0.65 s late in `TestAnswersOfUnevenLengthsAllComeBackInTime`. It was a prompt of 14,000 tokens, forwarded 0.16 s after the links had been cut.
+A forward waited for its verdict for a quarter of its first token's time, and took no notice of the link's silence. So the longer the prompt, the later it came home. This one came after 1.1 s, when 470 moved answers had filled every instance.
+
+A forward now has the same patience with a silent link as a stream with that context. On 24 new seeds of that scenario, late requests went from 1 to 0, and refusals from 282 to 288. So few events show little; the trace is the evidence.
+A shorter time for the verdict would also have done, and was not built: long conversations need that time to wait for their caches at the peer.
+
 ## The rules in detail, as of 0.6.0
 
 | If | Then |

@@ -43,9 +43,12 @@ type Need struct {
 	handed bool
 }
 
-// Need is for the stream just begun.
+// Need is for the stream just begun, or for the Forward whose verdict is awaited.
 func (r *Request) Need() Need {
 	need := r.needOn(r.Source.Model)
+	if r.State == Forwarding {
+		need.profile = r.router.profileOf(r.Class.Pools[0])
+	}
 	need.overloaded = r.candidate.Overloaded
 	return need
 }

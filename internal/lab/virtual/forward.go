@@ -22,6 +22,7 @@ func (c *call) forward() {
 	l.streams++
 	stream := l.streams
 	c.away, l.away[stream] = forwarded{link: l, stream: stream}, c
+	c.need, c.flowing = c.Need(), false
 	sent := parcel{stream: stream, forward: c.Forward, arrival: r.arrival, seen: r.Request, router: c.router.index}
 	if c.router.cutOff == 0 {
 		l.send(func(there *peerLink, _ float64) { there.host(&sent) })
@@ -144,7 +145,8 @@ func (c *call) outwaited(silentS float64) bool {
 	if c.flowing {
 		contextTokens = c.client.PromptTokens + c.client.Tokens
 	}
-	return c.State == attempt.Streaming && silentS > c.need.PeerSilenceS(c.client.world.nowS-silentS, contextTokens)
+	waits := c.State == attempt.Streaming || c.State == attempt.Forwarding
+	return waits && silentS > c.need.PeerSilenceS(c.client.world.nowS-silentS, contextTokens)
 }
 
 func (l *peerLink) failAway(lost func(*call) bool, cause fleet.Cause) {

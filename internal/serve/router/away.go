@@ -30,7 +30,8 @@ func (a *away) close() {
 // forward sends the request to the peer that was chosen, and waits for its verdict.
 func (c *call) forward() func(nowS float64) {
 	rt, site := c.rt, c.Site()
-	rt.decide(func(float64) { c.away.link = rt.takeLink(site) })
+	var need attempt.Need
+	rt.decide(func(float64) { c.away.link, need = rt.takeLink(site), c.Need() })
 	ctx, cancel := rt.Strain.WithTimeout(c.ctx, c.Wait.MostS)
 	defer cancel()
 	if link := c.away.link; link != nil {
@@ -44,6 +45,8 @@ func (c *call) forward() func(nowS float64) {
 	if !c.request.Stream { // the answer comes in one piece, which should not wait a round trip for each window
 		stream.Widen()
 	}
+	// A long prompt may wait long for its verdict. From a silent link it must still come home before shorter answers fill the room.
+	stream.SetPatience(func(silentS float64) float64 { return need.PeerSilenceS(rt.Clock.NowS()-silentS, 0) })
 	keep := context.AfterFunc(ctx, stream.Close)
 	err := stream.Forward(c.forwardMessage())
 	if err == nil {
