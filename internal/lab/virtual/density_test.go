@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -87,11 +86,29 @@ func playNewKey(t *testing.T, shortPrompts, longPrompts int) *score.Report {
 
 func TestANewKeysFirstTenantDoesNotBoundTheLongPromptsOfItsNext(t *testing.T) {
 	t.Parallel()
-	late := 0
 	for shortPrompts := 20; shortPrompts <= 140; shortPrompts += 10 {
 		requests := playNewKey(t, shortPrompts, 8).Requests
-		late += requests.Late
+		assert.Zero(t, requests.Late, "after %d prompts", shortPrompts)
 		assert.Equal(t, shortPrompts+8, requests.Completed)
 	}
-	knownbug.Expect(t, "X6304", func(t knownbug.T) { assert.Zero(t, late) })
+}
+
+func TestANewTenantsLongPromptsUnderAWellKnownKeyMakeNobodyLate(t *testing.T) {
+	t.Parallel()
+	const longPrompts = 12
+	for seed := range uint64(3) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		trace, sent := []byte("at_s,class,prompt_tokens,output_tokens,key,prompt_bytes\n"), 0
+		for atS := 0.0; atS < 35; atS += random.ExpFloat64() / 75 {
+			tokens, bytesPerToken := 300+random.IntN(1300), 4.5
+			if sent < longPrompts && atS > 30+0.1*float64(sent) {
+				tokens, bytesPerToken, sent = 4000+random.IntN(50_000), 2.5, sent+1
+			}
+			trace = fmt.Appendf(trace, "%.4f,large,%d,%d,shop,%.0f\n", atS, tokens, 200+random.IntN(600), bytesPerToken*float64(tokens))
+		}
+		requests := playTrace(t, "fleet: {large: 30, small: 4, routers: 3, machines: 30}\nduration_s: 35\n", trace).Requests
+		assert.Zero(t, requests.Late, "seed %d", seed)
+		assert.Zero(t, requests.RefusedNeedlessly, "seed %d", seed)
+		assert.Less(t, requests.Refused, longPrompts/2, "seed %d", seed)
+	}
 }
