@@ -37,7 +37,6 @@ It now has a row for each effect, under the question that a reader brings. These
 | F4 | A site that is called while it has no power takes its baseline from after its restart, so status understates its cut | `TestASiteThatIsCalledWhileItHasNoPowerKeepsTheBaselineOfTheCall` |
 | F5 | A link between sites that loses too few packets for its pings to show can make some requests late before it is taken out of use | `TestALinkThatLosesFewPacketsMakesNobodyLate` |
 | F6 | An uncached prompt of tens of thousands of tokens needs a nearly empty instance. A site with guests on all of those can refuse such a prompt of its own | `TestLongContextsComeBackToTheCachesThatTheyLeft` |
-| X6304 | Under a key that tenants share, a long prompt of denser text than the key has yet sent can make an answer beside it up to 1.2 s late. With resold traffic that happens in about one cold start of 55 | `TestANewKeysFirstTenantDoesNotBoundTheLongPromptsOfItsNext` |
 | X6301 | In a surge of guests, a receiver with four large instances sends about 7% of its own flexible requests to the small model | `TestASmallReceiverDowngradesNobodyForASurgeOfGuests` |
 | T3 | An overload refuses a few requests beside room: as it begins on a small pool, in about one run in 30, or when prompts vary widely in bytes a token. The latter also makes a few late | `TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom`, `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` |
 | T3 | If traffic surges just as answers with no `max_tokens` turn longer, even by half, many requests are refused beside room until the first of those end | `TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom` |

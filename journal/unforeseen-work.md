@@ -74,7 +74,7 @@ A long prompt of a varied kind got the allowance back, but only from the kind's 
 We traced six prompts that put an answer behind its gate's deadlines. Each had 30,000 to 116,000 tokens, and a kind that had seen 11 to 50 prompts. In the worst, 11 prompts gave a bound of 56,138 tokens,
 the engine counted 84,090, and an answer beside it was 1.19 s late.
 
-**The fix below does not ship yet (X6304).** It is the commit "Allow for dense text in a young kind's long, unseen prompts". It adds a third case to the rule for dense text, where one rule for when a kind's bound can be trusted is wanted, and it fails a test that is described below.
+**The fix below lost to [one rule](#one-rule-for-dense-text).** It is the commit "Allow for dense text in a young kind's long, unseen prompts". It adds a third case to the rule for dense text, where one rule for when a kind's bound can be trusted is wanted, and it fails a test that is described below.
 
 In it, a kind is young until it has sent 150 prompts, of the 200 that it remembers. Its long prompts keep a stranger's allowance, except as a last resort.
 
@@ -105,8 +105,53 @@ The figures above predate that. With it, 67 seeds chosen for their late requests
 The rule moves the test of an offer that rests on a limited receiver, whose least cut must be 0.9 of the offer. On seed 3 that went from 0.93 to 0.83.
 Over 18 seeds its mean went from 0.95 to 0.94, and four were already under 0.9. We have not traced whether that is chance.
 
-Prompts under the threshold can still pass their bound. So can a new tenant's under a key whose text has long been alike: eight such prompts after 300 others made 2 answers late. Only the rule that costs goodput covers that.
+Prompts under the threshold can still pass their bound. So can a new tenant's under a key whose text has long been alike: eight such prompts after 300 others made 2 answers late. Of these rules, only the one that costs goodput covers that.
 A kind that sends under a prompt in 2 s never stops being young.
+
+## One rule for dense text
+
+By then three rules widened a prompt's bound: for guests, for varied kinds and for kept contexts. Each guessed when a kind's record could not be trusted. But no record says who will use a key next.
+Now the gate gives **all text that its engine has not counted** the time for 2 bytes a token, less 0.15 s, which is the margin that deadlines keep anyway. So a short prompt's bound does not change.
+
+The first wide rule doubled goodput's refusals, and this one does not. The likely reason is that routers judged length by the whole prompt, so each short turn of a long conversation was doubled. The gate knows what is new.
+
+These seeds played no part in the choice, except in the first row, whose runs were picked because they had failed.
+
+| | Three rules | One |
+|---|---|---|
+| Late in 17 resold cold starts at 0.2 that had any | 20 | 0 |
+| Late in 150 cold starts, seeds 2001 to 2150, which include four of those | 4 | 0 |
+| A new tenant's 12 dense prompts under a well-known key, on 30 instances at 75 requests a second, 12 seeds: late, refused | 58, 1 | 0, 3 |
+| The same pool with 711 prompts of 4,000 to 60,000 tokens that are no denser than the rest: refused, and beside room | 0, 0 | **39**, 0 |
+| That at 30 requests a second, 6 seeds | 0, 0 | 0, 0 |
+| Refused by `bench/goodput --virtual` at rate 10, seeds 21 to 26. Rate 9 has none | 1,123 | 1,056 |
+| Its median share missed there, and the worst | 0.89%, 1.81% | **1.01%**, 1.35% |
+| Production mix at 0.2, mean kW under an impossible command, seeds 61 to 63 | 258.5, 259.9, 259.9 | 257.6, 258.7, 256.4 |
+| Three of the fleet's sites at 0.05, seed 61: kW at 10 s, plain and resold. Nobody is late or refused | 97, 67 | 98, 67 |
+
+So a busy pool refuses more beside long prompts, and the cut is 0.7% less. Goodput's median lies on its 1% line: on these seeds the benchmark prints 9 in place of 10, and on seeds 1 to 3 it prints 10.
+
+The choice was made on three other seeds. These variants gave memory the allowance too, and were switches in one uncommitted build.
+
+| Prompt work left to the margins | New tenant: late | Ordinary long prompts: refused | A surge of uneven density: late |
+|---|---|---|---|
+| Three rules | 20 | 0 | 14 |
+| 0.08 s | 0 | 14 | 6 |
+| 0.15 s | 0 | 10 | 2 |
+| 0.3 s | 0 | 8 | 17 |
+| 0.15 s, and 0.6 s for a last resort | 0 | 10 | 4 |
+| 0.15 s, and no allowance for a last resort | 11 | 0 | 4 |
+| 0.15 s, and three times its kind's spread for a last resort | 11 | 0 | 2 |
+| **0.15 s, for time alone** | 0 | 10 | 15 |
+
+Every variant that refused nobody made somebody late, since the two sorts of prompt look alike until they are counted. We chose the refusals.
+Memory keeps the kind's bound, because a request that is not streamed is counted only at its end, and would hold twice its memory until then. That is an argument, and was not measured.
+
+The surge (T3) is not fixed. Over eight seeds it had 32 late before and has 28; with the allowance for memory too it had 13. Its kind's bound is already about 2 bytes a token.
+Each case that we traced followed a last resort, which chances up to 0.6 s of each prompt's bound.
+
+The rule moves two fault tests, which miss about as often without it. Random faults on groups break a promise on 3 seeds of 60 before, and 2 after.
+A site that is cut off with answers of uneven lengths has a late request on 1 seed of 24 before, and 2 of 21 after.
 
 ## What is left
 
