@@ -17,6 +17,9 @@ const (
 	// Only unusedShare of that is granted before guests use it. The rest is for what their price leaves out: they add noise,
 	// which widens the site's margins, and their keepers are not packed.
 	unusedShare = 0.7
+	// Contexts cause that noise and the step in power, since other guests share instances that are awake. So power is held back in
+	// proportion to their rereading, and in full from fullRereading. That figure is fitted to drills, and not derived.
+	fullRereading = 1.5
 	// No mean over limitWindowS may pass a limit.
 	limitWindowS = 10
 	// Packing begins packLagS after guests arrive, once reports have shown their power.
@@ -41,14 +44,16 @@ func (o *opening) follow(nowS, kw float64) float64 {
 }
 
 // grantKW is the power that all guests together may draw, when those that are here are priced at presentKW.
-func (a *Allocator) grantKW(presentKW float64, order *plan.Order) float64 {
+// rereading is the power for reading the asked work's contexts again, over that for the rest of the work.
+func (a *Allocator) grantKW(presentKW, rereading float64, order *plan.Order) float64 {
 	spareKW := a.spareKW(order)
 	if math.IsInf(spareKW, 1) {
 		return spareKW
 	}
 	lastingKW := guestPowerShare * max(presentKW+spareKW, 0)
 	atOnceKW := min(guestPowerShare*(presentKW+unusedShare*spareKW), presentKW+a.suddenKW(order))
-	return min(lastingKW, a.opening.follow(a.f.NowS, max(atOnceKW, 0)))
+	atOnceKW = min(a.opening.follow(a.f.NowS, max(atOnceKW, 0)), lastingKW)
+	return numeric.Between(lastingKW, atOnceKW, min(rereading/fullRereading, 1))
 }
 
 // suddenKW is the largest step in load that keeps every limit on the site, while packing makes room for it.

@@ -50,7 +50,7 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 		return rooms
 	}
 	gainKW := a.f.Site.SettledGain / 1000
-	presentKW, askedKW, sizes := 0.0, 0.0, make([]float64, len(rooms))
+	presentKW, askedKW, cachedKW, sizes := 0.0, 0.0, 0.0, make([]float64, len(rooms))
 	for id, p := range a.f.Pools {
 		if len(p.Instances) == 0 {
 			continue
@@ -59,8 +59,10 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 		rooms[id], sizes[id] = max(guestShare*float64(p.Uncapped())-own, 0), p.InstancesFor(asked[id], p.PackedS())
 		presentKW += gainKW * (guestsW(p, present[id]) + guestsW(p, p.Away.KeptGuests))
 		askedKW += gainKW * guestsW(p, asked[id])
+		cachedW, _ := packedW(p, asked[id])
+		cachedKW += gainKW * cachedW
 	}
-	times := numeric.Ratio(a.grantKW(presentKW, order), askedKW)
+	times := numeric.Ratio(a.grantKW(presentKW, numeric.Ratio(askedKW-cachedKW, cachedKW), order), askedKW)
 	kept := 1 - max(a.Standing.Uses[Guests], a.Steering.Uses[Guests])
 	for id, size := range sizes {
 		if size > 0 {
