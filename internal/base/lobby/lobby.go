@@ -215,6 +215,6 @@ func Vouch(request context.Context) {
 	g, found := request.Value(guestKey{}).(*Guest)
 	if found {
 		g.restartWait(1)
-		g.restartWait(-1)
+		context.AfterFunc(request, func() { g.restartWait(-1) })
 	}
 }

@@ -209,7 +209,7 @@ func (l *link) readFrame(reader *bufio.Reader) error {
 	s := l.streams[id]
 	if op == opOpen && s == nil && l.handle != nil && !l.closed {
 		l.owes = true
-		dispatch(l.newStream(id))
+		go l.serve(l.newStream(id))
 	} else if op == opClose {
 		delete(l.streams, id)
 	}
@@ -263,28 +263,6 @@ func (l *link) next(reader *bufio.Reader, count int) ([]byte, error) {
 		_, err = reader.Discard(count)
 	}
 	return data, err
-}
-
-// A few goroutines stay for the next stream, with the stacks that they have grown.
-const mostIdleHandlers = 8
-
-var (
-	opened       = make(chan *Stream)
-	idleHandlers atomic.Int32
-)
-
-func dispatch(s *Stream) {
-	select {
-	case opened <- s:
-	default:
-		go func() {
-			defer idleHandlers.Add(-1)
-			for s.link.serve(s); idleHandlers.Add(1) <= mostIdleHandlers; s.link.serve(s) {
-				s = <-opened
-				idleHandlers.Add(-1)
-			}
-		}()
-	}
 }
 
 func (l *link) serve(s *Stream) {
