@@ -26,6 +26,31 @@ type Feed struct {
 	Meter       Meter                  `yaml:"meter,omitempty"`
 }
 
+// writtenLimit is the limit_kw of a site or a feed, before it is read as a number.
+type writtenLimit struct {
+	LimitKW yaml.Node            `yaml:"limit_kw"`
+	Feeds   []writtenLimit       `yaml:"feeds"`
+	Rest    map[string]yaml.Node `yaml:",inline"`
+}
+
+// UnmarshalYAML refuses a limit_kw with no value, as a template's missing variable leaves it. That would lift the ceiling.
+func (c *Config) UnmarshalYAML(decode func(any) error) error {
+	type fields Config
+	if err := decode((*fields)(c)); err != nil {
+		return err
+	}
+	var site writtenLimit
+	if err := decode(&site); err != nil {
+		return err
+	}
+	for _, each := range append(site.Feeds, site) {
+		if each.LimitKW.Tag == "!!null" {
+			return fmt.Errorf("line %d: limit_kw has no value: give a number, or remove it to have no ceiling", each.LimitKW.Line)
+		}
+	}
+	return nil
+}
+
 // LabelValues are those that a label may have.
 type LabelValues []string
 

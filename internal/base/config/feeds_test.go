@@ -1,10 +1,13 @@
 package config_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
 )
 
 func TestAFeedHasTheMachinesWithAllOfItsLabels(t *testing.T) {
@@ -34,4 +37,19 @@ func TestBadLabelsAndLimitsAreNamed(t *testing.T) {
 		_, err := readWith(text)
 		assert.ErrorContains(t, err, want, text)
 	}
+}
+
+func TestALimitWithNoValueIsRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"format: 1\nlimit_kw:\n":               "line 2: limit_kw has no value",
+		"feeds:\n  - name: a\n    limit_kw:\n": "line 3: limit_kw has no value",
+	} {
+		_, err := config.Read("ebbgate.yaml", strings.NewReader(text))
+		assert.ErrorContains(t, err, want)
+	}
+}
+
+func TestAMeterThatIsOnlyAURLIsToldWhatItLacks(t *testing.T) {
+	_, err := config.Read("ebbgate.yaml", strings.NewReader("meter: http://meter/power\n"))
+	assert.ErrorContains(t, err, "line 1: expected keys and values")
 }

@@ -79,7 +79,7 @@ var rewordings = []struct {
 		"expected a number, without quotes or unit, and not `$1`",
 	},
 	{regexp.MustCompile(`cannot unmarshal .* into \[\].*`), "expected a list, such as [a, b]"},
-	{regexp.MustCompile(`cannot unmarshal .* into map\[.*`), "expected keys and values, such as {a: b}"},
+	{regexp.MustCompile(`cannot unmarshal .* into (?:map\[|config\.(?:Meter|Grid|Site|Feed)$).*`), "expected keys and values, such as {a: b}"},
 }
 
 func explain(err error, text []byte) error {
