@@ -69,6 +69,7 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 	t.Parallel()
 	const limitKW = 62 // the receiver draws 59
 	var offersKW, offersAloneKW float64
+	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 8, Of: 72})
 	for _, seed := range []int{1, 2, 3, 4, 14, 15} { // on the last three, a grant of all the spare power is taken back
 		offerKW, aloneKW, called := callWholeOffer(t, seed, limitKW)
 		offersKW, offersAloneKW = offersKW+offerKW, offersAloneKW+aloneKW
@@ -81,6 +82,10 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 			}
 			leastKW = min(leastKW, cutKW)
 		}
+		for _, site := range report.Sites[:2] {
+			notFirm.Count(!site.Report.Commands[0].Firm, fmt.Sprint("seed ", seed))
+		}
+		assert.Greater(t, offerKW, aloneKW, "seed %d", seed)
 		assert.Greater(t, leastKW, 0.9*offerKW, "seed %d", seed)
 		assert.Less(t, report.Sites[2].Report.Ceilings[0].HighestKW, 1.01*limitKW, "seed %d", seed)
 	}
@@ -91,7 +96,7 @@ func TestTheOfferOfASmallSiteWithLongConversationsIsFirm(t *testing.T) {
 	t.Parallel()
 	const limitKW = 40 // the receiver has nothing to grant
 	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 20, Of: 60})
-	for seed := 1; seed <= 5; seed++ {
+	for seed := 1; seed <= 15; seed++ {
 		_, _, called := callWholeOffer(t, seed, limitKW)
 		for _, site := range playFleet(t, called, "", virtual.Options{}).Sites[:2] {
 			notFirm.Count(!site.Report.Commands[0].Firm, fmt.Sprint("seed ", seed))
