@@ -49,6 +49,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [pricing-a-grant](pricing-a-grant.md): why a limited receiver withdrew its grants, and why a small one still downgrades.
 - [leaving-a-lost-site](leaving-a-lost-site.md): the real client was slower than drills assumed, and a dark site's last baseline would overstate its cut.
 - [trimming-a-cut](trimming-a-cut.md): where a hold's noise comes from, and the one lever that is fast enough.
+- [gathering-long-answers](gathering-long-answers.md): what stays awake five minutes into a saving site's cut, and why tighter packing did not help.
+- [fleet-faults-by-promise](fleet-faults-by-promise.md): random fault schedules, sorted by the promise that each breaks.
 - [guests-and-caches](guests-and-caches.md): why receivers' hits fall, and a saving site's offer and depth.
 - [forwarding-a-request](forwarding-a-request.md): one round trip, never twice without a fault, and what silence and lost packets taught.
 - [sending-work-away](sending-work-away.md): the lever, flows that stay whole, and what the fleet reaches.
@@ -169,6 +171,9 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [checking-the-power-side](checking-the-power-side.md): commands, status and limits under faults, and which changed tests had become less strict.
 - [checking-answers-on-vllm](checking-answers-on-vllm.md): more parsers, two moves in a row, and what a move cannot keep.
 - [checking-the-keys](checking-the-keys.md): records of the key table and the handle under faults.
+- [checking-the-release](checking-the-release.md): all features together on real processes; a quiet site that kept no feed's ceiling, and a job that stopped waiting.
+- [upgrading-to-0.6](upgrading-to-0.6.md): every release's files, the upgrade and the way back, and the manual as a new user meets it.
+- [tests-on-two-cores](tests-on-two-cores.md): why the heaviest test packages take turns on a small machine.
 - [checking-the-fleet](checking-the-fleet.md): 18 records of three real sites under faults, five fixes, and one that gained nothing.
 - [checking-kubernetes](checking-kubernetes.md): an independent check of the chart, canaries and the gateway.
 - [checking-separate-prefill](checking-separate-prefill.md): seven records under faults and comparisons on real vLLM, which found nine faults.

@@ -101,3 +101,12 @@ A router with under about 100 keys a second gains little, since it seldom has a 
 
 The sums differ by less than the noise, and one run of three is over the goal of 15%. The controller's own part is clear: 2.7 to 2.8 µs a token became 1.9 to 2.1, where no key costs 0.7.
 At 2,500 keys a second the change gains nothing, since entries were full already. Those answers have only 20 tokens, and a key adds 30 to 40% to their CPU with the controllers.
+
+## The rules in detail, as of 0.6.0
+
+Three controllers and the load shared three cores and one disk, whose sync took 0.2 ms. Times are in ms, for each run.
+
+| Keys a second | A claim's median | Its p99 | A command's longest | Leader's cores |
+|---|---|---|---|---|
+| 2,500 | 3.1, 3.4, 3.6 | 12, 12, 13 | 22 | 0.6 |
+| 25,000, for 170 s | 10, 14 | 113, 209 | 190 | 0.65 |

@@ -64,7 +64,7 @@ The first bound on the step had no memory. Guests' own arrival used up the room 
 The lever that counts keepers changed nothing once grants had slack, and was dropped. Neither it nor the standby share was committed.
 
 On 18 new seeds the last row ("Count on little power from the first contexts that leave a site") reached 250.4 kW, where the tolerance ends at 250.5. So the step now also allows for a lease's burst of 2 s.
-This is the shipped design, on 36 and 18 further seeds that no choice had seen:
+This is that design, on 36 and 18 further seeds that no choice had seen:
 
 | | Offer, kW | Alone | Not firm | Least second | Highest 10 s, kW |
 |---|---|---|---|---|---|
@@ -76,6 +76,11 @@ On the seeds before those it gave 7 of 72 and 2 of 36, and one larger area dippe
 **The price is the offer.** At a twentieth of the fleet, on one seed, ready sites' offer fell from 263 to 211 kW, and that with resold traffic from 222 to 195. The allowance for a burst is 13 kW of the first.
 Grants grow in a cut, so the steps hardly moved: from 314 / 360 / 416 to 309 / 359 / 416, and from 209 / 300 / 410 to 212 / 299 / 410.
 The bound takes all of a guest's power to come at once. For long answers it builds up slowly, so pricing that could win some of the offer back.
+
+So a grant is now held back only in proportion to the power of rereading its guests' contexts, and in full once that is 1.5 times the rest. That figure is fitted, and not derived.
+The ready offer came back to 255 kW. A call for all of it was met, with receivers at 99.3% of their limits. On further new seeds, 3 of 36 small parts were not firm, and none of 20 larger ones; the highest 10 s were 62.0 and 248.8 kW.
+
+Before that change, at a fifth of the size, the ready offer had fallen from about 1,190 kW to 941. A saving fleet's fell from 367 to 267, and its last step from 910 to 894, on seed 31. Without the square, that offer was 297 and the step the same.
 
 The misses that are left look like those of the first row, which has no receiver: bursts of a few seconds at the sender (X6305). Their cause was not traced.
 
