@@ -251,7 +251,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.Overloaded = proposal.Overloaded || proposal.Recovery && r.pauseS > firstPauseS
 	proposal.Solo = candidate.Solo
 	proposal.Home, proposal.Grouped = candidate.Home, candidate.Grouped
-	proposal.Expect = candidate.Expect
+	proposal.Expect = r.expectAt(&candidate)
 	proposal.Peers = r.overdue.ofPeers(&candidate)
 	proposal.FirstLeftS = r.firstLeftS()
 	if proposal.Prefill {
