@@ -130,12 +130,17 @@ type RefusedError string
 
 func (e RefusedError) Error() string { return string(e) }
 
+var errSilent = errors.New("does not answer in time")
+
 // severity ranks the errors of a site's controllers by how much they tell an operator.
 func severity(err error) int {
 	if _, refused := errors.AsType[RefusedError](err); refused {
-		return 2
+		return 3
 	}
 	if errors.Is(err, ErrNotLeader) {
+		return 2
+	}
+	if errors.Is(err, errSilent) { // a dead controller fails first, and would hide that the others hang
 		return 1
 	}
 	return 0
@@ -154,7 +159,7 @@ func Explain(address string, err error) error {
 		return RefusedError(fmt.Sprintf("the certificate at %s is not accepted: %v", address, untrusted))
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%s does not answer in time", address)
+		return fmt.Errorf("%s %w", address, errSilent)
 	}
 	if failed, ok := errors.AsType[*net.OpError](err); ok {
 		err = failed.Err
