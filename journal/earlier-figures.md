@@ -200,3 +200,17 @@ Each row is a build with one part left out, and no fault. [The journal](moving-a
 
 So the one large price is flexible work: about six times as many requests change model as the cut alone needs.
 Faster notice and the rules for islands change nothing until something fails. But a rack that stalls for 0.3 to 0.5 s has its longest contexts moved, which is about 3% of its answers.
+
+## The rules in detail, as of 0.6.0
+
+| Sites | Seeds | Baseline | On offer | Asked | Enough for | Steps met | Late | Refused | Highest, of a limit | Cache hits, points |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Ready | 3 | 22,280 | 5,920 | 5,580 / 6,900 / 8,250 | 6,240 / 7,340 / 8,360 | 9 of 9 | 0 | 0 | 99.6% | -3.1 |
+| Saving | 3 | 18,120 | 1,780 | 2,100 / 3,300 / 4,500 | 2,340 / 3,370 / 4,430 | 7 of 9 | 0 | 0 | 87.8% | -4.9 |
+| Resold | 3 | 22,260 | 4,660 | 3,600 / 4,650 / 8,100 | 4,000 / 5,820 / 8,200 | 9 of 9 | 0 | 0 | 99.5% | -3.0 |
+| Ready, at full size | 1 | 22,345 | 6,427 | 5,580 / 6,900 / 8,250 | 5,971 / 7,431 / 8,369 | 3 of 3 | 0 | 0 | 99.3% | -1.7 |
+| Saving, at full size | 1 | 18,671 | 2,370 | 2,100 / 3,300 / 4,500 | 2,423 / 3,559 / 4,556 | 3 of 3 | 0 | 0 | 86.6% | -1.4 |
+| Resold, at full size | 1 | 22,349 | 5,458 | 3,600 / 4,650 / 8,100 | 3,957 / 5,872 / 8,210 | 3 of 3 | 3 | 0 | 99.2% | +0.2 |
+
+The first three rows are seeds 31 to 33 at commit `a1084653`, with `--skip-backlog`. The full-size runs are earlier, and the saving one predates a fall in that baseline.
+**Saving sites miss the last step on two seeds,** by up to 1.6%, and on one of them an answer moved with no fault. Sites steer to what is asked, so "Enough for" is otherwise not the most that they could cut.
