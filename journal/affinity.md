@@ -105,3 +105,5 @@ A gate owes a prompt only for what the cache will not supply, once the engine ha
 A new request's own deadline must always survive a miss of one prompt ahead of it, unless it has no other instance to try.
 A system prompt that conversations share counts once in the cache, and not at all in the [time that is kept](../docs/requests.md#failures) for reading a lost machine's answers.
 The gate never counts on the oldest 8% of the cache, and it allows for a kept context's new text to be as dense as 2 bytes a token.
+
+A new request first tries a few instances that its first 512 tokens hash to, so it usually finds its system prompt cached.

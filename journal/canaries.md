@@ -67,3 +67,5 @@ With no weights, `power.csv` and `history.jsonl` were the same to the byte as be
 | 0.5 | 50 | 49.7–50.7 | 48–54 |
 
 These are from simulated accelerators in virtual time: `production` at a tenth of its size, seeds 1 to 3, cut for 60 s by its whole offer.
+
+With a weight of 0.05, a simulated site's offer fell from about 105 kW to 97 if the canary had 5% of the instances, and to 64 if it had 30%.

@@ -126,3 +126,5 @@ An answer ends in `answer_failed` if:
 
 - it fails on six instances in a row, each time within four tokens or by the death of its engine or machine within a minute. That stops a request that crashes engines. An engine that dies counts unless it refused the connection
 - two engines in a row die under it, and then none is left
+
+An answer is written afresh on an engine that continues nothing, and after a move on vLLM that is in doubt, because the text does not give the ids that the engine made or a parser needs the earlier text. A `seed` helps the model to write the same text, and without tools a grammar forces it.

@@ -71,3 +71,5 @@ Each site's leader grants each peer room in each pool, for 4 s at a time, and re
 - A guest gets no instance that is busy with prompts, which leaves a site's last room to its own requests.
 - No peer gets more than the site and its other peers could read again within the recovery gap. With only one peer, long answers so limit the cut.
 - No room is counted twice, and no lease compares two sites' clocks. For its first 5 s a new leader only renews what peers already hold.
+
+Under a limit, a site grants only the power that it could give up at once and go on giving. Grants grow as guests arrive and its own work packs.

@@ -71,3 +71,7 @@ It now has a row for each effect, under the question that a reader brings. These
 | T6 | A gate that is short of CPU takes 11 s to leave an engine whose whole process is stopped | `TestAStrainedGateLeavesAnEngineWhoseWholeProcessIsStoppedInTime` |
 | X1704 | A slow reader of `logprobs` can delay another key's, at a router that long Responses streams have filled even with theirs compressed. So it can at a gate, if a replay is larger than its key's share | `TestOneKeysSlowReaderNeverStopsAnotherKeysStream` |
 | T6 | Behind a balancer, an unstreamed request on a hung router waits for the balancer's timeout | `TestAnUnstreamedRequestLeavesAHungRouterBeforeItsBalancerTimesOut` |
+
+## B4's conditions
+
+If a busy pool loses all its prefix caches at once, up to two requests for each instance are late: most slightly, but a long prompt that has to move by up to 15 s. Very dense text or an unforeseen eviction can move a prompt too. One fleet run had a move with no fault, which was not traced.

@@ -75,3 +75,8 @@ The others treat a controller that is kept out as one that lost its disk. Stop i
 Controllers that were all restored learn it from nodes: one holds a plan that is later than the leader's, or that was made from a change that the ledger lacks. A router's saved plan counts too.
 The leader records that. From then until a recovery, whoever leads refuses every change with `needs_recovery` and sends no plan, and status warns and offers nothing. Nodes keep to their last plan and its schedule.
 They cannot learn it if every node has restarted and every router has lost its data directory. A node that is heard late refuses the backup's plans, unless operators have by then made 8 more changes than were lost. So always recover after such a restore.
+
+A controller cannot tell that its disk was wiped or restored, and its vote could then erase an acknowledged command. So after every start it takes no part until it has heard from
+**every** other controller, or from a leader that has a majority without it.
+
+So if one of three is down and a second restarts, there is no leader until the first is started again, on any host at its address. Five controllers do not have this problem.

@@ -33,7 +33,7 @@ and the pool's profile keeps only the rest of a prompt's time.
 
 We had expected short prompts to be better read at the decoder: 100 tokens take 7 ms there, and 40 at a worker. But 7 ms on eight ranks is more. A group of eight now reads only prompts of about 15 tokens.
 We found that when we switched the rule off to measure it, on seed 11. Seeds 11 to 15 had just held 900 kW, and four of them 950. So the final figures use seeds 21 to 25, which nothing was tuned on.
-[The manual](../docs/groups.md#with-prefill-workers) has them.
+[Wide groups](wide-groups.md#every-width-in-060) has them.
 
 ## The first token as a hint
 

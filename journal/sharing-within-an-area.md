@@ -52,3 +52,5 @@ A new leader that is elected during a neighbour's cut takes the guests that it f
 
 A changed part is a new command, `area-N:SITE:ID`, with the same baseline and end. No part is eased until the sites that make up for it have theirs.
 Once all sites hold their parts of a cut, one with under 75% of its share by offers is brought up, by 5% of the call every 20 s. One whose part was eased gets nothing back for a minute.
+
+A changed part is a new command, `area-N:SITE:ID`, with the same baseline and end. No part is eased until the sites that make up for it have theirs. A silent site's part of a ceiling never moves.

@@ -134,3 +134,5 @@ The table holds the 1,024 busiest kinds. A key's kinds beyond its first 64 get o
 A new kind is known after a few answers. Until then it borrows from a more general kind, or is taken to be long. A kind whose answers stop ending when expected is learned again.
 
 The leader keeps the 1,024 busiest kinds, and a key's kinds beyond its first 64 get only the room that others leave.
+
+The leader keeps the 1,024 busiest kinds. Until a new one has had a few answers, it borrows from a more general kind, or is taken to be long.

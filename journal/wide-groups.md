@@ -71,7 +71,7 @@ The scorer called a refusal needless if any rank was under half of its own limit
 
 ## Where it ended
 
-[The manual](../docs/groups.md#what-groups-can-cut) has the table. Groups of eight hold 430 kW on five seeds, with t90 of 8.7 to 9.3 s. At 500 kW t90 is 13 to 17 s. Two of the five runs refused one request each, so strictly only three are firm.
+The table is [below](#every-width-in-060). Groups of eight hold 430 kW on five seeds, with t90 of 8.7 to 9.3 s. At 500 kW t90 is 13 to 17 s. Two of the five runs refused one request each, so strictly only three are firm.
 That is under half of the rough model's 937, and no steering after the command could close the gap: admitting nothing gives 532 kW at 10 s. Over half of the groups are packed with long answers before any cut, since lockstep leaves so little to spare.
 
 Plain chat has no long prompts, and does far better. We called all or part of the offer 48 times, on 5 to 75 groups of four or eight, and every call was firm. The offer was 23% of the truth on five groups of eight, 72% on 13 and 88% on 38.
@@ -110,3 +110,23 @@ A prompt on one rank holds up every rank, so prompts limit a group long before m
 - Once they take a fifth of a group's time, its gate starts them in **rounds**, side by side on different ranks. A request then waits up to 0.4 s, within its latency target. This needs the header.
 - Some groups take only long prompts, since a new answer to a short one has no slack to wait for them. At `placement: spread` none does, outside a cut.
 - A long prompt with nowhere else to go waits up to 2 s, while a group's answers get ahead.
+
+A busy gate starts them side by side, for which a request waits up to 0.4 s, and some groups take only long prompts. A long prompt with nowhere to go waits up to 2 s.
+
+## Every width, in 0.6.0
+
+These are from simulated accelerators in virtual time: `production` at full size with `fleet.group` added and a 90 s hold, through `ebbgate lab check --alone` and its `--policy`.
+The command is for 1,200 kW, on seed 1. Nobody was late. Asked for 430 on three seeds, groups of eight cut 297 to 438.
+
+| Ranks | Offer, kW | Cut at 10 s | Under spreading | Refused, of 1.3 million |
+|---|---|---|---|---|
+| 1 | 1,168 | 1,066 | 214 | 0 |
+| 4 | 774 | 737 | 215 | 0 |
+| 8 | 329 | 362 | 217 | 0 |
+| 16 | 164 | 211 | 229 | 104 |
+| 8, picked by the engine | 128 | 205 | | 4,126 |
+
+[Prefill workers](../docs/prefill.md) take the prompts off the groups. A cut lowers their power at once, as far as it moves prompts elsewhere.
+The scenario `separate-prefill` has 200 workers and 100 groups of eight. By the method above it is **firm for 950 kW** on seeds 21 to 25, with t90 of 6.1 to 8.8 s and nobody late or refused. It offers 878 to 931. Three seeds passed 105% for one second, by at most 6 kW.
+
+Asked for more on seed 21, it cuts 891 kW in 10 s, where spreading gives 324 and the floor 1,099. Groups of sixteen cut 481.

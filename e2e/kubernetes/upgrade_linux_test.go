@@ -35,7 +35,7 @@ machines:
     replicas: 12
     engine: ` + engineContainer
 
-// The steps are those of "Upgrade" in docs/kubernetes.md.
+// The steps are those of "To upgrade the chart from 0.5.0" in CHANGELOG.md.
 func TestTheLastReleasesChartUpgradesUnderLoadInACut(t *testing.T) {
 	if *previousCommit == "" && !sandboxed() {
 		t.Skip("needs -previous, and about six minutes")

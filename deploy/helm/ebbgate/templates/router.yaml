@@ -14,7 +14,7 @@
 {{- $args = concat $args (list "--request-log" "/data/requests.csv") }}
 {{- end }}
 {{- if and (kindIs "invalid" $own.statefulReplicas) (lookup "apps/v1" "StatefulSet" .Release.Namespace $name) }}
-{{- fail "this would delete the routers' StatefulSet: set router.statefulReplicas, as the upgrade in docs/kubernetes.md says" }}
+{{- fail "this would delete the routers' StatefulSet: set router.statefulReplicas, as the upgrade in CHANGELOG.md says" }}
 {{- end }}
 {{- $enrolled := dict "top" . "role" "router" "own" $own "enrolled" true "port" 8080 "args" $args "mounts" $mounts "join" .Values.routerJoinSecret }}
 apiVersion: apps/v1
