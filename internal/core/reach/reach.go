@@ -70,7 +70,7 @@ type Position uint8
 // The positions.
 const (
 	Mainland Position = iota
-	// Island is for a router to which more gates are silent than answer, so that another is likely to do better.
+	// Island is for a router to which more living gates are silent than answer, so that another is likely to do better.
 	Island
 	// CutOff is for one that hears no gate at all.
 	CutOff
@@ -96,6 +96,8 @@ type failure struct {
 	tick int
 	// vouchedTicks counts the ticks in a row in which the plan has had it at work.
 	vouchedTicks int
+	// dead is set if the controllers lost it too, while this router still reached most gates. No other router is likely to reach it.
+	dead bool
 }
 
 // Reach is one router's knowledge.
@@ -111,6 +113,8 @@ type Reach struct {
 	down              map[Gate]failure
 	silent, newlyDown int
 	ticks, quietTicks int
+	// missed counts the silent gates that are not dead. The roster keeps a dead one for a minute, beside its replacement.
+	missed int
 	// The fading means of round trips, and of whether each was longer than distantS, and than PromptS.
 	roundTripS, distantShare, lateShare float64
 	path                                Path[Gate]
@@ -151,7 +155,7 @@ func (r *Reach) Position() Position {
 	switch {
 	case r.silent > 1 && r.quietTicks >= cutOffTicks:
 		return CutOff
-	case r.silent > 1 && (r.silent > len(r.gates)-len(r.down) || r.survey.islandTicks > 0):
+	case r.missed > 1 && (r.missed > len(r.gates)-len(r.down) || r.survey.islandTicks > 0):
 		return Island
 	}
 	return Mainland
@@ -349,18 +353,8 @@ func (r *Reach) Tick() (pings []Gate) {
 	} else if r.ticks%routineTicks == 0 {
 		count++
 	}
-	r.newlyDown, r.silent = 0, 0
-	for gate, failed := range r.down {
-		vouched := r.Vouched != nil && r.Vouched(gate)
-		if failed.silent || vouched && r.DownS(gate) > vouchedS {
-			r.silent++
-		}
-		failed.vouchedTicks++
-		if !vouched {
-			failed.vouchedTicks = 0
-		}
-		r.down[gate] = failed
-	}
+	r.newlyDown = 0
+	r.countSilent()
 	retry := r.ticks%retryTicks == 0 && len(r.down)+len(r.lagging) > 0
 	first := r.random.IntN(len(r.gates) + 1)
 	for i := 0; i < len(r.gates) && (count > 0 || retry); i++ {
@@ -373,4 +367,25 @@ func (r *Reach) Tick() (pings []Gate) {
 		}
 	}
 	return pings
+}
+
+// countSilent compares the gates that are down with the plan. It is due once in each tick.
+func (r *Reach) countSilent() {
+	onMainland := r.Position() == Mainland
+	r.silent, r.missed = 0, 0
+	for gate, failed := range r.down {
+		vouched, planKnows := r.Vouched != nil && r.Vouched(gate), r.DownS(gate) > vouchedS
+		failed.dead = !vouched && (failed.dead || onMainland && planKnows)
+		if failed.silent || vouched && planKnows {
+			r.silent++
+			if !failed.dead {
+				r.missed++
+			}
+		}
+		failed.vouchedTicks++
+		if !vouched {
+			failed.vouchedTicks = 0
+		}
+		r.down[gate] = failed
+	}
 }
