@@ -39,6 +39,16 @@ Its machine was cut off before its first token, when placing it had already take
 - **Handing every keyed answer back at once** would also spare the island's closed instances, whose waking can undo half of a cut for a few seconds. But when most machines have
   really died, every router is in a minority, and a client that sends a key but does not resume would get an error where it now gets its answer.
 
+## Dead gates are no island
+
+The release's check crashed five gates in 45 s on a site of four machines, and each came back within 4 s under a new name, as a pod does. The roster keeps a dead gate for a minute, so the dead soon outnumbered the living.
+Every router then took itself for an island for 27 s, though every living gate answered. It handed keyed answers back, and two clients that did not resume got `answer_interrupted`.
+
+The first idea was to count no gate that a fresh plan has out. We did not build it: when the controllers are on the router's side of a split, their plan has the whole mainland out, and the router would keep answers that belong there.
+What tells deaths from a split is that a split takes its gates together. So a gate is written off once the plan has it out while the router still reaches most gates, and counts again if the plan has it back.
+
+The planner still counts such gates when it asks whether plans reach most of the site. That errs on the safe side, as a needless `short` until the roster drops them.
+
 ## What is left
 
 The margin is 0.7 s, at this round trip. A slower network, or a third fault, can still pass the 3 s.
