@@ -196,10 +196,14 @@ func (a *Answer) take(data []byte) error {
 		data = bytes.ReplaceAll(data, []byte("\n"), []byte(" "))
 	}
 	data = a.takeIDs(data)
-	if err := c.parse(data, a.choices); err != nil {
+	checked := data
+	if a.request.Endpoint == Embeddings {
+		checked = shortenVectors(data)
+	}
+	if err := c.parse(checked, a.choices); err != nil {
 		return err
 	}
-	if err := a.checkModel(data); err != nil {
+	if err := a.checkModel(checked); err != nil {
 		return err
 	}
 	if err := a.checkStops(c); err != nil {
