@@ -55,7 +55,7 @@ var outputFields = append([]string{
 // vLLM 0.10 holds no blocks for a request that ends for any reason but its length.
 func PromptOnly(body []byte) []byte {
 	root := view(body)
-	kept := appendMembers(openLike(body), root, func(name string) bool {
+	kept := appendMembers(openObject(len(body)), root, func(name string) bool {
 		if name == "tool_choice" { // One token is never a whole call, and vLLM's error for that names no blocks. Only "none" can change the prompt.
 			return root.Get(name).Str == "none"
 		}
@@ -72,7 +72,7 @@ func PrefillBody(body []byte) []byte {
 
 // DecodeBody returns a body that fetches a context by params, unless they are nil. The decoder caches its prompt under salt alone.
 func DecodeBody(body, params []byte, salt string) []byte {
-	open := appendMembers(openLike(body), view(body), func(name string) bool { return name != TransferField && name != saltField })
+	open := appendMembers(openObject(len(body)+len(params)), view(body), func(name string) bool { return name != TransferField && name != saltField })
 	if params != nil {
 		open = appendMember(open, `"`+TransferField+`"`, stringOf(params))
 	}
@@ -80,7 +80,8 @@ func DecodeBody(body, params []byte, salt string) []byte {
 	return append(appendMember(open, `"`+saltField+`"`, string(quote(salt))), '}')
 }
 
-func openLike(body []byte) []byte { return append(make([]byte, 0, len(body)+512), '{') }
+// openObject has room for about so many bytes.
+func openObject(bytes int) []byte { return append(make([]byte, 0, bytes+512), '{') }
 
 // ReleaseBodies returns the least requests that make a decoder fetch a context, which is the only way to have a worker free one.
 // Each has a prompt of one block. That block gets another prompt's contents, so salt must be used for nothing else.

@@ -1,12 +1,14 @@
 package gatelink
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -22,6 +24,8 @@ const (
 	maxListItems = chat.MaxAnswerBytes / 16
 	// A body up to this size is copied, which costs less than a second packet.
 	maxCopiedBytes = 32 << 10
+	// usualMessageBytes holds a proposal, so that few frames must grow.
+	usualMessageBytes = 700
 )
 
 // MaxReplyBytes is the largest answer that can be sent in one piece. It holds 2,048 embeddings of 4,096 dimensions, as floats.
@@ -64,11 +68,14 @@ func encode(message Message) ([]byte, error) {
 	if events, ok := message.(*Events); ok {
 		frame = appendEvents(frame, events)
 	} else {
-		payload, err := cbor.Marshal(message)
-		if err != nil {
+		buffer := bytes.NewBuffer(slices.Grow(frame, usualMessageBytes))
+		if prefill, ok := message.(*Prefill); ok {
+			buffer.Grow(usualMessageBytes + len(prefill.Body))
+		}
+		if err := cbor.MarshalToBuffer(message, buffer); err != nil {
 			return nil, err
 		}
-		frame = append(frame, payload...)
+		frame = buffer.Bytes()
 	}
 	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-headerBytes))
 	return frame, nil
@@ -81,7 +88,10 @@ func (s *Stream) Commit(commit *Commit) error {
 	if err != nil {
 		return err
 	}
-	body := commit.Body
+	return s.writeBoth(frame, commit.Body)
+}
+
+func (s *Stream) writeBoth(frame, body []byte) error {
 	if len(body) <= maxCopiedBytes {
 		frame, body = append(frame, body...), nil
 	}
@@ -139,8 +149,7 @@ func (s *Stream) readMessage() (kind, []byte, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	payload := make([]byte, size)
-	_, err = io.ReadFull(s, payload)
+	payload, err := s.readBytes(size)
 	return k, payload, err
 }
 

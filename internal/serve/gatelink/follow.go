@@ -39,11 +39,11 @@ func (s *Stream) Follow(taker Taker) *Failure {
 		} else if payload = slices.Grow(payload[:0], size)[:size]; err == nil {
 			_, err = io.ReadFull(s, payload)
 		}
-		switch other := s.relayed(k, payload); {
+		switch {
 		case err != nil:
 			return s.linkFailure()
-		case other != nil:
-			s.relay(other)
+		case s.relays(k, payload):
+			s.relay(Relayed{k, payload})
 		case s.readPiece(k, payload):
 			taken := taker.Take(&s.piece)
 			if s.piece.Final && size <= largePieceBytes { // a gate should soon be rid of a large one

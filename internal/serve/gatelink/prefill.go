@@ -1,7 +1,7 @@
 package gatelink
 
 import (
-	"reflect"
+	"encoding/binary"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/run"
@@ -52,8 +52,24 @@ type Release struct {
 
 var kindPrefill, kindPrefilled, kindFetched = kindOf(new(Prefill)), kindOf(new(Prefilled)), kindOf(new(Fetched))
 
+// Relayed is one of those messages at a router, which leaves it encoded since it may hold a long prompt.
+// It is valid only until the function that got it returns.
+type Relayed struct {
+	kind    kind
+	payload []byte
+}
+
+// IsFetched reports whether the message is a Fetched.
+func (r Relayed) IsFetched() bool { return r.kind == kindFetched }
+
+// SendRelayed is Send for a message that has come from the request's other gate.
+func (s *Stream) SendRelayed(message Relayed) error {
+	header := binary.LittleEndian.AppendUint32([]byte{byte(message.kind)}, uint32(len(message.payload)))
+	return s.writeBoth(header, message.payload)
+}
+
 // RelayTo makes Follow give pass the messages that are for the request's other gate.
-func (s *Stream) RelayTo(pass func(Message)) { s.relay = pass }
+func (s *Stream) RelayTo(pass func(Relayed)) { s.relay = pass }
 
 // advanceCredit lets the peer send a large message without waiting for credit. Unlike Widen, it leaves the window as it was afterwards.
 func (s *Stream) advanceCredit(bytes int) {
@@ -65,14 +81,7 @@ func (s *Stream) advanceCredit(bytes int) {
 	})
 }
 
-// relayed returns the message for the other gate that a payload holds, or nil.
-func (s *Stream) relayed(k kind, payload []byte) Message {
-	if s.relay == nil || k != kindPrefill && k != kindPrefilled && k != kindFetched {
-		return nil
-	}
-	message := reflect.New(messages[k].Elem()).Interface()
-	if decoding.Unmarshal(payload, message) != nil {
-		return nil
-	}
-	return message
+// relays reports whether a payload is a message for the other gate.
+func (s *Stream) relays(k kind, payload []byte) bool {
+	return s.relay != nil && (k == kindPrefill || k == kindPrefilled || k == kindFetched) && decoding.Wellformed(payload) == nil
 }

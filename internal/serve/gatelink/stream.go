@@ -21,7 +21,7 @@ type Stream struct {
 	frame       []byte
 	copied      *KeptAnswer
 	// relay, if set, takes the messages of separate prefill.
-	relay func(Message)
+	relay func(Relayed)
 	// needS and patienceS are guarded by the link's mu.
 	needS, patienceS func(silentS float64) float64
 	// silenced is set if it was closed because it could wait no longer for a silent peer.

@@ -23,7 +23,7 @@ type prefillRelay struct {
 // relayPrefill starts to relay. The caller then follows the decoder's stream, and closes both at its end.
 func (c *call) relayPrefill() *prefillRelay {
 	p := &prefillRelay{decoder: c.reservation, worker: c.workerReservation}
-	p.decoder.RelayTo(func(message gatelink.Message) {
+	p.decoder.RelayTo(func(message gatelink.Relayed) {
 		p.fromDecoder(message)
 		c.charge.piece.Set(0)
 	})
@@ -31,19 +31,21 @@ func (c *call) relayPrefill() *prefillRelay {
 	return p
 }
 
-func (p *prefillRelay) fromDecoder(message gatelink.Message) {
-	_, fetched := message.(*gatelink.Fetched)
+func (p *prefillRelay) fromDecoder(message gatelink.Relayed) {
+	fetched := message.IsFetched()
 	p.mu.Lock()
 	p.fetched = fetched
 	p.mu.Unlock()
-	_ = p.worker.Send(message) // followWorker finds a stream that has failed
+	_ = p.worker.SendRelayed(message) // followWorker finds a stream that has failed
 	if fetched {
 		p.worker.Close()
 	}
 }
 
 func (p *prefillRelay) followWorker() {
-	p.worker.RelayTo(func(message gatelink.Message) { _ = p.decoder.Send(message) }) // the decoder's follower finds a stream that has failed
+	p.worker.RelayTo(func(message gatelink.Relayed) {
+		_ = p.decoder.SendRelayed(message) // the decoder's follower finds a stream that has failed
+	})
 	failure := p.worker.Follow(noAnswer{})
 	p.mu.Lock()
 	defer p.mu.Unlock()
