@@ -119,7 +119,9 @@ type Answer struct {
 	keptBytes  int
 	ended      bool
 
-	chunk chunk
+	// ownsEvent is set during FeedOwned.
+	ownsEvent bool
+	chunk     chunk
 	// chunkIDs is the JSON list of the ids of chunk's tokens, if the engine gave one.
 	chunkIDs []byte
 	scratch  []byte
@@ -210,7 +212,7 @@ func (a *Answer) take(data []byte) error {
 		return err
 	}
 	if a.isReply(c) {
-		return a.takeReply(c, data)
+		return a.takeReply(c, data, checked)
 	}
 	if a.fromIDs() {
 		if err := a.checkPrompt(c); err != nil {

@@ -4,11 +4,19 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
 )
 
 // A client that does not stream gets the reply that its engine gives to the same request. Engines parse tool calls and
 // reasoning with other code when they stream, so a reply that is put together from a stream can differ from that one.
+
+// FeedOwned is Feed for data that nobody will write to again, and that the answer may therefore keep.
+func (a *Answer) FeedOwned(data []byte) (Output, error) {
+	a.ownsEvent = true
+	defer func() { a.ownsEvent = false }()
+	return a.Feed(data)
+}
 
 // isReply reports whether an event is the whole answer, and not a chunk of it.
 func (a *Answer) isReply(c *chunk) bool {
@@ -22,15 +30,19 @@ func (a *Answer) isReply(c *chunk) bool {
 	return c.items[0].message || c.items[0].bare && c.counted && !open && len(c.items) == a.choices
 }
 
-// takeReply ends the answer with the engine's body.
-func (a *Answer) takeReply(c *chunk, data []byte) error {
+// takeReply ends the answer with the engine's body. checked is the same, but may have shortened vectors.
+func (a *Answer) takeReply(c *chunk, data, checked []byte) error {
 	a.replied = true
 	a.out.Tokens = a.count(c)
 	if a.request.Endpoint == Embeddings {
 		if err := a.request.checkDimensions(data); err != nil {
 			return err
 		}
-		a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the path is well formed, and the result a copy
+		if a.ownsEvent && gjson.GetBytes(checked, "model").Str == a.settings.served() {
+			a.body = data
+		} else {
+			a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the path is well formed, and the result a copy
+		}
 	} else {
 		if err := a.mendToolCalls(c); err != nil {
 			return err

@@ -58,3 +58,27 @@ func TestPromptsWithDifferentExtraKeysShareNoPrefix(t *testing.T) {
 	long := `{"model":"m","messages":[{"role":"user","content":"` + strings.Repeat("word ", 4000) + `"}],"extra_key":`
 	assert.NotEqual(t, parse(t, long+`"a"}`).Chain[0], parse(t, long+`"b"}`).Chain[0])
 }
+
+func TestEmbeddingsArePassedOnWholeOrNotAtAll(t *testing.T) {
+	request, _ := chat.Embeddings.Parse([]byte(`{"model":"large","input":"a","dimensions":202}`))
+	reply := func(number, model string) string {
+		others := strings.Repeat("-0.0123456789,", 100)
+		return `{"data":[{"embedding":[` + others + number + "," + others + `1]}],"model":"` + model + `"}`
+	}
+	whole := reply("1e-05", settings.Model)
+	for sent, passes := range map[string]bool{
+		whole: true, reply("1e-05", ""): true,
+		reply("NaN", settings.Model): false, reply("1e-05", "other"): false, whole[:len(whole)/2]: false,
+	} {
+		owner, borrower, lent := start(t, request, chat.Progress{}), start(t, request, chat.Progress{}), []byte(sent)
+		_, _ = owner.FeedOwned([]byte(sent)) // End repeats the errors
+		_, _ = borrower.Feed(lent)
+		clear(lent)
+		for _, answer := range []*chat.Answer{owner, borrower} {
+			out, err := answer.End()
+			if assert.Equal(t, passes, err == nil, sent) && passes {
+				assert.Equal(t, whole, string(out.Bytes))
+			}
+		}
+	}
+}

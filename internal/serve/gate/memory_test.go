@@ -83,7 +83,7 @@ func TestAnAnswerThatOutgrowsAFullGateLeavesItUnfinished(t *testing.T) {
 		require.Nil(t, problem)
 		var err error
 		for err == nil && r.tokens < 2000 {
-			err = r.feed(event)
+			err = r.feed(event, false)
 		}
 		if !full {
 			require.NoError(t, err)

@@ -24,12 +24,12 @@ func TestAnAcceptedAnswerIsNotCutShortWhenOthersFillItsGate(t *testing.T) {
 	r.answer, problem = chat.NewAnswer(request, chat.Settings{Model: "m"}, chat.Progress{})
 	require.Nil(t, problem)
 	event := []byte(`{"model":"m","choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":["` + strings.Repeat("x", 1000) + `"]}}]}`)
-	require.NoError(t, r.feed(event))
+	require.NoError(t, r.feed(event, false))
 
 	others := g.memory.runs.Share("others")
 	others.Set(runCopies * g.memory.runs.Limit())
 	for k := 1; k < tokens; k++ {
-		require.NoError(t, r.feed(event), "at token %d", k)
+		require.NoError(t, r.feed(event, false), "at token %d", k)
 	}
 }
 
@@ -48,7 +48,7 @@ func TestAnAnswerThatIsBeingReadStaysOnAFullGate(t *testing.T) {
 	rd := r.addReader(nil, chat.Progress{})
 	event := []byte(`{"model":"m","choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":["` + strings.Repeat("x", 1000) + `"]}}]}`)
 	for k := range tokens {
-		require.NoError(t, r.feed(event), "at token %d", k)
+		require.NoError(t, r.feed(event, false), "at token %d", k)
 		require.False(t, r.withholds(), "at token %d", k)
 		rd.reached(rd.pending.Mark)
 		rd.pending = gatelink.Events{}
@@ -72,7 +72,7 @@ func TestAnAnswerThatIsBeingReadStaysOnAFullGate(t *testing.T) {
 
 	unread := 0
 	for err == nil {
-		err = r.feed(event)
+		err = r.feed(event, false)
 		unread++
 	}
 	require.ErrorIs(t, err, errOutgrown)

@@ -74,7 +74,7 @@ func (p *pump) turn(batch *gatelink.Batch) (found bool) {
 }
 
 func (p *pump) take(data []byte) error {
-	if err := p.run.feed(data); err != nil {
+	if err := p.run.feed(data, p.stream.OneBody()); err != nil {
 		return err
 	}
 	p.events++

@@ -46,7 +46,7 @@ func TestAReaderOfLogprobsCatchesUpInPartsThatNeedNoRoom(t *testing.T) {
 			word = ""
 		}
 		require.NoError(t, r.feed(fmt.Appendf(nil, `{"model":"m","choices":[{"index":0,"delta":{%q:%q},"logprobs":{"content":[%q]}}]}`,
-			field, word, strings.Repeat("x", 1000))))
+			field, word, strings.Repeat("x", 1000)), false))
 		read(prompt)
 		if k == 1500 {
 			resumed = &reader{from: prompt.progress(), behind: true}
@@ -56,7 +56,7 @@ func TestAReaderOfLogprobsCatchesUpInPartsThatNeedNoRoom(t *testing.T) {
 			read(slow)
 		}
 	}
-	require.NoError(t, r.feed([]byte(`{"model":"m","choices":[{"index":0,"delta":{},"finish_reason":"stop"}]}`)))
+	require.NoError(t, r.feed([]byte(`{"model":"m","choices":[{"index":0,"delta":{},"finish_reason":"stop"}]}`), false))
 	out, err := r.answer.End()
 	require.NoError(t, err)
 	prompt.add(out)

@@ -202,16 +202,19 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 	return events, err
 }
 
-// feed takes one engine event.
-func (r *run) feed(data []byte) error {
+// feed takes one engine event. If that is owned, the answer may keep it.
+func (r *run) feed(data []byte, owned bool) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended {
 		return context.Canceled
 	}
 	r.served = r.served || upstream.Serves(data)
-	looksUp := r.answer.LooksUp()
-	out, err := r.answer.Feed(data)
+	looksUp, feed := r.answer.LooksUp(), r.answer.Feed
+	if owned {
+		feed = r.answer.FeedOwned
+	}
+	out, err := feed(data)
 	if err != nil || looksUp { // the tokenizer's reply shows no work on the answer
 		return err
 	}

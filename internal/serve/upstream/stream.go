@@ -141,6 +141,9 @@ func (s *Stream) read() ([]byte, error) {
 	return event.Data, err
 }
 
+// OneBody reports whether the reply is one body. Next reads that into new memory, which its caller may keep.
+func (s *Stream) OneBody() bool { return s.events == nil }
+
 // ReplyBytes is the length of a reply that is one body and that Next will read, if the engine has said. Otherwise it is 0.
 func (s *Stream) ReplyBytes() int {
 	if s.events != nil || s.bodyBytes > s.maxBodyBytes {
