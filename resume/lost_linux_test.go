@@ -2,6 +2,7 @@ package resume_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -28,9 +29,20 @@ func deafen(t *testing.T, conn net.Conn) {
 	}
 }
 
+// halting is a connection whose thread loses its CPU between two of the system calls that set its probes, which come in package net's order.
+type halting struct{ *net.TCPConn }
+
+func (h halting) SetKeepAliveConfig(config net.KeepAliveConfig) error {
+	const unchanged = -1
+	err := h.TCPConn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: config.Enable, Idle: config.Idle, Interval: unchanged, Count: unchanged})
+	time.Sleep(50 * time.Millisecond)
+	config.Idle = unchanged
+	return errors.Join(err, h.TCPConn.SetKeepAliveConfig(config))
+}
+
 // As when the client's address changes. New connections work, so every probe passes.
 func TestAnUnstreamedRequestLeavesItsConnectionOnlyIfThatIsLost(t *testing.T) {
-	for name, lost := range map[string]bool{"lost": true, "quiet": false, "stalled": false} {
+	for name, lost := range map[string]bool{"lost": true, "quiet": false, "stalled": false, "halting": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var first atomic.Pointer[net.Conn]
@@ -42,11 +54,14 @@ func TestAnUnstreamedRequestLeavesItsConnectionOnlyIfThatIsLost(t *testing.T) {
 				case lost:
 					deafen(t, *first.Load())
 				default:
-					time.Sleep(8 * time.Second)
+					time.Sleep(9 * time.Second)
 				}
 			}
 			base := &http.Transport{DialContext: func(ctx context.Context, kind, address string) (net.Conn, error) {
 				conn, err := new(net.Dialer).DialContext(ctx, kind, address)
+				if err == nil && name == "halting" {
+					conn = halting{conn.(*net.TCPConn)}
+				}
 				first.CompareAndSwap(nil, &conn)
 				return conn, err
 			}}

@@ -17,8 +17,11 @@ func ProbePeer(conn net.Conn) {
 		SetKeepAliveConfig(net.KeepAliveConfig) error
 	})
 	if ok {
-		// It fails only once the connection is closed.
-		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: probes})
+		// A shorter idle time can send a probe at once, and the next then waits for the interval that is in force. So the interval is
+		// set first, where package net would set it second. These calls fail only once the connection is closed.
+		const unchanged = -1
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: unchanged, Interval: time.Second, Count: probes})
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: unchanged, Count: unchanged})
 	}
 }
 
