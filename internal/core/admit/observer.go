@@ -9,8 +9,8 @@ const (
 	blurShare = 0.1
 	// prefillMemoryS is the time over which the share of prompt work is averaged.
 	prefillMemoryS = 1.0
-	// A slower engine is believed at once, and a faster one gradually.
-	slowerWeight, fasterWeight = 0.7, 0.3
+	// An engine that is slower by slowerFactor is believed at once, and any other gradually.
+	slowerFactor, slowerWeight, fasterWeight = 1.15, 0.7, 0.3
 	// An engine that seems far faster than its profile is serving prompts from
 	// its cache, which the next prompt may miss.
 	minSlowdown, maxSlowdown = 0.8, 20
@@ -218,6 +218,16 @@ func (o *observer) meanW(nowS float64, foreignRequests int) float64 {
 	return (joules + prefillS*o.profile.PromptW(running)) / spanS
 }
 
+// addUnbooked adds to workS the credit for finished prompts that the requests at one stage have yet to book.
+func (o *observer) addUnbooked(workS float64, tickets []*Ticket, at stage) float64 {
+	for _, t := range tickets {
+		if t.stage == at && t.sequences == 1 && !t.silent {
+			workS += o.clocks.creditS - t.seen.creditS
+		}
+	}
+	return workS
+}
+
 // measure folds a sample into the slowdown, unless prompts of unknown progress would blur it.
 // So do finished ones, until the other requests' tokens have been read and have booked their part of the credit.
 func (o *observer) measure(nowS float64, tickets []*Ticket) {
@@ -225,23 +235,23 @@ func (o *observer) measure(nowS float64, tickets []*Ticket) {
 	if o.busyS <= alarmS {
 		return
 	}
-	owedS := o.owedS + o.coveredS
-	for _, t := range tickets {
-		if t.stage == decoding && t.sequences == 1 && !t.silent {
-			owedS += o.clocks.creditS - t.seen.creditS
-		}
-	}
+	owedS := o.addUnbooked(o.owedS+o.coveredS, tickets, decoding)
 	alarming := o.busyS > alarmFactor*o.slowdown*(o.modelS+owedS+o.uncreditedS)
 	if !alarming && o.busyS < sampleS || max(owedS, o.blurS) > blurShare*o.busyS {
 		return
 	}
 	sample := min(max(o.busyS/(o.modelS+owedS/2), minSlowdown), maxSlowdown)
+	slower := sample > slowerFactor*o.slowdown
+	// Waiting prompts hold credit too. A measurement that can move an answer waits for their first tokens, which are near.
+	if slower && o.addUnbooked(owedS, tickets, prefilling) > blurShare*o.busyS {
+		return
+	}
 	recent := o.atS < o.measuredAtS+trustedS
 	if recent {
 		o.sample, o.sampledAtS = sample/(1+sample*o.uncreditedS/o.busyS), o.atS
 	}
 	o.measuredAtS = o.atS
-	if sample > 1.15*o.slowdown {
+	if slower {
 		o.slowdown += slowerWeight * (sample - o.slowdown)
 	} else {
 		o.slowdown += fasterWeight * (sample - o.slowdown)

@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -50,8 +49,13 @@ func TestAShortPromptBehindALongOneDoesNotMakeAnEngineSeemSlow(t *testing.T) {
 	const longTokens, shortTokens = 8000, 200
 	long, readS := commit(longTokens), profile.PrefillSpanS(0, longTokens)
 	r.nowS += 0.95 * readS
-	commit(shortTokens)
+	short := commit(shortTokens)
 	r.nowS += 0.05*readS + profile.DecodeS(1)
 	r.Tokens(r.nowS, long, 1)
-	knownbug.Expect(t, "X4791", func(t knownbug.T) { assert.Less(t, r.Report(r.nowS).Slowdown, float32(1.1)) })
+	assert.Less(t, r.Report(r.nowS).Slowdown, float32(1.1))
+
+	r.nowS += profile.PrefillSpanS(0, shortTokens) + profile.DecodeS(2)
+	r.Tokens(r.nowS, short, 1)
+	r.Tokens(r.nowS, long, 1)
+	assert.InDelta(t, 1, r.Report(r.nowS).Slowdown, 0.1, "nor once all the credit is booked")
 }
