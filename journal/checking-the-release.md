@@ -81,10 +81,24 @@ So if its own site was full too, a job that could wait for an hour got a 429 at 
 
 After both fixes three more records passed: pods replaced beside workers and a canary, the fleet's faults, and the quiet site.
 
-## What is left
+## One job ran twice with no fault
 
-**One job ran twice with no fault.** `connect` took its router for silent 7.5 s into a wait, just as the job had started at a peer, and repeated it. The first run was stopped after 58 ms, and the client got one whole answer.
+`connect` took its router for silent 7.5 s into a wait, just as the job had started at a peer, and repeated it. The first run was stopped after 58 ms, and the client got one whole answer.
 No other request seems to have been left then. The time fits two causes: the end of the job's wait, and the kernel's probes, which begin at 1.5 s and are given 6 s.
-A build that names the cause then ran over 9,000 such waits, and none was left. So this is a lead, with no test.
+A build that names the cause then ran over 9,000 such waits, and none was left.
+
+Reading found no race at the end of a wait, but one in the probes. The time says that exactly one was answered, at 1.5 s. Go's `SetKeepAliveConfig` sets the idle time and then the interval, in two system calls.
+On a connection that is already idle, the first makes a probe due at once. If it leaves before the second call, the next is timed by the old interval of 15 s. So the thread only has to lose its CPU between them.
+
+| Try | Result |
+|---|---|
+| 15,000 idle connections, set with no pause | None went unprobed, so repeats alone would not have found it |
+| A pause of 50 ms between the two calls, on a real socket | The client left a healthy router as silent, and repeated its request |
+| **The same, with the interval set first** | It stayed |
+| A wrong guess: a peer that only sends data, as under HTTP/2, suppresses probes and so seems silent | The kernel counted it as heard |
+
+The test is the case `halting` of `TestAnUnstreamedRequestLeavesItsConnectionOnlyIfThatIsLost`. The record cannot prove that this was its cause, but the time and the symptom fit. A router that hails a client uses the same function.
+
+## What is left
 
 Nothing here ran on real engines or at a large size. Contexts were under 17,000 tokens, and no answer had reasoning or several choices.

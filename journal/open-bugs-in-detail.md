@@ -56,7 +56,6 @@ It now has a row for each effect, under the question that a reader brings. These
 | X2801 | After a failure, an answer that is [written afresh](../docs/engines.md#continuing-an-answer) pauses for as long as it had taken. So it is for gpt-oss on vLLM. On llama.cpp it is only with tools, in text that may come before a call | `TestALongAnswerThatCannotBeContinuedGoesOnAtOnce` |
 | T6 | Accepted answers are late if a sudden overload and far longer answers with no `max_tokens` come together: with ten times the length, from four or five times the traffic | `TestAnOverloadOfTenTimesLongerAnswersMakesNobodyLate` |
 | T6 | A few requests are late or refused as a partition or a delay of racks begins, under heavy packet loss, or at a lone router with a full network. Rarely, a loss of 5% at one rack makes one just late | `TestNewRequestsAreOnTimeAsAPartitionBegins`, `TestDelayedRacksMakeNobodyLate`, `TestPacketLossAtEveryRouterMakesNobodyLate`, `TestARouterWithAFullNetworkAcceptsOnlyWhatWillBeOnTime` |
-| X4791 | A short prompt just behind a long one can make a healthy engine seem slow. Rarely, an answer then moves with no fault, whole and on time: in 1 of 500 drills | `TestAShortPromptBehindALongOneDoesNotMakeAnEngineSeemSlow` |
 | T6 | A network stall of half a second can move long contexts needlessly | `TestABriefStallDoesNotRunLongContextsTwice` |
 | T6 | A network that holds packets for seconds, or a starved node's first long stall, is taken for a failure. Answers then move, or fail | `TestPacketsThatAreHeldForSecondsMoveNoAnswer` |
 | T6 | A node whose host runs out of CPU makes its accepted requests late | `TestARouterThatIsShortOfCPUAcceptsOnlyWhatWillBeOnTime` |

@@ -13,8 +13,7 @@
 
 ## Seen once, or not traced
 
-- A saving fleet [moved a prompt with no fault](trusting-a-cache.md), in a run that no later build repeated. Either its binary differed, or large fleet drills do not repeat exactly.
-- `connect` took a healthy router for silent 7.5 s into a job's wait, so [the job ran twice](checking-the-release.md): once in over 9,000 waits.
+- A saving fleet [moved a prompt with no fault](trusting-a-cache.md), in a run that no later build repeated. [Drills do repeat](trusting-a-cache.md#do-drills-repeat), so its binary probably differed.
 - Random faults on `groups` at 0.32, seed 28, [promised a negative cut](unforeseen-work.md#one-rule-for-dense-text).
 - Preparing gained under a tenth on two seeds of heavy tails. That [no longer shows](bugs/C6-small-gain-on-some-seeds.md), but was not fixed.
 - `FAULTS(820415)` has three late answers. [Wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.

@@ -120,4 +120,24 @@ The last but one failed the test that a loss makes no bystander late. Admission 
 I kept it. Without it a loss makes three to five times as many requests late, and an unforeseen miss of 9 s in ordinary traffic would make its neighbours late, which fails a run too.
 A prompt that moves has given its client nothing yet.
 
-X4791 is another mechanism, in the measure of an engine's speed, and stays.
+[X4791](bugs/X4791-short-prompt-makes-engine-seem-slow.md) was another mechanism, in the measure of an engine's speed.
+
+## Do drills repeat?
+
+If one binary could give two results, that run would need no other explanation. So each of these was run on 1 and on 8 threads, on two cores, and all its files were compared. **No byte differed.**
+
+| Drill | Records | Also run |
+|---|---|---|
+| `fleet/save` at 0.02, seed 33, 900 s | 841 MB | |
+| Eight saving sites on traces with agents and jobs, at 0.01, seed 33, 900 s | 375 MB | On 3 threads |
+| Two such sites at a fifth of the size, 100 s with a cut | 123 MB | |
+| Two at full size, 50 s with a cut | 302 MB | |
+| Four at 0.01, with an area's call and six faults, 200 s | 37 MB | Under the race detector, which found nothing and gave its plain build's bytes |
+| `larkspur-peak` at 0.04 with 12 random faults, three seeds | 18 MB each | |
+
+All eight sites at a fifth of the size, for the whole 900 s, were not run twice.
+
+I also listed, by their types, every loop over a map and every goroutine, lock and reading of the clock in the decisions, the simulator and the scorer. Two depend on a map's order, and I could make up no case in which either matters.
+The scorer subtracts guests' loads in that order before it compares with a half, which can change the last bit. A new leader takes any of the gates that tell of equally many starts in one plan, and then hears them all in order of name.
+
+A small difference between binaries is enough. The fix of X4791 first changed one site's record at 50 s, and then every site's. So the lost binary is the likelier cause.
