@@ -125,6 +125,7 @@ func (rt *Router) reportFleet() *report.Fleet {
 		} else if p.up {
 			told.Suspended = append(told.Suspended, p.Site)
 		}
+		told.JustLost = told.JustLost || rt.justLost(p)
 		p.link.Taken, p.link.Declined = 0, 0
 		told.Charges = append(told.Charges, p.takeCharges()...)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -182,6 +183,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	if sinceS < forecast.HeldFromS {
 		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.claimError(order)))
 		d.deliverableKW = min(d.deliverableKW, p.surelyHeldKW(order, toHoldS, d.deliveredKW))
+		d.deliveredKW -= p.surgeKW(nowS) * (1 - numeric.Fade(plan.PeriodS, model.PowerLagS)) // that much can come before the next plan
 		d.shortfallKW = max(d.shortfallKW, dueKW(toHoldS)-d.deliverableKW)
 	}
 	return d
@@ -241,6 +243,8 @@ func (p *Planner) surelyHeldKW(order *plan.Order, aheadS, deliveredKW float64) f
 			spareKW = max(spareKW, pool.WakeW()/1000)
 		}
 	}
+	workKW := max(p.power.WorkKW()+deliveredKW-cut.Mean, 0)
+	cut.Mean -= p.traffic.unlearnedShare * workKW
 	cut.Mean -= numeric.Clamp(cut.Above(doubtDeviations)-deliveredKW, 0, spareKW)
 	return atMostKW(cut)
 }
@@ -255,7 +259,7 @@ func (p *Planner) reachedKW(order *plan.Order, nowS, deliveredKW float64) (reach
 	sinceS := nowS - order.DeadlineFromS()
 	askedS := sinceS + p.contact.waitedS(order)
 	if forecast.DeadlineS/2 <= askedS && sinceS <= forecast.DeadlineS {
-		exposedKW = p.exposedKW(nowS)
+		exposedKW = p.exposedKW(nowS) + p.surgeKW(nowS)
 	}
 	switch {
 	case sinceS > forecast.DeadlineS:
@@ -275,6 +279,8 @@ func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 		return "no instance is busy, so there is no power left to cut"
 	case p.cutAhead(order, forecast.HorizonsS[forecast.Settled-1]).Mean < dueKW:
 		return "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
+	case exposedKW > 0 && p.surgeKW(p.latest.NowS) > 0:
+		return fmt.Sprintf("another site has just fallen silent, and its answers may add %.0f kW here for a few seconds", exposedKW)
 	case exposedKW > 0:
 		return fmt.Sprintf("machines have just lost touch with the controllers, which may add %.0f kW for a few seconds", exposedKW)
 	default:

@@ -124,5 +124,6 @@ type routerState struct {
 	heardAtS    float64
 	version     plan.Version
 	silentGates int
+	lostPeer    bool
 	waiting     *report.Waiting
 }

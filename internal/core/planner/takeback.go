@@ -32,3 +32,21 @@ func (ps *peers) noteLostPeers(nowS float64) {
 		other.linked = linked
 	}
 }
+
+// surgeKW is what the answers of a peer that most routers have just lost could add, as they spread over every idle instance
+// to be read again in time. Routers miss its pings about half a second before those answers arrive.
+func (e *estimator) surgeKW(nowS float64) float64 {
+	witnesses, watts := 0, 0.0
+	for _, r := range e.routers {
+		if r.lostPeer && nowS-r.heardAtS < silentS/2 {
+			witnesses++
+		}
+	}
+	if 2*witnesses <= len(e.routers) {
+		return 0
+	}
+	for _, p := range e.pools {
+		watts += float64(len(p.Instances)-p.Busy) * p.WakeW()
+	}
+	return watts / 1000
+}
