@@ -132,9 +132,23 @@ func (o *operator) find(configGiven bool) (urls []string, token string, err erro
 func findLocal(dir string) (urls []string, token string, err error) {
 	manifest, err := readManifest(filepath.Join(dir, local.ManifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, "", fmt.Errorf("no cluster is up in %s: %w", dir, err)
+		return nil, "", cmp.Or(askForSite(dir), fmt.Errorf("no cluster is up in %s: %w", dir, err))
 	}
 	return local.EndpointURLs(manifest.Controllers), cmp.Or(manifest.OperatorToken, os.Getenv("EBBGATE_TOKEN")), err
+}
+
+// askForSite returns nil unless dir is the top directory of a local fleet.
+func askForSite(dir string) error {
+	sites, _ := local.PreviousSites(dir) // a directory whose state cannot be read has no sites to name
+	if len(sites) == 0 {
+		return nil
+	}
+	dirs := make([]string, len(sites))
+	for at, site := range sites {
+		dirs[at] = filepath.Join(dir, site.Site)
+	}
+	return fmt.Errorf("%s holds a fleet, so give --dir one of its sites: %s. To see them all, run: ebbgate status --fleet --dir %s",
+		dir, strings.Join(dirs, ", "), dirs[0])
 }
 
 // print writes value as JSON, or else as describe does.

@@ -181,3 +181,14 @@ func TestBadCommandLinesSendNothing(t *testing.T) {
 		assert.Contains(t, problem, cause, line)
 	}
 }
+
+func TestTheTopDirectoryOfAFleetNamesThoseOfItsSites(t *testing.T) {
+	dir := t.TempDir()
+	const state = `{"format": 1, "sites": [{"site": "south-1", "area": "south"}, {"site": "east-1", "area": "east"}], "secrets": {}}`
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "sites.json"), []byte(state), 0o600))
+	for _, line := range []string{"status", "curtail 1kW --for 1m"} {
+		_, problem, code := verb(t, line+" --dir "+dir)
+		assert.Equal(t, 1, code, line)
+		assert.Contains(t, problem, filepath.Join(dir, "south-1")+", "+filepath.Join(dir, "east-1"), line)
+	}
+}
