@@ -177,9 +177,6 @@ func (e *Estimator) endSettling() {
 // workKW is what some work, or a change in it, adds to power.
 func (e *Estimator) workKW(w work) float64 { return w.NowKW + e.site.CoolingShare*w.CooledKW }
 
-// WorkKW is the part of PowerKW that present work adds.
-func (e *Estimator) WorkKW() float64 { return e.workKW(e.Work) }
-
 // errorKW is one standard deviation of workKW for a change. A cooling plant that does not follow load at all is two away.
 func (e *Estimator) errorKW(change work) float64 {
 	return math.Hypot(workError*change.NowKW, e.site.CoolingShare/2*change.CooledKW)

@@ -148,6 +148,10 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 			d.unconfirmedUntilS = nowS + reconfirmS
 		}
 	}
+	surgeKW := p.surgeKW(nowS)
+	if d.deliveredKW-surgeKW < p.promisedKW(order, order.CutKW) && !slices.Contains(p.holding, order.CommandID) {
+		d.unconfirmedUntilS = max(d.unconfirmedUntilS, nowS+confirmS)
+	}
 	reachedKW, exposedKW := p.reachedKW(order, nowS, d.deliveredKW)
 	switch {
 	case heldKW < wholeKW:
@@ -183,7 +187,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 	if sinceS < forecast.HeldFromS {
 		d.deliveredKW = atMostKW(forecast.Normal{Mean: d.deliveredKW}.Plus(p.claimError(order)))
 		d.deliverableKW = min(d.deliverableKW, p.surelyHeldKW(order, toHoldS, d.deliveredKW))
-		d.deliveredKW -= p.surgeKW(nowS) * (1 - numeric.Fade(plan.PeriodS, model.PowerLagS)) // that much can come before the next plan
+		d.deliveredKW -= surgeKW * (1 - numeric.Fade(plan.PeriodS, model.PowerLagS)) // that much can come before the next plan
 		d.shortfallKW = max(d.shortfallKW, dueKW(toHoldS)-d.deliverableKW)
 	}
 	return d
@@ -243,8 +247,6 @@ func (p *Planner) surelyHeldKW(order *plan.Order, aheadS, deliveredKW float64) f
 			spareKW = max(spareKW, pool.WakeW()/1000)
 		}
 	}
-	workKW := max(p.power.WorkKW()+deliveredKW-cut.Mean, 0)
-	cut.Mean -= p.traffic.unlearnedShare * workKW
 	cut.Mean -= numeric.Clamp(cut.Above(doubtDeviations)-deliveredKW, 0, spareKW)
 	return atMostKW(cut)
 }

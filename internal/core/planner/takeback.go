@@ -48,5 +48,5 @@ func (e *estimator) surgeKW(nowS float64) float64 {
 	for _, p := range e.pools {
 		watts += float64(len(p.Instances)-p.Busy) * p.WakeW()
 	}
-	return watts / 1000
+	return watts/1000 + max(e.power.KWIf(0)-e.power.NowKW(), 0) // those that have woken are still rising
 }

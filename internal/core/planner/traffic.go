@@ -47,8 +47,6 @@ type traffic struct {
 	learner estimate.Learner
 	kinds   *estimate.Table
 	sinceS  float64
-	// unlearnedShare is how much higher traffic may be than its rates, while they catch up with a rise.
-	unlearnedShare float64
 }
 
 // bursts follows how unevenly a class's requests come, and their prompt tokens.
@@ -207,7 +205,6 @@ func (t *traffic) advance(elapsedS float64, quickTokens func() []float32) (renew
 	keepMade := numeric.Fade(elapsedS, leastRateS)
 	t.SpanS, t.MadeSpanS = (t.SpanS+elapsedS)*keep, (t.MadeSpanS+elapsedS)*keepMade
 	t.sinceS, t.AgeS = t.sinceS+elapsedS, t.AgeS+elapsedS
-	t.unlearnedShare *= keep
 	if !slices.ContainsFunc(t.Flows, func(f *flow) bool { return f.Arrived.Requests > 0 }) { // an idle site has watched nothing
 		t.AgeS = 0
 	}
@@ -231,7 +228,7 @@ func (t *traffic) advance(elapsedS float64, quickTokens func() []float32) (renew
 // Too low a rate would keep too few instances awake in a cut, and offer too much.
 func (t *traffic) renewRateMemory() {
 	var all forecast.Load
-	risen, latestPerS, byClass := false, 0.0, t.arrivedByClass()
+	risen, byClass := false, t.arrivedByClass()
 	for class, arrived := range byClass {
 		all.Add(&arrived, 1)
 		if t.sinceS < renewS/2 {
@@ -241,7 +238,6 @@ func (t *traffic) renewRateMemory() {
 		moreRequests := b.Requests.risen(perS.Requests, perS.Requests, t.sinceS)
 		morePrefill := b.Prefill.risen(perS.PrefillTokens, 2*perS.Positions, t.sinceS)
 		risen = risen || moreRequests || morePrefill
-		latestPerS += b.Requests.Count / t.sinceS
 		b.Requests.follow(t.sinceS, min(t.AgeS, burstsS))
 		b.Prefill.follow(t.sinceS, min(t.AgeS, burstsS))
 	}
@@ -251,7 +247,6 @@ func (t *traffic) renewRateMemory() {
 	t.RisenForS = max(t.RisenForS-t.sinceS, 0)
 	if risen {
 		t.RisenForS = mostRateS / regainShare
-		t.unlearnedShare = max(numeric.Ratio(latestPerS*t.SpanS, all.Requests)-1, 0)
 		keep := min(numeric.Ratio(leastRateS, t.SpanS), 1)
 		t.SpanS *= keep
 		for _, f := range t.Flows {

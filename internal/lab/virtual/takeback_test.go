@@ -115,6 +115,22 @@ func TestAPromiseHoldsThroughALaterLossOfPeers(t *testing.T) {
 	knownbug.Expect(t, "F3", func(t knownbug.T) { assert.True(t, report.Passed) })
 }
 
+// The peer's answers take the whole cut within a second, which is faster than gates report it.
+func TestStatusAllowsForTheAnswersOfAPeerThatIsLostJustBeforeTheDeadline(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"kill: site/east-1", "isolate: [site/south-1], from: sites"} {
+		report, sites := watchFleet(t, pairOf(t, busySite, 85, "{at_s: 70, site: south-1, curtail: {cut_kw: 45, for_s: 15}}", "{at_s: 78.8, "+fault+"}"))
+		south, cut := sites["south-1"], report.Sites[0].Report.Commands[0]
+		require.NotEqual(t, planner.Short, south.at(78.6).State, fault)
+		require.False(t, cut.Firm, fault)
+		warned := south.at(79.4)
+		assert.Equal(t, planner.Short, warned.State, fault)
+		assert.Contains(t, warned.Reason, "another site has just fallen silent", fault)
+		assert.Less(t, warned.DeliveredKW, 0.9*45, fault)
+		assert.InDelta(t, south.at(83).OwnCutKW, south.at(83).DeliveredKW, 10, "the allowance ends once the answers have come")
+	}
+}
+
 func TestASiteThatIsCalledWhileItHasNoPowerKeepsTheBaselineOfTheCall(t *testing.T) {
 	t.Parallel()
 	m := busyFleet(t, "{at_s: 70, area: west, curtail: {cut_kw: 30, for_s: 100}}", "{at_s: 65, kill: site/west-1, back_after_s: 20}")
