@@ -19,14 +19,19 @@ func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
 
 // FirmWithoutKW is the largest cut from a baseline that would be firm if some levers could not be used.
 func (a *Allocator) FirmWithoutKW(baselineKW float64, unused ...Lever) float64 {
+	return a.DeepestWithout(unused...).FirmKW(baselineKW, forecast.DeadlineS, 0)
+}
+
+// DeepestWithout is Deepest if some levers could not be used.
+func (a *Allocator) DeepestWithout(unused ...Lever) *forecast.Curve {
 	uses := a.deepest().uses
 	for _, id := range unused {
 		uses[id] = 0
 	}
 	if at := slices.IndexFunc(a.options, func(o option) bool { return o.uses == uses }); at >= 0 {
-		return a.options[at].FirmKW(baselineKW, forecast.DeadlineS, 0)
+		return a.options[at].Curve
 	}
-	return a.f.Deepest(a.moves(uses)).FirmKW(baselineKW, forecast.DeadlineS, 0)
+	return a.f.Deepest(a.moves(uses))
 }
 
 // AfterRackLossKW is the largest cut from a baseline that would be firm even if the worst rack were lost in it.

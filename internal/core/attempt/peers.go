@@ -24,6 +24,8 @@ type peer struct {
 	link          report.Link
 	shunnedUntilS float64
 	uses          []*leaseUse
+	// soundAtS is when a report last had the link, on the awake clock.
+	soundAtS float64
 	pings
 	censuses
 }
@@ -121,11 +123,13 @@ func (rt *Router) reportFleet() *report.Fleet {
 	rt.arrivals = nil
 	for _, p := range rt.peers {
 		if rt.sound(p, false) {
-			told.Links = append(told.Links, p.link)
+			told.Links, p.soundAtS = append(told.Links, p.link), rt.Senses.AwakeS()
 		} else if p.up {
 			told.Suspended = append(told.Suspended, p.Site)
 		}
-		told.JustLost = told.JustLost || rt.justLost(p)
+		if rt.justLost(p) && p.soundAtS >= p.heardS-LeastPeerSilenceS { // a suspended link loses packets, so its silence means little
+			told.JustLost = append(told.JustLost, p.Site)
+		}
 		p.link.Taken, p.link.Declined = 0, 0
 		told.Charges = append(told.Charges, p.takeCharges()...)
 	}

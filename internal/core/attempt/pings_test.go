@@ -132,3 +132,20 @@ func TestOneStallOnTrialCostsOnlyOneLink(t *testing.T) {
 	assert.InDelta(t, 3, s.nowS-backS, 0.2)
 	assert.True(t, s.Suspended(west.Site, "a"))
 }
+
+func TestAPeerIsReportedLostForAWhileUnlessItsLinkWasSuspended(t *testing.T) {
+	s := newSender()
+	lostAfter := func(silenceS float64) []string {
+		s.nowS += silenceS
+		s.LinkUp(east.Site, peerTripS)
+		return s.Report().Fleet.JustLost
+	}
+	s.pingPeers(peerTripS)
+	assert.Empty(t, lostAfter(attempt.PeerPingS))
+	assert.Equal(t, []string{west.Site}, lostAfter(0.3))
+	assert.Empty(t, lostAfter(3))
+
+	s.pingPeers(peerTripS + 0.2)
+	s.pingPeers(peerTripS + 0.2)
+	assert.Empty(t, lostAfter(0.4))
+}

@@ -148,7 +148,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
 			d.unconfirmedUntilS = nowS + reconfirmS
 		}
 	}
-	surgeKW := p.surgeKW(nowS)
+	surgeKW := p.surgeKW()
 	if d.deliveredKW-surgeKW < p.promisedKW(order, order.CutKW) && !slices.Contains(p.holding, order.CommandID) {
 		d.unconfirmedUntilS = max(d.unconfirmedUntilS, nowS+confirmS)
 	}
@@ -224,7 +224,7 @@ func (p *Planner) cutAhead(order *plan.Order, aheadS float64) forecast.Normal {
 	if !p.followed(order) {
 		return forecast.Normal{Mean: p.cutOf(order).ProvenKW}
 	}
-	cut := p.allocator.Deepest().At(aheadS + p.forecaster.AgeS).Times(-1)
+	cut := p.trustedCurve().At(aheadS + p.forecaster.AgeS).Times(-1)
 	cut.Mean += order.BaselineKW - p.cutOf(order).DoubtKW - p.sharedKW()
 	return cut
 }
@@ -261,7 +261,7 @@ func (p *Planner) reachedKW(order *plan.Order, nowS, deliveredKW float64) (reach
 	sinceS := nowS - order.DeadlineFromS()
 	askedS := sinceS + p.contact.waitedS(order)
 	if forecast.DeadlineS/2 <= askedS && sinceS <= forecast.DeadlineS {
-		exposedKW = p.exposedKW(nowS) + p.surgeKW(nowS)
+		exposedKW = p.exposedKW(nowS) + p.surgeKW()
 	}
 	switch {
 	case sinceS > forecast.DeadlineS:
@@ -279,10 +279,10 @@ func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 		return "plans are not reaching most gates"
 	case !slices.ContainsFunc(p.pools, func(pool *pool) bool { return pool.Busy > 0 }):
 		return "no instance is busy, so there is no power left to cut"
+	case exposedKW > 0 && p.surgeKW() > 0:
+		return fmt.Sprintf("another site has just fallen silent, and its answers may add %.0f kW here for a few seconds", exposedKW)
 	case p.cutAhead(order, forecast.HorizonsS[forecast.Settled-1]).Mean < dueKW:
 		return "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
-	case exposedKW > 0 && p.surgeKW(p.latest.NowS) > 0:
-		return fmt.Sprintf("another site has just fallen silent, and its answers may add %.0f kW here for a few seconds", exposedKW)
 	case exposedKW > 0:
 		return fmt.Sprintf("machines have just lost touch with the controllers, which may add %.0f kW for a few seconds", exposedKW)
 	default:

@@ -124,6 +124,6 @@ type routerState struct {
 	heardAtS    float64
 	version     plan.Version
 	silentGates int
-	lostPeer    bool
+	lostPeers   []string
 	waiting     *report.Waiting
 }

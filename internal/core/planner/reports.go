@@ -67,7 +67,9 @@ func (m *machine) store(states []report.Instance) {
 // Router takes a router's report.
 func (e *estimator) Router(nowS float64, router report.Router) {
 	e.routers[router.Name] = &routerState{heardAtS: nowS, version: router.PlanVersion, silentGates: int(router.SilentGates), waiting: router.Waiting}
-	e.routers[router.Name].lostPeer = router.Fleet != nil && router.Fleet.JustLost
+	if router.Fleet != nil {
+		e.routers[router.Name].lostPeers = router.Fleet.JustLost
+	}
 	if router.Left {
 		delete(e.routers, router.Name)
 	}

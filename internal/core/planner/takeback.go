@@ -1,6 +1,9 @@
 package planner
 
 import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -33,20 +36,36 @@ func (ps *peers) noteLostPeers(nowS float64) {
 	}
 }
 
-// surgeKW is what the answers of a peer that most routers have just lost could add, as they spread over every idle instance
-// to be read again in time. Routers miss its pings about half a second before those answers arrive.
-func (e *estimator) surgeKW(nowS float64) float64 {
-	witnesses, watts := 0, 0.0
-	for _, r := range e.routers {
-		if r.lostPeer && nowS-r.heardAtS < silentS/2 {
+// justLost reports whether most routers have just lost a peer. They miss its pings about half a second before its answers arrive,
+// and before they give up its links.
+func (p *Planner) justLost(other *peer) bool {
+	witnesses := 0
+	for _, r := range p.routers {
+		if p.latest.NowS-r.heardAtS < silentS/2 && slices.Contains(r.lostPeers, other.Site) {
 			witnesses++
 		}
 	}
-	if 2*witnesses <= len(e.routers) {
+	return 2*witnesses > len(p.routers)
+}
+
+// surgeKW is what the answers of such a peer could add, as they spread over every idle instance to be read again in time.
+func (p *Planner) surgeKW() float64 {
+	if !slices.ContainsFunc(p.peers.others, p.justLost) {
 		return 0
 	}
-	for _, p := range e.pools {
-		watts += float64(len(p.Instances)-p.Busy) * p.WakeW()
+	kw := max(p.power.KWIf(0)-p.power.NowKW(), 0) // the power of those that have woken is still rising
+	for _, pool := range p.pools {
+		kw += float64(len(pool.Instances)-pool.Busy) * pool.WakeW() / 1000
 	}
-	return watts/1000 + max(e.power.KWIf(0)-e.power.NowKW(), 0) // those that have woken are still rising
+	return kw
+}
+
+// trustedCurve is the deepest cut that status may count on. Once every receiver is silent, that is the site's alone.
+func (p *Planner) trustedCurve() *forecast.Curve {
+	ps := &p.peers
+	receives := func(other *peer) bool { return ps.scopeOf(other) == distant && other.linked && !p.justLost(other) }
+	if slices.ContainsFunc(ps.others, p.justLost) && !slices.ContainsFunc(ps.others, receives) {
+		return p.allocator.DeepestWithout(allocate.Away, allocate.AwayContexts)
+	}
+	return p.allocator.Deepest()
 }

@@ -14,8 +14,8 @@ type Fleet struct {
 	Charges []Charge `cbor:"3,keyasint,omitempty"`
 	// Suspended names the peers that answer the router's pings, but whose links it does not yet trust with new requests.
 	Suspended []string `cbor:"4,keyasint,omitempty"`
-	// JustLost is set while the answers of a peer that has fallen silent may be arriving.
-	JustLost bool `cbor:"5,keyasint,omitempty"`
+	// JustLost names the peers that have fallen silent so lately that their answers may be arriving.
+	JustLost []string `cbor:"5,keyasint,omitempty"`
 }
 
 // Lease names the one that this site holds from a peer in a pool or, if Granted is set, the one that the peer holds here.
