@@ -58,7 +58,7 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 	if err := request.ValidateForArea(); err != nil {
 		return command.Result{}, err
 	}
-	if !s.Planning() {
+	if !s.awaitPlanning(&entry) {
 		return command.Result{}, ledger.ErrNotLeader
 	}
 	entry.Submit = &request

@@ -25,15 +25,12 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return command.Result{}, ledger.ErrNotLeader
 	}
-	// The wait for a new leader's first plan may end with another time, so the first try is kept as an age.
-	triedAt := time.Now().Add(entry.TriedAt.Sub(s.now()))
-	_ = s.Planning()
-	entry.TriedAt = s.now().Add(time.Until(triedAt))
+	_ = s.awaitPlanning(&entry)
 	entry.Submit, entry.Vetted = &request, true
 	if request.Feed != "" {
 		return s.submitOnFeed(ctx, entry)
 	}
-	entry.Baseline = s.baseline(ctx, request.AskedAt(entry.TriedAt, s.now()), request.WindowS())
+	entry.Baseline = s.baseline(ctx, entry.AskedAt(s.now()), request.WindowS())
 	entry.Baseline = s.cfg.Site.Account().Lost.For(request, entry.Baseline)
 	entry.Warning = s.OutOfReach(request)
 	result, err := s.change(ctx, entry)
@@ -43,6 +40,14 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 			"baseline_kw", c.Baseline.KW, "warning", c.Warning)
 	}
 	return result, err
+}
+
+// awaitPlanning is Planning for a change. The wait for a new leader's first plan may end with another time, so the first try is kept as an age.
+func (s *Server) awaitPlanning(entry *command.Entry) bool {
+	triedAt := time.Now().Add(entry.TriedAt.Sub(s.now()))
+	planning := s.Planning()
+	entry.TriedAt = s.now().Add(time.Until(triedAt))
+	return planning
 }
 
 // submitOnFeed records a feed's ceiling, which needs no baseline.

@@ -55,6 +55,8 @@ type Delivery struct {
 	// Request has the id of the area's command, and no StartAt, since CBOR would round that.
 	Request       Request
 	StartUnixNano int64
+	// Waited is how long before that start the call was first tried.
+	Waited time.Duration
 	// Origin has no Giver if that is the sender.
 	Origin   Origin
 	Withdraw bool
@@ -117,7 +119,7 @@ func (s *State) submitForArea(c Command, e Entry) (Result, error) {
 	if err := c.ValidateForArea(); err != nil {
 		return Result{}, err
 	}
-	c.Parts = e.Parts
+	c.Parts, c.WaitedS = e.Parts, e.waitedS()
 	return s.submitScoped(&s.AreaCommands, c, e)
 }
 
@@ -201,6 +203,7 @@ func (s *State) successor(replaced *Command, now time.Time) Command {
 
 func (c *Command) delivery(part Part) Delivery {
 	d := Delivery{Site: part.Site, Request: c.sized(part.KW), StartUnixNano: c.plannedEnd().Add(-c.Real(c.ForS)).UnixNano()}
+	d.Waited = c.Real(c.WaitedS)
 	d.Request.StartAt, d.Request.Replaces = time.Time{}, ""
 	d.Request.RampDownKWPerS *= part.RampShare
 	d.Request.RampUpKWPerS *= part.RampShare

@@ -190,3 +190,18 @@ func TestPartsConvergeWithNoGapAndNeverReturn(t *testing.T) {
 		require.Equal(t, want, f.inForce("b"), "seed %d", seed)
 	}
 }
+
+func TestThePartsOfACallThatWaitedCountFromItsFirstTry(t *testing.T) {
+	f := newAreaFleet(t)
+	triedAt := f.now.Add(-20 * time.Second)
+	call, err := f.apply("a", command.Entry{
+		Submit: &command.Request{ID: "c", Area: "south", CutKW: new(100.0), ForS: 600}, Parts: []command.Part{{Site: "b", KW: 100}}, TriedAt: triedAt,
+	})
+	require.NoError(t, err)
+	f.now = f.now.Add(5 * time.Second)
+	f.settle("b")
+	part, _ := f.sites["b"].HeldPart("a", "c")
+	assert.WithinDuration(t, triedAt, call.Command.BaselineTo(), time.Millisecond)
+	assert.WithinDuration(t, triedAt, part.BaselineTo(), time.Millisecond)
+	assert.Equal(t, call.Command.End, part.End)
+}

@@ -170,7 +170,7 @@ func (s *State) runningWhenAsked(c *Command, e Entry) []*Command {
 	if e.Submit == nil || e.OldRules || c.WaitedS == 0 {
 		return running
 	}
-	askedAt := e.Submit.AskedAt(e.TriedAt, e.At)
+	askedAt := e.AskedAt(e.At)
 	for i := range s.Commands {
 		if other := &s.Commands[i]; other.Started() && other.ReleasedAt().After(askedAt) && !slices.Contains(running, other) {
 			running = append(running, other)

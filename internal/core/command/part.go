@@ -68,8 +68,9 @@ func (d Delivery) Entry(sender, sendersArea string) (Entry, error) {
 		return Entry{}, err
 	}
 	request.ID, request.Alongside, request.StartAt = origin.PartID(), true, time.Unix(0, d.StartUnixNano).UTC()
-	// A late part counts from the command's own start, so that the parts' baselines add up to the area's.
-	return Entry{By: "site " + sender, TriedAt: request.StartAt, Submit: &request, Origin: origin, ReplacedBy: d.ReplacedBy}, nil
+	// A late part counts from the call's first try, so that the parts' baselines add up to the area's.
+	triedAt := request.StartAt.Add(-d.Waited)
+	return Entry{By: "site " + sender, TriedAt: triedAt, Submit: &request, Origin: origin, ReplacedBy: d.ReplacedBy}, nil
 }
 
 // HeldPart returns the highest revision that this site has of its part of a call.

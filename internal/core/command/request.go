@@ -115,18 +115,20 @@ func (r Request) Validate() error {
 	return r.validateFeed()
 }
 
-// AskedAt is the time from which the baseline and the deadline of a request count, if it is recorded now and starts at once.
+// AskedAt is the time from which the baseline and the deadline of the entry's request count, if it is recorded now and starts at once.
 // That is its first try or its own start, whichever is later. The usual trip to the leader is not counted.
-func (r Request) AskedAt(triedAt, now time.Time) time.Time {
+func (e Entry) AskedAt(now time.Time) time.Time {
 	const usualTrip = 100 * time.Millisecond
-	if triedAt.IsZero() || now.Sub(triedAt) < usualTrip || r.StartAt.After(now) {
+	switch startAt := e.Submit.StartAt; {
+	case e.TriedAt.IsZero() || now.Sub(e.TriedAt) < usualTrip || startAt.After(now):
 		return now
+	case startAt.After(e.TriedAt) && e.Origin.Giver == "": // a part's start may only be when its call was recorded
+		return startAt
 	}
-	if r.StartAt.After(triedAt) {
-		return r.StartAt
-	}
-	return triedAt
+	return e.TriedAt
 }
+
+func (e Entry) waitedS() float64 { return e.At.Sub(e.AskedAt(e.At)).Seconds() * e.ClockScale }
 
 func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))

@@ -38,9 +38,7 @@ func (s *State) submit(e Entry) (Result, error) {
 
 // submitOnSite records a new command for the whole site, whose Start and End are set.
 func (s *State) submitOnSite(c Command, e Entry) (Result, error) {
-	if askedAt := c.AskedAt(e.TriedAt, e.At); askedAt.Before(e.At) {
-		c.WaitedS = e.At.Sub(askedAt).Seconds() * c.ClockScale
-	}
+	c.WaitedS = e.waitedS()
 	if err := cmp.Or(s.checkAssumed(e), s.checkBaseline(c, e), s.check(c, e)); err != nil {
 		return Result{}, err
 	}

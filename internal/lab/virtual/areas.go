@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/area"
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -119,7 +120,8 @@ func (o *areaOperator) commit(call *areaCall, sites []area.Site) error {
 	request := requestOf(sent)
 	request.Area = m.plan.Sites[m.index].Area
 	earlier, _ := m.control.log.Superseded(*request, m.siteTime())
-	return m.commit(command.Entry{By: "operator", Submit: request, Parts: area.Divide(*request, sites, earlier.Parts), ClockScale: 1})
+	triedAt := m.siteTime().Add(-min(seconds(m.nowS-call.atS), time.Minute)) // the API counts no more than that
+	return m.commit(command.Entry{By: "operator", Submit: request, Parts: area.Divide(*request, sites, earlier.Parts), ClockScale: 1, TriedAt: triedAt})
 }
 
 // send has arrive called at a site, which may be the sender's own.
@@ -218,7 +220,7 @@ func (m *member) takePart(giver string, delivery command.Delivery, call *areaCal
 	part, now := entry.Submit, m.siteTime()
 	before, held := m.control.log.HeldPart(giver, call.id)
 	entry.ClockScale, entry.Vetted = 1, true
-	entry.Baseline = leader.loop.Baseline(m.nowS-now.Sub(part.AskedAt(entry.TriedAt, now)).Seconds(), part.WindowS())
+	entry.Baseline = leader.loop.Baseline(m.nowS-now.Sub(entry.AskedAt(now)).Seconds(), part.WindowS())
 	if m.commit(entry) != nil { // Its end passed on the way.
 		return false
 	}

@@ -164,7 +164,7 @@ func (w *world) triedAt() time.Time { return w.siteTime().Add(-seconds(w.nowS - 
 
 func (w *world) baseline(leader *controller, request *command.Request) command.Baseline {
 	now := w.siteTime()
-	return leader.loop.Baseline(w.nowS-now.Sub(request.AskedAt(w.triedAt(), now)).Seconds(), plan.DefaultBaselineS)
+	return leader.loop.Baseline(w.nowS-now.Sub(command.Entry{Submit: request, TriedAt: w.triedAt()}.AskedAt(now)).Seconds(), plan.DefaultBaselineS)
 }
 
 func (w *world) serve(call record.Call, early *command.Baseline) int {
