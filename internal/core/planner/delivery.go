@@ -277,7 +277,7 @@ func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 	switch {
 	case !p.followed(order):
 		return "plans are not reaching most gates"
-	case !slices.ContainsFunc(p.pools, func(pool *pool) bool { return pool.Busy > 0 }):
+	case p.idle():
 		return "no instance is busy, so there is no power left to cut"
 	case exposedKW > 0 && p.surgeKW() > 0:
 		return fmt.Sprintf("another site has just fallen silent, and its answers may add %.0f kW here for a few seconds", exposedKW)
@@ -288,6 +288,10 @@ func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 	default:
 		return "running answers have not finished yet; the cut deepens as they do"
 	}
+}
+
+func (p *Planner) idle() bool {
+	return !slices.ContainsFunc(p.pools, func(pool *pool) bool { return pool.Busy > 0 })
 }
 
 // outOfHand names the instances whose power Ebbgate cannot lower.

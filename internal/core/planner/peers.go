@@ -175,6 +175,10 @@ func (p *Planner) describePeers(nowS float64) {
 		}
 	}
 	ps.noteLostPeers(nowS)
+	// A new leader finds a site idle after a loss of power, and all its clients are about to come back at once.
+	if nowS-p.contact.beganS < forecast.DeadlineS && p.latest.Learned && p.idle() {
+		ps.surgesUntilS = nowS + forecast.DeadlineS
+	}
 	ps.classWork.fade(numeric.Fade(elapsedS, contextsS))
 	keep := numeric.Fade(elapsedS, arrivalsS)
 	ps.SpanS, ps.leases = (ps.SpanS+elapsedS)*keep, ps.leases[:0]

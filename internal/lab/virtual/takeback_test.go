@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
@@ -127,6 +128,7 @@ func TestStatusAllowsForTheAnswersOfAPeerThatIsLostJustBeforeTheDeadline(t *test
 		assert.Equal(t, planner.Short, warned.State, fault)
 		assert.Contains(t, warned.Reason, "another site has just fallen silent", fault)
 		assert.Less(t, warned.DeliveredKW, 0.9*45, fault)
+		assert.Less(t, warned.DeliverableKW, 0.9*45, "the site cannot cut that much alone")
 		assert.InDelta(t, south.at(83).OwnCutKW, south.at(83).DeliveredKW, 10, "the allowance ends once the answers have come")
 	}
 }
@@ -137,7 +139,18 @@ func TestASiteThatIsCalledWhileItHasNoPowerKeepsTheBaselineOfTheCall(t *testing.
 	m.DurationS = 120
 	report := playFleet(t, m, "", virtual.Options{})
 	assertNothingLostOrMisplaced(t, report)
-	knownbug.Expect(t, "F4", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Dishonest)) })
+	assert.NotContains(t, report.Summary(), string(score.Dishonest))
+}
+
+func TestASiteWhosePowerIsBackSendsNothingAwayUnderItsLimit(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, "{at_s: 30, kill: site/east-1, back_after_s: 7}")
+	m.DurationS = 55
+	for m.Seed = 1; m.Seed <= 3; m.Seed++ {
+		_, sites := watchFleet(t, m)
+		away := func(start record.Engine) bool { return start.Site != "" && start.AtS > 41 }
+		assert.False(t, slices.ContainsFunc(sites["east-1"].starts, away), "seed %d", m.Seed)
+	}
 }
 
 func TestARunMayEndWhileClientsAreAtAnotherSite(t *testing.T) {
