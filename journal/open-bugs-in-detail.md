@@ -34,7 +34,6 @@ It now has a row for each effect, under the question that a reader brings. These
 | F1 | When a site loses power or all its [peers](../docs/fleet.md), more text may move than the instances in reach can read again in time, which is about 25,000 tokens each. A peer that has a cut, or no power to spare, puts none in reach. Some gaps then pass 3 s. New requests are refused meanwhile, also at the peers that take those answers, and a few of them beside room | `TestASiteThatLosesAllItsPeersTakesBackLongAnswersInTime` |
 | F2 | After such a loss, a context of over about 20,000 tokens pauses for over 3 s unless an instance still caches it. So `fleet/faults/receiver-loses-power` fails, and `called-site-cut-off` does on most seeds | `TestLongContextsComeBackToTheCachesThatTheyLeft` |
 | F3 | A short cut's promise for 30 s is wrong if a peer or the site's power is lost, or comes back, before then. Status reports the change itself in time | `TestAPromiseHoldsThroughALaterLossOfPeers` |
-| F4 | A site that is called while it has no power takes its baseline from after its restart, so status understates its cut | `TestASiteThatIsCalledWhileItHasNoPowerKeepsTheBaselineOfTheCall` |
 | F5 | A link between sites that loses too few packets for its pings to show can make some requests late before it is taken out of use | `TestALinkThatLosesFewPacketsMakesNobodyLate` |
 | F6 | An uncached prompt of tens of thousands of tokens needs a nearly empty instance. A site with guests on all of those can refuse such a prompt of its own | `TestLongContextsComeBackToTheCachesThatTheyLeft` |
 | X6301 | In a surge of guests, a receiver with four large instances sends about 7% of its own flexible requests to the small model | `TestASmallReceiverDowngradesNobodyForASurgeOfGuests` |
