@@ -3,7 +3,7 @@
 ## The problem
 
 `bench/relay` had measured only chat, on one repeated line of code, with engines that named no maker. The goals for 0.6.0 were nginx's CPU for streams, a third of 0.5.0's for embeddings and short requests,
-under 5 ms added to a 400 KB prompt, and under 10 ms more at a peer. **The second is missed by far.** After [a second pass](#the-second-pass), the third is missed only with separate prefill. [The manual](../docs/performance.md#relay-cost) has the figures.
+under 5 ms added to a 400 KB prompt, and under 10 ms more at a peer. **The second is missed by far.** After [a second pass](#the-second-pass), the third was missed only with separate prefill. [On a slower host](#the-third-pass) chat misses it too. [The manual](../docs/performance.md#relay-cost) has the figures.
 
 The benchmark now speaks every API, cuts its prompts from Go's source, and makes each answer depend on its request. Its first run found gaps that nobody had looked for:
 a 400 KB completion added 18 ms, and a batch of 64 embeddings took 23 ms of CPU against nginx's 3.6. Streams met their goal already, and a gateway's header, a waiting key and a group cost nothing that we could see.
@@ -118,3 +118,40 @@ It holds up whatever is sent then. In three runs of 100 prompts each, side by si
 
 A router could choose another algorithm for its own sockets. But an operator picks BBR for a path that loses packets, where Reno would do worse, so we leave the host's choice alone. CUBIC was not run.
 In one more BBR run, on cores that were also running tests, 9 forwards came home. We did not find whether the pause or the CPU caused that.
+
+## The third pass
+
+**Large bodies still had work that was done twice, and short requests had none that we could find.** A gate walked the 1.4 MB of a batch's reply three times, which was 39% of its CPU, and then copied it to write the model's name that it already had.
+A router decoded and encoded the prompt on its way to a prefill worker, which was over 40% of all that it allocated.
+
+Each change ran alone beside afb32cb3, on the same four cores, for four rounds of 15 s. The one that started second paid for it: a second copy of afb32cb3 took 0.2, 0.3, 0.0 and 0.6 ms more for a batch. The gains are not corrected for that.
+
+| Change | Load | CPU saved in each round, ms a request | |
+|---|---|---|---|
+| Check a vector's numbers once, a word at a time, and give the other checks the reply without them | `embeddings+batch` | 1.9, 1.4, 1.4, 1.9 of 15 to 18 | Kept. Alone, the check fell from 2.2 ms to 1.05, and to 0.87 with no branch on the sign |
+| Keep the engine's reply if it names the model rightly | `embeddings+batch` | 1.1, 0.7, 0.7, 0.7 | Kept, only for a body that was read into memory of its own |
+| Either of those | `embeddings` | -0.07 to 0.01 of 1.4 | One vector is too small to show it |
+| Pass a worker's prompt on still encoded, and make each body and frame at its size | `agent+prefill`, two pairs | 1.0, 0.1, 0.7, 0.6 and 0.2, 0.5, 0.6, 0.6 of 15 to 20 | Kept. The first token came 0.1 to 1.8 ms sooner |
+| Send the TLS records of each 64 KiB in one system call | `embeddings+batch` | -0.2, 0.1, 0.6, 0.3 | Too little for a buffer on every connection. `agent+prefill` gained 0.1 to 0.3 |
+| Send them with `MSG_MORE` | `embeddings+batch` | -0.8, -0.7, -0.6, -0.9 | Worse |
+| A summary for short prompts too | `short` | -0.09, -0.06, -0.03, -0.04 of 1.3 | No better than reading them again |
+| At most 100 streams on a connection of HTTP/2 | `stream` on HTTP/2 | -1.0, -0.4, -0.2 of 14 | Nothing. The first round is left out: the host stalled, and requests failed on both sides |
+
+We had expected most from the system calls, since a batch takes about 90 writes on each hop and they were a fifth of the profile. Joining them saved little, so we suppose that their cost is mostly by the byte.
+Our first sitting ran each pair in turn, and the host's speed moved by more than most of these gains.
+
+Together, and in turn with afb32cb3, the kept changes took a batch from 15.5 (14.5–16.3) ms of CPU to 12.5 (11.6–13.2), and its answer from 16.1 ms to 12.5, in five runs. That is 43% of 0.5.0's CPU, so the goal is still missed.
+Clients that ask for base64 send no numbers to skip, and we did not time them. With separate prefill the first token came 0.9, 1.1, -0.2, 2.0, -0.4, -0.5, 1.5 and 3.4 ms sooner.
+Its goal is out of this design's reach: on the faster host, chat's 3.5 ms and the second stand-in's own 1.6 are past 5 before the prompt crosses its two other links.
+
+**`whole` was no gap.** Five runs give 5.3 (5.0–5.9) ms against 0.5.0's 6.1 (5.6–6.3). At three requests a second for each gate, only 15% of a gate's samples are on a request's goroutine. Most of the rest is periodic work and waking for it.
+
+**HTTP/2 pays for the standard library's server.** Each piece passes from the link's reader to the handler, the connection's loop and a goroutine that flushes. The server's search of its streams for the next frame is 10% of the router.
+`net/http` lets nobody choose that scheduler. `x/net/http2` does, but we would not change servers just before a release.
+
+**Short requests are as they were,** at 52 to 64% of 0.5.0's CPU, and single embeddings at 65 to 68%. Switching and waking threads is a quarter of the router. CBOR is about 7% of both nodes, and the gate's second reading of the body 5%.
+
+**The host matters as much as any change.** The manual's tables are now from a host on which nginx and 0.5.0 both take about a third more CPU than before. There a 400 KB chat adds 5.3 and 5.7 ms in two sittings, and misses its goal.
+On the second pass's host, no relay took 1.6 ms, chat and completions 5.1, HTTP/2 5.4, Responses 5.5, Messages 5.6, a key 6.5 and separate prefill 11.4.
+At 2,500 requests a second, four cores could not carry the load, the stand-ins and the site: up to 3,946 requests failed in a run, and up to 27,408 on 0.5.0. Where we looked, on three cores, the first failure was a 429.
+So those rows ran on eight cores, where none failed.
