@@ -22,6 +22,8 @@ type Steering struct {
 	Uses Uses
 	// NoiseKW is the standard deviation of power at the target.
 	NoiseKW float64
+	// PileUpKW is what long prompts that come together may add there.
+	PileUpKW float64
 	// Trim is for the next plan alone.
 	Trim   plan.Trim
 	Misses Misses
@@ -60,9 +62,10 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 		return a.fallback(order)
 	}
 	held := a.pack(a.fewest, a.normal, forecast.HorizonAt(forecast.HeldFromS), targetKW)
-	s.NoiseKW = f.NoiseKW(held)
+	s.NoiseKW, s.PileUpKW = f.NoiseKW(held), f.PileUpKW(held)
 	if s.Uses[Away] > 0 || s.Misses.Moment > 0 {
 		s.NoiseKW = s.Misses.followNoise(f.Site.NowKW-targetKW, s.NoiseKW, a.largestWakeKW(), f.ElapsedS)
+		s.PileUpKW = 0 // once the first few are being read, the trim starts the rest elsewhere
 	}
 	least, most, soonKW := a.fewest, a.normal, a.TargetKW(f.NowS+f.SoonS, order)
 	if s.Arrived && f.NowS < order.EndS {

@@ -69,5 +69,6 @@ func (a *Allocator) marginKW(cutKW, share float64) float64 {
 	site, noiseKW := &a.f.Site, a.Steering.NoiseKW
 	// A meter that is slow or silent has a margin of its own.
 	wholeKW := noiseKW + max(forecast.MomentDeviations*meterError*site.MeterNoiseKW-site.UnconfirmedKW, 0)
-	return max(share*cutKW, wholeKW, forecast.HoldDeviations*noiseKW-(1-forecast.DeadlineShare)*cutKW)
+	dipKW := max(forecast.HoldDeviations*noiseKW, a.Steering.PileUpKW)
+	return max(share*cutKW, wholeKW, dipKW-(1-forecast.DeadlineShare)*cutKW)
 }

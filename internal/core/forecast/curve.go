@@ -26,6 +26,8 @@ type Curve struct {
 	Noise [Settled]float64
 	// RackLossKW is what losing a rack would add for a few seconds.
 	RackLossKW float64
+	// pileUpKW is what the most long prompts that come together would add.
+	pileUpKW float64
 	// clumpKW is what the largest clump of requests would wake.
 	clumpKW float64
 	// spareKW is what a promise keeps for an instance that is awake beyond the fewest.
@@ -49,6 +51,7 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 		}
 		if h == HorizonAt(HeldFromS) {
 			c.RackLossKW, c.clumpKW, c.spareKW = f.RackLossKW(fewest), f.clumpKW(fewest), f.spareKW(fewest)
+			c.pileUpKW = f.PileUpKW(fewest)
 		}
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
@@ -91,7 +94,7 @@ func (c *Curve) FirmKW(baselineKW, deadlineS, surgeKW float64) float64 {
 	// A clump at any time in the drain still shows at the deadline.
 	highestKW := max(c.At(deadlineS).Above(MomentDeviations), c.At(deadlineS).Mean+c.clumpKW)
 	for h := HorizonAt(DeadlineS) + 1; h <= HorizonAt(HeldForS); h++ {
-		marginKW := math.Hypot(MomentDeviations*c.Power[h].Deviation(), HoldDeviations*math.Sqrt(c.Noise[h]))
+		marginKW := math.Hypot(MomentDeviations*c.Power[h].Deviation(), max(HoldDeviations*math.Sqrt(c.Noise[h]), c.pileUpKW))
 		highestKW = max(highestKW, c.Power[h].Mean+marginKW)
 	}
 	return c.confirmed(min((baselineKW-highestKW-surgeKW)/DeadlineShare, baselineKW-c.meanHeld().Above(MomentDeviations)))

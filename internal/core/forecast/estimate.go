@@ -81,6 +81,9 @@ type Pool struct {
 	AsideW Normal
 	// AsideS is how long their draw takes to forget where it was.
 	AsideS float64
+	// LongPrompts is how many prompts would have an instance to themselves if no work were moved, on average lately.
+	// It leaves out those of kept contexts, which LongContexts counts as they are.
+	LongPrompts, LongContexts float64
 	// CanaryShare of its traffic goes to canaries, whose instances are among those others.
 	CanaryShare float64
 	// Nearby is Away for the sites of the same area, and has no contexts.

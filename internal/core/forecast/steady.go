@@ -12,6 +12,11 @@ func (p *Pool) SteadyFewest(moves Moves) float64 {
 // needsWithBursts adds to a load's needs the room for its long prompts, and for prompts that come together.
 func (p *Pool) needsWithBursts(load Load, moves Moves, tokenS float64) Room {
 	needed := load.Needs(&p.Typical, tokenS)
-	needed.WorkS += load.StallS(&p.Typical) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))
+	needed.WorkS += p.burstRoomS(load, moves)
 	return needed
+}
+
+// burstRoomS is that room, in engine time a second.
+func (p *Pool) burstRoomS(load Load, moves Moves) float64 {
+	return load.StallS(&p.Typical) + p.Typical.PrefillS(burstDeviations*math.Sqrt(p.prefillVariance(moves)))
 }

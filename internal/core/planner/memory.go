@@ -42,6 +42,8 @@ type poolMemory struct {
 	Gains         metering.Gains
 	MeanW, Vacant float64
 	Own, Spread   paceCounts
+
+	LongPrompts, LongContexts float64
 }
 
 // Memory returns a copy of what the planner has learned.
@@ -57,7 +59,9 @@ func (p *Planner) Memory() Memory {
 		memory.FeedPower[f.identity()] = f.memory()
 	}
 	for _, pool := range p.pools {
-		memory.Pools = append(memory.Pools, poolMemory{pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread})
+		memory.Pools = append(memory.Pools, poolMemory{
+			pool.gains, pool.MeanW, pool.Vacant, pool.paces.own, pool.paces.spread, pool.LongPrompts, pool.LongContexts,
+		})
 		for _, i := range pool.all {
 			memory.Roles[i.Slot] = i.Role
 		}
@@ -109,6 +113,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		pool.gains = was.Gains
 		pool.MeanW = was.MeanW
 		pool.Vacant = was.Vacant
+		pool.LongPrompts, pool.LongContexts = was.LongPrompts, was.LongContexts
 		pool.paces.own = was.Own
 		pool.paces.spread = was.Spread
 		for _, i := range pool.all {

@@ -28,6 +28,7 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	p.traffic.learnKinds(next)
 	p.revisions.learn(i, next)
 	p.overlap.learn(next)
+	p.learnLongPrompts(next)
 	if p.keepers != nil {
 		p.keepers.learn(next)
 		i.followLoan(next)
@@ -185,6 +186,7 @@ func (p *pool) use(i *instance) {
 
 // list gives the estimate the instances that are steered.
 func (p *pool) list(nowS, elapsedS float64, commanded bool) {
+	p.followLongPrompts(elapsedS)
 	p.AsideW, p.AsideS = forecast.Normal{}, 0
 	p.takeCanaries(elapsedS)
 	p.setCanariesAside(nowS, elapsedS)

@@ -41,6 +41,7 @@ type pool struct {
 	commonest *forecast.Hardware
 	overlap   overlap
 	workers   workers
+	long      longPrompts
 
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int

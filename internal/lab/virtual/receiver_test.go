@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,11 +66,19 @@ func callWholeOffer(t *testing.T, seed int, limitKW float64) (offerKW, aloneKW f
 	return offerKW, one.AvailableAloneKW + other.AvailableAloneKW, trioOf(t, conversationsSite, seed, 160, limitKW, call)
 }
 
+// missedItsPart judges every revision of a site's part. One that the area evens out before its hold has no mean to judge.
+func missedItsPart(report *score.Report) bool {
+	const deadlineS, holdFromS = 10, 30
+	return slices.ContainsFunc(report.Commands, func(c score.Command) bool {
+		return c.T90S > deadlineS || c.MeanFromS == holdFromS && !c.Firm
+	})
+}
+
 func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.T) {
 	t.Parallel()
 	const limitKW = 62 // the receiver draws 59
 	var offersKW, offersAloneKW float64
-	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 8, Of: 72})
+	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 2, Of: 72})
 	for _, seed := range []int{1, 2, 3, 4, 14, 15} { // on the last three, a grant of all the spare power is taken back
 		offerKW, aloneKW, called := callWholeOffer(t, seed, limitKW)
 		offersKW, offersAloneKW = offersKW+offerKW, offersAloneKW+aloneKW
@@ -83,7 +92,7 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 			leastKW = min(leastKW, cutKW)
 		}
 		for _, site := range report.Sites[:2] {
-			notFirm.Count(!site.Report.Commands[0].Firm, fmt.Sprint("seed ", seed))
+			notFirm.Count(missedItsPart(site.Report), fmt.Sprint("seed ", seed))
 		}
 		assert.Greater(t, offerKW, aloneKW, "seed %d", seed)
 		assert.Greater(t, leastKW, 0.9*offerKW, "seed %d", seed)
@@ -95,12 +104,27 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 func TestTheOfferOfASmallSiteWithLongConversationsIsFirm(t *testing.T) {
 	t.Parallel()
 	const limitKW = 40 // the receiver has nothing to grant
-	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 20, Of: 60})
+	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 13, Of: 300})
 	for seed := 1; seed <= 15; seed++ {
 		_, _, called := callWholeOffer(t, seed, limitKW)
 		for _, site := range playFleet(t, called, "", virtual.Options{}).Sites[:2] {
-			notFirm.Count(!site.Report.Commands[0].Firm, fmt.Sprint("seed ", seed))
+			notFirm.Count(missedItsPart(site.Report), fmt.Sprint("seed ", seed))
 		}
+	}
+}
+
+func TestAnOfferAllowsForLongPromptsThatComeTogether(t *testing.T) {
+	t.Parallel()
+	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 1, Of: 100})
+	for seed := uint64(1); seed <= 20; seed++ {
+		s, err := scenario.Read(strings.NewReader(largerConversationsSite), "")
+		require.NoError(t, err)
+		s.Seed = seed
+		report := called(t, s, 90, scenario.Command{OfferShare: 1, ForS: 65})
+		c := report.Commands[0]
+		notFirm.Count(!c.Firm, fmt.Sprint("seed ", seed))
+		assert.Greater(t, c.CutKW, 0.8*c.SupportedKW, "seed %d", seed)
+		assert.False(t, c.TooDeep, "seed %d", seed)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -53,14 +52,13 @@ func TestTheWholeOfferOfASmallSiteIsFirm(t *testing.T) {
 	}
 }
 
-func TestTheOfferOfFortyInstancesWithRealTenantsIsFirm(t *testing.T) {
+// On 40 instances, a few long prompts together would undo the whole cut, so there is seldom an offer. On 100 there must be one.
+func TestTheOfferOfASmallSiteWithRealTenantsIsFirm(t *testing.T) {
 	t.Parallel()
-	budget, offers := knownbug.AtRate(t, "C6", knownbug.Rate{Missed: 7, Of: 83}), 0
 	for seed := uint64(601); seed <= 612; seed++ {
-		if report := askForOffer(t, seeded(t, "production", 0.008, seed), 420); len(report.Commands) > 0 {
-			offers++
-			budget.Count(!report.Commands[0].Firm, fmt.Sprintf("seed %d: %v", seed, report.Misses))
+		for _, c := range askForOffer(t, seeded(t, "production", 0.008, seed), 420).Commands {
+			assert.True(t, c.Firm, "seed %d", seed)
 		}
+		assert.Empty(t, notFirm(t, seeded(t, "production", 0.02, seed), 420), "seed %d", seed)
 	}
-	assert.Greater(t, offers, 4)
 }
