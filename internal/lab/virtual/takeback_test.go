@@ -116,6 +116,15 @@ func TestAPromiseHoldsThroughALaterLossOfPeers(t *testing.T) {
 	knownbug.Expect(t, "F3", func(t knownbug.T) { assert.True(t, report.Passed) })
 }
 
+func TestAPromiseAllowsForTheClientsOfAPeerThatHasJustLostPower(t *testing.T) {
+	t.Parallel()
+	m := pairOf(t, busySite, 105, "{at_s: 70, site: south-1, curtail: {cut_kw: 52, for_s: 35}}", "{at_s: 77.5, kill: site/east-1}")
+	report, sites := watchFleet(t, m)
+	assertNothingLostOrMisplaced(t, report)
+	south := sites["south-1"]
+	knownbug.Expect(t, "F3", func(t knownbug.T) { assert.Less(t, south.at(79.8).DeliverableKW, south.at(100).OwnCutKW+0.1*52) })
+}
+
 // The peer's answers take the whole cut within a second, which is faster than gates report it.
 func TestStatusAllowsForTheAnswersOfAPeerThatIsLostJustBeforeTheDeadline(t *testing.T) {
 	t.Parallel()
