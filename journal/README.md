@@ -47,7 +47,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [enforcing-a-lease](enforcing-a-lease.md): leaky buckets at both leaders, why a rate alone made things worse, and the price of bounding moved answers.
 - [a-reserve-for-moved-answers](a-reserve-for-moved-answers.md): why the reserve follows the granter's room, and not the lease.
 - [pricing-a-grant](pricing-a-grant.md): why a limited receiver withdrew its grants, and why a small one still downgrades.
-- [leaving-a-lost-site](leaving-a-lost-site.md): the real client was slower than drills assumed, and a dark site's last baseline would overstate its cut.
+- [leaving-a-lost-site](leaving-a-lost-site.md): the real client was slower than drills assumed, and why a dark site took a wrong baseline.
 - [trimming-a-cut](trimming-a-cut.md): where a hold's noise comes from, and the one lever that is fast enough.
 - [gathering-long-answers](gathering-long-answers.md): what stays awake five minutes into a saving site's cut, and why tighter packing did not help.
 - [fleet-faults-by-promise](fleet-faults-by-promise.md): random fault schedules, sorted by the promise that each breaks.

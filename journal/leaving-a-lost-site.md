@@ -46,6 +46,17 @@ A site that is called while it has no power understates its cut (known issue F4)
 
 Claiming too much is the worse error, so F4 stays. It needs a record of the meter that outlives the site.
 
+### The real cause
+
+That conclusion was wrong. Controllers already save the leader's memory every 5 s, with its history of power, and a site's own command already counts from its first try. **A call for an area dropped its first try,** so its parts counted from when it was recorded.
+It now keeps that in `waited_s`, a field that the ledger had, and tells each site. In nine such schedules the baseline is from 2.7 kW under the truth to 0.8 over. In the five that were measured before, it was 21 to 71 kW under.
+
+Most of those runs still fail, by a promise that is too low just after the restart. And three limits remain:
+
+- A first try counts for at most a minute, and `ebbgate curtail` gives up after 10 s. Running it again is a new first try.
+- Seconds in which gates were down count as idle power. That is what a simulated site draws when it "loses power". A real one draws nothing, so a baseline with dark seconds would be too high by their share of idle power. That was not tested.
+- The fix was checked in virtual time and on the ledger's rules, but not through an outage of real processes.
+
 ## What a second reading found
 
 The drills gave every client the quick verdict, as if all shared one process. The real client is slower in three cases.

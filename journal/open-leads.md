@@ -14,7 +14,7 @@
 ## Seen once, or not traced
 
 - A saving fleet [moved a prompt with no fault](trusting-a-cache.md), in a run that no later build repeated. [Drills do repeat](trusting-a-cache.md#do-drills-repeat), so its binary probably differed.
-- Random faults on `groups` at 0.32, seed 28, [promised a negative cut](unforeseen-work.md#one-rule-for-dense-text).
+- A site whose power came back while its controllers reached no node [gave no status for over 2 s](fleet-faults-by-promise.md#the-table-again-on-unused-seeds).
 - Preparing gained under a tenth on two seeds of heavy tails. That [no longer shows](bugs/C6-small-gain-on-some-seeds.md), but was not fixed.
 - `FAULTS(820415)` has three late answers. [Wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.
 - With no controller, a scheduled cut of 3.1 kW on 16 busy instances ran about 6 kW deep.
@@ -45,6 +45,7 @@
 
 ## From reading alone
 
+- A baseline counts [seconds with no power as idle](leaving-a-lost-site.md#the-real-cause), so at a real site it could be too high.
 - A ceiling's interval may be `short` with the meter under it. None of 240 was, in a test with random steps of other load.
 - A stopping gate with no router linked waits for none.
 - After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again.

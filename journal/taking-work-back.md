@@ -227,7 +227,7 @@ Two were the lab's own errors. The needless waits after a restart were scored ag
 | Other wrong status | 10 | 9 | 3 | 2 |
 
 **A third time, the share that passes has not moved,** and with agents more are late. Most of that rise is [the bound on moved answers](enforcing-a-lease.md#moved-answers).
-F4 needs a record of power that outlives the whole site, which nothing keeps.
+F4 seemed to need a record of power that outlives the whole site, but [had another cause](leaving-a-lost-site.md#the-real-cause).
 
 ## A long prompt came home last
 

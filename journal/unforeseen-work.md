@@ -157,7 +157,7 @@ A site that is cut off with answers of uneven lengths has a late request on 1 se
 a promise 11% too high, a cut of 0.6 kW given as 0.7, a figure 11% too low on groups, a cut with workers at 120.7% where 120% is allowed, and a state of `shedding` where `holding` was due.
 Those look like misses that any change to admission moves between seeds, which we showed only for the groups. We would not loosen five checks on that guess, so the narrow rule went back in, and a new tenant under a well-known key stays a known bug (X6306).
 
-While weighing a budget for the groups' test, we played its failing seeds on four times the groups. Seed 28 then promised -77 kW at 30 s, for a true 48. That was not traced.
+While weighing a budget for the groups' test, we played its failing seeds on four times the groups. Seed 28 then promised -77 kW at 30 s, for a true 48. That came from [a quiet spell](fleet-faults-by-promise.md#two-other-findings).
 
 ## What is left
 
