@@ -26,6 +26,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [lifetime-placement](lifetime-placement.md): placing each request by how long its kind runs.
 - [three-small-changes](three-small-changes.md): how 48 ms cost most of the offer, and what the quick cures gave.
 - [planner-redesign](planner-redesign.md): one price, one forecast and six loops.
+- [long-prompts-together](long-prompts-together.md): why small sites' offers were false, and the margin for that.
 - [forecast-variance](forecast-variance.md): margins as quantiles, and how they were chosen.
 - [flexible-work](flexible-work.md): which requests change model, ahead of a cut and for a rack's sake.
 - [affinity](affinity.md): prefix caches against lanes.

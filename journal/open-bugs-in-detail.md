@@ -16,7 +16,6 @@ It now has a row for each effect, under the question that a reader brings. These
 | C5 | Status is too low for about 10 s after racks are cut off, and by the whole step if the meter steps up and then dies | `TestStatusIsRightAsRacksAreCutOff`, `TestStatusIsRightAfterAMeterStepsUpAndDies` |
 | C5 | On a site of 100 instances, or with answers that last minutes, a short cut's promise is over 10% too low on about one seed in four, and too high on about one in 30 | `TestEveryShippedScenarioKeepsEveryPromise`, with `EBBGATE_SEEDS=6` |
 | C6 | 10 s after every key changes, a cut of 90 kW on 500 instances, which is over the offer, takes up to 14 s on about one seed in five. Status says `short` | One seed of `TestEveryShippedScenarioKeepsEveryPromise` |
-| C6 | On 40 to 100 instances with the production mix, the whole offer is not firm about one time in 12 to 20 | `TestTheOfferOfFortyInstancesWithRealTenantsIsFirm` |
 | C6 | For up to 10 s after a large tenant's answers turn far longer, the offer is too high, by up to three times, and a short cut's promise can be over 10% out. A deep cut that is already held can sag by 15% for about 12 s. For a few seconds after traffic jumps the offer is now and then just too high | `TestTheOfferIsFirmJustAfterATenantsAnswersTurnLonger` |
 | C5 | At a site that saves power, a short cut's figures can be too low: by a sixth on 1,000 instances, and a tenth on 3,000. The margin for noise is a large part of so small a cut | `TestASmallSiteThatSavesTellsWhatItCanCut`, `TestASiteThatSavesOffersMostOfWhatItCanCut` |
 | X6302 | If long conversations are much of the traffic, a whole offer that is bound by a [receiver's](../docs/fleet.md#leases) `limit_kw` is not firm about two times in five. The cut dips under 90% about one time in four, at worst to 74% | `TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts` |

@@ -82,7 +82,7 @@ The ready offer came back to 255 kW. A call for all of it was met, with receiver
 
 Before that change, at a fifth of the size, the ready offer had fallen from about 1,190 kW to 941. A saving fleet's fell from 367 to 267, and its last step from 910 to 894, on seed 31. Without the square, that offer was 297 and the step the same.
 
-The misses that are left look like those of the first row, which has no receiver: bursts of a few seconds at the sender (X6305). Their cause was not traced.
+The misses that are left look like those of the first row, which has no receiver: bursts of a few seconds at the sender (X6305). [A later entry](long-prompts-together.md) traces them.
 
 When a site lost all its peers with about 500 answers away, one first token was 0.65 s late on one seed of 18, and on none before. The numbers of moved answers were alike. That proved to be [an older fault](taking-work-back.md#a-long-prompt-came-home-last).
 
