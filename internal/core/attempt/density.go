@@ -13,10 +13,10 @@ const (
 	variedFactor, variedPromptS = 1.25, 0.5
 	// Until it has sent variedPrompts, a wide Most shows only that it is new.
 	variedPrompts = 50
-	// No record says which tenant will use a key next. So any prompt is long from unseenPromptS for the text that
-	// no instance has seen, or from the slack that an answer of its class starts with, if that is less.
+	// A kind's first youngPrompts may all be a few tenants', and then bound nobody else's. Its prompt is long from youngPromptS for
+	// the text that no instance has seen, or from the slack that an answer of its class starts with, if that is less.
 	// There is no evidence against Most, so a last resort is not refused for this. journal/unforeseen-work.md has the price of wider rules.
-	unseenPromptS = 1.0
+	youngPrompts, youngPromptS = 150, 1.0
 	// A guest's kind was learned from this site's own clients, whose text may be half as dense. Its prompt is long from guestPromptS.
 	guestPromptS = 0.15
 )
@@ -32,7 +32,7 @@ func (r *Request) expectAt(candidate *place.Candidate) estimate.Prediction {
 	switch {
 	case r.guest != nil && prefillS >= guestPromptS,
 		varied && prefillS >= variedPromptS,
-		unseenS >= min(unseenPromptS, r.Class.FirstS) && !candidate.LastResort:
+		kind.Prompts < youngPrompts && unseenS >= min(youngPromptS, r.Class.FirstS) && !candidate.LastResort:
 		kind.Most = kind.WithStrangers().Most
 	}
 	return expect
