@@ -257,8 +257,18 @@ func (k *Kind) describePrompts(p *Profile) {
 	prior := (stranger.Most - 1) / promptDeviations * p.Mean
 	spread := promptDeviations * float32(math.Sqrt(float64(max(k.RatioSquared/k.Weight-p.Mean*p.Mean, 0)+prior*prior/(1+k.Prompts))))
 	p.Least, p.Most = max(p.Mean-spread, stranger.Least*p.Mean), p.Mean+spread
-	// On a key that tenants share, a rare one's text may lie far outside the spread of the busy ones'.
-	p.Most = max(p.Most, k.densest)
+}
+
+// densestByOwner is the densest long prompt that each API key has lately sent. On a key that tenants share, a rare one's
+// text may lie far outside the spread of the busy ones', and its class and settings say nothing of that.
+func (l *Learner) densestByOwner() map[uint32]float32 {
+	densest := map[uint32]float32{}
+	for at := range l.kinds {
+		if k := &l.kinds[at]; k.owner != 0 {
+			densest[k.owner] = max(densest[k.owner], k.densest)
+		}
+	}
+	return densest
 }
 
 // Known describes a kind in a new Table.
@@ -289,6 +299,7 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 	l.trials.expire(elapsedS)
 	l.round++
 	table := &Table{QuickTokens: quickTokens, Round: l.round}
+	densest := l.densestByOwner()
 	for at := range l.kinds {
 		k := &l.kinds[at]
 		if elapsedS > 0 {
@@ -301,6 +312,7 @@ func (l *Learner) Table(elapsedS float64, quickTokens []float32, known func(Know
 		}
 		if at < MostKinds && k.Prompts >= knownPrompts {
 			k.describePrompts(&profile)
+			profile.Most = max(profile.Most, k.densest, densest[k.owner])
 		}
 		if at < MostKinds && k.knowsAnswers() {
 			survival, was := k.Lives.Survival(nil), k.Tier
