@@ -136,6 +136,20 @@ func TestARareTenantsDenseTextIsAllowedFor(t *testing.T) {
 	}
 }
 
+func TestAKeysDenseTextIsAllowedForUnderItsOtherSettings(t *testing.T) {
+	var s site
+	dense, withTools := estimate.Traits{Key: "reseller"}, estimate.Traits{Key: "reseller", Tools: true, MaxTokens: 4096}
+	otherKey := estimate.Traits{Key: "shop", Tools: true, MaxTokens: 4096}
+	s.run(40, func() {
+		s.send(dense, 20, shortTokens, estimate.PromptCount{Estimated: 2000, Counted: 3200})
+		s.send(withTools, 20, shortTokens, estimate.PromptCount{Estimated: 2000, Counted: 2000})
+		s.send(otherKey, 20, shortTokens, estimate.PromptCount{Estimated: 2000, Counted: 2000})
+	})
+	if own, other := s.predict(withTools).Most, s.predict(otherKey).Most; own < 1.55 || other > 1.2 {
+		t.Errorf("for each token estimated, the reseller's prompts may have %.2f, and another key's %.2f", own, other)
+	}
+}
+
 func TestOneKeyCannotTakeAnothersRoom(t *testing.T) {
 	var s site
 	user := uint64(0)
