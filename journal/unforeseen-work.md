@@ -159,6 +159,19 @@ Those look like misses that any change to admission moves between seeds, which w
 
 While weighing a budget for the groups' test, we played its failing seeds on four times the groups. Seed 28 then promised -77 kW at 30 s, for a true 48. That came from [a quiet spell](fleet-faults-by-promise.md#two-other-findings).
 
+## Density belongs to the key
+
+Of fifteen fleet runs at a fifth of the size, resold seed 51 had one request late, by 0.02 s. A prompt of 27,719 tokens had come 0.6 s after it, with a bound of 22,737.
+We guessed at a last resort that chanced too much, or at a guest's way home. A print at the gate showed neither. The prompt's kind was a reseller's key with tools and a cap of 4,096, and its text had been alike for ten minutes.
+The same key had sent far denser text all along, under other settings. Kinds are split by what predicts an answer's length, and that says nothing of a prompt's density.
+
+| Option | Effect |
+|---|---|
+| A stranger's allowance for every second of unseen text that has a choice ("Try a stranger's allowance for all long unseen text") | It deletes the rule for young kinds. But the production mix at 0.2 offered 217 kW where it had 222, over seeds 71 to 74, and X6306's test still had 15 late |
+| **Each kind allows for the densest long prompt of its whole key** | Only keys that have sent dense text pay. Resold fleets offered 984 kW on seeds 61 to 65, as they had on 51 to 55, and nobody was late |
+
+One late request in five runs against none in five proves little, so the evidence for the fix is the trace and its test. A key's first dense tenant is still unforeseen.
+
 ## What is left
 
 Nothing tells a frozen engine with no metrics from one that is reading. It gets time for the densest text, a token for each byte, and 10 s for an image. Longer work still looks like a hang.
