@@ -75,3 +75,11 @@ In a utility's file, a reading that is empty or not above zero is a gap, and whe
 ## The rules in detail, as of 0.6.0
 
 A jump that lasts 5 s, or two minutes outside a command if it is very large, is taken for other load. A rise comes off `delivered_kw` from its first reading, so one spike can turn status `short` for a second.
+
+## A level that was not yet fixed moved the baseline
+
+The release's check called a small site 40 s after its start. Its baseline was 57.1 kW, where the 30 samples in its own report averaged 54.1, so status and the report overstated the cut by 3 kW throughout.
+Until two steady readings agree, each reading sets the level anew, and a new level also corrects the past. Under bursty work that lasted 30 s, and every second then carried the last reading's error of timing.
+
+We weighed three cures, and built the last. Keeping every metered second at its reading would keep a first spike too. Moving the level only by what timing cannot explain fails when a steady reading follows an unsteady one, since it then shifts seconds that were right.
+So metered seconds stay at their readings as far as the swing in work could explain the move. In a test with swinging work, the baseline's error fell from as much as 6.4% to under 0.5%.

@@ -2,6 +2,7 @@ package metering
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -151,5 +152,20 @@ func TestSensorsThatHaveAlwaysReadHighAreNotFollowedFar(t *testing.T) {
 		}
 		assert.LessOrEqual(t, gains.BusyGain, 1.2, factor)
 		require.NotEmpty(t, e.Status().PowerWarnings, factor)
+	}
+}
+
+// A reading's time is known only roughly, so while work swings no reading can fix the level.
+func TestABaselineIsTheMeanOfItsReadingsBeforeTheLevelIsFixed(t *testing.T) {
+	for phase := range 8 {
+		s := &site{Estimator: New(model.DefaultSite()), random: rand.New(rand.NewPCG(1, 2)), acceleratorKW: 3400, coolingShare: 0.2}
+		s.coolingKW = s.coolingShare * s.trueITKW()
+		s.meter = func(float64) (float64, bool) { return s.pastKW[s.tick-10], true } // 0.4 s fresher than usual
+		for tick := range int(40 / tickS) {
+			s.acceleratorKW = 3400 + 800*math.Sin(float64(phase)+float64(tick)*tickS*1.3)
+			s.run(tickS)
+		}
+		s.command()
+		assert.InEpsilon(t, s.trueBaselineKW, s.baselineKW, 0.005, "phase %d", phase)
 	}
 }

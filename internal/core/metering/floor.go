@@ -31,7 +31,7 @@ func (e *Estimator) judgeLevel(r *reading, agrees bool, bandKW float64) State {
 		return Suspect
 	}
 	e.noteUnchecked()
-	firstKW := f.DroppedKW
+	firstKW, wasKW := f.DroppedKW, f.LevelKW
 	if m.Believed != nil && m.Last.AtS-m.Believed.AtS >= meterLostS {
 		firstKW = f.LevelKW
 	}
@@ -41,11 +41,27 @@ func (e *Estimator) judgeLevel(r *reading, agrees bool, bandKW float64) State {
 	if firstKW > 0 && riseKW > 0 && math.Abs(f.LevelKW-e.configuredLevelKW()) > min(riseKW/3, bandKW) {
 		f.LevelKW, f.DriftKW = firstKW, f.DriftKW+riseKW
 	}
+	e.keepReadings(f.LevelKW - wasKW)
 	again = r.live && m.State == OK && math.Abs(r.then.Leeway.beyond(r.missKW)) < leastBand*r.KW
 	f.Fixed, f.DroppedKW = again && r.watched && r.steady(), 0
 	e.SilentKW = e.draw.silent().clamp(r.then.Leeway.clamp(r.missKW)) // it is all that is known of gates yet to be heard
 	e.believe(r, 1)
 	return OK
+}
+
+// keepReadings keeps metered seconds at their readings when the level moves, as far as swings in work could explain that move.
+// Otherwise a whole baseline would have the last reading's error of timing. A greater move shows that a reading was wrong.
+func (e *Estimator) keepReadings(movedKW float64) {
+	leastKW, mostKW := math.Inf(1), math.Inf(-1)
+	for _, s := range e.history {
+		leastKW, mostKW = min(leastKW, e.workKW(s.Work)), max(mostKW, e.workKW(s.Work))
+	}
+	swing := leeway{LessKW: mostKW - leastKW, MoreKW: mostKW - leastKW}
+	for at := range e.history {
+		if s := &e.history[at]; s.Metered {
+			s.DriftKW -= swing.clamp(movedKW)
+		}
+	}
 }
 
 // dropLoneReading goes back to the config's level if the reading after the first shows a broken meter.
