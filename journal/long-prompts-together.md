@@ -80,4 +80,4 @@ The tests now judge every revision of a part.
 
 One saving site of the fleet, `fleet/site/save`, was run alone at 0.3 of its size and asked for its whole offer. That was not firm in 2 of 3 runs at 150 s, and in 1 of 5 at 420 s. On a later commit it was 5 of 12 at 150 s. The one that we also ran before this change failed alike.
 On seed 5001, a cut of 35 kW stood at about 90 for its first 20 s. Then about 80 instances of both pools woke within 6 s, and it fell to 6.5. Long prompts were as usual.
-Our guess is that too much waiting work is let in at once, when the cut is deeper than its aim. It was not traced further.
+We guessed that too much waiting work was let in at once. That was wrong: [brief requests come back](saving-power.md#brief-requests-that-come-back-in-a-cut).

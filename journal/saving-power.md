@@ -138,3 +138,28 @@ A saving fleet's deepest step is close to all that it can cut, so a lower baseli
 
 The changes were not measured apart. On seed 33 of the last, one answer at a receiver ran twice with no fault, 6 s apart, before the call. We suspect the move after an unforeseen cache miss, and have not traced it.
 [Gathering the longest answers](gathering-long-answers.md) later won the step back.
+
+## Brief requests that come back in a cut
+
+This is X6310. Figures are from virtual time on simulated accelerators, for `fleet/site/save` alone at 0.3 of its size, asked at 150 s for its whole offer.
+
+We had guessed that waiting work was let in at once. A trace of the plans showed the Wait lever at 1 throughout, and no jump in the instances allocated. The cause is in `layOut`:
+
+1. A pool counts as uncut when it has as many instances as it would with no command. At a site that saves, that count leaves out the brief requests' instances, and is frozen in a cut.
+2. The deepest cut's count includes room for those requests, so the two are close. On seed 5008 it rose from 152 to 165 large instances in 30 s, against 168. We did not trace that rise.
+3. Once a plan reaches the count, brief requests go to closed instances again. About 20 large and 40 small ones woke, and the cut fell from 95 kW to between 13 and 53.
+4. The count is then learned afresh, without the work that waits. It fell from 168 to 149, so even the tightest packing passes for uncut, and steering has no way back.
+
+The commit "Keep brief requests off closed instances all through a cut", on the branch `offer-saving-fix`, never takes a saving pool for uncut before its command ends. These are new seeds, 7001 to 7012, held for 65 s.
+
+| | Not firm | Mean offer, kW | Mean held | Worst second, of the command | Too deep | `needless_wait` |
+|---|---|---|---|---|---|---|
+| **As released** | 11 of 12 | 33.0 | 60.4 | 15% | 12 | 0 |
+| With that commit | 0 of 12 | 33.0 | 93.2 | 145% | 12 | 8 |
+
+It is not in the release. It changes steering in any cut at a saving site, whether or not that sends work away, and the fleet's figures could not be measured again.
+Nor is it whole. The cut then stays about 60 kW deeper than asked while batch work waits, and `needless_wait` fails a run. So the margin, about 45 kW, must narrow too. We did not measure what it costs the slowest answers in a long hold.
+
+Five of these 24 runs counted one request as lost. Each was sent in the last 0.6 s of a run that stops without draining. Seed 5008 had one too, and none when it was left to drain.
+
+The test is smaller: 0.2 of the site, called at 70 s. It fails as released, and passes with that commit.
