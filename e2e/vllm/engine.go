@@ -233,8 +233,8 @@ func (e *Engine) Pause() { e.signal(-e.pid, syscall.SIGSTOP) }
 // Resume wakes a paused engine.
 func (e *Engine) Resume() { e.signal(-e.pid, syscall.SIGCONT) }
 
-// tailBytes of a program's log are shown when a test fails.
-const tailBytes = 6000
+// tailBytes of a program's log are shown when a test fails. The API server's own traceback can take 6,000.
+const tailBytes = 20_000
 
 func (e *Engine) logPath() string { return filepath.Join(e.dir, "vllm.log") }
 

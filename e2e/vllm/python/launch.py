@@ -1,12 +1,15 @@
 """vLLM's command line, on a CPU. `launch.py serve ...` and `launch.py bench ...` take vLLM's own arguments."""
 
 import os
+import random
 import signal
+import socket
 import sys
 import threading
 
 import vllm.envs
 import vllm.platforms
+import vllm.utils
 
 import absent
 
@@ -18,6 +21,18 @@ vllm.platforms.builtin_platform_plugins["cpu"] = lambda: "vllm.platforms.cpu.Cpu
 vllm.envs.environment_variables["VLLM_WORKER_MULTIPROC_METHOD"] = lambda: "fork"
 
 
+def quiet_port() -> int:
+    """vLLM binds a port long after choosing it. The kernel gives none of these to another test meanwhile."""
+    while True:
+        port = random.SystemRandom().randrange(12_000, 30_000)
+        with socket.socket() as probe:
+            try:
+                probe.bind(("", port))
+            except OSError:
+                continue
+            return port
+
+
 def end_with_the_test() -> None:
     """The test holds standard input open. However it ends, this process group then ends too."""
     while os.read(0, 1):
@@ -27,6 +42,7 @@ def end_with_the_test() -> None:
 
 def main() -> None:
     threading.Thread(target=end_with_the_test, daemon=True).start()
+    vllm.utils._get_open_port = quiet_port
     if sys.argv[1] == "serve":
         from vllm import ModelRegistry
         from vllm.model_executor.models.qwen3 import Qwen3ForCausalLM
