@@ -157,8 +157,9 @@ The commit "Keep brief requests off closed instances all through a cut", on the 
 | **As released** | 11 of 12 | 33.0 | 60.4 | 15% | 12 | 0 |
 | With that commit | 0 of 12 | 33.0 | 93.2 | 145% | 12 | 8 |
 
-It is not in the release. It changes steering in any cut at a saving site, whether or not that sends work away, and the fleet's figures could not be measured again.
-Nor is it whole. The cut then stays about 60 kW deeper than asked while batch work waits, and `needless_wait` fails a run. So the margin, about 45 kW, must narrow too. We did not measure what it costs the slowest answers in a long hold.
+It is not in the release. It can change steering in any cut at a saving site, and the fleet's figures could not be measured again.
+One short run of `fleet/save` at a twentieth, called at 150 s for 145 s, sent work away. No plan of that cut had brief requests, and its summary was the same with the commit.
+The fix is not whole. A lone site's cut then stays about 60 kW deeper than asked while batch work waits, and `needless_wait` fails a run. So the margin, about 45 kW, must narrow too. We did not measure what it costs the slowest answers in a long hold.
 
 Five of these 24 runs counted one request as lost. Each was sent in the last 0.6 s of a run that stops without draining. Seed 5008 had one too, and none when it was left to drain.
 
