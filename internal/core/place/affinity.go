@@ -151,8 +151,6 @@ func (s *Search) homeCostS(nowS float64, l *lanes, lane plan.Role) float64 {
 		return 0
 	case role == plan.Open || role == plan.Heavy: // it stays open, so the prefill is saved in a cut too
 		return 0
-	case s.context.keep && role != plan.Closed && p.held.CommandID(nowS) != "":
-		return 0
 	case s.context.keep && len(l.byRole[plan.Keeper]) > 0 && load < busyHomeLoad:
 		return math.Inf(1) // it would pay again at each turn, and lose its home when a cut comes
 	case role == plan.Closed && (load == 0 || p.held.CommandID(nowS) != ""):

@@ -232,10 +232,6 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			s.spared = true
 			break
 		}
-		if from == fromOverflow && s.overflowed.cost >= empty && s.request.WaitsForHome && s.request.Recovery == nil && s.pool.long(s.request.PromptTokens) && s.placer.held.CommandID(nowS) != "" {
-			s.context.waits, s.refusal = true, fleet.RefusedPrefill
-			return Candidate{}, false
-		}
 		if chosen == nil || from < fromOverflow {
 			s.next++
 		}
