@@ -114,7 +114,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	shedding := a.Steering.Hurried(order) && a.f.NowS < order.StartS+settlingS
 	for _, p := range a.f.Pools {
 		a.Lanes[p.ID].BriefBusy = 0
-		laid := a.layOut(p, order, roles)
+		laid := a.layOut(p, order != nil, roles)
 		if laid.Lanes != nil && !shedding && !a.flooded(p) {
 			a.f.Expect(p, a.chosen, a.Lanes[p.ID].BriefBusy)
 		}

@@ -25,7 +25,7 @@ const (
 )
 
 // layOut gives each of a pool's instances its role.
-func (a *Allocator) layOut(p *forecast.Pool, order *plan.Order, roles []plan.Role) (result plan.PoolPlan) {
+func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) (result plan.PoolPlan) {
 	l := &a.Lanes[p.ID]
 	busy := min(a.chosen.Busy[p.ID], len(p.Instances))
 	for at, i := range p.Instances {
@@ -37,13 +37,8 @@ func (a *Allocator) layOut(p *forecast.Pool, order *plan.Order, roles []plan.Rol
 	if busy == 0 {
 		return result
 	}
-	uncut, ready := 1.0, a.ready.Busy[p.ID]
-	// A saving pool's ready count leaves out the instances of its brief requests, so even the deepest cut can reach it.
-	// If the pool then passed for uncut, those requests would wake closed instances, whose power the offer counts as shed.
-	if a.Save && a.Readiness.Ease > 0 && order != nil && a.f.NowS < order.EndS {
-		ready = max(ready, busy+1)
-	}
-	if busy < ready {
+	uncut := 1.0
+	if ready := a.ready.Busy[p.ID]; busy < ready {
 		fewest := a.fewest.Busy[p.ID]
 		uncut = numeric.Clamp(numeric.Ratio(float64(busy-fewest), float64(ready-fewest)), 0, 1)
 	}
@@ -66,7 +61,7 @@ func (a *Allocator) layOut(p *forecast.Pool, order *plan.Order, roles []plan.Rol
 	}
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
 	result.Unaided = l.Unaided
-	l.Free = result.Lanes != nil && !saving && order == nil
+	l.Free = result.Lanes != nil && !saving && !commanded
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]
