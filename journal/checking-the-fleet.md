@@ -118,3 +118,23 @@ Reading found no shared buffer and no skipped check: a receiver parses a guest's
 7,000 random bodies gave the same errors, digests, sizes and engine bodies, first and moved, before and after the change. The race detector found only a test's own unlocked read.
 
 The four problems that this check left are taken up in [pricing a grant](pricing-a-grant.md).
+
+## The figures of 0.6.0
+
+[The manual](../docs/results.md#a-fleet) has seeds 61 to 65, which played no part in any choice. They ran on `f9edc2c0`. The only later change to the product is in the baselines of a site's first minute.
+Seeds 51 to 55 ran on `afb32cb3`, before the last fixes. The method is the same, with `--skip-backlog`.
+
+| Sites | Seeds | On offer | Enough for | Late | Highest, of a limit | Worst receiver's cache hits, points |
+|---|---|---|---|---|---|---|
+| Ready | 51 to 55 | 5,785 | 6,200 / 7,350 / 8,365 | 0 | 99.8% | -2.5 |
+| Saving | 51 to 55 | 1,590 | 2,380 / 3,515 / 4,545 | 0 | 87.8% | -3.9 |
+| Resold | 51 to 55 | 4,755 | 3,980 / 5,835 / 8,205 | 1 | 99.5% | -2.2 |
+| Resold, at full size | 51 | 5,432 | 3,994 / 5,809 / 8,207 | 0 | 99.1% | 0.0 |
+
+All 30 runs at a fifth met every step. Three broke a promise, each for one request.
+
+- **Resold 51** had an answer 0.02 s late, beside a prompt that passed its bound. [That cause is fixed](unforeseen-work.md#density-belongs-to-the-key).
+- **Saving 62** had a prompt start twice, 0.5 s apart, and its client got one whole answer. A rerun with a print showed `cache_missed`, the gate's defence against a lost cache (B4). An earlier saving run's untraced move was probably the same.
+- **Saving 65** had a long answer pause for 3.07 s. The rerun's only two evictions up to then were of answers of 4,671 and 8,576 tokens, 22 and 24 s after the call. So this is very probably T6.
+
+Three of the 30 had a receiver whose hits fell by 4 points or more. Over all receivers they fell by at most 2.6.

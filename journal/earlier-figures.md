@@ -214,3 +214,18 @@ Faster notice and the rules for islands change nothing until something fails. Bu
 
 The first three rows are seeds 31 to 33 at commit `a1084653`, with `--skip-backlog`. The full-size runs are earlier, and the saving one predates a fall in that baseline.
 **Saving sites miss the last step on two seeds,** by up to 1.6%, and on one of them an answer moved with no fault. Sites steer to what is asked, so "Enough for" is otherwise not the most that they could cut.
+
+## The fleet, shortly before 0.6.0
+
+| Sites | Commit, seed | Baseline | On offer | Asked | Enough for | Highest, of a limit | Cache hits, points |
+|---|---|---|---|---|---|---|---|
+| Ready | Near `a1084653`, 31 to 33 | 22,280 | 5,920 | 5,580 / 6,900 / 8,250 | 6,240 / 7,340 / 8,360 | 99.6% | -3.1 |
+| Saving | `ba2cf112`, 51 | 18,340 | 1,980 | 2,100 / 3,300 / 4,500 | 2,445 / 3,575 / 4,550 | 86.1% | -3.6 |
+| Resold, at full size | `ba2cf112`, 51 | 22,371 | 5,369 | 3,600 / 4,650 / 8,100 | 3,961 / 5,829 / 8,208 | 99.2% | +0.8 |
+
+Nobody was late or refused. All these commits are shortly before the release. Saving sites' last step has little margin, and has been missed by 0.7% on another seed. Sites steer to what is asked, so "Enough for" is not the most that they could cut.
+
+`ebbgate lab check fleet/long-hold --scale 0.05` holds 88 kW for four hours, where 78 to 80 were on offer. On seeds 21 and 22 it was firm and steady, each time within 0.7 kW of the band's edge. Nobody was late or refused, and no receiver passed its limit.
+About 133,000 waits expired, and the backlog added up to 2.9% after the release. The worst receiver's cache hits were 2.0 points under the same fleet's with no call, and 8.2 under a small sample from before the call.
+
+Each conversation that moves misses its cache once. So a deep call of under four minutes lowers receivers' hits by over 4 points.

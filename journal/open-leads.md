@@ -16,7 +16,6 @@
 - When a called site's power came back and all its gates started together, true power rose by 12 kW for about a second, and left 1.5 kW of a 4.5 kW cut. Status said `holding`, with 10. Gates may not report the power of their first probes. [The second check](checking-the-release.md#a-second-check-after-the-last-changes) found this and the next two.
 - On sites of 50 to 90 kW with prefill workers or groups, `delivered_kw` was up to 1.5 kW too high for about a second, on cuts far deeper than asked. A reading's error of timing probably moves the floor.
 - Two batches of 2,048 embeddings at a peer were 0.1 s late. Their replies took 0.9 s from engine to client on a busy host, and such replies took 0.3 to 0.7 s at home. Admission may not count that time.
-- A saving fleet [moved a prompt with no fault](trusting-a-cache.md), in a run that no later build repeated. [Drills do repeat](trusting-a-cache.md#do-drills-repeat), so its binary probably differed.
 - A site whose power came back while its controllers reached no node [gave no status for over 2 s](fleet-faults-by-promise.md#the-table-again-on-unused-seeds).
 - Preparing gained under a tenth on two seeds of heavy tails. That [no longer shows](bugs/C6-small-gain-on-some-seeds.md), but was not fixed.
 - `FAULTS(820415)` has three late answers. [Wrong statuses](honest-status.md#what-is-left-by-cause) are sorted by cause.

@@ -150,7 +150,7 @@ We had guessed that waiting work was let in at once. A trace of the plans showed
 3. Once a plan reaches the count, brief requests go to closed instances again. About 20 large and 40 small ones woke, and the cut fell from 95 kW to between 13 and 53.
 4. The count is then learned afresh, without the work that waits. It fell from 168 to 149, so even the tightest packing passes for uncut, and steering has no way back.
 
-The commit "Keep brief requests off closed instances all through a cut", on the branch `offer-saving-fix`, never takes a saving pool for uncut before its command ends. These are new seeds, 7001 to 7012, held for 65 s.
+The commit "Keep brief requests off closed instances all through a cut", which was reverted, never takes a saving pool for uncut before its command ends. These are new seeds, 7001 to 7012, held for 65 s.
 
 | | Not firm | Mean offer, kW | Mean held | Worst second, of the command | Too deep | `needless_wait` |
 |---|---|---|---|---|---|---|
