@@ -19,12 +19,13 @@ import (
 // every earlier format, and refuses a later one. The rules in command.State.Apply
 // are part of it: members replay the same entries, and must reach the same state.
 const (
-	// Format 2 added the archive, after a snapshot's state. 3 put the log in a file with checksums. 4, 5 and 6 changed the
+	// Format 2 added the archive, after a snapshot's state. 3 put the log in a file with checksums. 4 to 7 changed the
 	// rules.
-	format = 6
+	format = 7
 	// entryFormat is the one in which entries last changed. Members that agree on it can work together.
-	// Format 2 added Started. For what 4, 5 and 6 changed, see command.Entry's KeepsPostponed, OldRules and FinalEnds.
-	entryFormat = 6
+	// Format 2 added Started. For what 4 to 7 changed, see command.Entry's KeepsPostponed, OldRules, FinalEnds and
+	// Before7.
+	entryFormat = 7
 )
 
 // stored wraps an entry or a snapshot.
@@ -50,6 +51,7 @@ func decodeEntry(data []byte) (command.Entry, error) {
 	s.Body.KeepsPostponed = s.Format < 4
 	s.Body.OldRules = s.Format < 5
 	s.Body.FinalEnds = s.Format < 6
+	s.Body.Before7 = s.Format < 7
 	return s.check(err)
 }
 

@@ -92,6 +92,8 @@ type Entry struct {
 	// Missed, and a release after a command's end is not noted.
 	FinalEnds bool     `json:"-"`
 	Reopened  []string `json:"reopened,omitempty"`
+	// Before7 is set on an entry that 0.6.0 or earlier wrote. Each rule that came with format 7 checks it.
+	Before7 bool `json:"-"`
 	// Correction, Started and Restored may go with any change, and come before it.
 	Correction *Correction `json:"correction,omitempty"`
 	Started    []Start     `json:"started,omitempty"`
