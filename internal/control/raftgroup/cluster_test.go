@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -21,6 +22,8 @@ import (
 type names struct {
 	mu   sync.Mutex
 	list []string
+	// restoreFault may delay or fail a restore.
+	restoreFault func() error
 }
 
 // stampedEntry has the time of its proposal, which tells a history that went on from one that was recovered.
@@ -52,6 +55,11 @@ func (n *names) Apply(log *raft.Log) any {
 func (n *names) Snapshot() (raft.FSMSnapshot, error) { return namesSnapshot(n.all()), nil }
 
 func (n *names) Restore(from io.ReadCloser) error {
+	if n.restoreFault != nil {
+		if err := n.restoreFault(); err != nil {
+			return err
+		}
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return json.NewDecoder(from).Decode(&n.list)
@@ -73,8 +81,11 @@ func (namesSnapshot) Release() {}
 
 type cluster struct {
 	*grouptest.Cluster[*Member]
+	wire
 	unguarded   bool
 	probePeriod time.Duration
+	// These are for members that start later. writeFault takes the place of the log's syncs.
+	restoreFault, writeFault func() error
 }
 
 func withCluster(t *testing.T, size int, test func(t *testing.T, c *cluster)) {
@@ -91,18 +102,22 @@ func withCluster(t *testing.T, size int, test func(t *testing.T, c *cluster)) {
 
 func (c *cluster) config(name string) Config {
 	host := c.Host(name)
-	return Config{
-		Name: name, Members: host.Members, Dir: host.Dir, Dial: host.Dial, Clock: host.Clock, DiskFault: host.DiskFault,
+	cfg := Config{
+		Name: name, Members: host.Members, Dir: host.Dir, Dial: c.tap(name, host.Dial), Clock: host.Clock, DiskFault: host.DiskFault,
 		Log: slog.New(slog.DiscardHandler), Unguarded: c.unguarded, ProbePeriod: c.probePeriod,
 	}
+	if fault := c.writeFault; fault != nil {
+		cfg.Sync = func(*os.File) error { return fault() }
+	}
+	return cfg
 }
 
 func (c *cluster) settings(name string) settings {
 	return newSettings(c.config(name), new(names).group())
 }
 
-func (*cluster) open(cfg Config) (*Member, error) {
-	m, err := Open(cfg, new(names).group())
+func (c *cluster) open(cfg Config) (*Member, error) {
+	m, err := Open(cfg, (&names{restoreFault: c.restoreFault}).group())
 	if err == nil {
 		m.Start()
 	}

@@ -13,9 +13,10 @@ import (
 )
 
 var (
-	errBehind = errors.New("not campaigning: this controller's log is behind its floor")
-	errStuck  = errors.New("this controller cannot write to its disk")
-	errVoting = errors.New("not campaigning: another controller's election may still succeed")
+	errBehind   = errors.New("not campaigning: this controller's log is behind its floor")
+	errStuck    = errors.New("this controller cannot write to its disk")
+	errVoting   = errors.New("not campaigning: another controller's election may still succeed")
+	errTermOver = errors.New("the message is of a term or role that this controller has left")
 )
 
 // guard is the transport that Raft sees. It embeds the concrete transport, or Raft would silently do without pre-votes.
@@ -25,15 +26,19 @@ var (
 // does not campaign while its own log ends before floor.Last.
 type guard struct {
 	*raft.NetworkTransport
+	// bulk sends snapshots.
+	bulk     *raft.NetworkTransport
+	store    *store
 	floor    position
 	retry    time.Duration
 	done     <-chan struct{}
 	incoming chan raft.RPC
 	node     atomic.Pointer[raft.Raft]
-	// stuck reports whether Raft waits for the disk. A message given to it then would hold its connection open meanwhile.
-	stuck func() bool
-	// heartbeat is the one that Raft is handling, if any.
-	heartbeat atomic.Pointer[raft.AppendEntriesRequest]
+	// heartbeat is the last one accepted, if any. unreadHeartbeat signals that Raft has yet to get it.
+	heartbeat       atomic.Pointer[heartbeat]
+	unreadHeartbeat chan struct{}
+	// installing is set while Raft has a snapshot to install.
+	installing atomic.Bool
 	// voting is the time.Duration that an election takes.
 	voting atomic.Int64
 	// ask gets another member's position.
@@ -41,6 +46,8 @@ type guard struct {
 
 	mu       sync.Mutex
 	contacts map[string]contact
+	// caughtUp has the last append that left each follower with all that was committed, unless it has refused one since.
+	caughtUp map[string]contact
 	// preVotes has the last pre-vote that this member granted to each other member.
 	preVotes map[string]contact
 	// asked is the last request for this member's vote. ledTerm is the latest term that is known to have had a leader.
@@ -55,37 +62,30 @@ type contact struct {
 	sentAt time.Time
 }
 
-func newGuard(ctx context.Context, inner *raft.NetworkTransport, floor position, retry time.Duration, stuck func() bool) *guard {
+func newGuard(ctx context.Context, peers *peers, store *store, floor position, retry time.Duration) *guard {
 	g := &guard{
-		NetworkTransport: inner, floor: floor, retry: retry, stuck: stuck, done: ctx.Done(),
-		incoming: make(chan raft.RPC), contacts: map[string]contact{}, preVotes: map[string]contact{},
+		NetworkTransport: peers.transport(floor.Generation), bulk: peers.bulkTransport(),
+		store: store, floor: floor, retry: retry, done: ctx.Done(),
+		ask:      func(name string) (position, error) { return peers.ask(ctx, name, kindPosition) },
+		incoming: make(chan raft.RPC), unreadHeartbeat: make(chan struct{}, 1),
+		contacts: map[string]contact{}, caughtUp: map[string]contact{}, preVotes: map[string]contact{},
 	}
-	go g.filter()
+	g.NetworkTransport.SetHeartbeatHandler(g.answerHeartbeat)
 	return g
 }
 
+// serve starts to pass messages to Raft.
+func (g *guard) serve(node *raft.Raft) {
+	g.node.Store(node)
+	go g.filter()
+	go g.passHeartbeats()
+}
+
+// Close is called by Raft as it stops.
+func (g *guard) Close() error { return errors.Join(g.NetworkTransport.Close(), g.bulk.Close()) }
+
 // Consumer yields the messages that pass the filter.
 func (g *guard) Consumer() <-chan raft.RPC { return g.incoming }
-
-// SetHeartbeatHandler keeps each heartbeat in g.heartbeat while Raft handles it, so that Leader can name a new leader
-// before a slow disk has saved its term.
-func (g *guard) SetHeartbeatHandler(handle func(raft.RPC)) {
-	g.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) {
-		if g.stuck() {
-			rpc.Respond(nil, errStuck)
-			return
-		}
-		beat, _ := rpc.Command.(*raft.AppendEntriesRequest)
-		g.mu.Lock()
-		g.ledTerm = max(g.ledTerm, beat.Term)
-		g.mu.Unlock()
-		if pending := g.heartbeat.Load(); pending == nil || beat.Term > pending.Term {
-			g.heartbeat.Store(beat)
-			defer g.heartbeat.CompareAndSwap(beat, nil)
-		}
-		handle(rpc)
-	})
-}
 
 func (g *guard) filter() {
 	for {
@@ -93,6 +93,13 @@ func (g *guard) filter() {
 		case <-g.done:
 			return
 		case rpc := <-g.NetworkTransport.Consumer():
+			switch r := rpc.Command.(type) {
+			case *raft.InstallSnapshotRequest:
+				go g.receiveSnapshot(rpc, r)
+				continue
+			case *raft.AppendEntriesRequest:
+				g.fitAppend(r)
+			}
 			if refusal := g.refusal(rpc.Command); refusal != nil {
 				rpc.Respond(refusal, nil)
 				continue
@@ -125,9 +132,9 @@ func (g *guard) notingPreVote(rpc raft.RPC) raft.RPC {
 	return rpc
 }
 
-// deliver gives a message to Raft, or refuses it once Raft is stuck.
+// deliver gives a message to Raft, or refuses it once Raft is stuck: it would hold its connection open meanwhile.
 func (g *guard) deliver(rpc raft.RPC) {
-	for !g.stuck() {
+	for !g.store.stuck() {
 		select {
 		case g.incoming <- rpc:
 			return
@@ -137,17 +144,6 @@ func (g *guard) deliver(rpc raft.RPC) {
 		}
 	}
 	rpc.Respond(nil, errStuck)
-}
-
-// forgetLeader clears Raft's idea of the leader, with a heartbeat that names nobody. A member that is handed the lead
-// goes on taking the old leader's heartbeats while it writes its term. If it then loses the election, it would name that
-// leader for as long as it campaigns, and so vote for nobody else.
-func (g *guard) forgetLeader(term uint64) {
-	beat := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, Term: term}
-	select {
-	case g.incoming <- raft.RPC{Command: beat, RespChan: make(chan raft.RPCResponse, 1)}:
-	case <-time.After(g.retry): // It is writing, and the caller tries again.
-	}
 }
 
 // refusal returns the reply that denies a vote or pre-vote which the floor forbids. For any other message it returns nil.
@@ -233,19 +229,22 @@ func (g *guard) electionUnderWay() bool {
 func (g *guard) AppendEntries(
 	id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse,
 ) error {
+	madeAt := time.Now()
 	return g.sendUntilAnswered(raft.Leader, r.Term, func() error {
 		sentAt := time.Now()
 		err := g.NetworkTransport.AppendEntries(id, to, r, reply)
 		if err == nil && reply.Term == r.Term {
 			g.note(string(id), contact{r.Term, sentAt})
+			g.noteAppend(string(id), r, reply, madeAt)
 		}
 		return err
 	})
 }
 
-// sendUntilAnswered sends until there is an answer, for as long as the member keeps its state and term.
+// sendUntilAnswered sends until there is an answer, for as long as the member keeps its state and term. That holds for the
+// first try too: a deposed leader's goroutines can still make an append of the old term, from a log that has changed since.
 func (g *guard) sendUntilAnswered(state raft.RaftState, term uint64, send func() error) error {
-	for {
+	for g.still(state, term) {
 		err := send()
 		if err == nil {
 			return nil
@@ -255,10 +254,13 @@ func (g *guard) sendUntilAnswered(state raft.RaftState, term uint64, send func()
 			return err
 		case <-time.After(2 * g.retry):
 		}
-		if node := g.node.Load(); node == nil || node.State() != state || node.CurrentTerm() != term {
-			return err
-		}
 	}
+	return errTermOver
+}
+
+func (g *guard) still(state raft.RaftState, term uint64) bool {
+	node := g.node.Load()
+	return node != nil && node.State() == state && node.CurrentTerm() == term
 }
 
 func (g *guard) note(name string, c contact) {

@@ -42,6 +42,8 @@ type position struct {
 	Term      uint64  `json:"term"`
 	Last      entryID `json:"last"`
 	Leading   bool    `json:"leading"`
+	// Lagging names the followers that answer a leader, but lack entries that it has committed.
+	Lagging []string `json:"lagging,omitempty"`
 	// NextTerm is the last term that it has begun to write.
 	NextTerm uint64 `json:"next_term,omitempty"`
 	// RecordedAt is the time of the last entry in its log that has one.
@@ -172,14 +174,14 @@ func (m *Member) tryJoin(ctx context.Context) (*joined, error) {
 	if err := m.store.adopt(floor, m.cfg.Members); err != nil {
 		return nil, fmt.Errorf("cannot write to %s: %w", m.cfg.Dir, err)
 	}
-	guard := newGuard(ctx, m.peers.transport(floor.Generation), floor, m.RetryPause(), m.store.stuck)
-	guard.ask = func(name string) (position, error) { return m.peers.ask(ctx, name, kindPosition) }
+	guard := newGuard(ctx, m.peers, m.store, floor, m.RetryPause())
 	votes := voteStore{raft.NewInmemStore(), m.store, ctx}
-	node, err := raft.NewRaft(raftConfig(m.cfg.Config), m.cfg.Machine, m.store, votes, m.store.snapshots, guard)
+	node, err := raft.NewRaft(raftConfig(m.cfg.Config), machineView{m.cfg.Machine, m.store.logFile},
+		logView{m.store, guard.settled}, votes, snapshotView{m.store.snapshots, m.cfg.Members}, guard)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot read %s: %w", m.cfg.Dir, err), guard.Close())
 	}
-	guard.node.Store(node)
+	guard.serve(node)
 	return &joined{raft: node, guard: guard}, nil
 }
 
@@ -254,7 +256,9 @@ func (m *Member) answer(ctx context.Context, asked kind) position {
 	if m.cfg.SiteTime != nil {
 		p.Site = m.cfg.SiteTime()
 	}
-	_, p.Leading = m.Leading()
+	if lead, leading := m.Leading(); leading {
+		p.Leading, p.Lagging = true, m.lagging(lead)
+	}
 	return p
 }
 

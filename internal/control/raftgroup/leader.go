@@ -38,7 +38,7 @@ func (m *Member) ledSince(since time.Time) (Lead, bool) {
 
 // electedIn reports whether this member is Raft's leader in term, and has been in touch with a quorum since the time given.
 func (m *Member) electedIn(j *joined, term uint64, since time.Time) bool {
-	return j.raft.State() == raft.Leader && j.raft.CurrentTerm() == term && 1+len(j.guard.followers(term, since)) >= m.cfg.quorum()
+	return j.guard.still(raft.Leader, term) && 1+len(j.guard.followers(term, since)) >= m.cfg.quorum()
 }
 
 // Confirm returns nil if this member led at some moment after the call began,
@@ -75,9 +75,12 @@ func (m *Member) Leader() string {
 	if j == nil {
 		return ""
 	}
-	// Raft names a new leader only once its term is on the disk.
+	// Raft reads no heartbeat while it writes, and names a new leader only once its term is on the disk.
+	var contact time.Time
 	if beat := j.guard.heartbeat.Load(); beat != nil && beat.Term >= j.raft.CurrentTerm() {
-		return string(beat.ID)
+		if contact = beat.at; time.Since(contact) < m.cfg.Patience() {
+			return string(beat.ID)
+		}
 	}
 	// While Raft waits for a disk, it goes on naming a leader that has lost its quorum or fallen silent.
 	_, id := j.raft.LeaderWithID()
@@ -89,7 +92,7 @@ func (m *Member) Leader() string {
 		}
 	case hung:
 		return m.leaderByPositions()
-	case m.Slow() && time.Since(j.raft.LastContact()) > 3*m.cfg.Patience():
+	case m.Slow() && min(time.Since(contact), time.Since(j.raft.LastContact())) > 3*m.cfg.Patience():
 		return ""
 	}
 	return string(id)
@@ -105,12 +108,32 @@ func (m *Member) leaderByPositions() string {
 	return ""
 }
 
-// Absent names the members that this one is not in touch with, and says how many more may fail with entries
-// still being recorded. To a leader, a member that has not joined since it started is absent.
-func (m *Member) Absent() (names []string, spare int) {
+// present names the followers that answer this leader.
+func (m *Member) present(lead Lead) []string {
 	const silence = 500 * time.Millisecond
+	return m.joined.Load().guard.followers(lead.Term, time.Now().Add(-max(silence, 2*m.cfg.Patience())))
+}
+
+// lagging names the followers that answer this leader, but lack entries that it has committed.
+func (m *Member) lagging(lead Lead) []string {
+	return slices.DeleteFunc(m.present(lead), func(name string) bool { return m.joined.Load().guard.keepsUp(name, lead.Term) })
+}
+
+// lags reports whether the leader finds a member lagging. A follower's news of that is a moment old, so it also looks at where
+// that member's log ends.
+func (m *Member) lags(name string, last entryID) bool {
 	if lead, leading := m.Leading(); leading {
-		present := m.joined.Load().guard.followers(lead.Term, time.Now().Add(-max(silence, 2*m.cfg.Patience())))
+		return slices.Contains(m.lagging(lead), name)
+	}
+	leader := m.peers.lastPosition(m.leaderByPositions())
+	return slices.Contains(leader.Lagging, name) && last.before(leader.Last)
+}
+
+// Absent names the members that this one is not in touch with, and says how many more may fail with entries
+// still being recorded. To a leader, a member that has not joined since it started is absent. One that lags is no spare.
+func (m *Member) Absent() (names []string, spare int) {
+	if lead, leading := m.Leading(); leading {
+		present := m.present(lead)
 		names = slices.DeleteFunc(m.cfg.others(), func(name string) bool { return slices.Contains(present, name) })
 	} else {
 		names = slices.DeleteFunc(m.cfg.others(), m.peers.heardLately)
@@ -134,22 +157,26 @@ func (m *Member) Unfit() error {
 }
 
 func (m *Member) unfit(name string) (why string) {
-	p := m.store.position()
-	if name != m.cfg.Name {
-		if !m.peers.heardLately(name) {
-			return ""
-		}
-		generation := p.Generation
+	var p position
+	switch own := m.store.position(); {
+	case name == m.cfg.Name:
+		p = own
+	case m.peers.heardLately(name):
 		p = m.peers.lastPosition(name).position
 		why = p.mismatch(m.cfg)
 		if why == "" && m.joined.Load() != nil {
-			why = p.foreign(m.cfg.Noun, generation)
+			why = p.foreign(m.cfg.Noun, own.Generation)
 		}
 	}
-	if why == "" && p.WriteError != "" {
+	switch {
+	case why != "":
+		return why
+	case p.WriteError != "":
 		return "cannot write its " + m.cfg.Noun + ": " + p.WriteError
+	case m.lags(name, p.Last):
+		return "has yet to catch up with the leader's " + m.cfg.Noun
 	}
-	return why
+	return ""
 }
 
 // Others names the other members.

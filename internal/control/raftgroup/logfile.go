@@ -144,6 +144,8 @@ type logFile struct {
 	format  uint64
 	oneSync bool
 	sync    func(*os.File) error
+	// loaded is set if there was such a file at the start.
+	loaded bool
 
 	// writing guards header, and is held for a whole write, so that readers do not wait for the disk.
 	writing sync.Mutex
@@ -167,6 +169,7 @@ func (f *logFile) load(data []byte) error {
 		changes, err = decoding.UnmarshalFirst(changes, &next)
 		f.held.add(next)
 	}
+	f.loaded = true
 	if !f.oneSync { // Otherwise its last change may never have been synced, and no header may count it.
 		f.header = header
 	}
@@ -189,10 +192,20 @@ func (f *logFile) commit(next change) error {
 	f.mu.Lock()
 	f.held.add(next)
 	f.mu.Unlock()
-	if next.Delete != nil {
+	if next.Delete != nil && next.Entries == nil {
 		_ = f.replace() // It only saves room, and the next write tries again.
 	}
 	return nil
+}
+
+// flush returns once the file is known to hold what memory does.
+func (f *logFile) flush() error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	if f.header != (logHeader{}) {
+		return nil
+	}
+	return f.replace()
 }
 
 func (f *logFile) append(next change) error {
@@ -240,6 +253,30 @@ func (f *logFile) replace() error {
 	}
 	f.header = header
 	return nil
+}
+
+// dropSuperseded drops the entries that the snapshot does not vouch for, when that came from a leader. They may never have been
+// committed, and this member must not pass them on. The file follows at the next write, and until then a start drops them again.
+func (f *logFile) dropSuperseded() {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	meta, entries := f.held.Snapshot, f.held.Entries
+	if meta == nil {
+		return
+	}
+	first, found := f.held.find(meta.Index)
+	if found && entries[first].Term != meta.Term {
+		first = len(entries)
+	} else if found {
+		for first > 0 && entries[first-1].Index+1 == entries[first].Index {
+			first--
+		}
+	}
+	if first > 0 {
+		f.held.Entries, f.header = slices.Delete(entries, 0, first), logHeader{}
+	}
 }
 
 // scrub rewrites the file if it no longer holds what was written, after calling setAside.
@@ -324,8 +361,12 @@ func (f *logFile) GetLog(index uint64, log *raft.Log) error {
 
 func (f *logFile) StoreLog(log *raft.Log) error { return f.StoreLogs([]*raft.Log{log}) }
 
+// StoreLogs makes the entries the end of the log.
 func (f *logFile) StoreLogs(logs []*raft.Log) error {
 	var next change
+	if _, last := f.ends(); logs[0].Index <= last.Index {
+		next.Delete = &[2]uint64{logs[0].Index, last.Index}
+	}
 	for _, log := range logs {
 		next.Entries = append(next.Entries, entryOf(log))
 	}

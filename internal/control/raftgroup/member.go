@@ -3,6 +3,7 @@
 //   - Raft assumes that a disk never forgets, but disks get wiped and restored. So a member votes only after asking the
 //     others what it may have promised (join.go, guard.go), and only within one history (generation.go).
 //   - The log and snapshots have checksums (logfile.go, snapshots.go), and damage is repaired (damage.go).
+//   - Only one goroutine changes Raft's state (heartbeat.go), and a follower always catches up (catchup.go, storeview.go).
 //   - Elections start promptly (election.go), and a leader with a slow disk hands over (slowdisk.go).
 package raftgroup
 
@@ -165,7 +166,7 @@ func (m *Member) Ready() error {
 	if m.Leader() == "" {
 		return errors.New("no controller leads: a majority of them must reach each other")
 	}
-	if m.store.lastEntry().before(j.guard.floor.Last) {
+	if last := m.store.lastEntry(); last.before(j.guard.floor.Last) || m.lags(m.cfg.Name, last) {
 		return errors.New("catching up with the leader")
 	}
 	return nil

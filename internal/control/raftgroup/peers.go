@@ -23,6 +23,10 @@ import (
 // failover does not wait for it.
 const peerTimeout = 2 * time.Second
 
+// The receiver of a snapshot waits snapshotSilence for its next bytes, and can neither vote nor follow meanwhile. The sender
+// waits for the receiver's disk, and so for up to hungWrite.
+const snapshotSilence = 2 * peerTimeout
+
 // kind is what a connection between members is for.
 type kind uint8
 
@@ -182,6 +186,43 @@ func (p *peers) transport(generation uint64) *raft.NetworkTransport {
 		MaxRPCsInFlight:         1, // A pipeline would go around the guard.
 		MsgpackUseNewTimeFormat: true,
 	})
+}
+
+// bulkTransport only sends, and limits each wait in place of the whole exchange.
+func (p *peers) bulkTransport() *raft.NetworkTransport {
+	return raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: bulkStream{&stream{inbox: newInbox(p.ctx, p.cfg.Name), peers: p}}, Logger: raftLogger(p.cfg.Log), MsgpackUseNewTimeFormat: true,
+	})
+}
+
+type bulkStream struct{ *stream }
+
+func (s bulkStream) Dial(name raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
+	conn, err := s.stream.Dial(name, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return patientConn{conn, hungWrite}, nil
+}
+
+// patientConn gives each read and write a deadline of its own.
+type patientConn struct {
+	net.Conn
+	patience time.Duration
+}
+
+func (c patientConn) Read(data []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(c.patience))
+	n, err := c.Conn.Read(data)
+	if err != nil {
+		_ = c.Close() // Raft reads on after an error, and would wait again.
+	}
+	return n, err
+}
+
+func (c patientConn) Write(data []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(c.patience))
+	return c.Conn.Write(data)
 }
 
 // own wraps a connection so that it closes when the member stops. Stopping then waits for no peer.

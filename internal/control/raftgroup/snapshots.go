@@ -72,11 +72,22 @@ func (s *snapshots) newestUnnamed() (*raft.SnapshotMeta, error) {
 	return listed[0], nil
 }
 
-func (s *snapshots) List() ([]*raft.SnapshotMeta, error) {
-	if meta := s.log.snapshot(); meta != nil {
-		return []*raft.SnapshotMeta{meta}, nil
+// discardUnfinished discards the unfinished snapshots whose names begin with a prefix.
+func (s *snapshots) discardUnfinished(prefix string) {
+	entries, _ := os.ReadDir(s.dir) // They only take room.
+	for _, entry := range entries {
+		if id, unfinished := strings.CutSuffix(entry.Name(), unfinishedSuffix); unfinished && strings.HasPrefix(id, prefix) {
+			s.discard(id)
+		}
 	}
-	return nil, nil
+}
+
+// discard removes a snapshot, finished or not, unless it is the current one.
+func (s *snapshots) discard(id string) {
+	if counts := s.log.snapshot(); counts == nil || counts.ID != id {
+		path := filepath.Join(s.dir, id)
+		_, _ = os.RemoveAll(path), os.RemoveAll(path+unfinishedSuffix) // The next start tries again.
+	}
 }
 
 func (s *snapshots) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
@@ -106,6 +117,7 @@ func (s *snapshots) Create(
 ) (raft.SnapshotSink, error) {
 	sink, err := s.files.Create(version, index, term, members, membersIndex, transport)
 	if err != nil {
+		s.discardUnfinished(fmt.Sprintf("%d-%d-", term, index))
 		return nil, err
 	}
 	meta := raft.SnapshotMeta{
@@ -137,7 +149,18 @@ func (k *snapshotSink) syncSoFar() {
 	}
 }
 
-// Close makes the snapshot the current one, unless a later one is, and removes the others.
+// Cancel removes what was written. Raft's own leaves it there if the disk is full.
+func (k *snapshotSink) Cancel() error {
+	if k.closed {
+		return nil
+	}
+	k.closed = true
+	defer k.snapshots.discard(k.meta.ID)
+	return k.SnapshotSink.Cancel()
+}
+
+// Close makes the snapshot the current one, and removes the others. It fails if a later one is current, or Raft would take
+// this one for its latest.
 func (k *snapshotSink) Close() error {
 	s := k.snapshots
 	s.closing.Lock()
@@ -146,23 +169,40 @@ func (k *snapshotSink) Close() error {
 		return nil
 	}
 	k.closed = true
+	if err := k.finish(); err != nil {
+		s.discard(k.meta.ID)
+		return err
+	}
+	// After a failure here the log's file may name either snapshot, so both stay until it has been written again.
+	if err := s.log.commit(change{Snapshot: &k.meta}); err != nil {
+		return err
+	}
+	s.discardAllBut(k.meta.ID)
+	return nil
+}
+
+// finish does all that comes before the log names the snapshot.
+func (k *snapshotSink) finish() error {
+	s := k.snapshots
 	if err := k.SnapshotSink.Close(); err != nil {
 		return err
 	}
 	if counts := s.log.snapshot(); counts != nil && counts.Index > k.meta.Index {
-		return nil
+		return errors.New("a later snapshot is stored")
 	}
+	if err := s.log.flush(); err != nil {
+		return err
+	}
+	s.discardAllBut(k.meta.ID)
 	// Raft syncs the files and their directory's name, but not their own names.
-	if err := syncDir(filepath.Join(s.dir, k.meta.ID)); err != nil {
-		return err
-	}
-	if err := s.log.commit(change{Snapshot: &k.meta}); err != nil {
-		return err
-	}
+	return syncDir(filepath.Join(s.dir, k.meta.ID))
+}
+
+// discardAllBut discards the other finished snapshots.
+func (s *snapshots) discardAllBut(id string) {
 	for _, name := range s.names() {
-		if name != k.meta.ID {
-			_ = os.RemoveAll(filepath.Join(s.dir, name)) // The next snapshot tries again.
+		if name != id {
+			s.discard(name)
 		}
 	}
-	return nil
 }

@@ -115,6 +115,7 @@ func (s *store) load() (members []string, err error) {
 	}
 	var epoch uint64
 	if err == nil {
+		s.dropSuperseded()
 		epoch, members, err = s.check()
 	}
 	if stored, _ := s.Get([]byte(keyMembers)); err == nil && stored != nil {
@@ -152,9 +153,12 @@ func (s *store) open() error {
 	case len(members) > 0 && !slices.Equal(members, s.cfg.Members):
 		return fmt.Errorf("%s belongs to the controllers %v, but the config lists %v; `ebbgate recover` changes the set",
 			s.cfg.Dir, members, s.cfg.Members)
-	case s.header == logHeader{}:
-		return s.replace()
+	case !s.loaded: // Any other file is left as it is, so that a member whose disk is full still answers for it.
+		if err := s.replace(); err != nil {
+			return err
+		}
 	}
+	s.snapshots.discardUnfinished("")
 	return nil
 }
 
@@ -275,13 +279,13 @@ func (s *store) adopt(floor position, members []string) error {
 	if own.Last.Index == 0 {
 		next.Entries = []logEntry{membersEntry(entryID{1, 1}, members)}
 	}
-	return s.commit(next)
+	if err := s.commit(next); err != nil {
+		return err
+	}
+	s.snapshots.discardAllBut("")
+	return nil
 }
 
 func membersEntry(at entryID, members []string) logEntry {
-	var c raft.Configuration
-	for _, name := range members {
-		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
-	}
-	return logEntry{Term: at.Term, Index: at.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(c)}
+	return logEntry{Term: at.Term, Index: at.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configurationOf(members))}
 }
