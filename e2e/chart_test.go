@@ -115,7 +115,7 @@ func TestTheChartRecoversAndUpgradesOneRoleAtATime(t *testing.T) {
 	text, err = render("controller.stopped=true,controller.recoverFrom=ebbgate-controller-1")
 	require.NoError(t, err, text)
 	assert.Equal(t, 1, strings.Count(text, "kind: Job"))
-	assert.Contains(t, text, `["recover","--name","ebbgate-controller-1.ebbgate-controller","--data-dir","/data/controller","--yes"]`)
+	assert.Contains(t, text, `["recover","--name","ebbgate-controller-1.ebbgate-controller","--data-dir","/data/controller","--revision","1","--yes"]`)
 	assert.Contains(t, text, "claimName: data-ebbgate-controller-1}")
 
 	for _, wrong := range []string{"controller.recoverFrom=ebbgate-controller-1", "controller.stopped=true,controller.recoverFrom=0"} {

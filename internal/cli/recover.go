@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -22,6 +23,7 @@ import (
 func newRecover() *cobra.Command {
 	var configPath string
 	var confirmed bool
+	var revision uint
 	member := ledger.Config{Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)}
 	cmd := &cobra.Command{
 		Use:     "recover --name NAME --data-dir DIR",
@@ -30,8 +32,8 @@ func newRecover() *cobra.Command {
 		Long: `Make one stopped controller's data the truth for the controllers in the site config.
 
 Without --yes it only shows what the data holds. Stop every controller, run it on each survivor,
-and then run it with --yes on the one with the highest position. Commands that this one never
-received are lost. The others must start with empty data directories.`,
+and then run it with --yes on the one with the highest position. Commands, releases, cordons and
+retirements that this one never received are lost. The others must start with empty data directories.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			site, err := config.Load(configPath)
@@ -41,38 +43,83 @@ received are lost. The others must start with empty data directories.`,
 			for _, controller := range site.Controllers {
 				member.Members = append(member.Members, controller.Name)
 			}
-			open, next := ledger.Inspect, "Nothing was changed. To recover from this data, add --yes."
-			if confirmed {
-				if err := checkStopped(cmd.Context(), site.Controllers, member.Name); err != nil {
-					return err
-				}
-				open = ledger.Recover
-				next = "Recovered. Start this controller, and the others with empty data directories."
+			if !confirmed {
+				return showLedger(cmd.OutOrStdout(), member, revision)
 			}
-			found, err := open(member)
-			if err != nil {
+			if err := checkStopped(cmd.Context(), site.Controllers, member.Name); err != nil {
 				return err
 			}
-			w := cmd.OutOrStdout()
-			printFact(w, "Position", "generation %d, term %d, index %d", found.Generation, found.Term, found.Index)
-			printFact(w, "Controllers", "%s", strings.Join(found.Members, ", "))
-			printFact(w, "Holds", "commands: %d, cordons: %d, epoch: %d", len(found.State.AllCommands()), len(found.State.Cordons), found.State.Epoch)
-			for _, c := range found.State.AllCommands() {
-				if c.Open() {
-					printFact(w, string(c.Outcome), "%s", describeCommand(c))
-				}
-			}
-			_, err = fmt.Fprintln(w, next)
-			return err
+			return recoverLedger(cmd.OutOrStdout(), member, revision)
 		},
 	}
 	node.RegisterConfigPath(cmd.Flags(), &configPath)
 	cmd.Flags().StringVar(&member.Name, "name", "", "this controller's name")
 	cmd.Flags().StringVar(&member.Dir, "data-dir", "", "this controller's data directory")
-	cmd.Flags().BoolVar(&confirmed, "yes", false, "recover, and accept the loss of any command that this data lacks")
+	cmd.Flags().BoolVar(&confirmed, "yes", false, "recover, and accept the loss of any change that this data lacks")
+	cmd.Flags().UintVar(&revision, "revision", 0,
+		"the Helm revision of the Job that runs this: --yes then recovers only once, from the position that a Job last showed")
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))
 	cobra.CheckErr(cmd.MarkFlagRequired("data-dir"))
 	return cmd
+}
+
+func showLedger(w io.Writer, member ledger.Config, revision uint) error {
+	found, err := ledger.Inspect(member)
+	if err != nil {
+		return err
+	}
+	printLedger(w, found)
+	if found.RecoveredFrom != nil {
+		printFact(w, "Caution", "this is a recovery that has never led. Compare the others with its position before that: %s", found.RecoveredFrom)
+	}
+	if revision > 0 {
+		note := readRecoveryNote(member.Dir)
+		note.Position, note.ShownBy = fmt.Sprint(found.Position), revision
+		if err := note.save(member.Dir); err != nil {
+			return err
+		}
+	}
+	_, err = fmt.Fprintln(w, "Nothing was changed. To recover from this data, add --yes.")
+	return err
+}
+
+func recoverLedger(w io.Writer, member ledger.Config, revision uint) error {
+	note := readRecoveryNote(member.Dir)
+	if revision > 0 {
+		found, err := ledger.Inspect(member)
+		if err != nil {
+			return err
+		}
+		if err := note.check(fmt.Sprint(found.Position), revision); err != nil {
+			return err
+		}
+	}
+	found, err := ledger.Recover(member)
+	if err != nil {
+		return err
+	}
+	printLedger(w, found)
+	_, err = fmt.Fprintln(w, "Recovered. Start this controller, and the others with empty data directories.\n"+
+		"Every change that this data lacks is undone: repeat any later command, release, cordon, uncordon or retirement.")
+	if revision > 0 {
+		note.RecoveredBy = append(note.RecoveredBy, revision)
+		err = errors.Join(err, note.save(member.Dir))
+	}
+	return err
+}
+
+func printLedger(w io.Writer, found ledger.Contents) {
+	printFact(w, "Position", "%s", found.Position)
+	printFact(w, "Controllers", "%s", strings.Join(found.Members, ", "))
+	if !found.RecordedAt.IsZero() {
+		printFact(w, "Last entry", "%s", found.RecordedAt.Format(time.RFC3339))
+	}
+	printFact(w, "Holds", "commands: %d, cordons: %d, epoch: %d", len(found.State.AllCommands()), len(found.State.Cordons), found.State.Epoch)
+	for _, c := range found.State.AllCommands() {
+		if c.Open() {
+			printFact(w, string(c.Outcome), "%s", describeCommand(c))
+		}
+	}
 }
 
 // checkStopped refuses a recovery beside other controllers, which could go on acknowledging changes that it lacks.

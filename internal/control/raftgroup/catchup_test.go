@@ -249,7 +249,7 @@ func TestAFollowerThatOnlyAnswersHeartbeatsIsNoSpare(t *testing.T) {
 }
 
 func TestASenderThatFallsSilentInASnapshotStopsNobody(t *testing.T) {
-	withCluster(t, 3, func(t *testing.T, c *cluster) {
+	withCluster(t, 3, func(_ *testing.T, c *cluster) {
 		leader, followers := c.StartAll()
 		sender, header := c.speakAs(leader, c.Member(leader).Generation())
 		request := &raft.InstallSnapshotRequest{

@@ -83,6 +83,7 @@ type cluster struct {
 	*grouptest.Cluster[*Member]
 	wire
 	unguarded   bool
+	oneSync     bool
 	probePeriod time.Duration
 	// These are for members that start later. writeFault takes the place of the log's syncs.
 	restoreFault, writeFault func() error
@@ -117,7 +118,9 @@ func (c *cluster) settings(name string) settings {
 }
 
 func (c *cluster) open(cfg Config) (*Member, error) {
-	m, err := Open(cfg, (&names{restoreFault: c.restoreFault}).group())
+	group := (&names{restoreFault: c.restoreFault}).group()
+	group.OneSync = c.oneSync
+	m, err := Open(cfg, group)
 	if err == nil {
 		m.Start()
 	}

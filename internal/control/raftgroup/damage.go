@@ -132,7 +132,7 @@ func (m *Member) Suspect() { m.store.suspect() }
 // keepMended mends the member's files until ctx ends.
 func (m *Member) keepMended(ctx context.Context, j *joined) {
 	for m.store.number(keyMending) != 0 && clock.Wait(ctx, m.RetryPause()) {
-		if !m.store.lastEntry().before(j.guard.floor.Last) && m.store.SetUint64([]byte(keyMending), 0) == nil {
+		if !m.store.lastEntry().before(j.guard.floor.Load().Last) && m.store.SetUint64([]byte(keyMending), 0) == nil {
 			m.cfg.Log.Info("mended the " + m.cfg.Noun + " from the other controllers")
 		}
 	}

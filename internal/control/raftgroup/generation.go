@@ -53,10 +53,10 @@ func (p position) outlived(heard map[string]position) bool {
 	return false
 }
 
-// recordedAt is the time of the last entry in the log that has one, or zero.
-func (s *store) recordedAt() time.Time {
+// recordedAt is the time of the last entry in the log that has one, up to an index, or zero.
+func (s *store) recordedAt(last uint64) time.Time {
 	var log raft.Log
-	for index := s.lastEntry().Index; s.cfg.EntryTime != nil && s.GetLog(index, &log) == nil; index-- {
+	for index := last; s.cfg.EntryTime != nil && s.GetLog(index, &log) == nil; index-- {
 		if log.Type == raft.LogCommand {
 			return s.cfg.EntryTime(log.Data)
 		}
@@ -75,6 +75,16 @@ func (p position) foreign(noun string, generation uint64) string {
 	return fmt.Sprintf("holds another %s, such as one from before a recovery or an empty start: its own began at %s, and the site's at %s. "+
 		"If the site's is the right one, stop that controller, move its data directory aside and start it again",
 		noun, began(p.Generation), began(generation))
+}
+
+// aheadOfRecovery warns that a member has entries that a recovery, which has yet to lead, would drop. Otherwise it is empty.
+func (p position) aheadOfRecovery(heard map[string]position) string {
+	for name, other := range heard {
+		if from := other.RecoveredFrom; from != nil && from.Generation == p.Generation && (entryID{from.Term, from.Index}).before(p.Last) {
+			return ". But it has entries that " + name + " lacked when it was recovered: to keep those, recover from this controller instead"
+		}
+	}
+	return ""
 }
 
 // mismatch says why a member cannot work with this one whatever its data, or is empty.

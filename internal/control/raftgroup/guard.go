@@ -29,7 +29,7 @@ type guard struct {
 	// bulk sends snapshots.
 	bulk     *raft.NetworkTransport
 	store    *store
-	floor    position
+	floor    atomic.Pointer[position]
 	retry    time.Duration
 	done     <-chan struct{}
 	incoming chan raft.RPC
@@ -65,11 +65,12 @@ type contact struct {
 func newGuard(ctx context.Context, peers *peers, store *store, floor position, retry time.Duration) *guard {
 	g := &guard{
 		NetworkTransport: peers.transport(floor.Generation), bulk: peers.bulkTransport(),
-		store: store, floor: floor, retry: retry, done: ctx.Done(),
+		store: store, retry: retry, done: ctx.Done(),
 		ask:      func(name string) (position, error) { return peers.ask(ctx, name, kindPosition) },
 		incoming: make(chan raft.RPC), unreadHeartbeat: make(chan struct{}, 1),
 		contacts: map[string]contact{}, caughtUp: map[string]contact{}, preVotes: map[string]contact{},
 	}
+	g.floor.Store(&floor)
 	g.NetworkTransport.SetHeartbeatHandler(g.answerHeartbeat)
 	return g
 }
@@ -150,21 +151,23 @@ func (g *guard) deliver(rpc raft.RPC) {
 func (g *guard) refusal(request any) any {
 	switch r := request.(type) {
 	case *raft.RequestVoteRequest:
-		if r.Term <= g.floor.Term || g.behind(r.LastLogTerm, r.LastLogIndex) {
-			return &raft.RequestVoteResponse{Term: g.floor.Term}
+		if r.Term <= g.floor.Load().Term || g.behind(r.LastLogTerm, r.LastLogIndex) {
+			return &raft.RequestVoteResponse{Term: g.floor.Load().Term}
 		}
 		g.mu.Lock()
 		g.asked = contact{r.Term, time.Now()}
 		g.mu.Unlock()
 	case *raft.RequestPreVoteRequest:
 		if g.behind(r.LastLogTerm, r.LastLogIndex) {
-			return &raft.RequestPreVoteResponse{Term: g.floor.Term}
+			return &raft.RequestPreVoteResponse{Term: g.floor.Load().Term}
 		}
 	}
 	return nil
 }
 
-func (g *guard) behind(term, index uint64) bool { return entryID{term, index}.before(g.floor.Last) }
+func (g *guard) behind(term, index uint64) bool {
+	return entryID{term, index}.before(g.floor.Load().Last)
+}
 
 // RequestVote keeps the member from counting its own vote while it is behind. It waits for a voter whose disk is slow.
 func (g *guard) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {

@@ -18,6 +18,9 @@ import (
 // vote and entry that counted. So before it answers any Raft message, a member learns its floor: the highest term and
 // last entry among all members, or those of a leader that has just committed without it. From then on it behaves as if it
 // had voted in that term, and held that entry.
+//
+// That entry may never have been committed, and may be lost with the one disk that had it. Nobody could then lead. So the floor
+// falls to the last entry on any disk once every member says that it lacks the floor's, unless that is a sign of a greater loss.
 
 // entryID identifies a log entry.
 type entryID struct {
@@ -38,10 +41,17 @@ type position struct {
 	// seconds.
 	Generation uint64 `json:"generation_us"`
 	// Recovered is set from a recovery until the next entry.
-	Recovered bool    `json:"recovered"`
-	Term      uint64  `json:"term"`
-	Last      entryID `json:"last"`
-	Leading   bool    `json:"leading"`
+	Recovered     bool      `json:"recovered"`
+	RecoveredFrom *Position `json:"recovered_from,omitempty"`
+	// Term, Last and Applied include the member's floor. The entries up to the index Applied are known to be committed.
+	Term    uint64  `json:"term"`
+	Last    entryID `json:"last"`
+	Applied uint64  `json:"applied,omitempty"`
+	// Held is the last entry on its disk. Releases up to 0.6.0 do not say.
+	Held *entryID `json:"held,omitempty"`
+	// Copying is set while a member that joined with a blank disk has yet to catch up.
+	Copying bool `json:"copying,omitempty"`
+	Leading bool `json:"leading"`
 	// Lagging names the followers that answer a leader, but lack entries that it has committed.
 	Lagging []string `json:"lagging,omitempty"`
 	// NextTerm is the last term that it has begun to write.
@@ -68,7 +78,7 @@ type position struct {
 func (p position) blank() bool { return p.Term == 0 }
 
 func (p *position) raiseTo(other position) {
-	p.Term = max(p.Term, other.Term)
+	p.Term, p.Applied = max(p.Term, other.Term), max(p.Applied, other.Applied)
 	if p.Last.before(other.Last) {
 		p.Last = other.Last
 	}
@@ -76,6 +86,8 @@ func (p *position) raiseTo(other position) {
 
 // lossError says that waiting will not help, because no quorum still has the history that this member's data belongs to.
 type lossError string
+
+const errMostLost = lossError("most controllers have lost their data, and commands may be missing: run `ebbgate recover` on one that has not")
 
 func (e lossError) Error() string { return string(e) }
 
@@ -96,10 +108,11 @@ func (m *Member) Lost(ctx context.Context) bool {
 func floorOf(cfg settings, heard map[string]position) (position, error) {
 	floor := position{Generation: siteGeneration(cfg, heard)}
 	if why := heard[cfg.Name].foreign(cfg.Noun, floor.Generation); why != "" {
-		return floor, lossError(cfg.Name + " " + why)
+		return floor, lossError(cfg.Name + " " + why + heard[cfg.Name].aheadOfRecovery(heard))
 	}
 	var silent []string
-	var blanks int
+	var blanks, incomplete int
+	var held position
 	var mending []string
 	var committed, recovered bool
 	for _, name := range cfg.Members {
@@ -117,10 +130,14 @@ func floorOf(cfg settings, heard map[string]position) (position, error) {
 		if p.blank() || p.Mending {
 			blanks++
 		}
+		if p.blank() || p.Mending || p.Copying {
+			incomplete++
+		}
 		if p.Mending {
 			mending = append(mending, name)
 		}
 		floor.raiseTo(p)
+		held.raiseTo(position{Last: *cmp.Or(p.Held, &p.Last)})
 		committed, recovered = committed || p.Committed, recovered || p.Recovered
 	}
 	switch {
@@ -133,9 +150,34 @@ func floorOf(cfg settings, heard map[string]position) (position, error) {
 		return floor, lossError("the data of " + strings.Join(mending, ", ") + " was damaged, so commands may be missing from most controllers: " +
 			"run `ebbgate recover` on one whose data is whole, or on a backup")
 	case floor.Last.Index > 1:
-		return floor, lossError("most controllers have lost their data, and commands may be missing: run `ebbgate recover` on one that has not")
+		return floor, errMostLost
+	}
+	if len(silent) == 0 && held.Last.before(floor.Last) {
+		if incomplete >= cfg.quorum() || held.Last.Index < floor.Applied {
+			return floor, errMostLost
+		}
+		floor.Last = held.Last
 	}
 	return floor, nil
+}
+
+// reviewFloor lowers the floor if no member holds its entry any longer. It returns once this member does, or ctx ends.
+func (m *Member) reviewFloor(ctx context.Context, j *joined) {
+	defer j.loss.Store(nil)
+	for clock.Wait(ctx, time.Second) && m.store.lastEntry().before(j.guard.floor.Load().Last) {
+		var loss *lossError
+		if m.Leader() == "" {
+			found, err := floorOf(m.cfg, m.askOthers(ctx, m.answer(ctx, kindPosition)))
+			if floor := *j.guard.floor.Load(); err == nil && found.Last.before(floor.Last) {
+				m.cfg.Log.Warn("no longer waiting for entries that only a lost disk had", "after", found.Last.Index, "last", floor.Last.Index)
+				floor.Last = found.Last
+				j.guard.floor.Store(&floor)
+			} else if why, lost := errors.AsType[lossError](err); lost {
+				loss = &why
+			}
+		}
+		j.loss.Store(loss)
+	}
 }
 
 // join returns once the member takes part in Raft, or nil if ctx ends first.
@@ -144,8 +186,9 @@ func (m *Member) join(ctx context.Context) *joined {
 	for began := time.Now(); ; {
 		j, err := m.tryJoin(ctx)
 		if err == nil {
+			m.generation.Store(j.guard.floor.Load().Generation)
 			m.joined.Store(j)
-			m.cfg.Log.Info("joined the controllers", "term", j.guard.floor.Term, "index", j.guard.floor.Last.Index)
+			m.cfg.Log.Info("joined the controllers", "term", j.guard.floor.Load().Term, "index", j.guard.floor.Load().Last.Index)
 			return j
 		}
 		if m.store.position().Mending {
@@ -172,6 +215,9 @@ func (m *Member) tryJoin(ctx context.Context) (*joined, error) {
 		}
 	}
 	if err := m.store.adopt(floor, m.cfg.Members); err != nil {
+		if floor.Generation == m.store.position().Generation {
+			m.generation.Store(floor.Generation) // So another group on this full disk can start, and answer for its own data.
+		}
 		return nil, fmt.Errorf("cannot write to %s: %w", m.cfg.Dir, err)
 	}
 	guard := newGuard(ctx, m.peers, m.store, floor, m.RetryPause())
@@ -242,13 +288,18 @@ func (m *Member) answer(ctx context.Context, asked kind) position {
 	}
 	j := m.joined.Load()
 	committed := asked == kindCommit && j != nil && await(ctx, j.raft.Barrier(peerTimeout)) == nil
+	var applied uint64
+	if j != nil {
+		applied = j.raft.AppliedIndex() // It is read first, so that it is never beyond Held.
+	}
 	p := m.store.position()
-	p.RecordedAt = m.store.recordedAt()
+	p.Applied, p.RecoveredFrom = applied, m.store.recoveredFrom()
+	p.RecordedAt = m.store.recordedAt(p.Last.Index)
 	p.NextTerm = m.store.nextTerm.Load()
 	p.Damage = m.store.damage()
 	p.WriteTook = m.store.timer.writeTook()
 	if j != nil {
-		p.raiseTo(j.guard.floor)
+		p.raiseTo(*j.guard.floor.Load())
 	}
 	p.Members = m.cfg.Members
 	p.Committed, p.Vouched = committed, m.Vouched()

@@ -36,11 +36,12 @@ type Member struct {
 	peers   *peers
 	changed chan struct{}
 
-	joined  atomic.Pointer[joined]
-	waiting atomic.Pointer[error]
-	lead    atomic.Pointer[Lead]
-	founded atomic.Bool
-	vouched atomic.Bool
+	joined     atomic.Pointer[joined]
+	waiting    atomic.Pointer[error]
+	lead       atomic.Pointer[Lead]
+	generation atomic.Uint64
+	founded    atomic.Bool
+	vouched    atomic.Bool
 
 	life      context.Context
 	stop      context.CancelFunc
@@ -52,6 +53,8 @@ type Member struct {
 type joined struct {
 	raft  *raft.Raft
 	guard *guard
+	// loss says why the member will never reach its floor, if so.
+	loss atomic.Pointer[lossError]
 	// prompting is set while Raft has yet to take a request for heartbeats.
 	prompting atomic.Bool
 	reloading sync.Mutex
@@ -91,6 +94,7 @@ func (m *Member) Start() {
 			m.running.Go(func() { m.keepMended(ctx, j) })
 			m.running.Go(func() { m.yieldWhenSlow(ctx, j) })
 			m.running.Go(func() { m.watchLeader(ctx, j) })
+			m.running.Go(func() { m.reviewFloor(ctx, j) })
 			m.followLeadership(ctx, j)
 		}
 	})
@@ -125,13 +129,8 @@ func (m *Member) Halt() (err error) {
 // Name is this member's name.
 func (m *Member) Name() string { return m.cfg.Name }
 
-// Generation names the history that the member takes part in. It is 0 until the member has joined.
-func (m *Member) Generation() uint64 {
-	if j := m.joined.Load(); j != nil {
-		return j.guard.floor.Generation
-	}
-	return 0
-}
+// Generation names the history that the member takes part in. It is 0 until the member has heard enough of the others to join.
+func (m *Member) Generation() uint64 { return m.generation.Load() }
 
 // Founded reports whether this process began the group's history, because it found every member blank.
 func (m *Member) Founded() bool { return m.founded.Load() }
@@ -163,10 +162,13 @@ func (m *Member) Ready() error {
 	if err := m.store.failure(); err != nil {
 		return fmt.Errorf("cannot write to %s: %w", m.cfg.Dir, err)
 	}
+	if loss := j.loss.Load(); loss != nil {
+		return *loss
+	}
 	if m.Leader() == "" {
 		return errors.New("no controller leads: a majority of them must reach each other")
 	}
-	if last := m.store.lastEntry(); last.before(j.guard.floor.Last) || m.lags(m.cfg.Name, last) {
+	if last := m.store.lastEntry(); last.before(j.guard.floor.Load().Last) || m.lags(m.cfg.Name, last) {
 		return errors.New("catching up with the leader")
 	}
 	return nil

@@ -1,22 +1,45 @@
 package raftgroup
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
 
+// Position is where a member's log ends. Of two members, the one with the higher Generation, then Term, then Index has the
+// newer data.
+type Position struct {
+	Generation uint64 `json:"generation_us"`
+	Term       uint64 `json:"term"`
+	Index      uint64 `json:"index"`
+}
+
+func (p Position) String() string {
+	return fmt.Sprintf("generation %d, term %d, index %d", p.Generation, p.Term, p.Index)
+}
+
 // Contents describes a stopped member's data.
 type Contents struct {
-	// Of two members, the one with the higher Generation, then Term, then Index has the newer data.
-	Generation uint64
-	Term       uint64
-	Index      uint64
+	Position
+	// RecoveredFrom is the position before a recovery that has yet to lead, if this is one.
+	RecoveredFrom *Position
+	// RecordedAt is the time of the last entry, not counting that recovery's. It is zero if only a snapshot has it.
+	RecordedAt time.Time
 	Members    []string
+}
+
+// recoveredFrom is Contents.RecoveredFrom. Releases up to 0.6.0 did not store it.
+func (s *store) recoveredFrom() (from *Position) {
+	if stored, _ := s.Get([]byte(keyRecoveredFrom)); s.position().Recovered {
+		_ = json.Unmarshal(stored, &from)
+	}
+	return from
 }
 
 // Inspect reads a stopped member's data, even if it is no longer among the members. Only cfg's Dir and Log are used.
@@ -42,6 +65,7 @@ func Recover(cfg Config, group Group, entry []byte) (Contents, error) {
 			}),
 		}
 		next.Values[keyMembers], _ = json.Marshal(s.cfg.Members) // Strings always can be.
+		next.Values[keyRecoveredFrom], _ = json.Marshal(cmp.Or(s.recoveredFrom(), &Position{own.Generation, own.Last.Term, own.Last.Index}))
 		return s.commit(next)
 	})
 }
@@ -66,5 +90,7 @@ func withStopped(cfg settings, alter func(*store) error) (contents Contents, err
 	}
 	_, members, err := s.check()
 	own := s.position()
-	return Contents{Generation: own.Generation, Term: own.Last.Term, Index: own.Last.Index, Members: members}, err
+	contents = Contents{Position: Position{own.Generation, own.Last.Term, own.Last.Index}, RecoveredFrom: s.recoveredFrom(), Members: members}
+	contents.RecordedAt = s.recordedAt(cmp.Or(contents.RecoveredFrom, &contents.Position).Index)
+	return contents, err
 }

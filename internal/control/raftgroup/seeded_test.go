@@ -116,7 +116,7 @@ func (s *storm) fate(m message) bool {
 		time.Sleep(pick(s, 0, 100*time.Millisecond))
 		return false
 	case s.happens(odds.delay):
-		time.Sleep(pick[time.Duration](s, 5, 50, 50, 250) * time.Millisecond)
+		time.Sleep(time.Duration(pick(s, 5, 50, 50, 250)) * time.Millisecond)
 	}
 	if m.kind != preVoteMessage && m.kind != timeoutMessage {
 		s.locked(func() { s.latestTerms[m.receiver()] = max(s.latestTerms[m.receiver()], m.Term) })
@@ -139,7 +139,7 @@ func (s *storm) rage(span time.Duration) {
 	for _, name := range s.Names {
 		proposers.Go(func() { s.propose(ctx, name) })
 	}
-	for clock.Wait(ctx, pick[time.Duration](s, 100, 300, 600)*time.Millisecond) {
+	for clock.Wait(ctx, time.Duration(pick(s, 100, 300, 600))*time.Millisecond) {
 		s.strike(ctx, pick(s, s.Names...))
 	}
 	proposers.Wait()

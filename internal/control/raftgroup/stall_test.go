@@ -76,6 +76,7 @@ func TestOnlyAPreVoteThatWasGrantedAndLedToATermHoldsAMemberBack(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			g := &guard{done: t.Context().Done(), retry: time.Millisecond, preVotes: map[string]contact{}}
 			g.ask = func(string) (position, error) { return test.asker, test.err }
+			g.floor.Store(&position{})
 			g.voting.Store(int64(time.Hour))
 			replies := make(chan raft.RPCResponse, 1)
 			rpc := g.notingPreVote(raft.RPC{Command: &raft.RequestPreVoteRequest{Term: 2}, RespChan: replies})

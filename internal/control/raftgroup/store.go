@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,10 @@ const (
 	// keyMembers has their names, as JSON. The log may name others until the member has caught up.
 	keyMembers        = "EbbgateMembers"
 	keyRecoveredIndex = "EbbgateRecoveredIndex"
+	// keyRecoveredFrom has the Position before the last recovery, as JSON.
+	keyRecoveredFrom = "EbbgateRecoveredFrom"
+	// keyCopyTo is the index of the floor with which the member joined when its disk was blank.
+	keyCopyTo = "EbbgateCopyTo"
 	// keyMending is 1 from when damaged files are set aside until the member has caught up.
 	keyMending = "EbbgateMending"
 )
@@ -260,7 +265,7 @@ func (s *store) position() position {
 	last, recoveredIndex := s.lastEntry(), s.number(keyRecoveredIndex)
 	p := position{
 		Format: s.cfg.EntryFormat, Generation: cmp.Or(s.number(keyGeneration), s.inherited),
-		Term: max(s.number(keyTerm), last.Term), Last: last,
+		Term: max(s.number(keyTerm), last.Term), Last: last, Held: &last, Copying: last.Index < s.number(keyCopyTo),
 		Recovered: recoveredIndex > 0 && recoveredIndex == last.Index, Mending: s.number(keyMending) != 0,
 	}
 	if err := s.failure(); err != nil {
@@ -277,6 +282,7 @@ func (s *store) adopt(floor position, members []string) error {
 	next := change{Values: numbers(map[string]uint64{keyGeneration: floor.Generation, keyTerm: max(own.Term, floor.Term, 1)})}
 	next.Values[keyMembers], _ = json.Marshal(members) // Strings always can be.
 	if own.Last.Index == 0 {
+		maps.Copy(next.Values, numbers(map[string]uint64{keyCopyTo: floor.Last.Index}))
 		next.Entries = []logEntry{membersEntry(entryID{1, 1}, members)}
 	}
 	if err := s.commit(next); err != nil {

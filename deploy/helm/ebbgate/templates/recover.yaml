@@ -1,4 +1,5 @@
-{{- /* A Job for each controller's volume shows what it holds. With recoverFrom, one Job recovers from its volume. */}}
+{{- /* A Job for each controller's volume shows what it holds. With recoverFrom, one Job recovers from its volume,
+if that is as it was shown. So a rollback to this revision recovers nothing. */}}
 {{- $own := .Values.controller }}
 {{- $name := printf "%s-controller" .Release.Name }}
 {{- $from := ternary "" (toString $own.recoverFrom) (kindIs "invalid" $own.recoverFrom) }}
@@ -10,7 +11,7 @@
 {{- $pod := printf "%s-%d" $name . }}
 {{- if and $own.stopped (or (not $from) (eq $from $pod)) }}
 {{- $found = true }}
-{{- $args := list "recover" "--name" (printf "%s.%s" $pod $name) "--data-dir" "/data/controller" }}
+{{- $args := list "recover" "--name" (printf "%s.%s" $pod $name) "--data-dir" "/data/controller" "--revision" (toString $.Release.Revision) }}
 ---
 apiVersion: batch/v1
 kind: Job
