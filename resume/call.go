@@ -184,6 +184,9 @@ func (c *call) giveUp(target *router, cause error) {
 	} else if miss > failover.Full { // the fault may be the site's: only its /readyz can tell
 		target.recheck(c.base, c.notice)
 	}
+	if reply, answered := errors.AsType[*chat.Error](cause); answered {
+		c.search.Told(reply.Message)
+	}
 	c.search.Missed(time.Since(c.began).Seconds(), slices.Index(c.routers(), target), miss)
 	if observe, ok := c.ctx.Value(traceKey{}).(func(Failover)); ok {
 		observe(Failover{Router: target.name, Cause: cause, Sent: miss != failover.Unreached})

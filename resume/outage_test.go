@@ -251,3 +251,27 @@ func TestHalfAReplyThatEndsCleanlyIsAskedForAgain(t *testing.T) {
 		assert.EqualValues(t, 2, tries.Load())
 	})
 }
+
+// The first try breaks, as on the connection of a router that stops, so the request may have started.
+func TestARequestThatMayHaveStartedWaitsForTheKeyTable(t *testing.T) {
+	const closed = 2 * time.Minute
+	for _, told := range []*chat.Error{
+		chat.Unavailable(attempt.TableReason+" is closed", time.Second), chat.Interrupted(attempt.TableReason + " does not answer"),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var tries atomic.Int32
+			opens := time.Now().Add(closed)
+			whole, took := post(t, 2, "{}", func(request *http.Request) (*http.Response, error) {
+				switch {
+				case !arrive(request) || time.Now().After(opens):
+					return reply(http.StatusOK, "{}"), nil
+				case tries.Add(1) == 1:
+					return nil, syscall.ECONNRESET
+				}
+				return reply(told.Status, string(told.JSON())), nil
+			})
+			assert.True(t, whole, told.Message)
+			assert.Less(t, took, closed+2*time.Second)
+		})
+	}
+}

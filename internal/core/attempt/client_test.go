@@ -143,6 +143,9 @@ func (c *call) act() {
 		c.copyHome()
 	case attempt.Streaming:
 		c.relay()
+	case attempt.Hailing:
+		c.Hailed(w.nowS, c.current == c)
+		c.act()
 	case attempt.Pausing:
 		w.on(&r.process, c.Wait.LeastS, func() {
 			c.Woke(w.nowS)

@@ -151,7 +151,7 @@ func (r *Request) missedFinished() {
 
 // awaitGate waits for a silent gate, unless the client had better try another router.
 func (r *Request) awaitGate() {
-	if silentS := r.missedForS(); silentS >= goneS || silentS > handBackS && r.retries() && r.othersReachGate() {
+	if silentS := r.missedForS(); silentS >= goneS || silentS > handBackS && r.retries && r.othersReachGate() {
 		r.end(Interrupted, "this router cannot reach the machine that has this idempotency key's answer: repeat the request")
 	} else {
 		r.wait()
@@ -172,9 +172,6 @@ func (r *Request) othersReachGate() bool {
 func (rt *Router) reportedDown(nowS float64, gate reach.Gate) bool {
 	return !rt.Reach.Lists(gate) || !rt.held.Stale(nowS) && !rt.vouched(gate)
 }
-
-// retries reports whether the client has shown that it repeats a request which a router gives up.
-func (r *Request) retries() bool { return r.Resumed || r.Repeated || r.Try.Call != 0 }
 
 // wait pauses until it is time to ask the table again. The request can no longer be refused.
 func (r *Request) wait() {

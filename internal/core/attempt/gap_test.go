@@ -137,9 +137,11 @@ func TestAContextWithNoTimeToSpareWaitsLittleForAGate(t *testing.T) {
 	assert.Less(t, r.Wait.MostS, reach.PromptS)
 }
 
-func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.T) {
-	k, key := newSite(5, 1), attempt.Key{2}.WithPrivate(true)
-	r := k.begin(attempt.Spec{Key: key})
+// brokenOnAnIsland returns a request whose run has just been lost, with most gates.
+func brokenOnAnIsland(t *testing.T, spec attempt.Spec) (*site, *attempt.Request) {
+	t.Helper()
+	k := newSite(5, 1)
+	r := k.begin(spec)
 	k.reply(r, fleet.Admitted)
 	for i := range 5 {
 		if gate := (reach.Gate{Name: fmt.Sprint("gate-", i)}); gate == r.Gate || k.Reach.Down() < 3 {
@@ -149,6 +151,24 @@ func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.
 	k.Reach.Tick()
 	require.Equal(t, reach.Island, k.Reach.Position())
 	r.Failed(k.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{})
+	return k, r
+}
+
+func TestAnIsolatedRouterMovesAPlainClientsKeyedAnswerOnlyOnceItHearsThatClient(t *testing.T) {
+	k, r := brokenOnAnIsland(t, attempt.Spec{Key: attempt.Key{2}.WithPrivate(true)})
+	require.Equal(t, attempt.Hailing, r.State)
+	r.Hailed(k.nowS, false)
+	require.Equal(t, attempt.Pausing, r.State)
+	r.Woke(k.nowS)
+	require.Equal(t, attempt.Hailing, r.State)
+	r.Hailed(k.nowS, true)
+	k.reply(r, fleet.Admitted)
+	assert.Equal(t, attempt.Streaming, r.State)
+}
+
+func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.T) {
+	key := attempt.Key{2}.WithPrivate(true)
+	k, r := brokenOnAnIsland(t, attempt.Spec{Key: key, Try: attempt.Try{Call: 1, Number: 1}})
 	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
 
 	repeat := k.begin(attempt.Spec{Key: key, Repeated: true})

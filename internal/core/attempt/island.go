@@ -6,10 +6,13 @@ import (
 )
 
 // An isolated router's clients may be cut off from it too, and their connections then stay open for minutes. So it runs an answer
-// again only for a client that shows that it is still there: by repeating its key, or without one, by acknowledging a packet.
+// again only for a client that shows that it is still there: by repeating its key, or if it does not repeat, by acknowledging a packet.
 
 // hailS outlasts TCP's shortest time between keep-alive probes, in real seconds.
 const hailS = 1.2
+
+// triedOthersS is long enough for a client to have tried several routers.
+const triedOthersS = 5.0
 
 // betterElsewhere reports whether a search should give way to the client's trying another router, while there is time for that.
 func (r *Request) betterElsewhere() bool {
@@ -17,11 +20,25 @@ func (r *Request) betterElsewhere() bool {
 		return false
 	}
 	tookLong := r.nowS-r.searchS > reach.PromptS && r.nowS-r.progressS > fleet.RecoveryGapS/2
-	return r.Keyed() && r.Recoveries > 0 || (r.Keyed() || !r.Accepted()) && tookLong
+	return r.leavesIsland() && r.Recoveries > 0 || (r.leavesIsland() || !r.Accepted()) && tookLong
 }
 
-// handBack sends a keyed request to another router if one may do what this one could not, and reports whether it has.
-func (r *Request) handBack() bool {
+// mayDoBetter reports whether the client would take its answer to another router, and may gain by that. When most machines fail
+// together, every router is an island. That shows in the leader's plan or, with no leader, in a client that has tried others in vain.
+func (r *Request) mayDoBetter() bool {
+	rt := r.router
+	led := !rt.held.Stale(r.nowS) && rt.held.Version().Interim == 0
+	allAlike := rt.Reach.Position() == reach.Island && (led && rt.Reach.PlanAgrees() || !led && r.WaitedS > triedOthersS)
+	return r.Keyed() && r.retries && !allAlike
+}
+
+func (r *Request) leavesIsland() bool { return r.router.isolated() && r.mayDoBetter() }
+
+// handBack sends a client to another router in place of a wait, if it may do better there, and reports whether it has.
+func (r *Request) handBack() bool { return r.mayDoBetter() && r.interrupt() }
+
+// interrupt ends a keyed request if another router may do what this one could not, and reports whether it has.
+func (r *Request) interrupt() bool {
 	switch {
 	case !r.Keyed():
 	case r.router.isolated():
@@ -34,7 +51,7 @@ func (r *Request) handBack() bool {
 
 // hail reports whether the search must wait for a sign of the client.
 func (r *Request) hail() bool {
-	if r.hailed || r.goal != recovering || r.Keyed() || r.guest != nil || !r.router.isolated() {
+	if r.hailed || r.goal != recovering || r.leavesIsland() || r.guest != nil || !r.router.isolated() {
 		return false
 	}
 	r.dropReservation() // a decoder's, if a worker was being sought

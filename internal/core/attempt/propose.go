@@ -99,7 +99,7 @@ func (r *Request) start(why goal) {
 	r.goal, r.worker, r.workersFull = why, nil, false
 	switch {
 	case r.progress.Stranded:
-		if !r.handBack() { // the run that could finish it may be alive, beyond this router's reach
+		if !r.interrupt() { // the run that could finish it may be alive, beyond this router's reach
 			r.end(Stranded, "")
 		}
 	case r.standing < committed && r.router.Senses.Refuses():

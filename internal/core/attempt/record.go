@@ -18,7 +18,7 @@ const (
 	KeepS = keytable.KeepS + giveUpS + 5
 	// tableWaitS is the wait for the table's reply. A new request waits as long as its first token allows, and for at least half of that.
 	tableWaitS = 1.0
-	// handBackS replaces giveUpS, and other long waits, for a client that can try another router.
+	// handBackS replaces long waits for a client that can try another router.
 	handBackS = 1.0
 	// renewEveryS is how often an answer that waits for room shows other clients of its key that it is still there.
 	renewEveryS = 0.5
@@ -151,21 +151,18 @@ func (r *Request) noRecord() {
 }
 
 // unserved goes on from an Op that the table has not served. The key may have an answer, so the request starts and ends nothing.
+// One that has been accepted waits for as long as its client does: here, or at whichever router that client tries next.
 func (r *Request) unserved(reason string) {
 	r.dropReservation()
 	if r.unservedS == 0 {
 		r.unservedS = r.nowS
-	}
-	limitS := giveUpS
-	if r.retries() {
-		limitS = handBackS
 	}
 	switch {
 	case r.progress.Finished, r.goal == checking && !r.Accepted(), r.goal == queuing && r.Waited() && r.canWait():
 		r.noRun()
 	case !r.Accepted() && !r.Resumed:
 		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: reason, RetryAfterS: r.retryAfterS()})
-	case r.nowS-r.unservedS > limitS:
+	case r.retries && r.nowS-r.unservedS > handBackS:
 		r.end(Interrupted, reason+": repeat the request")
 	default:
 		r.wait()
@@ -230,6 +227,9 @@ func (r *Request) dropReservation() {
 	r.reservation, r.worker, r.handoverS = nil, nil, 0
 }
 
+// TableReason begins all that a router says when the key table has not served a request.
+const TableReason = "the table of idempotency keys"
+
 // tableHealth is what a router's requests have last found of the key table.
 type tableHealth struct {
 	// trouble says why the last Op, at troubleS, was not served. It is empty if that Op was.
@@ -242,15 +242,15 @@ func (rt *Router) heardTable(nowS float64, result *keytable.Result) (reason stri
 	switch result.Outcome {
 	case keytable.Done, keytable.Held, keytable.Absent:
 	case keytable.Full: // perhaps only for one API key
-		return "the table of idempotency keys has no room for more of this API key's"
+		return TableReason + " has no room for more of this API key's"
 	case keytable.Closed:
-		reason = "the table of idempotency keys is closed for 2 minutes after a start of the whole site, a loss of its data or an upgrade from 0.5.0, " +
+		reason = TableReason + " is closed for 2 minutes after a start of the whole site, a loss of its data or an upgrade from 0.5.0, " +
 			"since it may lack keys that have had an answer"
 		if result.OpensInS > 0 {
 			reason += fmt.Sprintf(" (%d s are left)", result.OpensInS)
 		}
 	default:
-		reason = "the table of idempotency keys does not answer: it needs most of the controllers"
+		reason = TableReason + " does not answer: it needs most of the controllers"
 	}
 	rt.table = tableHealth{reason, nowS}
 	return reason

@@ -159,7 +159,7 @@ func TestWithNoQuorumARunningAnswerWaitsForItsEnd(t *testing.T) {
 		tookS      float64
 	}{
 		"the quorum returns":         {false, 15, attempt.Completed, 16},
-		"it does not":                {false, 100, attempt.Interrupted, 5 + 22},
+		"it returns after minutes":   {false, 400, attempt.Completed, 401},
 		"the client can ask another": {true, 100, attempt.Interrupted, 5 + 3},
 	} {
 		w := newWorld(1, 3)
@@ -242,4 +242,16 @@ func TestAnAnswerWhoseRecordHasLapsedClaimsItsKeyAgainToMove(t *testing.T) {
 	assert.True(t, c.completed())
 	assert.Empty(t, w.breaches)
 	assert.Equal(t, 1, w.seen[fmt.Sprint("verb ", keytable.Move, " ", keytable.Absent)])
+}
+
+func TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum(t *testing.T) {
+	w := newWorld(1, 3)
+	w.length = 200
+	first := w.addClient(0, false)
+	w.pass(1)
+	first.leave()
+	w.schedule(6, 30, tableFaults[0])
+	end, _ := w.once(w.addClient(0.1, false))
+	assert.Equal(t, attempt.Completed, end.Outcome, end.Reason)
+	assert.Equal(t, 1, w.started())
 }

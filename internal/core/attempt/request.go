@@ -160,6 +160,8 @@ type Request struct {
 	// progressS is when the client last got anything, or came.
 	progressS float64
 	entered   bool
+	// retries is set if the client has shown that it repeats a request which a router gives up.
+	retries bool
 	// refusal is why the last try found no room.
 	refusal fleet.Refusal
 	locating
@@ -180,6 +182,7 @@ type Request struct {
 func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	r.router, r.nowS, r.progress, r.Resumed = router, nowS, progress, progress.Model != nil
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
+	r.retries = r.Resumed || r.Repeated || r.Try.Call != 0
 	r.beginWaiting()
 	r.Deadlines.sentS = nowS - r.WaitedS - r.UnreadS - router.Reach.SiteS(r.queue())/2
 	switch {
@@ -251,7 +254,7 @@ func (r *Request) noRoom(refusal fleet.Refusal) {
 		r.decline(refusal, "")
 	case r.refusable && refusal == fleet.RefusedDown, r.goal == leaving && r.overloads > 0:
 		r.State = Withdrawing
-	case r.goal == recovering && r.recorded() && !r.router.isolated() && r.nowS > r.consultedS+renewEveryS:
+	case r.goal == recovering && r.recorded() && !r.leavesIsland() && r.nowS > r.consultedS+renewEveryS:
 		r.lookUp(recovering) // another request may have moved the answer meanwhile
 	case r.goal == recovering:
 		r.pause()

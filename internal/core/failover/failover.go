@@ -145,6 +145,12 @@ func (s *Search) Waited() {
 	s.tried, s.declined, s.rounds, s.stalled, s.gaveUp = s.tried[:0], 0, 0, false, false
 }
 
+// Told records the reason that a router gave for a miss. A wait for the key table uses no patience, since the routers are
+// at work and the answer can be had once the table is back. Call it before Missed.
+func (s *Search) Told(reason string) {
+	s.stalled = s.stalled && !strings.HasPrefix(reason, attempt.TableReason)
+}
+
 // LostConnection records that a request was sent on an old connection that then broke. Its router has not been tried yet.
 func (s *Search) LostConnection(nowS float64) { s.noteStall(nowS, Broken) }
 

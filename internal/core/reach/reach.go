@@ -115,6 +115,8 @@ type Reach struct {
 	ticks, quietTicks int
 	// missed counts the silent gates that are not dead. The roster keeps a dead one for a minute, beside its replacement.
 	missed int
+	// disputed counts the gates that are down, and that the plan has at work or cannot yet have judged.
+	disputed int
 	// The fading means of round trips, and of whether each was longer than distantS, and than PromptS.
 	roundTripS, distantShare, lateShare float64
 	path                                Path[Gate]
@@ -273,6 +275,9 @@ func (r *Reach) Unreached() (names []string) {
 	return names
 }
 
+// PlanAgrees reports whether the plan, too, does without the gates that make this router an island.
+func (r *Reach) PlanAgrees() bool { return r.disputed <= 1 }
+
 // AllDown reports whether every gate has failed.
 func (r *Reach) AllDown() bool { return len(r.down) == len(r.gates) }
 
@@ -372,7 +377,7 @@ func (r *Reach) Tick() (pings []Gate) {
 // countSilent compares the gates that are down with the plan. It is due once in each tick.
 func (r *Reach) countSilent() {
 	onMainland := r.Position() == Mainland
-	r.silent, r.missed = 0, 0
+	r.silent, r.missed, r.disputed = 0, 0, 0
 	for gate, failed := range r.down {
 		vouched, planKnows := r.Vouched != nil && r.Vouched(gate), r.DownS(gate) > vouchedS
 		failed.dead = !vouched && (failed.dead || onMainland && planKnows)
@@ -381,6 +386,9 @@ func (r *Reach) countSilent() {
 			if !failed.dead {
 				r.missed++
 			}
+		}
+		if vouched || !planKnows {
+			r.disputed++
 		}
 		failed.vouchedTicks++
 		if !vouched {

@@ -1,0 +1,44 @@
+package attempt_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+)
+
+// freezeMost stops three gates of five for good, with the one that has the key's run.
+func (w *world) freezeMost() {
+	at := slices.IndexFunc(w.gates, func(g *gate) bool { return len(g.kept) > 0 })
+	for next := range 3 {
+		w.pause(&w.gates[(max(at, 0)+next)%len(w.gates)].process, 1000)
+	}
+}
+
+func TestAPlainClientsKeyedAnswerMovesWhenMostMachinesFreeze(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(seed, 5)
+		w.length = 200
+		c := w.addClient(0, false)
+		w.after(1, w.freezeMost)
+		if seed%2 == 0 { // most controllers were in the same rack
+			w.schedule(1, 60, tableFaults[0])
+		}
+		end, _ := w.once(c)
+		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
+	}
+}
+
+func TestASecondClientWaitsAtARouterThatReachesEveryLivingGate(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, 5)
+		w.length = 200
+		w.freezeMost()
+		w.pass(15)
+		w.addClient(0, false)
+		end, _ := w.once(w.addClient(1, seed%2 == 0))
+		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
+	}
+}
