@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -16,6 +17,11 @@ func defaultDataDir() string {
 		dir = filepath.Join(cache, "ebbgate")
 	}
 	return dir
+}
+
+// gateDataDir need not exist. Gates may share it, since each keeps its files under its engines' addresses.
+func gateDataDir(given string) string {
+	return cmp.Or(given, defaultDataDir(), filepath.Join(os.TempDir(), "ebbgate"))
 }
 
 // routerDataDir is empty, with the reason, if none is given or can be made. The default is named for the site,

@@ -32,7 +32,7 @@ type gateFlags struct {
 	join                                        joinFlags
 	place                                       placeFlags
 	linkListen, advertise, machineType, observe string
-	revision                                    string
+	revision, dataDir                           string
 	drain                                       time.Duration
 }
 
@@ -68,8 +68,8 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 	set.StringVar(&flags.revision, "revision", os.Getenv("EBBGATE_REVISION"),
 		"a name for the engines' weights, since answers move only between the same; also set by EBBGATE_REVISION (default: ask each engine)")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
-	set.String("data-dir", "", "")
-	_ = set.MarkDeprecated("data-dir", "a gate keeps nothing on disk") // the flag exists
+	set.StringVar(&flags.dataDir, "data-dir", "",
+		"directory for the record of open fetches from prefill workers (default: $STATE_DIRECTORY, or ebbgate in the user's cache or the temporary directory)")
 	registerDrain(set, &flags.drain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
 	return command
 }
@@ -130,7 +130,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 		MeasuredW: accelerators.Watts, UUIDs: accelerators.UUIDs,
-		EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), Revision: flags.revision,
+		EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), Revision: flags.revision, DataDir: gateDataDir(flags.dataDir),
 	})
 	if err != nil {
 		return err

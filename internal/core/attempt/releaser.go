@@ -1,37 +1,47 @@
 package attempt
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
+
+// Decoder names an instance by its gate, and its position among that gate's instances.
+type Decoder struct {
+	Gate  string
+	Index int
+}
 
 // Releaser is a decoder that fetches a context only so that its prefill worker frees it.
 type Releaser struct {
 	Gate  reach.Gate
 	Index int
+	// Own is set if the context was made for it.
+	Own bool
 }
 
-// Releaser draws one among the members' instances of a model. It prefers those that take work, since the fetch would wake an idle one.
-func (rt *Router) Releaser(nowS float64, members []*plan.Member, model *Model) (drawn Releaser, found bool) {
-	var open, closed []Releaser
+// Releasers lists the members' instances of a model, in the order in which to ask them until one tries. A fetch from a worker
+// that fails can bring down its decoder, so the context's own comes first, and the rest in an order that is the same for all contexts.
+// Among those it prefers any that take work, since the fetch would wake an idle one.
+func (rt *Router) Releasers(nowS float64, members []*plan.Member, model *Model, madeFor Decoder) []Releaser {
+	var own, open, closed []Releaser
 	wanted := Proposal{Only: model}
 	for _, member := range members {
+		gate := GateOf(member)
 		for index := range member.Instances {
 			role := rt.held.Role(nowS, rt.numbering, member.FirstSlot+plan.Slot(index))
+			releaser := Releaser{Gate: gate, Index: index, Own: madeFor == Decoder{gate.Name, index}}
 			switch {
-			case !wanted.Suits(&member.Instances[index]) || rt.Reach.IsDown(GateOf(member)):
+			case !wanted.Suits(&member.Instances[index]) || rt.Reach.IsDown(gate):
+			case releaser.Own:
+				own = append(own, releaser)
 			case role == plan.Out || role == plan.Barred || role == plan.Closed || role == plan.Capped:
-				closed = append(closed, Releaser{GateOf(member), index})
+				closed = append(closed, releaser)
 			default:
-				open = append(open, Releaser{GateOf(member), index})
+				open = append(open, releaser)
 			}
 		}
 	}
-	if len(open) == 0 {
-		open = closed
-	}
-	if len(open) == 0 {
-		return drawn, false
-	}
-	return open[rt.random.IntN(len(open))], true
+	return slices.Concat(own, open, closed)
 }

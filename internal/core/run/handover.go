@@ -1,6 +1,11 @@
 package run
 
-import "github.com/ebbgate/ebbgate/internal/core/fleet"
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/health"
+)
 
 // With separate prefill a request has two runs. The decoder's is committed first, and is Awaiting while the worker's reads the prompt.
 // The worker's is then Holding its context, until the decoder has fetched that.
@@ -53,6 +58,39 @@ func (in *Instance) Hold(now Now, r *Run) (readS float64) {
 	in.engine.Worked(now.AwakeS)
 	in.applyHealth()
 	return now.AwakeS - r.committedS
+}
+
+// MayRelease reports whether a worker's engine has just been seen to work, so that a decoder may be asked to fetch a context from it
+// that nobody wants. It asks for a canary in good time, since an idle engine shows nothing.
+func (in *Instance) MayRelease(now Now) bool {
+	const freshS = 1.0
+	quietS := now.AwakeS - in.engine.WorkedS()
+	if quietS > freshS/2 {
+		in.Doubt(now)
+	}
+	return in.engine.State() == health.Up && quietS <= freshS
+}
+
+// Taint says that a transfer may write to any of the engine's memory. The instance takes no work until Untaint.
+// It returns the runs that it has ended, since their next tokens could come from another request's prompt.
+func (in *Instance) Taint(now Now) (ended []*Run) {
+	in.tainted = true
+	in.applyHealth()
+	ended = slices.DeleteFunc(slices.Clone(in.runs), func(r *Run) bool { return r.state == Diagnosing })
+	for _, r := range ended {
+		if r.working() {
+			in.End(now, r, fleet.CauseEngineFailed)
+		} else {
+			in.End(now, r, fleet.CauseReservationLost)
+		}
+	}
+	return ended
+}
+
+// Untaint says that every such transfer has ended.
+func (in *Instance) Untaint() {
+	in.tainted = false
+	in.applyHealth()
 }
 
 // handoverVerdict is verdict for a run that is Awaiting or Holding, and so asks nothing of its engine.

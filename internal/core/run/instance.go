@@ -86,6 +86,8 @@ type Instance struct {
 	queuedUntilS, evictedS float64
 	// keptPace is set once the engine has finished an answer of some length on time.
 	up, stopping, keptPace bool
+	// tainted is set while a transfer that no request owns may write to the engine's memory.
+	tainted bool
 	// stopped is set if a crowd of streams had stopped at the last Tick.
 	stopped bool
 
@@ -135,7 +137,7 @@ func (in *Instance) applyHealth() {
 	if state != health.Up && state != health.Unknown {
 		in.mostWithoutToken = warmUpRequests
 	}
-	in.up = state == health.Up && !in.stopping
+	in.up = state == health.Up && !in.stopping && !in.tainted
 	in.account.SetUp(in.up)
 }
 

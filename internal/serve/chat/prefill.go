@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/tidwall/gjson"
 )
@@ -31,8 +32,11 @@ type Handover struct {
 
 // CanHandOver reports whether one engine can read the request's prompt for another. A decoder would not score a prompt that it
 // has not read, and vLLM names only one context in a reply.
+//
+// A tool_choice that requires a call can add to the prompt, so a worker would need it too. But one token is never a whole call,
+// and vLLM's error for that names no blocks.
 func (r *Request) CanHandOver() bool {
-	return r.Endpoint != Embeddings && !r.Batch && !r.readsOnly && r.scores.prompt == 0 && !r.oneEngine
+	return r.Endpoint != Embeddings && !r.Batch && !r.readsOnly && r.scores.prompt == 0 && !r.oneEngine && !r.RequiresCall()
 }
 
 // oneEngineFields make an engine run sequences that are not the request's choices, or may give two engines different prompts,
@@ -47,22 +51,24 @@ func (f Fields) needsOneEngine() bool {
 
 // outputFields say only how an answer is to be made or sent, so a call for its prompt alone leaves them out.
 var outputFields = append([]string{
-	"stream", "stream_options", "n", "min_tokens", "ignore_eos", "stop", "stop_token_ids", "echo",
-	"logprobs", "top_logprobs", "return_token_ids", TransferField,
+	"stream", "stream_options", "n", "min_tokens", "ignore_eos", "stop", "stop_token_ids", "echo", "return_token_ids", TransferField,
 }, lengthFields...)
 
 // PromptOnly returns a body with the same prompt as an EngineBody, for one token that nobody reads.
 // vLLM 0.10 holds no blocks for a request that ends for any reason but its length.
 func PromptOnly(body []byte) []byte {
-	root := view(body)
-	kept := appendMembers(openObject(len(body)), root, func(name string) bool {
-		if name == "tool_choice" { // One token is never a whole call, and vLLM's error for that names no blocks. Only "none" can change the prompt.
-			return root.Get(name).Str == "none"
-		}
-		return !slices.Contains(outputFields, name)
-	})
+	kept := appendMembers(openObject(len(body)), view(body), func(name string) bool { return !slices.Contains(outputFields, name) })
 	return append(kept, `,"max_tokens":1,"ignore_eos":true}`...)
 }
+
+// BlamesPromptOnly reports whether a rejection names a field that PromptOnly changes, and so may be no fault of the client's.
+func (e *Error) BlamesPromptOnly() bool {
+	words := strings.FieldsFunc(e.Message, func(r rune) bool { return r != '_' && !unicode.IsLetter(r) })
+	return e.ClientFault() && e.Code != CodePastContext && slices.ContainsFunc(words, func(word string) bool { return slices.Contains(outputFields, word) })
+}
+
+// IsError reports whether an engine's event is an error.
+func IsError(event []byte) bool { return given(view(event).Get("error")) }
 
 // PrefillBody is what a worker is sent for an EngineBody.
 func PrefillBody(body []byte) []byte {

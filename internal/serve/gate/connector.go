@@ -18,6 +18,8 @@ type connectorProof struct {
 	// mu is held during the call, so that fetches which begin together make only one.
 	mu           sync.Mutex
 	known, lacks atomic.Bool
+	// startedUnix tells this process of the engine from a later one. It is 0 if the engine does not say.
+	startedUnix atomic.Int64
 }
 
 // lacksConnector reports whether the engine has been shown to have none.
@@ -35,6 +37,8 @@ func (in *instance) proveConnector(engine *upstream.Engine, model string, rank *
 	proof.mu.Lock()
 	defer proof.mu.Unlock()
 	if !proof.known.Load() {
+		startedUnix, _ := in.engine.StartedUnix(ctx) // an engine without metrics still serves
+		proof.startedUnix.Store(startedUnix)
 		reply, err := engine.Reply(ctx, upstream.Call{Endpoint: chat.Completions, Rank: rank, Body: chat.ConnectorTestBody(model)})
 		if err == nil {
 			_, err = chat.ReadHandover(reply)

@@ -37,7 +37,8 @@ type fetch struct {
 // canFetch reports whether the engine could take a request's context from a worker. The caller holds mu.
 func (in *instance) canFetch(proposal *attempt.Proposal) bool {
 	needsCache := proposal.Unstreamed || proposal.Choices > 1
-	return in.engine.HandsOver() && !in.lacksConnector() && (!needsCache || !in.spec.Profile.NoPrefixCache)
+	return in.engine.HandsOver() && !in.lacksConnector() && (!needsCache || !in.spec.Profile.NoPrefixCache) &&
+		in.fetches.takesMore(in.gate.Strain.AwakeS())
 }
 
 // start is Engine.Start for a call that generates. first, unless it is nil, is an event that has been read from the stream.
@@ -71,6 +72,7 @@ func (f *fetch) askWorker(call upstream.Call) bool {
 	endpoint, _ := chat.EndpointAt(call.Path) // only the tokenizer has another path
 	var reply gatelink.Prefilled
 	asked := &gatelink.Prefill{Endpoint: endpoint, CallID: call.RequestID, Trace: call.Trace, Body: chat.PrefillBody(call.Body), Work: f.work}
+	asked.Decoder = attempt.Decoder{Gate: r.in.gate.Identity.Name, Index: r.in.index}
 	if !r.tell(f.router, asked) || f.router.stream.Expect(&reply) != nil {
 		return false
 	}
@@ -88,28 +90,20 @@ func (f *fetch) askWorker(call upstream.Call) bool {
 }
 
 // open makes the call that fetches the context, and returns once its first event has shown that the fetch is sound.
-// The end of ctx stops the call only then: vLLM 0.10 gives an aborted request's blocks to another while they are still being written.
-func (f *fetch) open(ctx context.Context, call upstream.Call) (stream *upstream.Stream, first []byte, err error) {
-	g := f.run.in.gate
-	lasting, stop := context.WithCancel(g.life)
-	limit, cancelLimit := g.Strain.WithTimeout(g.life, core.FetchS)
-	keep := context.AfterFunc(limit, stop)
-	if stream, err = f.run.engine.Start(lasting, call); err == nil {
-		first, err = stream.Next()
+// A fetch that is late ends its run, so that the request is placed again, but open goes on waiting for it.
+func (f *fetch) open(ctx context.Context, call upstream.Call) (*upstream.Stream, []byte, error) {
+	stream, first, err := f.run.in.fetchContext(ctx, f.run.engine, call, f.handover.Params)
+	if errors.Is(err, errNotFetched) {
+		err = f.fail()
 	}
-	keep()
-	cancelLimit()
-	context.AfterFunc(ctx, stop)
-	if err == nil {
-		err = f.confirm(first)
+	if err != nil {
+		return nil, nil, err
 	}
-	if err == nil {
-		return stream, first, nil
-	}
-	if stream != nil {
+	if err := f.confirm(first); err != nil {
 		stream.Close()
+		return nil, nil, hideTransfer(err)
 	}
-	return nil, nil, hideTransfer(err)
+	return stream, first, nil
 }
 
 // confirm judges the fetch by its call's first event, and tells the worker.

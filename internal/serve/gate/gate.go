@@ -46,6 +46,8 @@ type Options struct {
 	Revision string
 	// EngineKey, if set, is the API key that the engines want.
 	EngineKey string
+	// DataDir is where the gate records its engines' fetches from prefill workers, for its successor.
+	DataDir string
 	// Enrolled is set if the gate joined with a token, and so leaves the roster when it stops.
 	Enrolled bool
 	// Observed, if set, makes the gate take no work. It gets a row for each request that others send to the engines.
@@ -217,6 +219,9 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	g.declaring.Unlock()
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g.life = life
+	for _, in := range g.instances {
+		in.inheritFetches()
+	}
 	controllers.ReportNow()
 	var running sync.WaitGroup
 	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle, Noted: controllers.Hear}

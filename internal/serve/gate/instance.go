@@ -37,7 +37,7 @@ type instance struct {
 	prover prover
 	// connector is a decoder's, and is found at its first fetch. It is never nil.
 	connector atomic.Pointer[connectorProof]
-	// outages counts the probes that have found a prefill worker's engine gone.
+	// outages counts the probes that have found a prefill worker's engine gone, and the releases from it that have failed.
 	outages atomic.Int64
 	// tries counts the tries of proofs that are under way.
 	tries atomic.Int32
@@ -62,6 +62,7 @@ type instance struct {
 	postponed           postponement
 	symptoms            symptoms
 	group               group
+	fetches             fetches
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights string
 }
@@ -82,6 +83,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 	}
 	in.connector.Store(new(connectorProof))
 	in.proved.Store(&proofs{})
+	in.fetches = fetches{disk: newFetchDisk(g.DataDir, settings.URL), open: map[string]float64{}, failed: recentCalls{}, fenced: recentCalls{}}
 	in.adapters.failing = map[string]error{}
 	in.state = core.NewInstance(in.account, g.Classes, profile.ContextTokens)
 	in.state.SetStopping(g.Observed != nil)
@@ -102,17 +104,19 @@ func (in *instance) fault() error {
 		return nil
 	case in.gate.draining.Load():
 		return errDraining
-	case state == health.Up: // it is only observed
+	case state == health.Up && in.fetches.lost == 0: // it is only observed
 		return nil
 	}
 	return fmt.Errorf("engine %s: %w", in.name(), in.whyOut())
 }
 
-// whyOut says why an engine is not Up. The caller holds mu.
+// whyOut says why an engine takes no work. The caller holds mu.
 func (in *instance) whyOut() error {
 	switch in.state.Health() {
 	case health.Unknown:
 		return errors.New("it is being tested")
+	case health.Up:
+		return errLostFetch
 	case health.Hung:
 		return errors.New("it has stopped making tokens, as an engine that hangs or sleeps does")
 	case health.Broken:

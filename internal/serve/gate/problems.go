@@ -100,7 +100,7 @@ func (in *instance) problems() (found []string) {
 	if in.gate.Strain.AwakeS() < s.otherPromptUntilS {
 		found = append(found, "counts other prompt tokens than a prefill worker, and so cannot use its contexts: give both the same tokenizer and chat template")
 	}
-	return slices.Concat(found, in.groupProblems(), in.adapterProblems())
+	return slices.Concat(found, in.fetches.problems(in.gate.Strain.AwakeS()), in.groupProblems(), in.adapterProblems())
 }
 
 func (in *instance) adapterProblems() (found []string) {

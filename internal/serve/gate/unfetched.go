@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -19,7 +20,10 @@ import (
 )
 
 // vLLM has no call that frees a worker's context. It frees one that a decoder has fetched, or else after minutes.
-// So a worker's gate has a router carry each context that nobody wants to some decoder, which fetches one block of it.
+// So a worker's gate has a router carry each context that nobody wants to a decoder, which fetches one block of it.
+//
+// A decoder exits if a transfer fails. So a context is released only while its worker is seen to work, and by the decoder that it
+// was made for. Another is asked only if that one cannot fetch. If that release fails, the worker's contexts are left to expire.
 
 // releaseS is how long a gate tries that, and how long it waits for the reply to a call whose run has ended.
 const releaseS = 30.0
@@ -39,7 +43,8 @@ type heldContext struct {
 
 func (in *instance) newContext(model attempt.Model, asked *gatelink.Prefill) *heldContext {
 	model.Pool = model.Pool.Served()
-	held := &heldContext{Release: gatelink.Release{Model: model, Endpoint: asked.Endpoint, CallID: asked.CallID}, in: in, outages: in.outages.Load()}
+	held := &heldContext{in: in, outages: in.outages.Load()}
+	held.Release = gatelink.Release{Model: model, Endpoint: asked.Endpoint, CallID: asked.CallID, Decoder: asked.Decoder}
 	held.call, held.stopCall = context.WithCancel(in.gate.life)
 	return held
 }
@@ -103,11 +108,26 @@ func (u *unfetched) dropStale(nowS float64) {
 	})
 }
 
-func (u *unfetched) take(nowS float64) (next *heldContext) {
+// workers returns the instances that have contexts waiting.
+func (u *unfetched) workers(nowS float64) (workers []*instance) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.dropStale(nowS); len(u.waiting) > 0 {
-		next, u.waiting = u.waiting[0], u.waiting[1:]
+	u.dropStale(nowS)
+	for _, held := range u.waiting {
+		if !slices.Contains(workers, held.in) {
+			workers = append(workers, held.in)
+		}
+	}
+	return workers
+}
+
+// take returns the next context of any of the workers, or nil.
+func (u *unfetched) take(workers []*instance) (next *heldContext) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if at := slices.IndexFunc(u.waiting, func(held *heldContext) bool { return slices.Contains(workers, held.in) }); at >= 0 {
+		next = u.waiting[at]
+		u.waiting = slices.Delete(u.waiting, at, at+1)
 		u.carried++
 	}
 	return next
@@ -121,6 +141,14 @@ func (u *unfetched) settle(taken *heldContext, released bool) {
 	}
 }
 
+// releasing returns the workers that have contexts to release, and may be fetched from.
+func (g *Gate) releasing() []*instance {
+	return slices.DeleteFunc(g.unfetched.workers(g.Clock.NowS()), func(in *instance) (doubted bool) {
+		in.update(func(now core.Now) { doubted = !in.state.MayRelease(now) })
+		return doubted
+	})
+}
+
 // beckonForReleases asks a router to collect, whenever a context waits to be released, until ctx ends.
 func (g *Gate) beckonForReleases(ctx context.Context, routers func() []io.Writer) {
 	const periodS = 0.5
@@ -128,7 +156,7 @@ func (g *Gate) beckonForReleases(ctx context.Context, routers func() []io.Writer
 		return
 	}
 	g.Clock.Every(ctx, periodS, func() {
-		if waiting, _ := g.unfetched.count(g.Clock.NowS()); waiting == 0 {
+		if len(g.releasing()) == 0 {
 			return
 		}
 		if linked := routers(); len(linked) > 0 {
@@ -139,40 +167,88 @@ func (g *Gate) beckonForReleases(ctx context.Context, routers func() []io.Writer
 
 // offerRelease gives a collecting router one context to release, and reports whether there was any.
 func (g *Gate) offerRelease(stream *gatelink.Stream) bool {
-	held := g.unfetched.take(g.Clock.NowS())
+	held := g.unfetched.take(g.releasing())
 	if held == nil {
 		return false
 	}
-	released := stream.Send(&held.Release) == nil && stream.Expect(new(gatelink.Fetched)) == nil
-	if released {
+	var outcome gatelink.Fetched
+	answered := stream.Send(&held.Release) == nil && stream.Expect(&outcome) == nil
+	switch {
+	case outcome.Failed:
+		held.in.outages.Add(1)
+		g.metrics.expired.Inc()
+	case answered:
 		g.metrics.released.Inc()
 	}
-	g.unfetched.settle(held, released)
+	g.unfetched.settle(held, answered)
 	return true
 }
 
 // serveRelease has a decoder fetch a context and discard it. That is no more work than a canary, so it needs no reservation.
+// With no reply, the worker's gate asks again.
 func (g *Gate) serveRelease(stream *gatelink.Stream, release *gatelink.Release) {
 	if release.Index < 0 || release.Index >= len(g.instances) {
 		return
 	}
-	in := g.instances[release.Index]
+	if outcome := g.instances[release.Index].release(release); outcome != nil {
+		_ = stream.Send(outcome) // it is then released once more
+	}
+}
+
+// release returns nil if the engine may yet fetch the context.
+func (in *instance) release(release *gatelink.Release) *gatelink.Fetched {
 	in.mu.Lock()
+	_, fenced := in.fetches.fenced[release.CallID]
+	_, failed := in.fetches.failed[release.CallID]
+	_, open := in.fetches.open[release.CallID]
+	fetching := open && in.state.Health() == health.Up
 	suits := in.state.Up() && in.engine.HandsOver() && (&attempt.Proposal{Only: &release.Model}).Suits(&in.spec)
-	engine := in.engine.Serving(in.wanted(g.now(), ""))
+	engine := in.engine.Serving(in.wanted(in.gate.now(), ""))
+	call := upstream.Call{Endpoint: release.Endpoint, RequestID: release.CallID, SharedID: true, Rank: in.soundRank()}
 	in.mu.Unlock()
-	if !suits || !in.proveConnector(engine, release.Model.Name, nil) {
-		return
+	switch {
+	case fenced:
+		return new(gatelink.Fetched)
+	case failed && !suits:
+		return &gatelink.Fetched{Failed: true}
+	case fetching:
+		return nil
+	case !suits || !in.proveConnector(engine, release.Model.Name, call.Rank):
+		return &gatelink.Fetched{Declined: true}
 	}
-	ctx, cancel := g.Strain.WithTimeout(g.life, core.FetchS)
+	ctx, cancel := context.WithCancel(in.gate.life)
 	defer cancel()
-	for _, body := range release.Endpoint.ReleaseBodies(release.Model.Name, release.Params, rand.Text()) {
-		_, err := engine.Reply(ctx, upstream.Call{Endpoint: release.Endpoint, RequestID: release.CallID, SharedID: true, Body: body})
+	err := fetchOneBlock(call, release.Model.Name, release.Params, func(call upstream.Call) error {
+		stream, _, err := in.fetchContext(ctx, engine, call, release.Params)
 		if err == nil {
-			_ = stream.Send(new(gatelink.Fetched)) // it is then released once more
+			stream.Close()
 		}
-		if told, answered := errors.AsType[*chat.Error](err); !answered || !told.ClientFault() {
-			return
+		return err
+	})
+	if err != nil && !failedInEngine(err) && !mayHaveAborted(err) {
+		return nil
+	}
+	return &gatelink.Fetched{Failed: err != nil}
+}
+
+// soundRank picks a rank, if the engine can be told one, so that it is known where a lost fetch was. The caller holds mu.
+func (in *instance) soundRank() *int {
+	ranks := in.spec.Profile.NamedRanks()
+	for rank := range ranks {
+		if ranks > 1 && in.group.failing[rank] == nil {
+			return &rank
 		}
 	}
+	return nil
+}
+
+// fetchOneBlock sends the call with each of the bodies that fetch the least of a context, until the engine takes one.
+func fetchOneBlock(call upstream.Call, model string, params []byte, send func(upstream.Call) error) (err error) {
+	for _, call.Body = range call.Endpoint.ReleaseBodies(model, params, rand.Text()) {
+		err = send(call)
+		if told, answered := errors.AsType[*chat.Error](err); !answered || !told.ClientFault() {
+			break
+		}
+	}
+	return err
 }

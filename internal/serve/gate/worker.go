@@ -63,9 +63,17 @@ func (r *run) failPrefill(err error) {
 	case errors.Is(err, chat.ErrNoConnector):
 		r.in.update(func(now core.Now) { r.in.symptoms.noConnectorUntilS = now.AwakeS + misconfiguredS })
 		r.end(fleet.CausePrefillFailed)
+	case blamesPromptOnly(err):
+		r.end(fleet.CausePrefillFailed)
 	case !r.ended:
 		r.fail(1, 0, err)
 	}
+}
+
+// blamesPromptOnly reports whether an engine may have rejected only what the gate made of a request. A decoder then gets the client's own.
+func blamesPromptOnly(err error) bool {
+	told, answered := errors.AsType[*chat.Error](err)
+	return answered && told.BlamesPromptOnly()
 }
 
 // hold records that the engine keeps the context, and reports whether a decoder still waits for it.

@@ -15,7 +15,7 @@ import (
 //	decoder ← Prefilled ← worker, which may send a Failure instead, or afterwards
 //	decoder → Fetched   → worker
 //
-// A worker whose context was not fetched beckons a router, which carries that context's Release to any decoder:
+// A worker whose context was not fetched beckons a router, which carries that context's Release to a decoder:
 //
 //	Collect → Release, then Fetched
 //	Release → Fetched
@@ -28,6 +28,8 @@ type Prefill struct {
 	Trace  map[string]string `cbor:",omitempty"`
 	Body   []byte
 	Work   run.Work `cbor:",omitzero"`
+	// Decoder is the sender. A gate of 0.6.0 leaves it out.
+	Decoder attempt.Decoder `cbor:",omitzero"`
 }
 
 // Prefilled says that a worker holds the context.
@@ -38,7 +40,13 @@ type Prefilled struct {
 }
 
 // Fetched says that a decoder has fetched it, so that the worker holds it no longer.
-type Fetched struct{}
+// In reply to a Release, it may say instead that the decoder has not.
+type Fetched struct {
+	// Declined says that the decoder cannot fetch, and has not tried.
+	Declined bool `cbor:",omitempty"`
+	// Failed says that a decoder has tried, and may have exited for it.
+	Failed bool `cbor:",omitempty"`
+}
 
 // Release asks a decoder to fetch a context that nobody wants.
 type Release struct {
@@ -48,6 +56,8 @@ type Release struct {
 	Endpoint chat.Endpoint `cbor:",omitempty"`
 	CallID   string
 	Params   []byte
+	// Decoder is the one that the context was made for.
+	Decoder attempt.Decoder `cbor:",omitzero"`
 }
 
 var kindPrefill, kindPrefilled, kindFetched = kindOf(new(Prefill)), kindOf(new(Prefilled)), kindOf(new(Fetched))

@@ -77,18 +77,29 @@ func (noAnswer) Take(*gatelink.Events) bool    { return false }
 func (noAnswer) TakeNow(*gatelink.Events) bool { return false }
 func (noAnswer) AwaitRoom(int) bool            { return true }
 
-// release reports whether some decoder has fetched a context that its worker wants to be rid of.
+// release has a decoder fetch a context that its worker wants to be rid of. It reports whether the worker should ask no more.
 func (rt *Router) release(release *gatelink.Release) bool {
-	var decoder attempt.Releaser
-	var found bool
-	rt.decide(func(nowS float64) { decoder, found = rt.core.Releaser(nowS, rt.placer.Members(), &release.Model) })
-	if !found {
-		return false
+	var decoders []attempt.Releaser
+	rt.decide(func(nowS float64) {
+		decoders = rt.core.Releasers(nowS, rt.placer.Members(), &release.Model, release.Decoder)
+	})
+	for _, decoder := range decoders {
+		var outcome gatelink.Fetched
+		release.Index = decoder.Index
+		stream, err := rt.ask(rt.life, decoder.Gate, reach.Wait{LeastS: reach.PromptS, MostS: run.FetchS}, release, &outcome)
+		switch {
+		case err == nil:
+			stream.Close()
+		case symptomOf(err) == reach.DialRefused:
+			outcome.Declined = true
+		case decoder.Own: // asking it again puts no other at risk
+			return false
+		default:
+			outcome.Failed = true
+		}
+		if !outcome.Declined {
+			return true
+		}
 	}
-	release.Index = decoder.Index
-	stream, err := rt.ask(rt.life, decoder.Gate, reach.Wait{LeastS: reach.PromptS, MostS: run.FetchS}, release, new(gatelink.Fetched))
-	if err == nil {
-		stream.Close()
-	}
-	return err == nil
+	return false
 }

@@ -28,6 +28,9 @@ type twoLegs struct {
 	// tested counts the tests of the decoder's connector.
 	tested      atomic.Int64
 	noConnector atomic.Bool
+	// stalled keeps every transfer from the worker waiting, and aborted counts those whose calls ended meanwhile.
+	stalled atomic.Bool
+	aborted atomic.Int64
 }
 
 // A leg may answer a call that has kv_transfer_params in its engine's place, and reports whether it has.
@@ -36,8 +39,12 @@ type leg func(w http.ResponseWriter, r *http.Request, body gjson.Result) bool
 func asUsual(http.ResponseWriter, *http.Request, gjson.Result) bool { return false }
 
 func newTwoLegs(t *testing.T, clockScale float64, atWorker, atDecoder leg) *twoLegs {
+	return newLegs(t, 1, clockScale, atWorker, atDecoder)
+}
+
+func newLegs(t *testing.T, decoders int, clockScale float64, atWorker, atDecoder leg) *twoLegs {
 	p := new(twoLegs)
-	p.site = newSite(t, layout{machines: 2, clockScale: clockScale, prepare: func(m *machine) {
+	p.site = newSite(t, layout{machines: 1 + decoders, clockScale: clockScale, prepare: func(m *machine) {
 		if m.name == "machine-0" {
 			m.role = config.RolePrefill
 		}
@@ -77,12 +84,23 @@ func (p *twoLegs) serveLeg(w http.ResponseWriter, r *http.Request, body gjson.Re
 	case body.Get("messages.0.content").Str == "x":
 		p.truncated.Store(body.Get("truncate_prompt_tokens").Exists())
 		p.released.Add(1)
+		p.transfer(r)
 		fmt.Fprint(w, "{}")
 	default:
 		p.fetched.Add(1)
+		p.transfer(r)
 		return atDecoder(w, r, body)
 	}
 	return true
+}
+
+func (p *twoLegs) transfer(r *http.Request) {
+	for p.stalled.Load() {
+		if !p.clock.Sleep(r.Context(), core.TickS) {
+			p.aborted.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+	}
 }
 
 // longQuestion is one that a decoder leaves to a worker, and then counts as so many tokens.
@@ -159,8 +177,8 @@ func TestAContextIsFreedThoughItsWorkersGateDies(t *testing.T) {
 	knownbug.Expect(t, "X4903", func(t knownbug.T) { assert.Greater(t, p.released.Load(), before) })
 }
 
-// vLLM takes a forced tool_choice with no flag, but a call that leaves the choice open only with --enable-auto-tool-choice.
-func TestAForcedToolCallReachesADecoderThoughWorkersTakeNoOpenChoice(t *testing.T) {
+// Some renderers add to the prompt for such a choice, and a decoder exits if its prompt is longer than its worker's.
+func TestAForcedToolCallIsReadByItsDecoder(t *testing.T) {
 	p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
 		http.Error(w, `{"error":{"message":"\"auto\" tool choice requires --enable-auto-tool-choice"}}`, http.StatusBadRequest)
 		return true
@@ -170,6 +188,15 @@ func TestAForcedToolCallReachesADecoderThoughWorkersTakeNoOpenChoice(t *testing.
 	require.NotNil(t, p.send(question).readAll().failure, "the client's own choice is its to mend")
 	question.extra["tool_choice"] = "required"
 	assert.Contains(t, p.send(question).readAll().failure.Message, "the model called no tool", "the decoder's answer, since this one writes only text")
+	assert.EqualValues(t, 1, p.read.Load())
+}
+
+func TestAWorkersRejectionOfTheGatesOwnBodyIsNotTheClients(t *testing.T) {
+	p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		http.Error(w, `{"error":{"message":"thinking_budget must not be over max_tokens"}}`, http.StatusBadRequest)
+		return true
+	}, asUsual)
+	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
 }
 
 func TestAContextOfAnotherPromptIsNeverUsed(t *testing.T) {
@@ -212,16 +239,18 @@ func TestAReleaseTruncatesOnlyIfItsDecoderTakesNoTemplate(t *testing.T) {
 }
 
 // A decoder that fetches a context after its release gets another request's, and goes on without a word.
-func TestAContextIsReleasedOnlyOnceItsDecoderHasGivenUp(t *testing.T) {
+func TestAContextIsReleasedOnlyOnceItsDecodersFetchHasEnded(t *testing.T) {
 	var p *twoLegs
 	var releasedMeanwhile atomic.Int64
-	p = newTwoLegs(t, 2, asUsual, func(_ http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+	p = newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
 		if p.fetched.Load() > 1 {
 			return false
 		}
 		p.worker.listener.breakConnections()
-		assert.False(t, p.clock.Sleep(r.Context(), 3*core.HoldS), "the decoder's gate still waits")
+		assert.True(t, p.clock.Sleep(r.Context(), core.HoldS+4), "an aborted fetch would write to other requests' memory")
 		releasedMeanwhile.Store(p.released.Load())
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":7,"completion_tokens":1}}`+"\n\n")
 		return true
 	})
 	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)

@@ -99,6 +99,7 @@ type machine struct {
 	metrics         *prometheus.Registry
 	drain           context.CancelFunc
 	drainS          float64
+	dataDir         string
 	stopped         chan struct{}
 	listener        *trackingListener
 }
@@ -175,7 +176,7 @@ func (s *site) listen(address string) *trackingListener {
 }
 
 func (s *site) addMachine(name string, prepare func(*machine)) *machine {
-	m := &machine{site: s, name: name, feed: newFakeFeed(s.clock), lag: straintest.New(s.t, s.clock)}
+	m := &machine{site: s, name: name, dataDir: s.t.TempDir(), feed: newFakeFeed(s.clock), lag: straintest.New(s.t, s.clock)}
 	m.feed.change(func(view *feed.View) { view.Seat.Address = name }) // until the roster is made, so that it waits for no controller
 	m.large, m.small = newEngine(s.t, m, largeModel), newEngine(s.t, m, smallModel)
 	if prepare != nil {
@@ -203,7 +204,7 @@ func (m *machine) start() {
 		}},
 		Models:  config.Models{fleet.Large: {largeModel}, fleet.Small: {smallModel}},
 		Classes: fleet.DefaultClasses(), DrainS: cmp.Or(m.drainS, 60), Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
-		MemoryBytes: s.gateBytes,
+		MemoryBytes: s.gateBytes, DataDir: m.dataDir,
 	})
 	require.NoError(s.t, err)
 	ctx, drain := context.WithCancel(s.t.Context())

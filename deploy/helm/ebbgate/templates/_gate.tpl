@@ -2,6 +2,8 @@
 {{- define "ebbgate.gate" -}}
 {{- $gate := .top.Values.gate }}
 {{- $args := list "gate" "--machine-type" (default .type .own.machineType) "--listen" ":7410" "--link-listen" ":7411" "--label" "node=$(NODE)" }}
+{{- /* A pod's /dev/shm outlasts a restart of the gate's container. Unlike an emptyDir, it does not hold up a node's drain. */}}
+{{- $args = concat $args (list "--data-dir" "/dev/shm/ebbgate") }}
 {{- $mounts := dict "ebbgate-site" "/etc/ebbgate" }}
 {{- if $gate.nodeLabels }}
 {{- $args = concat $args (list "--labels-file" "/etc/pod/labels") }}

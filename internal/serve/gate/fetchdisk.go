@@ -1,0 +1,70 @@
+package gate
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path/filepath"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+const fetchFormat = 1
+
+// fetchRecord is what a later gate needs to find out whether a fetch has ended. It has nothing of the prompt.
+type fetchRecord struct {
+	Format   int             `json:"format"`
+	Endpoint chat.Endpoint   `json:"endpoint"`
+	CallID   string          `json:"call_id"`
+	Rank     *int            `json:"rank"`
+	Params   json.RawMessage `json:"kv_transfer_params"`
+	// EngineStartedUnix is 0 if the engine does not say.
+	EngineStartedUnix int64 `json:"engine_started_unix"`
+}
+
+// fetchDisk is a directory with a file for each of one engine's open fetches.
+// Nothing is synced, since a loss of power ends the engine's transfers too.
+type fetchDisk string
+
+func newFetchDisk(dataDir, engineURL string) fetchDisk {
+	return fetchDisk(filepath.Join(dataDir, "fetches", fileName(engineURL)))
+}
+
+// fileName stands for a text that may hold a password or a slash.
+func fileName(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:16])
+}
+
+func (d fetchDisk) path(record *fetchRecord) string {
+	return filepath.Join(string(d), fileName(record.CallID))
+}
+
+func (d fetchDisk) save(record *fetchRecord) error {
+	record.Format = fetchFormat
+	data, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(d.path(record), data, 0o600)
+}
+
+func (d fetchDisk) remove(record *fetchRecord) {
+	_ = os.Remove(d.path(record)) // a file that stays costs the next gate three small fetches
+}
+
+// load passes over a file that is not whole, since its gate died before it sent that fetch.
+func (d fetchDisk) load() (records []*fetchRecord) {
+	files, _ := os.ReadDir(string(d)) // there is no directory until the first fetch
+	for _, file := range files {
+		record := new(fetchRecord)
+		if data, err := os.ReadFile(filepath.Join(string(d), file.Name())); err == nil && json.Unmarshal(data, record) == nil {
+			records = append(records, record)
+		}
+	}
+	return records
+}

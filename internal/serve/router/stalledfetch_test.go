@@ -1,0 +1,95 @@
+package router_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+)
+
+const lostFetch = "engine large takes no work: a fetch from a prefill worker was cut off"
+
+// stall returns once a decoder waits for a request's context.
+func (p *twoLegs) stall() <-chan *reply {
+	p.stalled.Store(true)
+	replies := p.sendAll(1, func(int) ask { return longQuestion(7) })
+	p.await("the fetch", func() bool { return p.fetched.Load() > 0 })
+	return replies
+}
+
+// vLLM 0.10 gives the blocks of an aborted fetch to other requests, and the transfer then writes its prompt into them.
+// A decoder that is asked to release that context would wait too, and exit with the worker.
+func TestAStalledFetchIsNeitherAbortedNorSpreadToOtherDecoders(t *testing.T) {
+	p := newLegs(t, 4, 4, asUsual, asUsual)
+	(<-p.stall()).readAll().requireWhole(t, answerTokens)
+	p.clock.Sleep(t.Context(), core.HoldS-core.FetchS+2)
+	assert.Zero(t, p.aborted.Load())
+	assert.Zero(t, p.released.Load())
+
+	stalled := func() (decoders int64) {
+		for _, m := range p.machines {
+			if m.hasProblem("engine large reads its prompts itself, since a fetch") {
+				decoders++
+			}
+		}
+		return decoders
+	}
+	assert.Equal(t, p.fetched.Load(), stalled())
+	p.stalled.Store(false)
+	p.await("decoders to fetch again", func() bool { return stalled() == 0 })
+}
+
+func TestANewGateKeepsItsDecoderOutUntilAnInheritedTransferHasEnded(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	replies := p.stall()
+	p.decoder.kill()
+	<-p.decoder.stopped
+	p.decoder.start()
+	p.await("the new gate to know of the fetch", func() bool { return p.decoder.hasProblem(lostFetch) })
+	p.clock.Sleep(t.Context(), 3)
+	assert.Zero(t, p.runs.Load())
+	p.stalled.Store(false)
+	(<-replies).readAll().requireWhole(t, answerTokens)
+}
+
+func TestAnswersLeaveADecoderWhoseFetchIsCutOff(t *testing.T) {
+	var p *twoLegs
+	p = newTwoLegs(t, slowClock, asUsual, func(http.ResponseWriter, *http.Request, gjson.Result) bool {
+		if p.fetched.Load() == 1 {
+			p.stalled.Store(true)
+			panic(http.ErrAbortHandler) // as a proxy's timeout does
+		}
+		return false
+	})
+	release := p.holdAll()
+	other := p.send(ask{})
+	p.await("the other answer to begin", func() bool { return p.decoder.large.running.Load() == 1 })
+	replies := p.sendAll(1, func(int) ask { return longQuestion(7) })
+	p.await("the decoder to be emptied", func() bool { return p.decoder.hasProblem(lostFetch) && p.decoder.large.running.Load() == 0 })
+	release()
+	p.stalled.Store(false)
+	other.readAll().requireWhole(t, answerTokens)
+	(<-replies).readAll().requireWhole(t, answerTokens)
+}
+
+func TestNoContextIsReleasedFromAWorkerThatHangs(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		http.Error(w, `{"error":{"message":"bad logprobs"}}`, http.StatusBadRequest)
+		return true
+	})
+	require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
+	p.setScript(func(r run, _ int) step {
+		if r.engine == p.worker.large {
+			return hang
+		}
+		return emit
+	})
+	p.clock.Sleep(t.Context(), core.HoldS+3)
+	assert.Zero(t, p.released.Load())
+	p.setScript(func(run, int) step { return emit })
+	p.await("the context to be released", func() bool { return p.released.Load() > 0 })
+}

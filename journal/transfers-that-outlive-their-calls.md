@@ -1,0 +1,36 @@
+# Transfers that outlive their calls
+
+vLLM 0.10.2 frees a request's blocks when its connection closes, and does not cancel the transfer that is filling them ([LK1](bugs/LK1-aborted-fetch-writes-into-other-answers.md)).
+A live gate can simply keep the call open. The hard part is a gate that is killed: its successor must learn that a transfer is outstanding, and then that it has ended.
+The options were compared by reading vLLM's source. Only those in bold were built.
+
+## Learning of it
+
+| Option | Drawback |
+|---|---|
+| Ask the engine | No gauge counts an aborted request's transfer |
+| Make a call that vLLM does not abort | Both endpoints cancel on a disconnect |
+| Treat every restart as a lost fetch | The gate would need a context from every worker, and one hung worker would keep out each decoder whose gate restarts |
+| Ask the workers' gates or the routers | All of them would have to answer first |
+| **A file for each open fetch** | The directory must last as long as the engine. It needs no sync, since a loss of power ends the transfer too |
+
+## Learning that it has ended
+
+| Option | Drawback |
+|---|---|
+| Wait a fixed time | A frozen worker can wake at any time |
+| **Wait for the engine to restart** | Alone, it would cost minutes and a person for each gate that dies under load. `process_start_time_seconds` shows a restart. A refused connection is trusted only if the engine lacks that, since a proxy's death looks the same |
+| Fetch one block from the same worker | It shows that the path works, but can overtake a large transfer |
+| A call with the lost id and no worker's address | It ends exactly when the lost transfer does, but never if that had not begun |
+| **Fetch one block under the lost id, between two under new ids** | Three small calls, and the worker logs "Potentially invalid KV blocks". If the worker has died meanwhile, the empty decoder may exit or wait |
+
+The connector keeps a list of transfers for each request id, and reports the id only when all have ended. So the second call is a proof, and needs no order among transfers.
+My first plan was that call alone. But the scheduler remembers an aborted id whose transfer has ended, so the call would return before its own block had been written, and leave a small transfer of the same kind.
+The third call covers that one, by order alone. For the same reason the gate sends that id no more.
+The first is for real NIXL, where vLLM would release a finished handle again at each step while another under its id is in progress.
+
+## What is left
+
+- A gate that restarts with an empty directory, or after a gate of 0.6.0 was killed, does not know of lost fetches.
+- If a decoder picks its own ranks, the three calls may go to another rank than the lost fetch.
+- None of this has met real NIXL.
