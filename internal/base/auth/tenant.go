@@ -28,6 +28,13 @@ var tenantPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@:/|+-]{0,127}$`
 // IsTenant reports whether the key was made from a gateway's header.
 func (k *Key) IsTenant() bool { return k.tenantAlias != "" }
 
+// Entry returns the name and Alias of the key's entry in the credentials file, and the rest of a tenant's Name.
+func (k *Key) Entry() (name, alias, rest string) {
+	name, _, _ = strings.Cut(k.Name, tenantSeparator)
+	alias, _, _ = strings.Cut(k.Alias(), tenantSeparator)
+	return name, alias, k.Name[len(name):]
+}
+
 // caller returns the key that a request counts under. That is k or, if k is a gateway's, the tenant that the header
 // names.
 func (k *Key) caller(header http.Header) (*Key, *chat.Error) {

@@ -75,6 +75,7 @@ func (r *Request) Attached(nowS float64, reply Attached) {
 			r.guest.verdict = &Verdict{Fate: Joined, Model: reply.Model}
 		}
 		r.raise(committed)
+		r.endHeirSearch()
 		r.State, r.Source.Model, r.Resumed, r.ranOn = Streaming, reply.Model, true, nil
 	case reply.Fate == OtherBody:
 		r.end(KeyReused, "")
@@ -90,7 +91,9 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 		r.attach(r.Source)
 		return
 	}
-	r.redials, r.refused = 0, found != reach.NoReply
+	if r.redials = 0; !r.atHeir {
+		r.refused = found != reach.NoReply
+	}
 	r.router.Avoid(r.nowS, r.Gate, found)
 	switch {
 	case r.goal != reattaching:

@@ -36,8 +36,9 @@ type Join struct {
 // copying is the search for a gate of this site that keeps a peer's whole answer.
 type copying struct {
 	untried []reach.Gate
-	// keeper is the zero Gate until one has taken it.
+	// keeper is the zero Gate until one has taken it, or is found to have an answer that was passed on. copies is for its record.
 	keeper reach.Gate
+	copies uint8
 }
 
 // sendTo forwards the request, once any record of its key names the run that this would start.
@@ -123,16 +124,16 @@ func (r *Request) copyHome() {
 // Copied says whether Gate has taken the answer.
 func (r *Request) Copied(nowS float64, taken bool) {
 	if r.nowS = nowS; taken {
-		r.copying = copying{keeper: r.Gate}
+		r.copying = copying{keeper: r.Gate, copies: HomeCopies}
 	}
 	r.copyHome()
 }
 
-// aboutSource is an Op on Source that also says where a peer's run is now.
+// aboutSource is an Op on Source that also says where it is, if the record may not have that.
 func (r *Request) aboutSource(verb keytable.Verb) keytable.Op {
 	op := r.op(verb, r.Source.Run)
 	if r.keeper != (reach.Gate{}) {
-		op.Place, op.Copies = PlaceOf(r.keeper), HomeCopies
+		op.Place, op.Copies = PlaceOf(r.keeper), r.copies
 	} else if r.Source.Site != "" {
 		op.Place, op.Copies = r.Source.place(), peerGateCopies
 	}

@@ -28,8 +28,8 @@
 //
 //   - Before it relays a piece for which MustFinish holds, it calls Finish, and drives the request while it is Finishing.
 //     It relays that piece only if the request is then Streaming.
-//   - While it streams, it sends the table what Renewal gives, as often as that says.
-//   - At the end, it sends the table what Farewell gives.
+//   - Until its client has the end, it sends the table what Renewal gives, as often as that says, and Keep if the run is finished.
+//   - It then sends what LateFinish and Farewell give. Whenever it prolongs a finished record, it has the gate prolong the text.
 //
 // # Work that can wait
 //

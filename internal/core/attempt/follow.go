@@ -30,10 +30,11 @@ const divergedReason = "another request with this idempotency key has got an ans
 type following struct {
 	// record is the key's, as last read.
 	record keytable.Record
-	// missed is the run, and the gate, at which the last attaches found fate. The first of them ended at missedS.
+	// missed is the run, and the gate, at which the last attaches found fate. The first of them ended at missedS, and again is set after the second.
 	missed  Pointer
 	fate    Fate
 	missedS float64
+	again   bool
 	// refused is set if that gate last refused the connection.
 	refused bool
 	// lookS is the last pause of a wait.
@@ -43,6 +44,7 @@ type following struct {
 	// replaying is set if Source had been finished for another client. The request then finishes it before its first piece,
 	// so that the answer cannot be replaced, or its record lapse, during a slow replay.
 	replaying bool
+	heirSearch
 }
 
 // follow goes on from a record that names neither the request's reservation nor the run that it is finishing.
@@ -57,7 +59,7 @@ func (r *Request) follow(record *keytable.Record) {
 		r.noRun()
 	default:
 		r.replaying = record.Finished && !r.succeeds()
-		r.attach(runOf(record))
+		r.attach(RunOf(record))
 	}
 }
 
@@ -74,17 +76,16 @@ func (r *Request) yieldsToReader() bool {
 
 // missedRecorded goes on from an attach that has not joined the record's run.
 func (r *Request) missedRecorded(fate Fate) {
-	again := r.missed == r.Source && r.fate == fate
-	if !again {
-		r.missed, r.fate, r.missedS = r.Source, fate, r.nowS
+	if !r.atHeir {
+		r.noteMiss(fate)
 	}
-	r.keptWaiting = r.keptWaiting || fate == Held && r.nowS-r.missedS > fleet.RecoveryGapS
-	switch {
+	switch fate = r.fate; {
+	case r.askHeir():
 	case r.succeeds():
 		r.takeOver()
 	case r.record.By.Replaces(r.Try):
 		r.end(Interrupted, "a later try of this call has taken the answer over")
-	case r.record.Finished && !again: // its gate may have passed it on since the record was read
+	case r.record.Finished && !r.again: // its gate may have passed it on since the record was read
 		r.wait()
 	case r.record.Finished:
 		r.missedFinished()
@@ -95,6 +96,14 @@ func (r *Request) missedRecorded(fate Fate) {
 	default:
 		r.awaitMove()
 	}
+}
+
+func (r *Request) noteMiss(fate Fate) {
+	if r.again = r.missed == r.Source && r.fate == fate; !r.again {
+		r.missed, r.fate, r.missedS = r.Source, fate, r.nowS
+	}
+	r.keptWaiting = r.keptWaiting || fate == Held && r.nowS-r.missedS > fleet.RecoveryGapS
+	r.listHeirs()
 }
 
 // takeOver has the request's next run replace the record's.

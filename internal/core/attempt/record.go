@@ -34,6 +34,8 @@ type recording struct {
 	claimed RunID
 	// finishing is set from Finish until the table has decided, and finished once it has accepted Source.
 	finishing, finished bool
+	// wholeS is when Finish was called.
+	wholeS float64
 	// consultedS is when the table was last asked. unservedS is when it first failed to serve the request since it last did, or 0.
 	consultedS, unservedS float64
 }
@@ -55,7 +57,8 @@ func (p *Pointer) place() keytable.Place {
 	return PlaceOf(reach.Gate{HostPort: sitePrefix + p.Site, Name: p.Gate.Name})
 }
 
-func runOf(record *keytable.Record) Pointer {
+// RunOf says where a record has its run.
+func RunOf(record *keytable.Record) Pointer {
 	address, name, _ := strings.Cut(string(record.Place), " ")
 	if site, away := strings.CutPrefix(address, sitePrefix); away {
 		return Pointer{Site: site, Gate: reach.Gate{Name: name}, Run: record.Run}
@@ -169,6 +172,15 @@ func (r *Request) unserved(reason string) {
 	}
 }
 
+// unscoped ends a request whose key may be known to the table by another name.
+func (r *Request) unscoped() {
+	if reason := r.router.heardTable(r.nowS, r.Unscoped); r.Resumed {
+		r.end(Interrupted, reason+": repeat the request")
+	} else {
+		r.unserved(reason)
+	}
+}
+
 // MustFinish reports whether Finish must come before the client is sent a piece of Source. last says that the piece makes the answer whole.
 // It touches only its own request.
 func (r *Request) MustFinish(last bool) bool {
@@ -177,7 +189,7 @@ func (r *Request) MustFinish(last bool) bool {
 
 // Finish asks the table to make Source the key's answer for good. The client has so much of it.
 func (r *Request) Finish(nowS float64, progress Progress) {
-	r.nowS, r.progress, r.reservation, r.finishing = nowS, progress, nil, true
+	r.nowS, r.wholeS, r.progress, r.reservation, r.finishing = nowS, nowS, progress, nil, true
 	if r.peer != nil {
 		heirs := r.router.Heirs(r.Key, reach.Gate{})
 		r.untried = heirs[:min(len(heirs), maxCopyTries)]
@@ -194,12 +206,22 @@ func (r *Request) Finishing() bool { return r.finishing && r.State != Ended }
 // A request that has joined a run renews at once, since none of its client's connections may last that long. So does one that reads from a peer.
 func (r *Request) Renewal() (op keytable.Op, firstS, everyS float64) {
 	everyS = keytable.RenewS
-	if r.peer != nil {
+	switch {
+	case r.peer != nil:
 		everyS = awayRenewS
-	} else if r.Reserved() || r.record.Finished {
+	case r.Reserved():
 		firstS = everyS
+	case r.record.Finished: // only a slow replay keeps the key from coming free
+		firstS = max((keytable.KeepS-float64(r.record.AgeS))/2, r.promptEndS())
 	}
 	return r.aboutSource(keytable.Renew), firstS, everyS
+}
+
+func (r *Request) promptEndS() float64 { return tableWaitS / 2 * max(r.router.ClockScale, 1) }
+
+// LateFinish is due before the Farewell if the client has got its end well after the answer was whole, since KeepS counts from then.
+func (r *Request) LateFinish(nowS float64) (op keytable.Op, due bool) {
+	return r.aboutSource(keytable.Finish), r.finished && nowS > r.wholeS+r.promptEndS()
 }
 
 // Farewell returns what to tell the table of a request that has Ended, if anything. Its loss costs no answer.

@@ -95,6 +95,8 @@ type Spec struct {
 	// Key is zero for a request with no idempotency key. Digest identifies its body.
 	Key    Key
 	Digest uint64
+	// Unscoped, if set, is what the table gave in place of the scope of a caller's key, so that Key is only a guess.
+	Unscoped *keytable.Result
 	// Try is what its client calls it.
 	Try Try
 	// Repeated is set if the client says that an earlier try may have started work.
@@ -188,6 +190,8 @@ func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	switch {
 	case router.Stopping:
 		r.refuseStopping()
+	case r.Unscoped != nil && r.recorded():
+		r.unscoped()
 	case r.Key.Private() && r.Resumed:
 		r.resume()
 	case r.Key.Shared() && (r.Resumed || r.Repeated):

@@ -152,6 +152,7 @@ func (m *model) stepWorld(w world) {
 		}
 	}
 	with(Op{Verb: Release, Run: current})
+	with(Op{Verb: Keep, Run: current})
 	if m.confirmsEarly || current == RunID(w.answer) {
 		with(Op{Verb: Confirm, Run: current})
 	}

@@ -5,7 +5,7 @@ const (
 	KeepS = 120
 	// LeaseS is how long an unfinished record lasts after its last Claim, Move or Renew.
 	LeaseS = 180
-	// RenewS is how often the reader of an unfinished run should send Renew.
+	// RenewS is how often the reader of a run should send Renew, or Keep once the run is finished.
 	RenewS = 60
 	// MaxPlaceBytes bounds a Place.
 	MaxPlaceBytes = 1024
@@ -57,6 +57,9 @@ const (
 	// Relocate says that a stopping gate has copied the answer of Run to Place. Copies must be more than the record's,
 	// so that a late Relocate cannot point back at a gate that has stopped since. A Renew or a Finish with a Place and Copies does that too.
 	Relocate
+	// Keep starts KeepS again, if Run is current and finished. It says that a client is still being sent that answer.
+	// Release 0.6.0 finds it Invalid.
+	Keep
 
 	verbs
 )

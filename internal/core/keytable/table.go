@@ -143,6 +143,8 @@ func (t *Table) update(at slot, op *Op) {
 		}
 	case op.Verb == Confirm && r.finished:
 		r.confirmed = true
+	case op.Verb == Keep && r.finished:
+		t.lapseIn(at, keepTicks)
 	case op.Verb == Renew && !r.finished:
 		r.setBy(op.Try)
 		t.lapseIn(at, leaseTicks)

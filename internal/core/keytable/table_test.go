@@ -78,6 +78,7 @@ func TestRecordsLapse(t *testing.T) {
 		"a finish":                     {nil, finish, KeepS},
 		"a renewal after the end":      {[]Op{finish}, Op{Verb: Renew, Run: 1}, KeepS - 50},
 		"an end that nobody confirmed": {[]Op{finish}, finish, KeepS},
+		"a reader that is slow":        {[]Op{finish, {Verb: Confirm, Run: 1}}, Op{Verb: Keep, Run: 1}, KeepS},
 		"a replay":                     {[]Op{finish, {Verb: Confirm, Run: 1}}, finish, KeepS - 50},
 	} {
 		table := opened()

@@ -126,7 +126,9 @@ func (a *Answer) replayEvents(from Position, events []event) ([]event, error) {
 	}
 	earlier := *a
 	earlier.sent = sent{at: first, text: a.text[:first.TextBytes]}
-	if a.at.Restarts == first.Restarts && len(a.reasoning) == a.at.ReasoningBytes {
+	if a.at.Restarts != first.Restarts { // one of the events makes the earlier reasoning void
+		earlier.restarting = true
+	} else if len(a.reasoning) == a.at.ReasoningBytes {
 		earlier.reasoning = a.reasoning[:first.ReasoningBytes]
 	}
 	err = earlier.replayText(from)
@@ -166,11 +168,20 @@ func (a *Answer) replayText(from Position) error {
 	if a.from.Finished() || !begins(a.text, from.TextBytes, from.Sum) || from.Stage != 0 && a.at.Stage == 0 {
 		return ErrDiverged
 	}
+	reasoning, restarts, err := a.missedReasoning(from)
+	if err != nil {
+		return err
+	}
 	if from.Stage == 0 && a.at.Stage != 0 {
 		a.emit(a.composeDelta(`"role":"assistant","content":""`, a.replayedCounts(from, 0)), Position{Stage: StageText})
 	}
+	if restarts {
+		void := from
+		void.ReasoningBytes, void.ReasoningSum, void.Restarts = 0, 0, max(a.at.Restarts, 1)
+		a.emit(a.composeDelta("", restartMember), void)
+	}
 	missed := []byte("{")
-	if reasoning := a.replayReasoning(from); reasoning != "" {
+	if reasoning != "" {
 		names := reasoningNames(a.at.named)
 		if names == nil { // a mark of release 0.3.0 does not say
 			names = reasoningFields
@@ -188,21 +199,17 @@ func (a *Answer) replayText(from Position) error {
 	return nil
 }
 
-// replayReasoning returns the reasoning that a client lacks. If its own is of another run, it is first told to start again.
-func (a *Answer) replayReasoning(from Position) string {
-	known := len(a.reasoning) == a.at.ReasoningBytes
-	switch {
-	case from.ReasoningBytes == a.at.ReasoningBytes && from.ReasoningSum == a.at.ReasoningSum:
-		return ""
-	case known && begins(a.reasoning, from.ReasoningBytes, from.ReasoningSum):
-		return string(a.reasoning[from.ReasoningBytes:])
-	case from.ReasoningBytes > 0:
-		from.ReasoningBytes = 0
-		from.ReasoningSum = 0
-		from.Restarts = max(a.at.Restarts, 1)
-		a.emit(a.composeDelta("", restartMember), from)
+// missedReasoning returns the reasoning that a client lacks. If its own is of another run, it must first be told to start again.
+// An answer that was continued without its reasoning can serve only a client that has that part already.
+func (a *Answer) missedReasoning(from Position) (missed string, restarts bool, err error) {
+	lostBytes := a.at.ReasoningBytes - len(a.reasoning)
+	if had := from.ReasoningBytes - lostBytes; had >= 0 && had <= len(a.reasoning) && checksum(from.ReasoningSum, a.reasoning[had:]) == a.at.ReasoningSum {
+		return string(a.reasoning[had:]), false, nil
 	}
-	return string(a.reasoning)
+	if lostBytes != 0 && !a.restarting {
+		return "", false, ErrDiverged
+	}
+	return string(a.reasoning), from.ReasoningBytes > 0, nil
 }
 
 // begins reports whether the first so many bytes of text have the checksum sum.

@@ -8,6 +8,9 @@ const watchS = 0.05
 // serveWatch returns once a run has ended, or has a reader again.
 func (g *Gate) serveWatch(stream *gatelink.Stream, watch *gatelink.Watch) {
 	r := g.answers.find(watch.Run, watch.Key)
+	if r != nil && watch.Prolongs {
+		g.answers.prolong(g.Clock.NowS(), r)
+	}
 	if r == nil || stream.Send(watch) != nil {
 		return
 	}

@@ -127,6 +127,8 @@ type Leased struct{ OK bool }
 type Watch struct {
 	Run attempt.RunID
 	Key attempt.Key
+	// Prolongs has a finished answer kept as if it had just been read, since its key's record has been prolonged.
+	Prolongs bool `cbor:",omitempty"`
 }
 
 // Ping shows that a gate answers.

@@ -96,9 +96,7 @@ func (c *call) relayAway() func(nowS float64) {
 	defer c.away.close()
 	defer c.charge.piece.Set(0)
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
-	if c.Key.Shared() {
-		defer c.keepRecord()()
-	}
+	c.keepRecord()
 	c.model, c.ranAt = c.Source.Model, c.Site()
 	c.enter(0)
 	var need attempt.Need

@@ -64,6 +64,8 @@ type call struct {
 	turn chan struct{}
 	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
 	releasePlace func()
+	// stopRenewals is nil unless the record of its key is being renewed.
+	stopRenewals func()
 }
 
 // recipient is where a call's answer goes: to a client, or to the router of another site.
@@ -110,6 +112,9 @@ func (c *call) serve() *chat.Error {
 	if invalid != nil {
 		return invalid
 	}
+	if c.Key.Shared() {
+		defer c.scopeKey()()
+	}
 	c.describe(hintTokens)
 	c.describeWait()
 	c.rt.Advise(c.client.w.Header(), c.client.request)
@@ -125,9 +130,6 @@ func (c *call) serve() *chat.Error {
 			c.rt.heartbeats.start(c.client)
 		}
 	})
-	if farewell, due := c.Farewell(); due {
-		c.rt.Table.Send(farewell)
-	}
 	return c.verdict()
 }
 
@@ -143,6 +145,9 @@ func (c *call) drive(begin func(nowS float64), decided func()) {
 		}
 		c.rt.decide(report)
 		c.sendEntry()
+		if c.State != attempt.Ended {
+			c.leaveRecord()
+		}
 		if !c.Reserved() {
 			closeStream(&c.reservation)
 		}

@@ -76,6 +76,9 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	}
 	rt.heartbeats.stop(c.client)
 	c.client.finish(err)
+	if c.Key.Shared() {
+		c.closeRecord()
+	}
 	c.record(err)
 }
 

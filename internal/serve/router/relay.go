@@ -28,9 +28,7 @@ func (c *call) relay() func(nowS float64) {
 		prefill = c.relayPrefill()
 		defer prefill.worker.Close()
 	}
-	if c.Key.Shared() {
-		defer c.keepRecord()()
-	}
+	c.keepRecord()
 	c.model, c.ranAt = c.Source.Model, ""
 	c.enter(0)
 	if c.request.Stream {
@@ -144,22 +142,20 @@ func (d *delivery) TakeNow(events *gatelink.Events) bool {
 	return taken
 }
 
-// ends reports whether events make the answer whole. With stream_unsafe, its finish can come before the final piece.
+// ends reports whether events make the answer whole. Its finish can come before the final piece if the run was started with
+// stream_unsafe, which this reader need not have.
 func (d *delivery) ends(events *gatelink.Events) bool {
-	if events.Final || !d.apiKey.StreamUnsafe {
-		return events.Final
-	}
 	stage := chat.StageOf(events.Mark)
-	return stage == chat.StageFinished || stage == chat.StageCounted
+	return events.Final || stage == chat.StageFinished || stage == chat.StageCounted
 }
 
 // note keeps what a continuation would need.
 func (d *delivery) note(events *gatelink.Events) {
-	before := len(d.text)
+	before, from := len(d.text), d.mark
 	if events.WholeText {
-		d.text = d.text[:0]
+		d.text, from = d.text[:0], nil
 	}
-	d.text = append(d.text, events.Text...)
+	d.text = chat.AppendText(d.text, from, chat.Output{Bytes: events.Bytes, Text: events.Text, Mark: events.Mark})
 	d.charge.keepText(cap(d.text))
 	if len(events.Mark) > 0 {
 		d.mark = append(d.mark[:0], events.Mark...)

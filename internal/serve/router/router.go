@@ -94,6 +94,11 @@ type Router struct {
 	collecting sync.Map
 	// untold counts the answers whose new gate the key table has yet to record.
 	untold atomic.Int64
+	// errands counts the answers that are being carried, and the late ends that the key table is being told of.
+	// Once drained is set, no more answers are taken.
+	errands atomic.Int64
+	drained atomic.Bool
+	scopes  scopes
 
 	// life ends when a stopping router gives up on its answers.
 	life     context.Context
@@ -213,6 +218,7 @@ func (rt *Router) Run(ctx context.Context) {
 	running.Go(func() { rt.Clock.Every(linked, beatS, rt.heartbeats.beat) })
 	running.Go(func() { rt.watchReach(linked) })
 	running.Go(func() { rt.tickQueues(linked) })
+	running.Go(func() { rt.Clock.Every(linked, scopeRenewS, rt.renewScopes) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	running.Go(func() { rt.watchStart(ctx) })
 	if rt.Config != nil {
@@ -228,16 +234,18 @@ func (rt *Router) Run(ctx context.Context) {
 	if rt.NoticeEnded != nil {
 		rt.NoticeEnded()
 	}
-	rt.awaitIdle(linked, rt.DrainS)
+	rt.awaitNone(linked, &rt.open, rt.DrainS)
 	rt.Log.Info("drained", "unfinished", rt.open.Load())
+	rt.drained.Store(true)
+	rt.awaitNone(linked, &rt.errands, farewellS)
 	rt.giveUp()
-	rt.awaitIdle(linked, farewellS)
+	rt.awaitNone(linked, &rt.open, farewellS)
 	unlink()
 	running.Wait()
 }
 
-func (rt *Router) awaitIdle(ctx context.Context, limitS float64) {
-	for endS := rt.Clock.NowS() + limitS; rt.open.Load() > 0 && rt.Clock.NowS() < endS; {
+func (rt *Router) awaitNone(ctx context.Context, count *atomic.Int64, limitS float64) {
+	for endS := rt.Clock.NowS() + limitS; count.Load() > 0 && rt.Clock.NowS() < endS; {
 		rt.Clock.Sleep(ctx, housekeepingS)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 // Table is the router's way to the site's table of callers' idempotency keys.
@@ -40,16 +41,62 @@ func (c *call) finish() bool {
 	return c.State == attempt.Streaming
 }
 
-// keepRecord renews the key's record until stop is called.
-func (c *call) keepRecord() (stop func()) {
-	rt := c.rt
-	renewal, firstS, everyS := c.Renewal()
-	if renewal.Place != "" { // Send would wait for a batch, and until the table has the place no repeat can join the run
-		go rt.askTable(rt.life, renewal, everyS)
-		firstS = everyS
+// keepRecord renews the record of a caller's key, and its text, until the request leaves the run or its client has the end.
+func (c *call) keepRecord() {
+	if !c.Key.Shared() {
+		return
 	}
-	return rt.Clock.Repeat(firstS, func() float64 {
-		rt.Table.Send(renewal)
-		return everyS
+	rt := c.rt
+	ctx, cancel := context.WithCancel(rt.life)
+	renewal, firstS, everyS := c.Renewal()
+	stop := rt.Clock.Repeat(firstS, func() float64 {
+		sentS := rt.Clock.NowS()
+		if result := rt.askTable(ctx, renewal, everyS); result.Outcome == keytable.Done && result.Record.Finished && firstS > 0 {
+			rt.prolong(ctx, keytable.Op{Verb: keytable.Keep, Key: renewal.Key, Run: renewal.Run})
+		}
+		firstS = everyS // one that is sent at once shows no slow reader
+		return max(sentS+everyS-rt.Clock.NowS(), housekeepingS)
 	})
+	c.stopRenewals = func() {
+		stop()
+		cancel()
+	}
+}
+
+func (c *call) leaveRecord() {
+	if c.stopRenewals != nil {
+		c.stopRenewals()
+		c.stopRenewals = nil
+	}
+}
+
+// prolong sends an Op that may start a finished record's time again, and has the text kept for as long.
+func (rt *Router) prolong(ctx context.Context, op keytable.Op) {
+	result := rt.askTable(ctx, op, keytable.RenewS)
+	if run := attempt.RunOf(&result.Record); result.Outcome == keytable.Done && run.Site == "" {
+		rt.tell(run.Gate, &gatelink.Watch{Run: run.Run, Key: attempt.Key(op.Key), Prolongs: true})
+	}
+}
+
+// closeRecord tells the table how the request has ended. Its client has been sent all that it will get.
+func (c *call) closeRecord() {
+	rt := c.rt
+	c.leaveRecord()
+	farewell, due := c.Farewell()
+	sendFarewell := func() {
+		if due {
+			rt.Table.Send(farewell)
+		}
+	}
+	finish, late := c.LateFinish(rt.Clock.NowS())
+	if !late {
+		sendFarewell()
+		return
+	}
+	rt.errands.Add(1)
+	go func() {
+		defer rt.errands.Add(-1)
+		rt.prolong(rt.life, finish)
+		sendFarewell()
+	}()
 }

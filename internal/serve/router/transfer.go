@@ -35,6 +35,11 @@ func (rt *Router) collect(from reach.Gate) {
 
 // carry reports whether it has passed on one answer or context.
 func (rt *Router) carry(from reach.Gate) bool {
+	rt.errands.Add(1)
+	defer rt.errands.Add(-1)
+	if rt.drained.Load() {
+		return false
+	}
 	stream, err := rt.links.Open(rt.life, from)
 	if err != nil {
 		return false
@@ -75,13 +80,13 @@ func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
 			Verb: keytable.Relocate, Key: keytable.Key(kept.Key), Run: kept.Run.ID, Place: attempt.PlaceOf(receiver), Copies: kept.Run.Copies,
 		}
 		rt.relocate(relocate, kept.LeftS)
-		return true
+		return rt.life.Err() == nil // or nobody would tell the table
 	}
 	return false
 }
 
 // relocate tells the table where an answer has gone, and keeps trying for the leftS that the answer lasts. It returns sooner
-// if the table is out of service, so that the gate need not stay for it.
+// if the table is out of service, so that the gate need not stay for it. Until the table is told, repeats find the answer among its key's heirs.
 func (rt *Router) relocate(op keytable.Op, leftS float64) {
 	waitS, untilS := reach.LongestWaitS*max(rt.Clock.Scale(), 1), rt.Clock.NowS()+leftS
 	told := func(withinS float64) bool {

@@ -1,0 +1,121 @@
+package router_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+func (t *table) pass(seconds int) {
+	t.with(func(state *keytable.Table) {
+		for range seconds {
+			state.Tick()
+		}
+	})
+}
+
+// recordOf returns the record of one of the first API key's keys, or the zero Record.
+func (s *site) recordOf(key string) (record keytable.Record) {
+	s.table.with(func(state *keytable.Table) {
+		record = state.Apply(&keytable.Op{Key: keytable.Key(gatelink.NewKey(s.keys[0].Name, key))}).Record
+	})
+	return record
+}
+
+// beginLarge returns the unread body of a keyed reply that is larger than a socket's buffers.
+func (s *site) beginLarge(key string) io.ReadCloser {
+	body := strings.NewReader(`{"model":"large","input":"a","length":2000000}`)
+	request, _ := http.NewRequestWithContext(s.t.Context(), http.MethodPost, s.routers[0].url+"/v1/embeddings", body)
+	request.Header = http.Header{"Authorization": {"Bearer " + s.secrets[0]}, chat.HeaderIdempotencyKey: {key}}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request) // a connection that has been read quickly has larger buffers
+	require.NoError(s.t, err)
+	require.Equal(s.t, http.StatusOK, response.StatusCode)
+	return response.Body
+}
+
+func (s *site) awaitProlonged(key string) {
+	s.t.Helper()
+	s.await("the record to be prolonged", func() bool {
+		record := s.recordOf(key)
+		return record.Finished && record.AgeS < keytable.KeepS/2
+	})
+}
+
+func TestAKeysTimeRunsFromWhenItsClientHasTheEnd(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 0.5})
+	body := s.beginLarge("k")
+	defer body.Close()
+	s.table.pass(keytable.KeepS / 2)
+	s.clock.Sleep(t.Context(), 0.6)
+	_, err := io.Copy(io.Discard, body)
+	require.NoError(t, err)
+	s.awaitProlonged("k")
+}
+
+func TestAKeyIsKeptWhileAnyClientIsStillSentItsAnswer(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 0.5})
+	body := s.beginLarge("k")
+	_, err := io.Copy(io.Discard, body)
+	require.NoError(t, err)
+	require.NoError(t, body.Close())
+	s.awaitIdle()
+	s.table.pass(keytable.KeepS - 8 - int(s.recordOf("k").AgeS))
+	defer s.beginLarge("k").Close()
+	s.awaitProlonged("k")
+}
+
+func TestAReaderWithoutStreamUnsafeGetsNoFinishBeforeTheTableAcceptsIt(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1, adjust: func(key *auth.Key) { key.StreamUnsafe = true }})
+	finish := make(chan struct{})
+	s.machines[0].large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		w.Header().Set("Content-Type", "text/event-stream")
+		for _, choice := range []string{`{"delta":{"role":"assistant","content":"0.a "}}`, `{"delta":{},"finish_reason":"stop"}`, ""} {
+			fmt.Fprintf(w, `data: {"id":"a","choices":[%s],"usage":{"prompt_tokens":3,"completion_tokens":1}}`+"\n\n", choice)
+			w.(http.Flusher).Flush()
+			if strings.Contains(string(body), "a private question") {
+				run{Request: r}.await(finish)
+			}
+		}
+		s.clock.Sleep(r.Context(), 0.3)
+	}))
+	first := s.send(ask{key: "k", tenant: 1}).readTo(1)
+	s.keys[1].StreamUnsafe = false
+	s.reloadKeys(s.routers...)
+	first.Body.Close()
+	rest := s.send(ask{key: "k", tenant: 1, after: first})
+	s.await("it to join the run", func() bool { return total(s.machines[0].metrics, "ebbgate_gate_attaches_total") > 0 })
+	s.loseQuorum()
+	close(finish)
+	assert.Zero(t, rest.readAll().finishes)
+	assert.NotNil(t, rest.failure)
+}
+
+func TestAnAnswerIsFoundThoughItsCarrierStoppedBeforeItCouldTellTheTable(t *testing.T) {
+	s := newSite(t, layout{machines: 4, clockScale: 1})
+	carrier := s.routers[0]
+	carrier.feed.hold(s.onlyLargeOn(0, 0))
+	keys := numbered("order-", 4)
+	firsts, runs := s.awaitIDs(0, keys), s.runs.Load()
+	s.loseQuorum()
+	s.restartFirst()
+	carrier.drain()
+	<-carrier.stopped
+	s.addRouter("router-1", carrier.feed.View().Roster)
+	assert.Equal(t, firsts, s.awaitIDs(1, keys))
+	assert.Equal(t, runs, s.runs.Load())
+	for _, key := range keys {
+		assert.NotEqual(t, s.machines[0].name, attempt.RunOf(new(s.recordOf(key))).Gate.Name, "a repeat mends the record")
+	}
+}

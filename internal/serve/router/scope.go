@@ -1,0 +1,161 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+// A caller's key is hashed with its API key's scope, on which all routers must agree while the credentials change under them.
+// The scope is the name that the secret had when it came into use. Two unfinished records in the key table keep it so, for as
+// long as the secret has callers' keys: one gives the secret's scope, and the other the scope's owner. A secret whose scope belongs
+// to another that is still in force has its alias instead. journal/scope-of-a-key.md has the other designs.
+
+const (
+	// A scope that is in use is renewed each scopeRenewS, and trusted for scopeTrustS after that. Its records thus outlast any finished key's.
+	scopeRenewS = 15.0
+	scopeTrustS = keytable.LeaseS - keytable.KeepS - scopeRenewS
+)
+
+// scopes has the scope of each secret that is in use, by its alias.
+type scopes struct {
+	mu      sync.Mutex
+	byAlias map[string]*scope
+}
+
+// scope is guarded by the mutex of scopes.
+type scope struct {
+	name   string
+	untilS float64
+	// calls counts the open requests. used is set if one has ended since the last renewal.
+	calls int
+	used  bool
+	// asked is closed once the table has answered, with result. It is nil unless the table is being asked.
+	asked  chan struct{}
+	result keytable.Result
+}
+
+// scopeKey gives a caller's key its scope, which is then kept until release is called.
+func (c *call) scopeKey() (release func()) {
+	rt, all := c.rt, &c.rt.scopes
+	name, alias, tenant := c.apiKey.Entry()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byAlias == nil {
+		all.byAlias = map[string]*scope{}
+	}
+	s := cmp.Or(all.byAlias[alias], &scope{name: name})
+	all.byAlias[alias], s.calls = s, s.calls+1
+	if nowS := rt.Clock.NowS(); nowS >= s.untilS {
+		result := rt.awaitScope(c.ctx, alias, s)
+		if nowS >= s.untilS {
+			c.Unscoped = &result
+		}
+	}
+	c.Key = gatelink.NewKey(s.name+tenant, c.client.request.Header.Get(chat.HeaderIdempotencyKey))
+	return func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		s.calls, s.used = s.calls-1, true
+	}
+}
+
+// awaitScope lets go of the mutex of scopes while it waits.
+func (rt *Router) awaitScope(ctx context.Context, alias string, s *scope) keytable.Result {
+	ctx, cancel := rt.Strain.WithTimeout(ctx, reach.LongestWaitS*max(rt.Clock.Scale(), 1))
+	defer cancel()
+	asked := rt.renewScope(alias, s)
+	rt.scopes.mu.Unlock()
+	select {
+	case <-asked:
+	case <-ctx.Done():
+	}
+	rt.scopes.mu.Lock()
+	return s.result
+}
+
+func (rt *Router) renewScopes() {
+	rt.scopes.mu.Lock()
+	defer rt.scopes.mu.Unlock()
+	for alias, s := range rt.scopes.byAlias {
+		if s.calls > 0 || s.used {
+			s.used = false
+			rt.renewScope(alias, s)
+		} else if s.asked == nil && rt.Clock.NowS() >= s.untilS {
+			delete(rt.scopes.byAlias, alias)
+		}
+	}
+}
+
+// renewScope asks the table, unless it is being asked. The caller holds the mutex of scopes.
+func (rt *Router) renewScope(alias string, s *scope) (asked <-chan struct{}) {
+	if s.asked != nil {
+		return s.asked
+	}
+	s.asked, s.result = make(chan struct{}), keytable.Result{}
+	wanted := s.name
+	go func() {
+		ctx, cancel := rt.Strain.WithTimeout(rt.life, scopeRenewS*max(rt.Clock.Scale(), 1))
+		defer cancel()
+		result := rt.settleScope(ctx, alias, wanted)
+		rt.scopes.mu.Lock()
+		defer rt.scopes.mu.Unlock()
+		if result.Outcome == keytable.Done {
+			s.name, s.untilS = string(result.Record.Place), rt.Clock.NowS()+scopeTrustS
+		}
+		close(s.asked)
+		s.asked, s.result = nil, result
+	}()
+	return s.asked
+}
+
+// settleScope returns the record whose Place is a secret's scope, or why the table has not given it.
+func (rt *Router) settleScope(ctx context.Context, alias, name string) keytable.Result {
+	// No API key has a space in its name, so no client can make these keys.
+	scopeOf := keytable.Key(gatelink.NewKey("scope of", alias))
+	for taken := ""; ; {
+		var owner keytable.Result
+		var both sync.WaitGroup
+		both.Go(func() {
+			removed := func(other string) bool { return rt.Keys.FindAlias(other) == nil }
+			owner = rt.agree(ctx, keytable.Key(gatelink.NewKey("owner of", name)), alias, removed)
+		})
+		own := rt.agree(ctx, scopeOf, name, func(other string) bool { return other == taken })
+		both.Wait()
+		switch {
+		case own.Outcome == keytable.Held:
+			name = string(own.Record.Place)
+		case own.Outcome != keytable.Done, owner.Outcome == keytable.Done, name == alias:
+			return own
+		case owner.Outcome == keytable.Held:
+			name, taken = alias, name
+		default:
+			return owner
+		}
+	}
+}
+
+// agree has the table keep a value under a key for another lease. The result is Held if it has one that may not be replaced.
+func (rt *Router) agree(ctx context.Context, key keytable.Key, value string, replaces func(other string) bool) keytable.Result {
+	op := keytable.Op{Verb: keytable.Claim, Key: key, Run: keytable.RunID(xxhash.Sum64String(value) | 1), Place: keytable.Place(value)}
+	op.Tenant = xxhash.Sum64(key[:]) // a share of its own, since a nearly full table still takes other API keys' answers
+	for {
+		switch result := rt.Table.Do(ctx, op); {
+		case result.Outcome == keytable.Absent:
+			op.Verb = keytable.Claim
+		case result.Outcome == keytable.Done && result.Record.AgeS >= scopeRenewS:
+			op.Verb = keytable.Renew
+		case result.Outcome == keytable.Held && replaces(string(result.Record.Place)):
+			op.Verb, op.From = keytable.Move, result.Record.Run
+		default:
+			return result
+		}
+	}
+}

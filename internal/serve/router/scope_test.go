@@ -1,0 +1,58 @@
+package router_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/auth"
+)
+
+// reloadKeys gives some routers the site's API keys as they now are.
+func (s *site) reloadKeys(routers ...*front) {
+	for _, f := range routers {
+		require.NoError(s.t, auth.WriteFile(f.keysPath, s.keys...))
+		_, err := f.Keys.Reload()
+		require.NoError(s.t, err)
+	}
+}
+
+// answerOf returns the text of a whole answer.
+func (s *site) answerOf(a ask) string {
+	s.t.Helper()
+	r := s.send(a)
+	r.requireWhole(s.t, answerTokens)
+	return r.text
+}
+
+func TestACallersKeyKeepsItsAnswerWhenItsAPIKeyIsRenamed(t *testing.T) {
+	s := newSite(t, layout{machines: 2, routers: 3})
+	before := s.answerOf(ask{key: "before"})
+	s.keys[0].Name = "renamed"
+	s.reloadKeys(s.routers[:2]...)
+	during := s.answerOf(ask{key: "during", router: 1})
+	for router := range s.routers {
+		assert.Equal(t, before, s.answerOf(ask{key: "before", router: router}))
+		assert.Equal(t, during, s.answerOf(ask{key: "during", router: router}))
+	}
+}
+
+func TestACallersKeyKeepsItsAnswerWhenItsAPIKeyGetsANewSecret(t *testing.T) {
+	s := newSite(t, layout{machines: 2})
+	before := s.answerOf(ask{key: "k"})
+	s.keys[0], s.secrets[0] = auth.NewKey(s.keys[0].Name, auth.Chat)
+	s.reloadKeys(s.routers...)
+	assert.Equal(t, before, s.answerOf(ask{key: "k"}))
+}
+
+func TestAnAPIKeyThatIsGivenAnothersNameGetsNoneOfItsAnswers(t *testing.T) {
+	s := newSite(t, layout{machines: 2, routers: 2})
+	first := s.answerOf(ask{key: "k"})
+	s.keys[0].Name, s.keys[1].Name = s.keys[1].Name, s.keys[0].Name
+	s.reloadKeys(s.routers...)
+	second := s.answerOf(ask{key: "k", tenant: 1})
+	assert.NotEqual(t, first, second)
+	assert.Equal(t, second, s.answerOf(ask{key: "k", tenant: 1, router: 1}))
+	assert.Equal(t, first, s.answerOf(ask{key: "k", router: 1}))
+}
