@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,9 +24,6 @@ func describePart(c command.Command, part command.Part) string {
 // printParts prints each site's part of a command for an area. Its error names the sites that have yet to confirm the
 // start or the end.
 func printParts(w io.Writer, c command.Command) error {
-	if c.Origin.Withdrawn { // The site that ended it tells the others.
-		return nil
-	}
 	var lacking []string
 	for _, part := range c.Parts {
 		switch {
@@ -42,7 +38,7 @@ func printParts(w io.Writer, c command.Command) error {
 			lacking = append(lacking, part.Site)
 		case part.Withdrawn:
 			printFact(w, "Part", "%s has ended its part", part.Site)
-		case c.EndedBy != "" && c.SinceStartS(time.Now()) < c.ForS:
+		case c.EndedBy != "":
 			printFact(w, "Part", "%s may still hold its part", part.Site)
 			lacking = append(lacking, part.Site)
 		}
@@ -103,6 +99,14 @@ func (o *operator) printFleet(cmd *cobra.Command, client *api.Client) error {
 // withoutOwnParts leaves out this site's part of each area call that is itself in the list.
 func withoutOwnParts(commands []command.Command) []command.Command {
 	return slices.DeleteFunc(slices.Clone(commands), func(c command.Command) bool {
-		return c.IsPart() && slices.ContainsFunc(commands, func(whole command.Command) bool { return whole.Divided() && whole.ID == c.Origin.ID })
+		return c.IsPart() && slices.ContainsFunc(commands, func(whole command.Command) bool { return standsFor(whole, c) })
 	})
+}
+
+// standsFor reports whether a command is the call of which another is a part, and tells all that the part does. The list
+// does not name this site, so its own call is told from another site's with the same id by when it was recorded.
+func standsFor(whole, part command.Command) bool {
+	o := part.Origin
+	own := whole.Origin.Giver == "" && (o.RecordedAt.IsZero() || o.RecordedAt.Equal(whole.RecordedAt))
+	return whole.Divided() && whole.CallID() == o.ID && (own || whole.Origin.Giver == o.Giver) && (whole.Open() || !part.Open())
 }

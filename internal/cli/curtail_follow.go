@@ -98,7 +98,9 @@ func (r *curtailResult) rampS(cutKW float64) float64 {
 
 // predates reports whether a status is from before c was in force. It may then have no baseline.
 func predates(status api.Status, c command.Command) bool {
-	return c.Outcome == command.Scheduled || c.Open() && (status.State == planner.Normal || c.SinceStartS(status.At) < 0)
+	_, _, known := status.Delivered(c.ID)
+	unlisted := !known && status.DeliveredKWByCommand != nil
+	return c.Outcome == command.Scheduled || c.Open() && (status.State == planner.Normal || unlisted || c.SinceStartS(status.At) < 0)
 }
 
 // restated converts a status, whose figures are about a deeper command, to c's baseline and target.
@@ -106,6 +108,9 @@ func restated(status api.Status, c command.Command) api.Status {
 	offsetKW := c.Baseline.KW - status.BaselineKW
 	if told := status.Command; told != nil && told.Baseline.KW == c.Baseline.KW && c.LimitKW == nil {
 		offsetKW = 0 // they share a baseline, and so any correction that status has made to it
+	}
+	if provenKW, _, known := status.Delivered(c.ID); known {
+		offsetKW = provenKW - status.DeliveredKW
 	}
 	status.BaselineKW, status.TargetKW = c.Baseline.KW, c.TargetKW()
 	status.DeliveredKW += offsetKW
@@ -158,7 +163,7 @@ func (r *curtailResult) followArea(ctx context.Context, client *api.Client, prog
 		if err != nil {
 			return r.unconfirmed(err)
 		}
-		at := slices.IndexFunc(sites.Commands, func(s area.Standing) bool { return s.Command.ID == r.ID })
+		at := slices.IndexFunc(sites.Commands, func(s area.Standing) bool { return s.Command.ID == r.ID && s.Command.Origin.Giver == "" })
 		if at < 0 {
 			return r.unconfirmed(errors.New("it has ended"))
 		}

@@ -45,12 +45,16 @@ type areas struct {
 	heard map[string]heard
 	// sending has the deliveries that are under way, with the last failure of each, or "".
 	sending map[command.Ack]string
+	// strays has the withdrawals that the last comparison with the sites found to be needed, less those since taken.
+	strays []command.Delivery
 }
 
 // heard is what is known of a site, with the time at which it was last asked.
 type heard struct {
 	area.Site
 	askedAt time.Time
+	// ahead is how far its time was ahead of this site's, or 0 if it did not say.
+	ahead time.Duration
 }
 
 // submitForArea records a command and its division. Only then does any site hear of it.
@@ -73,6 +77,10 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 		var earlier command.Command
 		s.cfg.Ledger.View(func(state *command.State) { earlier, _ = state.Superseded(request, s.now()) })
 		entry.Parts = area.Divide(request, sites, earlier.Parts)
+		area.Outrank(entry.Parts, command.PartID(s.siteName(), request.ID), sites)
+		if request.StartAt.After(s.now()) {
+			entry.Warning = area.OutOfReach(request, sites)
+		}
 	}
 	result, err := s.change(ctx, entry)
 	s.areas.dividing.Unlock()
@@ -88,18 +96,23 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 
 // PreviewParts divides a request by what sites last said. It is nil if none is known in the request's area.
 func (s *Server) PreviewParts(request command.Request) []command.Part {
-	var sites []area.Site
-	s.areas.mu.Lock()
-	for _, name := range slices.Sorted(maps.Keys(s.areas.heard)) {
-		if site := s.areas.heard[name].Site; site.Area == request.Area {
-			sites = append(sites, site)
-		}
-	}
-	s.areas.mu.Unlock()
+	sites := s.areas.heardIn(request.Area)
 	if sites == nil {
 		return nil
 	}
 	return area.Divide(request, sites, nil)
+}
+
+// heardIn returns what the sites of an area last said.
+func (a *areas) heardIn(name string) (sites []area.Site) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, site := range slices.Sorted(maps.Keys(a.heard)) {
+		if a.heard[site].Area == name {
+			sites = append(sites, a.heard[site].Site)
+		}
+	}
+	return sites
 }
 
 // awaitParts waits up to durableWait for every site to acknowledge its part of a command, and returns the command as it
@@ -111,16 +124,20 @@ func (s *Server) awaitParts(ctx context.Context, c command.Command) command.Comm
 	default:
 	}
 	for giveUp := time.Now().Add(durableWait); ; time.Sleep(pollPeriod) {
-		owed := false
+		owed := slices.DeleteFunc(s.owed(), func(d command.Delivery) bool { return d.Request.ID != c.CallID() || d.Origin.Giver != c.Origin.Giver })
 		s.cfg.Ledger.View(func(state *command.State) {
 			if now, err := state.Find(c.ID); err == nil {
 				c = now
 			}
-			owed = slices.ContainsFunc(state.Owed(s.now()), func(d command.Delivery) bool { return d.Request.ID == c.ID })
 		})
-		if !owed || ctx.Err() != nil || time.Now().After(giveUp) {
-			return c
+		if len(owed) > 0 && ctx.Err() == nil && time.Now().Before(giveUp) {
+			continue
 		}
+		c.Parts = slices.Clone(c.Parts)
+		for i, part := range c.Parts { // A site that once confirmed the end may hold its part again.
+			c.Parts[i].Withdrawn = part.Withdrawn && !slices.ContainsFunc(owed, func(d command.Delivery) bool { return d.Site == part.Site })
+		}
+		return c
 	}
 }
 
@@ -138,9 +155,14 @@ func (s *Server) TakePart(ctx context.Context, from fleet.Location, delivery com
 	if err != nil {
 		return err
 	}
-	if giver := entry.Origin.Giver; giver == s.siteName() && giver != from.Site { // Another site has released this one's call.
-		if call, unknown := s.cfg.Ledger.Command(entry.Origin.ID); unknown == nil && call.Divided() && call.Area == from.Area {
-			if _, err := s.Release(ctx, entry.By, call.ID); err != nil || !slices.Contains(call.Sites(), giver) {
+	entry.TriedAt = delivery.FirstTry(s.now())
+	if giver := entry.Origin.Giver; giver == s.siteName() && delivery.Withdraw && delivery.ReplacedBy == "" {
+		// The release of this site's call may have been given at another site, or have been lost here in a recovery.
+		if call, unknown := s.cfg.Ledger.Command(entry.Origin.ID); unknown == nil && call.Origin.Giver == "" && call.Area == entry.Submit.Area {
+			if giver != from.Site || call.Open() {
+				_, err = s.Release(ctx, entry.By, call.ID)
+			}
+			if err != nil || !slices.Contains(call.Sites(), giver) {
 				return err
 			}
 		}
@@ -184,7 +206,7 @@ func (s *Server) askSites(ctx context.Context, inArea string) []area.Site {
 		}
 		asking.Go(func() {
 			summary, err := ask(ctx, location.Site)
-			sites[i] = s.areas.note(location, askedAt, &summary, err)
+			sites[i] = s.areas.note(location, askedAt, s.now(), &summary, err)
 		})
 	}
 	asking.Wait()
@@ -192,7 +214,7 @@ func (s *Server) askSites(ctx context.Context, inArea string) []area.Site {
 }
 
 // note keeps the outcome of an ask, unless a later one has come back first. It returns what is then known of the site.
-func (a *areas) note(location fleet.Location, askedAt time.Time, summary *area.Summary, err error) area.Site {
+func (a *areas) note(location fleet.Location, askedAt, siteTime time.Time, summary *area.Summary, err error) area.Site {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	last := a.heard[location.Site]
@@ -202,12 +224,14 @@ func (a *areas) note(location fleet.Location, askedAt time.Time, summary *area.S
 	if err == nil {
 		err = summary.Validate()
 	}
-	site := area.Site{Name: location.Site, Area: location.Area, Summary: summary}
+	site := heard{Site: area.Site{Name: location.Site, Area: location.Area, Summary: summary}, askedAt: askedAt}
 	if err != nil {
 		site.Summary, site.Trouble = last.Summary, err.Error()
+	} else if summary.AtUnixMS != 0 && time.Since(askedAt) <= askTimeout {
+		site.ahead = time.UnixMilli(summary.AtUnixMS).Sub(siteTime)
 	}
-	a.heard[location.Site] = heard{site, askedAt}
-	return site
+	a.heard[location.Site] = site
+	return site.Site
 }
 
 // Fleet is the body of GET /v1/fleet.
@@ -215,7 +239,7 @@ type Fleet struct {
 	At time.Time `json:"at"`
 	// Sites has this one, and then its peers.
 	Sites []FleetSite `json:"sites"`
-	// Commands has the open ones for areas that this site took, or in which it has a part.
+	// Commands has the open ones for areas that this site took, or in which it was given a part.
 	Commands []area.Standing `json:"commands"`
 }
 

@@ -1,12 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -42,7 +38,7 @@ func (s *Server) runDeliveries(ctx context.Context) {
 		}
 		for _, delivery := range s.owed() {
 			if s.areas.begin(delivery.Ack()) {
-				running.Go(func() { s.deliver(ctx, delivery) })
+				running.Go(func() { s.deliver(ctx, delivery.Ack()) })
 			}
 		}
 	}
@@ -58,7 +54,7 @@ func (s *Server) review(ctx context.Context) {
 			}
 		})
 	}
-	sites := s.askSites(ctx, "")
+	sites := s.compare(ctx)
 	if !s.areas.dividing.TryLock() { // The calls are about to change.
 		return
 	}
@@ -72,28 +68,52 @@ func (s *Server) review(ctx context.Context) {
 	}
 }
 
-func (s *Server) owed() (owed []command.Delivery) {
-	if _, leading := s.cfg.Ledger.Leading(); leading {
-		s.cfg.Ledger.View(func(state *command.State) {
-			if state.Restored == "" { // An old copy may lack a release.
-				owed = state.Owed(s.now())
-			}
-		})
+// compare asks every site for its summary, and notes what any of them holds that has ended.
+func (s *Server) compare(ctx context.Context) []area.Site {
+	sites, now := s.askSites(ctx, ""), s.now()
+	var strays []command.Delivery
+	if _, leading := s.cfg.Ledger.Leading(); leading && len(sites) > 0 {
+		s.cfg.Ledger.View(func(state *command.State) { strays = area.Strays(state, sites[0], sites, now) })
 	}
-	return owed
+	s.areas.mu.Lock()
+	defer s.areas.mu.Unlock()
+	s.areas.strays = strays
+	return sites
 }
 
-// deliver tries for as long as the delivery is owed.
-func (s *Server) deliver(ctx context.Context, delivery command.Delivery) {
-	ack := delivery.Ack()
-	defer s.areas.end(ack)
-	for ctx.Err() == nil && slices.ContainsFunc(s.owed(), func(d command.Delivery) bool { return d.Ack() == ack }) {
-		if err := s.deliverOnce(ctx, delivery); err != nil {
-			if s.areas.failed(ack, err) {
-				s.cfg.Log.Warn("a site did not take its part", "id", ack.ID, "site", ack.Site, "withdrawal", ack.Withdrawn, "error", err)
-			}
-			time.Sleep(retryPause)
+func (s *Server) owed() (owed []command.Delivery) {
+	if _, leading := s.cfg.Ledger.Leading(); !leading {
+		return nil
+	}
+	now := s.now()
+	s.cfg.Ledger.View(func(state *command.State) {
+		if state.Restored == "" { // An old copy may lack a release.
+			owed = state.Owed(now)
 		}
+	})
+	s.areas.mu.Lock()
+	defer s.areas.mu.Unlock()
+	return append(owed, s.areas.strays...)
+}
+
+// deliver tries for as long as the delivery with that acknowledgement is owed.
+func (s *Server) deliver(ctx context.Context, ack command.Ack) {
+	defer s.areas.end(ack)
+	for ctx.Err() == nil {
+		owed := s.owed()
+		at := slices.IndexFunc(owed, func(d command.Delivery) bool { return d.Ack() == ack })
+		if at < 0 {
+			return
+		}
+		err := s.deliverOnce(ctx, owed[at])
+		if err == nil {
+			s.areas.taken(ack)
+			return
+		}
+		if s.areas.failed(ack, err) {
+			s.cfg.Log.Warn("a site did not take its part", "id", ack.ID, "site", ack.Site, "withdrawal", ack.Withdrawn, "error", err)
+		}
+		time.Sleep(retryPause)
 	}
 }
 
@@ -127,6 +147,12 @@ func (a *areas) failed(ack command.Ack, err error) (first bool) {
 	return first
 }
 
+func (a *areas) taken(ack command.Ack) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.strays = slices.DeleteFunc(a.strays, func(d command.Delivery) bool { return d.Ack() == ack })
+}
+
 func (a *areas) end(ack command.Ack) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -139,62 +165,9 @@ func (a *areas) refusals(id string) map[string]string {
 	defer a.mu.Unlock()
 	bySite := map[string]string{}
 	for ack, failure := range a.sending {
-		if ack.ID == id {
+		if ack.ID == id && ack.Giver == "" {
 			bySite[ack.Site] = failure
 		}
 	}
 	return bySite
-}
-
-// ownStandings judges the calls that this site took, by the sites' last summaries. Other sites warn of their own calls.
-func (s *Server) ownStandings() (standings []area.Standing, sites []area.Site) {
-	s.areas.mu.Lock()
-	for _, site := range s.areas.heard {
-		if site.Trouble == "" || site.Name != s.siteName() { // A follower gets no figures from itself.
-			sites = append(sites, site.Site)
-		}
-	}
-	s.areas.mu.Unlock()
-	return slices.DeleteFunc(s.standings(sites), func(s area.Standing) bool { return s.Command.Origin.Giver != "" }), sites
-}
-
-// AreaShortfallKW adds up the shortfalls of the calls that this site took.
-func (s *Server) AreaShortfallKW() (kw float64) {
-	standings, _ := s.ownStandings()
-	for _, standing := range standings {
-		kw += standing.ShortfallKW
-	}
-	return kw
-}
-
-// areaWarning warns of parts that a site has not taken, has not released or is not delivering, by the sites' last
-// summaries.
-func (s *Server) areaWarning() error {
-	standings, sites := s.ownStandings()
-	var lines []string
-	s.areas.mu.Lock()
-	for ack, failure := range s.areas.sending {
-		if failure != "" && ack.Withdrawn {
-			lines = append(lines, fmt.Sprintf("%s may still hold its part of %s, which has ended: %s", ack.Site, ack.ID, failure))
-		}
-	}
-	s.areas.mu.Unlock()
-	for _, standing := range standings {
-		id, refusals := standing.Command.ID, s.areas.refusals(standing.Command.ID)
-		for _, part := range standing.Parts {
-			silent := slices.ContainsFunc(sites, func(site area.Site) bool { return site.Name == part.Site && site.Trouble != "" })
-			switch {
-			case !part.Durable && refusals[part.Site] != "":
-				lines = append(lines, fmt.Sprintf("%s has not taken its part of %s: %s", part.Site, id, refusals[part.Site]))
-			case part.ShortfallKW > 0 && (silent || part.Outcome != ""):
-				lines = append(lines, fmt.Sprintf("%s counts as %.1f kW short of its part of %s: %s",
-					part.Site, part.ShortfallKW, id, cmp.Or(part.Reason, "it gives no reason")))
-			}
-		}
-	}
-	if lines == nil {
-		return nil
-	}
-	slices.Sort(lines)
-	return errors.New(strings.Join(lines, "; "))
 }

@@ -29,6 +29,8 @@ type Evidence struct {
 	command.Record
 	// Trouble says why that site gave no record, or is empty.
 	Trouble string `json:"trouble,omitempty"`
+	// Unknown is set if that site's ledger has no trace of its part.
+	Unknown bool `json:"unknown,omitempty"`
 	// Next is set if there are more rows. Ask again with it as from.
 	Next time.Time `json:"next,omitzero"`
 }

@@ -65,8 +65,12 @@ func (s *Server) deleteCurtailment(r *http.Request, entry command.Entry) (int, a
 	if err := readAssumed(r, &entry.Assumed); err != nil {
 		return 0, nil, err
 	}
+	entry.Site = s.siteName()
 	result, err := s.release(r.Context(), entry, r.PathValue("id"))
 	if result.Command.Divided() {
+		if result.Repeat {
+			s.compare(r.Context())
+		}
 		result.Command = s.awaitParts(r.Context(), result.Command)
 	}
 	return http.StatusOK, result.Command, err

@@ -27,7 +27,7 @@ const (
 
 // command also finds a command for an area that another site took, if this one has a part of it.
 func (s *Server) command(id string) (command.Command, error) {
-	found, err := s.cfg.Ledger.Command(id)
+	found, err := s.cfg.Ledger.Command(command.OwnID(id, s.siteName()))
 	if errors.Is(err, command.ErrNotFound) {
 		now := s.now()
 		s.cfg.Ledger.View(func(state *command.State) {
@@ -45,7 +45,7 @@ func (s *Server) PartEvidence(ctx context.Context, ask area.EvidenceAsk) (reply 
 		return reply, ledger.ErrNotLeader
 	}
 	s.storeRecord(ctx)
-	reply.At = s.now()
+	reply.At, reply.Unknown = s.now(), true
 	id, finder := command.PartID(ask.Giver, ask.ID), s.cfg.Ledger.Finder()
 	s.cfg.Ledger.View(func(state *command.State) {
 		if held, found := state.HeldPart(ask.Giver, ask.ID); found {
@@ -53,7 +53,7 @@ func (s *Server) PartEvidence(ctx context.Context, ask area.EvidenceAsk) (reply 
 		}
 	})
 	for part, err := finder.Command(id); err == nil && part.IsPart(); part, err = finder.Command(part.Replaces) {
-		if part.Started() {
+		if reply.Unknown = !part.End.After(part.RecordedAt); part.Started() { // A withdrawal alone says nothing of the past.
 			reply.Revisions = slices.Insert(reply.Revisions, 0, part)
 		}
 	}
@@ -80,18 +80,21 @@ func (s *Server) siteEvidence(ctx context.Context, id, site string, from time.Ti
 	case !slices.Contains(call.Sites(), site):
 		return reply, fmt.Errorf("%w: site must be one of %s", command.ErrInvalid, strings.Join(call.Sites(), ", "))
 	}
-	ask := area.EvidenceAsk{Giver: cmp.Or(call.Origin.Giver, s.siteName()), ID: id, FromUnixMS: from.UnixMilli(), Rows: rows}
+	ask := area.EvidenceAsk{Giver: cmp.Or(call.Origin.Giver, s.siteName()), ID: call.CallID(), FromUnixMS: from.UnixMilli(), Rows: rows}
 	if site == s.siteName() {
-		reply, err = s.PartEvidence(ctx, ask)
-		reply.Command = call
-		return reply, err
+		if reply, err = s.PartEvidence(ctx, ask); err != nil {
+			return reply, err
+		}
+	} else {
+		ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+		defer cancel()
+		if reply, err = s.cfg.Peers.Evidence(ctx, site, ask); err != nil {
+			reply = Evidence{At: s.now(), Trouble: err.Error()}
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
-	defer cancel()
-	if reply, err = s.cfg.Peers.Evidence(ctx, site, ask); err != nil {
-		reply = Evidence{At: s.now(), Trouble: err.Error()}
+	if reply.Command = call; reply.Unknown && reply.Revisions == nil && !call.NeverTakenBy(site) {
+		reply.Trouble = "it has no record of its part, which it may have lost"
 	}
-	reply.Command = call
 	return reply, nil
 }
 

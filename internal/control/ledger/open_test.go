@@ -32,6 +32,43 @@ func TestACutThatClocksEndedAtABootIsBackOnceTheyArePutRight(t *testing.T) {
 	}
 }
 
+func TestACutThatClocksEndedOutlastsASecondReboot(t *testing.T) {
+	for name, putRight := range map[string]func(c *cluster) (leader string){
+		"the clocks are right at the second boot": func(c *cluster) string {
+			c.Skews.Clear()
+			leader, _ := c.StartAll()
+			return leader
+		},
+		"they are put right after it": func(c *cluster) string {
+			leader, _ := c.StartAll()
+			return leader
+		},
+		"nodes confirm the wrong time first": func(c *cluster) string {
+			leader, _ := c.StartAll()
+			c.Member(leader).RecallTime(time.Now().Add(3 * time.Hour))
+			c.offOnceStepIsSeen(leader)
+			return leader
+		},
+	} {
+		for _, released := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, released), func(t *testing.T) {
+				withCluster(t, 3, func(t *testing.T, c *cluster) {
+					entry, want := command.Entry{}, command.Active
+					if released {
+						entry, want = command.Entry{Release: new("a")}, command.Released
+					}
+					_, err := c.Member(c.rebootInACut(3*time.Hour)).Apply(t.Context(), entry)
+					require.NoError(t, err)
+					c.Crash(c.Names...)
+					leader := putRight(c)
+					assert.Zero(t, c.offOncePutRight(leader))
+					assert.Equal(t, want, c.submit(leader, "a").Outcome)
+				})
+			})
+		}
+	}
+}
+
 func TestAWrongStepAfterARebootWithTrueClocksIsNotFollowed(t *testing.T) {
 	for _, step := range []time.Duration{3 * time.Hour, time.Minute, -time.Minute, -3 * time.Hour} {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {

@@ -37,18 +37,41 @@ func (l *Ledger) answerFinished(entry command.Entry) (result command.Result, ans
 	if entry.CommandID() == "" {
 		return result, false, nil
 	}
-	known, err := l.Command(entry.CommandID())
+	if entry.Origin.Giver != "" {
+		if held, err := l.checkPart(entry); held || err != nil {
+			return result, err != nil, err
+		}
+	}
+	known, err := l.Command(command.OwnID(entry.CommandID(), entry.Site))
 	switch {
 	case errors.Is(err, command.ErrNotFound) || err == nil && known.Open():
 		return result, false, nil
 	case err != nil:
 		return result, true, err
-	case entry.Submit != nil:
+	case entry.Submit != nil && !entry.Origin.Withdrawn:
 		result, err = known.Resubmit(*entry.Submit)
 		return result, true, err
 	}
-	// A release is left to command.State while that knows the command, since a command that seems missed may yet be found to
-	// have started.
-	l.View(func(s *command.State) { _, err = s.Find(known.ID) })
-	return command.Result{Command: known, Repeat: true}, err != nil, nil
+	// A release is left to command.State while that knows any command by its name. One that seems missed may yet be found to
+	// have started, and another site's call may have the same id.
+	remembered, now := false, l.Now()
+	if entry.Release != nil {
+		l.View(func(s *command.State) {
+			_, unknown := s.Find(known.ID)
+			_, called := s.OthersCall(*entry.Release, now)
+			remembered = unknown == nil || called && entry.Site != ""
+		})
+	}
+	return command.Result{Command: known, Repeat: true}, !remembered, nil
+}
+
+// checkPart reports whether command.State has a revision of the part that an entry gives or withdraws, and so must judge the
+// entry. A refusal is given here, since the sender tries again several times a second, and each try would fill the log.
+func (l *Ledger) checkPart(entry command.Entry) (held bool, err error) {
+	entry.At, entry.ClockScale = l.Now(), l.cfg.Clock.Scale()
+	l.View(func(s *command.State) {
+		_, held = s.HeldPart(entry.Origin.Giver, entry.Origin.ID)
+		err = s.CheckPart(entry)
+	})
+	return held, err
 }

@@ -71,7 +71,7 @@ func (l *Ledger) Now() time.Time {
 func (l *Ledger) stamp() (time.Time, *command.Correction) {
 	guess := l.guess() // If it is settled after this, the entry is still known to be from before.
 	now, correction := l.read()
-	if guess == nil || !guess.Open(now) && guess.Correction == correction {
+	if guess == nil || !guess.Correctable(now) && guess.Correction == correction {
 		return now, nil
 	}
 	return now, &correction
@@ -139,7 +139,7 @@ func (l *Ledger) FollowClockStep() (unrecorded bool) {
 		_, wall := l.wallClocks()
 		switch step, corrects := c.site.FollowStep(time.Since(c.started), wall, state); {
 		case corrects:
-			c.correction = c.correction.With(step, false)
+			c.correction = c.correction.With(step, c.correction.Settled)
 			l.cfg.Log.Warn("the controllers' clocks were wrong when they started, and have been put right", "step_s", step.Seconds())
 		case step != 0 && state.Guess.Open(now): // It moves no command, and leaves the guess with nothing to be compared with.
 			c.correction = c.correction.With(0, true)

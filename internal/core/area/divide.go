@@ -3,6 +3,7 @@
 package area
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -86,6 +87,23 @@ func Divide(request command.Request, sites []Site, earlier []command.Part) []com
 		}
 	}
 	return parts
+}
+
+// OutOfReach says why a call looks like more than its sites can cut even with full notice, or is empty.
+func OutOfReach(request command.Request, sites []Site) string {
+	var baselineKW, deepestKW float64
+	known := false
+	for _, part := range figures(sites) {
+		baselineKW, deepestKW, known = baselineKW+part.BaselineKW, deepestKW+part.DeepestKW, known || part.Basis != command.FromOthers
+	}
+	switch cutKW := request.CutFromKW(baselineKW); {
+	case !known || cutKW <= deepestKW:
+		return ""
+	case cutKW > baselineKW:
+		return fmt.Sprintf("the cut of %.1f kW exceeds the area's whole draw of %.1f kW", cutKW, baselineKW)
+	default:
+		return fmt.Sprintf("the cut of %.1f kW looks out of reach: the area's present traffic would give %.1f kW with notice", cutKW, deepestKW)
+	}
 }
 
 // convert turns a part's own figure into a cut, and back.

@@ -85,7 +85,8 @@ type account struct {
 	said Progress
 	// lackKW is how much of its part it is not relied on for, and roomKW how much more it could cut firmly.
 	lackKW, roomKW, offerKW float64
-	// forgot is set if it acknowledged its part, and now has none or another, as after a recovery from an old copy.
+	// forgot is set if it acknowledged its part, and now has none or another, as after a recovery from an old copy. It is set
+	// too if the site holds a revision that would keep this one out.
 	forgot bool
 	// steady is set if it has had its part for evenAfterS, and holds it.
 	steady bool
@@ -104,16 +105,17 @@ func accountOf(c command.Command, part command.Part, site Site, key string) acco
 			keptKW = max(keptKW, other.TargetKW)
 		}
 	}
-	switch agrees := a.said.open() && a.said.HeldRevision == part.Revision && a.said.HeldKW == part.KW; {
+	sameEnd := a.said.EndUnixNano == 0 || a.said.EndUnixNano == c.End.UnixNano()
+	switch agrees := a.said.open() && a.said.HeldRevision == part.Revision && a.said.HeldKW == part.KW && sameEnd; {
 	case !site.answers():
 		if part.Durable {
 			keptKW = part.KW
 		}
 		keptKW = min(keptKW, summary.AvailableAloneKW) // It has probably lost its leases too.
-	case a.said.Outcome != "" && !a.said.open():
+	case a.said.Outcome != "" && !a.said.open() && !a.said.Yielded:
 		keptKW = 0
 	case !agrees:
-		a.forgot = part.Durable
+		a.forgot = part.Durable || a.said.Outcome != "" && a.said.HeldRevision >= part.Revision
 	case a.said.Outcome == command.Scheduled:
 	case a.said.ShortfallKW > 0:
 		if a.said.AgeS >= forecast.DeadlineS-lastingS {
@@ -143,10 +145,10 @@ func accountOf(c command.Command, part command.Part, site Site, key string) acco
 func giveAgain(accounts []account) (parts []command.Part) {
 	for _, a := range accounts {
 		if a.forgot {
-			if a.said.open() { // The old copy may be the giver's.
+			if a.said.Outcome != "" { // The old copy may be the giver's.
 				a.Revision = max(a.Revision, a.said.HeldRevision+1)
 			}
-			a.Durable = false
+			a.Durable, a.Taken = false, true
 			parts = append(parts, a.Part)
 		}
 	}

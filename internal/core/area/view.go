@@ -24,6 +24,10 @@ type Summary struct {
 	AvailableWithNoticeKW float64 `json:"available_with_notice_kw"`
 	// Parts has the highest revision of each of its parts, by command.PartID, until their planned ends.
 	Parts map[string]Progress `cbor:"parts" json:"-"`
+	// Calls has the ids of the open calls that it took.
+	Calls []string `cbor:"calls" json:"-"`
+	// AtUnixMS is its time. A site that runs 0.6.0 does not say.
+	AtUnixMS int64 `cbor:"at_ms" json:"-"`
 }
 
 // Progress is how one part stands at its site.
@@ -40,6 +44,10 @@ type Progress struct {
 	HeldRevision int     `cbor:"revision"   json:"-"`
 	AgeS         float64 `cbor:"age_s"      json:"-"`
 	AllowedKW    float64 `cbor:"allowed_kw" json:"-"`
+	// EndUnixNano is the end of that revision. A site that runs 0.6.0 does not say.
+	EndUnixNano int64 `cbor:"end_ns,omitempty" json:"-"`
+	// Yielded is command.Command.Yielded.
+	Yielded bool `cbor:"yielded,omitempty" json:"-"`
 }
 
 func (p Progress) open() bool { return p.Outcome == command.Active || p.Outcome == command.Scheduled }
@@ -49,30 +57,40 @@ func Summarize(status *planner.Status, state *command.State, now time.Time) Summ
 	summary := Summary{
 		State: status.State, PowerKW: status.PowerKW, BaselineKW: status.NextBaselineKW(),
 		AvailableKW: status.AvailableKW, AvailableAloneKW: status.AvailableAloneKW, AvailableWithNoticeKW: status.AvailableWithNoticeKW,
-		Parts: map[string]Progress{},
+		Parts: map[string]Progress{}, AtUnixMS: now.UnixMilli(),
 	}
-	for i := range state.Commands {
-		c := &state.Commands[i]
-		if !c.IsPart() || now.Sub(c.StartAt) > c.Real(c.ForS) {
-			continue
+	for i := range state.AreaCommands {
+		if c := &state.AreaCommands[i]; c.Open() {
+			summary.Calls = append(summary.Calls, c.ID)
 		}
-		progress := Progress{
-			Outcome: c.Outcome, HeldKW: c.SizeKW(), HeldRevision: c.Origin.Revision, AgeS: c.SinceStartS(now), AllowedKW: c.Baseline.KW - c.TargetKW(),
+	}
+	for _, c := range state.HeldParts() {
+		if now.Sub(c.StartAt) <= c.Real(c.ForS) {
+			summary.Parts[command.PartID(c.Origin.Giver, c.Origin.ID)] = progressOf(c, status, now)
 		}
-		if c.ID == status.CommandID {
-			progress.TargetKW, progress.DeliveredKW = status.TargetKW, status.DeliveredKW
-			if status.State == planner.Short {
-				progress.ShortfallKW, progress.Reason = status.ShortfallKW, status.Reason
-			}
-		} else if c.Started() {
-			progress.TargetKW, progress.DeliveredKW = c.TargetKW(), c.Baseline.KW-status.PowerKW
-			if at := slices.IndexFunc(status.OthersShort, func(s planner.Shortfall) bool { return s.CommandID == c.ID }); at >= 0 {
-				progress.ShortfallKW, progress.Reason = status.OthersShort[at].KW, status.OthersShort[at].Reason
-			}
-		}
-		summary.Parts[command.PartID(c.Origin.Giver, c.Origin.ID)] = progress
 	}
 	return summary
+}
+
+func progressOf(c *command.Command, status *planner.Status, now time.Time) Progress {
+	p := Progress{
+		Outcome: c.Outcome, HeldKW: c.SizeKW(), HeldRevision: c.Origin.Revision, AgeS: c.SinceStartS(now), AllowedKW: c.Baseline.KW - c.TargetKW(),
+		Yielded: c.Yielded(),
+	}
+	if c.Open() {
+		p.EndUnixNano = c.End.UnixNano()
+	}
+	if c.ID == status.CommandID {
+		p.TargetKW = status.TargetKW
+	} else if c.Started() {
+		p.TargetKW = c.TargetKW()
+	}
+	if deliveredKW, lacks, known := status.Delivered(c.ID); known {
+		p.DeliveredKW, p.ShortfallKW, p.Reason = deliveredKW, lacks.KW, lacks.Reason
+	} else if c.Started() { // Until the next plan, no fall is proven.
+		p.DeliveredKW = min(c.Baseline.KW-status.PowerKW, 0)
+	}
+	return p
 }
 
 // Validate refuses figures that no site has, since they come from another.
@@ -108,11 +126,12 @@ type Standing struct {
 type PartStanding struct {
 	command.Part
 	Progress
-	// Confirmed is set if the site has just said that the part is scheduled or in force.
+	// Confirmed is set if the site has just said that the part is in force, or is scheduled as its call is.
 	Confirmed bool `json:"confirmed"`
 }
 
-// Standings judges the open commands for areas that the site here took, and those of other sites in which it has a part.
+// Standings judges the open commands for areas that the site here took, and those of other sites in which it has
+// or had a part.
 // refusals gives why each site last failed to take its part of a command, if it did.
 func Standings(state *command.State, here string, sites []Site, refusals func(id string) map[string]string, now time.Time) []Standing {
 	standings := []Standing{}
@@ -121,15 +140,17 @@ func Standings(state *command.State, here string, sites []Site, refusals func(id
 			standings = append(standings, Judge(c, here, sites, refusals(c.ID)))
 		}
 	}
-	for _, c := range state.Commands {
-		if c.Open() && c.IsPart() && c.Origin.Giver != here {
-			standings = append(standings, Judge(asSitesTell(c.Whole(now), sites), c.Origin.Giver, sites, nil))
+	for _, part := range state.HeldParts() {
+		if o := part.Origin; o.Giver != here && !o.Withdrawn && now.Sub(part.StartAt) < part.Real(part.ForS) {
+			if call := part.Whole(now); call.Open() {
+				standings = append(standings, Judge(asSitesTell(call, sites), o.Giver, sites, nil))
+			}
 		}
 	}
 	return standings
 }
 
-// asSitesTell fills in the division of a call that another site took. The sites that do not give their parts share the rest equally.
+// asSitesTell fills in the division of a call that another site took. The sites that do not hold their parts share the rest equally.
 func asSitesTell(c command.Command, sites []Site) command.Command {
 	var untold []*command.Part
 	restKW := c.SizeKW()
@@ -138,8 +159,9 @@ func asSitesTell(c command.Command, sites []Site) command.Command {
 		if summary := find(sites, part.Site).Summary; summary != nil {
 			part.BaselineKW, said = summary.BaselineKW, summary.Parts[command.PartID(c.Origin.Giver, c.ID)]
 		}
-		part.KW, part.Revision, part.Durable, restKW = said.HeldKW, said.HeldRevision, said.Outcome != "", restKW-said.HeldKW
-		if !part.Durable {
+		if part.Revision, part.Durable = said.HeldRevision, said.Outcome != ""; said.open() {
+			part.KW, restKW = said.HeldKW, restKW-said.HeldKW
+		} else {
 			untold = append(untold, part)
 		}
 	}
@@ -153,30 +175,45 @@ func asSitesTell(c command.Command, sites []Site) command.Command {
 func Judge(c command.Command, giver string, sites []Site, refusals map[string]string) Standing {
 	standing := Standing{Command: c}
 	for _, part := range c.Parts {
-		site, p := find(sites, part.Site), PartStanding{Part: part}
-		if site.answers() {
-			p.Progress = site.Summary.Parts[command.PartID(giver, c.ID)]
-		}
-		p.Confirmed = p.open()
-		if p.Outcome != command.Active {
-			p.Progress = Progress{Outcome: p.Outcome, TargetKW: convert(c.Request, part, part.KW)}
-		} else if deeperKW := convert(c.Request, part, part.KW) - convert(c.Request, part, p.HeldKW); deeperKW != 0 {
-			p.TargetKW, p.ShortfallKW = p.TargetKW+deeperKW, max(p.ShortfallKW+deeperKW, 0)
-			p.Reason = cmp.Or(refusals[part.Site], "it does not have its new part yet")
-		}
-		if !p.Confirmed {
-			p.Reason = cmp.Or(site.Trouble, refusals[part.Site], "it does not have its part yet")
-			if p.Outcome != "" {
-				p.Reason = fmt.Sprintf("its part is %s there", p.Outcome)
-			}
-			if c.Outcome == command.Active {
-				p.ShortfallKW = max(p.TargetKW, 0)
-			}
-		}
+		p := judgePart(c, part, find(sites, part.Site), command.PartID(giver, c.ID), refusals[part.Site])
 		standing.TargetKW += p.TargetKW
 		standing.DeliveredKW += p.DeliveredKW
 		standing.ShortfallKW += p.ShortfallKW
 		standing.Parts = append(standing.Parts, p)
 	}
 	return standing
+}
+
+func judgePart(c command.Command, part command.Part, site Site, key, refusal string) PartStanding {
+	p, started := PartStanding{Part: part}, c.Outcome == command.Active
+	if site.answers() {
+		p.Progress = site.Summary.Parts[key]
+	}
+	p.Confirmed = p.Outcome == command.Active || p.Outcome == command.Scheduled && !started
+	if p.Outcome == command.Active {
+		if started && p.AgeS < 0 && p.DeliveredKW < p.TargetKW { // It sheds ahead of its start, so its site reports no shortfall.
+			p.ShortfallKW, p.Reason = p.TargetKW-p.DeliveredKW, "its part is not yet due by its own clock"
+		}
+		if deeperKW := convert(c.Request, part, part.KW) - convert(c.Request, part, p.HeldKW); deeperKW != 0 {
+			p.TargetKW, p.ShortfallKW = p.TargetKW+deeperKW, max(p.ShortfallKW+deeperKW, 0)
+			p.Reason = cmp.Or(refusal, "it does not have its new part yet")
+		}
+		return p
+	}
+	p.Progress = Progress{Outcome: p.Outcome, AgeS: p.AgeS, TargetKW: convert(c.Request, part, part.KW)}
+	if p.Confirmed {
+		return p
+	}
+	p.Reason = cmp.Or(site.Trouble, refusal, "it does not have its part yet")
+	if p.Outcome != "" {
+		p.Reason = fmt.Sprintf("its part is %s there", p.Outcome)
+	}
+	if !started {
+		return p
+	}
+	if c.LimitKW != nil && site.Summary != nil { // Nothing holds it down, so all that it has risen by counts against the ceiling.
+		p.DeliveredKW = min(part.BaselineKW-site.Summary.PowerKW, 0)
+	}
+	p.ShortfallKW = max(p.TargetKW-p.DeliveredKW, 0)
+	return p
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -47,6 +48,8 @@ type Part struct {
 	// Durable is set once the site's ledger has this revision, and Withdrawn once it has the part's early end.
 	Durable   bool `json:"durable"`
 	Withdrawn bool `json:"withdrawn,omitempty"`
+	// Taken is set once the site's ledger has had any revision.
+	Taken bool `json:"taken,omitempty"`
 }
 
 // Delivery gives a site its part, or withdraws it. It is safe to repeat, and to reorder with any other.
@@ -55,8 +58,11 @@ type Delivery struct {
 	// Request has the id of the area's command, and no StartAt, since CBOR would round that.
 	Request       Request
 	StartUnixNano int64
-	// Waited is how long before that start the call was first tried.
-	Waited time.Duration
+	// RecordedUnixNano is Origin.RecordedAt.
+	RecordedUnixNano int64
+	// Waited is how long before that start the call's baseline ends. It is negative if the start had passed when the call was
+	// first tried. Age is how long before this was sent that baseline ends, for which no two clocks need agree.
+	Waited, Age time.Duration
 	// Origin has no Giver if that is the sender.
 	Origin   Origin
 	Withdraw bool
@@ -75,6 +81,8 @@ type Redivision struct {
 
 // Ack says that a site's ledger has a Delivery. Its JSON form is a stored format.
 type Ack struct {
+	// Giver is set if another site took the call.
+	Giver     string `json:"giver,omitempty"`
 	ID        string `json:"id"`
 	Site      string `json:"site"`
 	Revision  int    `json:"revision,omitempty"`
@@ -82,7 +90,9 @@ type Ack struct {
 }
 
 // Ack is what the giver records once the site has the delivery.
-func (d Delivery) Ack() Ack { return Ack{d.Request.ID, d.Site, d.Origin.Revision, d.Withdraw} }
+func (d Delivery) Ack() Ack {
+	return Ack{d.Origin.Giver, d.Request.ID, d.Site, d.Origin.Revision, d.Withdraw}
+}
 
 // Divided reports whether this is a command for an area, and not one site's part of that.
 func (c Command) Divided() bool { return len(c.Parts) > 0 }
@@ -144,32 +154,51 @@ func (s *State) redivide(change Redivision) {
 		return
 	}
 	c.Redivisions++
-	c.Parts = slices.Clone(c.Parts) // Copies of the state share them.
-	for _, part := range change.Parts {
-		if at := slices.IndexFunc(c.Parts, func(p Part) bool { return p.Site == part.Site }); at >= 0 {
-			c.Parts[at] = part
+	c.changeParts(func(part *Part) {
+		if at := slices.IndexFunc(change.Parts, func(p Part) bool { return p.Site == part.Site }); at >= 0 {
+			taken := part.Taken
+			*part = change.Parts[at]
+			part.Taken = part.Taken || taken
 		}
+	})
+}
+
+func (c *Command) changeParts(change func(*Part)) {
+	c.Parts = slices.Clone(c.Parts) // Copies of the state share them.
+	for i := range c.Parts {
+		change(&c.Parts[i])
 	}
 }
 
-func (s *State) acknowledge(ack Ack) {
+func (s *State) acknowledge(e Entry) {
+	ack := e.Ack
 	c := s.findAny(ack.ID)
+	if ack.Giver != "" {
+		c = s.copyOf(ack.Giver, ack.ID)
+	}
 	if c == nil {
 		return
 	}
-	c.Parts = slices.Clone(c.Parts) // Copies of the state share them.
-	for i := range c.Parts {
-		if part := &c.Parts[i]; part.Site == ack.Site && part.Revision == ack.Revision {
-			part.Durable, part.Withdrawn = part.Durable || !ack.Withdrawn, part.Withdrawn || ack.Withdrawn
+	c.changeParts(func(part *Part) {
+		switch {
+		case part.Site != ack.Site:
+		case ack.Withdrawn && !e.Before7:
+			part.Withdrawn = c.EndedBy != "" // A corrected time may have taken a replacement back.
+		case part.Revision != ack.Revision:
+		case ack.Withdrawn:
+			part.Withdrawn = true
+		default:
+			part.Durable, part.Taken = true, !e.Before7
 		}
-	}
+	})
 }
 
-// Owed lists what sites have yet to acknowledge. Nothing is owed after a command's own end, when its parts end by themselves.
+// Owed lists what sites have yet to acknowledge. Nothing is owed after a command's own end, when its parts end by
+// themselves, unless it was released even later.
 func (s *State) Owed(now time.Time) (owed []Delivery) {
 	for i := range s.AreaCommands {
 		c := &s.AreaCommands[i]
-		if !now.Before(c.plannedEnd()) {
+		if !c.owedAt(now) {
 			continue
 		}
 		deepening := slices.ContainsFunc(c.Parts, func(p Part) bool { return p.Revision > 0 && !p.Eased && !p.Durable })
@@ -178,15 +207,22 @@ func (s *State) Owed(now time.Time) (owed []Delivery) {
 			// A site keeps its part of a command that was replaced until it has its part of the new one.
 			keeps := slices.ContainsFunc(successor.Parts, func(p Part) bool { return p.Site == part.Site && !p.Durable })
 			if c.Open() && !part.Durable && (!part.Eased || !deepening) {
-				owed = append(owed, c.delivery(part))
+				owed = append(owed, c.delivery(part, now))
 			} else if c.EndedBy != "" && !part.Withdrawn && !keeps {
-				withdrawal := c.delivery(part)
-				withdrawal.Withdraw, withdrawal.ReplacedBy = true, successor.ID
-				owed = append(owed, withdrawal)
+				owed = append(owed, c.withdrawal(part, successor.ID, now))
 			}
 		}
 	}
 	return owed
+}
+
+func (c *Command) owedAt(at time.Time) bool {
+	return at.Before(c.plannedEnd()) || at.Before(c.OwedUntil)
+}
+
+// mayBeHeld reports whether, at a time, some site may still hold its part of the command.
+func (c *Command) mayBeHeld(at time.Time) bool {
+	return c.owedAt(at) && slices.ContainsFunc(c.Parts, func(p Part) bool { return !p.Withdrawn })
 }
 
 // successor is the open command that has taken over from one in force, or else the zero value.
@@ -201,15 +237,26 @@ func (s *State) successor(replaced *Command, now time.Time) Command {
 	return *c
 }
 
-func (c *Command) delivery(part Part) Delivery {
-	d := Delivery{Site: part.Site, Request: c.sized(part.KW), StartUnixNano: c.plannedEnd().Add(-c.Real(c.ForS)).UnixNano()}
-	d.Waited = c.Real(c.WaitedS)
-	d.Request.StartAt, d.Request.Replaces = time.Time{}, ""
+func (c *Command) delivery(part Part, now time.Time) Delivery {
+	d := Delivery{Site: part.Site, Request: c.sized(part.KW), StartUnixNano: c.PlannedStart().UnixNano(), RecordedUnixNano: c.RecordedAt.UnixNano()}
+	d.Waited, d.Age = c.PlannedStart().Sub(c.BaselineTo()), now.Sub(c.BaselineTo())
+	d.Request.ID, d.Request.StartAt, d.Request.Replaces = c.CallID(), time.Time{}, ""
 	d.Request.RampDownKWPerS *= part.RampShare
 	d.Request.RampUpKWPerS *= part.RampShare
-	d.Origin = Origin{Giver: c.Origin.Giver, Revision: part.Revision, WholeKW: c.SizeKW(), Sites: c.Sites()}
+	d.Origin = Origin{Giver: c.Origin.Giver, Revision: part.Revision, WholeKW: c.SizeKW(), Sites: c.Sites(), Replaces: c.Replaces}
 	return d
 }
+
+// withdrawal has a revision above all others, since it ends whichever the site holds. A site that still runs 0.6.0 would
+// drop a withdrawal that named a revision which has ended there.
+func (c *Command) withdrawal(part Part, replacedBy string, now time.Time) Delivery {
+	d := c.delivery(part, now)
+	d.Withdraw, d.ReplacedBy, d.Origin.Revision = true, replacedBy, math.MaxInt32
+	return d
+}
+
+// PlannedStart is the time from which the command's length counts. It is before Start if the command was given late.
+func (c Command) PlannedStart() time.Time { return c.plannedEnd().Add(-c.Real(c.ForS)) }
 
 // Sites names the sites that share a command for an area.
 func (c Command) Sites() (sites []string) {
@@ -220,4 +267,9 @@ func (c Command) Sites() (sites []string) {
 		sites = append(sites, part.Site)
 	}
 	return sites
+}
+
+// NeverTakenBy reports whether a site is known never to have acknowledged its part. Only the site that took the call can know.
+func (c Command) NeverTakenBy(site string) bool {
+	return c.Origin.Giver == "" && !slices.ContainsFunc(c.Parts, func(p Part) bool { return p.Site == site && (p.Taken || p.Durable) })
 }

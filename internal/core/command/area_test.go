@@ -205,3 +205,39 @@ func TestThePartsOfACallThatWaitedCountFromItsFirstTry(t *testing.T) {
 	assert.WithinDuration(t, triedAt, part.BaselineTo(), time.Millisecond)
 	assert.Equal(t, call.Command.End, part.End)
 }
+
+func TestEntriesOfFormat6ReplayByItsRulesForCalls(t *testing.T) {
+	for _, before7 := range []bool{false, true} {
+		f := newAreaFleet(t)
+		situation := f.sites["a"].Situation(f.now)
+		f.mustCall("c", 200, "")
+		withdrawal := f.sites["a"].Owed(f.now)[1]
+		f.settle("b")
+
+		withdrawal.Withdraw, withdrawal.StartUnixNano = true, withdrawal.StartUnixNano+1
+		entry, err := withdrawal.Entry("a", "south")
+		require.NoError(t, err)
+		entry.Before7 = before7
+		_, err = f.apply("b", entry)
+		assert.Equal(t, before7, err != nil, "a withdrawal with another start was refused")
+
+		_, err = f.apply("a", command.Entry{Release: new("c"), Assumed: command.Assumed{Situation: situation}, Before7: before7})
+		assert.Equal(t, before7, err == nil, "a call was no part of the situation")
+	}
+}
+
+func TestAPartThatItsSiteReleasedOutlastsAnyNumberOfCommands(t *testing.T) {
+	f := newAreaFleet(t)
+	f.mustCall("c", 200, "")
+	eased := f.sites["a"].Owed(f.now)[1]
+	f.settle("b")
+	_, err := f.apply("b", command.Entry{By: "operator", Release: new("area:a:c")})
+	require.NoError(t, err)
+	f.now = f.now.Add(2 * time.Minute)
+	f.sites["b"].Commands = append(f.sites["b"].Commands, make([]command.Command, command.MaxCommands)...)
+	_, err = f.apply("b", command.Entry{Submit: &command.Request{ID: "own", CutKW: new(1.0), ForS: 60}})
+	require.NoError(t, err)
+	eased.Origin.Revision++
+	f.arrive(eased)
+	assert.Equal(t, []string{"own"}, f.inForce("b"))
+}

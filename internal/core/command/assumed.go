@@ -14,13 +14,20 @@ type Assumed struct {
 	Before time.Time `json:"before,omitzero"`
 }
 
-// Situation is a digest of which commands are scheduled and which are in force. It changes when a command is given,
-// starts or ends.
-func (s *State) Situation(now time.Time) string {
+// Situation is a digest of which commands are scheduled, which are in force, and which were given last. It changes when a
+// command is given, starts or ends.
+func (s *State) Situation(now time.Time) string { return s.situation(Entry{At: now}) }
+
+func (s *State) situation(e Entry) string {
 	digest := fnv.New64a()
-	for c := range s.every() {
-		if c.openAt(now) {
-			fmt.Fprintln(digest, c.ID, now.Before(c.Start))
+	for c := range s.everyFor(e) {
+		if c.openAt(e.At) {
+			fmt.Fprintln(digest, c.ID, e.At.Before(c.Start))
+		}
+	}
+	for _, commands := range [...][]Command{s.Commands, s.FeedCommands, s.AreaCommands} {
+		if len(commands) > 0 && !e.Before7 {
+			fmt.Fprintln(digest, commands[len(commands)-1].ID)
 		}
 	}
 	return fmt.Sprintf("%016x", digest.Sum64())
@@ -41,7 +48,7 @@ func (s *State) checkAssumed(e Entry) error {
 	switch assumed := e.Assumed; {
 	case !assumed.Before.IsZero() && !e.At.Before(assumed.Before):
 		return conflict("this was meant for before %s, which has passed; review it again", assumed.Before.UTC().Format(time.RFC3339))
-	case assumed.Situation != "" && assumed.Situation != s.Situation(e.At):
+	case assumed.Situation != "" && assumed.Situation != s.situation(e):
 		return conflict("a command has been given, has started or has ended since this was reviewed; review it again")
 	}
 	return nil

@@ -1,9 +1,6 @@
 package command
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // DoubtStepFor is how long a step of the wall clocks must last before the site's time follows it.
 const DoubtStepFor = 15 * time.Minute
@@ -58,8 +55,10 @@ func (s *State) anyCommandBetween(early, late time.Time) bool {
 	if late.Before(early) {
 		early, late = late, early
 	}
-	return slices.ContainsFunc(s.Commands, func(c Command) bool {
-		from, to := c.Observed()
-		return (c.Open() || c.Started()) && from.Before(late) && to.After(early)
-	})
+	for c := range s.every() {
+		if from, to := c.Observed(); (c.Open() || c.Started()) && from.Before(late) && to.After(early) {
+			return true
+		}
+	}
+	return false
 }

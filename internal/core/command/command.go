@@ -60,10 +60,15 @@ type Command struct {
 	// EndedBy is the credential that released the command, or the command that replaced it. A release after the end is noted
 	// too, if a correction of the time may yet undo that end.
 	EndedBy string `json:"ended_by,omitempty"`
+	// ReleasedBy is the credential that released it after it was replaced, if a correction of the time may yet undo that.
+	ReleasedBy string `json:"released_by,omitempty"`
 	// Parts is the division of a command for an area. It is replaced, never changed.
 	Parts []Part `json:"parts,omitempty"`
 	// Redivisions counts the changes to that division.
 	Redivisions int `json:"redivisions,omitempty"`
+	// OwedUntil is set on a command for an area that was released after its planned end. A site whose clock differs may hold
+	// its part until then.
+	OwedUntil time.Time `json:"owed_until,omitzero"`
 	// Origin is set on a site's part, and on a command for an area that another site took.
 	Origin Origin `json:"origin,omitzero"`
 }

@@ -2,6 +2,7 @@ package command_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -96,9 +97,27 @@ func TestAFeedsCeilingChangesTheSituation(t *testing.T) {
 	_, err := r.submit(0, onFeed("row", "a", 100, 60))
 	require.NoError(t, err)
 	assert.NotEqual(t, before, r.Situation(feedTime(1)))
-	assert.Equal(t, before, r.Situation(feedTime(61)))
+	assert.NotEqual(t, r.Situation(feedTime(1)), r.Situation(feedTime(61)))
+	assert.NotEqual(t, before, r.Situation(feedTime(61)), "a command has been given since, although it has ended")
+	assert.Equal(t, r.Situation(feedTime(61)), r.Situation(feedTime(600)))
 
 	_, err = r.submit(1, command.Request{ID: "site", CutKW: new(5.0), ForS: 60, Replaces: "row"})
 	require.ErrorIs(t, err, command.ErrConflict)
 	assert.ErrorContains(t, err, "which is on a feed")
+}
+
+func TestScheduledCeilingsLeaveRoomForAnUrgentOne(t *testing.T) {
+	var r feedRecord
+	schedule := func(n int) error {
+		request := onFeed(fmt.Sprint("night-", n), "a", 100, 60)
+		request.StartAt = feedTime(1000).Add(time.Duration(n) * time.Hour)
+		_, err := r.submit(0, request)
+		return err
+	}
+	for n := range command.MaxOpen {
+		require.NoError(t, schedule(n))
+	}
+	require.ErrorIs(t, schedule(command.MaxOpen), command.ErrConflict)
+	_, err := r.submit(0, onFeed("urgent", "a", 8, 60))
+	assert.NoError(t, err)
 }

@@ -50,7 +50,7 @@ func (f Frames) Between(stored Record, from, to time.Time, shiftMS int64) (rows 
 
 // framed returns rows as they are stored at a time.
 func (s *State) framed(rows Record, at time.Time) Record {
-	if !s.Guess.Open(at) {
+	if !s.Guess.Correctable(at) {
 		return rows
 	}
 	rows = Record{Samples: slices.Clone(rows.Samples), Periods: slices.Clone(rows.Periods)}

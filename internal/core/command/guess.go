@@ -2,7 +2,6 @@ package command
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -32,6 +31,8 @@ type Guess struct {
 	// FirstFrame is the first of State.FramesMS in which rows were stored under this guess.
 	FirstFrame int        `json:"first_frame,omitempty"`
 	Correction Correction `json:"correction,omitzero"`
+	// Doubts has the commands that this guess, or an earlier one, may have robbed of time.
+	Doubts []Doubt `json:"doubts,omitempty"`
 }
 
 // Correction is the sum of the corrections to a guess. Every entry under a guess carries the Correction by which it was
@@ -49,7 +50,7 @@ func (c Correction) With(step time.Duration, settled bool) Correction {
 	return Correction{Count: c.Count + 1, Shift: c.Shift + step, Settled: settled}
 }
 
-// Open reports whether the guess may still be corrected. g may be nil.
+// Open reports whether nothing has yet confirmed the guess, so that nodes or clocks may correct it. g may be nil.
 func (g *Guess) Open(now time.Time) bool {
 	return g != nil && !g.Correction.Settled && (g.refuted(0) || now.Sub(g.At) < GuessFor)
 }
@@ -63,19 +64,6 @@ func (g *Guess) refuted(step time.Duration) bool {
 // time.
 func (g *Guess) Precedes(made plan.Version) bool {
 	return made.Compare(plan.Version{Epoch: g.Epoch, Term: g.Term}) < 0
-}
-
-// every yields the site's commands, and then the feeds'.
-func (s *State) every() iter.Seq[*Command] {
-	return func(yield func(*Command) bool) {
-		for _, commands := range [...][]Command{s.Commands, s.FeedCommands} {
-			for i := range commands {
-				if !yield(&commands[i]) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // Floor is the latest time in the record, or zero if it has no command.
@@ -105,6 +93,9 @@ func (s *State) Floor() (latest time.Time) {
 // could end a cut early.
 func (s *State) correctedBy(now, wall time.Time) bool {
 	g := s.Guess
+	if s.revivedBy(now, wall) {
+		return true
+	}
 	if !g.Open(now) || g.refuted(wall.Sub(now)) {
 		return false
 	}
@@ -114,9 +105,13 @@ func (s *State) correctedBy(now, wall time.Time) bool {
 	})
 }
 
-func (s *State) noteGuess(g Guess, at time.Time) {
-	g.Epoch, g.At, g.FirstFrame = s.Epoch, at, len(s.FramesMS)
-	for c := range s.every() {
+func (s *State) noteGuess(e Entry) {
+	g := *e.Guess
+	g.Epoch, g.At, g.FirstFrame = s.Epoch, e.At, len(s.FramesMS)
+	if !e.Before7 {
+		g.Doubts = s.doubt(g, e)
+	}
+	for c := range s.everyFor(e) {
 		switch c.Outcome {
 		case Scheduled:
 			g.Scheduled = append(g.Scheduled, c.ID)
@@ -129,7 +124,7 @@ func (s *State) noteGuess(g Guess, at time.Time) {
 
 // noteGiven is called for each command that is recorded.
 func (s *State) noteGiven(id string, at time.Time) {
-	if s.Guess.Open(at) {
+	if s.Guess.Correctable(at) {
 		g := *s.Guess
 		g.Given = append(slices.Clip(g.Given[max(len(g.Given)-MaxCommands, 0):]), id)
 		s.Guess = &g
@@ -150,6 +145,9 @@ func (s *State) reconcile(e *Entry) {
 		return
 	}
 	g.At, g.Correction = g.At.Add(step), *e.Correction
+	if step < 0 && g.Doubts != nil && g.refuted(0) { // The Floor was itself recorded under a wrong guess.
+		g.Floor = g.At
+	}
 	if s.Guess = &g; step != 0 {
 		s.FramesMS = s.FramesMS.moved(g.FirstFrame, step)
 		s.redate(step, *e)
@@ -162,21 +160,29 @@ func (s *State) redate(step time.Duration, e Entry) {
 	g := s.Guess
 	var touched []*Command
 	unstarted := map[string]bool{}
-	for c := range s.every() {
+	for c := range s.everyFor(e) {
 		given, wasActive := slices.Contains(g.Given, c.ID), slices.Contains(g.Active, c.ID)
-		if !given && !wasActive && !slices.Contains(g.Scheduled, c.ID) {
+		underGuess := given || wasActive || slices.Contains(g.Scheduled, c.ID)
+		doubted := slices.IndexFunc(g.Doubts, func(d Doubt) bool { return d.ID == c.ID })
+		if !underGuess && doubted < 0 {
 			continue
 		}
-		touched = append(touched, c)
-		c.move(step, given, !wasActive)
-		if !wasActive && c.unstart(e.At) {
+		if touched = append(touched, c); underGuess {
+			c.move(step, given, !wasActive)
+		}
+		if (!wasActive || doubted >= 0 && g.Doubts[doubted].Scheduled) && c.unstart(e.At) {
 			unstarted[c.ID] = true
 		}
 	}
+	s.takeBack(touched, unstarted, e)
+}
+
+// takeBack undoes each end of some commands that lies in the future, or that came from a start which has been undone.
+func (s *State) takeBack(touched []*Command, unstarted map[string]bool, e Entry) {
 	s.Running = slices.DeleteFunc(s.Running, func(id string) bool { return unstarted[id] })
 	for _, c := range touched {
 		if c.Outcome == Replaced && c.Started() && unstarted[c.EndedBy] {
-			c.Outcome, c.End, c.EndedBy = Completed, c.plannedEnd(), ""
+			c.unreplace(e)
 		}
 		if c.Outcome == Completed && c.End.After(e.At) {
 			s.resume(c, e)
@@ -184,12 +190,25 @@ func (s *State) redate(step time.Duration, e Entry) {
 	}
 }
 
+// unreplace takes back a replacement that came too early. The command is then Completed, until resume sees to it.
+func (c *Command) unreplace(e Entry) {
+	c.Outcome, c.End, c.EndedBy = Completed, c.plannedEnd(), c.ReleasedBy
+	if c.ReleasedBy == "" && !e.Before7 {
+		c.Origin.Withdrawn, c.Origin.ReplacedBy = false, ""
+		c.changeParts(func(part *Part) { part.Withdrawn = false })
+	}
+}
+
 // move shifts the times that were recorded for a command under the guess. A time that an operator named stays.
 func (c *Command) move(step time.Duration, given, startedSince bool) {
 	if given {
 		c.RecordedAt = c.RecordedAt.Add(step)
-		if c.Start = c.RecordedAt; c.StartAt.After(c.Start) {
+		if c.Start = c.RecordedAt; c.StartAt.After(c.Start) && !c.Origin.begun(c.StartAt) {
 			c.Start = c.StartAt
+		}
+		if c.Divided() && c.StartAt.IsZero() { // The sites were given the wrong end.
+			c.Redivisions++
+			c.changeParts(func(part *Part) { part.Revision, part.Durable = part.Revision+1, false })
 		}
 	}
 	if startedSince && c.Started() {
@@ -208,7 +227,7 @@ func (c *Command) unstart(now time.Time) bool {
 	if c.Outcome != Active && c.Outcome != Completed || c.StartAt.IsZero() || !c.Start.After(now) {
 		return false
 	}
-	if c.Feed == "" && -c.SinceStartS(now) <= plan.NoticeS {
+	if !c.scoped() && -c.SinceStartS(now) <= plan.NoticeS {
 		c.Ahead = true
 		return false
 	}
@@ -233,7 +252,7 @@ func (s *State) resume(c *Command, e Entry) {
 		s.count(e)
 		return
 	}
-	if c.Outcome, c.EndCutKW, c.RiseKW = Active, nil, 0; c.Feed != "" {
+	if c.Outcome, c.EndCutKW, c.RiseKW = Active, nil, 0; c.scoped() {
 		return
 	}
 	s.Running = slices.DeleteFunc(s.Running, func(id string) bool { return id == c.ID })
@@ -247,7 +266,7 @@ func (s *State) resume(c *Command, e Entry) {
 // reopen schedules again each Missed command whose end is still to come. If an operator released it meanwhile, it is
 // cancelled.
 func (s *State) reopen(e Entry) {
-	for c := range s.every() {
+	for c := range s.everyFor(e) {
 		switch {
 		case !c.missedEarly(e.At):
 		case c.EndedBy == "":
@@ -264,8 +283,12 @@ func (c *Command) missedEarly(now time.Time) bool {
 }
 
 // noteLateRelease records who released a command that the time alone has ended, since that may be taken back.
+// A call for an area may also have yet to end by another site's clock.
 func (s *State) noteLateRelease(c *Command, e Entry) {
-	if c.EndedBy == "" && (c.Outcome == Missed || c.Outcome == Completed && s.Guess.Open(e.At)) {
+	if c.EndedBy == "" && (c.Outcome == Missed || c.Outcome == Completed && (s.Guess.Correctable(e.At) || c.Divided() && !e.Before7)) {
 		c.EndedBy = cmp.Or(e.By, "unknown")
+	}
+	if c.Outcome == Replaced && s.Guess.Correctable(e.At) && e.ReplacedBy == "" && !e.Before7 {
+		c.ReleasedBy = cmp.Or(c.ReleasedBy, e.By, "unknown")
 	}
 }

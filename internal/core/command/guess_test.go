@@ -137,3 +137,37 @@ func TestEntriesOfAnEarlierReleaseTakeNothingBack(t *testing.T) {
 	assert.Equal(t, Missed, s.outcome("a"))
 	assert.Empty(t, s.find("a").EndedBy)
 }
+
+func TestALongCutComesBackThoughTheClocksWereWrongForOverADay(t *testing.T) {
+	const dayS = 86400
+	s := newSite(t)
+	s.submit(0, cut("a", 500, 7*dayS))
+	s.guess(30 * dayS)
+	assert.False(t, s.correctedBy(at(32*dayS), at(dayS)), "two days have passed")
+	assert.False(t, s.correctedBy(at(38*dayS), at(8*dayS)), "the cut would be over anyway")
+	require.True(t, s.correctedBy(at(32*dayS), at(2*dayS)))
+	s.correct(2*dayS, -30*dayS)
+	assert.Equal(t, Active, s.outcome("a"))
+}
+
+func TestNoStepOfTheClocksSkipsACommandOfAnyKind(t *testing.T) {
+	forArea := func(r *Request) { r.Area = "south" }
+	for name, e := range map[string]Entry{
+		"site":           {Submit: new(cut("a", 500, 3600))},
+		"feed":           {Submit: new(cut("a", 500, 3600, onFeed))},
+		"scheduled feed": {Submit: new(cut("a", 500, 600, onFeed, from(4800)))},
+		"area":           {Submit: new(cut("a", 500, 3600, forArea)), Parts: []Part{{Site: "b", KW: 500}}},
+	} {
+		s := newSite(t)
+		e.At, e.ClockScale, e.Baseline = at(0), 1, s.baseline()
+		_, err := s.Apply(e)
+		require.NoError(t, err)
+		var clock Clock
+		clock.Set(0, at(0))
+		clock.Now(0, at(7200), time.Second)
+		step, _ := clock.FollowStep(1000*time.Second, at(8200), &s.State)
+		assert.Zero(t, step, name)
+		step, _ = clock.FollowStep(6000*time.Second, at(13200), &s.State)
+		assert.Equal(t, 2*time.Hour, step, name)
+	}
+}

@@ -10,7 +10,9 @@ import (
 
 // This file has a site's side of a command for an area. Each revision of its part is an ordinary command, with an Origin.
 //
-// Invariants: of one call's revisions only the highest that has arrived is open, and all have the same baseline and planned end.
+// A part is known by its giver and its call's id alone.
+//
+// Invariants: of one call's revisions only the highest that has arrived is open, and all have the same baseline.
 // Once the part has been released or cancelled, by anyone, no revision of it runs.
 
 // maxAreaSites is a site and as many peers as a config may list.
@@ -28,6 +30,17 @@ type Origin struct {
 	Sites   []string `json:"sites"`
 	// Withdrawn is set once the whole call is known to have ended early.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+	// RecordedAt is when the giver recorded the call, by its own clock. A giver that runs 0.6.0 does not say.
+	RecordedAt time.Time `cbor:"-" json:"recorded_at,omitzero"`
+	// Replaces is the giver's call that this one names, and ReplacedBy the one that has taken over from this one.
+	Replaces   string `json:"replaces,omitempty"`
+	ReplacedBy string `json:"replaced_by,omitempty"`
+}
+
+// begun reports whether a call with that planned start was in force as soon as it was recorded. Its parts then start at
+// once, whatever their sites' clocks say.
+func (o Origin) begun(start time.Time) bool {
+	return !o.RecordedAt.IsZero() && !start.After(o.RecordedAt)
 }
 
 // PartID is the id under which sites keep the first revision of their parts of a command that the site giver took.
@@ -56,8 +69,16 @@ func (c Command) IsPart() bool { return c.Origin.Giver != "" && !c.Divided() }
 func (d Delivery) Entry(sender, sendersArea string) (Entry, error) {
 	request, origin := d.Request, d.Origin
 	origin.Giver, origin.ID, origin.Withdrawn = cmp.Or(origin.Giver, sender), request.ID, d.Withdraw
+	origin.RecordedAt, origin.ReplacedBy = time.Time{}, ""
+	if d.RecordedUnixNano != 0 {
+		origin.RecordedAt = time.Unix(0, d.RecordedUnixNano).UTC()
+	}
+	if d.Withdraw {
+		origin.Revision, origin.ReplacedBy = 0, d.ReplacedBy
+	}
+	badID := func(id string) bool { return id != "" && (id == request.ID || !idPattern.MatchString(id)) }
 	switch {
-	case request.Area == "" || request.Replaces != "" || origin.Revision < 0,
+	case request.Area == "" || request.Replaces != "" || origin.Revision < 0 || badID(origin.Replaces) || badID(origin.ReplacedBy),
 		len(origin.Sites) == 0 || len(origin.Sites) > maxAreaSites || !(origin.WholeKW >= 0 && origin.WholeKW <= MaxKW),
 		slices.ContainsFunc(origin.Sites, func(site string) bool { return !idPattern.MatchString(site) }):
 		return Entry{}, invalid("this is not a part of a command for an area")
@@ -70,7 +91,17 @@ func (d Delivery) Entry(sender, sendersArea string) (Entry, error) {
 	request.ID, request.Alongside, request.StartAt = origin.PartID(), true, time.Unix(0, d.StartUnixNano).UTC()
 	// A late part counts from the call's first try, so that the parts' baselines add up to the area's.
 	triedAt := request.StartAt.Add(-d.Waited)
-	return Entry{By: "site " + sender, TriedAt: triedAt, Submit: &request, Origin: origin, ReplacedBy: d.ReplacedBy}, nil
+	return Entry{By: bySite(sender), TriedAt: triedAt, Submit: &request, Origin: origin, ReplacedBy: d.ReplacedBy}, nil
+}
+
+// FirstTry is the time from which the part's baseline counts, by the clock of a site that gets it now. That is the giver's
+// own figure only if the two clocks agree.
+func (d Delivery) FirstTry(now time.Time) time.Time {
+	told, byAge := time.Unix(0, d.StartUnixNano).UTC().Add(-d.Waited), now.Add(-d.Age)
+	if told.Sub(byAge).Abs() > SkewS*time.Second {
+		return byAge
+	}
+	return told
 }
 
 // HeldPart returns the highest revision that this site has of its part of a call.
@@ -90,32 +121,105 @@ func (s *State) heldPart(giver, id string) *Command {
 	return nil
 }
 
+// replacedPart is this site's part of the call that a part's own call names, or nil.
+func (s *State) replacedPart(c *Command) *Command {
+	if c.Origin.Replaces == "" {
+		return nil
+	}
+	return s.heldPart(c.Origin.Giver, c.Origin.Replaces)
+}
+
+// Yielded reports whether a part gave way to the next call's with no word from the giver. That call may turn out to have
+// been cancelled, and the giver then gives this part again.
+func (c Command) Yielded() bool { return c.Origin.ReplacedBy != "" && !c.Origin.Withdrawn }
+
+// declined reports whether the site's own operator has ended a part, whose call goes on.
+func (c Command) declined() bool {
+	return c.IsPart() && c.EndedBy != "" && !c.Origin.Withdrawn && !c.Yielded() && !OfSameCall(c.EndedBy, c.ID)
+}
+
+// CheckPart says why the site does not take a delivery. Its sender tries again, and warns meanwhile.
+func (s *State) CheckPart(e Entry) error {
+	c := e.command()
+	held, taken := s.heldPart(c.Origin.Giver, c.Origin.ID), s.findAny(c.ID)
+	used := conflict("the id %q was already used for a different command", c.ID)
+	switch {
+	case e.Before7:
+		if taken != nil && !taken.IsPart() || held != nil && (held.Area != c.Area || !held.StartAt.Equal(c.StartAt)) {
+			return used
+		}
+	case c.Origin.Withdrawn:
+		return s.checkWithdrawal(held, e)
+	case taken != nil && !taken.IsPart():
+		return used
+	case held != nil && (held.Origin.Withdrawn || held.declined()):
+	case !c.End.After(e.At):
+		return invalid("it would end at %s, which has passed by this site's clock", c.End.Format(time.RFC3339))
+	case held == nil:
+	case held.Origin.Revision < c.Origin.Revision:
+		if next := s.heldPart(c.Origin.Giver, held.Origin.ReplacedBy); next != nil && next.Open() {
+			return conflict("its replacement, %s, has started here", next.Origin.ID)
+		}
+	case held.EndedBy == "" && !held.Open(), held.ID != c.ID, !held.StartAt.Equal(c.StartAt), held.ForS != c.ForS, held.SizeKW() != c.SizeKW():
+		return conflict("this site has another version of it, %s, which is %s", held.ID, held.Outcome)
+	}
+	return nil
+}
+
+// checkWithdrawal takes every release from a site that may give one. A replacement waits until it is due by this site's
+// clock too, since the giver's may be wrong.
+func (s *State) checkWithdrawal(held *Command, e Entry) error {
+	if held == nil {
+		return nil
+	}
+	if held.Area != e.Submit.Area && e.By != bySite(held.Origin.Giver) {
+		return invalid("only the site that took a call, or a site of its area, may release it")
+	}
+	next := s.heldPart(held.Origin.Giver, e.ReplacedBy)
+	if next != nil && next.pending() && next.Start.Sub(e.At) > SkewS*time.Second && held.Open() {
+		return conflict("its replacement starts at %s, which is still to come by this site's clock", next.Start.Format(time.RFC3339))
+	}
+	return nil
+}
+
 // submitPart records a delivery, as a new command whose Start and End are set.
 func (s *State) submitPart(c Command, e Entry) (Result, error) {
+	if err := s.CheckPart(e); err != nil {
+		return Result{}, err
+	}
 	held := s.heldPart(c.Origin.Giver, c.Origin.ID)
-	switch taken := s.findAny(c.ID); {
-	case taken != nil && !taken.IsPart(), held != nil && (held.Area != c.Area || !held.StartAt.Equal(c.StartAt)):
-		return Result{}, conflict("the id %q was already used for a different command", c.ID)
+	switch {
 	case c.Origin.Withdrawn:
 		return s.withdraw(c, held, e)
 	case held == nil:
 		return s.submitOnSite(c, e)
-	case held.Origin.Revision >= c.Origin.Revision || !held.Open():
+	case held.Origin.Revision >= c.Origin.Revision || !held.Open() && (e.Before7 || held.Origin.Withdrawn || held.declined()):
 		return Result{Command: *held, Repeat: true}, nil
 	}
 	c.Replaces, c.BaselineOf, e.TriedAt = held.ID, held.BaselineGroup(), time.Time{}
-	return s.submitOnSite(c, e)
+	result, err := s.submitOnSite(c, e)
+	if earlier := s.find(c.Replaces); err == nil && earlier != nil && !e.Before7 {
+		if earlier.Open() { // The new revision has a later start.
+			earlier.finish(Replaced, e, c.ID)
+		}
+		earlier.EndedBy = cmp.Or(earlier.EndedBy, c.ID) // No correction of the time may bring it back.
+	}
+	return result, err
 }
 
 // withdraw ends a part early. One that has yet to arrive is recorded as cancelled, and so never runs.
 func (s *State) withdraw(c Command, held *Command, e Entry) (Result, error) {
 	if held == nil {
 		c.Outcome, c.End, c.EndedBy = Cancelled, e.At, e.By
-		s.retireOldest()
-		s.Commands = append(s.Commands, c)
+		if s.findAny(c.ID) == nil {
+			s.retireOldest(e)
+			s.Commands = append(s.Commands, c)
+		}
 		return Result{Command: c}, nil
 	}
-	held.Origin.Withdrawn = true
+	if !held.Origin.Withdrawn || held.Origin.ReplacedBy != "" { // A release stands, whatever comes after it.
+		held.Origin.Withdrawn, held.Origin.ReplacedBy = true, c.Origin.ReplacedBy
+	}
 	if successor := s.heldPart(c.Origin.Giver, e.ReplacedBy); successor != nil && successor.Outcome == Active && held.Open() {
 		held.finish(Replaced, e, successor.ID)
 		return Result{Command: *held}, nil
@@ -124,56 +228,5 @@ func (s *State) withdraw(c Command, held *Command, e Entry) (Result, error) {
 	return s.release(e)
 }
 
-// Whole rebuilds an area's call from one site's part of it. Its Parts name only their sites, since only the giver knows
-// the division.
-func (c Command) Whole(now time.Time) Command {
-	whole := Command{Request: c.Request, By: "site " + c.Origin.Giver, RecordedAt: c.RecordedAt, ClockScale: c.ClockScale, Origin: c.Origin}
-	whole.Request = whole.sized(c.Origin.WholeKW)
-	whole.ID, whole.Replaces, whole.BaselineOf, whole.Origin.Revision = c.Origin.ID, "", "", 0
-	whole.Outcome, whole.Start, whole.End = Scheduled, c.StartAt, c.plannedEnd()
-	for _, site := range c.Origin.Sites {
-		whole.Parts = append(whole.Parts, Part{Site: site})
-	}
-	if c.Origin.Withdrawn {
-		now = c.End
-	}
-	calls := []Command{whole}
-	if advanceScoped(calls, now); c.Origin.Withdrawn {
-		calls[0].finish(c.Outcome, Entry{At: c.End}, c.EndedBy)
-	}
-	return calls[0]
-}
-
-// OthersCall returns the call with an id that another site took, if this site has a part of it.
-func (s *State) OthersCall(id string, now time.Time) (Command, bool) {
-	for _, c := range slices.Backward(s.Commands) {
-		if c.IsPart() && c.Origin.ID == id {
-			return c.Whole(now), true
-		}
-	}
-	return Command{}, false
-}
-
-// releasable returns the command that the release of an id ends, or nil. Any revision of a part stands for the highest.
-// A call that another site took is first copied into AreaCommands, so that this site owes its withdrawal to the others.
-func (s *State) releasable(id string, e Entry) *Command {
-	if c := s.findAny(id); c != nil {
-		if c.IsPart() {
-			return s.heldPart(c.Origin.Giver, c.Origin.ID)
-		}
-		return c
-	}
-	call, known := s.OthersCall(id, e.At)
-	if !known {
-		return nil
-	}
-	if !call.Open() || s.checkAssumed(e) != nil { // The release will change nothing.
-		return &call
-	}
-	if !slices.Contains(call.Origin.Sites, call.Origin.Giver) {
-		call.Parts = append(call.Parts, Part{Site: call.Origin.Giver})
-	}
-	call.RecordedAt = e.At
-	s.AreaCommands = append(s.AreaCommands, call)
-	return &s.AreaCommands[len(s.AreaCommands)-1]
-}
+// bySite stands in Command.By for another site.
+func bySite(name string) string { return "site " + name }

@@ -7,7 +7,8 @@
 //   - order.go gives the planner the command that binds, and foresee.go gives nodes a schedule.
 //   - record.go keeps its evidence for settlement.
 //
-// Commands on feeds and areas are in scoped.go, and corrections of a wrong clock in guess.go.
+// Commands on feeds and areas are in scoped.go, and corrections of a wrong clock in guess.go. For an area, area.go has the
+// side of the site that took the call, part.go that of each site, and calls.go what one site knows of another's calls.
 package command
 
 import (
@@ -120,7 +121,7 @@ func (r Request) Validate() error {
 func (e Entry) AskedAt(now time.Time) time.Time {
 	const usualTrip = 100 * time.Millisecond
 	switch startAt := e.Submit.StartAt; {
-	case e.TriedAt.IsZero() || now.Sub(e.TriedAt) < usualTrip || startAt.After(now):
+	case e.TriedAt.IsZero() || now.Sub(e.TriedAt) < usualTrip || startAt.After(now) && !e.Origin.begun(startAt):
 		return now
 	case startAt.After(e.TriedAt) && e.Origin.Giver == "": // a part's start may only be when its call was recorded
 		return startAt

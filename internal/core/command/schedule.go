@@ -105,6 +105,10 @@ func (s *State) takeOver(c *Command, e Entry) {
 	if named := s.find(c.Replaces); named != nil && replaceable(named) {
 		named.finish(Replaced, e, c.ID)
 	}
+	if part := s.replacedPart(c); part != nil && replaceable(part) {
+		part.finish(Replaced, e, c.ID)
+		part.Origin.ReplacedBy = c.Origin.ID
+	}
 	if c.Alongside {
 		return
 	}

@@ -7,6 +7,8 @@ import (
 
 // The commands on feeds and those for areas follow the rules in this file. They have no baseline here, so time alone starts them.
 
+func (c *Command) scoped() bool { return c.Feed != "" || c.Divided() }
+
 // findAny is find, among the feeds' and the areas' commands too.
 func (s *State) findAny(id string) *Command {
 	for _, commands := range [...][]Command{s.FeedCommands, s.AreaCommands} {
@@ -61,7 +63,7 @@ func (s *State) checkScoped(commands []Command, c *Command, e Entry) error {
 		return invalid("start_at is more than a year ahead")
 	case c.Replaces != "" && (named == nil || !c.sharesScope(named) || !named.Open()):
 		return conflict("replaces names %q, which is not scheduled or in force on the %s %s", c.Replaces, kind, name)
-	case open >= MaxOpen:
+	case open >= MaxOpen && (c.Start.After(e.At) || e.Before7):
 		return conflict("%d commands on %ss are already open; release some first", MaxOpen, kind)
 	}
 	return s.checkAssumed(e)
@@ -113,8 +115,7 @@ func scopedLapsed(commands []Command, now time.Time) bool {
 
 // mattersAfter reports whether, at a time, the command is open, or its release is not over, or a site may still hold a part of it.
 func (c *Command) mattersAfter(at time.Time) bool {
-	held := at.Before(c.plannedEnd()) && slices.ContainsFunc(c.Parts, func(p Part) bool { return !p.Withdrawn })
-	return c.Open() || at.Before(c.ReleasedAt()) || held
+	return c.Open() || at.Before(c.ReleasedAt()) || c.mayBeHeld(at)
 }
 
 // Merged makes one list of two that are each in the order in which they were recorded.

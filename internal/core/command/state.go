@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -69,6 +70,8 @@ type Entry struct {
 	Ticket Ticket `json:"ticket,omitzero"`
 	// Assumed goes with Submit or Release, which is refused unless it still holds.
 	Assumed Assumed `json:"assumed,omitzero"`
+	// Site goes with an operator's Release at a site of a fleet, and is that site's name. The id may then be another site's.
+	Site string `json:"site,omitempty"`
 	// Refusal is set if the leader has refused the change for a reason that only it knows, such as an unknown machine.
 	Refusal *RefusalError `json:"refusal,omitempty"`
 	// TriedAt is when its caller first tried to make the change, if that is known.
@@ -134,7 +137,7 @@ func (s *State) Apply(e Entry) (Result, error) {
 		return Result{}, nil
 	}
 	if e.Guess != nil {
-		s.noteGuess(*e.Guess, e.At)
+		s.noteGuess(e)
 		return Result{}, nil
 	}
 	s.Restored = cmp.Or(s.Restored, e.Restored)
@@ -193,7 +196,7 @@ func (s *State) dispatch(e Entry) (Result, error) {
 	case e.Observed != nil:
 		s.Record.Merge(s.framed(*e.Observed, e.At))
 	case e.Ack != nil:
-		s.acknowledge(*e.Ack)
+		s.acknowledge(e)
 	case e.Redivide != nil:
 		s.redivide(*e.Redivide)
 	case e.Memos != nil:
@@ -207,6 +210,29 @@ func (s *State) dispatch(e Entry) (Result, error) {
 		}
 	}
 	return Result{}, nil
+}
+
+// every yields the site's commands, then the feeds', and then the areas'.
+func (s *State) every() iter.Seq[*Command] { return each(s.Commands, s.FeedCommands, s.AreaCommands) }
+
+// everyFor is every, by the rules of an entry. Before format 7, the rules for clocks and situations left out the areas'.
+func (s *State) everyFor(e Entry) iter.Seq[*Command] {
+	if e.Before7 {
+		return each(s.Commands, s.FeedCommands)
+	}
+	return s.every()
+}
+
+func each(lists ...[]Command) iter.Seq[*Command] {
+	return func(yield func(*Command) bool) {
+		for _, commands := range lists {
+			for i := range commands {
+				if !yield(&commands[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Find returns the command with the given id, or ErrNotFound.

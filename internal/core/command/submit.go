@@ -9,22 +9,13 @@ import (
 
 func (s *State) submit(e Entry) (Result, error) {
 	request := *e.Submit
-	request.StartAt = request.StartAt.UTC()
 	if err := request.Validate(); err != nil {
 		return Result{}, err
 	}
 	if known := s.findAny(request.ID); known != nil && e.Origin.Giver == "" {
 		return known.Resubmit(request)
 	}
-	c := Command{Request: request, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Vetted: e.Vetted, Outcome: Scheduled, Start: e.At}
-	c.Warning, c.Origin = e.Warning, e.Origin
-	if !request.StartAt.IsZero() {
-		c.Start = request.StartAt
-	}
-	c.End = c.Start.Add(c.Real(c.ForS))
-	if c.Start.Before(e.At) {
-		c.Start = e.At
-	}
+	c := e.command()
 	switch {
 	case c.IsPart():
 		return s.submitPart(c, e)
@@ -36,6 +27,17 @@ func (s *State) submit(e Entry) (Result, error) {
 	return s.submitOnSite(c, e)
 }
 
+// command is the new command that an entry submits, with its Start and End set.
+func (e Entry) command() Command {
+	c := Command{Request: *e.Submit, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Vetted: e.Vetted, Outcome: Scheduled, Start: e.At}
+	c.StartAt, c.Warning, c.Origin = c.StartAt.UTC(), e.Warning, e.Origin
+	if c.StartAt.After(e.At) && !c.Origin.begun(c.StartAt) {
+		c.Start = c.StartAt
+	}
+	c.End = c.plannedEnd()
+	return c
+}
+
 // submitOnSite records a new command for the whole site, whose Start and End are set.
 func (s *State) submitOnSite(c Command, e Entry) (Result, error) {
 	c.WaitedS = e.waitedS()
@@ -45,7 +47,7 @@ func (s *State) submitOnSite(c Command, e Entry) (Result, error) {
 	if named := s.cancelledBy(c, e); named != nil {
 		named.finish(Replaced, e, c.ID)
 	}
-	s.retireOldest()
+	s.retireOldest(e)
 	s.Commands = append(s.Commands, c)
 	recorded := &s.Commands[len(s.Commands)-1]
 	if recorded.due(e.At) {
@@ -86,7 +88,7 @@ func (s *State) check(c Command, e Entry) error {
 		return conflict("replaces names %q, but no command has that id", c.Replaces)
 	case c.Replaces != "" && s.find(c.Replaces) == nil:
 		return conflict("replaces names %q, which is on a feed or an area; release it instead", c.Replaces)
-	case c.Replaces != "" && !e.OldRules && !s.Replaceable(c.Replaces, e.At):
+	case c.Replaces != "" && !e.OldRules && !c.IsPart() && !s.Replaceable(c.Replaces, e.At):
 		return conflict("replaces names %q, which is already %s; leave it out, or name one that is scheduled or in force",
 			c.Replaces, s.find(c.Replaces).Outcome)
 	case s.countOpen() >= MaxOpen && c.Start.After(e.At):
@@ -113,13 +115,16 @@ func (s *State) check(c Command, e Entry) error {
 }
 
 func (s *State) release(e Entry) (Result, error) {
-	c := s.releasable(*e.Release, e)
-	if c == nil {
-		return Result{}, notFound(*e.Release)
+	c, err := s.releasable(e)
+	if err != nil {
+		return Result{}, err
 	}
 	if !c.Open() {
 		if !e.FinalEnds {
 			s.noteLateRelease(c, e)
+		}
+		if c.Divided() && !c.owedAt(e.At) && !e.Before7 {
+			c.OwedUntil = e.At.Add(c.Real(c.ForS))
 		}
 		return Result{Command: *c, Repeat: true}, nil
 	}
@@ -139,7 +144,7 @@ func (c *Command) pending() bool { return c.Outcome == Scheduled || c.Open() && 
 
 func (c *Command) finish(outcome Outcome, e Entry, by string) {
 	c.Outcome, c.End, c.EndedBy, c.Ahead = outcome, e.At, by, false
-	if c.Feed == "" && !c.Divided() {
+	if !c.scoped() {
 		c.measureEnd(e.At, e.Baseline)
 	}
 }
@@ -154,11 +159,14 @@ func (s *State) countOpen() int {
 	return count
 }
 
-func (s *State) retireOldest() {
+func (s *State) retireOldest(e Entry) {
 	if len(s.Commands) < MaxCommands {
 		return
 	}
-	finished := func(c Command) bool { return !c.Open() && !slices.Contains(s.Running, c.ID) }
+	finished := func(c Command) bool {
+		guardsCall := c.declined() && e.At.Before(c.plannedEnd()) && !e.Before7 // Its giver may yet send another revision.
+		return !c.Open() && !slices.Contains(s.Running, c.ID) && !guardsCall
+	}
 	if i := slices.IndexFunc(s.Commands, finished); i >= 0 {
 		s.Retired = append(s.Retired, s.Commands[i])
 		s.Commands = slices.Delete(s.Commands, i, i+1)

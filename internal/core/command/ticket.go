@@ -81,6 +81,8 @@ type Receipt struct {
 	Digest  uint64        `json:"digest"`
 	Repeat  bool          `json:"repeat,omitempty"`
 	Refusal *RefusalError `json:"refusal,omitempty"`
+	// Reached is the id of the command that a release reached, if it named that command in another way.
+	Reached string `json:"reached,omitempty"`
 }
 
 // CommandID is that of the command that the entry submits or releases, or is empty.
@@ -116,7 +118,7 @@ func (s *State) Recall(e Entry) (result Result, kept bool, err error) {
 	if s.Receipts[i].Digest != e.receipt().Digest {
 		return Result{}, true, invalid("the ticket %s was already used for a different change", e.Ticket)
 	}
-	result, err = s.outcomeOf(s.Receipts[i], e.CommandID())
+	result, err = s.outcomeOf(s.Receipts[i], cmp.Or(s.Receipts[i].Reached, e.CommandID()))
 	return result, true, err
 }
 
@@ -136,6 +138,9 @@ func (s *State) changeOnce(e Entry) (Result, error) {
 		result, err = s.change(e)
 	}
 	receipt.Repeat, receipt.Refusal = result.Repeat, RefusalOf(err)
+	if result.Command.ID != e.CommandID() && !e.Before7 {
+		receipt.Reached = result.Command.ID
+	}
 	s.keep(receipt)
 	return result, err
 }

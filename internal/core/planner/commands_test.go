@@ -100,6 +100,11 @@ func TestACutThatShedsAheadHidesNoShortfall(t *testing.T) {
 	assert.InDelta(t, 150-(baselineKW-s.trueKW()), status.ShortfallKW, 5)
 	require.Len(t, status.OthersShort, 1)
 	assert.InDelta(t, status.ShortfallKW-10, status.OthersShort[0].KW, 0.1)
+	for _, id := range []string{"evening", "other"} {
+		deliveredKW, _, known := status.Delivered(id)
+		assert.True(t, known, id)
+		assert.InDelta(t, baselineKW-s.trueKW(), deliveredKW, 5, id)
+	}
 }
 
 func TestACeilingThatDoesNotBindChangesNothing(t *testing.T) {

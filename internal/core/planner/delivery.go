@@ -67,12 +67,14 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	var told delivery
 	var holding []string
 	binding, next := p.binding(nowS), map[string]settling{}
+	status.DeliveredKWByCommand = map[string]float64{}
 	for _, order := range p.order.All() {
 		d := p.judge(nowS, order)
 		if d.state == Holding {
 			holding = append(holding, order.CommandID)
 		}
 		next[order.CommandID] = d.settling
+		status.DeliveredKWByCommand[order.CommandID] = d.deliveredKW - order.MovedKW
 		if order.Ceiling {
 			status.CeilingBaselineLacksKW = max(status.CeilingBaselineLacksKW, p.power.BaselineMissedKW(order.CommandID))
 		}
@@ -92,6 +94,22 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	status.BaselineKW, status.TargetKW = order.BaselineKW-order.MovedKW-order.EarlierFallKW, order.CutKW-order.MovedKW
 	status.DeliveredKW, status.DeliverableKW = told.deliveredKW-order.MovedKW, told.deliverableKW-order.MovedKW
 	status.Figures, status.BaselineBorneOut = told.figures, p.power.BorneOut(order.CommandID)
+}
+
+// Delivered returns the proven cut of any command in force, and what it lacks. It reports false if the figures were made
+// without that command.
+func (s *Status) Delivered(id string) (kw float64, lacks Shortfall, known bool) {
+	if id == s.CommandID && id != "" {
+		if s.State == Short {
+			lacks = Shortfall{id, s.ShortfallKW, s.Reason}
+		}
+		return s.DeliveredKW, lacks, true
+	}
+	if at := slices.IndexFunc(s.OthersShort, func(other Shortfall) bool { return other.CommandID == id }); at >= 0 {
+		lacks = s.OthersShort[at]
+	}
+	kw, known = s.DeliveredKWByCommand[id]
+	return kw, lacks, known
 }
 
 // binding is the command that allows least power. The record chose by the frozen baselines, which the meter may have corrected since.

@@ -54,6 +54,8 @@ type Status struct {
 	// TargetKW is the cut asked.
 	TargetKW    float64 `json:"target_kw"`
 	DeliveredKW float64 `json:"delivered_kw"`
+	// DeliveredKWByCommand has DeliveredKW for every command in force, by its id.
+	DeliveredKWByCommand map[string]float64 `json:"delivered_kw_by_command,omitempty"`
 	// DeliverableKW is the cut forecast for 30 s after the command, and from then on a few seconds ahead.
 	DeliverableKW float64 `json:"deliverable_kw"`
 	ShortfallKW   float64 `json:"shortfall_kw"`

@@ -67,6 +67,7 @@ type Cluster struct {
 
 	t      *testing.T
 	root   string
+	peers  api.Peers
 	beside func(context.Context, *Node)
 	mu     sync.Mutex
 	nodes  map[string]*Node
@@ -93,10 +94,14 @@ type Node struct {
 
 // New starts a cluster and waits for a leader. beside, if not nil, runs with each controller.
 func New(t *testing.T, beside func(context.Context, *Node)) *Cluster {
+	return start(t, []string{"c0", "c1", "c2"}, nil, beside)
+}
+
+func start(t *testing.T, names []string, peers api.Peers, beside func(context.Context, *Node)) *Cluster {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
 	c := &Cluster{
-		Network: grouptest.NewNetwork(ctx), Names: []string{"c0", "c1", "c2"}, Tokens: map[auth.Role]string{},
-		t: t, root: t.TempDir(), beside: beside, nodes: map[string]*Node{},
+		Network: grouptest.NewNetwork(ctx), Names: names, Tokens: map[auth.Role]string{},
+		t: t, root: t.TempDir(), beside: beside, peers: peers, nodes: map[string]*Node{},
 	}
 	var keys []auth.Key
 	for _, role := range []auth.Role{auth.Chat, auth.View, auth.Command} {
@@ -144,7 +149,7 @@ func (c *Cluster) Start(name string) {
 		ProbePeriod: c.ProbePeriod, DiskFault: func() error { return c.awaitDisk(name) },
 	})
 	require.NoError(c.t, err)
-	n.Server = api.New(api.Config{Ledger: n.Ledger, Site: site{n}, Keys: c.Keys, Clock: n.Clock, Log: n.Log})
+	n.Server = api.New(api.Config{Ledger: n.Ledger, Site: site{n}, Peers: c.peers, Keys: c.Keys, Clock: n.Clock, Log: n.Log})
 	n.Server.Register(n.Mux)
 	web, listener := &http.Server{Handler: c.watchChanges(n.Mux)}, c.Listen(name+".api")
 	ctx, cancel := context.WithCancel(context.Background())

@@ -1,0 +1,161 @@
+package apitest
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/control/api"
+	"github.com/ebbgate/ebbgate/internal/control/ledger"
+	"github.com/ebbgate/ebbgate/internal/core/area"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+// onlyController is the name of each Site's one controller.
+const onlyController = "c0"
+
+var errUnreached = errors.New("it cannot be reached")
+
+// Site is one site of a fleet, in which each may command every other.
+type Site struct {
+	*Cluster
+	fleet.Location
+	// CutOff keeps it from every other site.
+	CutOff atomic.Bool
+}
+
+// NewFleet starts a site for each name, such as south-1 for one in the area south.
+func NewFleet(t *testing.T, names ...string) (sites []*Site) {
+	for _, name := range names {
+		inArea, _, _ := strings.Cut(name, "-")
+		sites = append(sites, &Site{Location: fleet.Location{Site: name, Area: inArea}})
+	}
+	started := new(sync.Map)
+	for _, s := range sites {
+		s.Cluster = start(t, []string{onlyController}, links{s, sites, started}, nil)
+		started.Store(s.Site, s)
+	}
+	return sites
+}
+
+// Operator is a client of the site's controller.
+func (s *Site) Operator() *api.Client { return s.Client(onlyController) }
+
+// Up reports whether its controller runs.
+func (s *Site) Up() bool { return s.Node(onlyController) != nil }
+
+// Halt stops its controller.
+func (s *Site) Halt() { s.Stop(onlyController) }
+
+// Reboot starts its controller afresh, with a wall clock that is ahead by skew.
+func (s *Site) Reboot(skew time.Duration) {
+	s.Halt()
+	s.Skew.Store(int64(skew))
+	s.Start(onlyController)
+	s.Leader()
+}
+
+// BackUp copies the site's ledger, and returns a function that loses the ledger and recovers from that copy.
+func (s *Site) BackUp() (recoverFromIt func()) {
+	dir, backup := filepath.Join(s.root, onlyController), s.t.TempDir()
+	s.Halt()
+	require.NoError(s.t, os.CopyFS(backup, os.DirFS(dir)))
+	s.Reboot(0)
+	return func() {
+		s.Halt()
+		require.NoError(s.t, os.RemoveAll(dir))
+		require.NoError(s.t, os.CopyFS(dir, os.DirFS(backup)))
+		_, err := ledger.Recover(ledger.Config{Name: onlyController, Members: s.Names, Dir: dir, Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)})
+		require.NoError(s.t, err)
+		s.Reboot(0)
+	}
+}
+
+// OpenParts returns the parts that are scheduled or in force there.
+func (s *Site) OpenParts() (parts []command.Command) {
+	s.Node(onlyController).Ledger.View(func(state *command.State) {
+		for _, c := range state.Commands {
+			if c.IsPart() && c.Open() {
+				parts = append(parts, c)
+			}
+		}
+	})
+	return parts
+}
+
+// links is one site's way to the others.
+type links struct {
+	from    *Site
+	all     []*Site
+	started *sync.Map
+}
+
+func (l links) Locations() (here fleet.Location, peers []fleet.Location) {
+	for _, s := range l.all {
+		if s != l.from {
+			peers = append(peers, s.Location)
+		}
+	}
+	return l.from.Location, peers
+}
+
+func (l links) reach(name string) (*api.Server, error) {
+	value, _ := l.started.Load(name)
+	if to, started := value.(*Site); started && !to.CutOff.Load() && !l.from.CutOff.Load() {
+		if n := to.Node(onlyController); n != nil {
+			return n.Server, nil
+		}
+	}
+	return nil, errUnreached
+}
+
+func (l links) Summary(ctx context.Context, name string) (summary area.Summary, err error) {
+	server, err := l.reach(name)
+	if err == nil {
+		summary, err = server.Summary(ctx)
+	}
+	if err != nil {
+		return summary, err
+	}
+	return overTheWire(summary)
+}
+
+func (l links) Deliver(ctx context.Context, delivery command.Delivery) error {
+	server, err := l.reach(delivery.Site)
+	if err == nil {
+		delivery, err = overTheWire(delivery)
+	}
+	if err != nil {
+		return err
+	}
+	return server.TakePart(ctx, l.from.Location, delivery)
+}
+
+func (l links) Evidence(ctx context.Context, name string, ask area.EvidenceAsk) (api.Evidence, error) {
+	server, err := l.reach(name)
+	if err != nil {
+		return api.Evidence{}, err
+	}
+	return server.PartEvidence(ctx, ask)
+}
+
+// overTheWire keeps only what the encoding between sites does.
+func overTheWire[Message any](sent Message) (got Message, err error) {
+	data, err := cbor.Marshal(sent)
+	if err == nil {
+		err = cbor.Unmarshal(data, &got)
+	}
+	return got, err
+}

@@ -1,0 +1,84 @@
+package command
+
+import (
+	"slices"
+	"time"
+)
+
+// A second reboot brings a new Guess, whose Floor may have been recorded under the first. Nodes may confirm it only because
+// they count on from the first. So what a supposed outage took from a command stays in doubt through all of that, for as
+// long as the command could still be running if no outage had taken any time.
+
+// Doubt is a command that a guess may have robbed of time. Its JSON form is a stored format.
+type Doubt struct {
+	ID string `json:"id"`
+	// Earliest is the earliest that the true time can have been when the present guess was made. End is the command's planned end.
+	Earliest time.Time `json:"earliest"`
+	End      time.Time `json:"end"`
+	// Scheduled is set if its start is in doubt too.
+	Scheduled bool `json:"scheduled,omitempty"`
+	// Carried is set if it comes from an earlier guess. Nodes that confirm the present one then say nothing about it.
+	Carried bool `json:"carried,omitempty"`
+}
+
+// allows reports whether a time could be the true one, so long after the guess, and is before the command's end.
+func (d Doubt) allows(at time.Time, sinceGuess time.Duration) bool {
+	return d.Earliest.Add(sinceGuess).Sub(at) <= SkewS*time.Second && at.Before(d.End)
+}
+
+// doubtsAt returns the doubts about commands that could still be running. g may be nil.
+func (g *Guess) doubtsAt(now time.Time) (doubts []Doubt) {
+	if g == nil {
+		return nil
+	}
+	for _, d := range g.Doubts {
+		if d.Earliest.Add(now.Sub(g.At)).Before(d.End) && (d.Carried || !g.Correction.Settled) {
+			doubts = append(doubts, d)
+		}
+	}
+	return doubts
+}
+
+// Correctable reports whether what happens now may yet be dated again. g may be nil.
+func (g *Guess) Correctable(now time.Time) bool { return g.Open(now) || g.doubtsAt(now) != nil }
+
+// revivedBy reports whether a step back of the wall clocks would return time to a command in doubt. A step of under a minute
+// is left to the other rules, since clocks that have drifted for days are put right by that much.
+func (s *State) revivedBy(now, wall time.Time) bool {
+	return now.Sub(wall) > time.Minute &&
+		slices.ContainsFunc(s.Guess.doubtsAt(now), func(d Doubt) bool { return d.allows(wall, now.Sub(s.Guess.At)) })
+}
+
+// doubt returns a new guess's Doubts. If its time is before an end that an earlier guess brought about, it takes that end back.
+func (s *State) doubt(g Guess, e Entry) (doubts []Doubt) {
+	var ended []*Command
+	unstarted := map[string]bool{}
+	for _, d := range s.earlierDoubts(g) {
+		doubts = append(doubts, d)
+		if c := s.findAny(d.ID); c != nil && !c.Open() && d.allows(g.At, 0) {
+			ended, unstarted[c.ID] = append(ended, c), d.Scheduled && c.unstart(g.At)
+		}
+	}
+	s.takeBack(ended, unstarted, e)
+	s.reopen(e)
+	for c := range s.every() {
+		known := slices.ContainsFunc(doubts, func(d Doubt) bool { return d.ID == c.ID })
+		if c.Open() && c.Start.Before(g.At) && g.Floor.Before(g.At) && !known {
+			doubts = append(doubts, Doubt{ID: c.ID, Earliest: g.Floor, End: c.End, Scheduled: c.pending()})
+		}
+	}
+	return doubts
+}
+
+// earlierDoubts carries the last guess's doubts forward to a new one, by the time that is known to have passed between the two.
+func (s *State) earlierDoubts(g Guess) []Doubt {
+	if s.Guess == nil {
+		return nil
+	}
+	passed := max(g.Floor.Sub(s.Guess.At), 0)
+	doubts := s.Guess.doubtsAt(s.Guess.At.Add(passed))
+	for i := range doubts {
+		doubts[i].Earliest, doubts[i].Carried = doubts[i].Earliest.Add(passed), true
+	}
+	return doubts
+}
