@@ -12,7 +12,7 @@ import (
 // archive.
 func storedGroup(state *command.State) raftgroup.Group {
 	return raftgroup.Group{
-		Noun: "ledger", Format: format, EntryFormat: entryFormat,
+		Noun: "ledger", Format: format, EntryFormat: entryFormat, Facts: facts,
 		Check: func(history raftgroup.History) (epoch uint64, err error) {
 			*state = command.State{}
 			err = history(raftgroup.AllEntries, func(_ uint64, snapshot io.Reader) (err error) {

@@ -33,7 +33,7 @@ type stampedEntry struct {
 }
 
 func (n *names) group() Group {
-	return Group{Noun: "ledger", Format: 1, EntryFormat: 1, Machine: n, EntryTime: func(data []byte) time.Time { return decode(data).At }}
+	return Group{Noun: "ledger", Format: 1, EntryFormat: 1, Machine: n, Facts: namesIn, EntryTime: func(data []byte) time.Time { return decode(data).At }}
 }
 
 func decode(data []byte) (entry stampedEntry) {

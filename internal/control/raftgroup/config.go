@@ -57,6 +57,9 @@ type Group struct {
 	// Check reads a directory's history at a start, without touching Machine, and returns an error if the history cannot be
 	// used. The epoch that it returns matters only for data from before 0.5.0: see inheritedGeneration.
 	Check func(History) (epoch uint64, err error)
+	// Facts lists, in words, what a history must agree on with the same history on any other member: see compare.go.
+	// It may be called from several goroutines at once.
+	Facts func(History) ([]string, error)
 	// Scrub verifies files that Machine keeps beside the member's, and makes damaged ones again from the history.
 	// It returns the damage that it mended, and the error that it could not.
 	Scrub func(History) (mended, err error)

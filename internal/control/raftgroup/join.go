@@ -54,6 +54,8 @@ type position struct {
 	Leading bool `json:"leading"`
 	// Lagging names the followers that answer a leader, but lack entries that it has committed.
 	Lagging []string `json:"lagging,omitempty"`
+	// Unheard names the members that it cannot connect to.
+	Unheard []string `json:"unheard,omitempty"`
 	// NextTerm is the last term that it has begun to write.
 	NextTerm uint64 `json:"next_term,omitempty"`
 	// RecordedAt is the time of the last entry in its log that has one.
@@ -199,7 +201,11 @@ func (m *Member) join(ctx context.Context) *joined {
 			logged = err.Error()
 			m.cfg.Log.Warn("cannot join the controllers yet", "reason", err)
 		}
-		if !clock.Wait(ctx, 2*m.RetryPause()) {
+		pause := 2 * m.RetryPause()
+		if _, differs := errors.AsType[differError](err); differs {
+			pause = mendPause // Each try replays the history.
+		}
+		if !clock.Wait(ctx, pause) {
 			return nil
 		}
 	}
@@ -244,6 +250,9 @@ func (m *Member) findFloor(ctx context.Context) (position, error) {
 			heard[name] = vouched
 			floor, err = floorOf(m.cfg, heard)
 		}
+	}
+	if err == nil {
+		err = m.compare(ctx, heard)
 	}
 	if err != nil || floor.Generation != 0 {
 		return floor, err
@@ -301,7 +310,7 @@ func (m *Member) answer(ctx context.Context, asked kind) position {
 	if j != nil {
 		p.raiseTo(*j.guard.floor.Load())
 	}
-	p.Members = m.cfg.Members
+	p.Members, p.Unheard = m.cfg.Members, m.peers.unheard()
 	p.Committed, p.Vouched = committed, m.Vouched()
 	p.Wall = m.cfg.Clock.UTC()
 	if m.cfg.SiteTime != nil {

@@ -136,7 +136,7 @@ func (m *Member) Absent() (names []string, spare int) {
 		present := m.present(lead)
 		names = slices.DeleteFunc(m.cfg.others(), func(name string) bool { return slices.Contains(present, name) })
 	} else {
-		names = slices.DeleteFunc(m.cfg.others(), m.peers.heardLately)
+		names = m.peers.unheard()
 	}
 	if m.Leader() == "" {
 		return names, 0

@@ -4,7 +4,8 @@
 //     others what it may have promised (join.go, guard.go), and only within one history (generation.go).
 //   - The log and snapshots have checksums (logfile.go, snapshots.go), and damage is repaired (damage.go).
 //   - Only one goroutine changes Raft's state (heartbeat.go), and a follower always catches up (catchup.go, storeview.go).
-//   - Elections start promptly (election.go), and a leader with a slow disk hands over (slowdisk.go).
+//   - Elections start promptly (election.go), and a leader hands over if its disk is slow (slowdisk.go) or it cannot be
+//     reached (reach.go).
 package raftgroup
 
 import (
@@ -75,6 +76,7 @@ func Open(cfg Config, group Group) (*Member, error) {
 	m := &Member{cfg: store.cfg, store: store, changed: make(chan struct{}, 1)}
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.peers = newPeers(m.life, m.cfg, m.answer)
+	m.peers.tellFacts = store.tellFacts
 	m.waiting.Store(new(errors.New("asking the other controllers for their positions")))
 	return m, nil
 }
@@ -95,6 +97,7 @@ func (m *Member) Start() {
 			m.running.Go(func() { m.yieldWhenSlow(ctx, j) })
 			m.running.Go(func() { m.watchLeader(ctx, j) })
 			m.running.Go(func() { m.reviewFloor(ctx, j) })
+			m.running.Go(func() { m.yieldWhenUnreachable(ctx, j) })
 			m.followLeadership(ctx, j)
 		}
 	})

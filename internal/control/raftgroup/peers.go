@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,7 @@ const (
 	kindCall
 	kindProbe  // a position, after timing a write
 	kindShared // another group's: see SharePort
+	kindFacts  // see compare.go
 )
 
 // answerTime bounds the wait for a position.
@@ -55,11 +57,12 @@ type greeting struct {
 
 // peers is a member's network. It carries every kind of connection on one port.
 type peers struct {
-	ctx    context.Context
-	cfg    settings
-	answer func(ctx context.Context, asked kind) position
-	calls  *inbox
-	shared atomic.Pointer[inbox]
+	ctx       context.Context
+	cfg       settings
+	answer    func(ctx context.Context, asked kind) position
+	tellFacts func(net.Conn)
+	calls     *inbox
+	shared    atomic.Pointer[inbox]
 	// positions has each member's last answer, as a heard.
 	positions sync.Map
 	// raft is nil until the member has joined, so until then it answers no Raft message.
@@ -103,6 +106,8 @@ func (p *peers) dispatch(conn net.Conn, guest *lobby.Guest) {
 	case hello.Kind == kindRaft && stream != nil && hello.Generation == stream.generation:
 		stream.deliver(conn)
 		return
+	case hello.Kind == kindFacts:
+		p.tellFacts(conn)
 	case hello.Kind == kindPosition || hello.Kind == kindCommit || hello.Kind == kindProbe:
 		_ = conn.SetDeadline(time.Now().Add(hello.Kind.answerTime()))
 		_ = json.NewEncoder(conn).Encode(p.answer(p.ctx, hello.Kind)) // The other end asks again.
@@ -175,6 +180,9 @@ func (p *peers) heardLately(name string) bool {
 	const silence = 2500 * time.Millisecond
 	return time.Since(p.lastPosition(name).askedAt) < silence
 }
+
+// unheard names the other members that have not been heard lately.
+func (p *peers) unheard() []string { return slices.DeleteFunc(p.cfg.others(), p.heardLately) }
 
 // transport starts to accept Raft's connections, from members of one generation only.
 func (p *peers) transport(generation uint64) *raft.NetworkTransport {

@@ -32,6 +32,8 @@ const (
 	keyRecoveredFrom = "EbbgateRecoveredFrom"
 	// keyCopyTo is the index of the floor with which the member joined when its disk was blank.
 	keyCopyTo = "EbbgateCopyTo"
+	// keyCompared is 1 once the member has joined under a release after 0.6.0: see compare.go.
+	keyCompared = "EbbgateCompared"
 	// keyMending is 1 from when damaged files are set aside until the member has caught up.
 	keyMending = "EbbgateMending"
 )
@@ -279,7 +281,7 @@ func (s *store) position() position {
 // Raising the term makes Raft refuse the appends of deposed leaders.
 func (s *store) adopt(floor position, members []string) error {
 	own := s.position()
-	next := change{Values: numbers(map[string]uint64{keyGeneration: floor.Generation, keyTerm: max(own.Term, floor.Term, 1)})}
+	next := change{Values: numbers(map[string]uint64{keyGeneration: floor.Generation, keyTerm: max(own.Term, floor.Term, 1), keyCompared: 1})}
 	next.Values[keyMembers], _ = json.Marshal(members) // Strings always can be.
 	if own.Last.Index == 0 {
 		maps.Copy(next.Values, numbers(map[string]uint64{keyCopyTo: floor.Last.Index}))
