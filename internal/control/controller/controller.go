@@ -20,6 +20,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/dashboard"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // diskProbePeriod is real time, since disks do not follow the site's clock.
@@ -71,6 +72,10 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 		return err
 	}
 	hub := newHub(n, filepath.Join(dataDir, "feed"), nil)
+	hub.Restored = func() (restored bool) {
+		commands.View(func(s *command.State) { restored = s.Restored != "" })
+		return restored
+	}
 	site := newSite(n, hub, commands, settingsOf(n.Config))
 	server := api.New(api.Config{
 		Ledger: commands, Site: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,

@@ -29,6 +29,9 @@ type Hub struct {
 	Enrol func(context.Context, *tls.Conn)
 	// Keys, if set before Serve, takes the connections of routers that ask for keygroup.Protocol.
 	Keys func(context.Context, net.Conn)
+	// Restored, if set before Serve, reports whether this controller's ledger is known to be an old copy. The hub then serves no
+	// plan. The one that it holds may lack a cut, and a node that starts would take it for newer than the gates'.
+	Restored func() bool
 
 	uplink   *uplink
 	batcher  *batcher
@@ -40,6 +43,8 @@ type Hub struct {
 
 	sentBytes atomic.Uint64
 	behind    atomic.Bool
+	// restored is what Restored said at the last beat.
+	restored atomic.Bool
 }
 
 // NewHub returns a hub that relays to and from options.Controllers, if any.
@@ -157,6 +162,7 @@ func (h *Hub) heartbeat(view *View, unheardS float64) []byte {
 // beat sends heartbeats, which let peers tell a hub with no plans from a dead one. Hubs get every beat. Nodes are many,
 // so they get one only when plans are late.
 func (h *Hub) beat() {
+	h.restored.Store(h.Restored != nil && h.Restored())
 	if h.Clock.NowS()-*h.wokeAtS.Load() > 1.25*plan.PeriodS {
 		h.wakePeers()
 	} else {

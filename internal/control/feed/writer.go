@@ -61,7 +61,7 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 		frames, given.handover = p.hub.appendHandover(frames, left), left
 	}
 	switch {
-	case view.whole == nil:
+	case view.whole == nil, p.hub.restored.Load():
 		return frames
 	case p.Role == pki.Gate:
 		return p.catchUpGate(frames, view, given)

@@ -30,7 +30,7 @@ const (
 
 // ClientOptions describe a client.
 type ClientOptions struct {
-	// Addresses are the voting controllers'.
+	// Addresses are the voting controllers'. After Run has begun, only SetAddresses may change them.
 	Addresses []string
 	Dial      func(ctx context.Context, address string) (net.Conn, error)
 	Clock     clock.Clock
@@ -109,16 +109,35 @@ func NewClient(options ClientOptions) *Client { return &Client{ClientOptions: op
 func (c *Client) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, address := range c.Addresses {
-		running.Go(func() { c.keepLink(ctx, address) })
-	}
-	for clock.Wait(ctx, flushPeriod) {
+	stops := map[string]context.CancelFunc{}
+	for more := true; more; more = clock.Wait(ctx, flushPeriod) {
 		now := time.Now()
 		c.mu.Lock()
 		c.waiting = slices.DeleteFunc(c.waiting, func(waiting *call) bool { return waiting.givenUp(now) })
 		c.flush()
+		addresses := c.Addresses
 		c.mu.Unlock()
+		for _, address := range addresses {
+			if stops[address] == nil {
+				life, stop := context.WithCancel(ctx)
+				stops[address] = stop
+				running.Go(func() { c.keepLink(life, address) })
+			}
+		}
+		for address, stop := range stops {
+			if !slices.Contains(addresses, address) {
+				stop()
+				delete(stops, address)
+			}
+		}
 	}
+}
+
+// SetAddresses follows a change of the controllers. Any of them may lead the table, and none passes an operation on.
+func (c *Client) SetAddresses(addresses []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Addresses = addresses
 }
 
 // Do returns the table's answer, or Unknown if ctx ends first. Until then it sends the operation again to each new leader.

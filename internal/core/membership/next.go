@@ -42,7 +42,7 @@ func (t *Tracker) retired(name string) bool {
 // Next returns what should be recorded now. declared has the declarations that the record lacks, and is reordered.
 // The caller sets HoldFor. If the change is not recorded, a later call finds it again.
 func (t *Tracker) Next(nowS float64, declared []Gate) *Change {
-	change := t.next(nowS, declared)
+	change := t.next(nowS, t.admit(declared, takeoverS))
 	weight := 0
 	for i := range change.Join {
 		if weight += 1 + len(change.Join[i].Instances); i > 0 && weight > batchWeight {
@@ -54,17 +54,18 @@ func (t *Tracker) Next(nowS float64, declared []Gate) *Change {
 }
 
 // Open is Next for the first leader of an epoch, which starts from the record that SetRecord gave. Every gate that has declared itself
-// joins in this one change, since a first plan for part of the fleet would take the rest out of service.
+// joins in this one change, since a first plan for part of the fleet would take the rest out of service. None waits to move to
+// another address: after a recovery the record may be far older than what routers hold.
 func (t *Tracker) Open(nowS float64, epoch, numbering uint64, declared []Gate) *Change {
-	change := t.next(nowS, declared)
+	change := t.next(nowS, t.admit(declared, 0))
 	change.Open = new(*t.record)
 	change.Open.Epoch, change.Open.Numbering = epoch, numbering
 	return change
 }
 
-func (t *Tracker) next(nowS float64, declared []Gate) *Change {
+func (t *Tracker) next(nowS float64, admitted Gates) *Change {
 	t.noteHearing(nowS)
-	change := &Change{Join: t.admit(declared)}
+	change := &Change{Join: admitted}
 	joining := make(map[string]bool, len(change.Join))
 	for i := range change.Join {
 		joining[change.Join[i].Name] = true
@@ -96,14 +97,14 @@ func (t *Tracker) next(nowS float64, declared []Gate) *Change {
 }
 
 // admit returns those of some declarations that may enter the record. To move a gate to another address, a process must have held
-// the name for a while: a leader that is new, or has stalled, may just not have heard the one at the old address yet.
-func (t *Tracker) admit(declared []Gate) Gates {
+// the name for heldS: a leader that is new, or has stalled, may just not have heard the one at the old address yet.
+func (t *Tracker) admit(declared []Gate, heldS float64) Gates {
 	admitted := slices.DeleteFunc(declared, func(gate Gate) bool {
 		p, member := t.gate(gate.Name), t.member(gate.Name)
 		if p == nil || p.id != gate.Process || p.about.Stopping || t.retired(gate.Name) {
 			return true
 		}
-		return member != nil && member.Address != gate.Address && p.heldS < takeoverS
+		return member != nil && member.Address != gate.Address && p.heldS < heldS
 	})
 	// Shorter names first puts gate-9 before gate-10, so that slots follow the racks.
 	slices.SortFunc(admitted, func(a, b Gate) int {
