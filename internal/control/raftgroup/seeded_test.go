@@ -6,47 +6,74 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 )
 
-var schedules = flag.Int("schedules", 24, "how many seeds of faults in single messages to run")
+var schedules = flag.Int("schedules", 4, "how many seeds of each weather to run")
+
+// odds are those of a message's being dropped, delayed, or overtaken by one of a later term.
+type odds struct{ drop, delay, overtake float64 }
+
+// weather makes some faults likelier than the seed does. With even odds for all, few elections are contested, and a follower
+// that is stuck is soon freed by the next fault.
+type weather struct {
+	requests, replies map[messageKind]odds
+	failedWrites      float64
+	strikes           []string
+	storms            int
+	span              time.Duration
+}
+
+var weathers = map[string]weather{
+	"anything": {failedWrites: 0.02, strikes: []string{"depose", "depose", "isolate", "snapshot", "fill", "restart"}, storms: 4, span: 5 * time.Second},
+	"elections": {
+		requests: map[messageKind]odds{voteMessage: {delay: 0.4}, preVoteMessage: {}, heartbeatMessage: {}, appendMessage: {delay: 1}},
+		replies: map[messageKind]odds{
+			voteMessage: {overtake: 0.6}, preVoteMessage: {}, heartbeatMessage: {overtake: 0.8}, appendMessage: {overtake: 0.5},
+		},
+		strikes: []string{"nothing"}, storms: 2, span: time.Minute,
+	},
+	"copies": {
+		replies:      map[messageKind]odds{appendMessage: {drop: 0.5}, snapshotMessage: {drop: 0.2}},
+		failedWrites: 0.02, strikes: []string{"outrun"}, storms: 10, span: time.Second,
+	},
+	"bad disks": {failedWrites: 0.15, strikes: []string{"depose", "depose", "snapshot"}, storms: 10, span: 2 * time.Second},
+}
 
 // The seed fixes how likely each fault is, and the dice. It does not fix Raft's own timers.
 func TestFaultsInSingleMessagesAndWrites(t *testing.T) {
-	for seed := range *schedules {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			withCluster(t, []int{3, 3, 3, 5}[seed%4], func(t *testing.T, c *cluster) {
-				s := newStorm(c, uint64(seed))
-				c.StartAll()
-				s.rage(20 * time.Second)
-
-				time.Sleep(12 * time.Second) // After failures, Raft waits for up to 10.24 s.
-				leader := c.Leader(c.Names...)
-				c.submit(leader, "last")
-				time.Sleep(2 * time.Second)
-				for term, leaders := range s.leadersByTerm() {
-					assert.Len(t, leaders, 1, "leaders of term %d", term)
-				}
-				require.Subset(t, c.ids(leader), s.acknowledged, "an acknowledged entry is lost")
-				c.requireCaughtUp(leader)
+	for name, weather := range weathers {
+		for seed := range *schedules {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				withCluster(t, []int{3, 3, 3, 5}[seed%4], func(_ *testing.T, c *cluster) {
+					s := newStorm(c, weather, uint64(seed))
+					c.StartAll()
+					for range weather.storms {
+						s.rage()
+						s.check()
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
 // storm delays, drops and reorders messages, fails writes, takes snapshots and restarts members, while entries are proposed.
 type storm struct {
 	*cluster
+	weather
 	// odds is by kind, for requests and then for replies.
-	odds [2 * messageKinds]struct{ drop, delay, overtake float64 }
+	odds     [2 * messageKinds]odds
+	proposed atomic.Int64
 
 	mu           sync.Mutex
 	dice         *rand.Rand
@@ -56,15 +83,19 @@ type storm struct {
 	acknowledged []string
 }
 
-func newStorm(c *cluster, seed uint64) *storm {
-	s := &storm{cluster: c, dice: rand.New(rand.NewPCG(seed, 1)), leaders: map[uint64]map[string]bool{}, latestTerms: map[string]uint64{}}
+func newStorm(c *cluster, w weather, seed uint64) *storm {
+	s := &storm{cluster: c, weather: w, dice: rand.New(rand.NewPCG(seed, 1)), leaders: map[uint64]map[string]bool{}, latestTerms: map[string]uint64{}}
 	for i := range s.odds {
-		s.odds[i].drop, s.odds[i].delay, s.odds[i].overtake = pick(s, 0, 0.02, 0.2), pick(s, 0, 0.1, 0.6), pick(s, 0, 0.01)
+		s.odds[i] = odds{pick(s, 0, 0.02, 0.2), pick(s, 0, 0.1, 0.6), pick(s, 0, 0.01)}
 	}
-	// Votes are few, so their faults must be likelier.
-	s.odds[voteMessage].drop, s.odds[messageKinds+voteMessage].overtake = pick(s, 0.3, 0.6), pick(s, 0.5, 0.7)
+	for kind, odds := range w.requests {
+		s.odds[kind] = odds
+	}
+	for kind, odds := range w.replies {
+		s.odds[messageKinds+kind] = odds
+	}
 	c.writeFault = func() error {
-		if s.happens(0.02) {
+		if s.happens(w.failedWrites) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -91,9 +122,23 @@ func (s *storm) locked(do func()) {
 	do()
 }
 
-func (s *storm) leadersByTerm() (leaders map[uint64]map[string]bool) {
-	s.locked(func() { leaders, s.leaders = s.leaders, map[uint64]map[string]bool{} })
-	return leaders
+// check requires one leader in each term, no acknowledged entry lost, and that every member catches up.
+func (s *storm) check() {
+	s.locked(func() {
+		for term, leaders := range s.leaders {
+			require.Len(s.T, leaders, 1, "leaders of term %d", term)
+		}
+	})
+	time.Sleep(2 * time.Second) // Messages that were held back arrive.
+	leader := s.Leader(s.Names...)
+	s.submit(leader, fmt.Sprint(s.proposed.Add(1)))
+	behind := func(name string) bool { return len(s.ids(name)) != len(s.ids(leader)) || s.Member(name).Unfit() != nil }
+	const longest = 15 * time.Second // After failures, Raft waits for up to 10.24 s.
+	for began := time.Now(); time.Since(began) < longest && slices.ContainsFunc(s.Names, behind); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.Empty(s.T, without(s.acknowledged, s.ids(leader)), "acknowledged entries are lost")
+	s.requireCaughtUp(leader)
 }
 
 func (s *storm) fate(m message) bool {
@@ -108,6 +153,9 @@ func (s *storm) fate(m message) bool {
 			}
 			s.leaders[m.Term][m.asker] = true
 		})
+	}
+	if m.kind == snapshotMessage {
+		time.Sleep(100 * time.Millisecond) // Otherwise a follower that is stuck would get thousands before the test failed.
 	}
 	switch {
 	case s.happens(odds.overtake):
@@ -131,8 +179,8 @@ func (s *storm) awaitLaterTerm(m message) {
 	}
 }
 
-func (s *storm) rage(span time.Duration) {
-	ctx, cancel := context.WithTimeout(s.T.Context(), span)
+func (s *storm) rage() {
+	ctx, cancel := context.WithTimeout(s.T.Context(), s.span)
 	defer cancel()
 	s.locked(func() { s.raging = true })
 	var proposers sync.WaitGroup
@@ -150,22 +198,25 @@ func (s *storm) rage(span time.Duration) {
 
 func (s *storm) strike(ctx context.Context, name string) {
 	s.Heal()
-	switch pick(s, "depose", "depose", "depose", "snapshot", "snapshot", "fill", "free", "restart") {
+	switch pick(s, s.strikes...) {
 	case "depose":
 		for _, name := range s.Names {
 			if _, leading := s.Member(name).Leading(); leading {
 				s.Cut(name, s.Except(name)...)
 			}
 		}
+	case "isolate":
+		s.Cut(name, s.Except(name)...)
 	case "snapshot":
-		for _, name := range s.Except(name) {
-			_ = s.Member(name).Snapshot(ctx, pick[uint64](s, 0, 2, 100)) // Its write may fail.
-		}
+		s.snapshotOn(ctx, s.Except(name))
+	case "outrun":
+		s.Cut(name, s.Except(name)...)
+		time.Sleep(300 * time.Millisecond)
+		s.snapshotOn(ctx, s.Except(name))
+		s.Heal()
 	case "fill":
 		s.FullDisks.Clear()
 		s.FullDisks.Store(name, true)
-	case "free":
-		s.FullDisks.Clear()
 	case "restart":
 		s.FullDisks.Clear()
 		s.Crash(name)
@@ -173,11 +224,17 @@ func (s *storm) strike(ctx context.Context, name string) {
 	}
 }
 
+func (s *storm) snapshotOn(ctx context.Context, names []string) {
+	for _, name := range names {
+		_ = s.Member(name).Snapshot(ctx, pick[uint64](s, 0, 0, 2, 100)) // Its write may fail.
+	}
+}
+
 func (s *storm) propose(ctx context.Context, on string) {
 	var pending sync.WaitGroup
 	defer pending.Wait()
-	for i := 0; clock.Wait(ctx, 40*time.Millisecond); i++ {
-		m, name := s.Member(on), fmt.Sprint(on, "-", i)
+	for clock.Wait(ctx, 40*time.Millisecond) {
+		m, name := s.Member(on), fmt.Sprint(s.proposed.Add(1))
 		if m == nil || m.joined.Load() == nil {
 			continue
 		}
