@@ -117,6 +117,9 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ $name }}
+  {{- with .digest }}
+  annotations: {ebbgate/pods: {{ quote . }}}
+  {{- end }}
 spec:
   serviceName: {{ $name }}
   replicas: {{ if .own.stopped }}0{{ else }}{{ .replicas }}{{ end }}

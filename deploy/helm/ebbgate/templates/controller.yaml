@@ -4,7 +4,9 @@
 {{- if (.Values.peers).enabled }}
 {{- $args = concat $args (list "--peer-listen" ":7403") }}
 {{- end }}
-{{- include "ebbgate.statefulSet" (set $node "args" $args) }}
+{{- $pods := (include "ebbgate.statefulSet" (set $node "args" $args) | fromYaml).spec.template }}
+{{- include "ebbgate.keepQuorum" (set $node "digest" (toJson $pods | sha256sum)) }}
+{{- include "ebbgate.statefulSet" $node }}
 ---
 {{ include "ebbgate.disruptionBudget" $node }}
 ---
