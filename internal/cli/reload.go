@@ -5,15 +5,17 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/control/keygroup"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
 
-func reloadRouter(n *node.Node, rt *router.Router) func(context.Context) {
+func reloadRouter(n *node.Node, rt *router.Router, table *keygroup.Client) func(context.Context) {
 	return func(ctx context.Context) {
 		n.WatchConfig(ctx, node.Reloader{
 			Apply: func(next *config.Config) error {
 				rt.SetClasses(next.ClassTable())
+				table.SetAddresses(n.FeedsOr(next.VoterFeeds()))
 				return nil
 			},
 			Fixed: func(c *config.Config) config.Config {

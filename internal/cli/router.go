@@ -139,6 +139,6 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 		if controllers.StateDir, err = routerDataDir(flags.dataDir, n.Identity); err != nil {
 			n.Log.Info("the router has nowhere to keep its plan, so after a restart it will need a running controller", "reason", err)
 		}
-		return serveUntilDrained(ctx, n, run, append(helpers, controllers.Run, reloadRouter(n, rt))...)
+		return serveUntilDrained(ctx, n, run, append(helpers, controllers.Run, reloadRouter(n, rt, table))...)
 	})
 }

@@ -134,22 +134,7 @@ func (h *holder) Problems() []string {
 	return nil
 }
 
-func (h *holder) loadRoster() {
-	h.load(rosterFile, func(data []byte) error {
-		roster, err := unpackRoster(data)
-		if err != nil {
-			return err
-		}
-		h.change(func(view *View) bool {
-			if view.roster != nil {
-				return false
-			}
-			view.setRoster(roster)
-			return true
-		})
-		return nil
-	})
-}
+func (h *holder) loadRoster() { h.load(rosterFile, h.takeFirstRoster) }
 
 // saveRosters saves each new roster in the background, so that no plan waits for the disk.
 func (h *holder) saveRosters(ctx context.Context) {

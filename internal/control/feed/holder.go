@@ -93,6 +93,8 @@ func (h *holder) take(k kind, payload []byte, ahead *preamble) (err error) {
 		return h.takePlan(payload, ahead)
 	case kindRoster:
 		ahead.roster, err = h.Shared.unpackRoster(payload)
+	case kindFirstRoster:
+		return h.takeFirstRoster(payload)
 	case kindLoads:
 		ahead.loads, err = patched(ahead.loads, payload)
 		ahead.freshLoads = true
@@ -109,6 +111,19 @@ func (h *holder) take(k kind, payload []byte, ahead *preamble) (err error) {
 		ahead.seat = &seat
 	default: // a frame from a later release
 	}
+	return err
+}
+
+// takeFirstRoster takes a roster that no plan vouches for, unless one is held already.
+func (h *holder) takeFirstRoster(packed []byte) error {
+	roster, err := unpackRoster(packed)
+	h.change(func(view *View) bool {
+		if err != nil || view.roster != nil {
+			return false
+		}
+		view.setRoster(roster)
+		return true
+	})
 	return err
 }
 

@@ -23,5 +23,6 @@ func TestARestoredControllerGivesANewRouterNoPlan(t *testing.T) {
 
 	router, _ := s.router(s.options(pki.Router, "new", hub))
 	s.eventually("the router has reported a few times", func() bool { return leader.heard("new") > 3 })
+	s.eventually("it knows which gates to ask", func() bool { return router.View().Roster != nil })
 	assert.Nil(t, router.View().Held.Plan)
 }

@@ -46,6 +46,7 @@ const (
 	kindExcerpt                       // down to a gate: a plan.Excerpt, in place of the detail
 	kindWant                          // up from a gate: it wants whole plans for a while
 	kindPiece                         // between neighbours: a piece of a tunnel
+	kindFirstRoster                   // down to a router, with no plan: a packed roster, by which one that has none can ask gates for theirs
 )
 
 const frameHeaderBytes = 5

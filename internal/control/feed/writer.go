@@ -29,6 +29,8 @@ type sent struct {
 	seat        *plan.Seat
 	kinds       *packedKinds
 	handover    *handover
+	// toldRoster is set once a router has had a kindFirstRoster.
+	toldRoster bool
 	// These are for a gate. commands is the Digest of its last whole plan. turn grows with each plan, and at 1 the gate gets
 	// a whole one.
 	commands uint64
@@ -61,7 +63,12 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 		frames, given.handover = p.hub.appendHandover(frames, left), left
 	}
 	switch {
-	case view.whole == nil, p.hub.restored.Load():
+	case p.hub.restored.Load():
+		if p.Role == pki.Router && view.roster != nil && !given.toldRoster {
+			frames, given.toldRoster = appendFrame(frames, kindFirstRoster, view.roster.bytes), true
+		}
+		return frames
+	case view.whole == nil:
 		return frames
 	case p.Role == pki.Gate:
 		return p.catchUpGate(frames, view, given)
