@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,11 +18,11 @@ import (
 // kubernetesWith answers what Helm asks in a dry run. It has one object: the controllers' StatefulSet.
 func kubernetesWith(statefulSet string) http.Handler {
 	resources := func(version string, kinds ...string) string {
-		list := ""
+		var list []string
 		for i := 0; i < len(kinds); i += 2 {
-			list += fmt.Sprintf(`,{"kind": %q, "name": %q, "namespaced": true, "verbs": ["get", "list"]}`, kinds[i], kinds[i+1])
+			list = append(list, fmt.Sprintf(`{"kind": %q, "name": %q, "namespaced": true, "verbs": ["get", "list"]}`, kinds[i], kinds[i+1]))
 		}
-		return fmt.Sprintf(`{"kind": "APIResourceList", "groupVersion": %q, "resources": [%s]}`, version, list[1:])
+		return fmt.Sprintf(`{"kind": "APIResourceList", "groupVersion": %q, "resources": [%s]}`, version, strings.Join(list, ","))
 	}
 	replies := map[string]string{
 		"/version": `{"major": "1", "minor": "34", "gitVersion": "v1.34.0"}`,
@@ -30,7 +31,7 @@ func kubernetesWith(statefulSet string) http.Handler {
 
 		"/apis/apps/v1/namespaces/default/statefulsets/ebbgate-controller": statefulSet,
 	}
-	groups := ""
+	var groups []string
 	for version, kinds := range map[string][]string{
 		"apps/v1":                      {"StatefulSet", "statefulsets", "Deployment", "deployments"},
 		"batch/v1":                     {"Job", "jobs"},
@@ -40,9 +41,10 @@ func kubernetesWith(statefulSet string) http.Handler {
 		"rbac.authorization.k8s.io/v1": {"Role", "roles", "RoleBinding", "rolebindings", "ClusterRole", "clusterroles", "ClusterRoleBinding", "clusterrolebindings"},
 	} {
 		replies["/apis/"+version] = resources(version, kinds...)
-		groups += fmt.Sprintf(`,{"name": %q, "versions": [{"groupVersion": %q, "version": %q}]}`, filepath.Dir(version), version, filepath.Base(version))
+		groups = append(groups,
+			fmt.Sprintf(`{"name": %q, "versions": [{"groupVersion": %q, "version": %q}]}`, filepath.Dir(version), version, filepath.Base(version)))
 	}
-	replies["/apis"] = `{"kind": "APIGroupList", "groups": [` + groups[1:] + `]}`
+	replies["/apis"] = `{"kind": "APIGroupList", "groups": [` + strings.Join(groups, ",") + `]}`
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if reply, found := replies[r.URL.Path]; found {
 			w.Header().Set("Content-Type", "application/json")

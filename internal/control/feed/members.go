@@ -168,6 +168,14 @@ func (m *members) nextChange() (change *membership.Change) {
 	m.track(func(t *membership.Tracker, nowS float64) {
 		t.SetRecord(inherited)
 		change = t.Open(nowS, epoch, numbering, gates)
+		if record != nil && !t.Located(nowS, change) {
+			change = &membership.Change{}
+			for _, gate := range waiting {
+				if _, newer := m.waiting[gate.Boot]; !newer {
+					m.waiting[gate.Boot] = gate
+				}
+			}
+		}
 	})
 	return change
 }

@@ -63,13 +63,28 @@ func (t *Tracker) Open(nowS float64, epoch, numbering uint64, declared []Gate) *
 	return change
 }
 
+// Located reports whether a change from Open has every gate at the address from which it reports, or the gates have had time
+// to find this leader. Until then a recovered record may have addresses that gates have long left.
+func (t *Tracker) Located(nowS float64, change *Change) bool {
+	joining := change.joining()
+	return nowS-t.sinceS >= LiveS || !slices.ContainsFunc(t.record.Gates, func(member Gate) bool {
+		p := t.gate(member.Name)
+		return !joining[member.Name] && (p == nil || p.address != member.Address)
+	})
+}
+
+func (c *Change) joining() map[string]bool {
+	names := make(map[string]bool, len(c.Join))
+	for i := range c.Join {
+		names[c.Join[i].Name] = true
+	}
+	return names
+}
+
 func (t *Tracker) next(nowS float64, admitted Gates) *Change {
 	t.noteHearing(nowS)
 	change := &Change{Join: admitted}
-	joining := make(map[string]bool, len(change.Join))
-	for i := range change.Join {
-		joining[change.Join[i].Name] = true
-	}
+	joining := change.joining()
 	for i := range t.record.Gates {
 		member := &t.record.Gates[i]
 		switch p := t.gate(member.Name); {
