@@ -14,7 +14,7 @@
 | **Compare what operators did, at the last entry that both have** | Chosen. It covers commands, their ends, cordons and retirements, and the difference can be told to a person |
 
 Only the last was built. A controller compares once, before it first joins with data of 0.6.0 or earlier. All controllers restart for that upgrade, so the files are mostly at rest. One that finds a difference stays out, and lists it in `/readyz` and its log.
-The ledgers of 0.1.0 to 0.6.0 in the test data raise no alarm.
+The ledgers of 0.1.0 to 0.6.0 in the test data raise no alarm. Three controllers of the released 0.6.0 were made to differ by a late vote, and then upgraded. Each named the command that only one had.
 
 ## What it cannot see
 

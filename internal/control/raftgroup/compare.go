@@ -118,7 +118,7 @@ func (m *Member) compare(ctx context.Context, heard map[string]position) error {
 			return fmt.Errorf("waiting to compare its %s with that of %s: %w", m.cfg.Noun, name, err)
 		}
 		if extra, missing := without(ours, theirs.Facts), without(theirs.Facts, ours); len(extra)+len(missing) > 0 {
-			return differError(fmt.Sprintf("an earlier release left this controller and %s with different %ss. Only %s has %s. Only %s has %s. "+
+			return differError(fmt.Sprintf("an earlier release left this controller and %s with different %ss. Only on %s: %s. Only on %s: %s. "+
 				"Run `ebbgate recover` on the one to keep, and then repeat what it lacks",
 				name, m.cfg.Noun, m.cfg.Name, listed(extra), name, listed(missing)))
 		}
@@ -143,7 +143,7 @@ func listed(facts []string) string {
 	const most = 20
 	switch {
 	case len(facts) == 0:
-		return "nothing more"
+		return "nothing"
 	case len(facts) > most:
 		return fmt.Sprintf("%s; and %d more", strings.Join(facts[:most], "; "), len(facts)-most)
 	}

@@ -58,8 +58,8 @@ func TestOldHistoriesThatDifferWaitForAPerson(t *testing.T) {
 
 				c.Start(c.Names...)
 				assert.Empty(t, c.LeaderWithin(3*time.Second, c.Names...))
-				assert.ErrorContains(t, c.Member("c0").Ready(), "Only c0 has rival. Only c1 has peak.")
-				assert.ErrorContains(t, c.Member("c2").Ready(), "Only c2 has peak. Only c0 has rival.")
+				assert.ErrorContains(t, c.Member("c0").Ready(), "Only on c0: rival. Only on c1: peak.")
+				assert.ErrorContains(t, c.Member("c2").Ready(), "Only on c2: peak. Only on c0: rival.")
 
 				c.Crash(c.Names...)
 				_, err := c.recover(c.config("c0"))
