@@ -141,7 +141,7 @@ The changes were not measured apart. On seed 33 of the last, one answer at a rec
 
 ## Brief requests that come back in a cut
 
-This is X6310. Figures are from virtual time on simulated accelerators, for `fleet/site/save` alone at 0.3 of its size, asked at 150 s for its whole offer.
+This is X6310, which has [since been fixed](bugs/OV3-saving-sites-cut-collapses.md). Figures are from virtual time on simulated accelerators, for `fleet/site/save` alone at 0.3 of its size, asked at 150 s for its whole offer.
 
 We had guessed that waiting work was let in at once. A trace of the plans showed the Wait lever at 1 throughout, and no jump in the instances allocated. The cause is in `layOut`:
 

@@ -95,6 +95,9 @@ func (u Uses) atMost(other Uses) Uses {
 	return u
 }
 
+// movesNothing reports whether no work goes to another area or pool.
+func (u Uses) movesNothing() bool { return u[Away] == 0 && u[Downgrade] == 0 }
+
 // follow is the use that comes after the last plan's. A lever is pulled at once, and let go slowly.
 func (a *Allocator) follow(last, needed Uses) Uses {
 	for id, l := range a.levers {
@@ -124,6 +127,11 @@ func (a *Allocator) mildest(enough func(option) bool) Uses {
 // holds reports whether an option keeps power under a level through a hold, with room left for steering.
 func (o option) holds(levelKW float64) bool {
 	return o.worstHeld().Above(forecast.HoldDeviations) <= levelKW
+}
+
+// holdsByWaiting is holds for an option that only makes work wait, which needs less room for steering.
+func (o option) holdsByWaiting(levelKW float64) bool {
+	return o.worstHeld().Above(waitDeviations) <= levelKW
 }
 
 // worstHeld is power at the worse end of the shortest hold.

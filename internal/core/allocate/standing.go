@@ -61,9 +61,9 @@ func (a *Allocator) keepStanding() forecast.Allocation {
 	s.LacksRoom = lacksRoom
 	a.endBriefDowngrade(needed)
 	s.Uses = a.follow(s.Uses, needed).atLeast(a.aheadUses())
-	// Waiting needs less room for steering than other levers. It also takes up the power that Downgrade leaves while that lets go.
-	if s.Uses[Wait] > 0 && needed[Downgrade] == 0 && needed[Away] == 0 {
-		s.Uses = a.leastWait(Uses{}, s.Uses, func(o option) bool { return o.worstHeld().Above(waitDeviations) <= targetKW && leavesRoom(o) })
+	// Work that waits takes up the power that Downgrade leaves while that lets go.
+	if s.Uses[Wait] > 0 && needed.movesNothing() {
+		s.Uses = a.leastWait(Uses{}, s.Uses, func(o option) bool { return o.holdsByWaiting(targetKW) && leavesRoom(o) })
 	}
 	a.fewest = f.Fewest(a.moves(s.Uses), 0)
 

@@ -16,6 +16,8 @@ const (
 // keeps as many busy as will draw the target a short horizon ahead, which at first is as few as latency allows.
 type Steering struct {
 	CommandID string
+	// InForce is set until the command ends and its release begins.
+	InForce bool
 	// Arrived is set once power has come down to the target.
 	Arrived bool
 	// Uses is how far the levers are pulled.
@@ -44,7 +46,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	if f.NowS >= order.EndS && s.ReleaseFromKW == 0 {
 		s.ReleaseFromKW, s.ReleasedShare = f.Site.NowKW, (f.NowS-order.EndS)/order.ReleaseS
 	}
-	s.Trim = plan.Trim{}
+	s.Trim, s.InForce = plan.Trim{}, f.NowS < order.EndS
 	targetKW := a.TargetKW(f.NowS, order)
 	s.Arrived = s.Arrived || f.Site.KW <= targetKW
 	if f.WatchedS < warmS && f.NowS-order.StartS > warmS { // a leader with no memory leaves a cut as it finds it
@@ -52,7 +54,11 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 		a.fewest.Unsteered = true
 		return a.fewest
 	}
-	s.Uses = a.follow(s.Uses, a.neededFor(order, targetKW).atLeast(a.Standing.Uses))
+	needed := a.neededFor(order, targetKW)
+	if s.Arrived && s.InForce && needed[Wait] > 0 && needed.movesNothing() {
+		needed = a.leastWait(Uses{}, needed, func(o option) bool { return o.holdsByWaiting(targetKW) })
+	}
+	s.Uses = a.follow(s.Uses, needed.atLeast(a.Standing.Uses))
 	if f.NowS >= order.EndS { // contexts come home all through the ramp, so that reading them again causes no rebound
 		s.Uses[AwayContexts] = max(min(s.Uses[AwayContexts], 1-(f.NowS-order.EndS)/order.ReleaseS), a.Standing.Uses[AwayContexts])
 	}

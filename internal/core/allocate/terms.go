@@ -65,7 +65,8 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		s.terms.CohortS, s.terms.StallFromS, heavyS = 0, math.MaxFloat32, openS
 	}
 	a.sample.price(p, a.chosen.Moves, &s.terms)
-	if a.Save && s.uncut == 1 && a.Readiness.Ease > 0 {
+	// Brief requests wake closed instances. A saving pool can have as many busy in its deepest cut as in none, so uncut cannot tell of a command.
+	if a.Save && s.uncut == 1 && a.Readiness.Ease > 0 && !a.Steering.InForce {
 		var share float64
 		s.brief, share = a.sample.chooseBrief(p, l, s.busy)
 		slowedS := min((1+min(share, mostQuickSlowing))*allowed.MedianS, heavyPace*p.PerTokenS)

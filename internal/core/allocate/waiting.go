@@ -15,7 +15,7 @@ import (
 const (
 	// A backlog gets spareUse of the power that a limit has to spare, so that it does not make the lever hold back arrivals.
 	spareUse = 0.8
-	// Waiting acts within a second, and a standing limit's target has a margin already, so it keeps only waitDeviations for steering.
+	// Waiting acts within a second, and every target has a margin already, so it keeps only waitDeviations for steering.
 	waitDeviations = 1
 	// Arrivals that can wait surge if they are over surgeFactor times their recent mean.
 	surgeFactor = 2
