@@ -8,7 +8,8 @@ import "net/http"
 func PollingTransport() *http.Transport {
 	defaults := http.DefaultTransport.(*http.Transport)
 	transport := &http.Transport{
-		DialContext: defaults.DialContext, IdleConnTimeout: defaults.IdleConnTimeout, TLSHandshakeTimeout: defaults.TLSHandshakeTimeout, Protocols: &http.Protocols{},
+		DialContext:     DialFunc(defaults.DialContext).unlessReplaced,
+		IdleConnTimeout: defaults.IdleConnTimeout, TLSHandshakeTimeout: defaults.TLSHandshakeTimeout, Protocols: &http.Protocols{},
 	}
 	transport.Protocols.SetHTTP1(true)
 	return transport

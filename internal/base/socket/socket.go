@@ -48,6 +48,24 @@ func (l Listener) Accept() (net.Conn, error) {
 
 // Dial opens a Quick connection. It fits http.Transport's DialContext.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := DialFunc(new(net.Dialer).DialContext).unlessReplaced(ctx, network, address)
 	return Quick(conn), err
+}
+
+// DialFunc opens a connection.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+type dialKey struct{}
+
+// WithDial makes Dial and PollingTransport open their connections with dial. Tests in virtual time need it, since that time cannot
+// pass while a real socket is being read.
+func WithDial(ctx context.Context, dial DialFunc) context.Context {
+	return context.WithValue(ctx, dialKey{}, dial)
+}
+
+func (dial DialFunc) unlessReplaced(ctx context.Context, network, address string) (net.Conn, error) {
+	if other, replaced := ctx.Value(dialKey{}).(DialFunc); replaced {
+		dial = other
+	}
+	return dial(ctx, network, address)
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -16,9 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/machine"
-	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 	"github.com/ebbgate/ebbgate/profiles"
 )
@@ -83,36 +80,11 @@ func TestFitRefusesTheWrongAccelerators(t *testing.T) {
 	assert.ErrorContains(t, err, "--gpus")
 }
 
-// simulated serves one large engine that runs 6 requests at once.
-func simulated(t *testing.T, absentPaths ...string) (options Options, url string) {
-	engines := physics.Variant{LingerW: 100, LingerS: 10}.Of(physics.Larkspur())
-	engines[larkspur.Large].MaxRunning, engines[larkspur.Large].ContextTokens = 6, 16384
-	siteClock := clock.New(8)
-	m, err := machine.New(machine.Config{Clock: siteClock, Instances: [2][]int{{0}}, Physics: engines, PrefixCache: true})
-	require.NoError(t, err)
-	go m.Run(t.Context())
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if slices.ContainsFunc(absentPaths, func(path string) bool { return strings.HasSuffix(r.URL.Path, path) }) {
-			http.NotFound(w, r)
-			return
-		}
-		m.ServeHTTP(w, r)
-	}))
-	t.Cleanup(server.Close)
-	url = machine.InstanceURL(server.URL, larkspur.Large, 0)
-	engine, err := upstream.New(url, "")
-	require.NoError(t, err)
-	return Options{Engine: engine, PowerURL: server.URL + "/metrics", GPUs: []int{0, 1, 2, 3}, Clock: siteClock, Settings: Settings{MaxRunning: 512}}, url
-}
-
-// The tolerances hold the instance's own error, its sensor's, and a busy test machine's.
+// The tolerances hold the instance's own error and its sensor's.
 func TestSweepOfASimulatedEngine(t *testing.T) {
 	t.Parallel()
-	options, _ := simulated(t)
 	var left int
-	options.Progress = func(done, total int, _ string) { left = total - done }
-	result, err := Run(t.Context(), options)
-	require.NoError(t, err)
+	result := swept(t, func(o *Options) { o.Progress = func(done, total int, _ string) { left = total - done } })
 	got := result.Profile
 	assert.Equal(t, 1, left)
 	assert.False(t, got.NoPrefixCache)
@@ -126,11 +98,8 @@ func TestSweepOfASimulatedEngine(t *testing.T) {
 
 func TestSweepOfAnEngineThatOnlyEmbeds(t *testing.T) {
 	t.Parallel()
-	options, _ := simulated(t, "/completions")
 	var left int
-	options.Progress = func(done, total int, _ string) { left = total - done }
-	result, err := Run(t.Context(), options)
-	require.NoError(t, err)
+	result := swept(t, func(o *Options) { o.Progress = func(done, total int, _ string) { left = total - done } }, "/completions")
 	got := result.Profile
 	assert.Equal(t, 1, left)
 	const tokens = 8192
@@ -141,10 +110,7 @@ func TestSweepOfAnEngineThatOnlyEmbeds(t *testing.T) {
 
 func TestAnEngineWithNoExporterIsMeasuredForSpeed(t *testing.T) {
 	t.Parallel()
-	options, _ := simulated(t)
-	options.PowerURL, options.GPUs = "", nil
-	result, err := Run(t.Context(), options)
-	require.NoError(t, err)
+	result := swept(t, func(o *Options) { o.PowerURL, o.GPUs = "", nil })
 	got := result.Profile
 	assert.InEpsilon(t, large.DecodeS(3), got.DecodeS(3), 0.15)
 	assert.Equal(t, []float64{got.IdleW, got.IdleW}, []float64{got.DecodeW(6), got.PrefillW}, "no cut can come of power that nobody knows")
@@ -155,7 +121,7 @@ func TestAnEngineWithNoExporterIsMeasuredForSpeed(t *testing.T) {
 	assert.NotContains(t, shown.String(), "WATTS")
 
 	limits, samples := exactSweep()
-	result, err = fit(limits, samples, &StatedPower{IdleW: 50, BusyW: 200})
+	result, err := fit(limits, samples, &StatedPower{IdleW: 50, BusyW: 200})
 	require.NoError(t, err)
 	assert.Equal(t, []float64{50, 200, 200}, []float64{result.Profile.IdleW, result.Profile.DecodeW(6), result.Profile.PrefillW})
 }
@@ -181,7 +147,10 @@ func TestSweepNamesWhatIsWrong(t *testing.T) {
 			t.Cleanup(func() { response.Body.Close() })
 		},
 	} {
-		options, url := simulated(t)
+		siteClock := clock.New(clockScale)
+		server := httptest.NewServer(simulated(t, siteClock))
+		t.Cleanup(server.Close)
+		options, url := optionsFor(t, siteClock, server.URL)
 		spoil(&options, url)
 		_, err := Run(t.Context(), options)
 		assert.ErrorContains(t, err, want)
