@@ -198,7 +198,7 @@ func TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop(t *test
 
 // On a large site the table opens long before the last gate has been upgraded.
 func TestAnswersPassBetweenGatesOfTheLastReleaseAndThisOne(t *testing.T) {
-	program, upgrade := mixedReleases(t)
+	program, upgrade := mixedReleases(t, "EBBGATE_PREVIOUS_RELEASE")
 	upgrade("controller")
 	upgrade("router")
 	cluster := startCluster(t, func(o *local.Options) {

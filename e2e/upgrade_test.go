@@ -18,13 +18,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
-const previousVariable = "EBBGATE_PREVIOUS_RELEASE"
-
-// mixedReleases returns a program that runs the previous release for each role, until upgrade is called for it.
-func mixedReleases(t *testing.T) (program string, upgrade func(role string)) {
-	previous := os.Getenv(previousVariable)
+// mixedReleases returns a program that runs an earlier release for each role, until upgrade is called for it.
+// variable names that release's binary.
+func mixedReleases(t *testing.T, variable string) (program string, upgrade func(role string)) {
+	previous := os.Getenv(variable)
 	if previous == "" {
-		t.Skip(previousVariable + " must name the binary of 0.5.0")
+		t.Skip(variable + " must name an earlier release's binary, as in .ci/run")
 	}
 	self, err := os.Executable()
 	require.NoError(t, err)
@@ -41,18 +40,29 @@ func mixedReleases(t *testing.T) (program string, upgrade func(role string)) {
 	return program, func(role string) { link(self, role) }
 }
 
-func TestASiteRollsFromTheLastReleaseUnderLoadInACut(t *testing.T) {
-	const scale, machines, cutKW = 2, 6, 8.0
-	program, upgrade := mixedReleases(t)
+// rolledCutKW is the cut that stands through an upgrade.
+const rolledCutKW = 8.0
+
+// rolled is a site under load whose nodes have all just been upgraded.
+type rolled struct {
+	load             *steadyLoad
+	calledS, rolledS float64
+	// rolledAt is when the upgrade began, and routersAt when the last router had been replaced.
+	rolledAt, routersAt time.Time
+}
+
+// rollInACut upgrades a site, role by role, once it has run for settleS and then held a cut for a while.
+func rollInACut(t *testing.T, variable string, settleS float64) rolled {
+	const scale, machines = 2, 6
+	program, upgrade := mixedReleases(t, variable)
 	cluster := startCluster(t, func(o *local.Options) {
 		o.Binary, o.ClockScale = program, scale
 		o.Fleet = scenario.Fleet{Large: 4 * machines, Machines: machines, Routers: 2, Controllers: 3}
 	})
 	load := startSteadyLoad(t, cluster, scale, 8)
-	// Under a later roster, routers of 0.5.0 take gates that started within 2 minutes to have lost their keys, and end no caller's key.
-	load.wait(110)
+	load.wait(settleS)
 	calledS := load.clock.NowS()
-	_, err := operatorOf(cluster, cluster.Controllers...).Curtail(t.Context(), commands.Request{ID: "cut", CutKW: new(cutKW), ForS: 3600})
+	_, err := operatorOf(cluster, cluster.Controllers...).Curtail(t.Context(), commands.Request{ID: "cut", CutKW: new(rolledCutKW), ForS: 3600})
 	require.NoError(t, err)
 	load.wait(20)
 
@@ -80,13 +90,32 @@ func TestASiteRollsFromTheLastReleaseUnderLoadInACut(t *testing.T) {
 	roll("controller", cluster.Controllers)
 	routersAt := roll("router", cluster.Routers)
 	roll("gate", cluster.Gates())
+	return rolled{load, calledS, rolledS, rolledAt, routersAt}
+}
+
+// stop ends the load, and returns the mean cut since the upgrade began.
+func (r rolled) stop() (heldKW float64) {
+	endS := r.load.clock.NowS()
+	r.load.stop()
+	return r.load.meanKW(r.calledS-30, r.calledS) - r.load.meanKW(r.rolledS, endS)
+}
+
+func TestASiteRollsFromRelease060UnderLoadInACut(t *testing.T) {
+	site := rollInACut(t, "EBBGATE_RELEASE_0_6_0", 50)
+	site.load.wait(10)
+	assert.Greater(t, site.stop(), 0.9*rolledCutKW)
+	assert.Empty(t, site.load.failures())
+}
+
+func TestASiteRollsFromTheLastReleaseUnderLoadInACut(t *testing.T) {
+	const cutKW = rolledCutKW
+	// Under a later roster, routers of 0.5.0 take gates that started within 2 minutes to have lost their keys, and end no caller's key.
+	site := rollInACut(t, "EBBGATE_PREVIOUS_RELEASE", 110)
+	load, rolledAt, routersAt := site.load, site.rolledAt, site.routersAt
 	// The table opens at its next tick.
 	openAt := routersAt.Add(load.clock.Real(membership.KeysHeldS + 5))
 	load.wait(load.clock.Seconds(time.Until(openAt)) + 10)
-	endS := load.clock.NowS()
-	load.stop()
-
-	heldKW := load.meanKW(calledS-30, calledS) - load.meanKW(rolledS, endS)
+	heldKW := site.stop()
 	refusedUntil := rolledAt
 	for _, failed := range load.failures() {
 		if failed.callerKey && strings.HasPrefix(failed.failure, "503") && failed.at.After(rolledAt.Add(-time.Second)) && failed.at.Before(openAt) {
