@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -16,8 +16,6 @@ const (
 	handoverFile = "memory.bin"
 	// saveHandoverS is how much learning is lost when every controller dies at once.
 	saveHandoverS = 5.0
-	// keepHandoverS is the age at which a saved memory is dropped, since the traffic has changed by then.
-	keepHandoverS = 15 * 60.0
 )
 
 // ErrNoHandover means that no leader's memory has reached this hub.
@@ -110,8 +108,9 @@ func (h *Hub) loadHandover() {
 			return err
 		}
 		madeAtS := h.Clock.At(time.UnixMilli(saved.MadeAtUnixMs))
-		if ageS := h.Clock.NowS() - madeAtS; ageS < 0 || ageS > keepHandoverS {
-			return fmt.Errorf("it is %.0f s old", ageS)
+		// A clock that has been set back hides the age, so that memory counts as old too.
+		if ageS := h.Clock.NowS() - madeAtS; ageS < 0 || ageS >= loop.OldHandoverS {
+			madeAtS, saved.GatesHeard = min(madeAtS, h.Clock.NowS()-loop.OldHandoverS), 0
 		}
 		h.handover.Store(&handover{madeAtS: madeAtS, gatesHeard: saved.GatesHeard, memory: saved.Memory})
 		return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -183,8 +184,11 @@ func TestMemoryOutlastsEveryControllerWithItsAge(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "learned", memory)
 	assert.InDelta(t, 60, ageS, 10)
-	_, _, err = restartedAfter(2 * keepHandoverS)
-	assert.ErrorIs(t, err, ErrNoHandover)
+	for _, afterS := range []float64{2 * loop.OldHandoverS, -600} {
+		_, ageS, err = restartedAfter(afterS)
+		require.NoError(t, err)
+		assert.GreaterOrEqual(t, ageS, loop.OldHandoverS, "it must not pass for the present traffic")
+	}
 }
 
 func TestOlderMemoryNeverReplacesANewer(t *testing.T) {

@@ -25,6 +25,8 @@ type Baseline struct {
 	KW        float64   `json:"kw"`
 	Measured  bool      `json:"measured"`
 	Readiness Readiness `json:"readiness,omitzero"`
+	// Makeup is zero in entries before format 7, and for a baseline that only gates remember.
+	Makeup plan.Makeup `json:"makeup,omitzero"`
 	// PowerKW is what the site draws at this moment, or 0 if that is not known. Ramps start from it.
 	PowerKW float64 `json:"power_kw,omitempty"`
 	// UncutKW is what it would draw with no command, or 0 if that is not known or nothing is held back.
@@ -57,8 +59,9 @@ type Frozen struct {
 	// Disputed is set if the given baseline was far from the site's own. KW is then the lower of the two, and status claims
 	// no delivery.
 	Disputed bool `json:"disputed,omitempty"`
-	// Readiness is that of the site's own baseline.
-	Readiness Readiness `json:"readiness,omitzero"`
+	// Readiness and Makeup are those of the site's own baseline.
+	Readiness Readiness   `json:"readiness,omitzero"`
+	Makeup    plan.Makeup `json:"makeup,omitzero"`
 }
 
 // Far reports whether a baseline is too far from what a site drew to count a cut from. A contract's baseline is seldom a
@@ -93,7 +96,7 @@ func (c *Command) heldTo(kept Frozen) Frozen {
 	if c.BaselineKW == 0 {
 		return kept
 	}
-	given := Frozen{KW: c.BaselineKW, Source: FromContract, Readiness: kept.Readiness}
+	given := Frozen{KW: c.BaselineKW, Source: FromContract, Readiness: kept.Readiness, Makeup: kept.Makeup}
 	own := kept.own()
 	if !c.Vetted || own.KW <= 0 {
 		return given
@@ -153,12 +156,12 @@ func (b Baseline) outranks(other Frozen) bool {
 }
 
 func (b Baseline) frozen() Frozen {
-	fresh := Frozen{KW: b.KW, Source: FromModel, Readiness: b.Readiness}
+	fresh := Frozen{KW: b.KW, Source: FromModel, Readiness: b.Readiness, Makeup: b.Makeup}
 	if b.Measured {
 		fresh.Source = FromMeter
 	}
 	if b.GivenKW > 0 {
-		return Frozen{KW: b.GivenKW, Source: FromContract, SiteKW: fresh.KW, SiteSource: fresh.Source, Readiness: b.Readiness}
+		return Frozen{KW: b.GivenKW, Source: FromContract, SiteKW: fresh.KW, SiteSource: fresh.Source, Readiness: b.Readiness, Makeup: b.Makeup}
 	}
 	return fresh
 }
@@ -243,7 +246,9 @@ func (c *Command) far(baselineKW, siteKW float64) bool {
 
 // own is the site's own baseline, whatever was given.
 func (f Frozen) own() Frozen {
-	return Frozen{KW: cmp.Or(f.SiteKW, f.KW), Source: cmp.Or(f.SiteSource, f.Source), InheritedFrom: f.InheritedFrom, Readiness: f.Readiness}
+	return Frozen{
+		KW: cmp.Or(f.SiteKW, f.KW), Source: cmp.Or(f.SiteSource, f.Source), InheritedFrom: f.InheritedFrom, Readiness: f.Readiness, Makeup: f.Makeup,
+	}
 }
 
 // slack guesses, for an entry with no HeldBackS, whether the command is a ceiling that the site is well under anyway.

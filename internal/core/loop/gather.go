@@ -121,6 +121,9 @@ func (l *Loop) Behind(agenda command.Agenda) bool {
 	return l.gathering.lacks != nil && !includes(agenda, l.gathering.lacks)
 }
 
+// OldHandoverS is the age at which a Handover no longer describes the traffic.
+const OldHandoverS = 15 * 60.0
+
 // Handover is what a planning controller leaves to its successor. It is stored, so its fields keep their names.
 type Handover struct {
 	// Lost, Readiness and OfferLows are timed from AtS.
@@ -189,6 +192,10 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 }
 
 func (s *spell) inherit(nowS float64, left *Handover, leftAtS float64) {
+	if nowS-leftAtS >= OldHandoverS {
+		s.planner.RestoreOld(left.Planner)
+		return
+	}
 	s.planner.Restore(leftAtS, left.Planner)
 	s.normalKW, s.gateAtS = left.NormalKW, leftAtS-left.ReportAgeS
 	s.noteHeldBack(leftAtS, left.HeldBackS)

@@ -56,6 +56,7 @@ type Planner interface {
 	Meter(nowS, kw float64)
 	MeterVerdict() metering.Verdict
 	BaselineKW(nowS, windowS float64) (kw float64, measured bool)
+	Makeup(nowS, windowS float64) plan.Makeup
 	Step(nowS float64, order *plan.Order) planner.Decision
 	Schedule(aims []plan.Aim) plan.Schedule
 	Preview(cutKW float64) planner.Preview
@@ -65,6 +66,7 @@ type Planner interface {
 	Granted(nowS float64, from string, grant *lease.Grant)
 	Memory() planner.Memory
 	Restore(nowS float64, memory planner.Memory)
+	RestoreOld(memory planner.Memory)
 }
 
 // Standing is a controller's place among the others, as its ledger knows it.

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // After a recovery, nodes may tell of commands that the record has lost. If one is given again, the meter
@@ -39,7 +40,7 @@ func (l LostBaselines) shifted(nowS, byS float64) LostBaselines {
 func (l LostBaselines) For(request command.Request, present command.Baseline) command.Baseline {
 	if lost, found := l.of(request); found {
 		present.KW, present.Measured, present.Readiness = lost.KW, lost.Measured, command.Readiness{}
-		present.First, present.GivenKW = true, lost.GivenKW
+		present.First, present.GivenKW, present.Makeup = true, lost.GivenKW, plan.Makeup{}
 	}
 	return present
 }

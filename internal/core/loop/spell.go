@@ -226,6 +226,7 @@ func (l *Loop) Baseline(askedS, windowS float64) command.Baseline {
 func (s *spell) baseline(nowS, windowS float64) command.Baseline {
 	kw, measured := s.planner.BaselineKW(nowS, windowS)
 	baseline := command.Baseline{KW: kw, Measured: measured, Readiness: s.readiness.Over(nowS, windowS), PowerKW: s.status.PowerKW}
+	baseline.Makeup = s.planner.Makeup(nowS, windowS)
 	if s.status.State != "" {
 		baseline.HeldBackS, baseline.UncutKW = new(s.status.HeldBackS), s.status.UncutKW
 		baseline.CeilingLacksKW, baseline.UncountedKW = s.status.CeilingBaselineLacksKW, s.status.UncountedKW

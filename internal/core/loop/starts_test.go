@@ -96,3 +96,27 @@ func TestAStandInsEarlyStartIsRecordedWithItsTimeAndBaseline(t *testing.T) {
 		assert.InDelta(t, -63, c.SinceStartS(c.StartedAt), 0.5, "back at %g s", backAtS)
 	}
 }
+
+func TestMachinesThatLeftInACutStillCountAfterALongOutage(t *testing.T) {
+	for name, keepsHandover := range map[string]bool{"by the record alone": false, "by an old handover alone": true} {
+		s, l := newSite(t), newLoop()
+		s.run(l, leads(2), 100)
+		baseline := l.Baseline(s.nowS, plan.DefaultBaselineS)
+		if keepsHandover {
+			baseline.Makeup = plan.Makeup{}
+		}
+		s.apply(command.Entry{ClockScale: 1, Baseline: baseline, Submit: &command.Request{ID: "peak", CutKW: new(3.0), ForS: 7200}})
+		s.run(l, leads(2), 5)
+		s.heard, s.roster = gates-2, s.roster.Leave(s.roster.Members[gates-1].Name, s.roster.Members[gates-2].Name)
+		l.SetRoster(new(s.roster))
+		s.run(l, leads(2), 5)
+		if !keepsHandover {
+			s.left = nil
+		}
+		s.nowS += 2 * loop.OldHandoverS
+		s.run(newLoop(), leads(3), 15)
+		assert.InDelta(t, baseline.KW, s.account.PowerKW, 0.1, name)
+		assert.InDelta(t, 0, s.account.DeliveredKW, 0.1, name)
+		assert.Equal(t, planner.Short, s.account.State, name)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -23,9 +22,15 @@ type basis struct {
 	ErrorKW float64
 	// Modelled is set if SiteKW rests on the model, so that a new level corrects it. Corrects is set if the command is steered by it.
 	Modelled, Corrects bool
+	// Rebuilt is set if the estimator that took it had not just measured the baseline. If it is also Guessed, the baseline has no makeup,
+	// and its floor is being judged for JudgedForS more.
+	Rebuilt, Guessed bool
+	JudgedForS       float64
 	// AbsentKW of it is a guess at machines that are still absent. UnfoundedKW is what has since proved to be no more than a guess.
 	AbsentKW, UnfoundedKW float64
 	Unidentified          unidentified
+	// EditedKW is how far edits of the config have since raised the floor.
+	EditedKW float64
 	// EarlyFallKW is how far the floor was already under the baseline's when the command began.
 	EarlyFallKW float64
 	// CooledKW is the work that cooling had followed at the last tick.
@@ -46,8 +51,9 @@ func (e *Estimator) followBases(elapsedS float64) {
 		// Absent machines may have been idle all along, so a fall in the guess at them is no cut.
 		droppedKW := max(b.AbsentKW-e.absentKW(), 0)
 		b.AbsentKW, b.UnfoundedKW = b.AbsentKW-droppedKW, b.UnfoundedKW+droppedKW
+		e.guessFloor(&b, elapsedS)
 		e.followUnidentified(&b)
-		e.creditFall(&b, elapsedS)
+		e.creditCooling(&b)
 		e.bearOut(&b, order.DisputedKW, elapsedS)
 		bases = append(bases, b)
 	}
@@ -57,18 +63,29 @@ func (e *Estimator) followBases(elapsedS float64) {
 	}
 }
 
+// baselinesOf gives a command's FrozenKW and SiteKW.
+func baselinesOf(order *plan.Order) (frozenKW, siteKW float64) {
+	frozenKW = order.BaselineKW - order.MovedKW
+	return frozenKW, cmp.Or(order.SiteKW, frozenKW)
+}
+
+// knownBasis finds a command's basis, or that of the command whose baseline it keeps.
+func (e *Estimator) knownBasis(order *plan.Order) (b basis, found bool) {
+	if b = e.basisOf(order.CommandID); b.CommandID != "" {
+		return b, true
+	}
+	_, siteKW := baselinesOf(order)
+	return e.basisWith(siteKW)
+}
+
 // basisFor finds a command's basis, or takes one.
 func (e *Estimator) basisFor(order *plan.Order) basis {
-	frozenKW := order.BaselineKW - order.MovedKW
-	siteKW := cmp.Or(order.SiteKW, frozenKW)
-	b, found := e.basisOf(order.CommandID), true
-	if b.CommandID == "" {
-		b, found = e.basisWith(siteKW)
-	}
+	frozenKW, siteKW := baselinesOf(order)
+	b, found := e.knownBasis(order)
 	if !found {
 		b = e.newBasis(order)
 	} else if !sameKW(b.SiteKW, siteKW) && !sameKW(b.FrozenKW, siteKW) { // the record has corrected the baseline itself
-		b.Modelled, b.AbsentKW, b.UnfoundedKW = false, 0, 0
+		b.Modelled, b.AbsentKW, b.UnfoundedKW, b.EditedKW = false, 0, 0, 0
 	}
 	b.CommandID, b.Ceiling, b.FrozenKW, b.SiteKW = order.CommandID, order.Ceiling, frozenKW, siteKW
 	b.Corrects = b.Modelled && order.SiteKW == 0
@@ -76,8 +93,8 @@ func (e *Estimator) basisFor(order *plan.Order) basis {
 }
 
 func (e *Estimator) newBasis(order *plan.Order) basis {
-	b := basis{DriftKW: e.Floor.DriftKW}
-	if e.watched(order) {
+	b := e.rebuiltBasis(order)
+	if e.measured(order) {
 		b = e.basisOver(order.StartS-order.WaitedS, cmp.Or(order.WindowS, plan.DefaultBaselineS))
 		b.LevelKW, b.Modelled = e.Floor.LevelKW, order.Modelled || order.SiteKW > 0
 	}
@@ -100,7 +117,12 @@ func (e *Estimator) newBasis(order *plan.Order) basis {
 }
 
 // watched reports whether the history reaches back to a command's start.
-func (e *Estimator) watched(order *plan.Order) bool { return e.history[0].AtS < order.StartS }
+func (e *Estimator) watched(order *plan.Order) bool {
+	return len(e.history) > 0 && e.history[0].AtS < order.StartS
+}
+
+// measured reports whether a command's own baseline is of the history just before its start.
+func (e *Estimator) measured(order *plan.Order) bool { return e.watched(order) && !order.KeptBaseline }
 
 func (e *Estimator) basisOver(toS, windowS float64) basis {
 	window, fromS := e.window(toS, windowS)
@@ -121,18 +143,17 @@ func (e *Estimator) basisOver(toS, windowS float64) basis {
 	}
 }
 
-// creditFall counts a slow fall of the floor toward the cut. A command can stand for days while other load drifts, and a
-// cooling plant may be stronger or quicker than the config says. Neither leaves the floor far behind, as a step does.
-func (e *Estimator) creditFall(b *basis, elapsedS float64) {
-	const driftS, mostCoolingTimes = 3600, 2
+// creditCooling counts a small fall of the floor toward the cut while cooling is falling, since a cooling plant may be stronger or
+// quicker than the config says. That never leaves the floor far behind, as a step does.
+func (e *Estimator) creditCooling(b *basis) {
+	const mostCoolingTimes = 2
 	cooledKW := e.site.CoolingShare * max(b.CooledKW-e.Work.CooledKW, 0)
-	if b.CooledKW = e.Work.CooledKW; e.Meter.StepForS > 0 {
+	if b.CooledKW = e.Work.CooledKW; e.Meter.StepForS > 0 || e.Meter.Believed == nil {
 		return
 	}
 	if fallKW := b.DriftKW - e.Floor.DriftKW - b.EarlyFallKW; 0 < fallKW && fallKW < leastBand*e.PowerKW() {
 		b.DriftKW -= min(fallKW, mostCoolingTimes*cooledKW)
 	}
-	numeric.Approach(&b.DriftKW, e.Floor.DriftKW-b.AllowedKW, elapsedS, driftS)
 }
 
 // bearOut lets a given baseline stand, though the model disputed it, if the meter's return shows that the site did draw that much.
@@ -188,7 +209,7 @@ func (e *Estimator) missedKW(b basis) float64 {
 	if !b.Modelled {
 		return 0
 	}
-	return e.Floor.LevelKW - b.LevelKW - b.UnfoundedKW - b.Unidentified.FallKW + b.AllowedKW
+	return e.Floor.LevelKW - b.LevelKW + b.EditedKW - b.UnfoundedKW - b.Unidentified.FallKW + b.AllowedKW
 }
 
 // correctionKW is the same for the baseline that a cut is counted from. A given one stands, and a ceiling owes nothing to any.
@@ -199,8 +220,10 @@ func (e *Estimator) correctionKW(b basis) float64 {
 		return e.missedKW(b)
 	case e.Meter.Believed != nil:
 		return -b.Unidentified.FallKW
-	default:
+	case b.Ceiling:
 		return 0
+	default:
+		return b.EditedKW
 	}
 }
 

@@ -17,6 +17,7 @@ func TestALeaderWithNoMemoryCountsTheCoolingThatIsStillToFall(t *testing.T) {
 		s := newSite(nil)
 		s.command()
 		cut := &plan.Order{CommandID: "cut", StartS: s.nowS, EndS: s.nowS + 3600, BaselineKW: s.baselineKW, CutKW: cutKW, FreshBaseline: true}
+		cut.Makeup = s.Makeup(s.nowS, plan.DefaultBaselineS)
 		s.follow(cut, c.afterS)
 		nowS, watts := s.nowS, 1000*s.acceleratorKW
 		s.Estimator = New(model.DefaultSite())

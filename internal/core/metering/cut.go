@@ -29,7 +29,7 @@ func (e *Estimator) Cut(commandID string, baselineKW float64) Cut {
 	b, m := e.basisOf(commandID), &e.Meter
 	unseenKW := math.Hypot(e.draw.wanderKW(), b.ErrorKW)
 	cut := Cut{DoubtKW: e.doubtKW(), ProvenErrorKW: math.Hypot(averagedMiss*e.MissKW(), unseenKW)}
-	cut.ProvenKW = baselineKW + e.lacksKW(b) - e.NowKW() - e.aheadKW - cut.DoubtKW
+	cut.ProvenKW = baselineKW + e.lacksKW(b) - e.NowKW() - e.aheadKW - e.surgeKW() - cut.DoubtKW
 
 	ownBaselineKW := baselineKW + e.correctionKW(b)
 	cut.OwnKW = ownBaselineKW - e.PowerKW() + e.Floor.DriftKW - b.DriftKW - b.AllowedKW - e.Fleet.JoinedKW
@@ -39,6 +39,11 @@ func (e *Estimator) Cut(commandID string, baselineKW float64) Cut {
 		cut.Fresh = !e.blind() && m.periodS() == 0
 	}
 	return cut
+}
+
+// surgeKW is the rest of a steep rise in work that has begun. Power follows it while status is still being read.
+func (e *Estimator) surgeKW() float64 {
+	return max(e.draw.workKW()-e.Work.NowKW-leastBand*e.PowerKW(), 0)
 }
 
 // shown is what the last reading shows beyond work: the floor and silent machines together, before any averaging.
@@ -139,10 +144,12 @@ func (e *Estimator) unconfirmedKW(b basis) float64 {
 		fromKW = max(fromKW, floorKW)
 	}
 	noiseKW := max(2*e.Meter.Scatter, noiseShare) * e.PowerKW()
-	if e.Meter.StepForS > 0 {
+	if e.Meter.StepForS > 0 || e.Meter.Believed == nil {
 		noiseKW = 0 // the step may have been one of scale, which shows only as power falls
 	}
-	return max(fromKW-e.Floor.kw()-noiseKW, 0)
+	// A fall of twice the noise is real, so all of it is left out.
+	fallKW := fromKW - e.Floor.kw()
+	return max(min(2*(fallKW-noiseKW), fallKW), 0)
 }
 
 // tallyUnconfirmed follows any change in the floor or the bases.

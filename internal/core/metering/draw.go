@@ -58,6 +58,8 @@ func (d Draw) Times(share float64) Draw {
 	return d
 }
 
+func (d *Draw) size() Size { return Size{Accelerators: d.Accelerators, IdleW: d.IdleW} }
+
 func (d *Draw) workKW() float64 { return (d.AcceleratorW - d.IdleW) / 1000 }
 
 func (d *Draw) recentKW() float64 { return (d.RecentW - d.IdleW) / 1000 }

@@ -58,8 +58,18 @@ type learned struct {
 // Estimator is one leader's knowledge of the power of a set of machines.
 type Estimator struct {
 	learned
-	site     model.Site
-	machines []Machine
+	site model.Site
+	// machines are those of the roster. successors has those of them that have taken the place of one that left.
+	machines   []Machine
+	rosterSize Size
+	successors map[arrival]bool
+	// inheritedSize is the largest that a memory or a makeup has given for the fleet. expected has those that are yet to be compared with it.
+	inheritedSize Size
+	expected      []plan.Makeup
+	// oldMakeups are from a memory that was too old to take over, by command. The one for "" is of the site as that memory left it.
+	oldMakeups map[string]plan.Makeup
+	// uncutWorkKW is what work would add to power with no command, by the last plan.
+	uncutWorkKW float64
 	// order has the commands that stand. heldBack is false if there are none, or only ceilings that do not bind.
 	order    *plan.Order
 	heldBack bool
@@ -87,7 +97,14 @@ func New(site model.Site) *Estimator {
 }
 
 // FollowBaselines takes the commands that stand, for the next Advance.
-func (e *Estimator) FollowBaselines(order *plan.Order) { e.order = order }
+func (e *Estimator) FollowBaselines(order *plan.Order) {
+	e.order = order
+	for _, each := range order.All() {
+		if _, found := e.knownBasis(each); !found && !e.measured(each) {
+			e.inherit(e.makeupOf(each))
+		}
+	}
+}
 
 // Advance takes the machines' draw. past is what they drew beyond that while no estimator was watching, or nil.
 // heldBack says that commands keep them under what they would draw.
@@ -111,6 +128,7 @@ func (e *Estimator) Advance(nowS, elapsedS float64, now Draw, past []Sample, hel
 		e.Read(waiting.AtS, waiting.KW)
 	}
 	e.endSettling()
+	e.keepRebuiltFloors()
 	e.followBases(elapsedS)
 	e.Meter.age(nowS, elapsedS, heldBack)
 	e.tallyUnconfirmed()

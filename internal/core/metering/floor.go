@@ -128,5 +128,5 @@ func (e *Estimator) believe(r *reading, spanS float64) {
 		}
 	}
 	e.Checked, e.Meter.Believed, e.Meter.Jump = r.then.Work, new(e.Meter.Last), jump{}
-	e.Fleet.Counted, e.Fleet.JoinedKW = Size{e.draw.Accelerators, e.draw.IdleW}, 0
+	e.Fleet.Counted, e.Fleet.JoinedKW = e.draw.size(), 0
 }

@@ -159,3 +159,13 @@ func TestMachinesThatJoinCountAgainstACutBeforeTheMeterShowsThem(t *testing.T) {
 		require.Less(t, s.proven().ProvenKW, s.trueCutKW()+50)
 	}
 }
+
+func TestOtherLoadThatFadesOutIsNoCut(t *testing.T) {
+	s := newSite(func(s *site) { s.otherKW = 600 })
+	s.command()
+	for ; s.otherKW > 0; s.otherKW-- {
+		s.run(1)
+	}
+	s.run(3600)
+	assert.Greater(t, s.trueCutKW()-600, 0.8*cutKW)
+}

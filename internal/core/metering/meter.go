@@ -144,6 +144,7 @@ func (e *Estimator) Read(nowS, kw float64) {
 		m.Aside, m.AsideKW, m.AsideForS = state, kw, incidentS
 	}
 	e.dropLoneReading(state)
+	e.keepRebuiltFloors()
 	e.tallyUnconfirmed()
 	m.State, e.verdict = state, e.verdictOf(state)
 }

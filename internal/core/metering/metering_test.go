@@ -340,6 +340,7 @@ func TestAnEditOfTheConfigDoesNotMoveACut(t *testing.T) {
 			state := s.Status().Meter
 			edit(&config)
 			s.succeed(config)
+			s.baselineKW += s.BaselineLacksKW("cut") // as the planner does
 			for range 60 {
 				s.run(1)
 				require.Equal(t, state, s.Status().Meter, name)

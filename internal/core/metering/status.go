@@ -3,6 +3,7 @@ package metering
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
@@ -63,10 +64,9 @@ func (e *Estimator) warnings() (warnings []string) {
 	warn(m.StepForS > 0,
 		"the facility meter stepped by %+.1f kW while the accelerators did not; it is taken as a change in the site's other load", m.StepKW)
 	fallKW, missedKW := e.mostUnconfirmedKW, 0.0
-	warn(fallKW > m.Scatter*powerKW,
-		"the facility meter has fallen %.1f kW more than the accelerators explain; that is not counted as delivered", fallKW)
+	warn(fallKW > m.Scatter*powerKW, e.unconfirmedCause()+"; that is not counted as delivered", fallKW)
 	for _, b := range e.Bases {
-		if b.Corrects && e.heldBack {
+		if b.Corrects && e.heldBack && m.Believed != nil {
 			missedKW = max(missedKW, math.Abs(e.Floor.LevelKW-b.LevelKW))
 		}
 	}
@@ -82,6 +82,18 @@ func (e *Estimator) warnings() (warnings []string) {
 		"since two gates may have reported it; give each engine power_url or accelerator_ids", e.withheldKW())
 	warn(e.SensorsWrongForS > 0, "some of the accelerators' power readings are far from their profiles, and are left out")
 	return warnings
+}
+
+// unconfirmedCause is a format for the kW.
+func (e *Estimator) unconfirmedCause() string {
+	switch {
+	case slices.ContainsFunc(e.Bases, func(b basis) bool { return b.Guessed }):
+		return "nothing says what the baseline was made of, and the present traffic does not explain %.1f kW of it"
+	case e.Meter.Believed == nil:
+		return "the config's machines and other load come to %.1f kW less than the baseline's"
+	default:
+		return "the facility meter has fallen %.1f kW more than the accelerators explain"
+	}
 }
 
 var troubles = map[State]string{

@@ -36,6 +36,10 @@ type Order struct {
 	EarlierFallKW float64
 	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
 	FreshBaseline bool
+	// KeptBaseline is set if the site's own baseline was frozen for an earlier command.
+	KeptBaseline bool
+	// Makeup is that of the site's own baseline.
+	Makeup Makeup
 	// WindowS is how long BaselineKW was measured over. 0 is DefaultBaselineS.
 	WindowS float64
 	// Modelled is set if BaselineKW came from the model, for want of a meter.

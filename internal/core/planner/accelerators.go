@@ -3,11 +3,8 @@ package planner
 import (
 	"cmp"
 	"fmt"
-	"hash/fnv"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -114,57 +111,6 @@ func (e *estimator) sharedKW() (kw float64) {
 		kw += p.sharedW / 1000
 	}
 	return kw
-}
-
-// followMachines tells metering of a new roster, before the estimator takes it.
-func (e *estimator) followMachines(next *plan.Roster) {
-	for _, f := range e.feeds {
-		f.power.FollowRoster(e.changeOf(next, &f.Feed))
-	}
-	e.power.FollowRoster(e.changeOf(next, &fleet.Feed{}))
-}
-
-// changeOf lists the machines that a new roster takes from a feed, and those that it has there. A feed with no labels is the whole site.
-func (e *estimator) changeOf(next *plan.Roster, feed *fleet.Feed) (left, present []metering.Machine) {
-	stays := make(map[string]bool, len(next.Members))
-	for at := range next.Members {
-		member := &next.Members[at]
-		stays[member.Name] = true // one whose labels have changed was never on the feed, and leaves nothing behind
-		if feed.Has(member.Labels) {
-			present = append(present, metering.Machine{Identity: identityOf(&member.Gate)})
-		}
-	}
-	for at, m := range e.machines {
-		if stays[m.name] || !feed.Has(e.roster.Members[at].Labels) {
-			continue
-		}
-		gone := metering.Machine{Identity: identityOf(&e.roster.Members[at].Gate)}
-		for _, i := range m.instances {
-			share, profile := i.countedShare(), &i.Hardware.Profile
-			gone.Size.Accelerators += max(profile.Accelerators-int(i.uncounted), 0)
-			gone.Size.IdleW += share * profile.IdleW
-			gone.WorkW += share * max(i.pool.lastW(e.latest.NowS, i)-i.pool.IdleGain*profile.IdleW, 0)
-			if feed.Labels == nil { // the site comes last, and another gate may then get the slot
-				delete(i.pool.guesses, i.Slot)
-			}
-		}
-		left = append(left, gone)
-	}
-	return left, present
-}
-
-// identityOf is metering.Machine's Identity.
-func identityOf(gate *plan.Gate) []uint64 {
-	place := fnv.New64a()
-	_, _ = fmt.Fprint(place, cmp.Or(gate.Address, gate.Name)) // a hash never fails
-	identity := []uint64{place.Sum64()}
-	if gate.Hardware != 0 {
-		identity = append(identity, gate.Hardware)
-	}
-	for index := range gate.Instances {
-		identity = append(identity, gate.Instances[index].Accelerators...)
-	}
-	return identity
 }
 
 // lastW is what an instance was last taken to draw.

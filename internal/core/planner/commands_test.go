@@ -42,7 +42,7 @@ func (s *recorded) baseline() command.Baseline {
 	status := s.last.Status
 	return command.Baseline{
 		KW: kw, Measured: measured, PowerKW: status.PowerKW, UncutKW: status.UncutKW, HeldBackS: new(status.HeldBackS),
-		CeilingLacksKW: status.CeilingBaselineLacksKW, UncountedKW: status.UncountedKW,
+		CeilingLacksKW: status.CeilingBaselineLacksKW, UncountedKW: status.UncountedKW, Makeup: s.Makeup(s.nowS, plan.DefaultBaselineS),
 	}
 }
 

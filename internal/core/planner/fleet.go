@@ -23,7 +23,9 @@ type machine struct {
 	// markedSilent is what its instances have been told.
 	markedSilent bool
 	heardAtS     float64
-	version      plan.Version
+	// joinedAtS is metering.Machine's JoinedS.
+	joinedAtS float64
+	version   plan.Version
 	// versionAtS is when it last had a new plan.
 	versionAtS float64
 	stranding  stranding
@@ -73,6 +75,7 @@ type instance struct {
 	up, hung                            bool
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
+	foreignPeak                         foreignPeak
 	forecast.Instance
 	// few holds its Answers if they fit, as most do, so that reading them waits for no other memory.
 	few     [6]report.Answer

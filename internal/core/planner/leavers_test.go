@@ -2,6 +2,8 @@ package planner_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 // The limit is under the machines' idle power, so it is passed for as long as they are on, in the roster or not.
@@ -49,4 +52,68 @@ func TestMachinesThatLeaveMakeNoRoomUnderAnUnmeteredLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyAPodThatMayHaveALeaversAcceleratorsTakesItsPlace(t *testing.T) {
+	// All pods are on one host. Each turn names those that then run, and one that is named in capitals has UUIDs.
+	for name, c := range map[string]struct {
+		turns   []string
+		counted float64
+	}{
+		"its neighbour stays":               {[]string{"a b", "b"}, 2},
+		"its neighbour is replaced later":   {[]string{"a b", "b", "", "c"}, 2},
+		"one pod comes after two":           {[]string{"a b", "", "c"}, 2},
+		"two pods come after two":           {[]string{"a b", "", "c d"}, 2},
+		"a successor is followed by a loss": {[]string{"a b", "b", "b c", "c"}, 2},
+		"the newcomer ran beside it":        {[]string{"a", "a b", "b"}, 2},
+		"the newcomer has other UUIDs":      {[]string{"A", "", "B"}, 2},
+		"the newcomer has no UUIDs":         {[]string{"A", "", "b"}, 1},
+	} {
+		for _, leaderChanges := range []bool{false, true} {
+			s := newSite()
+			s.Planner, s.meter = newPlanner(s.roster), noMeter
+			var running []string
+			s.beforeStep = func() {
+				for _, pod := range running {
+					s.Gate(s.nowS, report.Gate{Name: pod, Instances: []report.Instance{{Up: true}}})
+				}
+			}
+			for turn, pods := range c.turns {
+				s.roster = s.roster.Leave(slices.DeleteFunc(running, func(pod string) bool { return strings.Contains(pods, pod) })...)
+				running = strings.Fields(pods)
+				for _, pod := range running {
+					spare := plan.Instance{Pool: "spare", Profile: s.profile, Accelerators: plan.NumberedAccelerators(pod, 4)}
+					s.roster = s.roster.Join(plan.Gate{Name: pod, Hardware: 1, Identified: pod < "a", Instances: []plan.Instance{spare}})
+				}
+				s.SetRoster(s.roster)
+				if s.run(3); turn == 0 {
+					s.command(-30, 100)
+					s.order.Ceiling = true
+					s.run(1)
+				}
+				if leaderChanges {
+					s.succeed()
+				}
+			}
+			s.run(3)
+			assert.InDelta(t, s.trueKW()+c.counted*s.profile.IdleW/1000, s.last.Status.PowerKW, 0.2, "%s, %v", name, leaderChanges)
+		}
+	}
+}
+
+func TestAGateThatHidesForeignWorkAsItLeavesAddsNothingToACut(t *testing.T) {
+	const leavers = 10
+	s := newSite()
+	for m := machines - leavers; m < machines; m++ {
+		s.foreign[m] = 1
+	}
+	s.Planner, s.meter = newPlanner(s.roster), noMeter
+	s.run(40)
+	cutKW := s.command(30, 100)
+	s.run(20)
+	s.amend = func(_ int, state *report.Instance) { state.Foreign = 0 }
+	s.run(1)
+	s.retire(leavers)
+	s.run(10)
+	assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 3)
 }

@@ -124,6 +124,17 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 	}
 }
 
+// RestoreOld is Restore for a memory that no longer describes the traffic. It takes only what keeps a cut from being overstated.
+func (p *Planner) RestoreOld(memory Memory) {
+	if memory.Format != MemoryFormat {
+		return
+	}
+	p.power.RestoreOld(memory.Power)
+	for _, f := range p.feeds {
+		f.power.RestoreOld(memory.FeedPower[f.identity()])
+	}
+}
+
 // restoreTraffic takes each class's by its name, since the config may have been edited. It takes none if a class that has gone had
 // requests: they may go on under another name, and the rest alone would pass for the whole load.
 func (p *Planner) restoreTraffic(memory *Memory) bool {

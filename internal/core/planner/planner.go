@@ -154,6 +154,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	}
 	status := p.status(nowS, &choice)
 	status.UncountedKW = uncountedKW
+	p.power.FollowUncut(status.UncutKW)
 	status.Limits = p.limits(nowS, &status, aimsKW)
 	return Decision{Plan: next, Loads: loads, Status: status, Kinds: p.traffic.kinds}
 }

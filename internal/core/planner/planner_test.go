@@ -184,7 +184,7 @@ func (s *site) command(cutKW, forS float64) func() float64 {
 	baselineKW, _ := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
 	s.order = &plan.Order{
 		CommandID: fmt.Sprint(s.nowS), StartS: s.nowS, EndS: s.nowS + forS, BaselineKW: baselineKW, CutKW: cutKW,
-		Margin: plan.DefaultMargin, ReleaseS: plan.DefaultReleaseS,
+		Margin: plan.DefaultMargin, ReleaseS: plan.DefaultReleaseS, Makeup: s.Makeup(s.nowS, plan.DefaultBaselineS),
 	}
 	return func() float64 { return baselineKW - s.trueKW() }
 }

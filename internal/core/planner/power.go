@@ -2,6 +2,7 @@ package planner
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // Meter takes a reading of the facility meter.
@@ -14,3 +15,6 @@ func (e *estimator) MeterVerdict() metering.Verdict { return e.power.Verdict() }
 func (e *estimator) BaselineKW(nowS, windowS float64) (kw float64, measured bool) {
 	return e.power.BaselineKW(nowS, windowS)
 }
+
+// Makeup is that of BaselineKW.
+func (e *estimator) Makeup(nowS, windowS float64) plan.Makeup { return e.power.Makeup(nowS, windowS) }

@@ -38,6 +38,7 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 		if unbroken && state.Up {
 			i.pool.learn(i, state, sinceS)
 		}
+		i.foreignPeak.note(nowS, state.Foreign)
 		wasIdle := e.wasIdle[index]
 		idle := len(state.Running)+state.Foreign == 0
 		if wasIdle != idle || wasIdle && len(state.Finished) > 0 {

@@ -10,7 +10,8 @@ import (
 
 // SetRoster replaces the list of gates. What is known about the ones that stay is kept.
 func (e *estimator) SetRoster(roster plan.Roster) {
-	e.followMachines(&roster)
+	joinedS := e.joinTimes()
+	e.followMachines(&roster, joinedS)
 	known := e.byName
 	if roster.Numbering != e.roster.Numbering {
 		known = nil
@@ -24,7 +25,7 @@ func (e *estimator) SetRoster(roster plan.Roster) {
 	for _, member := range roster.Members {
 		m := known[member.Name]
 		if m == nil || m.firstSlot != member.FirstSlot {
-			m = &machine{name: member.Name, firstSlot: member.FirstSlot}
+			m = &machine{name: member.Name, firstSlot: member.FirstSlot, joinedAtS: joinedS(member.Name)}
 			for index := range member.Instances {
 				i := &instance{pool: e.poolNamed(member.Instances[index].Pool), machine: m}
 				i.Slot, i.ChangedAtS = member.FirstSlot+plan.Slot(index), math.Inf(-1)

@@ -40,7 +40,7 @@ func TestAGateThatReturnsUnderANewNameCountsOnceThoughItsOldOneIsStillListed(t *
 		assert.InDelta(t, s.trueKW()+spares*s.profile.IdleW/1000, s.last.Status.PowerKW, 0.2, reporting)
 		s.SetRoster(roster.Leave("old"))
 		s.run(8)
-		assert.InDelta(t, s.trueKW()+s.profile.IdleW/1000, s.last.Status.PowerKW, 0.2, "once the old one has gone: %v", reporting)
+		assert.InDelta(t, s.trueKW()+spares*s.profile.IdleW/1000, s.last.Status.PowerKW, 0.2, "once the old one has gone: %v", reporting)
 	}
 }
 

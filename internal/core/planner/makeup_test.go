@@ -1,0 +1,146 @@
+package planner_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/planner"
+)
+
+// retire takes the last machines from the roster. They stay on, with the work of another balancer that they have.
+func (s *site) retire(count int) {
+	for m := machines - count; m < machines; m++ {
+		s.roster = s.roster.Leave(fmt.Sprint("gate-", m))
+	}
+	s.SetRoster(s.roster)
+}
+
+func TestALeaderThatDidNotSeeACutBeginClaimsOnlyWhatWasCut(t *testing.T) {
+	const askedKW, leavers = 30, 15
+	// Each prepares a site, and returns what lowers its figures in the cut while the engines' power stays.
+	falls := map[string]func(s *site) func(){
+		"nothing, with a meter":  func(*site) func() { return func() {} },
+		"nothing, with no meter": func(s *site) func() { s.meter = noMeter; return func() {} },
+		"other load goes off": func(s *site) func() {
+			plain := s.meter
+			s.meter = func(kw float64) (float64, bool) { return plain(kw + 20) }
+			return func() { s.meter = plain }
+		},
+		"other load goes off, and then the meter": func(s *site) func() {
+			plain := s.meter
+			s.meter = func(kw float64) (float64, bool) { return plain(kw + 20) }
+			return func() { s.meter = plain; s.run(10); s.meter = noMeter }
+		},
+		"machines leave": func(s *site) func() { s.meter = noMeter; return func() { s.retire(leavers) } },
+		"busy machines leave": func(s *site) func() {
+			for m := machines - leavers; m < machines; m++ {
+				s.foreign[m] = 1
+			}
+			s.meter = noMeter
+			return func() { s.retire(leavers) }
+		},
+	}
+	for fall, prepare := range falls {
+		for _, known := range []string{"the makeup", "an old memory", "a memory from before the fall", "nothing"} {
+			t.Run(fall+", and it knows "+known, func(t *testing.T) {
+				t.Parallel()
+				s := newSite()
+				trigger := prepare(s)
+				s.Planner = newPlanner(s.roster)
+				s.run(40)
+				beforeKW := s.trueKW()
+				cutKW := func() float64 { return beforeKW - s.trueKW() }
+				if s.command(askedKW, 3600); known != "the makeup" {
+					s.order.Makeup = plan.Makeup{}
+				}
+				s.run(20)
+				early := s.Memory()
+				trigger()
+				s.run(15)
+				late := s.Memory()
+				s.Planner = newPlanner(s.roster)
+				switch known {
+				case "an old memory":
+					s.RestoreOld(late)
+				case "a memory from before the fall":
+					s.Restore(early.AtS, early)
+				}
+				for range 40 {
+					lateKW := cutKW() // this site's power has no lag, where the estimate has an accelerator's
+					s.run(1)
+					require.Less(t, s.last.Status.DeliveredKW, max(lateKW, cutKW())+3, "at %.1f s", s.nowS)
+				}
+				assert.Greater(t, cutKW(), 0.95*askedKW)
+				assert.Equal(t, planner.Holding, s.last.Status.State)
+				if s.roster.Revision == machines { // otherwise the leavers' work is unknown
+					assert.Less(t, cutKW(), 1.4*askedKW)
+				}
+			})
+		}
+	}
+}
+
+func TestWithNoMeterAnEditOfTheSiteCountsUnderACeilingAndMovesNoCut(t *testing.T) {
+	const askedKW = 30
+	floorKW := func(site model.Site) float64 { return site.OtherLoadKW + 4*machines*site.HostWPerAccelerator/1000 }
+	for name, edit := range map[string]struct{ from, to model.Site }{
+		"more other load": {to: model.Site{OtherLoadKW: 12}}, "less other load": {from: model.Site{OtherLoadKW: 12}},
+		"larger hosts": {to: model.Site{HostWPerAccelerator: 30}}, "smaller hosts": {from: model.Site{HostWPerAccelerator: 30}},
+	} {
+		for _, ceiling := range []bool{false, true} {
+			s := newSite()
+			configure := func(site model.Site) {
+				site.CoolingLagS = 120
+				s.Planner = planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Site: site})
+				s.SetRoster(s.roster)
+			}
+			configure(edit.from)
+			s.meter = noMeter
+			s.run(40)
+			beforeKW := s.trueKW()
+			s.command(askedKW, 3600)
+			s.order.Ceiling, s.order.Modelled = ceiling, true
+			s.run(20)
+			memory := s.Memory()
+			configure(edit.to)
+			s.Restore(s.nowS, memory)
+			s.run(20)
+			assert.InDelta(t, s.trueKW()+floorKW(edit.to), s.last.Status.PowerKW, 3, "%s, %v", name, ceiling)
+			fallKW := beforeKW - s.trueKW()
+			if ceiling {
+				fallKW += floorKW(edit.from) - floorKW(edit.to)
+			}
+			assert.InDelta(t, 1.25*askedKW, fallKW, 0.25*askedKW, "%s, %v", name, ceiling)
+		}
+	}
+}
+
+func TestACutThatKeepsTheBaselineOfOneThatIsOverClaimsOnlyWhatWasCut(t *testing.T) {
+	for name, metered := range map[string]bool{"other load went off": true, "machines left": false} {
+		s := newRecorded(t)
+		if s.otherKW = 20; !metered {
+			s.meter = noMeter
+		}
+		s.Planner = newPlanner(s.roster)
+		s.run(40)
+		beforeKW := s.trueKW()
+		s.submit(command.Request{ID: "first", CutKW: new(10.0), ForS: 20})
+		s.run(5)
+		if s.otherKW = 0; !metered {
+			s.retire(20)
+		}
+		s.run(90)
+		require.Nil(t, s.order)
+		s.submit(command.Request{ID: "second", CutKW: new(40.0), ForS: 60, BaselineOf: "first"})
+		s.run(20)
+		assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+3, name)
+		assert.Greater(t, beforeKW-s.trueKW(), 39.0, name)
+	}
+}
