@@ -10,8 +10,8 @@ import (
 // would after that. This file checks both. Where either is in doubt, the model writes the answer again from its start.
 //
 // Only an answer that comes out the same each time has one right text. A sampled answer has many, so it goes on from what its
-// client has, without any tokens that the stream left out. The gate adds no seed to make it repeatable, since one seeded
-// request slows the sampling of vLLM's whole batch.
+// client has, without any tokens that the stream left out. The gate adds a seed only if it knows that a move would need a repeat,
+// since one seeded request slows the sampling of vLLM's whole batch.
 
 // These end a call before it has sent anything that the first engine might not have.
 var (
@@ -29,7 +29,21 @@ func (a *Answer) beginAfresh() {
 	}
 	a.begin(callRepeat)
 	if a.testsSampling = !a.sampled; a.testsSampling && a.knowsReasoning() {
-		a.expectedReasoning = string(a.reasoning)
+		a.expectedReasoning = strings.TrimPrefix(string(a.reasoning), a.settings.Tokenizer.Open.Text)
+	}
+}
+
+// beginWithoutIDs follows a call from ids that could not be shown to keep the prompt. A message could not either, so a repeat comes first.
+func (a *Answer) beginWithoutIDs() {
+	switch {
+	case a.request.Endpoint == Chat && a.sentNoText():
+		a.thinking = false
+		a.begin(callFresh)
+	case a.differed:
+		a.beginFromMessage()
+	default:
+		a.sampled = false
+		a.beginAfresh()
 	}
 }
 
@@ -37,6 +51,9 @@ func (a *Answer) beginAfresh() {
 func (a *Answer) dropExpectedReasoning(c *chunk, first *item) error {
 	if !a.testsSampling || !a.knowsReasoning() {
 		return nil
+	}
+	if a.firstHere == a.stepTokens { // vLLM leaves the opening tag in a first chunk of several tokens
+		c.setReasoning(first, strings.TrimPrefix(first.reasoning, a.settings.Tokenizer.Open.Text))
 	}
 	same := min(len(first.reasoning), len(a.expectedReasoning))
 	shorter := same < len(a.expectedReasoning) && (first.content != "" || first.beyondText || first.finishes)
@@ -50,10 +67,22 @@ func (a *Answer) dropExpectedReasoning(c *chunk, first *item) error {
 	return nil
 }
 
-// continueSampled goes on from the client's text, after a repeat has written other words.
-func (a *Answer) continueSampled() {
-	a.sampled, a.tries, a.prompted = true, 0, prompted{}
-	a.beginContinuation()
+// afterOtherWords readies the call that follows a repeat which has differed, and reports whether there is one.
+// Under a grammar the client's text is the engine's own output again, so every field sees it. But no grammar can give the reasoning.
+func (a *Answer) afterOtherWords() bool {
+	switch {
+	case a.loss >= losesPenalty && a.request.Endpoint == Chat && a.sentNoText():
+		a.begin(callFresh)
+	case a.loss >= losesPenalty && a.mayBind() && !a.at.thought():
+		a.begin(callRepeat)
+		a.bound, a.testsSampling = true, true
+	case a.loss == losesRule:
+		return false
+	default: // A seed is worth nothing on an engine that does not repeat itself.
+		a.sampled, a.differed, a.tries, a.prompted = true, true, 0, prompted{}
+		a.beginContinuation()
+	}
+	return true
 }
 
 // lacksTags reports whether the engine has taken marks out of the answer, around its reasoning, that neither the gate nor the template can put back.
@@ -87,7 +116,10 @@ func (a *Answer) checkRaw(first *item, text string) (string, error) {
 		return strings.Contains(s, tags.Open.Text) || strings.Contains(s, tags.Close.Text)
 	}
 	switch {
+	case a.request.Tools && a.findSpecial(first.reasoning) != nil:
+		return "", errUnparsed
 	case tags.Close.Text == "" || !hasTag(first.reasoning) && !hasTag(text):
+	case a.request.Tools && !hasTag(first.reasoning) && (a.at.thought() || a.closesThinking): // with tools, vLLM has stopped that parser
 	case a.at.thought() && a.sampled:
 		untag := strings.NewReplacer(tags.Open.Text, "", tags.Close.Text, "")
 		first.reasoning, text = untag.Replace(first.reasoning), untag.Replace(text)

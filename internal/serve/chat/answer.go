@@ -62,6 +62,8 @@ type Settings struct {
 	CutsAtLastMatch bool
 	// HoldsForStops is set if the engine's text trails its count by the length of a stop string.
 	HoldsForStops bool
+	// PenalizesPrompt is set if the engine's penalties count the end of its prompt as they count its output.
+	PenalizesPrompt bool
 }
 
 func (s *Settings) served() string { return cmp.Or(s.Adapter, s.Model) }
@@ -99,8 +101,10 @@ type Answer struct {
 	trials     int
 	// hurried is set once a call has been hasty, and triedStop once a trial has looked for a stop string.
 	hurried, triedStop bool
-	// sampled is set once the request or a repeat has shown that the model writes other words in each run.
-	sampled bool
+	// loss is what a continuation would cost the request's fields.
+	loss loss
+	// sampled is set once the request or a repeat has shown that the model writes other words in each run, and differed once a repeat has.
+	sampled, differed bool
 	// headStart is where a call may have opened in the client's text, once the parser is known to need that.
 	headStart *int
 	// thinking is set while a continuation from ids has yet to close the reasoning.
@@ -162,7 +166,10 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		a.settings.Seam.Text, a.settings.Seam.Reasoning = false, false
 	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
-	a.sampled = from.Started() && request.samples
+	if request.Stream {
+		a.loss = continuationLoss(request, &a.settings)
+	}
+	a.sampled = from.Started() && request.samples && a.loss == losesNothing
 	a.beginFirstCall()
 	return a, nil
 }
@@ -215,10 +222,9 @@ func (a *Answer) take(data []byte) error {
 		return a.takeReply(c, data, checked)
 	}
 	if a.fromIDs() {
-		if err := a.checkPrompt(c); err != nil {
+		if err := cmp.Or(a.checkPrompt(c), a.splitRaw(c)); err != nil {
 			return err
 		}
-		a.splitRaw(c)
 	}
 	a.out.Tokens = a.count(c)
 	a.noteCount(c)

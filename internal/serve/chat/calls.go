@@ -110,7 +110,7 @@ func (a *Answer) beginFirstCall() {
 
 func (a *Answer) beginContinuation() {
 	switch {
-	case !a.sampled && (a.lacksTags() || a.sentCallHead()):
+	case !a.sampled && (a.loss > losesNothing || a.lacksTags() || a.sentCallHead()):
 		a.beginAfresh()
 	case a.canContinueFromIDs():
 		a.beginFromIDs()
@@ -138,7 +138,7 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 	case errors.Is(a.failure, errUnshownTokens), errors.Is(a.failure, errUnparsed):
 		a.afterDoubt()
 	case a.lacksIDs(told):
-		a.beginFromMessage()
+		a.beginWithoutIDs()
 	case a.LooksUp() && !a.over:
 		return nil, cause
 	case a.LooksUp():
@@ -181,7 +181,9 @@ func (a *Answer) afterFailure(cause error) ([]byte, error) {
 	a.doubtsCall = a.doubtsCall || errors.Is(a.failure, errDoubtedCall)
 	switch {
 	case misfit && a.testsSampling:
-		a.continueSampled()
+		if !a.afterOtherWords() {
+			return nil, Failed("%v", a.failure)
+		}
 	case misfit && a.kind == callParsed:
 		a.beginParsed()
 	case misfit && (a.kind == callText || a.onTrial):
@@ -214,6 +216,7 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 		return nil, cause
 	case worked:
 		return nil, Errorf(http.StatusBadGateway, told.Code, "%s", told.Message) // it counts as the engine's error, like a 500
+	case a.bound && a.testsSampling && a.afterOtherWords():
 	case a.kind == callReasoning:
 		a.begin(callFresh)
 	case a.kind == callText:

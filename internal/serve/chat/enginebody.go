@@ -18,7 +18,7 @@ const ImpliedSwitchField = "ebbgate_implied_switch"
 func (a *Answer) Path() string {
 	switch {
 	case a.LooksUp():
-		return a.lookups[0].path
+		return "/tokenize"
 	case a.kind == callIDs:
 		return Completions.Path()
 	}
@@ -207,7 +207,8 @@ func (a *Answer) movesSeed(top Fields) bool {
 
 // mayRepeat reports whether a stream may have to be written afresh if it moves.
 func (a *Answer) mayRepeat() bool {
-	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.streamsText() && !a.suitsIDs()
+	lacksWay := (!a.settings.Seam.Text || a.settings.Seam.Framed) && !a.suitsIDs()
+	return a.request.streamsText() && (lacksWay || a.loss > losesNothing && !a.request.greedy())
 }
 
 // needsSeed reports whether such a stream has no seed of its own.
@@ -230,7 +231,7 @@ func (a *Answer) seed() int {
 // endsThinking reports whether the engine must be told that thinking is over.
 // A grammar would otherwise put the client's text inside the thinking.
 func (a *Answer) endsThinking() bool {
-	return a.kind == callText && a.settings.Seam.ThinkingOff || a.bound && !a.settings.Seam.NoSwitch
+	return a.kind == callText && a.settings.Seam.ThinkingOff || a.bound && !a.testsSampling && !a.settings.Seam.NoSwitch
 }
 
 // appendStreaming asks for running token counts, because a chunk is not always one token.

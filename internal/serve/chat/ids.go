@@ -12,7 +12,7 @@ import (
 )
 
 // Where the engine allows it, a moved answer goes on from token ids. The engine's tokenizer gives those of the client's
-// prompt, which must be as many as the first engine counted, and those of the reasoning and text so far. The two are the
+// prompt, which must be the first engine's, and those of the reasoning and text so far, which must spell them. The two are the
 // prompt of a completion. So no chat template sees the unfinished answer, and none can trim it or drop its reasoning.
 //
 // A completion runs no parsers. The gate tells reasoning from text by the closing tag, and leaves tool calls to the engine:
@@ -24,6 +24,8 @@ type Tokenizer struct {
 	Proved bool
 	// Open and Close are the tokens around reasoning, if the vocabulary has a pair that is known.
 	Open, Close Token
+	// SpecialTags says that those are special tokens, which an answer's text leaves out.
+	SpecialTags bool
 }
 
 // Token is one entry of a vocabulary.
@@ -37,7 +39,6 @@ var errNoIDs = errors.New("the engine's tokenizer does not give the prompt that 
 
 // lookup is a question to the engine's tokenizer.
 type lookup struct {
-	path string
 	body func() []byte
 	take func(reply gjson.Result) error
 }
@@ -46,6 +47,8 @@ type lookup struct {
 type prompted struct {
 	// promptIDs is a JSON array without its brackets.
 	promptIDs, promptText string
+	// dropsEffort is set once the engine's chat is known to keep reasoning_effort from its template, as vLLM 0.10.2's does.
+	dropsEffort bool
 	// opensThinking is set if the reasoning that follows it has no opening tag.
 	opensThinking bool
 	// closesThinking is set if it ends with the closing tag. A parser may still label some of the text that follows as reasoning.
@@ -102,7 +105,7 @@ func (a *Answer) beginFromIDs() {
 // beginParsed readies the next try of a chat request that goes on from the exact prompt.
 func (a *Answer) beginParsed() {
 	if a.tries > mostOverlaps {
-		a.beginFromMessage()
+		a.beginWithoutIDs()
 		return
 	}
 	if a.kind == callIDs && len(a.text) == 0 && !a.closesThinking { // the tag that closed the reasoning has been made since the client's last event
@@ -117,20 +120,17 @@ func (a *Answer) beginParsed() {
 		cut = a.parsedFrom()
 	}
 	a.lookups = append(a.promptLookups(), a.outputLookup(a.given))
-	if a.promptText == "" {
-		a.lookups = append(a.lookups, a.promptTextLookup())
+	if cut < len(a.given) {
+		a.overlapFrom(cut)
+		shorter := a.outputLookup(a.given)
+		a.lookups = append(a.lookups, lookup{shorter.body, func(reply gjson.Result) error {
+			whole := a.givenTokens
+			err := shorter.take(reply)
+			a.setOverlapTokens(whole - a.givenTokens)
+			return err
+		}})
 	}
-	if cut == len(a.given) {
-		return
-	}
-	a.overlapFrom(cut)
-	shorter := a.outputLookup(a.given)
-	a.lookups = append(a.lookups, lookup{shorter.path, shorter.body, func(reply gjson.Result) error {
-		whole := a.givenTokens
-		err := shorter.take(reply)
-		a.setOverlapTokens(whole - a.givenTokens)
-		return err
-	}})
+	a.lookups = append(a.lookups, a.joinedLookup())
 }
 
 // parsedFrom is the place in the client's text from which the present try goes on: its last word, then its last signs, and then its end.
@@ -159,15 +159,18 @@ func (a *Answer) promptLookups() []lookup {
 	body := func() []byte {
 		root := view(a.request.Body)
 		body := appendMembers(a.openLookup(), root, func(name string) bool { return slices.Contains(templateFields, name) })
+		if a.request.Tools || a.request.detailed { // a parsed call may need its text
+			body = appendMember(body, `"return_token_strs"`, "true")
+		}
 		if a.request.Endpoint == Completions {
 			return append(appendMember(body, `"prompt"`, onlyPrompt(root.Get("prompt")).Raw), '}')
 		}
 		// A chat request gives these to its template, and /tokenize has no fields for them.
-		arguments := appendMembers([]byte("{"), root, func(name string) bool { return name == "reasoning_effort" || name == "documents" })
+		arguments := appendMembers([]byte("{"), root, func(name string) bool { return name == "reasoning_effort" && !a.dropsEffort || name == "documents" })
 		arguments = appendMembers(arguments, root.Get("chat_template_kwargs"), func(string) bool { return true })
 		return append(appendMember(body, `"chat_template_kwargs"`, string(arguments)+"}"), '}')
 	}
-	return []lookup{{"/tokenize", body, a.takePrompt}}
+	return []lookup{{body, a.takePrompt}}
 }
 
 func (a *Answer) takePrompt(reply gjson.Result) error {
@@ -179,22 +182,24 @@ func (a *Answer) takePrompt(reply gjson.Result) error {
 			a.opensThinking, a.closesThinking = opens, closes
 		}
 	}
-	if count != a.origin.PromptTokens {
-		return errNoIDs
+	if count != a.origin.PromptTokens || a.origin.PromptSum != 0 && sumPrompt(reply.Get("tokens")) != a.origin.PromptSum {
+		if a.dropsEffort || !given(a.request.field("reasoning_effort")) {
+			return errNoIDs
+		}
+		a.prompted = prompted{dropsEffort: true}
+		a.lookups = slices.Insert(a.lookups, 1, a.lookups[0])
+		return nil
 	}
-	a.promptIDs = idsIn(reply)
+	a.promptIDs, a.promptText = idsIn(reply), SpellPrompt(reply)
 	a.thinking = a.thinking && (!a.closesThinking || !a.request.Tools) // with tools, vLLM labels only the first token so
 	return nil
 }
 
 // outputLookup asks for the ids of what the model wrote up to the end of some text.
 func (a *Answer) outputLookup(text string) lookup {
-	body := func() []byte {
-		body := appendMember(a.openLookup(), `"prompt"`, string(quote(a.written(text))))
-		return append(appendMember(body, `"add_special_tokens"`, "false"), '}')
-	}
-	return lookup{"/tokenize", body, func(reply gjson.Result) error {
-		if !reply.Get("tokens").IsArray() {
+	return lookup{func() []byte { return a.textLookupBody(a.written(text)) }, func(reply gjson.Result) error {
+		// A tokenizer may put a space before a text, or normalize it.
+		if ofBytes, ofPieces := spellings(reply); !reply.Get("tokens").IsArray() || a.written(text) != ofBytes && a.written(text) != ofPieces {
 			return errNoIDs
 		}
 		a.givenIDs, a.givenTokens = idsIn(reply), int(reply.Get("tokens.#").Int())
@@ -213,14 +218,25 @@ func (a *Answer) outputLookup(text string) lookup {
 	}}
 }
 
-func (a *Answer) promptTextLookup() lookup {
-	body := func() []byte { return append(appendMember(a.openLookup(), `"tokens"`, "["+a.promptIDs+"]"), '}') }
-	return lookup{"/detokenize", body, func(reply gjson.Result) error {
-		if a.promptText = strings.Clone(reply.Get("prompt").Str); a.promptText == "" {
+// joinedLookup checks that the text of a parsed call gives the very ids that it stands for. Its two parts may join in one token.
+func (a *Answer) joinedLookup() lookup {
+	return lookup{func() []byte { return a.textLookupBody(a.parsedPrompt()) }, func(reply gjson.Result) error {
+		if sumPrompt(reply.Get("tokens")) != sumPrompt(gjson.Parse(a.inputIDs())) {
 			return errNoIDs
 		}
 		return nil
 	}}
+}
+
+func (a *Answer) parsedPrompt() string { return a.promptText + a.written(a.given) }
+
+func (a *Answer) inputIDs() string {
+	return "[" + strings.TrimSuffix(a.promptIDs+","+a.givenIDs, ",") + "]"
+}
+
+func (a *Answer) textLookupBody(text string) []byte {
+	body := appendMember(a.openLookup(), `"prompt"`, string(quote(text)))
+	return append(body, `,"add_special_tokens":false,"return_token_strs":true}`...)
 }
 
 func (a *Answer) openLookup() []byte { return a.appendWeights([]byte("{")) }
@@ -249,8 +265,7 @@ func (a *Answer) lacksIDs(told *Error) bool {
 
 // checkPrompt catches an engine that has made another prompt than it was given.
 func (a *Answer) checkPrompt(c *chunk) error {
-	const joinTokens = 2 // as text, the prompt's end and the output's start may be tokenized together
-	if off := c.promptTokens - a.inputTokens(); c.promptTokens > 0 && a.enginePrompt == 0 && max(off, -off) > joinTokens {
+	if c.promptTokens > 0 && a.enginePrompt == 0 && c.promptTokens != a.inputTokens() {
 		return errNoIDs
 	}
 	return nil
@@ -292,10 +307,10 @@ func (a *Answer) appendExactPrompt(body []byte) []byte {
 	if a.kind == callParsed {
 		body = appendMember(body, `"messages"`, `[{"role":"user","content":""}]`)
 		body = appendMember(body, `"chat_template"`, strconv.Quote("{{ ebbgate_prompt }}"))
-		return appendMember(body, `"chat_template_kwargs"`, `{"ebbgate_prompt":`+string(quote(a.promptText+a.written(a.given)))+"}")
+		return appendMember(body, `"chat_template_kwargs"`, `{"ebbgate_prompt":`+string(quote(a.parsedPrompt()))+"}")
 	}
 	if a.request.Tools { // the tag that opens a call may be a special token
 		body = appendMember(body, `"skip_special_tokens"`, "false")
 	}
-	return appendMember(body, `"prompt"`, "["+strings.TrimSuffix(a.promptIDs+","+a.givenIDs, ",")+"]")
+	return appendMember(body, `"prompt"`, a.inputIDs())
 }

@@ -3,6 +3,7 @@ package chat
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
@@ -36,16 +37,29 @@ func sumIDs(ids string, tags *Tokenizer) (sums idSums) {
 	return sums
 }
 
-// asksForIDs reports whether the gate adds return_token_ids. A sampled answer has no one right text, so its engine is spared the work.
-// With that field vLLM would not echo a completion's prompt.
+// sumPrompt returns the checksum of a list of ids, which is never 0.
+func sumPrompt(ids gjson.Result) uint32 {
+	return max(sumIDs(strings.Trim(ids.Raw, "[]"), &Tokenizer{}).rest, 1)
+}
+
+// asksForIDs reports whether the gate adds return_token_ids. With that field vLLM would not echo a completion's prompt.
+// A sampled answer has no one right text, so its engine is spared the work, unless only ids can show its prompt or the end of its reasoning.
 func (a *Answer) asksForIDs() bool {
-	return a.settings.Tokenizer.Proved && a.request.Stream && !a.request.samples && !a.request.wantsIDs && !a.request.echoes
+	if !a.settings.Tokenizer.Proved || !a.request.Stream || a.request.wantsIDs || a.request.echoes {
+		return false
+	}
+	return !a.request.samples || a.request.Effort != EffortUnset || a.kind == callIDs && a.settings.Tokenizer.SpecialTags
 }
 
 // takeIDs keeps the ids of an event's tokens for recordIDs. It returns the event without the ids that only the gate asked for.
 func (a *Answer) takeIDs(event []byte) []byte {
 	if !a.asksForIDs() && !a.request.wantsIDs {
 		return event
+	}
+	if a.at.Stage == 0 && a.origin.PromptSum == 0 && a.request.Stream {
+		if prompt := view(event).Get("prompt_token_ids"); prompt.IsArray() {
+			a.origin.PromptSum = sumPrompt(prompt)
+		}
 	}
 	ids := view(event).Get("choices.0.token_ids")
 	a.chunkIDs = append(a.chunkIDs[:0], ids.Raw...)

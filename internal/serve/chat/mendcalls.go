@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -167,11 +168,16 @@ func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 	return nil
 }
 
-// endsMidway reports whether a choice's calls were cut short: by the client's cap, the engine's, or its context.
+// callClosing matches a stop string that begins with the tag which ends a call or a message, or opens a call's result.
+var callClosing = regexp.MustCompile(`(?i)^\s*(</(\w+:)?(tool_?calls?|function(_calls?)?|invoke)>|<tool_response>|<[|｜][^<>]*(end|eo[mt]|call[|｜]|observation))`)
+
+// endsMidway reports whether a choice's calls may have been cut short: by the client's cap, the engine's, its context, or a stop string.
 func (a *Answer) endsMidway(c *chunk, of *item, calls toolCalls) bool {
 	last := &calls[len(calls)-1]
 	switch {
 	case a.atCap(of.index): // even after a whole call, since the next may have begun, or the engine may have closed its JSON
+		return true
+	case a.request.stopsAt(c.stopString(of)) && !callClosing.MatchString(c.stopString(of)): // the same holds there
 		return true
 	case !last.hasArguments():
 		return a.tools.needsArguments(last.name)

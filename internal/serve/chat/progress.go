@@ -3,6 +3,7 @@ package chat
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -58,6 +59,8 @@ type Origin struct {
 	Revision string
 	// PromptTokens is the first engine's own count, or 0 if it gave none.
 	PromptTokens int
+	// PromptSum is the checksum of those tokens' ids, or 0 if that engine did not name them.
+	PromptSum uint32 `cbor:",omitempty"`
 }
 
 // Handle tells routers which run wrote an event. This package only carries it. The zero Handle is none.
@@ -199,13 +202,25 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 
 const originFormat = "%q %d %s %q %q %d"
 
-// encode puts the handle after the last field, where release 0.5.0 ignores it.
+// encode puts the handle and the prompt's checksum after the last field, where earlier releases ignore them. Each follows a space.
 func (o Origin) encode(handle Handle) []byte {
 	plain := fmt.Appendf(nil, originFormat, strings.TrimPrefix(o.ID, idPrefix), o.Created, o.Pool, o.Model, o.Revision, o.PromptTokens)
 	if handle != (Handle{}) {
 		plain = append(append(plain, ' '), handle[:]...)
 	}
+	if o.PromptSum != 0 {
+		plain = binary.BigEndian.AppendUint32(append(plain, ' '), o.PromptSum)
+	}
 	return base64.RawURLEncoding.AppendEncode(nil, plain)
+}
+
+func (p *Progress) readAfterOrigin(rest []byte) {
+	if len(rest) > len(p.Handle) {
+		p.Handle, rest = Handle(rest[1:]), rest[1+len(p.Handle):]
+	}
+	if len(rest) > crc32.Size {
+		p.PromptSum = binary.BigEndian.Uint32(rest[1:])
+	}
 }
 
 func parseMark(mark string) (Progress, error) {
@@ -232,9 +247,7 @@ func parseMark(mark string) (Progress, error) {
 	if err == nil {
 		fields := bytes.NewReader(plain)
 		_, err = fmt.Fscanf(fields, originFormat, &p.ID, &p.Created, &p.Pool, &p.Model, &p.Revision, &p.PromptTokens)
-		if rest := plain[len(plain)-fields.Len():]; len(rest) > len(p.Handle) {
-			p.Handle = Handle(rest[1:])
-		}
+		p.readAfterOrigin(plain[len(plain)-fields.Len():])
 	}
 	if err != nil || p.Pool == "" || !utf8.ValidString(p.ID+string(p.Pool)+p.Model+p.Revision) {
 		return p, errors.New("it is cut short or altered")

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -17,19 +18,42 @@ const callOpeners = "{[<`"
 var (
 	// callTag matches what the other parsers look for anywhere: a tag that speaks of calls, a special token, or a block of JSON.
 	callTag = regexp.MustCompile(`(?i)[<\[][^\s<>\[\]]{0,24}(tool|function|call|action|invoke)|<[|｜]|` + "```(json|\n\\[)")
+	// specialTag matches what may be a special token. Only the engine knows if it is one, which its chat would leave out.
+	specialTag = regexp.MustCompile(`<[^\s<>\[\]]{1,32}>|\[/?[A-Z_]{3,31}\]`)
 	// begunTag matches an end of the text that may yet become one.
 	begunTag = regexp.MustCompile(`[<\[][^\s<>\[\]]{0,32}$|` + "(`{1,3}|```(j|js|jso|\n))$")
 )
 
 // splitRaw parts a completion's text into reasoning and content.
-func (a *Answer) splitRaw(c *chunk) {
-	first := c.first()
+func (a *Answer) splitRaw(c *chunk) error {
+	first, closing := c.first(), a.settings.Tokenizer.Close
 	if first == nil || !a.thinking {
-		return
+		return nil
 	}
-	var closed bool
-	first.reasoning, first.content, closed = strings.Cut(first.content, a.settings.Tokenizer.Close.Text)
-	first.named, a.thinking = a.at.named, !closed
+	reasoning, content, closed := strings.Cut(first.content, closing.Text)
+	if !closed && a.settings.Tokenizer.SpecialTags {
+		ids := view(a.chunkIDs).Array()
+		at := slices.IndexFunc(ids, func(id gjson.Result) bool { return id.Int() == closing.ID })
+		switch closed = at >= 0; {
+		case at == 0:
+			reasoning, content = "", reasoning
+		case len(ids) == 0, closed && at < len(ids)-1: // nothing shows where in the text the tag lay
+			return errNoIDs
+		}
+	}
+	first.reasoning, first.content, first.named, a.thinking = reasoning, content, a.at.named, !closed
+	return nil
+}
+
+// findSpecial returns the place of the first tag in some raw text that may be a special token, or nil.
+func (a *Answer) findSpecial(text string) []int {
+	tags := &a.settings.Tokenizer
+	for _, found := range specialTag.FindAllStringIndex(text, -1) {
+		if tag := text[found[0]:found[1]]; tags.SpecialTags || tag != tags.Open.Text && tag != tags.Close.Text {
+			return found
+		}
+	}
+	return nil
 }
 
 // sureText returns how much of some raw text, which follows the client's, is no part of a tool call. It sets handsOver if one may follow.
@@ -49,6 +73,9 @@ func (a *Answer) sureText(text string, ends bool) (bytes int) {
 		return len(text) - len(opening)
 	}
 	found := callTag.FindStringIndex(tail + text)
+	if special := a.findSpecial(tail + text); special != nil && (found == nil || special[0] < found[0]) {
+		found = special
+	}
 	if a.handsOver = found != nil; !a.handsOver && !ends {
 		found = begunTag.FindStringIndex(tail + text)
 	}

@@ -3,6 +3,9 @@ package chat
 import (
 	"bytes"
 	"slices"
+	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
@@ -10,6 +13,26 @@ import (
 
 // A client that does not stream gets the reply that its engine gives to the same request. Engines parse tool calls and
 // reasoning with other code when they stream, so a reply that is put together from a stream can differ from that one.
+
+// PrefillBytesField is on a reply whose content begins with the client's own start of the answer, and gives the length of that.
+const PrefillBytesField = "ebbgate_prefill_bytes"
+
+// echoedPrefill returns the start of a reply's content that only repeats the request's last message. A template may have trimmed that.
+func (a *Answer) echoedPrefill(c *chunk) string {
+	r := a.request
+	newTurn := r.field("add_generation_prompt").Bool() && !r.field("continue_final_message").Bool()
+	if !r.prefilled || !a.settings.Seam.EchoesInReply || newTurn || !a.settings.Seam.Prefill && !r.field("continue_final_message").Bool() {
+		return ""
+	}
+	prefill := strings.Join(texts(r.field("messages").Get("@reverse|0|[content,content.#.text]|@flatten")), "")
+	content := gjson.Get(c.choices, "0.message.content").Str
+	for _, echo := range []string{prefill, strings.TrimLeftFunc(prefill, unicode.IsSpace), trimEnd(prefill), strings.TrimSpace(prefill)} {
+		if strings.HasPrefix(content, echo) {
+			return echo
+		}
+	}
+	return ""
+}
 
 // FeedOwned is Feed for data that nobody will write to again, and that the answer may therefore keep.
 func (a *Answer) FeedOwned(data []byte) (Output, error) {
@@ -50,6 +73,9 @@ func (a *Answer) takeReply(c *chunk, data, checked []byte) error {
 		head := bytes.Replace(a.head, []byte(`"chat.completion.chunk"`), []byte(`"chat.completion"`), 1)
 		body := append(make([]byte, 0, len(data)+len(head)), head...)
 		body = append(appendMember(body, `"choices"`, c.choices), c.extra...)
+		if echo := a.echoedPrefill(c); echo != "" {
+			body = appendMember(body, `"`+PrefillBytesField+`"`, strconv.Itoa(len(echo)))
+		}
 		a.body = append(a.appendUsage(body), '}', '\n')
 	}
 	a.unfinished, a.chunk, a.over = 0, chunk{}, true

@@ -16,6 +16,8 @@ type Seam struct {
 	Mislabels bool
 	// Echoes says that the engine sends the text again before the rest, as some llama.cpp builds do.
 	Echoes bool
+	// EchoesInReply says the same of a reply that is not streamed, as llama.cpp's is.
+	EchoesInReply bool
 	// CallsAfterText says that its tool parser finds a call anywhere, and not only at the start of the output. No probe can show that: see Answer.CalledAfterText.
 	CallsAfterText bool
 	// Framed says that the template puts the text in a kind of message that the model would have chosen itself, as gpt-oss's
@@ -78,5 +80,5 @@ func (a *Answer) Continuable() bool {
 	seam, thinks := &a.settings.Seam, len(a.reasoning) > 0
 	fromIDs := a.suitsIDs() && (!thinks || a.settings.Tokenizer.Close.Text != "")
 	fromMessage := seam.Text && (!thinks || seam.Reasoning)
-	return a.request.streamsText() && (fromIDs || fromMessage) && (!thinks || a.steps.lagChars == 0)
+	return a.request.streamsText() && a.loss == losesNothing && (fromIDs || fromMessage) && (!thinks || a.steps.lagChars == 0)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -131,5 +132,6 @@ func (f Fields) constrained() bool {
 		return true
 	}
 	choice := f["tool_choice"]
-	return f.asksFor(constraintFields) || given(choice) && choice.Str != "auto" && choice.Str != "none"
+	binds := func(name string) bool { return filled(f[name]) || f[name].IsObject() } // the empty schema asks for any JSON
+	return slices.ContainsFunc(constraintFields, binds) || given(choice) && choice.Str != "auto" && choice.Str != "none"
 }

@@ -109,9 +109,15 @@ func (v *vllm) serve(path string, request gjson.Result) ([]string, error) {
 	var reply any
 	switch {
 	case path == "/tokenize":
-		reply = map[string]any{"tokens": json.RawMessage(v.ids(prompt))}
-	case path == "/detokenize":
-		reply = map[string]any{"prompt": strings.Join(prompt, "")}
+		var names []string
+		for _, token := range prompt {
+			if request.Get("return_token_strs").Bool() {
+				names = append(names, strings.NewReplacer(" ", "Ġ", "\n", "Ċ").Replace(token))
+			}
+		}
+		reply = map[string]any{"tokens": json.RawMessage(v.ids(prompt)), "token_strs": names}
+	case path == "/detokenize": // as with clean_up_tokenization_spaces
+		reply = map[string]any{"prompt": strings.ReplaceAll(strings.Join(prompt, ""), " .", ".")}
 	case v.distrusts && request.Get("chat_template").Exists():
 		return nil, chat.Errorf(http.StatusBadRequest, "engine_error", "--trust-request-chat-template is not set")
 	default:

@@ -58,6 +58,9 @@ type reply struct {
 	// space is whitespace after reasoning. It waits for other text, since until then a failover may make that reasoning void.
 	space block
 
+	// prefillBytes of a whole response's text are the client's own, which neither API returns.
+	prefillBytes int
+
 	finishReason, stopSequence string
 	promptTokens               int64
 	usage                      gjson.Result
@@ -93,6 +96,8 @@ func (r *reply) take(d dialect, chunk gjson.Result, member string) (failed bool)
 			r.promptTokens = cmp.Or(value.Get("prompt_tokens").Int(), r.promptTokens)
 		case chat.PromptTokensField:
 			r.promptTokens = value.Int()
+		case chat.PrefillBytesField:
+			r.prefillBytes = max(int(value.Int()), 0)
 		case chat.RestartField:
 			r.restart(d)
 		}
@@ -165,7 +170,7 @@ func (r *reply) takeOutput(from gjson.Result, said *output) {
 		case "reasoning", "reasoning_content":
 			said.reasoning = cmp.Or(said.reasoning, value.Str)
 		case "content":
-			said.text = value.Str
+			said.text = value.Str[min(r.prefillBytes, len(value.Str)):]
 		case "refusal":
 			said.refusal = value.Str
 		case "tool_calls":

@@ -91,6 +91,9 @@ func (e *Engine) HandsOver() bool { return e.madeBy(vLLM) }
 // NamesNoStop reports whether the engine is known not to say that it has met a stop string.
 func (e *Engine) NamesNoStop() bool { return e.madeBy(llamaCpp) }
 
+// PenalizesPrompt reports whether the engine's penalties are known to count the end of its prompt as they count its output.
+func (e *Engine) PenalizesPrompt() bool { return e.madeBy(llamaCpp) }
+
 // Health returns nil if the engine says that it can serve. A hung engine may still say so. Call Models first.
 func (e *Engine) Health(ctx context.Context) error {
 	if !e.madeBy(sgLang) {

@@ -111,6 +111,7 @@ func (p *seamProbe) examine(ctx context.Context, begun sample, appended bool) (s
 	seam.Framed, seam.FinalTokens = frame != "", p.finalTokens(ctx, frame)
 	seam.Mislabels = !appended && (begun.thinks || longer.thinks)
 	seam.Echoes = strings.HasPrefix(longer.output, phrase)
+	seam.EchoesInReply = p.echoesInReply(ctx)
 	seam.Prefill = p.serve(ctx, saying(word), false).promptTokens == begun.promptTokens
 	seam.Trims = p.serve(ctx, saying(spaced), true).promptTokens == begun.promptTokens
 	thinking := func(text string) fields {
@@ -118,6 +119,18 @@ func (p *seamProbe) examine(ctx context.Context, begun sample, appended bool) (s
 	}
 	seam.Reasoning = !seam.Echoes && p.endsIn(ctx, thinking, p.serve(ctx, thinking(word), true))
 	return seam
+}
+
+// echoesInReply reports whether a reply that is not streamed begins with the message that it continues. Only llama.cpp's may.
+func (p *seamProbe) echoesInReply(ctx context.Context) bool {
+	if !p.engine.madeBy(llamaCpp) || p.err != nil {
+		return false
+	}
+	request := p.request(saying(phrase), true)
+	request["max_tokens"] = 1
+	reply, err := p.engine.post(ctx, chat.Chat.Path(), request)
+	p.err = err
+	return strings.HasPrefix(reply.Get("choices.0.message.content").Str, phrase)
 }
 
 // obeys reports whether continue_final_message alone takes the end of the message out of the prompt.

@@ -39,10 +39,13 @@ func (p *seamProbe) tokenizer(ctx context.Context) (proved chat.Tokenizer) {
 			break
 		}
 	}
-	reply, err := p.engine.post(ctx, chat.Completions.Path(), fields{
-		"model": p.model, "prompt": json.RawMessage("[" + strings.Join(prompt, ",") + "]"), "max_tokens": 1,
-	})
+	request := fields{"model": p.model, "prompt": json.RawMessage("[" + strings.Join(prompt, ",") + "]"), "max_tokens": 1}
+	if proved.Close.Text != "" {
+		request["allowed_token_ids"] = []int64{proved.Close.ID}
+	}
+	reply, err := p.engine.post(ctx, chat.Completions.Path(), request)
 	p.err = cmp.Or(p.err, err)
+	proved.SpecialTags = !strings.Contains(reply.Get("choices.0.text").Str, proved.Close.Text)
 	proved.Proved = reply.Get("choices.0.text").Exists() && int(reply.Get("usage.prompt_tokens").Int()) == len(prompt)
 	return proved
 }

@@ -1,0 +1,101 @@
+package chat
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// A continuation gives an engine the answer so far as prompt, and may go to another of its endpoints. That keeps the effect of only
+// the fields that this file lists. A request with any other is written again from its start, by the very call that began it.
+
+// keptFields mean the same to a continuation on every engine that reads them.
+var keptFields = slices.Concat(
+	// These make the prompt, which each way checks.
+	templateFields, ownPromptFields, adapterFields,
+	[]string{
+		"model", "prompt", "suffix", "documents", "chat_template_kwargs", "reasoning_effort", "reasoning", "verbosity", "truncate_prompt_tokens",
+		"mm_processor_kwargs", "tool_choice", "parallel_tool_calls", "functions", "function_call",
+	},
+	// The gate counts on for these, or holds the text back if they are switched on.
+	lengthFields, constraintFields, wholeOnlyFields,
+	[]string{"n", "n_cmpl", "best_of", "min_tokens", "stop", "include_stop_str_in_output", "no_stop_trim", "response_format", "echo"},
+	// These only tune what one of those switches on.
+	[]string{"length_penalty", "guided_decoding_backend", "guided_whitespace_pattern", "mirostat_tau", "mirostat_eta"},
+	// These treat each token alike, whatever came before it.
+	[]string{
+		"temperature", "top_p", "top_k", "min_p", "typical_p", "top_n_sigma", "dynatemp_range", "dynatemp_exponent", "min_keep", "samplers",
+		"xtc_probability", "xtc_threshold", "logit_bias", "allowed_token_ids", "stop_token_ids", "ignore_eos",
+	},
+	// llama.cpp's own penalties look back into the prompt.
+	[]string{"repeat_penalty", "repeat_last_n", "dry_multiplier", "dry_base", "dry_allowed_length", "dry_penalty_last_n", "dry_sequence_breakers"},
+	// These say how tokens are shown.
+	detailFields,
+	[]string{
+		"stream", "stream_options", "stream_interval", "top_logprobs", "return_tokens_as_token_ids", "post_sampling_probs", "skip_special_tokens",
+		"spaces_between_special_tokens", "include_reasoning", "stream_reasoning", "separate_reasoning", "timings_per_token", "return_progress",
+		"modalities", NameStopField, ImpliedSwitchField,
+	},
+	// These label, schedule or cache a request.
+	[]string{
+		"user", "safety_identifier", "metadata", "store", "service_tier", "prediction", "priority", "request_id", "rid", "session_id",
+		"cache_salt", "extra_key", "cache_prompt", "prompt_cache_key", "prompt_cache_options", "prompt_cache_retention",
+	},
+)
+
+// simulatorPrefix begins the fields of Ebbgate's simulated engine, which reads a continued answer as its own.
+const simulatorPrefix = "sim_"
+
+// penaltyFields count only an engine's own output, unless it PenalizesPrompt.
+var penaltyFields = []string{"frequency_penalty", "presence_penalty"}
+
+// switchFields depend on the output so far, but do nothing while they are empty or 0.
+var switchFields = []string{"bad_words", "logits_processors", "custom_logit_processor", "custom_params", "vllm_xargs", "mirostat"}
+
+// loss is what a continuation would cost a request.
+type loss int
+
+const (
+	losesNothing loss = iota
+	// losesSeed gives other draws than the client's seed would have.
+	losesSeed
+	// losesPenalty changes the odds of the tokens that the client has had.
+	losesPenalty
+	// losesRule may give output that the request forbids.
+	losesRule
+)
+
+// continuationLoss is the worst over a request's fields.
+func continuationLoss(r *Request, s *Settings) (worst loss) {
+	for _, member := range r.members {
+		if !slices.Contains(keptFields, member.name) && !strings.HasPrefix(member.name, simulatorPrefix) {
+			worst = max(worst, fieldLoss(member.name, gjson.Parse(member.value), r.greedy(), s))
+		}
+	}
+	return worst
+}
+
+func fieldLoss(name string, value gjson.Result, greedy bool, s *Settings) loss {
+	lost, applies := losesRule, given(value)
+	switch {
+	case name == "seed":
+		lost, applies = losesSeed, isSeed(value) && !greedy
+	case name == "repetition_penalty": // vLLM's covers the prompt, and SGLang's does not
+		lost, applies = losesPenalty, applies && value.Float() != 1 && !s.Tokenizer.Proved && !s.PenalizesPrompt
+	case slices.Contains(penaltyFields, name):
+		lost, applies = losesPenalty, value.Float() != 0 && !s.PenalizesPrompt
+	case slices.Contains(switchFields, name):
+		applies = filled(value) && value.Raw != "0"
+	}
+	if !applies {
+		return losesNothing
+	}
+	return lost
+}
+
+// greedy reports whether the client has asked for the likeliest token at each step.
+func (r *Request) greedy() bool {
+	temperature := r.field("temperature")
+	return given(temperature) && temperature.Float() <= 0 || r.field("top_k").Num == 1
+}
