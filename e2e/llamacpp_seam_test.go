@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/tinymodel"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
@@ -40,9 +41,9 @@ func TestLlamaCppProvesWhatItContinues(t *testing.T) {
 		flags []string
 		want  chat.Seam
 	}{
-		"as it comes":         {write: tinymodel.Write, want: chat.Seam{Text: true, Prefill: true}},
-		"a thinking model":    {write: tinymodel.WriteThinking, want: chat.Seam{Text: true, Reasoning: true, Prefill: true}},
-		"only when asked":     {write: tinymodel.Write, flags: []string{"--no-prefill-assistant"}, want: chat.Seam{Text: true}},
+		"as it comes":         {write: tinymodel.Write, want: chat.Seam{Text: true, Prefill: true, EchoesInReply: true}},
+		"a thinking model":    {write: tinymodel.WriteThinking, want: chat.Seam{Text: true, Reasoning: true, Prefill: true, EchoesInReply: true}},
+		"only when asked":     {write: tinymodel.Write, flags: []string{"--no-prefill-assistant"}, want: chat.Seam{Text: true, EchoesInReply: true}},
 		"a built-in template": {write: tinymodel.Write, flags: []string{"--no-jinja", "--no-prefill-assistant", "--chat-template", "chatml"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,4 +130,23 @@ func TestLlamaCppsStopIsNamedInAReplyThatIsNotStreamed(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, stop, gjson.GetBytes(out.Bytes, "choices.0.stop_reason").Str)
 	assert.Equal(t, tinymodel.Recite(5), gjson.GetBytes(out.Bytes, "choices.0.message.content").Str)
+}
+
+func TestMessagesLeavesOutThePrefillThatLlamaCppRepeatsInAReply(t *testing.T) {
+	engine, translator := startLlamaEngine(t, tinymodel.Write), dialect.For(dialect.MessagesPath)
+	seams, err := engine.SeamProof("tiny").Try(t.Context())
+	require.NoError(t, err)
+	body, _ := translator.Request([]byte(`{"model":"tiny","temperature":0,"max_tokens":4,` +
+		`"messages":[{"role":"user","content":"hi"},{"role":"assistant","content":"ab"}]}`))
+	request, _ := chat.Parse(body)
+	answer, _ := chat.NewAnswer(request, chat.Settings{Pool: fleet.Small, Model: "tiny", Seam: seams.For(request, chat.Progress{})}, chat.Progress{})
+	reply, err := engine.Reply(t.Context(), upstream.Call{Body: answer.EngineBody()})
+	require.NoError(t, err)
+	_, err = answer.Feed(reply)
+	require.NoError(t, err)
+	out, err := answer.End()
+	require.NoError(t, err)
+	message, _ := translator.Whole(out.Bytes)
+	assert.Equal(t, tinymodel.Recite(6), "ab"+gjson.GetBytes(message, "content.0.text").Str)
+	assert.Equal(t, tinymodel.Recite(6), gjson.GetBytes(out.Bytes, "choices.0.message.content").Str, "chat gives the engine's own reply")
 }

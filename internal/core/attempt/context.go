@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -16,6 +17,8 @@ type modelContext struct {
 	tokens int
 	// profile is that of one of its instances.
 	profile *model.Profile
+	// kinds has one of its instances for each set of adapters' versions.
+	kinds []*plan.Instance
 }
 
 func newContexts(roster *plan.Roster) (longest []modelContext) {
@@ -29,6 +32,10 @@ func newContexts(roster *plan.Roster) (longest []modelContext) {
 				longest = append(longest, modelContext{Model: served, profile: &instance.Profile})
 			}
 			longest[at].tokens = max(longest[at].tokens, instance.Profile.ContextTokens)
+			alike := func(kind *plan.Instance) bool { return maps.Equal(kind.AdapterVersions, instance.AdapterVersions) }
+			if !slices.ContainsFunc(longest[at].kinds, alike) {
+				longest[at].kinds = append(longest[at].kinds, instance)
+			}
 		}
 	}
 	return longest
@@ -46,8 +53,8 @@ func (r *Request) longestContext() (tokens int) {
 	for i := range r.router.contexts {
 		known := &r.router.contexts[i]
 		serves := known.Pool == r.Class.Pools[0] || !r.NeverDowngrade && r.Class.Allows(known.Pool)
-		if r.progress.Model != nil {
-			serves = known.Model == *r.progress.Model
+		if begun := r.progress.Model; begun != nil { // its revision has any adapter's version too
+			serves = known.Pool == begun.Pool && known.Name == begun.Name && fleet.Continues(known.Revision, begun.Revision)
 		}
 		if serves {
 			tokens = max(tokens, known.tokens)

@@ -185,7 +185,7 @@ func (r *Request) startAt(chosen *peer) {
 func (r *Request) forwardTo(chosen *peer) {
 	roundTripS := float64(chosen.link.RoundTripS)
 	f := Forward{
-		MayRunIn: r.MayRunIn, Class: r.Class.Name, PerTokenMs: r.Class.PerTokenMs, Models: r.router.modelsOf(r.Class),
+		MayRunIn: r.MayRunIn, Class: r.Class.Name, PerTokenMs: r.Class.PerTokenMs, Models: r.router.modelsOf(r.Class, r.Adapter),
 		Moved: r.Accepted(), Doubted: r.standing == doubted,
 		Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
 		Adapter: r.Adapter, PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
@@ -203,11 +203,15 @@ func (r *Request) forwardTo(chosen *peer) {
 	r.Wait = reach.Wait{MostS: roundTripS + f.DecideS + reach.PromptS*max(r.router.ClockScale, 1)}
 }
 
-// modelsOf lists those of a class's first pool.
-func (rt *Router) modelsOf(class *fleet.Class) (models []Model) {
+// modelsOf lists those of a class's first pool, as they serve an adapter, which may be empty.
+func (rt *Router) modelsOf(class *fleet.Class, adapter string) (models []Model) {
 	for _, known := range rt.contexts {
 		if known.Pool == class.Pools[0] && class.AllowsModel(known.Name) {
-			models = append(models, known.Model)
+			for _, kind := range known.kinds {
+				if served := (Model{Pool: known.Pool, Name: known.Name, Revision: kind.RevisionFor(adapter)}); !slices.Contains(models, served) {
+					models = append(models, served)
+				}
+			}
 		}
 	}
 	return models

@@ -101,7 +101,7 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 		return fleet.RefusedModel, "a count or a time is negative"
 	case r.Class.PerTokenMs > f.PerTokenMs:
 		return fleet.RefusedModel, "this site's class of that name has a laxer per_token_ms"
-	case f.Begun != nil && f.Begun.Pool != r.Class.Pools[0], !slices.ContainsFunc(rt.modelsOf(r.Class), r.welcomes):
+	case f.Begun != nil && f.Begun.Pool != r.Class.Pools[0], !slices.ContainsFunc(rt.modelsOf(r.Class, f.Adapter), r.welcomes):
 		return fleet.RefusedModel, "this site does not serve the same model and revision"
 	case r.PromptTokens+f.Tokens >= r.longestContext():
 		return fleet.RefusedContext, "this site has no context long enough"
@@ -136,7 +136,7 @@ func (r *Request) welcomes(served Model) bool {
 
 // barsGuest reports whether a guest must pass over an instance.
 func (r *Request) barsGuest(instance *plan.Instance) bool {
-	return r.guest != nil && !r.welcomes(Model{Pool: instance.Pool, Name: instance.Model, Revision: instance.Revision})
+	return r.guest != nil && !r.welcomes(Model{Pool: instance.Pool, Name: instance.Model, Revision: instance.RevisionFor(r.Adapter)})
 }
 
 // overstays ends a guest that could not start within its time if it waited for forS more, and reports whether it has.

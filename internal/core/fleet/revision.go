@@ -12,7 +12,7 @@ func Revision(label, running string) string {
 }
 
 // Continues reports whether an answer that began on one revision may go on at another.
-// One that began with only a label, as all do at a gate of 0.5.0, goes on wherever that label is the same.
+// Each release has added a part to the name. An answer that began with fewer parts goes on wherever those are the same.
 func Continues(begun, next string) bool {
 	rest, same := strings.CutPrefix(next, begun)
 	return same && (rest == "" || rest[0] == '@')

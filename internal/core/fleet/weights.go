@@ -33,7 +33,8 @@ func NewWeights(shares map[string]float64) (weights Weights) {
 // Of returns the place of a revision's weight. Its whole name comes before that of the running weights, and that before its label.
 func (w Weights) Of(revision string) int {
 	label, running, _ := strings.Cut(revision, "@")
-	for _, name := range [...]string{revision, running, label} {
+	weights, _, _ := strings.Cut(running, "@") // without the engine's setup, as release 0.6.0 named them
+	for _, name := range [...]string{revision, running, Revision(label, weights), weights, label} {
 		if at := slices.IndexFunc(w[:len(w)-1], func(weight Weight) bool { return weight.Name == name }); at >= 0 {
 			return at
 		}

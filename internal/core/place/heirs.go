@@ -26,7 +26,7 @@ type needs struct {
 }
 
 func (n *needs) metBy(spec *plan.Instance) bool {
-	return spec.Model == n.model && fleet.Continues(n.revision, spec.Revision) && spec.Profile.ContextTokens >= n.contextTokens &&
+	return spec.Model == n.model && fleet.Continues(n.revision, spec.RevisionFor(n.adapter)) && spec.Profile.ContextTokens >= n.contextTokens &&
 		(n.adapter == "" || slices.Contains(spec.Adapters, n.adapter))
 }
 
@@ -46,7 +46,7 @@ func (h *heirs) setAbsent(absent []int32) {
 // runs on an instance of spec. It is 0 if none would be left.
 func (p *pool) inheritShare(spec *plan.Instance, request *Request) float32 {
 	h := &p.heirs
-	wanted := needs{spec.Model, spec.Revision, request.Adapter, spec.Profile.ContextTokens}
+	wanted := needs{spec.Model, spec.RevisionFor(request.Adapter), request.Adapter, spec.Profile.ContextTokens}
 	if at, _ := slices.BinarySearch(h.contexts, request.PromptTokens+1); at < len(h.contexts) {
 		wanted.contextTokens = h.contexts[at]
 	}

@@ -5,6 +5,7 @@ package place
 import (
 	"cmp"
 	"hash/crc32"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -105,7 +106,7 @@ type instance struct {
 
 func servesAlike(a, b *plan.Instance) bool {
 	return a.Model == b.Model && a.Revision == b.Revision && a.Profile.ContextTokens == b.Profile.ContextTokens &&
-		slices.Equal(a.Adapters, b.Adapters)
+		slices.Equal(a.Adapters, b.Adapters) && maps.Equal(a.AdapterVersions, b.AdapterVersions)
 }
 
 // New returns a placer that knows no instances yet.

@@ -425,11 +425,11 @@ func (s *Search) serves(i *instance) bool {
 
 func (s *Search) hasModel(i *instance) bool {
 	spec := i.spec
-	if decoder := s.request.Decoder; decoder != nil && (spec.Model != decoder.Model || spec.Revision != decoder.Revision) {
+	if decoder := s.request.Decoder; decoder != nil && (spec.Model != decoder.Model || spec.RevisionFor(s.request.Adapter) != decoder.Revision) {
 		return false
 	}
 	recovery := s.request.Recovery
-	if recovery != nil && (spec.Model != recovery.Model || !fleet.Continues(recovery.Revision, spec.Revision)) {
+	if recovery != nil && (spec.Model != recovery.Model || !fleet.Continues(recovery.Revision, spec.RevisionFor(s.request.Adapter))) {
 		return false
 	}
 	return s.request.Class.AllowsModel(spec.Model) && (s.request.Adapter == "" || slices.Contains(spec.Adapters, s.request.Adapter))

@@ -24,9 +24,17 @@ type Instance struct {
 	Revision string
 	// Adapters are the LoRA adapters that the engine has loaded.
 	Adapters []string `cbor:",omitempty"`
-	Profile  model.Profile
+	// AdapterVersions tells their weights apart, by name, as far as the engine does. A gate of 0.6.0 gives none.
+	AdapterVersions map[string]string `cbor:",omitempty" json:",omitempty"`
+	Profile         model.Profile
 	// Accelerators has an id for each of the profile's. Engines that share an accelerator give the same id. A gate of 0.5.0 gives none.
 	Accelerators []uint64 `cbor:",omitempty"`
+}
+
+// RevisionFor names all that decides an answer with an adapter, which may be empty: the weights, the template and that adapter's version.
+// It is what an answer is bound to. Revision alone is for what concerns the whole instance, such as canaries and cordons.
+func (i *Instance) RevisionFor(adapter string) string {
+	return fleet.Revision(i.Revision, i.AdapterVersions[adapter])
 }
 
 // Gate is what a gate declares when it joins. The ledger stores its fields, and those of Instance, under their Go names: add any, but rename none.

@@ -172,6 +172,11 @@ func TestAPromptThatTheTokenizerRendersOtherwiseIsNotContinuedFromIDs(t *testing
 	reply, _ := engine.serve(answer.Path(), gjson.ParseBytes(answer.EngineBody()))
 	next, err := c.play(answer, reply...)
 	require.NoError(t, err)
+	assert.Len(t, next.Get("messages").Array(), 1, "only a repeat can be exact")
+	next, _ = c.play(answer, text("Other"))
+	reply, _ = engine.serve(answer.Path(), next)
+	next, err = c.play(answer, reply...)
+	require.NoError(t, err)
 	assert.True(t, next.Get("continue_final_message").Bool())
 }
 

@@ -35,7 +35,13 @@ type vllm struct {
 	// namesAll is set if a swallowed step has a chunk for its ids, as in later releases. namesNone gives no ids, as in earlier ones.
 	namesAll, namesNone bool
 	// unknownTags is set if the gate has found no tags for reasoning.
-	unknownTags  bool
+	unknownTags bool
+	// hidden are more special tokens, beside specialToken.
+	hidden []string
+	// addsSpace is set if the tokenizer puts a space before a text, and printsEffort if the template prints its argument reasoning_effort.
+	addsSpace, printsEffort bool
+	// prompts are those of the calls that have generated.
+	prompts      [][]string
 	grammarField string
 	vocabulary   []string
 }
@@ -48,7 +54,7 @@ const (
 	vllmContextTokens     = 500
 )
 
-var token = regexp.MustCompile(`(?s)</?think>|</?tool_call>|<\|\w+\|>|\n+| ?[A-Za-z_]{1,6}|.`)
+var token = regexp.MustCompile(`(?s)<pad>|</?think>|</?tool_call>|<\|\w+\|>|\n+| ?[A-Za-z_]{1,6}|.`)
 
 func tokenize(text string) []string { return token.FindAllString(text, -1) }
 
@@ -74,6 +80,7 @@ func (v *vllm) settings() chat.Settings {
 	with.Tokenizer = chat.Tokenizer{
 		Proved: true, Open: chat.Token{ID: v.id(openThink), Text: openThink}, Close: chat.Token{ID: v.id(closeThink), Text: closeThink},
 	}
+	with.Tokenizer.SpecialTags = slices.Contains(v.hidden, closeThink)
 	if v.unknownTags {
 		with.Tokenizer = chat.Tokenizer{Proved: true}
 	}
@@ -88,12 +95,17 @@ func (v *vllm) prompt(request gjson.Result) (tokens []string) {
 			tokens = append(tokens, v.vocabulary[id.Int()])
 		}
 		return tokens
+	case ids.Exists() && v.addsSpace:
+		return tokenize(" " + ids.Str)
 	case ids.Exists():
 		return tokenize(ids.Str)
 	case request.Get("chat_template").Exists():
 		return tokenize(request.Get("chat_template_kwargs.ebbgate_prompt").Str)
 	}
 	prompt := "<|user|>" + request.Get("messages.0.content").Str + assistantTurn
+	if v.printsEffort {
+		prompt = cmp.Or(request.Get("chat_template_kwargs.reasoning_effort").Str, "medium") + prompt
+	}
 	if !request.Get("continue_final_message").Bool() {
 		return tokenize(prompt + v.opening)
 	}
@@ -121,6 +133,7 @@ func (v *vllm) serve(path string, request gjson.Result) ([]string, error) {
 	case v.distrusts && request.Get("chat_template").Exists():
 		return nil, chat.Errorf(http.StatusBadRequest, "engine_error", "--trust-request-chat-template is not set")
 	default:
+		v.prompts = append(v.prompts, prompt)
 		return v.stream(path == chat.Chat.Path(), prompt, request), nil
 	}
 	body, err := json.Marshal(reply)
@@ -161,7 +174,8 @@ func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output
 	most := min(cmp.Or(int(request.Get("max_tokens").Int()), vllmContextTokens), cmp.Or(v.capTokens, vllmContextTokens))
 	var next output
 	for k, token := range v.rest(strings.Join(prompt, "")) {
-		if next.tokens = append(next.tokens, token); token != specialToken {
+		special := token == specialToken || slices.Contains(v.hidden, token)
+		if next.tokens = append(next.tokens, token); !special || request.Get("skip_special_tokens").Type == gjson.False {
 			text += token
 		}
 		switch before, _, found := strings.Cut(text, stop); {

@@ -2,9 +2,12 @@ package gate
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -18,6 +21,8 @@ import (
 type adapters struct {
 	// listed are those of the site's that the engine listed at the last probe, in order.
 	listed []string
+	// paths are where the engine loaded the versions that are on offer.
+	paths map[string]string
 	// doubted are for the next canary to try. failing have failed it, for these reasons, and have not passed one since.
 	doubted []string
 	failing map[string]error
@@ -37,15 +42,32 @@ func (a *adapters) doubt(names ...string) {
 func (in *instance) offerAdapters() (changed bool) {
 	a := &in.adapters
 	maps.DeleteFunc(a.failing, func(name string, _ error) bool { return !slices.Contains(a.listed, name) })
+	a.paths = in.engine.AdapterPaths()
 	var offered []string
+	var versions map[string]string
 	for _, name := range a.listed {
-		if a.failing[name] == nil && (in.proved.Load().adaptersKnown || in.gate.Observed != nil) {
-			offered = append(offered, name)
+		if a.failing[name] != nil || !in.proved.Load().adaptersKnown && in.gate.Observed == nil {
+			continue
+		}
+		if offered = append(offered, name); a.paths[name] != "" {
+			if versions == nil {
+				versions = map[string]string{}
+			}
+			versions[name] = in.adapterVersion(a.paths[name])
 		}
 	}
-	changed = !slices.Equal(offered, in.spec.Adapters)
-	in.spec.Adapters = offered
+	changed = !slices.Equal(offered, in.spec.Adapters) || !maps.Equal(versions, in.spec.AdapterVersions)
+	in.spec.Adapters, in.spec.AdapterVersions = offered, versions
 	return changed
+}
+
+// adapterVersion is a short digest of an adapter's path. A gate is given a revision where directories differ between hosts,
+// so only the last name counts there.
+func (in *instance) adapterVersion(loadedFrom string) string {
+	if in.gate.Revision != "" {
+		loadedFrom = path.Base(loadedFrom)
+	}
+	return fmt.Sprintf("%.4x", sha256.Sum256([]byte(path.Clean(loadedFrom))))
 }
 
 // wantsAdapter is also true of one that an edit has taken out of its class, since its answers may still have to move.

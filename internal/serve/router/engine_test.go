@@ -50,8 +50,9 @@ type engine struct {
 	grammarField atomic.Value
 	// heedsSeed has a run draw its tag from the request's seed.
 	heedsSeed atomic.Bool
-	// adapter, if set, names one that it has loaded.
-	adapter atomic.Value
+	// adapter, if set, names one that it has loaded, from adapterPath.
+	adapter     atomic.Value
+	adapterPath string
 	// serves, if set, answers in place of the script.
 	serves atomic.Pointer[reciter]
 	// answers, if set, is an http.Handler that takes every request for tokens.
@@ -82,7 +83,7 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 		}
 		adapters := ""
 		if name := e.adapter.Load(); name != nil {
-			adapters = fmt.Sprintf(`,{"id":%q,"parent":%q}`, name, e.model.Load())
+			adapters = fmt.Sprintf(`,{"id":%q,"parent":%q,"root":%q}`, name, e.model.Load(), e.adapterPath)
 		}
 		fmt.Fprintf(w, `{"data":[{"id":%q,"owned_by":%q,"max_model_len":%d}%s]}`, e.model.Load(), e.maker.Load(), e.contextTokens.Load(), adapters)
 	})

@@ -26,6 +26,8 @@ type conn struct {
 	used   bool
 	listed *listed
 	closed atomic.Bool
+	// probed is set once Models has used it.
+	probed bool
 }
 
 func (c *conn) close() {

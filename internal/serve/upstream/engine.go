@@ -47,6 +47,9 @@ type server struct {
 	maker atomic.Pointer[string]
 	runs  atomic.Uint64
 	lists lists
+	setup setup
+	// adapterPaths are by name, as of the last success of Models.
+	adapterPaths atomic.Pointer[map[string]string]
 	// tookChat is set once it has accepted a chat request of the gate's own.
 	tookChat atomic.Bool
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -37,8 +38,11 @@ type Model struct {
 	Adapter bool
 	// ContextTokens is the longest context, or 0 if the engine does not say.
 	ContextTokens int
-	// Weights is a short digest of what the engine says about the weights that it has loaded, or empty if it says nothing.
+	// Weights has short digests of what the engine says about its base model's weights and setup, or is empty if it says nothing.
+	// The first is of the facts that release 0.6.0 knew, so that its answers can go on here.
 	Weights string
+	// Path is where an adapter was loaded from, if the engine says.
+	Path string
 }
 
 // listed is what an engine has said of itself on one connection. It is never changed.
@@ -54,7 +58,7 @@ func (l *listed) namesItsModel() bool { return l.maker == vLLM || l.maker == lla
 // Wanted is what must serve a call.
 type Wanted struct {
 	// Model and Weights are those of the base model. Adapter may be empty.
-	Model, Weights, Adapter string
+	Model, Weights, Adapter, AdapterPath string
 	// Patience is how long to wait for a list.
 	Patience time.Duration
 }
@@ -63,10 +67,10 @@ func (w *Wanted) check(l *listed) error {
 	switch base := l.models[0]; {
 	case base.Name != w.Model:
 		return fmt.Errorf("it serves %.200q, not %q", base.Name, w.Model)
-	case base.Weights != w.Weights:
+	case !fleet.Continues(base.Weights, w.Weights): // a list lacks the setup
 		return fmt.Errorf("it serves other weights of %q", w.Model)
-	case w.Adapter != "" && !slices.ContainsFunc(l.models, func(m Model) bool { return m.Name == w.Adapter }):
-		return fmt.Errorf("it no longer lists the adapter %q", w.Adapter)
+	case w.Adapter != "" && !slices.ContainsFunc(l.models, func(m Model) bool { return m.Name == w.Adapter && m.Path == w.AdapterPath }):
+		return fmt.Errorf("it no longer lists that version of the adapter %q", w.Adapter)
 	}
 	return nil
 }
@@ -83,17 +87,38 @@ func (e *Engine) Models(ctx context.Context) ([]Model, error) {
 		kept = nil
 	}
 	c, list, err := e.list(ctx, kept, true)
+	mayHaveRestarted := c == nil || !c.probed
 	if c != nil {
+		c.probed = true
 		e.transport.putIdle(c)
 	}
 	if err == nil && e.lists.mixed() {
 		err = errMixed
 	}
 	if err != nil {
+		e.setup.update(nil)
 		return nil, fmt.Errorf("GET /v1/models: %w", err)
 	}
 	e.maker.Store(&list.maker)
-	return list.models, nil
+	models, paths := slices.Clone(list.models), map[string]string{}
+	setup, err := e.readSetup(ctx, models[0].Name, mayHaveRestarted)
+	if err != nil {
+		return nil, err
+	}
+	models[0].Weights = fleet.Revision(models[0].Weights, setup)
+	for _, model := range models[1:] {
+		paths[model.Name] = model.Path
+	}
+	e.adapterPaths.Store(&paths)
+	return models, nil
+}
+
+// AdapterPaths returns the Path of each adapter that Models last gave. The caller must not change it.
+func (e *Engine) AdapterPaths() map[string]string {
+	if paths := e.adapterPaths.Load(); paths != nil {
+		return *paths
+	}
+	return nil
 }
 
 // confirm returns a connection that leads to what is wanted: the kept one, if that is not nil and will do.
@@ -163,7 +188,7 @@ func (e *Engine) listOn(ctx context.Context, c *conn, anew bool) (*listed, error
 	for _, entry := range page.Get("data").Array() {
 		if name := entry.Get("id").Str; name != "" {
 			list.models = append(list.models, Model{
-				Name: name, Adapter: entry.Get("parent").Str != "",
+				Name: name, Adapter: entry.Get("parent").Str != "", Path: entry.Get("root").Str,
 				ContextTokens: int(max(entry.Get("max_model_len").Int(), entry.Get("meta.n_ctx").Int())),
 			})
 		}
@@ -172,22 +197,43 @@ func (e *Engine) listOn(ctx context.Context, c *conn, anew bool) (*listed, error
 		return nil, errors.New("it lists no model")
 	}
 	base := &list.models[0]
+	// vLLM gives the path or repository that it loaded, and llama.cpp the size of its file.
+	base.Weights = digest(page.Get("data.0.[root,meta.n_params,meta.size]"))
 	switch {
-	case list.maker != sgLang: // vLLM gives the path or repository that it loaded, and llama.cpp the size of its file
-		base.Weights = digest(page.Get("data.0.[root,meta.n_params,meta.size]"))
+	case list.maker == llamaCpp:
+		var file string
+		file, err = e.llamaFile(ctx, c)
+		base.Weights = fleet.Revision(base.Weights, file)
+	case list.maker != sgLang:
 	case c.listed != nil && !anew:
 		base.Weights = c.listed.models[0].Weights
 	case !c.closed.Load():
-		info, err := e.getOn(ctx, c, "/model_info")
-		if lacks(err) && !c.closed.Load() { // its name in older releases
-			info, err = e.getOn(ctx, c, "/get_model_info")
-		}
-		if err != nil && !lacks(err) {
-			return nil, err
-		}
-		base.Weights = digest(info.Get("[model_path,weight_version]"))
+		base.Weights, err = e.sgLangWeights(ctx, c)
 	}
-	return list, nil
+	return list, err
+}
+
+// llamaFile returns a digest of llama.cpp's file name and chat template. The size is the same for all fine-tunes of one model.
+func (e *Engine) llamaFile(ctx context.Context, c *conn) (_ string, err error) {
+	if c.closed.Load() {
+		if c, err = e.transport.dial(ctx); err != nil {
+			return "", err
+		}
+		defer c.close()
+	}
+	props, err := e.getOn(ctx, c, "/props")
+	return digest(props.Get("[model_path,chat_template,chat_template_tool_use]")), unlessRejected(err)
+}
+
+func (e *Engine) sgLangWeights(ctx context.Context, c *conn) (string, error) {
+	info, err := e.getOn(ctx, c, "/model_info")
+	if lacks(err) && !c.closed.Load() { // its name in older releases
+		info, err = e.getOn(ctx, c, "/get_model_info")
+	}
+	if err != nil && !lacks(err) {
+		return "", err
+	}
+	return digest(info.Get("[model_path,weight_version]")), nil
 }
 
 // digest is short, since it travels in each event's id. An empty list of facts has none.

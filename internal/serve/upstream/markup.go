@@ -92,13 +92,8 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string, request gjson.R
 // renderTurns returns prompts with each thing that a model can write, or nothing if the engine will not say.
 // They lack the template's tags for other things, such as its list of tools.
 func (e *Engine) renderTurns(ctx context.Context) (prompts string) {
-	const id = "call00001" // Mistral's templates want nine characters
 	answer := fields{"role": "assistant", "content": word, "reasoning_content": word}
-	call := fields{"role": "assistant", "content": "", "reasoning_content": word, "tool_calls": []fields{
-		{"id": id, "type": "function", "function": fields{"name": "f", "arguments": `{"a":"b"}`}},
-	}}
-	result := fields{"role": "tool", "tool_call_id": id, "content": word}
-	for _, messages := range [][]fields{{ping, answer, ping, call, result}, {ping, answer}} { // some tags are only in the last turn
+	for _, messages := range [][]fields{{ping, answer, ping, sampleCall, sampleResult}, {ping, answer}} { // some tags are only in the last turn
 		reply, _ := e.post(ctx, "/apply-template", fields{"messages": messages})
 		if reply.Get("prompt").Str == "" {
 			return ""

@@ -18,6 +18,17 @@ type fields = map[string]any
 // ping is the question of all such requests.
 var ping = fields{"role": "user", "content": "ping"}
 
+// sampleCallID has the nine characters that Mistral's templates want.
+const sampleCallID = "call00001"
+
+// sampleCall and sampleResult are the turns in which a tool is used.
+var (
+	sampleCall = fields{"role": "assistant", "content": "", "reasoning_content": word, "tool_calls": []fields{
+		{"id": sampleCallID, "type": "function", "function": fields{"name": "f", "arguments": `{"a":"b"}`}},
+	}}
+	sampleResult = fields{"role": "tool", "tool_call_id": sampleCallID, "content": word}
+)
+
 // sample is what an engine made of one small request. The zero value is a rejection.
 type sample struct {
 	accepted bool

@@ -1,0 +1,127 @@
+package chat_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+func TestAFieldThatAContinuationMayLoseHasTheAnswerWrittenAfresh(t *testing.T) {
+	for _, members := range []string{
+		`,"bad_words":["the"]`, `,"seed":5`, `,"frequency_penalty":1`, `,"presence_penalty":-1`, `,"logits_processors":["a.b"]`,
+		`,"thinking_token_budget":0`, `,"a_later_releases_field":{}`,
+	} {
+		for _, sampling := range []string{"", sampled} {
+			engine := vllm{script: tokenize(shown)}
+			_, second, firstBody := engine.move(t, body(streamed+members+sampling), 4)
+			assert.JSONEq(t, firstBody.Raw, string(second.EngineBody()), members)
+			assert.True(t, firstBody.Get("seed").Exists(), "so that the repeat draws the same tokens")
+		}
+	}
+}
+
+func TestCommonFieldsStillGoOnFromIDs(t *testing.T) {
+	for _, members := range []string{
+		sampled + `,"top_p":0.9,"top_k":40,"min_p":0.05,"repetition_penalty":1.1,"logit_bias":{"1":2},"user":"u","metadata":{"a":"b"}`,
+		`,"frequency_penalty":0.0,"presence_penalty":0,"bad_words":[],"seed":-1,"a_later_releases_field":null`,
+		`,"temperature":0,"seed":5`,
+	} {
+		engine := vllm{script: tokenize(shown)}
+		_, second, _ := engine.move(t, body(streamed+members), 4)
+		assert.Equal(t, chat.Completions.Path(), second.Path(), members)
+	}
+}
+
+func TestAfterARepeatDiffersARuleIsKeptByAGrammarOrTheAnswerFails(t *testing.T) {
+	engine := vllm{script: tokenize(shown), grammarField: chat.VLLMRegexField}
+	c, second, firstBody := engine.move(t, body(streamed+`,"bad_words":["the"]`), 4)
+	next, err := c.play(second, text("Other"))
+	require.NoError(t, err)
+	assert.True(t, strings.HasPrefix(next.Get("guided_regex").Str, c.progress().Text))
+	const kept = "{bad_words,messages,chat_template_kwargs}"
+	assert.JSONEq(t, firstBody.Get(kept).Raw, next.Get(kept).Raw)
+
+	next, err = c.play(second, text("Other"))
+	assert.False(t, next.Exists())
+	assert.ErrorContains(t, err, "wrote another")
+}
+
+func TestOutputUnderTheEmptySchemaIsHeldBack(t *testing.T) {
+	for _, name := range []string{"guided_json", "json_schema"} {
+		assert.False(t, parse(t, body(streamed+`,"`+name+`":{}`)).Continuable, name)
+	}
+	assert.True(t, parse(t, body(streamed+`,"grammar":"","json_schema":null`)).Continuable)
+}
+
+func TestEveryCallOfAMovedAnswerHasTheFirstEnginesIDs(t *testing.T) {
+	const script = "Let me check it.\n" + tagCall
+	asking := func(messages string) string { return `{"model":"m"` + streamed + `,"messages":[` + messages + "]" }
+	question := `{"role":"user","content":"Run rm -r build ./cache"}`
+	for name, test := range map[string]struct {
+		engine  vllm
+		request string
+		afresh  bool
+	}{
+		"spaces that a detokenizer drops": {vllm{}, asking(question) + offersTool, false},
+		"the same with logprobs":          {vllm{}, asking(question) + `,"logprobs":true`, false},
+		"an effort that chat ignores":     {vllm{printsEffort: true}, asking(question) + `,"reasoning_effort":"high"`, false},
+		"a space that the tokenizer adds": {vllm{addsSpace: true}, asking(question), true},
+		"a prefill that joins the answer": {
+			vllm{}, asking(question+`,{"role":"assistant","content":"L"}`) + `,"continue_final_message":true,"logprobs":true`, true,
+		},
+	} {
+		for _, sampling := range []string{"", sampled} {
+			engine := test.engine
+			engine.tools, engine.script = "hermes", tokenize(script)
+			c, second, _ := engine.move(t, test.request+sampling+"}", 3)
+			require.True(t, engine.run(c, second, -1))
+			c.take(second.End())
+			made := slices.Concat(engine.prompts[0], engine.rest(strings.Join(engine.prompts[0], "")))
+			for _, prompt := range engine.prompts[1:] {
+				assert.Equal(t, made[:len(prompt)], prompt, name)
+				assert.Equal(t, test.afresh, len(prompt) == len(engine.prompts[0]), name)
+			}
+		}
+	}
+}
+
+func TestAMovedAnswerShowsJustTheTagsThatItsEngineWould(t *testing.T) {
+	tags := []string{openThink, closeThink}
+	for name, test := range map[string]struct {
+		hidden          []string
+		script, members string
+	}{
+		"thinking tags in text":        {nil, thinking + "Use sub('<think>.*</think>') for it.", offersTool},
+		"a special closing tag":        {tags, thinking + shown, ""},
+		"the same with tools":          {tags, thinking + "It is </think> the value.", offersTool},
+		"a special token in text":      {[]string{"<pad>"}, thinking + "It is<pad> the value.", offersTool},
+		"a special token in reasoning": {[]string{"<pad>"}, "So<pad> then" + thinking + shown, offersTool},
+	} {
+		for _, sampling := range []string{"", sampled} {
+			engine := vllm{reasoning: "deepseek_r1", tools: "hermes", opening: openThink, hidden: test.hidden, script: tokenize(test.script)}
+			want, _ := engine.ask(t, test.members+sampling)
+			got, broken := engine.ask(t, test.members+sampling, 2)
+			got.Restarts = 0
+			assert.Equal(t, 1, broken)
+			assert.Equal(t, want, got, name+sampling)
+		}
+	}
+}
+
+func TestACallIsWholeAfterAStopStringOnlyIfThatClosesIt(t *testing.T) {
+	for stop, want := range map[string]string{"Observation:": "length", "</parameter>": "length", "</tool_call>": "tool_calls", "<|eom_id|>": "tool_calls"} {
+		answer := start(t, parse(t, body(offersTool+`,"stop":"`+stop+`"`)), chat.Progress{})
+		_, err := answer.Feed([]byte(`{"choices":[{"message":{"tool_calls":[{"function":{"name":"look_up","arguments":"{\"text\":\"print('\"}"}}]},` +
+			`"finish_reason":"tool_calls","stop_reason":"` + stop + `"}]}`))
+		require.NoError(t, err)
+		out, err := answer.End()
+		require.NoError(t, err)
+		assert.Equal(t, want, gjson.GetBytes(out.Bytes, "choices.0.finish_reason").Str, stop)
+	}
+}
