@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"slices"
 )
 
 // This file is the first router's side of a request that runs at another site, and guest.go is that site's.
