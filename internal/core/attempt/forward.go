@@ -1,6 +1,8 @@
 package attempt
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -10,7 +12,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"slices"
 )
 
 // This file is the first router's side of a request that runs at another site, and guest.go is that site's.

@@ -45,7 +45,7 @@ func (o *Proposal) Suits(in *plan.Instance) bool {
 	if o.Adapter != "" && !slices.Contains(in.Adapters, o.Adapter) {
 		return false
 	}
-	return o.Only == nil || o.Only.Pool == in.Pool && o.Only.Name == in.Model && (o.AnyRevision || fleet.Continues(o.Only.Revision, in.Revision))
+	return o.Only == nil || o.Only.Pool == in.Pool && o.Only.Name == in.Model && (o.AnyRevision || fleet.Continues(o.Only.Revision, in.RevisionFor(o.Adapter)))
 }
 
 // Reply answers a Proposal.

@@ -243,7 +243,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	}
 	if proposal.Only == nil {
 		listed := &candidate.Member.Instances[candidate.Index]
-		proposal.Only = &Model{Pool: listed.Pool, Name: listed.Model, Revision: listed.Revision}
+		proposal.Only = &Model{Pool: listed.Pool, Name: listed.Model, Revision: listed.RevisionFor(proposal.Adapter)}
 	}
 	proposal.Overflow = candidate.Overflow
 	proposal.LastResort = candidate.LastResort

@@ -101,8 +101,7 @@ type Answer struct {
 	trials     int
 	// hurried is set once a call has been hasty, and triedStop once a trial has looked for a stop string.
 	hurried, triedStop bool
-	// loss is what a continuation would cost the request's fields.
-	loss loss
+	carriage
 	// sampled is set once the request or a repeat has shown that the model writes other words in each run, and differed once a repeat has.
 	sampled, differed bool
 	// headStart is where a call may have opened in the client's text, once the parser is known to need that.
@@ -167,9 +166,9 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	}
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
 	if request.Stream {
-		a.loss = continuationLoss(request, &a.settings)
+		a.carriage = carriageOf(request, &a.settings)
 	}
-	a.sampled = from.Started() && request.samples && a.loss == losesNothing
+	a.sampled = from.Started() && request.samples && !a.needsRepeat()
 	a.beginFirstCall()
 	return a, nil
 }

@@ -110,7 +110,7 @@ func (a *Answer) beginFirstCall() {
 
 func (a *Answer) beginContinuation() {
 	switch {
-	case !a.sampled && (a.loss > losesNothing || a.lacksTags() || a.sentCallHead()):
+	case !a.sampled && (a.needsRepeat() || a.lacksTags() || a.sentCallHead()):
 		a.beginAfresh()
 	case a.canContinueFromIDs():
 		a.beginFromIDs()

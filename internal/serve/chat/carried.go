@@ -8,7 +8,8 @@ import (
 )
 
 // A continuation gives an engine the answer so far as prompt, and may go to another of its endpoints. That keeps the effect of only
-// the fields that this file lists. A request with any other is written again from its start, by the very call that began it.
+// the fields that this file lists as kept. A request with a field that depends on the engine's own output is written again from its start,
+// by the very call that began it. So is one with an unknown field, if it has one right text. Otherwise that goes on at its own endpoint.
 
 // keptFields mean the same to a continuation on every engine that reads them.
 var keptFields = slices.Concat(
@@ -53,11 +54,16 @@ var penaltyFields = []string{"frequency_penalty", "presence_penalty"}
 // switchFields depend on the output so far, but do nothing while they are empty or 0.
 var switchFields = []string{"bad_words", "logits_processors", "custom_logit_processor", "custom_params", "vllm_xargs", "mirostat"}
 
+// budgetFields count the engine's own reasoning, unless they are negative.
+var budgetFields = []string{"thinking_token_budget", "thinking_budget_tokens", "reasoning_budget_tokens"}
+
 // loss is what a continuation would cost a request.
 type loss int
 
 const (
 	losesNothing loss = iota
+	// losesUnknown is for a field that Ebbgate does not know, and that another endpoint may lack.
+	losesUnknown
 	// losesSeed gives other draws than the client's seed would have.
 	losesSeed
 	// losesPenalty changes the odds of the tokens that the client has had.
@@ -66,18 +72,33 @@ const (
 	losesRule
 )
 
-// continuationLoss is the worst over a request's fields.
-func continuationLoss(r *Request, s *Settings) (worst loss) {
+// carriage is what a request's fields ask of a move.
+type carriage struct {
+	// loss is the worst that a continuation would cost.
+	loss loss
+	// needsChat is set if a completion cannot stand in for a chat request.
+	needsChat bool
+}
+
+func carriageOf(r *Request, s *Settings) (c carriage) {
+	c.needsChat = r.detailed // a completion's logprobs have another form, which holds less
 	for _, member := range r.members {
 		if !slices.Contains(keptFields, member.name) && !strings.HasPrefix(member.name, simulatorPrefix) {
-			worst = max(worst, fieldLoss(member.name, gjson.Parse(member.value), r.greedy(), s))
+			lost := fieldLoss(member.name, gjson.Parse(member.value), r.greedy(), s)
+			c.loss, c.needsChat = max(c.loss, lost), c.needsChat || lost == losesUnknown
 		}
 	}
-	return worst
+	c.needsChat = c.needsChat && r.Endpoint == Chat
+	return c
+}
+
+// needsRepeat reports whether a move must first try to write the answer afresh.
+func (a *Answer) needsRepeat() bool {
+	return a.loss > losesUnknown || a.loss == losesUnknown && a.request.greedy()
 }
 
 func fieldLoss(name string, value gjson.Result, greedy bool, s *Settings) loss {
-	lost, applies := losesRule, given(value)
+	lost, applies := losesUnknown, given(value)
 	switch {
 	case name == "seed":
 		lost, applies = losesSeed, isSeed(value) && !greedy
@@ -86,7 +107,9 @@ func fieldLoss(name string, value gjson.Result, greedy bool, s *Settings) loss {
 	case slices.Contains(penaltyFields, name):
 		lost, applies = losesPenalty, value.Float() != 0 && !s.PenalizesPrompt
 	case slices.Contains(switchFields, name):
-		applies = filled(value) && value.Raw != "0"
+		lost, applies = losesRule, filled(value) && value.Raw != "0"
+	case slices.Contains(budgetFields, name):
+		lost, applies = losesRule, applies && value.Float() >= 0
 	}
 	if !applies {
 		return losesNothing

@@ -15,7 +15,7 @@ import (
 func TestAFieldThatAContinuationMayLoseHasTheAnswerWrittenAfresh(t *testing.T) {
 	for _, members := range []string{
 		`,"bad_words":["the"]`, `,"seed":5`, `,"frequency_penalty":1`, `,"presence_penalty":-1`, `,"logits_processors":["a.b"]`,
-		`,"thinking_token_budget":0`, `,"a_later_releases_field":{}`,
+		`,"thinking_token_budget":0`,
 	} {
 		for _, sampling := range []string{"", sampled} {
 			engine := vllm{script: tokenize(shown)}
@@ -23,6 +23,22 @@ func TestAFieldThatAContinuationMayLoseHasTheAnswerWrittenAfresh(t *testing.T) {
 			assert.JSONEq(t, firstBody.Raw, string(second.EngineBody()), members)
 			assert.True(t, firstBody.Get("seed").Exists(), "so that the repeat draws the same tokens")
 		}
+	}
+}
+
+func TestAnUnknownFieldStaysAtItsOwnEndpoint(t *testing.T) {
+	const unknown = `,"a_later_releases_field":{}`
+	engine := vllm{reasoning: "qwen3", tools: "hermes", script: tokenize("<think>" + thinking + shown + tagCall)}
+	_, second, firstBody := engine.move(t, body(streamed+unknown+`,"temperature":0`), 14)
+	assert.JSONEq(t, firstBody.Raw, string(second.EngineBody()))
+	for _, members := range []string{"", offersTool} {
+		_, second, _ = engine.move(t, body(streamed+unknown+sampled+members), 14)
+		assert.Equal(t, chat.Chat.Path(), second.Path())
+		assert.Contains(t, string(second.EngineBody()), unknown)
+		engine.eachBreak(t, unknown+sampled+members, func(want, got outcome, where string) {
+			got.Restarts = 0
+			require.Equal(t, want, got, where)
+		})
 	}
 }
 

@@ -208,7 +208,7 @@ func (a *Answer) movesSeed(top Fields) bool {
 // mayRepeat reports whether a stream may have to be written afresh if it moves.
 func (a *Answer) mayRepeat() bool {
 	lacksWay := (!a.settings.Seam.Text || a.settings.Seam.Framed) && !a.suitsIDs()
-	return a.request.streamsText() && (lacksWay || a.loss > losesNothing && !a.request.greedy())
+	return a.request.streamsText() && (lacksWay || a.needsRepeat() && !a.request.greedy())
 }
 
 // needsSeed reports whether such a stream has no seed of its own.

@@ -81,8 +81,8 @@ func (a *Answer) canContinueFromIDs() bool {
 	case len(a.text) > 0: // after a restart, that whitespace may be from before the reasoning that has come since
 		return a.knowsReasoning() && a.at.Restarts == 0
 	}
-	// An engine that lags gives its tags as reasoning, and loses text in their place. Logprobs need a parser for the closing one.
-	return a.knowsReasoning() && a.lagChars() == 0 && !a.request.detailed
+	// An engine that lags gives its tags as reasoning, and loses text in their place. A chat request cannot go on inside reasoning.
+	return a.knowsReasoning() && a.lagChars() == 0 && !a.needsChat
 }
 
 // knowsReasoning reports whether there has been reasoning, and the gate has all of it.
@@ -92,8 +92,10 @@ func (a *Answer) knowsReasoning() bool {
 
 func (a *Answer) beginFromIDs() {
 	a.thinking = len(a.text) == 0
-	if a.request.detailed && a.request.Endpoint == Chat { // a completion's logprobs have another form, which holds less
-		a.tries = mostOverlaps
+	if a.needsChat {
+		if !a.request.Tools { // only a tool parser needs an overlap
+			a.tries = mostOverlaps
+		}
 		a.beginParsed()
 	} else {
 		a.begin(callIDs)
@@ -159,7 +161,7 @@ func (a *Answer) promptLookups() []lookup {
 	body := func() []byte {
 		root := view(a.request.Body)
 		body := appendMembers(a.openLookup(), root, func(name string) bool { return slices.Contains(templateFields, name) })
-		if a.request.Tools || a.request.detailed { // a parsed call may need its text
+		if a.request.Tools || a.needsChat { // a parsed call may need its text
 			body = appendMember(body, `"return_token_strs"`, "true")
 		}
 		if a.request.Endpoint == Completions {

@@ -80,5 +80,5 @@ func (a *Answer) Continuable() bool {
 	seam, thinks := &a.settings.Seam, len(a.reasoning) > 0
 	fromIDs := a.suitsIDs() && (!thinks || a.settings.Tokenizer.Close.Text != "")
 	fromMessage := seam.Text && (!thinks || seam.Reasoning)
-	return a.request.streamsText() && a.loss == losesNothing && (fromIDs || fromMessage) && (!thinks || a.steps.lagChars == 0)
+	return a.request.streamsText() && !a.needsRepeat() && (fromIDs || fromMessage) && (!thinks || a.steps.lagChars == 0)
 }

@@ -182,7 +182,8 @@ func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool
 // wanted is what must serve a run that is reserved now. The caller holds mu.
 func (in *instance) wanted(now core.Now, adapter string) upstream.Wanted {
 	const strainedPatience = 10 * time.Second // the engine shares the gate's CPU
-	wanted := upstream.Wanted{Model: in.spec.Model, Weights: in.weights, Adapter: adapter, Patience: in.engine.Listing().Patience()}
+	wanted := upstream.Wanted{Model: in.spec.Model, Weights: in.weights, Patience: in.engine.Listing().Patience()}
+	wanted.Adapter, wanted.AdapterPath = adapter, in.adapters.paths[adapter]
 	if now.Strained {
 		wanted.Patience = max(wanted.Patience, strainedPatience)
 	}
@@ -195,7 +196,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	defer in.mu.Unlock()
 	now := in.gate.now()
 	reply := attempt.Reply{
-		Model: attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.Revision},
+		Model: attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.RevisionFor(propose.Adapter)},
 		Load:  plan.FullLoad, Refusal: fleet.RefusedModel,
 	}
 	if in.state.Up() && !propose.Suits(&in.spec) {
