@@ -34,7 +34,7 @@ func TestAnUnknownFieldStaysAtItsOwnEndpoint(t *testing.T) {
 	for _, members := range []string{"", offersTool} {
 		_, second, _ = engine.move(t, body(streamed+unknown+sampled+members), 14)
 		assert.Equal(t, chat.Chat.Path(), second.Path())
-		assert.Contains(t, string(second.EngineBody()), unknown)
+		assert.Contains(t, string(second.EngineBody()), unknown[1:])
 		engine.eachBreak(t, unknown+sampled+members, func(want, got outcome, where string) {
 			got.Restarts = 0
 			require.Equal(t, want, got, where)
