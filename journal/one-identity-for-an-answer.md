@@ -27,3 +27,4 @@ No engine shows a hash of its weights. New weights under the old path still need
 | **Adapters' versions beside it, added for each answer** | Only that adapter's answers are bound | Whatever binds an answer must ask `RevisionFor` |
 
 `--revision` still replaces what the engine says of its base model, since its purpose is to join equal weights at different paths. For that reason only the last name of an adapter's path counts there.
+It names only the weights that the gate first found: `TestAGatesRevisionNamesOnlyTheWeightsThatItFirstFound`.

@@ -64,7 +64,7 @@ type instance struct {
 	group               group
 	fetches             fetches
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
-	weights string
+	weights, firstWeights string
 }
 
 func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) {

@@ -184,11 +184,22 @@ func (in *instance) probed(identify, postponed bool, model upstream.Model, adapt
 func (in *instance) describe(model upstream.Model, adapters []string) (changed bool) {
 	in.engineContextTokens.Store(int64(model.ContextTokens))
 	limit := min(in.profile.ContextTokens, cmp.Or(model.ContextTokens, in.profile.ContextTokens))
-	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, cmp.Or(in.gate.Revision, model.Weights))
+	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, in.running(model.Weights))
 	changed = model.Name != in.spec.Model || revision != in.spec.Revision || limit != in.spec.Profile.ContextTokens
 	in.spec.Model, in.spec.Revision, in.spec.Profile.ContextTokens = model.Name, revision, limit
 	in.weights, in.adapters.listed = model.Weights, adapters
 	return in.offerAdapters() || changed
+}
+
+// running names the weights that the engine has now. The gate's own revision names only those that it first found there. The caller holds mu.
+func (in *instance) running(weights string) string {
+	if fleet.Continues(in.firstWeights, weights) || in.firstWeights == "" {
+		in.firstWeights = weights
+	}
+	if in.gate.Revision != "" && !fleet.Continues(weights, in.firstWeights) {
+		return in.gate.Revision + "+" + weights
+	}
+	return cmp.Or(in.gate.Revision, weights)
 }
 
 func (in *instance) scrape() { in.scrapeUntil(in.gate.life) }
