@@ -174,20 +174,22 @@ func TestRequestsAndAnswersPassUnchanged(t *testing.T) {
 		assert.Equal(t, simText("S", "twelve bytes", 12), whole.Choices[0].Message.Content)
 	})
 	t.Run("fields that Ebbgate does not know", func(t *testing.T) {
-		site.tap.script("odd", runScript{stop: stopByReset, after: 2})
 		message := `{"role":"user","content":[{"type":"text","text":"caf\u00e9 <世>"},{"type":"image_url","image_url":{"url":"data:image/png;base64,` +
 			strings.Repeat("QUJD", 9<<18) + `","detail":"low"}}]}`
-		members := []string{`"seed":9223372036854775807`, `"top_p":0.10000000000000000001`, `"x":{"deep":[{"er":null}, 1e400]}`}
-		code, reply := call(t, http.MethodPost, site.Routers[0].URL+"/v1/chat/completions", site.APIKey,
-			`{"model":"small","user":"odd","stream":true,"sim_output_tokens":40,"messages":[`+message+`],`+strings.Join(members, ",")+`}`)
-		require.Equal(t, http.StatusOK, code, reply)
-		assert.True(t, strings.HasSuffix(reply, "data: [DONE]\n\n"), reply)
-		runs := site.tap.runs("odd")
-		require.Greater(t, len(runs), 1)
-		assert.True(t, gjson.Get(runs[len(runs)-1], "continue_final_message").Bool())
-		for _, run := range runs {
-			for _, part := range append(members, message) {
-				assert.Equal(t, 1, strings.Count(run, part), "%.60s", part)
+		for user, number := range map[string]string{"odd": `"priority":9223372036854775807`, "seeded": `"seed":9223372036854775807`} {
+			site.tap.script(user, runScript{stop: stopByReset, after: 2})
+			members := []string{number, `"top_p":0.10000000000000000001`, `"x":{"deep":[{"er":null}, 1e400]}`}
+			code, reply := call(t, http.MethodPost, site.Routers[0].URL+"/v1/chat/completions", site.APIKey,
+				`{"model":"small","user":"`+user+`","stream":true,"sim_output_tokens":40,"messages":[`+message+`],`+strings.Join(members, ",")+`}`)
+			require.Equal(t, http.StatusOK, code, reply)
+			assert.True(t, strings.HasSuffix(reply, "data: [DONE]\n\n"), reply)
+			runs := site.tap.runs(user)
+			require.Greater(t, len(runs), 1)
+			assert.Equal(t, user != "seeded", gjson.Get(runs[len(runs)-1], "continue_final_message").Bool(), "only a repeat keeps a seed")
+			for _, run := range runs {
+				for _, part := range append(members, message) {
+					assert.Equal(t, 1, strings.Count(run, part), "%.60s", part)
+				}
 			}
 		}
 	})
