@@ -23,7 +23,7 @@ const (
 // pieces returns a hash of the request's system prompt, and one of all that its session's turns have in common.
 func pieces(a *traffic.Arrival) (system, session uint64) {
 	if a.SystemTokens > 0 {
-		system = xxhash.Sum64String("system " + a.SystemPrompt)
+		system = xxhash.Sum64String(a.Key + "system " + a.SystemPrompt) // each key has its own cache salt
 	}
 	return system, system ^ xxhash.Sum64String(a.Session)
 }

@@ -26,6 +26,8 @@ type Handover struct {
 	// Params is the JSON with which a decoder fetches the context.
 	Params       []byte
 	PromptTokens int
+	// PromptDigest is that of the prompt's ids, or 0.
+	PromptDigest uint64 `cbor:",omitempty"`
 	// CachedTokens is nil if the worker did not say how much it had cached.
 	CachedTokens *int `cbor:",omitempty"`
 }

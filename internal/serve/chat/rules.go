@@ -22,7 +22,7 @@ var (
 		"routed_dp_rank", "data_parallel_rank", "disaggregated_params",
 	}
 	transferRules = fields.Each(fields.Reject("directs the engine's own networking, which clients may not do", "{}"), transferFields...)
-	engineRules   = fields.Members{"vllm_xargs": fields.Object(transferRules).AndOthers()}
+	engineRules   = fields.Members{"vllm_xargs": fields.Object(transferRules).AndOthers(), "session_params": fields.Reject(NeedsState, "{}")}
 
 	samplingRules = fields.Each(fields.Any, "model", "max_tokens", "n", "seed", "stop", "stream", "stream_options", "user",
 		"temperature", "top_p", "frequency_penalty", "presence_penalty", "logit_bias", "logprobs")

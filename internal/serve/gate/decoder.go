@@ -31,7 +31,9 @@ type fetch struct {
 	// It is empty until the worker has been asked.
 	salt     string
 	handover chat.Handover
-	done     bool
+	// ownDigest gives the decoder's, to compare with the handover's.
+	ownDigest <-chan uint64
+	done      bool
 }
 
 // canFetch reports whether the engine could take a request's context from a worker. The caller holds mu.
@@ -49,7 +51,7 @@ func (f *fetch) start(ctx context.Context, call upstream.Call) (stream *upstream
 	if !f.done {
 		fetching := call
 		fetching.RequestID, fetching.SharedID, f.salt = call.RequestID+"."+rand.Text(), true, rand.Text()
-		if !f.askWorker(fetching) {
+		if !f.askWorker(ctx, fetching) || !f.samePrompt() || ctx.Err() != nil {
 			return nil, nil, f.fail()
 		}
 		if !f.streamsOne {
@@ -67,12 +69,13 @@ func (f *fetch) start(ctx context.Context, call upstream.Call) (stream *upstream
 }
 
 // askWorker has the call's prompt read, and reports whether the run may now fetch it.
-func (f *fetch) askWorker(call upstream.Call) bool {
+func (f *fetch) askWorker(ctx context.Context, call upstream.Call) bool {
 	r := f.run
 	endpoint, _ := chat.EndpointAt(call.Path) // only the tokenizer has another path
 	var reply gatelink.Prefilled
 	asked := &gatelink.Prefill{Endpoint: endpoint, CallID: call.RequestID, Trace: call.Trace, Body: chat.PrefillBody(call.Body), Work: f.work}
 	asked.Decoder = attempt.Decoder{Gate: r.in.gate.Identity.Name, Index: r.in.index}
+	f.ownDigest = r.digestPrompt(ctx, asked.Body)
 	if !r.tell(f.router, asked) || f.router.stream.Expect(&reply) != nil {
 		return false
 	}
@@ -87,6 +90,16 @@ func (f *fetch) askWorker(call upstream.Call) bool {
 		r.answer.HandedOver(&f.handover)
 	}
 	return !r.ended
+}
+
+// samePrompt is false if the decoder makes other ids of the prompt than its worker did.
+func (f *fetch) samePrompt() bool {
+	if own, workers := <-f.ownDigest, f.handover.PromptDigest; own == workers || own == 0 || workers == 0 {
+		return true
+	}
+	in := f.run.in
+	in.update(func(now core.Now) { in.symptoms.otherPromptUntilS = now.AwakeS + misconfiguredS })
+	return false
 }
 
 // open makes the call that fetches the context, and returns once its first event has shown that the fetch is sound.

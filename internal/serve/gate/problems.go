@@ -32,6 +32,8 @@ type symptoms struct {
 	uncounted bool
 	// These are on the awake clock. Until then, a worker is taken to have no KV connector, and a decoder to make other prompts than its workers.
 	noConnectorUntilS, otherPromptUntilS float64
+	// Until noSaltUntilS, status says that the engine has rejected a cache salt.
+	noSaltUntilS float64
 }
 
 func (s *symptoms) scraped(err error) {
@@ -93,6 +95,9 @@ func (in *instance) problems() (found []string) {
 	}
 	if in.gate.Strain.AwakeS() < s.noConnectorUntilS {
 		found = append(found, "gets no prompts, since it read one and did not offer the context: start it with --kv-transfer-config and NixlConnector")
+	}
+	if in.gate.Strain.AwakeS() < s.noSaltUntilS {
+		found = append(found, "rejects cache_salt, so API keys share its cached prompts: upgrade it, or turn off its prefix cache")
 	}
 	if in.lacksConnector() {
 		found = append(found, "reads its prompts itself, since it cannot fetch them from prefill workers: start it with --kv-transfer-config and NixlConnector")

@@ -42,11 +42,13 @@ func (g *Gate) servePrefill(stream *gatelink.Stream, r *run) {
 func (r *run) prefill(rd *reader, asked *gatelink.Prefill) {
 	call := upstream.Call{Endpoint: asked.Endpoint, RequestID: asked.CallID, SharedID: true, Trace: asked.Trace, Rank: r.rank, Body: asked.Body}
 	var prefilled gatelink.Prefilled
+	digest := r.digestPrompt(r.context.call, asked.Body)
 	reply, err := r.engine.Reply(r.context.call, call)
-	r.context.stopCall()
 	if err == nil {
 		prefilled.Handover, err = chat.ReadHandover(reply)
+		prefilled.PromptDigest = <-digest
 	}
+	r.context.stopCall()
 	switch {
 	case err != nil:
 		r.failPrefill(hideTransfer(err))

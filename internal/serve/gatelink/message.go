@@ -75,6 +75,8 @@ type Commit struct {
 	Silences int `cbor:",omitempty"`
 	// EventIDs asks for an id in each event, though the run has no idempotency key. Its request has one at another site.
 	EventIDs bool `cbor:",omitempty"`
+	// Namespace keeps the names that the request gives its engine apart from other senders'.
+	Namespace chat.Namespace `cbor:",omitempty"`
 }
 
 // Events is a piece of an answer, ready for the client. Its slices are valid only while it is being taken.

@@ -114,6 +114,8 @@ func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
 	}
 	g.charge.fixedBytes += cap(g.request.Body)
 	g.charge.keepText(0)
+	g.charge.namespace = chat.Namespace(f.Traits.Key)
+	g.request.ScopeChain(g.charge.namespace)
 	g.id, g.trace, g.mark, g.text = requestID(commit.RequestID), onlyTrace(commit.Trace), []byte(commit.Mark), commit.Text
 	g.apiKey.StreamUnsafe, g.eventIDs, g.replyBytes = commit.StreamUnsafe, commit.EventIDs, g.request.ReplyBytes()
 	markedTokens := g.progress().Tokens

@@ -99,6 +99,8 @@ type charge struct {
 	// fixedBytes is what the request holds besides the text of its answer.
 	fixedBytes int
 	counted    bool
+	// namespace is that of the request's sender, whose key a guest's charge does not have.
+	namespace chat.Namespace
 	// refusal is set if the request was turned away for want of room.
 	refusal fleet.Refusal
 }
@@ -163,6 +165,8 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 			return nil, err
 		}
 	}
+	c.namespace = chat.Namespace(c.key.Alias())
+	request.ScopeChain(c.namespace)
 	if !c.request.Try(c.fixedBytes) {
 		return nil, c.refuse(w, fleet.RefusedBusy)
 	}

@@ -77,8 +77,8 @@ func (noAnswer) Take(*gatelink.Events) bool    { return false }
 func (noAnswer) TakeNow(*gatelink.Events) bool { return false }
 func (noAnswer) AwaitRoom(int) bool            { return true }
 
-// release has a decoder fetch a context that its worker wants to be rid of. It reports whether the worker should ask no more.
-func (rt *Router) release(release *gatelink.Release) bool {
+// release has a decoder fetch a context that its worker wants to be rid of. It reports whether it has told the worker of an outcome.
+func (rt *Router) release(worker *gatelink.Stream, release *gatelink.Release) bool {
 	var decoders []attempt.Releaser
 	rt.decide(func(nowS float64) {
 		decoders = rt.core.Releasers(nowS, rt.placer.Members(), &release.Model, release.Decoder)
@@ -98,7 +98,7 @@ func (rt *Router) release(release *gatelink.Release) bool {
 			outcome.Failed = true
 		}
 		if !outcome.Declined {
-			return true
+			return worker.Send(&outcome) == nil
 		}
 	}
 	return false

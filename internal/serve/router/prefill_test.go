@@ -31,6 +31,8 @@ type twoLegs struct {
 	// stalled keeps every transfer from the worker waiting, and aborted counts those whose calls ended meanwhile.
 	stalled atomic.Bool
 	aborted atomic.Int64
+	// ownTemplates has each engine make its own ids of a prompt, though as many as any other.
+	ownTemplates atomic.Bool
 }
 
 // A leg may answer a call that has kv_transfer_params in its engine's place, and reports whether it has.
@@ -52,9 +54,13 @@ func newLegs(t *testing.T, decoders int, clockScale float64, atWorker, atDecoder
 		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			raw, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(raw))
-			if !strings.HasPrefix(r.URL.Path, "/v1/") {
+			switch {
+			case r.URL.Path == "/tokenize" && p.ownTemplates.Load():
+				w.Header().Set("Content-Type", "application/json")
+				fmt.Fprintf(w, `{"count":7,"tokens":[1,2,3,4,5,6,%s]}`, strings.TrimPrefix(m.name, "machine-"))
+			case !strings.HasPrefix(r.URL.Path, "/v1/"):
 				http.NotFound(w, r)
-			} else if !p.serveLeg(w, r, gjson.ParseBytes(raw), atWorker, atDecoder) {
+			case !p.serveLeg(w, r, gjson.ParseBytes(raw), atWorker, atDecoder):
 				m.large.chat(w, r)
 			}
 		}))
@@ -207,6 +213,27 @@ func TestAContextOfAnotherPromptIsNeverUsed(t *testing.T) {
 	})
 	p.send(longQuestion(8)).readAll().requireWhole(t, answerTokens)
 	assert.True(t, p.decoder.hasProblem("engine large counts other prompt tokens"), p.decoder.gate.Problems())
+}
+
+func TestAContextThatAnotherTemplateMadeIsNeverFetched(t *testing.T) {
+	p := newTwoLegs(t, slowClock, asUsual, asUsual)
+	p.ownTemplates.Store(true)
+	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+	assert.Zero(t, p.fetched.Load())
+	assert.True(t, p.decoder.hasProblem("engine large counts other prompt tokens"), p.decoder.gate.Problems())
+}
+
+// This worker's own timeout is 2 s, which no API shows. Its decoder is not told that the blocks were freed.
+func TestAContextThatExpiresAtItsWorkerIsNeverUsed(t *testing.T) {
+	var p *twoLegs
+	p = newTwoLegs(t, 2, asUsual, func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+		p.clock.Sleep(r.Context(), 2)
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":7,"completion_tokens":1}}`+"\n\n")
+		return true
+	})
+	text := p.send(longQuestion(7)).readAll().text
+	knownbug.Expect(t, "LK5", func(t knownbug.T) { assert.NotContains(t, text, "wrong") })
 }
 
 func TestADecodersErrorDoesNotShowWhereItWasToFetch(t *testing.T) {

@@ -71,7 +71,7 @@ func (c *call) relay() func(nowS float64) {
 func (c *call) commit() *gatelink.Commit {
 	return &gatelink.Commit{
 		RequestID: c.id, Endpoint: c.request.Endpoint, Trace: c.trace, Body: c.request.Body, Mark: string(c.mark), Text: c.text,
-		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.Silences, Summary: c.request.Summary, EventIDs: c.eventIDs,
+		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.Silences, Summary: c.request.Summary, EventIDs: c.eventIDs, Namespace: c.charge.namespace,
 	}
 }
 

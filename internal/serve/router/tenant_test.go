@@ -74,7 +74,7 @@ func TestATenantsCacheSaltsAreItsOwn(t *testing.T) {
 		assert.NotEqual(t, first, atEngine("acme", "other"))
 		assert.NotEqual(t, first, atEngine("zenith", "pepper"))
 		assert.NotEqual(t, first, atEngine("zenith", first))
-		assert.Empty(t, atEngine("acme", nil))
+		assert.NotEqual(t, first, atEngine("acme", nil))
 	}
 }
 

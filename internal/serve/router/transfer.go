@@ -59,7 +59,7 @@ func (rt *Router) carry(from reach.Gate) bool {
 		passed := offered.Answer == nil || rt.passOn(offered, from) // a gate of 0.5.0 also offers its own records of keys
 		return passed && stream.Send(&gatelink.Kept{}) == nil
 	case *gatelink.Release:
-		return rt.release(offered) && stream.Send(&gatelink.Fetched{}) == nil
+		return rt.release(stream, offered)
 	}
 	return false
 }
