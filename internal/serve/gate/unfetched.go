@@ -178,6 +178,7 @@ func (g *Gate) offerRelease(stream *gatelink.Stream) bool {
 		held.in.outages.Add(1)
 		g.metrics.expired.Inc()
 	case answered:
+		held.in.update(held.in.state.FetchedFrom)
 		g.metrics.released.Inc()
 	}
 	g.unfetched.settle(held, answered)

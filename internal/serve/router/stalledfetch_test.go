@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"net/http"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const lostFetch = "engine large takes no work: a fetch from a prefill worker was cut off"
@@ -38,7 +40,8 @@ func TestAStalledFetchIsNeitherAbortedNorSpreadToOtherDecoders(t *testing.T) {
 		}
 		return decoders
 	}
-	assert.Equal(t, p.fetched.Load(), stalled())
+	assert.EqualValues(t, 1, stalled())
+	assert.EqualValues(t, 1, p.fetched.Load(), "the request is not handed over from that worker again")
 	p.stalled.Store(false)
 	p.await("decoders to fetch again", func() bool { return stalled() == 0 })
 }
@@ -54,6 +57,20 @@ func TestANewGateKeepsItsDecoderOutUntilAnInheritedTransferHasEnded(t *testing.T
 	assert.Zero(t, p.runs.Load())
 	p.stalled.Store(false)
 	(<-replies).readAll().requireWhole(t, answerTokens)
+}
+
+func TestANewGateWithAnEmptyDirectoryKnowsOfAnInheritedTransfer(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	replies := p.stall()
+	p.decoder.kill()
+	<-p.decoder.stopped
+	p.decoder.dataDir = filepath.Join(p.decoder.dataDir, "empty")
+	p.decoder.start()
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
+	knows := p.decoder.hasProblem(lostFetch)
+	p.stalled.Store(false)
+	(<-replies).readAll()
+	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, knows) })
 }
 
 func TestAnswersLeaveADecoderWhoseFetchIsCutOff(t *testing.T) {
