@@ -144,9 +144,6 @@ func (e *Engine) launch(t *testing.T) {
 	defer log.Close()
 	cmd := e.python("launch.py", e.arguments(t)...)
 	cmd.Env = append(append(cmd.Env, "EBBGATE_VLLM_WEIGHTS="+e.Options.Weights), e.Options.Env...)
-	if e.Options.Role != "" {
-		cmd.Env = append(cmd.Env, sideChannel(t)...)
-	}
 	cmd.Stdout, cmd.Stderr = log, log
 	_, err = cmd.StdinPipe() // launch.py ends when this closes
 	require.NoError(t, err)

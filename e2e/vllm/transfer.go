@@ -1,7 +1,6 @@
 package vllm
 
 import (
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,22 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
-	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
 // connector gives an engine that has a Role vLLM's NixlConnector: see python/cpu_nixl.py.
 const connector = `{"kv_connector":"CpuNixlConnector","kv_connector_module_path":"cpu_nixl","kv_role":"kv_both","kv_buffer_device":"cpu"}`
-
-// sideChannel returns the variables that give a connector an address of its own.
-func sideChannel(t *testing.T) []string {
-	address, release, err := local.ReserveAddress()
-	require.NoError(t, err)
-	t.Cleanup(release)
-	host, port, err := net.SplitHostPort(address)
-	require.NoError(t, err)
-	return []string{"VLLM_NIXL_SIDE_CHANNEL_HOST=" + host, "VLLM_NIXL_SIDE_CHANNEL_PORT=" + port}
-}
 
 // PromptTokensRead is how many the model of an engine with a Role has computed itself, for the request with this X-Request-Id.
 func (e *Engine) PromptTokensRead(t *testing.T, requestID string) (tokens int) {

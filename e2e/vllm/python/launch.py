@@ -21,15 +21,20 @@ vllm.platforms.builtin_platform_plugins["cpu"] = lambda: "vllm.platforms.cpu.Cpu
 vllm.envs.environment_variables["VLLM_WORKER_MULTIPROC_METHOD"] = lambda: "fork"
 
 
-def quiet_port() -> int:
-    """vLLM binds a port long after choosing it. The kernel gives none of these to another test meanwhile."""
+def is_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("", port))
+        except OSError:
+            return False
+        return True
+
+
+def quiet_port(count: int = 1) -> int:
+    """The first of so many in a row. vLLM binds a port long after choosing it. The kernel gives none of these to another test meanwhile."""
     while True:
         port = random.SystemRandom().randrange(12_000, 30_000)
-        with socket.socket() as probe:
-            try:
-                probe.bind(("", port))
-            except OSError:
-                continue
+        if all(is_free(port + offset) for offset in range(count)):
             return port
 
 
@@ -43,6 +48,8 @@ def end_with_the_test() -> None:
 def main() -> None:
     threading.Thread(target=end_with_the_test, daemon=True).start()
     vllm.utils._get_open_port = quiet_port
+    # A connector listens on one port for each data-parallel rank, counting up from this one.
+    os.environ.update(VLLM_NIXL_SIDE_CHANNEL_HOST="127.0.0.1", VLLM_NIXL_SIDE_CHANNEL_PORT=str(quiet_port(count=8)))
     if sys.argv[1] == "serve":
         from vllm import ModelRegistry
         from vllm.model_executor.models.qwen3 import Qwen3ForCausalLM
