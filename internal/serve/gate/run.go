@@ -41,6 +41,8 @@ type run struct {
 	// From the commit, fetch is set if a prefill worker is to read the prompt, and context if this is that worker's run.
 	fetch   *fetch
 	context *heldContext
+	// addedSalt is set if the request's cache salt is not its client's.
+	addedSalt bool
 
 	mu sync.Mutex
 	// answer is nil until the commit.
@@ -80,6 +82,7 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader
 	var answer *chat.Answer
 	var from chat.Progress
 	if rejection == nil {
+		r.addedSalt = request.ScopeNames(commit.Namespace)
 		answer, from, rejection = r.newAnswer(request, commit)
 	}
 	r.mu.Lock()
@@ -180,7 +183,7 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 	var first []byte
 	p := &pump{run: r}
 	if r.fetch == nil || looksUp {
-		p.stream, err = r.engine.Start(ctx, call)
+		p.stream, err = r.startCall(ctx, call)
 	} else {
 		p.stream, first, err = r.fetch.start(ctx, call)
 	}
