@@ -2,8 +2,10 @@ package e2e_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/go-rod/rod/lib/launcher"
+	"github.com/stretchr/testify/require"
 )
 
 func TestTheDashboardCallsAndReleasesAnArea(t *testing.T) {
@@ -38,4 +40,61 @@ func TestTheDashboardCallsAndReleasesAnArea(t *testing.T) {
 	b.sees("#confirm-title", "Release the cut of 4 kW in the area south early")
 	b.click("#confirm")
 	b.sees("#past h3", "(?is)part for the area south.*released")
+}
+
+func TestTheDashboardFollowsACallAtEverySite(t *testing.T) {
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("needs Chromium or Chrome")
+	}
+	f := startTwoAreas(t, 1)
+	east := openTab(t, f.east, f.east.Controllers[0].URL+"/#token="+f.east.OperatorToken)
+	draft := func(cut string) {
+		east.sees("#site-table", "south-2")
+		east.click("#call")
+		east.find("#area").MustSelect("All sites in south")
+		east.enter("#cut", cut)
+		east.enter("#hold", "1h")
+	}
+	draft("5MW")
+	east.sees("#preview", "exceeds the area's whole draw.*Check its unit")
+	east.enter("#cut", "4kW")
+	f.other.Controllers[0].Kill()
+	east.click("#review")
+	east.click("#confirm")
+	east.sees("#receipt.warn", "not yet durable at south-2")
+	require.NoError(t, f.other.Controllers[0].Start())
+	east.sees("#receipt.good #receipt-text", `is in force until .* UTC\.$`)
+
+	south := openTab(t, f.other, f.other.Controllers[0].URL+"/#token="+f.other.OperatorToken)
+	south.sees("#left", `^5\d:`)
+	draft("2kW")
+	east.sees("#preview", "The area is already called")
+	east.sees("#replaces", "cut of 4 kW in the area south")
+	east.find("#replaces").MustSelect("cut of 4 kW in the area south")
+	east.find("#when").MustEval(`function () { this.value = "later"; this.dispatchEvent(new Event("change")) }`)
+	east.enter("#at", time.Now().Add(20*time.Minute).UTC().Format(time.RFC3339))
+	east.click("#review")
+	east.sees("#confirm-body", "It replaces the cut of 4 kW in the area south")
+	east.click("#confirm")
+	south.sees("#left", `^(1\d|20):`)
+	south.sees("#area-calls li:last-child", "Cut of 2 kW")
+	south.click("#area-calls li:last-child .end")
+	south.sees("#confirm-title", "Cancel the scheduled cut of 2 kW")
+	south.click("#confirm")
+	south.sees("#receipt", "was cancelled by operator")
+	east.sees("#receipt", "was cancelled by site south-2")
+
+	south.MustSetViewport(390, 844, 1, true)
+	south.Timeout(patience).MustWait(`() => [...document.querySelectorAll("#site-table td")].every(cell => cell.offsetHeight < 40)`)
+	south.MustSetViewport(1440, 900, 1, false)
+
+	south.sees("#left", `^5\d:`)
+	south.click("#active .end")
+	south.click("#confirm")
+	south.sees("#summary", "No cut is in force at this site, but the cut of 4 kW in the area south goes on")
+	south.sees("#past h3", "(?i)released")
+	south.click("#release")
+	south.sees("#confirm-title", "Release the cut of 4 kW in the area south early")
+	south.click("#confirm")
+	east.sees("#past li", "(?is)Cut of 4 kW in the area south.*released.*Report")
 }

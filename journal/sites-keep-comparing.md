@@ -27,9 +27,14 @@ A withdrawal names a revision above all others. A site that still runs 0.6.0 the
 `TestEachSiteComesToHoldWhatWasLastAcknowledged` plays random histories on four real ledgers, with shared ids, lost givers, partitions, recoveries and clocks that are 3 hours ahead. `-fleet-seeds` plays more.
 Once, 53,785 random entries of format 6 were applied both to 0.6.0's `State` and to the new one. The two were the same, byte for byte, after each.
 
-## A wrong guess
+## Wrong guesses
 
 At first a site refused any part whose replacement had started. `TestPartsConvergeWithNoGapAndNeverReturn` failed, since a late copy of an old delivery is then an error. Only a new revision needs that guard.
+
+Once calls were part of the situation, the copy that a release makes changed it, and so refused that very release. The test in a browser found this, since only the dashboard sends a situation.
+
+Ten histories passed, but about one in twenty of the next did not. A wrong clock had left later times in the record, so the correction of a later reboot was not believed. A doubt now counts from the last entry's time.
+The histories also showed a false warning for up to 2 s after each move, from a summary that was older than the move.
 
 ## What is left
 

@@ -74,10 +74,7 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 	}
 	s.areas.dividing.Lock()
 	if len(sites) > 0 {
-		var earlier command.Command
-		s.cfg.Ledger.View(func(state *command.State) { earlier, _ = state.Superseded(request, s.now()) })
-		entry.Parts = area.Divide(request, sites, earlier.Parts)
-		area.Outrank(entry.Parts, command.PartID(s.siteName(), request.ID), sites)
+		entry.Parts = s.divide(request, sites)
 		if request.StartAt.After(s.now()) {
 			entry.Warning = area.OutOfReach(request, sites)
 		}
@@ -94,13 +91,31 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 	return result, nil
 }
 
-// PreviewParts divides a request by what sites last said. It is nil if none is known in the request's area.
-func (s *Server) PreviewParts(request command.Request) []command.Part {
+// CallPreview is what a call for an area would do, by what sites last said.
+type CallPreview struct {
+	// Parts is nil if no site is known in the area.
+	Parts []command.Part
+	// Warning says why it looks out of reach.
+	Warning string
+	// Held has the ids of the parts that the area's sites hold already.
+	Held []string
+}
+
+// PreviewCall divides a request without recording it.
+func (s *Server) PreviewCall(request command.Request) CallPreview {
 	sites := s.areas.heardIn(request.Area)
 	if sites == nil {
-		return nil
+		return CallPreview{}
 	}
-	return area.Divide(request, sites, nil)
+	return CallPreview{s.divide(request, sites), area.OutOfReach(request, sites), area.HeldIDs(sites)}
+}
+
+func (s *Server) divide(request command.Request, sites []area.Site) []command.Part {
+	earlier, now := command.Command{}, s.now()
+	s.cfg.Ledger.View(func(state *command.State) { earlier, _ = state.Superseded(request, now) })
+	parts := area.Divide(request, sites, earlier.Parts)
+	area.Outrank(parts, command.PartID(s.SiteName(), request.ID), sites)
+	return parts
 }
 
 // heardIn returns what the sites of an area last said.
@@ -141,7 +156,8 @@ func (s *Server) awaitParts(ctx context.Context, c command.Command) command.Comm
 	}
 }
 
-func (s *Server) siteName() string {
+// SiteName is empty if the site is in no fleet.
+func (s *Server) SiteName() string {
 	if s.cfg.Peers == nil {
 		return ""
 	}
@@ -156,7 +172,7 @@ func (s *Server) TakePart(ctx context.Context, from fleet.Location, delivery com
 		return err
 	}
 	entry.TriedAt = delivery.FirstTry(s.now())
-	if giver := entry.Origin.Giver; giver == s.siteName() && delivery.Withdraw && delivery.ReplacedBy == "" {
+	if giver := entry.Origin.Giver; giver == s.SiteName() && delivery.Withdraw && delivery.ReplacedBy == "" {
 		// The release of this site's call may have been given at another site, or have been lost here in a recovery.
 		if call, unknown := s.cfg.Ledger.Command(entry.Origin.ID); unknown == nil && call.Origin.Giver == "" && call.Area == entry.Submit.Area {
 			if giver != from.Site || call.Open() {
@@ -269,7 +285,7 @@ func (c *Client) Fleet(ctx context.Context) (Fleet, error) {
 }
 
 func (s *Server) standings(sites []area.Site) (standings []area.Standing) {
-	here, now := s.siteName(), s.now()
+	here, now := s.SiteName(), s.now()
 	s.cfg.Ledger.View(func(state *command.State) { standings = area.Standings(state, here, sites, s.areas.refusals, now) })
 	return standings
 }

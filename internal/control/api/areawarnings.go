@@ -19,7 +19,7 @@ const leastShownKW = 0.05
 func (s *Server) ownStandings() (standings []area.Standing, sites []area.Site) {
 	s.areas.mu.Lock()
 	for _, site := range s.areas.heard {
-		if site.Trouble == "" || site.Name != s.siteName() { // A follower gets no figures from itself.
+		if site.Trouble == "" || site.Name != s.SiteName() { // A follower gets no figures from itself.
 			sites = append(sites, site.Site)
 		}
 	}
@@ -48,7 +48,7 @@ func (s *Server) areaWarning() error {
 		return !errors.Is(err, command.ErrNotFound)
 	}
 	for _, site := range sites {
-		for _, id := range site.Unrecorded(s.siteName(), known) {
+		for _, id := range site.Unrecorded(s.SiteName(), known) {
 			lines = append(lines, fmt.Sprintf("%s holds a part of %s, which this site gave and has no record of: give it again here, or release it there",
 				site.Name, id))
 		}
@@ -89,11 +89,13 @@ func (s *Server) callWarnings(standing area.Standing, sites []area.Site) (lines 
 	}
 	for _, part := range standing.Parts {
 		silent := slices.ContainsFunc(sites, func(site area.Site) bool { return site.Name == part.Site && site.Trouble != "" })
+		// Its summary may be from before it had this revision, or from before the start.
+		early := part.Outcome == "" || part.Durable && part.HeldRevision < part.Revision && part.Outcome == command.Active ||
+			part.AgeS < 0 && sinceStart.Abs() < watchPeriod+askTimeout
 		switch {
 		case !part.Durable && refusals[part.Site] != "":
 			lines = append(lines, fmt.Sprintf("%s has not taken its part of %s: %s", part.Site, c.ID, refusals[part.Site]))
-		case !silent && (part.Outcome == "" || part.AgeS < 0 && sinceStart.Abs() < watchPeriod+askTimeout):
-			// Its summary may be from before it had the part, or before the start.
+		case early && !silent:
 		case part.ShortfallKW >= leastShownKW:
 			lines = append(lines, fmt.Sprintf("%s counts as %.1f kW short of its part of %s: %s",
 				part.Site, part.ShortfallKW, c.ID, cmp.Or(part.Reason, "it gives no reason")))

@@ -61,7 +61,7 @@ func (s *Server) review(ctx context.Context) {
 	defer s.areas.dividing.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, deliverTimeout)
 	defer cancel()
-	for _, change := range s.areas.watch.Review(s.siteName(), calls, sites, s.now()) {
+	for _, change := range s.areas.watch.Review(s.SiteName(), calls, sites, s.now()) {
 		if _, err := s.change(ctx, command.Entry{Redivide: &change}); err == nil { // Otherwise the next review finds the same.
 			s.cfg.Log.Info("command divided again", "id", change.ID, "parts", change.Parts)
 		}

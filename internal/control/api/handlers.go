@@ -65,7 +65,7 @@ func (s *Server) deleteCurtailment(r *http.Request, entry command.Entry) (int, a
 	if err := readAssumed(r, &entry.Assumed); err != nil {
 		return 0, nil, err
 	}
-	entry.Site = s.siteName()
+	entry.Site = s.SiteName()
 	result, err := s.release(r.Context(), entry, r.PathValue("id"))
 	if result.Command.Divided() {
 		if result.Repeat {

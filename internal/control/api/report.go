@@ -27,7 +27,7 @@ const (
 
 // command also finds a command for an area that another site took, if this one has a part of it.
 func (s *Server) command(id string) (command.Command, error) {
-	found, err := s.cfg.Ledger.Command(command.OwnID(id, s.siteName()))
+	found, err := s.cfg.Ledger.Command(command.OwnID(id, s.SiteName()))
 	if errors.Is(err, command.ErrNotFound) {
 		now := s.now()
 		s.cfg.Ledger.View(func(state *command.State) {
@@ -35,6 +35,9 @@ func (s *Server) command(id string) (command.Command, error) {
 				found, err = call, nil
 			}
 		})
+	}
+	if found.Divided() && !found.Origin.RecordedAt.IsZero() { // A copy is recorded only as its call is released.
+		found.RecordedAt = found.Origin.RecordedAt
 	}
 	return found, err
 }
@@ -80,8 +83,8 @@ func (s *Server) siteEvidence(ctx context.Context, id, site string, from time.Ti
 	case !slices.Contains(call.Sites(), site):
 		return reply, fmt.Errorf("%w: site must be one of %s", command.ErrInvalid, strings.Join(call.Sites(), ", "))
 	}
-	ask := area.EvidenceAsk{Giver: cmp.Or(call.Origin.Giver, s.siteName()), ID: call.CallID(), FromUnixMS: from.UnixMilli(), Rows: rows}
-	if site == s.siteName() {
+	ask := area.EvidenceAsk{Giver: cmp.Or(call.Origin.Giver, s.SiteName()), ID: call.CallID(), FromUnixMS: from.UnixMilli(), Rows: rows}
+	if site == s.SiteName() {
 		if reply, err = s.PartEvidence(ctx, ask); err != nil {
 			return reply, err
 		}

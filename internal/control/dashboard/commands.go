@@ -14,15 +14,30 @@ type listing struct {
 	Open  []command.Command `json:"open"`
 	Past  []command.Command `json:"past"`
 	Older int               `json:"older"`
+	// Calls has the open calls for areas that this site took, or was given a part of. EndedCalls has the last that it took.
+	Calls      []command.Command `json:"calls,omitempty"`
+	EndedCalls []command.Command `json:"ended_calls,omitempty"`
+	// Site is this site's name, if it is in a fleet.
+	Site string `json:"site,omitempty"`
 	// Situation goes back with a change, which the leader refuses unless the open commands are still these.
 	Situation string `json:"situation"`
 }
 
 func (c Config) list(past int) listing {
-	list := listing{Open: []command.Command{}, Past: []command.Command{}}
+	list := listing{Open: []command.Command{}, Past: []command.Command{}, Site: c.Server.SiteName()}
 	now := c.Ledger.Now()
 	c.Ledger.View(func(state *command.State) {
 		list.Situation = state.Situation(now)
+		list.Calls = state.OpenCalls(list.Site, now)
+		for _, call := range slices.Backward(state.AreaCommands) {
+			switch {
+			case call.Open() || call.Origin.Giver != "":
+			case !slices.Contains(call.Sites(), list.Site): // No part stands for it here.
+				list.Past = append(list.Past, call)
+			case len(list.EndedCalls) < past:
+				list.EndedCalls = append(list.EndedCalls, call)
+			}
+		}
 		for _, recorded := range slices.Backward(state.AllCommands()) {
 			if recorded.Open() {
 				list.Open = append(list.Open, recorded)

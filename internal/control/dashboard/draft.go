@@ -48,6 +48,8 @@ type draft struct {
 	Preview  *forecast         `json:"preview,omitempty"`
 	// Parts stands in for Preview if the cut is for an area.
 	Parts []command.Part `json:"parts,omitempty"`
+	// Held has the ids of the parts that the area's sites hold already.
+	Held []string `json:"held,omitempty"`
 	// Warning is the one that it would be recorded with.
 	Warning string `json:"warning,omitempty"`
 	listing
@@ -59,10 +61,13 @@ func (c Config) draft(r *http.Request) (_ int, _ any, err error) {
 	if request.Replaces != "" {
 		if named, err := c.Ledger.Command(request.Replaces); err != nil || !named.Open() {
 			problems["replaces"] = request.Replaces + " is no longer in force or scheduled"
+		} else if named.Divided() != (request.Area != "") || named.Divided() && named.Area != request.Area {
+			problems["replaces"] = "a cut replaces only one for the same area, or for this site alone"
 		}
 	}
 	if request.Area != "" && problems["cut"] == "" {
-		if reply.Parts = c.Server.PreviewParts(request); reply.Parts == nil {
+		call := c.Server.PreviewCall(request)
+		if reply.Parts, reply.Warning, reply.Held = call.Parts, call.Warning, call.Held; reply.Parts == nil {
 			problems["area"] = "no site is known to be in that area"
 		}
 	}
@@ -103,7 +108,6 @@ func readForm(form url.Values, now time.Time) (command.Request, map[string]strin
 			"that time has passed: the site's clock reads "+now.UTC().Format("2006-01-02 15:04:05 UTC")),
 			unless(request.StartAt.Sub(now) <= command.MaxLead, "a cut can be scheduled at most a year ahead"))
 	}
-	check("replaces", unless(request.Area == "" || request.Replaces == "", "a cut for an area cannot replace one of this site's"))
 	check("note", unless(len(request.Note) <= command.MaxNoteBytes,
 		fmt.Sprintf("the note is too long: it has %d bytes, and may have %d", len(request.Note), command.MaxNoteBytes)))
 	return request, problems

@@ -75,3 +75,14 @@ func (s Site) Unrecorded(giver string, known func(id string) bool) (ids []string
 	}
 	return ids
 }
+
+// HeldIDs returns the command.PartID of each call of which some of the sites hold open parts.
+func HeldIDs(sites []Site) (ids []string) {
+	for _, site := range sites {
+		if site.answers() {
+			ids = append(ids, slices.DeleteFunc(site.openKeys(), func(key string) bool { return !site.Summary.Parts[key].open() })...)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}

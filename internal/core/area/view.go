@@ -135,16 +135,11 @@ type PartStanding struct {
 // refusals gives why each site last failed to take its part of a command, if it did.
 func Standings(state *command.State, here string, sites []Site, refusals func(id string) map[string]string, now time.Time) []Standing {
 	standings := []Standing{}
-	for _, c := range state.AreaCommands {
-		if c.Open() {
+	for _, c := range state.OpenCalls(here, now) {
+		if c.Origin.Giver == "" {
 			standings = append(standings, Judge(c, here, sites, refusals(c.ID)))
-		}
-	}
-	for _, part := range state.HeldParts() {
-		if o := part.Origin; o.Giver != here && !o.Withdrawn && now.Sub(part.StartAt) < part.Real(part.ForS) {
-			if call := part.Whole(now); call.Open() {
-				standings = append(standings, Judge(asSitesTell(call, sites), o.Giver, sites, nil))
-			}
+		} else {
+			standings = append(standings, Judge(asSitesTell(c, sites), c.Origin.Giver, sites, nil))
 		}
 	}
 	return standings

@@ -241,3 +241,16 @@ func TestAPartThatItsSiteReleasedOutlastsAnyNumberOfCommands(t *testing.T) {
 	f.arrive(eased)
 	assert.Equal(t, []string{"own"}, f.inForce("b"))
 }
+
+func TestAnotherSitesCallIsReleasedInTheSituationThatWasShown(t *testing.T) {
+	f := newAreaFleet(t)
+	outdated := f.sites["b"].Situation(f.now)
+	f.mustCall("c", 200, "")
+	f.settle("b")
+	_, err := f.apply("b", command.Entry{Site: "b", Release: new("c"), Assumed: command.Assumed{Situation: outdated}})
+	require.ErrorIs(t, err, command.ErrConflict)
+	assert.Empty(t, f.sites["b"].AreaCommands)
+	result, err := f.apply("b", command.Entry{Site: "b", Release: new("c"), Assumed: command.Assumed{Situation: f.sites["b"].Situation(f.now)}})
+	require.NoError(t, err)
+	assert.Equal(t, command.Released, result.Command.Outcome)
+}

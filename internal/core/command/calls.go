@@ -56,6 +56,21 @@ func (s *State) HeldParts() (parts []*Command) {
 	return parts
 }
 
+// OpenCalls returns the open calls that the site here took, and then those of other sites in which it has or had a part.
+func (s *State) OpenCalls(here string, now time.Time) (calls []Command) {
+	for c := range each(s.AreaCommands) {
+		if c.Open() {
+			calls = append(calls, *c)
+		}
+	}
+	for _, part := range s.HeldParts() {
+		if o := part.Origin; o.Giver != here && !o.Withdrawn && !part.Yielded() && now.Before(part.plannedEnd()) {
+			calls = append(calls, part.Whole(now))
+		}
+	}
+	return calls
+}
+
 // copyOf returns this site's copy of a call that another took, or nil. It has one once its operator has released that call.
 func (s *State) copyOf(giver, id string) *Command {
 	for c := range each(s.AreaCommands) {
@@ -136,12 +151,12 @@ func (s *State) releasable(e Entry) (*Command, error) {
 		return nil, conflict("%d open commands have the id %q, so name one in full: %s", len(open), *e.Release, strings.Join(open, " or "))
 	}
 	call := liveliest(named, e.At)
+	if err := s.checkAssumed(e); call.Open() && err != nil { // This comes first, since a copy changes the situation.
+		return nil, err
+	}
 	giver := call.Origin.Giver
 	if call.IsPart() || giver == "" || call == s.copyOf(giver, call.Origin.ID) {
 		return call, nil
-	}
-	if err := s.checkAssumed(e); call.Open() && err != nil {
-		return nil, err
 	}
 	if !call.Open() && e.Before7 {
 		return call, nil

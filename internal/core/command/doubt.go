@@ -51,6 +51,9 @@ func (s *State) revivedBy(now, wall time.Time) bool {
 
 // doubt returns a new guess's Doubts. If its time is before an end that an earlier guess brought about, it takes that end back.
 func (s *State) doubt(g Guess, e Entry) (doubts []Doubt) {
+	if last := s.Guess; last != nil && !last.Latest.IsZero() && last.Latest.Before(g.Floor) {
+		g.Floor = last.Latest
+	}
 	var ended []*Command
 	unstarted := map[string]bool{}
 	for _, d := range s.earlierDoubts(g) {
@@ -81,4 +84,11 @@ func (s *State) earlierDoubts(g Guess) []Doubt {
 		doubts[i].Earliest, doubts[i].Carried = doubts[i].Earliest.Add(passed), true
 	}
 	return doubts
+}
+
+func (s *State) noteLatest(e Entry) {
+	if s.Guess != nil && !e.Before7 {
+		g := *s.Guess
+		g.Latest, s.Guess = e.At, &g
+	}
 }

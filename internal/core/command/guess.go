@@ -33,6 +33,8 @@ type Guess struct {
 	Correction Correction `json:"correction,omitzero"`
 	// Doubts has the commands that this guess, or an earlier one, may have robbed of time.
 	Doubts []Doubt `json:"doubts,omitempty"`
+	// Latest is the time of the last entry since. It is before the record's Floor if a wrong guess has left later times there.
+	Latest time.Time `json:"latest,omitzero"`
 }
 
 // Correction is the sum of the corrections to a guess. Every entry under a guess carries the Correction by which it was
@@ -74,6 +76,9 @@ func (s *State) Floor() (latest time.Time) {
 		}
 	}
 	for c := range s.every() {
+		if c.Divided() && c.Origin.Giver != "" {
+			continue // The times of a copy are by its giver's clock, and no correction moves them.
+		}
 		note(c.RecordedAt)
 		note(c.StartedAt)
 		if !c.Open() {
@@ -109,7 +114,7 @@ func (s *State) noteGuess(e Entry) {
 	g := *e.Guess
 	g.Epoch, g.At, g.FirstFrame = s.Epoch, e.At, len(s.FramesMS)
 	if !e.Before7 {
-		g.Doubts = s.doubt(g, e)
+		g.Doubts, g.Latest = s.doubt(g, e), e.At
 	}
 	for c := range s.everyFor(e) {
 		switch c.Outcome {

@@ -171,3 +171,16 @@ func TestNoStepOfTheClocksSkipsACommandOfAnyKind(t *testing.T) {
 		assert.Equal(t, 2*time.Hour, step, name)
 	}
 }
+
+func TestTimesThatAWrongClockLeftInTheRecordBlockNoLaterCorrection(t *testing.T) {
+	s := newSite(t)
+	s.submit(0, cut("a", 500, 3600))
+	s.guess(10_000)
+	s.submit(10_001, cut("test", 1, 1, alongside))
+	s.guess(100)
+	require.Equal(t, Active, s.outcome("a"))
+	s.guess(10_200)
+	require.True(t, s.correctedBy(at(10_210), at(210)))
+	s.correct(210, -10_000)
+	assert.Equal(t, Active, s.outcome("a"))
+}

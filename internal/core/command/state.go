@@ -145,6 +145,7 @@ func (s *State) Apply(e Entry) (Result, error) {
 		s.reconcile(&e)
 		s.reopen(e)
 	}
+	s.noteLatest(e)
 	for _, id := range e.Reopened {
 		if c := s.find(id); c != nil && c.Outcome == Missed {
 			c.Outcome = Scheduled

@@ -128,9 +128,6 @@ func (s *State) release(e Entry) (Result, error) {
 		}
 		return Result{Command: *c, Repeat: true}, nil
 	}
-	if err := s.checkAssumed(e); err != nil {
-		return Result{}, err
-	}
 	if !c.pending() {
 		c.finish(Released, e, e.By)
 	} else {

@@ -54,3 +54,21 @@ func TestAFeedKeepsItsCeilingWhenTrafficComesToAQuietSite(t *testing.T) {
 		assert.LessOrEqual(t, peakKW, limitKW, "after %d requests a tick", quietPerTick)
 	}
 }
+
+func TestAFeedsStandingLimitDoesNotBindWhileALowerCeilingIsReleased(t *testing.T) {
+	s := newSite()
+	for m := range machines / 2 {
+		s.roster.Members[m].Labels = map[string]string{"ups": "a"}
+	}
+	feed := fleet.Feed{Name: "a", Labels: map[string][]string{"ups": {"a"}}, LimitKW: 10_000}
+	s.Planner = planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Feeds: []fleet.Feed{feed}})
+	s.SetRoster(s.roster)
+	s.run(30)
+	limitKW := machines/2*s.profile.IdleW/1000 + 3*busyKW
+	s.SetFeedOrders([]plan.FeedOrder{{CommandID: "row", Feed: "a", LimitKW: limitKW, StartS: s.nowS, EndS: s.nowS + 30, ReleaseS: 60}})
+	s.run(30)
+	for range 30 {
+		s.run(1)
+		require.Empty(t, s.last.Status.Binding)
+	}
+}

@@ -15,6 +15,8 @@ const (
 	feedLeadS = forecast.HeldFromS
 	// A feed that has capped instances is taken to be held back from nearShare of its aim. Under that, it has capped only idle ones.
 	nearShare = 0.96
+	// A feed that a limit holds back draws over reachedShare of it, once its margins are left.
+	reachedShare = 0.8
 )
 
 // Limits is the part of Status that says which limits are in force, and how each stands.
@@ -154,7 +156,9 @@ func (p *Planner) feedLimits(nowS float64, f *feed, feed FeedStatus, heldBack bo
 	}
 	slices.SortStableFunc(limits, func(a, b Limit) int { return cmp.Compare(a.LimitKW, b.LimitKW) })
 	if len(limits) > 0 {
-		limits[0].Binds = heldBack
+		// A lower ceiling that is about to start, or is being released, may be what holds it back.
+		lower := slices.ContainsFunc(p.ceilings(nowS), func(c allocate.Ceiling) bool { return p.feeds[c.Feed] == f && c.KW < limits[0].LimitKW })
+		limits[0].Binds = heldBack && (!lower || feed.PowerKW > reachedShare*limits[0].LimitKW)
 	}
 	return limits
 }

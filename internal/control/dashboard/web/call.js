@@ -1,7 +1,7 @@
 // Calling or scheduling a cut. The leader reads the form, as the command line would, and what it read is what is confirmed and sent.
 
 import { curtail, getCommand, getDraft, problemOf } from "./api.js";
-import { confirm } from "./confirm.js";
+import { confirm, undelivered } from "./confirm.js";
 import { byId, control, fill, make, row } from "./dom.js";
 import { asked, fate, figure, kilowatts, named, pending, percent, sentence, span, utc } from "./format.js";
 
@@ -31,11 +31,17 @@ function verdict(preview) {
   return make("p", "warn", "Beyond the offer: it may be reached late, or not held in full.");
 }
 
-/** @param {Part[]} parts */
-function division(parts) {
+/**
+ * @param {Part[]} parts
+ * @param {string} [warning] why it looks out of reach
+ * @param {string[]} [held] the parts that the area's sites hold already
+ */
+function division(parts, warning, held) {
   const firm = parts.every(({ kw, offer_kw, basis }) => kw < 0.01 || (basis === "offer" && kw <= offer_kw));
   return [
     firm ? make("p", "good", "Firm: this is within the sites' offers.") : make("p", "warn", "Beyond the offers of the sites that answer."),
+    ...(warning ? [make("p", "error", `${sentence(warning)} Check its unit.`)] : []),
+    ...(held ? [make("p", "warn", `The area is already called: its sites hold ${held.join(" and ")}. Cuts do not add up.`)] : []),
     ...parts.map(({ site, kw, offer_kw, basis }) =>
       row(site, `cuts ${kilowatts(kw)}, and ${basis === "offer" ? `offers ${kilowatts(offer_kw)}` : "does not answer"}`),
     ),
@@ -60,6 +66,8 @@ export class CallForm {
   #status;
   /** @type {Command[]} */
   #open = [];
+  /** @type {Command[]} the open calls for areas that this site took */
+  #calls = [];
   /** The fields whose problems are shown: not one that is still being typed in for the first time. */
   #judged = new Set();
   #asking = false;
@@ -87,9 +95,14 @@ export class CallForm {
     };
   }
 
-  /** @param {Command[]} open */
-  update(open) {
-    this.#open = onSite(open);
+  /** @param {Pick<Live, "open" | "calls">} listed */
+  #note({ open, calls = [] }) {
+    [this.#open, this.#calls] = [onSite(open), calls.filter(({ origin }) => !origin)];
+  }
+
+  /** @param {Live} live */
+  update(live) {
+    this.#note(live);
     if (dialog.open) this.#listOpen();
     if (this.#showing()) this.#forecast();
   }
@@ -120,7 +133,9 @@ export class CallForm {
 
   /** The operator's choice stays in the list even if that command has ended, so that it never turns into another. */
   #listOpen() {
-    const unlisted = new Map(this.#open.map((command) => [command.id, command]));
+    const area = field("area").value;
+    const replaceable = area ? this.#calls.filter((call) => call.area === area) : this.#open;
+    const unlisted = new Map(replaceable.map((command) => [command.id, command]));
     for (const option of [...replaces.options].slice(1)) if (!unlisted.delete(option.value) && !option.selected) option.remove();
     for (const command of unlisted.values()) replaces.add(new Option(named(command), command.id));
     byId("replaces-label").hidden = replaces.length === 1;
@@ -186,14 +201,14 @@ export class CallForm {
     ];
   }
 
-  /** @param {Pick<Draft, "problems" | "preview" | "parts" | "warning">} draft */
-  #show({ problems, preview, parts, warning }) {
+  /** @param {Pick<Draft, "problems" | "preview" | "parts" | "warning" | "held">} draft */
+  #show({ problems, preview, parts, warning, held }) {
     for (const id of fields) {
       const problem = this.#judged.has(id) && problems[id];
       field(id).ariaInvalid = String(Boolean(problem));
       fill(byId(`${id}-problem`), problem ? sentence(problem) : "");
     }
-    if (parts) return this.#showForecast(() => division(parts));
+    if (parts) return this.#showForecast(() => division(parts, warning, held));
     const hint = `Enter a cut to see its forecast. ${kilowatts(this.#status?.available_kw ?? 0)} is on offer.`;
     this.#showForecast(() => (preview ? this.#describe(preview, warning) : (this.#outage() ?? [make("p", "quiet", hint)])));
   }
@@ -204,7 +219,8 @@ export class CallForm {
     const draft = await getDraft(query).catch(problemOf);
     if (query !== typed() || !this.#showing()) return undefined;
     if (draft instanceof Error) return this.#showForecast(() => [make("p", "error", `The form cannot be checked: ${draft.message}.`)]);
-    [this.#open, this.#readAt] = [onSite(draft.open), Date.now()];
+    this.#note(draft);
+    this.#readAt = Date.now();
     this.#show(draft);
     return draft;
   }
@@ -240,14 +256,20 @@ export class CallForm {
     const inMinutes = Math.round((Date.parse(start_at ?? "") - Date.parse(this.#status?.at ?? new Date().toISOString())) / 60e3);
     const wait = inMinutes > 0 ? `about ${span(60 * inMinutes)}` : "under a minute";
     const lines = [make("p", "", start_at ? `It starts at ${utc(start_at)}, in ${wait}.` : "It starts at once.")];
-    const ended = this.#open.find(({ id }) => id === replaces);
+    const ended = [...this.#open, ...this.#calls].find(({ id }) => id === replaces);
     if (ended && pending(ended)) {
       lines.push(make("p", "warn", `It cancels the ${named(ended)}, which was due at ${utc(ended.start)} and will not run.`));
     } else if (replaces) {
       const until = start_at ? " That one stays in force until this one starts." : "";
       lines.push(make("p", "warn", `It replaces the ${ended ? named(ended) : replaces}, even if it is weaker or shorter.${until}`));
     }
-    const others = this.#open.filter((command) => command !== ended && command.outcome === "active");
+    if (ended?.origin) {
+      lines.push(
+        make("p", "warn", "The call goes on without this site. The area's other sites keep their parts, and may take up this one."),
+      );
+    }
+    const goes = (/** @type {Command} */ command) => command === ended || (ended?.parts && command.origin?.id === ended.id);
+    const others = this.#open.filter((command) => !goes(command) && command.outcome === "active");
     if (others.length > 0) {
       lines.push(make("p", "", `It leaves in force the ${others.map(named).join(" and the ")}. Cuts do not add up: the deepest binds.`));
     }
@@ -262,9 +284,8 @@ export class CallForm {
 async function send(request, situation) {
   const recorded = await curtail(request, situation);
   let text = `recorded: the ${asked(recorded)} for ${span(recorded.for_s)} (${recorded.id}) ${fate(recorded)}`;
-  const lacking = (recorded.parts ?? []).filter(({ durable }) => !durable).map(({ site }) => site);
-  if (lacking.length > 0) text += `. It is not yet durable at ${lacking.join(" or ")}: see Sites`;
+  text += undelivered(recorded);
   const other = request.replaces && (await getCommand(request.replaces).catch(() => undefined));
   if (other) text += `. ${other.id} ${fate(other)}`;
-  return { done: true, text, command: recorded };
+  return { done: true, text, command: recorded, unconfirmed: undelivered(recorded) !== "" };
 }

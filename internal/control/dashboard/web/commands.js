@@ -3,8 +3,8 @@
 import { getReport, problemOf, release } from "./api.js";
 import { confirm, tell } from "./confirm.js";
 import { byId, fill, make } from "./dom.js";
-import { asked, countdown, fate, figure, named, pending, sentence, span, upperFirst, utc } from "./format.js";
-import { secondsLeft } from "./panels.js";
+import { asked, countdown, fate, figure, fullName, isPartOf, named, pending, sentence, span, upperFirst, utc } from "./format.js";
+import { endOf, secondsLeft } from "./panels.js";
 
 const pastPage = 10;
 // command.MaxCommands
@@ -26,10 +26,10 @@ export async function openReport(id) {
 /**
  * The controllers answer with the command as it stands, which may have ended in another way before.
  * @param {Command} shown
- * @param {string} situation
+ * @param {Pick<Live, "situation" | "site">} live
  */
-async function end(shown, situation) {
-  const command = await release(shown.id, situation);
+async function end(shown, { situation, site }) {
+  const command = await release(fullName(shown, site), situation);
   const what = `the ${asked(command)} (${command.id})`;
   if (command.outcome !== "released" && command.outcome !== "cancelled") {
     const rest = command.outcome === "replaced" ? ". That command has not been touched" : "";
@@ -37,7 +37,7 @@ async function end(shown, situation) {
   }
   const holding = (command.parts ?? []).filter(({ withdrawn }) => !withdrawn).map(({ site }) => site);
   const rest = holding.length > 0 ? `, but ${holding.join(" and ")} has yet to confirm that, and will be told until it does` : "";
-  return { done: true, text: `${what} ${fate(command)}${rest}` };
+  return { done: true, text: `${what} ${fate(command)}${rest}`, unconfirmed: holding.length > 0 };
 }
 
 /** A row keeps its buttons, and so the focus, while its text changes. */
@@ -60,7 +60,7 @@ class Row {
     else if (outcome === "active")
       [label, times] = [
         id === command_id ? "binds" : "in force",
-        `${countdown(secondsLeft(command, at))} left, until ${utc(command.end, at)}`,
+        `${countdown(secondsLeft(command, at))} left, until ${utc(endOf(command), at)}`,
       ];
     if (command.started_at) times += `; started ${utc(command.started_at, at)}`;
     fill(
@@ -79,7 +79,7 @@ class Row {
     this.report.onclick = () => openReport(id);
     const call = command.origin?.id ?? "";
     [this.areaReport.hidden, this.areaReport.ariaLabel] = [!call || !command.started_at, `Report of ${call} at every site`];
-    this.areaReport.onclick = () => openReport(call);
+    this.areaReport.onclick = () => openReport(`${call}@${command.origin?.giver}`);
   }
 }
 
@@ -108,9 +108,10 @@ export class CommandList {
   /**
    * @param {Session} session
    * @param {Status} status
-   * @param {Pick<Live, "open" | "past" | "older" | "situation">} live
+   * @param {Pick<Live, "open" | "past" | "older" | "situation" | "calls" | "site">} live
    */
-  update(session, status, { open, past, older, situation }) {
+  update(session, status, live) {
+    const { open, past, older } = live;
     byId("commands").classList.remove("unlisted");
     const active = open.filter((command) => command.outcome === "active");
     const groups = { active, scheduled: open.filter((command) => !active.includes(command)), past };
@@ -121,7 +122,7 @@ export class CommandList {
         const row = earlier.get(command.id) ?? new Row();
         this.#rows.set(command.id, row);
         row.update(command, status, session.can_command && name !== "past");
-        row.end.onclick = () => confirmEnd(command, active, status.at, situation);
+        row.end.onclick = () => confirmEnd(command, live, status.at);
         return row.element;
       });
       const list = byId(name);
@@ -133,22 +134,24 @@ export class CommandList {
     byId("older").hidden = older === 0;
     fill(byId("older"), `Show older (${figure(older)})`);
 
-    // With more than one in force, the operator picks from the list.
-    const only = active.length === 1 ? active[0] : undefined;
+    // A part stands for its whole call here. With more than one in force, the operator picks from the list.
+    const calls = (live.calls ?? []).filter((call) => call.outcome === "active" || active.some((part) => isPartOf(part, call, live.site)));
+    const inForce = [...calls, ...active.filter((command) => !calls.some((call) => isPartOf(command, call, live.site)))];
+    const only = inForce.length === 1 ? inForce[0] : undefined;
     byId("release").hidden = !session.can_command || !only;
-    byId("release").onclick = () => only && confirmEnd(only, active, status.at, situation);
+    byId("release").onclick = () => only && confirmEnd(only, live, status.at);
   }
 }
 
 /**
  * @param {Command} command
- * @param {Command[]} active
+ * @param {Pick<Live, "open" | "situation" | "site">} live
  * @param {string} now
- * @param {string} situation
  */
-export function confirmEnd(command, active, now, situation) {
+export function confirmEnd(command, live, now) {
   const scheduled = pending(command);
-  const others = active.filter(({ id }) => id !== command.id);
+  const goes = (/** @type {Command} */ other) => (command.parts ? isPartOf(other, command, live.site) : other.id === command.id);
+  const others = live.open.filter((other) => other.outcome === "active" && !goes(other));
   const after = others.length > 0 ? `This leaves in force the ${others.map(named).join(" and the ")}.` : "Power will ramp back up.";
   const effect = scheduled ? `is due at ${utc(command.start, now)}.` : `has ${countdown(secondsLeft(command, now))} left. ${after}`;
   confirm({
@@ -164,7 +167,7 @@ export function confirmEnd(command, active, now, situation) {
         : []),
       make("p", "quiet", `Command ${command.id}`),
     ],
-    reviewed: { situation },
-    act: () => end(command, situation),
+    reviewed: { situation: live.situation },
+    act: () => end(command, live),
   });
 }

@@ -31,7 +31,7 @@ let unsent;
  * @property {string} [leave] the label of the button that sends nothing
  * @property {HTMLElement[]} body
  * @property {Reviewed} reviewed
- * @property {() => Promise<{done: boolean, text: string, command?: Command}>} act must be safe to repeat
+ * @property {() => Promise<{done: boolean, text: string, command?: Command, unconfirmed?: boolean}>} act must be safe to repeat
  * @property {() => void} [goBack]
  */
 
@@ -51,10 +51,21 @@ export function tell(tone, text) {
  * @param {Command[]} commands
  */
 export function followReceipt(commands) {
-  const now = commands.find(({ id }) => id === told?.id);
-  if (!now || !told || fate(now) === fate(told)) return;
+  const now = commands.find(({ id, origin }) => id === told?.id && !origin);
+  if (!now || !told || fate(now) + undelivered(now) === fate(told) + undelivered(told)) return;
   told = now;
-  fill(byId("receipt-text"), sentence(`the ${asked(now)} (${now.id}) ${fate(now)}`));
+  receipt.className = `notice ${undelivered(now) ? "warn" : "good"}`;
+  fill(byId("receipt-text"), sentence(`the ${asked(now)} (${now.id}) ${fate(now)}${undelivered(now)}`));
+}
+
+/**
+ * A sentence to append about the sites that lack their parts of an open call, or nothing.
+ * @param {Command} command
+ */
+export function undelivered({ parts = [], outcome }) {
+  const lacking = parts.filter(({ durable }) => !durable).map(({ site }) => site);
+  const open = outcome === "active" || outcome === "scheduled";
+  return open && lacking.length > 0 ? `. It is not yet durable at ${lacking.join(" or ")}: see Sites` : "";
 }
 
 /**
@@ -140,7 +151,8 @@ export function confirm({ title, verb, subject, leave = "Cancel", body, reviewed
       [go.textContent, go.hidden, back.hidden] = ["Try again", result.final, uncertain || !goBack];
     } else {
       progress("error", sentence(result.text));
-      tell(result.done ? "good" : "error", sentence(result.text));
+      const tone = result.unconfirmed ? "warn" : "good";
+      tell(result.done ? tone : "error", sentence(result.text));
       told = result.command;
       [go.hidden, back.hidden] = [true, true];
       if (result.done) dialog.close();

@@ -96,3 +96,21 @@ export function fate({ outcome, ahead, start, end, ended_by }, now) {
  * @param {Command} command
  */
 export const pending = ({ outcome, ahead }) => outcome === "scheduled" || Boolean(ahead);
+
+/**
+ * The name by which a release reaches a command and no other. Sites choose their ids without asking each other.
+ * @param {Command} command
+ * @param {string | undefined} site this one, if it is in a fleet
+ */
+export function fullName({ id, origin, parts }, site) {
+  const giver = (parts && origin?.giver) || site;
+  return giver ? `${id}@${giver}` : id;
+}
+
+/**
+ * Whether a command is this site's part of a call.
+ * @param {Command} command
+ * @param {Command} call
+ * @param {string | undefined} site
+ */
+export const isPartOf = ({ origin }, call, site) => Boolean(call.parts) && `${origin?.id}@${origin?.giver}` === fullName(call, site);

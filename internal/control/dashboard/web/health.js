@@ -40,10 +40,13 @@ export function showNoStatus(cause, ageS) {
   fill(byId("notices"), notice("error", "No current status.", advice));
 }
 
-/** @param {Status} status */
-export function showHealth(status) {
+/**
+ * @param {Status} status
+ * @param {Command[]} calls the open ones for areas
+ */
+export function showHealth(status, calls) {
   const { health } = status;
-  showState(health.live_gates > 0 ? status.state : "unknown", summary(status), health.condition, tones[health.condition]);
+  showState(health.live_gates > 0 ? status.state : "unknown", summary(status, calls), health.condition, tones[health.condition]);
   const leads = status.leaderless ? "none leads" : `${status.leader} leads`;
   fill(
     byId("nodes"),
@@ -74,9 +77,17 @@ function tier(label, alive, spare, dead) {
   return make("div", "", line, ...(dead.length > 0 ? [make("div", "dead error", make("b", "", "Dead: "), nameList(dead))] : []));
 }
 
-/** @param {Status} status */
-function summary({ state, slack, command, next, at }) {
-  const then = next ? ` Next: a ${asked(next)} for ${span(next.for_s)} at ${utc(next.start, at)}.` : "";
+/**
+ * @param {Status} status
+ * @param {Command[]} calls
+ */
+function summary({ state, slack, command, next, at, limits }, calls) {
+  const feeds = new Set((limits ?? []).flatMap(({ feed, command_id }) => (feed && command_id ? [feed] : [])));
+  let then = feeds.size > 0 ? ` A ceiling is in force on the feed ${[...feeds].join(" and on ")}.` : "";
+  if (next) then += ` Next: a ${asked(next)} for ${span(next.for_s)} at ${utc(next.start, at)}.`;
+  const call = calls.find(({ outcome }) => outcome === "active");
+  if (call && (state === "releasing" || state === "normal"))
+    return `No cut is in force at this site, but the ${asked(call)} goes on.${then}`;
   if (state === "releasing") return `The cut has ended, and power is ramping back.${then}`;
   if (state === "normal" || !command) return `No cut is in force.${then}`;
   if (slack) return `No cut is in force: the ${asked(command)} holds nothing back.${then}`;

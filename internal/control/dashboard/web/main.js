@@ -9,7 +9,7 @@ import { byId, control, fill, markStale } from "./dom.js";
 import { age, sentence } from "./format.js";
 import { showHealth, showNoStatus } from "./health.js";
 import { FleetMap } from "./map.js";
-import { secondsLeft, showStatus } from "./panels.js";
+import { noteScheduled, secondsLeft, showStatus } from "./panels.js";
 import { SiteList } from "./sites.js";
 
 const pollMs = 400;
@@ -99,7 +99,7 @@ function watch(session, signal) {
 
   const showFreshness = () => {
     const current = status.ageS <= staleS ? status.value : undefined;
-    if (current) showHealth(current);
+    if (current) showHealth(current, live.staleness ? [] : (live.value?.calls ?? []));
     else if (status.ageS > staleS) showNoStatus(status.cause, status.value && status.ageS);
     form.setStatus(current);
     markSources(status, live);
@@ -121,8 +121,7 @@ function watch(session, signal) {
     if (!value) return;
     /** @param {Command} command */
     const end = (command) => {
-      const staying = live.value?.open.filter(({ id, outcome }) => outcome === "active" && !id.endsWith(`:${command.id}`));
-      if (live.value) confirmEnd(command, staying ?? [], value.at, live.value.situation);
+      if (live.value) confirmEnd(command, live.value, value.at);
     };
     sites.update(value, session.can_command ? end : undefined);
   });
@@ -133,10 +132,11 @@ function watch(session, signal) {
   };
   live.run(signal, askLive, (value) => {
     if (!status.value) return;
+    noteScheduled([...value.open, ...(value.calls ?? [])]);
     commands.update(session, status.value, value);
-    form.update(value.open);
+    form.update(value);
     followSituation(value.situation, status.value.at);
-    followReceipt([...value.open, ...value.past]);
+    followReceipt([...value.open, ...value.past, ...(value.calls ?? []), ...(value.ended_calls ?? [])]);
     chart.draw(status.value, value.history, windowS(), secondsLeft(status.value.command, status.value.at));
     if (value.roster === map.tag) map.draw(status.value, value);
   });

@@ -1,7 +1,7 @@
 // The figures of the status: tiles, latency and requests.
 
 import { byId, fill, make, row, setWidth } from "./dom.js";
-import { age, countdown, figure, fine, kilowatts, money, percent, utc } from "./format.js";
+import { age, countdown, figure, fine, kilowatts, money, pending, percent, utc } from "./format.js";
 
 const dayS = 24 * 3600;
 
@@ -21,13 +21,31 @@ const refusals = {
   backlog: "no space to wait",
 };
 
+/** @type {Command[]} */
+let scheduled = [];
+
+/** @param {Command[]} open */
+export function noteScheduled(open) {
+  scheduled = open.filter(pending);
+}
+
+/**
+ * When a command ends, or a scheduled one that names it takes over.
+ * @param {Command} command
+ */
+export function endOf({ id, origin, end }) {
+  const replaces = (/** @type {Command} */ next) =>
+    next.replaces === id || (origin && next.origin?.giver === origin.giver && next.origin.replaces === origin.id);
+  return scheduled.filter(replaces).reduce((first, { start }) => (Date.parse(start) < Date.parse(first) ? start : first), end);
+}
+
 /**
  * Site seconds until a command ends.
  * @param {Command | undefined} command
  * @param {string} now by the leader's clock: this computer's may be wrong
  */
 export function secondsLeft(command, now) {
-  return command ? ((Date.parse(command.end) - Date.parse(now)) / 1000) * command.clock_scale : 0;
+  return command ? ((Date.parse(endOf(command)) - Date.parse(now)) / 1000) * command.clock_scale : 0;
 }
 
 /**
@@ -73,7 +91,7 @@ function showTiles(status) {
   setWidth(byId("delivered-bar").firstElementChild, inForce && !status.slack ? share : 0);
 
   showFigure("left", inForce && command ? countdown(secondsLeft(command, status.at)) : "–");
-  fill(byId("left-note"), command ? `${inForce ? "ends" : "ended"} at ${utc(command.end, status.at)}` : "no cut in force");
+  fill(byId("left-note"), command ? `${inForce ? "ends" : "ended"} at ${utc(endOf(command), status.at)}` : "no cut in force");
   showFigure("flex", figure(100 * status.flex_share), "%");
   const ahead = uncut(status) && status.flex_share > 0;
   fill(byId("flex-note"), ahead ? "ahead of a cut, for the commitment" : "off its first choice of pool");
@@ -98,9 +116,10 @@ function evidenceOf(status) {
  * @param {Status} status
  */
 function showLimit(status) {
-  const limit = status.limits?.find(({ name, feed, command_id }) => name === status.binding_limit && (feed || !command_id));
+  const binding = status.limits?.find(({ name, feed, command_id }) => name === status.binding_limit && (feed || !command_id));
+  const limit = binding ?? status.limits?.find(({ feed, command_id }) => feed && command_id);
   if (!limit) return fill(byId("limit"));
-  const text = `${limit.name} binds: ${kilowatts(limit.power_kw)} against ${kilowatts(limit.limit_kw)}`;
+  const text = `${limit.name} ${binding ? "binds" : "is in force"}: ${kilowatts(limit.power_kw)} against ${kilowatts(limit.limit_kw)}`;
   fill(byId("limit"), make("span", limit.shortfall_kw > 0 ? "error" : "", text));
 }
 

@@ -2,7 +2,7 @@
 
 import { openReport } from "./commands.js";
 import { byId, control, fill, make } from "./dom.js";
-import { asked, fate, kilowatts, pending, span, upperFirst } from "./format.js";
+import { asked, fate, fullName, kilowatts, pending, span, upperFirst } from "./format.js";
 
 /**
  * @param {string[]} heads
@@ -41,8 +41,9 @@ class Call {
   /**
    * @param {Standing} standing
    * @param {string} now
+   * @param {string} name the call's full name
    */
-  update({ command, parts }, now) {
+  update({ command, parts }, now, name) {
     fill(
       this.text,
       make("h3", "", `${upperFirst(asked(command))} for ${span(command.for_s)}`),
@@ -50,7 +51,7 @@ class Call {
       table(["Site", command.limit_kw === undefined ? "Cut" : "Ceiling", "Durable", "Delivered", "Shortfall", ""], parts.map(partCells)),
     );
     [this.report.hidden, this.report.ariaLabel] = [pending(command), `Report of ${command.id} at every site`];
-    this.report.onclick = () => openReport(command.id);
+    this.report.onclick = () => openReport(name);
     const verb = pending(command) ? "Cancel" : "Release";
     fill(this.end, `${verb}…`);
     this.end.ariaLabel = `${verb} ${command.id} at every site`;
@@ -67,7 +68,13 @@ export class SiteList {
    */
   update({ sites, commands, at }, end) {
     byId("sites").hidden = byId("area-label").hidden = sites.length < 2;
-    fill(byId("site-table"), table(["Site", "Area", "State", "Power", "On offer", "Alone"], sites.map(siteCells)));
+    const silent = sites.filter(({ state }) => !state).map(({ site }) => site);
+    const unknown = `A call that ${silent.join(" or ")} has taken and not yet sent here is not listed, and starts when it arrives.`;
+    fill(
+      byId("site-table"),
+      table(["Site", "Area", "State", "Power", "On offer", "Alone"], sites.map(siteCells)),
+      ...(silent.length > 0 ? [make("p", "quiet", unknown)] : []),
+    );
 
     const areas = control("area", HTMLSelectElement);
     for (const { area } of sites) {
@@ -75,12 +82,13 @@ export class SiteList {
     }
 
     const earlier = this.#calls;
-    this.#calls = new Map(commands.map(({ command: { id } }) => [id, earlier.get(id) ?? new Call()]));
+    const nameOf = (/** @type {Standing} */ { command }) => fullName(command, sites[0]?.site);
+    this.#calls = new Map(commands.map(nameOf).map((id) => [id, earlier.get(id) ?? new Call()]));
     for (const [id, call] of earlier) if (!this.#calls.has(id)) call.element.remove();
     for (const standing of commands) {
-      const call = this.#calls.get(standing.command.id);
+      const call = this.#calls.get(nameOf(standing));
       if (!call) continue;
-      call.update(standing, at);
+      call.update(standing, at, nameOf(standing));
       [call.end.hidden, call.end.onclick] = [!end, () => end?.(standing.command)];
       if (!call.element.isConnected) byId("area-calls").append(call.element);
     }

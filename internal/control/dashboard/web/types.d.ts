@@ -113,7 +113,7 @@ interface Command extends CutRequest {
   end: string;
   ended_by?: string;
   ahead?: boolean;
-  origin?: { giver: string; id: string };
+  origin?: { giver: string; id: string; replaces?: string };
   warning?: string;
   baseline?: { kw: number };
   parts?: Part[];
@@ -167,8 +167,10 @@ interface Draft {
   problems: Record<string, string>;
   preview?: Preview;
   parts?: Part[];
+  held?: string[];
   warning?: string;
   open: Command[];
+  calls?: Command[];
   situation: string;
 }
 
@@ -201,6 +203,9 @@ interface Live {
   history: Point[];
   open: Command[];
   past: Command[];
+  calls?: Command[];
+  ended_calls?: Command[];
+  site?: string;
   older: number;
   situation: string;
 }
