@@ -18,6 +18,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 func newRecover() *cobra.Command {
@@ -114,8 +115,9 @@ func printLedger(w io.Writer, found ledger.Contents) {
 	if !found.RecordedAt.IsZero() {
 		printFact(w, "Last entry", "%s", found.RecordedAt.Format(time.RFC3339))
 	}
-	printFact(w, "Holds", "commands: %d, cordons: %d, epoch: %d", len(found.State.AllCommands()), len(found.State.Cordons), found.State.Epoch)
-	for _, c := range found.State.AllCommands() {
+	commands := command.Merged(found.State.AreaCommands, found.State.AllCommands())
+	printFact(w, "Holds", "commands: %d, cordons: %d, epoch: %d", len(commands), len(found.State.Cordons), found.State.Epoch)
+	for _, c := range commands {
 		if c.Open() {
 			printFact(w, string(c.Outcome), "%s", describeCommand(c))
 		}

@@ -9,7 +9,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
+
+func TestACutOutlastsAClockStepThatNoNodeLivesThrough(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		outcome := c.submit(c.rebootInACut(3*time.Hour), "a").Outcome
+		knownbug.Expect(t, "AR5", func(t knownbug.T) { assert.Equal(t, command.Active, outcome) })
+	})
+}
+
+func TestACutThatIsGivenBetweenTwoRebootsKeepsItsLength(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.submit(c.rebootInACut(3*time.Hour), "b")
+		wantEnd := time.Now().Add(2 * time.Hour)
+		c.Crash(c.Names...)
+		c.Skews.Clear()
+		leader, _ := c.StartAll()
+		end := c.submit(leader, "b").End
+		knownbug.Expect(t, "AR5", func(t knownbug.T) { assert.WithinDuration(t, wantEnd, end, time.Minute) })
+	})
+}
 
 // Until then, a reboot with clocks that are ahead cannot be told from a long outage.
 func TestACutThatClocksEndedAtABootIsBackOnceTheyArePutRight(t *testing.T) {

@@ -122,7 +122,7 @@ func (s *State) named(e Entry) []*Command {
 	case own == nil && e.Before7:
 		calls := s.othersCalls(*e.Release, "", e.At)
 		return slices.DeleteFunc(calls[:min(len(calls), 1)], func(c *Command) bool { return c.ID != *e.Release })
-	case own == nil, own.Origin.Giver != "" && own.ID != *e.Release:
+	case own == nil, own.Divided() && own.Origin.Giver != "" && own.ID != *e.Release: // A copy is not the site's own.
 		return s.othersCalls(*e.Release, "", e.At)
 	case own.IsPart(): // Any revision stands for the highest.
 		return []*Command{s.heldPart(own.Origin.Giver, own.Origin.ID)}
