@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -70,7 +71,12 @@ func TestAStockClientOutlivesItsRouter(t *testing.T) {
 
 // startConnect runs `ebbgate connect` until the test ends, and returns its URL.
 func startConnect(t *testing.T, routers ...*local.Process) string {
-	cmd := command(t, append([]string{"connect", "--listen", "127.0.0.1:0"}, local.URLs(routers)...)...)
+	_, url := runConnect(t, local.URLs(routers)...)
+	return url
+}
+
+func runConnect(t *testing.T, routers ...string) (*exec.Cmd, string) {
+	cmd := command(t, append([]string{"connect", "--listen", "127.0.0.1:0"}, routers...)...)
 	output, err := cmd.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, cmd.Start())
@@ -78,7 +84,7 @@ func startConnect(t *testing.T, routers ...*local.Process) string {
 	var url string
 	_, err = fmt.Fscanf(bufio.NewReader(output), "OPENAI_BASE_URL=%s", &url)
 	require.NoError(t, err)
-	return strings.TrimSuffix(url, "/v1")
+	return cmd, strings.TrimSuffix(url, "/v1")
 }
 
 func TestConnectOutlivesARouterAndItsMachineTogether(t *testing.T) {

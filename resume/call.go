@@ -206,7 +206,7 @@ func (c *call) missOf(cause error) failover.Miss {
 		return failover.Full
 	case reply.Refusal():
 		return failover.Unavailable
-	case reply.Code == codeProxy:
+	case reply.Code == codeProxy && reply.Status != http.StatusGatewayTimeout: // the next try may well take as long
 		return failover.Dropped
 	}
 	return failover.Interruption(reply.Message)

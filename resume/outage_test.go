@@ -275,3 +275,13 @@ func TestARequestThatMayHaveStartedWaitsForTheKeyTable(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAnswerThatIsCutOffEachTimeIsNotRunAgainWithoutEnd(t *testing.T) {
+	for _, status := range []int{http.StatusGatewayTimeout, http.StatusBadGateway} {
+		synctest.Test(t, func(t *testing.T) {
+			whole, took := post(t, 1, "{}", failsSlowly(false, 50, chat.ParseError(status, []byte("<html>"))))
+			assert.False(t, whole)
+			assert.InDelta(t, map[int]float64{http.StatusGatewayTimeout: 2, http.StatusBadGateway: 7}[status], took.Seconds()/35, 0.1, "tries")
+		})
+	}
+}

@@ -24,6 +24,9 @@ func (t *Transport) Proxy(log *slog.Logger) http.Handler {
 		ErrorLog:      slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.Out = proxied.Out.WithContext(WithTrace(proxied.Out.Context(), observe))
+			// ReverseProxy passes on an offer of h2c, which is for this hop alone, and which HTTP/2 cannot carry.
+			proxied.Out.Header.Del("Connection")
+			proxied.Out.Header.Del("Upgrade")
 		},
 		ModifyResponse: func(response *http.Response) error {
 			response.Body = endAtErrorEvent{response.Body}

@@ -54,3 +54,17 @@ func TestAHandshakeWithAFrozenRouterIsGivenUp(t *testing.T) {
 	_, err = io.ReadAll(conn)
 	require.NoError(t, err)
 }
+
+func TestAClientThatOffersH2CIsServedByRoutersWithTLS(t *testing.T) {
+	router := httptest.NewUnstartedServer(new(fakeRouter))
+	router.EnableHTTP2 = true
+	router.StartTLS()
+	defer router.Close()
+	transport, err := resume.New(resume.Config{Routers: []string{router.URL}, Base: router.Client().Transport, Notice: time.Minute, Patience: time.Second})
+	require.NoError(t, err)
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/models", nil)
+	request.Header = http.Header{"Connection": {"Upgrade, HTTP2-Settings"}, "Upgrade": {"h2c"}, "Http2-Settings": {"AAMAAABk"}}
+	reply := httptest.NewRecorder()
+	transport.Proxy(slog.New(slog.DiscardHandler)).ServeHTTP(reply, request)
+	assert.Equal(t, http.StatusOK, reply.Code, reply.Body.String())
+}

@@ -44,7 +44,7 @@ On SIGTERM the proxy exits when its answers have ended.`,
 				return err
 			}
 			n.FinishRequests = true
-			n.Mux.Handle("/v1/", node.CancelIfLeft(transport.Proxy(n.Log)))
+			n.Mux.Handle("/v1/", node.CancelIfLeft(node.ResetIfCut(transport.Proxy(n.Log))))
 			fmt.Fprintf(cmd.OutOrStdout(), "OPENAI_BASE_URL=http://%s/v1\n", listener.Addr())
 			return n.ServeOn(cmd.Context(), listener)
 		},

@@ -95,7 +95,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 		Site: site, Server: server, Ledger: commands, Keys: keys, Controllers: n.Config.Controllers,
 	})
 	table := newKeyTable(n, dataDir, commands)
-	hub.Keys = table.Serve
+	hub.Keys, site.keysStand = table.Serve, table.Stands
 	server.Warn(table.Warning)
 	server.Warn(site.peers.warning)
 	n.Ready(commands.Ready)

@@ -142,6 +142,8 @@ func (s *site) plan() (sent bool) {
 	now := s.commands.Now()
 	decision := s.loop.Step(nowS, now, agenda)
 	decision.Plan.MadeAtMS = now.UnixMilli()
+	decision.Plan.NoOldRouterS = feed.Ask(s.lead, (*membership.Tracker).NoOldRouterS)
+	decision.Plan.KeysStand = s.keysStand != nil && s.keysStand()
 	if s.review() {
 		return false
 	}

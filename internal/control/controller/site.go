@@ -61,6 +61,8 @@ type site struct {
 	recorder recorder
 	about    func() report.About
 	peers    *peers
+	// keysStand, if set, reports whether the key table's time stands still.
+	keysStand func() bool
 
 	planSeconds   prometheus.Histogram
 	absorbSeconds prometheus.Counter

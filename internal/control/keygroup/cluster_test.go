@@ -56,6 +56,8 @@ type disk struct {
 	forgetful bool
 	// failing, once set, makes the next sync the moment at which the power is lost.
 	failing atomic.Bool
+	// slow makes each sync take 100 ms.
+	slow atomic.Bool
 
 	mu      sync.Mutex
 	durable map[string][]byte
@@ -66,6 +68,9 @@ var errNoPower = errors.New("the power is off")
 func (d *disk) sync(file *os.File) error {
 	if d.failing.Load() {
 		return errNoPower
+	}
+	if d.slow.Load() {
+		time.Sleep(100 * time.Millisecond)
 	}
 	if d.forgetful && filepath.Ext(file.Name()) == ".db" {
 		return nil

@@ -90,11 +90,18 @@ func (l *leader) progress() progress {
 }
 
 // keepTime records a tick a second after the last was applied, so that the table's time never runs ahead of the site's.
-// An open table with no records needs none, and then leaves the disks alone.
+// An open table with no records needs none, and then leaves the disks alone. A closed one starts no record's time, so its
+// ticks make up for the time that they take.
 func (l *leader) keepTime() {
-	for l.server.Clock.Sleep(l.life, 1) {
-		if table := l.machine.summary.Load(); table.records > 0 || table.opensInS > 0 {
+	clock, opensInS := l.server.Clock, uint32(0)
+	for dueS := clock.NowS() + 1; clock.Sleep(l.life, max(dueS-clock.NowS(), 0)); dueS++ {
+		table := l.machine.summary.Load()
+		if table.records > 0 || table.opensInS > 0 {
 			_, _ = l.Propose(l.life, entryHeader{Term: l.began.Term, Tick: true}.encode()) // A tick that is lost only keeps records for longer.
+		}
+		before := opensInS
+		if opensInS = l.machine.summary.Load().opensInS; opensInS == 0 || opensInS >= before { // a further closing must not be cut short
+			dueS = clock.NowS()
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -48,6 +49,8 @@ type machine struct {
 	summary atomic.Pointer[summary]
 	// loggedBytes is the size of the entries since the last snapshot.
 	loggedBytes atomic.Int64
+	// tickedAt is nil until a tick has been applied.
+	tickedAt atomic.Pointer[time.Time]
 }
 
 func newMachine() *machine {
@@ -90,6 +93,7 @@ func (m *machine) applyHeader(h entryHeader, term uint64) {
 	}
 	if h.Term == term && h.Tick {
 		m.table.Tick()
+		m.tickedAt.Store(new(time.Now()))
 	}
 	if h.Term == term && h.CloseForS > 0 {
 		m.table.CloseFor(h.CloseForS)

@@ -181,6 +181,17 @@ func (s *Server) Ready() error {
 	}
 }
 
+// Stands reports whether the table may have records whose time is not passing, as with no quorum or on slow disks.
+func (s *Server) Stands() bool {
+	const lateTickS = 1.1
+	r := s.replica.Load()
+	if r == nil || r.Leader() == "" {
+		return true
+	}
+	tickedAt := r.machine.tickedAt.Load()
+	return r.machine.summary.Load().records > 0 && (tickedAt == nil || s.Clock.Seconds(time.Since(*tickedAt)) > lateTickS)
+}
+
 // Warning says why callers' keys are refused, or may soon be, or returns nil.
 func (s *Server) Warning() error {
 	const refused = "requests with a caller's own Idempotency-Key are refused"

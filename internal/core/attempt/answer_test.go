@@ -193,21 +193,35 @@ func TestASecondClientTakesOverFromOneThatHasGone(t *testing.T) {
 	}
 }
 
-// The second client begins to stream while the first is away for longer than the grace, and a split then parts them.
+// splitAfterAbsence reports whether both clients get their answer, if the second begins to stream while the first is away, and a link is then cut.
+func splitAfterAbsence(t *testing.T, seed uint64, awayS float64, firstNames, secondNames bool) bool {
+	t.Helper()
+	w := newWorld(seed, 3)
+	w.length = 200
+	first := w.addClient(0, firstNames)
+	w.addClient(0.5, secondNames)
+	w.pass(1)
+	first.current = nil
+	w.after(awayS, first.send)
+	w.schedule(6, longestFaultS, nodeFaults[linkIsCut])
+	w.play(100)
+	require.Empty(t, w.breaches, story{seed, w})
+	return !slices.ContainsFunc(w.clients, func(c *client) bool { return !c.completed() })
+}
+
+func TestAClientThatWasLongAwayGetsItsAnswerThroughASplit(t *testing.T) {
+	for seed := range uint64(20) {
+		for names := range 4 {
+			assert.True(t, splitAfterAbsence(t, seed, 4, names&1 != 0, names&2 != 0), "seed %d, names %b", seed, names)
+		}
+	}
+}
+
+// Neither client names its tries, so the second looks like the first one's retry. Both then stream, and a split parts them.
 func TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit(t *testing.T) {
 	failed := 0
 	for seed := range uint64(20) {
-		w := newWorld(seed, 3)
-		w.length = 200
-		first := w.addClient(0, true)
-		w.addClient(0.5, true)
-		w.pass(1)
-		first.current = nil
-		w.after(4, first.send)
-		w.schedule(6, longestFaultS, nodeFaults[linkIsCut])
-		w.play(100)
-		require.Empty(t, w.breaches, story{seed, w})
-		if slices.ContainsFunc(w.clients, func(c *client) bool { return !c.completed() }) {
+		if !splitAfterAbsence(t, seed, 1.5, false, false) {
 			failed++
 		}
 	}

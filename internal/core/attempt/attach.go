@@ -70,12 +70,15 @@ func (r *Request) Attached(nowS float64, reply Attached) {
 		r.State = Streaming
 	case r.goal == reattaching: // the gate lives, so only the connection failed
 		r.replace(fleet.CauseReservationLost)
+	case reply.Fate == Joined && r.bindsInVain(reply.Model):
+		r.missedRun(Void)
 	case reply.Fate == Joined:
 		if r.guest != nil {
 			r.guest.verdict = &Verdict{Fate: Joined, Model: reply.Model}
 		}
 		r.raise(committed)
 		r.endHeirSearch()
+		r.ousted = r.record.By
 		r.State, r.Source.Model, r.Resumed, r.ranOn = Streaming, reply.Model, true, nil
 	case reply.Fate == OtherBody:
 		r.end(KeyReused, "")

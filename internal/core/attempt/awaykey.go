@@ -21,7 +21,7 @@ const (
 	maxCopyTries = 3
 	// awayRenewS is how often the reader of a peer's run renews its record. A second client whose router cannot reach the peer
 	// has no other sign of that reader.
-	awayRenewS = takeOverS / 2
+	awayRenewS = TakeOverS / 2
 	// maxGateNameBytes keeps a peer's word from making a place too long for the table.
 	maxGateNameBytes = 256
 )
@@ -127,6 +127,11 @@ func (r *Request) Copied(nowS float64, taken bool) {
 		r.copying = copying{keeper: r.Gate, copies: HomeCopies}
 	}
 	r.copyHome()
+}
+
+// Uncopied reports whether the key's answer is one of a peer's that no gate of this site has taken. Its finish may have come before the copy.
+func (r *Request) Uncopied() bool {
+	return r.finished && r.Source.Site != "" && r.keeper == (reach.Gate{})
 }
 
 // aboutSource is an Op on Source that also says where it is, if the record may not have that.

@@ -3,13 +3,14 @@ package attempt
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 // This file decides what a request does about a run that another request of a caller's key has started.
 //
-// A moved answer goes on from its mover's text, and a client with more text than that cannot join it. So only one client
-// streams an answer, and any other waits with no text: for the whole answer, or until the first client has gone.
+// A moved answer goes on from its mover's text, and a client with more text than that cannot join it. So only the client
+// that holds the record streams. Any other waits, with or without text: for the whole answer, or until the holder has gone.
 
 const (
 	// The pause before a waiting request reads its key's record again doubles from firstLookS to slowestLookS.
@@ -17,8 +18,9 @@ const (
 	// A run must have had no reader for graceS before a second client joins it. That outlasts the first client's move to another
 	// router, and ends before the gate would stop the run. A client that may be the first itself leaves only the time for a Move.
 	graceS, shortGraceS = 2.0, 0.1
-	// takeOverS is how long the first client has to move a run that is lost, before a client with no text starts afresh.
-	takeOverS = 10.0
+	// TakeOverS is how long the holder has to move a run that is lost, before a client with no text starts afresh.
+	// One with text waits half as long, so that it comes before those.
+	TakeOverS = 10.0
 	// A repeat waits goneS for the silent gate of a finished answer, and refusedS for one that refuses connections.
 	// That one is probably dead, but a firewall refuses too.
 	goneS, refusedS = 30.0, 10.0
@@ -44,6 +46,8 @@ type following struct {
 	// replaying is set if Source had been finished for another client. The request then finishes it before its first piece,
 	// so that the answer cannot be replaced, or its record lapse, during a slow replay.
 	replaying bool
+	// ousted is the holder that the request has last decided to take over from.
+	ousted Try
 	heirSearch
 }
 
@@ -54,10 +58,15 @@ func (r *Request) follow(record *keytable.Record) {
 	switch {
 	case record.Digest != r.Digest:
 		r.end(KeyReused, "")
+	case r.mayReplace(record) && r.goal == recovering && r.Op.Verb == keytable.Lookup: // it shows other clients that it is still there
+		r.consult(r.op(keytable.Renew, record.Run))
 	case r.mayReplace(record):
 		r.from = record.Run
 		r.noRun()
 	default:
+		if r.Try == (Try{}) && r.yieldsToReader() {
+			r.Try.Number = r.router.random.Uint32() | 1
+		}
 		r.replaying = record.Finished && !r.succeeds()
 		r.attach(RunOf(record))
 	}
@@ -69,9 +78,38 @@ func (r *Request) succeeds() bool { return r.Try.Replaces(r.record.By) }
 // isSecond reports whether the record is known to be another client's.
 func (r *Request) isSecond() bool { return r.keptWaiting || r.Try.Call != r.record.By.Call }
 
+// displaced reports whether another client holds a record. One that names no call takes a random Number if it comes second, so a
+// first client that returns can tell that too.
+func (r *Request) displaced(record *keytable.Record) bool {
+	return r.Try != record.By && (r.Try.Call == 0 || r.Try.Call != record.By.Call)
+}
+
 // yieldsToReader reports whether the request should leave a running answer to any client that is reading it.
 func (r *Request) yieldsToReader() bool {
-	return r.recorded() && r.goal != reattaching && r.progress.Model == nil && !r.succeeds()
+	// Among clients that name no call, a second takes over sooner than graceS. The first is not kept waiting for that.
+	hasty := !r.isSecond() && !r.Attach.Yields && r.record.AgeS < graceS && r.WaitedS < fleet.RecoveryGapS
+	return r.recorded() && r.goal != reattaching && (r.progress.Model == nil || r.displaced(&r.record) && !hasty) && !r.succeeds()
+}
+
+// bindsInVain reports whether joining an unfinished run would bind a client with no text to weights that others have replaced.
+func (r *Request) bindsInVain(model Model) bool {
+	if !r.Attach.Yields || r.progress.Model != nil || r.record.Finished || r.guest != nil || r.Source.Site != "" {
+		return false
+	}
+	rt, same, replaced := r.router, Proposal{Only: &model, Adapter: r.Adapter}, false
+	for i := range rt.members {
+		member := &rt.members[i]
+		for index := range member.Instances {
+			if !rt.atWork(member.FirstSlot + plan.Slot(index)) {
+				continue
+			}
+			if same.Suits(&member.Instances[index]) {
+				return false
+			}
+			replaced = replaced || member.Instances[index].Pool == model.Pool
+		}
+	}
+	return replaced
 }
 
 // missedRecorded goes on from an attach that has not joined the record's run.
@@ -85,13 +123,13 @@ func (r *Request) missedRecorded(fate Fate) {
 		r.takeOver()
 	case r.record.By.Replaces(r.Try):
 		r.end(Interrupted, "a later try of this call has taken the answer over")
+	case fate == Held:
+		r.awaitReader()
 	case r.record.Finished && !r.again: // its gate may have passed it on since the record was read
 		r.wait()
 	case r.record.Finished:
 		r.missedFinished()
-	case fate == Held:
-		r.awaitReader()
-	case r.progress.Model != nil, fate == Void && r.record.Turn == 1: // it loses no client's text, unless two were streaming
+	case r.progress.Model != nil && !r.displaced(&r.record), fate == Void && r.record.Turn == 1: // it loses no client's text
 		r.takeOver()
 	default:
 		r.awaitMove()
@@ -112,12 +150,13 @@ func (r *Request) takeOver() {
 		r.raise(committed)
 	}
 	r.leaveSource()
+	r.ousted = r.record.By
 	r.noRun()
 }
 
 // awaitReader is for a run that another request is reading.
 func (r *Request) awaitReader() {
-	if r.progress.Model != nil && r.keptWaiting {
+	if r.progress.Model != nil && r.keptWaiting && !r.Attach.Yields {
 		r.end(Failed, divergedReason)
 	} else {
 		r.Deadlines.secondClient = r.progress.Model == nil && !r.Repeated
@@ -127,11 +166,14 @@ func (r *Request) awaitReader() {
 
 // awaitMove is for a client with no text, whose key's run is out of reach. The first client may be about to move it.
 func (r *Request) awaitMove() {
-	ageS := float64(r.record.AgeS)
+	ageS := float64(r.record.AgeS) - 1 // its first tick may have come at once
 	unheardS := max(min(r.missedForS(), ageS), ageS-keytable.RenewS)
-	patienceS := takeOverS
-	if r.Repeated && !r.isSecond() { // it is probably the first client itself
+	unheardS = min(unheardS, r.nowS-r.router.table.troubleS) // nobody could move it while the table was out
+	patienceS := TakeOverS
+	if r.Repeated && !r.isSecond() { // it is probably the holder itself
 		patienceS = graceS / 2
+	} else if r.progress.Model != nil {
+		patienceS = TakeOverS / 2
 	}
 	switch {
 	case r.othersReachGate():

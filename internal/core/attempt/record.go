@@ -14,8 +14,8 @@ import (
 
 const (
 	// KeepS is how long a gate keeps an answer after its end, or after it was last read.
-	// The key's record must lapse first, though its Finish may have waited giveUpS for the table.
-	KeepS = keytable.KeepS + giveUpS + 5
+	// The key's record must lapse first, though ticks come late, and a gate is slow to notice that they have stopped.
+	KeepS = keytable.KeepS + 25.0
 	// tableWaitS is the wait for the table's reply. A new request waits as long as its first token allows, and for at least half of that.
 	tableWaitS = 1.0
 	// handBackS replaces long waits for a client that can try another router.
@@ -78,18 +78,18 @@ func (r *Request) consult(op keytable.Op) {
 	r.State, r.Op, r.Wait, r.consultedS = Consulting, op, reach.Wait{MostS: waitS}, r.nowS
 }
 
-// lookUp asks for the key's record. An answer that is being moved renews it too.
+// lookUp asks for the key's record.
 func (r *Request) lookUp(why goal) {
 	r.goal = why
-	if why == recovering && r.from != 0 {
-		r.consult(r.op(keytable.Renew, r.from))
-	} else {
-		r.consult(r.op(keytable.Lookup, 0))
-	}
+	r.consult(r.op(keytable.Lookup, 0))
 }
 
 // claim asks for a run to become the key's.
 func (r *Request) claim(run *Pointer) {
+	if r.from != 0 && r.nowS > max(r.progressS, r.consultedS)+graceS/2 && r.State != Consulting { // another client may have taken over
+		r.consult(r.op(keytable.Lookup, 0))
+		return
+	}
 	op := r.op(keytable.Claim, run.Run)
 	op.Place, op.Digest, op.Tenant = run.place(), r.Digest, uint64(r.Key.Tenant())
 	if r.from != 0 {
@@ -132,9 +132,11 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 	}
 }
 
-// mayReplace reports whether the record names a run that the request has given up, and that the table would let it replace.
+// mayReplace reports whether the record names a run that the request has given up, that no other client has
+// taken up since, and that the table would let it replace.
 func (r *Request) mayReplace(record *keytable.Record) bool {
-	return slices.Contains(r.left, record.Run) && (!record.Finished || r.Try.Replaces(record.By))
+	holds := !r.displaced(record) || record.By == r.ousted
+	return holds && slices.Contains(r.left, record.Run) && (!record.Finished || r.Try.Replaces(record.By))
 }
 
 // noRecord goes on from a key that is new, or whose record has lapsed.
@@ -254,7 +256,7 @@ const TableReason = "the table of idempotency keys"
 
 // tableHealth is what a router's requests have last found of the key table.
 type tableHealth struct {
-	// trouble says why the last Op, at troubleS, was not served. It is empty if that Op was.
+	// trouble says why the last Op was not served, and is empty if it was. troubleS is when one last was not.
 	trouble  string
 	troubleS float64
 }
@@ -274,7 +276,9 @@ func (rt *Router) heardTable(nowS float64, result *keytable.Result) (reason stri
 	default:
 		reason = TableReason + " does not answer: it needs most of the controllers"
 	}
-	rt.table = tableHealth{reason, nowS}
+	if rt.table.trouble = reason; reason != "" {
+		rt.table.troubleS = nowS
+	}
 	return reason
 }
 

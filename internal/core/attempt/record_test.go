@@ -255,3 +255,14 @@ func TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum(t *testing.T) {
 	assert.Equal(t, attempt.Completed, end.Outcome, end.Reason)
 	assert.Equal(t, 1, w.started())
 }
+
+func TestARepeatWithNoTextIsNotBoundToWeightsThatHaveBeenReplaced(t *testing.T) {
+	for revision, want := range map[string]attempt.State{big.Revision: attempt.Streaming, "replaced": attempt.Proposing} {
+		s := newSite(3, 1)
+		r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true})
+		record := keytable.Record{Run: 7, Turn: 1, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
+		r.Attached(s.nowS, attempt.Attached{Fate: attempt.Joined, Model: attempt.Model{Pool: big.Pool, Name: big.Name, Revision: revision}})
+		assert.Equal(t, want, r.State, revision)
+	}
+}

@@ -77,6 +77,7 @@ type Router struct {
 	// held is the last plan.
 	held      plan.Held
 	numbering uint64
+	members   []plan.Member
 	// hadGates is set once a roster has had a gate.
 	hadGates bool
 	// contexts has the longest context in which each model is served.
@@ -111,8 +112,12 @@ func NewRouter(settings Settings) *Router {
 // vouched reports whether the last plan has a gate at work. With none, nothing is vouched for.
 func (rt *Router) vouched(gate reach.Gate) bool {
 	slot, listed := rt.Gates.slots[gate]
+	return listed && rt.held.Plan != nil && rt.atWork(slot)
+}
+
+func (rt *Router) atWork(slot plan.Slot) bool {
 	role := rt.held.Role(rt.held.MadeAtS, rt.numbering, slot)
-	return listed && rt.held.Plan != nil && role != plan.Out && role != plan.Barred
+	return role != plan.Out && role != plan.Barred
 }
 
 // SetRoster replaces the gates.
@@ -121,7 +126,7 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Gates = newGates(&roster)
 	rt.hadGates = rt.hadGates || len(rt.Gates.all) > 0
 	rt.contexts = newContexts(&roster)
-	rt.numbering = roster.Numbering
+	rt.numbering, rt.members = roster.Numbering, roster.Members
 	rt.Reach.SetGates(rt.Gates.all)
 }
 

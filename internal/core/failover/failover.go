@@ -12,6 +12,9 @@ import (
 // maxDeclines ends a round. With a pool down every router says 503, and asking all would multiply the site's load.
 const maxDeclines = 3
 
+// maxWasted stops an answer that is cut off each time, as by a proxy's timeout, from being run again without end.
+const maxWasted = 6
+
 // The defaults: the longest that a hung router goes unnoticed, and how long to keep trying to finish a broken answer.
 const (
 	NoticeS   = 1.5
@@ -102,6 +105,8 @@ type Search struct {
 	metFailure bool
 	// gaveUp is set once a router has kept the request, and then found no way to finish it.
 	gaveUp bool
+	// wasted counts the tries that a router worked on in vain.
+	wasted int
 	// unanswered is whether the latest miss was no router's reply, and overtime is set for the one try after patience.
 	unanswered, overtime bool
 }
@@ -148,7 +153,9 @@ func (s *Search) Waited() {
 // Told records the reason that a router gave for a miss. A wait for the key table uses no patience, since the routers are
 // at work and the answer can be had once the table is back. Call it before Missed.
 func (s *Search) Told(reason string) {
-	s.stalled = s.stalled && !strings.HasPrefix(reason, attempt.TableReason)
+	if strings.HasPrefix(reason, attempt.TableReason) {
+		s.stalled, s.Kept = false, false
+	}
 }
 
 // LostConnection records that a request was sent on an old connection that then broke. Its router has not been tried yet.
@@ -160,7 +167,10 @@ func (s *Search) noteStall(nowS float64, miss Miss) {
 	// Nor does the time that a router spent working on it. Of those that then give up only the
 	// first is taken to have worked, or an answer with no instance left would wait for ever.
 	givesUp := s.Kept && miss != Broken && miss != Dropped
-	worked := s.Kept && (!givesUp || !s.gaveUp)
+	worked := s.Kept && (!givesUp || !s.gaveUp) && s.wasted < maxWasted
+	if worked {
+		s.wasted++
+	}
 	if firstBreak || !s.stalled || worked {
 		s.stalled, s.stalledS, s.overtime = true, nowS, false
 	}
@@ -190,5 +200,5 @@ func (s *Search) Next(nowS, draw float64) (pauseS float64, goOn bool) {
 // Progressed says that the answer has begun, or grown, and starts the search afresh.
 func (s *Search) Progressed() {
 	s.InDoubt, s.tried, s.declined, s.rounds, s.stalled = true, s.tried[:0], 0, 0, false
-	s.gaveUp = false
+	s.gaveUp, s.wasted = false, 0
 }

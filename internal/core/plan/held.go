@@ -28,6 +28,12 @@ func (h Held) Version() Version {
 // Stale reports whether plans have stopped arriving.
 func (h Held) Stale(nowS float64) bool { return h.Plan == nil || nowS-h.MadeAtS > StaleS }
 
+// KeysMayStand reports whether the key table's time may be standing still. It is hastier than Stale, since a few elections in a row
+// would otherwise let a key's record outlast its text.
+func (h Held) KeysMayStand(nowS float64) bool {
+	return h.Plan != nil && (h.Plan.KeysStand || h.Plan.Version.Interim > 0 || nowS-h.MadeAtS > 3*PeriodS)
+}
+
 // scheduleS is the time on the clock of the plan's schedule.
 func (h Held) scheduleS(nowS float64) float64 { return h.Plan.Schedule.NowS + nowS - h.MadeAtS }
 

@@ -216,3 +216,8 @@ func (a *Answer) missedReasoning(from Position) (missed string, restarts bool, e
 func begins(text []byte, bytes int, sum uint32) bool {
 	return bytes <= len(text) && checksum(0, text[:bytes]) == sum
 }
+
+// Strands reports whether a client that had all of Replay could not be continued by another run.
+func (a *Answer) Strands() bool {
+	return a.released > 0 && a.tail[a.released-1].at.Stage == StageUnheld
+}

@@ -11,20 +11,27 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// An ended answer with a key is kept for attempt.KeepS, or until newer ones fill maxKeptBytes or a quarter of the gate's memory.
-// The tenant that holds the most then loses its oldest.
+// An ended answer with a key is kept for attempt.KeepS after it was last read, within maxKeptBytes and a quarter of the gate's memory.
+// The whole answer of a caller's key is promised: it cannot be made again. So the gate refuses new ones before it is full, and drops
+// all others first. If that is not enough, the tenant that holds the most loses its oldest.
 const (
 	maxKeptBytes = 256 << 20
 	// runBytes is about what a kept run costs beyond its output.
 	runBytes = 4 << 10
+	// A tenant may be promised shareRatio times the room that is still free. The rest is for other tenants, and for running answers.
+	shareRatio = 3
 )
 
 // answers finds the runs that a repeat may attach to. Its mutex is taken after a run's, never before.
 type answers struct {
 	mu                    sync.Mutex
 	byID                  map[attempt.RunID]*run
-	kept                  map[uint32]*keptRuns
+	kept                  map[shelf]*keptRuns
 	keptBytes, limitBytes int
+	// promisedBytes is part of keptBytes.
+	promisedBytes int
+	// stoodS is how long the key table's time may have stood still in all, as of tickedS. That of promised answers stands still with it.
+	stoodS, tickedS float64
 	// closed is set once a gate that stops, or has left the roster, has begun to pass its answers on.
 	closed bool
 	// This process numbers its runs from firstID, which is random. made counts them.
@@ -36,11 +43,25 @@ type answers struct {
 
 // keeping is how a run that has ended is kept. The mutex of answers guards it.
 type keeping struct {
+	// among is nil unless the run is kept. untilS is by the time of its shelf.
+	among  *keptRuns
 	untilS float64
 	bytes  int
 	// copies counts the times that a stopping gate has passed the answer on.
 	copies uint8
+	// readers counts the streams that carry it. endedS does not change once the run has ended.
+	readers int
+	endedS  float64
 }
+
+// shelf names a tenant's promised answers, or its others.
+type shelf struct {
+	tenant   uint32
+	promised bool
+}
+
+// shelf is for a run that has ended.
+func (r *run) shelf() shelf { return shelf{r.key.Tenant(), r.key.Shared() && r.failure == nil} }
 
 // finishedRun is a whole answer that is to be passed on.
 type finishedRun struct {
@@ -48,16 +69,17 @@ type finishedRun struct {
 	run *run
 }
 
-// keptRuns are one tenant's, in the order in which they expire.
+// keptRuns are those of one shelf, in the order in which they expire.
 type keptRuns struct {
+	shelf
 	runs  []*run
 	bytes int
 }
 
 func newAnswers(nowS float64) *answers {
 	return &answers{
-		byID: map[attempt.RunID]*run{}, kept: map[uint32]*keptRuns{},
-		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()), startedS: nowS,
+		byID: map[attempt.RunID]*run{}, kept: map[shelf]*keptRuns{},
+		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()), startedS: nowS, tickedS: nowS,
 	}
 }
 
@@ -86,19 +108,47 @@ func (a *answers) remove(r *run) {
 	}
 }
 
+// timeOf is a moment by the time of a shelf. The caller holds mu.
+func (a *answers) timeOf(of shelf, atS float64) float64 {
+	if of.promised {
+		return atS - a.stoodS
+	}
+	return atS
+}
+
+// followTable says whether the key table's time may have stood still since the last call.
+func (a *answers) followTable(nowS float64, stood bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if stood {
+		a.stoodS += nowS - a.tickedS
+	}
+	a.tickedS = nowS
+}
+
+// countReaders adds to a run's readers. One that has any does not expire.
+func (a *answers) countReaders(r *run, added int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r.kept.readers += added
+}
+
 // prolong keeps an answer for attempt.KeepS after a reader has left, since its key's record may last from then.
 func (a *answers) prolong(nowS float64, r *run) {
 	const leastS = 1.0 // most readers leave as the run ends, and should cost no search
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	own := a.kept[r.key.Tenant()]
-	if own == nil || nowS+attempt.KeepS < r.kept.untilS+leastS {
-		return
+	if own := r.kept.among; own != nil {
+		if untilS := a.timeOf(own.shelf, nowS) + attempt.KeepS; untilS >= r.kept.untilS+leastS {
+			own.prolong(r, untilS)
+		}
 	}
-	if at := slices.Index(own.runs, r); at >= 0 {
-		own.runs, r.kept.untilS = slices.Delete(own.runs, at, at+1), nowS+attempt.KeepS
-		own.insert(r)
-	}
+}
+
+func (k *keptRuns) prolong(r *run, untilS float64) {
+	at := slices.Index(k.runs, r)
+	k.runs, r.kept.untilS = slices.Delete(k.runs, at, at+1), untilS
+	k.insert(r)
 }
 
 func (k *keptRuns) insert(r *run) {
@@ -116,12 +166,22 @@ func (a *answers) close() (finished []finishedRun) {
 	a.closed = true
 	for _, own := range a.kept {
 		for _, r := range own.runs {
-			if r.key.Shared() && r.failure == nil { // which no longer changes
+			if own.promised {
 				finished = append(finished, finishedRun{r.kept, r})
 			}
 		}
 	}
 	return finished
+}
+
+// leftS is how much longer an answer that is being passed on must be kept.
+func (a *answers) leftS(nowS float64, of *finishedRun) float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if of.run.kept.readers > 0 {
+		return attempt.KeepS
+	}
+	return of.run.kept.untilS - a.timeOf(of.among.shelf, nowS)
 }
 
 // shared returns the runs and reservations of callers' keys.
@@ -178,24 +238,47 @@ func (a *answers) find(id attempt.RunID, key attempt.Key) *run {
 func (a *answers) keep(nowS float64, r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	r.kept.endedS = nowS
 	a.keepUntil(r, nowS+attempt.KeepS)
 }
 
 func (a *answers) keepUntil(r *run, untilS float64) {
-	r.kept.untilS, r.kept.bytes = untilS, runBytes+r.keptBytes
+	on := r.shelf()
+	r.kept.untilS, r.kept.bytes = a.timeOf(on, untilS), runBytes+r.keptBytes
 	if r.kept.bytes > a.limitBytes { // it would push out all of its tenant's others, and then itself
 		a.remove(r)
 		return
 	}
-	tenant := r.key.Tenant()
-	if a.kept[tenant] == nil {
-		a.kept[tenant] = &keptRuns{}
+	if a.kept[on] == nil {
+		a.kept[on] = &keptRuns{shelf: on}
 	}
-	own := a.kept[tenant]
-	own.insert(r)
-	own.bytes += r.kept.bytes
-	a.keptBytes += r.kept.bytes
+	r.kept.among = a.kept[on]
+	r.kept.among.insert(r)
+	a.charge(r.kept.among, r.kept.bytes)
 	a.trim(a.limitBytes)
+}
+
+func (a *answers) charge(to *keptRuns, bytes int) {
+	to.bytes += bytes
+	a.keptBytes += bytes
+	if to.promised {
+		a.promisedBytes += bytes
+	}
+}
+
+// admits reports whether a run would cost no promised answer, as far as that can be foreseen. It would leave them roomBytes.
+func (a *answers) admits(proposal *attempt.Proposal, roomBytes int) bool {
+	isNew, isLarge := proposal.Key.Shared() && !proposal.Recovery && !proposal.Prefill, proposal.FirmBytes > smallBytes
+	if !isNew && !isLarge {
+		return true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	own := a.kept[shelf{proposal.Key.Tenant(), true}]
+	if isNew && own != nil && own.bytes > shareRatio*(a.limitBytes-a.promisedBytes) {
+		return false
+	}
+	return !isLarge || a.promisedBytes <= max(roomBytes, a.limitBytes/4)
 }
 
 // makeRoom keeps the answers within roomBytes, or a quarter of their limit if that is more, so that only the largest tenants lose any.
@@ -209,7 +292,7 @@ func (a *answers) trim(limitBytes int) {
 	for a.keptBytes > limitBytes {
 		largest := &keptRuns{}
 		for _, other := range a.kept {
-			if other.bytes > largest.bytes {
+			if other.bytes > largest.bytes && (!other.promised || a.promisedBytes == a.keptBytes) {
 				largest = other
 			}
 		}
@@ -220,19 +303,24 @@ func (a *answers) trim(limitBytes int) {
 func (a *answers) dropOldest(from *keptRuns) {
 	oldest := from.runs[0]
 	a.remove(oldest)
-	from.runs[0] = nil
-	from.runs, from.bytes, a.keptBytes = from.runs[1:], from.bytes-oldest.kept.bytes, a.keptBytes-oldest.kept.bytes
+	from.runs[0], oldest.kept.among = nil, nil
+	from.runs = from.runs[1:]
+	a.charge(from, -oldest.kept.bytes)
 }
 
 func (a *answers) expire(nowS float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for tenant, own := range a.kept {
-		for len(own.runs) > 0 && own.runs[0].kept.untilS < nowS {
-			a.dropOldest(own)
+	for on, own := range a.kept {
+		for atS := a.timeOf(on, nowS); len(own.runs) > 0 && own.runs[0].kept.untilS < atS; {
+			if oldest := own.runs[0]; oldest.kept.readers > 0 {
+				own.prolong(oldest, atS+attempt.KeepS)
+			} else {
+				a.dropOldest(own)
+			}
 		}
 		if len(own.runs) == 0 {
-			delete(a.kept, tenant)
+			delete(a.kept, on)
 		}
 	}
 }

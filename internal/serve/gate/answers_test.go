@@ -86,3 +86,53 @@ func TestOnlyAYoungGateMayHaveLostARun(t *testing.T) {
 	assert.Equal(t, attempt.Lost, kept.fateOfUnknown(1, own+1))
 	assert.Equal(t, attempt.Void, kept.fateOfUnknown(attempt.KeepS+1, own+1))
 }
+
+func (a *answers) keepNew(nowS float64, key attempt.Key, bytes int) *run {
+	r := &run{id: a.newID(), key: key, keptBytes: bytes}
+	a.add(r)
+	a.keep(nowS, r)
+	return r
+}
+
+func TestAnAnswerIsKeptWhileItHasAReader(t *testing.T) {
+	kept := newAnswers(0)
+	r := kept.keepNew(0, attempt.Key{1}, 0)
+	kept.countReaders(r, 1)
+	kept.expire(10 * attempt.KeepS)
+	assert.NotNil(t, kept.find(r.id, r.key))
+	kept.countReaders(r, -1)
+	kept.expire(11*attempt.KeepS + 1)
+	assert.Zero(t, kept.bytes())
+}
+
+func TestACallersAnswerDoesNotAgeWhileItsRecordDoesNot(t *testing.T) {
+	const outageS = 600
+	kept := newAnswers(0)
+	callers, private := kept.keepNew(0, attempt.Key{1}, 0), kept.keepNew(0, attempt.Key{1}.WithPrivate(true), 0)
+	kept.followTable(10, false)
+	kept.followTable(10+outageS, true)
+	kept.expire(outageS + attempt.KeepS - 1)
+	assert.NotNil(t, kept.find(callers.id, callers.key))
+	assert.Nil(t, kept.find(private.id, private.key))
+	assert.InDelta(t, attempt.KeepS-10, kept.leftS(10+outageS, &kept.close()[0]), 0.001)
+	kept.expire(outageS + attempt.KeepS + 1)
+	assert.Zero(t, kept.bytes())
+}
+
+func TestAGateRefusesNewKeysBeforeItWouldDropACallersAnswer(t *testing.T) {
+	kept, greedy := newAnswers(0), attempt.Proposal{Key: gatelink.NewKey("greedy", "k")}
+	var promised []*run
+	for kept.admits(&greedy, 0) && len(promised) < 100 {
+		promised = append(promised, kept.keepNew(0, greedy.Key, kept.limitBytes/20))
+		kept.keepNew(0, greedy.Key.WithPrivate(true), kept.limitBytes/5)
+	}
+	assert.Len(t, promised, 15)
+	for _, r := range promised {
+		assert.NotNil(t, kept.find(r.id, r.key))
+	}
+	assert.True(t, kept.admits(&attempt.Proposal{Key: gatelink.NewKey("modest", "k")}, 0))
+	assert.True(t, kept.admits(&attempt.Proposal{Key: greedy.Key.WithPrivate(true)}, 0))
+	greedy.Recovery = true
+	assert.True(t, kept.admits(&greedy, 0))
+	assert.False(t, kept.admits(&attempt.Proposal{FirmBytes: 1 << 20}, kept.limitBytes/2), "a large request would take their room")
+}

@@ -307,7 +307,9 @@ func (g *Gate) tick() {
 	for _, in := range g.instances {
 		in.tick()
 	}
-	g.answers.expire(g.Clock.NowS())
+	nowS := g.Clock.NowS()
+	g.answers.followTable(nowS, g.feed.View().Held.KeysMayStand(nowS))
+	g.answers.expire(nowS)
 }
 
 func (g *Gate) drain(ctx context.Context) {

@@ -6,6 +6,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -49,7 +50,12 @@ func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
 	var r *run
 	reply := attempt.Reply{Refusal: fleet.RefusedModel, Load: plan.FullLoad}
 	if proposal.Index >= 0 && proposal.Index < len(g.instances) { // the router's roster may be old
-		r, reply = g.instances[proposal.Index].propose(proposal, view)
+		in := g.instances[proposal.Index]
+		if g.answers.admits(proposal, g.memory.freeBytes()-g.memory.reservation(proposal.FirmBytes)) {
+			r, reply = in.propose(proposal, view)
+		} else { // The instance still has room for others.
+			in.update(func(core.Now) { reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() })
+		}
 	}
 	reply.Draining = g.draining.Load()
 	return r, reply
@@ -81,6 +87,9 @@ func (g *Gate) serveAttach(stream *gatelink.Stream, attach *attempt.Attach) {
 // Meanwhile it does work, on the caller's goroutine, since a new one would have to grow as deep a stack again.
 func (g *Gate) follow(r *run, rd *reader, work func()) {
 	g.readers.Add(1)
+	if r.key.Shared() {
+		g.answers.countReaders(r, 1)
+	}
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
 	waiting.Go(func() {
@@ -89,6 +98,7 @@ func (g *Gate) follow(r *run, rd *reader, work func()) {
 		r.detach(rd)
 		if r.key.Shared() {
 			g.answers.prolong(g.Clock.NowS(), r)
+			g.answers.countReaders(r, -1)
 		}
 	})
 	work()

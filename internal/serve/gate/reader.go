@@ -72,9 +72,15 @@ func (r *run) attach(stream *gatelink.Stream, asked *attempt.Attach, from chat.P
 		return nil, attempt.Void
 	}
 	whole, unread := r.ended && r.failure == nil, false
-	r.in.update(func(now core.Now) { unread = r.state.Unread(now, asked.GraceS) })
+	r.in.update(func(now core.Now) {
+		// A reader whose client has stalled never comes to the failure, and so never moves the answer.
+		unread = r.state.Unread(now, asked.GraceS) || r.ended && now.S >= r.kept.endedS+attempt.TakeOverS
+	})
 	if asked.Yields && !whole && !unread {
 		return nil, attempt.Held
+	}
+	if r.failure != nil && !from.Started() && r.answer.Strands() {
+		return nil, attempt.Void
 	}
 	rd := r.addReader(stream, from)
 	rd.behind, rd.busy = true, true

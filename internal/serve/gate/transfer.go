@@ -158,7 +158,7 @@ func (g *Gate) serveCollect(stream *gatelink.Stream) {
 	}
 	r := next.run
 	message := &gatelink.KeptAnswer{
-		Key: r.key, Run: gatelink.KeptRun{ID: r.id, Model: r.model, Digest: r.digest, Copies: next.copies}, LeftS: next.untilS - g.Clock.NowS(),
+		Key: r.key, Run: gatelink.KeptRun{ID: r.id, Model: r.model, Digest: r.digest, Copies: next.copies}, LeftS: g.answers.leftS(g.Clock.NowS(), &next.finishedRun),
 	}
 	r.mu.Lock()
 	message.Answer = r.answer.Pack()

@@ -6,6 +6,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -109,6 +110,9 @@ func (c *call) relayAway() func(nowS float64) {
 	case c.State != attempt.Streaming: // the table did not accept the run, and the request has gone on
 		return func(float64) {}
 	case failure == nil && to.delivered:
+		if kept := c.wholeAnswer(attempt.HomeCopies - 1); c.Uncopied() && kept.Answer != nil {
+			c.rt.runErrand(func() { c.rt.passOn(kept, reach.Gate{}) })
+		}
 		return func(float64) { c.Finished() }
 	case failure == nil || c.ctx.Err() != nil || c.to.gone():
 		c.leaveWithRunAway()
@@ -123,10 +127,17 @@ func (c *call) relayAway() func(nowS float64) {
 	return func(nowS float64) { c.Failed(nowS, attempt.Failure{Cause: failure.Cause}, progress) }
 }
 
+// wholeAnswer has no Answer unless the peer has sent it.
+func (c *call) wholeAnswer(copies uint8) *gatelink.KeptAnswer {
+	return &gatelink.KeptAnswer{
+		Key: c.Key, Answer: c.away.stream.WholeAnswer(), LeftS: attempt.KeepS,
+		Run: gatelink.KeptRun{ID: c.Source.Run, Model: c.Source.Model, Digest: c.Digest, Copies: copies},
+	}
+}
+
 // copyHome gives a gate of this site the whole answer, if the peer has sent it.
 func (c *call) copyHome() func(nowS float64) {
-	kept := &gatelink.KeptAnswer{Key: c.Key, Answer: c.away.stream.WholeAnswer(), LeftS: attempt.KeepS}
-	kept.Run = gatelink.KeptRun{ID: c.Source.Run, Model: c.Source.Model, Digest: c.Digest, Copies: attempt.HomeCopies}
+	kept := c.wholeAnswer(attempt.HomeCopies)
 	var stream *gatelink.Stream
 	if kept.Answer != nil {
 		stream, _ = c.rt.ask(c.ctx, c.Gate, c.Wait, kept, &gatelink.Kept{}) // pings find a gate that has failed

@@ -2,9 +2,13 @@ package router
 
 import (
 	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 // Counters names the gates that rank best for counting an API key's places.
@@ -42,4 +46,11 @@ func (rt *Router) WouldBelieve(peer, keyAlias string) (believed bool) {
 		r.Cancel()
 	})
 	return believed
+}
+
+// Attach joins a run, and reads nothing of it.
+func (rt *Router) Attach(t *testing.T, gate reach.Gate, attach *attempt.Attach) (leave func()) {
+	stream, err := rt.links.Call(t.Context(), gate, attach, new(attempt.Attached))
+	require.NoError(t, err)
+	return stream.Close
 }

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -75,21 +76,29 @@ func TestAKeyIsKeptWhileAnyClientIsStillSentItsAnswer(t *testing.T) {
 	s.awaitProlonged("k")
 }
 
-func TestAReaderWithoutStreamUnsafeGetsNoFinishBeforeTheTableAcceptsIt(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 1, adjust: func(key *auth.Key) { key.StreamUnsafe = true }})
-	finish := make(chan struct{})
-	s.machines[0].large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+// lingers is an engine that gives one token, waits for any finish, gives its finish reason, and ends its stream when linger returns.
+func lingers(finish <-chan struct{}, linger func()) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
+		ofClient := strings.Contains(string(body), "a private question")
 		w.Header().Set("Content-Type", "text/event-stream")
 		for _, choice := range []string{`{"delta":{"role":"assistant","content":"0.a "}}`, `{"delta":{},"finish_reason":"stop"}`, ""} {
 			fmt.Fprintf(w, `data: {"id":"a","choices":[%s],"usage":{"prompt_tokens":3,"completion_tokens":1}}`+"\n\n", choice)
 			w.(http.Flusher).Flush()
-			if strings.Contains(string(body), "a private question") {
+			if ofClient && finish != nil {
 				run{Request: r}.await(finish)
 			}
 		}
-		s.clock.Sleep(r.Context(), 0.3)
-	}))
+		if ofClient {
+			linger()
+		}
+	}
+}
+
+func TestAReaderWithoutStreamUnsafeGetsNoFinishBeforeTheTableAcceptsIt(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1, adjust: func(key *auth.Key) { key.StreamUnsafe = true }})
+	finish := make(chan struct{})
+	s.machines[0].large.answers.Store(lingers(finish, func() { s.clock.Sleep(t.Context(), 0.3) }))
 	first := s.send(ask{key: "k", tenant: 1}).readTo(1)
 	s.keys[1].StreamUnsafe = false
 	s.reloadKeys(s.routers...)
@@ -118,4 +127,69 @@ func TestAnAnswerIsFoundThoughItsCarrierStoppedBeforeItCouldTellTheTable(t *test
 	for _, key := range keys {
 		assert.NotEqual(t, s.machines[0].name, attempt.RunOf(new(s.recordOf(key))).Gate.Name, "a repeat mends the record")
 	}
+}
+
+func TestARepeatRunsAnewIfItsRunWasStoppedWhereNoOtherCouldGoOn(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1, adjust: func(key *auth.Key) { key.StreamUnsafe = true }})
+	a := ask{key: "k", tenant: 1, extra: map[string]any{"response_format": map[string]any{"type": "json_object"}}}
+	first, _, release := s.midAnswer(a)
+	defer release()
+	first.Body.Close()
+	s.awaitIdle()
+	s.send(a).requireWhole(t, answerTokens)
+}
+
+func TestASecondClientTakesOverAFailedRunFromOneThatHasStoppedReading(t *testing.T) {
+	s := newSite(t, layout{machines: 2, clockScale: 1})
+	fail := make(chan struct{})
+	s.setScript(func(r run, k int) step {
+		if r.number == 1 && k == 5 {
+			r.await(fail)
+			return errorEvent
+		}
+		return emit
+	})
+	first := s.send(ask{key: "k"}).readTo(3)
+	// To the gate, a router that is stuck in a write to its client is a reader that does not leave.
+	record := s.recordOf("k")
+	held := attempt.RunOf(&record)
+	defer s.routers[0].Attach(t, held.Gate, &attempt.Attach{Run: held.Run, Key: gatelink.NewKey(s.keys[0].Name, "k")})()
+	first.Body.Close()
+	<-s.routers[0].rows
+	close(fail)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	second := s.send(ask{key: "k", ctx: ctx})
+	second.requireWhole(t, answerTokens)
+	assert.Equal(t, first.tokens(), second.tokens()[:3])
+}
+
+func TestAPeersAnswerIsCopiedHomeThoughItsFinishCameFirst(t *testing.T) {
+	p := newPair(t, layout{machines: 1})
+	p.south.keys[0].StreamUnsafe = true
+	p.south.reloadKeys(p.south.routers...)
+	p.east.machines[0].large.answers.Store(lingers(nil, func() {
+		p.south.await("the finish", func() bool { return p.south.recordOf("k").Finished })
+	}))
+	first := p.south.send(ask{key: "k"})
+	first.requireWhole(t, 1)
+	p.south.await("the copy", func() bool { return p.south.recordOf("k").Copies == attempt.HomeCopies })
+	p.killEast()
+	assert.Equal(t, first.ids, p.south.send(ask{key: "k"}).readAll().ids)
+}
+
+func TestASecondClientWaitsForAnAnswerThatIsFinishedButNotYetWhole(t *testing.T) {
+	s := newSite(t, layout{machines: 1, adjust: func(key *auth.Key) { key.StreamUnsafe = true }})
+	end := make(chan struct{})
+	s.machines[0].large.answers.Store(lingers(nil, func() { <-end }))
+	first := s.send(ask{key: "k", tenant: 1})
+	s.await("the finish", func() (finished bool) {
+		s.table.with(func(state *keytable.Table) { finished = state.Finishes() > 0 })
+		return finished
+	})
+	asked, replies := s.table.ops.Load(), s.sendAll(1, func(int) ask { return ask{key: "k", tenant: 1} })
+	s.await("it to look again", func() bool { return s.table.ops.Load() > asked+3 || len(replies) > 0 })
+	close(end)
+	first.requireWhole(t, 1)
+	(<-replies).requireWhole(t, 1)
 }

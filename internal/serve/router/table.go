@@ -93,10 +93,17 @@ func (c *call) closeRecord() {
 		sendFarewell()
 		return
 	}
+	rt.runErrand(func() {
+		rt.prolong(rt.life, finish)
+		sendFarewell()
+	})
+}
+
+// runErrand does not wait for do, but a stopping router does.
+func (rt *Router) runErrand(do func()) {
 	rt.errands.Add(1)
 	go func() {
 		defer rt.errands.Add(-1)
-		rt.prolong(rt.life, finish)
-		sendFarewell()
+		do()
 	}()
 }

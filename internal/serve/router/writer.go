@@ -30,7 +30,7 @@ func newWriter(w http.ResponseWriter, r *http.Request) writer {
 
 // beginStream must be followed by endStream.
 func (w *writer) beginStream() {
-	w.resetOnClose(true)
+	node.ResetOnClose(w.request, true)
 	if spooler, ok := socket.Beneath(node.Conn(w.request.Context())).(socket.Spooler); ok && w.request.ProtoMajor == 1 {
 		w.spooler = spooler
 		spooler.Spool(true)
@@ -43,7 +43,7 @@ func (w *writer) endStream() {
 		w.drain()
 		w.spooler.Spool(false)
 	}
-	w.resetOnClose(false)
+	node.ResetOnClose(w.request, false)
 }
 
 // ready reports whether writePart would return without waiting.
@@ -80,21 +80,5 @@ func (w *writer) extendDeadline() {
 	if time.Since(w.extendedAt) > deadlineStep {
 		w.extendedAt = time.Now()
 		_ = w.control.SetWriteDeadline(w.extendedAt.Add(node.WriteTimeout)) // not every writer has deadlines
-	}
-}
-
-// resetOnClose matters to HTTP/1.0, whose responses end with the connection. If
-// the router dies, the kernel then sends a reset, which cannot be taken for the end.
-func (w *writer) resetOnClose(reset bool) {
-	if w.request.ProtoAtLeast(1, 1) {
-		return
-	}
-	conn := socket.Beneath(node.Conn(w.request.Context()))
-	if tcp, ok := conn.(interface{ SetLinger(seconds int) error }); ok {
-		lingerS := -1
-		if reset {
-			lingerS = 0
-		}
-		_ = tcp.SetLinger(lingerS) // it fails only once the connection is closed
 	}
 }

@@ -1,0 +1,18 @@
+# A gate dropped an answer whose record still stood
+
+**Found by** the checks of 0.6.0's records, clients and fleets, on mock and simulated engines.
+
+Each case gave a repeat `answer_failed` on a healthy site.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A client still read 145 s after the engine's end | The gate expired a run that had a reader | It counts readers | `TestAnAnswerIsKeptWhileItHasAReader` |
+| The table had no quorum for over 25 s | The record's time stood still, and the text's did not | Plans say when the table's time stands. With such a plan, a stand-in's or none, callers' answers do not age | `TestACallersAnswerDoesNotAgeWhileItsRecordDoesNot`, `TestATableSaysWhenItsTimeStandsStill` |
+| The store was full | It dropped the largest tenant's oldest, of any kind | It drops first what can be made again, and refuses what would push out the rest | `TestAGateRefusesNewKeysBeforeItWouldDropACallersAnswer` |
+| A peer made the answer under `stream_unsafe` | The record was finished before the copy came | The router passes the copy on when it comes | `TestAPeersAnswerIsCopiedHomeThoughItsFinishCameFirst` |
+
+**What was not done.** A new leader could make up the table's lost time. But nobody can renew a record in an outage, so those of answers that were still being read would lapse, and get second answers.
+
+**What is still open.** Running answers' sizes are not known. If those that end together outgrow the free part of the store, a quarter for one tenant, the oldest are still dropped. So is one answer that is larger than the store.
+
+**Cost.** One API key can keep 192 MiB at a gate. By arithmetic, that is about 230 short answers a second at each gate, above which its callers' keys get a 429.
