@@ -51,7 +51,7 @@ func (s *site) tick() (waitS float64) {
 			s.loop.LastPlanned(s.clock.NowS(), held.MadeAtS)
 		}
 		agenda := s.commands.Agenda()
-		gathered := s.loop.Gathered(s.clock.NowS(), s.lead.Expected(), agenda)
+		gathered := s.loop.Gathered(s.clock.NowS(), s.lead.Expected(), s.hub.View().Roster, agenda)
 		s.hub.SetBehind(!gathered && s.loop.Behind(agenda))
 		if !gathered || !s.lead.Begin() {
 			return tickS / 4

@@ -57,6 +57,19 @@ func (g *gathering) add(atS float64, gate report.Gate) {
 	g.gates[gate.Name] = heard[report.Gate]{atS, gate}
 }
 
+// members counts the gates of a roster that have reported. With no roster, it counts all.
+func (g *gathering) members(roster *plan.Roster) (count int) {
+	if roster == nil {
+		return len(g.gates)
+	}
+	for at := range roster.Members {
+		if _, reported := g.gates[roster.Members[at].Name]; reported {
+			count++
+		}
+	}
+	return count
+}
+
 func (g *gathering) addRouter(router report.Router) {
 	if g.routers == nil {
 		g.routers = map[string]report.Router{}
@@ -94,10 +107,14 @@ func (l *Loop) LastPlanned(nowS, atS float64) { l.gathering.overdue = nowS-atS >
 //
 // A volunteer needs a majority, so that there is only one. The newest plan among them must be no live leader's,
 // and be made from no change that the volunteer lacks, so that it undoes nothing that was acknowledged.
-func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool {
+// It counts only the gates of the newest roster that it has seen, since it can admit no others.
+func (l *Loop) Gathered(nowS float64, expected int, roster *plan.Roster, agenda command.Agenda) bool {
 	g := &l.gathering
 	maps.DeleteFunc(g.gates, func(_ string, gate heard[report.Gate]) bool { return nowS-gate.atS > gatherAllS })
 	count, waitedS := len(g.gates), nowS-g.sinceS
+	if l.state == Volunteering {
+		count = g.members(roster)
+	}
 	whole := expected > 0 && (count >= expected || waitedS >= gatherMostS && float64(count) >= gatherMostShare*float64(expected))
 	if l.state != Volunteering {
 		if g.overdue && !whole && nowS-max(g.sinceS, g.grewAtS) >= plan.PeriodS {
@@ -108,6 +125,9 @@ func (l *Loop) Gathered(nowS float64, expected int, agenda command.Agenda) bool 
 	_, unled := g.newest()
 	if unled != nil && !includes(agenda, unled) {
 		g.lacks = unled
+	}
+	if nowS < l.standsInFromS {
+		return false
 	}
 	return (whole || 2*count > expected && nowS-g.grewAtS >= stragglersS) && unled != nil && includes(agenda, unled)
 }
@@ -166,7 +186,8 @@ func (l *Loop) Begin(nowS float64, roster *plan.Roster, held plan.Version, left 
 	newest, unled := l.gathering.newest()
 	switch {
 	case l.state == Volunteering:
-		s.standsIn, s.version, s.gates = true, newest, len(l.gathering.gates)
+		s.standsIn, s.version, s.gates = true, newest, l.gathering.members(roster)
+		l.standsInFromS = nowS + plan.PeriodS
 	case held.Epoch == l.lead.Epoch && held.Term == l.lead.Term:
 		s.version.Seq = held.Seq // a leader that lost its quorum for a moment leads again in the same term
 	}

@@ -79,6 +79,9 @@ type Standing struct {
 
 // Loop is one controller's loop, from the start of its process.
 type Loop struct {
+	// standsInFromS keeps a stand-in whose spell fails at once from spinning.
+	standsInFromS float64
+
 	newPlanner func() Planner
 	week       *commitment.Week
 	state      State

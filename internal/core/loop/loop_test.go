@@ -83,7 +83,7 @@ func (s *site) run(l *loop.Loop, standing loop.Standing, forS float64) loop.Stat
 		for _, name := range s.routers {
 			l.Router(s.nowS, report.Router{Name: name})
 		}
-		if !l.State().Planning() && l.Gathered(s.nowS, gates, s.record.Agenda()) {
+		if !l.State().Planning() && l.Gathered(s.nowS, gates, &s.roster, s.record.Agenda()) {
 			leftAtS := 0.0
 			if s.left != nil {
 				leftAtS = s.left.AtS

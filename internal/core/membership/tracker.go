@@ -167,10 +167,10 @@ func (t *Tracker) forget(beforeS float64) {
 	maps.DeleteFunc(t.claims, func(_ string, c claim) bool { return c.atS < beforeS })
 }
 
-// GatesHeardSince counts the gates that have reported since a time.
+// GatesHeardSince counts the roster's gates that have reported since a time.
 func (t *Tracker) GatesHeardSince(sinceS float64) (count int) {
 	for name, holder := range t.holders {
-		if name.role == RoleGate && holder.heardAtS >= sinceS && !holder.finished() {
+		if name.role == RoleGate && holder.heardAtS >= sinceS && !holder.finished() && t.member(holder.name) != nil {
 			count++
 		}
 	}

@@ -227,7 +227,7 @@ func (w *world) drive(m *controller) {
 	if m.plannedAtS > 0 {
 		m.loop.LastPlanned(w.nowS, m.plannedAtS)
 	}
-	if !state.Planning() && state != loop.Following && m.loop.Gathered(w.nowS, left.gatesHeard, m.agenda) {
+	if !state.Planning() && state != loop.Following && m.loop.Gathered(w.nowS, left.gatesHeard, &w.roster, m.agenda) {
 		m.loop.Begin(w.nowS, &w.roster, m.held, left.Handover, cmp.Or(left.Handover, &loop.Handover{}).AtS)
 	}
 	if m.loop.State().Planning() && w.nowS > m.loop.NextS()-tickS/2 {
