@@ -348,7 +348,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	steps := pace{account: a}.steps(a.owed)
 	t.prefilledByS = nowS + prefillPatience*(a.observer.slowdown*a.owed.s+float64(t.missS+t.fetchS)+(1+steps)*a.observer.slowedStepS()) + quietS
 	if !t.recovery {
-		a.arrivals = append(a.arrivals, arrival{t, nowS})
+		a.arrivals = append(a.arrivals, arrival{ticket: t, committedS: nowS})
 	}
 	return true
 }
