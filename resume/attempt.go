@@ -76,6 +76,9 @@ type attempt struct {
 func (c *call) send(target *router) (*attempt, error) {
 	try := &attempt{router: target, site: c.leavableSite(), resuming: len(c.lastID) > 0, sentAt: time.Now()}
 	c.sent.Store(false)
+	if !c.homePermits(c.at.Load()) {
+		return nil, errPinned
+	}
 	try.ctx, try.stop = context.WithCancelCause(c.ctx)
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		c.sent.Store(true)
@@ -91,6 +94,9 @@ func (c *call) send(target *router) (*attempt, error) {
 		try.stop(err)
 		return nil, err
 	}
+	if !c.atHome() {
+		c.bind(request.Header)
+	}
 	if c.search.Works {
 		try.forbidResend(request)
 	}
@@ -101,11 +107,11 @@ func (c *call) send(target *router) (*attempt, error) {
 	c.http2 = try.http2.Load()
 	if err == nil {
 		target.noteAdvice(try.response)
-		c.noteTerms(try.response)
 	} else if c.repeats && !c.search.Works && try.reused.Load() {
 		err = fmt.Errorf("%w: %w", errOldConn, err)
 	}
 	if err == nil && try.streaming() {
+		c.noteTerms(try)
 		try.open.Store(true)
 		return try, nil
 	}
@@ -122,6 +128,7 @@ func (c *call) send(target *router) (*attempt, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.noteTerms(try)
 	try.response.Body = io.NopCloser(bytes.NewReader(try.whole))
 	return try, nil
 }

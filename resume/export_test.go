@@ -1,6 +1,16 @@
 package resume
 
-import "time"
+import (
+	"net/http"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
 
 // NoteLook stands in for a stall of the process, which fake time cannot make.
 func (t *Transport) NoteLook(due, now time.Time) { t.stalls.note(due, now) }
+
+// HearFromHome stands in for an earlier answer at the home site, to a request with no API key.
+func (t *Transport) HearFromHome(mayRunIn string) {
+	t.sites[0].learn(new(call).credential(), http.Header{chat.HeaderMayRunIn: {mayRunIn}}, time.Now())
+}

@@ -20,7 +20,7 @@ func (c *call) leavableSite() *site {
 	if len(c.sites) == 1 || len(at.routers) == 1 || !c.repeats || c.hasCallersKey() {
 		return nil
 	}
-	if atHome, area := c.sites[0].termsOf(c.credential()); !atHome.heardAt.IsZero() && !atHome.permit(area, area) {
+	if atHome, area := c.homeTerms(); !atHome.askedAt.IsZero() && !atHome.permit(area, area) {
 		return nil
 	}
 	return at

@@ -109,6 +109,7 @@ func (d *darkSite) leavesAfterS(t *testing.T) float64 {
 		}
 		transport, err := resume.New(resume.Config{Routers: routers, Fallbacks: [][]string{{"http://east"}}, Base: d})
 		require.NoError(t, err)
+		transport.HearFromHome("any")
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://one/v1/chat/completions", strings.NewReader(greeting))

@@ -1,28 +1,21 @@
 package resume
 
 import (
-	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-const (
-	// maxCredentials bounds what is remembered of API keys, for each site.
-	maxCredentials = 1 << 16
-	// strandedNotices is how long a request with nowhere to go waits for a site that is down.
-	strandedNotices = 2
-)
+// strandedNotices is how long a request with nowhere to go waits for a site that is down.
+const strandedNotices = 2
+
+var errPinned = errors.New("the home site has narrowed this API key's may_run_in, so the request may no longer be sent to this fallback")
 
 // site is what all requests know of the home site, or of a fallback.
 type site struct {
@@ -35,20 +28,6 @@ type site struct {
 	// area is empty until the site has named it.
 	area  string
 	terms map[credential]terms
-}
-
-// credential is a hash of the headers that may hold an API key, or name a gateway's tenant.
-type credential [sha256.Size]byte
-
-// terms are what a site last said of an API key.
-type terms struct {
-	mayRunIn fleet.Residency
-	heardAt  time.Time
-}
-
-// permit reports whether they let a request run at another site, in some area.
-func (t terms) permit(homeArea, area string) bool {
-	return t.mayRunIn.Permits(fleet.Location{Site: "home", Area: homeArea}, fleet.Location{Area: area})
 }
 
 func newSite(addresses []string) (*site, error) {
@@ -64,25 +43,6 @@ func newSite(addresses []string) (*site, error) {
 		s.routers = append(s.routers, next)
 	}
 	return s, nil
-}
-
-// learn reads the terms from a response that has accepted the API key.
-func (s *site) learn(key credential, header http.Header) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if area := header.Get(chat.HeaderArea); area != "" {
-		s.area = area
-	}
-	if len(s.terms) >= maxCredentials {
-		clear(s.terms)
-	}
-	s.terms[key] = terms{fleet.Residency(header.Get(chat.HeaderMayRunIn)), time.Now()}
-}
-
-func (s *site) termsOf(key credential) (said terms, area string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.terms[key], s.area
 }
 
 // isDown reports whether every router of a site has failed its last probe. It then has them probed again in the background.
@@ -101,31 +61,10 @@ func (c *call) routers() []*router { return c.at.Load().routers }
 
 func (c *call) atHome() bool { return c.at.Load() == c.sites[0] }
 
-func (c *call) credential() credential {
-	return sha256.Sum256([]byte(c.header.Get("Authorization") + "\n" + c.header.Get("X-Api-Key") + "\n" + c.header.Get(chat.HeaderTenant)))
-}
-
-// keyHeaders are all that a fallback gets until it may have the request. The others can name users and their work.
-func (c *call) keyHeaders() http.Header {
-	header := c.header.Clone()
-	maps.DeleteFunc(header, func(name string, _ []string) bool { return name != "Authorization" && name != "X-Api-Key" })
-	if tenant := c.header.Get(chat.HeaderTenant); tenant != "" { // its settings decide where it may run, and its name does not
-		name, _, _ := strings.Cut(tenant, ";")
-		header.Set(chat.HeaderTenant, "unnamed"+tenant[len(name):])
-	}
-	return header
-}
-
 // hasCallersKey reports whether the request's idempotency key belongs to the home site. Any other would give it a second answer.
 func (c *call) hasCallersKey() bool {
 	key := c.header.Get(chat.HeaderIdempotencyKey)
 	return key != "" && !strings.HasPrefix(key, chat.PrivateKeyPrefix)
-}
-
-func (c *call) noteTerms(response *http.Response) {
-	if len(c.sites) > 1 && c.search.Works && response.StatusCode == http.StatusOK {
-		c.at.Load().learn(c.credential(), response.Header)
-	}
 }
 
 // chooseSite moves the call to the first site that is up and may have it, if its own is down or has not served it.
@@ -139,7 +78,8 @@ func (c *call) chooseSite() (stranded bool) {
 	if c.search.Stalled() && !c.foundLost(from) {
 		c.race(from.routers)
 	}
-	if !c.isDown(from) {
+	barred := !c.homePermits(from)
+	if !c.isDown(from) && !barred {
 		c.downSince = time.Time{}
 		if c.atHome() && !c.unavailable || !c.search.RoundOver() {
 			return false
@@ -153,6 +93,9 @@ func (c *call) chooseSite() (stranded bool) {
 			c.downSince = time.Time{}
 			return false
 		}
+	}
+	if c.search.InDoubt && c.search.RoundOver() { // a site that was full or had no engine may have recovered by the next round
+		c.passed = nil
 	}
 	return c.isDown(from) && c.outwaited()
 }
@@ -176,42 +119,6 @@ func (c *call) reachesOtherSite() bool {
 	})
 }
 
-// mayRunAt reports whether a fallback may be sent the prompt. Its own settings for the API key must allow that, and so must the
-// home site's, if that has ever told this client. The fallback is asked with no prompt, unless it has only just said.
-func (c *call) mayRunAt(fallback *site) bool {
-	key := c.credential()
-	atHome, homeArea := c.sites[0].termsOf(key)
-	homePermits := func(area string) bool { return atHome.heardAt.IsZero() || atHome.permit(homeArea, area) }
-	if c.hasCallersKey() || !homePermits(homeArea) {
-		return false
-	}
-	if there, _ := fallback.termsOf(key); time.Since(there.heardAt) > c.notice && !c.askTerms(fallback) {
-		return false
-	}
-	if there, area := fallback.termsOf(key); !there.permit(homeArea, area) || !homePermits(area) {
-		c.passed = append(c.passed, fallback)
-		return false
-	}
-	return true
-}
-
-// askTerms reports whether a fallback has given them. One that lacks the API key or the model is not asked again.
-func (c *call) askTerms(fallback *site) bool {
-	live, _ := c.race(fallback.routers)
-	if live == nil || c.isDown(fallback) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, c.notice)
-	defer cancel()
-	status, header := c.describeModel(ctx, live, c.keyHeaders())
-	if status == http.StatusOK {
-		fallback.learn(c.credential(), header)
-	} else if status != 0 && status < http.StatusTooManyRequests {
-		c.passed = append(c.passed, fallback)
-	}
-	return status == http.StatusOK
-}
-
 // explainStay adds why a request has ended at a home site that is down.
 func (c *call) explainStay(err error) error {
 	switch {
@@ -219,6 +126,9 @@ func (c *call) explainStay(err error) error {
 		return err
 	case c.hasCallersKey():
 		return fmt.Errorf("the site is down, and a request with its caller's own Idempotency-Key cannot go to another: %w", err)
+	}
+	if atHome, _ := c.homeTerms(); atHome.askedAt.IsZero() {
+		return fmt.Errorf("the site is down, and has not yet told this client whether this API key's may_run_in allows another: %w", err)
 	}
 	return fmt.Errorf("the site is down, and no fallback that is up has this API key and model, with a may_run_in that allows it: %w", err)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
@@ -25,9 +26,20 @@ import (
 type fakeSite struct {
 	*fakeRouter
 	urls []string
+	// saidBefore is the residency that it has given the client before the test begins, if any.
+	saidBefore string
 	// While dark, it answers nothing. A refusal is its status for every answer, and a 401 for the list of models too.
 	dark             atomic.Bool
 	refusal, prompts atomic.Int32
+}
+
+// tellTerms gives a key's, narrowed by any that the request brings.
+func tellTerms(w http.ResponseWriter, r *http.Request, area, mayRunIn string) {
+	for _, brought := range r.Header[chat.HeaderMayRunIn] {
+		mayRunIn = string(fleet.Residency(mayRunIn).Within(fleet.Residency(brought)))
+	}
+	w.Header().Set(chat.HeaderArea, area)
+	w.Header().Set(chat.HeaderMayRunIn, mayRunIn)
 }
 
 func newFakeSite(t *testing.T, area, mayRunIn string) *fakeSite {
@@ -37,8 +49,7 @@ func newFakeSite(t *testing.T, area, mayRunIn string) *fakeSite {
 			if r.ContentLength != 0 {
 				s.prompts.Add(1)
 			}
-			w.Header().Set(chat.HeaderArea, area)
-			w.Header().Set(chat.HeaderMayRunIn, mayRunIn)
+			tellTerms(w, r, area, mayRunIn)
 			switch status := int(s.refusal.Load()); {
 			case s.dark.Load():
 				_, _ = io.Copy(io.Discard, r.Body)
@@ -74,6 +85,9 @@ func overSites(t *testing.T, home *fakeSite, fallbacks ...*fakeSite) func(idempo
 	}
 	transport, err := resume.New(config)
 	require.NoError(t, err)
+	if home.saidBefore != "" {
+		transport.HearFromHome(home.saidBefore)
+	}
 	return func(idempotencyKey string) (string, error) {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://ebbgate/v1/chat/completions",
 			strings.NewReader(`{"model":"large","stream":true,"messages":[{"role":"user","content":"a secret"}]}`))
@@ -129,6 +143,7 @@ func TestNewRequestsPassOverFallbacksThatCannotServeAndThenComeHome(t *testing.T
 	t.Parallel()
 	site := func() *fakeSite { return newFakeSite(t, "", "any") }
 	home, dark, stranger, full, last := site(), site(), site(), site(), site()
+	home.saidBefore = "any"
 	home.dark.Store(true)
 	dark.dark.Store(true)
 	stranger.refusal.Store(http.StatusUnauthorized)
@@ -194,7 +209,7 @@ func TestAFallbackThatMayNotHaveARequestGetsNoneOfItsHeaders(t *testing.T) {
 	header := <-heard
 	header.Del("User-Agent") // net/http adds these two
 	header.Del("Accept-Encoding")
-	assert.Equal(t, http.Header{"Authorization": {"Bearer key"}}, header)
+	assert.Equal(t, http.Header{"Authorization": {"Bearer key"}, chat.HeaderMayRunIn: {"area"}}, header)
 }
 
 // A host with no power neither takes a connection nor refuses one.
@@ -210,6 +225,7 @@ func TestARequestThatIsStillConnectingLeavesASiteWithNoPower(t *testing.T) {
 	defer base.CloseIdleConnections()
 	transport, err := resume.New(resume.Config{Routers: home.urls, Fallbacks: [][]string{other.urls}, Base: base})
 	require.NoError(t, err)
+	transport.HearFromHome("any")
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://ebbgate/v1/chat/completions",
 		strings.NewReader(`{"model":"large","stream":true,"messages":[{"role":"user","content":"hi"}]}`))
 	response, err := (&http.Client{Transport: transport, Timeout: 20 * time.Second}).Do(request)

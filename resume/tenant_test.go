@@ -16,8 +16,14 @@ import (
 
 func TestOneTenantsResidencyDoesNotLetAnothersPromptLeave(t *testing.T) {
 	t.Parallel()
-	home, router, arrived := newFakeSite(t, "", ""), new(fakeRouter), make(chan string, 100)
-	home.refusal.Store(http.StatusServiceUnavailable)
+	router, arrived := new(fakeRouter), make(chan string, 100)
+	home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, mayRunIn, _ := strings.Cut(r.Header.Get(chat.HeaderTenant), "; may_run_in="); r.Method == http.MethodPost {
+			w.Header().Set(chat.HeaderMayRunIn, mayRunIn)
+			chat.Errorf(http.StatusServiceUnavailable, chat.CodeOverloaded, "no").Write(w)
+		}
+	}))
+	defer home.Close()
 	fallback := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, mayRunIn, _ := strings.Cut(r.Header.Get(chat.HeaderTenant), "; may_run_in=")
 		w.Header().Set(chat.HeaderMayRunIn, mayRunIn)
@@ -28,7 +34,7 @@ func TestOneTenantsResidencyDoesNotLetAnothersPromptLeave(t *testing.T) {
 		router.ServeHTTP(w, r)
 	}))
 	defer fallback.Close()
-	transport, err := resume.New(resume.Config{Routers: home.urls, Fallbacks: [][]string{{fallback.URL}}})
+	transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
 	require.NoError(t, err)
 	status := func(tenant string) int {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://ebbgate/v1/chat/completions",

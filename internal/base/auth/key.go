@@ -56,6 +56,8 @@ type Key struct {
 
 	// tenantAlias is set only for a tenant.
 	tenantAlias string
+	// ownResidency is set if a tenant's header has given MayRunIn.
+	ownResidency bool
 	// running is the Keyring's, so that a reload does not reset it.
 	running  *running
 	standing Standing

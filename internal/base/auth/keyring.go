@@ -165,10 +165,7 @@ func (k *Keyring) FindAlias(alias string) *Key {
 
 // Check returns the key of a request's bearer secret, or the error to send. For a gateway's secret, that is the key of the request's tenant.
 func (k *Keyring) Check(r *http.Request, needed Role) (*Key, *chat.Error) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		secret = r.Header.Get("X-Api-Key") // as Anthropic's clients send it
-	}
+	secret := chat.Secret(r.Header)
 	noun := "token" // as the docs and the dashboard call an operator's or a node's secret
 	if needed == Chat {
 		noun = "key"

@@ -94,7 +94,7 @@ func (k *Key) set(setting, value string) (err error) {
 	case "priority":
 		k.Priority = Priority(value)
 	case "may_run_in":
-		k.MayRunIn = fleet.Residency(value)
+		k.MayRunIn, k.ownResidency = fleet.Residency(value), true
 	case "may_wait_s":
 		k.MayWaitS, err = strconv.ParseFloat(value, 64)
 	case "max_concurrent":
@@ -122,6 +122,18 @@ func (k *Keyring) FindGuest(alias string, rank uint8) (sender string, standing S
 		return alias, Standing{Rank: rank, Among: among(alias)}, true
 	default:
 		return key.Sender(), key.Standing(), true
+	}
+}
+
+// MayRunIn is the residency that a key from Check has by the credentials now in force. One that has been removed may run nowhere else.
+func (k *Keyring) MayRunIn(key *Key) fleet.Residency {
+	switch entry := k.FindAlias(key.Alias()); {
+	case entry == nil || !entry.Role.Allows(Chat):
+		return fleet.InSite
+	case key.ownResidency && entry.Role == Gateway:
+		return key.MayRunIn
+	default:
+		return entry.MayRunIn
 	}
 }
 

@@ -17,6 +17,7 @@ type leaseUse struct {
 	// used counts against the allowance until untilS.
 	used   plan.Work
 	untilS float64
+	kinds  leasedKinds
 }
 
 // useOf is for the lease that a peer has granted in the request's pool or, for a guest, that it holds there.

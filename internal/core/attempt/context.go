@@ -1,7 +1,6 @@
 package attempt
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -12,13 +11,14 @@ import (
 // A router only estimates a prompt's length, and the estimate can be far off either way. So
 // it steers by the estimate, but only an engine with the longest context can say "too long".
 
+// densestFactor times the estimate is a token for each byte.
+const densestFactor = 4
+
 type modelContext struct {
 	Model
 	tokens int
 	// profile is that of one of its instances.
 	profile *model.Profile
-	// kinds has one of its instances for each set of adapters' versions.
-	kinds []*plan.Instance
 }
 
 func newContexts(roster *plan.Roster) (longest []modelContext) {
@@ -32,10 +32,6 @@ func newContexts(roster *plan.Roster) (longest []modelContext) {
 				longest = append(longest, modelContext{Model: served, profile: &instance.Profile})
 			}
 			longest[at].tokens = max(longest[at].tokens, instance.Profile.ContextTokens)
-			alike := func(kind *plan.Instance) bool { return maps.Equal(kind.AdapterVersions, instance.AdapterVersions) }
-			if !slices.ContainsFunc(longest[at].kinds, alike) {
-				longest[at].kinds = append(longest[at].kinds, instance)
-			}
 		}
 	}
 	return longest
@@ -80,7 +76,6 @@ func (r *Request) leastPromptTokens() int {
 // mayFitElsewhere reports whether the last engine may have rejected the request for its context, and another has a longer one.
 // Engines have many ways to say so, and no code for it. So it is enough that the prompt and the cap could have been too long.
 func (r *Request) mayFitElsewhere(pastContext bool) bool {
-	const densestFactor = 4 // a token for each byte
 	if r.ranOn != nil {
 		contextTokens := r.ranOn.Profile.ContextTokens
 		if !pastContext && densestFactor*r.PromptTokens+max(r.MaxTokens, r.progress.Tokens) < contextTokens {

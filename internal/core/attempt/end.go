@@ -32,6 +32,8 @@ type End struct {
 	// A refusal has these too.
 	Refusal     fleet.Refusal
 	RetryAfterS float64
+	// Harm is set for a guest, whose first router counts on from it.
+	Harm *Harm `cbor:",omitempty"`
 }
 
 // Refused reports whether the request ended before any work.
@@ -58,6 +60,9 @@ func (r *Request) end(outcome Outcome, reason string) {
 	r.tallyDelivery()
 	r.countResumable(false)
 	r.State, r.End, r.reservation = Ended, End{Outcome: outcome, Reason: reason}, nil
+	if r.guest != nil {
+		r.End.Harm = new(r.harm())
+	}
 }
 
 func (r *Request) refuse() {

@@ -1,8 +1,6 @@
 package attempt
 
 import (
-	"slices"
-
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -41,11 +39,14 @@ const (
 // It holds no API key and no idempotency key, and no time on either site's clock.
 type Forward struct {
 	MayRunIn fleet.Residency
-	// Class is a name. PerTokenMs is its target at the first site, which the receiver's must be as strict as.
-	Class      string
-	PerTokenMs float64
-	// Models are those that the first site has for the request. Only an answer of one of them could move back.
-	Models []Model
+	// These are lease.Terms. Only an answer of one of the Models could move back.
+	Class         string
+	PerTokenMs    float64
+	MaxGapS       float64 `cbor:",omitempty"`
+	ContextTokens int     `cbor:",omitempty"`
+	Models        []Model
+	// Harm is what its runs have done so far, at any site.
+	Harm Harm `cbor:",omitzero"`
 	// WaitedS is how long the client will have been without a token if one is made on arrival, with the way back counted.
 	// FirstLeftS is the time from then until a new request's first token is due.
 	WaitedS, FirstLeftS float64
@@ -119,6 +120,7 @@ func (r *Request) movable() bool { return r.MayRunIn == fleet.Anywhere && r.gues
 
 // whereabouts is for a request that has just started, here or at its peer.
 func (r *Request) whereabouts() report.Whereabouts {
+	r.narrow()
 	switch {
 	case r.guest != nil && r.guest.neighbour:
 		return report.Neighbour
@@ -187,13 +189,13 @@ func (r *Request) startAt(chosen *peer) {
 func (r *Request) forwardTo(chosen *peer) {
 	roundTripS := float64(chosen.link.RoundTripS)
 	f := Forward{
-		MayRunIn: r.MayRunIn, Class: r.Class.Name, PerTokenMs: r.Class.PerTokenMs, Models: r.router.modelsOf(r.Class, r.Adapter),
-		Moved: r.Accepted(), Doubted: r.standing == doubted,
-		Begun: r.progress.Model, Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
-		Adapter: r.Adapter, PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
+		MayRunIn: r.MayRunIn, Harm: r.harm(), Moved: r.Accepted(), Doubted: r.standing == doubted,
+		Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
+		PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
 		NoHandover: r.NoHandover,
 		Batch:      r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
 	}
+	r.stateTerms(&f, chosen)
 	f.WaitedS = r.waitedS() - r.networkS() + roundTripS // the peer allows for its own gates
 	f.FirstLeftS = r.Class.FirstTokenS(r.PromptTokens) - f.WaitedS
 	f.DecideS = max(decideShare*f.FirstLeftS, 0)
@@ -203,20 +205,6 @@ func (r *Request) forwardTo(chosen *peer) {
 	r.peer = chosen
 	r.State, r.Forward = Forwarding, f
 	r.Wait = reach.Wait{MostS: roundTripS + f.DecideS + reach.PromptS*max(r.router.ClockScale, 1)}
-}
-
-// modelsOf lists those of a class's first pool, as they serve an adapter, which may be empty.
-func (rt *Router) modelsOf(class *fleet.Class, adapter string) (models []Model) {
-	for _, known := range rt.contexts {
-		if known.Pool == class.Pools[0] && class.AllowsModel(known.Name) {
-			for _, kind := range known.kinds {
-				if served := (Model{Pool: known.Pool, Name: known.Name, Revision: kind.RevisionFor(adapter)}); !slices.Contains(models, served) {
-					models = append(models, served)
-				}
-			}
-		}
-	}
-	return models
 }
 
 // Forwarded takes the peer's verdict. After a refusal the request is as it was before, and looks for room at home.
@@ -237,6 +225,10 @@ func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 		}
 		r.leavePeer()
 		r.stayHome()
+		return
+	}
+	if terms := r.Forward.terms(); !terms.Accepts(verdict.Model.Pool, verdict.Model.weights()) { // as from a peer of 0.6.0 in a rollout
+		r.forwardUnanswered()
 		return
 	}
 	r.peer.link.Taken++
@@ -275,7 +267,11 @@ func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 		r.end(Failed, end.Reason)
 		return
 	}
-	r.strikes++
+	if harm := end.Harm; harm != nil {
+		r.strikes, r.deadEngines, r.lostGates = max(harm.Strikes, 0), max(harm.Dead, 0), nil
+	} else { // a peer of 0.6.0 does not say
+		r.strikes++
+	}
 	r.moveFromPeer(nowS, progress, end.Outcome != Rejected) // only this site knows whether it has a longer context
 }
 

@@ -18,6 +18,7 @@ type Gates struct {
 	all    []reach.Gate
 	hashes []uint64
 	slots  map[reach.Gate]plan.Slot
+	roster *plan.Roster
 }
 
 // GateOf says how to reach a member of the roster.
@@ -32,7 +33,7 @@ func newGates(roster *plan.Roster) Gates {
 	}
 	// Bounded like placement, so that a router's links do not grow with the fleet.
 	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(hash([]byte(a.Name)), hash([]byte(b.Name))) })
-	gates := Gates{slots: map[reach.Gate]plan.Slot{}}
+	gates := Gates{slots: map[reach.Gate]plan.Slot{}, roster: roster}
 	for _, member := range members[:min(len(members), place.MaxGates)] {
 		gates.all = append(gates.all, GateOf(member))
 		gates.hashes = append(gates.hashes, hash([]byte(member.Name)))

@@ -3,17 +3,14 @@ package attempt
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // guest is the part of a request that has come from another site. A guest never waits for room: its first router can do better.
 type guest struct {
-	// models may serve it. Once one does, no other may.
-	models []Model
+	terms lease.Terms
 	// neighbour is set if it comes from this site's own area.
 	neighbour bool
 	// byS is the last moment at which its first run may start.
@@ -30,13 +27,14 @@ type guest struct {
 // the message does. class is this site's of the name in the Forward, or nil.
 func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *fleet.Class, f *Forward) {
 	r.router, r.nowS, r.ArrivedS, r.progressS, r.entered = router, nowS, nowS, nowS, true
-	r.guest = &guest{models: f.Models, byS: nowS + f.DecideS, run: f.Run, join: f.Join}
+	r.guest = &guest{terms: f.terms(), byS: nowS + f.DecideS, run: f.Run, join: f.Join}
 	r.progress = Progress{Model: f.Begun, Tokens: f.Tokens, PromptTokens: f.CountedTokens}
 	r.Spec = Spec{
 		Class: cmp.Or(class, &fleet.Class{}), Adapter: f.Adapter, PromptTokens: f.PromptTokens, MaxTokens: f.MaxTokens, Choices: f.Choices,
 		Batch: f.Batch, Prompts: f.Prompts, Chain: f.Chain, Traits: f.Traits, Conversation: f.Conversation, Returning: f.Returning,
 		NeverDowngrade: true, NoHandover: f.NoHandover, Tenant: f.Tenant, Repeated: f.Moved, WaitedS: f.WaitedS,
 	}
+	r.strikes, r.deadEngines = f.Harm.Strikes, f.Harm.Dead
 	r.Traits.Waits = false // its turn has come
 	if f.Run != 0 {
 		r.Key = guestKey(from)
@@ -95,14 +93,13 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 		return fleet.Admitted, ""
 	case !f.MayRunIn.Permits(sender.Location, rt.here):
 		return fleet.RefusedModel, "the key's may_run_in does not allow this site"
-	case f.Adapter != "" && !slices.Contains(r.Class.Adapters, f.Adapter):
-		return fleet.RefusedModel, "this site's class of that name does not list the adapter"
-	case min(f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts, f.Tokens, f.CountedTokens) < 0 || !(f.DecideS >= 0) || !lease.Sane(&f.Load):
+	case min(f.PromptTokens, f.MaxTokens, f.Choices, f.Prompts, f.Tokens, f.CountedTokens, f.Harm.Strikes, f.Harm.Dead) < 0,
+		!(f.DecideS >= 0) || !lease.Sane(&f.Load):
 		return fleet.RefusedModel, "a count or a time is negative"
-	case r.Class.PerTokenMs > f.PerTokenMs:
-		return fleet.RefusedModel, "this site's class of that name has a laxer per_token_ms"
-	case f.Begun != nil && f.Begun.Pool != r.Class.Pools[0], !slices.ContainsFunc(rt.modelsOf(r.Class, f.Adapter), r.welcomes):
-		return fleet.RefusedModel, "this site does not serve the same model and revision"
+	}
+	switch mismatch := r.guest.terms.Mismatch(r.Class, r.kindsFor(sender)); {
+	case mismatch != "":
+		return fleet.RefusedModel, mismatch
 	case r.PromptTokens+f.Tokens >= r.longestContext():
 		return fleet.RefusedContext, "this site has no context long enough"
 	case rt.justLostNeighbour():
@@ -120,29 +117,12 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 	}
 }
 
-// welcomes reports whether a model may serve a guest: it can go on with the answer so far, and the first site could go on from it.
-func (r *Request) welcomes(served Model) bool {
-	continues := func(begun, next Model) bool {
-		return begun.Pool == next.Pool && begun.Name == next.Name && fleet.Continues(begun.Revision, next.Revision)
-	}
-	if begun := r.progress.Model; begun != nil {
-		return continues(*begun, served)
-	}
-	if v := r.guest.verdict; v != nil {
-		return v.Model == served
-	}
-	return slices.ContainsFunc(r.guest.models, func(home Model) bool { return continues(served, home) })
-}
-
-// barsGuest reports whether a guest must pass over an instance.
-func (r *Request) barsGuest(instance *plan.Instance) bool {
-	return r.guest != nil && !r.welcomes(Model{Pool: instance.Pool, Name: instance.Model, Revision: instance.RevisionFor(r.Adapter)})
-}
-
 // overstays ends a guest that could not start within its time if it waited for forS more, and reports whether it has.
 // It also ends one with a caller's key that needs a second run, since only its first router can move the key's record.
+// Any other goes back after maxGuestSetbacks failures in a row: the fault may be this whole site's, or the request's own.
 func (r *Request) overstays(forS float64) bool {
-	if g := r.guest; g == nil || g.verdict != nil && g.run == 0 || g.verdict == nil && r.nowS+forS <= g.byS {
+	const maxGuestSetbacks = 2
+	if g := r.guest; g == nil || g.verdict != nil && g.run == 0 && r.setbacks < maxGuestSetbacks || g.verdict == nil && r.nowS+forS <= g.byS {
 		return false
 	}
 	r.decline(fleet.RefusedPrefill, "")

@@ -84,7 +84,7 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 }
 
 func (r *Request) mayUse(p *peer) bool {
-	return r.MayRunIn.Permits(r.router.here, p.Location) && r.router.sound(p, r.Accepted()) && !r.router.missesPings(p) && r.nowS >= p.shunnedUntilS &&
+	return r.mayRunAt(p) && r.router.sound(p, r.Accepted()) && !r.router.missesPings(p) && r.nowS >= p.shunnedUntilS &&
 		plan.Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
 }
 
@@ -99,12 +99,17 @@ func (r *Request) countArrival(where report.Whereabouts) {
 	}
 	sight := r.foresee()
 	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
+	key.Adapter, key.MostTokens = r.Adapter, uint32(r.mostTokens())
 	key.TooLong = !sight.Kept && !r.couldComeBack()
 	at := slices.IndexFunc(rt.arrivals, func(a report.Arrivals) bool {
-		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.TooLong == key.TooLong && a.Waits == key.Waits && a.Class == key.Class
+		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.TooLong == key.TooLong && a.Waits == key.Waits &&
+			a.Class == key.Class && a.Adapter == key.Adapter
 	})
 	if at < 0 {
 		at, rt.arrivals = len(rt.arrivals), append(rt.arrivals, key)
+	}
+	if most := &rt.arrivals[at].MostTokens; *most != 0 && (key.MostTokens == 0 || key.MostTokens > *most) {
+		*most = key.MostTokens
 	}
 	size := r.sizeBy(&sight.Profile)
 	rt.arrivals[at].Add(&size, 1)

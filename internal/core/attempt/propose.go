@@ -236,7 +236,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	r.candidate = candidate
 	r.proposedS = r.nowS
 	proposal.Index = candidate.Index
-	proposal.Only, proposal.AnyRevision = r.progress.Model, r.progress.Model == nil
+	proposal.Only, proposal.AnyRevision = r.progress.Model, r.progress.Model == nil && r.guest == nil
 	proposal.Workers = r.mayHandOver(&candidate)
 	if proposal.Prefill {
 		proposal.Only, proposal.AnyRevision = nil, false
@@ -376,8 +376,15 @@ func (r *Request) countCommit() {
 }
 
 func (r *Request) commit() {
-	if r.reservation.Site != "" {
+	if site := r.reservation.Site; site != "" && !r.mayRunAt(r.router.peer(site)) { // the claim may have waited long for the table
+		r.stayHome()
+		return
+	} else if site != "" {
 		r.forwardClaimed()
+		return
+	}
+	if served := r.reservation.Model; r.guest != nil && !r.guestTerms().Accepts(served.Pool, served.weights()) { // the roster lags behind the gate
+		r.noRoom(fleet.RefusedModel)
 		return
 	}
 	if r.router.Reach.Beyond(r.reservation.Gate) { // found out since the proposal: a commit would only wait for the link to time out

@@ -82,6 +82,11 @@ type recovery struct {
 	yieldUntilS float64
 }
 
+// Harm is a request's count toward maxStrikes. It travels with the request, so that the limit holds for a whole fleet.
+type Harm struct{ Strikes, Dead int }
+
+func (r *Request) harm() Harm { return Harm{Strikes: r.strikes, Dead: r.leftDead()} }
+
 // Advanced says that the client has got more of its answer.
 func (r *Request) Advanced(nowS float64) {
 	r.setbacks, r.drops, r.progressS = 0, 0, nowS
@@ -93,6 +98,13 @@ func (r *Request) Advanced(nowS float64) {
 // Failed says that the stream has ended early, with so much of the answer sent. The shell also ends a stream that has had no token
 // once its gate is Beyond the island, as a broken link: the commit was probably lost, which the link could take 2 s to show.
 func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
+	stub := progress.Tokens-r.progress.Tokens < stubTokens
+	if !stub {
+		r.strikes = 0
+	}
+	if !stub && nowS-r.nowS >= soundRunS {
+		r.deadEngines, r.lostGates = 0, nil
+	}
 	if r.peer != nil {
 		r.moveFromPeer(nowS, progress, true)
 		return
@@ -108,14 +120,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		r.raise(worked)
 	}
 	cause := failure.Cause
-	stub := progress.Tokens-r.progress.Tokens < stubTokens
 	engineDied := cause == fleet.CauseEngineFailed || cause == fleet.CauseEngineSilent
-	if !stub {
-		r.strikes = 0
-	}
-	if !stub && nowS-r.nowS >= soundRunS {
-		r.deadEngines, r.lostGates = 0, nil
-	}
 	r.nowS, r.progress, r.reservation, r.onTime, r.hailed = nowS, progress, nil, false, false
 	r.refusable = false
 	if cause == fleet.CauseErrored && failure.Explained {

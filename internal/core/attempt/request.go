@@ -82,8 +82,9 @@ type Spec struct {
 	Conversation              uint64
 	Returning, NeverDowngrade bool
 	Tenant                    admit.Tenant
-	// MayRunIn is the API key's setting.
-	MayRunIn fleet.Residency
+	// MayRunIn is the API key's setting when the request came. MayRunInNow, if set, narrows it whenever the prompt could leave. It must not wait.
+	MayRunIn    fleet.Residency
+	MayRunInNow func() fleet.Residency
 	// KeyAlias stands for the API key at other sites.
 	KeyAlias string
 	// MayWaitS is the API key's setting, or 0 to take the class's. AgeS is how long ago its client first sent it to any router.
@@ -185,6 +186,7 @@ func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	r.router, r.nowS, r.progress, r.Resumed = router, nowS, progress, progress.Model != nil
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
 	r.retries = r.Resumed || r.Repeated || r.Try.Call != 0
+	r.narrow()
 	r.beginWaiting()
 	r.Deadlines.sentS = nowS - r.WaitedS - r.UnreadS - router.Reach.SiteS(r.queue())/2
 	switch {

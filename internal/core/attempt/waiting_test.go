@@ -132,7 +132,7 @@ func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 50, len(forwarded), 2, "the lease is not overdrawn")
-	forwarded[0].Forwarded(s.nowS, attempt.Verdict{})
+	forwarded[0].Forwarded(s.nowS, attempt.Verdict{Model: big})
 	assert.Equal(t, attempt.Streaming, forwarded[0].State)
 	forwarded[1].Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
 	assert.Equal(t, fleet.RefusedExpired, forwarded[1].End.Refusal)

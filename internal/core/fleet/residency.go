@@ -20,3 +20,18 @@ func (r Residency) Known() bool { return r == "" || r == InSite || r == InArea |
 func (r Residency) Permits(arrived, served Location) bool {
 	return arrived == served || r == Anywhere || r == InArea && arrived.Area != "" && arrived.Area == served.Area
 }
+
+// Leaves reports whether it permits any other site.
+func (r Residency) Leaves() bool { return r == InArea || r == Anywhere }
+
+// Within is the narrower of two. One that is not Known counts as InSite.
+func (r Residency) Within(other Residency) Residency {
+	switch {
+	case !r.Leaves() || !other.Leaves():
+		return InSite
+	case r == other:
+		return r
+	default:
+		return InArea
+	}
+}

@@ -66,10 +66,15 @@ type Demand struct {
 	Need, Want, Held float64
 }
 
-// Class is one of the holder's, with its target and its share of a Demand's Load.
+// Class is the part of a Demand's Load that has the same Terms. Several may have one Name.
 type Class struct {
 	Name              string
 	PerTokenMs, Share float64
+	// A site of 0.6.0 gives none of the rest. Models is then nil, and the Demand's hold.
+	MaxGapS       float64 `cbor:",omitempty"`
+	Adapter       string  `cbor:",omitempty"`
+	ContextTokens int     `cbor:",omitempty"`
+	Models        []Model `cbor:",omitempty"`
 }
 
 // Model names a set of weights.
@@ -103,11 +108,25 @@ type Room struct {
 // WholeReserve is what moved answers may bring at once.
 func (r *Room) WholeReserve() forecast.Load { return r.Reserve.Times(reserveS) }
 
-// Serves reports whether a granter has a model whose answers the holder could go on with.
-func (d *Demand) Serves(own []Model) bool {
-	return slices.ContainsFunc(own, func(m Model) bool {
-		return slices.ContainsFunc(d.Models, func(theirs Model) bool { return m.Name == theirs.Name && fleet.Continues(m.Revision, theirs.Revision) })
+// Add counts in a share of the Load that has some terms.
+func (d *Demand) Add(t Terms, share float64) {
+	d.Classes = append(d.Classes, Class{
+		Name: t.Class, PerTokenMs: t.PerTokenMs, Share: share, MaxGapS: t.MaxGapS, Adapter: t.Adapter, ContextTokens: t.ContextTokens, Models: t.Models,
 	})
+}
+
+// Terms yields those of the first maxClasses parts of the Load, each with its share.
+func (d *Demand) Terms(yield func(Terms, float64) bool) {
+	const maxClasses = 1024
+	for _, c := range d.Classes[:min(len(d.Classes), maxClasses)] {
+		t := Terms{Pool: d.Pool, Class: c.Name, PerTokenMs: c.PerTokenMs, MaxGapS: c.MaxGapS, Adapter: c.Adapter, ContextTokens: c.ContextTokens}
+		if t.Models = c.Models; t.Models == nil {
+			t.Models = d.Models
+		}
+		if 0 <= c.Share && c.Share <= 1 && !yield(t, c.Share) {
+			return
+		}
+	}
 }
 
 // Demands leaves out any that repeats a pool, or has a figure that is negative or not finite.

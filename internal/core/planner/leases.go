@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -40,9 +39,9 @@ func (p *Planner) asksIn(nowS float64, in scope) []lease.Ask {
 	var demands []lease.Demand
 	for id, pool := range p.pools {
 		if load := p.movable(id, in); p.work(pool.name, load) > 0 {
-			demands = append(demands, lease.Demand{
-				Pool: pool.name, Models: p.modelsOf(pool.name), Classes: p.movableClasses(pool.name, in), Load: load, Need: p.need(pool, in),
-			})
+			demand := p.demandOf(pool, in)
+			demand.Load, demand.Need = load, p.need(pool, in)
+			demands = append(demands, demand)
 		}
 	}
 	return ps.Holders[in].Asks(nowS, sites, demands, p.work, func(site string, pool fleet.Pool) float64 {
@@ -85,15 +84,15 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 	case ps.granter == nil:
 		return lease.Grant{}, false
 	}
-	reason := ""
+	reason, roomShares := "", map[fleet.Pool]float64{}
 	clear(asker.asked)
 	if ask.Cutting {
 		asker.cutsUntilS = nowS + lease.TermS
 	}
 	for _, demand := range ask.Demands() {
-		mismatch, serves := p.mismatch(demand)
-		if reason = cmp.Or(mismatch, reason); serves {
-			asker.asked[p.poolNamed(demand.Pool).ID] = demand.Load
+		mismatch, roomShare := p.matchDemand(demand)
+		if reason = cmp.Or(mismatch, reason); roomShare > 0 {
+			asker.asked[p.poolNamed(demand.Pool).ID], roomShares[demand.Pool] = demand.Load, roomShare
 		}
 	}
 	rooms := p.guestRoom(nowS)
@@ -105,7 +104,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 		if size = pool.InstancesFor(asker.asked[pool.ID], pool.PackedS()); math.IsInf(size, 0) {
 			return 0, 0
 		}
-		return numeric.Ratio(size, p.servingShare(pool, demand)), rooms[pool.ID]
+		return numeric.Ratio(size, roomShares[demand.Pool]), rooms[pool.ID]
 	})
 	grant.Reason, grant.Mismatch = reason, reason
 	if ps.neighbourCuts(nowS) {
@@ -133,27 +132,6 @@ func (p *Planner) guestRoom(nowS float64) []float64 {
 		}
 	}
 	return rooms
-}
-
-// modelsOf lists those that the roster has in a pool.
-func (p *Planner) modelsOf(pool fleet.Pool) (models []lease.Model) {
-	for m := range p.roster.Members {
-		for i := range p.roster.Members[m].Instances {
-			instance := &p.roster.Members[m].Instances[i]
-			if served := (lease.Model{Name: instance.Model, Revision: instance.Revision}); instance.Pool == pool && !slices.Contains(models, served) {
-				models = append(models, served)
-			}
-		}
-	}
-	return models
-}
-
-func listModels(models []lease.Model) string {
-	var names []string
-	for _, model := range models {
-		names = append(names, model.Name+" at revision "+cmp.Or(model.Revision, "none"))
-	}
-	return cmp.Or(strings.Join(names, " and "), "no engine")
 }
 
 // Peering is the part of Status that concerns other sites.

@@ -95,7 +95,7 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 	}
 	pool := p.pools[p.latest.Classes[class][0]]
 	load := forecast.LoadOf(a)
-	p.peers.classWork.add(class, a.Where, p.work(pool.name, load))
+	p.peers.classWork.add(class, a, p.work(pool.name, load))
 	sums := &p.peers.Arrivals[pool.ID]
 	switch {
 	case a.Kept:

@@ -61,6 +61,9 @@ type Arrivals struct {
 	TooLong bool `cbor:"11,keyasint,omitempty"`
 	// Waits is set for requests that can wait.
 	Waits bool `cbor:"20,keyasint,omitempty"`
+	// Adapter is the one that they ask for. MostTokens bounds each prompt with its answer, and is 0 if one has no bound.
+	Adapter    string `cbor:"21,keyasint,omitempty"`
+	MostTokens uint32 `cbor:"22,keyasint,omitempty"`
 	// These are expected from each request's kind, and are the same wherever it ran. Positions and KVReads are forecast.Load's.
 	PromptTokens  float32 `cbor:"6,keyasint,omitempty"`
 	PrefillTokens float32 `cbor:"7,keyasint,omitempty"`

@@ -42,7 +42,7 @@ const (
 	HeaderQueued = "Ebbgate-Queued-Ms"
 	// HeaderMayWait is set on the description of one model, to give the milliseconds that the caller's requests for it may wait.
 	HeaderMayWait = "Ebbgate-May-Wait-Ms"
-	// HeaderMayRunIn is set on responses to an API key that may run at other sites, to give its may_run_in.
+	// HeaderMayRunIn is set on responses to an API key that may run at other sites, to give its may_run_in. On a request, it narrows that.
 	HeaderMayRunIn = "Ebbgate-May-Run-In"
 	// HeaderArea goes with HeaderMayRunIn, to give this site's area.
 	HeaderArea = "Ebbgate-Area"

@@ -151,6 +151,9 @@ func (c *call) drive(begin func(nowS float64), decided func()) {
 		if !c.Reserved() {
 			closeStream(&c.reservation)
 		}
+		if c.Site() == "" {
+			c.away.close()
+		}
 		if !c.WorkerReserved() {
 			closeStream(&c.workerReservation)
 		}

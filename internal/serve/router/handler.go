@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -46,7 +47,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 		rt.turnDown(client, err)
 		return
 	}
-	rt.tellResidency(w.Header(), apiKey)
+	rt.tellResidency(w.Header(), narrowed(apiKey.MayRunIn, r.Header))
 	charge := rt.newCharge(apiKey, r.Header)
 	defer charge.release()
 	client.chargeMemory = charge.keepTranslation
@@ -138,6 +139,8 @@ func (rt *Router) newCall(client *client, id string, charge *charge) (*call, *ch
 		to: client, client: client, from: client.peer, trace: traceHeaders(client.request.Header), charge: charge,
 	}
 	c.Class, c.Adapter = class, adapter
+	atArrival := narrowed(c.apiKey.MayRunIn, client.request.Header)
+	c.MayRunInNow = func() fleet.Residency { return atArrival.Within(rt.Keys.MayRunIn(c.apiKey)) }
 	return c, c.readResume(client.request.Header)
 }
 

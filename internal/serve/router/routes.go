@@ -66,17 +66,25 @@ func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	rt.tellMayWait(w, r)
-	rt.tellResidency(w.Header(), auth.From(r.Context()))
+	rt.tellResidency(w.Header(), narrowed(auth.From(r.Context()).MayRunIn, r.Header))
 	chat.WriteModels(w, classes, r.PathValue("name"))
 }
 
 // tellResidency lets a client know where it may take its requests if a site is down.
-func (rt *Router) tellResidency(header http.Header, key *auth.Key) {
-	if key.MayRunIn != fleet.InArea && key.MayRunIn != fleet.Anywhere {
+func (rt *Router) tellResidency(header http.Header, mayRunIn fleet.Residency) {
+	if !mayRunIn.Leaves() {
 		return
 	}
-	header.Set(chat.HeaderMayRunIn, string(key.MayRunIn))
+	header.Set(chat.HeaderMayRunIn, string(mayRunIn))
 	if rt.Config != nil {
 		header.Set(chat.HeaderArea, rt.Config().Area)
 	}
+}
+
+// narrowed holds a key's residency to any that a request brings, as from the home site of a client that has come here as a fallback.
+func narrowed(mayRunIn fleet.Residency, header http.Header) fleet.Residency {
+	for _, brought := range header[chat.HeaderMayRunIn] {
+		mayRunIn = mayRunIn.Within(fleet.Residency(brought))
+	}
+	return mayRunIn
 }

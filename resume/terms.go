@@ -1,0 +1,156 @@
+package resume
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// A prompt goes to a fallback only if the home site's last word on its key allows that, and the fallback's does too.
+// A home site that has said nothing allows nothing.
+
+// maxCredentials bounds what is remembered of API keys, for each site.
+const maxCredentials = 1 << 16
+
+// credential is a hash of all that decides a request's residency: its API key, its tenant's settings, and any bound of its own.
+type credential [sha256.Size]byte
+
+// terms are what a site last said of a credential, in reply to a request that was sent at askedAt.
+type terms struct {
+	mayRunIn fleet.Residency
+	askedAt  time.Time
+}
+
+// permit reports whether they let a request run at another site, in some area.
+func (t terms) permit(homeArea, area string) bool {
+	return t.mayRunIn.Permits(fleet.Location{Site: "home", Area: homeArea}, fleet.Location{Area: area})
+}
+
+func (t terms) widerThan(other terms) bool {
+	return t.mayRunIn.Leaves() && t.mayRunIn.Within(other.mayRunIn) != t.mayRunIn
+}
+
+// learn reads the terms from a router's response. That to an earlier request, which may have waited for hours, can only narrow them.
+func (s *site) learn(key credential, header http.Header, askedAt time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if area := header.Get(chat.HeaderArea); area != "" {
+		s.area = area
+	}
+	said := terms{fleet.Residency(header.Get(chat.HeaderMayRunIn)), askedAt}
+	last, known := s.terms[key]
+	if last.askedAt.After(askedAt) {
+		said = terms{said.mayRunIn.Within(last.mayRunIn), last.askedAt}
+	}
+	if !known && len(s.terms) >= maxCredentials { // those that allow nothing go first, so that made-up keys push out no others
+		maps.DeleteFunc(s.terms, func(_ credential, t terms) bool { return !t.mayRunIn.Leaves() })
+		maps.DeleteFunc(s.terms, func(credential, terms) bool { return len(s.terms) > maxCredentials*3/4 })
+	}
+	s.terms[key] = said
+}
+
+func (s *site) termsOf(key credential) (said terms, area string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.terms[key], s.area
+}
+
+func (c *call) homeTerms() (said terms, area string) { return c.sites[0].termsOf(c.credential()) }
+
+func (c *call) credential() credential {
+	return sha256.Sum256([]byte(chat.Secret(c.header) + "\n" + c.unnamedTenant() + "\n" + strings.Join(c.header[chat.HeaderMayRunIn], ",")))
+}
+
+// unnamedTenant is a gateway's header without its name. A tenant's settings decide where it may run, and its name does not.
+func (c *call) unnamedTenant() string {
+	tenant := c.header.Get(chat.HeaderTenant)
+	if name, _, _ := strings.Cut(tenant, ";"); tenant != "" {
+		return "unnamed" + tenant[len(name):]
+	}
+	return ""
+}
+
+// keyHeaders are all that a fallback gets until it may have the request. The others can name users and their work.
+func (c *call) keyHeaders() http.Header {
+	header := c.header.Clone()
+	maps.DeleteFunc(header, func(name string, _ []string) bool {
+		return name != "Authorization" && name != "X-Api-Key" && name != chat.HeaderMayRunIn
+	})
+	if tenant := c.unnamedTenant(); tenant != "" {
+		header.Set(chat.HeaderTenant, tenant)
+	}
+	c.bind(header)
+	return header
+}
+
+// bind holds a fallback to the home site's terms, so that it sends the request no further than the home site would.
+func (c *call) bind(header http.Header) {
+	if atHome, _ := c.homeTerms(); atHome.mayRunIn != fleet.Anywhere {
+		header.Add(chat.HeaderMayRunIn, string(atHome.mayRunIn.Within(fleet.InArea)))
+	}
+}
+
+// noteTerms learns from a try's response. A router names no residency for a key that may not leave, but neither does a proxy that has lost its router.
+func (c *call) noteTerms(try *attempt) {
+	if len(c.sites) == 1 {
+		return
+	}
+	status, header := try.response.StatusCode, try.response.Header
+	judgedKey := status == http.StatusOK || status == http.StatusUnauthorized || status == http.StatusForbidden ||
+		status >= http.StatusTooManyRequests && chat.ParseError(status, try.whole).Code != codeProxy
+	if c.search.Works && judgedKey || header.Get(chat.HeaderMayRunIn) != "" {
+		c.at.Load().learn(c.credential(), header, try.sentAt)
+	}
+}
+
+// homePermits reports whether the home site's terms let the prompt go to a site, by the area that this has named.
+func (c *call) homePermits(to *site) bool {
+	if to == c.sites[0] {
+		return true
+	}
+	atHome, homeArea := c.homeTerms()
+	_, area := to.termsOf(credential{})
+	return atHome.permit(homeArea, area)
+}
+
+// mayRunAt reports whether a fallback may be sent the prompt. It is asked with no prompt, unless it has only just said.
+// One whose terms are wider than those that it was bound to has not understood them, and could send the prompt on.
+func (c *call) mayRunAt(fallback *site) bool {
+	key := c.credential()
+	atHome, homeArea := c.homeTerms()
+	if c.hasCallersKey() || !atHome.permit(homeArea, homeArea) {
+		return false
+	}
+	if there, _ := fallback.termsOf(key); (time.Since(there.askedAt) > c.notice || there.widerThan(atHome)) && !c.askTerms(fallback) {
+		return false
+	}
+	if there, area := fallback.termsOf(key); !there.permit(homeArea, area) || there.widerThan(atHome) || !c.homePermits(fallback) {
+		c.passed = append(c.passed, fallback)
+		return false
+	}
+	return true
+}
+
+// askTerms reports whether a fallback has given them. One that lacks the API key or the model is not asked again.
+func (c *call) askTerms(fallback *site) bool {
+	live, _ := c.race(fallback.routers)
+	if live == nil || c.isDown(fallback) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, c.notice)
+	defer cancel()
+	askedAt := time.Now()
+	status, header := c.describeModel(ctx, live, c.keyHeaders())
+	if status == http.StatusOK {
+		fallback.learn(c.credential(), header, askedAt)
+	} else if status != 0 && status < http.StatusTooManyRequests {
+		c.passed = append(c.passed, fallback)
+	}
+	return status == http.StatusOK
+}

@@ -1,0 +1,119 @@
+package resume_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/resume"
+)
+
+type homeStep struct {
+	// status and mayRunIn are the home site's reply. With no status it has gone, and a 502 is a proxy's.
+	status           int
+	mayRunIn, header string
+}
+
+func newScriptedHome(replies <-chan homeStep) *httptest.Server {
+	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close")
+		if r.Method != http.MethodPost {
+			return
+		}
+		select {
+		case next := <-replies:
+			w.Header().Set(chat.HeaderArea, "south")
+			w.Header().Set(chat.HeaderMayRunIn, next.mayRunIn)
+			if next.status == http.StatusServiceUnavailable {
+				chat.Errorf(http.StatusServiceUnavailable, chat.CodeOverloaded, "no").Write(w)
+			} else {
+				w.WriteHeader(next.status)
+			}
+		default:
+			w.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+}
+
+// newOpenFallback lets every key run anywhere. An old one, as of 0.6.0, ignores the residency that a request brings.
+func newOpenFallback(bounds chan<- string, old bool) *httptest.Server {
+	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			bounds <- r.Header.Get(chat.HeaderMayRunIn)
+		}
+		if old {
+			r.Header.Del(chat.HeaderMayRunIn)
+		}
+		tellTerms(w, r, "south", "any")
+	}))
+}
+
+func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
+	const ok, unavailable = http.StatusOK, http.StatusServiceUnavailable
+	for name, test := range map[string]struct {
+		steps       []homeStep
+		oldFallback bool
+		// bounds has the residency that came with each prompt at the fallback.
+		bounds []string
+	}{
+		"home was never heard":           {steps: []homeStep{{}}},
+		"its first word is a 503":        {steps: []homeStep{{status: unavailable}}},
+		"a 503 pins the key":             {steps: []homeStep{{status: ok, mayRunIn: "any"}, {status: unavailable}}},
+		"the key is removed":             {steps: []homeStep{{status: ok, mayRunIn: "any"}, {status: http.StatusUnauthorized}, {}}},
+		"a proxy's error pins nothing":   {steps: []homeStep{{status: ok, mayRunIn: "any"}, {status: http.StatusBadGateway}, {}}, bounds: []string{""}},
+		"the key is in the other header": {steps: []homeStep{{status: ok, mayRunIn: "any"}, {header: "X-Api-Key"}}, bounds: []string{""}},
+		"an area binds the fallback":     {steps: []homeStep{{status: unavailable, mayRunIn: "area"}}, bounds: []string{"area"}},
+		"unless it cannot be bound":      {steps: []homeStep{{status: unavailable, mayRunIn: "area"}}, oldFallback: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			replies, bounds := make(chan homeStep, 1), make(chan string, 10)
+			home := newScriptedHome(replies)
+			defer home.Close()
+			fallback := newOpenFallback(bounds, test.oldFallback)
+			defer fallback.Close()
+			transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
+			require.NoError(t, err)
+			for _, next := range test.steps {
+				if replies <- next; next.status == 0 {
+					home.Close()
+					time.Sleep(500 * time.Millisecond) // the client shares a probe's verdict for less
+				}
+				request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://ebbgate/v1/chat/completions", strings.NewReader(greeting))
+				if request.Header.Set("Authorization", "Bearer key"); next.header != "" {
+					request.Header = http.Header{next.header: {"key"}}
+				}
+				if response, err := transport.RoundTrip(request); err == nil {
+					_, _ = io.Copy(io.Discard, response.Body)
+					response.Body.Close()
+				}
+			}
+			var got []string
+			for len(bounds) > 0 {
+				got = append(got, <-bounds)
+			}
+			assert.Equal(t, test.bounds, got)
+		})
+	}
+}
+
+func TestAnAnswerComesBackToAHomeSiteThatHadNoEngines(t *testing.T) {
+	t.Parallel()
+	home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
+	home.refusal.Store(http.StatusServiceUnavailable)
+	other.faultAfter, other.fault = 4, func(_ *fakeRouter, _ http.ResponseWriter, r *http.Request) {
+		home.refusal.Store(0)
+		other.dark.Store(true)
+		<-r.Context().Done()
+	}
+	text, err := overSites(t, home, other)("")
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
+}
