@@ -19,8 +19,8 @@ const (
 	// HoldS is how long the worker keeps the context.
 	HoldS = 10.0
 	// If a decoder has waited stalledAfterS for a context, and no other has got one meanwhile, their worker gets no prompts for stalledS.
-	// Each decoder that it kept waiting would exit with it.
-	stalledAfterS, stalledS = 4.0, 60.0
+	// Each decoder that it kept waiting would exit with it. In an overload, sound fetches can take over half of FetchS.
+	stalledAfterS, stalledS = FetchS - 1, 60.0
 )
 
 // Prefilled says that a worker has read the prompt of an Awaiting run. readS is what Hold returned there.

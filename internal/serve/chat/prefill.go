@@ -34,11 +34,8 @@ type Handover struct {
 
 // CanHandOver reports whether one engine can read the request's prompt for another. A decoder would not score a prompt that it
 // has not read, and vLLM names only one context in a reply.
-//
-// A tool_choice that requires a call can add to the prompt, so a worker would need it too. But one token is never a whole call,
-// and vLLM's error for that names no blocks.
 func (r *Request) CanHandOver() bool {
-	return r.Endpoint != Embeddings && !r.Batch && !r.readsOnly && r.scores.prompt == 0 && !r.oneEngine && !r.RequiresCall()
+	return r.Endpoint != Embeddings && !r.Batch && !r.readsOnly && r.scores.prompt == 0 && !r.oneEngine
 }
 
 // oneEngineFields make an engine run sequences that are not the request's choices, or may give two engines different prompts,
@@ -57,9 +54,13 @@ var outputFields = append([]string{
 }, lengthFields...)
 
 // PromptOnly returns a body with the same prompt as an EngineBody, for one token that nobody reads.
+// If the body ForcesCall, that holds only on an engine whose prompt such a choice does not change.
 // vLLM 0.10 holds no blocks for a request that ends for any reason but its length.
 func PromptOnly(body []byte) []byte {
-	kept := appendMembers(openObject(len(body)), view(body), func(name string) bool { return !slices.Contains(outputFields, name) })
+	forced := ForcesCall(body) // One token is never a whole call, and vLLM's error for that names no blocks.
+	kept := appendMembers(openObject(len(body)), view(body), func(name string) bool {
+		return !slices.Contains(outputFields, name) && (name != "tool_choice" || !forced)
+	})
 	return append(kept, `,"max_tokens":1,"ignore_eos":true}`...)
 }
 

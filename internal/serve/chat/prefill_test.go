@@ -31,12 +31,8 @@ func TestOnlyAPromptThatTwoEnginesMustReadAlikeIsHandedOver(t *testing.T) {
 }
 
 func TestACallOfOneTokenNeverHasToBeAToolCall(t *testing.T) {
-	const members = `"model":"large","messages":[{"role":"user","content":"hi"}],"tools":[{"type":"function","function":{"name":"run"}}]`
-	for choice, handed := range map[string]bool{`"none"`: true, `"auto"`: true, `"required"`: false, `{"type":"function","function":{"name":"run"}}`: false} {
-		request, err := Parse([]byte(`{` + members + `,"tool_choice":` + choice + `}`))
-		require.Nil(t, err, choice)
-		assert.Equal(t, handed, request.CanHandOver(), choice)
-		assert.Equal(t, choice, view(PromptOnly(request.Body)).Get("tool_choice").Raw, "any choice can change the prompt")
+	for choice, kept := range map[string]bool{`"none"`: true, `"required"`: false, `{"type":"function","function":{"name":"run"}}`: false} {
+		assert.Equal(t, kept, view(PromptOnly([]byte(`{"model":"large","tool_choice":`+choice+`}`))).Get("tool_choice").Exists(), choice)
 	}
 }
 

@@ -39,3 +39,24 @@ func PromptDigest(reply []byte) uint64 {
 	hashUnspaced(hash, ids.Raw)
 	return hash.Sum64()
 }
+
+// ForcesCall reports whether an EngineBody has a tool_choice that a worker cannot be given.
+func ForcesCall(body []byte) bool {
+	choice := view(body).Get("tool_choice")
+	return given(choice) && choice.Str != "none" && choice.Str != "auto"
+}
+
+// ChoiceTestBodies are streams of one token that differ only in whether and how they force a call.
+func ChoiceTestBodies(model string) (bodies [][]byte) {
+	const rest = `"messages":[{"role":"user","content":"x"}],"max_tokens":1,"stream":true,` +
+		`"stream_options":{"include_usage":true,"continuous_usage_stats":true},"tools":[` +
+		`{"type":"function","function":{"name":"f","parameters":{"type":"object","properties":{}}}},` +
+		`{"type":"function","function":{"name":"g","parameters":{"type":"object","properties":{}}}}]`
+	for _, choice := range []string{``, `"tool_choice":"required",`, `"tool_choice":{"type":"function","function":{"name":"f"}},`} {
+		bodies = append(bodies, []byte(`{"model":`+string(quote(model))+`,`+choice+rest+`}`))
+	}
+	return bodies
+}
+
+// PromptTokensIn returns an event's count of its prompt, or 0.
+func PromptTokensIn(event []byte) int { return tokenCount(view(event).Get("usage.prompt_tokens")) }

@@ -20,6 +20,8 @@ type connectorProof struct {
 	known, lacks atomic.Bool
 	// startedUnix tells this process of the engine from a later one. It is 0 if the engine does not say.
 	startedUnix atomic.Int64
+	// These are the result of promptIgnoresChoice, and mu guards them.
+	choiceKnown, ignoresChoice bool
 }
 
 // lacksConnector reports whether the engine has been shown to have none.

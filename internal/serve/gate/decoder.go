@@ -48,6 +48,9 @@ func (f *fetch) start(ctx context.Context, call upstream.Call) (stream *upstream
 	if f.salt != "" && !f.done { // the answer has given up its first call, and no room was reserved to read another prompt here
 		return nil, nil, f.fail()
 	}
+	if !f.done && chat.ForcesCall(call.Body) && !f.run.promptIgnoresChoice() {
+		return nil, nil, f.fail()
+	}
 	if !f.done {
 		fetching := call
 		fetching.RequestID, fetching.SharedID, f.salt = call.RequestID+"."+rand.Text(), true, rand.Text()

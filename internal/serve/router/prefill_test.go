@@ -33,6 +33,8 @@ type twoLegs struct {
 	aborted atomic.Int64
 	// ownTemplates has each engine make its own ids of a prompt, though as many as any other.
 	ownTemplates atomic.Bool
+	// choiceTokens are what a tool_choice adds to a prompt.
+	choiceTokens atomic.Int64
 }
 
 // A leg may answer a call that has kv_transfer_params in its engine's place, and reports whether it has.
@@ -72,6 +74,9 @@ func newLegs(t *testing.T, decoders int, clockScale float64, atWorker, atDecoder
 func (p *twoLegs) serveLeg(w http.ResponseWriter, r *http.Request, body gjson.Result, atWorker, atDecoder leg) (served bool) {
 	w.Header().Set("Content-Type", "application/json")
 	switch params := body.Get("kv_transfer_params"); {
+	case body.Get("messages.0.content").Str == "x" && body.Get("tools").Exists():
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprintf(w, "data: {\"usage\":{\"prompt_tokens\":%d}}\n\n", 7+body.Get("[tool_choice].#").Int()*p.choiceTokens.Load())
 	case !params.Exists():
 		return false
 	case params.Get("do_remote_decode").Bool() && body.Get("prompt").Exists():
@@ -184,7 +189,22 @@ func TestAContextIsFreedThoughItsWorkersGateDies(t *testing.T) {
 }
 
 // Some renderers add to the prompt for such a choice, and a decoder exits if its prompt is longer than its worker's.
-func TestAForcedToolCallIsReadByItsDecoder(t *testing.T) {
+func TestAForcedToolCallIsHandedOverOnlyIfItLeavesThePromptAlone(t *testing.T) {
+	for addedTokens, handovers := range map[int64]int64{0: 1, 35: 0} {
+		t.Run(fmt.Sprint(addedTokens), func(t *testing.T) {
+			p := newTwoLegs(t, slowClock, asUsual, asUsual)
+			p.choiceTokens.Store(addedTokens)
+			question := longQuestion(7)
+			question.extra["tools"] = []any{map[string]any{"type": "function", "function": map[string]string{"name": "run"}}}
+			question.extra["tool_choice"] = "required"
+			assert.Contains(t, p.send(question).readAll().failure.Message, "the model called no tool", "this decoder writes only text")
+			assert.Equal(t, handovers, min(p.fetched.Load(), 1))
+		})
+	}
+}
+
+// vLLM takes a forced tool_choice with no flag, but a call that leaves the choice open only with --enable-auto-tool-choice.
+func TestAForcedToolCallReachesADecoderThoughWorkersTakeNoOpenChoice(t *testing.T) {
 	p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
 		http.Error(w, `{"error":{"message":"\"auto\" tool choice requires --enable-auto-tool-choice"}}`, http.StatusBadRequest)
 		return true
@@ -194,7 +214,6 @@ func TestAForcedToolCallIsReadByItsDecoder(t *testing.T) {
 	require.NotNil(t, p.send(question).readAll().failure, "the client's own choice is its to mend")
 	question.extra["tool_choice"] = "required"
 	assert.Contains(t, p.send(question).readAll().failure.Message, "the model called no tool", "the decoder's answer, since this one writes only text")
-	assert.EqualValues(t, 1, p.read.Load())
 }
 
 func TestAWorkersRejectionOfTheGatesOwnBodyIsNotTheClients(t *testing.T) {
