@@ -180,6 +180,8 @@ func (g *Gate) offerRelease(stream *gatelink.Stream) bool {
 	case answered:
 		held.in.update(held.in.state.FetchedFrom)
 		g.metrics.released.Inc()
+	default:
+		held.in.update(held.in.state.StillUnfetched)
 	}
 	g.unfetched.settle(held, answered)
 	return true
