@@ -30,6 +30,9 @@ func (d *day) commit(ctx context.Context, source Traffic, site Site, result Resu
 				continue
 			}
 			hour.BidKW, hour.Limit = kw, Committed
+			if riseKW := d.riseKW(result.Hours, hour, options.HoldS); riseKW > 0 && kw > 0 {
+				hour.BidKW, hour.Limit, hour.UnderCommitment = math.Floor(10*max(kw-riseKW, 0))/10, Depth, true
+			}
 			t := trial{d.blockAt(hour.WorstAtS + BlockS/2), kw}
 			if served[t] == nil {
 				trials = append(trials, t)
@@ -44,6 +47,21 @@ func (d *day) commit(ctx context.Context, source Traffic, site Site, result Resu
 		}
 		return err
 	})
+}
+
+// riseKW is the most that the traffic of a hold takes from what was firm as it began, for a call in an hour. A site that is ready
+// only for its commitment has a lower baseline, and so loses that much of the commitment. An hour of the next day goes by all past days.
+func (d *day) riseKW(past []Hour, hour *Hour, holdS float64) (kw float64) {
+	at := 0
+	for first, end := range d.hours {
+		if hour.Days == 0 && at == hour.Hour || hour.Days > 0 && past[at].clockHour() == hour.Hour {
+			for called := first; called < end; called++ {
+				kw = max(kw, d.blocks[called].firmKW-d.callIn(called, holdS).WithNoticeKW)
+			}
+		}
+		at++
+	}
+	return kw
 }
 
 // commitmentKW takes an hour with no date for one of the day that begins at midnight.

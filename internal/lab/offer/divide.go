@@ -44,7 +44,8 @@ func SiteOfConfig(c *config.Config, sizing Sizing) (Site, error) {
 			part.FlexAheadShare = c.FlexAheadShare
 		}
 	}
-	return site, nil
+	err = site.addLimits(c, sizing)
+	return site, err
 }
 
 // pairPools gives each pool at most one partner: classes choose in order, each for its first pool.

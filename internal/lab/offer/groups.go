@@ -60,23 +60,41 @@ func (s Sizing) groups(c *config.Config) (groups map[fleet.Pool][]Group, gates i
 	return groups, gates, nil
 }
 
-func (s Sizing) count(c *config.Config) (counted census, gates int, err error) {
-	counted, gates = census{}, len(c.Gates)
+// alike is so many machines with the same entry in the config.
+type alike struct {
+	config.Machine
+	count int
+}
+
+// machines lists the config's gates, and the machine types that are counted.
+func (s Sizing) machines(c *config.Config) (machines []alike, err error) {
 	for name := range c.Gates {
 		machine, err := c.Gate(name, "")
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		counted.add(machine, 1)
+		machines = append(machines, alike{machine, 1})
 	}
 	for name, count := range s.Machines {
 		machine, known := c.MachineTypes[name]
 		if !known || count < 1 || count > scenario.MaxInstances {
-			return nil, 0, fmt.Errorf("--machines %s=%d must give one of the config's machine_types, and a count from 1 to %d",
+			return nil, fmt.Errorf("--machines %s=%d must give one of the config's machine_types, and a count from 1 to %d",
 				name, count, scenario.MaxInstances)
 		}
-		counted.add(machine, count)
-		gates += count
+		machines = append(machines, alike{machine, count})
+	}
+	return machines, nil
+}
+
+func (s Sizing) count(c *config.Config) (counted census, gates int, err error) {
+	machines, err := s.machines(c)
+	if err != nil {
+		return nil, 0, err
+	}
+	counted = census{}
+	for _, m := range machines {
+		counted.add(m.Machine, m.count)
+		gates += m.count
 	}
 	typed := census{}
 	for _, machine := range c.MachineTypes {

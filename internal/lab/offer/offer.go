@@ -121,7 +121,9 @@ func replay(ctx context.Context, source Traffic, site Site, options Options) (*d
 	for first, end := range d.hours {
 		interpolate(d.blocks[first:end])
 	}
-	return d, d.allowForSpikes(ctx, source, site, options)
+	err = d.allowForSpikes(ctx, source, site, options)
+	d.keepLimits(site)
+	return d, err
 }
 
 func (d *day) bids(options Options) (hours []Hour) {

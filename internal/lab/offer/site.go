@@ -26,6 +26,9 @@ type Site struct {
 	// CommitmentKW holds at all times, unless Week is set. With neither, the site keeps as much on offer as it can.
 	CommitmentKW *float64
 	Week         *commitment.Week
+	// limit is that of the whole site.
+	limit      standingLimit
+	feedLimits []standingLimit
 	// routes has, for each class, where its requests go.
 	routes [][]route
 }
