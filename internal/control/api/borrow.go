@@ -65,6 +65,32 @@ func (s *Server) askSamples(ctx context.Context, name, path string) (command.Rec
 	return theirs, answered
 }
 
+// borrowVerdicts gives the samples that this controller read before it led the verdicts of whoever was planning then.
+// Without them, a report would count other load that went off as cut.
+func (s *Server) borrowVerdicts(ctx context.Context, samples []command.Sample) {
+	first := slices.IndexFunc(samples, func(sample command.Sample) bool { return sample.State == "" })
+	if first < 0 || s.cfg.Clock.Seconds(s.now().Sub(time.UnixMilli(samples[first].AtMS))) < storePeriodS+settleS {
+		return
+	}
+	gapMS := s.cfg.Clock.Real(gapS).Milliseconds()
+	path := fmt.Sprintf("%s?from=%d&to=%d", samplesPath, samples[first].AtMS-gapMS, samples[len(samples)-1].AtMS+gapMS)
+	absent, _ := s.cfg.Ledger.Absent()
+	for _, name := range s.cfg.Ledger.Others() {
+		if slices.Contains(absent, name) {
+			continue
+		}
+		theirs, _ := s.askSamples(ctx, name, path)
+		judged := slices.DeleteFunc(theirs.Samples, func(sample command.Sample) bool { return sample.State == "" })
+		for at := range samples {
+			own := &samples[at]
+			next := sort.Search(len(judged), func(i int) bool { return judged[i].AtMS > own.AtMS-gapMS/2 })
+			if own.State == "" && next < len(judged) && judged[next].AtMS < own.AtMS+gapMS/2 {
+				own.KW, own.Verdict = judged[next].KW, judged[next].Verdict
+			}
+		}
+	}
+}
+
 // fillGaps stores what commands' records lack: from this controller first, and then from each other, as soon as it answers.
 func (s *Server) fillGaps(ctx context.Context) {
 	b := &s.borrower

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
+	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/metering"
 )
 
 func (s site) evidence(id string) api.Evidence {
@@ -68,5 +71,27 @@ func TestABaselineWindowReachesBackPastAnEarlierCommand(t *testing.T) {
 		evidence := s.evidence("called")
 		assert.InDelta(t, 100+10, len(evidence.Samples), 1)
 		assert.Less(t, evidence.Periods[0].ToMS, evidence.Samples[6].AtMS)
+	})
+}
+
+func TestANewLeaderStoresTheVerdictsOfWhoeverPlannedBeforeIt(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		time.Sleep(40 * time.Second)
+		_, err := s.Client(s.leader).Curtail(t.Context(), cut("a", 100, 30))
+		require.NoError(t, err)
+		// The judge misses entries, and so cannot lead next.
+		judge := s.followers[1]
+		s.Cut(judge, s.leader, s.followers[0])
+		s.NoMeter.Store(judge, true)
+		time.Sleep(10 * time.Second)
+		s.Cut(s.leader, s.followers...)
+		for range 15 {
+			time.Sleep(time.Second)
+			s.Node(judge).Server.Meter(6000, metering.Verdict{State: metering.OK, UnconfirmedKW: 8})
+		}
+		s.Heal()
+		time.Sleep(90 * time.Second)
+		judged := slices.DeleteFunc(s.evidence("a").Samples, func(sample command.Sample) bool { return sample.UnconfirmedKW != 8 })
+		assert.InDelta(t, 15, len(judged), 2)
 	})
 }

@@ -186,6 +186,7 @@ func (s *Server) storeRecord(ctx context.Context) {
 	s.mu.Unlock()
 	var batch command.Record
 	s.cfg.Ledger.View(func(state *command.State) { batch = state.Wanted(recent) })
+	s.borrowVerdicts(ctx, batch.Samples)
 	if s.store(ctx, batch) == nil { // Otherwise the next batch has these rows again.
 		s.fillGaps(ctx)
 	}

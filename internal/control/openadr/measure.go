@@ -28,6 +28,8 @@ type facts struct {
 	status     api.Status
 	holds      holds
 	recorded   history
+	// relativeToPresent is set if the grid's calls count from recent power.
+	relativeToPresent bool
 	// commands are those of the event being reported. ofSite is set if it has no intervals, and so asks about all events.
 	commands []record
 	ofSite   bool
@@ -130,7 +132,11 @@ func (f facts) available(over span) (any, string) {
 	if f.now.Sub(over.to) > time.Minute || over.from.Sub(f.now) >= time.Hour {
 		return nil, qualityMissing
 	}
-	return max(f.status.AvailableKW, 0), qualityEstimated
+	kw := f.status.AvailableKW
+	if f.relativeToPresent && f.status.CommandID != "" && !f.status.Slack { // the offer includes what is already cut
+		kw -= max(f.status.OfferBaselineKW-f.status.PowerKW, 0)
+	}
+	return max(kw, 0), qualityEstimated
 }
 
 // The values of OPERATING_STATE.

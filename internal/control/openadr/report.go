@@ -62,7 +62,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 	}
 	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.meter.Samples}
 	r.holds.note(f.now, &status, f.clockScale)
-	f.holds = r.holds
+	f.holds, f.relativeToPresent = r.holds, r.cfg.Grid.RelativeToPresent
 	recorded, made := r.history(), map[seriesKey]int{}
 	f.recorded = recorded
 	events, noted := r.events(), r.memos()

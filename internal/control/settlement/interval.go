@@ -185,16 +185,16 @@ func (r *Report) targetKW(baselineKW float64) float64 {
 
 // total sums up the intervals.
 func (r *Report) total() {
-	var spanS, meteredS, kWh float64
+	var meteredS, kWh float64
 	for _, row := range r.Intervals {
-		spanS += row.ToS - row.FromS
 		r.AskedKWh += max(row.TargetKW, 0) * (row.ToS - row.FromS) / secondsPerHour
 		if row.DeliveredKWh != nil {
-			meteredS, kWh = meteredS+row.Coverage*(row.ToS-row.FromS), kWh+*row.DeliveredKWh
+			heldS := min(row.ToS, r.HeldS) - max(row.FromS, 0) // a utility's interval may reach beyond the hold
+			meteredS, kWh = meteredS+row.Coverage*heldS, kWh+*row.DeliveredKWh
 		}
 	}
 	if meteredS > 0 {
-		r.Coverage = min(meteredS/spanS, 1)
+		r.Coverage = min(meteredS/r.HeldS, 1)
 		r.DeliveredKWh, r.MeanCutKW = &kWh, new(kWh*secondsPerHour/(r.Coverage*r.HeldS))
 	}
 }

@@ -107,6 +107,8 @@ func (s *series) markStuck() {
 	if s.refreshS < slowS {
 		s.refreshS = 0
 	}
+	// One long run may be a freeze, so it takes two to overrule the leader.
+	slow := s.refreshS > 0 && slices.Sorted(slices.Values(spansS))[len(runs)-2] >= slowS
 	for i, run := range runs {
 		stuck := len(run) > leastRepeats && spansS[i] > max(stuckS, 1.5*s.refreshS)
 		for j := range run {
@@ -114,7 +116,7 @@ func (s *series) markStuck() {
 			switch {
 			case stuck && j > 0 && *quality == Good:
 				*quality = Stuck
-			case !stuck && s.refreshS > 0 && *quality == Stuck && run[0].Quality != Outlier:
+			case !stuck && slow && *quality == Stuck && run[0].Quality != Outlier:
 				*quality = Good // the leader had yet to learn how slow the meter is
 			}
 		}

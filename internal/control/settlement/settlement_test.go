@@ -360,3 +360,26 @@ func TestAFallBeforeACommandsOwnBaselineIsNotTakenOffIt(t *testing.T) {
 	}
 	assert.InDelta(t, 1000, *settle(t, in).Intervals[1].CutKW, 1)
 }
+
+func TestAnIntervalThatTheUtilityLacksCountsOnlyForItsPartOfTheHold(t *testing.T) {
+	in := hour(nil)
+	in.Command.End = at(3010)
+	in.IntervalS, in.Utility = 0, quarters(t, "kW", 7000-1000.0/3, 6000, 6000, 6000)
+	r := settle(t, in)
+	assert.InDelta(t, 1000, *r.MeanCutKW, 1)
+	assert.InDelta(t, 3000.0/3010, r.Coverage, 1e-6)
+}
+
+func TestOneLongRunDoesNotMakeAFrozenMeterSlow(t *testing.T) {
+	for _, thaws := range []bool{false, true} {
+		samples := []command.Sample{{AtMS: at(-1).UnixMilli(), KW: 7001, Verdict: metering.Verdict{State: metering.OK}}}
+		for s := range 90 {
+			samples = append(samples, command.Sample{AtMS: at(s).UnixMilli(), KW: 7000, Verdict: metering.Verdict{State: metering.Frozen}})
+		}
+		if thaws {
+			samples = append(samples, command.Sample{AtMS: at(90).UnixMilli(), KW: 7500, Verdict: metering.Verdict{State: metering.OK}})
+		}
+		_, coverage := MeanKW(samples, at(60), at(90), 1, 7000)
+		assert.Less(t, coverage, 0.1)
+	}
+}
