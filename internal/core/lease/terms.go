@@ -93,7 +93,7 @@ func (t *Terms) Lack(instances []*plan.Instance) string {
 	case len(instances) > 0 && !slices.ContainsFunc(instances, t.loaded):
 		return fmt.Sprintf("no engine of its pool %s has loaded the adapter %s", t.Pool, t.Adapter)
 	default:
-		return fmt.Sprintf("it lacks the same model and revision: its pool %s has %s, and this site's has %s",
+		return fmt.Sprintf("its pool %s has %s, and this site's has %s: a peer needs the same model and revision",
 			t.Pool, listModels(ModelsOf(instances, t.Adapter)), listModels(t.Models))
 	}
 }
