@@ -5,8 +5,9 @@
 - **Causes.** A release was tried for 30 s, each time at a random decoder, whatever the worker's state. Each decoder was left with a transfer that failed when the worker died.
   And a worker's body lacked `tool_choice`, which some renderers put in the prompt. vLLM asserts that a decoder's prompt has no more blocks than its worker's.
 - **Fix.** A context is released only within a second of a sign that its worker works, and by the decoder that it was made for. That decoder ignores the release while its own fetch is open. Only if it cannot fetch is another asked, in a fixed order. If that release fails, the worker's other contexts are left to vLLM's timeout.
-  A worker whose transfers stall while its API answers gets no prompts, or each request that is placed again would tie another decoder to it. That begins after 7 s, and lasts while the context's release has no outcome. A fixed minute raised needless refusals in a simulated overload from 108 to over 500.
   A worker cannot be given a choice that forces a call, since vLLM 0.10.2 fails its reply of one token, and keeps the blocks. So such a request is handed over only once three tiny calls have shown that the choice adds nothing to the decoder's prompt.
   My first fix handed none over. A test on vLLM rightly failed that, since most renderers add nothing.
 - **Tests.** `TestAStalledFetchIsNeitherAbortedNorSpreadToOtherDecoders`, `TestNoContextIsReleasedFromAWorkerThatHangs` and `TestAForcedToolCallIsHandedOverOnlyIfItLeavesThePromptAlone`.
 - **Cost.** With a renderer that does add, decoders read the prompts of forced calls, which holds up their other answers, so a busy group may refuse a long one. A release can wake a decoder that a cut has closed, for one token, and costs an idle worker a canary or two.
+- **What is left.** A worker whose transfers stall while its API answers still gets prompts, so more decoders begin to fetch from it, and those exit if it then dies.
+  I tried closing a worker once a decoder had waited for it. Needless refusals in a simulated overload rose from 108 to 568 (after 4 s, for 60 s), 537 (7 s, 60 s) and 508 (7 s, 5 s), so that was undone.

@@ -18,9 +18,6 @@ const (
 	FetchS = 8.0
 	// HoldS is how long the worker keeps the context.
 	HoldS = 10.0
-	// If a decoder has waited stalledAfterS for a context, and no other has got one meanwhile, their worker gets no prompts for stalledS.
-	// Each decoder that it kept waiting would exit with it. In an overload, sound fetches can take over half of FetchS.
-	stalledAfterS, stalledS = FetchS - 1, 5.0
 )
 
 // Prefilled says that a worker has read the prompt of an Awaiting run. readS is what Hold returned there.
@@ -61,25 +58,6 @@ func (in *Instance) Hold(now Now, r *Run) (readS float64) {
 	in.engine.Worked(now.AwakeS)
 	in.applyHealth()
 	return now.AwakeS - r.committedS
-}
-
-// FetchedFrom says that a decoder has fetched some context of this worker.
-func (in *Instance) FetchedFrom(now Now) { in.fetchedS, in.stalledUntilS = now.AwakeS, 0 }
-
-// StillUnfetched says that a release from this worker has had no outcome, as when its decoder still waits for that context.
-func (in *Instance) StillUnfetched(now Now) {
-	if in.TransfersStalled(now) {
-		in.stalledUntilS = now.AwakeS + stalledS
-	}
-}
-
-// TransfersStalled reports whether a worker gets no prompts, since decoders seem unable to fetch from it.
-func (in *Instance) TransfersStalled(now Now) bool { return now.AwakeS < in.stalledUntilS }
-
-func (in *Instance) noteStalledTransfer(now Now, r *Run) {
-	if r.state == Holding && r.readers > 0 && in.fetchedS < r.sinceS && now.AwakeS > r.sinceS+stalledAfterS {
-		in.stalledUntilS = now.AwakeS + stalledS
-	}
 }
 
 // MayRelease reports whether a worker's engine has just been seen to work, so that a decoder may be asked to fetch a context from it

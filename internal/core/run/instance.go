@@ -88,8 +88,6 @@ type Instance struct {
 	up, stopping, keptPace bool
 	// tainted is set while a transfer that no request owns may write to the engine's memory.
 	tainted bool
-	// A worker was last fetched from at fetchedS. Until stalledUntilS its transfers are taken to have stalled.
-	fetchedS, stalledUntilS float64
 	// stopped is set if a crowd of streams had stopped at the last Tick.
 	stopped bool
 
@@ -154,7 +152,7 @@ func (in *Instance) Propose(
 		return nil, fleet.RefusedBusy, plan.FullLoad
 	case now.AwakeS < in.fullUntilS:
 		return nil, fleet.RefusedBatch, plan.FullLoad
-	case in.withoutToken >= in.mostWithoutToken, in.stopped, in.TransfersStalled(now):
+	case in.withoutToken >= in.mostWithoutToken, in.stopped:
 		return nil, fleet.RefusedPrefill, plan.FullLoad
 	}
 	ticket, refusal := in.account.Propose(now.S, *proposal, held, seat, index)
@@ -329,9 +327,6 @@ func (in *Instance) End(now Now, r *Run, cause fleet.Cause) {
 	if r.buffered && cause == "" {
 		in.take(now.S, r, r.heldTokens)
 	}
-	if r.state == Holding && cause == "" {
-		in.FetchedFrom(now)
-	}
 	if cause == fleet.CauseRejected {
 		r.Ticket.Reject()
 	}
@@ -435,7 +430,6 @@ func (in *Instance) review(now Now) health.Need {
 	heldS := in.account.GaugedPromptS()
 	for _, r := range in.runs {
 		if r.state == Reserved || r.state == Awaiting || r.state == Holding {
-			in.noteStalledTransfer(now, r)
 			continue
 		}
 		if r.state == Prefilling {

@@ -99,9 +99,6 @@ func (in *instance) problems() (found []string) {
 	if in.gate.Strain.AwakeS() < s.noSaltUntilS {
 		found = append(found, "rejects cache_salt, so API keys share its cached prompts: upgrade it, or turn off its prefix cache")
 	}
-	if in.state.TransfersStalled(in.gate.now()) {
-		found = append(found, "gets no prompts for up to a minute, since a decoder's fetch from it has stalled")
-	}
 	if in.lacksConnector() {
 		found = append(found, "reads its prompts itself, since it cannot fetch them from prefill workers: start it with --kv-transfer-config and NixlConnector")
 	}

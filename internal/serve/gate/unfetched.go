@@ -178,10 +178,7 @@ func (g *Gate) offerRelease(stream *gatelink.Stream) bool {
 		held.in.outages.Add(1)
 		g.metrics.expired.Inc()
 	case answered:
-		held.in.update(held.in.state.FetchedFrom)
 		g.metrics.released.Inc()
-	default:
-		held.in.update(held.in.state.StillUnfetched)
 	}
 	g.unfetched.settle(held, answered)
 	return true
