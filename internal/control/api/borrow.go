@@ -74,11 +74,7 @@ func (s *Server) borrowVerdicts(ctx context.Context, samples []command.Sample) {
 	}
 	gapMS := s.cfg.Clock.Real(gapS).Milliseconds()
 	path := fmt.Sprintf("%s?from=%d&to=%d", samplesPath, samples[first].AtMS-gapMS, samples[len(samples)-1].AtMS+gapMS)
-	absent, _ := s.cfg.Ledger.Absent()
-	for _, name := range s.cfg.Ledger.Others() {
-		if slices.Contains(absent, name) {
-			continue
-		}
+	for _, name := range s.cfg.Ledger.Others() { // one that is absent from the ledger, as with a full disk, may still answer
 		theirs, _ := s.askSamples(ctx, name, path)
 		judged := slices.DeleteFunc(theirs.Samples, func(sample command.Sample) bool { return sample.State == "" })
 		for at := range samples {
