@@ -20,6 +20,13 @@ groups:
         annotations:
           summary: "A call for an area is short by {{ $value | humanize }}W."
 
+      - alert: EbbgateLimitPassed
+        expr: max by (feed) (ebbgate_limit_shortfall_watts) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ with $labels.feed }}The feed {{ . }}{{ else }}The site{{ end }} is {{ $value | humanize }}W over its limit.'
+
       - alert: EbbgatePeerProblems
         expr: max(ebbgate_peer_problems) > 0
         for: 2m
@@ -73,9 +80,9 @@ groups:
         annotations:
           summary: "The facility meter is {{ $labels.state }}, so power figures come from the model alone."
 
+      # A dead node leaves the roster after 60 s, so the alert must outlast its silence.
       - alert: EbbgateNodesSilent
-        expr: max(ebbgate_silent_nodes) > 0
-        for: 2m
+        expr: max_over_time(max(ebbgate_silent_nodes)[3m:5s]) and sum_over_time((max(ebbgate_silent_nodes) > bool 0)[3m:5s]) >= 9
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} gates or routers have stopped reporting."

@@ -303,3 +303,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Work cannot be sent to 2 other sites."}
+
+  # Dead nodes are silent for only a minute, and then leave the roster.
+  - interval: 15s
+    input_series:
+      - {series: 'ebbgate_silent_nodes', values: 0x39 3x3 0x40}
+    alert_rule_test:
+      - alertname: EbbgateNodesSilent
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "3 gates or routers have stopped reporting."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'ebbgate_limit_shortfall_watts{feed="ups-a"}', values: 0x9 2000x9}
+      - {series: 'ebbgate_limit_shortfall_watts', values: 0x9 5000x9}
+    alert_rule_test:
+      - {alertname: EbbgateLimitPassed, eval_time: 9m}
+      - alertname: EbbgateLimitPassed
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, feed: ups-a}
+            exp_annotations: {summary: "The feed ups-a is 2kW over its limit."}
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The site is 5kW over its limit."}

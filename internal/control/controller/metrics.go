@@ -57,6 +57,7 @@ var (
 	backlogAgeDesc    = describe("backlog_longest_seconds", "How long the oldest of them has waited.")
 	feedPowerDesc     = describe("power_feed_watts", "What a feed's machines draw.", "feed")
 	limitDesc         = describe("limit_watts", "The lowest limit in force on a feed or, with no feed, on the site.", "feed")
+	overLimitDesc     = describe("limit_shortfall_watts", "How far a feed or, with no feed, the site is over a limit that is due.", "feed")
 	flexDesc          = describe("flex_small_ratio", "The greatest share of any class's work that is sent to a pool other than its first.")
 	instancesDesc     = describe("instances", "Instances, by what they are doing.", "pool", "activity")
 	neededDesc        = describe("pool_needed_instances", "Instances that a pool needs for its traffic and the commitment.", "pool")
@@ -115,14 +116,16 @@ func (e emitter) limits(limits *planner.Limits) {
 	for _, feed := range limits.Feeds {
 		e.gauge(feedPowerDesc, feed.PowerKW*1000, feed.Name)
 	}
-	lowestKW := map[string]float64{}
+	lowestKW, overKW := map[string]float64{}, map[string]float64{}
 	for _, limit := range limits.InForce {
+		overKW[limit.Feed] = max(overKW[limit.Feed], limit.ShortfallKW)
 		if kw, found := lowestKW[limit.Feed]; !found || limit.LimitKW < kw {
 			lowestKW[limit.Feed] = limit.LimitKW
 		}
 	}
 	for feed, kw := range lowestKW {
 		e.gauge(limitDesc, kw*1000, feed)
+		e.gauge(overLimitDesc, overKW[feed]*1000, feed)
 	}
 }
 
@@ -142,7 +145,7 @@ func hubMetrics(hub *feed.Hub, c clock.Clock) collector {
 
 func (s *site) metrics(emit emitter) {
 	last := s.current()
-	emit.flag(leaderDesc, last != nil && !last.account.Leaderless)
+	emit.flag(leaderDesc, last != nil && !last.account.Leaderless && last.account.Restored == "")
 	emit.flag(standInDesc, last != nil && last.account.Leaderless)
 	if last == nil {
 		return
