@@ -89,8 +89,8 @@ func (s *Server) callWarnings(standing area.Standing, sites []area.Site) (lines 
 	}
 	for _, part := range standing.Parts {
 		silent := slices.ContainsFunc(sites, func(site area.Site) bool { return site.Name == part.Site && site.Trouble != "" })
-		// Its summary may be from before it had this revision, or from before the start.
-		early := part.Outcome == "" || part.Durable && part.HeldRevision < part.Revision && part.Outcome == command.Active ||
+		// Its summary may be from before it had this revision, or from before the start. Only an eased part is held back for long.
+		early := part.Outcome == "" || (part.Durable || !part.Eased) && part.HeldRevision < part.Revision && part.Outcome == command.Active ||
 			part.AgeS < 0 && sinceStart.Abs() < watchPeriod+askTimeout
 		switch {
 		case !part.Durable && refusals[part.Site] != "":
