@@ -135,6 +135,9 @@ const callHeadBytes = 128
 // callOpening matches where a call may open after other text.
 var callOpening = regexp.MustCompile(callTag.String() + `|think>\s*[\[{]`)
 
+// callMarkup matches those openings that a parser is known to have. The others are far more often code, such as list[Callable].
+var callMarkup = regexp.MustCompile(`(?i)^([<\[][^\s<>\[\]]{0,24}(tool|function)[_▁]call|<[|｜]|think>|` + "```)")
+
 // watchesCalls reports whether the present call's text may hold a tool call that its parser has missed, for want of the text before it.
 func (a *Answer) watchesCalls() bool {
 	return a.request.Tools && a.settings.Tokenizer.Proved && (a.fromIDs() || a.kind == callText)
@@ -157,6 +160,7 @@ func (a *Answer) parsedText(held string, ends bool) (bytes int, err error) {
 		case parserSawIt && head[0] == '`': // a parser that takes a block of JSON for a call needs nothing before that block
 		case len(head) < callHeadBytes && !ends:
 			sure = min(sure, opening[0])
+		case a.sampled && !callMarkup.MatchString(head): // a parser has passed it, and no repeat could say more
 		case a.headNamesTool(head):
 			return 0, errUnparsed
 		}

@@ -62,6 +62,8 @@ type Settings struct {
 	CutsAtLastMatch bool
 	// HoldsForStops is set if the engine's text trails its count by the length of a stop string.
 	HoldsForStops bool
+	// SeamKnown is set once the proofs have ended, so that what Seam and Tokenizer lack, the engine lacks.
+	SeamKnown bool
 	// PenalizesPrompt is set if the engine's penalties count the end of its prompt as they count its output.
 	PenalizesPrompt bool
 }
@@ -168,6 +170,10 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	if request.Stream {
 		a.carriage = carriageOf(request, &a.settings)
 	}
+	if len(a.text) == 0 && request.Endpoint == Chat && settings.SeamKnown && !settings.Seam.Text && a.hasNoWayOn() {
+		held := *request
+		held.holdsText, a.request = true, &held
+	}
 	a.sampled = from.Started() && request.samples && !a.needsRepeat()
 	a.beginFirstCall()
 	return a, nil
@@ -261,6 +267,9 @@ func (a *Answer) takeChoices(c *chunk) error {
 		}
 	}
 	a.settleEarlier()
+	if first := c.first(); first != nil {
+		a.dropSentDetails(c, first)
+	}
 	if err := a.mendToolCalls(c); err != nil {
 		return err
 	}

@@ -97,6 +97,13 @@ func (a *Answer) needsRepeat() bool {
 	return a.loss > losesUnknown || a.loss == losesUnknown && a.request.greedy()
 }
 
+// hasNoWayOn reports whether only luck could finish the answer after a move, on an engine that continues no message.
+// The gate's seed may be ignored, so that is so unless the client has asked for a repeatable answer, or a grammar can hold the model.
+func (a *Answer) hasNoWayOn() bool {
+	repeatable := a.request.greedy() || isSeed(a.request.field("seed"))
+	return !a.suitsIDs() && !repeatable && !a.takesGrammar()
+}
+
 func fieldLoss(name string, value gjson.Result, greedy bool, s *Settings) loss {
 	lost, applies := losesUnknown, given(value)
 	switch {

@@ -43,6 +43,22 @@ func (c *chunk) dropDetails(from *item, bytes int, all bool) {
 	}
 }
 
+// detailLists have an item for each token of a choice.
+var detailLists = []string{"token_ids", "logprobs.content", "logprobs.tokens", "logprobs.token_logprobs", "logprobs.top_logprobs", "logprobs.text_offset"}
+
+// dropSentDetails removes those of the first tokens of a character, if the last engine sent them with the text before it.
+func (a *Answer) dropSentDetails(c *chunk, first *item) {
+	if !first.detailed || !a.settings.Tokenizer.Proved || a.from.TextBytes == 0 || a.from.UnsureTokens == 0 || a.unsureBefore > 0 {
+		return
+	}
+	fresh := int64(max(a.tokensBefore+a.firstHere-a.from.Tokens-a.from.UnsureTokens, 0))
+	for _, list := range detailLists {
+		for path := strconv.Itoa(first.place) + "." + list; gjson.Get(c.choices, path+".#").Int() > fresh; {
+			c.choices, _ = sjson.Delete(c.choices, path+".0") // the path is well formed
+		}
+	}
+}
+
 // shiftOffsets makes a completion's text offsets go on from the text that is continued, if its engine counts from its own output.
 func (j *joint) shiftOffsets(c *chunk, of *item) {
 	if !of.bare || !of.detailed {

@@ -8,10 +8,13 @@ import (
 	"github.com/tidwall/sjson"
 )
 
-// mayBind reports whether a repeat that wrote other text can be made again under a grammar. That would rule out a tool call's special tokens.
+// mayBind reports whether a repeat that wrote other text can be made again under a grammar.
 func (a *Answer) mayBind() bool {
-	return a.kind == callRepeat && !a.bound && a.settings.GrammarField != "" && !a.request.Tools
+	return a.kind == callRepeat && !a.bound && a.takesGrammar()
 }
+
+// takesGrammar is false with tools, since a grammar would rule out a call's special tokens.
+func (a *Answer) takesGrammar() bool { return a.settings.GrammarField != "" && !a.request.Tools }
 
 // VLLMRegexField is the GrammarField of vLLM. Its backends differ in the grammars that they read, and all read a regular expression.
 const VLLMRegexField = "structured_outputs.regex"

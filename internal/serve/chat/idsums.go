@@ -97,7 +97,8 @@ func (a *Answer) recordIDs() {
 		}
 		a.madeIDs = a.madeIDs.with(tag.ID, tags)
 	}
-	if ids.IsArray() {
+	if a.swallowedTokens = 0; ids.IsArray() {
+		a.swallowedTokens = a.stepTokens - int(ids.Get("#").Int())
 		for _, id := range ids.ForEach {
 			a.madeIDs = a.madeIDs.with(id.Int(), tags)
 		}

@@ -101,6 +101,10 @@ func (a *Answer) takeToolCalls(c *chunk, from *item) error {
 		} else {
 			mended, opens = calls.add(readToolCall(piece), a.tools)
 		}
+		if mended.index > 0 && a.tools.single { // vLLM 0.10.2 ignores that switch, and later releases do this
+			changed = true
+			continue
+		}
 		if name := (*calls)[mended.index].name; !a.tools.mayAllow(name) {
 			return notChosen(name)
 		}
@@ -144,25 +148,27 @@ func (a *Answer) rewritePiece(piece gjson.Result, mended toolCall, opens bool) s
 // judgeToolCalls ends a choice's calls. vLLM may give the reason tool_calls for any answer that has begun one, even if it was cut short.
 func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 	calls := a.toolCalls[of.index]
-	cutOff := of.cutOff
+	cutOff, made := of.cutOff, len(calls)
 	if !cutOff && a.endsMidway(c, of, calls) {
 		cutOff = true
 		a.finishCut(c, of)
 	}
 	if cutOff { // the reason says that the last is not to be run
-		calls = calls[:len(calls)-1]
+		made--
 	}
-	for place, call := range calls {
+	if a.tools.single {
+		made = min(made, 1)
+	}
+	for place, call := range calls[:made] {
 		switch {
 		case call.name == "":
 			return Failed("the engine sent a tool call with no name")
 		case !a.tools.allows(call.name):
 			return notChosen(call.name)
-		case call.hasArguments():
-		case !a.tools.needsArguments(call.name):
-			a.giveEmptyArguments(c, of, place)
-		case !cutOff:
+		case !cutOff && a.tools.lacksArguments(&call):
 			return Failed("the engine sent a call of the tool %.80q without the arguments that it requires", call.name)
+		case !call.hasArguments() && !a.tools.needsArguments(call.name):
+			a.giveEmptyArguments(c, of, place)
 		}
 	}
 	return nil

@@ -19,8 +19,8 @@ type steps struct {
 
 // stepEnd has the engine's count at the end of a step, how many tokens that step made, and the sums of all ids so far.
 type stepEnd struct {
-	chars, tokens, made int
-	ids                 idSums
+	chars, tokens, made, swallowed int
+	ids                            idSums
 }
 
 // lagChars is how far this engine's text trails its count, for a request whose text is streamed.
@@ -34,11 +34,12 @@ func (a *Answer) lagChars() (chars int) {
 	return chars
 }
 
-// add takes a chunk's text, and the engine's count at that chunk.
-func (s *steps) add(text string, tokens, made int, ids idSums) {
+// add takes a chunk's text, and the engine's counts at that chunk.
+func (s *steps) add(text string, end stepEnd) {
 	if text != "" {
 		s.held += strings.Clone(text) // it points into the event
-		s.ends = append(s.ends, stepEnd{utf8.RuneCountInString(s.held) + s.lagChars, tokens, made, ids})
+		end.chars = utf8.RuneCountInString(s.held) + s.lagChars
+		s.ends = append(s.ends, end)
 	}
 }
 
@@ -65,7 +66,7 @@ func (a *Answer) wholeSteps(c *chunk, first *item, text string) (string, error) 
 	if !raw && (s.lagChars == 0 && !a.watchesCalls() || !c.counted && s.held == "" || a.inTail) {
 		return text, nil
 	}
-	s.add(text, a.firstHere, a.stepTokens, a.madeIDs)
+	s.add(text, stepEnd{tokens: a.firstHere, made: a.stepTokens, swallowed: a.swallowedTokens, ids: a.madeIDs})
 	sure := len(s.held)
 	if raw {
 		sure = a.sureText(s.held, first.finishes)
@@ -83,7 +84,7 @@ func (a *Answer) wholeSteps(c *chunk, first *item, text string) (string, error) 
 	}
 	text, last := s.take(sure)
 	if text != "" {
-		a.textTokens, a.stepTokens, a.textIDs = last.tokens, last.made, last.ids
+		a.textTokens, a.stepTokens, a.swallowedTokens, a.textIDs = last.tokens, last.made, last.swallowed, last.ids
 	}
 	return text, nil
 }

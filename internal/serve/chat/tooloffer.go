@@ -14,11 +14,16 @@ type toolOffer struct {
 	names []string
 	// chosen are the only ones that tool_choice allows, if it names any.
 	chosen []string
+	// single is set if the client takes only one call.
+	single bool
 }
 
 func (r *Request) toolOffer() toolOffer {
 	tools := r.field("tools")
-	return toolOffer{tools: tools.Array(), names: texts(tools.Get("#.function.name")), chosen: chosenTools(r.field("tool_choice"))}
+	return toolOffer{
+		tools: tools.Array(), names: texts(tools.Get("#.function.name")), chosen: chosenTools(r.field("tool_choice")),
+		single: r.field("parallel_tool_calls").Type == gjson.False,
+	}
 }
 
 func chosenTools(choice gjson.Result) []string {
@@ -40,10 +45,25 @@ func (o toolOffer) mayAllow(start string) bool {
 	return len(o.chosen) == 0 || slices.ContainsFunc(o.chosen, func(name string) bool { return strings.HasPrefix(name, start) })
 }
 
-func (o toolOffer) needsArguments(name string) bool {
-	return slices.ContainsFunc(o.tools, func(tool gjson.Result) bool {
-		return tool.Get("function.name").Str == name && tool.Get("function.parameters.required.0").Exists()
-	})
+// required is the list of the arguments that a tool must be given.
+func (o toolOffer) required(name string) gjson.Result {
+	for _, tool := range o.tools {
+		if tool.Get("function.name").Str == name {
+			return tool.Get("function.parameters.required")
+		}
+	}
+	return gjson.Result{}
+}
+
+func (o toolOffer) needsArguments(name string) bool { return o.required(name).Get("0").Exists() }
+
+// lacksArguments reports whether a call leaves out any that its tool requires. Arguments that are not JSON show their own fault.
+func (o toolOffer) lacksArguments(call *toolCall) bool {
+	if call.hasArguments() && checkJSON(call.arguments) != nil {
+		return false
+	}
+	arguments := view(call.arguments).Map()
+	return slices.ContainsFunc(texts(o.required(call.name)), func(name string) bool { return !arguments[name].Exists() })
 }
 
 // checkToolChoice rejects a choice that no call could meet.

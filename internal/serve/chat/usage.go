@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
@@ -20,8 +21,8 @@ type tally struct {
 	tokensBefore, unsureBefore int
 	tokensHere                 int
 	// firstHere are the first choice's. textTokens are those of them whose text has been let out: see steps.
-	// The last of those steps made stepTokens.
-	firstHere, textTokens, stepTokens int
+	// The last of those steps made stepTokens, of which swallowedTokens are known to have come earlier, with no chunk.
+	firstHere, textTokens, stepTokens, swallowedTokens int
 	// madeIDs covers the output that this call was given and its firstHere tokens. textIDs covers that output and its textTokens.
 	madeIDs, textIDs idSums
 	// reasoningHere is the engine's count if it gives one, and otherwise the tokens of the chunks that held reasoning.
@@ -76,11 +77,13 @@ func (a *Answer) ChoicesBegun() bool {
 func (a *Answer) firstChoiceTokens() int { return a.tokensBefore + a.textTokens }
 
 // countSent gives the client's position the count of the output in a chunk. If the chunk counts several tokens, its last
-// may be a tag that a parser has swallowed, and that another engine would write again. Only bounds are then known.
+// may be a tag that a parser has swallowed, or on vLLM the start of a character. Another engine would write those again, so only bounds are known.
 func (a *Answer) countSent(first *item) {
 	least, unsure := a.firstChoiceTokens(), 0
 	if mayHideTag := first.content == "" || a.request.Tools && a.kind != callIDs || a.finished[0] && !first.cutOff; mayHideTag {
 		unsure = max(a.stepTokens-1, 0)
+	} else if a.settings.Tokenizer.Proved {
+		unsure = min(max(a.stepTokens-a.swallowedTokens, 1), utf8.UTFMax) - 1
 	}
 	a.at.Tokens, a.at.UnsureTokens, a.at.ids = least-unsure, a.unsureBefore+unsure, a.textIDs
 }
@@ -115,8 +118,10 @@ func (a *Answer) count(c *chunk) int {
 	}
 	closes := len(c.items) == 0 || slices.ContainsFunc(c.items, func(i item) bool { return i.finishes })
 	switch {
-	case counted && (a.choices == 1 || a.replied):
+	case counted && a.choices == 1:
 		a.tokensHere = completion
+	case counted && a.replied: // llama.cpp counts only the first choice
+		a.tokensHere = max(completion, c.scoredTokens())
 	case counted && len(c.items) == 0:
 		// vLLM closes with one total for all choices, llama.cpp with one for each.
 		a.closedTokens += completion
@@ -270,6 +275,14 @@ func (a *Answer) appendUsage(extra []byte) []byte {
 		extra = appendMember(extra, `"timings"`, a.timings)
 	}
 	return extra
+}
+
+// scoredTokens counts the tokens of all choices that have logprobs.
+func (c *chunk) scoredTokens() (tokens int) {
+	for _, count := range gjson.Get(c.choices, "#.logprobs.content.#").ForEach {
+		tokens += int(count.Int())
+	}
+	return tokens
 }
 
 // tokensOf is what a chunk adds to a choice that had so many tokens. A running count also has those that made no chunk.

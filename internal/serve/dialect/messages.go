@@ -117,6 +117,9 @@ func (d *messages) addStop(r *reply, to object) {
 		to["stop_reason"] = "refusal"
 	case r.finishReason == "length":
 		to["stop_reason"] = "max_tokens"
+		if r.stopSequence != "" && slices.ContainsFunc(d.stopSequences.Array(), asked) { // it has cut a call short
+			to["stop_sequence"] = r.stopSequence
+		}
 	case r.cutOff(): // the API's one word for an answer that is not whole
 		to["stop_reason"], to[FinishReasonField] = "max_tokens", r.finishReason
 	case len(r.calls) > 0:

@@ -32,6 +32,9 @@ type block struct {
 	// function is what the model calls the tool.
 	function string
 	tool     toolName
+	// begun is set once a call's block has been opened, and sentBytes of its text have been written.
+	begun     bool
+	sentBytes int
 	// abandoned is set on reasoning that a failover started again, and followsRestart on the block after it.
 	abandoned, followsRestart bool
 	// head has the JSON members that all of its delta events share.
@@ -49,10 +52,11 @@ type reply struct {
 	heard, begun bool
 	blocks       []*block
 	opened       *block
-	// calls wait for the end, since their pieces may be interleaved. callAt finds one by its index in chat.
-	calls     []*block
-	callAt    map[int64]*block
-	restarted bool
+	// calls wait for the end, unless streamsCalls is set. callAt finds one by its index in chat.
+	streamsCalls bool
+	calls        []*block
+	callAt       map[int64]*block
+	restarted    bool
 	// pendingLogprobs are the scores of tokens whose text has not come yet.
 	pendingLogprobs logprobs
 	// space is whitespace after reasoning. It waits for other text, since until then a failover may make that reasoning void.
@@ -161,6 +165,9 @@ func (r *reply) takeChoice(d dialect, choice gjson.Result, member string) (score
 	r.add(d, reasoningBlock, said.reasoning, nil)
 	r.add(d, textBlock, said.text, scores)
 	r.add(d, refusalBlock, said.refusal, nil)
+	if said.calls && r.streamsCalls && member == "delta" {
+		r.sendCalls(d, false)
+	}
 	return len(said.logprobs) > 0
 }
 
@@ -208,7 +215,7 @@ func (r *reply) add(d dialect, kind blockKind, text string, scores logprobs) {
 		return
 	}
 	thinking := r.opened != nil && r.opened.kind == reasoningBlock
-	if thinking && kind == textBlock && strings.TrimSpace(text) == "" {
+	if kind == textBlock && (thinking && strings.TrimSpace(text) == "" || r.inCall()) {
 		r.space.text = append(r.space.text, text...)
 		r.space.logprobs = append(r.space.logprobs, scores...)
 		return
@@ -260,14 +267,14 @@ func (r *reply) finish(d dialect) *chat.Error {
 		return err
 	}
 	r.begin(d)
-	r.releaseSpace(d)
+	if !r.inCall() {
+		r.releaseSpace(d)
+	}
 	if len(r.pendingLogprobs) > 0 && r.opened != nil && r.opened.kind == textBlock {
 		r.extend(d, "", r.pendingLogprobs)
 	}
-	for _, call := range r.calls {
-		r.open(d, call)
-		d.add(r, call, string(call.text), nil)
-	}
+	r.sendCalls(d, true)
+	r.releaseSpace(d)
 	r.shut(d)
 	d.end(r)
 	return nil

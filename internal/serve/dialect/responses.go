@@ -247,7 +247,7 @@ func (d *responses) add(r *reply, b *block, text string, scores logprobs) {
 	switch {
 	case form.delta == "":
 		return
-	case b.kind == callBlock:
+	case b.tool.kind == "custom":
 		text = shown(b)
 	case len(scores) > 0:
 		after = `,"logprobs":` + scores.String()

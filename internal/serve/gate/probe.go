@@ -125,6 +125,12 @@ func (in *instance) probe(identify bool) {
 	lists := in.engine.Listing() // with no work, only a probe can show that they are quick again
 	identify = identify || lists.Hung || lists.Took >= upstream.SlowListing
 	identify = in.classesChanged.Swap(false) || identify || in.gate.Observed == nil && in.proving()
+	in.mu.Lock()
+	joins := !in.state.Up()
+	in.mu.Unlock()
+	if identify && joins && in.gate.Observed == nil {
+		in.engine.Survey(ctx)
+	}
 	if identify {
 		model, adapters, err = in.checkModel(ctx)
 	}

@@ -99,6 +99,9 @@ func (c *call) describe(hintTokens int) {
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
 	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())))
 	c.replyBytes = c.request.ReplyBytes()
+	if c.apiKey.StreamUnsafe && c.client.translator != nil {
+		c.client.translator.StreamCalls()
+	}
 	c.NeverDowngrade, c.Cap, c.MayRunIn = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent, c.apiKey.MayRunIn
 	if c.MayRunIn == fleet.InArea || c.MayRunIn == fleet.Anywhere {
 		c.KeyAlias = c.apiKey.Alias()

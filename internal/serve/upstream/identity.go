@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -61,6 +62,8 @@ type Wanted struct {
 	Model, Weights, Adapter, AdapterPath string
 	// Patience is how long to wait for a list.
 	Patience time.Duration
+	// anew has the list and the weights read before each call, whatever the engine.
+	anew bool
 }
 
 func (w *Wanted) check(l *listed) error {
@@ -77,6 +80,29 @@ func (w *Wanted) check(l *listed) error {
 
 // Serving returns a client of the same engine whose calls fail with ErrUnconfirmed, unsent, unless it serves what is wanted.
 func (e *Engine) Serving(wanted Wanted) *Engine { return &Engine{server: e.server, wanted: &wanted} }
+
+// Doubting returns a client that wants the same, and trusts nothing that a connection has said before. It is for an answer
+// that has begun, since a proxy may have changed the weights behind a connection, and no reply would name those.
+func (e *Engine) Doubting() *Engine {
+	wanted := *e.wanted
+	wanted.anew = true
+	return e.Serving(wanted)
+}
+
+// Survey reads the list many times if replies do not name their model, so that Models knows of a proxy that balances requests over several.
+// It misses one engine in eight about once in 5,000 surveys.
+func (e *Engine) Survey(ctx context.Context) {
+	const lists, patience = 64, 500 * time.Millisecond
+	for read, begun := 0, time.Now(); read < lists && time.Since(begun) < patience; read++ {
+		c, list, err := e.list(ctx, e.transport.takeIdle(), rand.IntN(2) == 0) // an even pace could keep in step with a rotation
+		if c != nil {
+			e.transport.putIdle(c)
+		}
+		if err != nil || list.namesItsModel() {
+			return
+		}
+	}
+}
 
 // Models returns what the engine really serves, the base model first. It also
 // learns which engine this is, so call it before the first Start and after a restart.
@@ -124,12 +150,12 @@ func (e *Engine) AdapterPaths() map[string]string {
 // confirm returns a connection that leads to what is wanted: the kept one, if that is not nil and will do.
 // It returns none, and no error, for an engine that keeps no connection open and names its model in replies.
 func (e *Engine) confirm(ctx context.Context, kept *conn) (*conn, error) {
-	if kept != nil && kept.listed != nil && kept.listed.namesItsModel() && e.wanted.check(kept.listed) == nil {
+	if !e.wanted.anew && kept != nil && kept.listed != nil && kept.listed.namesItsModel() && e.wanted.check(kept.listed) == nil {
 		return kept, nil
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, e.wanted.Patience, ErrSlowListing)
 	defer cancel()
-	c, list, err := e.list(ctx, kept, false)
+	c, list, err := e.list(ctx, kept, e.wanted.anew)
 	if err == nil {
 		err = e.wanted.check(list)
 	}

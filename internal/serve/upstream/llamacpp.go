@@ -82,6 +82,8 @@ type stopFinder struct {
 	// reasoning and content are held back while they end in the start of a stop string.
 	reasoning, content string
 	found              string
+	// argumentsEnd is the end of the last call's arguments, in which a stop string may have begun.
+	argumentsEnd string
 	// finished is set once the engine has ended the answer itself. Its count is then still to come.
 	finished bool
 }
@@ -127,16 +129,41 @@ func (f *stopFinder) rewrite(data []byte) []byte {
 	}
 	switch {
 	case f.found != "":
+	case calls && f.opensCall == "":
+		data = f.cutArguments(data)
+		calls = false // what is left of them stays
 	case calls:
 		f.found = f.opensCall
 	case finish == "stop" && (f.mayThink || f.thought) && !f.answered: // no model ends its turn before its answer
 		f.found = f.atThinking(f.thought)
 	}
 	if f.found != "" {
-		data, _ = sjson.DeleteBytes(data, "choices.0.delta.tool_calls")
+		if calls {
+			data, _ = sjson.DeleteBytes(data, "choices.0.delta.tool_calls")
+		}
 		set("finish_reason", "stop")
 		set("stop_reason", f.found)
 		return data
+	}
+	return data
+}
+
+// cutArguments ends an event's calls at a stop string in their arguments. Any start of it that earlier events had has been passed on.
+func (f *stopFinder) cutArguments(data []byte) []byte {
+	const path = "choices.0.delta.tool_calls"
+	var kept []string
+	for _, piece := range gjson.GetBytes(data, path).Array() {
+		if piece.Get("function.name").Exists() {
+			f.argumentsEnd = ""
+		}
+		earlier := len(f.argumentsEnd)
+		passed := f.pass(&f.argumentsEnd, piece.Get("function.arguments").Str, false)
+		if f.found != "" {
+			last, _ := sjson.Set(piece.Raw, "function.arguments", passed[min(earlier, len(passed)):]) // the paths are well formed
+			data, _ = sjson.SetRawBytes(data, path, []byte("["+strings.Join(append(kept, last), ",")+"]"))
+			break
+		}
+		kept = append(kept, piece.Raw)
 	}
 	return data
 }
