@@ -21,6 +21,7 @@ class Vocabulary:
 
     def __init__(self, path: str) -> None:
         self.tokenizer = Tokenizer.from_file(path)
+        self.tokenizer.normalizer = None  # a model writes no space that its tokenizer would add
         # A byte-level vocabulary shows printable bytes as themselves, and the others, in order, from U+0100 on.
         alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
         printable = [ord(char) for char in alphabet if ord(char) < 256]
@@ -115,7 +116,7 @@ Writer = Rambler | Reciter
 
 
 def writer_for(vocabulary: Vocabulary, weights: str, prompt: Sequence[int]) -> Writer:
-    text = vocabulary.join(prompt)
+    text = vocabulary.join(prompt).replace(b"<|im_start|> ", b"<|im_start|>")
     scripts = list(SCRIPT.finditer(text))
     if not scripts:
         return Rambler(vocabulary, weights, prompt, None)

@@ -226,10 +226,8 @@ func (a *Answer) take(data []byte) error {
 	if a.isReply(c) {
 		return a.takeReply(c, data, checked)
 	}
-	if a.fromIDs() {
-		if err := cmp.Or(a.checkPrompt(c), a.splitRaw(c)); err != nil {
-			return err
-		}
+	if err := a.checkContinuation(c); err != nil {
+		return err
 	}
 	a.out.Tokens = a.count(c)
 	a.noteCount(c)
@@ -243,6 +241,16 @@ func (a *Answer) take(data []byte) error {
 		return nil
 	}
 	return a.takeChoices(c)
+}
+
+func (a *Answer) checkContinuation(c *chunk) error {
+	switch {
+	case a.fromIDs():
+		return cmp.Or(a.checkPrompt(c), a.splitRaw(c))
+	case a.continues():
+		return a.checkMessageLength(c)
+	}
+	return nil
 }
 
 func (a *Answer) takeChoices(c *chunk) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -140,4 +141,45 @@ func TestACallIsWholeAfterAStopStringOnlyIfThatClosesIt(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, want, gjson.GetBytes(out.Bytes, "choices.0.finish_reason").Str, stop)
 	}
+}
+
+func TestAGreedyAnswerGoesOnAsAMessageOnlyAtItsOwnLength(t *testing.T) {
+	for promptTokens, afresh := range map[int]bool{7: true, 8: false, 11: true} {
+		answer, c := moved(t, chat.Seam{Text: true}, `,"temperature":0`, counted(text("One"), 5, 1), counted(text(" two"), 5, 3))
+		next, _ := c.play(answer, counted(text(" three"), promptTokens, 1))
+		assert.Equal(t, afresh, next.Exists(), promptTokens)
+		assert.False(t, next.Get("continue_final_message").Bool())
+	}
+}
+
+func TestASampledAnswerSurvivesCodeThatOnlyLooksLikeACall(t *testing.T) {
+	const code = "So use this:\nhooks: list[Callable] = []\nasyncio.look_up(main())\n"
+	engine := vllm{tools: "hermes", script: tokenize(code)}
+	for events := 3; events < len(engine.script); events++ {
+		c, second, _ := engine.move(t, body(streamed+offersTool+sampled), events)
+		other := engine
+		other.drifts = true
+		require.True(t, other.run(c, second, -1))
+		c.take(second.End())
+		whole, _ := c.read()
+		require.Equal(t, code, whole.Choices[0].Message.Content, events)
+	}
+}
+
+func TestASampledAnswerGoesOnWithTheTokensThatItsStreamLeftOut(t *testing.T) {
+	engine := vllm{script: tokenize(skipping)}
+	c, second, _ := engine.move(t, body(streamed+sampled), 7)
+	require.True(t, engine.run(c, second, -1))
+	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.Contains(t, engine.prompts[1], specialToken) })
+}
+
+func TestAPenaltyOutlastsAMoveOnAnEngineThatDoesNotRepeatItself(t *testing.T) {
+	engine := vllm{tools: "hermes", script: tokenize(shown), grammarField: chat.VLLMRegexField}
+	c, second, _ := engine.move(t, body(streamed+offersTool+sampled+`,"presence_penalty":1`), 4)
+	engine.drifts = true
+	require.True(t, engine.run(c, second, -1))
+	c.take(second.End())
+	knownbug.Expect(t, "WA3", func(t knownbug.T) {
+		assert.Equal(t, engine.prompts[0], engine.prompts[len(engine.prompts)-1], "vLLM penalizes nothing in a prompt")
+	})
 }

@@ -24,7 +24,7 @@ type Tokenizer struct {
 	Proved bool
 	// Open and Close are the tokens around reasoning, if the vocabulary has a pair that is known.
 	Open, Close Token
-	// SpecialTags says that those are special tokens, which an answer's text leaves out.
+	// SpecialTags says that those may be special tokens, which an answer's text leaves out.
 	SpecialTags bool
 }
 

@@ -115,10 +115,10 @@ func TestNoCallIsInventedMergedOrPassedOffAsWhole(t *testing.T) {
 	}{
 		{[]string{`"name":"get","arguments":"{\"a\":"`, `"name":"get","arguments":"1}"`, `"name":"get","arguments":""`}, "[[get,{'a':1}]],tool_calls"},
 		{[]string{`"name":"get","arguments":"{}"`, `"name":"get"`, `"arguments":"{ }"`}, "[[get,{}],[get,{ }]],tool_calls"},
-		{[]string{`"name":"now","arguments":""`, `"name":"delete","arguments":"{ }"`}, "[[now,{}],[delete,{ }]],tool_calls"},
+		{[]string{`"name":"now","arguments":""`, `"name":"delete","arguments":"{\"path\":1 }"`}, "[[now,{}],[delete,{'path':1 }]],tool_calls"},
 		{[]string{`"name":"get"`, `"name":"get_all"`}, "[[get,{}],[get_all,{}]],tool_calls"},
 		{[]string{`"name":"get"`, `"name":"_all"`}, "[[get_all,{}]],tool_calls"},
-		{[]string{`"name":"de"`, `"name":"delete"`, `"arguments":"{}"`}, "[[delete,{}]],tool_calls"},
+		{[]string{`"name":"de"`, `"name":"delete"`, `"arguments":"{\"path\":1}"`}, "[[delete,{'path':1}]],tool_calls"},
 		{[]string{`"name":"get","arguments":{"a":1}`}, "[[get,{'a':1}]],tool_calls"},
 		{[]string{`"name":"get","arguments":"{\"a\":\"b"`}, "[[get,{'a':'b]],length"},
 		{[]string{`"name":"delete"`}, "[[delete,]],length"},

@@ -105,6 +105,9 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader
 		r.deliver(rd, nil)
 		return rd, func() {}
 	}
+	if from.Started() {
+		r.engine = r.engine.Doubting()
+	}
 	var ctx context.Context
 	ctx, r.stopEngine = context.WithCancel(r.in.gate.life)
 	r.answer, r.keptBytes = answer, len(commit.Body)+len(commit.Text)
@@ -120,14 +123,18 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 	}
 	proved := r.in.proved.Load()
 	seam := proved.seams.For(request, from)
+	capTokens := proved.capTokens
+	if request.MaxTokens > 0 && r.engine.LiftsOwnCap() {
+		capTokens = 0
+	}
 	seam.CallsAfterText = r.in.callsAfterText.Load()
 	answer, err := chat.NewAnswer(request, chat.Settings{
 		Pool: r.model.Pool, Model: r.model.Name, Revision: r.model.Revision, Adapter: r.adapter,
 		CreatedUnix: r.in.gate.Clock.UTC().Unix(), EventIDs: r.keyed() || commit.EventIDs,
 		Handle: r.handle(), StreamUnsafe: commit.StreamUnsafe,
-		Seam: seam, AdapterNaming: proved.adapters, CapTokens: proved.capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
+		Seam: seam, AdapterNaming: proved.adapters, CapTokens: capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
 		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(),
-		HoldsForStops: proved.holdsForStops, NamesNoStop: r.in.engine.NamesNoStop(),
+		SeamKnown: !proved.pending(), HoldsForStops: proved.holdsForStops, NamesNoStop: r.in.engine.NamesNoStop(),
 		Tokenizer: proved.seams.Tokenizer, CutsAtLastMatch: r.in.engine.CutsAtLastMatch(), PenalizesPrompt: r.in.engine.PenalizesPrompt(),
 	}, from)
 	return answer, from, err

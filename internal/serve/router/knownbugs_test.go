@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestASampledAnswerSurvivesAFailoverToAnEngineThatCannotContinueIt(t *testing.T) {
@@ -24,5 +22,5 @@ func TestASampledAnswerSurvivesAFailoverToAnEngineThatCannotContinueIt(t *testin
 	got := s.send(ask{}).readAll()
 	require.NoError(t, got.broken)
 	require.Equal(t, http.StatusOK, got.StatusCode)
-	knownbug.Expect(t, "R1", func(t knownbug.T) { assert.Nil(t, got.failure) })
+	assert.Nil(t, got.failure)
 }

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
+	"math/bits"
 	"net/http"
 	"slices"
 	"time"
@@ -94,7 +94,7 @@ func (e *Engine) Doubting() *Engine {
 func (e *Engine) Survey(ctx context.Context) {
 	const lists, patience = 64, 500 * time.Millisecond
 	for read, begun := 0, time.Now(); read < lists && time.Since(begun) < patience; read++ {
-		c, list, err := e.list(ctx, e.transport.takeIdle(), rand.IntN(2) == 0) // an even pace could keep in step with a rotation
+		c, list, err := e.list(ctx, e.transport.takeIdle(), bits.OnesCount(uint(read))%2 == 0) // a periodic pace could keep in step with a rotation
 		if c != nil {
 			e.transport.putIdle(c)
 		}

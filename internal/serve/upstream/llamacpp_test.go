@@ -265,3 +265,25 @@ func TestLlamaCppsCounterLagsOnceItOutgrowsItsDigitsAndNoSlotsShow(t *testing.T)
 		assert.Equal(t, lags, gauges.Lagging, steps)
 	}
 }
+
+func TestAStopStringInACallEndsLlamaCppsAnswer(t *testing.T) {
+	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
+			return
+		}
+		for _, arguments := range []string{`{"cmd":"a E`, `ND b"}`} {
+			fmt.Fprintf(w, `data: {"choices":[{"delta":{"tool_calls":[{"function":{"arguments":%q}}]}}]}`+"\n\n", arguments)
+		}
+	})
+	_, err := engine.Models(t.Context())
+	require.NoError(t, err)
+	stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"stream":true,"stop":["END"],"` + chat.NameStopField + `":true}`)})
+	require.NoError(t, err)
+	defer stream.Close()
+	var got string
+	for data, err := stream.Next(); err == nil; data, err = stream.Next() {
+		got += gjson.GetBytes(data, "choices.0.delta.tool_calls.0.function.arguments").Str + "|" + gjson.GetBytes(data, "choices.0.stop_reason").Str
+	}
+	assert.Equal(t, `{"cmd":"a E||END`, got)
+}

@@ -40,13 +40,16 @@ func (p *seamProbe) tokenizer(ctx context.Context) (proved chat.Tokenizer) {
 		}
 	}
 	request := fields{"model": p.model, "prompt": json.RawMessage("[" + strings.Join(prompt, ",") + "]"), "max_tokens": 1}
-	if proved.Close.Text != "" {
-		request["allowed_token_ids"] = []int64{proved.Close.ID}
-	}
 	reply, err := p.engine.post(ctx, chat.Completions.Path(), request)
 	p.err = cmp.Or(p.err, err)
-	proved.SpecialTags = !strings.Contains(reply.Get("choices.0.text").Str, proved.Close.Text)
 	proved.Proved = reply.Get("choices.0.text").Exists() && int(reply.Get("usage.prompt_tokens").Int()) == len(prompt)
+	if proved.Proved && proved.Close.Text != "" {
+		// vLLM 0.10.2 can apply one request's allowed_token_ids to another, so a bias picks the tag.
+		request["logit_bias"], request["temperature"] = map[int64]int{proved.Close.ID: 100}, 0
+		reply, err = p.engine.post(ctx, chat.Completions.Path(), request)
+		p.err = cmp.Or(p.err, err)
+		proved.SpecialTags = !strings.Contains(reply.Get("choices.0.text").Str, proved.Close.Text)
+	}
 	return proved
 }
 

@@ -1,0 +1,70 @@
+package e2e_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/tinymodel"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// The tiny model is so sure of each token that only extreme settings matter.
+const llamaGreedy, llamaSeeded = `"max_tokens":80,"temperature":0,`, `"max_tokens":40,"temperature":30,"seed":5,`
+
+// llamaFields switch on each field by which llama.cpp chooses or shows tokens.
+var llamaFields = []string{
+	`"temperature":0`, // the engine's own cap ends it
+	llamaGreedy + `"frequency_penalty":200`, llamaGreedy + `"presence_penalty":300`, llamaGreedy + `"repeat_penalty":20,"repeat_last_n":48`,
+	llamaGreedy + `"dry_multiplier":5,"dry_base":2,"dry_allowed_length":2,"dry_penalty_last_n":64,"dry_sequence_breakers":["q"]`,
+	llamaGreedy + `"logit_bias":[["m",false]],"ignore_eos":true,"cache_prompt":false`, llamaGreedy + `"stop":["xyz"],"n":2`,
+	llamaGreedy + `"logprobs":true,"top_logprobs":2,"post_sampling_probs":true`, llamaGreedy + `"n_predict":50,"return_progress":true`,
+	llamaGreedy + `"json_schema":{}`, llamaGreedy + `"grammar":"root ::= \"x\" [a-z ]{60}"`, llamaGreedy + `"response_format":{"type":"json_object"}`,
+	llamaGreedy + `"n_indent":1`, llamaGreedy + `"n_keep":1,"n_discard":1,"reasoning_format":"none","backend_sampling":false`,
+	llamaSeeded + `"top_k":20,"top_p":0.99,"min_p":0,"typical_p":0.99,"top_n_sigma":20,"min_keep":2`,
+	llamaSeeded + `"dynatemp_range":5,"dynatemp_exponent":2,"samplers":["temperature"]`,
+	llamaSeeded + `"xtc_probability":0.5,"xtc_threshold":0.001,"samplers":["temperature","xtc"]`,
+	llamaSeeded + `"mirostat":2,"mirostat_tau":8,"mirostat_eta":0.5`,
+}
+
+func TestAMoveKeepsEveryFieldOfLlamaCpp(t *testing.T) {
+	site, tap := &llamaSite{program: needProgram(t, "llama-server"), write: tinymodel.Write, flags: []string{"--predict", "60"}}, newEngineTap()
+	site.Cluster = startCluster(t, laxTargets, editSite(func(c *config.Config) { site.configure(t, c) }), tap.install(t),
+		func(options *local.Options) {
+			options.Fleet = scenario.Fleet{Large: 1, Small: 1, Machines: 1, Routers: 1, Controllers: 1}
+		})
+	ask := func(url, user, fields string) (text, failure string) {
+		status, events := askAPI(t, url, site.APIKey, chat.Chat.Path(), fmt.Sprintf(`"stream":true,"user":%q,%s,%s`, user, fields, sayHi))
+		require.Equal(t, http.StatusOK, status, "%s: %s", fields, events)
+		var joined strings.Builder
+		for _, piece := range events.Get("#.choices.#(index==0).[delta.content,finish_reason]|@flatten").Array() {
+			joined.WriteString(piece.Str)
+		}
+		return joined.String(), gjson.Get(events.Raw, "#.error.message|0").Str
+	}
+	var asked, wrong, failed int
+	for _, fields := range llamaFields {
+		want, failure := ask("http://"+site.addresses[0], "", fields)
+		require.Empty(t, failure, fields)
+		for _, events := range []int{4, 20, 38} {
+			asked++
+			user := fmt.Sprint(asked)
+			tap.script(user, runScript{stop: stopCleanly, after: events})
+			got, failure := ask(site.Routers[0].URL, user, fields)
+			if !assert.Empty(t, failure, fields) {
+				failed++
+			} else if !assert.Equal(t, want, got, "%s, broken after %d events", fields, events) {
+				wrong++
+			}
+		}
+	}
+	t.Logf("%d answers: %d wrong, %d errors", asked, wrong, failed)
+}

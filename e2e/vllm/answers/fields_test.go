@@ -1,0 +1,175 @@
+package answers_test
+
+import (
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/e2e/vllm"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+)
+
+// everyField switches on each field of vLLM's requests. WORDS stands for the ids of the rivals.
+var everyField = []string{
+	``, `"frequency_penalty":1.5`, `"presence_penalty":2`, `"repetition_penalty":1.02`, `"bad_words":["the","of of"]`,
+	`"temperature":0.9,"seed":5`, `"temperature":0.9,"seed":5,"top_k":3,"top_p":0.9,"min_p":0.05`,
+	`"allowed_token_ids":WORDS`, `"stop_token_ids":WORDS,"min_tokens":12`, `"ignore_eos":true,"max_completion_tokens":20`,
+	`"stop":["zzz"],"include_stop_str_in_output":true`, `"skip_special_tokens":false,"spaces_between_special_tokens":false`,
+	`"logprobs":true,"top_logprobs":1,"return_tokens_as_token_ids":true`, `"return_token_ids":true`, `"echo":true`,
+	`"truncate_prompt_tokens":20`, `"add_special_tokens":true`, `"add_generation_prompt":false`,
+	`"reasoning_effort":"high","include_reasoning":true,"documents":[{"title":"a","text":"b"}],"mm_processor_kwargs":{}`,
+	`"chat_template":"{{ messages[0].content }} <|im_start|>assistant\n"`,
+	`"tools":[{"type":"function","function":{"name":"run"}}],"tool_choice":"none","parallel_tool_calls":false`,
+	`"response_format":{"type":"json_object"}`, `"guided_json":{},"guided_whitespace_pattern":" "`, `"guided_regex":"[a-z ]+"`,
+	`"guided_choice":[" the value of it is the value"]`, `"guided_grammar":"root ::= [a-z ]+"`,
+	`"user":"u","priority":0,"request_id":"r","cache_salt":"s","best_of":1,"length_penalty":0.5`, `"vllm_xargs":{"a":1}`,
+	`"a_later_releases_field":1`,
+}
+
+// untried are the fields that no stream of this engine can have, or no client may send.
+var untried = []string{
+	"use_beam_search", "prompt_logprobs", "prompt_embeds", "suffix", "logits_processors", "kv_transfer_params", "guided_decoding_backend", "structural_tag",
+}
+
+func (c *comparison) page(method, path, body string) gjson.Result {
+	request, _ := http.NewRequestWithContext(c.t.Context(), method, c.engine.URL+path, strings.NewReader(body))
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return gjson.ParseBytes(page)
+}
+
+// fieldQuestions give eight words about the odds of the dictated one, so that seeds and penalties matter.
+func (c *comparison) fieldQuestions() (all []question) {
+	rivals, bias := c.page(http.MethodPost, "/tokenize", `{"prompt":" the of is to and in for it"}`).Get("tokens"), members{}
+	for _, id := range rivals.Array() {
+		bias[id.Raw] = 59
+	}
+	for _, fields := range everyField {
+		sampling := members{"logit_bias": bias}
+		require.NoError(c.t, json.Unmarshal([]byte("{"+strings.ReplaceAll(fields, "WORDS", rivals.Raw)+"}"), &sampling))
+		all = append(all, question{API: chatAPI, Script: vllm.Ramble(99), MaxTokens: 20, Sampling: sampling})
+		if sampling["logprobs"] == nil { // it is a number there
+			all = append(all, question{API: completionsAPI, Script: vllm.Ramble(99), MaxTokens: 20, Sampling: sampling})
+		}
+	}
+	return append(all, question{API: chatAPI, Script: vllm.Ramble(99), MaxTokens: 20, Choices: 2, Sampling: members{"logit_bias": bias}})
+}
+
+// promptQuestions have answers that show any change in their prompt's ids, or in how tags are read.
+func promptQuestions() (all []question) {
+	const thought, command = "<think>\nI should check the value of it.\n</think>\n\n", "rm -r build ./cache && test a != b "
+	prefill := members{"continue_final_message": true, "add_generation_prompt": false, "messages": []members{
+		{"role": "user", "content": vllm.Ramble(20)}, {"role": "assistant", "content": "So  "},
+	}}
+	for _, temperature := range []float64{0, 0.7} {
+		for _, q := range []question{
+			{Script: command + vllm.Ramble(20)},
+			{Script: command + vllm.Ramble(20), Logprobs: true},
+			{Script: command + vllm.Ramble(20), Sampling: members{"a_later_releases_field": 1}},
+			{Logprobs: true, Sampling: prefill},
+			{Script: vllm.Say("The value is the value of it, and no more.")},
+			{Thinks: true, Script: vllm.Say(thought + "The value is the value of it.")},
+			{Thinks: true, Tools: true, Script: vllm.Say(thought + "It is the value, so use sub('<think>.*</think>') or <tool_response> now.")},
+			{Thinks: true, Tools: true, Script: command + vllm.Say(thought+"Let me check the value.\n", tagged(`{"city": "Paris"}`))},
+		} {
+			sampling := members{"temperature": temperature}
+			maps.Copy(sampling, q.Sampling)
+			q.API, q.Sampling = chatAPI, sampling
+			all = append(all, q)
+		}
+	}
+	return all
+}
+
+// sweep breaks each answer early, midway, and twice.
+func (c *comparison) sweep(questions []question) {
+	var all sync.WaitGroup
+	var failed, wrong atomic.Int32
+	for _, q := range questions {
+		q.Stream = true
+		all.Go(func() {
+			want := c.direct(q)
+			for _, breaks := range [][]int{{3}, {int(want.Tokens) / 2}, {6, 9}} {
+				got := c.broken(q, breaks...)
+				if got.Error != "" {
+					failed.Add(1)
+				} else if !reflect.DeepEqual(want, got) {
+					wrong.Add(1)
+				}
+				assert.Equal(c.t, want, got, "%+v, broken after %v events", q, breaks)
+			}
+		})
+	}
+	all.Wait()
+	c.t.Logf("%d answers: %d wrong, %d errors", 3*len(questions), wrong.Load(), failed.Load())
+}
+
+func TestAMoveKeepsEveryFieldOfVLLM(t *testing.T) {
+	t.Parallel()
+	c := newComparison(t, vllm.Options{ToolParser: "hermes"})
+	questions, tried := slices.Concat(c.fieldQuestions(), promptQuestions()), slices.Clone(untried)
+	for _, q := range questions {
+		q.Stream = true
+		tried = slices.AppendSeq(tried, maps.Keys(q.body("")))
+	}
+	schemas := c.page(http.MethodGet, "/openapi.json", "").Get("components.schemas")
+	names := schemas.Get("[ChatCompletionRequest.properties.@keys,CompletionRequest.properties.@keys]|@flatten").Array()
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		assert.True(t, slices.Contains(tried, name.Str), "no question has the field %s", name.Str)
+	}
+	// vLLM 0.10.2 can apply one request's allowed_token_ids to another in its batch.
+	masks := func(q question) bool { return q.Sampling["allowed_token_ids"] != nil }
+	for _, q := range questions {
+		if masks(q) {
+			c.sweep([]question{q})
+		}
+	}
+	c.sweep(slices.DeleteFunc(questions, masks))
+}
+
+func TestAMoveKeepsThePromptWithEveryKindOfTokenizer(t *testing.T) {
+	t.Parallel()
+	for name, tokenizer := range map[string]members{
+		"one that cleans up spaces, with special tags": {
+			"tokenizer_config.json:clean_up_tokenization_spaces": true,
+			"tokenizer_config.json:additional_special_tokens":    []string{"<think>", "</think>", "<tool_response>"},
+		},
+		"one that adds a leading space": {"tokenizer.json:normalizer": members{"type": "Prepend", "prepend": " "}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := models["hermes and qwen3"].Options
+			options.Flags = vllm.TokenizerFlags(t, tokenizer)
+			newComparison(t, options).sweep(promptQuestions())
+		})
+	}
+}
+
+func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
+	t.Parallel()
+	m := models["hermes and qwen3"]
+	c := newComparison(t, m.Options)
+	q := question{API: chatAPI, Tools: true, Script: m.script(false, "", nil, arguments[1])}
+	want := c.direct(q)
+	require.JSONEq(t, arguments[1], want.Choices[0].Calls[0].Arguments)
+	q.Stream = true
+	got := c.broken(q)
+	require.Empty(t, got.Error)
+	knownbug.Expect(t, "WA6", func(t knownbug.T) { assert.Equal(t, want.Choices[0].Calls, got.Choices[0].Calls) })
+}
