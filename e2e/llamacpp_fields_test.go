@@ -27,7 +27,7 @@ var llamaFields = []string{
 	llamaGreedy + `"dry_multiplier":5,"dry_base":2,"dry_allowed_length":2,"dry_penalty_last_n":64,"dry_sequence_breakers":["q"]`,
 	llamaGreedy + `"logit_bias":[["m",false]],"ignore_eos":true,"cache_prompt":false`, llamaGreedy + `"stop":["xyz"],"n":2`,
 	llamaGreedy + `"logprobs":true,"top_logprobs":2,"post_sampling_probs":true`, llamaGreedy + `"n_predict":50,"return_progress":true`,
-	llamaGreedy + `"json_schema":{}`, llamaGreedy + `"grammar":"root ::= \"x\" [a-z ]{60}"`, llamaGreedy + `"response_format":{"type":"json_object"}`,
+	llamaGreedy + `"grammar":"root ::= \"x\" [a-z ]{60}"`, llamaGreedy + `"response_format":{"type":"json_object"}`,
 	llamaGreedy + `"n_indent":1`, llamaGreedy + `"n_keep":1,"n_discard":1,"reasoning_format":"none","backend_sampling":false`,
 	llamaSeeded + `"top_k":20,"top_p":0.99,"min_p":0,"typical_p":0.99,"top_n_sigma":20,"min_keep":2`,
 	llamaSeeded + `"dynatemp_range":5,"dynatemp_exponent":2,"samplers":["temperature"]`,

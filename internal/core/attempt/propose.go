@@ -61,7 +61,7 @@ type placing struct {
 func (r *Request) describe() (place.Request, admit.Proposal) {
 	promptTokens := r.placedPromptTokens()
 	request := place.Request{
-		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits,
+		Class: r.Class, Adapter: r.Adapter, PromptTokens: promptTokens, Traits: r.Traits, Turns: r.Turns,
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
 		Opening: r.Chain.Opening(), Found: r.lastSent, WaitsForHome: r.mayPause(r.homeWaitS()) || r.needsItsCache(),
 	}

@@ -77,9 +77,10 @@ type Spec struct {
 	NoHandover bool
 	// Chain names the prompt's prefixes.
 	Chain prefix.Chain
-	// Traits, Conversation, Returning and NeverDowngrade are place.Request's.
+	// Traits, Conversation, Turns, Returning and NeverDowngrade are place.Request's.
 	Traits                    estimate.Traits
 	Conversation              uint64
+	Turns                     *[]uint64
 	Returning, NeverDowngrade bool
 	Tenant                    admit.Tenant
 	// MayRunIn is the API key's setting when the request came. MayRunInNow, if set, narrows it whenever the prompt could leave. It must not wait.

@@ -66,8 +66,12 @@ func (s *Search) canary() canaryID {
 		return 0
 	}
 	if s.context.canaryHash == 0 {
-		s.context.canaryHash = mix(s.request.Conversation ^ canarySalt)
-		if s.request.Conversation == 0 {
+		conversation := s.request.Conversation
+		if turns := s.request.Turns; turns != nil && len(*turns) > 0 {
+			conversation = s.placer.examples.firstOwnTurn(*turns)
+		}
+		s.context.canaryHash = mix(conversation ^ canarySalt)
+		if conversation == 0 {
 			s.context.canaryHash = s.placer.random.Uint64()
 		}
 	}

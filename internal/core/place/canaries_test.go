@@ -41,3 +41,23 @@ func TestARequestWaitsForOnlyOneSilentGateOfACanary(t *testing.T) {
 	next, _ := search.Next(nowS + 0.15)
 	assert.False(t, onCanary(next))
 }
+
+func TestConversationsThatOpenWithTheSameExamplesAreDrawnApart(t *testing.T) {
+	const example, secondExample, greeting = 1, 2, 3
+	placer, drawn := weighted(1, 0.3), 0
+	ask := func(turns ...uint64) bool {
+		return onCanary(first(t, placer, Request{Class: large, Conversation: turns[0], Turns: &turns}))
+	}
+	greeted := ask(greeting)
+	for own := uint64(100); own < 2100; own++ {
+		isCanary := ask(example, secondExample, own)
+		if isCanary {
+			drawn++
+		}
+		if own > 100+exampleSequels {
+			require.Equal(t, isCanary, ask(example, secondExample, own, own<<20), "its turns stay together")
+		}
+		require.Equal(t, greeted, ask(greeting, own<<40), "so do those after a common first turn")
+	}
+	assert.InEpsilon(t, 600, drawn, 0.1)
+}

@@ -19,6 +19,8 @@ type Request struct {
 	Traits       estimate.Traits
 	// Conversation is a hash that is the same for every turn of a chat, or 0.
 	Conversation uint64
+	// Turns has a hash of the messages up to each of the user's, of which Conversation is the first. It may be nil or empty.
+	Turns *[]uint64
 	// Returning is set when the prompt holds earlier turns, or the client named the conversation.
 	Returning bool
 	// Opening is a hash that is the same for all prompts that begin alike, or 0.

@@ -79,7 +79,8 @@ func (a *Answer) afterOtherWords() bool {
 	case a.loss == losesRule:
 		return false
 	default: // A seed is worth nothing on an engine that does not repeat itself.
-		a.sampled, a.differed, a.tries, a.prompted = true, true, 0, prompted{}
+		a.sampled, a.differed, a.prompted = true, true, prompted{}
+		a.tries, a.triedEnd, a.hurried = 0, false, false
 		a.beginContinuation()
 	}
 	return true
@@ -107,6 +108,18 @@ func (a *Answer) checkMessage() {
 	if a.kind == callText && a.settings.Tokenizer.Proved && !a.at.thought() && !a.sampled {
 		a.lookups, a.checksGiven = []lookup{a.outputLookup(string(a.text))}, true
 	}
+}
+
+// checkMessageLength ends a greedy answer's call if its prompt is not as long as what the first engine had read and made.
+// Its template has then dropped or added something, or the stream had left tokens out.
+func (a *Answer) checkMessageLength(c *chunk) error {
+	if c.promptTokens == 0 || a.enginePrompt > 0 || a.origin.PromptTokens == 0 || a.differed || a.onTrial || !a.request.greedy() {
+		return nil
+	}
+	if given := c.promptTokens - a.origin.PromptTokens; a.tokensHere == 0 && (given < a.at.Tokens-a.overlapBytes || given > a.at.Tokens+a.at.UnsureTokens) {
+		return errNoIDs
+	}
+	return nil
 }
 
 // checkRaw takes each chunk of a completion that continues a chat answer, with the text that is ready, and returns what the client gets of it.

@@ -148,7 +148,11 @@ func TestAGreedyAnswerGoesOnAsAMessageOnlyAtItsOwnLength(t *testing.T) {
 		answer, c := moved(t, chat.Seam{Text: true}, `,"temperature":0`, counted(text("One"), 5, 1), counted(text(" two"), 5, 3))
 		next, _ := c.play(answer, counted(text(" three"), promptTokens, 1))
 		assert.Equal(t, afresh, next.Exists(), promptTokens)
-		assert.False(t, next.Get("continue_final_message").Bool())
+		if afresh {
+			assert.False(t, next.Get("continue_final_message").Bool())
+			next, _ = c.play(answer, text("Other"))
+			assert.Equal(t, "One two", next.Get("messages.1.content").Str, "it has no one right text after all")
+		}
 	}
 }
 

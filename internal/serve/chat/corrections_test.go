@@ -52,3 +52,11 @@ func TestACharacterThatAMoveSplitsIsCountedAndDescribedOnce(t *testing.T) {
 	events := "[" + strings.Join(c.events[:len(c.events)-1], ",") + "]"
 	assert.Equal(t, "[1,2,3,4]", gjson.Get(events, "#.choices.0.token_ids|@flatten").Raw)
 }
+
+func TestAConversationKeepsItsNameWhenItsClientMovesACacheMark(t *testing.T) {
+	marked := parse(t, withMessages(`{"role":"user","content":[{"type":"text","text":"hi","cache_control":{"type":"ephemeral"}}]}`))
+	later := parse(t, withMessages(`{"role":"user","content":"hi"},{"role":"assistant","content":"yes"},{"role":"user","content":"so"}`))
+	assert.Equal(t, marked.Conversation, later.Conversation)
+	require.Len(t, later.Turns, 2)
+	assert.Equal(t, marked.Turns, later.Turns[:1])
+}

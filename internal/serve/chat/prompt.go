@@ -18,12 +18,16 @@ const (
 	MediaPartTokens = 1024
 )
 
+// mostTurns is more than the examples that open most prompts.
+const mostTurns = 64
+
 // prompt is what placement and recovery need to know of the messages.
 type prompt struct {
 	size
 	lastAnswerBytes int
 	system          uint64
 	conversation    uint64
+	turns           []uint64
 	returning       bool
 	chain           prefix.Chain
 	// extendable is whether a partial answer can be put after the messages.
@@ -49,7 +53,7 @@ func (s size) tokens() int {
 func readPrompt(top Fields, o *outline) (prompt, *Error) {
 	read := prompt{size: size{bytes: len(top["tools"].Raw) + len(top["documents"].Raw)}}
 	// Later turns only append, so the messages up to the user's first name the conversation.
-	opening, opened := xxhash.New(), false
+	opening := xxhash.New()
 	chain, toolBytes := newChainer(top), read.bytes
 	var last message
 	for _, value := range o.member("messages").ForEach {
@@ -61,21 +65,15 @@ func readPrompt(top Fields, o *outline) (prompt, *Error) {
 		if last.role == "assistant" {
 			read.lastAnswerBytes = last.bytes
 		}
-		read.returning = read.returning || opened && last.role == "assistant"
-		if !opened {
-			_, _ = opening.WriteString(o.string(last.content)) // a hash cannot fail
-			opened = last.role == "user"
-			if last.role == "system" || last.role == "developer" {
-				read.system = opening.Sum64()
-			}
-		}
+		read.returning = read.returning || len(read.turns) > 0 && last.role == "assistant"
+		read.hashTurn(o, opening, &last)
 	}
 	if last.role == "" {
 		return read, Invalid("messages", "messages must hold at least one message")
 	}
-	read.conversation, read.chain = opening.Sum64(), chain.chain
+	read.chain = chain.chain
 	if key := cmp.Or(top["session_id"].Str, top["prompt_cache_key"].Str); key != "" {
-		read.conversation, read.returning = xxhash.Sum64String(key), true
+		read.conversation, read.turns, read.returning = xxhash.Sum64String(key), nil, true
 	}
 	opens := top["add_generation_prompt"].Type != gjson.False
 	read.prefilled = last.role == "assistant"
@@ -85,6 +83,31 @@ func readPrompt(top Fields, o *outline) (prompt, *Error) {
 		read.extendable = opens && !top["continue_final_message"].Bool()
 	}
 	return read, nil
+}
+
+// hashTurn adds a message to the hashes that name the conversation. Clients move their marks for caching from turn to turn, so those are left out.
+func (p *prompt) hashTurn(o *outline, opening *xxhash.Digest, m *message) {
+	if len(p.turns) == mostTurns {
+		return
+	}
+	_, _ = opening.WriteString(o.text(m.content)) // a hash cannot fail
+	if m.content.IsArray() {
+		for _, part := range m.content.ForEach {
+			for key, member := range part.ForEach {
+				if key.Str != "type" && key.Str != "cache_control" {
+					_, _ = opening.WriteString(o.string(member))
+				}
+			}
+		}
+	}
+	if len(p.turns) == 0 {
+		if p.conversation = opening.Sum64(); m.role == "system" || m.role == "developer" {
+			p.system = p.conversation
+		}
+	}
+	if m.role == "user" {
+		p.turns = append(p.turns, opening.Sum64())
+	}
 }
 
 type message struct {

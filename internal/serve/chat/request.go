@@ -61,6 +61,8 @@ type Request struct {
 	Signals
 	// Conversation is the same for every turn of one conversation.
 	Conversation uint64
+	// Turns has such a hash of the messages up to each of the user's first mostTurns, unless the client named the conversation.
+	Turns []uint64
 	// Returning is whether the prompt holds earlier turns, or the client named the conversation.
 	Returning bool
 	// Chain has the hashes of the prompt's prefixes.
@@ -143,7 +145,7 @@ func (e Endpoint) parse(body []byte, summarized *prompt, known knownStrings) (*R
 		prompt = *summarized
 	}
 	request.PromptTokens = prompt.tokens()
-	request.Conversation = prompt.conversation
+	request.Conversation, request.Turns = prompt.conversation, prompt.turns
 	request.Returning = prompt.returning
 	request.Chain = prompt.chain
 	request.Signals = readSignals(top, prompt)

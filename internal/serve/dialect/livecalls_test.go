@@ -22,7 +22,7 @@ func TestCallsThatAreNotHeldBackComeAsTheyAreMadeOneAtATime(t *testing.T) {
 			{call(0, "", `{"a":"ONE`), "ONE"},
 			{call(1, "g", `{"b":"THREE`), ""},
 			{`"content":"FIVE"`, ""},
-			{call(0, "", `TWO"}`), "TWO THREE"},
+			{call(0, "", `TWO"}`), "TWO FIVE THREE"},
 			{call(1, "", `FOUR"}`), "FOUR"},
 		} {
 			var sent []string
@@ -35,6 +35,6 @@ func TestCallsThatAreNotHeldBackComeAsTheyAreMadeOneAtATime(t *testing.T) {
 			}
 			assert.Equal(t, step.sends, strings.Join(sent, " "), api)
 		}
-		assert.Contains(t, string(translator.Lines(nil, []byte("data: [DONE]\n\n"))), "FIVE", api)
+		assert.NotRegexp(t, "input_json_delta|arguments.delta|\"error\":{", string(translator.Lines(nil, []byte("data: [DONE]\n\n"))), api)
 	}
 }

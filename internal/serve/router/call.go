@@ -92,7 +92,7 @@ func (c *call) describe(hintTokens int) {
 	}
 	c.Batch, c.Prompts = c.request.Batch, c.request.Prompts()
 	c.Tenant.ID, c.Tenant.Rank = c.apiKey.Standing().Among, c.apiKey.Standing().Rank
-	c.Conversation = c.request.Conversation
+	c.Conversation, c.Turns = c.request.Conversation, &c.request.Turns
 	c.Returning = c.request.Returning
 	c.Chain = c.request.Chain
 	waitedMS, _ := strconv.ParseUint(c.client.request.Header.Get(chat.HeaderWaited), 10, 32) // without it, the wait is guessed
