@@ -31,7 +31,7 @@ var llamaFields = []string{
 	llamaGreedy + `"n_indent":1`, llamaGreedy + `"n_keep":1,"n_discard":1,"reasoning_format":"none","backend_sampling":false`,
 	llamaSeeded + `"top_k":20,"top_p":0.99,"min_p":0,"typical_p":0.99,"top_n_sigma":20,"min_keep":2`,
 	llamaSeeded + `"dynatemp_range":5,"dynatemp_exponent":2,"samplers":["temperature"]`,
-	llamaSeeded + `"xtc_probability":0.5,"xtc_threshold":0.001,"samplers":["temperature","xtc"]`,
+	llamaSeeded + `"xtc_probability":0.2,"xtc_threshold":0.001,"top_k":2,"samplers":["top_k","temperature","xtc"]`,
 	llamaSeeded + `"mirostat":2,"mirostat_tau":8,"mirostat_eta":0.5`,
 }
 

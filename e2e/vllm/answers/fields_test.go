@@ -133,14 +133,16 @@ func TestAMoveKeepsEveryFieldOfVLLM(t *testing.T) {
 	for _, name := range names {
 		assert.True(t, slices.Contains(tried, name.Str), "no question has the field %s", name.Str)
 	}
-	// vLLM 0.10.2 can apply one request's allowed_token_ids to another in its batch.
-	masks := func(q question) bool { return q.Sampling["allowed_token_ids"] != nil }
+	// vLLM 0.10.2 can apply one request's allowed_token_ids to another in its batch, and a change of truncation can fail another's use of the tokenizer.
+	disturbs := func(q question) bool {
+		return q.Sampling["allowed_token_ids"] != nil || q.Sampling["truncate_prompt_tokens"] != nil
+	}
 	for _, q := range questions {
-		if masks(q) {
+		if disturbs(q) {
 			c.sweep([]question{q})
 		}
 	}
-	c.sweep(slices.DeleteFunc(questions, masks))
+	c.sweep(slices.DeleteFunc(questions, disturbs))
 }
 
 func TestAMoveKeepsThePromptWithEveryKindOfTokenizer(t *testing.T) {
