@@ -18,7 +18,17 @@ import (
 )
 
 // The tiny model is so sure of each token that only extreme settings matter.
-const llamaGreedy, llamaSeeded = `"max_tokens":80,"temperature":0,`, `"max_tokens":40,"temperature":30,"seed":5,`
+const llamaGreedy = `"max_tokens":80,"temperature":0,`
+
+// llamaSeeded bans the tokens of single bytes, since llama.cpp fails an answer that is not UTF-8.
+var llamaSeeded = func() string {
+	const firstByteToken = 3
+	var banned []string
+	for b := 0x80; b <= 0xFF; b++ {
+		banned = append(banned, fmt.Sprintf("[%d,false]", firstByteToken+b))
+	}
+	return `"max_tokens":40,"temperature":30,"seed":5,"logit_bias":[` + strings.Join(banned, ",") + "],"
+}()
 
 // llamaFields switch on each field by which llama.cpp chooses or shows tokens.
 var llamaFields = []string{

@@ -281,9 +281,10 @@ func TestAStopStringInACallEndsLlamaCppsAnswer(t *testing.T) {
 	stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"stream":true,"stop":["END"],"` + chat.NameStopField + `":true}`)})
 	require.NoError(t, err)
 	defer stream.Close()
-	var got string
+	var got []string
 	for data, err := stream.Next(); err == nil; data, err = stream.Next() {
-		got += gjson.GetBytes(data, "choices.0.delta.tool_calls.0.function.arguments").Str + "|" + gjson.GetBytes(data, "choices.0.stop_reason").Str
+		choice := gjson.GetBytes(data, "choices.0")
+		got = append(got, choice.Get("delta.tool_calls.0.function.arguments").Str, choice.Get("stop_reason").Str)
 	}
-	assert.Equal(t, `{"cmd":"a E||END`, got)
+	assert.Equal(t, []string{`{"cmd":"a E`, "", "", "END"}, got)
 }
