@@ -175,7 +175,7 @@ func (a *Answer) parsedText(held string, ends bool) (bytes int, err error) {
 		case len(head) < callHeadBytes && !ends:
 			sure = min(sure, opening[0])
 		case a.sampled && !callMarkup.MatchString(head): // a parser has passed it, and no repeat could say more
-		case a.headNamesTool(head):
+		case a.request.toolNames().inHead(head):
 			return 0, errUnparsed
 		}
 	}
@@ -199,28 +199,5 @@ func (a *Answer) afterDoubt() {
 
 // sentCallHead reports whether the client's text has the head of a call, as some parsers send it before they know it for one.
 func (a *Answer) sentCallHead() bool {
-	if !a.request.Tools || !a.settings.Tokenizer.Proved {
-		return false
-	}
-	text := string(a.text)
-	for _, opening := range callOpening.FindAllStringIndex(text, -1) {
-		if a.headNamesTool(text[opening[0]:]) {
-			return true
-		}
-	}
-	return false
-}
-
-// headNamesTool reports whether an offered tool's name comes as in every syntax for calls: after a sign or at the start of a line.
-func (a *Answer) headNamesTool(head string) bool {
-	head = head[:min(len(head), callHeadBytes)]
-	for _, name := range a.request.toolOffer().names {
-		parts := strings.Split(head, name)
-		for i := 1; i < len(parts); i++ {
-			if strings.TrimRight(parts[i-1], "\"'=>[.:\n") != parts[i-1] {
-				return true
-			}
-		}
-	}
-	return false
+	return a.request.Tools && a.settings.Tokenizer.Proved && a.request.toolNames().inAnyHead(stringOf(a.text))
 }

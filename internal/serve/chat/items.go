@@ -15,11 +15,16 @@ const (
 	MaxItems = 100_000
 	// itemLevels is how deep those readers go. The body's own object is the first level.
 	itemLevels = 6
+	// blockLevels is how deep they go through nestingMembers, as to an image in a document in a tool's result.
+	blockLevels = 12
 	// itemBytes is about the most that one item costs while a request is read.
 	itemBytes = 512
 	// fewItems cost so little that a bound on their number will do.
 	fewItems = MaxItems / 10
 )
+
+// nestingMembers are those by which one block of content holds others.
+var nestingMembers = []string{"content", "source"}
 
 // holdsTokenIDs reports whether a top-level field is a list of token ids or texts, of which no record is made.
 func holdsTokenIDs(name string, value gjson.Result) bool {
@@ -55,20 +60,23 @@ func checkItems(text []byte) *Error {
 func countBodyItems(text []byte) (items int) {
 	for name, value := range view(text).ForEach {
 		if !holdsTokenIDs(name.Str, value) {
-			items += countItems(value, itemLevels-1)
+			items += countItems(value, 2)
 		}
 	}
 	return items
 }
 
-// countItems stops soon after MaxItems.
-func countItems(value gjson.Result, levels int) (items int) {
-	if value.Type != gjson.JSON || levels == 0 {
+// countItems takes a value at some level of the body, and stops soon after MaxItems.
+func countItems(value gjson.Result, level int) (items int) {
+	if value.Type != gjson.JSON {
 		return 0
 	}
 	isList := value.IsArray()
-	for _, inner := range value.ForEach {
-		items += countItems(inner, levels-1)
+	for name, inner := range value.ForEach {
+		nests := isList && inner.IsObject() || slices.Contains(nestingMembers, name.Str)
+		if level < itemLevels || nests && level < blockLevels {
+			items += countItems(inner, level+1)
+		}
 		if isList {
 			items++
 		}

@@ -62,3 +62,10 @@ func TestAnEnginesListsOfTokenIDsAreNoItems(t *testing.T) {
 		assert.Nil(t, err, name)
 	}
 }
+
+func TestBlocksInsideOtherBlocksAreItems(t *testing.T) {
+	inDocument := `{"role":"user","content":[{"content":[{"source":{"content":` + listOf("{}", chat.MaxItems) + `}}]}]}`
+	_, err := chat.ReadDocument([]byte(withMessages(inDocument)), &fields.Any)
+	require.NotNil(t, err)
+	assert.Equal(t, http.StatusRequestEntityTooLarge, err.Status)
+}

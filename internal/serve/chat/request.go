@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
@@ -99,6 +100,8 @@ type Request struct {
 	readsOnly bool
 	// inputs counts the texts to be embedded.
 	inputs int
+	// toolNames is set if the request has Tools, and reads them only once.
+	toolNames func() toolNames
 }
 
 // Parse is Chat.Parse.
@@ -167,6 +170,9 @@ func (e Endpoint) parse(body []byte, summarized *prompt, known knownStrings) (*R
 		defer o.release()
 	}
 	request.members = o.members()
+	if request.Tools {
+		request.toolNames = sync.OnceValue(func() toolNames { return newToolNames(request.toolOffer().names) })
+	}
 	if e == Chat {
 		request.Summary = summarize(o, prompt)
 	}
@@ -248,7 +254,7 @@ func (f Fields) checkTypes() *Error {
 	case given(f[ReceivedField]) && f[ReceivedField].Type != gjson.String:
 		return Invalid(ReceivedField, "%s must be a string", ReceivedField)
 	}
-	return cmp.Or(f.checkAdapter(), f.checkToolChoice())
+	return cmp.Or(f.checkAdapter(), f.checkToolLimits(), f.checkToolChoice())
 }
 
 func (r *Request) readCounts(top Fields) *Error {

@@ -21,13 +21,32 @@ type toolOffer struct {
 func (r *Request) toolOffer() toolOffer {
 	tools := r.field("tools")
 	return toolOffer{
-		tools: tools.Array(), names: texts(tools.Get("#.function.name")), chosen: chosenTools(r.field("tool_choice")),
+		tools: tools.Array(), names: functionNames(tools), chosen: chosenTools(r.field("tool_choice")),
 		single: r.field("parallel_tool_calls").Type == gjson.False,
 	}
 }
 
+// chosenTools returns the names in order, each once.
 func chosenTools(choice gjson.Result) []string {
-	return texts(choice.Get("[function.name,allowed_tools.tools.#.function.name]|@flatten"))
+	names := functionNames(choice.Get("allowed_tools.tools"))
+	if name := choice.Get("function.name").Str; name != "" {
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// functionNames walks a list of tools. A path with # would also lead into an object, and so to lists that checkItems has not counted.
+func functionNames(tools gjson.Result) (names []string) {
+	if !tools.IsArray() {
+		return nil
+	}
+	for _, tool := range tools.ForEach {
+		if name := tool.Get("function.name").Str; name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // RequiresCall reports whether tool_choice makes the model call a tool.
@@ -72,7 +91,7 @@ func (f Fields) checkToolChoice() *Error {
 		return nil
 	}
 	offered := map[string]bool{}
-	for _, name := range texts(f["tools"].Get("#.function.name")) {
+	for _, name := range functionNames(f["tools"]) {
 		offered[name] = true
 	}
 	for _, name := range chosenTools(f["tool_choice"]) {
@@ -97,7 +116,7 @@ func WithPlainToolChoice(body []byte) []byte {
 	}
 	var kept []string
 	for _, tool := range view(body).Get("tools").Array() {
-		if slices.Contains(chosen, tool.Get("function.name").Str) {
+		if _, found := slices.BinarySearch(chosen, tool.Get("function.name").Str); found {
 			kept = append(kept, tool.Raw)
 		}
 	}

@@ -3,6 +3,9 @@ package dialect
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -102,15 +105,31 @@ const (
 	attachedLater = "is in the next message from the user.]"
 )
 
+// labelBytes bounds a call's id in a note. Each attachment gets two notes, and some clients keep kilobytes of state in an id.
+const labelBytes = 64
+
+// callLabel is the start of a call's id. Both are escaped.
+func callLabel(callID string) string {
+	if len(callID) <= labelBytes {
+		return callID
+	}
+	label := callID[:labelBytes]
+	for !utf8.ValidString(label) || !gjson.Valid(`"`+label+`"`) { // the cut fell inside a character or an escape
+		label = label[:len(label)-1]
+	}
+	return escape(gjson.Parse(`"`+label+`"`).Str) + "..."
+}
+
 func (c *conversation) result(callID string, content chat.Content, status string) {
 	c.dropIfEmpty("user") // it would part the result from its call
 	if note := statusNote(status); note != "" {
 		content = append(text(note), content...)
 	}
+	label := callLabel(callID)
 	if asked, known := c.callsByID[callID]; known {
 		c.callsByID[callID] = callsOfID{turn: asked.turn, unanswered: max(asked.unanswered-1, 0)}
 		if asked.turn != c.lastAssistantTurn || asked.unanswered == 0 { // templates match results to the calls just before them, one each
-			c.forUserTurn = append(append(c.forUserTurn, chat.Part{Text: "A later result of tool call " + callID + ":"}), content...)
+			c.forUserTurn = append(append(c.forUserTurn, chat.Part{Text: "A later result of tool call " + label + ":"}), content...)
 			return
 		}
 	}
@@ -120,8 +139,8 @@ func (c *conversation) result(callID string, content chat.Content, status string
 			result.content = append(result.content, part)
 			continue
 		}
-		result.content = append(result.content, chat.Part{Text: "[An attachment of this result, of tool call " + callID + ", " + attachedLater})
-		c.forUserTurn = append(c.forUserTurn, chat.Part{Text: "Attached to the result of tool call " + callID + ":"}, part)
+		result.content = append(result.content, chat.Part{Text: "[An attachment of this result, of tool call " + label + ", " + attachedLater})
+		c.forUserTurn = append(c.forUserTurn, chat.Part{Text: "Attached to the result of tool call " + label + ":"}, part)
 	}
 	c.turns = append(c.turns, result)
 }

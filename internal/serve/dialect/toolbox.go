@@ -11,12 +11,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/fields"
 )
 
-// The limits of a request's tools. A group's members count one by one.
-const (
-	maxTools         = 4096
-	maxToolNameBytes = 512
-)
-
 // toolName is how a client knows a tool.
 type toolName struct {
 	// group is the namespace or toolset, if the tool is in one.
@@ -87,10 +81,10 @@ type toolbox struct {
 func (b *toolbox) add(t tool) *fields.Problem {
 	b.defined++
 	switch {
-	case b.defined > maxTools:
-		return fields.Problemf("", "is past the limit of %d tools", maxTools)
-	case t.name == "" || len(t.group)+len(t.name) > maxToolNameBytes:
-		return fields.Problemf("name", "must have from 1 to %d bytes, with its namespace", maxToolNameBytes)
+	case b.defined > chat.MaxTools:
+		return fields.Problemf("", "is past the limit of %d tools", chat.MaxTools)
+	case t.name == "" || len(t.group)+len(t.name) > chat.MaxToolNameBytes:
+		return fields.Problemf("name", "must have from 1 to %d bytes, with its namespace", chat.MaxToolNameBytes)
 	}
 	earlier := b.byFunction[t.function()]
 	if earlier == nil {
