@@ -139,6 +139,9 @@ func (e *Engine) Lulls() int { return e.lulls }
 // CanarySentS is when the latest canary was sent.
 func (e *Engine) CanarySentS() float64 { return e.canary.begunS }
 
+// ProbeSentS is when the latest probe was sent.
+func (e *Engine) ProbeSentS() float64 { return e.probe.begunS }
+
 // ProbedSince reports whether a probe that began at atS or later has ended.
 func (e *Engine) ProbedSince(atS float64) bool { return e.probe.answeredS >= atS }
 

@@ -90,6 +90,8 @@ type Instance struct {
 	tainted bool
 	// stopped is set if a crowd of streams had stopped at the last Tick.
 	stopped bool
+	// writingS is how long its engine may stop to write the replies that it owed at the last Tick.
+	writingS float64
 
 	classes       fleet.Classes
 	contextTokens int
@@ -402,6 +404,7 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.timeNewTokens(now)
 	in.noteQueue(now)
 	in.stopped = in.streamsStopped(now, crowdRuns, 0)
+	in.noteReplies()
 	need := in.review(now)
 	checks = in.engine.Tick(now.AwakeS, need)
 	in.applyHealth()
@@ -491,7 +494,7 @@ func (in *Instance) dueS(now Now, r *Run) float64 {
 	if graceS > 0 && r.state == Decoding && !in.engine.Pressed(now.AwakeS) && in.showsSteps(r) {
 		graceS = min(graceS, watchedGraceS)
 	}
-	return r.dueS(in.engine.WorkedS()) + graceS
+	return r.dueS(in.engine.WorkedS()) + graceS + in.writingS
 }
 
 // showsSteps reports whether any step of the engine would show, in its counters or else as a token of the run.
@@ -520,7 +523,7 @@ func (in *Instance) ProbeSoon() { in.engine.ProbeSoon() }
 
 // Probed ends a probe. After it, as after Answered, the caller should Tick at once.
 func (in *Instance) Probed(healthy bool) {
-	in.engine.Probed(healthy)
+	in.engine.Probed(healthy || in.probeMetWriting())
 	in.applyHealth()
 }
 

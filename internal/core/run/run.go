@@ -95,6 +95,8 @@ type Work struct {
 	Unstreamed bool
 	// Media is set if the prompt has images, sound or video.
 	Media bool
+	// VectorBytes is about how long a reply of embeddings will be.
+	VectorBytes int
 	// StopBytes is the length of its longest stop string, the start of which an engine holds back.
 	StopBytes int
 	// Silences counts the request's earlier runs that ended in silence and gave nothing. Each doubles the gate's patience.

@@ -94,6 +94,9 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader
 	} else {
 		work := core.Work{MayPause: request.MayPause, Media: request.MediaTokens > 0, StopBytes: request.LongestStop(), Silences: commit.Silences}
 		work.Unstreamed = !request.Stream && commit.Endpoint != chat.Embeddings // those are all prefill
+		if commit.Endpoint == chat.Embeddings {
+			work.VectorBytes = request.ReplyBytes()
+		}
 		r.step(func(now core.Now) {
 			if r.in.state.Commit(now, &r.state, work); r.state.State() == core.Awaiting {
 				atWorker := core.Work{MayPause: request.Constrained, Media: work.Media, Silences: work.Silences}
