@@ -119,7 +119,8 @@ func (r *Request) missedRun(fate Fate) {
 		r.missedRecorded(fate)
 		return
 	}
-	if fate != Void || r.claimsLostAnswer() { // otherwise nothing bears out the client's word that it was accepted
+	otherText := fate == Diverged || fate == Held && !r.Attach.Yields // the run never sent what the client cites it for
+	if fate != Void && !otherText || r.claimsLostAnswer() {           // otherwise nothing bears out the client's word that it was accepted
 		r.raise(committed)
 	}
 	r.noRun()
