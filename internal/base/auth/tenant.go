@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -17,10 +18,10 @@ import (
 
 const (
 	// tenantSeparator follows the gateway's part of a tenant's name and alias. No name in a credentials file can hold it.
-	tenantSeparator = "/"
+	tenantSeparator = budget.TenantSeparator
 	maxTenantBytes  = 512
-	// tenantsPerGateway is how many tenants have memory set aside. Any number can use the rest.
-	tenantsPerGateway = 256
+	// tenantsPerGateway is how many callers a gateway counts as.
+	tenantsPerGateway = budget.TenantParts
 )
 
 var tenantPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@:/|+-]{0,127}$`)

@@ -3,6 +3,7 @@ package budget
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 )
@@ -12,6 +13,10 @@ const (
 	spareWait = 100 * time.Millisecond
 	// longestRest is how long the overdrawn share may be idle before another share takes its place.
 	longestRest = 5 * time.Second
+	// TenantParts is how many parts are reserved for one gateway's tenants. Any number of them can use the rest.
+	TenantParts = 256
+	// TenantSeparator follows the gateway's name in the key of a tenant.
+	TenantSeparator = "/"
 )
 
 // Budget is a number of bytes. A quarter is reserved, in equal parts for each key, so that no keys can shut another out.
@@ -27,6 +32,8 @@ type Budget struct {
 	mu   sync.Mutex
 	used int
 	held map[string]int
+	// seated has the tenants of each gateway that have drawn on its reserved parts, until they hold nothing.
+	seated map[string]map[string]bool
 	// freed, if not nil, is closed at the next release.
 	freed chan struct{}
 	// overdrawn is the one share that may grow without room: see Grow. rested is when it became idle, or zero if it is not
@@ -37,7 +44,7 @@ type Budget struct {
 
 // New returns a budget of limitBytes. keys counts those that may use it.
 func New(limitBytes int, keys func() int) *Budget {
-	return &Budget{limit: limitBytes, keys: keys, held: map[string]int{}}
+	return &Budget{limit: limitBytes, keys: keys, held: map[string]int{}, seated: map[string]map[string]bool{}}
 }
 
 // Limit is the whole budget.
@@ -56,7 +63,27 @@ func (b *Budget) Used() int {
 
 func (b *Budget) fits(key string, bytes int) bool {
 	held, free, aside := b.held[key]+bytes, b.limit-b.used-bytes, b.limit/4
-	return free >= 0 && held <= aside/max(b.keys(), 1) || free >= max(held, aside)
+	return free >= max(held, aside) || free >= 0 && held <= aside/max(b.keys(), 1) && b.hasPart(key)
+}
+
+// hasPart is false for a tenant while others have all of its gateway's parts.
+func (b *Budget) hasPart(key string) bool {
+	gateway, _, isTenant := strings.Cut(key, TenantSeparator)
+	return !isTenant || b.seated[gateway][key] || len(b.seated[gateway]) < TenantParts
+}
+
+// reseat follows a change of so many bytes in what a key holds.
+func (b *Budget) reseat(key string, bytes int) {
+	switch gateway, _, isTenant := strings.Cut(key, TenantSeparator); {
+	case !isTenant:
+	case b.held[key] == 0:
+		delete(b.seated[gateway], key)
+	case bytes > 0 && b.limit-b.used < b.limit/4 && b.hasPart(key):
+		if b.seated[gateway] == nil {
+			b.seated[gateway] = map[string]bool{}
+		}
+		b.seated[gateway][key] = true
+	}
 }
 
 func (b *Budget) add(key string, bytes int) {
@@ -65,6 +92,7 @@ func (b *Budget) add(key string, bytes int) {
 	if b.held[key] == 0 {
 		delete(b.held, key)
 	}
+	b.reseat(key, bytes)
 	if bytes < 0 && b.freed != nil {
 		close(b.freed)
 		b.freed = nil

@@ -133,3 +133,26 @@ func TestOneKeysSlowReaderNeverStopsAnotherKeysStream(t *testing.T) {
 		knownbug.Expect(t, "X1704", func(t knownbug.T) { assert.True(t, grew) })
 	})
 }
+
+func TestNoNumberOfTenantsTakesThePartOfAnotherKeyOrGateway(t *testing.T) {
+	const partBytes, keys = 1000, 2*TenantParts + 1
+	for seed := range uint64(5) {
+		random, b := rand.New(rand.NewPCG(seed, 0)), New(4*keys*partBytes, func() int { return keys })
+		shares := make([]Share, 12_000)
+		for i := range shares {
+			shares[i] = b.Share(fmt.Sprint("edge/", i/2))
+		}
+		for range 30_000 {
+			shares[random.IntN(len(shares))].Try(max(random.IntN(partBytes)-100, 0))
+		}
+		assert.Greater(t, b.Used(), b.Limit()/10*7, "the gateway has what is not set aside")
+		require.True(t, new(b.Share("key")).Try(partBytes))
+		for tenant := range TenantParts {
+			require.True(t, new(b.Share(fmt.Sprint("other/", tenant))).Try(partBytes))
+		}
+		for i := range shares {
+			shares[i].Set(0)
+		}
+		assert.Empty(t, b.seated["edge"])
+	}
+}

@@ -34,6 +34,11 @@ const WriteTimeout = 5 * time.Minute
 func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	reply := &timedWriter{ResponseWriter: w, control: control, conn: connOf(r.Context()), multiplexed: r.ProtoMajor > 1, visit: visit}
+	defer func() {
+		for _, release := range reply.releases {
+			release()
+		}
+	}()
 	if r.ContentLength == 0 {
 		next.ServeHTTP(reply, r)
 		reply.finish()
@@ -104,6 +109,21 @@ type timedWriter struct {
 	// visit is set for HTTP/2.
 	visit   *lobby.Visit
 	refused bool
+	// releases are AfterReply's.
+	releases []func()
+}
+
+// AfterReply calls release once a reply no longer waits for its reader. A handler defers it to give back what it has charged,
+// since on HTTP/2 the end of a reply can wait for minutes after the handler has returned.
+func AfterReply(w http.ResponseWriter, release func()) {
+	switch writer := w.(type) {
+	case *timedWriter:
+		writer.releases = append(writer.releases, release)
+	case interface{ Unwrap() http.ResponseWriter }:
+		AfterReply(writer.Unwrap(), release)
+	default:
+		release()
+	}
 }
 
 func (w *timedWriter) WriteHeader(status int) {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
@@ -73,6 +74,7 @@ type Server struct {
 	warnings         []func() error
 	borrower         borrower
 	areas            areas
+	memory           memory
 	recorder
 }
 
@@ -80,6 +82,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, public: http.NewServeMux(), onLeader: http.NewServeMux(), peers: peerTransport(cfg.Ledger)}
 	s.now, s.began = cfg.Ledger.Now, time.Now()
+	s.memory = newMemory(budget.MemoryBytes(), cfg.Keys)
 	s.borrower.turn = make(chan struct{}, 1)
 	s.areas = areas{wake: make(chan struct{}, 1), heard: map[string]heard{}, sending: map[command.Ack]string{}}
 	s.Warn(s.areaWarning)
@@ -130,7 +133,7 @@ func (s *Server) confirm(ctx context.Context) error {
 
 func (s *Server) route(pattern string, role auth.Role, onLeader http.Handler) {
 	s.patterns = append(s.patterns, pattern)
-	s.public.Handle(pattern, s.cfg.Keys.Require(role, http.HandlerFunc(s.forward)))
+	s.public.Handle(pattern, s.Require(role, http.HandlerFunc(s.forward)))
 	s.onLeader.Handle(pattern, onLeader)
 }
 

@@ -35,7 +35,7 @@ type changeEndpoint func(r *http.Request, entry command.Entry) (status int, repl
 // record that refusal in the entry. A later copy of the same change could otherwise be accepted.
 func (s *Server) routeChange(pattern string, change changeEndpoint) {
 	s.patterns = append(s.patterns, pattern)
-	s.public.Handle(pattern, s.cfg.Keys.Require(auth.Command, http.HandlerFunc(s.forwardChange)))
+	s.public.Handle(pattern, s.Require(auth.Command, http.HandlerFunc(s.forwardChange)))
 	s.onLeader.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		ticket := r.Header.Get(TicketHeader)
 		w.Header().Set(TicketHeader, ticket)

@@ -92,7 +92,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 		return errors.Join(err, commands.Close())
 	}
 	dashboard.Register(n.Mux, dashboard.Config{
-		Site: site, Server: server, Ledger: commands, Keys: keys, Controllers: n.Config.Controllers,
+		Site: site, Server: server, Ledger: commands, Controllers: n.Config.Controllers,
 	})
 	table := newKeyTable(n, dataDir, commands)
 	hub.Keys, site.keysStand = table.Serve, table.Stands

@@ -51,7 +51,6 @@ type Config struct {
 	Site   Site
 	Server *api.Server
 	Ledger *ledger.Ledger
-	Keys   *auth.Keyring
 	// Controllers are where the page turns when the one that served it fails.
 	Controllers []config.Controller
 }
@@ -71,7 +70,7 @@ func Register(mux *http.ServeMux, c Config) {
 	mux.HandleFunc("GET /assets/{name}", serveFile)
 
 	v1 := http.NewServeMux()
-	v1.Handle("GET /v1/dashboard/session", c.Keys.Require(auth.View, api.Endpoint(c.session)))
+	v1.Handle("GET /v1/dashboard/session", c.Server.Require(auth.View, api.Endpoint(c.session)))
 	c.Server.ToLeader("GET /v1/dashboard/live", api.Endpoint(c.live))
 	c.Server.ToLeader("GET /v1/dashboard/roster", api.Endpoint(c.roster))
 	c.Server.ToLeader("GET /v1/dashboard/draft", api.Endpoint(c.draft))

@@ -49,7 +49,7 @@ func serve(t *testing.T) served {
 	}}}
 	leader, _ := s.Leader()
 	node := s.Node(leader)
-	Register(s.ServeMux, Config{Site: s.site, Server: node.Server, Ledger: node.Ledger, Keys: s.Keys, Controllers: []config.Controller{
+	Register(s.ServeMux, Config{Site: s.site, Server: node.Server, Ledger: node.Ledger, Controllers: []config.Controller{
 		{Name: "c0", URL: "https://c0.example:7400/"}, {Name: "c1", URL: "https://[2001:db8::1]:7400"},
 	}})
 	return s

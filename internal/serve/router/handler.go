@@ -49,7 +49,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	}
 	rt.tellResidency(w.Header(), narrowed(apiKey.MayRunIn, r.Header))
 	charge := rt.newCharge(apiKey, r.Header)
-	defer charge.release()
+	defer node.AfterReply(w, charge.release)
 	client.chargeMemory = charge.keepTranslation
 	c, err := rt.newCall(client, id, charge)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
@@ -50,7 +51,7 @@ func (rt *Router) Register(mux *http.ServeMux) {
 
 func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {
 	charge := rt.newCharge(auth.From(r.Context()), r.Header)
-	defer charge.release()
+	defer node.AfterReply(w, charge.release)
 	if !charge.request.Try(charge.fixedBytes) { // its reply may be left unread
 		dialect.WriteError(w, r.URL.Path, charge.refuse(w, fleet.RefusedBusy))
 		return
