@@ -58,6 +58,7 @@ func (r *Request) Cancel() {
 
 func (r *Request) end(outcome Outcome, reason string) {
 	r.tallyDelivery()
+	r.settleWait(outcome)
 	r.countResumable(false)
 	r.State, r.End, r.reservation = Ended, End{Outcome: outcome, Reason: reason}, nil
 	if r.guest != nil {

@@ -1,8 +1,6 @@
 package attempt
 
 import (
-	"cmp"
-	"container/heap"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -18,23 +16,24 @@ const (
 	burstS = 0.2
 	// restS is how long a request that has found no room stands aside, so that one which fits nowhere holds up no other.
 	restS = 0.25
+	// A request of up to likeFactor times another's size is taken to fit where that one would.
+	likeFactor = 1.1
 	// arrivingS is the time over which the rate of arrivals is averaged. It counts as none below forgottenPerS.
 	arrivingS, forgottenPerS = 3.0, 1e-3
 	// A tick in which a request found no room leaves keptWindow of the window.
 	keptWindow = 0.7
+	// unweighedS is how long a cut's backlog waits for a plan that speaks of it, as from a new leader that has yet to hear of it.
+	unweighedS = 5.0
 )
 
 // queue has the requests that wait for one pool. Higher priorities go first, keys of one priority get equal
 // shares of the work that starts, and each key's requests go in the order in which their time runs out.
 //
-// Invariants: a queued request is either in its key's line or in resting; no line is empty; and backlog sums all queued requests.
+// Invariants: a queued request is either in its key's line or in resting; and backlog sums all queued requests.
 type queue struct {
-	pool    fleet.Pool
-	lines   []*line
-	byKey   map[string]*line
+	pool fleet.Pool
+	turns
 	resting []*Request
-	// served is that of the line which was last served. A new line starts from there.
-	served float64
 
 	arriving, backlog flowSums
 	// reported has the demand in the router's last reports. A plan is made from one of them, so it is applied to the least.
@@ -48,34 +47,8 @@ type queue struct {
 	metLimit bool
 	// fromCut is report.Waiting's.
 	fromCut bool
-}
-
-// line is one API key's requests. It is a heap.
-type line struct {
-	key      string
-	rank     uint8
-	served   float64
-	requests []*Request
-}
-
-func (l *line) Len() int           { return len(l.requests) }
-func (l *line) Less(a, b int) bool { return l.requests[a].expiresS < l.requests[b].expiresS }
-
-func (l *line) Swap(a, b int) {
-	l.requests[a], l.requests[b] = l.requests[b], l.requests[a]
-	l.requests[a].linePlace, l.requests[b].linePlace = a, b
-}
-
-func (l *line) Push(request any) {
-	r := request.(*Request)
-	r.line, r.linePlace, l.requests = l, len(l.requests), append(l.requests, r)
-}
-
-func (l *line) Pop() any {
-	last := len(l.requests) - 1
-	r := l.requests[last]
-	r.line, l.requests[last], l.requests = nil, nil, l.requests[:last]
-	return r
+	// unplannedS is how long plans have said nothing of the pool's waiting work, with no command in force. catchUpPerS is from the last that did.
+	unplannedS, catchUpPerS float64
 }
 
 // flowSums has an entry for each class and tier.
@@ -88,6 +61,17 @@ func (s *flowSums) add(size *report.Arrivals, share float32) {
 	}
 	if (*s)[at].Add(size, share); (*s)[at].Requests <= 0 {
 		*s = slices.Delete(*s, at, at+1)
+	}
+}
+
+// takeBack undoes an add that has since faded. Rounding must leave no sum below zero.
+func (s *flowSums) takeBack(size *report.Arrivals, share float64) {
+	s.add(size, -float32(share))
+	for at := range *s {
+		sum := &(*s)[at]
+		for _, part := range []*float32{&sum.PromptTokens, &sum.PrefillTokens, &sum.Positions, &sum.AnswerTokens, &sum.KVReads} {
+			*part = max(*part, 0)
+		}
 	}
 }
 
@@ -108,7 +92,7 @@ func (s flowSums) cost() (cost float64) {
 func (rt *Router) queueOf(pool fleet.Pool) *queue {
 	at := slices.IndexFunc(rt.queues, func(q *queue) bool { return q.pool == pool })
 	if at < 0 {
-		at, rt.queues = len(rt.queues), append(rt.queues, &queue{pool: pool, byKey: map[string]*line{}, window: 1})
+		at, rt.queues = len(rt.queues), append(rt.queues, &queue{pool: pool, turns: newTurns(), window: 1})
 	}
 	return rt.queues[at]
 }
@@ -117,10 +101,14 @@ func (rt *Router) queueOf(pool fleet.Pool) *queue {
 func (q *queue) pace(nowS float64, held plan.Held) (perS float64, paced bool) {
 	waiting := held.Waiting(q.pool)
 	if !held.Unsteered(nowS) {
-		if waiting == nil { // a new leader has yet to hear of the backlog
+		switch {
+		case waiting != nil:
+			return float64(waiting.Share) * q.plannedDemand, waiting.Paced
+		case q.unplannedS < unweighedS:
 			return 0, q.fromCut
+		default: // no plan will speak of it, as when its class or its pool has gone
+			return q.arriving.cost() + q.catchUpPerS, q.fromCut && q.catchUpPerS > 0
 		}
-		return float64(waiting.Share) * q.plannedDemand, waiting.Paced
 	}
 	// Arrivals may stop while their clients wait, so a share is of the rate that the schedule was made for.
 	if share := held.WaitShare(nowS); share > 0 {
@@ -138,13 +126,24 @@ func (q *queue) pace(nowS float64, held plan.Held) (perS float64, paced bool) {
 // letsPass reports whether a new request may start without queueing, and charges it if so.
 func (q *queue) letsPass(r *Request) bool {
 	if _, paced := q.pace(r.nowS, r.router.held); !paced {
-		return q.byKey[r.Traits.Key] == nil
+		return !q.hasLine(r.Traits.Key)
 	}
 	if q.credit <= 0 || len(q.lines) > 0 {
 		return false
 	}
-	q.credit -= r.size.Cost()
+	q.charge(r)
 	return true
+}
+
+func (q *queue) charge(r *Request) {
+	r.spentCredit = r.size.Cost()
+	q.credit -= r.spentCredit
+}
+
+// refund gives back a share of what a request was last charged, and settles the rest.
+func (q *queue) refund(r *Request, share float64) {
+	q.credit += share * r.spentCredit
+	r.spentCredit = 0
 }
 
 // add queues a request. One that has just found no room rests first, and gets back what it was charged.
@@ -152,34 +151,21 @@ func (q *queue) add(r *Request, foundNoRoom bool) {
 	r.queued = true
 	q.backlog.add(&r.size, 1)
 	if foundNoRoom {
-		q.credit, q.metLimit = q.credit+r.size.Cost(), true
+		q.refund(r, 1)
+		q.metLimit = true
 		q.resting = append(q.resting, r)
 	} else {
 		q.lineUp(r)
 	}
 }
 
-func (q *queue) lineUp(r *Request) {
-	l := q.byKey[r.Traits.Key]
-	if l == nil {
-		l = &line{key: r.Traits.Key, served: q.served}
-		q.byKey[l.key], q.lines = l, append(q.lines, l)
-	}
-	l.rank = r.Tenant.Rank
-	heap.Push(l, r)
-}
-
 func (q *queue) remove(r *Request) {
 	r.queued = false
 	q.backlog.add(&r.size, -1)
-	l := r.line
-	if l == nil {
+	if r.line != nil {
+		q.leaveLine(r)
+	} else {
 		q.resting = slices.DeleteFunc(q.resting, func(other *Request) bool { return other == r })
-		return
-	}
-	if heap.Remove(l, r.linePlace); l.Len() == 0 {
-		delete(q.byKey, l.key)
-		q.lines = slices.DeleteFunc(q.lines, func(other *line) bool { return other == l })
 	}
 }
 
@@ -204,7 +190,14 @@ func (rt *Router) TickQueues(nowS float64) {
 				q.call(l.requests[0])
 			}
 		}
+		q.unplannedS += elapsedS
+		if waiting := rt.held.Waiting(q.pool); waiting != nil {
+			q.unplannedS, q.catchUpPerS = 0, float64(waiting.CatchUpPerS)
+		} else if rt.held.Unsteered(nowS) || rt.held.CommandID(nowS) != "" {
+			q.unplannedS = 0
+		}
 		q.start(nowS, elapsedS, rt.held)
+		q.forgetIdleKeys(len(q.backlog) == 0)
 		q.fromCut = len(q.backlog) > 0 && (q.fromCut || q.inCut(nowS, rt.held))
 	}
 }
@@ -232,12 +225,24 @@ func (q *queue) start(nowS, elapsedS float64, held plan.Held) {
 			q.window++
 			return
 		}
-		l := slices.MinFunc(q.lines, func(a, b *line) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.served, b.served)) })
-		cost := l.requests[0].size.Cost()
-		q.served = l.served
-		l.served, q.credit = l.served+cost, q.credit-cost
-		q.call(l.requests[0])
+		r := q.eldestLike(q.next())
+		if paced {
+			q.charge(r)
+		}
+		q.call(r)
 	}
+}
+
+// eldestLike returns the request that should have next's turn. A rest only lets requests pass that might fit where the resting one did not.
+func (q *queue) eldestLike(next *Request) *Request {
+	eldest := next
+	for _, r := range q.resting {
+		if r.expiresS < eldest.expiresS && r.Traits.Key == next.Traits.Key && r.Class.Name == next.Class.Name && r.Adapter == next.Adapter &&
+			r.Choices <= next.Choices && r.size.PromptTokens <= likeFactor*next.size.PromptTokens && r.size.Cost() <= likeFactor*next.size.Cost() {
+			eldest = r
+		}
+	}
+	return eldest
 }
 
 // notePlan fixes the demand that a new plan's share applies to.

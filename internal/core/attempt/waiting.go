@@ -6,6 +6,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
@@ -14,6 +15,8 @@ const (
 	startingS, startingShare = 0.6, 0.07
 	// A request counts as an arrival unless it is older than newS. It was then counted at another router.
 	newS = 1.0
+	// An engine makes a token in no less than about quickestShare of the time that its target allows.
+	quickestShare = 0.25
 	// A waiting request looks its caller's key up each lookAgainS. A finished answer is kept for two such looks, since one may fail.
 	lookAgainS = 0.4 * keytable.KeepS
 )
@@ -23,6 +26,8 @@ type queueing struct {
 	// pool is nil until the request is first to start, and for one that cannot wait.
 	pool *queue
 	size report.Arrivals
+	// spentCredit is what it has taken of the queue's credit. countedS is when it was added to the queue's arrivals, or 0.
+	spentCredit, countedS float64
 	// expiresS is when its time runs out, and queuedS when it last joined the queue.
 	expiresS, queuedS float64
 	// queued is set while it is in the queue. line is nil while it rests there.
@@ -38,6 +43,10 @@ type queueing struct {
 // Waited reports whether the request has been queued at this router.
 func (r *Request) Waited() bool { return r.queuedS > 0 }
 
+// believedShare is the most of a first token's fixed time that a new request can say it has spent at other routers. With less
+// time left, only an empty instance would take it, so a header could wake one for each request.
+const believedShare = 0.3
+
 // beginWaiting is for every new request.
 func (r *Request) beginWaiting() {
 	if r.MayWaitS == 0 {
@@ -45,6 +54,10 @@ func (r *Request) beginWaiting() {
 	}
 	if r.Resumed {
 		r.MayWaitS = 0
+	}
+	if !r.Resumed && !r.Repeated {
+		believedS := min(r.WaitedS, believedShare*r.Class.FirstS)
+		r.WaitedS, r.UnreadS = believedS, r.UnreadS+r.WaitedS-believedS // the rest counts only toward its being late
 	}
 	r.Traits.Waits = r.MayWaitS > 0
 	if r.Traits.Waits { // it has no first-token target, so time at other routers counts only against its wait
@@ -66,6 +79,7 @@ func (r *Request) waitsFirst() bool {
 		r.pool, r.size = r.router.queueOf(r.Class.Pools[0]), r.sizeBy(new(r.foresee().Profile))
 		if r.AgeS < newS {
 			r.pool.arriving.add(&r.size, 1/arrivingS)
+			r.countedS = r.router.tickedS
 		}
 	}
 	if r.pool.letsPass(r) {
@@ -78,6 +92,9 @@ func (r *Request) waitsFirst() bool {
 // sizeBy is the request's expected size, given its kind's profile.
 func (r *Request) sizeBy(profile *estimate.Profile) report.Arrivals {
 	_, likely, _ := profile.PromptTokens(r.PromptTokens)
+	if longest := r.longestContext() * max(r.Prompts, 1); longest > 0 && (!r.Batch || r.Prompts > 1) { // no engine reads more
+		likely = min(likely, longest)
+	}
 	prompt, tokens := float32(likely), float32(max(r.Choices, 1))*profile.Means.Tokens
 	prefill := prompt * (1 - profile.Returned*profile.CachedShare)
 	return report.Arrivals{
@@ -129,6 +146,32 @@ func (r *Request) Called(nowS float64) {
 	default:
 		r.start(starting)
 	}
+}
+
+// CalledAs is Called for a request whose model may have changed its class during the wait. class is nil if the site no longer serves it.
+// Gates take new work only in the classes that they now have.
+func (r *Request) CalledAs(nowS float64, class *fleet.Class, adapter string) {
+	if class == nil {
+		r.wake(nowS)
+		r.pool.refund(r, 1)
+		r.refuseWith(End{
+			Outcome: Unavailable, Refusal: fleet.RefusedModel, RetryAfterS: r.retryAfterS(),
+			Reason: "the site stopped serving this model while the request waited",
+		})
+		return
+	}
+	if class.Name != r.size.Class || class.Pools[0] != r.pool.pool {
+		r.size.Class, r.countedS = class.Name, 0
+	}
+	r.Class, r.Adapter = class, adapter
+	if class.Pools[0] == r.pool.pool {
+		r.Called(nowS)
+		return
+	}
+	r.wake(nowS)
+	r.pool.refund(r, 1)
+	r.pool = r.router.queueOf(class.Pools[0])
+	r.enqueue(false)
 }
 
 // wake keeps the wait so far from counting against the request's latency targets.
@@ -183,6 +226,24 @@ func (r *Request) NoSpace(nowS float64) {
 func (r *Request) leaveQueue() {
 	if r.queued {
 		r.pool.remove(r)
+	}
+}
+
+// settleWait gives the queue back the part of an ended request's work that was never done, so that no other request waits for it.
+func (r *Request) settleWait(outcome Outcome) {
+	if r.pool == nil || outcome != Rejected && outcome != Cancelled {
+		return
+	}
+	nowS, undone := r.router.tickedS, 1.0
+	if outcome == Cancelled && r.Accepted() { // an answer that is not streamed shows no progress, so only time can tell
+		steps := float64(r.size.AnswerTokens) / float64(max(r.Choices, 1))
+		leastS := r.readingS() + steps*quickestShare*r.Class.PerTokenS()
+		undone = numeric.Clamp(numeric.Ratio(r.ArrivedS+r.QueuedS+leastS-nowS, leastS), 0, 1)
+	}
+	r.pool.refund(r, undone)
+	if r.countedS > 0 {
+		r.pool.arriving.takeBack(&r.size, undone*numeric.Fade(nowS-r.countedS, arrivingS)/arrivingS)
+		r.countedS = 0
 	}
 }
 

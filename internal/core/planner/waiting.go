@@ -82,6 +82,9 @@ func (e *estimator) sumDemand(reports []*report.Waiting) {
 // waitingFlow returns nil for a class that the site does not have.
 func (e *estimator) waitingFlow(a *report.Arrivals) *flow {
 	class := e.classes.ID(a.Class)
+	if renamed, _ := e.classes.Resolve(a.Class); class == fleet.NoClass && renamed != nil { // a request keeps the name that it came under
+		class = e.classes.ID(renamed.Name)
+	}
 	if class == fleet.NoClass {
 		return nil
 	}

@@ -156,10 +156,7 @@ func (c *charge) read(client *client) (*chat.Request, *chat.Error) {
 	if err != nil {
 		return nil, err
 	}
-	c.fixedBytes += cap(body)
-	if receivedBytes := len(body) - len(request.Body); receivedBytes > 0 {
-		c.fixedBytes += cap(request.Body) + receivedCopies*receivedBytes
-	}
+	c.fixedBytes += cap(request.Body) + receivedCopies*len(request.Received) // if that body is a copy, the first is not kept
 	if c.key.IsTenant() {
 		if request, err = request.SaltedFor(c.key.Name); err != nil { // its body takes the place of the one charged
 			return nil, err
@@ -218,7 +215,7 @@ func (c *charge) enter() bool {
 	case limit == 0:
 		return true
 	case c.header.Get(chat.HeaderIdempotencyKey) == "":
-	case c.header.Get(chat.HeaderLastEventID) == "" && c.header.Get(chat.HeaderRepeat) == "":
+	case !c.saysRepeat():
 		limit *= 2
 	default:
 		limit *= 3
@@ -229,6 +226,11 @@ func (c *charge) enter() bool {
 		c.counted = c.rt.memory.count(c.key.Name, 1, limit)
 	}
 	return c.counted
+}
+
+// saysRepeat reports whether the client says that an earlier try may have started work.
+func (c *charge) saysRepeat() bool {
+	return c.header.Get(chat.HeaderLastEventID) != "" || c.header.Get(chat.HeaderRepeat) != ""
 }
 
 func (c *charge) refuse(w http.ResponseWriter, refusal fleet.Refusal) *chat.Error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
@@ -47,7 +48,11 @@ func (c *call) awaitTurn() func(nowS float64) {
 			case c.charge.scored && !c.charge.reserveTranslation(c.request, c.client.translator):
 				return c.NoSpaceYet
 			}
-			return c.Called
+			class, adapter := c.rt.classes.Load().Resolve(c.request.Model)
+			if class != nil && c.request.Endpoint == chat.Embeddings && class.Flexible() {
+				class = nil
+			}
+			return func(nowS float64) { c.CalledAs(nowS, class, adapter) }
 		case <-c.ctx.Done():
 			return nil
 		case <-look.C:
@@ -82,9 +87,10 @@ func (c *charge) beginWait() bool {
 	if c.waiting.Bytes() > 0 {
 		return true
 	}
-	leastBytes := c.rt.memory.waiting.Limit() / max(lobby.Shared().Files()/4, 1)
-	if !c.waiting.Try(max(c.fixedBytes, leastBytes)) {
-		return false
+	bytesIn := func(room *budget.Budget) int { return max(c.fixedBytes, room.Limit()/max(lobby.Shared().Files()/4, 1)) }
+	if !c.waiting.Try(bytesIn(c.rt.memory.waiting)) {
+		// A repeat may be of a job that was running, so it can stay in its key's memory for open requests.
+		return c.saysRepeat() && c.request.Try(bytesIn(c.rt.memory.requests))
 	}
 	c.request.Set(0)
 	return true

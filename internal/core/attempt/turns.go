@@ -1,0 +1,93 @@
+package attempt
+
+import (
+	"cmp"
+	"container/heap"
+	"maps"
+	"slices"
+)
+
+// turns shares out a queue's starts among API keys, by fair queueing within each rank.
+//
+// Invariant: lines has exactly those of byKey that are not empty.
+type turns struct {
+	lines []*line
+	// byKey keeps a line that has emptied for as long as it is ahead, so that a key gains nothing by sending one request at a time.
+	byKey map[string]*line
+	// due is, for each rank, the work that a key would have been served had it always been waiting. A new line starts from there.
+	due map[uint8]float64
+}
+
+func newTurns() turns { return turns{byKey: map[string]*line{}, due: map[uint8]float64{}} }
+
+// line is one API key's requests. It is a heap.
+type line struct {
+	rank     uint8
+	served   float64
+	requests []*Request
+}
+
+func (l *line) Len() int           { return len(l.requests) }
+func (l *line) Less(a, b int) bool { return l.requests[a].expiresS < l.requests[b].expiresS }
+
+func (l *line) Swap(a, b int) {
+	l.requests[a], l.requests[b] = l.requests[b], l.requests[a]
+	l.requests[a].linePlace, l.requests[b].linePlace = a, b
+}
+
+func (l *line) Push(request any) {
+	r := request.(*Request)
+	r.line, r.linePlace, l.requests = l, len(l.requests), append(l.requests, r)
+}
+
+func (l *line) Pop() any {
+	last := len(l.requests) - 1
+	r := l.requests[last]
+	r.line, l.requests[last], l.requests = nil, nil, l.requests[:last]
+	return r
+}
+
+func (t *turns) hasLine(key string) bool { return t.byKey[key] != nil && t.byKey[key].Len() > 0 }
+
+func (t *turns) lineUp(r *Request) {
+	l, rank := t.byKey[r.Traits.Key], r.Tenant.Rank
+	if l == nil {
+		l = &line{rank: rank}
+		t.byKey[r.Traits.Key] = l
+	}
+	if l.rank != rank {
+		l.rank, l.served = rank, t.due[rank]
+	}
+	if l.Len() == 0 {
+		l.served, t.lines = max(l.served, t.due[rank]), append(t.lines, l)
+	}
+	heap.Push(l, r)
+}
+
+func (t *turns) leaveLine(r *Request) {
+	l := r.line
+	if heap.Remove(l, r.linePlace); l.Len() == 0 {
+		t.lines = slices.DeleteFunc(t.lines, func(other *line) bool { return other == l })
+	}
+}
+
+// next returns the request whose turn it is, and counts its work against its key. That stands even if it then finds no room,
+// or a key whose requests fit nowhere would have every turn.
+func (t *turns) next() *Request {
+	l := slices.MinFunc(t.lines, func(a, b *line) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.served, b.served)) })
+	equals := 0.0
+	for _, other := range t.lines {
+		if other.rank == l.rank {
+			equals++
+		}
+	}
+	cost := l.requests[0].size.Cost()
+	t.due[l.rank] = max(t.due[l.rank], l.served) + cost/equals
+	l.served += cost
+	return l.requests[0]
+}
+
+// forgetIdleKeys drops the empty lines that are no longer ahead, or all of them.
+func (t *turns) forgetIdleKeys(all bool) {
+	maps.DeleteFunc(t.byKey, func(_ string, l *line) bool { return l.Len() == 0 && (all || l.served <= t.due[l.rank]) })
+}

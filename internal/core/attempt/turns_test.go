@@ -1,0 +1,151 @@
+package attempt_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+var job = attempt.Spec{MayWaitS: 3600, PromptTokens: 1000}
+
+func (s *waitingSite) sendBatch(key string, count int, spec attempt.Spec) {
+	for range count {
+		s.send(key, spec)
+	}
+}
+
+func TestABatchGetsItsShareBesideKeysThatSendOneJobAtATime(t *testing.T) {
+	for _, renames := range []int{0, 1} {
+		s := newWaitingSite(&plan.Waiting{Paced: true, Share: 0.02})
+		s.sendBatch("batch", 500, job)
+		singles, sent := make([]*attempt.Request, 9), 0
+		for range 600 {
+			for i, r := range singles {
+				if r == nil || r.State != attempt.Queued {
+					sent++
+					singles[i] = s.send(fmt.Sprint(i, renames*sent), job)
+				}
+			}
+			s.run(attempt.QueueTickS)
+		}
+		require.Greater(t, sent, 100)
+		assert.InEpsilon(t, sent/len(singles), s.started["batch"], 0.25, "renames %d", renames)
+	}
+}
+
+func TestAKeyThatComesWhileAHigherPriorityIsServedIsNotBehindItsEquals(t *testing.T) {
+	s, low := newWaitingSite(heldBack), job
+	low.Tenant = admit.Tenant{Rank: 1}
+	s.sendBatch("early", 200, low)
+	s.sendBatch("high", 200, job)
+	s.waiting = &plan.Waiting{Paced: true, Share: 0.05}
+	for s.started["high"] < 100 {
+		s.run(attempt.QueueTickS)
+	}
+	s.sendBatch("late", 200, low)
+	for s.started["early"] < 50 {
+		s.run(attempt.QueueTickS)
+	}
+	assert.InDelta(t, s.started["early"], s.started["late"], 2)
+}
+
+func TestWorkThatWasNeverDoneHoldsUpNoOtherJob(t *testing.T) {
+	for name, end := range map[string]func(*attempt.Request, float64){
+		"cancelled": func(r *attempt.Request, _ float64) { r.Cancel() },
+		"rejected": func(r *attempt.Request, nowS float64) {
+			r.Failed(nowS, attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, attempt.Progress{})
+		},
+	} {
+		s := newWaitingSite(heldBack)
+		s.sendBatch("jobs", 100, job)
+		s.run(30)
+		s.waiting = &plan.Waiting{Paced: true, Share: 0.02}
+		large := s.send("other", attempt.Spec{MayWaitS: 3600, PromptTokens: 4_000_000, Choices: 128, AgeS: 5})
+		s.waiting.Share = 1e-6
+		for large.State == attempt.Queued {
+			s.run(attempt.QueueTickS)
+			s.waiting.Share *= 1.5
+		}
+		end(large, s.nowS)
+		require.Equal(t, attempt.Ended, large.State, name)
+		s.waiting.Share = 0.02
+		s.run(1)
+		before := s.started["jobs"]
+		s.run(5)
+		assert.InDelta(t, 9, s.started["jobs"]-before, 3, name)
+	}
+}
+
+func TestAJobThatLeavesUnstartedIsNoDemand(t *testing.T) {
+	s := newWaitingSite(heldBack)
+	s.sendBatch("jobs", 10, job)
+	large := s.send("other", attempt.Spec{MayWaitS: 3600, PromptTokens: 4_000_000})
+	s.run(1)
+	large.Cancel()
+	arriving := s.Report().Waiting.Arriving[0]
+	assert.InEpsilon(t, job.PromptTokens, arriving.PromptTokens/arriving.Requests, 0.2)
+}
+
+func TestACutsBacklogStartsEvenIfNoPlanSpeaksOfItAgain(t *testing.T) {
+	for _, catchUpPerS := range []float32{0, 10_000} {
+		s := newWaitingSite(&plan.Waiting{Paced: true, Cut: true, CatchUpPerS: catchUpPerS})
+		s.schedule = &plan.Schedule{Groups: make([]uint8, 3), Stages: []plan.Stage{{CommandID: "c", Open: []float32{1}}}}
+		s.sendBatch("jobs", 100, job)
+		s.run(30)
+		s.waiting = nil
+		s.run(30)
+		s.schedule = nil
+		s.run(4)
+		assert.Zero(t, s.started["jobs"], "not in the cut, nor before a new leader has heard of it")
+		s.run(3)
+		assert.True(t, catchUpPerS == 0 || s.started["jobs"] < 30, "it keeps to the last plan's pace")
+		s.run(30)
+		assert.Equal(t, 100, s.started["jobs"])
+	}
+}
+
+func TestRoomInAFullPoolGoesToAKeysOldestJob(t *testing.T) {
+	for ticks := range 10 {
+		s, repeat := newWaitingSite(nil), job
+		s.refusal = fleet.RefusedBatch
+		s.sendBatch("jobs", 30, job)
+		repeat.Repeated, repeat.AgeS = true, 20
+		oldest := s.send("jobs", repeat)
+		s.run(2 + float64(ticks)*attempt.QueueTickS)
+		s.TickQueues(s.nowS + attempt.QueueTickS)
+		require.NotEmpty(t, s.called)
+		assert.Equal(t, oldest.AgeS, s.called[0].AgeS, ticks)
+	}
+}
+
+func TestAWaitingJobFollowsAnEditOfItsClass(t *testing.T) {
+	calledAs := func(class *fleet.Class) (*waitingSite, *attempt.Request) {
+		s := newWaitingSite(heldBack)
+		r := s.send("jobs", job)
+		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Version: plan.Version{Seq: 99}}})
+		s.TickQueues(s.nowS)
+		require.Len(t, s.called, 1)
+		r.CalledAs(s.nowS, class, "")
+		return s, r
+	}
+	class := fleet.DefaultClasses()[0]
+	class.Name = "batch"
+	_, renamed := calledAs(&class)
+	assert.Equal(t, "batch", renamed.Proposal.Class)
+
+	class.Pools = []fleet.Pool{fleet.Small}
+	s, moved := calledAs(&class)
+	assert.Equal(t, attempt.Queued, moved.State, "its turn was for another pool")
+	assert.Equal(t, "batch", s.Report().Waiting.Backlog[0].Class)
+
+	s, removed := calledAs(nil)
+	assert.True(t, removed.End.Refused())
+	assert.Zero(t, s.Backlog())
+}

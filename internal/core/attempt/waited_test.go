@@ -1,0 +1,21 @@
+package attempt_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+func TestAWaitThatANewRequestClaimsLeavesItTimeForABusyInstance(t *testing.T) {
+	s := newSite(3, 1)
+	for _, waitedS := range []float64{0.5, 0.95, 1, 5, 4e6} {
+		r := s.begin(attempt.Spec{WaitedS: waitedS})
+		assert.Greater(t, r.Proposal.FirstLeftS, 0.6*r.Class.FirstS, waitedS)
+		s.reply(r, fleet.Admitted)
+		r.Delivered(s.nowS+0.6, 0, 1, 0, false)
+		assert.True(t, r.Deadlines.Late, "status counts all of a wait of %g s", waitedS)
+	}
+}
