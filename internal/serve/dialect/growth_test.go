@@ -74,7 +74,9 @@ type swelling struct {
 
 // swellings lists the ways to swell a value and each value in it.
 func swellings(path string, value gjson.Result) (all []swelling) {
-	add := func(how string, to func(bytes int) string) { all = append(all, swelling{path + " as " + how, value, to}) }
+	add := func(how string, to func(bytes int) string) {
+		all = append(all, swelling{path + " as " + how, value, to})
+	}
 	many := func(item string, bytes int) string { return strings.Repeat(item+",", bytes/(len(item)+1)) + item }
 	add("text", func(bytes int) string { return `"` + strings.Repeat("x", bytes) + `"` })
 	add("zeros", func(bytes int) string { return "[" + many("0", bytes) + "]" })
