@@ -49,6 +49,8 @@ type call struct {
 	downSince time.Time
 	// unavailable is set if a router has answered 503 since the last progress, as one does while its engines load.
 	unavailable bool
+	// noHeir is set if the latest router has said that its whole site cannot take the answer over.
+	noHeir bool
 	// try names the latest try to the routers.
 	try chat.Try
 	// sent is whether the latest try got a connection, and http2 whether it spoke HTTP/2.
@@ -184,7 +186,9 @@ func (c *call) giveUp(target *router, cause error) {
 	} else if miss > failover.Full { // the fault may be the site's: only its /readyz can tell
 		target.recheck(c.base, c.notice)
 	}
-	if reply, answered := errors.AsType[*chat.Error](cause); answered {
+	reply, answered := errors.AsType[*chat.Error](cause)
+	c.noHeir = answered && failover.HoldsForSite(reply.Message)
+	if answered {
 		c.search.Told(reply.Message)
 	}
 	c.search.Missed(time.Since(c.began).Seconds(), slices.Index(c.routers(), target), miss)
@@ -238,7 +242,7 @@ func (c *call) mayGoOn(cause error) bool {
 func (c *call) progress() {
 	c.search.Progressed()
 	c.silences.Store(0)
-	c.downSince, c.unavailable = time.Time{}, false
+	c.downSince, c.unavailable, c.noHeir, c.passed = time.Time{}, false, false, nil
 	c.progressed.Store(int64(time.Since(c.began)))
 }
 

@@ -81,7 +81,7 @@ func (c *call) chooseSite() (stranded bool) {
 	barred := !c.homePermits(from)
 	if !c.isDown(from) && !barred {
 		c.downSince = time.Time{}
-		if c.atHome() && !c.unavailable || !c.search.RoundOver() {
+		if !c.noHeir && (c.atHome() && !c.unavailable || !c.search.RoundOver()) {
 			return false
 		}
 		c.passed = append(c.passed, from)

@@ -1,6 +1,7 @@
 package resume_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
@@ -116,4 +118,16 @@ func TestAnAnswerComesBackToAHomeSiteThatHadNoEngines(t *testing.T) {
 	text, err := overSites(t, home, other)("")
 	require.NoError(t, err)
 	assert.Equal(t, wholeText(), text)
+}
+
+func TestAnAnswerLeavesASiteThatHasNoInstanceForIt(t *testing.T) {
+	t.Parallel()
+	home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
+	home.faultAfter, home.fault = 4, func(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprintf(w, "data: {\"error\":{\"code\":%q,\"message\":%q}}\n\n", chat.CodeInterrupted, attempt.NoHeirReason+" in 20 s")
+	}
+	text, err := overSites(t, home, other)("")
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
+	assert.Equal(t, []int32{1, 1}, []int32{home.prompts.Load(), other.prompts.Load()})
 }

@@ -111,8 +111,7 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 // missedRun goes on from a run of an earlier request, which this one has not joined.
 func (r *Request) missedRun(fate Fate) {
 	if r.guest != nil {
-		r.decline(fleet.RefusedDown, "")
-		r.guest.verdict.Fate = fate
+		r.missedGuestRun(fate)
 		return
 	}
 	if r.recorded() {

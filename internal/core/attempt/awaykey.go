@@ -28,9 +28,13 @@ const (
 
 // Join makes a Forward ask for the rest of a run that an earlier one started. It is an Attach that the peer's router passes on.
 type Join struct {
-	Gate   string
+	Gate string
+	// Handle, if set, names the gate in its place.
+	Handle Handle  `cbor:",omitzero"`
 	Yields bool    `cbor:",omitempty"`
 	GraceS float64 `cbor:",omitempty"`
+	// Finished is set if the answer is whole, so that its gate may have passed it on.
+	Finished bool `cbor:",omitempty"`
 }
 
 // copying is the search for a gate of this site that keeps a peer's whole answer.
@@ -54,7 +58,7 @@ func (r *Request) sendTo(chosen *peer) {
 // forwardClaimed is commit for a run at a peer.
 func (r *Request) forwardClaimed() {
 	chosen := r.router.peer(r.reservation.Site)
-	if chosen == nil {
+	if !r.mayRunAt(chosen) { // the claim may have waited long for the table
 		r.stayHome()
 		return
 	}
@@ -83,15 +87,21 @@ func (r *Request) joinAway() {
 	case !p.up:
 		r.missedAway(Silent)
 	default:
-		r.forwardTo(p)
-		r.Forward.Run, r.Forward.Join = r.Source.Run, &Join{Gate: r.Source.Gate.Name, Yields: r.Attach.Yields, GraceS: r.Attach.GraceS}
-		r.Wait.MostS += movedDecideS - r.Forward.DecideS
+		r.joinAt(p, r.Source.Run, &Join{Gate: r.Source.Gate.Name, Yields: r.Attach.Yields, GraceS: r.Attach.GraceS, Finished: r.record.Finished})
 	}
+}
+
+func (r *Request) joinAt(p *peer, run RunID, join *Join) {
+	r.forwardTo(p, 0)
+	r.Forward.Run, r.Forward.Join = run, join
+	r.Wait.MostS += movedDecideS - r.Forward.DecideS
 }
 
 // joinedAway takes the verdict on a Join. One with no fate is from a router that has not asked its gate.
 func (r *Request) joinedAway(verdict Verdict) {
 	switch {
+	case verdict.Fate == Joined && verdict.Refusal == fleet.Admitted && r.seeksAway():
+		r.soughtAway(Joined, verdict.Model)
 	case verdict.Fate == Joined && verdict.Refusal == fleet.Admitted:
 		r.Attached(r.nowS, Attached{Fate: Joined, Model: verdict.Model})
 	case verdict.Fate <= Joined:
@@ -102,6 +112,10 @@ func (r *Request) joinedAway(verdict Verdict) {
 }
 
 func (r *Request) missedAway(fate Fate) {
+	if r.seeksAway() {
+		r.soughtAway(fate, Model{})
+		return
+	}
 	r.peer = nil
 	r.refused = false
 	if r.progress.Stranded && (fate == Silent || fate == Lost) && r.nowS < r.progressS+strandedWaitS {

@@ -87,3 +87,12 @@ func (r *Request) mayFitElsewhere(pastContext bool) bool {
 	}
 	return r.tooShortTokens < r.longestContext()
 }
+
+// rolledOut reports whether the answer's pool has instances, but none with its weights.
+func (r *Request) rolledOut() bool {
+	begun := r.progress.Model
+	return begun != nil && r.router.profileOf(begun.Pool) != nil && !slices.ContainsFunc(r.router.contexts, func(known modelContext) bool {
+		// An adapter's version makes the answer's revision the longer, and an upgrade the instance's.
+		return known.Pool == begun.Pool && (fleet.Continues(known.Revision, begun.Revision) || fleet.Continues(begun.Revision, known.Revision))
+	})
+}

@@ -21,6 +21,8 @@ const (
 	movedDecideS = 0.3
 	// A plan's Trim.Share applies to prompts that are placed and read within trimmedS. A longer one would outlast the miss that it was to offset.
 	trimmedS = 0.8
+	// WindowBytes of a body cross a link in each round trip.
+	WindowBytes = 1 << 20
 	// maxForwards bounds the peers that one request is sent to.
 	maxForwards = 3
 	// LinksPerPeer of a site's routers are kept linked, so that the loss of one costs no handshake and leaves the site in use.
@@ -61,8 +63,9 @@ type Forward struct {
 	// Load is what both sites charge the lease.
 	Load forecast.Load
 	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.
-	Run  RunID `cbor:",omitempty"`
-	Join *Join `cbor:",omitempty"`
+	Run  RunID  `cbor:",omitempty"`
+	Join *Join  `cbor:",omitempty"`
+	Seal uint64 `cbor:",omitempty"`
 
 	// The rest are Spec's.
 	Adapter                                   string `cbor:",omitempty"`
@@ -105,6 +108,8 @@ type forwarding struct {
 	resumable bool
 	// wasAway is set from a peer's failure until the next search. settled is set once the request is to look no further than home.
 	wasAway, settled bool
+	// countedUnserved is set once it has been reported as work that needs a peer's room.
+	countedUnserved bool
 }
 
 // Site names the peer that the request is Forwarding to, or Streaming from. It is empty for a run at this site.
@@ -181,19 +186,24 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 
 // startAt asks a peer for a new run.
 func (r *Request) startAt(chosen *peer) {
-	r.forwardTo(chosen)
+	r.forwardTo(chosen, r.sendingS(chosen))
 	r.Forward.Load = r.expectedLoad()
 	r.chargeLease(chosen, &r.Forward)
 }
 
-func (r *Request) forwardTo(chosen *peer) {
+// sendingS is what the body adds to a forward's round trip.
+func (r *Request) sendingS(to *peer) float64 {
+	return float64(r.BodyBytes/WindowBytes) * float64(to.link.RoundTripS)
+}
+
+func (r *Request) forwardTo(chosen *peer, sendingS float64) {
 	roundTripS := float64(chosen.link.RoundTripS)
 	f := Forward{
 		MayRunIn: r.MayRunIn, Harm: r.harm(), Moved: r.Accepted(), Doubted: r.standing == doubted,
 		Tokens: r.progress.Tokens, CountedTokens: r.progress.PromptTokens,
 		PromptTokens: r.PromptTokens, MaxTokens: r.MaxTokens, Choices: r.Choices, Prompts: r.Prompts,
-		NoHandover: r.NoHandover,
-		Batch:      r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
+		NoHandover: r.NoHandover, Seal: r.Seal,
+		Batch: r.Batch, Returning: r.Returning, Chain: r.Chain, Traits: r.Traits, Conversation: r.Conversation, Tenant: r.Tenant,
 	}
 	r.stateTerms(&f, chosen)
 	f.WaitedS = r.waitedS() - r.networkS() + roundTripS // the peer allows for its own gates
@@ -202,6 +212,7 @@ func (r *Request) forwardTo(chosen *peer) {
 	if f.Moved {
 		f.DecideS = movedDecideS
 	}
+	f.DecideS += sendingS // the peer counts from the first byte
 	r.peer = chosen
 	r.State, r.Forward = Forwarding, f
 	r.Wait = reach.Wait{MostS: roundTripS + f.DecideS + reach.PromptS*max(r.router.ClockScale, 1)}
@@ -232,6 +243,7 @@ func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 		return
 	}
 	r.peer.link.Taken++
+	r.seeking = seeking{}
 	if r.standing < committed {
 		r.router.Tally.Accepted++
 		r.countArrival(r.whereabouts())
@@ -250,7 +262,9 @@ func (r *Request) forwardUnanswered() {
 		return
 	}
 	r.peer.link.Declined++
-	r.peer.shunnedUntilS = r.nowS + shunS
+	if r.BodyBytes < WindowBytes { // a larger one may only have been slow to cross, and pings show whether the link is sound
+		r.peer.shunnedUntilS = r.nowS + shunS
+	}
 	if r.standing < committed {
 		r.router.Tally.Accepted++
 	}
@@ -267,6 +281,7 @@ func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 		r.end(Failed, end.Reason)
 		return
 	}
+	r.lacking = append(r.lacking, r.peer)
 	if harm := end.Harm; harm != nil {
 		r.strikes, r.deadEngines, r.lostGates = max(harm.Strikes, 0), max(harm.Dead, 0), nil
 	} else { // a peer of 0.6.0 does not say

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 // guest is the part of a request that has come from another site. A guest never waits for room: its first router can do better.
@@ -21,6 +22,9 @@ type guest struct {
 	// run and join are the Forward's.
 	run  RunID
 	join *Join
+	// heirs have yet to be asked for that run, and fate is what its own gate said.
+	heirs []reach.Gate
+	fate  Fate
 }
 
 // BeginGuest is Begin for a Forward, and fills in the Spec. from is the site that the link's certificate names, never one that
@@ -36,8 +40,8 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	}
 	r.strikes, r.deadEngines = f.Harm.Strikes, f.Harm.Dead
 	r.Traits.Waits = false // its turn has come
-	if f.Run != 0 {
-		r.Key = guestKey(from)
+	if f.Run != 0 || f.Seal != 0 {
+		r.Key = guestKey(from, f.Seal)
 	}
 	if refusal, reason := r.unwelcome(from, f); refusal != fleet.Admitted {
 		r.decline(refusal, reason)
@@ -63,22 +67,49 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	r.start(starting)
 }
 
-// guestKey stands for all callers' keys of one peer. It is private, so that gates keep its runs for repeats and the key table has no part.
+// guestKey stands for one private key of a peer or, with no seal, for all its callers' keys.
+// It is private, so that gates keep its runs for repeats and the key table has no part.
 // No client's key and no other peer's equals it, so only that peer can join those runs.
-func guestKey(site string) (key Key) {
+func guestKey(site string, seal uint64) (key Key) {
 	sum := hash([]byte(site))
-	binary.BigEndian.PutUint64(key[:], sum)
+	binary.BigEndian.PutUint64(key[:], sum^seal)
 	binary.BigEndian.PutUint32(key[TenantAt:], uint32(sum))
 	return key.WithPrivate(true)
 }
 
+// OfPeersCallers reports whether the key is a guestKey with no seal.
+func (k Key) OfPeersCallers() bool {
+	return k.Private() && binary.BigEndian.Uint32(k[4:]) == k.Tenant() && [3]byte(k[8:]) == [3]byte{}
+}
+
 // joinGuest passes a Join on to its gate.
 func (r *Request) joinGuest() {
-	if gate, found := r.router.Gates.find(NewHandle(r.guest.join.Gate, r.guest.run)); found {
-		r.attach(Pointer{Gate: gate, Run: r.guest.run})
+	g := r.guest
+	gate, found := r.router.Gates.find(cmp.Or(g.join.Handle, NewHandle(g.join.Gate, g.run)))
+	if g.join.Finished {
+		g.heirs = r.router.Heirs(r.Key, gate)
+		g.heirs = g.heirs[:min(len(g.heirs), maxGuestHeirs)]
+	}
+	if found {
+		r.attach(Pointer{Gate: gate, Run: g.run})
 	} else {
 		r.missedRun(Lost)
 	}
+}
+
+// maxGuestHeirs can be asked while the first router waits.
+const maxGuestHeirs = 16
+
+// missedGuestRun asks the gates to which a stopping one may have passed the answer. The verdict has the word of the run's own gate.
+func (r *Request) missedGuestRun(fate Fate) {
+	g := r.guest
+	if g.fate = cmp.Or(g.fate, fate); len(g.heirs) > 0 && (fate == Void || fate == Lost || fate == Silent) {
+		r.attach(Pointer{Gate: g.heirs[0], Run: g.run})
+		g.heirs = g.heirs[1:]
+		return
+	}
+	r.decline(fleet.RefusedDown, "")
+	g.verdict.Fate = g.fate
 }
 
 // unwelcome checks, by this site's own config and plan, all that the first router should have.

@@ -5,7 +5,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
-// A new request that finds no room at its own site, or whose wait has run out, is offered to a peer before it is refused.
+// A new request that finds no room or no instance in service at its own site, or whose wait has run out, is offered to a peer before it is refused.
 // It uses the part of the leases that the plan leaves unused: first those of other areas, and then those of the site's own.
 
 // maxOverflows is the most peers that may decline a request before it is refused.
@@ -13,9 +13,14 @@ const maxOverflows = 2
 
 // overflow reports whether a request that would be refused goes to a peer. A router that is short of CPU or bandwidth gains nothing by that.
 func (r *Request) overflow() bool {
-	away := r.router.held.Away(r.Class.Pools[0])
 	full := r.refusal.Overload() && r.refusal != fleet.RefusedBusy && r.refusal != fleet.RefusedNetwork
-	if away == nil || !full && r.refusal != fleet.RefusedExpired || r.Resumed || r.Repeated || len(r.failedPeers) >= maxOverflows {
+	outOfService := (r.refusal == fleet.RefusedDown || r.refusal == fleet.RefusedClosed) && !r.router.isolated()
+	if !full && !outOfService && r.refusal != fleet.RefusedExpired || r.Resumed || r.Repeated {
+		return false
+	}
+	r.countUnserved()
+	away := r.router.held.Away(r.Class.Pools[0])
+	if away == nil || len(r.failedPeers) >= maxOverflows {
 		return false
 	}
 	chosen := r.chooseAnyPeer(away)

@@ -85,7 +85,13 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 
 func (r *Request) mayUse(p *peer) bool {
 	return r.mayRunAt(p) && r.router.sound(p, r.Accepted()) && !r.router.missesPings(p) && r.nowS >= p.shunnedUntilS &&
-		plan.Near(float64(p.link.RoundTripS), r.Class.FirstS) && !slices.Contains(r.failedPeers, p)
+		r.isNear(p) && !slices.Contains(r.failedPeers, p)
+}
+
+// isNear allows for a large body, but for an accepted request, which is better late than never.
+func (r *Request) isNear(p *peer) bool {
+	tripS := float64(p.link.RoundTripS)
+	return plan.Near(tripS, r.Class.FirstS) && (r.Accepted() || plan.Near(tripS+r.sendingS(p), r.Class.FirstTokenS(r.PromptTokens)))
 }
 
 // unit turns a hash into a number from 0 to under 1.
@@ -93,26 +99,45 @@ func unit(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
 
 // countArrival adds a new request to the router's report, once it is known where it runs.
 func (r *Request) countArrival(where report.Whereabouts) {
-	rt := r.router
-	if len(rt.peers) == 0 || r.progress.Model != nil {
-		return
+	if len(r.router.peers) > 0 && r.progress.Model == nil {
+		r.addTo(&r.router.arrivals, where)
 	}
+}
+
+// countUnserved reports a request that may leave and has found no room here. Otherwise only work that has started would earn a lease.
+func (r *Request) countUnserved() {
+	if len(r.router.peers) > 0 && r.MayRunIn.Leaves() && !r.countedUnserved {
+		r.countedUnserved = true
+		r.addTo(&r.router.unserved, r.whereabouts())
+	}
+}
+
+// countExpiring does that for the requests of a line, from one place in its heap down, whose wait runs out by some time.
+func (l *line) countExpiring(place int, byS float64) {
+	if place < len(l.requests) && l.requests[place].expiresS <= byS {
+		l.requests[place].countUnserved()
+		l.countExpiring(2*place+1, byS)
+		l.countExpiring(2*place+2, byS)
+	}
+}
+
+func (r *Request) addTo(sums *[]report.Arrivals, where report.Whereabouts) {
 	sight := r.foresee()
 	key := report.Arrivals{Class: r.Class.Name, Tier: sight.Profile.Tier, Where: where, Kept: sight.Kept, Waits: r.Traits.Waits}
 	key.Adapter, key.MostTokens = r.Adapter, uint32(r.mostTokens())
 	key.TooLong = !sight.Kept && !r.couldComeBack()
-	at := slices.IndexFunc(rt.arrivals, func(a report.Arrivals) bool {
+	at := slices.IndexFunc(*sums, func(a report.Arrivals) bool {
 		return a.Tier == key.Tier && a.Where == key.Where && a.Kept == key.Kept && a.TooLong == key.TooLong && a.Waits == key.Waits &&
 			a.Class == key.Class && a.Adapter == key.Adapter
 	})
 	if at < 0 {
-		at, rt.arrivals = len(rt.arrivals), append(rt.arrivals, key)
+		at, *sums = len(*sums), append(*sums, key)
 	}
-	if most := &rt.arrivals[at].MostTokens; *most != 0 && (key.MostTokens == 0 || key.MostTokens > *most) {
+	if most := &(*sums)[at].MostTokens; *most != 0 && (key.MostTokens == 0 || key.MostTokens > *most) {
 		*most = key.MostTokens
 	}
 	size := r.sizeBy(&sight.Profile)
-	rt.arrivals[at].Add(&size, 1)
+	(*sums)[at].Add(&size, 1)
 }
 
 func (r *Request) foresee() place.Foresight {
@@ -124,8 +149,14 @@ func (rt *Router) reportFleet() *report.Fleet {
 	if len(rt.peers) == 0 {
 		return nil
 	}
-	told := &report.Fleet{Arrivals: rt.arrivals}
-	rt.arrivals = nil
+	const leasingS = 3.0 // is enough to get a lease
+	for _, q := range rt.queues {
+		for _, l := range q.lines {
+			l.countExpiring(0, rt.tickedS+leasingS)
+		}
+	}
+	told := &report.Fleet{Arrivals: rt.arrivals, Unserved: rt.unserved}
+	rt.arrivals, rt.unserved = nil, nil
 	for _, p := range rt.peers {
 		if rt.sound(p, false) {
 			told.Links, p.soundAtS = append(told.Links, p.link), rt.Senses.AwakeS()

@@ -99,7 +99,7 @@ func (r *Request) start(why goal) {
 	r.goal, r.worker, r.workersFull = why, nil, false
 	switch {
 	case r.progress.Stranded:
-		if !r.interrupt() { // the run that could finish it may be alive, beyond this router's reach
+		if !r.seekAway() && !r.interrupt() { // the run that could finish it may be alive, beyond this router's reach
 			r.end(Stranded, "")
 		}
 	case r.standing < committed && r.router.Senses.Refuses():
@@ -376,10 +376,7 @@ func (r *Request) countCommit() {
 }
 
 func (r *Request) commit() {
-	if site := r.reservation.Site; site != "" && !r.mayRunAt(r.router.peer(site)) { // the claim may have waited long for the table
-		r.stayHome()
-		return
-	} else if site != "" {
+	if r.reservation.Site != "" {
 		r.forwardClaimed()
 		return
 	}

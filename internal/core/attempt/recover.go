@@ -277,6 +277,9 @@ func (r *Request) restart(afterS float64) {
 	}
 }
 
+// NoHeirReason begins what a router says when no instance of its site can take an answer over. Its other routers would say the same.
+const NoHeirReason = "the instance serving the request failed, and no other could take it over"
+
 // pause waits before the next search, unless there is no point in one.
 func (r *Request) pause() {
 	rt := r.router
@@ -290,7 +293,9 @@ func (r *Request) pause() {
 	case hopeless && r.deadEngines > 1: // a repeat would bring a small pool down again
 		r.end(Failed, fmt.Sprintf("%d engines in a row died under the request, and no other could take it over", r.deadEngines))
 	case hopeless:
-		r.end(Interrupted, fmt.Sprintf("the instance serving the request failed, and no other could take it over in %.0f s", awakeS-r.restartS))
+		r.end(Interrupted, fmt.Sprintf("%s in %.0f s", NoHeirReason, awakeS-r.restartS))
+	case r.Resumed && r.Recoveries == 0 && r.Try.Call != 0 && r.rolledOut(): // its client goes on trying, here or at a fallback
+		r.end(Interrupted, NoHeirReason+": this site runs another revision")
 	default:
 		r.sleep(r.pauseS * (0.5 + rt.random.Float64()) * max(1, float64(rt.pausing[r.Class.Name])/maxSearches))
 		r.pauseS = min(2*r.pauseS, longestPauseS)

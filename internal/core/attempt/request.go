@@ -88,6 +88,9 @@ type Spec struct {
 	MayRunInNow func() fleet.Residency
 	// KeyAlias stands for the API key at other sites.
 	KeyAlias string
+	// Seal stands for a private key and its body at other sites, which keep its run for a Join with the same. BodyBytes is what a Forward carries.
+	Seal      uint64
+	BodyBytes int
 	// MayWaitS is the API key's setting, or 0 to take the class's. AgeS is how long ago its client first sent it to any router.
 	MayWaitS, AgeS float64
 	// OnTurn tells the shell of a Queued request to call Called. It must not wait.
@@ -176,6 +179,7 @@ type Request struct {
 	attaching
 	recovery
 	forwarding
+	seeking
 	copying
 	queueing
 	// guest is nil unless another site has forwarded the request.

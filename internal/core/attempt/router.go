@@ -90,10 +90,10 @@ type Router struct {
 	// queues has one for each pool that has had a request that can wait. tickedS is when they last moved.
 	queues  []*queue
 	tickedS float64
-	// peers is empty at a site alone. arrivals are for the next report.
-	here     fleet.Location
-	peers    []*peer
-	arrivals []report.Arrivals
+	// peers is empty at a site alone. arrivals and unserved are for the next report.
+	here               fleet.Location
+	peers              []*peer
+	arrivals, unserved []report.Arrivals
 	// resumable counts the answers that their clients could take to another site.
 	resumable map[resumableKey]int
 }

@@ -87,6 +87,9 @@ func Interruption(reason string) Miss {
 	return Erred
 }
 
+// HoldsForSite reports whether the site's other routers would interrupt the answer for the same reason.
+func HoldsForSite(reason string) bool { return strings.HasPrefix(reason, attempt.NoHeirReason) }
+
 // Search is one request's way through the routers, since its answer last made progress.
 type Search struct {
 	Routers            int

@@ -34,6 +34,7 @@ func (p *Planner) followNeighbours(nowS float64) {
 		numeric.Approach(&ps.NeighboursKW, kw, p.latest.ElapsedS, plan.DefaultBaselineS/2-arrivalsS)
 	}
 	site.NeighboursKW = ps.NeighboursKW
+	numeric.Approach(&ps.GuestsKW, p.guestsKW(), p.latest.ElapsedS, plan.DefaultBaselineS/2-arrivalsS)
 
 	if !ps.neighbourCuts(nowS) {
 		for id := range ps.Arrivals {
@@ -44,4 +45,15 @@ func (p *Planner) followNeighbours(nowS float64) {
 
 func (ps *peers) neighbourCuts(nowS float64) bool {
 	return slices.ContainsFunc(ps.others, func(other *peer) bool { return nowS < other.cutsUntilS && ps.scopeOf(other) == nearby })
+}
+
+// guestsKW gives those from other areas their share of each pool's power above idle. Power grows more slowly than load, so they add no more than that.
+func (p *Planner) guestsKW() (kw float64) {
+	for id, pool := range p.pools {
+		arrivals := &p.peers.Arrivals[id]
+		here := arrivals.sum(1, report.Pinned, report.Movable, report.InArea, report.Guest, report.Neighbour)
+		share := numeric.Ratio(p.work(pool.name, arrivals.sum(1, report.Guest)), p.work(pool.name, here))
+		kw += share * p.latest.Site.SettledGain * max(pool.draw.AcceleratorW-pool.IdleGain*pool.draw.IdleW, 0) / 1000
+	}
+	return kw
 }

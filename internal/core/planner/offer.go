@@ -54,14 +54,18 @@ func (p *Planner) inPlaceKW(baselineKW, afterS float64) float64 {
 	return p.allocator.Deepest().WholeKW(baselineKW-p.unofferedKW(), afterS)
 }
 
-// withNoticeKW is the firm cut for a command that is recorded plan.NoticeS before its start.
-func (p *Planner) withNoticeKW() float64 {
+// withNoticeKW is the firm cut for a command that is recorded at least plan.NoticeS before its start.
+// Guests are turned away before such a command's baseline is measured.
+func (p *Planner) withNoticeKW() float64 { return max(p.beginningNowKW()-p.peers.GuestsKW, 0) }
+
+// beginningNowKW is the firm cut that shedding would reach in plan.NoticeS, from the present baseline.
+func (p *Planner) beginningNowKW() float64 {
 	return max(p.inPlaceKW(p.offer.baselineKW, plan.NoticeS), p.offer.availableKW)
 }
 
 // leadS is how long before its start a cut must begin so as to be whole then, or nil if no notice is enough.
 func (p *Planner) leadS(cutKW float64) *float64 {
-	if cutKW > p.withNoticeKW() {
+	if cutKW > p.beginningNowKW() {
 		return nil
 	}
 	inPlaceKW := func(afterS int) float64 { return p.inPlaceKW(p.offer.baselineKW, float64(afterS)) }

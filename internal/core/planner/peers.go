@@ -43,6 +43,8 @@ type peerMemory struct {
 	SpanS    float64
 	// NeighboursKW is forecast.Site's.
 	NeighboursKW float64
+	// GuestsKW is the most that guests from other areas have lately added to the baseline.
+	GuestsKW float64 `cbor:",omitempty"`
 }
 
 type peer struct {
@@ -119,6 +121,9 @@ func (p *Planner) Router(nowS float64, router report.Router) {
 	}
 	for at := range router.Fleet.Arrivals {
 		p.learnArrivals(&router.Fleet.Arrivals[at])
+	}
+	for at := range router.Fleet.Unserved {
+		p.learnUnserved(&router.Fleet.Unserved[at])
 	}
 	ps.budgets.hear(nowS, router.Name, router.Fleet)
 	if ps.links == nil {
@@ -230,16 +235,20 @@ func (p *Planner) describeAway(pool *pool) {
 }
 
 // movable is the load that may leave a pool for the peers in a scope.
+// Work that finds no room here also counts as an arrival once it has left, so the greater of the two is taken, and not their sum.
 func (p *Planner) movable(id int, in scope) forecast.Load {
-	arrivals, spanS := &p.peers.Arrivals[id], p.peers.SpanS
-	switch {
-	case in == distant:
-		return arrivals.sum(spanS, report.Movable, report.Left)
-	case p.allocator.Hold.Cutting(p.order) != nil:
+	wheres := []report.Whereabouts{report.Movable, report.Left, report.InArea, report.LeftInArea}
+	if in == distant {
+		wheres = wheres[:2]
+	} else if p.allocator.Hold.Cutting(p.order) != nil {
 		return forecast.Load{}
-	default:
-		return arrivals.sum(spanS, report.Movable, report.Left, report.InArea, report.LeftInArea)
 	}
+	arrivals, name := &p.peers.Arrivals[id], p.pools[id].name
+	started, unserved := arrivals.sum(p.peers.SpanS, wheres...), (&poolArrivals{Plain: arrivals.Unserved}).sum(p.peers.SpanS, wheres...)
+	if p.work(name, unserved) > p.work(name, started) {
+		return unserved
+	}
+	return started
 }
 
 // leftShare is the part of that load which has lately run elsewhere.

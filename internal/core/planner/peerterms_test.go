@@ -58,3 +58,29 @@ func TestNoRoomIsGrantedForRequestsThatRoutersWouldDecline(t *testing.T) {
 		assert.Equal(t, test.mismatch == "", len(grant.Pools) > 0 && grant.Pools[0].Load.Requests > 0, name)
 	}
 }
+
+func TestWorkThatHasOnlyBeenRefusedEarnsALease(t *testing.T) {
+	s := newPeeredSite()
+	s.router = &report.Router{Name: "router", Fleet: &report.Fleet{Unserved: []report.Arrivals{
+		{Class: "large", Where: report.Movable, Requests: 2, PromptTokens: 2e3, PrefillTokens: 2e3, AnswerTokens: 600},
+	}}}
+	s.run(40)
+	pools := s.Asks(s.nowS)[0].Pools
+	if assert.Len(t, pools, 1) {
+		assert.InEpsilon(t, 2/plan.PeriodS, pools[0].Load.Requests, 0.05)
+	}
+}
+
+func TestTheOfferWithNoticeLeavesOutGuests(t *testing.T) {
+	withNoticeKW := func(where report.Whereabouts) float64 {
+		s := newPeeredSite()
+		s.router = &report.Router{Name: "router", Fleet: &report.Fleet{Arrivals: []report.Arrivals{
+			{Class: "large", Where: where, Requests: 20, PromptTokens: 2e4, PrefillTokens: 2e4, AnswerTokens: 6e3},
+		}}}
+		s.run(60)
+		return s.last.Status.AvailableWithNoticeKW
+	}
+	ownKW := withNoticeKW(report.Pinned)
+	assert.Positive(t, ownKW)
+	assert.Less(t, withNoticeKW(report.Guest), 0.05*ownKW, "the site is idle once they have gone")
+}

@@ -60,6 +60,8 @@ func (d *departures) fade(keep float64) {
 // Contexts has all with a long context that is likely to return, whether or not there are keepers enough for them.
 type poolArrivals struct {
 	Plain, Kept, Contexts byWhereabouts
+	// Unserved is report.Fleet's. It is no part of any flow.
+	Unserved byWhereabouts `cbor:",omitzero"`
 	// Of the work that may leave the area and is no such context, TooLongS has prompts that could not be taken back in time, and ShortS the rest.
 	TooLongS, ShortS float64
 	// GuestsBeforeCut is the guests' load when no neighbour last had a cut.
@@ -70,6 +72,7 @@ func (a *poolArrivals) fade(elapsedS float64) {
 	keep, keepRare := numeric.Fade(elapsedS, arrivalsS), numeric.Fade(elapsedS, contextsS)
 	a.Plain.fade(keep)
 	a.Kept.fade(keep)
+	a.Unserved.fade(keep)
 	a.Contexts.fade(keepRare)
 	a.TooLongS, a.ShortS = keepRare*a.TooLongS, keepRare*a.ShortS
 }
@@ -85,6 +88,14 @@ func (a *poolArrivals) sum(spanS float64, wheres ...report.Whereabouts) (load fo
 		load.Add(&a.Kept[where], numeric.Ratio(1, spanS))
 	}
 	return load
+}
+
+func (p *Planner) learnUnserved(a *report.Arrivals) {
+	if class := p.classes.ID(a.Class); class != fleet.NoClass && a.Where < report.WhereaboutsCount {
+		pool, load := p.pools[p.latest.Classes[class][0]], forecast.LoadOf(a)
+		p.peers.classWork.add(class, a, p.work(pool.name, load))
+		p.peers.Arrivals[pool.ID].Unserved[a.Where].Add(&load, 1)
+	}
 }
 
 // learnArrivals takes one entry of a router's report.

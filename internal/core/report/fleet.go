@@ -16,6 +16,8 @@ type Fleet struct {
 	Suspended []string `cbor:"4,keyasint,omitempty"`
 	// JustLost names the peers that have fallen silent so lately that their answers may be arriving.
 	JustLost []string `cbor:"5,keyasint,omitempty"`
+	// Unserved are the new requests that may leave, and have found no room at this site or are near the end of their wait.
+	Unserved []Arrivals `cbor:"6,keyasint,omitempty"`
 }
 
 // Lease names the one that this site holds from a peer in a pool or, if Granted is set, the one that the peer holds here.

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 // An ended answer with a key is kept for attempt.KeepS after it was last read, within maxKeptBytes and a quarter of the gate's memory.
@@ -60,8 +61,11 @@ type shelf struct {
 	promised bool
 }
 
-// shelf is for a run that has ended.
-func (r *run) shelf() shelf { return shelf{r.key.Tenant(), r.key.Shared() && r.failure == nil} }
+// shelf is for a run that has ended. A peer keeps its own callers' answers, unless they are too large to copy.
+func (r *run) shelf() shelf {
+	onlyHere := r.key.Shared() || r.key.OfPeersCallers() && (r.keptBytes > gatelink.MaxCopyBytes || r.kept.copies > 0)
+	return shelf{r.key.Tenant(), onlyHere && r.failure == nil}
+}
 
 // finishedRun is a whole answer that is to be passed on.
 type finishedRun struct {
@@ -268,7 +272,8 @@ func (a *answers) charge(to *keptRuns, bytes int) {
 
 // admits reports whether a run would cost no promised answer, as far as that can be foreseen. It would leave them roomBytes.
 func (a *answers) admits(proposal *attempt.Proposal, roomBytes int) bool {
-	isNew, isLarge := proposal.Key.Shared() && !proposal.Recovery && !proposal.Prefill, proposal.FirmBytes > smallBytes
+	ofCaller := proposal.Key.Shared() || proposal.Key.OfPeersCallers()
+	isNew, isLarge := ofCaller && !proposal.Recovery && !proposal.Prefill, proposal.FirmBytes > smallBytes
 	if !isNew && !isLarge {
 		return true
 	}

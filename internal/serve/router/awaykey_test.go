@@ -2,15 +2,11 @@ package router_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -121,17 +117,7 @@ func TestACallersKeyThatThePeerDeclinesHasOneAnswerAtHome(t *testing.T) {
 
 func TestAnAnswerThatIsTooLargeToCopyIsRepeatedByThePeer(t *testing.T) {
 	p := newPair(t, layout{machines: 1})
-	var lengths []int64
-	for range 2 {
-		body := fmt.Sprintf(`{"model":"large","input":"a","length":%d}`, gatelink.MaxCopyBytes)
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, p.south.routers[0].url+"/v1/embeddings", strings.NewReader(body))
-		request.Header = http.Header{"Authorization": {"Bearer " + p.south.secrets[0]}, chat.HeaderIdempotencyKey: {"k"}}
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		length, err := io.Copy(io.Discard, response.Body)
-		require.NoError(t, errors.Join(err, response.Body.Close()))
-		lengths = append(lengths, length)
-	}
+	lengths := []int64{p.embedLarge(t), p.embedLarge(t)}
 	assert.Greater(t, lengths[0], int64(gatelink.MaxCopyBytes))
 	assert.Equal(t, lengths[0], lengths[1])
 	assert.Equal(t, []int64{0, 1}, p.runs())

@@ -191,7 +191,7 @@ func (g *guest) sendWholeAnswer() {
 // The rest implements recipient.
 
 func (g *guest) pass(events *gatelink.Events) bool {
-	if events.Final && g.Keyed() {
+	if events.Final && g.Key.OfPeersCallers() {
 		g.sendWholeAnswer()
 	}
 	return g.stream.Send(events) == nil

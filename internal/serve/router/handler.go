@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"net/http"
@@ -138,7 +140,7 @@ func (rt *Router) newCall(client *client, id string, charge *charge) (*call, *ch
 		rt: rt, id: id, apiKey: charge.key, request: request, commandID: rt.commandInForce(rt.Clock.NowS()),
 		to: client, client: client, from: client.peer, trace: traceHeaders(client.request.Header), charge: charge,
 	}
-	c.Class, c.Adapter = class, adapter
+	c.Class, c.Adapter, c.BodyBytes = class, adapter, len(request.Body)
 	atArrival := narrowed(c.apiKey.MayRunIn, client.request.Header)
 	c.MayRunInNow = func() fleet.Residency { return atArrival.Within(rt.Keys.MayRunIn(c.apiKey)) }
 	return c, c.readResume(client.request.Header)
@@ -165,6 +167,10 @@ func (c *call) readResume(header http.Header) *chat.Error {
 		return nil
 	}
 	c.Key, c.Digest = gatelink.NewKey(c.apiKey.Name, key), c.request.Digest()
+	if c.Key.Private() && c.apiKey.MayRunIn.Leaves() {
+		sum := sha256.Sum256(binary.BigEndian.AppendUint64(c.Key[:], c.Digest))
+		c.Seal = binary.BigEndian.Uint64(sum[:]) | 1
+	}
 	c.Repeated = header.Get(chat.HeaderRepeat) != ""
 	try, err := chat.ParseTry(header.Get(chat.HeaderTry))
 	if try.Call != "" {

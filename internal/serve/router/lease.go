@@ -82,9 +82,9 @@ func (c *call) leaveWithRun(gate reach.Gate) {
 	}()
 }
 
-// leaveWithRunAway is leaveWithRun for a run at a peer, where only that of a caller's key goes on.
+// leaveWithRunAway is leaveWithRun for a run at a peer, which cannot be watched.
 func (c *call) leaveWithRunAway() {
-	if c.Key.Shared() && c.releasePlace != nil {
+	if c.Keyed() && c.apiKey.MaxConcurrent > 0 && c.releasePlace != nil {
 		time.AfterFunc(c.rt.Clock.Real(orphanS), c.releasePlace)
 		c.releasePlace = nil
 	}

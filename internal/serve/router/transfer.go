@@ -76,6 +76,9 @@ func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
 			continue
 		}
 		stream.Close()
+		if !kept.Key.Shared() { // its record is at a peer, whose Join asks the heirs
+			return true
+		}
 		relocate := keytable.Op{
 			Verb: keytable.Relocate, Key: keytable.Key(kept.Key), Run: kept.Run.ID, Place: attempt.PlaceOf(receiver), Copies: kept.Run.Copies,
 		}

@@ -1,0 +1,64 @@
+package attempt_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+)
+
+func TestAPoolThatIsCordonedOverflowsToAPeer(t *testing.T) {
+	s := newSender()
+	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{
+		Numbering: s.roster.Numbering, Roles: []plan.Role{plan.Barred, plan.Barred, plan.Barred},
+		Away: map[fleet.Pool]*plan.Away{fleet.Large: {Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}},
+	}})
+	assert.Equal(t, east.Site, s.begin(anywhere).Site())
+}
+
+func TestWaitingWorkAsksForALeaseBeforeItsTimeRunsOut(t *testing.T) {
+	s := newWaitingSite(heldBack)
+	s.SetPeers(south, []fleet.Location{east})
+	s.send("a", attempt.Spec{MayWaitS: 10})
+	r := s.send("b", attempt.Spec{MayWaitS: 10, MayRunIn: fleet.Anywhere})
+	assert.Empty(t, s.Report().Fleet.Unserved)
+	s.TickQueues(s.nowS + 1)
+	assert.Empty(t, s.Report().Fleet.Unserved)
+	soon := s.send("b", attempt.Spec{MayWaitS: 3, MayRunIn: fleet.Anywhere})
+	s.send("a", attempt.Spec{MayWaitS: 3})
+	require.Equal(t, []attempt.State{attempt.Queued, attempt.Queued}, []attempt.State{r.State, soon.State})
+	unserved := s.Report().Fleet.Unserved
+	require.Len(t, unserved, 1)
+	assert.InDelta(t, 1, unserved[0].Requests, 0)
+	assert.Empty(t, s.Report().Fleet.Unserved, "each counts once")
+}
+
+func TestALargeBodyLeavesOnlyIfItCanCrossInTimeAndShunsNoPeer(t *testing.T) {
+	s, large := newSender(), anywhere
+	s.LinkDown(west.Site)
+	large.BodyBytes = 15 << 20
+	assert.Empty(t, s.begin(large).Site())
+	large.BodyBytes = 5 << 20
+	r := s.begin(large)
+	assert.InDelta(t, s.begin(anywhere).Wait.MostS+5*peerTripS, r.Wait.MostS, 1e-3)
+	r.Unanswered(s.nowS, reach.NoReply)
+	assert.Equal(t, east.Site, s.begin(anywhere).Site())
+}
+
+func TestASiteWithAnotherRevisionGivesAResumedAnswerBackAtOnce(t *testing.T) {
+	s := newSite(3, 1)
+	s.changeInstances(func(_ int, in *plan.Instance) { in.Revision = "v2" })
+	r := &attempt.Request{Spec: attempt.Spec{
+		Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), Repeated: true, Try: attempt.Try{Call: 1},
+	}}
+	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &attempt.Model{Pool: big.Pool, Name: big.Name, Revision: "v1"}, Handle: attempt.NewHandle("gate-0", 1)})
+	r.Attached(s.nowS, attempt.Attached{Fate: attempt.Lost})
+	s.failAlways(r, attempt.Failure{}, 0)
+	assert.Contains(t, r.End.Reason, attempt.NoHeirReason)
+	assert.Less(t, s.nowS-r.ArrivedS, 1.0)
+}

@@ -1,0 +1,8 @@
+# LA3: work was refused beside an idle peer
+
+- **Found by:** the checks of 0.6.0's fleets and operator's tools.
+- **How it showed:** 21 of 21 waiting jobs were refused. A cordoned pool gave every request a 503. Photos of 11 MB cut the share of work that left from 100% to about 42%.
+- **Cause:** Only work that had started earned a lease. Only an overload overflowed. The wait for a verdict allowed for one round trip, and its end shunned the peer.
+- **Fix:** Routers report work that is refused or within 3 s of the end of its wait, and leaders ask for the greater of that and the work that starts. A pool that is out of service overflows. A forward allows for its body's round trips, stays at home if they take too long, and shuns nobody if it is large.
+- **Test:** `TestWaitingWorkAsksForALeaseBeforeItsTimeRunsOut`, `TestWorkThatHasOnlyBeenRefusedEarnsALease`, `TestAPoolThatIsCordonedOverflowsToAPeer` and `TestALargeBodyLeavesOnlyIfItCanCrossInTimeAndShunsNoPeer`.
+- **Cost:** A lease is a rate, so a large batch whose waits all end at one moment may still be refused in part.
