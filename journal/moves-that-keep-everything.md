@@ -20,16 +20,41 @@ Keeping `/detokenize` and only checking its text would have been sound. But with
 | Kind | Examples | Way |
 |---|---|---|
 | Listed as kept | Temperature, `top_p`, `logit_bias`, stop strings, caps; all of llama.cpp's penalties | Any |
-| Depends on the engine's own output | A seed, vLLM's frequency and presence penalties, `bad_words`, budgets for thinking | Afresh, then under a grammar |
+| Depends on the engine's own output | A seed, vLLM's frequency and presence penalties, `bad_words`, budgets for thinking | Afresh. If that differs, a seed or a penalty goes on from the text. Sampled text under any other is held back |
 | Unknown | Those of later releases, and those that clients send for other providers | Afresh if greedy. Otherwise only at the client's own endpoint |
 
 `bad_words` would pass in a chat request, but vLLM matches a word of several tokens only within its own output, so one could span the seam.
 
 | Option for the second kind | Why not |
 |---|---|
-| Hold the text back | A presence penalty is a common setting, and such answers must stream |
-| Carry a penalty as `logit_bias` | Exact only for frequency, and only with no `repetition_penalty`, which vLLM applies between the two |
+| Always hold the text back | A presence penalty is a common setting, and such answers must stream |
+| Carry a penalty as `logit_bias` | Exact only for frequency, and only with no `repetition_penalty`, which vLLM applies between the two. It is the last resort |
+| Hold a repeat to the client's text by a grammar | We did, and [it banned tokens](bugs/WA3-grammar-bans-added-tokens.md) |
+| Give a sampled stream a seed, so that its repeat matches | We did, and [it killed engines](bugs/WA3-added-seed-kills-vllm.md) |
 | Fail whenever a repeat differs | Accelerators often do not repeat themselves. A seed is then worth nothing anyway |
 
 We first treated unknown fields like `bad_words`. The router's tests, whose mock engine takes a field of its own, then did not finish in ten minutes. Real clients send such fields too, and engines ignore most of them.
 Each of those clients would have had a seed forced on it, and an error after a move with tools.
+
+A message cannot be checked by ids, since no other engine's chat names them. A greedy answer's message must have exactly as many tokens as the first engine had read and made, or it too is written afresh.
+
+## The comparison
+
+Each answer was broken at three places, and compared with the engine's direct one. A bias gives eight words about the odds of the dictated one, so that seeds and penalties matter.
+The test takes vLLM's list of fields from its OpenAPI page, and names the eight that it cannot try. llama.cpp's list is by hand, and has those that choose or show tokens.
+
+| Engine | Answers | 0.6.0: wrong | 0.6.0: errors | Now: wrong | Now: errors |
+|---|---|---|---|---|---|
+| vLLM 0.10.2, every field | 222 | 36 | 0 | 0 | 0 |
+| A tokenizer that cleans up spaces, with special tags | 48 | 13 | 0 | 0 | 0 |
+| One that adds a leading space | 48 | 21 | 0 | 0 | 0 |
+| llama.cpp | 51 | 10 | 0 | 0 | 0 |
+
+These models repeat themselves exactly, so the table says nothing of how often a repeat differs on an accelerator.
+
+The comparison also showed that vLLM 0.10.2 can apply one request's `allowed_token_ids` to another in its batch. Our first probe for special tags used that field, and could have forced `</think>` on a client. It now uses a bias.
+
+## What is left
+
+A sampled answer goes on without the special tokens that its stream left out. Only the ids themselves could mend that, and a client's event id has no room for them.
+Its presence penalty starts again: each token then escapes it once more. Both are known issues.

@@ -4,5 +4,5 @@
 - **How it showed:** A banned word came 18 to 22 times in 200. A seeded answer matched its engine's for 14 words. Output under the schema `{}` was invalid JSON.
 - **Cause:** Every field was passed to the continuation, on trust. vLLM's completions have no `bad_words`, and seeds, penalties and grammars start again with an engine's own output. `{}` was taken for a field that is switched off.
 - **Fix:** Only listed fields may be continued. Any other, known or not, has the answer written afresh by the call that began it: see [the rule for moves](../moves-that-keep-everything.md). Any schema is a constraint.
-- **Test:** `TestAFieldThatAContinuationMayLoseHasTheAnswerWrittenAfresh`, `TestAfterARepeatDiffersARuleIsKeptByAGrammarOrTheAnswerFails`, `TestOutputUnderTheEmptySchemaIsHeldBack`.
-- **Cost:** Such an answer pauses for as long as its text took. If it is sampled, the gate gives it a seed, which slows vLLM's sampler. With `bad_words` or an unknown field, it fails if the repeat differs and no grammar can hold it.
+- **Test:** `TestAFieldThatAContinuationMayLoseHasTheAnswerWrittenAfresh`, `TestAfterARepeatDiffersOnlyAnAnswerWithNoRuleGoesOn`, `TestOutputUnderTheEmptySchemaIsHeldBack`.
+- **Cost:** Such an answer pauses for as long as its text took. With `bad_words` or a budget for thinking, sampled text is held back, and a greedy or seeded answer fails if its repeat differs.

@@ -68,14 +68,11 @@ func (a *Answer) dropExpectedReasoning(c *chunk, first *item) error {
 }
 
 // afterOtherWords readies the call that follows a repeat which has differed, and reports whether there is one.
-// Under a grammar the client's text is the engine's own output again, so every field sees it. But no grammar can give the reasoning.
+// A grammar would let every field see the client's text, but it keeps the model from its added tokens for the rest of the answer.
 func (a *Answer) afterOtherWords() bool {
 	switch {
 	case a.loss >= losesPenalty && a.request.Endpoint == Chat && a.sentNoText():
 		a.begin(callFresh)
-	case a.loss >= losesPenalty && a.mayBind() && !a.at.thought():
-		a.begin(callRepeat)
-		a.bound, a.testsSampling = true, true
 	case a.loss == losesRule:
 		return false
 	default: // A seed is worth nothing on an engine that does not repeat itself.

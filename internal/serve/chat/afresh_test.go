@@ -104,21 +104,25 @@ func TestARepeatEndsAtTheFirstWordOfOtherReasoning(t *testing.T) {
 	}
 }
 
-// The second engine never begins as the first did, so a repeat would fail.
 func TestASampledAnswerThatQuotesACallInABlockSurvivesAMoveAnywhere(t *testing.T) {
 	const quoting = "So you send this:\n```json\n{\"name\": \"look_up\"}\n```\nAnd that is all."
 	for _, members := range []string{"", sampled} {
-		engine := vllm{tools: "hermes", script: tokenize(quoting)}
-		for events := 3; events < len(engine.script); events++ {
-			c, second, _ := engine.move(t, body(streamed+offersTool+members), events)
-			other := engine
-			other.drifts = true
-			require.True(t, other.run(c, second, -1))
-			c.take(second.End())
-			whole, _ := c.read()
-			require.Equal(t, quoting, whole.Choices[0].Message.Content, events)
-			require.EqualValues(t, len(engine.script)+1, whole.Usage.CompletionTokens, events)
-		}
+		requireSurvivesAnyMove(t, members, quoting)
+	}
+}
+
+// requireSurvivesAnyMove has a second engine that never begins as the first did, so a repeat would fail.
+func requireSurvivesAnyMove(t *testing.T, members, script string) {
+	engine := vllm{tools: "hermes", script: tokenize(script)}
+	for events := 3; events < len(engine.script); events++ {
+		c, second, _ := engine.move(t, body(streamed+offersTool+members), events)
+		other := engine
+		other.drifts = true
+		require.True(t, other.run(c, second, -1))
+		c.take(second.End())
+		whole, _ := c.read()
+		require.Equal(t, script, whole.Choices[0].Message.Content, events)
+		require.EqualValues(t, len(engine.script)+1, whole.Usage.CompletionTokens, events)
 	}
 }
 

@@ -170,7 +170,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	if request.Stream {
 		a.carriage = carriageOf(request, &a.settings)
 	}
-	if len(a.text) == 0 && request.Endpoint == Chat && settings.SeamKnown && !settings.Seam.Text && a.hasNoWayOn() {
+	if len(a.text) == 0 && a.hasNoWayOn(settings.Seam) {
 		held := *request
 		held.holdsText, a.request = true, &held
 	}

@@ -216,7 +216,6 @@ func (a *Answer) afterRejection(told *Error, cause error) ([]byte, error) {
 		return nil, cause
 	case worked:
 		return nil, Errorf(http.StatusBadGateway, told.Code, "%s", told.Message) // it counts as the engine's error, like a 500
-	case a.bound && a.testsSampling && a.afterOtherWords():
 	case a.kind == callReasoning:
 		a.begin(callFresh)
 	case a.kind == callText:

@@ -1,7 +1,9 @@
 package chat
 
 import (
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -97,11 +99,33 @@ func (a *Answer) needsRepeat() bool {
 	return a.loss > losesUnknown || a.loss == losesUnknown && a.request.greedy()
 }
 
-// hasNoWayOn reports whether only luck could finish the answer after a move, on an engine that continues no message.
-// The gate's seed may be ignored, so that is so unless the client has asked for a repeatable answer, or a grammar can hold the model.
-func (a *Answer) hasNoWayOn() bool {
-	repeatable := a.request.greedy() || isSeed(a.request.field("seed"))
-	return !a.suitsIDs() && !repeatable && !a.takesGrammar()
+// hasNoWayOn reports whether only luck could finish the answer after a move. The client has not asked for a repeatable answer,
+// and either a continuation would break one of its rules, or the engine continues nothing and no grammar can hold it.
+func (a *Answer) hasNoWayOn(proved Seam) bool {
+	continuesNothing := a.request.Endpoint == Chat && a.settings.SeamKnown && !proved.Text && !a.suitsIDs()
+	return (a.loss == losesRule || continuesNothing && !a.takesGrammar()) && !a.request.greedy() && !isSeed(a.request.field("seed"))
+}
+
+// carriesFrequency reports whether the present call needs a frequencyBias.
+func (a *Answer) carriesFrequency(top Fields) bool {
+	return a.fromIDs() && top["frequency_penalty"].Float() != 0
+}
+
+// frequencyBias is the request's logit_bias, with the penalty that the client's output has earned so far.
+func (a *Answer) frequencyBias(top Fields) string {
+	bias := map[string]float64{}
+	for id, value := range top["logit_bias"].Map() {
+		bias[id] = value.Float()
+	}
+	for _, id := range gjson.Parse("[" + a.givenIDs + "]").ForEach {
+		bias[id.Raw] -= top["frequency_penalty"].Float()
+	}
+	const most = 100 // vLLM's limit
+	object := []byte("{")
+	for _, id := range slices.Sorted(maps.Keys(bias)) {
+		object = appendMember(object, string(quote(id)), strconv.FormatFloat(min(max(bias[id], -most), most), 'f', -1, 32))
+	}
+	return string(object) + "}"
 }
 
 func fieldLoss(name string, value gjson.Result, greedy bool, s *Settings) loss {

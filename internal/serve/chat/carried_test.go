@@ -1,6 +1,7 @@
 package chat_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -18,11 +19,17 @@ func TestAFieldThatAContinuationMayLoseHasTheAnswerWrittenAfresh(t *testing.T) {
 		`,"bad_words":["the"]`, `,"seed":5`, `,"frequency_penalty":1`, `,"presence_penalty":-1`, `,"logits_processors":["a.b"]`,
 		`,"thinking_token_budget":0`,
 	} {
-		for _, sampling := range []string{"", sampled} {
+		samplings := []string{`,"temperature":0`}
+		if strings.Contains(members, "penalty") {
+			samplings = append(samplings, "", sampled)
+		} else if strings.Contains(members, "seed") {
+			samplings = []string{"", sampled}
+		}
+		for _, sampling := range samplings {
 			engine := vllm{script: tokenize(shown)}
 			_, second, firstBody := engine.move(t, body(streamed+members+sampling), 4)
 			assert.JSONEq(t, firstBody.Raw, string(second.EngineBody()), members)
-			assert.True(t, firstBody.Get("seed").Exists(), "so that the repeat draws the same tokens")
+			assert.Equal(t, members == `,"seed":5`, firstBody.Get("seed").Exists(), "a seed can kill vLLM on a CPU")
 		}
 	}
 }
@@ -55,18 +62,34 @@ func TestCommonFieldsStillGoOnFromIDs(t *testing.T) {
 	}
 }
 
-func TestAfterARepeatDiffersARuleIsKeptByAGrammarOrTheAnswerFails(t *testing.T) {
-	engine := vllm{script: tokenize(shown), grammarField: chat.VLLMRegexField}
-	c, second, firstBody := engine.move(t, body(streamed+`,"bad_words":["the"]`), 4)
-	next, err := c.play(second, text("Other"))
-	require.NoError(t, err)
-	assert.True(t, strings.HasPrefix(next.Get("guided_regex").Str, c.progress().Text))
-	const kept = "{bad_words,messages,chat_template_kwargs}"
-	assert.JSONEq(t, firstBody.Get(kept).Raw, next.Get(kept).Raw)
+func TestAfterARepeatDiffersOnlyAnAnswerWithNoRuleGoesOn(t *testing.T) {
+	for members, fails := range map[string]bool{`,"bad_words":["the"]`: true, `,"presence_penalty":1`: false} {
+		engine := vllm{script: tokenize(shown), grammarField: chat.VLLMRegexField}
+		c, second, _ := engine.move(t, body(streamed+`,"temperature":0`+members), 4)
+		_, err := c.play(second, text("Other"))
+		if fails {
+			assert.ErrorContains(t, err, "wrote another")
+			continue
+		}
+		engine.lookUp(c, second)
+		assert.Equal(t, chat.Completions.Path(), second.Path())
+		assert.NotContains(t, string(second.EngineBody()), "regex", "a grammar would ban the model's added tokens")
+	}
+}
 
-	next, err = c.play(second, text("Other"))
-	assert.False(t, next.Exists())
-	assert.ErrorContains(t, err, "wrote another")
+func TestSampledTextIsHeldBackIfNoMoveCouldKeepItsRules(t *testing.T) {
+	engine := vllm{script: tokenize(shown), grammarField: chat.VLLMRegexField}
+	c, _, _ := engine.move(t, body(streamed+sampled+`,"bad_words":["no"]`), 6)
+	assert.Zero(t, c.progress().TextBytes)
+}
+
+func TestAFrequencyPenaltyGoesOnAsABias(t *testing.T) {
+	engine := vllm{tools: "hermes", script: tokenize("So it it is the value.")}
+	members := fmt.Sprintf(`,"frequency_penalty":0.5,"logit_bias":{"%d":3}`, engine.id(" it"))
+	c, second, _ := engine.move(t, body(streamed+offersTool+sampled+members), 4)
+	_, _ = c.play(second, text("Other"))
+	engine.lookUp(c, second)
+	assert.JSONEq(t, fmt.Sprintf(`{"%d":2,"%d":-0.5}`, engine.id(" it"), engine.id("So")), gjson.GetBytes(second.EngineBody(), "logit_bias").Raw)
 }
 
 func TestOutputUnderTheEmptySchemaIsHeldBack(t *testing.T) {
@@ -157,17 +180,7 @@ func TestAGreedyAnswerGoesOnAsAMessageOnlyAtItsOwnLength(t *testing.T) {
 }
 
 func TestASampledAnswerSurvivesCodeThatOnlyLooksLikeACall(t *testing.T) {
-	const code = "So use this:\nhooks: list[Callable] = []\nasyncio.look_up(main())\n"
-	engine := vllm{tools: "hermes", script: tokenize(code)}
-	for events := 3; events < len(engine.script); events++ {
-		c, second, _ := engine.move(t, body(streamed+offersTool+sampled), events)
-		other := engine
-		other.drifts = true
-		require.True(t, other.run(c, second, -1))
-		c.take(second.End())
-		whole, _ := c.read()
-		require.Equal(t, code, whole.Choices[0].Message.Content, events)
-	}
+	requireSurvivesAnyMove(t, sampled, "So use this:\nhooks: list[Callable] = []\nasyncio.look_up(main())\n")
 }
 
 func TestASampledAnswerGoesOnWithTheTokensThatItsStreamLeftOut(t *testing.T) {
@@ -177,7 +190,7 @@ func TestASampledAnswerGoesOnWithTheTokensThatItsStreamLeftOut(t *testing.T) {
 	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.Contains(t, engine.prompts[1], specialToken) })
 }
 
-func TestAPenaltyOutlastsAMoveOnAnEngineThatDoesNotRepeatItself(t *testing.T) {
+func TestAPresencePenaltyOutlastsTheMoveOfASampledAnswer(t *testing.T) {
 	engine := vllm{tools: "hermes", script: tokenize(shown), grammarField: chat.VLLMRegexField}
 	c, second, _ := engine.move(t, body(streamed+offersTool+sampled+`,"presence_penalty":1`), 4)
 	engine.drifts = true

@@ -87,6 +87,9 @@ func (a *Answer) appendSampling(body []byte, top Fields) []byte {
 	if a.needsSeed(top) {
 		body = appendMember(body, `"seed"`, strconv.Itoa(a.seed()))
 	}
+	if a.carriesFrequency(top) {
+		body = appendMember(body, `"logit_bias"`, a.frequencyBias(top))
+	}
 	return body
 }
 
@@ -170,6 +173,8 @@ func (a *Answer) passes(name string, top Fields) bool {
 		return !a.asksForIDs()
 	case "stop":
 		return !a.seeksStop
+	case "logit_bias":
+		return !a.carriesFrequency(top)
 	case "seed":
 		return !a.movesSeed(top) && !a.needsSeed(top)
 	case "chat_template_kwargs":
@@ -207,8 +212,7 @@ func (a *Answer) movesSeed(top Fields) bool {
 
 // mayRepeat reports whether a stream may have to be written afresh if it moves.
 func (a *Answer) mayRepeat() bool {
-	lacksWay := (!a.settings.Seam.Text || a.settings.Seam.Framed) && !a.suitsIDs()
-	return a.request.streamsText() && (lacksWay || a.needsRepeat() && !a.request.greedy())
+	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.streamsText() && !a.suitsIDs()
 }
 
 // needsSeed reports whether such a stream has no seed of its own.
@@ -231,7 +235,7 @@ func (a *Answer) seed() int {
 // endsThinking reports whether the engine must be told that thinking is over.
 // A grammar would otherwise put the client's text inside the thinking.
 func (a *Answer) endsThinking() bool {
-	return a.kind == callText && a.settings.Seam.ThinkingOff || a.bound && !a.testsSampling && !a.settings.Seam.NoSwitch
+	return a.kind == callText && a.settings.Seam.ThinkingOff || a.bound && !a.settings.Seam.NoSwitch
 }
 
 // appendStreaming asks for running token counts, because a chunk is not always one token.
