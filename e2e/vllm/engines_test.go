@@ -24,7 +24,9 @@ import (
 // The config has one revision for all, as it does in a rollout. Only the engines know that their weights differ.
 func TestARolloutMovesNoAnswerBetweenWeights(t *testing.T) {
 	t.Parallel()
-	engines := vllm.Start(t, vllm.Options{Weights: "old"}, vllm.Options{Weights: "old"}, vllm.Options{Weights: "new"})
+	unmerged := []string{"UNMERGED_STEPS=1"} // or a busy server may send too few events for the break
+	old := vllm.Options{Weights: "old", Env: unmerged}
+	engines := vllm.Start(t, old, old, vllm.Options{Weights: "new", Env: unmerged})
 	site := vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true, Edit: func(c *config.Config) {
 		for _, gate := range c.Gates {
 			gate.Engines[0].Revision = "v1"

@@ -21,6 +21,11 @@ type modelContext struct {
 	profile *model.Profile
 }
 
+// has reports whether an answer is of this model. The answer's revision has any adapter's version too.
+func (c *modelContext) has(answer Model) bool {
+	return c.Pool == answer.Pool && c.Name == answer.Name && fleet.Continues(c.Revision, answer.Revision)
+}
+
 func newContexts(roster *plan.Roster) (longest []modelContext) {
 	for i := range roster.Members {
 		for index := range roster.Members[i].Instances {
@@ -49,8 +54,8 @@ func (r *Request) longestContext() (tokens int) {
 	for i := range r.router.contexts {
 		known := &r.router.contexts[i]
 		serves := known.Pool == r.Class.Pools[0] || !r.NeverDowngrade && r.Class.Allows(known.Pool)
-		if begun := r.progress.Model; begun != nil { // its revision has any adapter's version too
-			serves = known.Pool == begun.Pool && known.Name == begun.Name && fleet.Continues(known.Revision, begun.Revision)
+		if begun := r.progress.Model; begun != nil {
+			serves = known.has(*begun)
 		}
 		if serves {
 			tokens = max(tokens, known.tokens)

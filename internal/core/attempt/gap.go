@@ -56,7 +56,7 @@ func (r *Request) Need() Need {
 func (r *Request) needOn(served Model) Need {
 	need := Need{contextTokens: cmp.Or(r.progress.PromptTokens, r.PromptTokens) + r.progress.Tokens, sinceS: r.nowS - r.waitedS()}
 	for _, known := range r.router.contexts {
-		if known.Model == served {
+		if known.has(served) {
 			need.profile = known.profile
 		}
 		need.handed = need.handed || known.Pool.Prefills() && known.Pool.Served() == served.Pool

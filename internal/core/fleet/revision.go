@@ -11,9 +11,6 @@ func Revision(label, running string) string {
 	return label + "@" + running
 }
 
-// Agree reports whether two revisions are the same as far as both are named, as a worker's and its decoder's must be. One may be of an earlier release.
-func Agree(one, other string) bool { return Continues(one, other) || Continues(other, one) }
-
 // Continues reports whether an answer that began on one revision may go on at another.
 // Each release has added a part to the name. An answer that began with fewer parts goes on wherever those are the same.
 func Continues(begun, next string) bool {

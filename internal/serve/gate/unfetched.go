@@ -42,7 +42,9 @@ type heldContext struct {
 }
 
 func (in *instance) newContext(model attempt.Model, asked *gatelink.Prefill) *heldContext {
-	model.Pool = model.Pool.Served()
+	in.mu.Lock()
+	model.Pool, model.Revision = model.Pool.Served(), in.spec.Revision // a release needs no adapter
+	in.mu.Unlock()
 	held := &heldContext{in: in, outages: in.outages.Load()}
 	held.Release = gatelink.Release{Model: model, Endpoint: asked.Endpoint, CallID: asked.CallID, Decoder: asked.Decoder}
 	held.call, held.stopCall = context.WithCancel(in.gate.life)

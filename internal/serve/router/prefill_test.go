@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -23,6 +24,9 @@ type twoLegs struct {
 	*site
 	worker, decoder         *machine
 	read, fetched, released atomic.Int64
+	// fetchIDs has the request id of each fetch for an answer, and fenced counts the one-block fetches under those.
+	fetchIDs sync.Map
+	fenced   atomic.Int64
 	// truncated says whether the last release cut its prompt.
 	truncated, distrustsTemplates atomic.Bool
 	// tested counts the tests of the decoder's connector.
@@ -95,9 +99,13 @@ func (p *twoLegs) serveLeg(w http.ResponseWriter, r *http.Request, body gjson.Re
 	case body.Get("messages.0.content").Str == "x":
 		p.truncated.Store(body.Get("truncate_prompt_tokens").Exists())
 		p.released.Add(1)
+		if _, same := p.fetchIDs.Load(r.Header.Get("X-Request-Id")); same {
+			p.fenced.Add(1)
+		}
 		p.transfer(r)
 		fmt.Fprint(w, "{}")
 	default:
+		p.fetchIDs.Store(r.Header.Get("X-Request-Id"), true)
 		p.fetched.Add(1)
 		p.transfer(r)
 		return atDecoder(w, r, body)

@@ -89,6 +89,7 @@ func TestAnswersLeaveADecoderWhoseFetchIsCutOff(t *testing.T) {
 	release()
 	p.stalled.Store(false)
 	other.readAll().requireWhole(t, answerTokens)
+	assert.Positive(t, p.fenced.Load(), "only a fetch under the lost one's id shows that it has ended")
 	(<-replies).readAll().requireWhole(t, answerTokens)
 }
 
