@@ -23,8 +23,7 @@ every node certificate on this host. Nothing is started and no other host is ask
 		},
 	}
 	node.RegisterConfigPath(check.Flags(), &path)
-	cmd := &cobra.Command{Use: "config", GroupID: groupDeploy, Short: "Check the site config", Args: cobra.NoArgs}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	cmd := &cobra.Command{Use: "config", GroupID: groupDeploy, Short: "Check the site config"}
 	cmd.AddCommand(check)
 	return cmd
 }

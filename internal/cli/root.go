@@ -35,6 +35,11 @@ func newRoot() *cobra.Command {
 		&cobra.Group{ID: groupSimulate, Title: "Simulate:"},
 	)
 	root.AddCommand(commands()...)
+	for _, group := range root.Commands() {
+		if !group.Runnable() { // cobra would print its help and succeed, whatever verb followed
+			group.Args, group.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+		}
+	}
 	readDecimals(root)
 	return root
 }

@@ -14,7 +14,6 @@ const liveS = 3.0
 
 // describeNodes adds what live nodes say of themselves. The first is this controller.
 func (s *Status) describeNodes(nodes []report.Node) {
-	const mostProblems = 8
 	s.ConfigDiffers = []string{}
 	having, observing := map[string][]string{}, 0
 	var otherKeys []string
@@ -43,14 +42,33 @@ func (s *Status) describeNodes(nodes []report.Node) {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("the keys of %s differ from those of %s, so a removed key may still work: "+
 			"copy the credentials file to every router and controller", someOf(otherKeys), nodes[0].Name))
 	}
-	for _, problem := range slices.Sorted(maps.Keys(having))[:min(len(having), mostProblems)] {
-		s.Warnings = append(s.Warnings, someOf(having[problem])+": "+problem)
-	}
+	s.warnOfProblems(having)
 	if warning := liveRoutersOf(nodes).warning(); warning != "" {
 		s.Warnings = append(s.Warnings, warning)
 	}
 	if s.Uncut() {
 		s.explainOffer(observing)
+	}
+}
+
+// warnOfProblems names the nodes that have each. Every kind has a limit of its own, so that many of one kind hide no other.
+func (s *Status) warnOfProblems(having map[string][]string) {
+	const mostOfAKind, kindWords = 8, 3
+	counts, leftOut := map[string]int{}, 0
+	for _, problem := range slices.Sorted(maps.Keys(having)) {
+		words := strings.SplitN(problem, " ", kindWords+1)
+		kind := strings.Join(words[:min(len(words), kindWords)], " ")
+		if words[0] == "engine" { // its name follows
+			kind = words[0]
+		}
+		if counts[kind]++; counts[kind] > mostOfAKind {
+			leftOut++
+		} else {
+			s.Warnings = append(s.Warnings, someOf(having[problem])+": "+problem)
+		}
+	}
+	if leftOut > 0 {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("nodes have %d more problems of those kinds", leftOut))
 	}
 }
 

@@ -36,8 +36,10 @@ func (t *Tracker) Claim(nowS float64, applicant Applicant) error {
 			heardAtS = max(heardAtS, holder.heardAtS)
 		}
 	}
-	member := t.member(name)
-	if applicant.Role == RoleGate && (member != nil && member.EnrolledBy != applicant.Token || slices.Contains(t.record.Absent, name)) {
+	if router := t.holders[nodeName{RoleRouter, name}]; applicant.Role == RoleGate && router != nil && nowS-router.heardAtS < DropS && t.member(name) == nil {
+		return fmt.Errorf("the name %s belongs to a router that may be restarting", name)
+	}
+	if member := t.member(name); member != nil && member.EnrolledBy != applicant.Token || slices.Contains(t.record.Absent, name) {
 		return fmt.Errorf("the name %s belongs to a silent gate that did not enrol with this token; "+
 			"to free it, run `ebbgate retire %[1]s` and then `ebbgate uncordon %[1]s`", name)
 	}

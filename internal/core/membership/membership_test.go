@@ -350,6 +350,8 @@ func TestATokenGetsOnlyAFreeNameOrThatOfItsOwnSilentNode(t *testing.T) {
 	s.run(LiveS)
 	assert.ErrorContains(t, claim(RoleGate, "pod", "others"), "did not enrol with this token")
 	assert.ErrorContains(t, claim(RoleGate, "filed", "pods"), "did not enrol with this token")
+	assert.ErrorContains(t, claim(RoleRouter, "pod", "routers"), "did not enrol with this token")
+	assert.ErrorContains(t, claim(RoleGate, "router", "pods"), "belongs to a router")
 	require.NoError(t, claim(RoleGate, "pod", "pods"))
 	require.NoError(t, claim(RoleRouter, "router", "routers"))
 	s.run(1)
