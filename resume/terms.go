@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
 // A prompt goes to a fallback only if the home site's last word on its key allows that, and the fallback's does too.
@@ -96,17 +97,26 @@ func (c *call) bind(header http.Header) {
 	}
 }
 
-// noteTerms learns from a try's response. A router names no residency for a key that may not leave, but neither does a proxy that has lost its router.
 func (c *call) noteTerms(try *attempt) {
-	if len(c.sites) == 1 {
-		return
+	if len(c.sites) > 1 && c.givesTerms(try) {
+		c.at.Load().learn(c.credential(), try.response.Header, try.sentAt)
 	}
-	status, header := try.response.StatusCode, try.response.Header
-	judgedKey := status == http.StatusOK || status == http.StatusUnauthorized || status == http.StatusForbidden ||
-		status >= http.StatusTooManyRequests && chat.ParseError(status, try.whole).Code != codeProxy
-	if c.search.Works && judgedKey || header.Get(chat.HeaderMayRunIn) != "" {
-		c.at.Load().learn(c.credential(), header, try.sentAt)
+}
+
+// givesTerms reports whether a response is from a router that has judged the key.
+// A router names no residency for a key that may not leave, but neither does a proxy that has lost its router.
+func (c *call) givesTerms(try *attempt) bool {
+	status, header, path := try.response.StatusCode, try.response.Header, apiPath(c.request.URL.Path)
+	switch {
+	case header.Get(chat.HeaderMayRunIn) != "":
+		return true
+	case !c.search.Works && path != dialect.CountPath && (!strings.HasPrefix(path, "/v1/models") || header.Get(chat.HeaderBusy) != ""):
+		return false
+	case status == http.StatusOK:
+		return true
 	}
+	code := chat.ParseError(status, try.whole).Code
+	return header.Get("X-Should-Retry") != "" && code != "unknown_url" && code != "invalid_tenant" // each of a router's errors has that header
 }
 
 // homePermits reports whether the home site's terms let the prompt go to a site, by the area that this has named.

@@ -21,6 +21,19 @@ type homeStep struct {
 	// status and mayRunIn are the home site's reply. With no status it has gone, and a 502 is a proxy's.
 	status           int
 	mayRunIn, header string
+	// lists asks for the models, which this home site gives with no residency.
+	lists bool
+}
+
+func (next homeStep) request(t *testing.T) *http.Request {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://ebbgate/v1/chat/completions", strings.NewReader(greeting))
+	if next.lists {
+		request = httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://ebbgate/v1/models", http.NoBody)
+	}
+	if request.Header.Set("Authorization", "Bearer key"); next.header != "" {
+		request.Header = http.Header{next.header: {"key"}}
+	}
+	return request
 }
 
 func newScriptedHome(replies <-chan homeStep) *httptest.Server {
@@ -33,10 +46,12 @@ func newScriptedHome(replies <-chan homeStep) *httptest.Server {
 		case next := <-replies:
 			w.Header().Set(chat.HeaderArea, "south")
 			w.Header().Set(chat.HeaderMayRunIn, next.mayRunIn)
-			if next.status == http.StatusServiceUnavailable {
-				chat.Errorf(http.StatusServiceUnavailable, chat.CodeOverloaded, "no").Write(w)
-			} else {
-				w.WriteHeader(next.status)
+			switch next.status {
+			case http.StatusOK:
+			case http.StatusBadGateway:
+				http.Error(w, `{"error":{"code":"BadGateway","message":"no upstream"}}`, next.status)
+			default:
+				chat.Errorf(next.status, chat.CodeOverloaded, "no").Write(w)
 			}
 		default:
 			w.WriteHeader(http.StatusBadRequest)
@@ -65,6 +80,8 @@ func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
 		// bounds has the residency that came with each prompt at the fallback.
 		bounds []string
 	}{
+		"a 400 pins the key":             {steps: []homeStep{{status: ok, mayRunIn: "any"}, {status: http.StatusBadRequest}, {}}},
+		"so does a list of models":       {steps: []homeStep{{status: ok, mayRunIn: "any"}, {status: ok, lists: true}, {}}},
 		"home was never heard":           {steps: []homeStep{{}}},
 		"its first word is a 503":        {steps: []homeStep{{status: unavailable}}},
 		"a 503 pins the key":             {steps: []homeStep{{status: ok, mayRunIn: "any"}, {status: unavailable}}},
@@ -76,7 +93,7 @@ func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			replies, bounds := make(chan homeStep, 1), make(chan string, 10)
+			replies, bounds := make(chan homeStep, len(test.steps)), make(chan string, 10)
 			home := newScriptedHome(replies)
 			defer home.Close()
 			fallback := newOpenFallback(bounds, test.oldFallback)
@@ -88,11 +105,7 @@ func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
 					home.Close()
 					time.Sleep(500 * time.Millisecond) // the client shares a probe's verdict for less
 				}
-				request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://ebbgate/v1/chat/completions", strings.NewReader(greeting))
-				if request.Header.Set("Authorization", "Bearer key"); next.header != "" {
-					request.Header = http.Header{next.header: {"key"}}
-				}
-				if response, err := transport.RoundTrip(request); err == nil {
+				if response, err := transport.RoundTrip(next.request(t)); err == nil {
 					_, _ = io.Copy(io.Discard, response.Body)
 					response.Body.Close()
 				}
