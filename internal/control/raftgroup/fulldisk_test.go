@@ -147,3 +147,14 @@ func raftConnections() (count int) {
 	}
 	return count
 }
+
+func TestAMemberThatCannotSaveANewTermStillKnowsWhoLeads(t *testing.T) {
+	withCluster(t, 5, func(t *testing.T, c *cluster) {
+		old, followers := c.StartAll()
+		c.FullDisks.Store(followers[0], true)
+		c.Crash(old)
+		leader := c.Leader(followers[1:]...)
+		time.Sleep(5 * time.Second)
+		assert.Equal(t, leader, c.Member(followers[0]).Leader())
+	})
+}

@@ -185,6 +185,7 @@ func (m *Member) reviewFloor(ctx context.Context, j *joined) {
 // join returns once the member takes part in Raft, or nil if ctx ends first.
 func (m *Member) join(ctx context.Context) *joined {
 	var logged string
+	var loggedAt time.Time
 	for began := time.Now(); ; {
 		j, err := m.tryJoin(ctx)
 		if err == nil {
@@ -197,8 +198,9 @@ func (m *Member) join(ctx context.Context) *joined {
 			err = fmt.Errorf("this controller %s: %w", m.store.damage(), err)
 		}
 		m.waiting.Store(&err)
-		if err.Error() != logged && time.Since(began) > peerTimeout {
-			logged = err.Error()
+		// An error can differ at every try, as by a temporary file's name.
+		if err.Error() != logged && min(time.Since(began), time.Since(loggedAt)) > peerTimeout {
+			logged, loggedAt = err.Error(), time.Now()
 			m.cfg.Log.Warn("cannot join the controllers yet", "reason", err)
 		}
 		pause := 2 * m.RetryPause()

@@ -90,7 +90,7 @@ func (m *Member) Leader() string {
 		if _, leading := m.Leading(); !leading && (hung || m.lead.Load() != nil && m.Slow()) {
 			return ""
 		}
-	case hung:
+	case hung, id == "" && m.store.position().WriteError != "":
 		return m.leaderByPositions()
 	case m.Slow() && min(time.Since(contact), time.Since(j.raft.LastContact())) > 3*m.cfg.Patience():
 		return ""
@@ -98,7 +98,8 @@ func (m *Member) Leader() string {
 	return string(id)
 }
 
-// leaderByPositions finds the leader from the other members' positions. A member whose disk hangs takes no heartbeats.
+// leaderByPositions finds the leader from the other members' positions. A member whose disk hangs takes no heartbeats,
+// and one whose disk is full takes none of a new term.
 func (m *Member) leaderByPositions() string {
 	for _, name := range m.cfg.others() {
 		if p := m.peers.lastPosition(name); p.Leading && m.peers.heardLately(name) && m.store.position().foreign(m.cfg.Noun, p.Generation) == "" {
