@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // wipeOnceHeard starts all members, and wipes one after the others have taken their floors from it, before any election.
@@ -90,5 +92,23 @@ func TestAMemberThatIsAheadOfARecoverySaysSo(t *testing.T) {
 		c.Start(c.Names...)
 		time.Sleep(time.Second)
 		assert.ErrorContains(t, c.Member(leader).Ready(), "recover from this controller instead")
+	})
+}
+
+func TestNobodyWaitsForAnUncommittedEntryOnAFullDisk(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		old, followers := c.StartAll()
+		c.submit(old, "a")
+		c.intercept(func(message) bool { return false })
+		_, err := c.Member(old).Propose(t.Context(), []byte("stranded"))
+		require.ErrorIs(t, err, ErrUnknown)
+		c.Crash(c.Names...)
+		c.passAll()
+		c.FullDisks.Store(old, true)
+		c.Start(c.Names...)
+		leader := c.LeaderWithin(20*time.Second, followers...)
+		knownbug.Expect(t, "RA5", func(t knownbug.T) { assert.NotEmpty(t, leader) })
+		c.FullDisks.Clear()
+		assert.Contains(t, c.ids(c.Leader(c.Names...)), "a")
 	})
 }

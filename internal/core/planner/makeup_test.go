@@ -12,6 +12,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // retire takes the last machines from the roster. They stay on, with the work of another balancer that they have.
@@ -143,4 +145,45 @@ func TestACutThatKeepsTheBaselineOfOneThatIsOverClaimsOnlyWhatWasCut(t *testing.
 		assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+3, name)
 		assert.Greater(t, beforeKW-s.trueKW(), 39.0, name)
 	}
+}
+
+// Each machine has two engines on the same accelerators, as if it had no power_url or accelerator_ids, and both are equally busy.
+func TestEnginesThatShareAcceleratorsWithNoIDsAddNothingToACut(t *testing.T) {
+	s := newSite()
+	for m := range machines {
+		s.roster = s.roster.Join(plan.Gate{Name: fmt.Sprint("second-", m), Instances: []plan.Instance{{Pool: "spare", Profile: s.profile}}})
+	}
+	s.Planner, s.meter = newPlanner(s.roster), noMeter
+	s.beforeStep = func() {
+		for m := range machines {
+			state := report.Instance{Up: true, Running: s.running(m), ModelW: float32(s.watts(m))}
+			s.Gate(s.nowS, report.Gate{Name: fmt.Sprint("second-", m), Instances: []report.Instance{state}})
+		}
+	}
+	s.run(40)
+	beforeKW := s.trueKW()
+	s.command(60, 100)
+	s.run(30)
+	cutKW := beforeKW - s.trueKW()
+	assert.Less(t, s.last.Status.DeliveredKW, 2*cutKW+5)
+	knownbug.Expect(t, "OV5", func(t knownbug.T) { assert.Less(t, s.last.Status.DeliveredKW, cutKW+3) })
+}
+
+func TestACommandThatIsGivenAgainAfterARecoveryClaimsOnlyWhatWasCut(t *testing.T) {
+	const otherKW = 20
+	s := newRecorded(t)
+	s.Planner, s.otherKW = newPlanner(s.roster), otherKW
+	s.run(40)
+	beforeKW, first := s.trueKW(), command.Baseline{KW: s.cut("peak", 40), Measured: true, First: true}
+	s.run(10)
+	s.otherKW = 0
+	s.run(10)
+	s.record, s.Planner = command.State{}, newPlanner(s.roster)
+	s.run(10)
+	again := &command.Request{ID: "peak", CutKW: new(40.0), ForS: 600}
+	_, err := s.record.Apply(command.Entry{At: s.in(0), Submit: again, Baseline: first, ClockScale: 1, Vetted: true})
+	require.NoError(t, err)
+	s.run(40)
+	assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+otherKW+3)
+	knownbug.Expect(t, "OV1", func(t knownbug.T) { assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+3) })
 }

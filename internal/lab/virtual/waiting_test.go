@@ -204,8 +204,7 @@ events: [{at_s: 100, curtail: {cut_kw: 80, for_s: 50}}]
 	report := play(t, s)
 	assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
 	assert.Less(t, report.Commands[0].MeanKW, 80+11.0, "the flood is not taken for noise")
-	knownbug.Sometimes(t, "X4802", func(t knownbug.T) {
-		assert.Empty(t, report.Violations)
-		assert.Empty(t, report.Misses)
-	})
+	assert.Empty(t, report.Violations)
+	assert.Greater(t, report.Commands[0].MeanKW, 80.0)
+	knownbug.Sometimes(t, "X4802", func(t knownbug.T) { assert.Empty(t, report.Misses) })
 }
