@@ -45,36 +45,3 @@ busy): with 244 processes the cost is mostly waking up, not writing.
 
 Then each node got a session of its own, so that Linux would share the CPU out fairly, and the one generator got one node's share. It sent 8% of its
 requests over 0.1 s late, and said so; the run was void. Heavy traffic now comes from several processes.
-
-## The rules in detail, as of 0.6.0
-
-| Limit | Is |
-|---|---|
-| Running requests | The engine's most |
-| KV memory | All of it, with every answer at its full length |
-| Prefill share | The share of its time that prompts can take before a step misses the target for a token. The share is averaged over about 1 s |
-| Prefill owed | The prompt work that fits the first token's fixed target, such as 1 s. Cached prompts count in full. An empty instance owes nothing |
-
-### Work that can wait
-
-A request with `may_wait_s` has no target for its first token, and its later tokens keep pace with that one. It is `late` if it starts after its wait has run out, or is refused over 1 s after that.
-It counts as `waited` if it was unstarted for over 0.25 s. If its wait ran out, it counts as `expired`, and not as refused.
-
-`needless_wait` means that it waited through two seconds in which it **could have run**. In such a second an instance had room, as for a refusal, the controllers had a quorum, and no limit was near:
-
-| A limit is near | Until |
-|---|---|
-| From a ceiling's start | Power has been under it for 10 s, by 1% and the noise |
-| From a command's start | Its hold has begun, and the cut has been too deep for 10 s, by 5% and by three times the noise |
-| From a command's end | Its ramp has ended, and no request is waiting |
-
-### Sessions
-
-Where requests have sessions, the report's `cache` gives their reuse and first tokens before and during a command. "Before" is the second half of normal operation, since caches start cold.
-A fleet's report gives the same for the turns that each site served, before and during any site's command.
-A turn of 33,000 tokens or more is **long**, and it **hits** if its engine logged over half of it as cached.
-
-A step in the meter or in other load cannot be told from a cut. While one that came after the baseline lasts, a status that warns may be low by its size, which the scorer takes from the fault's record.
-A meter that reads from half to twice the truth counts as a step. For 10 s after other load rises, status may be high by that load, but may not newly say `holding` under 90%. `uncertainty_kw` excuses nothing.
-
-For `needless_refusal`, a rank of a group counts the time that it must wait for the others' prompts. A prompt does not count if a prefill worker had such room for it. A refusal does not count if a failing router had used half of its time for a first token.
