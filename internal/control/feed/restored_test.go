@@ -36,7 +36,7 @@ func TestARouterThatConnectsBeforeARestoreIsNoticedGivesUpItsPlan(t *testing.T) 
 	reports := leader.heard("new")
 	s.eventually("the router has reported a few times more", func() bool { return leader.heard("new") > reports+3 })
 	knownbug.Expect(t, "RA6", func(t knownbug.T) {
-		assert.True(t, router.View().Held.Plan == nil, "it holds a plan that lacks the cut")
+		assert.Nil(t, router.View().Held.Plan, "it holds a plan that lacks the cut")
 	})
 }
 
