@@ -221,7 +221,13 @@ func whileEnrolled(ctx context.Context, n *node.Node, enrolment *enrol.Client, s
 	expired := make(chan error, 1)
 	go func() {
 		defer stop()
-		expired <- enrolment.Renew(ctx)
+		var expiring error
+		enrolment.Expiring = func(why error) {
+			expiring = why
+			stop()
+		}
+		err := enrolment.Renew(ctx)
+		expired <- cmp.Or(err, expiring)
 	}()
 	err := serve(ctx)
 	stop()

@@ -30,7 +30,10 @@ func reloadRouter(n *node.Node, rt *router.Router, table *keygroup.Client) func(
 }
 
 func reloadGate(n *node.Node, g *gate.Gate, machineType string) func(context.Context) {
+	inUse := newProfileWatch(g.Machine.Engines)
+	n.Warn(inUse.problems)
 	return func(ctx context.Context) {
+		go n.Clock.Every(ctx, n.Clock.Seconds(profileLookPeriod), inUse.look)
 		n.WatchConfig(ctx, node.Reloader{
 			Apply: func(next *config.Config) error {
 				if _, err := next.Gate(n.Name, machineType); err != nil {

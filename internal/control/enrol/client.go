@@ -27,6 +27,8 @@ const (
 	lookPeriod = 2 * time.Second
 	// followRetry is its longest wait between tries to do so.
 	followRetry = 30 * time.Second
+	// drainAhead is how long before its certificate expires a node that cannot renew begins to drain. After that it can make no connection.
+	drainAhead = 2 * time.Hour
 )
 
 // Client is a gate's or a router's side.
@@ -42,6 +44,8 @@ type Client struct {
 	Token func() (string, error)
 	// Granted, if set, gets the token's name with each certificate.
 	Granted func(tokenName string)
+	// Expiring, if set, says that the node should drain now, and why.
+	Expiring func(error)
 	// Controllers are voters' feed addresses.
 	Controllers []string
 	Dial        func(ctx context.Context, network, address string) (net.Conn, error)
@@ -77,9 +81,13 @@ func (c *Client) Join(ctx context.Context) error {
 // Renew keeps the certificate fresh. It returns nil when ctx ends, or why the certificate has expired.
 func (c *Client) Renew(ctx context.Context) error {
 	var failure error
+	var failingSince time.Time
 	for c.awaitRenewal(ctx, failure != nil) {
 		if stage := c.leadersStage(); stage != c.wanted {
 			c.wanted, c.wantedSince = stage, time.Now()
+		}
+		if failure == nil {
+			failingSince = time.Now()
 		}
 		_, failure = c.askAny(ctx)
 		expires := c.Identity.Expires()
@@ -91,6 +99,10 @@ func (c *Client) Renew(ctx context.Context) error {
 		case failure != nil:
 			c.problems.Store([]string{fmt.Sprintf("cannot renew its certificate, and stops on %s; its log says why", day)})
 			c.Log.Warn("cannot renew the certificate", "expires", expires, "error", failure)
+			// A certificate may be short because its signer's is, so one failure as that controller restarts must not stop the node.
+			if c.Expiring != nil && time.Until(expires) < min(drainAhead, 2*time.Since(failingSince)) {
+				c.Expiring(fmt.Errorf("the certificate expires at %s, and cannot be renewed: %w", expires.UTC().Format(time.RFC3339), failure))
+			}
 		case time.Until(expires) < Lifetime/3:
 			c.problems.Store([]string{fmt.Sprintf("its certificate ends on %s, with that of the controller that signed it", day)})
 		default:

@@ -78,6 +78,8 @@ func TestACertificateRenewsUntilItsTokenIsRevoked(t *testing.T) {
 			},
 		}
 		require.NoError(t, client.Join(t.Context()))
+		var drainsFor time.Duration
+		client.Expiring = func(error) { drainsFor = max(drainsFor, time.Until(gate.Expires())) }
 		ended := make(chan error)
 		go func() { ended <- client.Renew(t.Context()) }()
 		time.Sleep(enrol.Lifetime + time.Hour)
@@ -91,6 +93,7 @@ func TestACertificateRenewsUntilItsTokenIsRevoked(t *testing.T) {
 		require.NoError(t, handshake(t, router, gate))
 		allDead.Store(true) // which spares the test three days of handshakes
 		require.ErrorContains(t, <-ended, "has expired")
+		assert.InDelta(t, 2, drainsFor.Hours(), 0.2, "the node is told to drain while it can still make connections")
 		require.Error(t, handshake(t, router, gate))
 	})
 }

@@ -107,6 +107,8 @@ livenessProbe:
   httpGet: {path: /healthz, port: {{ .port }}, scheme: {{ $scheme }}}
   timeoutSeconds: 10
   failureThreshold: 6
+  # A hung node cannot drain, so it does not get the pod's time for that.
+  terminationGracePeriodSeconds: 30
 {{- end }}
 {{- end }}
 
