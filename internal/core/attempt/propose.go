@@ -83,7 +83,7 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 	}
 	if model := r.progress.Model; model != nil {
 		request.Recovery = &place.Recovery{
-			Pool: model.Pool, Model: model.Name, Revision: model.Revision, Tokens: r.progress.Tokens, Pressed: r.pressed(),
+			Pool: model.Pool, Model: model.Name, Revision: model.Revision, Tokens: r.progress.Tokens, Pressed: r.pressed(), Unproven: !r.Accepted(),
 		}
 	}
 	if r.seeksWorker() {
@@ -296,9 +296,15 @@ func (r *Request) firstLeftS() float64 {
 // waitedS is how long the client will have gone without a token, if one is made now.
 func (r *Request) waitedS() float64 {
 	waitedS := r.nowS - r.progressS + r.networkS() + r.router.Senses.DelayS()
-	if r.inGap() && r.FirstS == 0 && (r.Resumed || r.Repeated) {
+	switch { // a client that nothing bears out must not be able to leave itself time for only an empty instance
+	case r.Accepted() && r.FirstS == 0 && (r.Resumed || r.Repeated):
 		waitedS += cmp.Or(r.WaitedS, unknownWaitS)
-	} else if !r.Accepted() && !r.Repeated {
+	case r.Accepted():
+	case r.inGap():
+		waitedS += min(cmp.Or(r.WaitedS, unknownWaitS), max(fleet.RecoveryGapS-(1-believedShare)*r.Class.FirstS, unknownWaitS))
+	case r.Resumed:
+		waitedS += min(r.WaitedS, believedShare*r.Class.FirstS)
+	case !r.Repeated:
 		waitedS += r.WaitedS
 	}
 	return waitedS

@@ -19,3 +19,16 @@ func TestAWaitThatANewRequestClaimsLeavesItTimeForABusyInstance(t *testing.T) {
 		assert.True(t, r.Deadlines.Late, "status counts all of a wait of %g s", waitedS)
 	}
 }
+
+func TestAnUnprovenResumeKeepsTimeForABusyInstance(t *testing.T) {
+	s := newSite(3, 1)
+	for _, repeated := range []bool{false, true} {
+		for _, waitedS := range []float64{0, 0.95, 2.5, 2.97, 5} {
+			r := &attempt.Request{Spec: attempt.Spec{
+				Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), Repeated: repeated, WaitedS: waitedS,
+			}}
+			r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 1})
+			assert.Greater(t, r.Proposal.FirstLeftS, 0.6*r.Class.FirstS, "%v after %g s", repeated, waitedS)
+		}
+	}
+}

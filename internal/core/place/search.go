@@ -52,6 +52,8 @@ type Recovery struct {
 	Tokens int
 	// Pressed is set if reading its context would take all the time that is left, even on an empty instance.
 	Pressed bool
+	// Unproven is set if only its client says that it began. It then asks the open lanes first, as new work does.
+	Unproven bool
 }
 
 // contextTokens is what an engine would have to read.
@@ -196,7 +198,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s.findContext()
 	s.countOpening()
 	s.began, s.beganS = s.pool, nowS
-	if request.Recovery != nil && p.Packs(nowS, s.pool.name) {
+	if request.Recovery != nil && !request.Recovery.Unproven && p.Packs(nowS, s.pool.name) {
 		s.next = slices.Index(sources, fromOverflow)
 	}
 	if request.Recovery != nil && request.Recovery.Pressed {

@@ -73,7 +73,7 @@ func countItems(value gjson.Result, level int) (items int) {
 	}
 	isList := value.IsArray()
 	for name, inner := range value.ForEach {
-		nests := isList && inner.IsObject() || slices.Contains(nestingMembers, name.Str)
+		nests := isList && inner.IsObject() || level > itemLevels && slices.Contains(nestingMembers, name.Str)
 		if level < itemLevels || nests && level < blockLevels {
 			items += countItems(inner, level+1)
 		}

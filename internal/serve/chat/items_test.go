@@ -65,7 +65,10 @@ func TestAnEnginesListsOfTokenIDsAreNoItems(t *testing.T) {
 
 func TestBlocksInsideOtherBlocksAreItems(t *testing.T) {
 	inDocument := `{"role":"user","content":[{"content":[{"source":{"content":` + listOf("{}", chat.MaxItems) + `}}]}]}`
-	_, err := chat.ReadDocument([]byte(withMessages(inDocument)), &fields.Any)
+	inArguments := `{"role":"assistant","content":[{"input":{"content":` + listOf("0", chat.MaxItems) + `}}]}`
+	_, err := chat.ReadDocument([]byte(withMessages(inArguments)), &fields.Any)
+	assert.Nil(t, err, "no reader goes into a call's arguments")
+	_, err = chat.ReadDocument([]byte(withMessages(inDocument)), &fields.Any)
 	require.NotNil(t, err)
 	assert.Equal(t, http.StatusRequestEntityTooLarge, err.Status)
 }
