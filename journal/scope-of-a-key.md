@@ -14,9 +14,11 @@ The alias is simplest, but an upgrade to it would have to refuse callers' keys f
 
 The scope begins as the name, so routers of 0.6.0 agree with it. It lapses 3 minutes after the secret's last use, and then follows the name again. Since a busy secret keeps its old name as its scope for good, a second record names the scope's owner. Without it, a new API key of that name would share the scope for good.
 
+A check of this fix found that such a secret, whose scope is not its name, lost its keys when it was later replaced. So a third record then leads from the name to the scope.
+
 Three cases remain:
 
-- A new secret for an API key that was renamed, and has been busy ever since, begins a new scope. To its clients that is another API key.
+- If an old secret is kept under another name while a new one takes its name, the new one begins a new scope, where 0.6.0 gave it the old one's answers. That edit looks just like giving the name to another customer, and a leak is worse.
 - A router of 0.6.0 still goes by the name, so a rename during the upgrade is not safe.
 - If an idle API key's name is given to another, and some router still has the old file, both can hold that scope until the next renewal, 15 s later.
 

@@ -54,8 +54,10 @@ type call struct {
 	// try names the latest try to the routers.
 	try chat.Try
 	// sent is whether the latest try got a connection, and http2 whether it spoke HTTP/2.
-	sent   atomic.Bool
-	http2  bool
+	sent  atomic.Bool
+	http2 bool
+	// resent is set while the latest try follows one that broke on an old connection to the same router.
+	resent bool
 	search failover.Search
 	began  time.Time
 	// progressed is when the answer last grew, as a duration since began.
@@ -76,6 +78,7 @@ func (t *Transport) newCall(request *http.Request, body []byte) *call {
 	c := &call{Transport: t, request: request, header: request.Header, body: body, began: time.Now()}
 	c.at.Store(t.sites[0])
 	c.search = failover.Search{Routers: len(c.routers()), NoticeS: t.notice.Seconds(), PatienceS: t.patience.Seconds()}
+	c.search.MayBeBalanced = len(t.sites) == 1 // otherwise a refusal leads to a fallback
 	c.header.Set("Accept-Encoding", "identity") // events must be readable here
 	_, works := chat.EndpointAt(apiPath(request.URL.Path))
 	c.search.Works = works && request.Method == http.MethodPost
@@ -89,6 +92,7 @@ func (t *Transport) newCall(request *http.Request, body []byte) *call {
 	if id := c.header.Get(chat.HeaderLastEventID); id != "" { // the caller is itself resuming
 		c.search.InDoubt = true
 		c.lastID, c.received = []byte(id), chat.ReceivedIn(c.body)
+		c.received.Reach(c.lastID)
 	}
 	c.ctx, c.cancel = context.WithCancel(request.Context())
 	return c
@@ -126,8 +130,10 @@ func (c *call) tryNext() (*attempt, error) {
 	// Each such try uses up one old connection, unless it is the caller's base transport that resends.
 	for lost := 0; errors.Is(err, errOldConn) && lost < c.mostOldConns(); lost++ {
 		c.search.LostConnection(time.Since(c.began).Seconds())
+		c.resent = true
 		try, err = c.send(target)
 	}
+	defer func() { c.resent = false }()
 	if err == nil {
 		err = c.judge(try)
 	}
@@ -150,7 +156,9 @@ func (c *call) mostOldConns() int {
 func (c *call) judge(try *attempt) error {
 	status := try.response.StatusCode
 	busy := try.response.Header.Get(chat.HeaderBusy) != ""
-	if status < http.StatusTooManyRequests || status == http.StatusTooManyRequests && !busy && c.atHome() && c.search.Settles(failover.Full) {
+	// A gateway that has just started gives a 404 until it has its routes. That is no verdict on an answer that may have begun.
+	stray := status >= http.StatusBadRequest && c.search.InDoubt && !gjson.GetBytes(try.whole, "error").Exists()
+	if status < http.StatusTooManyRequests && !stray || status == http.StatusTooManyRequests && !busy && c.atHome() && c.search.Settles(failover.Full) {
 		return nil
 	}
 	failure := chat.ParseError(status, try.whole)
@@ -189,11 +197,11 @@ func (c *call) giveUp(target *router, cause error) {
 	reply, answered := errors.AsType[*chat.Error](cause)
 	c.noHeir = answered && failover.HoldsForSite(reply.Message)
 	if answered {
-		c.search.Told(reply.Message)
+		c.search.Told(time.Since(c.began).Seconds(), reply.Message)
 	}
 	c.search.Missed(time.Since(c.began).Seconds(), slices.Index(c.routers(), target), miss)
 	if observe, ok := c.ctx.Value(traceKey{}).(func(Failover)); ok {
-		observe(Failover{Router: target.name, Cause: cause, Sent: miss != failover.Unreached})
+		observe(Failover{Router: target.name, Cause: cause, Sent: miss != failover.Unreached || c.resent})
 	}
 }
 
@@ -266,6 +274,9 @@ func (c *call) build(ctx context.Context, target *router) (*http.Request, error)
 	}
 	if c.search.InDoubt || c.search.TurnedAway() {
 		header.Set(chat.HeaderWaited, strconv.FormatInt(max(c.waited().Milliseconds(), 1), 10))
+	}
+	if c.search.BlindS > 0 {
+		header.Set(chat.HeaderBlind, strconv.Itoa(int(1000*c.search.BlindS)))
 	}
 	if len(c.lastID) > 0 {
 		header.Set(chat.HeaderLastEventID, string(c.lastID))

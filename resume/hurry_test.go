@@ -162,3 +162,20 @@ func TestAHungRouterIsNoticedSoonerOnceAnAnswerHasStalled(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientThatWasPausedOnceRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, err := resume.New(resume.Config{Routers: []string{"http://router"}, Base: inTurn()})
+		require.NoError(t, err)
+		for _, stall := range []time.Duration{600 * time.Millisecond, 600 * time.Millisecond, 20 * time.Second} {
+			time.Sleep(stall + 100*time.Millisecond)
+			transport.NoteLook(time.Now().Add(-stall), time.Now())
+		}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://router/v1/chat/completions", strings.NewReader("{}"))
+		require.NoError(t, err)
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		assert.Equal(t, http.StatusOK, response.StatusCode)
+	})
+}

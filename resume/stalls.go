@@ -29,6 +29,8 @@ type stalls struct {
 	// at is when the last one ended, and longest is the longest of their present spell.
 	at      time.Time
 	longest time.Duration
+	// earlier is the longest before the last.
+	earlier time.Duration
 	// swampedUntil is as long after the last long stall as that lasted.
 	swampedUntil time.Time
 }
@@ -64,10 +66,11 @@ func (s *stalls) note(due, now time.Time) {
 		if before < 1 {
 			s.longest = 0
 		}
-		s.count, s.at = before+1, now
+		s.count, s.at, s.earlier = before+1, now, s.longest
 	}
 	late := now.Sub(due)
 	s.longest = max(s.longest, late)
+	late = min(late, s.earlier) // one that is longer than the others may have been a pause
 	if late >= swampedStall && s.count > starvedStalls && now.Add(late).After(s.swampedUntil) {
 		s.swampedUntil = now.Add(late)
 	}

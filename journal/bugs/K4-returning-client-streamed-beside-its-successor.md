@@ -16,7 +16,9 @@
 
 Of those 30, 22 are in worlds whose table may lose its data, where a client with no text can claim the key first.
 
-**What is still open.** If neither client names its tries, the second joins after 0.1 s, since it looks like an SDK's retry. Making the first wait then left 27 of the 35, but gave it gaps of 4 s after one router's death, where 3 s are promised. So a first client that is back within 3 s still streams beside it. Giving all plain retries the full 2 s changed nothing in the random worlds.
+**What that broke.** A check of the fix found a lone client taken for a displaced one, with gaps of 5 and 13 s: it had resumed a plain retry, or had come back through another `connect`. Now a client that resumes counts as displaced only if `Ebbgate-Waited-Ms` says that it was away for long enough (`TestALoneClientThatResumesUnderAnotherNameIsNotKeptWaiting`).
+
+**What is still open.** A client that sends no such header streams beside its successor, as before. If neither client names its tries, the second joins after 0.1 s, since it looks like an SDK's retry. Making the first wait then left 27 of the 35, but gave it gaps of 4 s after one router's death, where 3 s are promised. So a first client that is back within 3 s still streams beside it. Giving all plain retries the full 2 s changed nothing in the random worlds.
 
 **Tests.** `TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit`. `TestTwoPlainClientsOfAKeyGetItsAnswerThroughTwoFaults` shows the rest.
 

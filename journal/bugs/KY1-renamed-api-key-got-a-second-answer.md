@@ -10,4 +10,4 @@
 
 **Tests.** `TestACallersKeyKeepsItsAnswerWhenItsAPIKeyIsRenamed`, `TestAnAPIKeyThatIsGivenAnothersNameGetsNoneOfItsAnswers`.
 
-**Cost.** Two records for each API key in use. A router that has had no caller's key of that API key for about a minute asks the table once or twice more before the first token.
+**Cost.** Two records for each API key in use. A router that has had no caller's key of that API key for about a minute asks the table two or three times more before the first token.

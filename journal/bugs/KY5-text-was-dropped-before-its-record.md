@@ -9,6 +9,7 @@ Each case gave a repeat `answer_failed` on a healthy site.
 | A client still read 145 s after the engine's end | The gate expired a run that had a reader | It counts readers | `TestAnAnswerIsKeptWhileItHasAReader` |
 | The table had no quorum for over 25 s | The record's time stood still, and the text's did not | Plans say when the table's time stands. With such a plan, a stand-in's or none, callers' answers do not age | `TestACallersAnswerDoesNotAgeWhileItsRecordDoesNot`, `TestATableSaysWhenItsTimeStandsStill` |
 | The store was full | It dropped the largest tenant's oldest, of any kind | It drops first what can be made again, and refuses what would push out the rest | `TestAGateRefusesNewKeysBeforeItWouldDropACallersAnswer` |
+| A full gate stopped beside another | The heir dropped answers to take them | Inherited answers have as much room again, and an heir with none refuses | `TestAFullGateInheritsAnothersAnswersAndDropsNone` |
 | A peer made the answer under `stream_unsafe` | The record was finished before the copy came | The router passes the copy on when it comes | `TestAPeersAnswerIsCopiedHomeThoughItsFinishCameFirst` |
 
 **What was not done.** A new leader could make up the table's lost time. But nobody can renew a record in an outage, so those of answers that were still being read would lapse, and get second answers.

@@ -8,6 +8,8 @@
 
 **Fix.** A router waits for as long as a plain client does. Whether a client repeats requests is decided once, from what it sent. `resume` spends no patience on the table.
 
-**Tests.** `TestWithNoQuorumARunningAnswerWaitsForItsEnd`, `TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum`.
+**What that broke.** A check of the fix cut one router off from the controllers for 135 s. A second client waited there, found the record gone, and got a second answer. Now a request that has had no word from the table for 30 s fails if the key has no record. `resume` carries that time from try to try in `Ebbgate-No-Table-Ms`. A table with no quorum keeps its records, so those answers still end whole.
+
+**Tests.** `TestAClientThatWaitedOutAKeysRecordGetsNoOtherAnswer`, `TestARepeatSaysHowLongTheKeyTableHasNotAnswered`, `TestWithNoQuorumARunningAnswerWaitsForItsEnd`, `TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum`.
 
 **Cost.** A waiting answer holds its connection, its memory and its place under its API key's cap, and a stopping router waits for it until `--drain-timeout`. No new caller's key is accepted meanwhile, so their number does not grow.

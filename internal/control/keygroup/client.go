@@ -181,6 +181,20 @@ func (c *Client) Available() bool {
 	return c.chosen != nil
 }
 
+// HeardS is when a leader of the table was last heard.
+func (c *Client) HeardS() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seenAtS
+}
+
+// Abstain says that the table may have served others since then. The client vouches for no table until it hears one that serves.
+func (c *Client) Abstain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seen.Vouched = false
+}
+
 func (c *Client) lockAndFlush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -104,6 +104,7 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 	cfg.Listener, cfg.Dial = s.Ledger.SharePort()
 	defer cfg.Listener.Close()
 	group := raftgroup.Group{Noun: "keytable", Format: format, EntryFormat: format, Machine: r.machine, OneSync: true}
+	group.FirstGeneration = func() uint64 { return max(raftgroup.GenerationAt(s.Clock.UTC()), s.Ledger.Generation()+1) }
 	if first && s.Ledger.Founded() && s.NewSite() {
 		// Only the founder knows that the site is new. Whoever leads first learns it from the two generations being equal.
 		group.FirstGeneration = s.Ledger.Generation

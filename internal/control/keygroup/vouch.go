@@ -19,7 +19,11 @@ import (
 func (l *leader) hearWitness(seen progress) error {
 	sameHistory := seen.Generation == l.began.Generation
 	lost := seen.Finishes > l.began.Finishes && seen.LeadID != l.began.LeadID || seen.Finishes > 0 && !sameHistory
-	if leftS := math.Ceil(l.beganAtS + keytable.KeepS - l.server.Clock.NowS()); lost && leftS > float64(l.machine.summary.Load().opensInS) {
+	lostByS := l.beganAtS
+	if seen.LeadID == l.began.LeadID && seen.Finishes > l.progress().Finishes { // this process's memory was rolled back too
+		lost, lostByS = true, l.server.Clock.NowS()
+	}
+	if leftS := math.Ceil(lostByS + keytable.KeepS - l.server.Clock.NowS()); lost && leftS > float64(l.machine.summary.Load().opensInS) {
 		if _, err := l.Propose(l.life, entryHeader{Term: l.began.Term, CloseForS: uint32(leftS)}.encode()); err != nil {
 			return err
 		}

@@ -209,7 +209,7 @@ func splitAfterAbsence(t *testing.T, seed uint64, awayS float64, firstNames, sec
 	return !slices.ContainsFunc(w.clients, func(c *client) bool { return !c.completed() })
 }
 
-func TestAClientThatWasLongAwayGetsItsAnswerThroughASplit(t *testing.T) {
+func TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit(t *testing.T) {
 	for seed := range uint64(20) {
 		for names := range 4 {
 			assert.True(t, splitAfterAbsence(t, seed, 4, names&1 != 0, names&2 != 0), "seed %d, names %b", seed, names)
@@ -218,7 +218,7 @@ func TestAClientThatWasLongAwayGetsItsAnswerThroughASplit(t *testing.T) {
 }
 
 // Neither client names its tries, so the second looks like the first one's retry. Both then stream, and a split parts them.
-func TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit(t *testing.T) {
+func TestTwoPlainClientsOfAKeyGetItsAnswerThroughTwoFaults(t *testing.T) {
 	failed := 0
 	for seed := range uint64(20) {
 		if !splitAfterAbsence(t, seed, 1.5, false, false) {

@@ -78,7 +78,7 @@ func (r *Request) Attached(nowS float64, reply Attached) {
 		}
 		r.raise(committed)
 		r.endHeirSearch()
-		r.ousted = r.record.By
+		r.oust()
 		r.State, r.Source.Model, r.Resumed, r.ranOn = Streaming, reply.Model, true, nil
 	case reply.Fate == OtherBody:
 		r.end(KeyReused, "")

@@ -42,6 +42,9 @@ func (e *End) Refused() bool { return e.RetryAfterS > 0 }
 // CutOffReason is what a router says while it is not on the mainland.
 const CutOffReason = "most gates do not answer this router"
 
+// StoppingReason is why a router that stops refuses a request.
+const StoppingReason = "this router is stopping: use another"
+
 // Finished says that the client has the whole answer.
 func (r *Request) Finished() { r.end(Completed, "") }
 
@@ -91,7 +94,7 @@ func (r *Request) refuse() {
 
 func (r *Request) refuseStopping() {
 	r.refuseWith(End{
-		Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: "this router is stopping: use another", RetryAfterS: r.retryAfterS() / 10,
+		Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: StoppingReason, RetryAfterS: r.retryAfterS() / 10,
 	})
 }
 

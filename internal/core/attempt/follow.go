@@ -46,15 +46,19 @@ type following struct {
 	// replaying is set if Source had been finished for another client. The request then finishes it before its first piece,
 	// so that the answer cannot be replaced, or its record lapse, during a slow replay.
 	replaying bool
-	// ousted is the holder that the request has last decided to take over from.
+	// ousted, if ousts is set, is the holder that the request has last decided to take over from.
 	ousted Try
+	ousts  bool
 	heirSearch
 }
 
 // follow goes on from a record that names neither the request's reservation nor the run that it is finishing.
 func (r *Request) follow(record *keytable.Record) {
 	r.dropReservation()
-	r.record = *record
+	first := r.record.Run == 0 && len(r.left) == 0
+	if r.record = *record; first && r.Resumed && !r.mayBeOvertaken() {
+		r.oust()
+	}
 	switch {
 	case record.Digest != r.Digest:
 		r.end(KeyReused, "")
@@ -81,14 +85,24 @@ func (r *Request) isSecond() bool { return r.keptWaiting || r.Try.Call != r.reco
 // displaced reports whether another client holds a record. One that names no call takes a random Number if it comes second, so a
 // first client that returns can tell that too.
 func (r *Request) displaced(record *keytable.Record) bool {
-	return r.Try != record.By && (r.Try.Call == 0 || r.Try.Call != record.By.Call)
+	return record.By != r.Try && (!r.ousts || record.By != r.ousted) && (r.Try.Call == 0 || r.Try.Call != record.By.Call)
 }
+
+// mayBeOvertaken reports whether a client that resumes has been away for long enough, and since before the holder's last word.
+// If not, the holder is taken for that client under another name, as when it has come through another proxy.
+func (r *Request) mayBeOvertaken() bool {
+	awayS := fleet.RecoveryGapS // among clients that name no call a second takes over at once, and must not keep the first waiting
+	if r.isSecond() {
+		awayS = graceS
+	}
+	return r.WaitedS >= max(awayS, float64(r.record.AgeS)-1)
+}
+
+func (r *Request) oust() { r.ousted, r.ousts = r.record.By, true }
 
 // yieldsToReader reports whether the request should leave a running answer to any client that is reading it.
 func (r *Request) yieldsToReader() bool {
-	// Among clients that name no call, a second takes over sooner than graceS. The first is not kept waiting for that.
-	hasty := !r.isSecond() && !r.Attach.Yields && r.record.AgeS < graceS && r.WaitedS < fleet.RecoveryGapS
-	return r.recorded() && r.goal != reattaching && (r.progress.Model == nil || r.displaced(&r.record) && !hasty) && !r.succeeds()
+	return r.recorded() && r.goal != reattaching && (r.progress.Model == nil || r.displaced(&r.record)) && !r.succeeds()
 }
 
 // bindsInVain reports whether joining an unfinished run would bind a client with no text to weights that others have replaced.
@@ -150,7 +164,7 @@ func (r *Request) takeOver() {
 		r.raise(committed)
 	}
 	r.leaveSource()
-	r.ousted = r.record.By
+	r.oust()
 	r.noRun()
 }
 

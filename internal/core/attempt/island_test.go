@@ -42,3 +42,25 @@ func TestASecondClientWaitsAtARouterThatReachesEveryLivingGate(t *testing.T) {
 		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
 	}
 }
+
+func TestARouterKnowsWhetherTheTableMayHaveServedOthersWithoutIt(t *testing.T) {
+	for name, c := range map[string]struct{ gatesLost, plansStop, missed bool }{
+		"the controllers have stopped":      {plansStop: true},
+		"it is cut off from all":            {gatesLost: true, plansStop: true, missed: true},
+		"it is cut off from the table only": {missed: true},
+	} {
+		w := newWorld(1, 3)
+		w.pass(1)
+		heardS, r := w.nowS, w.routers[0]
+		for _, g := range w.gates {
+			if c.gatesLost {
+				g.cutOff[r]++
+			}
+		}
+		if c.plansStop {
+			w.outages++
+		}
+		w.pass(5)
+		require.Equal(t, c.missed, r.MayMissAnswers(heardS), name)
+	}
+}

@@ -22,10 +22,15 @@ const (
 	handBackS = 1.0
 	// renewEveryS is how often an answer that waits for room shows other clients of its key that it is still there.
 	renewEveryS = 0.5
+	// A request that has had no word from the table for longestBlindS starts no run if the key then has no record. One may have
+	// lapsed meanwhile, with its answer. That cannot happen while the table has no quorum, since its time then stands still.
+	longestBlindS = 30.0
 )
 
 // recording is a request's dealings with its key's record.
 type recording struct {
+	// BlindS is how long the table has not answered the request. Before Begin, the shell sets what its client says of earlier tries.
+	BlindS float64
 	// left has the runs that the request has reserved or read, and given up. Its next run may take the place of any of them.
 	left []RunID
 	// from is the one of them that the record is thought to name. If it is 0, the next reservation claims the key.
@@ -101,14 +106,18 @@ func (r *Request) claim(run *Pointer) {
 
 // Consulted takes the table's reply to Op. Its Outcome is Unknown if none came in time.
 func (r *Request) Consulted(nowS float64, result keytable.Result) {
-	r.nowS = nowS
+	if r.nowS = nowS; result.Outcome == keytable.Unknown {
+		r.BlindS += nowS - r.consultedS + r.lookS
+	}
 	if reason := r.router.heardTable(nowS, &result); reason != "" {
 		r.unserved(reason)
 		return
 	}
-	r.unservedS = 0
-	record := &result.Record
+	record, blindS := &result.Record, r.BlindS
+	r.unservedS, r.BlindS = 0, 0
 	switch {
+	case result.Outcome == keytable.Absent && blindS > longestBlindS:
+		r.end(Failed, "this idempotency key may have had its answer while "+TableReason+" was out of reach: use a new key to ask again")
 	case r.Op.Verb == keytable.Release && result.Outcome != keytable.Held:
 		r.from, r.claimed = 0, 0
 		r.startAtHome()
@@ -135,8 +144,7 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 // mayReplace reports whether the record names a run that the request has given up, that no other client has
 // taken up since, and that the table would let it replace.
 func (r *Request) mayReplace(record *keytable.Record) bool {
-	holds := !r.displaced(record) || record.By == r.ousted
-	return holds && slices.Contains(r.left, record.Run) && (!record.Finished || r.Try.Replaces(record.By))
+	return !r.displaced(record) && slices.Contains(r.left, record.Run) && (!record.Finished || r.Try.Replaces(record.By))
 }
 
 // noRecord goes on from a key that is new, or whose record has lapsed.
@@ -150,6 +158,8 @@ func (r *Request) noRecord() {
 		r.claim(&r.Source)
 	case r.Reserved():
 		r.claim(r.reservation)
+	case r.goal == finding && !r.Accepted() && !r.Resumed && !r.Repeated && !r.canWait() && r.nowS-r.consultedS > r.Class.FirstS/2:
+		r.refuseForTable(TableReason + " has answered too late for the first token to be on time")
 	default:
 		r.noRun()
 	}
@@ -166,12 +176,16 @@ func (r *Request) unserved(reason string) {
 	case r.progress.Finished, r.goal == checking && !r.Accepted(), r.goal == queuing && r.Waited() && r.canWait():
 		r.noRun()
 	case !r.Accepted() && !r.Resumed:
-		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: reason, RetryAfterS: r.retryAfterS()})
+		r.refuseForTable(reason)
 	case r.retries && r.nowS-r.unservedS > handBackS:
 		r.end(Interrupted, reason+": repeat the request")
 	default:
 		r.wait()
 	}
+}
+
+func (r *Request) refuseForTable(reason string) {
+	r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: reason, RetryAfterS: r.retryAfterS()})
 }
 
 // unscoped ends a request whose key may be known to the table by another name.
@@ -254,11 +268,16 @@ func (r *Request) dropReservation() {
 // TableReason begins all that a router says when the key table has not served a request.
 const TableReason = "the table of idempotency keys"
 
+// SilentTableReason begins that if the table gave no reply.
+const SilentTableReason = TableReason + " does not answer"
+
 // tableHealth is what a router's requests have last found of the key table.
 type tableHealth struct {
 	// trouble says why the last Op was not served, and is empty if it was. troubleS is when one last was not.
 	trouble  string
 	troubleS float64
+	// termS is when the first plan of the present leader was made.
+	termS float64
 }
 
 // heardTable returns why the table has not served an Op, or "" if it has.
@@ -274,12 +293,27 @@ func (rt *Router) heardTable(nowS float64, result *keytable.Result) (reason stri
 			reason += fmt.Sprintf(" (%d s are left)", result.OpensInS)
 		}
 	default:
-		reason = TableReason + " does not answer: it needs most of the controllers"
+		reason = SilentTableReason + ": it needs most of the controllers"
 	}
 	if rt.table.trouble = reason; reason != "" {
 		rt.table.troubleS = nowS
 	}
 	return reason
+}
+
+// MayMissAnswers reports whether the table may have served other routers since this one last heard it. That is so if this one is cut
+// off from the site, or if the leader of that time has gone on planning, which gates pass on.
+func (rt *Router) MayMissAnswers(heardS float64) bool {
+	const electionS = 3.0
+	silent := 0 // a gate that refuses a connection shows that the network works
+	for _, gate := range rt.Gates.all {
+		if rt.Reach.IsSilent(gate) {
+			silent++
+		}
+	}
+	cutOff := 2*silent > len(rt.Gates.all) && (!rt.Reach.PlanAgrees() || rt.Reach.AllDown())
+	ledOn := rt.table.termS <= heardS && rt.held.Version().Interim == 0 && rt.held.MadeAtS > heardS+electionS*max(rt.ClockScale, 1)
+	return cutOff || ledOn
 }
 
 // KeysTrouble says why the router has lately been unable to serve callers' keys, or is empty.

@@ -266,3 +266,42 @@ func TestARepeatWithNoTextIsNotBoundToWeightsThatHaveBeenReplaced(t *testing.T) 
 		assert.Equal(t, want, r.State, revision)
 	}
 }
+
+func TestAClientThatWaitedOutAKeysRecordGetsNoOtherAnswer(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(seed, 3)
+		w.length = 100
+		first, second := w.addClient(0, false), w.addClient(0.5, false)
+		w.pass(1)
+		if second.current.router == first.current.router {
+			continue
+		}
+		tableFaults[1].strike(w, nil, second.current.router, keytable.KeepS+15)
+		w.play(300)
+		require.True(t, first.completed())
+		assert.Equal(t, attempt.Failed, second.end.Outcome)
+		assert.Equal(t, 1, w.started())
+	}
+}
+
+func TestALoneClientThatResumesUnderAnotherNameIsNotKeptWaiting(t *testing.T) {
+	for _, by := range []attempt.Try{{Number: 77}, {Call: 5, Number: 1}} {
+		s := newSite(3, 1)
+		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}}}
+		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+		record := keytable.Record{Run: 7, Turn: 1, By: by, AgeS: 4, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
+		assert.False(t, r.Attach.Yields)
+		r.Attached(s.nowS, attempt.Attached{Fate: attempt.Lost})
+		assert.Equal(t, attempt.Proposing, r.State)
+	}
+}
+
+func TestARequestThatTheTableHasMadeLateIsNotToldThatTheSiteIsFull(t *testing.T) {
+	s := newSite(3, 1)
+	s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
+	r := s.begin(attempt.Spec{Key: attempt.Key{2}})
+	r.Consulted(s.nowS+r.Wait.MostS, keytable.Result{Outcome: keytable.Absent})
+	assert.Equal(t, attempt.Unavailable, r.End.Outcome)
+	assert.Contains(t, r.End.Reason, attempt.TableReason)
+}

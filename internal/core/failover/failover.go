@@ -12,6 +12,9 @@ import (
 // maxDeclines ends a round. With a pool down every router says 503, and asking all would multiply the site's load.
 const maxDeclines = 3
 
+// A balancer gives requests to a router that stops until its next check. So many such refusals take half a notice, and end no round.
+const maxStops = 16
+
 // maxWasted stops an answer that is cut off each time, as by a proxy's timeout, from being run again without end.
 const maxWasted = 6
 
@@ -94,10 +97,18 @@ func HoldsForSite(reason string) bool { return strings.HasPrefix(reason, attempt
 type Search struct {
 	Routers            int
 	NoticeS, PatienceS float64
+	// MayBeBalanced is set if a site's only address may lead to several routers.
+	MayBeBalanced bool
 	// Works is set for a request that starts work, and InDoubt once any try may have started it.
 	Works, InDoubt bool
 	// Kept is set when the latest try has had a heartbeat, has been long in sending, or has waited at a live router for an answer that is not streamed.
 	Kept bool
+
+	// BlindS is how long routers have said that the key table does not answer. blind is set if the last did so, at toldS.
+	BlindS, toldS float64
+	blind         bool
+	// stops counts the refusals of routers that stop behind the only address.
+	stops int
 
 	tried []int
 	// declined counts the routers in this round that answered, but with an error.
@@ -138,7 +149,10 @@ func (s *Search) Settles(miss Miss) bool { return miss == Full && !s.InDoubt }
 
 // Missed records that a router did not serve the request.
 func (s *Search) Missed(nowS float64, router int, miss Miss) {
-	s.tried, s.metFailure = append(s.tried, router), s.metFailure || miss != Busy
+	s.metFailure = s.metFailure || miss != Busy
+	if !s.MayBeBalanced || s.Routers > 1 || miss != Busy && miss != Unavailable {
+		s.tried = append(s.tried, router)
+	}
 	if miss == Full { // every router would say the same
 		s.declined = maxDeclines
 	} else if miss >= Busy {
@@ -151,11 +165,19 @@ func (s *Search) Missed(nowS float64, router int, miss Miss) {
 // ended, that used no patience, and routers that missed before it may have come back. Call it before Missed.
 func (s *Search) Waited() {
 	s.tried, s.declined, s.rounds, s.stalled, s.gaveUp = s.tried[:0], 0, 0, false, false
+	s.BlindS, s.blind = 0, false
 }
 
 // Told records the reason that a router gave for a miss. A wait for the key table uses no patience, since the routers are
 // at work and the answer can be had once the table is back. Call it before Missed.
-func (s *Search) Told(reason string) {
+func (s *Search) Told(nowS float64, reason string) {
+	if s.blind {
+		s.BlindS += nowS - s.toldS
+	}
+	s.blind, s.toldS = strings.HasPrefix(reason, attempt.SilentTableReason), nowS
+	if s.MayBeBalanced && s.Routers == 1 && reason == attempt.StoppingReason && s.stops < maxStops {
+		s.stops, s.declined = s.stops+1, s.declined-1
+	}
 	if strings.HasPrefix(reason, attempt.TableReason) {
 		s.stalled, s.Kept = false, false
 	}
@@ -191,7 +213,7 @@ func (s *Search) Next(nowS, draw float64) (pauseS float64, goOn bool) {
 		s.tried, s.declined = s.tried[:0], 0
 		return 0, goOn
 	case !s.RoundOver():
-		return 0, true
+		return s.NoticeS * float64(s.stops) / (maxStops * maxStops), true
 	case !s.InDoubt:
 		return 0, false
 	}
@@ -203,5 +225,5 @@ func (s *Search) Next(nowS, draw float64) (pauseS float64, goOn bool) {
 // Progressed says that the answer has begun, or grown, and starts the search afresh.
 func (s *Search) Progressed() {
 	s.InDoubt, s.tried, s.declined, s.rounds, s.stalled = true, s.tried[:0], 0, 0, false
-	s.gaveUp, s.wasted = false, 0
+	s.gaveUp, s.wasted, s.BlindS, s.blind, s.stops = false, 0, 0, false, 0
 }

@@ -183,7 +183,7 @@ func (r *request) answered(end attempt.End) {
 		r.end(record.Failed)
 		return
 	}
-	r.search.Told(end.Reason)
+	r.search.Told(r.world.nowS, end.Reason)
 	if r.search.Settles(miss) {
 		r.end(record.Refused)
 	} else {

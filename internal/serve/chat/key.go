@@ -12,6 +12,9 @@ const PrivateKeyPrefix = "ebbgate-private-"
 // HeaderTry tells a client's own earlier tries from other clients that send its idempotency key.
 const HeaderTry = "Ebbgate-Try"
 
+// HeaderBlind is set on a repeat, to give the milliseconds for which routers have said that the key table does not answer.
+const HeaderBlind = "Ebbgate-No-Table-Ms"
+
 // Try is the value of HeaderTry.
 type Try struct {
 	// Call is random, and the same for all tries of one call. Number counts them from 1.

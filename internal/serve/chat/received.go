@@ -4,20 +4,31 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/fields"
 )
 
 // The body fields in which a resuming client returns the content and the reasoning that it has.
 const (
-	ReceivedField          = "ebbgate_received"
-	ReceivedReasoningField = "ebbgate_received_reasoning"
+	ReceivedField          = fields.Received
+	ReceivedReasoningField = fields.ReceivedReasoning
 )
 
 // Received is what a client keeps of a stream, so that another machine can continue it.
-type Received struct{ reasoning, content []byte }
+type Received struct {
+	reasoning, content []byte
+	// lacksStart is set if the client resumed without its content.
+	lacksStart bool
+}
 
 // ReceivedIn returns what a request says that its client has.
 func ReceivedIn(body []byte) Received {
-	return Received{[]byte(gjson.GetBytes(body, ReceivedReasoningField).Str), []byte(gjson.GetBytes(body, ReceivedField).Str)}
+	return Received{reasoning: []byte(gjson.GetBytes(body, ReceivedReasoningField).Str), content: []byte(gjson.GetBytes(body, ReceivedField).Str)}
+}
+
+// Reach says that what has been received so far should reach a mark.
+func (r *Received) Reach(mark []byte) {
+	r.lacksStart = len(r.content) == 0 && sizesAt(mark).TextBytes > 0
 }
 
 // Add takes the data of an event at StageText.
@@ -38,7 +49,7 @@ func (r *Received) Add(data []byte) {
 // Body returns the request with as much of what has been received as fits.
 func (r *Received) Body(request []byte) []byte {
 	body := appendMember(openWithoutReceived(request), `"`+ReceivedField+`"`, string(quote(string(r.content))))
-	if len(body) >= maxRepeatBytes { // the gate that has the answer needs no text
+	if r.lacksStart || len(body) >= maxRepeatBytes { // the gate that has the answer needs no text
 		return append(openWithoutReceived(request), '}')
 	}
 	// Reasoning can start again, so it is not worth a body that is too large.

@@ -224,7 +224,7 @@ func (o *outline) fields() (Fields, *Error) {
 	if err := checkItems(o.short); err != nil {
 		return nil, err
 	}
-	top := Fields{}
+	top, mostFields := Fields{}, MaxFields
 	for key, value := range root.ForEach {
 		name := o.expand(key).Str
 		if top[name].Exists() {
@@ -236,7 +236,10 @@ func (o *outline) fields() (Fields, *Error) {
 			}
 		}
 		top[name] = o.expand(value)
-		if len(top) > MaxFields {
+		if name == ReceivedField || name == ReceivedReasoningField { // a repeat adds them
+			mostFields++
+		}
+		if len(top) > mostFields {
 			return nil, Invalid("", "the request has more than %d fields", MaxFields)
 		}
 	}

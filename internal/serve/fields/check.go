@@ -12,6 +12,12 @@ import (
 // MaxMembers bounds each object that a rule describes.
 const MaxMembers = 256
 
+// The members that a client adds to a request when it resumes.
+const Received, ReceivedReasoning = "ebbgate_received", "ebbgate_received_reasoning"
+
+// Counts reports whether a member counts toward such a bound. A request that was within it must still be so when it is resumed.
+func Counts(name string) bool { return name != Received && name != ReceivedReasoning }
+
 // Check returns the first problem with a value, which must be valid JSON, or nil.
 func (r *Rule) Check(value gjson.Result) *Problem {
 	switch {
@@ -65,11 +71,14 @@ func (r *Rule) checkVariant(object gjson.Result) *Problem {
 // checkMembers leaves out the object's tag, which has been checked.
 func (r *Rule) checkMembers(object gjson.Result, tag string) (problem *Problem) {
 	var room [16]string
-	names, required := room[:0], 0
+	names, required, counted := room[:0], 0, 0
 	object.ForEach(func(key, value gjson.Result) bool {
 		rule, known := r.Members[key.Str]
+		if Counts(key.Str) {
+			counted++
+		}
 		switch {
-		case len(names) == MaxMembers:
+		case counted > MaxMembers:
 			problem = Problemf("", "has more than %d fields", MaxMembers)
 		case slices.Contains(names, key.Str):
 			problem = Problemf(short(key.Str), "appears twice")

@@ -29,8 +29,9 @@ type answers struct {
 	byID                  map[attempt.RunID]*run
 	kept                  map[shelf]*keptRuns
 	keptBytes, limitBytes int
-	// promisedBytes is part of keptBytes.
-	promisedBytes int
+	// promisedBytes is part of keptBytes, and inheritedBytes the part of that which other gates have passed on.
+	// Those may take as much again as the limit, since the gate that stops may be as full as this one.
+	promisedBytes, inheritedBytes int
 	// stoodS is how long the key table's time may have stood still in all, as of tickedS. That of promised answers stands still with it.
 	stoodS, tickedS float64
 	// closed is set once a gate that stops, or has left the roster, has begun to pass its answers on.
@@ -49,7 +50,8 @@ type keeping struct {
 	untilS float64
 	bytes  int
 	// copies counts the times that a stopping gate has passed the answer on.
-	copies uint8
+	copies    uint8
+	inherited bool
 	// readers counts the streams that carry it. endedS does not change once the run has ended.
 	readers int
 	endedS  float64
@@ -213,8 +215,10 @@ func (a *answers) takeOver(r *run, copies uint8, untilS float64) bool {
 	switch known := a.byID[r.id]; {
 	case a.closed:
 		return false
+	case known == nil && a.promisedBytes+runBytes+r.keptBytes > 2*a.limitBytes:
+		return false
 	case known == nil:
-		a.byID[r.id], r.kept.copies = r, copies
+		a.byID[r.id], r.kept.copies, r.kept.inherited = r, copies, true
 		a.keepUntil(r, untilS)
 	default: // it has come back, and the table heeds only a later copy than those that it knows
 		known.kept.copies = max(known.kept.copies, copies)
@@ -258,15 +262,18 @@ func (a *answers) keepUntil(r *run, untilS float64) {
 	}
 	r.kept.among = a.kept[on]
 	r.kept.among.insert(r)
-	a.charge(r.kept.among, r.kept.bytes)
+	a.charge(&r.kept, r.kept.bytes)
 	a.trim(a.limitBytes)
 }
 
-func (a *answers) charge(to *keptRuns, bytes int) {
-	to.bytes += bytes
+func (a *answers) charge(of *keeping, bytes int) {
+	of.among.bytes += bytes
 	a.keptBytes += bytes
-	if to.promised {
+	if of.among.promised {
 		a.promisedBytes += bytes
+	}
+	if of.inherited {
+		a.inheritedBytes += bytes
 	}
 }
 
@@ -294,7 +301,7 @@ func (a *answers) makeRoom(roomBytes int) {
 }
 
 func (a *answers) trim(limitBytes int) {
-	for a.keptBytes > limitBytes {
+	for limitBytes += min(a.inheritedBytes, a.limitBytes); a.keptBytes > limitBytes; {
 		largest := &keptRuns{}
 		for _, other := range a.kept {
 			if other.bytes > largest.bytes && (!other.promised || a.promisedBytes == a.keptBytes) {
@@ -308,9 +315,9 @@ func (a *answers) trim(limitBytes int) {
 func (a *answers) dropOldest(from *keptRuns) {
 	oldest := from.runs[0]
 	a.remove(oldest)
+	a.charge(&oldest.kept, -oldest.kept.bytes)
 	from.runs[0], oldest.kept.among = nil, nil
 	from.runs = from.runs[1:]
-	a.charge(from, -oldest.kept.bytes)
 }
 
 func (a *answers) expire(nowS float64) {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -135,4 +136,37 @@ func TestAGateRefusesNewKeysBeforeItWouldDropACallersAnswer(t *testing.T) {
 	greedy.Recovery = true
 	assert.True(t, kept.admits(&greedy, 0))
 	assert.False(t, kept.admits(&attempt.Proposal{FirmBytes: 1 << 20}, kept.limitBytes/2), "a large request would take their room")
+}
+
+func TestCallersAnswersThatEndTogetherAreAllKept(t *testing.T) {
+	kept, proposal := newAnswers(0), attempt.Proposal{Key: attempt.Key{1}}
+	admitted := 0
+	for ; admitted < 10 && kept.admits(&proposal, 0); admitted++ {
+		kept.add(&run{id: attempt.RunID(admitted), key: proposal.Key, keptBytes: kept.limitBytes / 8})
+	}
+	for id := range attempt.RunID(admitted) {
+		kept.keep(0, kept.find(id, proposal.Key))
+	}
+	knownbug.Expect(t, "KY5", func(t knownbug.T) { assert.NotNil(t, kept.find(0, proposal.Key)) })
+}
+
+func TestAFullGateInheritsAnothersAnswersAndDropsNone(t *testing.T) {
+	kept, key := newAnswers(0), attempt.Key{1}
+	var all []*run
+	for kept.admits(&attempt.Proposal{Key: key}, 0) {
+		all = append(all, kept.keepNew(0, key, kept.limitBytes/20))
+	}
+	own := len(all)
+	for len(all) < 100 {
+		r := &run{id: kept.newID(), key: key, keptBytes: kept.limitBytes / 20}
+		if !kept.takeOver(r, 1, 1) {
+			break
+		}
+		all = append(all, r)
+	}
+	assert.GreaterOrEqual(t, len(all), 2*own)
+	assert.LessOrEqual(t, kept.bytes(), 2*kept.limitBytes)
+	for _, r := range all {
+		assert.NotNil(t, kept.find(r.id, key))
+	}
 }

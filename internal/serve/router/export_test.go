@@ -54,3 +54,6 @@ func (rt *Router) Attach(t *testing.T, gate reach.Gate, attach *attempt.Attach) 
 	require.NoError(t, err)
 	return stream.Close
 }
+
+// GiveUp ends the router's answers, as the end of its drain does.
+func (rt *Router) GiveUp() { rt.giveUp() }

@@ -78,8 +78,9 @@ func (c *call) commit() *gatelink.Commit {
 // delivery takes one stream's events for a call.
 type delivery struct {
 	*call
-	stream    *gatelink.Stream
-	gate      reach.Gate
+	stream *gatelink.Stream
+	gate   reach.Gate
+	// delivered is set once the final piece has been passed on.
 	delivered bool
 	// far is set if the stream is from another site.
 	far bool
@@ -130,8 +131,9 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 	if d.client != nil && len(events.Bytes) > 0 {
 		d.client.nameRevision(d.model.Revision)
 	}
-	d.delivered = d.to.pass(events)
-	return d.delivered
+	passed := d.to.pass(events)
+	d.delivered = passed && events.Final
+	return passed
 }
 
 func (d *delivery) TakeNow(events *gatelink.Events) bool {

@@ -3,7 +3,9 @@ package router
 import (
 	"cmp"
 	"context"
+	"strconv"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -32,6 +34,7 @@ type scopes struct {
 
 // scope is guarded by the mutex of scopes.
 type scope struct {
+	// name is empty until the table has given it.
 	name   string
 	untilS float64
 	// calls counts the open requests. used is set if one has ended since the last renewal.
@@ -51,7 +54,7 @@ func (c *call) scopeKey() (release func()) {
 	if all.byAlias == nil {
 		all.byAlias = map[string]*scope{}
 	}
-	s := cmp.Or(all.byAlias[alias], &scope{name: name})
+	s := cmp.Or(all.byAlias[alias], new(scope))
 	all.byAlias[alias], s.calls = s, s.calls+1
 	if nowS := rt.Clock.NowS(); nowS >= s.untilS {
 		result := rt.awaitScope(c.ctx, alias, s)
@@ -59,7 +62,9 @@ func (c *call) scopeKey() (release func()) {
 			c.Unscoped = &result
 		}
 	}
-	c.Key = gatelink.NewKey(s.name+tenant, c.client.request.Header.Get(chat.HeaderIdempotencyKey))
+	header := c.client.request.Header
+	blindMS, _ := strconv.ParseUint(header.Get(chat.HeaderBlind), 10, 32) // without it, no earlier try has waited
+	c.Key, c.BlindS = gatelink.NewKey(cmp.Or(s.name, name)+tenant, header.Get(chat.HeaderIdempotencyKey)), rt.Clock.Seconds(time.Duration(blindMS)*time.Millisecond)
 	return func() {
 		all.mu.Lock()
 		defer all.mu.Unlock()
@@ -104,7 +109,7 @@ func (rt *Router) renewScope(alias string, s *scope) (asked <-chan struct{}) {
 	go func() {
 		ctx, cancel := rt.Strain.WithTimeout(rt.life, scopeRenewS*max(rt.Clock.Scale(), 1))
 		defer cancel()
-		result := rt.settleScope(ctx, alias, wanted)
+		result := rt.findScope(ctx, alias, wanted)
 		rt.scopes.mu.Lock()
 		defer rt.scopes.mu.Unlock()
 		if result.Outcome == keytable.Done {
@@ -114,6 +119,28 @@ func (rt *Router) renewScope(alias string, s *scope) (asked <-chan struct{}) {
 		s.asked, s.result = nil, result
 	}()
 	return s.asked
+}
+
+// findScope is settleScope for a secret whose last scope may be unknown. A third record leads from a name to any other scope that
+// its secret has, so that the next secret of that name inherits it.
+func (rt *Router) findScope(ctx context.Context, alias, last string) keytable.Result {
+	key := rt.Keys.FindAlias(alias)
+	if key == nil { // it has been removed, but has open requests
+		return rt.settleScope(ctx, alias, cmp.Or(last, alias))
+	}
+	ofName := keytable.Key(gatelink.NewKey("scope named", key.Name))
+	if last == "" {
+		found := rt.Table.Do(ctx, keytable.Op{Verb: keytable.Lookup, Key: ofName})
+		if found.Outcome != keytable.Done && found.Outcome != keytable.Absent {
+			return found
+		}
+		last = cmp.Or(string(found.Record.Place), key.Name)
+	}
+	result := rt.settleScope(ctx, alias, last)
+	if name := string(result.Record.Place); result.Outcome == keytable.Done && name != key.Name {
+		rt.agree(ctx, ofName, name, func(string) bool { return true })
+	}
+	return result
 }
 
 // settleScope returns the record whose Place is a secret's scope, or why the table has not given it.

@@ -56,3 +56,15 @@ func TestAnAPIKeyThatIsGivenAnothersNameGetsNoneOfItsAnswers(t *testing.T) {
 	assert.Equal(t, second, s.answerOf(ask{key: "k", tenant: 1, router: 1}))
 	assert.Equal(t, first, s.answerOf(ask{key: "k", router: 1}))
 }
+
+func TestANewSecretInheritsAScopeThatIsNotItsName(t *testing.T) {
+	s := newSite(t, layout{machines: 2, routers: 2})
+	name := s.keys[0].Name
+	s.answerOf(ask{key: "k"})
+	s.keys[0].Name, s.keys[1].Name = "retiring", name
+	s.reloadKeys(s.routers...)
+	before := s.answerOf(ask{key: "k", tenant: 1})
+	s.keys[1], s.secrets[1] = auth.NewKey(name, auth.Chat)
+	s.reloadKeys(s.routers...)
+	assert.Equal(t, before, s.answerOf(ask{key: "k", tenant: 1, router: 1}))
+}
