@@ -36,7 +36,7 @@ func (s *Status) warnOfLoneRevisions(roster *plan.Roster) {
 	var alone, unpaired []string
 	for served, byRevision := range engines {
 		for revision, names := range byRevision {
-			if engines[model{served.pool.Served(), served.name}][revision] == nil {
+			if decoders := engines[model{served.pool.Served(), served.name}]; decoders[revision] == nil && !continuesElsewhere(revision, decoders) {
 				unpaired = append(unpaired, names...)
 			} else if !served.pool.Prefills() && len(names) == 1 && len(byRevision) > 1 && !continuesElsewhere(revision, byRevision) {
 				alone = append(alone, names[0])

@@ -429,7 +429,7 @@ func (s *Search) serves(i *instance) bool {
 
 func (s *Search) hasModel(i *instance) bool {
 	spec := i.spec
-	if decoder := s.request.Decoder; decoder != nil && (spec.Model != decoder.Model || spec.RevisionFor(s.request.Adapter) != decoder.Revision) {
+	if decoder := s.request.Decoder; decoder != nil && (spec.Model != decoder.Model || !fleet.Continues(spec.RevisionFor(s.request.Adapter), decoder.Revision)) {
 		return false
 	}
 	recovery := s.request.Recovery

@@ -31,7 +31,9 @@ func (p *Placer) pairWorkers() {
 }
 
 func (p *pool) hasWorkersFor(spec *plan.Instance) bool {
-	return slices.ContainsFunc(p.workerSpecs, func(w *plan.Instance) bool { return w.Model == spec.Model && w.Revision == spec.Revision })
+	return slices.ContainsFunc(p.workerSpecs, func(w *plan.Instance) bool {
+		return w.Model == spec.Model && fleet.Continues(w.Revision, spec.Revision)
+	})
 }
 
 // readers is the pool whose instances read and cache this one's prompts.
