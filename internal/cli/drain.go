@@ -29,8 +29,8 @@ func registerDrain(set *pflag.FlagSet, timeout *time.Duration, usage string) {
 	set.Lookup("drain-timeout").DefValue = "0"
 }
 
-// secondSignal keeps the second SIGINT or SIGTERM from killing the process, and reports whether it has come. A third kills.
-func secondSignal() (came func() bool, stop func()) {
+// secondSignal keeps the second SIGINT or SIGTERM from killing the process, and returns a context that ends with it. A third kills.
+func secondSignal() (context.Context, context.CancelFunc) {
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	waiting, stop := context.WithCancel(context.Background())
@@ -44,7 +44,7 @@ func secondSignal() (came func() bool, stop func()) {
 			}
 		}
 	}()
-	return func() bool { return waiting.Err() != nil }, stop
+	return waiting, stop
 }
 
 func feedOptions(n *node.Node) feed.Options {

@@ -122,10 +122,10 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		}
 		observed, helpers = log.Add, append(helpers, func(ctx context.Context) { log.Run(ctx, n.Log) })
 	}
-	hurried, stopCounting := secondSignal()
+	patient, stopCounting := secondSignal()
 	defer stopCounting()
 	g, err := gate.New(ctx, gate.Options{
-		Observed: observed, Hurried: hurried,
+		Observed: observed, Hurried: func() bool { return patient.Err() != nil },
 		Identity: n.Identity, Advertise: advertise, Machine: machine, Models: n.Config.Models, Classes: n.Config.ClassTable(),
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,

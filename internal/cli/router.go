@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,9 +15,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/control/enrol"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/keygroup"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
@@ -109,6 +116,9 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "ebbgate_router_request_log_dropped_total", Help: "Rows that a slow or failing disk has lost.",
 	}, droppedRows)
+	patient, stopCounting := secondSignal()
+	defer stopCounting()
+	settings.Hurried = func() bool { return patient.Err() != nil }
 	rt := router.New(settings)
 	options := feedOptions(n)
 	options.About = func() report.About {
@@ -118,11 +128,11 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	}
 	controllers := feed.NewRouter(options, rt.Tally)
 	rt.Follow(controllers)
-	rt.Register(n.Mux)
+	open := mountClosed(n, rt)
 	n.Ready(rt.Ready)
 	n.Advise = rt.Advise
 	run := func(ctx context.Context) {
-		drainEnded, endDrain := context.WithCancel(context.WithoutCancel(ctx))
+		drainEnded, endDrain := context.WithCancel(patient)
 		defer endDrain()
 		if flags.drain >= 0 {
 			context.AfterFunc(ctx, func() { time.AfterFunc(n.Clock.Real(settings.NoticeS+settings.DrainS), endDrain) })
@@ -134,11 +144,42 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	if enrolment != nil {
 		enrolment.Leader, enrolment.Detour = controllers.LeadersStage, controllers.DialAround
 	}
-	return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) (err error) {
+	return serveRouter(ctx, n, enrolment, func(ctx context.Context) (err error) {
 		// The default directory is named for the site, which an enrolled router has only now learned.
 		if controllers.StateDir, err = routerDataDir(flags.dataDir, n.Identity); err != nil {
 			n.Log.Info("the router has nowhere to keep its plan, so after a restart it will need a running controller", "reason", err)
 		}
-		return serveUntilDrained(ctx, n, run, append(helpers, controllers.Run, reloadRouter(n, rt, table))...)
+		open()
+		withHelpers(ctx, run, append(helpers, controllers.Run, reloadRouter(n, rt, table))...)
+		return nil
 	})
+}
+
+// serveRouter has the node's HTTP server run from before the router enrols until it has drained.
+func serveRouter(ctx context.Context, n *node.Node, enrolment *enrol.Client, serve func(context.Context) error) error {
+	var lifeErr error
+	err := serveUntilDrained(ctx, n, func(ctx context.Context) { lifeErr = whileEnrolled(ctx, n, enrolment, serve) })
+	return cmp.Or(err, lifeErr)
+}
+
+// mountClosed adds a router's API, which refuses every request until open is called. So its probes can be served while it waits to enrol.
+func mountClosed(n *node.Node, rt *router.Router) (open func()) {
+	const reason = "the router is waiting to enrol"
+	var opened atomic.Bool
+	n.Ready(func() error {
+		if !opened.Load() {
+			return errors.New(reason)
+		}
+		return nil
+	})
+	api := http.NewServeMux()
+	rt.Register(api)
+	n.Mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if opened.Load() {
+			api.ServeHTTP(w, r)
+		} else {
+			dialect.WriteError(w, r.URL.Path, chat.Unavailable(reason+": use another", time.Second))
+		}
+	})
+	return func() { opened.Store(true) }
 }

@@ -59,6 +59,8 @@ type Options struct {
 	NoticeEnded func()
 	// DrainS is how long it then lets answers run.
 	DrainS float64
+	// Hurried, if set, reports whether to end that wait now.
+	Hurried func() bool
 	// MemoryBytes is the memory that the router may use. By default it follows the machine's.
 	MemoryBytes int
 	// Config, if set, gives the config in force, for its peers. Their requests are taken on Guests, if that is set, which they reach at PeerAddress.
@@ -239,7 +241,7 @@ func (rt *Router) Run(ctx context.Context) {
 	if rt.NoticeEnded != nil {
 		rt.NoticeEnded()
 	}
-	rt.awaitNone(linked, &rt.open, rt.DrainS)
+	rt.await(linked, rt.DrainS, func() bool { return rt.open.Load() == 0 || rt.Hurried != nil && rt.Hurried() })
 	rt.Log.Info("drained", "unfinished", rt.open.Load())
 	rt.drained.Store(true)
 	rt.awaitNone(linked, &rt.errands, farewellS)
@@ -250,7 +252,11 @@ func (rt *Router) Run(ctx context.Context) {
 }
 
 func (rt *Router) awaitNone(ctx context.Context, count *atomic.Int64, limitS float64) {
-	for endS := rt.Clock.NowS() + limitS; count.Load() > 0 && rt.Clock.NowS() < endS; {
+	rt.await(ctx, limitS, func() bool { return count.Load() == 0 })
+}
+
+func (rt *Router) await(ctx context.Context, limitS float64, done func() bool) {
+	for endS := rt.Clock.NowS() + limitS; !done() && rt.Clock.NowS() < endS; {
 		rt.Clock.Sleep(ctx, housekeepingS)
 	}
 }
