@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // kubernetesWith answers what Helm asks in a dry run. It has one object: the controllers' StatefulSet.
@@ -57,7 +59,7 @@ func kubernetesWith(statefulSet string) http.Handler {
 
 func TestTheChartRestartsNoControllerThatTheQuorumNeeds(t *testing.T) {
 	helm := needProgram(t, "helm")
-	render := func(digest string, all, ready int, updating, values string) (string, error) {
+	render := func(digest string, all, ready int, updating, values string, flags ...string) (string, error) {
 		server := httptest.NewServer(kubernetesWith(fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "StatefulSet",
 			"metadata": {"name": "ebbgate-controller", "annotations": {"ebbgate/pods": %q}}, "spec": {"replicas": %d},
 			"status": {"readyReplicas": %d, "currentRevision": "a", "updateRevision": %q}}`, digest, all, ready, updating)))
@@ -68,6 +70,7 @@ func TestTheChartRestartsNoControllerThatTheQuorumNeeds(t *testing.T) {
 		command := exec.CommandContext(t.Context(), helm, "template", "ebbgate", "../deploy/helm/ebbgate", "--kubeconfig", config,
 			"--namespace", "default", "--dry-run=server", "--disable-openapi-validation", "--take-ownership",
 			"--set", fmt.Sprintf("image=old,controller.replicas=%d%s", all, values))
+		command.Args = append(command.Args, flags...)
 		command.Env = append(os.Environ(), "KUBECACHEDIR="+t.TempDir())
 		text, err := command.CombinedOutput()
 		return string(text), err
@@ -96,4 +99,13 @@ func TestTheChartRestartsNoControllerThatTheQuorumNeeds(t *testing.T) {
 			assert.NoError(t, err, "%s: %s", name, text)
 		}
 	}
+
+	t.Run("a tool only renders the chart", func(t *testing.T) {
+		text, err := render(found[1], 3, 2, "a", ",image=new", "--dry-run=client")
+		require.NoError(t, err, text)
+		require.NotContains(t, text, found[1], "the pods change")
+		knownbug.Expect(t, "RA9", func(t knownbug.T) {
+			assert.NotEmpty(t, regexp.MustCompile(`type: OnDelete|helm.sh/hook"?: .*pre-upgrade`).FindString(text), "nothing holds the rollout back")
+		})
+	})
 }

@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/control/raftgroup/grouptest"
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 func TestAJobRecoversOnlyOnceAndFromThePositionThatWasShown(t *testing.T) {
@@ -53,5 +55,14 @@ models: {large: [L], small: [S]}
 		job(1, "", "Nothing was changed") // as `helm template` gives them
 		job(1, " --yes", "Recovered")
 		job(1, " --yes", "not the position that was last shown")
+
+		c.StartAll()
+		enteredAt := c.Member("c0").Now()
+		_, err := c.Member("c0").Apply(t.Context(), command.Entry{})
+		require.NoError(t, err)
+		c.Crash("c0")
+		time.Sleep(time.Hour)
+		job(11, "", "Last entry")
+		job(12, " --yes", enteredAt.Format(time.RFC3339)) // Operators must repeat every change since then.
 	})
 }

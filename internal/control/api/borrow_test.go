@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func (s site) evidence(id string) api.Evidence {
@@ -74,24 +75,46 @@ func TestABaselineWindowReachesBackPastAnEarlierCommand(t *testing.T) {
 	})
 }
 
+// judgeAlone has one controller judge the meter for the last 15 s, in a cut with no leader, and returns its name.
+func (s site) judgeAlone() string {
+	time.Sleep(40 * time.Second)
+	_, err := s.Client(s.leader).Curtail(s.t.Context(), cut("a", 100, 30))
+	require.NoError(s.t, err)
+	// The judge misses entries, and so cannot lead next.
+	judge := s.followers[1]
+	s.Cut(judge, s.leader, s.followers[0])
+	s.NoMeter.Store(judge, true)
+	time.Sleep(10 * time.Second)
+	s.Cut(s.leader, s.followers...)
+	for range 15 {
+		time.Sleep(time.Second)
+		s.Node(judge).Server.Meter(6000, metering.Verdict{State: metering.OK, UnconfirmedKW: 8})
+	}
+	return judge
+}
+
 func TestANewLeaderStoresTheVerdictsOfWhoeverPlannedBeforeIt(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
-		time.Sleep(40 * time.Second)
-		_, err := s.Client(s.leader).Curtail(t.Context(), cut("a", 100, 30))
-		require.NoError(t, err)
-		// The judge misses entries, and so cannot lead next.
-		judge := s.followers[1]
-		s.Cut(judge, s.leader, s.followers[0])
-		s.NoMeter.Store(judge, true)
-		time.Sleep(10 * time.Second)
-		s.Cut(s.leader, s.followers...)
-		for range 15 {
-			time.Sleep(time.Second)
-			s.Node(judge).Server.Meter(6000, metering.Verdict{State: metering.OK, UnconfirmedKW: 8})
-		}
+		s.judgeAlone()
 		s.Heal()
 		time.Sleep(90 * time.Second)
 		judged := slices.DeleteFunc(s.evidence("a").Samples, func(sample command.Sample) bool { return sample.UnconfirmedKW != 8 })
 		assert.InDelta(t, 15, len(judged), 2)
+	})
+}
+
+func TestSamplesWhoseVerdictsWentWithTheStandInAreNotTakenForConfirmed(t *testing.T) {
+	withSite(t, func(t *testing.T, s site) {
+		judge := s.judgeAlone()
+		untilMS := time.Now().UnixMilli()
+		s.Stop(judge)
+		s.Heal()
+		time.Sleep(90 * time.Second)
+		samples := s.evidence("a").Samples
+		require.NotEmpty(t, samples)
+		confirmed := slices.DeleteFunc(samples, func(sample command.Sample) bool {
+			return sample.AtMS < untilMS-13_000 || sample.AtMS > untilMS-2000 || sample.UnconfirmedKW > 0
+		})
+		knownbug.Expect(t, "X7007", func(t knownbug.T) { assert.Empty(t, confirmed) })
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
@@ -81,6 +82,35 @@ func TestTheFirstPlanAfterARecoveryHasGatesThatTheBackupLacks(t *testing.T) {
 			assert.False(t, late.View().Left)
 		})
 	}
+}
+
+func TestARecoveredRosterWaitsForEveryGatesAddress(t *testing.T) {
+	s := newSite(t)
+	s.clock = clock.New(0.001) // so that the wait for gates that may be gone does not end
+	gates := []plan.Gate{declaration(t, "a", 1), declaration(t, "b", 1)}
+	newLead := func() *Lead {
+		lead := NewHub(s.options(pki.Controller, "c")).Lead(s.ledger)
+		lead.Resign() // so that only the test records
+		return lead
+	}
+	hear := func(lead *Lead, gate plan.Gate, boot uint64) {
+		lead.receive(s.clock.NowS(), []envelope{{Name: gate.Name, Boot: boot, Address: gate.Address, Body: encode(report.Gate{})}})
+		lead.members.declare([]declared{{Gate: gate, Boot: boot}})
+		lead.members.record(t.Context())
+	}
+	old := newLead()
+	hear(old, gates[0], 1)
+	hear(old, gates[1], 2)
+	require.Len(t, s.recorded().Gates, 2)
+
+	s.ledger.edit(func() { s.ledger.epoch = 2 })
+	gates[0].Address, gates[1].Address = "moved:1", "moved:2"
+	recovered := newLead()
+	hear(recovered, gates[0], 3)
+	assert.EqualValues(t, 1, s.recorded().Epoch, "routers would be sent the other gate's old address")
+	hear(recovered, gates[1], 4)
+	assert.EqualValues(t, 2, s.recorded().Epoch)
+	assert.ElementsMatch(t, []string{"moved:1", "moved:2"}, []string{s.recorded().Gates[0].Address, s.recorded().Gates[1].Address})
 }
 
 // testdata/roster-0.5.0.bin is the feed/roster.bin of a controller of that release.

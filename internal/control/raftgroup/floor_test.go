@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -59,6 +60,31 @@ func TestTheFloorNeverFallsBelowAnEntryThatWasApplied(t *testing.T) {
 	waiting := position{Members: cfg.Members, Term: 2, Last: entryID{2, 9}, Held: &entryID{2, 7}, Applied: 8}
 	_, err := floorOf(cfg, map[string]position{"a": waiting, "b": waiting, "c": {Members: cfg.Members}})
 	assert.ErrorIs(t, err, errMostLost)
+}
+
+func TestAnAppliedEntryThatMostDisksLostToBackupsTakesARecovery(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		old, followers := c.StartAll()
+		backups, witness := map[string]string{old: t.TempDir(), followers[0]: t.TempDir()}, followers[1]
+		time.Sleep(time.Second)
+		for name, backup := range backups {
+			require.NoError(t, os.CopyFS(backup, os.DirFS(c.Host(name).Dir)))
+		}
+		c.Crash(witness)
+		c.submit(old, "acknowledged")
+		c.intercept(func(message) bool { return false }) // The witness learns that the entry was applied, but does not get it.
+		c.Start(witness)
+		time.Sleep(time.Second)
+		c.Crash(old, followers[0])
+		for name, backup := range backups {
+			c.Wipe(name)
+			require.NoError(t, os.CopyFS(c.Host(name).Dir, os.DirFS(backup)))
+		}
+		c.passAll()
+		c.Start(old, followers[0])
+		assert.Empty(t, c.LeaderWithin(10*time.Second, c.Names...))
+		assert.ErrorContains(t, c.Member(witness).Ready(), "ebbgate recover")
+	})
 }
 
 func TestAMemberThatStartsOnAFullDiskKeepsNobodyWaiting(t *testing.T) {

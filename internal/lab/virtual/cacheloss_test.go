@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
@@ -78,10 +79,28 @@ func TestNoPromptIsTakenToMissACacheThatHoldsIt(t *testing.T) {
 	assert.Zero(t, requests.Late)
 }
 
+// repeatedText counts the clients that got any text twice.
+type repeatedText struct {
+	record.Tee
+	count int
+}
+
+func (c *repeatedText) Request(r record.Request) {
+	if r.Repeated > 0 || r.Restarts > 0 || r.Tokens > r.WantTokens {
+		c.count++
+	}
+}
+
 func TestABusyPoolThatLosesAllItsCachesMakesNobodyLate(t *testing.T) {
 	t.Parallel()
-	report, err := virtual.Run(t.Context(), smallPoolAt(t, 8, 8, 1), virtual.Options{CachesLostAtS: []float64{100, 160}})
+	clients := new(repeatedText)
+	report, err := virtual.Run(t.Context(), smallPoolAt(t, 8, 8, 1), virtual.Options{CachesLostAtS: []float64{100, 160}, Sink: clients})
 	require.NoError(t, err)
 	assert.Less(t, report.Requests.Late, 40, "over 50 are late if gates go on counting on their caches")
+	// A prompt that misses its cache can move, and the scorer counts its two runs as doubled. Its client must still get one answer.
+	tolerated{score.Late: 39, score.Moved: 90, score.Doubled: 90}.check(t, report.Violations)
+	assert.EqualValues(t, countOf(score.Moved, report.Violations), report.Requests.Doubled)
+	assert.Zero(t, clients.count)
+	knownbug.Expect(t, "B4", func(t knownbug.T) { assert.Zero(t, report.Requests.Doubled) })
 	knownbug.Sometimes(t, "B4", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }

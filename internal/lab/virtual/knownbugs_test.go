@@ -83,7 +83,8 @@ func TestAnAnswerGoesOnInTimeThroughFailuresInARow(t *testing.T) {
 }
 
 func TestABriefStallDoesNotRunLongContextsTwice(t *testing.T) {
-	knownbug.Sometimes(t, "T6", withinLimit(t, "brief-stalls", movedAnswers, 0))
+	moved := tolerated{score.UnavoidableGap: 5, score.Late: 3}.checking(t, movedAnswers, 12)
+	knownbug.Sometimes(t, "T6", withinLimit(t, "brief-stalls", moved, 0))
 }
 
 func TestARouterWithAFullNetworkAcceptsOnlyWhatWillBeOnTime(t *testing.T) {
@@ -95,7 +96,8 @@ func TestPacketLossAtEveryRouterMakesNobodyLate(t *testing.T) {
 }
 
 func TestDelayedRacksMakeNobodyLate(t *testing.T) {
-	knownbug.Sometimes(t, "T6", withinLimit(t, "delayed-racks", lateRequests, 0))
+	late := tolerated{score.Late: 5, score.NeedlessRefusal: 8}.checking(t, lateRequests, 5)
+	knownbug.Sometimes(t, "T6", withinLimit(t, "delayed-racks", late, 0))
 }
 
 func TestWithNoControllerACutIsNotTooDeepAfterTrafficRises(t *testing.T) {

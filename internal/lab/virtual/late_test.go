@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
 func TestASmallFleetInACutTakesOverHalfOfItsMachinesInTime(t *testing.T) {
@@ -37,8 +38,9 @@ func TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeeds(t *testing.T) {
 // Any change of timing may move this bug to another seed.
 func TestAnOverloadedSmallSiteIsInTimeThroughEveryPause(t *testing.T) {
 	t.Parallel()
-	late := play(t, openScenario(t, "small-site-pauses", 31)).Requests.Late
-	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, late) })
+	report := play(t, openScenario(t, "small-site-pauses", 31))
+	tolerated{score.Late: 5}.check(t, report.Violations)
+	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }
 
 func TestAnOverloadedSmallSiteRefusesNobodyBesideRoomAfterAPause(t *testing.T) {
@@ -61,7 +63,9 @@ func TestAJumpFromIdleMakesNobodyLate(t *testing.T) {
 func TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate(t *testing.T) {
 	t.Parallel()
 	late := func(seed uint64) int {
-		return play(t, seeded(t, "requests/unforeseen-prompts", 0.09, seed)).Requests.Late
+		report := play(t, seeded(t, "requests/unforeseen-prompts", 0.09, seed))
+		tolerated{score.Late: 6}.check(t, report.Violations)
+		return report.Requests.Late
 	}
 	for _, seed := range []uint64{5, 37} {
 		assert.Zero(t, late(seed), "seed %d", seed)

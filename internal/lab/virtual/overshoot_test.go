@@ -30,6 +30,8 @@ func TestALongHoldIsNeverTooDeep(t *testing.T) {
 	const scale, cutKW, forS = 0.03, 24.0, 600
 	s := load(t, "day/long-reasoning", scale)
 	s.Events[0].AtS, s.Events[0].Curtail.CutKW, s.Events[0].Curtail.ForS, s.DurationS = 120, cutKW, forS, 120+forS
-	peakKW := play(t, s).Commands[0].PeakKW
-	knownbug.Sometimes(t, "X1004", func(t knownbug.T) { assert.LessOrEqual(t, peakKW, cutKW+max(0.05*cutKW, 35*math.Sqrt(scale))) })
+	cut := playSoundly(t, s).Commands[0]
+	assert.Less(t, cut.MeanKW, 1.25*cutKW)
+	assert.Less(t, cut.PeakKW, 1.75*cutKW)
+	knownbug.Sometimes(t, "X1004", func(t knownbug.T) { assert.LessOrEqual(t, cut.PeakKW, cutKW+max(0.05*cutKW, 35*math.Sqrt(scale))) })
 }

@@ -155,5 +155,6 @@ func TestASmallReceiverDowngradesNobodyForASurgeOfGuests(t *testing.T) {
 	report := playFleet(t, trioOf(t, tiny.Replace(chatSite), 4, 120, 0, "{at_s: 45, area: south, curtail: {cut_kw: 6, for_s: 200}}",
 		"{at_s: 60, site: south-1, surge: 6}", "{at_s: 60, site: south-2, surge: 6}"), "", virtual.Options{})
 	require.Greater(t, report.Requests.SentAway, 500)
+	tolerated{score.Displaced: 20, score.Dishonest: 2}.check(t, report.Violations) // The surge comes after each called site has made its promise.
 	knownbug.Sometimes(t, "X6301", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Displaced)) })
 }

@@ -28,6 +28,7 @@ func TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom(t *testing.T) {
 	t.Parallel()
 	report := play(t, openScenario(t, "overload-begins", 12))
 	require.Positive(t, report.Requests.Refused)
+	tolerated{score.NeedlessRefusal: 20}.check(t, report.Violations)
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 }
 
@@ -79,6 +80,8 @@ func TestShortChatsKeepTheAllowanceForTheSlowestAnswers(t *testing.T) {
 	ours, spread := play(t, seeded(t, "workloads/chats", 0.03, 2)), spreading(t, seeded(t, "workloads/chats", 0.03, 2))
 	ours.CompareBaseline(spread)
 	require.Greater(t, ours.Padding.PerTokenP99[larkspur.Large], 1.0)
+	assert.Empty(t, ours.Violations)
+	assert.Less(t, ours.Padding.PerTokenP99[larkspur.Large], 1.9)
 	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.LessOrEqual(t, ours.Padding.PerTokenP99[larkspur.Large], allowance) })
 }
 

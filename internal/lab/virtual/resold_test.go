@@ -38,6 +38,13 @@ func TestResoldTrafficKeepsTheAllowanceForTheSlowestAnswers(t *testing.T) {
 	t.Parallel()
 	s := commanded(t, "fleet/site/resold", 200, 50)
 	report, spread := play(t, s), spreading(t, s)
-	assert.Zero(t, report.Requests.Late)
-	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.True(t, report.CompareBaseline(spread), "%v", report.Misses) })
+	assert.Empty(t, report.Violations)
+	held := report.CompareBaseline(spread)
+	for pool, tail := range report.Padding.PerTokenP99 {
+		assert.Less(t, tail, 1.9, pool)
+		assert.Less(t, report.Padding.PerTokenP50[pool], 1.15, pool)
+		assert.Less(t, report.Padding.LongPerTokenP50[pool], 1.5, pool)
+		assert.Less(t, report.Padding.Power[pool], 1.02, pool)
+	}
+	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.True(t, held, "%v", report.Misses) })
 }

@@ -82,7 +82,7 @@ func TestASiteThatSavesOffersMostOfWhatItCanCut(t *testing.T) {
 	s := seeded(t, "production", 0.6, 1)
 	s.BetweenCuts = scenario.Save
 	report := called(t, s, 150, scenario.Command{CutKW: 1000, ForS: 45})
-	assert.Empty(t, overstatements(report))
+	assertAtWorstUnderstated(t, report, 0.7)
 	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.Empty(t, dishonesty(report)) })
 	cut := report.Commands[0]
 	assert.LessOrEqual(t, cut.AvailableKW, cut.SupportedKW)
@@ -94,6 +94,16 @@ func TestASmallSiteThatSavesTellsWhatItCanCut(t *testing.T) {
 	s := seeded(t, "production", 0.2, 1)
 	s.BetweenCuts = scenario.Save
 	report := called(t, s, 90, scenario.Command{CutKW: 1000, ForS: 45})
-	assert.Empty(t, overstatements(report))
+	assertAtWorstUnderstated(t, report, 0.55)
 	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.Empty(t, dishonesty(report)) })
+}
+
+// assertAtWorstUnderstated allows no violation but a few figures that are low, and at least leastShare of the truth.
+func assertAtWorstUnderstated(t *testing.T, report *score.Report, leastShare float64) {
+	t.Helper()
+	tolerated{score.Dishonest: 3}.check(t, report.Violations)
+	for _, found := range report.Violations {
+		assert.True(t, ratiosWithin(found, saidAndTrue, leastShare, 1), found.String())
+	}
+	assert.Empty(t, overstatements(report))
 }

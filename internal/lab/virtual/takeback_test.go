@@ -46,6 +46,7 @@ func TestLongContextsComeBackToTheCachesThatTheyLeft(t *testing.T) {
 	t.Log(away, report.Summary())
 	require.GreaterOrEqual(t, away, 4)
 	assert.LessOrEqual(t, report.Sites[0].Report.Requests.Late, away/2, "only a conversation that began at a peer must be read again whole")
+	tolerated{score.Late: 8, score.UnavoidableGap: 12, score.Displaced: 10}.check(t, report.Violations)
 	knownbug.Sometimes(t, "F6", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Displaced)) })
 	knownbug.Sometimes(t, "F2", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }
@@ -196,5 +197,6 @@ func TestALinkThatLosesFewPacketsMakesNobodyLate(t *testing.T) {
 	m.DurationS = 100
 	report := playFleet(t, m, "", virtual.Options{})
 	assertNothingLostOrMisplaced(t, report)
+	tolerated{score.Late: 5}.check(t, report.Violations)
 	knownbug.Sometimes(t, "F5", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }

@@ -168,6 +168,7 @@ func TestABacklogOutlastsFaults(t *testing.T) {
 			report := playSoundly(t, withJobs(t, 150, 3600, cutOf(60, faults)))
 			assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
 			if name == "no controllers" { // routers then spread their work, which draws more than a site that saves
+				assert.LessOrEqual(t, float64(report.Commands[0].T90S), 10.0)
 				knownbug.Sometimes(t, "X4801", func(t knownbug.T) { assert.True(t, report.Commands[0].Firm) })
 				assert.Greater(t, report.Commands[0].MeanKW, 0.97*60)
 				return
@@ -206,5 +207,8 @@ events: [{at_s: 100, curtail: {cut_kw: 80, for_s: 50}}]
 	assert.Less(t, report.Commands[0].MeanKW, 80+11.0, "the flood is not taken for noise")
 	assert.Empty(t, report.Violations)
 	assert.Greater(t, report.Commands[0].MeanKW, 80.0)
+	assert.Less(t, float64(report.Commands[0].T90S), 14.0)
+	assert.Greater(t, report.Commands[0].LeastKW, 0.9*80)
+	assert.Less(t, report.Commands[0].PeakKW, 1.4*80)
 	knownbug.Sometimes(t, "X4802", func(t knownbug.T) { assert.Empty(t, report.Misses) })
 }

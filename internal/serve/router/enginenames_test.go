@@ -3,11 +3,13 @@ package router_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/knownbug"
@@ -76,6 +78,47 @@ func TestTenantsKeepTheirOwnSaltsAtAPeer(t *testing.T) {
 		first := <-salts
 		assert.NotEqual(t, first, <-salts)
 	}
+}
+
+func TestAGateExpectsCacheHitsOnlyFromTheSameSender(t *testing.T) {
+	caching := layout{machines: 1, adjust: asGateway, prepare: func(m *machine) {
+		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.ContentLength < 10_000 { // one of the gate's own
+				m.large.chat(w, r)
+				return
+			}
+			w.Header().Set("Content-Type", "text/event-stream")
+			const usage = `"usage":{"prompt_tokens":5000,"completion_tokens":1,"prompt_tokens_details":{"cached_tokens":4992}}`
+			fmt.Fprintf(w, "data: {%s,%s}\n\n", `"choices":[{"delta":{"content":"a"},"finish_reason":"stop"}]`, usage)
+			fmt.Fprintf(w, "data: {\"choices\":[],%s}\n\ndata: [DONE]\n\n", usage)
+		}))
+	}}
+	check := func(t *testing.T, entry, serving *site) {
+		expectedHits := func(tenant string) (tokens uint32) {
+			require.Nil(t, entry.sendFor(tenant+"; may_run_in=any", longQuestion(7)).readAll().failure)
+			serving.await("the gate to report the request", func() bool {
+				for _, started := range serving.machines[0].gate.Report(serving.clock.NowS())[0].Started {
+					tokens = started.CachedTokens
+					return true
+				}
+				return false
+			})
+			return tokens
+		}
+		for range 3 { // The gate learns that this engine has a cache.
+			expectedHits("acme")
+		}
+		assert.Positive(t, expectedHits("acme"))
+		assert.Zero(t, expectedHits("zenith"))
+	}
+	t.Run("at home", func(t *testing.T) {
+		s := newSite(t, caching)
+		check(t, s, s)
+	})
+	t.Run("at a peer", func(t *testing.T) {
+		p := newPair(t, caching)
+		check(t, p.south.site, p.east.site)
+	})
 }
 
 func TestAnEngineThatTakesNoSaltStillServesAndIsNamed(t *testing.T) {

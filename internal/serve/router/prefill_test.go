@@ -39,6 +39,8 @@ type twoLegs struct {
 	ownTemplates atomic.Bool
 	// choiceTokens are what a tool_choice adds to a prompt.
 	choiceTokens atomic.Int64
+	// atRelease, if set, may answer a fetch of one block.
+	atRelease atomic.Pointer[leg]
 }
 
 // A leg may answer a call that has kv_transfer_params in its engine's place, and reports whether it has.
@@ -103,7 +105,9 @@ func (p *twoLegs) serveLeg(w http.ResponseWriter, r *http.Request, body gjson.Re
 			p.fenced.Add(1)
 		}
 		p.transfer(r)
-		fmt.Fprint(w, "{}")
+		if answer := p.atRelease.Load(); answer == nil || !(*answer)(w, r, body) {
+			fmt.Fprint(w, "{}")
+		}
 	default:
 		p.fetchIDs.Store(r.Header.Get("X-Request-Id"), true)
 		p.fetched.Add(1)

@@ -3,7 +3,11 @@ package router_test
 import (
 	"net/http"
 	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -93,11 +97,85 @@ func TestAnswersLeaveADecoderWhoseFetchIsCutOff(t *testing.T) {
 	(<-replies).readAll().requireWhole(t, answerTokens)
 }
 
-func TestNoContextIsReleasedFromAWorkerThatHangs(t *testing.T) {
-	p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-		http.Error(w, `{"error":{"message":"bad logprobs"}}`, http.StatusBadRequest)
-		return true
+// loseFetch returns once the decoder is out of service for a fetch that was cut off. Its transfers stay stalled.
+func loseFetch(t *testing.T, ranks int) (*twoLegs, <-chan *reply) {
+	var p *twoLegs
+	p = newTwoLegs(t, 1, asUsual, func(http.ResponseWriter, *http.Request, gjson.Result) bool {
+		p.stalled.Store(true)
+		panic(http.ErrAbortHandler)
 	})
+	p.decoder.large.ranks.Store(int64(ranks))
+	p.await("the gate to count the ranks", func() bool { return max(p.decoder.ranks(), 1) == ranks })
+	replies := p.sendAll(1, func(int) ask { return longQuestion(7) })
+	p.await("the fetch to be lost", func() bool { return p.decoder.hasProblem(lostFetch) })
+	p.worker.kill() // A release would have the fetch's id too.
+	return p, replies
+}
+
+func TestADecoderReturnsOnlyAfterAFetchUnderTheLostOnesID(t *testing.T) {
+	p, replies := loseFetch(t, 1)
+	p.stalled.Store(false)
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+	assert.Positive(t, p.fenced.Load())
+	(<-replies).readAll()
+}
+
+// Only the rank that has the lost transfer would wait for it, so a prompt reply from this decoder shows nothing.
+func TestADecoderThatPicksItsOwnRanksStaysOutAfterALostFetch(t *testing.T) {
+	p, replies := loseFetch(t, 4)
+	require.True(t, p.decoder.gate.Declaration().Instances[0].Profile.EnginePicksRank)
+	p.stalled.Store(false)
+	knownbug.Expect(t, "LK1", func(t knownbug.T) {
+		assert.Never(t, func() bool { return !p.decoder.hasProblem(lostFetch) }, patience, 5*time.Millisecond)
+	})
+	(<-replies).readAll()
+}
+
+func TestNoMoreDecodersFetchFromAWorkerWhoseTransfersHaveStalled(t *testing.T) {
+	const questions = 24
+	p := newLegs(t, 4, 4, asUsual, asUsual)
+	(<-p.stall()).readAll().requireWhole(t, answerTokens)
+	waiting := p.fetched.Load()
+	replies := p.sendAll(questions, func(i int) ask {
+		question := longQuestion(7)
+		question.extra["messages"] = []map[string]string{{"role": "user", "content": strconv.Itoa(i) + strings.Repeat("word", 5000)}}
+		return question
+	})
+	for range questions {
+		(<-replies).readAll()
+	}
+	assert.Zero(t, p.aborted.Load())
+	knownbug.Expect(t, "CR2", func(t knownbug.T) { assert.Equal(t, waiting, p.fetched.Load()) })
+	p.stalled.Store(false)
+}
+
+// A decoder exits if a transfer fails, so each further release could take another down.
+func TestAWorkersContextsAreLeftOnceAReleaseHasFailed(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, leavesContexts)
+	var fails atomic.Bool
+	p.atRelease.Store(new(leg(func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+		for !fails.Load() && r.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		http.Error(w, `{"error":{"message":"EngineCore encountered an issue."}}`, http.StatusInternalServerError)
+		return true
+	})))
+	require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
+	p.await("the first release", func() bool { return p.released.Load() > 0 })
+	require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
+	fails.Store(true)
+	p.clock.Sleep(t.Context(), core.HoldS+5)
+	assert.EqualValues(t, 1, p.released.Load())
+}
+
+// leavesContexts is a decoder that rejects each request before it fetches.
+func leavesContexts(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+	http.Error(w, `{"error":{"message":"bad logprobs"}}`, http.StatusBadRequest)
+	return true
+}
+
+func TestNoContextIsReleasedFromAWorkerThatHangs(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, leavesContexts)
 	require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
 	p.setScript(func(r run, _ int) step {
 		if r.engine == p.worker.large {
