@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestAPoolThatIsCordonedOverflowsToAPeer(t *testing.T) {
@@ -61,4 +62,15 @@ func TestASiteWithAnotherRevisionGivesAResumedAnswerBackAtOnce(t *testing.T) {
 	s.failAlways(r, attempt.Failure{}, 0)
 	assert.Contains(t, r.End.Reason, attempt.NoHeirReason)
 	assert.Less(t, s.nowS-r.ArrivedS, 1.0)
+}
+
+func TestADeadPoolStillOverflowsOnceItsGatesHaveRestarted(t *testing.T) {
+	s, h := newSender(), newHost()
+	for _, each := range []*site{s, h} {
+		each.changeInstances(func(_ int, in *plan.Instance) { in.Revision = "@v1" })
+	}
+	require.Equal(t, attempt.Proposing, h.host(south.Site, s.begin(anywhere).Forward).State)
+	s.changeInstances(func(int, *plan.Instance) {}) // a new gate learns the revision only from a live engine
+	state := h.host(south.Site, s.begin(anywhere).Forward).State
+	knownbug.Expect(t, "LA3", func(t knownbug.T) { assert.Equal(t, attempt.Proposing, state) })
 }
