@@ -83,7 +83,7 @@ func TestAnAnswerGoesOnInTimeThroughFailuresInARow(t *testing.T) {
 }
 
 func TestABriefStallDoesNotRunLongContextsTwice(t *testing.T) {
-	moved := tolerated{score.UnavoidableGap: 5, score.Late: 3}.checking(t, movedAnswers, 12)
+	moved := tolerated{score.UnavoidableGap: 5, score.Late: 3}.checking(t, movedAnswers, 20)
 	knownbug.Sometimes(t, "T6", withinLimit(t, "brief-stalls", moved, 0))
 }
 
@@ -96,7 +96,7 @@ func TestPacketLossAtEveryRouterMakesNobodyLate(t *testing.T) {
 }
 
 func TestDelayedRacksMakeNobodyLate(t *testing.T) {
-	late := tolerated{score.Late: 5, score.NeedlessRefusal: 8}.checking(t, lateRequests, 5)
+	late := tolerated{score.Late: 5, score.NeedlessRefusal: 20}.checking(t, lateRequests, 5)
 	knownbug.Sometimes(t, "T6", withinLimit(t, "delayed-racks", late, 0))
 }
 

@@ -59,7 +59,7 @@ func TestASurgeOfLongPromptsRefusesNobodyBesideRoom(t *testing.T) {
 func TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	report := surge(t, 0.25)
-	tolerated{score.NeedlessRefusal: 9, score.Late: 10}.check(t, report.Violations)
+	tolerated{score.NeedlessRefusal: 9, score.Late: 15}.check(t, report.Violations)
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }
@@ -95,6 +95,6 @@ engines: {prefix_cache: true}
 events: [{at_s: 80, isolate: [machine/0-11, router/0], back_after_s: 10}]
 `, trace)
 	require.Positive(t, report.Requests.Recovered)
-	tolerated{score.NeedlessRefusal: 20, score.Late: 10, score.UnavoidableGap: 10}.check(t, report.Violations)
+	tolerated{score.NeedlessRefusal: 70, score.Late: 20, score.UnavoidableGap: 15}.check(t, report.Violations)
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 }

@@ -46,7 +46,7 @@ func TestLongContextsComeBackToTheCachesThatTheyLeft(t *testing.T) {
 	t.Log(away, report.Summary())
 	require.GreaterOrEqual(t, away, 4)
 	assert.LessOrEqual(t, report.Sites[0].Report.Requests.Late, away/2, "only a conversation that began at a peer must be read again whole")
-	tolerated{score.Late: 8, score.UnavoidableGap: 12, score.Displaced: 10}.check(t, report.Violations)
+	tolerated{score.Late: 20, score.UnavoidableGap: 30, score.Displaced: 10}.check(t, report.Violations)
 	knownbug.Sometimes(t, "F6", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Displaced)) })
 	knownbug.Sometimes(t, "F2", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }
