@@ -239,10 +239,25 @@ func (m *Member) tryJoin(ctx context.Context) (*joined, error) {
 	return &joined{raft: node, guard: guard}, nil
 }
 
+// generationStands reports whether the member's own generation is the site's: nobody has another, and a leader or everyone has been heard.
+func generationStands(cfg settings, heard map[string]position) bool {
+	enough := len(heard) == len(cfg.Members)
+	for _, p := range heard {
+		if p.Generation != heard[cfg.Name].Generation {
+			return false
+		}
+		enough = enough || p.Leading
+	}
+	return enough && heard[cfg.Name].Generation != 0
+}
+
 // findFloor asks the others. If what they say is not enough, it has the leader commit an entry.
 func (m *Member) findFloor(ctx context.Context) (position, error) {
 	own := m.answer(ctx, kindPosition)
 	heard := m.askOthers(ctx, own)
+	if generationStands(m.cfg, heard) { // So another group need not wait while this one's members store different formats.
+		m.generation.Store(own.Generation)
+	}
 	floor, err := floorOf(m.cfg, heard)
 	for name, p := range heard {
 		if err == nil || !p.Leading || p.mismatch(m.cfg) != "" || own.foreign(m.cfg.Noun, p.Generation) != "" {

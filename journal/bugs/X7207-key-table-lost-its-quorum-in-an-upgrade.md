@@ -1,0 +1,13 @@
+# The key table lost its quorum in an upgrade from 0.6.0
+
+**Found by** `TestASiteRollsFromRelease060UnderLoadInACut`, with simulated accelerators.
+
+**How it showed.** Eight callers' keys got a 503, between the second controller's stop and the third's start.
+
+**Cause.** The table's directory is named by the ledger's generation, which a controller knew only once it had joined the ledger. With a new entry format, none joins until all are upgraded.
+
+**Fix.** A member takes its own generation for the site's once it has heard a leader or every member, and none has another. The table's format has not changed, so it then joins at once.
+
+**Test.** `TestAMemberThatWaitsForOthersToUpgradeKnowsItsGeneration`.
+
+**Cost.** None. The table still loses its quorum for a moment if a controller is stopped before the last has rejoined it.
