@@ -118,7 +118,10 @@ func (a *Answer) frequencyBias(top Fields) string {
 		bias[id] = value.Float()
 	}
 	for _, id := range gjson.Parse("[" + a.givenIDs + "]").ForEach {
-		bias[id.Raw] -= top["frequency_penalty"].Float()
+		const mostTokens = 1024 // later releases of vLLM are reported to fail on more
+		if _, listed := bias[id.Raw]; listed || len(bias) < mostTokens {
+			bias[id.Raw] -= top["frequency_penalty"].Float()
+		}
 	}
 	const most = 100 // vLLM's limit
 	object := []byte("{")

@@ -92,6 +92,23 @@ func TestAFrequencyPenaltyGoesOnAsABias(t *testing.T) {
 	assert.JSONEq(t, fmt.Sprintf(`{"%d":2,"%d":-0.5}`, engine.id(" it"), engine.id("So")), gjson.GetBytes(second.EngineBody(), "logit_bias").Raw)
 }
 
+func TestThatBiasIsBoundedAndLeftOutIfItIsRejected(t *testing.T) {
+	var long strings.Builder
+	for r := '一'; r < '一'+1100; r++ {
+		long.WriteRune(r)
+	}
+	engine, request, c := vllm{}, parse(t, body(streamed+sampled+`,"frequency_penalty":1`)), &client{t: t}
+	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
+	c.feed(first, counted(role, 3, 0), counted(text(long.String()), 3, 1))
+	second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
+	_, _ = c.play(second, text("Other"))
+	engine.lookUp(c, second)
+	assert.Len(t, gjson.GetBytes(second.EngineBody(), "logit_bias").Map(), 1024)
+	next, err := second.Next(chat.Invalid("logit_bias", "not supported"))
+	require.NoError(t, err)
+	assert.JSONEq(t, `{"continue_final_message":true}`, gjson.GetBytes(next, "{continue_final_message,logit_bias}").Raw)
+}
+
 func TestOutputUnderTheEmptySchemaIsHeldBack(t *testing.T) {
 	for _, name := range []string{"guided_json", "json_schema"} {
 		assert.False(t, parse(t, body(streamed+`,"`+name+`":{}`)).Continuable, name)
