@@ -14,7 +14,7 @@ The options were weighed by argument, and only the chosen ones were built.
 |---|---|---|
 | Where is a stray noted? | Clear `withdrawn` in the ledger, or **work it out from each summary** | A site that only holds a part has no record of the others' to clear. It would have to copy every call, and so use up its id |
 | Push or pull? | End a part when a peer's summary shows the call withdrawn, or **send a withdrawal** | Pulling would let a site release a call where it has no `may_command` |
-| Which command does an id mean? | The site's own, the open one, or **the open one and a refusal if there are two** | If the site's own came first and the other's next, a retry of one release would end both |
+| Which command does an id mean? | The site's own, the open one, or **a refusal, if another site's call is open beside it** | Preferring the open one was built first. A late release of the site's own command then cancelled another site's call everywhere |
 | Whose clock times a part? | Convert times to the receiver's clock, or **keep the giver's times and start a call for now at once** | A converted end is wrong once the receiver's clock is corrected, and a message that was held up looks like a skew |
 | What if the giver's clock was wrong? | **A correction raises every part's revision** | Waiting for summaries to differ would miss a part whose wrong end had passed, since summaries leave those out |
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/control/api/apitest"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const callPeak = "curtail 1MW --area south --for 1h --id peak --no-wait"
@@ -134,12 +135,14 @@ func TestAReleaseThatWasHalfSentIsFinishedByAnotherSite(t *testing.T) {
 	}
 }
 
-func TestAReleasePrefersAnOpenCallToAnEndedCommandWithItsID(t *testing.T) {
-	withSites(t, func(_ *testing.T, east, one, two console) {
+func TestAReleaseNeverGuessesBetweenAnEndedCommandAndACallWithItsID(t *testing.T) {
+	withSites(t, func(t *testing.T, east, one, two console) {
 		one.run("curtail 1kW --for 1s --id peak --no-wait", 0)
 		time.Sleep(2 * time.Second)
 		east.run(callPeak, 0)
-		one.run("release peak", 0)
+		assert.Contains(t, one.run("release peak", 1), "peak@south-1 or peak@east-1")
+		two.holds("peak@east-1")
+		one.run("release peak@east-1", 0)
 		one.holds()
 		two.holds()
 	})
@@ -274,5 +277,39 @@ func TestAScheduledCallThatIsOutOfReachIsWarnedOf(t *testing.T) {
 		assert.NotContains(t, east.run(callPeak+" --at 2000-01-02T00:00Z", 0), "Warning")
 		assert.Contains(t, east.run("curtail 5MW --area south --for 1h --id deep --at 2000-01-01T00:10Z", 0), "looks out of reach")
 		assert.Contains(t, east.run("status", 0), "deep is due soon, and the cut of 5000.0 kW looks out of reach")
+	})
+}
+
+func TestANewCallUnderAnIDThatARecoveryForgotIsNotDroppedInSilence(t *testing.T) {
+	for _, unheard := range []bool{false, true} {
+		withSites(t, func(t *testing.T, east, _, _ console) {
+			recoverGiver := east.BackUp()
+			east.run(callPeak, 0)
+			east.run("release peak", 0)
+			east.CutOff.Store(unheard)
+			if recoverGiver(); !unheard {
+				assert.Contains(t, east.run(callPeak, 1), "give a new id")
+				return
+			}
+			east.run(callPeak, exitUnconfirmed)
+			east.CutOff.Store(false)
+			time.Sleep(5 * time.Second)
+			assert.Contains(t, east.run("status", 0), "south-1 has not taken its part of peak")
+			east.run("release peak", 0)
+		})
+	}
+}
+
+func TestACallOutlastsAReplacementThatWasCancelledWhileItsGiverWasCutOff(t *testing.T) {
+	withSites(t, func(t *testing.T, east, one, _ console) {
+		east.run(callPeak, 0)
+		east.run("curtail 200kW --area south --for 1h --id light --replaces peak --at 2000-01-01T00:00:10Z", 0)
+		east.CutOff.Store(true)
+		one.run("release light", exitUnconfirmed)
+		time.Sleep(15 * time.Second)
+		one.holds("peak@east-1")
+		east.CutOff.Store(false)
+		time.Sleep(5 * time.Second)
+		knownbug.Expect(t, "AR9", func(t knownbug.T) { assert.Len(t, one.OpenParts(), 1) })
 	})
 }

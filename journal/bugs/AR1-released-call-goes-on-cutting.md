@@ -6,7 +6,7 @@
 
 **Cause.** Each change was sent until it was acknowledged once, and several things acknowledged it falsely or refused it. The ledger took a withdrawal of an ended revision for a repeated command, so `State` never saw it. A part was known by its start as well as its id. The rules for clocks left out calls. A release took the first command with its id.
 
-**Fix.** See [sites keep comparing](../sites-keep-comparing.md). A withdrawal reaches `State` while that has any revision, whatever its start. Every leader withdraws what another site shows as open and it knows to have ended. A release prefers an open command, and is refused if two are, until one is named as `ID@SITE`. A call that is given again comes as a higher revision.
+**Fix.** See [sites keep comparing](../sites-keep-comparing.md). A withdrawal reaches `State` while that has any revision, whatever its start. Every leader withdraws what another site shows as open and it knows to have ended. A release that could mean two commands is refused until one is named as `ID@SITE`. A call that is given again comes as a higher revision.
 
 **Tests.** Those of `cli/area_test.go`, from `TestACallWhosePartsHaveMovedIsReleasedWithoutItsGiver` to `TestACallThatARecoveryLostCanBeGivenAgainAndReleased`, and `TestEachSiteComesToHoldWhatWasLastAcknowledged` in `control/api`. All run real ledgers.
 

@@ -75,6 +75,7 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 	s.areas.dividing.Lock()
 	if len(sites) > 0 {
 		entry.Parts = s.divide(request, sites)
+		entry.Refusal = command.RefusalOf(area.CheckUnused(command.PartID(s.SiteName(), request.ID), sites))
 		if request.StartAt.After(s.now()) {
 			entry.Warning = area.OutOfReach(request, sites)
 		}
@@ -172,13 +173,13 @@ func (s *Server) TakePart(ctx context.Context, from fleet.Location, delivery com
 		return err
 	}
 	entry.TriedAt = delivery.FirstTry(s.now())
-	if giver := entry.Origin.Giver; giver == s.SiteName() && delivery.Withdraw && delivery.ReplacedBy == "" {
+	if giver := entry.Origin.Giver; giver == s.SiteName() && giver != from.Site && delivery.ReplacedBy == "" {
 		// The release of this site's call may have been given at another site, or have been lost here in a recovery.
-		if call, unknown := s.cfg.Ledger.Command(entry.Origin.ID); unknown == nil && call.Origin.Giver == "" && call.Area == entry.Submit.Area {
-			if giver != from.Site || call.Open() {
-				_, err = s.Release(ctx, entry.By, call.ID)
+		if call, unknown := s.cfg.Ledger.Command(entry.Origin.ID); unknown == nil && call.Origin.Giver == "" && call.Area == from.Area {
+			if earlier := entry.Origin.RecordedAt; !earlier.IsZero() && earlier.Before(call.RecordedAt) && call.NeverTakenBy(from.Site) {
+				return fmt.Errorf("%w: %s has since taken another call with that id, which must be released there", command.ErrConflict, giver)
 			}
-			if err != nil || !slices.Contains(call.Sites(), giver) {
+			if _, err := s.Release(ctx, entry.By, call.ID); err != nil || !slices.Contains(call.Sites(), giver) {
 				return err
 			}
 		}

@@ -52,17 +52,19 @@ func (l *Ledger) answerFinished(entry command.Entry) (result command.Result, ans
 		result, err = known.Resubmit(*entry.Submit)
 		return result, true, err
 	}
-	// A release is left to command.State while that knows any command by its name. One that seems missed may yet be found to
-	// have started, and another site's call may have the same id.
+	// A release is left to command.State while that knows the command, since a command that seems missed may yet be found to
+	// have started.
 	remembered, now := false, l.Now()
 	if entry.Release != nil {
 		l.View(func(s *command.State) {
 			_, unknown := s.Find(known.ID)
-			_, called := s.OthersCall(*entry.Release, now)
-			remembered = unknown == nil || called && entry.Site != ""
+			remembered = unknown == nil
+			if call, _ := s.OthersCall(*entry.Release, now); !remembered && call.Open() && entry.Site != "" {
+				err = command.SharedID(known.FullName(entry.Site), call.FullName(entry.Site))
+			}
 		})
 	}
-	return command.Result{Command: known, Repeat: true}, !remembered, nil
+	return command.Result{Command: known, Repeat: true}, !remembered, err
 }
 
 // checkPart reports whether command.State has a revision of the part that an entry gives or withdraws, and so must judge the

@@ -2,6 +2,7 @@ package area
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -61,6 +62,17 @@ func Outrank(parts []command.Part, key string, sites []Site) {
 			}
 		}
 	}
+}
+
+// CheckUnused refuses a new call if a site knows of one under its key that has ended early, which the giver has lost in a
+// recovery. A release stands, so no site would run the new one.
+func CheckUnused(key string, sites []Site) error {
+	for _, site := range sites {
+		if site.Summary != nil && site.Summary.Parts[key].CallEnded {
+			return fmt.Errorf("%w: %s knows of an earlier call with this id, which has ended; give a new id", command.ErrConflict, site.Name)
+		}
+	}
+	return nil
 }
 
 // Unrecorded returns the ids of the calls of which a site holds a part from giver, although known does not report them.

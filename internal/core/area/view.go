@@ -46,6 +46,8 @@ type Progress struct {
 	AllowedKW    float64 `cbor:"allowed_kw" json:"-"`
 	// EndUnixNano is the end of that revision. A site that runs 0.6.0 does not say.
 	EndUnixNano int64 `cbor:"end_ns,omitempty" json:"-"`
+	// CallEnded is set once its whole call has ended early.
+	CallEnded bool `cbor:"call_ended,omitempty" json:"-"`
 	// Yielded is command.Command.Yielded.
 	Yielded bool `cbor:"yielded,omitempty" json:"-"`
 }
@@ -75,7 +77,7 @@ func Summarize(status *planner.Status, state *command.State, now time.Time) Summ
 func progressOf(c *command.Command, status *planner.Status, now time.Time) Progress {
 	p := Progress{
 		Outcome: c.Outcome, HeldKW: c.SizeKW(), HeldRevision: c.Origin.Revision, AgeS: c.SinceStartS(now), AllowedKW: c.Baseline.KW - c.TargetKW(),
-		Yielded: c.Yielded(),
+		Yielded: c.Yielded(), CallEnded: c.Origin.Withdrawn,
 	}
 	if c.Open() {
 		p.EndUnixNano = c.End.UnixNano()

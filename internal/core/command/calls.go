@@ -133,6 +133,11 @@ func (s *State) named(e Entry) []*Command {
 	return append([]*Command{own}, others...)
 }
 
+// SharedID refuses a release that could mean any of several commands, given by their full names.
+func SharedID(names ...string) error {
+	return conflict("%d commands have that id, so name one in full: %s", len(names), strings.Join(names, " or "))
+}
+
 // releasable returns the command that a release ends. A call that another site took is first copied into AreaCommands, so
 // that this site owes its withdrawal to the others. That holds for one that has ended here too, since its giver may have
 // been lost before it had told them all.
@@ -141,16 +146,21 @@ func (s *State) releasable(e Entry) (*Command, error) {
 	if len(named) == 0 {
 		return nil, notFound(*e.Release)
 	}
-	var open []string
-	for _, c := range named {
-		if c.Open() {
-			open = append(open, c.FullName(e.Site))
+	// A late or repeated release of a command that the site has under this id must never reach another site's call.
+	own := s.findAny(*e.Release) != nil
+	var meant []string
+	for i, c := range named {
+		if c.Open() || own && i == 0 {
+			meant = append(meant, c.FullName(e.Site))
 		}
 	}
-	if len(open) > 1 {
-		return nil, conflict("%d open commands have the id %q, so name one in full: %s", len(open), *e.Release, strings.Join(open, " or "))
+	if len(meant) > 1 {
+		return nil, SharedID(meant...)
 	}
-	call := liveliest(named, e.At)
+	call := named[0]
+	if !own {
+		call = liveliest(named, e.At)
+	}
 	if err := s.checkAssumed(e); call.Open() && err != nil { // This comes first, since a copy changes the situation.
 		return nil, err
 	}

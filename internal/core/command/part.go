@@ -153,6 +153,9 @@ func (s *State) CheckPart(e Entry) error {
 	case taken != nil && !taken.IsPart():
 		return used
 	case held != nil && (held.Origin.Withdrawn || held.declined()):
+		if !held.StartAt.Equal(c.StartAt) || !held.Origin.RecordedAt.IsZero() && !held.Origin.RecordedAt.Equal(c.Origin.RecordedAt) {
+			return used // Its giver has forgotten the call that ended, and must not take this one for delivered.
+		}
 	case !c.End.After(e.At):
 		return invalid("it would end at %s, which has passed by this site's clock", c.End.Format(time.RFC3339))
 	case held == nil:
