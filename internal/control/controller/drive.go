@@ -147,6 +147,7 @@ func (s *site) plan() (sent bool) {
 	if s.review() {
 		return false
 	}
+	s.lead.ForgetRouters(decision.Account.DeadRouters)
 	s.hub.SetBehind(decision.Account.Restored != "")
 	_, spare := s.commands.Absent()
 	s.lead.KeepNodes(spare == 0 && len(s.config.Controllers) > 1)

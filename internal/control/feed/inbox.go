@@ -78,6 +78,20 @@ func (l *Lead) routerLeft(name string) {
 	}
 }
 
+// ForgetRouters tells the planner which of its dead routers have left. One whose leaving was recorded as the lead changed
+// is still among those that the planner has taken over.
+func (l *Lead) ForgetRouters(dead []string) {
+	if len(dead) == 0 || l.members.ledger == nil {
+		return
+	}
+	record, epoch := l.members.ledger.Membership()
+	for _, name := range dead {
+		if record != nil && record.Epoch == epoch && !hasRouter(record, name) {
+			l.routerLeft(name)
+		}
+	}
+}
+
 // enqueue reserves a batch's place in the inbox, or returns nil if the inbox is full.
 func (l *Lead) enqueue(size int) *reportBatch {
 	l.mu.Lock()

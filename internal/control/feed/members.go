@@ -127,7 +127,7 @@ func (m *members) record(ctx context.Context) {
 	record, _ := m.ledger.Membership()
 	m.adopt(record)
 	for _, left := range change.LeaveRouters {
-		if !slices.ContainsFunc(record.Routers, func(router membership.Router) bool { return router.Name == left.Name }) {
+		if !hasRouter(record, left.Name) {
 			m.routerLeft(left.Name)
 		}
 	}
@@ -137,6 +137,10 @@ func (m *members) record(ctx context.Context) {
 	if len(change.Leave) > 0 {
 		m.hub.Log.Info("gates left the roster", "count", len(change.Leave), "first", change.Leave[0], "gates", len(record.Gates))
 	}
+}
+
+func hasRouter(record *membership.Record, name string) bool {
+	return slices.ContainsFunc(record.Routers, func(router membership.Router) bool { return router.Name == name })
 }
 
 func (m *members) nextChange() (change *membership.Change) {

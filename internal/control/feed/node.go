@@ -94,8 +94,8 @@ func newNode(options Options) *Node {
 
 // Run streams until ctx ends.
 func (n *Node) Run(ctx context.Context) {
+	n.loadPlan() // first, since a router with a roster serves
 	n.loadRoster()
-	n.loadPlan()
 	var running sync.WaitGroup
 	running.Go(func() { n.uplink.run(ctx) })
 	running.Go(func() { n.saveRosters(ctx) })

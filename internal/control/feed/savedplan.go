@@ -76,7 +76,10 @@ func worthSaving(held, last plan.Held) bool {
 	if !slices.EqualFunc(held.Plan.Roles, last.Plan.Roles, func(a, b plan.Role) bool { return (a == plan.Barred) == (b == plan.Barred) }) {
 		return true
 	}
-	return (held.Plan.Schedule != nil || last.Plan.Schedule != nil) && held.MadeAtS-last.MadeAtS > resaveS
+	if held.Plan.Caps() && !last.Plan.Caps() {
+		return true
+	}
+	return (held.Plan.Schedule != nil || last.Plan.Schedule != nil || last.Plan.Caps()) && held.MadeAtS-last.MadeAtS > resaveS
 }
 
 // savePlan returns the plan that is on disk afterwards. If the save fails, it removes a file with other commands, from
@@ -103,22 +106,41 @@ func (n *Node) loadPlan() {
 		}
 		return err
 	})
+	if held := n.heldFromDisk(); held.Plan != nil {
+		n.change(func(view *View) bool {
+			view.saved = held
+			return true
+		})
+	}
 }
 
-func (n *Node) recallPlan() {
+// heldFromDisk is the saved plan as it stands now, or the zero value.
+func (n *Node) heldFromDisk() plan.Held {
 	saved := n.saved.Load()
 	if saved == nil {
-		return
+		return plan.Held{}
 	}
 	recalled := *saved.Plan
 	recalled.Version = plan.Version{} // Any plan that comes is newer.
 	ageS := max(n.Clock.Seconds(n.Clock.UTC().Sub(time.UnixMilli(saved.MadeAtMS))), plan.StaleS)
+	return plan.Held{Plan: &recalled, MadeAtS: n.Clock.NowS() - ageS}
+}
+
+// Steering is the plan by which a router places requests. Until it has waited for a newer one, that is its saved plan.
+func (v *View) Steering() plan.Held {
+	if v.Held.Plan == nil {
+		return v.saved
+	}
+	return v.Held
+}
+
+func (n *Node) recallPlan() {
 	n.change(func(view *View) bool {
-		if view.Held.Plan != nil {
+		if view.Held.Plan != nil || view.saved.Plan == nil {
 			return false
 		}
-		view.Held, view.slotCount = plan.Held{Plan: &recalled, MadeAtS: n.Clock.NowS() - ageS}, len(recalled.Roles)
-		n.Log.Warn("no node has a plan, so following the one that was saved", "age_s", ageS)
+		view.Held, view.slotCount = view.saved, len(view.saved.Plan.Roles)
+		n.Log.Warn("no node has a plan, so following the one that was saved", "age_s", n.Clock.NowS()-view.saved.MadeAtS)
 		return true
 	})
 }

@@ -41,6 +41,8 @@ func TestARouterFollowsItsSavedScheduleWhenEveryNodeHasRestarted(t *testing.T) {
 	root.stop()
 
 	alone, stop := s.router(options)
+	s.eventually("it has read its files", func() bool { return alone.View().Roster != nil || alone.View().Steering().Plan != nil })
+	assert.NotNil(t, alone.View().Steering().Plan, "it places no request without the saved cordons")
 	s.eventually("the command starts", func() bool { return alone.View().Held.CommandID(s.clock.NowS()) == "cut" })
 	stop()
 
@@ -171,4 +173,15 @@ func TestARouterThatRestartsTellsOfACutThatItHadDeliveredAlone(t *testing.T) {
 		return len(told) > 0
 	})
 	assert.Equal(t, []plan.Start{start}, told[0].Starts)
+}
+
+func TestAFeedsCapsAreSavedAsTheyComeAndGo(t *testing.T) {
+	held := func(atS float64, role plan.Role) plan.Held {
+		return plan.Held{Plan: &plan.Plan{Roles: []plan.Role{role}}, MadeAtS: atS}
+	}
+	assert.True(t, worthSaving(held(1, plan.Capped), held(0, plan.Open)))
+	assert.False(t, worthSaving(held(1, plan.Capped), held(0, plan.Capped)))
+	assert.True(t, worthSaving(held(11, plan.Capped), held(0, plan.Capped)))
+	assert.True(t, worthSaving(held(11, plan.Open), held(0, plan.Capped)))
+	assert.False(t, worthSaving(held(11, plan.Open), held(0, plan.Closed)))
 }

@@ -24,6 +24,8 @@ type View struct {
 	// whole is the newest whole plan, made at wholeAtS. Only on a gate can it be older than Held.
 	whole    *wholePlan
 	wholeAtS float64
+	// saved is the plan that a router found on its disk.
+	saved plan.Held
 	// slotCount is the number of slots in Held's plan, even if Held is only an excerpt.
 	slotCount int
 	roster    *packedRoster

@@ -19,6 +19,11 @@ func spareInstances(p *forecast.Pool) float64 {
 	return max(guestShare*float64(len(p.Instances))-p.InstancesFor(p.SteadyLoad(nil), p.PackedS()), 0)
 }
 
+// spareUncapped leaves out those that their feeds have no power for.
+func spareUncapped(p *forecast.Pool) float64 {
+	return max(spareInstances(p)-guestShare*float64(p.Capped), 0)
+}
+
 // Room is how many times an extra load would fit at the site, which has one entry a pool. It must fit within the latency targets
 // and within every limit, by packing alone, and leave a commitment on offer. Call it after Step, with the same order.
 func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
@@ -34,7 +39,7 @@ func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
 			return 0
 		}
 		_, instances := packedW(p, extra[id])
-		times = min(times, numeric.Ratio(max(spareInstances(p)-guestShare*float64(p.Capped), 0), instances))
+		times = min(times, numeric.Ratio(spareUncapped(p), instances))
 		if p.HasWorkers() && extra[id].PrefillTokens > 0 {
 			spareTokensPerS := (guestShare-p.WorkersUse(nil))*p.Workers.TokensPerS - guestShare*p.Workers.CappedTokensPerS
 			times = min(times, max(spareTokensPerS, 0)/extra[id].PrefillTokens)

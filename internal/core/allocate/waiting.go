@@ -168,7 +168,7 @@ func admitArrivals(p *forecast.Pool) (in admission) {
 	}
 	backlog, arriving := start(p, 0, 1), start(p, 1, 0)
 	start(p, 0, 0)
-	room := spareInstances(p)
+	room := spareUncapped(p)
 	var backlogInstances, arrivingInstances float64
 	in.backlogW, backlogInstances = packedW(p, backlog)
 	in.arrivingW, arrivingInstances = packedW(p, arriving)
@@ -193,20 +193,22 @@ func start(p *forecast.Pool, arrivingShare, backlogShare float64) (load forecast
 }
 
 // pace tells routers how fast a pool's waiting work may start. Lack of room alone paces nothing, since gates know the room better.
-// In a cut, work that routers have yet to report waits until it has been weighed. A standing limit that packing can meet paces nothing.
+// In a cut or at a feed's ceiling, work that routers have yet to report waits until it has been weighed.
+// A standing limit that packing can meet paces nothing.
 func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Waiting {
 	if p.ID >= len(a.admitted) || len(p.Instances) == 0 {
 		return nil
 	}
 	in := &a.admitted[p.ID]
 	demand := in.arriving.Cost() + in.backlog.Cost()
-	if demand == 0 && !cutting {
+	weighs := cutting || p.Capped > 0
+	if demand == 0 && !weighs {
 		return nil
 	}
 	started := (1 - use) * (in.arrivingShare*in.arriving.Cost() + in.backlogShare*in.backlog.Cost())
 	rebounds := a.Backlog.Rebound.CeilingKW > 0 && in.backlogW > 0 && in.roomShare < 1 // gates would take more than the ceiling has power for
 	return &plan.Waiting{
-		Paced: cutting || use > 0 || in.backlogShare < in.roomShare || rebounds, Cut: cutting,
+		Paced: weighs || use > 0 || in.backlogShare < in.roomShare || rebounds, Cut: cutting,
 		Share: float32(numeric.Ratio(started, demand)), CatchUpPerS: float32(a.catchUpPerS(p, in)),
 	}
 }

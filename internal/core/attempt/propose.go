@@ -69,6 +69,7 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
 		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
+	request.Queues = r.pool != nil && r.canWait()
 	request.Guest, proposal.Guest = r.guest != nil, r.guest != nil
 	proposal.CountedTokens = r.progress.PromptTokens
 	proposal.Media, proposal.Tenant, proposal.Batch = r.Traits.Media, r.Tenant, r.Batch

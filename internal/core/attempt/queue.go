@@ -111,7 +111,7 @@ func (q *queue) pace(nowS float64, held plan.Held) (perS float64, paced bool) {
 		}
 	}
 	// Arrivals may stop while their clients wait, so a share is of the rate that the schedule was made for.
-	if share := held.WaitShare(nowS); share > 0 {
+	if share := held.WaitShare(nowS); share > 0 || held.Cutting(nowS) {
 		return (1 - share) * q.plannedArriving, true
 	}
 	if waiting == nil || len(q.backlog) == 0 {

@@ -306,3 +306,22 @@ func TestWithNoControllerTheBacklogFollowsTheSchedule(t *testing.T) {
 	s.run(60)
 	assert.Equal(t, 100, s.started["a"])
 }
+
+func TestWithNoControllerANewBatchWaitsOutACut(t *testing.T) {
+	for openShare, wantStarted := range map[float32]int{0.9: 0, 1: 100} {
+		s := newWaitingSite(nil)
+		s.schedule = &plan.Schedule{Groups: make([]uint8, 3), Stages: []plan.Stage{
+			{CommandID: "c", Open: []float32{openShare}}, {AtS: 30, CommandID: "c", Open: []float32{openShare}}, {AtS: 31, Open: []float32{1}},
+		}}
+		s.run(1)
+		s.leaderless = true
+		s.run(5)
+		for range 100 {
+			s.send("a", attempt.Spec{MayWaitS: 600})
+		}
+		s.run(20)
+		assert.Equal(t, wantStarted, s.started["a"], "a ceiling that closes nothing holds none back")
+		s.run(20)
+		assert.Equal(t, 100, s.started["a"])
+	}
+}

@@ -45,10 +45,11 @@ func (p *Placer) markCanaries(pool *pool) {
 
 func (p *pool) hasCanaries() bool { return len(p.revisions.Weights) > 0 }
 
-// addCanary lists the instance at a position in the pool, if it is open. No cut closes it, so it keeps its last role if plans stop.
+// addCanary lists the instance at a position in the pool, if it is open. No cut closes it, so it keeps its last role if plans
+// stop, unless a feed's ceiling caps it.
 func (p *Placer) addCanary(pool *pool, at int, role plan.Role) {
 	i, l := pool.instances[at], &pool.lanes
-	if l.plan.Numbering == p.roster.Numbering && int(i.slot) < len(l.plan.Roles) {
+	if role != plan.Capped && l.plan.Numbering == p.roster.Numbering && int(i.slot) < len(l.plan.Roles) {
 		role = l.plan.Roles[i.slot]
 	}
 	if role != plan.Open {

@@ -64,7 +64,9 @@ func (s *Search) lastResort(nowS float64) *instance {
 		s.last.suspectsToo = true
 		chosen = s.fromWindow(nowS, order, window)
 	}
-	yielded := func(i *instance) bool { return s.serves(i) && s.placer.load(nowS, i) > waitingLoad }
+	yielded := func(i *instance) bool {
+		return s.serves(i) && (s.placer.load(nowS, i) > waitingLoad || s.waitsForPower(nowS, i))
+	}
 	if chosen == nil && s.request.Traits.Waits && s.request.Recovery == nil && slices.ContainsFunc(order, yielded) {
 		s.refusal = fleet.RefusedBatch
 		return nil

@@ -44,3 +44,25 @@ func TestOnlyABriefRequestRunsAloneOnAClosedInstance(t *testing.T) {
 		assert.Equal(t, []bool{wantAlone, wantAlone, wantAlone}, []bool{candidate.Slot != 0, candidate.Solo, candidate.Overflow})
 	}
 }
+
+func TestARequestThatCanWaitWakesNoCappedInstance(t *testing.T) {
+	placer, _ := site(1, 12, plan.Capped)
+	request := Request{Class: large, Queues: true}
+	request.Traits.Waits = true
+	search := placer.Begin(nowS, request)
+	_, found := search.Next(nowS)
+	assert.False(t, found)
+	assert.True(t, search.Refusal().Overload(), "so it is queued, and not told that the pool is down")
+}
+
+func TestAScheduledCeilingCapsACanaryWhenPlansStop(t *testing.T) {
+	placer := weighted(1, 1)
+	pool := placer.held.Plan.Pools[fleet.Large]
+	pool.Caps = []plan.ScheduledCap{{Spans: []plan.Span{{FromS: 30, ToS: 90}}}}
+	for range 200 {
+		pool.Caps[0].Slots.Add(first(t, placer, Request{Class: large}).Slot)
+	}
+	placer.held.Plan.Pools[fleet.Large] = pool
+	candidate, _ := placer.Begin(nowS+60, Request{Class: large}).Next(nowS + 60)
+	assert.False(t, onCanary(candidate))
+}

@@ -30,6 +30,8 @@ type Request struct {
 	NeverDowngrade bool
 	// Guest is set if another site has sent it. Gates keep room from it, so its refusal does not show that the pool is full.
 	Guest bool
+	// Queues is set if the request will wait in its router's queue, should it find no room.
+	Queues bool
 	// Patient is set if the request will search again, should it find no instance with slack for its prompt.
 	Patient bool
 	// WaitsForHome is set if it also has the time to ask its home again, before it looks elsewhere.
@@ -403,6 +405,9 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad || s.yields(nowS, i) && s.placer.load(nowS, i) > waitingLoad {
 		return false
 	}
+	if s.waitsForPower(nowS, i) {
+		return false
+	}
 	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect ||
 		nowS < s.placer.avoidsUntilS && (nowS < i.gate.suspectUntilS || i.gate.rack.suspect(nowS))
 	if suspect && !s.last.suspectsToo {
@@ -413,6 +418,11 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 		return avoided && s.serves(i) && !slices.ContainsFunc(s.tried, func(tried *instance) bool { return tried.gate == i.gate })
 	}
 	return !avoided && s.serves(i) && !slices.Contains(s.tried[s.retryable:], i) && !slices.Contains(s.busy, i.gate)
+}
+
+// waitsForPower reports whether the instance's feed has no power for it, and the request can wait until there is.
+func (s *Search) waitsForPower(nowS float64, i *instance) bool {
+	return s.request.Queues && s.request.Decoder == nil && s.placer.role(nowS, i) == plan.Capped
 }
 
 // yields reports whether the request can wait, and so leaves an instance's last room to those that cannot. Its own lanes were sized for it.

@@ -10,7 +10,7 @@ type FeedOrder struct {
 	StartS, EndS, ReleaseS float64
 }
 
-// ScheduledCap has the instances that routers treat as Capped during a feed's scheduled ceilings, if no newer plan comes.
+// ScheduledCap has the instances that routers treat as Capped during a feed's ceilings, if no newer plan comes.
 type ScheduledCap struct {
 	Slots SlotSet
 	Spans []Span
@@ -46,4 +46,14 @@ func (h Held) scheduledCap(nowS float64, slot Slot) bool {
 		}
 	}
 	return false
+}
+
+// Caps reports whether the plan caps any instance, now or later.
+func (p *Plan) Caps() bool {
+	for _, pool := range p.Pools {
+		if len(pool.Caps) > 0 {
+			return true
+		}
+	}
+	return slices.Contains(p.Roles, Capped)
 }

@@ -131,7 +131,7 @@ type PoolPlan struct {
 	Overflow []Slot
 	// Keepers lists some of the instances of that role, first those where a new context would push out the least.
 	Keepers []Slot `cbor:",omitempty"`
-	// Caps are for the feeds' ceilings that have yet to start.
+	// Caps are for the feeds' ceilings that have yet to start, and for instances that are Out under those in force.
 	Caps []ScheduledCap `cbor:",omitempty"`
 	// Revisions is nil unless some have weights.
 	Revisions *Revisions `cbor:",omitempty"`

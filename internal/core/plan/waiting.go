@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/ebbgate/ebbgate/internal/core/fleet"
+import (
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
 
 // BacklogS turns a backlog into a rate. A router's demand is what arrives each second, and its backlog over this time.
 const BacklogS = 1.0
@@ -34,6 +38,15 @@ func (h Held) WaitShare(nowS float64) float64 {
 	}
 	from, to, share := h.Plan.Schedule.at(h.scheduleS(nowS))
 	return between(from.waitShare(h.Lull), to.waitShare(h.Lull), share)
+}
+
+// Cutting reports whether the schedule now closes instances for a command. A ceiling that holds nothing back closes none.
+func (h Held) Cutting(nowS float64) bool {
+	if h.CommandID(nowS) == "" {
+		return false
+	}
+	stage, _, _ := h.Plan.Schedule.at(h.scheduleS(nowS))
+	return slices.ContainsFunc(stage.Open, func(share float32) bool { return share < 1 })
 }
 
 func (s *Stage) waitShare(lull Lull) float32 {

@@ -56,14 +56,7 @@ func TestAFeedKeepsItsCeilingWhenTrafficComesToAQuietSite(t *testing.T) {
 }
 
 func TestAFeedsStandingLimitDoesNotBindWhileALowerCeilingIsReleased(t *testing.T) {
-	s := newSite()
-	for m := range machines / 2 {
-		s.roster.Members[m].Labels = map[string]string{"ups": "a"}
-	}
-	feed := fleet.Feed{Name: "a", Labels: map[string][]string{"ups": {"a"}}, LimitKW: 10_000}
-	s.Planner = planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Feeds: []fleet.Feed{feed}})
-	s.SetRoster(s.roster)
-	s.run(30)
+	s := newSiteWithAFeed(1000)
 	limitKW := machines/2*s.profile.IdleW/1000 + 3*busyKW
 	s.SetFeedOrders([]plan.FeedOrder{{CommandID: "row", Feed: "a", LimitKW: limitKW, StartS: s.nowS, EndS: s.nowS + 30, ReleaseS: 60}})
 	s.run(30)
@@ -71,4 +64,34 @@ func TestAFeedsStandingLimitDoesNotBindWhileALowerCeilingIsReleased(t *testing.T
 		s.run(1)
 		require.Empty(t, s.last.Status.Binding)
 	}
+}
+
+func TestASilentMachineComesBackCappedIfPlansStopUnderItsFeedsCeiling(t *testing.T) {
+	for busy, want := range map[float64]plan.Role{10: plan.Capped, 1000: plan.Open} {
+		s := newSiteWithAFeed(busy)
+		s.silent[0] = true
+		s.run(10)
+		require.Equal(t, plan.Out, s.last.Plan.Roles[0])
+		assert.Equal(t, want, s.held.Role(s.nowS+60, s.roster.Numbering, 0))
+	}
+}
+
+// newSiteWithAFeed has half of its machines on the feed a, whose limit allows so many of them to be busy.
+func newSiteWithAFeed(busy float64) *site {
+	s := newSite()
+	for m := range machines / 2 {
+		s.roster.Members[m].Labels = map[string]string{"ups": "a"}
+	}
+	feed := fleet.Feed{Name: "a", Labels: map[string][]string{"ups": {"a"}}, LimitKW: machines/2*s.profile.IdleW/1000 + busy*busyKW}
+	s.Planner = planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Feeds: []fleet.Feed{feed}})
+	s.SetRoster(s.roster)
+	s.run(30)
+	return s
+}
+
+func TestJobsArePacedFromTheFirstAtAFeedsCeiling(t *testing.T) {
+	assert.Nil(t, newSiteWithAFeed(1000).held.Waiting(fleet.Large))
+	waiting := newSiteWithAFeed(10).held.Waiting(fleet.Large)
+	require.NotNil(t, waiting)
+	assert.True(t, waiting.Paced)
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/allocate"
@@ -11,7 +12,7 @@ import (
 // Every plan carries a bit a slot for each pair of a feed and a limit, so it has only the next mostScheduledCaps of those.
 const mostScheduledCaps = 16
 
-// scheduleCaps tells each pool's routers how to keep the feeds' ceilings that have yet to start, should plans stop.
+// scheduleCaps tells each pool's routers how to keep the feeds' ceilings, should plans stop.
 func (p *Planner) scheduleCaps(nowS float64, pools []plan.PoolPlan) {
 	orders := slices.DeleteFunc(slices.Clone(p.feedOrders), func(order plan.FeedOrder) bool {
 		return order.StartS <= nowS || p.feedID(order.Feed) < 0
@@ -23,19 +24,71 @@ func (p *Planner) scheduleCaps(nowS float64, pools []plan.PoolPlan) {
 		if !slices.Contains(ceilings, ceiling) && len(ceilings) < mostScheduledCaps {
 			ceilings = append(ceilings, ceiling)
 			budgets := p.asideBudgets([]allocate.Ceiling{ceiling})
+			canaries := p.unpoweredCanaries(budgets)
 			for id, slots := range p.allocator.WouldCap(ceiling) {
 				slots = slices.Clone(slots) // the allocator keeps its own
-				for _, worker := range p.unpowered(p.pools[id], budgets) {
-					slots.Add(worker.Slot)
+				for _, aside := range append(p.unpowered(p.pools[id], budgets), canaries[id]...) {
+					slots.Add(aside.Slot)
 				}
 				pools[id].Caps = append(pools[id].Caps, plan.ScheduledCap{Slots: slots})
 			}
 		}
 		if at := slices.Index(ceilings, ceiling); at >= 0 {
-			span := plan.Span{FromS: float32(order.StartS - feedLeadS - nowS), ToS: float32(order.EndS + order.ReleaseS - nowS)}
 			for id := range pools {
-				pools[id].Caps[at].Spans = append(pools[id].Caps[at].Spans, span)
+				pools[id].Caps[at].Spans = append(pools[id].Caps[at].Spans, spanOf(order, nowS))
 			}
 		}
 	}
+	p.capAbsent(nowS, pools)
+}
+
+// unpoweredCanaries lists each pool's canaries that the budgets have no power for, and takes the others' from them.
+func (p *Planner) unpoweredCanaries(budgets []asideBudget) [][]*instance {
+	lacking := make([][]*instance, len(p.pools))
+	for id, pool := range p.pools {
+		if pool.revisions == nil {
+			continue
+		}
+		for _, own := range pool.revisions.each {
+			for _, i := range own.usable {
+				if !p.fitsFeeds(i, budgets, i.Role == plan.Open) {
+					lacking[id] = append(lacking[id], i)
+				}
+			}
+		}
+	}
+	return lacking
+}
+
+// capAbsent caps the instances that are Out, for the time of each ceiling that leaves their feed less than it can draw. The
+// others share all of that power, and once plans stop an instance that comes back would be open.
+func (p *Planner) capAbsent(nowS float64, pools []plan.PoolPlan) {
+	for id, f := range p.feeds {
+		absent, mostKW := make([]plan.SlotSet, len(pools)), f.status().IdleKW+p.latest.Feeds[id].MarginKW
+		for _, m := range f.machines {
+			for _, i := range m.instances {
+				if mostKW += i.openW() / 1000; i.Role == plan.Out {
+					absent[i.pool.ID].Add(i.Slot)
+				}
+			}
+		}
+		var spans []plan.Span
+		if f.LimitKW > 0 && f.LimitKW < mostKW {
+			spans = []plan.Span{{ToS: math.MaxFloat32}}
+		}
+		for _, order := range p.feedOrders {
+			if order.Feed == f.Name && order.LimitKW < mostKW {
+				spans = append(spans, spanOf(order, nowS))
+			}
+		}
+		for at, slots := range absent {
+			if slots != nil && spans != nil {
+				pools[at].Caps = append(pools[at].Caps, plan.ScheduledCap{Slots: slots, Spans: spans})
+			}
+		}
+	}
+}
+
+func spanOf(order plan.FeedOrder, nowS float64) plan.Span {
+	return plan.Span{FromS: float32(order.StartS - feedLeadS - nowS), ToS: float32(order.EndS + order.ReleaseS - nowS)}
 }

@@ -310,7 +310,7 @@ func (rt *Router) refresh() {
 		rt.core.SetRoster(roster)
 		rt.arrivals.setRoster(rt.Clock.NowS(), &roster)
 	}
-	rt.core.SetPlan(view.Held)
+	rt.core.SetPlan(view.Steering())
 	if view.Loads != nil && (changed || view.LoadsAtS != rt.view.LoadsAtS) {
 		rt.placer.SetLoads(view.LoadsAtS, view.Loads)
 	}

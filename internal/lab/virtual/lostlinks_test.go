@@ -1,0 +1,21 @@
+package virtual_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+func TestAnAreasCutHoldsAsOneSiteLosesItsLinks(t *testing.T) {
+	t.Parallel()
+	m := busyFleet(t, "{at_s: 70, area: south, curtail: {cut_kw: 88, for_s: 600}}", "{at_s: 105, isolate: [site/south-2], from: sites}")
+	m.DurationS = 135
+	cutsKW := areaCutsKW(playFleet(t, m, "", virtual.Options{NoHistory: true}))
+	require.GreaterOrEqual(t, slices.Min(cutsKW[95:104]), 0.9*88)
+	knownbug.Expect(t, "CU4", func(t knownbug.T) { assert.GreaterOrEqual(t, slices.Min(cutsKW[105:135]), 0.9*88) })
+}
