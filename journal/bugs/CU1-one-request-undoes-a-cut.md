@@ -12,4 +12,11 @@
 
 **Cost.** None was measured. The offer still falls for a while after such a request, from 18 to 7 kW in that run.
 
-**Left.** A single prompt that is still being read after 2 s is reported whole, so a client that leaves then is overcounted, by at most one context.
+**Left.** A prompt that is still being read after 2 s is reported whole. The check of this fix showed that one client that keeps leaving after 2.3 s so takes a cut of 16 kW to 7. Two fixes were tried:
+
+| Try | The cut, of about 12.5 kW asked | Why it was undone |
+|---|---|---|
+| No prompt is reported until there has been time to read it | 17.3 kW | The planner hears of real surges up to 7 s later, which `TestOnlyRequestsThatTheEngineTakesAreReportedAsArrivals` forbids. One request of `TestAnOverloadWithWorkersMakesNobodyLate` was also 0.03 s late, which was not traced |
+| Only an instance that has seen such a client waits, for five minutes | 8.0, 10.8 and 14.0 kW | Each request can go to another instance |
+
+The next thing to try is a report that takes back the unread part. `TestThePlannerIsNotToldOfAWholePromptThatIsLeftAfterSeconds` is expected to fail.

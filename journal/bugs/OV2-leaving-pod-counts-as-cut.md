@@ -14,3 +14,5 @@
 **Tests.** `TestOnlyAPodThatMayHaveALeaversAcceleratorsTakesItsPlace` and `TestAGateThatHidesForeignWorkAsItLeavesAddsNothingToACut`. The last assertion of `TestAGateThatReturnsUnderANewNameCountsOnceThoughItsOldOneIsStillListed` required this bug, and now requires that both pods count.
 
 **Cost.** A rollout that starts a new pod beside the old one counts the spare accelerators that it used, until the command ends or for a day under a limit. They are on, so that is right, but a cut with no meter is deeper by their idle power.
+
+**A bug that this fix made,** found by its check: a leaver in 0.6.0's memory had its address and host among its ids, so part of it still counted after it returned. Those are now read as what they are. The test is `TestAMachineThatLeftUnderTheLastReleaseCountsOnceWhenItReturns`.

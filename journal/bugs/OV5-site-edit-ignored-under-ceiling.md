@@ -11,3 +11,5 @@
 **Test.** `TestWithNoMeterAnEditOfTheSiteCountsUnderACeilingAndMovesNoCut`.
 
 **Cost.** None.
+
+**A bug that this fix made,** found by its check: a contract's baseline moved with the edit too, so status said `holding` at 10.4 kW for a true -3.7. A given baseline now follows only a fall. The test is `TestAnEditOfTheSiteNeverAddsToACutFromAContractsBaseline`.

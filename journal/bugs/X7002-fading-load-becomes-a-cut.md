@@ -11,3 +11,7 @@
 **Test.** `TestOtherLoadThatFadesOutIsNoCut`.
 
 **Cost.** In a hold of hours, the engines no longer take back what other load gives up, as the documents always promised.
+
+**Found later,** by the check of this fix: cooling was credited again at every dip in traffic, so a busy site still counted 2.6 of 4.9 kW that had faded. Only a new low of cooling is now credited. The test is `TestDipsInTrafficDoNotTurnFadingLoadIntoACut`. 
+
+**Left.** Load that fades in step with the cut's own cooling is taken for a stronger plant, up to twice that cooling: 2.0 of those 4.9 kW. `TestOtherLoadThatFadesWithTheCutsCoolingIsNoCut` is expected to fail. Dropping the credit has not been tried.

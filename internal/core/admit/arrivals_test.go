@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -27,24 +28,39 @@ func TestThePlannerIsToldOfNoMoreReadingThanAnInstanceCanDo(t *testing.T) {
 		"a batch whose client leaves":       {batch, 3},
 		"a batch that is read":              {batch, profile.PrefillS(64 * 2000)},
 	} {
-		r := newRig(plan.Open, 500)
-		ticket, _ := r.proposal(c.proposal)
-		require.NotNil(t, ticket, name)
-		require.True(t, r.Commit(r.nowS, ticket))
-		toldS, sequences, aheadS := 0.0, 0, 0.0
-		for sinceS := plan.PeriodS; sinceS < 40; sinceS += plan.PeriodS {
-			if r.nowS += plan.PeriodS; sinceS >= c.endS {
-				r.Finish(r.nowS, ticket)
-			}
-			state := r.Report(r.nowS)
-			for at, started := range state.Started {
-				toldS += profile.PrefillS(float64(started.PromptTokens - started.CachedTokens))
-				sequences += state.StartedSequences.Of(at)
-			}
-			aheadS = max(aheadS, toldS-sinceS)
-		}
+		toldS, sequences, aheadS := reportedReading(t, c.proposal, c.endS)
 		assert.Less(t, aheadS, 1.0, name)
 		assert.InDelta(t, c.endS, toldS, 1, name)
 		assert.Equal(t, max(c.proposal.Choices, 1), sequences, name)
 	}
+}
+
+func TestThePlannerIsNotToldOfAWholePromptThatIsLeftAfterSeconds(t *testing.T) {
+	const endS = 3
+	toldS, _, _ := reportedReading(t, admit.Proposal{PromptTokens: 100_000, MaxTokens: 10}, endS)
+	profile := profiles.Larkspur(fleet.Large)
+	assert.LessOrEqual(t, toldS, profile.PrefillS(100_000))
+	knownbug.Expect(t, "CU1", func(t knownbug.T) { assert.InDelta(t, endS, toldS, 1) })
+}
+
+// reportedReading adds up the reports of a request that ends after endS. aheadS is the most by which they outran the clock.
+func reportedReading(t *testing.T, proposal admit.Proposal, endS float64) (toldS float64, sequences int, aheadS float64) {
+	t.Helper()
+	profile := profiles.Larkspur(fleet.Large)
+	r := newRig(plan.Open, 500)
+	ticket, _ := r.proposal(proposal)
+	require.NotNil(t, ticket)
+	require.True(t, r.Commit(r.nowS, ticket))
+	for sinceS := plan.PeriodS; sinceS < 40; sinceS += plan.PeriodS {
+		if r.nowS += plan.PeriodS; sinceS >= endS {
+			r.Finish(r.nowS, ticket)
+		}
+		state := r.Report(r.nowS)
+		for at, started := range state.Started {
+			toldS += profile.PrefillS(float64(started.PromptTokens - started.CachedTokens))
+			sequences += state.StartedSequences.Of(at)
+		}
+		aheadS = max(aheadS, toldS-sinceS)
+	}
+	return toldS, sequences, aheadS
 }

@@ -86,6 +86,7 @@ func (c *Command) order(now time.Time, nowS float64) *plan.Order {
 		EndS:           atS(c.End),
 		BaselineKW:     c.Baseline.KW,
 		CutKW:          c.TargetKW(),
+		GivenBaseline:  c.Baseline.Source == FromContract,
 		KeptBaseline:   c.Baseline.InheritedFrom != "",
 		Makeup:         c.Baseline.Makeup,
 		WindowS:        c.WindowS(),

@@ -12,7 +12,8 @@ import (
 // another's baseline keeps its basis.
 type basis struct {
 	CommandID string
-	Ceiling   bool
+	// Given is set if FrozenKW is a contract's.
+	Ceiling, Given bool
 	// FrozenKW is the baseline in the record, and SiteKW the site's own. They differ if one was given.
 	FrozenKW, SiteKW float64
 	// Work, LevelKW and DriftKW are the estimate's parts.
@@ -33,7 +34,7 @@ type basis struct {
 	EditedKW float64
 	// EarlyFallKW is how far the floor was already under the baseline's when the command began.
 	EarlyFallKW float64
-	// CooledKW is the work that cooling had followed at the last tick.
+	// CooledKW is the least work that cooling has followed since, so that no fall is credited twice.
 	CooledKW float64
 	// UnseenForS is for how many more seconds of readings a returning meter can bear out a given baseline.
 	// AllowedKW is the other load that it showed, if it has.
@@ -88,7 +89,7 @@ func (e *Estimator) basisFor(order *plan.Order) basis {
 		b.Modelled, b.AbsentKW, b.UnfoundedKW, b.EditedKW = false, 0, 0, 0
 	}
 	b.CommandID, b.Ceiling, b.FrozenKW, b.SiteKW = order.CommandID, order.Ceiling, frozenKW, siteKW
-	b.Corrects = b.Modelled && order.SiteKW == 0
+	b.Corrects, b.Given = b.Modelled && order.SiteKW == 0, order.GivenBaseline
 	return b
 }
 
@@ -148,7 +149,7 @@ func (e *Estimator) basisOver(toS, windowS float64) basis {
 func (e *Estimator) creditCooling(b *basis) {
 	const mostCoolingTimes = 2
 	cooledKW := e.site.CoolingShare * max(b.CooledKW-e.Work.CooledKW, 0)
-	if b.CooledKW = e.Work.CooledKW; e.Meter.StepForS > 0 || e.Meter.Believed == nil {
+	if b.CooledKW = min(b.CooledKW, e.Work.CooledKW); e.Meter.StepForS > 0 || e.Meter.Believed == nil {
 		return
 	}
 	if fallKW := b.DriftKW - e.Floor.DriftKW - b.EarlyFallKW; 0 < fallKW && fallKW < leastBand*e.PowerKW() {
@@ -222,6 +223,8 @@ func (e *Estimator) correctionKW(b basis) float64 {
 		return -b.Unidentified.FallKW
 	case b.Ceiling:
 		return 0
+	case b.Given: // a rise is load above the contract's baseline, and a fall is still no cut
+		return min(b.EditedKW, 0)
 	default:
 		return b.EditedKW
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // switchOn adds machines whose hosts draw 300 kW, and 60 more in cooling.
@@ -168,4 +170,30 @@ func TestOtherLoadThatFadesOutIsNoCut(t *testing.T) {
 	}
 	s.run(3600)
 	assert.Greater(t, s.trueCutKW()-600, 0.8*cutKW)
+}
+
+func TestDipsInTrafficDoNotTurnFadingLoadIntoACut(t *testing.T) {
+	s := newSite(func(s *site) { s.otherKW = 300 })
+	s.command()
+	s.run(900)
+	for second := 0; s.otherKW > 0; second++ {
+		s.otherKW -= 0.1
+		s.acceleratorKW += float64(second/20%2*200 - 100)
+		s.run(1)
+	}
+	s.run(60)
+	assert.Less(t, s.proven().ProvenKW, s.trueCutKW()-300+0.05*cutKW)
+}
+
+func TestOtherLoadThatFadesWithTheCutsCoolingIsNoCut(t *testing.T) {
+	const otherKW = 150
+	s := newSite(func(s *site) { s.otherKW = otherKW })
+	s.command()
+	for ; s.otherKW > 0; s.otherKW -= 0.5 {
+		s.run(1)
+	}
+	s.run(60)
+	overKW := s.proven().ProvenKW - (s.trueCutKW() - otherKW)
+	assert.Less(t, overKW, 1.1*otherKW)
+	knownbug.Expect(t, "X7002", func(t knownbug.T) { assert.Less(t, overKW, 0.05*cutKW) })
 }

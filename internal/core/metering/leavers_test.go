@@ -36,3 +36,16 @@ func TestGatesThatRestartTakeNothingFromAMeteredCut(t *testing.T) {
 		require.InDelta(t, s.trueCutKW(), s.proven().ProvenKW, 50)
 	}
 }
+
+func TestAMachineThatLeftUnderTheLastReleaseCountsOnceWhenItReturns(t *testing.T) {
+	const address, hardware = 1, 2
+	size, site := Size{Accelerators: 4, IdleW: 1000}, model.Site{Limited: true}
+	for _, ids := range [][]uint64{{11, 12, 13, 14}, {21, 22, 23, 24}} {
+		memory := New(site).Memory()
+		memory.Learned.Fleet.Left = []Machine{{Identity: []uint64{address, hardware, 11, 12, 13, 14}, Size: size}}
+		e := New(site)
+		e.Restore(0, memory)
+		e.FollowRoster(nil, []Machine{{Identity: ids, Address: 3, Hardware: hardware, Size: size}})
+		assert.Empty(t, e.Fleet.Left)
+	}
+}

@@ -85,7 +85,10 @@ func (e *Estimator) RestoreOld(memory Memory) {
 func (e *Estimator) restoreFleet(memory *Memory) {
 	e.Fleet.Left, e.Fleet.ClockS = slices.Clone(memory.Learned.Fleet.Left), memory.Learned.Fleet.ClockS
 	for at := range e.Fleet.Left {
-		e.Fleet.Left[at].HeardS = Earlier
+		m := &e.Fleet.Left[at]
+		if m.HeardS = Earlier; m.Address == 0 && len(m.Identity) > 1 { // 0.6.0 stored the place among the ids
+			m.Address, m.Hardware, m.Identity = m.Identity[0], m.Identity[1], m.Identity[2:]
+		}
 	}
 	e.inherit(plan.Makeup{Fleet: memory.Counted, WorkKW: e.workKW(memory.Learned.Work)})
 	e.FollowRoster(nil, e.machines) // some may have come back since

@@ -36,6 +36,8 @@ type Order struct {
 	EarlierFallKW float64
 	// FreshBaseline is set if BaselineKW was measured for this command, and not given or kept from another.
 	FreshBaseline bool
+	// GivenBaseline is set if BaselineKW is a contract's.
+	GivenBaseline bool
 	// KeptBaseline is set if the site's own baseline was frozen for an earlier command.
 	KeptBaseline bool
 	// Makeup is that of the site's own baseline.

@@ -24,6 +24,13 @@ func (s *site) retire(count int) {
 	s.SetRoster(s.roster)
 }
 
+// configure starts a planner with no memory, under a config.
+func (s *site) configure(site model.Site) {
+	site.CoolingLagS = 120
+	s.Planner = planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Site: site})
+	s.SetRoster(s.roster)
+}
+
 func TestALeaderThatDidNotSeeACutBeginClaimsOnlyWhatWasCut(t *testing.T) {
 	const askedKW, leavers = 30, 15
 	// Each prepares a site, and returns what lowers its figures in the cut while the engines' power stays.
@@ -98,12 +105,7 @@ func TestWithNoMeterAnEditOfTheSiteCountsUnderACeilingAndMovesNoCut(t *testing.T
 	} {
 		for _, ceiling := range []bool{false, true} {
 			s := newSite()
-			configure := func(site model.Site) {
-				site.CoolingLagS = 120
-				s.Planner = planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Site: site})
-				s.SetRoster(s.roster)
-			}
-			configure(edit.from)
+			s.configure(edit.from)
 			s.meter = noMeter
 			s.run(40)
 			beforeKW := s.trueKW()
@@ -111,7 +113,7 @@ func TestWithNoMeterAnEditOfTheSiteCountsUnderACeilingAndMovesNoCut(t *testing.T
 			s.order.Ceiling, s.order.Modelled = ceiling, true
 			s.run(20)
 			memory := s.Memory()
-			configure(edit.to)
+			s.configure(edit.to)
 			s.Restore(s.nowS, memory)
 			s.run(20)
 			assert.InDelta(t, s.trueKW()+floorKW(edit.to), s.last.Status.PowerKW, 3, "%s, %v", name, ceiling)
@@ -186,4 +188,21 @@ func TestACommandThatIsGivenAgainAfterARecoveryClaimsOnlyWhatWasCut(t *testing.T
 	s.run(40)
 	assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+otherKW+3)
 	knownbug.Expect(t, "OV1", func(t knownbug.T) { assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+3) })
+}
+
+func TestAnEditOfTheSiteNeverAddsToACutFromAContractsBaseline(t *testing.T) {
+	for _, addedKW := range []float64{14, -14} {
+		s := newRecorded(t)
+		s.configure(model.Site{OtherLoadKW: 20})
+		s.meter = noMeter
+		s.run(40)
+		beforeKW := s.trueKW()
+		s.submit(command.Request{ID: "peak", CutKW: new(30.0), ForS: 600, BaselineKW: beforeKW + 20})
+		s.run(20)
+		memory := s.Memory()
+		s.configure(model.Site{OtherLoadKW: 20 + addedKW})
+		s.Restore(s.nowS, memory)
+		s.run(20)
+		assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()-max(addedKW, 0)+3, addedKW)
+	}
 }
