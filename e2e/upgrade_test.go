@@ -52,7 +52,7 @@ type rolled struct {
 }
 
 // rollInACut upgrades a site, role by role, once it has run for settleS and then held a cut for a while.
-func rollInACut(t *testing.T, variable string, settleS float64) rolled {
+func rollInACut(t *testing.T, variable string, settleS float64, awaitController func(*local.Process)) rolled {
 	const scale, machines = 2, 6
 	program, upgrade := mixedReleases(t, variable)
 	cluster := startCluster(t, func(o *local.Options) {
@@ -74,6 +74,8 @@ func rollInACut(t *testing.T, variable string, settleS float64) rolled {
 			require.NoError(t, process.Start())
 			if role != "controller" { // none is ready until all run one release
 				require.NoError(t, process.WaitReady(t.Context()))
+			} else {
+				awaitController(process)
 			}
 			load.wait(2)
 		}
@@ -101,7 +103,12 @@ func (r rolled) stop() (heldKW float64) {
 }
 
 func TestASiteRollsFromRelease060UnderLoadInACut(t *testing.T) {
-	site := rollInACut(t, "EBBGATE_RELEASE_0_6_0", 50)
+	site := rollInACut(t, "EBBGATE_RELEASE_0_6_0", 50, func(controller *local.Process) {
+		require.Eventually(t, func() bool {
+			page, err := controller.Get(t.Context(), "/metrics")
+			return err == nil && strings.Contains(page, "\nebbgate_key_table_quorum 1")
+		}, patience, poll)
+	})
 	site.load.wait(10)
 	assert.Greater(t, site.stop(), 0.9*rolledCutKW)
 	assert.Empty(t, site.load.failures())
@@ -110,7 +117,7 @@ func TestASiteRollsFromRelease060UnderLoadInACut(t *testing.T) {
 func TestASiteRollsFromTheLastReleaseUnderLoadInACut(t *testing.T) {
 	const cutKW = rolledCutKW
 	// Under a later roster, routers of 0.5.0 take gates that started within 2 minutes to have lost their keys, and end no caller's key.
-	site := rollInACut(t, "EBBGATE_PREVIOUS_RELEASE", 110)
+	site := rollInACut(t, "EBBGATE_PREVIOUS_RELEASE", 110, func(*local.Process) {})
 	load, rolledAt, routersAt := site.load, site.rolledAt, site.routersAt
 	// The table opens at its next tick.
 	openAt := routersAt.Add(load.clock.Real(membership.KeysHeldS + 5))
