@@ -11,6 +11,19 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [open-leads](open-leads.md): what has not been shown or tried, and checks that are still too lenient.
 - [open-bugs-in-detail](open-bugs-in-detail.md): the conditions and rates of each known issue.
 
+## The fixes of 0.7.0
+
+- [raft-contracts](raft-contracts.md): where the Raft library needs help.
+- [ledgers-that-differ](ledgers-that-differ.md): noticing ledgers that 0.6.0 left different.
+- [sites-keep-comparing](sites-keep-comparing.md): how an area's call reaches and leaves every site.
+- [what-a-baseline-was-made-of](what-a-baseline-was-made-of.md): telling a cut from other falls with no memory.
+- [moves-that-keep-everything](moves-that-keep-everything.md): moving an answer only with its prompt and every field.
+- [one-identity-for-an-answer](one-identity-for-an-answer.md): weights, template and adapter.
+- [names-at-an-engine](names-at-an-engine.md): the names by which clients reach an engine's shared state.
+- [transfers-that-outlive-their-calls](transfers-that-outlive-their-calls.md): memory that a fetch may still write.
+- [terms-for-peers](terms-for-peers.md): when a peer may serve a request.
+- [scope-of-a-key](scope-of-a-key.md): what a caller's key is hashed with.
+
 ## The job
 
 - [job-and-target](job-and-target.md): why firm kW is the number, and how its target was set.

@@ -11,6 +11,22 @@
 - The scorer flags a promise if other load comes or goes later and steering makes up for it: `FAULTS(8200150)`, `FAULTS(8200415)`.
 - After some fixes the case that showed the bug was run again, but not its control.
 
+## Left by the fixes of 0.7.0, with no test
+
+Each bug's own file has more.
+
+- `helm rollback` to a recovery that 0.6.0's chart made still recovers again, since the stored manifest runs the old image (RA3).
+- vLLM 0.10.2 on CPU once applied one request's `allowed_token_ids` to others in its batch, so one key may be able to change another's answer.
+- On an engine that continues nothing, a move still adds a seed and a grammar. Elsewhere those crashed vLLM on CPU, and banned `</think>`.
+- A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
+- A plan's age and a gate's excerpt are unsigned, and unfinished HTTP/2 headers last until the idle limit of 2 minutes (LK10). Those were only read.
+- On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
+- `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
+- A restored controller that notices before its first plan may give new routers no roster.
+- A document that stands directly in a message escapes the limit on items: 590,000 blocks took 166 MiB. Call ids that share their first 64 bytes label attachments alike.
+- A meter file's `Zone`, `Offset` or `Multiplier` column is ignored, even if it contradicts `--zone`.
+- `recover` cannot show what a read-only directory holds. `ebbgate offer` probably ignores canaries.
+
 ## Seen once, or not traced
 
 - When a called site's power came back and all its gates started together, true power rose by 12 kW for about a second, and left 1.5 kW of a 4.5 kW cut. Status said `holding`, with 10. Gates may not report the power of their first probes. [The second check](checking-the-release.md#a-second-check-after-the-last-changes) found this and the next two.
