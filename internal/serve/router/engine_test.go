@@ -64,6 +64,8 @@ type engine struct {
 	starts        atomic.Int64
 	peakMu        sync.Mutex
 	hidesMetrics  atomic.Bool
+	// moreMetrics, if set, is a line for the end of its metrics.
+	moreMetrics atomic.Pointer[string]
 	// ranks is how many data-parallel ranks its metrics show. The first has all the work.
 	ranks atomic.Int64
 	// listsAfter delays /v1/models, in real nanoseconds.
@@ -94,6 +96,9 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 		fmt.Fprintf(w, "vllm:num_requests_running{engine=\"0\"} %d\n", e.running.Load()+e.foreign.Load())
 		for rank := int64(1); rank < e.ranks.Load(); rank++ {
 			fmt.Fprintf(w, "vllm:num_requests_running{engine=\"%d\"} 0\n", rank)
+		}
+		if line := e.moreMetrics.Load(); line != nil {
+			fmt.Fprintln(w, *line)
 		}
 	})
 	mux.HandleFunc("/v1/chat/completions", e.chat)
