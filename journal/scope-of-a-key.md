@@ -14,7 +14,7 @@ The alias is simplest, but an upgrade to it would have to refuse callers' keys f
 
 The scope begins as the name, so routers of 0.6.0 agree with it. It lapses 3 minutes after the secret's last use, and then follows the name again. Since a busy secret keeps its old name as its scope for good, a second record names the scope's owner. Without it, a new API key of that name would share the scope for good.
 
-A check of this fix found that such a secret, whose scope is not its name, lost its keys when it was later replaced. So a third record then leads from the name to the scope.
+A check of this fix found that such a secret, whose scope is not its name, lost its keys when it was later replaced. So a third record then leads from the name to the scope. A router writes it as soon as it sees a rename, since a further check replaced the secret within the 15 s between renewals.
 
 Three cases remain:
 

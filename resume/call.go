@@ -78,7 +78,7 @@ func (t *Transport) newCall(request *http.Request, body []byte) *call {
 	c := &call{Transport: t, request: request, header: request.Header, body: body, began: time.Now()}
 	c.at.Store(t.sites[0])
 	c.search = failover.Search{Routers: len(c.routers()), NoticeS: t.notice.Seconds(), PatienceS: t.patience.Seconds()}
-	c.search.MayBeBalanced = len(t.sites) == 1 // otherwise a refusal leads to a fallback
+	c.search.MayBeBalanced = len(t.sites) == 1  // otherwise a refusal leads to a fallback
 	c.header.Set("Accept-Encoding", "identity") // events must be readable here
 	_, works := chat.EndpointAt(apiPath(request.URL.Path))
 	c.search.Works = works && request.Method == http.MethodPost

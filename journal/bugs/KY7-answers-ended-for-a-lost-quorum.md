@@ -8,7 +8,7 @@
 
 **Fix.** A router waits for as long as a plain client does. Whether a client repeats requests is decided once, from what it sent. `resume` spends no patience on the table.
 
-**What that broke.** A check of the fix cut one router off from the controllers for 135 s. A second client waited there, found the record gone, and got a second answer. Now a request that has had no word from the table for 30 s fails if the key has no record. `resume` carries that time from try to try in `Ebbgate-No-Table-Ms`. A table with no quorum keeps its records, so those answers still end whole.
+**What that broke.** A check of the fix cut one router off from the controllers for 135 s. A second client waited there, found the record gone, and got a second answer. Now a request that has had no word from the table for 30 s fails if the key has no record. So does a second client whose router was paused for that long. `resume` carries that time from try to try in `Ebbgate-No-Table-Ms`. A table with no quorum keeps its records, so those answers still end whole.
 
 **Tests.** `TestAClientThatWaitedOutAKeysRecordGetsNoOtherAnswer`, `TestARepeatSaysHowLongTheKeyTableHasNotAnswered`, `TestWithNoQuorumARunningAnswerWaitsForItsEnd`, `TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum`.
 

@@ -39,6 +39,8 @@ type recording struct {
 	claimed RunID
 	// finishing is set from Finish until the table has decided, and finished once it has accepted Source.
 	finishing, finished bool
+	// repliedS is when the last wait for the table ended.
+	repliedS float64
 	// wholeS is when Finish was called.
 	wholeS float64
 	// consultedS is when the table was last asked. unservedS is when it first failed to serve the request since it last did, or 0.
@@ -109,6 +111,10 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 	if r.nowS = nowS; result.Outcome == keytable.Unknown {
 		r.BlindS += nowS - r.consultedS + r.lookS
 	}
+	if r.record.Run != 0 && r.goal == finding && !r.finishing { // it waits behind another, and its router may have been paused
+		r.BlindS = max(r.BlindS, nowS-r.repliedS)
+	}
+	r.repliedS = nowS
 	if reason := r.router.heardTable(nowS, &result); reason != "" {
 		r.unserved(reason)
 		return

@@ -305,3 +305,16 @@ func TestARequestThatTheTableHasMadeLateIsNotToldThatTheSiteIsFull(t *testing.T)
 	assert.Equal(t, attempt.Unavailable, r.End.Outcome)
 	assert.Contains(t, r.End.Reason, attempt.TableReason)
 }
+
+func TestASecondClientWhoseRouterWasPausedPastItsRecordGetsNoOtherAnswer(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	s.reply(r, fleet.Admitted)
+	record := keytable.Record{Run: r.Op.Run + 7, Turn: 1, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Held, Record: record})
+	r.Attached(s.nowS, attempt.Attached{Fate: attempt.Held})
+	s.nowS += keytable.KeepS + 15
+	r.Woke(s.nowS)
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
+	assert.Equal(t, attempt.Failed, r.End.Outcome)
+}

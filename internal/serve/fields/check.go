@@ -13,7 +13,10 @@ import (
 const MaxMembers = 256
 
 // The members that a client adds to a request when it resumes.
-const Received, ReceivedReasoning = "ebbgate_received", "ebbgate_received_reasoning"
+const (
+	Received          = "ebbgate_received"
+	ReceivedReasoning = "ebbgate_received_reasoning"
+)
 
 // Counts reports whether a member counts toward such a bound. A request that was within it must still be so when it is resumed.
 func Counts(name string) bool { return name != Received && name != ReceivedReasoning }

@@ -223,6 +223,7 @@ func (rt *Router) Run(ctx context.Context) {
 	running.Go(func() { rt.watchReach(linked) })
 	running.Go(func() { rt.tickQueues(linked) })
 	running.Go(func() { rt.Clock.Every(linked, scopeRenewS, rt.renewScopes) })
+	running.Go(func() { rt.Clock.Every(linked, housekeepingS, rt.followNames) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	running.Go(func() { rt.watchStart(ctx) })
 	if rt.Witness != nil {

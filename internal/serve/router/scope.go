@@ -37,6 +37,8 @@ type scope struct {
 	// name is empty until the table has given it.
 	name   string
 	untilS float64
+	// keyName is the API key's name at the last renewal.
+	keyName string
 	// calls counts the open requests. used is set if one has ended since the last renewal.
 	calls int
 	used  bool
@@ -93,8 +95,19 @@ func (rt *Router) renewScopes() {
 		if s.calls > 0 || s.used {
 			s.used = false
 			rt.renewScope(alias, s)
-		} else if s.asked == nil && rt.Clock.NowS() >= s.untilS {
+		} else if s.asked == nil && rt.Clock.NowS() >= s.untilS+keytable.KeepS {
 			delete(rt.scopes.byAlias, alias)
+		}
+	}
+}
+
+// followNames renews the scope of an API key as soon as it is renamed, since its secret may be replaced next.
+func (rt *Router) followNames() {
+	rt.scopes.mu.Lock()
+	defer rt.scopes.mu.Unlock()
+	for alias, s := range rt.scopes.byAlias {
+		if key := rt.Keys.FindAlias(alias); key != nil && key.Name != s.keyName {
+			rt.renewScope(alias, s)
 		}
 	}
 }
@@ -105,6 +118,9 @@ func (rt *Router) renewScope(alias string, s *scope) (asked <-chan struct{}) {
 		return s.asked
 	}
 	s.asked, s.result = make(chan struct{}), keytable.Result{}
+	if key := rt.Keys.FindAlias(alias); key != nil {
+		s.keyName = key.Name
+	}
 	wanted := s.name
 	go func() {
 		ctx, cancel := rt.Strain.WithTimeout(rt.life, scopeRenewS*max(rt.Clock.Scale(), 1))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
 )
 
 // reloadKeys gives some routers the site's API keys as they now are.
@@ -67,4 +68,20 @@ func TestANewSecretInheritsAScopeThatIsNotItsName(t *testing.T) {
 	s.keys[1], s.secrets[1] = auth.NewKey(name, auth.Chat)
 	s.reloadKeys(s.routers...)
 	assert.Equal(t, before, s.answerOf(ask{key: "k", tenant: 1, router: 1}))
+}
+
+func TestACallersKeyKeepsItsAnswerThroughARenameAndThenANewSecret(t *testing.T) {
+	s := newSite(t, layout{machines: 2})
+	before := s.answerOf(ask{key: "k"})
+	records := func() (count int) {
+		s.table.with(func(state *keytable.Table) { count = state.Len() })
+		return count
+	}
+	had := records()
+	s.keys[0].Name = "renamed"
+	s.reloadKeys(s.routers...)
+	s.await("the table to have the new name", func() bool { return records() > had })
+	s.keys[0], s.secrets[0] = auth.NewKey("renamed", auth.Chat)
+	s.reloadKeys(s.routers...)
+	assert.Equal(t, before, s.answerOf(ask{key: "k"}))
 }
