@@ -1,0 +1,28 @@
+# What the fixes of 0.7.0 cost
+
+Each bug's file has its own cost. These are the whole, beside 0.6.0 (`30d37082`), on simulated accelerators.
+
+## The relay path
+
+`bench/relay --rounds 1` alternated three times between 0.6.0 and `54f64a98`, on an otherwise idle 32-core AMD EPYC. Figures are ms of CPU a request, in the order run.
+
+| Traffic | Machines, requests a second | 0.6.0 | `54f64a98` |
+|---|---|---|---|
+| `stream` | 25, 69 | 11.7, 12.0, 13.4 | 12.8, 12.1, 13.1 |
+| `short` | 8, 500 | 1.43, 1.36, 1.45 | 1.31, 1.17, 1.16 |
+| `short+keyed` | 8, 500 | 1.67, 1.64, 1.60 | 1.86, 1.54, 2.02 |
+
+A caller's key costs 14% more at the median, and 26% in the worst pair, though the ranges overlap. Streams are within 0.6.0's range. We do not know why `short` fell.
+Runs of 5 s do not reach the limit on a key's kept answers. Long prompts, and the extra tokenizing of each handover, were not measured.
+
+## The planner
+
+The two reference runs were drilled in virtual time at half size, with an impossible cut, on the unused seeds 8201 to 8203. `2c63699e` gave the same figures as 0.6.0 on every seed.
+
+| | Both |
+|---|---|
+| `larkspur-peak`, `supported_kw` | 850, 861, 867 |
+| `production`, `supported_kw` | 608, 605, 619 |
+| `bench/goodput --virtual`, requests a second for each instance | 9.5 |
+
+Those runs have no faults, waiting work or peers, so they show only that the fixes leave the plain case alone. They do not show [the cost of a salt for each key](names-at-an-engine.md). The fleet's results have not been measured again.
