@@ -107,7 +107,7 @@ func TestASiteRollsFromRelease060UnderLoadInACut(t *testing.T) {
 		require.Eventually(t, func() bool {
 			page, err := controller.Get(t.Context(), "/metrics")
 			return err == nil && strings.Contains(page, "\nebbgate_key_table_quorum 1")
-		}, patience, poll)
+		}, 10*time.Second, poll)
 	})
 	site.load.wait(10)
 	assert.Greater(t, site.stop(), 0.9*rolledCutKW)

@@ -10,4 +10,4 @@
 
 **Test.** `TestAMemberThatWaitsForOthersToUpgradeKnowsItsGeneration`.
 
-**Cost.** None. The table still loses its quorum for a moment if a controller is stopped before the last has rejoined it.
+**Cost.** The upgrade gained a step after this test had failed: each controller must rejoin the key table before the next stops. The changelog first said not to wait, and the test gave a fixed second. It now waits for that join, for at most 10 s.

@@ -165,7 +165,7 @@ func (c *comparison) compare(q question, want answer, breaks ...int) {
 	c.turns <- struct{}{}
 	defer func() { <-c.turns }()
 	id := c.site.Tap.Watch(breaks...)
-	got := q.askSite(c.site, id)
+	got := c.askSite(q, id)
 	if q.translated() {
 		got = got.asTranslated()
 	}
@@ -207,7 +207,7 @@ func (c *comparison) checkDrift(m model) {
 	digits := strings.Repeat(vllm.AnyDigit, 8)
 	q := question{API: chatAPI, Stream: true, Thinks: true, Tools: true}
 	q.Script = m.script(true, "Of "+digits+".", []string{"It is " + digits + strings.Repeat(", and the value", 8) + ".\n"}, "")
-	got := q.askSite(c.site, c.site.Tap.Watch(40))
+	got := c.askSite(q, c.site.Tap.Watch(40))
 	require.Empty(c.t, got.Error)
 	assert.Regexp(c.t, `^\s*It is \d{8}(, and the value){8}\.\n$`, got.Choices[0].Text)
 }
@@ -217,7 +217,7 @@ func (c *comparison) checkGrammar() {
 	q := question{API: chatAPI, Stream: true, Script: vllm.Say("It is (" + strings.Repeat(vllm.AnyDigit, 8) + ") à \"世界\".\nAnd that is the value of it.")}
 	q.TruncateTokens = int(c.direct(q).PromptTokens) - 1
 	id := c.site.Tap.Watch(28)
-	got := q.askSite(c.site, id)
+	got := c.askSite(q, id)
 	require.Empty(c.t, got.Error)
 	assert.Regexp(c.t, `^It is \(\d{8}\) à "世界"\.\nAnd that is the value of it\.$`, got.Choices[0].Text)
 	calls := c.site.Tap.Calls(id)

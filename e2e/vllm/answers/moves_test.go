@@ -18,7 +18,7 @@ import (
 func (c *comparison) broken(q question, breaks ...int) answer {
 	c.turns <- struct{}{}
 	defer func() { <-c.turns }()
-	return q.askSite(c.site, c.site.Tap.Watch(breaks...))
+	return c.askSite(q, c.site.Tap.Watch(breaks...))
 }
 
 // These parsers read calls that are not JSON.
@@ -135,7 +135,7 @@ func TestOnlyAnAnswerWhoseTextGivesOtherIDsIsWrittenAfresh(t *testing.T) {
 			q.API, q.Script, q.Stream, q.Thinks = cmp.Or(q.API, chatAPI), script, true, true
 			want := c.direct(q)
 			id := c.site.Tap.Watch(int(want.Tokens) - 6)
-			assert.Equal(t, want, q.askSite(c.site, id), "%+v", q)
+			assert.Equal(t, want, c.askSite(q, id), "%+v", q)
 			// With a stop string, the parser sends parts of its tags as reasoning, and swallows some reasoning in their place.
 			assert.Equal(t, afresh || q.Stop != nil, c.wroteAfresh(id), "%+v", q)
 		}
