@@ -113,6 +113,7 @@ func (p *pool) addAside(a *aside, draws drawSums, elapsedS float64) {
 		variance = (draws.squares - sumW*sumW/n) * n / (n - 1)
 	}
 	numeric.Approach(&a.variance, variance, elapsedS, memoryS)
+	a.variance = max(a.variance, 0) // rounding can take that of equal draws under 0
 	mostW := shiftDeviations * math.Sqrt(a.variance)
 	changeW = numeric.Clamp(changeW, -mostW, mostW)
 	a.meanW = (sumW + changeW) / n
