@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -174,4 +175,24 @@ func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.
 	repeat := k.begin(attempt.Spec{Key: key, Repeated: true})
 	k.reply(repeat, fleet.Admitted)
 	assert.Equal(t, attempt.Streaming, repeat.State)
+}
+
+func TestARouterThatReachesNoGateSendsAnyKeyedClientOnInTime(t *testing.T) {
+	k, r := brokenOnAnIsland(t, attempt.Spec{Key: attempt.Key{2}.WithPrivate(true)})
+	brokeS := k.nowS
+	for steps := 0; r.State != attempt.Ended; steps++ {
+		require.Less(t, steps, 10_000)
+		switch r.State {
+		case attempt.Hailing:
+			r.Hailed(k.nowS, true)
+		case attempt.Pausing:
+			k.nowS += 0.25
+			r.Woke(k.nowS)
+		default:
+			r.Unanswered(k.nowS, reach.NoReply)
+		}
+	}
+	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
+	assert.Less(t, k.nowS-brokeS, 22.0)
+	knownbug.Expect(t, "X7208", func(t knownbug.T) { assert.Less(t, k.nowS-brokeS, float64(fleet.RecoveryGapS)) })
 }
