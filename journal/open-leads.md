@@ -24,6 +24,7 @@ Each bug's own file has more.
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - A plan's age and a gate's excerpt are unsigned, and unfinished HTTP/2 headers last until the idle limit of 2 minutes (LK10). Those were only read.
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
+- On a busy host, `TestACutIsDeliveredBySendingWorkAwayWhereKeysAllow` fails now and then on a promise that is 1 to 1.5 kW too low (C5): in 2 of 18 runs of 0.6.0, and 3 of 8 since. Leaving one waking instance out of the allowance for a steep rise still failed 3 of 13.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
 - On a busy host, an idle site still told 2 of 480 requests that it was full as the key table returned (LA4), and made-up resumes still had 13 of a high key's 22 requests refused (LK8).
 - A restored controller that notices before its first plan may give new routers no roster.
