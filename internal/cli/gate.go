@@ -131,6 +131,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 		MeasuredW: accelerators.Watts, UUIDs: accelerators.UUIDs,
 		EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), Revision: flags.revision, DataDir: gateDataDir(flags.dataDir),
+		HasWorkers: n.Config.PoolsWithWorkers(),
 	})
 	if err != nil {
 		return err

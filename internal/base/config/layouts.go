@@ -44,8 +44,8 @@ func checkRanks(found *problems, field string, profile *model.Profile) {
 		profile.Name, profile.Ranks, profile.KVTokens/profile.Ranks, profile.ContextTokens)
 }
 
-// validateWorkers checks that each prefill worker has some engine to hand its contexts to.
-func (c *Config) validateWorkers(found *problems) {
+// engines has every engine of the config, by the path of its field.
+func (c *Config) engines() map[string]Engine {
 	engines := map[string]Engine{}
 	list := func(field string, machine Machine) {
 		for i, engine := range machine.Engines {
@@ -58,6 +58,21 @@ func (c *Config) validateWorkers(found *problems) {
 	for name, gate := range c.Gates {
 		list("gates."+name, gate.Machine)
 	}
+	return engines
+}
+
+// PoolsWithWorkers says which pools have prefill workers.
+func (c *Config) PoolsWithWorkers() map[fleet.Pool]bool {
+	pools := map[fleet.Pool]bool{}
+	for _, engine := range c.engines() {
+		pools[engine.Pool] = pools[engine.Pool] || engine.Prefills()
+	}
+	return pools
+}
+
+// validateWorkers checks that each prefill worker has some engine to hand its contexts to.
+func (c *Config) validateWorkers(found *problems) {
+	engines := c.engines()
 	revisions := map[fleet.Pool][]string{}
 	for _, engine := range engines {
 		if !engine.Prefills() && !slices.Contains(revisions[engine.Pool], engine.Revision) {

@@ -39,8 +39,8 @@ func (in *instance) proveConnector(engine *upstream.Engine, model string, rank *
 	proof.mu.Lock()
 	defer proof.mu.Unlock()
 	if !proof.known.Load() {
-		startedUnix, _ := in.engine.StartedUnix(ctx) // an engine without metrics still serves
-		proof.startedUnix.Store(startedUnix)
+		process, _ := in.engine.Process(ctx) // an engine without metrics still serves
+		proof.startedUnix.Store(process.StartedUnix)
 		reply, err := engine.Reply(ctx, upstream.Call{Endpoint: chat.Completions, Rank: rank, Body: chat.ConnectorTestBody(model)})
 		if err == nil {
 			_, err = chat.ReadHandover(reply)

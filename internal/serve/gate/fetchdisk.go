@@ -13,6 +13,7 @@ import (
 const fetchFormat = 1
 
 // fetchRecord is what a later gate needs to find out whether a fetch has ended. It has nothing of the prompt.
+// One with no CallID is never saved. It stands for whatever fetches an earlier gate may have left with no record.
 type fetchRecord struct {
 	Format   int             `json:"format"`
 	Endpoint chat.Endpoint   `json:"endpoint"`
@@ -47,10 +48,26 @@ func (d fetchDisk) save(record *fetchRecord) error {
 	if err != nil {
 		return err
 	}
+	return d.write(d.path(record), data)
+}
+
+func (d fetchDisk) write(path string, data []byte) error {
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(d.path(record), data, 0o600)
+	return os.WriteFile(path, data, 0o600)
+}
+
+// completePath names an empty file, which says that every open fetch has a file here.
+func (d fetchDisk) completePath() string { return filepath.Join(string(d), "complete") }
+
+func (d fetchDisk) isComplete() bool {
+	_, err := os.Stat(d.completePath())
+	return err == nil
+}
+
+func (d fetchDisk) markComplete() {
+	_ = d.write(d.completePath(), nil) // the next gate then trusts nothing
 }
 
 func (d fetchDisk) remove(record *fetchRecord) {

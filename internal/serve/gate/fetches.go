@@ -28,6 +28,8 @@ type fetches struct {
 	// failed has the calls that the engine has answered with an error, as it does when a transfer brings it down.
 	// fenced has those that must not be sent again, since the engine would take their transfers for done at once.
 	failed, fenced recentCalls
+	// Until noReleasesUntilS, any call may be such a one.
+	noReleasesUntilS float64
 	// diskErr keeps the engine from fetching until diskErrUntilS.
 	diskErr       error
 	diskErrUntilS float64
@@ -60,9 +62,7 @@ func (c recentCalls) add(awakeS float64, callID string) {
 // problems each finish a sentence about the engine.
 func (f *fetches) problems(awakeS float64) []string {
 	switch {
-	case f.lost > 0:
-		return []string{"takes no work: " + errLostFetch.Error()}
-	case f.stalled(awakeS):
+	case f.lost == 0 && f.stalled(awakeS):
 		return []string{"reads its prompts itself, since a fetch from a prefill worker has stalled: restart it if that worker has gone"}
 	case awakeS < f.diskErrUntilS:
 		return []string{fmt.Sprintf("reads its prompts itself, since its gate cannot record fetches in --data-dir: %v", f.diskErr)}

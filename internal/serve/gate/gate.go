@@ -48,6 +48,8 @@ type Options struct {
 	EngineKey string
 	// DataDir is where the gate records its engines' fetches from prefill workers, for its successor.
 	DataDir string
+	// HasWorkers says which pools have prefill workers, so that an earlier gate may have left fetches there.
+	HasWorkers map[fleet.Pool]bool
 	// Enrolled is set if the gate joined with a token, and so leaves the roster when it stops.
 	Enrolled bool
 	// Observed, if set, makes the gate take no work. It gets a row for each request that others send to the engines.
@@ -227,7 +229,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	server := &gatelink.Server{Identity: g.Identity, Clock: g.Clock, Strain: g.Strain, Log: g.Log, Handle: g.handle, Noted: controllers.Hear}
 	controllers.Neighbours(server.Neighbours)
 	running.Go(func() { server.Serve(life, listener) })
-	running.Go(func() { g.beckonForReleases(life, server.Neighbours) })
+	running.Go(func() { g.beckonForFetches(life, server.Neighbours) })
 	running.Go(func() { g.firstChecks(ctx) })
 	running.Go(func() { g.Clock.Every(life, core.TickS, g.tick) })
 	for _, in := range g.instances {
@@ -277,7 +279,7 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	case *attempt.Attach:
 		g.serveAttach(stream, message)
 	case *gatelink.Collect:
-		if !g.offerRelease(stream) {
+		if !g.offerFence(stream) && !g.offerRelease(stream) {
 			g.serveCollect(stream)
 		}
 	case *gatelink.Release:

@@ -37,6 +37,10 @@ type instance struct {
 	prover prover
 	// connector is a decoder's, and is found at its first fetch. It is never nil.
 	connector atomic.Pointer[connectorProof]
+	// fenceErrand is set while a router is to bring the decoder a context from each worker. It takes whether all were fetched.
+	fenceErrand atomic.Pointer[chan bool]
+	// pastJudged is set once a probe has judged whether an earlier gate may have left fetches with no record.
+	pastJudged atomic.Bool
 	// outages counts the probes that have found a prefill worker's engine gone, and the releases from it that have failed.
 	outages atomic.Int64
 	// tries counts the tries of proofs that are under way.
@@ -116,7 +120,7 @@ func (in *instance) whyOut() error {
 	case health.Unknown:
 		return errors.New("it is being tested")
 	case health.Up:
-		return errLostFetch
+		return in.whyLost()
 	case health.Hung:
 		return errors.New("it has stopped making tokens, as an engine that hangs or sleeps does")
 	case health.Broken:

@@ -13,7 +13,18 @@ import (
 // A fetch is lost if its connection broke, or the gate that made it has gone. Its transfer may then write to any request's memory,
 // so the engine serves nobody until it has restarted or the transfer is shown to be over.
 
-var errLostFetch = errors.New("a fetch from a prefill worker was cut off, and may still write to its memory: restart it if that worker has gone")
+// whyLost says why a lost fetch keeps the engine out, and what ends that. The caller holds mu.
+func (in *instance) whyLost() error {
+	why, remedy := "a fetch from a prefill worker was cut off, and may still write to its memory", "restart it if that worker has gone"
+	if in.fetches.unrecorded() {
+		why += ", for all that its gate knows with no record in --data-dir"
+		remedy = "it returns once it has fetched from every worker, so restart it if one has gone"
+	}
+	if in.spec.Profile.EnginePicksRank {
+		remedy = "restart it, since it picks its own ranks"
+	}
+	return errors.New(why + ": " + remedy)
+}
 
 // inheritFetches takes over those that an earlier gate left open.
 func (in *instance) inheritFetches() {
@@ -28,12 +39,12 @@ func (in *instance) loseFetch(record *fetchRecord) {
 	if g.life.Err() != nil { // the record is for the next gate
 		return
 	}
-	g.Log.Warn("an engine takes no work", "engine", in.name(), "reason", errLostFetch)
 	var ended []*core.Run
 	in.update(func(now core.Now) {
 		in.fetches.open[record.CallID] = now.AwakeS
 		in.fetches.lost++
 		ended = in.state.Taint(now)
+		g.Log.Warn("an engine takes no work", "engine", in.name(), "reason", in.whyLost())
 	})
 	for _, state := range ended {
 		state.Owner.(*run).endedByTick()
@@ -45,7 +56,9 @@ func (in *instance) loseFetch(record *fetchRecord) {
 				return
 			}
 		}
-		in.closeFetch(record)
+		if in.closeFetch(record); record.CallID == "" {
+			in.fetches.disk.markComplete()
+		}
 		in.update(func(core.Now) {
 			if in.fetches.lost--; in.fetches.lost == 0 {
 				in.state.Untaint()
@@ -58,11 +71,11 @@ func (in *instance) loseFetch(record *fetchRecord) {
 func (in *instance) transferIsOver(record *fetchRecord) bool {
 	ctx, cancel := in.checkContext(in.gate.life)
 	defer cancel()
-	startedUnix, err := in.engine.StartedUnix(ctx)
+	process, err := in.engine.Process(ctx)
 	if record.EngineStartedUnix == 0 { // the only sign of its restart is that it stops listening
 		return errors.Is(err, syscall.ECONNREFUSED) || in.fence(record)
 	}
-	return err == nil && (startedUnix != record.EngineStartedUnix || in.fence(record))
+	return err == nil && (process.StartedUnix != record.EngineStartedUnix || in.fence(record))
 }
 
 // fence has the engine fetch one block from the lost fetch's worker three times, and reports whether all have ended.
@@ -72,21 +85,33 @@ func (in *instance) transferIsOver(record *fetchRecord) bool {
 // for which vLLM does not wait if the lost one had ended already.
 func (in *instance) fence(record *fetchRecord) bool {
 	in.mu.Lock()
-	up, model := in.state.Health() == health.Up, in.spec.Model
+	up, model, profile := in.state.Health() == health.Up, in.spec.Model, in.spec.Profile
 	in.mu.Unlock()
-	if !up || !in.engine.HandsOver() {
+	switch {
+	case !up || !in.engine.HandsOver():
 		return up
+	case profile.EnginePicksRank: // only the rank that has the transfer would wait for it
+		return false
+	case record.CallID == "":
+		return in.fenceEveryWorker()
+	case record.Rank == nil && profile.Ranks > 1: // it picked its own at the time
+		return false
 	}
 	for _, callID := range []string{rand.Text(), record.CallID, rand.Text()} {
 		call := upstream.Call{Endpoint: record.Endpoint, RequestID: callID, SharedID: true, Rank: record.Rank}
-		err := fetchOneBlock(call, model, record.Params, func(call upstream.Call) error {
-			_, err := in.engine.Reply(in.gate.life, call)
-			return err
-		})
-		if err != nil && !failedInEngine(err) { // a transfer that fails has ended too
+		if !in.fetchUnrecorded(call, model, record.Params) {
 			return false
 		}
 	}
 	in.update(func(now core.Now) { in.fetches.fenced.add(now.AwakeS, record.CallID) })
 	return true
+}
+
+// fetchUnrecorded has an engine that serves nobody fetch one block, and reports whether that transfer has ended.
+func (in *instance) fetchUnrecorded(call upstream.Call, model string, params []byte) bool {
+	err := fetchOneBlock(call, model, params, func(call upstream.Call) error {
+		_, err := in.engine.Reply(in.gate.life, call)
+		return err
+	})
+	return err == nil || failedInEngine(err) // a transfer that fails has ended too
 }

@@ -148,6 +148,7 @@ func (in *instance) probe(identify bool) {
 	}
 	proves := err == nil && identify && in.gate.Observed == nil
 	if proves {
+		in.judgePast(ctx)
 		in.tryNamingRanks(ctx, model.Name)
 	}
 	postponed := proves && in.postponesProofs(adapters)

@@ -105,6 +105,9 @@ func (in *instance) problems() (found []string) {
 	if in.gate.Strain.AwakeS() < s.otherPromptUntilS {
 		found = append(found, "counts other prompt tokens than a prefill worker, and so cannot use its contexts: give both the same tokenizer and chat template")
 	}
+	if in.fetches.lost > 0 {
+		found = append(found, "takes no work: "+in.whyLost().Error())
+	}
 	return slices.Concat(found, in.fetches.problems(in.gate.Strain.AwakeS()), in.groupProblems(), in.adapterProblems())
 }
 

@@ -151,14 +151,14 @@ func (g *Gate) releasing() []*instance {
 	})
 }
 
-// beckonForReleases asks a router to collect, whenever a context waits to be released, until ctx ends.
-func (g *Gate) beckonForReleases(ctx context.Context, routers func() []io.Writer) {
+// beckonForFetches asks a router to collect, whenever a context waits to be released or a decoder to be fenced, until ctx ends.
+func (g *Gate) beckonForFetches(ctx context.Context, routers func() []io.Writer) {
 	const periodS = 0.5
-	if !slices.ContainsFunc(g.Machine.Engines, config.Engine.Prefills) {
+	if !slices.ContainsFunc(g.Machine.Engines, func(e config.Engine) bool { return e.Prefills() || g.HasWorkers[e.Pool] }) {
 		return
 	}
 	g.Clock.Every(ctx, periodS, func() {
-		if len(g.releasing()) == 0 {
+		if len(g.releasing()) == 0 && !slices.ContainsFunc(g.instances, (*instance).awaitsRouter) {
 			return
 		}
 		if linked := routers(); len(linked) > 0 {
@@ -203,8 +203,9 @@ func (in *instance) release(release *gatelink.Release) *gatelink.Fetched {
 	_, fenced := in.fetches.fenced[release.CallID]
 	_, failed := in.fetches.failed[release.CallID]
 	_, open := in.fetches.open[release.CallID]
-	fetching := open && in.state.Health() == health.Up
-	suits := in.state.Up() && in.engine.HandsOver() && (&attempt.Proposal{Only: &release.Model}).Suits(&in.spec)
+	fetching := (open || in.fetches.unrecorded()) && in.state.Health() == health.Up
+	suits := in.state.Up() && in.gate.Strain.AwakeS() >= in.fetches.noReleasesUntilS &&
+		in.engine.HandsOver() && (&attempt.Proposal{Only: &release.Model}).Suits(&in.spec)
 	engine := in.engine.Serving(in.wanted(in.gate.now(), ""))
 	call := upstream.Call{Endpoint: release.Endpoint, RequestID: release.CallID, SharedID: true, Rank: in.soundRank()}
 	in.mu.Unlock()

@@ -19,6 +19,10 @@ import (
 //
 //	Collect → Release, then Fetched
 //	Release → Fetched
+//
+// A decoder that may have lost fetches beckons too. The router has each worker make a context, and ends with a Fetched of its own:
+//
+//	Collect → Fence, then for each context Release → Fetched, then Fetched
 
 // Prefill is a call for a worker's engine, as the decoder's gate has written it.
 type Prefill struct {
@@ -58,6 +62,12 @@ type Release struct {
 	Params   []byte
 	// Decoder is the one that the context was made for.
 	Decoder attempt.Decoder `cbor:",omitzero"`
+}
+
+// Fence asks a router for a context from every worker that a decoder may have fetched from. A router of 0.6.0 closes the stream.
+type Fence struct {
+	Model   attempt.Model
+	Decoder attempt.Decoder
 }
 
 var kindPrefill, kindPrefilled, kindFetched = kindOf(new(Prefill)), kindOf(new(Prefilled)), kindOf(new(Fetched))

@@ -59,6 +59,7 @@ func newLegs(t *testing.T, decoders int, clockScale float64, atWorker, atDecoder
 			m.role = config.RolePrefill
 		}
 		m.large.maker.Store("vllm")
+		m.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0"))
 		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			raw, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(raw))

@@ -62,18 +62,46 @@ func TestANewGateKeepsItsDecoderOutUntilAnInheritedTransferHasEnded(t *testing.T
 	(<-replies).readAll().requireWhole(t, answerTokens)
 }
 
+// restartWithEmptyDirectory gives the decoder a new gate. Its engine says that it has begun so many more prompt tokens than it has read.
+func (p *twoLegs) restartWithEmptyDirectory(unreadTokens int) {
+	p.decoder.kill()
+	<-p.decoder.stopped
+	p.decoder.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0\nvllm:prefix_cache_queries_total " + strconv.Itoa(unreadTokens)))
+	p.decoder.dataDir = filepath.Join(p.decoder.dataDir, "empty")
+	p.decoder.start()
+}
+
 func TestANewGateWithAnEmptyDirectoryKnowsOfAnInheritedTransfer(t *testing.T) {
 	p := newTwoLegs(t, 4, asUsual, asUsual)
 	replies := p.stall()
+	p.restartWithEmptyDirectory(7)
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
+	assert.True(t, p.decoder.hasProblem(lostFetch))
+	p.clock.Sleep(t.Context(), 4)
+	assert.True(t, p.decoder.hasProblem(lostFetch))
+	assert.Zero(t, p.runs.Load())
+	p.stalled.Store(false)
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+	(<-replies).readAll()
+}
+
+func TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.worker.large.down.Store(true)
+	p.restartWithEmptyDirectory(0)
+	assert.False(t, p.decoder.hasProblem(lostFetch), "its engine has aborted no prompt")
+
+	p.restartWithEmptyDirectory(7)
+	p.clock.Sleep(t.Context(), 4)
+	assert.True(t, p.decoder.hasProblem(lostFetch))
+	p.worker.large.down.Store(false)
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+
+	p.worker.large.down.Store(true)
 	p.decoder.kill()
 	<-p.decoder.stopped
-	p.decoder.dataDir = filepath.Join(p.decoder.dataDir, "empty")
 	p.decoder.start()
-	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
-	knows := p.decoder.hasProblem(lostFetch)
-	p.stalled.Store(false)
-	(<-replies).readAll()
-	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, knows) })
+	assert.False(t, p.decoder.hasProblem(lostFetch), "its directory is complete")
 }
 
 func TestAnswersLeaveADecoderWhoseFetchIsCutOff(t *testing.T) {
@@ -105,6 +133,7 @@ func loseFetch(t *testing.T, ranks int) (*twoLegs, <-chan *reply) {
 		panic(http.ErrAbortHandler)
 	})
 	p.decoder.large.ranks.Store(int64(ranks))
+	p.decoder.large.moreMetrics.Store(new("process_start_time_seconds 1"))
 	p.await("the gate to count the ranks", func() bool { return max(p.decoder.ranks(), 1) == ranks })
 	replies := p.sendAll(1, func(int) ask { return longQuestion(7) })
 	p.await("the fetch to be lost", func() bool { return p.decoder.hasProblem(lostFetch) })
@@ -125,9 +154,10 @@ func TestADecoderThatPicksItsOwnRanksStaysOutAfterALostFetch(t *testing.T) {
 	p, replies := loseFetch(t, 4)
 	require.True(t, p.decoder.gate.Declaration().Instances[0].Profile.EnginePicksRank)
 	p.stalled.Store(false)
-	knownbug.Expect(t, "LK1", func(t knownbug.T) {
-		assert.Never(t, func() bool { return !p.decoder.hasProblem(lostFetch) }, patience, 5*time.Millisecond)
-	})
+	assert.Never(t, func() bool { return !p.decoder.hasProblem(lostFetch) }, 2*time.Second, 5*time.Millisecond)
+	assert.Zero(t, p.fenced.Load())
+	p.decoder.large.moreMetrics.Store(new("process_start_time_seconds 2"))
+	p.await("the restarted decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
 	(<-replies).readAll()
 }
 

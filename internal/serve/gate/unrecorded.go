@@ -1,0 +1,106 @@
+package gate
+
+import (
+	"context"
+	"crypto/rand"
+
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
+)
+
+// A gate whose directory is not marked complete cannot know what fetches an earlier gate has lost, or from which workers.
+// Unless the engine's own counters rule them out, it serves nobody until it has fetched from every worker, which waits out any stall.
+
+// judgePast is called when the engine first answers, before the gate's own calls have moved its counters.
+func (in *instance) judgePast(ctx context.Context) {
+	settings := in.gate.Machine.Engines[in.index]
+	if in.pastJudged.Swap(true) || !in.gate.HasWorkers[settings.Pool] || settings.Prefills() || !in.engine.HandsOver() || in.fetches.disk.isComplete() {
+		return
+	}
+	process, _ := in.engine.Process(ctx) // an engine that says nothing rules out nothing
+	if process.ReadAllPrompts {
+		in.fetches.disk.markComplete()
+	} else {
+		in.loseFetch(&fetchRecord{EngineStartedUnix: process.StartedUnix})
+	}
+}
+
+// unrecorded reports whether the engine is out for such fetches.
+func (f *fetches) unrecorded() bool {
+	_, open := f.open[""]
+	return open
+}
+
+func (in *instance) awaitsRouter() bool { return in.fenceErrand.Load() != nil }
+
+// fenceEveryWorker waits for a router to bring a context from each worker, and reports whether the engine has fetched them all.
+func (in *instance) fenceEveryWorker() (fenced bool) {
+	outcome := make(chan bool, 1)
+	in.fenceErrand.Store(&outcome)
+	select {
+	case fenced = <-outcome:
+	case <-in.gate.life.Done():
+	}
+	if fenced { // a worker may yet ask for a release under a lost fetch's id
+		in.update(func(now core.Now) { in.fetches.noReleasesUntilS = now.AwakeS + 2*core.HoldS + releaseS })
+	}
+	return fenced
+}
+
+// offerFence gives a collecting router the errand of one such decoder, and reports whether there was any.
+func (g *Gate) offerFence(router *gatelink.Stream) bool {
+	for _, in := range g.instances {
+		if outcome := in.fenceErrand.Swap(nil); outcome != nil {
+			*outcome <- in.fetchOffered(router)
+			return true
+		}
+	}
+	return false
+}
+
+// fetchOffered fetches each context twice. One block can overtake a long context on a path that has just come back,
+// so the path must still work after the time that the longest takes.
+func (in *instance) fetchOffered(router *gatelink.Stream) bool {
+	const longestTransferS = 2.0
+	in.mu.Lock()
+	model := attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.Revision}
+	ranks := in.spec.Profile.NamedRanks()
+	in.mu.Unlock()
+	if router.Send(&gatelink.Fence{Model: model, Decoder: attempt.Decoder{Gate: in.gate.Identity.Name, Index: in.index}}) != nil {
+		return false
+	}
+	var fetched []*gatelink.Release
+	for {
+		message, err := router.Receive()
+		if _, last := message.(*gatelink.Fetched); last && err == nil {
+			break
+		}
+		offered, is := message.(*gatelink.Release)
+		if err != nil || !is || !in.fetchOnEachRank(offered, ranks) || router.Send(new(gatelink.Fetched)) != nil {
+			return false
+		}
+		fetched = append(fetched, offered)
+	}
+	works := in.gate.Clock.Sleep(in.gate.life, longestTransferS)
+	for _, offered := range fetched {
+		offered.CallID = rand.Text()
+		works = works && in.fetchOnEachRank(offered, ranks)
+	}
+	return works
+}
+
+func (in *instance) fetchOnEachRank(offered *gatelink.Release, ranks int) bool {
+	call := upstream.Call{Endpoint: offered.Endpoint, RequestID: offered.CallID, SharedID: true}
+	for rank := range ranks {
+		if ranks > 1 {
+			call.Rank = &rank
+		}
+		if !in.fetchUnrecorded(call, offered.Model.Name, offered.Params) {
+			return false
+		}
+		call.RequestID = rand.Text()
+	}
+	return true
+}

@@ -1,0 +1,98 @@
+package router
+
+import (
+	"crypto/rand"
+	"slices"
+	"sync"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+)
+
+// fence has a decoder fetch a small context from every worker of its model. It closes the stream.
+func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
+	defer decoder.Close()
+	var members []*plan.Member
+	rt.decide(func(float64) { members = slices.Clone(rt.placer.Members()) })
+	if !slices.ContainsFunc(members, func(member *plan.Member) bool { return member.Name == asked.Decoder.Gate }) {
+		return // so old a roster may lack workers too
+	}
+	for _, member := range members {
+		for index := range member.Instances {
+			worker := &member.Instances[index]
+			// A gate that has not heard from its engine does not know its revision.
+			sameWeights := fleet.Continues(worker.Revision, asked.Model.Revision) || fleet.Continues(asked.Model.Revision, worker.Revision)
+			if worker.Pool != asked.Model.Pool.Workers() || worker.Model != asked.Model.Name || !sameWeights {
+				continue
+			}
+			errand := &fenceErrand{rt: rt, asked: asked, decoder: decoder, worker: member, index: index, sources: map[string]bool{}}
+			if !errand.reachRanks(worker.Profile.RankCount()) {
+				return
+			}
+		}
+	}
+	_ = decoder.Send(new(gatelink.Fetched)) // it then asks again
+}
+
+// fenceErrand is the part of a fence that concerns one worker.
+type fenceErrand struct {
+	rt     *Router
+	asked  *gatelink.Fence
+	worker *plan.Member
+	index  int
+
+	mu      sync.Mutex
+	decoder *gatelink.Stream
+	// sources has the worker's ranks from which the decoder has fetched.
+	sources map[string]bool
+}
+
+// reachRanks asks for several contexts at once, since only that spreads them over an idle worker's ranks.
+func (e *fenceErrand) reachRanks(ranks int) bool {
+	const mostRounds = 4
+	for round := 0; round < min(ranks, mostRounds) && len(e.sources) < ranks; round++ {
+		var asking sync.WaitGroup
+		for range ranks {
+			asking.Go(e.carryContext)
+		}
+		asking.Wait()
+	}
+	return len(e.sources) >= ranks
+}
+
+func (e *fenceErrand) carryContext() {
+	body := chat.ConnectorTestBody(e.asked.Model.Name)
+	proposal := &attempt.Proposal{
+		// As a recovery it may have any class, and a worker that a cut has closed takes it.
+		Proposal: admit.Proposal{Prefill: true, Recovery: true, LastResort: true, PromptTokens: 2, MaxTokens: 1, FirstLeftS: run.FetchS},
+		Index:    e.index, BodyBytes: len(body),
+	}
+	if len(e.worker.Classes) == 0 {
+		return
+	}
+	proposal.Class = e.worker.Classes[0]
+	var reply attempt.Reply
+	worker, err := e.rt.ask(e.rt.life, attempt.GateOf(e.worker), reach.Wait{LeastS: reach.PromptS, MostS: run.FetchS}, proposal, &reply)
+	if err != nil {
+		return
+	}
+	defer worker.Close()
+	call := &gatelink.Prefill{Endpoint: chat.Completions, CallID: rand.Text(), Body: body, Decoder: e.asked.Decoder}
+	var held gatelink.Prefilled
+	if reply.Refusal != fleet.Admitted || worker.Send(call) != nil || worker.Expect(&held) != nil {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	offer := &gatelink.Release{Model: e.asked.Model, Endpoint: call.Endpoint, CallID: call.CallID, Params: held.Params}
+	if e.decoder.Send(offer) == nil && e.decoder.Expect(new(gatelink.Fetched)) == nil {
+		e.sources[held.Source()] = true
+		_ = worker.Send(new(gatelink.Fetched)) // without this, the worker has it fetched once more
+	}
+}
