@@ -39,7 +39,6 @@ It now has a row for each effect, under the question that a reader brings. These
 | T3 | An overload refuses a few requests beside room: as it begins on a small pool, in about one run in 30, or when prompts vary widely in bytes a token. The latter also makes a few late | `TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom`, `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` |
 | T3 | If traffic surges just as answers with no `max_tokens` turn longer, even by half, many requests are refused beside room until the first of those end | `TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom` |
 | X4901 | With no prefill workers, [groups](../docs/groups.md) of eight ranks or more, or a pool of few groups, refuse some prompts of over 4,000 tokens at ordinary load. Some of those are beside room, as are 3% of the refusals in an overload of groups of four, or up to 2.5% with workers. A group that picks its own ranks refuses beside room whenever one rank could be full | `TestTheProductionMixOnGroupsOfEightIsOnTime`, `TestAnOverloadOfGroupsMakesNobodyLate`, `TestAnOverloadWithWorkersMakesNobodyLate` |
-| X4903 | If a [prefill worker's](../docs/prefill.md) gate dies with contexts that no decoder is fetching, their blocks stay held until vLLM's own timeout, which is 120 s in 0.10.2 | `TestAContextIsFreedThoughItsWorkersGateDies` |
 | B4 | If a busy pool loses all its prefix caches at once, as when a chat template's date changes, up to two requests for each instance are late: most by a fraction of a second, but a long prompt that has to move by up to 15 s. A drill counts such a move as one with no fault. A miss goes unnoticed until it has been read if its request is not streamed, or runs on a group or a prefill worker, and it can then make its neighbours late | `TestABusyPoolThatLosesAllItsCachesMakesNobodyLate` |
 | T3 | Coding agents are refused beside room if several start within seconds on a busy pool. So are a few requests just after [racks with agents are cut off](earlier-figures.md#with-agents) | `TestAgentsThatStartTogetherAreServedByAPoolWithRoom`, `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` |
 | T3 | A long prompt with `n` over 1 can get a needless 429 until the engine's prefix cache has been seen to hit | `TestTheFirstRequestWithTwoChoicesIsTakenBesideOneAnswer` |

@@ -29,8 +29,24 @@ My first plan was that call alone. But the scheduler remembers an aborted id who
 The third call covers that one, by order alone. For the same reason the gate sends that id no more.
 The first is for real NIXL, where vLLM would release a finished handle again at each step while another under its id is in progress.
 
+## With no record
+
+An empty directory once meant "no open fetch". Now only a file named `complete` means that, and a gate writes it once it has ruled out or waited out what came before it.
+
+| Option | Drawback |
+|---|---|
+| Stay out until the engine restarts | Every upgrade, and every gate without a lasting directory, would cost a restart of its engine |
+| **Compare `prefix_cache_queries_total` with `prompt_tokens_total`** | Equal counts show that no prompt was aborted before its first token. One client that leaves early makes them differ for good, so this serves only first starts |
+| Have routers or workers remember open fetches | They can restart too, and those of 0.6.0 remember none |
+| **Fetch one block from every rank of every worker, on every rank, and again 2 s later** | It rests on order and time, since the lost id is unknown. A worker that is down keeps the decoder out |
+
+A router carries those contexts. It asks workers with the messages of 0.6.0, so decoders and workers can be upgraded in any order, after routers.
+For 50 s afterwards the decoder declines releases, since one could have a lost fetch's id.
+
+A decoder that picks its own ranks may take any of these calls on another rank than the lost fetch's. So it stays out until it restarts.
+
 ## What is left
 
-- A gate that restarts with an empty directory, or after a gate of 0.6.0 was killed, does not know of lost fetches.
-- If a decoder picks its own ranks, the three calls may go to another rank than the lost fetch.
+- A directory is trusted even if a gate with another one, or of 0.6.0, has run in between.
+- A worker that has left the roster is not asked.
 - None of this has met real NIXL.

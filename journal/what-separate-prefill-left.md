@@ -43,7 +43,7 @@ The requests then in flight are placed again, and another decoder frees their co
 
 ## Contexts that outlive their gate
 
-This is not fixed (X4903). A worker that is still reading when its gate dies aborts the call, and a decoder that has begun to fetch finishes. What stays is a context whose client or decoder failed in the last 10 s, or whose reply died with the gate.
+The second option below [was built later](bugs/X4903-contexts-outlived-their-gate.md). A worker that is still reading when its gate dies aborts the call, and a decoder that has begun to fetch finishes. What stays is a context whose client or decoder failed in the last 10 s, or whose reply died with the gate.
 
 - **The router or the decoder's gate could release it.** Neither can tell a dead gate from a dead machine, and a fetch from a dead engine can make a vLLM 0.10.2 decoder exit. That would move a whole group's answers to save some memory for two minutes.
 - **The gate could keep contexts on disk.** Its successor would have to know that the engine had not restarted too, for the same reason. Every handover would also pay for a write.

@@ -1,6 +1,7 @@
 package vllm
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -42,6 +43,14 @@ func (e *Engine) HoldsBlocks(t *testing.T) bool {
 		unused++ // and may still keep the one from the test of its connector
 	}
 	return gauges.KVShare*blocks > unused+0.5
+}
+
+// Waiting counts the requests that are queued or fetching. It is 0 if the engine does not answer.
+func (e *Engine) Waiting(ctx context.Context) int {
+	client, _ := upstream.New(e.URL, "") // the URL is well formed
+	defer client.Close()
+	gauges, _ := client.Gauges(ctx)
+	return gauges.Waiting
 }
 
 // StallTransfers keeps decoders from fetching anything from a worker, until resume is called or the test ends.

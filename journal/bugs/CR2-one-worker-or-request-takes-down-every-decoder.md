@@ -9,5 +9,12 @@
   My first fix handed none over. A test on vLLM rightly failed that, since most renderers add nothing.
 - **Tests.** `TestAStalledFetchIsNeitherAbortedNorSpreadToOtherDecoders`, `TestNoContextIsReleasedFromAWorkerThatHangs` and `TestAForcedToolCallIsHandedOverOnlyIfItLeavesThePromptAlone`.
 - **Cost.** With a renderer that does add, decoders read the prompts of forced calls, which holds up their other answers, so a busy group may refuse a long one. A release can wake a decoder that a cut has closed, for one token, and costs an idle worker a canary or two.
-- **What is left.** A worker whose transfers stall while its API answers still gets prompts, so more decoders begin to fetch from it, and those exit if it then dies.
+
+## Transfers that stall while the API answers
+
+- **How it showed.** Such a worker still got prompts, so every decoder began to fetch from it, and would exit if it then died.
   I tried closing a worker once a decoder had waited for it. Needless refusals in a simulated overload rose from 108 to 568 (after 4 s, for 60 s), 537 (7 s, 60 s) and 508 (7 s, 5 s), so that was undone.
+- **Fix.** The worker's gate closes it only if a decoder has waited 2 s and no fetch at all has ended since that context was ready. In an overload, others do end. It opens at the next that ends, and the gate asks for that context's release until then.
+- **Test.** `TestNoMoreDecodersFetchFromAWorkerWhoseTransfersHaveStalled` was seen to fail without it, with 12 more fetches.
+- **Cost.** A decoder that hangs, or whose own path has failed, can close a quiet worker, so that decoders read the prompts. The rule is in the gate, which virtual time does not run, so those figures of refusals were not taken again.
+  Prompts that the worker took before it closed are still handed over, and their decoders wait too.

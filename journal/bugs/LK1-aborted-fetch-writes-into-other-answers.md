@@ -6,3 +6,10 @@
 - **Fix.** Every fetch goes through one function, which never closes the call before its first event, and keeps a file while it is open. If the call breaks anyway, or a new gate finds such a file, the decoder is emptied and takes no work until the transfer is shown to be over. [The design](../transfers-that-outlive-their-calls.md) has the options.
 - **Tests.** `TestAStalledFetchIsNeitherAbortedNorSpreadToOtherDecoders`, `TestANewGateKeepsItsDecoderOutUntilAnInheritedTransferHasEnded` and `TestAnswersLeaveADecoderWhoseFetchIsCutOff`.
 - **Cost.** Each handover writes and removes a small file, with no sync. A decoder with a stalled fetch reads its own prompts, and one with a lost fetch serves nobody. If the worker never returns, either lasts until the decoder restarts.
+
+## Two cases that the first fix left
+
+- **Cause.** A gate took an empty directory for a record of no fetches. And it believed a reply from a decoder that picks its own ranks, though any rank may have given it.
+- **Fix.** With no complete record, a decoder must show that it has aborted no prompt, or fetch from every worker. One that picks its own ranks returns only when it restarts.
+- **Tests.** `TestANewGateWithAnEmptyDirectoryKnowsOfAnInheritedTransfer`, `TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch` and `TestADecoderThatPicksItsOwnRanksStaysOutAfterALostFetch` were each seen to fail without it. `TestSeparatePrefill` has the first case on real vLLM.
+- **Cost.** A used decoder whose gate has a new directory is out for about 3 s, or for as long as a worker is down. A group on vLLM 0.10.2 must then be restarted, as it must after any lost fetch.

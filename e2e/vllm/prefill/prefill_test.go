@@ -108,7 +108,7 @@ func (s *site) restart(t *testing.T, engine *vllm.Engine) {
 }
 
 func TestSeparatePrefill(t *testing.T) {
-	flags := []string{"--enable-prompt-tokens-details"}
+	flags, emptyDir := []string{"--enable-prompt-tokens-details"}, t.TempDir()
 	decodes := vllm.Options{Role: config.RoleDecode, Flags: flags}
 	engines := vllm.Start(t, vllm.Options{Role: config.RolePrefill, Flags: flags}, decodes, decodes)
 	s := &site{vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true}), engines[0], engines[1:]}
@@ -117,6 +117,7 @@ func TestSeparatePrefill(t *testing.T) {
 		run  func(*testing.T)
 	}{
 		{"the decoder reads one token of the prompt", s.handOver},
+		{"a gate restarts with no data in a stalled fetch", func(t *testing.T) { s.restartGateBare(t, emptyDir) }},
 		{"the client leaves while the worker has the prompt", s.leave},
 		{"the decoder dies in mid-answer", s.killDecoding},
 		{"the decoder dies as it fetches", s.killFetching},

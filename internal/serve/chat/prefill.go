@@ -26,8 +26,8 @@ type Handover struct {
 	// Params is the JSON with which a decoder fetches the context.
 	Params       []byte
 	PromptTokens int
-	// PromptDigest is that of the prompt's ids, or 0.
-	PromptDigest uint64 `cbor:",omitempty"`
+	// PromptDigest is that of the ids which its tokenizer gave, and ReadDigest that of the ids in its reply. Either may be 0.
+	PromptDigest, ReadDigest uint64 `cbor:",omitempty"`
 	// CachedTokens is nil if the worker did not say how much it had cached.
 	CachedTokens *int `cbor:",omitempty"`
 }
@@ -134,7 +134,7 @@ func ReadHandover(reply []byte) (Handover, error) {
 	case !params.IsObject() || !filled(params):
 		return Handover{}, ErrNoConnector
 	}
-	handover := Handover{Params: []byte(params.Raw), PromptTokens: tokenCount(root.Get("usage.prompt_tokens"))}
+	handover := Handover{Params: []byte(params.Raw), PromptTokens: tokenCount(root.Get("usage.prompt_tokens")), ReadDigest: readDigest(root)}
 	if cached := root.Get("usage.prompt_tokens_details.cached_tokens"); given(cached) {
 		handover.CachedTokens = new(tokenCount(cached))
 	}
@@ -150,7 +150,7 @@ func (h *Handover) CheckFetch(event []byte) error {
 	if err := first.parse(event, 1); err != nil {
 		return err
 	}
-	if first.promptTokens != h.PromptTokens {
+	if first.promptTokens != h.PromptTokens || h.ReadDigest != 0 && h.ReadDigest != readDigest(view(event)) {
 		return ErrOtherPrompt
 	}
 	return nil

@@ -1,9 +1,12 @@
 package chat
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
 )
 
@@ -29,15 +32,45 @@ func TokenizeBody(body []byte) []byte {
 	return asked
 }
 
-// PromptDigest hashes the ids in the reply to a TokenizeBody. It is 0 if there are none.
-func PromptDigest(reply []byte) uint64 {
-	ids := view(reply).Get("tokens")
-	if checkJSON(reply) != nil || !ids.IsArray() {
-		return 0
+// PromptIDs stands for a prompt's ids. It is zero if an engine gave none.
+type PromptIDs struct {
+	Digest uint64
+	Count  int
+}
+
+// TokenizedIDs reads the reply to a TokenizeBody.
+func TokenizedIDs(reply []byte) PromptIDs {
+	if checkJSON(reply) != nil {
+		return PromptIDs{}
+	}
+	return promptIDsOf(view(reply).Get("tokens"))
+}
+
+// GivenIDs reads a body whose prompt is of ids.
+func GivenIDs(body []byte) PromptIDs {
+	if prompt := view(body).Get("prompt"); prompt.Get("0").Type == gjson.Number {
+		return promptIDsOf(prompt)
+	}
+	return PromptIDs{}
+}
+
+func promptIDsOf(ids gjson.Result) PromptIDs {
+	if !ids.IsArray() {
+		return PromptIDs{}
 	}
 	hash := xxhash.New()
 	hashUnspaced(hash, ids.Raw)
-	return hash.Sum64()
+	return PromptIDs{hash.Sum64(), int(ids.Get("#").Int())}
+}
+
+// AskingForIDs returns a PromptOnly body whose reply has its prompt's ids, which serve where a proxy hides /tokenize.
+func AskingForIDs(body []byte) []byte {
+	return slices.Concat(bytes.TrimSuffix(body, []byte("}")), []byte(`,"return_token_ids":true}`))
+}
+
+// readDigest reads such a reply, from either endpoint.
+func readDigest(reply gjson.Result) uint64 {
+	return cmp.Or(promptIDsOf(reply.Get("prompt_token_ids")).Digest, promptIDsOf(reply.Get("choices.0.prompt_token_ids")).Digest)
 }
 
 // ForcesCall reports whether an EngineBody has a tool_choice that a worker cannot be given.

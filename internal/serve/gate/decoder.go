@@ -31,9 +31,9 @@ type fetch struct {
 	// It is empty until the worker has been asked.
 	salt     string
 	handover chat.Handover
-	// ownDigest gives the decoder's, to compare with the handover's.
-	ownDigest <-chan uint64
-	done      bool
+	// ownIDs gives the decoder's, to compare with the handover's.
+	ownIDs func() chat.PromptIDs
+	done   bool
 }
 
 // canFetch reports whether the engine could take a request's context from a worker. The caller holds mu.
@@ -57,7 +57,9 @@ func (f *fetch) start(ctx context.Context, call upstream.Call) (stream *upstream
 		if !f.askWorker(ctx, fetching) || !f.samePrompt() || ctx.Err() != nil {
 			return nil, nil, f.fail()
 		}
-		if !f.streamsOne {
+		if f.handover.ReadDigest != 0 {
+			fetching.Body, f.streamsOne = chat.AskingForIDs(chat.PromptOnly(call.Body)), false
+		} else if !f.streamsOne {
 			fetching.Body = chat.PromptOnly(call.Body)
 		}
 		fetching.Body = chat.DecodeBody(fetching.Body, f.handover.Params, f.salt)
@@ -78,7 +80,7 @@ func (f *fetch) askWorker(ctx context.Context, call upstream.Call) bool {
 	var reply gatelink.Prefilled
 	asked := &gatelink.Prefill{Endpoint: endpoint, CallID: call.RequestID, Trace: call.Trace, Body: chat.PrefillBody(call.Body), Work: f.work}
 	asked.Decoder = attempt.Decoder{Gate: r.in.gate.Identity.Name, Index: r.in.index}
-	f.ownDigest = r.digestPrompt(ctx, asked.Body)
+	f.ownIDs = r.tokenize(ctx, asked.Body)
 	if !r.tell(f.router, asked) || f.router.stream.Expect(&reply) != nil {
 		return false
 	}
@@ -96,8 +98,13 @@ func (f *fetch) askWorker(ctx context.Context, call upstream.Call) bool {
 }
 
 // samePrompt is false if the decoder makes other ids of the prompt than its worker did.
+// If neither tokenizer gives ids, it leaves the handover its ReadDigest, by which the fetch itself is then judged.
 func (f *fetch) samePrompt() bool {
-	if own, workers := <-f.ownDigest, f.handover.PromptDigest; own == workers || own == 0 || workers == 0 {
+	switch own, workers := f.ownIDs().Digest, f.handover.PromptDigest; {
+	case own == 0 || workers == 0:
+		return own == workers
+	case own == workers:
+		f.handover.ReadDigest = 0
 		return true
 	}
 	in := f.run.in

@@ -22,14 +22,17 @@ type fetchRecord struct {
 	Params   json.RawMessage `json:"kv_transfer_params"`
 	// EngineStartedUnix is 0 if the engine does not say.
 	EngineStartedUnix int64 `json:"engine_started_unix"`
+	// These are set in a worker's record of a context, and name the decoder that it was made for.
+	DecoderGate  string `json:"decoder_gate,omitempty"`
+	DecoderIndex int    `json:"decoder_index,omitempty"`
 }
 
-// fetchDisk is a directory with a file for each of one engine's open fetches.
+// fetchDisk is a directory with a file for each of a decoder's open fetches, or of a worker's held contexts.
 // Nothing is synced, since a loss of power ends the engine's transfers too.
 type fetchDisk string
 
-func newFetchDisk(dataDir, engineURL string) fetchDisk {
-	return fetchDisk(filepath.Join(dataDir, "fetches", fileName(engineURL)))
+func newFetchDisk(dataDir, kind, engineURL string) fetchDisk {
+	return fetchDisk(filepath.Join(dataDir, kind, fileName(engineURL)))
 }
 
 // fileName stands for a text that may hold a password or a slash.

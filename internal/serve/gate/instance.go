@@ -39,10 +39,14 @@ type instance struct {
 	connector atomic.Pointer[connectorProof]
 	// fenceErrand is set while a router is to bring the decoder a context from each worker. It takes whether all were fetched.
 	fenceErrand atomic.Pointer[chan bool]
-	// pastJudged is set once a probe has judged whether an earlier gate may have left fetches with no record.
+	// pastJudged is set once a probe has judged what an earlier gate may have left in the engine.
 	pastJudged atomic.Bool
 	// outages counts the probes that have found a prefill worker's engine gone, and the releases from it that have failed.
 	outages atomic.Int64
+	// These are a prefill worker's. stalledOn is the context whose fetch has stalled, or nil. startedUnix names its engine's process, or is 0.
+	stalledOn   atomic.Pointer[heldContext]
+	startedUnix atomic.Int64
+	heldDisk    fetchDisk
 	// tries counts the tries of proofs that are under way.
 	tries atomic.Int32
 	// scraped is closed once its first scrape has ended.
@@ -67,6 +71,7 @@ type instance struct {
 	symptoms            symptoms
 	group               group
 	fetches             fetches
+	offers              offers
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights, firstWeights string
 }
@@ -87,7 +92,8 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 	}
 	in.connector.Store(new(connectorProof))
 	in.proved.Store(&proofs{})
-	in.fetches = fetches{disk: newFetchDisk(g.DataDir, settings.URL), open: map[string]float64{}, failed: recentCalls{}, fenced: recentCalls{}}
+	in.fetches = fetches{disk: newFetchDisk(g.DataDir, "fetches", settings.URL), open: map[string]float64{}, failed: recentCalls{}, fenced: recentCalls{}}
+	in.heldDisk = newFetchDisk(g.DataDir, "contexts", settings.URL)
 	in.adapters.failing = map[string]error{}
 	in.state = core.NewInstance(in.account, g.Classes, profile.ContextTokens)
 	in.state.SetStopping(g.Observed != nil)
@@ -178,7 +184,7 @@ func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool
 		return true
 	}
 	if propose.Prefill { // its decoder is the one that must be able to continue an answer
-		return in.gate.Strain.AwakeS() < in.symptoms.noConnectorUntilS
+		return !in.takesPrompt(in.gate.now(), propose)
 	}
 	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort)
 }

@@ -75,7 +75,7 @@ func (in *instance) transferIsOver(record *fetchRecord) bool {
 	if record.EngineStartedUnix == 0 { // the only sign of its restart is that it stops listening
 		return errors.Is(err, syscall.ECONNREFUSED) || in.fence(record)
 	}
-	return err == nil && (process.StartedUnix != record.EngineStartedUnix || in.fence(record))
+	return err == nil && (process.StartedUnix != 0 && process.StartedUnix != record.EngineStartedUnix || in.fence(record))
 }
 
 // fence has the engine fetch one block from the lost fetch's worker three times, and reports whether all have ended.

@@ -151,6 +151,9 @@ func (in *instance) probe(identify bool) {
 		in.judgePast(ctx)
 		in.tryNamingRanks(ctx, model.Name)
 	}
+	if proves && joins && in.gate.Machine.Engines[in.index].Prefills() {
+		in.meetWorker(ctx)
+	}
 	postponed := proves && in.postponesProofs(adapters)
 	if postponed {
 		in.forgetProofs(model.Name) // moved answers' wait for them starts again

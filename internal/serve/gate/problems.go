@@ -96,6 +96,9 @@ func (in *instance) problems() (found []string) {
 	if in.gate.Strain.AwakeS() < s.noConnectorUntilS {
 		found = append(found, "gets no prompts, since it read one and did not offer the context: start it with --kv-transfer-config and NixlConnector")
 	}
+	if in.transfersStall(in.gate.now()) {
+		found = append(found, "gets no prompts, since a fetch from it has stalled: restart it, or the decoder that waits, if that lasts")
+	}
 	if in.gate.Strain.AwakeS() < s.noSaltUntilS {
 		found = append(found, "rejects cache_salt, so API keys share its cached prompts: upgrade it, or turn off its prefix cache")
 	}

@@ -4,25 +4,25 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
-// digestPrompt has the engine tokenize a PrefillBody, while the worker reads it. The result is 0 if the engine gives no ids.
-// Only the counts of tokens can then be compared, after the fetch.
-func (r *run) digestPrompt(ctx context.Context, body []byte) <-chan uint64 {
-	digest := make(chan uint64, 1)
-	go func() {
-		defer close(digest)
-		if asked := chat.TokenizeBody(body); asked != nil {
-			if reply, err := r.engine.Reply(ctx, upstream.Call{Path: "/tokenize", Body: asked}); err == nil {
-				digest <- chat.PromptDigest(reply)
-			}
+// tokenize has the engine tokenize a PrefillBody, while the worker reads it. It returns a function that waits for the result.
+func (r *run) tokenize(ctx context.Context, body []byte) func() chat.PromptIDs {
+	result := sync.OnceValue(func() chat.PromptIDs {
+		asked := chat.TokenizeBody(body)
+		if asked == nil {
+			return chat.GivenIDs(body)
 		}
-	}()
-	return digest
+		reply, _ := r.engine.Reply(ctx, upstream.Call{Path: "/tokenize", Body: asked}) // a failure gives no ids
+		return chat.TokenizedIDs(reply)
+	})
+	go result()
+	return result
 }
 
 // promptIgnoresChoice reports whether the engine is shown to make the same prompt whether or not a request forces a call.

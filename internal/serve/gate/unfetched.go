@@ -33,11 +33,13 @@ type heldContext struct {
 	// Params is nil until the engine has replied. The run's mutex guards it.
 	gatelink.Release
 	in *instance
+	// The instance's mutex guards the offer.
+	offer
 	// outages is its instance's count of them when the engine was called.
 	outages  int64
 	call     context.Context //nolint:containedctx // the call outlasts its run
 	stopCall context.CancelFunc
-	// untilS is when the gate leaves it to expire.
+	// untilS is when the gate leaves it to expire, unless its worker is closed until it has been fetched.
 	untilS float64
 }
 
@@ -69,6 +71,7 @@ func (in *instance) loseContexts() {
 	var holding []*core.Run
 	in.update(func(now core.Now) {
 		in.outages.Add(1)
+		in.endStall(now)
 		holding = slices.DeleteFunc(slices.Clone(in.state.Runs()), func(r *core.Run) bool { return r.State() != core.Holding })
 		for _, state := range holding {
 			in.state.End(now, state, fleet.CauseEngineFailed)
@@ -93,20 +96,30 @@ func (u *unfetched) add(nowS float64, held *heldContext) {
 	u.waiting = append(u.waiting, held)
 }
 
-// count drops those that are past releasing, and counts the rest.
+// count drops those that are past releasing, and counts those for which a stopping gate should wait.
 func (u *unfetched) count(nowS float64) (waiting, carried int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.dropStale(nowS)
-	return len(u.waiting), u.carried
+	for _, held := range u.waiting {
+		if nowS <= held.untilS {
+			waiting++
+		}
+	}
+	return waiting, u.carried
 }
 
 func (u *unfetched) dropStale(nowS float64) {
 	u.waiting = slices.DeleteFunc(u.waiting, func(held *heldContext) bool {
-		if nowS > held.untilS {
+		expired := nowS > held.untilS && held != held.in.stalledOn.Load()
+		if expired {
 			held.in.gate.metrics.expired.Inc()
 		}
-		return nowS > held.untilS || held.outages != held.in.outages.Load()
+		stale := expired || held.outages != held.in.outages.Load()
+		if stale {
+			held.forget()
+		}
+		return stale
 	})
 }
 
@@ -127,7 +140,11 @@ func (u *unfetched) workers(nowS float64) (workers []*instance) {
 func (u *unfetched) take(workers []*instance) (next *heldContext) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if at := slices.IndexFunc(u.waiting, func(held *heldContext) bool { return slices.Contains(workers, held.in) }); at >= 0 {
+	due := func(held *heldContext) bool {
+		stalled := held.in.stalledOn.Load()
+		return slices.Contains(workers, held.in) && (stalled == nil || stalled == held)
+	}
+	if at := slices.IndexFunc(u.waiting, due); at >= 0 {
 		next = u.waiting[at]
 		u.waiting = slices.Delete(u.waiting, at, at+1)
 		u.carried++
@@ -140,6 +157,8 @@ func (u *unfetched) settle(taken *heldContext, released bool) {
 	defer u.mu.Unlock()
 	if u.carried--; !released {
 		u.waiting = append(u.waiting, taken)
+	} else {
+		taken.forget()
 	}
 }
 
@@ -177,9 +196,10 @@ func (g *Gate) offerRelease(stream *gatelink.Stream) bool {
 	answered := stream.Send(&held.Release) == nil && stream.Expect(&outcome) == nil
 	switch {
 	case outcome.Failed:
-		held.in.outages.Add(1)
+		held.in.update(held.in.failRelease)
 		g.metrics.expired.Inc()
 	case answered:
+		held.in.update(held.in.endStall)
 		g.metrics.released.Inc()
 	}
 	g.unfetched.settle(held, answered)

@@ -16,7 +16,7 @@ import (
 // judgePast is called when the engine first answers, before the gate's own calls have moved its counters.
 func (in *instance) judgePast(ctx context.Context) {
 	settings := in.gate.Machine.Engines[in.index]
-	if in.pastJudged.Swap(true) || !in.gate.HasWorkers[settings.Pool] || settings.Prefills() || !in.engine.HandsOver() || in.fetches.disk.isComplete() {
+	if settings.Prefills() || in.pastJudged.Swap(true) || !in.gate.HasWorkers[settings.Pool] || !in.engine.HandsOver() || in.fetches.disk.isComplete() {
 		return
 	}
 	process, _ := in.engine.Process(ctx) // an engine that says nothing rules out nothing

@@ -27,11 +27,14 @@ func (g *Gate) servePrefill(stream *gatelink.Stream, r *run) {
 		r.deliver(rd, nil)
 	} else {
 		r.context = r.in.newContext(r.model, asked)
+		if r.rank != nil {
+			r.context.rank = *r.rank
+		}
 		go r.prefill(rd, asked)
 	}
 	r.mu.Unlock()
-	if stream.Expect(new(gatelink.Fetched)) == nil {
-		r.endHold()
+	if fetched := stream.Expect(new(gatelink.Fetched)) == nil; r.context != nil {
+		r.endWait(fetched)
 	}
 	stream.Wait()
 	r.detach(rd)
@@ -40,22 +43,45 @@ func (g *Gate) servePrefill(stream *gatelink.Stream, r *run) {
 // prefill makes the worker's call. That outlasts the run, since an engine that is stopped just as it finishes keeps the context
 // and never says where. Only the reply lets the gate have it freed.
 func (r *run) prefill(rd *reader, asked *gatelink.Prefill) {
-	call := upstream.Call{Endpoint: asked.Endpoint, RequestID: asked.CallID, SharedID: true, Trace: asked.Trace, Rank: r.rank, Body: asked.Body}
 	var prefilled gatelink.Prefilled
-	digest := r.digestPrompt(r.context.call, asked.Body)
-	reply, err := r.engine.Reply(r.context.call, call)
-	if err == nil {
-		prefilled.Handover, err = chat.ReadHandover(reply)
-		prefilled.PromptDigest = <-digest
-	}
+	var err error
+	prefilled.Handover, err = r.readPrompt(asked)
 	r.context.stopCall()
+	if err == nil {
+		r.context.record(prefilled.Params)
+	}
 	switch {
 	case err != nil:
 		r.failPrefill(hideTransfer(err))
 		r.in.tick()
 	case r.hold(&prefilled):
 		r.tell(rd, &prefilled)
+		return
 	}
+	r.in.update(func(core.Now) { r.in.offers.drop(r.context) })
+}
+
+var errNoTurnover = errors.New("the prompt could overwrite a context that a decoder is fetching")
+
+func (r *run) readPrompt(asked *gatelink.Prefill) (chat.Handover, error) {
+	tokenized := r.tokenize(r.context.call, asked.Body)
+	// A token is at least a byte of text. Only if that is too rough does the call wait for the tokenizer, which does not count media.
+	mostTokens := r.in.profile.ContextTokens
+	if !asked.Work.Media {
+		mostTokens = min(mostTokens, len(asked.Body)+templateTokens)
+	}
+	if !r.context.begin(mostTokens) && (asked.Work.Media || tokenized().Count == 0 || !r.context.begin(tokenized().Count)) {
+		return chat.Handover{}, errNoTurnover
+	}
+	reply, err := r.engine.Reply(r.context.call, upstream.Call{
+		Endpoint: asked.Endpoint, RequestID: asked.CallID, SharedID: true, Trace: asked.Trace, Rank: r.rank, Body: chat.AskingForIDs(asked.Body),
+	})
+	if err != nil {
+		return chat.Handover{}, err
+	}
+	handover, err := chat.ReadHandover(reply)
+	handover.PromptDigest = tokenized().Digest
+	return handover, err
 }
 
 func (r *run) failPrefill(err error) {
@@ -65,7 +91,7 @@ func (r *run) failPrefill(err error) {
 	case errors.Is(err, chat.ErrNoConnector):
 		r.in.update(func(now core.Now) { r.in.symptoms.noConnectorUntilS = now.AwakeS + misconfiguredS })
 		r.end(fleet.CausePrefillFailed)
-	case blamesPromptOnly(err):
+	case blamesPromptOnly(err), errors.Is(err, errNoTurnover):
 		r.end(fleet.CausePrefillFailed)
 	case !r.ended:
 		r.fail(1, 0, err)
@@ -97,6 +123,7 @@ func (r *run) hold(prefilled *gatelink.Prefilled) (wanted bool) {
 		if prefilled.CachedTokens != nil {
 			in.account.Cached(now.S, r.state.Ticket, *prefilled.CachedTokens)
 		}
+		r.context.noteReply(now, prefilled.PromptTokens)
 		in.symptoms.ended(now.AwakeS, true)
 		prefilled.ReadS = in.state.Hold(now, &r.state)
 	})
@@ -106,11 +133,19 @@ func (r *run) hold(prefilled *gatelink.Prefilled) (wanted bool) {
 	return !r.ended
 }
 
-// endHold ends a worker's run whose context has been fetched.
-func (r *run) endHold() {
+// endWait is told that the context has been fetched, or that its router has gone.
+func (r *run) endWait(fetched bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.ended {
+	r.in.update(func(now core.Now) {
+		r.in.transfersStall(now) // while the wait still shows
+		if r.context.unwanted = true; fetched {
+			r.in.offers.drop(r.context)
+			r.in.endStall(now)
+		}
+	})
+	if fetched && !r.ended {
+		r.context.forget()
 		r.in.update(func(now core.Now) { r.in.state.End(now, &r.state, "") })
 		r.close(nil)
 	}

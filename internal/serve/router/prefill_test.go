@@ -16,7 +16,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // twoLegs is a site of one prefill worker and one decoder. The worker counts each prompt as 7 tokens.
@@ -55,11 +54,12 @@ func newTwoLegs(t *testing.T, clockScale float64, atWorker, atDecoder leg) *twoL
 func newLegs(t *testing.T, decoders int, clockScale float64, atWorker, atDecoder leg) *twoLegs {
 	p := new(twoLegs)
 	p.site = newSite(t, layout{machines: 1 + decoders, clockScale: clockScale, prepare: func(m *machine) {
-		if m.name == "machine-0" {
-			m.role = config.RolePrefill
-		}
 		m.large.maker.Store("vllm")
 		m.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0"))
+		if m.name == "machine-0" {
+			m.role = config.RolePrefill
+			m.large.moreMetrics.Store(new("process_start_time_seconds 1"))
+		}
 		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			raw, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(raw))
@@ -186,19 +186,21 @@ func TestADecoderWithNoConnectorReleasesNothingUntilItRestartsWithOne(t *testing
 	assert.False(t, p.decoder.hasProblem("engine large reads its prompts itself"))
 }
 
-// The router has seen the context's parameters. But it cannot tell a dead gate from a dead machine, and a fetch from that can stop a decoder.
+// A fetch from an engine that has restarted since can stop a decoder.
 func TestAContextIsFreedThoughItsWorkersGateDies(t *testing.T) {
-	p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-		http.Error(w, `{"error":{"message":"bad logprobs"}}`, http.StatusBadRequest)
-		return true
-	})
-	require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
-	require.Positive(t, p.read.Load())
-	p.worker.kill()
-	before := p.released.Load()
-	p.worker.start()
-	p.clock.Sleep(t.Context(), 2*core.HoldS)
-	knownbug.Expect(t, "X4903", func(t knownbug.T) { assert.Greater(t, p.released.Load(), before) })
+	for startedUnix, freed := range map[string]bool{"1": true, "2": false} {
+		t.Run(startedUnix, func(t *testing.T) {
+			p := newTwoLegs(t, 4, asUsual, leavesContexts)
+			require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
+			require.Positive(t, p.read.Load())
+			p.worker.kill()
+			before := p.released.Load()
+			p.worker.large.moreMetrics.Store(new("process_start_time_seconds " + startedUnix))
+			p.worker.start()
+			p.clock.Sleep(t.Context(), 2*core.HoldS)
+			assert.Equal(t, freed, p.released.Load() > before)
+		})
+	}
 }
 
 // Some renderers add to the prompt for such a choice, and a decoder exits if its prompt is longer than its worker's.
@@ -255,17 +257,60 @@ func TestAContextThatAnotherTemplateMadeIsNeverFetched(t *testing.T) {
 	assert.True(t, p.decoder.hasProblem("engine large counts other prompt tokens"), p.decoder.gate.Problems())
 }
 
-// This worker's own timeout is 2 s, which no API shows. Its decoder is not told that the blocks were freed.
-func TestAContextThatExpiresAtItsWorkerIsNeverUsed(t *testing.T) {
+func TestAContextThatAnotherTemplateMadeIsNotUsedThoughAProxyHidesTheTokenizers(t *testing.T) {
+	giving := func(ids string) leg {
+		return func(w http.ResponseWriter, _ *http.Request, body gjson.Result) bool {
+			if body.Get("return_token_ids").Bool() {
+				fmt.Fprintf(w, `{"choices":[],"usage":{"prompt_tokens":7},"prompt_token_ids":%s,"kv_transfer_params":{"remote_block_ids":[1]}}`, ids)
+			}
+			return body.Get("return_token_ids").Bool()
+		}
+	}
+	for ids, differ := range map[string]bool{"[1,2,3,4,5,6,7]": false, "[1,2,3,4,5,6,8]": true} {
+		t.Run(fmt.Sprint(differ), func(t *testing.T) {
+			p := newTwoLegs(t, slowClock, giving("[1,2,3,4,5,6,7]"), giving(ids))
+			p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+			assert.Positive(t, p.fetched.Load())
+			assert.Equal(t, differ, p.decoder.hasProblem("engine large counts other prompt tokens"))
+		})
+	}
+}
+
+// This worker frees each context at once, and has memory for six. Its decoder is not told that the blocks hold a seventh prompt.
+func TestAContextThatExpiresAtItsWorkerIsNeverOverwritten(t *testing.T) {
+	const promptTokens, room = 5000, 6
 	var p *twoLegs
-	p = newTwoLegs(t, 2, asUsual, func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
-		p.clock.Sleep(r.Context(), 2)
+	othersEnded := make(chan struct{})
+	p = newTwoLegs(t, 1, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		fmt.Fprintf(w, `{"usage":{"prompt_tokens":%d},"kv_transfer_params":{"remote_block_ids":[1]}}`, promptTokens)
+		return true
+	}, func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+		if p.fetched.Load() > 1 {
+			return false
+		}
+		select {
+		case <-othersEnded:
+		case <-r.Context().Done():
+		}
+		if p.read.Load() <= room {
+			return false
+		}
 		w.Header().Set("Content-Type", "text/event-stream")
-		fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":7,"completion_tokens":1}}`+"\n\n")
+		fmt.Fprintf(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":%d,"completion_tokens":1}}`+"\n\n", promptTokens)
 		return true
 	})
-	text := p.send(longQuestion(7)).readAll().text
-	knownbug.Expect(t, "LK5", func(t knownbug.T) { assert.NotContains(t, text, "wrong") })
+	p.worker.large.moreMetrics.Store(new(fmt.Sprintf(`vllm:cache_config_info{block_size="%d",num_gpu_blocks="%d"} 1`, promptTokens, room)))
+	for _, down := range []bool{true, false} {
+		p.worker.large.down.Store(down)
+		p.await("the worker to restart", func() bool { return p.worker.hasProblem("engine large takes no work") == down })
+	}
+	first := p.sendAll(1, func(int) ask { return longQuestion(promptTokens) })
+	p.await("the fetch", func() bool { return p.fetched.Load() > 0 })
+	for range room {
+		p.send(longQuestion(promptTokens)).readAll().requireWhole(t, answerTokens)
+	}
+	close(othersEnded)
+	(<-first).readAll().requireWhole(t, answerTokens)
 }
 
 func TestADecodersErrorDoesNotShowWhereItWasToFetch(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	core "github.com/ebbgate/ebbgate/internal/core/run"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const lostFetch = "engine large takes no work: a fetch from a prefill worker was cut off"
@@ -175,8 +174,13 @@ func TestNoMoreDecodersFetchFromAWorkerWhoseTransfersHaveStalled(t *testing.T) {
 		(<-replies).readAll()
 	}
 	assert.Zero(t, p.aborted.Load())
-	knownbug.Expect(t, "CR2", func(t knownbug.T) { assert.Equal(t, waiting, p.fetched.Load()) })
+	assert.Equal(t, waiting, p.fetched.Load())
+	assert.True(t, p.worker.hasProblem("engine large gets no prompts, since a fetch"))
 	p.stalled.Store(false)
+	p.await("the worker to be used again", func() bool {
+		p.send(longQuestion(7)).readAll()
+		return p.fetched.Load() > waiting
+	})
 }
 
 // A decoder exits if a transfer fails, so each further release could take another down.

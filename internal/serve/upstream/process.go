@@ -1,8 +1,10 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strconv"
 
 	"github.com/ebbgate/ebbgate/internal/base/promtext"
 )
@@ -13,6 +15,8 @@ type Process struct {
 	StartedUnix int64
 	// ReadAllPrompts is set if every prompt that it has begun to read or fetch has had its first token, so that none was aborted midway.
 	ReadAllPrompts bool
+	// KVTokens is the size of its KV memory over all ranks, or 0.
+	KVTokens int
 }
 
 // Process scrapes the engine's metrics.
@@ -25,9 +29,26 @@ func (e *Engine) Process(ctx context.Context) (process Process, err error) {
 	begun, begunErr := combine(page, spelled("vllm:prefix_cache_queries_total"), e.lists.model(), "")
 	read, readErr := combine(page, slices.Concat(promptNames, generatedNames), e.lists.model(), "")
 	process.ReadAllPrompts = begunErr == nil && readErr == nil && read.found && read.sum == begun.sum
-	started, err := promtext.Samples(page, "process_start_time_seconds")
-	if len(started) > 0 {
-		process.StartedUnix = int64(started[0].Value)
+	for _, started := range samplesOf(page, "process_start_time_seconds") {
+		process.StartedUnix = cmp.Or(process.StartedUnix, int64(started.Value))
 	}
-	return process, err
+	for _, cache := range samplesOf(page, "vllm:cache_config_info") {
+		process.KVTokens = number(cache.Labels["num_gpu_blocks"]) * number(cache.Labels["block_size"])
+	}
+	return process, nil
+}
+
+// samplesOf reads a metric that an engine can do without, so it passes over one that is malformed.
+func samplesOf(page []byte, metric string) (all []promtext.Sample) {
+	for _, name := range slices.Compact(spelled(metric)) {
+		samples, _ := promtext.Samples(page, name)
+		all = append(all, samples...)
+	}
+	return all
+}
+
+// number is 0 for a label that is no count.
+func number(label string) int {
+	count, _ := strconv.ParseUint(label, 10, 31)
+	return int(count)
 }
