@@ -12,4 +12,8 @@
 
 **Cost.** Machines that left unseen count as fully busy, up to the baseline's whole work, so the cut can be deeper by that much. A cut that stands through an upgrade from 0.5.0 is deeper too: 18 kW in place of 12, for 8 asked. Each baseline adds about 150 bytes to the ledger.
 
-**Left.** A command with no makeup and no memory is judged by the traffic, so a rise in traffic since its start can hide as much of a fall in the floor. A command that is given again after a recovery lost it has no makeup either, and takes the floor of that moment.
+**Left.** A command with no makeup and no memory is judged by the traffic, so a rise in traffic since its start can hide as much of a fall in the floor.
+
+**A command that was given again after a recovery** got its first baseline from the nodes, but the floor of the moment at which it came back. So it claimed all 20 kW of other load that had gone off since.
+Its makeup is now recorded as `lost`, and it is judged by the traffic too. That also holds if it is given before the nodes have told of it.
+Both cases of `TestACommandThatIsGivenAgainAfterARecoveryClaimsOnlyWhatWasCut` fail without this. The cut there runs at 48 kW for 40 asked, and status says so.

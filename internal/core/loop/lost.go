@@ -40,7 +40,7 @@ func (l LostBaselines) shifted(nowS, byS float64) LostBaselines {
 func (l LostBaselines) For(request command.Request, present command.Baseline) command.Baseline {
 	if lost, found := l.of(request); found {
 		present.KW, present.Measured, present.Readiness = lost.KW, lost.Measured, command.Readiness{}
-		present.First, present.GivenKW, present.Makeup = true, lost.GivenKW, plan.Makeup{}
+		present.First, present.GivenKW, present.Makeup = true, lost.GivenKW, plan.Makeup{Lost: true}
 	}
 	return present
 }

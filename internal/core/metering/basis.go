@@ -32,10 +32,6 @@ type basis struct {
 	Unidentified          unidentified
 	// EditedKW is how far edits of the config have since raised the floor.
 	EditedKW float64
-	// EarlyFallKW is how far the floor was already under the baseline's when the command began.
-	EarlyFallKW float64
-	// CooledKW is the least work that cooling has followed since, so that no fall is credited twice.
-	CooledKW float64
 	// UnseenForS is for how many more seconds of readings a returning meter can bear out a given baseline.
 	// AllowedKW is the other load that it showed, if it has.
 	UnseenForS, AllowedKW float64
@@ -47,14 +43,13 @@ func (e *Estimator) followBases(elapsedS float64) {
 	for _, order := range e.order.All() {
 		b := e.basisFor(order)
 		if !e.heldBack { // a ceiling counts other load from when it binds
-			b.DriftKW, b.Work, b.CooledKW = e.basisOver(e.nowS, plan.DefaultBaselineS).DriftKW, e.Work, e.Work.CooledKW
+			b.DriftKW, b.Work = e.basisOver(e.nowS, plan.DefaultBaselineS).DriftKW, e.Work
 		}
 		// Absent machines may have been idle all along, so a fall in the guess at them is no cut.
 		droppedKW := max(b.AbsentKW-e.absentKW(), 0)
 		b.AbsentKW, b.UnfoundedKW = b.AbsentKW-droppedKW, b.UnfoundedKW+droppedKW
 		e.guessFloor(&b, elapsedS)
 		e.followUnidentified(&b)
-		e.creditCooling(&b)
 		e.bearOut(&b, order.DisputedKW, elapsedS)
 		bases = append(bases, b)
 	}
@@ -72,10 +67,11 @@ func baselinesOf(order *plan.Order) (frozenKW, siteKW float64) {
 
 // knownBasis finds a command's basis, or that of the command whose baseline it keeps.
 func (e *Estimator) knownBasis(order *plan.Order) (b basis, found bool) {
-	if b = e.basisOf(order.CommandID); b.CommandID != "" {
+	_, siteKW := baselinesOf(order)
+	// A command that is given again before nodes tell of its first baseline has a basis for the wrong one.
+	if b = e.basisOf(order.CommandID); b.CommandID != "" && (!order.Makeup.Lost || sameKW(b.SiteKW, siteKW)) {
 		return b, true
 	}
-	_, siteKW := baselinesOf(order)
 	return e.basisWith(siteKW)
 }
 
@@ -113,7 +109,7 @@ func (e *Estimator) newBasis(order *plan.Order) basis {
 	if order.DisputedKW > 0 && e.blind() {
 		b.UnseenForS = stepS
 	}
-	b.Work, b.CooledKW, b.EarlyFallKW = e.Work, e.Work.CooledKW, max(b.DriftKW-e.Floor.DriftKW, 0)
+	b.Work = e.Work
 	return b
 }
 
@@ -123,7 +119,9 @@ func (e *Estimator) watched(order *plan.Order) bool {
 }
 
 // measured reports whether a command's own baseline is of the history just before its start.
-func (e *Estimator) measured(order *plan.Order) bool { return e.watched(order) && !order.KeptBaseline }
+func (e *Estimator) measured(order *plan.Order) bool {
+	return e.watched(order) && !order.KeptBaseline && !order.Makeup.Lost
+}
 
 func (e *Estimator) basisOver(toS, windowS float64) basis {
 	window, fromS := e.window(toS, windowS)
@@ -141,19 +139,6 @@ func (e *Estimator) basisOver(toS, windowS float64) basis {
 			}
 			return s.Work.NowKW
 		}),
-	}
-}
-
-// creditCooling counts a small fall of the floor toward the cut while cooling is falling, since a cooling plant may be stronger or
-// quicker than the config says. That never leaves the floor far behind, as a step does.
-func (e *Estimator) creditCooling(b *basis) {
-	const mostCoolingTimes = 2
-	cooledKW := e.site.CoolingShare * max(b.CooledKW-e.Work.CooledKW, 0)
-	if b.CooledKW = min(b.CooledKW, e.Work.CooledKW); e.Meter.StepForS > 0 || e.Meter.Believed == nil {
-		return
-	}
-	if fallKW := b.DriftKW - e.Floor.DriftKW - b.EarlyFallKW; 0 < fallKW && fallKW < leastBand*e.PowerKW() {
-		b.DriftKW -= min(fallKW, mostCoolingTimes*cooledKW)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // switchOn adds machines whose hosts draw 300 kW, and 60 more in cooling.
@@ -194,6 +193,5 @@ func TestOtherLoadThatFadesWithTheCutsCoolingIsNoCut(t *testing.T) {
 	}
 	s.run(60)
 	overKW := s.proven().ProvenKW - (s.trueCutKW() - otherKW)
-	assert.Less(t, overKW, 1.1*otherKW)
-	knownbug.Expect(t, "X7002", func(t knownbug.T) { assert.Less(t, overKW, 0.05*cutKW) })
+	assert.Less(t, overKW, 0.05*cutKW)
 }

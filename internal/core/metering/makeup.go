@@ -26,6 +26,9 @@ func (e *Estimator) Makeup(toS, windowS float64) plan.Makeup {
 
 // makeupOf prefers the ledger's to what an old memory has.
 func (e *Estimator) makeupOf(order *plan.Order) plan.Makeup {
+	if order.Makeup.Lost { // a memory that lacks the command may be from long before it
+		return e.oldMakeups[order.CommandID]
+	}
 	return cmp.Or(order.Makeup, e.oldMakeups[order.CommandID], e.oldMakeups[""])
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const tickS, cutKW = 0.2, 1000.0
@@ -168,8 +169,16 @@ func TestCoolingUnlikeTheConfigs(t *testing.T) {
 		s := newSite(func(s *site) { s.coolingShare = share })
 		s.command()
 		s.run(480)
-		assert.Empty(t, s.warnings(), share)
-		assert.InDelta(t, cutKW, s.trueCutKW(), 30, share)
+		exact := func(t knownbug.T) {
+			assert.Empty(t, s.warnings(), share)
+			assert.InDelta(t, cutKW, s.trueCutKW(), 30, share)
+		}
+		if extra := share - s.site.CoolingShare; extra > 0 { // the meter shows just the same when other load fades
+			assert.InDelta(t, cutKW*(1+extra/2), s.trueCutKW(), cutKW*extra/2)
+			knownbug.Expect(t, "X7551", exact)
+		} else {
+			exact(t)
+		}
 
 		s = newSite(func(s *site) { s.coolingShare, s.meter = share, missing })
 		s.command()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -172,22 +173,33 @@ func TestEnginesThatShareAcceleratorsWithNoIDsAddNothingToACut(t *testing.T) {
 }
 
 func TestACommandThatIsGivenAgainAfterARecoveryClaimsOnlyWhatWasCut(t *testing.T) {
-	const otherKW = 20
-	s := newRecorded(t)
-	s.Planner, s.otherKW = newPlanner(s.roster), otherKW
-	s.run(40)
-	beforeKW, first := s.trueKW(), command.Baseline{KW: s.cut("peak", 40), Measured: true, First: true}
-	s.run(10)
-	s.otherKW = 0
-	s.run(10)
-	s.record, s.Planner = command.State{}, newPlanner(s.roster)
-	s.run(10)
-	again := &command.Request{ID: "peak", CutKW: new(40.0), ForS: 600}
-	_, err := s.record.Apply(command.Entry{At: s.in(0), Submit: again, Baseline: first, ClockScale: 1, Vetted: true})
-	require.NoError(t, err)
-	s.run(40)
-	assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+otherKW+3)
-	knownbug.Expect(t, "OV1", func(t knownbug.T) { assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+3) })
+	for name, toldFirst := range map[string]bool{"after nodes told of it": true, "before they did": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newRecorded(t)
+			s.Planner, s.otherKW = newPlanner(s.roster), 20
+			s.run(40)
+			beforeKW, lost := s.trueKW(), loop.LostBaselines{"peak": {KW: s.cut("peak", 40), Measured: true}}
+			s.run(10)
+			s.otherKW = 0
+			s.run(10)
+			s.record, s.Planner = command.State{}, newPlanner(s.roster)
+			s.run(10)
+			again := command.Request{ID: "peak", CutKW: new(40.0), ForS: 600}
+			first := lost.For(again, command.Baseline{})
+			entry := command.Entry{At: s.in(0), Submit: &again, Baseline: first, ClockScale: 1, Vetted: true}
+			if !toldFirst {
+				s.submit(again)
+				s.run(2)
+				entry = command.Entry{At: s.in(0), Started: []command.Start{{ID: "peak", At: entry.At, Baseline: first, Recalled: true}}}
+			}
+			_, err := s.record.Apply(entry)
+			require.NoError(t, err)
+			s.run(40)
+			assert.InDelta(t, first.KW, s.last.Status.BaselineKW, 0.01)
+			assert.Less(t, s.last.Status.DeliveredKW, beforeKW-s.trueKW()+3)
+			assert.Greater(t, beforeKW-s.trueKW(), 39.0)
+		})
+	}
 }
 
 func TestAnEditOfTheSiteNeverAddsToACutFromAContractsBaseline(t *testing.T) {
