@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
+	"github.com/ebbgate/ebbgate/internal/control/settlement"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func (s site) evidence(id string) api.Evidence {
@@ -105,16 +105,23 @@ func TestANewLeaderStoresTheVerdictsOfWhoeverPlannedBeforeIt(t *testing.T) {
 
 func TestSamplesWhoseVerdictsWentWithTheStandInAreNotTakenForConfirmed(t *testing.T) {
 	withSite(t, func(t *testing.T, s site) {
+		time.AfterFunc(35*time.Second, func() { s.Node(s.leader).Server.Meter(7000, metering.Verdict{State: metering.OK}) })
 		judge := s.judgeAlone()
 		untilMS := time.Now().UnixMilli()
 		s.Stop(judge)
 		s.Heal()
 		time.Sleep(90 * time.Second)
-		samples := s.evidence("a").Samples
-		require.NotEmpty(t, samples)
-		confirmed := slices.DeleteFunc(samples, func(sample command.Sample) bool {
-			return sample.AtMS < untilMS-13_000 || sample.AtMS > untilMS-2000 || sample.UnconfirmedKW > 0
+		evidence := s.evidence("a")
+		record := command.Record{Samples: evidence.Samples}
+		report, err := settlement.New(settlement.Input{Command: evidence.Command, Record: record, At: time.Now()})
+		require.NoError(t, err)
+		lost := slices.DeleteFunc(report.Samples, func(sample settlement.Sample) bool {
+			return sample.At.UnixMilli() < untilMS-13_000 || sample.At.UnixMilli() > untilMS-2000
 		})
-		knownbug.Expect(t, "X7007", func(t knownbug.T) { assert.Empty(t, confirmed) })
+		require.NotEmpty(t, lost)
+		for _, sample := range lost {
+			assert.Positive(t, sample.UnconfirmedKW)
+			assert.InDelta(t, report.BaselineKW, sample.KW+sample.UnconfirmedKW, 1e-6)
+		}
 	})
 }

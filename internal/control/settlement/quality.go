@@ -1,12 +1,14 @@
 package settlement
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // Quality says whether a sample is counted.
@@ -65,6 +67,29 @@ func (s *series) carryVerdicts(raw iter.Seq2[int, command.Sample]) {
 		s.samples[i].UnconfirmedKW = max(s.samples[i].UnconfirmedKW, beside.UnconfirmedKW)
 		if beside.Quality == Outlier && math.Abs(sample.KW-beside.KW) < alikeShare*beside.KW {
 			s.samples[i].Quality, beside.KW = Outlier, sample.KW
+		}
+	}
+}
+
+// doubtUnjudged takes a cut's whole fall for unconfirmed where no verdict is near. Other load may have gone off and come back there.
+func (s *series) doubtUnjudged(c command.Command, raw []command.Sample) {
+	const nearS = 5 // a leader itself takes that long to tell a step in other load
+	var judgedS []float64
+	for i, sample := range raw {
+		if sample.State != "" {
+			judgedS = append(judgedS, s.samples[i].AtS)
+		}
+	}
+	// Other load does make room under a ceiling. A record with no believed sample and no makeup may be older than verdicts.
+	believed := slices.ContainsFunc(raw, func(sample command.Sample) bool { return sample.State == metering.OK })
+	if c.CutKW == nil || !believed && c.Baseline.Makeup == (plan.Makeup{}) {
+		return
+	}
+	for i := range s.samples {
+		sample := &s.samples[i]
+		next, _ := slices.BinarySearch(judgedS, sample.AtS-nearS)
+		if sample.AtS > 0 && (next == len(judgedS) || judgedS[next] > sample.AtS+nearS) {
+			sample.UnconfirmedKW = max(sample.UnconfirmedKW, cmp.Or(c.Baseline.SiteKW, c.Baseline.KW)-sample.KW)
 		}
 	}
 }

@@ -50,6 +50,7 @@ func newSeries(c command.Command, raw []command.Sample) series {
 	const jitter = 1.5
 	s.holdS = min(max(jitter*median(spacingsS), 1), longestHoldS)
 	s.judge(raw, c.ID, cmp.Or(c.Baseline.SiteKW, c.Baseline.KW))
+	s.doubtUnjudged(c, raw)
 	return s
 }
 

@@ -231,6 +231,21 @@ func TestAFallThatOnlyTheMeterShowsIsNotClaimed(t *testing.T) {
 	assert.Contains(t, r.Cautions[0], "600.0 kW more than the accelerators explain")
 }
 
+func TestAFallThatNoLeaderJudgedIsClaimedOnlyNearAVerdict(t *testing.T) {
+	lostKWh := func(unjudgedS int) float64 {
+		in := hour(nil)
+		whole := settle(t, in)
+		for i := range in.Record.Samples {
+			if i < 1000 || i >= 1000+unjudgedS {
+				in.Record.Samples[i].State = metering.OK
+			}
+		}
+		return *whole.DeliveredKWh - *settle(t, in).DeliveredKWh
+	}
+	assert.InDelta(t, 0, lostKWh(8), 1e-6, "an election costs nothing")
+	assert.InDelta(t, 1000*360.0/3600, lostKWh(370), 0.5)
+}
+
 func TestAMeterThatRefreshesOnceAMinuteSettles(t *testing.T) {
 	for _, heldS := range []int{100, 3600} {
 		in := hour(func(s int, _ float64) float64 {
