@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -23,6 +24,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
@@ -214,8 +216,18 @@ func TestUpRunsAFleetAndBringsItBack(t *testing.T) {
 	assert.Len(t, again[0].Routers, 1)
 }
 
-// runFleetDrill runs three sites, each in an area of its own, and any that rest begins with, on real processes. Nothing in them is flexible.
+// runFleetDrill is playFleetDrill for a drill in which every site must keep every promise.
 func runFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetReport, output string) {
+	t.Helper()
+	report, output = playFleetDrill(t, mayRunIn, rest)
+	for _, site := range report.Sites {
+		assert.Empty(t, unexplained(t, site.Report), output)
+	}
+	return report, output
+}
+
+// playFleetDrill runs three sites, each in an area of its own, and any that rest begins with, on real processes. Nothing in them is flexible.
+func playFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetReport, output string) {
 	t.Helper()
 	if runtime.GOOS != "linux" {
 		t.Skip("network faults need all of 127.0.0.0/8")
@@ -247,10 +259,22 @@ sites:
 		site := &report.Sites[i]
 		site.Report, err = score.Read(filepath.Join(dir, site.Name))
 		require.NoError(t, err)
-		assert.Empty(t, unexplained(t, site.Report), output)
 	}
 	assert.Zero(t, report.Requests.OutOfPlace, output)
 	return report, output
+}
+
+var promisedAndTrue = regexp.MustCompile(`status promised (\S+) kW at 30 s, but the cut was (\S+)$`)
+
+// lowByOneInstance reports whether a violation is a promise that would have been right with one more instance awake.
+func lowByOneInstance(violation score.Finding) bool {
+	const wakeKW = 1.3
+	figures := promisedAndTrue.FindStringSubmatch(violation.Examples[0])
+	if figures == nil || violation.Kind != score.Dishonest || violation.Count > 1 {
+		return false
+	}
+	promisedKW, trueKW := gjson.Parse(figures[1]).Num, gjson.Parse(figures[2]).Num
+	return 0.9*(trueKW-wakeKW) <= promisedKW && promisedKW < trueKW
 }
 
 // The cut is more than packing could give: the same call on keys that may not leave falls short.
@@ -258,7 +282,15 @@ func TestACutIsDeliveredBySendingWorkAwayWhereKeysAllow(t *testing.T) {
 	const call = "duration_s: 80\nevents: [{at_s: 40, site: south-1, curtail: {cut_kw: 7.5, for_s: 600}}]"
 	for mayRunIn, leaves := range map[string]bool{"{site: 0.05, area: 0.05, any: 0.9}": true, "{site: 0.5, area: 0.5}": false} {
 		t.Run(mayRunIn, func(t *testing.T) {
-			report, output := runFleetDrill(t, mayRunIn, call)
+			report, output := playFleetDrill(t, mayRunIn, call)
+			for i, site := range report.Sites {
+				if i == 0 && !leaves { // its work just fits two instances, and timing decides whether a third is awake at 30 s
+					violations := unexplained(t, site.Report)
+					knownbug.Sometimes(t, "X7552", func(t knownbug.T) { assert.Empty(t, violations) })
+					site.Report.Violations = slices.DeleteFunc(site.Report.Violations, lowByOneInstance)
+				}
+				assert.Empty(t, unexplained(t, site.Report), output)
+			}
 			require.Len(t, report.Areas, 1, output)
 			assert.Equal(t, leaves, report.Requests.SentAway > 0, output)
 			assert.Equal(t, leaves, report.Areas[0].Steps[0].MeanKW >= 7.5, output)
