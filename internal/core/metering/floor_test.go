@@ -8,7 +8,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-
 )
 
 // switchOn adds machines whose hosts draw 300 kW, and 60 more in cooling.
