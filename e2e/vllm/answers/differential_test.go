@@ -18,7 +18,7 @@ import (
 )
 
 // Each question is put to vLLM directly and through a site, whose connection to the engine may break. The answers must be equal,
-// with whatever faults vLLM's parsers have in that mode.
+// with whatever faults vLLM's parsers have in that mode. Only a stream's tool calls must be what the model wrote.
 
 // model is an engine's parsers, and the syntax that they read.
 type model struct {
@@ -92,7 +92,7 @@ func (m model) draw(dice *rand.Rand) question {
 			text = nil
 		}
 	}
-	q.Script = m.script(q.Thinks, pick(dice, thoughts), text, call)
+	q.Script, q.Written = m.script(q.Thinks, pick(dice, thoughts), text, call), call
 	return q
 }
 
@@ -129,8 +129,8 @@ type comparison struct {
 	engine *vllm.Engine
 	site   *vllm.Site
 	// turns bounds the requests at once.
-	turns                                  chan struct{}
-	directs, asked, moved, afresh, refused atomic.Int32
+	turns                         chan struct{}
+	directs, asked, moved, afresh atomic.Int32
 }
 
 func newComparison(t *testing.T, options vllm.Options) *comparison {
@@ -149,6 +149,12 @@ func (c *comparison) direct(q question) answer {
 	}
 	want := q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
 	assert.Empty(c.t, want.Error, "%+v", q)
+	if first := &want.Choices[0]; q.Stream && first.Finish == "tool_calls" && q.Written != "" {
+		first.Calls = []toolCall{{"run", gjson.Get(q.Written, "@ugly").Raw}}
+	} else if q.Stream && first.Finish == "tool_calls" {
+		q.Stream = false
+		first.Calls = q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1))).Choices[0].Calls
+	}
 	for _, choice := range want.Choices {
 		for place, call := range choice.Calls { // a tool that requires no arguments always gets an object
 			choice.Calls[place].Arguments = cmp.Or(call.Arguments, "{}")
@@ -175,11 +181,6 @@ func (c *comparison) compare(q question, want answer, breaks ...int) {
 	if c.wroteAfresh(id) {
 		c.afresh.Add(1)
 	}
-	if reason := q.refusal(want); reason != "" {
-		c.refused.Add(1)
-		assert.Contains(c.t, got.Error, reason, "%+v, broken after %v events", q, breaks)
-		return
-	}
 	assert.Equal(c.t, want, got, "%+v, broken after %v events", q, breaks)
 }
 
@@ -187,19 +188,6 @@ func (c *comparison) compare(q question, want answer, breaks ...int) {
 func (c *comparison) wroteAfresh(id string) bool {
 	calls := c.site.Tap.Calls(id)
 	return len(calls) > 1 && slices.ContainsFunc(calls[1:], func(call vllm.Call) bool { return slices.Equal(call.Body, calls[0].Body) })
-}
-
-// refusal is the error that a client gets in place of a call that vLLM's streaming parser has spoilt beyond use, if any.
-func (q question) refusal(direct answer) string {
-	for _, call := range direct.Choices[0].Calls {
-		switch {
-		case call.Name == "":
-			return "a tool call with no name"
-		case q.API == messagesAPI && call.Arguments == unreadable: // that API gives them as an object
-			return "arguments that cannot be read"
-		}
-	}
-	return ""
 }
 
 // checkDrift has the model write other digits in each run, as a GPU may. So only an answer that is truly continued can be whole.
@@ -248,6 +236,7 @@ func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 					}
 				})
 			}
+			all.Go(func() { c.checkArguments(m) })
 			all.Wait()
 			c.checkDrift(m)
 			if m.ReasoningParser == "" {
@@ -255,8 +244,7 @@ func TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly(t *testing.T) {
 			}
 			long := question{API: chatAPI, Stream: true, Script: vllm.Ramble(60)}
 			c.compare(long, c.direct(long), 15, 15, 15)
-			t.Logf("%d answers, of which %d moved, %d were written afresh, and %d were errors for calls that vLLM spoilt",
-				c.asked.Load(), c.moved.Load(), c.afresh.Load(), c.refused.Load())
+			t.Logf("%d answers, of which %d moved and %d were written afresh", c.asked.Load(), c.moved.Load(), c.afresh.Load())
 			require.Greater(t, c.moved.Load(), c.asked.Load()/2)
 		})
 	}

@@ -17,14 +17,13 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/e2e/vllm"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // everyField switches on each field of vLLM's requests. WORDS stands for the ids of the rivals.
 var everyField = []string{
 	``, `"frequency_penalty":1.5`, `"presence_penalty":2`, `"repetition_penalty":1.02`, `"bad_words":["the","of of"]`,
 	`"temperature":0.9,"seed":5`, `"temperature":0.9,"seed":5,"top_k":3,"top_p":0.9,"min_p":0.05`,
-	`"allowed_token_ids":WORDS`, `"stop_token_ids":WORDS,"min_tokens":12`, `"ignore_eos":true,"max_completion_tokens":20`,
+	`"stop_token_ids":WORDS,"min_tokens":12`, `"ignore_eos":true,"max_completion_tokens":20`,
 	`"stop":["zzz"],"include_stop_str_in_output":true`, `"skip_special_tokens":false,"spaces_between_special_tokens":false`,
 	`"logprobs":true,"top_logprobs":1,"return_tokens_as_token_ids":true`, `"return_token_ids":true`, `"echo":true`,
 	`"truncate_prompt_tokens":20`, `"add_special_tokens":true`, `"add_generation_prompt":false`,
@@ -40,6 +39,7 @@ var everyField = []string{
 // untried are the fields that no stream of this engine can have, or no client may send.
 var untried = []string{
 	"use_beam_search", "prompt_logprobs", "prompt_embeds", "suffix", "logits_processors", "kv_transfer_params", "guided_decoding_backend", "structural_tag",
+	"allowed_token_ids",
 }
 
 func (c *comparison) page(method, path, body string) gjson.Result {
@@ -133,9 +133,9 @@ func TestAMoveKeepsEveryFieldOfVLLM(t *testing.T) {
 	for _, name := range names {
 		assert.True(t, slices.Contains(tried, name.Str), "no question has the field %s", name.Str)
 	}
-	// vLLM 0.10.2 can apply one request's allowed_token_ids to another in its batch, and a change of truncation can fail another's use of the tokenizer.
+	// A change of truncation can fail another request's use of the tokenizer.
 	disturbs := func(q question) bool {
-		return q.Sampling["allowed_token_ids"] != nil || q.Sampling["truncate_prompt_tokens"] != nil
+		return q.Sampling["truncate_prompt_tokens"] != nil
 	}
 	for _, q := range questions {
 		if disturbs(q) {
@@ -161,17 +161,4 @@ func TestAMoveKeepsThePromptWithEveryKindOfTokenizer(t *testing.T) {
 			newComparison(t, options).sweep(promptQuestions())
 		})
 	}
-}
-
-func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
-	t.Parallel()
-	m := models["hermes and qwen3"]
-	c := newComparison(t, m.Options)
-	q := question{API: chatAPI, Tools: true, Script: m.script(false, "", nil, arguments[1])}
-	want := c.direct(q)
-	require.JSONEq(t, arguments[1], want.Choices[0].Calls[0].Arguments)
-	q.Stream = true
-	got := c.broken(q)
-	require.Empty(t, got.Error)
-	knownbug.Expect(t, "WA6", func(t knownbug.T) { assert.Equal(t, want.Choices[0].Calls, got.Choices[0].Calls) })
 }

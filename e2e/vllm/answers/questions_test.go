@@ -30,6 +30,8 @@ type question struct {
 	Stream, Tools, Logprobs bool
 	// Sampling, if set, replaces the temperature of 0.
 	Sampling members
+	// Written is the arguments of the call in its script, if the test has noted them.
+	Written string
 	// Thinks is the template's switch.
 	Thinks                             bool
 	Stop                               []string
@@ -77,7 +79,7 @@ func (q question) body(model string) members {
 		{q.MaxTokens > 0, members{names[1]: q.MaxTokens}},
 		{q.TruncateTokens > 0, members{"truncate_prompt_tokens": q.TruncateTokens}},
 		{len(q.Stop) > 0, members{names[2]: q.Stop}},
-		{q.Tools, members{"tools": []members{tool}}},
+		{q.Tools && q.Sampling["tools"] == nil, members{"tools": []members{tool}}},
 		{q.Choices > 1, members{"n": q.Choices, "temperature": 0.5, "seed": 7}},
 		{q.Stream && !q.translated(), members{"stream_options": members{"include_usage": true}}},
 		{q.Logprobs && q.API == chatAPI, members{"logprobs": true, "top_logprobs": 2}},
@@ -119,6 +121,13 @@ func (q question) ask(url, key, model, requestID string) answer {
 			a.takeResponse(event)
 		default:
 			a.takeChat(event)
+		}
+	}
+	for _, choice := range a.Choices {
+		for place, call := range choice.Calls { // vLLM's two kinds of parser space their JSON differently
+			if gjson.Valid(call.Arguments) {
+				choice.Calls[place].Arguments = gjson.Get(call.Arguments, "@ugly").Raw
+			}
 		}
 	}
 	return a

@@ -111,6 +111,8 @@ type Answer struct {
 	// thinking is set while a continuation from ids has yet to close the reasoning.
 	thinking        bool
 	calledAfterText bool
+	// rereads is set in an answer that only asks for another's tool calls again; see reread.go.
+	rereads bool
 	sent
 	tally
 	// handover is set if a prefill worker has read the prompt.
@@ -182,6 +184,10 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 // Feed takes the data of one engine event, other than [DONE]. An error ends the engine's call: pass it to Next.
 func (a *Answer) Feed(data []byte) (Output, error) {
 	a.resetOutput()
+	if a.question != nil {
+		a.failure = a.takeQuestionsReply(data)
+		return Output{}, a.failure
+	}
 	if a.keptBytes > MaxAnswerBytes && (a.unfinished > 0 || gjson.GetBytes(data, "choices.0").Exists()) { // a closing count adds nothing
 		a.cutShort(a.request.Choices)
 		return Output{}, io.EOF
@@ -255,6 +261,7 @@ func (a *Answer) checkContinuation(c *chunk) error {
 
 func (a *Answer) takeChoices(c *chunk) error {
 	if a.request.Tools {
+		a.stepShows = c.items[0].produced()
 		a.noteCalls(c)
 		a.noteChannel(c)
 	}
@@ -320,7 +327,7 @@ func (a *Answer) finish(index int) {
 // cutShort ends those of the first so many choices that are still open, for their length.
 func (a *Answer) cutShort(choices int) {
 	for index, finished := range a.finished[:choices] {
-		if !finished {
+		if w := a.witnesses[index]; !finished && (w == nil || w.finish == "") {
 			a.endChoice(index, `"finish_reason":"length"`)
 		}
 	}

@@ -41,6 +41,7 @@ type call struct {
 	trial
 	haste
 	channel
+	callCheck
 	steps steps
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
 	toolCalls []toolCalls
@@ -135,6 +136,8 @@ func (a *Answer) fillsContext(tokens int) bool {
 func (a *Answer) Next(cause error) ([]byte, error) {
 	told, _ := errors.AsType[*Error](cause)
 	switch {
+	case a.question != nil:
+		return a.afterQuestion(told, cause)
 	case errors.Is(a.failure, errUnshownTokens), errors.Is(a.failure, errUnparsed):
 		a.afterDoubt()
 	case a.lacksIDs(told):
@@ -158,6 +161,9 @@ func (a *Answer) afterEnd(cause error) ([]byte, error) {
 	allSent := a.request.Stream && a.request.Choices == 1 && !a.owesText() &&
 		(a.finished[0] || !a.inTail && a.at.Tokens+a.at.UnsureTokens >= a.Tokens())
 	switch {
+	case a.waitingWitness() != nil:
+		a.streamEnd = cause
+		return a.checkCalls()
 	case a.handsOver:
 		a.beginParsed()
 		return a.EngineBody(), nil

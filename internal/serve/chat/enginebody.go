@@ -14,11 +14,16 @@ import (
 // ImpliedSwitchField says that a translation wrote chat_template_kwargs, and not the client. An engine that takes none is then sent none.
 const ImpliedSwitchField = "ebbgate_implied_switch"
 
+// TokenizePath is the one Path at which the model does no work.
+const TokenizePath = "/tokenize"
+
 // Path is where the engine takes EngineBody.
 func (a *Answer) Path() string {
 	switch {
+	case a.question != nil:
+		return a.question.path
 	case a.LooksUp():
-		return "/tokenize"
+		return TokenizePath
 	case a.kind == callIDs:
 		return Completions.Path()
 	}
@@ -30,6 +35,8 @@ func (a *Answer) EngineBody() []byte {
 	switch {
 	case a.unfinished == 0:
 		return nil
+	case a.question != nil:
+		return a.question.body
 	case a.LooksUp():
 		return a.lookups[0].body()
 	case a.request.Endpoint == Embeddings:
@@ -52,7 +59,7 @@ func (a *Answer) EngineBody() []byte {
 		}
 	}
 	body = a.appendWeights(body)
-	if a.request.Stream {
+	if a.request.Stream && !a.rereads {
 		body = appendStreaming(body, top["stream_options"])
 	}
 	if a.asksForIDs() {

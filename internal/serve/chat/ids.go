@@ -247,8 +247,8 @@ func idsIn(reply gjson.Result) string {
 	return strings.Clone(strings.Trim(reply.Get("tokens").Raw, "[] \n"))
 }
 
-// LooksUp reports whether the present call is to the engine's tokenizer, and so does no work on the answer.
-func (a *Answer) LooksUp() bool { return len(a.lookups) > 0 }
+// LooksUp reports whether the present call only asks the engine something, so that its reply adds nothing to the answer.
+func (a *Answer) LooksUp() bool { return len(a.lookups) > 0 || a.question != nil }
 
 func (a *Answer) takeLookup(data []byte) error {
 	if checkJSON(data) != nil {

@@ -45,10 +45,10 @@ func sumPrompt(ids gjson.Result) uint32 {
 // asksForIDs reports whether the gate adds return_token_ids. With that field vLLM would not echo a completion's prompt.
 // A sampled answer has no one right text, so its engine is spared the work, unless only ids can show its prompt or the end of its reasoning.
 func (a *Answer) asksForIDs() bool {
-	if !a.settings.Tokenizer.Proved || !a.request.Stream || a.request.wantsIDs || a.request.echoes {
+	if !a.settings.Tokenizer.Proved || !a.request.Stream || a.request.wantsIDs || a.request.echoes && a.request.Endpoint == Completions || a.rereads {
 		return false
 	}
-	return !a.request.samples || a.request.Effort != EffortUnset || a.kind == callIDs && a.settings.Tokenizer.SpecialTags
+	return !a.request.samples || a.request.Tools || a.request.Effort != EffortUnset || a.kind == callIDs && a.settings.Tokenizer.SpecialTags
 }
 
 // takeIDs keeps the ids of an event's tokens for recordIDs. It returns the event without the ids that only the gate asked for.

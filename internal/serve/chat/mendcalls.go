@@ -27,6 +27,7 @@ func (a *Answer) mendToolCalls(c *chunk) error {
 				return err
 			}
 		}
+		a.witnessStep(c, item)
 		if item.finishes && slices.Contains(a.cutChoices, item.index) { // a repeated reason must not undo the verdict
 			c.setFinish(item, "length")
 		}
@@ -177,13 +178,20 @@ func (a *Answer) judgeToolCalls(c *chunk, of *item) error {
 // callClosing matches a stop string that begins with the tag which ends a call or a message, or opens a call's result.
 var callClosing = regexp.MustCompile(`(?i)^\s*(</(\w+:)?(tool_?calls?|function(_calls?)?|invoke)>|<tool_response>|<[|｜][^<>]*(end|eo[mt]|call[|｜]|observation))`)
 
+// cutsCalls reports whether a stop string that an engine has named may have come inside a call.
+func (a *Answer) cutsCalls(stop string) bool {
+	return a.request.stopsAt(stop) && !callClosing.MatchString(stop)
+}
+
+func (a *Answer) metLimit(c *chunk, of *item) bool {
+	return a.atCap(of.index) || a.cutsCalls(c.stopString(of))
+}
+
 // endsMidway reports whether a choice's calls may have been cut short: by the client's cap, the engine's, its context, or a stop string.
 func (a *Answer) endsMidway(c *chunk, of *item, calls toolCalls) bool {
 	last := &calls[len(calls)-1]
 	switch {
-	case a.atCap(of.index): // even after a whole call, since the next may have begun, or the engine may have closed its JSON
-		return true
-	case a.request.stopsAt(c.stopString(of)) && !callClosing.MatchString(c.stopString(of)): // the same holds there
+	case a.metLimit(c, of): // even after a whole call, since the next may have begun, or the engine may have closed its JSON
 		return true
 	case !last.hasArguments():
 		return a.tools.needsArguments(last.name)
@@ -219,5 +227,10 @@ func (a *Answer) giveEmptyArguments(c *chunk, of *item, place int) {
 	if !gjson.Get(c.choices, path).IsArray() {
 		c.choices, _ = sjson.SetRaw(c.choices, path, "[]")
 	}
-	c.choices, _ = sjson.SetRaw(c.choices, path+".-1", `{"index":`+strconv.Itoa(place)+`,"function":{"arguments":"{}"}}`)
+	c.choices, _ = sjson.SetRaw(c.choices, path+".-1", argumentsPiece(place, "{}"))
+}
+
+// argumentsPiece adds to the arguments of a streamed call.
+func argumentsPiece(index int, more string) string {
+	return `{"index":` + strconv.Itoa(index) + `,"function":{"arguments":` + string(quote(more)) + "}}"
 }

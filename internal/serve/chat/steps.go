@@ -23,9 +23,14 @@ type stepEnd struct {
 	ids                            idSums
 }
 
+// lags reports whether this engine's text trails its count.
+func (a *Answer) lags() bool {
+	return a.settings.HoldsForStops && a.request.LongestStop() > 1 && !a.request.keepsStop()
+}
+
 // lagChars is how far this engine's text trails its count, for a request whose text is streamed.
 func (a *Answer) lagChars() (chars int) {
-	if !a.settings.HoldsForStops || !a.request.streamsText() || a.request.keepsStop() {
+	if !a.lags() || !a.request.streamsText() {
 		return 0
 	}
 	for _, stop := range a.request.stops() {

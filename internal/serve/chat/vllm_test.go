@@ -40,7 +40,11 @@ type vllm struct {
 	hidden []string
 	// addsSpace is set if the tokenizer puts a space before a text, and printsEffort if the template prints its argument reasoning_effort.
 	addsSpace, printsEffort bool
-	// prompts are those of the calls that have generated.
+	// spoils is text that the streaming tool parser drops from arguments.
+	spoils string
+	// replies counts the calls that were not streamed.
+	replies int
+	// prompts are those of the streams.
 	prompts      [][]string
 	grammarField string
 	vocabulary   []string
@@ -106,6 +110,13 @@ func (v *vllm) prompt(request gjson.Result) (tokens []string) {
 	if v.printsEffort {
 		prompt = cmp.Or(request.Get("chat_template_kwargs.reasoning_effort").Str, "medium") + prompt
 	}
+	if last := request.Get("messages.1"); request.Get("add_generation_prompt").Type == gjson.False && !request.Get("continue_final_message").Bool() {
+		prompt += last.Get("content").Str
+		for _, call := range last.Get("tool_calls.#.function").Array() {
+			prompt += fmt.Sprintf(`%s{"name":%s,"arguments":%s}%s`, openCall, call.Get("name").Raw, call.Get("arguments").Str, closeCall)
+		}
+		return append(tokenize(prompt), "")
+	}
 	if !request.Get("continue_final_message").Bool() {
 		return tokenize(prompt + v.opening)
 	}
@@ -132,6 +143,9 @@ func (v *vllm) serve(path string, request gjson.Result) ([]string, error) {
 		reply = map[string]any{"prompt": strings.ReplaceAll(strings.Join(prompt, ""), " .", ".")}
 	case v.distrusts && request.Get("chat_template").Exists():
 		return nil, chat.Errorf(http.StatusBadRequest, "engine_error", "--trust-request-chat-template is not set")
+	case !request.Get("stream").Bool():
+		v.replies++
+		reply = v.reply(path == chat.Chat.Path(), prompt, request)
 	default:
 		v.prompts = append(v.prompts, prompt)
 		return v.stream(path == chat.Chat.Path(), prompt, request), nil
@@ -197,6 +211,34 @@ func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output
 	}
 	next.text = text[sent:]
 	return append(outputs, next)
+}
+
+func (v *vllm) reply(isChat bool, prompt []string, request gjson.Result) map[string]any {
+	type object = map[string]any
+	var whole output
+	for _, out := range v.generate(prompt, request) {
+		whole = output{whole.text + out.text, out.finish, out.stop, append(whole.tokens, out.tokens...)}
+	}
+	choice := object{"finish_reason": whole.finish, "stop_reason": whole.stop}
+	if isChat {
+		reasoning, text, closed := strings.Cut(strings.TrimPrefix(whole.text, openThink), closeThink)
+		if v.reasoning == "" || v.reasoning == "qwen3" && !closed {
+			reasoning, text = "", whole.text
+		}
+		before, call, _ := strings.Cut(strings.TrimSuffix(text, closeCall), openCall)
+		if v.tools == "llama3_json" {
+			before, call = "", text
+		}
+		message := object{"reasoning_content": reasoning, "content": text}
+		if gjson.Valid(call) {
+			function := object{"name": gjson.Get(call, "name").Str, "arguments": gjson.Get(call, "arguments").Raw}
+			message["content"], message["tool_calls"] = before, []object{{"id": "b", "function": function}}
+		}
+		choice["message"] = message
+	} else {
+		choice["text"] = whole.text
+	}
+	return object{"choices": []object{choice}, "usage": object{"prompt_tokens": len(prompt), "completion_tokens": len(whole.tokens)}}
 }
 
 func (v *vllm) stream(isChat bool, prompt []string, request gjson.Result) (events []string) {
@@ -287,5 +329,5 @@ func (p *parsers) parseCall(text string) (members string, given bool) {
 	}
 	p.called = true
 	return fmt.Sprintf(`"tool_calls":[{"index":0,"id":"a","function":{"name":%s,"arguments":%q}}]`,
-		gjson.Get(call, "name").Raw, gjson.Get(call, "arguments").Raw), true
+		gjson.Get(call, "name").Raw, strings.Replace(gjson.Get(call, "arguments").Raw, p.spoils, "", 1)), true
 }

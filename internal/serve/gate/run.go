@@ -182,7 +182,8 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 		return 0, context.Canceled
 	}
 	looksUp := r.answer.LooksUp()
-	call.Path, r.served = r.answer.Path(), call.Endpoint == chat.Embeddings // a reply of theirs is too large to look through
+	call.Path = r.answer.Path()
+	r.served = r.served && looksUp || call.Endpoint == chat.Embeddings // a reply of theirs is too large to look through
 	if r.eventS = math.Inf(1); r.answer.AwaitsText() {
 		var stopCall context.CancelFunc
 		ctx, stopCall = context.WithCancel(ctx)
@@ -192,7 +193,7 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 	r.mu.Unlock()
 	var first []byte
 	p := &pump{run: r}
-	if r.fetch == nil || looksUp {
+	if r.fetch == nil || call.Path == chat.TokenizePath {
 		p.stream, err = r.startCall(ctx, call)
 	} else {
 		p.stream, first, err = r.fetch.start(ctx, call)

@@ -1,0 +1,282 @@
+package chat
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// vLLM's streaming parsers can drop or repeat parts of a tool call and still give valid JSON, and release 0.10.2 shows nothing of the steps
+// that they swallow. It does count those, and it names the tokens of all the others. So a choice's finish waits while the chat template
+// writes its calls out again. If that gives as many tokens as the model made, with each named one in its place, they are what the model wrote.
+// Otherwise reread.go asks for them in a way that needs no streaming parser.
+
+// callCheck is the part of a call that checks its tool calls.
+type callCheck struct {
+	// witnesses are by choice.
+	witnesses map[int]*witness
+	// question is what the engine is being asked now that the stream has ended, if anything.
+	question *question
+	// stepShows is set if the engine gave the present chunk any output, even some that the client has had.
+	stepShows bool
+	// streamEnd is how the stream ended.
+	streamEnd error
+}
+
+// witness is what a stream has shown of one choice.
+type witness struct {
+	index int
+	// reasoning and text came before its first call, in shownTokens of its madeTokens. inThought is set if a closing tag has yet to be counted.
+	reasoning, text         []byte
+	shownTokens, madeTokens int
+	inThought               bool
+	// ids are those of the later tokens, or unnamedID. lastCallFrom of them came before the chunk that opened its last call.
+	ids          []int32
+	lastCallFrom int
+	calls        int
+	// finish has the members by which the engine ended it, while those wait for the check.
+	finish string
+	cutOff bool
+}
+
+const unnamedID = -1
+
+// question is a request that is not streamed, and whose reply the client never sees. If the engine rejects it, then gets an empty reply.
+type question struct {
+	path        string
+	body, reply []byte
+	then        func(reply gjson.Result)
+}
+
+func (a *Answer) checksCalls() bool {
+	return a.request.Tools && a.request.Stream && a.request.Endpoint == Chat && a.settings.Tokenizer.Proved && a.kind != callIDs
+}
+
+// witnessStep takes a choice's part of a chunk, once its calls have been read. It takes away a finish that must wait.
+func (a *Answer) witnessStep(c *chunk, of *item) {
+	ids := view(a.chunkIDs)
+	if !a.checksCalls() || a.finished[of.index] || !ids.IsArray() || !c.counted {
+		return
+	}
+	w, calls := a.witnessOf(of.index), 0
+	if a.toolCalls != nil {
+		calls = len(a.toolCalls[of.index])
+	}
+	if w.calls == 0 {
+		w.reasoning, w.text = append(w.reasoning, of.reasoning...), append(w.text, of.content...)
+	}
+	if calls > w.calls {
+		w.calls, w.lastCallFrom = calls, len(w.ids)
+	}
+	for range min(c.completionTokens-w.madeTokens-int(ids.Get("#").Int()), MaxAnswerBytes/maxBytesPerToken-len(w.ids)) {
+		w.ids = append(w.ids, unnamedID)
+	}
+	closing, closes := a.settings.Tokenizer.Close, false
+	for _, id := range ids.ForEach {
+		w.ids, closes = append(w.ids, int32(id.Int())), closing.Text != "" && id.Int() == closing.ID
+	}
+	w.madeTokens = c.completionTokens
+	if calls == 0 && (a.stepShows || closes) {
+		w.ids, w.shownTokens, w.inThought = w.ids[:0], w.madeTokens, of.reasoning != "" && of.content == "" && !closes
+	}
+	if !of.finishes || a.request.field("tool_choice").Get("function").Exists() { // vLLM parses nothing for a named tool
+		return
+	}
+	if calls > 0 || gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str == "tool_calls" {
+		w.finish, w.cutOff = strings.Clone(c.finishMembers(of)), of.cutOff || a.metLimit(c, of)
+		a.inTail = a.inTail || of.index == 0
+		c.dropFinish(of)
+	}
+}
+
+func (a *Answer) witnessOf(index int) *witness {
+	if a.witnesses == nil {
+		a.witnesses = map[int]*witness{}
+	}
+	w := a.witnesses[index]
+	if w == nil {
+		w = &witness{index: index}
+		if index == 0 && a.kind != callFresh {
+			w.reasoning, w.text = slices.Clip(a.reasoning), slices.Clip(a.text)
+		}
+		a.witnesses[index] = w
+	}
+	return w
+}
+
+// waitingWitness returns the first choice whose finish waits, or nil.
+func (a *Answer) waitingWitness() *witness {
+	for index := range a.request.Choices {
+		if w := a.witnesses[index]; w != nil && w.finish != "" {
+			return w
+		}
+	}
+	return nil
+}
+
+// takeQuestionsReply is Feed for a question.
+func (a *Answer) takeQuestionsReply(data []byte) error {
+	if err := checkJSON(data); err != nil {
+		return fmt.Errorf("the engine sent an unreadable reply: %w", err)
+	}
+	a.question.reply, a.identified = slices.Clone(data), false
+	return a.checkModel(data)
+}
+
+// afterQuestion is Next for a question.
+func (a *Answer) afterQuestion(told *Error, cause error) ([]byte, error) {
+	asked := a.question
+	if a.failure != nil || !errors.Is(cause, io.EOF) && (told == nil || told.Refusal()) {
+		return nil, cause
+	}
+	a.question = nil
+	asked.then(view(asked.reply))
+	return a.checkCalls()
+}
+
+// checkCalls is Next while any finish waits, and once the last has been settled.
+func (a *Answer) checkCalls() ([]byte, error) {
+	for a.question == nil && a.failure == nil {
+		w := a.waitingWitness()
+		if w == nil {
+			return a.afterEnd(a.streamEnd)
+		}
+		a.compareWithTemplate(w)
+	}
+	if a.failure != nil {
+		return nil, a.failure
+	}
+	return a.EngineBody(), nil
+}
+
+func (a *Answer) streamedCalls(w *witness) toolCalls {
+	if a.toolCalls == nil {
+		return nil
+	}
+	return a.toolCalls[w.index]
+}
+
+// compareWithTemplate begins the check of one choice. If that was cut off, its last call is not to be run, and needs none.
+func (a *Answer) compareWithTemplate(w *witness) {
+	calls := slices.Clone(a.streamedCalls(w))
+	if w.cutOff {
+		if len(calls) <= 1 {
+			a.settle(w, "")
+			return
+		}
+		calls[len(calls)-1].arguments = nil
+	}
+	mended := false
+	for place, call := range calls { // Parsers often drop just the last brace, and the comparison shows whether that was all.
+		if call.arguments = append(slices.Clip(call.arguments), '}'); !w.cutOff && call.isWhole() {
+			calls[place], mended = call, true
+		}
+	}
+	if len(calls) == 0 || slices.ContainsFunc(calls, func(c toolCall) bool { return c.name == "" || c.hasArguments() && !c.isWhole() }) {
+		a.reread(w)
+		return
+	}
+	a.renderMessage(`"content":"y"`, func(plain []int32) {
+		a.renderMessage(a.messageOf(calls), func(called []int32) {
+			for len(plain) > 0 && len(called) > 0 && plain[0] == called[0] {
+				plain, called = plain[1:], called[1:]
+			}
+			switch {
+			case len(plain) == 0 || !w.wrote(called):
+				a.reread(w)
+			case mended:
+				a.replaceCalls(w, calls, "")
+			default:
+				a.settle(w, "")
+			}
+		})
+	})
+}
+
+// messageOf returns the members of a message with some calls. If tool_choice requires one, vLLM has the model write a list of its own design.
+func (a *Answer) messageOf(calls toolCalls) string {
+	if a.request.field("tool_choice").Str != "required" {
+		return `"content":"","tool_calls":` + calls.list()
+	}
+	var items []string
+	for _, call := range calls {
+		items = append(items, fmt.Sprintf(`{"name": %s, "parameters": %s}`, quote(call.name), call.arguments))
+	}
+	return `"content":` + string(quote("["+strings.Join(items, ", ")+"]"))
+}
+
+// renderMessage asks for the ids of a short conversation, whose last message is the assistant's and has these members.
+func (a *Answer) renderMessage(members string, then func(ids []int32)) {
+	body := appendMember(a.openLookup(), `"messages"`, `[{"role":"user","content":"x"},{"role":"assistant",`+members+`}]`)
+	a.question = &question{path: TokenizePath, body: append(body, `,"add_generation_prompt":false}`...), then: func(reply gjson.Result) {
+		var ids []int32
+		for _, id := range reply.Get("tokens").ForEach {
+			ids = append(ids, int32(id.Int()))
+		}
+		then(ids)
+	}}
+}
+
+// wrote reports whether the choice's tokens were those of its rendered calls, which end with the template's end of a message.
+func (w *witness) wrote(rendered []int32) bool {
+	const endTokens = 3 // a tag, and whitespace around it
+	first := 0
+	if w.inThought {
+		first = -1
+	}
+	if w.cutOff { // only the start is known, where a template may put a line break
+		ids := w.ids[:w.lastCallFrom]
+		return agrees(ids, rendered, first) || agrees(ids, rendered, first+1)
+	}
+	last := len(w.ids) - 1
+	for end := max(len(rendered)-endTokens, last+first); last > 0 && end <= len(rendered); end++ {
+		// A model may end a call with another tag than its template does. The token before that must then show where the end lies.
+		placed := end < len(rendered) && rendered[end] == w.ids[last] || w.ids[last-1] != unnamedID
+		if placed && agrees(w.ids[:last], rendered, end-last) {
+			return true
+		}
+	}
+	return false
+}
+
+// agrees reports whether each named id has its place in rendered, if the first has the place from.
+func agrees(ids, rendered []int32, from int) bool {
+	for place, id := range ids {
+		if at := from + place; id != unnamedID && (at < 0 || at >= len(rendered) || rendered[at] != id) {
+			return false
+		}
+	}
+	return true
+}
+
+// settle gives a choice its finish, with any members of a last delta.
+func (a *Answer) settle(w *witness, members string) {
+	var c chunk
+	event := fmt.Appendf(nil, `{"choices":[{"index":%d,"delta":{%s},%s}]}`, w.index, members, w.finish)
+	w.finish, w.ids = "", nil
+	if a.failure = c.parse(event, a.request.Choices); a.failure == nil {
+		a.failure = a.mendToolCalls(&c)
+	}
+	if a.failure == nil {
+		a.pass(&c)
+	}
+}
+
+// list returns the calls as JSON that suits a message and a delta.
+func (calls toolCalls) list() string {
+	var items []string
+	for place, call := range calls {
+		arguments := "{}"
+		if call.hasArguments() {
+			arguments = string(call.arguments)
+		}
+		items = append(items, fmt.Sprintf(`{"index":%d,"id":%s,"type":"function","function":{"name":%s,"arguments":%s}}`,
+			place, quote(call.sentID), quote(call.name), quote(arguments)))
+	}
+	return "[" + strings.Join(items, ",") + "]"
+}
