@@ -68,7 +68,7 @@ With another balancer, status went from 30.5 kW for a true 56.0 to within 3 kW, 
 ## What is left
 
 - With no meter, `power_kw` still counts twice an engine that has two URLs, so a ceiling binds too soon. A feed whose meter is lost makes no allowance for such an engine.
-- Engines that share a GPU, and have neither an exporter nor declared ids, count twice. Nothing that a gate can see says otherwise.
+- Engines that share a GPU, and have neither an exporter nor declared ids, count twice in `power_kw`, but [not in a cut](bugs/OV5-shared-gpu-with-no-ids-counts-twice.md).
 - With no meter, pods that move to other hosts add their idle power until the command ends, so the cut runs deep.
 - Two engines that work one GPU at once draw a little more than the harder alone. Only a meter sees that.
 

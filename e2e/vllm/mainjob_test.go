@@ -43,6 +43,9 @@ func TestTheMainJob(t *testing.T) {
 		class := c.Classes[vllm.Class]
 		class.PerTokenMs = new(100.0)
 		c.Classes[vllm.Class] = class
+		for name, gate := range c.Gates { // with no meter, small engines on one host are otherwise taken to share an accelerator
+			gate.Engines[0].AcceleratorIDs = []string{name}
+		}
 	}})
 	operator := operatorOf(site)
 	busyEngines := func() []*vllm.Engine {

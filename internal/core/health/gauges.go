@@ -19,6 +19,8 @@ type Gauges struct {
 	Decoded int
 	// Lagging gauges may keep their last values for long after the work has ended.
 	Lagging bool
+	// MemoryShare is the share of each accelerator's memory that the engine has taken, or 0 if it does not say.
+	MemoryShare float64
 }
 
 // counters compares an engine's gauges with each other, and with what the gate has sent and read.

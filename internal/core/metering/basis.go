@@ -210,6 +210,8 @@ func (e *Estimator) correctionKW(b basis) float64 {
 		return 0
 	case b.Given: // a rise is load above the contract's baseline, and a fall is still no cut
 		return min(b.EditedKW, 0)
+	case b.Guessed: // it may have come from the model
+		return b.EditedKW - b.Unidentified.FallKW
 	default:
 		return b.EditedKW
 	}

@@ -20,8 +20,9 @@ type Draw struct {
 	HungW float64
 	// AbsentW is the same for machines that are silent while others are heard.
 	AbsentW float64
-	// UnidentifiedW is foreign work that a second gate may also report as its own. Only a whole site's draw has it.
-	UnidentifiedW float64
+	// UnidentifiedW is foreign work that a second gate may also report as its own, and CohostedW. That is work which may be on the
+	// accelerators of a busier engine on the same host. Only a whole site's draw has these.
+	UnidentifiedW, CohostedW float64
 	// StrandedW is what it would add to wake the instances that have just been found on an island.
 	StrandedW float64
 	// ReturnedW is what instances that have just ended a silence, of up to ReturnedAfterS, draw beyond what was assumed.

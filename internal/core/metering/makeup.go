@@ -20,8 +20,11 @@ func (e *Estimator) Makeup(toS, windowS float64) plan.Makeup {
 	if kw == 0 {
 		return plan.Makeup{}
 	}
-	floorKW := e.Floor.LevelKW + e.basisOver(toS, windowS).DriftKW
-	return plan.Makeup{FloorKW: floorKW, WorkKW: kw - floorKW, Metered: e.Meter.Believed != nil, Fleet: e.countedSize()}
+	b := e.basisOver(toS, windowS)
+	floorKW := e.Floor.LevelKW + b.DriftKW
+	return plan.Makeup{
+		FloorKW: floorKW, WorkKW: kw - floorKW, UnidentifiedKW: b.Unidentified.FromKW, Metered: e.Meter.Believed != nil, Fleet: e.countedSize(),
+	}
 }
 
 // makeupOf prefers the ledger's to what an old memory has.
@@ -41,7 +44,7 @@ func (e *Estimator) rebuiltBasis(order *plan.Order) basis {
 		return b
 	}
 	if !makeup.Metered {
-		b.LevelKW, b.Modelled = e.configuredLevelKW(), true
+		b.LevelKW, b.Modelled, b.Unidentified.FromKW = e.configuredLevelKW(), true, makeup.UnidentifiedKW
 	}
 	b.DriftKW = makeup.FloorKW - b.LevelKW
 	return b
@@ -69,7 +72,11 @@ func (e *Estimator) guessFloor(b *basis, elapsedS float64) {
 	if !b.Guessed || b.JudgedForS <= 0 {
 		return
 	}
-	floorKW := max(b.SiteKW-max(e.uncutWorkKW, e.workKW(e.Work))-e.SilentKW, e.Floor.kw())
+	explainedKW := max(e.uncutWorkKW, e.workKW(e.Work))
+	if e.UnprovableKW() > 0 { // the forecast gives each engine accelerators of its own
+		explainedKW, b.Unidentified = e.workKW(e.Work), unidentified{FromKW: e.unidentifiedKW()}
+	}
+	floorKW := max(b.SiteKW-explainedKW-e.SilentKW, e.Floor.kw())
 	// The forecast is averaged over a longer time as it ages, so that the floor does not keep one moment's noise.
 	numeric.Approach(&b.DriftKW, floorKW-e.Floor.LevelKW, elapsedS, (judgedForS-b.JudgedForS+plan.PeriodS/10)/4)
 	if !e.draw.Guessed {

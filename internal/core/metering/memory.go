@@ -78,7 +78,9 @@ func (e *Estimator) RestoreOld(memory Memory) {
 		if b.Modelled {
 			floorKW = b.LevelKW + b.DriftKW
 		}
-		e.oldMakeups[b.CommandID] = plan.Makeup{FloorKW: floorKW, WorkKW: b.SiteKW - floorKW, Metered: metered && !b.Modelled, Fleet: memory.Counted}
+		e.oldMakeups[b.CommandID] = plan.Makeup{
+			FloorKW: floorKW, WorkKW: b.SiteKW - floorKW, UnidentifiedKW: b.Unidentified.FromKW, Metered: metered && !b.Modelled, Fleet: memory.Counted,
+		}
 	}
 }
 

@@ -44,6 +44,7 @@ func (e *Estimator) Status() Status {
 
 func (e *Estimator) warnings() (warnings []string) {
 	const estimates = ", so power figures are estimates"
+	const nameThem = "; give each engine power_url or accelerator_ids"
 	m, powerKW := &e.Meter, e.PowerKW()
 	warn := func(when bool, format string, args ...any) {
 		if when {
@@ -78,8 +79,9 @@ func (e *Estimator) warnings() (warnings []string) {
 	}
 	warn(len(e.Fleet.Left) > 0,
 		"%d machines that have left may still be on, so they count until the facility meter is believed or %s", len(e.Fleet.Left), until)
-	warn(e.withheldKW() > m.bandKW(powerKW), "%.1f kW of work that came around the gates has ended, and is not counted as delivered, "+
-		"since two gates may have reported it; give each engine power_url or accelerator_ids", e.withheldKW())
+	warn(e.withheldKW() > m.bandKW(powerKW), "%.1f kW of work has ended, and is not counted as delivered, "+
+		"since two gates may have reported it or two engines may share an accelerator"+nameThem, e.withheldKW())
+	warn(e.UnprovableKW() > m.bandKW(powerKW), "%.1f kW of work is not offered, since engines on one host may share accelerators"+nameThem, e.UnprovableKW())
 	warn(e.SensorsWrongForS > 0, "some of the accelerators' power readings are far from their profiles, and are left out")
 	return warnings
 }

@@ -44,6 +44,14 @@ func (e *Estimator) UnidentifiedFallKW() float64 {
 	return max(e.basisOver(e.nowS, plan.DefaultBaselineS).Unidentified.FromKW-e.unidentifiedKW(), 0)
 }
 
+// UnprovableKW is work that a forecast expects to fall, though no cut would count that fall.
+func (e *Estimator) UnprovableKW() float64 {
+	if !e.blind() {
+		return 0
+	}
+	return e.SettledGain() * e.draw.CohostedW / 1000
+}
+
 // withheldKW is the most that is kept out of any command's cut.
 func (e *Estimator) withheldKW() (kw float64) {
 	if !e.heldBack {

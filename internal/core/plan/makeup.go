@@ -6,6 +6,8 @@ type Makeup struct {
 	// FloorKW is the part that work did not explain: idle accelerators, hosts and other load. WorkKW is the rest.
 	FloorKW float64 `json:"floor_kw"`
 	WorkKW  float64 `json:"work_kw"`
+	// UnidentifiedKW of the work may have been counted twice, for want of the accelerators' ids.
+	UnidentifiedKW float64 `cbor:",omitempty" json:"unidentified_kw,omitempty"`
 	// Metered is set if a meter had given the floor. Otherwise the config did.
 	Metered bool      `json:"metered,omitempty"`
 	Fleet   FleetSize `json:"fleet"`

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -90,19 +91,36 @@ func (i *instance) countedShare() float64 {
 
 // unidentifiedW is the part of the accelerators' draw that may be counted twice. While any gate's ids come from URLs,
 // foreign work may be that gate's own. Each gate of an engine reports the whole engine's power, so the excess is the foreign share of each report.
-func (e *estimator) unidentifiedW(nowS float64) (watts float64) {
+// cohostedW is the rest of it. On a host where an engine may share accelerators unseen, that is all work beyond the busiest engine's.
+func (e *estimator) unidentifiedW(nowS float64) (watts, cohostedW float64) {
 	if e.identified {
-		return 0
+		return 0, 0
 	}
+	type hostWork struct {
+		ownW, mostW float64
+		mayShare    bool
+	}
+	hosts := map[uint32]hostWork{}
 	for _, p := range e.pools {
 		for _, i := range p.all {
-			if i.Foreign > 0 && !i.sharing {
-				workW := max(p.lastW(nowS, i)-p.IdleGain*i.Hardware.Profile.IdleW, 0)
-				watts += workW * float64(i.Foreign) / float64(i.Running())
+			if i.Foreign == 0 && i.machine.host == 0 {
+				continue
 			}
+			workW, foreignW := max(p.lastW(nowS, i)-p.IdleGain*i.Hardware.Profile.IdleW, 0), 0.0
+			if i.Foreign > 0 && !i.sharing {
+				foreignW = workW * float64(i.Foreign) / float64(i.Running())
+			}
+			watts += foreignW
+			h := hosts[i.machine.host]
+			hosts[i.machine.host] = hostWork{h.ownW + i.countedShare()*workW - foreignW, max(h.mostW, workW), h.mayShare || i.mayShare}
 		}
 	}
-	return watts
+	for _, id := range slices.Sorted(maps.Keys(hosts)) { // a sum in the map's order would not repeat exactly
+		if h := hosts[id]; h.mayShare {
+			cohostedW += max(h.ownW-h.mostW, 0)
+		}
+	}
+	return watts + cohostedW, cohostedW
 }
 
 // sharedKW is work that a forecast expects to fall as instances empty, though their accelerators would stay busy with other engines'.

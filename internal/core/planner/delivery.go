@@ -244,6 +244,9 @@ func (p *Planner) cutAhead(order *plan.Order, aheadS float64) forecast.Normal {
 	}
 	cut := p.trustedCurve().At(aheadS + p.forecaster.AgeS).Times(-1)
 	cut.Mean += order.BaselineKW - p.cutOf(order).DoubtKW - p.sharedKW()
+	if !order.Ceiling { // power that counts twice only makes a ceiling safer
+		cut.Mean -= p.power.UnprovableKW()
+	}
 	return cut
 }
 

@@ -116,7 +116,7 @@ func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 		e.power.Calibrate(&p.gains, readings, len(p.all), elapsedS)
 		total.Add(p.draw)
 	}
-	total.UnidentifiedW = e.unidentifiedW(nowS)
+	total.UnidentifiedW, total.CohostedW = e.unidentifiedW(nowS)
 	total.Guessed = e.guessing(nowS)
 	e.power.Advance(nowS, elapsedS, total, e.recallPast(nowS), commanded)
 }

@@ -35,6 +35,8 @@ type machine struct {
 	pastW []float32
 	// classIDs has this planner's ID for each of the gate's classes, if they differ.
 	classIDs []fleet.ClassID
+	// host is report.Instance's Host.
+	host uint32
 }
 
 func (m *machine) silent(nowS float64) bool { return !m.heard || nowS-m.heardAtS > silentS }
@@ -72,7 +74,7 @@ type instance struct {
 	// sharing is set if another instance has any of its accelerators.
 	sharing bool
 	// From its last report:
-	up, hung                            bool
+	up, hung, mayShare                  bool
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
 	foreignPeak                         foreignPeak

@@ -14,7 +14,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // retire takes the last machines from the roster. They stay on, with the work of another balancer that they have.
@@ -150,26 +149,36 @@ func TestACutThatKeepsTheBaselineOfOneThatIsOverClaimsOnlyWhatWasCut(t *testing.
 	}
 }
 
-// Each machine has two engines on the same accelerators, as if it had no power_url or accelerator_ids, and both are equally busy.
+// Each host has two equally busy engines with no power_url or accelerator_ids. The site's true power counts one of each pair.
 func TestEnginesThatShareAcceleratorsWithNoIDsAddNothingToACut(t *testing.T) {
-	s := newSite()
-	for m := range machines {
-		s.roster = s.roster.Join(plan.Gate{Name: fmt.Sprint("second-", m), Instances: []plan.Instance{{Pool: "spare", Profile: s.profile}}})
-	}
-	s.Planner, s.meter = newPlanner(s.roster), noMeter
-	s.beforeStep = func() {
+	for mayShare, countedTimes := range map[bool]float64{true: 1, false: 2} {
+		s := newSite()
 		for m := range machines {
-			state := report.Instance{Up: true, Running: s.running(m), ModelW: float32(s.watts(m))}
-			s.Gate(s.nowS, report.Gate{Name: fmt.Sprint("second-", m), Instances: []report.Instance{state}})
+			s.roster = s.roster.Join(plan.Gate{Name: fmt.Sprint("second-", m), Instances: []plan.Instance{{Pool: "spare", Profile: s.profile}}})
+		}
+		s.Planner, s.meter = newPlanner(s.roster), noMeter
+		s.amend = func(m int, state *report.Instance) { state.Host = uint32(m + 1) }
+		s.beforeStep = func() {
+			for m := range machines {
+				state := report.Instance{Up: true, Running: s.running(m), ModelW: float32(s.watts(m)), Host: uint32(m + 1), MayShare: mayShare}
+				s.Gate(s.nowS, report.Gate{Name: fmt.Sprint("second-", m), Instances: []report.Instance{state}})
+			}
+		}
+		s.run(40)
+		beforeKW, offeredKW := s.trueKW(), s.last.Status.AvailableKW
+		s.command(60, 100)
+		s.order.Modelled = true
+		s.run(30)
+		cutKW := func() float64 { return countedTimes * (beforeKW - s.trueKW()) }
+		assert.Less(t, s.last.Status.DeliveredKW, cutKW()+3, mayShare)
+		assert.Greater(t, s.last.Status.DeliveredKW, 0.85*cutKW(), mayShare)
+		assert.Equal(t, mayShare, offeredKW == 0)
+		for _, known := range []plan.Makeup{s.order.Makeup, {}} {
+			s.Planner, s.order.Makeup = newPlanner(s.roster), known
+			s.run(20)
+			assert.Less(t, s.last.Status.DeliveredKW, cutKW()+3, "%v, under a new leader that knows %+v", mayShare, known)
 		}
 	}
-	s.run(40)
-	beforeKW := s.trueKW()
-	s.command(60, 100)
-	s.run(30)
-	cutKW := beforeKW - s.trueKW()
-	assert.Less(t, s.last.Status.DeliveredKW, 2*cutKW+5)
-	knownbug.Expect(t, "OV5", func(t knownbug.T) { assert.Less(t, s.last.Status.DeliveredKW, cutKW+3) })
 }
 
 func TestACommandThatIsGivenAgainAfterARecoveryClaimsOnlyWhatWasCut(t *testing.T) {

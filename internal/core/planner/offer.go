@@ -44,7 +44,9 @@ func (p *Planner) renewOffer(nowS float64) {
 }
 
 // unofferedKW is a fall from the baseline that the forecast includes, and a cut would not.
-func (p *Planner) unofferedKW() float64 { return p.sharedKW() + p.power.UnidentifiedFallKW() }
+func (p *Planner) unofferedKW() float64 {
+	return p.sharedKW() + p.power.UnidentifiedFallKW() + p.power.UnprovableKW()
+}
 
 // inPlaceKW is the largest cut that would be whole some time after shedding began now.
 func (p *Planner) inPlaceKW(baselineKW, afterS float64) float64 {

@@ -54,7 +54,7 @@ func (m *machine) store(states []report.Instance) {
 	for index, i := range m.instances {
 		state := &states[index]
 		m.answers = i.setAnswers(state.Running, m.answers)
-		i.up, i.hung = state.Up, state.Hung
+		i.up, i.hung, i.mayShare, m.host = state.Up, state.Hung, state.MayShare, state.Host
 		i.Load = state.Load
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
 		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens

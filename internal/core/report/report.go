@@ -73,6 +73,10 @@ type Instance struct {
 	StalledS float32 `cbor:"27,keyasint,omitempty"`
 	// HandedTokens counts the uncached prompt tokens in Started that prefill workers have read.
 	HandedTokens uint32 `cbor:"28,keyasint,omitempty"`
+	// Host is the same for all gates on one host. It is 0 if the config or an exporter names all of this gate's accelerators.
+	// MayShare is set if nothing rules out that this engine uses another's accelerators unseen.
+	Host     uint32 `cbor:"40,keyasint,omitempty"`
+	MayShare bool   `cbor:"41,keyasint,omitempty"`
 }
 
 // Requests counts those that are running.

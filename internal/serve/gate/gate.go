@@ -162,10 +162,11 @@ func (g *Gate) declare() {
 
 // Report gives each instance's state, and what happened on it since the last call.
 func (g *Gate) Report(nowS float64) []report.Instance {
-	states := make([]report.Instance, len(g.instances))
+	states, host := make([]report.Instance, len(g.instances)), g.unnamedHost()
 	for index, in := range g.instances {
 		in.mu.Lock()
 		states[index] = in.account.Report(nowS)
+		states[index].Host, states[index].MayShare = host, !g.named(index) && !in.group.exclusive
 		states[index].Hung = in.state.Health() == health.Hung || in.unscraped() // it may be busy with others' work
 		if !in.state.Up() && in.tries.Load() > 0 {                              // its proofs draw power, and no scrape need have seen them
 			states[index].Foreign = max(states[index].Foreign, 1)

@@ -20,6 +20,8 @@ type group struct {
 	ranks int
 	// partial is set if they lack the group's first rank, which is then behind another address.
 	partial bool
+	// exclusive is set if each rank has so much of its accelerators' memory that no other engine like it could share them.
+	exclusive bool
 	// named is set if the engine runs a request on the rank that it is told to. It was asked when it had askedRanks, or is yet to be if that is 0.
 	named      bool
 	askedRanks int
@@ -38,6 +40,7 @@ func (in *instance) noteRanks(gauges health.Gauges) {
 		in.state.ProbeSoon()
 	}
 	in.group.ranks, in.group.partial = ranks, gauges.FirstRank > 0 && !gauges.Lagging
+	in.group.exclusive = gauges.MemoryShare > 0.5
 }
 
 // countRanks reads the ranks of an engine that is about to come up, since it may have restarted with others, or as another release.

@@ -3,6 +3,7 @@ package gate
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"hash/fnv"
 	"sync"
 
@@ -80,18 +81,33 @@ func (g *Gate) identify(declared *plan.Gate) {
 	v := vantage{gate: declared.Name, bootID: bootID(), network: networkID()}
 	declared.Hardware = hardwareID(v.bootID, g.Machine.Engines)
 	declared.Engines = enginesID(v.bootID, v.network, g.Machine.Engines)
-	declared.Identified = true
+	declared.Identified = g.unnamedHost() == 0
 	for index := range declared.Instances {
-		engine, spec := &g.Machine.Engines[index], &declared.Instances[index]
-		var uuids []string
-		if g.UUIDs != nil {
-			uuids = g.UUIDs(engine.GPUs)
-		}
-		spec.Accelerators = v.acceleratorIDs(engine, uuids, spec.Profile.Accelerators)
-		if len(engine.AcceleratorIDs) == 0 && len(uuids) == 0 {
-			declared.Identified = false
+		spec := &declared.Instances[index]
+		spec.Accelerators = v.acceleratorIDs(&g.Machine.Engines[index], g.uuidsOf(index), spec.Profile.Accelerators)
+	}
+}
+
+func (g *Gate) uuidsOf(index int) []string {
+	if g.UUIDs == nil {
+		return nil
+	}
+	return g.UUIDs(g.Machine.Engines[index].GPUs)
+}
+
+// named reports whether the config or an exporter names an engine's accelerators.
+func (g *Gate) named(index int) bool {
+	return len(g.Machine.Engines[index].AcceleratorIDs) > 0 || len(g.uuidsOf(index)) > 0
+}
+
+// unnamedHost is report.Instance's Host.
+func (g *Gate) unnamedHost() uint32 {
+	for index := range g.Machine.Engines {
+		if !g.named(index) {
+			return max(crc32.ChecksumIEEE([]byte(cmp.Or(bootID(), g.Identity.Name))), 1)
 		}
 	}
+	return 0
 }
 
 // Redeclare tells the controllers of a change in the ids of the gate's accelerators.

@@ -66,6 +66,31 @@ func TestAStartingGatesFirstReportHasItsEnginesOtherWork(t *testing.T) {
 	assert.Equal(t, 7, g.Report(s.clock.NowS())[0].Foreign)
 }
 
+func TestAGateReportsWhichEnginesMayShareAcceleratorsUnseen(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 1})
+	for name, c := range map[string]struct {
+		memoryShare    string
+		ids            []string
+		host, mayShare bool
+	}{
+		"nothing is known":      {"", nil, true, true},
+		"it has half a GPU":     {"0.5", nil, true, true},
+		"it has most of a GPU":  {"0.9", nil, true, false},
+		"the config names them": {"0.5", []string{"a", "b", "c", "d"}, false, false},
+	} {
+		e := newEngine(t, s.machines[0], largeModel)
+		e.moreMetrics.Store(new(`vllm:cache_config_info{gpu_memory_utilization="` + c.memoryShare + `"} 1`))
+		options := s.machines[0].gate.Options
+		options.Metrics = prometheus.NewRegistry()
+		options.Machine = config.Machine{Engines: []config.Engine{{Name: "large", URL: e.URL, Pool: fleet.Large, Profile: s.profile, AcceleratorIDs: c.ids}}}
+		g, err := gate.New(t.Context(), options)
+		require.NoError(t, err)
+		state := g.Report(s.clock.NowS())[0]
+		assert.Equal(t, c.host, state.Host != 0, name)
+		assert.Equal(t, c.mayShare, state.MayShare, name)
+	}
+}
+
 func TestAStartingGateReportsTheEngineThatItIsTesting(t *testing.T) {
 	var seen, unseen atomic.Int64
 	s := newSite(t, layout{machines: 1, prepare: func(m *machine) {

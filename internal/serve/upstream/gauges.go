@@ -38,7 +38,8 @@ var (
 	progressNames  = spelled("llamacpp:n_decode_total", "sglang:realtime_tokens_total", "sglang:gen_throughput")
 	// While an engine works through a batch of embeddings, nothing else moves.
 	promptNames = spelled("vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total")
-	allNames    = slices.Concat(runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
+	cacheNames  = spelled("vllm:cache_config_info")
+	allNames    = slices.Concat(cacheNames, runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
 )
 
 // Gauges scrapes the engine's metrics.
@@ -88,6 +89,7 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 		Running: int(min(running.sum, math.MaxInt32)), Waiting: int(min(read(waitingNames).sum, math.MaxInt32)),
 		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + read(promptNames).sum,
 		Generated: int(generated.sum), Counted: generated.found, Decoded: int(readMode(realtimeNames, "decode").sum), Lagging: e.madeBy(sgLang),
+		MemoryShare: memoryShare(page),
 	}
 	if len(running.ranks) > 0 {
 		gauges.FirstRank = slices.Min(running.ranks)
@@ -102,6 +104,20 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 		return health.Gauges{}, ErrNoGauges
 	}
 	return gauges, nil
+}
+
+// memoryShare reads vLLM's --gpu-memory-utilization, which it ignores if it is given the size of its cache.
+func memoryShare(page []byte) float64 {
+	for _, name := range cacheNames {
+		if samples, _ := promtext.Samples(page, name); len(samples) > 0 { // a bad line only leaves the share unknown
+			setting := func(label string) float64 { return gjson.Parse(samples[0].Labels[label]).Num }
+			share := setting("gpu_memory_utilization")
+			if sized := setting("kv_cache_memory_bytes") > 0 || setting("num_gpu_blocks_override") > 0; !sized && share > 0 && share <= 1 {
+				return share
+			}
+		}
+	}
+	return 0
 }
 
 // combined is a gauge over all the parts of an engine that run requests of their own: vLLM's engines and SGLang's data-parallel ranks.

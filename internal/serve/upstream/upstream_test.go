@@ -60,6 +60,10 @@ sglang_num_queue_reqs{moe_ep_rank="1"} 2`: {Running: 7, Waiting: 2, Ranks: 2},
 		`vllm:num_requests_running{engine="3"} 1`:                            {Running: 1, FirstRank: 3},
 		"llamacpp:requests_processing 4\r\nllamacpp:requests_deferred 1\r\n": {Running: 4, Waiting: 1},
 		"vllm:num_requests_running 1\nvllm:gpu_cache_usage_perc NaN\n":       {Running: 1},
+		`vllm:num_requests_running 1
+vllm:cache_config_info{gpu_memory_utilization="0.9",kv_cache_memory_bytes="None",num_gpu_blocks_override="None"} 1.0`: {Running: 1, MemoryShare: 0.9},
+		`vllm:num_requests_running 1
+vllm:cache_config_info{gpu_memory_utilization="0.9",kv_cache_memory_bytes="4000000"} 1.0`: {Running: 1},
 	} {
 		got, err := serve(t, reply(200, page)).Gauges(t.Context())
 		require.NoError(t, err)

@@ -21,6 +21,8 @@ var (
 	preemptionsDesc = prometheus.NewDesc("vllm:num_preemptions_total", "Requests evicted from KV memory.", engineLabels, nil)
 	promptDesc      = prometheus.NewDesc("vllm:prompt_tokens_total", "Number of prefill tokens processed.", engineLabels, nil)
 	generationDesc  = prometheus.NewDesc("vllm:generation_tokens_total", "Number of generation tokens processed.", engineLabels, nil)
+	// Each simulated engine has accelerators of its own, as vLLM has by default.
+	cacheDesc = prometheus.NewDesc("vllm:cache_config_info", "The cache's settings.", nil, prometheus.Labels{"gpu_memory_utilization": "0.9"})
 
 	acceleratorLabels = []string{"gpu", "UUID", "device", "modelName", "hostname"}
 	powerDesc         = prometheus.NewDesc("DCGM_FI_DEV_POWER_USAGE", "Power draw (in W).", acceleratorLabels, nil)
@@ -79,7 +81,7 @@ type engineGauges struct{ *instance }
 func (g engineGauges) Describe(out chan<- *prometheus.Desc) {
 	g.prompts.Describe(out)
 	g.answers.Describe(out)
-	for _, desc := range []*prometheus.Desc{runningDesc, waitingDesc, kvDesc, preemptionsDesc, promptDesc, generationDesc} {
+	for _, desc := range []*prometheus.Desc{runningDesc, waitingDesc, kvDesc, preemptionsDesc, promptDesc, generationDesc, cacheDesc} {
 		out <- desc
 	}
 }
@@ -87,6 +89,7 @@ func (g engineGauges) Describe(out chan<- *prometheus.Desc) {
 func (g engineGauges) Collect(out chan<- prometheus.Metric) {
 	g.prompts.Collect(out)
 	g.answers.Collect(out)
+	out <- prometheus.MustNewConstMetric(cacheDesc, prometheus.GaugeValue, 1)
 	for rank := range g.ranks {
 		g.collectRank(out, rank)
 	}
