@@ -217,3 +217,6 @@ func (s *slab) keep(t *Ticket) *Ticket {
 	*s = append(*s, *t)
 	return &(*s)[len(*s)-1]
 }
+
+// Class is the one whose targets the ticket was admitted by.
+func (t *Ticket) Class() fleet.ClassID { return t.flow.Class() }

@@ -164,6 +164,9 @@ func (in *Instance) Propose(
 // Reserve begins a run. One that is keyed outlives its readers for a while, since its client can come back.
 func (in *Instance) Reserve(now Now, r *Run, ticket *admit.Ticket, proposal *admit.Proposal, keyed bool) {
 	target := in.classes.Named(proposal.Class)
+	if target == nil { // a moved answer outlives its class
+		target = &in.classes[ticket.Class()]
+	}
 	*r = Run{
 		Ticket: ticket, Owner: r.Owner, keyed: keyed, sequences: int32(max(proposal.Choices, 1)), sinceS: now.AwakeS,
 		firstDueS: now.S + proposal.FirstLeftS, perTokenS: target.PerTokenS(), gapS: target.MaxGapS,

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/run"
 )
 
@@ -421,4 +422,14 @@ func TestTokensThatTheGateLeavesUnreadAreNotItsEnginesSlowness(t *testing.T) {
 		}
 		assert.Equal(t, slowed, j.Cause() == fleet.CauseEngineSlow, j.Cause())
 	}
+}
+
+func TestAMovedAnswerOfAClassThatTheGateLacksIsReserved(t *testing.T) {
+	r := newRig(t, countsTokens)
+	proposal := admit.Proposal{Class: "removed", PromptTokens: 20, Generated: 5, FirstLeftS: 3, Recovery: true}
+	ticket, refusal, _ := r.Propose(r.now, &proposal, false, plan.Held{}, plan.Seat{}, 0)
+	require.Equal(t, fleet.Admitted, refusal)
+	var moved run.Run
+	r.Reserve(r.now, &moved, ticket, &proposal, false)
+	assert.True(t, r.Commit(r.now, &moved, run.Work{}))
 }
