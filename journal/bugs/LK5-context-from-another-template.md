@@ -16,6 +16,7 @@ That costs one more call to the decoder, and comes too late to keep a decoder wi
 ## A context that has expired
 
 With `VLLM_NIXL_ABORT_REQUEST_TIMEOUT` under 10 s, a worker freed a context during a slow fetch, and gave its blocks to another prompt. No API shows that setting.
+On real vLLM with a timeout of 1 s, a worker of 1,024 blocks and one of two decoders paused for 6 s, 0.6.0 gave 9 wrong answers to 105 requests, and one quoted other prompts. With the fix there were none, though 3 contexts expired.
 
 | Option | Drawback |
 |---|---|
