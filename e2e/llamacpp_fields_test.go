@@ -43,6 +43,13 @@ var llamaFields = []string{
 	llamaSeeded + `"dynatemp_range":5,"dynatemp_exponent":2,"samplers":["temperature"]`,
 	llamaSeeded + `"xtc_probability":0.2,"xtc_threshold":0.001,"top_k":2,"samplers":["top_k","temperature","xtc"]`,
 	llamaSeeded + `"mirostat":2,"mirostat_tau":8,"mirostat_eta":0.5`,
+	llamaSeeded + `"adaptive_target":0.5,"adaptive_decay":0.8,"samplers":["top_k","temperature","adaptive_p"]`,
+	llamaGreedy + `"response_format":{"type":"json_schema","json_schema":{"schema":{}}}`, llamaGreedy + `"n_probs":2,"return_tokens":true,"timings_per_token":true,"verbose":true`,
+	llamaGreedy + `"grammar":"root ::= \"m\" [a-z ]{60}","grammar_lazy":true,"grammar_triggers":[{"type":1,"value":"m"}],"preserved_tokens":["m"]`,
+	llamaGreedy + `"n_cmpl":1,"n_cache_reuse":4,"t_max_predict_ms":600000,"response_fields":["content"],"speculative.n_max":4,"speculative.n_min":1,"speculative.p_min":0.5`,
+	llamaGreedy + `"chat_template_kwargs":{"enable_thinking":false},"add_generation_prompt":true,"thinking_budget_tokens":4,"reasoning_effort":"low"`,
+	llamaGreedy + `"tools":[{"type":"function","function":{"name":"run","description":"","parameters":{}}}],"tool_choice":"none","parallel_tool_calls":false,"parse_tool_calls":false`,
+	`"temperature":0,"max_completion_tokens":50,"stream_options":{"include_usage":true},"lora":[]`,
 }
 
 func TestAMoveKeepsEveryFieldOfLlamaCpp(t *testing.T) {

@@ -24,6 +24,7 @@ The check could pass a wrong call only if, between two named tokens, the model's
 A call that fails it may still be right, as when the model spaces its JSON in another way, or the template prints a call's id. It is asked for again from the exact prompt, reasoning and text, unstreamed.
 `deepseek_r1` labels all of that reply as reasoning, later releases may refuse the request's template, and `llama3_json` misses nested arguments even unstreamed. In those cases the gate has the raw text, and reads JSON calls from it.
 The last way is the client's own request, which counts if it gives the same calls, or the same text before them.
+An answer that ends with no call after more than eight silent tokens is asked for in the same ways, and stands if they find none.
 
 ## Wrong guesses
 

@@ -54,7 +54,33 @@ These models repeat themselves exactly, so the table says nothing of how often a
 
 The comparison also showed that vLLM 0.10.2 can apply one request's `allowed_token_ids` to another in its batch. Our first probe for special tags used that field, and could have forced `</think>` on a client. It now uses a bias.
 
+The comparison has since gained a tokenizer of SentencePiece's kind, `guided_decoding_backend`, and eight more sets of the fields in llama.cpp's source. Those were not run on 0.6.0.
+It now has 222 answers for vLLM's fields, 144 for tokenizers and 75 for llama.cpp. None is wrong, and none is an error.
+
+## Sampled answers
+
+A repeat of a sampled answer soon differs, so it must go on from its text.
+
+**Tokens that the stream left out.** An event's id has no room for all ids, but few are missing from the text. It lists up to 16 whose step had no text, with their places. The next engine spells them, and those that are tags go back into the prompt.
+
+**A presence penalty** of p on vLLM:
+
+| Option | Effect |
+|---|---|
+| Leave it to the engine, as before | Each token of the earlier text escapes it once |
+| Add a bias of -p for the earlier text | Such a token has 2p for good, once it has come again |
+| One call for each token, with a bias | Exact, but each token costs a request with the whole prompt |
+| Hold the text back | Exact, but a common setting would not stream |
+| **A bias, no penalty at the engine, and rejection sampling** | A token that comes twice in one call is kept with the odds exp(-p/T). Otherwise a new call draws again |
+
+The last is exact for a plain temperature. `top_p`, `top_k` and `min_p` cut the odds before the gate sees a draw, and `repetition_penalty` scales the bias, so with those it is only close. With no temperature the gate assumes 1.
+A repeat of a token that the client has not yet been sent is always kept, so that each call makes progress.
+
 ## What is left
 
-A sampled answer goes on without the special tokens that its stream left out. Only the ids themselves could mend that, and a client's event id has no room for them.
-Its presence penalty starts again: each token then escapes it once more. Both are known issues.
+These are known issues (WA3). Each could be ended by holding the text back or by an error, at the price of ordinary chat that does not stream or does not survive a move.
+
+- A special token is missed if it shares a step with text, comes just before a character outside ASCII, or the request has stop strings. The gate would need the vocabulary's list of special ids, which vLLM gives only with a flag.
+- A presence penalty starts again where a new call would be costly or lose output: in a chat call, so with logprobs or from a tool call on; with stop strings or separate prefill; past 6,000 tokens of context or 1,024 biased tokens; or if it is negative.
+- Both penalties start again on an engine that refuses a bias, and on SGLang, for which no way by ids has been built or run.
+- A sampled answer that goes on as a message has its template's changes. That is every move on llama.cpp and SGLang, and on vLLM those with images or a tokenizer that adds a space.

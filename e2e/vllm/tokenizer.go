@@ -24,3 +24,12 @@ func TokenizerFlags(t *testing.T, members map[string]any) []string {
 	}
 	return []string{"--tokenizer", dir}
 }
+
+// SentencePieceFlags give an engine a tokenizer of that kind, which puts a space before a text and spells rare characters in bytes.
+func SentencePieceFlags(t *testing.T) []string {
+	t.Helper()
+	w := newWorkspace(t)
+	output, err := w.python("make_model.py", ModelDir, "pieces").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return []string{"--tokenizer", filepath.Join(w.dir, ModelDir)}
+}

@@ -5,4 +5,4 @@
 - **Cause:** The gate added a seed, so that a repeat would match. vLLM rewinds a seeded generator after each part of a long prompt, which its CPU generator cannot do.
 - **Fix:** The gate adds no seed for a field's sake. Such an answer's repeat soon differs. A frequency penalty then goes on as a bias, and text under a rule such as `bad_words` is held back.
 - **Test:** `TestAFieldThatAContinuationMayLoseHasTheAnswerWrittenAfresh`, `TestSampledTextIsHeldBackIfNoMoveCouldKeepItsRules`, `TestAFrequencyPenaltyGoesOnAsABias`.
-- **Cost:** A sampled answer's presence penalty starts again at a move, as in 0.6.0.
+- **Cost:** A sampled answer's presence penalty started again at a move, until [a later fix](WA3-sampled-move-loses-tokens-and-penalty.md).

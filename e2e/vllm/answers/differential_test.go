@@ -148,7 +148,9 @@ func (c *comparison) direct(q question) answer {
 		q.API = chatAPI
 	}
 	want := q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
-	assert.Empty(c.t, want.Error, "%+v", q)
+	if !assert.Empty(c.t, want.Error, "%+v", q) {
+		return want
+	}
 	if first := &want.Choices[0]; q.Stream && first.Finish == "tool_calls" && q.Written != "" {
 		first.Calls = []toolCall{{"run", gjson.Get(q.Written, "@ugly").Raw}}
 	} else if q.Stream && first.Finish == "tool_calls" {

@@ -33,12 +33,12 @@ var everyField = []string{
 	`"response_format":{"type":"json_object"}`, `"guided_json":{},"guided_whitespace_pattern":" "`, `"guided_regex":"[a-z ]+"`,
 	`"guided_choice":[" the value of it is the value"]`, `"guided_grammar":"root ::= [a-z ]+"`,
 	`"user":"u","priority":0,"request_id":"r","cache_salt":"s","best_of":1,"length_penalty":0.5`, `"vllm_xargs":{"a":1}`,
-	`"a_later_releases_field":1`,
+	`"guided_regex":"[a-z ]+","guided_decoding_backend":"guidance"`, `"a_later_releases_field":1`,
 }
 
 // untried are the fields that no stream of this engine can have, or no client may send.
 var untried = []string{
-	"use_beam_search", "prompt_logprobs", "prompt_embeds", "suffix", "logits_processors", "kv_transfer_params", "guided_decoding_backend", "structural_tag",
+	"use_beam_search", "prompt_logprobs", "prompt_embeds", "suffix", "logits_processors", "kv_transfer_params", "structural_tag",
 	"allowed_token_ids",
 }
 
@@ -143,6 +143,26 @@ func TestAMoveKeepsEveryFieldOfVLLM(t *testing.T) {
 		}
 	}
 	c.sweep(slices.DeleteFunc(questions, disturbs))
+	c.checkSampledMoves()
+}
+
+// checkSampledMoves begins each answer with digits that no repeat would give again.
+func (c *comparison) checkSampledMoves() {
+	digits := strings.Repeat(vllm.AnyDigit, 8)
+	q := question{API: chatAPI, Stream: true, Sampling: members{"temperature": 0.1, "presence_penalty": 2}}
+	q.Script = vllm.Say(digits + " it<|im_start|>, is the value of the value.")
+	id := c.site.Tap.Watch(12)
+	got := c.askSite(q, id)
+	require.Empty(c.t, got.Error)
+	assert.Regexp(c.t, `^\d{8} it, is the value of the value\.$`, got.Choices[0].Text)
+	assert.Equal(c.t, c.direct(q).Tokens, got.Tokens)
+	calls := c.site.Tap.Calls(id)
+	last := gjson.ParseBytes(calls[len(calls)-1].Body)
+	prompt := c.page(http.MethodPost, "/detokenize", `{"tokens":`+last.Get("prompt").Raw+"}").Get("prompt").Str
+	assert.Regexp(c.t, ` it<\|im_start\|>, is the value of$`, prompt)
+	for _, token := range c.page(http.MethodPost, "/tokenize", `{"prompt":" it is the value of"}`).Get("tokens").Array() {
+		assert.Equal(c.t, "-2", last.Get("logit_bias").Map()[token.Raw].Raw)
+	}
 }
 
 func TestAMoveKeepsThePromptWithEveryKindOfTokenizer(t *testing.T) {
@@ -153,11 +173,16 @@ func TestAMoveKeepsThePromptWithEveryKindOfTokenizer(t *testing.T) {
 			"tokenizer_config.json:additional_special_tokens":    []string{"<think>", "</think>", "<tool_response>"},
 		},
 		"one that adds a leading space": {"tokenizer.json:normalizer": members{"type": "Prepend", "prepend": " "}},
+		"SentencePiece":                 nil,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := models["hermes and qwen3"].Options
-			options.Flags = vllm.TokenizerFlags(t, tokenizer)
+			if tokenizer == nil {
+				options.Flags = vllm.SentencePieceFlags(t)
+			} else {
+				options.Flags = vllm.TokenizerFlags(t, tokenizer)
+			}
 			newComparison(t, options).sweep(promptQuestions())
 		})
 	}

@@ -20,18 +20,23 @@ class Vocabulary:
     """The bytes of each token."""
 
     def __init__(self, path: str) -> None:
-        self.tokenizer = Tokenizer.from_file(path)
-        self.tokenizer.normalizer = None  # a model writes no space that its tokenizer would add
+        # A model writes no space that its tokenizer would add.
+        settings = Tokenizer.from_file(path).to_str()
+        self.tokenizer = Tokenizer.from_str(settings.replace('"prepend_scheme":"first"', '"prepend_scheme":"never"'))
+        self.tokenizer.normalizer = None
         # A byte-level vocabulary shows printable bytes as themselves, and the others, in order, from U+0100 on.
         alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
         printable = [ord(char) for char in alphabet if ord(char) < 256]
         byte_of = dict(zip(alphabet, printable + [byte for byte in range(256) if byte not in printable], strict=True))
         added = self.tokenizer.get_added_tokens_decoder()
         names = [self.tokenizer.id_to_token(token) for token in range(self.tokenizer.get_vocab_size())]
-        self.pieces: list[bytes] = [
-            name.encode() if token in added else bytes(byte_of[char] for char in name)
-            for token, name in enumerate(names)
-        ]
+
+        def spell(name: str) -> bytes:
+            if not self.tokenizer.model.byte_fallback:
+                return bytes(byte_of[char] for char in name)
+            return bytes.fromhex(name[3:5]) if re.fullmatch("<0x..>", name) else name.replace("▁", " ").encode()
+
+        self.pieces = [name.encode() if token in added else spell(name) for token, name in enumerate(names)]
         self.tokens = {piece: token for token, piece in enumerate(self.pieces)}
         self.end = self.tokens[b"<|im_end|>"]
         # Any row of these words is tokenized again as it was written.

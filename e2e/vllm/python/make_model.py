@@ -1,5 +1,6 @@
-"""make_model.py DIR writes a model with no weights: a tiny Qwen3 config, and a byte-level tokenizer.
+"""make_model.py DIR [pieces] writes a model with no weights: a tiny Qwen3 config, and a tokenizer.
 
+That is byte-level, or with `pieces` of SentencePiece's kind, as Llama 2 and Mistral 7B have.
 The tokenizer is trained on this interpreter's own documentation strings, so nothing is downloaded.
 """
 
@@ -29,7 +30,7 @@ WORDS = r" ?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+\n*|\s*\n+|\s+(?!\S)|\s+"
 CALL = '{"name": "look_up", "arguments": {"city": "Oslo", "items": [{"id": 1}], "note": ""}, "parameters": {}}\n'
 
 
-def train() -> Tokenizer:
+def train(pieces: bool) -> Tokenizer:
     tokenizer = Tokenizer(models.BPE())
     tokenizer.pre_tokenizer = pre_tokenizers.Sequence(
         [
@@ -38,22 +39,34 @@ def train() -> Tokenizer:
         ]
     )
     tokenizer.decoder = decoders.ByteLevel()
+    alphabet, single_bytes = pre_tokenizers.ByteLevel.alphabet(), []
+    if pieces:
+        tokenizer = Tokenizer(models.BPE(byte_fallback=True))
+        tokenizer.pre_tokenizer = pre_tokenizers.Sequence(
+            [pre_tokenizers.Metaspace(prepend_scheme="first"), pre_tokenizers.Digits(individual_digits=True)]
+        )
+        tokenizer.decoder = decoders.Sequence(
+            [decoders.Replace("▁", " "), decoders.ByteFallback(), decoders.Fuse(), decoders.Strip(" ", 1, 0)]
+        )
+        alphabet, single_bytes = [], [f"<0x{byte:02X}>" for byte in range(256)]
     manuals = ["argparse", "asyncio", "decimal", "difflib", "doctest", "logging", "pickletools", "typing", "unittest"]
     texts = [pydoc.plain(pydoc.render_doc(importlib.import_module(name))) for name in manuals]
     # Every engine must get the same tokenizer. The text has objects' addresses, and sets in the order of PYTHONHASHSEED.
     texts = [re.sub("0x[0-9a-f]+", "", text) for text in texts]
     trainer = trainers.BpeTrainer(
-        vocab_size=LEARNED_TOKENS, initial_alphabet=pre_tokenizers.ByteLevel.alphabet(), show_progress=False
+        vocab_size=LEARNED_TOKENS, initial_alphabet=alphabet, special_tokens=single_bytes, show_progress=False
     )
     tokenizer.train_from_iterator([*texts, CALL * 300], trainer)
+    # The trainer can only be given single bytes as special tokens, which they are not.
+    tokenizer = Tokenizer.from_str(json.dumps(json.loads(tokenizer.to_str()) | {"added_tokens": []}))
     tokenizer.add_special_tokens(SPECIAL)
     tokenizer.add_tokens([AddedToken(text, normalized=False) for text in MARKUP])
     return tokenizer
 
 
-def main(directory: Path) -> None:
+def main(directory: Path, pieces: bool) -> None:
     directory.mkdir(parents=True, exist_ok=True)
-    tokenizer = train()
+    tokenizer = train(pieces)
     tokenizer.save(str(directory / "tokenizer.json"))
     files = {
         "tokenizer_config.json": {
@@ -82,4 +95,4 @@ def main(directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(Path(sys.argv[1]), "pieces" in sys.argv[2:])

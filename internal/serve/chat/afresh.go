@@ -104,6 +104,8 @@ func (a *Answer) checkGiven(given idSums) error {
 func (a *Answer) checkMessage() {
 	if a.kind == callText && a.settings.Tokenizer.Proved && !a.at.thought() && !a.sampled {
 		a.lookups, a.checksGiven = []lookup{a.outputLookup(string(a.text))}, true
+	} else if a.kind == callText {
+		a.lookups = a.unshownLookups()
 	}
 }
 

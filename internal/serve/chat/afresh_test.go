@@ -75,7 +75,6 @@ func TestAnAnswerWithUnshownTokensGoesOnFromItsTextIfARepeatDiffers(t *testing.T
 		next, err := c.play(second, counted(text("Other"), 4, 1))
 		require.NoError(t, err)
 		assert.False(t, next.Get("guided_regex").Exists())
-		engine.script = tokenize(shown)
 		require.True(t, engine.run(c, second, -1))
 		c.take(second.End())
 		whole, _ := c.read()
@@ -86,8 +85,7 @@ func TestAnAnswerWithUnshownTokensGoesOnFromItsTextIfARepeatDiffers(t *testing.T
 
 func TestASampledAnswerWithUnshownTokensIsNotRepeated(t *testing.T) {
 	engine := vllm{script: tokenize(skipping)}
-	_, second, firstBody := engine.move(t, body(streamed+sampled), 7)
-	assert.False(t, firstBody.Get("return_token_ids").Exists())
+	_, second, _ := engine.move(t, body(streamed+sampled), 7)
 	assert.Equal(t, chat.Completions.Path(), second.Path())
 }
 

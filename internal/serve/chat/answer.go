@@ -111,6 +111,10 @@ type Answer struct {
 	// thinking is set while a continuation from ids has yet to close the reasoning.
 	thinking        bool
 	calledAfterText bool
+	// refusesBias is set once the engine has rejected the bias that stands for a penalty.
+	refusesBias bool
+	// unshownTexts are by id.
+	unshownTexts map[int]string
 	// rereads is set in an answer that only asks for another's tool calls again; see reread.go.
 	rereads bool
 	sent
@@ -240,8 +244,9 @@ func (a *Answer) take(data []byte) error {
 	if len(c.items) == 0 {
 		return a.checkClosing()
 	}
-	if c.first() != nil {
+	if first := c.first(); first != nil {
 		a.recordIDs()
+		a.noteUnshown(first)
 	}
 	if a.onlyCarriesIDs(c) {
 		return nil
@@ -252,7 +257,7 @@ func (a *Answer) take(data []byte) error {
 func (a *Answer) checkContinuation(c *chunk) error {
 	switch {
 	case a.fromIDs():
-		return cmp.Or(a.checkPrompt(c), a.splitRaw(c))
+		return cmp.Or(a.checkPrompt(c), a.checkPresence(c), a.splitRaw(c))
 	case a.continues():
 		return a.checkMessageLength(c)
 	}

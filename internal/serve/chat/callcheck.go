@@ -26,6 +26,8 @@ type callCheck struct {
 	stepShows bool
 	// streamEnd is how the stream ended.
 	streamEnd error
+	// freshReply is that to the client's own request, unstreamed. It serves every choice.
+	freshReply *gjson.Result
 }
 
 // witness is what a stream has shown of one choice.
@@ -42,6 +44,8 @@ type witness struct {
 	// finish has the members by which the engine ended it, while those wait for the check.
 	finish string
 	cutOff bool
+	// mayHaveNone is set if only its silent tokens suggest a call.
+	mayHaveNone bool
 }
 
 const unnamedID = -1
@@ -87,8 +91,11 @@ func (a *Answer) witnessStep(c *chunk, of *item) {
 	if !of.finishes || a.request.field("tool_choice").Get("function").Exists() { // vLLM parses nothing for a named tool
 		return
 	}
-	if calls > 0 || gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str == "tool_calls" {
-		w.finish, w.cutOff = strings.Clone(c.finishMembers(of)), of.cutOff || a.metLimit(c, of)
+	const closingTokens = 8 // fewer than any call has
+	w.cutOff = of.cutOff || a.metLimit(c, of)
+	w.mayHaveNone = calls == 0 && gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str != "tool_calls"
+	if !w.mayHaveNone || !w.cutOff && len(w.ids) > closingTokens+a.request.LongestStop() {
+		w.finish = strings.Clone(c.finishMembers(of))
 		a.inTail = a.inTail || of.index == 0
 		c.dropFinish(of)
 	}

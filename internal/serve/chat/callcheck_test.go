@@ -57,3 +57,10 @@ func TestASpoiltCallThatCannotBeReplacedIsAnError(t *testing.T) {
 		assert.NotContains(t, strings.Join(c.events, ""), `"finish_reason":"`)
 	}
 }
+
+func TestACallThatItsStreamSwallowedWholeIsFound(t *testing.T) {
+	engine := vllm{tools: "hermes", losesCalls: true, script: tokenize("So.\n" + paymentCall)}
+	got, _ := engine.ask(t, offersTool+sampled)
+	assert.JSONEq(t, payment, gjson.Get(got.Calls, "0.arguments").Str)
+	assert.Equal(t, "tool_calls", got.Finish)
+}

@@ -42,7 +42,10 @@ type call struct {
 	haste
 	channel
 	callCheck
-	steps steps
+	presence
+	// textless tokens wait for the output that follows them.
+	textless []unshownToken
+	steps    steps
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
 	toolCalls []toolCalls
 	tools     toolOffer
@@ -140,6 +143,11 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		return a.afterQuestion(told, cause)
 	case errors.Is(a.failure, errUnshownTokens), errors.Is(a.failure, errUnparsed):
 		a.afterDoubt()
+	case errors.Is(a.failure, errRedraw):
+		a.beginContinuation()
+	case a.refusedBias(told):
+		a.refusesBias = true
+		a.beginContinuation()
 	case a.lacksIDs(told):
 		a.beginWithoutIDs()
 	case a.LooksUp() && !a.over:

@@ -1,9 +1,7 @@
 package chat
 
 import (
-	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -104,31 +102,6 @@ func (a *Answer) needsRepeat() bool {
 func (a *Answer) hasNoWayOn(proved Seam) bool {
 	continuesNothing := a.request.Endpoint == Chat && a.settings.SeamKnown && !proved.Text && !a.suitsIDs()
 	return (a.loss == losesRule || continuesNothing && !a.takesGrammar()) && !a.request.greedy() && !isSeed(a.request.field("seed"))
-}
-
-// carriesFrequency reports whether the present call needs a frequencyBias.
-func (a *Answer) carriesFrequency(top Fields) bool {
-	return a.fromIDs() && top["frequency_penalty"].Float() != 0
-}
-
-// frequencyBias is the request's logit_bias, with the penalty that the client's output has earned so far.
-func (a *Answer) frequencyBias(top Fields) string {
-	bias := map[string]float64{}
-	for id, value := range top["logit_bias"].Map() {
-		bias[id] = value.Float()
-	}
-	for _, id := range gjson.Parse("[" + a.givenIDs + "]").ForEach {
-		const mostTokens = 1024 // later releases of vLLM are reported to fail on more
-		if _, listed := bias[id.Raw]; listed || len(bias) < mostTokens {
-			bias[id.Raw] -= top["frequency_penalty"].Float()
-		}
-	}
-	const most = 100 // vLLM's limit
-	object := []byte("{")
-	for _, id := range slices.Sorted(maps.Keys(bias)) {
-		object = appendMember(object, string(quote(id)), strconv.FormatFloat(min(max(bias[id], -most), most), 'f', -1, 32))
-	}
-	return string(object) + "}"
 }
 
 func fieldLoss(name string, value gjson.Result, greedy bool, s *Settings) loss {

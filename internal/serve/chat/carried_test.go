@@ -2,6 +2,7 @@ package chat_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -104,9 +105,11 @@ func TestThatBiasIsBoundedAndLeftOutIfItIsRejected(t *testing.T) {
 	_, _ = c.play(second, text("Other"))
 	engine.lookUp(c, second)
 	assert.Len(t, gjson.GetBytes(second.EngineBody(), "logit_bias").Map(), 1024)
-	next, err := second.Next(chat.Invalid("logit_bias", "not supported"))
+	_, err := c.play(second, `{"error":{"message":"logit_bias is not supported with speculative decoding","code":400}}`)
 	require.NoError(t, err)
-	assert.JSONEq(t, `{"continue_final_message":true}`, gjson.GetBytes(next, "{continue_final_message,logit_bias}").Raw)
+	engine.lookUp(c, second)
+	assert.Equal(t, chat.Completions.Path(), second.Path())
+	assert.JSONEq(t, `{"frequency_penalty":1}`, gjson.GetBytes(second.EngineBody(), "{frequency_penalty,logit_bias}").Raw)
 }
 
 func TestOutputUnderTheEmptySchemaIsHeldBack(t *testing.T) {
@@ -200,20 +203,96 @@ func TestASampledAnswerSurvivesCodeThatOnlyLooksLikeACall(t *testing.T) {
 	requireSurvivesAnyMove(t, sampled, "So use this:\nhooks: list[Callable] = []\nasyncio.look_up(main())\n")
 }
 
+func TestASampledMoveKeepsASpecialTokenThatHadAStepOfItsOwn(t *testing.T) {
+	const thought = openThink + "So" + specialToken + " then" + closeThink
+	for _, members := range []string{"", offersTool, `,"logprobs":true`} {
+		for start, parser := range map[string]string{"": "", thought: "qwen3"} {
+			engine, request := vllm{reasoning: parser, tools: "hermes", script: tokenize(start + skipping)}, body(streamed+sampled+members)
+			c, second, _ := engine.move(t, request, len(engine.script)-5)
+			require.False(t, engine.run(c, second, 2))
+			third, _ := chat.NewAnswer(parse(t, request), engine.settings(), c.progress())
+			require.True(t, engine.run(c, third, -1))
+			require.Len(t, engine.prompts, 3)
+			for _, prompt := range engine.prompts[1:] {
+				assert.Contains(t, strings.Join(prompt, ""), start+"It is"+specialToken+" the", members)
+			}
+		}
+	}
+}
+
 func TestASampledAnswerGoesOnWithTheTokensThatItsStreamLeftOut(t *testing.T) {
-	engine := vllm{script: tokenize(skipping)}
-	c, second, _ := engine.move(t, body(streamed+sampled), 7)
+	engine := vllm{perChunk: 2, script: tokenize(skipping)}
+	c, second, _ := engine.move(t, body(streamed+sampled), 4)
 	require.True(t, engine.run(c, second, -1))
 	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.Contains(t, engine.prompts[1], specialToken) })
 }
 
+// movePenalized returns an answer whose client has "So it", and whose repeat has differed.
+func movePenalized(t *testing.T, engine *vllm, members string) (*client, *chat.Answer) {
+	engine.script = tokenize("So it is the value.")
+	c, second, _ := engine.move(t, body(streamed+`,"temperature":0.5,"presence_penalty":0.5`+members), 3)
+	_, _ = c.play(second, text("Other"))
+	engine.lookUp(c, second)
+	return c, second
+}
+
+func TestTheGateAppliesAPresencePenaltyAfterAMove(t *testing.T) {
+	const answers, script = 500, "So it is it is."
+	var kept float64
+	for range answers {
+		engine := vllm{tools: "hermes"}
+		c, second := movePenalized(t, &engine, offersTool)
+		require.JSONEq(t, fmt.Sprintf(`{"logit_bias":{"%d":-0.5,"%d":-0.5}}`, engine.id("So"), engine.id(" it")),
+			gjson.GetBytes(second.EngineBody(), "{presence_penalty,logit_bias}").Raw)
+		engine.script = tokenize(script)
+		require.True(t, engine.run(c, second, -1))
+		c.take(second.End())
+		c.requireText(script, int64(len(engine.prompts[0])), int64(len(engine.script)+1))
+		if last := engine.prompts[len(engine.prompts)-1]; len(engine.prompts) == 2 {
+			kept++
+		} else {
+			require.Equal(t, tokenize("So it is it"), last[len(engine.prompts[0]):], "only the token that had no penalty is drawn again")
+		}
+	}
+	assert.InDelta(t, 1/math.E, kept/answers, 0.14) // over six standard errors
+}
+
 func TestAPresencePenaltyOutlastsTheMoveOfASampledAnswer(t *testing.T) {
-	engine := vllm{tools: "hermes", script: tokenize(shown), grammarField: chat.VLLMRegexField}
-	c, second, _ := engine.move(t, body(streamed+offersTool+sampled+`,"presence_penalty":1`), 4)
-	engine.drifts = true
-	require.True(t, engine.run(c, second, -1))
-	c.take(second.End())
-	knownbug.Expect(t, "WA3", func(t knownbug.T) {
-		assert.Equal(t, engine.prompts[0], engine.prompts[len(engine.prompts)-1], "vLLM penalizes nothing in a prompt")
-	})
+	_, second := movePenalized(t, &vllm{}, `,"logprobs":true`)
+	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.Contains(t, string(second.EngineBody()), "logit_bias") })
+}
+
+func TestAVLLMThatContinuesNothingGetsNoSeedAndNoGrammarInsideThinking(t *testing.T) {
+	with := settings
+	with.Seam, with.SeamKnown, with.GrammarField = chat.Seam{}, true, chat.VLLMRegexField
+	for sent, bound := range map[string]bool{"<think>So": false, "<think>So</think>It": true} {
+		request, c := parse(t, body(streamed+sampled)), &client{t: t}
+		first, _ := chat.NewAnswer(request, with, chat.Progress{})
+		assert.Empty(t, seedOf(first))
+		c.feed(first, role, text(sent))
+		second, _ := chat.NewAnswer(request, with, c.progress())
+		next, err := c.play(second, text("Other"))
+		assert.Equal(t, bound, next.Get("guided_regex").Exists(), sent)
+		assert.Equal(t, bound, err == nil, sent)
+	}
+}
+
+func TestOneOfSeveralChoicesThatTheCapCutDoesNotLookWhole(t *testing.T) {
+	const choice = `{"index":%d,"message":{"tool_calls":[{"function":{"name":"look_up","arguments":"{\"text\":\"a\"}"}}]},"finish_reason":"tool_calls","token_ids":%s}`
+	answer, _ := chat.NewAnswer(parse(t, body(offersTool+`,"n":2,"max_tokens":4`)), (&vllm{}).settings(), chat.Progress{})
+	assert.True(t, gjson.GetBytes(answer.EngineBody(), "return_token_ids").Bool())
+	_, err := answer.Feed(fmt.Appendf(nil, `{"choices":[`+choice+","+choice+`],"prompt_token_ids":[1],"usage":{"prompt_tokens":1,"completion_tokens":6}}`, 0, "[1,2]", 1, "[1,2,3,4]"))
+	require.NoError(t, err)
+	out, err := answer.End()
+	require.NoError(t, err)
+	assert.JSONEq(t, `["tool_calls","length"]`, gjson.GetBytes(out.Bytes, "choices.#.finish_reason").Raw)
+	assert.NotContains(t, string(out.Bytes), `token_ids":[`)
+}
+
+func TestOfTwoStopStringsThatSpanAMoveTheFirstListedEndsTheAnswer(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, `,"include_stop_str_in_output":true,"stop":["One two","One t"]`, text("One"))
+	_, _ = c.play(answer, text(" two"))
+	c.take(answer.End())
+	whole, _ := c.read()
+	assert.Equal(t, "One two", whole.Choices[0].Message.Content)
 }

@@ -14,7 +14,7 @@ import (
 // ImpliedSwitchField says that a translation wrote chat_template_kwargs, and not the client. An engine that takes none is then sent none.
 const ImpliedSwitchField = "ebbgate_implied_switch"
 
-// TokenizePath is the one Path at which the model does no work.
+// TokenizePath is where vLLM gives a prompt's ids.
 const TokenizePath = "/tokenize"
 
 // Path is where the engine takes EngineBody.
@@ -22,6 +22,8 @@ func (a *Answer) Path() string {
 	switch {
 	case a.question != nil:
 		return a.question.path
+	case a.LooksUp() && a.lookups[0].spells:
+		return "/detokenize"
 	case a.LooksUp():
 		return TokenizePath
 	case a.kind == callIDs:
@@ -94,8 +96,8 @@ func (a *Answer) appendSampling(body []byte, top Fields) []byte {
 	if a.needsSeed(top) {
 		body = appendMember(body, `"seed"`, strconv.Itoa(a.seed()))
 	}
-	if a.carriesFrequency(top) {
-		body = appendMember(body, `"logit_bias"`, a.frequencyBias(top))
+	if a.carriesPenalty() {
+		body = appendMember(body, `"logit_bias"`, a.penaltyBias(top))
 	}
 	return body
 }
@@ -181,7 +183,9 @@ func (a *Answer) passes(name string, top Fields) bool {
 	case "stop":
 		return !a.seeksStop
 	case "logit_bias":
-		return !a.carriesFrequency(top)
+		return !a.carriesPenalty()
+	case "presence_penalty":
+		return a.firstMade == nil
 	case "seed":
 		return !a.movesSeed(top) && !a.needsSeed(top)
 	case "chat_template_kwargs":
@@ -222,9 +226,11 @@ func (a *Answer) mayRepeat() bool {
 	return (!a.settings.Seam.Text || a.settings.Seam.Framed) && a.request.streamsText() && !a.suitsIDs()
 }
 
-// needsSeed reports whether such a stream has no seed of its own.
+// needsSeed reports whether such a stream has no seed of its own. vLLM gets none if a grammar can hold its repeat,
+// since a seed and a long prompt end its process on a CPU.
 func (a *Answer) needsSeed(top Fields) bool {
-	return a.mayRepeat() && a.kind != callOthers && !isSeed(top["seed"])
+	spared := a.settings.GrammarField == VLLMRegexField && a.takesGrammar()
+	return a.mayRepeat() && !spared && a.kind != callOthers && !isSeed(top["seed"])
 }
 
 // isSeed is false for -1, which engines take for none.

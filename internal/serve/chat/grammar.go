@@ -9,9 +9,14 @@ import (
 )
 
 // mayBind reports whether a repeat that wrote other text can be made again under a grammar.
+// That may ban added tokens, and so keep the model from closing a thinking block that has come as text.
 func (a *Answer) mayBind() bool {
-	return a.kind == callRepeat && !a.bound && a.takesGrammar()
+	tags := thinkingTag.FindAll(a.text, -1)
+	thinks := len(tags) > 0 && tags[len(tags)-1][1] != '/'
+	return a.kind == callRepeat && !a.bound && a.takesGrammar() && (!thinks || a.settings.GrammarField != VLLMRegexField)
 }
+
+var thinkingTag = regexp.MustCompile(`</?(\w+:)?think>`)
 
 // takesGrammar is false with tools, since a grammar would rule out a call's special tokens.
 func (a *Answer) takesGrammar() bool { return a.settings.GrammarField != "" && !a.request.Tools }

@@ -39,8 +39,10 @@ var errNoIDs = errors.New("the engine's tokenizer does not give the prompt that 
 
 // lookup is a question to the engine's tokenizer.
 type lookup struct {
-	body func() []byte
-	take func(reply gjson.Result) error
+	// spells is set if it asks for the text of ids.
+	spells bool
+	body   func() []byte
+	take   func(reply gjson.Result) error
 }
 
 // prompted is the client's prompt as the engine renders it. It is looked up once for all of a run's calls.
@@ -125,7 +127,7 @@ func (a *Answer) beginParsed() {
 	if cut < len(a.given) {
 		a.overlapFrom(cut)
 		shorter := a.outputLookup(a.given)
-		a.lookups = append(a.lookups, lookup{shorter.body, func(reply gjson.Result) error {
+		a.lookups = append(a.lookups, lookup{body: shorter.body, take: func(reply gjson.Result) error {
 			whole := a.givenTokens
 			err := shorter.take(reply)
 			a.setOverlapTokens(whole - a.givenTokens)
@@ -156,7 +158,7 @@ var templateFields = []string{
 
 func (a *Answer) promptLookups() []lookup {
 	if a.promptIDs != "" {
-		return nil
+		return a.unshownLookups()
 	}
 	body := func() []byte {
 		root := view(a.request.Body)
@@ -172,7 +174,7 @@ func (a *Answer) promptLookups() []lookup {
 		arguments = appendMembers(arguments, root.Get("chat_template_kwargs"), func(string) bool { return true })
 		return append(appendMember(body, `"chat_template_kwargs"`, string(arguments)+"}"), '}')
 	}
-	return []lookup{{body, a.takePrompt}}
+	return append(a.unshownLookups(), lookup{body: body, take: a.takePrompt})
 }
 
 func (a *Answer) takePrompt(reply gjson.Result) error {
@@ -199,7 +201,7 @@ func (a *Answer) takePrompt(reply gjson.Result) error {
 
 // outputLookup asks for the ids of what the model wrote up to the end of some text.
 func (a *Answer) outputLookup(text string) lookup {
-	return lookup{func() []byte { return a.textLookupBody(a.written(text)) }, func(reply gjson.Result) error {
+	return lookup{body: func() []byte { return a.textLookupBody(a.written(text)) }, take: func(reply gjson.Result) error {
 		// A tokenizer may put a space before a text, or normalize it.
 		if ofBytes, ofPieces := spellings(reply); !reply.Get("tokens").IsArray() || a.written(text) != ofBytes && a.written(text) != ofPieces {
 			return errNoIDs
@@ -212,6 +214,7 @@ func (a *Answer) outputLookup(text string) lookup {
 			a.givenTokens, a.opensThinking = a.givenTokens-1, true
 		}
 		a.madeIDs = sumIDs(a.givenIDs, &a.settings.Tokenizer)
+		a.planPresence()
 		if a.checksGiven {
 			a.checksGiven = false
 			return a.checkGiven(a.madeIDs)
@@ -222,7 +225,7 @@ func (a *Answer) outputLookup(text string) lookup {
 
 // joinedLookup checks that the text of a parsed call gives the very ids that it stands for. Its two parts may join in one token.
 func (a *Answer) joinedLookup() lookup {
-	return lookup{func() []byte { return a.textLookupBody(a.parsedPrompt()) }, func(reply gjson.Result) error {
+	return lookup{body: func() []byte { return a.textLookupBody(a.parsedPrompt()) }, take: func(reply gjson.Result) error {
 		if sumPrompt(reply.Get("tokens")) != sumPrompt(gjson.Parse(a.inputIDs())) {
 			return errNoIDs
 		}
@@ -277,12 +280,12 @@ func (a *Answer) inputTokens() int { return a.origin.PromptTokens + a.givenToken
 
 // written is the model's output up to the end of some text, with the tags that a parser took out.
 func (a *Answer) written(text string) string {
-	if !a.at.thought() {
+	if text = a.withUnshown('t', text, a.text); !a.at.thought() {
 		return text
 	}
 	tags, thought := &a.settings.Tokenizer, ""
 	if a.knowsReasoning() {
-		thought = strings.TrimPrefix(string(a.reasoning), tags.Open.Text)
+		thought = strings.TrimPrefix(a.withUnshown('r', string(a.reasoning), a.reasoning), tags.Open.Text)
 	}
 	if a.closesThinking {
 		return thought + text

@@ -43,12 +43,10 @@ func sumPrompt(ids gjson.Result) uint32 {
 }
 
 // asksForIDs reports whether the gate adds return_token_ids. With that field vLLM would not echo a completion's prompt.
-// A sampled answer has no one right text, so its engine is spared the work, unless only ids can show its prompt or the end of its reasoning.
+// A reply needs them only to show which of several choices was cut off in a call.
 func (a *Answer) asksForIDs() bool {
-	if !a.settings.Tokenizer.Proved || !a.request.Stream || a.request.wantsIDs || a.request.echoes && a.request.Endpoint == Completions || a.rereads {
-		return false
-	}
-	return !a.request.samples || a.request.Tools || a.request.Effort != EffortUnset || a.kind == callIDs && a.settings.Tokenizer.SpecialTags
+	r := a.request
+	return a.settings.Tokenizer.Proved && (r.Stream || r.Tools && r.Choices > 1) && !r.wantsIDs && (!r.echoes || r.Endpoint != Completions) && !a.rereads
 }
 
 // takeIDs keeps the ids of an event's tokens for recordIDs. It returns the event without the ids that only the gate asked for.
@@ -59,6 +57,15 @@ func (a *Answer) takeIDs(event []byte) []byte {
 	if a.at.Stage == 0 && a.origin.PromptSum == 0 && a.request.Stream {
 		if prompt := view(event).Get("prompt_token_ids"); prompt.IsArray() {
 			a.origin.PromptSum = sumPrompt(prompt)
+		}
+	}
+	if !a.request.Stream {
+		a.replyTokens = nil
+		for _, choice := range slices.Backward(view(event).Get("choices").Array()) { // so that the earlier ones keep their places
+			a.replyTokens = slices.Insert(a.replyTokens, 0, int(choice.Get("token_ids.#").Int()))
+			if !a.request.wantsIDs {
+				event = withNull(event, choice.Get("token_ids"))
+			}
 		}
 	}
 	ids := view(event).Get("choices.0.token_ids")

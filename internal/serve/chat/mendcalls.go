@@ -207,6 +207,8 @@ func (a *Answer) atCap(index int) bool {
 	const keptBackTokens = 2 // SGLang stops so far short of its context
 	tokens, most := a.tokensHere, a.callCapTokens()
 	switch {
+	case a.replied && index < len(a.replyTokens) && a.replyTokens[index] > 0:
+		tokens = a.replyTokens[index]
 	case a.replied:
 		tokens /= a.choices
 	case a.choices > 1:

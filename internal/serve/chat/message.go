@@ -232,7 +232,7 @@ func (a *Answer) appendMessage(body []byte, top Fields) []byte {
 		return appendMember(body, `"prompt"`, string(quote(onlyPrompt(a.request.field("prompt")).Str+a.given)))
 	}
 	messages := top["messages"].Array()
-	partial, text := []byte(`{"role":"assistant"`), a.given
+	partial, text := []byte(`{"role":"assistant"`), a.withUnshown('t', a.given, a.text)
 	prefilled := a.request.prefilled
 	if a.needsUserTurn(top) {
 		messages, prefilled = append(messages, gjson.Parse(emptyUserTurn)), false

@@ -75,6 +75,8 @@ type Position struct {
 	UnsureTokens int
 	// ids covers all of those tokens, on an engine that names them.
 	ids idSums
+	// unshown are those of them that came with no text.
+	unshown unshownList
 	// Sum is a checksum of the text and the tail before this point. It tells two sampled runs apart.
 	Sum uint32
 	// ReasoningBytes and ReasoningSum are of the reasoning since the last of its Restarts.
@@ -172,7 +174,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
 
-// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and if any is set .<bytes>.<sum>.<restarts>.<tokens>.<names>.<unsure>.<id sums>.
+// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and if any is set .<bytes>.<sum>.<restarts>.<tokens>.<names>.<unsure>.<id sums>.<unshown>.
 func appendMark(mark []byte, at Position, origin []byte) []byte {
 	mark = append(append(mark, markVersion...), byte(at.Stage), '.')
 	mark = append(strconv.AppendInt(mark, int64(at.Tokens), 10), '.')
@@ -195,6 +197,9 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 		}
 		for _, number := range numbers {
 			mark = strconv.AppendInt(append(mark, '.'), number, 10)
+		}
+		if at.unshown != "" { // earlier releases stop reading before it
+			mark = append(append(mark, '.'), at.unshown...)
 		}
 	}
 	return mark
@@ -240,6 +245,9 @@ func parseMark(mark string) (Progress, error) {
 	if err == nil && thought {
 		// The marks of earlier releases, which a client may hold during an upgrade, lack up to five of the last numbers.
 		var names uint8
+		if at := strings.IndexByte(reasoning, '_'); at >= 0 {
+			reasoning, p.unshown = strings.TrimSuffix(reasoning[:at], "."), unshownList(reasoning[at:])
+		}
 		_, err = fmt.Sscanf(reasoning+".0.0.0.0.0", "%d.%d.%d.%d.%d.%d.%d.%d",
 			&p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens, &names, &p.UnsureTokens, &p.ids.thought, &p.ids.rest)
 		p.named, p.inFinal = [2]bool{names&1 != 0, names&2 != 0}, names&finalFlag != 0

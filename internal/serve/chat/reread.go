@@ -40,7 +40,7 @@ func (a *Answer) reread(w *witness) {
 	case !thought && !blank(string(w.text)) && a.settings.Seam.Text:
 		ways = []rereadWay{{kind: callText}}
 	}
-	if !repeats {
+	if !repeats && !w.mayHaveNone {
 		ways = slices.Repeat(ways, 2)
 	}
 	// Only the client's own request keeps every field, but it must write all that came before the calls again.
@@ -56,18 +56,29 @@ func (a *Answer) reread(w *witness) {
 }
 
 func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
-	if len(ways) == 0 {
+	if len(ways) == 0 && w.mayHaveNone {
+		a.settle(w, "")
+		return
+	} else if len(ways) == 0 {
 		a.failure = errSpoiltCall()
 		return
 	}
 	again := a.rereader(w, ways[0])
-	a.askAs(again, func(reply gjson.Result) {
+	take := func(reply gjson.Result) {
+		if again.kind == callFresh {
+			a.freshReply = &reply
+		}
 		if calls, text := again.rereadCalls(w, reply, a.streamedCalls(w)); len(calls) > 0 {
 			a.replaceCalls(w, calls, text)
 		} else {
 			a.tryRereads(w, ways[1:])
 		}
-	})
+	}
+	if again.kind == callFresh && a.freshReply != nil {
+		take(*a.freshReply)
+	} else {
+		a.askAs(again, take)
+	}
 }
 
 func errSpoiltCall() error {
@@ -81,6 +92,9 @@ func (a *Answer) rereader(w *witness, way rereadWay) *Answer {
 		unfinished: 1, rereads: true, thinking: way.inThought, sent: sent{reasoning: w.reasoning, text: w.text},
 	}
 	again.at = Position{Tokens: w.shownTokens, ReasoningBytes: len(w.reasoning)}
+	if w.index == 0 {
+		again.sampled, again.at.unshown = true, a.at.unshown
+	}
 	if w.index == 0 && a.kind != callFresh {
 		again.at.Tokens, again.at.ReasoningTokens = a.tokensBefore+w.shownTokens, a.at.ReasoningTokens
 	}
@@ -221,6 +235,9 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	}
 	if a.toolCalls != nil {
 		a.toolCalls[w.index] = nil
+	}
+	if w.mayHaveNone {
+		w.finish = `"finish_reason":"tool_calls"`
 	}
 	members := `"tool_calls":` + calls.list()
 	if text != "" {

@@ -121,7 +121,7 @@ func (a *Answer) restartReasoning() {
 	}
 	a.restarting, a.reasoning = false, nil
 	a.at.ReasoningBytes, a.at.ReasoningSum, a.at.ReasoningTokens, a.at.Tokens, a.at.UnsureTokens = 0, 0, 0, 0, 0
-	a.at.ids = idSums{}
+	a.at.ids, a.at.unshown = idSums{}, ""
 	a.at.Restarts++
 	a.sendEvent(a.composeDelta("", notice)) // even with no notice, its mark takes the count to the next run's seed
 }
@@ -145,6 +145,7 @@ func (a *Answer) sendText(data []byte, first *item) {
 	start := len(a.text)
 	a.text = append(a.text, first.content...)
 	a.out.Text = append(a.out.Text, first.content...)
+	a.markUnshown()
 	a.at.inFinal = a.at.inFinal || a.final && !blank(first.content)
 	a.at.Stage, a.at.ReasoningTokens = StageText, a.firstChoiceReasoning()
 	if !a.wouldBeMadeAgain(first) {

@@ -50,6 +50,9 @@ func (a *Answer) cutAtStop(content string) string {
 		if at >= 0 && len(a.text)-len(tail)+at < a.seamBytes {
 			content, a.stoppedAt = content[:at+len(stop)-len(tail)], stop
 		}
+		if at >= 0 { // of several that end in one step, vLLM takes the first in the request's list
+			break
+		}
 	}
 	if a.stoppedAt != "" && !a.request.keepsStop() {
 		return ""

@@ -37,6 +37,8 @@ type tally struct {
 	closedTokens          int
 	// byChoice counts each choice's tokens, where one running count does not cover them all.
 	byChoice []int
+	// replyTokens is the same for a reply, and has 0 for a choice whose ids it does not list.
+	replyTokens []int
 	// closing is what came beside the usage, such as vLLM's system_fingerprint, each member after a comma.
 	closing []byte
 }

@@ -42,6 +42,8 @@ type vllm struct {
 	addsSpace, printsEffort bool
 	// spoils is text that the streaming tool parser drops from arguments.
 	spoils string
+	// losesCalls is set if it swallows them whole.
+	losesCalls bool
 	// replies counts the calls that were not streamed.
 	replies int
 	// prompts are those of the streams.
@@ -324,7 +326,7 @@ func (p *parsers) parseCall(text string) (members string, given bool) {
 		return fmt.Sprintf(`"content":%q`, text), true
 	}
 	call, _, _ = strings.Cut(call, closeCall)
-	if p.called || !gjson.Valid(call) {
+	if p.called || !gjson.Valid(call) || p.losesCalls {
 		return "", false
 	}
 	p.called = true

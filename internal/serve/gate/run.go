@@ -193,7 +193,7 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 	r.mu.Unlock()
 	var first []byte
 	p := &pump{run: r}
-	if r.fetch == nil || call.Path == chat.TokenizePath {
+	if _, generates := chat.EndpointAt(call.Path); r.fetch == nil || !generates {
 		p.stream, err = r.startCall(ctx, call)
 	} else {
 		p.stream, first, err = r.fetch.start(ctx, call)

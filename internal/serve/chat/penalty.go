@@ -1,0 +1,104 @@
+package chat
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// vLLM penalizes nothing in a prompt, so a call from ids is given the penalties that the client's output has earned as a bias.
+//
+// A presence penalty counts once, and the engine would count it again for a biased token. So the engine is given none. A token that is
+// new in the call is then too likely to come again, by a known factor. The gate turns such a draw down by that factor, and has the
+// next call draw anew, with the token in its bias. That is rejection sampling, and gives each token its right odds.
+
+// errRedraw ends a call whose last step has been turned down.
+var errRedraw = errors.New("the engine repeated a token without its presence penalty")
+
+// mostBiased is a limit that later releases of vLLM are reported to have.
+const mostBiased = 1024
+
+// presence is set in a call whose presence penalty the gate applies.
+type presence struct {
+	// firstMade has the call's count at each token's first use, or 0 for one that is in its bias.
+	firstMade map[int64]int
+}
+
+// planPresence follows the lookup of the client's output. A new call must be cheap, and lose nothing but the step that was turned down.
+func (a *Answer) planPresence() {
+	r := a.request
+	if a.kind != callIDs || r.field("presence_penalty").Num <= 0 || !a.asksForIDs() || a.refusesBias || a.handover != nil || a.readsSlowly() || a.lags() {
+		return
+	}
+	made := map[int64]int{}
+	for _, id := range gjson.Parse("[" + a.givenIDs + "]").ForEach {
+		made[id.Int()] = 0
+	}
+	if len(made)+len(r.field("logit_bias").Map()) <= mostBiased {
+		a.firstMade = made
+	}
+}
+
+// checkPresence takes each step of a call from ids.
+func (a *Answer) checkPresence(c *chunk) error {
+	if a.firstMade == nil || !view(a.chunkIDs).IsArray() {
+		return nil
+	}
+	for _, id := range view(a.chunkIDs).ForEach {
+		first, repeated := a.firstMade[id.Int()]
+		if !repeated {
+			a.firstMade[id.Int()] = c.completionTokens
+		}
+		if sent := a.tokensBefore+first <= a.at.Tokens; first > 0 && sent && rand.Float64() >= a.request.presenceOdds() { // the next bias has only what was sent
+			return errRedraw
+		}
+	}
+	return nil
+}
+
+// presenceOdds is the factor by which the penalty lowers a token's odds.
+func (r *Request) presenceOdds() float64 {
+	if r.greedy() {
+		return 0
+	}
+	return math.Exp(-r.field("presence_penalty").Num / cmp.Or(r.field("temperature").Num, 1))
+}
+
+// carriesPenalty reports whether the present call needs a penaltyBias.
+func (a *Answer) carriesPenalty() bool {
+	return a.fromIDs() && !a.refusesBias && (a.firstMade != nil || a.request.field("frequency_penalty").Float() != 0)
+}
+
+// refusedBias reports whether an engine's error is about that. vLLM takes no bias under speculative decoding, and may say so in its stream.
+func (a *Answer) refusedBias(told *Error) bool {
+	return told != nil && a.carriesPenalty() && a.tokensHere == 0 && strings.Contains(told.Message, "logit_bias")
+}
+
+// penaltyBias is the request's logit_bias, with the penalties that the client's output has earned so far.
+func (a *Answer) penaltyBias(top Fields) string {
+	bias := map[string]float64{}
+	for id, value := range top["logit_bias"].Map() {
+		bias[id] = value.Float()
+	}
+	for id := range a.firstMade {
+		bias[strconv.FormatInt(id, 10)] -= top["presence_penalty"].Num
+	}
+	for _, id := range gjson.Parse("[" + a.givenIDs + "]").ForEach {
+		if _, listed := bias[id.Raw]; listed || len(bias) < mostBiased {
+			bias[id.Raw] -= top["frequency_penalty"].Float()
+		}
+	}
+	const most = 100 // vLLM's limit
+	object := []byte("{")
+	for _, id := range slices.Sorted(maps.Keys(bias)) {
+		object = appendMember(object, string(quote(id)), strconv.FormatFloat(min(max(bias[id], -most), most), 'f', -1, 32))
+	}
+	return string(object) + "}"
+}
