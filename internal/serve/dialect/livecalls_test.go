@@ -10,20 +10,21 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
 
+func callPiece(index int, name, arguments string) string {
+	return fmt.Sprintf(`"tool_calls":[{"index":%d,"function":{"name":%q,"arguments":%q}}]`, index, name, arguments)
+}
+
 func TestCallsThatAreNotHeldBackComeAsTheyAreMadeOneAtATime(t *testing.T) {
-	call := func(index int, name, arguments string) string {
-		return fmt.Sprintf(`"tool_calls":[{"index":%d,"function":{"name":%q,"arguments":%q}}]`, index, name, arguments)
-	}
 	for _, api := range apis {
 		translator := dialect.For(api)
 		translator.StreamCalls()
 		for _, step := range []struct{ delta, sends string }{
-			{call(0, "f", ""), ""},
-			{call(0, "", `{"a":"ONE`), "ONE"},
-			{call(1, "g", `{"b":"THREE`), ""},
+			{callPiece(0, "f", ""), ""},
+			{callPiece(0, "", `{"a":"ONE`), "ONE"},
+			{callPiece(1, "g", `{"b":"THREE`), ""},
 			{`"content":"FIVE"`, ""},
-			{call(0, "", `TWO"}`), "TWO FIVE THREE"},
-			{call(1, "", `FOUR"}`), "FOUR"},
+			{callPiece(0, "", `TWO"}`), "TWO FIVE THREE"},
+			{callPiece(1, "", `FOUR"}`), "FOUR"},
 		} {
 			var sent []string
 			for line := range strings.Lines(string(translator.Lines(nil, []byte(`data: {"choices":[{"delta":{`+step.delta+"}}]}\n\n")))) {
@@ -36,5 +37,34 @@ func TestCallsThatAreNotHeldBackComeAsTheyAreMadeOneAtATime(t *testing.T) {
 			assert.Equal(t, step.sends, strings.Join(sent, " "), api)
 		}
 		assert.NotRegexp(t, "input_json_delta|arguments.delta|\"error\":{", string(translator.Lines(nil, []byte("data: [DONE]\n\n"))), api)
+	}
+}
+
+// streamLive translates a stream of deltas with its calls not held back.
+func streamLive(api string, deltas ...string) string {
+	translator := dialect.For(api)
+	translator.StreamCalls()
+	var out []byte
+	for _, delta := range deltas {
+		out = translator.Lines(out, []byte(`data: {"choices":[{"delta":{`+delta+"}}]}\n\n"))
+	}
+	return string(translator.Lines(out, []byte("data: [DONE]\n\n")))
+}
+
+func TestOtherOutputInTheMiddleOfALiveCallWaitsForItsEnd(t *testing.T) {
+	for _, api := range apis {
+		for _, kind := range []string{"reasoning", "refusal", "content"} {
+			sent := streamLive(api, callPiece(0, "f", `{"a":"ONE`), `"`+kind+`":"THREE"`, callPiece(0, "", `TWO"}`), `"`+kind+`":"FOUR"`)
+			assert.Regexp(t, `delta.*ONE(?s:.*)delta.*TWO(?s:.*)delta.*THREE(?s:.*)FOUR`, sent, "%s, %s", api, kind)
+			assert.NotContains(t, sent, `"error":{`)
+		}
+	}
+}
+
+func TestALiveCallThatGoesOnAfterItsBlockHasEndedIsAnError(t *testing.T) {
+	for _, api := range apis {
+		first, second := callPiece(0, "f", "{}"), callPiece(1, "g", "{}")
+		assert.Contains(t, streamLive(api, first, second, callPiece(0, "", `{"a":1}`)), `"error":{`, api)
+		assert.NotContains(t, streamLive(api, first, second, callPiece(0, "", " ")), `"error":{`, api)
 	}
 }

@@ -35,6 +35,8 @@ type block struct {
 	// begun is set once a call's block has been opened, and sentBytes of its text have been written.
 	begun     bool
 	sentBytes int
+	// torn is set if more of a call came after its block had been shut.
+	torn bool
 	// abandoned is set on reasoning that a failover started again, and followsRestart on the block after it.
 	abandoned, followsRestart bool
 	// head has the JSON members that all of its delta events share.
@@ -61,6 +63,8 @@ type reply struct {
 	pendingLogprobs logprobs
 	// space is whitespace after reasoning. It waits for other text, since until then a failover may make that reasoning void.
 	space block
+	// aside is the reasoning and refusal that wait for the end of a call.
+	aside []*block
 
 	// prefillBytes of a whole response's text are the client's own, which neither API returns.
 	prefillBytes int
@@ -132,6 +136,7 @@ func (r *reply) begin(d dialect) {
 
 func (r *reply) restart(d dialect) {
 	r.restarted = true
+	r.dropReasoningAside()
 	if r.opened != nil && r.opened.kind == reasoningBlock {
 		r.opened.abandoned = true
 		r.shut(d)
@@ -220,6 +225,10 @@ func (r *reply) add(d dialect, kind blockKind, text string, scores logprobs) {
 		r.space.logprobs = append(r.space.logprobs, scores...)
 		return
 	}
+	if r.setAside(kind, text) {
+		return
+	}
+	r.releaseAside(d)
 	if kind != reasoningBlock {
 		r.releaseSpace(d)
 	}
@@ -230,6 +239,7 @@ func (r *reply) add(d dialect, kind blockKind, text string, scores logprobs) {
 }
 
 func (r *reply) releaseSpace(d dialect) {
+	r.releaseAside(d)
 	if len(r.space.text) > 0 {
 		r.open(d, &block{kind: textBlock})
 		r.extend(d, string(r.space.text), r.space.logprobs)
@@ -282,9 +292,12 @@ func (r *reply) finish(d dialect) *chat.Error {
 
 // checkCalls finds the calls that this API has no form for. If the answer was cut off, its stop reason says so, and they are left out.
 func (r *reply) checkCalls(d dialect) *chat.Error {
-	unfit := func(call *block) bool { return call.tool.name == "" || !d.fits(call) }
+	unfit := func(call *block) bool { return call.tool.name == "" || call.torn || !d.fits(call) }
 	place := slices.IndexFunc(r.calls, unfit)
-	if place >= 0 && !r.cutOff() {
+	if r.cutOff() {
+		place = slices.IndexFunc(r.calls, func(call *block) bool { return call.torn }) // its client took it for whole
+	}
+	if place >= 0 {
 		call := r.calls[place]
 		return chat.Failed("the model called the tool %.80q with arguments that cannot be read: %.200q", call.tool.name, call.text)
 	}
