@@ -38,9 +38,9 @@ func llamaCompletion(body []byte) ([]byte, error) {
 }
 
 // inEnginesTerms returns a request as this engine must get it, and what finds its stop strings if the engine is not to.
-func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, stops *stopFinder) {
+func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, stops *stopFinder, err error) {
 	if !e.madeBy(llamaCpp) {
-		return body, nil
+		return body, nil, nil
 	}
 	namesStop := bytes.Contains(body, []byte(chat.NameStopField)) && gjson.GetBytes(body, chat.NameStopField).Bool()
 	if namesStop {
@@ -50,7 +50,7 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 	request := gjson.ParseBytes(body)
 	several := request.Get("n").Int() > 1 || request.Get("prompt.1").Exists() && request.Get("prompt.0").Type != gjson.Number
 	if request.Get("logprobs").Bool() || !namesStop && !several { // a stream lacks the logprobs of text that was held back
-		return body, nil
+		return body, nil, nil
 	}
 	// Only a stream can be ended at a stop string, and a reply counts only the first of several choices.
 	// llama.cpp has one parser for both modes, so the answer is the same.
@@ -59,16 +59,18 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 		body, _ = sjson.SetBytes(body, "stream_options.include_usage", true)
 	}
 	if several {
-		return body, nil
+		return body, nil, nil
 	}
 	stops = newStopFinder(request)
-	stops.markupStops = e.sortMarkup(ctx, stops.stops, request)
+	if stops.markupStops, err = e.sortMarkup(ctx, stops.stops, request); err != nil {
+		return nil, nil, err
+	}
 	if len(stops.kept) > 0 {
 		body, _ = sjson.SetBytes(body, "stop", stops.kept)
 	} else {
 		body, _ = sjson.DeleteBytes(body, "stop")
 	}
-	return body, stops
+	return body, stops, nil
 }
 
 // stopFinder ends an answer at a stop string in llama.cpp's place, which would not say that it had met one, or which.

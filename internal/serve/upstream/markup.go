@@ -10,11 +10,18 @@ import (
 	"sync"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // llama.cpp takes the tags around reasoning and tool calls out of the text that it sends, so a stop string there cannot be found in it.
 
 const (
+	// Only a stop string with one of the brackets can be markup.
+	brackets = "<>[]◁▷"
+	// maxBracketedBytes bounds a request's stop strings that have one, since the template is searched for each of their tags.
+	maxBracketedBytes = 32 << 10
+
 	thinkingWord = `think|thought|reason`
 	markupWord   = `(` + thinkingWord + `|tool|function|call|invoke|param|\barg|response)`
 )
@@ -49,9 +56,17 @@ type markupStops struct {
 }
 
 // sortMarkup goes by the engine's chat template, and the request. Without that, the engine keeps all that looks like markup.
-func (e *Engine) sortMarkup(ctx context.Context, stops []string, request gjson.Result) (sorted markupStops) {
+func (e *Engine) sortMarkup(ctx context.Context, stops []string, request gjson.Result) (sorted markupStops, _ error) {
+	stops = slices.DeleteFunc(slices.Clone(stops), func(stop string) bool { return !strings.ContainsAny(stop, brackets) })
+	bytes := 0
+	for _, stop := range stops {
+		bytes += len(stop)
+	}
+	if bytes > maxBracketedBytes {
+		return sorted, chat.Invalid("stop", "the stop sequences that have brackets are past this engine's limit of %d bytes in all", maxBracketedBytes)
+	}
 	if !slices.ContainsFunc(stops, markup.MatchString) && !slices.ContainsFunc(stops, anyTag.MatchString) {
-		return sorted
+		return sorted, nil
 	}
 	props, _ := e.get(ctx, "/props") // a proxy may hide it
 	template := gjson.GetBytes(props, "chat_template").Str + gjson.GetBytes(props, "chat_template_tool_use").Str
@@ -60,9 +75,10 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string, request gjson.R
 		return strings.Contains(template, tag) && (thinkingTag.MatchString(tag) || strings.Contains(turns(), tag))
 	}
 	opening := sync.OnceValue(func() string { return e.renderOpening(ctx, request.Get("chat_template_kwargs")) })
+	mayCall := request.Get("tools.0").Exists() && request.Get("tool_choice").Str != "none"
 	parsed := func(tag string) bool {
 		switch {
-		case toolTag.MatchString(tag) && (!request.Get("tools.0").Exists() || request.Get("tool_choice").Str == "none"):
+		case toolTag.MatchString(tag) && !mayCall:
 			return false
 		case listTag.MatchString(tag):
 			return inTurn(tag)
@@ -86,7 +102,7 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string, request gjson.R
 			sorted.kept = append(sorted.kept, stop)
 		}
 	}
-	return sorted
+	return sorted, nil
 }
 
 // renderTurns returns prompts with each thing that a model can write, or nothing if the engine will not say.

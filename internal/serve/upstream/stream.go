@@ -54,7 +54,10 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 			return nil, err
 		}
 	}
-	text, stops := e.inEnginesTerms(ctx, call.Body)
+	text, stops, err := e.inEnginesTerms(ctx, call.Body)
+	if err != nil {
+		return nil, err
+	}
 	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"text/event-stream"}}
 	for name, value := range call.Trace {
 		header.Set(name, value)
