@@ -60,22 +60,22 @@ func checkItems(text []byte) *Error {
 func countBodyItems(text []byte) (items int) {
 	for name, value := range view(text).ForEach {
 		if !holdsTokenIDs(name.Str, value) {
-			items += countItems(value, 2)
+			items += countItems(value, 2, true)
 		}
 	}
 	return items
 }
 
-// countItems takes a value at some level of the body, and stops soon after MaxItems.
-func countItems(value gjson.Result, level int) (items int) {
+// countItems takes a value at some level of the body, and stops soon after MaxItems. inBlocks is whether only lists and nestingMembers lead to it.
+func countItems(value gjson.Result, level int, inBlocks bool) (items int) {
 	if value.Type != gjson.JSON {
 		return 0
 	}
 	isList := value.IsArray()
 	for name, inner := range value.ForEach {
-		nests := isList && inner.IsObject() || level > itemLevels && slices.Contains(nestingMembers, name.Str)
+		nests := inBlocks && (isList && inner.IsObject() || slices.Contains(nestingMembers, name.Str))
 		if level < itemLevels || nests && level < blockLevels {
-			items += countItems(inner, level+1)
+			items += countItems(inner, level+1, nests)
 		}
 		if isList {
 			items++

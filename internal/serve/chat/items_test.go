@@ -24,6 +24,7 @@ func TestARequestsListItemsAreLimited(t *testing.T) {
 		"lists together": withMessages(parts(chat.MaxItems/2) + "," + parts(chat.MaxItems/2)),
 		"stop strings":   body(`,"stop":` + listOf(`"a"`, chat.MaxItems)),
 		"a tool result":  withMessages(`{"role":"user","content":[{"content":` + listOf("{}", chat.MaxItems) + `}]}`),
+		"a document":     withMessages(`{"role":"user","content":[{"source":{"content":` + listOf("{}", chat.MaxItems) + `}}]}`),
 		"turns as input": `{"input":` + listOf("{}", chat.MaxItems+1) + `}`,
 	} {
 		_, asChat := chat.Parse([]byte(text))

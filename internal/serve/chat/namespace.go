@@ -53,7 +53,7 @@ func (r *Request) ScopeNames(n Namespace) (addedSalt bool) {
 		case slices.Contains(scopedFields, member.name) && filled(gjson.Parse(member.value)):
 			member.value = n.hash(gjson.Parse(member.value))
 		case (member.name == "messages" || member.name == "input") && mayNameMedia(member.value):
-			member.value, sendsBody = n.scopeMessages(gjson.Parse(member.value)), true
+			member.value, sendsBody = stringOf(n.appendMessages(make([]byte, 0, len(member.value)), gjson.Parse(member.value))), true
 		}
 		members = append(members, member)
 	}
@@ -61,14 +61,24 @@ func (r *Request) ScopeNames(n Namespace) (addedSalt bool) {
 		members = append(members, rawMember{saltField, `"` + saltField + `"`, n.hash(gjson.Result{})})
 	}
 	if r.members = members; sendsBody { // other calls are written from the members, which spares a copy of the prompt
-		body := openObject(len(r.Body))
-		for _, member := range members {
-			body = appendMember(body, member.key, member.value)
-		}
-		body = append(body, '}')
-		r.Body = body
+		r.writeBody()
 	}
 	return addedSalt
+}
+
+// writeBody makes the Body from the members, which then point into it, so that only one copy is kept.
+func (r *Request) writeBody() {
+	bytes := len("{}")
+	for _, member := range r.members {
+		bytes += len(member.key) + len(member.value) + len(":,")
+	}
+	body := append(make([]byte, 0, bytes), '{')
+	for at, member := range r.members {
+		body = appendMember(body, member.key, member.value)
+		r.members[at].value = stringOf(body[len(body)-len(member.value):])
+	}
+	body = append(body, '}')
+	r.Body = body
 }
 
 // mayNameMedia is a quick test that misses no spelling of those fields.
@@ -78,62 +88,70 @@ func mayNameMedia(messages string) bool {
 	})
 }
 
-// scopeMessages takes a conversation or, for embeddings, a list of them.
-func (n Namespace) scopeMessages(messages gjson.Result) string {
-	return rewriteItems(messages, func(item gjson.Result) string {
+// appendMessages takes a conversation or, for embeddings, a list of them.
+func (n Namespace) appendMessages(out []byte, messages gjson.Result) []byte {
+	return rewriteItems(out, messages, func(out []byte, item gjson.Result) []byte {
 		if item.IsArray() {
-			return rewriteItems(item, n.scopeMessage)
+			return rewriteItems(out, item, n.appendMessage)
 		}
-		return n.scopeMessage(item)
+		return n.appendMessage(out, item)
 	})
 }
 
-func (n Namespace) scopeMessage(message gjson.Result) string {
-	return rewriteMembers(message, func(name string, value gjson.Result) string {
-		if name == "content" {
-			return rewriteItems(value, n.scopePart)
-		}
-		return value.Raw
-	})
-}
-
-func (n Namespace) scopePart(part gjson.Result) string {
-	return rewriteMembers(part, func(name string, value gjson.Result) string {
-		switch {
-		case name == mediaIDField && given(value):
-			return n.hash(value)
-		case strings.HasSuffix(name, "_url") && value.IsObject():
-			return string(append(appendMembers([]byte{'{'}, value, func(name string) bool { return name != mediaHashField }), '}'))
-		}
-		return value.Raw
-	})
-}
-
-// rewriteItems returns a list with new JSON for each item. It returns any other value as it is.
-func rewriteItems(list gjson.Result, rewrite func(gjson.Result) string) string {
-	if !list.IsArray() {
-		return list.Raw
+func (n Namespace) appendMessage(out []byte, message gjson.Result) []byte {
+	if !message.IsObject() {
+		return append(out, message.Raw...)
 	}
-	out := append(make([]byte, 0, len(list.Raw)), '[')
-	for _, item := range list.ForEach {
-		if len(out) > 1 {
+	out = append(out, '{')
+	for key, value := range message.ForEach {
+		if key.Str == "content" {
+			out = rewriteItems(appendMember(out, key.Raw, ""), value, n.appendPart)
+		} else {
+			out = appendMember(out, key.Raw, value.Raw)
+		}
+	}
+	return append(out, '}')
+}
+
+// appendPart keeps only the last of a part's ids, as an engine's decoder would. So a part grows by one hash at most, which MaxItems bounds.
+func (n Namespace) appendPart(out []byte, part gjson.Result) []byte {
+	if !part.IsObject() {
+		return append(out, part.Raw...)
+	}
+	out = append(out, '{')
+	var id gjson.Result
+	for key, value := range part.ForEach {
+		switch {
+		case key.Str == mediaIDField:
+			id = value
+		case strings.HasSuffix(key.Str, "_url") && value.IsObject():
+			out = append(appendMembers(appendMember(out, key.Raw, "{"), value, func(name string) bool { return name != mediaHashField }), '}')
+		default:
+			out = appendMember(out, key.Raw, value.Raw)
+		}
+	}
+	if given(id) {
+		id.Raw = n.hash(id)
+	}
+	if id.Exists() {
+		out = appendMember(out, `"`+mediaIDField+`"`, id.Raw)
+	}
+	return append(out, '}')
+}
+
+// rewriteItems appends a list with new JSON for each item, and any other value as it is.
+func rewriteItems(out []byte, list gjson.Result, appendItem func([]byte, gjson.Result) []byte) []byte {
+	if !list.IsArray() {
+		return append(out, list.Raw...)
+	}
+	out = append(out, '[')
+	for place, item := range list.ForEach {
+		if place.Num > 0 {
 			out = append(out, ',')
 		}
-		out = append(out, rewrite(item)...)
+		out = appendItem(out, item)
 	}
-	return stringOf(append(out, ']'))
-}
-
-// rewriteMembers is rewriteItems for an object.
-func rewriteMembers(object gjson.Result, rewrite func(name string, value gjson.Result) string) string {
-	if !object.IsObject() {
-		return object.Raw
-	}
-	out := append(make([]byte, 0, len(object.Raw)), '{')
-	for key, value := range object.ForEach {
-		out = appendMember(out, key.Raw, rewrite(key.Str, value))
-	}
-	return stringOf(append(out, '}'))
+	return append(out, ']')
 }
 
 // RejectsSalt reports whether an engine may have rejected a request for having a cache salt, as vLLM's V0 engine does.

@@ -2,6 +2,7 @@ package dialect
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -17,6 +18,9 @@ type conversation struct {
 	forUserTurn       chat.Content
 	callsByID         map[string]callsOfID
 	lastAssistantTurn int
+	// labels has those of long ids, and idsByStart counts the ids that begin alike.
+	labels     map[string]string
+	idsByStart map[string]int
 }
 
 // callsOfID are the calls with one id in the last turn that has any. Some engines give several calls the same.
@@ -26,6 +30,8 @@ type callsOfID struct{ turn, unanswered int }
 type turn struct {
 	role    string
 	content chat.Content
+	// emptyParts at the start of content are known to say nothing.
+	emptyParts int
 	// callID is the call that a tool's turn answers.
 	callID    string
 	reasoning chat.Content
@@ -73,6 +79,7 @@ func (c *conversation) call(id, function, arguments string) {
 	if c.callsByID == nil {
 		c.callsByID = map[string]callsOfID{}
 	}
+	c.label(id) // labels are numbered in the order of the calls
 	same := c.callsByID[id]
 	if same.turn != c.lastAssistantTurn {
 		same = callsOfID{turn: c.lastAssistantTurn}
@@ -108,16 +115,27 @@ const (
 // labelBytes bounds a call's id in a note. Each attachment gets two notes, and some clients keep kilobytes of state in an id.
 const labelBytes = 64
 
-// callLabel is the start of a call's id. Both are escaped.
-func callLabel(callID string) string {
+// label is the start of a call's id, with a number if earlier ids began alike. Both are escaped.
+func (c *conversation) label(callID string) string {
 	if len(callID) <= labelBytes {
 		return callID
 	}
-	label := callID[:labelBytes]
-	for !utf8.ValidString(label) || !gjson.Valid(`"`+label+`"`) { // the cut fell inside a character or an escape
-		label = label[:len(label)-1]
+	if label, known := c.labels[callID]; known {
+		return label
 	}
-	return escape(gjson.Parse(`"`+label+`"`).Str) + "..."
+	if c.labels == nil {
+		c.labels, c.idsByStart = map[string]string{}, map[string]int{}
+	}
+	start := callID[:labelBytes]
+	for !utf8.ValidString(start) || !gjson.Valid(`"`+start+`"`) { // the cut fell inside a character or an escape
+		start = start[:len(start)-1]
+	}
+	label := escape(gjson.Parse(`"`+start+`"`).Str) + "..."
+	if c.idsByStart[label]++; c.idsByStart[label] > 1 {
+		label += " (" + strconv.Itoa(c.idsByStart[label]) + ")"
+	}
+	c.labels[callID] = label
+	return label
 }
 
 func (c *conversation) result(callID string, content chat.Content, status string) {
@@ -125,7 +143,7 @@ func (c *conversation) result(callID string, content chat.Content, status string
 	if note := statusNote(status); note != "" {
 		content = append(text(note), content...)
 	}
-	label := callLabel(callID)
+	label := c.label(callID)
 	if asked, known := c.callsByID[callID]; known {
 		c.callsByID[callID] = callsOfID{turn: asked.turn, unanswered: max(asked.unanswered-1, 0)}
 		if asked.turn != c.lastAssistantTurn || asked.unanswered == 0 { // templates match results to the calls just before them, one each
@@ -150,9 +168,11 @@ func (c *conversation) dropIfEmpty(role string) {
 	if c.lastRole() != role {
 		return
 	}
-	last := c.turns[len(c.turns)-1]
-	says := slices.ContainsFunc(last.content, func(part chat.Part) bool { return part.Text != "" || part.Other != "" })
-	if !says && len(last.reasoning)+len(last.calls) == 0 {
+	last := &c.turns[len(c.turns)-1]
+	for last.emptyParts < len(last.content) && last.content[last.emptyParts] == (chat.Part{}) {
+		last.emptyParts++
+	}
+	if last.emptyParts == len(last.content) && len(last.reasoning)+len(last.calls) == 0 {
 		c.turns = c.turns[:len(c.turns)-1]
 	}
 }

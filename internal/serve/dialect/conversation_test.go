@@ -177,3 +177,16 @@ func TestAnyConversationKeepsEveryWordInAFormThatTemplatesTake(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsWhoseIDsBeginAlikeLabelTheirAttachmentsApart(t *testing.T) {
+	start := strings.Repeat("x", 64)
+	result := func(end string) string {
+		return `{"type":"function_call_output","call_id":"` + start + end + `","output":[{"type":"input_image","image_url":"u"}]}`
+	}
+	body, err := dialect.For(dialect.ResponsesPath).Request([]byte(`{"model":"m","input":[` + result("a") + "," + result("b") + `]}`))
+	require.Nil(t, err)
+	for _, label := range []string{start + "...", start + "... (2)"} {
+		assert.Equal(t, 1, strings.Count(string(body), label+","), label)
+		assert.Equal(t, 1, strings.Count(string(body), label+":"), label)
+	}
+}

@@ -79,9 +79,13 @@ func (t *Translator) Translate(body []byte) ([]byte, chat.Document, *chat.Error)
 	if err != nil {
 		return nil, document, err
 	}
-	top, to := document.Fields, newRequest(document)
+	top, to := document.Fields, newRequest(document, len(body))
 	if problem := t.dialect.request(top, to); problem != nil {
 		return nil, document, chat.Rejection(problem)
+	}
+	if to.sealRoom < 0 {
+		return nil, document, chat.Errorf(http.StatusRequestEntityTooLarge, "request_too_large",
+			"the sealed reasoning of earlier turns comes to more than this request's limit of %d bytes of JSON: leave some out", unsealedRoom(len(body)))
 	}
 	t.reply.tools = to.names()
 	for name := range repeatedFields {

@@ -3,6 +3,7 @@
 package dialect_test
 
 import (
+	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -32,37 +33,40 @@ var growthSeeds = map[string]string{
 	chat.Embeddings.Path():  `{"model":"m","input":["p",[1]],"user":"u"}`,
 	dialect.MessagesPath: `{"model":"m","stream":true,"max_tokens":9,"stop_sequences":["a"],"chat_template_kwargs":{"a":"b"},` +
 		`"system":[{"type":"text","text":"s"}],"tools":[{"name":"f","input_schema":{},"input_examples":[1]}],"messages":[` +
-		`{"role":"assistant","content":[{"type":"thinking","thinking":"t"},{"type":"tool_use","id":"a","name":"f","input":{"a":"b"}}]},` +
+		`{"role":"assistant","content":[{"type":"thinking","thinking":"t","signature":"ebbgate1:"},` +
+		`{"type":"tool_use","id":"a","name":"f","input":{"a":"b"}}]},` +
 		`{"role":"user","content":[{"type":"tool_result","tool_use_id":"a","content":[{"type":"image","source":{"type":"url","url":"u"}},` +
 		`{"type":"document","title":"t","source":{"type":"content","content":[{"type":"image","source":{"type":"url","url":"u"}}]}}]}]}]}`,
 	dialect.ResponsesPath: `{"model":"m","stream":true,"instructions":"i","include":["x"],"metadata":{"a":"b"},` +
 		`"tools":[{"type":"namespace","name":"n","description":"d","tools":[{"type":"function","name":"f"}]}],` +
 		`"tool_choice":{"type":"allowed_tools","mode":"auto","tools":[{"type":"function","namespace":"n","name":"f"}]},"input":[` +
-		`{"type":"reasoning","summary":[{"type":"summary_text","text":"t"}]},{"type":"function_call","call_id":"a","name":"f","arguments":"{}"},` +
+		`{"type":"reasoning","encrypted_content":"ebbgate1:","summary":[{"type":"summary_text","text":"t"}]},` +
+		`{"type":"function_call","call_id":"a","name":"f","arguments":"{}"},` +
 		`{"type":"function_call_output","call_id":"a","status":"odd","output":[{"type":"input_image","image_url":"u"}]},` +
 		`{"type":"agent_message","author":"a","recipient":"b","content":[{"type":"input_text","text":"t"}]}]}`,
 }
 
-// readAsNodes does to a body what a router and then a gate do before any engine sees it.
-func readAsNodes(path string, body []byte) (err *chat.Error) {
+// readAsNodes does to a body what a router and then a gate do to it, and returns the size of what an engine gets.
+func readAsNodes(path string, body []byte) (engineBytes int, err *chat.Error) {
 	var original chat.Document
 	if translator := dialect.For(path); translator != nil {
 		if body, original, err = translator.Translate(body); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	endpoint, _ := chat.EndpointAt(path)
 	request, err := endpoint.ParseTranslation(body, original)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	request.Digest()
 	request.ReplyBytes()
+	request.ScopeNames("key")
 	answer, err := chat.NewAnswer(request, chat.Settings{Model: "m", Seam: chat.Seam{Text: true}}, chat.Progress{})
-	if err == nil {
-		chat.WithPlainToolChoice(answer.EngineBody())
+	if err != nil {
+		return 0, err
 	}
-	return err
+	return len(chat.WithPlainToolChoice(answer.EngineBody())), nil
 }
 
 // swelling replaces one value of a seed with one of about so many bytes.
@@ -80,6 +84,13 @@ func swellings(path string, value gjson.Result) (all []swelling) {
 	many := func(item string, bytes int) string { return strings.Repeat(item+",", bytes/(len(item)+1)) + item }
 	add("text", func(bytes int) string { return `"` + strings.Repeat("x", bytes) + `"` })
 	add("zeros", func(bytes int) string { return "[" + many("0", bytes) + "]" })
+	if value.Str == "ebbgate1:" {
+		for _, sign := range []string{"x", `"`, "\x01", "\xff"} {
+			add(fmt.Sprintf("a seal of %q", sign), func(bytes int) string {
+				return `"` + value.Str + base64.StdEncoding.EncodeToString([]byte(strings.Repeat(sign, bytes))) + `"`
+			})
+		}
+	}
 	if value.Type != gjson.JSON {
 		return all
 	}
@@ -87,6 +98,7 @@ func swellings(path string, value gjson.Result) (all []swelling) {
 		within := swellings(path+"."+key.String(), inner)
 		all = append(all, within...)
 		if !value.IsArray() {
+			add("repeats of "+key.Str, func(bytes int) string { return "{" + many(key.Raw+":"+inner.Raw, bytes) + "," + value.Raw[1:] })
 			continue
 		}
 		add("copies", func(bytes int) string { return "[" + many(inner.Raw, bytes) + "," + value.Raw[1:] })
@@ -128,10 +140,18 @@ func cost(work func()) (bytes int, cpu time.Duration) {
 
 // checkGrowth holds a body's memory to a multiple of what a router charges for it, and its time to that of a body an eighth as large.
 func checkGrowth(t *testing.T, path, name string, bodyOf func(bytes int) string) {
-	const smallBytes, factor = 4 << 10, 8
+	checkGrowthFrom(t, 4<<10, path, name, bodyOf)
+}
+
+func checkGrowthFrom(t *testing.T, smallBytes int, path, name string, bodyOf func(bytes int) string) {
+	const factor = 8
 	small, large := []byte(bodyOf(smallBytes)), []byte(bodyOf(factor*smallBytes))
-	read := func(body []byte) (int, time.Duration) { return cost(func() { _ = readAsNodes(path, body) }) }
+	var engineBytes int
+	read := func(body []byte) (int, time.Duration) {
+		return cost(func() { engineBytes, _ = readAsNodes(path, body) })
+	}
 	bytes, cpu := read(large)
+	assert.LessOrEqual(t, engineBytes, 3*len(large)+256*strings.Count(string(large), "{"), "%s: an engine's body", name)
 	// All that two nodes allocate is counted, and a slice that grows by appending allocates five times what it keeps.
 	if !assert.LessOrEqual(t, bytes, 32*len(large)+16*chat.ItemBytes(large), "%s, %d bytes", name, len(large)) {
 		return
@@ -149,7 +169,8 @@ func checkGrowth(t *testing.T, path, name string, bodyOf func(bytes int) string)
 func TestARequestsMemoryAndTimeGrowNoFasterThanItsSize(t *testing.T) {
 	for path, seed := range growthSeeds {
 		t.Run(path[len("/v1/"):], func(t *testing.T) {
-			require.Nil(t, readAsNodes(path, []byte(seed)))
+			_, err := readAsNodes(path, []byte(seed))
+			require.Nil(t, err)
 			random, all := rand.New(rand.NewPCG(1, 2)), swellings("", gjson.Parse(seed))
 			for _, first := range all {
 				checkGrowth(t, path, first.name, func(bytes int) string { return first.apply(seed, 0, bytes) })
@@ -164,4 +185,21 @@ func TestARequestsMemoryAndTimeGrowNoFasterThanItsSize(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This square is too small to see at the sizes above, so the largest request is compared with one of the same parts in another order.
+func TestLateResultsCostNoMoreAfterManyEmptyParts(t *testing.T) {
+	const count, said = 49_000, `{"type":"text","text":"a"}`
+	empty := strings.Repeat(`{"type":"text","text":""},`, count-1) + `{"type":"text","text":""}`
+	cpuOf := func(parts string) time.Duration {
+		body := []byte(`{"model":"m","max_tokens":9,"messages":[{"role":"assistant","content":[{"type":"tool_use","id":"a","name":"f","input":{}}]},` +
+			`{"role":"user","content":[{"type":"tool_result","tool_use_id":"a"},` + parts + `]},` +
+			`{"role":"user","content":[` + strings.Repeat(`{"type":"tool_result","tool_use_id":"a"},`, count) + said + `]}]}`)
+		_, cpu := cost(func() {
+			_, err := dialect.For(dialect.MessagesPath).Request(body)
+			require.Nil(t, err)
+		})
+		return cpu
+	}
+	assert.Less(t, min(cpuOf(empty+","+said), cpuOf(empty+","+said)), 4*cpuOf(said+","+empty))
 }

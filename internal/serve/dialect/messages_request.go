@@ -112,7 +112,7 @@ func readAssistant(content gjson.Result, to *request) {
 		case "text":
 			said.add(chat.Escaped(block["text"]), block["citations"].Get("0").Exists())
 		case "thinking":
-			to.think(unseal(block["signature"], text(chat.Escaped(block["thinking"]))))
+			to.think(to.unseal(block["signature"], text(chat.Escaped(block["thinking"]))))
 		case "tool_use":
 			called := toolName{group: block["toolset_name"].Str, name: block["name"].Str}
 			to.call(chat.Escaped(block["id"]), called.function(), block["input"].Raw)

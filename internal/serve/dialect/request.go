@@ -31,10 +31,12 @@ type request struct {
 	// from is the API's own request, and settings are the chat fields, as JSON, that it has been translated to.
 	from     chat.Document
 	settings map[string]string
+	// sealRoom is what is left of the body's unsealedRoom.
+	sealRoom int
 }
 
-func newRequest(from chat.Document) *request {
-	r := &request{from: from, settings: map[string]string{}}
+func newRequest(from chat.Document, bodyBytes int) *request {
+	r := &request{from: from, sealRoom: unsealedRoom(bodyBytes), settings: map[string]string{}}
 	r.copy("model", "stream", "temperature", "top_p")
 	if from.Fields["stream"].Bool() {
 		r.set("stream_options", `{"include_usage":true}`)

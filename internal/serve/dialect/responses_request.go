@@ -108,7 +108,7 @@ func (d *responses) readItem(item chat.Fields, to *request) *fields.Problem {
 		if len(shown) == 0 {
 			shown = readParts(item["summary"], to)
 		}
-		to.think(unseal(item["encrypted_content"], shown))
+		to.think(to.unseal(item["encrypted_content"], shown))
 	case kind == "agent_message":
 		to.say("user", labelled(kind, item, readParts(item["content"], to), "author", "recipient"))
 	case kind == "configuration_update":

@@ -3,6 +3,7 @@ package dialect
 import (
 	"encoding/base64"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
@@ -21,8 +22,11 @@ func seal(b *block) string {
 	return sealPrefix + base64.StdEncoding.EncodeToString(b.text)
 }
 
-// unseal returns the reasoning in a seal, or shown if the value is not one of Ebbgate's.
-func unseal(value gjson.Result, shown chat.Content) chat.Content {
+// unsealedRoom bounds the JSON of all the reasoning in a body's seals. Any text fits, but a control character takes six bytes there.
+func unsealedRoom(bodyBytes int) int { return min(bodyBytes/2*3+16<<10, chat.MaxBodyBytes) }
+
+// unseal returns the reasoning in a seal, or shown if the value is not one of Ebbgate's. It stops once sealRoom is negative.
+func (r *request) unseal(value gjson.Result, shown chat.Content) chat.Content {
 	encoded, ours := strings.CutPrefix(value.Str, sealPrefix)
 	reasoning, err := base64.StdEncoding.DecodeString(encoded)
 	switch {
@@ -31,5 +35,17 @@ func unseal(value gjson.Result, shown chat.Content) chat.Content {
 	case len(reasoning) == 0:
 		return nil
 	}
-	return text(escape(string(reasoning)))
+	const pieceBytes = 4 << 10
+	var escaped strings.Builder
+	escaped.Grow(len(reasoning))
+	for len(reasoning) > 0 && r.sealRoom >= 0 {
+		end := min(pieceBytes, len(reasoning))
+		for end < min(len(reasoning), pieceBytes+utf8.UTFMax) && !utf8.RuneStart(reasoning[end]) {
+			end++
+		}
+		piece := escape(string(reasoning[:end]))
+		escaped.WriteString(piece)
+		reasoning, r.sealRoom = reasoning[end:], r.sealRoom-len(piece)
+	}
+	return text(escaped.String())
 }
