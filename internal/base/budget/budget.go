@@ -15,6 +15,8 @@ const (
 	longestRest = 5 * time.Second
 	// TenantParts is how many parts are reserved for one gateway's tenants. Any number of them can use the rest.
 	TenantParts = 256
+	// gatewayShares is how many times as much as they leave free, beside the reserve, one gateway's tenants may hold.
+	gatewayShares = 16
 	// TenantSeparator follows the gateway's name in the key of a tenant.
 	TenantSeparator = "/"
 )
@@ -22,6 +24,7 @@ const (
 // Budget is a number of bytes. A quarter is reserved, in equal parts for each key, so that no keys can shut another out.
 // Beyond its part, a key may hold as much as it leaves free: half of the budget if it is alone, and less as others fill
 // it. That is Choudhury and Hahne's dynamic threshold, by which switches share a buffer among ports.
+// A gateway can name any number of tenants, so they also have such a threshold together.
 //
 // Invariant: used is the sum of held, and of all shares' bytes. Try never takes used over the limit; the methods for work
 // that is already owed can.
@@ -32,6 +35,8 @@ type Budget struct {
 	mu   sync.Mutex
 	used int
 	held map[string]int
+	// byGateway sums what the tenants of each hold.
+	byGateway map[string]int
 	// seated has the tenants of each gateway that have drawn on its reserved parts, until they hold nothing.
 	seated map[string]map[string]bool
 	// freed, if not nil, is closed at the next release.
@@ -44,7 +49,7 @@ type Budget struct {
 
 // New returns a budget of limitBytes. keys counts those that may use it.
 func New(limitBytes int, keys func() int) *Budget {
-	return &Budget{limit: limitBytes, keys: keys, held: map[string]int{}, seated: map[string]map[string]bool{}}
+	return &Budget{limit: limitBytes, keys: keys, held: map[string]int{}, byGateway: map[string]int{}, seated: map[string]map[string]bool{}}
 }
 
 // Limit is the whole budget.
@@ -62,8 +67,32 @@ func (b *Budget) Used() int {
 }
 
 func (b *Budget) fits(key string, bytes int) bool {
-	held, free, aside := b.held[key]+bytes, b.limit-b.used-bytes, b.limit/4
-	return free >= max(held, aside) || free >= 0 && held <= aside/max(b.keys(), 1) && b.hasPart(key)
+	return b.fitsUnreserved(key, bytes) || b.used+bytes <= b.limit && b.held[key]+bytes <= b.partBytes() && b.hasPart(key)
+}
+
+func (b *Budget) partBytes() int { return b.limit / 4 / max(b.keys(), 1) }
+
+func (b *Budget) fitsUnreserved(key string, bytes int) bool {
+	return b.limit-b.used-bytes >= b.held[key]+bytes && b.sparesReserve(key, bytes)
+}
+
+// sparesReserve reports whether so many more bytes would leave free all that is set aside for others.
+// The parts that another gateway's tenants already hold need not be set aside again.
+func (b *Budget) sparesReserve(key string, bytes int) bool {
+	spare := b.limit - b.used - bytes - b.limit/4
+	gateway, _, isTenant := strings.Cut(key, TenantSeparator)
+	if isTenant {
+		spare -= (b.byGateway[gateway] - b.held[key]) / gatewayShares
+	}
+	for other, tenants := range b.seated {
+		if spare < 0 && other != gateway {
+			partBytes := b.partBytes()
+			for tenant := range tenants {
+				spare += min(b.held[tenant], partBytes)
+			}
+		}
+	}
+	return spare >= 0
 }
 
 // hasPart is false for a tenant while others have all of its gateway's parts.
@@ -74,11 +103,17 @@ func (b *Budget) hasPart(key string) bool {
 
 // reseat follows a change of so many bytes in what a key holds.
 func (b *Budget) reseat(key string, bytes int) {
-	switch gateway, _, isTenant := strings.Cut(key, TenantSeparator); {
-	case !isTenant:
+	gateway, _, isTenant := strings.Cut(key, TenantSeparator)
+	if !isTenant {
+		return
+	}
+	if b.byGateway[gateway] += bytes; b.byGateway[gateway] == 0 {
+		delete(b.byGateway, gateway)
+	}
+	switch {
 	case b.held[key] == 0:
 		delete(b.seated[gateway], key)
-	case bytes > 0 && b.limit-b.used < b.limit/4 && b.hasPart(key):
+	case bytes > 0 && b.hasPart(key) && !b.sparesReserve(key, 0):
 		if b.seated[gateway] == nil {
 			b.seated[gateway] = map[string]bool{}
 		}

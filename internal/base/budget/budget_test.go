@@ -156,3 +156,17 @@ func TestNoNumberOfTenantsTakesThePartOfAnotherKeyOrGateway(t *testing.T) {
 		assert.Empty(t, b.seated["edge"])
 	}
 }
+
+func TestAGatewaysTenantsLeaveOthersRoomForRequestsLargerThanAPart(t *testing.T) {
+	const requestBytes = 65 << 10
+	for _, limit := range []int{64 << 20, 1 << 30} { // a part of the first is smaller than a request
+		for _, other := range []string{"key", "other/tenant"} {
+			b := New(limit, func() int { return 2*TenantParts + 3 })
+			for tenant := range limit / requestBytes {
+				new(b.Share(fmt.Sprint("edge/", tenant))).Try(requestBytes)
+			}
+			assert.Greater(t, b.Used(), limit/10*7)
+			assert.True(t, new(b.Share(other)).Try(limit/32), "%s of %d", other, limit)
+		}
+	}
+}
