@@ -27,7 +27,7 @@ const (
 )
 
 // queue has the requests that wait for one pool. Higher priorities go first, keys of one priority get equal
-// shares of the work that starts, and each key's requests go in the order in which their time runs out.
+// shares of the work that starts, and each key's requests of a priority go in the order in which their time runs out.
 //
 // Invariants: a queued request is either in its key's line or in resting; and backlog sums all queued requests.
 type queue struct {
@@ -126,7 +126,7 @@ func (q *queue) pace(nowS float64, held plan.Held) (perS float64, paced bool) {
 // letsPass reports whether a new request may start without queueing, and charges it if so.
 func (q *queue) letsPass(r *Request) bool {
 	if _, paced := q.pace(r.nowS, r.router.held); !paced {
-		return !q.hasLine(r.Traits.Key)
+		return !q.hasLine(r)
 	}
 	if q.credit <= 0 || len(q.lines) > 0 {
 		return false
@@ -237,7 +237,8 @@ func (q *queue) start(nowS, elapsedS float64, held plan.Held) {
 func (q *queue) eldestLike(next *Request) *Request {
 	eldest := next
 	for _, r := range q.resting {
-		if r.expiresS < eldest.expiresS && r.Traits.Key == next.Traits.Key && r.Class.Name == next.Class.Name && r.Adapter == next.Adapter &&
+		if r.expiresS < eldest.expiresS && r.Traits.Key == next.Traits.Key && r.Tenant.Rank <= next.Tenant.Rank &&
+			r.Class.Name == next.Class.Name && r.Adapter == next.Adapter &&
 			r.Choices <= next.Choices && r.size.PromptTokens <= likeFactor*next.size.PromptTokens && r.size.Cost() <= likeFactor*next.size.Cost() {
 			eldest = r
 		}

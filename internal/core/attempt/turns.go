@@ -13,14 +13,20 @@ import (
 type turns struct {
 	lines []*line
 	// byKey keeps a line that has emptied for as long as it is ahead, so that a key gains nothing by sending one request at a time.
-	byKey map[string]*line
+	byKey map[lineKey]*line
 	// due is, for each rank, the work that a key would have been served had it always been waiting. A new line starts from there.
 	due map[uint8]float64
 }
 
-func newTurns() turns { return turns{byKey: map[string]*line{}, due: map[uint8]float64{}} }
+func newTurns() turns { return turns{byKey: map[lineKey]*line{}, due: map[uint8]float64{}} }
 
-// line is one API key's requests. It is a heap.
+// lineKey has a rank, since a gateway gives each of a tenant's requests its own.
+type lineKey struct {
+	key  string
+	rank uint8
+}
+
+// line is one API key's requests of one rank. It is a heap.
 type line struct {
 	rank     uint8
 	served   float64
@@ -47,16 +53,22 @@ func (l *line) Pop() any {
 	return r
 }
 
-func (t *turns) hasLine(key string) bool { return t.byKey[key] != nil && t.byKey[key].Len() > 0 }
+// hasLine reports whether any of a request's own key wait that would go before it.
+func (t *turns) hasLine(r *Request) bool {
+	for rank := range int(r.Tenant.Rank) + 1 {
+		if l := t.byKey[lineKey{r.Traits.Key, uint8(rank)}]; l != nil && l.Len() > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 func (t *turns) lineUp(r *Request) {
-	l, rank := t.byKey[r.Traits.Key], r.Tenant.Rank
+	rank := r.Tenant.Rank
+	l := t.byKey[lineKey{r.Traits.Key, rank}]
 	if l == nil {
 		l = &line{rank: rank}
-		t.byKey[r.Traits.Key] = l
-	}
-	if l.rank != rank {
-		l.rank, l.served = rank, t.due[rank]
+		t.byKey[lineKey{r.Traits.Key, rank}] = l
 	}
 	if l.Len() == 0 {
 		l.served, t.lines = max(l.served, t.due[rank]), append(t.lines, l)
@@ -89,5 +101,5 @@ func (t *turns) next() *Request {
 
 // forgetIdleKeys drops the empty lines that are no longer ahead, or all of them.
 func (t *turns) forgetIdleKeys(all bool) {
-	maps.DeleteFunc(t.byKey, func(_ string, l *line) bool { return l.Len() == 0 && (all || l.served <= t.due[l.rank]) })
+	maps.DeleteFunc(t.byKey, func(_ lineKey, l *line) bool { return l.Len() == 0 && (all || l.served <= t.due[l.rank]) })
 }

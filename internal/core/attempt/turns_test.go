@@ -149,3 +149,18 @@ func TestAWaitingJobFollowsAnEditOfItsClass(t *testing.T) {
 	assert.True(t, removed.End.Refused())
 	assert.Zero(t, s.Backlog())
 }
+
+func TestEachOfATenantsJobsWaitsAtItsOwnPriority(t *testing.T) {
+	s, normal, low := newWaitingSite(heldBack), job, job
+	normal.Tenant, low.Tenant = admit.Tenant{Rank: 1}, admit.Tenant{Rank: 2}
+	s.sendBatch("a", 60, low)
+	s.sendBatch("b", 10, normal)
+	s.run(1)
+	high := s.send("a", job)
+	s.waiting = &plan.Waiting{Paced: true, Share: 0.02}
+	for s.started["b"] < 9 {
+		s.run(attempt.QueueTickS)
+	}
+	assert.NotEqual(t, attempt.Queued, high.State)
+	assert.Equal(t, 1, s.started["a"])
+}
