@@ -126,10 +126,14 @@ func (k *Key) normalize() error {
 	return k.normalizeSettings()
 }
 
+// mostConcurrent is more than any site runs, and leaves room for the multiples of a cap that repeats get.
+const mostConcurrent = 1 << 29
+
 // normalizeSettings checks the settings that both the credentials file and a tenant's header can give.
 func (k *Key) normalizeSettings() error {
 	k.Priority = Priority(strings.ToLower(string(k.Priority)))
 	k.MayRunIn = fleet.Residency(strings.ToLower(string(k.MayRunIn)))
+	k.MaxConcurrent = min(k.MaxConcurrent, mostConcurrent)
 	switch {
 	case k.MaxConcurrent < 0:
 		return errors.New("max_concurrent must not be negative")

@@ -137,3 +137,8 @@ func TestManyTenantsAddNoMetricsAndKeepNoMemory(t *testing.T) {
 	assert.Equal(t, seriesAfter(1), seriesAfter(300))
 	s.await("the budget to empty", func() bool { return s.budgetUsed() == 0 })
 }
+
+func TestTheLargestCapAdmitsAKeyedRequest(t *testing.T) {
+	s := newSite(t, layout{machines: 1, adjust: asGateway})
+	s.sendFor("acme; max_concurrent=9223372036854775807", ask{key: "job"}).requireWhole(t, answerTokens)
+}
