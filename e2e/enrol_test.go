@@ -187,3 +187,37 @@ func TestAGateHandsOverItsKeysAfterASecondSignal(t *testing.T) {
 	require.NoError(t, pod.Wait())
 	assert.Contains(t, log(), `"unfinished":1`)
 }
+
+func TestAnAnswerLeavesAGateWhoseTokenIsRevoked(t *testing.T) {
+	cluster := startCluster(t, func(o *local.Options) { o.ClockScale = 2 })
+	operator := operatorOf(cluster, cluster.Controllers...)
+	await := func(name string, holds func(api.Machine) bool) {
+		require.Eventually(t, func() bool {
+			list, _ := operator.Machines(t.Context())
+			return slices.ContainsFunc(list.Machines, func(m api.Machine) bool { return m.Name == name && holds(m) })
+		}, patience, poll, name)
+	}
+	must := func(args ...string) {
+		output, code := ebbgate(t, args...)
+		require.Zero(t, code, output)
+	}
+	must("retire", "gate-1", "--dir", cluster.Dir)
+	pod, log := newPods(t, cluster, "gate-1").start("pod")
+	await("pod", func(m api.Machine) bool { return m.State == "serving" })
+	must("cordon", "gate-0", "--dir", cluster.Dir)
+	await("gate-0", func(m api.Machine) bool { return m.State == "cordoned" })
+
+	// The pod would finish this answer as it drains, so only the router can take it away.
+	long := make(chan int, 1)
+	go func() {
+		code, _ := call(t, http.MethodPost, cluster.Routers[0].URL+"/v1/chat/completions", cluster.APIKey, chatBody("large", 2000))
+		long <- code
+	}()
+	await("pod", func(m api.Machine) bool { return m.Answers == 1 })
+	must("uncordon", "gate-0", "--dir", cluster.Dir)
+	must("keys", "remove", "pods", "--file", filepath.Join(cluster.Dir, "credentials.yaml"))
+	await("gate-0", func(m api.Machine) bool { return m.Answers == 1 })
+	assert.Equal(t, http.StatusOK, <-long)
+	require.Error(t, pod.Wait())
+	assert.Contains(t, log(), "its join token has been revoked")
+}

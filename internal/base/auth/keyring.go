@@ -3,7 +3,9 @@ package auth
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -99,6 +101,9 @@ func digestOf(keys []Key) string {
 
 // Len counts the keys.
 func (k *Keyring) Len() int { return len(*k.byHash.Load()) }
+
+// All yields the keys, in no order.
+func (k *Keyring) All() iter.Seq[*Key] { return maps.Values(*k.byHash.Load()) }
 
 // Reload reads the file if it has changed. A bad file leaves the old keys in force.
 func (k *Keyring) Reload() (changed bool, err error) {

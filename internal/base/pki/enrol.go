@@ -190,8 +190,9 @@ type Application struct {
 	Peer
 	Key     ed25519.PublicKey
 	Renewal bool
-	// Token names its join token, once that has been checked.
-	Token string
+	// Token and TokenID name its join token, once that has been checked.
+	Token   string
+	TokenID TokenID
 }
 
 // Application reads the caller's side of an enrolment's handshake.
@@ -210,6 +211,7 @@ func (id *Identity) Application(state tls.ConnectionState) (Application, error) 
 func (id *Identity) Vouch(node Application, lifetime time.Duration) ([]byte, error) {
 	own := id.credentials.Load().Leaf
 	template := nodeTemplate(node.Peer, lifetime)
+	template.Subject.SerialNumber = string(node.TokenID)
 	if own.NotAfter.Before(template.NotAfter) {
 		template.NotAfter = own.NotAfter
 	}

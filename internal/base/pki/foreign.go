@@ -67,7 +67,7 @@ func (id *Identity) identify(shown []*x509.Certificate, pins Pins, roles []Role)
 		if pin.Overlaps(id.Pin()) {
 			return Foreign{}, ErrSharedAuthority
 		}
-		if err = newTrust(pinned).check(chain, "", roles...); err == nil {
+		if err = id.accept(newTrust(pinned), chain, "", roles...); err == nil {
 			return Foreign{Site: site, Peer: peerIn(chain[0])}, nil
 		}
 		err = fmt.Errorf("%s of %s: %w", peerIn(chain[0]), site, err)

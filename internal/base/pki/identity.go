@@ -27,6 +27,7 @@ type Identity struct {
 	signers sync.Map
 	// lastHandshake is the outcome of this node's last handshake with a controller or a relay.
 	lastHandshake atomic.Pointer[handshake]
+	revoked       revoked
 }
 
 // credentials is a node's certificate chain and the authorities that it trusts. An enrolled node replaces both at each
@@ -174,9 +175,17 @@ func (id *Identity) tlsConfig(name string, roles ...Role) *tls.Config {
 			return &id.credentials.Load().Certificate, nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return id.credentials.Load().check(state.PeerCertificates, name, roles...)
+			return id.accept(id.credentials.Load().trust, state.PeerCertificates, name, roles...)
 		},
 	}
+}
+
+// accept is trust.check for another node's chain, whose token must not have been revoked either.
+func (id *Identity) accept(by trust, chain []*x509.Certificate, name string, roles ...Role) error {
+	if err := by.check(chain, name, roles...); err != nil {
+		return err
+	}
+	return id.revoked.check(tokenIn(chain[0]))
 }
 
 // feedSigning keeps the signatures on plans and reports apart from those that the same key makes for TLS.
@@ -213,8 +222,11 @@ func (id *Identity) VerifyFrom(want Peer, certificate, message, signature []byte
 		if !isEd25519 {
 			return errors.New("the signer's key is not Ed25519")
 		}
-		known = signer{slices.Clone(key), chain[0].NotAfter}
+		known = signer{slices.Clone(key), chain[0].NotAfter, tokenIn(chain[0])}
 		id.signers.Store(claim, known)
+	}
+	if err := id.revoked.check(known.token); err != nil {
+		return err
 	}
 	return ed25519.VerifyWithOptions(known.key, message, signature, feedSigning)
 }
@@ -228,4 +240,5 @@ type signerClaim struct {
 type signer struct {
 	key      ed25519.PublicKey
 	notAfter time.Time
+	token    TokenID
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/control/dashboard"
+	"github.com/ebbgate/ebbgate/internal/control/enrol"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -71,7 +72,9 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	if err != nil {
 		return err
 	}
+	revoker := enrol.NewRevoker(n.Identity, keys, filepath.Join(dataDir, "join-tokens.json"), n.Log)
 	hub := newHub(n, filepath.Join(dataDir, "feed"), nil)
+	hub.Revoked = revoker.FromLeader
 	hub.Restored = func() (restored bool) {
 		commands.View(func(s *command.State) { restored = s.Restored != "" })
 		return restored
@@ -83,6 +86,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	})
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, server).Serve
 	site.peers.takeCommands(server)
+	site.peers.shareRevocations(revoker)
 	server.Warn(commands.Damage)
 	server.Warn(site.duplicates)
 	server.Warn(site.silentRelays)
@@ -111,6 +115,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	running.Go(func() { runGrid(serving) })
 	running.Go(func() { n.WatchConfig(serving, site.reloader()) })
 	running.Go(func() { keys.Watch(serving, n.Log) })
+	running.Go(func() { revoker.Run(serving) })
 	for feed, meter := range meters {
 		running.Go(func() { site.readMeter(serving, n, feed, meter) })
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/control/enrol"
 	"github.com/ebbgate/ebbgate/internal/control/peering"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
@@ -28,9 +29,10 @@ const portsPeriodS = 1.0
 // peers holds a controller's connections to other sites. Every controller answers them, but only the one that plans asks
 // them for room.
 type peers struct {
-	node   *node.Node
-	site   *site
-	server *peering.Server
+	node    *node.Node
+	site    *site
+	server  *peering.Server
+	revoker *enrol.Revoker
 
 	// portless is set while routers report to this leader, and none of them listens for other sites.
 	portless atomic.Bool
@@ -93,7 +95,7 @@ func (p *peers) keep(ctx context.Context, client *peering.Client) {
 	p.mu.Lock()
 	p.clients[client.Peer.Name] = client
 	p.mu.Unlock()
-	<-ctx.Done()
+	p.followRevocations(ctx, client)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.clients, client.Peer.Name)

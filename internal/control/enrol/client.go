@@ -19,11 +19,11 @@ import (
 )
 
 const (
-	// renewPeriod is short beside Lifetime, so that a revoked token is reported with days in hand.
+	// renewPeriod is short beside Lifetime, so that a failure to renew is reported with days in hand.
 	renewPeriod           = time.Hour
 	joinRetry, renewRetry = time.Second, 5 * time.Minute
 	logPeriod             = 10 * time.Second
-	// lookPeriod is how soon a node follows a change of the site's authority.
+	// lookPeriod is how soon a node follows a change of its token, or of the site's authority.
 	lookPeriod = 2 * time.Second
 	// followRetry is its longest wait between tries to do so.
 	followRetry = 30 * time.Second
@@ -57,7 +57,9 @@ type Client struct {
 	// wanted is the leader's stage at the last renewal, and wantedSince when a renewal first had that.
 	wanted      pki.Stage
 	wantedSince time.Time
-	problems    atomic.Value
+	// shown is the token of the last request.
+	shown    string
+	problems atomic.Value
 }
 
 // Join gets the first certificate. It waits for controllers, for a leader, and for the name's last holder to stop.
@@ -78,7 +80,7 @@ func (c *Client) Join(ctx context.Context) error {
 	}
 }
 
-// Renew keeps the certificate fresh. It returns nil when ctx ends, or why the certificate has expired.
+// Renew keeps the certificate fresh. It returns nil when ctx ends, or why the certificate is no longer accepted.
 func (c *Client) Renew(ctx context.Context) error {
 	var failure error
 	var failingSince time.Time
@@ -89,11 +91,14 @@ func (c *Client) Renew(ctx context.Context) error {
 		if failure == nil {
 			failingSince = time.Now()
 		}
-		_, failure = c.askAny(ctx)
+		var final bool
+		final, failure = c.askAny(ctx)
 		expires := c.Identity.Expires()
 		// The same words from every node make one warning.
 		day := expires.UTC().Format(time.DateOnly)
 		switch {
+		case final && c.Identity.OwnTokenRevoked():
+			return fmt.Errorf("%w, and it has no other that works: %w", pki.ErrRevoked, failure)
 		case failure != nil && time.Now().After(expires):
 			return fmt.Errorf("the certificate has expired, and cannot be renewed: %w", failure)
 		case failure != nil:
@@ -127,12 +132,18 @@ func (c *Client) awaitRenewal(ctx context.Context, failed bool) bool {
 		// again.
 		stranger, metAt := c.Identity.LastDistrusted()
 		waited := time.Since(askedAt)
-		if !time.Now().Before(dueAt) || stranger && waited >= askedAt.Sub(metAt) ||
+		if !time.Now().Before(dueAt) || c.tokenChanged() || stranger && waited >= askedAt.Sub(metAt) ||
 			c.behind() && (c.leadersStage() != c.wanted || waited >= min(askedAt.Sub(c.wantedSince), followRetry)) {
 			return true
 		}
 	}
 	return false
+}
+
+// tokenChanged reports whether the node's token has been revoked or replaced.
+func (c *Client) tokenChanged() bool {
+	token, err := c.Token()
+	return c.Identity.OwnTokenRevoked() || err == nil && token != c.shown
 }
 
 func (c *Client) leadersStage() pki.Stage {
@@ -190,6 +201,7 @@ func (c *Client) askAny(ctx context.Context) (final bool, failures error) {
 	if err != nil {
 		return true, err
 	}
+	c.shown = token
 	finals, ways := 0, c.ways()
 	for i, preferred := 0, len(ways); i < len(ways); i++ {
 		wanted := c.wanted

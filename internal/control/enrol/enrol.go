@@ -19,7 +19,7 @@ import (
 
 // These are real times, as certificates' are.
 const (
-	// Lifetime is how long a node outlasts its token, or all the controllers.
+	// Lifetime is how long a node outlasts all the controllers.
 	Lifetime = 72 * time.Hour
 	// patience bounds one exchange.
 	patience        = 8 * time.Second
@@ -28,6 +28,8 @@ const (
 
 // TokenRoles gives the kind of token that each role enrols with. A gate's host must not be able to become a router, which sees every API key.
 var TokenRoles = map[pki.Role]auth.Role{pki.Gate: auth.Join, pki.Router: auth.JoinRouter}
+
+func isJoinToken(key *auth.Key) bool { return key.Role == auth.Join || key.Role == auth.JoinRouter }
 
 type request struct {
 	Token string
@@ -74,7 +76,7 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn) {
 func (s *Server) grant(ctx context.Context, state tls.ConnectionState, token string) (reply, error) {
 	_, _ = s.Keys.Reload() // a token may be a moment old; status reports a bad file
 	key := s.Keys.Find(token)
-	if key == nil || key.Role != auth.Join && key.Role != auth.JoinRouter {
+	if key == nil || !isJoinToken(key) {
 		return reply{}, FinalError("the token is not a join token in this controller's credentials")
 	}
 	node, err := s.Identity.Application(state)
@@ -84,7 +86,7 @@ func (s *Server) grant(ctx context.Context, state tls.ConnectionState, token str
 	if key.Role != TokenRoles[node.Role] {
 		return reply{}, FinalError(fmt.Sprintf("the token %s does not enrol a %s: make one with `ebbgate join-token --role %[2]s NAME`", key.Name, node.Role))
 	}
-	node.Token = key.Name
+	node.Token, node.TokenID = key.Name, tokenID(key)
 	if err := s.Claim(ctx, node); err != nil {
 		return reply{}, err
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	Log      *slog.Logger
 	// About, if set, is told to the leader each second.
 	About func() report.About
+	// Revoked, if set, takes each plan's list of revoked tokens in the place of Identity.
+	Revoked func(pki.Revocations)
 	// Shared is for a process that runs many nodes. It may be nil.
 	Shared *Shared
 }
@@ -58,6 +60,9 @@ type holder struct {
 func newHolder(options Options, changed func(*View)) *holder {
 	if options.Log == nil {
 		options.Log = slog.Default()
+	}
+	if options.Revoked == nil {
+		options.Revoked = options.Identity.SetRevocations
 	}
 	h := &holder{Options: options, trust: trust{options.Identity}, changed: changed, unsaved: newSignal()}
 	h.view.Store(&View{})
@@ -188,6 +193,7 @@ func (h *holder) open(signed *outline, madeAtS float64, ahead *preamble, excerpt
 			}
 			install(view)
 			h.leadersStage.Store(uint32(signed.Stage))
+			h.Revoked(signed.Revoked)
 			return true
 		}
 	}

@@ -31,6 +31,8 @@ type outlineBody struct {
 	Roster, Detail digest
 	// Stage is the signer's step in a change of authority, which enrolled nodes follow.
 	Stage pki.Stage `cbor:",omitempty"`
+	// Revoked lists the join tokens whose nodes all others must refuse.
+	Revoked pki.Revocations `cbor:",omitempty"`
 }
 
 // wholePlan is a signed outline with its detail: the roles, then any schedule's groups, then the pools.
@@ -48,7 +50,7 @@ func signPlan(signer trust, p *plan.Plan, roster digest) *wholePlan {
 	lists := p.Excerpt(0, len(p.Roles))
 	detail := slices.Concat(convert[byte](lists.Roles), lists.Groups, encode(p.Pools))
 	body := outlineBody{Plan: p.With(plan.Excerpt{}, nil), SlotCount: len(p.Roles), Roster: roster, Detail: sha256.Sum256(detail)}
-	body.Stage = signer.identity.Stage()
+	body.Stage, body.Revoked = signer.identity.Stage(), signer.identity.Revocations()
 	body.Plan.Version = plan.Version{}
 	signed := append(must(binary.Append(nil, binary.BigEndian, p.Version)), pack(body)...)
 	body.Plan.Version = p.Version

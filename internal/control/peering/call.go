@@ -49,4 +49,7 @@ var Lease = Call[lease.Ask, lease.Grant]{Path: "/lease", Role: pki.Controller}
 // Routers asks for the addresses at which a site's routers take forwarded requests.
 var Routers = Call[struct{}, []string]{Path: "/routers", Role: pki.Router}
 
+// Revoked asks for the join tokens that a site has revoked, so that their routers are refused here too.
+var Revoked = Call[struct{}, pki.Revocations]{Path: "/revoked", Role: pki.Controller}
+
 func located(name, area string) string { return name + " in " + area }

@@ -38,10 +38,11 @@ type Client struct {
 	// Secure says whom a link may be made with, and names its protocol. By default it is the site's gate of that name.
 	Secure func(reach.Gate) *tls.Config
 
-	dialer *net.Dialer
-	clock  clock.Clock
-	strain *strain.Monitor
-	links  links
+	identity *pki.Identity
+	dialer   *net.Dialer
+	clock    clock.Clock
+	strain   *strain.Monitor
+	links    links
 
 	mu    sync.Mutex
 	dials map[reach.Gate]*dial
@@ -63,7 +64,7 @@ func NewClient(identity *pki.Identity, dialer *net.Dialer, clk clock.Clock, own 
 		config.NextProtos = []string{Protocol}
 		return config
 	}
-	return &Client{Secure: secure, dialer: dialer, clock: clk, strain: own, dials: map[reach.Gate]*dial{}}
+	return &Client{Secure: secure, identity: identity, dialer: dialer, clock: clk, strain: own, dials: map[reach.Gate]*dial{}}
 }
 
 // Run closes links to silent gates until ctx ends, and then all links.
@@ -219,6 +220,7 @@ func (c *Client) connect(gate reach.Gate) (*link, error) {
 		}
 	})
 	go func() {
+		defer c.identity.CloseOnRevocation(conn)()
 		l.read()
 		if l.silenced.Load() && c.GaveUp != nil {
 			c.GaveUp(gate)

@@ -28,7 +28,7 @@ func (rt *Router) serveGuests(ctx context.Context, listener net.Listener) {
 	pins := func() pki.Pins { return rt.fleetConfig().PeerPins() }
 	secured := rt.Identity.ForeignServerConfig(pins, pki.Router)
 	secured.NextProtos = []string{peerProtocol}
-	server := &gatelink.Server{Clock: rt.Clock, Strain: rt.Strain, Log: rt.Log}
+	server := &gatelink.Server{Identity: rt.Identity, Clock: rt.Clock, Strain: rt.Strain, Log: rt.Log}
 	server.ServeWith(ctx, listener, secured, func(conn *tls.Conn) error {
 		trusted := pins()
 		from, err := rt.Identity.Identify(conn.ConnectionState(), trusted, pki.Router)
