@@ -100,6 +100,7 @@ func TestBehindTraefik(t *testing.T) {
 		require.NoError(t, err)
 		assert.NotEqual(t, first.ID, other.ID)
 		assert.Empty(t, response.Header.Get(chat.HeaderMayRunIn))
+		assert.Equal(t, chat.HeaderTenant, response.Header.Get("Vary"))
 		again, err := acme.New(t.Context(), question("large", "hello"), job...)
 		require.NoError(t, err)
 		assert.Equal(t, first.ID, again.ID)

@@ -22,7 +22,6 @@ Each bug's own file has more.
 - A key can still get a second answer across an upgrade from 0.5.0 or a return to it, or after controllers' memory is restored with no surviving router (KY6).
 - The dashboard cannot list a call that only a lost giver has (AR8).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
-- A plan's age and a gate's excerpt are unsigned, and unfinished HTTP/2 headers last until the idle limit of 2 minutes (LK10). Those were only read.
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
 - On a busy host, `TestACutIsDeliveredBySendingWorkAwayWhereKeysAllow` fails now and then on a promise that is 1 to 1.5 kW too low (C5): in 2 of 18 runs of 0.6.0, and 3 of 8 since. Leaving one waking instance out of the allowance for a steep rise still failed 3 of 13.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.

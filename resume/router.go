@@ -27,8 +27,9 @@ type router struct {
 	base url.URL
 	// failed is set from a failure until the router answers a probe, and distant while it says that it is.
 	failed, distant atomic.Bool
-	// unready is set while it has failed its last probe.
-	unready atomic.Bool
+	// unready is set while it has failed its last probe, which ended at judgedAt.
+	unready  atomic.Bool
+	judgedAt atomic.Pointer[time.Time]
 	// heard goes up when the router sends or takes any request's bytes, but only once each time that a probe sets listening.
 	heard     atomic.Uint64
 	listening atomic.Bool
@@ -184,6 +185,7 @@ func (r *router) probe(p *prober, base http.RoundTripper, timeout time.Duration)
 	}
 	// A router that is draining is not ready for new requests, but will finish those it has.
 	unready := err != nil || response.StatusCode >= http.StatusInternalServerError
+	r.judgedAt.Store(new(p.probedAt))
 	r.failed.Store(unready)
 	r.unready.Store(unready)
 	if err == nil {

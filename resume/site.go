@@ -15,6 +15,9 @@ import (
 // strandedNotices is how long a request with nowhere to go waits for a site that is down.
 const strandedNotices = 2
 
+// staleNotices is longer than the background probes of a silent router are apart, while requests keep coming.
+const staleNotices = 3
+
 var errPinned = errors.New("the home site has narrowed this API key's may_run_in, so the request may no longer be sent to this fallback")
 
 // site is what all requests know of the home site, or of a fallback.
@@ -27,14 +30,14 @@ type site struct {
 	mu sync.Mutex
 	// area is empty until the site has named it.
 	area  string
-	terms map[credential]terms
+	terms map[digest]terms
 }
 
 func newSite(addresses []string) (*site, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("name at least one router")
 	}
-	s := &site{terms: map[credential]terms{}, surveys: prober{turn: make(chan struct{}, 1)}}
+	s := &site{terms: map[digest]terms{}, surveys: prober{turn: make(chan struct{}, 1)}}
 	for _, address := range addresses {
 		next, err := newRouter(address)
 		if err != nil {
@@ -56,6 +59,15 @@ func (t *Transport) isDown(s *site) bool {
 	return true
 }
 
+// refreshHome waits for new probes of a home site that was last found down before a quiet spell.
+// It may be back, and may have pinned a key since.
+func (c *call) refreshHome() {
+	home := c.sites[0]
+	if c.isDown(home) && slices.ContainsFunc(home.routers, func(r *router) bool { return time.Since(*r.judgedAt.Load()) > staleNotices*c.notice }) {
+		c.race(home.routers)
+	}
+}
+
 // routers are those of the site that the call is at. Any goroutine may ask.
 func (c *call) routers() []*router { return c.at.Load().routers }
 
@@ -74,6 +86,7 @@ func (c *call) chooseSite() (stranded bool) {
 	if len(c.sites) == 1 || !c.repeats {
 		return false
 	}
+	c.refreshHome()
 	from := c.at.Load()
 	if c.search.Stalled() && !c.foundLost(from) {
 		c.race(from.routers)

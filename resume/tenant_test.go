@@ -1,11 +1,13 @@
 package resume_test
 
 import (
+	"crypto/rand"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -49,4 +51,44 @@ func TestOneTenantsResidencyDoesNotLetAnothersPromptLeave(t *testing.T) {
 	assert.Equal(t, http.StatusOK, status("acme; may_run_in=any"))
 	assert.Equal(t, http.StatusServiceUnavailable, status("clinic"))
 	assert.Len(t, arrived, 1)
+}
+
+func TestAGatewaysUserLeavesOnlyOnItsOwnTerms(t *testing.T) {
+	for _, name := range []string{"Authorization", "X-Api-Key", "Cookie", "X-Customer"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Connection", "close")
+				if name != "Authorization" && name != "X-Api-Key" { // these two must do without, as for a router of 0.6.0
+					w.Header().Set("Vary", chat.HeaderTenant)
+				}
+				if r.Header.Get(name) == "Basic free" {
+					w.Header().Set(chat.HeaderMayRunIn, "any")
+				}
+			}))
+			defer home.Close()
+			prompts := make(chan string, 10)
+			fallback := newOpenFallback(prompts, false)
+			defer fallback.Close()
+			transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
+			require.NoError(t, err)
+			ask := func(user string) {
+				request := homeStep{}.request(t)
+				request.Header.Set(name, "Basic "+user)
+				request.Header.Set("X-Request-Id", rand.Text())
+				if response, err := transport.RoundTrip(request); err == nil {
+					response.Body.Close()
+				}
+			}
+			ask("pinned")
+			ask("free")
+			home.Close()
+			time.Sleep(500 * time.Millisecond) // the client shares a probe's verdict for less
+			ask("free")
+			require.Len(t, prompts, 1)
+			ask("pinned")
+			ask("new")
+			assert.Len(t, prompts, 1)
+		})
+	}
 }

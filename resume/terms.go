@@ -2,7 +2,6 @@ package resume
 
 import (
 	"context"
-	"crypto/sha256"
 	"maps"
 	"net/http"
 	"strings"
@@ -19,13 +18,12 @@ import (
 // maxCredentials bounds what is remembered of API keys, for each site.
 const maxCredentials = 1 << 16
 
-// credential is a hash of all that decides a request's residency: its API key, its tenant's settings, and any bound of its own.
-type credential [sha256.Size]byte
-
 // terms are what a site last said of a credential, in reply to a request that was sent at askedAt.
 type terms struct {
 	mayRunIn fleet.Residency
 	askedAt  time.Time
+	// byUser is set if a gateway chose the tenant, so that only the terms of the credential's user count.
+	byUser bool
 }
 
 // permit reports whether they let a request run at another site, in some area.
@@ -38,44 +36,41 @@ func (t terms) widerThan(other terms) bool {
 }
 
 // learn reads the terms from a router's response. That to an earlier request, which may have waited for hours, can only narrow them.
-func (s *site) learn(key credential, header http.Header, askedAt time.Time) {
+func (s *site) learn(of credential, header http.Header, askedAt time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if area := header.Get(chat.HeaderArea); area != "" {
 		s.area = area
 	}
-	said := terms{fleet.Residency(header.Get(chat.HeaderMayRunIn)), askedAt}
+	said := terms{mayRunIn: fleet.Residency(header.Get(chat.HeaderMayRunIn)), askedAt: askedAt}
+	if said.byUser = s.terms[of.key].byUser || variesByTenant(header); said.byUser {
+		s.keep(of.user, said)
+	}
+	s.keep(of.key, said)
+}
+
+func (s *site) keep(key digest, said terms) {
 	last, known := s.terms[key]
-	if last.askedAt.After(askedAt) {
-		said = terms{said.mayRunIn.Within(last.mayRunIn), last.askedAt}
+	if last.askedAt.After(said.askedAt) {
+		said.mayRunIn, said.askedAt = said.mayRunIn.Within(last.mayRunIn), last.askedAt
 	}
 	if !known && len(s.terms) >= maxCredentials { // those that allow nothing go first, so that made-up keys push out no others
-		maps.DeleteFunc(s.terms, func(_ credential, t terms) bool { return !t.mayRunIn.Leaves() })
-		maps.DeleteFunc(s.terms, func(credential, terms) bool { return len(s.terms) > maxCredentials*3/4 })
+		maps.DeleteFunc(s.terms, func(_ digest, t terms) bool { return !t.mayRunIn.Leaves() })
+		maps.DeleteFunc(s.terms, func(digest, terms) bool { return len(s.terms) > maxCredentials*3/4 })
 	}
 	s.terms[key] = said
 }
 
-func (s *site) termsOf(key credential) (said terms, area string) {
+func (s *site) termsOf(of credential) (said terms, area string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.terms[key], s.area
+	if said = s.terms[of.key]; said.byUser {
+		said = s.terms[of.user]
+	}
+	return said, s.area
 }
 
 func (c *call) homeTerms() (said terms, area string) { return c.sites[0].termsOf(c.credential()) }
-
-func (c *call) credential() credential {
-	return sha256.Sum256([]byte(chat.Secret(c.header) + "\n" + c.unnamedTenant() + "\n" + strings.Join(c.header[chat.HeaderMayRunIn], ",")))
-}
-
-// unnamedTenant is a gateway's header without its name. A tenant's settings decide where it may run, and its name does not.
-func (c *call) unnamedTenant() string {
-	tenant := c.header.Get(chat.HeaderTenant)
-	if name, _, _ := strings.Cut(tenant, ";"); tenant != "" {
-		return "unnamed" + tenant[len(name):]
-	}
-	return ""
-}
 
 // keyHeaders are all that a fallback gets until it may have the request. The others can name users and their work.
 func (c *call) keyHeaders() http.Header {

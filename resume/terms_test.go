@@ -3,10 +3,15 @@ package resume_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -144,3 +149,40 @@ func TestAnAnswerLeavesASiteThatHasNoInstanceForIt(t *testing.T) {
 	assert.Equal(t, wholeText(), text)
 	assert.Equal(t, []int32{1, 1}, []int32{home.prompts.Load(), other.prompts.Load()})
 }
+
+func TestAHomeSiteThatCameBackInAQuietSpellGetsTheNextPrompt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var homeIsDown atomic.Bool
+		prompted := make(chan string, 10)
+		sites := scripted(func(r *http.Request) (*http.Response, error) {
+			prompted <- r.URL.Host + " " + r.Method
+			response := reply(http.StatusOK, "{}")
+			response.Header.Set(chat.HeaderMayRunIn, "any")
+			return response, nil
+		})
+		network := roundTripper(func(r *http.Request) (*http.Response, error) {
+			if time.Sleep(time.Millisecond); r.URL.Host == "home" && homeIsDown.Load() {
+				return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+			}
+			return sites.RoundTrip(r)
+		})
+		transport, err := resume.New(resume.Config{Routers: []string{"http://home"}, Fallbacks: [][]string{{"http://away"}}, Base: network})
+		require.NoError(t, err)
+		for _, down := range []bool{false, true, false} {
+			homeIsDown.Store(down)
+			response, err := transport.RoundTrip(homeStep{}.request(t))
+			require.NoError(t, err)
+			response.Body.Close()
+			time.Sleep(30 * time.Second)
+			var asked []string
+			for len(prompted) > 0 {
+				asked = append(asked, <-prompted)
+			}
+			assert.Equal(t, down, slices.Contains(asked, "away POST"), asked)
+		}
+	})
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }

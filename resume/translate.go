@@ -56,6 +56,9 @@ func readBody(request *http.Request) ([]byte, *chat.Error) {
 func translate(response *http.Response, translator *dialect.Translator) {
 	response.Header.Del("Content-Length")
 	if events, streamed := response.Body.(*stream); streamed {
+		if response.Header.Get(chat.HeaderStreamUnsafe) != "" {
+			translator.StreamCalls()
+		}
 		response.Body = &translation{Closer: events, lines: bufio.NewReader(events), translator: translator}
 		return
 	}

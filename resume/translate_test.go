@@ -1,6 +1,7 @@
 package resume_test
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
 
@@ -25,5 +27,27 @@ func TestTheVercelSDKDoesNotRepeatAnAnswerThatCannotBeTranslated(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		assert.Equal(t, status, response.StatusCode, agent)
+	}
+}
+
+func TestAnUnsafeKeysCallIsTranslatedAsItComes(t *testing.T) {
+	const events = `data: {"choices":[{"index":0,"delta":{"role":"assistant","tool_calls":[{"index":0,"id":"a","type":"function",` +
+		`"function":{"name":"f","arguments":"{\"first_half\":"}}]}}]}` + "\n\n" + `data: {"error":{"code":"answer_failed","message":"no"}}` + "\n\n"
+	for _, unsafe := range []string{"", "1"} {
+		site := scripted(func(*http.Request) (*http.Response, error) {
+			response := reply(http.StatusOK, events)
+			response.Header = http.Header{"Content-Type": {"text/event-stream"}, chat.HeaderStreamUnsafe: {unsafe}}
+			return response, nil
+		})
+		transport, err := resume.New(resume.Config{Routers: []string{"http://r0"}, Base: site})
+		require.NoError(t, err)
+		const body = `{"model":"large","stream":true,"max_tokens":9,"messages":[{"role":"user","content":"hi"}]}`
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://r0/v1/messages", strings.NewReader(body))
+		require.NoError(t, err)
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		text, _ := io.ReadAll(response.Body)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, unsafe != "", strings.Contains(string(text), "first_half"), "%s", text)
 	}
 }

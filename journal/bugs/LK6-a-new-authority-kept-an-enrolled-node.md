@@ -1,8 +1,8 @@
-# LK6: a new authority did not shut out an enrolled node
+# LK6: a revoked token's nodes worked for 72 hours, and under a new authority
 
 - **Found by:** the check of 0.6.0's operator's tools.
 - **How it showed:** After all of the runbook's steps, gates answered 10 of 10 requests for the router that was to be shut out.
-- **Cause:** The steps revoked the old tokens last. Until then a controller cannot tell that node from the others, and certifies it under the new authority.
-- **Fix:** The steps now replace and revoke the tokens before any controller has a new certificate. **A revoked token's certificates still last for up to 72 hours,** so the old order still fails. No fix for that was built. It needs the token in each certificate, a list that every node trusts, and the closing of live links. A list taken from the leader's credentials file would let one stale copy shut out a whole site, so the list belongs in the ledger.
-- **Test:** `TestANodeIsShutOutSoonAfterItsTokenIsRevoked` shows the open part. The new order was checked on real processes, and has no test of its own.
-- **Cost:** One more restart of each enrolled node.
+- **Cause:** Revoking a token only stopped renewals. A certificate did not say which token it came from, so no node could refuse it, and controllers certified its key under a new authority too.
+- **Fix:** Each certificate names its token, signed plans list the revoked ones, and every node refuses those and closes their links. See [the design](../revoking-a-join-token.md). The script now gets 0 of 10, with the steps in their old order.
+- **Test:** `TestANodeIsShutOutSoonAfterItsTokenIsRevoked`, which was expected to fail, and the other tests of its file. `TestAnAnswerLeavesAGateWhoseTokenIsRevoked` uses real nodes, and was seen to fail if routers keep their links.
+- **Cost:** A token that is removed by mistake now stops its nodes in seconds. A node that has taken up a new token has its older links closed once, when the old token is revoked. Each revoked token adds about 35 bytes to plans for six days.

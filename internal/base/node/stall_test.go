@@ -298,3 +298,24 @@ func TestUnreadRefusalsAreBoundedOnAConnectionWithACredential(t *testing.T) {
 		assert.NoError(t, err, "the room has been given back")
 	})
 }
+
+func TestUnfinishedHeadersOfHTTP2EndWithTheIdleLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const (
+			preface      = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+			headers      = "\x00\x00\x01\x01\x00\x00\x00\x00\x01\x82"
+			continuation = "\x00\x00\x01\x09\x00\x00\x00\x00\x01\x90"
+		)
+		dial, _ := serveInMemory(t, 1<<30)
+		conn, began := dial(), time.Now()
+		defer conn.Close()
+		go func() {
+			for _, err := io.WriteString(conn, preface+headers); err == nil; _, err = io.WriteString(conn, continuation) {
+				time.Sleep(5 * time.Second)
+			}
+		}()
+		require.NoError(t, conn.SetReadDeadline(began.Add(time.Hour)))
+		_, _ = io.Copy(io.Discard, conn)
+		assert.InDelta(t, idleTimeout.Seconds(), time.Since(began).Seconds(), 10)
+	})
+}

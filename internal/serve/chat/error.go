@@ -46,6 +46,8 @@ const (
 	HeaderMayRunIn = "Ebbgate-May-Run-In"
 	// HeaderArea goes with HeaderMayRunIn, to give this site's area.
 	HeaderArea = "Ebbgate-Area"
+	// HeaderStreamUnsafe is set on responses to a key with stream_unsafe, so that a client which translates them holds nothing back either.
+	HeaderStreamUnsafe = "Ebbgate-Stream-Unsafe"
 )
 
 const maxMessageBytes = 2000

@@ -67,12 +67,18 @@ func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	rt.tellMayWait(w, r)
-	rt.tellResidency(w.Header(), narrowed(auth.From(r.Context()).MayRunIn, r.Header))
+	rt.tellTerms(w.Header(), charge.key, narrowed(charge.key.MayRunIn, r.Header))
 	chat.WriteModels(w, classes, r.PathValue("name"))
 }
 
-// tellResidency lets a client know where it may take its requests if a site is down.
-func (rt *Router) tellResidency(header http.Header, mayRunIn fleet.Residency) {
+// tellTerms lets a client know how its key streams, and where it may take its requests if a site is down.
+func (rt *Router) tellTerms(header http.Header, key *auth.Key, mayRunIn fleet.Residency) {
+	if key.StreamUnsafe {
+		header.Set(chat.HeaderStreamUnsafe, "1")
+	}
+	if key.IsTenant() {
+		header.Set("Vary", chat.HeaderTenant)
+	}
 	if !mayRunIn.Leaves() {
 		return
 	}

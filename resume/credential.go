@@ -1,0 +1,58 @@
+package resume
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+type digest [sha256.Size]byte
+
+// credential stands for all that decides a request's residency.
+type credential struct {
+	// key covers what a router goes by: the API key, its tenant's settings, and any bound of the request's own.
+	key digest
+	// user covers what a gateway may choose a tenant by, which is any header that is not known to be impersonal.
+	user digest
+}
+
+// impersonal matches the headers that differ between one user's requests, and by which no gateway tells users apart.
+var impersonal = regexp.MustCompile(`^(Accept.*|Content-.*|Connection|User-Agent|Idempotency-Key|Last-Event-Id|Ebbgate-.*|X-Stainless-.*|` +
+	`(Anthropic|Openai)-(Beta|Version)|Trace(parent|state)|Sentry-Trace|B3|X-B3-.*|X-Datadog-.*|X-Amzn-Trace-Id|X-Cloud-Trace-Context|(.*-)?(Request|Correlation)-Id)$`)
+
+func (c *call) credential() credential {
+	// One key is the same in either header. Any other pair of them is another credential.
+	secrets := [2]string{c.header.Get("Authorization"), c.header.Get("X-Api-Key")}
+	if secret := chat.Secret(c.header); secret != "" && (secrets[0] == "" || secrets[1] == "") {
+		secrets = [2]string{1: secret}
+	}
+	tenant := c.unnamedTenant()
+	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", secrets, tenant, c.header[chat.HeaderMayRunIn]))
+	if tenant != "" { // the gateway has already chosen
+		return credential{key, key}
+	}
+	personal := maps.Clone(c.header)
+	maps.DeleteFunc(personal, func(name string, _ []string) bool {
+		return name == "Authorization" || name == "X-Api-Key" || impersonal.MatchString(name)
+	})
+	return credential{key, sha256.Sum256(fmt.Appendf(key[:], "%q", personal))}
+}
+
+// unnamedTenant is a gateway's header without its name. A tenant's settings decide where it may run, and its name does not.
+func (c *call) unnamedTenant() string {
+	tenant := c.header.Get(chat.HeaderTenant)
+	if name, _, _ := strings.Cut(tenant, ";"); tenant != "" {
+		return "unnamed" + tenant[len(name):]
+	}
+	return ""
+}
+
+// variesByTenant reports whether a router has answered for a gateway's tenant.
+func variesByTenant(response http.Header) bool {
+	return strings.Contains(strings.ToLower(strings.Join(response["Vary"], ",")), strings.ToLower(chat.HeaderTenant))
+}
