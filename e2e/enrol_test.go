@@ -209,10 +209,11 @@ func TestAnAnswerLeavesAGateWhoseTokenIsRevoked(t *testing.T) {
 
 	// The pod would finish this answer as it drains, so only the router can take it away.
 	long := make(chan int, 1)
-	go func() {
+	chat := func() int {
 		code, _ := call(t, http.MethodPost, cluster.Routers[0].URL+"/v1/chat/completions", cluster.APIKey, chatBody("large", 2000))
-		long <- code
-	}()
+		return code
+	}
+	go func() { long <- chat() }()
 	await("pod", func(m api.Machine) bool { return m.Answers == 1 })
 	must("uncordon", "gate-0", "--dir", cluster.Dir)
 	must("keys", "remove", "pods", "--file", filepath.Join(cluster.Dir, "credentials.yaml"))
