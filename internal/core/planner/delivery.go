@@ -70,6 +70,9 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	status.DeliveredKWByCommand = map[string]float64{}
 	for _, order := range p.order.All() {
 		d := p.judge(nowS, order)
+		if p.contact.cutOff { // traffic may be taking back unseen whatever nodes do not hold it to
+			d.deliveredKW = min(d.deliveredKW, max(order.CutKW, 0))
+		}
 		if d.state == Holding {
 			holding = append(holding, order.CommandID)
 		}
@@ -267,6 +270,9 @@ func (p *Planner) surelyHeldKW(order *plan.Order, aheadS, deliveredKW float64) f
 		if pool.Busy > 0 {
 			spareKW = max(spareKW, pool.WakeW()/1000)
 		}
+	}
+	if p.awaitsClients() {
+		cut.Mean = min(cut.Mean, deliveredKW-p.allAwakeKW())
 	}
 	cut.Mean -= numeric.Clamp(cut.Above(doubtDeviations)-deliveredKW, 0, spareKW)
 	return atMostKW(cut)

@@ -33,6 +33,8 @@ type peers struct {
 	needed allocate.Uses
 	// surgesUntilS is when the answers that a lost peer had will have been read again here.
 	surgesUntilS float64
+	// clientsDueS is when its clients will have come, if it has lost power.
+	clientsDueS float64
 }
 
 // peerMemory is the part that a successor takes over, so that a change of leader brings no work home.

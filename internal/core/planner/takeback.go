@@ -31,6 +31,7 @@ func (ps *peers) noteLostPeers(nowS float64) {
 		linked := ps.linkedShare(other.Site, loosestS) >= 0.5
 		if other.linked && !linked {
 			ps.surgesUntilS = nowS + forecast.DeadlineS
+			ps.clientsDueS = ps.surgesUntilS
 		}
 		other.linked = linked
 	}
@@ -53,6 +54,11 @@ func (p *Planner) surgeKW() float64 {
 	if !slices.ContainsFunc(p.peers.others, p.justLost) {
 		return 0
 	}
+	return p.allAwakeKW()
+}
+
+// allAwakeKW is what it would add to wake every idle instance.
+func (p *Planner) allAwakeKW() float64 {
 	kw := max(p.power.KWIf(0)-p.power.NowKW(), 0) // the power of those that have woken is still rising
 	for _, pool := range p.pools {
 		kw += float64(len(pool.Instances)-pool.Busy) * pool.WakeW() / 1000
@@ -68,4 +74,9 @@ func (p *Planner) trustedCurve() *forecast.Curve {
 		return p.allocator.DeepestWithout(allocate.Away, allocate.AwayContexts)
 	}
 	return p.allocator.Deepest()
+}
+
+// awaitsClients reports whether a lost peer's clients may be on their way. Nothing says how many they are until they have come.
+func (p *Planner) awaitsClients() bool {
+	return p.latest.NowS < p.peers.clientsDueS || slices.ContainsFunc(p.peers.others, p.justLost)
 }

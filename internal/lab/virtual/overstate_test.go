@@ -47,6 +47,23 @@ func TestAShortCutIsNotOverstatedAfterAQuietSpell(t *testing.T) {
 	}
 }
 
+func TestTrafficThatReturnsUnheardIsNotClaimedAsACut(t *testing.T) {
+	t.Parallel()
+	seen := &witness{}
+	report, err := virtual.Run(t.Context(), smallCut(t, 1,
+		scenario.Event{AtS: 55, Traffic: &scenario.TrafficChange{Rate: new(1.0)}},
+		scenario.Event{AtS: 73, Isolate: scenario.Targets{"routers", "machines"}, From: scenario.Targets{"controllers"}, BackAfterS: 10},
+		scenario.Event{AtS: 75, Traffic: &scenario.TrafficChange{Rate: new(100.0)}},
+	), virtual.Options{Sink: seen})
+	require.NoError(t, err)
+	unheard := slices.DeleteFunc(seen.statuses, func(status record.Status) bool { return status.AtS < 74 || status.AtS > 83 })
+	require.NotEmpty(t, unheard)
+	for _, status := range unheard {
+		trueKW := report.Commands[0].BaselineKW - seen.meanKW(status.AtS-0.1, status.AtS+0.1)
+		require.LessOrEqual(t, status.DeliveredKW, 1.1*trueKW, "at %.1f s", status.AtS)
+	}
+}
+
 func TestPowerThatWandersUnseenIsNotClaimedAsACut(t *testing.T) {
 	t.Parallel()
 	cutOff := scenario.Event{AtS: 45, Isolate: scenario.Targets{"routers", "machines"}, From: scenario.Targets{"controllers"}, BackAfterS: 40}

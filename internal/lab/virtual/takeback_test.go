@@ -123,7 +123,7 @@ func TestAPromiseAllowsForTheClientsOfAPeerThatHasJustLostPower(t *testing.T) {
 	report, sites := watchFleet(t, m)
 	assertNothingLostOrMisplaced(t, report)
 	south := sites["south-1"]
-	knownbug.Expect(t, "F3", func(t knownbug.T) { assert.Less(t, south.at(79.8).DeliverableKW, south.at(100).OwnCutKW+0.1*52) })
+	assert.Less(t, south.at(79.8).DeliverableKW, south.at(100).OwnCutKW+0.1*52)
 }
 
 // The peer's answers take the whole cut within a second, which is faster than gates report it.
