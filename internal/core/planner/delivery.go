@@ -67,10 +67,11 @@ func (p *Planner) describeDelivery(nowS float64, status *Status) {
 	var told delivery
 	var holding []string
 	binding, next := p.binding(nowS), map[string]settling{}
+	starting, wakingKW := p.starting(nowS)
 	status.DeliveredKWByCommand = map[string]float64{}
 	for _, order := range p.order.All() {
-		d := p.judge(nowS, order)
-		if p.contact.cutOff { // traffic may be taking back unseen whatever nodes do not hold it to
+		d := p.judge(nowS, order, wakingKW)
+		if p.contact.cutOff || starting > 0 { // work that no report shows may be taking back all that nodes do not hold the site to
 			d.deliveredKW = min(d.deliveredKW, max(order.CutKW, 0))
 		}
 		if d.state == Holding {
@@ -129,9 +130,9 @@ func (p *Planner) binding(nowS float64) *plan.Order {
 
 // judge says how a command stands by its own baseline and deadline. It is short if the cut is forecast to miss
 // 90% at 10 s, or 97% at 30 s. Once either time has passed, the present cut is held to its share.
-func (p *Planner) judge(nowS float64, order *plan.Order) delivery {
+func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) delivery {
 	cut := p.cutOf(order)
-	d := delivery{order: order, deliveredKW: cut.ProvenKW, figures: p.figuresOf(nowS, order, &cut)}
+	d := delivery{order: order, deliveredKW: cut.ProvenKW - wakingKW, figures: p.figuresOf(nowS, order, &cut)}
 	if nowS >= order.EndS {
 		d.state, d.deliverableKW = Releasing, d.deliveredKW
 		return d

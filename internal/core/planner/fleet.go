@@ -29,6 +29,8 @@ type machine struct {
 	// versionAtS is when it last had a new plan.
 	versionAtS float64
 	stranding  stranding
+	// startingUntilS is how long its gate counts as starting.
+	startingUntilS float64
 	// drainedForS is how long it is known to have worked on while silent.
 	drainedForS float64
 	// pastW is the past that its first report told of.

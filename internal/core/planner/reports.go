@@ -23,6 +23,7 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 	if !m.heard {
 		e.past.hear(nowS, m, &gate)
 	}
+	m.noteStart(nowS, gate.Instances)
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion
 	e.contact.lastS = max(e.contact.lastS, nowS)
 	// Asking all the instances first lets their fetches from memory overlap.
