@@ -17,6 +17,7 @@
 | **Doubt a host unless each engine has over half its GPU's memory** | vLLM gives that in `cache_config_info`, and its default is 0.9 |
 
 **Tests.** `TestEnginesThatShareAcceleratorsWithNoIDsAddNothingToACut` was expected to fail. Its gates now report their hosts, and it gives 67 kW for a true 71. `TestAGateReportsWhichEnginesMayShareAcceleratorsUnseen` has the gate's part.
+On real processes, with eight mock engines on four GPUs, status had said `holding` at 2.08 kW for a true 1.00. It now gives -0.48 for 1.02.
 
 **Cost.** A site with no meter, exporter or ids, and several engines of SGLang or llama.cpp on a host, offers little or nothing, and its cuts run deep: 0 kW on offer in place of 108 in that test. Status names the remedy. `TestTheMainJob` is such a site, since its vLLMs have caches of a fixed size, so it now gives ids.
 If such a site's leader has neither a makeup nor a memory, it claims nothing of a cut that began before it.
