@@ -23,7 +23,6 @@ Each bug's own file has more.
 - The dashboard cannot list a call that only a lost giver has (AR8).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
-- On a busy host, `TestACutIsDeliveredBySendingWorkAwayWhereKeysAllow` fails now and then on a promise that is 1 to 1.5 kW too low (C5): in 2 of 18 runs of 0.6.0, and 3 of 8 since. Leaving one waking instance out of the allowance for a steep rise still failed 3 of 13.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
 - On a busy host, an idle site still told 2 of 480 requests that it was full as the key table returned (LA4), and made-up resumes still had 13 of a high key's 22 requests refused (LK8).
 - A restored controller that notices before its first plan may give new routers no roster.
@@ -33,7 +32,7 @@ Each bug's own file has more.
 
 ## Seen once, or not traced
 
-- When a called site's power came back and all its gates started together, true power rose by 12 kW for about a second, and left 1.5 kW of a 4.5 kW cut. Status said `holding`, with 10. Gates may not report the power of their first probes. [The second check](checking-the-release.md#a-second-check-after-the-last-changes) found this and the next two.
+- Gates report the power of their own tests only in part, though status now allows for [a start](bugs/OV6-status-trails-unreported-work.md). [The second check](checking-the-release.md#a-second-check-after-the-last-changes) found this and the next two.
 - On sites of 50 to 90 kW with prefill workers or groups, `delivered_kw` was up to 1.5 kW too high for about a second, on cuts far deeper than asked. A reading's error of timing probably moves the floor.
 - Two batches of 2,048 embeddings at a peer were 0.1 s late. Their replies took 0.9 s from engine to client on a busy host, and such replies took 0.3 to 0.7 s at home. Admission may not count that time.
 - A site whose power came back while its controllers reached no node [gave no status for over 2 s](fleet-faults-by-promise.md#the-table-again-on-unused-seeds).
