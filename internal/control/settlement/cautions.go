@@ -47,8 +47,8 @@ func (r *Report) cautions() []string {
 	add(disputed == 0 && (unmeteredS > 2*r.meter.holdS || r.DeliveredKWh == nil),
 		"There is no %s for %.0f s of the hold. No delivery is claimed for that time.", lacking, math.Ceil(unmeteredS))
 	add(unconfirmedKW > 0.01*math.Abs(r.TargetKW),
-		"The meter fell by up to %.1f kW more than the accelerators explain: other load went off, the meter went wrong, "+
-			"or no controller's check of it was kept. That is left out of the cut; the utility's meter can settle it.", unconfirmedKW)
+		"The meter fell by up to %.1f kW more than the accelerators explain: other load went off, or the meter went wrong. "+
+			"That is left out of the cut; the utility's meter can settle it.", unconfirmedKW)
 	for _, kind := range []struct {
 		quality Quality
 		text    string
