@@ -12,7 +12,7 @@
 
 **Cost.** A new leader's first record can wait 2 s for each controller that hangs.
 
-**If the stand-in is gone by then,** its verdicts are too, and the report counted any load that went off and came back meanwhile. The same held for samples that a leader with no meter borrowed from a follower.
+**If the stand-in is gone by then,** its verdicts are too, and the report counted any load that went off and came back meanwhile. The same held for samples that a leader with no meter borrowed from a follower, and for those that restarted controllers read while they waited for a third.
 A report now claims none of a cut's fall in samples that are over 5 s from any verdict. Holding them to the cut on either side would be cheaper, but the engines may have given theirs back while other load was off.
 `TestSamplesWhoseVerdictsWentWithTheStandInAreNotTakenForConfirmed` and `TestAFallThatNoLeaderJudgedIsClaimedOnlyNearAVerdict` fail without this. The first now reads the report, since the stored samples stay as they were read.
 

@@ -117,6 +117,7 @@ func TestNodesStartAScheduledCommandUnderARestoredLeaderAndARecoveryRecordsIt(t 
 	c := s.record.Commands[0]
 	assert.Equal(t, command.Active, c.Outcome)
 	assert.WithinDuration(t, c.Start, c.StartedAt, time.Second)
+	assert.True(t, c.Baseline.Makeup.Lost, "or the floor in the backup's memory would be taken for the baseline's")
 }
 
 func TestARoutersSavedPlanShowsARestoreFromBeforeARecovery(t *testing.T) {

@@ -60,6 +60,7 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 		}}
 		if lost.PlannedAtMS != 0 { // A recovery may have revived commands that had ended by then.
 			start.Baseline.First, start.Baseline.GivenKW = true, told.GivenKW
+			start.Baseline.Makeup.Lost = true // the planner's memory may be a backup's
 		}
 		at := slices.IndexFunc(started, func(known command.Start) bool { return known.ID == c.ID })
 		switch {

@@ -32,6 +32,8 @@ type basis struct {
 	Unidentified          unidentified
 	// EditedKW is how far edits of the config have since raised the floor.
 	EditedKW float64
+	// SlackFallKW is how far DriftKW has followed the floor down while nothing was held back. The baseline itself has not.
+	SlackFallKW float64
 	// UnseenForS is for how many more seconds of readings a returning meter can bear out a given baseline.
 	// AllowedKW is the other load that it showed, if it has.
 	UnseenForS, AllowedKW float64
@@ -43,7 +45,8 @@ func (e *Estimator) followBases(elapsedS float64) {
 	for _, order := range e.order.All() {
 		b := e.basisFor(order)
 		if !e.heldBack { // a ceiling counts other load from when it binds
-			b.DriftKW, b.Work = e.basisOver(e.nowS, plan.DefaultBaselineS).DriftKW, e.Work
+			driftKW := e.basisOver(e.nowS, plan.DefaultBaselineS).DriftKW
+			b.DriftKW, b.SlackFallKW, b.Work = driftKW, b.SlackFallKW+b.DriftKW-driftKW, e.Work
 		}
 		// Absent machines may have been idle all along, so a fall in the guess at them is no cut.
 		droppedKW := max(b.AbsentKW-e.absentKW(), 0)
@@ -185,6 +188,7 @@ func (e *Estimator) basisWith(baselineKW float64) (b basis, found bool) {
 	}
 	b = e.Bases[at]
 	b.Ceiling, b.Corrects = false, b.Modelled && sameKW(b.SiteKW, baselineKW)
+	b.DriftKW, b.SlackFallKW = b.DriftKW+b.SlackFallKW, 0
 	return b, true
 }
 

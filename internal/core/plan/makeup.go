@@ -11,7 +11,7 @@ type Makeup struct {
 	// Metered is set if a meter had given the floor. Otherwise the config did.
 	Metered bool      `json:"metered,omitempty"`
 	Fleet   FleetSize `json:"fleet"`
-	// Lost is set, and nothing else is, if a recovery lost the baseline and nodes told only its total. It is older than its command's start.
+	// Lost is set, and nothing else is, if a recovery lost the baseline and nodes told only its total.
 	Lost bool `cbor:",omitempty" json:"lost,omitempty"`
 }
 

@@ -211,6 +211,23 @@ func TestACommandThatIsGivenAgainAfterARecoveryClaimsOnlyWhatWasCut(t *testing.T
 	}
 }
 
+func TestACutThatKeepsASlackCeilingsBaselineClaimsOnlyWhatWasCut(t *testing.T) {
+	s := newRecorded(t)
+	s.Planner, s.otherKW = newPlanner(s.roster), 30
+	s.run(40)
+	beforeKW, baselineKW := s.trueKW(), s.cut("first", 10)
+	s.run(10)
+	s.otherKW = 0
+	s.run(40)
+	s.submit(command.Request{ID: "ceiling", LimitKW: &baselineKW, ForS: 3600, BaselineOf: "first", Alongside: true})
+	s.run(700)
+	require.True(t, s.last.Status.Slack)
+	s.submit(command.Request{ID: "second", CutKW: new(20.0), ForS: 600, BaselineOf: "first", Alongside: true})
+	s.run(20)
+	require.InDelta(t, baselineKW, s.last.Status.BaselineKW, 0.01)
+	assert.InDelta(t, beforeKW-s.trueKW(), s.last.Status.DeliveredKW, 3)
+}
+
 func TestAnEditOfTheSiteNeverAddsToACutFromAContractsBaseline(t *testing.T) {
 	for _, addedKW := range []float64{14, -14} {
 		s := newRecorded(t)
