@@ -13,8 +13,9 @@ import (
 )
 
 // An ended answer with a key is kept for attempt.KeepS after it was last read, within maxKeptBytes and a quarter of the gate's memory.
-// The whole answer of a caller's key is promised: it cannot be made again. So the gate refuses new ones before it is full, and drops
-// all others first. If that is not enough, the tenant that holds the most loses its oldest.
+// The whole answer of a caller's key is promised: it cannot be made again. So it is never dropped early, and the gate
+// refuses new ones before it is full. One that still finds no room overflows: it is charged as it was while it ran, until it expires.
+// Of the other answers, the tenant that holds the most loses its oldest.
 const (
 	maxKeptBytes = 256 << 20
 	// runBytes is about what a kept run costs beyond its output.
@@ -32,6 +33,9 @@ type answers struct {
 	// promisedBytes is part of keptBytes, and inheritedBytes the part of that which other gates have passed on.
 	// Those may take as much again as the limit, since the gate that stops may be as full as this one.
 	promisedBytes, inheritedBytes int
+	// overflow is charged for the promised answers that are not in keptBytes. Past maxOverflowBytes of that, no more are promised.
+	overflow         budget.Share
+	maxOverflowBytes int
 	// stoodS is how long the key table's time may have stood still in all, as of tickedS. That of promised answers stands still with it.
 	stoodS, tickedS float64
 	// closed is set once a gate that stops, or has left the roster, has begun to pass its answers on.
@@ -50,8 +54,8 @@ type keeping struct {
 	untilS float64
 	bytes  int
 	// copies counts the times that a stopping gate has passed the answer on.
-	copies    uint8
-	inherited bool
+	copies               uint8
+	inherited, overflows bool
 	// readers counts the streams that carry it. endedS does not change once the run has ended.
 	readers int
 	endedS  float64
@@ -82,9 +86,9 @@ type keptRuns struct {
 	bytes int
 }
 
-func newAnswers(nowS float64) *answers {
+func newAnswers(nowS float64, owed *budget.Budget) *answers {
 	return &answers{
-		byID: map[attempt.RunID]*run{}, kept: map[shelf]*keptRuns{},
+		byID: map[attempt.RunID]*run{}, kept: map[shelf]*keptRuns{}, overflow: owed.Share("kept"), maxOverflowBytes: owed.Limit(),
 		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()), startedS: nowS, tickedS: nowS,
 	}
 }
@@ -215,7 +219,7 @@ func (a *answers) takeOver(r *run, copies uint8, untilS float64) bool {
 	switch known := a.byID[r.id]; {
 	case a.closed:
 		return false
-	case known == nil && a.promisedBytes+runBytes+r.keptBytes > 2*a.limitBytes:
+	case known == nil && !a.fitsInherited(r) && a.overflow.Bytes()+runCopies*(runBytes+r.keptBytes) > a.maxOverflowBytes/2:
 		return false
 	case known == nil:
 		a.byID[r.id], r.kept.copies, r.kept.inherited = r, copies, true
@@ -253,7 +257,12 @@ func (a *answers) keep(nowS float64, r *run) {
 func (a *answers) keepUntil(r *run, untilS float64) {
 	on := r.shelf()
 	r.kept.untilS, r.kept.bytes = a.timeOf(on, untilS), runBytes+r.keptBytes
-	if r.kept.bytes > a.limitBytes { // it would push out all of its tenant's others, and then itself
+	switch {
+	case on.promised && r.kept.inherited:
+		r.kept.overflows = !a.fitsInherited(r)
+	case on.promised:
+		r.kept.overflows = !a.hasShare(on.tenant) || 2*r.kept.bytes > a.limitBytes-a.promisedBytes
+	case r.kept.bytes > a.limitBytes: // it would push out all of its tenant's others, and then itself
 		a.remove(r)
 		return
 	}
@@ -266,8 +275,22 @@ func (a *answers) keepUntil(r *run, untilS float64) {
 	a.trim(a.limitBytes)
 }
 
+func (a *answers) fitsInherited(r *run) bool {
+	return runBytes+r.keptBytes <= min(a.limitBytes, 2*a.limitBytes-a.promisedBytes)
+}
+
+// hasShare reports whether a tenant may be promised more.
+func (a *answers) hasShare(tenant uint32) bool {
+	own := a.kept[shelf{tenant, true}]
+	return own == nil || own.bytes <= shareRatio*(a.limitBytes-max(a.promisedBytes, own.bytes))
+}
+
 func (a *answers) charge(of *keeping, bytes int) {
 	of.among.bytes += bytes
+	if of.overflows {
+		a.overflow.Set(a.overflow.Bytes() + runCopies*bytes)
+		return
+	}
 	a.keptBytes += bytes
 	if of.among.promised {
 		a.promisedBytes += bytes
@@ -277,23 +300,22 @@ func (a *answers) charge(of *keeping, bytes int) {
 	}
 }
 
-// admits reports whether a run would cost no promised answer, as far as that can be foreseen. It would leave them roomBytes.
+// admits reports whether a run has room beside the promised answers, as far as that can be foreseen. It would leave them roomBytes.
 func (a *answers) admits(proposal *attempt.Proposal, roomBytes int) bool {
-	ofCaller := proposal.Key.Shared() || proposal.Key.OfPeersCallers()
-	isNew, isLarge := ofCaller && !proposal.Recovery && !proposal.Prefill, proposal.FirmBytes > smallBytes
-	if !isNew && !isLarge {
+	ofCaller := (proposal.Key.Shared() || proposal.Key.OfPeersCallers()) && !proposal.Prefill
+	isLarge := proposal.FirmBytes > smallBytes
+	if !ofCaller && !isLarge {
 		return true
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	own := a.kept[shelf{proposal.Key.Tenant(), true}]
-	if isNew && own != nil && own.bytes > shareRatio*(a.limitBytes-a.promisedBytes) {
+	if ofCaller && (a.overflow.Bytes() > a.maxOverflowBytes || !proposal.Recovery && !a.hasShare(proposal.Key.Tenant())) {
 		return false
 	}
 	return !isLarge || a.promisedBytes <= max(roomBytes, a.limitBytes/4)
 }
 
-// makeRoom keeps the answers within roomBytes, or a quarter of their limit if that is more, so that only the largest tenants lose any.
+// makeRoom drops answers that are not promised until all fit roomBytes, or a quarter of their limit if that is more.
 func (a *answers) makeRoom(roomBytes int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -301,10 +323,10 @@ func (a *answers) makeRoom(roomBytes int) {
 }
 
 func (a *answers) trim(limitBytes int) {
-	for limitBytes += min(a.inheritedBytes, a.limitBytes); a.keptBytes > limitBytes; {
+	for limitBytes += min(a.inheritedBytes, a.limitBytes); a.keptBytes > max(limitBytes, a.promisedBytes); {
 		largest := &keptRuns{}
 		for _, other := range a.kept {
-			if other.bytes > largest.bytes && (!other.promised || a.promisedBytes == a.keptBytes) {
+			if other.bytes > largest.bytes && !other.promised {
 				largest = other
 			}
 		}
@@ -340,7 +362,7 @@ func (a *answers) expire(nowS float64) {
 func (a *answers) bytes() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.keptBytes
+	return a.keptBytes + a.overflow.Bytes()/runCopies
 }
 
 // handle is set only for a private key. The table says where the run of a caller's key is.

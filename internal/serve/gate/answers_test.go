@@ -5,20 +5,24 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
+func answersWithOverflow(bytes int) *answers {
+	return newAnswers(0, budget.New(runCopies*bytes, func() int { return sharingTenants }))
+}
+
 func TestATenantsKeptAnswersPushOutOnlyItsOwn(t *testing.T) {
-	kept := newAnswers(0)
+	kept := answersWithOverflow(0)
 	keep := func(id attempt.RunID, key attempt.Key, bytes int) {
 		r := &run{id: id, key: key, keptBytes: bytes}
 		kept.add(r)
 		kept.keep(0, r)
 		assert.LessOrEqual(t, kept.bytes(), kept.limitBytes)
 	}
-	modest, greedy := gatelink.NewKey("modest", "k"), gatelink.NewKey("greedy", "k")
+	modest, greedy := gatelink.NewKey("modest", "k").WithPrivate(true), gatelink.NewKey("greedy", "k").WithPrivate(true)
 	keep(0, modest, kept.limitBytes/10)
 	for id := range attempt.RunID(100) {
 		keep(1+id, greedy, kept.limitBytes/20)
@@ -33,7 +37,7 @@ func TestATenantsKeptAnswersPushOutOnlyItsOwn(t *testing.T) {
 
 // The first reader of an answer's end may come long after it. Its key's record would otherwise outlast the text, and fail every repeat.
 func TestAnAnswerIsKeptFromWhenItWasLastRead(t *testing.T) {
-	kept, key := newAnswers(0), gatelink.NewKey("tenant", "k")
+	kept, key := answersWithOverflow(0), gatelink.NewKey("tenant", "k")
 	for id := range attempt.RunID(2) {
 		r := &run{id: id, key: key}
 		kept.add(r)
@@ -48,7 +52,7 @@ func TestAnAnswerIsKeptFromWhenItWasLastRead(t *testing.T) {
 }
 
 func TestAnAnswerThatIsTooLargeToKeepPushesOutNoOther(t *testing.T) {
-	kept, key := newAnswers(0), gatelink.NewKey("tenant", "small")
+	kept, key := answersWithOverflow(0), gatelink.NewKey("tenant", "small")
 	assert.True(t, kept.takeOver(&run{id: 1, key: key}, 1, 1))
 	large := &run{id: 2, key: gatelink.NewKey("tenant", "large"), keptBytes: kept.limitBytes}
 	assert.False(t, kept.takeOver(large, 1, 2))
@@ -57,7 +61,7 @@ func TestAnAnswerThatIsTooLargeToKeepPushesOutNoOther(t *testing.T) {
 
 // A gate that was retired and uncordoned still has what it passed on.
 func TestAnAnswerThatComesBackCountsItsCopies(t *testing.T) {
-	kept, key := newAnswers(0), gatelink.NewKey("tenant", "k")
+	kept, key := answersWithOverflow(0), gatelink.NewKey("tenant", "k")
 	for _, copies := range []uint8{1, 3} {
 		assert.True(t, kept.takeOver(&run{id: 1, key: key}, copies, 1))
 		assert.Equal(t, copies, kept.close()[0].copies)
@@ -67,7 +71,7 @@ func TestAnAnswerThatComesBackCountsItsCopies(t *testing.T) {
 
 // A gate cannot tell which of a key's runs is the one in its record.
 func TestEveryWholeRunOfACallersKeyIsPassedOn(t *testing.T) {
-	kept, key := newAnswers(0), attempt.Key{1}
+	kept, key := answersWithOverflow(0), attempt.Key{1}
 	for _, r := range []*run{{id: 1, key: key}, {id: 2, key: key, failure: &gatelink.Failure{}}, {id: 3, key: key.WithPrivate(true)}} {
 		kept.add(r)
 		kept.keep(0, r)
@@ -81,7 +85,7 @@ func TestEveryWholeRunOfACallersKeyIsPassedOn(t *testing.T) {
 }
 
 func TestOnlyAYoungGateMayHaveLostARun(t *testing.T) {
-	kept := newAnswers(0)
+	kept := answersWithOverflow(0)
 	own := kept.newID()
 	assert.Equal(t, attempt.Void, kept.fateOfUnknown(1, own))
 	assert.Equal(t, attempt.Lost, kept.fateOfUnknown(1, own+1))
@@ -96,7 +100,7 @@ func (a *answers) keepNew(nowS float64, key attempt.Key, bytes int) *run {
 }
 
 func TestAnAnswerIsKeptWhileItHasAReader(t *testing.T) {
-	kept := newAnswers(0)
+	kept := answersWithOverflow(0)
 	r := kept.keepNew(0, attempt.Key{1}, 0)
 	kept.countReaders(r, 1)
 	kept.expire(10 * attempt.KeepS)
@@ -108,7 +112,7 @@ func TestAnAnswerIsKeptWhileItHasAReader(t *testing.T) {
 
 func TestACallersAnswerDoesNotAgeWhileItsRecordDoesNot(t *testing.T) {
 	const outageS = 600
-	kept := newAnswers(0)
+	kept := answersWithOverflow(0)
 	callers, private := kept.keepNew(0, attempt.Key{1}, 0), kept.keepNew(0, attempt.Key{1}.WithPrivate(true), 0)
 	kept.followTable(10, false)
 	kept.followTable(10+outageS, true)
@@ -121,7 +125,7 @@ func TestACallersAnswerDoesNotAgeWhileItsRecordDoesNot(t *testing.T) {
 }
 
 func TestAGateRefusesNewKeysBeforeItWouldDropACallersAnswer(t *testing.T) {
-	kept, greedy := newAnswers(0), attempt.Proposal{Key: gatelink.NewKey("greedy", "k")}
+	kept, greedy := answersWithOverflow(0), attempt.Proposal{Key: gatelink.NewKey("greedy", "k")}
 	var promised []*run
 	for kept.admits(&greedy, 0) && len(promised) < 100 {
 		promised = append(promised, kept.keepNew(0, greedy.Key, kept.limitBytes/20))
@@ -139,7 +143,7 @@ func TestAGateRefusesNewKeysBeforeItWouldDropACallersAnswer(t *testing.T) {
 }
 
 func TestCallersAnswersThatEndTogetherAreAllKept(t *testing.T) {
-	kept, proposal := newAnswers(0), attempt.Proposal{Key: attempt.Key{1}}
+	kept, proposal := answersWithOverflow(0), attempt.Proposal{Key: attempt.Key{1}}
 	admitted := 0
 	for ; admitted < 10 && kept.admits(&proposal, 0); admitted++ {
 		kept.add(&run{id: attempt.RunID(admitted), key: proposal.Key, keptBytes: kept.limitBytes / 8})
@@ -147,11 +151,44 @@ func TestCallersAnswersThatEndTogetherAreAllKept(t *testing.T) {
 	for id := range attempt.RunID(admitted) {
 		kept.keep(0, kept.find(id, proposal.Key))
 	}
-	knownbug.Expect(t, "KY5", func(t knownbug.T) { assert.NotNil(t, kept.find(0, proposal.Key)) })
+	for id := range attempt.RunID(admitted) {
+		assert.NotNil(t, kept.find(id, proposal.Key))
+	}
+}
+
+func TestAnswersThatOverflowAreChargedUntilTheyExpire(t *testing.T) {
+	m := newMemory(512 << 20)
+	kept := newAnswers(0, m.owed)
+	kept.limitBytes = 32 << 20
+	greedy, modest := attempt.Proposal{Key: gatelink.NewKey("greedy", "k")}, attempt.Proposal{Key: gatelink.NewKey("modest", "k")}
+	all := []*run{kept.keepNew(0, modest.Key, 0), kept.keepNew(0, greedy.Key, 40<<20), kept.keepNew(0, greedy.Key, 31<<20)}
+	assert.Greater(t, m.owed.Used(), runCopies*71<<20)
+	assert.False(t, kept.admits(&greedy, 0))
+	assert.True(t, kept.admits(&modest, 0), "another tenant keeps its room")
+
+	for greedy.Recovery = true; kept.admits(&greedy, 0) && len(all) < 1000; {
+		all = append(all, kept.keepNew(0, greedy.Key, 1<<20))
+	}
+	assert.Less(t, kept.bytes(), 130<<20, "moved answers cannot fill the gate")
+	assert.True(t, kept.admits(&attempt.Proposal{}, 0))
+	kept.makeRoom(0)
+	for _, r := range all {
+		assert.NotNil(t, kept.find(r.id, r.key))
+	}
+	kept.expire(attempt.KeepS + 1)
+	assert.Zero(t, m.owed.Used()+kept.bytes())
+}
+
+func TestAGateInheritsAnswersThatOverflowWhileItHasMemory(t *testing.T) {
+	kept, key := answersWithOverflow(100<<20), attempt.Key{1}
+	kept.limitBytes = 32 << 20
+	assert.True(t, kept.takeOver(&run{id: 1, key: key, keptBytes: 40 << 20}, 1, 1))
+	assert.False(t, kept.takeOver(&run{id: 2, key: key, keptBytes: 40 << 20}, 1, 1))
+	assert.NotNil(t, kept.find(1, key))
 }
 
 func TestAFullGateInheritsAnothersAnswersAndDropsNone(t *testing.T) {
-	kept, key := newAnswers(0), attempt.Key{1}
+	kept, key := answersWithOverflow(0), attempt.Key{1}
 	var all []*run
 	for kept.admits(&attempt.Proposal{Key: key}, 0) {
 		all = append(all, kept.keepNew(0, key, kept.limitBytes/20))

@@ -115,7 +115,8 @@ type Gate struct {
 
 // New returns a gate that has asked each engine once what it serves and how busy it is. None takes work until Serve has tested it.
 func New(ctx context.Context, options Options) (*Gate, error) {
-	g := &Gate{Options: options, answers: newAnswers(options.Clock.NowS()), memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
+	g := &Gate{Options: options, memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
+	g.answers = newAnswers(options.Clock.NowS(), g.memory.owed)
 	g.classes.Store(&options.Classes)
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)

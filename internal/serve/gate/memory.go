@@ -32,7 +32,7 @@ var errOutgrown = errors.New("the gate has no room for more of the answer")
 // memory bounds what a gate holds for requests, from their proposals until their answers have been read.
 type memory struct {
 	// runs is shared among tenants. owed takes what does not fit a tenant's part of that, of answers that have been accepted:
-	// those that move here, and those that outgrow their reservations. So they take nothing from another tenant's part.
+	// those that move here, outgrow their reservations, or overflow the kept answers. So they take nothing from another tenant's part.
 	runs, owed, replays *budget.Budget
 	// Moved answers may bring runs and owed together to recoveryBytes. New requests may go a little further, so that those never shut them out.
 	recoveryBytes, fullBytes int

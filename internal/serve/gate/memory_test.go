@@ -191,7 +191,7 @@ func TestALargeEstimateFitsBesideAnotherKeysRequest(t *testing.T) {
 
 func TestKeptAnswersGiveWayToMovedOnes(t *testing.T) {
 	const totalBytes = 512 << 20
-	m, kept := newMemory(totalBytes), newAnswers(0)
+	m, kept := newMemory(totalBytes), answersWithOverflow(0)
 	kept.limitBytes = totalBytes / 4
 	for id := range 10 {
 		kept.keep(0, &run{id: attempt.RunID(id), keptBytes: 12 << 20})

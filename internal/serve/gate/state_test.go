@@ -17,7 +17,7 @@ import (
 // The gate as a whole is tested with routers, on real sockets, in package router.
 
 func TestKeptAnswersAreBoundedInTimeAndMemory(t *testing.T) {
-	kept, key := newAnswers(0), attempt.Key{1}
+	kept, key := answersWithOverflow(0), gatelink.NewKey("tenant", "k").WithPrivate(true)
 	for id := range attempt.RunID(3) {
 		r := &run{id: id, key: key, keptBytes: maxKeptBytes / 3}
 		kept.add(r)
