@@ -18,8 +18,11 @@ Of those 30, 22 are in worlds whose table may lose its data, where a client with
 
 **What that broke.** A check of the fix found a lone client taken for a displaced one, with gaps of 5 and 13 s: it had resumed a plain retry, or had come back through another `connect`. Now a client that resumes counts as displaced only if `Ebbgate-Waited-Ms` says that it was away for long enough (`TestALoneClientThatResumesUnderAnotherNameIsNotKeptWaiting`).
 
-**What is still open.** A client that sends no such header streams beside its successor, as before. If neither client names its tries, the second joins after 0.1 s, since it looks like an SDK's retry. Making the first wait then left 27 of the 35, but gave it gaps of 4 s after one router's death, where 3 s are promised. So a first client that is back within 3 s still streams beside it. Giving all plain retries the full 2 s changed nothing in the random worlds.
+**What that left.** A client that sent no such header still streamed beside its successor. So did one that was back within 3 s, if neither client named its tries. Making that one wait gave it gaps of 4 s after one router's death, and giving all plain retries the full 2 s changed nothing.
 
-**Tests.** `TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit`. `TestTwoPlainClientsOfAKeyGetItsAnswerThroughTwoFaults` shows the rest.
+**The second fix.** Routers can only guess who is there, but the gate knows who reads. When a request joins a run that is not whole, the gate closes the run's other streams. Their routers attach again, are told that the run is held, and wait. A peer passes that word home. A client that resumes under another name than the holder's also no longer moves a run whose gate the controllers still hear. Nodes of 0.6.0 ignore the new fields, and behave as before. [X7601](X7601-link-fails-as-an-answer-changes-hands.md) is what is left.
+
+**Tests.** `TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit`, `TestTwoPlainClientsOfAKeyGetItsAnswerThroughTwoFaults`, which failed before the second fix, `TestAClientThatHidesItsAbsenceDoesNotStreamBesideItsSuccessor` and `TestAGateStreamsACallersKeyToOneClientAtATime`.
 
 **Cost.** A displaced client pauses until the answer is whole. A move after a second's silence asks the table once more.
+A stream that the gate closes counts as a broken link in its router's metrics. A client that resumes under another name, just as its gate falls silent, waits for the controllers to notice that, about 1.7 s.

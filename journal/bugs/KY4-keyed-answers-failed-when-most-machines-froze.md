@@ -12,4 +12,4 @@
 
 **Tests.** `TestAPlainClientsKeyedAnswerMovesWhenMostMachinesFreeze`, `TestASecondClientWaitsAtARouterThatReachesEveryLivingGate`, `TestAnIsolatedRouterMovesAPlainClientsKeyedAnswerOnlyOnceItHearsThatClient`.
 
-**Cost.** A client that resumes, but sends no `Ebbgate-Try` on its first try, now waits 20 s at a router that hears no gate.
+**What that broke.** [X7208](X7208-cut-off-router-keeps-a-keyed-client.md), which is fixed.

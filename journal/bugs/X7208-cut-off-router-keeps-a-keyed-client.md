@@ -6,6 +6,8 @@
 
 **Cause.** A router now sends on only a client that has shown that it repeats requests. One that resumes by itself, with no `Ebbgate-Try`, looks like a plain client, for which an error is worse than a wait.
 
-**Fix.** None has been tried. KY4's fix stays, since its bug failed answers, and this one delays them. A router that reaches no gate at all could send every keyed client on.
+**Fix.** A router that reaches no gate sends every keyed client on, once its plans have stopped too or go on having those gates at work. If the controllers have lost every gate as well, no router would do better, and the client waits.
 
-**Test.** `TestARouterThatReachesNoGateSendsAnyKeyedClientOnInTime` is expected to fail.
+**Tests.** `TestARouterThatReachesNoGateSendsAnyKeyedClientOnInTime`, which failed before the fix, and `TestAPlainClientWaitsOutAFreezeOfEveryMachineThatTheControllersSeeToo`.
+
+**Cost.** A keyed client that never repeats gets `answer_interrupted` there, as in 0.6.0, though a cut of under 20 s would have let its answer finish. A router cannot tell it from one that resumes.

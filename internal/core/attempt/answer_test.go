@@ -194,12 +194,15 @@ func TestASecondClientTakesOverFromOneThatHasGone(t *testing.T) {
 }
 
 // splitAfterAbsence reports whether both clients get their answer, if the second begins to stream while the first is away, and a link is then cut.
-func splitAfterAbsence(t *testing.T, seed uint64, awayS float64, firstNames, secondNames bool) bool {
+func splitAfterAbsence(t *testing.T, seed uint64, awayS float64, firstNames, secondNames bool, vary ...func(*world)) bool {
 	t.Helper()
 	w := newWorld(seed, 3)
 	w.length = 200
 	first := w.addClient(0, firstNames)
 	w.addClient(0.5, secondNames)
+	for _, change := range vary {
+		change(w)
+	}
 	w.pass(1)
 	first.current = nil
 	w.after(awayS, first.send)
@@ -217,13 +220,48 @@ func TestEveryClientOfAKeyGetsItsAnswerThroughALongSplit(t *testing.T) {
 	}
 }
 
-// Neither client names its tries, so the second looks like the first one's retry. Both then stream, and a split parts them.
+// Neither client names its tries, so the second looks like the first one's retry.
 func TestTwoPlainClientsOfAKeyGetItsAnswerThroughTwoFaults(t *testing.T) {
-	failed := 0
 	for seed := range uint64(20) {
-		if !splitAfterAbsence(t, seed, 1.5, false, false) {
+		assert.True(t, splitAfterAbsence(t, seed, 1.5, false, false), "seed %d", seed)
+		assert.True(t, splitAfterAbsence(t, seed, 1.5, false, false, func(w *world) { w.withPeers() }), "at a peer, seed %d", seed)
+	}
+}
+
+func hideAbsence(w *world) { w.clients[0].hidesWait = true }
+
+func TestAClientThatHidesItsAbsenceDoesNotStreamBesideItsSuccessor(t *testing.T) {
+	for seed := range uint64(20) {
+		for names := range 4 {
+			assert.True(t, splitAfterAbsence(t, seed, 4, names&1 != 0, names&2 != 0, hideAbsence), "seed %d, names %b", seed, names)
+		}
+		assert.True(t, splitAfterAbsence(t, seed, 4.9, true, true, hideAbsence, cutOthersOff), "back at a router that is cut off, seed %d", seed)
+	}
+}
+
+// cutOthersOff leaves only the second client's router with a link to the first run, before the first client is back.
+func cutOthersOff(w *world) {
+	w.after(4.5, func() {
+		second := w.clients[1].current
+		for _, r := range w.routers {
+			if r != second.router {
+				nodeFaults[linkIsCut].strike(w, w.gate(second.Source.Gate), r, longestFaultS)
+			}
+		}
+	})
+}
+
+// A link fails just as the answer changes hands, so the client with less text is the one that moves it.
+func TestALinkThatFailsAsAnAnswerChangesHandsFailsNoClient(t *testing.T) {
+	failed := 0
+	for seed := range uint64(100) {
+		if !splitAfterAbsence(t, seed, 4, true, true, cutOthersOff) {
+			failed++
+		}
+		if !splitAfterAbsence(t, seed, 4.9, false, false, hideAbsence, cutOthersOff) {
 			failed++
 		}
 	}
-	knownbug.Expect(t, "K4", func(t knownbug.T) { assert.Zero(t, failed) })
+	assert.LessOrEqual(t, failed, 12, "6 of these 200 did")
+	knownbug.Expect(t, "X7601", func(t knownbug.T) { assert.Zero(t, failed) })
 }

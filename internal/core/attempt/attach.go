@@ -34,7 +34,8 @@ func (r *Request) attach(run Pointer) {
 		r.askedS = r.nowS
 	}
 	r.State, r.Source, r.Gate = Attaching, run, run.Gate
-	r.Attach = Attach{Run: run.Run, Key: r.Key, Digest: r.Digest, Yields: r.yieldsToReader()}
+	r.Attach = Attach{Run: run.Run, Key: r.Key, Digest: r.Digest, Yields: r.yieldsToReader(), Reader: r.readerID()}
+	r.Attach.Again = r.goal == reattaching && r.Attach.Reader != 0
 	if r.Attach.Yields && r.isSecond() {
 		r.Attach.GraceS = graceS
 	} else if r.Attach.Yields {
@@ -68,6 +69,8 @@ func (r *Request) Attached(nowS float64, reply Attached) {
 	switch {
 	case r.goal == reattaching && reply.Fate == Joined:
 		r.State = Streaming
+	case r.goal == reattaching && reply.Fate == Held && r.Attach.Again:
+		r.giveWay()
 	case r.goal == reattaching: // the gate lives, so only the connection failed
 		r.replace(fleet.CauseReservationLost)
 	case reply.Fate == Joined && r.bindsInVain(reply.Model):

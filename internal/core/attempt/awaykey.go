@@ -64,6 +64,7 @@ func (r *Request) forwardClaimed() {
 	}
 	r.startAt(chosen)
 	r.Source, r.Forward.Run, r.replaying = *r.reservation, r.reservation.Run, false
+	r.Forward.Reader = r.readerID()
 }
 
 // stayHome goes on from a forward that has started nothing. A new request frees its key, since it may yet be queued.
@@ -93,7 +94,7 @@ func (r *Request) joinAway() {
 
 func (r *Request) joinAt(p *peer, run RunID, join *Join) {
 	r.forwardTo(p, 0)
-	r.Forward.Run, r.Forward.Join = run, join
+	r.Forward.Run, r.Forward.Join, r.Forward.Reader = run, join, r.readerID()
 	r.Wait.MostS += movedDecideS - r.Forward.DecideS
 }
 

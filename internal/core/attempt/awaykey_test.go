@@ -46,7 +46,7 @@ func (c *call) forward() {
 	c.router.ask(reach.Gate{Name: c.Site()}, c.Wait.MostS, func(g *gate) {
 		switch {
 		case sent.Join != nil:
-			verdict.Fate = w.attach(g, attempt.Attach{Run: sent.Run, Yields: sent.Join.Yields, GraceS: sent.Join.GraceS}, text)
+			verdict.Fate = w.attach(g, attempt.Attach{Run: sent.Run, Yields: sent.Join.Yields, GraceS: sent.Join.GraceS, Reader: sent.Reader}, text)
 			w.seen[fmt.Sprint("fate at a peer ", verdict.Fate)]++
 		case g.stopping || w.random.IntN(8) == 0:
 			verdict.Refusal = fleet.RefusedBatch

@@ -20,9 +20,11 @@ type client struct {
 	handle attempt.Handle
 	// readEveryS sets how far it is behind the run.
 	readEveryS float64
-	inDoubt    bool
-	refusals   int
-	current    *call
+	// hidesWait is set if it does not say how long it has had no token.
+	hidesWait bool
+	inDoubt   bool
+	refusals  int
+	current   *call
 	// end came at endS. firstS is when it got its first token, and gapS the longest that it then waited for another.
 	end                       *attempt.End
 	endS, firstS, lastS, gapS float64
@@ -54,6 +56,8 @@ type call struct {
 	source   *run
 	sourceAt reach.Gate
 	rest     []attempt.RunID
+	// closed is set once the gate has closed that stream.
+	closed bool
 }
 
 func (c *client) send() {
@@ -67,7 +71,7 @@ func (c *client) send() {
 		c.try.Number++
 	}
 	next.Spec = attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: c.key, Digest: c.digest, Try: c.try, Repeated: c.inDoubt, MayRunIn: fleet.Anywhere}
-	if len(c.text) > 0 {
+	if len(c.text) > 0 && !c.hidesWait {
 		next.WaitedS = c.nowS - c.lastS
 	}
 	c.current = next
@@ -182,7 +186,7 @@ func (c *call) relay() {
 	}
 	c.closeSource()
 	c.held, c.source, c.worked, source.readers = nil, source, true, append(source.readers, c)
-	c.sourceAt = c.Source.Gate
+	c.sourceAt, c.closed = c.Source.Gate, false
 	c.follow(0.6+0.5*c.random.Float64(), 0)
 }
 
@@ -219,7 +223,9 @@ func (c *call) follow(limitS, silentS float64) {
 			if silentS += c.readEveryS; silentS > limitS {
 				cause = fleet.CauseLinkSilent
 			}
-		case g.rejects[c.router] > 0 || g.kept[source.id] == nil:
+		case c.closed && g.atPeer:
+			c.PeerEnded(c.nowS, attempt.End{Outcome: attempt.Interrupted, Superseded: true}, c.progress())
+		case g.rejects[c.router] > 0 || g.kept[source.id] == nil || c.closed:
 			cause = fleet.CauseLinkBroken
 		case !source.continues(c.text):
 			cause = fleet.CauseAbandoned

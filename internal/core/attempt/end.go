@@ -34,6 +34,8 @@ type End struct {
 	RetryAfterS float64
 	// Harm is set for a guest, whose first router counts on from it.
 	Harm *Harm `cbor:",omitempty"`
+	// Superseded is set for a guest whose run goes on for another Reader.
+	Superseded bool `cbor:",omitempty"`
 }
 
 // Refused reports whether the request ended before any work.

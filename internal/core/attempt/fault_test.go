@@ -21,7 +21,7 @@ type namedFault struct {
 }
 
 // These are places in nodeFaults.
-const gateRestarts, routerRestarts, linkIsCut = 1, 5, 7
+const gateRestarts, routerRestarts, linkIsCut, linkIsRejected = 1, 5, 7, 8
 
 // nodeFaults leave the table alone.
 var nodeFaults = []namedFault{

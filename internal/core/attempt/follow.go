@@ -11,6 +11,7 @@ import (
 //
 // A moved answer goes on from its mover's text, and a client with more text than that cannot join it. So only the client
 // that holds the record streams. Any other waits, with or without text: for the whole answer, or until the holder has gone.
+// Routers can only guess that it has, so the run's gate has the last word: it streams to one Reader, and tells the one before.
 
 const (
 	// The pause before a waiting request reads its key's record again doubles from firstLookS to slowestLookS.
@@ -49,15 +50,43 @@ type following struct {
 	// ousted, if ousts is set, is the holder that the request has last decided to take over from.
 	ousted Try
 	ousts  bool
+	// presumes is set while that holder is only guessed to be this request's own client, under another name.
+	presumes bool
+	// superseded is set from when a gate has given the run to another reader, until this request takes it back.
+	superseded bool
+	// id is its Reader, once it has needed one.
+	id uint64
 	heirSearch
+}
+
+// readerID is 0 for a request that no other can compete with.
+func (r *Request) readerID() uint64 {
+	if r.id == 0 && r.recorded() {
+		r.router.lastReader++
+		r.id = r.router.lastReader
+	}
+	return r.id
+}
+
+// giveWay has a request wait behind the one that has taken its place at the run.
+func (r *Request) giveWay() {
+	if r.guest != nil {
+		r.end(Interrupted, "another request has taken the answer over")
+		r.End.Superseded = true
+		return
+	}
+	r.superseded, r.peer, r.reservation = true, nil, nil
+	r.wait()
 }
 
 // follow goes on from a record that names neither the request's reservation nor the run that it is finishing.
 func (r *Request) follow(record *keytable.Record) {
 	r.dropReservation()
-	first := r.record.Run == 0 && len(r.left) == 0
+	first := r.record.Run == 0 && len(r.left) == 0 && !r.superseded
 	if r.record = *record; first && r.Resumed && !r.mayBeOvertaken() {
+		inDoubt := record.By != Try{} && r.displaced(record)
 		r.oust()
+		r.presumes = inDoubt
 	}
 	switch {
 	case record.Digest != r.Digest:
@@ -68,7 +97,7 @@ func (r *Request) follow(record *keytable.Record) {
 		r.from = record.Run
 		r.noRun()
 	default:
-		if r.Try == (Try{}) && r.yieldsToReader() {
+		if r.Try == (Try{}) && (r.yieldsToReader() || r.ousts) {
 			r.Try.Number = r.router.random.Uint32() | 1
 		}
 		r.replaying = record.Finished && !r.succeeds()
@@ -82,10 +111,10 @@ func (r *Request) succeeds() bool { return r.Try.Replaces(r.record.By) }
 // isSecond reports whether the record is known to be another client's.
 func (r *Request) isSecond() bool { return r.keptWaiting || r.Try.Call != r.record.By.Call }
 
-// displaced reports whether another client holds a record. One that names no call takes a random Number if it comes second, so a
-// first client that returns can tell that too.
+// displaced reports whether another client holds a record. One that names no call takes a random Number if it comes second or
+// resumes, so a first client that returns can tell that too.
 func (r *Request) displaced(record *keytable.Record) bool {
-	return record.By != r.Try && (!r.ousts || record.By != r.ousted) && (r.Try.Call == 0 || r.Try.Call != record.By.Call)
+	return r.superseded || record.By != r.Try && (!r.ousts || record.By != r.ousted) && (r.Try.Call == 0 || r.Try.Call != record.By.Call)
 }
 
 // mayBeOvertaken reports whether a client that resumes has been away for long enough, and since before the holder's last word.
@@ -98,11 +127,14 @@ func (r *Request) mayBeOvertaken() bool {
 	return r.WaitedS >= max(awayS, float64(r.record.AgeS)-1)
 }
 
-func (r *Request) oust() { r.ousted, r.ousts = r.record.By, true }
+func (r *Request) oust() {
+	r.ousted, r.ousts, r.presumes, r.superseded = r.record.By, true, false, false
+}
 
 // yieldsToReader reports whether the request should leave a running answer to any client that is reading it.
 func (r *Request) yieldsToReader() bool {
-	return r.recorded() && r.goal != reattaching && (r.progress.Model == nil || r.displaced(&r.record)) && !r.succeeds()
+	comesSecond := r.progress.Model == nil || r.displaced(&r.record) || r.record.By.Replaces(r.Try)
+	return r.recorded() && r.goal != reattaching && comesSecond && !r.succeeds()
 }
 
 // bindsInVain reports whether joining an unfinished run would bind a client with no text to weights that others have replaced.
@@ -143,6 +175,8 @@ func (r *Request) missedRecorded(fate Fate) {
 		r.wait()
 	case r.record.Finished:
 		r.missedFinished()
+	case r.presumes && r.othersReachGate(): // the holder may be reading on
+		r.awaitGate()
 	case r.progress.Model != nil && !r.displaced(&r.record), fate == Void && r.record.Turn == 1: // it loses no client's text
 		r.takeOver()
 	default:

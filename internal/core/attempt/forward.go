@@ -63,9 +63,11 @@ type Forward struct {
 	// Load is what both sites charge the lease.
 	Load forecast.Load
 	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.
-	Run  RunID  `cbor:",omitempty"`
-	Join *Join  `cbor:",omitempty"`
-	Seal uint64 `cbor:",omitempty"`
+	Run  RunID `cbor:",omitempty"`
+	Join *Join `cbor:",omitempty"`
+	// Reader is that of the Attaches for a caller's key.
+	Reader uint64 `cbor:",omitempty"`
+	Seal   uint64 `cbor:",omitempty"`
 
 	// The rest are Spec's.
 	Adapter                                   string `cbor:",omitempty"`
@@ -279,6 +281,11 @@ func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 		r.nowS = nowS
 		r.peer = nil
 		r.end(Failed, end.Reason)
+		return
+	}
+	if end.Superseded && r.recorded() {
+		r.nowS, r.progress = nowS, progress
+		r.giveWay()
 		return
 	}
 	r.lacking = append(r.lacking, r.peer)

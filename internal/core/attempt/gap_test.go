@@ -11,7 +11,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -193,6 +192,5 @@ func TestARouterThatReachesNoGateSendsAnyKeyedClientOnInTime(t *testing.T) {
 		}
 	}
 	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
-	assert.Less(t, k.nowS-brokeS, 22.0)
-	knownbug.Expect(t, "X7208", func(t knownbug.T) { assert.Less(t, k.nowS-brokeS, float64(fleet.RecoveryGapS)) })
+	assert.Less(t, k.nowS-brokeS, float64(fleet.RecoveryGapS))
 }

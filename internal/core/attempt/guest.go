@@ -38,7 +38,7 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 		Batch: f.Batch, Prompts: f.Prompts, Chain: f.Chain, Traits: f.Traits, Conversation: f.Conversation, Returning: f.Returning,
 		NeverDowngrade: true, NoHandover: f.NoHandover, Tenant: f.Tenant, Repeated: f.Moved, WaitedS: f.WaitedS,
 	}
-	r.strikes, r.deadEngines = f.Harm.Strikes, f.Harm.Dead
+	r.strikes, r.deadEngines, r.id = f.Harm.Strikes, f.Harm.Dead, f.Reader
 	r.Traits.Waits = false // its turn has come
 	if f.Run != 0 || f.Seal != 0 {
 		r.Key = guestKey(from, f.Seal)

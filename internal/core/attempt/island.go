@@ -29,7 +29,13 @@ func (r *Request) mayDoBetter() bool {
 	rt := r.router
 	led := !rt.held.Stale(r.nowS) && rt.held.Version().Interim == 0
 	allAlike := rt.Reach.Position() == reach.Island && (led && rt.Reach.PlanAgrees() || !led && r.WaitedS > triedOthersS)
-	return r.Keyed() && r.retries && !allAlike
+	return r.Keyed() && (r.retries && !allAlike || rt.useless(r.nowS))
+}
+
+// useless reports whether the router reaches no gate, though others may: its plans have stopped too, or have the gates at work.
+// It then sends on every keyed client, since one may resume by itself without having shown that.
+func (rt *Router) useless(nowS float64) bool {
+	return rt.Reach.AllDown() && rt.isolated() && (rt.held.Stale(nowS) || len(rt.Reach.Unreached()) > 0)
 }
 
 func (r *Request) leavesIsland() bool { return r.router.isolated() && r.mayDoBetter() }

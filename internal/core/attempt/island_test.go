@@ -64,3 +64,17 @@ func TestARouterKnowsWhetherTheTableMayHaveServedOthersWithoutIt(t *testing.T) {
 		require.Equal(t, c.missed, r.MayMissAnswers(heardS), name)
 	}
 }
+
+func TestAPlainClientWaitsOutAFreezeOfEveryMachineThatTheControllersSeeToo(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, 5)
+		w.length = 200
+		c := w.addClient(0, false)
+		w.pass(1)
+		for _, g := range w.gates {
+			w.pause(&g.process, 10)
+		}
+		end, _ := w.once(c)
+		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
+	}
+}

@@ -87,6 +87,22 @@ type Attach struct {
 	// Yields asks to join a run that is not whole only if nobody has read it for GraceS.
 	Yields bool    `cbor:",omitempty"`
 	GraceS float64 `cbor:",omitempty"`
+	// Reader, if set, names a request of a caller's key. If it joins a run that is not whole, the gate closes the run's other streams.
+	Reader uint64 `cbor:",omitempty"`
+	// Again is set if that request was reading the run until its stream broke.
+	Again bool `cbor:",omitempty"`
+}
+
+// Streamer is the last Reader to have joined a run. It is zero while the request that started the run has it.
+type Streamer struct {
+	Reader uint64
+	// Yielded is set if it joined only because nobody was reading. It gives way to the earlier reader, unless it may have moved the answer.
+	Yielded bool
+}
+
+// Supersedes reports whether the request that asks has lost its turn to stream. reading says whether the run has a reader.
+func (s Streamer) Supersedes(asked *Attach, reading bool) bool {
+	return asked.Again && s.Reader != 0 && s.Reader != asked.Reader && (!s.Yielded || !reading)
 }
 
 // Attached answers an Attach. Events follow only if the run is Joined.

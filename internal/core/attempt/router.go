@@ -85,6 +85,8 @@ type Router struct {
 	// pausing counts the accepted requests that wait for room, by class.
 	pausing map[string]int
 	table   tableHealth
+	// lastReader counts on from the seed, so that no two routers give the same Reader.
+	lastReader uint64
 	// isolatedS is when the router was last seen to be cut off from most gates.
 	isolatedS float64
 	// queues has one for each pool that has had a request that can wait. tickedS is when they last moved.
@@ -103,7 +105,7 @@ func NewRouter(settings Settings) *Router {
 	random := rand.New(rand.NewPCG(settings.Seed, 0))
 	rt := &Router{
 		Settings: settings, Reach: reach.New(settings.Senses, random, settings.ClockScale),
-		random: random, pausing: map[string]int{}, resumable: map[resumableKey]int{},
+		random: random, lastReader: rand.NewPCG(settings.Seed, 1).Uint64(), pausing: map[string]int{}, resumable: map[resumableKey]int{},
 	}
 	rt.Reach.Vouched = rt.vouched
 	return rt

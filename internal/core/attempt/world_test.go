@@ -88,9 +88,10 @@ type run struct {
 	cause   fleet.Cause
 	started bool
 	// readS is when a reader last took from it, and readers are the calls that have not closed its stream.
-	readS   float64
-	readers []*call
-	copies  uint8
+	readS    float64
+	readers  []*call
+	copies   uint8
+	streamer attempt.Streamer
 }
 
 func newWorld(seed uint64, gates int) *world {
@@ -399,7 +400,15 @@ func (w *world) attach(g *gate, asked attempt.Attach, text []attempt.RunID) atte
 		return attempt.Void
 	case asked.Yields && !w.whole(r) && (!r.started || w.unreadS(g, r) < asked.GraceS):
 		return attempt.Held
+	case !w.whole(r) && r.streamer.Supersedes(&asked, w.unreadS(g, r) < 0):
+		return attempt.Held
 	case r.continues(text):
+		if asked.Reader != 0 && !w.whole(r) {
+			r.streamer = attempt.Streamer{Reader: asked.Reader, Yielded: asked.Yields}
+			for _, other := range r.readers {
+				other.closed = other.source == r
+			}
+		}
 		return attempt.Joined
 	case !w.whole(r) && w.unreadS(g, r) < 0:
 		return attempt.Held

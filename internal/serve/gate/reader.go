@@ -76,7 +76,7 @@ func (r *run) attach(stream *gatelink.Stream, asked *attempt.Attach, from chat.P
 		// A reader whose client has stalled never comes to the failure, and so never moves the answer.
 		unread = r.state.Unread(now, asked.GraceS) || r.ended && now.S >= r.kept.endedS+attempt.TakeOverS
 	})
-	if asked.Yields && !whole && !unread {
+	if !whole && (asked.Yields && !unread || r.streamer.Supersedes(asked, len(r.readers) > 0)) {
 		return nil, attempt.Held
 	}
 	if r.failure != nil && !from.Started() && r.answer.Strands() {
@@ -96,7 +96,20 @@ func (r *run) attach(stream *gatelink.Stream, asked *attempt.Attach, from chat.P
 		rd.pending, rd.behind = gatelink.Events{}, true
 	}
 	r.step(func(core.Now) { r.in.state.Attach(&r.state) })
+	if asked.Reader != 0 && !whole {
+		r.streamTo(rd, attempt.Streamer{Reader: asked.Reader, Yielded: asked.Yields})
+	}
 	return rd, attempt.Joined
+}
+
+// streamTo closes the streams of all other readers. Their routers attach again, and are then told why.
+func (r *run) streamTo(only *reader, streamer attempt.Streamer) {
+	r.streamer = streamer
+	for _, rd := range r.readers {
+		if rd != only {
+			go rd.stream.Close()
+		}
+	}
 }
 
 // catchUp queues all that a reader lacks, and reports false if its client has read from some other run.

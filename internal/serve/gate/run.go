@@ -49,6 +49,7 @@ type run struct {
 	answer     *chat.Answer
 	stopEngine context.CancelFunc
 	readers    []*reader
+	streamer   attempt.Streamer
 	tokens     int
 	// eventS is the last event of a call that awaits its first text, on the awake clock. It is infinite while the prompt is read.
 	eventS float64
