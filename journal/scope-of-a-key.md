@@ -16,10 +16,12 @@ The scope begins as the name, so routers of 0.6.0 agree with it. It lapses 3 min
 
 A check of this fix found that such a secret, whose scope is not its name, lost its keys when it was later replaced. So a third record then leads from the name to the scope. A router writes it as soon as it sees a rename, since a further check replaced the secret within the 15 s between renewals.
 
+A scope once changed when another secret took it, which [gave second answers](bugs/X7602-restored-secret-got-a-second-answer.md).
+
 Three cases remain:
 
 - If an old secret is kept under another name while a new one takes its name, the new one begins a new scope, where 0.6.0 gave it the old one's answers. That edit looks just like giving the name to another customer, and a leak is worse.
 - A router of 0.6.0 still goes by the name, so a rename during the upgrade is not safe.
-- If an idle API key's name is given to another, and some router still has the old file, both can hold that scope until the next renewal, 15 s later.
+- If an idle API key's name is given to another, and some router still has the old file, both can hold that scope until the next renewal, 15 s later. One of them is then refused until its record lapses.
 
 Private keys need no table, so they stay hashed with the name. Across a rename, a repeat of one goes on from its client's text.

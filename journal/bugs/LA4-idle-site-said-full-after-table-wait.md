@@ -6,8 +6,8 @@
 
 **Cause.** A lookup used up the first token's time, and every gate then declined.
 
-**Fix.** A new request whose lookup took over half of that time gets a 503 that names the table. Serving it late would break the higher promise.
+**Fix.** A new request whose lookup took over half of that time gets a 503 that names the table. So does one whose lookup took over a tenth, if no gate can then read its prompt in time: on a busy host, 2 of 480 had still got the 429. Serving it late would break the higher promise.
 
-**Test.** `TestARequestThatTheTableHasMadeLateIsNotToldThatTheSiteIsFull`.
+**Test.** `TestARequestThatTheTableHasMadeLateIsNotToldThatTheSiteIsFull`, and `TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull`, which failed before its fix.
 
 **Cost.** A few that an idle engine could just have served get that 503.

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,6 +42,13 @@ type recording struct {
 	finishing, finished bool
 	// repliedS is when the last wait for the table ended.
 	repliedS float64
+	// seen is the record in the table's last decision, if that had one. The last Op to have any reply was sent at heardS.
+	seen   keytable.Record
+	heardS float64
+	// stalledS is the longest time since then between two pieces. No other client can finish an answer that this one is steadily reading.
+	stalledS float64
+	// lookupS is what it cost a new request to look its key up before it was placed.
+	lookupS float64
 	// wholeS is when Finish was called.
 	wholeS float64
 	// consultedS is when the table was last asked. unservedS is when it first failed to serve the request since it last did, or 0.
@@ -114,16 +122,19 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 	if r.record.Run != 0 && r.goal == finding && !r.finishing { // it waits behind another, and its router may have been paused
 		r.BlindS = max(r.BlindS, nowS-r.repliedS)
 	}
-	r.repliedS = nowS
+	unheardS := min(nowS-r.heardS, max(r.stalledS, nowS-r.progressS))
+	if r.repliedS = nowS; result.Outcome != keytable.Unknown {
+		r.heardS, r.stalledS = r.consultedS, 0
+	}
 	if reason := r.router.heardTable(nowS, &result); reason != "" {
 		r.unserved(reason)
 		return
 	}
-	record, blindS := &result.Record, r.BlindS
-	r.unservedS, r.BlindS = 0, 0
+	record, mayBeAnswered := &result.Record, r.mayHaveMissedAnswer(unheardS)
+	r.unservedS, r.BlindS, r.seen = 0, 0, *record
 	switch {
-	case result.Outcome == keytable.Absent && blindS > longestBlindS:
-		r.end(Failed, "this idempotency key may have had its answer while "+TableReason+" was out of reach: use a new key to ask again")
+	case result.Outcome == keytable.Absent && mayBeAnswered:
+		r.end(Failed, "this idempotency key may have had its answer, but "+TableReason+" or the machine with the text was out of reach until that lapsed: use a new key to ask again")
 	case r.Op.Verb == keytable.Release && result.Outcome != keytable.Held:
 		r.from, r.claimed = 0, 0
 		r.startAtHome()
@@ -147,6 +158,16 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 	}
 }
 
+// mayHaveMissedAnswer reports whether a record that is now gone may have had an answer which was due to this request.
+// One that is finishing the run that it saw finished has that very answer.
+func (r *Request) mayHaveMissedAnswer(unheardS float64) bool {
+	hasIt := r.finishing && r.seen.Run == r.Source.Run
+	if r.seen.Finished && !r.Try.Replaces(r.seen.By) {
+		return !hasIt
+	}
+	return r.BlindS > longestBlindS || r.seen.Turn > 0 && unheardS > keytable.KeepS
+}
+
 // mayReplace reports whether the record names a run that the request has given up, that no other client has
 // taken up since, and that the table would let it replace.
 func (r *Request) mayReplace(record *keytable.Record) bool {
@@ -155,17 +176,16 @@ func (r *Request) mayReplace(record *keytable.Record) bool {
 
 // noRecord goes on from a key that is new, or whose record has lapsed.
 func (r *Request) noRecord() {
-	r.from = 0
+	if r.from = 0; r.goal == finding {
+		r.lookupS = r.nowS - r.consultedS
+	}
 	switch {
-	case r.finishing && r.replaying: // the key is free, and the client has had nothing of the old answer from this request
-		r.leaveSource()
-		r.admit()
 	case r.finishing:
 		r.claim(&r.Source)
 	case r.Reserved():
 		r.claim(r.reservation)
 	case r.goal == finding && !r.Accepted() && !r.Resumed && !r.Repeated && !r.canWait() && r.nowS-r.consultedS > r.Class.FirstS/2:
-		r.refuseForTable(TableReason + " has answered too late for the first token to be on time")
+		r.refuseForTable(lateTableReason)
 	default:
 		r.noRun()
 	}
@@ -196,7 +216,8 @@ func (r *Request) refuseForTable(reason string) {
 
 // unscoped ends a request whose key may be known to the table by another name.
 func (r *Request) unscoped() {
-	if reason := r.router.heardTable(r.nowS, r.Unscoped); r.Resumed {
+	const held = TableReason + " has this secret's keys under an API key that is now another's, and takes no more until those lapse, within 3 minutes"
+	if reason := cmp.Or(r.router.heardTable(r.nowS, r.Unscoped), held); r.Resumed {
 		r.end(Interrupted, reason+": repeat the request")
 	} else {
 		r.unserved(reason)
@@ -276,6 +297,8 @@ const TableReason = "the table of idempotency keys"
 
 // SilentTableReason begins that if the table gave no reply.
 const SilentTableReason = TableReason + " does not answer"
+
+const lateTableReason = TableReason + " has answered too late for the first token to be on time"
 
 // tableHealth is what a router's requests have last found of the key table.
 type tableHealth struct {

@@ -318,3 +318,43 @@ func TestASecondClientWhoseRouterWasPausedPastItsRecordGetsNoOtherAnswer(t *test
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	assert.Equal(t, attempt.Failed, r.End.Outcome)
 }
+
+func TestAHolderWhoseRouterWasPausedPastItsRecordGetsNoOtherAnswer(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	s.reply(r, fleet.Admitted)
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: r.Op.Run, Turn: 1}})
+	require.Equal(t, attempt.Streaming, r.State)
+	s.nowS += keytable.KeepS + 20
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{})
+	s.reply(r, fleet.Admitted)
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
+	assert.Equal(t, attempt.Failed, r.End.Outcome)
+}
+
+func TestARepeatThatWaitsForItsGatePastItsRecordGetsNoOtherAnswer(t *testing.T) {
+	for tenths := range 30 {
+		w, first, g := answered(t)
+		w.pass(first.endS + 100 - w.nowS)
+		w.pause(&g.process, 19+float64(tenths)/10)
+		repeat := w.addClient(0, false)
+		if end, _ := w.once(repeat); end.Outcome != attempt.Failed {
+			assert.Equal(t, first.text, repeat.text)
+		}
+		require.Equal(t, 1, w.started())
+	}
+}
+
+func TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull(t *testing.T) {
+	s := newSite(3, 1)
+	s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
+	r := s.begin(attempt.Spec{Key: attempt.Key{2}})
+	for s.nowS += r.Class.FirstS / 3; r.State != attempt.Ended; {
+		if r.State == attempt.Consulting {
+			r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
+		} else {
+			s.reply(r, fleet.RefusedPrefill)
+		}
+	}
+	assert.Contains(t, r.End.Reason, attempt.TableReason)
+}

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -206,4 +207,16 @@ func TestAFullGateInheritsAnothersAnswersAndDropsNone(t *testing.T) {
 	for _, r := range all {
 		assert.NotNil(t, kept.find(r.id, key))
 	}
+}
+
+func TestNewTenantsPushOutNoCallersAnswer(t *testing.T) {
+	kept := answersWithOverflow(64 << 20)
+	first := kept.keepNew(0, gatelink.NewKey("shop", "k"), 2<<20)
+	for tenant := range 1000 {
+		if next := (attempt.Proposal{Key: gatelink.NewKey(strconv.Itoa(tenant), "k")}); kept.admits(&next, 0) {
+			kept.keepNew(0, next.Key, 1<<20)
+		}
+	}
+	assert.NotNil(t, kept.find(first.id, first.key))
+	assert.Less(t, kept.bytes(), kept.limitBytes+66<<20)
 }

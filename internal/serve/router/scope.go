@@ -51,6 +51,7 @@ type scope struct {
 func (c *call) scopeKey() (release func()) {
 	rt, all := c.rt, &c.rt.scopes
 	name, alias, tenant := c.apiKey.Entry()
+	defer func() { c.scopeDigest(name + tenant) }() // once the mutex is free
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byAlias == nil {
@@ -64,14 +65,25 @@ func (c *call) scopeKey() (release func()) {
 			c.Unscoped = &result
 		}
 	}
+	name = cmp.Or(s.name, name)
 	header := c.client.request.Header
 	blindMS, _ := strconv.ParseUint(header.Get(chat.HeaderBlind), 10, 32) // without it, no earlier try has waited
-	c.Key, c.BlindS = gatelink.NewKey(cmp.Or(s.name, name)+tenant, header.Get(chat.HeaderIdempotencyKey)), rt.Clock.Seconds(time.Duration(blindMS)*time.Millisecond)
+	c.Key, c.BlindS = gatelink.NewKey(name+tenant, header.Get(chat.HeaderIdempotencyKey)), rt.Clock.Seconds(time.Duration(blindMS)*time.Millisecond)
 	return func() {
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		s.calls, s.used = s.calls-1, true
 	}
+}
+
+// scopeDigest keeps a body's digest the same across a rename, which changes a tenant's cache salts.
+func (c *call) scopeDigest(scoped string) {
+	if unsalted := c.charge.unsalted; unsalted != nil && scoped != c.apiKey.Name {
+		if salted, err := unsalted.SaltedFor(scoped); err == nil {
+			c.Digest = salted.Digest()
+		}
+	}
+	c.charge.unsalted = nil
 }
 
 // awaitScope lets go of the mutex of scopes while it waits.
@@ -142,7 +154,7 @@ func (rt *Router) renewScope(alias string, s *scope) (asked <-chan struct{}) {
 func (rt *Router) findScope(ctx context.Context, alias, last string) keytable.Result {
 	key := rt.Keys.FindAlias(alias)
 	if key == nil { // it has been removed, but has open requests
-		return rt.settleScope(ctx, alias, cmp.Or(last, alias))
+		return rt.agree(ctx, scopeOf(alias), cmp.Or(last, alias), never)
 	}
 	ofName := keytable.Key(gatelink.NewKey("scope named", key.Name))
 	if last == "" {
@@ -159,28 +171,31 @@ func (rt *Router) findScope(ctx context.Context, alias, last string) keytable.Re
 	return result
 }
 
-// settleScope returns the record whose Place is a secret's scope, or why the table has not given it.
+// No API key has a space in its name, so no client can make the keys of these records.
+func scopeOf(alias string) keytable.Key { return keytable.Key(gatelink.NewKey("scope of", alias)) }
+
+func never(string) bool { return false }
+
+// settleScope returns the record whose Place is a secret's scope, or why the table has not given it. A scope never changes while
+// that record lasts, since its keys would be answered again. So the result is Held while another secret in force owns it.
 func (rt *Router) settleScope(ctx context.Context, alias, name string) keytable.Result {
-	// No API key has a space in its name, so no client can make these keys.
-	scopeOf := keytable.Key(gatelink.NewKey("scope of", alias))
-	for taken := ""; ; {
-		var owner keytable.Result
-		var both sync.WaitGroup
-		both.Go(func() {
-			removed := func(other string) bool { return rt.Keys.FindAlias(other) == nil }
-			owner = rt.agree(ctx, keytable.Key(gatelink.NewKey("owner of", name)), alias, removed)
-		})
-		own := rt.agree(ctx, scopeOf, name, func(other string) bool { return other == taken })
-		both.Wait()
-		switch {
-		case own.Outcome == keytable.Held:
-			name = string(own.Record.Place)
-		case own.Outcome != keytable.Done, owner.Outcome == keytable.Done, name == alias:
-			return own
-		case owner.Outcome == keytable.Held:
-			name, taken = alias, name
-		default:
+	removed := func(other string) bool { return rt.Keys.FindAlias(other) == nil }
+	own := rt.Table.Do(ctx, keytable.Op{Verb: keytable.Lookup, Key: scopeOf(alias)})
+	if own.Outcome != keytable.Done && own.Outcome != keytable.Absent {
+		return own
+	}
+	for spare := alias; ; {
+		name = cmp.Or(string(own.Record.Place), name)
+		owner := rt.agree(ctx, keytable.Key(gatelink.NewKey("owner of", name)), alias, removed)
+		if owner.Outcome == keytable.Held && own.Outcome == keytable.Absent {
+			name, spare = spare, spare+"+" // a successor may have inherited even its alias
+			continue
+		}
+		if owner.Outcome != keytable.Done {
 			return owner
+		}
+		if own = rt.agree(ctx, scopeOf(alias), name, never); own.Outcome != keytable.Held {
+			return own
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // reloadKeys gives some routers the site's API keys as they now are.
@@ -84,4 +86,37 @@ func TestACallersKeyKeepsItsAnswerThroughARenameAndThenANewSecret(t *testing.T) 
 	s.keys[0], s.secrets[0] = auth.NewKey("renamed", auth.Chat)
 	s.reloadKeys(s.routers...)
 	assert.Equal(t, before, s.answerOf(ask{key: "k"}))
+}
+
+// replaceSecret returns the answer that key "k" had under the old secret, once the new one has used their scope.
+func (s *site) replaceSecret() (before string) {
+	before = s.answerOf(ask{key: "k"})
+	s.keys[0], s.secrets[0] = auth.NewKey(s.keys[0].Name, auth.Chat)
+	s.reloadKeys(s.routers...)
+	s.answerOf(ask{key: "new"})
+	return before
+}
+
+func TestACallersKeyKeepsItsAnswerWhenItsSecretIsPutBack(t *testing.T) {
+	s := newSite(t, layout{machines: 2, routers: 2})
+	key, secret := s.keys[0], s.secrets[0]
+	before := s.replaceSecret()
+	s.routers[0].RenewScopes()
+	s.keys[0], s.secrets[0] = key, secret
+	s.reloadKeys(s.routers...)
+	for router := range s.routers {
+		assert.Equal(t, before, s.answerOf(ask{key: "k", router: router}))
+	}
+}
+
+func TestASecretThatIsPutBackBesideItsSuccessorGetsNoSecondAnswer(t *testing.T) {
+	s := newSite(t, layout{machines: 2, routers: 2})
+	key, secret := s.keys[0], s.secrets[0]
+	s.replaceSecret()
+	key.Name = "old"
+	s.keys[1], s.secrets[1] = key, secret
+	s.reloadKeys(s.routers...)
+	s.send(ask{key: "k", tenant: 1, router: 1}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
+	s.table.pass(keytable.LeaseS + 1)
+	assert.NotEqual(t, s.answerOf(ask{key: "later"}), s.answerOf(ask{key: "later", tenant: 1, router: 1}))
 }

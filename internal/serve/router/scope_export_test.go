@@ -1,0 +1,31 @@
+package router
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// RenewScopes renews every scope now, and waits for that.
+func (rt *Router) RenewScopes() {
+	rt.scopes.mu.Lock()
+	defer rt.scopes.mu.Unlock()
+	for alias, s := range maps.Clone(rt.scopes.byAlias) {
+		rt.awaitScope(rt.life, alias, s)
+	}
+}
+
+func TestABodysDigestFollowsItsScopeAndNotItsName(t *testing.T) {
+	sent, problem := chat.Parse([]byte(`{"model":"large","cache_salt":"s","messages":[{"role":"user","content":"hi"}]}`))
+	require.Nil(t, problem)
+	before, problem := sent.SaltedFor("old/tenant")
+	require.Nil(t, problem)
+	c := &call{apiKey: &auth.Key{Name: "new/tenant"}, charge: &charge{unsalted: sent}}
+	c.scopeDigest("old/tenant")
+	assert.Equal(t, before.Digest(), c.Digest)
+}
