@@ -6,7 +6,9 @@
 
 **Cause.** A lookup used up the first token's time, and every gate then declined.
 
-**Fix.** A new request whose lookup took over half of that time gets a 503 that names the table. So does one whose lookup took over a tenth, if no gate can then read its prompt in time: on a busy host, 2 of 480 had still got the 429. Serving it late would break the higher promise.
+**Fix.** A new request whose lookup took over half of that time gets a 503 that names the table. Serving it late would break the higher promise.
+
+On a busy host, 2 of 480 still got the 429. Blaming the table after a lookup of a tenth of that time left 2 of 160. Those had probably met the reservations of requests that waited for the table. So for 2 s after any trouble with it, a caller's key that no gate can read in time also gets the 503. Then none of 1,920 got the 429 (`TestRoomThatWaitsForTheTableIsNotCalledFull`, which fails without that).
 
 **Test.** `TestARequestThatTheTableHasMadeLateIsNotToldThatTheSiteIsFull`, and `TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull`, which failed before its fix.
 

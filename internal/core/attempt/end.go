@@ -86,7 +86,7 @@ func (r *Request) refuse() {
 		end.Outcome = Busy
 		end.Refusal = fleet.RefusedNetwork
 		end.Reason = "this router's network is too slow or congested to answer in time: use another"
-	case r.refusal == fleet.RefusedPrefill && r.lookupS > r.Class.FirstS/10:
+	case r.refusal == fleet.RefusedPrefill && r.heldUpByTable():
 		end.Outcome, end.Refusal, end.Reason = Unavailable, fleet.RefusedDown, lateTableReason
 	case r.refusal.Overload():
 		end.Reason = "no instance of this model has room to meet its latency target (limit: " + r.refusal.String() + ")"

@@ -210,6 +210,13 @@ func (r *Request) unserved(reason string) {
 	}
 }
 
+// heldUpByTable reports whether the table explains why no gate could read a prompt in time. The request has waited for it, or
+// other requests have just held reservations while they did.
+func (r *Request) heldUpByTable() bool {
+	troubleS := r.router.table.troubleS
+	return r.recorded() && (r.lookupS > r.Class.FirstS/10 || troubleS > 0 && r.nowS < troubleS+2*tableWaitS)
+}
+
 func (r *Request) refuseForTable(reason string) {
 	r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: reason, RetryAfterS: r.retryAfterS()})
 }

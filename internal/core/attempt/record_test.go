@@ -358,3 +358,15 @@ func TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull(t *te
 	}
 	assert.Contains(t, r.End.Reason, attempt.TableReason)
 }
+
+func TestRoomThatWaitsForTheTableIsNotCalledFull(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{Key: attempt.Key{2}})
+	for r.State == attempt.Proposing {
+		s.reply(r, fleet.RefusedPrefill)
+	}
+	s.nowS += 0.5
+	s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
+	assert.Contains(t, r.End.Reason, attempt.TableReason)
+}
