@@ -70,6 +70,8 @@ type engine struct {
 	ranks atomic.Int64
 	// listsAfter delays /v1/models, in real nanoseconds.
 	listsAfter atomic.Int64
+	// frozen keeps /health from answering.
+	frozen atomic.Bool
 }
 
 func newEngine(t testing.TB, m *machine, model string) *engine {
@@ -77,7 +79,11 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 	e.model.Store(model)
 	e.maker.Store("")
 	mux := http.NewServeMux()
-	mux.HandleFunc("/health", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("/health", func(_ http.ResponseWriter, r *http.Request) {
+		if e.frozen.Load() {
+			<-r.Context().Done()
+		}
+	})
 	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, r *http.Request) {
 		select {
 		case <-time.After(time.Duration(e.listsAfter.Load())):

@@ -125,3 +125,13 @@ func TestAGateReportsThatAnEngineHangs(t *testing.T) {
 	assert.Eventually(t, func() bool { return hangs.Load().gate.Report(s.clock.NowS())[0].Hung }, 20*time.Second, 50*time.Millisecond)
 	assert.False(t, hangs.Load().gate.Report(s.clock.NowS())[1].Hung)
 }
+
+func TestAGateReportsAnEngineWhoseProbesTimeOutAsHung(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 2})
+	m := s.machines[0]
+	m.large.frozen.Store(true)
+	s.await("the probe", func() bool { return !m.gate.Report(s.clock.NowS())[0].Up })
+	assert.True(t, m.gate.Report(s.clock.NowS())[0].Hung)
+	m.large.frozen.Store(false)
+	s.await("its return", func() bool { return !m.gate.Report(s.clock.NowS())[0].Hung })
+}
