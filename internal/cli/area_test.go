@@ -11,7 +11,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/control/api/apitest"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const callPeak = "curtail 1MW --area south --for 1h --id peak --no-wait"
@@ -310,6 +309,7 @@ func TestACallOutlastsAReplacementThatWasCancelledWhileItsGiverWasCutOff(t *test
 		one.holds("peak@east-1")
 		east.CutOff.Store(false)
 		time.Sleep(5 * time.Second)
-		knownbug.Expect(t, "AR9", func(t knownbug.T) { assert.Len(t, one.OpenParts(), 1) })
+		one.holds("peak@east-1")
+		assert.Regexp(t, "active +peak", east.run("status --commands", 0))
 	})
 }

@@ -172,14 +172,18 @@ func (s *Server) TakePart(ctx context.Context, from fleet.Location, delivery com
 	if err != nil {
 		return err
 	}
-	entry.TriedAt = delivery.FirstTry(s.now())
-	if giver := entry.Origin.Giver; giver == s.SiteName() && giver != from.Site && delivery.ReplacedBy == "" {
-		// The release of this site's call may have been given at another site, or have been lost here in a recovery.
+	now := s.now()
+	entry.TriedAt, entry.CallEnd = delivery.FirstTry(now), entry.CallEnd.HeardFrom(from.Site, delivery.SentAt(), now)
+	if giver := entry.Origin.Giver; giver == s.SiteName() && giver != from.Site {
+		// The end of this site's call may have been given at another site, or have been lost here in a recovery.
 		if call, unknown := s.cfg.Ledger.Command(entry.Origin.ID); unknown == nil && call.Origin.Giver == "" && call.Area == from.Area {
 			if earlier := entry.Origin.RecordedAt; !earlier.IsZero() && earlier.Before(call.RecordedAt) && call.NeverTakenBy(from.Site) {
 				return fmt.Errorf("%w: %s has since taken another call with that id, which must be released there", command.ErrConflict, giver)
 			}
-			if _, err := s.Release(ctx, entry.By, call.ID); err != nil || !slices.Contains(call.Sites(), giver) {
+			if s.cfg.Ledger.View(func(state *command.State) { err = state.CheckEnding(call, entry.CallEnd, now) }); err != nil {
+				return err
+			}
+			if _, err := s.release(ctx, command.Entry{By: entry.By, CallEnd: entry.CallEnd}, call.ID); err != nil || !slices.Contains(call.Sites(), giver) {
 				return err
 			}
 		}

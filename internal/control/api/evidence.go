@@ -29,8 +29,10 @@ type Evidence struct {
 	command.Record
 	// Trouble says why that site gave no record, or is empty.
 	Trouble string `json:"trouble,omitempty"`
-	// Unknown is set if that site's ledger has no trace of its part.
+	// Unknown is set if that site's ledger cannot show whether its part was in force.
 	Unknown bool `json:"unknown,omitempty"`
+	// CallEnd is what that site knows of the call's early end.
+	CallEnd command.Ending `json:"call_end,omitzero"`
 	// Next is set if there are more rows. Ask again with it as from.
 	Next time.Time `json:"next,omitzero"`
 }

@@ -36,6 +36,18 @@ func (s *Server) command(id string) (command.Command, error) {
 			}
 		})
 	}
+	if errors.Is(err, command.ErrNotFound) && s.cfg.Peers != nil { // The part may have been retired.
+		_, peers := s.cfg.Peers.Locations()
+		for _, peer := range peers {
+			if callID := command.OwnID(id, peer.Site); len(callID) <= command.MaxAreaIDBytes {
+				if part, err := s.cfg.Ledger.Finder().Part(peer.Site, callID); err == nil {
+					return part.Whole(s.now()), nil
+				} else if !errors.Is(err, command.ErrNotFound) {
+					return found, err
+				}
+			}
+		}
+	}
 	if found.Divided() && !found.Origin.RecordedAt.IsZero() { // A copy is recorded only as its call is released.
 		found.RecordedAt = found.Origin.RecordedAt
 	}
@@ -48,20 +60,8 @@ func (s *Server) PartEvidence(ctx context.Context, ask area.EvidenceAsk) (reply 
 		return reply, ledger.ErrNotLeader
 	}
 	s.storeRecord(ctx)
-	reply.At, reply.Unknown = s.now(), true
-	id, finder := command.PartID(ask.Giver, ask.ID), s.cfg.Ledger.Finder()
-	s.cfg.Ledger.View(func(state *command.State) {
-		if held, found := state.HeldPart(ask.Giver, ask.ID); found {
-			id = held.ID
-		}
-	})
-	for part, err := finder.Command(id); err == nil && part.IsPart(); part, err = finder.Command(part.Replaces) {
-		if reply.Unknown = !part.End.After(part.RecordedAt); part.Started() { // A withdrawal alone says nothing of the past.
-			reply.Revisions = slices.Insert(reply.Revisions, 0, part)
-		}
-	}
-	if len(reply.Revisions) == 0 {
-		return reply, nil
+	if reply, err = s.revisions(ask.Giver, ask.ID); err != nil || len(reply.Revisions) == 0 {
+		return reply, err
 	}
 	from, _ := reply.Revisions[0].Observed()
 	_, to := reply.Revisions[len(reply.Revisions)-1].Observed()
@@ -69,6 +69,32 @@ func (s *Server) PartEvidence(ctx context.Context, ask area.EvidenceAsk) (reply 
 		from = time.UnixMilli(ask.FromUnixMS)
 	}
 	reply.Record, reply.Next, err = s.cfg.Ledger.Record(from, to, min(max(ask.Rows, 1), clientPageRows))
+	return reply, err
+}
+
+// revisions is PartEvidence without the rows.
+func (s *Server) revisions(giver, id string) (Evidence, error) {
+	reply, finder := Evidence{At: s.now(), Unknown: true}, s.cfg.Ledger.Finder()
+	part, err := finder.Part(giver, id)
+	reply.CallEnd = part.Ending()
+	if call, _ := finder.Command(id); giver == s.SiteName() && call.Divided() && call.Origin.Giver == "" {
+		reply.CallEnd = call.Ended(reply.CallEnd).CallEnd
+	}
+	reply.CallEnd.ReleasedBy = "" // Keys' names do not leave a site.
+	if errors.Is(err, command.ErrNotFound) {
+		return reply, nil
+	}
+	// A withdrawal alone says nothing of the past. A part that was due and never started may have run after the backup from
+	// which the site was recovered.
+	reply.Unknown = !part.Started() && (part.End.After(part.Start) || !part.End.After(part.RecordedAt))
+	for ; err == nil; part, err = finder.Command(part.Replaces) {
+		if part.Started() {
+			reply.Revisions = slices.Insert(reply.Revisions, 0, part)
+		}
+		if part.Replaces == "" {
+			break
+		}
+	}
 	return reply, err
 }
 
@@ -80,7 +106,7 @@ func (s *Server) siteEvidence(ctx context.Context, id, site string, from time.Ti
 		return reply, err
 	case !call.Divided() || s.cfg.Peers == nil:
 		return reply, fmt.Errorf("%w: %s is not for an area, so leave out site", command.ErrInvalid, id)
-	case !slices.Contains(call.Sites(), site):
+	case !slices.Contains(call.Sites(), site) && site != call.Origin.Giver:
 		return reply, fmt.Errorf("%w: site must be one of %s", command.ErrInvalid, strings.Join(call.Sites(), ", "))
 	}
 	ask := area.EvidenceAsk{Giver: cmp.Or(call.Origin.Giver, s.SiteName()), ID: call.CallID(), FromUnixMS: from.UnixMilli(), Rows: rows}
@@ -95,10 +121,35 @@ func (s *Server) siteEvidence(ctx context.Context, id, site string, from time.Ti
 			reply = Evidence{At: s.now(), Trouble: err.Error()}
 		}
 	}
-	if reply.Command = call; reply.Unknown && reply.Revisions == nil && !call.NeverTakenBy(site) {
-		reply.Trouble = "it has no record of its part, which it may have lost"
+	reply.Command, reply.CallEnd = call, reply.CallEnd.HeardFrom(site, reply.At, s.now())
+	if lostPart(call, site, reply) {
+		const trouble = "it has no whole record of its part, which it may have lost"
+		reply = Evidence{Command: call, At: reply.At, CallEnd: reply.CallEnd, Unknown: true, Trouble: trouble}
 	}
 	return reply, nil
+}
+
+// lostPart reports whether a site may have had a part in force that its evidence lacks.
+func lostPart(call command.Command, site string, e Evidence) bool {
+	if len(e.Revisions) == 0 {
+		return e.Unknown && !call.NeverTakenBy(site)
+	}
+	last := e.Revisions[len(e.Revisions)-1]
+	startedAfterwards := last.StartedAt.After(call.End) && call.End.Sub(last.Start) > command.SkewS*time.Second
+	return startedAfterwards || call.LostBy(site, last)
+}
+
+// asSitesKnow gives a call the earliest end that any site knows of, so that its report is the same at each.
+func asSitesKnow(call command.Command, told []Evidence) command.Command {
+	for _, e := range told {
+		if last := len(e.Revisions) - 1; call.Yielded() && last >= 0 { // This site may have given way to a call that was cancelled.
+			if part := e.Revisions[last]; part.EndedBy == "" && part.End.After(call.End) {
+				call.Outcome, call.End, call.EndedBy = part.Outcome, part.End, ""
+			}
+		}
+		call = call.Ended(e.CallEnd)
+	}
+	return call
 }
 
 // settle makes the report of in.Command. read gives a site's whole record or, for no site, that of a command which is not for an area.
@@ -113,10 +164,18 @@ func settle(in settlement.Input, read func(site string) (Evidence, error)) (sett
 	}
 	names := in.Command.Sites()
 	sites := make([]settlement.SiteEvidence, len(names))
+	told := make([]Evidence, len(names)+1)
 	var reading errgroup.Group
+	if giver := in.Command.Origin.Giver; giver != "" && !slices.Contains(names, giver) {
+		reading.Go(func() error {
+			told[len(names)], _ = read(giver) // It has no part, so the report is whole without it.
+			return nil
+		})
+	}
 	for i, name := range names {
 		reading.Go(func() error {
 			e, err := read(name)
+			told[i] = e
 			sites[i] = settlement.SiteEvidence{Site: name, Revisions: e.Revisions, Record: e.Record, At: e.At, Trouble: e.Trouble}
 			return err
 		})
@@ -124,6 +183,7 @@ func settle(in settlement.Input, read func(site string) (Evidence, error)) (sett
 	if err := reading.Wait(); err != nil {
 		return nil, err
 	}
+	in.Command = asSitesKnow(in.Command, told)
 	in.At = slices.MinFunc(sites, func(a, b settlement.SiteEvidence) int { return a.At.Compare(b.At) }).At
 	return settlement.NewArea(in, sites)
 }

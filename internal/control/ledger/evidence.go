@@ -94,6 +94,46 @@ func (f Finder) retired(id string) (command.Command, error) {
 	return findAmong(newest, id)
 }
 
+// soughtRevisions bounds the search for a retired part, since the archive is indexed by whole ids. A part is found if the
+// site had any revision below this.
+const soughtRevisions = 4096
+
+// Part returns the highest revision of this site's part of a call, even a retired one, or command.ErrNotFound.
+func (f Finder) Part(giver, id string) (highest command.Command, err error) {
+	l := f.ledger
+	l.machine.mu.RLock()
+	highest, held := l.machine.state.HeldPart(giver, id)
+	archived, candidates := l.machine.archive, slices.Clip(l.machine.state.Retired)
+	l.machine.mu.RUnlock()
+	if held {
+		return highest, nil
+	}
+	sought := map[uint32]bool{}
+	for revision := 0; revision < soughtRevisions && len(archived.blocks) > 0; revision++ {
+		sought[hashOfID(command.Origin{Giver: giver, ID: id, Revision: revision}.PartID())] = true
+	}
+	for _, b := range archived.blocks {
+		if slices.ContainsFunc(b.ids, func(hash uint32) bool { return sought[hash] }) {
+			commands, err := f.unpack(archived, b)
+			if err != nil {
+				return highest, err
+			}
+			candidates = append(candidates, commands...)
+		}
+	}
+	if highest, held = (&command.State{Commands: candidates}).HeldPart(giver, id); !held {
+		return findAmong(nil, command.PartID(giver, id))
+	}
+	span := highest.Span()
+	candidates, err = f.RetiredBetween(time.UnixMilli(span.FromMS), time.UnixMilli(span.ToMS))
+	for _, c := range candidates {
+		if o := c.Origin; c.IsPart() && o.Giver == giver && o.ID == id && o.Revision >= highest.Origin.Revision {
+			highest = c
+		}
+	}
+	return highest, err
+}
+
 // RetiredBetween returns the retired commands that were recorded, in force or asked to be at any moment between two times.
 func (f Finder) RetiredBetween(from, to time.Time) (found []command.Command, err error) {
 	l := f.ledger

@@ -17,13 +17,16 @@ import (
 // Strays returns a withdrawal for each site that still holds a call, or its part of one, which the site here knows to have
 // ended early.
 func Strays(state *command.State, here Site, sites []Site, now time.Time) (owed []command.Delivery) {
-	withdrawals := state.Withdrawals(here.Name, now)
+	withdrawals, yields := state.Withdrawals(here.Name, now), state.Yields(now)
 	for _, site := range sites {
 		if !site.answers() {
 			continue
 		}
 		for _, key := range site.openKeys() {
 			d, ended := withdrawals[key]
+			if yield := yields[key]; !ended && yield.Origin.Giver == site.Name && site.Name != here.Name {
+				d, ended = yield, true
+			}
 			giver := cmp.Or(d.Origin.Giver, here.Name)
 			if !ended || giver != here.Name && d.Request.Area != here.Area {
 				continue

@@ -106,7 +106,8 @@ func accountOf(c command.Command, part command.Part, site Site, key string) acco
 		}
 	}
 	sameEnd := a.said.EndUnixNano == 0 || a.said.EndUnixNano == c.End.UnixNano()
-	switch agrees := a.said.open() && a.said.HeldRevision == part.Revision && a.said.HeldKW == part.KW && sameEnd; {
+	lacksName := a.said.ReplacesNone && c.Replaces != "" && c.Outcome == command.Scheduled
+	switch agrees := a.said.open() && a.said.HeldRevision == part.Revision && a.said.HeldKW == part.KW && sameEnd && !lacksName; {
 	case !site.answers():
 		if part.Durable {
 			keptKW = part.KW

@@ -48,6 +48,8 @@ type Progress struct {
 	EndUnixNano int64 `cbor:"end_ns,omitempty" json:"-"`
 	// CallEnded is set once its whole call has ended early.
 	CallEnded bool `cbor:"call_ended,omitempty" json:"-"`
+	// ReplacesNone is set if that revision names no call to replace. None that 0.6.0 gave or took does.
+	ReplacesNone bool `cbor:"replaces_none,omitempty" json:"-"`
 	// Yielded is command.Command.Yielded.
 	Yielded bool `cbor:"yielded,omitempty" json:"-"`
 }
@@ -77,7 +79,7 @@ func Summarize(status *planner.Status, state *command.State, now time.Time) Summ
 func progressOf(c *command.Command, status *planner.Status, now time.Time) Progress {
 	p := Progress{
 		Outcome: c.Outcome, HeldKW: c.SizeKW(), HeldRevision: c.Origin.Revision, AgeS: c.SinceStartS(now), AllowedKW: c.Baseline.KW - c.TargetKW(),
-		Yielded: c.Yielded(), CallEnded: c.Origin.Withdrawn,
+		Yielded: c.Yielded(), CallEnded: c.Origin.Withdrawn, ReplacesNone: c.Origin.Replaces == "",
 	}
 	if c.Open() {
 		p.EndUnixNano = c.End.UnixNano()

@@ -66,8 +66,12 @@ type Delivery struct {
 	// Origin has no Giver if that is the sender.
 	Origin   Origin
 	Withdraw bool
-	// ReplacedBy goes with Withdraw, and is the id of the area's command that has taken over, if any.
+	// ReplacedBy goes with Withdraw, and is the id of the open command that has taken over, directly or not, if any.
 	ReplacedBy string
+	// These go with Withdraw too, and are the call's Ending. A site that runs 0.6.0 does not send them.
+	ReleasedUnixNano, ReplacedUnixNano int64
+	Replacement                        string
+	Unstarted                          bool
 }
 
 // Redivision replaces some parts of a command for an area. Its JSON form is a stored format.
@@ -252,7 +256,25 @@ func (c *Command) delivery(part Part, now time.Time) Delivery {
 func (c *Command) withdrawal(part Part, replacedBy string, now time.Time) Delivery {
 	d := c.delivery(part, now)
 	d.Withdraw, d.ReplacedBy, d.Origin.Revision = true, replacedBy, math.MaxInt32
+	end := c.Ending()
+	d.ReleasedUnixNano, d.ReplacedUnixNano = unixNano(end.ReleasedAt), unixNano(end.ReplacedAt)
+	d.Replacement, d.Unstarted = end.Replacement, end.Unstarted
 	return d
+}
+
+// unixNano and fromUnixNano keep the zero time as 0.
+func unixNano(at time.Time) int64 {
+	if at.IsZero() {
+		return 0
+	}
+	return at.UnixNano()
+}
+
+func fromUnixNano(ns int64) time.Time {
+	if ns == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, ns).UTC()
 }
 
 // PlannedStart is the time from which the command's length counts. It is before Start if the command was given late.
@@ -267,6 +289,12 @@ func (c Command) Sites() (sites []string) {
 		sites = append(sites, part.Site)
 	}
 	return sites
+}
+
+// LostBy reports whether a site, whose last revision is held, has acknowledged a later one.
+func (c Command) LostBy(site string, held Command) bool {
+	later := func(p Part) bool { return p.Site == site && p.Durable && p.Revision > held.Origin.Revision }
+	return held.EndedBy == "" && slices.ContainsFunc(c.Parts, later)
 }
 
 // NeverTakenBy reports whether a site is known never to have acknowledged its part. Only the site that took the call can know.

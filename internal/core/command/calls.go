@@ -26,8 +26,7 @@ func (c Command) Whole(now time.Time) Command {
 	for _, site := range c.Origin.Sites {
 		whole.Parts = append(whole.Parts, Part{Site: site})
 	}
-	ended := c.Origin.Withdrawn || c.Yielded()
-	if ended {
+	if c.Yielded() {
 		now = c.End
 	}
 	if !c.Origin.RecordedAt.IsZero() {
@@ -37,10 +36,11 @@ func (c Command) Whole(now time.Time) Command {
 		whole.Outcome, whole.Start, whole.StartedAt = Active, whole.RecordedAt, whole.RecordedAt
 	}
 	calls := []Command{whole}
-	if advanceScoped(calls, now); ended {
-		calls[0].finish(c.Outcome, Entry{At: c.End}, c.EndedBy)
+	if advanceScoped(calls, now); c.Yielded() {
+		calls[0].finish(Replaced, Entry{At: c.End}, c.Origin.ReplacedBy)
 	}
-	return calls[0]
+	calls[0].CallEnd = c.Ending()
+	return calls[0].Ended(Ending{})
 }
 
 // HeldParts returns the highest revision of each part that this site has, in the order in which those arrived.
@@ -204,6 +204,9 @@ func (s *State) Withdrawals(here string, now time.Time) map[string]Delivery {
 			}
 			last = next
 		}
+		if s.over(part.Origin.Giver, last, now) {
+			last = ""
+		}
 		withdrawals[key] = new(part.Whole(now)).withdrawal(Part{}, last, now)
 	}
 	for c := range each(s.AreaCommands) {
@@ -212,6 +215,31 @@ func (s *State) Withdrawals(here string, now time.Time) map[string]Delivery {
 		}
 	}
 	return withdrawals
+}
+
+// over reports whether no site needs its part of a call any more, so that nothing is to wait for it.
+func (s *State) over(giver, id string, now time.Time) bool {
+	part := s.heldPart(giver, id)
+	return part == nil || part.Origin.Withdrawn || !now.Before(part.plannedEnd())
+}
+
+// Yields is Withdrawals for the parts that gave way, with no word from their givers, to calls that are now over. Each is for
+// its giver alone, which refuses it if it had cancelled that call, and may otherwise have lost that call in a recovery.
+func (s *State) Yields(now time.Time) map[string]Delivery {
+	yields := map[string]Delivery{}
+	for _, part := range s.HeldParts() {
+		if o := part.Origin; part.Yielded() && s.over(o.Giver, o.ReplacedBy, now) && s.tookOver(part) {
+			call := part.Whole(now).Ended(Ending{ReplacedAt: part.End, Replacement: o.ReplacedBy})
+			yields[PartID(o.Giver, o.ID)] = call.withdrawal(Part{}, "", now)
+		}
+	}
+	return yields
+}
+
+// tookOver reports whether the call to which a part gave way still stands as its replacement.
+func (s *State) tookOver(part *Command) bool {
+	next := s.heldPart(part.Origin.Giver, part.Origin.ReplacedBy)
+	return next != nil && !next.Ending().Unstarted
 }
 
 // replacementOf is the id of the call that has taken over from that of a withdrawn part, or is empty. Before format 7,

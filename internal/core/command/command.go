@@ -67,8 +67,10 @@ type Command struct {
 	// Redivisions counts the changes to that division.
 	Redivisions int `json:"redivisions,omitempty"`
 	// OwedUntil is set on a command for an area that was released after its planned end. A site whose clock differs may hold
-	// its part until then.
+	// its part until then. A cancelled one is owed until the end of the calls that it was to replace.
 	OwedUntil time.Time `json:"owed_until,omitzero"`
+	// CallEnd is set on a call for an area, and on a part, once the call has been released or withdrawn. See Ending.
+	CallEnd Ending `json:"call_end,omitzero"`
 	// Origin is set on a site's part, and on a command for an area that another site took.
 	Origin Origin `json:"origin,omitzero"`
 }

@@ -198,8 +198,9 @@ func (s *State) takeBack(touched []*Command, unstarted map[string]bool, e Entry)
 // unreplace takes back a replacement that came too early. The command is then Completed, until resume sees to it.
 func (c *Command) unreplace(e Entry) {
 	c.Outcome, c.End, c.EndedBy = Completed, c.plannedEnd(), c.ReleasedBy
+	c.CallEnd = c.CallEnd.unreplaced()
 	if c.ReleasedBy == "" && !e.Before7 {
-		c.Origin.Withdrawn, c.Origin.ReplacedBy = false, ""
+		c.Origin.Withdrawn, c.Origin.ReplacedBy, c.CallEnd = false, "", Ending{}
 		c.changeParts(func(part *Part) { part.Withdrawn = false })
 	}
 }
@@ -218,6 +219,9 @@ func (c *Command) move(step time.Duration, given, startedSince bool) {
 	}
 	if startedSince && c.Started() {
 		c.StartedAt = c.StartedAt.Add(step)
+	}
+	if released := &c.CallEnd.ReleasedAt; !released.IsZero() && released.Add(step).After(c.RecordedAt) { // Or else a true clock timed it.
+		*released = released.Add(step)
 	}
 	endedEarly := c.Outcome == Released || c.Outcome == Cancelled || c.Outcome == Replaced
 	if c.End = c.End.Add(step); !endedEarly || c.End.After(c.plannedEnd()) {
@@ -288,12 +292,11 @@ func (c *Command) missedEarly(now time.Time) bool {
 }
 
 // noteLateRelease records who released a command that the time alone has ended, since that may be taken back.
-// A call for an area may also have yet to end by another site's clock.
 func (s *State) noteLateRelease(c *Command, e Entry) {
-	if c.EndedBy == "" && (c.Outcome == Missed || c.Outcome == Completed && (s.Guess.Correctable(e.At) || c.Divided() && !e.Before7)) {
+	if c.EndedBy == "" && (c.Outcome == Missed || c.Outcome == Completed && s.Guess.Correctable(e.At)) {
 		c.EndedBy = cmp.Or(e.By, "unknown")
 	}
-	if c.Outcome == Replaced && s.Guess.Correctable(e.At) && e.ReplacedBy == "" && !e.Before7 {
+	if c.Outcome == Replaced && s.Guess.Correctable(e.At) && !e.ending().ReleasedAt.IsZero() && !e.Before7 {
 		c.ReleasedBy = cmp.Or(c.ReleasedBy, e.By, "unknown")
 	}
 }

@@ -69,16 +69,14 @@ func (c Command) IsPart() bool { return c.Origin.Giver != "" && !c.Divided() }
 func (d Delivery) Entry(sender, sendersArea string) (Entry, error) {
 	request, origin := d.Request, d.Origin
 	origin.Giver, origin.ID, origin.Withdrawn = cmp.Or(origin.Giver, sender), request.ID, d.Withdraw
-	origin.RecordedAt, origin.ReplacedBy = time.Time{}, ""
-	if d.RecordedUnixNano != 0 {
-		origin.RecordedAt = time.Unix(0, d.RecordedUnixNano).UTC()
-	}
+	origin.RecordedAt, origin.ReplacedBy = fromUnixNano(d.RecordedUnixNano), ""
 	if d.Withdraw {
 		origin.Revision, origin.ReplacedBy = 0, d.ReplacedBy
 	}
 	badID := func(id string) bool { return id != "" && (id == request.ID || !idPattern.MatchString(id)) }
 	switch {
 	case request.Area == "" || request.Replaces != "" || origin.Revision < 0 || badID(origin.Replaces) || badID(origin.ReplacedBy),
+		badID(d.Replacement) || (d.Replacement == "") != (d.ReplacedUnixNano == 0),
 		len(origin.Sites) == 0 || len(origin.Sites) > maxAreaSites || !(origin.WholeKW >= 0 && origin.WholeKW <= MaxKW),
 		slices.ContainsFunc(origin.Sites, func(site string) bool { return !idPattern.MatchString(site) }):
 		return Entry{}, invalid("this is not a part of a command for an area")
@@ -91,8 +89,19 @@ func (d Delivery) Entry(sender, sendersArea string) (Entry, error) {
 	request.ID, request.Alongside, request.StartAt = origin.PartID(), true, time.Unix(0, d.StartUnixNano).UTC()
 	// A late part counts from the call's first try, so that the parts' baselines add up to the area's.
 	triedAt := request.StartAt.Add(-d.Waited)
-	return Entry{By: bySite(sender), TriedAt: triedAt, Submit: &request, Origin: origin, ReplacedBy: d.ReplacedBy}, nil
+	return Entry{By: bySite(sender), TriedAt: triedAt, Submit: &request, Origin: origin, ReplacedBy: d.ReplacedBy, CallEnd: d.ending(sender)}, nil
 }
+
+func (d Delivery) ending(sender string) Ending {
+	end := Ending{ReplacedAt: fromUnixNano(d.ReplacedUnixNano), Replacement: d.Replacement, Unstarted: d.Unstarted}
+	if d.ReleasedUnixNano != 0 {
+		end.ReleasedAt, end.ReleasedBy = fromUnixNano(d.ReleasedUnixNano), bySite(sender)
+	}
+	return end
+}
+
+// SentAt is the sender's time.
+func (d Delivery) SentAt() time.Time { return time.Unix(0, d.StartUnixNano).Add(d.Age - d.Waited) }
 
 // FirstTry is the time from which the part's baseline counts, by the clock of a site that gets it now. That is the giver's
 // own figure only if the two clocks agree.
@@ -160,8 +169,8 @@ func (s *State) CheckPart(e Entry) error {
 		return invalid("it would end at %s, which has passed by this site's clock", c.End.Format(time.RFC3339))
 	case held == nil:
 	case held.Origin.Revision < c.Origin.Revision:
-		if next := s.heldPart(c.Origin.Giver, held.Origin.ReplacedBy); next != nil && next.Open() {
-			return conflict("its replacement, %s, has started here", next.Origin.ID)
+		if s.tookOver(held) {
+			return conflict("its replacement, %s, has started here", held.Origin.ReplacedBy)
 		}
 	case held.EndedBy == "" && !held.Open(), held.ID != c.ID, !held.StartAt.Equal(c.StartAt), held.ForS != c.ForS, held.SizeKW() != c.SizeKW():
 		return conflict("this site has another version of it, %s, which is %s", held.ID, held.Outcome)
@@ -169,20 +178,13 @@ func (s *State) CheckPart(e Entry) error {
 	return nil
 }
 
-// checkWithdrawal takes every release from a site that may give one. A replacement waits until it is due by this site's
-// clock too, since the giver's may be wrong.
+// checkWithdrawal takes every release from a site that may give one.
 func (s *State) checkWithdrawal(held *Command, e Entry) error {
-	if held == nil {
-		return nil
-	}
-	if held.Area != e.Submit.Area && e.By != bySite(held.Origin.Giver) {
+	if held != nil && held.Area != e.Submit.Area && e.By != bySite(held.Origin.Giver) {
 		return invalid("only the site that took a call, or a site of its area, may release it")
 	}
-	next := s.heldPart(held.Origin.Giver, e.ReplacedBy)
-	if next != nil && next.pending() && next.Start.Sub(e.At) > SkewS*time.Second && held.Open() {
-		return conflict("its replacement starts at %s, which is still to come by this site's clock", next.Start.Format(time.RFC3339))
-	}
-	return nil
+	end := e.ending()
+	return end.checkReplacement(held, s.heldPart(e.Origin.Giver, end.Replacement), e.At)
 }
 
 // submitPart records a delivery, as a new command whose Start and End are set.
@@ -212,6 +214,9 @@ func (s *State) submitPart(c Command, e Entry) (Result, error) {
 
 // withdraw ends a part early. One that has yet to arrive is recorded as cancelled, and so never runs.
 func (s *State) withdraw(c Command, held *Command, e Entry) (Result, error) {
+	if !e.Before7 {
+		s.noteEnding(cmp.Or(held, &c), e.ending())
+	}
 	if held == nil {
 		c.Outcome, c.End, c.EndedBy = Cancelled, e.At, e.By
 		if s.findAny(c.ID) == nil {

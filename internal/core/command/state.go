@@ -84,6 +84,8 @@ type Entry struct {
 	Parts      []Part `json:"parts,omitempty"`
 	Origin     Origin `json:"origin,omitzero"`
 	ReplacedBy string `json:"replaced_by,omitempty"`
+	// CallEnd goes with the withdrawal of a part, or with a Release that another site has passed on.
+	CallEnd Ending `json:"call_end,omitzero"`
 	// Baseline is frozen for the command that this entry submits or finds due, unless it has another.
 	Baseline Baseline `json:"baseline,omitzero"`
 	// KeepsPostponed is set on an entry that 0.3.0 or earlier wrote. By its rules, a scheduled command that a later one

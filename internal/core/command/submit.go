@@ -119,12 +119,12 @@ func (s *State) release(e Entry) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if c.Divided() && !e.Before7 {
+		return s.endCall(c, e), nil
+	}
 	if !c.Open() {
 		if !e.FinalEnds {
 			s.noteLateRelease(c, e)
-		}
-		if c.Divided() && !c.owedAt(e.At) && !e.Before7 {
-			c.OwedUntil = e.At.Add(c.Real(c.ForS))
 		}
 		return Result{Command: *c, Repeat: true}, nil
 	}
