@@ -98,3 +98,16 @@ func TestTheDashboardFollowsACallAtEverySite(t *testing.T) {
 	south.click("#confirm")
 	east.sees("#past li", "(?is)Cut of 4 kW in the area south.*released.*Report")
 }
+
+func TestTheDashboardSaysThatALostGiverMayHaveACall(t *testing.T) {
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("needs Chromium or Chrome")
+	}
+	f := startTwoAreas(t, 1)
+	south := openTab(t, f.other, f.other.Controllers[0].URL+"/#token="+f.other.OperatorToken)
+	f.east.Controllers[0].Kill()
+	south.sees("#summary", "A call may be open at .*east-1")
+	south.sees("#site-table", "A call that .*east-1.* has taken and not yet sent here is not listed")
+	require.NoError(t, f.east.Controllers[0].Start())
+	south.sees("#summary", `^No cut is in force\.$`)
+}

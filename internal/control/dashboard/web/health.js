@@ -43,10 +43,12 @@ export function showNoStatus(cause, ageS) {
 /**
  * @param {Status} status
  * @param {Command[]} calls the open ones for areas
+ * @param {string[]} silent the sites that do not answer
  */
-export function showHealth(status, calls) {
+export function showHealth(status, calls, silent) {
   const { health } = status;
-  showState(health.live_gates > 0 ? status.state : "unknown", summary(status, calls), health.condition, tones[health.condition]);
+  const unknown = silent.length > 0 ? ` A call may be open at ${silent.join(" or ")}, which cannot be asked.` : "";
+  showState(health.live_gates > 0 ? status.state : "unknown", summary(status, calls) + unknown, health.condition, tones[health.condition]);
   const leads = status.leaderless ? "none leads" : `${status.leader} leads`;
   fill(
     byId("nodes"),

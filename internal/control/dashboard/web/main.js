@@ -10,7 +10,7 @@ import { age, sentence } from "./format.js";
 import { showHealth, showNoStatus } from "./health.js";
 import { FleetMap } from "./map.js";
 import { noteScheduled, secondsLeft, showStatus } from "./panels.js";
-import { SiteList } from "./sites.js";
+import { SiteList, silentSites } from "./sites.js";
 
 const pollMs = 400;
 // An election takes about a second, and a page that waits for one is not yet out of date.
@@ -99,7 +99,7 @@ function watch(session, signal) {
 
   const showFreshness = () => {
     const current = status.ageS <= staleS ? status.value : undefined;
-    if (current) showHealth(current, live.staleness ? [] : (live.value?.calls ?? []));
+    if (current) showHealth(current, live.staleness ? [] : (live.value?.calls ?? []), silentSites(fleet.value?.sites ?? []));
     else if (status.ageS > staleS) showNoStatus(status.cause, status.value && status.ageS);
     form.setStatus(current);
     markSources(status, live);

@@ -21,6 +21,12 @@ function siteCells(site) {
   return [...where, cell(site.state), ...[site.power_kw, site.available_kw, site.available_alone_kw].map((kw) => cell(kilowatts(kw ?? 0)))];
 }
 
+/**
+ * The sites that do not answer. Any of them may have taken a call that no other site knows of.
+ * @param {FleetSite[]} sites
+ */
+export const silentSites = (sites) => sites.filter(({ state }) => !state).map(({ site }) => site);
+
 /** @param {PartStanding} part */
 const partCells = (part) => [
   cell(part.site),
@@ -68,7 +74,7 @@ export class SiteList {
    */
   update({ sites, commands, at }, end) {
     byId("sites").hidden = byId("area-label").hidden = sites.length < 2;
-    const silent = sites.filter(({ state }) => !state).map(({ site }) => site);
+    const silent = silentSites(sites);
     const unknown = `A call that ${silent.join(" or ")} has taken and not yet sent here is not listed, and starts when it arrives.`;
     fill(
       byId("site-table"),
