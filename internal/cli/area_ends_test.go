@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -75,14 +74,7 @@ func TestACallsReportOutlastsTheRetirementOfItsParts(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		want := east.report("peak")
 		require.Greater(t, len(want.Sites[0].Parts), 1)
-		for i := range command.MaxCommands {
-			later := command.Request{ID: fmt.Sprint("later-", i), CutKW: new(1.0), ForS: 1, StartAt: time.Now().Add(time.Hour)}
-			if i > 0 {
-				later.Replaces = fmt.Sprint("later-", i-1)
-			}
-			_, err := one.Node(one.Names[0]).Ledger.Apply(t.Context(), command.Entry{Submit: &later})
-			require.NoError(t, err)
-		}
+		one.RetireCommands()
 		for _, site := range []console{east, one} {
 			got := site.report("peak")
 			assert.Len(t, got.Sites[0].Parts, len(want.Sites[0].Parts))
@@ -125,6 +117,19 @@ func TestARecoveredGiverHearsOfAReplacementThatIsOver(t *testing.T) {
 			assert.Regexp(t, "replaced +peak", one.run("status --commands", 0))
 		})
 	}
+}
+
+func TestAReplacementFromBeforeTheUpgradeNeedsNoGiver(t *testing.T) {
+	withSites(t, func(_ *testing.T, east, one, _ console) {
+		east.NotUpgraded.Store(true)
+		east.run(callPeak, 0)
+		east.run(replacePeak+" --for 1h --at 2000-01-01T00:00:20Z", 0)
+		east.NotUpgraded.Store(false)
+		time.Sleep(5 * time.Second)
+		east.Halt()
+		time.Sleep(20 * time.Second)
+		one.holds("light@east-1")
+	})
 }
 
 func TestACancelledReplacementIsTakenBackWhereItHadStarted(t *testing.T) {

@@ -27,6 +27,10 @@ type history struct {
 	// calls has, by full name, each call as it was acknowledged. ended has those whose release or replacement was.
 	calls map[string]givenCall
 	ended map[string]bool
+	// cancelled has those whose release was acknowledged as coming before their start.
+	cancelled map[string]bool
+	// declined has, by site and full name, the parts that their own operators released.
+	declined map[[2]string]bool
 	// recoverSite recovers backedUp from an old copy. It takes no calls or releases, since a recovery may lose those.
 	backedUp    *apitest.Site
 	recoverSite func()
@@ -43,24 +47,36 @@ func TestEachSiteComesToHoldWhatWasLastAcknowledged(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				h := &history{t: t, dice: rand.New(rand.NewPCG(seed, 0)), calls: map[string]givenCall{}, ended: map[string]bool{}}
-				h.sites = apitest.NewFleet(t, "east-1", "south-1", "south-2", "south-3")
-				h.backedUp = h.sites[3]
-				h.recoverSite = h.backedUp.BackUp()
+				h := newHistory(t, seed)
 				for range 50 {
 					h.step()
 					time.Sleep(time.Duration(h.dice.IntN(3000)) * time.Millisecond)
 				}
-				for _, s := range h.sites {
-					s.CutOff.Store(false)
-					if s.Skew.Store(0); !s.Up() {
-						s.Reboot(0)
-					}
-				}
+				h.endFaults()
 				time.Sleep(30*time.Second + 100*time.Millisecond)
 				h.checkHoldings()
+				h.checkWarnings()
 			})
 		})
+	}
+}
+
+func newHistory(t *testing.T, seed uint64) *history {
+	h := &history{
+		t: t, dice: rand.New(rand.NewPCG(seed, 0)), sites: apitest.NewFleet(t, "east-1", "south-1", "south-2", "south-3"),
+		calls: map[string]givenCall{}, ended: map[string]bool{}, cancelled: map[string]bool{}, declined: map[[2]string]bool{},
+	}
+	h.backedUp = h.sites[3]
+	h.recoverSite = h.backedUp.BackUp()
+	return h
+}
+
+func (h *history) endFaults() {
+	for _, s := range h.sites {
+		s.CutOff.Store(false)
+		if s.Skew.Store(0); !s.Up() {
+			s.Reboot(0)
+		}
 	}
 }
 
@@ -90,7 +106,7 @@ func (h *history) step() {
 	case roll < 11 && s.Skew.Load() == 0:
 		h.call(s)
 	default:
-		h.release(s)
+		h.release(s, h.pick())
 	}
 }
 
@@ -118,13 +134,12 @@ func (h *history) call(at *apitest.Site) {
 	}
 }
 
-func (h *history) release(at *apitest.Site) {
-	name := h.pick()
+func (h *history) release(at *apitest.Site, name string) {
 	released, err := at.Operator().Release(h.t.Context(), name)
 	if h.t.Log("release", name, released.Outcome, err); err != nil {
 		return
 	}
-	h.ended[name] = true
+	h.ended[name], h.cancelled[name] = true, h.cancelled[name] || released.Outcome == command.Cancelled
 	for _, part := range released.Parts {
 		s := h.site(part.Site)
 		if unheard := s == h.backedUp && (s.CutOff.Load() || at.CutOff.Load()); part.Withdrawn && s.Up() && !unheard {
@@ -177,23 +192,30 @@ func (h *history) checkHoldings() {
 	for name, call := range h.calls {
 		now, err := call.giver.Operator().Command(h.t.Context(), call.ID)
 		require.NoError(h.t, err)
-		// Only the giver knows whether a release reached it before a scheduled replacement had started.
-		replaced := now.Outcome == command.Replaced && h.calls[now.EndedBy+"@"+call.giver.Site].Replaces == call.ID
+		next := now.EndedBy + "@" + call.giver.Site
+		replaced := now.Outcome == command.Replaced && h.calls[next].Replaces == call.ID && (!h.cancelled[next] || !now.Started())
+		whole := true
 		stands, sumKW := !h.ended[name] && !replaced, 0.0
 		assert.Equal(h.t, stands, now.Open(), "%s is %s", name, now.Outcome)
 		for _, s := range h.sites[1:] {
 			if parts := held(s)[name]; !stands {
 				assert.Empty(h.t, parts, "%s at %s", name, s.Site)
+			} else if h.declined[[2]string{s.Site, name}] {
+				assert.Empty(h.t, parts, "%s at %s", name, s.Site)
+				whole = false
 			} else if assert.Len(h.t, parts, 1, "%s at %s", name, s.Site) {
 				assert.Equal(h.t, call.End, parts[0].End)
 				sumKW += parts[0].SizeKW()
 			}
 		}
-		if stands { // A step of evening the parts out may be under way.
+		if stands && whole { // A step of evening the parts out may be under way.
 			assert.GreaterOrEqual(h.t, sumKW, call.SizeKW()-0.01, name)
 			assert.LessOrEqual(h.t, sumKW, 1.05*call.SizeKW()+0.01, name)
 		}
 	}
+}
+
+func (h *history) checkWarnings() {
 	for _, s := range h.sites {
 		status, err := s.Operator().Status(h.t.Context())
 		require.NoError(h.t, err)

@@ -3,6 +3,7 @@ package apitest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -34,6 +35,8 @@ type Site struct {
 	fleet.Location
 	// CutOff keeps it from every other site.
 	CutOff atomic.Bool
+	// NotUpgraded makes its parts name no call to replace, as those of 0.6.0 did not.
+	NotUpgraded atomic.Bool
 }
 
 // NewFleet starts a site for each name, such as south-1 for one in the area south.
@@ -80,6 +83,17 @@ func (s *Site) BackUp() (recoverFromIt func()) {
 		_, err := ledger.Recover(ledger.Config{Name: onlyController, Members: s.Names, Dir: dir, Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)})
 		require.NoError(s.t, err)
 		s.Reboot(0)
+	}
+}
+
+// RetireCommands gives the site so many more commands that those which have ended move to its archive.
+func (s *Site) RetireCommands() {
+	last := ""
+	for i := range command.MaxCommands + 600 {
+		next := command.Request{ID: fmt.Sprint("later-", i), CutKW: new(1.0), ForS: 1, StartAt: time.Now().Add(24 * time.Hour), Replaces: last}
+		_, err := s.Node(onlyController).Ledger.Apply(s.t.Context(), command.Entry{Submit: &next})
+		require.NoError(s.t, err)
+		last = next.ID
 	}
 }
 
@@ -133,6 +147,9 @@ func (l links) Summary(ctx context.Context, name string) (summary area.Summary, 
 }
 
 func (l links) Deliver(ctx context.Context, delivery command.Delivery) error {
+	if l.from.NotUpgraded.Load() {
+		delivery.Origin.Replaces = ""
+	}
 	server, err := l.reach(delivery.Site)
 	if err == nil {
 		delivery, err = overTheWire(delivery)
