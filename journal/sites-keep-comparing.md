@@ -38,4 +38,4 @@ The histories also showed a false warning for up to 2 s after each move, from a 
 
 ## What is left
 
-A call that only its giver had is unknown to the others while that site is lost. A giver that is recovered from before a replacement does not learn of it: status warns that sites hold parts of a call that it has no record of.
+A call that only its giver had is unknown to the others while that site is lost. A giver that is recovered from before a replacement learns of it only once that is over. Until then, status warns that sites hold parts of a call that it has no record of.

@@ -83,10 +83,11 @@ func TestACallsReportOutlastsTheRetirementOfItsParts(t *testing.T) {
 	})
 }
 
-func TestAReportMissesASiteThatWasRecoveredFromBeforeItsPartsStart(t *testing.T) {
-	for _, length := range []string{"10s", "1h"} {
+func TestAReportMissesASiteThatWasRecoveredFromBeforeItsPartsEnd(t *testing.T) {
+	const later = " --at 2000-01-01T00:00:20Z"
+	for _, length := range []string{"10s" + later, "1h" + later, "20s", "1h"} {
 		withSites(t, func(t *testing.T, east, one, two console) {
-			east.run("curtail 1MW --area south --release 1s --id peak --at 2000-01-01T00:00:20Z --for "+length, 0)
+			east.run("curtail 1MW --area south --release 1s --id peak --no-wait --for "+length, 0)
 			loseRecord := two.BackUp()
 			time.Sleep(30 * time.Second)
 			east.run("release peak", 0)

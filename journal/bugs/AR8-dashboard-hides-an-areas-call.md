@@ -10,4 +10,4 @@
 
 **Tests.** `TestTheDashboardFollowsACallAtEverySite` (`e2e`, in Chromium) and `TestAFeedsStandingLimitDoesNotBindWhileALowerCeilingIsReleased` (`core/planner`).
 
-**What is left.** No site can list a call that only its lost giver has, so the Sites card says that such a call may exist. A report at another site names the giver and not its operator, since keys' names do not leave a site.
+**What is left.** No site can list a call that only its lost giver has, since no message about it has left that giver. The headline and the Sites card say that such a call may exist, which `TestTheDashboardSaysThatALostGiverMayHaveACall` checks. A report at another site names the giver and not its operator, since keys' names do not leave a site.

@@ -31,6 +31,8 @@ type Evidence struct {
 	Trouble string `json:"trouble,omitempty"`
 	// Unknown is set if that site's ledger cannot show whether its part was in force.
 	Unknown bool `json:"unknown,omitempty"`
+	// Recoveries has the times of which that site may have lost its record.
+	Recoveries []command.Span `json:"recoveries,omitempty"`
 	// CallEnd is what that site knows of the call's early end.
 	CallEnd command.Ending `json:"call_end,omitzero"`
 	// Next is set if there are more rows. Ask again with it as from.

@@ -77,6 +77,7 @@ func (s *Server) revisions(giver, id string) (Evidence, error) {
 	reply, finder := Evidence{At: s.now(), Unknown: true}, s.cfg.Ledger.Finder()
 	part, err := finder.Part(giver, id)
 	reply.CallEnd = part.Ending()
+	s.cfg.Ledger.View(func(state *command.State) { reply.Recoveries = state.Recoveries })
 	if call, _ := finder.Command(id); giver == s.SiteName() && call.Divided() && call.Origin.Giver == "" {
 		reply.CallEnd = call.Ended(reply.CallEnd).CallEnd
 	}
@@ -122,21 +123,19 @@ func (s *Server) siteEvidence(ctx context.Context, id, site string, from time.Ti
 		}
 	}
 	reply.Command, reply.CallEnd = call, reply.CallEnd.HeardFrom(site, reply.At, s.now())
-	if lostPart(call, site, reply) {
-		const trouble = "it has no whole record of its part, which it may have lost"
-		reply = Evidence{Command: call, At: reply.At, CallEnd: reply.CallEnd, Unknown: true, Trouble: trouble}
+	if reply.Unknown && reply.Revisions == nil && !call.NeverTakenBy(site) {
+		reply.Trouble = "it has no record of its part, which it may have lost"
 	}
 	return reply, nil
 }
 
-// lostPart reports whether a site may have had a part in force that its evidence lacks.
-func lostPart(call command.Command, site string, e Evidence) bool {
-	if len(e.Revisions) == 0 {
-		return e.Unknown && !call.NeverTakenBy(site)
+// trouble says why a site's evidence of a call is not shown to be whole, or is empty.
+func (e Evidence) trouble(call command.Command) string {
+	held := command.Span{FromMS: call.Start.UnixMilli(), ToMS: call.End.UnixMilli()}
+	if e.Revisions != nil && slices.ContainsFunc(e.Recoveries, held.Overlaps) {
+		return "it was recovered from a copy that may lack some of its record"
 	}
-	last := e.Revisions[len(e.Revisions)-1]
-	startedAfterwards := last.StartedAt.After(call.End) && call.End.Sub(last.Start) > command.SkewS*time.Second
-	return startedAfterwards || call.LostBy(site, last)
+	return e.Trouble
 }
 
 // asSitesKnow gives a call the earliest end that any site knows of, so that its report is the same at each.
@@ -163,7 +162,6 @@ func settle(in settlement.Input, read func(site string) (Evidence, error)) (sett
 		return settlement.New(in)
 	}
 	names := in.Command.Sites()
-	sites := make([]settlement.SiteEvidence, len(names))
 	told := make([]Evidence, len(names)+1)
 	var reading errgroup.Group
 	if giver := in.Command.Origin.Giver; giver != "" && !slices.Contains(names, giver) {
@@ -173,10 +171,8 @@ func settle(in settlement.Input, read func(site string) (Evidence, error)) (sett
 		})
 	}
 	for i, name := range names {
-		reading.Go(func() error {
-			e, err := read(name)
-			told[i] = e
-			sites[i] = settlement.SiteEvidence{Site: name, Revisions: e.Revisions, Record: e.Record, At: e.At, Trouble: e.Trouble}
+		reading.Go(func() (err error) {
+			told[i], err = read(name)
 			return err
 		})
 	}
@@ -184,6 +180,10 @@ func settle(in settlement.Input, read func(site string) (Evidence, error)) (sett
 		return nil, err
 	}
 	in.Command = asSitesKnow(in.Command, told)
+	sites := make([]settlement.SiteEvidence, len(names))
+	for i, e := range told[:len(names)] {
+		sites[i] = settlement.SiteEvidence{Site: names[i], Revisions: e.Revisions, Record: e.Record, At: e.At, Trouble: e.trouble(in.Command)}
+	}
 	in.At = slices.MinFunc(sites, func(a, b settlement.SiteEvidence) int { return a.At.Compare(b.At) }).At
 	return settlement.NewArea(in, sites)
 }

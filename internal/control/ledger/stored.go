@@ -56,7 +56,7 @@ func Inspect(cfg Config) (found Contents, err error) {
 // directories. It raises the epoch, so that the new leader's plans outrank any that the lost members sent.
 func Recover(cfg Config) (found Contents, err error) {
 	now := cfg.Clock.UTC()
-	raise, err := encodeEntry(command.Entry{At: now, RaiseEpoch: new(epochAt(now))})
+	raise, err := encodeEntry(command.Entry{At: now, RaiseEpoch: new(epochAt(now)), Recovers: true})
 	if err == nil {
 		found.Contents, err = raftgroup.Recover(cfg, storedGroup(&found.State), raise)
 	}

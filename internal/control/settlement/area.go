@@ -21,7 +21,7 @@ type SiteEvidence struct {
 	Revisions []command.Command
 	Record    command.Record
 	At        time.Time
-	// Trouble says why it gave no record, or is empty.
+	// Trouble says why it gave no whole record, or is empty.
 	Trouble string
 }
 
@@ -33,7 +33,7 @@ type AreaReport struct {
 	At      time.Time       `json:"at"`
 	// Final is false until the release is over, and while a site is Missing.
 	Final bool `json:"final"`
-	// Missing names the sites that gave no record.
+	// Missing names the sites that gave no record, or one that may not be whole.
 	Missing []string `json:"missing"`
 	// BaselineKW is of the sites that had their parts in force. Under a ceiling, TargetKW is null unless that is all of them.
 	BaselineKW   float64        `json:"baseline_kw"`
@@ -195,9 +195,12 @@ func (r *AreaReport) reachedS() (fromS *float64) {
 func (r *AreaReport) cautions() []string {
 	cautions, texts, givers := []string{}, []string{}, map[string][]string{}
 	for _, site := range r.Sites {
-		if site.Trouble != "" {
+		if len(site.Parts) == 0 {
 			cautions = append(cautions, fmt.Sprintf("Nothing is claimed for %s, whose power may even have risen: %s.", site.Site, site.Trouble))
 			continue
+		}
+		if site.Trouble != "" {
+			cautions = append(cautions, fmt.Sprintf("Only what is left of its record is claimed for %s: %s.", site.Site, site.Trouble))
 		}
 		const usualTripS = 2
 		withoutS := r.HeldS

@@ -291,12 +291,6 @@ func (c Command) Sites() (sites []string) {
 	return sites
 }
 
-// LostBy reports whether a site, whose last revision is held, has acknowledged a later one.
-func (c Command) LostBy(site string, held Command) bool {
-	later := func(p Part) bool { return p.Site == site && p.Durable && p.Revision > held.Origin.Revision }
-	return held.EndedBy == "" && slices.ContainsFunc(c.Parts, later)
-}
-
 // NeverTakenBy reports whether a site is known never to have acknowledged its part. Only the site that took the call can know.
 func (c Command) NeverTakenBy(site string) bool {
 	return c.Origin.Giver == "" && !slices.ContainsFunc(c.Parts, func(p Part) bool { return p.Site == site && (p.Taken || p.Durable) })

@@ -16,6 +16,12 @@ func RestoredError(node string) error {
 		"no change is taken and no plan is sent until you run `ebbgate recover`", ErrRestored, node)
 }
 
+func (s *State) noteRecovery(e Entry) {
+	if e.Recovers {
+		s.Recoveries = append(slices.Clip(s.Recoveries), Span{max(s.Floor().UnixMilli()+1, 0), e.At.UnixMilli()})
+	}
+}
+
 // count notes a change that an operator has made.
 func (s *State) count(e Entry) {
 	const mostMarks = 256

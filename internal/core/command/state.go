@@ -49,6 +49,8 @@ type State struct {
 	Marks plan.Marks `json:"marks,omitempty"`
 	// Restored names a node that showed this state to be an old copy. No operator's change is taken until the epoch is raised.
 	Restored string `json:"restored,omitempty"`
+	// Recoveries has, for each, the time from the end of the copy that it began from. The record of those times may be lost.
+	Recoveries []Span `json:"recoveries,omitempty"`
 	// Receipts are in the order in which they were written. Forgotten is the latest ticket whose receipt was dropped.
 	Receipts  []Receipt `json:"receipts,omitempty"`
 	Forgotten Ticket    `json:"forgotten,omitzero"`
@@ -114,6 +116,8 @@ type Entry struct {
 	Ack      *Ack        `json:"ack,omitempty"`
 	// RaiseEpoch sets the epoch to at least this, and above what it was.
 	RaiseEpoch *uint64 `json:"raise_epoch,omitempty"`
+	// Recovers goes with RaiseEpoch, if the state may be an old copy.
+	Recovers bool `json:"recovers,omitempty"`
 	// Memos has texts by key. An empty one drops its memo.
 	Memos map[string]string `json:"memos,omitempty"`
 	// MemoKinds goes with Memos. The keys with each of these prefixes are one kind, and all the others are one more.
@@ -143,6 +147,7 @@ func (s *State) Apply(e Entry) (Result, error) {
 		return Result{}, nil
 	}
 	s.Restored = cmp.Or(s.Restored, e.Restored)
+	s.noteRecovery(e)
 	if !e.FinalEnds {
 		s.reconcile(&e)
 		s.reopen(e)
