@@ -58,7 +58,7 @@ func TestOnlyTrueItemsAreCharged(t *testing.T) {
 }
 
 func TestAnEnginesListsOfTokenIDsAreNoItems(t *testing.T) {
-	for name, item := range map[string]string{"allowed_token_ids": "7", "token_ids_logprob": "7", "logit_bias": "[7,false]"} {
+	for name, item := range map[string]string{"stop_token_ids": "7", "token_ids_logprob": "7", "logit_bias": "[7,false]"} {
 		_, err := chat.Parse([]byte(body(`,"` + name + `":` + listOf(item, 125_000))))
 		assert.Nil(t, err, name)
 	}

@@ -158,6 +158,9 @@ func rewriteItems(out []byte, list gjson.Result, appendItem func([]byte, gjson.R
 func (e *Error) RejectsSalt() bool { return e.ClientFault() && strings.Contains(e.Message, saltField) }
 
 // WithoutSalt returns an EngineBody with no cache salt.
-func WithoutSalt(body []byte) []byte {
-	return append(appendMembers(openObject(len(body)), view(body), func(name string) bool { return name != saltField }), '}')
+func WithoutSalt(body []byte) []byte { return WithoutField(body, saltField) }
+
+// WithoutField returns an EngineBody with no member of a name, however that is spelt.
+func WithoutField(body []byte, field string) []byte {
+	return append(appendMembers(openObject(len(body)), view(body), func(name string) bool { return name != field }), '}')
 }

@@ -12,7 +12,7 @@ const (
 var NoModeration = fields.Reject("needs a moderation service, and Ebbgate has none")
 
 // These are the engines' own APIs, so a field is carried as it came, and so is one that is not listed.
-// Only what engines would accept and then ignore is rejected, and what would let a client direct an engine's network.
+// Only what engines would accept and then ignore is rejected, and what would let a client direct an engine's network or another's answer.
 var (
 	// These name a host or a rank to fetch KV memory from, or have the engine keep some for another.
 	// vLLM also reads the first two in vllm_xargs. Then come SGLang's and TensorRT-LLM's.
@@ -22,7 +22,10 @@ var (
 		"routed_dp_rank", "data_parallel_rank", "disaggregated_params",
 	}
 	transferRules = fields.Each(fields.Reject("directs the engine's own networking, which clients may not do", "{}"), transferFields...)
-	engineRules   = fields.Members{"vllm_xargs": fields.Object(transferRules).AndOthers(), "session_params": fields.Reject(NeedsState, "{}")}
+	engineRules   = fields.Members{
+		"vllm_xargs": fields.Object(transferRules).AndOthers(), "session_params": fields.Reject(NeedsState, "{}"),
+		"allowed_token_ids": fields.Reject("can change other clients' answers on vLLM: use logit_bias or a grammar"),
+	}
 
 	samplingRules = fields.Each(fields.Any, "model", "max_tokens", "n", "seed", "stop", "stream", "stream_options", "user",
 		"temperature", "top_p", "frequency_penalty", "presence_penalty", "logit_bias", "logprobs")

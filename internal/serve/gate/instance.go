@@ -233,6 +233,9 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() // The instance still has room for others.
 		return nil, reply
 	}
+	if in.engine.CacheOff() { // so that no hit is counted on
+		propose.Chain = nil
+	}
 	propose.Workers = propose.Workers && in.canFetch(propose)
 	var ticket *admit.Ticket
 	ticket, reply.Refusal, reply.Load = in.state.Propose(now, &propose.Proposal, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)

@@ -126,7 +126,7 @@ func (in *instance) probe(identify bool) {
 	identify = identify || lists.Hung || lists.Took >= upstream.SlowListing
 	identify = in.classesChanged.Swap(false) || identify || in.gate.Observed == nil && in.proving()
 	in.mu.Lock()
-	joins := !in.state.Up()
+	joins, empty := !in.state.Up(), len(in.state.Runs()) == 0
 	in.mu.Unlock()
 	if identify && joins && in.gate.Observed == nil {
 		in.engine.Survey(ctx)
@@ -147,6 +147,9 @@ func (in *instance) probe(identify bool) {
 		in.countRanks(ctx)
 	}
 	proves := err == nil && identify && in.gate.Observed == nil
+	if proves && joins && empty {
+		in.engine.CheckCacheEmpty(ctx)
+	}
 	if proves {
 		in.judgePast(ctx)
 		in.tryNamingRanks(ctx, model.Name)

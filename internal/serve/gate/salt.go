@@ -12,6 +12,7 @@ import (
 // startCall is Engine.Start, but does not let a cache salt that the gate has added fail the request.
 // Nothing is remembered of such a rejection but for status, since a client could provoke one to have others' salts left out.
 func (r *run) startCall(ctx context.Context, call upstream.Call) (*upstream.Stream, error) {
+	call.ForClient = true
 	stream, err := r.engine.Start(ctx, call)
 	if told, answered := errors.AsType[*chat.Error](err); !answered || !r.addedSalt || !told.RejectsSalt() {
 		return stream, err

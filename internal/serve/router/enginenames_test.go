@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // bodyAtEngine returns what an engine is sent for a tenant's request, or for that of the first key if tenant is empty.
@@ -142,5 +141,27 @@ func TestKeysShareNoCachedPromptsOnLlamaCpp(t *testing.T) {
 	s := newSite(t, layout{machines: 1, adjust: asGateway, prepare: func(m *machine) { m.large.maker.Store("llamacpp") }})
 	s.bodyAtEngine("acme", nil)
 	body := s.bodyAtEngine("zenith", nil)
-	knownbug.Expect(t, "LK4", func(t knownbug.T) { assert.Equal(t, "false", body.Get("cache_prompt").Raw) })
+	assert.Equal(t, "false", body.Get("cache_prompt").Raw)
+}
+
+// vLLM 0.10.2 leaves a request's mask of allowed tokens behind in its batch, for whoever gets that row next.
+func TestNoMaskOfAllowedTokensReachesAnEngine(t *testing.T) {
+	s := newSite(t, layout{machines: 1})
+	s.send(ask{extra: map[string]any{"allowed_token_ids": []int{7}}}).requireError(t, http.StatusBadRequest, "invalid_request")
+	assert.Zero(t, s.runs.Load())
+	s.send(ask{extra: map[string]any{"allowed_token_ids": nil}}).requireWhole(t, answerTokens)
+}
+
+func TestARequestIsNotFailedByAnothersUseOfTheTokenizer(t *testing.T) {
+	var collisions atomic.Int64
+	s := newSite(t, layout{machines: 1, prepare: func(m *machine) {
+		answering(m.large, func(w http.ResponseWriter, body gjson.Result) bool {
+			busy := body.Get("cache_salt").Exists() && collisions.Add(1) <= 8
+			if busy {
+				http.Error(w, `{"error":{"message":"Already borrowed None","type":"BadRequestError","param":null,"code":400}}`, http.StatusBadRequest)
+			}
+			return busy
+		})
+	}})
+	s.send(ask{}).requireWhole(t, answerTokens)
 }

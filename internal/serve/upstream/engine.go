@@ -20,6 +20,8 @@ const (
 	maxReplyBytes = 8 << 20
 	// mostSends bounds the tries of a request whose connections break before the engine has read it.
 	mostSends = 5
+	// mostCollisions bounds those of one that finds the tokenizer busy. In a flood of requests that truncate, one try in three does.
+	mostCollisions = 32
 )
 
 // The makers whose engines need special handling.
@@ -48,6 +50,7 @@ type server struct {
 	runs  atomic.Uint64
 	lists lists
 	setup setup
+	cache promptCache
 	// adapterPaths are by name, as of the last success of Models.
 	adapterPaths atomic.Pointer[map[string]string]
 	// tookChat is set once it has accepted a chat request of the gate's own.
@@ -136,8 +139,9 @@ func (e *Engine) call(ctx context.Context, method, path string, header http.Head
 }
 
 // send returns a 200 response, or an error: a *chat.Error if the engine answered. It follows no redirect.
-// If a connection that had been used was closed with the request unread, it sends that again on a new one.
+// If a connection that had been used was closed with the request unread, it sends that again on a new one. So it does if the tokenizer was busy.
 func (e *Engine) send(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
+	collisions := 0
 	for kept, sends := e.transport.takeIdle(), 1; ; kept, sends = nil, sends+1 {
 		request, err := e.newRequest(ctx, method, path, header, body)
 		if err != nil {
@@ -157,8 +161,17 @@ func (e *Engine) send(ctx context.Context, method, path string, header http.Head
 		}
 		reply, _ := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes)) // the status is enough
 		response.Body.Close()
+		if collisions++; tokenizerWasBusy(response.StatusCode, reply) && collisions < mostCollisions {
+			continue
+		}
 		return nil, statusError(response.StatusCode, reply)
 	}
+}
+
+// tokenizerWasBusy reports whether vLLM turned a request away, before any work, for another's sake.
+// Truncation is a setting of its one tokenizer, which cannot be changed while another request uses that.
+func tokenizerWasBusy(status int, reply []byte) bool {
+	return strings.TrimSuffix(chat.ParseError(status, reply).Message, " None") == "Already borrowed"
 }
 
 // connect returns the connection for a call. kept may be nil.

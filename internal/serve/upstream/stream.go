@@ -42,6 +42,8 @@ type Call struct {
 	Rank *int
 	// Body is chat.Answer's EngineBody.
 	Body []byte
+	// ForClient is set if that has a client's prompt.
+	ForClient bool
 	// MaxReplyBytes, if set, bounds a reply that is one body, in place of chat.MaxAnswerBytes.
 	MaxReplyBytes int
 }
@@ -53,6 +55,9 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		if call.Body, err = llamaCompletion(call.Body); err != nil {
 			return nil, err
 		}
+	}
+	if call.ForClient && call.Path != "/tokenize" {
+		call.Body = e.withOwnCache(call.Body)
 	}
 	text, stops, err := e.inEnginesTerms(ctx, call.Body)
 	if err != nil {
