@@ -115,6 +115,12 @@ func (in *Instance) Up() bool { return in.up }
 // Stopped reports whether the engine may have hung. It is too soon to move its answers, but not to keep time for them.
 func (in *Instance) Stopped() bool { return in.stopped }
 
+// HasForeignWork reports whether the engine's gauges show requests that the gate did not send.
+func (in *Instance) HasForeignWork() bool {
+	running, waiting, _ := in.engine.Foreign()
+	return running+waiting > 0
+}
+
 // Runs are those that have not ended. The slice is valid until the next event.
 func (in *Instance) Runs() []*Run { return in.runs }
 

@@ -224,7 +224,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 		reply.Refusal, reply.Load = fleet.RefusedClosed, in.account.Load()
 		return nil, reply
 	}
-	if in.state.Up() && in.shortage.full(in.account.Len()) {
+	if in.state.Up() && (in.shortage.full(in.account.Len()) || in.lacksPlaceFor(propose.Adapter)) {
 		reply.Refusal, reply.Load = fleet.RefusedBatch, in.account.Load()
 		return nil, reply
 	}

@@ -139,6 +139,7 @@ func (in *instance) probe(identify bool) {
 	}
 	if err != nil || identify && model.Weights != in.weights {
 		in.forgetProofs("")
+		in.engine.MayHaveRestarted()
 	}
 	if err != nil && ctx.Err() == nil && in.gate.Machine.Engines[in.index].Prefills() { // one that is only slow still has its contexts
 		in.loseContexts()

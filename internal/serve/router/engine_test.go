@@ -42,6 +42,7 @@ type script func(r run, k int) step
 // a new tag, as sampling would, so that splicing two runs cannot go unseen.
 type engine struct {
 	*httptest.Server
+	asleep  atomic.Bool
 	site    *site
 	machine *machine
 
@@ -84,6 +85,7 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 			<-r.Context().Done()
 		}
 	})
+	mux.HandleFunc("/is_sleeping", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"is_sleeping":%t}`, e.asleep.Load()) })
 	mux.HandleFunc("/v1/models", func(w http.ResponseWriter, r *http.Request) {
 		select {
 		case <-time.After(time.Duration(e.listsAfter.Load())):

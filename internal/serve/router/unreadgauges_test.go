@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/tidwall/gjson"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // takesDespite reports whether a site's one engine is still given requests of a class after its metrics have gained a line.
@@ -26,7 +24,19 @@ func (s *site) takesDespite(metric, class string) bool {
 func TestAnEngineThatSaysThatItSleepsGetsNoRequest(t *testing.T) {
 	s := newSite(t, layout{machines: 1, clockScale: 1})
 	taken := s.takesDespite(`vllm:engine_sleep_state{engine="0",sleep_state="awake"} 0`, "large")
-	knownbug.Expect(t, "LA4", func(t knownbug.T) { assert.False(t, taken) })
+	assert.False(t, taken)
+	assert.True(t, s.machines[0].hasProblem("engine large takes no work: it is asleep"))
+	assert.True(t, s.takesDespite(`vllm:engine_sleep_state{engine="0",sleep_state="awake"} 1`, "large"))
+}
+
+func TestAnEngineWithNoMetricOfItsSleepIsAskedWhetherItSleeps(t *testing.T) {
+	s := newSite(t, layout{machines: 1, prepare: func(m *machine) {
+		m.large.maker.Store("vllm")
+	}})
+	for _, sleeps := range []bool{true, false} {
+		s.machines[0].large.asleep.Store(sleeps)
+		s.await("the gate to notice", func() bool { return s.machines[0].hasProblem("engine large takes no work: it is asleep") == sleeps })
+	}
 }
 
 func TestAnEngineWhosePlacesForAdaptersAreFullGetsNoRequestForAnother(t *testing.T) {
@@ -43,5 +53,6 @@ func TestAnEngineWhosePlacesForAdaptersAreFullGetsNoRequestForAnother(t *testing
 	s.offerAdapter("sql")
 	s.machines[0].large.foreign.Store(1)
 	taken := s.takesDespite(`vllm:lora_requests_info{max_lora="1",running_lora_adapters="other",waiting_lora_adapters=""} 1`, "sql")
-	knownbug.Expect(t, "CR7", func(t knownbug.T) { assert.False(t, taken) })
+	assert.False(t, taken)
+	assert.True(t, s.takesDespite(`vllm:lora_requests_info{max_lora="2",running_lora_adapters="other",waiting_lora_adapters=""} 1`, "sql"))
 }

@@ -46,11 +46,12 @@ type server struct {
 	apiKey    string
 	transport *transport
 	// maker is the owned_by of its models, once Models has succeeded.
-	maker atomic.Pointer[string]
-	runs  atomic.Uint64
-	lists lists
-	setup setup
-	cache promptCache
+	maker     atomic.Pointer[string]
+	runs      atomic.Uint64
+	lists     lists
+	setup     setup
+	cache     promptCache
+	condition condition
 	// adapterPaths are by name, as of the last success of Models.
 	adapterPaths atomic.Pointer[map[string]string]
 	// tookChat is set once it has accepted a chat request of the gate's own.
@@ -103,8 +104,10 @@ func (e *Engine) PenalizesPrompt() bool { return e.madeBy(llamaCpp) }
 // Health returns nil if the engine says that it can serve. A hung engine may still say so. Call Models first.
 func (e *Engine) Health(ctx context.Context) error {
 	if !e.madeBy(sgLang) {
-		_, err := e.get(ctx, "/health")
-		return err
+		if _, err := e.get(ctx, "/health"); err != nil {
+			return err
+		}
+		return e.checkAwake(ctx)
 	}
 	// SGLang's /health generates a token, which would keep an emptied instance at work.
 	_, err := e.get(ctx, "/ready")
