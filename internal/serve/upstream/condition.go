@@ -15,6 +15,8 @@ import (
 
 // vLLM accepts requests that it cannot run, and leaves them waiting: all while it sleeps, and those for an adapter that has no place in its batch.
 
+const sleepName, adaptersName = "vllm:engine_sleep_state", "vllm:lora_requests_info"
+
 var errAsleep = errors.New("it is asleep")
 
 // condition is what the engine has last said of those.
@@ -35,12 +37,12 @@ type AdapterPlaces struct {
 
 // note reads a page of metrics.
 func (c *condition) note(page []byte) {
-	c.asleep.Store(slices.ContainsFunc(samplesOf(page, "vllm:engine_sleep_state"), func(s promtext.Sample) bool {
+	c.asleep.Store(slices.ContainsFunc(samplesOf(page, sleepName), func(s promtext.Sample) bool {
 		return s.Labels["sleep_state"] == "awake" && s.Value == 0
 	}))
 	places := new(AdapterPlaces)
 	// There is a series for each set of adapters that it has ever had, whose value is when it last had it.
-	if sets := samplesOf(page, "vllm:lora_requests_info"); len(sets) > 0 {
+	if sets := samplesOf(page, adaptersName); len(sets) > 0 {
 		labels := slices.MaxFunc(sets, func(a, b promtext.Sample) int { return cmp.Compare(a.Value, b.Value) }).Labels
 		places.Count = number(labels["max_lora"])
 		places.Wanted = strings.FieldsFunc(labels["running_lora_adapters"]+","+labels["waiting_lora_adapters"], func(r rune) bool { return r == ',' })
@@ -60,6 +62,8 @@ func (e *Engine) AdapterPlaces() AdapterPlaces {
 func (e *Engine) checkAwake(ctx context.Context) error {
 	asleep := e.condition.asleep.Load()
 	if e.madeBy(vLLM) && !e.condition.neverSleeps.Load() {
+		ctx, cancel := context.WithTimeout(ctx, setupPatience) // the question waits behind a busy engine's step
+		defer cancel()
 		page, err := e.get(ctx, "/is_sleeping")
 		if verdict := gjson.GetBytes(page, "is_sleeping"); verdict.IsBool() {
 			asleep = verdict.Bool()
