@@ -13,6 +13,9 @@ import (
 // llama.cpp ignores cache_salt, and matches a prompt against every slot and every prompt in its host's memory. Naming a slot does not
 // prevent that in all builds. So requests may use its cache only while all that it has ever had from clients have had one salt.
 
+// tokenizerPaths run no model, so they cache nothing.
+var tokenizerPaths = []string{chat.TokenizePath, "/detokenize", "/apply-template"}
+
 // promptCache says whose prompts a llama.cpp may hold. At first it may hold anybody's.
 type promptCache struct {
 	mu sync.Mutex

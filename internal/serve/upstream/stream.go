@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -56,7 +57,7 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 			return nil, err
 		}
 	}
-	if call.ForClient && call.Path != "/tokenize" {
+	if call.ForClient && !slices.Contains(tokenizerPaths, call.Path) {
 		call.Body = e.withOwnCache(call.Body)
 	}
 	text, stops, err := e.inEnginesTerms(ctx, call.Body)
