@@ -16,7 +16,6 @@
 Each bug's own file has more.
 
 - `helm rollback` to a recovery that 0.6.0's chart made still recovers again, since the stored manifest runs the old image (RA3).
-- vLLM 0.10.2 on CPU once applied one request's `allowed_token_ids` to others in its batch, so one key may be able to change another's answer.
 - On an engine that continues nothing, a move still adds a seed and a grammar. Elsewhere those crashed vLLM on CPU, and banned `</think>`.
 - Newer vLLM refuses any `logit_bias` under speculative decoding, so a moved answer with a `frequency_penalty` would fail there.
 - A key can still get a second answer across an upgrade from 0.5.0 or a return to it, or after controllers' memory is restored with no surviving router (KY6).
