@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -225,7 +226,7 @@ func (q *queue) start(nowS, elapsedS float64, held plan.Held) {
 			q.window++
 			return
 		}
-		r := q.eldestLike(q.next())
+		r := q.firstLike(q.next())
 		if paced {
 			q.charge(r)
 		}
@@ -233,17 +234,23 @@ func (q *queue) start(nowS, elapsedS float64, held plan.Held) {
 	}
 }
 
-// eldestLike returns the request that should have next's turn. A rest only lets requests pass that might fit where the resting one did not.
-func (q *queue) eldestLike(next *Request) *Request {
-	eldest := next
+// firstLike returns the request that should have next's turn. A rest only lets requests pass that might fit where the resting one did not.
+func (q *queue) firstLike(next *Request) *Request {
+	first := next
 	for _, r := range q.resting {
-		if r.expiresS < eldest.expiresS && r.Traits.Key == next.Traits.Key && r.Tenant.Rank <= next.Tenant.Rank &&
-			r.Class.Name == next.Class.Name && r.Adapter == next.Adapter &&
-			r.Choices <= next.Choices && r.size.PromptTokens <= likeFactor*next.size.PromptTokens && r.size.Cost() <= likeFactor*next.size.Cost() {
-			eldest = r
+		before := cmp.Or(cmp.Compare(r.Tenant.Rank, first.Tenant.Rank), cmp.Compare(r.expiresS, first.expiresS)) < 0
+		outranks := r.Tenant.Rank < next.Tenant.Rank && !r.lacksSpace
+		if before && (outranks || r.Traits.Key == next.Traits.Key) && r.fitsLike(next) {
+			first = r
 		}
 	}
-	return eldest
+	return first
+}
+
+// fitsLike reports whether a request is likely to find room wherever another would.
+func (r *Request) fitsLike(other *Request) bool {
+	return r.Class.Name == other.Class.Name && r.Adapter == other.Adapter && (!r.NeverDowngrade || other.NeverDowngrade) &&
+		r.Choices <= other.Choices && r.size.PromptTokens <= likeFactor*other.size.PromptTokens && r.size.Cost() <= likeFactor*other.size.Cost()
 }
 
 // notePlan fixes the demand that a new plan's share applies to.

@@ -164,3 +164,33 @@ func TestEachOfATenantsJobsWaitsAtItsOwnPriority(t *testing.T) {
 	assert.NotEqual(t, attempt.Queued, high.State)
 	assert.Equal(t, 1, s.started["a"])
 }
+
+func TestRoomInAFullPoolGoesToTheHighestPriorityThatItFits(t *testing.T) {
+	for _, key := range []string{"jobs", "other"} {
+		for ticks := range 10 {
+			s, low := newWaitingSite(nil), job
+			s.refusal, low.Tenant = fleet.RefusedBatch, admit.Tenant{Rank: 1}
+			s.sendBatch("jobs", 30, low)
+			s.run(1)
+			high := s.send(key, job)
+			s.run(2 + float64(ticks)*attempt.QueueTickS)
+			s.TickQueues(s.nowS + attempt.QueueTickS)
+			require.NotEmpty(t, s.called)
+			assert.Equal(t, high.Tenant, s.called[0].Tenant, "%s, %d", key, ticks)
+		}
+	}
+}
+
+func TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn(t *testing.T) {
+	s, low := newWaitingSite(nil), job
+	s.refusal, low.Tenant = fleet.RefusedBatch, admit.Tenant{Rank: 1}
+	s.sendBatch("jobs", 30, low)
+	high := s.send("other", job)
+	s.run(2)
+	s.TickQueues(s.nowS + attempt.QueueTickS)
+	require.Equal(t, high.Tenant, s.called[0].Tenant)
+	high.NoSpaceYet(s.nowS + attempt.QueueTickS)
+	s.called = nil
+	s.TickQueues(s.nowS + 2*attempt.QueueTickS)
+	assert.NotEqual(t, high.Tenant, s.called[0].Tenant)
+}
