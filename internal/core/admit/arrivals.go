@@ -15,12 +15,15 @@ const (
 	partS = 1.0
 )
 
-// arrival is a new request that the planner has yet to be told all of.
+// arrival is a new request that the planner has yet to be told all of, or whose prompt may yet be left unread.
 type arrival struct {
 	ticket     *Ticket
 	committedS float64
 	// told counts the sequences that have been reported.
 	told int
+	// last is the latest part that was reported, at lastS.
+	last  report.Started
+	lastS float64
 }
 
 // Reject says that the engine has refused the request as its client's mistake, and so does no work for it.
@@ -29,10 +32,14 @@ func (t *Ticket) Reject() { t.rejected = true }
 // tellArrivals reports the new requests that are work for the site. A rejected one is not, so each
 // waits for its first token, or until its engine has had time to reject it.
 func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
-	state.Started, state.StartedSequences, state.HandedTokens = state.Started[:0], nil, 0
+	state.Started, state.StartedSequences, state.HandedTokens, state.Unread = state.Started[:0], nil, 0, nil
 	for at := range a.arrivals {
 		next := &a.arrivals[at]
 		t := next.ticket
+		if next.told >= int(t.sequences) {
+			a.takeBackUnread(nowS, next, state)
+			continue
+		}
 		if t.rejected || t.stage != gone && t.tokens == 0 && nowS < next.committedS+verdictS {
 			continue
 		}
@@ -40,14 +47,28 @@ func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
 		if sequences == 0 {
 			continue
 		}
-		next.told += sequences
+		next.told, next.last, next.lastS = next.told+sequences, started, nowS
 		state.StartedSequences = state.StartedSequences.With(len(state.Started), sequences)
 		state.Started = append(state.Started, started)
 		if t.handed {
 			state.HandedTokens += started.PromptTokens - started.CachedTokens
 		}
 	}
-	a.arrivals = slices.DeleteFunc(a.arrivals, func(next arrival) bool { return next.ticket.rejected || next.told >= int(next.ticket.sequences) })
+	a.arrivals = slices.DeleteFunc(a.arrivals, func(next arrival) bool {
+		t := next.ticket
+		return t.rejected || next.told >= int(t.sequences) && (t.sequences > 1 || t.tokens > 0 || t.stage != prefilling)
+	})
+}
+
+// takeBackUnread corrects the report of a prompt, if its request has ended before there was time to read it.
+func (a *Account) takeBackUnread(nowS float64, told *arrival, state *report.Instance) {
+	if t := told.ticket; t.stage != gone || t.tokens > 0 {
+		return
+	}
+	tokens := float64(told.last.PromptTokens - min(told.last.CachedTokens, told.last.PromptTokens))
+	if share := 1 - numeric.Ratio(nowS-told.committedS, a.profile.PrefillS(tokens)); share*tokens >= 1 {
+		state.Unread = append(state.Unread, report.Unread{Told: told.last, ToldMS: uint32(1000 * (nowS - told.lastS)), Tokens: uint32(share * tokens)})
+	}
 }
 
 // nextPart is as much of an arrival as is now due. The planner takes what it is told for a rate, so it hears of many sequences

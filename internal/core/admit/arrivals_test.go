@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -40,7 +39,7 @@ func TestThePlannerIsNotToldOfAWholePromptThatIsLeftAfterSeconds(t *testing.T) {
 	toldS, _, _ := reportedReading(t, admit.Proposal{PromptTokens: 100_000, MaxTokens: 10}, endS)
 	profile := profiles.Larkspur(fleet.Large)
 	assert.LessOrEqual(t, toldS, profile.PrefillS(100_000))
-	knownbug.Expect(t, "CU1", func(t knownbug.T) { assert.InDelta(t, endS, toldS, 1) })
+	assert.InDelta(t, endS, toldS, 1)
 }
 
 // reportedReading adds up the reports of a request that ends after endS. aheadS is the most by which they outran the clock.
@@ -59,6 +58,9 @@ func reportedReading(t *testing.T, proposal admit.Proposal, endS float64) (toldS
 		for at, started := range state.Started {
 			toldS += profile.PrefillS(float64(started.PromptTokens - started.CachedTokens))
 			sequences += state.StartedSequences.Of(at)
+		}
+		for _, unread := range state.Unread {
+			toldS -= profile.PrefillS(float64(unread.Tokens))
 		}
 		aheadS = max(aheadS, toldS-sinceS)
 	}

@@ -29,6 +29,9 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	p.revisions.learn(i, next)
 	p.overlap.learn(next)
 	p.learnLongPrompts(next)
+	for at := range next.Unread {
+		p.takeBackUnread(i, &next.Unread[at])
+	}
 	if p.keepers != nil {
 		p.keepers.learn(next)
 		i.followLoan(next)

@@ -14,6 +14,7 @@ func Renumbered(states []Instance, own func(index int, id fleet.ClassID) fleet.C
 		s := &states[i]
 		s.Running = slices.Clone(s.Running)
 		s.Started = slices.Clone(s.Started)
+		s.Unread = slices.Clone(s.Unread)
 		s.Finished = slices.Clone(s.Finished)
 		s.Grown = slices.Clone(s.Grown)
 		for at, answer := range s.Running {
@@ -21,6 +22,9 @@ func Renumbered(states []Instance, own func(index int, id fleet.ClassID) fleet.C
 		}
 		for at := range s.Started {
 			s.Started[at].Flow = flow(s.Started[at].Flow)
+		}
+		for at := range s.Unread {
+			s.Unread[at].Told.Flow = flow(s.Unread[at].Told.Flow)
 		}
 		for at := range s.Finished {
 			finished := &s.Finished[at]

@@ -73,6 +73,8 @@ type Instance struct {
 	StalledS float32 `cbor:"27,keyasint,omitempty"`
 	// HandedTokens counts the uncached prompt tokens in Started that prefill workers have read.
 	HandedTokens uint32 `cbor:"28,keyasint,omitempty"`
+	// Unread takes back parts of what earlier reports have Started.
+	Unread []Unread `cbor:"29,keyasint,omitempty"`
 	// Host is the same for all gates on one host. It is 0 if the config or an exporter names all of this gate's accelerators.
 	// MayShare is set if nothing rules out that this engine uses another's accelerators unseen.
 	Host     uint32 `cbor:"40,keyasint,omitempty"`
@@ -159,6 +161,14 @@ type Started struct {
 	Flexible, Moved bool
 	// NeverDowngrade is set if its key keeps it in the first.
 	NeverDowngrade bool
+}
+
+// Unread is a request that ended before all of its prompt had been read.
+type Unread struct {
+	_ struct{} `cbor:",toarray"`
+	// Told is what was reported of it, ToldMS ago. The last Tokens of that prompt were never read.
+	Told           Started
+	ToldMS, Tokens uint32
 }
 
 // Finished is an answer that ran to its end, or that its client stopped.
