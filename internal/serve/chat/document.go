@@ -19,7 +19,7 @@ type Document struct {
 // ReadDocument checks that a body is a JSON object within the limits, and holds it to an API's rule. The result points into it.
 func ReadDocument(body []byte, rule *fields.Rule) (Document, *Error) {
 	o := newOutline(trimMark(body))
-	top, err := o.fields()
+	top, err := o.fields(MaxFields)
 	if err == nil {
 		err = Rejection(rule.Check(o.root()))
 	}
@@ -28,7 +28,10 @@ func ReadDocument(body []byte, rule *fields.Rule) (Document, *Error) {
 
 // ParseTranslation is Parse for a body that has been written from a document, and so repeats its long strings. from may be zero.
 func (e Endpoint) ParseTranslation(body []byte, from Document) (*Request, *Error) {
-	return e.parse(body, nil, from.longStrings())
+	if from.outline == nil {
+		return e.Parse(body)
+	}
+	return e.parse(body, maxTranslatedFields, nil, from.longStrings())
 }
 
 // knownStrings are valid JSON strings, by their first longBytes. Of several that begin alike, only one is kept.
@@ -39,9 +42,6 @@ type knownString struct{ raw, decoded []byte }
 
 func (d Document) longStrings() knownStrings {
 	o := d.outline
-	if o == nil {
-		return nil
-	}
 	known := make(knownStrings, len(o.cuts))
 	for _, c := range o.cuts {
 		raw := o.full[o.fullAt(c.shortAt) : closingQuote(stringOf(o.short), c.shortAt)+1+c.removedBytes]

@@ -22,6 +22,9 @@ const (
 	MaxChoices   = 128
 )
 
+// maxTranslatedFields leaves room for those that a translation to chat adds.
+const maxTranslatedFields = MaxFields + 32
+
 // lengthFields cap an answer, weakest first: vLLM prefers the second, llama.cpp the third.
 var lengthFields = []string{"max_tokens", "max_completion_tokens", "n_predict"}
 
@@ -108,18 +111,20 @@ type Request struct {
 func Parse(body []byte) (*Request, *Error) { return Chat.Parse(body) }
 
 // Parse checks a request body, which the caller must not change afterwards.
-func (e Endpoint) Parse(body []byte) (*Request, *Error) { return e.parse(body, nil, nil) }
+func (e Endpoint) Parse(body []byte) (*Request, *Error) { return e.parse(body, MaxFields, nil, nil) }
 
 // parse takes summarized, if that is set, in place of what the body's own messages say.
-func (e Endpoint) parse(body []byte, summarized *prompt, known knownStrings) (*Request, *Error) {
+func (e Endpoint) parse(body []byte, mostFields int, summarized *prompt, known knownStrings) (*Request, *Error) {
 	body = trimMark(body)
 	o := newOutlineKnowing(body, known)
 	defer o.release()
-	top, err := o.fields()
+	top, err := o.fields(mostFields)
 	if err != nil {
 		return nil, err
 	}
-	if err := Rejection(e.Rule().Check(o.root())); err != nil {
+	rule := *e.Rule()
+	rule.ExtraMembers = mostFields - MaxFields
+	if err := Rejection(rule.Check(o.root())); err != nil {
 		return nil, err
 	}
 	if e == Chat && needsRewriting(o) {
@@ -206,7 +211,7 @@ func trimMark(body []byte) []byte { return bytes.TrimPrefix(body, []byte("\ufeff
 type Fields map[string]gjson.Result
 
 // fields checks that the text is a JSON object within the limits. The result points into the full text.
-func (o *outline) fields() (Fields, *Error) {
+func (o *outline) fields(mostFields int) (Fields, *Error) {
 	body := o.full
 	if len(body) > maxRepeatBytes {
 		return nil, tooLarge()
@@ -224,7 +229,7 @@ func (o *outline) fields() (Fields, *Error) {
 	if err := checkItems(o.short); err != nil {
 		return nil, err
 	}
-	top, mostFields := Fields{}, MaxFields
+	top := Fields{}
 	for key, value := range root.ForEach {
 		name := o.expand(key).Str
 		if top[name].Exists() {

@@ -28,10 +28,10 @@ func summarize(o *outline, read prompt) *Summary {
 // hashes of the prompt, and what is known of its earlier turns.
 func (e Endpoint) ParseAgain(body []byte, s *Summary) (*Request, *Error) {
 	if s == nil || s.From < 0 || s.From > s.To || s.To > len(body) {
-		return e.Parse(body)
+		return e.parse(body, maxTranslatedFields, nil, nil)
 	}
 	read := prompt{size: size{s.Bytes, s.MediaParts, s.Linked}, extendable: s.Extendable, prefilled: s.Prefilled}
-	request, err := e.parse(slices.Concat(body[:s.From], []byte("["+emptyUserTurn+"]"), body[s.To:]), &read, nil)
+	request, err := e.parse(slices.Concat(body[:s.From], []byte("["+emptyUserTurn+"]"), body[s.To:]), maxTranslatedFields, &read, nil)
 	if err != nil {
 		return nil, err
 	}

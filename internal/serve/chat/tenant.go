@@ -25,7 +25,7 @@ func (r *Request) SaltedFor(tenant string) (*Request, *Error) {
 		}
 		body = appendMember(body, key.Raw, value.Raw)
 	}
-	salted, err := r.Endpoint.Parse(append(body, '}')) // the hashes of its prompt depend on the salts
+	salted, err := r.Endpoint.ParseAgain(append(body, '}'), nil) // the hashes of its prompt depend on the salts
 	if err == nil {
 		salted.Received = r.Received
 	}

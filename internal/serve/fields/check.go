@@ -81,7 +81,7 @@ func (r *Rule) checkMembers(object gjson.Result, tag string) (problem *Problem) 
 			counted++
 		}
 		switch {
-		case counted > MaxMembers:
+		case counted > MaxMembers+r.ExtraMembers:
 			problem = Problemf("", "has more than %d fields", MaxMembers)
 		case slices.Contains(names, key.Str):
 			problem = Problemf(short(key.Str), "appears twice")

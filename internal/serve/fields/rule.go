@@ -52,6 +52,8 @@ type Rule struct {
 	Tag      string
 	// Open carries the members or variants that are not listed. They are the engine's to judge.
 	Open bool
+	// ExtraMembers may come beyond MaxMembers.
+	ExtraMembers int
 
 	// required names the Members that are Required.
 	required []string

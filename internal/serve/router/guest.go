@@ -109,7 +109,7 @@ func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
 		return attempt.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not know the request's API"}
 	}
 	var err *chat.Error
-	if g.request, err = commit.Endpoint.Parse(commit.Body); err != nil {
+	if g.request, err = commit.Endpoint.ParseAgain(commit.Body, nil); err != nil {
 		return attempt.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not accept the request's body"}
 	}
 	g.charge.fixedBytes += cap(g.request.Body)
