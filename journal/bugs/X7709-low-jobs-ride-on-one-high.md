@@ -6,8 +6,8 @@
 
 **Cause.** A queue had one line for each key, in order of expiry, with the rank of its latest request. A gateway gives a priority with each request.
 
-**Fix.** A key has a line for each rank. With that alone the high job still took 8.6 s in one run of two: a job that finds the pool full rests for 0.25 s, while lower ones take the room that comes free. So a resting job now takes the turn of any lower one that is about as large or larger, unless it rests for want of its own key's memory.
+**Fix.** A key has a line for each rank. With that alone the high job still took 8.6 s in one run of two: a job that finds the pool full rests for 0.25 s, while lower ones take the room that comes free. Letting it take the turn of a lower job of its own size did not help (1.8 to 13 s), since sizes differ. So it takes any lower job's turn while one of those rests too. Once they stop resting they have turns again, so a job that fits nowhere starves nobody.
 
-**Test.** `TestEachOfATenantsJobsWaitsAtItsOwnPriority` and `TestRoomInAFullPoolGoesToTheHighestPriorityThatItFits` (`attempt`). Both failed without the fix.
+**Test.** `TestEachOfATenantsJobsWaitsAtItsOwnPriority` and `TestRoomInAFullPoolGoesToTheHighestPriority` (`attempt`). Both failed without the fix.
 
 **Cost.** After an edit of a key's priority, its jobs that already wait keep their place.

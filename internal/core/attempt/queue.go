@@ -235,12 +235,12 @@ func (q *queue) start(nowS, elapsedS float64, held plan.Held) {
 }
 
 // firstLike returns the request that should have next's turn. A rest only lets requests pass that might fit where the resting one did not.
+// Lower priorities are taken not to while one of theirs rests too, or they would win the room that comes free by asking more often.
 func (q *queue) firstLike(next *Request) *Request {
-	first := next
+	first, full := next, slices.ContainsFunc(q.resting, func(r *Request) bool { return r.Tenant.Rank >= next.Tenant.Rank })
 	for _, r := range q.resting {
 		before := cmp.Or(cmp.Compare(r.Tenant.Rank, first.Tenant.Rank), cmp.Compare(r.expiresS, first.expiresS)) < 0
-		outranks := r.Tenant.Rank < next.Tenant.Rank && !r.lacksSpace
-		if before && (outranks || r.Traits.Key == next.Traits.Key) && r.fitsLike(next) {
+		if before && (full && r.Tenant.Rank < next.Tenant.Rank || r.fitsLike(next)) {
 			first = r
 		}
 	}
@@ -249,7 +249,7 @@ func (q *queue) firstLike(next *Request) *Request {
 
 // fitsLike reports whether a request is likely to find room wherever another would.
 func (r *Request) fitsLike(other *Request) bool {
-	return r.Class.Name == other.Class.Name && r.Adapter == other.Adapter && (!r.NeverDowngrade || other.NeverDowngrade) &&
+	return r.Traits.Key == other.Traits.Key && r.Class.Name == other.Class.Name && r.Adapter == other.Adapter &&
 		r.Choices <= other.Choices && r.size.PromptTokens <= likeFactor*other.size.PromptTokens && r.size.Cost() <= likeFactor*other.size.Cost()
 }
 

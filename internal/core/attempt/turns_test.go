@@ -165,14 +165,14 @@ func TestEachOfATenantsJobsWaitsAtItsOwnPriority(t *testing.T) {
 	assert.Equal(t, 1, s.started["a"])
 }
 
-func TestRoomInAFullPoolGoesToTheHighestPriorityThatItFits(t *testing.T) {
+func TestRoomInAFullPoolGoesToTheHighestPriority(t *testing.T) {
 	for _, key := range []string{"jobs", "other"} {
 		for ticks := range 10 {
 			s, low := newWaitingSite(nil), job
 			s.refusal, low.Tenant = fleet.RefusedBatch, admit.Tenant{Rank: 1}
 			s.sendBatch("jobs", 30, low)
 			s.run(1)
-			high := s.send(key, job)
+			high := s.send(key, attempt.Spec{MayWaitS: job.MayWaitS, PromptTokens: 5 * job.PromptTokens})
 			s.run(2 + float64(ticks)*attempt.QueueTickS)
 			s.TickQueues(s.nowS + attempt.QueueTickS)
 			require.NotEmpty(t, s.called)
@@ -181,16 +181,23 @@ func TestRoomInAFullPoolGoesToTheHighestPriorityThatItFits(t *testing.T) {
 	}
 }
 
-func TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn(t *testing.T) {
+func TestHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
 	s, low := newWaitingSite(nil), job
 	s.refusal, low.Tenant = fleet.RefusedBatch, admit.Tenant{Rank: 1}
 	s.sendBatch("jobs", 30, low)
-	high := s.send("other", job)
+	s.sendBatch("high", 5, job)
 	s.run(2)
-	s.TickQueues(s.nowS + attempt.QueueTickS)
-	require.Equal(t, high.Tenant, s.called[0].Tenant)
-	high.NoSpaceYet(s.nowS + attempt.QueueTickS)
-	s.called = nil
-	s.TickQueues(s.nowS + 2*attempt.QueueTickS)
-	assert.NotEqual(t, high.Tenant, s.called[0].Tenant)
+	lowTurns := 0
+	for range 60 {
+		s.nowS, s.called = s.nowS+attempt.QueueTickS, nil
+		s.TickQueues(s.nowS)
+		for _, r := range s.called {
+			if r.Tenant.Rank > low.Tenant.Rank { // a request that can wait is ranked one lower
+				lowTurns++
+			} else {
+				r.NoSpaceYet(s.nowS)
+			}
+		}
+	}
+	assert.Equal(t, 30, lowTurns)
 }
