@@ -25,7 +25,6 @@ Each bug's own file has more.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
 - On a busy host, an idle site still told 2 of 480 requests that it was full as the key table returned (LA4), and made-up resumes still had 13 of a high key's 22 requests refused (LK8).
 - A restored controller that notices before its first plan may give new routers no roster.
-- A document that stands directly in a message escapes the limit on items: 590,000 blocks took 166 MiB. Call ids that share their first 64 bytes label attachments alike.
 - A meter file's `Zone`, `Offset` or `Multiplier` column is ignored, even if it contradicts `--zone`.
 - `recover` cannot show what a read-only directory holds. `ebbgate offer` probably ignores canaries.
 

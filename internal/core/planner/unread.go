@@ -53,7 +53,9 @@ func (t *traffic) lowerBurst(b *unevenness, from, to, agoS float64) {
 		b.Count -= from - to
 		return
 	}
-	weight := func(memoryS float64) float64 { return (1 - numeric.Fade(renewS, memoryS)) * numeric.Fade(agoS, memoryS) }
+	weight := func(memoryS float64) float64 {
+		return (1 - numeric.Fade(renewS, memoryS)) * numeric.Fade(agoS, memoryS)
+	}
 	lowerTerm(&b.Variance, weight(burstsS)*from*from, weight(burstsS)*to*to)
 	lowerTerm(&b.Mean, weight(leastRateS)*from, weight(leastRateS)*to)
 }
