@@ -19,7 +19,7 @@ Each bug's own file has more.
 - On an engine that continues nothing, a move still adds a seed and a grammar. Elsewhere those crashed vLLM on CPU, and banned `</think>`.
 - Newer vLLM refuses any `logit_bias` under speculative decoding, so a moved answer with a `frequency_penalty` would fail there.
 - A key can still get a second answer across an upgrade from 0.5.0 or a return to it, or after controllers' memory is restored with no surviving router (KY6).
-- The dashboard cannot list a call that only a lost giver has (AR8).
+- A giver that is cut off until a call's planned end never hears that its replacement was cancelled, so reports end the call at that replacement (AR9).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.

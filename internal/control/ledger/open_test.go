@@ -27,8 +27,31 @@ func TestACutThatIsGivenBetweenTwoRebootsKeepsItsLength(t *testing.T) {
 		c.Skews.Clear()
 		leader, _ := c.StartAll()
 		end := c.submit(leader, "b").End
-		knownbug.Expect(t, "AR5", func(t knownbug.T) { assert.WithinDuration(t, wantEnd, end, time.Minute) })
+		assert.WithinDuration(t, wantEnd, end, time.Minute)
 	})
+}
+
+func TestACutKeepsItsTimesIfTheSecondRebootHadTheWrongClocks(t *testing.T) {
+	for _, thirdReboot := range []bool{false, true} {
+		t.Run(fmt.Sprint(thirdReboot), func(t *testing.T) {
+			withCluster(t, 3, func(t *testing.T, c *cluster) {
+				want := c.submit(c.rebootInACut(0), "b")
+				c.Crash(c.Names...)
+				for _, name := range c.Names {
+					c.Skews.Store(name, -3*time.Hour)
+				}
+				leader, _ := c.StartAll()
+				if c.submit(leader, "b"); thirdReboot {
+					c.Crash(c.Names...)
+					c.Skews.Clear()
+					leader, _ = c.StartAll()
+				}
+				assert.Zero(t, c.offOncePutRight(leader))
+				got := c.submit(leader, "b")
+				assert.Equal(t, []any{command.Active, want.Start, want.End}, []any{got.Outcome, got.Start, got.End})
+			})
+		})
+	}
 }
 
 // Until then, a reboot with clocks that are ahead cannot be told from a long outage.

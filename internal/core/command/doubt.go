@@ -86,6 +86,59 @@ func (s *State) earlierDoubts(g Guess) []Doubt {
 	return doubts
 }
 
+// restartGiven moves to a new guess's time each command in force that was given for now under the last guess, and whose
+// start is now still to come. Either guess may be the wrong one, and both ways the command then holds for its whole length.
+// It returns the new guess's SetBack.
+func (s *State) restartGiven(now time.Time) (setBack map[string]time.Duration) {
+	last := s.Guess
+	if last == nil {
+		return nil
+	}
+	setBack = map[string]time.Duration{}
+	for c := range s.every() {
+		if c.Outcome != Active {
+			continue
+		}
+		by, early := last.SetBack[c.ID], c.Start.Sub(now)
+		if early > time.Minute && c.StartAt.IsZero() && c.Origin.Giver == "" && slices.Contains(last.Given, c.ID) && last.Correctable(last.Latest) {
+			c.move(-early, true, true)
+			by += early
+		} else if by > 0 && !now.Before(c.Start.Add(by)) { // This boot may have put the clocks right.
+			c.move(by, true, true)
+			by = 0
+		}
+		if by > 0 {
+			setBack[c.ID] = by
+		}
+	}
+	return nilIfEmpty(setBack)
+}
+
+// setForward undoes restartGiven as far as a correction allows, and returns what is left of the guess's SetBack.
+func (s *State) setForward(step time.Duration) map[string]time.Duration {
+	left := map[string]time.Duration{}
+	for id, by := range s.Guess.SetBack {
+		forward := min(max(step, 0), by)
+		if c := s.findAny(id); c != nil && forward > 0 {
+			end, callEnd := c.End, c.CallEnd // These are redate's to move.
+			c.move(forward, true, true)
+			c.End, c.CallEnd = end, callEnd
+		}
+		if by > forward {
+			left[id] = by - forward
+		}
+	}
+	return nilIfEmpty(left)
+}
+
+// nilIfEmpty keeps a state equal to one that was read from its snapshot.
+func nilIfEmpty(m map[string]time.Duration) map[string]time.Duration {
+	if len(m) == 0 {
+		return nil
+	}
+	return m
+}
+
 func (s *State) noteLatest(e Entry) {
 	if s.Guess != nil && !e.Before7 {
 		g := *s.Guess

@@ -33,6 +33,8 @@ type Guess struct {
 	Correction Correction `json:"correction,omitzero"`
 	// Doubts has the commands that this guess, or an earlier one, may have robbed of time.
 	Doubts []Doubt `json:"doubts,omitempty"`
+	// SetBack has, by id, how far restartGiven has moved commands back.
+	SetBack map[string]time.Duration `json:"set_back_ns,omitempty"`
 	// Latest is the time of the last entry since. It is before the record's Floor if a wrong guess has left later times there.
 	Latest time.Time `json:"latest,omitzero"`
 }
@@ -115,6 +117,7 @@ func (s *State) noteGuess(e Entry) {
 	g.Epoch, g.At, g.FirstFrame = s.Epoch, e.At, len(s.FramesMS)
 	if !e.Before7 {
 		g.Doubts, g.Latest = s.doubt(g, e), e.At
+		g.SetBack = s.restartGiven(e.At)
 	}
 	for c := range s.everyFor(e) {
 		switch c.Outcome {
@@ -155,6 +158,7 @@ func (s *State) reconcile(e *Entry) {
 	}
 	if s.Guess = &g; step != 0 {
 		s.FramesMS = s.FramesMS.moved(g.FirstFrame, step)
+		g.SetBack = s.setForward(step)
 		s.redate(step, *e)
 	}
 }
