@@ -60,6 +60,8 @@ type settling struct {
 	shortUntilS float64
 	// One that is back, but not yet confirmed, is not short again before backUntilS.
 	backUntilS float64
+	// earlierKW has the proven cut at the last two plans.
+	earlierKW [2]float64
 }
 
 // describeDelivery gives the figures of the command that binds or, if only others are short, of the first of those.
@@ -202,8 +204,13 @@ func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) deliv
 			d.state = Shedding
 		}
 	}
+	earlierKW := d.earlierKW
+	d.earlierKW = [2]float64{d.deliveredKW, earlierKW[0]}
 	if d.state != Short {
 		return d
+	}
+	if p.awaitsClients() { // a lost peer's answers are all read again at once, and the model may end that a plan or two early
+		d.deliveredKW = min(d.deliveredKW, earlierKW[0], earlierKW[1])
 	}
 	d.reason = p.whyShort(order, dueKW(0), exposedKW)
 	if sinceS < forecast.HeldFromS {

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
@@ -124,6 +125,17 @@ func TestAPromiseAllowsForTheClientsOfAPeerThatHasJustLostPower(t *testing.T) {
 	assertNothingLostOrMisplaced(t, report)
 	south := sites["south-1"]
 	assert.Less(t, south.at(79.8).DeliverableKW, south.at(100).OwnCutKW+0.1*52)
+}
+
+func TestStatusDoesNotRunAheadAsALostPeersAnswersAreReadAgain(t *testing.T) {
+	t.Parallel()
+	m, err := scenario.LoadMultiSite("../../../scenarios/fleet/short-contexts.yaml")
+	require.NoError(t, err)
+	m.Scale = 0.04
+	require.NoError(t, m.Complete())
+	m, err = m.Schedule(9305) // a peer loses power 3 s before the deadline
+	require.NoError(t, err)
+	assert.Empty(t, overstatements(&score.Report{Violations: playFleet(t, m, "", virtual.Options{NoHistory: true}).Violations}))
 }
 
 // The peer's answers take the whole cut within a second, which is faster than gates report it.
