@@ -29,3 +29,32 @@
 ## A split in mid-hold (not reproduced)
 
 Once, two readings gave 48 kW for a true 38 to 41 as a controller, a router and a gate were split off. Neither 32 such splits in virtual time nor 5 on real processes had a reading that was a tenth too high, so nothing was changed.
+
+## A lost peer's answers
+
+**How it showed.** In fleet schedule 9305, status gave -18.0 kW for a true -23.7, while the cut came back by 40 kW a second.
+
+**Cause.** The model ended the reading of those answers a plan or two before the engines did.
+
+**Fix.** For 10 s after a peer is lost, a short cut is given as the least of its last three plans.
+
+**Test.** `TestStatusDoesNotRunAheadAsALostPeersAnswersAreReadAgain`, which fails without the fix. No fresh schedules were run after it.
+
+**Cost.** A cut that is coming back is shown 0.4 s late.
+
+## What random schedules still show
+
+These are `ebbgate lab faults` at `--scale 0.04`, of `conditions/random-faults` and `fleet/short-contexts`. Only each run's first finding of a kind was read.
+
+| Schedules | Too low | Too high, or late |
+|---|---|---|
+| Before these fixes: 1,000 at one site, from 9100001 | 82 | 3 |
+| After: 1,000 from 9200001 | 85 | 3 |
+| Before: 108 in a fleet, from 9101 | 9 | 3 |
+| After: 120 from 9301 | 29 | 3, with 9305 above |
+
+| Schedules | What no input had yet shown |
+|---|---|
+| 9100720, 9100750, 9200845, 9200900 | Other load had come on about 2 s before or less, which is within the meter's delay |
+| 9100334, 9200878, 9124, 9165, 9400 | A fault came after the promise for 30 s. Only 9200878 was run again without its fault, and its promise was then low |
+| 9117, 9367 | The site was cut off 0.7 s before the deadline. Routers need about 0.5 s to miss a peer's pings. The plan 0.2 s before the deadline had it right, but came after the drill's last reading |
