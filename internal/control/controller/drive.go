@@ -38,6 +38,7 @@ func (s *site) tick() (waitS float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.review()
+	s.hub.RecallRoster(rosterLedger{s.commands})
 	if s.loop.State() == loop.Following {
 		s.follow()
 		if roster := s.hub.View().Roster; roster != nil {

@@ -140,7 +140,7 @@ func withStaleBackup(t *testing.T) (l *lone, router *feed.Node, backup string) {
 
 func TestAControllerOnAStaleBackupGivesANewRouterNoPlan(t *testing.T) {
 	l, _, backup := withStaleBackup(t)
-	l.startController(backup)
+	stop := l.startController(backup)
 	early := l.startRouter("early")
 	l.await("a plan from the backup", func() bool { return early.View().Held.Plan != nil })
 	l.away.Store(false)
@@ -156,6 +156,13 @@ func TestAControllerOnAStaleBackupGivesANewRouterNoPlan(t *testing.T) {
 		l.node.Clock.Sleep(t.Context(), 1)
 		return router.View().Roster != nil && router.View().Held.Plan == nil
 	})
+
+	stop()
+	l.startController(backup) // This process knows of the restore before its first plan.
+	late := l.startRouter("late")
+	l.await("the ledger's roster", func() bool { return late.View().Roster != nil })
+	assert.Len(t, late.View().Roster.Members, 1)
+	assert.Nil(t, late.View().Held.Plan)
 }
 
 func TestStatusNamesAMachineWhoseCordonARecoveryHasUndone(t *testing.T) {

@@ -126,7 +126,7 @@ func (n *Node) askAround(nowS float64, cover *envelope) {
 			note = appendFrame(note, kindCarriedReport, []byte{detour.MostHops}, signed())
 		}
 		asked.Follows = next.Follows
-		sendNote(next.To, appendFrame(note, kindAsk, encode(asked)))
+		sendNote(next.To, appendStanding(appendFrame(note, kindAsk, encode(asked)), n.View()))
 	}
 }
 
@@ -193,6 +193,10 @@ func (n *Node) takeFromNeighbour(k kind, payload []byte, from io.Writer, ahead *
 			n.takeAnswer(from, answered)
 		}
 		return err
+	case kindStanding:
+		return n.correct(from, payload)
+	case kindCorrection:
+		return n.takeCorrection(payload, ahead)
 	case kindPiece:
 		return n.takePiece(payload, from)
 	case kindRoster:
@@ -278,7 +282,7 @@ func (n *Node) answer(to io.Writer, asked ask, follows bool) {
 	default:
 		note = n.appendExcerpt(note, view, member)
 	}
-	sendNote(to, appendFrame(note, kindAnswer, encode(answered)))
+	sendNote(to, appendStanding(appendFrame(note, kindAnswer, encode(answered)), view))
 	// The roster has a note of its own, so that a roster too long for a note does not lose the answer too.
 	if roster := view.confirmedRoster(); roster != nil && asked.Roster != nil && *asked.Roster != roster.digest && follows {
 		sendNote(to, appendFrame(nil, kindRoster, roster.bytes))

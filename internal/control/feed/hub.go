@@ -70,6 +70,16 @@ func (h *Hub) Follow(address string) {
 // SetBehind says whether this controller's ledger is too old to plan from. Nodes then gather at another controller.
 func (h *Hub) SetBehind(behind bool) { h.behind.Store(behind) }
 
+// RecallRoster gives a restored controller that has never had a plan the ledger's roster, by which new routers find the gates.
+func (h *Hub) RecallRoster(ledger Ledger) {
+	if !h.restored.Load() || h.View().roster != nil {
+		return
+	}
+	if record, _ := ledger.Membership(); record != nil {
+		_ = h.takeFirstRoster(packRoster(record.Roster()).bytes) // It has just been packed.
+	}
+}
+
 // Serve accepts gates, routers and other hubs on a plain TCP listener, which it
 // closes, until ctx ends.
 func (h *Hub) Serve(ctx context.Context, listener net.Listener) {

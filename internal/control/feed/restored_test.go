@@ -2,13 +2,15 @@ package feed
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 func TestARestoredControllerGivesANewRouterNoPlan(t *testing.T) {
@@ -26,18 +28,37 @@ func TestARestoredControllerGivesANewRouterNoPlan(t *testing.T) {
 }
 
 func TestARouterThatConnectsBeforeARestoreIsNoticedGivesUpItsPlan(t *testing.T) {
-	s := newSite(t)
-	var restored atomic.Bool
-	hub, leader := s.leadUntilRestored(&restored)
-	router, _ := s.router(s.options(pki.Router, "new", hub))
-	s.eventually("the router has a plan", func() bool { return router.View().Held.Plan != nil })
-	restored.Store(true)
-	s.eventually("the controller learns of the restore", hub.restored.Load)
-	reports := leader.heard("new")
-	s.eventually("the router has reported a few times more", func() bool { return leader.heard("new") > reports+3 })
-	knownbug.Expect(t, "RA6", func(t knownbug.T) {
-		assert.Nil(t, router.View().Held.Plan, "it holds a plan that lacks the cut")
-	})
+	for _, noticed := range []bool{false, true} {
+		t.Run(fmt.Sprint("noticed=", noticed), func(t *testing.T) {
+			s := newSite(t)
+			lost := s.hub("lost")
+			gate, lead := s.gate("gate", lost), lost.Lead(s.ledger)
+			s.begin(lead)
+			roster := lead.Roster()
+			require.NoError(t, lead.Publish(s.clock.NowS(), &plan.Plan{
+				Version: plan.Version{Epoch: 1, Term: 1}, Numbering: roster.Numbering, Roles: make([]plan.Role, roster.SlotCount),
+				Digest: 1 << plan.HashBits, Cut: &plan.Cut{CommandID: "cut"},
+			}, make(plan.Loads, roster.SlotCount), nil))
+			s.eventually("the gate has the cut", func() bool { return gate.View().whole != nil })
+			lead.Resign()
+			lost.stop()
+
+			var restored atomic.Bool
+			hub, leader := s.leadUntilRestored(&restored)
+			router, _ := s.router(s.options(pki.Router, "new", hub))
+			s.eventually("the router has a plan", func() bool { return router.View().Held.Plan != nil })
+			if restored.Store(noticed); noticed {
+				linkTo(router, gate)
+			} else { // Only the gate lacks plans, so only it asks.
+				linkTo(gate, router)
+			}
+			s.eventually("the router has the cut", func() bool { return router.View().Held.Plan.Cut != nil })
+			reports := leader.heard("new")
+			s.eventually("the router has reported a few times more", func() bool { return leader.heard("new") > reports+3 })
+			assert.NotNil(t, router.View().Held.Plan.Cut)
+			assert.NotNil(t, gate.View().Held.Plan.Cut)
+		})
+	}
 }
 
 // leadUntilRestored starts a leader whose ledger is found to be an old copy once restored is set.

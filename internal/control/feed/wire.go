@@ -47,6 +47,8 @@ const (
 	kindWant                          // up from a gate: it wants whole plans for a while
 	kindPiece                         // between neighbours: a piece of a tunnel
 	kindFirstRoster                   // down to a router, with no plan: a packed roster, by which one that has none can ask gates for theirs
+	kindStanding                      // between neighbours: a standing
+	kindCorrection                    // from a neighbour: a kindPlan that has changes which the receiver's later plan lacks
 )
 
 const frameHeaderBytes = 5

@@ -29,7 +29,7 @@ type sent struct {
 	seat        *plan.Seat
 	kinds       *packedKinds
 	handover    *handover
-	// toldRoster is set once a router has had a kindFirstRoster.
+	// toldRoster is set once a router or relay has had a kindFirstRoster.
 	toldRoster bool
 	// These are for a gate. commands is the Digest of its last whole plan. turn grows with each plan, and at 1 the gate gets
 	// a whole one.
@@ -63,12 +63,10 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 		frames, given.handover = p.hub.appendHandover(frames, left), left
 	}
 	switch {
-	case p.hub.restored.Load():
-		if p.Role == pki.Router && view.roster != nil && !given.toldRoster {
+	case p.hub.restored.Load() || view.whole == nil:
+		if (p.Role == pki.Router || p.Role == pki.Relay) && view.roster != nil && !given.toldRoster {
 			frames, given.toldRoster = appendFrame(frames, kindFirstRoster, view.roster.bytes), true
 		}
-		return frames
-	case view.whole == nil:
 		return frames
 	case p.Role == pki.Gate:
 		return p.catchUpGate(frames, view, given)
