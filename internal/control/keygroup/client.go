@@ -71,6 +71,8 @@ type Client struct {
 	// replaced only by a vouched leader that has been shown the old value. seenAtS is when that last happened.
 	seen    progress
 	seenAtS float64
+	// newsAt is when each controller was last known to run or to be stopped, by address (see watch.go).
+	newsAt map[string]time.Time
 }
 
 type call struct {
@@ -90,6 +92,7 @@ func (c *call) givenUp(now time.Time) bool {
 
 // link is a connection to one controller. The client's lock guards it.
 type link struct {
+	address string
 	// wake tells its writer that there may be something to send.
 	wake chan struct{}
 	// said is the progress that the controller last sent.
@@ -103,7 +106,9 @@ type link struct {
 }
 
 // NewClient returns a client that reaches nobody until Run.
-func NewClient(options ClientOptions) *Client { return &Client{ClientOptions: options} }
+func NewClient(options ClientOptions) *Client {
+	return &Client{ClientOptions: options, newsAt: map[string]time.Time{}}
+}
 
 // Run keeps a connection to every controller until ctx ends.
 func (c *Client) Run(ctx context.Context) {
@@ -243,20 +248,22 @@ func (c *Client) takeBack() {
 func (c *Client) keepLink(ctx context.Context, address string) {
 	for wait := time.Duration(0); clock.Wait(ctx, wait); {
 		dialing, cancel := context.WithTimeout(ctx, silence)
+		ended := c.noteDial(address)
 		conn, err := c.Dial(dialing, address)
+		ended(err)
 		cancel()
 		_, unreachable := errors.AsType[*net.OpError](err)
 		if wait = redialPause; err == nil {
-			err = c.use(ctx, conn)
-		} else if !unreachable || errors.Is(err, errNoTable) {
+			err = c.use(ctx, address, conn)
+		} else if !unreachable && !stopped(err) || errors.Is(err, errNoTable) {
 			wait = silence // Each handshake that fails costs the other end CPU.
 		}
 		c.Log.Debug("no connection to the key table", "address", address, "error", err)
 	}
 }
 
-func (c *Client) use(ctx context.Context, conn net.Conn) error {
-	l := &link{wake: make(chan struct{}, 1), requests: map[uint64][]*call{}}
+func (c *Client) use(ctx context.Context, address string, conn net.Conn) error {
+	l := &link{address: address, wake: make(chan struct{}, 1), requests: map[uint64][]*call{}}
 	c.mu.Lock()
 	c.links = append(c.links, l)
 	c.mu.Unlock()
@@ -334,6 +341,7 @@ func (c *Client) read(l *link, conn net.Conn) (err error) {
 func (c *Client) hear(l *link, h header, results []keytable.Result) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.hearOf(l.address)
 	if calls, asked := l.requests[h.ID]; asked && h.Progress.leads() {
 		if len(calls) != len(results) {
 			return keytable.ErrMalformed

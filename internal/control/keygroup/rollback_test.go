@@ -1,6 +1,10 @@
 package keygroup
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,7 +68,69 @@ func TestARollbackIsNoticedThoughTheOnlyWitnessMissedItsAnswers(t *testing.T) {
 		restore()
 		c.Start("c0")
 		go witness.Run(t.Context())
+		assert.Equal(t, keytable.Closed, do(witness, claim(2, 2)))
+	})
+}
+
+// rollBackBehind has another client answer key 2 after a backup, and restores that backup. The witness sees none of it from hide on.
+func (c *cluster) rollBackBehind(witness *Client, hide func()) {
+	other, stop := c.client("other")
+	c.answer(other, 0)
+	c.answer(witness, 1)
+	c.Crash("c0")
+	hide()
+	restore := c.BackUp("c0")
+	c.StartAll()
+	c.answer(other, 2)
+	stop()
+	c.Crash("c0")
+	restore()
+	c.StartAll()
+}
+
+func TestARouterThatHeardOnlySilenceDoesNotVouch(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.StartAll()
+		witness, _ := c.client("witness")
+		c.rollBackBehind(witness, func() {
+			c.Cut("witness", feedOf("c0"))
+			time.Sleep(silence)
+		})
+		c.Heal()
+		assert.Equal(t, keytable.Closed, do(witness, claim(2, 2)))
+	})
+}
+
+// The witness sees what it would if the controller had been stopped throughout.
+func TestARouterBehindAFirewallThatRefusesDoesNotVouch(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.StartAll()
+		var refused atomic.Bool
+		witness := c.idleClient("witness")
+		witness.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if refused.Load() {
+				return nil, syscall.ECONNREFUSED
+			}
+			return c.Dialer("witness")(ctx, address)
+		}
+		go witness.Run(t.Context())
+		c.rollBackBehind(witness, func() { refused.Store(true) })
+		refused.Store(false)
 		outcome := do(witness, claim(2, 2))
+		knownbug.Expect(t, "KY6", func(t knownbug.T) { assert.Equal(t, keytable.Closed, outcome) })
+	})
+}
+
+// Being vouched for is the part of a restored process's memory that matters.
+func TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.StartAll()
+		witness, stop := c.client("witness")
+		c.rollBackBehind(witness, stop)
+		c.Member("c0").replica.Load().Vouch()
+		fresh, _ := c.client("new")
+		assert.NotEqual(t, keytable.Done, do(fresh, claim(1, 2)), "an answer from before the snapshot")
+		outcome := do(fresh, claim(2, 2))
 		knownbug.Expect(t, "KY6", func(t knownbug.T) { assert.Equal(t, keytable.Closed, outcome) })
 	})
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // Disks that were all rolled back look like disks after any restart, and their table may lack answers. So a table serves
-// only once a running process vouches for it: a member that has not restarted, or a router that remembers an earlier leader.
-// With neither, it refuses until any answer that it lacks has lapsed.
+// only once a running process vouches for it: a member that has not restarted, or a router that remembers an earlier leader
+// and has watched the controllers since (watch.go). With neither, it refuses until any answer that it lacks has lapsed.
 
 // hearWitness compares the progress that a router remembers with the table's. If the router has seen answers that the
 // table lacks, the table closes until KeepS after this lead began. The lost answers came earlier, and so have lapsed by

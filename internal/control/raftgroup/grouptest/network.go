@@ -3,10 +3,10 @@ package grouptest
 
 import (
 	"context"
-	"errors"
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -103,7 +103,7 @@ func (n *Network) Dialer(from string) func(ctx context.Context, to string) (net.
 	}
 }
 
-var errRefused = errors.New("connection refused")
+const errRefused = syscall.ECONNREFUSED
 
 func (n *Network) relay(in, out net.Conn, from, to string) {
 	const latency = time.Millisecond
