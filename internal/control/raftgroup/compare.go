@@ -86,13 +86,14 @@ func (s *store) tellFacts(conn net.Conn) {
 	}
 }
 
-func (p *peers) askFacts(ctx context.Context, name string, own extent) (answer facts, err error) {
-	conn, err := p.dial(ctx, name, kindFacts)
+// askAbout tells a member this one's extent, and returns its answer.
+func askAbout[Answer any](ctx context.Context, p *peers, name string, k kind, own extent, patience time.Duration) (answer Answer, err error) {
+	conn, err := p.dial(ctx, name, k)
 	if err != nil {
 		return answer, err
 	}
 	defer func() { _ = conn.Close() }()
-	_ = conn.SetDeadline(time.Now().Add(compareTime))
+	_ = conn.SetDeadline(time.Now().Add(patience))
 	if err = json.NewEncoder(conn).Encode(own); err == nil {
 		err = json.NewDecoder(io.LimitReader(conn, maxCompareBytes)).Decode(&answer)
 	}
@@ -109,7 +110,7 @@ func (m *Member) compare(ctx context.Context, heard map[string]position) error {
 		if p := heard[name]; p.blank() || p.mismatch(m.cfg) != "" || p.Generation != own.Generation {
 			continue
 		}
-		theirs, err := m.peers.askFacts(ctx, name, m.store.extent())
+		theirs, err := askAbout[facts](ctx, m.peers, name, kindFacts, m.store.extent(), compareTime)
 		var ours []string
 		if err == nil {
 			ours, err = m.store.factsAt(theirs.Index)

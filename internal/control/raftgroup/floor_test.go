@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // wipeOnceHeard starts all members, and wipes one after the others have taken their floors from it, before any election.
@@ -133,7 +131,8 @@ func TestNobodyWaitsForAnUncommittedEntryOnAFullDisk(t *testing.T) {
 		c.FullDisks.Store(old, true)
 		c.Start(c.Names...)
 		leader := c.LeaderWithin(20*time.Second, followers...)
-		knownbug.Expect(t, "RA5", func(t knownbug.T) { assert.NotEmpty(t, leader) })
+		require.NotEmpty(t, leader)
+		assert.Equal(t, []string{"a", "stranded"}, c.ids(leader), "the entry may have been acknowledged, for all that they know")
 		c.FullDisks.Clear()
 		assert.Contains(t, c.ids(c.Leader(c.Names...)), "a")
 	})

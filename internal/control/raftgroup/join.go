@@ -271,6 +271,9 @@ func (m *Member) findFloor(ctx context.Context) (position, error) {
 	if err == nil {
 		err = m.compare(ctx, heard)
 	}
+	if err == nil {
+		err = m.copyStrandedTail(ctx, floor, heard)
+	}
 	if err != nil || floor.Generation != 0 {
 		return floor, err
 	}

@@ -114,6 +114,10 @@ func entryOf(log *raft.Log) logEntry {
 	return logEntry{Index: log.Index, Term: log.Term, Type: log.Type, Data: log.Data}
 }
 
+func (e logEntry) log() *raft.Log {
+	return &raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data}
+}
+
 func (c *change) find(index uint64) (at int, found bool) {
 	return slices.BinarySearchFunc(c.Entries, index, func(e logEntry, index uint64) int { return cmp.Compare(e.Index, index) })
 }
@@ -354,8 +358,7 @@ func (f *logFile) GetLog(index uint64, log *raft.Log) error {
 	if !found {
 		return raft.ErrLogNotFound
 	}
-	entry := f.held.Entries[at]
-	*log = raft.Log{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: entry.Data}
+	*log = *f.held.Entries[at].log()
 	return nil
 }
 

@@ -76,7 +76,7 @@ func Open(cfg Config, group Group) (*Member, error) {
 	m := &Member{cfg: store.cfg, store: store, changed: make(chan struct{}, 1)}
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.peers = newPeers(m.life, m.cfg, m.answer)
-	m.peers.tellFacts = store.tellFacts
+	m.peers.tellFacts, m.peers.tellTail = store.tellFacts, store.tellTail
 	m.waiting.Store(new(errors.New("asking the other controllers for their positions")))
 	return m, nil
 }

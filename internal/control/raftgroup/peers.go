@@ -39,6 +39,7 @@ const (
 	kindProbe  // a position, after timing a write
 	kindShared // another group's: see SharePort
 	kindFacts  // see compare.go
+	kindTail   // see tail.go
 )
 
 // answerTime bounds the wait for a position.
@@ -61,6 +62,7 @@ type peers struct {
 	cfg       settings
 	answer    func(ctx context.Context, asked kind) position
 	tellFacts func(net.Conn)
+	tellTail  func(net.Conn)
 	calls     *inbox
 	shared    atomic.Pointer[inbox]
 	// positions has each member's last answer, as a heard.
@@ -108,6 +110,8 @@ func (p *peers) dispatch(conn net.Conn, guest *lobby.Guest) {
 		return
 	case hello.Kind == kindFacts:
 		p.tellFacts(conn)
+	case hello.Kind == kindTail:
+		p.tellTail(conn)
 	case hello.Kind == kindPosition || hello.Kind == kindCommit || hello.Kind == kindProbe:
 		_ = conn.SetDeadline(time.Now().Add(hello.Kind.answerTime()))
 		_ = json.NewEncoder(conn).Encode(p.answer(p.ctx, hello.Kind)) // The other end asks again.
