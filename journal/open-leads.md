@@ -24,7 +24,7 @@ Each bug's own file has more.
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
 - On a busy host, an idle site still told 2 of 480 requests that it was full as the key table returned (LA4), and made-up resumes still had 13 of a high key's 22 requests refused (LK8).
-- A restored controller that notices before its first plan may give new routers no roster.
+- A disk that fills between a restart of all controllers and their election can keep the others waiting, if it has the longest log (RA5).
 - A meter file's `Zone`, `Offset` or `Multiplier` column is ignored, even if it contradicts `--zone`.
 - `recover` cannot show what a read-only directory holds. `ebbgate offer` probably ignores canaries.
 

@@ -8,12 +8,14 @@
 
 **Fix.** A router abstains once most gates fall silent to it, or if the leader goes on planning for 3 s after it last heard the table. A leader closes for 2 minutes if a router has seen more of its own answers than it has.
 
+A router also abstains unless it has known of every controller throughout, by its statuses or by refused connections. `TestARouterThatHeardOnlySilenceDoesNotVouch` and `TestARollbackIsNoticedThoughTheOnlyWitnessMissedItsAnswers` were seen to fail without that.
+
 **What is still open.**
 
-- A router that is cut off together with most gates sees just what it would if the controllers had lost power. Abstaining then would close the table for 2 minutes after every such restart.
+- Behind a firewall that refuses connections, a router sees just what it would if the controllers were stopped. Abstaining then would close the table for 2 minutes after every restart of a lone controller.
 - If the controllers' memory is restored and no router that saw the answers survives, no node that talks to the table knows of them.
 - Routers of 0.5.0 do not use the table, so nothing here reaches one that runs on in an upgrade, or a site that goes back.
 
-**Tests.** `TestARouterKnowsWhetherTheTableMayHaveServedOthersWithoutIt`, `TestARouterThatHasAbstainedDoesNotVouchForARestartedTable`, `TestALeaderThatHasLostItsOwnAnswersCloses`. `TestARollbackIsNoticedThoughTheOnlyWitnessMissedItsAnswers` shows the first open case.
+**Tests.** `TestARouterKnowsWhetherTheTableMayHaveServedOthersWithoutIt`, `TestARouterThatHasAbstainedDoesNotVouchForARestartedTable`, `TestALeaderThatHasLostItsOwnAnswersCloses`. `TestARouterBehindAFirewallThatRefusesDoesNotVouch` and `TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter` show the first two open cases.
 
-**Cost.** If all controllers restart while most gates are silent to every router, callers' keys are refused for 2 minutes.
+**Cost.** If all controllers restart while any of them, or most gates, is silent to every router, callers' keys are refused for 2 minutes. That includes a loss of power, and the replacement of all their pods.

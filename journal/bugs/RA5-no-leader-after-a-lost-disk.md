@@ -7,7 +7,7 @@
 **Cause.** Every floor named that entry, and each member passed its floor on as its position.
 
 **Fix.** A position also gives what the disk holds. When all answer and none holds the floor's entry, the floor falls to the best disk. It does not if a quorum is blank or still copying, or if any member is known to have applied a missing entry. `/readyz` then asks for a recovery.
-The others still wait for a member that has the longest log and cannot write. They cannot tell its extra entry from one that a restored disk has lost.
+If only members that cannot write have the longest log, the others copy its last entries before they join. They may not drop those, since a restored disk may have lost them. `TestNobodyWaitsForAnUncommittedEntryOnAFullDisk` was seen to fail without that. A disk that fills between that check and the election still holds them up, until one of them restarts.
 
 **Test.** Those in `floor_test.go`.
 

@@ -10,4 +10,8 @@
 
 **Test.** `TestARestoredControllerGivesANewRouterNoPlan`.
 
-**Cost.** One new kind of frame, which earlier releases skip. A router that connects before the controllers have heard any older node still takes their plan. If every node has restarted and routers have no disk, nothing is left that could show a restore.
+**Cost.** One new kind of frame, which earlier releases skip.
+
+**A router that connects earlier** took the restored plan, whose term outranked the gates'. Dropping it would not bring the cut back. So neighbours now tell each other how many changes their plans have, and one with more replaces one with fewer. That adds a small frame to each ask and answer. `TestARouterThatConnectsBeforeARestoreIsNoticedGivesUpItsPlan` was seen to fail without it.
+
+**Still open.** If every node has restarted and routers have no disk, nothing shows a restore. Gates could save their last plan's epoch, digest and marks, but the chart gives them no lasting disk either. That is not built. `TestARestoreIsNoticedAfterEveryNodeHasRestarted` shows it.

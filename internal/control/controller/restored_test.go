@@ -181,3 +181,11 @@ func TestStatusNamesAMachineWhoseCordonARecoveryHasUndone(t *testing.T) {
 		assert.Regexp(t, "cordon.*"+cordonedGate+"|"+cordonedGate+".*cordon", strings.Join(status.Warnings, "\n"))
 	})
 }
+
+func TestARestoreIsNoticedAfterEveryNodeHasRestarted(t *testing.T) {
+	l, _, backup := withStaleBackup(t)
+	l.startController(backup)
+	router := l.startRouter("new")
+	l.await("the controller to answer", func() bool { return router.View().Roster != nil })
+	knownbug.Expect(t, "RA6", func(t knownbug.T) { assert.Nil(t, router.View().Held.Plan, "it holds a plan that lacks the cordon") })
+}

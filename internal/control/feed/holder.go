@@ -39,8 +39,8 @@ type Options struct {
 
 // holder keeps the newest plan, whichever way it came.
 //
-// Invariants: a published View is never modified. The version of its plan never falls, and a plan never replaces one that
-// has a change which it lacks.
+// Invariants: a published View is never modified. The version of its plan falls only by a correction, and a plan never
+// replaces one that has a change which it lacks.
 type holder struct {
 	Options
 	trust trust
