@@ -156,3 +156,34 @@ func TestACancelledReplacementIsTakenBackWhereItHadStarted(t *testing.T) {
 		}
 	}
 }
+
+func TestAGiverThatWasRecoveredFromBeforeAMoveReleasesEveryPart(t *testing.T) {
+	withSites(t, func(t *testing.T, east, one, two console) {
+		east.run(callPeak, 0)
+		recoverGiver := east.BackUp()
+		two.CutOff.Store(true)
+		time.Sleep(10 * time.Second)
+		require.NotZero(t, one.OpenParts()[0].Origin.Revision)
+		recoverGiver()
+		two.CutOff.Store(false)
+		east.run("release peak", 0)
+		one.holds()
+		two.holds()
+	})
+}
+
+func TestNoWarningOutlastsACallThatWasReleasedWhileTwoSitesWereDown(t *testing.T) {
+	withSites(t, func(t *testing.T, east, one, two console) {
+		two.Halt()
+		east.run(callPeak, exitUnconfirmed)
+		east.Halt()
+		one.run("release peak", exitUnconfirmed)
+		two.Reboot(0)
+		east.Reboot(0)
+		time.Sleep(10 * time.Second)
+		for _, site := range []console{east, one, two} {
+			assert.NotContains(t, site.run("status", 0), "its part of")
+			assert.Equal(t, command.Released, site.report("peak").Command.Outcome)
+		}
+	})
+}
