@@ -16,6 +16,8 @@ const (
 type attaching struct {
 	askedS  float64
 	redials int
+	// rejoins is set during a pause after which that gate is asked again.
+	rejoins bool
 }
 
 // resume finds the run of a private key by its handle. With no gate to ask, as at another site, the answer goes on from the client's text.
@@ -58,7 +60,9 @@ func (r *Request) attach(run Pointer) {
 		waitS = min(waitS, (leftS-readS)/2)
 	}
 	r.Wait = reach.Wait{MostS: r.router.Reach.PatienceS(run.Gate, waitS)}
-	if r.progress.Stranded {
+	if r.retries && r.needsSoundGate() { // another router must reach the run before its gate stops it
+		r.Wait.MostS = min(r.Wait.MostS, r.router.Reach.PatienceS(run.Gate, 0))
+	} else if r.progress.Stranded {
 		r.Wait.LeastS = strandedWaitS
 	}
 }
@@ -101,7 +105,12 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 		r.refused = found != reach.NoReply
 	}
 	r.router.Avoid(r.nowS, r.Gate, found)
-	switch {
+	switch needed := r.needsSoundGate(); {
+	case needed && r.retries && r.nowS > r.progressS+handBackS:
+		r.end(Interrupted, "this router cannot reach the only machine that can finish the answer: repeat the request at another")
+	case needed && r.nowS < r.progressS+refusedS:
+		r.rejoins = true
+		r.sleep(seekPauseS)
 	case r.goal != reattaching:
 		r.missedRun(Silent)
 	case found == reach.NoReply:
@@ -109,6 +118,11 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 	default:
 		r.brokeDown(fleet.CauseLinkBroken)
 	}
+}
+
+// needsSoundGate reports whether only Source can finish the answer, and the controllers still hear its gate.
+func (r *Request) needsSoundGate() bool {
+	return r.progress.Stranded && r.Keyed() && r.guest == nil && !r.atHeir && !r.router.held.Stale(r.nowS) && r.router.vouched(r.Source.Gate)
 }
 
 // missedRun goes on from a run of an earlier request, which this one has not joined.

@@ -187,6 +187,9 @@ func (c *call) relay() {
 	c.closeSource()
 	c.held, c.source, c.worked, source.readers = nil, source, true, append(source.readers, c)
 	c.sourceAt, c.closed = c.Source.Gate, false
+	if c.Source.Site != "" { // its one gate has its name
+		c.sourceAt = reach.Gate{Name: c.Source.Site}
+	}
 	c.follow(0.6+0.5*c.random.Float64(), 0)
 }
 

@@ -49,8 +49,8 @@ type recording struct {
 	stalledS float64
 	// lookupS is what it cost a new request to look its key up before it was placed.
 	lookupS float64
-	// wholeS is when Finish was called.
-	wholeS float64
+	// wholeS is when Finish was called, and keptS when the text's time last began since.
+	wholeS, keptS float64
 	// consultedS is when the table was last asked. unservedS is when it first failed to serve the request since it last did, or 0.
 	consultedS, unservedS float64
 }
@@ -248,6 +248,18 @@ func (r *Request) Finish(nowS float64, progress Progress) {
 }
 
 func (r *Request) askToFinish() { r.consult(r.aboutSource(keytable.Finish)) }
+
+// Keeper returns the gate that is due to be told to prolong the text, of a request that has waited long to finish.
+// The text has no reader meanwhile, and would expire before the unfinished record. Keeper touches only its own request.
+func (r *Request) Keeper(nowS float64) (gate reach.Gate, due bool) {
+	if gate = r.keeper; r.Source.Site == "" {
+		gate = r.Source.Gate
+	}
+	if due = r.finishing && gate != (reach.Gate{}) && nowS > max(r.wholeS, r.keptS)+keytable.RenewS/2; due {
+		r.keptS = nowS
+	}
+	return gate, due
+}
 
 // Finishing reports whether the table has yet to decide on that.
 func (r *Request) Finishing() bool { return r.finishing && r.State != Ended }

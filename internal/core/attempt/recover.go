@@ -143,7 +143,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.Recoveries++
 	r.setbacks++
 	switch {
-	case cause == fleet.CauseLinkBroken && !failure.AtWorker:
+	case (cause == fleet.CauseLinkBroken || cause == fleet.CauseLinkSilent && r.needsSoundGate()) && !failure.AtWorker:
 		r.reconnect()
 	case engineDied:
 		r.deadEngines++
@@ -326,6 +326,9 @@ func (r *Request) Woke(nowS float64) {
 	r.endPause()
 	r.nowS = nowS
 	switch {
+	case r.rejoins:
+		r.rejoins = false
+		r.attach(r.Source)
 	case r.goal == waiting:
 		r.lookAgain()
 	case r.goal == starting && r.canWait() && r.Waited() && nowS >= r.expiresS:

@@ -38,6 +38,9 @@ func (rt *Router) askTable(ctx context.Context, op keytable.Op, waitS float64) k
 }
 
 func (c *call) consult() func(nowS float64) {
+	if gate, due := c.Keeper(c.rt.Clock.NowS()); due {
+		c.rt.tell(gate, &gatelink.Watch{Run: c.Source.Run, Key: c.Key, Prolongs: true})
+	}
 	result := c.rt.askTable(c.ctx, c.Op, c.Wait.MostS)
 	return func(nowS float64) { c.Consulted(nowS, result) }
 }
