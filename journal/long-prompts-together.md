@@ -68,7 +68,7 @@ With a limited receiver, two small sites offer 12.0 kW, and 2 of 72 parts missed
 
 - **Depth.** Closing an instance cannot answer a burst, so the room must be there already. The small site holds 4.9 kW at 12.7, which the scorer calls too deep in 275 of 300 runs (X1004). The larger holds 56 at 62: none was too deep, but none was steady, where 90 had been.
 - **The production mix on 100 instances** loses a quarter of an offer that missed in only 4 of 136 runs.
-- **The small site still misses one time in 25.** One pile-up causes the next, so the count is more uneven than a Poisson one.
+- **The small site still misses one time in 25.** One pile-up causes the next, so the count is more uneven than a Poisson one. But most misses come from [offers that are made in a lull](bugs/X6305-offer-made-in-a-lull.md).
 - **A cut that sends work away** keeps [its own measure of noise](trimming-a-cut.md), and gets no such margin. By our estimate it would put the four-hour hold outside its band.
 - **X4792** may have this cause too. A quarter of the offer on 200 instances is now held 1.5 kW deeper, but missed in none of 100 new runs either way, so it stays open.
 - **`fullRereading`** stays. It guards a receiver's limit against guests that all come at once, which no measure of its past traffic shows.

@@ -1,0 +1,60 @@
+# X6305: a small site offers too much in a lull of long prompts (open)
+
+All figures are from virtual time on simulated accelerators. [An earlier entry](../long-prompts-together.md) has the pile-ups themselves, and the allowance that an offer makes for them.
+
+- **Found by:** commands for the whole offer of 16 large instances with long conversations. On seeds 19001 to 19800, 25 were not firm.
+- **How it showed:** The cut dipped under 90% for a second or two. Most of the offers that missed were among the highest.
+- **Cause:** `PileUpKW` takes the measured mean of long prompts as exact, but that rests on about 15 prompts. Over the seeds it was 0.18, with a deviation of 0.06, and 21 of the 25 misses had 0.16 or less.
+  Its correlation with the offer was -0.82, and with the cut that the run supported only -0.06. So a lull raises the offer, and the next pile-up is no smaller.
+  This is about two thirds of the cause: a constant offer of the same mean, 4.7 kW, would have missed 9 times.
+- **Tests:** `TestTheOfferOfASmallSiteWithLongConversationsIsFirm` and `TestAnOfferAllowsForLongPromptsThatComeTogether` count the misses against a budget.
+
+## The trial
+
+The commit "Try an upper bound on the measured mean of long prompts" adds 2.5 standard errors to that mean, for the offer and for a command's aim. It changes nothing where no prompt is long, and no stored format. The next commit withdraws it.
+
+These seeds start at 21001, and played no part in choosing the form. Each run asks for the whole offer for 65 s. A cell has the mean offer in kW, with no offer counted as 0, and the offers that were not firm.
+
+| Site | 0.6.0 | `052a12de` | The trial, on `a3562c09` |
+|---|---|---|---|
+| Long conversations on 16 large instances, at 90 s | 4.7; 3 of 150 | 4.8; 25 of 800 | 2.5; 7 of 786, and 14 had none |
+| The same on 64 | 56.2; 2 of 24 | 56.1; 4 of 100 | 53.7; 3 of 100 |
+| Ready: `production` at 0.04, at 150 s | 31.4; 0 of 24 | 31.7; 1 of 100 | 30.2; 1 of 100 |
+| Saving: `fleet/site/save` at 0.15, at 70 s | 11.4; 7 of 8, and 1 had none | 12.1; 0 of 21, and 3 had none | 11.8; 0 of 94, and 6 had none |
+
+On the seeds that both ran, `052a12de` has 0.6.0's mean offer in the last three rows. So has the trial at the saving site.
+No request was late, refused or failed in the last two columns. Goodput at saturation was not measured.
+
+None of these counts proves a rate under 1 in 100. At 95%, 7 of 786 allows 0.4 to 1.8%, and 0 of 94 allows 3%.
+
+## Why it was withdrawn
+
+It was not shown to be wrong, but it moves every cut that has long prompts, and its checks were not finished. The shipped scenarios on six seeds, the fleet's faults and the tests with real processes must pass before it comes back.
+
+- The small site loses half of its offer. Every one of its cuts is then too deep (X1004), where 741 of 800 were.
+- On seed 6 of `TestTheOfferOfASmallSiteWithLongConversationsIsFirm` neither site offers anything, which that test could not play. The trial makes it call 15 offers within 18 seeds.
+- It hardly helps 64 instances, whose rate is nearer 4 in 100 than the 1 measured before. The three misses left there supported 94 to 97% of the offer. They were not traced, nor was the ready site's, on seed 21026, which supported 27 of 33 kW.
+
+## Other forms
+
+The small site is cut about as deeply whatever it is asked. So these were estimated from the records of seeds 19001 to 19800, without new runs.
+
+| Form | Mean offer, kW | Misses, of offers |
+|---|---|---|
+| As it is | 4.8 | 25 of 800 |
+| One more prompt in each pile-up | 2.1 | 3 of 754 |
+| A quarter more prompts | 1.9 | 3 of 695 |
+| Half as many again | 0.3 | 0 of 188 |
+| 2.5 standard errors, taken at the measured mean | 2.6 | 7 of 777 |
+| 4.3 of those | 1.4 | 2 of 653 |
+| **2.5, taken at that first bound: the trial** | 1.9 | 2 of 744 |
+
+The estimates overstate each form's effect. The fifth row was also run on 400 of the seeds, and gave 2.9 kW with 6 misses of 397.
+One more prompt does as well here as the trial, but would charge as much to a site with hardly any long prompts.
+
+A constant 4 kW would have missed 5 times in 800, and 3 kW once. So a steadier estimate should cost far less than any margin. A memory of several minutes that still follows a rise at once is the next thing to try. It cannot help a site that is 90 s old, as these are.
+
+## Seen on the way
+
+- The scorer called one request lost in each of two saving runs, on seeds 21043 and 21068. Both were sent about 2 s before `StopAtEnd` ended the run. Without that option every request of both runs ended whole and on time.
+- On seed 19527 of the small site, without the trial, status promised 15.1 kW for 30 s, and 12.7 came. It was not traced.
