@@ -24,6 +24,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [transfers-that-outlive-their-calls](transfers-that-outlive-their-calls.md): memory that a fetch may still write.
 - [terms-for-peers](terms-for-peers.md): when a peer may serve a request.
 - [scope-of-a-key](scope-of-a-key.md): what a caller's key is hashed with.
+- [checking-streamed-calls](checking-streamed-calls.md): catching a tool call that a streaming parser spoilt.
+- [revoking-a-join-token](revoking-a-join-token.md): shutting out an enrolled node in seconds.
 
 ## The job
 

@@ -16,14 +16,20 @@
 Each bug's own file has more.
 
 - `helm rollback` to a recovery that 0.6.0's chart made still recovers again, since the stored manifest runs the old image (RA3).
-- On an engine that continues nothing, a move still adds a seed and a grammar. Elsewhere those crashed vLLM on CPU, and banned `</think>`.
-- Newer vLLM refuses any `logit_bias` under speculative decoding, so a moved answer with a `frequency_penalty` would fail there.
+- vLLM 0.10.2 ignores `structured_outputs` and `modalities`, and they get no 400. With stop strings, its `hermes` parser sends part of a call's tag as text, and the client gets that.
+- A gateway's own 401 or 403 does not narrow where `connect` may send that key. A fallback with a shorter context may cut a moved answer short.
+- Three random runs on an idle site claimed 2 to 4 kW in a cut's first interval, when controllers died near its start. None was `met`.
+- After a gate's clean exit, `power_kw` was once 12% too high, with a false step in other load.
+- With no controller, rising traffic passed a standing `limit_kw` of 90 by up to 15 kW. A cut that is scheduled during another's release takes its baseline from that hold, and runs short with no warning.
+- One client that sends 90,000-word prompts back to back takes the offer of 48 instances from 18 kW to under 3 (CU1).
+- A gate whose links are reset is said to have lost its texts after 10 s, not 30. A key that never ran once got "may have had its answer".
+- A gateway's tenants can fill a gate, which then refuses other callers' keys (X7605), and can shut that gateway's own high tenant out of the queue.
 - A key can still get a second answer across an upgrade from 0.5.0 or a return to it, or after controllers' memory is restored with no surviving router (KY6).
 - A giver that is cut off until a call's planned end never hears that its replacement was cancelled, so reports end the call at that replacement (AR9).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
-- On a busy host, an idle site still told 2 of 480 requests that it was full as the key table returned (LA4), and made-up resumes still had 13 of a high key's 22 requests refused (LK8).
+- On a busy host, made-up resumes still had 13 of a high key's 22 requests refused (LK8).
 - A disk that fills between a restart of all controllers and their election can keep the others waiting, if it has the longest log (RA5).
 - A meter file's `Zone`, `Offset` or `Multiplier` column is ignored, even if it contradicts `--zone`.
 - `recover` cannot show what a read-only directory holds. `ebbgate offer` probably ignores canaries.
