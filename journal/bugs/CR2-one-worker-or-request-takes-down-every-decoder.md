@@ -17,4 +17,5 @@
 - **Fix.** The worker's gate closes it only if a decoder has waited 2 s and no fetch at all has ended since that context was ready. In an overload, others do end. It opens at the next that ends, and the gate asks for that context's release until then.
 - **Test.** `TestNoMoreDecodersFetchFromAWorkerWhoseTransfersHaveStalled` was seen to fail without it, with 12 more fetches.
 - **Cost.** A decoder that hangs, or whose own path has failed, can close a quiet worker, so that decoders read the prompts. The rule is in the gate, which virtual time does not run, so those figures of refusals were not taken again.
-  Prompts that the worker took before it closed are still handed over, and their decoders wait too.
+  Prompts that the worker took before it closed are still handed over, and their decoders wait too. `TestAPromptThatAWorkerTookBeforeItsTransfersStalledIsNotFetched` shows that.
+  No fix was built. Withholding such a context would still leave those that are handed over in the 2 s before a stall shows.

@@ -13,3 +13,8 @@
 - **Fix.** With no complete record, a decoder must show that it has aborted no prompt, or fetch from every worker. One that picks its own ranks returns only when it restarts.
 - **Tests.** `TestANewGateWithAnEmptyDirectoryKnowsOfAnInheritedTransfer`, `TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch` and `TestADecoderThatPicksItsOwnRanksStaysOutAfterALostFetch` were each seen to fail without it. `TestSeparatePrefill` has the first case on real vLLM.
 - **Cost.** A used decoder whose gate has a new directory is out for about 3 s, or for as long as a worker is down. A group on vLLM 0.10.2 must then be restarted, as it must after any lost fetch.
+
+## Still open
+
+A directory is trusted even if a gate with another one, or of 0.6.0, has lost a fetch since. `TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch` shows it.
+No fix was built. The engine's counters could date a directory only if its gate had stopped in good order. Distrusting all others would keep out each decoder whose gate is killed while any worker is down.

@@ -20,5 +20,5 @@ It ignores salts. On the real server, all 8 of a second sender's requests hit th
 | **Send it unless the engine has had one salt since `/slots` showed it unused** | See the cost |
 
 - **Tests.** `TestLlamaCppCachesPromptsOnlyWhileItHasOneSender`, on the real server, and `TestKeysShareNoCachedPromptsOnLlamaCpp`. Both were seen to fail without the fix.
-- **Cost.** A lone sender keeps its hits. From a second sender's first request, or a restart of the gate alone, that engine has none until it restarts: 0 of 8, where there were 8. Admission then counts on none.
+- **Cost.** A lone sender keeps its hits. From a second sender's first request, or [a gate that starts with no record](X7412-restarted-gate-turns-llama-cache-off.md), that engine has none until it restarts: 0 of 8, where there were 8. Admission then counts on none.
 - **A lead.** The server still picks a slot by likeness, and copies prompts to and from its host's cache, before it drops them. That time was not measured, and might tell of a match.

@@ -38,6 +38,8 @@ type Proposal struct {
 	BodyBytes int `cbor:",omitempty"`
 	// FirmBytes is the part of that for which the request cannot start without room. The rest is a guess at a stream's length.
 	FirmBytes int `cbor:",omitempty"`
+	// Fence goes with Prefill. A decoder is out until it hears from this worker, so even one that has shown no connector is tried.
+	Fence bool `cbor:",omitempty"`
 }
 
 // Suits reports whether an instance has the weights that the proposal asks for. The router's roster may be out of date.

@@ -51,11 +51,12 @@ func (d fetchDisk) save(record *fetchRecord) error {
 	if err != nil {
 		return err
 	}
-	return d.write(d.path(record), data)
+	return writePrivate(d.path(record), data)
 }
 
-func (d fetchDisk) write(path string, data []byte) error {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+// writePrivate makes a file, and its directory, that only the gate's user can read.
+func writePrivate(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	return os.WriteFile(path, data, 0o600)
@@ -70,7 +71,7 @@ func (d fetchDisk) isComplete() bool {
 }
 
 func (d fetchDisk) markComplete() {
-	_ = d.write(d.completePath(), nil) // the next gate then trusts nothing
+	_ = writePrivate(d.completePath(), nil) // the next gate then trusts nothing
 }
 
 func (d fetchDisk) remove(record *fetchRecord) {

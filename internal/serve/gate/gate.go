@@ -46,7 +46,7 @@ type Options struct {
 	Revision string
 	// EngineKey, if set, is the API key that the engines want.
 	EngineKey string
-	// DataDir is where the gate records its engines' fetches from prefill workers, for its successor.
+	// DataDir is where the gate records its engines' fetches from prefill workers, and whose prompts a llama.cpp has cached, for its successor.
 	DataDir string
 	// HasWorkers says which pools have prefill workers, so that an earlier gate may have left fetches there.
 	HasWorkers map[fleet.Pool]bool
@@ -225,6 +225,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	g.life = life
 	for _, in := range g.instances {
 		in.inheritFetches()
+		in.inheritCache()
 	}
 	controllers.ReportNow()
 	var running sync.WaitGroup
@@ -251,8 +252,12 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	stop()
 	running.Wait()
 	for _, in := range g.instances {
-		in.engine.Close()
+		running.Go(func() {
+			in.recordCacheOwner(context.WithoutCancel(ctx))
+			in.engine.Close()
+		})
 	}
+	running.Wait()
 	if !idle {
 		g.stopped.Store(true)
 		g.takeLeave(context.WithoutCancel(ctx))

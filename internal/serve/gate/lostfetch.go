@@ -21,7 +21,7 @@ func (in *instance) whyLost() error {
 		remedy = "it returns once it has fetched from every worker, so restart it if one has gone"
 	}
 	if in.spec.Profile.EnginePicksRank {
-		remedy = "restart it, since it picks its own ranks"
+		remedy = "restart the engine, since it picks its own ranks and so will not return by itself"
 	}
 	return errors.New(why + ": " + remedy)
 }

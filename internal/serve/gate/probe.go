@@ -149,7 +149,7 @@ func (in *instance) probe(identify bool) {
 	}
 	proves := err == nil && identify && in.gate.Observed == nil
 	if proves && joins && empty {
-		in.engine.CheckCacheEmpty(ctx)
+		in.engine.CheckCache(ctx)
 	}
 	if proves {
 		in.judgePast(ctx)

@@ -102,6 +102,9 @@ func (in *instance) problems() (found []string) {
 	if in.gate.Strain.AwakeS() < s.noSaltUntilS {
 		found = append(found, "rejects cache_salt, so API keys share its cached prompts: upgrade it, or turn off its prefix cache")
 	}
+	if in.engine.CacheOwnerUnknown() {
+		found = append(found, "reads every prompt whole, since its gate does not know whose prompts it has cached: restart the engine if it serves only one API key")
+	}
 	if in.lacksConnector() {
 		found = append(found, "reads its prompts itself, since it cannot fetch them from prefill workers: start it with --kv-transfer-config and NixlConnector")
 	}

@@ -91,9 +91,11 @@ func (r *run) failPrefill(err error) {
 	case errors.Is(err, chat.ErrNoConnector):
 		r.in.update(func(now core.Now) { r.in.symptoms.noConnectorUntilS = now.AwakeS + misconfiguredS })
 		r.end(fleet.CausePrefillFailed)
+	case r.ended:
 	case blamesPromptOnly(err), errors.Is(err, errNoTurnover):
-		r.end(fleet.CausePrefillFailed)
-	case !r.ended:
+		r.in.update(func(now core.Now) { r.in.state.End(now, &r.state, fleet.CausePrefillFailed) })
+		r.close(&gatelink.Failure{Cause: fleet.CausePrefillFailed, OnlyThisPrompt: true})
+	default:
 		r.fail(1, 0, err)
 	}
 }

@@ -44,5 +44,5 @@ func (in *instance) failRelease(now core.Now) {
 func (in *instance) takesPrompt(now core.Now, proposal *attempt.Proposal) bool {
 	// Among several ranks, begin decides, once the rank is known.
 	spares := in.spec.Profile.NamedRanks() > 1 || in.sparesOffers(now, 0, proposal.PromptTokens+proposal.Generated)
-	return spares && !in.transfersStall(now) && now.AwakeS >= in.symptoms.noConnectorUntilS
+	return spares && !in.transfersStall(now) && (proposal.Fence || now.AwakeS >= in.symptoms.noConnectorUntilS)
 }

@@ -108,6 +108,13 @@ type Failure struct {
 	Withheld bool `cbor:",omitempty"`
 	// End is how another site has given up a forwarded request. It takes the place of a Cause.
 	End *attempt.End `cbor:",omitempty"`
+	// OnlyThisPrompt says that a worker can hand over others. It comes with fleet.CausePrefillFailed.
+	OnlyThisPrompt bool `cbor:",omitempty"`
+}
+
+// ShowsNoConnector reports whether a worker's Failure says that it hands over nothing. Those of 0.6.0 give that cause for nothing else.
+func (f *Failure) ShowsNoConnector() bool {
+	return f.Cause == fleet.CausePrefillFailed && !f.OnlyThisPrompt
 }
 
 // Lease takes one of an API key's places for as long as its stream is open.

@@ -109,6 +109,9 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 			fmt.Fprintln(w, *line)
 		}
 	})
+	mux.HandleFunc("/slots", func(w http.ResponseWriter, _ *http.Request) { // llama.cpp's
+		fmt.Fprintf(w, `[{"id":0,"id_task":%d}]`, e.starts.Load()-1)
+	})
 	mux.HandleFunc("/v1/chat/completions", e.chat)
 	mux.HandleFunc("/v1/completions", e.chat)
 	mux.HandleFunc("/v1/embeddings", e.embed)

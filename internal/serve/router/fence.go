@@ -51,19 +51,22 @@ type fenceErrand struct {
 	decoder *gatelink.Stream
 	// sources has the worker's ranks from which the decoder has fetched.
 	sources map[string]bool
+	// noConnector is set if the worker has read the prompt and offered no context, so that no transfer can come from it.
+	noConnector bool
 }
 
 // reachRanks asks for several contexts at once, since only that spreads them over an idle worker's ranks.
 func (e *fenceErrand) reachRanks(ranks int) bool {
 	const mostRounds = 4
-	for round := 0; round < min(ranks, mostRounds) && len(e.sources) < ranks; round++ {
+	reached := func() bool { return len(e.sources) >= ranks || e.noConnector && len(e.sources) == 0 }
+	for round := 0; round < min(ranks, mostRounds) && !reached(); round++ {
 		var asking sync.WaitGroup
 		for range ranks {
 			asking.Go(e.carryContext)
 		}
 		asking.Wait()
 	}
-	return len(e.sources) >= ranks
+	return reached()
 }
 
 func (e *fenceErrand) carryContext() {
@@ -71,7 +74,7 @@ func (e *fenceErrand) carryContext() {
 	proposal := &attempt.Proposal{
 		// As a recovery it may have any class, and a worker that a cut has closed takes it.
 		Proposal: admit.Proposal{Prefill: true, Recovery: true, LastResort: true, PromptTokens: 2, MaxTokens: 1, FirstLeftS: run.FetchS},
-		Index:    e.index, BodyBytes: len(body),
+		Index:    e.index, BodyBytes: len(body), Fence: true,
 	}
 	if len(e.worker.Classes) == 0 {
 		return
@@ -84,12 +87,21 @@ func (e *fenceErrand) carryContext() {
 	}
 	defer worker.Close()
 	call := &gatelink.Prefill{Endpoint: chat.Completions, CallID: rand.Text(), Body: body, Decoder: e.asked.Decoder}
-	var held gatelink.Prefilled
-	if reply.Refusal != fleet.Admitted || worker.Send(call) != nil || worker.Expect(&held) != nil {
+	if reply.Refusal != fleet.Admitted || worker.Send(call) != nil {
+		return
+	}
+	outcome, err := worker.Receive()
+	if err != nil {
 		return
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	held, offered := outcome.(*gatelink.Prefilled)
+	if !offered {
+		failure, failed := outcome.(*gatelink.Failure)
+		e.noConnector = e.noConnector || failed && failure.ShowsNoConnector()
+		return
+	}
 	offer := &gatelink.Release{Model: e.asked.Model, Endpoint: call.Endpoint, CallID: call.CallID, Params: held.Params}
 	if e.decoder.Send(offer) == nil && e.decoder.Expect(new(gatelink.Fetched)) == nil {
 		e.sources[held.Source()] = true

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const lostFetch = "engine large takes no work: a fetch from a prefill worker was cut off"
@@ -101,6 +102,80 @@ func TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch(t *testing
 	<-p.decoder.stopped
 	p.decoder.start()
 	assert.False(t, p.decoder.hasProblem(lostFetch), "its directory is complete")
+}
+
+func TestADecoderWithNoRecordDoesNotWaitForAWorkerWithNoConnector(t *testing.T) {
+	p := newTwoLegs(t, 1, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		_, _ = w.Write([]byte(`{"choices":[{"finish_reason":"length"}]}`))
+		return true
+	}, asUsual)
+	p.noConnector.Store(true)
+	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+	require.True(t, p.worker.hasProblem("engine large gets no prompts"))
+	p.restartWithEmptyDirectory(7)
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+}
+
+func TestADecoderThatPicksItsOwnRanksServesOnWithANewDirectory(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.decoder.large.ranks.Store(4)
+	p.restartWithEmptyDirectory(7) // a client left during its prompt, and nothing was ever fetched
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
+	p.clock.Sleep(t.Context(), 6)
+	knownbug.Expect(t, "X7411", func(t knownbug.T) { assert.False(t, p.decoder.hasProblem(lostFetch)) })
+	assert.Contains(t, strings.Join(p.decoder.gate.Problems(), "\n"), "restart the engine")
+}
+
+func TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	stale := p.decoder.dataDir
+	p.restartWithEmptyDirectory(0)
+	p.await("the decoder to fetch", func() bool {
+		p.send(longQuestion(7)).readAll()
+		return p.fetched.Swap(0) > 0
+	})
+	replies := p.stall()
+	p.decoder.kill()
+	<-p.decoder.stopped
+	p.decoder.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0\nvllm:prefix_cache_queries_total 7"))
+	p.decoder.dataDir = stale
+	p.decoder.start()
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
+	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, p.decoder.hasProblem(lostFetch)) })
+	p.stalled.Store(false)
+	(<-replies).readAll()
+}
+
+func TestAPromptThatAWorkerTookBeforeItsTransfersStalledIsNotFetched(t *testing.T) {
+	var p *twoLegs
+	var took, closed atomic.Bool
+	var lateID atomic.Value
+	p = newLegs(t, 4, 1, func(_ http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+		if !took.Swap(true) {
+			lateID.Store(r.Header.Get("X-Request-Id"))
+			for !closed.Load() && r.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return false
+	}, asUsual)
+	late := p.sendAll(1, func(int) ask { return longQuestion(7) })
+	p.await("the worker to take the prompt", func() bool { return lateID.Load() != nil })
+	replies := p.stall()
+	p.await("the worker to close", func() bool { return p.worker.hasProblem("engine large gets no prompts, since a fetch") })
+	closed.Store(true)
+	// On a busy machine the request may have been placed again by now.
+	knownbug.Sometimes(t, "CR2", func(t knownbug.T) {
+		assert.Never(t, func() bool {
+			_, fetched := p.fetchIDs.Load(lateID.Load())
+			return fetched
+		}, time.Second, 5*time.Millisecond)
+	})
+	assert.Zero(t, p.aborted.Load())
+	p.stalled.Store(false)
+	(<-late).readAll()
+	(<-replies).readAll()
 }
 
 func TestAnswersLeaveADecoderWhoseFetchIsCutOff(t *testing.T) {

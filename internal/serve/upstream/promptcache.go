@@ -22,14 +22,26 @@ type promptCache struct {
 	// private is set while it holds none but salt's. salt is empty until the first.
 	private bool
 	salt    string
+	// foundUsed is set once its slots have shown earlier work, and shared once this gate has sent it two salts.
+	foundUsed, shared bool
+	// inherited is an earlier gate's word, until this one sends a client's call.
+	inherited CacheOwner
+}
+
+// CacheOwner says that a llama.cpp held none but Salt's prompts when its slots had last run Tasks.
+// Any later prompt, whoever sends it, gives a slot a higher task id, so a stale CacheOwner matches no more.
+type CacheOwner struct {
+	Salt  string `json:"salt"`
+	Tasks string `json:"tasks"`
 }
 
 // admit is told of each client's call before it is sent, and reports whether that may use the cache.
 func (c *promptCache) admit(salt string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.private = c.private && salt != "" && (c.salt == "" || c.salt == salt)
-	c.salt = salt
+	c.shared = c.shared || salt == "" || c.salt != "" && c.salt != salt
+	c.private = c.private && !c.shared
+	c.salt, c.inherited = salt, CacheOwner{}
 	return c.private
 }
 
@@ -42,19 +54,56 @@ func (e *Engine) withOwnCache(body []byte) []byte {
 	return body
 }
 
-// CheckCacheEmpty notes whether llama.cpp has yet to use any slot. No client's call may be under way.
-func (e *Engine) CheckCacheEmpty(ctx context.Context) {
+// slotTasks lists the task that each of llama.cpp's slots ran last, and reports whether any has run one. It is empty if the engine does not say.
+func (e *Engine) slotTasks(ctx context.Context) (tasks string, used bool) {
 	if !e.madeBy(llamaCpp) {
-		return
+		return "", false
 	}
 	page, err := e.get(ctx, "/slots")
 	slots := gjson.ParseBytes(page)
-	if err != nil || !slots.Get("0.id").Exists() || slots.Get("#(id_task>=0)").Exists() {
-		return
+	if err != nil || !slots.Get("0.id").Exists() {
+		return "", false
 	}
+	return slots.Get("#.[id,id_task]").Raw, slots.Get("#(id_task>=0)").Exists()
+}
+
+// CheckCache notes whether llama.cpp has yet to use any slot, or is as an earlier gate left it. No client's call may be under way.
+func (e *Engine) CheckCache(ctx context.Context) {
+	tasks, used := e.slotTasks(ctx)
+	c := &e.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case tasks == "":
+	case !used:
+		c.private, c.shared, c.salt, c.inherited = true, false, "", CacheOwner{}
+	case tasks == c.inherited.Tasks:
+		c.private, c.salt = true, c.inherited.Salt
+	default:
+		c.foundUsed = true
+	}
+}
+
+// CacheOwner returns what the next gate needs to go on using the cache, if it may.
+func (e *Engine) CacheOwner(ctx context.Context) (owner CacheOwner, known bool) {
+	tasks, _ := e.slotTasks(ctx) // first, so that a call which races with this shows in one or the other
 	e.cache.mu.Lock()
 	defer e.cache.mu.Unlock()
-	e.cache.private, e.cache.salt = true, ""
+	return CacheOwner{Salt: e.cache.salt, Tasks: tasks}, tasks != "" && e.cache.private
+}
+
+// InheritCache takes an earlier gate's CacheOwner, for CheckCache to test.
+func (e *Engine) InheritCache(owner CacheOwner) {
+	e.cache.mu.Lock()
+	defer e.cache.mu.Unlock()
+	e.cache.inherited = owner
+}
+
+// CacheOwnerUnknown reports whether the cache is off only for what the engine was sent before this gate began.
+func (e *Engine) CacheOwnerUnknown() bool {
+	e.cache.mu.Lock()
+	defer e.cache.mu.Unlock()
+	return e.madeBy(llamaCpp) && e.cache.foundUsed && !e.cache.private && !e.cache.shared
 }
 
 // CacheOff reports whether clients' requests are kept from the engine's cached prompts.
