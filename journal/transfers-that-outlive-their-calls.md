@@ -43,7 +43,7 @@ An empty directory once meant "no open fetch". Now only a file named `complete` 
 A router carries those contexts. It asks workers with the messages of 0.6.0, so decoders and workers can be upgraded in any order, after routers.
 For 50 s afterwards the decoder declines releases, since one could have a lost fetch's id.
 
-A decoder that picks its own ranks may take any of these calls on another rank than the lost fetch's. So it stays out until it restarts.
+A decoder that picks its own ranks may take any of these calls on another rank than the lost fetch's. So with a record it stays out until it restarts. With none, [its counters](bugs/X7411-decoder-group-out-after-upgrade.md) must show that every rank has fetched.
 
 ## What is left
 

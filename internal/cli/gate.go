@@ -69,7 +69,7 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 		"a name for the engines' weights, since answers move only between the same; also set by EBBGATE_REVISION (default: ask each engine)")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
 	set.StringVar(&flags.dataDir, "data-dir", "",
-		"directory for the record of open fetches from prefill workers (default: $STATE_DIRECTORY, or ebbgate in the user's cache or the temporary directory)")
+		"directory for records of open fetches and of llama.cpp's cache (default: $STATE_DIRECTORY, or ebbgate in the user's cache or the temporary directory)")
 	registerDrain(set, &flags.drain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
 	return command
 }

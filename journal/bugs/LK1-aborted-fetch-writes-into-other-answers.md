@@ -12,7 +12,7 @@
 - **Cause.** A gate took an empty directory for a record of no fetches. And it believed a reply from a decoder that picks its own ranks, though any rank may have given it.
 - **Fix.** With no complete record, a decoder must show that it has aborted no prompt, or fetch from every worker. One that picks its own ranks returns only when it restarts.
 - **Tests.** `TestANewGateWithAnEmptyDirectoryKnowsOfAnInheritedTransfer`, `TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch` and `TestADecoderThatPicksItsOwnRanksStaysOutAfterALostFetch` were each seen to fail without it. `TestSeparatePrefill` has the first case on real vLLM.
-- **Cost.** A used decoder whose gate has a new directory is out for about 3 s, or for as long as a worker is down. A group on vLLM 0.10.2 must then be restarted, as it must after any lost fetch.
+- **Cost.** A used decoder whose gate has a new directory is out for about 3 s, or for as long as a worker is down. A group on vLLM 0.10.2 must be restarted after a fetch that is known to be lost, though [not for a new directory](X7411-decoder-group-out-after-upgrade.md).
 
 ## Still open
 

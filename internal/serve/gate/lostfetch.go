@@ -20,7 +20,11 @@ func (in *instance) whyLost() error {
 		why += ", for all that its gate knows with no record in --data-dir"
 		remedy = "it returns once it has fetched from every worker, so restart it if one has gone"
 	}
-	if in.spec.Profile.EnginePicksRank {
+	switch {
+	case !in.spec.Profile.EnginePicksRank:
+	case in.fetches.unrecorded():
+		remedy = "it returns once its metrics show that each rank has fetched from every worker, so restart the engine if this lasts"
+	default:
 		remedy = "restart the engine, since it picks its own ranks and so will not return by itself"
 	}
 	return errors.New(why + ": " + remedy)
@@ -90,10 +94,10 @@ func (in *instance) fence(record *fetchRecord) bool {
 	switch {
 	case !up || !in.engine.HandsOver():
 		return up
+	case record.CallID == "":
+		return (!profile.EnginePicksRank || len(in.finishedByRank()) >= profile.RankCount()) && in.fenceEveryWorker()
 	case profile.EnginePicksRank: // only the rank that has the transfer would wait for it
 		return false
-	case record.CallID == "":
-		return in.fenceEveryWorker()
 	case record.Rank == nil && profile.Ranks > 1: // it picked its own at the time
 		return false
 	}

@@ -3,6 +3,8 @@ package gate
 import (
 	"context"
 	"crypto/rand"
+	"sync"
+	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
@@ -66,7 +68,10 @@ func (in *instance) fetchOffered(router *gatelink.Stream) bool {
 	const longestTransferS = 2.0
 	in.mu.Lock()
 	model := attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.Revision}
-	ranks := in.spec.Profile.NamedRanks()
+	ranks, fetch := in.spec.Profile.RankCount(), in.fetchOnEachRank
+	if in.spec.Profile.EnginePicksRank {
+		fetch = in.fetchUntilEachRankHas
+	}
 	in.mu.Unlock()
 	if router.Send(&gatelink.Fence{Model: model, Decoder: attempt.Decoder{Gate: in.gate.Identity.Name, Index: in.index}}) != nil {
 		return false
@@ -78,7 +83,7 @@ func (in *instance) fetchOffered(router *gatelink.Stream) bool {
 			break
 		}
 		offered, is := message.(*gatelink.Release)
-		if err != nil || !is || !in.fetchOnEachRank(offered, ranks) || router.Send(new(gatelink.Fetched)) != nil {
+		if err != nil || !is || !fetch(offered, ranks) || router.Send(new(gatelink.Fetched)) != nil {
 			return false
 		}
 		fetched = append(fetched, offered)
@@ -86,7 +91,7 @@ func (in *instance) fetchOffered(router *gatelink.Stream) bool {
 	works := in.gate.Clock.Sleep(in.gate.life, longestTransferS)
 	for _, offered := range fetched {
 		offered.CallID = rand.Text()
-		works = works && in.fetchOnEachRank(offered, ranks)
+		works = works && fetch(offered, ranks)
 	}
 	return works
 }
@@ -103,4 +108,44 @@ func (in *instance) fetchOnEachRank(offered *gatelink.Release, ranks int) bool {
 		call.RequestID = rand.Text()
 	}
 	return true
+}
+
+// fetchUntilEachRankHas is for an engine that picks its own ranks. Fetches that come together are spread over those,
+// and its counters show which had any. A round counts only if the engine has finished nothing else meanwhile, such as a canary.
+func (in *instance) fetchUntilEachRankHas(offered *gatelink.Release, ranks int) bool {
+	const mostRounds = 8
+	reached, fetches, next := map[string]bool{}, 2*ranks, *offered
+	for round := 0; round < mostRounds && len(reached) < ranks; round++ {
+		before := in.finishedByRank()
+		var fetching sync.WaitGroup
+		var failed atomic.Bool
+		for range fetches {
+			one := next
+			next.CallID = rand.Text()
+			fetching.Go(func() {
+				if !in.fetchOnEachRank(&one, 1) {
+					failed.Store(true)
+				}
+			})
+		}
+		if fetching.Wait(); failed.Load() || len(before) < ranks {
+			return false
+		}
+		after, finished := in.finishedByRank(), 0
+		for rank := range after {
+			finished += after[rank] - before[rank]
+		}
+		for rank := range after {
+			if finished == fetches && after[rank] > before[rank] {
+				reached[rank] = true
+			}
+		}
+	}
+	return len(reached) >= ranks
+}
+
+func (in *instance) finishedByRank() map[string]int {
+	ctx, cancel := in.checkContext(in.gate.life)
+	defer cancel()
+	return in.engine.FinishedByRank(ctx)
 }

@@ -1,10 +1,12 @@
 package router_test
 
 import (
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -117,14 +119,39 @@ func TestADecoderWithNoRecordDoesNotWaitForAWorkerWithNoConnector(t *testing.T) 
 	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
 }
 
-func TestADecoderThatPicksItsOwnRanksServesOnWithANewDirectory(t *testing.T) {
-	p := newTwoLegs(t, 4, asUsual, asUsual)
-	p.decoder.large.ranks.Store(4)
-	p.restartWithEmptyDirectory(7) // a client left during its prompt, and nothing was ever fetched
-	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
-	p.clock.Sleep(t.Context(), 6)
-	knownbug.Expect(t, "X7411", func(t knownbug.T) { assert.False(t, p.decoder.hasProblem(lostFetch)) })
-	assert.Contains(t, strings.Join(p.decoder.gate.Problems(), "\n"), "restart the engine")
+func TestADecoderWithNoRecordThatPicksItsOwnRanksReturnsOnceEachHasFetched(t *testing.T) {
+	var p *twoLegs
+	var mu sync.Mutex
+	var finished [2]int64
+	finish := func(first, second int64) {
+		mu.Lock()
+		defer mu.Unlock()
+		finished = [2]int64{finished[0] + first, finished[1] + second}
+		const page = "vllm:request_success_total{engine=\"0\"} %d\nvllm:request_success_total{engine=\"1\"} %d"
+		p.decoder.large.moreMetrics.Store(new(fmt.Sprintf(page, finished[0], finished[1])))
+	}
+	var spreads atomic.Bool
+	var fetches atomic.Int64
+	p = newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+		switch n := fetches.Add(1); {
+		case spreads.Load():
+			finish(n%2, 1-n%2)
+		case n%8 == 0:
+			finish(1, 1) // the second rank has had a canary
+		default:
+			finish(1, 0)
+		}
+		fmt.Fprint(w, "{}")
+		return true
+	})
+	p.decoder.large.ranks.Store(2)
+	p.restartWithEmptyDirectory(7)
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
+	finish(0, 0)
+	p.await("many fetches on one rank", func() bool { return fetches.Load() > 64 || !p.decoder.hasProblem(lostFetch) })
+	assert.Contains(t, strings.Join(p.decoder.gate.Problems(), "\n"), "restart the engine if this lasts")
+	spreads.Store(true)
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
 }
 
 func TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch(t *testing.T) {

@@ -52,3 +52,19 @@ func number(label string) int {
 	count, _ := strconv.ParseUint(label, 10, 31)
 	return int(count)
 }
+
+// FinishedByRank returns how many requests each of vLLM's data-parallel ranks has finished. It is empty if the engine does not say.
+func (e *Engine) FinishedByRank(ctx context.Context) map[string]int {
+	page, err := e.get(ctx, "/metrics")
+	if err != nil {
+		return nil
+	}
+	finished := map[string]int{}
+	for _, name := range spelled("vllm:request_success_total") {
+		samples, _ := promtext.Samples(page, name) // a page that cannot be read says nothing
+		for _, s := range samples {
+			finished[s.Labels["engine"]] += int(s.Value)
+		}
+	}
+	return finished
+}
