@@ -6,10 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,6 +25,7 @@ import (
 type pods struct {
 	t           *testing.T
 	environment []string
+	flags       []string
 }
 
 func newPods(t *testing.T, cluster *local.Cluster, engines string) *pods {
@@ -36,13 +39,14 @@ func newPods(t *testing.T, cluster *local.Cluster, engines string) *pods {
 	require.NoError(t, site.Write(path, "A pod's."))
 	secrets, code := ebbgate(t, "join-token", "pods", "--config", cluster.ConfigPath)
 	require.Zero(t, code, secrets)
-	return &pods{t, slices.Concat(os.Environ(), strings.Fields(secrets), []string{
+	return &pods{t: t, environment: slices.Concat(os.Environ(), strings.Fields(secrets), []string{
 		"EBBGATE_CONFIG=" + path, "EBBGATE_FEEDS=" + strings.Join(feeds, ","), "EBBGATE_MACHINE_TYPE=pod", "EBBGATE_ADVERTISE=127.0.0.1",
 	})}
 }
 
 func (p *pods) command(name string, environment ...string) *exec.Cmd {
 	cmd := command(p.t, "gate", "--listen", "127.0.0.1:0", "--link-listen", "127.0.0.1:0")
+	cmd.Args = append(cmd.Args, p.flags...)
 	cmd.Env = slices.Concat(p.environment, environment, []string{"EBBGATE_NAME=" + name})
 	return cmd
 }
@@ -189,6 +193,12 @@ func TestAGateHandsOverItsKeysAfterASecondSignal(t *testing.T) {
 }
 
 func TestAnAnswerLeavesAGateWhoseTokenIsRevoked(t *testing.T) {
+	for name, renewed := range map[string]bool{"with no other token": false, "but not if it has a new one": true} {
+		t.Run(name, func(t *testing.T) { revokeInMidAnswer(t, renewed) })
+	}
+}
+
+func revokeInMidAnswer(t *testing.T, renewed bool) {
 	cluster := startCluster(t, func(o *local.Options) { o.ClockScale = 2 })
 	operator := operatorOf(cluster, cluster.Controllers...)
 	await := func(name string, holds func(api.Machine) bool) {
@@ -202,7 +212,15 @@ func TestAnAnswerLeavesAGateWhoseTokenIsRevoked(t *testing.T) {
 		require.Zero(t, code, output)
 	}
 	must("retire", "gate-1", "--dir", cluster.Dir)
-	pod, log := newPods(t, cluster, "gate-1").start("pod")
+	pods, tokenFile := newPods(t, cluster, "gate-1"), filepath.Join(t.TempDir(), "token")
+	giveToken := func(name string) {
+		secrets, code := ebbgate(t, "join-token", name, "--config", cluster.ConfigPath)
+		require.Zero(t, code, secrets)
+		require.NoError(t, os.WriteFile(tokenFile, []byte(regexp.MustCompile(`ebb-\w+`).FindString(secrets)), 0o600))
+	}
+	giveToken("old")
+	pods.flags = []string{"--join-token-file", tokenFile}
+	pod, log := pods.start("pod")
 	await("pod", func(m api.Machine) bool { return m.State == "serving" })
 	must("cordon", "gate-0", "--dir", cluster.Dir)
 	await("gate-0", func(m api.Machine) bool { return m.State == "cordoned" })
@@ -216,7 +234,18 @@ func TestAnAnswerLeavesAGateWhoseTokenIsRevoked(t *testing.T) {
 	go func() { long <- chat() }()
 	await("pod", func(m api.Machine) bool { return m.Answers == 1 })
 	must("uncordon", "gate-0", "--dir", cluster.Dir)
-	must("keys", "remove", "pods", "--file", filepath.Join(cluster.Dir, "credentials.yaml"))
+	if renewed {
+		giveToken("new")
+	}
+	must("keys", "remove", "old", "--file", filepath.Join(cluster.Dir, "credentials.yaml"))
+	if renewed {
+		assert.Never(t, func() bool {
+			list, _ := operator.Machines(t.Context())
+			return slices.ContainsFunc(list.Machines, func(m api.Machine) bool { return m.Name == "gate-0" && m.Answers > 0 })
+		}, 12*time.Second, poll)
+		assert.Equal(t, http.StatusOK, <-long)
+		return
+	}
 	await("gate-0", func(m api.Machine) bool { return m.Answers == 1 })
 	assert.Equal(t, http.StatusOK, <-long)
 	require.Error(t, pod.Wait())

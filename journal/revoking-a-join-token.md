@@ -14,6 +14,6 @@ Only the first and the last were built.
 
 **How it works.** A certificate carries a digest of its token's hash. Each controller keeps the tokens that it has known in a small file, so it notices a removal that is made while it is down. It also takes the leader's list, so a new disk learns it. Peers ask for the list, since a router's certificate opens their ports too. No list can revoke a token that is in the controller's own credentials.
 
-**Rotation must stay safe.** In 0.6.0 one could put a new token in `--join-token-file` and remove the old one at once. So a node now renews as soon as its file changes, and a revocation gives 5 s of notice. Links still show the old certificate, and are closed over 3 s; their answers go on over new ones.
+**Rotation must stay safe.** In 0.6.0 one could put a new token in `--join-token-file` and remove the old one at once. So a node now renews as soon as its file changes, and a revocation gives 5 s of notice. The first version then closed every link that showed the old certificate, which [failed answers](bugs/X7016-rotating-a-join-token.md) that cannot move. A router now shakes hands with each gate again, and a link stays if its key has a good certificate.
 
-**What is left.** A leader whose credentials still have the token lifts the revocation, as it would also enrol new nodes with it; status warns when credentials differ. A certificate that 0.6.0 signed names no token, and so lasts its 72 hours. If every controller loses its disk, the list is lost.
+**What is left.** A leader whose credentials still have the token lifts the revocation, as it would also enrol new nodes with it; status warns when credentials differ. One whose credentials are rolled back revokes the newer tokens that it has known. A certificate that 0.6.0 signed names no token, and so lasts its 72 hours. If every controller loses its disk, the list is lost.

@@ -159,6 +159,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		func(ctx context.Context) { node.SpareThreads(ctx, n.Clock) }, func(ctx context.Context) { node.LimitGarbage(ctx, n.Clock) })
 	if enrolment != nil {
 		enrolment.Granted, enrolment.Leader, enrolment.Detour = g.SetEnrolledBy, controllers.LeadersStage, controllers.DialAround
+		enrolment.Refused = controllers.Refused
 	}
 	return serveGate(ctx, n, func(ctx context.Context) error {
 		return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) error {

@@ -143,6 +143,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	}
 	if enrolment != nil {
 		enrolment.Leader, enrolment.Detour = controllers.LeadersStage, controllers.DialAround
+		enrolment.Refused = controllers.Refused
 	}
 	return serveRouter(ctx, n, enrolment, func(ctx context.Context) (err error) {
 		// The default directory is named for the site, which an enrolled router has only now learned.

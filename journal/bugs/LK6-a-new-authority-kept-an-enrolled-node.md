@@ -5,4 +5,4 @@
 - **Cause:** Revoking a token only stopped renewals. A certificate did not say which token it came from, so no node could refuse it, and controllers certified its key under a new authority too.
 - **Fix:** Each certificate names its token, signed plans list the revoked ones, and every node refuses those and closes their links. See [the design](../revoking-a-join-token.md). The script now gets 0 of 10, with the steps in their old order.
 - **Test:** `TestANodeIsShutOutSoonAfterItsTokenIsRevoked`, which was expected to fail, and the other tests of its file. `TestAnAnswerLeavesAGateWhoseTokenIsRevoked` uses real nodes, and was seen to fail if routers keep their links.
-- **Cost:** A token that is removed by mistake now stops its nodes in seconds. A node that has taken up a new token has its older links closed once, when the old token is revoked. Each revoked token adds about 35 bytes to plans for six days.
+- **Cost:** A token that is removed by mistake now stops its nodes in seconds. Each revocation costs one more handshake on every link. Each revoked token adds about 35 bytes to plans for six days.

@@ -185,7 +185,11 @@ func (id *Identity) accept(by trust, chain []*x509.Certificate, name string, rol
 	if err := by.check(chain, name, roles...); err != nil {
 		return err
 	}
-	return id.revoked.check(tokenIn(chain[0]))
+	if err := id.revoked.check(tokenIn(chain[0])); err != nil {
+		return err
+	}
+	id.revoked.saw(chain[0])
+	return nil
 }
 
 // feedSigning keeps the signatures on plans and reports apart from those that the same key makes for TLS.

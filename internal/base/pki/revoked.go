@@ -15,8 +15,10 @@ import (
 const (
 	// revocationNotice lets a node that has been given a new token renew before it is refused.
 	revocationNotice = 5 * time.Second
-	// closingSpread keeps the links of all such nodes from closing at one moment.
-	closingSpread = 3 * time.Second
+	// recheckWait then lets such a node show its new certificate, which saves the links that it made with the old one.
+	recheckWait = 2 * time.Second
+	// spread keeps all of a site's links from being rechecked, or closed, at one moment.
+	spread = time.Second
 )
 
 // ErrRevoked means that a certificate came from a join token which has been revoked.
@@ -43,7 +45,14 @@ type revoked struct {
 	listed Revocations
 	// refusedFrom is by this node's clock, so a controller's that is ahead cannot put it off.
 	refusedFrom map[TokenID]time.Time
-	open        map[net.Conn]TokenID
+	open        map[net.Conn]*farEnd
+}
+
+// farEnd is the node at the far end of a connection. Its token is that of the last certificate that was seen for its key.
+type farEnd struct {
+	key     string
+	token   TokenID
+	recheck func()
 }
 
 // Revocations returns the list in force.
@@ -73,7 +82,7 @@ func (id *Identity) SetRevocations(listed Revocations) {
 		if !known {
 			wait := min(time.Until(time.Unix(revocation.AtUnixS, 0)), 0) + revocationNotice
 			from = time.Now().Add(wait)
-			time.AfterFunc(wait, func() { r.closeAll(token) })
+			time.AfterFunc(wait, r.review)
 		}
 		refusedFrom[token] = from
 	}
@@ -92,33 +101,54 @@ func (r *revoked) check(token TokenID) error {
 	return nil
 }
 
-func (r *revoked) closeAll(token TokenID) {
+// saw takes a certificate that has been accepted, for any connection that its key made with an earlier one.
+func (r *revoked) saw(certificate *x509.Certificate) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for conn, shown := range r.open {
-		if shown == token {
-			time.AfterFunc(rand.N(closingSpread), func() { r.closeIfRefused(conn, token) })
+	if len(r.listed) == 0 {
+		return
+	}
+	for _, end := range r.open {
+		if end.key == string(certificate.RawSubjectPublicKeyInfo) {
+			end.token = tokenIn(certificate)
 		}
 	}
 }
 
-func (r *revoked) closeIfRefused(conn net.Conn, token TokenID) {
+// review rechecks every connection, since either end may have had the revoked token, and then closes those that still do.
+func (r *revoked) review() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for conn, end := range r.open {
+		delay := rand.N(spread)
+		if end.recheck != nil {
+			time.AfterFunc(delay, end.recheck)
+		}
+		time.AfterFunc(delay+recheckWait, func() { r.closeIfRefused(conn, end) })
+	}
+}
+
+func (r *revoked) closeIfRefused(conn net.Conn, end *farEnd) {
+	r.mu.Lock()
+	token := end.token
+	r.mu.Unlock()
 	if r.check(token) != nil {
 		conn.Close()
 	}
 }
 
-// CloseOnRevocation closes a connection once the far end's token is revoked, unless stop has been called.
-// The handshake must have succeeded.
-func (id *Identity) CloseOnRevocation(secured *tls.Conn) (stop func()) {
-	r, conn, token := &id.revoked, secured.NetConn(), tokenIn(secured.ConnectionState().PeerCertificates[0])
+// CloseOnRevocation closes a connection once the far end's token is revoked, unless stop has been called. The handshake
+// must have succeeded. recheck, if set, shakes hands with the same node again, so that each sees the other's newest certificate.
+func (id *Identity) CloseOnRevocation(secured *tls.Conn, recheck func()) (stop func()) {
+	r, conn, shown := &id.revoked, secured.NetConn(), secured.ConnectionState().PeerCertificates[0]
+	end := &farEnd{string(shown.RawSubjectPublicKeyInfo), tokenIn(shown), recheck}
 	r.mu.Lock()
 	if r.open == nil {
-		r.open = map[net.Conn]TokenID{}
+		r.open = map[net.Conn]*farEnd{}
 	}
-	r.open[conn] = token
+	r.open[conn] = end
 	r.mu.Unlock()
-	r.closeIfRefused(conn, token) // the token may have been revoked since the handshake
+	r.closeIfRefused(conn, end) // the token may have been revoked since the handshake
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -40,6 +40,8 @@ type Client struct {
 	Pin pki.Pin
 	// Leader, if set, gives the leader's step in a change of the site's authority, which the node must follow.
 	Leader func() pki.Stage
+	// Refused, if set, reports whether the node's last handshake with a controller failed on a certificate.
+	Refused func() bool
 	// Token is called for each request, so that a token in a file can be replaced.
 	Token func() (string, error)
 	// Granted, if set, gets the token's name with each certificate.
@@ -97,7 +99,7 @@ func (c *Client) Renew(ctx context.Context) error {
 		// The same words from every node make one warning.
 		day := expires.UTC().Format(time.DateOnly)
 		switch {
-		case final && c.Identity.OwnTokenRevoked():
+		case final && c.shutOut():
 			return fmt.Errorf("%w, and it has no other that works: %w", pki.ErrRevoked, failure)
 		case failure != nil && time.Now().After(expires):
 			return fmt.Errorf("the certificate has expired, and cannot be renewed: %w", failure)
@@ -143,7 +145,14 @@ func (c *Client) awaitRenewal(ctx context.Context, failed bool) bool {
 // tokenChanged reports whether the node's token has been revoked or replaced.
 func (c *Client) tokenChanged() bool {
 	token, err := c.Token()
-	return c.Identity.OwnTokenRevoked() || err == nil && token != c.shown
+	return c.shutOut() || err == nil && token != c.shown
+}
+
+// shutOut reports whether the site has turned against the node's certificate. A node that missed the notice gets no more
+// plans, and learns it only from a controller that it trusts, and that refuses it.
+func (c *Client) shutOut() bool {
+	stranger, _ := c.Identity.LastDistrusted()
+	return c.Identity.OwnTokenRevoked() || c.Refused != nil && c.Refused() && !stranger
 }
 
 func (c *Client) leadersStage() pki.Stage {

@@ -95,7 +95,7 @@ func TestANodeIsShutOutSoonAfterItsTokenIsRevoked(t *testing.T) {
 		}()
 		link := tls.Client(near, c.ClientConfig(pki.Gate, gate.Name))
 		require.NoError(t, link.HandshakeContext(t.Context()))
-		defer c.CloseOnRevocation(link)()
+		defer c.CloseOnRevocation(link, nil)()
 
 		c.setKeys(newerKey)
 		time.Sleep(shutOutWithin)
@@ -169,6 +169,27 @@ func TestANodeOfARevokedTokenStopsUnlessItHasANewOne(t *testing.T) {
 			left.Identity.SetRevocations(c.Revocations())
 			require.NoError(t, c.reportOf(given.Identity), "it needs no plan to take up its new token")
 		}
+		require.Len(t, stopped, 1)
+		assert.ErrorIs(t, <-stopped, pki.ErrRevoked)
+	})
+}
+
+func TestANodeThatMissedItsRevocationLearnsOfItFromARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startVoter(t, pkitest.New(t).Identity(pki.Controller, "c"), t.TempDir(), joinKey)
+		var file atomic.Pointer[string]
+		file.Store(&joinToken)
+		left, given := c.enrol(func() string { return joinToken }), c.enrol(func() string { return *file.Load() })
+		stopped := make(chan error, 2)
+		for _, node := range []*enrol.Client{left, given} {
+			node.Refused = func() bool { return c.reportOf(node.Identity) != nil }
+			go func() { stopped <- node.Renew(t.Context()) }()
+		}
+		file.Store(&newerToken)
+		time.Sleep(3 * time.Second) // the controller does not have the new token yet
+		c.setKeys(newerKey)
+		time.Sleep(shutOutWithin)
+		require.NoError(t, c.reportOf(given.Identity))
 		require.Len(t, stopped, 1)
 		assert.ErrorIs(t, <-stopped, pki.ErrRevoked)
 	})

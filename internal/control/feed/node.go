@@ -216,3 +216,6 @@ func reportDueS(lastReportS float64, view *View, place float64) float64 {
 	dueS := held.MadeAtS + plan.PeriodS - reportLeadS - place*spreadS
 	return min(max(dueS, lastReportS+plan.PeriodS/2), lastReportS+1.5*plan.PeriodS)
 }
+
+// Refused reports whether the last handshake with a controller failed on either end's certificate.
+func (n *Node) Refused() bool { return n.uplink.refusal.Load() != nil }

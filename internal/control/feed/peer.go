@@ -64,7 +64,7 @@ func (h *Hub) servePeer(ctx context.Context, queued *queuedConn, config *tls.Con
 		return
 	}
 	guest.Leave()
-	defer h.Identity.CloseOnRevocation(conn)()
+	defer h.Identity.CloseOnRevocation(conn, nil)()
 	if state := conn.ConnectionState(); state.NegotiatedProtocol == keygroup.Protocol {
 		if pki.PeerOf(state).Role == pki.Router && conn.SetDeadline(time.Time{}) == nil {
 			h.Keys(ctx, conn)

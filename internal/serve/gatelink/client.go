@@ -204,6 +204,20 @@ func (c *Client) handshake(ctx context.Context, address string, config *tls.Conf
 	return conn, nil
 }
 
+// showCertificates shakes hands with a gate, and hangs up.
+func (c *Client) showCertificates(gate reach.Gate) {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	conn, err := c.handshake(ctx, gate.HostPort, c.Secure(gate))
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { socket.HangUp(conn) })
+	if conn.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, conn) // the gate hangs up only once it has read this router's certificate
+	}
+}
+
 func (c *Client) connect(gate reach.Gate) (*link, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
@@ -220,7 +234,7 @@ func (c *Client) connect(gate reach.Gate) (*link, error) {
 		}
 	})
 	go func() {
-		defer c.identity.CloseOnRevocation(conn)()
+		defer c.identity.CloseOnRevocation(conn, func() { c.showCertificates(gate) })()
 		l.read()
 		if l.silenced.Load() && c.GaveUp != nil {
 			c.GaveUp(gate)

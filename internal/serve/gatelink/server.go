@@ -67,7 +67,7 @@ func (s *Server) serveLink(ctx context.Context, conn *tls.Conn, adopt func(*tls.
 	guest.Leave()
 	cancel()
 	if err == nil {
-		defer s.Identity.CloseOnRevocation(conn)()
+		defer s.Identity.CloseOnRevocation(conn, nil)()
 		err = adopt(conn)
 	}
 	if err != nil {
