@@ -84,6 +84,8 @@ type Pool struct {
 	// LongPrompts is how many prompts would have an instance to themselves if no work were moved, on average lately.
 	// It leaves out those of kept contexts, which LongContexts counts as they are.
 	LongPrompts, LongContexts float64
+	// LongWindowS is the length of a plain average that would be as sure as those two. They are taken as exact if it is 0.
+	LongWindowS float64
 	// CanaryShare of its traffic goes to canaries, whose instances are among those others.
 	CanaryShare float64
 	// Nearby is Away for the sites of the same area, and has no contexts.

@@ -33,11 +33,21 @@ func (f *Forecaster) PileUpKW(a Allocation) (kw float64) {
 			continue
 		}
 		usual := p.LongContexts + p.LongPromptShare(a.Moves)*p.LongPrompts
-		extra := max(poissonMost(usual, HoldDeviations)-usual, 0)
+		extra := max(poissonMost(p.longPromptsAtMost(usual), HoldDeviations)-usual, 0)
 		woken := numeric.Clamp(extra-p.burstRoomS(p.Present(a.Moves), a.Moves), 0, float64(max(len(p.Instances)-a.Busy[id], 0)))
 		kw = max(kw, (woken*p.WakeW()+extra*p.BusyGain*p.promptW(1))/1000)
 	}
 	return kw
+}
+
+// longPromptsAtMost is an upper confidence bound on a measured mean of long prompts, each of which lasts about FirstS.
+// A small site sees so few that a lull halves the mean, and the next pile-up is no smaller for that.
+func (p *Pool) longPromptsAtMost(measured float64) float64 {
+	bound := func(mean float64) float64 {
+		return measured + MomentDeviations*math.Sqrt(numeric.Ratio(max(mean, 0)*p.FirstS, p.LongWindowS))
+	}
+	// A lull understates the deviation too, so that is taken at a first bound. Iterating further would charge a site that has hardly any.
+	return bound(bound(measured))
 }
 
 // poissonMost is the count that a Poisson one reaches as seldom as a normal one passes so many standard deviations.

@@ -38,3 +38,16 @@ func TestAPileUpWakesOnlyWhatIsClosedAndNotKeptForBursts(t *testing.T) {
 	flow.PrefillVariance = 1e10
 	assert.InDelta(t, awakeKW, forecaster(e).PileUpKW(closed), 1e-9)
 }
+
+func TestALullInLongPromptsDoesNotShrinkThePileUp(t *testing.T) {
+	pileUpKW := func(measured, windowS float64) float64 {
+		e := forecasttest.Site(profiles.Larkspur, 2000, 0)
+		large := e.Pools[forecasttest.Large]
+		large.LongPrompts, large.LongWindowS = measured, windowS
+		return forecaster(e).PileUpKW(forecast.Allocation{Busy: []int{0, 0}})
+	}
+	const trueMean, exact = 0.18, 0
+	assert.GreaterOrEqual(t, pileUpKW(trueMean/3, 90), pileUpKW(trueMean, exact))
+	assert.Less(t, pileUpKW(trueMean, 120), pileUpKW(trueMean, 30), "a longer watch needs less room")
+	assert.Zero(t, pileUpKW(0, 90))
+}

@@ -28,10 +28,11 @@ func (p *pool) learnLongPrompts(state *report.Instance) {
 func (p *pool) followLongPrompts(elapsedS float64) {
 	// What is left says little of the whole once mostMoved of it has gone.
 	const mostMoved = 0.9
+	memoryS := numeric.Clamp(p.traffic.AgeS/2, leastRateS, forecast.HeldForS)
+	p.LongWindowS = 2 * memoryS
 	if elapsedS == 0 {
 		return
 	}
-	memoryS := numeric.Clamp(p.traffic.AgeS/2, leastRateS, forecast.HeldForS)
 	numeric.Approach(&p.LongContexts, p.long.keptS/elapsedS, elapsedS, memoryS)
 	numeric.Approach(&p.LongPrompts, p.long.restS/elapsedS/(1-min(p.long.movedShare, mostMoved)), elapsedS, memoryS)
 	p.long.keptS, p.long.restS = 0, 0

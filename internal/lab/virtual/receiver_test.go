@@ -56,12 +56,15 @@ var largerConversationsSite = strings.NewReplacer(
 	"large: 16, small: 4", "large: 64, small: 16", "machines: 10", "machines: 40", "rate: 11", "rate: 44", "rate: 1.5", "rate: 6",
 ).Replace(conversationsSite)
 
-// callWholeOffer cuts the south of a trio by all that it offers at 90 s.
+// callWholeOffer cuts the south of a trio by all that it offers at 90 s. There is no call if it offers nothing.
 func callWholeOffer(t *testing.T, seed int, limitKW float64) (offerKW, aloneKW float64, called *scenario.MultiSite) {
 	t.Helper()
 	_, sites := watchFleet(t, trioOf(t, conversationsSite, seed, 91, limitKW))
 	one, other := sites["south-1"].at(89.7), sites["south-2"].at(89.7)
 	offerKW = one.AvailableKW + other.AvailableKW
+	if offerKW < 0.05 { // which would be rounded to 0
+		return offerKW, 0, nil
+	}
 	call := fmt.Sprintf("{at_s: 90, area: south, curtail: {cut_kw: %.1f, for_s: 65}}", offerKW)
 	return offerKW, one.AvailableAloneKW + other.AvailableAloneKW, trioOf(t, conversationsSite, seed, 160, limitKW, call)
 }
@@ -81,6 +84,7 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 2, Of: 72})
 	for _, seed := range []int{1, 2, 3, 4, 14, 15} { // on the last three, a grant of all the spare power is taken back
 		offerKW, aloneKW, called := callWholeOffer(t, seed, limitKW)
+		require.NotNil(t, called, "seed %d", seed)
 		offersKW, offersAloneKW = offersKW+offerKW, offersAloneKW+aloneKW
 		report := playFleet(t, called, "", virtual.Options{})
 		leastKW := offerKW
@@ -104,9 +108,15 @@ func TestAnOfferThatRestsOnALimitedReceiverAllowsForUncachedContexts(t *testing.
 func TestTheOfferOfASmallSiteWithLongConversationsIsFirm(t *testing.T) {
 	t.Parallel()
 	const limitKW = 40 // the receiver has nothing to grant
-	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 13, Of: 300})
-	for seed := 1; seed <= 15; seed++ {
+	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 1, Of: 100})
+	for seed, calls := 1, 0; calls < 15; seed++ {
+		require.LessOrEqual(t, seed, 18, "too many seeds have no offer")
 		_, _, called := callWholeOffer(t, seed, limitKW)
+		if called == nil {
+			t.Logf("seed %d has no offer", seed)
+			continue
+		}
+		calls++
 		for _, site := range playFleet(t, called, "", virtual.Options{}).Sites[:2] {
 			notFirm.Count(missedItsPart(site.Report), fmt.Sprint("seed ", seed))
 		}
@@ -157,4 +167,21 @@ func TestASmallReceiverDowngradesNobodyForASurgeOfGuests(t *testing.T) {
 	require.Greater(t, report.Requests.SentAway, 500)
 	tolerated{score.Displaced: 20, score.Dishonest: 2}.check(t, report.Violations) // The surge comes after each called site has made its promise.
 	knownbug.Sometimes(t, "X6301", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Displaced)) })
+}
+
+// On these seeds, long prompts are a third or more under their usual number before the call.
+func TestAnOfferThatIsMadeInALullOfLongPromptsIsFirm(t *testing.T) {
+	t.Parallel()
+	notFirm := knownbug.AtRate(t, "X6305", knownbug.Rate{Missed: 1, Of: 100})
+	var offeredKW float64
+	for _, seed := range []uint64{19194, 19357, 19527, 19574, 19581, 19630} {
+		s, err := scenario.Read(strings.NewReader(conversationsSite), "")
+		require.NoError(t, err)
+		s.Seed = seed
+		for _, c := range askForOffer(t, s, 90).Commands {
+			notFirm.Count(!c.Firm, fmt.Sprint("seed ", seed))
+			offeredKW += c.CutKW
+		}
+	}
+	assert.Greater(t, offeredKW, 3.0, "offering nothing is no cure")
 }
