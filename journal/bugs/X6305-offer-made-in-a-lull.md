@@ -11,7 +11,7 @@ All figures are from virtual time on simulated accelerators. [An earlier entry](
 
 ## The trial
 
-The commit "Try an upper bound on the measured mean of long prompts" adds 2.5 standard errors to that mean, for the offer and for a command's aim. It changes nothing where no prompt is long, and no stored format. The next commit withdraws it.
+The commit "Try an upper bound on the measured mean of long prompts" adds 2.5 standard errors to that mean, for the offer and for a command's aim. It changes nothing where no prompt is long, and no stored format. It was withdrawn until its checks had run, and is now in the product.
 
 These seeds start at 21001, and played no part in choosing the form. Each run asks for the whole offer for 65 s. A cell has the mean offer in kW, with no offer counted as 0, and the offers that were not firm.
 
@@ -27,9 +27,9 @@ No request was late, refused or failed in the last two columns. Goodput at satur
 
 None of these counts proves a rate under 1 in 100. At 95%, 7 of 786 allows 0.4 to 1.8%, and 0 of 94 allows 3%.
 
-## Why it was withdrawn
+## What it costs
 
-It was not shown to be wrong, but it moves every cut that has long prompts, and its checks were not finished. The shipped scenarios on six seeds, the fleet's faults and the tests with real processes must pass before it comes back.
+Never overstating outranks a large offer, so these costs are accepted.
 
 - The small site loses half of its offer. Every one of its cuts is then too deep (X1004), where 741 of 800 were.
 - On seed 6 of `TestTheOfferOfASmallSiteWithLongConversationsIsFirm` neither site offers anything, which that test could not play. The trial makes it call 15 offers within 18 seeds.
