@@ -19,4 +19,4 @@ Reserving each answer's largest size was not done either: with no `max_tokens`, 
 
 **Cost.** One API key can keep 192 MiB at a gate. By arithmetic, that is about 230 short answers a second at each gate, above which its callers' keys get a 429.
 
-Answers that overflow leave less room for others to grow. While they hold over a quarter of a gate's memory, it takes no run of any caller's key.
+Answers that overflow leave less room for others to grow. While they hold over a quarter of a gate's memory, it refuses callers' keys, as [X7713](X7713-one-keys-overflow-shuts-out-others.md) describes.

@@ -22,6 +22,8 @@ const (
 	runBytes = 4 << 10
 	// A tenant may be promised shareRatio times the room that is still free. The rest is for other tenants, and for running answers.
 	shareRatio = 3
+	// One part in overflowParts of the overflow's limit stays open to other tenants, however much one tenant holds.
+	overflowParts = 4
 )
 
 // answers finds the runs that a repeat may attach to. Its mutex is taken after a run's, never before.
@@ -33,7 +35,7 @@ type answers struct {
 	// promisedBytes is part of keptBytes, and inheritedBytes the part of that which other gates have passed on.
 	// Those may take as much again as the limit, since the gate that stops may be as full as this one.
 	promisedBytes, inheritedBytes int
-	// overflow is charged for the promised answers that are not in keptBytes. Past maxOverflowBytes of that, no more are promised.
+	// overflow is charged for the promised answers that are not in keptBytes. mayOverflow holds it near maxOverflowBytes.
 	overflow         budget.Share
 	maxOverflowBytes int
 	// stoodS is how long the key table's time may have stood still in all, as of tickedS. That of promised answers stands still with it.
@@ -82,8 +84,9 @@ type finishedRun struct {
 // keptRuns are those of one shelf, in the order in which they expire.
 type keptRuns struct {
 	shelf
-	runs  []*run
-	bytes int
+	runs []*run
+	// overflowBytes is the shelf's part of the charge for overflow.
+	bytes, overflowBytes int
 }
 
 func newAnswers(nowS float64, owed *budget.Budget) *answers {
@@ -285,9 +288,25 @@ func (a *answers) hasShare(tenant uint32) bool {
 	return own == nil || own.bytes <= shareRatio*(a.limitBytes-max(a.promisedBytes, own.bytes))
 }
 
+// mayOverflow reports whether there is memory for a tenant's next answer, should that find no room.
+// Past the limit, the tenant with the most overflow is refused, and the others once they have used their part.
+func (a *answers) mayOverflow(tenant uint32) bool {
+	if a.overflow.Bytes() <= a.maxOverflowBytes {
+		return true
+	}
+	largest := &keptRuns{}
+	for _, other := range a.kept {
+		if other.overflowBytes > largest.overflowBytes {
+			largest = other
+		}
+	}
+	return tenant != largest.tenant && a.overflow.Bytes()-largest.overflowBytes <= a.maxOverflowBytes/overflowParts
+}
+
 func (a *answers) charge(of *keeping, bytes int) {
 	of.among.bytes += bytes
 	if of.overflows {
+		of.among.overflowBytes += runCopies * bytes
 		a.overflow.Set(a.overflow.Bytes() + runCopies*bytes)
 		return
 	}
@@ -309,7 +328,7 @@ func (a *answers) admits(proposal *attempt.Proposal, roomBytes int) bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if ofCaller && (a.overflow.Bytes() > a.maxOverflowBytes || !proposal.Recovery && !a.hasShare(proposal.Key.Tenant())) {
+	if ofCaller && (!a.mayOverflow(proposal.Key.Tenant()) || !proposal.Recovery && !a.hasShare(proposal.Key.Tenant())) {
 		return false
 	}
 	return !isLarge || a.promisedBytes <= max(roomBytes, a.limitBytes/4)

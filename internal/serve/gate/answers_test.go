@@ -220,3 +220,29 @@ func TestNewTenantsPushOutNoCallersAnswer(t *testing.T) {
 	assert.NotNil(t, kept.find(first.id, first.key))
 	assert.Less(t, kept.bytes(), kept.limitBytes+66<<20)
 }
+
+func TestOneTenantsOverflowShutsOutNoOther(t *testing.T) {
+	kept := answersWithOverflow(64 << 20)
+	kept.limitBytes = 64 << 20
+	greedy, modest := attempt.Proposal{Key: gatelink.NewKey("greedy", "k")}, attempt.Proposal{Key: gatelink.NewKey("modest", "k")}
+	for range 100 {
+		kept.keepNew(0, greedy.Key, 2<<20)
+	}
+	burstBytes := kept.bytes()
+	greedy.Recovery = true
+	assert.False(t, kept.admits(&greedy, 0))
+	admitted := 0
+	for ; admitted < 100 && kept.admits(&modest, 0); admitted++ {
+		kept.keepNew(0, modest.Key, 1<<10)
+	}
+	assert.Equal(t, 100, admitted)
+
+	for tenant := range 1000 {
+		if next := (attempt.Proposal{Key: gatelink.NewKey(strconv.Itoa(tenant), "k")}); kept.admits(&next, 0) {
+			kept.keepNew(0, next.Key, 1<<20)
+		}
+	}
+	assert.Less(t, kept.bytes(), burstBytes+34<<20, "others have the rest of the store, and a quarter of the overflow's limit")
+	kept.expire(attempt.KeepS + 1)
+	assert.True(t, kept.admits(&greedy, 0))
+}
