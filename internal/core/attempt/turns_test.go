@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 var job = attempt.Spec{MayWaitS: 3600, PromptTokens: 1000}
@@ -181,11 +182,12 @@ func TestRoomInAFullPoolGoesToTheHighestPriority(t *testing.T) {
 	}
 }
 
-func TestHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
+// lowTurnsBeside counts how many of 30 low jobs have a turn within 3 s, beside high jobs that never find room.
+func lowTurnsBeside(highJobs int) int {
 	s, low := newWaitingSite(nil), job
 	s.refusal, low.Tenant = fleet.RefusedBatch, admit.Tenant{Rank: 1}
 	s.sendBatch("jobs", 30, low)
-	s.sendBatch("high", 5, job)
+	s.sendBatch("high", highJobs, job)
 	s.run(2)
 	lowTurns := 0
 	for range 60 {
@@ -199,5 +201,31 @@ func TestHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
 			}
 		}
 	}
-	assert.Equal(t, 30, lowTurns)
+	return lowTurns
+}
+
+func TestHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
+	assert.Equal(t, 30, lowTurnsBeside(5))
+	assert.Equal(t, 30, lowTurnsBeside(10))
+}
+
+func TestManyHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
+	for _, highJobs := range []int{12, 20} {
+		knownbug.Expect(t, "X7714", func(t knownbug.T) { assert.Equal(t, 30, lowTurnsBeside(highJobs), "beside %d", highJobs) })
+	}
+}
+
+func TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn(t *testing.T) {
+	s, low := newWaitingSite(nil), job
+	s.refusal, low.Tenant = fleet.RefusedBatch, admit.Tenant{Rank: 1}
+	s.sendBatch("jobs", 30, low)
+	high := s.send("other", job)
+	s.run(2)
+	s.TickQueues(s.nowS + attempt.QueueTickS)
+	require.Equal(t, high.Tenant, s.called[0].Tenant)
+	high.NoSpaceYet(s.nowS + attempt.QueueTickS)
+	s.called = nil
+	s.TickQueues(s.nowS + 2*attempt.QueueTickS)
+	require.NotEmpty(t, s.called)
+	knownbug.Expect(t, "X7714", func(t knownbug.T) { assert.NotEqual(t, high.Tenant, s.called[0].Tenant) })
 }
