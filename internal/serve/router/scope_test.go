@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -119,4 +121,37 @@ func TestASecretThatIsPutBackBesideItsSuccessorGetsNoSecondAnswer(t *testing.T) 
 	s.send(ask{key: "k", tenant: 1, router: 1}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
 	s.table.pass(keytable.LeaseS + 1)
 	assert.NotEqual(t, s.answerOf(ask{key: "later"}), s.answerOf(ask{key: "later", tenant: 1, router: 1}))
+}
+
+func TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer(t *testing.T) {
+	s := newSite(t, layout{machines: 2, routers: 2})
+	var released atomic.Bool
+	s.setScript(func(r run, _ int) step {
+		if r.number == 1 && !released.Load() {
+			s.clock.Sleep(r.Context(), 0.02)
+		}
+		return emit
+	})
+	key, secret := s.keys[0], s.secrets[0]
+	long := ask{key: "long", extra: map[string]any{"length": 5000}}
+	first := s.send(long)
+	s.replaceSecret()
+	key.Name = "old"
+	s.keys[1], s.secrets[1] = key, secret
+	s.reloadKeys(s.routers...)
+	s.routers[0].RenewScopes() // waits for any renewal that the reload began
+	s.table.pass(100)
+	s.routers[0].RenewScopes()
+	released.Store(true)
+	first.requireWhole(t, 5000)
+	s.table.pass(90)
+	long.tenant, long.router = 1, 1
+	repeat := s.send(long)
+	refused := repeat.StatusCode == http.StatusServiceUnavailable
+	if !refused {
+		repeat.requireWhole(t, 5000)
+	}
+	knownbug.Expect(t, "X7610", func(t knownbug.T) {
+		assert.True(t, refused || repeat.text == first.text, "the repeat got another answer")
+	})
 }
