@@ -13,6 +13,15 @@ Each bug's file has its own cost. These are the whole, beside 0.6.0 (`30d37082`)
 | `short+keyed` | 8, 500 | 1.67, 1.64, 1.60 | 1.86, 1.54, 2.02 |
 
 A caller's key costs 14% more at the median, and 26% in the worst pair, though the ranges overlap. Streams are within 0.6.0's range. We do not know why `short` fell.
+
+The same comparison at `70d84dae`, after most of the later fixes, did not repeat either difference:
+
+| Traffic | 0.6.0 | `70d84dae` |
+|---|---|---|
+| `stream` | 11.6, 11.0, 11.1 | 11.3, 10.9, 11.4 |
+| `short` | 1.26, 1.20, 1.20 | 1.23, 1.24, 1.25 |
+| `short+keyed` | 1.55, 1.50, 1.58 | 1.50, 1.55, 1.55 |
+
 Runs of 5 s do not reach the limit on a key's kept answers. Long prompts, and the extra tokenizing of each handover, were not measured.
 
 ## The planner

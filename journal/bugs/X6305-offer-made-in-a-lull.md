@@ -32,6 +32,7 @@ None of these counts proves a rate under 1 in 100. At 95%, 7 of 786 allows 0.4 t
 Never overstating outranks a large offer, so these costs are accepted.
 
 - The small site loses half of its offer. Every one of its cuts is then too deep (X1004), where 741 of 800 were.
+- `TestASmallCutIsNotTooDeepSoonAfterManyAgentsStart` now peaks at 54.5 kW, over its limit of 51.2, and is expected to fail.
 - On seed 6 of `TestTheOfferOfASmallSiteWithLongConversationsIsFirm` neither site offers anything, which that test could not play. The trial makes it call 15 offers within 18 seeds.
 - It hardly helps 64 instances, whose rate is nearer 4 in 100 than the 1 measured before. The three misses left there supported 94 to 97% of the offer. They were not traced, nor was the ready site's, on seed 21026, which supported 27 of 33 kW.
 
