@@ -19,12 +19,13 @@ vLLM's streaming parsers [spoil arguments](bugs/WA6-streaming-parser-spoils-argu
 The stream does count every token, and names those of the steps that give a chunk. A model's chat template writes calls in the model's own syntax.
 So the gate has the template write the streamed calls, and lays the two rows of tokens side by side from their ends. A lost or repeated token shifts the named ones out of place.
 
-The check could pass a wrong call only if, between two named tokens, the model's layout differed from its template's by just as many tokens as the parser lost.
+The check could pass a wrong call only if, between two named tokens, the model's layout differed from its template's by just as many tokens as the parser lost, or if its stream named so few tokens that all of them met their like by chance.
 
-A call that fails it may still be right, as when the model spaces its JSON in another way, or the template prints a call's id. It is asked for again from the exact prompt, reasoning and text, unstreamed.
-`deepseek_r1` labels all of that reply as reasoning, later releases may refuse the request's template, and `llama3_json` misses nested arguments even unstreamed. In those cases the gate has the raw text, and reads JSON calls from it.
+A call that fails it may still be right, as when the model spaces its JSON in another way. An id that the template prints is left out of the comparison, and its name put first. A doubted call is asked for again from the exact prompt, reasoning and text, unstreamed.
+`deepseek_r1` labels all of that reply as reasoning, later releases may refuse the request's template, and `llama3_json` misses nested arguments even unstreamed. In those cases the gate has the raw text, and reads JSON or pythonic calls from it.
 The last way is the client's own request, which counts if it gives the same calls, or the same text before them.
-An answer that ends with no call after more than eight silent tokens is asked for in the same ways, and stands if they find none.
+An answer that ends with no call after more than eight silent tokens is asked for in the same ways, and stands if they find none. If it is sampled, a call counts only if it has as many tokens as were silent.
+An answer that was cut off cannot be asked for again, so it keeps only the calls that pass.
 
 ## Wrong guesses
 
@@ -37,5 +38,5 @@ In the comparison of 2,278 answers on five set-ups, 26 were once errors for spoi
 
 ## Limits
 
-A doubted call fails if no way can repeat it: a sampled answer with both images and reasoning, a call before one that a cap cut off, or a syntax other than JSON where only raw text can be had.
+A doubted call fails if no way can repeat it: a sampled answer with both images and reasoning, or a syntax other than JSON and Python's where only raw text can be had.
 A sampled model may write other arguments the second time, and `usage` counts the first. A second request still rests on the engine's unstreamed parser.

@@ -155,7 +155,9 @@ func (c *comparison) direct(q question) answer {
 		first.Calls = []toolCall{{"run", gjson.Get(q.Written, "@ugly").Raw}}
 	} else if q.Stream && first.Finish == "tool_calls" {
 		q.Stream = false
-		first.Calls = q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1))).Choices[0].Calls
+		whole := q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
+		whole.compactCalls()
+		first.Calls = whole.Choices[0].Calls
 	}
 	for _, choice := range want.Choices {
 		for place, call := range choice.Calls { // a tool that requires no arguments always gets an object

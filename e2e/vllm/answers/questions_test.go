@@ -123,14 +123,21 @@ func (q question) ask(url, key, model, requestID string) answer {
 			a.takeChat(event)
 		}
 	}
+	if q.Stream {
+		a.compactCalls()
+	}
+	return a
+}
+
+// compactCalls is for a stream's calls, which may come from either of vLLM's kinds of parser. Those space their JSON differently.
+func (a *answer) compactCalls() {
 	for _, choice := range a.Choices {
-		for place, call := range choice.Calls { // vLLM's two kinds of parser space their JSON differently
+		for place, call := range choice.Calls {
 			if gjson.Valid(call.Arguments) {
 				choice.Calls[place].Arguments = gjson.Get(call.Arguments, "@ugly").Raw
 			}
 		}
 	}
-	return a
 }
 
 func (a *answer) takeChat(event gjson.Result) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,10 +38,11 @@ type witness struct {
 	reasoning, text         []byte
 	shownTokens, madeTokens int
 	inThought               bool
-	// ids are those of the later tokens, or unnamedID. lastCallFrom of them came before the chunk that opened its last call.
-	ids          []int32
-	lastCallFrom int
-	calls        int
+	// ids are those of the later tokens, or unnamedID. For each call, opens has the place among them of the chunk that opened it.
+	ids   []int32
+	opens []int
+	// unread is the last output of a reread that looked like calls, and gave none.
+	unread string
 	// finish has the members by which the engine ended it, while those wait for the check.
 	finish string
 	cutOff bool
@@ -71,14 +73,14 @@ func (a *Answer) witnessStep(c *chunk, of *item) {
 	if a.toolCalls != nil {
 		calls = len(a.toolCalls[of.index])
 	}
-	if w.calls == 0 {
+	if len(w.opens) == 0 {
 		w.reasoning, w.text = append(w.reasoning, of.reasoning...), append(w.text, of.content...)
-	}
-	if calls > w.calls {
-		w.calls, w.lastCallFrom = calls, len(w.ids)
 	}
 	for range min(c.completionTokens-w.madeTokens-int(ids.Get("#").Int()), MaxAnswerBytes/maxBytesPerToken-len(w.ids)) {
 		w.ids = append(w.ids, unnamedID)
+	}
+	for len(w.opens) < calls {
+		w.opens = append(w.opens, len(w.ids))
 	}
 	closing, closes := a.settings.Tokenizer.Close, false
 	for _, id := range ids.ForEach {
@@ -168,24 +170,62 @@ func (a *Answer) streamedCalls(w *witness) toolCalls {
 	return a.toolCalls[w.index]
 }
 
-// compareWithTemplate begins the check of one choice. If that was cut off, its last call is not to be run, and needs none.
+// compareWithTemplate begins the check of one choice.
 func (a *Answer) compareWithTemplate(w *witness) {
 	calls := slices.Clone(a.streamedCalls(w))
-	if w.cutOff {
-		if len(calls) <= 1 {
-			a.settle(w, "")
-			return
-		}
-		calls[len(calls)-1].arguments = nil
-	}
-	mended := false
 	for place, call := range calls { // Parsers often drop just the last brace, and the comparison shows whether that was all.
-		if call.arguments = append(slices.Clip(call.arguments), '}'); !w.cutOff && call.isWhole() {
-			calls[place], mended = call, true
+		if call.arguments = append(slices.Clip(call.arguments), '}'); call.isWhole() && (!w.cutOff || place < len(calls)-1) {
+			calls[place] = call
 		}
 	}
+	if w.cutOff {
+		a.keepProvedCalls(w, calls, min(len(calls), len(w.opens))-1)
+		return
+	}
+	a.proveCalls(calls, w.wrote, func(proved bool) {
+		if proved {
+			a.replaceCalls(w, calls, "")
+		} else {
+			a.reread(w)
+		}
+	})
+}
+
+// keepProvedCalls settles a choice that was cut off, with as many of its first count calls as can be proved. A reread would be cut off too.
+// Its last call is not to be run, and so needs no proof. That one stays if all the others do.
+func (a *Answer) keepProvedCalls(w *witness, calls toolCalls, count int) {
+	then := func(proved bool) {
+		switch {
+		case !proved:
+			a.keepProvedCalls(w, calls, count-1)
+		case count == len(calls)-1:
+			a.replaceCalls(w, calls, "")
+		default:
+			w.finish = `"finish_reason":"length"`
+			a.replaceCalls(w, calls[:max(count, 0)], "")
+		}
+	}
+	if count <= 0 {
+		then(true)
+		return
+	}
+	withNext := slices.Clone(calls[:count+1])
+	if !withNext[count].isWhole() {
+		withNext[count].arguments = nil
+	}
+	a.proveCalls(withNext, func(rendered []int32) bool { return w.wroteUpTo(count, rendered) }, then)
+}
+
+// printedID matches the member in which Mistral's templates write a call's id. The server makes that id, and the model need not write one.
+var printedID = regexp.MustCompile(`,\s*"id":\s*"([^"]{9,})"`)
+
+// printedBackwards matches the start of such a call. Those templates print its function as vLLM stores it, with the name last, where the model writes that first.
+var printedBackwards = regexp.MustCompile(`\{("arguments": \{.*?\}), ("name": "[\w.-]+")(, "id": )`)
+
+// proveCalls finds whether the template's tokens for some calls fit, without any ids that it prints.
+func (a *Answer) proveCalls(calls toolCalls, fits func(rendered []int32) bool, then func(proved bool)) {
 	if len(calls) == 0 || slices.ContainsFunc(calls, func(c toolCall) bool { return c.name == "" || c.hasArguments() && !c.isWhole() }) {
-		a.reread(w)
+		then(false)
 		return
 	}
 	a.renderMessage(`"content":"y"`, func(plain []int32) {
@@ -193,16 +233,33 @@ func (a *Answer) compareWithTemplate(w *witness) {
 			for len(plain) > 0 && len(called) > 0 && plain[0] == called[0] {
 				plain, called = plain[1:], called[1:]
 			}
-			switch {
-			case len(plain) == 0 || !w.wrote(called):
-				a.reread(w)
-			case mended:
-				a.replaceCalls(w, calls, "")
-			default:
-				a.settle(w, "")
+			if len(plain) == 0 || len(called) == 0 {
+				then(false)
+				return
 			}
+			a.dropPrintedIDs(calls, called, func(bare []int32) { then(fits(bare)) })
 		})
 	})
+}
+
+// dropPrintedIDs gives the tokens of rendered calls without their ids. It goes by way of text, since the tokens on each side may join.
+func (a *Answer) dropPrintedIDs(calls toolCalls, rendered []int32, then func(bare []int32)) {
+	body := appendMember(a.openLookup(), `"tokens"`, strings.ReplaceAll(fmt.Sprint(rendered), " ", ","))
+	a.question = &question{path: detokenizePath, body: append(body, '}'), then: func(reply gjson.Result) {
+		text := reply.Get("prompt").Str
+		bare := printedID.ReplaceAllStringFunc(printedBackwards.ReplaceAllString(text, "{$2, $1$3"), func(member string) string {
+			id := printedID.FindStringSubmatch(member)[1]
+			if slices.ContainsFunc(calls, func(c toolCall) bool { return strings.HasSuffix(c.sentID, id) }) {
+				return ""
+			}
+			return member
+		})
+		if bare == text {
+			then(rendered)
+			return
+		}
+		a.askForIDs(append(appendMember(a.openLookup(), `"prompt"`, string(quote(bare))), `,"add_special_tokens":false}`...), then)
+	}}
 }
 
 // messageOf returns the members of a message with some calls. If tool_choice requires one, vLLM has the model write a list of its own design.
@@ -220,7 +277,11 @@ func (a *Answer) messageOf(calls toolCalls) string {
 // renderMessage asks for the ids of a short conversation, whose last message is the assistant's and has these members.
 func (a *Answer) renderMessage(members string, then func(ids []int32)) {
 	body := appendMember(a.openLookup(), `"messages"`, `[{"role":"user","content":"x"},{"role":"assistant",`+members+`}]`)
-	a.question = &question{path: TokenizePath, body: append(body, `,"add_generation_prompt":false}`...), then: func(reply gjson.Result) {
+	a.askForIDs(append(body, `,"add_generation_prompt":false}`...), then)
+}
+
+func (a *Answer) askForIDs(body []byte, then func(ids []int32)) {
+	a.question = &question{path: TokenizePath, body: body, then: func(reply gjson.Result) {
 		var ids []int32
 		for _, id := range reply.Get("tokens").ForEach {
 			ids = append(ids, int32(id.Int()))
@@ -232,15 +293,7 @@ func (a *Answer) renderMessage(members string, then func(ids []int32)) {
 // wrote reports whether the choice's tokens were those of its rendered calls, which end with the template's end of a message.
 func (w *witness) wrote(rendered []int32) bool {
 	const endTokens = 3 // a tag, and whitespace around it
-	first := 0
-	if w.inThought {
-		first = -1
-	}
-	if w.cutOff { // only the start is known, where a template may put a line break
-		ids := w.ids[:w.lastCallFrom]
-		return agrees(ids, rendered, first) || agrees(ids, rendered, first+1)
-	}
-	last := len(w.ids) - 1
+	first, last := w.firstPlace(), len(w.ids)-1
 	for end := max(len(rendered)-endTokens, last+first); last > 0 && end <= len(rendered); end++ {
 		// A model may end a call with another tag than its template does. The token before that must then show where the end lies.
 		placed := end < len(rendered) && rendered[end] == w.ids[last] || w.ids[last-1] != unnamedID
@@ -249,6 +302,24 @@ func (w *witness) wrote(rendered []int32) bool {
 		}
 	}
 	return false
+}
+
+// wroteUpTo is wrote for the calls before one. The token that opened that call shows that they have lost nothing at their end.
+func (w *witness) wroteUpTo(call int, rendered []int32) bool {
+	opener := w.opens[call]
+	if opener >= len(w.ids) || w.ids[opener] == unnamedID {
+		return false
+	}
+	ids := w.ids[:opener+1]
+	return agrees(ids, rendered, w.firstPlace()) || agrees(ids, rendered, w.firstPlace()+1) // a template may begin with a line break
+}
+
+// firstPlace is where the first of ids stands in rendered calls, which lack the tag that closes reasoning.
+func (w *witness) firstPlace() int {
+	if w.inThought {
+		return -1
+	}
+	return 0
 }
 
 // agrees reports whether each named id has its place in rendered, if the first has the place from.

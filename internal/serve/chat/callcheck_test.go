@@ -1,6 +1,7 @@
 package chat_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 const (
 	payment     = `{"text":"bob","amount":1250.75}`
 	paymentCall = openCall + `{"name":"look_up","arguments":` + payment + "}" + closeCall
+	spacedCall  = openCall + `{"name": "look_up", "arguments": ` + payment + "}" + closeCall
 )
 
 func TestACallIsAskedForAgainOnlyIfItsStreamSpoiltIt(t *testing.T) {
@@ -63,4 +65,98 @@ func TestACallThatItsStreamSwallowedWholeIsFound(t *testing.T) {
 	got, _ := engine.ask(t, offersTool+sampled)
 	assert.JSONEq(t, payment, gjson.Get(got.Calls, "0.arguments").Str)
 	assert.Equal(t, "tool_calls", got.Finish)
+}
+
+// streamedCall is a chunk with the arguments of a call, which comes with the last token of some text.
+type streamedCall struct{ after, arguments string }
+
+// checkStream gives an answer such chunks, and a finish at the end of the script. It returns what the client has once they have been checked.
+func (v *vllm) checkStream(t *testing.T, finish string, calls ...streamedCall) (arguments []string, reason string, err error) {
+	c := &client{t: t}
+	v.endTag = "<|end|>"
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+sampled)), v.settings(), chat.Progress{})
+	events, made := []string{counted(role, 3, 0)}, 0
+	for place, call := range calls {
+		made += len(tokenize(call.after))
+		piece := fmt.Sprintf(`{"index":%d,"id":"call_00000000%[1]d","function":{"name":"look_up","arguments":%q}}`, place, call.arguments)
+		events = append(events, counted(`{"choices":[{"index":0,"delta":{"tool_calls":[`+piece+`]},"token_ids":`+v.ids(v.script[made-1:made])+"}]}", 3, made))
+	}
+	last := fmt.Sprintf(`{"choices":[{"index":0,"delta":{},"finish_reason":%q,"token_ids":[%d]}]}`, finish, v.id(v.endTag))
+	_, _ = c.play(answer, append(events, counted(last, 3, len(v.script)+1))...)
+	require.True(t, v.run(c, answer, -1))
+	out, err := answer.End()
+	if err != nil {
+		return nil, "", err
+	}
+	c.take(out, nil)
+	for _, event := range c.events {
+		reason += gjson.Get(event, "choices.0.finish_reason").Str
+		for _, piece := range gjson.Get(event, "choices.0.delta.tool_calls").Array() {
+			if int(piece.Get("index").Int()) == len(arguments) {
+				arguments = append(arguments, "")
+			}
+			arguments[piece.Get("index").Int()] += piece.Get("function.arguments").Str
+		}
+	}
+	return arguments, reason, nil
+}
+
+func TestAnAnswerThatIsCutOffKeepsJustItsProvedCalls(t *testing.T) {
+	const begun, spoilt = `{"te`, `{"text":"bob","amount":125`
+	for name, test := range map[string]struct {
+		first, second string
+		want          []string
+	}{
+		"both are sound":       {payment, payment, []string{payment, payment, begun}},
+		"a brace is lost":      {strings.TrimSuffix(payment, "}"), payment, []string{payment, payment, begun}},
+		"the second is spoilt": {payment, spoilt, []string{payment}},
+		"the first is spoilt":  {spoilt + "}", payment, nil},
+	} {
+		for call, printsIDs := range map[string]bool{paymentCall: false, spacedCall: true} {
+			head, _, _ := strings.Cut(call, ",")
+			next := call[len(head):] + head
+			engine := vllm{tools: "hermes", printsIDs: printsIDs, script: tokenize(head + next + next + `,"arguments":` + begun)}
+			got, reason, err := engine.checkStream(t, "length", streamedCall{head, test.first}, streamedCall{next, test.second}, streamedCall{next, begun})
+			require.NoError(t, err, name)
+			assert.Equal(t, test.want, got, name)
+			assert.Equal(t, "length", reason, name)
+		}
+	}
+}
+
+func TestAnIDThatOnlyTheTemplatePrintsCastsNoDoubt(t *testing.T) {
+	for sent, rereads := range map[string]int{payment: 0, strings.Replace(payment, "0.75", "", 1): 1} {
+		engine := vllm{tools: "hermes", printsIDs: true, script: tokenize(spacedCall)}
+		got, _, err := engine.checkStream(t, "tool_calls", streamedCall{openCall + `{"name`, sent})
+		require.NoError(t, err)
+		assert.Equal(t, []string{payment}, got)
+		assert.Equal(t, rereads, engine.replies)
+	}
+}
+
+func TestAPythonicCallIsReadWhateverFollowsIt(t *testing.T) {
+	engine := vllm{tools: "hermes", script: tokenize(`[look_up(text='it\'s "f(a=1)]"', more=[True, None, {"a": -1250.75}])]` + "\nI've asked (twice).")}
+	got, _, err := engine.checkStream(t, "tool_calls", streamedCall{"[look_up(", `{"text":"it"}`})
+	require.NoError(t, err)
+	assert.Equal(t, []string{`{"text": "it's \"f(a=1)]\"", "more": [true, null, {"a": -1250.75}]}`}, got)
+	assert.Equal(t, 1, engine.replies)
+}
+
+func TestRereadsEndOnceTheSameUnreadableCallHasComeTwice(t *testing.T) {
+	engine := vllm{tools: "hermes", script: tokenize("<call look_up text=bob>")}
+	_, _, err := engine.checkStream(t, "tool_calls", streamedCall{"<call", `{"text":"bo"}`})
+	require.ErrorContains(t, err, "may have changed a tool call")
+	assert.Equal(t, 2, engine.replies)
+}
+
+func TestAnotherDrawAddsNoCallToAnAnswerThatHadNone(t *testing.T) {
+	engine, c := vllm{tools: "llama3_json", losesCalls: true, script: tokenize(`{"answer":"I will not pay"}`)}, &client{t: t}
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+sampled)), engine.settings(), chat.Progress{})
+	events, _ := engine.serve(answer.Path(), gjson.ParseBytes(answer.EngineBody()))
+	_, _ = c.play(answer, events...)
+	engine.script = tokenize(`{"name":"look_up","arguments":` + payment + "}")
+	require.True(t, engine.run(c, answer, -1))
+	_, err := answer.End()
+	require.ErrorContains(t, err, "may have changed a tool call")
+	assert.NotContains(t, strings.Join(c.events, ""), "look_up")
 }

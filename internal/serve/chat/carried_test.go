@@ -3,6 +3,7 @@ package chat_test
 import (
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -94,19 +95,46 @@ func TestAFrequencyPenaltyGoesOnAsABias(t *testing.T) {
 }
 
 func TestThatBiasIsBoundedAndLeftOutIfItIsRejected(t *testing.T) {
+	const message = "logit_bias is not supported with speculative decoding"
+	t.Run("in the stream", func(t *testing.T) {
+		checkRejectedBias(t, func(c *client, answer *chat.Answer) error {
+			_, err := c.play(answer, `{"error":{"message":"`+message+`","code":400}}`)
+			return err
+		})
+	})
+	t.Run("with HTTP 400", func(t *testing.T) {
+		checkRejectedBias(t, func(_ *client, answer *chat.Answer) error {
+			_, err := answer.Next(chat.Errorf(http.StatusBadRequest, "engine_error", message))
+			return err
+		})
+	})
+	t.Run("with an HTTP 400 whose message does not name it", func(t *testing.T) {
+		_, second := moveWithLongBias(t, &vllm{})
+		next, err := second.Next(chat.Invalid("logit_bias", "not supported"))
+		require.NoError(t, err)
+		assert.JSONEq(t, `{"continue_final_message":true}`, gjson.GetBytes(next, "{continue_final_message,logit_bias}").Raw)
+	})
+}
+
+func moveWithLongBias(t *testing.T, engine *vllm) (*client, *chat.Answer) {
 	var long strings.Builder
 	for r := '一'; r < '一'+1100; r++ {
 		long.WriteRune(r)
 	}
-	engine, request, c := vllm{}, parse(t, body(streamed+sampled+`,"frequency_penalty":1`)), &client{t: t}
+	request, c := parse(t, body(streamed+sampled+`,"frequency_penalty":1`)), &client{t: t}
 	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
 	c.feed(first, counted(role, 3, 0), counted(text(long.String()), 3, 1))
 	second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
 	_, _ = c.play(second, text("Other"))
 	engine.lookUp(c, second)
 	assert.Len(t, gjson.GetBytes(second.EngineBody(), "logit_bias").Map(), 1024)
-	_, err := c.play(second, `{"error":{"message":"logit_bias is not supported with speculative decoding","code":400}}`)
-	require.NoError(t, err)
+	return c, second
+}
+
+func checkRejectedBias(t *testing.T, reject func(*client, *chat.Answer) error) {
+	engine := &vllm{}
+	c, second := moveWithLongBias(t, engine)
+	require.NoError(t, reject(c, second))
 	engine.lookUp(c, second)
 	assert.Equal(t, chat.Completions.Path(), second.Path())
 	assert.JSONEq(t, `{"frequency_penalty":1}`, gjson.GetBytes(second.EngineBody(), "{frequency_penalty,logit_bias}").Raw)

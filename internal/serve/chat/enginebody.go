@@ -17,13 +17,15 @@ const ImpliedSwitchField = "ebbgate_implied_switch"
 // TokenizePath is where vLLM gives a prompt's ids.
 const TokenizePath = "/tokenize"
 
+const detokenizePath = "/detokenize"
+
 // Path is where the engine takes EngineBody.
 func (a *Answer) Path() string {
 	switch {
 	case a.question != nil:
 		return a.question.path
 	case a.LooksUp() && a.lookups[0].spells:
-		return "/detokenize"
+		return detokenizePath
 	case a.LooksUp():
 		return TokenizePath
 	case a.kind == callIDs:

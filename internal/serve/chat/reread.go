@@ -26,7 +26,7 @@ type rereadWay struct {
 func (a *Answer) reread(w *witness) {
 	var ways []rereadWay
 	r, thought := a.request, len(w.reasoning) > 0
-	repeats := r.greedy() || isSeed(r.field("seed"))
+	repeats := r.drawsAlike()
 	switch {
 	case r.ownPrompt, thought && a.settings.Tokenizer.Close.Text == "":
 	case r.MediaTokens == 0:
@@ -49,11 +49,10 @@ func (a *Answer) reread(w *witness) {
 	} else {
 		ways = append(ways, afresh)
 	}
-	if w.cutOff { // a reply that is cut off has no calls
-		ways = nil
-	}
 	a.tryRereads(w, ways)
 }
+
+func (r *Request) drawsAlike() bool { return r.greedy() || isSeed(r.field("seed")) }
 
 func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
 	if len(ways) == 0 && w.mayHaveNone {
@@ -68,10 +67,14 @@ func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
 		if again.kind == callFresh {
 			a.freshReply = &reply
 		}
-		if calls, text := again.rereadCalls(w, reply, a.streamedCalls(w)); len(calls) > 0 {
+		calls, text := again.rereadCalls(w, reply, a.streamedCalls(w))
+		switch {
+		case len(calls) == 0:
+			a.tryRereads(w, w.waysAfter(reply, ways[1:]))
+		case w.mayHaveNone && !a.request.drawsAlike() && !again.isAsLongAs(w): // another draw's call does not show what the silent tokens were
+			a.failure = errSpoiltCall()
+		default:
 			a.replaceCalls(w, calls, text)
-		} else {
-			a.tryRereads(w, ways[1:])
 		}
 	}
 	if again.kind == callFresh && a.freshReply != nil {
@@ -79,6 +82,28 @@ func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
 	} else {
 		a.askAs(again, take)
 	}
+}
+
+// waysAfter returns the ways that are worth a try after a reply with no calls. Once the same unreadable calls have come twice,
+// only the client's own request can show the parser anything new.
+func (w *witness) waysAfter(reply gjson.Result, ways []rereadWay) []rereadWay {
+	raw := strings.TrimSpace(reply.Get("choices.0.message.content").Str + reply.Get("choices.0.text").Str)
+	if !opensAsCall(raw) {
+		return ways
+	} else if raw != w.unread {
+		w.unread = raw
+		return ways
+	}
+	return slices.DeleteFunc(ways, func(way rereadWay) bool { return way.kind != callFresh })
+}
+
+// isAsLongAs reports whether a rereader's reply ended where the choice did.
+func (a *Answer) isAsLongAs(w *witness) bool {
+	const seamTokens = 1 // the tag that closes reasoning
+	if a.kind == callFresh {
+		return a.tokensHere/a.choices == w.madeTokens
+	}
+	return a.tokensHere == len(w.ids) || len(w.reasoning) > 0 && max(a.tokensHere-len(w.ids), len(w.ids)-a.tokensHere) <= seamTokens
 }
 
 func errSpoiltCall() error {
@@ -167,10 +192,15 @@ func (a *Answer) rereadCalls(w *witness, reply gjson.Result, streamed toolCalls)
 // rawCallHead matches a tool's name and what parts it from its arguments, in the syntaxes that give those as JSON.
 var rawCallHead = regexp.MustCompile(`([\w.-]+)("\s*,\s*"(arguments|parameters)"\s*:|<｜tool▁sep｜>|` + "\n```json" + `)\s*\{`)
 
+func opensAsCall(raw string) bool { return raw != "" && strings.Contains(callOpeners, raw[:1]) }
+
 // readRawCalls returns the calls in a model's output that opens with one. It returns none if any is not whole, or they are too few.
 func readRawCalls(raw string, least int) (calls toolCalls) {
-	if raw = strings.TrimSpace(raw); raw == "" || !strings.Contains(callOpeners, raw[:1]) {
+	if raw = strings.TrimSpace(raw); !opensAsCall(raw) {
 		return nil
+	}
+	if listed := readPythonCalls(raw); least > 0 && len(listed) >= least { // prose can look like these, so the stream must have had one
+		return listed
 	}
 	for head := rawCallHead.FindStringSubmatchIndex(raw); head != nil; head = rawCallHead.FindStringSubmatchIndex(raw) {
 		var arguments json.RawMessage
@@ -213,16 +243,18 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	case slices.EqualFunc(calls, streamed, extendsCall):
 		var ends []string
 		for place, call := range calls {
-			ends = append(ends, argumentsPiece(place, string(call.arguments[len(streamed[place].arguments):])))
+			if end := call.arguments[len(streamed[place].arguments):]; len(end) > 0 {
+				ends = append(ends, argumentsPiece(place, string(end)))
+			}
 		}
 		a.settle(w, `"tool_calls":[`+strings.Join(ends, ",")+"]")
 		return
-	case a.streamsTail() && w.calls > 0: // the client has the others
+	case a.streamsTail() && len(w.opens) > 0: // the client has the others
 		a.failure = errSpoiltCall()
 		return
 	}
 	void := []string{"delta.tool_calls"}
-	if !a.request.greedy() { // these describe the tokens of the first draw
+	if !a.request.greedy() && !w.cutOff { // these describe the tokens of the first draw
 		void = append(void, "logprobs", "token_ids")
 	}
 	for place := a.released; place < len(a.tail); place++ {
@@ -239,7 +271,10 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	if w.mayHaveNone {
 		w.finish = `"finish_reason":"tool_calls"`
 	}
-	members := `"tool_calls":` + calls.list()
+	members := ""
+	if len(calls) > 0 {
+		members = `"tool_calls":` + calls.list()
+	}
 	if text != "" {
 		members = `"content":` + string(quote(text)) + "," + members
 	}

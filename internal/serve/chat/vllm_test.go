@@ -44,6 +44,10 @@ type vllm struct {
 	spoils string
 	// losesCalls is set if it swallows them whole.
 	losesCalls bool
+	// printsIDs is set if the template writes a call's arguments, its name and the end of its id, as Mistral's does.
+	printsIDs bool
+	// endTag ends a message in the template.
+	endTag string
 	// replies counts the calls that were not streamed.
 	replies int
 	// prompts are those of the streams.
@@ -114,10 +118,14 @@ func (v *vllm) prompt(request gjson.Result) (tokens []string) {
 	}
 	if last := request.Get("messages.1"); request.Get("add_generation_prompt").Type == gjson.False && !request.Get("continue_final_message").Bool() {
 		prompt += last.Get("content").Str
-		for _, call := range last.Get("tool_calls.#.function").Array() {
-			prompt += fmt.Sprintf(`%s{"name":%s,"arguments":%s}%s`, openCall, call.Get("name").Raw, call.Get("arguments").Str, closeCall)
+		for _, call := range last.Get("tool_calls").Array() {
+			members := fmt.Sprintf(`"name":%s,"arguments":%s`, call.Get("function.name").Raw, call.Get("function.arguments").Str)
+			if id := call.Get("id").Str; v.printsIDs {
+				members = fmt.Sprintf(`"arguments": %s, "name": %s, "id": %q`, call.Get("function.arguments").Str, call.Get("function.name").Raw, id[len(id)-9:])
+			}
+			prompt += openCall + "{" + members + "}" + closeCall
 		}
-		return append(tokenize(prompt), "")
+		return append(tokenize(prompt), v.endTag)
 	}
 	if !request.Get("continue_final_message").Bool() {
 		return tokenize(prompt + v.opening)

@@ -1,0 +1,46 @@
+package chat
+
+import (
+	"cmp"
+	"encoding/json"
+	"regexp"
+	"strings"
+)
+
+// vLLM's pythonic parser streams a list of calls whatever follows it, but finds none in a whole reply that goes on after the list.
+
+var (
+	pythonCallsHead = regexp.MustCompile(`^\[\s*\w+\(`)
+	// pythonToken matches what JSON writes in another way: a string, a name with any bracket or equals sign after it, and a call's end.
+	pythonToken = regexp.MustCompile(`(?s)"(\\.|[^"\\])*"|'(\\.|[^'\\])*'|\w+(\(|\s*=)?|\)`)
+	pythonWords = map[string]string{"True": "true", "False": "false", "None": "null", ")": "}}"}
+	// pythonEscapes leaves alone an escape that JSON lacks, so that its call is not read.
+	pythonEscapes = strings.NewReplacer(`\\`, `\\`, `\"`, `\"`, `\'`, `'`, `"`, `\"`, `\/`, `\\/`)
+)
+
+// readPythonCalls returns the calls of a list such as [f(a=1)] at the start of a model's output, or none if it cannot read them all.
+func readPythonCalls(raw string) (calls toolCalls) {
+	var list []struct {
+		Name      string          `json:"name"`
+		Arguments json.RawMessage `json:"arguments"`
+	}
+	if !pythonCallsHead.MatchString(raw) || json.NewDecoder(strings.NewReader(pythonToken.ReplaceAllStringFunc(raw, pythonAsJSON))).Decode(&list) != nil {
+		return nil
+	}
+	for _, call := range list {
+		calls.open(toolCall{name: call.Name, arguments: call.Arguments})
+	}
+	return calls
+}
+
+func pythonAsJSON(token string) string {
+	switch start := token[:len(token)-1]; token[len(start)] {
+	case '"', '\'':
+		return `"` + pythonEscapes.Replace(start[1:]) + `"`
+	case '(':
+		return `{"name":"` + start + `","arguments":{`
+	case '=':
+		return `"` + strings.TrimSpace(start) + `": `
+	}
+	return cmp.Or(pythonWords[token], token)
+}
