@@ -34,4 +34,6 @@ The two reference runs were drilled in virtual time at half size, with an imposs
 | `production`, `supported_kw` | 608, 605, 619 |
 | `bench/goodput --virtual`, requests a second for each instance | 9.5 |
 
+On seeds 31001 to 31003, `70d84dae` also matched 0.6.0's `supported_kw`: 856, 844 and 838, and 622, 624 and 588. Goodput was not measured again.
+
 Those runs have no faults, waiting work or peers, so they show only that the fixes leave the plain case alone. They do not show [the cost of a salt for each key](names-at-an-engine.md). The fleet's results have not been measured again.
