@@ -1,11 +1,13 @@
-# A restored secret's long answer is given twice
+# A restored secret's long answer was given twice
 
 **Found by** a check that changes credentials during a keyed answer.
 
 **How it showed.** A secret was replaced, then put back beside its successor, while one of its answers ran for 100 s. A repeat got another answer 80 s after the first had ended.
 
-**Cause.** `settleScope` returns Held before it renews the record of the secret's scope. That record lapses while its keys live, and the secret gets a new scope.
+**Cause.** `settleScope` returned Held before it renewed the record of the secret's scope. That record lapsed while its keys lived, and the secret got a new scope.
 
-**Fix.** None yet. The record should be renewed while calls that got the scope are open. Refused calls must not count.
+**Fix.** A router renews that record first, whoever owns the scope, while a request that was given the scope is open or has ended since the last renewal. Refused requests do not count, or a client that keeps trying would be refused for ever.
 
-**Test.** `TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer` is expected to fail.
+**Test.** `TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer` failed before the fix.
+
+**Cost.** Such a secret's callers' keys are refused until 3 minutes after its last long answer, and not after it was put back.

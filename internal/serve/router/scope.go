@@ -39,7 +39,7 @@ type scope struct {
 	untilS float64
 	// keyName is the API key's name at the last renewal.
 	keyName string
-	// calls counts the open requests. used is set if one has ended since the last renewal.
+	// calls counts the open requests that were given the scope. used is set if one has ended since the last renewal began.
 	calls int
 	used  bool
 	// asked is closed once the table has answered, with result. It is nil unless the table is being asked.
@@ -58,7 +58,7 @@ func (c *call) scopeKey() (release func()) {
 		all.byAlias = map[string]*scope{}
 	}
 	s := cmp.Or(all.byAlias[alias], new(scope))
-	all.byAlias[alias], s.calls = s, s.calls+1
+	all.byAlias[alias] = s
 	if nowS := rt.Clock.NowS(); nowS >= s.untilS {
 		result := rt.awaitScope(c.ctx, alias, s)
 		if nowS >= s.untilS {
@@ -69,6 +69,10 @@ func (c *call) scopeKey() (release func()) {
 	header := c.client.request.Header
 	blindMS, _ := strconv.ParseUint(header.Get(chat.HeaderBlind), 10, 32) // without it, no earlier try has waited
 	c.Key, c.BlindS = gatelink.NewKey(name+tenant, header.Get(chat.HeaderIdempotencyKey)), rt.Clock.Seconds(time.Duration(blindMS)*time.Millisecond)
+	if c.Unscoped != nil { // a refused request must not keep alive the record that is in its way
+		return func() {}
+	}
+	s.calls++
 	return func() {
 		all.mu.Lock()
 		defer all.mu.Unlock()
@@ -105,7 +109,6 @@ func (rt *Router) renewScopes() {
 	defer rt.scopes.mu.Unlock()
 	for alias, s := range rt.scopes.byAlias {
 		if s.calls > 0 || s.used {
-			s.used = false
 			rt.renewScope(alias, s)
 		} else if s.asked == nil && rt.Clock.NowS() >= s.untilS+keytable.KeepS {
 			delete(rt.scopes.byAlias, alias)
@@ -133,11 +136,12 @@ func (rt *Router) renewScope(alias string, s *scope) (asked <-chan struct{}) {
 	if key := rt.Keys.FindAlias(alias); key != nil {
 		s.keyName = key.Name
 	}
-	wanted := s.name
+	wanted, inUse := s.name, s.calls > 0 || s.used
+	s.used = false
 	go func() {
 		ctx, cancel := rt.Strain.WithTimeout(rt.life, scopeRenewS*max(rt.Clock.Scale(), 1))
 		defer cancel()
-		result := rt.findScope(ctx, alias, wanted)
+		result := rt.findScope(ctx, alias, wanted, inUse)
 		rt.scopes.mu.Lock()
 		defer rt.scopes.mu.Unlock()
 		if result.Outcome == keytable.Done {
@@ -151,10 +155,13 @@ func (rt *Router) renewScope(alias string, s *scope) (asked <-chan struct{}) {
 
 // findScope is settleScope for a secret whose last scope may be unknown. A third record leads from a name to any other scope that
 // its secret has, so that the next secret of that name inherits it.
-func (rt *Router) findScope(ctx context.Context, alias, last string) keytable.Result {
+// A scope that is in use is renewed whoever owns it now, since its record must outlast the keys of those requests.
+func (rt *Router) findScope(ctx context.Context, alias, last string, inUse bool) keytable.Result {
 	key := rt.Keys.FindAlias(alias)
-	if key == nil { // it has been removed, but has open requests
-		return rt.agree(ctx, scopeOf(alias), cmp.Or(last, alias), never)
+	if key == nil || inUse {
+		if kept := rt.agree(ctx, scopeOf(alias), cmp.Or(last, alias), never); key == nil {
+			return kept
+		}
 	}
 	ofName := keytable.Key(gatelink.NewKey("scope named", key.Name))
 	if last == "" {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -151,7 +150,9 @@ func TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer(t *testing.T) {
 	if !refused {
 		repeat.requireWhole(t, 5000)
 	}
-	knownbug.Expect(t, "X7610", func(t knownbug.T) {
-		assert.True(t, refused || repeat.text == first.text, "the repeat got another answer")
-	})
+	assert.True(t, refused || repeat.text == first.text, "the repeat got another answer")
+
+	s.table.pass(keytable.LeaseS - 80)
+	s.routers[1].RenewScopes()
+	s.answerOf(ask{key: "later", tenant: 1, router: 1}) // the refused repeat has prolonged nothing
 }
