@@ -93,7 +93,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, Table: table, AllowedOrigins: n.Config.AllowedOrigins,
 		NoticeS: flags.notice.Seconds(), DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 	}
-	settings.Config, settings.NoticeEnded, settings.Witness = n.Current, n.CloseIdle, table
+	settings.Config, settings.NoticeEnded = n.Current, n.CloseIdle
 	if flags.peerListen != "" {
 		if settings.Guests, err = node.Listen(ctx, "--peer-listen", flags.peerListen); err != nil {
 			return err

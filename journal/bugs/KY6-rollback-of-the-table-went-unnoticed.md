@@ -1,21 +1,27 @@
 # A rollback of the key table went unnoticed
 
-**Found by** reading this journal against the guarantees. It was not shown on separate processes.
+**Found by** reading the journal against the guarantees.
 
-**How it would show.** A key that was answered just before all controllers were restored gets another answer.
+**How it showed.** On separate processes, one router reached a lone controller through a proxy that refused it. Another router answered a key and was killed, the controller's directory was put back, and the first router answered that key again.
 
-**Cause.** A restarted table serves once a router vouches for it. A router that had been cut off vouched, though others had had answers since. And a router's count of answers was never compared with the leader that it came from, whose memory a snapshot may have restored.
+**Cause.** A restarted table served once a router vouched for it. A router that is kept from the table sees just what it would if the table were stopped. And a router's count of answers was never compared with the leader that it came from, whose memory a snapshot may have restored.
 
-**Fix.** A router abstains once most gates fall silent to it, or if the leader goes on planning for 3 s after it last heard the table. A leader closes for 2 minutes if a router has seen more of its own answers than it has.
+**Fix.** Each controller keeps a bookmark of its log's end in `/dev/shm`, which a restore of its disk does not touch. A router's word now counts only if most controllers found their logs ending at their bookmarks. A leader also closes for 2 minutes if a router has seen more of its own answers than it has.
 
-A router also abstains unless it has known of every controller throughout, by its statuses or by refused connections. `TestARouterThatHeardOnlySilenceDoesNotVouch` and `TestARollbackIsNoticedThoughTheOnlyWitnessMissedItsAnswers` were seen to fail without that.
+| Option | Judgement |
+|---|---|
+| A router abstains after any silence | Built first, and now deleted. It missed a firewall that refuses, and closed the table after any partition |
+| No router vouches | Sound, but every restart of a lone controller would refuse keys, and stall the ends of answers, for 120 s. That restart costs 0.8 s with the bookmark |
+| Every recent router must vouch | One that starts behind the firewall is unknown to the rest. To make it wait would refuse keys whenever all routers are replaced |
+| **The host's memory** | Sound, and free unless most hosts have lost their memory |
+
+**Upgrades and returns** were tried on separate processes, with three controllers, by the documented steps. Keys were repeated after each role's turn. No repeat had a second answer, from 0.6.0 and back, or from 0.5.0 and back.
 
 **What is still open.**
 
-- Behind a firewall that refuses connections, a router sees just what it would if the controllers were stopped. Abstaining then would close the table for 2 minutes after every restart of a lone controller.
 - If the controllers' memory is restored and no router that saw the answers survives, no node that talks to the table knows of them.
-- Routers of 0.5.0 do not use the table, so nothing here reaches one that runs on in an upgrade, or a site that goes back.
+- Routers of 0.5.0 do not use the table, so nothing here reaches one that runs on beyond a split in an upgrade. Nor does 0.5.0 read the table after a return, though the repeats in that run got their first answers or a 503.
 
-**Tests.** `TestARouterKnowsWhetherTheTableMayHaveServedOthersWithoutIt`, `TestARouterThatHasAbstainedDoesNotVouchForARestartedTable`, `TestALeaderThatHasLostItsOwnAnswersCloses`. `TestARouterBehindAFirewallThatRefusesDoesNotVouch` and `TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter` show the first two open cases.
+**Tests.** `TestARouterBehindAFirewallThatRefusesDoesNotVouch` failed before the fix. The others are `TestARouterVouchesOnlyIfMostHostsKnowTheirDisksToBeIntact` and `TestALeaderThatHasLostItsOwnAnswersCloses`. `TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter` is expected to fail.
 
-**Cost.** If all controllers restart while any of them, or most gates, is silent to every router, callers' keys are refused for 2 minutes. That includes a loss of power, and the replacement of all their pods.
+**Cost.** Two small writes to memory for each append, and [X7510](X7510-keys-refused-after-controllers-reboot.md).

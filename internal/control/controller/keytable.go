@@ -2,7 +2,9 @@ package controller
 
 import (
 	"context"
+	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/node"
@@ -17,6 +19,7 @@ func newKeyTable(n *node.Node, dataDir string, commands *ledger.Ledger) *keygrou
 	table := keygroup.NewServer(keygroup.Options{
 		Config: raftgroup.Config{
 			Name: n.Name, Members: voters(n.Config), Dir: filepath.Join(dataDir, "keytable"), Clock: n.Clock, Log: n.Log, ProbePeriod: diskProbePeriod,
+			MemoryDir: "/dev/shm/ebbgate-" + strconv.Itoa(os.Geteuid()),
 		},
 		Ledger: commands, MemoryBytes: budget.MemoryBytes() / 2,
 		Held: func(newSite bool) (held bool) {

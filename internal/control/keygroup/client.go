@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
@@ -71,8 +73,6 @@ type Client struct {
 	// replaced only by a vouched leader that has been shown the old value. seenAtS is when that last happened.
 	seen    progress
 	seenAtS float64
-	// newsAt is when each controller was last known to run or to be stopped, by address (see watch.go).
-	newsAt map[string]time.Time
 }
 
 type call struct {
@@ -107,7 +107,7 @@ type link struct {
 
 // NewClient returns a client that reaches nobody until Run.
 func NewClient(options ClientOptions) *Client {
-	return &Client{ClientOptions: options, newsAt: map[string]time.Time{}}
+	return &Client{ClientOptions: options}
 }
 
 // Run keeps a connection to every controller until ctx ends.
@@ -186,20 +186,6 @@ func (c *Client) Available() bool {
 	return c.chosen != nil
 }
 
-// HeardS is when a leader of the table was last heard.
-func (c *Client) HeardS() float64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.seenAtS
-}
-
-// Abstain says that the table may have served others since then. The client vouches for no table until it hears one that serves.
-func (c *Client) Abstain() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.seen.Vouched = false
-}
-
 func (c *Client) lockAndFlush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -248,9 +234,7 @@ func (c *Client) takeBack() {
 func (c *Client) keepLink(ctx context.Context, address string) {
 	for wait := time.Duration(0); clock.Wait(ctx, wait); {
 		dialing, cancel := context.WithTimeout(ctx, silence)
-		ended := c.noteDial(address)
 		conn, err := c.Dial(dialing, address)
-		ended(err)
 		cancel()
 		_, unreachable := errors.AsType[*net.OpError](err)
 		if wait = redialPause; err == nil {
@@ -260,6 +244,11 @@ func (c *Client) keepLink(ctx context.Context, address string) {
 		}
 		c.Log.Debug("no connection to the key table", "address", address, "error", err)
 	}
+}
+
+// stopped reports whether a dial found no process. A proxy with nothing behind it hangs up.
+func stopped(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, io.EOF)
 }
 
 func (c *Client) use(ctx context.Context, address string, conn net.Conn) error {
@@ -341,7 +330,6 @@ func (c *Client) read(l *link, conn net.Conn) (err error) {
 func (c *Client) hear(l *link, h header, results []keytable.Result) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.hearOf(l.address)
 	if calls, asked := l.requests[h.ID]; asked && h.Progress.leads() {
 		if len(calls) != len(results) {
 			return keytable.ErrMalformed

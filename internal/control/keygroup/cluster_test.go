@@ -121,6 +121,15 @@ func (c *cluster) config(name string) raftgroup.Config {
 
 func (c *cluster) tableDir(name string) string { return filepath.Join(c.Host(name).Dir, "keytable") }
 
+func (c *cluster) memoryDir(name string) string { return filepath.Join(c.Root, "memory-of-"+name) }
+
+// reboot empties the memory of stopped members' hosts.
+func (c *cluster) reboot(names ...string) {
+	for _, name := range names {
+		require.NoError(c.T, os.RemoveAll(c.memoryDir(name)))
+	}
+}
+
 func (c *cluster) open(name string, listener net.Listener) (*controller, error) {
 	cfg := c.config(name)
 	cfg.Listener = listener
@@ -131,6 +140,7 @@ func (c *cluster) open(name string, listener net.Listener) (*controller, error) 
 	ctx, stop := context.WithCancel(c.T.Context())
 	node := &controller{ledger: commands, disk: &disk{dir: c.tableDir(name), forgetful: c.forgetful}, stop: stop}
 	cfg.Dir, cfg.DiskFault, cfg.Sync, cfg.Unguarded = node.disk.dir, c.Host(name).DiskFault, node.disk.sync, c.unguarded
+	cfg.MemoryDir = c.memoryDir(name)
 	isNew := !c.oldSite
 	node.Server = NewServer(Options{
 		Config: cfg, Ledger: commands, MemoryBytes: c.memoryBytes,

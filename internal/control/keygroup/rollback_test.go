@@ -2,6 +2,7 @@ package keygroup
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -14,17 +15,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
-func TestARouterThatHasAbstainedDoesNotVouchForARestartedTable(t *testing.T) {
-	for abstains, want := range map[bool]keytable.Outcome{false: keytable.Done, true: keytable.Closed} {
-		t.Run(want.String(), func(t *testing.T) {
+// No router misses anything here, but none could tell if it had.
+func TestARouterVouchesOnlyIfMostHostsKnowTheirDisksToBeIntact(t *testing.T) {
+	for rebooted, want := range []keytable.Outcome{keytable.Done, keytable.Done, keytable.Closed} {
+		t.Run(fmt.Sprint(rebooted), func(t *testing.T) {
 			withCluster(t, 3, func(t *testing.T, c *cluster) {
 				c.StartAll()
 				client, _ := c.client("router")
 				c.answer(client, 1)
 				c.Crash(c.Names...)
-				if time.Sleep(time.Second); abstains {
-					client.Abstain()
-				}
+				c.reboot(c.Names[:rebooted]...)
 				c.Start(c.Names...)
 				assert.Equal(t, want, do(client, claim(2, 1)))
 			})
@@ -73,18 +73,25 @@ func TestARollbackIsNoticedThoughTheOnlyWitnessMissedItsAnswers(t *testing.T) {
 }
 
 // rollBackBehind has another client answer key 2 after a backup, and restores that backup. The witness sees none of it from hide on.
-func (c *cluster) rollBackBehind(witness *Client, hide func()) {
+// Members that are absent miss that answer, and are not restored.
+func (c *cluster) rollBackBehind(witness *Client, hide func(), absent ...string) {
 	other, stop := c.client("other")
 	c.answer(other, 0)
 	c.answer(witness, 1)
-	c.Crash("c0")
+	c.Crash(c.Names...)
 	hide()
-	restore := c.BackUp("c0")
+	var restores []func()
+	for _, name := range c.Except(absent...) {
+		restores = append(restores, c.BackUp(name))
+	}
 	c.StartAll()
+	c.Crash(absent...)
 	c.answer(other, 2)
 	stop()
-	c.Crash("c0")
-	restore()
+	c.Crash(c.Names...)
+	for _, restore := range restores {
+		restore()
+	}
 	c.StartAll()
 }
 
@@ -101,24 +108,71 @@ func TestARouterThatHeardOnlySilenceDoesNotVouch(t *testing.T) {
 	})
 }
 
-// The witness sees what it would if the controller had been stopped throughout.
-func TestARouterBehindAFirewallThatRefusesDoesNotVouch(t *testing.T) {
+// The witness hears the same silence as in the test above, but nothing has been rolled back.
+func TestKeysAreServedAtOnceAfterSilentControllersRestart(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
 		c.StartAll()
-		var refused atomic.Bool
-		witness := c.idleClient("witness")
-		witness.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			if refused.Load() {
-				return nil, syscall.ECONNREFUSED
-			}
-			return c.Dialer("witness")(ctx, address)
-		}
-		go witness.Run(t.Context())
-		c.rollBackBehind(witness, func() { refused.Store(true) })
-		refused.Store(false)
-		outcome := do(witness, claim(2, 2))
-		knownbug.Expect(t, "KY6", func(t knownbug.T) { assert.Equal(t, keytable.Closed, outcome) })
+		witness, _ := c.client("witness")
+		c.answer(witness, 1)
+		c.Cut("witness", feedOf("c0"))
+		c.Crash("c0")
+		time.Sleep(3 * silence)
+		c.StartAll()
+		c.Heal()
+		assert.Equal(t, keytable.Done, do(witness, claim(2, 2)))
 	})
+}
+
+func TestKeysAreServedAtOnceAfterEveryControllersHostHasRebooted(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.StartAll()
+		witness, _ := c.client("witness")
+		c.answer(witness, 1)
+		c.Crash("c0")
+		c.reboot("c0")
+		c.StartAll()
+		outcome := do(witness, claim(2, 2))
+		knownbug.Expect(t, "X7510", func(t knownbug.T) { assert.Equal(t, keytable.Done, outcome) })
+		time.Sleep(keep + 5*time.Second)
+		assert.Equal(t, keytable.Done, do(witness, claim(3, 2)), "the refusal lasts no longer than a record")
+	})
+}
+
+// The witness sees what it would if the controllers had been stopped throughout.
+func TestARouterBehindAFirewallThatRefusesDoesNotVouch(t *testing.T) {
+	for name, story := range map[string]struct {
+		size   int
+		absent []string
+		again  bool
+	}{
+		"one controller":                   {size: 1},
+		"three":                            {size: 3},
+		"one of three has an intact disk":  {size: 3, absent: []string{"c0"}},
+		"the restored one restarts, again": {size: 1, again: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, story.size, func(t *testing.T, c *cluster) {
+				c.StartAll()
+				var refused atomic.Bool
+				witness := c.idleClient("witness")
+				witness.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					if refused.Load() {
+						return nil, syscall.ECONNREFUSED
+					}
+					return c.Dialer("witness")(ctx, address)
+				}
+				go witness.Run(t.Context())
+				c.rollBackBehind(witness, func() { refused.Store(true) }, story.absent...)
+				if story.again {
+					time.Sleep(5 * time.Second)
+					c.Crash(c.Names...)
+					c.StartAll()
+				}
+				refused.Store(false)
+				assert.Equal(t, keytable.Closed, do(witness, claim(2, 2)))
+			})
+		})
+	}
 }
 
 // Being vouched for is the part of a restored process's memory that matters.

@@ -10,8 +10,9 @@ import (
 )
 
 // Disks that were all rolled back look like disks after any restart, and their table may lack answers. So a table serves
-// only once a running process vouches for it: a member that has not restarted, or a router that remembers an earlier leader
-// and has watched the controllers since (watch.go). With neither, it refuses until any answer that it lacks has lapsed.
+// only once it is vouched for: by a member that has not restarted, or by most members' hosts, whose memory shows that their
+// disks are intact, together with a router that remembers an earlier leader. The router alone cannot vouch, since it may have
+// been kept from the table while others were served. Otherwise the table refuses until any answer that it lacks has lapsed.
 
 // hearWitness compares the progress that a router remembers with the table's. If the router has seen answers that the
 // table lacks, the table closes until KeepS after this lead began. The lost answers came earlier, and so have lapsed by
@@ -29,7 +30,7 @@ func (l *leader) hearWitness(seen progress) error {
 		}
 		l.server.Log.Warn("the key table lacks answers that a router has seen, and refuses until they have lapsed", "for_s", leftS)
 	}
-	if seen.Vouched && sameHistory {
+	if seen.Vouched && sameHistory && !l.Vouched() && l.MostIntact() {
 		l.Vouch()
 	}
 	return nil

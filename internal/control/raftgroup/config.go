@@ -32,6 +32,8 @@ type Config struct {
 	Boot func() (id string, uptime time.Duration)
 	Log  *slog.Logger
 
+	// MemoryDir, if set, is a directory in the host's memory, by which a member can tell that its disk is intact (intact.go).
+	MemoryDir string
 	// ProbePeriod, if set, is the longest that the disk goes untimed.
 	ProbePeriod time.Duration
 

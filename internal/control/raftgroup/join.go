@@ -71,6 +71,8 @@ type position struct {
 	Committed bool `json:"committed"`
 	// Vouched is what Member.Vouched reports.
 	Vouched bool `json:"vouched,omitempty"`
+	// Intact is set if its disk is known not to have been rolled back. Releases up to 0.6.0 do not say.
+	Intact bool `json:"intact,omitempty"`
 	// Wall is its own wall clock, and Site the site's time, if it has led or been told it.
 	Wall time.Time `json:"wall"`
 	Site time.Time `json:"site"`
@@ -331,7 +333,7 @@ func (m *Member) answer(ctx context.Context, asked kind) position {
 		p.raiseTo(*j.guard.floor.Load())
 	}
 	p.Members, p.Unheard = m.cfg.Members, m.peers.unheard()
-	p.Committed, p.Vouched = committed, m.Vouched()
+	p.Committed, p.Vouched, p.Intact = committed, m.Vouched(), m.store.bookmark.intact.Load()
 	p.Wall = m.cfg.Clock.UTC()
 	if m.cfg.SiteTime != nil {
 		p.Site = m.cfg.SiteTime()

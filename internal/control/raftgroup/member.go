@@ -74,6 +74,7 @@ func Open(cfg Config, group Group) (*Member, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 	m := &Member{cfg: store.cfg, store: store, changed: make(chan struct{}, 1)}
+	store.bookmark.open(store, m.madeUp)
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.peers = newPeers(m.life, m.cfg, m.answer)
 	m.peers.tellFacts, m.peers.tellTail = store.tellFacts, store.tellTail
@@ -87,6 +88,7 @@ func (m *Member) Start() {
 		m.Go(m.probeDisk)
 	}
 	m.Go(m.store.watchAside)
+	m.Go(m.store.bookmark.keepFresh)
 	m.running.Go(m.peers.serve)
 	for _, name := range m.cfg.others() {
 		m.Go(func(ctx context.Context) { m.peers.keepAsking(ctx, name) })

@@ -51,8 +51,9 @@ type store struct {
 	// suspected asks for a scrub.
 	suspected chan struct{}
 	// aside is the newest directory of damaged files. It is kept here so that nobody who asks waits for the disk.
-	aside atomic.Pointer[string]
-	timer writeTimer
+	aside    atomic.Pointer[string]
+	timer    writeTimer
+	bookmark bookmark
 	// unsavedTerms counts the terms that wait for the disk to take writes again.
 	unsavedTerms atomic.Int32
 	// nextTerm is the last term that Raft has asked to save.
@@ -181,7 +182,13 @@ func syncDirWith(sync func(*os.File) error, path string) error {
 
 // StoreLogs stores entries, or remembers why it cannot.
 func (s *store) StoreLogs(logs []*raft.Log) error {
-	return s.write(func() error { return s.logFile.StoreLogs(logs) })
+	var last entryID
+	for _, log := range logs {
+		last = entryID{log.Term, log.Index}
+	}
+	return s.bookmark.around(last, func() error {
+		return s.write(func() error { return s.logFile.StoreLogs(logs) })
+	})
 }
 
 func (s *store) timed(write func() error) error {

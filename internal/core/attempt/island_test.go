@@ -43,28 +43,6 @@ func TestASecondClientWaitsAtARouterThatReachesEveryLivingGate(t *testing.T) {
 	}
 }
 
-func TestARouterKnowsWhetherTheTableMayHaveServedOthersWithoutIt(t *testing.T) {
-	for name, c := range map[string]struct{ gatesLost, plansStop, missed bool }{
-		"the controllers have stopped":      {plansStop: true},
-		"it is cut off from all":            {gatesLost: true, plansStop: true, missed: true},
-		"it is cut off from the table only": {missed: true},
-	} {
-		w := newWorld(1, 3)
-		w.pass(1)
-		heardS, r := w.nowS, w.routers[0]
-		for _, g := range w.gates {
-			if c.gatesLost {
-				g.cutOff[r]++
-			}
-		}
-		if c.plansStop {
-			w.outages++
-		}
-		w.pass(5)
-		require.Equal(t, c.missed, r.MayMissAnswers(heardS), name)
-	}
-}
-
 func TestAPlainClientWaitsOutAFreezeOfEveryMachineThatTheControllersSeeToo(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newWorld(seed, 5)

@@ -324,8 +324,6 @@ type tableHealth struct {
 	// trouble says why the last Op was not served, and is empty if it was. troubleS is when one last was not.
 	trouble  string
 	troubleS float64
-	// termS is when the first plan of the present leader was made.
-	termS float64
 }
 
 // heardTable returns why the table has not served an Op, or "" if it has.
@@ -347,21 +345,6 @@ func (rt *Router) heardTable(nowS float64, result *keytable.Result) (reason stri
 		rt.table.troubleS = nowS
 	}
 	return reason
-}
-
-// MayMissAnswers reports whether the table may have served other routers since this one last heard it. That is so if this one is cut
-// off from the site, or if the leader of that time has gone on planning, which gates pass on.
-func (rt *Router) MayMissAnswers(heardS float64) bool {
-	const electionS = 3.0
-	silent := 0 // a gate that refuses a connection shows that the network works
-	for _, gate := range rt.Gates.all {
-		if rt.Reach.IsSilent(gate) {
-			silent++
-		}
-	}
-	cutOff := 2*silent > len(rt.Gates.all) && (!rt.Reach.PlanAgrees() || rt.Reach.AllDown())
-	ledOn := rt.table.termS <= heardS && rt.held.Version().Interim == 0 && rt.held.MadeAtS > heardS+electionS*max(rt.ClockScale, 1)
-	return cutOff || ledOn
 }
 
 // KeysTrouble says why the router has lately been unable to serve callers' keys, or is empty.

@@ -148,9 +148,6 @@ func (rt *Router) SetPlan(held plan.Held) {
 			q.notePlan()
 		}
 	}
-	if now, was := held.Version(), rt.held.Version(); now.Epoch != was.Epoch || now.Term != was.Term {
-		rt.table.termS = held.MadeAtS
-	}
 	rt.held = held
 	rt.Placer.SetPlan(held)
 }

@@ -46,8 +46,6 @@ type Options struct {
 	Dialer   *net.Dialer
 	// Table has the records of callers' idempotency keys.
 	Table Table
-	// Witness may be nil.
-	Witness Witness
 	// Classes are those to start with.
 	Classes fleet.Classes
 	Keys    *auth.Keyring
@@ -226,9 +224,6 @@ func (rt *Router) Run(ctx context.Context) {
 	running.Go(func() { rt.Clock.Every(linked, housekeepingS, rt.followNames) })
 	running.Go(func() { rt.connectAhead(ctx) })
 	running.Go(func() { rt.watchStart(ctx) })
-	if rt.Witness != nil {
-		running.Go(func() { rt.Clock.Every(linked, housekeepingS, rt.checkWitness) })
-	}
 	if rt.Config != nil {
 		running.Go(func() { rt.joinFleet(linked) })
 	}

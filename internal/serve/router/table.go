@@ -16,21 +16,6 @@ type Table interface {
 	Send(op keytable.Op)
 }
 
-// Witness is the part of a Table that vouches for it after all controllers have restarted.
-type Witness interface {
-	HeardS() float64
-	Abstain()
-}
-
-// checkWitness keeps a router that has been out of touch from vouching for a table that may lack what others did meanwhile.
-func (rt *Router) checkWitness() {
-	heardS, missed := rt.Witness.HeardS(), false
-	rt.decide(func(float64) { missed = rt.core.MayMissAnswers(heardS) })
-	if missed {
-		rt.Witness.Abstain()
-	}
-}
-
 func (rt *Router) askTable(ctx context.Context, op keytable.Op, waitS float64) keytable.Result {
 	ctx, cancel := rt.Strain.WithTimeout(ctx, waitS)
 	defer cancel()
