@@ -17,7 +17,6 @@ Each bug's own file has more.
 
 - `helm rollback` to a recovery that 0.6.0's chart made still recovers again, since the stored manifest runs the old image (RA3).
 - vLLM 0.10.2 ignores `structured_outputs` and `modalities`, and they get no 400. With stop strings, its `hermes` parser sends part of a call's tag as text, and the client gets that.
-- KY6's fix refuses callers' keys for 2 minutes after all controllers restart, if any was silent. That lesser promise has no test of its own.
 - WA6's check fails an answer whose tokens the stream swallowed and that no parser reads as a call, such as plain JSON under `llama3_json`.
 - In 1 of 2 runs, a site of 0.6.0 had no part of a call whose cancelled replacement had been taken back (AR9).
 - X7607 to X7609 do not cover a peer's answer with no copy at home, a peer's own link, or a peer with over 16 gates.
