@@ -33,7 +33,12 @@ func routerDataDir(given string, identity *pki.Identity) (string, error) {
 	if defaultDataDir() == "" {
 		return "", errors.New("neither $STATE_DIRECTORY nor $HOME is set")
 	}
-	dir := filepath.Join(defaultDataDir(), "routers", identity.Site()+"-"+identity.Name)
+	return nodeDir(filepath.Join(defaultDataDir(), "routers"), identity)
+}
+
+// nodeDir makes a directory in parent that no other node shares, even of another site.
+func nodeDir(parent string, identity *pki.Identity) (string, error) {
+	dir := filepath.Join(parent, identity.Site()+"-"+identity.Name)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
@@ -69,7 +70,7 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 		"a name for the engines' weights, since answers move only between the same; also set by EBBGATE_REVISION (default: ask each engine)")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
 	set.StringVar(&flags.dataDir, "data-dir", "",
-		"directory for records of open fetches and of llama.cpp's cache (default: $STATE_DIRECTORY, or ebbgate in the user's cache or the temporary directory)")
+		"directory for records of open fetches, llama.cpp's cache and the last plan (default: $STATE_DIRECTORY, or ebbgate in the user's cache or the temporary directory)")
 	registerDrain(set, &flags.drain, "how long answers may run after SIGTERM; routers continue the rest elsewhere")
 	return command
 }
@@ -162,7 +163,11 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		enrolment.Refused = controllers.Refused
 	}
 	return serveGate(ctx, n, func(ctx context.Context) error {
-		return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) error {
+		return whileEnrolled(ctx, n, enrolment, func(ctx context.Context) (err error) {
+			// The directory is named for the site, which an enrolled gate has only now learned.
+			if controllers.StateDir, err = nodeDir(filepath.Join(gateDataDir(flags.dataDir), "gates"), n.Identity); err != nil {
+				n.Log.Info("the gate has nowhere to note its plan, so after a restart it cannot show controllers that they were restored", "reason", err)
+			}
 			controllers.Declare(g.Declaration()) // enrolment has added to it
 			withHelpers(ctx, func(ctx context.Context) { g.Serve(ctx, listener, controllers) }, helpers...)
 			return nil

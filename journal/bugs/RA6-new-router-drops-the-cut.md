@@ -14,4 +14,8 @@
 
 **A router that connects earlier** took the restored plan, whose term outranked the gates'. Dropping it would not bring the cut back. So neighbours now tell each other how many changes their plans have, and one with more replaces one with fewer. That adds a small frame to each ask and answer. `TestARouterThatConnectsBeforeARestoreIsNoticedGivesUpItsPlan` was seen to fail without it.
 
-**Still open.** If every node has restarted and routers have no disk, nothing shows a restore. Gates could save their last plan's epoch, digest and marks, but the chart gives them no lasting disk either. That is not built. `TestARestoreIsNoticedAfterEveryNodeHasRestarted` shows it.
+**With every node restarted and no router's disk,** nothing showed a restore. A gate now saves its plan's epoch, digest and marks whenever an operator's change alters them. After a start it refuses a plan that lacks one of those changes, and tells the leader, as a router does.
+It ignores a saved epoch that is ahead of its own clock, since no recovery could outrank that, and every gate's file would have to be removed.
+`TestARestoreIsNoticedAfterEveryNodeHasRestarted` was seen to fail when the gate did not read its file. It costs each gate one small synced write for each change. The cut itself is not brought back, since the gate keeps no schedule.
+
+**What no design can notice.** If every node has also lost its directory, or had it restored, then every byte at the site is as it was when the backup was taken. A restore and a long stop are then the same input. In the chart that takes the loss of every gate's pod, whose directory is in memory, unless `router.statefulReplicas` is set. A directory on the host would break Pod Security's `restricted`. `TestARestoreIsNoticedThoughNoNodeHasKeptAnything` shows it.

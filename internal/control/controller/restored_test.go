@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,8 @@ import (
 
 const cordonedGate, firstRouter = "faulty-machine", "first"
 
+const namesCordon = "cordon.*" + cordonedGate + "|" + cordonedGate + ".*cordon"
+
 // lone is a site with one whole controller, as Run makes it.
 type lone struct {
 	t         *testing.T
@@ -45,6 +48,9 @@ type lone struct {
 	client    *api.Client
 	// away keeps the gate and the first router from connecting.
 	away atomic.Bool
+	// gateDir is the gate's data directory.
+	gateDir              string
+	stopGate, stopRouter func()
 }
 
 func (l *lone) listen() net.Listener {
@@ -93,8 +99,27 @@ func (l *lone) options(role pki.Role, name string) feed.Options {
 
 func (l *lone) startRouter(name string) *feed.Node {
 	router := feed.NewRouter(l.options(pki.Router, name), func(float64) report.Router { return report.Router{} })
-	l.start(router.Run)
+	l.stopRouter = l.start(router.Run)
 	return router
+}
+
+func (l *lone) startGate() *feed.Node {
+	options := l.options(pki.Gate, cordonedGate)
+	options.StateDir = l.gateDir
+	gate := feed.NewGate(options,
+		plan.Gate{Address: "gate.invalid:1", Instances: []plan.Instance{{Pool: fleet.Large, Name: "0", Profile: profiles.Larkspur(fleet.Large)}}},
+		func(float64) []report.Instance { return []report.Instance{{Up: true, Slowdown: 1}} })
+	l.stopGate = l.start(gate.Run)
+	return gate
+}
+
+// awaitWarnings waits until status has so many warnings that match a pattern.
+func (l *lone) awaitWarnings(pattern string, count int) {
+	l.t.Helper()
+	l.await(fmt.Sprintf("%d warnings like %q", count, pattern), func() bool {
+		status, err := l.client.Status(l.t.Context())
+		return err == nil && len(regexp.MustCompile(pattern).FindAllString(strings.Join(status.Warnings, "\n"), -1)) == count
+	})
 }
 
 func (l *lone) await(what string, holds func() bool) {
@@ -118,10 +143,8 @@ func withStaleBackup(t *testing.T) (l *lone, router *feed.Node, backup string) {
 
 	dataDir, backup := t.TempDir(), t.TempDir()
 	stop := l.startController(dataDir)
-	gate := feed.NewGate(l.options(pki.Gate, cordonedGate),
-		plan.Gate{Address: "gate.invalid:1", Instances: []plan.Instance{{Pool: fleet.Large, Name: "0", Profile: profiles.Larkspur(fleet.Large)}}},
-		func(float64) []report.Instance { return []report.Instance{{Up: true, Slowdown: 1}} })
-	l.start(gate.Run)
+	l.gateDir = t.TempDir()
+	gate := l.startGate()
 	router = l.startRouter(firstRouter)
 	l.await("a plan with the gate", func() bool { return router.View().Held.Plan != nil && len(router.View().Held.Plan.Roles) > 0 })
 	stop()
@@ -133,6 +156,7 @@ func withStaleBackup(t *testing.T) (l *lone, router *feed.Node, backup string) {
 		return err == nil
 	})
 	l.await("a plan with the cordon", func() bool { return router.View().Held.Plan.Roles[0] == plan.Barred })
+	l.await("the gate to have it", func() bool { return gate.View().Held.Plan.Roles[0] == plan.Barred })
 	l.away.Store(true)
 	stop()
 	return l, router, backup
@@ -167,25 +191,57 @@ func TestAControllerOnAStaleBackupGivesANewRouterNoPlan(t *testing.T) {
 
 func TestStatusNamesAMachineWhoseCordonARecoveryHasUndone(t *testing.T) {
 	l, router, backup := withStaleBackup(t)
-	_, err := ledger.Recover(ledger.Config{Name: "c", Members: []string{"c"}, Dir: backup, Clock: l.node.Clock, Log: l.node.Log})
-	require.NoError(t, err)
-	l.startController(backup)
+	l.recoverFrom(backup)
 	l.away.Store(false)
 	l.await("the machine to serve again", func() bool { return router.View().Held.Plan.Roles[0] != plan.Barred })
-	var status api.Status
-	l.await("status", func() bool {
-		status, err = l.client.Status(t.Context())
-		return err == nil
-	})
-	knownbug.Expect(t, "RA7", func(t knownbug.T) {
-		assert.Regexp(t, "cordon.*"+cordonedGate+"|"+cordonedGate+".*cordon", strings.Join(status.Warnings, "\n"))
-	})
+	l.awaitWarnings(namesCordon, 2) // the gate's and the router's
+	l.awaitWarnings("dropped the last 1 ", 1)
+	_, err := l.client.Cordon(t.Context(), command.Cordon{Selector: cordonedGate}, false)
+	require.NoError(t, err)
+	l.awaitWarnings("a recovery", 0)
+}
+
+func TestAGateThatHasRestartedTellsOfItsUndoneCordon(t *testing.T) {
+	l, _, backup := withStaleBackup(t)
+	l.restartGateAlone()
+	l.recoverFrom(backup)
+	l.awaitWarnings(namesCordon, 1)
 }
 
 func TestARestoreIsNoticedAfterEveryNodeHasRestarted(t *testing.T) {
 	l, _, backup := withStaleBackup(t)
+	gate := l.restartGateAlone()
+	stop := l.startController(backup)
+	l.startRouter("new")
+	l.awaitWarnings(regexp.QuoteMeta(command.ErrRestored.Error()), 1)
+	assert.Nil(t, gate.View().Held.Plan, "it holds a plan that lacks the cordon")
+	_, err := l.client.Cordon(t.Context(), command.Cordon{Selector: cordonedGate}, false)
+	require.ErrorContains(t, err, command.ErrRestored.Error())
+
+	stop()
+	l.recoverFrom(backup)
+	l.await("the gate to take the recovery's plan", func() bool { return gate.View().Held.Plan != nil })
+}
+
+func TestARestoreIsNoticedThoughNoNodeHasKeptAnything(t *testing.T) {
+	l, _, backup := withStaleBackup(t)
+	l.gateDir = t.TempDir()
+	gate := l.restartGateAlone()
 	l.startController(backup)
-	router := l.startRouter("new")
-	l.await("the controller to answer", func() bool { return router.View().Roster != nil })
-	knownbug.Expect(t, "RA6", func(t knownbug.T) { assert.Nil(t, router.View().Held.Plan, "it holds a plan that lacks the cordon") })
+	l.await("the gate's seat", func() bool { return gate.View().Seat != plan.Seat{} })
+	knownbug.Expect(t, "RA6", func(t knownbug.T) { assert.Nil(t, gate.View().Held.Plan, "it holds a plan that lacks the cordon") })
+}
+
+// restartGateAlone leaves the gate's directory as the only trace of the cordon.
+func (l *lone) restartGateAlone() *feed.Node {
+	l.stopRouter()
+	l.stopGate()
+	l.away.Store(false)
+	return l.startGate()
+}
+
+func (l *lone) recoverFrom(backup string) {
+	_, err := ledger.Recover(ledger.Config{Name: "c", Members: []string{"c"}, Dir: backup, Clock: l.node.Clock, Log: l.node.Log})
+	require.NoError(l.t, err)
+	l.startController(backup)
 }

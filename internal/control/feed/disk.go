@@ -78,7 +78,7 @@ func (h *holder) claimStateDir() error {
 	}
 	if len(sites) > 0 && !slices.ContainsFunc(sites, func(site string) bool { return slices.Contains(trusted, site) }) {
 		h.Log.Warn("the data directory was last used by another site, so its saved files are removed", "dir", h.StateDir)
-		for _, name := range []string{planFile, rosterFile} {
+		for _, name := range []string{planFile, rosterFile, witnessFile} {
 			if err := h.remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}

@@ -26,7 +26,7 @@ type Options struct {
 	// Voters are the feed addresses to which a node carries its neighbours' renewals of their certificates.
 	Voters []string
 	// StateDir, if set, is a cache. A router keeps its roster and plan there, so that it can serve if it restarts
-	// while every controller is down. A hub keeps the leader's memory there.
+	// while every controller is down. A gate notes there which changes its plan had. A hub keeps the leader's memory there.
 	StateDir string
 	Log      *slog.Logger
 	// About, if set, is told to the leader each second.
@@ -49,7 +49,7 @@ type holder struct {
 	unsaved signal
 	// unwritten has the names of the files whose last save failed.
 	unwritten sync.Map
-	// saved is the plan that a router found on its disk.
+	// saved is the plan that a router found on its disk, or the little that a gate keeps of one.
 	saved        atomic.Pointer[savedPlan]
 	leadersStage atomic.Uint32
 
@@ -210,10 +210,10 @@ func (h *holder) open(signed *outline, madeAtS float64, ahead *preamble, excerpt
 	return unlessItForgets(func(view *View) { view.setPlan(whole, madeAtS) }), err
 }
 
-// forgets reports whether next lacks a change, such as a command, that the held plan has. Before a router's first plan,
+// forgets reports whether next lacks a change, such as a command, that the held plan has. Before a node's first plan,
 // next is compared with the saved plan. Such a plan comes from controllers that were restored from a backup.
 func (h *holder) forgets(view *View, next *plan.Plan) bool {
-	if saved := h.saved.Load(); saved != nil && view.whole == nil {
+	if saved := h.saved.Load(); saved != nil && view.Held.Version() == (plan.Version{}) {
 		return next.Forgets(saved.Plan)
 	}
 	return next.Version.Compare(view.Held.Version()) > 0 && next.Forgets(view.Held.Plan)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type Node struct {
 	urgent     signal
 	detours    detours
 	tunnels    tunnels
+	undone     undone
+	witness    witness
 	startedAtS float64
 	notes      chan heardNote
 	// left is set once a router has served its last request.
@@ -53,12 +56,16 @@ type Node struct {
 // NewGate returns a gate's node. instances is called each plan.PeriodS, and
 // gives the state of the declared instances, in their order.
 func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []report.Instance) *Node {
-	options.StateDir = ""
 	n := newNode(options)
 	n.notes = make(chan heardNote, gateNotes)
 	n.Declare(gate)
 	var reporter report.Reporter
-	n.body = func(nowS float64) any { return reporter.Report(nowS, n.View().Held, instances(nowS)) }
+	n.body = func(nowS float64) any {
+		view := n.View()
+		body := reporter.Report(nowS, view.Held, instances(nowS))
+		body.Unled = cmp.Or(body.Unled, n.witness.unled(view))
+		return body
+	}
 	return n
 }
 
@@ -81,7 +88,7 @@ func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 
 func newNode(options Options) *Node {
 	n := &Node{boot: rand.Uint64(), planned: newSignal(), urgent: newSignal()}
-	n.holder = newHolder(options, func(*View) { n.planned.raise() })
+	n.holder, n.witness.unsaved = newHolder(options, n.see), newSignal()
 	n.uplink = newUplink(n.holder, func(heartbeat) []byte {
 		defer n.ReportNow()
 		return n.declaration()
@@ -92,14 +99,34 @@ func newNode(options Options) *Node {
 	return n
 }
 
+func (n *Node) isGate() bool { return n.declared.Load() != nil }
+
+// see takes each of the node's views, in order.
+func (n *Node) see(view *View) {
+	n.planned.raise()
+	if n.isGate() {
+		if len(n.undone.seeAtGate(n.Clock.NowS(), view, n.witness.last.Load())) > 0 {
+			n.Log.Warn("a recovery undid this gate's cordon or retirement")
+		}
+		n.witness.see(view)
+	} else if machines := n.undone.seeAtRouter(n.Clock.NowS(), view); len(machines) > 0 {
+		n.Log.Warn("a recovery undid cordons, or may have undone retirements", "machines", machines)
+	}
+}
+
 // Run streams until ctx ends.
 func (n *Node) Run(ctx context.Context) {
-	n.loadPlan() // first, since a router with a roster serves
-	n.loadRoster()
 	var running sync.WaitGroup
+	if n.isGate() {
+		n.loadWitnessed()
+		running.Go(func() { n.saveWitnessed(ctx) })
+	} else {
+		n.loadPlan() // first, since a router with a roster serves
+		n.loadRoster()
+		running.Go(func() { n.saveRosters(ctx) })
+		running.Go(func() { n.keepPlans(ctx) })
+	}
 	running.Go(func() { n.uplink.run(ctx) })
-	running.Go(func() { n.saveRosters(ctx) })
-	running.Go(func() { n.keepPlans(ctx) })
 	running.Go(func() { n.readNotes(ctx) })
 	n.reportAll(ctx)
 	running.Wait()
@@ -152,7 +179,7 @@ func (n *Node) declaration() []byte {
 }
 
 func (n *Node) reportAll(ctx context.Context) {
-	cover := envelope{Name: n.Identity.Name, Router: n.declared.Load() == nil, Boot: n.boot}
+	cover := envelope{Name: n.Identity.Name, Router: !n.isGate(), Boot: n.boot}
 	place := rand.Float64()
 	lastS := n.Clock.NowS()
 	aboutDueS := lastS
@@ -198,7 +225,10 @@ func (n *Node) about(nowS float64) *report.About {
 		about = n.About()
 	}
 	about.LedgerRoster, about.Stopping = true, about.Stopping || n.left.Load()
-	about.Problems = append(slices.Clip(about.Problems), n.Problems()...)
+	about.Problems = slices.Concat(about.Problems, n.undone.problems(n.isGate()))
+	if !n.isGate() { // A gate needs no disk.
+		about.Problems = append(about.Problems, n.Problems()...)
+	}
 	if n.detours.detoured(nowS) {
 		about.Problems = append(about.Problems, detourProblem)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
-// Only plans carry the schedule and the cordons to nodes, and gates keep nothing on disk. So a router saves its
+// Only plans carry the schedule and the cordons to nodes, and gates keep neither on disk. So a router saves its
 // plan, for the day that all nodes restart while no controller is up.
 
 const (

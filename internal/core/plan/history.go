@@ -40,5 +40,8 @@ func (p *Plan) Forgets(earlier *Plan) bool {
 	if p.Version.Epoch != earlier.Version.Epoch {
 		return p.Version.Epoch < earlier.Version.Epoch
 	}
-	return History{ChangesIn(p.Digest), p.Marks}.Lacks(History{ChangesIn(earlier.Digest), earlier.Marks})
+	return p.History().Lacks(earlier.History())
 }
+
+// History is that of the record which the plan was made from.
+func (p *Plan) History() History { return History{ChangesIn(p.Digest), p.Marks} }
