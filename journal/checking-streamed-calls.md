@@ -19,13 +19,29 @@ vLLM's streaming parsers [spoil arguments](bugs/WA6-streaming-parser-spoils-argu
 The stream does count every token, and names those of the steps that give a chunk. A model's chat template writes calls in the model's own syntax.
 So the gate has the template write the streamed calls, and lays the two rows of tokens side by side from their ends. A lost or repeated token shifts the named ones out of place.
 
-The check could pass a wrong call only if, between two named tokens, the model's layout differed from its template's by just as many tokens as the parser lost, or if its stream named so few tokens that all of them met their like by chance.
+A count can vouch for unnamed tokens only if their layout is known, and a model may leave out a space that its template writes. So a number must not meet a row of unnamed tokens that has a space: see [the trial below](#a-count-that-agrees-by-chance).
 
 A call that fails it may still be right, as when the model spaces its JSON in another way. An id that the template prints is left out of the comparison, and its name put first. A doubted call is asked for again from the exact prompt, reasoning and text, unstreamed.
 `deepseek_r1` labels all of that reply as reasoning, later releases may refuse the request's template, and `llama3_json` misses nested arguments even unstreamed. In those cases the gate has the raw text, and reads JSON or pythonic calls from it.
 The last way is the client's own request, which counts if it gives the same calls, or the same text before them.
-An answer that ends with no call after more than eight silent tokens is asked for in the same ways, and stands if they find none. If it is sampled, a call counts only if it has as many tokens as were silent.
-An answer that was cut off cannot be asked for again, so it keeps only the calls that pass.
+
+**One rule settles every doubt: the unproved output is void, and one whole reply takes its place.** That covers a cut answer, which is asked for with the same cap, and an answer that ends with no call after over eight silent tokens.
+If the stream had a call, a reply with none is turned down, or a sampled model would call less often. If it had none, the first reply counts, be it text or a call.
+We once let such a call through only if it had as many tokens as were silent. That proved nothing, and protected nobody: the run then failed, its router ran it again, and the client got that draw.
+
+## A count that agrees by chance
+
+We had thought this too unlikely to matter. We then fed vLLM's own parsers 120,000 random calls, in the template's layout and three others, with and without merged steps.
+`hermes` streams `{"amount":100}` as `{"amount": 10}`, and the template's space takes the place of the lost digit. The other three parsers spoilt no call that stayed valid JSON.
+
+| What must be named, beside an equal count | Spoilt calls that pass, of 11,757 | Right calls in the template's layout that are asked for again: `hermes` | `llama3_json` |
+|---|---|---|---|
+| Nothing, as before | 1,653 | 0.4% | 0% |
+| Every token of each value | 437 | 16% | 63% |
+| **Each number, and the tokens on both sides** | 0 | 9% | 42% |
+| Each value, and its delimiters | 0 | 19% | 95% |
+
+Only the last is a proof for any parser. We took the third, and spare a row that has no space, since no parser was seen to lose part of a string unnoticed. The last would run nearly every call of Llama 3 twice, and fail most sampled ones with `stream_unsafe`.
 
 ## Wrong guesses
 

@@ -3,6 +3,6 @@
 - **Found by:** a reading of [WA6's fix](WA6-streaming-parser-spoils-arguments.md).
 - **How it showed:** On a mock engine, an answer with silent tokens and no call got the call of another draw.
 - **Cause:** Any call in a reread was taken for the silent tokens.
-- **Fix:** A sampled reread's call must have as many tokens as those, or the run fails.
-- **Test:** `TestAnotherDrawAddsNoCallToAnAnswerThatHadNone`, seen to fail without the fix.
-- **Cost:** A swallowed call that is drawn again at another length fails its run. Another draw of just the same length still passes.
+- **Fix:** A first fix took a call only if it had as many tokens as those. But the run that it failed was made again, with the same odds of a call. Now [one whole draw](../checking-streamed-calls.md#the-decision) replaces the silent tokens, and none is turned down for having no call.
+- **Test:** `TestSwallowedOutputGivesWayToOneWholeDraw`, seen to fail with the first fix.
+- **Cost:** As after any failure, the client gets another draw than the one that it never saw. vLLM 0.10.2 gives no means to read that one: `serving_chat.py` skips a swallowed step before it makes a chunk.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/e2e/vllm"
@@ -44,7 +45,30 @@ func (c *comparison) checkArguments(m model) {
 			c.assertCalls(question{Thinks: true, Sampling: members{"temperature": 0.7}, Script: m.script(true, digits, text, written)}, written)
 		})
 	}
+	if m.ToolParser == "llama3_json" {
+		all.Go(c.checkPlainJSON)
+	}
 	all.Wait()
+}
+
+// checkCutCalls has a cap inside a second call.
+func (c *comparison) checkCutCalls(first string) {
+	q := question{API: chatAPI, Stream: true, Tools: true, Script: vllm.Say(tagged(first), "\n", tagged(`{"note": "it is the value of it"}`))}
+	q.MaxTokens = int(c.direct(q).Tokens) - 7
+	got := c.broken(q)
+	require.Empty(c.t, got.Error)
+	require.Len(c.t, got.Choices[0].Calls, 2)
+	assert.Equal(c.t, toolCall{"run", gjson.Get(first, "@ugly").Raw}, got.Choices[0].Calls[0])
+	assert.Equal(c.t, "length", got.Choices[0].Finish)
+}
+
+// checkPlainJSON has an answer that the streaming parser of llama3_json swallows, and calls a call.
+func (c *comparison) checkPlainJSON() {
+	const plain = `{"answer": "it is the value", "more": [1, 2]}`
+	for _, temperature := range []float64{0, 0.7} {
+		got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Sampling: members{"temperature": temperature}, Script: vllm.Say(plain)})
+		assert.Equal(c.t, []choice{{Text: plain, Finish: "stop"}}, got.Choices, got.Error)
+	}
 }
 
 func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
@@ -55,6 +79,11 @@ func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
 	assert.False(t, c.assertCalls(question{Thinks: true, Script: vllm.Say("<think>\nHm.\n</think>\n\nSo.\n", tagged(sound), "\n", tagged(sound))}, sound, sound))
 	assert.True(t, c.assertCalls(question{Script: vllm.Say(tagged(spoilt))}, spoilt))
 	c.assertCalls(question{Script: vllm.Say("So.\n", tagged(sound), "\n", tagged(spoilt))}, sound, spoilt)
+	// The template's space makes up for the digit that hermes drops from each of these.
+	for _, written := range []string{`{"amount":100}`, `{"amount":11851}`} {
+		c.assertCalls(question{Script: vllm.Say(tagged(written))}, written)
+	}
+	c.checkCutCalls(spoilt)
 	c.assertCalls(question{Choices: 2, Script: vllm.Say("So.\n", tagged(spoilt))}, spoilt)
 	c.assertCalls(question{Logprobs: true, Sampling: members{"temperature": 0.7}, Script: vllm.Say("So.\n", tagged(spoilt))}, spoilt)
 	for _, written := range arguments {

@@ -71,10 +71,10 @@ func TestACallThatItsStreamSwallowedWholeIsFound(t *testing.T) {
 type streamedCall struct{ after, arguments string }
 
 // checkStream gives an answer such chunks, and a finish at the end of the script. It returns what the client has once they have been checked.
-func (v *vllm) checkStream(t *testing.T, finish string, calls ...streamedCall) (arguments []string, reason string, err error) {
+func (v *vllm) checkStream(t *testing.T, members, finish string, calls ...streamedCall) (arguments []string, reason string, err error) {
 	c := &client{t: t}
 	v.endTag = "<|end|>"
-	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+sampled)), v.settings(), chat.Progress{})
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+members)), v.settings(), chat.Progress{})
 	events, made := []string{counted(role, 3, 0)}, 0
 	for place, call := range calls {
 		made += len(tokenize(call.after))
@@ -101,42 +101,68 @@ func (v *vllm) checkStream(t *testing.T, finish string, calls ...streamedCall) (
 	return arguments, reason, nil
 }
 
-func TestAnAnswerThatIsCutOffKeepsJustItsProvedCalls(t *testing.T) {
+func TestAnAnswerThatIsCutOffKeepsEveryWholeCall(t *testing.T) {
 	const begun, spoilt = `{"te`, `{"text":"bob","amount":125`
 	for name, test := range map[string]struct {
 		first, second string
-		want          []string
+		sound         bool
 	}{
-		"both are sound":       {payment, payment, []string{payment, payment, begun}},
-		"a brace is lost":      {strings.TrimSuffix(payment, "}"), payment, []string{payment, payment, begun}},
-		"the second is spoilt": {payment, spoilt, []string{payment}},
-		"the first is spoilt":  {spoilt + "}", payment, nil},
+		"both are sound":       {payment, payment, true},
+		"a brace is lost":      {strings.TrimSuffix(payment, "}"), payment, true},
+		"the second is spoilt": {payment, spoilt, false},
+		"the first is spoilt":  {spoilt + "}", payment, false},
 	} {
 		for call, printsIDs := range map[string]bool{paymentCall: false, spacedCall: true} {
-			head, _, _ := strings.Cut(call, ",")
-			next := call[len(head):] + head
-			engine := vllm{tools: "hermes", printsIDs: printsIDs, script: tokenize(head + next + next + `,"arguments":` + begun)}
-			got, reason, err := engine.checkStream(t, "length", streamedCall{head, test.first}, streamedCall{next, test.second}, streamedCall{next, begun})
-			require.NoError(t, err, name)
-			assert.Equal(t, test.want, got, name)
-			assert.Equal(t, "length", reason, name)
+			for _, sampling := range []string{sampled, `,"temperature":0`} {
+				head, _, _ := strings.Cut(call, ",")
+				next := call[len(head):] + head
+				engine := vllm{tools: "hermes", printsIDs: printsIDs, script: tokenize(head + next + next + `,"arguments":` + begun)}
+				engine.capTokens = len(engine.script)
+				got, reason, err := engine.checkStream(t, sampling, "length", streamedCall{head, test.first}, streamedCall{next, test.second}, streamedCall{next, begun})
+				require.NoError(t, err, name)
+				proved, want := test.sound && !printsIDs, []string{payment, payment, begun} // a space beside its number casts a doubt
+				if !proved && sampling == sampled {
+					want = want[:2] // the unfinished one was of another draw
+				}
+				assert.Equal(t, want, got, name)
+				assert.Equal(t, proved, engine.replies == 0, name)
+				assert.Equal(t, "length", reason, name)
+			}
 		}
 	}
 }
 
 func TestAnIDThatOnlyTheTemplatePrintsCastsNoDoubt(t *testing.T) {
-	for sent, rereads := range map[string]int{payment: 0, strings.Replace(payment, "0.75", "", 1): 1} {
-		engine := vllm{tools: "hermes", printsIDs: true, script: tokenize(spacedCall)}
-		got, _, err := engine.checkStream(t, "tool_calls", streamedCall{openCall + `{"name`, sent})
+	const written = `{"text":"bob","amount":"1250.75"}`
+	for sent, rereads := range map[string]int{written: 0, strings.Replace(written, "0.75", "", 1): 1} {
+		engine := vllm{tools: "hermes", printsIDs: true, script: tokenize(strings.Replace(spacedCall, payment, written, 1))}
+		got, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{openCall + `{"name`, sent})
 		require.NoError(t, err)
-		assert.Equal(t, []string{payment}, got)
+		assert.Equal(t, []string{written}, got)
 		assert.Equal(t, rereads, engine.replies)
 	}
 }
 
+func TestASpaceThatOnlyTheTemplateWritesHidesNoLostDigit(t *testing.T) {
+	const written = `{"text":100}`
+	engine := vllm{tools: "hermes", script: tokenize(strings.Replace(paymentCall, payment, written, 1))}
+	got, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{openCall + `{"name`, `{"text": 10}`})
+	require.NoError(t, err)
+	assert.Equal(t, []string{written}, got)
+}
+
+func TestAPythonicListThatWasCutOffKeepsItsWholeCalls(t *testing.T) {
+	engine := vllm{tools: "hermes", script: tokenize(`[look_up(text=1250), look_up(text='a`)}
+	engine.capTokens = len(engine.script)
+	got, reason, err := engine.checkStream(t, sampled, "length", streamedCall{"[look_up(", `{"text":125}`}, streamedCall{"text=1250), look_up(", `{"te`})
+	require.NoError(t, err)
+	assert.Equal(t, []string{`{"text": 1250}`}, got)
+	assert.Equal(t, "length", reason)
+}
+
 func TestAPythonicCallIsReadWhateverFollowsIt(t *testing.T) {
 	engine := vllm{tools: "hermes", script: tokenize(`[look_up(text='it\'s "f(a=1)]"', more=[True, None, {"a": -1250.75}])]` + "\nI've asked (twice).")}
-	got, _, err := engine.checkStream(t, "tool_calls", streamedCall{"[look_up(", `{"text":"it"}`})
+	got, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{"[look_up(", `{"text":"it"}`})
 	require.NoError(t, err)
 	assert.Equal(t, []string{`{"text": "it's \"f(a=1)]\"", "more": [true, null, {"a": -1250.75}]}`}, got)
 	assert.Equal(t, 1, engine.replies)
@@ -144,19 +170,32 @@ func TestAPythonicCallIsReadWhateverFollowsIt(t *testing.T) {
 
 func TestRereadsEndOnceTheSameUnreadableCallHasComeTwice(t *testing.T) {
 	engine := vllm{tools: "hermes", script: tokenize("<call look_up text=bob>")}
-	_, _, err := engine.checkStream(t, "tool_calls", streamedCall{"<call", `{"text":"bo"}`})
+	_, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{"<call", `{"text":"bo"}`})
 	require.ErrorContains(t, err, "may have changed a tool call")
 	assert.Equal(t, 2, engine.replies)
 }
 
-func TestAnotherDrawAddsNoCallToAnAnswerThatHadNone(t *testing.T) {
-	engine, c := vllm{tools: "llama3_json", losesCalls: true, script: tokenize(`{"answer":"I will not pay"}`)}, &client{t: t}
-	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+sampled)), engine.settings(), chat.Progress{})
-	events, _ := engine.serve(answer.Path(), gjson.ParseBytes(answer.EngineBody()))
-	_, _ = c.play(answer, events...)
-	engine.script = tokenize(`{"name":"look_up","arguments":` + payment + "}")
-	require.True(t, engine.run(c, answer, -1))
-	_, err := answer.End()
-	require.ErrorContains(t, err, "may have changed a tool call")
-	assert.NotContains(t, strings.Join(c.events, ""), "look_up")
+// A run that failed here would be made again, and the client would get that draw too.
+func TestSwallowedOutputGivesWayToOneWholeDraw(t *testing.T) {
+	const plain, likeACall = `{"answer":"I will not pay"}`, `{"job":"build","parameters":{"a":1}}`
+	for second, want := range map[string]outcome{
+		plain:     {Text: plain, Finish: "stop"},
+		likeACall: {Text: likeACall, Finish: "stop"},
+		`{"name":"look_up","arguments":` + payment + "}": {Calls: `["look_up"]`, Finish: "tool_calls"},
+	} {
+		engine, c := vllm{tools: "llama3_json", losesCalls: true, script: tokenize(plain)}, &client{t: t}
+		answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+sampled)), engine.settings(), chat.Progress{})
+		events, _ := engine.serve(answer.Path(), gjson.ParseBytes(answer.EngineBody()))
+		_, _ = c.play(answer, events...)
+		engine.script = tokenize(second)
+		require.True(t, engine.run(c, answer, -1))
+		c.take(answer.End())
+		whole, _ := c.read()
+		got := outcome{Text: whole.Choices[0].Message.Content, Finish: whole.Choices[0].FinishReason}
+		for _, call := range whole.Choices[0].Message.ToolCalls {
+			got.Calls += fmt.Sprintf("[%q]", call.Function.Name)
+		}
+		assert.Equal(t, want, got)
+		assert.Equal(t, 1, engine.replies, "no draw is turned down for having no call")
+	}
 }

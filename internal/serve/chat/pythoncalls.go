@@ -19,16 +19,24 @@ var (
 )
 
 // readPythonCalls returns the calls of a list such as [f(a=1)] at the start of a model's output, or none if it cannot read them all.
-func readPythonCalls(raw string) (calls toolCalls) {
-	var list []struct {
-		Name      string          `json:"name"`
-		Arguments json.RawMessage `json:"arguments"`
-	}
-	if !pythonCallsHead.MatchString(raw) || json.NewDecoder(strings.NewReader(pythonToken.ReplaceAllStringFunc(raw, pythonAsJSON))).Decode(&list) != nil {
+// If that output was cut off, it returns those that are whole.
+func readPythonCalls(raw string, cut bool) (calls toolCalls) {
+	if !pythonCallsHead.MatchString(raw) {
 		return nil
 	}
-	for _, call := range list {
-		calls.open(toolCall{name: call.Name, arguments: call.Arguments})
+	list := json.NewDecoder(strings.NewReader(pythonToken.ReplaceAllStringFunc(raw, pythonAsJSON)))
+	_, err := list.Token() // its opening bracket
+	for err == nil && list.More() {
+		var call struct {
+			Name      string          `json:"name"`
+			Arguments json.RawMessage `json:"arguments"`
+		}
+		if err = list.Decode(&call); err == nil {
+			calls.open(toolCall{name: call.Name, arguments: call.Arguments})
+		}
+	}
+	if end, _ := list.Token(); !cut && (err != nil || end != json.Delim(']')) {
+		return nil
 	}
 	return calls
 }

@@ -3,17 +3,21 @@ package chat
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"io"
 	"reflect"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
 )
 
-// Calls that callcheck.go doubts are still held back, so the model can write them again, unstreamed, from the reasoning and text before them.
-// vLLM parses such a reply whole, with other code than its streams. Those calls then take the place of the streamed ones.
+// Output that callcheck.go doubts is still held back, so the model can write it again, unstreamed, from the reasoning and text before it.
+// vLLM parses such a reply whole, with other code than its streams. That reply then takes the output's place, as another engine's would
+// after a failure. If the stream had a call, so must the reply: a sampled model that could choose twice would call less often.
 
 // rereadWay is one request for a choice's calls.
 type rereadWay struct {
@@ -40,7 +44,7 @@ func (a *Answer) reread(w *witness) {
 	case !thought && !blank(string(w.text)) && a.settings.Seam.Text:
 		ways = []rereadWay{{kind: callText}}
 	}
-	if !repeats && !w.mayHaveNone {
+	if !repeats {
 		ways = slices.Repeat(ways, 2)
 	}
 	// Only the client's own request keeps every field, but it must write all that came before the calls again.
@@ -55,10 +59,7 @@ func (a *Answer) reread(w *witness) {
 func (r *Request) drawsAlike() bool { return r.greedy() || isSeed(r.field("seed")) }
 
 func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
-	if len(ways) == 0 && w.mayHaveNone {
-		a.settle(w, "")
-		return
-	} else if len(ways) == 0 {
+	if len(ways) == 0 {
 		a.failure = errSpoiltCall()
 		return
 	}
@@ -67,14 +68,10 @@ func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
 		if again.kind == callFresh {
 			a.freshReply = &reply
 		}
-		calls, text := again.rereadCalls(w, reply, a.streamedCalls(w))
-		switch {
-		case len(calls) == 0:
+		if rest, follows := again.readRest(w, reply, a.streamedCalls(w)); follows {
+			a.replaceCalls(w, rest.calls, rest.text)
+		} else {
 			a.tryRereads(w, w.waysAfter(reply, ways[1:]))
-		case w.mayHaveNone && !a.request.drawsAlike() && !again.isAsLongAs(w): // another draw's call does not show what the silent tokens were
-			a.failure = errSpoiltCall()
-		default:
-			a.replaceCalls(w, calls, text)
 		}
 	}
 	if again.kind == callFresh && a.freshReply != nil {
@@ -95,15 +92,6 @@ func (w *witness) waysAfter(reply gjson.Result, ways []rereadWay) []rereadWay {
 		return ways
 	}
 	return slices.DeleteFunc(ways, func(way rereadWay) bool { return way.kind != callFresh })
-}
-
-// isAsLongAs reports whether a rereader's reply ended where the choice did.
-func (a *Answer) isAsLongAs(w *witness) bool {
-	const seamTokens = 1 // the tag that closes reasoning
-	if a.kind == callFresh {
-		return a.tokensHere/a.choices == w.madeTokens
-	}
-	return a.tokensHere == len(w.ids) || len(w.reasoning) > 0 && max(a.tokensHere-len(w.ids), len(w.ids)-a.tokensHere) <= seamTokens
 }
 
 func errSpoiltCall() error {
@@ -152,41 +140,73 @@ func (a *Answer) askAs(other *Answer, then func(reply gjson.Result)) {
 	}
 }
 
-// rereadCalls returns the calls in the reply to a rereader, and any text before them that the client lacks. It returns none unless they follow the choice's text.
-func (a *Answer) rereadCalls(w *witness, reply gjson.Result, streamed toolCalls) (calls toolCalls, text string) {
+// rest is what follows the reasoning and text that a choice's client has.
+type rest struct {
+	text  string
+	calls toolCalls
+}
+
+// readRest reads the reply to a rereader, and reports whether that can take the place of the streamed calls.
+func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (rest, bool) {
 	choice := reply.Get("choices.0")
 	if choices := reply.Get("choices").Array(); a.kind == callFresh && w.index < len(choices) {
 		choice = choices[w.index]
 	}
 	a.replied, a.tokensHere, a.enginePrompt = true, tokenCount(reply.Get("usage.completion_tokens")), tokenCount(reply.Get("usage.prompt_tokens"))
 	reason := choice.Get("finish_reason").Str
-	if reason != "stop" && reason != "tool_calls" || a.atCap(0) || a.cutsCalls(choice.Get("stop_reason").Str) || a.fromIDs() && a.enginePrompt != a.inputTokens() {
-		return nil, ""
+	cut := reason == "length" || a.atCap(0) || a.cutsCalls(choice.Get("stop_reason").Str)
+	if !slices.Contains([]string{"stop", "tool_calls", "length"}, reason) || cut && !w.cutOff || a.fromIDs() && a.enginePrompt != a.inputTokens() {
+		return rest{}, false
 	}
-	for _, call := range choice.Get("message.tool_calls").Array() {
-		calls.open(readToolCall(call))
+	got, parsed, follows := a.partRest(w, choice)
+	if len(got.calls) == 0 && (follows || a.kind == callFresh && len(w.text) == 0) {
+		// A completion has no parser, and chat's may have missed the calls. A stream that lags has sent the start of their tag as text.
+		calls := readRawCalls(string(begunTag.Find(w.text))+got.text, len(streamed), cut)
+		if len(calls) > 0 && (len(streamed) > 0 || slices.Contains(a.request.toolOffer().names, calls[0].name)) { // plain JSON can look like one
+			got = rest{calls: calls}
+		}
 	}
-	text, thought := choice.Get("message.content").Str, strings.Join(slices.Compact(texts(choice.Get("message.[reasoning_content,reasoning]"))), "")
-	same := func(some string, other []byte) bool {
-		return strings.TrimSpace(some) == strings.TrimSpace(string(other))
-	}
-	if len(calls) == 0 && a.kind == callFresh && len(w.text) == 0 {
-		calls, text = readRawCalls(text, len(streamed)), ""
+	if last := len(streamed) - 1; cut && a.request.drawsAlike() && last > 0 && len(got.calls) >= last {
+		got.calls = append(got.calls[:last], streamed[last])
 	}
 	switch {
-	case len(calls) > 0 && slices.EqualFunc(calls, streamed, sameCall):
-		return calls, ""
-	case a.kind == callFresh && (same(text, w.text) && same(thought, w.reasoning) || a.request.greedy() && a.lags()):
-		return calls, "" // a stream that lags has parts of tags in its text, and so cannot be compared
-	case a.kind == callFresh, a.thinking && !blank(thought):
-		return nil, ""
-	case len(calls) == 0:
-		// A completion has no parser, and chat's may have missed the calls. A stream that lags has sent the start of their tag as text.
-		return readRawCalls(string(begunTag.Find(w.text))+thought+text+choice.Get("text").Str, len(streamed)), ""
-	case blank(text):
-		return calls, ""
+	case len(got.calls) == 0:
+		return got, follows && parsed && len(streamed) == 0
+	case slices.EqualFunc(got.calls, streamed, sameCall):
+		return rest{calls: got.calls}, true
+	case blank(got.text):
+		got.text = ""
 	}
-	return calls, text
+	return got, follows
+}
+
+// partRest returns what a reply's choice has beyond the client's text, whether the engine's tool parser has seen that, and whether it follows that text.
+func (a *Answer) partRest(w *witness, choice gjson.Result) (got rest, parsed, follows bool) {
+	for _, call := range choice.Get("message.tool_calls").Array() {
+		got.calls.open(readToolCall(call))
+	}
+	got.text = choice.Get("message.content").Str + choice.Get("text").Str
+	thought := strings.TrimSpace(strings.Join(slices.Compact(texts(choice.Get("message.[reasoning_content,reasoning]"))), ""))
+	switch {
+	case a.kind == callFresh:
+		had := strings.TrimSpace(string(w.text))
+		more, extends := strings.CutPrefix(strings.TrimLeftFunc(got.text, unicode.IsSpace), had)
+		if !extends || thought != strings.TrimSpace(string(w.reasoning)) {
+			lags := len(got.calls) > 0 && a.request.greedy() && a.lags() // such a stream has parts of tags in its text, and so cannot be compared
+			if lags {
+				got.text = ""
+			}
+			return got, true, lags
+		}
+		_, spaces, _ := strings.Cut(string(w.text), had)
+		got.text = strings.TrimPrefix(more, spaces)
+		return got, true, true
+	case a.thinking && thought != "":
+		return got, true, false
+	case len(got.calls) == 0: // a parser that waits for the end of thinking labels it all so
+		got.text = thought + got.text
+	}
+	return got, a.kind != callIDs && thought == "", true
 }
 
 // rawCallHead matches a tool's name and what parts it from its arguments, in the syntaxes that give those as JSON.
@@ -194,24 +214,32 @@ var rawCallHead = regexp.MustCompile(`([\w.-]+)("\s*,\s*"(arguments|parameters)"
 
 func opensAsCall(raw string) bool { return raw != "" && strings.Contains(callOpeners, raw[:1]) }
 
-// readRawCalls returns the calls in a model's output that opens with one. It returns none if any is not whole, or they are too few.
-func readRawCalls(raw string, least int) (calls toolCalls) {
+// readRawCalls returns the calls in a model's output that opens with one. It returns none if they are fewer than were streamed, or any is
+// not whole. Output that was cut off may end in such a call, which is left out.
+func readRawCalls(raw string, streamed int, cut bool) (calls toolCalls) {
 	if raw = strings.TrimSpace(raw); !opensAsCall(raw) {
 		return nil
 	}
-	if listed := readPythonCalls(raw); least > 0 && len(listed) >= least { // prose can look like these, so the stream must have had one
+	least := streamed
+	if cut {
+		least--
+	}
+	if listed := readPythonCalls(raw, cut); least > 0 && len(listed) >= least { // prose can look like these, so the stream must have had one
 		return listed
 	}
 	for head := rawCallHead.FindStringSubmatchIndex(raw); head != nil; head = rawCallHead.FindStringSubmatchIndex(raw) {
 		var arguments json.RawMessage
-		name, rest := raw[head[2]:head[3]], raw[head[1]-1:]
-		if head[0] > callHeadBytes || json.NewDecoder(strings.NewReader(rest)).Decode(&arguments) != nil {
+		name, after := raw[head[2]:head[3]], raw[head[1]-1:]
+		err := json.NewDecoder(strings.NewReader(after)).Decode(&arguments)
+		if cut && errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		} else if head[0] > callHeadBytes || err != nil {
 			return nil
 		}
 		calls.open(toolCall{name: name, arguments: arguments})
-		raw = rest[len(arguments):]
+		raw = after[len(arguments):]
 	}
-	if len(calls) < least || strings.Contains(raw, "{") { // one may have another form
+	if len(calls) < least || !cut && strings.Contains(raw, "{") { // one may have another form
 		return nil
 	}
 	return calls
@@ -233,10 +261,19 @@ func extendsCall(whole, start toolCall) bool {
 	return whole.name == start.name && bytes.HasPrefix(whole.arguments, start.arguments)
 }
 
-// replaceCalls settles a choice with the calls that its model wrote.
+// replaceCalls settles a choice with the calls that its model wrote, and any text before them.
 func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	streamed := a.streamedCalls(w)
 	switch {
+	case w.cutOff:
+		w.finish = strings.Replace(w.finish, `"tool_calls"`, `"length"`, 1)
+	case len(calls) == 0:
+		w.finish = strings.Replace(w.finish, `"tool_calls"`, `"stop"`, 1)
+	case len(streamed) == 0:
+		w.finish = `"finish_reason":"tool_calls"`
+	}
+	switch {
+	case len(streamed) == 0: // there is nothing to take back
 	case slices.EqualFunc(calls, streamed, sameCall):
 		a.settle(w, "")
 		return
@@ -254,7 +291,7 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 		return
 	}
 	void := []string{"delta.tool_calls"}
-	if !a.request.greedy() && !w.cutOff { // these describe the tokens of the first draw
+	if !a.request.greedy() { // these describe the tokens of the first draw
 		void = append(void, "logprobs", "token_ids")
 	}
 	for place := a.released; place < len(a.tail); place++ {
@@ -268,15 +305,12 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	if a.toolCalls != nil {
 		a.toolCalls[w.index] = nil
 	}
-	if w.mayHaveNone {
-		w.finish = `"finish_reason":"tool_calls"`
-	}
-	members := ""
-	if len(calls) > 0 {
-		members = `"tool_calls":` + calls.list()
-	}
+	var members []string
 	if text != "" {
-		members = `"content":` + string(quote(text)) + "," + members
+		members = append(members, `"content":`+string(quote(text)))
 	}
-	a.settle(w, members)
+	if len(calls) > 0 {
+		members = append(members, `"tool_calls":`+calls.list())
+	}
+	a.settle(w, strings.Join(members, ","))
 }

@@ -240,7 +240,7 @@ func (v *vllm) reply(isChat bool, prompt []string, request gjson.Result) map[str
 			before, call = "", text
 		}
 		message := object{"reasoning_content": reasoning, "content": text}
-		if gjson.Valid(call) {
+		if gjson.Valid(call) && gjson.Get(call, "name").Exists() {
 			function := object{"name": gjson.Get(call, "name").Str, "arguments": gjson.Get(call, "arguments").Raw}
 			message["content"], message["tool_calls"] = before, []object{{"id": "b", "function": function}}
 		}
