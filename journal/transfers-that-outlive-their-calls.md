@@ -31,12 +31,12 @@ The first is for real NIXL, where vLLM would release a finished handle again at 
 
 ## With no record
 
-An empty directory once meant "no open fetch". Now only a file named `complete` means that, and a gate writes it once it has ruled out or waited out what came before it.
+An empty directory once meant "no open fetch". Then a file named `complete` meant that, but it outlived its truth. Now [the engine's count of aborted tokens](bugs/LK1-aborted-fetch-writes-into-other-answers.md#a-directory-that-is-out-of-date) must match the one that the directory has.
 
 | Option | Drawback |
 |---|---|
 | Stay out until the engine restarts | Every upgrade, and every gate without a lasting directory, would cost a restart of its engine |
-| **Compare `prefix_cache_queries_total` with `prompt_tokens_total`** | Equal counts show that no prompt was aborted before its first token. One client that leaves early makes them differ for good, so this serves only first starts |
+| **Compare `prefix_cache_queries_total` with `prompt_tokens_total`** | Equal counts show that no prompt was aborted before its first token. One client that leaves early makes them differ for good, so a gate writes down the difference that it has seen |
 | Have routers or workers remember open fetches | They can restart too, and those of 0.6.0 remember none |
 | **Fetch one block from every rank of every worker, on every rank, and again 2 s later** | It rests on order and time, since the lost id is unknown. A worker that is down keeps the decoder out |
 
@@ -47,6 +47,5 @@ A decoder that picks its own ranks may take any of these calls on another rank t
 
 ## What is left
 
-- A directory is trusted even if a gate with another one, or of 0.6.0, has run in between.
 - A worker that has left the roster is not asked.
 - None of this has met real NIXL.

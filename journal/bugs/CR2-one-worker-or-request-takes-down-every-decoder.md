@@ -17,5 +17,10 @@
 - **Fix.** The worker's gate closes it only if a decoder has waited 2 s and no fetch at all has ended since that context was ready. In an overload, others do end. It opens at the next that ends, and the gate asks for that context's release until then.
 - **Test.** `TestNoMoreDecodersFetchFromAWorkerWhoseTransfersHaveStalled` was seen to fail without it, with 12 more fetches.
 - **Cost.** A decoder that hangs, or whose own path has failed, can close a quiet worker, so that decoders read the prompts. The rule is in the gate, which virtual time does not run, so those figures of refusals were not taken again.
-  Prompts that the worker took before it closed are still handed over, and their decoders wait too. `TestAPromptThatAWorkerTookBeforeItsTransfersStalledIsNotFetched` shows that.
-  No fix was built. Withholding such a context would still leave those that are handed over in the 2 s before a stall shows.
+
+## Prompts that the worker had already taken
+
+- **Cause.** A worker was closed only to new prompts. Those that it was reading were still handed over, so their decoders waited too.
+- **Fix.** The same test of a stall is made when a context is ready. If it holds, the request is placed again, and the context waits with the other unwanted ones until a fetch has ended.
+- **Test.** `TestAPromptThatAWorkerTookBeforeItsTransfersStalledIsNotFetched` was seen to fail without it.
+- **Cost.** That prompt is read twice. A decoder that begins its fetch in the 2 s before a stall shows is fetching from that worker like any other, and vLLM 0.10.2 exits if the worker then dies.

@@ -14,7 +14,12 @@
 - **Tests.** `TestANewGateWithAnEmptyDirectoryKnowsOfAnInheritedTransfer`, `TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch` and `TestADecoderThatPicksItsOwnRanksStaysOutAfterALostFetch` were each seen to fail without it. `TestSeparatePrefill` has the first case on real vLLM.
 - **Cost.** A used decoder whose gate has a new directory is out for about 3 s, or for as long as a worker is down. A group on vLLM 0.10.2 must be restarted after a fetch that is known to be lost, though [not for a new directory](X7411-decoder-group-out-after-upgrade.md).
 
-## Still open
+## A directory that is out of date
 
-A directory is trusted even if a gate with another one, or of 0.6.0, has lost a fetch since. `TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch` shows it.
-No fix was built. The engine's counters could date a directory only if its gate had stopped in good order. Distrusting all others would keep out each decoder whose gate is killed while any worker is down.
+- **Cause.** A file named `complete` said that a directory knew of every fetch. It went on saying so after a gate with another directory, or of 0.6.0, had lost one.
+- **Fix.** The file is gone. A gate now writes down the engine's own count of unread prompt tokens, each second at which none of its prompts is in that count, and as it stops. Every aborted prompt raises the count for good.
+  The next gate trusts the directory only if the count is the one written, or that plus exactly the prompts of the fetches that it has on file. An empty directory is the same rule with a count of 0.
+  I had thought that counters could date a directory only after an orderly stop. That holds for the count of all prompts, but the count of aborted ones stands still under ordinary load.
+- **Tests.** `TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch` was seen to fail without it. `TestAGateThatReturnsToAnOldDirectoryWaitsOutAnothersFetch` has the case on real vLLM. `TestADecoderWhoseDirectoryExplainsItsLostFetchNeedsNoContextFromEveryWorker` guards the cost.
+- **Cost.** One more scrape of a decoder each second. A gate that is killed while its decoder reads a prompt itself, or within a second of a client's leaving, now keeps that decoder out for about 3 s, or for as long as a worker is down.
+- **Limit.** The proof is a sum. It would be fooled by another gate's lost fetches that add up to exactly the difference, which needs prompts of just that many tokens.

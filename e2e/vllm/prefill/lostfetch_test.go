@@ -9,8 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// restartGateBare cuts off a stalled fetch, of which the decoder's next gate has no record.
-func (s *site) restartGateBare(t *testing.T, emptyDir string) {
+func TestAGateThatReturnsToAnOldDirectoryWaitsOutAnothersFetch(t *testing.T) {
+	oldDir, newDir := t.TempDir(), t.TempDir()
+	s := startSite(t)
+	for _, dir := range []string{oldDir, newDir} {
+		for _, gate := range s.Gates()[1:] {
+			gate.Stop(t.Context())
+			gate.Edit(func(argv []string) []string { return append(argv, "--data-dir", dir) })
+			require.NoError(t, gate.Start())
+		}
+		s.awaitWorkerInUse(t)
+	}
+	s.restartGateIn(t, oldDir)
+}
+
+// restartGateIn cuts off a stalled fetch, and gives the decoder's next gate a directory that has no record of it.
+func (s *site) restartGateIn(t *testing.T, dir string) {
 	resume := s.worker.StallTransfers(t)
 	r := s.send(t.Context(), newPrompt())
 	decoder, _ := s.awaitDecoder(t, r)
@@ -20,7 +34,7 @@ func (s *site) restartGateBare(t *testing.T, emptyDir string) {
 		gate = s.Gates()[2]
 	}
 	gate.Kill()
-	gate.Edit(func(argv []string) []string { return append(argv, "--data-dir", emptyDir) })
+	gate.Edit(func(argv []string) []string { return append(argv, "--data-dir", dir) })
 	require.NoError(t, gate.Start())
 	isOut := func() bool {
 		page, err := gate.Get(t.Context(), "/readyz")

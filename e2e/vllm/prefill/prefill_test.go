@@ -97,6 +97,10 @@ func (s *site) awaitDecoder(t *testing.T, r *request) (chosen, other *vllm.Engin
 
 func (s *site) restart(t *testing.T, engine *vllm.Engine) {
 	engine.Restart(t)
+	s.awaitWorkerInUse(t)
+}
+
+func (s *site) awaitWorkerInUse(t *testing.T) {
 	for _, gate := range s.Gates() {
 		require.NoError(t, gate.WaitReady(t.Context()))
 	}
@@ -107,17 +111,23 @@ func (s *site) restart(t *testing.T, engine *vllm.Engine) {
 	})
 }
 
-func TestSeparatePrefill(t *testing.T) {
-	flags, emptyDir := []string{"--enable-prompt-tokens-details"}, t.TempDir()
+// startSite has one worker and two decoders.
+func startSite(t *testing.T) *site {
+	flags := []string{"--enable-prompt-tokens-details"}
 	decodes := vllm.Options{Role: config.RoleDecode, Flags: flags}
 	engines := vllm.Start(t, vllm.Options{Role: config.RolePrefill, Flags: flags}, decodes, decodes)
-	s := &site{vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true}), engines[0], engines[1:]}
+	return &site{vllm.StartSite(t, vllm.SiteOptions{Engines: engines, Tapped: true}), engines[0], engines[1:]}
+}
+
+func TestSeparatePrefill(t *testing.T) {
+	emptyDir := t.TempDir()
+	s := startSite(t)
 	for _, step := range []struct {
 		name string
 		run  func(*testing.T)
 	}{
 		{"the decoder reads one token of the prompt", s.handOver},
-		{"a gate restarts with no data in a stalled fetch", func(t *testing.T) { s.restartGateBare(t, emptyDir) }},
+		{"a gate restarts with no data in a stalled fetch", func(t *testing.T) { s.restartGateIn(t, emptyDir) }},
 		{"the client leaves while the worker has the prompt", s.leave},
 		{"the decoder dies in mid-answer", s.killDecoding},
 		{"the decoder dies as it fetches", s.killFetching},

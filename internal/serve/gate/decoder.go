@@ -115,7 +115,7 @@ func (f *fetch) samePrompt() bool {
 // open makes the call that fetches the context, and returns once its first event has shown that the fetch is sound.
 // A fetch that is late ends its run, so that the request is placed again, but open goes on waiting for it.
 func (f *fetch) open(ctx context.Context, call upstream.Call) (*upstream.Stream, []byte, error) {
-	stream, first, err := f.run.in.fetchContext(ctx, f.run.engine, call, f.handover.Params)
+	stream, first, err := f.run.in.fetchContext(ctx, f.run.engine, call, &f.handover)
 	if errors.Is(err, errNotFetched) {
 		err = f.fail()
 	}

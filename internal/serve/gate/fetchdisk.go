@@ -20,6 +20,8 @@ type fetchRecord struct {
 	CallID   string          `json:"call_id"`
 	Rank     *int            `json:"rank"`
 	Params   json.RawMessage `json:"kv_transfer_params"`
+	// PromptTokens is 0 if it is not known.
+	PromptTokens int `json:"prompt_tokens,omitempty"`
 	// EngineStartedUnix is 0 if the engine does not say.
 	EngineStartedUnix int64 `json:"engine_started_unix"`
 	// These are set in a worker's record of a context, and name the decoder that it was made for.
@@ -62,28 +64,43 @@ func writePrivate(path string, data []byte) error {
 	return os.WriteFile(path, data, 0o600)
 }
 
-// completePath names an empty file, which says that every open fetch has a file here.
-func (d fetchDisk) completePath() string { return filepath.Join(string(d), "complete") }
-
-func (d fetchDisk) isComplete() bool {
-	_, err := os.Stat(d.completePath())
-	return err == nil
+// fetchMark says that none of the prompts which the engine had left unread by then is a fetch that may still write.
+type fetchMark struct {
+	Format            int   `json:"format"`
+	EngineStartedUnix int64 `json:"engine_started_unix"`
+	UnreadTokens      int64 `json:"unread_tokens"`
 }
 
-func (d fetchDisk) markComplete() {
-	_ = writePrivate(d.completePath(), nil) // the next gate then trusts nothing
+const markName = "mark"
+
+// mark is zero if there is none, or its gate died as it wrote.
+func (d fetchDisk) mark() (mark fetchMark) {
+	data, err := os.ReadFile(filepath.Join(string(d), markName))
+	if err != nil || json.Unmarshal(data, &mark) != nil || mark.Format != fetchFormat {
+		return fetchMark{}
+	}
+	return mark
+}
+
+func (d fetchDisk) saveMark(mark fetchMark) {
+	if mark.Format = fetchFormat; mark == d.mark() {
+		return
+	}
+	if data, err := json.Marshal(mark); err == nil {
+		_ = writePrivate(filepath.Join(string(d), markName), data) // the next gate then fetches from every worker
+	}
 }
 
 func (d fetchDisk) remove(record *fetchRecord) {
 	_ = os.Remove(d.path(record)) // a file that stays costs the next gate three small fetches
 }
 
-// load passes over a file that is not whole, since its gate died before it sent that fetch.
+// load passes over the mark, and a file that is not whole, since its gate died before it sent that fetch.
 func (d fetchDisk) load() (records []*fetchRecord) {
 	files, _ := os.ReadDir(string(d)) // there is no directory until the first fetch
 	for _, file := range files {
 		record := new(fetchRecord)
-		if data, err := os.ReadFile(filepath.Join(string(d), file.Name())); err == nil && json.Unmarshal(data, record) == nil {
+		if data, err := os.ReadFile(filepath.Join(string(d), file.Name())); err == nil && json.Unmarshal(data, record) == nil && record.CallID != "" {
 			records = append(records, record)
 		}
 	}

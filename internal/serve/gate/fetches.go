@@ -25,6 +25,8 @@ type fetches struct {
 	// open has when each was sent, on the awake clock, by the id of its call. lost counts those whose calls have broken.
 	open map[string]float64
 	lost int
+	// inheritedTokens sums the prompts of those that an earlier gate left open.
+	inheritedTokens int64
 	// failed has the calls that the engine has answered with an error, as it does when a transfer brings it down.
 	// fenced has those that must not be sent again, since the engine would take their transfers for done at once.
 	failed, fenced recentCalls
@@ -70,11 +72,12 @@ func (f *fetches) problems(awakeS float64) []string {
 	return nil
 }
 
-// fetchContext makes a call that fetches the context that params name, and returns at its first event, however long that takes.
+// fetchContext makes a call that fetches a context, and returns at its first event, however long that takes.
 // The end of ctx stops the call only after that.
-func (in *instance) fetchContext(ctx context.Context, engine *upstream.Engine, call upstream.Call, params []byte) (*upstream.Stream, []byte, error) {
+func (in *instance) fetchContext(ctx context.Context, engine *upstream.Engine, call upstream.Call, from *chat.Handover) (*upstream.Stream, []byte, error) {
 	record := &fetchRecord{
-		Endpoint: call.Endpoint, CallID: call.RequestID, Rank: call.Rank, Params: params, EngineStartedUnix: in.connector.Load().startedUnix.Load(),
+		Endpoint: call.Endpoint, CallID: call.RequestID, Rank: call.Rank, Params: from.Params, PromptTokens: from.PromptTokens,
+		EngineStartedUnix: in.connector.Load().startedUnix.Load(),
 	}
 	if !in.openFetch(record) {
 		return nil, nil, errNotFetched

@@ -239,6 +239,9 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 		if g.Observed != nil && !g.Machine.Engines[in.index].Prefills() { // a decoder counts the same requests
 			running.Go(func() { in.observe(life) })
 		}
+		if g.HasWorkers[g.Machine.Engines[in.index].Pool] {
+			running.Go(func() { g.Clock.Every(life, markS, func() { in.markFetches(life) }) })
+		}
 	}
 	g.serveUntil(ctx, server.Neighbours)
 	g.drain(life)
@@ -254,6 +257,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 	for _, in := range g.instances {
 		running.Go(func() {
 			in.recordCacheOwner(context.WithoutCancel(ctx))
+			in.markFetches(context.WithoutCancel(ctx))
 			in.engine.Close()
 		})
 	}

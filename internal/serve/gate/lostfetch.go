@@ -33,6 +33,7 @@ func (in *instance) whyLost() error {
 // inheritFetches takes over those that an earlier gate left open.
 func (in *instance) inheritFetches() {
 	for _, record := range in.fetches.disk.load() {
+		in.update(func(core.Now) { in.fetches.inheritedTokens += int64(record.PromptTokens) })
 		in.loseFetch(record)
 	}
 }
@@ -60,14 +61,13 @@ func (in *instance) loseFetch(record *fetchRecord) {
 				return
 			}
 		}
-		if in.closeFetch(record); record.CallID == "" {
-			in.fetches.disk.markComplete()
-		}
+		in.closeFetch(record)
 		in.update(func(core.Now) {
 			if in.fetches.lost--; in.fetches.lost == 0 {
 				in.state.Untaint()
 			}
 		})
+		in.markFetches(g.life)
 	}()
 }
 

@@ -242,7 +242,7 @@ func (in *instance) release(release *gatelink.Release) *gatelink.Fetched {
 	ctx, cancel := context.WithCancel(in.gate.life)
 	defer cancel()
 	err := fetchOneBlock(call, release.Model.Name, release.Params, func(call upstream.Call) error {
-		stream, _, err := in.fetchContext(ctx, engine, call, release.Params)
+		stream, _, err := in.fetchContext(ctx, engine, call, &chat.Handover{Params: release.Params})
 		if err == nil {
 			stream.Close()
 		}

@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,20 +13,52 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
-// A gate whose directory is not marked complete cannot know what fetches an earlier gate has lost, or from which workers.
-// Unless the engine's own counters rule them out, it serves nobody until it has fetched from every worker, which waits out any stall.
+// A directory may be new, or another gate may have run since it was written. So a gate trusts it only if it accounts for every prompt
+// that the engine's own counters show to have been aborted. Otherwise the gate cannot know what fetches were lost, or from which workers,
+// and serves nobody until it has fetched from every worker, which waits out any stall.
+
+// markS is the period at which a gate brings its directory's mark up to date.
+const markS = 1.0
+
+// mayFetch reports whether the engine is a decoder in a pool with workers.
+func (in *instance) mayFetch() bool {
+	settings := in.gate.Machine.Engines[in.index]
+	return !settings.Prefills() && in.gate.HasWorkers[settings.Pool] && in.engine.HandsOver()
+}
 
 // judgePast is called when the engine first answers, before the gate's own calls have moved its counters.
 func (in *instance) judgePast(ctx context.Context) {
-	settings := in.gate.Machine.Engines[in.index]
-	if settings.Prefills() || in.pastJudged.Swap(true) || !in.gate.HasWorkers[settings.Pool] || !in.engine.HandsOver() || in.fetches.disk.isComplete() {
+	if !in.mayFetch() || in.pastJudged.Load() {
 		return
 	}
+	defer in.pastJudged.Store(true)
 	process, _ := in.engine.Process(ctx) // an engine that says nothing rules out nothing
-	if process.ReadAllPrompts {
-		in.fetches.disk.markComplete()
-	} else {
+	unmarked := process.UnreadTokens
+	if mark := in.fetches.disk.mark(); mark.EngineStartedUnix == process.StartedUnix {
+		unmarked -= mark.UnreadTokens
+	}
+	in.mu.Lock()
+	accounted := process.CountsUnread && (process.UnreadTokens == 0 || unmarked == 0 || unmarked == in.fetches.inheritedTokens)
+	in.mu.Unlock()
+	if !accounted {
 		in.loseFetch(&fetchRecord{EngineStartedUnix: process.StartedUnix})
+	}
+}
+
+// markFetches records the engine's count of unread tokens, at a time when no fetch or other prompt of the gate's is in that count.
+func (in *instance) markFetches(ctx context.Context) {
+	settled := func() bool {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		return len(in.fetches.open) == 0 && !slices.ContainsFunc(in.state.Runs(), func(r *core.Run) bool { return r.State() == core.Prefilling })
+	}
+	if !in.pastJudged.Load() || !in.mayFetch() || !settled() {
+		return
+	}
+	ctx, cancel := in.gate.Strain.WithTimeout(ctx, markS) // a hung engine must not hold up the gate's exit
+	defer cancel()
+	if process, err := in.engine.Process(ctx); err == nil && process.CountsUnread && settled() {
+		in.fetches.disk.saveMark(fetchMark{EngineStartedUnix: process.StartedUnix, UnreadTokens: process.UnreadTokens})
 	}
 }
 

@@ -116,6 +116,7 @@ func (r *run) hold(prefilled *gatelink.Prefilled) (wanted bool) {
 		in.gate.unfetched.add(in.gate.Clock.NowS(), r.context)
 		return false
 	}
+	var stalls bool
 	r.step(func(now core.Now) {
 		if r.state.State() == core.Ended { // by a tick that has yet to close the run
 			return
@@ -127,10 +128,13 @@ func (r *run) hold(prefilled *gatelink.Prefilled) (wanted bool) {
 		}
 		r.context.noteReply(now, prefilled.PromptTokens)
 		in.symptoms.ended(now.AwakeS, true)
-		prefilled.ReadS = in.state.Hold(now, &r.state)
+		prefilled.ReadS, stalls = in.state.Hold(now, &r.state), in.transfersStall(now)
 	})
-	if len(r.readers) == 0 { // no decoder can learn of the context, so it may be freed at once
+	switch {
+	case len(r.readers) == 0: // no decoder can learn of the context, so it may be freed at once
 		r.end(fleet.CauseUnfetched)
+	case stalls: // its decoder would wait too, and exit if the worker then died
+		r.end(fleet.CausePrefillFailed)
 	}
 	return !r.ended
 }

@@ -3,6 +3,7 @@ package router_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -16,7 +17,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	core "github.com/ebbgate/ebbgate/internal/core/run"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const lostFetch = "engine large takes no work: a fetch from a prefill worker was cut off"
@@ -98,12 +98,21 @@ func TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch(t *testing
 	assert.True(t, p.decoder.hasProblem(lostFetch))
 	p.worker.large.down.Store(false)
 	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+	p.await("the mark", func() bool {
+		marks, _ := filepath.Glob(filepath.Join(p.decoder.dataDir, "fetches", "*", "mark"))
+		if len(marks) == 0 {
+			return false
+		}
+		mark, _ := os.ReadFile(marks[0])
+		return gjson.GetBytes(mark, "unread_tokens").Int() == 7
+	})
 
 	p.worker.large.down.Store(true)
 	p.decoder.kill()
 	<-p.decoder.stopped
 	p.decoder.start()
-	assert.False(t, p.decoder.hasProblem(lostFetch), "its directory is complete")
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
+	assert.False(t, p.decoder.hasProblem(lostFetch), "its directory accounts for the aborted prompt")
 }
 
 func TestADecoderWithNoRecordDoesNotWaitForAWorkerWithNoConnector(t *testing.T) {
@@ -169,8 +178,23 @@ func TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch(t *testing.T) {
 	p.decoder.dataDir = stale
 	p.decoder.start()
 	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
-	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, p.decoder.hasProblem(lostFetch)) })
+	assert.True(t, p.decoder.hasProblem(lostFetch))
 	p.stalled.Store(false)
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+	(<-replies).readAll()
+}
+
+func TestADecoderWhoseDirectoryExplainsItsLostFetchNeedsNoContextFromEveryWorker(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	replies := p.stall()
+	p.decoder.kill()
+	<-p.decoder.stopped
+	p.decoder.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0\nvllm:prefix_cache_queries_total 7"))
+	p.worker.large.down.Store(true)
+	p.decoder.start()
+	p.await("the new gate to know of the fetch", func() bool { return p.decoder.hasProblem(lostFetch) })
+	p.stalled.Store(false)
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
 	(<-replies).readAll()
 }
 
@@ -192,16 +216,13 @@ func TestAPromptThatAWorkerTookBeforeItsTransfersStalledIsNotFetched(t *testing.
 	replies := p.stall()
 	p.await("the worker to close", func() bool { return p.worker.hasProblem("engine large gets no prompts, since a fetch") })
 	closed.Store(true)
-	// On a busy machine the request may have been placed again by now.
-	knownbug.Sometimes(t, "CR2", func(t knownbug.T) {
-		assert.Never(t, func() bool {
-			_, fetched := p.fetchIDs.Load(lateID.Load())
-			return fetched
-		}, time.Second, 5*time.Millisecond)
-	})
+	assert.Never(t, func() bool {
+		_, fetched := p.fetchIDs.Load(lateID.Load())
+		return fetched
+	}, time.Second, 5*time.Millisecond)
 	assert.Zero(t, p.aborted.Load())
 	p.stalled.Store(false)
-	(<-late).readAll()
+	(<-late).readAll().requireWhole(t, answerTokens)
 	(<-replies).readAll()
 }
 

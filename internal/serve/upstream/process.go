@@ -13,8 +13,10 @@ import (
 type Process struct {
 	// StartedUnix is 0 if the engine does not say, as one with several API servers does not.
 	StartedUnix int64
-	// ReadAllPrompts is set if every prompt that it has begun to read or fetch has had its first token, so that none was aborted midway.
-	ReadAllPrompts bool
+	// UnreadTokens counts those of prompts that it has begun to read or fetch, and that have had no first token.
+	// So it rises for good with each that is aborted midway. It means nothing unless CountsUnread is set.
+	UnreadTokens int64
+	CountsUnread bool
 	// KVTokens is the size of its KV memory over all ranks, or 0.
 	KVTokens int
 }
@@ -28,7 +30,8 @@ func (e *Engine) Process(ctx context.Context) (process Process, err error) {
 	// vLLM counts a prompt's tokens as queries before it gives them memory, and as read with its first token.
 	begun, begunErr := combine(page, spelled("vllm:prefix_cache_queries_total"), e.lists.model(), "")
 	read, readErr := combine(page, slices.Concat(promptNames, generatedNames), e.lists.model(), "")
-	process.ReadAllPrompts = begunErr == nil && readErr == nil && read.found && read.sum == begun.sum
+	process.UnreadTokens = int64(begun.sum - read.sum)
+	process.CountsUnread = begunErr == nil && readErr == nil && read.found && (begun.sum > 0 || read.sum == 0) // with no prefix cache it counts no queries
 	for _, started := range samplesOf(page, "process_start_time_seconds") {
 		process.StartedUnix = cmp.Or(process.StartedUnix, int64(started.Value))
 	}

@@ -61,11 +61,13 @@ type instance struct {
 }
 
 // tokenCounts are an engine's counters. They include tokens that no stream has shown.
-type tokenCounts struct{ prompt, generated int }
+// A prompt is in queried from its start, and in prompt from its first token.
+type tokenCounts struct{ queried, prompt, generated int }
 
 func (c *tokenCounts) add(j *job) {
 	for n := range j.sequences {
-		if request := &j.sequences[n].request; request.Tokens() > 0 {
+		request := &j.sequences[n].request
+		if c.queried += request.PromptTokens; request.Tokens() > 0 {
 			c.prompt += request.PromptTokens
 			c.generated += request.Tokens()
 		}

@@ -20,6 +20,7 @@ var (
 	kvDesc          = prometheus.NewDesc("vllm:kv_cache_usage_perc", "KV-cache usage. 1 means 100 percent usage.", engineLabels, nil)
 	preemptionsDesc = prometheus.NewDesc("vllm:num_preemptions_total", "Requests evicted from KV memory.", engineLabels, nil)
 	promptDesc      = prometheus.NewDesc("vllm:prompt_tokens_total", "Number of prefill tokens processed.", engineLabels, nil)
+	queriesDesc     = prometheus.NewDesc("vllm:prefix_cache_queries_total", "Prompt tokens looked up in the prefix cache.", engineLabels, nil)
 	generationDesc  = prometheus.NewDesc("vllm:generation_tokens_total", "Number of generation tokens processed.", engineLabels, nil)
 	// Each simulated engine has accelerators of its own, as vLLM has by default.
 	cacheDesc = prometheus.NewDesc("vllm:cache_config_info", "The cache's settings.", nil, prometheus.Labels{"gpu_memory_utilization": "0.9"})
@@ -81,7 +82,7 @@ type engineGauges struct{ *instance }
 func (g engineGauges) Describe(out chan<- *prometheus.Desc) {
 	g.prompts.Describe(out)
 	g.answers.Describe(out)
-	for _, desc := range []*prometheus.Desc{runningDesc, waitingDesc, kvDesc, preemptionsDesc, promptDesc, generationDesc, cacheDesc} {
+	for _, desc := range []*prometheus.Desc{runningDesc, waitingDesc, kvDesc, preemptionsDesc, promptDesc, queriesDesc, generationDesc, cacheDesc} {
 		out <- desc
 	}
 }
@@ -114,5 +115,6 @@ func (g engineGauges) collectRank(out chan<- prometheus.Metric, rank int) {
 	emit(kvDesc, prometheus.GaugeValue, float64(stats.KVTokens)/float64(g.physics.KVTokens))
 	emit(preemptionsDesc, prometheus.CounterValue, float64(stats.Evictions))
 	emit(promptDesc, prometheus.CounterValue, float64(tokens.prompt))
+	emit(queriesDesc, prometheus.CounterValue, float64(tokens.queried))
 	emit(generationDesc, prometheus.CounterValue, float64(tokens.generated))
 }

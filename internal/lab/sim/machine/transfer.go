@@ -138,6 +138,7 @@ func (i *instance) fetch(r *http.Request, request *chatRequest, a *answer) error
 	if !from.RemotePrefill || len(from.BlockIDs) == 0 {
 		return nil
 	}
+	i.with(func(float64) { i.past[0].queried += a.promptTokens })
 	if !i.config.Clock.Sleep(r.Context(), physics.HandOverS(a.promptTokens)) {
 		panic(http.ErrAbortHandler)
 	}
@@ -146,6 +147,7 @@ func (i *instance) fetch(r *http.Request, request *chatRequest, a *answer) error
 		i.config.Log.Warn("cannot fetch a context", "error", err)
 		return errors.New("the KV cache could not be loaded")
 	}
+	i.with(func(float64) { i.past[0].queried -= a.promptTokens }) // its job counts them from here on
 	a.received, a.onlyFetches = true, !request.Stream && a.tokens == 1
 	if prompt != a.promptHash {
 		for n := range a.choices {
