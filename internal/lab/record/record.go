@@ -109,7 +109,7 @@ const (
 // engines the Request.ID. Only the simulator may read it.
 const RequestIDField = "sim_request_id"
 
-// Engine is one line of a simulated engine's log. An eviction is not a step.
+// Engine is one line of a simulated engine's log. An eviction is not a step: the run's Abort tells of it.
 type Engine struct {
 	AtS       float64    `json:"at_s"`
 	Step      EngineStep `json:"step"`
@@ -119,6 +119,8 @@ type Engine struct {
 	Worker bool `json:"worker,omitempty"`
 	// CachedTokens is set at End only. It is how much of the prompt the prefix cache held.
 	CachedTokens int `json:"cached_tokens,omitempty"`
+	// Evicted is set at Abort only, if the engine had taken this run's KV memory from it.
+	Evicted bool `json:"evicted,omitempty"`
 	// The rest is set at Start only. PromptTokens includes PrefixTokens, the
 	// part of the answer that a continuation was given; OutputTokens is what this run will add.
 	PromptTokens int `json:"prompt_tokens,omitempty"`

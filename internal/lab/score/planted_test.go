@@ -23,6 +23,12 @@ func (s *story) killUnderVictim() {
 	s.work(s.victim().ID, large1, 30.6, 31.1)
 }
 
+// abortVictim has its engine log an Abort at 30.5 s, and another run it.
+func (s *story) abortVictim(evicted bool) {
+	s.engines[61].AtS, s.engines[61].Step, s.engines[61].Evicted = 30.5, record.Abort, evicted
+	s.work(s.victim().ID, large1, 30.6, 31.1)
+}
+
 func (s *story) slowVictimFrom(atS float64, kind string) {
 	s.faults = append(s.faults, record.Fault{AtS: atS, Kind: kind, Instances: []record.Instance{large0}})
 	s.victim().PaceS = 2
@@ -104,18 +110,33 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			v := s.victim()
 			v.Outcome, v.Tokens, v.LastS = record.Unfinished, 1, v.FirstS
 		}, rules{score.Late}},
-		"never ends":            {func(s *story) { s.victim().Outcome = record.Lost }, rules{score.Lost}},
-		"clean end, too short":  {func(s *story) { s.victim().Tokens-- }, rules{score.Lost}},
-		"a token skipped":       {func(s *story) { s.victim().Skipped = 1 }, rules{score.Lost}},
-		"another run's tokens":  {func(s *story) { s.victim().Garbled = 1 }, rules{score.Lost}},
-		"client record missing": {func(s *story) { s.requests = slices.Delete(s.requests, 30, 31) }, rules{score.Lost}},
-		"generator sent more":   {func(s *story) { s.loads = []record.Generator{{Shards: 1, Sent: 251}} }, rules{score.Lost}},
-		"ends in an error":      {func(s *story) { s.victim().Outcome = record.Failed }, rules{score.Failed}},
-		"a token twice":         {func(s *story) { s.victim().Tokens++; s.victim().Repeated++ }, rules{score.Doubled}},
-		"a token too many":      {func(s *story) { s.victim().Tokens++ }, rules{score.Doubled}},
-		"two ends":              {func(s *story) { s.requests = append(s.requests, *s.victim()) }, rules{score.Doubled}},
-		"run again much later":  {func(s *story) { s.work(s.victim().ID, large1, 50, 51) }, rules{score.Doubled}},
-		"moved with no fault":   {func(s *story) { s.work(s.victim().ID, large1, 30.6, 31) }, rules{score.Moved, score.Doubled}},
+		"never ends":             {func(s *story) { s.victim().Outcome = record.Lost }, rules{score.Lost}},
+		"clean end, too short":   {func(s *story) { s.victim().Tokens-- }, rules{score.Lost}},
+		"a token skipped":        {func(s *story) { s.victim().Skipped = 1 }, rules{score.Lost}},
+		"another run's tokens":   {func(s *story) { s.victim().Garbled = 1 }, rules{score.Lost}},
+		"client record missing":  {func(s *story) { s.requests = slices.Delete(s.requests, 30, 31) }, rules{score.Lost}},
+		"generator sent more":    {func(s *story) { s.loads = []record.Generator{{Shards: 1, Sent: 251}} }, rules{score.Lost}},
+		"ends in an error":       {func(s *story) { s.victim().Outcome = record.Failed }, rules{score.Failed}},
+		"a token twice":          {func(s *story) { s.victim().Tokens++; s.victim().Repeated++ }, rules{score.Doubled}},
+		"a token too many":       {func(s *story) { s.victim().Tokens++ }, rules{score.Doubled}},
+		"two ends":               {func(s *story) { s.requests = append(s.requests, *s.victim()) }, rules{score.Doubled}},
+		"run again much later":   {func(s *story) { s.work(s.victim().ID, large1, 50, 51) }, rules{score.Doubled}},
+		"moved with no fault":    {func(s *story) { s.work(s.victim().ID, large1, 30.6, 31) }, rules{score.Moved, score.Doubled}},
+		"moved with no eviction": {func(s *story) { s.abortVictim(false) }, rules{score.Moved, score.Doubled}},
+		"moved twice for one eviction": {func(s *story) {
+			s.abortVictim(true)
+			s.work(s.victim().ID, large1, 30.8, 31.1)
+		}, rules{score.Moved, score.Doubled}},
+		"evicted only after its move": {func(s *story) {
+			s.abortVictim(false)
+			last := &s.engines[len(s.engines)-1]
+			last.Step, last.Evicted = record.Abort, true
+		}, rules{score.Moved, score.Doubled}},
+		"evicted, finished and run again": {func(s *story) {
+			s.abortVictim(true)
+			s.engines[61].Step = record.End
+		}, rules{score.Moved, score.Doubled}},
+		"late after an eviction": {func(s *story) { s.abortVictim(true); s.victim().MaxGapS = 1.01 }, rules{score.Late}},
 		"moved, fault elsewhere": {func(s *story) {
 			s.killUnderVictim()
 			s.faults[0].Instances, s.faults[0].Routers = nil, []int{5}
@@ -235,6 +256,7 @@ func TestWhatTheRulesAllowPasses(t *testing.T) {
 	for name, plant := range map[string]func(*story){
 		"a token just in time":          func(s *story) { s.victim().PaceS = 1.149 },
 		"flex on small":                 func(s *story) { s.requests[2].Pool, s.engines[4].Pool = larkspur.Small, larkspur.Small },
+		"moved after an eviction":       func(s *story) { s.abortVictim(true) },
 		"recovery within 3 s":           func(s *story) { s.killUnderVictim(); s.victim().MaxGapS, s.victim().PaceS = 2.9, 3.5 },
 		"admitted just after a slowing": func(s *story) { s.slowVictimFrom(25.1, "slow") },
 		"held by a gate as it failed":   func(s *story) { s.holdVictimAt(30.01, "isolate", 2.9) },

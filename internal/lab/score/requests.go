@@ -22,6 +22,8 @@ type engineRun struct {
 	promptTokens, kvTokens int
 	cachedTokens           int
 	open                   bool
+	// evicted is set if its engine logged that it had evicted the run, and then that the run was given up.
+	evicted bool
 	// worker and handed are the log's. reader is set once a handed run has been joined to its worker's.
 	worker, handed bool
 	reader         *reading
@@ -87,6 +89,7 @@ func (q *requests) engine(e *record.Engine) {
 		runs := q.runs[e.RequestID]
 		if i := slices.IndexFunc(runs, func(r engineRun) bool { return r.open && r.Instance == e.Instance }); i >= 0 {
 			runs[i].cachedTokens, runs[i].endS = e.CachedTokens, e.AtS
+			runs[i].evicted = e.Evicted && e.Step == record.Abort
 			q.room.leave(&runs[i], e.AtS)
 		}
 	case q.judged.has(e.RequestID):

@@ -310,6 +310,8 @@ func (res *reservation) leave(step record.EngineStep) tally {
 	line := record.Engine{AtS: in.world.nowS, Step: step, RequestID: res.request.ID, Instance: res.ranOn(), Worker: in.isWorker()}
 	if step == record.End {
 		line.CachedTokens = res.work.CachedTokens
+	} else {
+		line.Evicted = res.work.Evictions > 0
 	}
 	in.world.sink.Engine(line)
 	return t

@@ -224,6 +224,7 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 			return
 		}
 		i.jobs = slices.Delete(i.jobs, at, at+1)
+		line := record.Engine{Step: step}
 		for n := range j.sequences {
 			request := &j.sequences[n].request
 			if !j.held {
@@ -232,10 +233,11 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 			if step == record.End {
 				i.prompts.Observe(float64(request.PromptTokens))
 				i.answers.Observe(float64(request.Tokens()))
+			} else if request.Evictions > 0 {
+				line.Evicted = true
 			}
 		}
 		i.past[j.rank].add(j)
-		line := record.Engine{Step: step}
 		if step == record.End {
 			line.CachedTokens = j.sequences[0].request.CachedTokens
 		}
