@@ -63,6 +63,8 @@ type Proposal struct {
 	// Overloaded is set when the router has just had to refuse a request, or a recovery has already searched in vain.
 	// Long prompts then get turns, and recoveries get room kept for them.
 	Overloaded bool
+	// Stalled is set for a recovery that has already missed the recovery gap.
+	Stalled bool `cbor:",omitempty"`
 	// InheritShare is how much of one instance's work each of the pool's others must take over when its largest machine fails.
 	// InheritRank spreads the pool's instances evenly from 0 to 1.
 	InheritShare, InheritRank float32
@@ -88,10 +90,11 @@ type Account struct {
 	memory   memory
 	foreign  foreignLoad
 	// A recovery that found no room anywhere shuts out new work until yieldUntilS, except what a roomy instance is the last resort for.
-	yieldUntilS float64
-	yieldFor    fleet.Refusal
-	brace       brace
-	up          bool
+	// A stalled one that lacks only slack shuts out that too, until shutUntilS. Each new answer starts with too little for a long context.
+	yieldUntilS, shutUntilS float64
+	yieldFor                fleet.Refusal
+	brace                   brace
+	up                      bool
 	// pool is the one that it serves. A worker only reads that pool's prompts, and has heldTokens of contexts waiting for their decoders.
 	pool       fleet.Pool
 	worker     bool
@@ -213,7 +216,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		return nil, fleet.RefusedClosed
 	}
 	if nowS < a.yieldUntilS && !proposal.Recovery && len(a.tickets) > 0 &&
-		(!proposal.LastResort || float64(a.Load()) > roomyShare*float64(plan.FullLoad)) {
+		(!proposal.LastResort || nowS < a.shutUntilS || float64(a.Load()) > roomyShare*float64(plan.FullLoad)) {
 		return nil, a.yieldFor
 	}
 	if a.keepsFromGuest(&proposal) {
@@ -257,6 +260,9 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 func (a *Account) noteRefusal(nowS float64, proposal *Proposal, refused *Ticket, refusal fleet.Refusal) {
 	if proposal.Recovery && proposal.LastResort && proposal.Overloaded && refusal.Overload() {
 		a.yieldUntilS, a.yieldFor = nowS+yieldS, refusal
+		if refused.stalled && refusal == fleet.RefusedPrefill && a.firstShare(refused) > 1 {
+			a.shutUntilS = a.yieldUntilS
+		}
 	}
 	if proposal.Tenant.Rank == 0 && (refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory) {
 		a.starved.note(nowS, refused.owed.tokens)

@@ -35,6 +35,8 @@ const (
 	forecastS, refusalS = 1.0, 0.1
 	// An answer is ending if under endingShare of its like reach the next point of their curve.
 	endingShare = 0.1
+	// A stalled answer takes memory that will last for only stalledSteps, which is about half a minute.
+	stalledSteps = 1024
 	// Under unlikely, the chance that an answer still runs is taken as none.
 	unlikely = 1e-3
 )
@@ -205,14 +207,15 @@ func (a *Account) foresee(f *forecast, t *Ticket) {
 }
 
 // peaks returns the most memory that the forecast and a candidate need, on average, allowing for chance, and in a surprise.
-func (a *Account) peaks(f *forecast, candidate *Ticket) (mean, predicted, surprised float64) {
+// It looks so many steps ahead.
+func (a *Account) peaks(f *forecast, candidate *Ticket, steps int) (mean, predicted, surprised float64) {
 	// Chance may use the room that is kept for recoveries.
 	with, spreads, share := *f, float32(chanceSpreads), float32(newWorkShare)
 	if candidate.recovery {
 		spreads, share = recoverySpreads, 1
 	}
 	a.foresee(&with, candidate)
-	for span := 0; span < spanCount && with.most[span] > 0; span++ {
+	for span := 0; span < spanCount && with.most[span] > 0 && spanEnds[span] <= steps; span++ {
 		chance := spreads * float32(math.Sqrt(float64(with.variance[span])))
 		predicted = max(predicted, float64(min(max(with.mean[span], share*(with.mean[span]+chance)), with.most[span])))
 		mean = max(mean, float64(with.mean[span]))
@@ -241,6 +244,12 @@ func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, l
 	if !lastResort && !candidate.recovery && !a.unknownFits(candidate) {
 		return false
 	}
+	// An engine evicts its newest answer first, so one that is late already risks only itself by taking room that may not last.
+	// That does not hold where steps would grow too slow before memory is full.
+	steps := math.MaxInt
+	if candidate.stalled && limitTokens >= float64(a.profile.KVTokens) {
+		steps = stalledSteps
+	}
 	ranks := a.profile.NamedRanks()
 	limitTokens -= a.foreign.kvTokens + float64(a.foreign.requests*estimate.StrangerTokens+ranks*extraTokens)
 	limitTokens /= float64(ranks)
@@ -251,7 +260,7 @@ func (a *Account) memoryFits(nowS float64, candidate *Ticket, extraTokens int, l
 	}
 	fits := func() bool {
 		f, tier := m.forecast, candidate.tier()
-		mean, predicted, surprised := a.peaks(f, candidate)
+		mean, predicted, surprised := a.peaks(f, candidate, steps)
 		// With no sign of a change, its mere possibility is no reason to turn a client away from a half-empty engine.
 		unsuspecting := !m.blind && float64(f.unusual[tier]) <= suspectShare*float64(f.all[tier]) && !f.failToEnd(candidate)
 		roomy := float64(sequences) < roomyShare*float64(a.rankMaxRunning()) && mean < roomyShare*float64(a.rankKVTokens())

@@ -23,6 +23,8 @@ type Ticket struct {
 	late, recovery bool
 	// choosy is set for a recovery that may yet find an instance with less prompt work ahead of it.
 	choosy bool
+	// stalled is set for a recovery that is late already, and has found no room for all that it may need.
+	stalled bool
 	// known is set if its kind's lengths had settled when it was admitted.
 	known bool
 	// rejected is set once its engine has refused it as the client's mistake.
@@ -123,6 +125,7 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 	t := Ticket{
 		flow: report.FlowFor(class, expect.Profile.Tier, expect.Lineage.Waits()), recovery: proposal.Recovery,
 		choosy:    proposal.Recovery && !proposal.Packed && (!proposal.LastResort || !proposal.Overloaded),
+		stalled:   proposal.Stalled && proposal.LastResort,
 		sequences: max(narrow(proposal.Choices), 1), resumedAt: narrow(proposal.Generated), toldTokens: narrow(proposal.Generated),
 		firstDueS: nowS + proposal.FirstLeftS, perTokenS: target.PerTokenS(), proposedS: nowS,
 		kind: a.memory.kindOf(expect), lineage: expect.Lineage, known: expect.Profile.Curve.Settled(),

@@ -250,6 +250,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.LastResort = candidate.LastResort
 	proposal.Overloaded = candidate.Overloaded
 	proposal.Overloaded = proposal.Overloaded || proposal.Recovery && r.pauseS > firstPauseS
+	proposal.Stalled = proposal.Recovery && (r.evicted || r.waitedS() > fleet.RecoveryGapS)
 	proposal.Solo = candidate.Solo
 	proposal.Home, proposal.Grouped = candidate.Home, candidate.Grouped
 	proposal.Expect = r.expectAt(&candidate)

@@ -69,6 +69,9 @@ type recovery struct {
 	full []*plan.Instance
 	// onTime is set from leaving a slowed engine until the next failure. The answer's own targets then still hold.
 	onTime bool
+	// evicted is set from leaving an engine that had no memory for it until its next token. It has fitted before, and would
+	// have gone on there in the end, so longestSearchS does not bound its wait for room.
+	evicted bool
 	// hailed is set once the client has been heard from since the last failure.
 	hailed bool
 	// silentGate is where an engine last fell silent under this answer.
@@ -90,7 +93,7 @@ func (r *Request) harm() Harm { return Harm{Strikes: r.strikes, Dead: r.leftDead
 // Advanced says that the client has got more of its answer.
 func (r *Request) Advanced(nowS float64) {
 	r.stalledS = max(r.stalledS, nowS-r.progressS)
-	r.setbacks, r.drops, r.progressS = 0, 0, nowS
+	r.setbacks, r.drops, r.progressS, r.evicted = 0, 0, nowS, false
 	if r.FirstS == 0 {
 		r.FirstS = nowS
 	}
@@ -190,6 +193,8 @@ func (r *Request) replace(cause fleet.Cause) {
 		r.onTime = !r.Resumed && !r.Repeated
 	case fleet.CauseEngineSlow:
 		r.passOver, r.onTime = true, !r.Resumed && !r.Repeated
+	case fleet.CauseEvicted:
+		r.passOver, r.evicted = true, true
 	case fleet.CauseStalled:
 		r.Silences++
 		r.passOver = true
@@ -242,7 +247,7 @@ func (r *Request) leave(cause fleet.Cause) {
 	}
 	owed := r.standing == worked || r.progress.Model != nil
 	switch {
-	case owed && cause == fleet.CauseOverloaded && r.overloads > maxTurnDowns && r.nowS-r.progressS > longestSearchS:
+	case owed && cause == fleet.CauseOverloaded && r.overloads > maxTurnDowns && r.searchedTooLong(r.nowS-r.progressS):
 		r.end(Interrupted, fmt.Sprintf("the instance serving the request failed, and the others were full for %.0f s", r.nowS-r.progressS))
 	case owed:
 		r.restart(0)
@@ -288,7 +293,7 @@ func (r *Request) pause() {
 	if r.refusal.Overload() || rt.Senses.Strained() {
 		r.hopeS = awakeS
 	}
-	hopeless := awakeS > min(r.hopeS+giveUpS, r.restartS+longestSearchS)
+	hopeless := awakeS > r.hopeS+giveUpS || r.searchedTooLong(awakeS-r.restartS)
 	switch {
 	case r.handBack(), r.forwardMoved(), hopeless && r.interrupt():
 	case hopeless && r.deadEngines > 1: // a repeat would bring a small pool down again
@@ -305,6 +310,8 @@ func (r *Request) pause() {
 		}
 	}
 }
+
+func (r *Request) searchedTooLong(forS float64) bool { return forS > longestSearchS && !r.evicted }
 
 func (r *Request) sleep(forS float64) {
 	if r.overstays(forS) {

@@ -21,6 +21,8 @@ const (
 	CauseEngineSlow Cause = "engine_slow"
 	// CauseCacheMissed is a prompt that its engine no longer had cached, and could not read with its other requests on time.
 	CauseCacheMissed Cause = "cache_missed"
+	// CauseEvicted is a request that waits in its engine's queue, since that has run out of KV memory.
+	CauseEvicted Cause = "evicted"
 	// CauseEngineFailed and CauseEngineSilent are an engine that is dead or hung, and is now out of service.
 	CauseEngineFailed    Cause = "engine_failed"
 	CauseEngineSilent    Cause = "engine_silent"
@@ -38,5 +40,5 @@ const (
 var Causes = []Cause{
 	CauseRejected, CauseErrored, CauseStalled, CauseOutgrown, CauseOverloaded, CauseEngineSlow, CauseEngineFailed, CauseEngineSilent,
 	CauseGateStopped, CauseReservationLost, CauseAbandoned, CauseLinkBroken, CauseLinkSilent, CausePrefillFailed, CauseUnfetched,
-	CauseCacheMissed,
+	CauseCacheMissed, CauseEvicted,
 }

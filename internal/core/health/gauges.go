@@ -69,6 +69,9 @@ func (c *counters) Holds(kvShare float64) bool { return c.last.HasKV && c.last.K
 // Queues reports whether requests are waiting inside the engine, as evicted ones do.
 func (c *counters) Queues() bool { return c.last.Waiting > 0 }
 
+// OwnWaiting counts the gate's sequences among those.
+func (c *counters) OwnWaiting() int { return max(c.last.Waiting-c.foreign, 0) }
+
 // Foreign is the work that the gate did not send: another balancer's, or what a previous gate left behind.
 func (c *counters) Foreign() (running, waiting int, kvShare float64) {
 	waiting = min(c.foreign, c.last.Waiting)

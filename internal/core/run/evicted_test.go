@@ -92,3 +92,82 @@ func TestAQueueThatLaterRequestsGetThroughDoesNotExplainAStalledStream(t *testin
 		assert.Equal(t, fleet.CauseStalled, j.Cause())
 	}
 }
+
+// overfill gives the engine answers that take all its memory, by its gauge and by the account.
+func (r *rig) overfill(elders ...*job) {
+	r.reservesTokens = kvTokens
+	for _, j := range elders {
+		r.Heard(r.now.S, &j.Run, kvTokens/len(elders))
+	}
+}
+
+func TestAnEvictedStreamLeavesItsEngine(t *testing.T) {
+	eachMeter(t, func(t *testing.T, r *rig) {
+		elder, j := r.start(plain, streaming), r.midAnswer(plain, streaming)
+		elder.SetMovable(true)
+		j.SetMovable(true)
+		r.overfill(elder)
+		j.doing = queueing
+		assert.Greater(t, r.endsWithin(3, j, fleet.CauseEvicted), 1.5)
+		r.pass(10)
+		assert.Equal(t, run.Decoding, elder.State())
+		assert.False(t, r.wasOut)
+	})
+}
+
+func TestAnEvictedStreamStaysIfItsMoveCouldFail(t *testing.T) {
+	for _, stopping := range []bool{false, true} {
+		r := newRig(t, countsTokens)
+		elder, j := r.start(plain, streaming), r.midAnswer(plain, queueing)
+		j.SetMovable(stopping)
+		r.SetStopping(stopping)
+		r.overfill(elder)
+		r.pass(100)
+		assert.Equal(t, run.Decoding, j.State())
+	}
+}
+
+func TestOnlyTheNewestSilentRunIsTakenForEvictedAndItFirstWaitsAsLongAsItHasWorked(t *testing.T) {
+	for _, work := range []run.Work{{MayPause: true}, {Unstreamed: true}} {
+		r := newRig(t, countsTokens)
+		elder, older, newer := r.start(plain, streaming), r.start(work, withholding), r.start(work, withholding)
+		if work.MayPause {
+			for _, j := range []*job{older, newer} {
+				r.Heard(r.now.S, &j.Run, 1)
+				j.SetUnsent(true)
+			}
+		}
+		r.pass(20)
+		r.overfill(elder)
+		newer.doing = queueing
+		assert.Greater(t, r.endsWithin(23, newer, fleet.CauseEvicted), 20.0)
+		r.pass(60)
+		assert.NotEqual(t, run.Ended, older.State())
+	}
+}
+
+func TestAPromptLeavesTheQueueOnlyOfAnEngineThatIsOutOfMemory(t *testing.T) {
+	r := newRig(t, countsTokens)
+	elder := r.midAnswer(plain, streaming)
+	j := r.start(plain, queueing)
+	r.reservesTokens = 0.9 * kvTokens
+	r.Heard(r.now.S, &elder.Run, r.reservesTokens)
+	r.pass(8)
+	assert.Equal(t, run.Prefilling, j.State())
+	r.overfill(elder)
+	r.endsWithin(5, j, fleet.CauseEvicted)
+}
+
+// SGLang gives no tokens while it reads a prompt.
+func TestAQueueOfPromptsDoesNotMakeSilentStreamsEvicted(t *testing.T) {
+	r := newRig(t, countsTokens)
+	j := r.midAnswer(plain, streaming)
+	j.SetMovable(true)
+	r.pass(5)
+	long := r.start(plain, reading)
+	long.readTokens = 0.85 * kvTokens
+	r.start(plain, queueing)
+	j.doing = nothing
+	r.pass(4)
+	assert.Equal(t, run.Decoding, j.State())
+}

@@ -412,6 +412,7 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.lastTick = now
 	in.timeNewTokens(now)
 	in.noteQueue(now)
+	in.noteEvicted(now)
 	in.stopped = in.streamsStopped(now, crowdRuns, 0)
 	in.noteReplies()
 	need := in.review(now)
@@ -450,7 +451,7 @@ func (in *Instance) review(now Now) health.Need {
 		if r.state == Prefilling && in.lags(now, r) {
 			r.lagged, need.Gauges = true, true
 		}
-		need.Gauges = need.Gauges || r.mayBeStuck && !r.mayPause()
+		need.Gauges = need.Gauges || r.mayBeStuck && !r.mayPause() || r.evictedS > r.sinceS && now.AwakeS < r.evictedS+presumedWaitS
 		if dueS := in.dueS(now, r); dueS < need.DueS {
 			need.DueS, need.SilenceS = dueS, r.silenceS()
 		}

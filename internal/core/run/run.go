@@ -129,6 +129,8 @@ type Run struct {
 	// movable is set if another engine could carry on unnoticed. The first token came at begunS.
 	movable bool
 	begunS  float64
+	// unsent is set while its client has had none of its output.
+	unsent bool
 	// recovery is set if its request can no longer be refused.
 	recovery bool
 	// lagged is set if its first token was slow to come.
@@ -149,6 +151,8 @@ type Run struct {
 	rereadS, eldersWorkedS float64
 	// Until queuedUntilS it may be in its engine's queue. At unqueuedS it was silent while that was empty.
 	queuedUntilS, unqueuedS float64
+	// It has been in that queue for lack of memory since evictedS, if that is after sinceS.
+	evictedS float64
 	// overtakers came after it fell silent, and have had tokens. The last came at overtakenS.
 	overtakers int
 	overtakenS float64
@@ -189,6 +193,9 @@ func (r *Run) Unstarted() bool {
 
 // SetMovable says whether another engine could carry on the answer with nothing done twice.
 func (r *Run) SetMovable(movable bool) { r.movable = movable }
+
+// SetUnsent says whether all the answer's output has been held back, so that another engine could write it anew.
+func (r *Run) SetUnsent(unsent bool) { r.unsent = unsent }
 
 // behind reports whether the run could move, and has had no token, waited long for the first, or gets them more slowly than their target.
 // A token may lie unread for a sweep, and an engine may send several at once.
@@ -284,6 +291,8 @@ func (r *Run) verdict(now Now, in *Instance) fleet.Cause {
 		return fleet.CauseEngineSilent
 	case r.state == Diagnosing:
 		return r.blame(engine)
+	case in.leavesQueue(now, r):
+		return fleet.CauseEvicted
 	case r.stalled(now, in), in.stuck(now, r):
 		return fleet.CauseStalled
 	}

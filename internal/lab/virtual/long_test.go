@@ -19,7 +19,7 @@ func loadOpen(t *testing.T, name string, seed uint64) *scenario.Scenario {
 }
 
 // Ordinary requests go on arriving while the engines are overfull, and none of them is late.
-func TestVeryLongAnswersThatAreEvictedRunOnceAndEndWhole(t *testing.T) {
+func TestVeryLongAnswersThatAreEvictedEndWhole(t *testing.T) {
 	t.Parallel()
 	s := loadOpen(t, "very-long-answers", 3)
 	s.DurationS = 1200
@@ -28,6 +28,21 @@ func TestVeryLongAnswersThatAreEvictedRunOnceAndEndWhole(t *testing.T) {
 		assert.Equal(t, score.Late, found.Kind, found.Examples)
 	}
 	assert.LessOrEqual(t, report.Requests.Late, s.Events[0].Burst.Requests)
+}
+
+// Six instances have memory for all the answers, which are packed onto fewer. Reading one of them again takes about 5 s.
+func TestEvictedAnswersMoveToInstancesWithRoom(t *testing.T) {
+	t.Parallel()
+	s, err := loadOpen(t, "very-long-answers", 1).Scaled(3)
+	require.NoError(t, err)
+	s.Events[0].Burst.Requests = 28
+	report := play(t, s)
+	for _, found := range report.Violations {
+		assert.Equal(t, score.Late, found.Kind, found.Examples)
+	}
+	require.NotNil(t, report.Moves)
+	assert.Equal(t, report.Requests.Late, report.Moves.Answers, "each that is late has moved")
+	assert.Less(t, report.Moves.WorstGapS, 10.0)
 }
 
 func TestTenTimesLongerAnswersAreRefusedOnceTheyFailToEnd(t *testing.T) {

@@ -150,6 +150,8 @@ func (r *run) step(event func(core.Now)) {
 		failure.Withheld = r.withholds()
 	case fleet.CauseStalled:
 		r.in.gate.Log.Warn("an answer stalled on a working engine", "engine", r.in.name(), "tokens", r.tokens)
+	case fleet.CauseEvicted:
+		r.in.gate.Log.Warn("an answer has to move, since its engine is out of KV memory", "engine", r.in.name(), "tokens", r.tokens)
 	default:
 	}
 	if r.stopEngine != nil {

@@ -301,8 +301,9 @@ func (r *run) hear(pressed bool) (sweeps int, eager bool) {
 		r.choicesBegun = true
 		in.account.ChoicesBegun(nowS, r.state.Ticket)
 	}
-	if r.heardTokens == 0 && r.tokens > 0 {
-		r.state.SetMovable(r.answer.Continuable())
+	if r.unheard && r.tokens > 0 {
+		r.state.SetMovable(r.answer.Movable())
+		r.state.SetUnsent(r.answer.Unsent())
 	}
 	r.unheard, r.heardTokens = false, r.tokens
 	if r.answer.Finished() { // its end is about to follow
