@@ -23,6 +23,8 @@ const (
 	arrivingS, forgottenPerS = 3.0, 1e-3
 	// A tick in which a request found no room leaves keptWindow of the window.
 	keptWindow = 0.7
+	// A request that has found no room in stuckTries may fit nowhere, so lower priorities no longer wait for it.
+	stuckTries = 3
 	// unweighedS is how long a cut's backlog waits for a plan that speaks of it, as from a new leader that has yet to hear of it.
 	unweighedS = 5.0
 )
@@ -43,13 +45,18 @@ type queue struct {
 	plannedDemand, plannedArriving float64
 	// credit is the plan.Cost that a paced queue may still start. A large request leaves it in debt.
 	credit float64
-	// window bounds the requests that one tick starts, so that a full pool is not asked by all of them at once.
-	window   float64
-	metLimit bool
+	// windows has one for each rank, so that requests which fit nowhere use up only their own rank's turns.
+	windows map[uint8]*window
 	// fromCut is report.Waiting's.
 	fromCut bool
 	// unplannedS is how long plans have said nothing of the pool's waiting work, with no command in force. catchUpPerS is from the last that did.
 	unplannedS, catchUpPerS float64
+}
+
+// window bounds the requests that one tick starts, so that a full pool is not asked by all of them at once.
+type window struct {
+	turns    float64
+	metLimit bool
 }
 
 // flowSums has an entry for each class and tier.
@@ -93,7 +100,7 @@ func (s flowSums) cost() (cost float64) {
 func (rt *Router) queueOf(pool fleet.Pool) *queue {
 	at := slices.IndexFunc(rt.queues, func(q *queue) bool { return q.pool == pool })
 	if at < 0 {
-		at, rt.queues = len(rt.queues), append(rt.queues, &queue{pool: pool, turns: newTurns(), window: 1})
+		at, rt.queues = len(rt.queues), append(rt.queues, &queue{pool: pool, turns: newTurns(), windows: map[uint8]*window{}})
 	}
 	return rt.queues[at]
 }
@@ -136,6 +143,13 @@ func (q *queue) letsPass(r *Request) bool {
 	return true
 }
 
+func (q *queue) windowOf(rank uint8) *window {
+	if q.windows[rank] == nil {
+		q.windows[rank] = &window{turns: 1}
+	}
+	return q.windows[rank]
+}
+
 func (q *queue) charge(r *Request) {
 	r.spentCredit = r.size.Cost()
 	q.credit -= r.spentCredit
@@ -153,7 +167,8 @@ func (q *queue) add(r *Request, foundNoRoom bool) {
 	q.backlog.add(&r.size, 1)
 	if foundNoRoom {
 		q.refund(r, 1)
-		q.metLimit = true
+		q.windowOf(max(r.turnRank, r.Tenant.Rank)).metLimit = true
+		r.vainTries++
 		q.resting = append(q.resting, r)
 	} else {
 		q.lineUp(r)
@@ -211,36 +226,50 @@ func (q *queue) inCut(nowS float64, held plan.Held) bool {
 	return waiting != nil && waiting.Cut
 }
 
-// start calls as many requests as the plan and the window allow.
+// start calls as many requests as the plan and the windows allow. A rank has turns once those above it have only stuck requests to try.
 func (q *queue) start(nowS, elapsedS float64, held plan.Held) {
 	perS, paced := q.pace(nowS, held)
 	q.credit = min(q.credit+perS*elapsedS, perS*burstS)
 	if !paced {
 		q.credit = 0
 	}
-	if q.metLimit {
-		q.window, q.metLimit = max(keptWindow*q.window, 1), false
+	for _, w := range q.windows {
+		if w.metLimit {
+			w.turns, w.metLimit = max(keptWindow*w.turns, 1), false
+		}
 	}
-	for started := 1.0; len(q.lines) > 0 && (!paced || q.credit > 0); started++ {
-		if started > q.window {
-			q.window++
+	// stuckCredit was charged to requests that will probably give it back.
+	stuckCredit := 0.0
+	for _, rank := range q.ranks() {
+		w, allStuck := q.windowOf(rank), true
+		for started := 1.0; q.hasRank(rank) && (!paced || q.credit+stuckCredit > 0); started++ {
+			if started > w.turns {
+				w.turns++
+				break
+			}
+			r := q.firstLike(q.next(rank))
+			r.turnRank, allStuck = rank, allStuck && r.vainTries >= stuckTries
+			if paced {
+				q.charge(r)
+			}
+			if r.vainTries >= stuckTries {
+				stuckCredit += r.spentCredit
+			}
+			q.call(r)
+		}
+		if q.hasRank(rank) && !allStuck {
 			return
 		}
-		r := q.firstLike(q.next())
-		if paced {
-			q.charge(r)
-		}
-		q.call(r)
 	}
 }
 
 // firstLike returns the request that should have next's turn. A rest only lets requests pass that might fit where the resting one did not.
 // Lower priorities are taken not to while one of theirs rests too, or they would win the room that comes free by asking more often.
 func (q *queue) firstLike(next *Request) *Request {
-	first, full := next, slices.ContainsFunc(q.resting, func(r *Request) bool { return r.Tenant.Rank >= next.Tenant.Rank })
+	first, full := next, slices.ContainsFunc(q.resting, func(r *Request) bool { return r.Tenant.Rank >= next.Tenant.Rank && !r.lacksSpace })
 	for _, r := range q.resting {
 		before := cmp.Or(cmp.Compare(r.Tenant.Rank, first.Tenant.Rank), cmp.Compare(r.expiresS, first.expiresS)) < 0
-		if before && (full && r.Tenant.Rank < next.Tenant.Rank || r.fitsLike(next)) {
+		if before && (full && r.Tenant.Rank < next.Tenant.Rank && !r.lacksSpace || r.fitsLike(next)) {
 			first = r
 		}
 	}

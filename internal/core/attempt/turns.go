@@ -1,7 +1,6 @@
 package attempt
 
 import (
-	"cmp"
 	"container/heap"
 	"maps"
 	"slices"
@@ -83,14 +82,32 @@ func (t *turns) leaveLine(r *Request) {
 	}
 }
 
-// next returns the request whose turn it is, and counts its work against its key. That stands even if it then finds no room,
+// ranks lists those that have a line, the highest priority first.
+func (t *turns) ranks() (ranks []uint8) {
+	for _, l := range t.lines {
+		if at, found := slices.BinarySearch(ranks, l.rank); !found {
+			ranks = slices.Insert(ranks, at, l.rank)
+		}
+	}
+	return ranks
+}
+
+func (t *turns) hasRank(rank uint8) bool {
+	return slices.ContainsFunc(t.lines, func(l *line) bool { return l.rank == rank })
+}
+
+// next returns the request of a rank whose turn it is, and counts its work against its key. That stands even if it then finds no room,
 // or a key whose requests fit nowhere would have every turn.
-func (t *turns) next() *Request {
-	l := slices.MinFunc(t.lines, func(a, b *line) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.served, b.served)) })
+func (t *turns) next(rank uint8) *Request {
+	var l *line
 	equals := 0.0
 	for _, other := range t.lines {
-		if other.rank == l.rank {
-			equals++
+		if other.rank != rank {
+			continue
+		}
+		equals++
+		if l == nil || other.served < l.served {
+			l = other
 		}
 	}
 	cost := l.requests[0].size.Cost()

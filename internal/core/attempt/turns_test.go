@@ -11,7 +11,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 var job = attempt.Spec{MayWaitS: 3600, PromptTokens: 1000}
@@ -211,7 +210,61 @@ func TestHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
 
 func TestManyHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
 	for _, highJobs := range []int{12, 20} {
-		knownbug.Expect(t, "X7714", func(t knownbug.T) { assert.Equal(t, 30, lowTurnsBeside(highJobs), "beside %d", highJobs) })
+		assert.Equal(t, 30, lowTurnsBeside(highJobs), "beside %d", highJobs)
+	}
+}
+
+// serveTick gives out one tick's turns. Gates have room for the requests that fits accepts.
+func (s *waitingSite) serveTick(fits func(*attempt.Request) bool) {
+	s.nowS += attempt.QueueTickS
+	s.TickQueues(s.nowS)
+	for _, r := range s.called {
+		if s.refusal = fleet.RefusedBatch; fits(r) {
+			s.refusal = fleet.Admitted
+		}
+		r.Called(s.nowS)
+		s.answer(r)
+	}
+	s.called = nil
+}
+
+func TestJobsThatNoGateTakesLeaveTheRoomAndThePowerToLowerOnes(t *testing.T) {
+	for _, waiting := range []*plan.Waiting{nil, {Paced: true, Share: 1}} {
+		for _, highKeys := range []int{1, 20} {
+			s, wide, low := newWaitingSite(waiting), job, job
+			s.refusal, wide.Choices, wide.PromptTokens, low.Tenant = fleet.RefusedBatch, 64, 100_000, admit.Tenant{Rank: 1}
+			for at := range 200 {
+				s.send(fmt.Sprint("high", at%highKeys), wide)
+			}
+			s.sendBatch("jobs", 100, low)
+			s.run(5)
+			for range 40 {
+				s.serveTick(func(r *attempt.Request) bool { return r.Choices < 64 })
+			}
+			assert.Equal(t, 100, s.started["jobs"], "%v, %d keys", waiting, highKeys)
+		}
+	}
+}
+
+func TestLowerJobsTakeNoRoomThatAHigherBacklogCouldUse(t *testing.T) {
+	for _, freedATick := range []float64{0.05, 0.5, 3} {
+		s, low, places := newWaitingSite(nil), job, 0.0
+		s.refusal, low.Tenant = fleet.RefusedBatch, admit.Tenant{Rank: 1}
+		s.sendBatch("jobs", 100, low)
+		s.sendBatch("high", 1000, job)
+		s.run(2)
+		for s.started["high"] < 10+int(100*freedATick) {
+			s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Version: plan.Version{Seq: s.ticks + 1}}})
+			places += freedATick
+			s.serveTick(func(*attempt.Request) bool {
+				fits := places >= 1
+				if fits {
+					places--
+				}
+				return fits
+			})
+		}
+		assert.LessOrEqual(t, s.started["jobs"], 1, "%v places a tick", freedATick)
 	}
 }
 
@@ -227,5 +280,5 @@ func TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn(t *testing.T) {
 	s.called = nil
 	s.TickQueues(s.nowS + 2*attempt.QueueTickS)
 	require.NotEmpty(t, s.called)
-	knownbug.Expect(t, "X7714", func(t knownbug.T) { assert.NotEqual(t, high.Tenant, s.called[0].Tenant) })
+	assert.NotEqual(t, high.Tenant, s.called[0].Tenant)
 }

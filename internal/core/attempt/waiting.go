@@ -34,6 +34,11 @@ type queueing struct {
 	queued    bool
 	line      *line
 	linePlace int
+	// vainTries counts those that found no room. The last was in a turn of turnRank, which may be a lower priority's.
+	vainTries int
+	turnRank  uint8
+	// lacksSpace is set if it rests for want of its key's memory at this router, which says nothing of room in the pool.
+	lacksSpace bool
 	// lookedUp is set once the key table has been asked whether it is a repeat.
 	lookedUp bool
 	// keyFreeS is when the table last showed that its key had no answer.
@@ -109,6 +114,7 @@ func (r *Request) waitsForRoom(refusal fleet.Refusal) bool {
 	if r.pool == nil || !r.canWait() || !passing || r.router.isolated() {
 		return false
 	}
+	r.lacksSpace = false
 	r.enqueue(true)
 	return true
 }
@@ -210,6 +216,7 @@ func (r *Request) refuseKeyInDoubt() {
 // NoSpaceYet says that OnTurn has been called, but that the shell's memory for the answer is in use.
 func (r *Request) NoSpaceYet(nowS float64) {
 	r.wake(nowS)
+	r.lacksSpace = true
 	r.enqueue(true)
 }
 
