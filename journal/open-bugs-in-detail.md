@@ -48,7 +48,7 @@ It now has a row for each effect, under the question that a reader brings. These
 | T5 | A high-priority key is refused beside a new key's wave of answers with no `max_tokens`, while their length is unknown. Some of those refusals are beside room | `TestTheHighestPriorityIsServedBesideANewKeysWaveWithNoCap` |
 | T5 | In an overload of answers of one length, a high-priority key that asks in spurts, or starts once the pool is full, can have a quarter or more of its requests refused | `TestTheHighestPriorityIsServedBesideAWaveThoughItAsksInSpurts` |
 | T3 | A short request can be just late beside prompts that prove to be 15 times their apparent size: about one run in 300 of `unforeseen-prompts` | `TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate` |
-| T6 | Many very long answers with no `max_tokens`, of a kind known for short ones, can overfill their engines. With no fault some then wait until others end, which can take half an hour | `TestVeryLongAnswersWithNoCapDoNotStall` |
+| T6 | Many very long answers with no `max_tokens`, of a kind known for short ones, can overfill their engines. Those that are evicted [move](bugs/LA1-evicted-answers-wait-beside-idle-engines.md), which makes them late | `TestVeryLongAnswersWithNoCapDoNotStall` |
 | T6 | After a failure an answer pauses for over 3 s if its context is long, its pool is full, or more failures follow | `TestALongContextGoesOnInTimeAfterAFailure`, `TestAFullPoolOfLongAnswersTakesOverAMachineInTime`, `TestAFullPoolTakesOverTwoMachinesInTime`, `TestAnAnswerGoesOnInTimeThroughFailuresInARow` |
 | X2801 | After a failure, an answer that is [written afresh](../docs/engines.md#continuing-an-answer) pauses for as long as it had taken. So it is for gpt-oss on vLLM. On llama.cpp it is only with tools, in text that may come before a call | `TestALongAnswerThatCannotBeContinuedGoesOnAtOnce` |
 | T6 | Accepted answers are late if a sudden overload and far longer answers with no `max_tokens` come together: with ten times the length, from four or five times the traffic | `TestAnOverloadOfTenTimesLongerAnswersMakesNobodyLate` |

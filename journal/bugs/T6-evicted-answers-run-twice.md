@@ -14,9 +14,9 @@
 **Fix** (`core/run/evicted.go`). The 10 minutes count from the last token of any run that was there when this one fell silent. Those all end, so a stream that is really lost still moves.
 A run has the time to read its context after the queue empties. With no current gauge of memory, the account says whether it is overfull. No run that has lived through an eviction leaves for slowness.
 
-**Tests.** `TestVeryLongAnswersThatAreEvictedRunOnceAndEndWhole` (`lab/virtual`), and those of `core/run/evicted_test.go`. The first of these replaces a case that required an evicted run to end after 10 minutes.
+**Tests.** `TestVeryLongAnswersThatAreEvictedEndWhole` (`lab/virtual`), and those of `core/run/evicted_test.go`. The first of these replaces a case that required an evicted run to end after 10 minutes.
 
-**Cost.** A stream that is really lost, on an engine that always has a queue, waits for the answers that were running, and then 10 minutes. An evicted answer does not move to an engine that comes free.
+**Cost.** A stream that is really lost, on an engine that always has a queue, waits for the answers that were running, and then 10 minutes. Most evicted answers [now move](LA1-evicted-answers-wait-beside-idle-engines.md), and this wait is for the rest.
 
 ## They are still late, and no admission can prevent it
 
@@ -25,4 +25,4 @@ To rule that out an instance could take only three requests with no `max_tokens`
 Later requests are refused, and none of them is late. `TestVeryLongAnswersWithNoCapDoNotStall` marks the wait.
 
 The same burst also stalls on a pool that could hold it, since answers of a known kind are packed: 7 to 14 are late on 8 instances, and 1 to 6 on 20, over three seeds.
-Only spreading every answer with no `max_tokens` would prevent that, which gives up the packing that a cut needs. Moving an evicted answer to an idle engine would shorten its wait, but a response finishes where it started. Neither was built.
+Only spreading every answer with no `max_tokens` would prevent that, which gives up the packing that a cut needs. That was not built.

@@ -6,8 +6,15 @@
 
 **Cause,** by reading. Each try that finds no room shrinks the queue's window, and higher priorities go first. A job rests for only 0.25 s, so a few use every turn that is left. In the unit test, where a try fails at once, the window settles at two turns a tick: ten such jobs starve nobody, and twelve starve all. Why six are enough for real processes has not been shown.
 
-Since 5f7a9e36, a job that rests for want of its own key's memory also takes the turns of other keys' lower jobs, while one of those rests. That commit replaced the test of this with a weaker one. The test is back, with the same assertion.
+Since 5f7a9e36, a job that rests for want of its own key's memory also takes the turns of other keys' lower jobs, while one of those rests. That commit replaced the test of this with a weaker one.
 
-**Fix.** None has been tried yet. The bug is open.
+**Fix** (`core/attempt/queue.go`). Each priority has a window of its own. A lower one gets turns in a tick if those above it have nothing left to try, or tried only jobs that have found no room three times.
+The credit that such a job is charged does not hold lower ones up, since it will probably come back. A job that lacks its key's memory is marked again, and takes no other key's turn.
 
-**Tests,** both expected to fail: `TestManyHigherJobsThatFitNowhereLeaveLowerOnesTurns` and `TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn` (`attempt`). `TestHigherJobsThatFitNowhereLeaveLowerOnesTurns` fails if ten such jobs become enough.
+With 6 or 40 jobs that fit nowhere, the check's 200 small jobs are all served in 4.6 s.
+
+**Tests** (`attempt`). `TestManyHigherJobsThatFitNowhereLeaveLowerOnesTurns` and `TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn` were expected to fail, and now pass.
+`TestJobsThatNoGateTakesLeaveTheRoomAndThePowerToLowerOnes` failed without the fix. `TestLowerJobsTakeNoRoomThatAHigherBacklogCouldUse` guards the other side.
+
+**Cost.** In a full pool, a lower priority asks about three times a second beside a higher backlog, just after it. So its small jobs can take room that is too little for the higher ones, as they already could beside a few.
+Within one key and priority the order stands, so a dozen jobs that fit nowhere still hold up that key's later ones.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestAnEvictedAnswerWaitsForThoseAheadOfItAndNoOthers(t *testing.T) {
@@ -125,6 +126,14 @@ func TestAnEvictedStreamStaysIfItsMoveCouldFail(t *testing.T) {
 		r.pass(100)
 		assert.Equal(t, run.Decoding, j.State())
 	}
+}
+
+func TestAnEvictedStreamThatCannotBeContinuedDoesNotStall(t *testing.T) {
+	r := newRig(t, countsTokens)
+	elder, j := r.start(plain, streaming), r.midAnswer(plain, queueing)
+	r.overfill(elder)
+	r.pass(10)
+	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Equal(t, fleet.CauseEvicted, j.Cause()) })
 }
 
 func TestOnlyTheNewestSilentRunIsTakenForEvictedAndItFirstWaitsAsLongAsItHasWorked(t *testing.T) {
