@@ -7,4 +7,6 @@ func (a *Answer) Movable() bool {
 }
 
 // Unsent reports whether the client has none of the answer's output, so that another run would be free to write any.
-func (a *Answer) Unsent() bool { return a.released == 0 && a.at.TextBytes == 0 && a.at.ReasoningBytes == 0 }
+func (a *Answer) Unsent() bool {
+	return a.released == 0 && a.at.TextBytes == 0 && a.at.ReasoningBytes == 0
+}
