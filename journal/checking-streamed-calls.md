@@ -17,7 +17,7 @@ vLLM's streaming parsers [spoil arguments](bugs/WA6-streaming-parser-spoils-argu
 ## The decision
 
 The stream does count every token, and names those of the steps that give a chunk. A model's chat template writes calls in the model's own syntax.
-So the gate has the template write the streamed calls, and lays the two rows of tokens side by side from their ends. A lost or repeated token shifts the named ones out of place.
+So the gate has the template write the streamed calls, and lays the two rows of tokens side by side. A lost or repeated token shifts the named ones out of place.
 
 A count can vouch for unnamed tokens only if their layout is known, and a model may leave out a space that its template writes. So a number must not meet a row of unnamed tokens that has a space: see [the trial below](#a-count-that-agrees-by-chance).
 
@@ -55,4 +55,4 @@ In the comparison of 2,278 answers on five set-ups, 26 were once errors for spoi
 ## Limits
 
 A doubted call fails if no way can repeat it: a sampled answer with both images and reasoning, or a syntax other than JSON and Python's where only raw text can be had.
-A sampled model may write other arguments the second time, and `usage` counts the first. A second request still rests on the engine's unstreamed parser.
+A sampled model may write other arguments the second time, and `usage` counts the first. A second request rests on the engine's unstreamed parser, for the arguments of calls that have the stream's names.

@@ -84,6 +84,9 @@ func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
 		c.assertCalls(question{Script: vllm.Say(tagged(written))}, written)
 	}
 	c.checkCutCalls(spoilt)
+	stopped := question{API: chatAPI, Stream: true, Tools: true, Stop: stops[1], Sampling: members{"temperature": 0.7}, Script: vllm.Say(tagged(sound), "\n", tagged(spoilt))}
+	c.assertCalls(stopped, sound, spoilt)
+	assert.Empty(t, strings.TrimSpace(c.broken(stopped).Choices[0].Text), "no part of a tag comes as text")
 	c.assertCalls(question{Choices: 2, Script: vllm.Say("So.\n", tagged(spoilt))}, spoilt)
 	c.assertCalls(question{Logprobs: true, Sampling: members{"temperature": 0.7}, Script: vllm.Say("So.\n", tagged(spoilt))}, spoilt)
 	for _, written := range arguments {

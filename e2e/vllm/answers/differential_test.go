@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -140,6 +141,9 @@ func newComparison(t *testing.T, options vllm.Options) *comparison {
 	return &comparison{t: t, engine: engines[0], site: site, turns: make(chan struct{}, 16)}
 }
 
+// tornTag is the start of a call's tag, which vLLM sends as text if the request has a stop string.
+var tornTag = regexp.MustCompile(`(<|<t|<to|<too|<tool[_cal]*|\[TOOL[_CALS]*)$`)
+
 func (c *comparison) direct(q question) answer {
 	c.turns <- struct{}{}
 	defer func() { <-c.turns }()
@@ -150,6 +154,9 @@ func (c *comparison) direct(q question) answer {
 	want := q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
 	if !assert.Empty(c.t, want.Error, "%+v", q) {
 		return want
+	}
+	if first := &want.Choices[0]; q.Stream && q.Stop != nil && first.Finish == "tool_calls" {
+		first.Text = tornTag.ReplaceAllString(first.Text, "")
 	}
 	if first := &want.Choices[0]; q.Stream && first.Finish == "tool_calls" && q.Written != "" {
 		first.Calls = []toolCall{{"run", gjson.Get(q.Written, "@ugly").Raw}}

@@ -95,6 +95,7 @@ func (v *vllm) checkStream(t *testing.T, members, finish string, calls ...stream
 			if int(piece.Get("index").Int()) == len(arguments) {
 				arguments = append(arguments, "")
 			}
+			require.EqualValues(t, len(arguments)-1, piece.Get("index").Int(), "clients take a call for whole once the next begins")
 			arguments[piece.Get("index").Int()] += piece.Get("function.arguments").Str
 		}
 	}
@@ -149,6 +150,37 @@ func TestASpaceThatOnlyTheTemplateWritesHidesNoLostDigit(t *testing.T) {
 	got, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{openCall + `{"name`, `{"text": 10}`})
 	require.NoError(t, err)
 	assert.Equal(t, []string{written}, got)
+}
+
+func TestATemplatesLongerOpeningHidesNoLostToken(t *testing.T) {
+	const written = `{"text":"bob jones"}`
+	engine := vllm{tools: "hermes", script: tokenize(`{"name":"look_up","arguments":` + written + "}" + closeCall)}
+	got, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{strings.Join(engine.script, ""), `{"text":"bob jones jones"}`})
+	require.NoError(t, err)
+	assert.Equal(t, []string{written}, got)
+}
+
+func TestCallsThatTheUnstreamedParserMisreadsAreReadFromTheRawText(t *testing.T) {
+	const first = `{"function":{"name":"look_up","arguments":"{}"}}`
+	for _, misread := range []string{first, first + `,{"function":{"name":"delete","arguments":"{}"}}`} {
+		for _, sampling := range []string{sampled, `,"temperature":0`} {
+			engine := vllm{tools: "hermes", misreads: "[" + misread + "]", script: tokenize(spacedCall + spacedCall)}
+			got, _, err := engine.checkStream(t, sampling, "tool_calls", streamedCall{openCall, payment}, streamedCall{spacedCall, payment})
+			require.NoError(t, err)
+			assert.Equal(t, []string{payment, payment}, got)
+		}
+	}
+}
+
+func TestAStopStringLetsNoPartOfACallsTagIntoTheText(t *testing.T) {
+	for _, sampling := range []string{sampled, `,"temperature":0`} {
+		for _, stop := range []string{"END", "Observation:"} {
+			engine := vllm{tools: "hermes", script: tokenize("So a <b.\n" + paymentCall)}
+			got, _ := engine.ask(t, offersTool+sampling+`,"stop":["`+stop+`"]`)
+			assert.Equal(t, "So a <b.\n", got.Text, stop)
+			assert.JSONEq(t, payment, gjson.Get(got.Calls, "0.arguments").Str, stop)
+		}
+	}
 }
 
 func TestAPythonicListThatWasCutOffKeepsItsWholeCalls(t *testing.T) {

@@ -103,15 +103,16 @@ func (a *Answer) askForTokens(body []byte, then func([]renderedToken)) {
 // wrote reports whether the choice's tokens were those of its rendered calls, which end with the template's end of a message.
 func (w *witness) wrote(rendered []renderedToken) bool {
 	const endTokens = 3 // a tag, and whitespace around it
-	first, last := w.firstPlace(), len(w.ids)-1
-	for end := max(len(rendered)-endTokens, last+first); last > 0 && end <= len(rendered); end++ {
+	last := len(w.ids) - 1
+	return last > 0 && slices.ContainsFunc(w.firstPlaces(rendered), func(from int) bool {
+		end := from + last
+		if end < max(len(rendered)-endTokens, 0) || end > len(rendered) {
+			return false
+		}
 		// A model may end a call with another tag than its template does. The token before that must then show where the end lies.
 		placed := end < len(rendered) && rendered[end].id == w.ids[last] || w.ids[last-1] != unnamedID
-		if placed && agrees(w.ids[:last], rendered, end-last) {
-			return true
-		}
-	}
-	return false
+		return placed && agrees(w.ids[:last], rendered, from)
+	})
 }
 
 // wroteUpTo is wrote for the calls before one. The token that opened that call shows that they have lost nothing at their end.
@@ -120,16 +121,19 @@ func (w *witness) wroteUpTo(call int, rendered []renderedToken) bool {
 	if opener >= len(w.ids) || w.ids[opener] == unnamedID {
 		return false
 	}
-	ids := w.ids[:opener+1]
-	return agrees(ids, rendered, w.firstPlace()) || agrees(ids, rendered, w.firstPlace()+1) // a template may begin with a line break
+	return slices.ContainsFunc(w.firstPlaces(rendered), func(from int) bool { return agrees(w.ids[:opener+1], rendered, from) })
 }
 
-// firstPlace is where the first of ids stands in rendered calls, which lack the tag that closes reasoning.
-func (w *witness) firstPlace() int {
+// firstPlaces are where the first of ids may stand in rendered calls. Those lack the tag that closes reasoning, and may begin with a line break.
+func (w *witness) firstPlaces(rendered []renderedToken) []int {
+	first := 0
 	if w.inThought {
-		return -1
+		first = -1
 	}
-	return 0
+	if len(rendered) > 0 && blank(rendered[0].text) {
+		return []int{first, first + 1}
+	}
+	return []int{first}
 }
 
 // agrees reports whether each named id has its place in rendered, if the first has the place from, and the others can hide no digit.

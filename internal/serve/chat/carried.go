@@ -22,8 +22,8 @@ var keptFields = slices.Concat(
 	// The gate counts on for these, or holds the text back if they are switched on.
 	lengthFields, constraintFields, wholeOnlyFields,
 	[]string{"n", "n_cmpl", "best_of", "min_tokens", "stop", "include_stop_str_in_output", "no_stop_trim", "response_format", "echo"},
-	// These only tune what one of those switches on.
-	[]string{"length_penalty", "guided_decoding_backend", "guided_whitespace_pattern", "mirostat_tau", "mirostat_eta"},
+	// These only tune what one of those switches on, or are rejected unless they are off.
+	[]string{"use_beam_search", "length_penalty", "guided_decoding_backend", "guided_whitespace_pattern", "mirostat_tau", "mirostat_eta"},
 	// These treat each token alike, whatever came before it.
 	[]string{
 		"temperature", "top_p", "top_k", "min_p", "typical_p", "top_n_sigma", "dynatemp_range", "dynatemp_exponent", "min_keep", "samplers",

@@ -46,7 +46,7 @@ func (r *Request) CanHandOver() bool {
 // oneEngineFields make an engine run sequences that are not the request's choices, or may give two engines different prompts,
 // as a linked image may. A vLLM decoder exits if its prompt has more blocks than its worker's.
 // With echo, vLLM scores a chat's prompt even if no logprobs are asked for, and exits if it has not read that prompt itself.
-var oneEngineFields = append([]string{"use_beam_search", "best_of", "truncate_prompt_tokens", "echo"}, ownPromptFields...)
+var oneEngineFields = append([]string{"best_of", "truncate_prompt_tokens", "echo"}, ownPromptFields...)
 
 // needsOneEngine reports whether a request has any of the oneEngineFields. vLLM 0.10 also takes a template from among its arguments.
 func (f Fields) needsOneEngine() bool {

@@ -22,7 +22,6 @@ func TestOnlyAPromptThatTwoEnginesMustReadAlikeIsHandedOver(t *testing.T) {
 		text + `,"prompt_logprobs":0`:                                false,
 		text + `,"echo":true`:                                        false,
 		text + `,"chat_template_kwargs":{"chat_template":"{{ x }}"}`: false,
-		text + `,"use_beam_search":true`:                             false,
 	} {
 		request, err := Parse([]byte(`{"model":"large",` + members + `}`))
 		require.Nil(t, err, members)

@@ -33,7 +33,7 @@ var lengthFields = []string{"max_tokens", "max_completion_tokens", "n_predict"}
 var guardedFields = slices.Concat([]string{"model", "messages", "prompt", "input", "stream", "stream_options", "n", "vllm_xargs"}, lengthFields, transferFields)
 
 // wholeOnlyFields ask for output that cannot be continued from its text. No engine would see a stop_regex that spans two runs.
-var wholeOnlyFields = []string{"use_beam_search", "audio", "stop_regex"}
+var wholeOnlyFields = []string{"audio", "stop_regex"}
 
 // ownPromptFields replace the prompt, its template or its end, so no proof shows that a continuation would reach the model.
 var ownPromptFields = []string{"input_ids", "prompt_embeds", "chat_template", "truncation_side"}

@@ -127,7 +127,6 @@ func TestWhatCanBeContinued(t *testing.T) {
 		body(`,"logprobs":true`):                                                     true,
 		body(`,"include_reasoning":false`):                                           true,
 		body(`,"n":2`):                                                               true,
-		body(`,"use_beam_search":true`):                                              false,
 		withMessages(`{"role":"assistant","content":[]}`):                            false,
 		withMessages(prefilled):                                                      true,
 		`{"model":"m","continue_final_message":true,"messages":[` + prefilled + `]}`: true,

@@ -18,6 +18,7 @@ import (
 // Output that callcheck.go doubts is still held back, so the model can write it again, unstreamed, from the reasoning and text before it.
 // vLLM parses such a reply whole, with other code than its streams. That reply then takes the output's place, as another engine's would
 // after a failure. If the stream had a call, so must the reply: a sampled model that could choose twice would call less often.
+// Those parsers have faults too, so their calls count only if they have the stream's names. Otherwise the gate reads the raw text itself.
 
 // rereadWay is one request for a choice's calls.
 type rereadWay struct {
@@ -152,16 +153,24 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	if choices := reply.Get("choices").Array(); a.kind == callFresh && w.index < len(choices) {
 		choice = choices[w.index]
 	}
-	a.replied, a.tokensHere, a.enginePrompt = true, tokenCount(reply.Get("usage.completion_tokens")), tokenCount(reply.Get("usage.prompt_tokens"))
-	reason := choice.Get("finish_reason").Str
-	cut := reason == "length" || a.atCap(0) || a.cutsCalls(choice.Get("stop_reason").Str)
-	if !slices.Contains([]string{"stop", "tool_calls", "length"}, reason) || cut && !w.cutOff || a.fromIDs() && a.enginePrompt != a.inputTokens() {
+	cut, ended := a.readEnd(reply, choice)
+	if !ended || cut && !w.cutOff {
 		return rest{}, false
 	}
 	got, parsed, follows := a.partRest(w, choice)
+	whole := streamed
+	if w.cutOff {
+		whole = streamed[:max(len(streamed)-1, 0)]
+	}
+	if len(got.calls) > 0 && !a.request.RequiresCall() && !got.calls.beginWithNames(whole) { // a required call is read by its schema
+		return rest{}, false
+	}
 	if len(got.calls) == 0 && (follows || a.kind == callFresh && len(w.text) == 0) {
 		// A completion has no parser, and chat's may have missed the calls. A stream that lags has sent the start of their tag as text.
-		calls := readRawCalls(string(begunTag.Find(w.text))+got.text, len(streamed), cut)
+		calls := readRawCalls(string(begunTag.Find(w.text))+got.text, len(streamed) > 0, cut)
+		if a.request.drawsAlike() && len(calls) < len(whole) {
+			calls = nil
+		}
 		if len(calls) > 0 && (len(streamed) > 0 || slices.Contains(a.request.toolOffer().names, calls[0].name)) { // plain JSON can look like one
 			got = rest{calls: calls}
 		}
@@ -178,6 +187,20 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 		got.text = ""
 	}
 	return got, follows
+}
+
+// readEnd reports whether a limit has cut a rereader's choice off, and whether it is the engine's sound answer to the right prompt.
+func (a *Answer) readEnd(reply, choice gjson.Result) (cut, ended bool) {
+	a.replied, a.tokensHere, a.enginePrompt = true, tokenCount(reply.Get("usage.completion_tokens")), tokenCount(reply.Get("usage.prompt_tokens"))
+	reason := choice.Get("finish_reason").Str
+	cut = reason == "length" || a.atCap(0) || a.cutsCalls(choice.Get("stop_reason").Str)
+	return cut, slices.Contains([]string{"stop", "tool_calls", "length"}, reason) && (!a.fromIDs() || a.enginePrompt == a.inputTokens())
+}
+
+// beginWithNames reports whether the first calls have the names that were streamed, where the stream gave one.
+func (calls toolCalls) beginWithNames(streamed toolCalls) bool {
+	return len(calls) >= len(streamed) &&
+		slices.EqualFunc(calls[:len(streamed)], streamed, func(call, other toolCall) bool { return call.name == other.name || other.name == "" })
 }
 
 // partRest returns what a reply's choice has beyond the client's text, whether the engine's tool parser has seen that, and whether it follows that text.
@@ -214,17 +237,13 @@ var rawCallHead = regexp.MustCompile(`([\w.-]+)("\s*,\s*"(arguments|parameters)"
 
 func opensAsCall(raw string) bool { return raw != "" && strings.Contains(callOpeners, raw[:1]) }
 
-// readRawCalls returns the calls in a model's output that opens with one. It returns none if they are fewer than were streamed, or any is
-// not whole. Output that was cut off may end in such a call, which is left out.
-func readRawCalls(raw string, streamed int, cut bool) (calls toolCalls) {
+// readRawCalls returns the calls in a model's output that opens with one. It returns none if any is not whole,
+// but output that was cut off may end in such a call, which is left out. streamed says that its stream had calls.
+func readRawCalls(raw string, streamed, cut bool) (calls toolCalls) {
 	if raw = strings.TrimSpace(raw); !opensAsCall(raw) {
 		return nil
 	}
-	least := streamed
-	if cut {
-		least--
-	}
-	if listed := readPythonCalls(raw, cut); least > 0 && len(listed) >= least { // prose can look like these, so the stream must have had one
+	if listed := readPythonCalls(raw, cut); streamed && len(listed) > 0 { // prose can look like these
 		return listed
 	}
 	for head := rawCallHead.FindStringSubmatchIndex(raw); head != nil; head = rawCallHead.FindStringSubmatchIndex(raw) {
@@ -239,7 +258,7 @@ func readRawCalls(raw string, streamed int, cut bool) (calls toolCalls) {
 		calls.open(toolCall{name: name, arguments: arguments})
 		raw = after[len(arguments):]
 	}
-	if len(calls) < least || !cut && strings.Contains(raw, "{") { // one may have another form
+	if !cut && strings.Contains(raw, "{") { // one may have another form
 		return nil
 	}
 	return calls
@@ -272,12 +291,13 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	case len(streamed) == 0:
 		w.finish = `"finish_reason":"tool_calls"`
 	}
+	last, extends := len(streamed)-1, slices.EqualFunc(calls, streamed, extendsCall)
 	switch {
-	case len(streamed) == 0: // there is nothing to take back
+	case last < 0: // there is nothing to take back
 	case slices.EqualFunc(calls, streamed, sameCall):
 		a.settle(w, "")
 		return
-	case slices.EqualFunc(calls, streamed, extendsCall):
+	case extends && (a.streamsTail() || slices.EqualFunc(calls[:last], streamed[:last], sameCall)): // clients take a call for whole once the next begins
 		var ends []string
 		for place, call := range calls {
 			if end := call.arguments[len(streamed[place].arguments):]; len(end) > 0 {
@@ -291,7 +311,7 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 		return
 	}
 	void := []string{"delta.tool_calls"}
-	if !a.request.greedy() { // these describe the tokens of the first draw
+	if !a.request.greedy() && !extends { // these describe the tokens of the first draw
 		void = append(void, "logprobs", "token_ids")
 	}
 	for place := a.released; place < len(a.tail); place++ {

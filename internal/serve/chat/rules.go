@@ -25,6 +25,7 @@ var (
 	engineRules   = fields.Members{
 		"vllm_xargs": fields.Object(transferRules).AndOthers(), "session_params": fields.Reject(NeedsState, "{}"),
 		"allowed_token_ids": fields.Reject("can change other clients' answers on vLLM: use logit_bias or a grammar"),
+		"use_beam_search":   fields.Reject("would share cached prompts with other API keys on vLLM: use n", "false"),
 	}
 
 	samplingRules = fields.Each(fields.Any, "model", "max_tokens", "n", "seed", "stop", "stream", "stream_options", "user",

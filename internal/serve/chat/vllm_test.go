@@ -44,6 +44,8 @@ type vllm struct {
 	spoils string
 	// losesCalls is set if it swallows them whole.
 	losesCalls bool
+	// misreads is the list of calls that the unstreamed parser finds in any output, if it is set.
+	misreads string
 	// printsIDs is set if the template writes a call's arguments, its name and the end of its id, as Mistral's does.
 	printsIDs bool
 	// endTag ends a message in the template.
@@ -243,6 +245,9 @@ func (v *vllm) reply(isChat bool, prompt []string, request gjson.Result) map[str
 		if gjson.Valid(call) && gjson.Get(call, "name").Exists() {
 			function := object{"name": gjson.Get(call, "name").Str, "arguments": gjson.Get(call, "arguments").Raw}
 			message["content"], message["tool_calls"] = before, []object{{"id": "b", "function": function}}
+		}
+		if v.misreads != "" {
+			message["content"], message["tool_calls"] = nil, json.RawMessage(v.misreads)
 		}
 		choice["message"] = message
 	} else {

@@ -152,6 +152,14 @@ func TestNoMaskOfAllowedTokensReachesAnEngine(t *testing.T) {
 	s.send(ask{extra: map[string]any{"allowed_token_ids": nil}}).requireWhole(t, answerTokens)
 }
 
+// vLLM's beam search runs its steps with no cache_salt.
+func TestNoBeamSearchReachesAnEngine(t *testing.T) {
+	s := newSite(t, layout{machines: 1})
+	s.send(ask{extra: map[string]any{"use_beam_search": true}}).requireError(t, http.StatusBadRequest, "invalid_request")
+	assert.Zero(t, s.runs.Load())
+	s.send(ask{extra: map[string]any{"use_beam_search": false}}).requireWhole(t, answerTokens)
+}
+
 func TestARequestIsNotFailedByAnothersUseOfTheTokenizer(t *testing.T) {
 	var collisions atomic.Int64
 	s := newSite(t, layout{machines: 1, prepare: func(m *machine) {
