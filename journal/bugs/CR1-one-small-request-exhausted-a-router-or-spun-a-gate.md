@@ -15,3 +15,5 @@ Rejecting long ids was the other choice, but some clients keep a model's state i
 **Tests.** `TestARequestsMemoryAndTimeGrowNoFasterThanItsSize` (`serve/dialect`) swells each value of a request to each of five APIs, alone and in pairs, and finds the first two cases unaided. Also `TestAResumedAnswerDoesNotCostItsTextTimesItsTools`, `TestBlocksInsideOtherBlocksAreItems` and `TestChatHoldsToolsToTheirLimits` (`serve/chat`).
 
 **Cost.** A request with such a note and an id of over 64 bytes has another digest than in 0.6.0. While routers are being upgraded, its repeat can be told that its key belongs to another request.
+
+**Under a real cap.** The cases of CR1, CR6 and LK9 also passed with each node in a cgroup of 569 MiB, and no `GOMEMLIMIT`. The kernel killed none. The highest peaks were 172 MiB at a router, 71 at a gate and 437 at a controller.

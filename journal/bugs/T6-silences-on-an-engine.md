@@ -32,5 +32,8 @@ In each row the gate sees the same things in both cases, for longer than 3 s. So
 | One on a busy engine (`TestAStalledStreamLeavesABusyEngineInTime`) | Hidden output | A count that is within what the other streams leave unread | Wait until hidden tokens would show |
 | An image on a frozen engine (`TestAnImageLeavesAFrozenEngineInTime`) | An engine that stops while it encodes the image | Still counters, no answer to a canary | The others leave, and the image waits 10 s more |
 
+For the second row I tried a wait of 60 s that doubles with each run. It cut every healthy call that was withheld for longer, on an engine with no metrics, or beside others on one that counts only steps (`TestOneRequestsSilenceSaysNothingAboutItsEngine`).
+Such a call of 100 s would run twice and take 160 s, with no fault at all, so that was not kept. Giving no work to an engine with no metrics would stop sites that work today.
+
 A second run beside the first would find out which case it is, but breaks the promise of one run in the twin.
 Only more evidence can help. SGLang, the one engine with no metrics by default, reports its load on another endpoint. That was not built, since no real SGLang could show how fresh it is.

@@ -48,6 +48,10 @@ func (h Held) scheduledCap(nowS float64, slot Slot) bool {
 	return false
 }
 
+func (h Held) capsEnded(nowS float64) bool {
+	return h.Plan.CapsEndS > 0 && float32(nowS-h.MadeAtS) >= h.Plan.CapsEndS
+}
+
 // Caps reports whether the plan caps any instance, now or later.
 func (p *Plan) Caps() bool {
 	for _, pool := range p.Pools {

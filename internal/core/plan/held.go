@@ -61,7 +61,7 @@ func (h Held) Role(nowS float64, numbering uint64, slot Slot) Role {
 	}
 	role := h.Plan.Roles[at]
 	switch {
-	case !h.Unsteered(nowS) || role == Barred || role == Capped:
+	case !h.Unsteered(nowS) || role == Barred || role == Capped && !h.capsEnded(nowS):
 		return role
 	case role == Keeper || role == Spare:
 		return Keeper

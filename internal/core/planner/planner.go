@@ -128,6 +128,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	choice := p.allocator.Step(order, next.Roles)
 	next.Moves = p.named(choice.Moves)
 	p.scheduleCaps(nowS, choice.Pools)
+	next.CapsEndS = p.capsEndS(nowS)
 	p.planPeers(nowS, choice.Uses, next)
 	for id, pool := range p.pools {
 		capped := p.unpowered(pool, budgets)

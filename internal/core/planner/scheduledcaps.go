@@ -42,6 +42,37 @@ func (p *Planner) scheduleCaps(nowS float64, pools []plan.PoolPlan) {
 	p.capAbsent(nowS, pools)
 }
 
+// capsEndS is how soon the last of the feeds' ceilings in force is lifted. It is 0 if none is in force, or a standing limit
+// could bind after that: a plan does not say which ceiling each of its caps is for.
+func (p *Planner) capsEndS(nowS float64) (endS float32) {
+	for _, order := range p.feedOrders {
+		if span := spanOf(order, nowS); span.FromS <= 0 && p.feedID(order.Feed) >= 0 {
+			endS = max(endS, span.ToS)
+		}
+	}
+	if endS == 0 {
+		return 0
+	}
+	for id, f := range p.feeds {
+		if f.LimitKW > 0 && f.LimitKW < p.mostKW(id) {
+			return 0
+		}
+	}
+	return endS
+}
+
+// mostKW is what a feed draws with every instance open, and its margin.
+func (p *Planner) mostKW(feed int) float64 {
+	f := p.feeds[feed]
+	kw := f.status().IdleKW + p.latest.Feeds[feed].MarginKW
+	for _, m := range f.machines {
+		for _, i := range m.instances {
+			kw += i.openW() / 1000
+		}
+	}
+	return kw
+}
+
 // unpoweredCanaries lists each pool's canaries that the budgets have no power for, and takes the others' from them.
 func (p *Planner) unpoweredCanaries(budgets []asideBudget) [][]*instance {
 	lacking := make([][]*instance, len(p.pools))
@@ -64,10 +95,10 @@ func (p *Planner) unpoweredCanaries(budgets []asideBudget) [][]*instance {
 // others share all of that power, and once plans stop an instance that comes back would be open.
 func (p *Planner) capAbsent(nowS float64, pools []plan.PoolPlan) {
 	for id, f := range p.feeds {
-		absent, mostKW := make([]plan.SlotSet, len(pools)), f.status().IdleKW+p.latest.Feeds[id].MarginKW
+		absent, mostKW := make([]plan.SlotSet, len(pools)), p.mostKW(id)
 		for _, m := range f.machines {
 			for _, i := range m.instances {
-				if mostKW += i.openW() / 1000; i.Role == plan.Out {
+				if i.Role == plan.Out {
 					absent[i.pool.ID].Add(i.Slot)
 				}
 			}
