@@ -25,7 +25,7 @@ var (
 	baselineWord = words(`baseline|cbl`)
 	unitWord     = words(`units?|uom`)
 	otherWord    = words(`export|exported|received|generation|generated|reactive|apparent|kvarh?|kvah?|factor|` +
-		`cost|price|rate|type|status|quality|flag|zone|offset|length|duration|revision|repeated`)
+		`cost|price|rate|multiplier|type|status|quality|flag|zone|offset|length|duration|revision|repeated`)
 	// asideWord marks a time that is not the interval's.
 	asideWord = words(`read|bill|billed|billing|created|updated|modified|posted|published|week`)
 	// plainEnergy is a heading that can only mean what the site used.

@@ -168,3 +168,35 @@ func TestADaysColumnsNeverOutrankStamps(t *testing.T) {
 		assert.ErrorContains(t, err, "against --stamps", text)
 	}
 }
+
+func TestNoColumnThatChangesTheReadingsIsIgnored(t *testing.T) {
+	const stamp = "2027-01-15 CLOCK,"
+	chicago := Options{Zone: "America/Chicago"}
+	for text, want := range map[string]string{
+		twoRows("Start,Zone,kW", stamp+"America/New_York,8"):  "the file says America/New_York",
+		twoRows("Start,Zone,kW", stamp+"EST,8"):               "EST",
+		twoRows("Start,Offset,kW", stamp+"-05:00,8"):          "the file says -05:00",
+		twoRows("Start,GMT Offset,kW", stamp+"-5,8"):          "the file says -5",
+		twoRows("Start,kW,Multiplier", stamp+"8,40"):          `"Multiplier" is 40`,
+		twoRows("Start,kW,Meter multiplier", stamp+"8,1.5"):   "--unit",
+		twoRows("Start,kW,powerOfTenMultiplier", stamp+"8,1"): "--unit",
+	} {
+		_, err := Read(strings.NewReader(text), chicago)
+		assert.ErrorContains(t, err, want, text)
+	}
+	for text, options := range map[string]Options{
+		twoRows("Start,Zone,kW", stamp+"America/Chicago,8"):   {},
+		twoRows("Start,Offset,kW", stamp+"-06:00,8"):          {},
+		twoRows("Start,Zone,kW", stamp+"WEST,8"):              chicago, // a market's zone
+		twoRows("Start,Load Zone,kW", stamp+"4,8"):            chicago,
+		twoRows("Start,Offset,kW", stamp+"0,8"):               chicago,
+		twoRows("Start,kW,Multiplier", stamp+"8,1.00"):        chicago,
+		twoRows("Start,kW,powerOfTenMultiplier", stamp+"8,0"): chicago,
+		twoRows("Start,kW,Multiplier", stamp+"8,40"):          {Zone: "-06:00", Unit: "kW"},
+	} {
+		if s, err := Read(strings.NewReader(text), options); assert.NoError(t, err, text) {
+			assert.Equal(t, time.Date(2027, 1, 15, 17, 0, 0, 0, time.UTC), s.Readings[0].From.UTC(), text)
+			assert.Equal(t, 8.0, s.Readings[0].KW, text)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func Read(raw io.Reader, options Options) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.dropOtherChannels(); err != nil {
+	if err := cmp.Or(t.dropOtherChannels(), t.checkUnscaled(options)); err != nil {
 		return nil, err
 	}
 	times, err := t.times(options)

@@ -11,7 +11,9 @@ import (
 )
 
 var (
-	unitName = regexp.MustCompile(`(?i)(?:^|[^\pL])(?:([km])[ _-]?)?w([ _·*.-]?(?:h|hrs?|hours?))?($|[^\pL])`)
+	unitName       = regexp.MustCompile(`(?i)(?:^|[^\pL])(?:([km])[ _-]?)?w([ _·*.-]?(?:h|hrs?|hours?))?($|[^\pL])`)
+	multiplierWord = words(`multiplier|mult|scale|scaling`)
+	powerOfTen     = regexp.MustCompile(`(?i)power ?of ?(ten|10)`)
 	// perHour makes energy a power, as in kWh/h.
 	perHour = regexp.MustCompile(`(?i)wh ?(?:/|per) ?h(?:r|our)?\b`)
 	// grouped could be a whole number with its thousands marked, or have three decimals.
@@ -68,6 +70,26 @@ func (t *table) unitOf(r row, options Options) (string, error) {
 			r.line, heading, unitSymbols.Replace(stated), options.Unit)
 	}
 	return cmp.Or(stated, given), nil
+}
+
+// checkUnscaled refuses readings that may have yet to be multiplied. Some exports have done that, and some have not.
+func (t *table) checkUnscaled(options Options) error {
+	for column, heading := range t.headings {
+		if options.Unit != "" || column == t.value || !t.is(column, multiplierWord) {
+			continue
+		}
+		neutral := 1.0
+		if powerOfTen.MatchString(heading) {
+			neutral = 0
+		}
+		for _, r := range t.rows {
+			if by, _ := strconv.ParseFloat(strings.Replace(r.cell(column), ",", ".", 1), 64); anyDigit.MatchString(r.cell(column)) && by != neutral {
+				return fmt.Errorf("line %d: %q is %s, and the file does not say whether the readings include that: "+
+					"if they do, give their --unit, and otherwise multiply them", r.line, heading, r.cell(column))
+			}
+		}
+	}
+	return nil
 }
 
 func (t *table) figure(r row) string {

@@ -19,6 +19,9 @@ var (
 	// unclearOffset is such as -300, which may be minutes, or hours and minutes.
 	unclearOffset = regexp.MustCompile(`^\D ?\d{3}$`)
 	zoneWord      = words(`time ?zone|tz|utc offset`)
+	// A looseZoneWord may also head a market's zone, such as WEST, or a meter's offset. It gives the time's only over a plainZone.
+	looseZoneWord = words(`zone|offset`)
+	plainZone     = regexp.MustCompile(`^([-+−]\d[\d:]*|(?i:UTC|GMT).*|\pL+/[\w/]+|[ACEMP][SD]T|[CE]ES?T|BST|A[CEW][SD]T)$`)
 	localWord     = words(`local|prevailing`)
 )
 
@@ -64,6 +67,11 @@ func (t *table) zonesOf(options Options) (z zones, err error) {
 		return z, fmt.Errorf("%q and %q are on different clocks: keep a date and a time of one zone", t.headings[t.date], t.headings[t.stamp])
 	}
 	z.column = slices.IndexFunc(t.headings, zoneWord.MatchString)
+	for column := range t.headings {
+		if z.column < 0 && t.is(column, looseZoneWord) && plainZone.MatchString(t.rows[0].cell(column)) {
+			z.column = column
+		}
+	}
 	if z.column == t.stamp || z.column == t.date {
 		z.column = -1
 	}
