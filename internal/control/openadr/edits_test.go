@@ -211,3 +211,64 @@ func TestAReportKnowsOfARetiredCutWhoseIntervalWasEditedSince(t *testing.T) {
 		assert.Contains(t, reports[0], "10 PT100S RUNNING_CURTAILED OK")
 	})
 }
+
+func TestAnEventThatIsExtendedAfterItsReportIsReportedAgain(t *testing.T) {
+	const atItsEnd = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
+	for name, c := range map[string]struct {
+		late     time.Duration
+		failOver bool
+	}{"at once": {0, false}, "with a new leader": {0, true}, "once that time is over": {20 * time.Second, false}, "both": {20 * time.Second, true}} {
+		t.Run(name, func(t *testing.T) {
+			withLink(t, func(t *testing.T, l *link) {
+				start := in(0)
+				l.hideReports(func() bool { return false })
+				l.put("e", asks(start, "PT20S", simpleLevel, 1)+atItsEnd)
+				time.Sleep(20*time.Second + aPoll + c.late)
+				require.Equal(t, []int{10}, l.reportedIDs())
+				l.publish("e", asks(start, "PT20S", simpleLevel, 1, 1)+atItsEnd)
+				if c.failOver {
+					l.failOver()
+				}
+				time.Sleep(30 * time.Second)
+				l.failOver()
+				time.Sleep(3 * aPoll)
+				assert.Equal(t, []int{10, 10, 11}, l.reportedIDs())
+			})
+		})
+	}
+}
+
+func TestAnExtensionRepeatsNoReportThatItLeavesAsItWas(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		start := in(0)
+		l.hideReports(func() bool { return false })
+		l.put("e", asks(start, "PT20S", simpleLevel, 1)+eachInterval)
+		time.Sleep(20*time.Second + aPoll)
+		l.put("e", asks(start, "PT20S", simpleLevel, 1, 1)+eachInterval)
+		time.Sleep(30 * time.Second)
+		assert.Equal(t, []int{10, 11}, l.reportedIDs())
+	})
+}
+
+func TestAnEventThatIsCancelledAgainAsTheLeaderChangesIsReportedAgain(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		const atItsEnd = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
+		fields, cancelled := asks(in(0), "PT20S", simpleLevel, 1, 1, 1)+atItsEnd, asks(startNow, "PT0S", simpleLevel, 1)+atItsEnd
+		l.put("e", fields)
+		time.Sleep(5 * time.Second)
+		l.put("e", cancelled)
+		time.Sleep(aPoll)
+		require.Equal(t, []int{10}, l.reportedIDs())
+		l.put("e", fields)
+		time.Sleep(20 * time.Second)
+		l.with(func() { l.interfere = unavailable("/events") })
+		l.put("e", cancelled)
+		l.failOver()
+		l.with(func() { l.interfere = nil })
+		for range 2 {
+			time.Sleep(3 * aPoll)
+			assert.Equal(t, []int{10, 10, 11}, l.reportedIDs())
+			l.failOver()
+		}
+	})
+}

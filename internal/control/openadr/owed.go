@@ -29,6 +29,9 @@ type owed struct {
 	series         seriesKey
 	place          place
 	dueAt, triedAt time.Time
+	// until is the end of what it tells of the past, or zero for a forecast. final is set if its event then ended.
+	until time.Time
+	final bool
 	// number counts the reports made, so that they go in that order.
 	number, refusals int
 	failure          error

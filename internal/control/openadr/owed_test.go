@@ -510,7 +510,7 @@ func TestWhatWasSentIsKnownForAsLongAsANewLeaderLooksBack(t *testing.T) {
 	noted := memos{stored: map[string]command.Memo{}, changed: map[string]string{}}
 	noted.noteSent(first)
 	now := sentAt
-	pass := func(d time.Duration, live map[seriesKey]int) {
+	pass := func(d time.Duration, live map[seriesKey]progress) {
 		for until := now.Add(d); now.Before(until); now = now.Add(time.Minute) {
 			noted.forgetSent(live, now)
 			for key, text := range noted.changed {
@@ -519,7 +519,7 @@ func TestWhatWasSentIsKnownForAsLongAsANewLeaderLooksBack(t *testing.T) {
 			clear(noted.changed)
 		}
 	}
-	pass(72*time.Hour-time.Minute, map[seriesKey]int{series: 1})
+	pass(72*time.Hour-time.Minute, map[seriesKey]progress{series: {}})
 	pass(owedFor, nil)
 	assert.True(t, noted.wasSent(first))
 	pass(2*time.Hour, nil)

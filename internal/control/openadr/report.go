@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // report is the standard's reportRequest.
@@ -28,8 +29,8 @@ const maxBacklog = 20
 // reporter sends reports for one period of leadership.
 type reporter struct {
 	*VEN
-	// made counts the reports of each series that have gone into the outbox.
-	made   map[seriesKey]int
+	// made has how far each series has gone into the outbox.
+	made   map[seriesKey]progress
 	outbox outbox
 	count  int
 	// timed has the creation stamps of the polled events that noteTimed has noted, by id.
@@ -50,6 +51,14 @@ type seriesKey struct {
 	descriptor reportDescriptor
 }
 
+// progress counts a series' reports that have been made.
+type progress struct {
+	// next is less than most while an extension of the event has yet to be reported.
+	next, most int
+	// end is that of the series, as it then was.
+	end time.Time
+}
+
 func newReporter(v *VEN) *reporter {
 	return &reporter{VEN: v, outbox: outbox{}, ended: make(chan []event, 1)}
 }
@@ -63,7 +72,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.meter.Samples}
 	r.holds.note(f.now, &status, f.clockScale)
 	f.holds, f.relativeToPresent = r.holds, r.cfg.Grid.RelativeToPresent
-	recorded, made := r.history(), map[seriesKey]int{}
+	recorded, made := r.history(), map[seriesKey]progress{}
 	f.recorded = recorded
 	events, noted := r.events(), r.memos()
 	maps.Copy(noted.changed, r.unsaved)
@@ -121,7 +130,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 
 // makeDue puts an event's due reports in the outbox. A series that is new to this leader begins with the latest
 // one due, as the standard asks, and with any before it that an earlier leader may have failed to send.
-func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey]int, longOver bool) {
+func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey]progress, longOver bool) {
 	t := l.timetable()
 	f.ofSite = l.hasNoIntervals()
 	for i, d := range l.Asked {
@@ -137,18 +146,25 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 		if l.isEndedEarly() { // An edit may bring the series back, and this count is not of that one.
 			counted.eventID, due = l.asideID(eventID), s.due(earlier(f.now, l.end()))
 		}
-		next, begun := r.made[counted]
+		was, begun := r.made[counted]
 		if !begun {
-			next, begun = r.made[key]
+			was, begun = r.made[key]
 		}
+		next := was.next
 		if !begun {
 			next = max(min(s.due(l.Created), due-1), due-maxBacklog, 0)
+		} else if s.historical && was.end.Before(earlier(s.end, f.now)) { // The last report may now cover more.
+			next = max(next-1, 0)
 		}
-		for k := max(next, due-maxOwed, made[counted]); k < due; k++ {
+		for k := max(next, due-maxOwed, made[counted].next); k < due; k++ {
 			for part, slots := range slices.Collect(slices.Chunk(s.covers(k), maxReportIntervals)) {
 				o := &owed{
 					report: r.compose(eventID, d, l.Units[i], slots, f), series: key, place: place{k, part, k >= whole},
-					dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun, ifMissing: longOver,
+					dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun || k < was.most, ifMissing: longOver,
+				}
+				if s.historical {
+					o.until = slots[len(slots)-1].to
+					o.final = !o.until.Before(s.end)
 				}
 				isBacklog := !begun && k < due-1 || longOver
 				if r.outbox[o.ReportName] == nil && (!isBacklog || o.hasValues()) {
@@ -157,7 +173,7 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 				}
 			}
 		}
-		made[counted] = max(next, due)
+		made[counted] = progress{max(next, due), max(was.most, due), s.end}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -19,14 +20,27 @@ func sentKeyOf(series seriesKey) string { return sentKey + digestOf(series) }
 func (m memos) sent(r *owed) []string { return strings.Fields(m.get(sentKeyOf(r.series))) }
 
 // wasSent reports whether any leader has sent a report. It compares places in the series, since an edit of the event may
-// change the report's name. Older memos hold names.
+// change the report's name. Older memos hold names. A report that ended with its event is owed again once it covers more.
 func (m memos) wasSent(r *owed) bool {
-	sent := m.sent(r)
+	sent, untilMS := m.sent(r), int64(0)
+	for _, note := range sent {
+		if text, found := strings.CutPrefix(note, digestOf(r.place)+"@"); found {
+			ms, _ := strconv.ParseInt(text, 10, 64) // noteSent wrote it.
+			untilMS = max(untilMS, ms)
+		}
+	}
+	if untilMS != 0 {
+		return r.until.UnixMilli() <= untilMS
+	}
 	return slices.Contains(sent, digestOf(r.place)) || slices.Contains(sent, digestOf(r.ReportName))
 }
 
 func (m memos) noteSent(r *owed) {
-	sent := append(m.sent(r), digestOf(r.place))
+	note := digestOf(r.place)
+	if r.final {
+		note += fmt.Sprint("@", r.until.UnixMilli())
+	}
+	sent := append(m.sent(r), note)
 	m.set(sentKeyOf(r.series), strings.Join(sent[max(0, len(sent)-keptSent):], " "))
 }
 
@@ -34,7 +48,7 @@ func (m memos) noteSent(r *owed) {
 const renewSentAfter = time.Hour
 
 // forgetSent drops the notes on series that nobody looks back to. That counts from a series' end, which may be long after its last report.
-func (m memos) forgetSent(live map[seriesKey]int, now time.Time) {
+func (m memos) forgetSent(live map[seriesKey]progress, now time.Time) {
 	kept := map[string]bool{}
 	for series := range live {
 		kept[sentKeyOf(series)] = true
