@@ -31,13 +31,17 @@ func withSites(t *testing.T, test func(t *testing.T, east, one, two console)) {
 	})
 }
 
-func (c console) run(line string, wantCode int) (output string) {
-	c.t.Helper()
+func (c console) try(line string) (stdout, problem string, code int) {
 	http.DefaultTransport = c.HTTP.Transport
 	c.t.Setenv("EBBGATE_DIR", "")
 	c.t.Setenv("EBBGATE_CONTROLLERS", apitest.URL(c.Names[0]))
 	c.t.Setenv("EBBGATE_TOKEN", c.Tokens[auth.Command])
-	stdout, problem, code := verb(c.t, line)
+	return verb(c.t, line)
+}
+
+func (c console) run(line string, wantCode int) (output string) {
+	c.t.Helper()
+	stdout, problem, code := c.try(line)
 	assert.Equal(c.t, wantCode, code, "%s: %s%s", line, stdout, problem)
 	return stdout + problem
 }

@@ -109,6 +109,15 @@ func (s *Site) OpenParts() (parts []command.Command) {
 	return parts
 }
 
+// CutKW is what the site truly cuts, if its controller is up.
+func (s *Site) CutKW() (kw float64, up bool) {
+	n := s.Node(onlyController)
+	if n == nil {
+		return 0, false
+	}
+	return BaselineKW - statusUnder(n.Ledger.Order(), n.Clock.NowS()).PowerKW, true
+}
+
 // links is one site's way to the others.
 type links struct {
 	from    *Site
