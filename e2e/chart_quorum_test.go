@@ -13,8 +13,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // kubernetesWith answers what Helm asks in a dry run. It has one object: the controllers' StatefulSet.
@@ -104,8 +102,7 @@ func TestTheChartRestartsNoControllerThatTheQuorumNeeds(t *testing.T) {
 		text, err := render(found[1], 3, 2, "a", ",image=new", "--dry-run=client")
 		require.NoError(t, err, text)
 		require.NotContains(t, text, found[1], "the pods change")
-		knownbug.Expect(t, "RA9", func(t knownbug.T) {
-			assert.NotEmpty(t, regexp.MustCompile(`type: OnDelete|helm.sh/hook"?: .*pre-upgrade`).FindString(text), "nothing holds the rollout back")
-		})
+		assert.Regexp(t, `preStop:\s+httpGet: \{path: /spared, port: 7400`, text, "nothing holds the rollout back")
+		assert.Contains(t, text, "terminationGracePeriodSeconds: 604800")
 	})
 }

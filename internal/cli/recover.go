@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,9 +70,11 @@ func showLedger(w io.Writer, member ledger.Config, revision uint) error {
 	if err != nil {
 		return err
 	}
-	printLedger(w, found)
+	shown := found
+	shown.Position = *cmp.Or(found.RecoveredFrom, &found.Position) // A recovery adds no change, and must not outrank data that has more.
+	printLedger(w, shown)
 	if found.RecoveredFrom != nil {
-		printFact(w, "Caution", "this is a recovery that has never led. Compare the others with its position before that: %s", found.RecoveredFrom)
+		printFact(w, "Caution", "this is a recovery that has never led, so that is its position from before it")
 	}
 	if revision > 0 {
 		note := readRecoveryNote(member.Dir)

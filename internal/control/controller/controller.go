@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"time"
@@ -102,6 +103,13 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	hub.Keys, site.keysStand = table.Serve, table.Stands
 	server.Warn(table.Warning)
 	server.Warn(site.peers.warning)
+	// Kubernetes asks this before it stops the pod.
+	n.Mux.HandleFunc("GET /spared", func(_ http.ResponseWriter, r *http.Request) {
+		asking, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		commands.AwaitSpared(asking)
+	})
 	n.Ready(commands.Ready)
 	n.Ready(site.ready)
 	n.Ready(table.Ready)

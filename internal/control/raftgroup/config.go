@@ -106,6 +106,8 @@ func CheckFormat(found, latest uint64) error {
 type settings struct {
 	Config
 	Group
+	// onlyReads is set for a directory that may be read-only.
+	onlyReads bool
 }
 
 func newSettings(cfg Config, group Group) settings {
@@ -113,7 +115,7 @@ func newSettings(cfg Config, group Group) settings {
 	if cfg.Sync == nil {
 		cfg.Sync = (*os.File).Sync
 	}
-	return settings{cfg, group}
+	return settings{Config: cfg, Group: group}
 }
 
 func (g Group) logName() string { return g.Noun + ".db" }

@@ -120,20 +120,28 @@ func TestAMemberThatIsAheadOfARecoverySaysSo(t *testing.T) {
 }
 
 func TestNobodyWaitsForAnUncommittedEntryOnAFullDisk(t *testing.T) {
-	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		old, followers := c.StartAll()
-		c.submit(old, "a")
-		c.intercept(func(message) bool { return false })
-		_, err := c.Member(old).Propose(t.Context(), []byte("stranded"))
-		require.ErrorIs(t, err, ErrUnknown)
-		c.Crash(c.Names...)
-		c.passAll()
-		c.FullDisks.Store(old, true)
-		c.Start(c.Names...)
-		leader := c.LeaderWithin(20*time.Second, followers...)
-		require.NotEmpty(t, leader)
-		assert.Equal(t, []string{"a", "stranded"}, c.ids(leader), "the entry may have been acknowledged, for all that they know")
-		c.FullDisks.Clear()
-		assert.Contains(t, c.ids(c.Leader(c.Names...)), "a")
-	})
+	for name, fillsAfter := range map[string]time.Duration{"as it starts": 0, "once all have joined": 300 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(t *testing.T, c *cluster) {
+				old, followers := c.StartAll()
+				c.submit(old, "a")
+				c.intercept(func(message) bool { return false })
+				_, err := c.Member(old).Propose(t.Context(), []byte("stranded"))
+				require.ErrorIs(t, err, ErrUnknown)
+				c.Crash(c.Names...)
+				if fillsAfter == 0 {
+					c.FullDisks.Store(old, true)
+				}
+				c.Start(c.Names...)
+				time.Sleep(fillsAfter)
+				c.FullDisks.Store(old, true)
+				c.passAll()
+				leader := c.LeaderWithin(20*time.Second, followers...)
+				require.NotEmpty(t, leader)
+				assert.Equal(t, []string{"a", "stranded"}, c.ids(leader), "the entry may have been acknowledged, for all that they know")
+				c.FullDisks.Clear()
+				assert.Contains(t, c.ids(c.Leader(c.Names...)), "a")
+			})
+		})
+	}
 }

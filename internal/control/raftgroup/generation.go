@@ -80,8 +80,13 @@ func (p position) foreign(noun string, generation uint64) string {
 // aheadOfRecovery warns that a member has entries that a recovery, which has yet to lead, would drop. Otherwise it is empty.
 func (p position) aheadOfRecovery(heard map[string]position) string {
 	for name, other := range heard {
-		if from := other.RecoveredFrom; from != nil && from.Generation == p.Generation && (entryID{from.Term, from.Index}).before(p.Last) {
+		switch from := other.RecoveredFrom; {
+		case from == nil || !(entryID{from.Term, from.Index}).before(p.Last):
+		case from.Generation == p.Generation:
 			return ". But it has entries that " + name + " lacked when it was recovered: to keep those, recover from this controller instead"
+		case from.Generation == 0 && p.Generation < other.Generation:
+			return ". But unless it is from before an earlier recovery, it has entries that " + name +
+				" lacked when an older release recovered it: to keep those, recover from this controller instead"
 		}
 	}
 	return ""

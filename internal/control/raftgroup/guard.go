@@ -33,7 +33,9 @@ type guard struct {
 	retry    time.Duration
 	done     <-chan struct{}
 	incoming chan raft.RPC
-	node     atomic.Pointer[raft.Raft]
+	// copied takes the entries that the member has fetched for itself: see tail.go.
+	copied chan *raft.AppendEntriesRequest
+	node   atomic.Pointer[raft.Raft]
 	// heartbeat is the last one accepted, if any. unreadHeartbeat signals that Raft has yet to get it.
 	heartbeat       atomic.Pointer[heartbeat]
 	unreadHeartbeat chan struct{}
@@ -67,7 +69,7 @@ func newGuard(ctx context.Context, peers *peers, store *store, floor position, r
 		NetworkTransport: peers.transport(floor.Generation), bulk: peers.bulkTransport(),
 		store: store, retry: retry, done: ctx.Done(),
 		ask:      func(name string) (position, error) { return peers.ask(ctx, name, kindPosition) },
-		incoming: make(chan raft.RPC), unreadHeartbeat: make(chan struct{}, 1),
+		incoming: make(chan raft.RPC), copied: make(chan *raft.AppendEntriesRequest), unreadHeartbeat: make(chan struct{}, 1),
 		contacts: map[string]contact{}, caughtUp: map[string]contact{}, preVotes: map[string]contact{},
 	}
 	g.floor.Store(&floor)
@@ -93,6 +95,8 @@ func (g *guard) filter() {
 		select {
 		case <-g.done:
 			return
+		case r := <-g.copied:
+			g.appendCopied(r)
 		case rpc := <-g.NetworkTransport.Consumer():
 			switch r := rpc.Command.(type) {
 			case *raft.InstallSnapshotRequest:

@@ -65,6 +65,9 @@ func (g *guard) passHeartbeats() {
 	}
 }
 
+// fromNobody heads a message that the guard makes for its own Raft.
+var fromNobody = raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}
+
 // unanswered is a message whose reply nobody reads.
 func unanswered(request any) raft.RPC {
 	return raft.RPC{Command: request, RespChan: make(chan raft.RPCResponse, 1)}
@@ -74,7 +77,7 @@ func unanswered(request any) raft.RPC {
 // or is sent a snapshot, names its term's leader and stays a candidate. If that leader then stops, the candidate would name
 // it for as long as it campaigns, and so vote for nobody else.
 func (g *guard) forgetLeader(term uint64) {
-	beat := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, Term: term}
+	beat := &raft.AppendEntriesRequest{RPCHeader: fromNobody, Term: term}
 	select {
 	case g.incoming <- unanswered(beat):
 	case <-time.After(g.retry): // It is writing, and the caller tries again.

@@ -52,6 +52,8 @@ type position struct {
 	// Copying is set while a member that joined with a blank disk has yet to catch up.
 	Copying bool `json:"copying,omitempty"`
 	Leading bool `json:"leading"`
+	// Leaving is set while it is about to stop: see AwaitSpared.
+	Leaving bool `json:"leaving,omitempty"`
 	// Lagging names the followers that answer a leader, but lack entries that it has committed.
 	Lagging []string `json:"lagging,omitempty"`
 	// Unheard names the members that it cannot connect to.
@@ -165,13 +167,16 @@ func floorOf(cfg settings, heard map[string]position) (position, error) {
 	return floor, nil
 }
 
-// reviewFloor lowers the floor if no member holds its entry any longer. It returns once this member does, or ctx ends.
+// reviewFloor copies the floor's entry while nobody leads, or lowers the floor if no member holds that entry any longer. It returns
+// once this member does, or ctx ends.
 func (m *Member) reviewFloor(ctx context.Context, j *joined) {
 	defer j.loss.Store(nil)
 	for clock.Wait(ctx, time.Second) && m.store.lastEntry().before(j.guard.floor.Load().Last) {
 		var loss *lossError
 		if m.Leader() == "" {
-			found, err := floorOf(m.cfg, m.askOthers(ctx, m.answer(ctx, kindPosition)))
+			heard := m.askOthers(ctx, m.answer(ctx, kindPosition))
+			m.copyTail(ctx, j.guard, heard)
+			found, err := floorOf(m.cfg, heard)
 			if floor := *j.guard.floor.Load(); err == nil && found.Last.before(floor.Last) {
 				m.cfg.Log.Warn("no longer waiting for entries that only a lost disk had", "after", found.Last.Index, "last", floor.Last.Index)
 				floor.Last = found.Last
@@ -273,9 +278,6 @@ func (m *Member) findFloor(ctx context.Context) (position, error) {
 	if err == nil {
 		err = m.compare(ctx, heard)
 	}
-	if err == nil {
-		err = m.copyStrandedTail(ctx, floor, heard)
-	}
 	if err != nil || floor.Generation != 0 {
 		return floor, err
 	}
@@ -332,7 +334,7 @@ func (m *Member) answer(ctx context.Context, asked kind) position {
 	if j != nil {
 		p.raiseTo(*j.guard.floor.Load())
 	}
-	p.Members, p.Unheard = m.cfg.Members, m.peers.unheard()
+	p.Members, p.Unheard, p.Leaving = m.cfg.Members, m.peers.unheard(), m.leaving()
 	p.Committed, p.Vouched, p.Intact = committed, m.Vouched(), m.store.bookmark.intact.Load()
 	p.Wall = m.cfg.Clock.UTC()
 	if m.cfg.SiteTime != nil {

@@ -44,6 +44,9 @@ type Member struct {
 	founded    atomic.Bool
 	vouched    atomic.Bool
 
+	leaveTurn    chan struct{}
+	leavingUntil atomic.Pointer[time.Time]
+
 	life      context.Context
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -73,7 +76,7 @@ func Open(cfg Config, group Group) (*Member, error) {
 	if err := store.open(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	m := &Member{cfg: store.cfg, store: store, changed: make(chan struct{}, 1)}
+	m := &Member{cfg: store.cfg, store: store, changed: make(chan struct{}, 1), leaveTurn: make(chan struct{}, 1)}
 	store.bookmark.open(store, m.madeUp)
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.peers = newPeers(m.life, m.cfg, m.answer)

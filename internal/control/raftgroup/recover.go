@@ -12,6 +12,9 @@ import (
 	"github.com/hashicorp/raft"
 )
 
+// recoveryEntries is how many a recovery adds. The last names the members, as no other entry but a history's first does.
+const recoveryEntries = 2
+
 // Position is where a member's log ends. Of two members, the one with the higher Generation, then Term, then Index has the
 // newer data.
 type Position struct {
@@ -21,6 +24,9 @@ type Position struct {
 }
 
 func (p Position) String() string {
+	if p.Generation == 0 {
+		return fmt.Sprintf("an earlier generation, term %d, index %d", p.Term, p.Index)
+	}
 	return fmt.Sprintf("generation %d, term %d, index %d", p.Generation, p.Term, p.Index)
 }
 
@@ -34,18 +40,28 @@ type Contents struct {
 	Members    []string
 }
 
-// recoveredFrom is Contents.RecoveredFrom. Releases up to 0.6.0 did not store it.
+// recoveredFrom is Contents.RecoveredFrom. Releases up to 0.6.0 did not store it, so it is then read from the log, with no generation.
 func (s *store) recoveredFrom() (from *Position) {
-	if stored, _ := s.Get([]byte(keyRecoveredFrom)); s.position().Recovered {
-		_ = json.Unmarshal(stored, &from)
+	own := s.position()
+	if !own.Recovered {
+		return nil
 	}
-	return from
+	if stored, _ := s.Get([]byte(keyRecoveredFrom)); json.Unmarshal(stored, &from) == nil {
+		return from
+	}
+	index, log := own.Last.Index, raft.Log{}
+	for index > recoveryEntries && s.GetLog(index, &log) == nil && log.Type == raft.LogConfiguration {
+		index -= recoveryEntries
+	}
+	return &Position{Term: s.extent().termAt(index), Index: index}
 }
 
 // Inspect reads a stopped member's data, even if it is no longer among the members. Only cfg's Dir and Log are used.
 // The group's Check is given the history.
 func Inspect(cfg Config, group Group) (Contents, error) {
-	return withStopped(newSettings(cfg, group), func(*store) error { return nil })
+	reading := newSettings(cfg, group)
+	reading.onlyReads = true
+	return withStopped(reading, func(*store) error { return nil })
 }
 
 // Recover makes a stopped member's data the truth for cfg.Members, who must
@@ -57,7 +73,7 @@ func Recover(cfg Config, group Group, entry []byte) (Contents, error) {
 	}
 	return withStopped(newSettings(cfg, group), func(s *store) error {
 		own := s.position()
-		term, last := own.Term+1, own.Last.Index+2
+		term, last := own.Term+1, own.Last.Index+recoveryEntries
 		next := change{
 			Entries: []logEntry{{Term: term, Index: last - 1, Type: raft.LogCommand, Data: entry}, membersEntry(entryID{term, last}, s.cfg.Members)},
 			Values: numbers(map[string]uint64{

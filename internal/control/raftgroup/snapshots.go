@@ -28,6 +28,8 @@ type snapshots struct {
 	dir   string
 	files *raft.FileSnapshotStore
 	log   *logFile
+	// linkDir is empty unless openByLink has made it.
+	linkDir string
 	// suspect is called when the current snapshot cannot be read.
 	suspect func()
 	// closing is held from finishing a snapshot until the log names it, so that another snapshot's Close cannot remove it
@@ -38,6 +40,18 @@ type snapshots struct {
 func openSnapshots(cfg Config, log *logFile, suspect func()) (*snapshots, error) {
 	files, err := raft.NewFileSnapshotStoreWithLogger(cfg.Dir, math.MaxInt, raftLogger(cfg.Log))
 	return &snapshots{dir: filepath.Join(cfg.Dir, snapshotsDir), files: files, log: log, suspect: suspect}, err
+}
+
+// openByLink opens a directory that takes no writes. Raft's store tests a write as it opens, so it is opened elsewhere, and
+// then given a link.
+func (s *snapshots) openByLink(cfg Config) (err error) {
+	if s.linkDir, err = os.MkdirTemp("", "ebbgate-snapshots"); err != nil {
+		return err
+	}
+	s.files, err = raft.NewFileSnapshotStoreWithLogger(s.linkDir, math.MaxInt, raftLogger(cfg.Log))
+	target, badPath := filepath.Abs(s.dir)
+	link := filepath.Join(s.linkDir, snapshotsDir)
+	return errors.Join(err, badPath, os.Remove(link), os.Symlink(target, link))
 }
 
 // names lists the finished snapshots in the directory.

@@ -74,8 +74,11 @@ func lockStore(cfg settings) (*store, error) {
 		cfg:     cfg, lock: lock, suspected: make(chan struct{}, 1),
 	}
 	s.snapshots, err = openSnapshots(cfg.Config, s.logFile, s.suspect)
-	// The directory's name must be as durable as its contents.
-	err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir))))
+	if !cfg.onlyReads { // The directory's name must be as durable as its contents.
+		err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir))))
+	} else if err != nil {
+		err = s.snapshots.openByLink(cfg.Config)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot use %s: %w", cfg.Dir, err), s.Close())
 	}
@@ -98,7 +101,7 @@ func lockPath(path string) (*os.File, error) {
 }
 
 // Close lets another process use the directory.
-func (s *store) Close() error { return s.lock.Close() }
+func (s *store) Close() error { return errors.Join(s.lock.Close(), os.RemoveAll(s.snapshots.linkDir)) }
 
 func (s *store) suspect() {
 	select {

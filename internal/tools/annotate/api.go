@@ -102,15 +102,24 @@ func (a *API) write(ctx context.Context, method string, pod metadata, fields map
 type metadata struct {
 	Name, UID, ResourceVersion string
 	// DeletionTimestamp is when the grace period of a deleted pod ends.
-	DeletionTimestamp   time.Time
-	Labels, Annotations map[string]string
+	DeletionTimestamp          time.Time
+	DeletionGracePeriodSeconds int64
+	Labels, Annotations        map[string]string
 }
 
 // object has what is needed of a pod, a node, a config map or a secret.
 type object struct {
 	Metadata metadata
 	Spec     struct{ NodeName string }
-	Status   struct{ PodIP string }
+	Status   struct {
+		PodIP      string
+		Conditions []condition
+	}
+}
+
+type condition struct {
+	Type, Status, Reason string
+	LastTransitionTime   time.Time
 }
 
 // watch mirrors the objects at one path, and is safe for concurrent use. It is empty while it is not connected, and partial just

@@ -20,6 +20,8 @@ const (
 	costKey  = "controller.kubernetes.io/pod-deletion-cost"
 	// reportWithin is how long a live node takes to say that it has killed a pod.
 	reportWithin = 5 * time.Second
+	// stopWithin is how long a controller takes to stop, unless the quorum needs it.
+	stopWithin = 30 * time.Second
 )
 
 // change sets one annotation of one pod.
@@ -38,18 +40,32 @@ func withRole(pods map[string]object, roles ...string) (found []object) {
 	return found
 }
 
-// stranded lists the controllers' pods that were deleted, and whose grace period has ended with no word from their node.
+// stranded lists the controllers' pods that were deleted, and that should have stopped by now, with no word from their node.
 // Their StatefulSet would wait for that node for ever.
 //
 // Deleting such a pod by force is safe even if it still runs, because its claim stays. Its successor needs the same volume,
 // which one node mounts at a time and one process locks, and a controller cannot vote or confirm a record without writing to it.
 func stranded(pods map[string]object, now time.Time) (found []metadata) {
 	for _, pod := range pods {
-		if m := pod.Metadata; m.Labels[roleLabel] == "controller" && !m.DeletionTimestamp.IsZero() && now.Sub(m.DeletionTimestamp) > reportWithin {
+		if m := pod.Metadata; m.Labels[roleLabel] == "controller" && !m.DeletionTimestamp.IsZero() && now.Sub(pod.stopsBy()) > reportWithin {
 			found = append(found, m)
 		}
 	}
 	return found
+}
+
+// stopsBy is when a deleted controller's pod should be gone. Its grace period is long, but only for one that is ready, and that
+// was not evicted from a failed node.
+func (pod object) stopsBy() time.Time {
+	ends := pod.Metadata.DeletionTimestamp
+	deleted := ends.Add(-time.Duration(pod.Metadata.DeletionGracePeriodSeconds) * time.Second)
+	for _, c := range pod.Status.Conditions {
+		if c.Type == "Ready" && c.Status != "True" || c.Type == "DisruptionTarget" && c.Status == "True" && c.Reason == "DeletionByTaintManager" {
+			since := slices.MaxFunc([]time.Time{deleted, c.LastTransitionTime}, time.Time.Compare)
+			ends = slices.MinFunc([]time.Time{ends, since.Add(stopWithin)}, time.Time.Compare)
+		}
+	}
+	return ends
 }
 
 // labelChanges gives each gate those of the wanted labels that its node has. The node's name is always there, so that the gate stops waiting.

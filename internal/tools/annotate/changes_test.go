@@ -50,3 +50,28 @@ func TestOnlyAControllerThatOutstaysItsGracePeriodIsStranded(t *testing.T) {
 	}
 	assert.Equal(t, []metadata{pods["lost"].Metadata}, stranded(pods, now))
 }
+
+func TestAControllerThatTheQuorumHoldsIsNotStranded(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	const graceS = 604800
+	pod := func(deletedAgo time.Duration, c condition) object {
+		p := object{Metadata: metadata{
+			Labels: map[string]string{roleLabel: "controller"}, DeletionTimestamp: now.Add(graceS*time.Second - deletedAgo), DeletionGracePeriodSeconds: graceS,
+		}}
+		p.Status.Conditions = []condition{c}
+		return p
+	}
+	hourAgo := now.Add(-time.Hour)
+	for name, test := range map[string]struct {
+		pod      object
+		stranded bool
+	}{
+		"held":                    {pod(time.Hour, condition{"Ready", "True", "", hourAgo}), false},
+		"held, in an election":    {pod(time.Hour, condition{"Ready", "False", "", now.Add(-5 * time.Second)}), false},
+		"unready, and just asked": {pod(time.Second, condition{"Ready", "False", "", hourAgo}), false},
+		"its node is silent":      {pod(time.Minute, condition{"Ready", "False", "", hourAgo}), true},
+		"evicted from that node":  {pod(time.Minute, condition{"DisruptionTarget", "True", "DeletionByTaintManager", now.Add(-time.Minute)}), true},
+	} {
+		assert.Equal(t, test.stranded, len(stranded(map[string]object{name: test.pod}, now)) > 0, name)
+	}
+}

@@ -109,6 +109,11 @@ livenessProbe:
   failureThreshold: 6
   # A hung node cannot drain, so it does not get the pod's time for that.
   terminationGracePeriodSeconds: 30
+{{- if eq .role "controller" }}
+lifecycle:
+  preStop:
+    httpGet: {path: /spared, port: {{ .port }}, scheme: {{ $scheme }}}
+{{- end }}
 {{- end }}
 {{- end }}
 

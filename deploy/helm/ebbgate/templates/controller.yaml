@@ -1,5 +1,6 @@
 {{- if not .Values.trial }}
-{{- $node := dict "top" . "role" "controller" "own" .Values.controller "port" 7400 "replicas" .Values.controller.replicas "graceSeconds" 30 "suffix" (printf ".%s-controller" .Release.Name) }}
+{{- /* A pod that is deleted runs on, for up to a week, while the quorum needs it. */}}
+{{- $node := dict "top" . "role" "controller" "own" .Values.controller "port" 7400 "replicas" .Values.controller.replicas "graceSeconds" 604800 "suffix" (printf ".%s-controller" .Release.Name) }}
 {{- $args := list "controller" "--data-dir" "/data/controller" "--listen" ":7400" "--raft-listen" ":7401" "--feed-listen" ":7402" }}
 {{- if (.Values.peers).enabled }}
 {{- $args = concat $args (list "--peer-listen" ":7403") }}
