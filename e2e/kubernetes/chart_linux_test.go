@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -19,16 +21,21 @@ const (
 )
 
 func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
-	inSandbox(t, func(dir string) {
+	inSandbox(t, release060(t), func(dir string) {
 		started := time.Now()
+		oldChart := filepath.Join(dir, previousDir, "deploy/helm/ebbgate")
+		_, noOldChart := os.Stat(oldChart)
 		s := newSite(startCluster(t, dir), "ebbgate init --enrol")
 		s.runATrial()
 		s.shell(publishRoutersToken)
-		s.install(s.chart, values)
+		if noOldChart == nil {
+			s.install(oldChart+" --set image=localhost/previous:1", values)
+		} else {
+			s.install(s.chart, values)
+		}
 		s.serveExternalMetrics()
 		s.attachToTheSitesOwnPods()
 		s.traffic = startLoad(t, s.shell("cat client.key"), requestsPerS)
-		s.traffic.sendCallersKeys()
 		s.checkWhatPodsLearn()
 		baselineKW := s.cut()
 		t.Logf("%3.0f s: cutting %g kW from %.1f", time.Since(started).Seconds(), cutKW, baselineKW)
@@ -38,6 +45,11 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 			t.Logf("%3.0f s: %s, with %.1f kW cut, and %.1f at the least", time.Since(started).Seconds(), name, baselineKW-meanKW, baselineKW-peakKW)
 			assert.GreaterOrEqual(t, baselineKW-meanKW, 0.9*cutKW, name)
 			return baselineKW - peakKW
+		}
+		if noOldChart == nil {
+			s.upgradeFrom060(oldChart, step)
+		} else {
+			s.traffic.sendCallersKeys()
 		}
 		step("changed keys", s.addAndRevokeAKey)
 		step("scaled engines down and routers up", s.scaleEnginesDown)
@@ -49,6 +61,7 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 		step("scaled routers down", s.scaleRoutersDown)
 		step("drained a node", s.drainANode)
 		step("upgraded the chart", func() { s.upgrade("image: localhost/ebbgate:2") })
+		step("restarted the controllers while one was missing", s.restartControllersBesideAMissingOne)
 
 		s.traffic.stop()
 		t.Logf("%d answers were whole, %d requests refused and %d lost; %d had their callers' own keys",
@@ -199,5 +212,19 @@ func (s *site) loseANode() {
 		}
 		return nil
 	})
+	s.settle()
+}
+
+// restartControllersBesideAMissingOne starts a rollout that Helm does not see, as Argo CD would.
+func (s *site) restartControllersBesideAMissingOne() {
+	s.shell(`kubectl cordon --selector kubernetes.io/hostname
+		kubectl delete pod ebbgate-controller-0
+		kubectl rollout restart statefulset/ebbgate-controller`)
+	const held = "ebbgate-controller-2"
+	s.await("kubectl logs " + held + " | grep 'the quorum needs this controller'")
+	time.Sleep(3 * time.Second)
+	assert.NotEmpty(s.t, s.pods("ebbgate/role=controller")[held].Metadata.DeletionTimestamp)
+	s.shell("ebbgate cordon rack=none --absent; ebbgate uncordon rack=none")
+	s.shell("kubectl uncordon --selector kubernetes.io/hostname")
 	s.settle()
 }

@@ -22,8 +22,9 @@ var unshare = []string{"unshare", "--net", "--mount", "--uts", "--ipc", "--pid",
 
 func sandboxed() bool { return os.Getenv(dirVariable) != "" && os.Getpid() == 1 }
 
-// inSandbox runs the calling test again in namespaces of its own, and calls body only there.
-func inSandbox(t *testing.T, body func(dir string)) {
+// inSandbox runs the calling test again in namespaces of its own, and calls body only there. It first builds the
+// release of a commit, unless that is empty.
+func inSandbox(t *testing.T, previous string, body func(dir string)) {
 	if sandboxed() {
 		body(os.Getenv(dirVariable))
 		return
@@ -53,8 +54,8 @@ func inSandbox(t *testing.T, body func(dir string)) {
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	if *previousCommit != "" {
-		buildPrevious(t, dir)
+	if previous != "" {
+		buildPrevious(t, previous, dir)
 	}
 
 	runtime.LockOSThread() // Pdeathsig is sent when the starting thread ends

@@ -14,15 +14,56 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var previousCommit = flag.String("previous", "", "the commit of the last release, from whose chart and binary to upgrade")
+var previousCommit = flag.String("previous", "", "the commit of release 0.5.0, from whose chart and binary to upgrade")
 
 // previousDir has that release's source, and its binary in bin/.
 const previousDir = "previous"
 
-func buildPrevious(t *testing.T, dir string) {
+func buildPrevious(t *testing.T, commit, dir string) {
 	const script = `mkdir "$2"; git -C ../.. archive "$1" | tar -x -C "$2"; CGO_ENABLED=0 go build -C "$2" -o bin/ ./cmd/ebbgate`
-	output, err := exec.CommandContext(t.Context(), "sh", "-ec", script, "sh", *previousCommit, filepath.Join(dir, previousDir)).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "sh", "-ec", script, "sh", commit, filepath.Join(dir, previousDir)).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+// release060 is that release's commit, or is empty in a checkout that lacks it.
+func release060(t *testing.T) string {
+	const commit = "30d37082"
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run() != nil {
+		return ""
+	}
+	return commit
+}
+
+// upgradeFrom060 takes the steps of "To upgrade the chart from 0.6.0" in CHANGELOG.md, each as a step of the test.
+func (s *site) upgradeFrom060(oldChart string, step func(name string, do func()) float64) {
+	upgrade := func(chart, values string) {
+		s.shell("helm upgrade ebbgate %s --values values.yaml --set image=localhost/previous:1,%s", chart, values)
+	}
+	const (
+		newControllers = "controller.image=localhost/ebbgate:1"
+		newRouters     = newControllers + ",router.image=localhost/ebbgate:1"
+	)
+	step("stopped the controllers of 0.6.0", func() {
+		upgrade(oldChart, "controller.stopped=true")
+		s.await("kubectl wait --for condition=Complete jobs --all")
+		s.shell("kubectl rollout pause " + engines)
+	})
+	step("upgraded the controllers", func() {
+		upgrade(s.chart, newControllers)
+		s.await("kubectl rollout status --timeout 20s statefulset/ebbgate-controller")
+	})
+	s.traffic.sendCallersKeys()
+	step("upgraded the routers", func() {
+		upgrade(s.chart, newRouters)
+		s.await("kubectl rollout status --timeout 20s " + routers)
+	})
+	step("upgraded the gates", func() {
+		upgrade(s.chart, newRouters+",gate.image=localhost/ebbgate:1")
+		s.shell("kubectl rollout resume %s; %s", engines, patchOwnPods)
+		s.shell("helm upgrade ebbgate %s --values values.yaml", s.chart)
+		s.settle()
+	})
+	s.shell("kubectl delete --raw /api/v1/namespaces/default/events") // A later step looks there for counts that fell.
 }
 
 const previousValues = `
@@ -36,11 +77,11 @@ machines:
     engine: ` + engineContainer
 
 // The steps are those of "To upgrade the chart from 0.5.0" in CHANGELOG.md.
-func TestTheLastReleasesChartUpgradesUnderLoadInACut(t *testing.T) {
+func TestTheChartOf050UpgradesUnderLoadInACut(t *testing.T) {
 	if *previousCommit == "" && !sandboxed() {
 		t.Skip("needs -previous, and about six minutes")
 	}
-	inSandbox(t, func(dir string) {
+	inSandbox(t, *previousCommit, func(dir string) {
 		started := time.Now()
 		s := newSite(startCluster(t, dir), previousDir+"/bin/ebbgate init")
 		s.shell(`kubectl label namespace default pod-security.kubernetes.io/enforce-
