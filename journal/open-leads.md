@@ -15,7 +15,6 @@
 
 Each bug's own file has more.
 
-- `helm rollback` to a recovery that 0.6.0's chart made still recovers again, since the stored manifest runs the old image (RA3).
 - vLLM 0.10.2 ignores `structured_outputs` and `modalities`, and they get no 400. With stop strings, its `hermes` parser sends part of a call's tag as text, and the client gets that.
 - WA6's check fails an answer whose tokens the stream swallowed and that no parser reads as a call, such as plain JSON under `llama3_json`.
 - In 1 of 2 runs, a site of 0.6.0 had no part of a call whose cancelled replacement had been taken back (AR9).
@@ -33,9 +32,7 @@ Each bug's own file has more.
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
 - On a busy host, made-up resumes still had 13 of a high key's 22 requests refused (LK8).
-- A disk that fills between a restart of all controllers and their election can keep the others waiting, if it has the longest log (RA5).
-- A meter file's `Zone`, `Offset` or `Multiplier` column is ignored, even if it contradicts `--zone`.
-- `recover` cannot show what a read-only directory holds. `ebbgate offer` probably ignores canaries.
+- `ebbgate offer` probably ignores canaries.
 
 ## Seen once, or not traced
 
@@ -65,7 +62,7 @@ Each bug's own file has more.
 - With steady work from another balancer and no meter, status was about 20% low in one overloaded run, where `cdc7b381` was 2% low.
 - After every controller was replaced, the new leader's `/readyz` said that no plans were arriving, in both runs, while no node had the new config.
 - A router or gate whose certificate file has run out stays ready. Once it is silent, status no longer mentions the certificate.
-- A grid event that is extended just after its report was sent gets no report on the added time. Recording revised timetables took twice as long as on 0.4.0, on a busy host.
+- Recording revised timetables took twice as long as on 0.4.0, on a busy host.
 - On a very busy host, a router of 0.4.0 said that its network was congested: gates that wait briefly for CPU look like a queue.
 - `connect` passes on HAProxy's own 503, and in Messages and Responses calls it the engine's error.
 - At full size, `conditions/meter-slow` is now not steady and too deep, with a mean of 1,241 kW for 1,200. At `ac146f9` it had no miss, and a mean of 1,240.
@@ -88,7 +85,6 @@ Each bug's own file has more.
 - A router with no plan has its overflow refused in a cut.
 - `retire` still returns early if no leader hears the gate for 3 s in its hand-over.
 - Whitespace that is held back may be dropped if the cap falls in a tool call's hidden opening.
-- If a grid event is cancelled, restored and cancelled again as the leader changes, the second shortened report may be dropped.
 
 ## Not yet tried from outside
 
