@@ -59,6 +59,23 @@ type progress struct {
 	end time.Time
 }
 
+// nextOf goes back by one report if the series had ended and has since grown, since that report may now cover more.
+func (p progress) nextOf(s series, now time.Time) int {
+	if s.historical && p.end.Before(earlier(s.end, now)) {
+		return max(p.next-1, 0)
+	}
+	return p.next
+}
+
+// reach is owed.until and owed.final, for a report on some slots.
+func (s series) reach(slots []slot) (until time.Time, final bool) {
+	if !s.historical {
+		return until, false
+	}
+	until = slots[len(slots)-1].to
+	return until, !until.Before(s.end)
+}
+
 func newReporter(v *VEN) *reporter {
 	return &reporter{VEN: v, outbox: outbox{}, ended: make(chan []event, 1)}
 }
@@ -150,22 +167,17 @@ func (r *reporter) makeDue(eventID string, l layout, f facts, made map[seriesKey
 		if !begun {
 			was, begun = r.made[key]
 		}
-		next := was.next
+		next, maybeSent := was.nextOf(s, f.now), was.most
 		if !begun {
-			next = max(min(s.due(l.Created), due-1), due-maxBacklog, 0)
-		} else if s.historical && was.end.Before(earlier(s.end, f.now)) { // The last report may now cover more.
-			next = max(next-1, 0)
+			next, maybeSent = max(min(s.due(l.Created), due-1), due-maxBacklog, 0), due
 		}
 		for k := max(next, due-maxOwed, made[counted].next); k < due; k++ {
 			for part, slots := range slices.Collect(slices.Chunk(s.covers(k), maxReportIntervals)) {
 				o := &owed{
 					report: r.compose(eventID, d, l.Units[i], slots, f), series: key, place: place{k, part, k >= whole},
-					dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: !begun || k < was.most, ifMissing: longOver,
+					dueAt: earlier(slots[len(slots)-1].to, f.now), unsure: k < maybeSent, ifMissing: longOver,
 				}
-				if s.historical {
-					o.until = slots[len(slots)-1].to
-					o.final = !o.until.Before(s.end)
-				}
+				o.until, o.final = s.reach(slots)
 				isBacklog := !begun && k < due-1 || longOver
 				if r.outbox[o.ReportName] == nil && (!isBacklog || o.hasValues()) {
 					r.count++
