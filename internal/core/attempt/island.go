@@ -2,6 +2,7 @@ package attempt
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
@@ -29,14 +30,26 @@ func (r *Request) mayDoBetter() bool {
 	rt := r.router
 	led := !rt.held.Stale(r.nowS) && rt.held.Version().Interim == 0
 	allAlike := rt.Reach.Position() == reach.Island && (led && rt.Reach.PlanAgrees() || !led && r.WaitedS > triedOthersS)
-	return r.Keyed() && (r.retries && !allAlike || rt.useless(r.nowS))
+	return r.Keyed() && (r.retries && !allAlike || r.stuckHere())
 }
 
-// useless reports whether the router reaches no gate, though others may: its plans have stopped too, or have the gates at work.
+// stuckHere reports whether the router reaches no gate, though others may: its plans have stopped too, or have the gates at work.
 // It then sends on every keyed client, since one may resume by itself without having shown that.
-func (rt *Router) useless(nowS float64) bool {
-	return rt.Reach.AllDown() && rt.isolated() && (rt.held.Stale(nowS) || len(rt.Reach.Unreached()) > 0)
+// If a gate was seen to end as the answer stalled, the network works, and only a plan from well after that counts.
+func (r *Request) stuckHere() bool {
+	rt := r.router
+	if !rt.Reach.AllDown() || !rt.isolated() {
+		return false
+	}
+	unreached := len(rt.Reach.Unreached()) > 0
+	if rt.closedS > 0 && rt.closedS > r.progressS-fleet.RecoveryGapS/2 {
+		return unreached && rt.held.MadeAtS > rt.closedS+plan.StaleS
+	}
+	return unreached || rt.held.Stale(r.nowS)
 }
+
+// LinkClosed says that a gate's host has closed its link in order. A firewall only resets or drops.
+func (rt *Router) LinkClosed(nowS float64) { rt.closedS = nowS }
 
 func (r *Request) leavesIsland() bool { return r.router.isolated() && r.mayDoBetter() }
 

@@ -89,6 +89,8 @@ type Router struct {
 	lastReader uint64
 	// isolatedS is when the router was last seen to be cut off from most gates.
 	isolatedS float64
+	// closedS is when a gate's host last closed its link in order.
+	closedS float64
 	// queues has one for each pool that has had a request that can wait. tickedS is when they last moved.
 	queues  []*queue
 	tickedS float64

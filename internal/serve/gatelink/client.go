@@ -31,6 +31,8 @@ const forgetS = 60.0
 type Client struct {
 	// GaveUp, if set before any link is made, is called when one has been closed because its gate fell silent.
 	GaveUp func(reach.Gate)
+	// Closed, if set before any link is made, is called when a gate's host has closed one in order, as it does when the gate ends.
+	Closed func()
 	// Noted, if set before any link is made, takes the gates' notes.
 	Noted NoteHandler
 	// Beckoned, if set before any link is made, is called on a goroutine of its own for each Beckon.
@@ -235,7 +237,9 @@ func (c *Client) connect(gate reach.Gate) (*link, error) {
 	})
 	go func() {
 		defer c.identity.CloseOnRevocation(conn, func() { c.showCertificates(gate) })()
-		l.read()
+		if l.read() && c.Closed != nil {
+			c.Closed()
+		}
 		if l.silenced.Load() && c.GaveUp != nil {
 			c.GaveUp(gate)
 		}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -189,12 +190,14 @@ func (l *link) writeQueued(mayWait bool) {
 	}
 }
 
-// read takes frames until the link fails, and then closes it.
-func (l *link) read() {
+// read takes frames until the link fails, and then closes it. It reports whether the peer closed it first, in order.
+func (l *link) read() (peerClosed bool) {
 	defer l.close()
 	reader := bufio.NewReaderSize(l.conn, readBufferBytes)
-	for err := error(nil); err == nil; {
-		err = l.readFrame(reader)
+	for {
+		if err := l.readFrame(reader); err != nil {
+			return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+		}
 	}
 }
 

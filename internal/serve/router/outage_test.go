@@ -1,12 +1,6 @@
 package router_test
 
-import (
-	"testing"
-
-	"github.com/stretchr/testify/assert"
-
-	"github.com/ebbgate/ebbgate/internal/knownbug"
-)
+import "testing"
 
 func TestAPlainKeyedAnswerOutlastsAShortOutageOfEveryGateWithNoController(t *testing.T) {
 	s := newSite(t, layout{machines: 2, clockScale: 1})
@@ -19,6 +13,5 @@ func TestAPlainKeyedAnswerOutlastsAShortOutageOfEveryGateWithNoController(t *tes
 	for _, m := range s.machines {
 		m.start()
 	}
-	r.readAll()
-	knownbug.Sometimes(t, "X7611", func(t knownbug.T) { assert.Nil(t, r.failure) })
+	r.requireWhole(t, 500)
 }

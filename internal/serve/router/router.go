@@ -148,6 +148,7 @@ func New(options Options) *Router {
 		rt.metrics.linksGivenUp.Inc()
 		rt.Log.Warn("gave up a link that fell silent: its answers continue elsewhere", "gate", gate.Name, "address", gate.HostPort)
 	}
+	rt.links.Closed = func() { rt.decide(rt.core.LinkClosed) }
 	rt.links.Beckoned = rt.collect
 	rt.SetClasses(options.Classes)
 	rt.memory = newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()), options.Keys, options.Metrics)
