@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
@@ -17,8 +18,6 @@ func TestOnlyPrivateKeysThatMayLeaveOutliveTheirSite(t *testing.T) {
 	const tokens = 300
 	sites := startSites(t, 1, "south", "east")
 	south, east := sites[0], sites[1]
-	transport, err := resume.New(resume.Config{Routers: []string{south.Routers[0].URL}, Fallbacks: [][]string{{east.Routers[0].URL}}})
-	require.NoError(t, err)
 	var begun, ended sync.WaitGroup
 	for _, test := range []struct {
 		mayRunIn     fleet.Residency
@@ -29,6 +28,12 @@ func TestOnlyPrivateKeysThatMayLeaveOutliveTheirSite(t *testing.T) {
 		{mayRunIn: fleet.InArea, failure: "may_run_in"},
 		{mayRunIn: fleet.InSite, failure: "may_run_in"},
 	} {
+		config := resume.Config{Routers: []string{south.Routers[0].URL}, Fallbacks: [][]string{{east.Routers[0].URL}}}
+		if test.failure != "" {
+			config.Patience = 4 * time.Second
+		}
+		transport, err := resume.New(config)
+		require.NoError(t, err)
 		begun.Add(1)
 		ended.Go(func() {
 			begin := sync.OnceFunc(begun.Done)

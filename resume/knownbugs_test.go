@@ -2,7 +2,6 @@ package resume_test
 
 import (
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -28,20 +27,4 @@ func TestAnUnstreamedRequestLeavesAHungRouterBeforeItsBalancerTimesOut(t *testin
 		require.True(t, whole)
 		knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Less(t, took, balancerTimeout) })
 	})
-}
-
-func TestAPinnedAnswerOutlastsAShortOutageBesideAFallback(t *testing.T) {
-	t.Parallel()
-	home := newFakeSite(t, "", "")
-	home.faultAfter, home.fault = answerTokens, func(_ *fakeRouter, _ http.ResponseWriter, r *http.Request) {
-		home.dark.Store(true)
-		time.AfterFunc(25*time.Second, func() { home.dark.Store(false) })
-		<-r.Context().Done()
-	}
-	text, err := overSites(t, home, newFakeSite(t, "", ""))("")
-	assert.True(t, strings.HasPrefix(wholeText(), text))
-	if err != nil {
-		require.ErrorContains(t, err, "may_run_in")
-	}
-	knownbug.Expect(t, "X7015", func(t knownbug.T) { assert.NoError(t, err) })
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// strandedNotices is how long a request with nowhere to go waits for a site that is down.
+// strandedNotices is how long a new request with nowhere to go waits for a site that is down.
 const strandedNotices = 2
 
 // staleNotices is longer than the background probes of a silent router are apart, while requests keep coming.
@@ -110,7 +110,7 @@ func (c *call) chooseSite() (stranded bool) {
 	if c.search.InDoubt && c.search.RoundOver() { // a site that was full or had no engine may have recovered by the next round
 		c.passed = nil
 	}
-	return c.isDown(from) && c.outwaited()
+	return !c.search.InDoubt && c.isDown(from) && c.outwaited() // an answer that may have begun keeps its patience
 }
 
 // outwaited reports whether the call's site has been down for longer than a moved answer may stall, while another site answers.

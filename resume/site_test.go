@@ -1,6 +1,7 @@
 package resume_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net"
@@ -28,6 +29,8 @@ type fakeSite struct {
 	urls []string
 	// saidBefore is the residency that it has given the client before the test begins, if any.
 	saidBefore string
+	// patience, if set, is that of its client.
+	patience time.Duration
 	// While dark, it answers nothing. A refusal is its status for every answer, and a 401 for the list of models too.
 	dark             atomic.Bool
 	refusal, prompts atomic.Int32
@@ -79,7 +82,7 @@ func (s *fakeSite) losesPower() *fakeSite {
 }
 
 func overSites(t *testing.T, home *fakeSite, fallbacks ...*fakeSite) func(idempotencyKey string) (string, error) {
-	config := resume.Config{Routers: home.urls, Patience: time.Hour}
+	config := resume.Config{Routers: home.urls, Patience: cmp.Or(home.patience, time.Hour)}
 	for _, fallback := range fallbacks {
 		config.Fallbacks = append(config.Fallbacks, fallback.urls)
 	}
@@ -126,7 +129,11 @@ func TestAnAnswerGoesOnAtTheFirstSiteThatItsKeyAllows(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			east, south := newFakeSite(t, "east", test.elsewhere), newFakeSite(t, "south", test.elsewhere)
-			text, err := overSites(t, newFakeSite(t, "south", test.atHome).losesPower(), east, south)(test.idempotencyKey)
+			home := newFakeSite(t, "south", test.atHome).losesPower()
+			if test.failure != "" {
+				home.patience = 4 * time.Second
+			}
+			text, err := overSites(t, home, east, south)(test.idempotencyKey)
 			prompts := [2]int32{east.prompts.Load(), south.prompts.Load()}
 			assert.Equal(t, test.prompts, prompts)
 			if test.failure != "" {
@@ -160,6 +167,19 @@ func TestNewRequestsPassOverFallbacksThatCannotServeAndThenComeHome(t *testing.T
 		_, err := ask("")
 		return assert.NoError(t, err) && home.prompts.Load() > 1
 	}, 30*time.Second, 50*time.Millisecond)
+}
+
+func TestAPinnedAnswerOutlastsAShortOutageBesideAFallback(t *testing.T) {
+	t.Parallel()
+	home := newFakeSite(t, "", "")
+	home.faultAfter, home.fault = answerTokens, func(_ *fakeRouter, _ http.ResponseWriter, r *http.Request) {
+		home.dark.Store(true)
+		time.AfterFunc(25*time.Second, func() { home.dark.Store(false) })
+		<-r.Context().Done()
+	}
+	text, err := overSites(t, home, newFakeSite(t, "", ""))("")
+	require.NoError(t, err)
+	assert.Equal(t, wholeText(), text)
 }
 
 func TestAPinnedAnswerOutlastsAFaultOfItsClientsOwnNetwork(t *testing.T) {

@@ -43,16 +43,30 @@ func (q *requests) needlessTrips(slack *slack) []trip {
 	})
 }
 
+// boundToSite reports whether a request had no other site to go to.
+func (q *requests) boundToSite(r *record.Request) bool {
+	return r.CallersKey || !slices.ContainsFunc(q.run.Sites, func(site larkspur.Location) bool {
+		return site.Name != q.run.Site && q.mayRunAt(r, site.Name) && !q.faults.inOutage(site.Name, r)
+	})
+}
+
+// darkS is the longest that a request had to wait for its site's power and its instances' return. It is 0 if it could have left.
+func (q *requests) darkS(r *record.Request) (longestS float64) {
+	for _, index := range q.faults.outages[""] {
+		if span := &q.faults.fired[index]; span.overlaps(r.SentS, r.EndS) && float64(span.OverS) <= r.EndS && q.boundToSite(r) {
+			longestS = max(longestS, float64(span.OverS)-max(span.AtS, r.SentS)+rejoinS)
+		}
+	}
+	return longestS
+}
+
 // checkOutage reports whether a request ended in an error only because its site lost power, and it could go nowhere else.
 // One that could go elsewhere must have been taken there.
 func (q *requests) checkOutage(r *record.Request) (stranded bool) {
 	if r.Outcome != record.Refused && r.Outcome != record.Failed || !q.faults.inOutage("", r) {
 		return false
 	}
-	usable := func(site larkspur.Location) bool {
-		return site.Name != q.run.Site && q.mayRunAt(r, site.Name) && !q.faults.inOutage(site.Name, r)
-	}
-	if r.CallersKey || !slices.ContainsFunc(q.run.Sites, usable) {
+	if q.boundToSite(r) {
 		if r.Code == 0 && r.Error == "" {
 			q.found.add(Failed, "request %d ended at %.2f s, while its site had no power, with no clear error", r.ID, r.EndS)
 		}

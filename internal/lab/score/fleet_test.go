@@ -94,6 +94,13 @@ func fail(r *record.Request, residency larkspur.Residency) *record.Request {
 	return r
 }
 
+// waitOut has a request pause for gapS as its site loses power.
+func waitOut(f *fleetStory, residency larkspur.Residency, gapS float64) {
+	f.blackOut(f.a)
+	r := &f.a.requests[200]
+	r.MayRunIn, r.MaxGapS, r.EndS = residency, gapS, r.EndS+gapS
+}
+
 func TestPlantedFleetErrorsAreFound(t *testing.T) {
 	const site, area, anywhere = larkspur.InSite, larkspur.InArea, larkspur.Anywhere
 	refuse := func(s *story, residency larkspur.Residency) *record.Request {
@@ -116,6 +123,9 @@ func TestPlantedFleetErrorsAreFound(t *testing.T) {
 		"moved as another site died":   {func(f *fleetStory) { f.blackOut(f.b); runAgain(f.a, send(f.a, f.c, 200, anywhere), "") }, []score.Kind{score.Moved, score.Doubled}},
 		"failed as its receiver died":  {func(f *fleetStory) { f.blackOut(f.c); fail(send(f.a, f.c, 200, anywhere), anywhere) }, []score.Kind{score.Failed}},
 		"moved out of place":           {func(f *fleetStory) { f.blackOut(f.a); runAgain(f.a, &f.a.requests[200], "c") }, []score.Kind{score.OutOfPlace}},
+		"waited for its site's power":  {plant: func(f *fleetStory) { waitOut(f, site, 8.3) }},
+		"waited for longer than that":  {func(f *fleetStory) { waitOut(f, site, 8.5) }, []score.Kind{score.Late}},
+		"waited, and could have left":  {func(f *fleetStory) { waitOut(f, anywhere, 3.1) }, []score.Kind{score.Late}},
 		"stranded at its site":         {plant: func(f *fleetStory) { f.blackOut(f.a); fail(&f.a.requests[200], site); refuse(f.a, site) }},
 		"stranded in its area":         {plant: func(f *fleetStory) { f.blackOut(f.c); fail(&f.c.requests[200], area) }},
 		"stranded by its own key":      {plant: func(f *fleetStory) { f.blackOut(f.a); fail(&f.a.requests[200], anywhere).CallersKey = true }},

@@ -303,8 +303,9 @@ func (q *requests) limitBroken(r *record.Request, runs []engineRun, onFailing bo
 	if onFailing {
 		q.counts.OnFailed++
 		q.counts.OnFailedMaxGapS = max(q.counts.OnFailedMaxGapS, r.MaxGapS, firstS)
-		mostFirstS = max(onFailedGapS, firstDueS)
-		mostGapS = onFailedGapS
+		darkS := q.darkS(r)
+		mostFirstS = max(onFailedGapS, firstDueS) + darkS
+		mostGapS = onFailedGapS + darkS
 		mostPaceS = math.Inf(1)
 		note = ", on a failing component"
 	}
