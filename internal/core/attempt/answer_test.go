@@ -12,7 +12,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // story is the end of a world's trace, for a test that has failed.
@@ -255,13 +254,12 @@ func cutOthersOff(w *world) {
 func TestALinkThatFailsAsAnAnswerChangesHandsFailsNoClient(t *testing.T) {
 	failed := 0
 	for seed := range uint64(100) {
-		if !splitAfterAbsence(t, seed, 4, true, true, cutOthersOff) {
+		if !splitAfterAbsence(t, seed, 4, true, true, cutOthersOff) || !splitAfterAbsence(t, seed, 4.9, true, true, hideAbsence, cutOthersOff) {
 			failed++
 		}
 		if !splitAfterAbsence(t, seed, 4.9, false, false, hideAbsence, cutOthersOff) {
 			failed++
 		}
 	}
-	assert.LessOrEqual(t, failed, 12, "6 of these 200 did")
-	knownbug.Expect(t, "X7601", func(t knownbug.T) { assert.Zero(t, failed) })
+	assert.Zero(t, failed)
 }

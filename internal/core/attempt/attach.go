@@ -38,7 +38,9 @@ func (r *Request) attach(run Pointer) {
 	r.State, r.Source, r.Gate = Attaching, run, run.Gate
 	r.Attach = Attach{Run: run.Run, Key: r.Key, Digest: r.Digest, Yields: r.yieldsToReader(), Reader: r.readerID()}
 	r.Attach.Again = r.goal == reattaching && r.Attach.Reader != 0
-	if r.Attach.Yields && r.isSecond() {
+	if r.hasTurn() {
+		r.Attach.GraceS = 0
+	} else if r.Attach.Yields && r.isSecond() {
 		r.Attach.GraceS = graceS
 	} else if r.Attach.Yields {
 		r.Attach.GraceS = shortGraceS
@@ -79,10 +81,13 @@ func (r *Request) Attached(nowS float64, reply Attached) {
 		r.replace(fleet.CauseReservationLost)
 	case reply.Fate == Joined && r.bindsInVain(reply.Model):
 		r.missedRun(Void)
+	case reply.Fate == Joined && !reply.Extent.Whole && r.mustTakeTurn():
+		r.takeTurn()
 	case reply.Fate == Joined:
 		if r.guest != nil {
-			r.guest.verdict = &Verdict{Fate: Joined, Model: reply.Model}
+			r.guest.verdict = &Verdict{Fate: Joined, Model: reply.Model, Extent: reply.Extent}
 		}
+		r.noteLead(reply.Extent.Tokens)
 		r.raise(committed)
 		r.endHeirSearch()
 		r.oust()

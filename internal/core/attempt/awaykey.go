@@ -104,7 +104,7 @@ func (r *Request) joinedAway(verdict Verdict) {
 	case verdict.Fate == Joined && verdict.Refusal == fleet.Admitted && r.seeksAway():
 		r.soughtAway(Joined, verdict.Model)
 	case verdict.Fate == Joined && verdict.Refusal == fleet.Admitted:
-		r.Attached(r.nowS, Attached{Fate: Joined, Model: verdict.Model})
+		r.Attached(r.nowS, Attached{Fate: Joined, Model: verdict.Model, Extent: verdict.Extent})
 	case verdict.Fate <= Joined:
 		r.missedAway(Silent)
 	default:

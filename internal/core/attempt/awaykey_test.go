@@ -47,6 +47,7 @@ func (c *call) forward() {
 		switch {
 		case sent.Join != nil:
 			verdict.Fate = w.attach(g, attempt.Attach{Run: sent.Run, Yields: sent.Join.Yields, GraceS: sent.Join.GraceS, Reader: sent.Reader}, text)
+			verdict.Extent = w.extent(g, sent.Run)
 			w.seen[fmt.Sprint("fate at a peer ", verdict.Fate)]++
 		case g.stopping || w.random.IntN(8) == 0:
 			verdict.Refusal = fleet.RefusedBatch

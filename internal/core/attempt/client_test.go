@@ -135,11 +135,14 @@ func (c *call) act() {
 		})
 	case attempt.Attaching:
 		var fate attempt.Fate
+		var extent attempt.Extent
 		asked, text := c.Attach, c.text
-		c.ask(func(g *gate) { fate = w.attach(g, asked, text) }, func() {
+		c.ask(func(g *gate) {
+			fate, extent = w.attach(g, asked, text), w.extent(g, asked.Run)
+		}, func() {
 			w.log("%s finds run %d to have fate %d", c.name, asked.Run, fate)
 			w.seen["fate "+string(rune('0'+fate))]++
-			c.Attached(w.nowS, attempt.Attached{Fate: fate, Model: big})
+			c.Attached(w.nowS, attempt.Attached{Fate: fate, Model: big, Extent: extent})
 		})
 	case attempt.Forwarding:
 		c.forward()

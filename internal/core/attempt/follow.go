@@ -1,6 +1,8 @@
 package attempt
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -22,6 +24,8 @@ const (
 	// TakeOverS is how long the holder has to move a run that is lost, before a client with no text starts afresh.
 	// One with text waits half as long, so that it comes before those.
 	TakeOverS = 10.0
+	// One that knows of another with more text waits trailingS.
+	trailingS = TakeOverS * 3 / 4
 	// A repeat waits goneS for the silent gate of a finished answer, and refusedS for one that refuses connections.
 	// That one is probably dead, but a firewall refuses too.
 	goneS, refusedS = 30.0, 10.0
@@ -54,6 +58,12 @@ type following struct {
 	presumes bool
 	// superseded is set from when a gate has given the run to another reader, until this request takes it back.
 	superseded bool
+	// turn is the run for which it has had the table make it the holder, before streaming.
+	turn RunID
+	// leadTokens is how much of the answer another client may have had when this one took it over. deferred is set once it has
+	// let that client move first.
+	leadTokens int
+	deferred   bool
 	// id is its Reader, once it has needed one.
 	id uint64
 	heirSearch
@@ -75,9 +85,44 @@ func (r *Request) giveWay() {
 		r.End.Superseded = true
 		return
 	}
-	r.superseded, r.peer, r.reservation = true, nil, nil
+	r.superseded, r.turn, r.peer, r.reservation = true, 0, nil, nil
 	r.wait()
 }
+
+// mustTakeTurn reports whether a request that has found a run with no reader has yet to become its holder.
+// A repeat is probably the holder itself, unless it has another name.
+func (r *Request) mustTakeTurn() bool {
+	return r.Attach.Yields && (r.isSecond() || !r.Repeated) && r.recorded() && !r.record.Finished && !r.atHeir && !r.hasTurn()
+}
+
+func (r *Request) hasTurn() bool { return r.turn == r.Source.Run && r.record.By == r.Try }
+
+// takeTurn leaves the run again, and tells the table first. The last holder may be about to move the answer, and the text that
+// this request streamed would then be of no use. It joins once a later look has shown that the run is still the key's.
+func (r *Request) takeTurn() {
+	r.raise(committed)
+	r.oust()
+	r.turn, r.peer, r.goal = r.Source.Run, nil, finding
+	r.left = slices.DeleteFunc(r.left, func(run RunID) bool { return run == r.turn }) // it reads all that the run has before any move
+	r.consult(r.op(keytable.Renew, r.turn))
+}
+
+// waitFor is wait with a pause of its own.
+func (r *Request) waitFor(pauseS float64) {
+	if r.wait(); r.State == Pausing {
+		r.Wait.LeastS = pauseS
+	}
+}
+
+// noteLead is for a request that joins a run of so many tokens.
+func (r *Request) noteLead(tokens int) {
+	if r.presumes || r.turn == r.Source.Run {
+		r.leadTokens = tokens
+	}
+}
+
+// trails reports whether the client that this one took over from may have more text. A move from here would fail that client.
+func (r *Request) trails() bool { return r.progress.Tokens < r.leadTokens && !r.deferred }
 
 // follow goes on from a record that names neither the request's reservation nor the run that it is finishing.
 func (r *Request) follow(record *keytable.Record) {
@@ -91,6 +136,9 @@ func (r *Request) follow(record *keytable.Record) {
 	switch {
 	case record.Digest != r.Digest:
 		r.end(KeyReused, "")
+	case r.turn == record.Run && record.By != r.Try: // another took its turn at the same moment, and needs time to join
+		r.turn = 0
+		r.waitFor(graceS / 4 * (1 + r.router.random.Float64()))
 	case r.mayReplace(record) && r.goal == recovering && r.Op.Verb == keytable.Lookup: // it shows other clients that it is still there
 		r.consult(r.op(keytable.Renew, record.Run))
 	case r.mayReplace(record):
@@ -220,6 +268,8 @@ func (r *Request) awaitMove() {
 	patienceS := TakeOverS
 	if r.Repeated && !r.isSecond() { // it is probably the holder itself
 		patienceS = graceS / 2
+	} else if r.deferred && r.progress.Model != nil {
+		patienceS = trailingS
 	} else if r.progress.Model != nil {
 		patienceS = TakeOverS / 2
 	}
@@ -250,7 +300,8 @@ func (r *Request) missedFinished() {
 
 // awaitGate waits for a silent gate, unless the client had better try another router.
 func (r *Request) awaitGate() {
-	if silentS := r.missedForS(); silentS >= goneS || silentS > handBackS && r.retries && r.othersReachGate() {
+	mayLeave := r.retries && !r.deferred // its next try would not know that it trails
+	if silentS := r.missedForS(); silentS >= goneS || silentS > handBackS && mayLeave && r.othersReachGate() {
 		r.end(Interrupted, "this router cannot reach the machine that has this idempotency key's answer: repeat the request")
 	} else {
 		r.wait()

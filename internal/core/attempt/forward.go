@@ -90,8 +90,9 @@ type Verdict struct {
 	// Reason is set for a refusal that is not for lack of room.
 	Reason string `cbor:",omitempty"`
 	// Gate has the new run. Fate answers a Join.
-	Gate string `cbor:",omitempty"`
-	Fate Fate   `cbor:",omitempty"`
+	Gate   string `cbor:",omitempty"`
+	Fate   Fate   `cbor:",omitempty"`
+	Extent Extent `cbor:",omitzero"`
 }
 
 // forwarding is a request's dealings with other sites.

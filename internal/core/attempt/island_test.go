@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // freezeMost stops three gates of five for good, with the one that has the key's run.
@@ -41,6 +42,21 @@ func TestASecondClientWaitsAtARouterThatReachesEveryLivingGate(t *testing.T) {
 		end, _ := w.once(w.addClient(1, seed%2 == 0))
 		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
 	}
+}
+
+// The router sees what it would if it were cut off itself.
+func TestAPlainKeyedAnswerOutlastsAShortSilenceOfEveryGateAndController(t *testing.T) {
+	w := newWorld(1, 5)
+	w.length = 200
+	c := w.addClient(0, false)
+	w.pass(1)
+	w.schedule(0, 5, tableFaults[0])
+	for _, g := range w.gates {
+		w.pause(&g.process, 5)
+	}
+	end, _ := w.once(c)
+	require.Contains(t, []attempt.Outcome{attempt.Completed, attempt.Interrupted}, end.Outcome)
+	knownbug.Expect(t, "X7611", func(t knownbug.T) { require.Equal(t, attempt.Completed, end.Outcome) })
 }
 
 func TestAPlainClientWaitsOutAFreezeOfEveryMachineThatTheControllersSeeToo(t *testing.T) {

@@ -109,8 +109,15 @@ func (s Streamer) Supersedes(asked *Attach, reading bool) bool {
 
 // Attached answers an Attach. Events follow only if the run is Joined.
 type Attached struct {
-	Fate  Fate
-	Model Model `cbor:",omitzero"`
+	Fate   Fate
+	Model  Model  `cbor:",omitzero"`
+	Extent Extent `cbor:",omitzero"`
+}
+
+// Extent is how far a run had come when it was Joined. A gate of 0.6.0 does not say.
+type Extent struct {
+	Tokens int
+	Whole  bool
 }
 
 // Fate is what a request has found of a run.

@@ -101,7 +101,13 @@ func (r *Request) lookUp(why goal) {
 
 // claim asks for a run to become the key's.
 func (r *Request) claim(run *Pointer) {
-	if r.from != 0 && r.nowS > max(r.progressS, r.consultedS)+graceS/2 && r.State != Consulting { // another client may have taken over
+	switch {
+	case r.from != 0 && r.trails() && !r.finishing:
+		r.dropReservation()
+		r.deferred = true
+		r.giveWay()
+		return
+	case r.from != 0 && r.nowS > max(r.progressS, r.consultedS)+shortGraceS/2 && r.State != Consulting: // another client may have taken over
 		r.consult(r.op(keytable.Lookup, 0))
 		return
 	}
@@ -132,6 +138,9 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 	}
 	record, mayBeAnswered := &result.Record, r.mayHaveMissedAnswer(unheardS)
 	r.unservedS, r.BlindS, r.seen = 0, 0, *record
+	if record.Run != 0 && record.By == r.Try { // from here on, the holder that it ousted can only be back by ousting it
+		r.ousted = r.Try
+	}
 	switch {
 	case result.Outcome == keytable.Absent && mayBeAnswered:
 		r.end(Failed, "this idempotency key may have had its answer, but "+TableReason+" or the machine with the text was out of reach until that lapsed: use a new key to ask again")
@@ -140,6 +149,8 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 		r.startAtHome()
 	case result.Outcome == keytable.Absent:
 		r.noRecord()
+	case r.Op.Verb == keytable.Renew && r.goal == finding && result.Outcome == keytable.Done && !record.Finished:
+		r.waitFor(shortGraceS) // a Move that was decided before this turn was taken lands meanwhile
 	case r.finishing && record.Run == r.Source.Run && r.Op.Verb == keytable.Finish:
 		r.State, r.finishing, r.finished = Streaming, false, true
 	case r.finishing && record.Run == r.Source.Run:

@@ -241,7 +241,8 @@ func TestAnAnswerWhoseRecordHasLapsedClaimsItsKeyAgainToMove(t *testing.T) {
 	w.play(300)
 	assert.True(t, c.completed())
 	assert.Empty(t, w.breaches)
-	assert.Equal(t, 1, w.seen[fmt.Sprint("verb ", keytable.Move, " ", keytable.Absent)])
+	assert.Equal(t, 1, w.seen[fmt.Sprint("verb ", keytable.Lookup, " ", keytable.Absent)])
+	assert.Equal(t, 2, w.seen[fmt.Sprint("verb ", keytable.Claim, " ", keytable.Done)])
 }
 
 func TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum(t *testing.T) {

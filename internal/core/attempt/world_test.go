@@ -391,6 +391,13 @@ func (w *world) unreadS(g *gate, r *run) float64 {
 	return unreadS
 }
 
+func (w *world) extent(g *gate, id attempt.RunID) attempt.Extent {
+	if r := g.kept[id]; r != nil {
+		return attempt.Extent{Tokens: len(r.text), Whole: w.whole(r)}
+	}
+	return attempt.Extent{}
+}
+
 func (w *world) attach(g *gate, asked attempt.Attach, text []attempt.RunID) attempt.Fate {
 	r := g.kept[asked.Run]
 	switch {

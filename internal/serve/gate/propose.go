@@ -73,13 +73,22 @@ func (g *Gate) serveAttach(stream *gatelink.Stream, attach *attempt.Attach) {
 		reply.Fate = attempt.OtherBody
 	default:
 		joined, reply.Fate = r.attach(stream, attach, from)
-		reply.Model = r.model
+		reply.Model, reply.Extent = r.model, r.extent()
 	}
 	_ = stream.Send(&reply) // follow notices a dead stream
 	if joined != nil {
 		g.metrics.attaches.Inc()
 		g.follow(r, joined, func() { r.send(joined) })
 	}
+}
+
+func (r *run) extent() attempt.Extent {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.answer == nil {
+		return attempt.Extent{}
+	}
+	return attempt.Extent{Tokens: r.answer.Tokens(), Whole: r.ended && r.failure == nil}
 }
 
 // follow keeps a reader until the router closes its stream. Waiting for that,
