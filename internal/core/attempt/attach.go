@@ -38,11 +38,11 @@ func (r *Request) attach(run Pointer) {
 	r.State, r.Source, r.Gate = Attaching, run, run.Gate
 	r.Attach = Attach{Run: run.Run, Key: r.Key, Digest: r.Digest, Yields: r.yieldsToReader(), Reader: r.readerID()}
 	r.Attach.Again = r.goal == reattaching && r.Attach.Reader != 0
-	if r.hasTurn() {
-		r.Attach.GraceS = 0
-	} else if r.Attach.Yields && r.isSecond() {
+	switch {
+	case !r.Attach.Yields || r.hasTurn():
+	case r.isSecond():
 		r.Attach.GraceS = graceS
-	} else if r.Attach.Yields {
+	default:
 		r.Attach.GraceS = shortGraceS
 	}
 	if run.Site != "" {

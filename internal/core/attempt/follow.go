@@ -266,11 +266,12 @@ func (r *Request) awaitMove() {
 	unheardS := max(min(r.missedForS(), ageS), ageS-keytable.RenewS)
 	unheardS = min(unheardS, r.nowS-r.router.table.troubleS) // nobody could move it while the table was out
 	patienceS := TakeOverS
-	if r.Repeated && !r.isSecond() { // it is probably the holder itself
+	switch {
+	case r.Repeated && !r.isSecond(): // it is probably the holder itself
 		patienceS = graceS / 2
-	} else if r.deferred && r.progress.Model != nil {
+	case r.deferred && r.progress.Model != nil:
 		patienceS = trailingS
-	} else if r.progress.Model != nil {
+	case r.progress.Model != nil:
 		patienceS = TakeOverS / 2
 	}
 	switch {
