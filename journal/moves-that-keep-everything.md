@@ -61,7 +61,15 @@ It now has 222 answers for vLLM's fields, 144 for tokenizers and 75 for llama.cp
 
 A repeat of a sampled answer soon differs, so it must go on from its text.
 
-**Tokens that the stream left out.** An event's id has no room for all ids, but few are missing from the text. It lists up to 16 whose step had no text, with their places. The next engine spells them, and those that are tags go back into the prompt.
+**Tokens that the stream left out.** An event's id has no room for all ids, but few are missing from the text. A gate finds the tokens that look like tags by detokenizing the whole vocabulary, 32,768 ids a call.
+An id lists up to 16 hidden ones that lay at either end of a step's text, and has a checksum of all. The next prompt gets those back. If it then has other tags than the model made, the answer is written afresh, and fails if that differs.
+
+| Option | Why not |
+|---|---|
+| Require the checksum of all ids, as for a greedy answer | A sampled model sometimes splits a word otherwise than its tokenizer, and such answers must survive |
+| List every token that had no text, as we first did | It misses one that shares a step, or whose text a stop string delays, and nothing shows that |
+| Hold the rest back once a tag has no known place | It would stop streams that never move. A continuation could also not go on from text that it holds |
+| Give every sampled answer a seed, so that a repeat matches | vLLM 0.10.2 rewinds a generator with `set_offset` (`gpu_model_runner.py`), which [ends it on a CPU](bugs/WA3-added-seed-kills-vllm.md). SGLang's seed needs a flag, and no accelerator promises a repeat |
 
 **A presence penalty** of p on vLLM:
 
@@ -80,7 +88,6 @@ A repeat of a token that the client has not yet been sent is always kept, so tha
 
 These are known issues (WA3). Each could be ended by holding the text back or by an error, at the price of ordinary chat that does not stream or does not survive a move.
 
-- A special token is missed if it shares a step with text, comes just before a character outside ASCII, or the request has stop strings. The gate would need the vocabulary's list of special ids, which vLLM gives only with a flag.
-- A presence penalty starts again where a new call would be costly or lose output: in a chat call, so with logprobs or from a tool call on; with stop strings or separate prefill; past 6,000 tokens of context or 1,024 biased tokens; or if it is negative.
+- A presence penalty starts again where a new call would be costly or lose output: from a tool call on, since a parser must see that whole; with separate prefill; or past 6,000 tokens of context or 1,024 biased tokens. A negative one is held back.
 - Both penalties start again on an engine that refuses a bias, and on SGLang, for which no way by ids has been built or run.
 - A sampled answer that goes on as a message has its template's changes. That is every move on llama.cpp and SGLang, and on vLLM those with images or a tokenizer that adds a space.

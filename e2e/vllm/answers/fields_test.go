@@ -144,6 +144,7 @@ func TestAMoveKeepsEveryFieldOfVLLM(t *testing.T) {
 	}
 	c.sweep(slices.DeleteFunc(questions, disturbs))
 	c.checkSampledMoves()
+	c.checkLostTag()
 }
 
 // checkSampledMoves begins each answer with digits that no repeat would give again.
@@ -162,6 +163,28 @@ func (c *comparison) checkSampledMoves() {
 	assert.Regexp(c.t, ` it<\|im_start\|>, is the value of$`, prompt)
 	for _, token := range c.page(http.MethodPost, "/tokenize", `{"prompt":" it is the value of"}`).Get("tokens").Array() {
 		assert.Equal(c.t, "-2", last.Get("logit_bias").Map()[token.Raw].Raw)
+	}
+	q.Script = vllm.Say(digits + " it" + strings.Repeat(", is the value of it", 4))
+	for _, other := range []question{{Logprobs: true}, {Stop: []string{"END"}}} {
+		q.Logprobs, q.Stop = other.Logprobs, other.Stop
+		id = c.site.Tap.Watch(14)
+		got, want := c.askSite(q, id), c.direct(q)
+		require.Empty(c.t, got.Error)
+		assert.Equal(c.t, want.Choices[0].Text[len(digits):], got.Choices[0].Text[len(digits):])
+		assert.Equal(c.t, want.Tokens, got.Tokens)
+		assert.Len(c.t, got.Choices[0].Logprobs, len(want.Choices[0].Logprobs))
+		calls = c.site.Tap.Calls(id)
+		assert.Contains(c.t, string(calls[len(calls)-1].Body), "logit_bias")
+	}
+}
+
+// checkLostTag has a special token whose place a stop string hides.
+func (c *comparison) checkLostTag() {
+	q := question{API: chatAPI, Stream: true, Stop: []string{"END"}, Sampling: members{"temperature": 0.7}}
+	for middle, fails := range map[string]bool{"<|im_start|>": true, "<tool_response>": false} { // the second is shown
+		q.Script = vllm.Say(strings.Repeat(vllm.AnyDigit, 12) + " it" + middle + strings.Repeat(", is the value", 8))
+		got := c.broken(q, 36)
+		assert.Equal(c.t, fails, strings.Contains(got.Error, "answer_failed"), "%+v", got)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // would after that. This file checks both. Where either is in doubt, the model writes the answer again from its start.
 //
 // Only an answer that comes out the same each time has one right text. A sampled answer has many, so it goes on from what its
-// client has, without any tokens that the stream left out. The gate adds a seed only if it knows that a move would need a repeat,
+// client has, if that gives the model the tags that it made. The gate adds a seed only if it knows that a move would need a repeat,
 // since one seeded request slows the sampling of vLLM's whole batch.
 
 // These end a call before it has sent anything that the first engine might not have.
@@ -94,7 +94,7 @@ func (a *Answer) checkGiven(given idSums) error {
 	if a.at.thought() && !a.knowsReasoning() && !a.request.greedy() {
 		given.thought = a.at.ids.thought
 	}
-	if given != a.at.ids {
+	if given.thought != a.at.ids.thought || given.rest != a.at.ids.rest {
 		return errUnshownTokens
 	}
 	return nil
@@ -104,8 +104,6 @@ func (a *Answer) checkGiven(given idSums) error {
 func (a *Answer) checkMessage() {
 	if a.kind == callText && a.settings.Tokenizer.Proved && !a.at.thought() && !a.sampled {
 		a.lookups, a.checksGiven = []lookup{a.outputLookup(string(a.text))}, true
-	} else if a.kind == callText {
-		a.lookups = a.unshownLookups()
 	}
 }
 

@@ -113,8 +113,6 @@ type Answer struct {
 	calledAfterText bool
 	// refusesBias is set once the engine has rejected the bias that stands for a penalty.
 	refusesBias bool
-	// unshownTexts are by id.
-	unshownTexts map[int]string
 	// rereads is set in an answer that only asks for another's tool calls again; see reread.go.
 	rereads bool
 	sent
@@ -179,6 +177,9 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	if len(a.text) == 0 && a.hasNoWayOn(settings.Seam) {
 		held := *request
 		held.holdsText, a.request = true, &held
+	}
+	if a.changesTags() {
+		a.loss = losesRule
 	}
 	a.sampled = from.Started() && request.samples && !a.needsRepeat()
 	a.beginFirstCall()

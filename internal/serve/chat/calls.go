@@ -43,7 +43,7 @@ type call struct {
 	channel
 	callCheck
 	presence
-	// textless tokens wait for the output that follows them.
+	// textless are tags that wait for the output that follows them.
 	textless []unshownToken
 	steps    steps
 	// torn is the end of the text, while that may be the start of a call's tag.

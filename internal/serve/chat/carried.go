@@ -68,7 +68,7 @@ const (
 	losesSeed
 	// losesPenalty changes the odds of the tokens that the client has had.
 	losesPenalty
-	// losesRule may give output that the request forbids.
+	// losesRule may give output that the request forbids, or give the model a prompt that it did not write.
 	losesRule
 )
 
@@ -111,6 +111,8 @@ func fieldLoss(name string, value gjson.Result, greedy bool, s *Settings) loss {
 		lost, applies = losesSeed, isSeed(value) && !greedy
 	case name == "repetition_penalty": // vLLM's covers the prompt, and SGLang's does not
 		lost, applies = losesPenalty, applies && value.Float() != 1 && !s.Tokenizer.Proved && !s.PenalizesPrompt
+	case name == "presence_penalty" && value.Num < 0: // the gate can turn a draw down, but cannot make one likelier
+		lost, applies = losesRule, !s.PenalizesPrompt
 	case slices.Contains(penaltyFields, name):
 		lost, applies = losesPenalty, value.Float() != 0 && !s.PenalizesPrompt
 	case slices.Contains(switchFields, name):

@@ -80,9 +80,11 @@ func TestAfterARepeatDiffersOnlyAnAnswerWithNoRuleGoesOn(t *testing.T) {
 }
 
 func TestSampledTextIsHeldBackIfNoMoveCouldKeepItsRules(t *testing.T) {
-	engine := vllm{script: tokenize(shown), grammarField: chat.VLLMRegexField}
-	c, _, _ := engine.move(t, body(streamed+sampled+`,"bad_words":["no"]`), 6)
-	assert.Zero(t, c.progress().TextBytes)
+	for _, members := range []string{`,"bad_words":["no"]`, `,"presence_penalty":-1`} {
+		engine := vllm{script: tokenize(shown), grammarField: chat.VLLMRegexField}
+		c, _, _ := engine.move(t, body(streamed+sampled+members), 6)
+		assert.Zero(t, c.progress().TextBytes, members)
+	}
 }
 
 func TestAFrequencyPenaltyGoesOnAsABias(t *testing.T) {
@@ -249,10 +251,44 @@ func TestASampledMoveKeepsASpecialTokenThatHadAStepOfItsOwn(t *testing.T) {
 }
 
 func TestASampledAnswerGoesOnWithTheTokensThatItsStreamLeftOut(t *testing.T) {
-	engine := vllm{perChunk: 2, script: tokenize(skipping)}
-	c, second, _ := engine.move(t, body(streamed+sampled), 4)
-	require.True(t, engine.run(c, second, -1))
-	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.Contains(t, engine.prompts[1], specialToken) })
+	for name, test := range map[string]struct {
+		engine          vllm
+		script, members string
+	}{
+		"first in a step":           {vllm{perChunk: 2}, skipping, ""},
+		"last in a step":            {vllm{perChunk: 3}, skipping, ""},
+		"before a wide character":   {vllm{}, "It is" + specialToken + "世 the value of it and no more.", ""},
+		"first, with a stop string": {vllm{}, specialToken + "It is the value of it and no more.", `,"stop":["END"]`},
+	} {
+		engine := test.engine
+		engine.script = tokenize(test.script)
+		c, second, _ := engine.move(t, body(streamed+sampled+test.members), 8/max(engine.perChunk, 1)+1)
+		require.True(t, engine.run(c, second, -1))
+		assert.Contains(t, strings.Join(engine.prompts[1], ""), test.script[:strings.Index(test.script, " the")], name)
+	}
+}
+
+func TestASampledAnswerNeverGoesOnWithOtherTagsThanItMade(t *testing.T) {
+	for name, test := range map[string]struct {
+		engine  vllm
+		members string
+	}{
+		"inside a step":      {vllm{perChunk: 4, script: tokenize(skipping)}, ""},
+		"with a stop string": {vllm{script: tokenize(skipping)}, `,"stop":["END"]`},
+		"spelt out":          {vllm{script: slices.Concat([]string{"It", " is", "<|", "skipped", "|>"}, tokenize(" the value of it and no more."))}, ""},
+		"too many":           {vllm{perChunk: 4, script: tokenize(strings.Repeat(specialToken, 20) + shown + shown)}, ""},
+	} {
+		for _, drifts := range []bool{false, true} {
+			engine := test.engine
+			engine.grammarField = chat.VLLMRegexField
+			c, second, _ := engine.move(t, body(streamed+sampled+test.members), (len(engine.script)-2)/max(engine.perChunk, 1)+1)
+			engine.drifts = drifts
+			require.True(t, engine.run(c, second, -1))
+			_, err := second.End()
+			assert.Equal(t, drifts, err != nil, name)
+			assert.Equal(t, [][]string{engine.prompts[0]}, engine.prompts[1:], "%s: only a repeat is tried", name)
+		}
+	}
 }
 
 // movePenalized returns an answer whose client has "So it", and whose repeat has differed.
@@ -286,7 +322,24 @@ func TestTheGateAppliesAPresencePenaltyAfterAMove(t *testing.T) {
 }
 
 func TestAPresencePenaltyOutlastsTheMoveOfASampledAnswer(t *testing.T) {
-	_, second := movePenalized(t, &vllm{}, `,"logprobs":true`)
+	const script = "So it is the one of a kind, as it is the one of a kind, as it is the one of a kind."
+	for _, members := range []string{`,"logprobs":true`, `,"a_later_releases_field":1`, `,"return_token_ids":true`, `,"stop":["##"]`} {
+		engine := vllm{script: tokenize(script)}
+		c, second, _ := engine.move(t, body(streamed+`,"temperature":0.05,"presence_penalty":2`+members), 5)
+		_, _ = c.play(second, text("Other"))
+		engine.lookUp(c, second)
+		sent := gjson.ParseBytes(second.EngineBody())
+		assert.EqualValues(t, -2, sent.Get(fmt.Sprint("logit_bias.", engine.id(" it"))).Num, members)
+		assert.False(t, sent.Get("presence_penalty").Exists(), members)
+		require.True(t, engine.run(c, second, -1))
+		c.take(second.End())
+		c.requireText(script, int64(len(engine.prompts[0])), int64(len(engine.script)+1))
+		assert.Greater(t, len(engine.prompts), 2, "%s: a token that came twice was drawn again", members)
+	}
+}
+
+func TestAPresencePenaltyReachesAToolCallAfterAMove(t *testing.T) {
+	_, second := movePenalized(t, &vllm{tools: "hermes"}, offersTool+`,"a_later_releases_field":1`)
 	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.Contains(t, string(second.EngineBody()), "logit_bias") })
 }
 

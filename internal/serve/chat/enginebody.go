@@ -24,8 +24,6 @@ func (a *Answer) Path() string {
 	switch {
 	case a.question != nil:
 		return a.question.path
-	case a.LooksUp() && a.lookups[0].spells:
-		return detokenizePath
 	case a.LooksUp():
 		return TokenizePath
 	case a.kind == callIDs:

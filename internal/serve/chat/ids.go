@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/tidwall/gjson"
 )
@@ -26,7 +28,18 @@ type Tokenizer struct {
 	Open, Close Token
 	// SpecialTags says that those may be special tokens, which an answer's text leaves out.
 	SpecialTags bool
+	// Tags are the other tokens that may be special, by id, but for those that mark a tool call. Nobody changes it.
+	Tags map[int64]string
 }
+
+// FindTags returns what may be such a token in some text.
+func FindTags(text string) []string {
+	return slices.DeleteFunc(specialTag.FindAllString(text, -1), func(tag string) bool {
+		return callMarkupTag.MatchString(tag) || thinkingTag.MatchString(tag) || !strings.ContainsFunc(tag, unicode.IsLetter)
+	})
+}
+
+var callMarkupTag = regexp.MustCompile(`(?i)(tool|function)[_▁]?call|python_tag`)
 
 // Token is one entry of a vocabulary.
 type Token struct {
@@ -39,10 +52,8 @@ var errNoIDs = errors.New("the engine's tokenizer does not give the prompt that 
 
 // lookup is a question to the engine's tokenizer.
 type lookup struct {
-	// spells is set if it asks for the text of ids.
-	spells bool
-	body   func() []byte
-	take   func(reply gjson.Result) error
+	body func() []byte
+	take func(reply gjson.Result) error
 }
 
 // prompted is the client's prompt as the engine renders it. It is looked up once for all of a run's calls.
@@ -158,7 +169,7 @@ var templateFields = []string{
 
 func (a *Answer) promptLookups() []lookup {
 	if a.promptIDs != "" {
-		return a.unshownLookups()
+		return nil
 	}
 	body := func() []byte {
 		root := view(a.request.Body)
@@ -174,7 +185,7 @@ func (a *Answer) promptLookups() []lookup {
 		arguments = appendMembers(arguments, root.Get("chat_template_kwargs"), func(string) bool { return true })
 		return append(appendMember(body, `"chat_template_kwargs"`, string(arguments)+"}"), '}')
 	}
-	return append(a.unshownLookups(), lookup{body: body, take: a.takePrompt})
+	return []lookup{{body: body, take: a.takePrompt}}
 }
 
 func (a *Answer) takePrompt(reply gjson.Result) error {

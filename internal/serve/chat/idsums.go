@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -17,14 +18,33 @@ import (
 type idSums struct {
 	// thought covers those up to the first tag that closes reasoning, and is 0 until then. rest covers all the others.
 	thought, rest uint32
+	// tags covers the Tags that another token has followed, and is 0 if the engine's are not known. lastTags covers them all, if any came since.
+	// A model that lacks those last writes them again.
+	tags, lastTags uint32
+}
+
+func mixID(sum uint32, id int64) uint32 {
+	var pair [8]byte
+	binary.LittleEndian.PutUint64(pair[:], uint64(sum)<<32|uint64(uint32(id)))
+	return uint32(xxhash.Sum64(pair[:]))
 }
 
 func (s idSums) with(id int64, tags *Tokenizer) idSums {
-	var pair [8]byte
-	binary.LittleEndian.PutUint64(pair[:], uint64(s.rest)<<32|uint64(uint32(id)))
-	s.rest = uint32(xxhash.Sum64(pair[:]))
-	if s.thought == 0 && tags.Close.Text != "" && id == tags.Close.ID {
-		return idSums{thought: s.rest}
+	if s.rest = mixID(s.rest, id); s.thought == 0 && tags.Close.Text != "" && id == tags.Close.ID {
+		s.thought, s.rest = s.rest, 0
+	}
+	return s.withTag(id, tags)
+}
+
+func (s idSums) withTag(id int64, tags *Tokenizer) idSums {
+	if len(tags.Tags) == 0 {
+		return s
+	}
+	all := cmp.Or(s.lastTags, s.tags, 1)
+	if _, isTag := tags.Tags[id]; isTag {
+		s.tags, s.lastTags = max(s.tags, 1), mixID(all, id)
+	} else {
+		s.tags, s.lastTags = all, 0
 	}
 	return s
 }

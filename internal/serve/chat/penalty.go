@@ -31,10 +31,11 @@ type presence struct {
 	firstMade map[int64]int
 }
 
-// planPresence follows the lookup of the client's output. A new call must be cheap, and lose nothing but the step that was turned down.
+// planPresence follows the lookup of the client's output. A new call must be cheap, and cannot go on from inside a tool call.
 func (a *Answer) planPresence() {
 	r := a.request
-	if a.kind != callIDs || r.field("presence_penalty").Num <= 0 || !a.asksForIDs() || a.refusesBias || a.handover != nil || a.readsSlowly() || a.lags() {
+	redraws := a.kind == callIDs || a.kind == callParsed && r.streamsText() && !r.Tools
+	if !redraws || r.field("presence_penalty").Num <= 0 || !a.asksForIDs() && !r.wantsIDs || a.refusesBias || a.handover != nil || a.readsSlowly() {
 		return
 	}
 	made := map[int64]int{}

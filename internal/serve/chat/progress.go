@@ -75,7 +75,7 @@ type Position struct {
 	UnsureTokens int
 	// ids covers all of those tokens, on an engine that names them.
 	ids idSums
-	// unshown are those of them that came with no text.
+	// unshown are the tags among them that came with no text.
 	unshown unshownList
 	// Sum is a checksum of the text and the tail before this point. It tells two sampled runs apart.
 	Sum uint32
@@ -174,7 +174,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
 
-// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and if any is set .<bytes>.<sum>.<restarts>.<tokens>.<names>.<unsure>.<id sums>.<unshown>.
+// appendMark writes e1<stage>.<tokens>.<text bytes>.<sum>.<origin>, and if any is set .<bytes>.<sum>.<restarts>.<tokens>.<names>.<unsure>.<id sums>.<tag sum>.<unshown>.
 func appendMark(mark []byte, at Position, origin []byte) []byte {
 	mark = append(append(mark, markVersion...), byte(at.Stage), '.')
 	mark = append(strconv.AppendInt(mark, int64(at.Tokens), 10), '.')
@@ -198,7 +198,10 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 		for _, number := range numbers {
 			mark = strconv.AppendInt(append(mark, '.'), number, 10)
 		}
-		if at.unshown != "" { // earlier releases stop reading before it
+		if at.ids.tags != 0 { // earlier releases stop reading before these two
+			mark = strconv.AppendUint(append(mark, '.'), uint64(at.ids.tags), 10)
+		}
+		if at.unshown != "" {
 			mark = append(append(mark, '.'), at.unshown...)
 		}
 	}
@@ -243,13 +246,13 @@ func parseMark(mark string) (Progress, error) {
 	encoded, reasoning, thought := strings.Cut(encoded, ".")
 	plain, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err == nil && thought {
-		// The marks of earlier releases, which a client may hold during an upgrade, lack up to five of the last numbers.
+		// The marks of earlier releases, which a client may hold during an upgrade, lack up to six of the last numbers.
 		var names uint8
 		if at := strings.IndexByte(reasoning, '_'); at >= 0 {
 			reasoning, p.unshown = strings.TrimSuffix(reasoning[:at], "."), unshownList(reasoning[at:])
 		}
-		_, err = fmt.Sscanf(reasoning+".0.0.0.0.0", "%d.%d.%d.%d.%d.%d.%d.%d",
-			&p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens, &names, &p.UnsureTokens, &p.ids.thought, &p.ids.rest)
+		_, err = fmt.Sscanf(reasoning+".0.0.0.0.0.0", "%d.%d.%d.%d.%d.%d.%d.%d.%d",
+			&p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens, &names, &p.UnsureTokens, &p.ids.thought, &p.ids.rest, &p.ids.tags)
 		p.named, p.inFinal = [2]bool{names&1 != 0, names&2 != 0}, names&finalFlag != 0
 	}
 	if err == nil {

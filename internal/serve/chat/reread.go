@@ -33,7 +33,7 @@ func (a *Answer) reread(w *witness) {
 	r, thought := a.request, len(w.reasoning) > 0
 	repeats := r.drawsAlike()
 	switch {
-	case r.ownPrompt, thought && a.settings.Tokenizer.Close.Text == "":
+	case r.ownPrompt, w.index == 0 && a.changesTags(), thought && a.settings.Tokenizer.Close.Text == "":
 	case r.MediaTokens == 0:
 		ways = []rereadWay{{kind: callParsed}}
 		if thought && blank(string(w.text)) {

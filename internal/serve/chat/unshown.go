@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
-
-	"github.com/tidwall/gjson"
 )
 
 // vLLM leaves special tokens out of a stream's text, and a sampled answer cannot be written again to find them. So each event's mark
-// lists the tokens that came with no text. The next engine's tokenizer spells them, and those that are tags go back into its prompt.
+// lists those whose place is known, and they go back into the next prompt. It also has a checksum of all the tags that were made,
+// and the answer goes on only if that prompt has just those.
 
 // mostUnshown keeps a mark short.
 const mostUnshown = 16
@@ -44,25 +42,30 @@ func (l unshownList) tokens() (tokens []unshownToken) {
 	return tokens
 }
 
-// noteUnshown takes each step of the first choice, as its engine sent it.
+// noteUnshown takes each step of the first choice, as its engine sent it. A tag's place is known if it lies at either end of that step's text.
 func (a *Answer) noteUnshown(first *item) {
-	if first.produced() {
-		if len(a.textless) > 0 && strings.ContainsFunc(first.reasoning+first.content, func(r rune) bool { return r >= utf8.RuneSelf }) { // they may have begun that character
-			a.textless = a.textless[:max(len(a.textless)-(utf8.UTFMax-1), 0)]
-		}
+	tags := a.settings.Tokenizer.Tags
+	if len(tags) == 0 || a.inTail || a.onTrial || a.kind == callOthers || a.expected != "" || a.expectedReasoning != "" {
 		return
 	}
-	if !a.settings.Tokenizer.Proved || !view(a.chunkIDs).IsArray() || a.inTail || a.onTrial || a.kind == callOthers || a.expected != "" || a.expectedReasoning != "" || a.lags() {
-		return
-	}
-	tags := &a.settings.Tokenizer
+	text, place := first.reasoning+first.content, 0
 	for _, id := range view(a.chunkIDs).ForEach {
-		if isTag := tags.Close.Text != "" && (id.Int() == tags.Open.ID || id.Int() == tags.Close.ID); isTag || len(a.textless) >= mostUnshown {
+		place++
+		tag, isTag := tags[id.Int()]
+		opensAnswer := a.Tokens() == a.stepTokens && place == 1
+		if !isTag || strings.Contains(text, tag) || a.lags() && !opensAnswer || first.reasoning != "" && first.content != "" || len(a.textless) >= mostUnshown {
 			continue
 		}
 		token := unshownToken{'t', len(a.text) + len(a.steps.held), int(id.Int())}
-		if token.bytes == 0 && a.madeIDs.thought == 0 && a.reasoningTokens() > 0 {
+		if token.bytes == 0 && a.madeIDs.thought == 0 && (first.reasoning != "" || a.reasoningTokens() > 0) {
 			token.part, token.bytes = 'r', len(a.reasoning)
+		}
+		switch {
+		case place == 1, text == "":
+		case place == int(view(a.chunkIDs).Get("#").Int()):
+			token.bytes += len(text)
+		default:
+			continue
 		}
 		a.textless = append(a.textless, token)
 	}
@@ -75,37 +78,49 @@ func (a *Answer) markUnshown() {
 	}
 }
 
-// unshownLookups ask for the text of those tokens. An answer with one right text is written afresh instead.
-func (a *Answer) unshownLookups() (lookups []lookup) {
-	if !a.sampled || !a.settings.Tokenizer.Proved {
-		return nil
+// withUnshown puts the tags back into a start of a sampled answer's reasoning or text. An answer with one right text is written afresh instead.
+func (a *Answer) withUnshown(part rune, start string, whole []byte) string {
+	if !a.sampled {
+		return start
 	}
-	var asked []int
-	for _, token := range a.at.unshown.tokens() {
-		if _, known := a.unshownTexts[token.id]; known || slices.Contains(asked, token.id) {
-			continue
-		}
-		asked = append(asked, token.id)
-		body := func() []byte { return fmt.Appendf(a.openLookup(), `,"tokens":[%d]}`, token.id) }
-		lookups = append(lookups, lookup{spells: true, body: body, take: func(reply gjson.Result) error {
-			if a.unshownTexts == nil {
-				a.unshownTexts = map[int]string{}
-			}
-			a.unshownTexts[token.id] = strings.Clone(reply.Get("prompt").Str)
-			return nil
-		}})
-	}
-	return lookups
+	return a.putBack(part, start, whole)
 }
 
-// withUnshown puts the tags back into a start of the client's reasoning or text. A parser that only held one back has given it since.
-func (a *Answer) withUnshown(part rune, start string, whole []byte) string {
+// putBack leaves out a tag that a parser only held back, and has given since.
+func (a *Answer) putBack(part rune, start string, whole []byte) string {
 	bytes := len(start)
 	for _, token := range slices.Backward(a.at.unshown.tokens()) {
-		tag := a.unshownTexts[token.id]
-		if token.part == part && token.bytes <= bytes && specialTag.FindString(tag) == tag && !strings.HasPrefix(stringOf(whole[token.bytes:]), tag) {
+		tag := a.settings.Tokenizer.Tags[int64(token.id)]
+		if token.part == part && token.bytes <= bytes && !strings.HasPrefix(stringOf(whole[token.bytes:]), tag) {
 			start, bytes = start[:token.bytes]+tag+start[token.bytes:], token.bytes
 		}
 	}
 	return start
+}
+
+// changesTags reports whether the client's output would give the model other tags than it made. One may have had no known place,
+// or the model may have spelt one out, which a tokenizer reads as the tag itself.
+func (a *Answer) changesTags() bool {
+	tokenizer := &a.settings.Tokenizer
+	if a.at.ids.tags == 0 || len(tokenizer.Tags) == 0 || a.at.thought() && tokenizer.Close.Text == "" { // the last has tags that only its parser knows
+		return false
+	}
+	ids := map[string]int64{}
+	for id, tag := range tokenizer.Tags {
+		ids[tag] = id
+	}
+	var sums idSums
+	output, end := a.putBack('r', string(a.reasoning), a.reasoning)+a.putBack('t', string(a.text), a.text), 0
+	for _, found := range specialTag.FindAllStringIndex(output, -1) {
+		if id, isTag := ids[output[found[0]:found[1]]]; isTag {
+			if found[0] > end {
+				sums = sums.withTag(unnamedID, tokenizer)
+			}
+			sums, end = sums.withTag(id, tokenizer), found[1]
+		}
+	}
+	if end < len(output) {
+		sums = sums.withTag(unnamedID, tokenizer)
+	}
+	return max(sums.tags, 1) != a.at.ids.tags
 }

@@ -96,6 +96,12 @@ func (v *vllm) settings() chat.Settings {
 	if v.unknownTags {
 		with.Tokenizer = chat.Tokenizer{Proved: true}
 	}
+	with.Tokenizer.Tags = map[int64]string{}
+	for _, tag := range chat.FindTags(strings.Join(v.script, "")) {
+		if len(tokenize(tag)) == 1 {
+			with.Tokenizer.Tags[v.id(tag)] = tag
+		}
+	}
 	with.GrammarField = cmp.Or(v.grammarField, with.GrammarField)
 	return with
 }

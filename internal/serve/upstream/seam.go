@@ -17,6 +17,8 @@ type SeamProof struct {
 	model  string
 	// answered holds each request's sample, so that a slow or busy engine is not asked twice.
 	answered map[string]sample
+	// tags is nil until they have been found.
+	tags map[int64]string
 }
 
 // SeamProof returns a proof that has asked nothing yet. It is not safe for concurrent use.

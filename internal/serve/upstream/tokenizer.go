@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -50,7 +52,56 @@ func (p *seamProbe) tokenizer(ctx context.Context) (proved chat.Tokenizer) {
 		p.err = cmp.Or(p.err, err)
 		proved.SpecialTags = !strings.Contains(reply.Get("choices.0.text").Str, proved.Close.Text)
 	}
+	if proved.Proved {
+		proved.Tags = p.findTags(ctx)
+	}
 	return proved
+}
+
+// findTags reads the whole vocabulary, since vLLM lists its special tokens only with a flag. An engine may reject a batch of ids
+// for its length, or because it passes the vocabulary's end, so smaller ones follow.
+func (p *seamProbe) findTags(ctx context.Context) map[int64]string {
+	const mostCalls = 128
+	if p.tags != nil {
+		return p.tags
+	}
+	found := map[string]bool{}
+	for from, size, calls := 0, 1<<15, 0; size > 0 && calls < mostCalls && p.err == nil; calls++ {
+		ids := make([]int, size)
+		for place := range ids {
+			ids[place] = from + place
+		}
+		reply, err := p.engine.post(ctx, "/detokenize", fields{"model": p.model, "tokens": ids})
+		if told, answered := errors.AsType[*chat.Error](err); !answered || told.Refusal() {
+			p.err = err
+		}
+		if reply.Get("prompt").Str == "" {
+			size /= 8
+			continue
+		}
+		from += size
+		for _, tag := range chat.FindTags(reply.Get("prompt").Str) {
+			found[tag] = true
+		}
+	}
+	if len(found) == 0 || p.err != nil {
+		return nil
+	}
+	// Tokens that stand side by side may spell a tag by chance.
+	reply, err := p.engine.post(ctx, "/tokenize", fields{
+		"model": p.model, "prompt": strings.Join(slices.Sorted(maps.Keys(found)), ""), "add_special_tokens": false, "return_token_strs": true,
+	})
+	if p.err = err; err != nil {
+		return nil
+	}
+	p.tags = map[int64]string{}
+	ids, names := reply.Get("tokens").Array(), reply.Get("token_strs").Array()
+	for place, name := range names[:min(len(names), len(ids))] {
+		if found[name.Str] {
+			p.tags[ids[place].Int()] = strings.Clone(name.Str)
+		}
+	}
+	return p.tags
 }
 
 // CutsAtLastMatch reports whether the engine is known to render a continued message with Hugging Face's code.
