@@ -40,7 +40,7 @@ func (c *comparison) checkArguments(m model) {
 		text = []string{"It is " + digits + ".\n"}
 	}
 	var all sync.WaitGroup
-	for _, written := range arguments {
+	for _, written := range append([]string{`{"n": -3}`}, arguments...) {
 		all.Go(func() {
 			c.assertCalls(question{Thinks: true, Sampling: members{"temperature": 0.7}, Script: m.script(true, digits, text, written)}, written)
 		})

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -89,7 +90,10 @@ func (a *Answer) witnessStep(c *chunk, of *item) {
 	if !of.finishes || a.request.field("tool_choice").Get("function").Exists() { // vLLM parses nothing for a named tool
 		return
 	}
-	const closingTokens = 8 // fewer than any call has
+	closingTokens := 8 // of markup and whitespace
+	if len(bytes.TrimSpace(w.text)) == 0 {
+		closingTokens = 3 // fewer than any call has
+	}
 	w.cutOff = of.cutOff || a.metLimit(c, of)
 	if calls > 0 || gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str == "tool_calls" || !w.cutOff && len(w.ids) > closingTokens+a.request.LongestStop() {
 		w.finish = strings.Clone(c.finishMembers(of))

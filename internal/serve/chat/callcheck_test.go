@@ -183,6 +183,15 @@ func TestAStopStringLetsNoPartOfACallsTagIntoTheText(t *testing.T) {
 	}
 }
 
+// vLLM's pythonic parser takes a minus sign for an expression, and finds no call in either mode.
+func TestAShortPythonicCallThatItsParserSwallowsIsRead(t *testing.T) {
+	engine := vllm{tools: "hermes", script: []string{"[look_up(", "text=", "-3", ")]"}}
+	got, reason, err := engine.checkStream(t, sampled, "stop")
+	require.NoError(t, err)
+	assert.Equal(t, []string{`{"text": -3}`}, got)
+	assert.Equal(t, "tool_calls", reason)
+}
+
 func TestAPythonicListThatWasCutOffKeepsItsWholeCalls(t *testing.T) {
 	engine := vllm{tools: "hermes", script: tokenize(`[look_up(text=1250), look_up(text='a`)}
 	engine.capTokens = len(engine.script)

@@ -167,11 +167,11 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	}
 	if len(got.calls) == 0 && (follows || a.kind == callFresh && len(w.text) == 0) {
 		// A completion has no parser, and chat's may have missed the calls. A stream that lags has sent the start of their tag as text.
-		calls := readRawCalls(string(begunTag.Find(w.text))+got.text, len(streamed) > 0, cut)
+		calls := readRawCalls(string(begunTag.Find(w.text))+got.text, cut)
 		if a.request.drawsAlike() && len(calls) < len(whole) {
 			calls = nil
 		}
-		if len(calls) > 0 && (len(streamed) > 0 || slices.Contains(a.request.toolOffer().names, calls[0].name)) { // plain JSON can look like one
+		if len(calls) > 0 && (len(streamed) > 0 || slices.Contains(a.request.toolOffer().names, calls[0].name)) { // prose and plain JSON can look like one
 			got = rest{calls: calls}
 		}
 	}
@@ -238,12 +238,12 @@ var rawCallHead = regexp.MustCompile(`([\w.-]+)("\s*,\s*"(arguments|parameters)"
 func opensAsCall(raw string) bool { return raw != "" && strings.Contains(callOpeners, raw[:1]) }
 
 // readRawCalls returns the calls in a model's output that opens with one. It returns none if any is not whole,
-// but output that was cut off may end in such a call, which is left out. streamed says that its stream had calls.
-func readRawCalls(raw string, streamed, cut bool) (calls toolCalls) {
+// but output that was cut off may end in such a call, which is left out.
+func readRawCalls(raw string, cut bool) (calls toolCalls) {
 	if raw = strings.TrimSpace(raw); !opensAsCall(raw) {
 		return nil
 	}
-	if listed := readPythonCalls(raw, cut); streamed && len(listed) > 0 { // prose can look like these
+	if listed := readPythonCalls(raw, cut); len(listed) > 0 {
 		return listed
 	}
 	for head := rawCallHead.FindStringSubmatchIndex(raw); head != nil; head = rawCallHead.FindStringSubmatchIndex(raw) {
