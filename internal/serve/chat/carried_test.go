@@ -229,6 +229,12 @@ func TestAGreedyAnswerGoesOnAsAMessageOnlyAtItsOwnLength(t *testing.T) {
 	}
 }
 
+func TestASampledMessageGoesOnFromTheFirstEnginesPrompt(t *testing.T) {
+	answer, c := moved(t, chat.Seam{Text: true}, sampled, counted(text("One"), 5, 1), counted(text(" two"), 5, 3))
+	_, _ = c.play(answer, counted(text(" three"), 11, 1)) // its template has added three tokens
+	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.NotContains(t, strings.Join(c.events, ""), "three") })
+}
+
 func TestASampledAnswerSurvivesCodeThatOnlyLooksLikeACall(t *testing.T) {
 	requireSurvivesAnyMove(t, sampled, "So use this:\nhooks: list[Callable] = []\nasyncio.look_up(main())\n")
 }
@@ -264,7 +270,8 @@ func TestASampledAnswerGoesOnWithTheTokensThatItsStreamLeftOut(t *testing.T) {
 		engine.script = tokenize(test.script)
 		c, second, _ := engine.move(t, body(streamed+sampled+test.members), 8/max(engine.perChunk, 1)+1)
 		require.True(t, engine.run(c, second, -1))
-		assert.Contains(t, strings.Join(engine.prompts[1], ""), test.script[:strings.Index(test.script, " the")], name)
+		start, _, _ := strings.Cut(test.script, " the")
+		assert.Contains(t, strings.Join(engine.prompts[1], ""), start, name)
 	}
 }
 
