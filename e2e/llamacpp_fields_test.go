@@ -83,5 +83,7 @@ func TestAMoveKeepsEveryFieldOfLlamaCpp(t *testing.T) {
 			}
 		}
 	}
+	status, _ := askAPI(t, site.Routers[0].URL, site.APIKey, chat.Chat.Path(), `"max_tokens":5,"guided_regex":"x+",`+sayHi)
+	assert.Equal(t, http.StatusBadRequest, status, "llama.cpp would ignore another engine's grammar")
 	t.Logf("%d answers: %d wrong, %d errors", asked, wrong, failed)
 }

@@ -145,6 +145,7 @@ func TestAMoveKeepsEveryFieldOfVLLM(t *testing.T) {
 	c.sweep(slices.DeleteFunc(questions, disturbs))
 	c.checkSampledMoves()
 	c.checkLostTag()
+	c.checkIgnoredFields()
 }
 
 // checkSampledMoves begins each answer with digits that no repeat would give again.
@@ -176,6 +177,16 @@ func (c *comparison) checkSampledMoves() {
 		calls = c.site.Tap.Calls(id)
 		assert.Contains(c.t, string(calls[len(calls)-1].Body), "logit_bias")
 	}
+}
+
+func (c *comparison) checkIgnoredFields() {
+	structured := members{"regex": "[a-z ]+"}
+	for name, value := range (members{"structured_outputs": structured, "grammar": `root ::= "a"`, "modalities": []string{"text", "audio"}}) {
+		got := c.broken(question{API: chatAPI, Script: vllm.Ramble(3), Sampling: members{name: value}})
+		assert.Contains(c.t, got.Error, `"param":"`+name+`"`)
+	}
+	heeded := members{"structured_outputs": structured, "guided_regex": "[a-z ]+", "modalities": []string{"text"}}
+	assert.Empty(c.t, c.broken(question{API: chatAPI, Script: vllm.Ramble(3), Sampling: heeded}).Error)
 }
 
 // checkLostTag has a special token whose place a stop string hides.

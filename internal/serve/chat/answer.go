@@ -48,6 +48,8 @@ type Settings struct {
 	StreamUnsafe bool
 	Seam         Seam
 	Tokenizer    Tokenizer
+	// Ignored is as in Seams.
+	Ignored []string
 	// ContextTokens is the longest context by the engine's own word, or 0.
 	ContextTokens int
 	// CapTokens is where the engine ends a choice of its own accord, or 0.
@@ -142,6 +144,9 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	origin := from.Origin
 	switch {
 	case !from.Started():
+		if err := request.checkHeeded(settings.Ignored); err != nil {
+			return nil, err
+		}
 		const randomChars = 16 // 80 bits
 		origin = Origin{
 			ID: idPrefix + rand.Text()[:randomChars], Created: settings.CreatedUnix,

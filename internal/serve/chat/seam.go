@@ -33,6 +33,8 @@ type Seam struct {
 type Seams struct {
 	Default, On, Off Seam
 	Tokenizer        Tokenizer
+	// Ignored are fields that ask for a form of output, and that the engine accepts and does not heed.
+	Ignored []string
 }
 
 // Continues reports whether the engine can go on from a plain answer's text in either way.

@@ -31,6 +31,7 @@ func (s *SeamProof) Try(ctx context.Context) (seams chat.Seams, err error) {
 	probe := seamProbe{SeamProof: s, found: map[shape]chat.Seam{}}
 	var defaultInBlock, onInBlock bool
 	seams.Tokenizer = probe.tokenizer(ctx)
+	seams.Ignored = probe.ignoredFields(ctx, seams.Tokenizer)
 	seams.Default, defaultInBlock = probe.find(ctx, nil)
 	answered := probe.accepted
 	seams.Off, _ = probe.find(ctx, new(false))
