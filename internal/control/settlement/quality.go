@@ -72,12 +72,16 @@ func (s *series) carryVerdicts(raw iter.Seq2[int, command.Sample]) {
 }
 
 // doubtUnjudged takes a cut's whole fall for unconfirmed where no verdict is near. Other load may have gone off and come back there.
+// A verdict from before the cut was planned knows nothing of its baseline, which may be an old one, so the first that does speaks for it.
 func (s *series) doubtUnjudged(c command.Command, raw []command.Sample) {
 	const nearS = 5 // a leader itself takes that long to tell a step in other load
 	var judgedS []float64
+	plannedS, first := c.SinceStartS(c.StartedAt)+plan.OverdueS, Sample{AtS: math.Inf(1)}
 	for i, sample := range raw {
-		if sample.State != "" {
-			judgedS = append(judgedS, s.samples[i].AtS)
+		if sample.State != "" && s.samples[i].AtS >= plannedS {
+			if judgedS = append(judgedS, s.samples[i].AtS); len(judgedS) == 1 {
+				first = s.samples[i]
+			}
 		}
 	}
 	// Other load does make room under a ceiling. A record with no believed sample and no makeup may be older than verdicts.
@@ -87,9 +91,12 @@ func (s *series) doubtUnjudged(c command.Command, raw []command.Sample) {
 	}
 	for i := range s.samples {
 		sample := &s.samples[i]
-		next, _ := slices.BinarySearch(judgedS, sample.AtS-nearS)
-		if sample.AtS > 0 && (next == len(judgedS) || judgedS[next] > sample.AtS+nearS) {
+		switch next, _ := slices.BinarySearch(judgedS, sample.AtS-nearS); {
+		case s.endS(i) <= 0:
+		case next == len(judgedS) || judgedS[next] > s.endS(i)+nearS:
 			sample.UnconfirmedKW = max(sample.UnconfirmedKW, cmp.Or(c.Baseline.SiteKW, c.Baseline.KW)-sample.KW)
+		case sample.AtS < first.AtS:
+			sample.UnconfirmedKW = max(sample.UnconfirmedKW, first.UnconfirmedKW)
 		}
 	}
 }
