@@ -57,7 +57,7 @@ func (e *Estimator) followBases(elapsedS float64) {
 		bases = append(bases, b)
 	}
 	e.Bases = bases
-	if !e.heldBack && e.blind() {
+	if !e.heldBack && e.Blind() {
 		e.Checked = e.Work // a baseline will share the model's error
 	}
 }
@@ -106,10 +106,10 @@ func (e *Estimator) newBasis(order *plan.Order) basis {
 	if !b.Modelled {
 		b.AbsentKW, b.Unidentified.FromKW = 0, max(b.Unidentified.FromKW, e.unidentifiedKW())
 	}
-	if e.blind() { // the model's error is then in the present figure too
+	if e.Blind() { // the model's error is then in the present figure too
 		b.ErrorKW = 0
 	}
-	if order.DisputedKW > 0 && e.blind() {
+	if order.DisputedKW > 0 && e.Blind() {
 		b.UnseenForS = stepS
 	}
 	b.Work = e.Work

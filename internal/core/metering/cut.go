@@ -36,7 +36,7 @@ func (e *Estimator) Cut(commandID string, baselineKW float64) Cut {
 	cut.OwnErrorKW = math.Hypot(e.errorKW(e.Work.minus(b.Work)), unseenKW)
 	if m.Believed != nil {
 		cut.Metered = &Sample{AtS: e.takenS(m.Believed.AtS), KW: ownBaselineKW - m.Believed.KW}
-		cut.Fresh = !e.blind() && m.periodS() == 0
+		cut.Fresh = !e.Blind() && m.periodS() == 0
 	}
 	return cut
 }
@@ -77,7 +77,7 @@ func (e *Estimator) noteShown(r *reading) {
 // It is not steered by, since it may be a spike or a late meter, and a cut that goes deeper moves flexible work for a minute.
 func (e *Estimator) doubtKW() float64 {
 	m := &e.Meter
-	if !e.heldBack || m.State != OK && m.State != Suspect || m.State == OK && e.blind() {
+	if !e.heldBack || m.State != OK && m.State != Suspect || m.State == OK && e.Blind() {
 		return 0
 	}
 	riseKW := m.Shown.KW - e.Floor.kw() - e.SilentKW
@@ -90,7 +90,7 @@ func (e *Estimator) doubtKW() float64 {
 // switchedOnKW is the floor of the machines that have joined since the last reading, and may have been switched on just then.
 // Those that only make up for others that left are gates that have restarted, on machines that the meter has counted all along.
 func (e *Estimator) switchedOnKW() float64 {
-	if e.blind() {
+	if e.Blind() {
 		return 0
 	}
 	then, _ := e.history.at(e.takenS(e.Meter.Believed.AtS) - timingS)
@@ -116,7 +116,7 @@ func (e *Estimator) riseKW() float64 {
 // It is less if a meter has shown the config to be right about the machines as a whole.
 func (e *Estimator) uncheckedKW() float64 {
 	const leastDistrust, wrongShare = 0.15, 0.05
-	if !e.heldBack || !e.blind() {
+	if !e.heldBack || !e.Blind() {
 		return 0
 	}
 	distrust, change := 1.0, e.Work.minus(e.Checked)

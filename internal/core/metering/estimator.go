@@ -226,7 +226,7 @@ func (e *Estimator) MarginKW() float64 {
 
 // Credit is the share of a forecast cut that can be offered. Part of one that no meter confirms goes on margins.
 func (e *Estimator) Credit() float64 {
-	if e.blind() {
+	if e.Blind() {
 		return 1 - workError
 	}
 	return 1

@@ -13,24 +13,34 @@ type fleet struct {
 	JoinedKW float64
 	// Left has the machines that left the roster under a command or a limit, and that no meter has counted since.
 	Left []Machine
+	// Aside has those that have lately left outside any. They count only if a ceiling comes.
+	Aside []Machine `cbor:",omitempty"`
+	// Known is the size of the last draw, with the machines that were aside.
+	Known Size
 	// ClockS is how long this and earlier leaders have followed the fleet.
 	ClockS float64
 }
 
 // followFleet takes machines that join unmetered to have been switched on just then.
-// With no command and no reading so far, the floor is simply the config's, in the past too.
+// With no command and no reading so far, the floor is simply the config's. The past keeps the lesser of that and its own.
 func (e *Estimator) followFleet() {
 	f, size := &e.Fleet, e.draw.size()
+	known := f.Known
+	f.Known = size.Plus(1, sizeOf(f.Aside))
 	switch {
 	case f.Counted.Accelerators == 0 || e.Meter.Believed == nil && e.order == nil:
-		if f.JoinedKW != 0 {
+		joinedKW := f.JoinedKW
+		if known.Accelerators > 0 && len(e.history) > plan.DefaultBaselineS { // at a site's start, gates join on machines that are already on
+			joinedKW = max(joinedKW, e.idleKW(f.Known)-e.idleKW(known))
+		}
+		if joinedKW > 0 {
 			for at := range e.history {
-				e.history[at].DriftKW = 0
+				e.history[at].DriftKW -= joinedKW
 			}
 		}
 		f.Counted, f.JoinedKW = size, 0
 		e.Floor.LevelKW, e.Floor.DriftKW = e.configuredLevelKW(), 0
-	case e.blind() && e.Meter.State != OK:
+	case e.Blind() && e.Meter.State != OK:
 		joinedKW := max(e.idleKW(size)-e.idleKW(f.Counted), 0)
 		e.Floor.DriftKW, f.JoinedKW = e.Floor.DriftKW+joinedKW-f.JoinedKW, joinedKW
 	}

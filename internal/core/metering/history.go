@@ -125,10 +125,10 @@ func (h history) recall(past []Sample, now second) history {
 func (e *Estimator) record(past []Sample) {
 	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, DriftKW: e.Floor.DriftKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
 	now.FleetKW, now.UnidentifiedKW = e.fleetFloorKW(), e.unidentifiedKW()
-	if e.draw.HungW > 0 && (e.blind() || e.Meter.periodS() > 0) {
+	if e.draw.HungW > 0 && (e.Blind() || e.Meter.periodS() > 0) {
 		now.HungKW = e.SettledGain() * max(e.draw.HungW/1000+min(e.SilentKW, 0)-e.meteredSilentKW(), 0)
 	}
-	if e.blind() && !now.Guessed { // a baseline leaves out a second that is all guesswork
+	if e.Blind() && !now.Guessed { // a baseline leaves out a second that is all guesswork
 		now.AbsentKW = e.absentKW()
 	}
 	h := e.history.since(e.nowS - MaxBaselineS)

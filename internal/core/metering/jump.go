@@ -45,7 +45,7 @@ func (e *Estimator) judgeJump(r *reading) State {
 		e.recordFall(r.AtS, missKW)
 	}
 	j.RiseKW = 0
-	if likely && (j.MissKW > 0 || e.blind()) { // one reading may be a spike, unless the rise has had time to hide
+	if likely && (j.MissKW > 0 || e.Blind()) { // one reading may be a spike, unless the rise has had time to hide
 		j.RiseKW = max(missKW, 0)
 	}
 	e.extendJump(r, missKW)
@@ -99,8 +99,9 @@ func (e *Estimator) likelyStep(r *reading) bool {
 	if math.Abs(math.Log(r.KW/fleetKW)) < math.Abs(math.Log(fromKW/fleetKW)) {
 		return true // toward the config
 	}
-	// A site cannot lose more other load than it had.
-	return r.KW < mostStepFactor*fromKW && r.KW > min(fromKW, fleetKW)-e.Meter.bandKW(fleetKW)
+	// A site cannot lose more other load than it had, but silent machines may have lost power.
+	darkKW := e.silentShare()*e.fleetFloorKW() + e.SettledGain()*r.then.Leeway.LessKW
+	return r.KW < mostStepFactor*fromKW && r.KW > min(fromKW, fleetKW)-darkKW-e.Meter.bandKW(fleetKW)
 }
 
 // followStep moves the floor from when the jump began. A baseline must not keep what the meter has since stepped down from.

@@ -13,6 +13,9 @@ import (
 // leftForS is how long a machine that has left counts under a standing limit. Nothing says when it is switched off, and the limit never ends.
 const leftForS = 24 * 3600
 
+// asideForS is how long after it left a machine counts toward a new ceiling. That outlasts a gate's restart or upgrade.
+const asideForS = 900
+
 // Machine is one gate's accelerators.
 type Machine struct {
 	// Identity has the ids of its accelerators. They are the same under any gate only if Identified is set.
@@ -23,6 +26,8 @@ type Machine struct {
 	Size              Size
 	// WorkW is what a machine that has left is taken to draw above idle.
 	WorkW float64
+	// UnreportedW of that is work which its last report may have left out.
+	UnreportedW float64 `cbor:"-"`
 	// LeftAtS is when it left the roster, by fleet's ClockS.
 	LeftAtS float64
 	// JoinedS is when a present machine joined, and HeardS when one that has left last reported. They are Earlier if this leader did not see that.
@@ -47,7 +52,11 @@ func (e *Estimator) FollowRoster(left, present []Machine) {
 	e.machines, e.rosterSize = present, sizeOf(present)
 	f.Left = slices.Concat(f.Left, left)
 	for at := range left {
-		f.Left[len(f.Left)-1-at].LeftAtS = f.ClockS
+		m := &f.Left[len(f.Left)-1-at]
+		m.LeftAtS = f.ClockS
+		if !e.Blind() { // the meter has put any such work in the floor already
+			m.WorkW -= m.UnreportedW
+		}
 	}
 	successors := map[arrival]bool{}
 	for at := range present {
@@ -55,9 +64,12 @@ func (e *Estimator) FollowRoster(left, present []Machine) {
 			successors[id] = true
 		}
 	}
-	if e.successors = successors; len(f.Left) > 0 {
-		e.replaceByIdentity()
-		e.replaceByPlace()
+	e.successors = successors
+	for _, gone := range []*[]Machine{&f.Left, &f.Aside} {
+		if len(*gone) > 0 {
+			*gone = e.replaceByIdentity(slices.Clone(*gone))
+			*gone = e.replaceByPlace(*gone)
+		}
 	}
 }
 
@@ -72,15 +84,15 @@ func sizeOf(machines []Machine) (size Size) {
 func (e *Estimator) countedSize() Size { return e.rosterSize.Plus(1, sizeOf(e.Fleet.Left)) }
 
 // replaceByIdentity takes from each machine that has left the accelerators that a present one has.
-func (e *Estimator) replaceByIdentity() {
+func (e *Estimator) replaceByIdentity(left []Machine) []Machine {
 	holders := map[uint64]arrival{}
 	for at := range e.machines {
 		for _, id := range e.machines[at].Identity {
 			holders[id] = e.machines[at].arrival()
 		}
 	}
-	for at := range e.Fleet.Left {
-		m := &e.Fleet.Left[at]
+	for at := range left {
+		m := &left[at]
 		var unheld []uint64
 		for _, id := range m.Identity {
 			if holder, held := holders[id]; held {
@@ -96,11 +108,11 @@ func (e *Estimator) replaceByIdentity() {
 		}
 		m.Identity = unheld
 	}
-	e.Fleet.Left = slices.DeleteFunc(e.Fleet.Left, func(m Machine) bool { return m.Size.Accelerators == 0 })
+	return slices.DeleteFunc(left, func(m Machine) bool { return m.Size.Accelerators == 0 })
 }
 
 // replaceByPlace lets each present machine succeed one that has left. Of several that it could succeed, it is taken for the idlest.
-func (e *Estimator) replaceByPlace() {
+func (e *Estimator) replaceByPlace(left []Machine) []Machine {
 	inPlace := map[uint64][]*Machine{}
 	for at := range e.machines {
 		m := &e.machines[at]
@@ -109,8 +121,8 @@ func (e *Estimator) replaceByPlace() {
 	}
 	delete(inPlace, 0)
 	gained := e.countedSize().Accelerators - e.inheritedSize.Accelerators
-	slices.SortStableFunc(e.Fleet.Left, func(a, b Machine) int { return cmp.Compare(a.WorkW, b.WorkW) })
-	e.Fleet.Left = slices.DeleteFunc(e.Fleet.Left, func(gone Machine) bool {
+	slices.SortStableFunc(left, func(a, b Machine) int { return cmp.Compare(a.WorkW, b.WorkW) })
+	return slices.DeleteFunc(left, func(gone Machine) bool {
 		for _, m := range slices.Concat(inPlace[gone.Address], inPlace[gone.Hardware]) {
 			if !e.successors[m.arrival()] && m.succeeds(&gone, gained) {
 				e.successors[m.arrival()], gained = true, gained-gone.Size.Accelerators
@@ -144,7 +156,7 @@ func (e *Estimator) inherit(was plan.Makeup) {
 // addMissing counts what left while nobody was counting. Nothing says how busy that is, so it is taken to be as busy as it could be.
 func (e *Estimator) addMissing() {
 	for _, was := range e.expected {
-		if missing := was.Fleet.Plus(-1, e.countedSize()); missing.Accelerators > 0 && e.blind() {
+		if missing := was.Fleet.Plus(-1, e.countedSize()); missing.Accelerators > 0 && e.Blind() {
 			missing.IdleW = max(missing.IdleW, 0)
 			workW := max(min(missing.MostWorkW, 1000*was.WorkKW/e.SettledGain()), 0)
 			e.Fleet.Left = append(slices.Clip(e.Fleet.Left), Machine{Size: missing, WorkW: workW, LeftAtS: e.Fleet.ClockS})
@@ -159,23 +171,54 @@ func (e *Estimator) followLeavers(elapsedS float64) (forgottenKW float64) {
 	f := &e.Fleet
 	f.ClockS += elapsedS
 	e.addMissing()
-	expired := func(m Machine) bool { return f.ClockS-m.LeftAtS > leftForS }
-	if e.order == nil && slices.ContainsFunc(f.Left, expired) {
-		f.Left = slices.DeleteFunc(slices.Clone(f.Left), expired)
-	}
-	counted := e.blind() && (e.order != nil || e.site.Limited)
-	for _, m := range f.Left {
-		if counted {
-			e.draw.Add(Draw{
-				Accelerators: m.Size.Accelerators, SilentAccelerators: m.Size.Accelerators, IdleW: m.Size.IdleW,
-				AcceleratorW: m.Size.IdleW + m.WorkW, RecentW: m.Size.IdleW + m.WorkW, SilentLessW: m.WorkW, AbsentW: m.WorkW,
-			})
-		} else if !e.blind() {
+	if !e.Blind() {
+		for _, m := range f.Left {
 			forgottenKW += m.WorkW / 1000
 		}
+		f.Left, f.Aside = nil, nil
+		return forgottenKW
 	}
-	if !counted {
-		f.Left = nil
+	e.sortLeavers()
+	for _, m := range f.Left {
+		e.draw.Add(Draw{
+			Accelerators: m.Size.Accelerators, SilentAccelerators: m.Size.Accelerators, IdleW: m.Size.IdleW,
+			AcceleratorW: m.Size.IdleW + m.WorkW, RecentW: m.Size.IdleW + m.WorkW, SilentLessW: m.WorkW, AbsentW: m.WorkW,
+		})
 	}
-	return forgottenKW
+	return 0
+}
+
+// sortLeavers sets aside those that no command or limit needs counted, and brings them back for a ceiling.
+func (e *Estimator) sortLeavers() {
+	f := &e.Fleet
+	if slices.ContainsFunc(e.order.All(), func(order *plan.Order) bool { return order.Ceiling }) {
+		f.Left, f.Aside = slices.Concat(f.Left, f.Aside), nil
+	}
+	if e.order != nil || len(f.Left)+len(f.Aside) == 0 {
+		return
+	}
+	var counted []Machine
+	aside := slices.Clone(f.Aside)
+	for _, m := range f.Left {
+		if e.site.Limited && f.ClockS-m.LeftAtS <= leftForS {
+			counted = append(counted, m)
+		} else {
+			aside = append(aside, m)
+			e.forgetWork(m.WorkW / 1000)
+		}
+	}
+	f.Left, f.Aside = counted, slices.DeleteFunc(aside, func(m Machine) bool { return f.ClockS-m.LeftAtS > asideForS })
+}
+
+// forgetWork takes work that no longer counts out of the past too. A baseline would otherwise keep it, and its going would pass for a cut.
+func (e *Estimator) forgetWork(kw float64) {
+	if kw == 0 {
+		return
+	}
+	without := func(w work) work { return work{NowKW: max(w.NowKW-kw, 0), CooledKW: max(w.CooledKW-kw, 0)} }
+	e.Work, e.reportedKW = without(e.Work), max(e.reportedKW-kw, 0)
+	for at := range e.history {
+		s, settledKW := &e.history[at], e.SettledGain()*kw
+		s.Work, s.AbsentKW, s.UnidentifiedKW = without(s.Work), max(s.AbsentKW-settledKW, 0), max(s.UnidentifiedKW-settledKW, 0)
+	}
 }

@@ -86,6 +86,10 @@ func (e *Estimator) RestoreOld(memory Memory) {
 
 func (e *Estimator) restoreFleet(memory *Memory) {
 	e.Fleet.Left, e.Fleet.ClockS = slices.Clone(memory.Learned.Fleet.Left), memory.Learned.Fleet.ClockS
+	e.Fleet.Aside = slices.Clone(memory.Learned.Fleet.Aside)
+	for at := range e.Fleet.Aside {
+		e.Fleet.Aside[at].HeardS = Earlier
+	}
 	for at := range e.Fleet.Left {
 		m := &e.Fleet.Left[at]
 		if m.HeardS = Earlier; m.Address == 0 && len(m.Identity) > 1 { // 0.6.0 stored the place among the ids

@@ -89,8 +89,8 @@ func (m *meter) age(nowS, elapsedS float64, heldBack bool) {
 	}
 }
 
-// blind reports whether the model has gone unchecked for a while.
-func (e *Estimator) blind() bool {
+// Blind reports whether the model has gone unchecked for a while.
+func (e *Estimator) Blind() bool {
 	m := &e.Meter
 	return m.Believed == nil || e.nowS-m.Believed.AtS > meterLostS && (m.State != OK || m.periodS() > 0)
 }
@@ -244,8 +244,12 @@ func (e *Estimator) possible(r *reading) bool {
 	if e.Floor.Fixed {
 		floorKW = min(floorKW, e.Floor.kw())
 	}
-	heardShare := 1 - float64(e.draw.SilentAccelerators)/float64(e.draw.Accelerators) // the others' hosts may be off
-	leastKW := heardShare*floorKW + e.workKW(r.then.Work) - r.timing.LessKW - e.SettledGain()*r.then.Leeway.LessKW
+	leastKW := (1-e.silentShare())*floorKW + e.workKW(r.then.Work) - r.timing.LessKW - e.SettledGain()*r.then.Leeway.LessKW
 	mostKW := e.fleetFloorKW() + e.workKW(r.then.Work) + r.then.Leeway.MoreKW + e.site.OtherLoadKW
 	return leastShare*leastKW <= r.KW && r.KW <= mostTimes*mostKW
+}
+
+// silentShare is the share of the accelerators whose hosts may be off.
+func (e *Estimator) silentShare() float64 {
+	return float64(e.draw.SilentAccelerators) / float64(e.draw.Accelerators)
 }

@@ -30,7 +30,7 @@ func (e *Estimator) Status() Status {
 		return status
 	}
 	status.UncertaintyKW = fallKW + e.uncheckedKW() + e.riseKW() + e.doubtKW() + e.withheldKW()
-	if e.blind() {
+	if e.Blind() {
 		status.UncertaintyKW += e.draw.silent().LessKW + e.SilentKW // silent machines may have gone idle unseen
 	}
 	if m.StepForS > 0 && m.StepKW > 0 { // the rise may be only the meter's

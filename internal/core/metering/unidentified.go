@@ -19,9 +19,9 @@ func (e *Estimator) followUnidentified(b *basis) {
 	uncorrected := b.Corrects && !b.Ceiling && b.LevelKW == e.Floor.LevelKW
 	switch u := &b.Unidentified; {
 	case e.draw.Guessed: // gates that have yet to report may still have the work
-	case uncorrected || e.blind() && e.heldBack:
+	case uncorrected || e.Blind() && e.heldBack:
 		u.FallKW = max(u.FromKW-e.unidentifiedKW(), 0)
-		if e.blind() {
+		if e.Blind() {
 			u.BlindFallKW = u.FallKW
 			break
 		}
@@ -38,7 +38,7 @@ func (e *Estimator) followUnidentified(b *basis) {
 
 // UnidentifiedFallKW is the part of a fresh baseline that a cut could not count on, if it were called now.
 func (e *Estimator) UnidentifiedFallKW() float64 {
-	if e.heldBack || !e.blind() || e.draw.Guessed {
+	if e.heldBack || !e.Blind() || e.draw.Guessed {
 		return 0
 	}
 	return max(e.basisOver(e.nowS, plan.DefaultBaselineS).Unidentified.FromKW-e.unidentifiedKW(), 0)
@@ -46,7 +46,7 @@ func (e *Estimator) UnidentifiedFallKW() float64 {
 
 // UnprovableKW is work that a forecast expects to fall, though no cut would count that fall.
 func (e *Estimator) UnprovableKW() float64 {
-	if !e.blind() {
+	if !e.Blind() {
 		return 0
 	}
 	return e.SettledGain() * e.draw.CohostedW / 1000

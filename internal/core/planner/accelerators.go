@@ -137,7 +137,31 @@ func (p *pool) lastW(nowS float64, i *instance) float64 {
 		return guessed.watts
 	}
 	if !i.machine.heard {
-		return p.MeanW
+		return p.unheardW(i)
 	}
-	return p.watts(nowS, i)
+	return p.heardW(nowS, i)
 }
+
+// heardW is what an instance draws by its last report. One that hangs may spin with no load, so only a sensor can show that it is idle.
+func (p *pool) heardW(nowS float64, i *instance) float64 {
+	switch watts := p.watts(nowS, i); {
+	case !i.hung:
+		return watts
+	case i.measuredW == 0:
+		return max(watts, p.busyW(i))
+	default:
+		return max(watts, i.downW())
+	}
+}
+
+// unheardW is what an instance is taken to draw if this leader has never heard from it. It may have frozen while busy, so it is not
+// taken to empty with the rest unless a meter can check that.
+func (p *pool) unheardW(i *instance) float64 {
+	if p.MeanW == 0 || p.unchecked {
+		return max(p.MeanW, p.busyW(i))
+	}
+	return max(p.MeanW, p.IdleGain*i.Hardware.Profile.IdleW)
+}
+
+// busyW is what an instance draws with one request.
+func (p *pool) busyW(i *instance) float64 { return p.gains.BusyGain * i.Hardware.AloneW }

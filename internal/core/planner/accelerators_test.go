@@ -133,5 +133,5 @@ func TestAGateInADroppedOnesSlotIsNotTakenForItsReturn(t *testing.T) {
 	s.Gate(s.nowS, report.Gate{Name: "new", Instances: []report.Instance{{Up: true}}})
 	s.run(plan.PeriodS)
 	afterKW, _ := s.BaselineKW(s.nowS, plan.DefaultBaselineS)
-	assert.InDelta(t, beforeKW+s.profile.IdleW/1000, afterKW, 0.3)
+	assert.InDelta(t, beforeKW, afterKW, 0.3)
 }

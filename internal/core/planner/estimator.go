@@ -110,14 +110,14 @@ func (e *estimator) observePower(nowS, elapsedS float64, commanded bool) {
 	e.countSharedOnce(nowS)
 	e.findIslands(nowS)
 	e.followDrains(nowS, elapsedS)
-	var total metering.Draw
+	total := metering.Draw{Guessed: e.guessing(nowS)}
 	for _, p := range e.pools {
+		p.unchecked = commanded && e.power.Blind() && !total.Guessed
 		readings := p.observe(nowS, elapsedS, &e.contact, e.silentW)
 		e.power.Calibrate(&p.gains, readings, len(p.all), elapsedS)
 		total.Add(p.draw)
 	}
 	total.UnidentifiedW, total.CohostedW = e.unidentifiedW(nowS)
-	total.Guessed = e.guessing(nowS)
 	e.power.Advance(nowS, elapsedS, total, e.recallPast(nowS), commanded)
 }
 

@@ -121,6 +121,9 @@ func (f *feed) draw(nowS float64) (total metering.Draw) {
 		for _, i := range m.instances {
 			p, profile := i.pool, &i.Hardware.Profile
 			watts := max(p.lastW(nowS, i), i.downW())
+			if !m.heard { // the rest of the pool says nothing of a machine that froze before the feed's work was moved
+				watts = max(watts, p.busyW(i))
+			}
 			draw := metering.Draw{Accelerators: profile.Accelerators, IdleW: profile.IdleW, AcceleratorW: watts, RecentW: watts}
 			if i.silent || !i.up {
 				draw.SilentAccelerators = profile.Accelerators

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/fnv"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
@@ -79,23 +80,32 @@ func machinesOn(roster *plan.Roster, feed *fleet.Feed, joinedS func(name string)
 	return machines
 }
 
-// leavers lists the machines that a new roster takes from a feed.
+// leavers lists the machines that a new roster takes from a feed. The engines that a gate has dropped count as one.
 func (e *estimator) leavers(next *plan.Roster, feed *fleet.Feed) (left []metering.Machine) {
-	stays := next.Addresses() // one whose labels have changed was never on the feed, and leaves nothing behind
+	kept := make(map[string][]plan.Instance, len(next.Members)) // one whose labels have changed was never on the feed, and leaves nothing behind
+	for at := range next.Members {
+		kept[next.Members[at].Name] = next.Members[at].Instances
+	}
 	for at, m := range e.machines {
 		gate := &e.roster.Members[at].Gate
-		if stays[m.name] != nil || !feed.Has(gate.Labels) {
+		dropped := droppedEngines(gate, kept[m.name])
+		if len(dropped) == 0 || !feed.Has(gate.Labels) {
 			continue
 		}
 		gone := meteredMachine(gate)
+		gone.Identity = nil
 		if gone.HeardS = metering.Earlier; m.heard {
 			gone.HeardS = m.heardAtS
 		}
-		for index, i := range m.instances {
+		for _, index := range dropped {
+			i := m.instances[index]
 			p, profile := i.pool, &i.Hardware.Profile
+			gone.Identity = append(gone.Identity, gate.Instances[index].Accelerators...)
 			watts := p.lastW(e.latest.NowS, i)
 			if foreign := i.foreignPeak.at(m.heardAtS); foreign > 0 {
-				watts = max(watts, p.gains.BusyGain*profile.DecodeW(float64(foreign)))
+				unreportedW := max(p.gains.BusyGain*profile.DecodeW(float64(foreign))-watts, 0)
+				watts += unreportedW
+				gone.UnreportedW += i.countedShare() * unreportedW
 			}
 			gone.Size = gone.Size.Plus(1, sizeOf(&gate.Instances[index], int(i.uncounted)))
 			gone.WorkW += i.countedShare() * max(watts-p.gains.IdleGain*profile.IdleW, 0)
@@ -106,6 +116,17 @@ func (e *estimator) leavers(next *plan.Roster, feed *fleet.Feed) (left []meterin
 		left = append(left, gone)
 	}
 	return left
+}
+
+// droppedEngines lists by index the engines that a gate no longer has.
+func droppedEngines(gate *plan.Gate, kept []plan.Instance) (dropped []int) {
+	for index := len(gate.Instances) - 1; index >= 0 && len(dropped) < len(gate.Instances)-len(kept); index-- {
+		ids := gate.Instances[index].Accelerators
+		if len(ids) == 0 || !slices.ContainsFunc(kept, func(engine plan.Instance) bool { return slices.Equal(engine.Accelerators, ids) }) {
+			dropped = append(dropped, index)
+		}
+	}
+	return dropped
 }
 
 // sizeOf is that of an instance, less some accelerators that count with another.

@@ -117,3 +117,20 @@ func TestAGateThatHidesForeignWorkAsItLeavesAddsNothingToACut(t *testing.T) {
 	s.run(10)
 	assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 3)
 }
+
+func TestForeignWorkThatEndedBeforeItsGateLeftAddsNothingToMeteredPower(t *testing.T) {
+	const leavers = 10
+	s := newSite()
+	for m := machines - leavers; m < machines; m++ {
+		s.foreign[m] = 1
+	}
+	s.Planner, s.perTick = newPlanner(s.roster), 0
+	s.run(40)
+	clear(s.foreign)
+	s.run(15)
+	s.retire(leavers)
+	for range 50 {
+		s.run(plan.PeriodS)
+		require.InEpsilon(t, s.trueKW(), s.last.Status.PowerKW, 0.02)
+	}
+}

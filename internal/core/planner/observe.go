@@ -79,7 +79,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 		case i.silent:
 			p.observeSilent(i, silentW(p, i), contact.awaits(nowS, i.machine))
 		case i.hung && i.measuredW == 0: // only the meter can tell whether it has stopped, or spins
-			watts := max(p.watts(nowS, i), p.BusyGain*i.Hardware.AloneW)
+			watts := p.heardW(nowS, i)
 			p.guesses.check(nowS, i, watts, &p.draw)
 			p.assumeDrawing(i, watts)
 			p.draw.HungW += watts - p.watts(nowS, i)
@@ -161,11 +161,9 @@ func (p *pool) assumeLikeTheRest(unheard []*instance, heard float64) {
 			i.takeOut()
 			continue
 		}
-		// With nothing to go by it is taken as busy, since idle would pass for a cut.
-		watts := cmp.Or(p.MeanW, p.BusyGain*i.Hardware.Profile.DecodeW(1))
-		idleW := p.IdleGain * i.Hardware.Profile.IdleW
-		p.assumeDrawing(i, max(watts, idleW))
-		p.draw.AbsentW += max(watts-idleW, 0)
+		watts := p.unheardW(i)
+		p.assumeDrawing(i, watts)
+		p.draw.AbsentW += max(watts-p.IdleGain*i.Hardware.Profile.IdleW, 0)
 	}
 }
 

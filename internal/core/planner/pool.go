@@ -37,6 +37,8 @@ type pool struct {
 	traffic  *traffic
 	paces    paces
 	guesses  guesses
+	// unchecked is set while the site is held back, most of it has been heard, and no meter is believed.
+	unchecked bool
 	// commonest is Typical as its gates declare it.
 	commonest *forecast.Hardware
 	overlap   overlap

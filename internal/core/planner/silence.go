@@ -146,8 +146,8 @@ func (e *estimator) followDrains(nowS, elapsedS float64) {
 
 // silentW is what a silent instance is taken to draw.
 func (e *estimator) silentW(p *pool, i *instance) float64 {
-	watts := p.watts(e.latest.NowS, i)
-	if i.machine.drainedForS == 0 || len(i.Answers) == 0 || i.Foreign > 0 {
+	watts := p.heardW(e.latest.NowS, i)
+	if i.hung || i.machine.drainedForS == 0 || len(i.Answers) == 0 || i.Foreign > 0 {
 		return watts
 	}
 	busy := e.latest.Outlasts(&p.Pool, &i.Instance, i.machine.drainedForS)

@@ -1,0 +1,13 @@
+# Hung or frozen machines counted as idle on a feed, once their gate had gone, or under a new leader
+
+**Found by** the check of cuts and ceilings with no meter, on real processes. All figures are from simulated accelerators.
+
+**How it showed.** A feed drew 34.2 kW under a ceiling of 28.3, and status said 26.4. After a hung machine was retired, status said `holding` at 25.9 kW for a true 19.2. After a change of leader beside a frozen one, it said 26.6 for 21.2.
+
+**Cause.** Only the pool's own sum knew that [a hung engine may spin](X2303-hung-engines-counted-as-idle.md). Feeds, silent machines and leavers went by its load, which is none. A new leader took a machine that it had never heard to be like the rest, which the cut had emptied.
+
+**Fix.** `heardW` gives an instance's power for all four. A machine that has never been heard counts as busy on its feed, and at a site that is held back with no meter, once most others are heard. The three cases now give 27.7 kW for 27.9, 19.8 for 20.8, and 17.4 for 19.5.
+
+**Test.** `TestHungEnginesCountOnTheirFeed` and `TestMachinesThatStayBusyOutOfSightAddNothingToAnUnmeteredCut`, which fail without the fix.
+
+**Cost.** With no meter, a dead machine that a new leader never hears makes a cut deeper by what it would draw if busy.
