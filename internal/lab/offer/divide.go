@@ -104,8 +104,13 @@ func (s *Site) addPart(c *config.Config, classes fleet.Classes, pools pair, grou
 			settings.Classes[as].Target = strictest(list)
 		}
 	}
-	s.Parts = append(s.Parts,
-		Part{Fleet: scenario.Fleet{Large: counts[larkspur.Large], Small: counts[larkspur.Small]}, Profiles: &own, Settings: settings})
+	part := Part{Fleet: scenario.Fleet{Large: counts[larkspur.Large], Small: counts[larkspur.Small]}, Profiles: &own, Settings: settings}
+	for place, pool := range pools {
+		if counts[place] > 0 {
+			part.addCanaries(larkspur.Pool(place), c.Canaries[pool], groups[pool][rank].revisions)
+		}
+	}
+	s.Parts = append(s.Parts, part)
 }
 
 func orElse(targets, others []fleet.Target) []fleet.Target {

@@ -38,7 +38,11 @@ func (c census) add(machine config.Machine, times int) {
 
 // groups has each pool's groups, largest first, and the number of gates if that is known.
 func (s Sizing) groups(c *config.Config) (groups map[fleet.Pool][]Group, gates int, err error) {
-	counted, gates, err := s.count(c)
+	machines, err := s.machines(c)
+	if err != nil {
+		return nil, 0, err
+	}
+	counted, gates, err := s.count(c, machines)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -49,7 +53,7 @@ func (s Sizing) groups(c *config.Config) (groups map[fleet.Pool][]Group, gates i
 			if err != nil {
 				return nil, 0, fmt.Errorf("the %s pool: %w", pool, err)
 			}
-			groups[pool] = append(groups[pool], Group{pool, profile, counts[name]})
+			groups[pool] = append(groups[pool], Group{pool, profile, counts[name], countRevisions(machines, pool, name)})
 		}
 		slices.SortStableFunc(groups[pool], func(a, b Group) int { return b.Count - a.Count })
 	}
@@ -86,11 +90,7 @@ func (s Sizing) machines(c *config.Config) (machines []alike, err error) {
 	return machines, nil
 }
 
-func (s Sizing) count(c *config.Config) (counted census, gates int, err error) {
-	machines, err := s.machines(c)
-	if err != nil {
-		return nil, 0, err
-	}
+func (s Sizing) count(c *config.Config, machines []alike) (counted census, gates int, err error) {
 	counted = census{}
 	for _, m := range machines {
 		counted.add(m.Machine, m.count)

@@ -14,13 +14,15 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
-func TestABidLeavesOutWhatStandingLimitsHoldBack(t *testing.T) {
+// bidder returns the bid of 16 instances under some settings. Half are of the machine type a, and have the revision v2.
+func bidder(t *testing.T) func(settings string) (Hour, error) {
+	t.Helper()
 	const least = `
 format: 1
 models: {large: [m]}
 controllers: [{name: c, raft: 'c:1', feed: 'c:2', url: 'http://c:3'}]
 machine_types:
-  a: {labels: {row: a}, engines: [{name: e, url: "http://127.0.0.1:1", pool: large, profile: larkspur-large}]}
+  a: {labels: {row: a}, engines: [{name: e, url: "http://127.0.0.1:1", pool: large, profile: larkspur-large, revision: v2}]}
   b: {engines: [{name: e, url: "http://127.0.0.1:1", pool: large, profile: larkspur-large}]}
 `
 	source := kept(t, time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC), func(yield func(traffic.Arrival, error) bool) {
@@ -28,7 +30,7 @@ machine_types:
 			yield(traffic.Arrival{AtS: float64(i) / 10, PromptTokens: 300, OutputTokens: 150}, nil)
 		}
 	})
-	bid := func(settings string) (Hour, error) {
+	return func(settings string) (Hour, error) {
 		c, err := config.Read("site.yaml", strings.NewReader(least+settings))
 		require.NoError(t, err)
 		site, err := SiteOfConfig(c, Sizing{Fleet: scenario.Fleet{Routers: 1}, Machines: map[string]int{"a": 8, "b": 8}})
@@ -39,6 +41,22 @@ machine_types:
 		require.NoError(t, err)
 		return hours[0], nil
 	}
+}
+
+func TestABidLeavesOutWhatCanariesKeepBusy(t *testing.T) {
+	bid := bidder(t)
+	free, err := bid("")
+	require.NoError(t, err)
+	for _, canaries := range []string{"canaries: {large: {v2: 0.4}}", "canaries: {large: {named-by-its-gates: 0.4}}"} {
+		rolling, err := bid(canaries)
+		require.NoError(t, err)
+		assert.Less(t, rolling.BidKW, 0.7*free.BidKW, canaries)
+		assert.Positive(t, rolling.BidKW, canaries)
+	}
+}
+
+func TestABidLeavesOutWhatStandingLimitsHoldBack(t *testing.T) {
+	bid := bidder(t)
 	free, err := bid("")
 	require.NoError(t, err)
 	require.Greater(t, free.BaselineKW, 52.0)

@@ -6,6 +6,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -17,6 +18,8 @@ type Part struct {
 	Fleet    scenario.Fleet
 	Profiles *[larkspur.PoolCount]model.Profile
 	Settings *virtual.Site
+	// revisions has that of each instance of a pool with canaries.
+	revisions map[record.Instance]string
 	// BetweenCuts is as in a scenario.
 	BetweenCuts string
 	// FlexAheadShare is the site's setting, if it has a commitment. share is the part's of that commitment.

@@ -106,7 +106,9 @@ func drill(ctx context.Context, part Part, trace string, ask asked) (capacity, e
 		return capacity{}, err
 	}
 	seen := &probeSink{}
-	report, err := virtual.Run(ctx, s, virtual.Options{Profiles: part.Profiles, Site: part.Settings, Sink: seen, StopAtEnd: true})
+	report, err := virtual.Run(ctx, s, virtual.Options{
+		Profiles: part.Profiles, Site: part.Settings, Revisions: part.revisions, Sink: seen, StopAtEnd: true,
+	})
 	if err != nil {
 		return capacity{}, err
 	}

@@ -38,6 +38,8 @@ type Group struct {
 	Pool    fleet.Pool
 	Profile model.Profile
 	Count   int
+	// revisions counts its instances by the revision that the config gives them, if any.
+	revisions map[string]int
 }
 
 // route takes a share of a class's requests to a part, whose drill knows them as another class.
@@ -55,7 +57,7 @@ func (p Part) Whole() Site {
 	site := Site{Parts: []Part{p}}
 	for _, pool := range larkspur.Pools {
 		if count := p.Fleet.Instances(pool); count > 0 {
-			site.Groups = append(site.Groups, Group{pool.Name(), p.profiles()[pool], count})
+			site.Groups = append(site.Groups, Group{Pool: pool.Name(), Profile: p.profiles()[pool], Count: count})
 		}
 	}
 	for _, class := range larkspur.Classes {

@@ -14,6 +14,8 @@ type Site struct {
 	// Prepare is false for the placement "spread".
 	Prepare    bool
 	Allowances fleet.Allowances
+	// Canaries has the weights of Options.Revisions, by larkspur's pools.
+	Canaries map[fleet.Pool]map[string]float64
 }
 
 // at returns the policy under a site's settings, if there are any.
@@ -24,7 +26,7 @@ func (p Policy) at(site *Site) Policy {
 	newPlanner := p.NewPlanner
 	p.site, p.NewPlanner = site, func(settings planner.Settings) Planner {
 		settings.Classes, settings.Site, settings.Prepare = site.Classes, site.Facility, site.Prepare
-		settings.Allowances = site.Allowances
+		settings.Allowances, settings.Canaries = site.Allowances, site.Canaries
 		settings.Site.OtherLoadKW = 0 // The drill's meter has none.
 		return newPlanner(settings)
 	}
