@@ -9,9 +9,9 @@ import (
 
 // BeginAhead begins each scheduled command that must start shedding now to be in place at its start, and returns those
 // starts. leadS is the time that power needs to fall from powerKW to a level. The baseline is frozen first, so the early
-// fall does not lower it.
+// fall does not lower it. firm reports whether a call made now would surely bring power to a level.
 func (a *Agenda) BeginAhead(
-	now time.Time, powerKW float64, baseline func(windowS float64) Baseline, leadS func(levelKW float64) float64,
+	now time.Time, powerKW float64, baseline func(windowS float64) Baseline, leadS func(levelKW float64) float64, firm func(levelKW float64) bool,
 ) (added []Start) {
 	for i := range a.Commands {
 		c := &a.Commands[i]
@@ -30,12 +30,38 @@ func (a *Agenda) BeginAhead(
 		if neededS > 0 {
 			neededS += c.rampDownS(powerKW - levelKW)
 		}
-		if begun.Baseline.KW > 0 && leftS <= neededS {
+		lostKW := a.baselineLossKW(&begun, now, c.Start.Add(-c.Real(neededS)))
+		if begun.Baseline.KW > 0 && (leftS <= neededS || lostKW > 0 && !firm(levelKW-lostKW)) {
 			a.begin(start)
 			added = append(added, start)
 		}
 	}
 	return added
+}
+
+// baselineLossKW is how much lower a cut's baseline will be if it begins later, when this is its last chance to keep that of
+// a command whose release is ending. Its own window would then have some of that command's hold.
+func (s *State) baselineLossKW(c *Command, now, later time.Time) (kw float64) {
+	const lastChanceS, samples = 2, 30
+	if c.CutKW == nil || c.Baseline.InheritedFrom == "" || c.Baseline.Source == FromContract {
+		return 0
+	}
+	running := s.running()
+	if slices.ContainsFunc(running, func(other *Command) bool {
+		return other.CutKW != nil && other.ReleasedAt().After(now.Add(c.Real(lastChanceS)))
+	}) {
+		return 0
+	}
+	for i := range samples {
+		at, heldKW := later.Add(-c.Real(c.WindowS()*float64(i)/samples)), 0.0
+		for _, other := range running {
+			if other.CutKW != nil && at.After(other.StartedAt) && at.Before(other.ReleasedAt()) {
+				heldKW = max(heldKW, other.releasedKW()*other.unreleasedShare(at))
+			}
+		}
+		kw += heldKW / samples
+	}
+	return kw
 }
 
 // holdsUntil reports whether a command in force keeps the site at or under a level from now until a time.

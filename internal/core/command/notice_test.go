@@ -7,12 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// firmLevelKW is the least power that a call could surely bring a site to.
+const firmLevelKW = 6700
+
 // lookAhead records what a leader would begin ahead, on a site that sheds 10 kW a second.
 func (s *site) lookAhead(nowS float64) {
 	s.order(nowS)
 	agenda := s.Agenda()
 	started := agenda.BeginAhead(at(nowS), s.powerKW, func(float64) Baseline { return s.baseline() },
-		func(levelKW float64) float64 { return max(s.powerKW-levelKW, 0) / 10 })
+		func(levelKW float64) float64 { return max(s.powerKW-levelKW, 0) / 10 }, func(levelKW float64) bool { return levelKW >= firmLevelKW })
 	_, err := s.Apply(Entry{At: at(nowS), Started: started})
 	require.NoError(s.t, err)
 }
@@ -87,5 +90,30 @@ func TestACommandDoesNotBeginAheadOfOneThatHoldsItsLevelUntilThen(t *testing.T) 
 		s.submit(0, cut("second", c.secondKW, 50, from(1000)))
 		s.lookAhead(999)
 		assert.Equal(t, c.want, s.outcome("second"), name)
+	}
+}
+
+// The later cut's own window would be mostly of the hold, at 6,000 kW.
+func TestACutThatNeedsTheBaselineOfAReleaseBeginsBeforeThatEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		cutKW, startS float64
+		begins        bool
+	}{
+		"due soon":                     {100, 110, true},
+		"firm from the lower baseline": {100, 130, false},
+		"due a window later":           {400, 180, false},
+	} {
+		s := siteAt(t, 7000)
+		s.submit(0, cut("a", 1000, 100, func(r *Request) { r.ReleaseS = new(3.0) }))
+		s.powerKW = 6000
+		s.submit(100.5, cut("b", c.cutKW, 50, from(c.startS)))
+		s.meterKW = 6050
+		s.lookAhead(100.6)
+		require.Equal(t, Scheduled, s.outcome("b"), name)
+		s.lookAhead(102)
+		require.Equal(t, c.begins, s.outcome("b") == Active, name)
+		if c.begins {
+			assert.InDelta(t, 7000, s.find("b").Baseline.KW, 0)
+		}
 	}
 }

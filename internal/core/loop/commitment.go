@@ -77,6 +77,11 @@ func (s *spell) leadS(levelKW float64) float64 {
 	return *leadS + slackS
 }
 
+// firm reports whether a call made now would surely bring the site to a level.
+func (s *spell) firm(levelKW float64) bool {
+	return s.status.State == "" || s.status.NextBaselineKW()-levelKW <= s.status.AvailableKW
+}
+
 // Shown is the status to give out. It offers nothing while a call could not be carried out.
 // The account keeps the forecast, by which commands for later are still judged.
 func (a Account) Shown() planner.Status {

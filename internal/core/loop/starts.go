@@ -79,7 +79,7 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 	baseline := func(windowS float64) command.Baseline { return s.baseline(nowS, windowS) }
 	added := agenda.Advance(now, started, baseline)
 	added = append(added, s.lost.recall(agenda)...)
-	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS))
+	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS, s.firm))
 	clear(s.toldBeforeMS)
 }
 
