@@ -14,6 +14,10 @@ const settlingS = 15.0
 // unsteeredDeviations of the site's noise are added to a cut that waiting work delivers, if plans stop.
 const unsteeredDeviations = 4
 
+// ceilingRise is the rise in traffic that a ceiling's open instances must be able to take within it, if plans stop.
+// Closing more harms nobody, since a request that finds no room wakes another. The levers do, so they allow only for an aim's Growth.
+const ceilingRise = 2
+
 // fallback is what nodes keep open if plans stop now. Nobody would then make up for instances that are still draining,
 // so until the deadline it is less than the hold needs.
 func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
@@ -75,6 +79,7 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 			f.Site.AddCooling(horizonsS, cooledKW)
 			coolingKW := cooledKW[at+1] - curveKW[at+1]
 			aim = a.underLimit(aim)
+			aim.Ceiling = aim.Ceiling && !precedesBaseline(aim, aims)
 			stage = a.stageFor(aim, before, coolingKW)
 			if aim.BaselineAtS != 0 {
 				lower := a.quietAim(aim, all)
@@ -91,9 +96,18 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 // underLimit lowers an aim to the site's standing limit.
 func (a *Allocator) underLimit(aim plan.Aim) plan.Aim {
 	if a.LimitKW > 0 && (aim.CommandID == "" || aim.KW > a.LimitKW) {
-		return plan.Aim{AtS: aim.AtS, CommandID: aim.CommandID, KW: a.LimitKW, MarginKW: a.Standing.NoiseKW}
+		return plan.Aim{AtS: aim.AtS, CommandID: aim.CommandID, KW: a.LimitKW, MarginKW: a.Standing.NoiseKW, Ceiling: true}
 	}
 	return aim
+}
+
+// precedesBaseline reports whether a cut's baseline is due soon after an aim. Nodes take that baseline to be today's power,
+// so it would be too high if the site were held well under its ceiling first. They move in a straight line between stages.
+func precedesBaseline(aim plan.Aim, aims []plan.Aim) bool {
+	const windows = 10
+	return slices.ContainsFunc(aims, func(cut plan.Aim) bool {
+		return cut.BaselineAtS != 0 && aim.AtS <= cut.BaselineAtS && cut.BaselineAtS-aim.AtS < windows*cut.WindowS
+	})
 }
 
 // quietAim lowers an aim by what the uncut site would draw less, were traffic to fall by plan.QuietFall.
@@ -129,6 +143,9 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 		if within(between(least, a.everything(), spareShare)) {
 			break
 		}
+	}
+	if aim.Ceiling {
+		least.Growth = ceilingRise
 	}
 	return roomiest(least, a.everything(), within)
 }

@@ -197,7 +197,7 @@ func (s *State) aim(at time.Time, atS, nowS float64) plan.Aim {
 	}
 	aim := plan.Aim{AtS: atS, CommandID: order.CommandID, KW: order.BaselineKW - cutKW, MarginKW: order.Margin * max(cutKW, -cutKW)}
 	if c.LimitKW != nil {
-		aim.Growth = ceilingGrowth
+		aim.Growth, aim.Ceiling = ceilingGrowth, true
 	} else if measured := cmp.Or(s.find(c.Baseline.InheritedFrom), c); measured.Baseline.Source != FromContract {
 		if takenS := atS + measured.StartedAt.Sub(at).Seconds()*c.ClockScale; takenS > nowS {
 			aim.BaselineAtS, aim.WindowS = takenS, measured.WindowS()

@@ -100,6 +100,8 @@ type Aim struct {
 	KW, MarginKW float64
 	// Growth is the share by which traffic may grow with the aim still met.
 	Growth float64
+	// Ceiling is set if KW does not count from a baseline.
+	Ceiling bool
 	// DrainS is how long the instances that the command closes will have had to empty. It is 0 if it has already begun.
 	DrainS float64
 	// BaselineAtS is when the baseline that KW counts from will be measured, or 0 if KW is certain. WindowS is its window.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
 )
 
 func requireCeilingsHeld(t *testing.T, report *score.Report) {
@@ -75,4 +76,33 @@ func TestAFeedsScheduledCeilingStartsWithNoController(t *testing.T) {
 	assert.LessOrEqual(t, commanded.HighestKW, commanded.LimitKW)
 	assert.Greater(t, commanded.HighestKW, 0.95*commanded.LimitKW, "no more is capped than the ceiling needs")
 	assert.Zero(t, report.Requests.Late+report.Requests.Refused)
+}
+
+func TestALimitIsKeptWithNoControllerAsTrafficTriples(t *testing.T) {
+	t.Parallel()
+	const limitKW = 225
+	for _, commanded := range []bool{false, true} {
+		s, seen := load(t, "larkspur-peak", 0.04), &witness{}
+		s.Traffic.Rate, s.LimitKW, s.DurationS = s.Traffic.Rate/2.5, limitKW, 90
+		s.Events = []scenario.Event{{AtS: 45, Kill: scenario.Targets{"controllers"}}, {AtS: 65, Surge: 3}}
+		if commanded {
+			s.LimitKW, s.Events = 0, append(s.Events, scenario.Event{AtS: 20, Curtail: &scenario.Command{LimitKW: limitKW, ForS: 70}})
+		}
+		require.NoError(t, s.Complete())
+		report, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen, StopAtEnd: true})
+		require.NoError(t, err)
+		assert.Less(t, max(seen.meanKW(70, 80), seen.meanKW(80, 90)), float64(limitKW), "commanded: %v", commanded)
+		assert.Zero(t, report.Requests.Late+report.Requests.Refused)
+	}
+}
+
+func TestALimitThatNobodySteersLeavesAScheduledCutItsBaseline(t *testing.T) {
+	t.Parallel()
+	s := load(t, "larkspur-peak", 0.04)
+	s.Traffic.Rate, s.LimitKW, s.DurationS = s.Traffic.Rate/2.5, 225, 145
+	s.Events = []scenario.Event{
+		{AtS: 50, Curtail: &scenario.Command{CutKW: 25, ForS: 45, StartInS: 50}}, {AtS: 55, Kill: scenario.Targets{"controllers"}},
+	}
+	require.NoError(t, s.Complete())
+	assert.Greater(t, deliveredShare(play(t, s)), 0.9)
 }
