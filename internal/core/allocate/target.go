@@ -59,6 +59,14 @@ func (a *Allocator) TargetKW(atS float64, order *plan.Order) float64 {
 	return targetKW
 }
 
+// LastingTargetKW is TargetKW with no room for long prompts that come together. That room shrinks as the last of them are
+// forgotten, so a promise cannot count on it.
+func (a *Allocator) LastingTargetKW(atS float64, order *plan.Order) float64 {
+	calm := *a
+	calm.Steering.PileUpKW = 0
+	return calm.TargetKW(atS, order)
+}
+
 // marginKW is how much deeper than a cut to aim: enough for its mean to be whole, and for no dip to take it under the promised share.
 func (a *Allocator) marginKW(cutKW, share float64) float64 {
 	if share == 0 { // the order asks for no margin at all

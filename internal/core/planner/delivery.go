@@ -153,7 +153,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) deliv
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
 	// A small cut is aimed well past what is asked, because power wanders about the aim. The mean of a second wanders less.
 	wanderKW := secondsNoise * noiseKW
-	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.TargetKW(nowS+toHoldS, order), Variance: wanderKW * wanderKW})
+	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.LastingTargetKW(nowS+toHoldS, order), Variance: wanderKW * wanderKW})
 	d.deliverableKW = min(p.likelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW))
 	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -214,5 +215,22 @@ func TestACutIsKeptAsReportsComeBack(t *testing.T) {
 		_, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen})
 		require.NoError(t, err)
 		assert.Less(t, seen.meanKW(80, 84), seen.meanKW(74, 78)+2, "lost for %v s", lostS)
+	}
+}
+
+// Long prompts at the deadline widen the margin of this cut of 7 kW, and it has narrowed again by 30 s.
+func TestAPromiseLeavesOutTheRoomThatIsKeptForLongPrompts(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Read(strings.NewReader(conversationsSite), "")
+	require.NoError(t, err)
+	s.Seed, s.DurationS, s.Events = 19527, 125, []scenario.Event{{AtS: 90, Curtail: &scenario.Command{CutKW: 7, ForS: 35}}}
+	require.NoError(t, s.Complete())
+	seen := &witness{}
+	report, err := virtual.Run(t.Context(), s, virtual.Options{Sink: seen, StopAtEnd: true})
+	require.NoError(t, err)
+	early := slices.DeleteFunc(seen.statuses, func(status record.Status) bool { return status.CommandID == "" || status.AtS > 100 })
+	require.NotEmpty(t, early)
+	for _, status := range early {
+		require.LessOrEqual(t, status.DeliverableKW, 1.1*report.Commands[0].At30KW, "at %.1f s", status.AtS)
 	}
 }
