@@ -11,6 +11,8 @@ type longPrompts struct {
 	keptS, restS float64
 	// That plan took movedShare of the rest from the pool. It is negative for a pool that gains work.
 	movedShare float64
+	// contexts and prompts are the recent means of which the pool's LongContexts and LongPrompts are the peaks.
+	contexts, prompts float64
 }
 
 // learnLongPrompts takes any instance's report. Keepers' prompts count too, since the next to come may find every keeper reading.
@@ -25,15 +27,24 @@ func (p *pool) learnLongPrompts(state *report.Instance) {
 }
 
 // followLongPrompts averages over a hold's length, since such prompts are few. It soon forgets a site's start, when no cache had anything.
+// Conversations come and go, so the next hold may be as busy as the busiest of the last few, and that is the one that the forecast gets.
 func (p *pool) followLongPrompts(elapsedS float64) {
 	// What is left says little of the whole once mostMoved of it has gone.
 	const mostMoved = 0.9
-	memoryS := numeric.Clamp(p.traffic.AgeS/2, leastRateS, forecast.HeldForS)
-	p.LongWindowS = 2 * memoryS
+	// A busy spell fades over busiestS. It counts for at most mostPeak times the present mean, so that one huge prompt is soon forgotten.
+	const busiestS, mostPeak = 600.0, 2
+	l := &p.long
+	p.LongWindowS = numeric.Clamp(p.traffic.AgeS, 2*leastRateS, forecast.HeldForS)
 	if elapsedS == 0 {
 		return
 	}
-	numeric.Approach(&p.LongContexts, p.long.keptS/elapsedS, elapsedS, memoryS)
-	numeric.Approach(&p.LongPrompts, p.long.restS/elapsedS/(1-min(p.long.movedShare, mostMoved)), elapsedS, memoryS)
-	p.long.keptS, p.long.restS = 0, 0
+	numeric.Approach(&l.contexts, l.keptS/elapsedS, elapsedS, p.LongWindowS/2)
+	numeric.Approach(&l.prompts, l.restS/elapsedS/(1-min(l.movedShare, mostMoved)), elapsedS, p.LongWindowS/2)
+	l.keptS, l.restS = 0, 0
+	kept := numeric.Fade(elapsedS, busiestS)
+	if p.traffic.AgeS < forecast.HeldForS {
+		kept = 0
+	}
+	p.LongContexts = numeric.Clamp(kept*p.LongContexts, l.contexts, mostPeak*l.contexts)
+	p.LongPrompts = numeric.Clamp(kept*p.LongPrompts, l.prompts, mostPeak*l.prompts)
 }

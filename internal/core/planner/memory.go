@@ -114,6 +114,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		pool.MeanW = was.MeanW
 		pool.Vacant = was.Vacant
 		pool.LongPrompts, pool.LongContexts = was.LongPrompts, was.LongContexts
+		pool.long.prompts, pool.long.contexts = was.LongPrompts, was.LongContexts
 		pool.paces.own = was.Own
 		pool.paces.spread = was.Spread
 		for _, i := range pool.all {
