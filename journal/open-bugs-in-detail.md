@@ -26,7 +26,6 @@ It now has a row for each effect, under the question that a reader brings. These
 | X1004 | With bursty keys, a cut of 120 kW is held at about 155, where 131 are allowed. A cut can also pass its bound by a few percent beside very long prompts, or as machines die | `TestEveryShippedScenarioKeepsEveryPromise` |
 | X1004 | A small cut runs far deeper than asked: 15 kW on 500 instances is held at about 23. A hold of hours can be over 5% too deep for a moment | `TestASmallCutIsSteady`, `TestALongHoldIsNeverTooDeep` |
 | X4902 | On [groups](../docs/groups.md), a short cut's figures can be out by a few groups' power. Prefill workers pass each burst of prompts on to the meter, and the margin for that makes cuts too deep: at their deepest second by 5% on 1,000 large instances and 17% on 200. On 120 with long prompts, 60 kW is held at 79 | `TestACutIsFirmThroughItsWorkersBursts`, `TestRandomFaultsWithWorkersBreakNoPromise`, `TestEveryShippedScenarioKeepsEveryPromise` |
-| X4795 | With `commitment_kw` and no command, the small pool can draw over 1% more than under spreading: 1.2% on one seed of five at full size, and 1 to 2% on nearly all at a tenth. The whole site still draws about 3% less | `TestACommitmentKeepsEachPoolWithinThePowerOfSpreading` |
 | X4801 | If every controller is lost in a cut that waiting work delivers, its mean can be under 1% short: 1 seed of 64 | `TestABacklogOutlastsFaults` |
 | X4802 | A backlog that fills its pool is offered at about half of its power, since other work overflows into its lane | `TestAFloodOfJobsIsServedAndCanBeCut` |
 | G6 | In a list of over 1,000 events, an edit to an old one can take 30 polls to be seen | `TestOldEventsInALongListAreSeenAtOnceWhenCalledAgain` |

@@ -1,4 +1,4 @@
-# X4795: under a commitment, the small pool draws more than spreading would (open)
+# X4795: under a commitment, the small pool draws more than spreading would
 
 All figures are from simulated accelerators in virtual time.
 
@@ -14,5 +14,6 @@ All figures are from simulated accelerators in virtual time.
 
 - **Cause:** While a commitment saves power (`Readiness.Ease` over 0), the `Lean` loop that holds each pool to spreading's power is off in every pool. But `save` closes the coarsest instances first, so the large pool can give all of the saving. The small pool is then sized by the model alone, which runs high.
 - **Tried:** Keeping that loop on for the small pool, in both `Allocator.ready` and `Lanes.Free`, gave 0.998 to 1.007 on 8 seeds at a tenth. That only shows the cause: the offer was not checked, and it was not kept. To stop only the decay of `Lean` changed little (1.008 to 1.028).
-- **Open:** A fix would keep the loop on in each pool where `save` closes nothing.
-- **Test:** `TestACommitmentKeepsEachPoolWithinThePowerOfSpreading` is expected to fail.
+- **Fix:** The loop stays on in each pool that gives none of the saving, which is any after the first with instances to spare. Turning it off whenever a pool closed an instance left 1.001 to 1.014, since the small pool makes up for the large one's rounding. On six seeds from 41000 it is now 0.995 to 1.008.
+- **Test:** `TestACommitmentKeepsEachPoolWithinThePowerOfSpreading`, which was expected to fail.
+- **Cost:** None seen. Those runs offered 125 to 132 kW, and all were firm, with nobody late or refused.

@@ -67,6 +67,8 @@ type Lanes struct {
 	Unaided bool
 	// Free is set if the last plan had lanes, and neither a command nor a commitment held the pool's power down.
 	Free bool
+	// Eased is set while the pool gives some of the saving that a commitment allows.
+	Eased bool `cbor:",omitempty"`
 }
 
 // byLane has an entry for each role that a request can be priced into.

@@ -61,7 +61,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	}
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
 	result.Unaided = l.Unaided
-	l.Free = result.Lanes != nil && !saving && !commanded
+	l.Free = result.Lanes != nil && uncut >= 1 && !l.Eased && !commanded
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]

@@ -74,10 +74,10 @@ func (a *Allocator) readyAllocation() forecast.Allocation {
 		excessW := busyExcess * min(spread.Busy, float64(len(p.Instances))-spread.Busy) * p.WakeW()
 		lackingW := spreadUse*spread.W - excessW + guestW - p.RecentW
 		l.followPower(lackingW/p.WakeW()/max(near, 1), a.f.ElapsedS)
-		if a.Readiness.Ease > 0 { // it cannot follow the pool's power then, and must not hold it over spreading's
+		if l.Eased { // it cannot follow the pool's power then, and must not hold it over spreading's
 			numeric.Approach(&l.Lean, 0, a.f.ElapsedS, leanS)
 		}
-		ready.Busy[id] = min(int((1+l.Lean)*near)+1, len(p.Instances))
+		ready.Busy[id], l.Eased = min(int((1+l.Lean)*near)+1, len(p.Instances)), false
 	}
 	if a.Readiness.Ease > 0 {
 		a.save(ready)
@@ -104,8 +104,10 @@ func (a *Allocator) save(ready forecast.Allocation) {
 	coarsestFirst := slices.SortedStableFunc(slices.Values(a.f.Pools), func(p, q *forecast.Pool) int {
 		return cmp.Compare(q.WakeW(), p.WakeW())
 	})
+	eased := true // until a pool has some to spare. Those after it only make up for its rounding
 	for _, p := range coarsestFirst {
 		closed := min(int(math.Round(numeric.Ratio(savedW, p.WakeW()))), spare(p))
+		a.Lanes[p.ID].Eased, eased = eased, eased && closed == spare(p)
 		ready.Busy[p.ID] -= closed
 		savedW = max(savedW-float64(closed)*p.WakeW(), 0)
 	}

@@ -92,7 +92,7 @@ func TestACommitmentKeepsEachPoolWithinThePowerOfSpreading(t *testing.T) {
 	ours := play(t, s)
 	ours.CompareBaseline(spreading(t, s.Clone()))
 	require.Less(t, ours.Padding.SitePower, 1.0)
-	knownbug.Expect(t, "X4795", func(t knownbug.T) { assert.LessOrEqual(t, ours.Padding.Power[larkspur.Small], 1.01) })
+	assert.LessOrEqual(t, ours.Padding.Power[larkspur.Small], 1.01)
 }
 
 func TestAgentsThatStartTogetherAreServedByAPoolWithRoom(t *testing.T) {
