@@ -17,8 +17,10 @@ type digest [sha256.Size]byte
 type credential struct {
 	// key covers what a router goes by: the API key, its tenant's settings, and any bound of the request's own.
 	key digest
-	// user covers what a gateway may choose a tenant by, which is any header that is not known to be impersonal.
+	// user covers what a gateway may choose a tenant by, which is the query, and any header that is not known to be impersonal.
 	user digest
+	// ownID is the chat.CallerID that a router gives if it has gone by the request's own secret. That is empty if it has none.
+	ownID string
 }
 
 // impersonal matches the headers that differ between one user's requests, and by which no gateway tells users apart.
@@ -34,13 +36,17 @@ func (c *call) credential() credential {
 	tenant := c.unnamedTenant()
 	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", secrets, tenant, c.header[chat.HeaderMayRunIn]))
 	if tenant != "" { // the gateway has already chosen
-		return credential{key, key}
+		return credential{key: key, user: key}
 	}
 	personal := maps.Clone(c.header)
 	maps.DeleteFunc(personal, func(name string, _ []string) bool {
 		return name == "Authorization" || name == "X-Api-Key" || impersonal.MatchString(name)
 	})
-	return credential{key, sha256.Sum256(fmt.Appendf(key[:], "%q", personal))}
+	of := credential{key: key, user: sha256.Sum256(fmt.Appendf(key[:], "%q %q", personal, c.request.URL.RawQuery))}
+	if chat.Secret(c.header) != "" {
+		of.ownID = chat.CallerID(c.header, "")
+	}
+	return of
 }
 
 // unnamedTenant is a gateway's header without its name. A tenant's settings decide where it may run, and its name does not.
@@ -52,7 +58,14 @@ func (c *call) unnamedTenant() string {
 	return ""
 }
 
-// variesByTenant reports whether a router has answered for a gateway's tenant.
-func variesByTenant(response http.Header) bool {
-	return strings.Contains(strings.ToLower(strings.Join(response["Vary"], ",")), strings.ToLower(chat.HeaderTenant))
+// chosenByGateway reports whether a router has answered for a tenant or an API key that a gateway chose.
+func (of credential) chosenByGateway(response http.Header) bool {
+	id := response.Get(chat.HeaderCaller)
+	return of.user != of.key && (id != "" && id != of.ownID ||
+		strings.Contains(strings.ToLower(strings.Join(response["Vary"], ",")), strings.ToLower(chat.HeaderTenant)))
+}
+
+// caller stands for all of a credential's users that a gateway has given one tenant or API key.
+func (of credential) caller(id string) digest {
+	return sha256.Sum256(append(of.key[:], "caller "+id...))
 }

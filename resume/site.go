@@ -27,6 +27,9 @@ type site struct {
 	surveys prober
 	lostAt  atomic.Pointer[time.Time]
 
+	// contexts has the longest context in tokens that the home site has given, by model.
+	contexts sync.Map
+
 	mu sync.Mutex
 	// area is empty until the site has named it.
 	area  string

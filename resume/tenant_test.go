@@ -92,3 +92,97 @@ func TestAGatewaysUserLeavesOnlyOnItsOwnTerms(t *testing.T) {
 		})
 	}
 }
+
+// visit is one request through a gateway, and what the home site's gateway and router make of it.
+type visit struct {
+	session, query string
+	// caller is the tenant or API key that the gateway chooses. With a status, the gateway turns the request down by itself.
+	caller, mayRunIn string
+	status           int
+}
+
+func (v visit) send(t *testing.T, transport http.RoundTripper) {
+	request := homeStep{}.request(t)
+	request.Header.Set("Session-Id", v.session)
+	request.URL.RawQuery = v.query
+	if response, err := transport.RoundTrip(request); err == nil {
+		response.Body.Close()
+	}
+}
+
+func TestAPromptLeavesOnlyOnTheLastWordOnItsGatewaysChoice(t *testing.T) {
+	free := visit{session: "1", caller: "acme", mayRunIn: "any"}
+	for name, test := range map[string]struct {
+		atHome []visit
+		last   visit
+		leaves bool
+	}{
+		"nothing has changed":               {[]visit{free}, free, true},
+		"another tenant is pinned":          {[]visit{free, {session: "2", caller: "clinic"}}, free, true},
+		"its other session was pinned":      {[]visit{free, {session: "2", caller: "acme"}}, free, false},
+		"the query names another":           {[]visit{free}, visit{session: "1", query: "project=clinic"}, false},
+		"home has never heard of the user":  {[]visit{free}, visit{session: "2"}, false},
+		"the gateway has turned it down":    {[]visit{free, {session: "1", status: http.StatusForbidden}}, free, false},
+		"it was turned down in another one": {[]visit{free, {session: "2", status: http.StatusUnauthorized}}, free, false},
+		"it was then taken again":           {[]visit{free, {session: "2", status: http.StatusUnauthorized}, free}, free, true},
+		"the fallback pins this user":       {[]visit{{session: "stays", caller: "acme", mayRunIn: "any"}}, visit{session: "stays"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			visits, prompts := make(chan visit, 1), make(chan bool, 10)
+			home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if w.Header().Set("Connection", "close"); r.Method != http.MethodPost {
+					return
+				}
+				if next := <-visits; next.status != 0 {
+					http.Error(w, "no", next.status)
+				} else {
+					w.Header().Set(chat.HeaderCaller, next.caller)
+					w.Header().Set(chat.HeaderMayRunIn, next.mayRunIn)
+				}
+			}))
+			defer home.Close()
+			fallback := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodPost {
+					prompts <- true
+				}
+				if r.Header.Get("Session-Id") != "stays" {
+					tellTerms(w, r, "south", "any")
+				}
+			}))
+			defer fallback.Close()
+			transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
+			require.NoError(t, err)
+			for _, next := range test.atHome {
+				visits <- next
+				next.send(t, transport)
+			}
+			home.Close()
+			time.Sleep(500 * time.Millisecond) // the client shares a probe's verdict for less
+			test.last.send(t, transport)
+			assert.Equal(t, test.leaves, len(prompts) > 0)
+		})
+	}
+}
+
+func TestAFallbackIsToldTheHomeSitesContext(t *testing.T) {
+	t.Parallel()
+	home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		tellTerms(w, r, "south", "any")
+		w.Header().Set(chat.HeaderContext, "8192")
+		chat.Unavailable("no instance", time.Second).Write(w)
+	}))
+	defer home.Close()
+	told := make(chan string, 10)
+	fallback := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if tellTerms(w, r, "south", "any"); r.Method == http.MethodPost {
+			told <- r.Header.Get(chat.HeaderContext)
+		}
+	}))
+	defer fallback.Close()
+	transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
+	require.NoError(t, err)
+	visit{}.send(t, transport)
+	require.Len(t, told, 1)
+	assert.Equal(t, "8192", <-told)
+}

@@ -1,11 +1,16 @@
 package resume
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -24,6 +29,10 @@ type terms struct {
 	askedAt  time.Time
 	// byUser is set if a gateway chose the tenant, so that only the terms of the credential's user count.
 	byUser bool
+	// callerID is that tenant's. What the site has since said of it to any other user counts too.
+	callerID string
+	// refusedAt is when a gateway last turned the credential's secret down, which voids what its users had been told.
+	refusedAt time.Time
 }
 
 // permit reports whether they let a request run at another site, in some area.
@@ -36,15 +45,23 @@ func (t terms) widerThan(other terms) bool {
 }
 
 // learn reads the terms from a router's response. That to an earlier request, which may have waited for hours, can only narrow them.
-func (s *site) learn(of credential, header http.Header, askedAt time.Time) {
+func (s *site) learn(of credential, header http.Header, askedAt time.Time, refused bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if area := header.Get(chat.HeaderArea); area != "" {
 		s.area = area
 	}
 	said := terms{mayRunIn: fleet.Residency(header.Get(chat.HeaderMayRunIn)), askedAt: askedAt}
-	if said.byUser = s.terms[of.key].byUser || variesByTenant(header); said.byUser {
+	if said.byUser = s.terms[of.key].byUser || of.chosenByGateway(header); said.byUser {
+		said.callerID = cmp.Or(header.Get(chat.HeaderCaller), s.terms[of.user].callerID)
 		s.keep(of.user, said)
+		if said.callerID != "" {
+			s.keep(of.caller(said.callerID), said)
+		}
+	}
+	said.refusedAt = s.terms[of.key].refusedAt
+	if refused && of.ownID != "" {
+		said.refusedAt = time.Now()
 	}
 	s.keep(of.key, said)
 }
@@ -65,7 +82,12 @@ func (s *site) termsOf(of credential) (said terms, area string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if said = s.terms[of.key]; said.byUser {
-		said = s.terms[of.user]
+		refusedAt := said.refusedAt
+		if said = s.terms[of.user]; said.askedAt.Before(refusedAt) {
+			said.mayRunIn = fleet.InSite
+		} else if said.callerID != "" {
+			said.mayRunIn = said.mayRunIn.Within(s.terms[of.caller(said.callerID)].mayRunIn)
+		}
 	}
 	return said, s.area
 }
@@ -85,17 +107,30 @@ func (c *call) keyHeaders() http.Header {
 	return header
 }
 
-// bind holds a fallback to the home site's terms, so that it sends the request no further than the home site would.
+// bind holds a fallback to the home site's terms, so that it sends the request no further, and ends its answer no sooner.
 func (c *call) bind(header http.Header) {
 	if atHome, _ := c.homeTerms(); atHome.mayRunIn != fleet.Anywhere {
 		header.Add(chat.HeaderMayRunIn, string(atHome.mayRunIn.Within(fleet.InArea)))
+	}
+	if tokens, known := c.sites[0].contexts.Load(c.model()); known {
+		header.Set(chat.HeaderContext, fmt.Sprint(tokens))
 	}
 }
 
 func (c *call) noteTerms(try *attempt) {
 	if len(c.sites) > 1 && c.givesTerms(try) {
-		c.at.Load().learn(c.credential(), try.response.Header, try.sentAt)
+		c.at.Load().learn(c.credential(), try.response.Header, try.sentAt, turnedDown(try))
+		if tokens, _ := strconv.Atoi(try.response.Header.Get(chat.HeaderContext)); tokens > 0 && c.atHome() {
+			c.sites[0].contexts.Store(c.model(), tokens)
+		}
 	}
+}
+
+func (c *call) model() string { return gjson.GetBytes(c.body, "model").String() }
+
+// turnedDown reports whether a site does not take the credential, be that a router's word or a gateway's.
+func turnedDown(try *attempt) bool {
+	return try.response.StatusCode == http.StatusUnauthorized || try.response.StatusCode == http.StatusForbidden
 }
 
 // givesTerms reports whether a response is from a router that has judged the key.
@@ -107,7 +142,7 @@ func (c *call) givesTerms(try *attempt) bool {
 		return true
 	case !c.search.Works && path != dialect.CountPath && (!strings.HasPrefix(path, "/v1/models") || header.Get(chat.HeaderBusy) != ""):
 		return false
-	case status == http.StatusOK:
+	case status == http.StatusOK, turnedDown(try) && header.Get("X-Should-Retry") == "":
 		return true
 	}
 	code := chat.ParseError(status, try.whole).Code
@@ -150,12 +185,28 @@ func (c *call) askTerms(fallback *site) bool {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, c.notice)
 	defer cancel()
-	askedAt := time.Now()
-	status, header := c.describeModel(ctx, live, c.keyHeaders())
-	if status == http.StatusOK {
-		fallback.learn(c.credential(), header, askedAt)
-	} else if status != 0 && status < http.StatusTooManyRequests {
-		c.passed = append(c.passed, fallback)
+	ask := func(of credential, sent http.Header, query string) bool {
+		askedAt := time.Now()
+		status, header := c.describeModel(ctx, live, sent, query)
+		if status == http.StatusOK {
+			fallback.learn(of, header, askedAt, false)
+		} else if status != 0 && status < http.StatusTooManyRequests {
+			c.passed = append(c.passed, fallback)
+		}
+		return status == http.StatusOK
 	}
-	return status == http.StatusOK
+	if atHome, _ := c.homeTerms(); !atHome.byUser {
+		return ask(c.credential(), c.keyHeaders(), "")
+	}
+	// Its gateway needs what names the user, which it may have once the home site's terms allow the area that it gives.
+	if !c.homePermits(fallback) && !ask(credential{}, c.keyHeaders(), "") {
+		return false
+	}
+	if !c.homePermits(fallback) {
+		c.passed = append(c.passed, fallback)
+		return false
+	}
+	named := c.header.Clone()
+	c.bind(named)
+	return ask(c.credential(), named, c.request.URL.RawQuery)
 }

@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -35,14 +33,14 @@ func (a *attempt) learnWait(c *call, silence time.Duration) {
 }
 
 func (c *call) askWait(ctx context.Context, target *router) (wait time.Duration, told bool) {
-	status, header := c.describeModel(ctx, target, c.header.Clone())
+	status, header := c.describeModel(ctx, target, c.header.Clone(), c.request.URL.RawQuery)
 	milliseconds, _ := strconv.ParseUint(header.Get(chat.HeaderMayWait), 10, 32) // without it, nothing waits
 	return time.Duration(milliseconds) * time.Millisecond, status != 0 && status < http.StatusTooManyRequests
 }
 
 // describeModel asks a router about the request's model, for the sake of the headers. The status is 0 if there was no reply.
-func (c *call) describeModel(ctx context.Context, target *router, sent http.Header) (status int, header http.Header) {
-	address := target.at("/v1/models/"+gjson.GetBytes(c.body, "model").String(), "")
+func (c *call) describeModel(ctx context.Context, target *router, sent http.Header, query string) (status int, header http.Header) {
+	address := target.at("/v1/models/"+c.model(), query)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), http.NoBody)
 	if err != nil {
 		return http.StatusBadRequest, nil

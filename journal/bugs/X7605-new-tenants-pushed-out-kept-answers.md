@@ -8,6 +8,6 @@
 
 **Fix.** [KY5's](KY5-text-was-dropped-before-its-record.md): no caller's answer is dropped early, and what overflows is bounded.
 
-**Tests.** `TestNewTenantsPushOutNoCallersAnswer`.
+**Tests.** `TestNewTenantsPushOutNoCallersAnswer` fails if a full store drops the largest tenant's oldest answer.
 
-**Cost.** A gateway's many tenants can fill a gate's store, which then refuses other API keys' callers' keys until those answers expire.
+**Cost.** A gateway's many tenants can fill a gate's store, which then refuses that gateway's new callers' keys until those answers expire. At first it [refused other API keys too](X8203-full-store-stalled-a-moved-answer.md).

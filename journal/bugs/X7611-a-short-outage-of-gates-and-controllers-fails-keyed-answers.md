@@ -10,6 +10,8 @@
 
 **Test.** `TestAPlainKeyedAnswerOutlastsAShortOutageOfEveryGateWithNoController` failed 3 times of 3 without the fix.
 
-**What is left.** If every gate and controller falls silent at once, a router sees exactly what it would if its own cable were pulled. A client that resumes without having said so must then be sent on within 3 s, and one that never resumes must not, and the two send the same request. The router sends both on, as 0.6.0 did. `TestAPlainKeyedAnswerOutlastsAShortSilenceOfEveryGateAndController` is expected to fail.
+**A router that is cut off for 3 s** failed 12 of 12 keyed answers in the same way, in the record of clients. It now keeps a client that is known not to resume: one that is not streamed, or comes from an official SDK. A keyed request's `answer_interrupted` also has `X-Should-Retry: true`. `TestAKeyedClientThatCannotResumeOutlastsItsRoutersIsolation` failed before that.
+
+**What is left.** Any other stream with a key may be from a client that resumes without having said so. That one must be sent on within 3 s, one that never resumes must not, and the two send the same request. The router sends both on, as 0.6.0 did. `TestAPlainKeyedAnswerOutlastsAShortSilenceOfEveryGateAndController` is expected to fail.
 
 **Cost.** Behind a proxy that closes a router's links in order and then refuses it, a client that resumes without `Ebbgate-Try` waits, as one with no key does.

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -62,6 +63,17 @@ func (r *Request) longestContext() (tokens int) {
 		}
 	}
 	return tokens
+}
+
+const shorterReason = "this site's context is shorter than that of the request's own, and could cut its answer short"
+
+// shorterThanHome reports whether this site could end an answer for its length, where its client's own site would not.
+func (r *Request) shorterThanHome() bool {
+	if r.HomeContextTokens <= 0 {
+		return false
+	}
+	longest := r.longestContext()
+	return longest > 0 && longest < min(r.HomeContextTokens, cmp.Or(r.mostTokens(), unboundedTokens))
 }
 
 // placedPromptTokens is the length to place the request by: past any context that has proved too short, and within the longest.

@@ -30,11 +30,11 @@ func (r *Request) mayDoBetter() bool {
 	rt := r.router
 	led := !rt.held.Stale(r.nowS) && rt.held.Version().Interim == 0
 	allAlike := rt.Reach.Position() == reach.Island && (led && rt.Reach.PlanAgrees() || !led && r.WaitedS > triedOthersS)
-	return r.Keyed() && (r.retries && !allAlike || r.stuckHere())
+	return r.Keyed() && (r.retries && !allAlike || (r.retries || !r.NeverResumes) && r.stuckHere())
 }
 
 // stuckHere reports whether the router reaches no gate, though others may: its plans have stopped too, or have the gates at work.
-// It then sends on every keyed client, since one may resume by itself without having shown that.
+// It then sends on every keyed client that may resume by itself, though it has not shown that.
 // If a gate was seen to end as the answer stalled, the network works, and only a plan from well after that counts.
 func (r *Request) stuckHere() bool {
 	rt := r.router

@@ -30,6 +30,8 @@ type Proposal struct {
 	// Key and Digest are those of a request with an idempotency key.
 	Key    Key
 	Digest uint64 `cbor:",omitempty"`
+	// Gateway is set with Key if that is a tenant's, and stands for its gateway's API key.
+	Gateway uint32 `cbor:",omitempty"`
 	// Run, if set, is the id that another site has recorded for the run.
 	Run RunID `cbor:",omitempty"`
 	// Unstreamed goes with Workers, since such a request can use one only if its decoder has a prefix cache.

@@ -106,6 +106,10 @@ type Spec struct {
 	Try Try
 	// Repeated is set if the client says that an earlier try may have started work.
 	Repeated bool
+	// NeverResumes is set if its client is known not to go on from a broken stream.
+	NeverResumes bool
+	// HomeContextTokens is the longest context of the site that a client has left for this one, or 0.
+	HomeContextTokens int
 	// WaitedS is how long the client says that it has gone without a token: for a repeat, or at routers that were busy.
 	WaitedS float64
 	// UnreadS is how long it lay on the router's host before it was begun, as in a stall. That counts only toward its being late.
@@ -197,6 +201,8 @@ func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	switch {
 	case router.Stopping:
 		r.refuseStopping()
+	case r.shorterThanHome():
+		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedContext, Reason: shorterReason, RetryAfterS: r.retryAfterS()})
 	case r.Unscoped != nil && r.recorded():
 		r.unscoped()
 	case r.Key.Private() && r.Resumed:

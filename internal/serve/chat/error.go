@@ -46,6 +46,11 @@ const (
 	HeaderMayRunIn = "Ebbgate-May-Run-In"
 	// HeaderArea goes with HeaderMayRunIn, to give this site's area.
 	HeaderArea = "Ebbgate-Area"
+	// HeaderCaller is set on responses, to give the CallerID of the API key or tenant that the router went by.
+	HeaderCaller = "Ebbgate-Caller"
+	// HeaderContext is set on responses to an API key that may run at other sites, to give the model's longest context in tokens.
+	// On a request, it has a site with a shorter one refuse, unless the answer is sure to fit.
+	HeaderContext = "Ebbgate-Context-Tokens"
 	// HeaderStreamUnsafe is set on responses to a key with stream_unsafe, so that a client which translates them holds nothing back either.
 	HeaderStreamUnsafe = "Ebbgate-Stream-Unsafe"
 )
@@ -54,10 +59,12 @@ const maxMessageBytes = 2000
 
 // Error is an OpenAI-shaped error, sent as a response or inside a stream.
 type Error struct {
-	Status  int
-	Code    string
-	Param   string
-	Message string
+	// repeatable is set if an idempotency key makes a repeat safe, and it may succeed.
+	repeatable bool
+	Status     int
+	Code       string
+	Param      string
+	Message    string
 	// RetryAfter, if set, is how long a refused client should wait.
 	RetryAfter time.Duration
 	// Worked says that an engine gave this error in mid-answer, when it is too late to reject the request.
@@ -131,6 +138,11 @@ func (e *Error) Refusal() bool {
 // For returns the error as a request's client must get it. The Vercel AI SDK ignores X-Should-Retry and repeats
 // every 5xx, so a request that crashes engines would do so three times.
 func (e *Error) For(request http.Header) *Error {
+	if e.Code == CodeInterrupted && request.Get(HeaderIdempotencyKey) != "" {
+		keyed := *e
+		keyed.repeatable = true
+		return &keyed
+	}
 	if e.Code != CodeFailed || !strings.Contains(request.Get("User-Agent"), "ai-sdk/") {
 		return e
 	}
@@ -147,11 +159,11 @@ func (e *Error) Write(w http.ResponseWriter) {
 }
 
 // SetHeaders sets those of the error's response. The official clients would
-// silently repeat any 409 or 5xx; only a refusal is marked as safe for that.
+// silently repeat any 409 or 5xx; only a refusal, or the interruption of a keyed request, is marked as safe for that.
 func (e *Error) SetHeaders(header http.Header) {
 	header.Set("Content-Type", "application/json")
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("X-Should-Retry", strconv.FormatBool(e.Refusal()))
+	header.Set("X-Should-Retry", strconv.FormatBool(e.Refusal() || e.repeatable))
 	if e.RetryAfter > 0 {
 		header.Set("Retry-After", strconv.Itoa(int(math.Ceil(e.RetryAfter.Seconds()))))
 		header.Set("Retry-After-Ms", strconv.FormatInt(max(1, e.RetryAfter.Milliseconds()), 10))

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ const (
 	runBytes = 4 << 10
 	// A tenant may be promised shareRatio times the room that is still free. The rest is for other tenants, and for running answers.
 	shareRatio = 3
-	// One part in overflowParts of the overflow's limit stays open to other tenants, however much one tenant holds.
+	// One part in overflowParts of the overflow's limit stays open to other accounts, however much one holds.
 	overflowParts = 4
 )
 
@@ -38,6 +39,8 @@ type answers struct {
 	// overflow is charged for the promised answers that are not in keptBytes. mayOverflow holds it near maxOverflowBytes.
 	overflow         budget.Share
 	maxOverflowBytes int
+	// overflowBy has each account's part of that charge, and no zeros.
+	overflowBy map[uint32]int
 	// stoodS is how long the key table's time may have stood still in all, as of tickedS. That of promised answers stands still with it.
 	stoodS, tickedS float64
 	// closed is set once a gate that stops, or has left the roster, has begun to pass its answers on.
@@ -58,6 +61,8 @@ type keeping struct {
 	// copies counts the times that a stopping gate has passed the answer on.
 	copies               uint8
 	inherited, overflows bool
+	// account is charged for its overflow.
+	account uint32
 	// readers counts the streams that carry it. endedS does not change once the run has ended.
 	readers int
 	endedS  float64
@@ -84,14 +89,14 @@ type finishedRun struct {
 // keptRuns are those of one shelf, in the order in which they expire.
 type keptRuns struct {
 	shelf
-	runs []*run
-	// overflowBytes is the shelf's part of the charge for overflow.
-	bytes, overflowBytes int
+	runs  []*run
+	bytes int
 }
 
 func newAnswers(nowS float64, owed *budget.Budget) *answers {
 	return &answers{
-		byID: map[attempt.RunID]*run{}, kept: map[shelf]*keptRuns{}, overflow: owed.Share("kept"), maxOverflowBytes: owed.Limit(),
+		byID: map[attempt.RunID]*run{}, kept: map[shelf]*keptRuns{}, overflowBy: map[uint32]int{},
+		overflow: owed.Share("kept"), maxOverflowBytes: owed.Limit(),
 		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()), startedS: nowS, tickedS: nowS,
 	}
 }
@@ -259,6 +264,7 @@ func (a *answers) keep(nowS float64, r *run) {
 
 func (a *answers) keepUntil(r *run, untilS float64) {
 	on := r.shelf()
+	r.kept.account = cmp.Or(r.kept.account, on.tenant)
 	r.kept.untilS, r.kept.bytes = a.timeOf(on, untilS), runBytes+r.keptBytes
 	switch {
 	case on.promised && r.kept.inherited:
@@ -288,25 +294,33 @@ func (a *answers) hasShare(tenant uint32) bool {
 	return own == nil || own.bytes <= shareRatio*(a.limitBytes-max(a.promisedBytes, own.bytes))
 }
 
-// mayOverflow reports whether there is memory for a tenant's next answer, should that find no room.
-// Past the limit, the tenant with the most overflow is refused, and the others once they have used their part.
-func (a *answers) mayOverflow(tenant uint32) bool {
-	if a.overflow.Bytes() <= a.maxOverflowBytes {
+// accountOf stands for a proposal's API key. All of a gateway's tenants have its one account, since it can make up any number.
+func accountOf(proposal *attempt.Proposal) uint32 {
+	return cmp.Or(proposal.Gateway, proposal.Key.Tenant())
+}
+
+// mayOverflow reports whether there is memory for a proposal's answer, should that find no room.
+// Past the limit, the account with the most overflow is refused, and the others once they have used their part.
+// An answer that moves has one more part, unless its own tenant keeps as much as that.
+func (a *answers) mayOverflow(proposal *attempt.Proposal) bool {
+	overBytes, partBytes := a.overflow.Bytes()-a.maxOverflowBytes, a.maxOverflowBytes/overflowParts
+	own := a.kept[shelf{proposal.Key.Tenant(), true}]
+	if overBytes <= 0 || proposal.Recovery && overBytes <= 2*partBytes && (own == nil || runCopies*own.bytes <= partBytes) {
 		return true
 	}
-	largest := &keptRuns{}
-	for _, other := range a.kept {
-		if other.overflowBytes > largest.overflowBytes {
-			largest = other
-		}
+	largestBytes := 0
+	for _, bytes := range a.overflowBy {
+		largestBytes = max(largestBytes, bytes)
 	}
-	return tenant != largest.tenant && a.overflow.Bytes()-largest.overflowBytes <= a.maxOverflowBytes/overflowParts
+	return a.overflowBy[accountOf(proposal)] < largestBytes && a.overflow.Bytes()-largestBytes <= partBytes
 }
 
 func (a *answers) charge(of *keeping, bytes int) {
 	of.among.bytes += bytes
 	if of.overflows {
-		of.among.overflowBytes += runCopies * bytes
+		if a.overflowBy[of.account] += runCopies * bytes; a.overflowBy[of.account] == 0 {
+			delete(a.overflowBy, of.account)
+		}
 		a.overflow.Set(a.overflow.Bytes() + runCopies*bytes)
 		return
 	}
@@ -328,7 +342,7 @@ func (a *answers) admits(proposal *attempt.Proposal, roomBytes int) bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if ofCaller && (!a.mayOverflow(proposal.Key.Tenant()) || !proposal.Recovery && !a.hasShare(proposal.Key.Tenant())) {
+	if ofCaller && (!a.mayOverflow(proposal) || !proposal.Recovery && !a.hasShare(proposal.Key.Tenant())) {
 		return false
 	}
 	return !isLarge || a.promisedBytes <= max(roomBytes, a.limitBytes/4)

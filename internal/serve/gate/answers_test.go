@@ -246,3 +246,28 @@ func TestOneTenantsOverflowShutsOutNoOther(t *testing.T) {
 	kept.expire(attempt.KeepS + 1)
 	assert.True(t, kept.admits(&greedy, 0))
 }
+
+func TestAGatewaysTenantsShutOutNoOtherKeyAndNoAnswerThatMoves(t *testing.T) {
+	kept := answersWithOverflow(64 << 20)
+	ofTenant := func(number int) *attempt.Proposal {
+		return &attempt.Proposal{Key: gatelink.NewKey(strconv.Itoa(number), "k"), Gateway: 7}
+	}
+	fill := func(from int, moves bool) {
+		for number := from; number < from+1000; number++ {
+			next := ofTenant(number)
+			if next.Recovery = moves; kept.admits(next, 0) {
+				r := &run{id: kept.newID(), key: next.Key, keptBytes: 1 << 20, kept: keeping{account: accountOf(next)}}
+				kept.add(r)
+				kept.keep(0, r)
+			}
+		}
+	}
+	fill(0, false)
+	late := ofTenant(5000)
+	assert.False(t, kept.admits(late, 0))
+	late.Recovery = true
+	assert.True(t, kept.admits(late, 0), "an accepted answer of the gateway's own")
+	fill(1000, true)
+	assert.Less(t, kept.bytes(), kept.limitBytes+98<<20, "made-up moves are bounded too")
+	assert.True(t, kept.admits(&attempt.Proposal{Key: gatelink.NewKey("shop", "k")}, 0))
+}

@@ -249,6 +249,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	reply.HandoverS = ticket.HandoverS()
 	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
+	r.kept.account = accountOf(propose)
 	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))
 	if r.startS = ticket.StartS(); in.spec.Profile.NamedRanks() > 1 {
 		r.rank = new(ticket.Rank())

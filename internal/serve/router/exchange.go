@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"syscall"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
@@ -56,6 +57,10 @@ func (c *call) propose() func(nowS float64) {
 	var err error
 	c.Proposal.BodyBytes, c.Proposal.FirmBytes = c.gateBytes()
 	c.Proposal.Unstreamed = c.Proposal.Workers && !c.request.Stream
+	if c.Keyed() && c.apiKey.IsTenant() {
+		_, alias, _ := c.apiKey.Entry()
+		c.Proposal.Gateway = crc32.ChecksumIEEE([]byte(alias)) | 1
+	}
 	stream := &c.reservation
 	if c.Proposal.Prefill {
 		stream = &c.workerReservation

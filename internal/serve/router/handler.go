@@ -49,7 +49,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 		rt.turnDown(client, err)
 		return
 	}
-	rt.tellTerms(w.Header(), apiKey, narrowed(apiKey.MayRunIn, r.Header))
+	rt.tellTerms(w.Header(), apiKey, r.Header)
 	charge := rt.newCharge(apiKey, r.Header)
 	defer node.AfterReply(w, charge.release)
 	client.chargeMemory = charge.keepTranslation

@@ -19,3 +19,18 @@ func TestAResidencyThatARequestBringsNarrowsItsKeys(t *testing.T) {
 		assert.Equal(t, want, [2]string{r.Header.Get(chat.HeaderMayRunIn), (<-p.south.routers[0].rows).RanAt}, brought)
 	}
 }
+
+func TestAFallbackRefusesWhatItsShorterContextCouldCutShort(t *testing.T) {
+	p := newPair(t, layout{machines: 1, prepare: withContexts(2000, 2000)})
+	from := func(homeTokens string, extra map[string]any) *reply {
+		request := p.south.request(ask{extra: extra})
+		request.Header.Set(chat.HeaderContext, homeTokens)
+		return (&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request))
+	}
+	from("4000", nil).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
+	from("4000", map[string]any{"max_tokens": 100}).requireWhole(t, answerTokens)
+	alike := from("2000", nil)
+	alike.requireWhole(t, answerTokens)
+	assert.Equal(t, "2000", alike.Header.Get(chat.HeaderContext))
+	assert.Equal(t, chat.CallerID(alike.Request.Header, ""), alike.Header.Get(chat.HeaderCaller))
+}

@@ -67,18 +67,21 @@ func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	rt.tellMayWait(w, r)
-	rt.tellTerms(w.Header(), charge.key, narrowed(charge.key.MayRunIn, r.Header))
+	rt.tellTerms(w.Header(), charge.key, r.Header)
 	chat.WriteModels(w, classes, r.PathValue("name"))
 }
 
 // tellTerms lets a client know how its key streams, and where it may take its requests if a site is down.
-func (rt *Router) tellTerms(header http.Header, key *auth.Key, mayRunIn fleet.Residency) {
+func (rt *Router) tellTerms(header http.Header, key *auth.Key, request http.Header) {
+	_, _, tenant := key.Entry()
+	header.Set(chat.HeaderCaller, chat.CallerID(request, tenant))
 	if key.StreamUnsafe {
 		header.Set(chat.HeaderStreamUnsafe, "1")
 	}
 	if key.IsTenant() {
 		header.Set("Vary", chat.HeaderTenant)
 	}
+	mayRunIn := narrowed(key.MayRunIn, request)
 	if !mayRunIn.Leaves() {
 		return
 	}

@@ -1,0 +1,13 @@
+# A fallback with a shorter context could cut an answer short
+
+**Found by** reading `resume` against the rule for peers.
+
+**How it showed.** In a test, a site served a request from a home site with twice its context. The answer would have ended with `length` where home's went on.
+
+**Cause.** Nothing told a fallback the home site's context.
+
+**Fix.** Routers give it in `Ebbgate-Context-Tokens`, and the client passes it on. A site with a shorter one refuses, unless the prompt and its cap are sure to fit.
+
+**Tests.** `TestAFallbackRefusesWhatItsShorterContextCouldCutShort` and `TestAFallbackIsToldTheHomeSitesContext` failed before the fix.
+
+**Cost.** Such a fallback takes no request without a cap. Both sites must be upgraded, and home must have answered for that model.
