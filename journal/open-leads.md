@@ -19,13 +19,12 @@ Each bug's own file has more.
 - WA6's check fails an answer whose tokens the stream swallowed and that no parser reads as a call, such as plain JSON under `llama3_json`.
 - In 1 of 2 runs, a site of 0.6.0 had no part of a call whose cancelled replacement had been taken back (AR9).
 - X7607 to X7609 do not cover a peer's answer with no copy at home, a peer's own link, or a peer with over 16 gates.
-- A gateway's own 401 or 403 does not narrow where `connect` may send that key. A fallback with a shorter context may cut a moved answer short.
 - Three random runs on an idle site claimed 2 to 4 kW in a cut's first interval, when controllers died near its start. None was `met`.
 - After a gate's clean exit, `power_kw` was once 12% too high, with a false step in other load.
 - With no controller, rising traffic passed a standing `limit_kw` of 90 by up to 15 kW. A cut that is scheduled during another's release takes its baseline from that hold, and runs short with no warning.
 - One client that sends 90,000-word prompts back to back takes the offer of 48 instances from 18 kW to under 3 (CU1).
 - A gate whose links are reset is said to have lost its texts after 10 s, not 30. A key that never ran once got "may have had its answer".
-- A gateway's tenants can fill a gate, which then refuses other callers' keys (X7605), and can shut that gateway's own high tenant out of the queue.
+- A gateway's tenants can shut that gateway's own high tenant out of the queue.
 - A key can still get a second answer across an upgrade from 0.5.0 or a return to it, or after controllers' memory is restored with no surviving router (KY6).
 - A giver that is cut off until a call's planned end never hears that its replacement was cancelled, so reports end the call at that replacement (AR9).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
