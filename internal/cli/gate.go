@@ -35,6 +35,7 @@ type gateFlags struct {
 	linkListen, advertise, machineType, observe string
 	revision, dataDir                           string
 	drain                                       time.Duration
+	trustsProxy                                 bool
 }
 
 // revisionPattern keeps a revision short, since it travels in each event's id.
@@ -68,6 +69,7 @@ On SIGTERM it takes no new work and exits when its answers have ended.`,
 		"the config's machine type, for a gate with no entry of its own; also set by EBBGATE_MACHINE_TYPE")
 	set.StringVar(&flags.revision, "revision", os.Getenv("EBBGATE_REVISION"),
 		"a name for the engines' weights, since answers move only between the same; also set by EBBGATE_REVISION (default: ask each engine)")
+	set.BoolVar(&flags.trustsProxy, "trust-engine-proxy", false, "give work to an SGLang behind an HTTP proxy, which must then lead to only that engine")
 	set.StringVar(&flags.observe, "observe", "", "take no work, and log what others send to the engines in this CSV file, for ebbgate offer")
 	set.StringVar(&flags.dataDir, "data-dir", "",
 		"directory for records of open fetches, llama.cpp's cache and the last plan (default: $STATE_DIRECTORY, or ebbgate in the user's cache or the temporary directory)")
@@ -131,7 +133,8 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		Enrolled: enrolment != nil, NoJoin: !n.Config.JoinTokens, DrainS: drainS(flags.drain),
 		Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,
 		MeasuredW: accelerators.Watts, UUIDs: accelerators.UUIDs,
-		EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), Revision: flags.revision, DataDir: gateDataDir(flags.dataDir),
+		EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), TrustsProxy: flags.trustsProxy,
+		Revision: flags.revision, DataDir: gateDataDir(flags.dataDir),
 		HasWorkers: n.Config.PoolsWithWorkers(),
 	})
 	if err != nil {

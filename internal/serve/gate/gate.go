@@ -46,6 +46,8 @@ type Options struct {
 	Revision string
 	// EngineKey, if set, is the API key that the engines want.
 	EngineKey string
+	// TrustsProxy is the operator's word that any proxy before an engine leads to only that one.
+	TrustsProxy bool
 	// DataDir is where the gate records its engines' fetches from prefill workers, and whose prompts a llama.cpp has cached, for its successor.
 	DataDir string
 	// HasWorkers says which pools have prefill workers, so that an earlier gate may have left fetches there.

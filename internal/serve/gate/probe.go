@@ -129,9 +129,8 @@ func (in *instance) probe(identify bool) {
 	joins, empty := !in.state.Up(), len(in.state.Runs()) == 0
 	in.mu.Unlock()
 	if identify && joins && in.gate.Observed == nil {
-		in.engine.Survey(ctx)
-	}
-	if identify {
+		model, adapters, err = in.checkNewcomer(ctx)
+	} else if identify {
 		model, adapters, err = in.checkModel(ctx)
 	}
 	if err == nil {
@@ -269,6 +268,15 @@ func (in *instance) canary(strict bool) {
 func (in *instance) passesCanary(err error) bool {
 	told, answered := errors.AsType[*chat.Error](err)
 	return err == nil || answered && told.ClientFault() && !told.InDoubt() && !in.engine.TookChat()
+}
+
+// checkNewcomer is checkModel for an engine that takes no work yet. It also looks for signs that its address leads to others too.
+func (in *instance) checkNewcomer(ctx context.Context) (base upstream.Model, adapters []string, err error) {
+	in.engine.Survey(ctx)
+	if base, adapters, err = in.checkModel(ctx); err == nil && !in.gate.TrustsProxy {
+		err = in.engine.CheckUnproxied(ctx)
+	}
+	return base, adapters, err
 }
 
 // checkModel returns what the engine serves, if the site counts that model in the engine's pool, and

@@ -100,6 +100,7 @@ type machine struct {
 	drain           context.CancelFunc
 	drainS          float64
 	dataDir         string
+	trustsProxy     bool
 	stopped         chan struct{}
 	listener        *trackingListener
 }
@@ -204,7 +205,7 @@ func (m *machine) start() {
 		}},
 		Models:  config.Models{fleet.Large: {largeModel}, fleet.Small: {smallModel}},
 		Classes: fleet.DefaultClasses(), DrainS: cmp.Or(m.drainS, 60), Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
-		MemoryBytes: s.gateBytes, DataDir: m.dataDir,
+		MemoryBytes: s.gateBytes, DataDir: m.dataDir, TrustsProxy: m.trustsProxy,
 		HasWorkers: map[fleet.Pool]bool{fleet.Large: len(s.machines) > 0 && s.machines[0].role == config.RolePrefill},
 	})
 	require.NoError(s.t, err)
