@@ -35,3 +35,20 @@ Asking also for a rise in the load that gates give in their replies was consider
 
 Twelve seeds show how little a fix could gain. After the rise the cut holds 32 to 37 kW, and with controllers 32.5 to 33.5. With no rise it holds 27 to 31, or 29.5 to 33 on a site that is a minute older.
 So taking out the rise's 6 kW would trade 3 kW too many for up to 3 too few.
+
+## The baseline's own error
+
+Most of what was left short had nothing to do with the fall. A stage had a margin for the noise of the hold, but none for its baseline, which is a later mean than the one that the last plan knew.
+It now allows 2.5 standard deviations of the difference of two such means (`BaselineErrorKW`). These are the least, median and greatest mean cut in kW, of 100, on twelve seeds from 41000.
+
+| Traffic | Before | After |
+|---|---|---|
+| Stays | 93, 97, 103 | 98, 100, 109 |
+| Falls by a quarter | 94, 98, 104 | 98, 102, 109 |
+| Halves | 96, 99, 104 | 101, 103, 109 |
+| Falls by three quarters | 90, 92, 96 | 93, 95, 100 |
+
+No request was late or refused. `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` now requires 97%, which fails without the change. Its 100% is still missed on some seeds.
+The last row is past the fall that a stage has a layout for. A fourth layout would take a third more of each such stage's bytes and work, and was not built.
+
+**Cost.** Such a cut is about 4 kW deeper on 500 instances. After traffic doubles, one of 30 kW now holds 36 to 41. Being firm ranks first.

@@ -80,6 +80,9 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 			coolingKW := cooledKW[at+1] - curveKW[at+1]
 			aim = a.underLimit(aim)
 			aim.Ceiling = aim.Ceiling && !precedesBaseline(aim, aims)
+			if aim.BaselineAtS != 0 {
+				aim.KW -= f.BaselineErrorKW(all)
+			}
 			stage = a.stageFor(aim, before, coolingKW)
 			if aim.BaselineAtS != 0 {
 				lower := a.quietAim(aim, all)

@@ -115,3 +115,8 @@ func (c *Curve) withSpare() *Curve {
 }
 
 func (c *Curve) confirmed(cutKW float64) float64 { return max(c.credit*cutKW-c.unconfirmedKW, 0) }
+
+// BaselineErrorKW is how much lower than the last one a later baseline may be, by chance alone. Each is a mean with its own lasting noise.
+func (f *Forecaster) BaselineErrorKW(uncut Allocation) float64 {
+	return MomentDeviations * math.Sqrt(2*lastingNoise) * f.NoiseKW(uncut)
+}

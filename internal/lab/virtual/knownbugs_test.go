@@ -113,6 +113,6 @@ func TestWithNoControllerACutIsHeldInFullAfterTrafficFalls(t *testing.T) {
 		s.Seed = 1 + seed
 		least = min(least, deliveredShare(play(t, s)))
 	}
-	require.Greater(t, least, 0.9)
-	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.GreaterOrEqual(t, least, 1.0) })
+	require.Greater(t, least, 0.97)
+	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.GreaterOrEqual(t, least, 1.0) })
 }
