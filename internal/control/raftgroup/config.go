@@ -106,8 +106,6 @@ func CheckFormat(found, latest uint64) error {
 type settings struct {
 	Config
 	Group
-	// onlyReads is set for a directory that may be read-only.
-	onlyReads bool
 }
 
 func newSettings(cfg Config, group Group) settings {

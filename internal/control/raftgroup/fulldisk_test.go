@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"strings"
@@ -156,5 +157,19 @@ func TestAMemberThatCannotSaveANewTermStillKnowsWhoLeads(t *testing.T) {
 		leader := c.Leader(followers[1:]...)
 		time.Sleep(5 * time.Second)
 		assert.Equal(t, leader, c.Member(followers[0]).Leader())
+	})
+}
+
+func TestAMemberWhoseDiskTakesNoNewFileStillStartsAndAnswers(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.StartAll()
+		c.submit(leader, "a")
+		require.NoError(t, c.Member(leader).Snapshot(t.Context(), 0))
+		c.Crash(c.Names...)
+		// Raft's store of snapshots tests the disk by making a file of this name.
+		require.NoError(t, os.Mkdir(filepath.Join(c.Host(leader).Dir, snapshotsDir, "permTest"), 0o700))
+		c.FullDisks.Store(leader, true)
+		c.Start(c.Names...)
+		c.submit(c.Leader(followers...), "b")
 	})
 }

@@ -59,9 +59,7 @@ func (s *store) recoveredFrom() (from *Position) {
 // Inspect reads a stopped member's data, even if it is no longer among the members. Only cfg's Dir and Log are used.
 // The group's Check is given the history.
 func Inspect(cfg Config, group Group) (Contents, error) {
-	reading := newSettings(cfg, group)
-	reading.onlyReads = true
-	return withStopped(reading, func(*store) error { return nil })
+	return withStopped(newSettings(cfg, group), func(*store) error { return nil })
 }
 
 // Recover makes a stopped member's data the truth for cfg.Members, who must

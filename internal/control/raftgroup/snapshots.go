@@ -1,10 +1,15 @@
 package raftgroup
 
 import (
+	"bufio"
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc64"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -19,39 +24,64 @@ const (
 	// unfinishedSuffix is Raft's mark on a snapshot that is being written.
 	unfinishedSuffix = ".tmp"
 	stateFile        = "state.bin" // Raft's own name
+	metaFile         = "meta.json"
 	syncBytes        = 1 << 20
 )
 
-// snapshots wraps Raft's file store. That store verifies a snapshot's contents, but trusts its description, and silently
-// skips a snapshot that it cannot read. So the log file names the current snapshot, and no other is used.
+// snapshots is a directory in the format of Raft's file store, which is used only to write. That store cannot be opened on a
+// disk that takes no writes, trusts a snapshot's description, and silently skips one that it cannot read. So the log file
+// names the current snapshot, and no other is used.
 type snapshots struct {
-	dir   string
-	files *raft.FileSnapshotStore
-	log   *logFile
-	// linkDir is empty unless openByLink has made it.
-	linkDir string
+	dir    string
+	logger *slog.Logger
+	log    *logFile
 	// suspect is called when the current snapshot cannot be read.
 	suspect func()
 	// closing is held from finishing a snapshot until the log names it, so that another snapshot's Close cannot remove it
 	// meanwhile.
 	closing sync.Mutex
+	opening sync.Mutex
 }
 
-func openSnapshots(cfg Config, log *logFile, suspect func()) (*snapshots, error) {
-	files, err := raft.NewFileSnapshotStoreWithLogger(cfg.Dir, math.MaxInt, raftLogger(cfg.Log))
-	return &snapshots{dir: filepath.Join(cfg.Dir, snapshotsDir), files: files, log: log, suspect: suspect}, err
+func newSnapshots(cfg Config, log *logFile, suspect func()) *snapshots {
+	return &snapshots{dir: filepath.Join(cfg.Dir, snapshotsDir), logger: cfg.Log, log: log, suspect: suspect}
 }
 
-// openByLink opens a directory that takes no writes. Raft's store tests a write as it opens, so it is opened elsewhere, and
-// then given a link.
-func (s *snapshots) openByLink(cfg Config) (err error) {
-	if s.linkDir, err = os.MkdirTemp("", "ebbgate-snapshots"); err != nil {
-		return err
+// description is Raft's own file beside a snapshot's contents.
+type description struct {
+	raft.SnapshotMeta
+	CRC []byte
+}
+
+func (s *snapshots) describe(id string) (found description, err error) {
+	text, err := os.ReadFile(filepath.Join(s.dir, id, metaFile))
+	if err == nil {
+		err = json.Unmarshal(text, &found)
 	}
-	s.files, err = raft.NewFileSnapshotStoreWithLogger(s.linkDir, math.MaxInt, raftLogger(cfg.Log))
-	target, badPath := filepath.Abs(s.dir)
-	link := filepath.Join(s.linkDir, snapshotsDir)
-	return errors.Join(err, badPath, os.Remove(link), os.Symlink(target, link))
+	return found, err
+}
+
+// read checks a snapshot's contents against its description, and opens them.
+func (s *snapshots) read(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
+	described, err := s.describe(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := os.Open(filepath.Join(s.dir, id, stateFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	sum := crc64.New(crc64.MakeTable(crc64.ECMA))
+	if _, err = io.Copy(sum, io.NewSectionReader(file, 0, math.MaxInt64)); err == nil && !bytes.Equal(sum.Sum(nil), described.CRC) {
+		err = errors.New("it fails its checksum")
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return &described.SnapshotMeta, struct {
+		io.Reader
+		io.Closer
+	}{bufio.NewReader(file), file}, nil
 }
 
 // names lists the finished snapshots in the directory.
@@ -68,22 +98,19 @@ func (s *snapshots) names() (names []string) {
 // newestUnnamed finds the snapshot of formats 1 and 2, whose log did not name it. Each description is checked against its
 // directory's name.
 func (s *snapshots) newestUnnamed() (*raft.SnapshotMeta, error) {
-	listed, err := s.files.List()
-	if err != nil {
-		return nil, err
-	}
-	if len(listed) != len(s.names()) {
-		return nil, Damaged("a snapshot's description cannot be read")
-	}
-	for _, meta := range listed {
-		if !strings.HasPrefix(meta.ID, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)) {
-			return nil, Damaged("snapshot %q is described as another", meta.ID)
+	var newest *raft.SnapshotMeta
+	for _, id := range s.names() {
+		meta, err := s.describe(id)
+		switch {
+		case err != nil:
+			return nil, Damaged("a snapshot's description cannot be read")
+		case meta.ID != id || !strings.HasPrefix(id, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)):
+			return nil, Damaged("snapshot %q is described as another", id)
+		case newest == nil || !(entryID{meta.Term, meta.Index}).before(entryID{newest.Term, newest.Index}):
+			newest = &meta.SnapshotMeta
 		}
 	}
-	if len(listed) == 0 {
-		return nil, nil
-	}
-	return listed[0], nil
+	return newest, nil
 }
 
 // discardUnfinished discards the unfinished snapshots whose names begin with a prefix.
@@ -113,7 +140,7 @@ func (s *snapshots) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
 }
 
 func (s *snapshots) verified(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
-	meta, body, err := s.files.Open(id)
+	meta, body, err := s.read(id)
 	counts := s.log.snapshot()
 	if counts == nil || counts.ID != id { // Another has just replaced it.
 		return meta, body, err
@@ -126,10 +153,22 @@ func (s *snapshots) verified(id string) (*raft.SnapshotMeta, io.ReadCloser, erro
 	return counts, body, nil
 }
 
+// writer opens Raft's store, which makes the directory and tests a write there.
+func (s *snapshots) writer() (*raft.FileSnapshotStore, error) {
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	files, err := raft.NewFileSnapshotStoreWithLogger(filepath.Dir(s.dir), math.MaxInt, raftLogger(s.logger))
+	return files, errors.Join(err, syncDir(filepath.Dir(s.dir)))
+}
+
 func (s *snapshots) Create(
 	version raft.SnapshotVersion, index, term uint64, members raft.Configuration, membersIndex uint64, transport raft.Transport,
 ) (raft.SnapshotSink, error) {
-	sink, err := s.files.Create(version, index, term, members, membersIndex, transport)
+	files, err := s.writer()
+	if err != nil {
+		return nil, err
+	}
+	sink, err := files.Create(version, index, term, members, membersIndex, transport)
 	if err != nil {
 		s.discardUnfinished(fmt.Sprintf("%d-%d-", term, index))
 		return nil, err

@@ -73,13 +73,9 @@ func lockStore(cfg settings) (*store, error) {
 		logFile: &logFile{path: filepath.Join(cfg.Dir, cfg.logName()), format: cfg.Format, oneSync: cfg.OneSync, sync: cfg.Sync},
 		cfg:     cfg, lock: lock, suspected: make(chan struct{}, 1),
 	}
-	s.snapshots, err = openSnapshots(cfg.Config, s.logFile, s.suspect)
-	if !cfg.onlyReads { // The directory's name must be as durable as its contents.
-		err = errors.Join(err, syncDir(filepath.Dir(filepath.Clean(cfg.Dir))))
-	} else if err != nil {
-		err = s.snapshots.openByLink(cfg.Config)
-	}
-	if err != nil {
+	s.snapshots = newSnapshots(cfg.Config, s.logFile, s.suspect)
+	// The directory's name must be as durable as its contents. Some read-only file systems refuse to be synced.
+	if err := syncDir(filepath.Dir(filepath.Clean(cfg.Dir))); err != nil && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
 		return nil, errors.Join(fmt.Errorf("cannot use %s: %w", cfg.Dir, err), s.Close())
 	}
 	return s, nil
@@ -101,7 +97,7 @@ func lockPath(path string) (*os.File, error) {
 }
 
 // Close lets another process use the directory.
-func (s *store) Close() error { return errors.Join(s.lock.Close(), os.RemoveAll(s.snapshots.linkDir)) }
+func (s *store) Close() error { return s.lock.Close() }
 
 func (s *store) suspect() {
 	select {
