@@ -170,6 +170,7 @@ type Handover struct {
 func (l *Loop) Prepare(roster *plan.Roster) {
 	if l.ready == nil {
 		l.ready = &spell{planner: l.newPlanner(), routers: map[string]float64{}, queuesS: map[string]float64{}, toldBeforeMS: map[string]int64{}}
+		l.ready.toldMadeAtMS = map[string]int64{}
 	}
 	l.ready.setRoster(roster)
 }
@@ -218,6 +219,7 @@ func (s *spell) inherit(nowS float64, left *Handover, leftAtS float64) {
 		return
 	}
 	s.planner.Restore(leftAtS, left.Planner)
+	s.unseenFromS, s.unseenToS = leftAtS, nowS
 	s.normalKW, s.gateAtS = left.NormalKW, leftAtS-left.ReportAgeS
 	s.noteHeldBack(leftAtS, left.HeldBackS)
 	s.lost = left.Lost.shifted(0, leftAtS)

@@ -4,7 +4,7 @@ import "github.com/ebbgate/ebbgate/internal/core/lease"
 
 // Asks gives what to send to other sites' leaders. Call it each lease.RenewS. It is empty unless the loop plans.
 func (l *Loop) Asks(nowS float64) []lease.Ask {
-	if l.spell == nil {
+	if l.spell == nil || l.spell.outOfDate {
 		return nil
 	}
 	return l.spell.planner.Asks(nowS)
@@ -15,6 +15,9 @@ func (l *Loop) Asks(nowS float64) []lease.Ask {
 func (l *Loop) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant, bool) {
 	if l.state != Leading || nowS-l.spell.sentAtS > StalledS {
 		return lease.Grant{}, false
+	}
+	if l.spell.outOfDate { // With no plan sent, its routers would never hear of the lease.
+		return lease.Grant{SentS: ask.SentS, ForS: lease.TermS, Reason: "its controllers were restored, and wait for a recovery"}, true
 	}
 	return l.spell.planner.Asked(nowS, from, ask)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -292,5 +293,31 @@ func TestALostCutThatHadKeptAContractsBaselineGetsItAgain(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, givenKW, again.Baseline.KW, repeated)
 		assert.Equal(t, command.FromContract, again.Baseline.Source, repeated)
+	}
+}
+
+func TestARestoredLeaderGrantsPeersNothing(t *testing.T) {
+	s, l := restoredSite(t), newLoop()
+	s.run(l, leads(4), 1)
+	grant, answers := l.Asked(s.nowS, "south-1", &lease.Ask{})
+	assert.True(t, answers)
+	assert.Empty(t, grant.Pools)
+	assert.Contains(t, grant.Reason, "restored")
+}
+
+func TestAStartFromAPlanThatTheLeadersMemoryNeverSawHasNoMakeup(t *testing.T) {
+	for name, c := range map[string]struct {
+		plannedForS float64
+		lost        bool
+	}{"a restore": {12, true}, "a restart": {1, false}} {
+		s := newSite(t)
+		backup, memory := s.record.Agenda().State, s.left
+		s.run(newLoop(), leads(2), c.plannedForS)
+		s.held.Plan.MadeAtMS = s.now().UnixMilli()
+		s.record, s.left = backup, memory
+		s.run(newLoop(), loop.Standing{Led: true}, 24-s.nowS)
+		s.run(newLoop(), leads(3), 1)
+		require.Equal(t, command.Active, s.record.Commands[0].Outcome, name)
+		assert.Equal(t, c.lost, s.record.Commands[0].Baseline.Makeup.Lost, name)
 	}
 }

@@ -37,6 +37,12 @@ type spell struct {
 	nextS, sentAtS float64
 	// withheldUntilS is how long its plans wait for gates that have yet to report.
 	withheldUntilS float64
+	// outOfDate is set once its record is known to be an old copy.
+	outOfDate bool
+	// unseenFromS and unseenToS are the end of the memory that it began with, and its own start. Others may have planned in between.
+	unseenFromS, unseenToS float64
+	// toldMadeAtMS has the site's time of the latest plan from which each of told is.
+	toldMadeAtMS map[string]int64
 	// heard is set once any node has reported. foundDigest is that of the plan which nodes had before, if it is known.
 	heard       bool
 	foundDigest uint64
@@ -180,7 +186,8 @@ func (l *Loop) Step(nowS float64, now time.Time, agenda command.Agenda) Decision
 		s.withheldUntilS = nowS + gatherAllS // Nodes hold the cut by their schedule, and a plan with every instance out would undo it.
 	}
 	decision.Withheld = nowS < s.withheldUntilS && len(decision.Account.DeadGates) > 0
-	if node := s.restored(&agenda); node != "" {
+	node := s.restored(&agenda)
+	if s.outOfDate = node != ""; s.outOfDate {
 		decision.Account.Restored, decision.Withheld = node, true
 		decision.Account.Started = nil // With no plan sent, it starts nothing.
 	}

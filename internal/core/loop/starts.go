@@ -28,6 +28,7 @@ func (s *spell) hearOfStarts(unled *report.Unled) {
 		if unled.Version.Epoch < s.version.Epoch && unled.MadeAtMS != 0 {
 			s.toldBeforeMS[start.CommandID] = unled.MadeAtMS
 		}
+		s.toldMadeAtMS[start.CommandID] = max(s.toldMadeAtMS[start.CommandID], unled.MadeAtMS)
 		at := slices.IndexFunc(s.told, func(known plan.Start) bool { return known.CommandID == start.CommandID })
 		if at < 0 {
 			s.told = append(s.told, start)
@@ -60,8 +61,9 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 		}}
 		if lost.PlannedAtMS != 0 { // A recovery may have revived commands that had ended by then.
 			start.Baseline.First, start.Baseline.GivenKW = true, told.GivenKW
-			start.Baseline.Makeup.Lost = true // the planner's memory may be a backup's
 		}
+		// The planner's memory may be a backup's, and so know nothing of this baseline.
+		start.Baseline.Makeup.Lost = lost.PlannedAtMS != 0 || s.plannedUnseen(nowS, now, c)
 		at := slices.IndexFunc(started, func(known command.Start) bool { return known.ID == c.ID })
 		switch {
 		case !(agoS > -command.SkewS) || start.At.Before(c.RecordedAt.Add(-c.Real(command.SkewS))):
@@ -81,6 +83,14 @@ func (s *spell) advance(nowS float64, now time.Time, agenda *command.Agenda) {
 	added = append(added, s.lost.recall(agenda)...)
 	s.told, s.started = nil, slices.Concat(started, added, agenda.BeginAhead(now, s.status.PowerKW, baseline, s.leadS, s.firm))
 	clear(s.toldBeforeMS)
+	clear(s.toldMadeAtMS)
+}
+
+// plannedUnseen reports whether nodes started a command from a plan that was made well after the end of this spell's memory.
+func (s *spell) plannedUnseen(nowS float64, now time.Time, c command.Command) bool {
+	const savedWithinS = 10.0 // Memory that is saved to disk is a few seconds behind the plans.
+	madeAtS := nowS - (c.SinceStartS(now) - c.SinceStartS(time.UnixMilli(s.toldMadeAtMS[c.ID])))
+	return s.toldMadeAtMS[c.ID] != 0 && madeAtS > s.unseenFromS+savedWithinS && madeAtS < s.unseenToS
 }
 
 // withUnrecorded keeps a start in the plan until it is recorded, even if its command is over.
