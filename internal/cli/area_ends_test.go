@@ -187,3 +187,37 @@ func TestNoWarningOutlastsACallThatWasReleasedWhileTwoSitesWereDown(t *testing.T
 		}
 	})
 }
+
+func TestAReportMissesASiteThatStartedEmptyInTheHold(t *testing.T) {
+	withSites(t, func(t *testing.T, east, _, two console) {
+		east.run("curtail 1MW --area south --release 1s --id peak --no-wait --for 1m", 0)
+		time.Sleep(30 * time.Second)
+		two.Wipe()
+		time.Sleep(10 * time.Second)
+		two.holds("peak@east-1")
+		time.Sleep(30 * time.Second)
+		assert.Regexp(t, "Missing +south-2", east.run("report peak", exitUnconfirmed))
+
+		east.run("curtail 1MW --area south --release 1s --id next --no-wait --for 10s", 0)
+		time.Sleep(20 * time.Second)
+		east.run("report next", 0)
+	})
+}
+
+func TestAReportMissesASiteThatRanOnAnOldCopyBeforeItsRecovery(t *testing.T) {
+	withSites(t, func(t *testing.T, east, _, two console) {
+		east.run("curtail 1MW --area south --release 1s --id peak --no-wait --for 1m", 0)
+		time.Sleep(10 * time.Second)
+		restore := two.Copy()
+		time.Sleep(2 * time.Minute)
+		east.run("report peak", 0)
+		restore()
+		two.Reboot(0)
+		time.Sleep(time.Second)
+		_, err := two.Node(two.Names[0]).Ledger.Apply(t.Context(), command.Entry{Restored: "a-gate"})
+		require.NoError(t, err)
+		assert.Regexp(t, "Missing +south-2", east.run("report peak", exitUnconfirmed))
+		two.BackUp()()
+		assert.Regexp(t, "Missing +south-2", east.run("report peak", exitUnconfirmed))
+	})
+}

@@ -77,7 +77,8 @@ func (s *Server) revisions(giver, id string) (Evidence, error) {
 	reply, finder := Evidence{At: s.now(), Unknown: true}, s.cfg.Ledger.Finder()
 	part, err := finder.Part(giver, id)
 	reply.CallEnd = part.Ending()
-	s.cfg.Ledger.View(func(state *command.State) { reply.Recoveries = state.Recoveries })
+	var epoch uint64
+	s.cfg.Ledger.View(func(state *command.State) { reply.Recoveries, epoch = state.Recoveries, state.Epoch })
 	if call, _ := finder.Command(id); giver == s.SiteName() && call.Divided() && call.Origin.Giver == "" {
 		reply.CallEnd = call.Ended(reply.CallEnd).CallEnd
 	}
@@ -95,6 +96,10 @@ func (s *Server) revisions(giver, id string) (Evidence, error) {
 		if part.Replaces == "" {
 			break
 		}
+	}
+	// An epoch is the Unix time at which its ledger began. One that was started empty may have had the part before.
+	if began := int64(epoch); reply.Revisions != nil && reply.Revisions[0].RecordedAt.Unix() >= began {
+		reply.Recoveries = append(slices.Clip(reply.Recoveries), command.Span{ToMS: began*1000 - 1})
 	}
 	return reply, err
 }
@@ -133,7 +138,7 @@ func (s *Server) siteEvidence(ctx context.Context, id, site string, from time.Ti
 func (e Evidence) trouble(call command.Command) string {
 	held := command.Span{FromMS: call.Start.UnixMilli(), ToMS: call.End.UnixMilli()}
 	if e.Revisions != nil && slices.ContainsFunc(e.Recoveries, held.Overlaps) {
-		return "it was recovered from a copy that may lack some of its record"
+		return "it was restored from a copy, or started empty, and so may lack some of its record"
 	}
 	return e.Trouble
 }

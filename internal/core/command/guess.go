@@ -71,7 +71,10 @@ func (g *Guess) Precedes(made plan.Version) bool {
 }
 
 // Floor is the latest time in the record, or zero if it has no command.
-func (s *State) Floor() (latest time.Time) {
+func (s *State) Floor() time.Time { return s.latest(func(c *Command) bool { return !c.Open() }) }
+
+// latest is the last time in the record, with the ends of only some commands.
+func (s *State) latest(countsEnd func(*Command) bool) (latest time.Time) {
 	note := func(at time.Time) {
 		if at.After(latest) {
 			latest = at
@@ -83,7 +86,7 @@ func (s *State) Floor() (latest time.Time) {
 		}
 		note(c.RecordedAt)
 		note(c.StartedAt)
-		if !c.Open() {
+		if countsEnd(c) {
 			note(c.End)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
+	"time"
 )
 
 // ErrRestored refuses a change to a State that is known to be an old copy.
@@ -16,10 +17,19 @@ func RestoredError(node string) error {
 		"no change is taken and no plan is sent until you run `ebbgate recover`", ErrRestored, node)
 }
 
+// noteRecovery notes the time that an old copy lacks. That is done as soon as the copy is known to be old, and again at its
+// recovery, since its leader goes on recording in between.
 func (s *State) noteRecovery(e Entry) {
-	if e.Recovers {
-		s.Recoveries = append(slices.Clip(s.Recoveries), Span{max(s.Floor().UnixMilli()+1, 0), e.At.UnixMilli()})
+	var end time.Time
+	switch {
+	case e.Recovers:
+		end = s.Floor()
+	case e.Restored != "" && s.Restored == "" && !e.Before7:
+		end = s.latest(func(c *Command) bool { return c.EndedBy != "" }) // Its leader may already have let commands run out.
+	default:
+		return
 	}
+	s.Recoveries = append(slices.Clip(s.Recoveries), Span{max(end.UnixMilli()+1, 0), e.At.UnixMilli()})
 }
 
 // count notes a change that an operator has made.

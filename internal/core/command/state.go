@@ -49,7 +49,7 @@ type State struct {
 	Marks plan.Marks `json:"marks,omitempty"`
 	// Restored names a node that showed this state to be an old copy. No operator's change is taken until the epoch is raised.
 	Restored string `json:"restored,omitempty"`
-	// Recoveries has, for each, the time from the end of the copy that it began from. The record of those times may be lost.
+	// Recoveries has, for each restore or recovery, the time from the end of the copy that it began from. The record of those times may be lost.
 	Recoveries []Span `json:"recoveries,omitempty"`
 	// Receipts are in the order in which they were written. Forgotten is the latest ticket whose receipt was dropped.
 	Receipts  []Receipt `json:"receipts,omitempty"`
@@ -146,8 +146,8 @@ func (s *State) Apply(e Entry) (Result, error) {
 		s.noteGuess(e)
 		return Result{}, nil
 	}
-	s.Restored = cmp.Or(s.Restored, e.Restored)
 	s.noteRecovery(e)
+	s.Restored = cmp.Or(s.Restored, e.Restored)
 	if !e.FinalEnds {
 		s.reconcile(&e)
 		s.reopen(e)

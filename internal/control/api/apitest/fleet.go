@@ -70,17 +70,34 @@ func (s *Site) Reboot(skew time.Duration) {
 	s.Leader()
 }
 
-// BackUp copies the site's ledger, and returns a function that loses the ledger and recovers from that copy.
-func (s *Site) BackUp() (recoverFromIt func()) {
-	dir, backup := filepath.Join(s.root, onlyController), s.t.TempDir()
+func (s *Site) dir() string { return filepath.Join(s.root, onlyController) }
+
+// Wipe starts its controller with no data.
+func (s *Site) Wipe() {
 	s.Halt()
-	require.NoError(s.t, os.CopyFS(backup, os.DirFS(dir)))
+	require.NoError(s.t, os.RemoveAll(s.dir()))
+	s.Reboot(0)
+}
+
+// Copy copies the site's ledger, and returns a function that stops its controller and puts that copy back.
+func (s *Site) Copy() (restore func()) {
+	backup := s.t.TempDir()
+	s.Halt()
+	require.NoError(s.t, os.CopyFS(backup, os.DirFS(s.dir())))
 	s.Reboot(0)
 	return func() {
 		s.Halt()
-		require.NoError(s.t, os.RemoveAll(dir))
-		require.NoError(s.t, os.CopyFS(dir, os.DirFS(backup)))
-		_, err := ledger.Recover(ledger.Config{Name: onlyController, Members: s.Names, Dir: dir, Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)})
+		require.NoError(s.t, os.RemoveAll(s.dir()))
+		require.NoError(s.t, os.CopyFS(s.dir(), os.DirFS(backup)))
+	}
+}
+
+// BackUp copies the site's ledger, and returns a function that loses the ledger and recovers from that copy.
+func (s *Site) BackUp() (recoverFromIt func()) {
+	restore := s.Copy()
+	return func() {
+		restore()
+		_, err := ledger.Recover(ledger.Config{Name: onlyController, Members: s.Names, Dir: s.dir(), Clock: clock.New(1), Log: slog.New(slog.DiscardHandler)})
 		require.NoError(s.t, err)
 		s.Reboot(0)
 	}
