@@ -75,7 +75,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	}
 	revoker := enrol.NewRevoker(n.Identity, keys, filepath.Join(dataDir, "join-tokens.json"), n.Log)
 	hub := newHub(n, filepath.Join(dataDir, "feed"), nil)
-	hub.Revoked = revoker.FromLeader
+	hub.Revoked, hub.ToldRevoked = revoker.FromLeader, revoker.FromNode
 	hub.Restored = func() (restored bool) {
 		commands.View(func(s *command.State) { restored = s.Restored != "" })
 		return restored

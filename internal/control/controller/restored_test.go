@@ -240,8 +240,29 @@ func (l *lone) restartGateAlone() *feed.Node {
 	return l.startGate()
 }
 
-func (l *lone) recoverFrom(backup string) {
+func (l *lone) recoverFrom(backup string) (stop func()) {
 	_, err := ledger.Recover(ledger.Config{Name: "c", Members: []string{"c"}, Dir: backup, Clock: l.node.Clock, Log: l.node.Log})
 	require.NoError(l.t, err)
-	l.startController(backup)
+	return l.startController(backup)
+}
+
+func TestARecoveryLiftsNoRevocationThatANodeKnowsOf(t *testing.T) {
+	l, _, backup := withStaleBackup(t)
+	const token = "0123456789abcdef"
+	listed := func(node *feed.Node) func() bool {
+		return func() bool { return node.View().Held.Plan != nil && node.Identity.Revocations()[token].AtUnixS != 0 }
+	}
+	later := t.TempDir()
+	require.NoError(t, os.CopyFS(later, os.DirFS(backup)))
+	require.NoError(t, os.WriteFile(filepath.Join(later, "join-tokens.json"), fmt.Appendf(nil, `{"format": 1, "revoked_at_unix_s": {%q: 0}}`, token), 0o600))
+	gate := l.restartGateAlone()
+	stop := l.recoverFrom(later)
+	l.await("the gate to hear of the revocation", listed(gate))
+	stop()
+
+	l.stopGate()
+	l.startGate()
+	time.Sleep(time.Second) // for a later epoch
+	l.recoverFrom(backup)
+	l.await("a new router to hear of it", listed(l.startRouter("new")))
 }

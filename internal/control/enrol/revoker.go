@@ -24,9 +24,12 @@ const (
 	// listedFor outlasts Lifetime, since another controller may get the new credentials later, and sign until then.
 	listedFor        = 2 * Lifetime
 	tokensFileFormat = 1
+	tokenIDBytes     = 16
+	// mostLearned keeps a faulty node from filling plans with tokens.
+	mostLearned = 1000
 )
 
-func tokenID(key *auth.Key) pki.TokenID { return pki.TokenID(key.Alias()[:16]) }
+func tokenID(key *auth.Key) pki.TokenID { return pki.TokenID(key.Alias()[:tokenIDBytes]) }
 
 // Revoker gives a controller's identity, and so its plans, the list of revoked join tokens. A token is revoked if the
 // controller has known it, and its credentials no longer have it. A controller whose credentials are merely old has never
@@ -147,6 +150,24 @@ func (r *Revoker) FromLeader(listed pki.Revocations) {
 		if _, known := r.known[token]; !known && !revocation.Foreign {
 			r.known[token] = revocation.AtUnixS
 		}
+	}
+}
+
+// FromNode takes the tokens that a node knows to be revoked, which a restored controller may never have known. A node
+// cannot revoke one that this controller has in force.
+func (r *Revoker) FromNode(atUnixS map[string]int64) {
+	r.mu.Lock()
+	before := len(r.known)
+	for text, at := range atUnixS {
+		token, fresh := pki.TokenID(text), at > time.Now().Add(-listedFor).Unix()
+		if _, known := r.known[token]; !known && fresh && len(token) == tokenIDBytes && len(r.known) < mostLearned {
+			r.known[token] = min(at, time.Now().Unix())
+		}
+	}
+	learned := len(r.known) > before
+	r.mu.Unlock()
+	if learned {
+		r.review() // so that the next plan has them
 	}
 }
 

@@ -221,3 +221,13 @@ func TestAPeerRevokesItsOwnTokensAndNoOthers(t *testing.T) {
 		assert.Empty(t, home.revoker.ForPeers())
 	})
 }
+
+func TestANodeCannotRevokeATokenThatIsInForce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := startVoter(t, pkitest.New(t).Identity(pki.Controller, "c"), t.TempDir(), newerKey)
+		defer v.stop()
+		now := time.Now().Unix()
+		v.revoker.FromNode(map[string]int64{newerKey.Alias()[:16]: now, "0123456789abcdef": now, "fedcba9876543210": 1, "no token": now})
+		assert.Equal(t, pki.Revocations{"0123456789abcdef": {AtUnixS: now}}, v.Revocations())
+	})
+}

@@ -52,6 +52,7 @@ type holder struct {
 	// saved is the plan that a router found on its disk, or the little that a gate keeps of one.
 	saved        atomic.Pointer[savedPlan]
 	leadersStage atomic.Uint32
+	lingering    lingering
 
 	mu   sync.Mutex // orders changes of view
 	view atomic.Pointer[View]
@@ -61,10 +62,10 @@ func newHolder(options Options, changed func(*View)) *holder {
 	if options.Log == nil {
 		options.Log = slog.Default()
 	}
-	if options.Revoked == nil {
-		options.Revoked = options.Identity.SetRevocations
-	}
 	h := &holder{Options: options, trust: trust{options.Identity}, changed: changed, unsaved: newSignal()}
+	if h.Revoked == nil {
+		h.Revoked = h.takeRevocations
+	}
 	h.view.Store(&View{})
 	return h
 }

@@ -29,6 +29,8 @@ type Hub struct {
 	Enrol func(context.Context, *tls.Conn)
 	// Keys, if set before Serve, takes the connections of routers that ask for keygroup.Protocol.
 	Keys func(context.Context, net.Conn)
+	// ToldRevoked, if set before Serve, takes each node's report.About.Revoked while this hub leads. It must be quick.
+	ToldRevoked func(atUnixS map[string]int64)
 	// Restored, if set before Serve, reports whether this controller's ledger is known to be an old copy. The hub then serves no
 	// plan. The one that it holds may lack a cut, and a node that starts would take it for newer than the gates'.
 	Restored func() bool

@@ -57,6 +57,11 @@ func (l *Lead) receive(nowS float64, envelopes []envelope) {
 			}
 		}
 	})
+	for _, cover := range envelopes {
+		if cover.About != nil && len(cover.About.Revoked) > 0 && l.hub.ToldRevoked != nil {
+			l.hub.ToldRevoked(cover.About.Revoked)
+		}
+	}
 	for covers := range slices.Chunk(heard, decodedTogether) {
 		next := l.enqueue(len(covers))
 		switch {

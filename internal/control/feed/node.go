@@ -108,7 +108,7 @@ func (n *Node) see(view *View) {
 		if len(n.undone.seeAtGate(n.Clock.NowS(), view, n.witness.last.Load())) > 0 {
 			n.Log.Warn("a recovery undid this gate's cordon or retirement")
 		}
-		n.witness.see(view)
+		n.witness.see(view, n.knownRevocations())
 	} else if machines := n.undone.seeAtRouter(n.Clock.NowS(), view); len(machines) > 0 {
 		n.Log.Warn("a recovery undid cordons, or may have undone retirements", "machines", machines)
 	}
@@ -225,6 +225,7 @@ func (n *Node) about(nowS float64) *report.About {
 		about = n.About()
 	}
 	about.LedgerRoster, about.Stopping = true, about.Stopping || n.left.Load()
+	about.Revoked = n.knownRevocations()
 	about.Problems = slices.Concat(about.Problems, n.undone.problems(n.isGate()))
 	if !n.isGate() { // A gate needs no disk.
 		about.Problems = append(about.Problems, n.Problems()...)

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +38,9 @@ type undone struct {
 	// last and before are the plan and the footings from the node's last view.
 	last   *plan.Plan
 	before footings
+	// roster is that view's, on a router. leftBarred has the machines that were barred when they left it.
+	roster     *plan.Roster
+	leftBarred map[string]bool
 
 	// first is the first plan after the last recovery, which came at sinceS. changes counts those that the plan before it had.
 	first   *plan.Plan
@@ -79,8 +83,21 @@ func (u *undone) seeAtRouter(nowS float64, view *View) []string {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	found := u.see(nowS, next, view.footings)
-	u.last, u.before = next, view.footings
+	if u.roster != view.Roster && u.before != nil {
+		u.noteLeavers(view.footings())
+	}
+	u.last, u.before, u.roster = next, view.footings, view.Roster
 	return found
+}
+
+// noteLeavers takes the footings under a new roster. Plans say nothing of a machine that has left.
+func (u *undone) noteLeavers(now map[string]footing) {
+	for name, was := range u.before() {
+		if was == barred {
+			u.leftBarred = with(u.leftBarred, name, true)
+		}
+	}
+	maps.DeleteFunc(u.leftBarred, func(name string, _ bool) bool { return now[name] != absent })
 }
 
 // seeAtGate is seeAtRouter for a gate, which may know the plan before this one only from its disk.
@@ -117,14 +134,14 @@ func (u *undone) see(nowS float64, next *plan.Plan, current footings) (fresh []s
 	if recovered {
 		fresh = u.begin(nowS, next, now)
 	}
-	// Once an operator has acted, a barred machine may return by an uncordon.
-	acted := next.Digest != u.first.Digest
+	// Once an operator has made up for the dropped changes, a machine that returns may well have been uncordoned.
+	madeUp := next.History().Changes >= u.changes
 	for name := range u.awaited {
-		if !acted && now[name] == unlisted {
+		if !madeUp && (now[name] == unlisted || now[name] == absent) {
 			continue
 		}
 		delete(u.awaited, name)
-		if !acted && now[name] != barred {
+		if !madeUp && now[name] != barred {
 			u.found[name], fresh = barred, append(fresh, name)
 		}
 	}
@@ -149,7 +166,7 @@ func (u *undone) begin(nowS float64, first *plan.Plan, now map[string]footing) (
 	u.awaited = map[string]bool{}
 	before := u.before()
 	for name, was := range before {
-		if was == barred {
+		if was == barred || u.leftBarred[name] {
 			u.awaited[name] = true
 		}
 	}

@@ -32,7 +32,7 @@ func toldAfter(atGate bool, apartS float64, views ...*View) string {
 	for i, view := range views {
 		if atGate {
 			lost.seeAtGate(float64(i)*apartS, view, own.last.Load())
-			own.see(view)
+			own.see(view, nil)
 		} else {
 			lost.seeAtRouter(float64(i)*apartS, view)
 		}
@@ -51,7 +51,8 @@ func TestNodesTellOnlyOfCordonsThatARecoveryHasUndone(t *testing.T) {
 		assert.Empty(t, toldAfter(atGate, undoneToldS+1, cordoned, lost, lost), "long after")
 		assert.Empty(t, toldAfter(atGate, 1, cordoned, lost, viewAfter(2, 4, plan.Barred)), "repeated")
 		assert.Empty(t, toldAfter(atGate, 1, cordoned, viewAfter(2, 3, plan.Barred), viewAfter(2, 4, plan.Open)), "kept, and then lifted")
-		assert.Empty(t, toldAfter(atGate, 1, cordoned, viewAfter(2, 3), viewAfter(2, 4, plan.Open)), "still retired, and then lifted")
+		assert.Empty(t, toldAfter(atGate, 1, cordoned, viewAfter(2, 3), viewAfter(2, 5, plan.Open)), "it returns after as many changes")
+		assert.Empty(t, toldAfter(atGate, 1, cordoned, viewAfter(2, 5, plan.Open)), "the node was off for those")
 		assert.Empty(t, toldAfter(atGate, 1, cordoned, viewAfter(2, 6, plan.Open)), "lifted before the recovery")
 		assert.Empty(t, toldAfter(atGate, 1, viewAfter(1, 5, plan.Out), lost), "never cordoned")
 	}
@@ -70,4 +71,16 @@ func TestNodesTellOfARetirementThatARecoveryHasUndone(t *testing.T) {
 	assert.Empty(t, toldAfter(false, 1, gone, away, viewAfter(2, 4)), "repeated")
 	gone.Roster.Absent = []string{"m"}
 	assert.Empty(t, toldAfter(false, 1, gone, back), "it was only off")
+}
+
+func TestARouterTellsOfTheUndoneCordonOfAMachineThatWasOff(t *testing.T) {
+	off := func(epoch, changes uint64) *View {
+		view := viewAfter(epoch, changes)
+		view.Roster.Absent = []string{"m"}
+		return view
+	}
+	back := viewAfter(2, 4, plan.Open)
+	assert.Regexp(t, "cordons.*: m$", toldAfter(false, 1, viewAfter(1, 5, plan.Barred), off(1, 5), off(1, 5), off(2, 3), back))
+	assert.Empty(t, toldAfter(false, 1, viewAfter(1, 5, plan.Barred), off(1, 5), off(2, 3), viewAfter(2, 3, plan.Barred), back), "the backup had it")
+	assert.Empty(t, toldAfter(false, 1, viewAfter(1, 5, plan.Open), off(1, 5), off(2, 3), back))
 }

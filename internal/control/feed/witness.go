@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -27,6 +28,8 @@ type witnessed struct {
 	Marks   plan.Marks
 	// KeptOut is set if the last plan that listed the gate had it cordoned or retired.
 	KeptOut bool `cbor:",omitempty"`
+	// Revoked is the gate's report.About.Revoked.
+	Revoked map[string]int64 `cbor:",omitempty"`
 }
 
 func (w *witnessed) plan() *plan.Plan {
@@ -53,7 +56,7 @@ func (v *View) ownRole() (role plan.Role, seated bool) {
 }
 
 // see takes each of a gate's views, in order.
-func (w *witness) see(view *View) {
+func (w *witness) see(view *View, revoked map[string]int64) {
 	p, last := view.Held.Plan, w.last.Load()
 	if p == nil {
 		return
@@ -62,8 +65,9 @@ func (w *witness) see(view *View) {
 	if role, seated := view.ownRole(); seated {
 		keptOut = role == plan.Barred
 	}
-	if last == nil || last.Version.Epoch != p.Version.Epoch || last.Digest != p.Digest || !slices.Equal(last.Marks, p.Marks) || last.KeptOut != keptOut {
-		w.last.Store(&witnessed{witnessFileFormat, p.Version, p.Digest, p.Marks, keptOut})
+	if last == nil || last.Version.Epoch != p.Version.Epoch || last.Digest != p.Digest || !slices.Equal(last.Marks, p.Marks) ||
+		last.KeptOut != keptOut || !maps.Equal(last.Revoked, revoked) {
+		w.last.Store(&witnessed{witnessFileFormat, p.Version, p.Digest, p.Marks, keptOut, revoked})
 		w.unsaved.raise()
 	}
 }
@@ -84,6 +88,7 @@ func (n *Node) loadWitnessed() {
 		}
 		if err == nil && int64(last.Version.Epoch) <= n.Clock.UTC().Unix()+epochAheadS {
 			n.witness.last.Store(&last)
+			n.lingering.recall(last.Revoked)
 			n.saved.Store(&savedPlan{Plan: last.plan()})
 		}
 		return err

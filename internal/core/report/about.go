@@ -12,6 +12,8 @@ type About struct {
 	Keys string `cbor:"7,keyasint,omitempty"`
 	// LedgerRoster is set by every gate and router after release 0.5.0.
 	LedgerRoster bool `cbor:"80,keyasint,omitempty"`
+	// Revoked has the Unix second at which each join token that it knows to be revoked was.
+	Revoked map[string]int64 `cbor:"83,keyasint,omitempty"`
 	// Problems are for an operator to mend, such as a config file that it refused.
 	Problems []string `cbor:"2,keyasint,omitempty"`
 
