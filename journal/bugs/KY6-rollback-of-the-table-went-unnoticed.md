@@ -15,6 +15,8 @@
 | Every recent router must vouch | One that starts behind the firewall is unknown to the rest. To make it wait would refuse keys whenever all routers are replaced |
 | **The host's memory** | Sound, and free unless most hosts have lost their memory |
 
+A bookmark was at first named for its directory's whole path. A check moved the data to a copy and back, and the old bookmark then called the old directory intact: 8 keys of 8 got second answers. It is now named for the site and member (`TestAMoveOfTheDataThatIsUndoneIsARollback`), and counts for only 2 minutes after its controller stops. Most controllers would have to move to other hosts and back within that time to deceive it.
+
 **Upgrades and returns** were tried on separate processes, with three controllers, by the documented steps. Keys were repeated after each role's turn. No repeat had a second answer, from 0.6.0 and back, or from 0.5.0 and back.
 
 **What is still open.**

@@ -100,8 +100,10 @@ func (d *disk) loseUnsynced(t *testing.T) {
 type cluster struct {
 	*grouptest.Cluster[*controller]
 	oldSite, unguarded, forgetful bool
-	memoryBytes                   int
-	held                          atomic.Bool
+	// moved has the tables that start use other directories.
+	moved       bool
+	memoryBytes int
+	held        atomic.Bool
 }
 
 func withCluster(t *testing.T, size int, test func(t *testing.T, c *cluster)) {
@@ -141,6 +143,9 @@ func (c *cluster) open(name string, listener net.Listener) (*controller, error) 
 	node := &controller{ledger: commands, disk: &disk{dir: c.tableDir(name), forgetful: c.forgetful}, stop: stop}
 	cfg.Dir, cfg.DiskFault, cfg.Sync, cfg.Unguarded = node.disk.dir, c.Host(name).DiskFault, node.disk.sync, c.unguarded
 	cfg.MemoryDir = c.memoryDir(name)
+	if c.moved {
+		cfg.Dir += "-moved"
+	}
 	isNew := !c.oldSite
 	node.Server = NewServer(Options{
 		Config: cfg, Ledger: commands, MemoryBytes: c.memoryBytes,

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
@@ -173,6 +175,40 @@ func TestARouterBehindAFirewallThatRefusesDoesNotVouch(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMoveOfTheDataThatIsUndoneIsARollback(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.StartAll()
+		witness, cutOff := c.client("witness")
+		other, stop := c.client("other")
+		c.answer(other, 0)
+		c.answer(witness, 1)
+		cutOff()
+		c.Crash("c0")
+		require.NoError(t, os.CopyFS(c.tableDir("c0")+"-moved", os.DirFS(c.tableDir("c0"))))
+		c.moved = true
+		c.StartAll()
+		c.answer(other, 2)
+		stop()
+		c.Crash("c0")
+		c.moved = false
+		c.StartAll()
+		go witness.Run(t.Context())
+		assert.Equal(t, keytable.Closed, do(witness, claim(2, 2)))
+	})
+}
+
+func TestABookmarkThatIsRemovedIsWrittenAgain(t *testing.T) {
+	withCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.StartAll()
+		client, _ := c.client("router")
+		require.NoError(t, os.RemoveAll(c.memoryDir("c0")))
+		c.answer(client, 1)
+		c.Crash("c0")
+		c.StartAll()
+		assert.Equal(t, keytable.Done, do(client, claim(2, 1)))
+	})
 }
 
 // Being vouched for is the part of a restored process's memory that matters.

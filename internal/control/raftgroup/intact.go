@@ -22,7 +22,8 @@ import (
 // container loses the bookmark, and nothing is then known.
 
 // A bookmark is written again each refreshPeriod, so one that is older than abandonedAge belongs to no running member.
-const refreshPeriod, abandonedAge = time.Second, 10 * time.Minute
+// That one may have run on another host since.
+const refreshPeriod, abandonedAge = time.Second, 2 * time.Minute
 
 // logEnd is a bookmark's content. During an append the log may end anywhere from Least to Most.
 type logEnd struct {
@@ -47,12 +48,12 @@ func (b *bookmark) open(s *store, sound func() bool) {
 	if b.store, b.sound = s, sound; s.cfg.MemoryDir == "" {
 		return
 	}
-	dir, err := filepath.Abs(s.cfg.Dir)
-	if err = errors.Join(err, prepareMemoryDir(s.cfg.MemoryDir)); err != nil {
+	if err := prepareMemoryDir(s.cfg.MemoryDir); err != nil {
 		s.cfg.Log.Warn("a restart of all controllers will look like a rollback of the "+s.cfg.Noun, "error", err)
 		return
 	}
-	b.path = filepath.Join(s.cfg.MemoryDir, fmt.Sprintf("%s-%.12x", s.cfg.Noun, sha256.Sum256([]byte(s.cfg.Name+" "+dir))))
+	// Only the directory's last name counts, which differs from site to site. So a run in a copy of it moves the same bookmark.
+	b.path = filepath.Join(s.cfg.MemoryDir, fmt.Sprintf("%s-%s-%.8x", s.cfg.Noun, filepath.Base(s.cfg.Dir), sha256.Sum256([]byte(s.cfg.Name))))
 	var end logEnd
 	if data, err := os.ReadFile(b.path); err == nil {
 		_, err = binary.Decode(data, binary.LittleEndian, &end)
@@ -105,7 +106,10 @@ func (b *bookmark) write(next entryID) {
 		next = last
 	}
 	data, _ := binary.Append(nil, binary.LittleEndian, logEnd{b.store.number(keyGeneration), last, next}) // Its size is fixed.
-	file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(b.path, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) && prepareMemoryDir(filepath.Dir(b.path)) == nil { // The directory may have been removed too.
+		file, err = os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
 	if err == nil {
 		_, err = file.Write(data)
 		err = errors.Join(err, file.Close())
