@@ -39,7 +39,9 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 		if unbroken && state.Up {
 			i.pool.learn(i, state, sinceS)
 		}
-		i.foreignPeak.note(nowS, state.Foreign)
+		if state.Up { // or else a gate reports its own tests as foreign work
+			i.foreignPeak.note(nowS, state.Foreign)
+		}
 		wasIdle := e.wasIdle[index]
 		idle := len(state.Running)+state.Foreign == 0
 		if wasIdle != idle || wasIdle && len(state.Finished) > 0 {

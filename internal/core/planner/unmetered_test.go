@@ -139,3 +139,21 @@ func TestIdleGatesThatRestartLeaveAnUnmeteredBaselineAsItWas(t *testing.T) {
 	s.run(2)
 	assert.InDelta(t, beforeKW, s.last.Status.BaselineKW, 0.5)
 }
+
+func TestAGatesOwnTestsAreNotTakenForWorkThatOutlastsIt(t *testing.T) {
+	s := siteWithStuckMachines()
+	s.perTick = 0
+	clear(s.foreign)
+	s.run(40)
+	s.amend = func(m int, state *report.Instance) {
+		if m >= machines-stuck {
+			state.Up, state.Foreign = false, 1
+		}
+	}
+	s.run(1)
+	s.amend = nil
+	s.run(5)
+	s.retire(stuck)
+	s.run(5)
+	assert.InDelta(t, s.trueKW(), s.last.Status.Feeds[0].PowerKW, 1)
+}
