@@ -49,6 +49,8 @@ var llamaFields = []string{
 	llamaGreedy + `"n_cmpl":1,"n_cache_reuse":4,"t_max_predict_ms":600000,"response_fields":["content"],"speculative.n_max":4,"speculative.n_min":1,"speculative.p_min":0.5`,
 	llamaGreedy + `"chat_template_kwargs":{"enable_thinking":false},"add_generation_prompt":true,"thinking_budget_tokens":4,"reasoning_effort":"low"`,
 	llamaGreedy + `"tools":[{"type":"function","function":{"name":"run","description":"","parameters":{}}}],"tool_choice":"none","parallel_tool_calls":false,"parse_tool_calls":false`,
+	llamaGreedy + `"chat_format":0,"reasoning_in_content":true,"generation_prompt":"","chat_parser":"","speculative.types":"none"`,
+	llamaGreedy + `"reasoning_budget_tokens":4,"reasoning_budget_start_tag":"m","reasoning_budget_end_tag":"q","reasoning_budget_message":"x"`,
 	`"temperature":0,"max_completion_tokens":50,"stream_options":{"include_usage":true},"lora":[]`,
 }
 
@@ -66,6 +68,11 @@ func TestAMoveKeepsEveryFieldOfLlamaCpp(t *testing.T) {
 			joined.WriteString(piece.Str)
 		}
 		return joined.String(), gjson.Get(events.Raw, "#.error.message|0").Str
+	}
+	_, own := askAPI(t, "http://"+site.addresses[0], site.APIKey, "/completion", `"prompt":"x","n_predict":1`)
+	require.NotEmpty(t, own.Get("generation_settings").Map())
+	for name := range own.Get("generation_settings").Map() {
+		assert.True(t, strings.Contains(strings.Join(llamaFields, "")+`"stream"`, `"`+name+`"`), "no question has the field %s", name)
 	}
 	var asked, wrong, failed int
 	for _, fields := range llamaFields {

@@ -41,21 +41,19 @@ A message cannot be checked by ids, since no other engine's chat names them. A g
 ## The comparison
 
 Each answer was broken at three places, and compared with the engine's direct one. A bias gives eight words about the odds of the dictated one, so that seeds and penalties matter.
-The test takes vLLM's list of fields from its OpenAPI page, and names the eight that it cannot try. llama.cpp's list is by hand, and has those that choose or show tokens.
+The test takes vLLM's list of fields from its OpenAPI page, and names the eight that it cannot try. llama.cpp's list is by hand from its source, and the test holds it to the settings that the engine reports.
 
 | Engine | Answers | 0.6.0: wrong | 0.6.0: errors | Now: wrong | Now: errors |
 |---|---|---|---|---|---|
-| vLLM 0.10.2, every field | 222 | 36 | 0 | 0 | 0 |
-| A tokenizer that cleans up spaces, with special tags | 48 | 13 | 0 | 0 | 0 |
-| One that adds a leading space | 48 | 21 | 0 | 0 | 0 |
-| llama.cpp | 51 | 10 | 0 | 0 | 0 |
+| vLLM 0.10.2, every field | 222 | 42 | 0 | 0 | 0 |
+| A tokenizer that cleans up spaces, with special tags | 48 | 19 | 0 | 0 | 0 |
+| One that adds a leading space | 48 | 24 | 0 | 0 | 0 |
+| One of SentencePiece's kind | 48 | 12 | 0 | 0 | 0 |
+| llama.cpp | 81 | 13 | 0 | 0 | 0 |
 
 These models repeat themselves exactly, so the table says nothing of how often a repeat differs on an accelerator.
 
 The comparison also showed that vLLM 0.10.2 can apply one request's `allowed_token_ids` to another in its batch. Our first probe for special tags used that field, and could have forced `</think>` on a client. It now uses a bias.
-
-The comparison has since gained a tokenizer of SentencePiece's kind, `guided_decoding_backend`, and eight more sets of the fields in llama.cpp's source. Those were not run on 0.6.0.
-It now has 222 answers for vLLM's fields, 144 for tokenizers and 75 for llama.cpp. None is wrong, and none is an error.
 
 ## Sampled answers
 

@@ -8,4 +8,6 @@
 - **Not taken:** Going by the proof that an engine holds text back. That proof offers no tools, and a tool parser may send no event for an empty step.
 - **Test:** `TestASilentContinuationWaitsOnlyForWhatItsEngineMayHoldBackUnseen`.
 - **Cost:** A sound continuation that matches a stop string's start for about 2 s is given up, and goes on from a word earlier.
-- **Open:** An engine that holds back all text, under a parser that is silent meanwhile and then swallows it, looks the same as a sound one. No such parser is known. `TestASwallowedContinuationWithALongStopStringIsLeftInTime` is expected to fail.
+- **Open:** An engine that holds back all text, under a parser that is silent meanwhile and then swallows it, looks the same as a sound one. A sound call may then take 55 tokens to show any text, and so would any call that replaced it, so a shorter wait gains nothing.
+  We fed all 21 streaming parsers of vLLM 0.10.2 empty steps, and text that opens like a call. The seven that swallow such text send an event for each empty step. Of the five that are silent, four swallowed nothing, and `phi4_mini_json` streams nothing at all.
+  `TestASwallowedContinuationWithALongStopStringIsLeftInTime` is expected to fail.

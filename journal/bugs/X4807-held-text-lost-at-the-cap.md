@@ -14,4 +14,4 @@
 
 **Cost.** Held text is copied with each event of a continuation.
 
-**Lead, from reading.** Held text is still left out if the cap falls in the hidden opening of a tool call that follows it, and it is only whitespace.
+**A lead that did not show.** Held whitespace might be left out if the cap fell in the hidden opening of a tool call. On real llama.cpp, 48 such moved answers were all equal to the unmoved one.

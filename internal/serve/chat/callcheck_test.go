@@ -172,6 +172,21 @@ func TestCallsThatTheUnstreamedParserMisreadsAreReadFromTheRawText(t *testing.T)
 	}
 }
 
+func TestOnlyAnOutermostObjectIsReadAsACall(t *testing.T) {
+	const inner = `{"x":{"name":"now","parameters":{}}}`
+	for _, written := range []string{`{"parameters":` + inner + `,"name":"look_up"}`, `{"name":"look_up","type":"function","parameters":` + inner + "}"} {
+		engine := vllm{tools: "hermes", script: tokenize(written)}
+		got, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{"{", inner})
+		require.NoError(t, err)
+		assert.Equal(t, []string{inner}, got)
+	}
+	engine := vllm{tools: "hermes", script: tokenize(`{"avoid":"look_up","parameters":{"text":"a"}}`)}
+	got, reason, err := engine.checkStream(t, sampled, "tool_calls")
+	require.NoError(t, err)
+	assert.Empty(t, got)
+	assert.Equal(t, "stop", reason)
+}
+
 func TestAStopStringLetsNoPartOfACallsTagIntoTheText(t *testing.T) {
 	for _, sampling := range []string{sampled, `,"temperature":0`} {
 		for _, stop := range []string{"END", "Observation:"} {

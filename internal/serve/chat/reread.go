@@ -3,10 +3,7 @@ package chat
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
-	"io"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -230,38 +227,6 @@ func (a *Answer) partRest(w *witness, choice gjson.Result) (got rest, parsed, fo
 		got.text = thought + got.text
 	}
 	return got, a.kind != callIDs && thought == "", true
-}
-
-// rawCallHead matches a tool's name and what parts it from its arguments, in the syntaxes that give those as JSON.
-var rawCallHead = regexp.MustCompile(`([\w.-]+)("\s*,\s*"(arguments|parameters)"\s*:|<｜tool▁sep｜>|` + "\n```json" + `)\s*\{`)
-
-func opensAsCall(raw string) bool { return raw != "" && strings.Contains(callOpeners, raw[:1]) }
-
-// readRawCalls returns the calls in a model's output that opens with one. It returns none if any is not whole,
-// but output that was cut off may end in such a call, which is left out.
-func readRawCalls(raw string, cut bool) (calls toolCalls) {
-	if raw = strings.TrimSpace(raw); !opensAsCall(raw) {
-		return nil
-	}
-	if listed := readPythonCalls(raw, cut); len(listed) > 0 {
-		return listed
-	}
-	for head := rawCallHead.FindStringSubmatchIndex(raw); head != nil; head = rawCallHead.FindStringSubmatchIndex(raw) {
-		var arguments json.RawMessage
-		name, after := raw[head[2]:head[3]], raw[head[1]-1:]
-		err := json.NewDecoder(strings.NewReader(after)).Decode(&arguments)
-		if cut && errors.Is(err, io.ErrUnexpectedEOF) {
-			break
-		} else if head[0] > callHeadBytes || err != nil {
-			return nil
-		}
-		calls.open(toolCall{name: name, arguments: arguments})
-		raw = after[len(arguments):]
-	}
-	if !cut && strings.Contains(raw, "{") { // one may have another form
-		return nil
-	}
-	return calls
 }
 
 // sameCall ignores the layout of arguments.

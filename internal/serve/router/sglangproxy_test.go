@@ -28,7 +28,9 @@ func (c uvicornConn) Write(reply []byte) (int, error) {
 }
 
 func TestAnSGLangBehindAnHTTPProxyGetsWorkOnlyIfThatIsTrusted(t *testing.T) {
-	for name, test := range map[string]struct{ proxied, trusted bool }{"direct": {}, "proxied": {true, false}, "trusted": {true, true}} {
+	for name, test := range map[string]struct{ proxied, onUvicorn, trusted bool }{
+		"direct": {}, "proxied": {proxied: true}, "proxied by uvicorn": {proxied: true, onUvicorn: true}, "trusted": {proxied: true, trusted: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, layout{machines: 1})
 			m := s.machines[0]
@@ -45,7 +47,13 @@ func TestAnSGLangBehindAnHTTPProxyGetsWorkOnlyIfThatIsTrusted(t *testing.T) {
 			t.Cleanup(sglang.Close)
 			m.large.URL, m.trustsProxy = sglang.URL, test.trusted
 			if test.proxied {
-				proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: sglang.Listener.Addr().String()}))
+				routes := http.NewServeMux()
+				routes.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: sglang.Listener.Addr().String()}))
+				proxy := httptest.NewUnstartedServer(routes)
+				if test.onUvicorn {
+					proxy.Listener = uvicorn{proxy.Listener}
+				}
+				proxy.Start()
 				t.Cleanup(proxy.Close)
 				m.large.URL = proxy.URL
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -181,6 +182,11 @@ func TestAStopAtTheTagOfACallIsNamedIfNoToolsAreOnOffer(t *testing.T) {
 		assert.Equal(t, tag, namedStop(t, tag, "a", tag, `,"tools":[{}],"tool_choice":"none"`))
 		assert.Equal(t, tag, namedStop(t, tag, "a", tag, ""))
 	}
+}
+
+func TestATagThatIsLeftToTheEngineIsNamedInPlainText(t *testing.T) {
+	named := []string{namedStop(t, "", "a", "</tool_call>", `,"tools":[{}]`), namedStop(t, "", "a", "</think>", "")}
+	knownbug.Expect(t, "X8108", func(t knownbug.T) { assert.Equal(t, []string{"</tool_call>", "</think>"}, named) })
 }
 
 func TestAThinkingTagInTheTextIsNamedIfThePromptHasEndedTheThinking(t *testing.T) {

@@ -23,26 +23,50 @@ func (e *Engine) CheckUnproxied(ctx context.Context) error {
 	if !e.madeBy(sgLang) {
 		return nil
 	}
-	response, err := e.send(ctx, http.MethodGet, "/v1/models", http.Header{"Origin": {"http://ebbgate.invalid"}}, nil)
+	response, err := e.send(ctx, http.MethodGet, "/v1/models", fromAnOrigin(), nil)
 	if err != nil {
 		return fmt.Errorf("GET /v1/models: %w", err)
 	}
 	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxReplyBytes)) // only its header matters
 	response.Body.Close()
 	// That server allows every origin, which shows even where a proxy renames it. It runs on uvicorn, unless it is set to speak HTTP/2.
-	if response.Header.Get("Access-Control-Allow-Origin") == "" || response.Header.Get("Server") == "granian" {
+	if !allowsOrigin(response) || response.Header.Get("Server") == "granian" {
 		return nil
 	}
-	c, err := e.transport.dial(ctx)
-	if err != nil {
-		return err
-	}
-	defer c.close()
-	defer context.AfterFunc(ctx, c.close)()
-	_, _ = io.WriteString(c.stream, "? Ebbgate looks for a proxy\r\n\r\n") // Traefik waits for more of a shorter line. If this fails, no reply comes.
-	reply, _ := io.ReadAll(io.LimitReader(c.stream, maxHeaderBytes))
-	if !strings.Contains(string(reply), uvicornsRejection) {
-		return errProxied
+	for _, direct := range []func(context.Context, *conn) bool{rejectsAsUvicorn, e.allowsOriginWithNoPath} {
+		c, err := e.transport.dial(ctx)
+		if err != nil {
+			return err
+		}
+		stop := context.AfterFunc(ctx, c.close)
+		passed := direct(ctx, c)
+		stop()
+		if c.close(); !passed {
+			return errProxied
+		}
 	}
 	return nil
+}
+
+func fromAnOrigin() http.Header { return http.Header{"Origin": {"http://ebbgate.invalid"}} }
+
+func allowsOrigin(response *http.Response) bool {
+	return response.Header.Get("Access-Control-Allow-Origin") != ""
+}
+
+func rejectsAsUvicorn(_ context.Context, c *conn) bool {
+	_, _ = io.WriteString(c.stream, "? Ebbgate looks for a proxy\r\n\r\n") // Traefik waits for more of a shorter line. If this fails, no reply comes.
+	reply, _ := io.ReadAll(io.LimitReader(c.stream, maxHeaderBytes))
+	return strings.Contains(string(reply), uvicornsRejection)
+}
+
+// allowsOriginWithNoPath finds a proxy that runs on uvicorn too. None of its routes takes a request for "*", so it gives its own 404.
+func (e *Engine) allowsOriginWithNoPath(ctx context.Context, c *conn) bool {
+	request, err := e.newRequest(ctx, http.MethodGet, "", fromAnOrigin(), nil)
+	if err != nil {
+		return false
+	}
+	request.URL.Opaque = "*"
+	response, _, err := e.transport.exchange(c, request) //nolint:bodyclose // the caller closes the connection
+	return err == nil && allowsOrigin(response)
 }

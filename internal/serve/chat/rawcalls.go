@@ -1,0 +1,44 @@
+package chat
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"regexp"
+	"strings"
+)
+
+// nameBefore matches the end of a call's head, in the syntaxes that give only its arguments as JSON.
+var nameBefore = regexp.MustCompile(`([\w.-]+)(<｜tool▁sep｜>|` + "\n```json" + `)\s*$`)
+
+func opensAsCall(raw string) bool { return raw != "" && strings.Contains(callOpeners, raw[:1]) }
+
+// readRawCalls returns the calls in a model's output that opens with one. It returns none unless each outermost object is a whole call,
+// but output that was cut off may end in an unfinished one, which is left out.
+func readRawCalls(raw string, cut bool) (calls toolCalls) {
+	if raw = strings.TrimSpace(raw); !opensAsCall(raw) {
+		return nil
+	}
+	if listed := readPythonCalls(raw, cut); len(listed) > 0 {
+		return listed
+	}
+	for start := strings.IndexByte(raw, '{'); start >= 0; start = strings.IndexByte(raw, '{') {
+		var object json.RawMessage
+		err := json.NewDecoder(strings.NewReader(raw[start:])).Decode(&object)
+		if cut && errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		} else if err != nil || start > callHeadBytes {
+			return nil
+		}
+		name, arguments := view(object).Get("name").Str, view(object).Get("[arguments,parameters]|0")
+		if head := nameBefore.FindStringSubmatch(raw[:start]); head != nil {
+			name, arguments = head[1], view(object)
+		}
+		if name == "" || !arguments.IsObject() {
+			return nil
+		}
+		calls.open(toolCall{name: name, arguments: []byte(arguments.Raw)})
+		raw = raw[start+len(object):]
+	}
+	return calls
+}

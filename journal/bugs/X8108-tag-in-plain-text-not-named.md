@@ -1,0 +1,8 @@
+# X8108: a stop at a parser's tag in plain text is not named (open)
+
+- **Found by:** a reading of [X3204](X3204-tool-tag-not-named.md)'s fix, and then on real llama.cpp.
+- **How it showed:** In Messages, the text ended rightly at `</tool_call>` or `</think>`, but with `end_turn` and no `stop_sequence`.
+- **Cause:** The engine keeps a stop string that its parser may hide from the gate, and does not say that it has met one.
+- **Tried:** Build 9222 ignores a request's `verbose`, which would give `stopping_word`. The count is no help, since such a tag and the end of a turn are one token each.
+- **Not built:** The gate could find the tag in text, and infer a hidden one from what follows it. It would then miss the end of empty thinking, and give text past the stop, which is worse than a missing name.
+- **Test:** `TestATagThatIsLeftToTheEngineIsNamedInPlainText` is expected to fail.
