@@ -72,7 +72,7 @@ func TestAMoveKeepsEveryFieldOfLlamaCpp(t *testing.T) {
 	_, own := askAPI(t, "http://"+site.addresses[0], site.APIKey, "/completion", `"prompt":"x","n_predict":1`)
 	require.NotEmpty(t, own.Get("generation_settings").Map())
 	for name := range own.Get("generation_settings").Map() {
-		assert.True(t, strings.Contains(strings.Join(llamaFields, "")+`"stream"`, `"`+name+`"`), "no question has the field %s", name)
+		assert.Contains(t, strings.Join(llamaFields, "")+`"stream"`, `"`+name+`"`, "no question has the field %s", name)
 	}
 	var asked, wrong, failed int
 	for _, fields := range llamaFields {

@@ -15,8 +15,7 @@
 
 Each bug's own file has more.
 
-- vLLM 0.10.2 ignores `structured_outputs` and `modalities`, and they get no 400. With stop strings, its `hermes` parser sends part of a call's tag as text, and the client gets that.
-- WA6's check fails an answer whose tokens the stream swallowed and that no parser reads as a call, such as plain JSON under `llama3_json`.
+- With stop strings, `hermes` still sends part of a call's tag as text in choices after the first (X8104). A reread's call that `llama3_json` finds inside another object passes if it has the stream's name, or the stream had none (X8103).
 - In 1 of 2 runs, a site of 0.6.0 had no part of a call whose cancelled replacement had been taken back (AR9).
 - X7607 to X7609 do not cover a peer's answer with no copy at home, a peer's own link, or a peer with over 16 gates.
 - Three random runs on an idle site claimed 2 to 4 kW in a cut's first interval, when controllers died near its start. None was `met`.
@@ -54,7 +53,7 @@ Each bug's own file has more.
 - Two requests that no engine had read were still held 2.5 s after their pool died. In two sets of three runs of `bench/relay`, a few keyed requests were refused for a slow network on a healthy site.
 - The record at `972ea66` (18,990 clients) had 30 lost texts, 40 refused clients, 4 gaps over 3 s and 50 readings of status that were out. None was traced.
 - In 2 of 4 runs, a true fall of other load near a ceiling's own size was taken for a fault of the meter, so the ceiling gained no room.
-- In a trial with `--observe`, a cut of 90% of the offer was `short`. On llama.cpp, an unstreamed chat with a prefill and `logprobs` got the prefill back.
+- In a trial with `--observe`, a cut of 90% of the offer was `short`.
 - With `logprobs` and a stop string of 250 characters, a failover paused for 3.1 s, against 1.8 before [X4801](bugs/X4801-logprobs-ahead-of-their-text.md)'s fix.
 - On a starved host, [T5](bugs/T5-high-priority-refused-in-waves.md)'s load still had the high key refused.
 - httpx over HTTP/2 hung on a body of 80 MB, and got no 413.
@@ -78,12 +77,10 @@ Each bug's own file has more.
 - A stale hub of the same numbering may give a moved gate its old seat, which makes it unready. A router whose `--feeds` names only relays cannot carry gates' renewals.
 - With [a change to steering](steering.md#aiming-against-the-present-miss) that was not kept, `other-load` at a fiftieth newly said `holding` at 17.7 of 24 kW. That was not traced.
 - An old roster may give a slot a second meaning, until its holder has the next.
-- In Messages on llama.cpp, a tag that is left to the engine is still not named if it is met in plain text: a call's closing tag with tools on offer, or `</think>` from a model that could have thought and did not.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - A keyless HTTP/2 client's frames other than headers are not paced.
 - A router with no plan has its overflow refused in a cut.
 - `retire` still returns early if no leader hears the gate for 3 s in its hand-over.
-- Whitespace that is held back may be dropped if the cap falls in a tool call's hidden opening.
 
 ## Not yet tried from outside
 
