@@ -98,7 +98,29 @@ func (c Call[Request, Reply]) Do(ctx context.Context, to *Client, request Reques
 	return reply, slices.MaxFunc(failures, func(a, b error) int { return severity(a) - severity(b) })
 }
 
+// A kept connection goes on showing the certificates of its handshake, though either may since have ended and been renewed.
+// So post keeps none after such a refusal, and tries once more if the call has had no effect.
 func (c Call[Request, Reply]) post(ctx context.Context, to *Client, address string, body []byte, reply *Reply) error {
+	err := c.try(ctx, to, address, body, reply)
+	if _, refused := errors.AsType[RefusedError](err); refused {
+		to.Close()
+	}
+	if _, forbidden := errors.AsType[forbiddenError](err); !forbidden {
+		return err
+	}
+	again := c.try(ctx, to, address, body, reply)
+	if _, refused := errors.AsType[RefusedError](again); refused {
+		return err // a handshake that fails gives no reason
+	}
+	return again
+}
+
+// forbiddenError is a refusal of the caller, which comes before its call is read.
+type forbiddenError struct{ error }
+
+func (e forbiddenError) Unwrap() error { return e.error }
+
+func (c Call[Request, Reply]) try(ctx context.Context, to *Client, address string, body []byte, reply *Reply) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+c.Path, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -122,7 +144,11 @@ func (c Call[Request, Reply]) post(ctx context.Context, to *Client, address stri
 		return RefusedError(fmt.Sprintf("it runs a release that has no %s: upgrade it", c.Path))
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes)) // a part of the reason is better than none
-	return RefusedError(fmt.Sprintf("it refuses: %q", strings.TrimSpace(string(reason))))
+	refusal := RefusedError(fmt.Sprintf("it refuses: %q", strings.TrimSpace(string(reason))))
+	if response.StatusCode == http.StatusForbidden {
+		return forbiddenError{refusal}
+	}
+	return refusal
 }
 
 // RefusedError is a failure that an operator must mend. Any other may pass by itself.

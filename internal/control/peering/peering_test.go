@@ -108,6 +108,25 @@ func TestARemovedPeerIsRefusedOnItsOpenConnection(t *testing.T) {
 	assert.ErrorContains(t, err, "matches no peer's pin")
 }
 
+func TestARenewedCertificateIsShownInPlaceOfOneThatHasEnded(t *testing.T) {
+	south, east, _ := twoSites(t)
+	const lifetime = 3 * time.Second
+	old, renewed := south.IdentityFor(pki.Controller, "caller", lifetime), south.Identity(pki.Controller, "caller")
+	toEast := south.client(old, east.entry)
+	var shown atomic.Pointer[tls.Config]
+	shown.Store(toEast.transport.TLSClientConfig.Clone())
+	toEast.transport.TLSClientConfig.GetClientCertificate = func(asked *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return shown.Load().GetClientCertificate(asked)
+	}
+	if _, err := greet.Do(t.Context(), toEast, "hello"); time.Now().Before(old.Expires()) {
+		require.NoError(t, err)
+	}
+	shown.Store(renewed.ForeignClientConfig(east.entry.Name, east.entry.Pin, pki.Controller))
+	time.Sleep(time.Until(old.Expires().Add(time.Second)))
+	_, err := greet.Do(t.Context(), toEast, "hello")
+	assert.NoError(t, err)
+}
+
 func TestEachMistakeIsNamed(t *testing.T) {
 	south, east, _ := twoSites(t)
 	stranger, caller := newSite(t, "south-1", "south"), south.Identity(pki.Controller, "caller")
