@@ -41,6 +41,6 @@ On one seed of 46 (3013 above the test's own), the agents' drill had a request t
 
 - Those second runs are bounded, not fixed (B4).
 - On two seeds of five, a called site beside the small receiver promised a cut of under 2 kW that a later surge undid. That is tolerated.
-- The drills that use `Expect` mostly still read one figure, with no upper bound.
+- The drills that use `Expect` mostly still read one figure, with no upper bound. But `play` and `playFleet` fail any run with a lost or misrouted answer, a refused request that ran, or a lost command.
 - The fleet's scenarios run on one seed, at a twenty-fifth of their size.
 - [The lenient checks](../open-leads.md#checks-that-are-still-too-lenient) of audits and shipped scenarios are as they were.

@@ -51,6 +51,7 @@ func playFleet(t *testing.T, m *scenario.MultiSite, outDir string, options virtu
 	t.Helper()
 	report, err := virtual.RunFleet(t.Context(), m, outDir, func(string) (virtual.Options, error) { return options, nil })
 	require.NoError(t, err)
+	checkNothingLost(t, report.Violations)
 	return report
 }
 

@@ -27,3 +27,13 @@ func (most tolerated) checking(t *testing.T, figure func(*score.Report) float64,
 		return figure(report)
 	}
 }
+
+// neverTolerated are the violations that fail every drill, whatever its test goes on to read of the report.
+var neverTolerated = []score.Kind{score.Lost, score.Misrouted, score.OutOfPlace, score.RefusedButRun, score.CommandLost}
+
+func checkNothingLost(t *testing.T, violations []score.Finding) {
+	t.Helper()
+	for _, found := range violations {
+		assert.NotContains(t, neverTolerated, found.Kind, found.String())
+	}
+}

@@ -35,6 +35,7 @@ func play(t *testing.T, s *scenario.Scenario) *score.Report {
 	t.Helper()
 	report, err := virtual.Run(t.Context(), s, virtual.Options{})
 	require.NoError(t, err)
+	checkNothingLost(t, report.Violations)
 	return report
 }
 
