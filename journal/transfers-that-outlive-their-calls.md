@@ -47,5 +47,5 @@ A decoder that picks its own ranks may take any of these calls on another rank t
 
 ## What is left
 
-- A worker that has left the roster is not asked.
+- A worker whose gate was enrolled and has left, or was retired, is not asked.
 - None of this has met real NIXL.

@@ -17,9 +17,19 @@
 ## A directory that is out of date
 
 - **Cause.** A file named `complete` said that a directory knew of every fetch. It went on saying so after a gate with another directory, or of 0.6.0, had lost one.
-- **Fix.** The file is gone. A gate now writes down the engine's own count of unread prompt tokens, each second at which none of its prompts is in that count, and as it stops. Every aborted prompt raises the count for good.
+- **Fix.** The file is gone. A gate now writes down the engine's own count of unread prompt tokens, each second at which none of its prompts is in that count, and as it stops. Every aborted prompt raises the count.
   The next gate trusts the directory only if the count is the one written, or that plus exactly the prompts of the fetches that it has on file. An empty directory is the same rule with a count of 0.
   I had thought that counters could date a directory only after an orderly stop. That holds for the count of all prompts, but the count of aborted ones stands still under ordinary load.
 - **Tests.** `TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch` was seen to fail without it. `TestAGateThatReturnsToAnOldDirectoryWaitsOutAnothersFetch` has the case on real vLLM. `TestADecoderWhoseDirectoryExplainsItsLostFetchNeedsNoContextFromEveryWorker` guards the cost.
 - **Cost.** One more scrape of a decoder each second. A gate that is killed while its decoder reads a prompt itself, or within a second of a client's leaving, now keeps that decoder out for about 3 s, or for as long as a worker is down.
-- **Limit.** The proof is a sum. It would be fooled by another gate's lost fetches that add up to exactly the difference, which needs prompts of just that many tokens.
+- **Limit.** The proof is a sum. It would be fooled by another gate's lost fetches that add up to exactly the difference, which needs prompts of just that many tokens. A request for a prompt's logprobs lowers the count, and could cancel a fetch of its own length.
+
+## A worker whose gate has left
+
+- **Found by** the check of that fix, on real vLLM: 2 of 4 answers to another key were wrong.
+- **Cause.** A decoder with no record fetched only from the workers on the roster, and a gate that stops leaves it though its engine runs on. A router of a site with over 1,000 gates also asked only those that it uses.
+- **Fix.** The router goes by the whole roster, and waits for any absent gate that may have a worker, until that returns or is retired.
+- **Test.** `TestADecoderWithNoRecordWaitsForAnAbsentWorkerUntilItIsRetired` was seen to fail without it.
+- **Cost.** Where gates name their machine type by a flag, any absent gate keeps such a decoder out.
+- **Still open.** An enrolled gate that leaves is forgotten, as pods must be, and so is a retired one. If its engine runs on with the stalled transfer, the decoder serves too soon: `TestADecoderWithNoRecordWaitsForAWorkerWhoseEnrolledGateHasLeft`.
+  Remembering every worker's pod would keep such decoders out for good after any scale-down. What is left to try is for a stopping worker to say whether a fetch from it is open, and for the ledger to keep only those that do not deny it.

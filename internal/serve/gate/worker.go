@@ -54,7 +54,7 @@ func (r *run) prefill(rd *reader, asked *gatelink.Prefill) {
 	case err != nil:
 		r.failPrefill(hideTransfer(err))
 		r.in.tick()
-	case r.hold(&prefilled):
+	case r.hold(&prefilled, asked.Fence):
 		r.tell(rd, &prefilled)
 		return
 	}
@@ -107,7 +107,7 @@ func blamesPromptOnly(err error) bool {
 }
 
 // hold records that the engine keeps the context, and reports whether a decoder still waits for it.
-func (r *run) hold(prefilled *gatelink.Prefilled) (wanted bool) {
+func (r *run) hold(prefilled *gatelink.Prefilled, fence bool) (wanted bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	in := r.in
@@ -133,7 +133,7 @@ func (r *run) hold(prefilled *gatelink.Prefilled) (wanted bool) {
 	switch {
 	case len(r.readers) == 0: // no decoder can learn of the context, so it may be freed at once
 		r.end(fleet.CauseUnfetched)
-	case stalls: // its decoder would wait too, and exit if the worker then died
+	case stalls && !fence: // its decoder would wait too, and exit if the worker then died
 		r.end(fleet.CausePrefillFailed)
 	}
 	return !r.ended

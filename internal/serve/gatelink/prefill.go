@@ -34,6 +34,8 @@ type Prefill struct {
 	Work   run.Work `cbor:",omitzero"`
 	// Decoder is the sender. A gate of 0.6.0 leaves it out.
 	Decoder attempt.Decoder `cbor:",omitzero"`
+	// Fence is set if that decoder serves nobody, and fetches the context only to wait out a stall.
+	Fence bool `cbor:",omitempty"`
 }
 
 // Prefilled says that a worker holds the context.

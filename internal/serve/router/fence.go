@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -18,12 +19,15 @@ import (
 // fence has a decoder fetch a small context from every worker of its model. It closes the stream.
 func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 	defer decoder.Close()
-	var members []*plan.Member
-	rt.decide(func(float64) { members = slices.Clone(rt.placer.Members()) })
-	if !slices.ContainsFunc(members, func(member *plan.Member) bool { return member.Name == asked.Decoder.Gate }) {
+	roster := rt.feed.View().Roster
+	if roster == nil || !slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Name == asked.Decoder.Gate }) {
 		return // so old a roster may lack workers too
 	}
-	for _, member := range members {
+	if slices.ContainsFunc(roster.Absent, func(gate string) bool { return rt.mayHaveWorker(gate, asked.Model.Pool) }) {
+		return // its engine may run on, with a transfer that has stalled
+	}
+	for at := range roster.Members {
+		member := &roster.Members[at]
 		for index := range member.Instances {
 			worker := &member.Instances[index]
 			// A gate that has not heard from its engine does not know its revision.
@@ -38,6 +42,15 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 		}
 	}
 	_ = decoder.Send(new(gatelink.Fetched)) // it then asks again
+}
+
+// mayHaveWorker is also true of a gate whose engines the config does not give.
+func (rt *Router) mayHaveWorker(gate string, pool fleet.Pool) bool {
+	if rt.Config == nil {
+		return true
+	}
+	machine, err := rt.Config().Gate(gate, "")
+	return err != nil || slices.ContainsFunc(machine.Engines, func(e config.Engine) bool { return e.Prefills() && e.Pool == pool })
 }
 
 // fenceErrand is the part of a fence that concerns one worker.
@@ -86,7 +99,7 @@ func (e *fenceErrand) carryContext() {
 		return
 	}
 	defer worker.Close()
-	call := &gatelink.Prefill{Endpoint: chat.Completions, CallID: rand.Text(), Body: body, Decoder: e.asked.Decoder}
+	call := &gatelink.Prefill{Endpoint: chat.Completions, CallID: rand.Text(), Body: body, Decoder: e.asked.Decoder, Fence: true}
 	if reply.Refusal != fleet.Admitted || worker.Send(call) != nil {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,10 +17,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
-const lostFetch = "engine large takes no work: a fetch from a prefill worker was cut off"
+const (
+	lostFetch    = "engine large takes no work: a fetch from a prefill worker was cut off"
+	workerStalls = "engine large gets no prompts, since a fetch"
+)
 
 // stall returns once a decoder waits for a request's context.
 func (p *twoLegs) stall() <-chan *reply {
@@ -87,6 +93,52 @@ func TestANewGateWithAnEmptyDirectoryKnowsOfAnInheritedTransfer(t *testing.T) {
 	(<-replies).readAll()
 }
 
+func TestADecoderWithNoRecordReturnsThoughItsStallHasClosedTheWorker(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	replies := p.stall()
+	p.await("the worker to close", func() bool { return p.worker.hasProblem(workerStalls) })
+	p.restartWithEmptyDirectory(7)
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
+	p.stalled.Store(false)
+	p.await("both to return", func() bool { return !p.decoder.hasProblem(lostFetch) && !p.worker.hasProblem(workerStalls) })
+	(<-replies).readAll()
+}
+
+// dropWorkerInAStall takes the worker's gate off the roster, and gives the decoder a gate with no record of its fetch.
+// It reports whether the decoder is still out once it could have fetched from every other worker.
+func (p *twoLegs) dropWorkerInAStall(absent ...string) (out bool) {
+	replies := p.stall()
+	p.t.Cleanup(func() { (<-replies).readAll() })
+	p.t.Cleanup(func() { p.stalled.Store(false) })
+	p.revise(func(roster plan.Roster) plan.Roster {
+		roster.Members = slices.DeleteFunc(slices.Clone(roster.Members), func(m plan.Member) bool { return m.Name == p.worker.name })
+		roster.Revision, roster.Absent = roster.Revision+1, absent
+		return roster
+	})
+	p.restartWithEmptyDirectory(7)
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
+	for endS := p.clock.NowS() + 12; p.clock.NowS() < endS && p.decoder.hasProblem(lostFetch); {
+		p.clock.Sleep(p.t.Context(), 0.1)
+	}
+	return p.decoder.hasProblem(lostFetch)
+}
+
+func TestADecoderWithNoRecordWaitsForAnAbsentWorkerUntilItIsRetired(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	require.True(t, p.dropWorkerInAStall(p.worker.name))
+	p.revise(func(roster plan.Roster) plan.Roster {
+		roster.Revision, roster.Absent = roster.Revision+1, nil
+		return roster
+	})
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+}
+
+// An enrolled gate that leaves is not kept as absent.
+func TestADecoderWithNoRecordWaitsForAWorkerWhoseEnrolledGateHasLeft(t *testing.T) {
+	out := newTwoLegs(t, 4, asUsual, asUsual).dropWorkerInAStall()
+	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, out) })
+}
+
 func TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch(t *testing.T) {
 	p := newTwoLegs(t, 4, asUsual, asUsual)
 	p.worker.large.down.Store(true)
@@ -98,14 +150,7 @@ func TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch(t *testing
 	assert.True(t, p.decoder.hasProblem(lostFetch))
 	p.worker.large.down.Store(false)
 	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-	p.await("the mark", func() bool {
-		marks, _ := filepath.Glob(filepath.Join(p.decoder.dataDir, "fetches", "*", "mark"))
-		if len(marks) == 0 {
-			return false
-		}
-		mark, _ := os.ReadFile(marks[0])
-		return gjson.GetBytes(mark, "unread_tokens").Int() == 7
-	})
+	p.await("the mark", func() bool { return p.markedTokens() == 7 })
 
 	p.worker.large.down.Store(true)
 	p.decoder.kill()
@@ -184,6 +229,27 @@ func TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch(t *testing.T) {
 	(<-replies).readAll()
 }
 
+// A mark that took in an open fetch would let the next gate explain that fetch twice, and so another gate's of the same length.
+func TestNoMarkTakesInAFetchThatIsStillOpen(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	replies := p.stall()
+	p.decoder.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0\nvllm:prefix_cache_queries_total 7"))
+	p.clock.Sleep(t.Context(), 3)
+	assert.Zero(t, p.markedTokens())
+	p.stalled.Store(false)
+	(<-replies).readAll()
+}
+
+// markedTokens is the count of unread tokens in the decoder's directory.
+func (p *twoLegs) markedTokens() int64 {
+	marks, _ := filepath.Glob(filepath.Join(p.decoder.dataDir, "fetches", "*", "mark"))
+	if len(marks) == 0 {
+		return 0
+	}
+	mark, _ := os.ReadFile(marks[0])
+	return gjson.GetBytes(mark, "unread_tokens").Int()
+}
+
 func TestADecoderWhoseDirectoryExplainsItsLostFetchNeedsNoContextFromEveryWorker(t *testing.T) {
 	p := newTwoLegs(t, 4, asUsual, asUsual)
 	replies := p.stall()
@@ -214,7 +280,7 @@ func TestAPromptThatAWorkerTookBeforeItsTransfersStalledIsNotFetched(t *testing.
 	late := p.sendAll(1, func(int) ask { return longQuestion(7) })
 	p.await("the worker to take the prompt", func() bool { return lateID.Load() != nil })
 	replies := p.stall()
-	p.await("the worker to close", func() bool { return p.worker.hasProblem("engine large gets no prompts, since a fetch") })
+	p.await("the worker to close", func() bool { return p.worker.hasProblem(workerStalls) })
 	closed.Store(true)
 	assert.Never(t, func() bool {
 		_, fetched := p.fetchIDs.Load(lateID.Load())
@@ -298,7 +364,7 @@ func TestNoMoreDecodersFetchFromAWorkerWhoseTransfersHaveStalled(t *testing.T) {
 	}
 	assert.Zero(t, p.aborted.Load())
 	assert.Equal(t, waiting, p.fetched.Load())
-	assert.True(t, p.worker.hasProblem("engine large gets no prompts, since a fetch"))
+	assert.True(t, p.worker.hasProblem(workerStalls))
 	p.stalled.Store(false)
 	p.await("the worker to open", func() bool { return !p.worker.hasProblem("engine large gets no prompts") })
 }

@@ -14,7 +14,7 @@ type Process struct {
 	// StartedUnix is 0 if the engine does not say, as one with several API servers does not.
 	StartedUnix int64
 	// UnreadTokens counts those of prompts that it has begun to read or fetch, and that have had no first token.
-	// So it rises for good with each that is aborted midway. It means nothing unless CountsUnread is set.
+	// So it rises with each that is aborted midway, and falls with each whose logprobs are asked for. It means nothing unless CountsUnread is set.
 	UnreadTokens int64
 	CountsUnread bool
 	// KVTokens is the size of its KV memory over all ranks, or 0.
