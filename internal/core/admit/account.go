@@ -430,7 +430,7 @@ func (a *Account) Counted(t *Ticket, promptTokens int) {
 		a.recount(t, counted)
 	}
 	a.kvTokens += int(t.copies) * int(counted-t.promptTokens)
-	t.promptTokens, t.dueTokens, t.counted = counted, counted, true
+	t.promptTokens, t.densestTokens, t.dueTokens, t.counted = counted, counted, counted, true
 	if t.reuse != nil && t.reuse.context != nil {
 		t.reuse.context.Count(int(counted))
 	}

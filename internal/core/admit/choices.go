@@ -14,7 +14,7 @@ func (a *Account) addCopies(t *Ticket, proposal *Proposal, likelyTokens int) {
 		return
 	}
 	more := int(t.copies - 1)
-	each := prefillOf(&a.profile, 0, int(t.promptTokens))
+	each := prefillOf(&a.profile, 0, int(t.densestTokens))
 	t.owed = t.owed.plus(prefill{more * each.tokens, float64(more) * each.s})
 	t.copiesS = float32(float64(more) * a.profile.PrefillSpanS(0, float64(likelyTokens)))
 	t.likelyS += t.copiesS

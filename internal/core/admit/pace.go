@@ -45,10 +45,10 @@ func (p pace) longestStepS(work prefill, longestPrompt int) float64 {
 // Against others' deadlines the candidate's work counts as padded.
 func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) bool {
 	a := p.account
-	missS, longestPrompt := candidate.riskS, candidate.promptTokens
+	missS, longestPrompt := candidate.riskS, candidate.densestTokens
 	for t := range a.unread {
 		missS = max(missS, t.riskS)
-		longestPrompt = max(longestPrompt, t.promptTokens)
+		longestPrompt = max(longestPrompt, t.densestTokens)
 	}
 	if candidate.started.Home { // turned away, it would be read again whole, so it is not for work that is probably done
 		doneS := a.observer.probablyDoneS()
@@ -111,7 +111,7 @@ func (p pace) outlastsAnyMiss(nowS float64, candidate *Ticket) bool {
 
 // extra is the work that a stall has for a prompt, beyond the length on which its deadline rests.
 func (p pace) extra(t *Ticket) prefill {
-	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.promptTokens))
+	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.densestTokens))
 	if p.chances {
 		left := numeric.Ratio(max(extra.s-t.doubtedS(), 0), extra.s)
 		return prefill{int(left * float64(extra.tokens)), left * extra.s}
@@ -184,7 +184,7 @@ func (s *starved) tokens(nowS float64) int {
 func (a *Account) LongestStepS() float64 {
 	longestPrompt := int32(0)
 	for t := range a.unread {
-		longestPrompt = max(longestPrompt, t.promptTokens)
+		longestPrompt = max(longestPrompt, t.densestTokens)
 	}
 	return pace{account: a, slowdown: a.observer.slowdown, stepS: a.observer.slowedStepS()}.longestStepS(a.owed, int(longestPrompt))
 }

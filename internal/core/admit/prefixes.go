@@ -123,23 +123,6 @@ func (r *reuse) repeats() bool {
 	return r != nil && r.match.Counted && 2*r.match.EstimatedTokens > r.prompt.EstimatedTokens
 }
 
-// promptTokens bounds the engine's count of a prompt. What it has counted in an earlier turn needs no guess.
-func (r *reuse) promptTokens(kind *estimate.Profile, estimated int) (least, likely, most int) {
-	if r != nil && r.prompt.Kept { // a kind's few sessions each have their own density, and say little of the next one's
-		kind = kind.WithStrangers()
-	}
-	if r == nil || !r.match.Counted {
-		return kind.PromptTokens(estimated)
-	}
-	added := max(estimated-r.match.EstimatedTokens, 1)
-	least, likely, most = kind.PromptTokens(added)
-	if r.repeats() { // the rest is likely to be as dense as that was, even if its kind's text seldom is
-		likely = added * r.match.Tokens / r.match.EstimatedTokens
-		least, most = min(least, likely), max(most, likely)
-	}
-	return least + r.match.Tokens, likely + r.match.Tokens, most + r.match.Tokens
-}
-
 // supplied is how much of a prompt the cache is counted on for, and how much it is likely to give.
 func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) (countedOn, likely int, sure bool) {
 	if r == nil {

@@ -104,8 +104,9 @@ func TestATurnMayWaitAtItsHomeForAPromptThatIsNearlyRead(t *testing.T) {
 	r := newRig(plan.Open, 500)
 	r.answer(t, turn(1, 30_000), 2.2, 0)
 	r.answer(t, turn(1, 31_000), 0.1, 30_000)
-	r.expect.Profile.Least, r.expect.Profile.Most = 0.6, 1.5
-	miss, _ := r.proposal(turn(2, 80_000))
+	r.expect.Profile.Least, r.expect.Profile.Mean, r.expect.Profile.Most = 0.8, 4.0/3, 2
+	miss, _ := r.proposal(turn(2, 60_000)) // 48,000 to 120,000 tokens, and likely 80,000
+	r.expect.Profile.Least, r.expect.Profile.Mean, r.expect.Profile.Most = 0.6, 1, 1.5
 	r.Commit(r.nowS, miss)
 	next := turn(1, 32_000)
 	next.Home = true
@@ -167,16 +168,16 @@ func TestAPromptThatIsEstimatedPastTheContextStillHasNewText(t *testing.T) {
 	assert.False(t, fits(170_000))
 }
 
-func TestANewSessionMayBeDenserThanItsKindsOthers(t *testing.T) {
-	fits := func(keep bool) bool {
+func TestAnyLongPromptMayBeDenserThanItsKindsOthers(t *testing.T) {
+	fits := func(proposal admit.Proposal) bool {
 		r := newRig(plan.Open, 500)
 		r.expect.Profile.Least, r.expect.Profile.Mean, r.expect.Profile.Most = 0.9, 1, 1.1
-		proposal := turn(1, 9000)
-		proposal.Keep = keep
 		return r.fitsBesideANewAnswer(proposal)
 	}
-	assert.True(t, fits(false))
-	assert.False(t, fits(true))
+	assert.False(t, fits(admit.Proposal{PromptTokens: 9000}))
+	assert.False(t, fits(admit.Proposal{PromptTokens: 9000, Keep: true}))
+	assert.True(t, fits(admit.Proposal{PromptTokens: 9000, CountedTokens: 9900}), "a count needs no allowance")
+	assert.True(t, fits(admit.Proposal{PromptTokens: 5000}))
 }
 
 func TestASpareKeeperTakesOtherTrafficOnlyAlone(t *testing.T) {

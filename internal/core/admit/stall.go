@@ -31,7 +31,7 @@ func (p pace) span(s *stall) (steps, timeS float64) {
 // earnedIn is earnedS in a group. If the prompt proves short, the stall ends sooner only until another rank's work is the longest.
 // But the answer begins some steps sooner in any case, each of which is worth stepWorthS.
 func (p pace) earnedIn(s *stall, t *Ticket, stepWorthS float64) float64 {
-	sureS := stepWorthS * float64(int(t.promptTokens-t.dueTokens)/p.account.profile.PrefillTokensPerStep)
+	sureS := stepWorthS * float64(int(t.densestTokens-t.dueTokens)/p.account.profile.PrefillTokensPerStep)
 	if t.rank == s.rank {
 		sureS = max(sureS, p.slowdown*(s.longest.s-s.secondS))
 	}

@@ -72,8 +72,8 @@ type Ticket struct {
 	peers                     Overdue
 	// likelyS is that work at the prompt's likely length, not its greatest.
 	likelyS float32
-	// promptTokens is the most that its prompt may be, until the engine has counted it. Its deadline rests on dueTokens.
-	promptTokens, dueTokens int32
+	// Until the engine has counted its prompt, it has memory for promptTokens and time for densestTokens. Its deadline rests on dueTokens.
+	promptTokens, densestTokens, dueTokens int32
 	// maxTokens bounds the whole answer. 0 is no bound.
 	maxTokens int32
 	// overdue is the chance that its answer should have ended by now. knownOverdue leaves out the guesses for a kind that is not known.
@@ -136,20 +136,15 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 	if proposal.MaxTokens > 0 {
 		t.maxTokens = t.resumedAt + narrow(proposal.MaxTokens)
 	}
-	least, likely, most := t.reuse.promptTokens(&expect.Profile, estimated)
-	if counted := int(narrow(proposal.CountedTokens)); counted > 0 {
-		least, likely, most, t.doubtful = counted, counted, counted, false
-	}
-	if !proposal.Batch {
-		most = min(most, a.profile.ContextTokens)
-		least, likely = min(least, most), min(likely, most)
-	}
+	size := a.sizeOf(proposal, t.reuse)
+	least, likely := size.least, size.likely
+	t.doubtful = t.doubtful && proposal.CountedTokens <= 0
 	if !proposal.Recovery {
 		t.estimatedTokens = int32(estimated)
 		t.firstDueS += target.FirstTokenS(least) - target.FirstTokenS(estimated)
 	}
-	t.promptTokens, t.dueTokens = narrow(most), narrow(least)
-	whole := int(t.promptTokens + t.resumedAt)
+	t.promptTokens, t.densestTokens, t.dueTokens = narrow(size.most), narrow(size.densest), narrow(least)
+	whole := int(t.densestTokens + t.resumedAt)
 	cached, likelyCached, sure := a.supplied(t.reuse, &expect.Profile, min(likely, whole))
 	t.owed = prefillOf(&a.profile, cached, whole)
 	t.missS = float32(a.profile.PrefillSpanS(0, float64(cached)))

@@ -253,7 +253,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.Stalled = proposal.Recovery && (r.evicted || r.waitedS() > fleet.RecoveryGapS)
 	proposal.Solo = candidate.Solo
 	proposal.Home, proposal.Grouped = candidate.Home, candidate.Grouped
-	proposal.Expect = r.expectAt(&candidate)
+	proposal.Expect = candidate.Expect
 	proposal.Peers = r.overdue.ofPeers(&candidate)
 	proposal.FirstLeftS = r.firstLeftS()
 	if proposal.Prefill {

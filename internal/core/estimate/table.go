@@ -54,15 +54,11 @@ func (p *Profile) ReturnShare(returning bool) float32 {
 	return returned / (p.Prompts + guessPrompts)
 }
 
-// stranger allows for text from 2 to 6.7 bytes a token.
-var stranger = Profile{Tier: StrangerTier, Means: strangerMeans, Least: 0.6, Mean: 1, Most: 2}
+// DenseFactor is how many tokens dense text, of 2 bytes a token, has for each that a router estimates.
+const DenseFactor = 2
 
-// WithStrangers returns a copy whose prompts may also be as dense as a stranger's.
-func (p *Profile) WithStrangers() *Profile {
-	wide := *p
-	wide.Most = max(p.Most, stranger.Most)
-	return &wide
-}
+// stranger allows for text from 2 to 6.7 bytes a token.
+var stranger = Profile{Tier: StrangerTier, Means: strangerMeans, Least: 0.6, Mean: 1, Most: DenseFactor}
 
 // SizeUnsure reports whether the sender's prompts are too few, or too varied, for Most to be a bound.
 func (p *Profile) SizeUnsure() bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -97,7 +96,6 @@ func TestANewKeysFirstTenantDoesNotBoundTheLongPromptsOfItsNext(t *testing.T) {
 func TestANewTenantsLongPromptsUnderAWellKnownKeyMakeNobodyLate(t *testing.T) {
 	t.Parallel()
 	const longPrompts = 12
-	late := 0
 	for seed := range uint64(3) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		trace, sent := []byte("at_s,class,prompt_tokens,output_tokens,key,prompt_bytes\n"), 0
@@ -109,9 +107,8 @@ func TestANewTenantsLongPromptsUnderAWellKnownKeyMakeNobodyLate(t *testing.T) {
 			trace = fmt.Appendf(trace, "%.4f,large,%d,%d,shop,%.0f\n", atS, tokens, 200+random.IntN(600), bytesPerToken*float64(tokens))
 		}
 		requests := playTrace(t, "fleet: {large: 30, small: 4, routers: 3, machines: 30}\nduration_s: 35\n", trace).Requests
-		late += requests.Late
+		assert.Zero(t, requests.Late, "seed %d", seed)
 		assert.Zero(t, requests.RefusedNeedlessly, "seed %d", seed)
 		assert.Less(t, requests.Refused, longPrompts/2, "seed %d", seed)
 	}
-	knownbug.Expect(t, "X6306", func(t knownbug.T) { assert.Zero(t, late) })
 }
