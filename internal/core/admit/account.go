@@ -128,9 +128,7 @@ type totals struct {
 	// commonTokens of kvTokens are cached on other instances too.
 	commonTokens int
 	// owed is the work of the unprefilled requests: those that have not yet yielded a first token.
-	owed prefill
-	// doubtedS is the part of it that a last resort may take to be unneeded.
-	doubtedS                  float64
+	owed                      prefill
 	unprefilled, reservations int
 	byClass                   []int32
 }
@@ -144,7 +142,6 @@ func (s *totals) add(t *Ticket, sign int) {
 	if t.stage != decoding {
 		s.owed = s.owed.plus(prefill{sign * t.owed.tokens, float64(sign) * t.owed.s})
 		s.unprefilled += sign
-		s.doubtedS += float64(sign) * t.doubtedS()
 	}
 	if t.stage == reserved {
 		s.reservations += sign

@@ -66,9 +66,9 @@ func (a *Account) fit(nowS float64, candidate *Ticket, lastResort bool) fleet.Re
 	busy := a.promptLoad() > busyPromptLoad
 	roomyS := roomyShare * a.classes[candidate.flow.Class()].FirstS
 	if lastResort && !busy && !candidate.flow.Waits() && a.observer.backlogS+float64(candidate.likelyS) < roomyS {
-		// Prompts are seldom all at their longest, or not begun. A half-empty engine does not turn a client away for that, unless it can wait.
-		pace.owed = pace.owed.minus(a.prefillFor(a.observer.probablyDoneS() + a.doubtedS + candidate.doubtedS()))
-		pace.deliveryS, pace.chances = leastDeliveryS, a.lockstep == nil
+		// A half-empty engine does not turn a client away for work that is probably done, unless it can wait.
+		// Prompts still count at their longest: chancing their likely lengths made others late in a surge.
+		pace.owed, pace.deliveryS = pace.owed.minus(a.prefillFor(a.observer.probablyDoneS())), leastDeliveryS
 	}
 	padded := pace.padded(nowS, candidate)
 	stalling := candidate.owed

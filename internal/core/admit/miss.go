@@ -61,15 +61,11 @@ func (a *Account) oweMiss(t *Ticket, miss prefill) {
 }
 
 // showsMiss reports whether the engine has read for longer than a hit would explain, since the prompt came or since the last first token.
-// A last resort may have been admitted for only its likely work, so it is enough to pass that with a deadline near.
 func (p pace) showsMiss(nowS float64, t *Ticket) bool {
 	a, u := p.account, &p.account.unforeseen
 	allS := p.readingS(nowS, t.outset.atS, t.outset.decodedS)
 	latestS := min(allS, p.readingS(nowS, u.readS, u.decodedAtReadS))
-	if allS > t.outset.aheadS-float64(t.missS)+a.laterS(t) || latestS > min(a.owed.s, a.owedThrough(t)+a.fullStepS()) {
-		return true
-	}
-	return !t.reuse.wary && t.doubtedS() > missNoiseS && latestS > a.observer.owedS && !p.survives(nowS, t, a.prefillFor(stoppingS))
+	return allS > t.outset.aheadS-float64(t.missS)+a.laterS(t) || latestS > min(a.owed.s, a.owedThrough(t)+a.fullStepS())
 }
 
 // owedThrough is the work of the waiting prompts, up to and including one of them.

@@ -1,10 +1,6 @@
 package admit
 
-import (
-	"slices"
-
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
-)
+import "slices"
 
 // pace is how fast an engine would run with the candidate added.
 type pace struct {
@@ -12,8 +8,6 @@ type pace struct {
 	stepS, slowdown float64
 	deliveryS       float64
 	owed            prefill
-	// chances is set if owed leaves out the doubted work of each prompt, and of the candidate's.
-	chances bool
 }
 
 func (p pace) steps(work prefill) float64 {
@@ -111,12 +105,7 @@ func (p pace) outlastsAnyMiss(nowS float64, candidate *Ticket) bool {
 
 // extra is the work that a stall has for a prompt, beyond the length on which its deadline rests.
 func (p pace) extra(t *Ticket) prefill {
-	extra := prefillOf(&p.account.profile, int(t.dueTokens), int(t.densestTokens))
-	if p.chances {
-		left := numeric.Ratio(max(extra.s-t.doubtedS(), 0), extra.s)
-		return prefill{int(left * float64(extra.tokens)), left * extra.s}
-	}
-	return extra
+	return prefillOf(&p.account.profile, int(t.dueTokens), int(t.densestTokens))
 }
 
 // earnedS is the part of a waiting prompt's work that, if it is needed at all, moves its deadline by as much.

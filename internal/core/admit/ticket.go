@@ -169,15 +169,14 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 	return t
 }
 
-// doubtedS is the work beyond its likely length that a last resort may chance.
-// A long prompt can be seconds past that length, which is too much. Nothing is chanced behind moved answers:
+// doubtedS is the work beyond its likely length that a worker's last resort may chance, which is no more than a deadline has to spare.
+// Nothing is chanced behind moved answers:
 // they come by the hundred, so some of them are sure to be longer than they seem. Nor is a hit at the edge of the cache, since those miss together.
 func (t *Ticket) doubtedS() float64 {
-	const mostS = 0.6
 	if t.recovery || t.resumedAt > 0 || t.reuse.atEdge() {
 		return 0
 	}
-	return min(t.owed.s-float64(t.likelyS), mostS)
+	return min(t.owed.s-float64(t.likelyS), deliveryS)
 }
 
 func (t *Ticket) generated() int { return int(t.resumedAt) + t.steps() }

@@ -60,7 +60,7 @@ func (a *Account) readsInTime(nowS float64, candidate *Ticket, lastResort bool) 
 			return false
 		}
 		if p.owed = p.owed.plus(t.owed); roomy {
-			p.owed = p.owed.minus(workOf(min(t.doubtedS(), deliveryS)))
+			p.owed = p.owed.minus(workOf(t.doubtedS()))
 		}
 	}
 	if !lastResort {
