@@ -1,10 +1,13 @@
 package admit
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // An engine shows nothing of a request that is not streamed until its reply. The account follows such a request by the
-// profile: its prompt is read in its turn, and it then gains a token at each step. An engine's own count of its tokens
-// corrects that at each scrape, and shows the engine's speed. On an engine with no such count, the time that a reply
+// profile: its prompt is read in its turn, and it then gains a token at each step. An engine's own count of its tokens,
+// or of each answer's, corrects that at each scrape, and shows the engine's speed. On an engine with neither, the time that a reply
 // took shows the speed. The reply gives the request's length, and says whether it was late.
 
 // witnessTokens are enough for the time of a reply to be mostly steps, and not the work of the engine's server.
@@ -74,20 +77,36 @@ type engineCount struct {
 	clocks         clocks
 	// usedS is when a count last corrected the account.
 	usedS float64
-	// given is set once the engine has given any.
+	// given is set once the engine has given any count of all its tokens.
 	given bool
+	// advanced sums what each answer has gained, on an engine that shows only that.
+	advanced int
+}
+
+// Advanced takes the tokens that each running answer has gained since the last scrape. 0 says that the engine does not show it.
+func (a *Account) Advanced(nowS float64, tokens int) {
+	if tokens == 0 { // the next gain counts from now
+		a.count.atS = math.Inf(-1)
+	}
+	a.count.advanced += tokens
+	a.correctUnstreamed(nowS, a.count.advanced, true)
 }
 
 // Generated takes the engine's running count of all its tokens.
 func (a *Account) Generated(nowS float64, tokens int) {
+	a.count.given = true
+	a.correctUnstreamed(nowS, tokens, false)
+}
+
+// correctUnstreamed sets the presumed steps right by a running count, of all tokens or of each answer's.
+func (a *Account) correctUnstreamed(nowS float64, tokens int, ofEach bool) {
 	const leastS, mostS = 0.5, 3.0 // a step is little of the first, and the second spans a failed scrape
 	o, last := &a.observer, a.count
-	a.count.given = true
 	if nowS < last.atS+leastS || !a.followsUnstreamed() {
 		return
 	}
 	a.presume(nowS)
-	a.count = engineCount{tokens: tokens, atS: nowS, dueTokens: o.dueTokens, clocks: o.clocks, usedS: last.usedS, given: true}
+	a.count.tokens, a.count.atS, a.count.dueTokens, a.count.clocks = tokens, nowS, o.dueTokens, o.clocks
 	made, due := float64(tokens-last.tokens), o.dueTokens-last.dueTokens
 	// The count would also have others' tokens, and lack those of a choice that has ended.
 	blurred := a.foreign.requests > 0 || a.sequences > len(a.tickets)
@@ -95,6 +114,9 @@ func (a *Account) Generated(nowS float64, tokens int) {
 		return
 	}
 	a.count.usedS = nowS
+	if ofEach {
+		due = o.clocks.steps - last.clocks.steps
+	}
 	pace := min(made/due, o.slowdown/minSlowdown)
 	for _, t := range a.tickets {
 		if !t.unstreamed || t.stage != decoding {

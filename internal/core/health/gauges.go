@@ -17,6 +17,8 @@ type Gauges struct {
 	Counted   bool
 	// Decoded is SGLang's running count of the tokens after each answer's first, or 0. It shows speed, but is too inexact to show hidden tokens.
 	Decoded int
+	// Advance is how many tokens each of llama.cpp's answers has gained since the scrape before, or 0 if that is unknown. It shows speed too.
+	Advance int
 	// Lagging gauges may keep their last values for long after the work has ended.
 	Lagging bool
 	// MemoryShare is the share of each accelerator's memory that the engine has taken, or 0 if it does not say.

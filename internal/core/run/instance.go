@@ -52,6 +52,7 @@ type Account interface {
 	SetForeign(running, waiting int, kvShare float64)
 	SetKVGauge(atS, kvShare float64, known bool)
 	Generated(nowS float64, tokens int)
+	Advanced(nowS float64, tokens int)
 	GaugedPromptS() float64
 	Overtake(sentS float64)
 	Overfull() bool
@@ -551,10 +552,13 @@ func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 	in.scrapedSteps = in.shown.steps
 	in.account.SetKVGauge(begunS+now.asleepS(), gauges.KVShare, gauges.HasKV && !gauges.Lagging)
 	in.account.SetForeign(in.engine.Foreign())
-	if in.countsTokens() {
+	switch {
+	case in.countsTokens():
 		in.account.Generated(now.S, gauges.Generated)
-	} else if gauges.Decoded > 0 {
+	case gauges.Decoded > 0:
 		in.account.Generated(now.S, gauges.Decoded)
+	case in.engine.Gauged() && !gauges.HasKV: // llama.cpp
+		in.account.Advanced(now.S, gauges.Advance)
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 	noMetrics
 	// countsDecoded has SGLang's gauges. Only a site gives them.
 	countsDecoded
+	// showsSlots has llama.cpp's, with each answer's length. Only a site gives them too.
+	showsSlots
 )
 
 var meters = map[string]meter{"token counter": countsTokens, "step counter": countsSteps, "no metrics": noMetrics}

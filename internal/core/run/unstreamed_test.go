@@ -45,6 +45,8 @@ type simulated struct {
 	work        engine.Request
 	dueS        float64
 	heardTokens int
+	// scrapedTokens is its length at the last scrape.
+	scrapedTokens int
 }
 
 // site is a rig whose engine is simulated.
@@ -122,6 +124,17 @@ func (s *site) decoded() int {
 	return tokens
 }
 
+// advance is what an answer has gained since the last scrape, if any has run all that time.
+func (s *site) advance() (tokens int) {
+	for _, one := range s.running {
+		if one.scrapedTokens > 0 {
+			tokens = one.work.Tokens() - one.scrapedTokens
+		}
+		one.scrapedTokens = one.work.Tokens()
+	}
+	return tokens
+}
+
 // log sets SGLang's gauges every 40 steps.
 func (s *site) log() {
 	stats := s.engine.Stats()
@@ -151,6 +164,9 @@ func (s *site) review(loaded bool) {
 	}
 	if checks.Canary {
 		s.Answered(s.now, health.Token)
+	}
+	if checks.Scrape && s.meter == showsSlots {
+		gauges = health.Gauges{Running: stats.Running, Progress: gauges.Progress, Advance: s.advance()}
 	}
 	if checks.Scrape {
 		s.Scraped(s.now, gauges)
@@ -196,6 +212,21 @@ func TestRequestsThatAreNotStreamedAreOnTimeOnAFullSGLang(t *testing.T) {
 			assert.InEpsilon(t, streams.admitted, wholes.admitted, 0.25)
 		}
 	}
+}
+
+func TestRequestsThatAreNotStreamedAreOnTimeOnAFullLlamaCpp(t *testing.T) {
+	for _, perS := range []float64{12, 25, 45} {
+		for _, slowdown := range []float64{1, 1.4, 1.6} {
+			streams := serve(t, showsSlots, plain, perS, slowdown)
+			wholes := serve(t, showsSlots, unstreamed, perS, slowdown)
+			t.Logf("%v a second, %v times slower: %d admitted and %d late, against %d streams", perS, slowdown, wholes.admitted, wholes.late, streams.admitted)
+			assert.Zero(t, wholes.late)
+			assert.InEpsilon(t, streams.admitted, wholes.admitted, 0.1)
+		}
+	}
+	halfSpeed := serve(t, showsSlots, unstreamed, 45, 2) // its speed takes two scrapes to show
+	assert.LessOrEqual(t, halfSpeed.late, 15)
+	knownbug.Expect(t, "X6001", func(t knownbug.T) { assert.Zero(t, halfSpeed.late) })
 }
 
 func TestRequestsThatAreNotStreamedAreOnTimeOnAFullEngineThatCountsNoTokens(t *testing.T) {

@@ -52,6 +52,7 @@ type server struct {
 	setup     setup
 	cache     promptCache
 	condition condition
+	slots     slotLengths
 	// adapterPaths are by name, as of the last success of Models.
 	adapterPaths atomic.Pointer[map[string]string]
 	// tookChat is set once it has accepted a chat request of the gate's own.

@@ -56,14 +56,21 @@ func (e *Engine) llamaGauges(ctx context.Context) (health.Gauges, error) {
 	slots, slotsErr := e.get(ctx, "/slots")
 	if slotsErr != nil {
 		const mostExact = 999_999
+		e.slots.advance(nil)
 		gauges.Lagging = gauges.Progress > mostExact
 		return gauges, err
 	}
 	gauges.Running = 0
+	lengths := map[int64]int{}
 	for _, slot := range gjson.GetBytes(slots, "#(is_processing==true)#").Array() {
 		gauges.Running++
-		gauges.Progress += slot.Get("[next_token].@flatten.0.n_decoded").Num // older builds have no list there
+		length := slot.Get("[next_token].@flatten.0.n_decoded") // older builds have no list there
+		gauges.Progress += length.Num
+		if task := slot.Get("id_task"); task.Exists() {
+			lengths[task.Int()] = int(length.Int())
+		}
 	}
+	gauges.Advance = e.slots.advance(lengths)
 	return gauges, nil
 }
 

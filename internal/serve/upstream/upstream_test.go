@@ -3,6 +3,7 @@ package upstream_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -197,6 +198,24 @@ func TestLlamaCppShowsItsProgressWithoutMetrics(t *testing.T) {
 	gauges, err := engine.Gauges(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, health.Gauges{Running: 2, Progress: 37}, gauges)
+}
+
+func TestLlamaCppsSlotsShowHowFarEachAnswerHasGone(t *testing.T) {
+	pages := map[string]string{"/v1/models": `{"data":[{"id":"m","owned_by":"llamacpp"}]}`}
+	engine, _ := fake(t, pages)
+	advance := func(lengths map[int]int) int {
+		var slots []string
+		for task, length := range lengths {
+			slots = append(slots, fmt.Sprintf(`{"id_task":%d,"is_processing":true,"next_token":[{"n_decoded":%d}]}`, task, length))
+		}
+		pages["/slots"] = "[" + strings.Join(slots, ",") + "]"
+		gauges, err := engine.Gauges(t.Context())
+		require.NoError(t, err)
+		return gauges.Advance
+	}
+	assert.Zero(t, advance(map[int]int{1: 10, 2: 500, 3: 4, 4: 0}))
+	assert.Equal(t, 30, advance(map[int]int{1: 40, 2: 12, 3: 9, 4: 20, 5: 25}), "the others were reading their prompts")
+	assert.Zero(t, advance(map[int]int{6: 50}), "no answer is in both readings")
 }
 
 func TestOnlyATokenAnswersACanary(t *testing.T) {
