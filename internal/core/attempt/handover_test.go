@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 // newSiteWithWorkers has four decoders, and four prefill workers of a revision.
@@ -118,4 +119,26 @@ func TestFetchesThatAlwaysFailEndInAnAnswer(t *testing.T) {
 	s.placeBothLegs(r, fleet.Admitted)
 	assert.Equal(t, attempt.Streaming, r.State)
 	assert.False(t, r.WorkerReserved())
+}
+
+func TestSilentWorkersCostARequestOneWaitEachAndLaterOnesNone(t *testing.T) {
+	s := newSiteWithWorkers("")
+	waits := func() (count int) {
+		r := s.begin(attempt.Spec{PromptTokens: 1000})
+		for r.State == attempt.Proposing {
+			switch {
+			case r.Proposal.Prefill:
+				require.Less(t, r.Wait.LeastS, 0.5, "a decoder can read the prompt, so no worker is worth a patient wait")
+				count++
+				r.Unanswered(s.nowS, reach.NoReply)
+			case r.Proposal.Workers:
+				r.Replied(s.nowS, &attempt.Reply{Run: 77, Model: big, HandoverS: handoverS})
+			default:
+				s.reply(r, fleet.Admitted)
+			}
+		}
+		require.Equal(t, attempt.Streaming, r.State)
+		return count
+	}
+	assert.Equal(t, []int{4, 0}, []int{waits(), waits()})
 }

@@ -168,8 +168,9 @@ func (r *Request) proposeNext() {
 // skips reports whether a candidate is not worth a proposal.
 func (r *Request) skips(candidate *place.Candidate) bool {
 	rt := r.router
-	// A silent gate may cost a whole wait, which is worth it only once, and only if no other gate is up.
-	if candidate.Avoided && rt.Reach.IsSilent(GateOf(candidate.Member)) && (r.timedOut || r.search.Refusal().Overload()) {
+	// A silent gate may cost a whole wait, which is worth it only once, and only if no other gate is up. A worker never is: a decoder can stand in.
+	worthless := r.seeksWorker() || candidate.Avoided && (r.timedOut || r.search.Refusal().Overload())
+	if worthless && rt.Reach.IsSilent(GateOf(candidate.Member)) {
 		return true
 	}
 	if !rt.held.Stale(r.nowS) && rt.held.Role(r.nowS, rt.numbering, candidate.Slot) == plan.Out {
@@ -189,7 +190,7 @@ func (r *Request) searched() {
 	switch {
 	case r.lossy.settle():
 		r.beginSearch(r.leastWaitS)
-	case refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0:
+	case refusal == fleet.RefusedDown && r.timedOut && r.leastWaitS == 0 && !soughtWorker:
 		r.beginSearch(r.router.patientWaitS())
 	case r.roomKept && r.mayLinger() && !r.fromBacklog() && r.waitedS() < awaitedShare*r.Class.FirstTokenS(r.PromptTokens):
 		r.sleep(awaitedPauseS)
