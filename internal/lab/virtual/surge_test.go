@@ -59,9 +59,8 @@ func TestASurgeOfLongPromptsRefusesNobodyBesideRoom(t *testing.T) {
 func TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	report := surge(t, 0.25)
-	tolerated{score.NeedlessRefusal: 9, score.Late: 15}.check(t, report.Violations)
+	tolerated{score.NeedlessRefusal: 9}.check(t, report.Violations)
 	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
-	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
 }
 
 // Survivors hold back new requests for the long contexts that are still looking for room.
