@@ -119,7 +119,7 @@ type Engine struct {
 	Worker bool `json:"worker,omitempty"`
 	// CachedTokens is set at End only. It is how much of the prompt the prefix cache held.
 	CachedTokens int `json:"cached_tokens,omitempty"`
-	// Evicted is set at Abort only, if the engine had taken this run's KV memory from it.
+	// Evicted is set at Abort only, if the engine had taken this run's KV memory from it, and made no token for it since.
 	Evicted bool `json:"evicted,omitempty"`
 	// The rest is set at Start only. PromptTokens includes PrefixTokens, the
 	// part of the answer that a continuation was given; OutputTokens is what this run will add.

@@ -141,11 +141,12 @@ func (f *faults) onRouters(r *record.Request) bool {
 
 // explainsRuns reports whether there was a fault for each time that the request ran again: one on its routers, or one
 // on as many of its engines. They are counted, and not taken in order, since a paused engine logs its start late.
-// An eviction is a failure of its engine, and explains one later run. It excuses no lateness.
+// An eviction is a failure of its engine, and explains one run that starts after it. It excuses no lateness.
 func (f *faults) explainsRuns(r *record.Request, runs []engineRun) bool {
 	failing := 0
 	for at, run := range runs {
-		if run.evicted && at < len(runs)-1 || f.overlap(f.under(&run), r.SentS, r.EndS) {
+		movedOn := at < len(runs)-1 && runs[at+1].startS >= run.endS-faultStampS
+		if run.evicted && movedOn || f.overlap(f.under(&run), r.SentS, r.EndS) {
 			failing++
 		}
 	}

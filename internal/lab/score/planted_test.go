@@ -136,6 +136,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			s.abortVictim(true)
 			s.engines[61].Step = record.End
 		}, rules{score.Moved, score.Doubled}},
+		"run again before its eviction": {func(s *story) {
+			s.engines[61].Step, s.engines[61].Evicted = record.Abort, true
+			s.work(s.victim().ID, large1, 30.1, 31)
+		}, rules{score.Moved, score.Doubled}},
 		"late after an eviction": {func(s *story) { s.abortVictim(true); s.victim().MaxGapS = 1.01 }, rules{score.Late}},
 		"moved, fault elsewhere": {func(s *story) {
 			s.killUnderVictim()

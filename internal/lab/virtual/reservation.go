@@ -311,7 +311,7 @@ func (res *reservation) leave(step record.EngineStep) tally {
 	if step == record.End {
 		line.CachedTokens = res.work.CachedTokens
 	} else {
-		line.Evicted = res.work.Evictions > 0
+		line.Evicted = res.work.Evicted()
 	}
 	in.world.sink.Engine(line)
 	return t

@@ -46,8 +46,10 @@ type Request struct {
 	// While running, it gets a token from each step from fromStep on.
 	fromStep     int
 	tokensBefore int // those of earlier stints
-	stints       []stint
-	pinned       []blockID
+	// evictedTokens is how many it had at its last eviction.
+	evictedTokens int
+	stints        []stint
+	pinned        []blockID
 }
 
 // contextTokens is the KV memory that the request needs when a stint starts.
@@ -55,6 +57,9 @@ func (r *Request) contextTokens() int { return r.PromptTokens + r.tokensBefore }
 
 // Ended reports whether the request has finished or was dropped.
 func (r *Request) Ended() bool { return r.state == ended || r.state == held }
+
+// Evicted reports whether the request has lost its KV memory, and has had no token since. It stays true after an Abort.
+func (r *Request) Evicted() bool { return r.Evictions > 0 && r.Tokens() == r.evictedTokens }
 
 // Tokens counts the tokens made up to the time to which the engine was last advanced.
 func (r *Request) Tokens() int {

@@ -214,6 +214,7 @@ func (e *Engine) evictNewest() {
 	e.remove(r)
 	r.state = waiting
 	r.Evictions++
+	r.evictedTokens = r.tokensBefore
 	e.evictions++
 	e.waiting.pushFront(r)
 }

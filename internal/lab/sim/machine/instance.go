@@ -233,7 +233,7 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 			if step == record.End {
 				i.prompts.Observe(float64(request.PromptTokens))
 				i.answers.Observe(float64(request.Tokens()))
-			} else if request.Evictions > 0 {
+			} else if request.Evicted() {
 				line.Evicted = true
 			}
 		}
