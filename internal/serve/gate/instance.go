@@ -101,6 +101,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 	if listed := g.Models[settings.Pool]; len(listed) > 0 {
 		in.spec.Model = listed[0]
 	}
+	in.recallWeights()
 	return in, nil
 }
 

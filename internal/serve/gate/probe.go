@@ -48,6 +48,7 @@ func (in *instance) identify(ctx context.Context) (answered bool) {
 	model, adapters, err := in.checkModel(ctx)
 	if err == nil {
 		in.update(func(core.Now) { in.describe(model, adapters) })
+		in.recordWeights()
 	}
 	return err == nil
 }
@@ -168,6 +169,7 @@ func (in *instance) probe(identify bool) {
 	}
 	if changed := in.probed(identify, postponed, model, adapters, err); changed {
 		in.gate.declare()
+		in.recordWeights()
 	}
 }
 

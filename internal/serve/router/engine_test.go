@@ -47,6 +47,8 @@ type engine struct {
 	machine *machine
 
 	model, maker atomic.Value
+	// root, if set, is the path of its weights.
+	root atomic.Pointer[string]
 	// grammarField, if set, is where it takes a grammar that begins its answer. Unless thinking is off, that would bind only the thinking.
 	grammarField atomic.Value
 	// heedsSeed has a run draw its tag from the request's seed.
@@ -91,11 +93,14 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 		case <-time.After(time.Duration(e.listsAfter.Load())):
 		case <-r.Context().Done():
 		}
-		adapters := ""
+		adapters, root := "", ""
+		if path := e.root.Load(); path != nil {
+			root = fmt.Sprintf(`"root":%q,`, *path)
+		}
 		if name := e.adapter.Load(); name != nil {
 			adapters = fmt.Sprintf(`,{"id":%q,"parent":%q,"root":%q}`, name, e.model.Load(), e.adapterPath)
 		}
-		fmt.Fprintf(w, `{"data":[{"id":%q,"owned_by":%q,"max_model_len":%d}%s]}`, e.model.Load(), e.maker.Load(), e.contextTokens.Load(), adapters)
+		fmt.Fprintf(w, `{"data":[{"id":%q,%s"owned_by":%q,"max_model_len":%d}%s]}`, e.model.Load(), root, e.maker.Load(), e.contextTokens.Load(), adapters)
 	})
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		if e.hidesMetrics.Load() {
