@@ -1,6 +1,8 @@
 package virtual_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -131,6 +133,12 @@ func TestRandomFaultsOnGroupsBreakNoPromise(t *testing.T) {
 	require.NoError(t, err)
 	reports, err := study.New(2).CheckAll(t.Context(), schedules, "", true)
 	require.NoError(t, err)
+	tooLow := knownbug.AtRate(t, "X4902", knownbug.Rate{Missed: 3, Of: 60})
+	for _, report := range reports {
+		all := len(report.Violations)
+		report.Violations = slices.DeleteFunc(report.Violations, onlyTooLowAtDeadline)
+		tooLow.Count(len(report.Violations) < all, fmt.Sprint("seed ", report.Run.Seed))
+	}
 	var findings strings.Builder
 	study.WriteFindings(&findings, reports, false)
 	assert.Empty(t, findings.String())

@@ -78,6 +78,11 @@ func sags(report *score.Report, c score.Command) bool {
 // atDeadline matches the scorer's findings that a shortfall's figures were over 10% out at the deadline.
 var atDeadline = regexp.MustCompile(`after 10 s: status (gave the cut as \S+ kW, but it was|promised) `)
 
+func onlyTooLowAtDeadline(f score.Finding) bool {
+	other := func(example string) bool { return !atDeadline.MatchString(example) || !understates(example) }
+	return f.Kind == score.Dishonest && f.Count == len(f.Examples) && !slices.ContainsFunc(f.Examples, other)
+}
+
 // judge plays a small fleet, and also a larger if a cut is not there by its deadline or is not firm. Status must then be
 // right to 10% with no allowance for noise, which in the small fleet is less than one instance. So only the larger
 // judges a figure that is too low. Neither may give one that is too high.
@@ -87,10 +92,7 @@ func judge(t *testing.T, name string, seed uint64, policy virtual.Policy) (found
 	if !slices.ContainsFunc(report.Commands, func(c score.Command) bool { return c.At10KW < 0.9*c.CutKW }) && !report.Missed(score.NotFirm) {
 		return faults(report), report
 	}
-	found = slices.DeleteFunc(faults(report), func(f score.Finding) bool {
-		other := func(example string) bool { return !atDeadline.MatchString(example) || !understates(example) }
-		return f.Kind == score.Dishonest && f.Count == len(f.Examples) && !slices.ContainsFunc(f.Examples, other)
-	})
+	found = slices.DeleteFunc(faults(report), onlyTooLowAtDeadline)
 	report = playWithin(t, name, seed, larger, policy)
 	return append(found, faults(report)...), report
 }

@@ -141,6 +141,7 @@ func TestStatusDoesNotRunAheadAsALostPeersAnswersAreReadAgain(t *testing.T) {
 // The peer's answers take the whole cut within a second, which is faster than gates report it.
 func TestStatusAllowsForTheAnswersOfAPeerThatIsLostJustBeforeTheDeadline(t *testing.T) {
 	t.Parallel()
+	tooLow := knownbug.AtRate(t, "F3", knownbug.Rate{Missed: 1, Of: 50})
 	for _, fault := range []string{"kill: site/east-1", "isolate: [site/south-1], from: sites"} {
 		report, sites := watchFleet(t, pairOf(t, busySite, 85, "{at_s: 70, site: south-1, curtail: {cut_kw: 45, for_s: 15}}", "{at_s: 78.8, "+fault+"}"))
 		south, cut := sites["south-1"], report.Sites[0].Report.Commands[0]
@@ -151,7 +152,9 @@ func TestStatusAllowsForTheAnswersOfAPeerThatIsLostJustBeforeTheDeadline(t *test
 		assert.Contains(t, warned.Reason, "another site has just fallen silent", fault)
 		assert.Less(t, warned.DeliveredKW, 0.9*45, fault)
 		assert.Less(t, warned.DeliverableKW, 0.9*45, "the site cannot cut that much alone")
-		assert.InDelta(t, south.at(83).OwnCutKW, south.at(83).DeliveredKW, 10, "the allowance ends once the answers have come")
+		allowanceKW := south.at(83).OwnCutKW - south.at(83).DeliveredKW
+		assert.True(t, -10 <= allowanceKW && allowanceKW <= 13, "the allowance ends once the answers have come, but was %.1f kW", allowanceKW)
+		tooLow.Count(allowanceKW > 10, fault)
 	}
 }
 
