@@ -35,7 +35,7 @@ It now has a row for each effect, under the question that a reader brings. These
 | F5 | A link between sites that loses too few packets for its pings to show can make some requests late before it is taken out of use | `TestALinkThatLosesFewPacketsMakesNobodyLate` |
 | F6 | An uncached prompt of tens of thousands of tokens needs a nearly empty instance. A site with guests on all of those can refuse such a prompt of its own | `TestLongContextsComeBackToTheCachesThatTheyLeft` |
 | X6301 | In a surge of guests, a receiver with four large instances sends about 7% of its own flexible requests to the small model | `TestASmallReceiverDowngradesNobodyForASurgeOfGuests` |
-| T3 | An overload refuses a few requests beside room: as it begins on a small pool, in about one run in 30, or when prompts vary widely in bytes a token. The latter also makes a few late | `TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom`, `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` |
+| T3 | An overload refuses a few requests beside room: on a small pool, in one run of 4 to 30, or when prompts vary widely in bytes a token | `TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom`, `TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst`, `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` |
 | T3 | If traffic surges just as answers with no `max_tokens` turn longer, even by half, many requests are refused beside room until the first of those end | `TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom` |
 | X4901 | With no prefill workers, [groups](../docs/groups.md) of eight ranks or more, or a pool of few groups, refuse some prompts of over 4,000 tokens at ordinary load. Some of those are beside room, as are 3% of the refusals in an overload of groups of four, or up to 2.5% with workers. A group that picks its own ranks refuses beside room whenever one rank could be full | `TestTheProductionMixOnGroupsOfEightIsOnTime`, `TestAnOverloadOfGroupsMakesNobodyLate`, `TestAnOverloadWithWorkersMakesNobodyLate` |
 | B4 | If a busy pool loses all its prefix caches at once, as when a chat template's date changes, up to two requests for each instance are late: most by a fraction of a second, but a long prompt that has to move by up to 15 s. A drill counts such a move as one with no fault. A miss goes unnoticed until it has been read if its request is not streamed, or runs on a group or a prefill worker, and it can then make its neighbours late | `TestABusyPoolThatLosesAllItsCachesMakesNobodyLate` |
@@ -59,7 +59,7 @@ It now has a row for each effect, under the question that a reader brings. These
 | T6 | Tokens can come more slowly than `latency_allowance` says, though within their targets: at p99 if all traffic is short chats, and now and then for long answers. If [tenants share a key](../docs/planning.md#what-a-reseller-should-send) and are not named, the small pool's p99 can just pass 1.5 times spreading's | `TestShortChatsKeepTheAllowanceForTheSlowestAnswers`, `TestResoldTrafficKeepsTheAllowanceForTheSlowestAnswers` |
 | T6 | An image waits 11 s on a frozen engine, unless other answers had stopped before it came. A stalled stream waits up to 11 s if its engine is busy, has no metrics, or has other streams and counts no tokens. With tools it waits up to 10 minutes on an engine with no metrics, or on a busy one that counts no tokens | `TestAnImageLeavesAFrozenEngineInTime`, `TestAStalledStreamLeavesABusyEngineInTime`, `TestAStalledStreamLeavesAWorkingEngineThatCountsNoTokensInTime`, `TestAStalledStreamWithToolsLeavesAnEngineWithNoMetricsInTime` |
 | T6 | A stream that stalls just as an image's client leaves waits 11 s | `TestAStalledStreamLeavesInTimeAfterAnImagesClientHasLeft` |
-| X6001 | On an engine that does not count its tokens as it makes them (llama.cpp, or SGLang with no `realtime_tokens_total`), requests that are not streamed show its speed only when they end. If it is full of them and over 1.5 times slower than its profile, or slows down under them, some can be late | `TestRequestsThatAreNotStreamedAreOnTimeOnAFullEngineThatCountsNoTokens` |
+| X6001 | Unstreamed requests can be late on a full engine that is 1.5 times slower than its profile, if it is SGLang with no `realtime_tokens_total` or llama.cpp with no `/slots`. With `/slots` it takes twice the time, and an overload from the start | `TestRequestsThatAreNotStreamedAreOnTimeOnAFullEngineThatCountsNoTokens`, `TestRequestsThatAreNotStreamedAreOnTimeOnAFullLlamaCpp` |
 | X4806 | If it is a short prompt's client, and the engine's memory holds far more than its streams explain, the stream waits as long as that much takes to read: about 6 s for a tenth of the memory | `TestAStalledStreamLeavesInTimeAfterAShortPromptsClientHasLeft` |
 | X4505 | If a tool parser swallows a moved answer's text, and sends no event while its engine holds all text back, a stop string of about 40 bytes or more makes it pause for over 3 s. After three tries at its last word it waits, with any stop string or none, until the swallowed text ends | `TestASwallowedContinuationWithALongStopStringIsLeftInTime` |
 | T6 | An engine with no metrics is taken for hung on long work, which then runs again | `TestLongWorkOnAnEngineWithNoMetricsIsNotRunAgain` |

@@ -74,7 +74,7 @@ A long prompt of a varied kind got the allowance back, but only from the kind's 
 We traced six prompts that put an answer behind its gate's deadlines. Each had 30,000 to 116,000 tokens, and a kind that had seen 11 to 50 prompts. In the worst, 11 prompts gave a bound of 56,138 tokens,
 the engine counted 84,090, and an answer beside it was 1.19 s late.
 
-**The fix below is the one that ships.** It adds a third case to the rule for dense text. [One rule](#one-rule-for-dense-text) for all cases was built too. The receiver's test that this fix upset has passed since [grants changed](pricing-a-grant.md).
+The fix below added a third case to the rule for dense text. [One rule](#one-rule-for-dense-text) has since replaced them all. The receiver's test that this fix upset has passed since [grants changed](pricing-a-grant.md).
 
 In it, a kind is young until it has sent 150 prompts, of the 200 that it remembers. Its long prompts keep a stranger's allowance, except as a last resort.
 
@@ -153,9 +153,9 @@ Each case that we traced followed a last resort, which chances up to 0.6 s of ea
 The rule moves two fault tests, which miss about as often without it. Random faults on groups break a promise on 3 seeds of 60 before, and 2 after.
 A site that is cut off with answers of uneven lengths has a late request on 1 seed of 24 before, and 2 of 21 after.
 
-**This rule does not ship.** It is the commit "Allow for dense text in all that an engine has not counted", and is the better mechanism. Besides its refusals and its 0.7% of the cut, it failed five seeded checks in a full run:
+**This rule ships since 0.7.0**, with [fresh figures](bugs/X6306-a-new-tenants-dense-prompts.md). It was withdrawn at first. It is the commit "Allow for dense text in all that an engine has not counted", and is the better mechanism. Besides its refusals and its 0.7% of the cut, it failed five seeded checks in a full run:
 a promise 11% too high, a cut of 0.6 kW given as 0.7, a figure 11% too low on groups, a cut with workers at 120.7% where 120% is allowed, and a state of `shedding` where `holding` was due.
-Those look like misses that any change to admission moves between seeds, which we showed only for the groups. We would not loosen five checks on that guess, so the narrow rule went back in, and a new tenant under a well-known key stays a known bug (X6306).
+Those look like misses that any change to admission moves between seeds, which we showed only for the groups. We would not loosen five checks on that guess, so the narrow rule went back in, and a new tenant under a well-known key stayed a known bug (X6306).
 
 While weighing a budget for the groups' test, we played its failing seeds on four times the groups. Seed 28 then promised -77 kW at 30 s, for a true 48. That came from [a quiet spell](fleet-faults-by-promise.md#two-other-findings).
 

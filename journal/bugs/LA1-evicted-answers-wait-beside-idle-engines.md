@@ -32,7 +32,8 @@ These are seeds 52000 to 52005, with traffic for 1,500 s. No answer failed, befo
 About 5 s of each gap is the reading of 60,000 tokens. Two instances have 900,000 tokens of memory for 1.68 million, so there the answers must wait for each other.
 
 **Tests.** `TestEvictedAnswersMoveToInstancesWithRoom` (`lab/virtual`), `TestAnAnswerThatItsEngineHasEvictedGoesOnAtAnother` (`serve/router`), and those of `evicted_test.go` in `core/run` and `core/attempt` and of `core/admit/stalled_test.go`. Each part of the fix was taken out, and its tests failed.
-The scorer excuses one further run for each run whose own `Abort` says that its engine had evicted it. It excuses no lateness. `TestPlantedBugsAreCaught` has five cases for that.
+The scorer excuses one further run for each run whose own `Abort` says that it was still evicted, if the next starts after that. It excuses no lateness. `TestPlantedBugsAreCaught` has six cases for that.
+A second reading found that its first form also excused a run that had resumed, and a second run that came before the eviction.
 
 **Cost.** Each move reads a context again, and may wake an instance in a cut. A pool that such answers nearly fill now serves them in place of new requests: on four instances, a third of those refusals were beside room.
 A router of 0.6.0 gives up an evicted answer after 10 minutes with no room, and so does the home of a guest. A keyed answer's move needs the key table, like any other.
