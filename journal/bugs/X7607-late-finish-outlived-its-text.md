@@ -6,8 +6,8 @@
 
 **Cause.** A router closes the gate's stream before it waits for the table. The text then expired after 145 s, while the unfinished record lasted 180 s.
 
-**Fix.** A request that waits to finish has the gate prolong its text each 30 s. That is not done for a peer's answer of which home has no copy.
+**Fix.** A request that waits to finish has the gate prolong its text each 30 s. For a peer's answer of which home has no copy, home keeps the stream open, and the peer's router does the same.
 
-**Test.** `TestAnAnswerThatWaitsToFinishHasItsTextProlonged`, which tests the new decision alone.
+**Tests.** `TestAnAnswerThatOutwaitsItsTextsTimeForTheTableIsStillKept` and `TestAPeersAnswerWithNoCopyAtHomeIsKeptWhileItWaitsForTheTable` fail without their fixes.
 
 **Cost.** One small message each 30 s.

@@ -6,8 +6,8 @@
 
 **Cause.** The record names only the copy's gate.
 
-**Fix.** After the key's heirs, a repeat asks each peer where it may run. A peer asks at most 16 of its gates, so a larger one may not find the text, and the repeat then fails as before.
+**Fix.** After the key's heirs, a repeat asks each peer where it may run. A peer asks its gates 16 at a time, and the repeat asks again until it has had them all. It waits up to 30 s for a peer that is out of reach.
 
-**Test.** `TestARepeatFindsItsAnswerAtThePeerOnceTheCopyAtHomeIsLost` failed before the fix.
+**Test.** `TestARepeatFindsItsAnswerAtThePeerOnceTheCopyAtHomeIsLost`, `TestARepeatHasEveryGateOfALargePeerAskedForItsAnswer` and `TestARepeatWaitsForThePeerThatMadeItsAnswerOnceTheCopyAtHomeIsLost` failed before their fixes.
 
-**Cost.** A round trip to each peer before the error.
+**Cost.** Before the error, a round trip for each 16 gates of each peer, or 30 s if one is away.

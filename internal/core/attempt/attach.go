@@ -113,7 +113,7 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 	switch needed := r.needsSoundGate(); {
 	case needed && r.retries && r.nowS > r.progressS+handBackS:
 		r.end(Interrupted, "this router cannot reach the only machine that can finish the answer: repeat the request at another")
-	case needed && r.nowS < r.progressS+refusedS:
+	case (needed || found == reach.NoReply && r.needsSource()) && r.nowS < r.progressS+refusedS: // a silent gate may only be paused
 		r.rejoins = true
 		r.sleep(seekPauseS)
 	case r.goal != reattaching:
@@ -125,10 +125,14 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 	}
 }
 
-// needsSoundGate reports whether only Source can finish the answer, and the controllers still hear its gate.
-func (r *Request) needsSoundGate() bool {
-	return r.progress.Stranded && r.Keyed() && r.guest == nil && !r.atHeir && !r.router.held.Stale(r.nowS) && r.router.vouched(r.Source.Gate)
+// needsSource reports whether only Source can finish the answer, and it may outlive its link.
+func (r *Request) needsSource() bool {
+	streams := r.guest == nil || r.guest.verdict != nil // until then a guest's first router is waiting
+	return r.progress.Stranded && r.Keyed() && streams && !r.atHeir
 }
+
+// needsSoundGate reports whether the controllers also last said that its gate was at work.
+func (r *Request) needsSoundGate() bool { return r.needsSource() && r.router.vouched(r.Source.Gate) }
 
 // missedRun goes on from a run of an earlier request, which this one has not joined.
 func (r *Request) missedRun(fate Fate) {

@@ -22,6 +22,8 @@ const (
 	// awayRenewS is how often the reader of a peer's run renews its record. A second client whose router cannot reach the peer
 	// has no other sign of that reader.
 	awayRenewS = TakeOverS / 2
+	// maxSkip is above the gates of any site, and keeps a peer's word from making a search endless.
+	maxSkip = 1 << 14
 	// maxGateNameBytes keeps a peer's word from making a place too long for the table.
 	maxGateNameBytes = 256
 )
@@ -35,6 +37,8 @@ type Join struct {
 	GraceS float64 `cbor:",omitempty"`
 	// Finished is set if the answer is whole, so that its gate may have passed it on.
 	Finished bool `cbor:",omitempty"`
+	// Skip counts the gates that earlier Joins have had asked, if it names none.
+	Skip int `cbor:",omitempty"`
 }
 
 // copying is the search for a gate of this site that keeps a peer's whole answer.
@@ -105,6 +109,8 @@ func (r *Request) joinedAway(verdict Verdict) {
 		r.soughtAway(Joined, verdict.Model)
 	case verdict.Fate == Joined && verdict.Refusal == fleet.Admitted:
 		r.Attached(r.nowS, Attached{Fate: Joined, Model: verdict.Model, Extent: verdict.Extent})
+	case verdict.More && r.Forward.Join.Skip < maxSkip:
+		r.joinAt(r.peer, r.Forward.Run, &Join{Finished: true, Skip: r.Forward.Join.Skip + maxGuestHeirs})
 	case verdict.Fate <= Joined:
 		r.missedAway(Silent)
 	default:

@@ -210,6 +210,8 @@ func (r *Request) bindsInVain(model Model) bool {
 func (r *Request) missedRecorded(fate Fate) {
 	if !r.atHeir {
 		r.noteMiss(fate)
+	} else if fate == Silent && r.Source.Site != "" {
+		r.makerAway = true
 	}
 	switch fate = r.fate; {
 	case r.askHeir():
@@ -292,6 +294,8 @@ func (r *Request) missedFinished() {
 	switch {
 	case r.fate == Diverged:
 		r.end(Failed, divergedReason)
+	case r.makerAway && r.nowS < r.missedS+goneS:
+		r.wait()
 	case r.fate != Silent, (refusedLong || silentLong) && rt.reportedDown(r.nowS, gate):
 		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
 	default:

@@ -93,6 +93,8 @@ type Verdict struct {
 	Gate   string `cbor:",omitempty"`
 	Fate   Fate   `cbor:",omitempty"`
 	Extent Extent `cbor:",omitzero"`
+	// More is set if a Join that names no gate has left some unasked.
+	More bool `cbor:",omitempty"`
 }
 
 // forwarding is a request's dealings with other sites.

@@ -3,6 +3,7 @@ package attempt
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
@@ -25,6 +26,8 @@ type guest struct {
 	// heirs have yet to be asked for that run, and fate is what its own gate said.
 	heirs []reach.Gate
 	fate  Fate
+	// more is the verdict's.
+	more bool
 }
 
 // BeginGuest is Begin for a Forward, and fills in the Spec. from is the site that the link's certificate names, never one that
@@ -88,7 +91,11 @@ func (r *Request) joinGuest() {
 	gate, found := r.router.Gates.find(cmp.Or(g.join.Handle, NewHandle(g.join.Gate, g.run)))
 	if g.join.Finished {
 		g.heirs = r.router.Heirs(r.Key, gate)
-		g.heirs = g.heirs[:min(len(g.heirs), maxGuestHeirs)]
+		if all := r.router.Gates.all; g.join.Gate == "" { // the first site has only a lost copy's gate in its record
+			g.heirs = all[min(max(g.join.Skip, 0), len(all)):]
+			g.more = len(g.heirs) > maxGuestHeirs
+		}
+		g.heirs = slices.DeleteFunc(slices.Clone(g.heirs[:min(len(g.heirs), maxGuestHeirs)]), r.router.Reach.IsDown)
 	}
 	if found {
 		r.attach(Pointer{Gate: gate, Run: g.run})
@@ -109,7 +116,7 @@ func (r *Request) missedGuestRun(fate Fate) {
 		return
 	}
 	r.decline(fleet.RefusedDown, "")
-	g.verdict.Fate = g.fate
+	g.verdict.Fate, g.verdict.More = g.fate, g.more
 }
 
 // unwelcome checks, by this site's own config and plan, all that the first router should have.
@@ -153,7 +160,7 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 // Any other goes back after maxGuestSetbacks failures in a row: the fault may be this whole site's, or the request's own.
 func (r *Request) overstays(forS float64) bool {
 	const maxGuestSetbacks = 2
-	if g := r.guest; g == nil || g.verdict != nil && g.run == 0 && r.setbacks < maxGuestSetbacks || g.verdict == nil && r.nowS+forS <= g.byS {
+	if g := r.guest; g == nil || r.rejoins || g.verdict != nil && g.run == 0 && r.setbacks < maxGuestSetbacks || g.verdict == nil && r.nowS+forS <= g.byS {
 		return false
 	}
 	r.decline(fleet.RefusedPrefill, "")

@@ -15,6 +15,8 @@ type heirSearch struct {
 	makers []*peer
 	// atHeir is set while Source is at one of them, and heirsS is when they were listed.
 	atHeir bool
+	// makerAway is set if a peer that may have the text could not be asked in this search.
+	makerAway bool
 	heirsS float64
 }
 
@@ -23,7 +25,7 @@ func (r *Request) listHeirs() {
 	absent := r.fate == Void || r.fate == Lost || r.fate == Silent
 	runsAgain := r.succeeds() && !r.progress.Stranded
 	if r.record.Finished && r.missed.Site == "" && absent && !runsAgain && (!r.again || r.nowS >= r.heirsS+heirsEveryS) {
-		r.heirs, r.heirsS = r.router.Heirs(r.Key, r.missed.Gate), r.nowS
+		r.heirs, r.heirsS, r.makerAway = r.router.Heirs(r.Key, r.missed.Gate), r.nowS, false
 		if r.record.Copies >= HomeCopies {
 			r.makers = r.router.peers
 		}
@@ -40,7 +42,8 @@ func (r *Request) askHeir() bool {
 		}
 	}
 	for ; len(r.makers) > 0 && !r.atHeir; r.makers = r.makers[1:] {
-		if p := r.makers[0]; p.up && r.mayRunAt(p) {
+		p := r.makers[0]
+		if r.makerAway = r.makerAway || !p.up && r.mayRunAt(p); p.up && r.mayRunAt(p) {
 			r.Source, r.atHeir = Pointer{Site: p.Site, Run: r.missed.Run}, true
 			r.joinAt(p, r.missed.Run, &Join{Finished: true})
 		}

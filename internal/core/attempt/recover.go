@@ -146,7 +146,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.Recoveries++
 	r.setbacks++
 	switch {
-	case (cause == fleet.CauseLinkBroken || cause == fleet.CauseLinkSilent && r.needsSoundGate()) && !failure.AtWorker:
+	case (cause == fleet.CauseLinkBroken || cause == fleet.CauseLinkSilent && r.needsSource()) && !failure.AtWorker:
 		r.reconnect()
 	case engineDied:
 		r.deadEngines++

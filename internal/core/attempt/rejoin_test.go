@@ -23,6 +23,12 @@ func resetLink(cause fleet.Cause, try attempt.Try, role plan.Role, forS float64)
 	}
 	replan()
 	r.Failed(s.nowS, attempt.Failure{Cause: cause}, attempt.Progress{Model: &big, Tokens: 5, Stranded: true})
+	s.missFor(r, forS, reach.DialRefused, replan)
+	return r
+}
+
+// missFor has a request miss its gate for a time, and then join its run.
+func (s *site) missFor(r *attempt.Request, forS float64, found reach.Symptom, replan func()) {
 	for healS := s.nowS + forS; r.State == attempt.Attaching || r.State == attempt.Pausing; {
 		replan()
 		switch {
@@ -30,12 +36,11 @@ func resetLink(cause fleet.Cause, try attempt.Try, role plan.Role, forS float64)
 			s.nowS += r.Wait.LeastS
 			r.Woke(s.nowS)
 		case s.nowS < healS:
-			r.Unanswered(s.nowS, reach.DialRefused)
+			r.Unanswered(s.nowS, found)
 		default:
 			r.Attached(s.nowS, attempt.Attached{Fate: attempt.Joined, Model: big})
 		}
 	}
-	return r
 }
 
 func TestAnAnswerThatCannotMoveOutlivesABrokenLinkToASoundGate(t *testing.T) {
@@ -46,6 +51,80 @@ func TestAnAnswerThatCannotMoveOutlivesABrokenLinkToASoundGate(t *testing.T) {
 		assert.Equal(t, attempt.Stranded, resetLink(cause, named, plan.Out, 1.5).End.Outcome)
 		assert.Equal(t, attempt.Stranded, resetLink(cause, attempt.Try{}, plan.Open, 60).End.Outcome)
 	}
+}
+
+func TestAnAnswerThatCannotMoveOutlivesABrokenLinkAtAPeerOrWithNoController(t *testing.T) {
+	h := newHost()
+	h.SetPlan(plan.Held{MadeAtS: h.nowS, Plan: &plan.Plan{
+		Numbering: 1, Roles: []plan.Role{plan.Open, plan.Open, plan.Open}, Hosted: plan.Hosted{fleet.Large: {south.Site: ample}},
+	}})
+	forward := newSender().begin(anywhere).Forward
+	forward.Run = 7
+	outlives := func(r *attempt.Request) {
+		h.reply(r, fleet.Admitted)
+		r.Advanced(h.nowS)
+		r.Failed(h.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken}, attempt.Progress{Model: &big, Tokens: 5, Stranded: true})
+		h.missFor(r, plan.StaleS+0.5, reach.DialRefused, func() {})
+		assert.Equal(t, attempt.Streaming, r.State)
+	}
+	outlives(h.host(south.Site, forward))
+	outlives(h.begin(attempt.Spec{Key: attempt.Key{2}.WithPrivate(true)})) // the plan is stale by now
+}
+
+func TestARepeatHasEveryGateOfALargePeerAskedForItsAnswer(t *testing.T) {
+	const gates = 100
+	s, h := newSender(), newSite(gates, 2)
+	h.SetPeers(east, []fleet.Location{south})
+	s.LinkDown(west.Site)
+	r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true, MayRunIn: fleet.Anywhere})
+	copyAt := attempt.PlaceOf(reach.Gate{Name: "gate-1"})
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: 7, Finished: true, Copies: attempt.HomeCopies, Place: copyAt}})
+	for r.State == attempt.Attaching {
+		r.Attached(s.nowS, attempt.Attached{Fate: attempt.Lost})
+	}
+	asked := map[reach.Gate]bool{}
+	for r.State == attempt.Forwarding {
+		guest := h.host(south.Site, r.Forward)
+		for guest.State == attempt.Attaching {
+			asked[guest.Gate] = true
+			guest.Attached(h.nowS, attempt.Attached{Fate: attempt.Void})
+		}
+		verdict, _ := guest.TakeVerdict()
+		r.Forwarded(s.nowS, verdict)
+	}
+	assert.Len(t, asked, gates)
+}
+
+func TestAnAnswerThatCannotMoveOutlivesAPauseOfItsGate(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{Key: attempt.Key{2}.WithPrivate(true)})
+	s.reply(r, fleet.Admitted)
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 5, Stranded: true})
+	s.missFor(r, 5, reach.NoReply, func() {}) // no plan has the gate at work
+	assert.Equal(t, attempt.Streaming, r.State)
+}
+
+func TestARepeatWaitsForThePeerThatMadeItsAnswerOnceTheCopyAtHomeIsLost(t *testing.T) {
+	tried := 0
+	for seed := range uint64(20) {
+		w := newWorld(seed, 3).withPeers()
+		w.addClient(0, false)
+		if w.play(100); w.seen["copied"] == 0 {
+			continue
+		}
+		for _, g := range w.gates {
+			if g.atPeer {
+				w.pause(&g.process, 15)
+			} else {
+				nodeFaults[gateRestarts].strike(w, g, nil, 0.1)
+			}
+		}
+		repeat := w.addClient(3, false)
+		w.play(100)
+		require.True(t, repeat.completed(), story{seed, w})
+		tried++
+	}
+	assert.Greater(t, tried, 10)
 }
 
 func TestARepeatFindsItsAnswerAtThePeerOnceTheCopyAtHomeIsLost(t *testing.T) {

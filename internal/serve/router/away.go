@@ -143,6 +143,8 @@ func (c *call) copyHome() func(nowS float64) {
 		stream, _ = c.rt.ask(c.ctx, c.Gate, c.Wait, kept, &gatelink.Kept{}) // pings find a gate that has failed
 	}
 	taken := stream != nil
-	closeStream(&stream)
+	if closeStream(&stream); taken { // until then the peer keeps its text for as long as this stream is open
+		c.away.stream.Close()
+	}
 	return func(nowS float64) { c.Copied(nowS, taken) }
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -166,7 +167,12 @@ func (g *guest) serve(f *gatelink.Forward) {
 		if g.End.Outcome != attempt.Completed {
 			_ = g.stream.Send(&gatelink.Failure{End: &g.End, Reason: g.reason}) // the peer takes a dead stream in the same way
 		}
-		<-g.ctx.Done() // a draining router stays until the end has arrived
+		// A draining router stays until the end has arrived. The first site may wait long for its table, and have no copy of the text.
+		for g.rt.Clock.Sleep(g.ctx, keytable.RenewS/2) {
+			if g.End.Outcome == attempt.Completed && g.Key.OfPeersCallers() {
+				g.rt.tell(g.Source.Gate, &gatelink.Watch{Run: g.Source.Run, Key: g.Key, Prolongs: true})
+			}
+		}
 	}
 }
 

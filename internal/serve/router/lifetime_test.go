@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -176,6 +177,41 @@ func TestAPeersAnswerIsCopiedHomeThoughItsFinishCameFirst(t *testing.T) {
 	p.south.await("the copy", func() bool { return p.south.recordOf("k").Copies == attempt.HomeCopies })
 	p.killEast()
 	assert.Equal(t, first.ids, p.south.send(ask{key: "k"}).readAll().ids)
+}
+
+// outwaitText has a keyed answer wait for the table for longer than a gate keeps one, and then repeats its key.
+func (s *site) outwaitText(engines *site) {
+	lost := make(chan func(), 1)
+	lose := sync.OnceFunc(func() { lost <- s.loseQuorum() })
+	engines.setScript(func(run, int) step {
+		lose()
+		return emit
+	})
+	replies := make(chan *reply, 1)
+	go func() {
+		r := s.send(ask{key: "k"})
+		for len(lost) == 0 && r.StatusCode != http.StatusOK { // on so fast a clock, a busy host has requests refused
+			r = s.send(ask{key: "k"})
+		}
+		replies <- r.readAll()
+	}()
+	s.await("the run", func() bool { return len(lost) > 0 })
+	s.clock.Sleep(s.t.Context(), attempt.KeepS+20)
+	(<-lost)()
+	first := <-replies
+	first.requireWhole(s.t, answerTokens)
+	assert.Equal(s.t, first.text, s.answerOf(ask{key: "k"}))
+}
+
+func TestAnAnswerThatOutwaitsItsTextsTimeForTheTableIsStillKept(t *testing.T) {
+	s := newSite(t, layout{machines: 1, clockScale: 20})
+	s.outwaitText(s)
+}
+
+func TestAPeersAnswerWithNoCopyAtHomeIsKeptWhileItWaitsForTheTable(t *testing.T) {
+	p := newPair(t, layout{machines: 1, clockScale: 20})
+	p.south.machines[0].kill()
+	p.south.outwaitText(p.east.site)
 }
 
 func TestASecondClientWaitsForAnAnswerThatIsFinishedButNotYetWhole(t *testing.T) {

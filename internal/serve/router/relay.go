@@ -117,7 +117,7 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 		return false
 	}
 	if d.MustFinish(d.ends(events)) {
-		if events.Final { // a stopping gate waits for its readers, and need not wait for the table too
+		if events.Final && !d.far { // a stopping gate waits for its readers, and need not wait for the table too
 			d.stream.Close()
 		}
 		if !d.finish() {

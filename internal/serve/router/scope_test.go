@@ -152,6 +152,7 @@ func TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer(t *testing.T) {
 	}
 	assert.True(t, refused || repeat.text == first.text, "the repeat got another answer")
 
+	s.answerOf(ask{key: "the successor is still in use", router: 1})
 	s.routers[1].RenewScopes()
 	s.table.pass(keytable.LeaseS - 80)
 	s.answerOf(ask{key: "later", tenant: 1, router: 1}) // the refused repeat has prolonged nothing
