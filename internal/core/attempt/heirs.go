@@ -17,7 +17,7 @@ type heirSearch struct {
 	atHeir bool
 	// makerAway is set if a peer that may have the text could not be asked in this search.
 	makerAway bool
-	heirsS float64
+	heirsS    float64
 }
 
 // listHeirs begins a search, if the last miss calls for one.

@@ -20,6 +20,15 @@ func (rt *Router) RenewScopes() {
 	}
 }
 
+// DistrustScopes stands in for the time after which a request must ask for its scope again.
+func (rt *Router) DistrustScopes() {
+	rt.scopes.mu.Lock()
+	defer rt.scopes.mu.Unlock()
+	for _, s := range rt.scopes.byAlias {
+		s.untilS = 0
+	}
+}
+
 func TestABodysDigestFollowsItsScopeAndNotItsName(t *testing.T) {
 	sent, problem := chat.Parse([]byte(`{"model":"large","cache_salt":"s","messages":[{"role":"user","content":"hi"}]}`))
 	require.Nil(t, problem)

@@ -143,6 +143,8 @@ func TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer(t *testing.T) {
 	s.routers[0].RenewScopes()
 	released.Store(true)
 	first.requireWhole(t, 5000)
+	s.awaitIdle()
+	s.routers[0].RenewScopes()
 	s.table.pass(90)
 	long.tenant, long.router = 1, 1
 	repeat := s.send(long)
@@ -152,8 +154,10 @@ func TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer(t *testing.T) {
 	}
 	assert.True(t, refused || repeat.text == first.text, "the repeat got another answer")
 
-	s.answerOf(ask{key: "the successor is still in use", router: 1})
-	s.routers[1].RenewScopes()
+	s.routers[0].DistrustScopes()
+	s.send(ask{key: "early", tenant: 1}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
+	s.awaitIdle()
+	s.routers[0].RenewScopes()
 	s.table.pass(keytable.LeaseS - 80)
-	s.answerOf(ask{key: "later", tenant: 1, router: 1}) // the refused repeat has prolonged nothing
+	s.answerOf(ask{key: "later", tenant: 1, router: 1}) // the refused requests have prolonged nothing
 }
