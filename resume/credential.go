@@ -21,6 +21,8 @@ type credential struct {
 	user digest
 	// ownID is the chat.CallerID that a router gives if it has gone by the request's own secret. That is empty if it has none.
 	ownID string
+	// bound is the request's own.
+	bound []string
 }
 
 // impersonal matches the headers that differ between one user's requests, and by which no gateway tells users apart.
@@ -43,7 +45,7 @@ func (c *call) credential() credential {
 		return name == "Authorization" || name == "X-Api-Key" || impersonal.MatchString(name)
 	})
 	of := credential{key: key, user: sha256.Sum256(fmt.Appendf(key[:], "%q %q", personal, c.request.URL.RawQuery))}
-	if chat.Secret(c.header) != "" {
+	if of.bound = c.header[chat.HeaderMayRunIn]; chat.Secret(c.header) != "" {
 		of.ownID = chat.CallerID(c.header, "")
 	}
 	return of
@@ -65,7 +67,7 @@ func (of credential) chosenByGateway(response http.Header) bool {
 		strings.Contains(strings.ToLower(strings.Join(response["Vary"], ",")), strings.ToLower(chat.HeaderTenant)))
 }
 
-// caller stands for all of a credential's users that a gateway has given one tenant or API key.
+// caller stands for all requests with the same bound that a gateway has given one tenant or API key, whatever their secrets.
 func (of credential) caller(id string) digest {
-	return sha256.Sum256(append(of.key[:], "caller "+id...))
+	return sha256.Sum256(fmt.Appendf(nil, "caller %q %q", id, of.bound))
 }

@@ -27,7 +27,7 @@ type site struct {
 	surveys prober
 	lostAt  atomic.Pointer[time.Time]
 
-	// contexts has the longest context in tokens that the home site has given, by model.
+	// contexts has the last chat.HeaderContext that the home site has given, by model.
 	contexts sync.Map
 
 	mu sync.Mutex

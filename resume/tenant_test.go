@@ -95,7 +95,7 @@ func TestAGatewaysUserLeavesOnlyOnItsOwnTerms(t *testing.T) {
 
 // visit is one request through a gateway, and what the home site's gateway and router make of it.
 type visit struct {
-	session, query string
+	session, query, token string
 	// caller is the tenant or API key that the gateway chooses. With a status, the gateway turns the request down by itself.
 	caller, mayRunIn string
 	status           int
@@ -104,6 +104,7 @@ type visit struct {
 func (v visit) send(t *testing.T, transport http.RoundTripper) {
 	request := homeStep{}.request(t)
 	request.Header.Set("Session-Id", v.session)
+	request.Header.Set("Authorization", "Bearer key"+v.token)
 	request.URL.RawQuery = v.query
 	if response, err := transport.RoundTrip(request); err == nil {
 		response.Body.Close()
@@ -120,6 +121,7 @@ func TestAPromptLeavesOnlyOnTheLastWordOnItsGatewaysChoice(t *testing.T) {
 		"nothing has changed":               {[]visit{free}, free, true},
 		"another tenant is pinned":          {[]visit{free, {session: "2", caller: "clinic"}}, free, true},
 		"its other session was pinned":      {[]visit{free, {session: "2", caller: "acme"}}, free, false},
+		"its other token was pinned":        {[]visit{free, {session: "1", token: "2", caller: "acme"}}, free, false},
 		"the query names another":           {[]visit{free}, visit{session: "1", query: "project=clinic"}, false},
 		"home has never heard of the user":  {[]visit{free}, visit{session: "2"}, false},
 		"the gateway has turned it down":    {[]visit{free, {session: "1", status: http.StatusForbidden}}, free, false},
@@ -169,7 +171,7 @@ func TestAFallbackIsToldTheHomeSitesContext(t *testing.T) {
 	t.Parallel()
 	home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		tellTerms(w, r, "south", "any")
-		w.Header().Set(chat.HeaderContext, "8192")
+		w.Header().Set(chat.HeaderContext, "large=8192")
 		chat.Unavailable("no instance", time.Second).Write(w)
 	}))
 	defer home.Close()
@@ -184,5 +186,5 @@ func TestAFallbackIsToldTheHomeSitesContext(t *testing.T) {
 	require.NoError(t, err)
 	visit{}.send(t, transport)
 	require.Len(t, told, 1)
-	assert.Equal(t, "8192", <-told)
+	assert.Equal(t, "large=8192", <-told)
 }

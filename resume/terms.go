@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -112,16 +111,16 @@ func (c *call) bind(header http.Header) {
 	if atHome, _ := c.homeTerms(); atHome.mayRunIn != fleet.Anywhere {
 		header.Add(chat.HeaderMayRunIn, string(atHome.mayRunIn.Within(fleet.InArea)))
 	}
-	if tokens, known := c.sites[0].contexts.Load(c.model()); known {
-		header.Set(chat.HeaderContext, fmt.Sprint(tokens))
+	if contexts, known := c.sites[0].contexts.Load(c.model()); known {
+		header.Set(chat.HeaderContext, fmt.Sprint(contexts))
 	}
 }
 
 func (c *call) noteTerms(try *attempt) {
 	if len(c.sites) > 1 && c.givesTerms(try) {
 		c.at.Load().learn(c.credential(), try.response.Header, try.sentAt, turnedDown(try))
-		if tokens, _ := strconv.Atoi(try.response.Header.Get(chat.HeaderContext)); tokens > 0 && c.atHome() {
-			c.sites[0].contexts.Store(c.model(), tokens)
+		if contexts := try.response.Header.Get(chat.HeaderContext); contexts != "" && c.atHome() {
+			c.sites[0].contexts.Store(c.model(), contexts)
 		}
 	}
 }

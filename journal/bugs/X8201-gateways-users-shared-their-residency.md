@@ -6,7 +6,7 @@
 
 | How it showed | Fix |
 |---|---|
-| Home pinned a tenant in one session, and its other session's prompt left | Each response names its tenant or key in `Ebbgate-Caller`. The last word on that caller narrows all its sessions |
+| Home pinned a tenant in one session, and its other session's prompt left | Each response names its tenant or key in `Ebbgate-Caller`. The last word on that caller narrows all its sessions and tokens |
 | A gateway chose tenants by the query | The query is part of what tells users apart |
 | A gateway that gives its users ordinary API keys sent no `Vary`, so they shared one residency | A caller that is not the request's own secret shows that a gateway chose |
 | A gateway's own 401 or 403 narrowed nothing | It pins that user, and voids what the secret's other users had been told |

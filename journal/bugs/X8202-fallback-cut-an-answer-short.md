@@ -6,7 +6,7 @@
 
 **Cause.** Nothing told a fallback the home site's context.
 
-**Fix.** Routers give it in `Ebbgate-Context-Tokens`, and the client passes it on. A site with a shorter one refuses, unless the prompt and its cap are sure to fit.
+**Fix.** Routers give it in `Ebbgate-Context-Tokens`, and the client passes it on. A site with a shorter one refuses, unless the prompt and its cap are sure to fit. At first home gave one figure for a class, and an identical fallback refused answers of its shorter pool. It now gives each pool's (`TestAFallbackWithTheSameContextsTakesAnAnswerOfTheShorterPool`).
 
 **Tests.** `TestAFallbackRefusesWhatItsShorterContextCouldCutShort` and `TestAFallbackIsToldTheHomeSitesContext` failed before the fix.
 

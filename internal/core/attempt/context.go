@@ -69,11 +69,26 @@ const shorterReason = "this site's context is shorter than that of the request's
 
 // shorterThanHome reports whether this site could end an answer for its length, where its client's own site would not.
 func (r *Request) shorterThanHome() bool {
-	if r.HomeContextTokens <= 0 {
-		return false
+	for pool, homeTokens := range r.HomeContextTokens {
+		serves := pool == r.Class.Pools[0] || !r.NeverDowngrade && r.Class.Allows(pool)
+		if begun := r.progress.Model; begun != nil {
+			serves = pool == begun.Pool
+		}
+		if tokens := r.router.PoolContext(pool); serves && tokens > 0 && tokens < min(homeTokens, cmp.Or(r.mostTokens(), unboundedTokens)) {
+			return true
+		}
 	}
-	longest := r.longestContext()
-	return longest > 0 && longest < min(r.HomeContextTokens, cmp.Or(r.mostTokens(), unboundedTokens))
+	return false
+}
+
+// PoolContext is the longest context of a pool's instances, or 0 if it has none.
+func (rt *Router) PoolContext(pool fleet.Pool) (tokens int) {
+	for i := range rt.contexts {
+		if rt.contexts[i].Pool == pool {
+			tokens = max(tokens, rt.contexts[i].tokens)
+		}
+	}
+	return tokens
 }
 
 // placedPromptTokens is the length to place the request by: past any context that has proved too short, and within the longest.

@@ -1,6 +1,8 @@
 package attempt
 
 import (
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -30,11 +32,12 @@ func (r *Request) mayDoBetter() bool {
 	rt := r.router
 	led := !rt.held.Stale(r.nowS) && rt.held.Version().Interim == 0
 	allAlike := rt.Reach.Position() == reach.Island && (led && rt.Reach.PlanAgrees() || !led && r.WaitedS > triedOthersS)
-	return r.Keyed() && (r.retries && !allAlike || (r.retries || !r.NeverResumes) && r.stuckHere())
+	return r.Keyed() && (r.retries && !allAlike || r.stuckHere())
 }
 
 // stuckHere reports whether the router reaches no gate, though others may: its plans have stopped too, or have the gates at work.
 // It then sends on every keyed client that may resume by itself, though it has not shown that.
+// The others wait for giveUpS, as they would with no key.
 // If a gate was seen to end as the answer stalled, the network works, and only a plan from well after that counts.
 func (r *Request) stuckHere() bool {
 	rt := r.router
@@ -42,10 +45,17 @@ func (r *Request) stuckHere() bool {
 		return false
 	}
 	unreached := len(rt.Reach.Unreached()) > 0
-	if rt.closedS > 0 && rt.closedS > r.progressS-fleet.RecoveryGapS/2 {
+	switch {
+	case !unreached && !rt.held.Stale(r.nowS):
+		return false
+	case !slices.ContainsFunc(rt.Gates.all, func(gate reach.Gate) bool { return rt.Reach.DownS(gate) < giveUpS }):
+		return true
+	case r.NeverResumes && !r.retries:
+		return false
+	case rt.closedS > 0 && rt.closedS > r.progressS-fleet.RecoveryGapS/2:
 		return unreached && rt.held.MadeAtS > rt.closedS+plan.StaleS
 	}
-	return unreached || rt.held.Stale(r.nowS)
+	return true
 }
 
 // LinkClosed says that a gate's host has closed its link in order. A firewall only resets or drops.

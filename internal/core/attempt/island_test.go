@@ -72,3 +72,21 @@ func TestAPlainClientWaitsOutAFreezeOfEveryMachineThatTheControllersSeeToo(t *te
 		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
 	}
 }
+
+func TestARouterThatStaysCutOffLetsGoOfAClientThatCannotResume(t *testing.T) {
+	w := newWorld(1, 3)
+	w.length = 200
+	c := w.addClient(0, false)
+	w.pass(1)
+	first, cutS := c.current, w.nowS
+	first.NeverResumes = true
+	w.schedule(0, 1000, tableFaults[0])
+	for _, g := range w.gates {
+		g.cutOff[first.router]++
+	}
+	for first.State != attempt.Ended && w.nowS < cutS+60 {
+		w.step()
+	}
+	require.Equal(t, attempt.Interrupted, first.End.Outcome)
+	require.InDelta(t, 22, w.nowS-cutS, 2)
+}

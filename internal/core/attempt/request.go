@@ -108,8 +108,8 @@ type Spec struct {
 	Repeated bool
 	// NeverResumes is set if its client is known not to go on from a broken stream.
 	NeverResumes bool
-	// HomeContextTokens is the longest context of the site that a client has left for this one, or 0.
-	HomeContextTokens int
+	// HomeContextTokens has each pool's longest context at the site that a client has left for this one, if it has.
+	HomeContextTokens map[fleet.Pool]int
 	// WaitedS is how long the client says that it has gone without a token: for a repeat, or at routers that were busy.
 	WaitedS float64
 	// UnreadS is how long it lay on the router's host before it was begun, as in a stall. That counts only toward its being late.

@@ -333,6 +333,23 @@ func TestARetiredGateLeavesWhenIdleOrSilentAndStaysOut(t *testing.T) {
 	assert.Empty(t, s.Keepers(s.nowS, retired))
 }
 
+func TestARetiredGateThatFallsSilentInItsHandOverIsAwaitedForAWhile(t *testing.T) {
+	s := newSite(t)
+	quiet, dead := s.startGate("quiet", "", 1), s.startGate("dead", "", 1)
+	quiet.About.Keeps, dead.About.Keeps = true, true
+	s.run(1)
+	s.silence(dead)
+	s.run(1)
+	retired := []string{"dead", "quiet"}
+	s.Retire(s.nowS, retired)
+	s.run(5)
+	s.silence(quiet)
+	s.run(keeperS - 1)
+	assert.Equal(t, []string{"quiet"}, s.Keepers(s.nowS, retired))
+	s.run(2)
+	assert.Empty(t, s.Keepers(s.nowS, retired))
+}
+
 func TestATokenGetsOnlyAFreeNameOrThatOfItsOwnSilentNode(t *testing.T) {
 	s := newSite(t)
 	claim := func(role Role, name, token string) error {

@@ -12,6 +12,8 @@ import (
 const (
 	// LiveS is how long a process counts as running after its last report.
 	LiveS = 3.0
+	// keeperS is how long a gate that falls silent after its retirement may still be passing its answers on.
+	keeperS = 30.0
 	// takeoverS is how long the process that holds a name must be silent before another takes it, as after a restart.
 	takeoverS = 0.6
 	// duplicateS is how long two processes must both report under one name before operators are told, and how long that is remembered.
@@ -212,7 +214,8 @@ func (t *Tracker) Keepers(nowS float64, gates []string) []string {
 		if p == nil || !p.described {
 			return nowS-t.sinceS >= LiveS || !t.record.holdsSlotsOf(name)
 		}
-		return !p.about.Keeps || !p.live(nowS)
+		handsOver := p.heardAtS > t.retiredAtS[name] && nowS < p.heardAtS+keeperS
+		return !p.about.Keeps || !p.live(nowS) && !handsOver
 	})
 }
 

@@ -48,7 +48,7 @@ const (
 	HeaderArea = "Ebbgate-Area"
 	// HeaderCaller is set on responses, to give the CallerID of the API key or tenant that the router went by.
 	HeaderCaller = "Ebbgate-Caller"
-	// HeaderContext is set on responses to an API key that may run at other sites, to give the model's longest context in tokens.
+	// HeaderContext is set on responses to an API key that may run at other sites, to give each pool's longest context, as in large=8192&small=4096.
 	// On a request, it has a site with a shorter one refuse, unless the answer is sure to fit.
 	HeaderContext = "Ebbgate-Context-Tokens"
 	// HeaderStreamUnsafe is set on responses to a key with stream_unsafe, so that a client which translates them holds nothing back either.

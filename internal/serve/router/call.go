@@ -100,16 +100,14 @@ func (c *call) describe(hintTokens int) {
 	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())))
 	c.replyBytes = c.request.ReplyBytes()
 	c.NeverResumes = !c.request.Stream || chat.FromOfficialSDK(c.client.request.Header)
-	c.HomeContextTokens, _ = strconv.Atoi(c.client.request.Header.Get(chat.HeaderContext)) // without it, this site is its home
+	c.readHomeContexts()
 	if c.apiKey.StreamUnsafe && c.client.translator != nil {
 		c.client.translator.StreamCalls()
 	}
 	c.NeverDowngrade, c.Cap, c.MayRunIn = c.apiKey.NeverDowngrade, c.apiKey.MaxConcurrent, c.apiKey.MayRunIn
 	if c.MayRunIn == fleet.InArea || c.MayRunIn == fleet.Anywhere {
 		c.KeyAlias = c.apiKey.Alias()
-		var tokens int
-		c.rt.decide(func(float64) { tokens = c.rt.core.LongestContext(c.Class, c.NeverDowngrade) })
-		c.client.w.Header().Set(chat.HeaderContext, strconv.Itoa(tokens))
+		c.tellContexts()
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -27,10 +29,18 @@ func TestAFallbackRefusesWhatItsShorterContextCouldCutShort(t *testing.T) {
 		request.Header.Set(chat.HeaderContext, homeTokens)
 		return (&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request))
 	}
-	from("4000", nil).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
-	from("4000", map[string]any{"max_tokens": 100}).requireWhole(t, answerTokens)
-	alike := from("2000", nil)
+	from("large=4000", nil).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
+	from("large=4000", map[string]any{"max_tokens": 100}).requireWhole(t, answerTokens)
+	alike := from("large=2000", nil)
 	alike.requireWhole(t, answerTokens)
-	assert.Equal(t, "2000", alike.Header.Get(chat.HeaderContext))
+	assert.Equal(t, "large=2000", alike.Header.Get(chat.HeaderContext))
 	assert.Equal(t, chat.CallerID(alike.Request.Header, ""), alike.Header.Get(chat.HeaderCaller))
+}
+
+func TestAFallbackWithTheSameContextsTakesAnAnswerOfTheShorterPool(t *testing.T) {
+	s := newSite(t, layout{machines: 1, mayRunIn: fleet.Anywhere, prepare: withContexts(1000, 2000), adjust: func(key *auth.Key) { key.NeverDowngrade = true }})
+	request := s.request(ask{class: "flex", tenant: 1})
+	request.Header.Set(chat.HeaderContext, s.send(ask{class: "flex"}).readAll().Header.Get(chat.HeaderContext))
+	assert.Equal(t, "large=1000&small=2000", request.Header.Get(chat.HeaderContext))
+	(&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)).requireWhole(t, answerTokens)
 }
