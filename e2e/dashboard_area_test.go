@@ -1,10 +1,12 @@
 package e2e_test
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/go-rod/rod/lib/launcher"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -110,4 +112,60 @@ func TestTheDashboardSaysThatALostGiverMayHaveACall(t *testing.T) {
 	south.sees("#site-table", "A call that .*east-1.* has taken and not yet sent here is not listed")
 	require.NoError(t, f.east.Controllers[0].Start())
 	south.sees("#summary", `^No cut is in force\.$`)
+}
+
+func TestTheDashboardShowsWhatReplacingAPartDoesToTheCall(t *testing.T) {
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("needs Chromium or Chrome")
+	}
+	f := startTwoAreas(t, 1)
+	operate(t, f.giver, "curtail", "4kW", "--for", "1h", "--area", "south", "--id", "peak", "--no-wait")
+	b := openTab(t, f.other, f.other.Controllers[0].URL+"/#token="+f.other.OperatorToken)
+	b.sees("#active h3", "as this site's part for the area south")
+	b.click("#call")
+	b.enter("#cut", "1kW")
+	b.enter("#hold", "1h")
+	b.find("#replaces").MustSelect("part for the area south")
+	b.click("#review")
+	b.sees("#confirm-body", "The call goes on without this site. The area's other sites keep their parts, and may take up this one")
+	b.click("#confirm")
+	b.sees("#active h3", "^Cut of 1 kW for")
+
+	// Both sites still list the call, and divide it alike.
+	const parts = `(?s)Cut of 4 kW in the area south.*south-1\s+\S+ kW.*south-2\s+\S+ kW.*its part is replaced there`
+	division := regexp.MustCompile(`south-\d\s+\S+ kW`)
+	giver := openTab(t, f.giver, f.giver.Controllers[0].URL+"/#token="+f.giver.OperatorToken)
+	b.sees("#area-calls", parts)
+	giver.sees("#area-calls", parts)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		assert.Equal(c, division.FindAllString(giver.text(c, "#area-calls"), -1), division.FindAllString(b.text(c, "#area-calls"), -1))
+	}, patience, poll)
+	giver.neverSees("#notices", `\b0\.0 kW short`)
+}
+
+func TestTheDashboardWarnsOfNoPartAtASiteThatNeverHadOne(t *testing.T) {
+	if _, found := launcher.LookPath(); !found {
+		t.Skip("needs Chromium or Chrome")
+	}
+	f := startTwoAreas(t, 1)
+	f.other.Controllers[0].Kill()
+	output, code := ebbgate(t, "curtail", "4kW", "--for", "1h", "--area", "south", "--id", "peak", "--no-wait", "--dir", f.east.Dir)
+	require.Equal(t, 5, code, output)
+	f.east.Controllers[0].Kill()
+	output, code = ebbgate(t, "release", "peak", "--dir", f.giver.Dir)
+	require.Equal(t, 5, code, output)
+	require.NoError(t, f.other.Controllers[0].Start())
+	require.NoError(t, f.east.Controllers[0].Start())
+
+	b := openTab(t, f.east, f.east.Controllers[0].URL+"/#token="+f.east.OperatorToken)
+	b.sees("#past li", "(?is)Cut of 4 kW in the area south.*released")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		call, err := operatorOf(f.east, f.east.Controllers...).Command(t.Context(), "peak")
+		require.NoError(c, err)
+		for _, part := range call.Parts {
+			assert.True(c, part.Withdrawn, part.Site)
+		}
+		assert.NotContains(c, b.text(c, "#notices"), "its part")
+	}, patience, poll)
+	b.neverSees("#notices", "its part")
 }

@@ -15,7 +15,7 @@ func TestTheDashboardShowsAndReleasesAFeedsCeiling(t *testing.T) {
 		t.Skip("needs Chromium or Chrome")
 	}
 	cluster := startCluster(t, oneController, func(o *local.Options) {
-		o.Feeds = []scenario.Feed{{Name: "a", Machines: scenario.MachineRange{End: 1}}}
+		o.Feeds = []scenario.Feed{{Name: "a", Machines: scenario.MachineRange{End: 1}, LimitKW: 100}}
 	})
 	b := openTab(t, cluster, cluster.Controllers[0].URL+"/#token="+cluster.OperatorToken)
 	b.sees("#power-note", "baseline")
@@ -23,8 +23,10 @@ func TestTheDashboardShowsAndReleasesAFeedsCeiling(t *testing.T) {
 	require.Equal(t, 3, code, output)
 	b.sees("#active h3", "^Ceiling of 1 kW on the feed a")
 	b.sees("#limit", `^the command row on the feed a binds: [0-9.]+ kW against 1.0 kW$`)
+	b.neverSees("#limit", `^\(hidden\)$|^$|against 100`)
 	b.click("#active .end")
 	b.sees("#confirm-title", "Release the ceiling of 1 kW on the feed a early")
 	b.click("#confirm")
 	b.sees("#past h3", "(?is)on the feed a.*released")
+	b.neverSees("#limit", "binds: .* against 100") // The standing limit is far above the feed's power.
 }

@@ -61,13 +61,23 @@ func (b tab) find(selector string) *rod.Element {
 	return element
 }
 
+func (b tab) text(t require.TestingT, selector string) string {
+	seen, err := b.Eval(`s => { const e = document.querySelector(s); return e?.checkVisibility() ? e.innerText : "(hidden)" }`, selector)
+	require.NoError(t, err)
+	return seen.Value.Str()
+}
+
 func (b tab) sees(selector, pattern string) {
 	b.t.Helper()
-	require.EventuallyWithT(b.t, func(c *assert.CollectT) {
-		seen, err := b.Eval(`s => { const e = document.querySelector(s); return e?.checkVisibility() ? e.innerText : "(hidden)" }`, selector)
-		require.NoError(c, err)
-		assert.Regexp(c, pattern, seen.Value.Str())
-	}, patience, poll, selector)
+	require.EventuallyWithT(b.t, func(c *assert.CollectT) { assert.Regexp(c, pattern, b.text(c, selector)) }, patience, poll, selector)
+}
+
+// neverSees watches for long enough for the page to be renewed several times.
+func (b tab) neverSees(selector, pattern string) {
+	b.t.Helper()
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(poll) {
+		require.NotRegexp(b.t, pattern, b.text(b.t, selector))
+	}
 }
 
 // guardClick swallows the next click unless it is on this element, and notes whether it was.

@@ -212,9 +212,11 @@ func TestARestoreIsNoticedAfterEveryNodeHasRestarted(t *testing.T) {
 	l, _, backup := withStaleBackup(t)
 	gate := l.restartGateAlone()
 	stop := l.startController(backup)
-	l.startRouter("new")
+	router := l.startRouter("new")
+	l.await("the controller to answer", func() bool { return router.View().Roster != nil })
 	l.awaitWarnings(regexp.QuoteMeta(command.ErrRestored.Error()), 1)
 	assert.Nil(t, gate.View().Held.Plan, "it holds a plan that lacks the cordon")
+	assert.Nil(t, router.View().Held.Plan, "so does the router")
 	_, err := l.client.Cordon(t.Context(), command.Cordon{Selector: cordonedGate}, false)
 	require.ErrorContains(t, err, command.ErrRestored.Error())
 
