@@ -29,7 +29,7 @@ type twoAreas struct {
 }
 
 // startTwoAreas returns once south-1 has every site's figures.
-func startTwoAreas(t *testing.T, controllers int) *twoAreas {
+func startTwoAreas(t *testing.T, controllers int, changes ...func(*local.SitesOptions)) *twoAreas {
 	t.Helper()
 	takeTurn(t)
 	options := local.SitesOptions{Dir: t.TempDir(), Network: netfault.New(1, 0)}
@@ -38,6 +38,9 @@ func startTwoAreas(t *testing.T, controllers int) *twoAreas {
 		options.Sites = append(options.Sites, local.SiteOptions{
 			Location: fleet.Location{Site: name, Area: name[:len(name)-2]}, Options: local.Options{ClockScale: 1, Seed: 1, Fleet: size},
 		})
+	}
+	for _, change := range changes {
+		change(&options)
 	}
 	sites, err := local.StartSites(t.Context(), options)
 	require.NoError(t, err)

@@ -22,6 +22,8 @@
 | Keeps a stale log under an installed snapshot | The store drops it, and shows Raft a conflict where it expects its old entries | `IsMonotonic`, which empties the log and leaves Raft remembering its end |
 | Commits up to its own last entry | The guard caps the commit index at the append's | |
 
+The library's store of snapshots writes as it opens, so it is [used only to write](bugs/X8301-a-disk-that-takes-no-file-cannot-be-opened.md).
+
 The stale log is dropped after the machine has been restored, and not with the write that names the snapshot. A restore can fail on a full disk. Raft then goes on from its log, and would panic at the gap.
 
 Not saving a term that is already saved looked free. It failed a test: that write is how a member that starts finds its disk full.
@@ -37,4 +39,4 @@ Few elections were contested, and the next election or snapshot freed a stuck fo
 | Cutting the settled part off | 1 | 5: all of "copies", and one of "bad disks" |
 | One write for a tail, and the shown conflict | 0 | 2 of "bad disks" |
 
-Each figure is from one run. Raft's timers are not seeded. `-schedules` sets the number of seeds.
+Each figure is from one run. A second, after the later fixes, gave 4, 2 and 3. With the library's heartbeats back, both of RA1's scripts on real processes still lost a command or gave a second answer. Raft's timers are not seeded. `-schedules` sets the number of seeds.

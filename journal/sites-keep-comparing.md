@@ -25,6 +25,7 @@ A withdrawal names a revision above all others. A site that still runs 0.6.0 the
 ## Evidence
 
 `TestEachSiteComesToHoldWhatWasLastAcknowledged` plays random histories on four real ledgers, with shared ids, lost givers, partitions, recoveries and clocks that are 3 hours ahead. `-fleet-seeds` plays more.
+`TestNoExitCodeOrFigureOfACallClaimsMoreThanIsTrue` plays others through the command line, with clocks that are 40 s or 3 hours ahead or behind. It holds exit codes, status and reports to the sites' true cuts. None of 200 histories broke that.
 Once, 53,785 random entries of format 6 were applied both to 0.6.0's `State` and to the new one. The two were the same, byte for byte, after each.
 
 ## Wrong guesses

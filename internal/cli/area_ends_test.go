@@ -221,3 +221,21 @@ func TestAReportMissesASiteThatRanOnAnOldCopyBeforeItsRecovery(t *testing.T) {
 		assert.Regexp(t, "Missing +south-2", east.run("report peak", exitUnconfirmed))
 	})
 }
+
+func TestAGiverThatIsCutOffPastACallsEndHearsThatItsReplacementWasCancelled(t *testing.T) {
+	withSites(t, func(t *testing.T, east, one, two console) {
+		east.run("curtail 1MW --area south --for 1m --release 1s --id peak --no-wait", 0)
+		east.run(replacePeak+" --at 2000-01-01T00:00:20Z --for 10s", 0)
+		east.CutOff.Store(true)
+		one.run("release light", exitUnconfirmed)
+		time.Sleep(2 * time.Minute)
+		east.CutOff.Store(false)
+		time.Sleep(10 * time.Second)
+		for _, site := range []console{east, one, two} {
+			report := site.report("peak")
+			assert.InDelta(t, 60, report.HeldS, 0.1, site.Location.Site)
+			assert.Equal(t, command.Completed, report.Command.Outcome, site.Location.Site)
+			assert.NotContains(t, site.run("status", 0), "its part of")
+		}
+	})
+}

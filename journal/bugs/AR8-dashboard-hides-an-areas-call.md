@@ -9,5 +9,6 @@
 **Fix.** The page gets the open calls, whatever has become of this site's part. The header, receipts and form use them, and a release names its command in full. A limit does not bind while a lower ceiling keeps the feed well under it.
 
 **Tests.** `TestTheDashboardFollowsACallAtEverySite` (`e2e`, in Chromium) and `TestAFeedsStandingLimitDoesNotBindWhileALowerCeilingIsReleased` (`core/planner`).
+`TestTheDashboardShowsWhatReplacingAPartDoesToTheCall`, `TestTheDashboardWarnsOfNoPartAtASiteThatNeverHadOne` and `TestTheDashboardShowsAndReleasesAFeedsCeiling` run in Chromium too. Each was seen to fail on 0.6.0's binary, the second before it reaches its check of the warning.
 
 **What is left.** No site can list a call that only its lost giver has, since no message about it has left that giver. The headline and the Sites card say that such a call may exist, which `TestTheDashboardSaysThatALostGiverMayHaveACall` checks. A report at another site names the giver and not its operator, since keys' names do not leave a site.

@@ -203,6 +203,7 @@ func (s *State) Owed(now time.Time) (owed []Delivery) {
 	for i := range s.AreaCommands {
 		c := &s.AreaCommands[i]
 		if !c.owedAt(now) {
+			owed = append(owed, c.lateCancellation(now)...)
 			continue
 		}
 		deepening := slices.ContainsFunc(c.Parts, func(p Part) bool { return p.Revision > 0 && !p.Eased && !p.Durable })
@@ -215,6 +216,21 @@ func (s *State) Owed(now time.Time) (owed []Delivery) {
 			} else if c.EndedBy != "" && !part.Withdrawn && !keeps {
 				owed = append(owed, c.withdrawal(part, successor.ID, now))
 			}
+		}
+	}
+	return owed
+}
+
+// lateCancellation is still owed to a giver that has not heard of it. That site has let the call replace others, whose reports
+// would end there.
+func (c *Command) lateCancellation(now time.Time) (owed []Delivery) {
+	const owedFor = 7 * 24 * time.Hour
+	if !c.CallEnd.Unstarted || !c.owedAt(now.Add(-owedFor)) {
+		return nil
+	}
+	for _, part := range c.Parts {
+		if part.Site == c.Origin.Giver && !part.Withdrawn {
+			owed = append(owed, c.withdrawal(part, "", now))
 		}
 	}
 	return owed
