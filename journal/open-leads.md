@@ -16,7 +16,6 @@
 Each bug's own file has more.
 
 - With stop strings, `hermes` still sends part of a call's tag as text in choices after the first (X8104). A reread's call that `llama3_json` finds inside another object passes if it has the stream's name, or the stream had none (X8103).
-- In 1 of 2 runs, a site of 0.6.0 had no part of a call whose cancelled replacement had been taken back (AR9).
 - X7607 to X7609 do not cover a peer's answer with no copy at home, a peer's own link, or a peer with over 16 gates.
 - Three random runs on an idle site claimed 2 to 4 kW in a cut's first interval, when controllers died near its start. None was `met`.
 - After a gate's clean exit, `power_kw` was once 12% too high, with a false step in other load.
@@ -25,7 +24,6 @@ Each bug's own file has more.
 - A gate whose links are reset is said to have lost its texts after 10 s, not 30. A key that never ran once got "may have had its answer".
 - A gateway's tenants can shut that gateway's own high tenant out of the queue.
 - A key can still get a second answer across an upgrade from 0.5.0 or a return to it, or after controllers' memory is restored with no surviving router (KY6).
-- A giver that is cut off until a call's planned end never hears that its replacement was cancelled, so reports end the call at that replacement (AR9).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
