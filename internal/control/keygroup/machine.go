@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 )
 
@@ -51,12 +53,29 @@ type machine struct {
 	loggedBytes atomic.Int64
 	// tickedAt is nil until a tick has been applied.
 	tickedAt atomic.Pointer[time.Time]
+	// lastTicks has when each of the latest was applied, oldest first. A table that is begun or restored counts as having had all then.
+	lastTicks []time.Time
+	clock     clock.Clock
 }
 
-func newMachine() *machine {
-	m := &machine{table: keytable.New()}
+func newMachine(clk clock.Clock) *machine {
+	m := &machine{table: keytable.New(), clock: clk}
+	m.forgetTicks()
 	m.publish()
 	return m
+}
+
+func (m *machine) forgetTicks() {
+	m.lastTicks = slices.Repeat([]time.Time{time.Now()}, keytable.RecentTicks+1)
+}
+
+// apply adds to the table's result how long its time has lately taken. Only the leader's is sent, so members need not agree on that.
+func (m *machine) apply(op *keytable.Op) keytable.Result {
+	result := m.table.Apply(op)
+	if result.Outcome == keytable.Absent {
+		result.RecentS = uint32(m.clock.Seconds(time.Since(m.lastTicks[0])))
+	}
+	return result
 }
 
 func (m *machine) publish() {
@@ -71,7 +90,7 @@ func (m *machine) Apply(log *raft.Log) any {
 	results := make([]keytable.Result, 0, len(log.Data)/usualOpBytes)
 	if err == nil {
 		m.applyHeader(h, log.Term)
-		err = keytable.DecodeOps(log.Data[headerBytes:], func(op *keytable.Op) { results = append(results, m.table.Apply(op)) })
+		err = keytable.DecodeOps(log.Data[headerBytes:], func(op *keytable.Op) { results = append(results, m.apply(op)) })
 	}
 	if err != nil {
 		// The leader has checked each entry, and the log has checksums. Every member would do the same here, and none need
@@ -94,6 +113,7 @@ func (m *machine) applyHeader(h entryHeader, term uint64) {
 	if h.Term == term && h.Tick {
 		m.table.Tick()
 		m.tickedAt.Store(new(time.Now()))
+		m.lastTicks = append(m.lastTicks[1:], time.Now())
 	}
 	if h.Term == term && h.CloseForS > 0 {
 		m.table.CloseFor(h.CloseForS)
@@ -121,6 +141,7 @@ func (m *machine) Restore(from io.ReadCloser) error {
 		return fmt.Errorf("cannot read a snapshot of the key table: %w", errors.Join(err, readErr))
 	}
 	m.table, m.begun = table, true
+	m.forgetTicks()
 	m.loggedBytes.Store(0)
 	m.publish()
 	return nil

@@ -99,7 +99,7 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 	if err := removeAllBut(s.Dir, dir); err != nil {
 		return err
 	}
-	cfg, r := s.Config, &replica{machine: newMachine()}
+	cfg, r := s.Config, &replica{machine: newMachine(s.Clock)}
 	cfg.Dir, cfg.Log = dir, s.Log.With("group", "keytable")
 	cfg.Listener, cfg.Dial = s.Ledger.SharePort()
 	defer cfg.Listener.Close()

@@ -37,3 +37,19 @@ func TestATableSaysWhenItsTimeStandsStill(t *testing.T) {
 		assert.True(t, c.Member("c0").Stands())
 	})
 }
+
+func TestAKeyWithNoRecordComesWithHowLongTheLastTicksTook(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.StartAll()
+		client, _ := c.client("r")
+		c.answer(client, 1)
+		recentS := func() uint32 { return within(10*time.Second, client, keytable.Op{Key: keyOf(2)}).RecentS }
+		time.Sleep(time.Minute)
+		assert.InDelta(t, keytable.RecentTicks, recentS(), 1)
+		c.Cut("c0", "c1", "c2")
+		c.Cut("c1", "c2")
+		time.Sleep(40 * time.Second)
+		c.Heal()
+		assert.InDelta(t, keytable.RecentTicks+40, recentS(), 3)
+	})
+}

@@ -23,9 +23,6 @@ const (
 	handBackS = 1.0
 	// renewEveryS is how often an answer that waits for room shows other clients of its key that it is still there.
 	renewEveryS = 0.5
-	// A request that has had no word from the table for longestBlindS starts no run if the key then has no record. One may have
-	// lapsed meanwhile, with its answer. That cannot happen while the table has no quorum, since its time then stands still.
-	longestBlindS = 30.0
 )
 
 // recording is a request's dealings with its key's record.
@@ -136,7 +133,7 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 		r.unserved(reason)
 		return
 	}
-	record, mayBeAnswered := &result.Record, r.mayHaveMissedAnswer(unheardS)
+	record, mayBeAnswered := &result.Record, r.mayHaveMissedAnswer(unheardS, result.RecentS)
 	r.unservedS, r.BlindS, r.seen = 0, 0, *record
 	if record.Run != 0 && record.By == r.Try { // from here on, the holder that it ousted can only be back by ousting it
 		r.ousted = r.Try
@@ -170,13 +167,14 @@ func (r *Request) Consulted(nowS float64, result keytable.Result) {
 }
 
 // mayHaveMissedAnswer reports whether a record that is now gone may have had an answer which was due to this request.
+// That is so if it has missed much of the table's time, which stands still with no quorum.
 // One that is finishing the run that it saw finished has that very answer.
-func (r *Request) mayHaveMissedAnswer(unheardS float64) bool {
+func (r *Request) mayHaveMissedAnswer(unheardS float64, recentS uint32) bool {
 	hasIt := r.finishing && r.seen.Run == r.Source.Run
 	if r.seen.Finished && !r.Try.Replaces(r.seen.By) {
 		return !hasIt
 	}
-	return r.BlindS > longestBlindS || r.seen.Turn > 0 && unheardS > keytable.KeepS
+	return r.BlindS > float64(max(recentS, keytable.RecentTicks)) || r.seen.Turn > 0 && unheardS > keytable.KeepS
 }
 
 // mayReplace reports whether the record names a run that the request has given up, that no other client has

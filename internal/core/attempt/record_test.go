@@ -371,3 +371,13 @@ func TestRoomThatWaitsForTheTableIsNotCalledFull(t *testing.T) {
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	assert.Contains(t, r.End.Reason, attempt.TableReason)
 }
+
+func TestARepeatRunsAfterALongWaitOnlyIfTheTablesTimeStoodStill(t *testing.T) {
+	for recentS, want := range map[uint32]attempt.State{0: attempt.Ended, 31: attempt.Ended, 65: attempt.Proposing} {
+		s := newSite(3, 1)
+		r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true})
+		r.BlindS = 35
+		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent, RecentS: recentS})
+		assert.Equal(t, want, r.State, recentS)
+	}
+}

@@ -26,7 +26,7 @@ func AppendOp(to []byte, op *Op) []byte {
 func AppendResult(to []byte, result *Result) []byte {
 	to = append(to, byte(result.Outcome))
 	if !result.Outcome.hasRecord() {
-		return appendVarints(to, uint64(result.OpensInS))
+		return appendVarints(to, uint64(result.OpensInS+result.RecentS)) // no outcome has both
 	}
 	r := &result.Record
 	to = append(to, asByte(r.Finished), r.Copies)
@@ -58,6 +58,8 @@ func DecodeResults(to []Result, data []byte) ([]Result, error) {
 		if r := &result.Record; result.Outcome.hasRecord() {
 			r.Finished, r.Copies, r.Run, r.Digest = d.byte() != 0, d.byte(), RunID(d.fixed()), d.varint()
 			r.Turn, r.By, r.AgeS, r.Place = uint16(d.varint()), d.try(), uint32(d.varint()), d.place()
+		} else if result.Outcome == Absent {
+			result.RecentS = uint32(d.varint())
 		} else {
 			result.OpensInS = uint32(d.varint())
 		}

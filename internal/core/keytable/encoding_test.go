@@ -27,7 +27,7 @@ func TestOpsAndResultsSurviveEncoding(t *testing.T) {
 	for range 5000 {
 		ops = append(ops, randomOp(dice))
 	}
-	results := []Result{{Outcome: Closed, OpensInS: 7}}
+	results := []Result{{Outcome: Closed, OpensInS: 7}, {Outcome: Absent, RecentS: 70}}
 	var opData, resultData []byte
 	for _, op := range ops {
 		opData, results = AppendOp(opData, &op), append(results, table.Apply(&op))

@@ -7,6 +7,8 @@ const (
 	LeaseS = 180
 	// RenewS is how often the reader of a run should send Renew, or Keep once the run is finished.
 	RenewS = 60
+	// RecentTicks is how much of the table's time a request may miss, and still take a key with no record for new.
+	RecentTicks = 30
 	// MaxPlaceBytes bounds a Place.
 	MaxPlaceBytes = 1024
 	// MaxPlaces bounds the distinct places in a table, and is far above the gates and models that a site has within LeaseS.
@@ -126,6 +128,8 @@ type Result struct {
 	Record Record
 	// OpensInS comes with Closed, and is the least time until the table opens.
 	OpensInS uint32
+	// RecentS may come with Absent, and is how long the last RecentTicks have taken. The leader adds it, unless it is of 0.6.0.
+	RecentS uint32
 }
 
 // Valid reports whether the table would look at the Op.
