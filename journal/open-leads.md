@@ -16,14 +16,14 @@
 Each bug's own file has more.
 
 - With stop strings, `hermes` still sends part of a call's tag as text in choices after the first (X8104). A reread's call that `llama3_json` finds inside another object passes if it has the stream's name, or the stream had none (X8103).
-- X7607 to X7609 do not cover a peer's answer with no copy at home, a peer's own link, or a peer with over 16 gates.
+- A second client that waited in the queue did not look for 30 s after its key's answer was whole. Another was told that a text was lost 0.1 s before its first client's next try made it again.
 - Three random runs on an idle site claimed 2 to 4 kW in a cut's first interval, when controllers died near its start. None was `met`.
 - After a gate's clean exit, `power_kw` was once 12% too high, with a false step in other load.
 - With no controller, rising traffic passed a standing `limit_kw` of 90 by up to 15 kW. A cut that is scheduled during another's release takes its baseline from that hold, and runs short with no warning.
 - One client that sends 90,000-word prompts back to back takes the offer of 48 instances from 18 kW to under 3 (CU1).
-- A gate whose links are reset is said to have lost its texts after 10 s, not 30. A key that never ran once got "may have had its answer".
+- A gate whose links are reset is said to have lost its texts after 10 s, not 30. A key that never ran can get "may have had its answer" if the table's leader restarted in a long outage (X8205).
 - A gateway's tenants can shut that gateway's own high tenant out of the queue.
-- A key can still get a second answer across an upgrade from 0.5.0 or a return to it, or after controllers' memory is restored with no surviving router (KY6).
+- A key can still get a second answer across an upgrade from 0.5.0 in a split, or after controllers' memory is restored with no surviving router (KY6).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
@@ -78,7 +78,6 @@ Each bug's own file has more.
 - An answer that outgrew its gate may be sent back to it. An evicted one whose queue no scrape saw may be moved as stuck.
 - A keyless HTTP/2 client's frames other than headers are not paced.
 - A router with no plan has its overflow refused in a cut.
-- `retire` still returns early if no leader hears the gate for 3 s in its hand-over.
 
 ## Not yet tried from outside
 

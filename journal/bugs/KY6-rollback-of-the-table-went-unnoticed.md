@@ -21,7 +21,7 @@ A bookmark was at first named for its directory's whole path. A check moved the 
 
 **What is still open.**
 
-- If the controllers' memory is restored and no router that saw the answers survives, no node that talks to the table knows of them.
+- If the controllers' memory is restored and no router that saw the answers survives, no node that talks to the table knows of them. If every node and its clock is restored, the site is exactly as it was at the snapshot, when it had to serve, so no fix is possible. If only the controllers are, a new router's clock would show the jump. That was not built, since a router whose clock is merely ahead looks the same. This case has not been run on virtual machines.
 - Routers of 0.5.0 do not use the table, so nothing here reaches one that runs on beyond a split in an upgrade. Nor does 0.5.0 read the table after a return, though the repeats in that run got their first answers or a 503.
 
 **Tests.** `TestARouterBehindAFirewallThatRefusesDoesNotVouch` failed before the fix. The others are `TestARouterVouchesOnlyIfMostHostsKnowTheirDisksToBeIntact` and `TestALeaderThatHasLostItsOwnAnswersCloses`. `TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter` is expected to fail.
