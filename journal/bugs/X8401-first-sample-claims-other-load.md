@@ -6,7 +6,7 @@
 
 **Cause.** A sample stands until the next, so the last one before a cut covers up to a second of it. Its verdict was made with no command, and so left nothing out. Controllers that die then make that second a larger part of what is metered, and it also vouched for the next 5 s of unjudged samples.
 
-**Fix.** Only a verdict from after the cut was planned counts for it. The first of those speaks for the samples before it. With none near, the whole fall is unconfirmed. The three cuts now claim 0.0 kW.
+**Fix.** Only a verdict from after the cut was planned counts for it. If its baseline is an earlier command's, the first of those speaks for the samples before it. Doing so for every cut changed the figures of reports that 0.3.0 and 0.4.0 had stored. With none near, the whole fall is unconfirmed. The three cuts now claim 0.0 kW.
 
 **Test.** `TestAVerdictFromBeforeACutClaimsNothingForIt`, which fails without the fix.
 

@@ -95,7 +95,7 @@ func (s *series) doubtUnjudged(c command.Command, raw []command.Sample) {
 		case s.endS(i) <= 0:
 		case next == len(judgedS) || judgedS[next] > s.endS(i)+nearS:
 			sample.UnconfirmedKW = max(sample.UnconfirmedKW, cmp.Or(c.Baseline.SiteKW, c.Baseline.KW)-sample.KW)
-		case sample.AtS < first.AtS:
+		case sample.AtS < first.AtS && c.Baseline.InheritedFrom != "":
 			sample.UnconfirmedKW = max(sample.UnconfirmedKW, first.UnconfirmedKW)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func TestAVerdictFromBeforeACutClaimsNothingForIt(t *testing.T) {
 	for name, unjudgedS := range map[string]int{"with a leader": 0, "with an election at the start": 3, "with no leader from the start": 3600} {
 		in := hour(func(s int, _ float64) float64 { return 6400 - float64(s&1) })
-		in.IntervalS = 10
+		in.IntervalS, in.Command.Baseline.InheritedFrom = 10, "earlier"
 		for i := range in.Record.Samples {
 			sample := &in.Record.Samples[i]
 			sample.AtMS -= 200
