@@ -11,3 +11,11 @@
 **Test.** `TestHungEnginesCountOnTheirFeed` and `TestMachinesThatStayBusyOutOfSightAddNothingToAnUnmeteredCut`, which fail without the fix.
 
 **Cost.** With no meter, a dead machine that a new leader never hears makes a cut deeper by what it would draw if busy.
+
+## A gate that restarts beside them
+
+The check of that fix found one more case. A gate that starts in a cut puts off its tests, so it reported hung engines as up and idle, and status said `holding` at 25.9 kW for a true 19.1.
+Gates now report that an engine is untested. It then counts as busy if its sensors read so or, with none, if it hung for 3 s under a gate of that name. A first probe that stalls counts as a hang. Status now gives 18.5 kW for a true 18.6 to 19.4.
+A canary at each start would need no memory, but would wake every engine of a gate that restarts in a cut. The same test has two more cases.
+
+**Left.** With no sensors, it is missed if the leader has changed since the hang was last reported, or if the gate is of 0.6.0. Reports gain key 42.

@@ -204,14 +204,17 @@ func (e *Estimator) missedKW(b basis) float64 {
 
 // correctionKW is the same for the baseline that a cut is counted from. A given one stands, and a ceiling owes nothing to any.
 // Those two still allow for unidentified work that has fallen since a meter was lost, because its readings took any excess out of the floor.
+// A ceiling also allows for machines that left before it, which no baseline or cut has.
 func (e *Estimator) correctionKW(b basis) float64 {
 	switch {
 	case b.Corrects && !b.Ceiling:
 		return e.missedKW(b)
+	case b.Ceiling && e.Meter.Believed != nil:
+		return -b.Unidentified.FallKW - e.asideKW()
+	case b.Ceiling:
+		return -e.asideKW()
 	case e.Meter.Believed != nil:
 		return -b.Unidentified.FallKW
-	case b.Ceiling:
-		return 0
 	case b.Given: // a rise is load above the contract's baseline, and a fall is still no cut
 		return min(b.EditedKW, 0)
 	case b.Guessed: // it may have come from the model

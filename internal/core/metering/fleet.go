@@ -13,10 +13,8 @@ type fleet struct {
 	JoinedKW float64
 	// Left has the machines that left the roster under a command or a limit, and that no meter has counted since.
 	Left []Machine
-	// Aside has those that have lately left outside any. They count only if a ceiling comes.
+	// Aside has those that have lately left outside any. They count only toward a ceiling.
 	Aside []Machine `cbor:",omitempty"`
-	// Known is the size of the last draw, with the machines that were aside.
-	Known Size
 	// ClockS is how long this and earlier leaders have followed the fleet.
 	ClockS float64
 }
@@ -25,18 +23,10 @@ type fleet struct {
 // With no command and no reading so far, the floor is simply the config's. The past keeps the lesser of that and its own.
 func (e *Estimator) followFleet() {
 	f, size := &e.Fleet, e.draw.size()
-	known := f.Known
-	f.Known = size.Plus(1, sizeOf(f.Aside))
 	switch {
 	case f.Counted.Accelerators == 0 || e.Meter.Believed == nil && e.order == nil:
-		joinedKW := f.JoinedKW
-		if known.Accelerators > 0 && len(e.history) > plan.DefaultBaselineS { // at a site's start, gates join on machines that are already on
-			joinedKW = max(joinedKW, e.idleKW(f.Known)-e.idleKW(known))
-		}
-		if joinedKW > 0 {
-			for at := range e.history {
-				e.history[at].DriftKW -= joinedKW
-			}
+		if f.JoinedKW != 0 || size != f.Counted {
+			e.lowerPastFloors()
 		}
 		f.Counted, f.JoinedKW = size, 0
 		e.Floor.LevelKW, e.Floor.DriftKW = e.configuredLevelKW(), 0
@@ -44,6 +34,35 @@ func (e *Estimator) followFleet() {
 		joinedKW := max(e.idleKW(size)-e.idleKW(f.Counted), 0)
 		e.Floor.DriftKW, f.JoinedKW = e.Floor.DriftKW+joinedKW-f.JoinedKW, joinedKW
 	}
+}
+
+// lowerPastFloors keeps machines out of the seconds before they joined.
+func (e *Estimator) lowerPastFloors() {
+	// A machine that is back within restartS has stayed on, and so have those that join in a site's first seconds.
+	const restartS = 15
+	nowKW, lateKW, starting := e.fleetFloorKW(), 0.0, len(e.history) <= plan.DefaultBaselineS
+	for at := range e.history {
+		s := &e.history[at]
+		if s.AtS > e.nowS-restartS {
+			lateKW = max(lateKW, s.FleetKW)
+			s.FleetKW = max(s.FleetKW, min(lateKW, nowKW))
+		}
+		if starting || s.FleetKW == 0 {
+			s.FleetKW = nowKW
+		}
+		s.DriftKW = min(s.FleetKW-nowKW, 0)
+	}
+}
+
+// asideKW is what the machines that are aside may draw, beyond what the floor still has of them.
+func (e *Estimator) asideKW() (kw float64) {
+	for _, m := range e.Fleet.Aside {
+		kw += e.SettledGain() * m.WorkW / 1000
+	}
+	if e.Meter.Believed == nil {
+		kw += e.idleKW(sizeOf(e.Fleet.Aside))
+	}
+	return kw
 }
 
 // idleKW is what machines draw with no work, with their hosts and cooling, if the config is right.

@@ -188,10 +188,10 @@ func (e *Estimator) followLeavers(elapsedS float64) (forgottenKW float64) {
 	return 0
 }
 
-// sortLeavers sets aside those that no command or limit needs counted, and brings them back for a ceiling.
+// sortLeavers sets aside those that no command or limit needs counted, and brings them back for a new standing limit.
 func (e *Estimator) sortLeavers() {
 	f := &e.Fleet
-	if slices.ContainsFunc(e.order.All(), func(order *plan.Order) bool { return order.Ceiling }) {
+	if e.site.Limited && len(f.Aside) > 0 {
 		f.Left, f.Aside = slices.Concat(f.Left, f.Aside), nil
 	}
 	if e.order != nil || len(f.Left)+len(f.Aside) == 0 {

@@ -77,8 +77,12 @@ func (e *Estimator) warnings() (warnings []string) {
 	if e.site.Limited {
 		until = "a day has passed; add any that stay on to other_load_kw"
 	}
-	warn(len(e.Fleet.Left) > 0,
-		"%d machines that have left may still be on, so they count until the facility meter is believed or %s", len(e.Fleet.Left), until)
+	left := len(e.Fleet.Left)
+	if slices.ContainsFunc(e.Bases, func(b basis) bool { return b.Ceiling }) {
+		left += len(e.Fleet.Aside)
+	}
+	warn(left > 0,
+		"%d machines that have left may still be on, so they count until the facility meter is believed or %s", left, until)
 	warn(e.withheldKW() > m.bandKW(powerKW), "%.1f kW of work has ended, and is not counted as delivered, "+
 		"since two gates may have reported it or two engines may share an accelerator"+nameThem, e.withheldKW())
 	warn(e.UnprovableKW() > m.bandKW(powerKW), "%.1f kW of work is not offered, since engines on one host may share accelerators"+nameThem, e.UnprovableKW())

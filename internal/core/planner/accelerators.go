@@ -145,6 +145,8 @@ func (p *pool) lastW(nowS float64, i *instance) float64 {
 // heardW is what an instance draws by its last report. One that hangs may spin with no load, so only a sensor can show that it is idle.
 func (p *pool) heardW(nowS float64, i *instance) float64 {
 	switch watts := p.watts(nowS, i); {
+	case i.suspect:
+		return max(watts, p.busyW(i))
 	case !i.hung:
 		return watts
 	case i.measuredW == 0:

@@ -26,6 +26,9 @@ type estimator struct {
 	// identified is set if every gate is plan.Gate's Identified, so that shared lacks nothing.
 	identified bool
 
+	// hangs outlast a gate's restart, and its place in the roster.
+	hangs map[engine]hang
+
 	contact contact
 	past    past
 	traffic traffic
@@ -43,7 +46,7 @@ type estimator struct {
 }
 
 func (e *estimator) init(classes fleet.Classes, site model.Site) {
-	*e = estimator{classes: classes, routers: map[string]*routerState{}, power: metering.New(site)}
+	*e = estimator{classes: classes, routers: map[string]*routerState{}, hangs: map[engine]hang{}, power: metering.New(site)}
 	names := append(classes.Pools(), unlisted)
 	for id, name := range names {
 		p := newPool(id, name, classes, &e.traffic)

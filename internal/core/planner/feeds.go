@@ -129,7 +129,7 @@ func (f *feed) draw(nowS float64) (total metering.Draw) {
 				draw.SilentAccelerators = profile.Accelerators
 				draw.SilentLessW, draw.SilentMoreW = watts-p.IdleGain*profile.IdleW, max(p.BusyGain*profile.PrefillW-watts, 0)
 			} else {
-				draw.RecentW = p.recentW(i)
+				draw.RecentW = max(p.recentW(i), boolShare(i.suspect)*watts)
 			}
 			if i.uncounted > 0 {
 				draw = draw.Times(i.countedShare())

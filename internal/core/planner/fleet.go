@@ -75,6 +75,8 @@ type instance struct {
 	loan      loan
 	// sharing is set if another instance has any of its accelerators.
 	sharing bool
+	// suspect is set if it is up, but may hang.
+	suspect bool
 	// From its last report:
 	up, hung, mayShare                  bool
 	modelW, measuredW, reportedSlowdown float32

@@ -84,13 +84,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 			p.assumeDrawing(i, watts)
 			p.draw.HungW += watts - p.watts(nowS, i)
 		default:
-			watts := max(p.watts(nowS, i), i.downW())
-			p.draw.AcceleratorW += watts
-			p.draw.RecentW += max(p.recentW(i), i.downW())
-			p.guesses.check(nowS, i, watts, &p.draw)
-			if !i.up {
-				p.noteDown(i, watts-p.watts(nowS, i))
-			}
+			p.observeHeard(nowS, i)
 			if i.Running() > 0 {
 				i.followSlowdown(elapsedS)
 				busy, slowdowns = busy+1, slowdowns+p.usualSlowdown(&i.Instance)
@@ -98,7 +92,7 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 				vacant++
 			}
 			switch {
-			case !i.up || i.uncounted > 0:
+			case !i.up || i.suspect || i.uncounted > 0:
 			case i.serves != nil:
 				readings.AddUnsettled(float64(i.measuredW), float64(i.modelW), i.Hardware.Profile.IdleW, i.Hardware.Profile.PrefillW)
 			case nowS-i.ChangedAtS > settledReadingS:
@@ -120,6 +114,22 @@ func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*p
 	p.reviseTypical(elapsedS)
 	p.Profile = p.Typical.Slowed(p.Slowdown)
 	return readings
+}
+
+// observeHeard accounts for an instance by its last report.
+func (p *pool) observeHeard(nowS float64, i *instance) {
+	watts, recentW := max(p.heardW(nowS, i), i.downW()), max(p.recentW(i), i.downW())
+	if i.suspect { // that is only assumed, as for one that is known to hang
+		recentW = max(recentW, watts)
+		p.draw.HungW += watts - p.watts(nowS, i)
+		p.draw.SilentLessW += watts - p.watts(nowS, i)
+	}
+	p.draw.AcceleratorW += watts
+	p.draw.RecentW += recentW
+	p.guesses.check(nowS, i, watts, &p.draw)
+	if !i.up {
+		p.noteDown(i, watts-p.watts(nowS, i))
+	}
 }
 
 // observeSilent accounts for an instance that has stopped reporting, and is taken to draw watts. One that is awaited stays in the plan.

@@ -49,6 +49,7 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 		}
 	}
 	m.store(gate.Instances)
+	e.followHangs(nowS, m, gate.Instances)
 }
 
 // store copies what outlasts a report, so that the collector need not trace a fleet's worth of them.

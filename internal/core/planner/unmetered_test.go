@@ -44,6 +44,15 @@ func (s *site) hang(measuredW float64) {
 	s.run(35) // until their foreign work is forgotten
 }
 
+// leaveUntested is what the stuck machines' gates report if they start in a cut.
+func (s *site) leaveUntested(measuredW float64) {
+	s.amend = func(m int, state *report.Instance) {
+		if m >= machines-stuck {
+			*state = report.Instance{Up: true, Untested: true, ModelW: float32(s.profile.IdleW), MeasuredW: float32(measuredW)}
+		}
+	}
+}
+
 func (s *site) silenceStuck() {
 	for m := machines - stuck; m < machines; m++ {
 		s.silent[m] = true
@@ -56,6 +65,8 @@ func TestMachinesThatStayBusyOutOfSightAddNothingToAnUnmeteredCut(t *testing.T) 
 		"hung, and retired":               func(s *site) { s.hang(0); s.retire(stuck) },
 		"hung with sensors, and retired":  func(s *site) { s.hang(s.profile.DecodeW(1)); s.retire(stuck) },
 		"hung, and their gates killed":    func(s *site) { s.hang(0); s.silenceStuck() },
+		"hung, and their gates restarted": func(s *site) { s.hang(0); s.leaveUntested(0) },
+		"untested, with busy sensors":     func(s *site) { s.leaveUntested(s.profile.DecodeW(1)) },
 		"frozen, and the leader replaced": func(s *site) { s.silenceStuck(); s.succeed() },
 	} {
 		s := siteWithStuckMachines()
@@ -79,11 +90,11 @@ func TestGatesThatLeaveJustBeforeAnUnmeteredCommandAddNothingToIt(t *testing.T) 
 		s.retire(stuck)
 		s.run(3)
 		beforeKW := s.trueKW()
-		s.command(30, 100)
+		cutKW := s.command(30, 100)
 		s.order.Ceiling = ceiling
 		s.run(20)
 		if ceiling {
-			assert.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 3)
+			assert.InDelta(t, cutKW(), s.last.Status.DeliveredKW, 3)
 		} else {
 			assert.InDelta(t, beforeKW-s.trueKW(), s.last.Status.DeliveredKW, 3)
 		}
@@ -156,4 +167,45 @@ func TestAGatesOwnTestsAreNotTakenForWorkThatOutlastsIt(t *testing.T) {
 	s.retire(stuck)
 	s.run(5)
 	assert.InDelta(t, s.trueKW(), s.last.Status.Feeds[0].PowerKW, 1)
+}
+
+func TestMachinesThatLeftCountUnderALimitThatIsThenSet(t *testing.T) {
+	s := siteWithStuckMachines()
+	s.retire(stuck)
+	s.run(3)
+	memory := s.Memory()
+	s.Planner = planner.New(planner.Settings{Classes: fleet.DefaultClasses(), Site: model.Site{CoolingLagS: 120}, LimitKW: 500})
+	s.SetRoster(s.roster)
+	s.Restore(s.nowS, memory)
+	s.run(5)
+	assert.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 3)
+}
+
+func TestASlackCeilingCountsNoEarlierLeaverAgainstACut(t *testing.T) {
+	s := siteWithStuckMachines()
+	s.retire(stuck)
+	s.run(3)
+	beforeKW := s.trueKW()
+	s.command(30, 100)
+	s.run(15)
+	heldKW := s.trueKW()
+	s.order.Others = []*plan.Order{{CommandID: "slack", Ceiling: true, StartS: s.nowS, EndS: s.nowS + 50, BaselineKW: beforeKW, CutKW: -300}}
+	s.run(15)
+	assert.InDelta(t, heldKW, s.trueKW(), 3)
+}
+
+func TestAnUnmeteredBaselineHasOnlyTheMachinesThatWereThereAndStillAre(t *testing.T) {
+	s := siteWithStuckMachines()
+	s.perTick = 0
+	clear(s.foreign)
+	whole, stuckKW := s.roster, stuck*s.profile.IdleW/1000
+	s.retire(stuck)
+	s.run(70)
+	fewerKW := s.last.Status.BaselineKW
+	s.SetRoster(whole)
+	s.run(1.2)
+	assert.Less(t, s.last.Status.BaselineKW, fewerKW+0.2*stuckKW, "they may have been off")
+	s.SetRoster(s.roster)
+	s.run(1.2)
+	assert.InDelta(t, fewerKW, s.last.Status.BaselineKW, 0.2*stuckKW, "those that come and go take nothing from the rest")
 }

@@ -79,6 +79,8 @@ type Instance struct {
 	// MayShare is set if nothing rules out that this engine uses another's accelerators unseen.
 	Host     uint32 `cbor:"40,keyasint,omitempty"`
 	MayShare bool   `cbor:"41,keyasint,omitempty"`
+	// Untested is set while an engine has yet to pass its gate's tests, which a cut puts off. It may be up, and yet hang.
+	Untested bool `cbor:"42,keyasint,omitempty"`
 }
 
 // Requests counts those that are running.

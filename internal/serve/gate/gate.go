@@ -170,7 +170,7 @@ func (g *Gate) Report(nowS float64) []report.Instance {
 		in.mu.Lock()
 		states[index] = in.account.Report(nowS)
 		states[index].Host, states[index].MayShare = host, !g.named(index) && !in.group.exclusive
-		states[index].Hung = in.mayBeBusy()
+		states[index].Hung, states[index].Untested = in.mayBeBusy(), in.proved.Load().pending()
 		if !in.state.Up() && in.tries.Load() > 0 { // its proofs draw power, and no scrape need have seen them
 			states[index].Foreign = max(states[index].Foreign, 1)
 		}

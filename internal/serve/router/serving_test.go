@@ -222,6 +222,7 @@ func TestAGateThatStartsInACutLeavesAClosedEngineIdleUntilItIsAsked(t *testing.T
 	require.NoError(t, s.machines[0].gate.Ready())
 	s.clock.Sleep(t.Context(), 1.5) // past its next probe
 	assert.Zero(t, own.Load())
+	assert.True(t, s.machines[0].gate.Report(s.clock.NowS())[0].Untested)
 	s.send(ask{}).requireWhole(t, answerTokens)
-	s.await("its proofs", func() bool { return own.Load() > 0 })
+	s.await("its proofs", func() bool { return own.Load() > 0 && !s.machines[0].gate.Report(s.clock.NowS())[0].Untested })
 }

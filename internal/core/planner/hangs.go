@@ -1,0 +1,44 @@
+package planner
+
+import (
+	"maps"
+
+	"github.com/ebbgate/ebbgate/internal/core/report"
+)
+
+// A gate that starts in a cut does not test its closed engines, so it reports one that hangs as up and idle.
+
+// engine names an instance across restarts of its gate.
+type engine struct {
+	gate  string
+	index int
+}
+
+// hang has when an engine was first and last reported to hang.
+type hang struct{ fromS, toS float64 }
+
+// followHangs suspects each untested engine that its sensors show to be busy or, if it has none, that hung before.
+func (e *estimator) followHangs(nowS float64, m *machine, states []report.Instance) {
+	// A starting gate reports every engine as hung until it has been scraped, which takes less than lastingS.
+	const lastingS, forgetS = 3, 24 * 3600
+	for index, i := range m.instances {
+		state, id := &states[index], engine{m.name, index}
+		i.suspect = false
+		switch was, known := e.hangs[id]; {
+		case state.Hung && known && (was.toS-was.fromS >= lastingS || nowS-was.toS < silentS):
+			e.hangs[id] = hang{was.fromS, nowS}
+		case state.Hung:
+			if !known && len(e.hangs) > e.roster.SlotCount {
+				maps.DeleteFunc(e.hangs, func(_ engine, old hang) bool { return nowS-old.toS > forgetS })
+			}
+			e.hangs[id] = hang{nowS, nowS}
+		case !state.Untested && known:
+			delete(e.hangs, id)
+		case !state.Untested || !state.Up:
+		case state.MeasuredW > 0:
+			i.suspect = float64(state.MeasuredW) > (i.Hardware.Profile.IdleW+i.Hardware.AloneW)/2
+		default:
+			i.suspect = was.toS-was.fromS >= lastingS
+		}
+	}
+}
