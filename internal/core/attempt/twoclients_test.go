@@ -5,7 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
 // pair is two clients of a key at two routers, and the gate of its run.
@@ -74,4 +77,22 @@ func TestAnAnswerMovesInTimeThoughAnotherClientsRouterFreezesWithItsGate(t *test
 		p.pause(&p.serving.process, 1000)
 		p.pause(&p.second.current.router.process, 1000)
 	}, pair.onTime)
+}
+
+// The first client's Move lands just after the second has found the run with no reader.
+func TestASecondClientStreamsNothingOfARunThatIsMovedAsItTakesOver(t *testing.T) {
+	s, own := newSite(3, 1), attempt.Try{Call: 2, Number: 1}
+	recordOf := func(run attempt.RunID, by attempt.Try) keytable.Result {
+		return keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: run, Turn: 1, By: by, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}}
+	}
+	r := s.begin(attempt.Spec{Key: attempt.Key{1}, Try: own, Repeated: true})
+	r.Consulted(s.nowS, recordOf(7, attempt.Try{Call: 1, Number: 1}))
+	r.Attached(s.nowS, attempt.Attached{Fate: attempt.Joined, Model: big})
+	require.Equal(t, []any{attempt.Consulting, keytable.Renew}, []any{r.State, r.Op.Verb})
+	r.Consulted(s.nowS, recordOf(7, own))
+	require.Equal(t, attempt.Pausing, r.State)
+	s.nowS += r.Wait.LeastS
+	r.Woke(s.nowS)
+	r.Consulted(s.nowS, recordOf(8, attempt.Try{Call: 1, Number: 2}))
+	require.Equal(t, []any{attempt.Attaching, attempt.RunID(8), true}, []any{r.State, r.Attach.Run, r.Attach.Yields})
 }
