@@ -37,7 +37,7 @@ var llamaFields = []string{
 	llamaGreedy + `"dry_multiplier":5,"dry_base":2,"dry_allowed_length":2,"dry_penalty_last_n":64,"dry_sequence_breakers":["q"]`,
 	llamaGreedy + `"logit_bias":[["m",false]],"ignore_eos":true,"cache_prompt":false`, llamaGreedy + `"stop":["xyz"],"n":2`,
 	llamaGreedy + `"logprobs":true,"top_logprobs":2,"post_sampling_probs":true`, llamaGreedy + `"n_predict":50,"return_progress":true`,
-	llamaGreedy + `"grammar":"root ::= \"x\" [a-z ]{60}"`, llamaGreedy + `"response_format":{"type":"json_object"}`,
+	llamaGreedy + `"grammar":"root ::= \"x\" [a-z ]{60}"`, llamaGreedy + `"response_format":{"type":"json_object","schema":{"type":"object"}}`,
 	llamaGreedy + `"n_indent":1`, llamaGreedy + `"n_keep":1,"n_discard":1,"reasoning_format":"none","backend_sampling":false`,
 	llamaSeeded + `"top_k":20,"top_p":0.99,"min_p":0,"typical_p":0.99,"top_n_sigma":20,"min_keep":2`,
 	llamaSeeded + `"dynatemp_range":5,"dynatemp_exponent":2,"samplers":["temperature"]`,
@@ -92,5 +92,10 @@ func TestAMoveKeepsEveryFieldOfLlamaCpp(t *testing.T) {
 	}
 	status, _ := askAPI(t, site.Routers[0].URL, site.APIKey, chat.Chat.Path(), `"max_tokens":5,"guided_regex":"x+",`+sayHi)
 	assert.Equal(t, http.StatusBadRequest, status, "llama.cpp would ignore another engine's grammar")
+	const anyJSON = `"max_tokens":5,"response_format":{"type":"json_object"},`
+	status, _ = askAPI(t, site.Routers[0].URL, site.APIKey, chat.Completions.Path(), anyJSON+`"prompt":"hi"`)
+	assert.Equal(t, http.StatusBadRequest, status, "its completions ignore response_format")
+	_, reply := askAPI(t, site.Routers[0].URL, site.APIKey, chat.Chat.Path(), anyJSON+sayHi)
+	assert.Regexp(t, "^\\s*($|`|\\{)", reply.Get("choices.0.message.content").Str, reply.Raw)
 	t.Logf("%d answers: %d wrong, %d errors", asked, wrong, failed)
 }

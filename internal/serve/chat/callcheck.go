@@ -90,16 +90,28 @@ func (a *Answer) witnessStep(c *chunk, of *item) {
 	if !of.finishes || a.request.field("tool_choice").Get("function").Exists() { // vLLM parses nothing for a named tool
 		return
 	}
-	closingTokens := 8 // of markup and whitespace
-	if len(bytes.TrimSpace(w.text)) == 0 {
-		closingTokens = 3 // fewer than any call has
-	}
 	w.cutOff = of.cutOff || a.metLimit(c, of)
-	if calls > 0 || gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str == "tool_calls" || !w.cutOff && len(w.ids) > closingTokens+a.request.LongestStop() {
+	if calls > 0 || gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str == "tool_calls" || !of.cutOff && w.lacksOutput(a.lags() && c.stopString(of) == "") {
 		w.finish = strings.Clone(c.finishMembers(of))
 		a.inTail = a.inTail || of.index == 0
 		c.dropFinish(of)
 	}
+}
+
+// lacksOutput reports whether a choice has made more tokens since its last output than markup and whitespace explain.
+// flushes says that its last chunk must have had text, which the engine had kept back for a stop string.
+func (w *witness) lacksOutput(flushes bool) bool {
+	const fewerThanACall, closingTokens = 3, 7
+	if len(bytes.TrimSpace(w.text)) == 0 {
+		return len(w.ids) > fewerThanACall
+	}
+	swallowed := 0
+	for _, id := range w.ids {
+		if id == unnamedID {
+			swallowed++
+		}
+	}
+	return swallowed > closingTokens || flushes && len(w.ids) > 0
 }
 
 func (a *Answer) witnessOf(index int) *witness {

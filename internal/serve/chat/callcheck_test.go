@@ -187,6 +187,32 @@ func TestOnlyAnOutermostObjectIsReadAsACall(t *testing.T) {
 	assert.Equal(t, "stop", reason)
 }
 
+func TestAStopStringHidesNoSwallowedOutput(t *testing.T) {
+	const stop = `,"stop":["an observation that is longer than the answer has tokens"]`
+	for _, start := range []string{"", strings.Repeat("So it is. ", 7) + "So."} {
+		engine := vllm{tools: "hermes", losesCalls: true, script: tokenize(start + openCall + `{"name":"look_up","arguments":{"text":"a"}}` + closeCall)}
+		got, _ := engine.ask(t, offersTool+sampled+stop)
+		assert.Equal(t, start, got.Text)
+		assert.Equal(t, "tool_calls", got.Finish)
+	}
+	engine := vllm{tools: "llama3_json", losesCalls: true, script: tokenize(`{"a":1} is so, as END says.`)}
+	got, _ := engine.ask(t, offersTool+sampled+`,"stop":["END"]`)
+	assert.Equal(t, `{"a":1} is so, as `, got.Text)
+	assert.Equal(t, "stop", got.Finish)
+}
+
+func TestATagInHiddenReasoningFailsNoReread(t *testing.T) {
+	engine := vllm{reasoning: "qwen3", tools: "hermes", spoils: "0.75", script: tokenize(openThink + "So <pad> it" + thinking + "So.\n" + paymentCall)}
+	c := &client{t: t}
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+sampled+`,"include_reasoning":false`)), engine.settings(), chat.Progress{})
+	events, _ := engine.serve(answer.Path(), gjson.ParseBytes(answer.EngineBody()))
+	_, _ = c.play(answer, events...)
+	engine.drifts = true
+	require.True(t, engine.run(c, answer, -1))
+	c.take(answer.End())
+	assert.Contains(t, strings.Join(c.events, ""), "1250.75")
+}
+
 func TestAStopStringLetsNoPartOfACallsTagIntoTheText(t *testing.T) {
 	for _, sampling := range []string{sampled, `,"temperature":0`} {
 		for _, stop := range []string{"END", "Observation:"} {

@@ -26,5 +26,5 @@ func (r *Request) checkHeeded(ignored []string) *Error {
 	if unheeded == "" || heeded.constrained() {
 		return nil
 	}
-	return Invalid(unheeded, "%s is not supported by this model's engine: use response_format", unheeded)
+	return Invalid(unheeded, "%s is not supported by this model's engine: use response_format in a chat request", unheeded)
 }

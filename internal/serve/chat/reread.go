@@ -176,6 +176,8 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 		got.calls = append(got.calls[:last], streamed[last])
 	}
 	switch {
+	case len(got.calls) == 0 && cut && opensWithCallTag(got.text): // the head of a call is no text
+		return rest{}, follows && len(streamed) == 0
 	case len(got.calls) == 0:
 		return got, follows && parsed && len(streamed) == 0
 	case slices.EqualFunc(got.calls, streamed, sameCall):

@@ -102,7 +102,8 @@ func (a *Answer) putBack(part rune, start string, whole []byte) string {
 // or the model may have spelt one out, which a tokenizer reads as the tag itself.
 func (a *Answer) changesTags() bool {
 	tokenizer := &a.settings.Tokenizer
-	if a.at.ids.tags == 0 || len(tokenizer.Tags) == 0 || a.at.thought() && tokenizer.Close.Text == "" { // the last has tags that only its parser knows
+	unread := a.at.thought() && (!a.knowsReasoning() || tokenizer.Close.Text == "") // hidden, or between tags that only its parser knows
+	if a.at.ids.tags == 0 || len(tokenizer.Tags) == 0 || unread {
 		return false
 	}
 	ids := map[string]int64{}

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ func llamaCompletion(body []byte) ([]byte, error) {
 		ignored = "suffix"
 	case request.Get("best_of").Num > max(request.Get("n").Num, 1):
 		ignored = "best_of"
+	case cmp.Or(request.Get("response_format.type").Str, "text") != "text" && request.Get("grammar").Str == "" && !request.Get("json_schema").IsObject():
+		ignored = "response_format"
 	}
 	if ignored != "" {
 		return nil, chat.Invalid(ignored, "%s is not supported by this model's engine", ignored)
@@ -48,6 +51,9 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 	}
 	body, _ = sjson.SetBytes(chat.WithPlainToolChoice(body), "timings_per_token", true) // its only way to give running token counts
 	request := gjson.ParseBytes(body)
+	if format := request.Get("response_format"); format.Get("type").Str == "json_object" && !format.Get("schema.@keys.0").Exists() {
+		body, _ = sjson.SetRawBytes(body, "response_format.schema", []byte(`{"type":"object"}`)) // with no schema, it binds nothing
+	}
 	several := request.Get("n").Int() > 1 || request.Get("prompt.1").Exists() && request.Get("prompt.0").Type != gjson.Number
 	if request.Get("logprobs").Bool() || !namesStop && !several { // a stream lacks the logprobs of text that was held back
 		return body, nil, nil
