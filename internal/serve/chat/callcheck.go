@@ -210,22 +210,30 @@ func (a *Answer) compareWithTemplate(w *witness) {
 	}
 }
 
-// settle gives a choice its finish, with any members of a last delta.
-func (a *Answer) settle(w *witness, members string) {
-	var c chunk
-	event := fmt.Appendf(nil, `{"choices":[{"index":%d,"delta":{%s},%s}]}`, w.index, members, w.finish)
+// settle gives a choice the members of its last deltas, and then its finish. openai-python takes no call for done that begins in the last chunk.
+func (a *Answer) settle(w *witness, deltas ...string) {
+	finish := w.finish
 	w.finish, w.ids = "", nil
-	if a.failure = c.parse(event, a.request.Choices); a.failure == nil {
-		a.failure = a.mendToolCalls(&c)
+	send := func(members, finish string) {
+		var c chunk
+		if a.failure == nil {
+			a.failure = c.parse(fmt.Appendf(nil, `{"choices":[{"index":%d,"delta":{%s},%s}]}`, w.index, members, finish), a.request.Choices)
+		}
+		if a.failure == nil {
+			a.failure = a.mendToolCalls(&c)
+		}
+		if a.failure == nil {
+			a.pass(&c)
+		}
 	}
-	if a.failure == nil {
-		a.pass(&c)
+	for _, members := range deltas {
+		send(members, `"finish_reason":null`)
 	}
+	send("", finish)
 }
 
-// list returns the calls as JSON that suits a message and a delta.
-func (calls toolCalls) list() string {
-	var items []string
+// items returns each call as JSON that suits a message and a delta.
+func (calls toolCalls) items() (items []string) {
 	for place, call := range calls {
 		arguments := "{}"
 		if call.hasArguments() {
@@ -234,5 +242,5 @@ func (calls toolCalls) list() string {
 		items = append(items, fmt.Sprintf(`{"index":%d,"id":%s,"type":"function","function":{"name":%s,"arguments":%s}}`,
 			place, quote(call.sentID), quote(call.name), quote(arguments)))
 	}
-	return "[" + strings.Join(items, ",") + "]"
+	return items
 }

@@ -91,6 +91,7 @@ func (v *vllm) checkStream(t *testing.T, members, finish string, calls ...stream
 	c.take(out, nil)
 	for _, event := range c.events {
 		reason += gjson.Get(event, "choices.0.finish_reason").Str
+		require.False(t, reason != "" && gjson.Get(event, "choices.0.delta.tool_calls.0.id").Exists(), "openai-python takes no call for done that begins in the last chunk")
 		for _, piece := range gjson.Get(event, "choices.0.delta.tool_calls").Array() {
 			if int(piece.Get("index").Int()) == len(arguments) {
 				arguments = append(arguments, "")
@@ -185,6 +186,17 @@ func TestOnlyAnOutermostObjectIsReadAsACall(t *testing.T) {
 	require.NoError(t, err)
 	assert.Empty(t, got)
 	assert.Equal(t, "stop", reason)
+}
+
+func TestAQuotedCallIsNoCall(t *testing.T) {
+	const outer = `{"items":{"name":"look_up","parameters":{"text":"inner"}},"amount":1}`
+	engine := vllm{
+		tools: "hermes", misreads: `[{"function":{"name":"look_up","arguments":"{\"text\":\"inner\"}"}}]`,
+		script: tokenize(`{"name":"look_up","parameters":` + outer + `} I will not use {"name":"look_up","parameters":{}}`),
+	}
+	got, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{"{", outer})
+	require.NoError(t, err)
+	assert.Equal(t, []string{outer}, got)
 }
 
 func TestAStopStringHidesNoSwallowedOutput(t *testing.T) {

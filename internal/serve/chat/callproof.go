@@ -72,7 +72,7 @@ func (a *Answer) dropPrintedIDs(calls toolCalls, rendered []renderedToken, then 
 // messageOf returns the members of a message with some calls. If tool_choice requires one, vLLM has the model write a list of its own design.
 func (a *Answer) messageOf(calls toolCalls) string {
 	if a.request.field("tool_choice").Str != "required" {
-		return `"content":"","tool_calls":` + calls.list()
+		return `"content":"","tool_calls":[` + strings.Join(calls.items(), ",") + "]"
 	}
 	var items []string
 	for _, call := range calls {

@@ -11,6 +11,9 @@ import (
 // nameBefore matches the end of a call's head, in the syntaxes that give only its arguments as JSON.
 var nameBefore = regexp.MustCompile(`([\w.-]+)(<｜tool▁sep｜>|` + "\n```json" + `)\s*$`)
 
+// callLead matches the end of what may come before a call: nothing, or a tag, and then only separators. An object after prose is no call.
+var callLead = regexp.MustCompile("(^|>|]|```\\w*)[\\s\\[,;]*$")
+
 func opensAsCall(raw string) bool { return raw != "" && strings.Contains(callOpeners, raw[:1]) }
 
 // readRawCalls returns the calls in a model's output that opens with one. It returns none unless each outermost object is a whole call,
@@ -23,6 +26,10 @@ func readRawCalls(raw string, cut bool) (calls toolCalls) {
 		return listed
 	}
 	for start := strings.IndexByte(raw, '{'); start >= 0; start = strings.IndexByte(raw, '{') {
+		head := nameBefore.FindStringSubmatch(raw[:start])
+		if head == nil && !callLead.MatchString(raw[:start]) {
+			break
+		}
 		var object json.RawMessage
 		err := json.NewDecoder(strings.NewReader(raw[start:])).Decode(&object)
 		if cut && errors.Is(err, io.ErrUnexpectedEOF) {
@@ -31,7 +38,7 @@ func readRawCalls(raw string, cut bool) (calls toolCalls) {
 			return nil
 		}
 		name, arguments := view(object).Get("name").Str, view(object).Get("[arguments,parameters]|0")
-		if head := nameBefore.FindStringSubmatch(raw[:start]); head != nil {
+		if head != nil {
 			name, arguments = head[1], view(object)
 		}
 		if name == "" || !arguments.IsObject() {

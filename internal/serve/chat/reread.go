@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -159,7 +160,7 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	if w.cutOff {
 		whole = streamed[:max(len(streamed)-1, 0)]
 	}
-	if len(got.calls) > 0 && !a.request.RequiresCall() && !got.calls.beginWithNames(whole) { // a required call is read by its schema
+	if len(got.calls) > 0 && !a.request.RequiresCall() && !got.calls.agreeWith(whole) { // a required call is read by its schema
 		return rest{}, false
 	}
 	if len(got.calls) == 0 && (follows || a.kind == callFresh && len(w.text) == 0) {
@@ -196,11 +197,15 @@ func (a *Answer) readEnd(reply, choice gjson.Result) (cut, ended bool) {
 	return cut, slices.Contains([]string{"stop", "tool_calls", "length"}, reason) && (!a.fromIDs() || a.enginePrompt == a.inputTokens())
 }
 
-// beginWithNames reports whether the first calls have the names that were streamed, where the stream gave one.
-func (calls toolCalls) beginWithNames(streamed toolCalls) bool {
-	return len(calls) >= len(streamed) &&
-		slices.EqualFunc(calls[:len(streamed)], streamed, func(call, other toolCall) bool { return call.name == other.name || other.name == "" })
+// agreeWith reports whether a parser's first calls have the names that were streamed, where the stream gave one.
+// A parser may take a call that is quoted in another's arguments, so such a call must have the stream's arguments too.
+func (calls toolCalls) agreeWith(streamed toolCalls) bool {
+	return len(calls) >= len(streamed) && slices.EqualFunc(calls[:len(streamed)], streamed, func(call, other toolCall) bool {
+		return sameCall(call, other) || (call.name == other.name || other.name == "") && !quotedCall.Match(other.arguments)
+	})
 }
+
+var quotedCall = regexp.MustCompile(`"(arguments|parameters)"\s*:\s*\{`)
 
 // partRest returns what a reply's choice has beyond the client's text, whether the engine's tool parser has seen that, and whether it follows that text.
 func (a *Answer) partRest(w *witness, choice gjson.Result) (got rest, parsed, follows bool) {
@@ -262,7 +267,7 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	switch {
 	case last < 0: // there is nothing to take back
 	case slices.EqualFunc(calls, streamed, sameCall):
-		a.settle(w, "")
+		a.settle(w)
 		return
 	case extends && (a.streamsTail() || slices.EqualFunc(calls[:last], streamed[:last], sameCall)): // clients take a call for whole once the next begins
 		var ends []string
@@ -296,8 +301,8 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	if text != "" {
 		members = append(members, `"content":`+string(quote(text)))
 	}
-	if len(calls) > 0 {
-		members = append(members, `"tool_calls":`+calls.list())
+	for _, call := range calls.items() {
+		members = append(members, `"tool_calls":[`+call+"]")
 	}
-	a.settle(w, strings.Join(members, ","))
+	a.settle(w, members...)
 }
