@@ -11,10 +11,17 @@ Since 5f7a9e36, a job that rests for want of its own key's memory also takes the
 **Fix** (`core/attempt/queue.go`). Each priority has a window of its own. A lower one gets turns in a tick if those above it have nothing left to try, or tried only jobs that have found no room three times.
 The credit that such a job is charged does not hold lower ones up, since it will probably come back. A job that lacks its key's memory is marked again, and takes no other key's turn.
 
-With 6 or 40 jobs that fit nowhere, the check's 200 small jobs are all served in 4.6 s.
+With 6 or 40 jobs that fit nowhere, the check's 200 small jobs are all served in 7.5 s.
 
 **Tests** (`attempt`). `TestManyHigherJobsThatFitNowhereLeaveLowerOnesTurns` and `TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn` were expected to fail, and now pass.
 `TestJobsThatNoGateTakesLeaveTheRoomAndThePowerToLowerOnes` failed without the fix. `TestLowerJobsTakeNoRoomThatAHigherBacklogCouldUse` guards the other side.
 
-**Cost.** In a full pool, a lower priority asks about three times a second beside a higher backlog, just after it. So its small jobs can take room that is too little for the higher ones, as they already could beside a few.
+**Cost.** Beside many jobs that fit nowhere, lower ones that fill the pool run in waves: 7.5 s in place of 4.6.
 Within one key and priority the order stands, so a dozen jobs that fit nowhere still hold up that key's later ones.
+
+## X8505: the first fix starved large jobs of a high priority
+
+**Found by** a check of that fix, on mock engines. Twenty high jobs of 5,000 tokens all expired, while 300 low ones were served. In a full pool any job soon fails three times, and small ones then took each scrap of memory that came free.
+
+**Fix** (`core/attempt/gather.go`). Nothing tells a job that fits nowhere from one that needs a few others to end, except letting them end. Once the pool has refused a lower job, none passes the stuck ones until those that the queue started have ended, or none has for 30 s.
+The twenty are served within 15 s. `TestLowerJobsLetRoomGatherForLargerHigherOnes` failed without that, and checks both sides.

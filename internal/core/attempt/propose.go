@@ -380,6 +380,7 @@ func (r *Request) countCommit() {
 	}
 	if r.standing < committed {
 		r.router.Tally.Accepted++
+		r.joinGathering()
 		r.countArrival(r.whereabouts())
 	}
 }

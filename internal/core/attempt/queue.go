@@ -23,7 +23,7 @@ const (
 	arrivingS, forgottenPerS = 3.0, 1e-3
 	// A tick in which a request found no room leaves keptWindow of the window.
 	keptWindow = 0.7
-	// A request that has found no room in stuckTries may fit nowhere, so lower priorities no longer wait for it.
+	// A request that has found no room in stuckTries is stuck. It may fit nowhere, so lower priorities may pass it: see gather.go.
 	stuckTries = 3
 	// unweighedS is how long a cut's backlog waits for a plan that speaks of it, as from a new leader that has yet to hear of it.
 	unweighedS = 5.0
@@ -46,7 +46,8 @@ type queue struct {
 	// credit is the plan.Cost that a paced queue may still start. A large request leaves it in debt.
 	credit float64
 	// windows has one for each rank, so that requests which fit nowhere use up only their own rank's turns.
-	windows map[uint8]*window
+	windows   map[uint8]*window
+	gathering gathering
 	// fromCut is report.Waiting's.
 	fromCut bool
 	// unplannedS is how long plans have said nothing of the pool's waiting work, with no command in force. catchUpPerS is from the last that did.
@@ -100,7 +101,7 @@ func (s flowSums) cost() (cost float64) {
 func (rt *Router) queueOf(pool fleet.Pool) *queue {
 	at := slices.IndexFunc(rt.queues, func(q *queue) bool { return q.pool == pool })
 	if at < 0 {
-		at, rt.queues = len(rt.queues), append(rt.queues, &queue{pool: pool, turns: newTurns(), windows: map[uint8]*window{}})
+		at, rt.queues = len(rt.queues), append(rt.queues, &queue{pool: pool, turns: newTurns(), windows: map[uint8]*window{}, gathering: gathering{}})
 	}
 	return rt.queues[at]
 }
@@ -169,6 +170,9 @@ func (q *queue) add(r *Request, foundNoRoom bool) {
 		q.refund(r, 1)
 		q.windowOf(max(r.turnRank, r.Tenant.Rank)).metLimit = true
 		r.vainTries++
+		if runs := q.gathering.of(r.Tenant.Rank); !r.lacksSpace {
+			runs.full, runs.changedS = true, r.nowS
+		}
 		q.resting = append(q.resting, r)
 	} else {
 		q.lineUp(r)
@@ -257,7 +261,7 @@ func (q *queue) start(nowS, elapsedS float64, held plan.Held) {
 			}
 			q.call(r)
 		}
-		if q.hasRank(rank) && !allStuck {
+		if q.hasRank(rank) && (!allStuck || q.gathering.holdsBelow(nowS, rank)) {
 			return
 		}
 	}

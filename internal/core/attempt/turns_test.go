@@ -268,6 +268,38 @@ func TestLowerJobsTakeNoRoomThatAHigherBacklogCouldUse(t *testing.T) {
 	}
 }
 
+// A pool of 20 places serves jobs for 3 to 6 s. Each high one needs 8, which only the end of several low ones can free.
+func TestLowerJobsLetRoomGatherForLargerHigherOnes(t *testing.T) {
+	for heldPlaces, want := range map[int]string{0: "high", 15: "jobs"} {
+		s, wide, low := newWaitingSite(nil), job, job
+		s.refusal, wide.Choices, low.Choices, low.Tenant = fleet.RefusedBatch, 8, 1, admit.Tenant{Rank: 1}
+		s.sendBatch("jobs", 1000, low)
+		free, endsS := 20-heldPlaces, map[*attempt.Request]float64{}
+		for tick := range 1600 {
+			if tick == 200 {
+				s.refusal = fleet.RefusedBatch
+				s.sendBatch("high", 40, wide)
+				clear(s.started)
+			}
+			for r, endS := range endsS {
+				if s.nowS > endS {
+					r.Cancel()
+					free += r.Choices
+					delete(endsS, r)
+				}
+			}
+			s.serveTick(func(r *attempt.Request) bool {
+				if r.Choices > free {
+					return false
+				}
+				free, endsS[r] = free-r.Choices, s.nowS+3+float64((tick+free)%4)
+				return true
+			})
+		}
+		assert.Greater(t, s.started[want], 20, "%v, with %d places held by others", s.started, heldPlaces)
+	}
+}
+
 func TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn(t *testing.T) {
 	s, low := newWaitingSite(nil), job
 	s.refusal, low.Tenant = fleet.RefusedBatch, admit.Tenant{Rank: 1}

@@ -37,6 +37,8 @@ type queueing struct {
 	// vainTries counts those that found no room. The last was in a turn of turnRank, which may be a lower priority's.
 	vainTries int
 	turnRank  uint8
+	// countedIn is set from its start to its end.
+	countedIn *rankRuns
 	// lacksSpace is set if it rests for want of its key's memory at this router, which says nothing of room in the pool.
 	lacksSpace bool
 	// lookedUp is set once the key table has been asked whether it is a repeat.
@@ -238,6 +240,7 @@ func (r *Request) leaveQueue() {
 
 // settleWait gives the queue back the part of an ended request's work that was never done, so that no other request waits for it.
 func (r *Request) settleWait(outcome Outcome) {
+	r.leaveGathering()
 	if r.pool == nil || outcome != Rejected && outcome != Cancelled {
 		return
 	}
