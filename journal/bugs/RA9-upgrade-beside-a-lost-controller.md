@@ -9,6 +9,7 @@ That wait cannot go. Say that A and B commit an entry that C lacks, A is lost, a
 
 **Fix.** The chart looks at the live StatefulSet, and refuses to change the controllers' pods while exactly a quorum is ready. Other roles can still be upgraded.
 That cannot cover `helm rollback`, Argo CD or a loss in mid-rollout. So a controller's pod also asks `/spared` before it stops. The reply waits while another member is silent or behind, and there would be no quorum without this one. It comes at once if all that run are stopping, and after 15 s with no leader, so that a recovery can begin.
+A member whose caller gives up no longer counts as stopping. At first it did for 10 s, which let the next one go.
 SIGTERM itself does not wait, or the steps that stop every controller in turn would hang at the second.
 The grace period is now a week, and the annotator had waited for its end before it replaced a lost node's controller. It now waits 30 s from when such a pod is both deleted and unready, or was evicted from a failed node.
 

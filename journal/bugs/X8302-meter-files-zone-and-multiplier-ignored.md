@@ -6,7 +6,7 @@
 
 **Cause.** Only headings such as `Time zone` were known to give a zone, and none to scale a reading.
 
-**Fix.** A column headed `Zone` or `Offset` gives the zone if its first cell plainly is one. A market's zone, such as `WEST` or `4`, is still passed over. A multiplier other than 1 is refused unless `--unit` is given, since some exports have applied it and some have not.
+**Fix.** A column headed `Zone` or `Offset` gives the zone if its first cell plainly is one. A market's zone, such as `WEST` or `4`, is still passed over. So is a `Solar Offset`. A multiplier, meter constant or CT ratio other than 1 is refused unless `--unit` is given, since some exports have applied it and some have not.
 
 **Test.** `TestNoColumnThatChangesTheReadingsIsIgnored`, which was seen to fail.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The note of a report that ended with its event also has that end. It is owed again once it covers more. A leader looks at its last report again when an event that had ended grows.
 
-**Test.** `TestAnEventThatIsExtendedAfterItsReportIsReportedAgain` and `TestAnEventThatIsCancelledAgainAsTheLeaderChangesIsReportedAgain`, which were seen to fail, and `TestAnExtensionRepeatsNoReportThatItLeavesAsItWas`.
+**Test.** `TestAnEventThatIsExtendedAfterItsReportIsReportedAgain` and `TestAnEventThatIsCancelledAgainAsTheLeaderChangesIsReportedAgain`, which were seen to fail, as was `TestABatchThatAnExtensionCompletesIsNotRepeatedByNewLeaders` on the fix's first version, and `TestAnExtensionRepeatsNoReportThatItLeavesAsItWas`.
 
 **Cost.** The utility gets the earlier intervals twice, under two names. A report that 0.6.0 sent has no such note, and is not sent again by a new leader.

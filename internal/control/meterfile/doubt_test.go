@@ -173,13 +173,17 @@ func TestNoColumnThatChangesTheReadingsIsIgnored(t *testing.T) {
 	const stamp = "2027-01-15 CLOCK,"
 	chicago := Options{Zone: "America/Chicago"}
 	for text, want := range map[string]string{
-		twoRows("Start,Zone,kW", stamp+"America/New_York,8"):  "the file says America/New_York",
-		twoRows("Start,Zone,kW", stamp+"EST,8"):               "EST",
-		twoRows("Start,Offset,kW", stamp+"-05:00,8"):          "the file says -05:00",
-		twoRows("Start,GMT Offset,kW", stamp+"-5,8"):          "the file says -5",
-		twoRows("Start,kW,Multiplier", stamp+"8,40"):          `"Multiplier" is 40`,
-		twoRows("Start,kW,Meter multiplier", stamp+"8,1.5"):   "--unit",
-		twoRows("Start,kW,powerOfTenMultiplier", stamp+"8,1"): "--unit",
+		twoRows("Start,Zone,kW", stamp+"America/New_York,8"):    "the file says America/New_York",
+		twoRows("Start,Zone,kW", stamp+"EST,8"):                 "EST",
+		twoRows("Start,Offset,kW", stamp+"-05:00,8"):            "the file says -05:00",
+		twoRows("Start,GMT Offset,kW", stamp+"-5,8"):            "the file says -5",
+		twoRows("Start,kW,Multiplier", stamp+"8,40"):            `"Multiplier" is 40`,
+		twoRows("Start,kW,Multiplier", stamp+`8,"1,000"`):       "--unit",
+		twoRows("Start,kW,CT Ratio", stamp+"8,200:5"):           "--unit",
+		twoRows("Start,kW,Meter Constant", stamp+"8,40"):        "--unit",
+		twoRows("Start,kW,Multiplication Factor", stamp+"8,40"): "--unit",
+		twoRows("Start,kW,Meter multiplier", stamp+"8,1.5"):     "--unit",
+		twoRows("Start,kW,powerOfTenMultiplier", stamp+"8,1"):   "--unit",
 	} {
 		_, err := Read(strings.NewReader(text), chicago)
 		assert.ErrorContains(t, err, want, text)
@@ -188,6 +192,8 @@ func TestNoColumnThatChangesTheReadingsIsIgnored(t *testing.T) {
 		twoRows("Start,Zone,kW", stamp+"America/Chicago,8"):   {},
 		twoRows("Start,Offset,kW", stamp+"-06:00,8"):          {},
 		twoRows("Start,Zone,kW", stamp+"WEST,8"):              chicago, // a market's zone
+		twoRows("Start,Solar Offset,kW", stamp+"-2,8"):        chicago,
+		twoRows("Start,kW,Power Factor", stamp+"8,0.9"):       chicago,
 		twoRows("Start,Load Zone,kW", stamp+"4,8"):            chicago,
 		twoRows("Start,Offset,kW", stamp+"0,8"):               chicago,
 		twoRows("Start,kW,Multiplier", stamp+"8,1.00"):        chicago,

@@ -12,7 +12,7 @@ import (
 
 var (
 	unitName       = regexp.MustCompile(`(?i)(?:^|[^\pL])(?:([km])[ _-]?)?w([ _·*.-]?(?:h|hrs?|hours?))?($|[^\pL])`)
-	multiplierWord = words(`multiplier|mult|scale|scaling`)
+	multiplierWord = words(`multiplier|multiplication|mult|scale|scaling|constant|[cpv]t[ _-]?ratio`)
 	powerOfTen     = regexp.MustCompile(`(?i)power ?of ?(ten|10)`)
 	// perHour makes energy a power, as in kWh/h.
 	perHour = regexp.MustCompile(`(?i)wh ?(?:/|per) ?h(?:r|our)?\b`)
@@ -83,7 +83,8 @@ func (t *table) checkUnscaled(options Options) error {
 			neutral = 0
 		}
 		for _, r := range t.rows {
-			if by, _ := strconv.ParseFloat(strings.Replace(r.cell(column), ",", ".", 1), 64); anyDigit.MatchString(r.cell(column)) && by != neutral {
+			by, _ := strconv.ParseFloat(strings.Replace(r.cell(column), ",", ".", 1), 64)
+			if anyDigit.MatchString(r.cell(column)) && by != neutral || t.mayBeThousands(r.cell(column)) {
 				return fmt.Errorf("line %d: %q is %s, and the file does not say whether the readings include that: "+
 					"if they do, give their --unit, and otherwise multiply them", r.line, heading, r.cell(column))
 			}
@@ -94,6 +95,10 @@ func (t *table) checkUnscaled(options Options) error {
 
 func (t *table) figure(r row) string {
 	return trailing.ReplaceAllString(spacing.Replace(r.cell(t.value)), "")
+}
+
+func (t *table) mayBeThousands(figure string) bool {
+	return grouped.MatchString(figure) && (t.delimiter != ',' || strings.Contains(figure, ","))
 }
 
 // decimalMark is settled by the first reading that only one mark could have written.
@@ -113,7 +118,7 @@ func (t *table) decimalMark(options Options) (string, error) {
 		}
 	}
 	for _, r := range t.rows {
-		if figure := t.figure(r); grouped.MatchString(figure) && (t.delimiter != ',' || strings.Contains(figure, ",")) {
+		if figure := t.figure(r); t.mayBeThousands(figure) {
 			return "", fmt.Errorf("line %d: %q could have decimals or thousands: give --decimal . or --decimal ,", r.line, figure)
 		}
 	}

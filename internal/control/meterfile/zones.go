@@ -20,7 +20,7 @@ var (
 	unclearOffset = regexp.MustCompile(`^\D ?\d{3}$`)
 	zoneWord      = words(`time ?zone|tz|utc offset`)
 	// A looseZoneWord may also head a market's zone, such as WEST, or a meter's offset. It gives the time's only over a plainZone.
-	looseZoneWord = words(`zone|offset`)
+	looseZoneWord = regexp.MustCompile(`(?i)^(gmt|time|zone)?[ _-]?(zone|offset)( ?\(.*\))?$`)
 	plainZone     = regexp.MustCompile(`^([-+−]\d[\d:]*|(?i:UTC|GMT).*|\pL+/[\w/]+|[ACEMP][SD]T|[CE]ES?T|BST|A[CEW][SD]T)$`)
 	localWord     = words(`local|prevailing`)
 )

@@ -272,3 +272,18 @@ func TestAnEventThatIsCancelledAgainAsTheLeaderChangesIsReportedAgain(t *testing
 		}
 	})
 }
+
+func TestABatchThatAnExtensionCompletesIsNotRepeatedByNewLeaders(t *testing.T) {
+	withLink(t, func(t *testing.T, l *link) {
+		const inPairs = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE", "startInterval": 0, "numIntervals": 2, "frequency": 2, "repeat": -1}]`
+		start := in(0)
+		l.hideReports(func() bool { return false })
+		l.put("e", asks(start, "PT10S", simpleLevel, 1)+inPairs)
+		time.Sleep(10*time.Second + aPoll)
+		l.put("e", asks(start, "PT10S", simpleLevel, 1, 1, 1)+inPairs)
+		time.Sleep(30 * time.Second)
+		l.failOver()
+		time.Sleep(3 * aPoll)
+		assert.Equal(t, []int{10, 10, 11, 12}, l.reportedIDs())
+	})
+}

@@ -29,10 +29,7 @@ func (m memos) wasSent(r *owed) bool {
 			untilMS = max(untilMS, ms)
 		}
 	}
-	if untilMS != 0 {
-		return r.until.UnixMilli() <= untilMS
-	}
-	return slices.Contains(sent, digestOf(r.place)) || slices.Contains(sent, digestOf(r.ReportName))
+	return untilMS != 0 && r.until.UnixMilli() <= untilMS || slices.Contains(sent, digestOf(r.place)) || slices.Contains(sent, digestOf(r.ReportName))
 }
 
 func (m memos) noteSent(r *owed) {

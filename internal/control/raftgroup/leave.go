@@ -26,6 +26,11 @@ func (m *Member) AwaitSpared(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
+	defer func() {
+		if ctx.Err() != nil { // Its caller has given up, so it stays.
+			m.leavingUntil.Store(nil)
+		}
+	}()
 	applied, ledAt := m.answer(ctx, kindPosition).Applied, time.Now()
 	for told := false; m.joined.Load() != nil && time.Since(ledAt) < leaderlessPatience; told = true {
 		m.leavingUntil.Store(new(time.Now().Add(leavingFor))) // first, so that two members never count on each other

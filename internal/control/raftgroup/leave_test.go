@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -79,5 +80,16 @@ func TestTwoMembersDoNotEachStopByCountingOnTheOther(t *testing.T) {
 		c.Crash(followers[0])
 		first, second := c.askToStop(followers[1]), c.askToStop(followers[2])
 		assert.False(t, first(5*time.Second) && second(time.Second))
+	})
+}
+
+func TestAMemberWhoseCallerGaveUpIsNotTakenToBeStopping(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster) {
+		leader, followers := c.StartAll()
+		c.Crash(followers[0])
+		ctx, giveUp := context.WithTimeout(t.Context(), 5*time.Second)
+		defer giveUp()
+		c.Member(leader).AwaitSpared(ctx)
+		assert.False(t, c.askToStop(followers[1])(time.Minute))
 	})
 }
