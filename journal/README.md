@@ -195,6 +195,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [checking-kubernetes](checking-kubernetes.md): an independent check of the chart, canaries and the gateway.
 - [checking-separate-prefill](checking-separate-prefill.md): seven records under faults and comparisons on real vLLM, which found nine faults.
 - [checking-the-busy-site](checking-the-busy-site.md): two answers for a key that waited, the resold tail, and why small pools keep their reserve.
+- [checking-the-alerts](checking-the-alerts.md): a trigger on real nodes for each alert.
 - [audit](audit.md): a second checker, written from the docs.
 - [faults-without-hooks](faults-without-hooks.md): breaking real processes, and what the fault drills showed.
 - [measured](measured.md): 0.3.0 against earlier versions, run by run.
