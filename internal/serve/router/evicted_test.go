@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -20,6 +21,8 @@ func TestAnAnswerThatItsEngineHasEvictedGoesOnAtAnother(t *testing.T) {
 		}
 		return hang
 	})
-	s.send(ask{}).requireWhole(t, answerTokens)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	s.send(ask{ctx: ctx}).requireWhole(t, answerTokens)
 	assert.InDelta(t, 1, total(s.routers[0].metrics, "ebbgate_router_recoveries_total", "evicted"), 0)
 }
