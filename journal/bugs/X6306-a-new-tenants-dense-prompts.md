@@ -28,7 +28,7 @@ A last resort chances nothing on a prompt's length, except at a prefill worker, 
 **Tests.** `TestANewTenantsLongPromptsUnderAWellKnownKeyMakeNobodyLate` (`lab/virtual`) was expected to fail, and passes. `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` now allows no late answer.
 `TestAnyLongPromptMayBeDenserThanItsKindsOthers` (`core/admit`) replaces the tests of the exceptions.
 
-**Cost.** A busy pool refuses more beside long prompts, though none of those was beside room. While routers of 0.7.0 use gates of 0.6.0, guests and young or varied kinds have no allowance.
+**Cost.** A busy pool refuses more beside long prompts, though none of those was beside room. [Firm kW](../admissions-guesses.md#what-the-fixes-cost) falls by up to 1.6%. While routers of 0.7.0 use gates of 0.6.0, guests and young or varied kinds have no allowance.
 
 ## Six seeded checks moved
 
