@@ -14,3 +14,8 @@ All figures are from simulated accelerators.
   A part of the offer is thus no safer than the whole. Nothing allows for a tail that is heavier than normal here: `clumpW` counts only instances that a clump would wake, and `marginKW` does not use it.
 - **Open:** No fix was tried. The margin could allow for the largest burst of prompt work lately seen. About 3 kW more would have held both, but small cuts already run too deep ([X1004](X1004-small-cut-overshoots.md)), and a number must not be fitted to two seeds.
 - **Test:** `TestASmallPartOfTheOfferIsFirmThroughABurst` is expected to fail. It asks for a quarter of the offer on 200 instances, where 1 of 40 runs of `production` and `day/terse-peak` dipped.
+
+## Since the room for long prompts
+
+A quarter of the offer was asked on 240 seeds from 41000, on 200 instances. All were firm. The mean command of 5.9 kW was held at 18.8, and the worst dip left 3.7 kW to spare, where the median left 8.5.
+So a wider margin has nothing to gain at this size, and none was built. The two misses above were on 1,000 instances, which were not run again. One more deviation would have held both, and would deepen each small cut there by 4 to 6 kW.
