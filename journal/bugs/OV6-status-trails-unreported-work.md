@@ -58,3 +58,18 @@ These are `ebbgate lab faults` at `--scale 0.04`, of `conditions/random-faults` 
 | 9100720, 9100750, 9200845, 9200900 | Other load had come on about 2 s before or less, which is within the meter's delay |
 | 9100334, 9200878, 9124, 9165, 9400 | A fault came after the promise for 30 s. Only 9200878 was run again without its fault, and its promise was then low |
 | 9117, 9367 | The site was cut off 0.7 s before the deadline. Routers need about 0.5 s to miss a peer's pings. The plan 0.2 s before the deadline had it right, but came after the drill's last reading |
+
+## Once more, reading every finding
+
+These seeds start at 51000, and were used once. At one site, none of 1,000 schedules had a figure that was too high or a shortfall that was late, and 69 had one too low. Nothing was done about the meter's delay, so that is partly chance.
+In a fleet, 5 of 200 were too high or late, and 43 too low.
+
+| Schedule | What status said | Why |
+|---|---|---|
+| 51091 | A promise of 53.7 kW, for 35.5 | The site's links were delayed 0.8 s after the deadline. No input could have told |
+| 51059 | `holding`, at 45.6 of 52 kW | The site was cut off 0.9 s before the deadline. It said `short` at the deadline itself, after the drill's last reading |
+| 51136 | `shedding`, at 43.5 kW | Its leader was paused 1 s before the deadline. The next said `short` 0.2 s before it, also after that reading |
+| 51140 | 21.4 kW, for 18.9 | Power rose by 5 kW within one plan, as delayed links were given up. The next plan had it |
+| 51113 | -8.2 kW, for -10.0 | The site had just got its power back. This was not traced further |
+
+The middle three are within one plan of the truth. A period shorter than 0.2 s would narrow that, but never close it.

@@ -53,9 +53,36 @@ The small site is cut about as deeply whatever it is asked. So these were estima
 The estimates overstate each form's effect. The fifth row was also run on 400 of the seeds, and gave 2.9 kW with 6 misses of 397.
 One more prompt does as well here as the trial, but would charge as much to a site with hardly any long prompts.
 
-A constant 4 kW would have missed 5 times in 800, and 3 kW once. So a steadier estimate should cost far less than any margin. A memory of several minutes that still follows a rise at once is the next thing to try. It cannot help a site that is 90 s old, as these are.
+A constant 4 kW would have missed 5 times in 800, and 3 kW once. So a steadier estimate should cost far less than any margin. A longer memory cannot help a site that is 90 s old, as these are.
 
 ## Seen on the way
 
 - The scorer called one request lost in each of two saving runs, on seeds 21043 and 21068. Both were sent about 2 s before `StopAtEnd` ended the run. Without that option every request of both runs ended whole and on time.
-- On seed 19527 of the small site, without the trial, status promised 15.1 kW for 30 s, and 12.7 came. It was not traced.
+- On seed 19527 of the small site, without the trial, status promised 15.1 kW for 30 s, and 12.7 came. That was [X8407](X8407-promise-counts-room-for-long-prompts.md).
+
+## A site that has run for minutes
+
+The figures above are of sites that are 90 s old, whose cold start still raises the measured mean. At 420 s the small site offered 4.7 kW, and missed twice as often. These forms were tried there, on 200 seeds from 41000.
+
+| Form | Mean offer, kW | Not firm |
+|---|---|---|
+| As it was | 4.7 | 4 |
+| The bound of a window of 90 s, not 180 | 4.0 | 4 |
+| The greater of the mean and one with a memory of 300 s | 4.5 | 4 |
+| The busiest recent mean over 90 s, fading over 10 minutes | 2.5 | 2 |
+| **That, up to twice the present mean** | 3.2 | 2 |
+
+So a longer memory alone is no cure. The cap lets one huge prompt be forgotten as soon as before. In the two runs that are left a pile-up takes 11 of the 12 kW that are held, so no offer over 1.3 kW is firm in them.
+`TestALullInLongPromptsIsNotBelievedButTheirEndIs` fails without the change, which does nothing in a site's first 90 s.
+
+These seeds start at 51000, and were used once. 0.6.0 ran on fewer of them. A cell has the mean offer in kW, and the offers that were not firm.
+
+| Site | 0.6.0 | Now |
+|---|---|---|
+| Long conversations on 16 large instances, at 90 s | 4.5; 4 of 100 | 2.6; 4 of 296, and 4 had none |
+| The same at 420 s | 6.4; 4 of 60 | 3.4; 0 of 300 |
+| On 64, at 90 s | 55.7; 0 of 36 | 54.0; 1 of 200 |
+| Ready | 31.3; 0 of 24 | 29.6; 0 of 100 |
+| Saving | 15.2; 23 of 24 | 10.3; 1 of 91, and 9 had none |
+
+No request was late or refused. The saving site's offer varies by 7 kW from seed to seed, so its two means are hard to compare. Work waited needlessly in 12 of its 91 runs (X7001).
