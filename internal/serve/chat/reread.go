@@ -52,6 +52,10 @@ func (a *Answer) reread(w *witness) {
 	} else {
 		ways = append(ways, afresh)
 	}
+	// With no streamed names to hold a parser to, the gate's own reading comes first.
+	if raw := (rereadWay{kind: callIDs}); len(a.streamedCalls(w)) == 0 && a.loss == losesNothing && slices.Contains(ways, raw) {
+		ways = slices.Insert(ways, 0, raw)
+	}
 	a.tryRereads(w, ways)
 }
 
@@ -180,7 +184,8 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	case len(got.calls) == 0 && cut && opensWithCallTag(got.text): // the head of a call is no text
 		return rest{}, follows && len(streamed) == 0
 	case len(got.calls) == 0:
-		return got, follows && parsed && len(streamed) == 0
+		plainJSON := strings.HasPrefix(strings.TrimSpace(got.text), "{") && gjson.Valid(got.text)
+		return got, follows && (parsed || plainJSON) && len(streamed) == 0
 	case slices.EqualFunc(got.calls, streamed, sameCall):
 		return rest{calls: got.calls}, true
 	case blank(got.text):

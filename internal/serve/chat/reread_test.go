@@ -1,0 +1,62 @@
+package chat_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// redraw streams an answer, changes the engine, and returns how the answer ends once it has been checked.
+func (v *vllm) redraw(t *testing.T, members string, change func()) (*client, error) {
+	c := &client{t: t}
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+members)), v.settings(), chat.Progress{})
+	events, _ := v.serve(answer.Path(), gjson.ParseBytes(answer.EngineBody()))
+	_, _ = c.play(answer, events...)
+	change()
+	require.True(t, v.run(c, answer, -1))
+	out, err := answer.End()
+	c.take(out, nil)
+	return c, err
+}
+
+func TestAWholeAnswerGivesWayToNoDrawThatWasCutOff(t *testing.T) {
+	engine := vllm{tools: "hermes", spoils: "0.75", script: tokenize(paymentCall)}
+	_, err := engine.redraw(t, sampled, func() { engine.capTokens, engine.script = len(engine.script)+4, tokenize(paymentCall+paymentCall) })
+	assert.ErrorContains(t, err, "may have changed a tool call")
+}
+
+func TestNoCallIsReadAgainFromAPromptThatLacksATag(t *testing.T) {
+	for tag, fails := range map[string]bool{"": false, specialToken: true} {
+		engine := vllm{tools: "hermes", spoils: "0.75", perChunk: 3, script: tokenize("So" + tag + " it is the one.\n" + paymentCall)}
+		_, err := engine.redraw(t, sampled, func() { engine.drifts = true })
+		assert.Equal(t, fails, err != nil, tag)
+		assert.Equal(t, 1, engine.replies, "with the tag, only the client's own request is tried")
+	}
+}
+
+func TestAGreedyAnswerLosesNoCallToTheGatesOwnReading(t *testing.T) {
+	engine := vllm{tools: "hermes", script: tokenize(spacedCall + "<call look_up text=bob>")}
+	_, _, err := engine.checkStream(t, `,"temperature":0`, "tool_calls", streamedCall{openCall, payment}, streamedCall{spacedCall, `{"text":"bob"}`})
+	assert.ErrorContains(t, err, "may have changed a tool call")
+}
+
+func TestATagOfSeveralTokensStaysOutOfTheClientsCount(t *testing.T) {
+	start := tokenize("So it is.")
+	engine := vllm{tools: "hermes", script: append(append(start[:len(start):len(start)], "<", "tool", "_", "call", ">"), tokenize(strings.TrimPrefix(paymentCall, openCall))...)}
+	c, _, _ := engine.move(t, body(streamed+offersTool+sampled+`,"stop":["END"]`), len(start)+6)
+	assert.Equal(t, "So it is.", c.progress().Text)
+	assert.LessOrEqual(t, c.progress().Tokens, len(start))
+}
+
+func TestACallThatSwallowedJSONQuotesIsNoCall(t *testing.T) {
+	const plain = `{"avoid":{"step":{"name":"look_up","parameters":{"text":"a"}}}}`
+	engine := vllm{tools: "llama3_json", losesCalls: true, script: tokenize(plain), misreads: `[{"function":{"name":"look_up","arguments":"{\"text\":\"a\"}"}}]`}
+	got, _ := engine.ask(t, offersTool+sampled)
+	assert.Equal(t, plain, got.Text) //nolint:testifylint // its layout is the model's too
+	assert.Equal(t, "stop", got.Finish)
+}
