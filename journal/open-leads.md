@@ -15,7 +15,7 @@
 
 Each bug's own file has more.
 
-- With stop strings, `hermes` still sends part of a call's tag as text in choices after the first (X8104). A reread's call that `llama3_json` finds inside another object passes if it has the stream's name, or the stream had none (X8103).
+- With stop strings, `hermes` still sends part of a call's tag as text in choices after the first (X8104). With logprobs or an unknown field, a call that swallowed JSON only quotes may pass under `llama3_json`, as in the engine's own reply (X8103).
 - A second client that waited in the queue did not look for 30 s after its key's answer was whole. Another was told that a text was lost 0.1 s before its first client's next try made it again.
 - Three random runs on an idle site claimed 2 to 4 kW in a cut's first interval, when controllers died near its start. None was `met`.
 - After a gate's clean exit, `power_kw` was once 12% too high, with a false step in other load.
