@@ -184,8 +184,7 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	case len(got.calls) == 0 && cut && opensWithCallTag(got.text): // the head of a call is no text
 		return rest{}, follows && len(streamed) == 0
 	case len(got.calls) == 0:
-		plainJSON := strings.HasPrefix(strings.TrimSpace(got.text), "{") && gjson.Valid(got.text)
-		return got, follows && (parsed || plainJSON) && len(streamed) == 0
+		return got, follows && parsed && len(streamed) == 0
 	case slices.EqualFunc(got.calls, streamed, sameCall):
 		return rest{calls: got.calls}, true
 	case blank(got.text):
@@ -238,7 +237,8 @@ func (a *Answer) partRest(w *witness, choice gjson.Result) (got rest, parsed, fo
 	case len(got.calls) == 0: // a parser that waits for the end of thinking labels it all so
 		got.text = thought + got.text
 	}
-	return got, a.kind != callIDs && thought == "", true
+	plainJSON := strings.HasPrefix(strings.TrimSpace(got.text), "{") && gjson.Valid(got.text) // the gate can read that as well as any parser
+	return got, a.kind != callIDs && thought == "" || plainJSON, true
 }
 
 // sameCall ignores the layout of arguments.
