@@ -43,21 +43,28 @@ func (q *requests) needlessTrips(slack *slack) []trip {
 	})
 }
 
-// boundToSite reports whether a request had no other site to go to.
-func (q *requests) boundToSite(r *record.Request) bool {
+// boundToSite reports whether a request had no other site to go to between two times.
+func (q *requests) boundToSite(r *record.Request, fromS, toS float64) bool {
 	return r.CallersKey || !slices.ContainsFunc(q.run.Sites, func(site larkspur.Location) bool {
-		return site.Name != q.run.Site && q.mayRunAt(r, site.Name) && !q.faults.inOutage(site.Name, r)
+		return site.Name != q.run.Site && q.mayRunAt(r, site.Name) && !q.faults.overlap(q.faults.outages[site.Name], fromS-rejoinS, toS)
 	})
 }
 
-// darkS is the longest that a request had to wait for its site's power and its instances' return. It is 0 if it could have left.
-func (q *requests) darkS(r *record.Request) (longestS float64) {
+// darkS is how long a request had to wait for its site's power and its instances' return, for its first token and for a later one.
+// Both are 0 if it could have left.
+func (q *requests) darkS(r *record.Request) (firstS, gapS float64) {
 	for _, index := range q.faults.outages[""] {
-		if span := &q.faults.fired[index]; span.overlaps(r.SentS, r.EndS) && float64(span.OverS) <= r.EndS && q.boundToSite(r) {
-			longestS = max(longestS, float64(span.OverS)-max(span.AtS, r.SentS)+rejoinS)
+		span := &q.faults.fired[index]
+		fromS, toS := max(span.AtS, r.SentS), float64(span.OverS)
+		switch waitS := toS - fromS + rejoinS; {
+		case !span.overlaps(r.SentS, r.EndS) || toS > r.EndS || !q.boundToSite(r, fromS, toS):
+		case r.SentS+r.FirstS > toS:
+			firstS = max(firstS, waitS)
+		default:
+			gapS = max(gapS, waitS)
 		}
 	}
-	return longestS
+	return firstS, gapS
 }
 
 // checkOutage reports whether a request ended in an error only because its site lost power, and it could go nowhere else.
@@ -66,7 +73,7 @@ func (q *requests) checkOutage(r *record.Request) (stranded bool) {
 	if r.Outcome != record.Refused && r.Outcome != record.Failed || !q.faults.inOutage("", r) {
 		return false
 	}
-	if q.boundToSite(r) {
+	if q.boundToSite(r, r.SentS, r.EndS) {
 		if r.Code == 0 && r.Error == "" {
 			q.found.add(Failed, "request %d ended at %.2f s, while its site had no power, with no clear error", r.ID, r.EndS)
 		}

@@ -124,6 +124,8 @@ func TestPlantedFleetErrorsAreFound(t *testing.T) {
 		"failed as its receiver died":  {func(f *fleetStory) { f.blackOut(f.c); fail(send(f.a, f.c, 200, anywhere), anywhere) }, []score.Kind{score.Failed}},
 		"moved out of place":           {func(f *fleetStory) { f.blackOut(f.a); runAgain(f.a, &f.a.requests[200], "c") }, []score.Kind{score.OutOfPlace}},
 		"waited for its site's power":  {plant: func(f *fleetStory) { waitOut(f, site, 8.3) }},
+		"waited for its first token":   {plant: func(f *fleetStory) { waitOut(f, site, 8); f.a.requests[200].FirstS, f.a.requests[200].MaxGapS = 8, 0 }},
+		"and then again, with power":   {func(f *fleetStory) { waitOut(f, site, 8.3); f.a.requests[200].FirstS = 8 }, []score.Kind{score.Late}},
 		"waited for longer than that":  {func(f *fleetStory) { waitOut(f, site, 8.5) }, []score.Kind{score.Late}},
 		"waited, and could have left":  {func(f *fleetStory) { waitOut(f, anywhere, 3.1) }, []score.Kind{score.Late}},
 		"stranded at its site":         {plant: func(f *fleetStory) { f.blackOut(f.a); fail(&f.a.requests[200], site); refuse(f.a, site) }},

@@ -303,9 +303,9 @@ func (q *requests) limitBroken(r *record.Request, runs []engineRun, onFailing bo
 	if onFailing {
 		q.counts.OnFailed++
 		q.counts.OnFailedMaxGapS = max(q.counts.OnFailedMaxGapS, r.MaxGapS, firstS)
-		darkS := q.darkS(r)
-		mostFirstS = max(onFailedGapS, firstDueS) + darkS
-		mostGapS = onFailedGapS + darkS
+		darkFirstS, darkGapS := q.darkS(r)
+		mostFirstS = max(onFailedGapS, firstDueS) + darkFirstS
+		mostGapS = onFailedGapS + darkGapS
 		mostPaceS = math.Inf(1)
 		note = ", on a failing component"
 	}
