@@ -30,6 +30,6 @@
 - **Cause.** A decoder with no record fetched only from the workers on the roster, and a gate that stops leaves it though its engine runs on. A router of a site with over 1,000 gates also asked only those that it uses.
 - **Fix.** The router goes by the whole roster, and waits for any absent gate that may have a worker, until that returns or is retired.
 - **Test.** `TestADecoderWithNoRecordWaitsForAnAbsentWorkerUntilItIsRetired` was seen to fail without it.
-- **Cost.** Where gates name their machine type by a flag, any absent gate keeps such a decoder out.
+- **Cost.** At first any absent gate that named its machine type by a flag kept such a decoder out, which the check of this fix showed with a small machine. Routers now remember which left with no worker (`TestADecoderWithNoRecordDoesNotWaitForAnAbsentGateThatHadNoWorker`, seen to fail without that). One that left before every router started must still be retired.
 - **Still open.** An enrolled gate that leaves is forgotten, as pods must be, and so is a retired one. If its engine runs on with the stalled transfer, the decoder serves too soon: `TestADecoderWithNoRecordWaitsForAWorkerWhoseEnrolledGateHasLeft`.
   Remembering every worker's pod would keep such decoders out for good after any scale-down. What is left to try is for a stopping worker to say whether a fetch from it is open, and for the ledger to keep only those that do not deny it.

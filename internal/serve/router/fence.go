@@ -19,11 +19,13 @@ import (
 // fence has a decoder fetch a small context from every worker of its model. It closes the stream.
 func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 	defer decoder.Close()
-	roster := rt.feed.View().Roster
+	var roster *plan.Roster
+	var workerless map[string]bool
+	rt.decide(func(float64) { roster, workerless = rt.view.Roster, rt.workerless })
 	if roster == nil || !slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Name == asked.Decoder.Gate }) {
 		return // so old a roster may lack workers too
 	}
-	if slices.ContainsFunc(roster.Absent, func(gate string) bool { return rt.mayHaveWorker(gate, asked.Model.Pool) }) {
+	if slices.ContainsFunc(roster.Absent, func(gate string) bool { return !workerless[gate] && rt.mayHaveWorker(gate, asked.Model.Pool) }) {
 		return // its engine may run on, with a transfer that has stalled
 	}
 	for at := range roster.Members {
@@ -42,6 +44,22 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 		}
 	}
 	_ = decoder.Send(new(gatelink.Fetched)) // it then asks again
+}
+
+// noteWorkerless replaces the map, so that a fence can read the old one. The caller holds mu.
+func (rt *Router) noteWorkerless(before, now *plan.Roster) {
+	workerless := map[string]bool{}
+	for _, gate := range now.Absent {
+		workerless[gate] = rt.workerless[gate]
+	}
+	if before != nil {
+		for _, member := range before.Members {
+			if _, absent := workerless[member.Name]; absent {
+				workerless[member.Name] = !slices.ContainsFunc(member.Instances, func(i plan.Instance) bool { return i.Pool != i.Pool.Served() })
+			}
+		}
+	}
+	rt.workerless = workerless
 }
 
 // mayHaveWorker is also true of a gate whose engines the config does not give.

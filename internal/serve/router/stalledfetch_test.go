@@ -104,17 +104,31 @@ func TestADecoderWithNoRecordReturnsThoughItsStallHasClosedTheWorker(t *testing.
 	(<-replies).readAll()
 }
 
+// drop takes a machine's gate off the roster, which then has these gates as absent.
+func (p *twoLegs) drop(gone *machine, absent ...string) {
+	p.revise(func(roster plan.Roster) plan.Roster {
+		roster.Members = slices.DeleteFunc(slices.Clone(roster.Members), func(m plan.Member) bool { return m.Name == gone.name })
+		roster.Revision, roster.Absent = roster.Revision+1, absent
+		return roster
+	})
+}
+
+func TestADecoderWithNoRecordDoesNotWaitForAnAbsentGateThatHadNoWorker(t *testing.T) {
+	p := newLegs(t, 2, 4, asUsual, asUsual)
+	p.send(ask{}).readAll().requireWhole(t, answerTokens)
+	p.drop(p.machines[2], p.machines[2].name)
+	p.restartWithEmptyDirectory(7)
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+}
+
 // dropWorkerInAStall takes the worker's gate off the roster, and gives the decoder a gate with no record of its fetch.
 // It reports whether the decoder is still out once it could have fetched from every other worker.
 func (p *twoLegs) dropWorkerInAStall(absent ...string) (out bool) {
 	replies := p.stall()
 	p.t.Cleanup(func() { (<-replies).readAll() })
 	p.t.Cleanup(func() { p.stalled.Store(false) })
-	p.revise(func(roster plan.Roster) plan.Roster {
-		roster.Members = slices.DeleteFunc(slices.Clone(roster.Members), func(m plan.Member) bool { return m.Name == p.worker.name })
-		roster.Revision, roster.Absent = roster.Revision+1, absent
-		return roster
-	})
+	p.drop(p.worker, absent...)
 	p.restartWithEmptyDirectory(7)
 	p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
 	for endS := p.clock.NowS() + 12; p.clock.NowS() < endS && p.decoder.hasProblem(lostFetch); {
