@@ -17,9 +17,6 @@ Each bug's own file has more.
 
 - With stop strings, `hermes` still sends part of a call's tag as text in choices after the first (X8104). With logprobs or an unknown field, a call that swallowed JSON only quotes may pass under `llama3_json`, as in the engine's own reply (X8103).
 - A second client that waited in the queue did not look for 30 s after its key's answer was whole. Another was told that a text was lost 0.1 s before its first client's next try made it again.
-- Three random runs on an idle site claimed 2 to 4 kW in a cut's first interval, when controllers died near its start. None was `met`.
-- After a gate's clean exit, `power_kw` was once 12% too high, with a false step in other load.
-- With no controller, rising traffic passed a standing `limit_kw` of 90 by up to 15 kW. A cut that is scheduled during another's release takes its baseline from that hold, and runs short with no warning.
 - One client that sends 90,000-word prompts back to back takes the offer of 48 instances from 18 kW to under 3 (CU1).
 - A gate whose links are reset is said to have lost its texts after 10 s, not 30. A key that never ran can get "may have had its answer" if the table's leader restarted in a long outage (X8205).
 - A gateway's tenants can shut that gateway's own high tenant out of the queue.
@@ -28,7 +25,6 @@ Each bug's own file has more.
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
 - `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
 - On a busy host, made-up resumes still had 13 of a high key's 22 requests refused (LK8).
-- `ebbgate offer` probably ignores canaries.
 
 ## Seen once, or not traced
 
@@ -66,7 +62,8 @@ Each bug's own file has more.
 
 ## From reading alone
 
-- A baseline counts [seconds with no power as idle](leaving-a-lost-site.md#the-real-cause), so at a real site it could be too high.
+- If the controllers lose power too, a baseline counts [those seconds as idle](bugs/X8403-dark-machines-count-in-a-baseline.md), so at a real site it could be too high.
+- With no meter or sensors, a hung engine counts as idle if its gate restarts in a cut and the leader then changes (X8408).
 - A ceiling's interval may be `short` with the meter under it. None of 240 was, in a test with random steps of other load.
 - A stopping gate with no router linked waits for none.
 - After an upgrade, callers' keys stay refused while no controller leads, and each new leader begins the 2 minutes again.
