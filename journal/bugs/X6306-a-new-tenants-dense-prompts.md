@@ -28,7 +28,10 @@ A last resort chances nothing on a prompt's length, except at a prefill worker, 
 **Tests.** `TestANewTenantsLongPromptsUnderAWellKnownKeyMakeNobodyLate` (`lab/virtual`) was expected to fail, and passes. `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` now allows no late answer.
 `TestAnyLongPromptMayBeDenserThanItsKindsOthers` (`core/admit`) replaces the tests of the exceptions.
 
-**Cost.** A busy pool refuses more beside long prompts, though none of those was beside room. [Firm kW](../admissions-guesses.md#what-the-fixes-cost) falls by up to 1.6%. While routers of 0.7.0 use gates of 0.6.0, guests and young or varied kinds have no allowance.
+**Cost.** A busy pool refuses more beside long prompts, though none of those was beside room. [Firm kW](../admissions-guesses.md#what-the-fixes-cost) falls by up to 1.6%.
+On real processes, four simulated instances with 12 chats a second refused 43 of 169 prompts of 8,000 to 20,000 tokens, where they had refused 13: 25% in place of 8%. Refusals of short ones fell from 8 to 0, and at 7 a second there were none.
+Having the engine count a long prompt before it is refused would win that back, and was not built.
+While routers of 0.7.0 use gates of 0.6.0, guests and young or varied kinds have no allowance.
 
 ## Six seeded checks moved
 
@@ -44,3 +47,6 @@ Each was played on other seeds, with and without the change. Each keeps its limi
 | Status is right in random faults on groups | 11% too low | 3 of 60 | 2 of 60, both [measured earlier](../unforeseen-work.md#one-rule-for-dense-text) | X4902 |
 
 The first is a false sign of [longer answers](T6-longer-answers-taken-on-trust.md). X8502 and X8503 were there before, on seeds that no test played. Their causes have not been traced, and no fix has been tried.
+
+A second reading played them from seed 61000, before and after all of 0.7.0's last changes. The misses were 20 of 50 and 12 of 49 for T3, 6 and 3 of 7 for X8502, 3 and 2 of 12 for X8503, and 2 of 39 and 1 of 40 for X4902. F3's worst went from 8.3 to 10.0 kW.
+X8504's mean fell from 31.2 to 30.2 kW, and its misses rose from 14 of 50 to 21 of 49. That kilowatt is probably a cost of "Hold each pool to spreading's power under a commitment": without that commit they are 31.4 kW and 15 of 46.

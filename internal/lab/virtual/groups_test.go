@@ -1,8 +1,8 @@
 package virtual_test
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -133,12 +133,22 @@ func TestRandomFaultsOnGroupsBreakNoPromise(t *testing.T) {
 	require.NoError(t, err)
 	reports, err := study.New(2).CheckAll(t.Context(), schedules, "", true)
 	require.NoError(t, err)
-	tooLow := knownbug.AtRate(t, "X4902", knownbug.Rate{Missed: 3, Of: 60})
+	farTooLow := func(example string) bool {
+		figures := saidAndTrue.FindStringSubmatch(example)
+		saidKW, _ := strconv.ParseFloat(figures[1], 64)
+		trueKW, _ := strconv.ParseFloat(figures[2], 64)
+		return saidKW < 0.8*trueKW
+	}
+	tooLow := 0
 	for _, report := range reports {
 		all := len(report.Violations)
-		report.Violations = slices.DeleteFunc(report.Violations, onlyTooLowAtDeadline)
-		tooLow.Count(len(report.Violations) < all, fmt.Sprint("seed ", report.Run.Seed))
+		report.Violations = slices.DeleteFunc(report.Violations, func(f score.Finding) bool {
+			return onlyTooLowAtDeadline(f) && !slices.ContainsFunc(f.Examples, farTooLow)
+		})
+		tooLow += min(all-len(report.Violations), 1)
 	}
+	assert.LessOrEqual(t, tooLow, 2)
+	knownbug.Sometimes(t, "X4902", func(t knownbug.T) { assert.Zero(t, tooLow) })
 	var findings strings.Builder
 	study.WriteFindings(&findings, reports, false)
 	assert.Empty(t, findings.String())

@@ -60,7 +60,7 @@ func TestACommitmentIsFirmOnLessPower(t *testing.T) {
 	// The offer is kept 2.5 standard deviations over the commitment, and never under it.
 	assert.InDelta(t, 120*1.06, ours.Commands[0].AvailableKW, 120*0.06)
 	savedKW := spread.Commands[0].BaselineKW - ours.Commands[0].BaselineKW
-	assert.Greater(t, savedKW, 27.0) // 31.5 on other seeds, give or take 1.8
+	assert.Greater(t, savedKW, 27.0) // 30.2 on 49 other seeds, of which 4 are under this bound
 	knownbug.Sometimes(t, "X8504", func(t knownbug.T) { assert.Greater(t, savedKW, 30.0) })
 }
 

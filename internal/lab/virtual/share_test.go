@@ -112,12 +112,14 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 			assert.Greater(t, ranked.admitted[0]+ranked.admitted[1], 0.9*alone)
 
 			var heavy, heavier float64 // one run admits so few that these can differ by a quarter by chance
+			allNeedless := 0
 			for seed := range uint64(3) {
 				s := emptyLargePool(t, c.instances)
 				s.Seed = 1 + seed
 				equal, report := playTenantsOn(t, s, c.promptTokens, answers,
 					tenant{"light", 0, tenth}, tenant{"heavy", 0, whole}, tenant{"heavier", 0, 3 * whole})
 				if needless := report.Requests.RefusedNeedlessly; needless > 0 && name == "limited by its steps" {
+					allNeedless += needless
 					tolerated{score.NeedlessRefusal: 200}.check(t, report.Violations)
 					assert.Empty(t, report.Misses)
 					knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, needless) })
@@ -129,6 +131,7 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 				heavy, heavier = heavy+equal.admitted[1], heavier+equal.admitted[2]
 			}
 			assert.InEpsilon(t, heavy, heavier, 0.2)
+			assert.LessOrEqual(t, allNeedless, 200)
 		})
 	}
 }
