@@ -41,7 +41,7 @@ var chanceMisses = []chanceMiss{
 		return f.Kind == score.Dishonest && ratiosWithin(f, promisedAndTrue, 0.8, 1)
 	}},
 	{"C5 (a promise too high)", 4, func(run shippedRun, f score.Finding) bool {
-		realTenants := run.scenario == "production" || run.scenario == halvedFleet
+		realTenants := slices.Contains([]string{"production", "faults/gates-without-controllers", halvedFleet}, run.scenario)
 		return realTenants && f.Kind == score.Dishonest && ratiosWithin(f, promisedAndTrue, 1, 1.25)
 	}},
 	{"C6", 1, func(run shippedRun, f score.Finding) bool { // a command within the offer is a FalseOffer too, which has no budget
