@@ -3,6 +3,7 @@ package resume
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -27,20 +28,19 @@ type site struct {
 	surveys prober
 	lostAt  atomic.Pointer[time.Time]
 
-	// contexts has the last chat.HeaderContext that the home site has given, by model.
-	contexts sync.Map
-
 	mu sync.Mutex
 	// area is empty until the site has named it.
 	area  string
 	terms map[digest]terms
+	// contexts has each pool's last context in tokens that the home site has given, by model.
+	contexts map[string]url.Values
 }
 
 func newSite(addresses []string) (*site, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("name at least one router")
 	}
-	s := &site{terms: map[digest]terms{}, surveys: prober{turn: make(chan struct{}, 1)}}
+	s := &site{terms: map[digest]terms{}, contexts: map[string]url.Values{}, surveys: prober{turn: make(chan struct{}, 1)}}
 	for _, address := range addresses {
 		next, err := newRouter(address)
 		if err != nil {

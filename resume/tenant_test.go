@@ -169,10 +169,19 @@ func TestAPromptLeavesOnlyOnTheLastWordOnItsGatewaysChoice(t *testing.T) {
 
 func TestAFallbackIsToldTheHomeSitesContext(t *testing.T) {
 	t.Parallel()
+	// Home serves all but the last request. A pool whose gates have left has no context.
+	homeSays := make(chan string, 3)
+	homeSays <- "large=16384&small=2048"
+	homeSays <- "large=8192&small=0"
+	homeSays <- "large=0&small=0"
 	home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		tellTerms(w, r, "south", "any")
-		w.Header().Set(chat.HeaderContext, "large=8192")
-		chat.Unavailable("no instance", time.Second).Write(w)
+		if r.Method == http.MethodPost && len(homeSays) > 0 {
+			w.Header().Set(chat.HeaderContext, <-homeSays)
+		}
+		if len(homeSays) == 0 {
+			chat.Unavailable("no instance", time.Second).Write(w)
+		}
 	}))
 	defer home.Close()
 	told := make(chan string, 10)
@@ -184,7 +193,9 @@ func TestAFallbackIsToldTheHomeSitesContext(t *testing.T) {
 	defer fallback.Close()
 	transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
 	require.NoError(t, err)
-	visit{}.send(t, transport)
+	for range cap(homeSays) {
+		visit{}.send(t, transport)
+	}
 	require.Len(t, told, 1)
-	assert.Equal(t, "large=8192", <-told)
+	assert.Equal(t, "large=8192&small=2048", <-told)
 }

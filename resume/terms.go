@@ -3,9 +3,10 @@ package resume
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -91,6 +92,27 @@ func (s *site) termsOf(of credential) (said terms, area string) {
 	return said, s.area
 }
 
+// learnContexts reads a chat.HeaderContext. A pool whose gates have all left has no context, and keeps its last.
+func (s *site) learnContexts(model, said string) {
+	byPool, _ := url.ParseQuery(said)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for pool := range byPool {
+		if tokens, _ := strconv.Atoi(byPool.Get(pool)); tokens > 0 {
+			if s.contexts[model] == nil {
+				s.contexts[model] = url.Values{}
+			}
+			s.contexts[model].Set(pool, strconv.Itoa(tokens))
+		}
+	}
+}
+
+func (s *site) contextsOf(model string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.contexts[model].Encode()
+}
+
 func (c *call) homeTerms() (said terms, area string) { return c.sites[0].termsOf(c.credential()) }
 
 // keyHeaders are all that a fallback gets until it may have the request. The others can name users and their work.
@@ -111,8 +133,8 @@ func (c *call) bind(header http.Header) {
 	if atHome, _ := c.homeTerms(); atHome.mayRunIn != fleet.Anywhere {
 		header.Add(chat.HeaderMayRunIn, string(atHome.mayRunIn.Within(fleet.InArea)))
 	}
-	if contexts, known := c.sites[0].contexts.Load(c.model()); known {
-		header.Set(chat.HeaderContext, fmt.Sprint(contexts))
+	if contexts := c.sites[0].contextsOf(c.model()); contexts != "" {
+		header.Set(chat.HeaderContext, contexts)
 	}
 }
 
@@ -120,7 +142,7 @@ func (c *call) noteTerms(try *attempt) {
 	if len(c.sites) > 1 && c.givesTerms(try) {
 		c.at.Load().learn(c.credential(), try.response.Header, try.sentAt, turnedDown(try))
 		if contexts := try.response.Header.Get(chat.HeaderContext); contexts != "" && c.atHome() {
-			c.sites[0].contexts.Store(c.model(), contexts)
+			c.sites[0].learnContexts(c.model(), contexts)
 		}
 	}
 }

@@ -8,6 +8,13 @@
 
 **Fix.** Routers give it in `Ebbgate-Context-Tokens`, and the client passes it on. A site with a shorter one refuses, unless the prompt and its cap are sure to fit. At first home gave one figure for a class, and an identical fallback refused answers of its shorter pool. It now gives each pool's (`TestAFallbackWithTheSameContextsTakesAnAnswerOfTheShorterPool`).
 
+That change cut answers short in two ways, which checks of it on real processes found:
+
+| How it showed | Fix | Test, which failed before the fix |
+|---|---|---|
+| Home's gates all stopped, home gave 0, and the client stored that over the real figure | The client keeps each pool's last figure above 0 | `TestAFallbackIsToldTheHomeSitesContext` |
+| A fallback with only the small pool took a request that home runs on its longer, large pool | For a pool that it lacks, a site compares the longest context that it could use | `TestAFallbackThatLacksAPoolComparesTheContextThatItHas` |
+
 **Tests.** `TestAFallbackRefusesWhatItsShorterContextCouldCutShort` and `TestAFallbackIsToldTheHomeSitesContext` failed before the fix.
 
-**Cost.** Such a fallback takes no request without a cap. Both sites must be upgraded, and home must have answered for that model.
+**Cost.** Such a fallback takes no request without a cap. Both sites must be upgraded, and home must have answered that client for that model while the pool had a gate.

@@ -74,7 +74,8 @@ func (r *Request) shorterThanHome() bool {
 		if begun := r.progress.Model; begun != nil {
 			serves = pool == begun.Pool
 		}
-		if tokens := r.router.PoolContext(pool); serves && tokens > 0 && tokens < min(homeTokens, cmp.Or(r.mostTokens(), unboundedTokens)) {
+		tokens := cmp.Or(r.router.PoolContext(pool), r.longestContext()) // another pool stands in for one that this site lacks
+		if serves && tokens > 0 && tokens < min(homeTokens, cmp.Or(r.mostTokens(), unboundedTokens)) {
 			return true
 		}
 	}

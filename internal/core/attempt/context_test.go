@@ -51,3 +51,18 @@ func TestAnAnswerThatGrowsBetweenFailuresIsNeverGivenUp(t *testing.T) {
 		require.Equal(t, attempt.Proposing, r.State)
 	}
 }
+
+func TestAFallbackThatLacksAPoolComparesTheContextThatItHas(t *testing.T) {
+	small := bigInstance
+	small.Pool = fleet.Small
+	tokens := small.Profile.ContextTokens
+	for homeLargeTokens, want := range map[int]attempt.State{tokens: attempt.Proposing, 2 * tokens: attempt.Ended} {
+		s := newSite(0, 1)
+		s.SetRoster(s.roster.Join(plan.Gate{Name: "gate", Instances: []plan.Instance{small}}))
+		r := &attempt.Request{Spec: attempt.Spec{PromptTokens: 100}}
+		r.Class = fleet.DefaultClasses().Named("flex")
+		r.HomeContextTokens = map[fleet.Pool]int{fleet.Large: homeLargeTokens, fleet.Small: tokens}
+		r.Begin(s.nowS, s.Router, attempt.Progress{})
+		assert.Equal(t, want, r.State, "home's large pool has %d tokens", homeLargeTokens)
+	}
+}
