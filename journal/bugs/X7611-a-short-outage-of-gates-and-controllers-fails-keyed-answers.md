@@ -10,6 +10,8 @@
 
 **Test.** `TestAPlainKeyedAnswerOutlastsAShortOutageOfEveryGateWithNoController` failed 3 times of 3 without the fix.
 
+**A controller that was back 0.7 s before the gates** still failed 7 and 17 of 32 keyed streams. Its first plans have the gates at work, since it has not yet missed them, and the router took that for proof. The 2 s now also run from the first plan after a gap, and 0 of 32 fail. `TestAPlainKeyedAnswerOutlastsAnOutageFromWhichAControllerIsBackFirst` failed before that. A router that is really cut off, has seen a close and has had such a gap sends its clients on up to 2 s later.
+
 **A router that is cut off for 3 s** failed 12 of 12 keyed answers in the same way, in the record of clients. It now keeps a client that is known not to resume: one that is not streamed, or comes from an official SDK. A keyed request's `answer_interrupted` also has `X-Should-Retry: true`. `TestAKeyedClientThatCannotResumeOutlastsItsRoutersIsolation` failed before that. At first a router that stayed cut off then kept such a client for ever. It now lets go after 20 s, as with no key (`TestARouterThatStaysCutOffLetsGoOfAClientThatCannotResume`).
 
 **What is left.** Any other stream with a key may be from a client that resumes without having said so. That one must be sent on within 3 s, one that never resumes must not, and the two send the same request. The router sends both on, as 0.6.0 did. `TestAPlainKeyedAnswerOutlastsAShortSilenceOfEveryGateAndController` is expected to fail.

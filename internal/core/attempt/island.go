@@ -39,6 +39,7 @@ func (r *Request) mayDoBetter() bool {
 // It then sends on every keyed client that may resume by itself, though it has not shown that.
 // The others wait for giveUpS, as they would with no key.
 // If a gate was seen to end as the answer stalled, the network works, and only a plan from well after that counts.
+// Nor do the first plans after a gap: a controller that has just started has not yet missed any gate.
 func (r *Request) stuckHere() bool {
 	rt := r.router
 	if !rt.Reach.AllDown() || !rt.isolated() {
@@ -53,7 +54,7 @@ func (r *Request) stuckHere() bool {
 	case r.NeverResumes && !r.retries:
 		return false
 	case rt.closedS > 0 && rt.closedS > r.progressS-fleet.RecoveryGapS/2:
-		return unreached && rt.held.MadeAtS > rt.closedS+plan.StaleS
+		return unreached && rt.held.MadeAtS > max(rt.closedS, rt.plansResumedS)+plan.StaleS
 	}
 	return true
 }

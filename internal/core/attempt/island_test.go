@@ -90,3 +90,28 @@ func TestARouterThatStaysCutOffLetsGoOfAClientThatCannotResume(t *testing.T) {
 	require.Equal(t, attempt.Interrupted, first.End.Outcome)
 	require.InDelta(t, 22, w.nowS-cutS, 2)
 }
+
+// A controller that has just started has the gates at work until it has missed them.
+func TestAPlainKeyedAnswerOutlastsAnOutageFromWhichAControllerIsBackFirst(t *testing.T) {
+	for outageS, want := range map[float64]attempt.Outcome{4: attempt.Completed, 30: attempt.Interrupted} {
+		w := newWorld(1, 3)
+		w.length = 200
+		c := w.addClient(0, false)
+		w.pass(1)
+		w.schedule(0, 3, tableFaults[0])
+		for _, r := range w.routers {
+			r.LinkClosed(w.nowS)
+			for _, g := range w.gates {
+				g.kill()
+				g.dead, g.startedS = false, w.nowS
+				g.rejects[r]++
+				w.after(outageS, func() { g.rejects[r]-- })
+			}
+		}
+		end, tookS := w.once(c)
+		require.Equal(t, want, end.Outcome, story{1, w})
+		if want == attempt.Interrupted {
+			require.Less(t, tookS, 7.0)
+		}
+	}
+}

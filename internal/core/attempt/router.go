@@ -91,6 +91,8 @@ type Router struct {
 	isolatedS float64
 	// closedS is when a gate's host last closed its link in order.
 	closedS float64
+	// plansResumedS is when the first plan after the last gap in them was made.
+	plansResumedS float64
 	// queues has one for each pool that has had a request that can wait. tickedS is when they last moved.
 	queues  []*queue
 	tickedS float64
@@ -149,6 +151,9 @@ func (rt *Router) SetPlan(held plan.Held) {
 		for _, q := range rt.queues {
 			q.notePlan()
 		}
+	}
+	if rt.held.Stale(held.MadeAtS) {
+		rt.plansResumedS = held.MadeAtS
 	}
 	rt.held = held
 	rt.Placer.SetPlan(held)
