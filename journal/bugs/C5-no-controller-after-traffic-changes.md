@@ -27,7 +27,7 @@ No request was late or refused in these runs. On real processes, at 0.4 of that 
 **Cost.** The stages of such a cut take three times the work and the bytes. A router that only loses clients to another packs its own work tighter than it need.
 A router that restarts has no count to compare, and one with very few requests cannot tell a fall. Both keep to the first layout, as all do if requests get lighter and not fewer.
 
-**Still open.** After a fall the cut is still a few percent short, and `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` is expected to fail.
+**Still open.** After a steep fall the cut can still be a few percent short. `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` allows 3%, but plays only a halving, which its seeds now hold in full.
 After traffic doubles, a cut of 30 kW holds 31 to 37, and `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises` is expected to fail.
 The same means would be unsafe: a router cannot tell a rise from taking over another's clients, and would then open instances and leave the cut short. With controllers alive the same runs hold 32 to 34, so one of them also passes the test's limit of 33.
 With no rise they hold 25 to 31, so the rise adds 6 kW on each seed, and the rest of the spread is the noise of the plan's baseline.

@@ -78,4 +78,16 @@ The middle three are within one plan of the truth. A period shorter than 0.2 s w
 
 Admission's fixes moved every seed's draws, and `faults/gates-without-controllers` then promised 20.5 kW on seed 5, for a true 18.5. Its cut was 2.7 times the offer and rightly `short`, and traffic rose 5 s after the promise.
 On 60 unused seeds at a fiftieth of the size, 0.6.0 had one such promise (20.7 for 18.4), and this release none. So it is C5, and not new. A wider margin would make most such promises too low, and was not built.
-That scenario has the traffic of the two whose budget covered this miss, so it now shares their budget, which is unchanged. That is one more place where CI tolerates a promise up to 25% too high.
+That scenario has the traffic of the two whose budget covered this miss, so it now shares their budget, which is unchanged. That is one more place where CI tolerates a promise up to 25% too high. As its second reader asked, that holds only for the small fleet, and for two of six seeds.
+
+`workloads/mooncake` on seed 2 likewise gave its cut as 0.7 kW at the deadline, for a true 0.6. Its power swings by 2 kW between plans, as huge prompts wake instances.
+
+| At a fiftieth, on 100 unused seeds | Too high | Too low |
+|---|---|---|
+| 0.6.0 | 6 | 58 |
+| This release | 2 | 51 |
+| Less the figure's last step between plans | 2 | 52 |
+| At most a tenth over the least of the last three plans | 2 | 52 |
+
+The last form passes seed 2, and mends no other, so keeping it would have been fitting to one seed. A margin of one instance's waking is untried, and would make every cut of under 11 kW too low.
+So that scenario shares the same budget, for an excess of up to 2 kW in its small fleet, on two of six seeds. Nobody else has read that change.

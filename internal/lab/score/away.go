@@ -57,7 +57,7 @@ func (q *requests) darkS(r *record.Request) (firstS, gapS float64) {
 		span := &q.faults.fired[index]
 		fromS, toS := max(span.AtS, r.SentS), float64(span.OverS)
 		switch waitS := toS - fromS + rejoinS; {
-		case !span.overlaps(r.SentS, r.EndS) || toS > r.EndS || !q.boundToSite(r, fromS, toS):
+		case !span.overlaps(r.SentS, r.EndS) || toS > r.EndS || !q.boundToSite(r, toS, toS):
 		case r.SentS+r.FirstS > toS:
 			firstS = max(firstS, waitS)
 		default:

@@ -112,20 +112,35 @@ func TestPlantedFleetErrorsAreFound(t *testing.T) {
 		plant func(*fleetStory)
 		want  []score.Kind
 	}{
-		"nothing":                      {plant: func(*fleetStory) {}},
-		"sent away in a cut":           {plant: func(f *fleetStory) { send(f.a, f.c, 70, anywhere); send(f.a, f.b, 71, area) }},
-		"a site's key left it":         {func(f *fleetStory) { send(f.a, f.b, 70, site) }, []score.Kind{score.OutOfPlace}},
-		"an area's key left it":        {func(f *fleetStory) { send(f.a, f.c, 70, area) }, []score.Kind{score.OutOfPlace}},
-		"sent away, and late":          {func(f *fleetStory) { send(f.a, f.c, 72, anywhere).FirstS = 1.2 }, []score.Kind{score.Late}},
-		"sent away, and downgraded":    {func(f *fleetStory) { f.a.engines[2*72].Pool = larkspur.Small; send(f.a, f.c, 72, anywhere) }, []score.Kind{score.Misrouted}},
-		"run here and there":           {func(f *fleetStory) { runAgain(f.a, send(f.a, f.c, 70, anywhere), "") }, []score.Kind{score.Moved, score.Doubled}},
-		"moved as its receiver died":   {plant: func(f *fleetStory) { f.blackOut(f.c); runAgain(f.a, send(f.a, f.c, 200, anywhere), "") }},
-		"moved as another site died":   {func(f *fleetStory) { f.blackOut(f.b); runAgain(f.a, send(f.a, f.c, 200, anywhere), "") }, []score.Kind{score.Moved, score.Doubled}},
-		"failed as its receiver died":  {func(f *fleetStory) { f.blackOut(f.c); fail(send(f.a, f.c, 200, anywhere), anywhere) }, []score.Kind{score.Failed}},
-		"moved out of place":           {func(f *fleetStory) { f.blackOut(f.a); runAgain(f.a, &f.a.requests[200], "c") }, []score.Kind{score.OutOfPlace}},
-		"waited for its site's power":  {plant: func(f *fleetStory) { waitOut(f, site, 8.3) }},
-		"waited for its first token":   {plant: func(f *fleetStory) { waitOut(f, site, 8); f.a.requests[200].FirstS, f.a.requests[200].MaxGapS = 8, 0 }},
-		"and then again, with power":   {func(f *fleetStory) { waitOut(f, site, 8.3); f.a.requests[200].FirstS = 8 }, []score.Kind{score.Late}},
+		"nothing":                     {plant: func(*fleetStory) {}},
+		"sent away in a cut":          {plant: func(f *fleetStory) { send(f.a, f.c, 70, anywhere); send(f.a, f.b, 71, area) }},
+		"a site's key left it":        {func(f *fleetStory) { send(f.a, f.b, 70, site) }, []score.Kind{score.OutOfPlace}},
+		"an area's key left it":       {func(f *fleetStory) { send(f.a, f.c, 70, area) }, []score.Kind{score.OutOfPlace}},
+		"sent away, and late":         {func(f *fleetStory) { send(f.a, f.c, 72, anywhere).FirstS = 1.2 }, []score.Kind{score.Late}},
+		"sent away, and downgraded":   {func(f *fleetStory) { f.a.engines[2*72].Pool = larkspur.Small; send(f.a, f.c, 72, anywhere) }, []score.Kind{score.Misrouted}},
+		"run here and there":          {func(f *fleetStory) { runAgain(f.a, send(f.a, f.c, 70, anywhere), "") }, []score.Kind{score.Moved, score.Doubled}},
+		"moved as its receiver died":  {plant: func(f *fleetStory) { f.blackOut(f.c); runAgain(f.a, send(f.a, f.c, 200, anywhere), "") }},
+		"moved as another site died":  {func(f *fleetStory) { f.blackOut(f.b); runAgain(f.a, send(f.a, f.c, 200, anywhere), "") }, []score.Kind{score.Moved, score.Doubled}},
+		"failed as its receiver died": {func(f *fleetStory) { f.blackOut(f.c); fail(send(f.a, f.c, 200, anywhere), anywhere) }, []score.Kind{score.Failed}},
+		"moved out of place":          {func(f *fleetStory) { f.blackOut(f.a); runAgain(f.a, &f.a.requests[200], "c") }, []score.Kind{score.OutOfPlace}},
+		"waited for its site's power": {plant: func(f *fleetStory) { waitOut(f, site, 8.3) }},
+		"waited for its first token":  {plant: func(f *fleetStory) { waitOut(f, site, 8); f.a.requests[200].FirstS, f.a.requests[200].MaxGapS = 8, 0 }},
+		"and then again, with power":  {func(f *fleetStory) { waitOut(f, site, 8.3); f.a.requests[200].FirstS = 8 }, []score.Kind{score.Late}},
+		"waited, though its peers were back": {func(f *fleetStory) {
+			for i, dark := range []*story{f.b, f.c} {
+				fault := record.Fault{ID: 2 + i, Kind: "kill", Outage: true, Routers: []int{0}}
+				for _, s := range f.stories() {
+					seen := fault
+					if s != dark {
+						seen, _ = fault.Abroad(dark.run.Site)
+					}
+					over := seen
+					seen.AtS, over.AtS, over.Over = 195.5, 195.7, true
+					s.faults = append(s.faults, seen, over)
+				}
+			}
+			waitOut(f, anywhere, 8.3)
+		}, []score.Kind{score.Late}},
 		"waited for longer than that":  {func(f *fleetStory) { waitOut(f, site, 8.5) }, []score.Kind{score.Late}},
 		"waited, and could have left":  {func(f *fleetStory) { waitOut(f, anywhere, 3.1) }, []score.Kind{score.Late}},
 		"stranded at its site":         {plant: func(f *fleetStory) { f.blackOut(f.a); fail(&f.a.requests[200], site); refuse(f.a, site) }},

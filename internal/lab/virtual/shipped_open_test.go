@@ -14,7 +14,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
-const halvedFleet = "faults/production-with-faults at 0.02"
+const (
+	halvedFleet     = "faults/production-with-faults at 0.02"
+	lostControllers = "faults/gates-without-controllers"
+	hugePrompts     = "workloads/mooncake"
+)
 
 // shippedRun is one seed of a shipped scenario.
 type shippedRun struct {
@@ -41,8 +45,18 @@ var chanceMisses = []chanceMiss{
 		return f.Kind == score.Dishonest && ratiosWithin(f, promisedAndTrue, 0.8, 1)
 	}},
 	{"C5 (a promise too high)", 4, func(run shippedRun, f score.Finding) bool {
-		realTenants := slices.Contains([]string{"production", "faults/gates-without-controllers", halvedFleet}, run.scenario)
-		return realTenants && f.Kind == score.Dishonest && ratiosWithin(f, promisedAndTrue, 1, 1.25)
+		if f.Kind != score.Dishonest {
+			return false
+		}
+		switch run.scenario {
+		case "production", halvedFleet:
+			return ratiosWithin(f, promisedAndTrue, 1, 1.25)
+		case lostControllers: // only its small fleet gives so few kW
+			return ratiosWithin(f, promisedAndTrue, 1, 1.25) && pairsHold(f, promisedAndTrue, func(saidKW, _ float64) bool { return saidKW < 25 })
+		case hugePrompts: // one instance wakes between two plans, in its small fleet
+			return pairsHold(f, gaveAndTrue, func(saidKW, trueKW float64) bool { return saidKW >= trueKW && saidKW <= trueKW+2 && saidKW < 12 })
+		}
+		return false
 	}},
 	{"C6", 1, func(run shippedRun, f score.Finding) bool { // a command within the offer is a FalseOffer too, which has no budget
 		farFromFirm := func(c score.Command) bool { return c.MeanFromS == 30 && (c.T90S > 15 || c.MeanKW < c.CutKW) }
@@ -58,11 +72,16 @@ var chanceMisses = []chanceMiss{
 
 var (
 	promisedAndTrue = regexp.MustCompile(`status promised (\S+) kW.* was (\S+)$`)
+	gaveAndTrue     = regexp.MustCompile(`after 10 s: status gave the cut as (\S+) kW, but it was (\S+)$`)
 	cutAndBound     = regexp.MustCompile(`cut was (\S+) kW.* over (\S+)$`)
 )
 
 // ratiosWithin reports whether every breach in a finding gives two figures whose ratio is within the bounds.
 func ratiosWithin(f score.Finding, figures *regexp.Regexp, least, most float64) bool {
+	return pairsHold(f, figures, func(first, second float64) bool { return least*second <= first && first <= most*second })
+}
+
+func pairsHold(f score.Finding, figures *regexp.Regexp, holds func(first, second float64) bool) bool {
 	return f.Count == len(f.Examples) && !slices.ContainsFunc(f.Examples, func(example string) bool {
 		pair := figures.FindStringSubmatch(example)
 		if pair == nil {
@@ -70,7 +89,7 @@ func ratiosWithin(f score.Finding, figures *regexp.Regexp, least, most float64) 
 		}
 		first, _ := strconv.ParseFloat(pair[1], 64)
 		second, _ := strconv.ParseFloat(pair[2], 64)
-		return first < least*second || first > most*second
+		return !holds(first, second)
 	})
 }
 
@@ -90,7 +109,11 @@ func newShippedBudgets(t *testing.T, scenarios []string) *shippedBudgets {
 	}
 	b.total = knownbug.AtRate(t, "of any kind", knownbug.Rate{Missed: total, Of: measuredRuns})
 	for _, name := range append([]string{halvedFleet}, scenarios...) {
-		b.byScenario[name] = knownbug.AtRate(t, "of "+name, knownbug.Rate{Missed: 1, Of: 4})
+		rate := knownbug.Rate{Missed: 1, Of: 4}
+		if name == lostControllers || name == hugePrompts {
+			rate = knownbug.Rate{Missed: 2, Of: 100}
+		}
+		b.byScenario[name] = knownbug.AtRate(t, "of "+name, rate)
 	}
 	return b
 }
