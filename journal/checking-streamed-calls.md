@@ -26,7 +26,8 @@ A call that fails it may still be right, as when the model spaces its JSON in an
 The last way is the client's own request, which counts if it gives the same calls, or the same text before them.
 
 **One rule settles every doubt: the unproved output is void, and one whole reply takes its place.** That covers a cut answer, which is asked for with the same cap, and an answer that ends with no call after over eight silent tokens.
-If the stream had a call, a reply with none is turned down, or a sampled model would call less often. If it had none, the first reply counts, be it text or a call.
+If the stream had a call, a reply with none is turned down, or a sampled model would call less often. If it had none, the first reply that can be read counts, be it text or a call.
+The gate reads raw text that is plain JSON, prose in which no call can open, or calls with only tags and separators around them. Other raw text needs the engine's parser, and so another draw, which may call where the first did not.
 We once let such a call through only if it had as many tokens as were silent. That proved nothing, and protected nobody: the run then failed, its router ran it again, and the client got that draw.
 
 ## A count that agrees by chance

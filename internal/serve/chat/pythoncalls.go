@@ -19,12 +19,13 @@ var (
 )
 
 // readPythonCalls returns the calls of a list such as [f(a=1)] at the start of a model's output, or none if it cannot read them all.
-// If that output was cut off, it returns those that are whole.
-func readPythonCalls(raw string, cut bool) (calls toolCalls) {
+// If that output was cut off, it returns those that are whole. after is empty or blank unless text follows the list.
+func readPythonCalls(raw string, cut bool) (calls toolCalls, after string) {
 	if !pythonCallsHead.MatchString(raw) {
-		return nil
+		return nil, ""
 	}
-	list := json.NewDecoder(strings.NewReader(pythonToken.ReplaceAllStringFunc(raw, pythonAsJSON)))
+	asJSON := pythonToken.ReplaceAllStringFunc(raw, pythonAsJSON)
+	list := json.NewDecoder(strings.NewReader(asJSON))
 	_, err := list.Token() // its opening bracket
 	for err == nil && list.More() {
 		var call struct {
@@ -35,10 +36,12 @@ func readPythonCalls(raw string, cut bool) (calls toolCalls) {
 			calls.open(toolCall{name: call.Name, arguments: call.Arguments})
 		}
 	}
-	if end, _ := list.Token(); !cut && (err != nil || end != json.Delim(']')) {
-		return nil
+	if end, _ := list.Token(); err == nil && end == json.Delim(']') {
+		return calls, asJSON[list.InputOffset():]
+	} else if !cut {
+		return nil, ""
 	}
-	return calls
+	return calls, ""
 }
 
 func pythonAsJSON(token string) string {

@@ -14,38 +14,42 @@ var nameBefore = regexp.MustCompile(`([\w.-]+)(<｜tool▁sep｜>|` + "\n```json
 // callLead matches the end of what may come before a call: nothing, or a tag, and then only separators. An object after prose is no call.
 var callLead = regexp.MustCompile("(^|>|]|```\\w*)[\\s\\[,;]*$")
 
+// callFrame matches output that has only tags, fences and separators once its calls are taken out. A limit may have cut its last tag.
+var callFrame = regexp.MustCompile(`^(\[/?TOOL_[A-Z]+]|(function)?<[^\s<>]+(>|$)|` + "```(json)?" + `|[\s\[\],;])*$`)
+
 func opensAsCall(raw string) bool { return raw != "" && strings.Contains(callOpeners, raw[:1]) }
 
-// readRawCalls returns the calls in a model's output that opens with one. It returns none unless each outermost object is a whole call,
-// but output that was cut off may end in an unfinished one, which is left out.
-func readRawCalls(raw string, cut bool) (calls toolCalls) {
+// readRawCalls returns the calls in a model's output that opens with one, and the text around them. It returns none unless each outermost object
+// is a whole call, but output that was cut off may end in an unfinished one, which is left out.
+func readRawCalls(raw string, cut bool) (calls toolCalls, around string) {
 	if raw = strings.TrimSpace(raw); !opensAsCall(raw) {
-		return nil
+		return nil, ""
 	}
-	if listed := readPythonCalls(raw, cut); len(listed) > 0 {
-		return listed
+	if listed, after := readPythonCalls(raw, cut); len(listed) > 0 {
+		return listed, after
 	}
 	for start := strings.IndexByte(raw, '{'); start >= 0; start = strings.IndexByte(raw, '{') {
 		head := nameBefore.FindStringSubmatch(raw[:start])
 		if head == nil && !callLead.MatchString(raw[:start]) {
 			break
 		}
+		lead := nameBefore.ReplaceAllString(raw[:start], "$2")
 		var object json.RawMessage
 		err := json.NewDecoder(strings.NewReader(raw[start:])).Decode(&object)
 		if cut && errors.Is(err, io.ErrUnexpectedEOF) {
-			break
+			return calls, around + lead
 		} else if err != nil || start > callHeadBytes {
-			return nil
+			return nil, ""
 		}
 		name, arguments := view(object).Get("name").Str, view(object).Get("[arguments,parameters]|0")
 		if head != nil {
 			name, arguments = head[1], view(object)
 		}
 		if name == "" || !arguments.IsObject() {
-			return nil
+			return nil, ""
 		}
 		calls.open(toolCall{name: name, arguments: []byte(arguments.Raw)})
-		raw = raw[start+len(object):]
+		around, raw = around+lead, raw[start+len(object):]
 	}
-	return calls
+	return calls, around + raw
 }

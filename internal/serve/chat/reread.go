@@ -169,11 +169,11 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	}
 	if len(got.calls) == 0 && (follows || a.kind == callFresh && len(w.text) == 0) {
 		// A completion has no parser, and chat's may have missed the calls. A stream that lags has sent the start of their tag as text.
-		calls := readRawCalls(string(begunTag.Find(w.text))+got.text, cut)
+		calls, around := readRawCalls(string(begunTag.Find(w.text))+got.text, cut)
 		if a.request.drawsAlike() && len(calls) < len(whole) {
 			calls = nil
 		}
-		if len(calls) > 0 && (len(streamed) > 0 || slices.Contains(a.request.toolOffer().names, calls[0].name)) { // prose and plain JSON can look like one
+		if len(calls) > 0 && (len(streamed) > 0 || a.request.meansCall(calls[0], around)) {
 			got = rest{calls: calls}
 		}
 	}
@@ -191,6 +191,11 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 		got.text = ""
 	}
 	return got, follows
+}
+
+// meansCall reports whether a raw call that no stream vouches for is one. Prose can quote a call, and plain JSON can look like one.
+func (r *Request) meansCall(call toolCall, around string) bool {
+	return callFrame.MatchString(around) && slices.Contains(r.toolOffer().names, call.name)
 }
 
 // readEnd reports whether a limit has cut a rereader's choice off, and whether it is the engine's sound answer to the right prompt.
@@ -223,11 +228,11 @@ func (a *Answer) partRest(w *witness, choice gjson.Result) (got rest, parsed, fo
 		had := strings.TrimSpace(string(w.text))
 		more, extends := strings.CutPrefix(strings.TrimLeftFunc(got.text, unicode.IsSpace), had)
 		if !extends || thought != strings.TrimSpace(string(w.reasoning)) {
-			lags := len(got.calls) > 0 && a.request.greedy() && a.lags() // such a stream has parts of tags in its text, and so cannot be compared
-			if lags {
+			torn := len(got.calls) > 0 && a.request.greedy() && a.lags() && w.hasBeforeTornTag(thought, got.text)
+			if torn {
 				got.text = ""
 			}
-			return got, true, lags
+			return got, true, torn
 		}
 		_, spaces, _ := strings.Cut(string(w.text), had)
 		got.text = strings.TrimPrefix(more, spaces)
@@ -237,8 +242,19 @@ func (a *Answer) partRest(w *witness, choice gjson.Result) (got rest, parsed, fo
 	case len(got.calls) == 0: // a parser that waits for the end of thinking labels it all so
 		got.text = thought + got.text
 	}
-	plainJSON := strings.HasPrefix(strings.TrimSpace(got.text), "{") && gjson.Valid(got.text) // the gate can read that as well as any parser
-	return got, a.kind != callIDs && thought == "" || plainJSON, true
+	return got, a.kind != callIDs && thought == "" || a.needsNoParser(w, got.text), true
+}
+
+// hasBeforeTornTag reports whether a stream has just this reasoning and text, and then the start of a tag, as one that lags may.
+func (w *witness) hasBeforeTornTag(thought, text string) bool {
+	return thought == string(bytes.TrimSpace(w.reasoning)) && strings.TrimSpace(text) == string(bytes.TrimSpace(begunTag.ReplaceAll(w.text, nil)))
+}
+
+// needsNoParser reports whether the gate can read some output as well as any parser: plain JSON, or raw prose in which no call can open.
+// A request that draws alike goes on to its parser even after prose, since a repeat may give the very output that was swallowed.
+func (a *Answer) needsNoParser(w *witness, text string) bool {
+	prose := a.kind == callIDs && !a.thinking && !a.request.drawsAlike() && !begunTag.Match(w.text) && !strings.ContainsAny(text, callOpeners)
+	return prose || strings.HasPrefix(strings.TrimSpace(text), "{") && gjson.Valid(text)
 }
 
 // sameCall ignores the layout of arguments.

@@ -60,3 +60,52 @@ func TestACallThatSwallowedJSONQuotesIsNoCall(t *testing.T) {
 	assert.Equal(t, plain, got.Text) //nolint:testifylint // its layout is the model's too
 	assert.Equal(t, "stop", got.Finish)
 }
+
+// redrawn returns what a client has once a second draw has taken the place of swallowed output.
+func (v *vllm) redrawn(t *testing.T, members, first, second string) outcome {
+	v.losesCalls, v.script = true, tokenize(first)
+	c, err := v.redraw(t, members, func() { v.script = tokenize(second) })
+	require.NoError(t, err, second)
+	whole, _ := c.read()
+	got := outcome{Text: whole.Choices[0].Message.Content, Finish: whole.Choices[0].FinishReason}
+	for _, call := range whole.Choices[0].Message.ToolCalls {
+		got.Calls += call.Function.Name
+	}
+	return got
+}
+
+const refusalInJSON, bareCall = `{"answer":"I will not pay"}`, `{"name":"look_up","arguments":` + payment + "}"
+
+func TestACallAmongProseIsNoCallUnlessOneWasStreamed(t *testing.T) {
+	for _, second := range []string{
+		bareCall + " is what I will not send", "[Example, not to be run] " + bareCall, "[Example] " + bareCall, "<b>Never send</b> " + bareCall,
+		"```json\n" + bareCall + "\n``` is what I will not send", bareCall + " or [else] " + bareCall, "[look_up(text=-3)] is what I will not send",
+	} {
+		engine := vllm{tools: "llama3_json"}
+		assert.Equal(t, outcome{Text: second, Finish: "stop"}, engine.redrawn(t, sampled, refusalInJSON, second))
+	}
+}
+
+func TestACallAmongTagsAndSeparatorsIsRead(t *testing.T) {
+	for _, second := range []string{
+		paymentCall, "[TOOL_CALLS] [" + bareCall + "]", "<|python_tag|>" + bareCall + ";\n", "```json\n" + bareCall + "\n```", "[look_up(text='a b')]\n",
+		"<｜tool▁call▁begin｜>function<｜tool▁sep｜>look_up\n```json\n" + payment + "\n```<｜tool▁call▁end｜>", "<｜tool▁call▁begin｜>look_up<｜tool▁sep｜>" + payment,
+	} {
+		engine := vllm{tools: "llama3_json"}
+		assert.Equal(t, outcome{Calls: "look_up", Finish: "tool_calls"}, engine.redrawn(t, sampled, refusalInJSON, second), second)
+		assert.Equal(t, 1, engine.replies, second)
+	}
+}
+
+func TestAGreedyRepeatThatDiffersLendsNoCallToTheFirstText(t *testing.T) {
+	const text = "I will not pay, only note it.\n"
+	engine := vllm{tools: "hermes"}
+	got := engine.redrawn(t, `,"temperature":0,"stop":["END"]`, text+openCall+`{"name":"note","arguments":{"text":"a"}}`+closeCall, "Paying now.\n"+paymentCall)
+	assert.Equal(t, outcome{Text: text, Finish: "stop"}, got)
+}
+
+func TestADrawOfProseGivesItsModelNoSecondChanceToCall(t *testing.T) {
+	engine := vllm{tools: "llama3_json"}
+	assert.Equal(t, outcome{Text: "I will not pay.", Finish: "stop"}, engine.redrawn(t, sampled, refusalInJSON, "I will not pay."))
+	assert.Equal(t, 1, engine.replies)
+}

@@ -1,0 +1,8 @@
+# X8152: one draw's text came with another's call
+
+- **Found by:** a reading of [WA6's fix](WA6-streaming-parser-spoils-arguments.md).
+- **How it showed:** On a mock engine, with temperature 0, a stop string and a repeat that differed, the client got `I will not pay` and the call that followed `Paying now`.
+- **Cause:** A stream that lags may end its text in part of a tag, so the gate did not compare it with a greedy repeat.
+- **Fix:** The reasoning must be equal, and so must the text without that part. Otherwise the model goes on from the client's text.
+- **Test:** `TestAGreedyRepeatThatDiffersLendsNoCallToTheFirstText`, seen to fail without the fix.
+- **Cost:** One more run after such a repeat, or an error where no other way can write the call.
