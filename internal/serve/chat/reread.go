@@ -228,7 +228,7 @@ func (a *Answer) partRest(w *witness, choice gjson.Result) (got rest, parsed, fo
 		had := strings.TrimSpace(string(w.text))
 		more, extends := strings.CutPrefix(strings.TrimLeftFunc(got.text, unicode.IsSpace), had)
 		if !extends || thought != strings.TrimSpace(string(w.reasoning)) {
-			torn := len(got.calls) > 0 && a.request.greedy() && a.lags() && w.hasBeforeTornTag(thought, got.text)
+			torn := len(got.calls) > 0 && a.request.greedy() && a.lags() && w.laggedBehind(thought, a.settings.Tokenizer.Close.Text, got.text)
 			if torn {
 				got.text = ""
 			}
@@ -245,9 +245,16 @@ func (a *Answer) partRest(w *witness, choice gjson.Result) (got rest, parsed, fo
 	return got, a.kind != callIDs && thought == "" || a.needsNoParser(w, got.text), true
 }
 
-// hasBeforeTornTag reports whether a stream has just this reasoning and text, and then the start of a tag, as one that lags may.
-func (w *witness) hasBeforeTornTag(thought, text string) bool {
-	return thought == string(bytes.TrimSpace(w.reasoning)) && strings.TrimSpace(text) == string(bytes.TrimSpace(begunTag.ReplaceAll(w.text, nil)))
+// laggedBehind reports whether a stream that lags may have come from this reasoning and text. Its text may end in the start of a call's tag.
+// Its parser also ends the reasoning too early, so the text may begin with the end of that and its closing tag.
+func (w *witness) laggedBehind(thought, closing, text string) bool {
+	squeeze := func(some string) string { return strings.Join(strings.Fields(some), "") }
+	before := ""
+	if thought != "" {
+		before = strings.Replace(closing, "/", "", 1) + squeeze(thought) + closing
+	}
+	spilt, same := strings.CutSuffix(squeeze(begunTag.ReplaceAllString(string(w.text), "")), squeeze(text))
+	return same && strings.HasSuffix(before, spilt) && strings.Contains(before, squeeze(string(w.reasoning)))
 }
 
 // needsNoParser reports whether the gate can read some output as well as any parser: plain JSON, or raw prose in which no call can open.
