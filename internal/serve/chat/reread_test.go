@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -108,4 +109,12 @@ func TestADrawOfProseGivesItsModelNoSecondChanceToCall(t *testing.T) {
 	engine := vllm{tools: "llama3_json"}
 	assert.Equal(t, outcome{Text: "I will not pay.", Finish: "stop"}, engine.redrawn(t, sampled, refusalInJSON, "I will not pay."))
 	assert.Equal(t, 1, engine.replies)
+}
+
+func TestACallThatOnlyTheUnstreamedParserFindsAmongProseIsNoCall(t *testing.T) {
+	const second = "[Example, not to be run] " + bareCall
+	engine := vllm{tools: "llama3_json", misreads: `[{"function":{"name":"look_up","arguments":"{\"text\":\"bob\"}"}}]`}
+	got := engine.redrawn(t, sampled, refusalInJSON, second)
+	assert.LessOrEqual(t, engine.replies, 2)
+	knownbug.Expect(t, "X8154", func(t knownbug.T) { assert.Equal(t, outcome{Text: second, Finish: "stop"}, got) })
 }
