@@ -22,6 +22,14 @@ The same comparison at `70d84dae`, after most of the later fixes, did not repeat
 | `short` | 1.26, 1.20, 1.20 | 1.23, 1.24, 1.25 |
 | `short+keyed` | 1.55, 1.50, 1.58 | 1.50, 1.55, 1.55 |
 
+At `0bd68316`, short requests cost 4 to 9% more at the median, and 21% in the worst pair. The ranges overlap.
+
+| Traffic | 0.6.0 | `0bd68316` |
+|---|---|---|
+| `stream` | 10.8, 11.9, 12.2 | 10.5, 11.9, 12.1 |
+| `short` | 1.15, 1.29, 1.23 | 1.23, 1.28, 1.49 |
+| `short+keyed` | 1.44, 1.47, 1.72 | 1.61, 1.51, 1.84 |
+
 Runs of 5 s do not reach the limit on a key's kept answers. Long prompts, and the extra tokenizing of each handover, were not measured.
 
 ## The planner
@@ -36,4 +44,16 @@ The two reference runs were drilled in virtual time at half size, with an imposs
 
 On seeds 31001 to 31003, `70d84dae` also matched 0.6.0's `supported_kw`: 856, 844 and 838, and 622, 624 and 588. Goodput was not measured again.
 
-Those runs have no faults, waiting work or peers, so they show only that the fixes leave the plain case alone. They do not show [the cost of a salt for each key](names-at-an-engine.md). The fleet's results have not been measured again.
+Those runs have no faults, waiting work or peers, so they show only that the fixes leave the plain case alone. They do not show [the cost of a salt for each key](names-at-an-engine.md). [Admission's fixes](admissions-guesses.md) and [the offers of small sites](bugs/X6305-offer-made-in-a-lull.md) have their own figures.
+
+## The fleet
+
+[The fleet's three results](../docs/results.md#a-fleet) were drilled again at `9d1cb30d`, with `--skip-backlog`, but on only one unused seed, 71. The manual gives the worst of five, so it keeps 0.6.0's figures. Every step was met, and no promise was broken.
+
+| Sites | Baseline | On offer | Enough for | Highest, of a limit | Worst receiver's cache hits, points |
+|---|---|---|---|---|---|
+| Ready | 22,280 | 5,775 | 6,280 / 7,445 / 8,360 | 99.6% | -1.2 |
+| Saving | 18,325 | 1,810 | 2,435 / 3,625 / 4,560 | 86.9% | -2.4 |
+| Resold | 22,290 | 4,780 | 3,995 / 5,815 / 8,215 | 99.2% | -0.6 |
+
+Each took 35 CPU-minutes and about 9 GB.
