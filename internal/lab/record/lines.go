@@ -41,7 +41,11 @@ func (e *Engine) appendLine(t text) text {
 	if e.Worker {
 		t = append(t, `,"worker":true`...)
 	}
-	t = t.unlessZero(`,"cached_tokens":`, e.CachedTokens).unlessZero(`,"prompt_tokens":`, e.PromptTokens)
+	t = t.unlessZero(`,"cached_tokens":`, e.CachedTokens)
+	if e.Evicted {
+		t = append(t, `,"evicted":true`...)
+	}
+	t = t.unlessZero(`,"prompt_tokens":`, e.PromptTokens)
 	t = t.unlessZero(`,"prefix_tokens":`, e.PrefixTokens).unlessZero(`,"output_tokens":`, e.OutputTokens)
 	if e.Handed {
 		t = append(t, `,"handed":true`...)
