@@ -46,6 +46,17 @@ On seeds 31001 to 31003, `70d84dae` also matched 0.6.0's `supported_kw`: 856, 84
 
 Those runs have no faults, waiting work or peers, so they show only that the fixes leave the plain case alone. They do not show [the cost of a salt for each key](names-at-an-engine.md). [Admission's fixes](admissions-guesses.md) and [the offers of small sites](bugs/X6305-offer-made-in-a-lull.md) have their own figures.
 
+## The reference runs
+
+These are at full size, with the cut raised to 4,000 kW, at `24cd3bee` on the unused seeds 81001 to 81015. All 30 drills passed. The figure is `supported_kw`, as a mean and a range.
+
+| | 0.6.0, on [its own 15 seeds](versions-compared.md#the-reference-runs-of-060) | `24cd3bee` |
+|---|---|---|
+| `larkspur-peak` | 1,683 (1,649 to 1,739) | 1,696 (1,624 to 1,755) |
+| `production` | 1,238 (1,201 to 1,269) | 1,226 (1,196 to 1,270) |
+
+The production mix is 1% lower. The seeds differ, but admission's fixes cost about as much on equal seeds at a tenth of the size.
+
 ## The fleet
 
 [The fleet's three results](../docs/results.md#a-fleet) were drilled again at `9d1cb30d`, with `--skip-backlog`, but on only one unused seed, 71. The manual gives the worst of five, so it keeps 0.6.0's figures. Every step was met, and no promise was broken.
