@@ -23,4 +23,4 @@ Nearly all in the last column lost a finished text with its gate. In a first try
 
 **Test.** `TestALinkThatFailsAsAnAnswerChangesHandsFailsNoClient` failed before the fix.
 
-**Cost.** A client that takes over waits 0.1 s more, and most moves ask the table once more. A client that resumes under another name, and loses its link before its first piece, may wait up to 30 s for a gate that the controllers still hear.
+**Cost.** A second client that takes over waits 0.1 s more, and most moves ask the table once more. A client that resumes under another name, and loses its link before its first piece, may wait up to 30 s for a gate that the controllers still hear.

@@ -42,6 +42,7 @@ func (r *Request) attach(run Pointer) {
 	case !r.Attach.Yields || r.hasTurn():
 	case r.isSecond():
 		r.Attach.GraceS = graceS
+	case r.mustTakeTurn(): // it leaves that time once it has taken its turn
 	default:
 		r.Attach.GraceS = shortGraceS
 	}
