@@ -19,16 +19,15 @@ func expectBreach(t *testing.T, id, name string, figure func(*score.Report) floa
 	knownbug.Expect(t, id, withinLimit(t, name, figure, limit))
 }
 
-// withinLimit plays the seeds, and returns the test of their figures.
-func withinLimit(t *testing.T, name string, figure func(*score.Report) float64, limit float64) func(knownbug.T) {
+// withinLimit plays three seeds, and any on which a rare bug was last seen. It returns the test of their figures.
+func withinLimit(t *testing.T, name string, figure func(*score.Report) float64, limit float64, seenOn ...uint64) func(knownbug.T) {
 	t.Helper()
 	t.Parallel()
-	const seeds = 3
 	var figures []float64
-	for seed := range uint64(seeds) {
+	for _, seed := range append([]uint64{1, 2, 3}, seenOn...) {
 		s, err := scenario.Load("testdata/open/" + name + ".yaml")
 		require.NoError(t, err)
-		s.Seed = 1 + seed
+		s.Seed = seed
 		report := play(t, s)
 		require.Positive(t, report.Requests.Completed)
 		figures = append(figures, figure(report))
@@ -84,7 +83,7 @@ func TestAnAnswerGoesOnInTimeThroughFailuresInARow(t *testing.T) {
 
 func TestABriefStallDoesNotRunLongContextsTwice(t *testing.T) {
 	moved := tolerated{score.UnavoidableGap: 5, score.Late: 3}.checking(t, movedAnswers, 20)
-	knownbug.Sometimes(t, "T6", withinLimit(t, "brief-stalls", moved, 0))
+	knownbug.Sometimes(t, "T6", withinLimit(t, "brief-stalls", moved, 0, 25, 42))
 }
 
 func TestARouterWithAFullNetworkAcceptsOnlyWhatWillBeOnTime(t *testing.T) {
@@ -97,22 +96,34 @@ func TestPacketLossAtEveryRouterMakesNobodyLate(t *testing.T) {
 
 func TestDelayedRacksMakeNobodyLate(t *testing.T) {
 	late := tolerated{score.Late: 5, score.NeedlessRefusal: 20}.checking(t, lateRequests, 5)
-	knownbug.Sometimes(t, "T6", withinLimit(t, "delayed-racks", late, 0))
+	knownbug.Sometimes(t, "T6", withinLimit(t, "delayed-racks", late, 0, 187, 325))
 }
 
 func TestWithNoControllerACutIsNotTooDeepAfterTrafficRises(t *testing.T) {
 	expectBreach(t, "C5", "traffic-rises", deliveredShare, 1.1)
 }
 
-func TestWithNoControllerACutIsHeldInFullAfterTrafficFalls(t *testing.T) {
-	t.Parallel()
+// heldAfterAFall is the least share of its cut that a site holds on three seeds, after its 250 requests a second fall to a rate.
+func heldAfterAFall(t *testing.T, rate float64) float64 {
+	t.Helper()
 	least := 1.0
 	for seed := range uint64(3) {
 		s, err := scenario.Load("testdata/traffic-falls.yaml")
 		require.NoError(t, err)
-		s.Seed = 1 + seed
+		s.Seed, s.Events[2].Traffic.Rate = 1+seed, &rate
 		least = min(least, deliveredShare(play(t, s)))
 	}
-	require.Greater(t, least, 0.97)
-	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.GreaterOrEqual(t, least, 1.0) })
+	return least
+}
+
+func TestWithNoControllerACutIsHeldInFullAfterTrafficFalls(t *testing.T) {
+	t.Parallel()
+	assert.GreaterOrEqual(t, heldAfterAFall(t, 125), 1.0)
+}
+
+func TestWithNoControllerACutIsHeldInFullAfterASteepFall(t *testing.T) {
+	t.Parallel()
+	least := heldAfterAFall(t, 25)
+	require.Greater(t, least, 0.65)
+	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.GreaterOrEqual(t, least, 1.0) })
 }

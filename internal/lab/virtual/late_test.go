@@ -35,12 +35,10 @@ func TestAnOverloadedSmallSiteIsInTimeOnItsWorstSeeds(t *testing.T) {
 	}
 }
 
-// Any change of timing may move this bug to another seed.
 func TestAnOverloadedSmallSiteIsInTimeThroughEveryPause(t *testing.T) {
 	t.Parallel()
 	report := play(t, openScenario(t, "small-site-pauses", 31))
-	tolerated{score.Late: 5}.check(t, report.Violations)
-	knownbug.Sometimes(t, "T4", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
+	assert.Empty(t, report.Violations, report.Summary())
 }
 
 func TestAnOverloadedSmallSiteRefusesNobodyBesideRoomAfterAPause(t *testing.T) {

@@ -77,12 +77,16 @@ func TestARouterThatIsShortOfCPUAcceptsOnlyWhatWillBeOnTime(t *testing.T) {
 func TestShortChatsKeepTheAllowanceForTheSlowestAnswers(t *testing.T) {
 	t.Parallel()
 	const allowance = 1.5
-	ours, spread := play(t, seeded(t, "workloads/chats", 0.03, 2)), spreading(t, seeded(t, "workloads/chats", 0.03, 2))
-	ours.CompareBaseline(spread)
-	require.Greater(t, ours.Padding.PerTokenP99[larkspur.Large], 1.0)
-	assert.Empty(t, ours.Violations)
-	assert.Less(t, ours.Padding.PerTokenP99[larkspur.Large], 1.9)
-	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.LessOrEqual(t, ours.Padding.PerTokenP99[larkspur.Large], allowance) })
+	worst := 0.0
+	for _, seed := range []uint64{2, 4} {
+		ours, spread := play(t, seeded(t, "workloads/chats", 0.03, seed)), spreading(t, seeded(t, "workloads/chats", 0.03, seed))
+		ours.CompareBaseline(spread)
+		require.Greater(t, ours.Padding.PerTokenP99[larkspur.Large], 1.0)
+		assert.Empty(t, ours.Violations)
+		worst = max(worst, ours.Padding.PerTokenP99[larkspur.Large])
+	}
+	assert.Less(t, worst, 1.9)
+	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.LessOrEqual(t, worst, allowance) })
 }
 
 func TestACommitmentKeepsEachPoolWithinThePowerOfSpreading(t *testing.T) {

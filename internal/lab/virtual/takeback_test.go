@@ -210,8 +210,13 @@ func TestALinkThatLosesFewPacketsMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	m := busyFleet(t, busyCall, "{at_s: 60, loss: [site/south-1], from: sites, percent: 1}")
 	m.DurationS = 100
-	report := playFleet(t, m, "", virtual.Options{})
-	assertNothingLostOrMisplaced(t, report)
-	tolerated{score.Late: 5}.check(t, report.Violations)
-	knownbug.Sometimes(t, "F5", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
+	late := 0
+	for _, seed := range []uint64{m.Seed, 10} { // one seed in five shows the bug
+		m.Seed = seed
+		report := playFleet(t, m, "", virtual.Options{})
+		assertNothingLostOrMisplaced(t, report)
+		tolerated{score.Late: 5}.check(t, report.Violations)
+		late += report.Requests.Late
+	}
+	knownbug.Sometimes(t, "F5", func(t knownbug.T) { assert.Zero(t, late) })
 }
