@@ -12,7 +12,7 @@ It now has a row for each effect, under the question that a reader brings. These
 | C5 | If a command waits for a leader just after a jump in traffic, its cut at 10 s is a few kW, and status is about 1 kW low: over the 5% allowed | `TestACommandThatWaitsForALeaderKeepsTheBaselineOfItsFirstTry` |
 | C5 | `delivered_kw` or `deliverable_kw` is over 10% too low in 68 of the last 1,000 random fault schedules, and by more than the traffic's noise in 20. [Nearly all](three-figures.md#the-proposal-measured) are of a short cut just after a quiet spell. The promise was too high in 3, mostly by a later fault | `TestThePromiseIsRightJustAfterAQuietSpell` |
 | C5 | While no report reaches the controllers, status trails by the meter's delay, and gives a short cut lower still, for what it cannot see | `TestStatusKeepsUpWhileNoReportArrives` |
-| C5 | With no controller, a cut is up to a quarter too deep if traffic doubles before it. It is [up to 8% short](bugs/C5-no-controller-after-traffic-changes.md) if traffic falls. On the production mix it [ran from 3% short to 4% deep](without-a-leader.md#what-is-left), with up to 3 of 280,000 requests late | `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises`, `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` |
+| C5 | With no controller, a cut is up to a quarter too deep if traffic doubles before it. It is [up to 27% short](bugs/C5-no-controller-after-traffic-changes.md) if traffic falls by over half. On the production mix it [ran from 3% short to 4% deep](without-a-leader.md#what-is-left), with up to 3 of 280,000 requests late | `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises`, `TestWithNoControllerACutIsHeldInFullAfterASteepFall` |
 | C5 | Status is too low for about 10 s after racks are cut off, and by the whole step if the meter steps up and then dies | `TestStatusIsRightAsRacksAreCutOff`, `TestStatusIsRightAfterAMeterStepsUpAndDies` |
 | C5 | On a site of 100 instances, or with answers that last minutes, a short cut's promise is over 10% too low on about one seed in four, and too high on about one in 30 | `TestEveryShippedScenarioKeepsEveryPromise`, with `EBBGATE_SEEDS=6` |
 | C6 | 10 s after every key changes, a cut of 90 kW on 500 instances, which is over the offer, takes up to 14 s on about one seed in five. Status says `short` | One seed of `TestEveryShippedScenarioKeepsEveryPromise` |
@@ -42,11 +42,10 @@ It now has a row for each effect, under the question that a reader brings. These
 | T3 | Coding agents are refused beside room if several start within seconds on a busy pool. So are a few requests just after [racks with agents are cut off](earlier-figures.md#with-agents) | `TestAgentsThatStartTogetherAreServedByAPoolWithRoom`, `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` |
 | T3 | A long prompt with `n` over 1 can get a needless 429 until the engine's prefix cache has been seen to hit | `TestTheFirstRequestWithTwoChoicesIsTakenBesideOneAnswer` |
 | T2 | With a long prompt and `n` over 1, the first choice can fall behind on an engine with no prefix cache: by 1.5 s for 8 choices of 8,000 tokens | `TestAnEmptyInstanceTakesChoicesOnlyIfTheFirstWillBeOnTime` |
-| T4 | On a small, full site, about one hang of a whole machine in 1,000 leaves a gap of just over 3 s | `TestAnOverloadedSmallSiteIsInTimeThroughEveryPause` |
 | X3704 | After a high-priority key's batch of mostly long answers, lower keys are refused beside idle places until half of those end | `TestPlacesThatWereKeptForALongBatchComeFreeWhenItStopsAsking` |
 | T5 | A high-priority key is refused beside a new key's wave of answers with no `max_tokens`, while their length is unknown. Some of those refusals are beside room | `TestTheHighestPriorityIsServedBesideANewKeysWaveWithNoCap` |
 | T5 | In an overload of answers of one length, a high-priority key that asks in spurts, or starts once the pool is full, can have a quarter or more of its requests refused | `TestTheHighestPriorityIsServedBesideAWaveThoughItAsksInSpurts` |
-| T3 | A short request can be just late beside prompts that prove to be 15 times their apparent size: about one run in 300 of `unforeseen-prompts` | `TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate` |
+| T3 | A short request can be just late beside prompts that prove to be 15 times their apparent size: about one run in 150 of `unforeseen-prompts` | `TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate` |
 | T6 | Many very long answers with no `max_tokens`, of a kind known for short ones, can overfill their engines. Those that are evicted [move](bugs/LA1-evicted-answers-wait-beside-idle-engines.md), which makes them late | `TestVeryLongAnswersWithNoCapDoNotStall` |
 | T6 | After a failure an answer pauses for over 3 s if its context is long, its pool is full, or more failures follow | `TestALongContextGoesOnInTimeAfterAFailure`, `TestAFullPoolOfLongAnswersTakesOverAMachineInTime`, `TestAFullPoolTakesOverTwoMachinesInTime`, `TestAnAnswerGoesOnInTimeThroughFailuresInARow` |
 | X2801 | After a failure, an answer that is [written afresh](../docs/engines.md#continuing-an-answer) pauses for as long as it had taken. So it is for gpt-oss on vLLM. On llama.cpp it is only with tools, in text that may come before a call | `TestALongAnswerThatCannotBeContinuedGoesOnAtOnce` |

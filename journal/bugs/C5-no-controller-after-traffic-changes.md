@@ -27,7 +27,7 @@ No request was late or refused in these runs. On real processes, at 0.4 of that 
 **Cost.** The stages of such a cut take three times the work and the bytes. A router that only loses clients to another packs its own work tighter than it need.
 A router that restarts has no count to compare, and one with very few requests cannot tell a fall. Both keep to the first layout, as all do if requests get lighter and not fewer.
 
-**Still open.** After a steep fall the cut can still be a few percent short. `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` allows 3%, but plays only a halving, which its seeds now hold in full.
+**Still open.** After a fall of three quarters the cut can still be 8% short, and after one of nine tenths it is 17 to 27% short. `TestWithNoControllerACutIsHeldInFullAfterASteepFall` is expected to fail.
 After traffic doubles, a cut of 30 kW holds 31 to 37, and `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises` is expected to fail.
 The same means would be unsafe: a router cannot tell a rise from taking over another's clients, and would then open instances and leave the cut short. With controllers alive the same runs hold 32 to 34, so one of them also passes the test's limit of 33.
 With no rise they hold 25 to 31, so the rise adds 6 kW on each seed, and the rest of the spread is the noise of the plan's baseline.
@@ -48,7 +48,7 @@ It now allows 2.5 standard deviations of the difference of two such means (`Base
 | Halves | 96, 99, 104 | 101, 103, 109 |
 | Falls by three quarters | 90, 92, 96 | 93, 95, 100 |
 
-No request was late or refused. `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` now requires 97%, which fails without the change. Its 100% is still missed on some seeds.
+No request was late or refused. `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` now requires the whole cut after a halving. Without the change it misses even 97%.
 The last row is past the fall that a stage has a layout for. A fourth layout would take a third more of each such stage's bytes and work, and was not built.
 
 **Cost.** Such a cut is about 4 kW deeper on 500 instances. After traffic doubles, one of 30 kW now holds 36 to 41. Being firm ranks first.

@@ -15,7 +15,6 @@ My first bounds came from four or five sets of seeds, and were too tight: these 
 | All caches lost | Late; prompts that ran twice | Up to 31; 61 | 39; 90 |
 | Brief stalls | Moved; long gaps; late | 0 to 8; 0 to 1; 0 | 20; 5; 3 |
 | Delayed racks | Late; refused beside room | 0; 0 to 8 | 5; 20 |
-| Pauses at a small site | Late | 0 | 5 |
 | Prompts of 15 times their size | Late | 0 to 2 | 6 |
 | A long hold of 24 kW | Mean; peak, in kW | 27.5 to 28.2; 32.3 to 35.2 | 30; 42 |
 | A small receiver | Displaced; wrong promises | Up to 9; 1 | 20; 2 |
@@ -34,6 +33,16 @@ The drills of shipped scenarios and of workers' bursts had bounds already.
 **What that showed.** When all caches are lost, up to 61 prompts of 10,000 start twice, which the scorer counts as doubled. The test had never looked. It now expects that failure, and requires that no client gets any text twice.
 
 On one seed of 46 (3013 above the test's own), the agents' drill had a request that ran three times, which the scorer could not put down to the partition. Its client got no text twice. That is not tolerated, and has not been traced.
+
+**Seeds that had stopped showing their bugs.** `Sometimes` passes quietly once a change of timing has moved its bug. These drills keep their seeds, and also play some that show it now.
+
+| Drill | Seeds that show it | Added |
+|---|---|---|
+| Brief stalls | 11 of 150 | 25, 42 |
+| Delayed racks | 5 of 750 | 187, 325 |
+| Prompts of 15 times their size | 2 of 300 | 124, 286 |
+| Short chats | 4 of 8 | 4 |
+| A link that loses packets | 3 of 15. Seed 2 has 6 late, which is past the bound | 10 |
 
 **Cost.** None but the time of the fleet's scenarios.
 

@@ -99,8 +99,8 @@ A pause of the whole machine could still make its engine seem five times slower,
 
 **Cost.** A small pool that is not quite full refuses a few more requests beside room as an engine hangs. An engine's pause of over 1.05 s may move its answers, where 1.1 s was needed.
 
-**What is left.** About one pause of a whole machine in 1,000 leaves a gap of 3.04 s (`TestAnOverloadedSmallSiteIsInTimeThroughEveryPause`). In one trace the survivors took 2 s of new prompts in the 0.6 s before its answers moved.
-Bracing on a busy link's silence, and not on a missed reply, was not tried.
+**What is left.** About one pause of a whole machine in 1,000 left a gap of 3.04 s (`TestAnOverloadedSmallSiteIsInTimeThroughEveryPause`). In one trace the survivors took 2 s of new prompts in the 0.6 s before its answers moved.
+Bracing on a busy link's silence, and not on a missed reply, was not tried. With 0.7.0's admission, none of 6,000 pauses on seeds 1 to 750 makes an answer late, so that test is now an ordinary one. We did not find which change ended it.
 
 ## Refusals after a pause
 

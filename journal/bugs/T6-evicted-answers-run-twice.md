@@ -14,7 +14,8 @@
 **Fix** (`core/run/evicted.go`). The 10 minutes count from the last token of any run that was there when this one fell silent. Those all end, so a stream that is really lost still moves.
 A run has the time to read its context after the queue empties. With no current gauge of memory, the account says whether it is overfull. No run that has lived through an eviction leaves for slowness.
 
-**Tests.** `TestVeryLongAnswersThatAreEvictedEndWhole` (`lab/virtual`), and those of `core/run/evicted_test.go`. The first of these replaces a case that required an evicted run to end after 10 minutes.
+**Tests.** `TestVeryLongAnswersThatAreEvictedRunOnceAndEndWhole` (`lab/virtual`), and those of `core/run/evicted_test.go`. The first of these replaces a case that required an evicted run to end after 10 minutes.
+The drill reads the engines' logs itself. Each further run must follow an `Abort` of an evicted one, and go on from further than that began. The 28 answers may move 42 times, and six seeds have 30 to 35.
 
 **Cost.** A stream that is really lost, on an engine that always has a queue, waits for the answers that were running, and then 10 minutes. Most evicted answers [now move](LA1-evicted-answers-wait-beside-idle-engines.md), and this wait is for the rest.
 

@@ -26,7 +26,9 @@ A last resort chances nothing on a prompt's length, except at a prefill worker, 
 | The even surge | 2 | 0 | 16,902 | 16,475 |
 
 **Tests.** `TestANewTenantsLongPromptsUnderAWellKnownKeyMakeNobodyLate` (`lab/virtual`) was expected to fail, and passes. `TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate` now allows no late answer.
-`TestAnyLongPromptMayBeDenserThanItsKindsOthers` (`core/admit`) replaces the tests of the exceptions.
+`TestAnyLongPromptMayBeDenserThanItsKindsOthers` (`core/admit`) tests the one rule.
+`TestANewSessionMayBeDenserThanItsKindsOthers` and `TestAYoungKindsAllowanceIsOnlyForLongUnseenTextThatHasAChoice` keep 0.6.0's inputs, and judge what a gate admits. Every allowance that they required is still there.
+Their five prompts that had none now get one, which is this fix's cost, so those parts are expected to fail as T3. A prompt of 40,000 tokens needs its neighbours to be 74 tokens ahead, where its kind's record would ask for 35.
 
 **Cost.** A busy pool refuses more beside long prompts, though none of those was beside room. [Firm kW](../admissions-guesses.md#what-the-fixes-cost) falls by up to 1.6%.
 On real processes, four simulated instances with 12 chats a second refused 43 of 169 prompts of 8,000 to 20,000 tokens, where they had refused 13: 25% in place of 8%. Refusals of short ones fell from 8 to 0, and at 7 a second there were none.

@@ -68,8 +68,8 @@ func TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate(t *testing.T) {
 	for _, seed := range []uint64{5, 37} {
 		assert.Zero(t, late(seed), "seed %d", seed)
 	}
-	onWorstSeed := late(250) // any change of timing may move this bug to another
-	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, onWorstSeed) })
+	onWorstSeeds := late(250) + late(124) + late(286) // any change of timing may move this bug to others
+	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, onWorstSeeds) })
 }
 
 // A rack loses 5% of its packets, and one of its machines has just been cut off.
