@@ -47,5 +47,5 @@ A decoder that picks its own ranks may take any of these calls on another rank t
 
 ## What is left
 
-- A worker whose gate was enrolled and has left, or was retired, is not asked.
+- A worker whose gate has left cannot be asked, so [the decoder may have to restart](bugs/LK1-aborted-fetch-writes-into-other-answers.md#a-worker-whose-gate-was-enrolled-or-retired).
 - None of this has met real NIXL.

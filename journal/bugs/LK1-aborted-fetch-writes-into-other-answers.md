@@ -31,5 +31,17 @@
 - **Fix.** The router goes by the whole roster, and waits for any absent gate that may have a worker, until that returns or is retired.
 - **Test.** `TestADecoderWithNoRecordWaitsForAnAbsentWorkerUntilItIsRetired` was seen to fail without it.
 - **Cost.** At first any absent gate that named its machine type by a flag kept such a decoder out, which the check of this fix showed with a small machine. Routers now remember which left with no worker (`TestADecoderWithNoRecordDoesNotWaitForAnAbsentGateThatHadNoWorker`, seen to fail without that). One that left before every router started must still be retired.
-- **Still open.** An enrolled gate that leaves is forgotten, as pods must be, and so is a retired one. If its engine runs on with the stalled transfer, the decoder serves too soon: `TestADecoderWithNoRecordWaitsForAWorkerWhoseEnrolledGateHasLeft`.
-  Remembering every worker's pod would keep such decoders out for good after any scale-down. What is left to try is for a stopping worker to say whether a fetch from it is open, and for the ledger to keep only those that do not deny it.
+
+## A worker whose gate was enrolled, or retired
+
+- **Cause.** The ledger forgot such a gate, so a decoder with no record served while that worker's engine still had the stalled transfer.
+- **Fix.** The ledger keeps every worker whose gate leaves, however it does, with the time. A decoder's directory says when it last had no open fetch, and its engine's start counts too.
+  A decoder with no record stays out for any worker that left later, or up to 8 s earlier. Both times are the site's, which plans carry, so hosts' clocks need not agree.
+  An engine that its gate saw start is exempt. Otherwise each rollout would keep out new decoders that have no counters.
+- **Not built.** A stopping worker could deny that a fetch is open. But a gate that is killed denies nothing, so each lost pod would keep such decoders out for good.
+  Nor can a worker's gate know of its predecessor's contexts, or that a release by another decoder ended the stalled transfer.
+- **Tests.** `TestADecoderWithNoRecordWaitsForAWorkerWhoseEnrolledGateHasLeft` was expected to fail, and was seen to without the router's check. The three named `TestAWorkerThatLeft...` guard the cost, and were seen to fail without the date.
+  `TestAWorkerIsRememberedHoweverItsGateLeaves` (`membership`) has the ledger's part.
+- **Cost.** A decoder must be restarted if its gate loses its directory after any worker has left in the engine's life, or is killed with no record within 8 s of a worker's leaving. Retiring that worker no longer helps.
+  A decoder's gate writes one small file each second. Ledger format 7 has an optional list, and older entries add nothing to it.
+- **Limit.** A worker that left under controllers of 0.6.0 is known only while it is absent. A gate that returns under its name is taken to have the same engines, or to have stopped them.

@@ -36,7 +36,8 @@ type rosterBody struct {
 	SlotCount           int
 	Kinds               []plan.Instance
 	Members             []memberBody
-	Absent              []string `cbor:",omitempty"`
+	Absent              []string              `cbor:",omitempty"`
+	Departed            []plan.DepartedWorker `cbor:",omitempty"`
 	// Unsealed is always set. Only routers of 0.5.0 read it, and then refuse callers' idempotency keys, which are in the key table now.
 	Unsealed bool
 }
@@ -52,7 +53,7 @@ type memberBody struct {
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{
 		Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount,
-		Absent: roster.Absent, Unsealed: true,
+		Absent: roster.Absent, Departed: roster.Departed, Unsealed: true,
 	}
 	kinds := kindTable{}
 	for _, member := range roster.Members {
@@ -100,7 +101,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 	if err := checkFormat(body.Format, format); err != nil {
 		return nil, err
 	}
-	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Absent: body.Absent}
+	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Absent: body.Absent, Departed: body.Departed}
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)
 		if err != nil {

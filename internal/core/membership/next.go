@@ -91,6 +91,7 @@ func (t *Tracker) next(nowS float64, admitted Gates) *Change {
 		case joining[member.Name]:
 		case t.gateLeaves(nowS, member, p):
 			change.Leave = append(change.Leave, member.Name)
+			change.Departed = append(change.Departed, member.workers()...)
 		case p != nil && p.id != member.Process && p.address == member.Address:
 			if change.Restarted == nil {
 				change.Restarted = map[string]ProcessID{}

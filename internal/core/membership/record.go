@@ -29,6 +29,8 @@ type Record struct {
 	Held []HeldSlots `json:"held,omitempty"`
 	// Absent names the gates with certificate files that have left, oldest first. No join token may take these names.
 	Absent []string `json:"absent,omitempty"`
+	// Departed is plan.Roster's.
+	Departed []plan.DepartedWorker `json:"departed,omitempty"`
 	// KeysHeld is set during an upgrade from 0.5.0, while a router of that release may have an answer to a caller's idempotency key.
 	KeysHeld bool `json:"keys_held,omitempty"`
 }
@@ -54,6 +56,8 @@ type Change struct {
 	Open *Record `json:"open,omitempty"`
 	// Leave names gates.
 	Leave []string `json:"leave,omitempty"`
+	// Departed has their prefill workers. Apply dates them.
+	Departed []plan.DepartedWorker `json:"departed,omitempty"`
 	// Join adds gates, or replaces those of the same names. Apply chooses their slots.
 	Join Gates `json:"join,omitzero"`
 	// Restarted gives the new process of each gate whose declaration is the same as before.
@@ -88,6 +92,7 @@ func (r *Record) Apply(at time.Time, change *Change) *Record {
 	holdUntil := at.Add(change.HoldFor)
 	next.leave(change.Leave, holdUntil)
 	next.join(change.Join, holdUntil)
+	next.noteDeparted(at, change.Departed)
 	for i := range next.Gates {
 		if process, restarted := change.Restarted[next.Gates[i].Name]; restarted {
 			next.Gates[i].Process = process
@@ -167,7 +172,7 @@ func (r *Record) KeysAllowed() bool { return r != nil && !r.KeysHeld }
 
 // Roster is what the planner and routers are given.
 func (r *Record) Roster() plan.Roster {
-	roster := plan.Roster{Numbering: r.Numbering, Revision: r.Revision, SlotCount: r.slotCount(), Absent: r.Absent}
+	roster := plan.Roster{Numbering: r.Numbering, Revision: r.Revision, SlotCount: r.slotCount(), Absent: r.Absent, Departed: r.Departed}
 	for i := range r.Gates {
 		roster.Members = append(roster.Members, r.Gates[i].Member)
 	}
@@ -176,7 +181,7 @@ func (r *Record) Roster() plan.Roster {
 
 // Import makes a record of a roster that nodes have been following, with every gate in its slots.
 func Import(roster *plan.Roster) *Record {
-	record := &Record{Numbering: roster.Numbering, Revision: roster.Revision, Absent: roster.Absent}
+	record := &Record{Numbering: roster.Numbering, Revision: roster.Revision, Absent: roster.Absent, Departed: roster.Departed}
 	for _, member := range roster.Members {
 		record.Gates = append(record.Gates, Gate{Member: member})
 	}

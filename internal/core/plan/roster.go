@@ -91,6 +91,20 @@ type Roster struct {
 	Members   []Member
 	// Absent names the gates with certificate files that have left.
 	Absent []string
+	// Departed has the prefill workers whose gates have left and not returned, oldest first.
+	Departed []DepartedWorker
+}
+
+// DepartedWorker is a prefill worker that can no longer be asked, though its engine may run on with a transfer that has stalled.
+// The ledger stores its fields under their Go names.
+type DepartedWorker struct {
+	Gate string
+	// Engines is its gate's.
+	Engines         uint64 `cbor:",omitempty" json:",omitempty"`
+	Pool            fleet.Pool
+	Model, Revision string
+	// LeftAtMS is the site's time, in Unix milliseconds.
+	LeftAtMS int64 `cbor:",omitempty" json:",omitempty"`
 }
 
 // Addresses maps each member's name to its address.

@@ -69,21 +69,23 @@ type fetchMark struct {
 	Format            int   `json:"format"`
 	EngineStartedUnix int64 `json:"engine_started_unix"`
 	UnreadTokens      int64 `json:"unread_tokens"`
+	// NoFetchAtMS is gatelink.Fence's.
+	NoFetchAtMS int64 `json:"no_fetch_at_ms,omitempty"`
 }
 
 const markName = "mark"
 
-// mark is zero if there is none, or its gate died as it wrote.
-func (d fetchDisk) mark() (mark fetchMark) {
+// mark is blank if there is none for that process of the engine, or its gate died as it wrote.
+func (d fetchDisk) mark(engineStartedUnix int64) (mark fetchMark) {
 	data, err := os.ReadFile(filepath.Join(string(d), markName))
-	if err != nil || json.Unmarshal(data, &mark) != nil || mark.Format != fetchFormat {
-		return fetchMark{}
+	if err != nil || json.Unmarshal(data, &mark) != nil || mark.Format != fetchFormat || mark.EngineStartedUnix != engineStartedUnix {
+		return fetchMark{Format: fetchFormat, EngineStartedUnix: engineStartedUnix}
 	}
 	return mark
 }
 
 func (d fetchDisk) saveMark(mark fetchMark) {
-	if mark.Format = fetchFormat; mark == d.mark() {
+	if mark == d.mark(mark.EngineStartedUnix) {
 		return
 	}
 	if data, err := json.Marshal(mark); err == nil {

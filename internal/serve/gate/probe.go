@@ -137,6 +137,7 @@ func (in *instance) probe(identify bool) {
 	if err == nil {
 		err = in.engine.Health(ctx)
 	}
+	in.noteRefusal(err)
 	if err != nil || identify && model.Weights != in.weights {
 		in.forgetProofs("")
 		in.engine.MayHaveRestarted()

@@ -1,11 +1,16 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
@@ -16,6 +21,7 @@ import (
 // A directory may be new, or another gate may have run since it was written. So a gate trusts it only if it accounts for every prompt
 // that the engine's own counters show to have been aborted. Otherwise the gate cannot know what fetches were lost, or from which workers,
 // and serves nobody until it has fetched from every worker, which waits out any stall.
+// A worker whose gate has left cannot be asked, so the directory also says when there was last no open fetch. One that left earlier does not matter.
 
 // markS is the period at which a gate brings its directory's mark up to date.
 const markS = 1.0
@@ -26,6 +32,13 @@ func (in *instance) mayFetch() bool {
 	return !settings.Prefills() && in.gate.HasWorkers[settings.Pool] && in.engine.HandsOver()
 }
 
+// noteRefusal takes the outcome of a probe.
+func (in *instance) noteRefusal(err error) {
+	if errors.Is(err, syscall.ECONNREFUSED) && !in.pastJudged.Load() {
+		in.update(func(core.Now) { in.fetches.refusedUnix = cmp.Or(in.fetches.refusedUnix, in.gate.Clock.UTC().Unix()) })
+	}
+}
+
 // judgePast is called when the engine first answers, before the gate's own calls have moved its counters.
 func (in *instance) judgePast(ctx context.Context) {
 	if !in.mayFetch() || in.pastJudged.Load() {
@@ -33,10 +46,7 @@ func (in *instance) judgePast(ctx context.Context) {
 	}
 	defer in.pastJudged.Store(true)
 	process, _ := in.engine.Process(ctx) // an engine that says nothing rules out nothing
-	unmarked := process.UnreadTokens
-	if mark := in.fetches.disk.mark(); mark.EngineStartedUnix == process.StartedUnix {
-		unmarked -= mark.UnreadTokens
-	}
+	unmarked := process.UnreadTokens - in.fetches.disk.mark(process.StartedUnix).UnreadTokens
 	in.mu.Lock()
 	accounted := process.CountsUnread && (process.UnreadTokens == 0 || unmarked == 0 || unmarked == in.fetches.inheritedTokens)
 	in.mu.Unlock()
@@ -45,21 +55,61 @@ func (in *instance) judgePast(ctx context.Context) {
 	}
 }
 
-// markFetches records the engine's count of unread tokens, at a time when no fetch or other prompt of the gate's is in that count.
+// markFetches records the time, if no fetch is open. It adds the engine's count of unread tokens, if no other prompt of the gate's is in that either.
 func (in *instance) markFetches(ctx context.Context) {
-	settled := func() bool {
+	look := func() (noFetch, settled bool) {
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		return len(in.fetches.open) == 0 && !slices.ContainsFunc(in.state.Runs(), func(r *core.Run) bool { return r.State() == core.Prefilling })
+		noFetch = len(in.fetches.open) == 0
+		return noFetch, noFetch && !slices.ContainsFunc(in.state.Runs(), func(r *core.Run) bool { return r.State() == core.Prefilling })
 	}
-	if !in.pastJudged.Load() || !in.mayFetch() || !settled() {
+	if !in.pastJudged.Load() || !in.mayFetch() {
+		return
+	}
+	siteMS := in.gate.siteTimeMS()
+	noFetch, wasSettled := look()
+	if !noFetch {
 		return
 	}
 	ctx, cancel := in.gate.Strain.WithTimeout(ctx, markS) // a hung engine must not hold up the gate's exit
 	defer cancel()
-	if process, err := in.engine.Process(ctx); err == nil && process.CountsUnread && settled() {
-		in.fetches.disk.saveMark(fetchMark{EngineStartedUnix: process.StartedUnix, UnreadTokens: process.UnreadTokens})
+	process, err := in.engine.Process(ctx)
+	if err != nil {
+		return
 	}
+	mark := in.fetches.disk.mark(process.StartedUnix)
+	mark.NoFetchAtMS = cmp.Or(siteMS, mark.NoFetchAtMS)
+	if _, settled := look(); process.CountsUnread && wasSettled && settled {
+		mark.UnreadTokens = process.UnreadTokens
+	}
+	in.fetches.disk.saveMark(mark)
+}
+
+// siteTimeMS is never later than the site's time, by which the ledger dates a worker's leaving. It is 0 with no plan.
+func (g *Gate) siteTimeMS() int64 {
+	if held := g.feed.View().Held; held.Plan != nil {
+		return held.Plan.MadeAtMS
+	}
+	return 0
+}
+
+// noFetchAtMS is gatelink.Fence's.
+func (in *instance) noFetchAtMS() int64 {
+	const loadsS = 60 // an engine that began so shortly before it refused this gate was still loading, and no proxy's death was the cause
+	ctx, cancel := in.checkContext(in.gate.life)
+	defer cancel()
+	process, _ := in.engine.Process(ctx) // it may have no metrics
+	in.mu.Lock()
+	startedUnix, refusedUnix := process.StartedUnix, in.fetches.refusedUnix
+	in.mu.Unlock()
+	atMS := in.fetches.disk.mark(startedUnix).NoFetchAtMS
+	switch siteMS := in.gate.siteTimeMS(); {
+	case refusedUnix != 0 && (startedUnix == 0 || startedUnix > refusedUnix-loadsS):
+		return math.MaxInt64 // no other gate has used it
+	case startedUnix != 0 && siteMS != 0:
+		return max(atMS, siteMS-in.gate.Clock.UTC().Sub(time.Unix(startedUnix, 0)).Milliseconds())
+	}
+	return atMS
 }
 
 // unrecorded reports whether the engine is out for such fetches.
@@ -106,7 +156,8 @@ func (in *instance) fetchOffered(router *gatelink.Stream) bool {
 		fetch = in.fetchUntilEachRankHas
 	}
 	in.mu.Unlock()
-	if router.Send(&gatelink.Fence{Model: model, Decoder: attempt.Decoder{Gate: in.gate.Identity.Name, Index: in.index}}) != nil {
+	decoder := attempt.Decoder{Gate: in.gate.Identity.Name, Index: in.index}
+	if router.Send(&gatelink.Fence{Model: model, Decoder: decoder, NoFetchAtMS: in.noFetchAtMS()}) != nil {
 		return false
 	}
 	var fetched []*gatelink.Release

@@ -70,6 +70,8 @@ type Release struct {
 type Fence struct {
 	Model   attempt.Model
 	Decoder attempt.Decoder
+	// NoFetchAtMS is the site's time, in Unix milliseconds, when the decoder is last known to have had no open fetch. It may be 0.
+	NoFetchAtMS int64 `cbor:",omitempty"`
 }
 
 var kindPrefill, kindPrefilled, kindFetched = kindOf(new(Prefill)), kindOf(new(Prefilled)), kindOf(new(Fetched))

@@ -28,13 +28,18 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 	if slices.ContainsFunc(roster.Absent, func(gate string) bool { return !workerless[gate] && rt.mayHaveWorker(gate, asked.Model.Pool) }) {
 		return // its engine may run on, with a transfer that has stalled
 	}
+	if slices.ContainsFunc(roster.Departed, func(worker plan.DepartedWorker) bool {
+		// A fetch can begin a little after its worker's gate has gone.
+		return serves(&asked.Model, worker.Pool, worker.Model, worker.Revision) &&
+			worker.LeftAtMS+rt.Clock.Real(run.FetchS).Milliseconds() >= asked.NoFetchAtMS
+	}) {
+		return // only the decoder's restart, or that gate's return, can rule out such a transfer
+	}
 	for at := range roster.Members {
 		member := &roster.Members[at]
 		for index := range member.Instances {
 			worker := &member.Instances[index]
-			// A gate that has not heard from its engine does not know its revision.
-			sameWeights := fleet.Continues(worker.Revision, asked.Model.Revision) || fleet.Continues(asked.Model.Revision, worker.Revision)
-			if worker.Pool != asked.Model.Pool.Workers() || worker.Model != asked.Model.Name || !sameWeights {
+			if !serves(&asked.Model, worker.Pool, worker.Model, worker.Revision) {
 				continue
 			}
 			errand := &fenceErrand{rt: rt, asked: asked, decoder: decoder, worker: member, index: index, sources: map[string]bool{}}
@@ -44,6 +49,13 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 		}
 	}
 	_ = decoder.Send(new(gatelink.Fetched)) // it then asks again
+}
+
+// serves reports whether an instance may have been a worker for a decoder.
+func serves(decoder *attempt.Model, pool fleet.Pool, model, revision string) bool {
+	// A gate that has not heard from its engine does not know its revision.
+	sameWeights := fleet.Continues(revision, decoder.Revision) || fleet.Continues(decoder.Revision, revision)
+	return pool == decoder.Pool.Workers() && model == decoder.Name && sameWeights
 }
 
 // noteWorkerless replaces the map, so that a fence can read the old one. The caller holds mu.

@@ -19,7 +19,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const (
@@ -104,7 +103,7 @@ func TestADecoderWithNoRecordReturnsThoughItsStallHasClosedTheWorker(t *testing.
 	(<-replies).readAll()
 }
 
-// drop takes a machine's gate off the roster, which then has these gates as absent.
+// drop takes a machine's gate off the roster, which then has these gates as absent, and no departed worker, as under a ledger of 0.6.0.
 func (p *twoLegs) drop(gone *machine, absent ...string) {
 	p.revise(func(roster plan.Roster) plan.Roster {
 		roster.Members = slices.DeleteFunc(slices.Clone(roster.Members), func(m plan.Member) bool { return m.Name == gone.name })
@@ -122,14 +121,18 @@ func TestADecoderWithNoRecordDoesNotWaitForAnAbsentGateThatHadNoWorker(t *testin
 	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
 }
 
-// dropWorkerInAStall takes the worker's gate off the roster, and gives the decoder a gate with no record of its fetch.
+// dropWorkerInAStall has the worker's gate leave the roster, and gives the decoder a gate with no record of its fetch.
 // It reports whether the decoder is still out once it could have fetched from every other worker.
-func (p *twoLegs) dropWorkerInAStall(absent ...string) (out bool) {
+func (p *twoLegs) dropWorkerInAStall(leave func()) (out bool) {
 	replies := p.stall()
 	p.t.Cleanup(func() { (<-replies).readAll() })
 	p.t.Cleanup(func() { p.stalled.Store(false) })
-	p.drop(p.worker, absent...)
+	leave()
 	p.restartWithEmptyDirectory(7)
+	return p.decoderStaysOut()
+}
+
+func (p *twoLegs) decoderStaysOut() bool {
 	p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
 	for endS := p.clock.NowS() + 12; p.clock.NowS() < endS && p.decoder.hasProblem(lostFetch); {
 		p.clock.Sleep(p.t.Context(), 0.1)
@@ -139,18 +142,12 @@ func (p *twoLegs) dropWorkerInAStall(absent ...string) (out bool) {
 
 func TestADecoderWithNoRecordWaitsForAnAbsentWorkerUntilItIsRetired(t *testing.T) {
 	p := newTwoLegs(t, 4, asUsual, asUsual)
-	require.True(t, p.dropWorkerInAStall(p.worker.name))
+	require.True(t, p.dropWorkerInAStall(func() { p.drop(p.worker, p.worker.name) }))
 	p.revise(func(roster plan.Roster) plan.Roster {
 		roster.Revision, roster.Absent = roster.Revision+1, nil
 		return roster
 	})
 	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-}
-
-// An enrolled gate that leaves is not kept as absent.
-func TestADecoderWithNoRecordWaitsForAWorkerWhoseEnrolledGateHasLeft(t *testing.T) {
-	out := newTwoLegs(t, 4, asUsual, asUsual).dropWorkerInAStall()
-	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, out) })
 }
 
 func TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch(t *testing.T) {
@@ -255,13 +252,15 @@ func TestNoMarkTakesInAFetchThatIsStillOpen(t *testing.T) {
 }
 
 // markedTokens is the count of unread tokens in the decoder's directory.
-func (p *twoLegs) markedTokens() int64 {
+func (p *twoLegs) markedTokens() int64 { return p.mark("unread_tokens") }
+
+func (p *twoLegs) mark(field string) int64 {
 	marks, _ := filepath.Glob(filepath.Join(p.decoder.dataDir, "fetches", "*", "mark"))
 	if len(marks) == 0 {
 		return 0
 	}
 	mark, _ := os.ReadFile(marks[0])
-	return gjson.GetBytes(mark, "unread_tokens").Int()
+	return gjson.GetBytes(mark, field).Int()
 }
 
 func TestADecoderWhoseDirectoryExplainsItsLostFetchNeedsNoContextFromEveryWorker(t *testing.T) {

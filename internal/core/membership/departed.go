@@ -1,0 +1,41 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// maxDeparted bounds Record.Departed. Beyond it the oldest is forgotten.
+const maxDeparted = 1000
+
+// workers has an entry for each kind of prefill worker that the gate has.
+func (g *Gate) workers() (workers []plan.DepartedWorker) {
+	for i := range g.Instances {
+		in := &g.Instances[i]
+		worker := plan.DepartedWorker{Gate: g.Name, Engines: g.Engines, Pool: in.Pool, Model: in.Model, Revision: in.Revision}
+		if in.Pool.Prefills() && !slices.Contains(workers, worker) {
+			workers = append(workers, worker)
+		}
+	}
+	return workers
+}
+
+// noteDeparted adds workers, and forgets those that can be asked again, since a gate of the same name or engines is listed.
+func (r *Record) noteDeparted(at time.Time, workers []plan.DepartedWorker) {
+	if len(r.Departed)+len(workers) == 0 {
+		return
+	}
+	departed := slices.Clone(r.Departed)
+	for _, worker := range workers {
+		worker.LeftAtMS = at.UnixMilli()
+		departed = append(departed, worker)
+	}
+	names, engines := map[string]bool{}, map[uint64]bool{}
+	for i := range r.Gates {
+		names[r.Gates[i].Name], engines[r.Gates[i].Engines] = true, r.Gates[i].Engines != 0
+	}
+	departed = slices.DeleteFunc(departed, func(worker plan.DepartedWorker) bool { return names[worker.Gate] || engines[worker.Engines] })
+	r.Departed = departed[max(len(departed)-maxDeparted, 0):]
+}

@@ -1,0 +1,57 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+)
+
+func (s *site) startWorker(name, token string, engines uint64) *node {
+	n := s.startGate(name, token, 2)
+	n.gate.Engines = engines
+	for i := range n.gate.Instances {
+		n.gate.Instances[i].Pool = fleet.Large.Workers()
+	}
+	return n
+}
+
+func TestAWorkerIsRememberedHoweverItsGateLeaves(t *testing.T) {
+	for name, leave := range map[string]func(*site, *node){
+		"stopped": func(_ *site, n *node) { n.About.Stopping = true },
+		"silent":  func(s *site, n *node) { s.silence(n) },
+		"retired": func(s *site, _ *node) { s.Retire(s.nowS, []string{"worker", "decoder"}) },
+	} {
+		for _, token := range []string{"", "pods"} {
+			s := newSite(t)
+			s.startGates("stays", 3)
+			worker, decoder := s.startWorker("worker", token, 0), s.startGate("decoder", token, 1)
+			s.run(5)
+			leave(s, worker)
+			leave(s, decoder)
+			s.run(2 * DropS)
+			require.Len(t, s.record.Gates, 3, name)
+			roster := s.record.Roster()
+			require.Len(t, Import(&roster).Departed, 1, name)
+			assert.Equal(t, "worker", roster.Departed[0].Gate, name)
+			assert.Greater(t, roster.Departed[0].LeftAtMS, int64(5000), name)
+		}
+	}
+}
+
+func TestAWorkerIsForgottenOnceAGateOfItsNameOrEnginesIsListed(t *testing.T) {
+	s := newSite(t)
+	s.startGates("stays", 3)
+	workers := []*node{s.startWorker("a", "pods", 1), s.startWorker("b", "pods", 2), s.startWorker("c", "pods", 3)}
+	s.run(5)
+	s.silence(workers...)
+	s.run(2 * DropS)
+	require.Len(t, s.record.Departed, 3)
+	s.startWorker("a", "pods", 0)
+	s.startWorker("new-b", "pods", 2)
+	s.run(5)
+	require.Len(t, s.record.Departed, 1)
+	assert.Equal(t, "c", s.record.Departed[0].Gate)
+}

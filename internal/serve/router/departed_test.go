@@ -1,0 +1,117 @@
+package router_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/control/feed"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// siteNoon is far from the hosts' own time, which must not matter.
+var siteNoon = time.Date(2001, 1, 1, 12, 0, 0, 0, time.UTC)
+
+// retireWorker takes the worker's gate off the roster as a leader does. It is not kept as absent, and nor is an enrolled gate that leaves.
+func (p *twoLegs) retireWorker(at time.Time) {
+	p.revise(func(roster plan.Roster) plan.Roster {
+		record, tracker := membership.Import(&roster), membership.NewTracker(0)
+		tracker.SetRecord(record)
+		tracker.Retire(0, []string{p.worker.name})
+		return record.Apply(at, tracker.Next(membership.LiveS, nil)).Roster()
+	})
+}
+
+// tellTime gives the decoder's gate a plan that says nothing but the site's time.
+func (p *twoLegs) tellTime(at time.Time) {
+	p.decoder.feed.change(func(view *feed.View) { view.Held = plan.Held{Plan: &plan.Plan{MadeAtMS: at.UnixMilli()}} })
+}
+
+// restartDecodersGate keeps the directory. The engine then has these metrics.
+func (p *twoLegs) restartDecodersGate(metrics string) {
+	p.decoder.kill()
+	<-p.decoder.stopped
+	p.decoder.large.moreMetrics.Store(&metrics)
+	p.decoder.start()
+}
+
+const abortedPrompt = "vllm:prompt_tokens_total 0\nvllm:prefix_cache_queries_total 9\n"
+
+func TestADecoderWithNoRecordWaitsForAWorkerWhoseEnrolledGateHasLeft(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	before := *p.routers[0].feed.View().Roster
+	require.True(t, p.dropWorkerInAStall(func() { p.retireWorker(siteNoon) }))
+	p.stalled.Store(false)
+	p.revise(func(roster plan.Roster) plan.Roster {
+		before.Revision = roster.Revision + 1
+		return before
+	})
+	p.await("the decoder to return with that gate", func() bool { return !p.decoder.hasProblem(lostFetch) })
+}
+
+func TestAWorkerThatLeftBeforeADecoderLastHadNoFetchDoesNotKeepItOut(t *testing.T) {
+	for name, stalls := range map[string]bool{"no fetch since": false, "a fetch has been open since": true} {
+		t.Run(name, func(t *testing.T) {
+			p := newTwoLegs(t, 4, asUsual, asUsual)
+			if stalls {
+				replies := p.stall()
+				t.Cleanup(func() { (<-replies).readAll() })
+				t.Cleanup(func() { p.stalled.Store(false) })
+			}
+			p.retireWorker(siteNoon)
+			p.tellTime(siteNoon.Add(time.Minute))
+			p.clock.Sleep(t.Context(), 3)
+			if !stalls {
+				p.await("the mark", func() bool { return p.mark("no_fetch_at_ms") > 0 })
+			}
+			p.restartDecodersGate(abortedPrompt)
+			if stalls {
+				p.stalled.Store(false) // the recorded fetch can end, but the directory does not account for the engine's count
+				require.True(t, p.decoderStaysOut())
+			} else {
+				p.awaitFence()
+			}
+		})
+	}
+}
+
+func (p *twoLegs) awaitFence() {
+	p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+}
+
+func TestAWorkerThatLeftBeforeADecoderStartedDoesNotKeepItOut(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.retireWorker(siteNoon)
+	p.restartDecodersGate(fmt.Sprint(abortedPrompt, "process_start_time_seconds ", time.Now().Add(-time.Hour).Unix()))
+	p.tellTime(siteNoon.Add(time.Hour - time.Minute))
+	assert.True(t, p.decoderStaysOut())
+	p.tellTime(siteNoon.Add(time.Hour + time.Minute))
+	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+}
+
+// In a rollout, old workers leave while new decoders load. One with no counters cannot show that it is unused.
+func TestAWorkerThatLeftWhileADecoderLoadedDoesNotKeepItOut(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	engine := p.decoder.large
+	p.decoder.kill()
+	<-p.decoder.stopped
+	engine.Close()
+	engine.moreMetrics.Store(new(fmt.Sprint("process_start_time_seconds ", time.Now().Unix())))
+	p.decoder.start()
+	p.retireWorker(siteNoon)
+	p.await("a refused probe", func() bool { return p.decoder.hasProblem("engine large takes no work") })
+	loaded := &httptest.Server{Listener: p.listen(engine.Listener.Addr().String()), Config: &http.Server{Handler: engine.Config.Handler, ReadHeaderTimeout: patience}}
+	loaded.Start()
+	t.Cleanup(func() {
+		loaded.CloseClientConnections()
+		loaded.Close()
+	})
+	p.awaitFence()
+}
