@@ -12,7 +12,7 @@ It now has a row for each effect, under the question that a reader brings. These
 | C5 | If a command waits for a leader just after a jump in traffic, its cut at 10 s is a few kW, and status is about 1 kW low: over the 5% allowed | `TestACommandThatWaitsForALeaderKeepsTheBaselineOfItsFirstTry` |
 | C5 | `delivered_kw` or `deliverable_kw` is over 10% too low in 68 of the last 1,000 random fault schedules, and by more than the traffic's noise in 20. [Nearly all](three-figures.md#the-proposal-measured) are of a short cut just after a quiet spell. The promise was too high in 3, mostly by a later fault | `TestThePromiseIsRightJustAfterAQuietSpell` |
 | C5 | While no report reaches the controllers, status trails by the meter's delay, and gives a short cut lower still, for what it cannot see | `TestStatusKeepsUpWhileNoReportArrives` |
-| C5 | With no controller, a cut is up to a quarter too deep if traffic doubles before it. It is [up to 27% short](bugs/C5-no-controller-after-traffic-changes.md) if traffic falls by over half. On the production mix it [ran from 3% short to 4% deep](without-a-leader.md#what-is-left), with up to 3 of 280,000 requests late | `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises`, `TestWithNoControllerACutIsHeldInFullAfterASteepFall` |
+| C5 | With no controller, a cut is up to a quarter too deep if traffic doubles before it. It is [up to 20% short](bugs/C5-no-controller-after-traffic-changes.md) if traffic falls by nine tenths, and more if it falls further or then returns. On the production mix it [ran from 3% short to 4% deep](without-a-leader.md#what-is-left), with up to 3 of 280,000 requests late | `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises`, `TestWithNoControllerACutIsHeldInFullAfterASteepFall` |
 | C5 | Status is too low for about 10 s after racks are cut off, and by the whole step if the meter steps up and then dies | `TestStatusIsRightAsRacksAreCutOff`, `TestStatusIsRightAfterAMeterStepsUpAndDies` |
 | C5 | On a site of 100 instances, or with answers that last minutes, a short cut's promise is over 10% too low on about one seed in four, and too high on about one in 30 | `TestEveryShippedScenarioKeepsEveryPromise`, with `EBBGATE_SEEDS=6` |
 | C6 | 10 s after every key changes, a cut of 90 kW on 500 instances, which is over the offer, takes up to 14 s on about one seed in five. Status says `short` | One seed of `TestEveryShippedScenarioKeepsEveryPromise` |

@@ -27,7 +27,7 @@ No request was late or refused in these runs. On real processes, at 0.4 of that 
 **Cost.** The stages of such a cut take three times the work and the bytes. A router that only loses clients to another packs its own work tighter than it need.
 A router that restarts has no count to compare, and one with very few requests cannot tell a fall. Both keep to the first layout, as all do if requests get lighter and not fewer.
 
-**Still open.** After a fall of three quarters the cut can still be 8% short, and after one of nine tenths it is 17 to 27% short. `TestWithNoControllerACutIsHeldInFullAfterASteepFall` is expected to fail.
+**Still open.** After [a fall of nine tenths](#a-fall-of-over-half) the cut can still be 20% short. `TestWithNoControllerACutIsHeldInFullAfterASteepFall` is expected to fail.
 After traffic doubles, a cut of 30 kW holds 31 to 37, and `TestWithNoControllerACutIsNotTooDeepAfterTrafficRises` is expected to fail.
 The same means would be unsafe: a router cannot tell a rise from taking over another's clients, and would then open instances and leave the cut short. With controllers alive the same runs hold 32 to 34, so one of them also passes the test's limit of 33.
 With no rise they hold 25 to 31, so the rise adds 6 kW on each seed, and the rest of the spread is the noise of the plan's baseline.
@@ -49,6 +49,25 @@ It now allows 2.5 standard deviations of the difference of two such means (`Base
 | Falls by three quarters | 90, 92, 96 | 93, 95, 100 |
 
 No request was late or refused. `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` now requires the whole cut after a halving. Without the change it misses even 97%.
-The last row is past the fall that a stage has a layout for. A fourth layout would take a third more of each such stage's bytes and work, and was not built.
 
 **Cost.** Such a cut is about 4 kW deeper on 500 instances. After traffic doubles, one of 30 kW now holds 36 to 41. Being firm ranks first.
+
+## A fall of over half
+
+A router went no further than the layout for half the traffic. It now goes on closing instances at the same rate (`core/plan/schedule.go`), and downgrades no more than that layout does. Smaller falls, and sites with a leader, are as before.
+These are the least and the mean share of the cut that was held, in percent, on ten seeds from 91000. No request was late or refused. With controllers, the first two rows hold 101 to 103.
+
+| Fall, and cut | Before | **At the same rate** | Open instances in proportion to traffic | To its square root |
+|---|---|---|---|---|
+| Three quarters, 100 kW | 94, 97 | 98, 104 | 118, 123 | 104, 111 |
+| Nine tenths, 100 kW | 76, 79 | 80, 90 | 113, 118 | 99, 104 |
+| Three quarters, 40 kW | 105, 112 | 109, 120 | 211, 226 | 165, 178 |
+| Nine tenths, 40 kW | 95, 108 | 103, 113 | 254, 263 | 193, 203 |
+| Nine tenths, and all of it returns in the cut | 46, 50 | 71, 79 | 78, 83 | 71, 78 |
+| Nine tenths, on a tenth of the site | 69, 84 | 83, 98 | 98, 110 | 94, 105 |
+
+The two steeper rules hold a deep cut, but make a small one twice as deep as asked. If traffic all but stops and then returns, the baseline is near idle power, and about a fifth of the cut is held. Only refusals could hold more.
+
+**Test.** `TestWithNoControllerACutIsHeldInFullAfterTrafficFalls` also plays a fall of three quarters, and requires 97%. It held 92% without the change.
+
+**Cost.** A small cut is 5 to 8 points deeper after such a fall.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -92,7 +91,7 @@ func (d *demand) lull(nowS float64, quiet *plan.Quiet) (lull plan.Lull) {
 	if !traffic.planned.clearlyOver(traffic.found) {
 		return lull
 	}
-	fall := func(to rate) float64 { return numeric.Clamp((1-to.perS/traffic.planned.perS)/plan.QuietFall, 0, 1) }
+	fall := func(to rate) float64 { return max(1-to.perS/traffic.planned.perS, 0) / plan.QuietFall }
 	lull.Fall = fall(traffic.found)
 	if present := d.recent.rate(nowS, returnS); present.clearlyOver(traffic.found) {
 		lull.Back = lull.Fall - fall(present)

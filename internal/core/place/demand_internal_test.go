@@ -14,15 +14,16 @@ func TestOnlyAClearFallBeforeTheStartTightensACut(t *testing.T) {
 		plannedPerS, baselinePerS, laterPerS float64
 		want                                 plan.Lull
 	}{
-		"steady":                  {40, 40, 40, plan.Lull{}},
-		"a fall by a quarter":     {40, 30, 30, plan.Lull{Fall: 0.5}},
-		"a fall to almost none":   {40, 1, 1, plan.Lull{Fall: 1}},
-		"a fall, and a return":    {40, 20, 40, plan.Lull{Fall: 1, Back: 1}},
-		"a fall, and half return": {80, 40, 60, plan.Lull{Fall: 1, Back: 0.5}},
-		"a fall after":            {40, 40, 10, plan.Lull{}},
-		"a rise":                  {40, 80, 80, plan.Lull{}},
-		"too few to tell":         {0.5, 0.25, 0.25, plan.Lull{}},
-		"a new router":            {0, 20, 20, plan.Lull{}},
+		"steady":                     {40, 40, 40, plan.Lull{}},
+		"a fall by a quarter":        {40, 30, 30, plan.Lull{Fall: 0.5}},
+		"a fall to almost none":      {40, 1, 1, plan.Lull{Fall: 1.95}},
+		"a steep fall, and a return": {40, 4, 40, plan.Lull{Fall: 1.8, Back: 1.8}},
+		"a fall, and a return":       {40, 20, 40, plan.Lull{Fall: 1, Back: 1}},
+		"a fall, and half return":    {80, 40, 60, plan.Lull{Fall: 1, Back: 0.5}},
+		"a fall after":               {40, 40, 10, plan.Lull{}},
+		"a rise":                     {40, 80, 80, plan.Lull{}},
+		"too few to tell":            {0.5, 0.25, 0.25, plan.Lull{}},
+		"a new router":               {0, 20, 20, plan.Lull{}},
 	} {
 		p := New(1)
 		serve(p, madeS-60, madeS, c.plannedPerS)

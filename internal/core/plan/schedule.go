@@ -52,10 +52,11 @@ type Quiet struct {
 }
 
 // Lull is a router's own view of the traffic. Fall is how far it had fallen by the baseline, and Back is how much of that
-// has since returned. Both are shares of QuietFall.
+// has since returned. Both are multiples of QuietFall.
 type Lull struct{ Fall, Back float64 }
 
-// open is the share of a group that takes work after a lull.
+// open is the share of a group that takes work after a lull. Past QuietFall it goes on closing at the same rate.
+// That harms nobody, since a request that finds no room wakes another instance.
 func (s *Stage) open(group uint8, lull Lull) float32 {
 	if s.Quiet == nil || lull.Fall == 0 {
 		return s.Open[group]
@@ -67,6 +68,7 @@ func (s *Stage) open(group uint8, lull Lull) float32 {
 	return float32(between(s.Open[group], quiet, lull.Fall))
 }
 
+// move goes no further than the Quiet layout's, since a downgrade is a harm.
 func (s *Stage) move(class string, lull Lull) Move {
 	if s.Quiet == nil || lull.Fall == 0 {
 		return s.Moves[class]
@@ -75,7 +77,7 @@ func (s *Stage) move(class string, lull Lull) Move {
 	if back := s.Quiet.Back; back != nil {
 		quiet = quiet.toward(back.Moves[class], lull.Back/lull.Fall)
 	}
-	return s.Moves[class].toward(quiet, lull.Fall)
+	return s.Moves[class].toward(quiet, min(lull.Fall, 1))
 }
 
 // Start is the beginning of a command, with its baseline.

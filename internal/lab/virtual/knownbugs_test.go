@@ -119,11 +119,12 @@ func heldAfterAFall(t *testing.T, rate float64) float64 {
 func TestWithNoControllerACutIsHeldInFullAfterTrafficFalls(t *testing.T) {
 	t.Parallel()
 	assert.GreaterOrEqual(t, heldAfterAFall(t, 125), 1.0)
+	assert.Greater(t, heldAfterAFall(t, 62.5), 0.97)
 }
 
 func TestWithNoControllerACutIsHeldInFullAfterASteepFall(t *testing.T) {
 	t.Parallel()
 	least := heldAfterAFall(t, 25)
-	require.Greater(t, least, 0.65)
+	require.Greater(t, least, 0.78)
 	knownbug.Expect(t, "C5", func(t knownbug.T) { assert.GreaterOrEqual(t, least, 1.0) })
 }
