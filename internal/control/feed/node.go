@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -60,10 +62,15 @@ func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []rep
 	n.notes = make(chan heardNote, gateNotes)
 	n.Declare(gate)
 	var reporter report.Reporter
+	_, uptime := clock.Boot()
+	bootS := n.Clock.NowS() - n.Clock.Seconds(uptime)
 	n.body = func(nowS float64) any {
 		view := n.View()
 		body := reporter.Report(nowS, view.Held, instances(nowS))
 		body.Unled = cmp.Or(body.Unled, n.witness.unled(view))
+		if uptime > 0 && nowS-bootS < metering.MaxBaselineS {
+			body.HostUpS = float32(nowS - bootS)
+		}
 		return body
 	}
 	return n

@@ -53,6 +53,7 @@ type learned struct {
 	Bases []basis
 	// SensorsWrongForS is how much longer status warns of the accelerators' readings.
 	SensorsWrongForS float64
+	Outages          []outage `cbor:",omitempty"`
 }
 
 // Estimator is one leader's knowledge of the power of a set of machines.

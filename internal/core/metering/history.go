@@ -187,5 +187,5 @@ func (e *Estimator) BaselineKW(toS, windowS float64) (kw float64, measured bool)
 		}
 	}
 	kw = e.Floor.LevelKW + window.mean(fromS, func(s *second) float64 { return e.workKW(s.Work) + s.SilentKW + s.DriftKW - s.HungKW })
-	return kw, meteredS >= windowS/2 || e.Meter.State == OK && e.Meter.periodS() > 0
+	return kw * e.litShare(toS, windowS), meteredS >= windowS/2 || e.Meter.State == OK && e.Meter.periodS() > 0
 }

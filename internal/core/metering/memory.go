@@ -35,6 +35,7 @@ func (e *Estimator) Restore(shiftS float64, memory Memory) {
 	for at := range e.history {
 		e.history[at].AtS += shiftS
 	}
+	e.restoreOutages(shiftS)
 	m := &e.Meter
 	m.Last.AtS, m.Changed.AtS = m.Last.AtS+shiftS, m.Changed.AtS+shiftS
 	if m.Believed != nil {

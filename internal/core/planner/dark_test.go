@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/report"
 )
 
 func TestSecondsInWhichMachinesHadNoPowerLowerABaseline(t *testing.T) {
@@ -28,4 +29,39 @@ func TestSecondsInWhichMachinesHadNoPowerLowerABaseline(t *testing.T) {
 	meanKW := litKW * (1 - 0.5*darkS/plan.DefaultBaselineS)
 	assert.LessOrEqual(t, kw, meanKW)
 	assert.Greater(t, kw, 0.85*meanKW, "the seconds before a step down count at its level")
+}
+
+func TestSecondsInWhichTheControllersHadNoPowerEitherLowerABaseline(t *testing.T) {
+	for name, c := range map[string]struct {
+		dark           int
+		darkS, windowS float64
+	}{
+		"the whole site":       {machines, 15, plan.DefaultBaselineS},
+		"half of it":           {machines / 2, 15, plan.DefaultBaselineS},
+		"a long window":        {machines, 200, 300},
+		"only processes start": {0, 15, plan.DefaultBaselineS},
+	} {
+		s := newSite()
+		s.Planner, s.perTick, s.bootS = newPlanner(s.roster), 0, map[int]float64{}
+		s.run(10 + c.windowS)
+		litKW := s.trueKW()
+		s.outage(func() {
+			s.run(c.darkS)
+			s.held, s.reporters = plan.Held{}, [machines]report.Reporter{}
+			for m := range c.dark {
+				s.bootS[m] = s.nowS
+			}
+			s.run(2)
+		})
+		meanKW := litKW * (1 - float64(c.dark)/machines*c.darkS/c.windowS)
+		for range 2 { // the second leader has only the first one's word
+			s.run(3)
+			kw, _ := s.BaselineKW(s.nowS, c.windowS)
+			assert.InDelta(t, meanKW, kw, 0.02*litKW, name)
+			s.succeed()
+		}
+		s.run(c.windowS)
+		kw, _ := s.BaselineKW(s.nowS, c.windowS)
+		assert.InDelta(t, litKW, kw, 0.02*litKW, "%s: those seconds have left the window", name)
+	}
 }

@@ -72,7 +72,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 			e.contact.beganS, e.contact.leaderlessS = nowS, pausedS
 		}
 	} else if e.restoredAtS != nil {
-		e.contact.beganS = nowS
+		e.contact.beganS, e.past.watchedFromS = nowS, new(nowS)
 		e.contact.leaderlessS += nowS - *e.restoredAtS
 	}
 	e.stepped, e.latest.NowS = true, nowS

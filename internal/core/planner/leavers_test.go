@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // The limit is under the machines' idle power, so it is passed for as long as they are on, in the roster or not.
@@ -133,4 +134,37 @@ func TestForeignWorkThatEndedBeforeItsGateLeftAddsNothingToMeteredPower(t *testi
 		s.run(plan.PeriodS)
 		require.InEpsilon(t, s.trueKW(), s.last.Status.PowerKW, 0.02)
 	}
+}
+
+// The second pod has no ids in common with the first. It may serve the same accelerators, or others while the first one's stay on.
+func TestGatesThatWereReplacedJustBeforeACeilingCountOnce(t *testing.T) {
+	// countedAfter is how far a ceiling's status is under the other machines' cut, in pods' idle power, once each turn's have run.
+	countedAfter := func(turns ...string) float64 {
+		s := newSite()
+		s.Planner, s.meter, s.perTick = newPlanner(s.roster), noMeter, 0
+		var running []string
+		s.beforeStep = func() {
+			for _, pod := range running {
+				s.Gate(s.nowS, report.Gate{Name: pod, Instances: []report.Instance{{Up: true}}})
+			}
+		}
+		for _, pods := range turns {
+			s.roster = s.roster.Leave(slices.DeleteFunc(running, func(pod string) bool { return strings.Contains(pods, pod) })...)
+			running = strings.Fields(pods)
+			for _, pod := range running {
+				spare := plan.Instance{Pool: "spare", Profile: s.profile, Accelerators: plan.NumberedAccelerators(pod, 4)}
+				s.roster = s.roster.Join(plan.Gate{Name: pod, Hardware: 1, Instances: []plan.Instance{spare}})
+			}
+			s.SetRoster(s.roster)
+			s.run(35)
+		}
+		cutKW := s.command(10, 100)
+		s.order.Ceiling = true
+		s.run(15)
+		return (cutKW() - s.last.Status.DeliveredKW) / (s.profile.IdleW / 1000)
+	}
+	once, sideBySide := countedAfter("a", "a", "a"), countedAfter("a", "a b", "b")
+	assert.InDelta(t, once, countedAfter("a", "", "b"), 0.1, "one stops, and then the next starts")
+	require.InDelta(t, once+0.5, sideBySide, 0.6)
+	knownbug.Expect(t, "X9401", func(t knownbug.T) { assert.InDelta(t, once, sideBySide, 0.1, "the next starts first") })
 }

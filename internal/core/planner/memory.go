@@ -36,6 +36,7 @@ type Memory struct {
 	Numbering uint64
 	// Roles has one entry a slot.
 	Roles []plan.Role
+	Hung  []hungEngine `cbor:",omitempty"`
 }
 
 type poolMemory struct {
@@ -53,7 +54,7 @@ func (p *Planner) Memory() Memory {
 		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Clone(),
 		LeaderlessS: p.contact.unsettledS(p.latest.NowS), Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
 	}
-	memory.Peers = p.peers.remember()
+	memory.Peers, memory.Hung = p.peers.remember(), p.hungEngines()
 	memory.FeedPower = make(map[string]metering.Memory, len(p.feeds))
 	for _, f := range p.feeds {
 		memory.FeedPower[f.identity()] = f.memory()
@@ -76,6 +77,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		return
 	}
 	p.restoredAtS, p.past.watchedToS, p.contact.leaderlessS = &receivedS, &receivedS, memory.LeaderlessS
+	p.restoreHangs(receivedS, memory.Hung)
 	p.power.Restore(receivedS-memory.AtS, memory.Power)
 	for _, f := range p.feeds {
 		f.power.Restore(receivedS-memory.AtS, memory.FeedPower[f.identity()])
@@ -130,6 +132,7 @@ func (p *Planner) RestoreOld(memory Memory) {
 	if memory.Format != MemoryFormat {
 		return
 	}
+	p.restoreHangs(0, memory.Hung) // a controller's clock starts with it
 	p.power.RestoreOld(memory.Power)
 	for _, f := range p.feeds {
 		f.power.RestoreOld(memory.FeedPower[f.identity()])

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/metering"
@@ -20,6 +21,22 @@ type past struct {
 	recalled     bool
 	// watchedToS is when the last leader's memory was taken, if there is one.
 	watchedToS *float64
+	// watchedFromS is when this leader then began, or nil if it has yet to.
+	watchedFromS *float64
+}
+
+// hearOfBoot takes a machine whose host has booted since the last leader's memory to have had no power until then.
+// A restart of every process gives the same reports otherwise.
+func (e *estimator) hearOfBoot(nowS float64, m *machine, gate *report.Gate) {
+	p := &e.past
+	if p.watchedToS == nil || !(gate.HostUpS > 0) {
+		return
+	}
+	accelerators := 0
+	for _, i := range m.instances {
+		accelerators += i.Hardware.Profile.Accelerators
+	}
+	e.power.NoteOutage(*p.watchedToS, min(nowS-float64(gate.HostUpS), *cmp.Or(p.watchedFromS, &nowS)), accelerators)
 }
 
 func (p *past) hear(nowS float64, m *machine, gate *report.Gate) {

@@ -56,6 +56,8 @@ type site struct {
 	// router, if set, is the report of the site's one router. Silent machines are paused unless it reaches them.
 	router    *report.Router
 	reporters [machines]report.Reporter
+	// bootS has when the hosts booted that have done so lately.
+	bootS map[int]float64
 }
 
 func newPlanner(roster plan.Roster) *planner.Planner {
@@ -140,6 +142,9 @@ func (s *site) serve() {
 			s.amend(m, &state)
 		}
 		gate := s.reporters[m].Report(s.nowS, s.held, []report.Instance{state})
+		if bootS, rebooted := s.bootS[m]; rebooted {
+			gate.HostUpS = float32(s.nowS - bootS)
+		}
 		if gate.Name = fmt.Sprint("gate-", m); !s.silent[m] && !s.leaderless && !s.unheard {
 			s.Gate(s.nowS, gate)
 		}

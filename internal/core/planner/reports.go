@@ -22,6 +22,7 @@ func (e *estimator) Gate(nowS float64, gate report.Gate) {
 	}
 	if !m.heard {
 		e.past.hear(nowS, m, &gate)
+		e.hearOfBoot(nowS, m, &gate)
 	}
 	m.noteStart(nowS, gate.Instances)
 	m.heard, m.heardAtS, m.version = true, nowS, gate.PlanVersion

@@ -68,6 +68,16 @@ func TestMachinesThatStayBusyOutOfSightAddNothingToAnUnmeteredCut(t *testing.T) 
 		"hung, and their gates restarted": func(s *site) { s.hang(0); s.leaveUntested(0) },
 		"untested, with busy sensors":     func(s *site) { s.leaveUntested(s.profile.DecodeW(1)) },
 		"frozen, and the leader replaced": func(s *site) { s.silenceStuck(); s.succeed() },
+
+		"hung, their gates restarted, and the leader replaced": func(s *site) { s.hang(0); s.leaveUntested(0); s.run(3); s.succeed() },
+		"hung, the leader replaced as their gates restart":     func(s *site) { s.hang(0); s.succeed(); s.leaveUntested(0) },
+		"hung, their gates restarted, and the memory old": func(s *site) {
+			s.hang(0)
+			s.leaveUntested(0)
+			memory := s.Memory()
+			s.Planner = newPlanner(s.roster)
+			s.RestoreOld(memory)
+		},
 	} {
 		s := siteWithStuckMachines()
 		cutKW := s.command(70, 200)

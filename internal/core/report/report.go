@@ -18,6 +18,8 @@ type Gate struct {
 	Instances []Instance `cbor:"3,keyasint,omitempty"`
 	// PastW is the sum of their ModelW in each past second, the latest first. Only a gate that has lacked plans sends it.
 	PastW []float32 `cbor:"4,keyasint,omitempty"`
+	// HostUpS is the time since its host booted, while a baseline could reach back that far, and otherwise 0.
+	HostUpS float32 `cbor:"5,keyasint,omitempty"`
 	// Unled is sent by a gate that lacks a leader's plans, or did a moment ago.
 	Unled *Unled `cbor:"15,keyasint,omitempty"`
 }
