@@ -53,6 +53,8 @@ type holder struct {
 	saved        atomic.Pointer[savedPlan]
 	leadersStage atomic.Uint32
 	lingering    lingering
+	// unplanned is the last kindRevoked that a controller has made or a relay has taken, until there is a plan.
+	unplanned atomic.Pointer[signedRevocations]
 
 	mu   sync.Mutex // orders changes of view
 	view atomic.Pointer[View]
@@ -101,6 +103,8 @@ func (h *holder) take(k kind, payload []byte, ahead *preamble) (err error) {
 		ahead.roster, err = h.Shared.unpackRoster(payload)
 	case kindFirstRoster:
 		return h.takeFirstRoster(payload)
+	case kindRevoked:
+		return h.takeUnplanned(payload)
 	case kindLoads:
 		ahead.loads, err = patched(ahead.loads, payload)
 		ahead.freshLoads = true
@@ -195,6 +199,7 @@ func (h *holder) open(signed *outline, madeAtS float64, ahead *preamble, excerpt
 			install(view)
 			h.leadersStage.Store(uint32(signed.Stage))
 			h.Revoked(signed.Revoked)
+			h.unplanned.Store(nil)
 			return true
 		}
 	}

@@ -175,6 +175,9 @@ func (h *Hub) heartbeat(view *View, unheardS float64) []byte {
 // so they get one only when plans are late.
 func (h *Hub) beat() {
 	h.restored.Store(h.Restored != nil && h.Restored())
+	if h.Restored != nil {
+		h.listUnplanned()
+	}
 	if h.Clock.NowS()-*h.wokeAtS.Load() > 1.25*plan.PeriodS {
 		h.wakePeers()
 	} else {

@@ -68,3 +68,26 @@ func (s *site) leadUntilRestored(restored *atomic.Bool) (*testHub, *testLeader) 
 	hub := &testHub{inner, listener.Addr().String(), s.start(func(ctx context.Context) { inner.Serve(ctx, listener) })}
 	return hub, s.lead(hub, 1)
 }
+
+func TestARestoredControllerStillRevokesTokens(t *testing.T) {
+	const earlier, token = "fedcba9876543210", "0123456789abcdef"
+	s := newSite(t)
+	var restored atomic.Bool
+	restored.Store(true)
+	hub, _ := s.leadUntilRestored(&restored)
+	s.eventually("it knows of the restore", hub.restored.Load)
+	relay := s.hubAs(pki.Relay, "relay", hub)
+	router, _ := s.router(s.options(pki.Router, "router", relay))
+	gate := s.gate("gate", hub)
+	gate.Identity.SetRevocations(pki.Revocations{earlier: {AtUnixS: 1}})
+
+	hub.Identity.SetRevocations(pki.Revocations{token: {AtUnixS: 2}})
+	for _, node := range []*holder{gate.holder, relay.holder, router.holder} {
+		s.eventually(node.Identity.Name+" refuses the token", func() bool { return node.Identity.Revocations()[token].AtUnixS == 2 })
+		assert.Nil(t, node.View().Held.Plan)
+	}
+	assert.Contains(t, gate.Identity.Revocations(), pki.TokenID(earlier), "an old copy lifts nothing")
+
+	forged := encode(signRevocations(relay.trust, pki.Revocations{earlier: {AtUnixS: 1}}))
+	assert.ErrorContains(t, router.take(kindRevoked, forged, nil), "not signed by a controller")
+}

@@ -1,7 +1,10 @@
 package feed
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
@@ -73,4 +76,56 @@ func (l *lingering) recall(saved map[string]int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.recalled = saved
+}
+
+// Restored controllers send no plan, so they send their list by itself. It only adds to a node's, since it may lack the latest.
+
+// signedRevocations has an encoded pki.Revocations.
+type signedRevocations struct {
+	_           struct{} `cbor:",toarray"`
+	Proof, List []byte
+}
+
+// message cannot pass for a plan.
+func (s *signedRevocations) message() []byte {
+	return slices.Concat([]byte("revoked join tokens\n"), s.List)
+}
+
+func signRevocations(signer trust, listed pki.Revocations) *signedRevocations {
+	signed := &signedRevocations{List: encode(listed)}
+	signed.Proof = signer.prove(signed.message())
+	return signed
+}
+
+// listUnplanned keeps a controller's list ready for its peers, while it is known to be restored.
+func (h *Hub) listUnplanned() {
+	switch listed, last := h.Identity.Revocations(), h.unplanned.Load(); {
+	case !h.restored.Load() || len(listed) == 0:
+		h.unplanned.Store(nil)
+	case last == nil || !bytes.Equal(last.List, encode(listed)):
+		h.unplanned.Store(signRevocations(h.trust, listed))
+	}
+}
+
+// takeUnplanned adds a restored controller's list to the one in force.
+func (h *holder) takeUnplanned(payload []byte) error {
+	signed, err := decode[signedRevocations](payload)
+	if err != nil || h.Identity.Role == pki.Controller { // it goes by its own credentials
+		return err
+	}
+	if err := h.trust.check(signed.message(), signed.Proof); err != nil {
+		return fmt.Errorf("a list of revoked tokens is not signed by a controller of this site: %w", err)
+	}
+	listed, err := decode[pki.Revocations](signed.List)
+	if err != nil {
+		return err
+	}
+	h.lingering.mu.Lock()
+	defer h.lingering.mu.Unlock()
+	for token, revocation := range h.Identity.Revocations() {
+		listed = with(listed, token, revocation)
+	}
+	h.Identity.SetRevocations(listed)
+	h.unplanned.Store(&signed)
+	return nil
 }

@@ -49,6 +49,7 @@ const (
 	kindFirstRoster                   // down to a router, with no plan: a packed roster, by which one that has none can ask gates for theirs
 	kindStanding                      // between neighbours: a standing
 	kindCorrection                    // from a neighbour: a kindPlan that has changes which the receiver's later plan lacks
+	kindRevoked                       // down, from controllers that send no plan since they were restored: a signedRevocations
 )
 
 const frameHeaderBytes = 5

@@ -29,6 +29,7 @@ type sent struct {
 	seat        *plan.Seat
 	kinds       *packedKinds
 	handover    *handover
+	revoked     *signedRevocations
 	// toldRoster is set once a router or relay has had a kindFirstRoster.
 	toldRoster bool
 	// These are for a gate. commands is the Digest of its last whole plan. turn grows with each plan, and at 1 the gate gets
@@ -61,6 +62,9 @@ func (p *peer) catchUp(frames []byte, given *sent) []byte {
 	frames = appendFrame(frames, kindHeartbeat, p.hub.heartbeat(view, p.hub.Clock.NowS()-*p.heardAtS.Load()))
 	if left := p.hub.handover.Load(); p.Role == pki.Controller && left != given.handover {
 		frames, given.handover = p.hub.appendHandover(frames, left), left
+	}
+	if listed := p.hub.unplanned.Load(); listed != nil && listed != given.revoked && p.Role != pki.Controller {
+		frames, given.revoked = appendFrame(frames, kindRevoked, encode(listed)), listed
 	}
 	switch {
 	case p.hub.restored.Load() || view.whole == nil:

@@ -28,6 +28,9 @@ type facts struct {
 	status     api.Status
 	holds      holds
 	recorded   history
+	// restored is set while the ledger is known to be an old copy, and recoveries has the times that such copies have lacked.
+	restored   bool
+	recoveries []command.Span
 	// relativeToPresent is set if the grid's calls count from recent power.
 	relativeToPresent bool
 	// commands are those of the event being reported. ofSite is set if it has no intervals, and so asks about all events.
@@ -49,9 +52,23 @@ var measures = map[string]measure{
 	"DEMAND":                    {"KW", "MEAN", false, facts.metered},
 	"READING":                   {"KW", "DIRECT_READ", false, facts.reading},
 	"USAGE":                     {"KWH", "SUMMED", true, facts.metered},
-	"BASELINE":                  {"KW", "MEAN", true, facts.baseline},
+	"BASELINE":                  {"KW", "MEAN", true, byLedger(facts.baseline)},
 	"LOAD_SHED_DELTA_AVAILABLE": {"KW", "FORECAST", false, facts.available},
-	"OPERATING_STATE":           {"", "", false, facts.state},
+	"OPERATING_STATE":           {"", "", false, byLedger(facts.state)},
+}
+
+// byLedger qualifies a value that rests on the recorded commands. Those that a restore lost may have ended a cut, or begun one.
+func byLedger(of func(facts, span) (any, string)) func(facts, span) (any, string) {
+	return func(f facts, over span) (any, string) {
+		if f.restored {
+			return nil, qualityMissing
+		}
+		value, quality := of(f, over)
+		if asked := (command.Span{FromMS: over.from.UnixMilli(), ToMS: over.to.UnixMilli()}); value != nil && slices.ContainsFunc(f.recoveries, asked.Overlaps) {
+			quality = qualityEstimated
+		}
+		return value, quality
+	}
 }
 
 // measureFor has no function if the site cannot give what is asked, such as volts.

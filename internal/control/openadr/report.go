@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
 // report is the standard's reportRequest.
@@ -87,6 +89,7 @@ func (r *reporter) sendDue(ctx context.Context) {
 		return
 	}
 	f := facts{now: r.cfg.Ledger.Now(), clockScale: r.cfg.Clock.Scale(), status: status, samples: r.meter.Samples}
+	r.cfg.Ledger.View(func(s *command.State) { f.restored, f.recoveries = s.Restored != "", s.Recoveries })
 	r.holds.note(f.now, &status, f.clockScale)
 	f.holds, f.relativeToPresent = r.holds, r.cfg.Grid.RelativeToPresent
 	recorded, made := r.history(), map[seriesKey]progress{}

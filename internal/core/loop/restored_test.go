@@ -321,3 +321,19 @@ func TestAStartFromAPlanThatTheLeadersMemoryNeverSawHasNoMakeup(t *testing.T) {
 		assert.Equal(t, c.lost, s.record.Commands[0].Baseline.Makeup.Lost, name)
 	}
 }
+
+func TestACutKeepsItsFirstBaselineThoughARestoreLeavesNoGapInPlans(t *testing.T) {
+	s := withEvening(t)
+	backup, memory := s.record.Agenda().State, s.left
+	s.run(newLoop(), leads(3), 110)
+	first, err := s.record.Find("evening")
+	require.NoError(t, err)
+	require.Equal(t, command.Active, first.Outcome)
+
+	s.record, s.left, s.account = backup, memory, loop.Account{}
+	s.run(newLoop(), leads(4), 3)
+	again, err := s.record.Find("evening")
+	require.NoError(t, err)
+	assert.Equal(t, first.Baseline.KW, again.Baseline.KW)
+	assert.WithinDuration(t, first.StartedAt, again.StartedAt, time.Second)
+}

@@ -47,8 +47,8 @@ func (r *Reporter) Report(nowS float64, held plan.Held, instances []Instance) Ga
 	}
 	if held.Plan != nil && (nowS-held.MadeAtS > plan.OverdueS || held.Plan.Version.Interim > 0) {
 		r.tell(nowS, held)
-	} else if r.last.Plan != nil && held.Version().Epoch > r.last.Version().Epoch {
-		r.tell(nowS, r.last) // A recovery, however quick, may have lost its commands.
+	} else if r.last.Plan != nil && held.Version().Epoch > r.last.Version().Epoch || forgetsStart(held, r.last) {
+		r.tell(nowS, r.last) // A recovery or a restore, however quick, may have lost its commands or their starts.
 	}
 	r.last = held
 	if nowS < r.unledUntilS {
@@ -61,4 +61,16 @@ func (r *Reporter) tell(nowS float64, held plan.Held) {
 	r.unled = &Unled{Version: held.Plan.Version, Digest: held.Plan.Digest, Marks: held.Plan.Marks, Starts: held.Started(nowS)}
 	r.unled.MadeAtMS, r.unled.AgeS = held.Plan.MadeAtMS, nowS-held.MadeAtS
 	r.unledUntilS = nowS + retellS
+}
+
+// forgetsStart reports whether a new leader's plan lacks a start that the last one had made, or has it later.
+func forgetsStart(next, last plan.Held) bool {
+	const slackS = 1.0
+	if next.Version().Term == last.Version().Term {
+		return false
+	}
+	kept := next.Started(next.MadeAtS)
+	return slices.ContainsFunc(last.Started(last.MadeAtS), func(was plan.Start) bool {
+		return !slices.ContainsFunc(kept, func(is plan.Start) bool { return is.CommandID == was.CommandID && is.AheadS > was.AheadS-slackS })
+	})
 }
