@@ -290,6 +290,12 @@ func (n *Node) answer(to io.Writer, asked ask, follows bool) {
 }
 
 func (n *Node) takeAnswer(from io.Writer, answered answer) {
+	if view := n.View(); !answered.Unlisted && n.isGate() && view.Held.Plan == nil && !view.Found {
+		n.change(func(view *View) bool {
+			view.Found = true
+			return true
+		})
+	}
 	d, nowS := &n.detours, n.Clock.NowS()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -11,6 +11,8 @@ type View struct {
 	Held plan.Held
 	// Seat is set on gates, once the roster lists them.
 	Seat plan.Seat
+	// Found is set on a gate that has had no plan, and so no seat, once a router has said that its roster lists the gate as it is.
+	Found bool
 	// Left is set on a gate that was in the roster, and has been removed from it.
 	Left bool
 	// Roster is set on routers and hubs, and on a gate that has carried one to a router. The pointer changes when the roster does.
@@ -35,6 +37,9 @@ type View struct {
 }
 
 type packedKinds struct{ bytes []byte }
+
+// Known reports whether routers know of a gate.
+func (v *View) Known() bool { return v.Seat != plan.Seat{} || v.Found && v.Held.Plan == nil }
 
 // confirmedRoster is the roster, unless the plan held names another or there is no plan.
 func (v *View) confirmedRoster() *packedRoster {

@@ -200,7 +200,7 @@ func (g *Gate) About(about report.About) report.About {
 
 // Ready says why the gate takes no work, or returns nil.
 func (g *Gate) Ready() error {
-	if g.Enrolled && !g.seated() { // or a rolling update would stop the next gate before routers know of this one
+	if g.Enrolled && !g.view().Known() { // or a rolling update would stop the next gate before routers know of this one
 		return errors.New("it is not in the roster")
 	}
 	var faults []error
@@ -340,10 +340,16 @@ func (g *Gate) drain(ctx context.Context) {
 	g.Log.Info("drained", "unfinished", g.active())
 }
 
-func (g *Gate) seated() bool {
+func (g *Gate) seated() bool { return g.view().Seat != plan.Seat{} }
+
+// view is empty until the gate serves.
+func (g *Gate) view() *feed.View {
 	g.declaring.Lock()
 	defer g.declaring.Unlock()
-	return g.feed != nil && g.feed.View().Seat != plan.Seat{}
+	if g.feed == nil {
+		return &feed.View{}
+	}
+	return g.feed.View()
 }
 
 // takeLeave sends a gate's last word. While controllers plan, it repeats that until it is off the roster, since the leader that heard it may have gone.
