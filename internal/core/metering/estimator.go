@@ -165,7 +165,7 @@ func (e *Estimator) followWork(elapsedS float64) {
 		elapsedS = max(e.nowS-e.history[len(e.history)-1].AtS, 0)
 	}
 	numeric.Approach(&e.Work.CooledKW, e.draw.recentKW(), elapsedS, e.site.CoolingLagS)
-	if e.SettlingForS > 0 {
+	if e.SettlingForS > 0 && elapsedS < plan.DefaultBaselineS {
 		e.Work.CooledKW = e.Work.NowKW
 	}
 	e.SettlingForS = max(e.SettlingForS-elapsedS, 0)

@@ -1,6 +1,10 @@
 package metering
 
-import "math"
+import (
+	"math"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
 
 // The floor follows a miss within noiseShare of the reading over calmS, and the rest of it over promptS.
 const noiseShare, calmS, promptS = 0.005, 6.0, 1.0
@@ -103,7 +107,14 @@ func (e *Estimator) correct(r *reading) {
 		driftKW = largeKW + smallKW
 	}
 	e.Floor.DriftKW, e.Floor.Fixed = e.Floor.DriftKW+driftKW, true
-	e.history.backdate(e.nowS, r.spanS, func(s *second, share float64) { s.DriftKW += share * driftKW })
+	// After a long gap, nothing says when the floor fell, or whether it had been too high. A baseline must not keep any of that fall.
+	fellUnseen := driftKW < 0 && r.spanS > plan.DefaultBaselineS && e.Meter.periodS() == 0
+	e.history.backdate(e.nowS, r.spanS, func(s *second, share float64) {
+		if fellUnseen {
+			share = 1
+		}
+		s.DriftKW += share * driftKW
+	})
 	if then.MoreKW < noiseKW {
 		e.Meter.noteMiss(math.Abs(smallKW+largeKW)/r.KW, steadiness)
 	}

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // MaxBaselineS is the longest window that a baseline can be taken over.
@@ -121,6 +122,16 @@ func (h history) recall(past []Sample, now second) history {
 	return append(older, recalled...)
 }
 
+// recool makes cooling follow the recalled work from a time.
+func (h history) recool(fromS, lagS float64) {
+	for at := max(len(h.before(fromS)), 1); at < len(h); at++ {
+		if s, last := &h[at], &h[at-1]; !s.Metered {
+			s.Work.CooledKW = last.Work.CooledKW
+			numeric.Approach(&s.Work.CooledKW, s.Work.NowKW, s.AtS-last.AtS, lagS)
+		}
+	}
+}
+
 // record ends the history at this tick, after any past that the gates have told of.
 func (e *Estimator) record(past []Sample) {
 	now := second{AtS: e.nowS, Work: e.Work, SilentKW: e.SilentKW, DriftKW: e.Floor.DriftKW, Leeway: e.draw.silent(), Guessed: e.draw.Guessed}
@@ -134,6 +145,9 @@ func (e *Estimator) record(past []Sample) {
 	h := e.history.since(e.nowS - MaxBaselineS)
 	if len(past) > 0 {
 		h = h.recall(past, now)
+		if len(past) > plan.DefaultBaselineS { // a straight line through so long a gap is above the plant's decay
+			h.recool(past[0].AtS-apartS/2, e.site.CoolingLagS)
+		}
 	}
 	if last := len(h) - 1; last > 0 && h[last].AtS-h[last-1].AtS < apartS {
 		h = h[:last]

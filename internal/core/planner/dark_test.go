@@ -1,10 +1,12 @@
 package planner_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 )
@@ -63,5 +65,35 @@ func TestSecondsInWhichTheControllersHadNoPowerEitherLowerABaseline(t *testing.T
 		s.run(c.windowS)
 		kw, _ := s.BaselineKW(s.nowS, c.windowS)
 		assert.InDelta(t, litKW, kw, 0.02*litKW, "%s: those seconds have left the window", name)
+	}
+}
+
+func TestALongOutageLeavesNoStaleCoolingOrFloorInABaseline(t *testing.T) {
+	const coolingShare, coolingLagS, downS, waitedS = 0.2, 120, 90, 50
+	for name, c := range map[string]struct{ ledForS, otherKW float64 }{
+		"cooling fades":          {60, 0},
+		"a new site":             {25, 0},
+		"other load goes unseen": {60, 2},
+	} {
+		s := newSite()
+		s.configure(model.Site{CoolingShare: coolingShare, MeterDelayS: 2})
+		idleKW := machines * s.profile.IdleW / 1000
+		workKW, stoppedS := s.trueKW()-idleKW, s.nowS+c.ledForS
+		coolingKW := func(atS float64) float64 {
+			return coolingShare * (idleKW + workKW*math.Exp(-max(atS-stoppedS, 0)/coolingLagS))
+		}
+		otherKW := c.otherKW
+		s.meter = func(kw float64) (float64, bool) { return kw + coolingKW(s.nowS-2) + otherKW + 1e-6*s.nowS, true }
+		s.run(c.ledForS)
+		memory := s.Memory()
+		s.leaderless, s.perTick, otherKW = true, 0, 0
+		clear(s.ages)
+		s.run(downS)
+		s.leaderless, s.held, s.reporters = false, plan.Held{}, [machines]report.Reporter{}
+		s.configure(model.Site{CoolingShare: coolingShare, MeterDelayS: 2})
+		s.Restore(memory.AtS, memory)
+		s.run(4)
+		kw, _ := s.BaselineKW(s.nowS-waitedS, plan.DefaultBaselineS)
+		assert.InDelta(t, idleKW+coolingKW(s.nowS-waitedS-plan.DefaultBaselineS/2), kw, 0.4, name)
 	}
 }
