@@ -93,10 +93,7 @@ func (s *Server) owed() (owed []command.Delivery) {
 	})
 	s.areas.mu.Lock()
 	defer s.areas.mu.Unlock()
-	here, _ := s.cfg.Peers.Locations()
-	return slices.DeleteFunc(append(owed, s.areas.strays...), func(d command.Delivery) bool {
-		return area.Premature(d, here.Site, func(name string) area.Site { return s.areas.heard[name].Site })
-	})
+	return append(owed, s.areas.strays...)
 }
 
 // deliver tries for as long as the delivery with that acknowledgement is owed.

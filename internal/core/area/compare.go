@@ -101,20 +101,3 @@ func HeldIDs(sites []Site) (ids []string) {
 	slices.Sort(ids)
 	return slices.Compact(ids)
 }
-
-// Premature reports whether a withdrawal must wait. A site that runs 0.6.0 can never take a part back, so it keeps that of a
-// replaced call until no site can have cancelled the replacement. sites gives what is known of each.
-func Premature(d command.Delivery, here string, sites func(name string) Site) bool {
-	to := sites(d.Site).Summary
-	if !d.Withdraw || d.ReplacedBy == "" || d.Unstarted || d.ReleasedUnixNano != 0 || to != nil && to.AtUnixMS != 0 {
-		return false
-	}
-	key := command.PartID(cmp.Or(d.Origin.Giver, here), d.Replacement)
-	return slices.ContainsFunc(d.Origin.Sites, func(name string) bool {
-		site := sites(name)
-		if name == here || name == d.Site {
-			return false
-		}
-		return site.Summary == nil || site.Summary.Parts[key].Outcome == command.Scheduled || site.Summary.Parts[key].Outcome == command.Cancelled
-	})
-}
