@@ -142,7 +142,7 @@ func (m *Machine) succeeds(gone *Machine, gained int) bool {
 	case m.JoinedS == Earlier && gone.HeardS == Earlier:
 		return gained >= gone.Size.Accelerators
 	default: // two gates that ran side by side had different accelerators
-		return m.JoinedS >= gone.HeardS-60 // unless the newer was started to replace the older
+		return m.JoinedS >= gone.HeardS
 	}
 }
 
