@@ -54,7 +54,7 @@ It now keeps that in `waited_s`, a field that the ledger had, and tells each sit
 Most of those runs still fail, by a promise that is too low just after the restart. And three limits remain:
 
 - A first try counts for at most a minute, and `ebbgate curtail` gives up after 10 s. Running it again is a new first try.
-- Seconds in which gates were down count as idle power. That is what a simulated site draws when it "loses power". A real one draws nothing, so a baseline with dark seconds would be too high by their share of idle power. That was not tested.
+- Seconds in which gates were down count as idle power. That is what a simulated site draws when it "loses power". A real one draws nothing, so gates now [say when their hosts booted](bugs/X8403-dark-machines-count-in-a-baseline.md#if-the-controllers-lose-power-too).
 - The fix was checked in virtual time and on the ledger's rules, but not through an outage of real processes.
 
 ## What a second reading found

@@ -17,7 +17,7 @@ The first try skipped the wait if the last leader had heard no gate either. It c
 **What is left.** A slow disk and a paused leader leave status with no cut for 2.7 to 3 s. The only vote left waits for the slow disk, so there is no leader for 2.4 s. A stand-in answers after 1.4, but cannot record the command that has just been sent.
 On real processes the same faults silenced status for 1.5 s. `TestStatusAnswersThroughASlowDiskAndAPausedLeader` (`lab/virtual`) requires an answer every 2 s, and expects the scorer's `no_status`.
 
-**Why that has no fix.** With one of three paused, the slow disk is in every quorum. It must store its vote before there is a leader, and the command after that: two writes of 1.9 s in that test, where 2 s are allowed. The vote alone, with the 0.2 s that it takes to miss the leader, is already over.
+**Why that has no fix.** With one of three paused, the slow disk is in every quorum. It must store its vote before there is a leader, and the command after that: two writes of 1.9 s in that test, where 2 s are allowed. The vote alone, with the 0.2 s that it takes to miss the leader, is already over. So is the command's write alone, with those 0.2 s, so a vote that cost nothing would not do either.
 A vote that is not on the disk could be given twice. A stand-in that acted on a command before it was recorded would cut for one that may yet be refused. Both break a stronger promise than this one.
 
 **Tried, and undone.** We had the scorer ask for the cut only once a command was acknowledged. But a command counts from its first try, and that would have excused a wait of any length beside a quorum.

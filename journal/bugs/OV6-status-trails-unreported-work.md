@@ -70,7 +70,7 @@ In a fleet, 5 of 200 were too high or late, and 43 too low.
 | 51059 | `holding`, at 45.6 of 52 kW | The site was cut off 0.9 s before the deadline. It said `short` at the deadline itself, after the drill's last reading |
 | 51136 | `shedding`, at 43.5 kW | Its leader was paused 1 s before the deadline. The next said `short` 0.2 s before it, also after that reading |
 | 51140 | 21.4 kW, for 18.9 | Power rose by 5 kW within one plan, as delayed links were given up. The next plan had it |
-| 51113 | -8.2 kW, for -10.0 | The site had just got its power back. This was not traced further |
+| 51113 | -8.2 kW, for -10.0 | The site had just got its power back, and [its baseline was 2.6 kW too high](X9406-stale-floor-after-a-long-outage.md). Its inputs could have told, and it is fixed |
 
 The middle three are within one plan of the truth. A period shorter than 0.2 s would narrow that, but never close it.
 

@@ -15,4 +15,16 @@ The grace period is now a week, and the annotator had waited for its end before 
 
 **Test.** `TestTheChartRestartsNoControllerThatTheQuorumNeeds`, with real Helm and a mock of the Kubernetes API, whose last case failed before. Those in `leave_test.go`, and `TestAControllerThatTheQuorumHoldsIsNotStranded`. On a real cluster, the test of the chart restarts the StatefulSet beside a missing controller, and gives a cordon meanwhile.
 
+Each was seen to fail with a part of the fix taken out, but for the one on a real cluster:
+
+| Taken out | Fails |
+|---|---|
+| The wait | Three of the four in `leave_test.go` |
+| Waiting for a member to catch up | `TestAMemberThatTheQuorumNeedsStopsOnlyOnceTheMissingOneHasCaughtUp` |
+| Hearing that others are stopping | `TestTwoMembersDoNotEachStopByCountingOnTheOther`, and `TestAMemberIsNotHeldUnlessThatKeepsALeader` |
+| The 15 s with no leader | The second of those |
+| Forgetting a caller that gave up | `TestAMemberWhoseCallerGaveUpIsNotTakenToBeStopping` |
+| The annotator's 30 s | `TestAControllerThatTheQuorumHoldsIsNotStranded` |
+| The `preStop` hook | `TestTheChartRestartsNoControllerThatTheQuorumNeeds` |
+
 **Cost.** A rollout waits for the missing controller. A controller that hangs while its pod is deleted, and still passes for ready, must be deleted by force. A pod that is killed, or held for over a week, still leaves no leader, for the reason above.

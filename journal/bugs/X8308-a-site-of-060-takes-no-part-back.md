@@ -6,7 +6,18 @@
 
 **Cause.** Once a call's part has ended, 0.6.0 takes every later revision for a repeat.
 
-**Why no fix was built.** No delivery under that call's id can run there. One under another id would be a second call to that site, which a release given there, or its report, would miss.
-The giver could instead withdraw nothing from such a site until every site has been heard since the replacement's start. Any silent site would then keep the old cut in force there, in the common case, to serve this rare one. It ends with that site's upgrade.
+**Tried, and undone.** No site withdrew the old part from one of 0.6.0 until every other had been heard since the replacement's start. The code and its test are in the commit "Try holding a withdrawal back from a site of 0.6.0".
+These ran once each on real processes, with a cut of 4 kW, a replacement of 1 kW, and one site cut off.
+
+| Case | Without it | With it |
+|---|---|---|
+| The replacement is cancelled there | The part is not taken back | Right |
+| The same, but that is heard only after the replacement has run out | The part is not taken back | The same |
+| Nothing is cancelled | Right | The site of 0.6.0 goes on cutting 2 kW, where 0.5 is asked |
+| The same, and the replacement is released at that site, out of the giver's reach | Right | **The release succeeds, and the site goes on cutting** |
+
+The last row is [AR1](AR1-released-call-goes-on-cutting.md) again, and the third needs only a dead site. Both are worse than a shortfall that is reported.
+The giver cannot tell the first row from the third until the silent site is back, and 0.6.0 ends only the part that a release names. So easing the old part to almost nothing would still leave a command in force after that release.
+A part under another id would be a second call to that site, which a release given there, or its report, would miss. Neither of those was built. The bug ends with that site's upgrade.
 
 **Test.** `TestASiteOf060TakesItsPartBackWhenAReplacementProvesCancelled`, on 0.6.0's binary, expected to fail. It requires the shortfall.

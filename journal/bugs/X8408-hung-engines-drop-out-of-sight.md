@@ -18,4 +18,10 @@ The check of that fix found one more case. A gate that starts in a cut puts off 
 Gates now report that an engine is untested. It then counts as busy if its sensors read so or, with none, if it hung for 3 s under a gate of that name. A first probe that stalls counts as a hang. Status now gives 18.5 kW for a true 18.6 to 19.4.
 A canary at each start would need no memory, but would wake every engine of a gate that restarts in a cut. The same test has two more cases.
 
-**Left.** With no sensors, it is missed if the leader has changed since the hang was last reported, or if the gate is of 0.6.0. Reports gain key 42.
+Reports gain key 42.
+
+## A new leader beside that gate
+
+Only the leader knew of the earlier hang, so with no sensors its successor gave 73.7 kW for a true 63.4. Lasting hangs are now in the leader's memory, and count however old that is. The same test has three more cases, each seen to fail without the fix.
+
+**Left.** With no sensors, nothing shows such an engine if the leader has no memory at all, or if the gate is of 0.6.0 or has a new name.

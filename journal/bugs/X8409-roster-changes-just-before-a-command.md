@@ -23,3 +23,5 @@ Its check found four cases. `TestAnUnmeteredBaselineHasOnlyTheMachinesThatWereTh
 | Machines were replaced in turn | 69.7 kW for 83 | Each newcomer was taken out of the past, and no leaver gave that back |
 | A standing limit was set after a gate had left | 76.5 kW were drawn under 68 | Only a command brought a leaver back |
 | A slack ceiling came in a cut | The cut was given as 7 kW for 27.6 | The leaver went back into the site's power. It now comes off the ceiling alone |
+
+Gates that overlap in a rollout [still count twice](X9401-overlapping-gates-count-twice.md) under a ceiling.
