@@ -239,3 +239,19 @@ func TestAGiverThatIsCutOffPastACallsEndHearsThatItsReplacementWasCancelled(t *t
 		}
 	})
 }
+
+func TestAReportMissesASiteThatIsRecoveredAfterARestoreThatNoNodeNoticed(t *testing.T) {
+	withSites(t, func(t *testing.T, east, one, two console) {
+		east.run("curtail 1MW --area south --release 1s --id peak --no-wait --for 1m", 0)
+		time.Sleep(10 * time.Second)
+		restore := two.Copy()
+		time.Sleep(2 * time.Minute)
+		one.BackUp()()
+		east.run("report peak", 0) // That recovery lost nothing.
+		restore()
+		two.Reboot(0)
+		time.Sleep(5 * time.Second)
+		two.BackUp()()
+		assert.Regexp(t, "Missing +south-2", east.run("report peak", exitUnconfirmed))
+	})
+}

@@ -254,3 +254,39 @@ func TestAnotherSitesCallIsReleasedInTheSituationThatWasShown(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, command.Released, result.Command.Outcome)
 }
+
+// 0.6.0 marks a part as withdrawn even if its own site had ended it, and does not say when the call ended.
+func TestAPartThatItsSiteEndedBeforeFormat7DoesNotEndItsCallThen(t *testing.T) {
+	for name, c := range map[string]struct {
+		own       *command.Entry
+		endsAsDid bool
+	}{
+		"released there": {own: &command.Entry{By: "operator", Release: new("area:a:c")}},
+		"replaced there": {own: &command.Entry{By: "operator", Submit: &command.Request{ID: "own", CutKW: new(900.0), ForS: 600, Replaces: "area:a:c"}}},
+		"only withdrawn": {endsAsDid: true},
+	} {
+		f := newAreaFleet(t)
+		f.mustCall("c", 100, "")
+		f.settle("b")
+		if f.now = f.now.Add(20 * time.Second); c.own != nil {
+			c.own.Before7 = true
+			_, err := f.apply("b", *c.own)
+			require.NoError(t, err, name)
+		}
+		f.now = f.now.Add(30 * time.Second)
+		f.release("c")
+		for _, d := range f.sites["a"].Owed(f.now) {
+			entry, err := d.Entry("a", "south")
+			require.NoError(t, err)
+			entry.Before7, entry.CallEnd = true, command.Ending{}
+			_, err = f.apply(d.Site, entry)
+			require.NoError(t, err)
+		}
+		part, _ := f.sites["b"].HeldPart("a", "c")
+		require.True(t, part.Origin.Withdrawn, name)
+		assert.Equal(t, c.endsAsDid, !part.Ending().At().IsZero(), name)
+		call, err := f.sites["a"].Find("c")
+		require.NoError(t, err)
+		assert.Equal(t, f.now, call.Ended(part.Ending()).End, name)
+	}
+}

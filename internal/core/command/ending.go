@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"strings"
 	"time"
 )
 
@@ -84,10 +85,18 @@ func (c Command) Ending() Ending {
 	case c.EndedBy == "" && !c.Origin.Withdrawn, c.IsPart() && !c.Origin.Withdrawn, c.Yielded():
 	case c.Origin.Giver == "" && c.Outcome == Replaced:
 		return c.CallEnd.merged(own)
+	case c.IsPart() && c.endedByOwnSite(): // Its end says nothing of the call's.
 	case c.CallEnd.At().IsZero(): // It ended before format 7.
 		return own
 	}
 	return c.CallEnd
+}
+
+// endedByOwnSite reports whether a part was ended by its site's operator or by a command of that site's own.
+func (c Command) endedByOwnSite() bool {
+	revision, call, _ := strings.Cut(c.EndedBy, ":")
+	byNextPart := strings.HasPrefix(revision, "area") && strings.HasPrefix(call, c.Origin.Giver+":")
+	return c.EndedBy != "" && !byNextPart && !strings.HasPrefix(c.EndedBy, bySite(""))
 }
 
 // Ended returns the call with an ending merged in.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
-	"time"
 )
 
 // ErrRestored refuses a change to a State that is known to be an old copy.
@@ -20,15 +19,10 @@ func RestoredError(node string) error {
 // noteRecovery notes the time that an old copy lacks. That is done as soon as the copy is known to be old, and again at its
 // recovery, since its leader goes on recording in between.
 func (s *State) noteRecovery(e Entry) {
-	var end time.Time
-	switch {
-	case e.Recovers:
-		end = s.Floor()
-	case e.Restored != "" && s.Restored == "" && !e.Before7:
-		end = s.latest(func(c *Command) bool { return c.EndedBy != "" }) // Its leader may already have let commands run out.
-	default:
+	if shown := e.Restored != "" && s.Restored == "" && !e.Before7; !shown && !e.Recovers {
 		return
 	}
+	end := s.latest(func(c *Command) bool { return c.EndedBy != "" }) // Its leader may already have let commands run out.
 	s.Recoveries = append(slices.Clip(s.Recoveries), Span{max(end.UnixMilli()+1, 0), e.At.UnixMilli()})
 }
 
