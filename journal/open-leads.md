@@ -22,12 +22,13 @@ Each bug's own file has more.
 - A gateway's tenants can shut that gateway's own high tenant out of the queue.
 - By reading, a fallback can still cut an answer short: if `connect` first hears from home after a pool's gates have left, or the fallback has a short pool that home lacks (X8202). One whose small pool alone is shorter refuses every uncapped flexible request.
 - By reading, two secrets of a gateway that get one `Ebbgate-Caller` could overwrite each other's pin, and a new key for the gateway may split a tenant's pin (X8201).
-- Under `needs_recovery`, enrolled gates serve but stay unready, and a new router of 0.6.0 gives 503s (RA6). By reading, no revocation reaches nodes then, and the grid gets the old ledger's `OPERATING_STATE`.
-- A restore that took under a second went unnoticed once, and a running cut began again from a new baseline. By reading, a cordon that is lifted on purpose just after a recovery can be named as undone (RA7).
+- Under `needs_recovery`, a new router of 0.6.0 gives 503s (RA6), and nodes of 0.6.0 hear of no revocation (X9402).
+- By reading, a cordon that is lifted on purpose just after a recovery can be named as undone (RA7).
 - By reading, if two sites share a join token and one removes it, that site refuses the other's routers for six days.
 - In one record with gates of 0.6.0, 11 of about 410 clients were told that their text was lost. That was not traced.
 - A move at `</think>` lost one logprob. A llama.cpp that restarts within about 0.1 s keeps its cache off, with no warning.
-- By reading, a window of waiting jobs that were once stuck may all start at once in a cut (X7714). A rollout of gates with no accelerator ids may count twice under a ceiling that comes within 15 minutes (X8409).
+- By reading, a window of waiting jobs that were once stuck may all start at once in a cut (X7714).
+- By reading, dark seconds still pad a baseline if gates run 0.6.0 (X8403). A hung engine with no sensors counts as idle if its gate restarts in a cut under a new name, or the leader has no memory (X8408).
 - No test fails without these parts of fixes: `!soughtWorker` (X8501), a stalled worker's holding of a fence's context (X8002), and a router's setting of `Proposal.Gateway` (X8203).
 - A key can still get a second answer across an upgrade from 0.5.0 in a split, or after controllers' memory is restored with no surviving router (KY6).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/settlement"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 const replacePeak = "curtail 200kW --area south --id light --replaces peak --release 1s"
@@ -251,6 +252,8 @@ func TestAReportMissesASiteThatIsRecoveredAfterARestoreThatNoNodeNoticed(t *test
 		restore()
 		two.Reboot(0)
 		time.Sleep(5 * time.Second)
+		missing := east.report("peak").Missing
+		knownbug.Expect(t, "X9408", func(t knownbug.T) { assert.NotEmpty(t, missing, "before the recovery") })
 		two.BackUp()()
 		assert.Regexp(t, "Missing +south-2", east.run("report peak", exitUnconfirmed))
 	})

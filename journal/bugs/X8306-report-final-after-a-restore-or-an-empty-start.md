@@ -10,6 +10,4 @@
 
 **Test.** `TestAReportMissesASiteThatRanOnAnOldCopyBeforeItsRecovery` and `TestAReportMissesASiteThatStartedEmptyInTheHold`. Each was seen to fail without its fix.
 
-A later check found the same after `recover`, if no node had noticed the restore (X9408). `recover` now counts its time in the same way. `TestAReportMissesASiteThatIsRecoveredAfterARestoreThatNoNodeNoticed` was seen to fail without that.
-
-**Cost.** A site that is first set up during a call is missing from its report. Until `recover`, a restore that no node notices looks like an outage of the controllers: the lost time is `incomplete`, and the report is final. So it stays if the restored leader has recorded later samples.
+**Cost.** A site that is first set up during a call is missing from its report. [A restore that no node notices](X9408-report-final-after-an-unnoticed-restore.md) is not covered until `recover`.
