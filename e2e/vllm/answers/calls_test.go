@@ -69,6 +69,9 @@ func (c *comparison) checkPlainJSON() {
 		got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Sampling: members{"temperature": temperature}, Script: vllm.Say(plain)})
 		assert.Equal(c.t, []choice{{Text: plain, Finish: "stop"}}, got.Choices, got.Error)
 	}
+	// With logprobs only the unstreamed parser can read the output again, and it takes the inner object for a call.
+	got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Logprobs: true, Script: vllm.Say(`{"avoid": {"name": "run", "parameters": {"a": 1}}}`)})
+	assert.Contains(c.t, got.Error, "may have changed a tool call")
 }
 
 func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {

@@ -42,6 +42,7 @@ type witness struct {
 	opens []int
 	// unread is the last output of a reread that looked like calls, and gave none.
 	unread string
+	quoting
 	// finish has the members by which the engine ended it, while those wait for the check.
 	finish string
 	cutOff bool

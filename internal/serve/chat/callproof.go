@@ -51,9 +51,7 @@ func (a *Answer) dropPrintedIDs(calls toolCalls, rendered []renderedToken, then 
 	for _, token := range rendered {
 		ids = append(ids, strconv.Itoa(int(token.id)))
 	}
-	body := appendMember(a.openLookup(), `"tokens"`, "["+strings.Join(ids, ",")+"]")
-	a.question = &question{path: detokenizePath, body: append(body, '}'), then: func(reply gjson.Result) {
-		text := reply.Get("prompt").Str
+	a.askForText("["+strings.Join(ids, ",")+"]", func(text string) {
 		bare := printedID.ReplaceAllStringFunc(printedBackwards.ReplaceAllString(text, "{$2, $1$3"), func(member string) string {
 			id := printedID.FindStringSubmatch(member)[1]
 			if slices.ContainsFunc(calls, func(c toolCall) bool { return strings.HasSuffix(c.sentID, id) }) {
@@ -66,7 +64,13 @@ func (a *Answer) dropPrintedIDs(calls toolCalls, rendered []renderedToken, then 
 			return
 		}
 		a.askForTokens(a.textLookupBody(bare), then)
-	}}
+	})
+}
+
+// askForText has a JSON list of ids detokenized.
+func (a *Answer) askForText(ids string, then func(text string)) {
+	body := append(appendMember(a.openLookup(), `"tokens"`, ids), '}')
+	a.question = &question{path: detokenizePath, body: body, then: func(reply gjson.Result) { then(reply.Get("prompt").Str) }}
 }
 
 // messageOf returns the members of a message with some calls. If tool_choice requires one, vLLM has the model write a list of its own design.

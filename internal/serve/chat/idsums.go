@@ -63,10 +63,10 @@ func sumPrompt(ids gjson.Result) uint32 {
 }
 
 // asksForIDs reports whether the gate adds return_token_ids. With that field vLLM would not echo a completion's prompt.
-// A reply needs them only to show which of several choices was cut off in a call.
+// A reply needs them only in a reread, and to show which of several choices was cut off in a call.
 func (a *Answer) asksForIDs() bool {
 	r := a.request
-	return a.settings.Tokenizer.Proved && (r.Stream || r.Tools && r.Choices > 1) && !r.wantsIDs && (!r.echoes || r.Endpoint != Completions) && !a.rereads
+	return a.settings.Tokenizer.Proved && (r.Stream || r.Tools && r.Choices > 1) && !r.wantsIDs && (!r.echoes || r.Endpoint != Completions)
 }
 
 // takeIDs keeps the ids of an event's tokens for recordIDs. It returns the event without the ids that only the gate asked for.

@@ -62,6 +62,10 @@ func (a *Answer) reread(w *witness) {
 func (r *Request) drawsAlike() bool { return r.greedy() || isSeed(r.field("seed")) }
 
 func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
+	if w.takesQuotes && w.quote != "" {
+		a.replaceCalls(w, nil, w.quote)
+		return
+	}
 	if len(ways) == 0 {
 		a.failure = errSpoiltCall()
 		return
@@ -71,10 +75,18 @@ func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
 		if again.kind == callFresh {
 			a.freshReply = &reply
 		}
-		if rest, follows := again.readRest(w, reply, a.streamedCalls(w)); follows {
-			a.replaceCalls(w, rest.calls, rest.text)
+		rest, follows := again.readRest(w, reply, a.streamedCalls(w))
+		then := func(quoted bool) {
+			if w.takesQuotes = w.takesQuotes || quoted; follows && !quoted {
+				a.replaceCalls(w, rest.calls, rest.text)
+			} else {
+				a.tryRereads(w, w.waysAfter(reply, ways[1:]))
+			}
+		}
+		if follows && len(a.streamedCalls(w)) == 0 && !a.request.RequiresCall() {
+			a.checkQuoted(again.choiceIn(w, reply), then)
 		} else {
-			a.tryRereads(w, w.waysAfter(reply, ways[1:]))
+			then(false)
 		}
 	}
 	if again.kind == callFresh && a.freshReply != nil {
@@ -149,12 +161,16 @@ type rest struct {
 	calls toolCalls
 }
 
+func (a *Answer) choiceIn(w *witness, reply gjson.Result) gjson.Result {
+	if choices := reply.Get("choices").Array(); a.kind == callFresh && w.index < len(choices) {
+		return choices[w.index]
+	}
+	return reply.Get("choices.0")
+}
+
 // readRest reads the reply to a rereader, and reports whether that can take the place of the streamed calls.
 func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (rest, bool) {
-	choice := reply.Get("choices.0")
-	if choices := reply.Get("choices").Array(); a.kind == callFresh && w.index < len(choices) {
-		choice = choices[w.index]
-	}
+	choice := a.choiceIn(w, reply)
 	cut, ended := a.readEnd(reply, choice)
 	if !ended || cut && !w.cutOff {
 		return rest{}, false
@@ -184,6 +200,9 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	case len(got.calls) == 0 && cut && opensWithCallTag(got.text): // the head of a call is no text
 		return rest{}, follows && len(streamed) == 0
 	case len(got.calls) == 0:
+		if follows && a.kind == callIDs && !a.thinking && onlyQuotesCall(got.text) && a.findSpecial(got.text) == nil {
+			w.quote = got.text
+		}
 		return got, follows && parsed && len(streamed) == 0
 	case slices.EqualFunc(got.calls, streamed, sameCall):
 		return rest{calls: got.calls}, true

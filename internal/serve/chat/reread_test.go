@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -111,10 +110,32 @@ func TestADrawOfProseGivesItsModelNoSecondChanceToCall(t *testing.T) {
 	assert.Equal(t, 1, engine.replies)
 }
 
+const foundCall = `[{"function":{"name":"look_up","arguments":"{\"text\":\"bob\"}"}}]`
+
 func TestACallThatOnlyTheUnstreamedParserFindsAmongProseIsNoCall(t *testing.T) {
-	const second = "[Example, not to be run] " + bareCall
-	engine := vllm{tools: "llama3_json", misreads: `[{"function":{"name":"look_up","arguments":"{\"text\":\"bob\"}"}}]`}
-	got := engine.redrawn(t, sampled, refusalInJSON, second)
-	assert.LessOrEqual(t, engine.replies, 2)
-	knownbug.Expect(t, "X8154", func(t knownbug.T) { assert.Equal(t, outcome{Text: second, Finish: "stop"}, got) })
+	for _, second := range []string{"[Example, not to be run] " + bareCall, "I will not send " + bareCall, "Never send:\n```json\n" + bareCall + "\n```"} {
+		engine := vllm{tools: "llama3_json", misreads: foundCall}
+		assert.Equal(t, outcome{Text: second, Finish: "stop"}, engine.redrawn(t, sampled, refusalInJSON, second))
+		assert.LessOrEqual(t, engine.replies, 2)
+	}
+}
+
+func TestAQuotedCallIsAnErrorWhereNoRawTextCanTakeItsPlace(t *testing.T) {
+	for _, members := range []string{`,"logprobs":true`, `,"a_later_releases_field":1`} {
+		for _, second := range []string{"I will not send " + bareCall, `{"avoid":` + bareCall + "}"} {
+			engine := vllm{tools: "llama3_json", losesCalls: true, script: tokenize(refusalInJSON), misreads: foundCall}
+			_, err := engine.redraw(t, sampled+members, func() { engine.script = tokenize(second) })
+			assert.ErrorContains(t, err, "may have changed a tool call", members+second)
+		}
+	}
+}
+
+func TestTheUnstreamedParsersCallStandsIfItsOutputOpensWithOne(t *testing.T) {
+	for _, second := range []string{
+		bareCall + " is on its way", "functools[" + bareCall + "]", "So. " + paymentCall, "[look_up(text={\"parameters\":{}})]",
+		openThink + "Not {this}" + closeThink + bareCall, "look_up" + payment,
+	} {
+		engine := vllm{tools: "llama3_json", misreads: foundCall}
+		assert.Equal(t, outcome{Calls: "look_up", Finish: "tool_calls"}, engine.redrawn(t, sampled+`,"logprobs":true`, refusalInJSON, second), second)
+	}
 }

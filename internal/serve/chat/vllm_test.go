@@ -238,6 +238,9 @@ func (v *vllm) reply(isChat bool, prompt []string, request gjson.Result) map[str
 		whole = output{whole.text + out.text, out.finish, out.stop, append(whole.tokens, out.tokens...)}
 	}
 	choice := object{"finish_reason": whole.finish, "stop_reason": whole.stop}
+	if request.Get("return_token_ids").Bool() && !v.namesNone {
+		choice["token_ids"] = json.RawMessage(v.ids(whole.tokens))
+	}
 	if isChat {
 		reasoning, text, closed := strings.Cut(strings.TrimPrefix(whole.text, openThink), closeThink)
 		if v.reasoning == "" || v.reasoning == "qwen3" && !closed {

@@ -1,0 +1,52 @@
+package chat
+
+import (
+	"encoding/json"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// Unstreamed, vLLM's llama3_json parser takes a call from anywhere in the output, and drops the rest. Its stream gives such output as text.
+// So a reread's call that no stream vouches for is looked up in the reply's own tokens, and does not count if those only quote it.
+
+// quoting is what a choice's rereads have shown of that.
+type quoting struct {
+	// quote is a raw draw that only quotes a call. It is the answer once takesQuotes shows that the parser could not read it better.
+	quote       string
+	takesQuotes bool
+}
+
+// onlyQuotesCall reports whether a model's output has a call's JSON after prose with no call's tag, or inside an object that is no call.
+func onlyQuotesCall(raw string) bool {
+	start := strings.IndexByte(raw, '{')
+	if start < 0 || !quotedCall.MatchString(raw[start:]) {
+		return false
+	}
+	lead := strings.TrimSpace(raw[:start])
+	if callFrame.MatchString(lead) {
+		var object json.RawMessage
+		return json.NewDecoder(strings.NewReader(raw[start:])).Decode(&object) == nil && !view(object).Get("name").Exists()
+	}
+	const phi4Opening = "functools["
+	return !callTag.MatchString(strings.ReplaceAll(lead, "```", "")) && !pythonCallsHead.MatchString(lead) && !strings.Contains(lead, phi4Opening)
+}
+
+// checkQuoted finds whether a parser has made a choice's calls of output that only quotes one. A parser that kept any text has not.
+func (a *Answer) checkQuoted(choice gjson.Result, then func(quoted bool)) {
+	ids, message := choice.Get("token_ids"), choice.Get("message")
+	if !ids.IsArray() || !message.Get("tool_calls.0").Exists() || !blank(message.Get("content").Str) {
+		then(false)
+		return
+	}
+	a.askForText(ids.Raw, func(raw string) {
+		thought := !blank(message.Get("reasoning_content").Str + message.Get("reasoning").Str)
+		for _, tag := range thinkingTag.FindAllStringIndex(raw, -1) {
+			if raw[tag[0]+1] == '/' {
+				raw, thought = raw[tag[1]:], false
+				break
+			}
+		}
+		then(!thought && onlyQuotesCall(raw)) // reasoning with no known end would pass for prose
+	})
+}
