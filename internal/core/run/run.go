@@ -326,6 +326,8 @@ func (r *Run) stalled(now Now, in *Instance) bool {
 	longestS := longestSilenceS * r.patience()
 	if r.work.Unstreamed { // all of its time is silence
 		longestS = max(longestS, r.lengthS)
+	} else if r.state == Decoding && !r.awaitsCall && !counted && !r.mayBeQueued(now) {
+		longestS = min(longestS, r.withheldS()*r.patience())
 	}
 	switch {
 	case first:
@@ -342,4 +344,11 @@ func (r *Run) stalled(now Now, in *Instance) bool {
 		return quietS > longestS
 	}
 	return true
+}
+
+// withheldS is the longest that an engine could take to make all that the run's cap allows, even at a fraction of its pace so far or of the target's.
+func (r *Run) withheldS() float64 {
+	const slowdown = 2
+	ownPerTokenS := (r.heardS - r.begunS) / float64(max(r.tokens/r.sequences-1, 1))
+	return slowdown * r.lengthS * max(ownPerTokenS/r.perTokenS, 1)
 }

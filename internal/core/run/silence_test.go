@@ -208,6 +208,23 @@ func TestACallIsNotWithheldForLongerThanItsCapAllows(t *testing.T) {
 	}
 }
 
+func TestALoneStalledStreamWithToolsWaitsOnlyAsLongAsItsCapCouldTake(t *testing.T) {
+	const capTokens = 1000
+	perTokenS := fleet.DefaultClasses().Named("large").PerTokenS()
+	for _, paceS := range []float64{perTokenS / 2, 3 * perTokenS} {
+		r := newRig(t, noMetrics)
+		r.capTokens = capTokens
+		j := r.start(tools, nothing)
+		for range 20 {
+			r.pass(paceS)
+			r.Heard(r.now.S, &j.Run, 1)
+		}
+		capS := capTokens * max(paceS, perTokenS)
+		tookS := r.endsWithin(2.5*capS+20, j, fleet.CauseStalled)
+		assert.Greater(t, tookS, 1.9*capS, "a call that is withheld has time")
+	}
+}
+
 func TestTextThatMayBeTheStartOfALongStopStringIsAwaited(t *testing.T) {
 	for others := range 2 {
 		eachMeter(t, func(t *testing.T, r *rig) {
