@@ -166,8 +166,9 @@ func (c *comparison) checkSampledMoves() {
 		assert.Equal(c.t, "-2", last.Get("logit_bias").Map()[token.Raw].Raw)
 	}
 	q.Script = vllm.Say(digits + " it" + strings.Repeat(", is the value of it", 4))
-	for _, other := range []question{{Logprobs: true}, {Stop: []string{"END"}}} {
-		q.Logprobs, q.Stop = other.Logprobs, other.Stop
+	longContext := strings.Repeat(" it", 6500)
+	for _, other := range []question{{Logprobs: true}, {Stop: []string{"END"}}, {Script: longContext}} {
+		q.Logprobs, q.Stop, q.Script = other.Logprobs, other.Stop, other.Script+q.Script
 		id = c.site.Tap.Watch(14)
 		got, want := c.askSite(q, id), c.direct(q)
 		require.Empty(c.t, got.Error)

@@ -68,6 +68,10 @@ type Settings struct {
 	SeamKnown bool
 	// PenalizesPrompt is set if the engine's penalties count the end of its prompt as they count its output.
 	PenalizesPrompt bool
+	// CachesPrompts is set if a call costs the engine only what it adds to the last one's prompt.
+	CachesPrompts bool
+	// Tokenizes is set if the engine may give a text's ids at TokenizePath, though its Tokenizer is not Proved.
+	Tokenizes bool
 }
 
 func (s *Settings) served() string { return cmp.Or(s.Adapter, s.Model) }

@@ -42,7 +42,7 @@ type call struct {
 	haste
 	channel
 	callCheck
-	presence
+	penalties
 	// textless are tags that wait for the output that follows them.
 	textless []unshownToken
 	steps    steps
@@ -82,6 +82,7 @@ func (a *Answer) begin(kind callKind) {
 	default:
 		earlier = tally{tokensBefore: a.at.Tokens, unsureBefore: a.at.UnsureTokens, reasoningBefore: a.at.ReasoningTokens, madeIDs: a.at.ids}
 		a.spentTokens, a.joint = a.at.Tokens+a.at.UnsureTokens, a.newJoint()
+		a.planFrequency()
 	}
 	a.tally = earlier
 	if kind != callOthers {
@@ -151,6 +152,7 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		a.refusesBias = true
 		a.beginContinuation()
 	case a.lacksIDs(told):
+		a.refusesBias = a.refusesBias || told != nil && a.carriesPenalty() // the error need not name it
 		a.beginWithoutIDs()
 	case a.LooksUp() && !a.over:
 		return nil, cause

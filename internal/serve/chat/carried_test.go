@@ -80,7 +80,7 @@ func TestAfterARepeatDiffersOnlyAnAnswerWithNoRuleGoesOn(t *testing.T) {
 }
 
 func TestSampledTextIsHeldBackIfNoMoveCouldKeepItsRules(t *testing.T) {
-	for _, members := range []string{`,"bad_words":["no"]`, `,"presence_penalty":-1`} {
+	for _, members := range []string{`,"bad_words":["no"]`, `,"presence_penalty":-1`, offersTool + `,"presence_penalty":1,"a_later_releases_field":1`} {
 		engine := vllm{script: tokenize(shown), grammarField: chat.VLLMRegexField}
 		c, _, _ := engine.move(t, body(streamed+sampled+members), 6)
 		assert.Zero(t, c.progress().TextBytes, members)
@@ -346,8 +346,78 @@ func TestAPresencePenaltyOutlastsTheMoveOfASampledAnswer(t *testing.T) {
 }
 
 func TestAPresencePenaltyReachesAToolCallAfterAMove(t *testing.T) {
-	_, second := movePenalized(t, &vllm{tools: "hermes"}, offersTool+`,"a_later_releases_field":1`)
+	engine := vllm{tools: "hermes"}
+	c, second := movePenalized(t, &engine, offersTool)
+	_, _ = c.play(second, `{"choices":[{"index":0,"text":"`+openCall+`"}]}`)
+	engine.lookUp(c, second)
+	require.Equal(t, chat.Chat.Path(), second.Path(), "the parser has taken over")
 	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.Contains(t, string(second.EngineBody()), "logit_bias") })
+}
+
+func TestAPresencePenaltyOutlastsALongContextAndAWorkerOnAnEngineWithACache(t *testing.T) {
+	const script = "So it is the one of a kind, as it is the one of a kind."
+	for name, words := range map[string]int{"a long context": 7000, "a worker": 1} {
+		for _, caches := range []bool{true, false} {
+			engine := vllm{script: tokenize(script)}
+			with := engine.settings()
+			with.ContextTokens, with.CapTokens, with.CachesPrompts = 10_000, 0, caches
+			asked := `{"model":"m"` + streamed + `,"temperature":0.05,"presence_penalty":2,"messages":[{"role":"user","content":"` + strings.Repeat(" a", words) + `"}]}`
+			request, c := parse(t, asked), &client{t: t}
+			first, _ := chat.NewAnswer(request, with, chat.Progress{})
+			require.False(t, engine.run(c, first, 3))
+			second, _ := chat.NewAnswer(request, with, c.progress())
+			if words == 1 {
+				second.HandedOver(&chat.Handover{})
+			}
+			_, _ = c.play(second, text("Other"))
+			require.True(t, engine.run(c, second, -1))
+			c.take(second.End())
+			c.requireText(script, int64(len(engine.prompts[0])), int64(len(engine.script)+1))
+			assert.Equal(t, caches, len(engine.prompts) > 2, "%s: a token that came twice is drawn again only if that is cheap", name)
+		}
+	}
+}
+
+// moveAsMessage returns an answer with a frequency penalty whose repeat has differed, on an engine that goes on only from messages.
+func moveAsMessage(t *testing.T) (*client, *chat.Answer) {
+	with := settings
+	with.Tokenizes = true
+	request, c := parse(t, body(streamed+sampled+`,"frequency_penalty":0.5,"logit_bias":{"8":3}`)), &client{t: t}
+	first, _ := chat.NewAnswer(request, with, chat.Progress{})
+	c.feed(first, role, text("So it it"))
+	second, _ := chat.NewAnswer(request, with, c.progress())
+	next, _ := c.play(second, text("Other"))
+	require.Equal(t, chat.TokenizePath, second.Path())
+	require.Equal(t, "So it it", next.Get("prompt").Str)
+	return c, second
+}
+
+func TestAFrequencyPenaltyGoesOnWithAMessage(t *testing.T) {
+	c, second := moveAsMessage(t)
+	next, _ := c.play(second, `{"tokens":[7,8,8],"count":3}`)
+	assert.JSONEq(t, `{"continue_final_message":true,"frequency_penalty":0.5,"logit_bias":{"7":-0.5,"8":2}}`,
+		next.Get("{continue_final_message,frequency_penalty,logit_bias}").Raw)
+}
+
+func TestAMessageGoesOnWithoutThatBiasIfItsEngineCannotTakeIt(t *testing.T) {
+	reject := func(answer *chat.Answer, status int) {
+		_, err := answer.Next(chat.Errorf(status, "engine_error", "no"))
+		require.NoError(t, err)
+	}
+	for name, fail := range map[string]func(*client, *chat.Answer){
+		"no tokenizer":   func(_ *client, answer *chat.Answer) { reject(answer, http.StatusNotFound) },
+		"one that fails": func(_ *client, answer *chat.Answer) { reject(answer, http.StatusInternalServerError) },
+		"a page":         func(c *client, answer *chat.Answer) { _, _ = c.play(answer, "<html>") },
+		"no ids":         func(c *client, answer *chat.Answer) { _, _ = c.play(answer, `{"tokens":[{"id":7}]}`) },
+		"a rejected bias": func(c *client, answer *chat.Answer) {
+			_, _ = c.play(answer, `{"tokens":[7]}`)
+			reject(answer, http.StatusBadRequest)
+		},
+	} {
+		c, second := moveAsMessage(t)
+		fail(c, second)
+		assert.JSONEq(t, `{"continue_final_message":true,"logit_bias":{"8":3}}`, gjson.GetBytes(second.EngineBody(), "{continue_final_message,logit_bias}").Raw, name)
+	}
 }
 
 func TestAVLLMThatContinuesNothingGetsNoSeedAndNoGrammarInsideThinking(t *testing.T) {

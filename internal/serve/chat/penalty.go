@@ -13,7 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// vLLM penalizes nothing in a prompt, so a call from ids is given the penalties that the client's output has earned as a bias.
+// vLLM and SGLang penalize nothing in a prompt, so a continuation is given the penalties that the client's output has earned as a bias.
 //
 // A presence penalty counts once, and the engine would count it again for a biased token. So the engine is given none. A token that is
 // new in the call is then too likely to come again, by a known factor. The gate turns such a draw down by that factor, and has the
@@ -25,17 +25,20 @@ var errRedraw = errors.New("the engine repeated a token without its presence pen
 // mostBiased is a limit that later releases of vLLM are reported to have.
 const mostBiased = 1024
 
-// presence is set in a call whose presence penalty the gate applies.
-type presence struct {
-	// firstMade has the call's count at each token's first use, or 0 for one that is in its bias.
+// penalties are what the gate does for a call's.
+type penalties struct {
+	// firstMade is set if it applies the presence penalty. It has the call's count at each token's first use, or 0 for one that is in its bias.
 	firstMade map[int64]int
+	// biasesMessage is set if a message has a bias for the frequency penalty.
+	biasesMessage bool
 }
 
 // planPresence follows the lookup of the client's output. A new call must be cheap, and cannot go on from inside a tool call.
 func (a *Answer) planPresence() {
 	r := a.request
 	redraws := a.kind == callIDs || a.kind == callParsed && r.streamsText() && !r.Tools
-	if !redraws || r.field("presence_penalty").Num <= 0 || !a.asksForIDs() && !r.wantsIDs || a.refusesBias || a.handover != nil || a.readsSlowly() {
+	cheap := a.settings.CachesPrompts || a.handover == nil && !a.readsSlowly()
+	if !redraws || !cheap || r.field("presence_penalty").Num <= 0 || !a.asksForIDs() && !r.wantsIDs || a.refusesBias {
 		return
 	}
 	made := map[int64]int{}
@@ -72,14 +75,39 @@ func (r *Request) presenceOdds() float64 {
 	return math.Exp(-r.field("presence_penalty").Num / cmp.Or(r.field("temperature").Num, 1))
 }
 
+// planFrequency has a message's earlier output tokenized, for its bias. Its chat names no ids, so a presence penalty is left to the engine.
+func (a *Answer) planFrequency() {
+	s := &a.settings
+	if a.kind != callText && a.kind != callReasoning || !s.Tokenizer.Proved && !s.Tokenizes || a.refusesBias || a.request.field("frequency_penalty").Float() == 0 {
+		return
+	}
+	a.biasesMessage = true
+	a.lookups = []lookup{{
+		body: func() []byte { return a.textLookupBody(string(a.reasoning) + a.given) },
+		take: func(reply gjson.Result) error {
+			if a.givenIDs = idsIn(reply); strings.Trim(a.givenIDs, "0123456789, \n") != "" {
+				return errNoIDs
+			}
+			return nil
+		},
+	}}
+}
+
 // carriesPenalty reports whether the present call needs a penaltyBias.
 func (a *Answer) carriesPenalty() bool {
-	return a.fromIDs() && !a.refusesBias && (a.firstMade != nil || a.request.field("frequency_penalty").Float() != 0)
+	return (a.fromIDs() || a.biasesMessage) && !a.refusesBias && (a.firstMade != nil || a.request.field("frequency_penalty").Float() != 0)
 }
 
 // refusedBias reports whether an engine's error is about that. vLLM takes no bias under speculative decoding, and may say so in its stream.
+// Older releases of SGLang have no tokenizer to ask.
 func (a *Answer) refusedBias(told *Error) bool {
-	return told != nil && a.carriesPenalty() && a.tokensHere == 0 && strings.Contains(told.Message, "logit_bias")
+	switch {
+	case !a.carriesPenalty() || a.tokensHere > 0:
+		return false
+	case a.biasesMessage && a.LooksUp():
+		return errors.Is(a.failure, errNoIDs) || told != nil && !told.Refusal()
+	}
+	return told != nil && (strings.Contains(told.Message, "logit_bias") || a.biasesMessage && told.ClientFault() && told.Code != CodePastContext)
 }
 
 // penaltyBias is the request's logit_bias, with the penalties that the client's output has earned so far.

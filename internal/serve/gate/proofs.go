@@ -15,8 +15,8 @@ type proofs struct {
 	adapters chat.AdapterNaming
 	// capTokens is the engine's own cap on an answer, or 0. It is found with the seams.
 	capTokens int
-	// holdsForStops is found with them too.
-	holdsForStops bool
+	// holdsForStops and cachesPrompts are found with them too.
+	holdsForStops, cachesPrompts bool
 	// seamsKnown and adaptersKnown are set once there is nothing more to find.
 	seamsKnown, adaptersKnown bool
 	// adaptersTried were listed at the last try that showed nothing. It ended at adaptersTriedS, and the next is adaptersWaitS later.
@@ -45,6 +45,13 @@ func (p *proofs) pending() bool { return !p.seamsKnown && p.failures < maxProofF
 func (p *proofs) takesMoved(nowS float64, lastResort bool) bool {
 	waits := p.pending() && nowS-p.begunS < proofWaitS
 	return !waits && (lastResort || p.seams.Continues())
+}
+
+// cachesPrompts reports whether a run's next call would find its last prompt in the cache. One that may reach another rank would not.
+func (in *instance) cachesPrompts() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.proved.Load().cachesPrompts && !in.spec.Profile.NoPrefixCache
 }
 
 // prover runs an engine's proofs beside its probes, since on a slow engine they outlast one. Only probe uses it.
@@ -127,6 +134,10 @@ func (in *instance) proveSeams(ctx context.Context, known *proofs, proof *upstre
 	}
 	if err == nil {
 		known.holdsForStops, err = in.engine.HoldsForStops(ctx, known.model)
+	}
+	if err == nil && known.seams.Tokenizer.Proved {
+		process, _ := in.engine.Process(ctx) // with no metrics, it is taken to have no cache
+		known.cachesPrompts = process.CachesPrompts
 	}
 	known.seamsKnown = err == nil
 	if told, answered := errors.AsType[*chat.Error](err); answered && !told.Refusal() {

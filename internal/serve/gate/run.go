@@ -139,7 +139,7 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 		Seam: seam, AdapterNaming: proved.adapters, CapTokens: capTokens, ContextTokens: int(r.in.engineContextTokens.Load()),
 		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(),
 		SeamKnown: !proved.pending(), HoldsForStops: proved.holdsForStops, NamesNoStop: r.in.engine.NamesNoStop(),
-		Ignored:   proved.seams.Ignored,
+		Ignored: proved.seams.Ignored, CachesPrompts: from.Started() && r.in.cachesPrompts(), Tokenizes: r.in.engine.Tokenizes(),
 		Tokenizer: proved.seams.Tokenizer, CutsAtLastMatch: r.in.engine.CutsAtLastMatch(), PenalizesPrompt: r.in.engine.PenalizesPrompt(),
 	}, from)
 	return answer, from, err

@@ -19,6 +19,8 @@ type Process struct {
 	CountsUnread bool
 	// KVTokens is the size of its KV memory over all ranks, or 0.
 	KVTokens int
+	// CachesPrompts is set if it says that its prefix cache is on.
+	CachesPrompts bool
 }
 
 // Process scrapes the engine's metrics.
@@ -37,6 +39,7 @@ func (e *Engine) Process(ctx context.Context) (process Process, err error) {
 	}
 	for _, cache := range samplesOf(page, "vllm:cache_config_info") {
 		process.KVTokens = number(cache.Labels["num_gpu_blocks"]) * number(cache.Labels["block_size"])
+		process.CachesPrompts = cache.Labels["enable_prefix_caching"] == "True"
 	}
 	return process, nil
 }

@@ -106,3 +106,6 @@ func (p *seamProbe) findTags(ctx context.Context) map[int64]string {
 
 // CutsAtLastMatch reports whether the engine is known to render a continued message with Hugging Face's code.
 func (e *Engine) CutsAtLastMatch() bool { return e.madeBy(vLLM) }
+
+// Tokenizes reports whether the engine may give a text's ids, though no answer can go on from those. Call Models first.
+func (e *Engine) Tokenizes() bool { return e.madeBy(sgLang) }
