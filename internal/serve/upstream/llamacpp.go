@@ -51,8 +51,8 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 	}
 	body, _ = sjson.SetBytes(chat.WithPlainToolChoice(body), "timings_per_token", true) // its only way to give running token counts
 	request := gjson.ParseBytes(body)
-	if format := request.Get("response_format"); format.Get("type").Str == "json_object" && !format.Get("schema.@keys.0").Exists() {
-		body, _ = sjson.SetRawBytes(body, "response_format.schema", []byte(`{"type":"object"}`)) // with no schema, it binds nothing
+	if leavesJSONUnbound(request) {
+		body, _ = sjson.SetRawBytes(body, "response_format.schema", []byte(`{"type":"object"}`))
 	}
 	several := request.Get("n").Int() > 1 || request.Get("prompt.1").Exists() && request.Get("prompt.0").Type != gjson.Number
 	if request.Get("logprobs").Bool() || !namesStop && !several { // a stream lacks the logprobs of text that was held back
@@ -77,6 +77,17 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 		body, _ = sjson.DeleteBytes(body, "stop")
 	}
 	return body, stops, nil
+}
+
+// leavesJSONUnbound reports whether a request asks for any JSON object, which binds nothing on llama.cpp, and can be given a schema for that.
+// One would take the place of the request's own grammar or schema, and rule out a tool call.
+func leavesJSONUnbound(request gjson.Result) bool {
+	bound := request.Get("response_format.schema.@keys.0").Exists() || request.Get("json_schema.@keys.0").Exists() || request.Get("grammar").Str != ""
+	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request)
+}
+
+func mayCall(request gjson.Result) bool {
+	return request.Get("tools.0").Exists() && request.Get("tool_choice").Str != "none"
 }
 
 // stopFinder ends an answer at a stop string in llama.cpp's place, which would not say that it had met one, or which.

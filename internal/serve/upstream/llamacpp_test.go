@@ -226,6 +226,25 @@ func TestLlamaCppIsSentNoCompletionThatItWouldMisread(t *testing.T) {
 	}
 }
 
+func TestJSONModeGetsASchemaOnLlamaCppOnlyIfThatOverridesNothing(t *testing.T) {
+	for members, added := range map[string]bool{
+		``: true, `,"json_schema":{},"grammar":"","tools":[]`: true, `,"tools":[{}],"tool_choice":"none"`: true,
+		`,"tools":[{}]`: false, `,"tools":[{}],"tool_choice":"required"`: false, `,"grammar":"root ::= [1]"`: false, `,"json_schema":{"const":1}`: false,
+	} {
+		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
+				assert.Equal(t, added, gjson.GetBytes(body, "response_format.schema").Exists(), members)
+			}
+			fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
+		})
+		_, err := engine.Models(t.Context())
+		require.NoError(t, err)
+		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"response_format":{"type":"json_object"}` + members + "}")})
+		require.NoError(t, err)
+		stream.Close()
+	}
+}
+
 func TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsEnd(t *testing.T) {
 	const stop = `data: {"choices":[{"delta":{},"finish_reason":"stop"}]}` + "\n\n"
 	for end, want := range map[string]string{"": "a", stop: "a", stop + "data: [DONE]\n\n": "abstop", stop + "data: {}\n\n": "abstop"} {

@@ -75,10 +75,10 @@ func (e *Engine) sortMarkup(ctx context.Context, stops []string, request gjson.R
 		return strings.Contains(template, tag) && (thinkingTag.MatchString(tag) || strings.Contains(turns(), tag))
 	}
 	opening := sync.OnceValue(func() string { return e.renderOpening(ctx, request.Get("chat_template_kwargs")) })
-	mayCall := request.Get("tools.0").Exists() && request.Get("tool_choice").Str != "none"
+	calls := mayCall(request)
 	parsed := func(tag string) bool {
 		switch {
-		case toolTag.MatchString(tag) && !mayCall:
+		case toolTag.MatchString(tag) && !calls:
 			return false
 		case listTag.MatchString(tag):
 			return inTurn(tag)
