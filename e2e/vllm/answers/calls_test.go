@@ -90,6 +90,12 @@ func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
 	stopped := question{API: chatAPI, Stream: true, Tools: true, Stop: stops[1], Sampling: members{"temperature": 0.7}, Script: vllm.Say(tagged(sound), "\n", tagged(spoilt))}
 	c.assertCalls(stopped, sound, spoilt)
 	assert.Empty(t, strings.TrimSpace(c.broken(stopped).Choices[0].Text), "no part of a tag comes as text")
+	stopped.Choices = 2
+	got := c.broken(stopped)
+	assert.Len(t, got.Choices, 2, got.Error)
+	for _, choice := range got.Choices {
+		assert.Empty(t, strings.TrimSpace(choice.Text), "nor in a later choice")
+	}
 	c.assertCalls(question{Choices: 2, Script: vllm.Say("So.\n", tagged(spoilt))}, spoilt)
 	c.assertCalls(question{Logprobs: true, Sampling: members{"temperature": 0.7}, Script: vllm.Say("So.\n", tagged(spoilt))}, spoilt)
 	for _, written := range arguments {

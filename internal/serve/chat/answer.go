@@ -296,6 +296,7 @@ func (a *Answer) takeChoices(c *chunk) error {
 			return err
 		}
 	}
+	a.dropOthersTornTags(c)
 	a.settleEarlier()
 	if first := c.first(); first != nil {
 		a.dropSentDetails(c, first)

@@ -236,6 +236,19 @@ func TestAStopStringLetsNoPartOfACallsTagIntoTheText(t *testing.T) {
 	}
 }
 
+func TestAStopStringLetsNoPartOfACallsTagIntoALaterChoice(t *testing.T) {
+	with, c := settings, &client{t: t}
+	with.HoldsForStops = true
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+`,"n":3,"stop":["END"]`)), with, chat.Progress{})
+	const call = `"tool_calls":[{"index":0,"id":"a","function":{"name":"look_up","arguments":"{\"text\":\"a\"}"}}]`
+	c.feed(answer, role, delta(1, `"content":"So.<tool_c"`, ""), delta(2, `"content":"If a <"`, ""), delta(1, `"content":"al"`, ""), delta(1, call, ""),
+		delta(2, `"content":" b <"`, "stop"), delta(1, "", "tool_calls"), delta(0, `"content":"No."`, "stop"))
+	c.take(answer.End())
+	whole, _ := c.read()
+	assert.Equal(t, "So.", whole.Choices[1].Message.Content)
+	assert.Equal(t, "If a < b <", whole.Choices[2].Message.Content)
+}
+
 // vLLM's pythonic parser takes a minus sign for an expression, and finds no call in either mode.
 func TestAShortPythonicCallThatItsParserSwallowsIsRead(t *testing.T) {
 	engine := vllm{tools: "hermes", script: []string{"[look_up(", "text=", "-3", ")]"}}

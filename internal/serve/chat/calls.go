@@ -46,8 +46,8 @@ type call struct {
 	// textless are tags that wait for the output that follows them.
 	textless []unshownToken
 	steps    steps
-	// torn is the end of the text, while that may be the start of a call's tag.
-	torn string
+	// torn has the end of each choice's text, while that may be the start of a call's tag.
+	torn []string
 	// toolCalls are each choice's, and tools the request's, once any call has begun.
 	toolCalls []toolCalls
 	tools     toolOffer

@@ -21,19 +21,34 @@ func beforeCallTag(text string) int {
 	return start
 }
 
-// withoutTornTag takes the first choice's text in a chunk. It keeps back the start of a tag, and drops that if a call comes next, or swallowed output.
-func (a *Answer) withoutTornTag(first *item, text string) string {
+// withoutTornTag takes a choice's text in a chunk. It keeps back the start of a tag, and drops that if a call comes next, or swallowed output.
+func (a *Answer) withoutTornTag(of *item, text string) string {
 	if !a.request.Tools || !a.lags() || a.kind == callIDs {
 		return text
 	}
-	text = a.torn + text
+	if a.torn == nil {
+		a.torn = make([]string, a.request.Choices)
+	}
+	torn := &a.torn[of.index]
+	text = *torn + text
 	end := beforeCallTag(text)
-	switch a.torn = ""; {
-	case first.beyondText, first.finishes && !a.stepShows && !first.cutOff:
-	case first.finishes:
+	switch *torn = ""; {
+	case of.beyondText, of.finishes && !a.stepShows && !of.cutOff:
+	case of.finishes:
 		return text
 	default:
-		a.torn = strings.Clone(text[end:])
+		*torn = strings.Clone(text[end:])
 	}
 	return text[:end]
+}
+
+// dropOthersTornTags does that for the choices after the first, whose text is not joined to any.
+func (a *Answer) dropOthersTornTags(c *chunk) {
+	for place := range c.items {
+		if of := &c.items[place]; of.index > 0 {
+			if text := a.withoutTornTag(of, of.content); text != of.content {
+				c.setContent(of, text)
+			}
+		}
+	}
 }
