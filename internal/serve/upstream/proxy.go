@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 )
 
@@ -15,10 +16,14 @@ import (
 // uvicornsRejection is what SGLang's own web server says to such a request.
 const uvicornsRejection = "Invalid HTTP request received"
 
+// proxyName matches the Server header of common proxies.
+var proxyName = regexp.MustCompile(`(?i)nginx|openresty|envoy|caddy|apache|kong|cloudflare|varnish|squid`)
+
 var errProxied = errors.New("it is SGLang behind an HTTP proxy, which could give its requests to another model unseen: " +
 	"use the engine's own address, or start the gate with --trust-engine-proxy if that proxy leads to only this engine")
 
-// CheckUnproxied returns an error if the engine is SGLang's Python server, and anything before it reads HTTP. Call Models first.
+// CheckUnproxied returns an error if the engine is SGLang, and a proxy names itself, or anything before its Python server reads HTTP.
+// Call Models first.
 func (e *Engine) CheckUnproxied(ctx context.Context) error {
 	if !e.madeBy(sgLang) {
 		return nil
@@ -29,6 +34,9 @@ func (e *Engine) CheckUnproxied(ctx context.Context) error {
 	}
 	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxReplyBytes)) // only its header matters
 	response.Body.Close()
+	if response.Header.Get("Via") != "" || proxyName.MatchString(response.Header.Get("Server")) {
+		return errProxied
+	}
 	// That server allows every origin, which shows even where a proxy renames it. It runs on uvicorn, unless it is set to speak HTTP/2.
 	if !allowsOrigin(response) || response.Header.Get("Server") == "granian" {
 		return nil

@@ -44,6 +44,20 @@ func TestAMovedAnswerMeetsNoWeightsThatAProxyHasJustSwitchedTo(t *testing.T) {
 	}
 }
 
+func TestAProxyThatRemovesSGLangsCORSHeaderIsFoundIfItNamesItself(t *testing.T) {
+	for header, proxied := range map[[2]string]bool{{"Server", "nginx/1.22.1"}: true, {"Server", "istio-envoy"}: true, {"Via", "1.1 edge"}: true, {"Server", "granian"}: false} {
+		for _, maker := range []string{"sglang", "vllm"} {
+			engine := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set(header[0], header[1])
+				fmt.Fprintf(w, `{"data":[{"id":"large","owned_by":%q}]}`, maker)
+			})
+			_, err := engine.Models(t.Context())
+			require.NoError(t, err)
+			assert.Equal(t, proxied && maker == "sglang", engine.CheckUnproxied(t.Context()) != nil, "%s %s", maker, header)
+		}
+	}
+}
+
 func TestNoAnswerIsTakenFromAnSGLangThatAProxyHidesFromEveryList(t *testing.T) {
 	s := newProxy(t, func(r *http.Request) pod {
 		if r.Method == http.MethodPost {
