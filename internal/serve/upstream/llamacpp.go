@@ -72,11 +72,7 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 		return nil, nil, err
 	}
 	if len(stops.kept) > 0 {
-		var shortened []string // the engine then sends a tag's first character, which shows that it was met
-		for _, stop := range stops.kept {
-			shortened = append(shortened, strings.TrimPrefix(stop, "<"))
-		}
-		body, _ = sjson.SetBytes(body, "stop", shortened)
+		body, _ = sjson.SetBytes(body, "stop", stops.kept)
 	} else {
 		body, _ = sjson.DeleteBytes(body, "stop")
 	}
@@ -143,9 +139,6 @@ func (f *stopFinder) rewrite(data []byte) []byte {
 		set("delta.reasoning_content", passedReasoning)
 	}
 	passed := ""
-	if held, torn := strings.CutSuffix(f.content+content, "<"); torn && finish == "stop" && len(f.kept) > 0 {
-		f.found, passed = f.kept[0], held
-	}
 	if f.found == "" {
 		echo := f.takeEcho(content)
 		passed = echo + f.pass(&f.content, content[len(echo):], textEnds)
