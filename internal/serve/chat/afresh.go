@@ -110,13 +110,10 @@ func (a *Answer) checkMessage() {
 // checkMessageLength ends a greedy answer's call if its prompt is not as long as what the first engine had read and made.
 // Its template has then dropped or added something, or the stream had left tokens out.
 func (a *Answer) checkMessageLength(c *chunk) error {
-	if c.promptTokens == 0 || a.enginePrompt > 0 || a.origin.PromptTokens == 0 || a.onTrial {
+	if c.promptTokens == 0 || a.enginePrompt > 0 || a.origin.PromptTokens == 0 || a.differed || a.onTrial || !a.request.greedy() {
 		return nil
 	}
 	if given := c.promptTokens - a.origin.PromptTokens; a.tokensHere == 0 && (given < a.at.Tokens-a.overlapBytes || given > a.at.Tokens+a.at.UnsureTokens) {
-		if a.differed {
-			return Failed("the engine's template would change the answer's prompt")
-		}
 		return errNoIDs
 	}
 	return nil

@@ -89,7 +89,7 @@ func carriageOf(r *Request, s *Settings) (c carriage) {
 		}
 	}
 	c.needsChat = c.needsChat && r.Endpoint == Chat
-	if (r.Tools || !s.Tokenizer.Proved) && r.field("presence_penalty").Num > 0 && !s.PenalizesPrompt { // no draw can be turned down under a tool parser
+	if c.needsChat && r.Tools && r.field("presence_penalty").Num > 0 && !s.PenalizesPrompt { // no draw can be turned down under a tool parser
 		c.loss = losesRule
 	}
 	return c
