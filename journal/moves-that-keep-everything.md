@@ -82,10 +82,23 @@ An id lists up to 16 hidden ones that lay at either end of a step's text, and ha
 The last is exact for a plain temperature. `top_p`, `top_k` and `min_p` cut the odds before the gate sees a draw, and `repetition_penalty` scales the bias, so with those it is only close. With no temperature the gate assumes 1.
 A repeat of a token that the client has not yet been sent is always kept, so that each call makes progress.
 
+A new call reads only its own few tokens if the engine has a prefix cache, so the gate then redraws in a long context and after a worker too. The engine's metrics and its profile must both say that it has one.
+On real vLLM, a moved answer of 145 tokens with a penalty of 1.5 took six more calls. It took 2.4 s after 7,000 tokens of prompt, against 2.1 with no penalty, and 2.3 against 2.0 after a short one.
+
+**A frequency penalty in a message** goes on as a bias too, from one `/tokenize` of the output so far. That ran on real vLLM, with a tokenizer that adds a space. For SGLang it follows the source, and has met only a mock.
+
 ## What is left
 
-These are known issues (WA3). Each could be ended by holding the text back or by an error, at the price of ordinary chat that does not stream or does not survive a move.
+These are known issues (WA3).
 
-- A presence penalty starts again where a new call would be costly or lose output: from a tool call on, since a parser must see that whole; with separate prefill; or past 6,000 tokens of context or 1,024 biased tokens. A negative one is held back.
-- Both penalties start again on an engine that refuses a bias, and on SGLang, for which no way by ids has been built or run.
-- A sampled answer that goes on as a message has its template's changes. That is every move on llama.cpp and SGLang, and on vLLM those with images or a tokenizer that adds a space.
+| Case | Why no way keeps it |
+|---|---|
+| A presence penalty in a tool call that follows moved text | A parser must see the call whole, so only a whole call could be turned down. One that uses five of the text's tokens would be kept once in exp(5p/T) draws: 45,000 for p = 1.5 and T = 0.7 |
+| The same with no prefix cache, after a worker or past 6,000 tokens | Each redraw, about one in 25 tokens, would read the context again: 3 s for 29,000 tokens on Larkspur's large model, beside every other stream of that engine |
+| A presence penalty in a message, and SGLang's `repetition_penalty` | The first needs each draw's id, and a call that goes on from ids. The second scales a logit, which no bias does |
+| Either penalty past 1,024 different tokens, or where the engine refuses a bias or has no tokenizer | There is no bias to give |
+| A template's changes to a sampled message, such as dropped reasoning | A repeat of a sampled answer differs. Only vLLM's chat takes a prompt that no template has touched |
+
+Only holding back or an error is left for those. The commit "Try holding back or failing every inexact move" did both, and was reverted, since ordinary chat must stream and survive a move.
+With tools and a presence penalty, the first text of 300 tokens then came after 4.1 s on real vLLM, against 0.03 s. On real llama.cpp, 2 of 60 moved answers failed, against none.
+The other 58 had a prompt of the right length, also under a template that drops reasoning. A count cannot tell a template's change from text that is tokenized anew, and the two were not traced.

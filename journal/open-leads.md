@@ -15,7 +15,6 @@
 
 Each bug's own file has more.
 
-- With stop strings, `hermes` still sends part of a call's tag as text in choices after the first (X8104). With logprobs or an unknown field, a call that swallowed JSON only quotes may pass under `llama3_json`, as in the engine's own reply (X8103).
 - A second client that waited in the queue did not look for 30 s after its key's answer was whole. Another was told that a text was lost 0.1 s before its first client's next try made it again.
 - One client that sends 90,000-word prompts back to back takes the offer of 48 instances from 18 kW to under 3 (CU1).
 - A gate whose links are reset is said to have lost its texts after 10 s, not 30. A key that never ran can get "may have had its answer" if the table's leader restarted in a long outage (X8205).
@@ -26,7 +25,7 @@ Each bug's own file has more.
 - By reading, a cordon that is lifted on purpose just after a recovery can be named as undone (RA7).
 - By reading, if two sites share a join token and one removes it, that site refuses the other's routers for six days.
 - In one record with gates of 0.6.0, 11 of about 410 clients were told that their text was lost. That was not traced.
-- A move at `</think>` lost one logprob. A llama.cpp that restarts within about 0.1 s keeps its cache off, with no warning.
+- A move at `</think>` once lost one logprob. That did not show again with a break after each event, on real vLLM, real llama.cpp, or a mock with up to four tokens a step. A llama.cpp that restarts within about 0.1 s keeps its cache off, with no warning.
 - By reading, a window of waiting jobs that were once stuck may all start at once in a cut (X7714).
 - By reading, dark seconds still pad a baseline if gates run 0.6.0 (X8403). A hung engine with no sensors counts as idle if its gate restarts in a cut under a new name, or the leader has no memory (X8408).
 - No test fails without these parts of fixes: `!soughtWorker` (X8501), a stalled worker's holding of a fence's context (X8002), and a router's setting of `Proposal.Gateway` (X8203).

@@ -11,6 +11,7 @@
 | A prompt of 20 s, on engines with no metrics, needed five runs | Patience doubled from 1.4 s | After one silence, a prompt that has never given a token gets twice the target for a whole context: 42 s on the large model, and 62 s with an image | `TestLongWorkOnEnginesWithNoMetricsRunsNoThirdTime` |
 | It still waited 11 s if it was alone, or its engine was busy | The rule asked for an exact count | Alone, it leaves after two quick canaries beside still counters. Beside others the count may be out by three tokens a stream, so it waits six more steps for each, and one for each byte of its longest stop string | The same, `TestAStalledStreamLeavesABusyEngineBeforeItsReview` and `TestTextThatMayBeTheStartOfALongStopStringIsAwaited` |
 | With tools it waited 10 minutes on any engine that counts no tokens | Nothing bounded a withheld call | Still counters in two lulls show that none is being made. Otherwise the bound is four steps of another stream for each token of the cap, and at least 11 s | `TestAStalledStreamWithToolsLeavesAnEngineThatIsSeenToBeIdleInTime`, `TestACallIsNotWithheldForLongerThanItsCapAllows` |
+| Alone on an engine with no metrics, it still waited 10 minutes whatever its cap | No other stream showed the engine's steps | It waits twice the time of its cap, at the target's pace or its own if that is slower: 102 s for 1,000 tokens on the large model. With no cap, or one of over 6,000 tokens, it still waits 10 minutes | `TestALoneStalledStreamWithToolsWaitsOnlyAsLongAsItsCapCouldTake`, seen to fail without the fix |
 | An image waited 11 s on an engine that had frozen before it came | Any image was taken for a possible cause | One that met stopped streams leaves with them | `TestAnImageLeavesAnEngineThatHadStoppedBeforeItCame` |
 
 A wider rule also moved plain text after 2 s with no metrics, and on busy engines. It cut healthy answers ([X4001](X4001-prompt-on-a-rank-moves-a-healthy-stream.md), [X4003](X4003-busy-engine-hides-count.md)), and was undone.
@@ -18,7 +19,7 @@ A stalled stream must again stay for 5 s, unless the counters would have shown h
 Still counters were first believed of any engine. They are not if they show no request, as another rank's would, or have outgrown llama.cpp's six digits.
 Summing the fewest tokens of each tick was dropped: streams that are read in turn count each step several times.
 
-**Cost.** A new request that meets two hung engines in a row, both with no metrics, waits those 42 s.
+**Cost.** A new request that meets two hung engines in a row, both with no metrics, waits those 42 s. A withheld call that fills its cap at under half of the target's pace runs again.
 
 ## Open, since two cases look the same
 

@@ -5,4 +5,4 @@
 - **Cause:** The gate's reader ignored what followed a call, and took any closing bracket before it for a tag.
 - **Fix:** If the stream had no call, the gate reads raw calls only where tags, fences and separators alone surround them.
 - **Test:** `TestACallAmongProseIsNoCallUnlessOneWasStreamed`, seen to fail without the fix. `TestACallAmongTagsAndSeparatorsIsRead` holds the syntaxes that must still be read.
-- **Cost:** Such output is drawn once more, for the engine's unstreamed parser. If that parser finds a call among prose, the client gets it, as it would directly: see [X8154](X8154-unstreamed-parser-takes-a-call-from-prose.md).
+- **Cost:** Such output is drawn once more, for the engine's unstreamed parser. That parser's own fault is [X8154](X8154-unstreamed-parser-takes-a-call-from-prose.md).
