@@ -32,6 +32,13 @@ func onlyQuotesCall(raw string) bool {
 	return !callTag.MatchString(strings.ReplaceAll(lead, "```", "")) && !pythonCallsHead.MatchString(lead) && !strings.Contains(lead, phi4Opening)
 }
 
+// keepQuote takes a rereader's text that has no call. Raw text may show special tokens that chat would leave out.
+func (a *Answer) keepQuote(w *witness, text string) {
+	if a.kind == callIDs && !a.thinking && onlyQuotesCall(text) && a.findSpecial(text) == nil {
+		w.quote = text
+	}
+}
+
 // checkQuoted finds whether a parser has made a choice's calls of output that only quotes one. A parser that kept any text has not.
 func (a *Answer) checkQuoted(choice gjson.Result, then func(quoted bool)) {
 	ids, message := choice.Get("token_ids"), choice.Get("message")

@@ -200,8 +200,8 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	case len(got.calls) == 0 && cut && opensWithCallTag(got.text): // the head of a call is no text
 		return rest{}, follows && len(streamed) == 0
 	case len(got.calls) == 0:
-		if follows && a.kind == callIDs && !a.thinking && onlyQuotesCall(got.text) && a.findSpecial(got.text) == nil {
-			w.quote = got.text
+		if follows {
+			a.keepQuote(w, got.text)
 		}
 		return got, follows && parsed && len(streamed) == 0
 	case slices.EqualFunc(got.calls, streamed, sameCall):
