@@ -19,9 +19,24 @@ A bookmark was at first named for its directory's whole path. A check moved the 
 
 **Upgrades and returns** were tried on separate processes, with three controllers, by the documented steps. Keys were repeated after each role's turn. No repeat had a second answer, from 0.6.0 and back, or from 0.5.0 and back.
 
+**Controllers that are restored with their memory** are still vouched for, and no router may have survived to contradict them. But gates survive too, and hold later plans than the restored leader has made. The ledger already took that for a restore, and the table ignored it.
+The table now refuses for 2 minutes from then. A new router could claim a key before the first gate has reported. So a gate that has had no plan for 2 to 145 s starts no caller's key for a router whose plan is over a second behind its own.
+
+| Option | Judgement |
+|---|---|
+| Ask gates for the key's text | A new key would have to ask every gate |
+| Gates pass the table's count on to new routers | A new message to every gate, for each answer, or the last answers are missed |
+| A new router's clock shows the jump | A router whose clock is merely ahead looks the same |
+| **Gates' plans** | Every gate has one already, and proposals name the router's |
+
+`TestARollbackOfMemoryThatAGateHasShownClosesTheTableForAsLongAsARecordLasts`, `TestTheKeyTableHearsOfARestoreThatOnlyAGateHasShown` and `TestAGateStartsNoCallersKeyForARouterWhosePlanIsFromBeforeItsOwn` each failed without their part. No real memory was restored: CRIU 3.17 does not start on the kernel that was at hand.
+Under `needs_recovery`, callers' keys are refused for 2 minutes, and again while a controller that has just restarted leads the table.
+
 **What is still open.**
 
-- If the controllers' memory is restored and no router that saw the answers survives, no node that talks to the table knows of them. If every node and its clock is restored, the site is exactly as it was at the snapshot, when it had to serve, so no fix is possible. If only the controllers are, a new router's clock would show the jump. That was not built, since a router whose clock is merely ahead looks the same. This case has not been run on virtual machines.
+- If every router and gate has restarted or been restored too, the site is as it was at the snapshot, when it had to serve. Only clocks may differ, as they do after a pause, so no fix is possible that does not refuse keys whenever all nodes are replaced.
+- If the restored controllers elect a leader before a gate reports, its term outranks the gates' plans. Unless an operator's change was lost too, that looks like any election after a split.
+- Before the first report, a key can still run at a peer, or at a gate that has missed under 2 s of plans.
 - Routers of 0.5.0 do not use the table, so nothing here reaches one that runs on beyond a split in an upgrade. Nor does 0.5.0 read the table after a return, though the repeats in that run got their first answers or a 503.
 
 **Tests.** `TestARouterBehindAFirewallThatRefusesDoesNotVouch` failed before the fix. The others are `TestARouterVouchesOnlyIfMostHostsKnowTheirDisksToBeIntact` and `TestALeaderThatHasLostItsOwnAnswersCloses`. `TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter` is expected to fail.

@@ -27,6 +27,10 @@ func newKeyTable(n *node.Node, dataDir string, commands *ledger.Ledger) *keygrou
 			commands.View(func(s *command.State) { held = !s.Membership.KeysAllowed() && (s.Membership != nil || !newSite) })
 			return held
 		},
+		Restored: func() (restored bool) {
+			commands.View(func(s *command.State) { restored = s.Restored != "" })
+			return restored
+		},
 		// Empty disks alone do not show a new site, since all may have been lost a moment ago.
 		NewSite: func() bool { return pki.ClaimFirstUse(n.Config.Certificates) },
 	})

@@ -104,6 +104,7 @@ type cluster struct {
 	moved       bool
 	memoryBytes int
 	held        atomic.Bool
+	restored    atomic.Bool
 }
 
 func withCluster(t *testing.T, size int, test func(t *testing.T, c *cluster)) {
@@ -149,7 +150,7 @@ func (c *cluster) open(name string, listener net.Listener) (*controller, error) 
 	isNew := !c.oldSite
 	node.Server = NewServer(Options{
 		Config: cfg, Ledger: commands, MemoryBytes: c.memoryBytes,
-		NewSite: func() bool { return isNew }, Held: func(bool) bool { return c.held.Load() },
+		NewSite: func() bool { return isNew }, Held: func(bool) bool { return c.held.Load() }, Restored: c.restored.Load,
 	})
 	node.running.Go(func() { node.Run(ctx) })
 	clients := c.Listen(feedOf(name))

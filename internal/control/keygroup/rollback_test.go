@@ -211,7 +211,7 @@ func TestABookmarkThatIsRemovedIsWrittenAgain(t *testing.T) {
 	})
 }
 
-// Being vouched for is the part of a restored process's memory that matters.
+// Being vouched for is the part of a restored process's memory that matters. No gate is left to show the restore.
 func TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
 		c.StartAll()
@@ -223,4 +223,26 @@ func TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter(t *testing.T) {
 		outcome := do(fresh, claim(2, 2))
 		knownbug.Expect(t, "KY6", func(t knownbug.T) { assert.Equal(t, keytable.Closed, outcome) })
 	})
+}
+
+func TestARollbackOfMemoryThatAGateHasShownClosesTheTableForAsLongAsARecordLasts(t *testing.T) {
+	for name, idle := range map[string]time.Duration{"a key comes at once": 0, "none comes": keep + 3*time.Second} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 1, func(t *testing.T, c *cluster) {
+				c.StartAll()
+				witness, stop := c.client("witness")
+				c.rollBackBehind(witness, stop)
+				c.Member("c0").replica.Load().Vouch()
+				fresh, _ := c.client("new")
+				c.restored.Store(true)
+				if time.Sleep(idle); idle == 0 {
+					assert.Equal(t, keytable.Closed, do(fresh, claim(2, 2)))
+					time.Sleep(keep - time.Second)
+					assert.Equal(t, keytable.Closed, do(fresh, claim(2, 2)))
+					time.Sleep(2 * time.Second)
+				}
+				assert.Equal(t, keytable.Done, do(fresh, claim(2, 2)))
+			})
+		})
+	}
 }

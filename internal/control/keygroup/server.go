@@ -40,6 +40,8 @@ type Options struct {
 	// Held, if set, reports whether routers that do not use the table may have answered keys within KeepS. The table then answers Closed.
 	// It is told whether the table is a new site's first.
 	Held func(newSite bool) bool
+	// Restored, if set, reports whether a node has shown the ledger to be an old copy.
+	Restored func() bool
 }
 
 // Server is one controller's part in the table. It is safe for concurrent use.
@@ -53,6 +55,8 @@ type Server struct {
 	problem atomic.Pointer[error]
 	// leader is nil unless this member leads.
 	leader atomic.Pointer[leader]
+	// restoredAtS is when this process first found the ledger to be an old copy, or nil.
+	restoredAtS atomic.Pointer[float64]
 
 	sessionsMu sync.Mutex
 	sessions   map[*session]struct{}
@@ -126,6 +130,7 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 	r.Go(func(ctx context.Context) { s.vouchAfterKeepS(ctx, r) })
 	r.Go(r.compact)
 	for clock.Wait(ctx, time.Second) {
+		s.afterRestoreS() // so that the refusal begins without waiting for a key
 		if r.Lost(ctx) {
 			return errors.Join(errLost, r.Halt())
 		}
@@ -209,6 +214,9 @@ func (s *Server) Warning() error {
 	switch {
 	case s.held(r):
 		found = append(found, fmt.Errorf("%s until %d s after the last router of 0.5.0 has stopped", refused, keytable.KeepS))
+	case s.afterRestoreS() > 0:
+		found = append(found, fmt.Errorf("%s for another %d s: the controllers were restored, so the key table may lack earlier answers",
+			refused, s.afterRestoreS()))
 	case r.opensInS() > 0:
 		found = append(found, fmt.Errorf("%s for another %d s: after a start of the whole site or a loss of data, the key table may lack earlier answers",
 			refused, r.opensInS()))

@@ -91,8 +91,9 @@ func (s *Server) take(r *request, seen progress) {
 	answer := reply{header: header{ID: r.id}}
 	switch l := s.leader.Load(); {
 	case l == nil || l.hearWitness(seen) != nil:
-	case r.count == 0 || s.held(l.replica) || l.unvouched():
-		answer.Progress, answer.results = l.progress(), slices.Repeat([]keytable.Result{{Outcome: keytable.Closed, OpensInS: l.opensInS()}}, r.count)
+	case r.count == 0 || s.held(l.replica) || s.afterRestoreS() > 0 || l.unvouched():
+		closed := keytable.Result{Outcome: keytable.Closed, OpensInS: max(l.opensInS(), s.afterRestoreS())}
+		answer.Progress, answer.results = l.progress(), slices.Repeat([]keytable.Result{closed}, r.count)
 	default:
 		select {
 		case l.requests <- r:

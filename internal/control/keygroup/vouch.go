@@ -36,6 +36,17 @@ func (l *leader) hearWitness(seen progress) error {
 	return nil
 }
 
+// afterRestoreS is how much longer the table refuses because the ledger beside it has proved to be an old copy.
+// A member whose memory was restored too is still vouched for, and only the later plans that gates hold can show that.
+func (s *Server) afterRestoreS() uint32 {
+	if s.Restored == nil || !s.Restored() {
+		return 0
+	}
+	nowS := s.Clock.NowS()
+	s.restoredAtS.CompareAndSwap(nil, &nowS)
+	return uint32(max(math.Ceil(*s.restoredAtS.Load()+keytable.KeepS-nowS), 0))
+}
+
 // awaitWitnesses gives routers a moment to say what they remember, before any operation is served or refused.
 func (l *leader) awaitWitnesses() { clock.Wait(l.life, time.Until(l.witnessesUntil)) }
 

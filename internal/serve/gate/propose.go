@@ -51,7 +51,7 @@ func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
 	reply := attempt.Reply{Refusal: fleet.RefusedModel, Load: plan.FullLoad}
 	if proposal.Index >= 0 && proposal.Index < len(g.instances) { // the router's roster may be old
 		in := g.instances[proposal.Index]
-		if g.answers.admits(proposal, g.memory.freeBytes()-g.memory.reservation(proposal.FirmBytes)) {
+		if !mayBeRolledBack(proposal, view.Held, g.Clock.NowS()) && g.answers.admits(proposal, g.memory.freeBytes()-g.memory.reservation(proposal.FirmBytes)) {
 			r, reply = in.propose(proposal, view)
 		} else { // The instance still has room for others.
 			in.update(func(core.Now) { reply.Refusal, reply.Load = fleet.RefusedBusy, in.account.Load() })
@@ -59,6 +59,14 @@ func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
 	}
 	reply.Draining = g.draining.Load()
 	return r, reply
+}
+
+// mayBeRolledBack reports whether a caller's key comes from a router that may be using a restored key table, which would let it run again.
+// Controllers that were restored with their memory give earlier plans than this gate's, and serve keys until a gate's report reaches them.
+// Once they have been gone for as long as a record lasts, any answer that they lack has lapsed.
+func mayBeRolledBack(proposal *attempt.Proposal, held plan.Held, nowS float64) bool {
+	const skewPlans = 5
+	return proposal.Key.Shared() && held.Stale(nowS) && nowS < held.MadeAtS+attempt.KeepS && proposal.PlanVersion.Lags(held.Version(), skewPlans)
 }
 
 // serveAttach sends the rest of an answer that another stream started.
