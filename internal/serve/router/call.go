@@ -99,7 +99,7 @@ func (c *call) describe(hintTokens int) {
 	c.WaitedS = c.rt.Clock.Seconds(time.Duration(waitedMS) * time.Millisecond)
 	c.UnreadS = c.rt.Clock.Seconds(socket.SinceData(node.Conn(c.client.request.Context())))
 	c.replyBytes = c.request.ReplyBytes()
-	c.NeverResumes = !c.request.Stream || chat.FromOfficialSDK(c.client.request.Header)
+	c.NeverResumes = !c.request.Stream || c.client.translator != nil || chat.FromOfficialSDK(c.client.request.Header)
 	c.readHomeContexts()
 	if c.apiKey.StreamUnsafe && c.client.translator != nil {
 		c.client.translator.StreamCalls()

@@ -1,10 +1,13 @@
 package router_test
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -34,11 +37,7 @@ func TestAKeyedClientThatCannotResumeOutlastsItsRoutersIsolation(t *testing.T) {
 			serving, replies := s.paceFirstRun(), make(chan *reply, 1)
 			go func() { replies <- (&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)) }()
 			<-serving
-			heals := []func(){s.machines[0].isolate(), s.machines[1].isolate()}
-			s.clock.Sleep(t.Context(), 3.5)
-			for _, heal := range heals {
-				heal()
-			}
+			s.isolateRoutersFor(3.5)
 			(<-replies).requireWhole(t, 500)
 		})
 	}
@@ -50,4 +49,36 @@ func TestOnlyAKeyedRequestMayBeRepeatedAfterAnInterruption(t *testing.T) {
 		chat.Interrupted("cut off").For(http.Header{chat.HeaderIdempotencyKey: {key}}).SetHeaders(header)
 		assert.Equal(t, want, header.Get("X-Should-Retry"))
 	}
+}
+
+// Only chat's own streams can be resumed at a router.
+func TestAKeyedStreamOfMessagesOrResponsesOutlastsItsRoutersIsolation(t *testing.T) {
+	for path, prompt := range map[string]string{
+		"/v1/messages":  `"max_tokens": 9999, "messages": [{"role": "user", "content": "hi"}]`,
+		"/v1/responses": `"input": "hi"`,
+	} {
+		t.Run(path, func(t *testing.T) {
+			s := newSite(t, layout{machines: 2, clockScale: 1})
+			body := strings.NewReader(`{"model": "large", "stream": true, "length": 500, ` + prompt + "}")
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+path, body)
+			require.NoError(t, err)
+			request.Header = s.request(ask{key: "k"}).Header
+			s.paceFirstRun()
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			s.isolateRoutersFor(3.5)
+			events, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			assert.Regexp(t, `message_stop|response\.completed`, string(events))
+			assert.NotContains(t, string(events), chat.CodeInterrupted)
+		})
+	}
+}
+
+func (s *site) isolateRoutersFor(seconds float64) {
+	for _, m := range s.machines {
+		defer m.isolate()()
+	}
+	s.clock.Sleep(s.t.Context(), seconds)
 }
