@@ -14,7 +14,7 @@
 //	Withdrawing  makes sure that the client has been sent nothing     Withdrawn
 //	Forwarding   sends Forward and the body to Site, for Wait.MostS   Forwarded or Unanswered
 //	Copying      gives Gate a peer's whole answer, within Wait        Copied
-//	Queued       finds it space, and waits for OnTurn                 Called, StillWaiting, NoSpace or NoSpaceYet
+//	Queued       finds it space, and waits for OnTurn                 Called, StillWaiting, LookUpKey, NoSpace or NoSpaceYet
 //
 // After each call the shell closes the stream of its reservation unless Reserved is true, starts the client's
 // heartbeats once Accepted is, and sends what TakeEntry gives. It may call Cancel in any state, and must if it stops short of Ended.

@@ -196,6 +196,13 @@ func (r *Request) StillWaiting(nowS float64) {
 	case r.keyInDoubt():
 		r.refuseKeyInDoubt()
 	case r.lookIsDue():
+		r.LookUpKey(nowS)
+	}
+}
+
+// LookUpKey takes a Queued request out of the queue, to ask for its key's record. A shell that has seen one calls it before that is due.
+func (r *Request) LookUpKey(nowS float64) {
+	if r.queued { // otherwise its turn has just come
 		r.wake(nowS)
 		r.leaveQueue()
 		r.lookUp(queuing)

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/budget"
@@ -101,6 +102,8 @@ type Router struct {
 	errands atomic.Int64
 	drained atomic.Bool
 	scopes  scopes
+	// earlyLooks bounds what waiting requests ask of the key table.
+	earlyLooks *rate.Limiter
 
 	// life ends when a stopping router gives up on its answers.
 	life     context.Context
@@ -150,6 +153,7 @@ func New(options Options) *Router {
 		rt.metrics.linksGivenUp.Inc()
 		rt.Log.Warn("gave up a link that fell silent: its answers continue elsewhere", "gate", gate.Name, "address", gate.HostPort)
 	}
+	rt.earlyLooks = rate.NewLimiter(earlyLooksPerS, earlyLooksPerS*peerLookS)
 	rt.links.Closed = func() { rt.decide(rt.core.LinkClosed) }
 	rt.links.Beckoned = rt.collect
 	rt.SetClasses(options.Classes)

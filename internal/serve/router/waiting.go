@@ -13,11 +13,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // peerLookS is how often a waiting request looks at its connection. net/http stops watching one at any byte past the request.
 const peerLookS = 5
+
+// A router's waiting requests may ask the key table earlyLooksPerS times a second before they must. Each waits earlyLookS for the
+// reply, which is too short to make one miss its last turn.
+const earlyLooksPerS, earlyLookS = 50, 0.2
 
 // describeWait fills in the part of the request's Spec that concerns waiting.
 func (c *call) describeWait() {
@@ -59,11 +64,21 @@ func (c *call) awaitTurn() func(nowS float64) {
 			if socket.PeerLeft(node.Conn(c.client.request.Context())) || c.revoked() != nil {
 				return nil
 			}
+			if c.Key.Shared() && c.keyHasRecord() {
+				return c.LookUpKey
+			}
 			if c.Key.Shared() {
 				return c.StillWaiting
 			}
 		}
 	}
+}
+
+// keyHasRecord reports whether another client of a waiting request's key is known to have had its turn. The request would find that
+// answer before it lapsed in any case, but its text could be lost meanwhile.
+func (c *call) keyHasRecord() bool {
+	lookup := keytable.Op{Verb: keytable.Lookup, Key: keytable.Key(c.Key)}
+	return c.rt.earlyLooks.Allow() && c.rt.askTable(c.ctx, lookup, earlyLookS).Outcome == keytable.Done
 }
 
 // tellQueued sets the header that gives the wait so far.

@@ -96,6 +96,20 @@ func TestTwoWaitingClientsOfOneKeyGetOneAnswer(t *testing.T) {
 	assert.Equal(t, first.text, second.text)
 }
 
+func TestAWaitingClientGetsItsKeysAnswerSoonAfterAnotherHasHadItsTurn(t *testing.T) {
+	s := newSite(t, layout{machines: 1, routers: 2, clockScale: 1, adjust: mayWait(600)})
+	s.routers[0].holdBack()
+	replies := s.sendAll(1, func(int) ask { return ask{tenant: 1, key: "job"} })
+	s.awaitBacklog(0, 1)
+	first := s.send(ask{tenant: 1, key: "job", router: 1})
+	first.requireWhole(t, answerTokens)
+	wholeS := s.clock.NowS()
+	second := <-replies
+	second.requireWhole(t, answerTokens)
+	assert.Equal(t, first.text, second.text)
+	assert.Less(t, s.clock.NowS()-wholeS, 25.0, "its look was due only after 48 s")
+}
+
 func TestABacklogIsBoundedAndLeavesRoomForOthers(t *testing.T) {
 	const requests = 60
 	s := newSite(t, layout{machines: 1, memoryBytes: 32 << 20, adjust: mayWait(600)})
