@@ -96,3 +96,27 @@ func TestASecondClientStreamsNothingOfARunThatIsMovedAsItTakesOver(t *testing.T)
 	r.Consulted(s.nowS, recordOf(8, attempt.Try{Call: 1, Number: 2}))
 	require.Equal(t, []any{attempt.Attaching, attempt.RunID(8), true}, []any{r.State, r.Attach.Run, r.Attach.Yields})
 }
+
+func TestAClientWithNoTextThatReconnectsLeavesTimeForAMoveOnlyOnce(t *testing.T) {
+	s := newSite(3, 1)
+	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	s.reply(r, fleet.Admitted)
+	record := keytable.Record{Run: 77, Turn: 1, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Held, Record: record})
+	leftS := 0.0
+	for steps := 0; r.State != attempt.Streaming; steps++ {
+		require.Less(t, steps, 10)
+		switch r.State {
+		case attempt.Attaching:
+			leftS += r.Attach.GraceS
+			r.Attached(s.nowS, attempt.Attached{Fate: attempt.Joined, Model: big})
+		case attempt.Pausing:
+			leftS += r.Wait.LeastS
+			r.Woke(s.nowS)
+		default:
+			record.By = r.Try
+			r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
+		}
+	}
+	require.InDelta(t, 0.1, leftS, 1e-9)
+}
