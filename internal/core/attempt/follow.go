@@ -26,8 +26,8 @@ const (
 	TakeOverS = 10.0
 	// One that knows of another with more text waits trailingS.
 	trailingS = TakeOverS * 3 / 4
-	// A repeat waits goneS for the silent gate of a finished answer, and refusedS for one that refuses connections.
-	// That one is probably dead, but a firewall refuses too.
+	// A repeat waits goneS for the gate of a finished answer, or refusedS if it seems to have ended.
+	// Refused connections alone do not show that, since a firewall refuses too.
 	goneS, refusedS = 30.0, 10.0
 )
 
@@ -289,17 +289,22 @@ func (r *Request) awaitMove() {
 // missedFinished is for a key that has had its answer, which no other can replace.
 func (r *Request) missedFinished() {
 	rt, gate := r.router, r.Source.Gate
-	refusedLong := r.refused && (r.missedForS() >= refusedS || !rt.Reach.Lists(gate))
+	ended := rt.closedSince(r.nowS - r.missedForS())
+	refusedLong := r.refused && (ended && r.missedForS() >= refusedS || !rt.Reach.Lists(gate))
+	mayBeMadeAgain := r.record.By.Call != 0 && r.record.AgeS <= TakeOverS // by the next try of the only call that may have had its end
 	silentLong := r.missedForS() >= goneS && r.nowS >= rt.isolatedS+goneS // the router's own outage says nothing of the gate
+	gone := (refusedLong || silentLong) && rt.reportedDown(r.nowS, gate)
 	switch {
 	case r.fate == Diverged:
 		r.end(Failed, divergedReason)
 	case r.makerAway && r.nowS < r.missedS+goneS:
 		r.wait()
-	case r.fate != Silent, (refusedLong || silentLong) && rt.reportedDown(r.nowS, gate):
-		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
-	default:
+	case r.fate == Silent && !gone:
 		r.awaitGate()
+	case mayBeMadeAgain:
+		r.wait()
+	default:
+		r.end(Failed, "this idempotency key has had its answer, but the machine that kept the text has lost it: use a new key to ask again")
 	}
 }
 

@@ -53,7 +53,7 @@ func (r *Request) stuckHere() bool {
 		return true
 	case r.NeverResumes && !r.retries:
 		return false
-	case rt.closedS > 0 && rt.closedS > r.progressS-fleet.RecoveryGapS/2:
+	case rt.closedSince(r.progressS):
 		return unreached && rt.held.MadeAtS > max(rt.closedS, rt.plansResumedS)+plan.StaleS
 	}
 	return true
@@ -61,6 +61,11 @@ func (r *Request) stuckHere() bool {
 
 // LinkClosed says that a gate's host has closed its link in order. A firewall only resets or drops.
 func (rt *Router) LinkClosed(nowS float64) { rt.closedS = nowS }
+
+// closedSince reports whether some gate has closed its link in order since about then.
+func (rt *Router) closedSince(sinceS float64) bool {
+	return rt.closedS > 0 && rt.closedS > sinceS-fleet.RecoveryGapS/2
+}
 
 func (r *Request) leavesIsland() bool { return r.router.isolated() && r.mayDoBetter() }
 

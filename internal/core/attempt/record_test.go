@@ -59,9 +59,10 @@ func TestWhatARepeatIsToldOfAnAnswerWhoseGateIsAway(t *testing.T) {
 		outcome    attempt.Outcome
 		tookS      float64
 	}{
-		"it has restarted":                    {func(w *world, g *gate) { g.kill(); g.dead, g.startedS = false, w.nowS }, false, attempt.Failed, 0},
-		"it has left":                         {func(w *world, g *gate) { g.kill(); w.publish(w.roster.Leave(g.name.Name)); w.pass(6) }, false, attempt.Failed, 0},
-		"it is dead":                          {func(_ *world, g *gate) { g.kill() }, false, attempt.Failed, 10},
+		"it has restarted":                    {func(w *world, g *gate) { g.kill(); g.dead, g.startedS = false, w.nowS }, false, attempt.Failed, attempt.TakeOverS},
+		"it has left":                         {func(w *world, g *gate) { g.kill(); w.publish(w.roster.Leave(g.name.Name)); w.pass(6) }, false, attempt.Failed, attempt.TakeOverS - 6},
+		"it is dead":                          {(*world).endGate, false, attempt.Failed, 10},
+		"it only refuses connections":         {func(_ *world, g *gate) { g.kill() }, false, attempt.Failed, 30},
 		"it is frozen":                        {func(w *world, g *gate) { w.pause(&g.process, 100) }, false, attempt.Failed, 30},
 		"only the controllers hear it":        {func(w *world, g *gate) { everyRouter(w, g.cutOff) }, false, attempt.Interrupted, 30},
 		"a firewall rejects every router":     {func(w *world, g *gate) { everyRouter(w, g.rejects) }, false, attempt.Interrupted, 30},
@@ -74,6 +75,48 @@ func TestWhatARepeatIsToldOfAnAnswerWhoseGateIsAway(t *testing.T) {
 		assert.InDelta(t, c.tookS, tookS, 2, name)
 		assert.Equal(t, 1, w.started(), name)
 	}
+}
+
+// endGate kills a gate, whose host then closes its links in order.
+func (w *world) endGate(g *gate) {
+	g.kill()
+	for _, r := range w.routers {
+		r.LinkClosed(w.nowS)
+	}
+}
+
+func TestARepeatWaitsForAGateWhoseLinksAreAllReset(t *testing.T) {
+	w, first, g := answered(t)
+	w.pass(attempt.TakeOverS)
+	g.dead = true // it keeps its texts
+	w.after(20, func() { g.dead = false })
+	repeat := w.addClient(0, false)
+	end, _ := w.once(repeat)
+	assert.Equal(t, attempt.Completed, end.Outcome, end.Reason)
+	assert.Equal(t, first.text, repeat.text)
+}
+
+func TestASecondClientWaitsForTheFirstToHaveALostAnswerMadeAgain(t *testing.T) {
+	w, first, g := answered(t)
+	g.kill()
+	g.dead, g.startedS = false, w.nowS
+	second := w.addClient(0, false)
+	first.text, first.end, first.inDoubt = first.text[:5], nil, true // the end never reached it
+	w.after(1.5, first.send)
+	w.play(100)
+	require.True(t, first.completed() && second.completed(), story{1, w})
+	assert.Equal(t, first.text, second.text)
+	assert.Empty(t, w.breaches)
+}
+
+func TestARepeatIsToldAtOnceOfALostTextThatNoClientCanHaveMadeAgain(t *testing.T) {
+	w, _, g := answered(t)
+	w.once(w.addClient(0, true))
+	g.kill()
+	g.dead, g.startedS = false, w.nowS
+	end, tookS := w.once(w.addClient(0, false))
+	assert.Equal(t, attempt.Failed, end.Outcome)
+	assert.Less(t, tookS, 2.0)
 }
 
 func TestARouterDoesNotCountItsOwnOutageAgainstAnAnswersGate(t *testing.T) {
