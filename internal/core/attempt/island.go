@@ -51,7 +51,7 @@ func (r *Request) stuckHere() bool {
 		return false
 	case !slices.ContainsFunc(rt.Gates.all, func(gate reach.Gate) bool { return rt.Reach.DownS(gate) < giveUpS }):
 		return true
-	case !r.retries:
+	case r.NeverResumes && !r.retries:
 		return false
 	case rt.closedSince(r.progressS):
 		return unreached && rt.held.MadeAtS > max(rt.closedS, rt.plansResumedS)+plan.StaleS
