@@ -30,9 +30,19 @@ func (r *Request) betterElsewhere() bool {
 // together, every router is an island. That shows in the leader's plan or, with no leader, in a client that has tried others in vain.
 func (r *Request) mayDoBetter() bool {
 	rt := r.router
-	led := !rt.held.Stale(r.nowS) && rt.held.Version().Interim == 0
+	led := rt.led(r.nowS)
 	allAlike := rt.Reach.Position() == reach.Island && (led && rt.Reach.PlanAgrees() || !led && r.WaitedS > triedOthersS)
 	return r.Keyed() && (r.retries && !allAlike || r.stuckHere())
+}
+
+func (rt *Router) led(nowS float64) bool {
+	return !rt.held.Stale(nowS) && rt.held.Version().Interim == 0
+}
+
+// siteIsSilent reports whether no gate answers the router, nor the leader. A peer then does better than another router would.
+func (r *Request) siteIsSilent() bool {
+	rt := r.router
+	return rt.Reach.Position() == reach.CutOff && rt.led(r.nowS) && rt.Reach.PlanAgrees()
 }
 
 // stuckHere reports whether the router reaches no gate, though others may: its plans have stopped too, or have the gates at work.

@@ -14,7 +14,7 @@ const maxOverflows = 2
 // overflow reports whether a request that would be refused goes to a peer. A router that is short of CPU or bandwidth gains nothing by that.
 func (r *Request) overflow() bool {
 	full := r.refusal.Overload() && r.refusal != fleet.RefusedBusy && r.refusal != fleet.RefusedNetwork
-	outOfService := (r.refusal == fleet.RefusedDown || r.refusal == fleet.RefusedClosed) && !r.router.isolated()
+	outOfService := (r.refusal == fleet.RefusedDown || r.refusal == fleet.RefusedClosed) && (!r.router.isolated() || r.siteIsSilent())
 	if !full && !outOfService && r.refusal != fleet.RefusedExpired || r.Resumed || r.Repeated {
 		return false
 	}

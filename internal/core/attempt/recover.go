@@ -295,7 +295,7 @@ func (r *Request) pause() {
 	}
 	hopeless := awakeS > r.hopeS+giveUpS || r.searchedTooLong(awakeS-r.restartS)
 	switch {
-	case r.handBack(), r.forwardMoved(), hopeless && r.interrupt():
+	case r.siteIsSilent() && r.forwardMoved(), r.handBack(), r.forwardMoved(), hopeless && r.interrupt():
 	case hopeless && r.deadEngines > 1: // a repeat would bring a small pool down again
 		r.end(Failed, fmt.Sprintf("%d engines in a row died under the request, and no other could take it over", r.deadEngines))
 	case hopeless:
