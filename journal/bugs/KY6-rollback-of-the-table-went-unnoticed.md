@@ -37,7 +37,7 @@ Under `needs_recovery`, callers' keys are refused for 2 minutes, and again while
 - If every router and gate has restarted or been restored too, the site is as it was at the snapshot, when it had to serve. Only clocks may differ, as they do after a pause, so no fix is possible that does not refuse keys whenever all nodes are replaced.
 - If the restored controllers elect a leader before a gate reports, its term outranks the gates' plans. Unless an operator's change was lost too, that looks like any election after a split.
 - Before the first report, a key can still run at a peer, or at a gate that has missed under 2 s of plans.
-- Routers of 0.5.0 do not use the table, so nothing here reaches one that runs on beyond a split in an upgrade. Nor does 0.5.0 read the table after a return, though the repeats in that run got their first answers or a 503.
+- Routers of 0.5.0 do not use the table, so one that is cut off with most gates in an upgrade goes on answering keys. The hold on keys used to end 2 minutes after it was last heard. It now stands while most gates are unheard, until they are retired or dropped after 15 minutes, which is also what it costs if they are dead (`TestCallersKeysStayHeldWhileAnOldRouterMayBeCutOffWithMostGates`, which failed before). A longer split can still give a second answer. Nor does 0.5.0 read the table after a return, though the repeats in that run got their first answers or a 503.
 
 **Tests.** `TestARouterBehindAFirewallThatRefusesDoesNotVouch` failed before the fix. The others are `TestARouterVouchesOnlyIfMostHostsKnowTheirDisksToBeIntact` and `TestALeaderThatHasLostItsOwnAnswersCloses`. `TestARollbackOfMemoryIsNoticedWithNoSurvivingRouter` is expected to fail.
 

@@ -169,6 +169,7 @@ func (t *Tracker) noteHearing(nowS float64) {
 	} else if 2*gates < len(t.record.Gates) && 2*routers <= len(t.record.Routers) {
 		t.heardFewAtS = nowS
 	}
+	t.suspectOldRouter(nowS, gates)
 }
 
 // router is nil if that process has not been heard.

@@ -24,3 +24,11 @@ func (t *Tracker) ResumeHold(last plan.Held) {
 		t.oldRouterAtS = min(last.MadeAtS, t.sinceS) - last.Plan.NoOldRouterS
 	}
 }
+
+// suspectOldRouter keeps the hold from running out while most gates are unheard. An old router may be cut off with them, and go on
+// answering keys. Those gates stay in the roster for slowDropS, or the rest would soon pass for most.
+func (t *Tracker) suspectOldRouter(nowS float64, heardGates int) {
+	if t.record.KeysHeld && 2*heardGates < len(t.record.Gates) && nowS-t.sinceS > LiveS {
+		t.oldRouterAtS, t.heardFewAtS = nowS, nowS
+	}
+}
