@@ -18,16 +18,12 @@ Each bug's own file has more.
 - With over 250 keyed requests waiting at a router, one may not see its key's answer for 48 s (X9301).
 - One client that sends 90,000-word prompts back to back takes the offer of 48 instances from 18 kW to under 3 (CU1).
 - A key that never ran can get "may have had its answer" if the table's leader restarted in a long outage (X8205).
-- A gateway's tenants can shut that gateway's own high tenant out of the queue.
-- By reading, a fallback can still cut an answer short: if `connect` first hears from home after a pool's gates have left, or the fallback has a short pool that home lacks (X8202). One whose small pool alone is shorter refuses every uncapped flexible request.
-- By reading, two secrets of a gateway that get one `Ebbgate-Caller` could overwrite each other's pin, and a new key for the gateway may split a tenant's pin (X8201).
 - Under `needs_recovery`, a new router of 0.6.0 gives 503s (RA6), and nodes of 0.6.0 hear of no revocation (X9402).
 - By reading, a cordon that is lifted on purpose just after a recovery can be named as undone (RA7).
 - By reading, if two sites share a join token and one removes it, that site refuses the other's routers for six days.
 - A move at `</think>` once lost one logprob. That did not show again with a break after each event, on real vLLM, real llama.cpp, or a mock with up to four tokens a step. A llama.cpp that restarts within about 0.1 s keeps its cache off, with no warning.
 - By reading, a window of waiting jobs that were once stuck may all start at once in a cut (X7714).
 - By reading, dark seconds still pad a baseline if gates run 0.6.0 (X8403). A hung engine with no sensors counts as idle if its gate restarts in a cut under a new name, or the leader has no memory (X8408).
-- No test fails without these parts of fixes: `!soughtWorker` (X8501), a stalled worker's holding of a fence's context (X8002), and a router's setting of `Proposal.Gateway` (X8203).
 - A key can still get a second answer across an upgrade from 0.5.0 in a split of over 15 minutes. No real restore of controllers' memory has been tried (KY6).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.

@@ -32,6 +32,8 @@ type site struct {
 	// area is empty until the site has named it.
 	area  string
 	terms map[digest]terms
+	// forgotAt is when some terms were last dropped to make room.
+	forgotAt time.Time
 	// contexts has each pool's last context in tokens that the home site has given, by model.
 	contexts map[string]url.Values
 }

@@ -113,6 +113,7 @@ func (v visit) send(t *testing.T, transport http.RoundTripper) {
 
 func TestAPromptLeavesOnlyOnTheLastWordOnItsGatewaysChoice(t *testing.T) {
 	free := visit{session: "1", caller: "acme", mayRunIn: "any"}
+	otherToken := visit{session: "3", token: "2", caller: "acme", mayRunIn: "any"}
 	for name, test := range map[string]struct {
 		atHome []visit
 		last   visit
@@ -122,6 +123,9 @@ func TestAPromptLeavesOnlyOnTheLastWordOnItsGatewaysChoice(t *testing.T) {
 		"another tenant is pinned":          {[]visit{free, {session: "2", caller: "clinic"}}, free, true},
 		"its other session was pinned":      {[]visit{free, {session: "2", caller: "acme"}}, free, false},
 		"its other token was pinned":        {[]visit{free, {session: "1", token: "2", caller: "acme"}}, free, false},
+		"its other token is still free":     {[]visit{free, {session: "2", caller: "acme"}, otherToken}, free, false},
+		"it was then freed itself":          {[]visit{free, {session: "2", caller: "acme"}, otherToken, free}, free, true},
+		"it was then held to home's area":   {[]visit{free, {session: "2", caller: "acme", mayRunIn: "area"}, otherToken}, free, false},
 		"the query names another":           {[]visit{free}, visit{session: "1", query: "project=clinic"}, false},
 		"home has never heard of the user":  {[]visit{free}, visit{session: "2"}, false},
 		"the gateway has turned it down":    {[]visit{free, {session: "1", status: http.StatusForbidden}}, free, false},
@@ -198,4 +202,31 @@ func TestAFallbackIsToldTheHomeSitesContext(t *testing.T) {
 	}
 	require.Len(t, told, 1)
 	assert.Equal(t, "large=8192&small=2048", <-told)
+}
+
+func TestAFallbackIsToldTheContextsThatCameWithHomesListOfModels(t *testing.T) {
+	t.Parallel()
+	home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if tellTerms(w, r, "south", "any"); r.Method == http.MethodPost {
+			chat.Unavailable("no instance", time.Second).Write(w)
+		} else {
+			w.Header().Set(chat.HeaderContext, "large=8192")
+		}
+	}))
+	defer home.Close()
+	told := make(chan string, 10)
+	fallback := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if tellTerms(w, r, "south", "any"); r.Method == http.MethodPost {
+			told <- r.Header.Get(chat.HeaderContext)
+		}
+	}))
+	defer fallback.Close()
+	transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
+	require.NoError(t, err)
+	response, err := transport.RoundTrip(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://ebbgate/v1/models", nil))
+	require.NoError(t, err)
+	response.Body.Close()
+	visit{}.send(t, transport)
+	require.Len(t, told, 1)
+	assert.Equal(t, "large=8192", <-told)
 }

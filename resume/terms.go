@@ -33,6 +33,8 @@ type terms struct {
 	callerID string
 	// refusedAt is when a gateway last turned the credential's secret down, which voids what its users had been told.
 	refusedAt time.Time
+	// inSiteAt and inAreaAt are when any of a caller's users was last held to those. One user's freedom lifts no other's pin.
+	inSiteAt, inAreaAt time.Time
 }
 
 // permit reports whether they let a request run at another site, in some area.
@@ -56,7 +58,7 @@ func (s *site) learn(of credential, header http.Header, askedAt time.Time, refus
 		said.callerID = cmp.Or(header.Get(chat.HeaderCaller), s.terms[of.user].callerID)
 		s.keep(of.user, said)
 		if said.callerID != "" {
-			s.keep(of.caller(said.callerID), said)
+			s.keepCaller(of.caller(said.callerID), said)
 		}
 	}
 	said.refusedAt = s.terms[of.key].refusedAt
@@ -66,12 +68,37 @@ func (s *site) learn(of credential, header http.Header, askedAt time.Time, refus
 	s.keep(of.key, said)
 }
 
+func (s *site) keepCaller(key digest, said terms) {
+	last, known := s.terms[key]
+	if said.inSiteAt, said.inAreaAt = last.inSiteAt, last.inAreaAt; !known {
+		said.inSiteAt = s.forgotAt // its pin may have been forgotten then
+	}
+	if !said.mayRunIn.Leaves() {
+		said.inSiteAt = time.Now()
+	} else if said.mayRunIn != fleet.Anywhere {
+		said.inAreaAt = time.Now()
+	}
+	s.keep(key, said)
+}
+
+// since is the narrowest residency that a caller has had since a time.
+func (t terms) since(at time.Time) fleet.Residency {
+	switch {
+	case at.Before(t.inSiteAt):
+		return fleet.InSite
+	case at.Before(t.inAreaAt):
+		return t.mayRunIn.Within(fleet.InArea)
+	}
+	return t.mayRunIn
+}
+
 func (s *site) keep(key digest, said terms) {
 	last, known := s.terms[key]
 	if last.askedAt.After(said.askedAt) {
 		said.mayRunIn, said.askedAt = said.mayRunIn.Within(last.mayRunIn), last.askedAt
 	}
 	if !known && len(s.terms) >= maxCredentials { // those that allow nothing go first, so that made-up keys push out no others
+		s.forgotAt = time.Now()
 		maps.DeleteFunc(s.terms, func(_ digest, t terms) bool { return !t.mayRunIn.Leaves() })
 		maps.DeleteFunc(s.terms, func(digest, terms) bool { return len(s.terms) > maxCredentials*3/4 })
 	}
@@ -86,7 +113,7 @@ func (s *site) termsOf(of credential) (said terms, area string) {
 		if said = s.terms[of.user]; said.askedAt.Before(refusedAt) {
 			said.mayRunIn = fleet.InSite
 		} else if said.callerID != "" {
-			said.mayRunIn = said.mayRunIn.Within(s.terms[of.caller(said.callerID)].mayRunIn)
+			said.mayRunIn = said.mayRunIn.Within(s.terms[of.caller(said.callerID)].since(said.askedAt))
 		}
 	}
 	return said, s.area
@@ -110,7 +137,7 @@ func (s *site) learnContexts(model, said string) {
 func (s *site) contextsOf(model string) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.contexts[model].Encode()
+	return cmp.Or(s.contexts[model].Encode(), s.contexts[""].Encode()) // those came with the list of models
 }
 
 func (c *call) homeTerms() (said terms, area string) { return c.sites[0].termsOf(c.credential()) }

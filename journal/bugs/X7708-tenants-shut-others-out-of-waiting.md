@@ -10,4 +10,4 @@
 
 **Test.** `TestAGatewaysTenantsLeaveOthersRoomForRequestsLargerThanAPart` (`budget`), which failed without the fix.
 
-**Cost.** One gateway's many tenants get 71% of a budget, beside their parts, where they had 75%. They can still shut out a later tenant of the same gateway, whatever its priority.
+**Cost.** One gateway's many tenants get 71% of a budget, beside their parts, where they had 75%. [X9104](X9104-tenants-shut-out-a-higher-tenant.md) has since left room for its higher ones.

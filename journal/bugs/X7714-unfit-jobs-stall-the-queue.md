@@ -19,9 +19,4 @@ With 6 or 40 jobs that fit nowhere, the check's 200 small jobs are all served in
 **Cost.** Beside many jobs that fit nowhere, lower ones that fill the pool run in waves: 7.5 s in place of 4.6.
 Within one key and priority the order stands, so a dozen jobs that fit nowhere still hold up that key's later ones.
 
-## X8505: the first fix starved large jobs of a high priority
-
-**Found by** a check of that fix, on mock engines. Twenty high jobs of 5,000 tokens all expired, while 300 low ones were served. In a full pool any job soon fails three times, and small ones then took each scrap of memory that came free.
-
-**Fix** (`core/attempt/gather.go`). Nothing tells a job that fits nowhere from one that needs a few others to end, except letting them end. Once the pool has refused a lower job, none passes the stuck ones until those that the queue started have ended, or none has for 30 s.
-The twenty are served within 15 s. `TestLowerJobsLetRoomGatherForLargerHigherOnes` failed without that, and checks both sides.
+The first fix starved large jobs of a high priority, which is [X8505](X8505-small-jobs-starved-large-higher-ones.md).

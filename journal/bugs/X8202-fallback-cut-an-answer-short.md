@@ -6,7 +6,7 @@
 
 **Cause.** Nothing told a fallback the home site's context.
 
-**Fix.** Routers give it in `Ebbgate-Context-Tokens`, and the client passes it on. A site with a shorter one refuses, unless the prompt and its cap are sure to fit. At first home gave one figure for a class, and an identical fallback refused answers of its shorter pool. It now gives each pool's (`TestAFallbackWithTheSameContextsTakesAnAnswerOfTheShorterPool`).
+**Fix.** Routers give it in `Ebbgate-Context-Tokens`, and the client passes it on. A site with a shorter one refuses, unless the prompt and its cap are sure to fit. At first home gave one figure for a class, and an identical fallback refused answers of its shorter pool. It now gives each pool's (`TestAFallbackWithTheSameContextsTakesAnAnswerOfTheShorterPool`, seen to fail with one figure).
 
 That change cut answers short in two ways, which checks of it on real processes found:
 
@@ -17,4 +17,4 @@ That change cut answers short in two ways, which checks of it on real processes 
 
 **Tests.** `TestAFallbackRefusesWhatItsShorterContextCouldCutShort` and `TestAFallbackIsToldTheHomeSitesContext` failed before the fix.
 
-**Cost.** Such a fallback takes no request without a cap. Both sites must be upgraded, and home must have answered that client for that model while the pool had a gate.
+**Cost.** Such a fallback takes no request without a cap. Both sites must be upgraded. [X9103](X9103-fallback-still-cut-answers-short.md) has later cases.

@@ -8,6 +8,6 @@
 
 **Fix.** All of a gateway's tenants have one account for overflow, so other keys keep their quarter. A move may also take the overflow to half over its limit, unless its own tenant keeps a quarter of it.
 
-**Test.** `TestAGatewaysTenantsShutOutNoOtherKeyAndNoAnswerThatMoves` failed before the fix.
+**Test.** `TestAGatewaysTenantsShutOutNoOtherKeyAndNoAnswerThatMoves` failed before the fix. `TestProposalsOfAGatewaysTenantsNameOneGateway` was seen to fail if a router does not name the gateway.
 
 **Cost.** With made-up moves, overflow can reach 1.75 times its limit, where it was 1.25 times beyond the largest tenant's.

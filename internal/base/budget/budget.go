@@ -66,26 +66,27 @@ func (b *Budget) Used() int {
 	return b.used
 }
 
-func (b *Budget) fits(key string, bytes int) bool {
-	return b.fitsUnreserved(key, bytes) || b.used+bytes <= b.limit && b.held[key]+bytes <= b.partBytes() && b.hasPart(key)
+// fits takes a Share's rank.
+func (b *Budget) fits(key string, rank uint8, bytes int) bool {
+	return b.fitsUnreserved(key, rank, bytes) || b.used+bytes <= b.limit && b.held[key]+bytes <= b.partBytes() && b.hasPart(key)
 }
 
 func (b *Budget) partBytes() int { return b.limit / 4 / max(b.keys(), 1) }
 
-func (b *Budget) fitsUnreserved(key string, bytes int) bool {
-	return b.limit-b.used-bytes >= b.held[key]+bytes && b.sparesReserve(key, bytes)
+func (b *Budget) fitsUnreserved(key string, rank uint8, bytes int) bool {
+	return b.limit-b.used-bytes >= b.held[key]+bytes && b.sparesReserve(key, rank, bytes)
 }
 
 // sparesReserve reports whether so many more bytes would leave free all that is set aside for others.
-// The parts that another gateway's tenants already hold need not be set aside again.
-func (b *Budget) sparesReserve(key string, bytes int) bool {
+// The parts that tenants already hold need not be set aside again.
+func (b *Budget) sparesReserve(key string, rank uint8, bytes int) bool {
 	spare := b.limit - b.used - bytes - b.limit/4
 	gateway, _, isTenant := strings.Cut(key, TenantSeparator)
 	if isTenant {
-		spare -= (b.byGateway[gateway] - b.held[key]) / gatewayShares
+		spare -= (b.byGateway[gateway] - b.held[key]) / max(gatewayShares>>rank, 1)
 	}
-	for other, tenants := range b.seated {
-		if spare < 0 && other != gateway {
+	for _, tenants := range b.seated {
+		if spare < 0 {
 			partBytes := b.partBytes()
 			for tenant := range tenants {
 				spare += min(b.held[tenant], partBytes)
@@ -102,7 +103,7 @@ func (b *Budget) hasPart(key string) bool {
 }
 
 // reseat follows a change of so many bytes in what a key holds.
-func (b *Budget) reseat(key string, bytes int) {
+func (b *Budget) reseat(key string, rank uint8, bytes int) {
 	gateway, _, isTenant := strings.Cut(key, TenantSeparator)
 	if !isTenant {
 		return
@@ -113,7 +114,7 @@ func (b *Budget) reseat(key string, bytes int) {
 	switch {
 	case b.held[key] == 0:
 		delete(b.seated[gateway], key)
-	case bytes > 0 && b.hasPart(key) && !b.sparesReserve(key, 0):
+	case bytes > 0 && b.hasPart(key) && !b.sparesReserve(key, rank, 0):
 		if b.seated[gateway] == nil {
 			b.seated[gateway] = map[string]bool{}
 		}
@@ -121,13 +122,13 @@ func (b *Budget) reseat(key string, bytes int) {
 	}
 }
 
-func (b *Budget) add(key string, bytes int) {
+func (b *Budget) add(key string, rank uint8, bytes int) {
 	b.used += bytes
 	b.held[key] += bytes
 	if b.held[key] == 0 {
 		delete(b.held, key)
 	}
-	b.reseat(key, bytes)
+	b.reseat(key, rank, bytes)
 	if bytes < 0 && b.freed != nil {
 		close(b.freed)
 		b.freed = nil
@@ -138,11 +139,18 @@ func (b *Budget) add(key string, bytes int) {
 type Share struct {
 	budget *Budget
 	key    string
+	rank   uint8
 	bytes  int
 }
 
 // Share returns an empty share, charged to key.
 func (b *Budget) Share(key string) Share { return Share{budget: b, key: key} }
+
+// RankedShare is Share for a key with so many priorities above it. Each halves what a gateway's tenants may hold for what they leave free,
+// so that a crowd of them leaves room for the same gateway's higher ones. It makes no difference to any other key.
+func (b *Budget) RankedShare(key string, rank uint8) Share {
+	return Share{budget: b, key: key, rank: rank}
+}
 
 // Key names the API key that the share is charged to.
 func (s *Share) Key() string { return s.key }
@@ -154,7 +162,7 @@ func (s *Share) Bytes() int { return s.bytes }
 func (s *Share) Try(bytes int) bool {
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
-	if bytes > s.bytes && !s.budget.fits(s.key, bytes-s.bytes) {
+	if bytes > s.bytes && !s.budget.fits(s.key, s.rank, bytes-s.bytes) {
 		return false
 	}
 	s.set(bytes)
@@ -182,7 +190,7 @@ func (s *Share) Set(bytes int) {
 }
 
 func (s *Share) set(bytes int) {
-	s.budget.add(s.key, bytes-s.bytes)
+	s.budget.add(s.key, s.rank, bytes-s.bytes)
 	s.bytes = bytes
 	if bytes == 0 && s.budget.overdrawn == s {
 		s.budget.overdrawn = nil
@@ -195,7 +203,7 @@ func (s *Share) Await(ctx context.Context, bytes int) bool {
 	b := s.budget
 	bytes = min(bytes, b.limit/2)
 	s.Set(0)
-	return s.setWhen(ctx, bytes, func() bool { return b.fits(s.key, min(bytes, b.Largest())) })
+	return s.setWhen(ctx, bytes, func() bool { return b.fits(s.key, s.rank, min(bytes, b.Largest())) })
 }
 
 // Grow enlarges a share that cannot give back what it holds. It waits for room, and reports false if ctx ends first.
@@ -211,7 +219,7 @@ func (s *Share) Grow(ctx context.Context, bytes int) bool {
 		if b.overdrawn != nil && b.overdrawn.key != s.key {
 			totalBytes = b.limit / 8 * 9
 		}
-		fits := b.fits(s.key, more) || b.held[s.key]+more <= b.limit/2 && b.used+more <= totalBytes
+		fits := b.fits(s.key, s.rank, more) || b.held[s.key]+more <= b.limit/2 && b.used+more <= totalBytes
 		if !fits && (b.overdrawn == nil || !b.rested.IsZero() && time.Since(b.rested) >= longestRest) {
 			b.overdrawn, b.rested = s, time.Time{}
 		}

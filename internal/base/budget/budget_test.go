@@ -170,3 +170,18 @@ func TestAGatewaysTenantsLeaveOthersRoomForRequestsLargerThanAPart(t *testing.T)
 		}
 	}
 }
+
+func TestEachRankOfAGatewaysTenantsLeavesRoomForThoseAbove(t *testing.T) {
+	const requestBytes = 65 << 10
+	for _, limit := range []int{64 << 20, 128 << 20, 1 << 30} { // a part of the first is smaller than a request
+		b := New(limit, func() int { return TenantParts + 1 })
+		for _, rank := range []uint8{2, 1, 0} {
+			before := b.Used()
+			for tenant := range limit / requestBytes {
+				new(b.RankedShare(fmt.Sprint("edge/", rank, "-", tenant), rank)).Try(requestBytes)
+			}
+			assert.Greater(t, b.Used()-before, limit/40, "rank %d of %d", rank, limit)
+		}
+		assert.True(t, new(b.Share("key")).Try(limit/64), limit)
+	}
+}

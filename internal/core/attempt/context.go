@@ -2,6 +2,7 @@ package attempt
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -67,20 +68,45 @@ func (r *Request) longestContext() (tokens int) {
 
 const shorterReason = "this site's context is shorter than that of the request's own, and could cut its answer short"
 
-// shorterThanHome reports whether this site could end an answer for its length, where its client's own site would not.
-func (r *Request) shorterThanHome() bool {
-	for pool, homeTokens := range r.HomeContextTokens {
-		serves := pool == r.Class.Pools[0] || !r.NeverDowngrade && r.Class.Allows(pool)
-		if begun := r.progress.Model; begun != nil {
-			serves = pool == begun.Pool
-		}
-		tokens := cmp.Or(r.router.PoolContext(pool), r.longestContext()) // another pool stands in for one that this site lacks
-		if serves && tokens > 0 && tokens < min(homeTokens, cmp.Or(r.mostTokens(), unboundedTokens)) {
-			return true
-		}
+// meetsHomeContext keeps a request from any downgrade that could end its answer for its length, where its client's own site would not.
+// It reports false if this site could do so even then.
+func (r *Request) meetsHomeContext() bool {
+	switch {
+	case len(r.HomeContextTokens) == 0:
+	case r.progress.Model != nil:
+		return !r.shorterThanHome(r.progress.Model.Pool)
+	case r.shorterThanHome(r.Class.Pools[0]):
+		return false
+	case !r.NeverDowngrade && slices.ContainsFunc(r.Class.Pools[1:], r.shorterThanHome):
+		r.NeverDowngrade = true
+		return r.router.PoolContext(r.Class.Pools[0]) > 0
 	}
-	return false
+	return true
 }
+
+// shorterThanHome compares one pool. Where either site lacks it, the longest that could serve the request there stands in.
+func (r *Request) shorterThanHome(pool fleet.Pool) bool {
+	homeTokens := r.HomeContextTokens[pool]
+	if homeTokens == 0 && r.progress.Model == nil && !r.NeverDowngrade {
+		homeTokens = slices.Max(slices.Collect(maps.Values(r.HomeContextTokens)))
+	}
+	tokens := cmp.Or(r.router.PoolContext(pool), r.longestContext())
+	return tokens > 0 && tokens < min(homeTokens, cmp.Or(r.mostTokens(), unboundedTokens))
+}
+
+// noteContexts takes a new roster's.
+func (rt *Router) noteContexts(roster *plan.Roster) {
+	if rt.lastContexts == nil {
+		rt.lastContexts = map[fleet.Pool]int{}
+	}
+	rt.contexts = newContexts(roster)
+	for i := range rt.contexts {
+		rt.lastContexts[rt.contexts[i].Pool] = rt.PoolContext(rt.contexts[i].Pool)
+	}
+}
+
+// LastPoolContext is PoolContext, or what that was before the pool's gates all left.
+func (rt *Router) LastPoolContext(pool fleet.Pool) int { return rt.lastContexts[pool] }
 
 // PoolContext is the longest context of a pool's instances, or 0 if it has none.
 func (rt *Router) PoolContext(pool fleet.Pool) (tokens int) {

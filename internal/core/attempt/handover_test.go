@@ -126,9 +126,9 @@ func TestSilentWorkersCostARequestOneWaitEachAndLaterOnesNone(t *testing.T) {
 	waits := func() (count int) {
 		r := s.begin(attempt.Spec{PromptTokens: 1000})
 		for r.State == attempt.Proposing {
+			require.Less(t, r.Wait.LeastS, 0.5, "a decoder can read the prompt, so a silent worker makes no search patient")
 			switch {
 			case r.Proposal.Prefill:
-				require.Less(t, r.Wait.LeastS, 0.5, "a decoder can read the prompt, so no worker is worth a patient wait")
 				count++
 				r.Unanswered(s.nowS, reach.NoReply)
 			case r.Proposal.Workers:

@@ -201,7 +201,7 @@ func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
 	switch {
 	case router.Stopping:
 		r.refuseStopping()
-	case r.shorterThanHome():
+	case !r.meetsHomeContext():
 		r.refuseWith(End{Outcome: Unavailable, Refusal: fleet.RefusedContext, Reason: shorterReason, RetryAfterS: r.retryAfterS()})
 	case r.Unscoped != nil && r.recorded():
 		r.unscoped()

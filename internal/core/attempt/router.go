@@ -82,6 +82,8 @@ type Router struct {
 	hadGates bool
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
+	// lastContexts has each pool's longest, as of the last roster that had the pool.
+	lastContexts map[fleet.Pool]int
 	// pausing counts the accepted requests that wait for room, by class.
 	pausing map[string]int
 	table   tableHealth
@@ -131,7 +133,7 @@ func (rt *Router) SetRoster(roster plan.Roster) {
 	rt.Placer.SetRoster(roster)
 	rt.Gates = newGates(&roster)
 	rt.hadGates = rt.hadGates || len(rt.Gates.all) > 0
-	rt.contexts = newContexts(&roster)
+	rt.noteContexts(&roster)
 	rt.numbering, rt.members = roster.Numbering, roster.Members
 	rt.Reach.SetGates(rt.Gates.all)
 }

@@ -16,9 +16,14 @@ func Secret(header http.Header) string {
 	return secret
 }
 
-// CallerID stands for a request's API key and any tenant. A client can so tell whether a gateway has sent another key than its own.
+// CallerID stands for a request's tenant, or else its API key. A client can so tell whether a gateway has sent another key than its own.
+// A tenant's is the same under every key, so that its pin holds while its gateway's key is replaced.
 func CallerID(header http.Header, tenant string) string {
-	sum := sha256.Sum256([]byte("caller " + Secret(header) + "\x00" + tenant))
+	secret := ""
+	if tenant == "" {
+		secret = Secret(header)
+	}
+	sum := sha256.Sum256([]byte("caller " + secret + "\x00" + tenant))
 	return hex.EncodeToString(sum[:12])
 }
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"net/http"
 	"net/url"
 	"strconv"
 
@@ -8,16 +9,18 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// tellContexts gives a client that may go to a fallback the longest context of each of its class's pools.
-func (c *call) tellContexts() {
+// tellContexts gives a client that may go to a fallback the longest context of each of some pools.
+func (rt *Router) tellContexts(header http.Header, pools []fleet.Pool) {
 	byPool := url.Values{}
-	c.rt.decide(func(float64) {
-		for _, pool := range c.Class.Pools {
-			byPool.Set(string(pool), strconv.Itoa(c.rt.core.PoolContext(pool)))
+	rt.decide(func(float64) {
+		for _, pool := range pools {
+			byPool.Set(string(pool), strconv.Itoa(rt.core.LastPoolContext(pool)))
 		}
 	})
-	c.client.w.Header().Set(chat.HeaderContext, byPool.Encode())
+	header.Set(chat.HeaderContext, byPool.Encode())
 }
+
+func (c *call) tellContexts() { c.rt.tellContexts(c.client.w.Header(), c.Class.Pools) }
 
 // readHomeContexts takes those that a client has brought from its own site. One that cannot be read binds nothing.
 func (c *call) readHomeContexts() {

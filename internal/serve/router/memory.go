@@ -111,7 +111,7 @@ func (rt *Router) newCharge(key *auth.Key, header http.Header) *charge {
 	return &charge{
 		rt: rt, key: key, header: header, fixedBytes: requestBytes + node.HeaderBytes(header),
 		request: rt.memory.requests.Share(key.Name), piece: rt.memory.pieces.Share(key.Name), translation: rt.memory.requests.Share(key.Name),
-		waiting: rt.memory.waiting.Share(key.Name),
+		waiting: rt.memory.waiting.RankedShare(key.Name, key.Standing().Rank),
 	}
 }
 

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -43,4 +46,47 @@ func TestAFallbackWithTheSameContextsTakesAnAnswerOfTheShorterPool(t *testing.T)
 	request.Header.Set(chat.HeaderContext, s.send(ask{class: "flex"}).readAll().Header.Get(chat.HeaderContext))
 	assert.Equal(t, "large=1000&small=2000", request.Header.Get(chat.HeaderContext))
 	(&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)).requireWhole(t, answerTokens)
+}
+
+func TestARouterGivesAPoolsContextAfterItsGatesHaveLeft(t *testing.T) {
+	s := newSite(t, layout{machines: 1, mayRunIn: fleet.Anywhere, prepare: withContexts(2000, 1000)})
+	listed := func() string {
+		request := s.request(ask{})
+		request.Method, request.URL.Path, request.Body, request.ContentLength = http.MethodGet, "/v1/models", nil, 0
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return response.Header.Get(chat.HeaderContext)
+	}
+	assert.Equal(t, "large=2000&small=1000", listed())
+	s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(s.machines[0].name) })
+	assert.Equal(t, "large=2000", s.send(ask{}).readAll().Header.Get(chat.HeaderContext))
+}
+
+func TestAFallbackWhoseSmallPoolIsShorterServesOnItsLarge(t *testing.T) {
+	s := newSite(t, layout{machines: 1, prepare: withContexts(2000, 1000)})
+	s.routers[0].feed.hold(s.onlyLargeOn(0, 1))
+	for home, want := range map[string]string{"large=2000&small=1000": smallModel, "large=2000&small=2000": largeModel, "large=2000": largeModel} {
+		request := s.request(ask{class: "flex"})
+		request.Header.Set(chat.HeaderContext, home)
+		assert.Equal(t, want, (&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)).readAll().model, home)
+	}
+}
+
+func TestATenantIsOneCallerUnderEachKeyOfItsGateway(t *testing.T) {
+	id := func(secret, tenant string) string { return chat.CallerID(http.Header{"X-Api-Key": {secret}}, tenant) }
+	assert.Equal(t, id("old", "/acme"), id("new", "/acme"))
+	assert.NotEqual(t, id("old", "/acme"), id("old", "/clinic"))
+	assert.NotEqual(t, id("old", ""), id("new", ""))
+}
+
+func TestARouterThatStartsAfterAPoolsGatesHaveLeftGivesItsContext(t *testing.T) {
+	s := newSite(t, layout{machines: 1, mayRunIn: fleet.Anywhere, prepare: withContexts(2000, 1000)})
+	s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(s.machines[0].name) })
+	s.addRouter("newcomer", nil)
+	s.revise(func(roster plan.Roster) plan.Roster { return roster })
+	told := s.send(ask{router: 1}).readAll().Header.Get(chat.HeaderContext)
+	require.Contains(t, []string{"large=0", "large=2000"}, told)
+	knownbug.Expect(t, "X9105", func(t knownbug.T) { assert.Equal(t, "large=2000", told) })
 }

@@ -103,6 +103,19 @@ func TestADecoderWithNoRecordReturnsThoughItsStallHasClosedTheWorker(t *testing.
 	(<-replies).readAll()
 }
 
+// A worker that has stalled gives up any other context at once. If it gave up this one, it would be passed over as having no connector.
+func TestAStalledWorkerHoldsTheContextOfAFence(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	replies := p.stall()
+	p.await("the worker to close", func() bool { return p.worker.hasProblem(workerStalls) })
+	fetched := p.fetched.Load()
+	p.restartWithEmptyDirectory(7)
+	assert.True(t, p.decoderStaysOut())
+	p.await("the decoder to fetch that context", func() bool { return p.fetched.Load() > fetched })
+	p.stalled.Store(false)
+	(<-replies).readAll()
+}
+
 // drop takes a machine's gate off the roster, which then has these gates as absent, and no departed worker, as under a ledger of 0.6.0.
 func (p *twoLegs) drop(gone *machine, absent ...string) {
 	p.revise(func(roster plan.Roster) plan.Roster {

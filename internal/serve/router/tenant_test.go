@@ -1,15 +1,22 @@
 package router_test
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 func asGateway(key *auth.Key) { key.Role = auth.Gateway }
@@ -141,4 +148,66 @@ func TestManyTenantsAddNoMetricsAndKeepNoMemory(t *testing.T) {
 func TestTheLargestCapAdmitsAKeyedRequest(t *testing.T) {
 	s := newSite(t, layout{machines: 1, adjust: asGateway})
 	s.sendFor("acme; max_concurrent=9223372036854775807", ask{key: "job"}).requireWhole(t, answerTokens)
+}
+
+func TestAGatewaysTenantsLeaveItsHigherOnesAPlaceToWait(t *testing.T) {
+	s := newSite(t, layout{machines: 1, memoryBytes: 32 << 20, adjust: func(key *auth.Key) { key.Role, key.MayWaitS = auth.Gateway, 600 }})
+	s.routers[0].holdBack()
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	waiting, replies := 0, make(chan *reply, 1000)
+	waits := func(priority string) bool {
+		go func(tenant string) { replies <- s.sendFor(tenant, ask{ctx: ctx}) }(fmt.Sprintf("tenant-%d; priority=%s", waiting, priority))
+		s.await("it to wait or be refused", func() bool {
+			return len(replies) > 0 || int(total(s.routers[0].metrics, "ebbgate_router_waiting_requests")) > waiting &&
+				int(total(s.routers[0].metrics, "ebbgate_router_budget_used_bytes", "requests")) == 0 && len(replies) == 0
+		})
+		if len(replies) > 0 {
+			(<-replies).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+			return false
+		}
+		waiting++
+		return true
+	}
+	for _, priority := range []string{"low", "normal", "high"} {
+		require.True(t, waits(priority), priority)
+		for waits(priority) {
+		}
+	}
+}
+
+// A gate keeps one account for all of a gateway's tenants, and has only this to know them by.
+func TestProposalsOfAGatewaysTenantsNameOneGateway(t *testing.T) {
+	s := newSite(t, layout{machines: 1, adjust: asGateway})
+	m := s.machines[0]
+	m.kill()
+	<-m.stopped
+	var named sync.Map
+	server := &gatelink.Server{
+		Identity: s.pki.Identity(pki.Gate, m.name), Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler),
+		Handle: func(stream *gatelink.Stream) {
+			switch message, _ := stream.Receive(); message := message.(type) {
+			case *attempt.Proposal:
+				named.Store(message.Key.Tenant(), message.Gateway)
+				_ = stream.Send(&attempt.Reply{Refusal: fleet.RefusedBusy})
+			case *gatelink.Ping:
+				_ = stream.Send(message)
+			}
+		},
+	}
+	go server.Serve(t.Context(), s.listen(m.listen))
+	gatewayOf := func(tenant string) (gateway any) {
+		named.Clear()
+		s.await("a proposal", func() bool {
+			s.sendFor(tenant, ask{key: chat.PrivateKeyPrefix + "k"}).readAll()
+			for _, value := range named.Range {
+				gateway = value
+			}
+			return gateway != nil
+		})
+		return gateway
+	}
+	first := gatewayOf("acme")
+	assert.NotZero(t, first)
+	assert.Equal(t, first, gatewayOf("zenith"))
 }
