@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -42,13 +43,25 @@ func (c *call) credential() credential {
 	}
 	personal := maps.Clone(c.header)
 	maps.DeleteFunc(personal, func(name string, _ []string) bool {
-		return name == "Authorization" || name == "X-Api-Key" || impersonal.MatchString(name)
+		return name == "Authorization" || name == "X-Api-Key" || name == "Baggage" || impersonal.MatchString(name)
 	})
+	if members := personalBaggage(c.header); len(members) > 0 {
+		personal["Baggage"] = members
+	}
 	of := credential{key: key, user: sha256.Sum256(fmt.Appendf(key[:], "%q %q", personal, c.request.URL.RawQuery))}
 	if of.bound = c.header[chat.HeaderMayRunIn]; chat.Secret(c.header) != "" {
 		of.ownID = chat.CallerID(c.header, "")
 	}
 	return of
+}
+
+// personalBaggage leaves out Sentry's members of a W3C baggage header, which describe one trace. Any other may name a user.
+func personalBaggage(header http.Header) []string {
+	members := strings.Split(strings.Join(header["Baggage"], ","), ",")
+	return slices.DeleteFunc(members, func(member string) bool {
+		member = strings.TrimSpace(member)
+		return member == "" || strings.HasPrefix(member, "sentry-") && !strings.HasPrefix(member, "sentry-user")
+	})
 }
 
 // unnamedTenant is a gateway's header without its name. A tenant's settings decide where it may run, and its name does not.

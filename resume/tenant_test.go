@@ -95,7 +95,7 @@ func TestAGatewaysUserLeavesOnlyOnItsOwnTerms(t *testing.T) {
 
 // visit is one request through a gateway, and what the home site's gateway and router make of it.
 type visit struct {
-	session, query, token string
+	session, query, token, baggage string
 	// caller is the tenant or API key that the gateway chooses. With a status, the gateway turns the request down by itself.
 	caller, mayRunIn string
 	status           int
@@ -105,6 +105,9 @@ func (v visit) send(t *testing.T, transport http.RoundTripper) {
 	request := homeStep{}.request(t)
 	request.Header.Set("Session-Id", v.session)
 	request.Header.Set("Authorization", "Bearer key"+v.token)
+	if v.baggage != "" {
+		request.Header.Set("Baggage", v.baggage)
+	}
 	request.URL.RawQuery = v.query
 	if response, err := transport.RoundTrip(request); err == nil {
 		response.Body.Close()
@@ -126,6 +129,8 @@ func TestAPromptLeavesOnlyOnTheLastWordOnItsGatewaysChoice(t *testing.T) {
 		"its other token is still free":     {[]visit{free, {session: "2", caller: "acme"}, otherToken}, free, false},
 		"it was then freed itself":          {[]visit{free, {session: "2", caller: "acme"}, otherToken, free}, free, true},
 		"it was then held to home's area":   {[]visit{free, {session: "2", caller: "acme", mayRunIn: "area"}, otherToken}, free, false},
+		"only its trace differs":            {[]visit{free}, visit{session: "1", baggage: "sentry-trace_id=2, sentry-sample_rand=0.3"}, true},
+		"its baggage names another":         {[]visit{free}, visit{session: "1", baggage: "sentry-trace_id=2,tenant=clinic"}, false},
 		"the query names another":           {[]visit{free}, visit{session: "1", query: "project=clinic"}, false},
 		"home has never heard of the user":  {[]visit{free}, visit{session: "2"}, false},
 		"the gateway has turned it down":    {[]visit{free, {session: "1", status: http.StatusForbidden}}, free, false},
