@@ -120,7 +120,9 @@ func (c *call) act() {
 		var held *run
 		reply := &attempt.Reply{Refusal: fleet.RefusedDown, Draining: true}
 		c.ask(func(g *gate) {
-			if !g.stopping {
+			if !g.stopping && w.nowS < w.noRoomUntilS {
+				reply = &attempt.Reply{Refusal: w.refusal}
+			} else if !g.stopping {
 				held = w.reserve(g, 0)
 				reply = &attempt.Reply{Run: held.id, Model: big}
 			}

@@ -291,7 +291,11 @@ func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 		r.giveWay()
 		return
 	}
-	r.lacking = append(r.lacking, r.peer)
+	if r.rejoinedFailedRun() {
+		r.failedAgain(nowS, progress)
+		return
+	}
+	r.lacking, r.failedRun = append(r.lacking, r.peer), r.Source.Run
 	if harm := end.Harm; harm != nil {
 		r.strikes, r.deadEngines, r.lostGates = max(harm.Strikes, 0), max(harm.Dead, 0), nil
 	} else { // a peer of 0.6.0 does not say

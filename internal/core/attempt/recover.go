@@ -53,6 +53,8 @@ type recovery struct {
 	setbacks int
 	// strikes and deadEngines count toward maxStrikes.
 	strikes, deadEngines int
+	// failedRun is the last run that was replaced for a failure which its gate or peer told of.
+	failedRun RunID
 	// lostGates are those whose links failed under it. Only one that is still down counts: a network does the same to any request.
 	lostGates []reach.Gate
 	// errors and overloads count the runs that working engines turned down, and drops those since the
@@ -113,6 +115,10 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		r.moveFromPeer(nowS, progress, true)
 		return
 	}
+	if r.rejoinedFailedRun() && !linkFailed(failure.Cause) {
+		r.failedAgain(nowS, progress)
+		return
+	}
 	switch {
 	case failure.AtWorker:
 		r.workerFailed()
@@ -145,6 +151,9 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	r.raise(worked)
 	r.Recoveries++
 	r.setbacks++
+	if !linkFailed(cause) {
+		r.failedRun = r.Source.Run
+	}
 	switch {
 	case (cause == fleet.CauseLinkBroken || cause == fleet.CauseLinkSilent && r.needsSource()) && !failure.AtWorker:
 		r.reconnect()
@@ -156,6 +165,22 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	default: // slow nodes and networks do these to any request
 		r.replace(cause)
 	}
+}
+
+func linkFailed(cause fleet.Cause) bool {
+	return cause == fleet.CauseLinkBroken || cause == fleet.CauseLinkSilent
+}
+
+func (r *Request) rejoinedFailedRun() bool {
+	return r.recorded() && !r.Reserved() && r.Source.Run == r.failedRun
+}
+
+// failedAgain is for a run whose failure the request has had before. A key's clients take such a run over from each other while
+// they wait for room. That is no new failure, and their wait does not begin again.
+func (r *Request) failedAgain(nowS float64, progress Progress) {
+	r.nowS, r.progress = nowS, progress
+	r.leaveSource()
+	r.start(recovering)
 }
 
 // reconnect asks the run's gate for the rest. A connection can break between two healthy nodes, and a keyed run outlives it.
@@ -209,8 +234,7 @@ func (r *Request) replace(cause fleet.Cause) {
 	default: // so that one broken engine does not use up every run while its gate probes it, and lost reservations do not spin
 		afterS = backOffS(r.setbacks)
 	}
-	lost := cause == fleet.CauseLinkBroken || cause == fleet.CauseLinkSilent
-	if lost && !slices.Contains(r.lostGates, r.Source.Gate) {
+	if linkFailed(cause) && !slices.Contains(r.lostGates, r.Source.Gate) {
 		r.lostGates = append(r.lostGates, r.Source.Gate)
 	}
 	if dead := r.leftDead(); dead >= maxStrikes {

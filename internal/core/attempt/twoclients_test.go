@@ -120,3 +120,63 @@ func TestAClientWithNoTextThatReconnectsLeavesTimeForAMoveOnlyOnce(t *testing.T)
 	}
 	require.InDelta(t, 0.1, leftS, 1e-9)
 }
+
+// Each in turn finds the dead run with no reader, joins it, and is told of its failure.
+func TestTwoClientsThatWaitForRoomCountTheirRunsFailureOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		refusal fleet.Refusal
+		forS    float64
+		want    attempt.Outcome
+	}{
+		"the pool is full":     {fleet.RefusedBatch, 60, attempt.Completed},
+		"its engines restart":  {fleet.RefusedDown, 15, attempt.Completed},
+		"its engines are dead": {fleet.RefusedDown, 1000, attempt.Interrupted},
+	} {
+		for seed := range uint64(12) {
+			w := newWorld(seed, 3)
+			w.length = 200
+			first, second := w.addClient(0, seed&1 != 0), w.addClient(0.3, seed&2 != 0)
+			w.pass(1)
+			tries := []*call{first.current, second.current}
+			w.refusal, w.noRoomUntilS = c.refusal, w.nowS+c.forS
+			w.schedule(0, 0, nodeFaults[0])
+			w.play(90)
+			require.Empty(t, w.breaches)
+			for _, try := range tries {
+				require.Equal(t, []any{attempt.Ended, c.want}, []any{try.State, try.End.Outcome}, "%s, seed %d: %s", name, seed, try.End.Reason)
+			}
+		}
+	}
+}
+
+func TestAClientThatTakesOverADeadRunAtAPeerAgainCountsItsFailureOnce(t *testing.T) {
+	s := newSender()
+	s.sendAway(0)
+	spec := anywhere
+	spec.Key, spec.Try, spec.Repeated = attempt.Key{1}, attempt.Try{Call: 2, Number: 1}, true
+	r := s.begin(spec)
+	record := keytable.Record{Run: 7, Turn: 1, Place: "@east-1 gate"}
+	for steps, joins, other := 0, 0, uint32(1); joins < 4; steps++ {
+		require.Less(t, steps, 200)
+		switch r.State {
+		case attempt.Consulting:
+			if r.Op.Verb == keytable.Renew {
+				record.By = r.Try
+			}
+			r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
+		case attempt.Forwarding:
+			r.Forwarded(s.nowS, attempt.Verdict{Fate: attempt.Joined, Model: big})
+		case attempt.Streaming:
+			require.Equal(t, min(joins, 1), r.Forward.Harm.Strikes)
+			joins, other = joins+1, other+1
+			record.By = attempt.Try{Call: 1, Number: other}
+			r.PeerEnded(s.nowS, attempt.End{Outcome: attempt.Interrupted, Harm: &attempt.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, attempt.Progress{})
+		case attempt.Proposing:
+			s.reply(r, fleet.RefusedBatch)
+		default:
+			require.Equal(t, attempt.Pausing, r.State, r.End.Reason)
+			s.nowS += r.Wait.LeastS
+			r.Woke(s.nowS)
+		}
+	}
+}

@@ -19,6 +19,10 @@ import (
 const tokenS = 0.05
 
 type world struct {
+	// Gates give refusal to every proposal until noRoomUntilS.
+	refusal      fleet.Refusal
+	noRoomUntilS float64
+
 	nowS    float64
 	random  *rand.Rand
 	agenda  []appointment
