@@ -55,5 +55,5 @@ In the comparison of 2,278 answers on five set-ups, 26 were once errors for spoi
 
 ## Limits
 
-A doubted call fails if no way can repeat it: a sampled answer with both images and reasoning, or a syntax other than JSON and Python's where only raw text can be had.
+A doubted call fails if no way can repeat it: [some sampled answers with reasoning](bugs/X9203-call-after-sampled-reasoning-fails.md), or a syntax other than JSON and Python's where only raw text can be had.
 A sampled model may write other arguments the second time, and `usage` counts the first. A second request rests on the engine's unstreamed parser, for the arguments of calls that have the stream's names.

@@ -119,8 +119,8 @@ type Answer struct {
 	calledAfterText bool
 	// refusesBias is set once the engine has rejected the bias that stands for a penalty.
 	refusesBias bool
-	// rereads is set in an answer that only asks for another's tool calls again; see reread.go.
-	rereads bool
+	// rereads is set in an answer that only asks for another's tool calls again; see reread.go. spelt is as in its rereadWay.
+	rereads, spelt bool
 	sent
 	tally
 	// handover is set if a prefill worker has read the prompt.

@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// nameBefore matches the end of a call's head, in the syntaxes that give only its arguments as JSON.
-var nameBefore = regexp.MustCompile(`([\w.-]+)(<｜tool▁sep｜>|` + "\n```json" + `)\s*$`)
+// nameBefore matches the end of a call's head, in the syntaxes that give only its arguments as JSON: Kimi's, and DeepSeek's.
+var nameBefore = regexp.MustCompile(`(?:functions\.([\w.-]+):\d+\s*(<\|tool_call_argument_begin\|>)|([\w.-]+)(<｜tool▁sep｜>|` + "\n```json" + `))\s*$`)
 
 // callLead matches the end of what may come before a call: nothing, or a tag, and then only separators. An object after prose is no call.
 var callLead = regexp.MustCompile("(^|>|]|```\\w*)[\\s\\[,;]*$")
@@ -33,19 +33,19 @@ func readRawCalls(raw string, cut bool) (calls toolCalls, around string) {
 		if head == nil && !callLead.MatchString(raw[:start]) {
 			break
 		}
-		lead := nameBefore.ReplaceAllString(raw[:start], "$2")
+		lead := nameBefore.ReplaceAllString(raw[:start], "$2$4")
 		var object json.RawMessage
 		err := json.NewDecoder(strings.NewReader(raw[start:])).Decode(&object)
 		if cut && errors.Is(err, io.ErrUnexpectedEOF) {
 			return calls, around + lead
-		} else if err != nil || start > callHeadBytes {
+		} else if err != nil || len(lead) > callHeadBytes {
 			return nil, ""
 		}
 		name, arguments := view(object).Get("name").Str, view(object).Get("[arguments,parameters]|0")
 		if head != nil {
-			name, arguments = head[1], view(object)
+			name, arguments = head[1]+head[3], view(object)
 		}
-		if name == "" || !arguments.IsObject() {
+		if nameAlone := view(object).Get("@keys.#").Int() == 1 && head == nil; name == "" || !arguments.IsObject() && !nameAlone {
 			return nil, ""
 		}
 		calls.open(toolCall{name: name, arguments: []byte(arguments.Raw)})

@@ -23,6 +23,8 @@ type rereadWay struct {
 	kind callKind
 	// inThought has the model close its reasoning again, for a parser that takes all output before that tag for reasoning.
 	inThought bool
+	// spelt puts all the output so far, with its tags, into a message's text. No proof covers that, so the prompt must have the right length.
+	spelt bool
 }
 
 // reread tries each way that the request allows. A sampled model may go on with no call, so the best way has several tries.
@@ -43,6 +45,9 @@ func (a *Answer) reread(w *witness) {
 	case !thought && !blank(string(w.text)) && a.settings.Seam.Text:
 		ways = []rereadWay{{kind: callText}}
 	}
+	if len(ways) == 0 && !repeats && a.canSpell(w) {
+		ways = []rereadWay{{kind: callText, spelt: true}}
+	}
 	if !repeats {
 		ways = slices.Repeat(ways, 2)
 	}
@@ -57,6 +62,25 @@ func (a *Answer) reread(w *witness) {
 		ways = slices.Insert(ways, 0, raw)
 	}
 	a.tryRereads(w, ways)
+}
+
+// canSpell reports whether a choice has output before its calls, and the gate knows how its model wrote that.
+func (a *Answer) canSpell(w *witness) bool {
+	if a.request.prefilled || w.index == 0 && a.changesTags() {
+		return false
+	} else if len(w.reasoning) > 0 {
+		return a.settings.Tokenizer.Close.Text != "" && !a.lags()
+	}
+	return !blank(string(w.text))
+}
+
+// spellOutput makes a rereader's reasoning part of its text. Templates that read it there want a line break after the opening tag.
+func (a *Answer) spellOutput() {
+	tags, text := &a.settings.Tokenizer, a.putBack('t', string(a.text), a.text)
+	if thought := strings.TrimPrefix(a.putBack('r', string(a.reasoning), a.reasoning), tags.Open.Text); thought != "" {
+		text = tags.Open.Text + "\n" + strings.TrimPrefix(thought, "\n") + tags.Close.Text + text
+	}
+	a.reasoning, a.text, a.at.ReasoningBytes, a.at.unshown, a.spelt = nil, []byte(text), 0, "", true
 }
 
 func (r *Request) drawsAlike() bool { return r.greedy() || isSeed(r.field("seed")) }
@@ -129,6 +153,9 @@ func (a *Answer) rereader(w *witness, way rereadWay) *Answer {
 	if w.inThought && !way.inThought {
 		again.at.Tokens++
 	}
+	if way.spelt {
+		again.spellOutput()
+	}
 	again.begin(way.kind)
 	if again.fromIDs() {
 		again.lookups = append(again.promptLookups(), again.outputLookup(again.given))
@@ -189,7 +216,7 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 		if a.request.drawsAlike() && len(calls) < len(whole) {
 			calls = nil
 		}
-		if len(calls) > 0 && (len(streamed) > 0 || a.request.meansCall(calls[0], around)) {
+		if len(calls) > 0 && (len(streamed) > 0 || a.request.meansCalls(calls, around)) {
 			got = rest{calls: calls}
 		}
 	}
@@ -212,9 +239,10 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	return got, follows
 }
 
-// meansCall reports whether a raw call that no stream vouches for is one. Prose can quote a call, and plain JSON can look like one.
-func (r *Request) meansCall(call toolCall, around string) bool {
-	return callFrame.MatchString(around) && slices.Contains(r.toolOffer().names, call.name)
+// meansCalls reports whether raw calls that no stream vouches for are any. Prose can quote a call, and plain JSON can look like one.
+func (r *Request) meansCalls(calls toolCalls, around string) bool {
+	onlyNames := slices.ContainsFunc(calls, func(call toolCall) bool { return !call.hasArguments() })
+	return callFrame.MatchString(around) && slices.Contains(r.toolOffer().names, calls[0].name) && !onlyNames
 }
 
 // readEnd reports whether a limit has cut a rereader's choice off, and whether it is the engine's sound answer to the right prompt.
@@ -222,7 +250,16 @@ func (a *Answer) readEnd(reply, choice gjson.Result) (cut, ended bool) {
 	a.replied, a.tokensHere, a.enginePrompt = true, tokenCount(reply.Get("usage.completion_tokens")), tokenCount(reply.Get("usage.prompt_tokens"))
 	reason := choice.Get("finish_reason").Str
 	cut = reason == "length" || a.atCap(0) || a.cutsCalls(choice.Get("stop_reason").Str)
-	return cut, slices.Contains([]string{"stop", "tool_calls", "length"}, reason) && (!a.fromIDs() || a.enginePrompt == a.inputTokens())
+	return cut, slices.Contains([]string{"stop", "tool_calls", "length"}, reason) && a.hadItsPrompt()
+}
+
+// hadItsPrompt judges a rereader's prompt by its length. Whitespace at the tags can change that a little, and tokens may join when they are read again.
+func (a *Answer) hadItsPrompt() bool {
+	const whitespaceTokens, tokensForEachJoin = 2, 50
+	if off := a.enginePrompt - a.origin.PromptTokens - a.at.Tokens; a.spelt {
+		return off <= whitespaceTokens && -off <= whitespaceTokens+a.at.Tokens/tokensForEachJoin
+	}
+	return !a.fromIDs() || a.enginePrompt == a.inputTokens()
 }
 
 // agreeWith reports whether a parser's first calls have the names that were streamed, where the stream gave one.
@@ -302,6 +339,7 @@ func extendsCall(whole, start toolCall) bool {
 // replaceCalls settles a choice with the calls that its model wrote, and any text before them.
 func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	streamed := a.streamedCalls(w)
+	a.dropTagsBetweenCalls(w)
 	switch {
 	case w.cutOff:
 		w.finish = strings.Replace(w.finish, `"tool_calls"`, `"length"`, 1)
@@ -329,18 +367,7 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 		a.failure = errSpoiltCall()
 		return
 	}
-	void := []string{"delta.tool_calls"}
-	if !a.request.greedy() && !extends { // these describe the tokens of the first draw
-		void = append(void, "logprobs", "token_ids")
-	}
-	for place := a.released; place < len(a.tail); place++ {
-		held := &a.tail[place].data
-		if choice := view(*held).Get("choices.0"); int(choice.Get("index").Int()) == w.index && choice.Get("delta.tool_calls").Exists() {
-			for _, member := range void {
-				*held, _ = sjson.DeleteBytes(*held, "choices.0."+member) // the path is well formed
-			}
-		}
-	}
+	a.voidCalls(w, !a.request.greedy() && !extends)
 	if a.toolCalls != nil {
 		a.toolCalls[w.index] = nil
 	}
@@ -352,4 +379,38 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 		members = append(members, `"tool_calls":[`+call+"]")
 	}
 	a.settle(w, members...)
+}
+
+// voidCalls takes out of the held events a choice's calls, and any text that came after the first of them opened.
+// Their details go too if they describe another draw.
+func (a *Answer) voidCalls(w *witness, redrawn bool) {
+	opened := false
+	for _, held := range a.heldOf(w) {
+		var void []string
+		list := view(*held).Get("choices.0.delta.tool_calls")
+		calls, opens := list.Exists(), list.Get("0").Exists()
+		if calls {
+			void = append(void, "delta.tool_calls")
+		}
+		if opened {
+			void = append(void, "delta.content")
+		}
+		if redrawn && (calls || opened) {
+			void = append(void, "logprobs", "token_ids")
+		}
+		for _, member := range void {
+			*held, _ = sjson.DeleteBytes(*held, "choices.0."+member) // the path is well formed
+		}
+		opened = opened || opens
+	}
+}
+
+// heldOf returns a choice's events that the client has not had.
+func (a *Answer) heldOf(w *witness) (events []*[]byte) {
+	for place := a.released; place < len(a.tail); place++ {
+		if held := &a.tail[place].data; int(view(*held).Get("choices.0.index").Int()) == w.index {
+			events = append(events, held)
+		}
+	}
+	return events
 }

@@ -1,6 +1,7 @@
 package chat_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -90,6 +92,7 @@ func TestACallAmongTagsAndSeparatorsIsRead(t *testing.T) {
 	for _, second := range []string{
 		paymentCall, "[TOOL_CALLS] [" + bareCall + "]", "<|python_tag|>" + bareCall + ";\n", "```json\n" + bareCall + "\n```", "[look_up(text='a b')]\n",
 		"<｜tool▁call▁begin｜>function<｜tool▁sep｜>look_up\n```json\n" + payment + "\n```<｜tool▁call▁end｜>", "<｜tool▁call▁begin｜>look_up<｜tool▁sep｜>" + payment,
+		"<|tool_calls_section_begin|><|tool_call_begin|>functions.look_up:0<|tool_call_argument_begin|>" + payment + "<|tool_call_end|>",
 	} {
 		engine := vllm{tools: "llama3_json"}
 		assert.Equal(t, outcome{Calls: "look_up", Finish: "tool_calls"}, engine.redrawn(t, sampled, refusalInJSON, second), second)
@@ -138,4 +141,76 @@ func TestTheUnstreamedParsersCallStandsIfItsOutputOpensWithOne(t *testing.T) {
 		engine := vllm{tools: "llama3_json", misreads: foundCall}
 		assert.Equal(t, outcome{Calls: "look_up", Finish: "tool_calls"}, engine.redrawn(t, sampled+`,"logprobs":true`, refusalInJSON, second), second)
 	}
+}
+
+func TestACallThatIsOnlyANameIsReadIfItWasStreamed(t *testing.T) {
+	const nameAlone = `{"name":"look_up"}`
+	engine := vllm{tools: "llama3_json"}
+	assert.Equal(t, outcome{Text: nameAlone, Finish: "stop"}, engine.redrawn(t, sampled, refusalInJSON, nameAlone))
+
+	engine = vllm{tools: "hermes", misreads: "[]", script: tokenize(openCall + `{"name":"now"}` + closeCall)}
+	c := &client{t: t}
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+sampled+`,"tools":[{"type":"function","function":{"name":"now"}}]`)), engine.settings(), chat.Progress{})
+	require.True(t, engine.run(c, answer, -1))
+	c.take(answer.End())
+	whole, _ := c.read()
+	require.Len(t, whole.Choices[0].Message.ToolCalls, 1)
+	assert.Equal(t, "{}", whole.Choices[0].Message.ToolCalls[0].Function.Arguments)
+}
+
+// rereadAfterImage returns the arguments of a spoilt call that followed an image, and reasoning that no repeat would give.
+func rereadAfterImage(t *testing.T, readsThought bool) (arguments string, err error) {
+	engine := vllm{reasoning: "qwen3", tools: "hermes", spoils: "0.75", readsThought: readsThought, script: tokenize(openThink + thinking + paymentCall)}
+	c := &client{t: t}
+	answer, _ := chat.NewAnswer(parse(t, strings.TrimSuffix(imageRequest, "}")+offersTool+sampled+"}"), engine.settings(), chat.Progress{})
+	events, _ := engine.serve(answer.Path(), gjson.ParseBytes(answer.EngineBody()))
+	_, _ = c.play(answer, events...)
+	engine.drifts = true
+	require.True(t, engine.run(c, answer, -1))
+	out, err := answer.End()
+	if err != nil {
+		return "", err
+	}
+	c.take(out, nil)
+	whole, _ := c.read()
+	return whole.Choices[0].Message.ToolCalls[0].Function.Arguments, nil
+}
+
+func TestACallAfterSampledReasoningIsReadAgainFromAMessageOfTheRightLength(t *testing.T) {
+	arguments, err := rereadAfterImage(t, true)
+	require.NoError(t, err)
+	assert.JSONEq(t, payment, arguments)
+}
+
+func TestACallAfterSampledReasoningIsReadAgainUnderAnyTemplate(t *testing.T) {
+	arguments, err := rereadAfterImage(t, false)
+	require.Empty(t, arguments, "its template has put an empty block before the reasoning, so that prompt must not count")
+	knownbug.Expect(t, "X9203", func(t knownbug.T) { assert.NoError(t, err) })
+}
+
+// afterCalls returns the text of an answer whose stream had some more after a first call, and then the call again.
+func afterCalls(t *testing.T, members, arguments, more string) string {
+	engine, c := vllm{tools: "hermes", script: tokenize("So.\n" + paymentCall)}, &client{t: t}
+	engine.misreads = fmt.Sprintf(`[{"function":{"name":"look_up","arguments":%q}},{"function":{"name":"look_up","arguments":%[1]q}}]`, payment)
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+sampled+members)), engine.settings(), chat.Progress{})
+	call := func(index int) string {
+		return fmt.Sprintf(`"tool_calls":[{"index":%d,"id":"call_%[1]d","function":{"name":"look_up","arguments":%q}}]`, index, arguments)
+	}
+	events := []string{counted(role, 3, 0)}
+	for made, members := range []string{`"content":"So.\n"},`, call(0) + "},", fmt.Sprintf(`"content":%q},`, more), call(1) + "},", `},"finish_reason":"tool_calls",`} {
+		events = append(events, counted(`{"choices":[{"index":0,"delta":{`+members+`"token_ids":[0]}]}`, 3, made+1))
+	}
+	_, _ = c.play(answer, events...)
+	require.True(t, engine.run(c, answer, -1))
+	c.take(answer.End())
+	whole, _ := c.read()
+	require.Len(t, whole.Choices[0].Message.ToolCalls, 2)
+	return whole.Choices[0].Message.Content
+}
+
+func TestTextAmongCallsGoesWithThemOrIfItIsAPieceOfTheirTag(t *testing.T) {
+	const stops = `,"stop":["END"]`
+	assert.Equal(t, "So.\n", afterCalls(t, "", `{"text":"spoilt"}`, closeCall))
+	assert.Equal(t, "So.\n", afterCalls(t, stops, payment, "l_c"))
+	assert.Equal(t, "So.\nAnd then", afterCalls(t, stops, payment, "And then"))
 }

@@ -3,6 +3,8 @@ package chat
 import (
 	"slices"
 	"strings"
+
+	"github.com/tidwall/sjson"
 )
 
 // callTags open a call for parsers that look for one in the text. Text that lags gives them a tag in parts, and they pass on all but the last.
@@ -50,5 +52,31 @@ func (a *Answer) dropOthersTornTags(c *chunk) {
 				c.setContent(of, text)
 			}
 		}
+	}
+}
+
+// dropTagsBetweenCalls takes out of the held events any text between two calls that is only a piece of a call's tag.
+func (a *Answer) dropTagsBetweenCalls(w *witness) {
+	if !a.lags() {
+		return
+	}
+	var between []*[]byte
+	text, opened := "", false
+	for _, held := range a.heldOf(w) {
+		delta := view(*held).Get("choices.0.delta")
+		calls := delta.Get("tool_calls.0").Exists()
+		if opened {
+			between, text = append(between, held), text+delta.Get("content").Str
+		}
+		if !calls {
+			continue
+		}
+		piece := strings.TrimSpace(text)
+		if piece != "" && slices.ContainsFunc(callTags, func(tag string) bool { return strings.Contains(tag, piece) }) {
+			for _, event := range between {
+				*event, _ = sjson.DeleteBytes(*event, "choices.0.delta.content") // the path is well formed
+			}
+		}
+		between, text, opened = nil, "", true
 	}
 }

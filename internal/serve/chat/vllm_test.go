@@ -48,6 +48,8 @@ type vllm struct {
 	misreads string
 	// printsIDs is set if the template writes a call's arguments, its name and the end of its id, as Mistral's does.
 	printsIDs bool
+	// readsThought is set if the template finds reasoning in a message's text, as Qwen3's does.
+	readsThought bool
 	// endTag ends a message in the template.
 	endTag string
 	// replies counts the calls that were not streamed.
@@ -138,7 +140,7 @@ func (v *vllm) prompt(request gjson.Result) (tokens []string) {
 	if !request.Get("continue_final_message").Bool() {
 		return tokenize(prompt + v.opening)
 	}
-	if v.reasoning != "" { // the message's reasoning never reaches the template
+	if v.reasoning != "" && (!v.readsThought || !strings.Contains(request.Get("messages.1.content").Str, closeThink)) { // the message's reasoning never reaches the template
 		prompt += openThink + "\n\n" + closeThink
 	}
 	return tokenize(prompt + request.Get("messages.1.content").Str)
