@@ -60,7 +60,11 @@ func (h *heartbeats) beat() {
 		}
 	}
 	for c := range h.whole {
-		c.cancelIfLeft(c.quietBeats.Add(1))
+		beats := c.quietBeats.Add(1)
+		c.cancelIfLeft(beats)
+		if beats%heartbeatBeats == 0 && c.request.Header.Get(chat.HeaderTry) != "" {
+			go c.processing()
+		}
 	}
 }
 
