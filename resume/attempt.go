@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"net/textproto"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -65,8 +64,6 @@ type attempt struct {
 	reused, http2 atomic.Bool
 	// open is set once a stream has begun.
 	open atomic.Bool
-	// beats is set once an interim response has shown that the router's heartbeats get through.
-	beats atomic.Bool
 	// held is set once a live router has had the request for a while, and sent nothing.
 	held atomic.Bool
 	// sentAt is when it began, and asking is set while its router is asked how long it may wait.
@@ -92,11 +89,6 @@ func (c *call) send(target *router) (*attempt, error) {
 			try.http2.Store(true)
 		}
 	}, WroteRequest: func(httptrace.WroteRequestInfo) { try.upload.written.Store(true) }}
-	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
-		try.beats.Store(true)
-		try.reads.Add(2)
-		return nil
-	}
 	request, err := c.build(httptrace.WithClientTrace(try.ctx, trace), target)
 	if err != nil {
 		try.stop(err)
@@ -306,7 +298,7 @@ func (a *attempt) blamed(c *call, unanswered time.Duration) bool {
 // overdue reports whether a live router would have sent a heartbeat in so long a silence.
 func (a *attempt) overdue(c *call, silence, look time.Duration) bool {
 	switch {
-	case a.open.Load(), a.beats.Load():
+	case a.open.Load():
 		return silence >= max(c.stall, 2*look)
 	case a.resuming && len(c.routers()) == 1: // A balancer may not know yet, and choose the same router again.
 		return silence >= max(c.stall*2/3, look*4/3)

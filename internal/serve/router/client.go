@@ -68,16 +68,6 @@ func (c *client) heartbeat() {
 	}
 }
 
-// processing is the heartbeat of an answer that is not streamed.
-func (c *client) processing() {
-	if c.mu.TryLock() {
-		defer c.mu.Unlock()
-		if !c.started && !c.ended {
-			c.w.WriteHeader(http.StatusProcessing)
-		}
-	}
-}
-
 // answersWithin reports whether the client's host shows within wait that it can still be reached.
 func (c *client) answersWithin(ctx context.Context, wait time.Duration) bool {
 	since := time.Now()

@@ -60,11 +60,7 @@ func (h *heartbeats) beat() {
 		}
 	}
 	for c := range h.whole {
-		beats := c.quietBeats.Add(1)
-		c.cancelIfLeft(beats)
-		if beats%heartbeatBeats == 0 && c.request.Header.Get(chat.HeaderTry) != "" {
-			go c.processing()
-		}
+		c.cancelIfLeft(c.quietBeats.Add(1))
 	}
 }
 
