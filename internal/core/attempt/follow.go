@@ -44,6 +44,8 @@ type following struct {
 	again   bool
 	// refused is set if that gate last refused the connection.
 	refused bool
+	// cutOffS is when the request last waited for a move at a router that heard no gate.
+	cutOffS float64
 	// lookS is the last pause of a wait.
 	lookS float64
 	// keptWaiting is set once a reader has kept the answer for longer than a remnant of this client's last try could.
@@ -275,6 +277,11 @@ func (r *Request) awaitMove() {
 		patienceS = trailingS
 	case r.progress.Model != nil:
 		patienceS = TakeOverS / 2
+	case r.missedForS() < goneS: // the first cannot move it while no gate answers, and its patience lasts that long
+		if r.router.Reach.Position() == reach.CutOff {
+			r.cutOffS = r.nowS
+		}
+		unheardS = min(unheardS, r.nowS-r.cutOffS)
 	}
 	switch {
 	case r.othersReachGate():

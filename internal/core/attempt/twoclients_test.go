@@ -180,3 +180,19 @@ func TestAClientThatTakesOverADeadRunAtAPeerAgainCountsItsFailureOnce(t *testing
 		}
 	}
 }
+
+// A router that hears no gate sends the first client on, which so shows no sign of itself.
+func TestASecondClientLeavesTheAnswerToTheFirstWhileEveryGateIsSilent(t *testing.T) {
+	for seed := range uint64(30) {
+		w := newWorld(seed, 3)
+		w.length = 200
+		first, second := w.addClient(0, true), w.addClient(0.3, false)
+		w.pass(1)
+		for _, g := range w.gates {
+			w.pause(&g.process, 14)
+		}
+		w.play(100)
+		require.Empty(t, w.breaches)
+		require.True(t, first.completed() && second.completed(), "seed %d: %+v", seed, first.end)
+	}
+}
