@@ -1,5 +1,7 @@
 package admit
 
+import "github.com/ebbgate/ebbgate/internal/xv"
+
 import (
 	"math"
 	"slices"
@@ -50,7 +52,10 @@ func (u *unforeseen) doubtful(nowS float64, proposal *Proposal) bool {
 		return false
 	}
 	_, likely, most := proposal.Expect.Profile.PromptTokens(proposal.PromptTokens)
-	return most-likely < surpriseTokens && u.doubtsAt(nowS) < rareDoubts
+	if xv.On("proven") && proposal.Expect.Profile.Most > 2 {
+		return most-likely < surpriseTokens && u.doubtsAt(nowS) < 2*rareDoubts
+	}
+	return most-likely < surpriseTokens && u.doubtsAt(nowS) < xv.F("doubts", rareDoubts)
 }
 
 func (u *unforeseen) admit(nowS float64, t *Ticket) {
@@ -61,7 +66,7 @@ func (u *unforeseen) admit(nowS float64, t *Ticket) {
 
 // surprises returns the work that the waiting prompts may need beyond their estimates, and the same for the candidate's.
 func (a *Account) surprises(candidate *Ticket) (ahead, own prefill) {
-	tokens := min(surpriseTokens, a.profile.ContextTokens)
+	tokens := min(int(xv.F("surprise", surpriseTokens)), a.profile.ContextTokens)
 	if candidate.started.Overflow && !candidate.recovery {
 		tokens = min(tokens, a.densestInBurst(candidate))
 	}

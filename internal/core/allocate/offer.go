@@ -1,5 +1,7 @@
 package allocate
 
+import "github.com/ebbgate/ebbgate/internal/xv"
+
 import (
 	"slices"
 
@@ -48,10 +50,10 @@ func (a *Allocator) Needed(baselineKW, cutKW, targetKW, deadlineS float64) Uses 
 	// With nothing to downgrade, no other lever is pulled for it: work that is sent away can be lost with its site.
 	const lostRacks, keptShare, worthShare = 2, 0.85, 0.3
 	meets := func(o option) bool {
-		return (deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW) && o.holds(targetKW)
+		return (deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW) && (o.holds(targetKW) || xv.On("once") && o.uses[Wait] == 1 && o.uses.movesNothing() && o.holdsByWaiting(targetKW))
 	}
 	if a.most[Wait] > 0 { // work that could be made to wait at once is reserve enough, and need not wait for the chance of a loss
-		if uses := a.mildest(meets); a.unheldKW(uses) > max((1-keptShare)*cutKW, 0) {
+		if uses := a.mildest(meets); a.unheldKW(uses) > max((1-keptShare)*cutKW, 0) || xv.On("nobear") && uses.movesNothing() {
 			return uses
 		}
 	}

@@ -29,9 +29,10 @@ const (
 
 // Placer is one router's view of the fleet.
 type Placer struct {
-	examples examples
-	random   *rand.Rand
-	salt     uint64
+	wakeFromS float64
+	examples  examples
+	random    *rand.Rand
+	salt      uint64
 
 	roster  plan.Roster
 	members []*plan.Member
