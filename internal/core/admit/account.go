@@ -2,8 +2,6 @@
 // every admitted request still on time. A gate keeps one Account an instance.
 package admit
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"slices"
 
@@ -215,7 +213,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		return nil, fleet.RefusedClosed
 	}
 	if nowS < a.yieldUntilS && !proposal.Recovery && len(a.tickets) > 0 &&
-		(!proposal.LastResort || !xv.On("noyield") && (nowS < a.shutUntilS && !xv.On("noshut") || float64(a.Load()) > xv.F("roomy", roomyShare)*float64(plan.FullLoad) && !(xv.On("short") && a.yieldFor == fleet.RefusedPrefill))) {
+		(!proposal.LastResort || nowS < a.shutUntilS || float64(a.Load()) > roomyShare*float64(plan.FullLoad)) {
 		return nil, a.yieldFor
 	}
 	if a.keepsFromGuest(&proposal) {
@@ -231,14 +229,14 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	if proposal.Workers {
 		a.considerWorkers(&candidate)
 	}
-	if a.keptForLong(role, &proposal, &candidate) || !(xv.On("noturn") && proposal.LastResort) && a.outOfTurn(nowS, &candidate, proposal.LastResort) {
+	if a.keptForLong(role, &proposal, &candidate) || a.outOfTurn(nowS, &candidate, proposal.LastResort) {
 		return nil, fleet.RefusedPrefill
 	}
 	if refusal := a.fitInRound(nowS, &candidate, proposal.LastResort); refusal != fleet.Admitted {
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
-	if !proposal.Workers && !(xv.On("noloss") && proposal.LastResort && proposal.PromptTokens < 2000) && a.keepsForLoss(nowS, &candidate, 0) { // workers would read a lost machine's answers
+	if !proposal.Workers && a.keepsForLoss(nowS, &candidate, 0) { // workers would read a lost machine's answers
 		return nil, a.lossRefusal(nowS)
 	}
 	if a.keepsForCache(&proposal, &candidate) {
@@ -296,8 +294,6 @@ const planSkew, lastResortSkew = 2, 15
 func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Version) bool {
 	switch {
 	case role == plan.Barred:
-		return false
-	case xv.On("batch") && role == plan.Batch && !proposal.Expect.Lineage.Waits() && !proposal.LastResort && !proposal.Recovery:
 		return false
 	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy, role == plan.Batch,
 		role == plan.Solo && (len(a.tickets) == 0 || !proposal.Solo), proposal.Recovery:

@@ -1,7 +1,5 @@
 package admit
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import "github.com/ebbgate/ebbgate/internal/core/plan"
 
 // keepsFromGuest reports whether a request from another site would take room that this site's own may need. A guest can still go elsewhere.
@@ -11,5 +9,5 @@ func (a *Account) keepsFromGuest(proposal *Proposal) bool {
 	if !proposal.Guest || proposal.Home || proposal.Recovery {
 		return false
 	}
-	return a.promptLoad() > xv.F("guestload", busyPromptLoad) || a.owed.s > xv.F("guestowed", 1e9) || proposal.Overflow && float64(a.Load()) > roomyShare*float64(plan.FullLoad)
+	return a.promptLoad() > busyPromptLoad || proposal.Overflow && float64(a.Load()) > roomyShare*float64(plan.FullLoad)
 }

@@ -1,7 +1,5 @@
 package admit
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"math"
 
@@ -173,7 +171,7 @@ func (a *Account) claimedFrom(nowS float64, rank uint8) int32 {
 // unheldClaim is the part of a priority's claim that it does not hold just now.
 func (a *Account) unheldClaim(nowS float64, rank uint8) float64 {
 	c := &a.sharing.claims[rank]
-	if places := max(c.at(nowS), c.foreseen*math.Exp((c.foreseenS-nowS)/xv.F("fade", 1e9)), xv.F("least", 0)*float64(a.profile.MaxRunning)); places > 0 && !c.lapsed(nowS) {
+	if places := max(c.at(nowS), c.foreseen); places > 0 && !c.lapsed(nowS) {
 		return max(places-a.placesOf(rank), 0)
 	}
 	return 0

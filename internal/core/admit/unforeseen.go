@@ -1,7 +1,5 @@
 package admit
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"math"
 	"slices"
@@ -52,10 +50,7 @@ func (u *unforeseen) doubtful(nowS float64, proposal *Proposal) bool {
 		return false
 	}
 	_, likely, most := proposal.Expect.Profile.PromptTokens(proposal.PromptTokens)
-	if xv.On("proven") && proposal.Expect.Profile.Most > 2 {
-		return most-likely < surpriseTokens && u.doubtsAt(nowS) < 2*rareDoubts
-	}
-	return most-likely < surpriseTokens && u.doubtsAt(nowS) < xv.F("doubts", rareDoubts)
+	return most-likely < surpriseTokens && u.doubtsAt(nowS) < rareDoubts
 }
 
 func (u *unforeseen) admit(nowS float64, t *Ticket) {
@@ -66,7 +61,7 @@ func (u *unforeseen) admit(nowS float64, t *Ticket) {
 
 // surprises returns the work that the waiting prompts may need beyond their estimates, and the same for the candidate's.
 func (a *Account) surprises(candidate *Ticket) (ahead, own prefill) {
-	tokens := min(int(xv.F("surprise", surpriseTokens)), a.profile.ContextTokens)
+	tokens := min(surpriseTokens, a.profile.ContextTokens)
 	if candidate.started.Overflow && !candidate.recovery {
 		tokens = min(tokens, a.densestInBurst(candidate))
 	}

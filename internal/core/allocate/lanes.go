@@ -1,7 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
@@ -86,7 +84,7 @@ func allowedPaces(p *forecast.Pool, allowances fleet.Allowances) forecast.Paces 
 	longS := max(p.SpreadPaces.LongS, p.Profile.DecodeS(1))
 	tailS := max(p.SpreadPaces.TailS, medianS, longS)
 	// No allowance lets a pace past what the latency targets do, or so near the allowed tail that packing's own spread would pass it.
-	allowedTailS := tailS * max(xv.F("tail", tailUse)*allowances.Tail, 1)
+	allowedTailS := tailS * max(tailUse*allowances.Tail, 1)
 	medianMostS := min(p.PackedS(), allowedTailS/leastTailSpread)
 	return forecast.Paces{
 		MedianS: max(min(medianS*medianUse*allowances.Median, medianMostS), medianS),

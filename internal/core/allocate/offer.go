@@ -1,7 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"slices"
 
@@ -50,10 +48,10 @@ func (a *Allocator) Needed(baselineKW, cutKW, targetKW, deadlineS float64) Uses 
 	// With nothing to downgrade, no other lever is pulled for it: work that is sent away can be lost with its site.
 	const lostRacks, keptShare, worthShare = 2, 0.85, 0.3
 	meets := func(o option) bool {
-		return (deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW) && (o.holds(targetKW) || xv.On("once") && o.uses[Wait] == 1 && o.uses.movesNothing() && o.holdsByWaiting(targetKW))
+		return (deadlineS == 0 || o.FirmKW(baselineKW, deadlineS, 0) >= cutKW) && o.holds(targetKW)
 	}
 	if a.most[Wait] > 0 { // work that could be made to wait at once is reserve enough, and need not wait for the chance of a loss
-		if uses := a.mildest(meets); a.unheldKW(uses) > max((1-keptShare)*cutKW, 0) || xv.On("nobear") && uses.movesNothing() {
+		if uses := a.mildest(meets); a.unheldKW(uses) > max((1-keptShare)*cutKW, 0) {
 			return uses
 		}
 	}

@@ -1,7 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"cmp"
 	"math"
@@ -74,7 +72,7 @@ func (a *Allocator) readyAllocation() forecast.Allocation {
 		guestW := a.guestW(p, moves)
 		near := spread.Busy + numeric.Ratio(guestW, p.WakeW())
 		excessW := busyExcess * min(spread.Busy, float64(len(p.Instances))-spread.Busy) * p.WakeW()
-		lackingW := xv.F("spread", spreadUse)*spread.W - excessW + guestW - p.RecentW
+		lackingW := spreadUse*spread.W - excessW + guestW - p.RecentW
 		l.followPower(lackingW/p.WakeW()/max(near, 1), a.f.ElapsedS)
 		if l.Eased { // it cannot follow the pool's power then, and must not hold it over spreading's
 			numeric.Approach(&l.Lean, 0, a.f.ElapsedS, leanS)
@@ -138,7 +136,7 @@ func (a *Allocator) followCommitment() {
 	}
 	// The baseline is a mean that lags, so the offer is taken as it will be once that has caught up.
 	offerKW := a.FirmKW(site.KW, forecast.DeadlineS)
-	marginKW := xv.F("wander", wanderDeviations) * a.Deepest().At(forecast.DeadlineS).Deviation()
+	marginKW := wanderDeviations * a.Deepest().At(forecast.DeadlineS).Deviation()
 	spareKW := offerKW - commitmentKW - marginKW
 	if r.Ease > 0 || r.Ease == 0 && spareKW > 0 {
 		spanKW := max(r.SpareKW/max(1-r.Ease, 1/readyS), commitmentKW/readyS)

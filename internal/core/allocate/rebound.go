@@ -1,7 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"math"
 
@@ -54,7 +52,7 @@ func (a *Allocator) followRebound(e *forecast.Estimate, cutting *plan.Order) (mo
 	r := &a.Backlog.Rebound
 	r.UncutForS, r.SettlingS, r.CeilingKW = max(r.UncutForS-e.ElapsedS, 0), max(r.SettlingS-e.ElapsedS, 0), 0
 	if r.LastingS = max(r.LastingS-e.ElapsedS, 0); e.BacklogFromCut {
-		r.LastingS = xv.F("lasting", forecast.DeadlineS)
+		r.LastingS = forecast.DeadlineS
 	}
 	if cutting == nil && r.LastingS == 0 {
 		a.learnUncut(e)

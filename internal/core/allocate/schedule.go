@@ -1,7 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"slices"
 
@@ -34,7 +32,7 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 	least, targetKW := a.fewest, min(a.TargetKW(a.f.NowS, order), a.StandingKW())
 	if uses := a.Steering.Uses; uses[Wait] > 0 && uses[Wait] < 1 {
 		// Routers would go on starting such work at one plan's rate, with that plan's error. Only less of it makes room for a margin.
-		marginKW := xv.F("unsteered", unsteeredDeviations) * a.Steering.NoiseKW
+		marginKW := unsteeredDeviations * a.Steering.NoiseKW
 		uses[Wait] = numeric.Clamp(uses[Wait]+numeric.Ratio(marginKW, a.unheldKW(Uses{})), uses[Wait], 1)
 		least, targetKW = a.f.Fewest(a.moves(uses), 0), targetKW-marginKW
 	}

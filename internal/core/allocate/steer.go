@@ -1,6 +1,5 @@
 package allocate
 
-import "github.com/ebbgate/ebbgate/internal/xv"
 import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -58,15 +57,6 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	needed := a.neededFor(order, targetKW)
 	if s.Arrived && s.InForce && needed[Wait] > 0 && needed.movesNothing() {
 		needed = a.leastWait(Uses{}, needed, func(o option) bool { return o.holdsByWaiting(targetKW) })
-	}
-	if xv.On("trace") && f.Renewed {
-		o := a.options[0]
-		for _, x := range a.options {
-			if x.uses[Wait] == 1 && x.uses[Downgrade] == 0 {
-				o = x
-			}
-		}
-		println("R", int(f.NowS), int(100*needed[Wait]), int(1000*needed[Downgrade]), s.Arrived, "target", int(targetKW*10), "allwait", int(10*o.worstHeld().Mean), int(10*o.worstHeld().Deviation()), "firm", int(o.FirmKW(order.BaselineKW, max(order.StartS+10-f.NowS, 2), 0)))
 	}
 	s.Uses = a.follow(s.Uses, needed.atLeast(a.Standing.Uses))
 	if f.NowS >= order.EndS { // contexts come home all through the ramp, so that reading them again causes no rebound

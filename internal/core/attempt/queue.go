@@ -1,7 +1,5 @@
 package attempt
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"cmp"
 	"slices"
@@ -220,15 +218,8 @@ func (rt *Router) TickQueues(nowS float64) {
 		}
 		q.start(nowS, elapsedS, rt.held)
 		q.forgetIdleKeys(len(q.backlog) == 0)
-		q.fromCut = len(q.backlog) > 0 && (q.fromCut && (!xv.On("young") || q.oldest() > xv.F("young", 0)) || q.inCut(nowS, rt.held))
+		q.fromCut = len(q.backlog) > 0 && (q.fromCut || q.inCut(nowS, rt.held))
 	}
-}
-
-func (q *queue) oldest() (s float64) {
-	for _, l := range q.lines {
-		s = max(s, l.requests[0].router.tickedS-l.requests[0].ArrivedS)
-	}
-	return s
 }
 
 func (q *queue) inCut(nowS float64, held plan.Held) bool {

@@ -29,10 +29,9 @@ const (
 
 // Placer is one router's view of the fleet.
 type Placer struct {
-	wakeFromS float64
-	examples  examples
-	random    *rand.Rand
-	salt      uint64
+	examples examples
+	random   *rand.Rand
+	salt     uint64
 
 	roster  plan.Roster
 	members []*plan.Member

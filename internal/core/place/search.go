@@ -1,7 +1,5 @@
 package place
 
-import "github.com/ebbgate/ebbgate/internal/xv"
-
 import (
 	"slices"
 
@@ -160,7 +158,6 @@ type Search struct {
 	guestIn int
 	next    int
 	// spared is set while it tries those before the empty instances of its first.
-	wakes   bool
 	spared  bool
 	tried   []*instance
 	refusal fleet.Refusal
@@ -203,7 +200,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s.findContext()
 	s.countOpening()
 	s.began, s.beganS = s.pool, nowS
-	if request.Recovery != nil && !request.Recovery.Unproven && p.Packs(nowS, s.pool.name) && !xv.On("lanesfirst") {
+	if request.Recovery != nil && !request.Recovery.Unproven && p.Packs(nowS, s.pool.name) {
 		s.next = slices.Index(sources, fromOverflow)
 	}
 	if request.Recovery != nil && request.Recovery.Pressed {
@@ -258,7 +255,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		}
 	}
 	s.noteFruitless(nowS)
-	for pools := s.request.Class.Pools; s.flexible() && s.guestIn < len(pools) && !(xv.On("flexwait") && !s.spared && s.request.Patient && s.refusal == fleet.RefusedPrefill); {
+	for pools := s.request.Class.Pools; s.flexible() && s.guestIn < len(pools); {
 		other := pools[s.guestIn]
 		s.guestIn++
 		if other != s.began.name {
@@ -289,19 +286,6 @@ func (s *Search) enter(other *pool, from source, overflowed position) {
 // keep many of them awake before any plan could move work, so it goes on to its next pool, if instances draw less there.
 func (s *Search) sparesWake(nowS float64) bool {
 	if s.overflowed.cost < busy || !s.flexible() || s.guestIn > 0 || s.pool != s.first || s.placer.held.CommandID(nowS) == "" {
-		return false
-	}
-	if w := s.placer.held.Waiting(s.pool.name); xv.On("few") && w != nil && w.Cut && w.Share > 0 {
-		if s.wakes {
-			return false
-		}
-		if nowS >= s.placer.wakeFromS {
-			s.wakes = true
-			s.placer.wakeFromS = max(s.placer.wakeFromS, nowS-1) + 1/xv.F("few", 0)
-			return false
-		}
-	}
-	if w := s.placer.held.Waiting(s.pool.name); xv.On("jobsfirst") && w != nil && w.Cut && w.Share > 0 {
 		return false
 	}
 	return s.placer.poolNamed(s.request.Class.Pools[1]).prefillW < s.pool.prefillW
