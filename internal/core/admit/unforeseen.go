@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
@@ -50,7 +51,11 @@ func (u *unforeseen) doubtful(nowS float64, proposal *Proposal) bool {
 		return false
 	}
 	_, likely, most := proposal.Expect.Profile.PromptTokens(proposal.PromptTokens)
-	return most-likely < surpriseTokens && u.doubtsAt(nowS) < rareDoubts
+	mostDoubts := float64(rareDoubts)
+	if proposal.Expect.Profile.Mean > estimate.DenseFactor { // its usual prompt is larger than any text, so surprises are not rare
+		mostDoubts *= 2
+	}
+	return most-likely < surpriseTokens && u.doubtsAt(nowS) < mostDoubts
 }
 
 func (u *unforeseen) admit(nowS float64, t *Ticket) {

@@ -6,9 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
-	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
 
 func TestASmallFleetInACutTakesOverHalfOfItsMachinesInTime(t *testing.T) {
@@ -60,16 +58,9 @@ func TestAJumpFromIdleMakesNobodyLate(t *testing.T) {
 
 func TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate(t *testing.T) {
 	t.Parallel()
-	late := func(seed uint64) int {
-		report := play(t, seeded(t, "requests/unforeseen-prompts", 0.09, seed))
-		tolerated{score.Late: 6}.check(t, report.Violations)
-		return report.Requests.Late
+	for _, seed := range []uint64{5, 37, 124, 250, 286} {
+		assert.Empty(t, play(t, seeded(t, "requests/unforeseen-prompts", 0.09, seed)).Violations, "seed %d", seed)
 	}
-	for _, seed := range []uint64{5, 37} {
-		assert.Zero(t, late(seed), "seed %d", seed)
-	}
-	onWorstSeeds := late(250) + late(124) + late(286) // any change of timing may move this bug to others
-	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, onWorstSeeds) })
 }
 
 // A rack loses 5% of its packets, and one of its machines has just been cut off.
