@@ -12,7 +12,8 @@ import (
 const settlingS = 15.0
 
 // unsteeredDeviations of the site's noise are added to a cut that waiting work delivers, if plans stop.
-const unsteeredDeviations = 4
+// It is so many because it must also cover one plan's error in the rate of that work, which nobody then corrects.
+const unsteeredDeviations = 9
 
 // ceilingRise is the rise in traffic that a ceiling's open instances must be able to take within it, if plans stop.
 // Closing more harms nobody, since a request that finds no room wakes another. The levers do, so they allow only for an aim's Growth.

@@ -161,6 +161,24 @@ func TestACeilingThatJobsCanMeetDowngradesNothing(t *testing.T) {
 	assert.Zero(t, report.Commands[0].FlexMovedShare)
 }
 
+const controllersDieInTheCut = "  - {at_s: 110, kill: controller/0}\n  - {at_s: 110, kill: controller/1}\n  - {at_s: 110, kill: controller/2}"
+
+func TestACutThatWaitingWorkDeliversIsFirmWithNoController(t *testing.T) {
+	t.Parallel()
+	cutOn := func(seed uint64) score.Command {
+		s := withJobs(t, 150, 3600, cutOf(60, controllersDieInTheCut))
+		s.Seed, s.DurationS = seed, 132
+		report, err := virtual.Run(t.Context(), s, virtual.Options{SkipBacklog: true})
+		require.NoError(t, err)
+		assert.Empty(t, report.Violations)
+		assert.InDelta(t, 63.5, report.Commands[0].MeanKW, 5.3) // from 3% short to 15% deep
+		return report.Commands[0]
+	}
+	assert.True(t, cutOn(91041).Firm)
+	worst := cutOn(91163) // any change of timing may move this bug to another seed
+	knownbug.Sometimes(t, "X4801", func(t knownbug.T) { assert.True(t, worst.Firm) })
+}
+
 func TestABacklogOutlastsFaults(t *testing.T) {
 	t.Parallel()
 	uncut := playSoundly(t, withJobs(t, 150, 3600, ""))
@@ -169,7 +187,7 @@ func TestABacklogOutlastsFaults(t *testing.T) {
 		"a router stops": "  - {at_s: 110, stop: router/0, back_after_s: 10}",
 		"a router hangs": "  - {at_s: 110, pause: router/0, back_after_s: 10}",
 		"leaders die":    "  - {at_s: 110, kill: controller/leader, back_after_s: 10}\n  - {at_s: 200, kill: controller/leader}",
-		"no controllers": "  - {at_s: 110, kill: controller/0}\n  - {at_s: 110, kill: controller/1}\n  - {at_s: 110, kill: controller/2}",
+		"no controllers": controllersDieInTheCut,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -177,8 +195,7 @@ func TestABacklogOutlastsFaults(t *testing.T) {
 			assert.Equal(t, report.Requests.Sent, report.Requests.Completed)
 			if name == "no controllers" { // routers then spread their work, which draws more than a site that saves
 				assert.LessOrEqual(t, float64(report.Commands[0].T90S), 10.0)
-				knownbug.Sometimes(t, "X4801", func(t knownbug.T) { assert.True(t, report.Commands[0].Firm) })
-				assert.Greater(t, report.Commands[0].MeanKW, 0.97*60)
+				assert.True(t, report.Commands[0].Firm, "%v", report.Misses)
 				return
 			}
 			assert.True(t, report.Commands[0].Firm, "%v", report.Misses)
