@@ -47,11 +47,6 @@ Six agents that start together had 21 refusals either way. Groups of eight had 8
 This is arithmetic, and no trial. While an engine reads the other copies, a step takes 160 ms, and the first choice has 50 ms for a token. Seven copies of 8,000 tokens are 27 such steps, which lose 3 s, and the first token has only 1.6 s to spare.
 That holds on an empty instance, so only a refusal that never ends could prevent it. Booking one copy before the cache has shown a hit would spare the first 429, and make neighbours late by 2.4 s where the cache is off.
 
-## Two trials that look worth finishing
+## Two trials that looked worth finishing
 
-Neither was run against the other drills, so neither ships.
-
-| Trial | Result | Not measured |
-|---|---|---|
-| `latency_allowance` (T6): the planner aims at 85% of the allowed tail, in place of 98% | Short chats' p99 is 1.11 to 1.38 times spreading's, in place of 1.22 to 1.51. Offers are 29.9 kW in place of 29.3 for chats at 0.03, and 41.6 in place of 41.8 for `production` at 0.05 | Resold traffic, long answers, and sites that save or are large |
-| A high key that asks in spurts (T5): while it has asked in the last 10 s, its claim is at least 32 places of 256 | It has 108 refusals in place of 958, and the pool completes 4% more | A key that only trickles would keep an eighth of each instance idle, which is the harm of [X3704](bugs/X3704-long-batch-keeps-its-claim.md) |
+[A wider margin for `latency_allowance`](bugs/T6-slowest-answers-pass-the-allowance.md) ends that bug, but moves every drill. [A least claim for a high key](bugs/T5-high-priority-refused-in-waves.md#a-least-claim-for-a-key-that-asks-in-spurts) keeps places idle. Neither ships.

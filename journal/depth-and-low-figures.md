@@ -14,7 +14,7 @@ This is X1004, C2, X4902 and X7001's depth. A firm cut C never dips under 0.9 C,
 Prompts make that noise faster than a plan can act, and prefill workers pass all of it to the meter. The margin is needed: on seed 41002 the saving site's cut of 21 kW dipped to 17.5, though it is held at 53. [Smaller margins](bugs/X1004-small-cut-overshoots.md) were not firm.
 
 For X7001's needless waits, a backlog in a cut was given the margin of one deviation that arrivals have, in place of 4.3. On 18 seeds from 41000 that changed no figure, and none of them had such a wait. It was not kept.
-X8502 is probably the margin counted twice: flexible work moves unless waiting alone would leave power 4.3 deviations under the aim. That is from reading, and no change was tried.
+We took X8502 for that margin counted twice, but it has [another cause](bugs/X8502-downgrades-beside-jobs-that-could-wait.md).
 
 ## A tenth of a short cut is less than its error
 
@@ -37,4 +37,4 @@ On the test's 24 seeds, the share of the cut that was kept fell from 88 to 85%, 
 
 ## Jobs share instances with other work
 
-A backlog that fills its pool (X4802) runs beside answers that cannot wait, which keep those instances awake. [Keeping jobs apart](work-that-can-wait.md#still-weak) raised the offer, but left jobs waiting beside room. Nothing more was tried, for it or for X4801, X8503 and X8504.
+A backlog that fills its pool (X4802) runs beside answers that cannot wait, which keep those instances awake. [Keeping jobs apart](work-that-can-wait.md#still-weak) raised the offer, but left jobs waiting beside room. [Keeping other work off their lane](bugs/X4802-backlog-offered-at-half.md) lowered it.

@@ -26,8 +26,8 @@ It now has a row for each effect, under the question that a reader brings. These
 | X1004 | With bursty keys, a cut of 120 kW is held at about 155, where 131 are allowed. A cut can also pass its bound by a few percent beside very long prompts, or as machines die | `TestEveryShippedScenarioKeepsEveryPromise` |
 | X1004 | A small cut runs far deeper than asked: 15 kW on 500 instances is held at about 23. A hold of hours can be over 5% too deep for a moment | `TestASmallCutIsSteady`, `TestALongHoldIsNeverTooDeep` |
 | X4902 | On [groups](../docs/groups.md), a short cut's figures can be out by a few groups' power. Prefill workers pass each burst of prompts on to the meter, and the margin for that makes cuts too deep: at their deepest second by 5% on 1,000 large instances and 17% on 200. On 120 with long prompts, 60 kW is held at 79 | `TestACutIsFirmThroughItsWorkersBursts`, `TestRandomFaultsWithWorkersBreakNoPromise`, `TestEveryShippedScenarioKeepsEveryPromise` |
-| X4801 | If every controller is lost in a cut that waiting work delivers, its mean can be under 1% short: 1 seed of 64 | `TestABacklogOutlastsFaults` |
-| X4802 | A backlog that fills its pool is offered at about half of its power, since other work overflows into its lane | `TestAFloodOfJobsIsServedAndCanBeCut` |
+| X4801 | If every controller is lost in a cut that waiting work delivers, its mean can be under 1% short: 3 seeds of 130 | `TestACutThatWaitingWorkDeliversIsFirmWithNoController` |
+| X4802 | A backlog that fills its pool is offered at about half of its power, since its jobs share instances with other work | `TestAFloodOfJobsIsServedAndCanBeCut` |
 | G6 | In a list of over 1,000 events, an edit to an old one can take 30 polls to be seen | `TestOldEventsInALongListAreSeenAtOnceWhenCalledAgain` |
 | F1 | When a site loses power or all its [peers](../docs/fleet.md), more text may move than the instances in reach can read again in time, which is about 25,000 tokens each. A peer that has a cut, or no power to spare, puts none in reach. Some gaps then pass 3 s. New requests are refused meanwhile, also at the peers that take those answers, and a few of them beside room | `TestASiteThatLosesAllItsPeersTakesBackLongAnswersInTime` |
 | F2 | After such a loss, a context of over about 20,000 tokens pauses for over 3 s unless an instance still caches it. So `fleet/faults/receiver-loses-power` fails, and `called-site-cut-off` does on most seeds | `TestLongContextsComeBackToTheCachesThatTheyLeft` |
@@ -39,13 +39,12 @@ It now has a row for each effect, under the question that a reader brings. These
 | T3 | If traffic surges just as answers with no `max_tokens` turn longer, even by half, many requests are refused beside room until the first of those end | `TestASurgeOfSomewhatLongerAnswersRefusesNobodyBesideRoom` |
 | X4901 | With no prefill workers, [groups](../docs/groups.md) of eight ranks or more, or a pool of few groups, refuse some prompts of over 4,000 tokens at ordinary load. Some of those are beside room, as are 3% of the refusals in an overload of groups of four, or up to 2.5% with workers. A group that picks its own ranks refuses beside room whenever one rank could be full | `TestTheProductionMixOnGroupsOfEightIsOnTime`, `TestAnOverloadOfGroupsMakesNobodyLate`, `TestAnOverloadWithWorkersMakesNobodyLate` |
 | B4 | If a busy pool loses all its prefix caches at once, as when a chat template's date changes, up to two requests for each instance are late: most by a fraction of a second, but a long prompt that has to move by up to 15 s. A drill counts such a move as one with no fault. A miss goes unnoticed until it has been read if its request is not streamed, or runs on a group or a prefill worker, and it can then make its neighbours late | `TestABusyPoolThatLosesAllItsCachesMakesNobodyLate` |
-| T3 | Coding agents are refused beside room if several start within seconds on a busy pool. So are a few requests just after [racks with agents are cut off](earlier-figures.md#with-agents) | `TestAgentsThatStartTogetherAreServedByAPoolWithRoom`, `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` |
+| T3 | Coding agents are refused beside room if several start within seconds on a busy pool. So are tens of requests just after [racks with agents are cut off](earlier-figures.md#with-agents) | `TestAgentsThatStartTogetherAreServedByAPoolWithRoom`, `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` |
 | T3 | A long prompt with `n` over 1 can get a needless 429 until the engine's prefix cache has been seen to hit | `TestTheFirstRequestWithTwoChoicesIsTakenBesideOneAnswer` |
 | T2 | With a long prompt and `n` over 1, the first choice can fall behind on an engine with no prefix cache: by 1.5 s for 8 choices of 8,000 tokens | `TestAnEmptyInstanceTakesChoicesOnlyIfTheFirstWillBeOnTime` |
 | X3704 | After a high-priority key's batch of mostly long answers, lower keys are refused beside idle places until half of those end | `TestPlacesThatWereKeptForALongBatchComeFreeWhenItStopsAsking` |
 | T5 | A high-priority key is refused beside a new key's wave of answers with no `max_tokens`, while their length is unknown. Some of those refusals are beside room | `TestTheHighestPriorityIsServedBesideANewKeysWaveWithNoCap` |
 | T5 | In an overload of answers of one length, a high-priority key that asks in spurts, or starts once the pool is full, can have a quarter or more of its requests refused | `TestTheHighestPriorityIsServedBesideAWaveThoughItAsksInSpurts` |
-| T3 | A short request can be just late beside prompts that prove to be 15 times their apparent size: about one run in 150 of `unforeseen-prompts` | `TestPromptsOfFifteenTimesTheirApparentSizeMakeNobodyLate` |
 | T6 | Many very long answers with no `max_tokens`, of a kind known for short ones, can overfill their engines. Those that are evicted [move](bugs/LA1-evicted-answers-wait-beside-idle-engines.md), which makes them late | `TestVeryLongAnswersWithNoCapDoNotStall` |
 | T6 | After a failure an answer pauses for over 3 s if its context is long, its pool is full, or more failures follow | `TestALongContextGoesOnInTimeAfterAFailure`, `TestAFullPoolOfLongAnswersTakesOverAMachineInTime`, `TestAFullPoolTakesOverTwoMachinesInTime`, `TestAnAnswerGoesOnInTimeThroughFailuresInARow` |
 | X2801 | After a failure, an answer that is [written afresh](../docs/engines.md#continuing-an-answer) pauses for as long as it had taken. So it is for gpt-oss on vLLM. On llama.cpp it is only with tools, in text that may come before a call | `TestALongAnswerThatCannotBeContinuedGoesOnAtOnce` |

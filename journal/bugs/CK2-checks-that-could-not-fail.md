@@ -15,7 +15,6 @@ My first bounds came from four or five sets of seeds, and were too tight: these 
 | All caches lost | Late; prompts that ran twice | Up to 31; 61 | 39; 90 |
 | Brief stalls | Moved; long gaps; late | 0 to 8; 0 to 1; 0 | 20; 5; 3 |
 | Delayed racks | Late; refused beside room | 0; 0 to 8 | 5; 20 |
-| Prompts of 15 times their size | Late | 0 to 2 | 6 |
 | A long hold of 24 kW | Mean; peak, in kW | 27.5 to 28.2; 32.3 to 35.2 | 30; 42 |
 | A small receiver | Displaced; wrong promises | Up to 9; 1 | 20; 2 |
 | An overload begins | Refused beside room | 0 to 7 | 20 |
@@ -40,9 +39,10 @@ On one seed of 46 (3013 above the test's own), the agents' drill had a request t
 |---|---|---|
 | Brief stalls | 11 of 150 | 25, 42 |
 | Delayed racks | 5 of 750 | 187, 325 |
-| Prompts of 15 times their size | 2 of 300 | 124, 286 |
 | Short chats | 4 of 8 | 4 |
 | A link that loses packets | 3 of 15. Seed 2 has 6 late, which is past the bound | 10 |
+
+The drill of resold traffic shows its bug on 3 seeds of 5, but no longer did on its own. It is too slow to play twice, so it now plays one of those. The drill of long contexts that come back shows F2, but not F6.
 
 **Cost.** None but the time of the fleet's scenarios.
 

@@ -23,6 +23,15 @@ So only a call within `available_alone_kw` is firm through this fault. Offering 
 
 - A site was cut off for 40 s, from 15 s into the call. The area was back over 90% 8 s later, and stayed there for a minute after the links returned. The report of 71% came from a larger fleet, which was not run.
 - One site lost all its controllers. Its cut fell from 45 kW to 39 as its leases lapsed, but the other had taken that over, and the area's never fell under 88. A site that is alone in its area has nobody to do so.
-- A split within a site was not tried again.
+
+**A split within a site.** A site of 500 instances holds 120 kW, and is split in half for 40 s. About 1,150 answers have their router on one side and their engine on the other, and all are read again at once.
+These are ten seeds from 91000. Both rules offer 153 kW, and complete the same requests with none late or refused.
+
+| Moved answers | Least second, kW | Seconds under 90% |
+|---|---|---|
+| **Queue on busy instances, as shipped** | 73 to 87 | 3 to 6 |
+| Ask the open lanes first (`lanesfirst`, in the commit "Try small changes for the open bugs of admission and the planner") | 65 to 83 | 3 to 9 |
+
+Those answers must go on within 3 s, so their reading cannot be put off, and the trial was not kept. On three seeds each, cutting off a fifth of the machines left at least 111 kW, and parting half of them from two routers 103.
 
 **Test.** `TestAnAreasCutHoldsAsOneSiteLosesItsLinks` is expected to fail.

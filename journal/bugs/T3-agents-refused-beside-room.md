@@ -21,7 +21,19 @@ It gained little, made some late, and took up to 2,700 proposals for a request. 
 
 ## Racks are cut off
 
-With a fifth of the machines cut off under many agents, half of eight runs refused 4 to 15 requests beside room, within 3 s (`TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom`).
+With a fifth of the machines cut off under many agents, half of eight runs of 0.6.0 or earlier refused 4 to 15 requests beside room, within 3 s (`TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom`).
 
 In four traces the instance had 1 to 1.8 s of slack and owed no prompt. It was probably keeping that for a moved context that had found no room, or for the next failure. We left that, since accepted answers come first.
 None showed the [overdue tool call](../moving-answers.md#what-is-left) of an earlier trace.
+
+Most such refusals now come from [LA1's rule](LA1-evicted-answers-wait-beside-idle-engines.md) that an instance takes no new work while a stalled answer needs its slack.
+These are 15 traces from seed 91000, with no command. The code is in the commit "Try small changes for the open bugs of admission and the planner".
+
+| Rule | Refused beside room, and in how many runs | Completed | Late | Longest gap of a run, mean and worst |
+|---|---|---|---|---|
+| **As shipped** | 508, in 12 | 140,281 | 63 | 11.7 and 19.3 s |
+| Without that rule (`noshut`) | 34, in 4 | 141,581 | 50 | 13.7 and 21.4 s |
+| No last resort yields to a moved answer (`noyield`) | 14, in 3 | 142,154 | 51 | 13.6 and 21.8 s |
+| A short last resort may take the time that is kept for a loss (`noloss`) | 499, in 12 | 140,264 | 63 | Not measured |
+
+The first two trials end nearly all of the refusals, and fewer answers are late. But the longest pause grows by 2 s, and without that rule evicted answers paused for up to 66 s. Accepted answers rank first, so none was kept.

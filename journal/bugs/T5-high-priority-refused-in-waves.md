@@ -88,3 +88,16 @@ On four to eight instances 784 answers were late before, and 663 after. On two, 
 New keys' waves with no `max_tokens` are held back as answers of unknown length, whatever their priority. With answers of 400 tokens on six instances, the high key has about 290 refusals in the first minute, where it had 650.
 About 570 of all keys' refusals are then beside a half-empty instance, as before. Until the first answers end, they cannot be told from [far longer ones](T6-longer-answers-taken-on-trust.md).
 `TestTheHighestPriorityIsServedBesideANewKeysWaveWithNoCap` marks it.
+
+## A least claim for a key that asks in spurts
+
+While a priority had asked in the last 10 s, lower ones left it a share of each instance's places (`least`, in the commit "Try small changes for the open bugs of admission and the planner"). These are five seeds from 91000, with nobody late.
+
+| Least claim | High key refused | Completed |
+|---|---|---|
+| **None** | 816 | 18,139 |
+| 6% | 636 | 18,408 |
+| An eighth | 132 | 18,909 |
+
+With an eighth, every run still refuses the high key. A key that only trickles also keeps that eighth idle, which fails `TestPlacesAreKeptOnlyForAPriorityThatGoesOnAskingWhileNoneComeFree` and `TestPlacesThatWereKeptForABatchComeFreeWhenItEnds`.
+That would undo [X3303](X3303-batch-keeps-places-idle.md)'s fix, so it was not kept.

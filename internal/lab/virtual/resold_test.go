@@ -37,6 +37,7 @@ func TestTenantsOnOneKeyAreToldApartByWhatTheirRequestsShow(t *testing.T) {
 func TestResoldTrafficKeepsTheAllowanceForTheSlowestAnswers(t *testing.T) {
 	t.Parallel()
 	s := commanded(t, "fleet/site/resold", 200, 50)
+	s.Seed = 91002 // about half of all seeds show the bug
 	report, spread := play(t, s), spreading(t, s)
 	assert.Empty(t, report.Violations)
 	held := report.CompareBaseline(spread)
