@@ -5,4 +5,4 @@
 - **Cause:** The gate trusted arguments that parse, but vLLM's parsers close the JSON of a call that breaks off.
 - **Fix:** A choice with calls that ends at one of the client's stop strings gets `length`, unless that string is the tag which ends a call or a message, or opens a call's result.
 - **Test:** `TestACallIsWholeAfterAStopStringOnlyIfThatClosesIt`.
-- **Cost:** A whole call that is followed by such a string gets `length` too, since the engine's reply is the same for both.
+- **Cost:** A whole call that is followed by such a string gets `length` too, since the engine's reply is the same for both, [unless its tokens tell](X9205-whole-call-before-a-stop-string-says-length.md).

@@ -62,6 +62,20 @@ func (c *comparison) checkCutCalls(first string) {
 	assert.Equal(c.t, "length", got.Choices[0].Finish)
 }
 
+// checkStoppedCalls has a stop string after a whole call, and then inside a second one.
+func (c *comparison) checkStoppedCalls(first string) {
+	for after, finish := range map[string]string{"\nObservation: sunny": "tool_calls", "\n" + tagged(`{"note": "it is Observation: sunny"}`): "length"} {
+		for _, stream := range []bool{true, false} {
+			got := c.broken(question{API: chatAPI, Stream: stream, Tools: true, Stop: []string{"Observation:"}, Script: vllm.Say(tagged(first), after)})
+			require.Empty(c.t, got.Error)
+			if len(got.Choices[0].Calls) > 0 || finish != "length" { // unstreamed, hermes gives all as text if any call is cut
+				assert.Equal(c.t, finish, got.Choices[0].Finish, "%+v", got)
+				assert.JSONEq(c.t, first, got.Choices[0].Calls[0].Arguments)
+			}
+		}
+	}
+}
+
 // checkPlainJSON has an answer that the streaming parser of llama3_json swallows, and calls a call.
 func (c *comparison) checkPlainJSON() {
 	const plain = `{"answer": "it is the value", "more": [1, 2]}`
@@ -87,6 +101,7 @@ func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
 		c.assertCalls(question{Script: vllm.Say(tagged(written))}, written)
 	}
 	c.checkCutCalls(spoilt)
+	c.checkStoppedCalls(sound)
 	stopped := question{API: chatAPI, Stream: true, Tools: true, Stop: stops[1], Sampling: members{"temperature": 0.7}, Script: vllm.Say(tagged(sound), "\n", tagged(spoilt))}
 	c.assertCalls(stopped, sound, spoilt)
 	assert.Empty(t, strings.TrimSpace(c.broken(stopped).Choices[0].Text), "no part of a tag comes as text")

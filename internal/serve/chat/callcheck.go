@@ -45,7 +45,8 @@ type witness struct {
 	quoting
 	// finish has the members by which the engine ended it, while those wait for the check.
 	finish string
-	cutOff bool
+	// cutOff is set if a limit may have cut its calls, and stopped while that is only a stop string which may have followed them.
+	cutOff, stopped bool
 }
 
 const unnamedID = -1
@@ -92,6 +93,7 @@ func (a *Answer) witnessStep(c *chunk, of *item) {
 		return
 	}
 	w.cutOff = of.cutOff || a.metLimit(c, of)
+	w.stopped = w.cutOff && !of.cutOff && !a.atCap(of.index) && calls > 0 && !a.streamsTail()
 	if calls > 0 || gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str == "tool_calls" || !of.cutOff && w.lacksOutput(a.lags() && c.stopString(of) == "") {
 		w.finish = strings.Clone(c.finishMembers(of))
 		a.inTail = a.inTail || of.index == 0
@@ -167,7 +169,11 @@ func (a *Answer) checkCalls() ([]byte, error) {
 		if w == nil {
 			return a.afterEnd(a.streamEnd)
 		}
-		a.compareWithTemplate(w)
+		if w.stopped {
+			a.rereadStopped(w)
+		} else {
+			a.compareWithTemplate(w)
+		}
 	}
 	if a.failure != nil {
 		return nil, a.failure
@@ -194,7 +200,7 @@ func (a *Answer) compareWithTemplate(w *witness) {
 		if proved {
 			a.replaceCalls(w, calls, "")
 		} else {
-			a.reread(w)
+			a.tryRereads(w, a.rereadWays(w))
 		}
 	}
 	switch last := len(calls) - 1; {

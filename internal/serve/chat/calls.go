@@ -42,6 +42,7 @@ type call struct {
 	haste
 	channel
 	callCheck
+	stoppedCalls
 	penalties
 	// textless are tags that wait for the output that follows them.
 	textless []unshownToken
@@ -173,6 +174,10 @@ func (a *Answer) afterEnd(cause error) ([]byte, error) {
 	allSent := a.request.Stream && a.request.Choices == 1 && !a.owesText() &&
 		(a.finished[0] || !a.inTail && a.at.Tokens+a.at.UnsureTokens >= a.Tokens())
 	switch {
+	case a.heldReply != nil:
+		a.streamEnd = cause
+		a.judgeHeldReply()
+		return a.checkCalls()
 	case a.waitingWitness() != nil:
 		a.streamEnd = cause
 		return a.checkCalls()

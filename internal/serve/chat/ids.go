@@ -64,7 +64,8 @@ type prompted struct {
 	dropsEffort bool
 	// opensThinking is set if the reasoning that follows it has no opening tag.
 	opensThinking bool
-	// closesThinking is set if it ends with the closing tag. A parser may still label some of the text that follows as reasoning.
+	// closesThinking is set if it ends with the closing tag, or has only the client's start of the answer after that.
+	// A parser may still label some of the text that follows as reasoning.
 	closesThinking bool
 }
 
@@ -191,9 +192,11 @@ func (a *Answer) promptLookups() []lookup {
 func (a *Answer) takePrompt(reply gjson.Result) error {
 	const endTokens = 3 // a tag, and whitespace after it
 	tags, count := &a.settings.Tokenizer, 0
+	// The last tag still holds after the client's own start of the answer.
+	begun := a.request.prefilled && a.request.field("continue_final_message").Bool() && !blank(a.request.field("messages").Get("@reverse|0.content").Str)
 	for _, id := range reply.Get("tokens").ForEach {
 		count++
-		if opens, closes := id.Int() == tags.Open.ID, id.Int() == tags.Close.ID; (opens || closes) && count > a.origin.PromptTokens-endTokens {
+		if opens, closes := id.Int() == tags.Open.ID, id.Int() == tags.Close.ID; (opens || closes) && (begun || count > a.origin.PromptTokens-endTokens) {
 			a.opensThinking, a.closesThinking = opens, closes
 		}
 	}

@@ -63,10 +63,10 @@ func sumPrompt(ids gjson.Result) uint32 {
 }
 
 // asksForIDs reports whether the gate adds return_token_ids. With that field vLLM would not echo a completion's prompt.
-// A reply needs them only in a reread, and to show which of several choices was cut off in a call.
+// A reply needs them only in a reread, and to show whether a choice was cut off in a call.
 func (a *Answer) asksForIDs() bool {
 	r := a.request
-	return a.settings.Tokenizer.Proved && (r.Stream || r.Tools && r.Choices > 1) && !r.wantsIDs && (!r.echoes || r.Endpoint != Completions)
+	return a.settings.Tokenizer.Proved && (r.Stream || r.Tools && r.Choices > 1 || a.mayStopInCalls()) && !r.wantsIDs && (!r.echoes || r.Endpoint != Completions)
 }
 
 // takeIDs keeps the ids of an event's tokens for recordIDs. It returns the event without the ids that only the gate asked for.
@@ -80,6 +80,7 @@ func (a *Answer) takeIDs(event []byte) []byte {
 		}
 	}
 	if !a.request.Stream {
+		a.noteStoppedCalls(event)
 		a.replyTokens = nil
 		for _, choice := range slices.Backward(view(event).Get("choices").Array()) { // so that the earlier ones keep their places
 			a.replyTokens = slices.Insert(a.replyTokens, 0, int(choice.Get("token_ids.#").Int()))

@@ -183,8 +183,13 @@ func (a *Answer) cutsCalls(stop string) bool {
 	return a.request.stopsAt(stop) && !callClosing.MatchString(stop)
 }
 
+// stoppedInCalls is cutsCalls for a choice, whose tokens may have shown that its calls were whole.
+func (a *Answer) stoppedInCalls(index int, stop string) bool {
+	return a.cutsCalls(stop) && !slices.Contains(a.closedChoices, index)
+}
+
 func (a *Answer) metLimit(c *chunk, of *item) bool {
-	return a.atCap(of.index) || a.cutsCalls(c.stopString(of))
+	return a.atCap(of.index) || a.stoppedInCalls(of.index, c.stopString(of))
 }
 
 // endsMidway reports whether a choice's calls may have been cut short: by the client's cap, the engine's, its context, or a stop string.

@@ -48,12 +48,17 @@ func (a *Answer) checkQuoted(choice gjson.Result, then func(quoted bool)) {
 	}
 	a.askForText(ids.Raw, func(raw string) {
 		thought := !blank(message.Get("reasoning_content").Str + message.Get("reasoning").Str)
-		for _, tag := range thinkingTag.FindAllStringIndex(raw, -1) {
-			if raw[tag[0]+1] == '/' {
-				raw, thought = raw[tag[1]:], false
-				break
-			}
-		}
-		then(!thought && onlyQuotesCall(raw)) // reasoning with no known end would pass for prose
+		answer, closed := afterThinking(raw)
+		then((closed || !thought) && onlyQuotesCall(answer)) // reasoning with no known end would pass for prose
 	})
+}
+
+// afterThinking returns what follows the first tag that closes reasoning, or else all of a model's output.
+func afterThinking(raw string) (answer string, closed bool) {
+	for _, tag := range thinkingTag.FindAllStringIndex(raw, -1) {
+		if raw[tag[0]+1] == '/' {
+			return raw[tag[1]:], true
+		}
+	}
+	return raw, false
 }

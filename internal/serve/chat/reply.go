@@ -57,27 +57,37 @@ func (a *Answer) isReply(c *chunk) bool {
 func (a *Answer) takeReply(c *chunk, data, checked []byte) error {
 	a.replied = true
 	a.out.Tokens = a.count(c)
-	if a.request.Endpoint == Embeddings {
-		if err := a.request.checkDimensions(data); err != nil {
-			return err
-		}
-		if a.ownsEvent && gjson.GetBytes(checked, "model").Str == a.settings.served() {
-			a.body = data
-		} else {
-			a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the path is well formed, and the result a copy
-		}
-	} else {
-		if err := a.mendToolCalls(c); err != nil {
-			return err
-		}
-		head := bytes.Replace(a.head, []byte(`"chat.completion.chunk"`), []byte(`"chat.completion"`), 1)
-		body := append(make([]byte, 0, len(data)+len(head)), head...)
-		body = append(appendMember(body, `"choices"`, c.choices), c.extra...)
-		if echo := a.echoedPrefill(c); echo != "" {
-			body = appendMember(body, `"`+PrefillBytesField+`"`, strconv.Itoa(len(echo)))
-		}
-		a.body = append(a.appendUsage(body), '}', '\n')
+	switch {
+	case len(a.unjudged) > 0:
+		a.heldReply, a.keptBytes, a.over = slices.Clone(data), a.keptBytes+len(data), true
+		return nil
+	case a.request.Endpoint != Embeddings:
+		return a.endWithReply(c, len(data))
 	}
+	if err := a.request.checkDimensions(data); err != nil {
+		return err
+	}
+	if a.ownsEvent && gjson.GetBytes(checked, "model").Str == a.settings.served() {
+		a.body = data
+	} else {
+		a.body, _ = sjson.SetBytes(data, "model", a.settings.served()) // the path is well formed, and the result a copy
+	}
+	a.unfinished, a.chunk, a.over = 0, chunk{}, true
+	return nil
+}
+
+// endWithReply makes the body from a reply that has choices, and about so many bytes.
+func (a *Answer) endWithReply(c *chunk, replyBytes int) error {
+	if err := a.mendToolCalls(c); err != nil {
+		return err
+	}
+	head := bytes.Replace(a.head, []byte(`"chat.completion.chunk"`), []byte(`"chat.completion"`), 1)
+	body := append(make([]byte, 0, replyBytes+len(head)), head...)
+	body = append(appendMember(body, `"choices"`, c.choices), c.extra...)
+	if echo := a.echoedPrefill(c); echo != "" {
+		body = appendMember(body, `"`+PrefillBytesField+`"`, strconv.Itoa(len(echo)))
+	}
+	a.body = append(a.appendUsage(body), '}', '\n')
 	a.unfinished, a.chunk, a.over = 0, chunk{}, true
 	return nil
 }

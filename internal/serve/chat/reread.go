@@ -27,9 +27,8 @@ type rereadWay struct {
 	spelt bool
 }
 
-// reread tries each way that the request allows. A sampled model may go on with no call, so the best way has several tries.
-func (a *Answer) reread(w *witness) {
-	var ways []rereadWay
+// rereadWays are those that the request allows. A sampled model may go on with no call, so the best has several tries.
+func (a *Answer) rereadWays(w *witness) (ways []rereadWay) {
 	r, thought := a.request, len(w.reasoning) > 0
 	repeats := r.drawsAlike()
 	switch {
@@ -61,7 +60,7 @@ func (a *Answer) reread(w *witness) {
 	if raw := (rereadWay{kind: callIDs}); len(a.streamedCalls(w)) == 0 && a.loss == losesNothing && slices.Contains(ways, raw) {
 		ways = slices.Insert(ways, 0, raw)
 	}
-	a.tryRereads(w, ways)
+	return ways
 }
 
 // canSpell reports whether a choice has output before its calls, and the gate knows how its model wrote that.
@@ -198,7 +197,7 @@ func (a *Answer) choiceIn(w *witness, reply gjson.Result) gjson.Result {
 // readRest reads the reply to a rereader, and reports whether that can take the place of the streamed calls.
 func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (rest, bool) {
 	choice := a.choiceIn(w, reply)
-	cut, ended := a.readEnd(reply, choice)
+	cut, ended := a.readEnd(w, reply, choice)
 	if !ended || cut && !w.cutOff {
 		return rest{}, false
 	}
@@ -246,10 +245,10 @@ func (r *Request) meansCalls(calls toolCalls, around string) bool {
 }
 
 // readEnd reports whether a limit has cut a rereader's choice off, and whether it is the engine's sound answer to the right prompt.
-func (a *Answer) readEnd(reply, choice gjson.Result) (cut, ended bool) {
+func (a *Answer) readEnd(w *witness, reply, choice gjson.Result) (cut, ended bool) {
 	a.replied, a.tokensHere, a.enginePrompt = true, tokenCount(reply.Get("usage.completion_tokens")), tokenCount(reply.Get("usage.prompt_tokens"))
 	reason := choice.Get("finish_reason").Str
-	cut = reason == "length" || a.atCap(0) || a.cutsCalls(choice.Get("stop_reason").Str)
+	cut = reason == "length" || a.atCap(0) || a.stoppedInCalls(w.index, choice.Get("stop_reason").Str)
 	return cut, slices.Contains([]string{"stop", "tool_calls", "length"}, reason) && a.hadItsPrompt()
 }
 

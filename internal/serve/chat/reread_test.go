@@ -214,3 +214,35 @@ func TestTextAmongCallsGoesWithThemOrIfItIsAPieceOfTheirTag(t *testing.T) {
 	assert.Equal(t, "So.\n", afterCalls(t, stops, payment, "l_c"))
 	assert.Equal(t, "So.\nAnd then", afterCalls(t, stops, payment, "And then"))
 }
+
+func TestAStopStringCutsACallOnlyIfItCameInsideOne(t *testing.T) {
+	for script, cut := range map[string]bool{
+		bareCall + "\nObservation: sunny": false, bareCall + `; {"name":"look_up","arguments":{"text":"Observation:"}}`: true,
+	} {
+		for _, mode := range []string{streamed, streamed + sampled, ""} {
+			engine, c := vllm{tools: "llama3_json", misreads: foundCall, script: tokenize(script)}, &client{t: t}
+			answer, _ := chat.NewAnswer(parse(t, body(mode+offersTool+`,"stop":["Observation:"]`)), engine.settings(), chat.Progress{})
+			if mode != "" { // the mock's parser finds no call that text follows
+				call := `{"choices":[{"index":0,"token_ids":[0],"delta":{"tool_calls":` + foundCall + `},"finish_reason":"tool_calls","stop_reason":"Observation:"}]}`
+				_, _ = c.play(answer, counted(role, 3, 0), counted(call, 3, 1))
+			}
+			require.True(t, engine.run(c, answer, -1))
+			out, err := answer.End()
+			require.NoError(t, err)
+			assert.Equal(t, cut, strings.Contains(string(out.Bytes), `"finish_reason":"length"`), script+mode)
+			assert.NotContains(t, string(out.Bytes), `token_ids":[`)
+		}
+	}
+}
+
+func TestACallAfterAPrefillIsReadAgainWithNoTagsThatItsModelDidNotWrite(t *testing.T) {
+	const prefill = `{"model":"m","continue_final_message":true,"messages":[{"role":"user","content":"x"},{"role":"assistant","content":"So now I will"}]`
+	engine := vllm{reasoning: "deepseek_r1", tools: "hermes", spoils: "0.75", script: tokenize(closeThink + "So now I will look it up.\n" + paymentCall)}
+	c := &client{t: t}
+	answer, _ := chat.NewAnswer(parse(t, prefill+streamed+offersTool+sampled+"}"), engine.settings(), chat.Progress{})
+	require.True(t, engine.run(c, answer, -1))
+	c.take(answer.End())
+	whole, _ := c.read()
+	assert.JSONEq(t, payment, whole.Choices[0].Message.ToolCalls[0].Function.Arguments)
+	assert.Equal(t, 1, engine.replies, "the first way goes on from the model's own prompt")
+}
