@@ -258,3 +258,13 @@ func TestAReportMissesASiteThatIsRecoveredAfterARestoreThatNoNodeNoticed(t *test
 		assert.Regexp(t, "Missing +south-2", east.run("report peak", exitUnconfirmed))
 	})
 }
+
+func TestARecoveryThatLosesNothingLeavesAPastReportFinal(t *testing.T) {
+	withSites(t, func(_ *testing.T, east, _, two console) {
+		east.run("curtail 1MW --area south --release 0s --id peak --no-wait --for 23500ms", 0)
+		time.Sleep(time.Minute)
+		east.run("report peak", 0)
+		two.BackUp()()
+		east.run("report peak", 0)
+	})
+}

@@ -10,6 +10,8 @@
 
 **Test.** `TestAReportMissesASiteThatIsRecoveredAfterARestoreThatNoNodeNoticed`, which was seen to fail without the fix. Its check from before `recover` is expected to fail.
 
-**Cost.** After a recovery, a site that records no samples may be missing from the report of its last call.
+Its first form made a site missing from a call with no release ramp, after a recovery that had lost nothing: the last sample is then just before the end. So an end also counts if the record's rows come within 6 s of it. `TestARecoveryThatLosesNothingLeavesAPastReportFinal` was seen to fail without that.
+
+**Cost.** A copy that lacks only the last 6 s of a hold is not named.
 
 **Left.** Until `recover`, the ledger is byte for byte that of controllers which stopped at the backup, and nodes have no change that it lacks. To name such a site would keep every report with an outage in it from becoming final. The lost time is `incomplete`, so nothing is overstated. The same goes for after `recover`, if the restored leader had recorded later samples.

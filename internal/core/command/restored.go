@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
+	"time"
 )
 
 // ErrRestored refuses a change to a State that is known to be an old copy.
@@ -22,8 +23,26 @@ func (s *State) noteRecovery(e Entry) {
 	if shown := e.Restored != "" && s.Restored == "" && !e.Before7; !shown && !e.Recovers {
 		return
 	}
-	end := s.latest(func(c *Command) bool { return c.EndedBy != "" }) // Its leader may already have let commands run out.
+	// Its leader may already have let commands run out, so such an end counts only if the rows reach it.
+	recorded := s.lastRow()
+	end := s.latest(func(c *Command) bool {
+		return c.EndedBy != "" || !c.Open() && !c.End.After(recorded.Add(c.Real(PeriodS+1)))
+	})
 	s.Recoveries = append(slices.Clip(s.Recoveries), Span{max(end.UnixMilli()+1, 0), e.At.UnixMilli()})
+}
+
+// lastRow is the time of the record's last sample or period. A site with no meter has only periods.
+func (s *State) lastRow() time.Time {
+	var lastMS int64
+	if samples := s.Record.Samples; len(samples) > 0 {
+		last := samples[len(samples)-1]
+		lastMS = last.AtMS + s.FramesMS.shift(last.Frame)
+	}
+	if periods := s.Record.Periods; len(periods) > 0 {
+		last := periods[len(periods)-1]
+		lastMS = max(lastMS, last.ToMS+s.FramesMS.shift(last.Frame))
+	}
+	return time.UnixMilli(lastMS)
 }
 
 // count notes a change that an operator has made.
