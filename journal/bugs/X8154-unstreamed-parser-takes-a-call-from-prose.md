@@ -7,4 +7,4 @@
   The client then gets a raw draw of that kind as text, as the streaming parser would give it, or else another draw or an error. A call that a remark follows still counts, since the engine gives it in both modes.
 - **Not taken:** Passing such raw text on with no parser's word. `phi4_mini_json` streams nothing and opens a call with a plain word, and `xlam` takes a block of JSON after prose, so right calls could become text.
 - **Test:** `TestACallThatOnlyTheUnstreamedParserFindsAmongProseIsNoCall` and `TestAQuotedCallIsAnErrorWhereNoRawTextCanTakeItsPlace`, both seen to fail without the fix. `TestTheUnstreamedParsersCallStandsIfItsOutputOpensWithOne` holds what must still count. `TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly` has a quoted call on real vLLM.
-- **Cost:** One `/detokenize` for such a reply, and the prompt's ids in each reread's. With logprobs or an unknown field no raw text can be had, so an answer that only ever quotes a call fails. Behind a proxy that hides `/detokenize`, the parser's call stands.
+- **Cost:** One `/detokenize` for such a reply, and the prompt's ids in each reread's. With an unknown field no raw text can be had, so an answer that only ever quotes a call fails. Behind a proxy that hides `/detokenize`, the parser's call stands.

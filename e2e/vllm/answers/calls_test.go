@@ -83,8 +83,8 @@ func (c *comparison) checkPlainJSON() {
 		got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Sampling: members{"temperature": temperature}, Script: vllm.Say(plain)})
 		assert.Equal(c.t, []choice{{Text: plain, Finish: "stop"}}, got.Choices, got.Error)
 	}
-	// With logprobs only the unstreamed parser can read the output again, and it takes the inner object for a call.
-	got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Logprobs: true, Script: vllm.Say(`{"avoid": {"name": "run", "parameters": {"a": 1}}}`)})
+	// With an unknown field only the unstreamed parser can read the output again, and it takes the inner object for a call.
+	got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Sampling: members{"a_later_releases_field": 1}, Script: vllm.Say(`{"avoid": {"name": "run", "parameters": {"a": 1}}}`)})
 	assert.Contains(c.t, got.Error, "may have changed a tool call")
 }
 
@@ -113,6 +113,8 @@ func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
 	}
 	c.assertCalls(question{Choices: 2, Script: vllm.Say("So.\n", tagged(spoilt))}, spoilt)
 	c.assertCalls(question{Logprobs: true, Sampling: members{"temperature": 0.7}, Script: vllm.Say("So.\n", tagged(spoilt))}, spoilt)
+	joining := "\n" + strings.Repeat(vllm.AnyDigit, 6) + ".\n" // its line break joins the prompt's last
+	c.assertCalls(question{Logprobs: true, Sampling: members{"temperature": 0.7}, Script: vllm.Say(joining, tagged(spoilt))}, spoilt)
 	for _, written := range arguments {
 		schema := members{"name": "run", "parameters": members{"type": "object", "additionalProperties": true}}
 		required := members{"tool_choice": "required", "tools": []members{{"type": "function", "function": schema}}}

@@ -76,19 +76,18 @@ const (
 type carriage struct {
 	// loss is the worst that a continuation would cost.
 	loss loss
-	// needsChat is set if a completion cannot stand in for a chat request.
-	needsChat bool
+	// needsChat is set if a completion cannot stand in for a chat request, and hasUnknown if an unknown field is a reason.
+	needsChat, hasUnknown bool
 }
 
 func carriageOf(r *Request, s *Settings) (c carriage) {
-	c.needsChat = r.detailed // a completion's logprobs have another form, which holds less
 	for _, member := range r.members {
 		if !slices.Contains(keptFields, member.name) && !strings.HasPrefix(member.name, simulatorPrefix) {
 			lost := fieldLoss(member.name, gjson.Parse(member.value), r.greedy(), s)
-			c.loss, c.needsChat = max(c.loss, lost), c.needsChat || lost == losesUnknown
+			c.loss, c.hasUnknown = max(c.loss, lost), c.hasUnknown || lost == losesUnknown
 		}
 	}
-	c.needsChat = c.needsChat && r.Endpoint == Chat
+	c.needsChat = (c.hasUnknown || r.detailed) && r.Endpoint == Chat // a completion's logprobs have another form, which holds less
 	if c.needsChat && r.Tools && r.field("presence_penalty").Num > 0 && !s.PenalizesPrompt { // no draw can be turned down under a tool parser
 		c.loss = losesRule
 	}

@@ -19,6 +19,7 @@ func (r *Request) checkHeeded(ignored []string) *Error {
 		switch value := r.field(name); {
 		case !slices.Contains(ignored, name):
 			heeded[name] = value
+		case name == "structured_outputs" && !filled(value): // unlike an empty schema, that asks for nothing
 		case Fields{name: value}.constrained():
 			unheeded = name
 		}

@@ -13,7 +13,7 @@ func TestAFormOfOutputThatTheEngineWouldIgnoreIsRejected(t *testing.T) {
 	with := settings
 	with.Ignored = []string{"structured_outputs", chat.ModalitiesField}
 	for members, rejected := range map[string]bool{
-		ignored: true, `,"modalities":["text","audio"]`: true, `,"modalities":["text"]`: false, `,"structured_outputs":null`: false,
+		ignored: true, `,"modalities":["text","audio"]`: true, `,"modalities":["text"]`: false, `,"structured_outputs":null`: false, `,"structured_outputs":{}`: false,
 		ignored + `,"guided_regex":"a"`: false, ignored + `,"response_format":{"type":"json_object"}`: false, ignored + `,"response_format":{"type":"text"}`: true,
 	} {
 		_, err := chat.NewAnswer(parse(t, body(members)), with, chat.Progress{})

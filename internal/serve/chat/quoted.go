@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"bytes"
 	"encoding/json"
 	"strings"
 
@@ -61,4 +62,25 @@ func afterThinking(raw string) (answer string, closed bool) {
 		}
 	}
 	return raw, false
+}
+
+// checkQuotedTag finds whether a parser has ended a call at a closing tag that an argument only quotes, as qwen3_coder's does.
+// The output then has more such tags than its calls explain. Only a stream with one in its arguments gives cause to look.
+func (a *Answer) checkQuotedTag(choice gjson.Result, streamed, parsed toolCalls, then func(cut bool)) {
+	const tag = "</tool_call>"
+	quotes := func(calls toolCalls) (count int) {
+		for _, call := range calls {
+			count += bytes.Count(call.arguments, []byte(tag))
+		}
+		return count
+	}
+	ids := choice.Get("token_ids")
+	if quotes(streamed) == 0 || !ids.IsArray() || !choice.Get("message.tool_calls.0").Exists() {
+		then(false)
+		return
+	}
+	a.askForText(ids.Raw, func(raw string) {
+		answer, _ := afterThinking(raw)
+		then(strings.Count(answer, tag) > len(parsed)+quotes(parsed))
+	})
 }

@@ -38,7 +38,7 @@ func (a *Answer) rereadWays(w *witness) (ways []rereadWay) {
 		if thought && blank(string(w.text)) {
 			ways = append(ways, rereadWay{kind: callParsed, inThought: true})
 		}
-		if !r.Constrained && !a.needsChat && a.loss != losesRule {
+		if !r.Constrained && !a.hasUnknown && a.loss != losesRule { // no reread's logprobs are used
 			ways = append(ways, rereadWay{kind: callIDs})
 		}
 	case !thought && !blank(string(w.text)) && a.settings.Seam.Text:
@@ -99,17 +99,23 @@ func (a *Answer) tryRereads(w *witness, ways []rereadWay) {
 			a.freshReply = &reply
 		}
 		rest, follows := again.readRest(w, reply, a.streamedCalls(w))
-		then := func(quoted bool) {
-			if w.takesQuotes = w.takesQuotes || quoted; follows && !quoted {
+		then := func(misread bool) {
+			if follows && !misread {
 				a.replaceCalls(w, rest.calls, rest.text)
 			} else {
 				a.tryRereads(w, w.waysAfter(reply, ways[1:]))
 			}
 		}
-		if follows && len(a.streamedCalls(w)) == 0 && !a.request.RequiresCall() {
-			a.checkQuoted(again.choiceIn(w, reply), then)
-		} else {
+		switch choice := again.choiceIn(w, reply); {
+		case !follows || a.request.RequiresCall():
 			then(false)
+		case len(a.streamedCalls(w)) > 0:
+			a.checkQuotedTag(choice, a.streamedCalls(w), rest.calls, then)
+		default:
+			a.checkQuoted(choice, func(quoted bool) {
+				w.takesQuotes = w.takesQuotes || quoted
+				then(quoted)
+			})
 		}
 	}
 	if again.kind == callFresh && a.freshReply != nil {

@@ -124,12 +124,13 @@ func TestACallThatOnlyTheUnstreamedParserFindsAmongProseIsNoCall(t *testing.T) {
 }
 
 func TestAQuotedCallIsAnErrorWhereNoRawTextCanTakeItsPlace(t *testing.T) {
-	for _, members := range []string{`,"logprobs":true`, `,"a_later_releases_field":1`} {
-		for _, second := range []string{"I will not send " + bareCall, `{"avoid":` + bareCall + "}"} {
-			engine := vllm{tools: "llama3_json", losesCalls: true, script: tokenize(refusalInJSON), misreads: foundCall}
-			_, err := engine.redraw(t, sampled+members, func() { engine.script = tokenize(second) })
-			assert.ErrorContains(t, err, "may have changed a tool call", members+second)
-		}
+	for _, second := range []string{"I will not send " + bareCall, `{"avoid":` + bareCall + "}"} {
+		engine := vllm{tools: "llama3_json", losesCalls: true, script: tokenize(refusalInJSON), misreads: foundCall}
+		_, err := engine.redraw(t, sampled+`,"a_later_releases_field":1`, func() { engine.script = tokenize(second) })
+		assert.ErrorContains(t, err, "may have changed a tool call", second)
+
+		engine = vllm{tools: "llama3_json", misreads: foundCall}
+		assert.Equal(t, outcome{Text: second, Finish: "stop"}, engine.redrawn(t, sampled+`,"logprobs":true`, refusalInJSON, second), "logprobs rule out no raw text")
 	}
 }
 
@@ -139,7 +140,7 @@ func TestTheUnstreamedParsersCallStandsIfItsOutputOpensWithOne(t *testing.T) {
 		openThink + "Not {this}" + closeThink + bareCall, "look_up" + payment,
 	} {
 		engine := vllm{tools: "llama3_json", misreads: foundCall}
-		assert.Equal(t, outcome{Calls: "look_up", Finish: "tool_calls"}, engine.redrawn(t, sampled+`,"logprobs":true`, refusalInJSON, second), second)
+		assert.Equal(t, outcome{Calls: "look_up", Finish: "tool_calls"}, engine.redrawn(t, sampled+`,"a_later_releases_field":1`, refusalInJSON, second), second)
 	}
 }
 
@@ -245,4 +246,12 @@ func TestACallAfterAPrefillIsReadAgainWithNoTagsThatItsModelDidNotWrite(t *testi
 	whole, _ := c.read()
 	assert.JSONEq(t, payment, whole.Choices[0].Message.ToolCalls[0].Function.Arguments)
 	assert.Equal(t, 1, engine.replies, "the first way goes on from the model's own prompt")
+}
+
+func TestNoCallIsTakenFromAParserThatEndsItAtAQuotedTag(t *testing.T) {
+	for inside, fails := range map[string]bool{"use " + closeCall + " here": true, "bob": false} {
+		engine := vllm{tools: "hermes", misreads: foundCall, script: tokenize(openCall + "<look_up>" + inside + closeCall)}
+		_, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{openCall, `{"text":"use ` + closeCall + `"`})
+		assert.Equal(t, fails, err != nil, inside)
+	}
 }
