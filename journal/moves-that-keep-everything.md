@@ -94,7 +94,8 @@ These are known issues (WA3).
 | Case | Why no way keeps it |
 |---|---|
 | A presence penalty in a tool call that follows moved text | A parser must see the call whole, so only a whole call could be turned down. One that uses five of the text's tokens would be kept once in exp(5p/T) draws: 45,000 for p = 1.5 and T = 0.7 |
-| The same with no prefix cache, after a worker or past 6,000 tokens | Each redraw, about one in 25 tokens, would read the context again: 3 s for 29,000 tokens on Larkspur's large model, beside every other stream of that engine |
+| A presence penalty with both tools and an unknown field | The answer must stay under its tool parser, where no draw can be turned down. Such text was held back for a while. Then Qwen3's usual settings did not stream, and a seeded answer failed if its repeat differed |
+| One with no prefix cache, after a worker or past 6,000 tokens | Each redraw, about one in 25 tokens, would read the context again: 3 s for 29,000 tokens on Larkspur's large model, beside every other stream of that engine |
 | A presence penalty in a message, and SGLang's `repetition_penalty` | The first needs each draw's id, and a call that goes on from ids. The second scales a logit, which no bias does |
 | Either penalty past 1,024 different tokens, or where the engine refuses a bias or has no tokenizer | There is no bias to give |
 | A template's changes to a sampled message, such as dropped reasoning | A repeat of a sampled answer differs. Only vLLM's chat takes a prompt that no template has touched |

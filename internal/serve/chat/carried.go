@@ -88,9 +88,6 @@ func carriageOf(r *Request, s *Settings) (c carriage) {
 		}
 	}
 	c.needsChat = (c.hasUnknown || r.detailed) && r.Endpoint == Chat // a completion's logprobs have another form, which holds less
-	if c.needsChat && r.Tools && r.field("presence_penalty").Num > 0 && !s.PenalizesPrompt { // no draw can be turned down under a tool parser
-		c.loss = losesRule
-	}
 	return c
 }
 

@@ -80,7 +80,7 @@ func TestAfterARepeatDiffersOnlyAnAnswerWithNoRuleGoesOn(t *testing.T) {
 }
 
 func TestSampledTextIsHeldBackIfNoMoveCouldKeepItsRules(t *testing.T) {
-	for _, members := range []string{`,"bad_words":["no"]`, `,"presence_penalty":-1`, offersTool + `,"presence_penalty":1,"a_later_releases_field":1`} {
+	for _, members := range []string{`,"bad_words":["no"]`, `,"presence_penalty":-1`} {
 		engine := vllm{script: tokenize(shown), grammarField: chat.VLLMRegexField}
 		c, _, _ := engine.move(t, body(streamed+sampled+members), 6)
 		assert.Zero(t, c.progress().TextBytes, members)

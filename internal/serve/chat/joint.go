@@ -65,7 +65,7 @@ func (a *Answer) join(c *chunk, first *item) error {
 	if text, err = a.wholeSteps(c, first, text); err != nil {
 		return err
 	}
-	text = a.withoutTornTag(first, text)
+	text = a.withoutTornTag(c, first, text)
 	if a.kind == callIDs && a.request.Endpoint == Chat {
 		if text, err = a.checkRaw(first, text); err != nil {
 			return err

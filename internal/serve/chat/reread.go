@@ -218,10 +218,10 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	if len(got.calls) == 0 && (follows || a.kind == callFresh && len(w.text) == 0) {
 		// A completion has no parser, and chat's may have missed the calls. A stream that lags has sent the start of their tag as text.
 		calls, around := readRawCalls(string(begunTag.Find(w.text))+got.text, cut)
-		if a.request.drawsAlike() && len(calls) < len(whole) {
+		if calls = a.request.withoutBareNames(calls, streamed); a.request.drawsAlike() && len(calls) < len(whole) {
 			calls = nil
 		}
-		if len(calls) > 0 && (len(streamed) > 0 || a.request.meansCalls(calls, around)) {
+		if len(calls) > 0 && (len(streamed) > 0 || a.request.meansCall(calls[0], around)) {
 			got = rest{calls: calls}
 		}
 	}
@@ -244,10 +244,24 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 	return got, follows
 }
 
-// meansCalls reports whether raw calls that no stream vouches for are any. Prose can quote a call, and plain JSON can look like one.
-func (r *Request) meansCalls(calls toolCalls, around string) bool {
-	onlyNames := slices.ContainsFunc(calls, func(call toolCall) bool { return !call.hasArguments() })
-	return callFrame.MatchString(around) && slices.Contains(r.toolOffer().names, calls[0].name) && !onlyNames
+// withoutBareNames keeps a raw call that is only a name if the stream had that tool in its place. Plain JSON can be just a name too,
+// so one that is no tool's is left out if the stream vouches for the rest. Any other leaves all the calls in doubt.
+func (r *Request) withoutBareNames(calls, streamed toolCalls) (kept toolCalls) {
+	for _, call := range calls {
+		place, offered := len(kept), slices.Contains(r.toolOffer().names, call.name)
+		switch {
+		case call.hasArguments(), offered && place < len(streamed) && streamed[place].name == call.name:
+			kept = append(kept, call)
+		case offered || len(streamed) == 0:
+			return nil
+		}
+	}
+	return kept
+}
+
+// meansCall reports whether a raw call that no stream vouches for is one. Prose can quote a call, and plain JSON can look like one.
+func (r *Request) meansCall(call toolCall, around string) bool {
+	return callFrame.MatchString(around) && slices.Contains(r.toolOffer().names, call.name)
 }
 
 // readEnd reports whether a limit has cut a rereader's choice off, and whether it is the engine's sound answer to the right prompt.
@@ -386,10 +400,10 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	a.settle(w, members...)
 }
 
-// voidCalls takes out of the held events a choice's calls, and any text that came after the first of them opened.
-// Their details go too if they describe another draw.
+// voidCalls takes a choice's calls out of the held events, with their details if those describe another draw.
+// Text that came after the first call stays, since no reread gives it again, unless it is spoilt.
 func (a *Answer) voidCalls(w *witness, redrawn bool) {
-	opened := false
+	opened, spoilt := false, a.spoilsLaterText(w)
 	for _, held := range a.heldOf(w) {
 		var void []string
 		list := view(*held).Get("choices.0.delta.tool_calls")
@@ -406,8 +420,21 @@ func (a *Answer) voidCalls(w *witness, redrawn bool) {
 		for _, member := range void {
 			*held, _ = sjson.DeleteBytes(*held, "choices.0."+member) // the path is well formed
 		}
-		opened = opened || opens
+		opened = opened || opens && spoilt
 	}
+}
+
+// spoilsLaterText reports whether a choice's text after its first call has a call's markup. vLLM's choices share a parser, which mixes their output.
+func (a *Answer) spoilsLaterText(w *witness) bool {
+	later, opened := "", false
+	for _, held := range a.heldOf(w) {
+		delta := view(*held).Get("choices.0.delta")
+		if opened {
+			later += delta.Get("content").Str
+		}
+		opened = opened || delta.Get("tool_calls.0").Exists()
+	}
+	return a.request.Choices > 1 && callMarkupTag.MatchString(later)
 }
 
 // heldOf returns a choice's events that the client has not had.

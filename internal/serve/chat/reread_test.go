@@ -198,8 +198,11 @@ func afterCalls(t *testing.T, members, arguments, more string) string {
 		return fmt.Sprintf(`"tool_calls":[{"index":%d,"id":"call_%[1]d","function":{"name":"look_up","arguments":%q}}]`, index, arguments)
 	}
 	events := []string{counted(role, 3, 0)}
-	for made, members := range []string{`"content":"So.\n"},`, call(0) + "},", fmt.Sprintf(`"content":%q},`, more), call(1) + "},", `},"finish_reason":"tool_calls",`} {
-		events = append(events, counted(`{"choices":[{"index":0,"delta":{`+members+`"token_ids":[0]}]}`, 3, made+1))
+	for made, delta := range []string{`"content":"So.\n"},`, call(0) + "},", fmt.Sprintf(`"content":%q},`, more), call(1) + "},", `},"finish_reason":"tool_calls",`} {
+		events = append(events, counted(`{"choices":[{"index":0,"delta":{`+delta+`"token_ids":[0]}]}`, 3, made+1))
+	}
+	if strings.Contains(members, `"n"`) {
+		events = append(events, counted(`{"choices":[{"index":1,"delta":{"content":"No."},"finish_reason":"stop","token_ids":[0]}]}`, 3, 1))
 	}
 	_, _ = c.play(answer, events...)
 	require.True(t, engine.run(c, answer, -1))
@@ -209,9 +212,12 @@ func afterCalls(t *testing.T, members, arguments, more string) string {
 	return whole.Choices[0].Message.Content
 }
 
-func TestTextAmongCallsGoesWithThemOrIfItIsAPieceOfTheirTag(t *testing.T) {
+func TestTextAmongCallsIsDroppedOnlyIfItIsTheirMarkup(t *testing.T) {
 	const stops = `,"stop":["END"]`
-	assert.Equal(t, "So.\n", afterCalls(t, "", `{"text":"spoilt"}`, closeCall))
+	assert.Equal(t, "So.\n", afterCalls(t, `,"n":2`, `{"text":"spoilt"}`, closeCall))
+	for _, members := range []string{"", `,"n":2`} {
+		assert.Equal(t, "So.\nAnd then", afterCalls(t, members, `{"text":"spoilt"}`, "And then"), "no reread gives that text again")
+	}
 	assert.Equal(t, "So.\n", afterCalls(t, stops, payment, "l_c"))
 	assert.Equal(t, "So.\nAnd then", afterCalls(t, stops, payment, "And then"))
 }
@@ -254,4 +260,23 @@ func TestNoCallIsTakenFromAParserThatEndsItAtAQuotedTag(t *testing.T) {
 		_, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{openCall, `{"text":"use ` + closeCall + `"`})
 		assert.Equal(t, fails, err != nil, inside)
 	}
+}
+
+func TestJSONThatIsOnlyANameBecomesNoCallOfItsOwn(t *testing.T) {
+	for name, want := range map[string][]string{"Bob": {payment}, "look_up": nil} {
+		engine := vllm{tools: "hermes", misreads: `[{"function":{"name":"other"}}]`, script: tokenize(paymentCall + "\n```json\n" + `{"name":"` + name + `"}` + "\n```")}
+		got, _, err := engine.checkStream(t, sampled, "tool_calls", streamedCall{openCall, `{"text":"spoilt"}`})
+		assert.Equal(t, want, got, name)
+		assert.Equal(t, want == nil, err != nil, name)
+	}
+}
+
+func TestABracketJustBeforeAStopStringStaysInTheText(t *testing.T) {
+	with, c := settings, &client{t: t}
+	with.HoldsForStops = true
+	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+`,"stop":["END"]`)), with, chat.Progress{})
+	c.feed(answer, role, text("See ["), `{"choices":[{"index":0,"delta":{"content":""},"finish_reason":"stop","stop_reason":"END"}]}`)
+	c.take(answer.End())
+	whole, _ := c.read()
+	assert.Equal(t, "See [", whole.Choices[0].Message.Content)
 }

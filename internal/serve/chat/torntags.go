@@ -24,7 +24,7 @@ func beforeCallTag(text string) int {
 }
 
 // withoutTornTag takes a choice's text in a chunk. It keeps back the start of a tag, and drops that if a call comes next, or swallowed output.
-func (a *Answer) withoutTornTag(of *item, text string) string {
+func (a *Answer) withoutTornTag(c *chunk, of *item, text string) string {
 	if !a.request.Tools || !a.lags() || a.kind == callIDs {
 		return text
 	}
@@ -35,6 +35,8 @@ func (a *Answer) withoutTornTag(of *item, text string) string {
 	text = *torn + text
 	end := beforeCallTag(text)
 	switch *torn = ""; {
+	case of.finishes && !of.beyondText && c.stopString(of) != "" && len(text) == end+1: // a lone bracket, which the stop string has followed
+		return text
 	case of.beyondText, of.finishes && !a.stepShows && !of.cutOff:
 	case of.finishes:
 		return text
@@ -48,7 +50,7 @@ func (a *Answer) withoutTornTag(of *item, text string) string {
 func (a *Answer) dropOthersTornTags(c *chunk) {
 	for place := range c.items {
 		if of := &c.items[place]; of.index > 0 {
-			if text := a.withoutTornTag(of, of.content); text != of.content {
+			if text := a.withoutTornTag(c, of, of.content); text != of.content {
 				c.setContent(of, text)
 			}
 		}
