@@ -86,6 +86,7 @@ A new call reads only its own few tokens if the engine has a prefix cache, so th
 On real vLLM, a moved answer of 145 tokens with a penalty of 1.5 took six more calls. It took 2.4 s after 7,000 tokens of prompt, against 2.1 with no penalty, and 2.3 against 2.0 after a short one.
 
 **A frequency penalty in a message** goes on as a bias too, from one `/tokenize` of the output so far. That ran on real vLLM, with a tokenizer that adds a space. For SGLang it follows the source, and has met only a mock.
+A reread from a message has no bias, since an engine that refused it failed right calls (`TestARereadFromAMessageHasNoBiasThatItsEngineCouldRefuse`).
 
 ## What is left
 

@@ -77,8 +77,9 @@ func (r *Request) presenceOdds() float64 {
 
 // planFrequency has a message's earlier output tokenized, for its bias. Its chat names no ids, so a presence penalty is left to the engine.
 func (a *Answer) planFrequency() {
-	s := &a.settings
-	if a.kind != callText && a.kind != callReasoning || !s.Tokenizer.Proved && !s.Tokenizes || a.refusesBias || a.request.field("frequency_penalty").Float() == 0 {
+	s, isMessage := &a.settings, a.kind == callText || a.kind == callReasoning
+	mayBias := (s.Tokenizer.Proved || s.Tokenizes) && !a.refusesBias && !a.rereads // a reread has no second try if its bias is refused
+	if !isMessage || !mayBias || a.request.field("frequency_penalty").Float() == 0 {
 		return
 	}
 	a.biasesMessage = true

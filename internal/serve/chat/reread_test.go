@@ -280,3 +280,15 @@ func TestABracketJustBeforeAStopStringStaysInTheText(t *testing.T) {
 	whole, _ := c.read()
 	assert.Equal(t, "See [", whole.Choices[0].Message.Content)
 }
+
+func TestARereadFromAMessageHasNoBiasThatItsEngineCouldRefuse(t *testing.T) {
+	engine, c := vllm{tools: "hermes", spoils: "0.75", script: tokenize("So it is.\n" + paymentCall)}, &client{t: t}
+	answer, _ := chat.NewAnswer(parse(t, strings.TrimSuffix(imageRequest, "}")+offersTool+sampled+`,"frequency_penalty":1}`), engine.settings(), chat.Progress{})
+	for next := answer.EngineBody(); next != nil; next = answer.EngineBody() {
+		require.NotContains(t, string(next), "logit_bias")
+		events, _ := engine.serve(answer.Path(), gjson.ParseBytes(next))
+		_, _ = c.play(answer, events...)
+	}
+	c.take(answer.End())
+	assert.Equal(t, 1, engine.replies)
+}
