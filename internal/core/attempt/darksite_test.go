@@ -10,14 +10,19 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
-// silenceEveryGate leaves the router a lease, and a fresh plan in which the gates have a role.
-func (s *site) silenceEveryGate(role plan.Role) {
+// leaseWith gives the router a lease, in a fresh plan in which the gates have a role.
+func (s *site) leaseWith(role plan.Role) {
 	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{
 		Numbering: s.roster.Numbering, Roles: []plan.Role{role, role, role},
 		Away: map[fleet.Pool]*plan.Away{fleet.Large: {Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}},
 	}})
+}
+
+func (s *site) silenceEveryGate(role plan.Role) {
+	s.leaseWith(role)
 	for _, member := range s.roster.Members {
 		s.Avoid(s.nowS, attempt.GateOf(&member), reach.NoReply)
 	}
@@ -45,4 +50,97 @@ func TestARouterUsesAPeerWhenTheControllersHearNoGateEither(t *testing.T) {
 		assert.Equal(t, site, r.Site(), "an answer whose client resumes")
 		assert.Equal(t, site == "", r.End.Outcome == attempt.Interrupted)
 	}
+}
+
+// outOfServiceBeside plays a request at a site whose pool is cordoned, until peer returns false or the request ends.
+func (s *site) outOfServiceBeside(r *attempt.Request, peer func() (more bool)) {
+	for more := true; more && r.State != attempt.Ended; {
+		switch r.State {
+		case attempt.Pausing:
+			s.nowS += r.Wait.LeastS
+			s.cordonBesideEast()
+			r.Woke(s.nowS)
+		case attempt.Proposing:
+			s.reply(r, fleet.RefusedClosed)
+		default:
+			more = peer()
+		}
+	}
+}
+
+func (s *site) cordonBesideEast() {
+	s.LinkUp(east.Site, peerTripS)
+	s.leaseWith(plan.Barred)
+}
+
+func TestAnAnswerWhosePoolIsOutOfServiceGoesOnAskingItsPeer(t *testing.T) {
+	for name, c := range map[string]struct {
+		fail  func(*site, *attempt.Request)
+		fullS float64
+	}{
+		"its link breaks": {fail: func(s *site, r *attempt.Request) {
+			r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken}, attempt.Progress{Model: &big, Tokens: 5})
+		}},
+		"it gives up, and is then full": {fullS: 10, fail: func(s *site, r *attempt.Request) {
+			r.PeerEnded(s.nowS, attempt.End{Outcome: attempt.Interrupted, Harm: &attempt.Harm{}}, attempt.Progress{Model: &big, Tokens: 5})
+		}},
+	} {
+		s := newSender()
+		s.cordonBesideEast()
+		r := s.begin(anywhere)
+		r.Forwarded(s.nowS, attempt.Verdict{Model: big})
+		for range 5 {
+			r.Advanced(s.nowS)
+			c.fail(s, r)
+			failedS := s.nowS
+			s.outOfServiceBeside(r, func() bool {
+				full := s.nowS < failedS+c.fullS
+				r.Forwarded(s.nowS, map[bool]attempt.Verdict{true: {Refusal: fleet.RefusedPrefill}, false: {Model: big}}[full])
+				return full
+			})
+			require.Equal(t, attempt.Streaming, r.State, name)
+			assert.Less(t, s.nowS-failedS, c.fullS+1.5, name)
+		}
+	}
+}
+
+func TestARequestThatKeepsFailingAtItsOnlyPeerEnds(t *testing.T) {
+	for outcome, wantRuns := range map[attempt.Outcome]int{attempt.Interrupted: 3, attempt.Rejected: 1} {
+		s, runs := newSender(), 0
+		s.cordonBesideEast()
+		r := s.begin(anywhere)
+		s.outOfServiceBeside(r, func() bool {
+			r.Forwarded(s.nowS, attempt.Verdict{Model: big})
+			r.PeerEnded(s.nowS, attempt.End{Outcome: outcome, Harm: &attempt.Harm{}}, attempt.Progress{})
+			runs++
+			return runs < 10
+		})
+		assert.Equal(t, []any{attempt.Ended, wantRuns}, []any{r.State, runs})
+	}
+}
+
+func TestARepeatGoesToThePeerOfAPoolThatIsOutOfService(t *testing.T) {
+	for mayRunIn, want := range map[fleet.Residency]attempt.State{fleet.Anywhere: attempt.Forwarding, "": attempt.Ended} {
+		s := newSender()
+		s.cordonBesideEast()
+		r := s.begin(attempt.Spec{PromptTokens: 100, MayRunIn: mayRunIn, Key: attempt.Key{2}.WithPrivate(true), Repeated: true})
+		s.outOfServiceBeside(r, func() bool { return false })
+		assert.Equal(t, want, r.State)
+		assert.Equal(t, want == attempt.Ended, r.End.Refused(), "one that may not leave learns of it at once")
+	}
+}
+
+func TestAnAnswerMovesToACordonedInstanceIfNoOtherIsLeft(t *testing.T) {
+	s := newSender()
+	r := s.begin(attempt.Spec{PromptTokens: 100})
+	s.reply(r, fleet.Admitted)
+	s.cordonBesideEast()
+	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
+	for r.State == attempt.Pausing {
+		s.nowS += r.Wait.LeastS
+		s.cordonBesideEast()
+		r.Woke(s.nowS)
+	}
+	require.True(t, r.State == attempt.Proposing || r.End.Outcome == attempt.Interrupted)
+	knownbug.Expect(t, "X9310", func(t knownbug.T) { assert.Equal(t, attempt.Proposing, r.State) })
 }

@@ -103,6 +103,9 @@ type forwarding struct {
 	draw uint64
 	// failedPeers have declined it, or have failed under it.
 	failedPeers []*peer
+	// leftPeerS is when the last of them was left. peerSetbacks counts the runs that have failed at peers since the last token.
+	leftPeerS    float64
+	peerSetbacks int
 	// fullPeers are those of them that only lacked room, the last at declinedS.
 	fullPeers []*peer
 	declinedS float64
@@ -301,6 +304,9 @@ func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 	} else { // a peer of 0.6.0 does not say
 		r.strikes++
 	}
+	if end.Outcome == Rejected { // it would be again
+		r.peerSetbacks = maxForwards
+	}
 	r.moveFromPeer(nowS, progress, end.Outcome != Rejected) // only this site knows whether it has a longer context
 }
 
@@ -310,11 +316,12 @@ func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bo
 	r.leaveSource()
 	r.raise(worked)
 	r.Recoveries++
+	r.peerSetbacks++
 	r.restart(0)
 }
 
 func (r *Request) leavePeer() {
-	r.failedPeers = append(r.failedPeers, r.peer)
+	r.failedPeers, r.leftPeerS = append(r.failedPeers, r.peer), r.nowS
 	r.peer = nil
 }
 

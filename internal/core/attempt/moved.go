@@ -14,6 +14,7 @@ import (
 // forwardMoved reports whether an accepted request that has found no room here goes to a peer, instead of waiting.
 func (r *Request) forwardMoved() bool {
 	r.retryFullPeers()
+	r.retryEveryPeer()
 	away := r.router.held.Away(r.Class.Pools[0])
 	if away == nil || r.guest != nil || len(r.failedPeers) >= maxForwards {
 		return false
@@ -35,6 +36,16 @@ func (r *Request) retryFullPeers() {
 	if r.nowS >= r.declinedS+afterS && r.waitedS() < fleet.RecoveryGapS {
 		r.failedPeers = slices.DeleteFunc(r.failedPeers, func(p *peer) bool { return slices.Contains(r.fullPeers, p) })
 		r.fullPeers = nil
+	}
+}
+
+// retryEveryPeer lets an answer whose pool is out of service here ask again where it was declined or has failed, since nothing else
+// can finish it. A run that fails begins its wait anew, so it gets only maxForwards of those with no token.
+func (r *Request) retryEveryPeer() {
+	const afterS = 0.5
+	harmless := r.peerSetbacks < maxForwards && max(r.strikes, r.leftDead()) < maxStrikes
+	if r.outOfService() && harmless && r.nowS >= r.leftPeerS+afterS {
+		r.failedPeers, r.fullPeers = nil, nil
 	}
 }
 

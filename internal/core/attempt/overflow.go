@@ -14,8 +14,7 @@ const maxOverflows = 2
 // overflow reports whether a request that would be refused goes to a peer. A router that is short of CPU or bandwidth gains nothing by that.
 func (r *Request) overflow() bool {
 	full := r.refusal.Overload() && r.refusal != fleet.RefusedBusy && r.refusal != fleet.RefusedNetwork
-	outOfService := (r.refusal == fleet.RefusedDown || r.refusal == fleet.RefusedClosed) && (!r.router.isolated() || r.siteIsSilent())
-	if !full && !outOfService && r.refusal != fleet.RefusedExpired || r.Resumed || r.Repeated {
+	if !full && !r.outOfService() && r.refusal != fleet.RefusedExpired || r.Resumed || r.Repeated {
 		return false
 	}
 	r.countUnserved()
@@ -29,4 +28,15 @@ func (r *Request) overflow() bool {
 	}
 	r.sendTo(chosen)
 	return true
+}
+
+// outOfService reports whether the last search found no instance in service, and another router would find none either.
+func (r *Request) outOfService() bool {
+	return (r.refusal == fleet.RefusedDown || r.refusal == fleet.RefusedClosed) && (!r.router.isolated() || r.siteIsSilent())
+}
+
+// onlyPeerServes reports whether a request that has not been accepted can be served at a peer, and not here.
+func (r *Request) onlyPeerServes() bool {
+	away := r.router.held.Away(r.Class.Pools[0])
+	return !r.Accepted() && r.guest == nil && r.outOfService() && away != nil && r.chooseAnyPeer(away) != nil
 }

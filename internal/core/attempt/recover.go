@@ -95,7 +95,7 @@ func (r *Request) harm() Harm { return Harm{Strikes: r.strikes, Dead: r.leftDead
 // Advanced says that the client has got more of its answer.
 func (r *Request) Advanced(nowS float64) {
 	r.stalledS = max(r.stalledS, nowS-r.progressS)
-	r.setbacks, r.drops, r.progressS, r.evicted = 0, 0, nowS, false
+	r.setbacks, r.peerSetbacks, r.drops, r.progressS, r.evicted = 0, 0, 0, nowS, false
 	if r.FirstS == 0 {
 		r.FirstS = nowS
 	}

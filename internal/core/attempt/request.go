@@ -262,7 +262,7 @@ func (r *Request) noRoom(refusal fleet.Refusal) {
 	if r.waitsForRoom(refusal) {
 		return
 	}
-	if r.Repeated && refusal.Overload() {
+	if r.Repeated && (refusal.Overload() || r.onlyPeerServes()) {
 		r.raise(doubted)
 	}
 	r.refusable = r.goal == leaving || r.refusable && r.standing < worked
