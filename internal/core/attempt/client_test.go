@@ -250,7 +250,7 @@ func (c *call) follow(limitS, silentS float64) {
 		}
 		if cause != "" {
 			c.log("%s loses run %d at %d tokens: %s", c.name, source.id, len(c.text), cause)
-			c.Failed(c.nowS, attempt.Failure{Cause: cause}, c.progress())
+			c.Failed(c.nowS, attempt.Failure{Cause: cause, Unstarted: c.unstarted}, c.progress())
 		} else if c.State == attempt.Streaming {
 			c.follow(limitS, silentS)
 			return

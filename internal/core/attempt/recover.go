@@ -145,6 +145,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 		return
 	case failure.Unstarted:
 		r.Recoveries++
+		r.failedRun = r.Source.Run
 		r.leave(cause)
 		return
 	}
@@ -180,7 +181,11 @@ func (r *Request) rejoinedFailedRun() bool {
 func (r *Request) failedAgain(nowS float64, progress Progress) {
 	r.nowS, r.progress = nowS, progress
 	r.leaveSource()
-	r.start(recovering)
+	if r.restartS == 0 { // the run had started nothing, and no wait has begun
+		r.restart(0)
+	} else {
+		r.start(recovering)
+	}
 }
 
 // reconnect asks the run's gate for the rest. A connection can break between two healthy nodes, and a keyed run outlives it.

@@ -124,13 +124,15 @@ func TestAClientWithNoTextThatReconnectsLeavesTimeForAMoveOnlyOnce(t *testing.T)
 // Each in turn finds the dead run with no reader, joins it, and is told of its failure.
 func TestTwoClientsThatWaitForRoomCountTheirRunsFailureOnce(t *testing.T) {
 	for name, c := range map[string]struct {
-		refusal fleet.Refusal
-		forS    float64
-		want    attempt.Outcome
+		refusal   fleet.Refusal
+		forS      float64
+		want      attempt.Outcome
+		unstarted bool
 	}{
-		"the pool is full":     {fleet.RefusedBatch, 60, attempt.Completed},
-		"its engines restart":  {fleet.RefusedDown, 15, attempt.Completed},
-		"its engines are dead": {fleet.RefusedDown, 1000, attempt.Interrupted},
+		"the pool is full":            {fleet.RefusedBatch, 60, attempt.Completed, false},
+		"its engines restart":         {fleet.RefusedDown, 15, attempt.Completed, false},
+		"its engines are dead":        {fleet.RefusedDown, 1000, attempt.Interrupted, false},
+		"the last run met a dead one": {fleet.RefusedDown, 1000, attempt.Interrupted, true},
 	} {
 		for seed := range uint64(12) {
 			w := newWorld(seed, 3)
@@ -138,7 +140,7 @@ func TestTwoClientsThatWaitForRoomCountTheirRunsFailureOnce(t *testing.T) {
 			first, second := w.addClient(0, seed&1 != 0), w.addClient(0.3, seed&2 != 0)
 			w.pass(1)
 			tries := []*call{first.current, second.current}
-			w.refusal, w.noRoomUntilS = c.refusal, w.nowS+c.forS
+			w.refusal, w.noRoomUntilS, w.unstarted = c.refusal, w.nowS+c.forS, c.unstarted
 			w.schedule(0, 0, nodeFaults[0])
 			w.play(90)
 			require.Empty(t, w.breaches)

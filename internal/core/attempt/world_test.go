@@ -22,6 +22,8 @@ type world struct {
 	// Gates give refusal to every proposal until noRoomUntilS.
 	refusal      fleet.Refusal
 	noRoomUntilS float64
+	// unstarted has gates say that an engine which failed had done no work.
+	unstarted bool
 
 	nowS    float64
 	random  *rand.Rand
