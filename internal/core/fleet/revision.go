@@ -15,5 +15,5 @@ func Revision(label, running string) string {
 // Each release has added a part to the name. An answer that began with fewer parts goes on wherever those are the same.
 func Continues(begun, next string) bool {
 	rest, same := strings.CutPrefix(next, begun)
-	return same && (rest == "" || rest[0] == '@') || strings.Contains(next, "@") && strings.HasPrefix(begun, next+"@")
+	return same && (rest == "" || rest[0] == '@')
 }
