@@ -2,12 +2,14 @@ package enrol_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"io"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,6 +22,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // shutOutWithin is what the manual promises.
@@ -229,5 +232,28 @@ func TestANodeCannotRevokeATokenThatIsInForce(t *testing.T) {
 		now := time.Now().Unix()
 		v.revoker.FromNode(map[string]int64{newerKey.Alias()[:16]: now, "0123456789abcdef": now, "fedcba9876543210": 1, "no token": now})
 		assert.Equal(t, pki.Revocations{"0123456789abcdef": {AtUnixS: now}}, v.Revocations())
+	})
+}
+
+func TestARevocationShutsOutACertificateThat060Signed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startVoter(t, pkitest.New(t).Identity(pki.Controller, "c"), t.TempDir(), joinKey)
+		gate := c.gateOf(joinToken)
+		chain, err := x509.ParseCertificates(gate.Certificate())
+		require.NoError(t, err)
+		key, _ := chain[0].PublicKey.(ed25519.PublicKey)
+		namesNoToken, err := c.Vouch(pki.Application{Peer: gate.Peer, Key: key}, enrol.Lifetime)
+		require.NoError(t, err)
+		report := func() error {
+			return c.VerifyFrom(gate.Peer, slices.Concat(namesNoToken, chain[1].Raw), []byte("report"), gate.Sign([]byte("report")))
+		}
+		require.NoError(t, report())
+
+		c.setKeys(newerKey)
+		time.Sleep(shutOutWithin)
+		refusal := report()
+		knownbug.Expect(t, "X9411", func(t knownbug.T) { assert.Error(t, refusal) })
+		time.Sleep(enrol.Lifetime)
+		assert.Error(t, report(), "it has ended")
 	})
 }

@@ -36,7 +36,11 @@ func (s *series) judge(raw []command.Sample, commandID string, siteKW float64) {
 		quality, judged := qualityOf[sample.State]
 		if !judged || quality == Good && sample.KW <= 0 {
 			reach := min(around, i, len(raw)-1-i) // the same on both sides, so that a ramp is no spike
-			spike := math.Abs(sample.KW/medianKW(raw[i-reach:i+reach+1])-1) > spikeShare
+			aroundKW := medianKW(raw[i-reach : i+reach+1])
+			spike := math.Abs(sample.KW/aroundKW-1) > spikeShare
+			if spike && sample.KW > aroundKW { // A peak that the next or last sample bears out may be real, and dropping it would add to the cut.
+				spike = sample.KW > (1+spikeShare)*max(raw[i-1].KW, raw[i+1].KW)
+			}
 			switch {
 			case sample.KW <= 0:
 				quality = Implausible

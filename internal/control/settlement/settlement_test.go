@@ -219,6 +219,22 @@ func TestBadSamplesAreListedButNeverCounted(t *testing.T) {
 	}
 }
 
+// Power peaks like that when a cut begins just after another's release.
+func TestAPeakThatNoLeaderJudgedCountsAgainstTheCut(t *testing.T) {
+	for peakS, outliers := range map[int]int{1: 1, 2: 0, 4: 0} {
+		in := hour(func(s int, kw float64) float64 {
+			if s >= 100 && s < 100+peakS {
+				return 1.2 * kw
+			}
+			return kw
+		})
+		in.IntervalS = 10
+		r := settle(t, in)
+		assert.Equal(t, outliers, r.meter.count(Outlier), peakS)
+		assert.InDelta(t, 1000-120*(peakS-outliers), *r.Intervals[10].CutKW, 2, peakS)
+	}
+}
+
 func TestAFallThatOnlyTheMeterShowsIsNotClaimed(t *testing.T) {
 	in := hour(nil)
 	for i := range in.Record.Samples[40:] {
