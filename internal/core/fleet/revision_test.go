@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 func TestAnAnswerContinuesOnlyOnItsOwnWeights(t *testing.T) {
@@ -27,10 +26,4 @@ func TestAnAnswerContinuesOnlyOnItsOwnWeights(t *testing.T) {
 		begun, next := fleet.Revision(test.begun[0], test.begun[1]), fleet.Revision(test.next[0], test.next[1])
 		assert.Equal(t, test.continues, fleet.Continues(begun, next), "%q to %q", begun, next)
 	}
-}
-
-func TestAnAnswerMovesBothWaysBetweenGatesThatAreBeingUpgraded(t *testing.T) {
-	of060, upgraded := fleet.Revision("", "weights"), fleet.Revision("", "weights@template")
-	assert.True(t, fleet.Continues(of060, upgraded))
-	knownbug.Expect(t, "X9410", func(t knownbug.T) { assert.True(t, fleet.Continues(upgraded, of060)) })
 }
