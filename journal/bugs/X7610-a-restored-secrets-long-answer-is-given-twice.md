@@ -8,6 +8,6 @@
 
 **Fix.** A router renews that record first, whoever owns the scope, while a request that was given the scope is open or has ended since the last renewal. Refused requests do not count, or a client that keeps trying would be refused for ever.
 
-**Test.** `TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer` failed before the fix.
+**Test.** `TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer` failed before the fix. It renews scopes by hand, so `TestARouterRenewsTheScopeOfAnOpenRequestByItself` covers the timer, and was seen to fail without it.
 
 **Cost.** Such a secret's callers' keys are refused until 3 minutes after its last long answer, and not after it was put back.

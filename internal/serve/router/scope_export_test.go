@@ -11,6 +11,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
+// ScopeOf is the key of the record that has a secret's scope.
+var ScopeOf = scopeOf
+
 // RenewScopes renews every scope now, and waits for that.
 func (rt *Router) RenewScopes() {
 	rt.scopes.mu.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
 
 // reloadKeys gives some routers the site's API keys as they now are.
@@ -160,4 +161,21 @@ func TestALongAnswerOfASecretThatIsPutBackGetsNoSecondAnswer(t *testing.T) {
 	s.routers[0].RenewScopes()
 	s.table.pass(keytable.LeaseS - 80)
 	s.answerOf(ask{key: "later", tenant: 1, router: 1}) // the refused requests have prolonged nothing
+}
+
+func TestARouterRenewsTheScopeOfAnOpenRequestByItself(t *testing.T) {
+	s := newSite(t, layout{machines: 2, clockScale: 3})
+	s.paceFirstRun()
+	open := s.send(ask{key: "long", extra: map[string]any{"length": 5000}})
+	defer open.Body.Close()
+	s.table.pass(100)
+	lookup := keytable.Op{Verb: keytable.Lookup, Key: router.ScopeOf(s.keys[0].Alias())}
+	ageS := func() uint32 {
+		found := s.routers[0].table.Do(t.Context(), lookup)
+		require.Equal(t, keytable.Done, found.Outcome, "the record has lapsed")
+		return found.Record.AgeS
+	}
+	for ageS() >= 100 {
+		s.clock.Sleep(t.Context(), 0.5)
+	}
 }
