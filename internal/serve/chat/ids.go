@@ -64,7 +64,7 @@ type prompted struct {
 	dropsEffort bool
 	// opensThinking is set if the reasoning that follows it has no opening tag.
 	opensThinking bool
-	// closesThinking is set if it ends with the closing tag, or has only the client's start of the answer after that.
+	// closesThinking is set if it ends with the closing tag, or that is its last tag before a prefill with tools.
 	// A parser may still label some of the text that follows as reasoning.
 	closesThinking bool
 }
@@ -192,12 +192,13 @@ func (a *Answer) promptLookups() []lookup {
 func (a *Answer) takePrompt(reply gjson.Result) error {
 	const endTokens = 3 // a tag, and whitespace after it
 	tags, count := &a.settings.Tokenizer, 0
-	// The last tag still holds after the client's own start of the answer.
-	begun := a.request.prefilled && a.request.field("continue_final_message").Bool() && !blank(a.request.field("messages").Get("@reverse|0.content").Str)
+	// With tools, vLLM's reasoning parser stops at a closing tag in the prompt, and labels only the first word after a prefill as reasoning.
+	stopsParser := a.request.Tools && a.request.prefilled && a.request.field("continue_final_message").Bool() && !blank(a.request.field("messages").Get("@reverse|0.content").Str)
 	for _, id := range reply.Get("tokens").ForEach {
 		count++
-		if opens, closes := id.Int() == tags.Open.ID, id.Int() == tags.Close.ID; (opens || closes) && (begun || count > a.origin.PromptTokens-endTokens) {
-			a.opensThinking, a.closesThinking = opens, closes
+		if opens, closes := id.Int() == tags.Open.ID, id.Int() == tags.Close.ID; opens || closes {
+			ends := count > a.origin.PromptTokens-endTokens
+			a.opensThinking, a.closesThinking = opens && ends, closes && (ends || stopsParser)
 		}
 	}
 	if count != a.origin.PromptTokens || a.origin.PromptSum != 0 && sumPrompt(reply.Get("tokens")) != a.origin.PromptSum {

@@ -225,6 +225,7 @@ func TestTextAmongCallsIsDroppedOnlyIfItIsTheirMarkup(t *testing.T) {
 func TestAStopStringCutsACallOnlyIfItCameInsideOne(t *testing.T) {
 	for script, cut := range map[string]bool{
 		bareCall + "\nObservation: sunny": false, bareCall + `; {"name":"look_up","arguments":{"text":"Observation:"}}`: true,
+		openCall + "<parameter=text>a</parameter>" + closeCall + "Observation:": false, openCall + "<parameter=text>a" + closeCall + "Observation:": true,
 	} {
 		for _, mode := range []string{streamed, streamed + sampled, ""} {
 			engine, c := vllm{tools: "llama3_json", misreads: foundCall, script: tokenize(script)}, &client{t: t}
@@ -291,4 +292,11 @@ func TestARereadFromAMessageHasNoBiasThatItsEngineCouldRefuse(t *testing.T) {
 	}
 	c.take(answer.End())
 	assert.Equal(t, 1, engine.replies)
+}
+
+func TestAMovedAnswerAfterAPrefillKeepsTheClosingTagThatItsModelWrote(t *testing.T) {
+	const prefill = `{"model":"m","continue_final_message":true,"messages":[{"role":"user","content":"x"},{"role":"assistant","content":"So now I will"}]`
+	engine := vllm{reasoning: "deepseek_r1", script: tokenize(closeThink + "So now I will look" + closeThink + shown)}
+	_, second, _ := engine.move(t, prefill+streamed+sampled+"}", 6)
+	assert.Contains(t, strings.Join(engine.prompt(gjson.ParseBytes(second.EngineBody())), ""), " look"+closeThink+"It")
 }

@@ -23,9 +23,15 @@ type stoppedCalls struct {
 // callEnd matches output that ends in the tag which closes a call.
 var callEnd = regexp.MustCompile(`(?i)(</(\w+:)?(tool_?calls?|function_calls?)>|<[|｜][^<>]*call[^<>]*end[|｜]>)$`)
 
+// argumentTag matches the start of a tag around an argument, in the syntaxes that have no JSON.
+var argumentTag = regexp.MustCompile(`</?(parameter|arg_value)\b`)
+
 // endsAfterCalls reports whether a model's output ends just after a whole call.
 func endsAfterCalls(raw string) bool {
 	raw = strings.TrimSpace(raw)
+	if tags := argumentTag.FindAllString(raw, -1); len(tags) > 0 && tags[len(tags)-1][1] != '/' { // an open argument only quotes what it ends in
+		return false
+	}
 	calls, around := readRawCalls(raw, false)
 	return callEnd.MatchString(raw) || len(calls) > 0 && callFrame.MatchString(around) && strings.ContainsAny(raw[len(raw)-1:], "}]")
 }
