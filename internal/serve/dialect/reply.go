@@ -2,6 +2,7 @@ package dialect
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"strings"
 
@@ -78,6 +79,8 @@ type reply struct {
 	// settledBytes is the part of scoreBytes that is packed, or is of earlier blocks. packs is set once they have passed packPastBytes.
 	settledBytes, packPastBytes int
 	packs                       bool
+	file                        *os.File
+	fileBytes                   int64
 	out, scratch                []byte
 	// spill, if set, may be given what is in out.
 	spill func([]byte)
