@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/flate"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -21,24 +20,7 @@ var packers = sync.Pool{New: func() any {
 }}
 
 // pack is a run of logprobs, joined by commas and compressed.
-// It is in memory only if no file could take it.
-type pack struct {
-	*io.SectionReader
-}
-
-// store moves a pack to the reply's file, which has no name, and returns the bytes that it still takes in memory.
-func (r *reply) store(packed []byte) (_ pack, heldBytes int) {
-	if r.file == nil {
-		if r.file, _ = os.CreateTemp("", "scores"); r.file != nil {
-			_ = os.Remove(r.file.Name())
-		}
-	}
-	if _, err := r.file.WriteAt(packed, r.fileBytes); err != nil {
-		return pack{io.NewSectionReader(bytes.NewReader(slices.Clone(packed)), 0, int64(len(packed)))}, len(packed)
-	}
-	r.fileBytes += int64(len(packed))
-	return pack{io.NewSectionReader(r.file, r.fileBytes-int64(len(packed)), int64(len(packed)))}, 64
-}
+type pack []byte
 
 // keptScores is all the logprobs of a block, if some are packed.
 type keptScores struct {
@@ -76,18 +58,17 @@ func (r *reply) packOldest() {
 	_ = packer.Close()
 
 	looseBytes := (r.scoreBytes - r.settledBytes) * (len(b.logprobs) - count) / len(b.logprobs)
-	kept, heldBytes := r.store(packed.Bytes())
-	r.settledBytes += heldBytes
+	r.settledBytes += packed.Len()
 	r.scoreBytes = r.settledBytes + looseBytes
 	clear(b.logprobs[:count])
-	b.packs, b.logprobs = append(b.packs, kept), b.logprobs[count:]
+	b.packs, b.logprobs = append(b.packs, slices.Clone(packed.Bytes())), b.logprobs[count:]
 }
 
 func (r *reply) writeKept(kept keptScores) {
 	var text bytes.Buffer
 	writeList(r, "[", kept.packs, "", func(p pack) {
 		text.Reset()
-		_, _ = text.ReadFrom(flate.NewReader(io.NewSectionReader(p, 0, p.Size()))) // packOldest wrote it
+		_, _ = text.ReadFrom(flate.NewReader(bytes.NewReader(p))) // packOldest wrote it
 		r.out = append(r.out, text.Bytes()...)
 	})
 	if len(kept.rest) > 0 {

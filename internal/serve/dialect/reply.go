@@ -2,7 +2,6 @@ package dialect
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"strings"
 
@@ -79,8 +78,6 @@ type reply struct {
 	// settledBytes is the part of scoreBytes that is packed, or is of earlier blocks. packs is set once they have passed packPastBytes.
 	settledBytes, packPastBytes int
 	packs                       bool
-	file                        *os.File
-	fileBytes                   int64
 	out, scratch                []byte
 	// spill, if set, may be given what is in out.
 	spill func([]byte)
