@@ -25,9 +25,6 @@ func (r *Request) SaltedFor(tenant string) (*Request, *Error) {
 		}
 		body = appendMember(body, key.Raw, value.Raw)
 	}
-	if len(body) >= MaxBodyBytes { // a later gate scopes the salts itself
-		return r, nil
-	}
 	salted, err := r.Endpoint.ParseAgain(append(body, '}'), nil) // the hashes of its prompt depend on the salts
 	if err == nil {
 		salted.Received = r.Received
