@@ -1,8 +1,6 @@
 package attempt
 
 import (
-	"maps"
-
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -148,20 +146,8 @@ func (r *Request) missedRun(fate Fate) {
 		return
 	}
 	otherText := fate == Diverged || fate == Held && !r.Attach.Yields // the run never sent what the client cites it for
-	if fate != Void && !otherText && r.firstSuccessor() || r.claimsLostAnswer() {           // otherwise nothing bears out the client's word that it was accepted
+	if fate != Void && !otherText || r.claimsLostAnswer() {           // otherwise nothing bears out the client's word that it was accepted
 		r.raise(committed)
 	}
 	r.noRun()
-}
-
-// firstSuccessor reports whether this is the first request here to go on from its run.
-func (r *Request) firstSuccessor() bool {
-	rt := r.router
-	if rt.succeeded == nil {
-		rt.succeeded = map[Handle]float64{}
-	}
-	maps.DeleteFunc(rt.succeeded, func(_ Handle, atS float64) bool { return r.nowS > atS+KeepS })
-	_, taken := rt.succeeded[r.progress.Handle]
-	rt.succeeded[r.progress.Handle] = r.nowS
-	return !taken
 }

@@ -82,8 +82,6 @@ type Router struct {
 	hadGates bool
 	// contexts has the longest context in which each model is served.
 	contexts []modelContext
-	// succeeded has when each lost run last had a successor.
-	succeeded map[Handle]float64
 	// lastContexts has each pool's longest, as of the last roster that had the pool.
 	lastContexts map[fleet.Pool]int
 	// pausing counts the accepted requests that wait for room, by class.
