@@ -36,12 +36,25 @@
 
 - **Cause.** The ledger forgot such a gate, so a decoder with no record served while that worker's engine still had the stalled transfer.
 - **Fix.** The ledger keeps every worker whose gate leaves, however it does, with the time. A decoder's directory says when it last had no open fetch, and its engine's start counts too.
-  A decoder with no record stays out for any worker that left later, or up to 8 s earlier. Both times are the site's, which plans carry, so hosts' clocks need not agree.
+  A decoder with no record stays out for any worker that left later. A decoder with a handover under way writes a time 8 s earlier, since that fetch may yet begin. At first every decoder did, and a clean rollout kept out one with no prefix cache. Both times are the site's, which plans carry, so hosts' clocks need not agree.
   An engine that its gate saw start is exempt. Otherwise each rollout would keep out new decoders that have no counters.
 - **Not built.** A stopping worker could deny that a fetch is open. But a gate that is killed denies nothing, so each lost pod would keep such decoders out for good.
   Nor can a worker's gate know of its predecessor's contexts, or that a release by another decoder ended the stalled transfer.
 - **Tests.** `TestADecoderWithNoRecordWaitsForAWorkerWhoseEnrolledGateHasLeft` was expected to fail, and was seen to without the router's check. The three named `TestAWorkerThatLeft...` guard the cost, and were seen to fail without the date.
   `TestAWorkerIsRememberedHoweverItsGateLeaves` (`membership`) has the ledger's part.
-- **Cost.** A decoder must be restarted if its gate loses its directory after any worker has left in the engine's life, or is killed with no record within 8 s of a worker's leaving. Retiring that worker no longer helps.
+  `TestAWorkerThatItsGateDropsIsRemembered` has a gate that comes back without its worker, and was seen to fail while any gate of that name cleared the entry.
+- **Cost.** A decoder must be restarted if its gate loses its directory after any worker has left in the engine's life, or if a worker leaves while that gate is down, or up to 8 s before it is killed, and the next has no record. With no prefix cache, a gate never has one. Retiring that worker no longer helps.
   A decoder's gate writes one small file each second. Ledger format 7 has an optional list, and older entries add nothing to it.
-- **Limit.** A worker that left under controllers of 0.6.0 is known only while it is absent. A gate that returns under its name is taken to have the same engines, or to have stopped them.
+- **Limit.** A worker that left under controllers of 0.6.0 is known only while it is absent. A gate that returns with a worker in that pool is taken to have the same ones, or to have stopped them.
+  By reading, a recovery forgets those that left since its backup, if no controller still has the last roster.
+
+## A worker that the config has lost
+
+- **Found by** the check of that fix, on real vLLM: 2 of 4 answers to another key were wrong, once the pool's last worker had been retired and taken out of the config.
+- **Cause.** A gate asked only its config whether its decoder might have lost a fetch.
+- **Fix.** Plans name the pools that have workers, or departed ones. A gate reads any vLLM's counters when it first answers, and acts on them if its config or its first plan shows workers.
+  A later plan is not heeded, since a gate that has kept no dates would then put a sound decoder out for good.
+- **Test.** `TestADecoderWithNoRecordWaitsForAWorkerThatTheConfigHasLost` was seen to fail without it.
+- **Cost.** One more scrape of each vLLM as its gate starts. A pool that has given up its workers keeps the costs of this bug's fixes.
+- **Still open.** That gate serves until its first plan comes, which is long only with no controller: `TestADecoderWhoseConfigHasLostItsWorkerTakesNoWorkBeforeItsFirstPlan`.
+  To wait for a plan would keep every site's restarted gates out while controllers are down, with workers or without.

@@ -10,4 +10,10 @@
 
 **Test.** `TestAResumeWithTextThatItsRunNeverSentIsNewWork` (`core/attempt`).
 
-**What is left.** A gate that has just restarted, or is silent, cannot deny any run, so a client that names one still goes first. By reading, so does one that resumes an answer which it abandoned. Signed event ids and a record of each run's one successor would close both. `TestOneLostRunPutsOnlyOneSuccessorBeforeNewWork` shows the first.
+**What is left.** A gate that has just restarted, or is silent, cannot deny any run, so a client that names one still goes first. By reading, so does one that resumes an answer which it abandoned. `TestOneLostRunPutsOnlyOneSuccessorBeforeNewWork` shows the first.
+
+**Tried, and reverted** (commit "Try giving each lost run one successor"). A router gave a moved answer's standing only to the first request that named a lost run.
+Of 60 resumes that named one run, 1 then went first. Of 60 that each made up a run id, all 60 did, as before, since a restarted gate can deny no id.
+It also takes the standing from a real client's second try, whose accepted answer a full pool could then refuse. That is the higher promise.
+
+Only signed ids could stop the second kind. Gates of 0.6.0 sign none, so while they are supported an unsigned id must either go first or lose its answer.

@@ -26,5 +26,9 @@ The test is `TestLogprobsThatOutgrowTheirRoomArePackedAndComeBackWhole`. The moc
 Such a stream costs one compression and four expansions of its logprobs.
 
 **Left.** Packing only moves the bound. Past that total they still wait for the slow client. A Responses stream must repeat all its logprobs at its end, so the waiter needs memory that the slow client holds.
-To drop that client would lose an accepted answer, and to set aside every stream's most would refuse nearly all. Only keeping logprobs on disk would end it, which was not built.
+To drop that client would lose an accepted answer, and to set aside every stream's most would refuse nearly all. Only a disk could hold more.
 A gate's replay of a long tool call waits in the same way if it is larger than its key's share. Sent in parts, it would die with its gate. `TestOneKeysSlowReaderNeverStopsAnotherKeysStream` is expected to fail.
+
+**Tried, and reverted** (commit "Try keeping packed logprobs in a file"). A stream of 24,000 tokens with 20 alternatives then held 0.4 MB, in place of 14.2, and came back whole. With no directory to write in, it held 14.2 again.
+The chart's routers have a read-only root, and one small volume that also holds the saved plan. Nothing bounded the file, a failed read would break an accepted answer, and answers' text would reach a disk.
+A bound on the file only moves the wait, and a gate's replays would wait as before.

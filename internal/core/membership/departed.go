@@ -22,7 +22,7 @@ func (g *Gate) workers() (workers []plan.DepartedWorker) {
 	return workers
 }
 
-// noteDeparted adds workers, and forgets those that can be asked again, since a gate of the same name or engines is listed.
+// noteDeparted adds workers, and forgets those that can be asked again, since a gate of the same name or engines has a worker in that pool.
 func (r *Record) noteDeparted(at time.Time, workers []plan.DepartedWorker) {
 	if len(r.Departed)+len(workers) == 0 {
 		return
@@ -32,10 +32,15 @@ func (r *Record) noteDeparted(at time.Time, workers []plan.DepartedWorker) {
 		worker.LeftAtMS = at.UnixMilli()
 		departed = append(departed, worker)
 	}
-	names, engines := map[string]bool{}, map[uint64]bool{}
+	listed := map[plan.DepartedWorker]bool{}
 	for i := range r.Gates {
-		names[r.Gates[i].Name], engines[r.Gates[i].Engines] = true, r.Gates[i].Engines != 0
+		for _, worker := range r.Gates[i].workers() {
+			listed[plan.DepartedWorker{Gate: worker.Gate, Pool: worker.Pool}] = true
+			listed[plan.DepartedWorker{Engines: worker.Engines, Pool: worker.Pool}] = worker.Engines != 0
+		}
 	}
-	departed = slices.DeleteFunc(departed, func(worker plan.DepartedWorker) bool { return names[worker.Gate] || engines[worker.Engines] })
+	departed = slices.DeleteFunc(departed, func(worker plan.DepartedWorker) bool {
+		return listed[plan.DepartedWorker{Gate: worker.Gate, Pool: worker.Pool}] || listed[plan.DepartedWorker{Engines: worker.Engines, Pool: worker.Pool}]
+	})
 	r.Departed = departed[max(len(departed)-maxDeparted, 0):]
 }

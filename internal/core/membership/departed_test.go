@@ -55,3 +55,21 @@ func TestAWorkerIsForgottenOnceAGateOfItsNameOrEnginesIsListed(t *testing.T) {
 	require.Len(t, s.record.Departed, 1)
 	assert.Equal(t, "c", s.record.Departed[0].Gate)
 }
+
+func TestAWorkerThatItsGateDropsIsRemembered(t *testing.T) {
+	for name, awayS := range map[string]float64{"restarted": 2, "left and returned": 2 * DropS} {
+		s := newSite(t)
+		s.startGates("stays", 3)
+		drops, moves := s.startWorker("drops", "", 0), s.startWorker("moves", "", 0)
+		s.run(5)
+		s.silence(drops, moves)
+		s.run(awayS)
+		s.startGate("drops", "", 1)
+		moves = s.startWorker("moves", "", 0)
+		moves.Address, moves.gate.Address = "elsewhere:1", "elsewhere:1"
+		s.run(5)
+		require.Equal(t, "elsewhere:1", s.member("moves").Address, name)
+		require.Len(t, s.record.Departed, 1, name)
+		assert.Equal(t, "drops", s.record.Departed[0].Gate, name)
+	}
+}

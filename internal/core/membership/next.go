@@ -88,7 +88,8 @@ func (t *Tracker) next(nowS float64, admitted Gates) *Change {
 	for i := range t.record.Gates {
 		member := &t.record.Gates[i]
 		switch p := t.gate(member.Name); {
-		case joining[member.Name]:
+		case joining[member.Name]: // it may have dropped a worker
+			change.Departed = append(change.Departed, member.workers()...)
 		case t.gateLeaves(nowS, member, p):
 			change.Leave = append(change.Leave, member.Name)
 			change.Departed = append(change.Departed, member.workers()...)

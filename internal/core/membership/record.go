@@ -56,7 +56,7 @@ type Change struct {
 	Open *Record `json:"open,omitempty"`
 	// Leave names gates.
 	Leave []string `json:"leave,omitempty"`
-	// Departed has their prefill workers. Apply dates them.
+	// Departed has the prefill workers of the gates that leave or are replaced. Apply dates those that are then not listed.
 	Departed []plan.DepartedWorker `json:"departed,omitempty"`
 	// Join adds gates, or replaces those of the same names. Apply chooses their slots.
 	Join Gates `json:"join,omitzero"`

@@ -77,6 +77,8 @@ type Plan struct {
 	Marks  Marks `cbor:",omitempty"`
 	// MadeAtMS is the site's time when it was made, in Unix milliseconds.
 	MadeAtMS int64 `cbor:",omitempty"`
+	// WorkerPools is its roster's, since gates have none.
+	WorkerPools []fleet.Pool `cbor:",omitempty"`
 	// KeysStand is set while the key table's time does not pass.
 	KeysStand bool `cbor:",omitempty"`
 	// NoOldRouterS is how long no router of 0.5.0 has been heard, or 0 once callers' keys cannot be held for that.

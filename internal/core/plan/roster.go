@@ -107,6 +107,24 @@ type DepartedWorker struct {
 	LeftAtMS int64 `cbor:",omitempty" json:",omitempty"`
 }
 
+// WorkerPools lists the pools that have prefill workers, or departed ones.
+func (r *Roster) WorkerPools() (pools []fleet.Pool) {
+	add := func(pool fleet.Pool) {
+		if pool.Prefills() && !slices.Contains(pools, pool.Served()) {
+			pools = append(pools, pool.Served())
+		}
+	}
+	for i := range r.Members {
+		for index := range r.Members[i].Instances {
+			add(r.Members[i].Instances[index].Pool)
+		}
+	}
+	for i := range r.Departed {
+		add(r.Departed[i].Pool)
+	}
+	return pools
+}
+
 // Addresses maps each member's name to its address.
 func (r *Roster) Addresses() map[string]*string {
 	addresses := make(map[string]*string, len(r.Members))

@@ -108,6 +108,9 @@ type Gate struct {
 	// transfers is set while the gate passes its finished answers on. handedOver is set once a stopping gate has done so.
 	transfers  atomic.Pointer[transfers]
 	handedOver atomic.Bool
+	// tellOfWorkers closes toldOfWorkers, once a plan has shown prefill workers that the config lacks.
+	tellOfWorkers func()
+	toldOfWorkers chan struct{}
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
 	// declaring keeps an older declaration from being sent after a newer one.
@@ -120,6 +123,8 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 	g := &Gate{Options: options, memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
 	g.answers = newAnswers(options.Clock.NowS(), g.memory.owed)
 	g.classes.Store(&options.Classes)
+	g.toldOfWorkers = make(chan struct{})
+	g.tellOfWorkers = sync.OnceFunc(func() { close(g.toldOfWorkers) })
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)
 		if err != nil {
@@ -241,9 +246,11 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 		if g.Observed != nil && !g.Machine.Engines[in.index].Prefills() { // a decoder counts the same requests
 			running.Go(func() { in.observe(life) })
 		}
-		if g.HasWorkers[g.Machine.Engines[in.index].Pool] {
-			running.Go(func() { g.Clock.Every(life, markS, func() { in.markFetches(life) }) })
-		}
+		running.Go(func() {
+			if g.awaitWorkers(life) {
+				g.Clock.Every(life, markS, func() { in.markFetches(life) })
+			}
+		})
 	}
 	g.serveUntil(ctx, server.Neighbours)
 	g.drain(life)

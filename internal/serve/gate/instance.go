@@ -39,8 +39,8 @@ type instance struct {
 	connector atomic.Pointer[connectorProof]
 	// fenceErrand is set while a router is to bring the decoder a context from each worker. It takes whether all were fetched.
 	fenceErrand atomic.Pointer[chan bool]
-	// pastJudged is set once a probe has judged what an earlier gate may have left in the engine.
-	pastJudged atomic.Bool
+	// pastSeen is set once a probe has looked for what an earlier gate may have left in a decoder, and pastJudged once that is acted on in any engine.
+	pastSeen, pastJudged atomic.Bool
 	// outages counts the probes that have found a prefill worker's engine gone, and the releases from it that have failed.
 	outages atomic.Int64
 	// These are a prefill worker's. stalledOn is the context whose fetch has stalled, or nil. startedUnix names its engine's process, or is 0.

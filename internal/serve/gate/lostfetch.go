@@ -18,7 +18,7 @@ func (in *instance) whyLost() error {
 	why, remedy := "a fetch from a prefill worker was cut off, and may still write to its memory", "restart it if that worker has gone"
 	if in.fetches.unrecorded() {
 		why += ", for all that its gate knows with no record in --data-dir"
-		remedy = "it returns once it has fetched from every worker, so retire absent gates, and restart it if a worker or its gate has gone for good"
+		remedy = "it returns once it has fetched from every worker, so retire absent gates that have none, and restart it if a worker has gone or was retired"
 	}
 	switch {
 	case !in.spec.Profile.EnginePicksRank:

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
@@ -173,7 +172,7 @@ func (g *Gate) releasing() []*instance {
 // beckonForFetches asks a router to collect, whenever a context waits to be released or a decoder to be fenced, until ctx ends.
 func (g *Gate) beckonForFetches(ctx context.Context, routers func() []io.Writer) {
 	const periodS = 0.5
-	if !slices.ContainsFunc(g.Machine.Engines, func(e config.Engine) bool { return e.Prefills() || g.HasWorkers[e.Pool] }) {
+	if !g.awaitWorkers(ctx) {
 		return
 	}
 	g.Clock.Every(ctx, periodS, func() {

@@ -12,7 +12,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -26,48 +28,88 @@ import (
 // markS is the period at which a gate brings its directory's mark up to date.
 const markS = 1.0
 
-// mayFetch reports whether the engine is a decoder in a pool with workers.
+// mayFetch reports whether the engine is a decoder that could use workers.
 func (in *instance) mayFetch() bool {
-	settings := in.gate.Machine.Engines[in.index]
-	return !settings.Prefills() && in.gate.HasWorkers[settings.Pool] && in.engine.HandsOver()
+	return !in.gate.Machine.Engines[in.index].Prefills() && in.engine.HandsOver()
+}
+
+// awaitWorkers reports whether the gate comes to deal with prefill workers before ctx ends.
+func (g *Gate) awaitWorkers(ctx context.Context) bool {
+	if slices.ContainsFunc(g.Machine.Engines, func(e config.Engine) bool { return e.Prefills() || g.HasWorkers[e.Pool] }) {
+		return true
+	}
+	select {
+	case <-g.toldOfWorkers:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// planHasWorkers waits for the gate's first plan, and reports whether that says that a pool has or had workers.
+func (g *Gate) planHasWorkers(pool fleet.Pool) bool {
+	for {
+		if first := g.feed.View().Held.Plan; first != nil {
+			return slices.Contains(first.WorkerPools, pool)
+		}
+		if !g.Clock.Sleep(g.life, core.TickS) {
+			return false
+		}
+	}
 }
 
 // noteRefusal takes the outcome of a probe.
 func (in *instance) noteRefusal(err error) {
-	if errors.Is(err, syscall.ECONNREFUSED) && !in.pastJudged.Load() {
+	if errors.Is(err, syscall.ECONNREFUSED) && !in.pastSeen.Load() {
 		in.update(func(core.Now) { in.fetches.refusedUnix = cmp.Or(in.fetches.refusedUnix, in.gate.Clock.UTC().Unix()) })
 	}
 }
 
 // judgePast is called when the engine first answers, before the gate's own calls have moved its counters.
 func (in *instance) judgePast(ctx context.Context) {
-	if !in.mayFetch() || in.pastJudged.Load() {
+	if !in.mayFetch() || in.pastSeen.Swap(true) {
 		return
 	}
-	defer in.pastJudged.Store(true)
 	process, _ := in.engine.Process(ctx) // an engine that says nothing rules out nothing
 	unmarked := process.UnreadTokens - in.fetches.disk.mark(process.StartedUnix).UnreadTokens
 	in.mu.Lock()
 	accounted := process.CountsUnread && (process.UnreadTokens == 0 || unmarked == 0 || unmarked == in.fetches.inheritedTokens)
 	in.mu.Unlock()
-	if !accounted {
-		in.loseFetch(&fetchRecord{EngineStartedUnix: process.StartedUnix})
+	judge := func() {
+		if !accounted {
+			in.loseFetch(&fetchRecord{EngineStartedUnix: process.StartedUnix})
+		}
+		in.pastJudged.Store(in.gate.life.Err() == nil) // a gate that has stopped takes up no lost fetch, and must not mark it as ended
 	}
+	pool := in.gate.Machine.Engines[in.index].Pool
+	if in.gate.HasWorkers[pool] {
+		judge()
+		return
+	}
+	go func() { // the config may have lost a worker whose engine runs on
+		if in.gate.planHasWorkers(pool) {
+			in.gate.tellOfWorkers()
+			judge()
+		}
+	}()
 }
 
 // markFetches records the time, if no fetch is open. It adds the engine's count of unread tokens, if no other prompt of the gate's is in that either.
 func (in *instance) markFetches(ctx context.Context) {
-	look := func() (noFetch, settled bool) {
+	look := func() (noFetch, settled, awaits bool) {
 		in.mu.Lock()
 		defer in.mu.Unlock()
+		has := func(state core.State) bool {
+			return slices.ContainsFunc(in.state.Runs(), func(r *core.Run) bool { return r.State() == state })
+		}
 		noFetch = len(in.fetches.open) == 0
-		return noFetch, noFetch && !slices.ContainsFunc(in.state.Runs(), func(r *core.Run) bool { return r.State() == core.Prefilling })
+		return noFetch, noFetch && !has(core.Prefilling), has(core.Awaiting)
 	}
 	if !in.pastJudged.Load() || !in.mayFetch() {
 		return
 	}
 	siteMS := in.gate.siteTimeMS()
-	noFetch, wasSettled := look()
+	noFetch, wasSettled, awaits := look()
 	if !noFetch {
 		return
 	}
@@ -78,8 +120,11 @@ func (in *instance) markFetches(ctx context.Context) {
 		return
 	}
 	mark := in.fetches.disk.mark(process.StartedUnix)
+	if siteMS != 0 && (awaits || !wasSettled) { // such a run may yet fetch from a worker whose gate has just gone
+		siteMS -= in.gate.Clock.Real(core.FetchS).Milliseconds()
+	}
 	mark.NoFetchAtMS = cmp.Or(siteMS, mark.NoFetchAtMS)
-	if _, settled := look(); process.CountsUnread && wasSettled && settled {
+	if _, settled, _ := look(); process.CountsUnread && wasSettled && settled {
 		mark.UnreadTokens = process.UnreadTokens
 	}
 	in.fetches.disk.saveMark(mark)

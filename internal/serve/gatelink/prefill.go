@@ -70,7 +70,7 @@ type Release struct {
 type Fence struct {
 	Model   attempt.Model
 	Decoder attempt.Decoder
-	// NoFetchAtMS is the site's time, in Unix milliseconds, when the decoder is last known to have had no open fetch. It may be 0.
+	// NoFetchAtMS is the site's time, in Unix milliseconds, when the decoder is last known to have had no fetch open or due. It may be 0.
 	NoFetchAtMS int64 `cbor:",omitempty"`
 }
 

@@ -4,15 +4,19 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // siteNoon is far from the hosts' own time, which must not matter.
@@ -28,9 +32,10 @@ func (p *twoLegs) retireWorker(at time.Time) {
 	})
 }
 
-// tellTime gives the decoder's gate a plan that says nothing but the site's time.
+// tellTime gives the decoder's gate a plan that says nothing but the site's time, and which pools have had workers.
 func (p *twoLegs) tellTime(at time.Time) {
-	p.decoder.feed.change(func(view *feed.View) { view.Held = plan.Held{Plan: &plan.Plan{MadeAtMS: at.UnixMilli()}} })
+	told := &plan.Plan{MadeAtMS: at.UnixMilli(), WorkerPools: p.routers[0].feed.View().Roster.WorkerPools()}
+	p.decoder.feed.change(func(view *feed.View) { view.Held = plan.Held{Plan: told} })
 }
 
 // restartDecodersGate keeps the directory. The engine then has these metrics.
@@ -65,10 +70,10 @@ func TestAWorkerThatLeftBeforeADecoderLastHadNoFetchDoesNotKeepItOut(t *testing.
 				t.Cleanup(func() { p.stalled.Store(false) })
 			}
 			p.retireWorker(siteNoon)
-			p.tellTime(siteNoon.Add(time.Minute))
+			p.tellTime(siteNoon.Add(time.Millisecond))
 			p.clock.Sleep(t.Context(), 3)
 			if !stalls {
-				p.await("the mark", func() bool { return p.mark("no_fetch_at_ms") > 0 })
+				p.await("the mark", func() bool { return p.mark("no_fetch_at_ms") > siteNoon.UnixMilli() })
 			}
 			p.restartDecodersGate(abortedPrompt)
 			if stalls {
@@ -82,8 +87,9 @@ func TestAWorkerThatLeftBeforeADecoderLastHadNoFetchDoesNotKeepItOut(t *testing.
 }
 
 func (p *twoLegs) awaitFence() {
-	p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
-	p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
+	p.await("the decoder to return", func() bool {
+		return p.decoder.gate.Ready() == nil && !p.decoder.hasProblem("engine large takes no work")
+	})
 }
 
 func TestAWorkerThatLeftBeforeADecoderStartedDoesNotKeepItOut(t *testing.T) {
@@ -114,4 +120,52 @@ func TestAWorkerThatLeftWhileADecoderLoadedDoesNotKeepItOut(t *testing.T) {
 		loaded.Close()
 	})
 	p.awaitFence()
+}
+
+func TestADecoderWithNoRecordWaitsForAWorkerThatTheConfigHasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		told time.Time
+		out  bool
+	}{"it left in this engine's life": {siteNoon, true}, "it left before": {siteNoon.Add(time.Hour), false}} {
+		t.Run(name, func(t *testing.T) {
+			p := newTwoLegs(t, 4, asUsual, asUsual)
+			p.retireWorker(siteNoon)
+			p.worker.role = "" // the next gate's config goes by this
+			p.restartDecodersGate(fmt.Sprint(abortedPrompt, "process_start_time_seconds ", time.Now().Add(-time.Minute).Unix()))
+			p.tellTime(c.told)
+			if c.out {
+				assert.True(t, p.decoderStaysOut())
+			} else {
+				p.await("the fence to be over", func() bool { return p.markedTokens() == 9 })
+			}
+		})
+	}
+}
+
+func TestADecoderWhoseConfigHasLostItsWorkerTakesNoWorkBeforeItsFirstPlan(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.retireWorker(siteNoon)
+	p.worker.role = ""
+	p.restartDecodersGate(abortedPrompt)
+	p.await("the gate to test its engines", func() bool { return p.decoder.gate.Ready() == nil })
+	out := p.decoder.hasProblem(lostFetch)
+	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, out) })
+}
+
+func TestADecoderThatAwaitsAContextDatesItsMarkEarlier(t *testing.T) {
+	var reading atomic.Bool
+	p := newTwoLegs(t, 1, func(_ http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+		for reading.Store(true); reading.Load() && r.Context().Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
+		return false
+	}, asUsual)
+	replies := p.sendAll(1, func(int) ask { return longQuestion(7) })
+	p.await("the worker to take the prompt", reading.Load)
+	p.tellTime(siteNoon)
+	var atMS int64
+	p.await("the mark", func() bool { atMS = p.mark("no_fetch_at_ms"); return atMS > 0 })
+	assert.Equal(t, siteNoon.Add(-core.FetchS*time.Second).UnixMilli(), atMS)
+	p.await("the answer", func() bool { reading.Store(false); return len(replies) > 0 })
+	(<-replies).readAll()
 }

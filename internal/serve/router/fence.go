@@ -29,9 +29,7 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 		return // its engine may run on, with a transfer that has stalled
 	}
 	if slices.ContainsFunc(roster.Departed, func(worker plan.DepartedWorker) bool {
-		// A fetch can begin a little after its worker's gate has gone.
-		return serves(&asked.Model, worker.Pool, worker.Model, worker.Revision) &&
-			worker.LeftAtMS+rt.Clock.Real(run.FetchS).Milliseconds() >= asked.NoFetchAtMS
+		return serves(&asked.Model, worker.Pool, worker.Model, worker.Revision) && worker.LeftAtMS >= asked.NoFetchAtMS
 	}) {
 		return // only the decoder's restart, or that gate's return, can rule out such a transfer
 	}
