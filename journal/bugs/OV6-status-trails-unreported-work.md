@@ -73,6 +73,7 @@ In a fleet, 5 of 200 were too high or late, and 43 too low.
 | 51113 | -8.2 kW, for -10.0 | The site had just got its power back, and [its baseline was 2.6 kW too high](X9406-stale-floor-after-a-long-outage.md). Its inputs could have told, and it is fixed |
 
 The middle three are within one plan of the truth. A period shorter than 0.2 s would narrow that, but never close it.
+All 200 were run again with that fix. The other four were as before, and no new one was too high or late.
 
 ## A promise that later traffic undid, in CI
 
