@@ -59,12 +59,44 @@ The production mix is 1% lower. The seeds differ, but admission's fixes cost abo
 
 ## The fleet
 
-[The fleet's three results](../docs/results.md#a-fleet) were drilled again at `9d1cb30d`, with `--skip-backlog`, but on only one unused seed, 71. The manual gives the worst of five, so it keeps 0.6.0's figures. Every step was met, and no promise was broken.
+[The fleet's three results](../docs/results.md#a-fleet) were drilled again at `de656e44`, with `--skip-backlog`, on the unused seeds 72 to 76. Every step was met, no promise was broken, and nobody was late or refused.
+Figures are kW at a fifth of the size, so the manual's are five times the worst of these. The last row of each kind is 0.6.0's worst of seeds 61 to 65.
 
-| Sites | Baseline | On offer | Enough for | Highest, of a limit | Worst receiver's cache hits, points |
-|---|---|---|---|---|---|
-| Ready | 22,280 | 5,775 | 6,280 / 7,445 / 8,360 | 99.6% | -1.2 |
-| Saving | 18,325 | 1,810 | 2,435 / 3,625 / 4,560 | 86.9% | -2.4 |
-| Resold | 22,290 | 4,780 | 3,995 / 5,815 / 8,215 | 99.2% | -0.6 |
+| Sites | Seed | Baseline | On offer | Enough for | Highest, of a limit | Worst receiver's cache hits, points |
+|---|---|---|---|---|---|---|
+| Ready | 72 | 4457 | 1186 | 1250 / 1470 / 1673 | 99.3% | -1.9 |
+| Ready | 73 | 4454 | 1192 | 1247 / 1464 / 1673 | 99.0% | -1.6 |
+| Ready | 74 | 4458 | 1137 | 1254 / 1483 / 1673 | 99.5% | -2.6 |
+| Ready | 75 | 4454 | 1173 | 1254 / 1485 / 1674 | 99.3% | -4.8 |
+| Ready | 76 | 4457 | 1182 | 1247 / 1463 / 1672 | 99.0% | -3.9 |
+| Ready | 0.6.0 | 4458 | 1147 | 1248 / 1474 / 1672 | 99.4% | -3.9 |
+| Saving | 72 | 3637 | 361 | 481 / 710 / 912 | 87.4% | -3.3 |
+| Saving | 73 | 3629 | 374 | 468 / 704 / 909 | 86.0% | -1.8 |
+| Saving | 74 | 3630 | 341 | 485 / 719 / 909 | 87.8% | -4.0 |
+| Saving | 75 | 3632 | 365 | 486 / 707 / 907 | 87.6% | -4.7 |
+| Saving | 76 | 3633 | 388 | 485 / 711 / 910 | 86.0% | -3.1 |
+| Saving | 0.6.0 | 3642 | 343 | 474 / 692 / 910 | 88.3% | -4.6 |
+| Resold | 72 | 4460 | 991 | 795 / 1185 / 1643 | 99.3% | -1.9 |
+| Resold | 73 | 4457 | 966 | 802 / 1144 / 1642 | 99.0% | -2.0 |
+| Resold | 74 | 4457 | 971 | 796 / 1191 / 1643 | 99.2% | -2.6 |
+| Resold | 75 | 4460 | 1001 | 802 / 1195 / 1643 | 99.2% | -2.6 |
+| Resold | 76 | 4459 | 952 | 801 / 1181 / 1641 | 98.9% | -2.2 |
+| Resold | 0.6.0 | 4456 | 925 | 788 / 1167 / 1641 | 99.1% | -4.2 |
 
-Each took 35 CPU-minutes and about 9 GB.
+Seed 71 also met every step, at `9d1cb30d`. Each drill took about 30 CPU-minutes and 9 GB.
+
+## Goodput
+
+`bench/goodput --run ebbgate` alternated three times between 0.6.0 and `de656e44`, on real processes on an otherwise idle 32-core AMD EPYC, with seeds from 91001. Nobody was late, and no answer broke. The figures are the share refused, on the worse of two seeds for the first three rows, and on one seed for the rest.
+
+| Requests a second for each of 16 instances | 0.6.0, % | `de656e44`, % |
+|---|---|---|
+| 9 | 0, 0.01, 0 | 0, 0, 0 |
+| 9.5 | 0.62, 0.48, 0.78 | 0.46, 0.25, 0.94 |
+| 10 | 3.26, 3.16, 2.78 | 3.07, 3.05, 2.54 |
+| 8, with an engine killed | 0.21, 0, 0.46 | 0.07, 0.18, 0.40 |
+| 5, with no shared text | 0, 0, 0 | 0.05, 0.01, 0 |
+
+Goodput is 9.5 for both. This load's conversations share their API key, so it does not show the cost of a salt for each key.
+
+In virtual time, on seeds 91001 and 91002, pools of 5, 6 and 7 instances served 6.75, 7.25 and 8, against the hash's 8, 8.5 and at least 8.5. 0.6.0 also served 6.75 on 5.
