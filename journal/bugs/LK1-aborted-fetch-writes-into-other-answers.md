@@ -56,5 +56,7 @@
   A later plan is not heeded, since a gate that has kept no dates would then put a sound decoder out for good.
 - **Test.** `TestADecoderWithNoRecordWaitsForAWorkerThatTheConfigHasLost` was seen to fail without it.
 - **Cost.** One more scrape of each vLLM as its gate starts. A pool that has given up its workers keeps the costs of this bug's fixes.
+- **Found by the check of that fix.** A worker whose role was changed waited for itself until its engine restarted. A gate's only engine no longer does (`TestAWorkerThatBecameADecoderDoesNotWaitForItself`, seen to fail without that).
+  One of several still does. An engine with no counters and no start time also stays out at each start of a gate with a new directory, for as long as the ledger lists any worker of its pool. It must then be restarted.
 - **Still open.** That gate serves until its first plan comes, which is long only with no controller: `TestADecoderWhoseConfigHasLostItsWorkerTakesNoWorkBeforeItsFirstPlan`.
   To wait for a plan would keep every site's restarted gates out while controllers are down, with workers or without.

@@ -169,3 +169,21 @@ func TestADecoderThatAwaitsAContextDatesItsMarkEarlier(t *testing.T) {
 	p.await("the answer", func() bool { reading.Store(false); return len(replies) > 0 })
 	(<-replies).readAll()
 }
+
+func TestAWorkerThatBecameADecoderDoesNotWaitForItself(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.retireWorker(siteNoon)
+	sameEngines := func(instances int) {
+		p.revise(func(roster plan.Roster) plan.Roster {
+			member, worker := roster.Members[0], roster.Departed[0]
+			member.Engines, worker.Engines, member.Instances = 5, 5, member.Instances[:instances]
+			roster.Revision, roster.Members, roster.Departed = roster.Revision+1, []plan.Member{member}, []plan.DepartedWorker{worker}
+			return roster
+		})
+	}
+	sameEngines(2)
+	p.restartDecodersGate(abortedPrompt)
+	require.True(t, p.decoderStaysOut(), "the worker may have been its gate's other engine")
+	sameEngines(1)
+	p.awaitFence()
+}

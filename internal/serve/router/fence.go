@@ -29,7 +29,8 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 		return // its engine may run on, with a transfer that has stalled
 	}
 	if slices.ContainsFunc(roster.Departed, func(worker plan.DepartedWorker) bool {
-		return serves(&asked.Model, worker.Pool, worker.Model, worker.Revision) && worker.LeftAtMS >= asked.NoFetchAtMS
+		return serves(&asked.Model, worker.Pool, worker.Model, worker.Revision) && worker.LeftAtMS >= asked.NoFetchAtMS &&
+			!becameDecoder(roster, &worker, asked.Decoder)
 	}) {
 		return // only the decoder's restart, or that gate's return, can rule out such a transfer
 	}
@@ -54,6 +55,13 @@ func serves(decoder *attempt.Model, pool fleet.Pool, model, revision string) boo
 	// A gate that has not heard from its engine does not know its revision.
 	sameWeights := fleet.Continues(revision, decoder.Revision) || fleet.Continues(decoder.Revision, revision)
 	return pool == decoder.Pool.Workers() && model == decoder.Name && sameWeights
+}
+
+// becameDecoder reports whether a departed worker is surely the decoder's own engine, which has not fetched from itself.
+func becameDecoder(roster *plan.Roster, worker *plan.DepartedWorker, decoder attempt.Decoder) bool {
+	return worker.Engines != 0 && slices.ContainsFunc(roster.Members, func(member plan.Member) bool {
+		return member.Name == decoder.Gate && member.Engines == worker.Engines && len(member.Instances) == 1
+	})
 }
 
 // noteWorkerless replaces the map, so that a fence can read the old one. The caller holds mu.
