@@ -16,4 +16,6 @@
 
 **Cost.** Such a cut is 1 kW deeper, and one in ten leaves the steady band for some seconds. Being firm ranks first. The offer is the same, 0.2% fewer requests end within the run, and nobody is late or refused.
 
+The check of this fix found that smaller cuts pay more, and gain nothing. On 12 seeds each, a cut of 25 kW left the steady band in 11 runs where it had in 3, and its mean went from 30.8 to 32.4 kW. One of 45 kW left it in 8 where it had in none, and went from 49.8 to 51.2. Of those 24, 23 were firm, where all had been. The margin is kept, since being short ranks above being deep.
+
 **Test.** `TestACutThatWaitingWorkDeliversIsFirmWithNoController` requires a firm cut on a seed that held 59.5 kW without the change. It also plays one that is still under 1% short, which is expected to fail.

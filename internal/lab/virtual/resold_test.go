@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -37,15 +38,26 @@ func TestTenantsOnOneKeyAreToldApartByWhatTheirRequestsShow(t *testing.T) {
 func TestResoldTrafficKeepsTheAllowanceForTheSlowestAnswers(t *testing.T) {
 	t.Parallel()
 	s := commanded(t, "fleet/site/resold", 200, 50)
+	held, misses := keepsTheAllowance(t, s)
+	assert.True(t, held, misses)
+
+	s = commanded(t, "fleet/site/resold", 200, 50)
 	s.Seed = 91002 // about half of all seeds show the bug
+	held, misses = keepsTheAllowance(t, s)
+	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.True(t, held, misses) })
+}
+
+// keepsTheAllowance compares a drill with plain spreading, and fails if it is far slower.
+func keepsTheAllowance(t *testing.T, s *scenario.Scenario) (held bool, misses string) {
+	t.Helper()
 	report, spread := play(t, s), spreading(t, s)
 	assert.Empty(t, report.Violations)
-	held := report.CompareBaseline(spread)
+	held = report.CompareBaseline(spread)
 	for pool, tail := range report.Padding.PerTokenP99 {
 		assert.Less(t, tail, 1.9, pool)
 		assert.Less(t, report.Padding.PerTokenP50[pool], 1.15, pool)
 		assert.Less(t, report.Padding.LongPerTokenP50[pool], 1.5, pool)
 		assert.Less(t, report.Padding.Power[pool], 1.02, pool)
 	}
-	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.True(t, held, "%v", report.Misses) })
+	return held, fmt.Sprint(report.Misses)
 }
