@@ -318,7 +318,8 @@ func (r *Request) missedFinished() {
 // awaitGate waits for a silent gate, unless the client had better try another router.
 func (r *Request) awaitGate() {
 	mayLeave := r.retries && !r.deferred // its next try would not know that it trails
-	if silentS := r.missedForS(); silentS >= goneS || silentS > handBackS && mayLeave && r.othersReachGate() {
+	silentS := r.missedForS()
+	if (silentS >= goneS || silentS > handBackS && mayLeave && r.othersReachGate()) && !r.answerIsLapsing() {
 		r.end(Interrupted, "this router cannot reach the machine that has this idempotency key's answer: repeat the request")
 	} else {
 		r.wait()

@@ -80,7 +80,7 @@ func (rt *Router) closedSince(sinceS float64) bool {
 func (r *Request) leavesIsland() bool { return r.router.isolated() && r.mayDoBetter() }
 
 // handBack sends a client to another router in place of a wait, if it may do better there, and reports whether it has.
-func (r *Request) handBack() bool { return r.mayDoBetter() && r.interrupt() }
+func (r *Request) handBack() bool { return r.mayDoBetter() && !r.answerIsLapsing() && r.interrupt() }
 
 // interrupt ends a keyed request if another router may do what this one could not, and reports whether it has.
 func (r *Request) interrupt() bool {

@@ -177,6 +177,14 @@ func (r *Request) mayHaveMissedAnswer(unheardS float64, recentS uint32) bool {
 	return r.BlindS > float64(max(recentS, keytable.RecentTicks)) || r.seen.Turn > 0 && unheardS > keytable.KeepS
 }
 
+// answerIsLapsing reports whether the request has seen its key's answer in that record's last seconds. Its client must not then be
+// told to repeat it: the next try might find no record, and run anew. After long with no table, BlindS tells that try instead.
+func (r *Request) answerIsLapsing() bool {
+	const lastS = 15 // is far more than the time between two tries
+	due := r.seen.Finished && !r.Try.Replaces(r.seen.By)
+	return due && r.seen.AgeS >= keytable.KeepS-lastS && r.BlindS < keytable.RecentTicks+lastS
+}
+
 // mayReplace reports whether the record names a run that the request has given up, that no other client has
 // taken up since, and that the table would let it replace.
 func (r *Request) mayReplace(record *keytable.Record) bool {
@@ -212,7 +220,7 @@ func (r *Request) unserved(reason string) {
 		r.noRun()
 	case !r.Accepted() && !r.Resumed:
 		r.refuseForTable(reason)
-	case r.retries && r.nowS-r.unservedS > handBackS:
+	case r.retries && r.nowS-r.unservedS > handBackS && !r.answerIsLapsing():
 		r.end(Interrupted, reason+": repeat the request")
 	default:
 		r.wait()

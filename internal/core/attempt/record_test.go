@@ -424,3 +424,34 @@ func TestARepeatRunsAfterALongWaitOnlyIfTheTablesTimeStoodStill(t *testing.T) {
 		assert.Equal(t, want, r.State, recentS)
 	}
 }
+
+// The call's next try would find no record, and could not know that there had been one.
+func TestARepeatIsNotSentFromRouterToRouterUntilItsKeyLapses(t *testing.T) {
+	for name, strike := range map[string]func(*world, *gate){
+		"every gate is silent": func(w *world, _ *gate) {
+			for _, g := range w.gates {
+				w.pause(&g.process, 16)
+			}
+		},
+		"only the controllers hear its gate": func(w *world, g *gate) {
+			for _, r := range w.routers {
+				nodeFaults[linkIsCut].strike(w, g, r, 16)
+			}
+		},
+		"the table falls silent too": func(w *world, g *gate) {
+			w.pause(&g.process, 16)
+			for _, r := range w.routers {
+				w.after(3.5, func() { tableFaults[1].strike(w, g, r, 12) })
+			}
+		},
+	} {
+		w, first, g := answered(t)
+		w.pass(first.endS + 111 - w.nowS)
+		strike(w, g)
+		repeat := w.addClient(3, true)
+		w.play(100)
+		require.NotNil(t, repeat.end, name)
+		assert.Equal(t, attempt.Failed, repeat.end.Outcome, name)
+		assert.Equal(t, 1, w.started(), name)
+	}
+}
