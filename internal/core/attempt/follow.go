@@ -269,15 +269,16 @@ func (r *Request) awaitMove() {
 	ageS := float64(r.record.AgeS) - 1 // its first tick may have come at once
 	unheardS := max(min(r.missedForS(), ageS), ageS-keytable.RenewS)
 	unheardS = min(unheardS, r.nowS-r.router.table.troubleS) // nobody could move it while the table was out
-	patienceS := TakeOverS
+	patienceS, probablyHolder := TakeOverS, r.Repeated && !r.isSecond()
 	switch {
-	case r.Repeated && !r.isSecond(): // it is probably the holder itself
+	case probablyHolder:
 		patienceS = graceS / 2
 	case r.deferred && r.progress.Model != nil:
 		patienceS = trailingS
 	case r.progress.Model != nil:
 		patienceS = TakeOverS / 2
-	case r.missedForS() < goneS: // the first cannot move it while no gate answers, and its patience lasts that long
+	}
+	if !probablyHolder && r.missedForS() < goneS { // the holder cannot move it while no gate answers, and its patience lasts that long
 		if r.router.Reach.Position() == reach.CutOff {
 			r.cutOffS = r.nowS
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // pair is two clients of a key at two routers, and the gate of its run.
@@ -197,4 +198,36 @@ func TestASecondClientLeavesTheAnswerToTheFirstWhileEveryGateIsSilent(t *testing
 		require.Empty(t, w.breaches)
 		require.True(t, first.completed() && second.completed(), "seed %d: %+v", seed, first.end)
 	}
+}
+
+func TestAWaitingClientWithTextLeavesTheAnswerToItsHolderWhileEveryGateIsSilent(t *testing.T) {
+	for seed := range uint64(30) {
+		w := newWorld(seed, 3)
+		w.length = 400
+		first := w.addClient(0, false)
+		w.pass(1)
+		holder := w.addClient(0, true)
+		secondClients["resuming"](first, holder)
+		w.pass(5)
+		for _, g := range w.gates {
+			w.pause(&g.process, 9)
+		}
+		w.play(100)
+		require.Empty(t, w.breaches)
+		require.True(t, first.completed() && holder.completed(), "seed %d: %+v", seed, holder.end)
+	}
+}
+
+// Neither client names its tries, so the first cannot tell its successor from itself under another name.
+func TestAClientThatReturnsAsItsPeerFallsSilentLetsItsSuccessorMoveFirst(t *testing.T) {
+	s := newSender()
+	r := &attempt.Request{Spec: anywhere}
+	r.Class, r.Key, r.Repeated, r.WaitedS = &fleet.DefaultClasses()[0], attempt.Key{1}, true, 1.2
+	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+	record := keytable.Record{Run: 7, Turn: 1, By: attempt.Try{Number: 77}, Place: "@east-1 gate"}
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
+	require.Equal(t, attempt.Forwarding, r.State)
+	r.Unanswered(s.nowS+r.Wait.MostS, reach.NoReply)
+	require.NotEqual(t, attempt.Ended, r.State)
+	knownbug.Expect(t, "X9311", func(t knownbug.T) { require.Equal(t, attempt.Pausing, r.State) })
 }
