@@ -11,4 +11,4 @@
 
 **Cost.** Those requests save such a fallback no power.
 
-**What is left** is [X9105](X9105-new-router-knows-no-departed-context.md).
+**What was left** is [X9105](X9105-new-router-knows-no-departed-context.md).

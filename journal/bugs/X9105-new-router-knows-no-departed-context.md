@@ -1,12 +1,18 @@
-# X9105: a new router knows no context of a pool that has left (open)
+# X9105: a new router knew no context of a pool that had left
 
 **Found by** the attempt to close [X9103](X9103-fallback-still-cut-answers-short.md), which ended the case of a router that had seen the pool.
 
-**How it shows.** A pool's gates all stop, then a router starts, and a client hears first from that router. It is told 0, so a fallback with a shorter context ends a long answer with `length` sooner than home once would have.
+**How it showed.** A pool's gates all stopped, then a router started, and a client heard first from that router. It was told 0, so a fallback with a shorter context ended a long answer with `length` sooner than home once would have.
 
-**Cause.** Only a roster gives a pool's context. The config has an upper bound, in profile files that a router need not have.
+**Cause.** Only a roster's members gave a pool's context. The config has an upper bound, in profile files that a router need not have.
 
-**Options, not built.** To take 0 as unbounded would have even an identical fallback refuse every uncapped request, whenever home has no engines yet or has never had that pool.
-The ledger could keep each pool's last context, but could not tell a pool that is away from one that has gone for good.
+**Fix.** The ledger keeps the last context of each pool that has no instances, and the roster carries it to routers. A router tells it only for pools that its classes list.
+The leader puts the contexts in the entry, so an entry of 0.6.0 replays as it did, and a pool that emptied under 0.6.0 is not known. Nodes of 0.6.0 ignore the roster's new field.
 
-**Test.** `TestARouterThatStartsAfterAPoolsGatesHaveLeftGivesItsContext` is expected to fail.
+**Not taken.** To take 0 as unbounded would have even an identical fallback refuse every uncapped request, whenever home has no engines yet or has never had that pool.
+
+**Tests.** `TestARouterThatStartsAfterAPoolsGatesHaveLeftGivesItsContext` was seen to fail without the router's part. `TestAPoolsContextIsKeptOnlyWhileItHasNoInstances` covers the ledger's.
+
+**Cost.** An optional field in the ledger's entries and snapshots of format 7, and in the roster, for at most 127 pools.
+
+**What is left** is [X9601](X9601-list-of-models-omits-a-departed-context.md).

@@ -38,6 +38,7 @@ type rosterBody struct {
 	Members             []memberBody
 	Absent              []string              `cbor:",omitempty"`
 	Departed            []plan.DepartedWorker `cbor:",omitempty"`
+	Vacated             []plan.PoolContext    `cbor:",omitempty"`
 	// Unsealed is always set. Only routers of 0.5.0 read it, and then refuse callers' idempotency keys, which are in the key table now.
 	Unsealed bool
 }
@@ -53,7 +54,7 @@ type memberBody struct {
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{
 		Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount,
-		Absent: roster.Absent, Departed: roster.Departed, Unsealed: true,
+		Absent: roster.Absent, Departed: roster.Departed, Vacated: roster.Vacated, Unsealed: true,
 	}
 	kinds := kindTable{}
 	for _, member := range roster.Members {
@@ -101,7 +102,10 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 	if err := checkFormat(body.Format, format); err != nil {
 		return nil, err
 	}
-	roster := &plan.Roster{Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount, Absent: body.Absent, Departed: body.Departed}
+	roster := &plan.Roster{
+		Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount,
+		Absent: body.Absent, Departed: body.Departed, Vacated: body.Vacated,
+	}
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)
 		if err != nil {

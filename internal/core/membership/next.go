@@ -100,6 +100,9 @@ func (t *Tracker) next(nowS float64, admitted Gates) *Change {
 			change.Restarted[member.Name] = p.id
 		}
 	}
+	if len(change.Leave)+len(change.Join) > 0 {
+		change.Contexts = t.record.contexts()
+	}
 	for _, name := range slices.Concat(t.record.Absent, change.Leave) {
 		if t.retired(name) {
 			change.Release = append(change.Release, name)

@@ -31,6 +31,8 @@ type Record struct {
 	Absent []string `json:"absent,omitempty"`
 	// Departed is plan.Roster's.
 	Departed []plan.DepartedWorker `json:"departed,omitempty"`
+	// Vacated is plan.Roster's.
+	Vacated []plan.PoolContext `json:"vacated,omitempty"`
 	// KeysHeld is set during an upgrade from 0.5.0, while a router of that release may have an answer to a caller's idempotency key.
 	KeysHeld bool `json:"keys_held,omitempty"`
 }
@@ -58,6 +60,8 @@ type Change struct {
 	Leave []string `json:"leave,omitempty"`
 	// Departed has the prefill workers of the gates that leave or are replaced. Apply dates those that are then not listed.
 	Departed []plan.DepartedWorker `json:"departed,omitempty"`
+	// Contexts has every pool's before the change, if any gate leaves or joins. Apply keeps those of the pools that are then empty.
+	Contexts []plan.PoolContext `json:"contexts,omitempty"`
 	// Join adds gates, or replaces those of the same names. Apply chooses their slots.
 	Join Gates `json:"join,omitzero"`
 	// Restarted gives the new process of each gate whose declaration is the same as before.
@@ -93,6 +97,7 @@ func (r *Record) Apply(at time.Time, change *Change) *Record {
 	next.leave(change.Leave, holdUntil)
 	next.join(change.Join, holdUntil)
 	next.noteDeparted(at, change.Departed)
+	next.noteVacated(change.Contexts)
 	for i := range next.Gates {
 		if process, restarted := change.Restarted[next.Gates[i].Name]; restarted {
 			next.Gates[i].Process = process
@@ -172,7 +177,9 @@ func (r *Record) KeysAllowed() bool { return r != nil && !r.KeysHeld }
 
 // Roster is what the planner and routers are given.
 func (r *Record) Roster() plan.Roster {
-	roster := plan.Roster{Numbering: r.Numbering, Revision: r.Revision, SlotCount: r.slotCount(), Absent: r.Absent, Departed: r.Departed}
+	roster := plan.Roster{
+		Numbering: r.Numbering, Revision: r.Revision, SlotCount: r.slotCount(), Absent: r.Absent, Departed: r.Departed, Vacated: r.Vacated,
+	}
 	for i := range r.Gates {
 		roster.Members = append(roster.Members, r.Gates[i].Member)
 	}
@@ -181,7 +188,7 @@ func (r *Record) Roster() plan.Roster {
 
 // Import makes a record of a roster that nodes have been following, with every gate in its slots.
 func Import(roster *plan.Roster) *Record {
-	record := &Record{Numbering: roster.Numbering, Revision: roster.Revision, Absent: roster.Absent, Departed: roster.Departed}
+	record := &Record{Numbering: roster.Numbering, Revision: roster.Revision, Absent: roster.Absent, Departed: roster.Departed, Vacated: roster.Vacated}
 	for _, member := range roster.Members {
 		record.Gates = append(record.Gates, Gate{Member: member})
 	}

@@ -93,6 +93,14 @@ type Roster struct {
 	Absent []string
 	// Departed has the prefill workers whose gates have left and not returned, oldest first.
 	Departed []DepartedWorker
+	// Vacated has the pools whose instances have all left, oldest first.
+	Vacated []PoolContext
+}
+
+// PoolContext is the longest context that a pool's instances last had. The ledger stores its fields under their Go names.
+type PoolContext struct {
+	Pool   fleet.Pool
+	Tokens int
 }
 
 // DepartedWorker is a prefill worker that can no longer be asked, though its engine may run on with a transfer that has stalled.

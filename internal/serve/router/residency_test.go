@@ -2,13 +2,16 @@ package router_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -50,16 +53,7 @@ func TestAFallbackWithTheSameContextsTakesAnAnswerOfTheShorterPool(t *testing.T)
 
 func TestARouterGivesAPoolsContextAfterItsGatesHaveLeft(t *testing.T) {
 	s := newSite(t, layout{machines: 1, mayRunIn: fleet.Anywhere, prepare: withContexts(2000, 1000)})
-	listed := func() string {
-		request := s.request(ask{})
-		request.Method, request.URL.Path, request.Body, request.ContentLength = http.MethodGet, "/v1/models", nil, 0
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusOK, response.StatusCode)
-		return response.Header.Get(chat.HeaderContext)
-	}
-	assert.Equal(t, "large=2000&small=1000", listed())
+	assert.Equal(t, "large=2000&small=1000", s.listedContexts(0))
 	s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(s.machines[0].name) })
 	assert.Equal(t, "large=2000", s.send(ask{}).readAll().Header.Get(chat.HeaderContext))
 }
@@ -81,12 +75,65 @@ func TestATenantIsOneCallerUnderEachKeyOfItsGateway(t *testing.T) {
 	assert.NotEqual(t, id("old", ""), id("new", ""))
 }
 
-func TestARouterThatStartsAfterAPoolsGatesHaveLeftGivesItsContext(t *testing.T) {
-	s := newSite(t, layout{machines: 1, mayRunIn: fleet.Anywhere, prepare: withContexts(2000, 1000)})
-	s.revise(func(roster plan.Roster) plan.Roster { return roster.Leave(s.machines[0].name) })
+// listedContexts are those that come with a router's list of models.
+func (s *site) listedContexts(router int) string {
+	request := s.request(ask{router: router})
+	request.Method, request.URL.Path, request.Body, request.ContentLength = http.MethodGet, "/v1/models", nil, 0
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(s.t, err)
+	require.NoError(s.t, response.Body.Close())
+	require.Equal(s.t, http.StatusOK, response.StatusCode)
+	return response.Header.Get(chat.HeaderContext)
+}
+
+// startRouterAfter has the ledger's rules apply a change to the site's gates, and then starts a second router.
+func (s *site) startRouterAfter(change func(membership.Gate) *membership.Change) {
+	s.revise(func(roster plan.Roster) plan.Roster {
+		record := membership.Import(&roster)
+		made := change(record.Gates[0])
+		made.Contexts = []plan.PoolContext{{Pool: fleet.Large, Tokens: 2000}, {Pool: fleet.Small, Tokens: 1000}}
+		return record.Apply(time.Time{}, made).Roster()
+	})
 	s.addRouter("newcomer", nil)
 	s.revise(func(roster plan.Roster) plan.Roster { return roster })
-	told := s.send(ask{router: 1}).readAll().Header.Get(chat.HeaderContext)
-	require.Contains(t, []string{"large=0", "large=2000"}, told)
-	knownbug.Expect(t, "X9105", func(t knownbug.T) { assert.Equal(t, "large=2000", told) })
+}
+
+func TestARouterThatStartsAfterAPoolsGatesHaveLeftGivesItsContext(t *testing.T) {
+	s := newSite(t, layout{machines: 1, mayRunIn: fleet.Anywhere, prepare: withContexts(2000, 1000)})
+	s.startRouterAfter(func(gate membership.Gate) *membership.Change { return &membership.Change{Leave: []string{gate.Name}} })
+	assert.Equal(t, "large=2000", s.send(ask{router: 1}).readAll().Header.Get(chat.HeaderContext))
+	assert.Equal(t, "large=2000&small=1000", s.listedContexts(1))
+}
+
+// siteThatLostItsLargePool has a second router, which has only ever seen the small pool.
+func siteThatLostItsLargePool(t *testing.T) *site {
+	s := newSite(t, layout{machines: 1, mayRunIn: fleet.Anywhere, prepare: withContexts(2000, 1000)})
+	s.startRouterAfter(func(gate membership.Gate) *membership.Change {
+		gate.Instances = slices.Clone(gate.Instances)
+		for i := range gate.Instances {
+			if gate.Instances[i].Pool == fleet.Large {
+				gate.Instances[i].Pool = "other" // so that the small pool keeps its place in the gate
+			}
+		}
+		return &membership.Change{Leave: []string{gate.Name}, Join: membership.Gates{gate}, Release: []string{gate.Name}}
+	})
+	return s
+}
+
+func TestAFallbackThatHasLostTheSamePoolRefusesNothing(t *testing.T) {
+	s := siteThatLostItsLargePool(t)
+	flex := ask{router: 1, class: "flex"}
+	for _, told := range []string{s.send(flex).readAll().Header.Get(chat.HeaderContext), s.listedContexts(1)} {
+		request := s.request(flex)
+		request.Header.Set(chat.HeaderContext, told)
+		(&reply{ids: map[string]bool{}}).open(http.DefaultClient.Do(request)).requireWhole(t, answerTokens)
+	}
+}
+
+func TestANewRoutersListOfModelsGivesTheContextOfALongerPoolThatHasLeft(t *testing.T) {
+	s := siteThatLostItsLargePool(t)
+	require.Equal(t, "large=2000", s.send(ask{router: 1}).readAll().Header.Get(chat.HeaderContext))
+	told := s.listedContexts(1)
+	require.Contains(t, []string{"large=0&small=1000", "large=2000&small=1000"}, told)
+	knownbug.Expect(t, "X9601", func(t knownbug.T) { assert.Equal(t, "large=2000&small=1000", told) })
 }

@@ -57,11 +57,9 @@ func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var classes []chat.Class
-	var pools []fleet.Pool
 	table := *rt.classes.Load()
 	rt.decide(func(float64) {
 		for id, class := range table {
-			pools = append(pools, class.Pools...)
 			contextTokens := rt.core.LongestContext(&table[id], auth.From(r.Context()).NeverDowngrade)
 			for _, name := range slices.Concat(class.Aliases, class.Adapters) {
 				classes = append(classes, chat.Class{Name: name, ContextTokens: contextTokens})
@@ -71,7 +69,7 @@ func (rt *Router) serveModels(w http.ResponseWriter, r *http.Request) {
 	rt.tellMayWait(w, r)
 	rt.tellTerms(w.Header(), charge.key, r.Header)
 	if charge.key.MayRunIn.Leaves() {
-		rt.tellContexts(w.Header(), pools)
+		rt.tellContexts(w.Header(), table...)
 	}
 	chat.WriteModels(w, classes, r.PathValue("name"))
 }
