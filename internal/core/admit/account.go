@@ -294,7 +294,7 @@ const planSkew, lastResortSkew = 2, 15
 func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Version) bool {
 	switch {
 	case role == plan.Barred:
-		return proposal.Recovery && proposal.LastResort
+		return false
 	case role == plan.Open, role == plan.Cohort, role == plan.Quick, role == plan.Heavy, role == plan.Batch,
 		role == plan.Solo && (len(a.tickets) == 0 || !proposal.Solo), proposal.Recovery:
 		return true

@@ -254,15 +254,6 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			return candidate, true
 		}
 	}
-	if s.request.Recovery != nil && !s.spared {
-		for _, i := range s.pool.instances {
-			if s.placer.role(nowS, i) == plan.Barred && s.serves(i) && !slices.Contains(s.tried, i) {
-				candidate := s.candidate(nowS, i, true)
-				candidate.LastResort = true
-				return candidate, true
-			}
-		}
-	}
 	s.noteFruitless(nowS)
 	for pools := s.request.Class.Pools; s.flexible() && s.guestIn < len(pools); {
 		other := pools[s.guestIn]
