@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,7 +51,9 @@ func startVoter(t *testing.T, id *pki.Identity, dir string, keys ...auth.Key) *v
 	require.NoError(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	v := &voter{id, t, dir, ring, enrol.NewRevoker(id, ring, filepath.Join(dir, "tokens"), quiet), stop}
-	go v.revoker.Run(ctx)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait) // the revoker may be saving into dir, which is removed next
+	running.Go(func() { v.revoker.Run(ctx) })
 	go ring.Watch(ctx, quiet)
 	return v
 }
