@@ -9,6 +9,8 @@
 - The audit cannot tell which gate inherits a stopping gate's answers, so it lets the kill of any gate after that stop explain a lost one. The drills' scorer counts a failover's extra calls as runs.
 - A drill's lateness is excused by the worst wait of any of the test's processes, so a busy host excuses most of it. Under 8 cores, CI's audits only log breaches of timing.
 - The scorer flags a promise if other load comes or goes later and steering makes up for it: `FAULTS(8200150)`, `FAULTS(8200415)`.
+- `TestLongContextsComeBackToTheCachesThatTheyLeft` no longer shows F6. The halves of the two tests of density that ask for no allowance are expected to fail, so they guard nothing. A site that is split in half has no test of its own cut (CU4).
+- The models of an area's calls have no site of 0.6.0, and that of holdings never restores a giver.
 - After some fixes the case that showed the bug was run again, but not its control.
 
 ## Left by the fixes of 0.7.0, with no test
@@ -32,6 +34,13 @@ Each bug's own file has more.
 
 ## Seen once, or not traced
 
+- In the records of 0.7.0, `power_kw` was too high in 2 to 7% of readings, mostly beside killed engines or paused gates, so a cut read too low.
+- Of the fleet's 200 random fault schedules, 51022 has `over_lease` and 51149 `displaced_by_guests`.
+- With home's pool cordoned, a rise in traffic gets 503s until the lease grows, even for requests that may wait. By reading, a downgraded answer never moves to a peer.
+- Upgrading a peer once made a cut that rested on it fall to 9.4 of 10.8 kW, which status reported. At a site other than the giver, an area's report never becomes final if some site never took its part.
+- With `pythonic`, `n: 2` and a stop string after the call, the second choice's whole call once said `length`.
+- Two routers died while paused, with nothing logged, in records on a shared host.
+- A test's vLLM once lost the port that it had chosen, on a host with many others, and the test then waited for it for ten minutes.
 - Gates report the power of their own tests only in part, though status now allows for [a start](bugs/OV6-status-trails-unreported-work.md). [The second check](checking-the-release.md#a-second-check-after-the-last-changes) found this and the next two.
 - On sites of 50 to 90 kW with prefill workers or groups, `delivered_kw` was up to 1.5 kW too high for about a second, on cuts far deeper than asked. A reading's error of timing probably moves the floor.
 - Two batches of 2,048 embeddings at a peer were 0.1 s late. Their replies took 0.9 s from engine to client on a busy host, and such replies took 0.3 to 0.7 s at home. Admission may not count that time.
