@@ -14,5 +14,8 @@ The leader puts the contexts in the entry, so an entry of 0.6.0 replays as it di
 **Tests.** `TestARouterThatStartsAfterAPoolsGatesHaveLeftGivesItsContext` was seen to fail without the router's part. `TestAPoolsContextIsKeptOnlyWhileItHasNoInstances` covers the ledger's.
 
 **Cost.** An optional field in the ledger's entries and snapshots of format 7, and in the roster, for at most 127 pools.
+If two sites have both given up a longer pool that a class still lists, and home's router starts after its shorter pool has left too, the fallback refuses that class's uncapped requests. Home cannot tell which pool is coming back, and a refusal ranks below a short answer.
+
+**What the fix broke.** Its check on real processes found that refusal with any router, as soon as home's shorter pool left. The router now goes by the context with which it last served the class. `TestAPoolThatWasGivenUpStaysUntoldWhenTheShorterOneLeavesToo` was seen to fail without that.
 
 **What is left** is [X9601](X9601-list-of-models-omits-a-departed-context.md).

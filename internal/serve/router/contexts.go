@@ -26,7 +26,7 @@ func (rt *Router) tellContexts(header http.Header, classes ...fleet.Class) {
 	header.Set(chat.HeaderContext, byPool.Encode())
 }
 
-// vacatedContext is the context that the roster keeps for a pool with no instances. It is 0 if one of the classes is now served with
+// vacatedContext is the context that the roster keeps for a pool with no instances. It is 0 if one of the classes was last served with
 // a shorter one: the pool may have gone for good, and a fallback just like this site would then always refuse that class.
 func (rt *Router) vacatedContext(pool fleet.Pool, classes []fleet.Class) int {
 	roster := rt.feed.View().Roster
@@ -39,7 +39,11 @@ func (rt *Router) vacatedContext(pool fleet.Pool, classes []fleet.Class) int {
 	}
 	tokens := roster.Vacated[at].Tokens
 	for i := range classes {
-		if served := rt.core.LongestContext(&classes[i], false); classes[i].Allows(pool) && served > 0 && served < tokens {
+		served := 0
+		for _, other := range classes[i].Pools {
+			served = max(served, rt.core.LastPoolContext(other))
+		}
+		if classes[i].Allows(pool) && served > 0 && served < tokens {
 			return 0
 		}
 	}

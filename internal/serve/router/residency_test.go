@@ -130,6 +130,16 @@ func TestAFallbackThatHasLostTheSamePoolRefusesNothing(t *testing.T) {
 	}
 }
 
+func TestAPoolThatWasGivenUpStaysUntoldWhenTheShorterOneLeavesToo(t *testing.T) {
+	s := siteThatLostItsLargePool(t)
+	require.Equal(t, "large=0&small=1000", s.send(ask{router: 1, class: "flex"}).readAll().Header.Get(chat.HeaderContext))
+	s.revise(func(roster plan.Roster) plan.Roster {
+		leave := &membership.Change{Leave: []string{s.machines[0].name}, Contexts: []plan.PoolContext{{Pool: fleet.Small, Tokens: 1000}}}
+		return membership.Import(&roster).Apply(time.Time{}, leave).Roster()
+	})
+	assert.Equal(t, "large=0&small=1000", s.send(ask{router: 1, class: "flex"}).readAll().Header.Get(chat.HeaderContext))
+}
+
 func TestANewRoutersListOfModelsGivesTheContextOfALongerPoolThatHasLeft(t *testing.T) {
 	s := siteThatLostItsLargePool(t)
 	require.Equal(t, "large=2000", s.send(ask{router: 1}).readAll().Header.Get(chat.HeaderContext))
