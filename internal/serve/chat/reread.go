@@ -386,7 +386,7 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 		a.failure = errSpoiltCall()
 		return
 	}
-	a.voidCalls(w, !a.request.greedy() && !extends)
+	a.voidCalls(w, !a.request.greedy() && !extends, a.spoilsLaterText(w, len(calls)-len(streamed)))
 	if a.toolCalls != nil {
 		a.toolCalls[w.index] = nil
 	}
@@ -402,8 +402,8 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 
 // voidCalls takes a choice's calls out of the held events, with their details if those describe another draw.
 // Text that came after the first call stays, since no reread gives it again, unless it is spoilt.
-func (a *Answer) voidCalls(w *witness, redrawn bool) {
-	opened, spoilt := false, a.spoilsLaterText(w)
+func (a *Answer) voidCalls(w *witness, redrawn, spoilt bool) {
+	opened := false
 	for _, held := range a.heldOf(w) {
 		var void []string
 		list := view(*held).Get("choices.0.delta.tool_calls")
@@ -425,7 +425,8 @@ func (a *Answer) voidCalls(w *witness, redrawn bool) {
 }
 
 // spoilsLaterText reports whether a choice's text after its first call has a call's markup. vLLM's choices share a parser, which mixes their output.
-func (a *Answer) spoilsLaterText(w *witness) bool {
+// With a stop string, qwen3_coder also gives whole calls as text. missed is how many more calls the reread has than the stream.
+func (a *Answer) spoilsLaterText(w *witness, missed int) bool {
 	later, opened := "", false
 	for _, held := range a.heldOf(w) {
 		delta := view(*held).Get("choices.0.delta")
@@ -434,8 +435,16 @@ func (a *Answer) spoilsLaterText(w *witness) bool {
 		}
 		opened = opened || delta.Get("tool_calls.0").Exists()
 	}
-	return a.request.Choices > 1 && callMarkupTag.MatchString(later)
+	if later = strings.TrimSpace(later); later == "" {
+		return false
+	}
+	onlyMissedCalls := a.lags() && len(taggedCall.FindAllString(later, -1)) == missed && blank(taggedCall.ReplaceAllString(later, ""))
+	return onlyMissedCalls || a.request.Choices > 1 && (callMarkupTag.MatchString(later) || strings.HasSuffix(closingCallTag, later))
 }
+
+const closingCallTag = "</tool_call>"
+
+var taggedCall = regexp.MustCompile(`(?s)<tool_call>.*?` + closingCallTag)
 
 // heldOf returns a choice's events that the client has not had.
 func (a *Answer) heldOf(w *witness) (events []*[]byte) {

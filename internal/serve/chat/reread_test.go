@@ -300,3 +300,23 @@ func TestAMovedAnswerAfterAPrefillKeepsTheClosingTagThatItsModelWrote(t *testing
 	_, second, _ := engine.move(t, prefill+streamed+sampled+"}", 6)
 	assert.Contains(t, strings.Join(engine.prompt(gjson.ParseBytes(second.EngineBody())), ""), " look"+closeThink+"It")
 }
+
+func TestAnAnswerWhosePrefillOpensThinkingMovesWhole(t *testing.T) {
+	const begun, thought = openThink + "So now I", " will look it up"
+	const prefill = `{"model":"m","continue_final_message":true,"messages":[{"role":"user","content":"x"},{"role":"assistant","content":"` + begun + `"}]`
+	for where, events := range map[string]int{"before the closing tag": 3, "after it": 8} {
+		engine := vllm{reasoning: "qwen3", script: tokenize(closeThink + begun + thought + closeThink + shown)}
+		c, second, _ := engine.move(t, prefill+streamed+sampled+"}", events)
+		engine.drifts, engine.opening = true, openThink+"\n\n"+closeThink+begun // a new draw from the client's prompt has other words
+		require.True(t, engine.run(c, second, -1))
+		got := ""
+		out, err := second.End()
+		if err == nil {
+			c.take(out, nil)
+			whole, _ := c.read()
+			got = whole.Choices[0].Message.Content
+		}
+		require.Contains(t, thought+shown, got)
+		knownbug.Expect(t, "X9701", func(t knownbug.T) { assert.Equal(t, thought+shown, got, "%s: %v", where, err) })
+	}
+}
