@@ -30,6 +30,14 @@ At `0bd68316`, short requests cost 4 to 9% more at the median, and 21% in the wo
 | `short` | 1.15, 1.29, 1.23 | 1.23, 1.28, 1.49 |
 | `short+keyed` | 1.44, 1.47, 1.72 | 1.61, 1.51, 1.84 |
 
+At `608fdf7e`, which has the release's code, all three cost 7 to 8% more at the median, and 16% in the worst pair. Streams are now outside 0.6.0's range, mostly at the gates. We did not find which fix that is.
+
+| Traffic | 0.6.0 | `608fdf7e` |
+|---|---|---|
+| `stream` | 11.5, 11.4, 10.8 | 12.2, 12.3, 12.5 |
+| `short` | 1.25, 1.33, 1.28 | 1.31, 1.36, 1.38 |
+| `short+keyed` | 1.58, 1.63, 1.51 | 1.81, 1.63, 1.71 |
+
 Runs of 5 s do not reach the limit on a key's kept answers. Long prompts, and the extra tokenizing of each handover, were not measured.
 
 ## The planner
