@@ -84,6 +84,24 @@ func TestTheFirstPlanAfterARecoveryHasGatesThatTheBackupLacks(t *testing.T) {
 	}
 }
 
+func TestOnlyARecoveryIsTakenToHaveForgottenWorkers(t *testing.T) {
+	s := newSite(t)
+	elect := func() []plan.DepartedWorker {
+		lead := NewHub(s.options(pki.Controller, "c")).Lead(s.ledger)
+		lead.Resign() // so that only the test records
+		lead.members.record(t.Context())
+		return s.recorded().Departed
+	}
+	assert.Empty(t, elect())
+	require.EqualValues(t, 1, s.recorded().Epoch)
+	s.ledger.edit(func() { s.ledger.epoch = 2 })
+	departed := elect()
+	require.Len(t, departed, 1)
+	assert.True(t, departed[0].Unknown())
+	assert.Positive(t, departed[0].LeftAtMS)
+	assert.Equal(t, departed, elect())
+}
+
 func TestARecoveredRosterWaitsForEveryGatesAddress(t *testing.T) {
 	s := newSite(t)
 	s.clock = clock.New(0.001) // so that the wait for gates that may be gone does not end

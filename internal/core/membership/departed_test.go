@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
+// startWorker starts a gate with two workers.
 func (s *site) startWorker(name, token string, engines uint64) *node {
 	n := s.startGate(name, token, 2)
 	n.gate.Engines = engines
@@ -16,6 +18,14 @@ func (s *site) startWorker(name, token string, engines uint64) *node {
 		n.gate.Instances[i].Pool = fleet.Large.Workers()
 	}
 	return n
+}
+
+// departedGates names the gate of each departed worker.
+func (s *site) departedGates() (gates []string) {
+	for _, worker := range s.record.Departed {
+		gates = append(gates, worker.Gate)
+	}
+	return gates
 }
 
 func TestAWorkerIsRememberedHoweverItsGateLeaves(t *testing.T) {
@@ -34,8 +44,8 @@ func TestAWorkerIsRememberedHoweverItsGateLeaves(t *testing.T) {
 			s.run(2 * DropS)
 			require.Len(t, s.record.Gates, 3, name)
 			roster := s.record.Roster()
-			require.Len(t, Import(&roster).Departed, 1, name)
-			assert.Equal(t, "worker", roster.Departed[0].Gate, name)
+			require.Len(t, Import(&roster).Departed, 2, name)
+			assert.Equal(t, []string{"worker", "worker"}, s.departedGates(), name)
 			assert.Greater(t, roster.Departed[0].LeftAtMS, int64(5000), name)
 		}
 	}
@@ -48,12 +58,11 @@ func TestAWorkerIsForgottenOnceAGateOfItsNameOrEnginesIsListed(t *testing.T) {
 	s.run(5)
 	s.silence(workers...)
 	s.run(2 * DropS)
-	require.Len(t, s.record.Departed, 3)
+	require.Len(t, s.record.Departed, 6)
 	s.startWorker("a", "pods", 0)
 	s.startWorker("new-b", "pods", 2)
 	s.run(5)
-	require.Len(t, s.record.Departed, 1)
-	assert.Equal(t, "c", s.record.Departed[0].Gate)
+	assert.Equal(t, []string{"c", "c"}, s.departedGates())
 }
 
 func TestAWorkerThatItsGateDropsIsRemembered(t *testing.T) {
@@ -69,7 +78,44 @@ func TestAWorkerThatItsGateDropsIsRemembered(t *testing.T) {
 		moves.Address, moves.gate.Address = "elsewhere:1", "elsewhere:1"
 		s.run(5)
 		require.Equal(t, "elsewhere:1", s.member("moves").Address, name)
-		require.Len(t, s.record.Departed, 1, name)
-		assert.Equal(t, "drops", s.record.Departed[0].Gate, name)
+		assert.Equal(t, []string{"drops", "drops"}, s.departedGates(), name)
 	}
+}
+
+func TestAGateThatDropsOneOfItsWorkersIsRememberedUntilItHasBoth(t *testing.T) {
+	for name, awayS := range map[string]float64{"restarted": 2, "left and returned": 2 * DropS} {
+		s := newSite(t)
+		s.startGates("stays", 3)
+		gate := s.startWorker("drops", "", 1)
+		s.run(5)
+		s.silence(gate)
+		s.run(awayS)
+		gate = s.startWorker("drops", "", 1)
+		gate.gate.Instances = gate.gate.Instances[:1]
+		s.run(5)
+		s.startGates("later", 1)
+		s.run(5)
+		require.Len(t, s.member("drops").Instances, 1, name)
+		assert.Contains(t, s.departedGates(), "drops", name)
+
+		s.silence(gate)
+		s.run(awayS)
+		s.startWorker("drops", "", 1)
+		s.run(5)
+		assert.Empty(t, s.departedGates(), name)
+	}
+}
+
+func TestAWorkerThatItsGateExchangesForAnotherIsRemembered(t *testing.T) {
+	s := newSite(t)
+	s.startGates("stays", 3)
+	gate := s.startWorker("exchanges", "", 1)
+	s.run(5)
+	s.silence(gate)
+	s.run(2)
+	gate = s.startWorker("exchanges", "", 2)
+	gate.Address, gate.gate.Address = "elsewhere:1", "elsewhere:1"
+	s.run(5)
+	require.EqualValues(t, 2, s.member("exchanges").Engines)
+	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.Contains(t, s.departedGates(), "exchanges") })
 }

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -41,13 +42,19 @@ func (in *instance) proveConnector(engine *upstream.Engine, model string, rank *
 	if !proof.known.Load() {
 		process, _ := in.engine.Process(ctx) // an engine without metrics still serves
 		proof.startedUnix.Store(process.StartedUnix)
-		reply, err := engine.Reply(ctx, upstream.Call{Endpoint: chat.Completions, Rank: rank, Body: chat.ConnectorTestBody(model)})
-		if err == nil {
-			_, err = chat.ReadHandover(reply)
-		}
+		err := testConnector(ctx, engine, model, rank)
 		told, answered := errors.AsType[*chat.Error](err)
 		proof.lacks.Store(errors.Is(err, chat.ErrNoConnector))
 		proof.known.Store(err == nil || proof.lacks.Load() || answered && told.ClientFault())
 	}
 	return !proof.lacks.Load()
+}
+
+// testConnector returns nil if the engine offers a context, and chat.ErrNoConnector if it reads the prompt and offers none.
+func testConnector(ctx context.Context, engine *upstream.Engine, model string, rank *int) error {
+	reply, err := engine.Reply(ctx, upstream.Call{Endpoint: chat.Completions, Rank: rank, Body: chat.ConnectorTestBody(model)})
+	if err == nil {
+		_, err = chat.ReadHandover(reply)
+	}
+	return err
 }

@@ -108,7 +108,7 @@ type Gate struct {
 	// transfers is set while the gate passes its finished answers on. handedOver is set once a stopping gate has done so.
 	transfers  atomic.Pointer[transfers]
 	handedOver atomic.Bool
-	// tellOfWorkers closes toldOfWorkers, once a plan has shown prefill workers that the config lacks.
+	// tellOfWorkers closes toldOfWorkers, once there may have been prefill workers that the config lacks.
 	tellOfWorkers func()
 	toldOfWorkers chan struct{}
 	// readers counts the streams that carry an answer.

@@ -73,6 +73,13 @@ func (in *instance) loseFetch(record *fetchRecord) {
 
 // transferIsOver reports whether a lost fetch is known to write no more. It waits for as long as the transfer is stalled.
 func (in *instance) transferIsOver(record *fetchRecord) bool {
+	select {
+	case <-in.neverHadWorkers:
+		if record.CallID == "" {
+			return true
+		}
+	default:
+	}
 	ctx, cancel := in.checkContext(in.gate.life)
 	defer cancel()
 	process, err := in.engine.Process(ctx)

@@ -153,7 +153,7 @@ func (in *instance) probe(identify bool) {
 		in.engine.CheckCache(ctx)
 	}
 	if proves {
-		in.judgePast(ctx)
+		in.judgePast(ctx, model.Name)
 		in.tryNamingRanks(ctx, model.Name)
 	}
 	if proves && joins && in.gate.Machine.Engines[in.index].Prefills() {

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -66,7 +67,7 @@ func (in *instance) noteRefusal(err error) {
 }
 
 // judgePast is called when the engine first answers, before the gate's own calls have moved its counters.
-func (in *instance) judgePast(ctx context.Context) {
+func (in *instance) judgePast(ctx context.Context, model string) {
 	if !in.mayFetch() || in.pastSeen.Swap(true) {
 		return
 	}
@@ -81,17 +82,29 @@ func (in *instance) judgePast(ctx context.Context) {
 		}
 		in.pastJudged.Store(in.gate.life.Err() == nil) // a gate that has stopped takes up no lost fetch, and must not mark it as ended
 	}
-	pool := in.gate.Machine.Engines[in.index].Pool
-	if in.gate.HasWorkers[pool] {
-		judge()
-		return
-	}
-	go func() { // the config may have lost a worker whose engine runs on
-		if in.gate.planHasWorkers(pool) {
-			in.gate.tellOfWorkers()
+	g, pool := in.gate, in.gate.Machine.Engines[in.index].Pool
+	judgeByPlan := func() { // the config may have lost a worker whose engine runs on
+		if g.planHasWorkers(pool) {
+			g.tellOfWorkers()
 			judge()
 		}
-	}()
+	}
+	switch {
+	case g.HasWorkers[pool]:
+		judge()
+	case g.feed.View().Held.Plan != nil:
+		judgeByPlan()
+	case accounted || errors.Is(testConnector(ctx, in.engine, model, nil), chat.ErrNoConnector): // it has lost no fetch
+		go judgeByPlan()
+	default: // With no controller a plan may never come, so a router's roster can clear the engine too.
+		g.tellOfWorkers()
+		judge()
+		go func() {
+			if !g.planHasWorkers(pool) && g.life.Err() == nil {
+				close(in.neverHadWorkers)
+			}
+		}()
+	}
 }
 
 // markFetches records the time, if no fetch is open. It adds the engine's count of unread tokens, if no other prompt of the gate's is in that either.
@@ -171,6 +184,10 @@ func (in *instance) fenceEveryWorker() (fenced bool) {
 	in.fenceErrand.Store(&outcome)
 	select {
 	case fenced = <-outcome:
+	case <-in.neverHadWorkers:
+		if !in.fenceErrand.CompareAndSwap(&outcome, nil) { // a router has the errand, whose fetches must not meet clients' work
+			<-outcome
+		}
 	case <-in.gate.life.Done():
 	}
 	if fenced { // a worker may yet ask for a release under a lost fetch's id

@@ -142,12 +142,73 @@ func TestADecoderWithNoRecordWaitsForAWorkerThatTheConfigHasLost(t *testing.T) {
 	}
 }
 
-func TestADecoderWhoseConfigHasLostItsWorkerTakesNoWorkBeforeItsFirstPlan(t *testing.T) {
-	p := newTwoLegs(t, 4, asUsual, asUsual)
-	p.retireWorker(siteNoon)
+// restartWithNoWorkerInConfig gives the decoder a gate whose config has no worker, and whose directory does not explain an aborted prompt.
+// It returns once that gate has tested its engines.
+func (p *twoLegs) restartWithNoWorkerInConfig() {
 	p.worker.role = ""
 	p.restartDecodersGate(abortedPrompt)
 	p.await("the gate to test its engines", func() bool { return p.decoder.gate.Ready() == nil })
+}
+
+func TestADecoderWhoseConfigHasLostItsWorkerTakesNoWorkBeforeItsFirstPlan(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.retireWorker(siteNoon)
+	p.restartWithNoWorkerInConfig()
+	require.True(t, p.decoder.hasProblem(lostFetch))
+	require.True(t, p.decoderStaysOut())
+	p.restartWithNoWorkerInConfig()
+	require.True(t, p.decoder.hasProblem(lostFetch), "a gate that stops has not cleared its engine")
+	p.tellTime(siteNoon)
+	assert.True(t, p.decoderStaysOut())
+}
+
+func TestAnEngineWithNoConnectorServesBeforeItsFirstPlan(t *testing.T) {
+	p := newTwoLegs(t, slowClock, asUsual, asUsual)
+	p.noConnector.Store(true)
+	p.retireWorker(siteNoon)
+	p.restartWithNoWorkerInConfig()
+	assert.False(t, p.decoder.hasProblem(lostFetch))
+}
+
+func TestAnEngineWhosePoolNeverHadAWorkerServesWithNoPlan(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.drop(p.worker)
+	p.restartWithNoWorkerInConfig()
+	p.awaitFence()
+}
+
+func TestAFirstPlanWithNoWorkersEndsTheWaitForAnAbsentGate(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.drop(p.worker, "of an unknown type")
+	p.restartWithNoWorkerInConfig()
+	require.True(t, p.decoder.hasProblem(lostFetch))
+	p.tellTime(siteNoon)
+	p.awaitFence()
+}
+
+// forgetWorker gives routers the roster of a ledger that was recovered from before the worker joined.
+func (p *twoLegs) forgetWorker(at time.Time) {
+	p.revise(func(roster plan.Roster) plan.Roster {
+		roster.Revision, roster.Members, roster.Departed = roster.Revision+1, roster.Members[1:], []plan.DepartedWorker{{LeftAtMS: at.UnixMilli()}}
+		return roster
+	})
+}
+
+func TestADecoderWithNoRecordWaitsForWorkersThatARecoveryMayHaveForgotten(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.forgetWorker(siteNoon)
+	p.restartDecodersGate(fmt.Sprint(abortedPrompt, "process_start_time_seconds ", time.Now().Add(-time.Hour).Unix()))
+	p.tellTime(siteNoon)
+	require.True(t, p.decoderStaysOut())
+	p.tellTime(siteNoon.Add(2 * time.Hour)) // so the engine started after the recovery
+	p.awaitFence()
+}
+
+func TestADecoderWaitsForAWorkerThatBothTheLedgerAndTheConfigHaveLost(t *testing.T) {
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	p.forgetWorker(siteNoon)
+	p.tellTime(siteNoon)
+	p.restartWithNoWorkerInConfig()
 	out := p.decoder.hasProblem(lostFetch)
 	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, out) })
 }

@@ -29,8 +29,8 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 		return // its engine may run on, with a transfer that has stalled
 	}
 	if slices.ContainsFunc(roster.Departed, func(worker plan.DepartedWorker) bool {
-		return serves(&asked.Model, worker.Pool, worker.Model, worker.Revision) && worker.LeftAtMS >= asked.NoFetchAtMS &&
-			!becameDecoder(roster, &worker, asked.Decoder)
+		mayHaveServed := worker.Unknown() || serves(&asked.Model, worker.Pool, worker.Model, worker.Revision)
+		return mayHaveServed && worker.LeftAtMS >= asked.NoFetchAtMS && !becameDecoder(roster, &worker, asked.Decoder)
 	}) {
 		return // only the decoder's restart, or that gate's return, can rule out such a transfer
 	}
