@@ -45,8 +45,7 @@
   `TestAWorkerThatItsGateDropsIsRemembered` has a gate that comes back without its worker, and was seen to fail while any gate of that name cleared the entry.
 - **Cost.** A decoder must be restarted if its gate loses its directory after any worker has left in the engine's life, or if a worker leaves while that gate is down, or up to 8 s before it is killed, and the next has no record. With no prefix cache, a gate never has one. Retiring that worker no longer helps.
   A decoder's gate writes one small file each second. Ledger format 7 has an optional list, and older entries add nothing to it.
-- **Limit.** A worker that left under controllers of 0.6.0 is known only while it is absent. A gate that returns with a worker in that pool is taken to have the same ones, or to have stopped them.
-  By reading, a recovery forgets those that left since its backup, if no controller still has the last roster.
+- **Limit.** A worker that left under controllers of 0.6.0 is known only while it is absent.
 
 ## A worker that the config has lost
 
@@ -58,5 +57,46 @@
 - **Cost.** One more scrape of each vLLM as its gate starts. A pool that has given up its workers keeps the costs of this bug's fixes.
 - **Found by the check of that fix.** A worker whose role was changed waited for itself until its engine restarted. A gate's only engine no longer does (`TestAWorkerThatBecameADecoderDoesNotWaitForItself`, seen to fail without that).
   One of several still does. An engine with no counters and no start time also stays out at each start of a gate with a new directory, for as long as the ledger lists any worker of its pool. It must then be restarted.
-- **Still open.** That gate serves until its first plan comes, which is long only with no controller: `TestADecoderWhoseConfigHasLostItsWorkerTakesNoWorkBeforeItsFirstPlan`.
-  To wait for a plan would keep every site's restarted gates out while controllers are down, with workers or without.
+
+## Before the first plan
+
+- **How it showed.** On vLLM 0.10.2, as above, but with the controller down and the router restarted, so that no node had a plan to pass on. The new gate was ready in 3 s, and the one long prompt that was being read as the stall ended got a wrong answer.
+- **Cause.** That gate served until its first plan came.
+- **Fix.** With no plan, and counters that its directory does not explain, a gate asks its engine for a context. One that offers none has no connector, has never fetched, and serves.
+  Any other is put out as a decoder with no record. A router's roster clears it in the usual way, which needs no controller, and so does a first plan that shows no worker. A gate that already has a plan now judges before its engine is up, not beside that.
+  In the same case the decoder stayed out and refused that prompt. It returned 0.6 s after its engine restarted, still with no controller.
+- **Not built.** To wait for the plan alone would keep out every engine with a connector for as long as controllers are down, and the simulated engines all have one.
+- **Tests.** `TestADecoderWhoseConfigHasLostItsWorkerTakesNoWorkBeforeItsFirstPlan` was expected to fail. `TestAnEngineWithNoConnectorServesBeforeItsFirstPlan`, `TestAnEngineWhosePoolNeverHadAWorkerServesWithNoPlan` and `TestAFirstPlanWithNoWorkersEndsTheWaitForAnAbsentGate` guard the cost.
+- **Cost.** The table has the seconds from a gate's start until it was ready, with a new directory and a vLLM that had aborted prompts, in a pool with no workers. Each is the range of three starts.
+  With no plan, an engine that has a connector or fails the test also waits for any absent gate that may have a worker, and for a controller if the ledger has been recovered in its life. The test holds one of its blocks until vLLM's timeout.
+
+| Engine | Controller | Before | After |
+|---|---|---|---|
+| No connector | Up | 0.62 | 0.61 to 0.64 |
+| No connector | Down, and no node has a plan | 3.05 | 3.05 to 3.06 |
+| Connector | Up | 0.63 to 0.67 | 0.64 to 0.69 |
+| Connector | Down, and no node has a plan | 3.05 to 3.06 | 4.06 |
+
+## A worker that a recovery has forgotten
+
+- **How it showed.** On vLLM 0.10.2, a worker joined after the backup and was retired in a stall. After `recover`, a gate with a new directory served, and gave a wrong answer as above.
+- **Fix.** The first roster after a recovery lists one departed worker with no name, which counts for every model. The decoder then stayed out until its engine restarted.
+- **Tests.** `TestOnlyARecoveryIsTakenToHaveForgottenWorkers` (`feed`) and `TestADecoderWithNoRecordWaitsForWorkersThatARecoveryMayHaveForgotten` were each seen to fail without it.
+- **Cost.** In a pool with workers, a recovery costs what any worker's leaving does: a decoder that is older than it must be restarted if its gate loses its directory. The ledger's entries have no new field.
+
+## One of a gate's several workers
+
+- **Cause.** Any one worker cleared the entries of all that its gate had had in that pool.
+- **Fix.** The ledger has an entry for each worker, and clears those that left together only when their gate has as many again.
+- **Test.** `TestAGateThatDropsOneOfItsWorkersIsRememberedUntilItHasBoth` (`membership`) was seen to fail without it.
+- **Cost.** A gate with eight workers takes eight of the ledger's 1,000 entries.
+
+## Still open
+
+Each needs a stalled fetch, a gate with no record of it, and a worker's engine that runs on. None has been shown on real processes.
+
+- **A gate returns with another worker in the place of one:** `TestAWorkerThatItsGateExchangesForAnotherIsRemembered`. Its engines' id changes, but so it does when its host reboots or its container restarts.
+  To go by that id would keep decoders out for good after a rollout of such gates. To tell these apart, the ledger would need each worker's URL.
+- **A recovery goes back to before the pool's first worker, and the config has lost its last:** `TestADecoderWaitsForAWorkerThatBothTheLedgerAndTheConfigHaveLost`. The gate's plan then shows no worker.
+  To doubt every pool after a recovery would keep engines out until they restart on sites that never had a worker, whose gates keep no dates.
+- **The ledger starts empty,** by reading. That looks like a new site, whose engines may have served under another router.
