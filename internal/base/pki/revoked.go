@@ -27,24 +27,7 @@ var ErrRevoked = errors.New("its join token has been revoked")
 // TokenID names the join token for which a certificate was signed, and tells nothing of its secret. A certificate file has none.
 type TokenID string
 
-// UnnamedToken stands for the token of any certificate that a controller of 0.6.0 signed.
-const UnnamedToken TokenID = "0000000000000000"
-
-func tokenIn(certificate *x509.Certificate) TokenID {
-	if certificate.Subject.SerialNumber == "" && peerIn(&x509.Certificate{Subject: certificate.Issuer}).Role == Controller {
-		return UnnamedToken
-	}
-	return TokenID(certificate.Subject.SerialNumber)
-}
-
-// AnnouncedStage is a leader's stage for its plans. While UnnamedToken has notice it is one that no node has,
-// since nothing else makes a node of 0.6.0 renew at once.
-func (id *Identity) AnnouncedStage() Stage {
-	if _, listed := id.Revocations()[UnnamedToken]; listed && id.revoked.check(UnnamedToken) == nil {
-		return id.Stage() ^ 2
-	}
-	return id.Stage()
-}
+func tokenIn(certificate *x509.Certificate) TokenID { return TokenID(certificate.Subject.SerialNumber) }
 
 // Revocation says when a token was revoked.
 type Revocation struct {

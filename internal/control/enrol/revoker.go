@@ -138,11 +138,6 @@ func (r *Revoker) review() {
 	for token := range inForce {
 		delete(listed, token)
 	}
-	for _, revocation := range maps.Clone(listed) {
-		if first, has := listed[pki.UnnamedToken]; !revocation.Foreign && (!has || revocation.AtUnixS < first.AtUnixS) {
-			listed[pki.UnnamedToken] = revocation
-		}
-	}
 	maps.Copy(r.known, inForce)
 	r.identity.SetRevocations(listed)
 }

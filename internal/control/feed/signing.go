@@ -50,7 +50,7 @@ func signPlan(signer trust, p *plan.Plan, roster digest) *wholePlan {
 	lists := p.Excerpt(0, len(p.Roles))
 	detail := slices.Concat(convert[byte](lists.Roles), lists.Groups, encode(p.Pools))
 	body := outlineBody{Plan: p.With(plan.Excerpt{}, nil), SlotCount: len(p.Roles), Roster: roster, Detail: sha256.Sum256(detail)}
-	body.Stage, body.Revoked = signer.identity.AnnouncedStage(), signer.identity.Revocations()
+	body.Stage, body.Revoked = signer.identity.Stage(), signer.identity.Revocations()
 	body.Plan.Version = plan.Version{}
 	signed := append(must(binary.Append(nil, binary.BigEndian, p.Version)), pack(body)...)
 	body.Plan.Version = p.Version
