@@ -2,6 +2,8 @@ package router_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -109,11 +111,14 @@ func TestAWorkerThatLeftWhileADecoderLoadedDoesNotKeepItOut(t *testing.T) {
 	p.decoder.kill()
 	<-p.decoder.stopped
 	engine.Close()
+	// Another socket could take the port at its old address while it loads.
+	address := fmt.Sprintf("127.250.%d.%d:%d", rand.N(250), 1+rand.N(250), engine.Listener.Addr().(*net.TCPAddr).Port)
+	engine.URL = "http://" + address
 	engine.moreMetrics.Store(new(fmt.Sprint("process_start_time_seconds ", time.Now().Unix())))
 	p.decoder.start()
 	p.retireWorker(siteNoon)
 	p.await("a refused probe", func() bool { return p.decoder.hasProblem("engine large takes no work") })
-	loaded := &httptest.Server{Listener: p.listen(engine.Listener.Addr().String()), Config: &http.Server{Handler: engine.Config.Handler, ReadHeaderTimeout: patience}}
+	loaded := &httptest.Server{Listener: p.listen(address), Config: &http.Server{Handler: engine.Config.Handler, ReadHeaderTimeout: patience}}
 	loaded.Start()
 	t.Cleanup(func() {
 		loaded.CloseClientConnections()
