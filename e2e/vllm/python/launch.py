@@ -21,20 +21,30 @@ vllm.platforms.builtin_platform_plugins["cpu"] = lambda: "vllm.platforms.cpu.Cpu
 vllm.envs.environment_variables["VLLM_WORKER_MULTIPROC_METHOD"] = lambda: "fork"
 
 
-def is_free(port: int) -> bool:
-    with socket.socket() as probe:
-        try:
-            probe.bind(("", port))
-        except OSError:
-            return False
-        return True
+held_ports: list[socket.socket] = []
+
+
+def hold(port: int) -> bool:
+    """Binds the port for as long as this process lives, so that no other launch chooses it. A listener with SO_REUSEADDR can still have it."""
+    holder = socket.socket()
+    try:
+        holder.bind(("", port))
+    except OSError:
+        holder.close()
+        return False
+    if sys.platform == "linux":
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        held_ports.append(holder)
+    else:  # where a held port would stop vLLM's own listener
+        holder.close()
+    return True
 
 
 def quiet_port(count: int = 1) -> int:
-    """The first of so many in a row. vLLM binds a port long after choosing it. The kernel gives none of these to another test meanwhile."""
+    """The first of so many in a row. vLLM binds a port long after choosing it, and waits for ever if another engine has taken it by then."""
     while True:
         port = random.SystemRandom().randrange(12_000, 30_000)
-        if all(is_free(port + offset) for offset in range(count)):
+        if all(hold(port + offset) for offset in range(count)):
             return port
 
 
