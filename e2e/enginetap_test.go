@@ -142,7 +142,7 @@ func (tap *engineTap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	request, _ := http.NewRequestWithContext(r.Context(), r.Method, tap.engines[index]+"/"+path, bytes.NewReader(body))
 	request.Header = r.Header.Clone()
-	response, err := http.DefaultClient.Do(request)
+	response, err := sendRequest(request)
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}

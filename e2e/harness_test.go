@@ -153,7 +153,7 @@ func callOnce(t *testing.T, method, url, token, body string) (code int, reply st
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
-	response, err := http.DefaultClient.Do(request)
+	response, err := sendRequest(request)
 	if err != nil {
 		return 0, err.Error()
 	}
@@ -163,6 +163,17 @@ func callOnce(t *testing.T, method, url, token, body string) (code int, reply st
 		return 0, err.Error()
 	}
 	return response.StatusCode, text.String()
+}
+
+var unpooled = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// sendRequest gives all but a GET a new connection. llama.cpp closes one after a stream without saying so, and a node may have
+// been killed. If a pooled connection proves closed, Go sends only a GET again.
+func sendRequest(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet {
+		return http.DefaultClient.Do(request)
+	}
+	return unpooled.Do(request)
 }
 
 // chatBody asks a simulated engine for an answer of so many tokens.

@@ -76,7 +76,6 @@ func TestAMoveKeepsEveryFieldOfLlamaCpp(t *testing.T) {
 	}
 	var asked, wrong, failed int
 	for _, fields := range llamaFields {
-		http.DefaultClient.CloseIdleConnections() // llama.cpp may be closing an idle one, and a POST is not sent again
 		want, failure := ask("http://"+site.addresses[0], "", fields)
 		require.Empty(t, failure, fields)
 		for _, events := range []int{4, 20, 38} {

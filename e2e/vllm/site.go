@@ -1,6 +1,7 @@
 package vllm
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,8 @@ func Main(m *testing.M) {
 		os.Exit(cli.Run(os.Args[1:]))
 	}
 	os.Setenv(asEbbgate, "1")
+	// vLLM closes a connection that has been idle for 5 s. A test's own POST that meets that close would not be sent again.
+	http.DefaultTransport.(*http.Transport).DisableKeepAlives = true
 	testlock.Run(m)
 }
 
