@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -29,9 +30,15 @@ func TestEnrolledGatesThatStartUnderRestoredControllersBecomeReady(t *testing.T)
 	}
 	restart(func(dataDir, copyDir string) { require.NoError(t, os.CopyFS(copyDir, os.DirFS(dataDir))) })
 	settledLeader(t, cluster)
-	_, err := operator.Curtail(t.Context(), hourLongCut("lost"))
+	_, err := operator.Curtail(t.Context(), hourLongCut("lost-cut"))
 	require.NoError(t, err)
-	time.Sleep(2 * time.Second) // for nodes to save that plan
+	for _, router := range cluster.Routers {
+		require.Eventually(t, func() bool {
+			saved, _ := os.ReadFile(filepath.Join(cluster.DataDir(router), "plan.bin")) // there is none at first
+			return strings.Contains(string(saved), "lost-cut")
+		}, patience, poll, "only a saved plan can show the restore")
+	}
+	time.Sleep(2 * time.Second) // gates usually save theirs by then, but the test needs none
 	nodes := append(cluster.Gates(), cluster.Routers...)
 	for _, p := range nodes {
 		p.Kill()
