@@ -36,13 +36,12 @@ Each bug's own file has more.
 
 - In the records of 0.7.0, `power_kw` was too high in 2 to 7% of readings, mostly beside killed engines or paused gates, so a cut read too low.
 - Just after home's only router is killed, `connect` can give a new request an immediate 503, "no fallback that is up", though one is: 4 of 18 runs, and 0 of 7 on 0.6.0. A probe's result may still count as fresh.
-- With 15 sites on six cores, a batch that could wait once took a feed to 32.7 kW under a ceiling of 26 (CU2). With idle cores it drew 26.6. On a starved host, `TestAMoveKeepsEveryFieldOfVLLM` once failed on a refusal beside a stall of 1.5 s.
+- With 15 sites on six cores, a batch that could wait once took a feed to 32.7 kW under a ceiling of 26 (CU2). With idle cores it drew 26.6.
 - Of the fleet's 200 random fault schedules, 51022 has `over_lease` and 51149 `displaced_by_guests`.
 - With home's pool cordoned, a rise in traffic gets 503s until the lease grows, even for requests that may wait. By reading, a downgraded answer never moves to a peer.
 - Upgrading a peer once made a cut that rested on it fall to 9.4 of 10.8 kW, which status reported. At a site other than the giver, an area's report never becomes final if some site never took its part.
 - With `pythonic`, `n: 2` and a stop string after the call, the second choice's whole call once said `length`.
 - Two routers died while paused, with nothing logged, in records on a shared host.
-- A test's vLLM once lost the port that it had chosen, on a host with many others, and the test then waited for it for ten minutes.
 - Gates report the power of their own tests only in part, though status now allows for [a start](bugs/OV6-status-trails-unreported-work.md). [The second check](checking-the-release.md#a-second-check-after-the-last-changes) found this and the next two.
 - On sites of 50 to 90 kW with prefill workers or groups, `delivered_kw` was up to 1.5 kW too high for about a second, on cuts far deeper than asked. A reading's error of timing probably moves the floor.
 - Two batches of 2,048 embeddings at a peer were 0.1 s late. Their replies took 0.9 s from engine to client on a busy host, and such replies took 0.3 to 0.7 s at home. Admission may not count that time.
