@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -99,12 +100,35 @@ func TestCommandsNeedTheirOwnGrant(t *testing.T) {
 	assert.NoError(t, err)
 }
 
+// quietWriter hides failed writes. net/http closes a connection whose handshake is refused, and may report the write that then fails in place of the refusal.
+type quietWriter struct{ net.Conn }
+
+func (c quietWriter) Write(data []byte) (int, error) {
+	_, _ = c.Conn.Write(data) // the next read fails too
+	return len(data), nil
+}
+
 func TestARemovedPeerIsRefusedOnItsOpenConnection(t *testing.T) {
-	_, east, toEast := twoSites(t)
-	_, err := greet.Do(t.Context(), toEast, "hello")
-	require.NoError(t, err)
+	south, east, _ := twoSites(t)
+	// A follower's handshake could outlast the first call. Its refusal would then close the connection to the leader.
+	leader := east.entry
+	leader.Controllers = leader.Controllers[:1]
+	toEast := south.client(south.Identity(pki.Controller, "caller"), leader)
+	dial := toEast.transport.DialContext
+	toEast.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		return quietWriter{conn}, err
+	}
+	// net/http keeps no connection if its writer has stalled for 50 ms.
+	var open atomic.Bool
+	traced := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{PutIdleConn: func(err error) { open.Store(err == nil) }})
+	for calls := 0; !open.Load(); calls++ {
+		require.Less(t, calls, 10, "the client keeps no connection")
+		_, err := greet.Do(traced, toEast, "hello")
+		require.NoError(t, err)
+	}
 	east.list()
-	_, err = greet.Do(t.Context(), toEast, "hello")
+	_, err := greet.Do(t.Context(), toEast, "hello")
 	assert.ErrorContains(t, err, "matches no peer's pin")
 }
 
