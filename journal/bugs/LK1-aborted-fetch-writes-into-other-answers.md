@@ -86,6 +86,7 @@
 
 ## One of a gate's several workers
 
+- **How it showed.** On vLLM 0.10.2, a gate of two workers came back without the one that had stalled. A decoder's gate with a new directory then served during the stall, which with the fix it did not. Neither of two tries gave a wrong answer.
 - **Cause.** Any one worker cleared the entries of all that its gate had had in that pool.
 - **Fix.** The ledger has an entry for each worker, and clears those that left together only when their gate has as many again.
 - **Test.** `TestAGateThatDropsOneOfItsWorkersIsRememberedUntilItHasBoth` (`membership`) was seen to fail without it.
