@@ -64,12 +64,10 @@ func (t *Transport) isDown(s *site) bool {
 	return true
 }
 
-// refreshHome waits for new probes of a home site that was last found down before a quiet spell.
-// It may be back, and may have pinned a key since.
-func (c *call) refreshHome() {
-	home := c.sites[0]
-	if c.isDown(home) && slices.ContainsFunc(home.routers, func(r *router) bool { return time.Since(*r.judgedAt.Load()) > staleNotices*c.notice }) {
-		c.race(home.routers)
+// refresh waits for new probes of a site that was last found down before a quiet spell, and may be back.
+func (c *call) refresh(s *site) {
+	if c.isDown(s) && slices.ContainsFunc(s.routers, func(r *router) bool { return time.Since(*r.judgedAt.Load()) > staleNotices*c.notice }) {
+		c.race(s.routers)
 	}
 }
 
@@ -91,7 +89,7 @@ func (c *call) chooseSite() (stranded bool) {
 	if len(c.sites) == 1 || !c.repeats {
 		return false
 	}
-	c.refreshHome()
+	c.refresh(c.sites[0]) // it may have pinned a key since
 	from := c.at.Load()
 	if c.search.Stalled() && !c.foundLost(from) {
 		c.race(from.routers)
@@ -99,13 +97,21 @@ func (c *call) chooseSite() (stranded bool) {
 	barred := !c.homePermits(from)
 	if !c.isDown(from) && !barred {
 		c.downSince = time.Time{}
-		if !c.noHeir && (c.atHome() && !c.unavailable || !c.search.RoundOver()) {
+		// Probes are shared, so the last may be from just before the routers died. The call's own tries are newer.
+		keeps := c.atHome() && !c.unavailable && !c.search.EndsUnanswered()
+		if !c.noHeir && (keeps || !c.search.RoundOver()) {
 			return false
 		}
 		c.passed = append(c.passed, from)
 	}
 	for _, to := range c.sites {
-		if to != from && !slices.Contains(c.passed, to) && !c.isDown(to) && (to == c.sites[0] || c.mayRunAt(to)) {
+		if to == from || slices.Contains(c.passed, to) {
+			continue
+		}
+		if !c.search.InDoubt { // it has no later round in which to gain by a probe in the background
+			c.refresh(to)
+		}
+		if !c.isDown(to) && (to == c.sites[0] || c.mayRunAt(to)) {
 			c.at.Store(to)
 			c.search.ChangedSite(len(to.routers))
 			c.downSince = time.Time{}

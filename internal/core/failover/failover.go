@@ -138,6 +138,9 @@ func (s *Search) Tried(router int) bool { return slices.Contains(s.tried, router
 // RoundOver reports whether every router has missed, or enough of them have declined.
 func (s *Search) RoundOver() bool { return len(s.tried) >= s.Routers || s.declined >= maxDeclines }
 
+// EndsUnanswered reports whether a request that gets only one round has had it, and no router has answered.
+func (s *Search) EndsUnanswered() bool { return !s.InDoubt && s.RoundOver() && s.declined == 0 }
+
 // ChangedSite begins a round of another site's routers. It gives no more patience.
 func (s *Search) ChangedSite(routers int) {
 	s.Routers, s.tried, s.declined, s.rounds = routers, s.tried[:0], 0, 0
