@@ -57,7 +57,8 @@ type following struct {
 	ousted Try
 	ousts  bool
 	// presumes is set while that holder is only guessed to be this request's own client, under another name.
-	presumes bool
+	// contested is set too if it may as well be a second client that has taken over meanwhile, as one that names no call does at once.
+	presumes, contested bool
 	// superseded is set from when a gate has given the run to another reader, until this request takes it back.
 	superseded bool
 	// turn is the run for which it has had the table make it the holder, before streaming.
@@ -133,7 +134,7 @@ func (r *Request) follow(record *keytable.Record) {
 	if r.record = *record; first && r.Resumed && !r.mayBeOvertaken() {
 		inDoubt := record.By != Try{} && r.displaced(record)
 		r.oust()
-		r.presumes = inDoubt
+		r.presumes, r.contested = inDoubt, inDoubt && !r.isSecond() && r.heardSinceLeft()
 	}
 	switch {
 	case record.Digest != r.Digest:
@@ -174,11 +175,14 @@ func (r *Request) mayBeOvertaken() bool {
 	if r.isSecond() {
 		awayS = graceS
 	}
-	return r.WaitedS >= max(awayS, float64(r.record.AgeS)-1)
+	return r.WaitedS >= awayS && r.heardSinceLeft()
 }
 
+// heardSinceLeft reports whether the holder's last word may have come after the last token of a client that resumes.
+func (r *Request) heardSinceLeft() bool { return r.WaitedS >= float64(r.record.AgeS)-1 }
+
 func (r *Request) oust() {
-	r.ousted, r.ousts, r.presumes, r.superseded = r.record.By, true, false, false
+	r.ousted, r.ousts, r.presumes, r.contested, r.superseded = r.record.By, true, false, false, false
 }
 
 // yieldsToReader reports whether the request should leave a running answer to any client that is reading it.
@@ -229,6 +233,8 @@ func (r *Request) missedRecorded(fate Fate) {
 		r.missedFinished()
 	case r.presumes && r.othersReachGate(): // the holder may be reading on
 		r.awaitGate()
+	case r.contested: // the holder may have more text
+		r.awaitMove()
 	case r.progress.Model != nil && !r.displaced(&r.record), fate == Void && r.record.Turn == 1: // it loses no client's text
 		r.takeOver()
 	default:
@@ -264,12 +270,12 @@ func (r *Request) awaitReader() {
 	}
 }
 
-// awaitMove is for a client with no text, whose key's run is out of reach. The first client may be about to move it.
+// awaitMove is for a client that may not be the holder, and whose key's run is out of reach. The holder may be about to move it.
 func (r *Request) awaitMove() {
 	ageS := float64(r.record.AgeS) - 1 // its first tick may have come at once
 	unheardS := max(min(r.missedForS(), ageS), ageS-keytable.RenewS)
 	unheardS = min(unheardS, r.nowS-r.router.table.troubleS) // nobody could move it while the table was out
-	patienceS, probablyHolder := TakeOverS, r.Repeated && !r.isSecond()
+	patienceS, probablyHolder := TakeOverS, (r.Repeated || r.contested) && !r.isSecond()
 	switch {
 	case probablyHolder:
 		patienceS = graceS / 2

@@ -229,5 +229,77 @@ func TestAClientThatReturnsAsItsPeerFallsSilentLetsItsSuccessorMoveFirst(t *test
 	require.Equal(t, attempt.Forwarding, r.State)
 	r.Unanswered(s.nowS+r.Wait.MostS, reach.NoReply)
 	require.NotEqual(t, attempt.Ended, r.State)
+	require.Equal(t, attempt.Pausing, r.State)
+}
+
+// With no WaitedS, it cannot tell whether the holder came before or after its own last token.
+func TestAClientThatDoesNotSayWhenItLeftLetsItsSuccessorMoveFirst(t *testing.T) {
+	s := newSite(3, 1)
+	r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}}}
+	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+	record := keytable.Record{Run: 7, Turn: 1, By: attempt.Try{Number: 77}, AgeS: 2, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
+	r.Attached(s.nowS, attempt.Attached{Fate: attempt.Lost})
+	require.NotEqual(t, attempt.Ended, r.State)
 	knownbug.Expect(t, "X9311", func(t knownbug.T) { require.Equal(t, attempt.Pausing, r.State) })
+}
+
+// runLosses strike the gate of a run, which may stand for a peer.
+var runLosses = map[string]func(*world, *gate){
+	"it dies":    func(_ *world, g *gate) { g.kill() },
+	"it freezes": func(w *world, g *gate) { w.pause(&g.process, 1000) },
+	"every gate restarts": func(w *world, _ *gate) {
+		for _, g := range w.gates {
+			nodeFaults[gateRestarts].strike(w, g, nil, 4)
+		}
+	},
+}
+
+// hangUp returns the gate whose run the client was reading.
+func (c *client) hangUp() *gate {
+	serving := c.gate(c.current.sourceAt)
+	c.current = nil
+	return serving
+}
+
+func TestAClientThatReturnsAsItsRunIsLostFailsNoSuccessor(t *testing.T) {
+	for name, lose := range runLosses {
+		for seed := range uint64(48) {
+			w := newWorld(seed, 3)
+			if seed&1 != 0 {
+				w.withPeers()
+			}
+			w.length = 200
+			first := w.addClient(0, false)
+			w.pass(2)
+			serving, second := first.hangUp(), w.addClient(0, false)
+			w.pass(0.8 * float64(1+seed%3))
+			lose(w, serving)
+			first.inDoubt = seed&2 != 0
+			first.send()
+			w.play(100)
+			require.Empty(t, w.breaches, story{seed, w})
+			require.True(t, first.completed() && second.completed(), "%s: %v", name, story{seed, w})
+			require.Equal(t, first.text, second.text)
+		}
+	}
+}
+
+// Its first resume left another name in the record, which its second may take for a successor's.
+func TestALoneClientThatResumesAgainAsItsGateDiesKeepsTheRecoveryGap(t *testing.T) {
+	for seed := range uint64(48) {
+		w := newWorld(seed, 3)
+		w.length = 400
+		lone := w.addClient(0, false)
+		lone.inDoubt, lone.hidesWait = seed&1 != 0, seed&2 != 0
+		w.pass(2)
+		lone.hangUp()
+		lone.send()
+		w.pass(0.5 + float64(seed%5))
+		lone.hangUp().kill()
+		lone.send()
+		w.play(100)
+		require.True(t, lone.completed(), story{seed, w})
+		require.Less(t, lone.gapS, fleet.RecoveryGapS, story{seed, w})
+	}
 }
