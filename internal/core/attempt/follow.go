@@ -134,8 +134,7 @@ func (r *Request) follow(record *keytable.Record) {
 	if r.record = *record; first && r.Resumed && !r.mayBeOvertaken() {
 		inDoubt := record.By != Try{} && r.displaced(record)
 		r.oust()
-		r.presumes = inDoubt
-		r.contested = inDoubt && !r.isSecond() && (r.WaitedS == 0 || r.heardSinceLeft()) // a client need not say when it left
+		r.presumes, r.contested = inDoubt, inDoubt && !r.isSecond() && r.heardSinceLeft()
 	}
 	switch {
 	case record.Digest != r.Digest:
