@@ -35,7 +35,6 @@ Each bug's own file has more.
 ## Seen once, or not traced
 
 - In the records of 0.7.0, `power_kw` was too high in 2 to 7% of readings, mostly beside killed engines or paused gates, so a cut read too low.
-- Just after home's only router is killed, `connect` can give a new request an immediate 503, "no fallback that is up", though one is: 4 of 18 runs, and 0 of 7 on 0.6.0. A probe's result may still count as fresh.
 - With 15 sites on six cores, a batch that could wait once took a feed to 32.7 kW under a ceiling of 26 (CU2). With idle cores it drew 26.6. On a starved host, `TestAMoveKeepsEveryFieldOfVLLM` once failed on a refusal beside a stall of 1.5 s.
 - Of the fleet's 200 random fault schedules, 51022 has `over_lease` and 51149 `displaced_by_guests`.
 - With home's pool cordoned, a rise in traffic gets 503s until the lease grows, even for requests that may wait. By reading, a downgraded answer never moves to a peer.
