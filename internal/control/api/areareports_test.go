@@ -46,6 +46,45 @@ func TestEachSiteSettlesWhatWasAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAReportMissesASiteThatLostItsPartByGoingBackTo060(t *testing.T) {
+	for name, c := range map[string]struct {
+		cutOff, declines, runs060, recovered bool
+		missing                              []string
+	}{
+		"it lost its part":           {runs060: true, recovered: true, missing: []string{"south-3"}},
+		"it kept its part":           {runs060: true},
+		"it never took its part":     {runs060: true, cutOff: true},
+		"it shows that it never ran": {declines: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := timedHistory{history: newHistory(t, 0)}
+				giver, other := h.sites[1], h.backedUp
+				time.Sleep(10 * time.Second)
+				other.CutOff.Store(c.cutOff)
+				call := h.give(giver, "peak", "", 5)
+				if time.Sleep(3 * time.Second); c.declines {
+					_, err := other.Operator().Release(t.Context(), held(other)[call][0].ID)
+					require.NoError(t, err)
+				}
+				time.Sleep(30 * time.Second)
+				if other.NotUpgraded.Store(c.runs060); c.recovered {
+					h.recoverSite()
+				}
+				h.endFaults()
+				time.Sleep(30 * time.Second)
+
+				document, err := giver.Operator().Report(t.Context(), call, settlement.Input{})
+				require.NoError(t, err)
+				report := document.(*settlement.AreaReport)
+				require.Len(t, report.Sites, 3)
+				assert.ElementsMatch(t, c.missing, report.Missing)
+				assert.Equal(t, c.missing == nil, report.Final)
+			})
+		})
+	}
+}
+
 // give schedules a call for 8 s from now, and returns its full name.
 func (h timedHistory) give(at *apitest.Site, id, replaces string, forS float64) string {
 	request := cut(id, float64(300+h.dice.IntN(1000)), forS)

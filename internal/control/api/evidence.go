@@ -29,8 +29,8 @@ type Evidence struct {
 	command.Record
 	// Trouble says why that site gave no record, or is empty.
 	Trouble string `json:"trouble,omitempty"`
-	// Unknown is set if that site's ledger cannot show whether its part was in force.
-	Unknown bool `json:"unknown,omitempty"`
+	// NeverInForce is set if that site's ledger shows that its part ended before it was due. A site that runs 0.6.0 never says so.
+	NeverInForce bool `json:"never_in_force,omitempty"`
 	// Recoveries has the times of which that site may have lost its record.
 	Recoveries []command.Span `json:"recoveries,omitempty"`
 	// CallEnd is what that site knows of the call's early end.

@@ -74,7 +74,7 @@ func (s *Server) PartEvidence(ctx context.Context, ask area.EvidenceAsk) (reply 
 
 // revisions is PartEvidence without the rows.
 func (s *Server) revisions(giver, id string) (Evidence, error) {
-	reply, finder := Evidence{At: s.now(), Unknown: true}, s.cfg.Ledger.Finder()
+	reply, finder := Evidence{At: s.now()}, s.cfg.Ledger.Finder()
 	part, err := finder.Part(giver, id)
 	reply.CallEnd = part.Ending()
 	var epoch uint64
@@ -88,7 +88,7 @@ func (s *Server) revisions(giver, id string) (Evidence, error) {
 	}
 	// A withdrawal alone says nothing of the past. A part that was due and never started may have run after the backup from
 	// which the site was recovered.
-	reply.Unknown = !part.Started() && (part.End.After(part.Start) || !part.End.After(part.RecordedAt))
+	reply.NeverInForce = !part.Started() && !part.End.After(part.Start) && part.End.After(part.RecordedAt)
 	for ; err == nil; part, err = finder.Command(part.Replaces) {
 		if part.Started() {
 			reply.Revisions = slices.Insert(reply.Revisions, 0, part)
@@ -128,8 +128,8 @@ func (s *Server) siteEvidence(ctx context.Context, id, site string, from time.Ti
 		}
 	}
 	reply.Command, reply.CallEnd = call, reply.CallEnd.HeardFrom(site, reply.At, s.now())
-	if reply.Unknown && reply.Revisions == nil && !call.NeverTakenBy(site) {
-		reply.Trouble = "it has no record of its part, which it may have lost"
+	if !reply.NeverInForce && reply.Revisions == nil && !call.NeverTakenBy(site) {
+		reply.Trouble = cmp.Or(reply.Trouble, "it has no record of its part, which it may have lost")
 	}
 	return reply, nil
 }

@@ -35,7 +35,7 @@ type Site struct {
 	fleet.Location
 	// CutOff keeps it from every other site.
 	CutOff atomic.Bool
-	// NotUpgraded makes its parts name no call to replace, as those of 0.6.0 did not.
+	// NotUpgraded makes its parts name no call to replace, and its evidence tell of no loss or early end, as in 0.6.0.
 	NotUpgraded atomic.Bool
 }
 
@@ -191,7 +191,11 @@ func (l links) Evidence(ctx context.Context, name string, ask area.EvidenceAsk) 
 	if err != nil {
 		return api.Evidence{}, err
 	}
-	return server.PartEvidence(ctx, ask)
+	reply, err := server.PartEvidence(ctx, ask)
+	if to, _ := l.started.Load(name); to.(*Site).NotUpgraded.Load() {
+		reply = api.Evidence{Revisions: reply.Revisions, At: reply.At, Record: reply.Record, Next: reply.Next}
+	}
+	return reply, err
 }
 
 // overTheWire keeps only what the encoding between sites does.
