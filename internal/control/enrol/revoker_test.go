@@ -158,6 +158,22 @@ func TestOldCredentialsRevokeNoNewerToken(t *testing.T) {
 	})
 }
 
+func TestATokenThatIsRemovedWhileTheControllersDataIsLostIsRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := pkitest.New(t)
+		lost := startVoter(t, site.Identity(pki.Controller, "c"), t.TempDir(), joinKey, newerKey)
+		gate, other := lost.gateOf(joinToken), lost.gateOf(newerToken)
+		lost.stop()
+
+		empty := startVoter(t, site.Identity(pki.Controller, "c"), t.TempDir(), newerKey)
+		_ = empty.reportOf(gate) // the controller's first sight of the token
+		time.Sleep(shutOutWithin)
+		require.NoError(t, empty.reportOf(other))
+		refusal := empty.reportOf(gate)
+		knownbug.Expect(t, "X10603", func(t knownbug.T) { assert.ErrorIs(t, refusal, pki.ErrRevoked) })
+	})
+}
+
 func TestANodeOfARevokedTokenStopsUnlessItHasANewOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startVoter(t, pkitest.New(t).Identity(pki.Controller, "c"), t.TempDir(), joinKey, newerKey)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
@@ -41,6 +42,19 @@ func TestACallersKeyKeepsItsAnswerWhenItsAPIKeyIsRenamed(t *testing.T) {
 		assert.Equal(t, before, s.answerOf(ask{key: "before", router: router}))
 		assert.Equal(t, during, s.answerOf(ask{key: "during", router: router}))
 	}
+}
+
+func TestAPrivateKeyFindsItsRunWhenItsAPIKeyIsRenamed(t *testing.T) {
+	s := newSite(t, layout{machines: 2})
+	private := ask{key: chat.PrivateKeyPrefix + "k"}
+	first, _, release := s.midAnswer(private)
+	s.keys[0].Name = "renamed"
+	s.reloadKeys(s.routers...)
+	private.after = first
+	rest := s.send(private)
+	release()
+	rest.requireWhole(t, answerTokens)
+	knownbug.Expect(t, "X10604", func(t knownbug.T) { assert.EqualValues(t, 1, s.runs.Load()) })
 }
 
 func TestACallersKeyKeepsItsAnswerWhenItsAPIKeyGetsANewSecret(t *testing.T) {
