@@ -167,9 +167,6 @@ func (c *call) readResume(header http.Header) *chat.Error {
 		return nil
 	}
 	c.Key, c.Digest = gatelink.NewKey(c.apiKey.Name, key), c.request.Digest()
-	if c.Key.Private() { // A rename does not change the alias.
-		c.Key = gatelink.NewKey(c.apiKey.Alias(), key)
-	}
 	if c.Key.Private() && c.apiKey.MayRunIn.Leaves() {
 		sum := sha256.Sum256(binary.BigEndian.AppendUint64(c.Key[:], c.Digest))
 		c.Seal = binary.BigEndian.Uint64(sum[:]) | 1
