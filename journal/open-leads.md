@@ -15,6 +15,7 @@
 
 ## Left by the fixes of 0.7.0, with no test
 
+- A site that goes back to 0.6.0, from a copy made in the middle of its part, cannot say that it lost the rest. By reading, the area's report is then final, and too low ([X10602](bugs/X10602-report-final-after-a-site-went-back.md)).
 Each bug's own file has more.
 
 - With over 250 keyed requests waiting at a router, one may not see its key's answer for 48 s (X9301).

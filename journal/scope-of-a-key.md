@@ -21,7 +21,7 @@ A scope once changed when another secret took it, which [gave second answers](bu
 Three cases remain:
 
 - If an old secret is kept under another name while a new one takes its name, the new one begins a new scope, where 0.6.0 gave it the old one's answers. That edit looks just like giving the name to another customer, and a leak is worse.
-- A router of 0.6.0 still goes by the name, so a rename during the upgrade is not safe.
+- A router of 0.6.0 still goes by the name, so a rename during the upgrade is not safe, and [going back needs a pause](bugs/X10600-going-back-after-a-rename-gave-second-answers.md).
 - If an idle API key's name is given to another, and some router still has the old file, both can hold that scope until the next renewal, 15 s later. One of them is then refused until its record lapses.
 
-Private keys need no table, so they stay hashed with the name. Across a rename, a repeat of one goes on from its client's text.
+Private keys need no table, so they stay hashed with the name. Across a rename, a repeat of one goes on from its client's text, or [fails if it cannot](bugs/X10604-rename-loses-a-private-keys-run.md).
