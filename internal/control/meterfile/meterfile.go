@@ -57,12 +57,8 @@ type Reading struct {
 
 // MeanKW is the mean power between two times, and the share of that time which has readings.
 func (s *Series) MeanKW(from, to time.Time) (kw, coverage float64) {
-	first, _ := slices.BinarySearchFunc(s.Readings, from.Add(-s.Length), func(r Reading, at time.Time) int { return r.From.Compare(at) })
 	var kwS, coveredS float64
-	for _, r := range s.Readings[first:] {
-		if !r.From.Before(to) {
-			break
-		}
+	for _, r := range s.During(from, to) {
 		spanS := (min(r.From.Add(s.Length).Sub(from), to.Sub(from)) - max(r.From.Sub(from), 0)).Seconds()
 		kwS, coveredS = kwS+r.KW*spanS, coveredS+spanS
 	}
@@ -168,4 +164,14 @@ func (s *Series) tidy() error {
 	}
 	s.Readings = slices.CompactFunc(s.Readings, func(a, b Reading) bool { return a.From.Equal(b.From) })
 	return nil
+}
+
+// During returns the readings that overlap a time.
+func (s *Series) During(from, to time.Time) []Reading {
+	firstFrom := func(at time.Time) int {
+		index, _ := slices.BinarySearchFunc(s.Readings, at, func(r Reading, at time.Time) int { return r.From.Compare(at) })
+		return index
+	}
+	first := firstFrom(from.Add(1 - s.Length))
+	return s.Readings[first:max(first, firstFrom(to))]
 }

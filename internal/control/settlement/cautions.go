@@ -16,6 +16,7 @@ func (r *Report) cautions() []string {
 	}
 	givenKW, siteKW := r.firstBaselineKW(), r.siteKW()
 	disputed := r.count(func(row Interval) bool { return row.Verdict == Disputed })
+	slipped := r.count(func(row Interval) bool { return row.Verdict == Disputed && r.baselineSlips(row.FromS, row.ToS) })
 	unconfirmedKW := 0.0
 	for _, row := range r.Intervals {
 		unconfirmedKW = max(unconfirmedKW, row.UnconfirmedKW)
@@ -31,8 +32,10 @@ func (r *Report) cautions() []string {
 	add(!r.Disputed && r.Own != nil && r.Own.Far,
 		"The given baseline of %.1f kW is far from the %.1f kW that the site drew before the command. "+
 			"Counted from that, every cut here would change by %+.1f kW.", givenKW, siteKW, siteKW-givenKW)
-	add(!r.Disputed && disputed > 0, "In %d intervals the utility's reading is far from what the site drew, and no delivery is claimed. "+
-		"Check the file's unit, and that it is this site's.", disputed)
+	add(!r.Disputed && slipped > 0, "In %d intervals the given baseline is far from the %.1f kW that the site drew, and no delivery is claimed. "+
+		"Check those rows of the file.", slipped, siteKW)
+	add(!r.Disputed && disputed > slipped, "In %d intervals the utility's reading is far from what the site drew, and no delivery is claimed. "+
+		"Check the file's unit, and that it is this site's.", disputed-slipped)
 	add(!r.Final, "The command or its release is not over, so these figures will change.")
 	add(r.BaselineSource == command.FromModel && !r.Disputed,
 		"The meter was silent or not believed before the command, so the baseline is Ebbgate's estimate. "+

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/timetext"
+	"github.com/ebbgate/ebbgate/internal/control/meterfile"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 )
 
@@ -118,10 +120,14 @@ func (r *Report) interval(fromS, toS float64) Interval {
 		}
 	}
 	powerKW, disputed := r.measure(&row)
+	heldShare := (heldToS - heldFromS) / (toS - fromS)
 	if row.BaselineKW == nil {
+		if r.Command.LimitKW == nil { // A cut asks the same whatever its baseline.
+			row.TargetKW = *r.Command.CutKW * heldShare
+		}
 		return row
 	}
-	row.TargetKW = r.targetKW(*row.BaselineKW) * (heldToS - heldFromS) / (toS - fromS)
+	row.TargetKW = r.targetKW(*row.BaselineKW) * heldShare
 	if row.Coverage == 0 {
 		return row
 	}
@@ -132,7 +138,7 @@ func (r *Report) interval(fromS, toS float64) Interval {
 		neededKW = min(row.TargetKW, r.targetKW(*row.BaselineKW))
 	}
 	switch {
-	case disputed || r.Disputed:
+	case disputed || r.Disputed || r.baselineSlips(fromS, toS):
 		row.Verdict = Disputed
 		return row
 	case row.Coverage < leastCoverage:
@@ -143,6 +149,14 @@ func (r *Report) interval(fromS, toS float64) Interval {
 	}
 	row.DeliveredKWh = new(*row.CutKW * row.Coverage * (toS - fromS) / secondsPerHour)
 	return row
+}
+
+// baselineSlips reports whether any row of a baseline file is far from what the site drew, between two times.
+func (r *Report) baselineSlips(fromS, toS float64) bool {
+	const rounding = time.Millisecond // of an interval's ends, which must not bring in its neighbour's row
+	file := r.input.Baselines
+	return file != nil && slices.ContainsFunc(file.During(r.timeAt(fromS).Add(rounding), r.timeAt(toS).Add(-rounding)),
+		func(given meterfile.Reading) bool { return command.Slipped(given.KW, r.siteKW()) })
 }
 
 // measure fills in what the meters show, and returns the power to settle on.

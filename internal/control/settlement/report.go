@@ -140,7 +140,7 @@ func New(in Input) (*Report, error) {
 	}
 	r.takeBaseline()
 	r.Samples, r.TargetKW = r.meter.samples, r.targetKW(r.BaselineKW)
-	if !r.Disputed {
+	if !r.doubtsBaseline() {
 		r.T90S = r.meter.staysUnderFromS(r.BaselineKW-min(reachedShare*r.TargetKW, r.TargetKW), r.HeldS)
 	}
 	r.settle(firstS, intervalS)
@@ -206,7 +206,11 @@ func (r *Report) takeBaseline() {
 	r.Disputed = command.Slipped(r.firstBaselineKW(), r.siteKW())
 }
 
-// firstBaselineKW is what is compared with the site's own baseline: one that changes is judged by how it begins.
+// doubtsBaseline reports whether any part of the baseline is disputed. Its mean then gives no time to 90%.
+func (r *Report) doubtsBaseline() bool { return r.Disputed || r.baselineSlips(0, r.HeldS) }
+
+// firstBaselineKW is what is compared with the site's own baseline: one that changes is judged by how it begins,
+// and a later row only spoils its own interval.
 func (r *Report) firstBaselineKW() float64 {
 	if file := r.input.Baselines; file != nil {
 		firstKW, _ := file.MeanKW(r.Command.Start, r.Command.Start.Add(time.Second))

@@ -346,6 +346,30 @@ func TestAgainstTheUtilitysMeterAndBaseline(t *testing.T) {
 	assert.ErrorContains(t, err, "no reading for the hold")
 }
 
+func TestEachRowOfABaselineFileIsComparedWithTheSite(t *testing.T) {
+	idle := hour(func(s int, _ float64) float64 { return 7000 - float64(s&1) })
+	for _, wildKW := range []float64{15_000, 700} {
+		idle.IntervalS, idle.Baselines = 0, quarters(t, "kW", 7000, 7000, wildKW, 7000, 7000)
+		r := settle(t, idle)
+		assert.Equal(t, []Verdict{Short, Short, Disputed, Short, Short}, verdicts(r))
+		assert.InDelta(t, 0, *r.DeliveredKWh, 1)
+		assert.Nil(t, r.T90S)
+		assert.Contains(t, strings.Join(r.Cautions, " "), "In 1 intervals the given baseline is far")
+		assert.NotContains(t, strings.Join(r.Cautions, " "), "utility")
+
+		idle.IntervalS = 3600
+		assert.Equal(t, Disputed, verdicts(settle(t, idle))[1], "the mean of an interval must not hide the row")
+	}
+}
+
+func TestACutIsAskedInAnIntervalWithNoBaseline(t *testing.T) {
+	in := hour(nil)
+	in.IntervalS, in.Baselines = 0, quarters(t, "kW", 7000, 7000, 7000)
+	r := settle(t, in)
+	assert.Equal(t, []Verdict{Met, Met, Met, Unmetered, Unmetered}, verdicts(r))
+	assert.InDelta(t, 1000, r.AskedKWh, 1e-6)
+}
+
 func TestIntervalsAlignedToTheClock(t *testing.T) {
 	in := hour(nil)
 	in.IntervalS, in.AlignIn = 3600, time.FixedZone("", 20*60)

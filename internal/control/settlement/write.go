@@ -86,7 +86,7 @@ func commandFacts(c command.Command, heldS float64) []Fact {
 func (r *Report) Summary() []Fact {
 	c := r.Command
 	t90 := figure(r.T90S, 1, 1, " s, with the meter's delay")
-	if r.Disputed {
+	if r.doubtsBaseline() {
 		t90 = missing
 	} else if r.T90S == nil {
 		t90 = "the meter does not show it reached and held"
