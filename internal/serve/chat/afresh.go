@@ -23,7 +23,7 @@ var (
 func (a *Answer) beginAfresh() {
 	a.thinking = false
 	fromIDs := !a.sampled && a.canContinueFromIDs()
-	if a.request.Endpoint == Chat && a.sentNoText() && !fromIDs {
+	if (len(a.text) == 0 || a.request.Endpoint == Chat && a.sentNoText()) && !fromIDs {
 		a.begin(callFresh)
 		return
 	}

@@ -51,3 +51,12 @@ func TestACompletionIsContinuedAndReplayed(t *testing.T) {
 	c.take(rest.Replay(chat.Progress{}))
 	assert.Equal(t, `["text_completion","a  b"]`, gjson.Get(c.events[len(c.events)-1], "[object,choices.0.text]").Raw)
 }
+
+func TestANewCompletionTakesOneCallWhateverAMoveWouldLose(t *testing.T) {
+	for _, field := range []string{`"seed":1`, `"presence_penalty":1`, `"frequency_penalty":1`, `"temperature":0,"unknown":1`} {
+		for members, n := range map[string]string{`"prompt":["a","b"]`: "1", `"prompt":["a","b"],"n":2`: "2", `"prompt":"a","n":3`: "3"} {
+			request := completion(t, `"stream":true,`+members+","+field)
+			assert.Equal(t, n, gjson.GetBytes(start(t, request, chat.Progress{}).EngineBody(), "n").Raw, "%s, %s", members, field)
+		}
+	}
+}
