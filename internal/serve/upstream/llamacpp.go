@@ -83,7 +83,14 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 // One would take the place of the request's own grammar or schema, and rule out a tool call.
 func leavesJSONUnbound(request gjson.Result) bool {
 	bound := request.Get("response_format.schema.@keys.0").Exists() || request.Get("json_schema.@keys.0").Exists() || request.Get("grammar").Str != ""
-	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request)
+	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request) && !opensWithProse(request)
+}
+
+// opensWithProse reports whether the client has begun the answer otherwise than an object begins. llama.cpp would reject that beside a schema.
+func opensWithProse(request gjson.Result) bool {
+	last := request.Get("messages.@reverse.0")
+	prefill := strings.TrimSpace(cmp.Or(last.Get("content").Str, last.Get("content.0.text").Str))
+	return last.Get("role").Str == "assistant" && prefill != "" && prefill[0] != '{' && !strings.HasPrefix(prefill, "```json")
 }
 
 func mayCall(request gjson.Result) bool {

@@ -230,6 +230,10 @@ func TestJSONModeGetsASchemaOnLlamaCppOnlyIfThatOverridesNothing(t *testing.T) {
 	for members, added := range map[string]bool{
 		``: true, `,"json_schema":{},"grammar":"","tools":[]`: true, `,"tools":[{}],"tool_choice":"none"`: true,
 		`,"tools":[{}]`: false, `,"tools":[{}],"tool_choice":"required"`: false, `,"grammar":"root ::= [1]"`: false, `,"json_schema":{"const":1}`: false,
+		`,"messages":[{"role":"user","content":"Here:"}]`: true, `,"messages":[{"role":"assistant","content":"Here:"}]`: false,
+		`,"messages":[{"role":"assistant","content":""}]`: true, `,"messages":[{"role":"assistant","content":[{"type":"text","text":"Here:"}]}]`: false,
+		`,"messages":[{"role":"assistant","content":" {"}]`: true, `,"messages":[{"role":"assistant","content":[{"type":"text","text":"{"}]}]`: true,
+		",\"messages\":[{\"role\":\"assistant\",\"content\":\"```json\"}]": true,
 	} {
 		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
