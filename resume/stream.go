@@ -40,6 +40,7 @@ type stream struct {
 
 func newStream(c *call, try *attempt) *stream {
 	c.search.Progressed()
+	c.search.Rejoins = true
 	s := &stream{call: c}
 	s.follow(try)
 	return s
