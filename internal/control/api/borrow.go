@@ -44,11 +44,12 @@ func (s *Server) getSamples(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	toMS, err := strconv.ParseInt(r.URL.Query().Get("to"), 10, 64)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	own := s.rows().Between(time.UnixMilli(fromMS), time.UnixMilli(toMS))
-	if r.URL.Query().Has("periods_only") {
+	own, witnessed := s.between(time.UnixMilli(fromMS), time.UnixMilli(toMS))
+	switch {
+	case r.URL.Query().Has("periods_only"):
 		own.Samples = nil
+	case !r.URL.Query().Has("first_hand"):
+		own.Samples = s.withVerdicts(own.Samples, witnessed)
 	}
 	return http.StatusOK, own, err
 }
@@ -63,28 +64,6 @@ func (s *Server) askSamples(ctx context.Context, name, path string) (command.Rec
 	var theirs command.Record
 	answered := got != nil && json.Unmarshal(got.body.Bytes(), &theirs) == nil
 	return theirs, answered
-}
-
-// borrowVerdicts gives the samples that this controller read before it led the verdicts of whoever was planning then.
-// Without them, a report would count other load that went off as cut.
-func (s *Server) borrowVerdicts(ctx context.Context, samples []command.Sample) {
-	first := slices.IndexFunc(samples, func(sample command.Sample) bool { return sample.State == "" })
-	if first < 0 || s.cfg.Clock.Seconds(s.now().Sub(time.UnixMilli(samples[first].AtMS))) < storePeriodS+settleS {
-		return
-	}
-	gapMS := s.cfg.Clock.Real(gapS).Milliseconds()
-	path := fmt.Sprintf("%s?from=%d&to=%d", samplesPath, samples[first].AtMS-gapMS, samples[len(samples)-1].AtMS+gapMS)
-	for _, name := range s.cfg.Ledger.Others() { // one that is absent from the ledger, as with a full disk, may still answer
-		theirs, _ := s.askSamples(ctx, name, path)
-		judged := slices.DeleteFunc(theirs.Samples, func(sample command.Sample) bool { return sample.State == "" })
-		for at := range samples {
-			own := &samples[at]
-			next := sort.Search(len(judged), func(i int) bool { return judged[i].AtMS > own.AtMS-gapMS/2 })
-			if own.State == "" && next < len(judged) && judged[next].AtMS < own.AtMS+gapMS/2 {
-				own.KW, own.Verdict = judged[next].KW, judged[next].Verdict
-			}
-		}
-	}
 }
 
 // fillGaps stores what commands' records lack: from this controller first, and then from each other, as soon as it answers.
@@ -126,9 +105,9 @@ func (s *Server) fillFrom(ctx context.Context, name string, span command.Span) b
 	}
 	var spare command.Record
 	if name == s.cfg.Ledger.Name() {
-		s.mu.Lock()
-		spare = s.rows().Between(from, to)
-		s.mu.Unlock()
+		var witnessed []command.Sample
+		spare, witnessed = s.between(from, to)
+		spare.Samples = s.withVerdicts(spare.Samples, witnessed)
 	} else if gapped := hasGap(stored.Samples, from.Add(-gap), to.Add(gap), gap); gapped || from.Before(s.borrower.since) {
 		path := fmt.Sprintf("%s?from=%d&to=%d", samplesPath, span.FromMS, span.ToMS)
 		if !gapped {

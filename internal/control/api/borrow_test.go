@@ -3,12 +3,14 @@ package api_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
+	"github.com/ebbgate/ebbgate/internal/control/api/apitest"
 	"github.com/ebbgate/ebbgate/internal/control/settlement"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/metering"
@@ -101,6 +103,49 @@ func TestANewLeaderStoresTheVerdictsOfWhoeverPlannedBeforeIt(t *testing.T) {
 		judged := slices.DeleteFunc(s.evidence("a").Samples, func(sample command.Sample) bool { return sample.UnconfirmedKW != 8 })
 		assert.InDelta(t, 15, len(judged), 2)
 	})
+}
+
+// In an upgrade of the ledger's format, the stand-in must restart before anyone can lead.
+func TestVerdictsOutliveAStandInThatStopsBeforeAnyoneLeads(t *testing.T) {
+	t.Parallel()
+	for _, witnessLeads := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := site{Cluster: apitest.NewOfFive(t), t: t}
+			s.leader, s.followers = s.Leader()
+			judge, witness, others := s.followers[0], s.followers[1], []string{s.leader, s.followers[2], s.followers[3]}
+			time.Sleep(40 * time.Second)
+			_, err := s.Client(s.leader).Curtail(t.Context(), cut("a", 100, 60))
+			require.NoError(t, err)
+			s.NoMeter.Store(judge, true)
+			time.Sleep(10 * time.Second)
+			apart := func() {
+				s.Cut(others[0], others[1:]...)
+				s.Cut(others[1], others[2])
+			}
+			apart()
+			s.Cut(judge, others...)
+			s.Cut(witness, others...)
+			time.Sleep(3 * time.Second)
+			for range 15 {
+				time.Sleep(time.Second)
+				s.Node(judge).Server.Meter(6000, metering.Verdict{State: metering.OK, UnconfirmedKW: 8})
+			}
+			time.Sleep(10 * time.Second)
+			s.Stop(judge)
+			s.Heal()
+			if witnessLeads { // Nobody else can reach a quorum.
+				apart()
+			} else {
+				s.Cut(witness, others...)
+			}
+			s.leader, _ = s.Leader()
+			require.Equal(t, witnessLeads, s.leader == witness)
+			s.Heal()
+			time.Sleep(90 * time.Second)
+			judged := slices.DeleteFunc(s.evidence("a").Samples, func(sample command.Sample) bool { return sample.UnconfirmedKW != 8 })
+			assert.InDelta(t, 15, len(judged), 2)
+		})
+	}
 }
 
 func TestSamplesWhoseVerdictsWentWithTheStandInAreNotTakenForConfirmed(t *testing.T) {

@@ -27,6 +27,8 @@ type recorder struct {
 
 	mu     sync.Mutex
 	recent command.Record
+	// witnessed has the samples that stand-ins have judged.
+	witnessed command.Record
 	// began is when the recorder started, and origin is that moment by the site's time.
 	began, origin time.Time
 	period        command.Period
@@ -49,10 +51,18 @@ type phase struct {
 func (r *recorder) rows() *command.Record {
 	origin := r.now().Add(-time.Since(r.began))
 	if origin.Sub(r.origin).Abs() > command.SkewS*time.Second {
-		r.recent, r.plannedAtMS = command.Record{}, 0
+		r.recent, r.witnessed, r.plannedAtMS = command.Record{}, command.Record{}, 0
 	}
 	r.origin = origin
 	return &r.recent
+}
+
+// between returns this controller's rows of a time, and the samples that it has witnessed.
+func (r *recorder) between(from, to time.Time) (own command.Record, witnessed []command.Sample) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own = r.rows().Between(from, to)
+	return own, r.witnessed.Between(from, to).Samples
 }
 
 // Meter takes a raw reading of the facility meter. It must never be given an estimate.
@@ -133,7 +143,9 @@ func (s *Server) observe() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent = s.rows().Since(now.Add(-s.cfg.Clock.Real(samplesKeptS)))
+	oldest := now.Add(-s.cfg.Clock.Real(samplesKeptS))
+	s.recent = s.rows().Since(oldest)
+	s.witnessed = s.witnessed.Since(oldest)
 	age, countedToMS := now.Sub(time.UnixMilli(s.period.FromMS)), s.plannedAtMS
 	counting := countedToMS != 0 && age >= 0
 	if s.plannedAtMS = 0; status.State != "" {
@@ -186,7 +198,7 @@ func (s *Server) storeRecord(ctx context.Context) {
 	s.mu.Unlock()
 	var batch command.Record
 	s.cfg.Ledger.View(func(state *command.State) { batch = state.Wanted(recent) })
-	s.borrowVerdicts(ctx, batch.Samples)
+	batch.Samples = s.borrowVerdicts(ctx, batch.Samples)
 	if s.store(ctx, batch) == nil { // Otherwise the next batch has these rows again.
 		s.fillGaps(ctx)
 	}

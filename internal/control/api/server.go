@@ -159,6 +159,7 @@ func (s *Server) Run(ctx context.Context) {
 	running.Go(func() { _ = calls.Serve(s.cfg.Ledger.Calls()) })
 	running.Go(func() { s.cfg.Clock.Every(ctx, advancePeriodS, func() { s.advance(ctx) }) })
 	running.Go(func() { s.cfg.Clock.Every(ctx, plan.PeriodS, s.observe) })
+	running.Go(func() { s.cfg.Clock.Every(ctx, storePeriodS, func() { s.witness(ctx) }) })
 	running.Go(func() { s.runDeliveries(ctx) })
 	s.keepRecord(ctx)
 	_ = calls.Close()

@@ -97,6 +97,11 @@ func New(t *testing.T, beside func(context.Context, *Node)) *Cluster {
 	return start(t, []string{"c0", "c1", "c2"}, nil, beside)
 }
 
+// NewOfFive starts five controllers, of which two can reach each other and still have no quorum.
+func NewOfFive(t *testing.T) *Cluster {
+	return start(t, []string{"c0", "c1", "c2", "c3", "c4"}, nil, nil)
+}
+
 func start(t *testing.T, names []string, peers api.Peers, beside func(context.Context, *Node)) *Cluster {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
 	c := &Cluster{
