@@ -88,9 +88,9 @@ func (s *series) doubtUnjudged(c command.Command, raw []command.Sample) {
 			}
 		}
 	}
-	// Other load does make room under a ceiling. A record with no believed sample and no makeup may be older than verdicts.
+	// Other load does make room under a ceiling. Only a command from before vetting can be older than verdicts.
 	believed := slices.ContainsFunc(raw, func(sample command.Sample) bool { return sample.State == metering.OK })
-	if c.CutKW == nil || !believed && c.Baseline.Makeup == (plan.Makeup{}) {
+	if c.CutKW == nil || !believed && !c.Vetted && c.Baseline.Makeup == (plan.Makeup{}) {
 		return
 	}
 	for i := range s.samples {

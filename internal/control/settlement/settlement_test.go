@@ -247,6 +247,15 @@ func TestAFallThatOnlyTheMeterShowsIsNotClaimed(t *testing.T) {
 	assert.Contains(t, r.Cautions[0], "600.0 kW more than the accelerators explain")
 }
 
+func TestACutOfWhichNoSampleWasJudgedClaimsNothing(t *testing.T) {
+	in := hour(nil)
+	in.Command.Vetted = true
+	r := settle(t, in)
+	assert.Zero(t, r.MetIntervals())
+	assert.InDelta(t, 0, *r.DeliveredKWh, 1e-6)
+	assert.Nil(t, r.T90S)
+}
+
 func TestAFallThatNoLeaderJudgedIsClaimedOnlyNearAVerdict(t *testing.T) {
 	lostKWh := func(unjudgedS int) float64 {
 		in := hour(nil)
