@@ -85,7 +85,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 		Ledger: commands, Site: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,
 		EnergyPrice: func() *config.EnergyPrice { return n.Current().EnergyPrice },
 	})
-	site.recorder, hub.Enrol = server, newEnrolment(n, keys, server).Serve
+	site.recorder, hub.Enrol = server, newEnrolment(n, keys, revoker, server).Serve
 	site.peers.takeCommands(server)
 	site.peers.shareRevocations(revoker)
 	server.Warn(commands.Damage)

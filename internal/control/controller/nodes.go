@@ -30,8 +30,8 @@ func (l rosterLedger) ChangeMembership(ctx context.Context, change *membership.C
 	return err
 }
 
-func newEnrolment(n *node.Node, keys *auth.Keyring, server *api.Server) *enrol.Server {
-	return &enrol.Server{Identity: n.Identity, Keys: keys, Log: n.Log, Claim: func(ctx context.Context, applicant pki.Application) error {
+func newEnrolment(n *node.Node, keys *auth.Keyring, revoker *enrol.Revoker, server *api.Server) *enrol.Server {
+	return &enrol.Server{Identity: n.Identity, Keys: keys, Revoker: revoker, Log: n.Log, Claim: func(ctx context.Context, applicant pki.Application) error {
 		if _, _, unlisted := Addresses(n.Config, applicant.Name); unlisted == nil {
 			return enrol.FinalError(fmt.Sprintf("%s is a controller's name", applicant.Name))
 		}

@@ -53,6 +53,8 @@ func (e FinalError) Error() string { return string(e) }
 type Server struct {
 	Identity *pki.Identity
 	Keys     *auth.Keyring
+	// Revoker, if set, is told of each token that a certificate names.
+	Revoker *Revoker
 	// Claim says why a node cannot have the name that it asks for.
 	Claim func(context.Context, pki.Application) error
 	Log   *slog.Logger
@@ -87,6 +89,9 @@ func (s *Server) grant(ctx context.Context, state tls.ConnectionState, token str
 		return reply{}, FinalError(fmt.Sprintf("the token %s does not enrol a %s: make one with `ebbgate join-token --role %[2]s NAME`", key.Name, node.Role))
 	}
 	node.Token, node.TokenID = key.Name, tokenID(key)
+	if s.Revoker != nil {
+		s.Revoker.note(node.TokenID)
+	}
 	if err := s.Claim(ctx, node); err != nil {
 		return reply{}, err
 	}

@@ -110,15 +110,24 @@ func (r *Revoker) keepSaved(ctx context.Context) {
 	}
 }
 
+// note makes a token known before a certificate names it, since it may leave the credentials before the next review.
+func (r *Revoker) note(token pki.TokenID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, known := r.known[token]; !known {
+		r.known[token] = 0
+	}
+}
+
 func (r *Revoker) review() {
+	r.mu.Lock() // first, or a token that has just been noted could be judged by older credentials
+	defer r.mu.Unlock()
 	inForce := map[pki.TokenID]int64{}
 	for key := range r.keys.All() {
 		if isJoinToken(key) {
 			inForce[tokenID(key)] = 0
 		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	listed := pki.Revocations{}
 	for _, ofPeer := range r.foreign {
 		for token, revocation := range ofPeer {

@@ -125,6 +125,7 @@ func (h *Hub) tellAbout(ctx context.Context) {
 		cover.Seq++
 		if h.About != nil && h.batcher.lead.Load() == nil {
 			cover.About = new(h.About())
+			cover.About.Revoked = h.knownRevocations()
 			h.batcher.report([]envelope{cover})
 		}
 	})

@@ -11,7 +11,8 @@ import (
 )
 
 // Controllers that were restored, or started empty, may never have known a token that has since been revoked. So nodes tell
-// the leader which tokens they refuse, and it lists again each that it does not know.
+// the leader which tokens they refuse, and it lists again each that it does not know. Other controllers tell it too, since one
+// may have signed for a token that never reached the leader's credentials.
 
 // revocationLingersS gives a leader time to hear of a token that its plans lack. One that was put back is refused for that much longer.
 const revocationLingersS = 10.0
