@@ -3,8 +3,8 @@ package answers_test
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -141,8 +141,31 @@ func newComparison(t *testing.T, options vllm.Options) *comparison {
 	return &comparison{t: t, engine: engines[0], site: site, turns: make(chan struct{}, 16)}
 }
 
-// tornTag is the start of a call's tag, which vLLM sends as text if the request has a stop string.
-var tornTag = regexp.MustCompile(`(<|<t|<to|<too|<tool[_cal]*|\[TOOL[_CALS]*)$`)
+// askUnlagged asks the engine directly. A stop string makes a stream's text lag behind its tokens, and a site keeps that from the parsers
+// where a tool may be called. So there the answer must be the one with no stop string, or else the one that keeps its string, without that.
+func (c *comparison) askUnlagged(q question) answer {
+	ask := func(q question) answer {
+		return q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
+	}
+	if !q.Stream || !q.Tools || q.Stop == nil {
+		return ask(q)
+	}
+	keeping := q
+	keeping.Sampling = members{"include_stop_str_in_output": true}
+	maps.Copy(keeping.Sampling, q.Sampling)
+	kept := ask(keeping)
+	if kept.Error != "" {
+		return kept
+	}
+	for _, stop := range q.Stop {
+		if text, met := strings.CutSuffix(kept.Choices[0].Text, stop); met {
+			kept.Choices[0].Text = text
+			return kept
+		}
+	}
+	q.Stop = nil
+	return ask(q)
+}
 
 func (c *comparison) direct(q question) answer {
 	c.turns <- struct{}{}
@@ -151,12 +174,9 @@ func (c *comparison) direct(q question) answer {
 	if translated { // vLLM 0.10.2 has no Messages API, and its own Responses API has no parsers
 		q.API = chatAPI
 	}
-	want := q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
+	want := c.askUnlagged(q)
 	if !assert.Empty(c.t, want.Error, "%+v", q) {
 		return want
-	}
-	if first := &want.Choices[0]; q.Stream && q.Stop != nil && first.Finish == "tool_calls" {
-		first.Text = tornTag.ReplaceAllString(first.Text, "")
 	}
 	if first := &want.Choices[0]; q.Stream && first.Finish == "tool_calls" && q.Written != "" {
 		first.Calls = []toolCall{{"run", gjson.Get(q.Written, "@ugly").Raw}}

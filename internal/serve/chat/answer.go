@@ -119,6 +119,10 @@ type Answer struct {
 	calledAfterText bool
 	// refusesBias is set once the engine has rejected the bias that stands for a penalty.
 	refusesBias bool
+	// trimsStops is set if the engine's streams keep their stop string, for a StopTrimmer to take out.
+	trimsStops bool
+	// thinksInText is set if the text may hold thinking that a prefill opened; see thinkingprefill.go.
+	thinksInText bool
 	// rereads is set in an answer that only asks for another's tool calls again; see reread.go. spelt is as in its rereadWay.
 	rereads, spelt bool
 	sent
@@ -182,6 +186,12 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	a.head = fmt.Appendf(nil, `{"id":%s,"object":%q,"created":%d,"model":%s`, quote(id), object, origin.Created, quote(settings.served()))
 	if request.Stream {
 		a.carriage = carriageOf(request, &a.settings)
+	}
+	if a.canTrimStops() {
+		a.trimsStops, a.settings.HoldsForStops = true, false
+	}
+	if !from.thought() && a.prefillThinks() {
+		a.thinksInText, a.needsChat = true, true
 	}
 	if len(a.text) == 0 && a.hasNoWayOn(settings.Seam) {
 		held := *request
@@ -257,6 +267,7 @@ func (a *Answer) take(data []byte) error {
 	if first := c.first(); first != nil {
 		a.recordIDs()
 		a.noteUnshown(first)
+		a.noteLostTag(first)
 	}
 	if a.onlyCarriesIDs(c) {
 		return nil

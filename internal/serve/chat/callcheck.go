@@ -92,6 +92,9 @@ func (a *Answer) witnessStep(c *chunk, of *item) {
 	if !of.finishes || a.request.field("tool_choice").Get("function").Exists() { // vLLM parses nothing for a named tool
 		return
 	}
+	if calls == 0 && a.trimsStops && c.stopString(of) != "" { // the stop string's own tokens are no lost output
+		w.ids = slices.DeleteFunc(w.ids, func(id int32) bool { return id != unnamedID })
+	}
 	w.cutOff = of.cutOff || a.metLimit(c, of)
 	w.stopped = w.cutOff && !of.cutOff && !a.atCap(of.index) && calls > 0 && !a.streamsTail()
 	if calls > 0 || gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str == "tool_calls" || !of.cutOff && w.lacksOutput(a.lags() && c.stopString(of) == "") {

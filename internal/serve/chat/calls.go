@@ -58,6 +58,8 @@ type call struct {
 	proseChoices []int
 	// wroteText is set once the first choice has more than whitespace.
 	wroteText bool
+	// lostTag is set once a parser may have swallowed the tag that closes such thinking as a prefill opened.
+	lostTag bool
 	// counts is set if the engine gives running counts, and owesCount while no count has followed a finish.
 	counts, owesCount bool
 	// replied is set once the engine has given the answer in one body.
@@ -145,6 +147,8 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 	switch {
 	case a.question != nil:
 		return a.afterQuestion(told, cause)
+	case a.failure != nil && !a.voidHeldText():
+		return nil, cause
 	case errors.Is(a.failure, errUnshownTokens), errors.Is(a.failure, errUnparsed):
 		a.afterDoubt()
 	case errors.Is(a.failure, errRedraw):

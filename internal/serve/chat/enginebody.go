@@ -64,6 +64,9 @@ func (a *Answer) EngineBody() []byte {
 	if a.request.Stream && !a.rereads {
 		body = appendStreaming(body, top["stream_options"])
 	}
+	if a.trimsStops {
+		body = appendMember(body, `"`+keepStopField+`"`, "true")
+	}
 	if a.asksForIDs() {
 		body = appendMember(body, `"return_token_ids"`, "true")
 	}
@@ -182,6 +185,8 @@ func (a *Answer) passes(name string, top Fields) bool {
 		return !a.asksForIDs()
 	case "stop":
 		return !a.seeksStop
+	case keepStopField:
+		return !a.trimsStops
 	case "logit_bias":
 		return !a.carriesPenalty()
 	case "presence_penalty":

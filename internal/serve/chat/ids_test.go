@@ -52,7 +52,7 @@ func (v *vllm) run(c *client, answer *chat.Answer, eventsLeft int) (ended bool) 
 	for next := answer.EngineBody(); next != nil; {
 		generates := !answer.LooksUp()
 		events, cause := v.serve(answer.Path(), gjson.ParseBytes(next))
-		for ; cause == nil && len(events) > 0; events = events[1:] {
+		for events = trimmed(answer, events); cause == nil && len(events) > 0; events = events[1:] {
 			if generates && eventsLeft == 0 {
 				return false
 			} else if generates {

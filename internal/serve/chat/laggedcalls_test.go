@@ -12,7 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// laggedStream is what qwen3_coder streams, beside a stop string, of a model that writes "So.\n" and then so many calls.
+// laggedStream is what qwen3_coder streams, beside a stop string that the gate does not trim, of a model that writes "So.\n" and then so many calls.
 type laggedStream struct {
 	before, arguments, later string
 	calls, choices           int
@@ -25,7 +25,7 @@ func (s laggedStream) text(t *testing.T) string {
 	if call := "{" + fmt.Sprintf(function, payment) + "}"; s.calls > 1 { // the mock's parser finds only one
 		engine.misreads = "[" + call + strings.Repeat(","+call, s.calls-1) + "]"
 	}
-	members := fmt.Sprintf(`,"stop":["END"],"n":%d`, max(s.choices, 1))
+	members := fmt.Sprintf(`,"stop":["</function>"],"n":%d`, max(s.choices, 1))
 	answer, _ := chat.NewAnswer(parse(t, body(streamed+offersTool+sampled+members)), engine.settings(), chat.Progress{})
 	events := []string{counted(role, 3, 0)}
 	for made, delta := range []string{

@@ -316,7 +316,34 @@ func TestAnAnswerWhosePrefillOpensThinkingMovesWhole(t *testing.T) {
 			whole, _ := c.read()
 			got = whole.Choices[0].Message.Content
 		}
-		require.Contains(t, thought+shown, got)
-		knownbug.Expect(t, "X9701", func(t knownbug.T) { assert.Equal(t, thought+shown, got, "%s: %v", where, err) })
+		assert.Equal(t, thought+shown, got, "%s: %v", where, err)
+	}
+}
+
+func TestAnAnswerWhosePrefillOpensThinkingIsTheSameAfterEachBreak(t *testing.T) {
+	const thought = " will look it up"
+	for _, begun := range []string{openThink, openThink + "So now I"} {
+		prefill := `{"model":"m","continue_final_message":true,"messages":[{"role":"user","content":"x"},{"role":"assistant","content":"` + begun + `"}]`
+		for parser, want := range map[string]string{"qwen3": thought + shown, "": thought + closeThink + shown} {
+			for _, members := range []string{sampled, `,"temperature":0`, sampled + stops} {
+				engine := vllm{reasoning: parser, script: tokenize(closeThink + begun + thought + closeThink + shown)}
+				if parser == "" {
+					engine.script, engine.prefillsThinking = engine.script[1:], true
+				} else if strings.Contains(members, stops) { // that parser then swallows other text than the tag
+					continue
+				}
+				for events := 2; events < len(tokenize(thought+shown)); events++ {
+					c, second, _ := engine.move(t, prefill+streamed+members+"}", events)
+					sent := c.progress().TextBytes
+					require.True(t, engine.run(c, second, -1))
+					c.take(second.End())
+					whole, _ := c.read()
+					assert.Equal(t, want, whole.Choices[0].Message.Content, "%q%s, broken after %d", begun, members, events)
+					if !strings.Contains(members, stops) && (parser == "" || events <= len(tokenize(thought))) {
+						assert.Len(t, tokenize(want[:sent]), events-1, "all but what follows a swallowed tag streams")
+					}
+				}
+			}
+		}
 	}
 }

@@ -111,7 +111,7 @@ func (a *Answer) openInOrder(c *chunk) {
 
 // streams reports whether another engine could go on from the first choice's output in a chunk.
 func (a *Answer) streams(c *chunk, first *item) bool {
-	return !a.inTail && len(c.items) == 1 && !first.beyondText && (first.content == "" || a.request.streamsText())
+	return !a.inTail && !a.lostTag && len(c.items) == 1 && !first.beyondText && (first.content == "" || a.request.streamsText())
 }
 
 func (a *Answer) restartReasoning() {

@@ -86,7 +86,7 @@ func (a *Answer) wholeSteps(c *chunk, first *item, text string) (string, error) 
 	if a.request.Tools && s.lagChars > 0 && !raw {
 		sure = min(sure, beforeCallTag(s.held))
 	}
-	if (first.finishes || first.beyondText) && !a.handsOver { // nothing after these is continued
+	if (first.finishes || first.beyondText || a.lostTag) && !a.handsOver { // nothing after these is continued
 		text, s.held, s.ends = s.held, "", nil
 		return text, nil
 	}

@@ -32,7 +32,7 @@ func (r *Request) LongestStop() (bytes int) {
 
 // keepsStop reports whether the text includes its stop string, by vLLM's switch or SGLang's.
 func (r *Request) keepsStop() bool {
-	return r.field("include_stop_str_in_output").Bool() || r.field("no_stop_trim").Bool()
+	return r.field(keepStopField).Bool() || r.field("no_stop_trim").Bool()
 }
 
 // cutAtStop returns the part of some new text that belongs to the answer.

@@ -50,6 +50,10 @@ type vllm struct {
 	printsIDs bool
 	// readsThought is set if the template finds reasoning in a message's text, as Qwen3's does.
 	readsThought bool
+	// prefillsThinking is set if the script's thinking begins in a prefill, so that a prompt must have all of it.
+	prefillsThinking bool
+	// opensByID is set if the tool parser passes no text on once it has seen the token that opens a call, as qwen3_coder's does.
+	opensByID bool
 	// endTag ends a message in the template.
 	endTag string
 	// replies counts the calls that were not streamed.
@@ -181,7 +185,7 @@ func (v *vllm) rest(prompt string) (tokens []string) {
 		return []string{"Other", ""}
 	}
 	script := slices.Concat([]string{v.opening}, v.script)
-	if _, answer, closed := strings.Cut(said, closeThink); closed { // it does not mind what became of the reasoning
+	if _, answer, closed := strings.Cut(said, closeThink); closed && !v.prefillsThinking { // it does not mind what became of the reasoning
 		said, script = answer, v.script[slices.Index(v.script, closeThink)+1:]
 	}
 	if !strings.HasPrefix(strings.Join(script, ""), said) {
@@ -206,6 +210,10 @@ type output struct {
 func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output) {
 	stop, text, sent := request.Get("stop.0").Str, "", 0
 	most := min(cmp.Or(int(request.Get("max_tokens").Int()), vllmContextTokens), cmp.Or(v.capTokens, vllmContextTokens))
+	kept, lag := "", max(len(stop)-1, 0)
+	if request.Get("include_stop_str_in_output").Bool() {
+		kept, lag = stop, 0
+	}
 	var next output
 	for k, token := range v.rest(strings.Join(prompt, "")) {
 		special := token == specialToken || slices.Contains(v.hidden, token)
@@ -214,7 +222,7 @@ func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output
 		}
 		switch before, _, found := strings.Cut(text, stop); {
 		case found && stop != "":
-			text, next.finish, next.stop = before, "stop", stop
+			text, next.finish, next.stop = before+kept, "stop", stop
 		case token == "":
 			next.finish = "stop"
 		case k+1 == most:
@@ -224,7 +232,7 @@ func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output
 			break
 		}
 		if len(next.tokens) >= v.perChunk {
-			end := max(len(text)-max(len(stop)-1, 0), sent)
+			end := max(len(text)-lag, sent)
 			next.text, sent = text[sent:end], end
 			outputs, next = append(outputs, next), output{}
 		}
@@ -316,10 +324,13 @@ type parsers struct {
 	// stashed waits for the tool parser's first step, and text is all that this has had.
 	stashed, text string
 	called        bool
+	// opensCall is set once a step has had the token that opens a call.
+	opensCall bool
 }
 
 // parse returns the members of a step's delta, and whether it gives a chunk.
 func (p *parsers) parse(text string, tokens []string) (members string, given bool) {
+	p.opensCall = p.opensCall || slices.Contains(tokens, openCall)
 	if p.reasoning == "" || p.thought {
 		text, p.stashed = p.stashed+text, ""
 		return p.parseCall(text)
@@ -345,6 +356,9 @@ func (p *parsers) parseCall(text string) (members string, given bool) {
 	_, call, calls := strings.Cut(p.text, openCall)
 	if p.tools == "llama3_json" {
 		call, calls = p.text, strings.HasPrefix(p.text, "{")
+	}
+	if p.opensByID && p.opensCall && !calls {
+		return "", false
 	}
 	if !p.offered || !calls || !strings.Contains(p.text, p.awaits) {
 		return fmt.Sprintf(`"content":%q`, text), true

@@ -184,7 +184,7 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 		return 0, context.Canceled
 	}
 	looksUp := r.answer.LooksUp()
-	call.Path = r.answer.Path()
+	call.Path, call.Trimmer = r.answer.Path(), r.answer.StopTrimmer()
 	r.served = r.served && looksUp || call.Endpoint == chat.Embeddings // a reply of theirs is too large to look through
 	if r.eventS = math.Inf(1); r.answer.AwaitsText() {
 		var stopCall context.CancelFunc

@@ -27,6 +27,7 @@ type Stream struct {
 	done, muted             bool
 	stops                   *stopFinder
 	stopText                *stopText
+	trimmer                 *chat.StopTrimmer
 }
 
 // Call is one request to an engine.
@@ -47,6 +48,8 @@ type Call struct {
 	ForClient bool
 	// MaxReplyBytes, if set, bounds a reply that is one body, in place of chat.MaxAnswerBytes.
 	MaxReplyBytes int
+	// Trimmer is chat.Answer's StopTrimmer for that body.
+	Trimmer *chat.StopTrimmer
 }
 
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
@@ -86,7 +89,7 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		stops: stops,
 	}
 	if !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
-		stream.events = sse.NewReader(stream.body)
+		stream.events, stream.trimmer = sse.NewReader(stream.body), call.Trimmer
 		if e.madeBy(llamaCpp) && gjson.GetBytes(text, "[stop]|@flatten|0").Str != "" {
 			stream.stopText = &stopText{}
 		}
@@ -123,6 +126,9 @@ func (s *Stream) Next() ([]byte, error) {
 }
 
 func (s *Stream) next() ([]byte, error) {
+	if s.trimmer != nil {
+		return s.trimmer.Next(s.read)
+	}
 	if s.stopText != nil {
 		return s.stopText.next(s.read)
 	}
