@@ -236,12 +236,10 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 			a.keepQuote(w, got.text)
 		}
 		return got, follows && parsed && len(streamed) == 0
-	case slices.EqualFunc(got.calls, streamed, sameCall):
-		return rest{calls: got.calls}, true
-	case blank(got.text):
+	case blank(got.text), !follows:
 		got.text = ""
 	}
-	return got, follows
+	return got, follows || slices.EqualFunc(got.calls, streamed, sameCall)
 }
 
 // withoutBareNames keeps a raw call that is only a name if the stream had that tool in its place. Plain JSON can be just a name too,
@@ -359,6 +357,9 @@ func extendsCall(whole, start toolCall) bool {
 func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 	streamed := a.streamedCalls(w)
 	a.dropTagsBetweenCalls(w)
+	if a.trimsStops && a.putBeforeCalls(w, text) {
+		text = ""
+	}
 	switch {
 	case w.cutOff:
 		w.finish = strings.Replace(w.finish, `"tool_calls"`, `"length"`, 1)
@@ -398,6 +399,19 @@ func (a *Answer) replaceCalls(w *witness, calls toolCalls, text string) {
 		members = append(members, `"tool_calls":[`+call+"]")
 	}
 	a.settle(w, members...)
+}
+
+// putBeforeCalls adds text to the held event that opens a choice's calls, and reports whether it did. A parser may drop the text that shares a step with a call's tag.
+// It does not if the choice has later text, which some parsers give in the same place.
+func (a *Answer) putBeforeCalls(w *witness, text string) bool {
+	const path = "choices.0.delta.content"
+	events := a.heldOf(w)
+	first := slices.IndexFunc(events, func(held *[]byte) bool { return view(*held).Get("choices.0.delta.tool_calls.0").Exists() })
+	if text == "" || first < 0 || slices.ContainsFunc(events[first+1:], func(held *[]byte) bool { return !blank(view(*held).Get(path).Str) }) {
+		return false
+	}
+	*events[first], _ = sjson.SetRawBytes(*events[first], path, quote(view(*events[first]).Get(path).Str+text)) // the path is well formed
+	return true
 }
 
 // voidCalls takes a choice's calls out of the held events, with their details if those describe another draw.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -129,4 +130,23 @@ func TestOnlyTheStopStringIsTakenOutOfAStream(t *testing.T) {
 		}
 		assert.Equal(t, test.want, got, name)
 	}
+}
+
+// textOfMergedSteps returns the text of an answer whose engine gives the end of that text and the start of a call in one chunk.
+func textOfMergedSteps(t *testing.T, members string) string {
+	engine, c := vllm{tools: "hermes", perChunk: 4, script: tokenize("It is so now.\n" + paymentCall)}, &client{t: t}
+	answer := engine.withTags(t, streamed+offersTool+`,"temperature":0`+members, chat.Progress{})
+	require.True(t, engine.run(c, answer, -1))
+	c.take(answer.End())
+	whole, _ := c.read()
+	require.Len(t, whole.Choices[0].Message.ToolCalls, 1)
+	return whole.Choices[0].Message.Content
+}
+
+func TestTextThatSharesAChunkWithACallsTagIsKept(t *testing.T) {
+	const want = "It is so now.\n"
+	assert.Equal(t, want, textOfMergedSteps(t, stops))
+	got := textOfMergedSteps(t, "")
+	require.Contains(t, []string{"It is so now", want}, got)
+	knownbug.Expect(t, "X10400", func(t knownbug.T) { assert.Equal(t, want, got) })
 }
