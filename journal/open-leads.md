@@ -15,6 +15,9 @@
 
 ## Left by the fixes of 0.7.0, with no test
 
+- With a stop string and no tools, or a required call, vLLM's own stream has `</think>` and the end of the reasoning in its text. `StopTrimmer` would cure that too.
+- A stop string that holds `</think>` and more can leave its end in the text, if vLLM merges steps or the answer moves.
+- X9701's fix goes by the client's prefill. By reading, a template that itself opens thinking has the same fault under the `qwen3` parser, and a sampled call that is asked for again lacks the swallowed tag.
 Each bug's own file has more.
 
 - With over 250 keyed requests waiting at a router, one may not see its key's answer for 48 s (X9301).

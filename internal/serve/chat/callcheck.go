@@ -40,6 +40,8 @@ type witness struct {
 	// ids are those of the later tokens, or unnamedID. For each call, opens has the place among them of the chunk that opened it.
 	ids   []int32
 	opens []int
+	// doubtsBreak is set if a token that a parser swallowed after the text is not to be taken for the template's line break. It may have been more text.
+	doubtsBreak bool
 	// unread is the last output of a reread that looked like calls, and gave none.
 	unread string
 	quoting
@@ -126,7 +128,7 @@ func (a *Answer) witnessOf(index int) *witness {
 	}
 	w := a.witnesses[index]
 	if w == nil {
-		w = &witness{index: index}
+		w = &witness{index: index, doubtsBreak: a.trimsStops}
 		if index == 0 && a.kind != callFresh {
 			w.reasoning, w.text = slices.Clip(a.reasoning), slices.Clip(a.text)
 		}

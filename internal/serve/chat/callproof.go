@@ -134,10 +134,13 @@ func (w *witness) firstPlaces(rendered []renderedToken) []int {
 	if w.inThought {
 		first = -1
 	}
-	if len(rendered) > 0 && blank(rendered[0].text) {
-		return []int{first, first + 1}
+	switch {
+	case len(rendered) == 0 || !blank(rendered[0].text):
+		return []int{first}
+	case w.doubtsBreak && !blank(stringOf(w.text)):
+		return []int{first + 1}
 	}
-	return []int{first}
+	return []int{first, first + 1}
 }
 
 // agrees reports whether each named id has its place in rendered, if the first has the place from, and the others can hide no digit.

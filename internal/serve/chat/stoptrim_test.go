@@ -143,6 +143,15 @@ func textOfMergedSteps(t *testing.T, members string) string {
 	return whole.Choices[0].Message.Content
 }
 
+func TestASwallowedTokenAfterTextIsNotTakenForTheTemplatesLineBreak(t *testing.T) {
+	engine, c := vllm{tools: "hermes", perChunk: 2, callOpening: "\n", script: tokenize("It is." + paymentCall)}, &client{t: t}
+	answer := engine.withTags(t, streamed+offersTool+stops+`,"temperature":0`, chat.Progress{})
+	require.True(t, engine.run(c, answer, -1))
+	c.take(answer.End())
+	whole, _ := c.read()
+	assert.Equal(t, "It is.", whole.Choices[0].Message.Content)
+}
+
 func TestTextThatSharesAChunkWithACallsTagIsKept(t *testing.T) {
 	const want = "It is so now.\n"
 	assert.Equal(t, want, textOfMergedSteps(t, stops))

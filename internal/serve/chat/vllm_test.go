@@ -54,8 +54,8 @@ type vllm struct {
 	prefillsThinking bool
 	// opensByID is set if the tool parser passes no text on once it has seen the token that opens a call, as qwen3_coder's does.
 	opensByID bool
-	// endTag ends a message in the template.
-	endTag string
+	// callOpening comes before a call in the template, and endTag ends a message there.
+	callOpening, endTag string
 	// replies counts the calls that were not streamed.
 	replies int
 	// prompts are those of the streams.
@@ -137,7 +137,7 @@ func (v *vllm) prompt(request gjson.Result) (tokens []string) {
 			if id := call.Get("id").Str; v.printsIDs {
 				members = fmt.Sprintf(`"arguments": %s, "name": %s, "id": %q`, call.Get("function.arguments").Str, call.Get("function.name").Raw, id[len(id)-9:])
 			}
-			prompt += openCall + "{" + members + "}" + closeCall
+			prompt += v.callOpening + openCall + "{" + members + "}" + closeCall
 		}
 		return append(tokenize(prompt), v.endTag)
 	}
