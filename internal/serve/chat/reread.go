@@ -236,10 +236,12 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 			a.keepQuote(w, got.text)
 		}
 		return got, follows && parsed && len(streamed) == 0
-	case blank(got.text), !follows:
+	case !follows:
+		return rest{calls: got.calls}, slices.EqualFunc(got.calls, streamed, sameCall)
+	case blank(got.text):
 		got.text = ""
 	}
-	return got, follows || slices.EqualFunc(got.calls, streamed, sameCall)
+	return got, true
 }
 
 // withoutBareNames keeps a raw call that is only a name if the stream had that tool in its place. Plain JSON can be just a name too,
