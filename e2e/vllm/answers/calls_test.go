@@ -76,12 +76,24 @@ func (c *comparison) checkStoppedCalls(first string) {
 	}
 }
 
+// checkTagsBesideStops has answers in which text that lagged would tear a call's tag, or look as if it had.
+func (c *comparison) checkTagsBesideStops(arguments string) {
+	c.assertCalls(question{Stop: []string{"### END OF THE ANSWER, THANK YOU ###"}, Script: vllm.Say(tagged("{}"))}, "{}")
+	q := question{API: chatAPI, Stream: true, Tools: true, Stop: []string{"END"}, Script: vllm.Say("x = a [TEND")}
+	assert.Equal(c.t, []choice{{Text: "x = a [T", Finish: "stop"}}, c.broken(q).Choices)
+	q.Stop, q.Sampling, q.Script = []string{"<|im_end|>"}, members{"parallel_tool_calls": false}, vllm.Say("Sure.\n", tagged(arguments), "\n", tagged(arguments))
+	got := c.broken(q)
+	require.Empty(c.t, got.Error)
+	assert.Equal(c.t, "Sure.", strings.TrimSpace(got.Choices[0].Text))
+}
+
 // checkPlainJSON has an answer that the streaming parser of llama3_json swallows, and calls a call.
 func (c *comparison) checkPlainJSON() {
-	const plain = `{"answer": "it is the value", "more": [1, 2]}`
-	for _, temperature := range []float64{0, 0.7} {
-		got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Sampling: members{"temperature": temperature}, Script: vllm.Say(plain)})
-		assert.Equal(c.t, []choice{{Text: plain, Finish: "stop"}}, got.Choices, got.Error)
+	for _, plain := range []string{`{"answer": "it is the value", "more": [1, 2]}`, `{"name": "Bob", "age": 30}`} {
+		for _, temperature := range []float64{0, 0.7} {
+			got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Sampling: members{"temperature": temperature}, Script: vllm.Say(plain)})
+			assert.Equal(c.t, []choice{{Text: plain, Finish: "stop"}}, got.Choices, got.Error)
+		}
 	}
 	// With an unknown field only the unstreamed parser can read the output again, and it takes the inner object for a call.
 	got := c.broken(question{API: chatAPI, Stream: true, Tools: true, Sampling: members{"a_later_releases_field": 1}, Script: vllm.Say(`{"avoid": {"name": "run", "parameters": {"a": 1}}}`)})
@@ -102,6 +114,7 @@ func TestAStreamedCallHasTheArgumentsThatItsModelWrote(t *testing.T) {
 	}
 	c.checkCutCalls(spoilt)
 	c.checkStoppedCalls(sound)
+	c.checkTagsBesideStops(sound)
 	stopped := question{API: chatAPI, Stream: true, Tools: true, Stop: stops[1], Sampling: members{"temperature": 0.7}, Script: vllm.Say(tagged(sound), "\n", tagged(spoilt))}
 	c.assertCalls(stopped, sound, spoilt)
 	assert.Empty(t, strings.TrimSpace(c.broken(stopped).Choices[0].Text), "no part of a tag comes as text")

@@ -235,7 +235,7 @@ func (a *Answer) readRest(w *witness, reply gjson.Result, streamed toolCalls) (r
 		if follows {
 			a.keepQuote(w, got.text)
 		}
-		return got, follows && parsed && len(streamed) == 0
+		return got, follows && parsed && a.request.leavesText(streamed, got.text)
 	case !follows:
 		return rest{calls: got.calls}, slices.EqualFunc(got.calls, streamed, sameCall)
 	case blank(got.text):
@@ -257,6 +257,12 @@ func (r *Request) withoutBareNames(calls, streamed toolCalls) (kept toolCalls) {
 		}
 	}
 	return kept
+}
+
+// leavesText reports whether a reread's text may take the place of what a stream gave. Llama 3's streaming parser opens a call for any JSON that has a name.
+func (r *Request) leavesText(streamed toolCalls, text string) bool {
+	mayBeCall := func(call toolCall) bool { return call.hasArguments() || slices.Contains(r.toolOffer().names, call.name) }
+	return len(streamed) == 0 || !slices.ContainsFunc(streamed, mayBeCall) && gjson.Valid(text) && gjson.Get(text, "name").Exists()
 }
 
 // meansCall reports whether a raw call that no stream vouches for is one. Prose can quote a call, and plain JSON can look like one.

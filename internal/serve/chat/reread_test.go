@@ -347,3 +347,14 @@ func TestAnAnswerWhosePrefillOpensThinkingIsTheSameAfterEachBreak(t *testing.T) 
 		}
 	}
 }
+
+func TestJSONWithANameThatIsNoToolsComesAsText(t *testing.T) {
+	const plain = `{"name":"Bob","age":30}`
+	for _, draw := range []string{sampled, `,"temperature":0`} {
+		engine := vllm{tools: "llama3_json", misreads: "[]", script: tokenize(plain)}
+		got, _ := engine.ask(t, offersTool+draw)
+		assert.Equal(t, plain, got.Text) //nolint:testifylint // its layout is the model's too
+		assert.False(t, gjson.Get(got.Calls, "0").Exists())
+		assert.Equal(t, "stop", got.Finish)
+	}
+}
