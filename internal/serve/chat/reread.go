@@ -261,7 +261,9 @@ func (r *Request) withoutBareNames(calls, streamed toolCalls) (kept toolCalls) {
 
 // leavesText reports whether a reread's text may take the place of what a stream gave. Llama 3's streaming parser opens a call for any JSON that has a name.
 func (r *Request) leavesText(streamed toolCalls, text string) bool {
-	mayBeCall := func(call toolCall) bool { return call.hasArguments() || slices.Contains(r.toolOffer().names, call.name) }
+	mayBeCall := func(call toolCall) bool {
+		return call.hasArguments() || slices.Contains(r.toolOffer().names, call.name)
+	}
 	return len(streamed) == 0 || !slices.ContainsFunc(streamed, mayBeCall) && gjson.Valid(text) && gjson.Get(text, "name").Exists()
 }
 
