@@ -40,6 +40,8 @@ type witness struct {
 	// ids are those of the later tokens, or unnamedID. For each call, opens has the place among them of the chunk that opened it.
 	ids   []int32
 	opens []int
+	// doubtsBreak is set if a token that a parser swallowed after the text is not to be taken for the template's line break. It may have been more text.
+	doubtsBreak bool
 	// unread is the last output of a reread that looked like calls, and gave none.
 	unread string
 	quoting
@@ -92,6 +94,9 @@ func (a *Answer) witnessStep(c *chunk, of *item) {
 	if !of.finishes || a.request.field("tool_choice").Get("function").Exists() { // vLLM parses nothing for a named tool
 		return
 	}
+	if calls == 0 && a.trimsStops && c.stopString(of) != "" { // the stop string's own tokens are no lost output
+		w.ids = slices.DeleteFunc(w.ids, func(id int32) bool { return id != unnamedID })
+	}
 	w.cutOff = of.cutOff || a.metLimit(c, of)
 	w.stopped = w.cutOff && !of.cutOff && !a.atCap(of.index) && calls > 0 && !a.streamsTail()
 	if calls > 0 || gjson.Get(c.choices, strconv.Itoa(of.place)+".finish_reason").Str == "tool_calls" || !of.cutOff && w.lacksOutput(a.lags() && c.stopString(of) == "") {
@@ -123,7 +128,7 @@ func (a *Answer) witnessOf(index int) *witness {
 	}
 	w := a.witnesses[index]
 	if w == nil {
-		w = &witness{index: index}
+		w = &witness{index: index, doubtsBreak: a.trimsStops}
 		if index == 0 && a.kind != callFresh {
 			w.reasoning, w.text = slices.Clip(a.reasoning), slices.Clip(a.text)
 		}
