@@ -64,11 +64,36 @@ func (t *Transport) isDown(s *site) bool {
 	return true
 }
 
-// refresh waits for new probes of a site that was last found down before a quiet spell, and may be back.
-func (c *call) refresh(s *site) {
-	if c.isDown(s) && slices.ContainsFunc(s.routers, func(r *router) bool { return time.Since(*r.judgedAt.Load()) > staleNotices*c.notice }) {
-		c.race(s.routers)
+// refresh waits for new probes of the sites that were last found down before a quiet spell, and reports whether one is back.
+func (c *call) refresh(sites ...*site) bool {
+	var stale []*router
+	for _, s := range sites {
+		if c.isDown(s) && slices.ContainsFunc(s.routers, func(r *router) bool { return time.Since(*r.judgedAt.Load()) > staleNotices*c.notice }) {
+			stale = append(stale, s.routers...)
+		}
 	}
+	if stale == nil {
+		return false
+	}
+	live, _ := c.race(stale)
+	return live != nil
+}
+
+// nextSite returns the first other site that is up and may take the call, or nil.
+func (c *call) nextSite(from *site) *site {
+	for range c.sites {
+		others := slices.DeleteFunc(slices.Clone(c.sites), func(to *site) bool { return to == from || slices.Contains(c.passed, to) })
+		for _, to := range others {
+			if !c.isDown(to) && (to == c.sites[0] || c.mayRunAt(to)) {
+				return to
+			}
+		}
+		// A request that cannot have started has no later round in which to gain by a probe in the background.
+		if c.search.InDoubt || !c.mayLeave() || !c.refresh(others...) {
+			break
+		}
+	}
+	return nil
 }
 
 // routers are those of the site that the call is at. Any goroutine may ask.
@@ -104,19 +129,11 @@ func (c *call) chooseSite() (stranded bool) {
 		}
 		c.passed = append(c.passed, from)
 	}
-	for _, to := range c.sites {
-		if to == from || slices.Contains(c.passed, to) {
-			continue
-		}
-		if !c.search.InDoubt { // it has no later round in which to gain by a probe in the background
-			c.refresh(to)
-		}
-		if !c.isDown(to) && (to == c.sites[0] || c.mayRunAt(to)) {
-			c.at.Store(to)
-			c.search.ChangedSite(len(to.routers))
-			c.downSince = time.Time{}
-			return false
-		}
+	if to := c.nextSite(from); to != nil {
+		c.at.Store(to)
+		c.search.ChangedSite(len(to.routers))
+		c.downSince = time.Time{}
+		return false
 	}
 	if c.search.InDoubt && c.search.RoundOver() { // a site that was full or had no engine may have recovered by the next round
 		c.passed = nil

@@ -26,8 +26,17 @@ type killable struct {
 }
 
 func newKillable(t *testing.T, mayRunIn string, routers ...string) *killable {
+	return newKillableBeside(t, [][]string{{"http://east"}}, mayRunIn, routers...)
+}
+
+// newKillableBeside takes the fallbacks. Those whose names begin with "silent" never answer.
+func newKillableBeside(t *testing.T, fallbacks [][]string, mayRunIn string, routers ...string) *killable {
 	k := new(killable)
-	config := resume.Config{Fallbacks: [][]string{{"http://east"}}, Base: scripted(func(request *http.Request) (*http.Response, error) {
+	config := resume.Config{Fallbacks: fallbacks, Base: scripted(func(request *http.Request) (*http.Response, error) {
+		if strings.HasPrefix(request.URL.Host, "silent") {
+			<-request.Context().Done()
+			return nil, request.Context().Err()
+		}
 		if _, dead := k.dead.Load(request.URL.Host); dead {
 			return nil, syscall.ECONNREFUSED
 		}
@@ -108,4 +117,19 @@ func TestANewRequestFindsAFallbackThatCameBackInAQuietSpell(t *testing.T) {
 		k.dead.Store("one", nil)
 		assert.Equal(t, "east", k.ask(t, ""))
 	})
+}
+
+func TestSilentFallbacksCostNoTimeToARequestThatHasNoUseForThem(t *testing.T) {
+	for mayRunIn, want := range map[string]string{"any": "east", "site": ""} {
+		synctest.Test(t, func(t *testing.T) {
+			k := newKillableBeside(t, [][]string{{"http://silent-1"}, {"http://silent-2"}, {"http://east"}}, mayRunIn, "one")
+			require.Equal(t, "one", k.ask(t, ""))
+			k.dead.Store("one", nil)
+			require.Equal(t, want, k.ask(t, ""))
+			time.Sleep(time.Minute)
+			began := time.Now()
+			assert.Equal(t, want, k.ask(t, ""))
+			assert.Less(t, time.Since(began), 100*time.Millisecond, mayRunIn)
+		})
+	}
 }

@@ -207,14 +207,20 @@ func (c *call) homePermits(to *site) bool {
 	return atHome.permit(homeArea, area)
 }
 
+// mayLeave reports whether any fallback could be sent the prompt.
+func (c *call) mayLeave() bool {
+	atHome, homeArea := c.homeTerms()
+	return !c.hasCallersKey() && atHome.permit(homeArea, homeArea)
+}
+
 // mayRunAt reports whether a fallback may be sent the prompt. It is asked with no prompt, unless it has only just said.
 // One whose terms are wider than those that it was bound to has not understood them, and could send the prompt on.
 func (c *call) mayRunAt(fallback *site) bool {
-	key := c.credential()
-	atHome, homeArea := c.homeTerms()
-	if c.hasCallersKey() || !atHome.permit(homeArea, homeArea) {
+	if !c.mayLeave() {
 		return false
 	}
+	key := c.credential()
+	atHome, homeArea := c.homeTerms()
 	if there, _ := fallback.termsOf(key); (time.Since(there.askedAt) > c.notice || there.widerThan(atHome)) && !c.askTerms(fallback) {
 		return false
 	}
