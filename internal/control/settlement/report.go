@@ -141,7 +141,7 @@ func New(in Input) (*Report, error) {
 	r.takeBaseline()
 	r.Samples, r.TargetKW = r.meter.samples, r.targetKW(r.BaselineKW)
 	if !r.doubtsBaseline() {
-		r.T90S = r.meter.staysUnderFromS(r.BaselineKW-min(reachedShare*r.TargetKW, r.TargetKW), r.HeldS)
+		r.T90S = r.meter.staysUnderFromS(r.reachedKW, r.HeldS)
 	}
 	r.settle(firstS, intervalS)
 	r.compareOwn(firstS, intervalS)
@@ -206,7 +206,18 @@ func (r *Report) takeBaseline() {
 	r.Disputed = command.Slipped(r.firstBaselineKW(), r.siteKW())
 }
 
-// doubtsBaseline reports whether any part of the baseline is disputed. Its mean then gives no time to 90%.
+// reachedKW is the power at which the cut is at 90% at a time. Where a baseline file has no row, its mean stands in.
+func (r *Report) reachedKW(at time.Time) float64 {
+	baselineKW := r.BaselineKW
+	if file := r.input.Baselines; file != nil {
+		rowKW, _ := file.MeanKW(at, at.Add(time.Millisecond))
+		baselineKW = cmp.Or(rowKW, baselineKW)
+	}
+	targetKW := r.targetKW(baselineKW)
+	return baselineKW - min(reachedShare*targetKW, targetKW)
+}
+
+// doubtsBaseline reports whether any part of the baseline is disputed. There is then no time to 90%.
 func (r *Report) doubtsBaseline() bool { return r.Disputed || r.baselineSlips(0, r.HeldS) }
 
 // firstBaselineKW is what is compared with the site's own baseline: one that changes is judged by how it begins,

@@ -90,12 +90,12 @@ func (s series) mean(fromS, toS float64) (kw, unconfirmedKW, coverage float64) {
 	return kw / meteredS, unconfirmedKW / meteredS, min(meteredS/(toS-fromS), 1)
 }
 
-// staysUnderFromS is the time of the first sample from which all good ones up to endS are at most levelKW.
-func (s series) staysUnderFromS(levelKW, endS float64) (fromS *float64) {
+// staysUnderFromS is the time of the first sample from which all good ones up to endS are at most their levelKW.
+func (s series) staysUnderFromS(levelKW func(at time.Time) float64, endS float64) (fromS *float64) {
 	for _, sample := range s.samples {
 		switch {
 		case sample.Quality != Good || sample.AtS < 0 || sample.AtS > endS:
-		case sample.KW+sample.UnconfirmedKW > levelKW:
+		case sample.KW+sample.UnconfirmedKW > levelKW(sample.At):
 			fromS = nil
 		case fromS == nil:
 			fromS = new(sample.AtS)

@@ -371,6 +371,14 @@ func TestEachRowOfABaselineFileIsComparedWithTheSite(t *testing.T) {
 	}
 }
 
+func TestTheTimeTo90IsByEachRowsOwnBaseline(t *testing.T) {
+	idle, cut := hour(func(s int, _ float64) float64 { return 7000 - float64(s&1) }), hour(nil)
+	idle.IntervalS, idle.Baselines = 0, quarters(t, "kW", 7000, 7000, 7000, 7000, 13_000)
+	assert.Equal(t, 3000.0, *settle(t, idle).T90S, "only the last row shows a cut")
+	cut.IntervalS, cut.Baselines = 0, quarters(t, "kW", 7000, 7000, 7000, 7000, 7000)
+	assert.Equal(t, 9.0, *settle(t, cut).T90S)
+}
+
 func TestACutIsAskedInAnIntervalWithNoBaseline(t *testing.T) {
 	in := hour(nil)
 	in.IntervalS, in.Baselines = 0, quarters(t, "kW", 7000, 7000, 7000)
