@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"unicode"
@@ -83,14 +84,14 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 // One would take the place of the request's own grammar or schema, and rule out a tool call.
 func leavesJSONUnbound(request gjson.Result) bool {
 	bound := request.Get("response_format.schema.@keys.0").Exists() || request.Get("json_schema.@keys.0").Exists() || request.Get("grammar").Str != ""
-	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request) && !opensWithProse(request)
+	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request)
 }
 
-// opensWithProse reports whether the client has begun the answer otherwise than an object begins. llama.cpp would reject that beside a schema.
-func opensWithProse(request gjson.Result) bool {
-	last := request.Get("messages.@reverse.0")
-	prefill := strings.TrimSpace(cmp.Or(last.Get("content").Str, last.Get("content.0.text").Str))
-	return last.Get("role").Str == "assistant" && prefill != "" && prefill[0] != '{' && !strings.HasPrefix(prefill, "```json")
+// rejectedOwnSchema reports whether llama.cpp has turned a request away, before any work, for the schema that JSON mode was given.
+// It feeds a prefill to that schema's grammar, and only it can tell whether the grammar takes that.
+func (e *Engine) rejectedOwnSchema(body []byte, err error) bool {
+	told, isTold := errors.AsType[*chat.Error](err)
+	return isTold && e.madeBy(llamaCpp) && strings.Contains(told.Message, "Failed to initialize samplers") && leavesJSONUnbound(gjson.ParseBytes(body))
 }
 
 func mayCall(request gjson.Result) bool {
