@@ -13,6 +13,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -40,6 +43,19 @@ func newRouter(t testing.TB, faultAfter int, fail fault) *fakeRouter {
 		router.Close()
 	})
 	return router
+}
+
+// newClosableServer holds its port until the test ends. Once it is closed, a call is refused, and cannot reach another test's server.
+func newClosableServer(t *testing.T, handler http.HandlerFunc) *httptest.Server {
+	address, release, err := local.ReserveAddress()
+	require.NoError(t, err)
+	t.Cleanup(release)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	server.Start()
+	t.Cleanup(server.Close)
+	return server
 }
 
 func (f *fakeRouter) seenKeys() []string {

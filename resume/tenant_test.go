@@ -57,7 +57,7 @@ func TestAGatewaysUserLeavesOnlyOnItsOwnTerms(t *testing.T) {
 	for _, name := range []string{"Authorization", "X-Api-Key", "Cookie", "X-Customer"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			home := newClosableServer(t, func(w http.ResponseWriter, r *http.Request) {
 				w.Header().Set("Connection", "close")
 				if name != "Authorization" && name != "X-Api-Key" { // these two must do without, as for a router of 0.6.0
 					w.Header().Set("Vary", chat.HeaderTenant)
@@ -65,8 +65,7 @@ func TestAGatewaysUserLeavesOnlyOnItsOwnTerms(t *testing.T) {
 				if r.Header.Get(name) == "Basic free" {
 					w.Header().Set(chat.HeaderMayRunIn, "any")
 				}
-			}))
-			defer home.Close()
+			})
 			prompts := make(chan string, 10)
 			fallback := newOpenFallback(prompts, false)
 			defer fallback.Close()
@@ -141,7 +140,7 @@ func TestAPromptLeavesOnlyOnTheLastWordOnItsGatewaysChoice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			visits, prompts := make(chan visit, 1), make(chan bool, 10)
-			home := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			home := newClosableServer(t, func(w http.ResponseWriter, r *http.Request) {
 				if w.Header().Set("Connection", "close"); r.Method != http.MethodPost {
 					return
 				}
@@ -151,8 +150,7 @@ func TestAPromptLeavesOnlyOnTheLastWordOnItsGatewaysChoice(t *testing.T) {
 					w.Header().Set(chat.HeaderCaller, next.caller)
 					w.Header().Set(chat.HeaderMayRunIn, next.mayRunIn)
 				}
-			}))
-			defer home.Close()
+			})
 			fallback := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodPost {
 					prompts <- true

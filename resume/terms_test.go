@@ -41,8 +41,8 @@ func (next homeStep) request(t *testing.T) *http.Request {
 	return request
 }
 
-func newScriptedHome(replies <-chan homeStep) *httptest.Server {
-	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+func newScriptedHome(t *testing.T, replies <-chan homeStep) *httptest.Server {
+	return newClosableServer(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 		if r.Method != http.MethodPost {
 			return
@@ -61,7 +61,7 @@ func newScriptedHome(replies <-chan homeStep) *httptest.Server {
 		default:
 			w.WriteHeader(http.StatusBadRequest)
 		}
-	}))
+	})
 }
 
 // newOpenFallback lets every key run anywhere. An old one, as of 0.6.0, ignores the residency that a request brings.
@@ -99,8 +99,7 @@ func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			replies, bounds := make(chan homeStep, len(test.steps)), make(chan string, 10)
-			home := newScriptedHome(replies)
-			defer home.Close()
+			home := newScriptedHome(t, replies)
 			fallback := newOpenFallback(bounds, test.oldFallback)
 			defer fallback.Close()
 			transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -203,6 +204,7 @@ func TestABookmarkThatIsRemovedIsWrittenAgain(t *testing.T) {
 	withCluster(t, 1, func(t *testing.T, c *cluster) {
 		c.StartAll()
 		client, _ := c.client("router")
+		synctest.Wait() // so that the member is not writing its bookmark while the directory is removed
 		require.NoError(t, os.RemoveAll(c.memoryDir("c0")))
 		c.answer(client, 1)
 		c.Crash("c0")

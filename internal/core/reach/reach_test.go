@@ -89,6 +89,23 @@ func TestARouterIsDistantIfMostRepliesAreSlowOrManyAreLate(t *testing.T) {
 	}
 }
 
+func TestARouterWhoseRouteHasGrownLongerWaitsLongerAndSoonRefusesNothing(t *testing.T) {
+	r, _ := newReach(3, senses{})
+	play := func(seconds int, roundTripS float64) {
+		for range seconds * int(1/reach.TickS) {
+			for _, gate := range r.Tick() {
+				r.Ponged(gate, roundTripS)
+			}
+		}
+	}
+	play(1, 0.001)
+	assert.Less(t, r.WaitS(), 0.2)
+	play(3, 0.2)
+	assert.Greater(t, r.WaitS(), 0.2)
+	assert.False(t, r.RefusingQueue().Pressed())
+	assert.True(t, r.Distant())
+}
+
 func TestTicksUntilASilentLinkIsGivenUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		atGate  bool

@@ -120,7 +120,7 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 	mux.HandleFunc("/v1/chat/completions", e.chat)
 	mux.HandleFunc("/v1/completions", e.chat)
 	mux.HandleFunc("/v1/embeddings", e.embed)
-	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if e.down.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
@@ -134,7 +134,9 @@ func newEngine(t testing.TB, m *machine, model string) *engine {
 			return
 		}
 		mux.ServeHTTP(w, r)
-	}))
+	})
+	e.Server = &httptest.Server{Listener: m.site.listen("").Listener, Config: &http.Server{Handler: handler}}
+	e.Start()
 	t.Cleanup(func() {
 		e.CloseClientConnections()
 		e.Close()

@@ -142,7 +142,7 @@ func TestARequestThatCrashesEnginesIsGivenUp(t *testing.T) {
 }
 
 func TestARestartedEngineIsNotFlooded(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 0.25})
+	s := newSite(t, layout{machines: 1})
 	m := s.machines[0]
 	for _, up := range []bool{false, true} {
 		m.large.down.Store(!up)
@@ -153,7 +153,8 @@ func TestARestartedEngineIsNotFlooded(t *testing.T) {
 		r.await(warm)
 		return emit
 	})
-	replies := s.sendAll(30, func(int) ask { return ask{whole: true} })
+	// These stream, since a gate soon presumes that any other has had its first token, and lets one more in.
+	replies := s.sendAll(30, func(int) ask { return ask{} })
 	_, refused := split(t, replies, 26)
 	assert.Len(t, refused, 26)
 	close(warm)
@@ -297,11 +298,13 @@ func TestARouterOnAnIslandServesFromItWithoutTryingTheRest(t *testing.T) {
 	s.await("the gates' return", func() bool { return total(island.metrics, "ebbgate_router_unreachable_gates") == 0 })
 }
 
+// The delay is there from the start. A later one counts as a queue until it holds steady, which a busy host prevents. Package reach tests that.
 func TestARouterLearnsThatItsNetworkIsSlow(t *testing.T) {
-	s := newSite(t, layout{machines: 3, clockScale: 1})
-	s.send(ask{}).requireWhole(t, answerTokens)
+	s := newSite(t, layout{machines: 3, clockScale: 1, prepare: func(m *machine) {
+		m.site.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: []string{m.name}, Delay: 200 * time.Millisecond})
+	}})
 	far := s.routers[0]
-	s.network.Apply(&netfault.Rule{From: []string{far.name}, To: []string{"machine-0", "machine-1", "machine-2"}, Delay: 200 * time.Millisecond})
+	far.SkipWaitForFirstEngine()
 	s.await("a proposal answered at the first try", func() bool {
 		before := total(far.metrics, "ebbgate_router_unanswered_offers_total")
 		return s.send(ask{}).readAll().done && total(far.metrics, "ebbgate_router_unanswered_offers_total") == before

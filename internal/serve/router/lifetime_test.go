@@ -209,7 +209,7 @@ func TestAnAnswerThatOutwaitsItsTextsTimeForTheTableIsStillKept(t *testing.T) {
 }
 
 func TestAPeersAnswerWithNoCopyAtHomeIsKeptWhileItWaitsForTheTable(t *testing.T) {
-	p := newPair(t, layout{machines: 1, clockScale: 20})
+	p := newPair(t, layout{machines: 1, clockScale: 20, waitScale: 1})
 	p.south.machines[0].kill()
 	p.south.outwaitText(p.east.site)
 }

@@ -53,7 +53,7 @@ func newTwoLegs(t *testing.T, clockScale float64, atWorker, atDecoder leg) *twoL
 
 func newLegs(t *testing.T, decoders int, clockScale float64, atWorker, atDecoder leg) *twoLegs {
 	p := new(twoLegs)
-	p.site = newSite(t, layout{machines: 1 + decoders, clockScale: clockScale, prepare: func(m *machine) {
+	p.site = newSite(t, layout{machines: 1 + decoders, clockScale: clockScale, waitScale: slowClock, prepare: func(m *machine) {
 		m.large.maker.Store("vllm")
 		m.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0"))
 		if m.name == "machine-0" {

@@ -28,6 +28,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
@@ -48,6 +49,8 @@ const (
 type layout struct {
 	machines, routers int
 	clockScale        float64
+	// waitScale, if set, is the pace at which routers count their waits for other nodes. At a fast one, a hiccup of the host passes for a failure.
+	waitScale float64
 	// maxRunning, if set, replaces the profile's limit. ranks is the profile's too.
 	maxRunning, ranks int
 	// memoryBytes, if set, is each router's memory, and gateBytes each gate's.
@@ -75,6 +78,9 @@ type site struct {
 	machines []*machine
 	routers  []*front
 	table    *table
+
+	// waitClock runs at the layout's waitScale.
+	waitClock clock.Clock
 
 	memoryBytes, gateBytes int
 	log                    *slog.Logger
@@ -127,6 +133,9 @@ func newSite(t *testing.T, l layout) *site {
 
 func buildSite(t testing.TB, l layout) *site {
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
+	if s.waitClock = s.clock; l.waitScale > 0 {
+		s.waitClock = clock.New(l.waitScale)
+	}
 	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
 	s.log, s.join, s.table = l.log, l.join, s.newTable()
 	s.setScript(func(run, int) step { return emit })
@@ -170,7 +179,14 @@ func (s *site) writeProfile(l layout) {
 func (s *site) setScript(next script) { s.script.Store(next) }
 func (s *site) currentScript() script { return s.script.Load().(script) }
 
+// listen holds a new port until the test ends, so that no other socket gets it while its node is down.
 func (s *site) listen(address string) *trackingListener {
+	if address == "" {
+		reserved, release, err := local.ReserveAddress()
+		require.NoError(s.t, err)
+		s.t.Cleanup(release)
+		address = reserved
+	}
 	listener, err := node.Listen(s.t.Context(), "test", address)
 	require.NoError(s.t, err)
 	return &trackingListener{Listener: listener}
@@ -247,7 +263,7 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	require.NoError(s.t, err)
 	f := &front{
 		name: name, table: &tableLink{table: s.table}, keysPath: keysPath, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
-		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, s.clock),
+		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, s.waitClock),
 	}
 	f.url = "http://" + f.listener.Addr().String()
 	f.feed.change(func(view *feed.View) { view.Roster = roster })
