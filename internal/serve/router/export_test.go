@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,12 @@ func (rt *Router) FillMemory(ctx context.Context) (free func()) {
 // ForgetCause leaves the router without a counter for a cause, as if only a later release had it.
 func (rt *Router) ForgetCause(cause fleet.Cause) {
 	rt.decide(func(float64) { delete(rt.metrics.failures, cause) })
+}
+
+// AllowForDelay multiplies the round trips that the router takes for a slow or congested network. It is due before the router runs.
+func (rt *Router) AllowForDelay(factor float64) {
+	allowing := reach.New(rt.core.Senses, rand.New(rand.NewPCG(rt.core.Seed, 2)), factor*rt.Clock.Scale())
+	allowing.Vouched, rt.core.Reach = rt.core.Reach.Vouched, allowing
 }
 
 // SkipWaitForFirstEngine makes the router ready though its plan gives no instance a role.

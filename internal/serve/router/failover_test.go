@@ -249,7 +249,7 @@ func TestAFailoverAtAnyTokenChangesNothingThatTheClientGets(t *testing.T) {
 	for name, kind := range flavours {
 		t.Run(name, func(t *testing.T) {
 			model := &reciter{flavour: kind}
-			s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { m.large.serves.Store(model) }})
+			s := newSite(t, layout{machines: 2, clockScale: 1, waitScale: slowClock, prepare: func(m *machine) { m.large.serves.Store(model) }})
 			var withText, withCalls int
 			for seed := range *failoverCases {
 				dice, with := rand.New(rand.NewPCG(uint64(seed), 0)), speakers[seed%len(speakers)]

@@ -166,7 +166,7 @@ func TestARestartedEngineIsNotFlooded(t *testing.T) {
 func TestAnAnswerOutlastsEveryTimeout(t *testing.T) {
 	// 65 site seconds: longer than a reservation, a search, any silence, and the period of a claim.
 	const tokens, scale = 130, 10
-	s := newSite(t, layout{machines: 3, routers: 2, clockScale: scale})
+	s := newSite(t, layout{machines: 3, routers: 2, clockScale: scale, waitScale: 2})
 	s.setScript(func(r run, _ int) step {
 		s.clock.Sleep(r.Context(), 0.5)
 		return emit

@@ -183,14 +183,16 @@ func TestAPeersAnswerIsCopiedHomeThoughItsFinishCameFirst(t *testing.T) {
 func (s *site) outwaitText(engines *site) {
 	lost := make(chan func(), 1)
 	lose := sync.OnceFunc(func() { lost <- s.loseQuorum() })
-	engines.setScript(func(run, int) step {
-		lose()
+	engines.setScript(func(r run, _ int) step {
+		if r.number > 0 { // not one of the gate's own requests
+			lose()
+		}
 		return emit
 	})
 	replies := make(chan *reply, 1)
 	go func() {
 		r := s.send(ask{key: "k"})
-		for len(lost) == 0 && r.StatusCode != http.StatusOK { // on so fast a clock, a busy host has requests refused
+		for len(lost) == 0 && r.failure != nil { // on so fast a clock, a busy host has requests refused
 			r = s.send(ask{key: "k"})
 		}
 		replies <- r.readAll()
@@ -204,12 +206,12 @@ func (s *site) outwaitText(engines *site) {
 }
 
 func TestAnAnswerThatOutwaitsItsTextsTimeForTheTableIsStillKept(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 20})
+	s := newSite(t, layout{machines: 1, clockScale: 20, waitScale: 5}) // a wait for the table must end well within a text's time
 	s.outwaitText(s)
 }
 
 func TestAPeersAnswerWithNoCopyAtHomeIsKeptWhileItWaitsForTheTable(t *testing.T) {
-	p := newPair(t, layout{machines: 1, clockScale: 20, waitScale: 1})
+	p := newPair(t, layout{machines: 1, clockScale: 20, waitScale: 3})
 	p.south.machines[0].kill()
 	p.south.outwaitText(p.east.site)
 }

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
@@ -26,8 +25,8 @@ func TestARouterTellsOfDelayInItsOwnPath(t *testing.T) {
 	s.clock.Sleep(t.Context(), 0.5) // a few pings show the usual round trip
 
 	heal := s.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: []string{"machine-0", "machine-1"}, Delay: s.clock.Real(0.3)})
-	s.await("the controllers are told", func() bool { return front.Tally(0).QueueS > 0 })
-	assert.False(t, preferred())
+	// The controllers hear of any queue for 10 s after its end, so a smaller one may be a past hiccup of the host.
+	s.await("it to tell the controllers and the balancer", func() bool { return front.Tally(0).QueueS > 0.2 && !preferred() })
 	heal()
 	s.await("it is preferred again", preferred)
 }

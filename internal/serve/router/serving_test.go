@@ -209,7 +209,7 @@ func TestAGateThatStartsInACutLeavesAClosedEngineIdleUntilItIsAsked(t *testing.T
 		Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}, Groups: make([]uint8, 2)},
 	}
 	var own atomic.Int64
-	s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) {
+	s := newSite(t, layout{machines: 1, clockScale: 1, waitScale: slowClock, prepare: func(m *machine) {
 		m.feed.hold(cut)
 		m.feed.change(func(view *feed.View) { view.Seat.Numbering = cut.Numbering }) // until it has a seat, a gate takes its engines to be open
 		answering(m.large, func(_ http.ResponseWriter, body gjson.Result) bool {

@@ -49,7 +49,8 @@ const (
 type layout struct {
 	machines, routers int
 	clockScale        float64
-	// waitScale, if set, is the pace at which routers count their waits for other nodes. At a fast one, a hiccup of the host passes for a failure.
+	// waitScale is for a test that is not about the network. Routers then count their waits for other nodes at this pace, and judge
+	// round trips as on slowClock. Otherwise a hiccup of the host passes for a failed gate or a congested network.
 	waitScale float64
 	// maxRunning, if set, replaces the profile's limit. ranks is the profile's too.
 	maxRunning, ranks int
@@ -79,9 +80,7 @@ type site struct {
 	routers  []*front
 	table    *table
 
-	// waitClock runs at the layout's waitScale.
-	waitClock clock.Clock
-
+	waitScale              float64
 	memoryBytes, gateBytes int
 	log                    *slog.Logger
 	join                   func(*site, *router.Options)
@@ -133,10 +132,7 @@ func newSite(t *testing.T, l layout) *site {
 
 func buildSite(t testing.TB, l layout) *site {
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
-	if s.waitClock = s.clock; l.waitScale > 0 {
-		s.waitClock = clock.New(l.waitScale)
-	}
-	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
+	s.memoryBytes, s.gateBytes, s.waitScale = l.memoryBytes, l.gateBytes, l.waitScale
 	s.log, s.join, s.table = l.log, l.join, s.newTable()
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l)
@@ -261,9 +257,13 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	require.NoError(s.t, auth.WriteFile(keysPath, s.keys...))
 	keys, err := auth.Open(keysPath)
 	require.NoError(s.t, err)
+	waitClock := s.clock
+	if s.waitScale > 0 {
+		waitClock = clock.New(s.waitScale)
+	}
 	f := &front{
 		name: name, table: &tableLink{table: s.table}, keysPath: keysPath, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
-		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, s.waitClock),
+		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, waitClock),
 	}
 	f.url = "http://" + f.listener.Addr().String()
 	f.feed.change(func(view *feed.View) { view.Roster = roster })
@@ -276,6 +276,9 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 		s.join(s, &options)
 	}
 	f.Router = router.New(options)
+	if s.waitScale > 0 {
+		f.AllowForDelay(1 / slowClock)
+	}
 	f.Follow(f.feed)
 	f.Register(n.Mux)
 	n.Ready(f.Ready)

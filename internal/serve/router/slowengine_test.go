@@ -15,7 +15,7 @@ import (
 
 func TestAnEngineThatRanOutOfMemoryGetsItsPlacesBackAfterARestart(t *testing.T) {
 	var large *engine
-	s := newSite(t, layout{machines: 1, clockScale: 4, prepare: func(m *machine) { large = m.large }})
+	s := newSite(t, layout{machines: 1, clockScale: 4, waitScale: slowClock, prepare: func(m *machine) { large = m.large }})
 	s.send(ask{}).requireWhole(t, answerTokens)
 	var arrived atomic.Int64
 	var full atomic.Bool
@@ -45,13 +45,13 @@ func TestAnEngineThatRanOutOfMemoryGetsItsPlacesBackAfterARestart(t *testing.T) 
 		s.clock.Sleep(r.Context(), 0.03)
 		return emit
 	})
+	s.await("the probe", func() bool { return s.machines[0].gate.Declaration().Instances[0].Profile.ContextTokens == 8192 })
+	s.awaitIdle()
 	large.peak.Store(0)
-	s.clock.Sleep(t.Context(), 8)
-	for range 4 {
-		burst.Go(func() { s.send(ask{whole: true}) })
-	}
-	burst.Wait()
-	assert.Greater(t, large.peak.Load(), int64(1))
+	s.await("two answers at once", func() bool { // none of them ends, so none earns the engine a place
+		s.send(ask{extra: map[string]any{"length": 1_000_000}})
+		return large.peak.Load() > 1
+	})
 }
 
 func TestAnEngineThatIsSlowToNameItsModelIsALastResort(t *testing.T) {
