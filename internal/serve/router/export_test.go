@@ -34,11 +34,15 @@ func (rt *Router) ForgetCause(cause fleet.Cause) {
 	rt.decide(func(float64) { delete(rt.metrics.failures, cause) })
 }
 
-// AllowForDelay multiplies the round trips that the router takes for a slow or congested network. It is due before the router runs.
-func (rt *Router) AllowForDelay(factor float64) {
-	allowing := reach.New(rt.core.Senses, rand.New(rand.NewPCG(rt.core.Seed, 2)), factor*rt.Clock.Scale())
-	allowing.Vouched, rt.core.Reach = rt.core.Reach.Vouched, allowing
+// ExcuseLateReplies has the router put them down to its gates' CPU, and never to the network. It is due before the router runs.
+func (rt *Router) ExcuseLateReplies() {
+	excusing := reach.New(strainedGates{rt.core.Senses}, rand.New(rand.NewPCG(rt.core.Seed, 2)), rt.Clock.Scale())
+	excusing.Vouched, rt.core.Reach = rt.core.Reach.Vouched, excusing
 }
+
+type strainedGates struct{ reach.Senses }
+
+func (strainedGates) GateStrained(reach.Gate) bool { return true }
 
 // SkipWaitForFirstEngine makes the router ready though its plan gives no instance a role.
 func (rt *Router) SkipWaitForFirstEngine() { rt.started.Store(true) }

@@ -49,8 +49,8 @@ const (
 type layout struct {
 	machines, routers int
 	clockScale        float64
-	// waitScale is for a test that is not about the network. Routers then count their waits for other nodes at this pace, and judge
-	// round trips as on slowClock. Otherwise a hiccup of the host passes for a failed gate or a congested network.
+	// waitScale is for a test that is not about the network. Routers then count their waits for other nodes at this pace, and excuse
+	// late replies. Otherwise a hiccup of the host passes for a failed gate or a congested network.
 	waitScale float64
 	// maxRunning, if set, replaces the profile's limit. ranks is the profile's too.
 	maxRunning, ranks int
@@ -277,7 +277,7 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	}
 	f.Router = router.New(options)
 	if s.waitScale > 0 {
-		f.AllowForDelay(1 / slowClock)
+		f.ExcuseLateReplies()
 	}
 	f.Follow(f.feed)
 	f.Register(n.Mux)
