@@ -32,7 +32,7 @@ Each bug's own file has more.
 - A key can still get a second answer across an upgrade from 0.5.0 in a split of over 15 minutes. No real restore of controllers' memory has been tried (KY6).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
-- `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
+- Some tests of `internal/serve/router` still fail with ten or more of them to a core ([X10100](bugs/X10100-unit-tests-fail-on-a-busy-host.md)). They also suggest that a route which grows by 200 ms, with over 3% of jitter, has its router refuse requests for minutes.
 - On a busy host, made-up resumes still had 13 of a high key's 22 requests refused (LK8).
 
 ## Seen once, or not traced

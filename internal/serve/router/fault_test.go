@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -153,8 +154,10 @@ func TestARestartedEngineIsNotFlooded(t *testing.T) {
 		r.await(warm)
 		return emit
 	})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
 	// These stream, since a gate soon presumes that any other has had its first token, and lets one more in.
-	replies := s.sendAll(30, func(int) ask { return ask{} })
+	replies := s.sendAll(30, func(int) ask { return ask{ctx: ctx} })
 	_, refused := split(t, replies, 26)
 	assert.Len(t, refused, 26)
 	close(warm)
