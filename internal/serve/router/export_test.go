@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,16 @@ func (rt *Router) FillMemory(ctx context.Context) (free func()) {
 func (rt *Router) ForgetCause(cause fleet.Cause) {
 	rt.decide(func(float64) { delete(rt.metrics.failures, cause) })
 }
+
+// ExcuseLateReplies has the router put them down to its gates' CPU, and never to the network. It is due before the router runs.
+func (rt *Router) ExcuseLateReplies() {
+	excusing := reach.New(strainedGates{rt.core.Senses}, rand.New(rand.NewPCG(rt.core.Seed, 2)), rt.Clock.Scale())
+	excusing.Vouched, rt.core.Reach = rt.core.Reach.Vouched, excusing
+}
+
+type strainedGates struct{ reach.Senses }
+
+func (strainedGates) GateStrained(reach.Gate) bool { return true }
 
 // SkipWaitForFirstEngine makes the router ready though its plan gives no instance a role.
 func (rt *Router) SkipWaitForFirstEngine() { rt.started.Store(true) }
