@@ -28,6 +28,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/gate"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
@@ -48,6 +49,9 @@ const (
 type layout struct {
 	machines, routers int
 	clockScale        float64
+	// waitScale is for a test that is not about the network. Routers then count their waits for other nodes at this pace, and excuse
+	// late replies. Otherwise a hiccup of the host passes for a failed gate or a congested network.
+	waitScale float64
 	// maxRunning, if set, replaces the profile's limit. ranks is the profile's too.
 	maxRunning, ranks int
 	// memoryBytes, if set, is each router's memory, and gateBytes each gate's.
@@ -76,6 +80,7 @@ type site struct {
 	routers  []*front
 	table    *table
 
+	waitScale              float64
 	memoryBytes, gateBytes int
 	log                    *slog.Logger
 	join                   func(*site, *router.Options)
@@ -127,7 +132,7 @@ func newSite(t *testing.T, l layout) *site {
 
 func buildSite(t testing.TB, l layout) *site {
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
-	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
+	s.memoryBytes, s.gateBytes, s.waitScale = l.memoryBytes, l.gateBytes, l.waitScale
 	s.log, s.join, s.table = l.log, l.join, s.newTable()
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l)
@@ -170,7 +175,14 @@ func (s *site) writeProfile(l layout) {
 func (s *site) setScript(next script) { s.script.Store(next) }
 func (s *site) currentScript() script { return s.script.Load().(script) }
 
+// listen holds a new port until the test ends, so that no other socket gets it while its node is down.
 func (s *site) listen(address string) *trackingListener {
+	if address == "" {
+		reserved, release, err := local.ReserveAddress()
+		require.NoError(s.t, err)
+		s.t.Cleanup(release)
+		address = reserved
+	}
 	listener, err := node.Listen(s.t.Context(), "test", address)
 	require.NoError(s.t, err)
 	return &trackingListener{Listener: listener}
@@ -245,9 +257,13 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 	require.NoError(s.t, auth.WriteFile(keysPath, s.keys...))
 	keys, err := auth.Open(keysPath)
 	require.NoError(s.t, err)
+	waitClock := s.clock
+	if s.waitScale > 0 {
+		waitClock = clock.New(s.waitScale)
+	}
 	f := &front{
 		name: name, table: &tableLink{table: s.table}, keysPath: keysPath, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
-		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, s.clock),
+		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, waitClock),
 	}
 	f.url = "http://" + f.listener.Addr().String()
 	f.feed.change(func(view *feed.View) { view.Roster = roster })
@@ -260,6 +276,9 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 		s.join(s, &options)
 	}
 	f.Router = router.New(options)
+	if s.waitScale > 0 {
+		f.ExcuseLateReplies()
+	}
 	f.Follow(f.feed)
 	f.Register(n.Mux)
 	n.Ready(f.Ready)
