@@ -16,6 +16,9 @@
 ## Left by the fixes of 0.7.0, with no test
 
 - A site that goes back to 0.6.0, from a copy made in the middle of its part, cannot say that it lost the rest. By reading, the area's report is then final, and too low ([X10602](bugs/X10602-report-final-after-a-site-went-back.md)).
+- With a stop string and no tools, or a required call, vLLM's own stream has `</think>` and the end of the reasoning in its text. `StopTrimmer` would cure that too.
+- A stop string that holds `</think>` and more can leave its end in the text, if vLLM merges steps or the answer moves.
+- X9701's fix goes by the client's prefill. By reading, a template that itself opens thinking has the same fault under the `qwen3` parser, and a sampled call that is asked for again lacks the swallowed tag.
 Each bug's own file has more.
 
 - With over 250 keyed requests waiting at a router, one may not see its key's answer for 48 s (X9301).
@@ -30,7 +33,7 @@ Each bug's own file has more.
 - A key can still get a second answer across an upgrade from 0.5.0 in a split of over 15 minutes. No real restore of controllers' memory has been tried (KY6).
 - A client cannot know that its key was pinned after home's last reply, once home is dead (LK3).
 - On 1 seed of 46, a request of `TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom` ran three times. On a starved host, nine of `TestAnswersSurviveAReceiversLossOfPowerAndACutLink` once ran more often than its faults explain.
-- `TestARouterTellsOfDelayInItsOwnPath` failed twice with 12 to 24 tests at once on three cores.
+- Some tests of `internal/serve/router` still fail with ten or more of them to a core ([X10100](bugs/X10100-unit-tests-fail-on-a-busy-host.md)). They also suggest that a route which grows by 200 ms, with over 3% of jitter, has its router refuse requests for minutes.
 - On a busy host, made-up resumes still had 13 of a high key's 22 requests refused (LK8).
 
 ## Seen once, or not traced

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
@@ -27,6 +28,7 @@ type Stream struct {
 	done, muted             bool
 	stops                   *stopFinder
 	stopText                *stopText
+	trimmer                 *chat.StopTrimmer
 }
 
 // Call is one request to an engine.
@@ -47,6 +49,8 @@ type Call struct {
 	ForClient bool
 	// MaxReplyBytes, if set, bounds a reply that is one body, in place of chat.MaxAnswerBytes.
 	MaxReplyBytes int
+	// Trimmer is chat.Answer's StopTrimmer for that body.
+	Trimmer *chat.StopTrimmer
 }
 
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
@@ -77,7 +81,12 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		// vLLM names its run after this, and clients may reuse an ID.
 		header.Set("X-Request-Id", call.RequestID+"."+strconv.FormatUint(e.runs.Add(1), 10))
 	}
-	response, err := e.send(ctx, http.MethodPost, cmp.Or(call.Path, call.Endpoint.Path()), header, text) //nolint:bodyclose // Close does
+	path := cmp.Or(call.Path, call.Endpoint.Path())
+	response, err := e.send(ctx, http.MethodPost, path, header, text) //nolint:bodyclose // Close does
+	if e.rejectedOwnSchema(call.Body, err) {
+		text, _ = sjson.DeleteBytes(text, "response_format.schema")      // the path is well formed
+		response, err = e.send(ctx, http.MethodPost, path, header, text) //nolint:bodyclose // Close does
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +95,7 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		stops: stops,
 	}
 	if !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
-		stream.events = sse.NewReader(stream.body)
+		stream.events, stream.trimmer = sse.NewReader(stream.body), call.Trimmer
 		if e.madeBy(llamaCpp) && gjson.GetBytes(text, "[stop]|@flatten|0").Str != "" {
 			stream.stopText = &stopText{}
 		}
@@ -123,6 +132,9 @@ func (s *Stream) Next() ([]byte, error) {
 }
 
 func (s *Stream) next() ([]byte, error) {
+	if s.trimmer != nil {
+		return s.trimmer.Next(s.read)
+	}
 	if s.stopText != nil {
 		return s.stopText.next(s.read)
 	}
