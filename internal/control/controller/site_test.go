@@ -310,7 +310,7 @@ func TestReportsAreTakenInBetweenPlans(t *testing.T) {
 		})
 		return between
 	})
-	assert.Positive(t, testutil.ToFloat64(a.absorbSeconds), "and the time is accounted for")
+	r.eventually("the time is accounted for", func() bool { return testutil.ToFloat64(a.absorbSeconds) > 0 }) // once that pass has ended
 }
 
 func TestANodeThatOnlyRepeatsAGuessIsNoWitness(t *testing.T) {

@@ -34,15 +34,18 @@ func (rt *Router) ForgetCause(cause fleet.Cause) {
 	rt.decide(func(float64) { delete(rt.metrics.failures, cause) })
 }
 
-// ExcuseLateReplies has the router put them down to its gates' CPU, and never to the network. It is due before the router runs.
-func (rt *Router) ExcuseLateReplies() {
-	excusing := reach.New(strainedGates{rt.core.Senses}, rand.New(rand.NewPCG(rt.core.Seed, 2)), rt.Clock.Scale())
+// ExcuseLateReplies has the router put them down to its gates' CPU, and not to the network, for any gate but one. It is due before the router runs.
+func (rt *Router) ExcuseLateReplies(except string) {
+	excusing := reach.New(strainedGates{rt.core.Senses, except}, rand.New(rand.NewPCG(rt.core.Seed, 2)), rt.Clock.Scale())
 	excusing.Vouched, rt.core.Reach = rt.core.Reach.Vouched, excusing
 }
 
-type strainedGates struct{ reach.Senses }
+type strainedGates struct {
+	reach.Senses
+	except string
+}
 
-func (strainedGates) GateStrained(reach.Gate) bool { return true }
+func (s strainedGates) GateStrained(gate reach.Gate) bool { return gate.Name != s.except }
 
 // SkipWaitForFirstEngine makes the router ready though its plan gives no instance a role.
 func (rt *Router) SkipWaitForFirstEngine() { rt.started.Store(true) }

@@ -224,7 +224,9 @@ func TestAnUnsafeStreamGetsNoFinishBeforeTheTableAcceptsIt(t *testing.T) {
 }
 
 func TestASilentHeirHoldsUpNoHandOver(t *testing.T) {
-	s := newSite(t, layout{machines: 3, clockScale: 1})
+	s := newSite(t, layout{machines: 3, clockScale: 1, prepare: func(m *machine) {
+		m.large.down.Store(m.name == "machine-1") // so that no answer overflows to the heir that is to fall silent
+	}})
 	s.routers[0].feed.hold(s.onlyLargeOn(0, 0))
 	keys, firsts := numbered("order-", 40), []string{}
 	for _, key := range keys { // one at a time, so that none overflows to another machine

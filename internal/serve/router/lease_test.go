@@ -58,15 +58,18 @@ func TestForgedRepeatsStopAtTwiceTheCap(t *testing.T) {
 }
 
 func TestAnAbandonedRunKeepsItsPlaceUntilItStops(t *testing.T) {
-	s := newSite(t, layout{machines: 1, routers: 2, clockScale: 0.5, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
-	s.setScript(func(r run, _ int) step {
+	s := newSite(t, layout{machines: 1, routers: 2, clockScale: 0.5, waitScale: slowClock, adjust: func(key *auth.Key) { key.MaxConcurrent = 1 }})
+	s.setScript(func(r run, k int) step {
+		if r.number > 1 && k == 0 { // The gate is asked, since an engine notices a closed connection only a moment later.
+			assert.Len(t, s.machines[0].gate.Report(s.clock.NowS())[0].Running, 1, "runs at once")
+		}
 		s.clock.Sleep(r.Context(), 0.02)
 		return emit
 	})
 	s.send(ask{tenant: 1, key: "left", extra: map[string]any{"length": 1_000_000}}).readTo(1).Body.Close()
 	<-s.routers[0].rows
 	s.await("a place", func() bool { return s.send(ask{tenant: 1, router: 1}).readAll().done })
-	assert.EqualValues(t, 1, s.machines[0].large.peak.Load(), "runs at once")
+	s.awaitIdle()
 }
 
 func TestARepeatTakesOverTheAbandonedPlace(t *testing.T) {

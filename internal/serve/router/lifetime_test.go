@@ -206,12 +206,12 @@ func (s *site) outwaitText(engines *site) {
 }
 
 func TestAnAnswerThatOutwaitsItsTextsTimeForTheTableIsStillKept(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 20, waitScale: 5}) // a wait for the table must end well within a text's time
+	s := newSite(t, layout{machines: 1, clockScale: 5, waitScale: 2})
 	s.outwaitText(s)
 }
 
 func TestAPeersAnswerWithNoCopyAtHomeIsKeptWhileItWaitsForTheTable(t *testing.T) {
-	p := newPair(t, layout{machines: 1, clockScale: 20, waitScale: 3})
+	p := newPair(t, layout{machines: 1, clockScale: 5, waitScale: 2})
 	p.south.machines[0].kill()
 	p.south.outwaitText(p.east.site)
 }

@@ -52,6 +52,8 @@ type layout struct {
 	// waitScale is for a test that is not about the network. Routers then count their waits for other nodes at this pace, and excuse
 	// late replies. Otherwise a hiccup of the host passes for a failed gate or a congested network.
 	waitScale float64
+	// fallsSilent, if set, names the only gate whose late replies routers do not excuse.
+	fallsSilent string
 	// maxRunning, if set, replaces the profile's limit. ranks is the profile's too.
 	maxRunning, ranks int
 	// memoryBytes, if set, is each router's memory, and gateBytes each gate's.
@@ -81,6 +83,7 @@ type site struct {
 	table    *table
 
 	waitScale              float64
+	fallsSilent            string
 	memoryBytes, gateBytes int
 	log                    *slog.Logger
 	join                   func(*site, *router.Options)
@@ -132,7 +135,7 @@ func newSite(t *testing.T, l layout) *site {
 
 func buildSite(t testing.TB, l layout) *site {
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
-	s.memoryBytes, s.gateBytes, s.waitScale = l.memoryBytes, l.gateBytes, l.waitScale
+	s.memoryBytes, s.gateBytes, s.waitScale, s.fallsSilent = l.memoryBytes, l.gateBytes, l.waitScale, l.fallsSilent
 	s.log, s.join, s.table = l.log, l.join, s.newTable()
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l)
@@ -276,8 +279,8 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 		s.join(s, &options)
 	}
 	f.Router = router.New(options)
-	if s.waitScale > 0 {
-		f.ExcuseLateReplies()
+	if s.waitScale > 0 || s.fallsSilent != "" {
+		f.ExcuseLateReplies(s.fallsSilent)
 	}
 	f.Follow(f.feed)
 	f.Register(n.Mux)

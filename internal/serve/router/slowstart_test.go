@@ -63,7 +63,7 @@ func TestADeadEngineDoesNotCutShortItsGatesWaitForTheOthers(t *testing.T) {
 }
 
 func TestARouterThatStartsBesideAFrozenGateServesKeysInTime(t *testing.T) {
-	s := newSite(t, layout{machines: 6, clockScale: 1})
+	s := newSite(t, layout{machines: 6, clockScale: 1, fallsSilent: "machine-5"})
 	for _, m := range s.machines[:3] {
 		m.kill()
 		<-m.stopped
