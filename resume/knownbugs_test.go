@@ -1,8 +1,10 @@
 package resume_test
 
 import (
+	"cmp"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,5 +28,24 @@ func TestAnUnstreamedRequestLeavesAHungRouterBeforeItsBalancerTimesOut(t *testin
 		})
 		require.True(t, whole)
 		knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Less(t, took, balancerTimeout) })
+	})
+}
+
+// A proxy ends each connection after 4 s. The key's one run takes 75 s, and every repeat joins it.
+func TestAnUnstreamedAnswerOutlastsBrokenConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const run, connection = 75 * time.Second, 4 * time.Second
+		done := time.Now().Add(run)
+		whole, took := post(t, 1, "{}", func(request *http.Request) (*http.Response, error) {
+			if !arrive(request) {
+				return reply(http.StatusOK, "{}"), nil
+			}
+			if time.Until(done) < connection {
+				return reply(http.StatusOK, "{}"), work(request, time.Until(done))
+			}
+			return nil, cmp.Or(work(request, connection), error(syscall.ECONNRESET))
+		})
+		require.Greater(t, took, 6*connection+30*time.Second)
+		knownbug.Expect(t, "X10010", func(t knownbug.T) { assert.True(t, whole) })
 	})
 }

@@ -276,21 +276,26 @@ func TestARequestThatMayHaveStartedWaitsForTheKeyTable(t *testing.T) {
 	}
 }
 
-// Each repeat joins the same run, so none wastes work.
-func TestAHeldBackStreamOutlastsAnyNumberOfBrokenConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var tries atomic.Int32
-		whole, _ := post(t, 1, streamedBody, func(request *http.Request) (*http.Response, error) {
-			switch {
-			case !arrive(request):
-				return reply(http.StatusOK, "{}"), nil
-			case tries.Add(1) <= 40:
-				return beat(request, 4*time.Second, chat.Heartbeat), nil
-			}
-			return beat(request, time.Second, "data: [DONE]\n\n"), nil
+func TestAHeldBackStreamOutlastsBrokenConnectionsOnlyIfItsRepeatsJoinItsRun(t *testing.T) {
+	for _, joins := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var tries atomic.Int32
+			whole, _ := post(t, 1, streamedBody, func(request *http.Request) (*http.Response, error) {
+				if !arrive(request) {
+					return reply(http.StatusOK, "{}"), nil
+				}
+				if tries.Add(1) > 40 {
+					return beat(request, time.Second, "data: [DONE]\n\n"), nil
+				}
+				cutOff := beat(request, 4*time.Second, chat.Heartbeat)
+				if joins {
+					cutOff.Header.Set(chat.HeaderJoined, "1")
+				}
+				return cutOff, nil
+			})
+			assert.Equal(t, joins, whole)
 		})
-		assert.True(t, whole)
-	})
+	}
 }
 
 func TestAnAnswerThatIsCutOffEachTimeIsNotRunAgainWithoutEnd(t *testing.T) {

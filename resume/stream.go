@@ -40,7 +40,6 @@ type stream struct {
 
 func newStream(c *call, try *attempt) *stream {
 	c.search.Progressed()
-	c.search.Rejoins = true
 	s := &stream{call: c}
 	s.follow(try)
 	return s
@@ -80,7 +79,7 @@ func (s *stream) next() error {
 		return s.try.explain(err)
 	}
 	if event.Comment { // the caller may have an idle timeout of its own
-		s.search.Kept = true
+		s.search.Kept, s.search.Joined = true, s.try.response.Header.Get(chat.HeaderJoined) != ""
 		s.silences.Store(0)
 		s.ready.WriteString(chat.Heartbeat)
 		return nil
