@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"unicode"
@@ -82,16 +81,11 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 
 // leavesJSONUnbound reports whether a request asks for any JSON object, which binds nothing on llama.cpp, and can be given a schema for that.
 // One would take the place of the request's own grammar or schema, and rule out a tool call.
+// llama.cpp also feeds a prefill to the schema's grammar. It rejects prose there, and its process aborts at an end token.
 func leavesJSONUnbound(request gjson.Result) bool {
 	bound := request.Get("response_format.schema.@keys.0").Exists() || request.Get("json_schema.@keys.0").Exists() || request.Get("grammar").Str != ""
-	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request)
-}
-
-// rejectedOwnSchema reports whether llama.cpp has turned a request away, before any work, for the schema that JSON mode was given.
-// It feeds a prefill to that schema's grammar, and only it can tell whether the grammar takes that.
-func (e *Engine) rejectedOwnSchema(body []byte, err error) bool {
-	told, isTold := errors.AsType[*chat.Error](err)
-	return isTold && e.madeBy(llamaCpp) && strings.Contains(told.Message, "Failed to initialize samplers") && leavesJSONUnbound(gjson.ParseBytes(body))
+	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request) &&
+		request.Get("messages.@reverse.0.role").Str != "assistant"
 }
 
 func mayCall(request gjson.Result) bool {

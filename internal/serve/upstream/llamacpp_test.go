@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -231,6 +230,9 @@ func TestJSONModeGetsASchemaOnLlamaCppOnlyIfThatOverridesNothing(t *testing.T) {
 	for members, added := range map[string]bool{
 		``: true, `,"json_schema":{},"grammar":"","tools":[]`: true, `,"tools":[{}],"tool_choice":"none"`: true,
 		`,"tools":[{}]`: false, `,"tools":[{}],"tool_choice":"required"`: false, `,"grammar":"root ::= [1]"`: false, `,"json_schema":{"const":1}`: false,
+		`,"messages":[{"role":"assistant","content":"a"},{"role":"user","content":"b"}]`: true,
+		`,"messages":[{"role":"assistant","content":"Here:"}]`:                           false,
+		`,"messages":[{"role":"assistant","content":"{\"a\":\"<|im_end|>"}]`:             false,
 	} {
 		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
 			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
@@ -243,39 +245,6 @@ func TestJSONModeGetsASchemaOnLlamaCppOnlyIfThatOverridesNothing(t *testing.T) {
 		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(`{"response_format":{"type":"json_object"}` + members + "}")})
 		require.NoError(t, err)
 		stream.Close()
-	}
-}
-
-func TestJSONModeIsAskedAsItCameIfLlamaCppRejectsItsPrefillBesideASchema(t *testing.T) {
-	const samplers = "Failed to initialize samplers: std::exception"
-	for _, test := range []struct {
-		format, rejection string
-		answered          bool
-		calls             int32
-	}{
-		{`{"type":"json_object"}`, samplers, true, 2},
-		{`{"type":"json_object"}`, "another fault", false, 1},
-		{`{"type":"json_object","schema":{"type":"object"}}`, samplers, false, 1},
-	} {
-		var calls atomic.Int32
-		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
-				calls.Add(1)
-				if gjson.GetBytes(body, "response_format.schema").Exists() {
-					http.Error(w, `{"error":{"code":400,"message":"`+test.rejection+`","type":"invalid_request_error"}}`, http.StatusBadRequest)
-					return
-				}
-			}
-			fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}]}`)
-		})
-		_, err := engine.Models(t.Context())
-		require.NoError(t, err)
-		body := `{"messages":[{"role":"assistant","content":"Here:"}],"response_format":` + test.format + "}"
-		stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(body)})
-		if assert.Equal(t, test.answered, err == nil, test) && err == nil {
-			stream.Close()
-		}
-		assert.Equal(t, test.calls, calls.Load(), test)
 	}
 }
 

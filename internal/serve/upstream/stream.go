@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
-	"github.com/tidwall/sjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
@@ -81,12 +80,7 @@ func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
 		// vLLM names its run after this, and clients may reuse an ID.
 		header.Set("X-Request-Id", call.RequestID+"."+strconv.FormatUint(e.runs.Add(1), 10))
 	}
-	path := cmp.Or(call.Path, call.Endpoint.Path())
-	response, err := e.send(ctx, http.MethodPost, path, header, text) //nolint:bodyclose // Close does
-	if e.rejectedOwnSchema(call.Body, err) {
-		text, _ = sjson.DeleteBytes(text, "response_format.schema")      // the path is well formed
-		response, err = e.send(ctx, http.MethodPost, path, header, text) //nolint:bodyclose // Close does
-	}
+	response, err := e.send(ctx, http.MethodPost, cmp.Or(call.Path, call.Endpoint.Path()), header, text) //nolint:bodyclose // Close does
 	if err != nil {
 		return nil, err
 	}
