@@ -22,6 +22,6 @@
   - With merged steps, the stream met [X10400](X10400-text-in-a-merged-step-is-lost.md), which the lag had mostly hidden.
 - **Not built:** Asking again for each call, or reading the lost text from the stream's ids. Neither would find a call that came as text.
 - **Cost:** A call's logprobs are now those of a stream with no stop string, which can be fewer. A sampled answer with reasoning that began on 0.6.0 and moves here goes on with a second closing tag in its prompt, by reading.
-- **Open:** The text still lags beside `stop_token_ids` that are no tags, with a string that has `</function` or `</parameter`, with over 2 KB of strings, and if the gate found no tags in the vocabulary.
+- **Open:** The text still lags beside `stop_token_ids` that are no tags, with a string that has or may end inside a tag ([X10410](X10410-stop-string-matches-the-end-of-turn.md), [X10411](X10411-stop-string-ends-in-an-inner-tag.md)), with over 2 KB of strings, and if the gate found no tags in the vocabulary.
 - **Test:** `TestAStopStringChangesNoTextBeforeItWhereACallMayCome`, `TestOnlyTheStopStringIsTakenOutOfAStream`, and on real vLLM `TestAStopStringThatIsNotMetChangesNoAnswerWithCalls`. `TestTextThatAStopStringHeldBackComesBeforeItsCall` has the open part, and is expected to fail.
   `TestAClientGetsWhatItsEngineWouldHaveGivenItDirectly` had required the lag's faults. It now requires the engine's answer without the lag.

@@ -348,6 +348,21 @@ func TestAnAnswerWhosePrefillOpensThinkingIsTheSameAfterEachBreak(t *testing.T) 
 	}
 }
 
+func TestBesideAStopStringOnlyASwallowedClosingTagHoldsTextBack(t *testing.T) {
+	const prefill = `{"model":"m","continue_final_message":true,"messages":[{"role":"user","content":"x"},{"role":"assistant","content":"` + openThink + `"}]`
+	for _, thought := range []string{"So", "So now I will look it up"} { // the first is shorter than the lag
+		script := tokenize(openThink + thought + closeThink + "It is" + strings.Repeat(" so", 20))
+		for _, engine := range []vllm{{prefillsThinking: true}, {reasoning: "qwen3"}, {reasoning: "qwen3", namesAll: true}} {
+			if engine.script = script; engine.reasoning != "" {
+				engine.script = append([]string{closeThink}, script...)
+			}
+			c, _, _ := engine.move(t, prefill+streamed+sampled+stops+"}", len(script)-4)
+			streamedOn := c.progress().TextBytes > len(thought+closeThink)
+			assert.Equal(t, engine.reasoning == "", streamedOn, "%q, parser %q, all ids named: %t", thought, engine.reasoning, engine.namesAll)
+		}
+	}
+}
+
 func TestJSONWithANameThatIsNoToolsComesAsText(t *testing.T) {
 	const plain = `{"name":"Bob","age":30}`
 	for _, draw := range []string{sampled, `,"temperature":0`} {

@@ -1,7 +1,7 @@
 package chat
 
 import (
-	"regexp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,8 +18,11 @@ const keepStopField = "include_stop_str_in_output"
 // mostTrimmedBytes of stop strings bound the work for each event.
 const mostTrimmedBytes = 2048
 
-// innerCallTag matches the tags at which qwen3_coder gives arguments. vLLM 0.10.2 fails if it does so in an answer's last step.
-var innerCallTag = regexp.MustCompile(`</(function|parameter)\b`)
+// innerCallTags are those at which qwen3_coder gives arguments. vLLM 0.10.2 fails if it does so in an answer's last step.
+var innerCallTags = []string{"</function>", "</parameter>"}
+
+// turnEnds are tokens that end an answer by themselves, and that clients often name as stop strings too.
+var turnEnds = []string{"<|im_end|>", "<|endoftext|>", "<|eot_id|>", "</s>"}
 
 // canTrimStops reports whether the gate can take out all that keepStopField adds. That includes the text of the token which ends the answer.
 func (a *Answer) canTrimStops() bool {
@@ -27,8 +30,30 @@ func (a *Answer) canTrimStops() bool {
 	if !r.Stream || !r.Tools || !a.lags() || r.RequiresCall() || len(tags) == 0 {
 		return false
 	}
-	stops, isNoTag := strings.Join(r.stops(), " "), func(id gjson.Result) bool { return tags[id.Int()] == "" }
-	return len(stops) <= mostTrimmedBytes && !innerCallTag.MatchString(stops) && !slices.ContainsFunc(r.field("stop_token_ids").Array(), isNoTag)
+	stops, isNoTag := r.stops(), func(id gjson.Result) bool { return tags[id.Int()] == "" }
+	if len(strings.Join(stops, " ")) > mostTrimmedBytes || slices.ContainsFunc(r.field("stop_token_ids").Array(), isNoTag) {
+		return false
+	}
+	// With that field, vLLM also looks for stop strings in the token that ends the answer, which may be any tag.
+	for _, tag := range slices.AppendSeq(slices.Clone(innerCallTags), maps.Values(tags)) {
+		for _, stop := range stops {
+			if mayEndAt(stop, tag) && (stop != tag || !slices.Contains(turnEnds, tag)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mayEndAt reports whether a stop string may be met in a step that writes some of a tag. Such a step can have line breaks after the tag.
+func mayEndAt(stop, tag string) bool {
+	stop = strings.TrimRight(stop, "\n")
+	for size := 1; size < len(tag); size++ {
+		if strings.HasSuffix(stop, tag[:size]) {
+			return true
+		}
+	}
+	return stop != "" && strings.Contains(tag, stop) || strings.Contains(stop, tag)
 }
 
 // StopTrimmer returns what the present call's events must pass through before Feed, or nil if they need nothing.
@@ -89,13 +114,21 @@ func (t *StopTrimmer) take(data []byte, choice gjson.Result) {
 	}
 	c, ids := t.choices[index], choice.Get("token_ids").Array()
 	tokens := view(data).Get("usage.completion_tokens").Int()
+	finish, stop, lastTag := choice.Get("finish_reason").Str, choice.Get("stop_reason").Str, ""
+	if len(ids) > 0 {
+		lastTag = t.tags[ids[len(ids)-1].Int()]
+	}
+	if stop != "" && stop == lastTag { // it is one of turnEnds, which vLLM would not have taken for a stop string
+		stop = ""
+		data, _ = sjson.SetBytes(data, "choices.0.stop_reason", nil) // the path is well formed
+	}
 	step := readStep(data)
 	step.afterGap = c.called || tokens > c.tokens+int64(len(ids)) || c.swallowed
 	c.swallowed = choice.Get("delta").Raw == "{}"
 	c.held, c.tokens, c.called = append(c.held, step), tokens, c.called || choice.Get("delta.tool_calls.0").Exists()
 
 	waiting := 0
-	switch finish, stop := choice.Get("finish_reason").Str, choice.Get("stop_reason").Str; {
+	switch {
 	case finish == "":
 		for _, stop := range t.stops {
 			steps, _ := c.partOf(stop)
@@ -103,10 +136,8 @@ func (t *StopTrimmer) take(data []byte, choice gjson.Result) {
 		}
 	case stop != "":
 		c.cutStop(stop)
-	case !CutOff(finish) && len(ids) > 0:
-		if tag := t.tags[ids[len(ids)-1].Int()]; strings.HasSuffix(step.text, tag) {
-			c.cut(len(tag), 0)
-		}
+	case !CutOff(finish) && strings.HasSuffix(step.text, lastTag):
+		c.cut(len(lastTag), 0)
 	}
 	for ; len(c.held) > waiting; c.held = c.held[1:] {
 		t.ready = append(t.ready, c.held[0].data)

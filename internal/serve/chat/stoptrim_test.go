@@ -87,6 +87,32 @@ func TestAStopStringIsLeftToTheEngineUnlessTheGateCanTakeOutAllThatWouldShow(t *
 	assert.Nil(t, new(vllm).withTags(t, plain+`,"include_stop_str_in_output":true`, chat.Progress{}).StopTrimmer())
 }
 
+func TestAStopStringThatMayEndInATagIsLeftToTheEngine(t *testing.T) {
+	for stop, trims := range map[string]bool{
+		"end": false, "|>": false, "so.<|e": false, endOfTurn: false,
+		"function>": false, "nction>\n": false, "parameter>": false, "\n</param": false, "</parameter>\n<parameter=b": false,
+		"END": true, "\n\n": true, "the end.": true, "Observation:": true, closeCall: true,
+	} {
+		answer := new(vllm).withTags(t, streamed+offersTool+fmt.Sprintf(`,"stop":["zz",%q]`, stop), chat.Progress{})
+		assert.Equal(t, trims, answer.StopTrimmer() != nil, stop)
+	}
+}
+
+func TestTheTokenThatEndsATurnIsNotTakenForAStopString(t *testing.T) {
+	const tag, tagID = "<|im_end|>", 901
+	with := new(vllm).settings()
+	with.Tokenizer.Tags[tagID] = tag
+	for lastID, wantReason := range map[int]string{tagID: "", 7: tag} { // other tokens may spell it
+		answer, err := chat.NewAnswer(parse(t, body(streamed+offersTool+`,"stop":"`+tag+`"`)), with, chat.Progress{})
+		require.Nil(t, err)
+		event := fmt.Sprintf(`{"choices":[{"index":0,"delta":{"content":%q},"finish_reason":"stop","stop_reason":%q,"token_ids":[%d]}]}`, "a"+tag, tag, lastID)
+		got := trimmed(answer, []string{counted(event, 3, 1)})
+		require.Len(t, got, 1)
+		assert.Equal(t, "a", gjson.Get(got[0], "choices.0.delta.content").Str)
+		assert.Equal(t, wantReason, gjson.Get(got[0], "choices.0.stop_reason").Str)
+	}
+}
+
 func TestOnlyTheStopStringIsTakenOutOfAStream(t *testing.T) {
 	const met, swallowed = `"finish_reason":"stop","stop_reason":"\nEND it",`, "-"
 	content := func(text string) string { return fmt.Sprintf(`"content":%q`, text) }

@@ -3,6 +3,7 @@ package chat
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -29,7 +30,11 @@ func (a *Answer) noteLostTag(first *item) {
 	}
 	closing := a.settings.Tokenizer.Close
 	named := slices.ContainsFunc(view(a.chunkIDs).Array(), func(id gjson.Result) bool { return id.Int() == closing.ID })
-	if a.swallowedTokens > 0 || named && !strings.Contains(first.content, closing.Text) {
+	kept := strings.Contains(first.content, closing.Text)
+	if named && a.lags() { // the tag's text comes after its id, but a step that a parser has swallowed has no content at all
+		kept = gjson.Get(a.chunk.choices, strconv.Itoa(first.place)+".delta.content").Type == gjson.String
+	}
+	if a.swallowedTokens > 0 || named && !kept {
 		a.lostTag = a.lostTag || !bytes.Contains(a.text, []byte(closing.Text))
 	}
 }
