@@ -40,7 +40,11 @@ func (a *Account) noteOutset(nowS float64, t *Ticket) {
 func (a *Account) shown(nowS float64, t *Ticket, unforeseenS float64) float64 {
 	aheadS := t.outset.aheadS + unforeseenS
 	steps := float64(t.tokens+1) + aheadS/a.fullStepS()
-	return (nowS - t.outset.atS) / (aheadS + a.laterS(t) + (steps+1)*a.observer.stepS)
+	fromS := t.outset.atS
+	if t.handed && t.tokens > 0 { // the wait for its first token may have been all for its fetch
+		fromS = t.firstS
+	}
+	return (nowS - fromS) / (aheadS + a.laterS(t) + (steps+1)*a.observer.stepS)
 }
 
 // laterS is what later prompts can have added to a request's time: no more than a full prefill in each of its steps.
@@ -95,7 +99,11 @@ func (a *Account) TooSlowFor(nowS float64, t *Ticket) bool {
 }
 
 // Slowed takes the evidence of a request that is about to leave for that reason.
+// One that may still be waiting for its fetch does well to leave, but says nothing of the engine.
 func (a *Account) Slowed(nowS float64, t *Ticket) {
+	if t.handed && t.tokens == 0 {
+		return
+	}
 	o := &a.observer
 	shown := min(a.shown(nowS, t, a.unforeseen.totalS-t.outset.unforeseenS), maxSlowdown)
 	if shown > float64(t.outset.slowFrom) {

@@ -83,10 +83,13 @@ type engineCount struct {
 	advanced int
 }
 
+// RestartCount says that the engine's count so far cannot be compared with what was due. The next count only begins a new span.
+func (a *Account) RestartCount() { a.count.atS = math.Inf(-1) }
+
 // Advanced takes the tokens that each running answer has gained since the last scrape. 0 says that the engine does not show it.
 func (a *Account) Advanced(nowS float64, tokens int) {
 	if tokens == 0 { // the next gain counts from now
-		a.count.atS = math.Inf(-1)
+		a.RestartCount()
 	}
 	a.count.advanced += tokens
 	a.correctUnstreamed(nowS, a.count.advanced, true)

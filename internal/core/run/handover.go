@@ -40,10 +40,19 @@ func (in *Instance) Fetched(now Now, r *Run) bool {
 	return true
 }
 
-// fetchOverdue reports whether the worker may have freed a context that the run's engine has yet to show that it has.
+// fetching reports whether the run's engine has yet to show that it has its worker's context.
 // Only Fetched or a token shows that. An unstreamed run counts as opened when its first token is merely due.
-func (r *Run) fetchOverdue(nowS float64) bool {
-	return r.fetchByS > 0 && r.tokens == 0 && r.state != Diagnosing && nowS > r.fetchByS
+func (r *Run) fetching() bool { return r.fetchByS > 0 && r.tokens == 0 && r.state != Diagnosing }
+
+// fetchOverdue reports whether the worker may have freed a context that the run is still fetching.
+func (r *Run) fetchOverdue(nowS float64) bool { return r.fetching() && nowS > r.fetchByS }
+
+// noteFetches keeps a slow fetch from passing for a slow engine. The account presumes tokens for a run whose first is overdue,
+// and the engine's count lacks those while the run is still fetching.
+func (in *Instance) noteFetches() {
+	if slices.ContainsFunc(in.runs, func(r *Run) bool { return r.fetching() && r.Ticket.Decodes() }) {
+		in.account.RestartCount()
+	}
 }
 
 // Hold takes the place of End for a worker's run whose engine has replied, and now keeps the context. It returns the time since the commit.

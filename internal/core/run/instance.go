@@ -53,6 +53,7 @@ type Account interface {
 	SetKVGauge(atS, kvShare float64, known bool)
 	Generated(nowS float64, tokens int)
 	Advanced(nowS float64, tokens int)
+	RestartCount()
 	GaugedPromptS() float64
 	Overtake(sentS float64)
 	Overfull() bool
@@ -414,6 +415,7 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.timeNewTokens(now)
 	in.noteQueue(now)
 	in.noteEvicted(now)
+	in.noteFetches()
 	in.stopped = in.streamsStopped(now, crowdRuns, 0)
 	in.noteReplies()
 	need := in.review(now)

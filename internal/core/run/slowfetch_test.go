@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/run"
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // fetch starts a run whose engine gives nothing until the test says that its context has come.
@@ -55,7 +54,35 @@ func TestAFetchThatStallsDoesNotMakeItsDecoderSeemSlow(t *testing.T) {
 				j.doing = c.arrive
 			}
 			after := r.greatestSlowdown(3)
-			knownbug.Expect(t, "X10700", func(t knownbug.T) { assert.Less(t, max(during, after), 1.2*before) })
+			assert.Less(t, max(during, after), 1.2*before)
 		})
 	}
+}
+
+// The stream is on trial, since its engine was idle. At some of these times its context comes just as it is about to leave.
+func TestAStreamWhoseFetchEndsLateStaysOnItsDecoder(t *testing.T) {
+	for steps := range 60 {
+		r := newRig(t, countsTokens)
+		earlier := r.start(plain, streaming)
+		r.pass(3)
+		r.End(r.now, &earlier.Run, "")
+		before := r.greatestSlowdown(3)
+		j := r.fetch(plain)
+		j.SetMovable(true)
+		r.pass(float64(steps) * stepS)
+		left := j.State() == run.Ended
+		r.Fetched(r.now, &j.Run)
+		j.doing = streaming
+		assert.Less(t, r.greatestSlowdown(2), 1.2*before, "after %d steps", steps)
+		assert.Equal(t, left, j.State() == run.Ended, "after %d steps", steps)
+	}
+}
+
+func TestASlowDecoderShowsInTheTokensAfterAFetch(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.slowdown = 4
+	j := r.fetch(plain)
+	require.True(t, r.Fetched(r.now, &j.Run))
+	j.doing = streaming
+	assert.Greater(t, r.greatestSlowdown(3), float32(4))
 }
