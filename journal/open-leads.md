@@ -15,6 +15,7 @@
 
 ## Left by the fixes of 0.7.0, with no test
 
+- A site that goes back to 0.6.0, from a copy made in the middle of its part, cannot say that it lost the rest. By reading, the area's report is then final, and too low ([X10602](bugs/X10602-report-final-after-a-site-went-back.md)).
 - With a stop string and no tools, or a required call, vLLM's own stream has `</think>` and the end of the reasoning in its text. `StopTrimmer` would cure that too.
 - A stop string that holds `</think>` and more can leave its end in the text, if vLLM merges steps or the answer moves.
 - X9701's fix goes by the client's prefill. By reading, a template that itself opens thinking has the same fault under the `qwen3` parser, and a sampled call that is asked for again lacks the swallowed tag.
