@@ -172,9 +172,6 @@ func (m *members) nextChange() (change *membership.Change) {
 	m.track(func(t *membership.Tracker, nowS float64) {
 		t.SetRecord(inherited)
 		change = t.Open(nowS, epoch, numbering, gates)
-		if record != nil { // Workers may have joined and left in the part that the ledger has lost.
-			change.Departed = append(change.Departed, plan.DepartedWorker{})
-		}
 		if record != nil && !t.Located(nowS, change) {
 			change = &membership.Change{}
 			for _, gate := range waiting {

@@ -84,22 +84,17 @@ func TestTheFirstPlanAfterARecoveryHasGatesThatTheBackupLacks(t *testing.T) {
 	}
 }
 
-func TestOnlyARecoveryIsTakenToHaveForgottenWorkers(t *testing.T) {
+// A departed worker keeps every older decoder with no record out, as after an upgrade.
+func TestARecoveryAddsNoDepartedWorker(t *testing.T) {
 	s := newSite(t)
-	elect := func() []plan.DepartedWorker {
+	for epoch := range uint64(2) {
 		lead := NewHub(s.options(pki.Controller, "c")).Lead(s.ledger)
 		lead.Resign() // so that only the test records
 		lead.members.record(t.Context())
-		return s.recorded().Departed
+		require.Equal(t, epoch+1, s.recorded().Epoch)
+		assert.Empty(t, s.recorded().Departed)
+		s.ledger.edit(func() { s.ledger.epoch++ })
 	}
-	assert.Empty(t, elect())
-	require.EqualValues(t, 1, s.recorded().Epoch)
-	s.ledger.edit(func() { s.ledger.epoch = 2 })
-	departed := elect()
-	require.Len(t, departed, 1)
-	assert.True(t, departed[0].Unknown())
-	assert.Positive(t, departed[0].LeftAtMS)
-	assert.Equal(t, departed, elect())
 }
 
 func TestARecoveredRosterWaitsForEveryGatesAddress(t *testing.T) {

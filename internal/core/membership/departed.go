@@ -10,17 +10,19 @@ import (
 // maxDeparted bounds Record.Departed. Beyond it the oldest is forgotten.
 const maxDeparted = 1000
 
-// workers has an entry for each of the gate's prefill workers.
+// workers has an entry for each kind of prefill worker that the gate has.
 func (g *Gate) workers() (workers []plan.DepartedWorker) {
 	for i := range g.Instances {
-		if in := &g.Instances[i]; in.Pool.Prefills() {
-			workers = append(workers, plan.DepartedWorker{Gate: g.Name, Engines: g.Engines, Pool: in.Pool, Model: in.Model, Revision: in.Revision})
+		in := &g.Instances[i]
+		worker := plan.DepartedWorker{Gate: g.Name, Engines: g.Engines, Pool: in.Pool, Model: in.Model, Revision: in.Revision}
+		if in.Pool.Prefills() && !slices.Contains(workers, worker) {
+			workers = append(workers, worker)
 		}
 	}
 	return workers
 }
 
-// noteDeparted adds workers, and forgets those that can be asked again, since a gate of the same name or engines has as many in that pool.
+// noteDeparted adds workers, and forgets those that can be asked again, since a gate of the same name or engines has a worker in that pool.
 func (r *Record) noteDeparted(at time.Time, workers []plan.DepartedWorker) {
 	if len(r.Departed)+len(workers) == 0 {
 		return
@@ -30,28 +32,15 @@ func (r *Record) noteDeparted(at time.Time, workers []plan.DepartedWorker) {
 		worker.LeftAtMS = at.UnixMilli()
 		departed = append(departed, worker)
 	}
-	left := map[plan.DepartedWorker]int{}
-	for _, worker := range departed {
-		left[departure(worker)]++
-	}
-	listed := map[plan.DepartedWorker]int{}
+	listed := map[plan.DepartedWorker]bool{}
 	for i := range r.Gates {
 		for _, worker := range r.Gates[i].workers() {
-			byName, byEngines := plan.DepartedWorker{Gate: worker.Gate, Pool: worker.Pool}, plan.DepartedWorker{Engines: worker.Engines, Pool: worker.Pool}
-			if listed[byName]++; worker.Engines != 0 { // gates that share their engines have the same workers
-				listed[byEngines] = max(listed[byEngines], listed[byName])
-			}
+			listed[plan.DepartedWorker{Gate: worker.Gate, Pool: worker.Pool}] = true
+			listed[plan.DepartedWorker{Engines: worker.Engines, Pool: worker.Pool}] = worker.Engines != 0
 		}
 	}
 	departed = slices.DeleteFunc(departed, func(worker plan.DepartedWorker) bool {
-		back := max(listed[plan.DepartedWorker{Gate: worker.Gate, Pool: worker.Pool}], listed[plan.DepartedWorker{Engines: worker.Engines, Pool: worker.Pool}])
-		return back >= left[departure(worker)]
+		return listed[plan.DepartedWorker{Gate: worker.Gate, Pool: worker.Pool}] || listed[plan.DepartedWorker{Engines: worker.Engines, Pool: worker.Pool}]
 	})
 	r.Departed = departed[max(len(departed)-maxDeparted, 0):]
-}
-
-// departure is the same for the workers that left one pool with one gate.
-func departure(worker plan.DepartedWorker) plan.DepartedWorker {
-	worker.Model, worker.Revision = "", ""
-	return worker
 }

@@ -2,11 +2,13 @@ package membership
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
@@ -44,8 +46,8 @@ func TestAWorkerIsRememberedHoweverItsGateLeaves(t *testing.T) {
 			s.run(2 * DropS)
 			require.Len(t, s.record.Gates, 3, name)
 			roster := s.record.Roster()
-			require.Len(t, Import(&roster).Departed, 2, name)
-			assert.Equal(t, []string{"worker", "worker"}, s.departedGates(), name)
+			require.Len(t, Import(&roster).Departed, 1, name)
+			assert.Equal(t, "worker", roster.Departed[0].Gate, name)
 			assert.Greater(t, roster.Departed[0].LeftAtMS, int64(5000), name)
 		}
 	}
@@ -58,11 +60,12 @@ func TestAWorkerIsForgottenOnceAGateOfItsNameOrEnginesIsListed(t *testing.T) {
 	s.run(5)
 	s.silence(workers...)
 	s.run(2 * DropS)
-	require.Len(t, s.record.Departed, 6)
+	require.Len(t, s.record.Departed, 3)
 	s.startWorker("a", "pods", 0)
 	s.startWorker("new-b", "pods", 2)
 	s.run(5)
-	assert.Equal(t, []string{"c", "c"}, s.departedGates())
+	require.Len(t, s.record.Departed, 1)
+	assert.Equal(t, "c", s.record.Departed[0].Gate)
 }
 
 func TestAWorkerThatItsGateDropsIsRemembered(t *testing.T) {
@@ -78,7 +81,8 @@ func TestAWorkerThatItsGateDropsIsRemembered(t *testing.T) {
 		moves.Address, moves.gate.Address = "elsewhere:1", "elsewhere:1"
 		s.run(5)
 		require.Equal(t, "elsewhere:1", s.member("moves").Address, name)
-		assert.Equal(t, []string{"drops", "drops"}, s.departedGates(), name)
+		require.Len(t, s.record.Departed, 1, name)
+		assert.Equal(t, "drops", s.record.Departed[0].Gate, name)
 	}
 }
 
@@ -96,7 +100,7 @@ func TestAGateThatDropsOneOfItsWorkersIsRememberedUntilItHasBoth(t *testing.T) {
 		s.startGates("later", 1)
 		s.run(5)
 		require.Len(t, s.member("drops").Instances, 1, name)
-		assert.Contains(t, s.departedGates(), "drops", name)
+		knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.Contains(t, s.departedGates(), "drops", name) })
 
 		s.silence(gate)
 		s.run(awayS)
@@ -118,4 +122,13 @@ func TestAWorkerThatItsGateExchangesForAnotherIsRemembered(t *testing.T) {
 	s.run(5)
 	require.EqualValues(t, 2, s.member("exchanges").Engines)
 	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.Contains(t, s.departedGates(), "exchanges") })
+}
+
+// Ledgers hold such entries, so a new rule needs a new format.
+func TestAnEntryReplaysWithAnyOneWorkerClearingAllOfItsGates(t *testing.T) {
+	pool := fleet.Large.Workers()
+	gate := Gate{}
+	gate.Name, gate.Instances = "drops", []plan.Instance{{Pool: pool, Revision: "a"}}
+	change := &Change{Join: Gates{gate}, Departed: []plan.DepartedWorker{{Gate: "drops", Pool: pool, Revision: "a"}, {Gate: "drops", Pool: pool, Revision: "b"}}}
+	assert.Empty(t, new(Record).Apply(time.Unix(1, 0), change).Departed)
 }

@@ -115,9 +115,6 @@ type DepartedWorker struct {
 	LeftAtMS int64 `cbor:",omitempty" json:",omitempty"`
 }
 
-// Unknown reports whether the entry stands for any workers that a recovery of the ledger has forgotten. It then has only a time.
-func (w *DepartedWorker) Unknown() bool { return w.Gate == "" }
-
 // WorkerPools lists the pools that have prefill workers, or departed ones.
 func (r *Roster) WorkerPools() (pools []fleet.Pool) {
 	add := func(pool fleet.Pool) {

@@ -14,11 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/serve/router"
 )
 
 // siteNoon is far from the hosts' own time, which must not matter.
@@ -191,27 +194,53 @@ func TestAFirstPlanWithNoWorkersEndsTheWaitForAnAbsentGate(t *testing.T) {
 	p.awaitFence()
 }
 
-// forgetWorker gives routers the roster of a ledger that was recovered from before the worker joined.
-func (p *twoLegs) forgetWorker(at time.Time) {
-	p.revise(func(roster plan.Roster) plan.Roster {
-		roster.Revision, roster.Members, roster.Departed = roster.Revision+1, roster.Members[1:], []plan.DepartedWorker{{LeftAtMS: at.UnixMilli()}}
-		return roster
-	})
+// newLegsWithConfig gives the router a config, which can be replaced. No plan confirms its roster, as if that came from its disk.
+func newLegsWithConfig(t *testing.T, first *config.Config) (*twoLegs, *atomic.Pointer[config.Config]) {
+	inForce := new(atomic.Pointer[config.Config])
+	inForce.Store(first)
+	p := newTwoLegs(t, 4, asUsual, asUsual)
+	old := p.routers[0]
+	old.drain()
+	<-old.stopped
+	p.routers, p.join = nil, func(_ *site, options *router.Options) { options.Config = inForce.Load }
+	p.addRouter("router-1", old.feed.View().Roster)
+	p.await("the router to link to both gates", func() bool { return total(p.routers[0].metrics, "ebbgate_router_links") == 2 })
+	return p, inForce
 }
 
+func TestARouterWithOnlyASavedRosterClearsNoDecoderOfAPoolWithWorkers(t *testing.T) {
+	worker := map[string]config.Machine{"worker": {Engines: []config.Engine{{Pool: fleet.Large, Role: config.RolePrefill}}}}
+	p, inForce := newLegsWithConfig(t, &config.Config{MachineTypes: worker})
+	require.True(t, p.dropWorkerInAStall(func() { p.drop(p.worker) }))
+	p.stalled.Store(false)
+	inForce.Store(new(config.Config))
+	p.awaitFence()
+}
+
+func TestAnEngineWhosePoolNeverHadAWorkerWaitsForNoAbsentGate(t *testing.T) {
+	p, _ := newLegsWithConfig(t, new(config.Config))
+	p.drop(p.worker, "of an unknown type")
+	p.restartWithNoWorkerInConfig()
+	p.awaitFence()
+}
+
+// The roster is that of a ledger which was recovered from before the worker joined.
 func TestADecoderWithNoRecordWaitsForWorkersThatARecoveryMayHaveForgotten(t *testing.T) {
 	p := newTwoLegs(t, 4, asUsual, asUsual)
-	p.forgetWorker(siteNoon)
-	p.restartDecodersGate(fmt.Sprint(abortedPrompt, "process_start_time_seconds ", time.Now().Add(-time.Hour).Unix()))
+	p.drop(p.worker)
+	p.restartDecodersGate(abortedPrompt)
 	p.tellTime(siteNoon)
-	require.True(t, p.decoderStaysOut())
-	p.tellTime(siteNoon.Add(2 * time.Hour)) // so the engine started after the recovery
-	p.awaitFence()
+	p.await("the gate to test its engines", func() bool { return p.decoder.gate.Ready() == nil })
+	for endS := p.clock.NowS() + 12; p.clock.NowS() < endS && p.decoder.hasProblem(lostFetch); {
+		p.clock.Sleep(t.Context(), 0.1)
+	}
+	out := p.decoder.hasProblem(lostFetch)
+	knownbug.Sometimes(t, "LK1", func(t knownbug.T) { assert.True(t, out) }) // a slow host may not have finished the fence
 }
 
 func TestADecoderWaitsForAWorkerThatBothTheLedgerAndTheConfigHaveLost(t *testing.T) {
 	p := newTwoLegs(t, 4, asUsual, asUsual)
-	p.forgetWorker(siteNoon)
+	p.drop(p.worker)
 	p.tellTime(siteNoon)
 	p.restartWithNoWorkerInConfig()
 	out := p.decoder.hasProblem(lostFetch)

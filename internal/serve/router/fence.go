@@ -21,16 +21,23 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 	defer decoder.Close()
 	var roster *plan.Roster
 	var workerless map[string]bool
-	rt.decide(func(float64) { roster, workerless = rt.view.Roster, rt.workerless })
+	var confirmed bool
+	rt.decide(func(float64) {
+		roster, confirmed, workerless = rt.view.Roster, rt.view.RosterConfirmed(), rt.workerless
+	})
 	if roster == nil || !slices.ContainsFunc(roster.Members, func(member plan.Member) bool { return member.Name == asked.Decoder.Gate }) {
 		return // so old a roster may lack workers too
 	}
-	if slices.ContainsFunc(roster.Absent, func(gate string) bool { return !workerless[gate] && rt.mayHaveWorker(gate, asked.Model.Pool) }) {
+	pool := asked.Model.Pool
+	if !confirmed && rt.Config != nil && rt.Config().PoolsWithWorkers()[pool] {
+		return // a worker may have joined since the roster was saved
+	}
+	if slices.ContainsFunc(roster.Absent, func(gate string) bool { return !workerless[gate] && rt.mayHaveWorker(roster, gate, pool) }) {
 		return // its engine may run on, with a transfer that has stalled
 	}
 	if slices.ContainsFunc(roster.Departed, func(worker plan.DepartedWorker) bool {
-		mayHaveServed := worker.Unknown() || serves(&asked.Model, worker.Pool, worker.Model, worker.Revision)
-		return mayHaveServed && worker.LeftAtMS >= asked.NoFetchAtMS && !becameDecoder(roster, &worker, asked.Decoder)
+		return serves(&asked.Model, worker.Pool, worker.Model, worker.Revision) && worker.LeftAtMS >= asked.NoFetchAtMS &&
+			!becameDecoder(roster, &worker, asked.Decoder)
 	}) {
 		return // only the decoder's restart, or that gate's return, can rule out such a transfer
 	}
@@ -80,13 +87,16 @@ func (rt *Router) noteWorkerless(before, now *plan.Roster) {
 	rt.workerless = workerless
 }
 
-// mayHaveWorker is also true of a gate whose engines the config does not give.
-func (rt *Router) mayHaveWorker(gate string, pool fleet.Pool) bool {
+// mayHaveWorker is also true of a gate whose engines the config does not give, unless nothing shows that the pool has had workers.
+func (rt *Router) mayHaveWorker(roster *plan.Roster, gate string, pool fleet.Pool) bool {
 	if rt.Config == nil {
 		return true
 	}
 	machine, err := rt.Config().Gate(gate, "")
-	return err != nil || slices.ContainsFunc(machine.Engines, func(e config.Engine) bool { return e.Prefills() && e.Pool == pool })
+	if err != nil {
+		return rt.Config().PoolsWithWorkers()[pool] || slices.Contains(roster.WorkerPools(), pool)
+	}
+	return slices.ContainsFunc(machine.Engines, func(e config.Engine) bool { return e.Prefills() && e.Pool == pool })
 }
 
 // fenceErrand is the part of a fence that concerns one worker.
