@@ -68,7 +68,7 @@
 - **Not built.** To wait for the plan alone would keep out every engine with a connector for as long as controllers are down, and the simulated engines all have one.
 - **Tests.** `TestADecoderWhoseConfigHasLostItsWorkerTakesNoWorkBeforeItsFirstPlan` was expected to fail. `TestAnEngineWithNoConnectorServesBeforeItsFirstPlan`, `TestAnEngineWhosePoolNeverHadAWorkerServesWithNoPlan` and `TestAFirstPlanWithNoWorkersEndsTheWaitForAnAbsentGate` guard the cost.
 - **Cost.** The table has the seconds from a gate's start until it was ready, with a new directory and a vLLM that had aborted prompts, in a pool with no workers. Each is the range of three starts.
-  With no plan, an engine that has a connector or fails the test also waits for any absent gate that may have a worker, and for a controller if the ledger has been recovered in its life. The test holds one of its blocks until vLLM's timeout.
+  With no plan, an engine that has a connector or fails the test also needs a router of this release, so routers are upgraded first. The test holds one of its blocks until vLLM's timeout.
 
 | Engine | Controller | Before | After |
 |---|---|---|---|
@@ -77,25 +77,15 @@
 | Connector | Up | 0.63 to 0.67 | 0.64 to 0.69 |
 | Connector | Down, and no node has a plan | 3.05 to 3.06 | 4.06 |
 
-## A worker that a recovery has forgotten
-
-- **How it showed.** On vLLM 0.10.2, a worker joined after the backup and was retired in a stall. After `recover`, a gate with a new directory served, and gave a wrong answer as above.
-- **Fix.** The first roster after a recovery lists one departed worker with no name, which counts for every model. The decoder then stayed out until its engine restarted.
-- **Tests.** `TestOnlyARecoveryIsTakenToHaveForgottenWorkers` (`feed`) and `TestADecoderWithNoRecordWaitsForWorkersThatARecoveryMayHaveForgotten` were each seen to fail without it.
-- **Cost.** In a pool with workers, a recovery costs what any worker's leaving does: a decoder that is older than it must be restarted if its gate loses its directory. The ledger's entries have no new field.
-
-## One of a gate's several workers
-
-- **How it showed.** On vLLM 0.10.2, a gate of two workers came back without the one that had stalled. A decoder's gate with a new directory then served during the stall, which with the fix it did not. Neither of two tries gave a wrong answer.
-- **Cause.** Any one worker cleared the entries of all that its gate had had in that pool.
-- **Fix.** The ledger has an entry for each worker, and clears those that left together only when their gate has as many again.
-- **Test.** `TestAGateThatDropsOneOfItsWorkersIsRememberedUntilItHasBoth` (`membership`) was seen to fail without it.
-- **Cost.** A gate with eight workers takes eight of the ledger's 1,000 entries.
-
 ## Still open
 
-Each needs a stalled fetch, a gate with no record of it, and a worker's engine that runs on. None has been shown on real processes.
+Each needs a stalled fetch, a gate with no record of it, and a worker's engine that runs on. Only the first two have been shown on real processes.
 
+- **A recovery has forgotten the worker:** `TestADecoderWithNoRecordWaitsForWorkersThatARecoveryMayHaveForgotten`. On vLLM 0.10.2, a worker joined after the backup and was retired in a stall. After `recover`, a gate with a new directory served, and gave a wrong answer.
+  11cd04f7 closed this, and [was taken back](X10311-a-recovery-kept-sound-decoders-out.md).
+- **A gate returns without one of its several workers:** `TestAGateThatDropsOneOfItsWorkersIsRememberedUntilItHasBoth`. Any one worker clears the entries of all that its gate had in that pool. On vLLM 0.10.2 the decoder served during the stall, though neither of two tries gave a wrong answer.
+  11cd04f7 closed this, and [was taken back](X10312-old-entries-replayed-to-another-roster.md).
+- **A router's roster is older than the worker,** in the two cases that [X10310](X10310-a-saved-roster-cleared-a-decoder.md) leaves.
 - **A gate returns with another worker in the place of one:** `TestAWorkerThatItsGateExchangesForAnotherIsRemembered`. Its engines' id changes, but so it does when its host reboots or its container restarts.
   To go by that id would keep decoders out for good after a rollout of such gates. To tell these apart, the ledger would need each worker's URL.
 - **A recovery goes back to before the pool's first worker, and the config has lost its last:** `TestADecoderWaitsForAWorkerThatBothTheLedgerAndTheConfigHaveLost`. The gate's plan then shows no worker.
