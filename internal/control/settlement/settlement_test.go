@@ -247,6 +247,15 @@ func TestAFallThatOnlyTheMeterShowsIsNotClaimed(t *testing.T) {
 	assert.Contains(t, r.Cautions[0], "600.0 kW more than the accelerators explain")
 }
 
+func TestACutOfWhichNoSampleWasJudgedClaimsNothing(t *testing.T) {
+	in := hour(nil)
+	in.Command.Vetted = true
+	r := settle(t, in)
+	assert.Zero(t, r.MetIntervals())
+	assert.InDelta(t, 0, *r.DeliveredKWh, 1e-6)
+	assert.Nil(t, r.T90S)
+}
+
 func TestAFallThatNoLeaderJudgedIsClaimedOnlyNearAVerdict(t *testing.T) {
 	lostKWh := func(unjudgedS int) float64 {
 		in := hour(nil)
@@ -360,6 +369,14 @@ func TestEachRowOfABaselineFileIsComparedWithTheSite(t *testing.T) {
 		idle.IntervalS = 3600
 		assert.Equal(t, Disputed, verdicts(settle(t, idle))[1], "the mean of an interval must not hide the row")
 	}
+}
+
+func TestTheTimeTo90IsByEachRowsOwnBaseline(t *testing.T) {
+	idle, cut := hour(func(s int, _ float64) float64 { return 7000 - float64(s&1) }), hour(nil)
+	idle.IntervalS, idle.Baselines = 0, quarters(t, "kW", 7000, 7000, 7000, 7000, 13_000)
+	assert.Equal(t, 3000.0, *settle(t, idle).T90S, "only the last row shows a cut")
+	cut.IntervalS, cut.Baselines = 0, quarters(t, "kW", 7000, 7000, 7000, 7000, 7000)
+	assert.Equal(t, 9.0, *settle(t, cut).T90S)
 }
 
 func TestACutIsAskedInAnIntervalWithNoBaseline(t *testing.T) {
