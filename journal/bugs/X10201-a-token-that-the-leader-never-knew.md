@@ -12,4 +12,4 @@ The controller that signed could miss the token too, since it looked at its cred
 
 **Test.** `TestTheLeaderHearsOfATokenThatOnlyAFollowerHasKnown` and `TestATokenThatLastsOnlyForOneEnrolmentIsRevoked`. Both were seen to fail without the fix.
 
-**Cost.** None. No format changed.
+**Cost.** No format changed. If a follower gets its old credentials back before the leader has a new token, that counts as the token's removal. Its sound nodes are then refused until the leader has the file, and status does not say why. The fix's tester showed that.

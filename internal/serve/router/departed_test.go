@@ -231,11 +231,11 @@ func TestADecoderWithNoRecordWaitsForWorkersThatARecoveryMayHaveForgotten(t *tes
 	p.restartDecodersGate(abortedPrompt)
 	p.tellTime(siteNoon)
 	p.await("the gate to test its engines", func() bool { return p.decoder.gate.Ready() == nil })
-	for endS := p.clock.NowS() + 12; p.clock.NowS() < endS && p.decoder.hasProblem(lostFetch); {
+	for endS := p.clock.NowS() + 240; p.clock.NowS() < endS && p.decoder.hasProblem(lostFetch); {
 		p.clock.Sleep(t.Context(), 0.1)
 	}
 	out := p.decoder.hasProblem(lostFetch)
-	knownbug.Sometimes(t, "LK1", func(t knownbug.T) { assert.True(t, out) }) // a slow host may not have finished the fence
+	knownbug.Expect(t, "LK1", func(t knownbug.T) { assert.True(t, out) })
 }
 
 func TestADecoderWaitsForAWorkerThatBothTheLedgerAndTheConfigHaveLost(t *testing.T) {
