@@ -29,7 +29,7 @@ func TestEveryAPIIsServedThroughAPrefillWorker(t *testing.T) {
 	compare := func(t *testing.T, q question, breaks ...int) (requestID string) {
 		q.Script = rand.Text() + strings.Repeat(" the", promptTokens) + q.Script
 		requestID = site.Tap.Watch(breaks...)
-		got, direct := (&comparison{t: t, site: site}).askSite(q, requestID), q
+		got, direct := q.ask(site.URL, site.APIKey, vllm.Class, requestID), q
 		if q.translated() {
 			direct.API = chatAPI
 		}
