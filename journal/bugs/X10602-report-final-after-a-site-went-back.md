@@ -12,4 +12,4 @@ A call that was cancelled has no report, as before.
 **Test.** `TestAReportMissesASiteThatLostItsPartByGoingBackTo060`, which was seen to fail without the fix.
 
 **Cost.** A site that declines its part before the start is missing for as long as it runs 0.6.0. So is one that never got its part, in a report that is not the giver's.
-A site of 0.6.0 whose copy has the start of its part still cannot say that it lost the rest. The runbook saves such reports first.
+A site of 0.6.0 whose copy has the start of its part still cannot say that it lost the rest. Nor can one that is given its part again, as the fix's tester showed: the report is final, with the lost time `incomplete`, as in X9408. The runbook saves such reports first.
