@@ -23,8 +23,12 @@
 
 **Tests.** With what it checks taken out of the product, each of these was seen to fail: the tests of the cut, `outwaitText`, the abandoned run, the slow network, the restarted engines, the router's own path and the bookmark.
 
+**The second reader** broke the product in ways that five of the old tests caught and the new ones did not. Four were made strict again:
+the long answer now lasts 65 s by the routers' clock, an engine has its places back within 8 s, the abandoned run is also counted at the engine, and a test in package `run` has the unstreamed requests.
+What the test of the slow network lost, tests of `attempt` and `reach` catch.
+
 **What is left.** With ten or more tests to a core, a first token's 0.44 s can still run out on the fast clock, and routers in other tests can still refuse for congestion.
 So `.ci/run` gives the packages that run nodes on the wall clock a step of their own.
 `TestSuccessorStartsWarmAndTheDeposedFallsSilent` failed once with stops of 1.5 s. Under heavy load so did `TestAReaderWithoutStreamUnsafeGetsNoFinishBeforeTheTableAcceptsIt` and `TestAWorkersContextsAreLeftOnceAReleaseHasFailed`. None of the three was traced.
 
-**Cost.** Three parallel tests take 10 to 25 s longer. The product is unchanged.
+**Cost.** Three parallel tests take 10 to 30 s longer. The product is unchanged.

@@ -244,3 +244,17 @@ func TestRequestsThatAreNotStreamedAreOnTimeOnAFullEngineThatCountsNoTokens(t *t
 	assert.Equal(t, slowest.late, slowest.toldLate)
 	knownbug.Expect(t, "X6001", func(t knownbug.T) { assert.Zero(t, slowest.late) })
 }
+
+func TestAnEngineThatHasComeBackTakesOnlyFourUnstreamedRequestsAtFirst(t *testing.T) {
+	r := newRig(t, countsTokens)
+	r.dead = true
+	r.pass(10)
+	require.NotEqual(t, health.Up, r.Health())
+	r.dead = false
+	r.pass(10)
+	for range 4 {
+		r.start(unstreamed, withholding)
+	}
+	_, refusal := r.proposal(admit.Proposal{})
+	assert.Equal(t, fleet.RefusedPrefill, refusal)
+}

@@ -167,8 +167,8 @@ func TestARestartedEngineIsNotFlooded(t *testing.T) {
 }
 
 func TestAnAnswerOutlastsEveryTimeout(t *testing.T) {
-	// 65 site seconds: longer than a reservation, a search, any silence, and the period of a claim.
-	const tokens, scale = 130, 10
+	// 65 s by the routers' slower clock: longer than a reservation, a search, any silence, and the period of a claim.
+	const tokens, scale = 650, 10
 	s := newSite(t, layout{machines: 3, routers: 2, clockScale: scale, waitScale: 2})
 	s.setScript(func(r run, _ int) step {
 		s.clock.Sleep(r.Context(), 0.5)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -62,6 +63,7 @@ func TestAnAbandonedRunKeepsItsPlaceUntilItStops(t *testing.T) {
 	s.setScript(func(r run, k int) step {
 		if r.number > 1 && k == 0 { // The gate is asked, since an engine notices a closed connection only a moment later.
 			assert.Len(t, s.machines[0].gate.Report(s.clock.NowS())[0].Running, 1, "runs at once")
+			assert.Eventually(t, func() bool { return s.machines[0].large.running.Load() == 1 }, time.Second, time.Millisecond, "runs at the engine")
 		}
 		s.clock.Sleep(r.Context(), 0.02)
 		return emit

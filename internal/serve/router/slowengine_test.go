@@ -45,13 +45,13 @@ func TestAnEngineThatRanOutOfMemoryGetsItsPlacesBackAfterARestart(t *testing.T) 
 		s.clock.Sleep(r.Context(), 0.03)
 		return emit
 	})
-	s.await("the probe", func() bool { return s.machines[0].gate.Declaration().Instances[0].Profile.ContextTokens == 8192 })
+	s.clock.Sleep(t.Context(), 8)
 	s.awaitIdle()
 	large.peak.Store(0)
-	s.await("two answers at once", func() bool { // none of them ends, so none earns the engine a place
+	for range 4 { // None of them ends, so none earns the engine a place.
 		s.send(ask{extra: map[string]any{"length": 1_000_000}})
-		return large.peak.Load() > 1
-	})
+	}
+	s.await("two answers at once", func() bool { return large.peak.Load() > 1 })
 }
 
 func TestAnEngineThatIsSlowToNameItsModelIsALastResort(t *testing.T) {
