@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // The balancer gives the first try to a hung router, and gives it up after a minute. Probes reach healthy routers.
@@ -46,6 +47,24 @@ func TestAnUnstreamedAnswerOutlastsBrokenConnections(t *testing.T) {
 			return nil, cmp.Or(work(request, connection), error(syscall.ECONNRESET))
 		})
 		require.Greater(t, took, 6*connection+30*time.Second)
-		knownbug.Expect(t, "X10010", func(t knownbug.T) { assert.True(t, whole) })
+		knownbug.Expect(t, "X10005", func(t knownbug.T) { assert.True(t, whole) })
+	})
+}
+
+func TestAHeldBackStreamOutlastsBrokenConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const run, connection = 75 * time.Second, 4 * time.Second
+		done := time.Now().Add(run)
+		whole, took := post(t, 1, streamedBody, func(request *http.Request) (*http.Response, error) {
+			switch {
+			case !arrive(request):
+				return reply(http.StatusOK, "{}"), nil
+			case time.Until(done) < connection:
+				return beat(request, time.Until(done), "data: [DONE]\n\n"), nil
+			}
+			return beat(request, connection, chat.Heartbeat), nil
+		})
+		require.Greater(t, took, 6*connection+30*time.Second)
+		knownbug.Expect(t, "X10005", func(t knownbug.T) { assert.True(t, whole) })
 	})
 }

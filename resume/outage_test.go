@@ -276,28 +276,6 @@ func TestARequestThatMayHaveStartedWaitsForTheKeyTable(t *testing.T) {
 	}
 }
 
-func TestAHeldBackStreamOutlastsBrokenConnectionsOnlyIfItsRepeatsJoinItsRun(t *testing.T) {
-	for _, joins := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			var tries atomic.Int32
-			whole, _ := post(t, 1, streamedBody, func(request *http.Request) (*http.Response, error) {
-				if !arrive(request) {
-					return reply(http.StatusOK, "{}"), nil
-				}
-				if tries.Add(1) > 40 {
-					return beat(request, time.Second, "data: [DONE]\n\n"), nil
-				}
-				cutOff := beat(request, 4*time.Second, chat.Heartbeat)
-				if joins {
-					cutOff.Header.Set(chat.HeaderJoined, "1")
-				}
-				return cutOff, nil
-			})
-			assert.Equal(t, joins, whole)
-		})
-	}
-}
-
 func TestAnAnswerThatIsCutOffEachTimeIsNotRunAgainWithoutEnd(t *testing.T) {
 	for _, status := range []int{http.StatusGatewayTimeout, http.StatusBadGateway} {
 		synctest.Test(t, func(t *testing.T) {

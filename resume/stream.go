@@ -79,7 +79,7 @@ func (s *stream) next() error {
 		return s.try.explain(err)
 	}
 	if event.Comment { // the caller may have an idle timeout of its own
-		s.search.Kept, s.search.Joined = true, s.try.response.Header.Get(chat.HeaderJoined) != ""
+		s.search.Kept = true
 		s.silences.Store(0)
 		s.ready.WriteString(chat.Heartbeat)
 		return nil

@@ -103,8 +103,6 @@ type Search struct {
 	Works, InDoubt bool
 	// Kept is set when the latest try has had a heartbeat, has been long in sending, or has waited at a live router for an answer that is not streamed.
 	Kept bool
-	// Joined goes with Kept, if the router has said that the try found its run. A broken connection then wastes no work.
-	Joined bool
 
 	// BlindS is how long routers have said that the key table does not answer. blind is set if the last did so, at toldS.
 	BlindS, toldS float64
@@ -198,14 +196,14 @@ func (s *Search) noteStall(nowS float64, miss Miss) {
 	// first is taken to have worked, or an answer with no instance left would wait for ever.
 	givesUp := s.Kept && miss != Broken && miss != Dropped
 	worked := s.Kept && (!givesUp || !s.gaveUp) && s.wasted < maxWasted
-	if worked && (!s.Joined || miss != Broken) {
+	if worked {
 		s.wasted++
 	}
 	if firstBreak || !s.stalled || worked {
 		s.stalled, s.stalledS, s.overtime = true, nowS, false
 	}
 	s.gaveUp, s.unanswered = s.gaveUp || givesUp, miss < Busy
-	s.InDoubt, s.Kept, s.Joined = s.InDoubt || firstBreak, false, false
+	s.InDoubt, s.Kept = s.InDoubt || firstBreak, false
 }
 
 // Next reports whether to try another router, and after what pause. A request that cannot have started gets

@@ -21,8 +21,6 @@ const (
 	HeaderLastEventID    = "Last-Event-ID"
 	// HeaderRepeat says that an earlier try got no answer and may have started work, so that a refusal would be of no use.
 	HeaderRepeat = "Ebbgate-Repeat"
-	// HeaderJoined, on a response, says that its request found a run of its key, and so started no work.
-	HeaderJoined = "Ebbgate-Joined"
 	// HeaderBusy, on a 429, says that this router is short of CPU, memory or network, and another may have room.
 	HeaderBusy = "Ebbgate-Busy"
 	// HeaderRevision names the revision that gives an answer.

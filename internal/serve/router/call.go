@@ -129,9 +129,6 @@ func (c *call) serve() *chat.Error {
 		c.ClientQueue = c.rt.path.clients.Queue(c.from)
 		c.Begin(nowS, c.rt.core, progress)
 	}, func() {
-		if c.attached != nil {
-			c.client.tell(chat.HeaderJoined, "1")
-		}
 		if c.State != attempt.Ended && c.Accepted() && !accepted {
 			accepted = true
 			c.charge.endWait()

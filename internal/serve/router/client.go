@@ -52,14 +52,11 @@ func newClient(w http.ResponseWriter, r *http.Request) *client {
 func (c *client) accept() { c.accepted = time.Now() }
 
 // nameRevision is called as the client gets some of the answer. Until then it could still start again on another revision.
-func (c *client) nameRevision(revision string) { c.tell(chat.HeaderRevision, revision) }
-
-// tell sets a header, unless the status has been sent.
-func (c *client) tell(header, value string) {
+func (c *client) nameRevision(revision string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.started && value != "" {
-		c.w.Header().Set(header, value)
+	if !c.started && revision != "" {
+		c.w.Header().Set(chat.HeaderRevision, revision)
 	}
 }
 

@@ -96,17 +96,6 @@ func lingers(finish <-chan struct{}, linger func()) http.HandlerFunc {
 	}
 }
 
-func TestAResponseSaysWhetherItsRequestJoinedARun(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 1})
-	// A stream could send its status with a heartbeat, before it has joined.
-	for _, joined := range []string{"", "1"} {
-		whole := s.send(ask{key: "k", whole: true})
-		assert.Equal(t, http.StatusOK, whole.StatusCode)
-		assert.Equal(t, joined, whole.Header.Get("Ebbgate-Joined"))
-		whole.readAll()
-	}
-}
-
 func TestAReaderWithoutStreamUnsafeGetsNoFinishBeforeTheTableAcceptsIt(t *testing.T) {
 	s := newSite(t, layout{machines: 1, clockScale: 1, adjust: func(key *auth.Key) { key.StreamUnsafe = true }})
 	finish := make(chan struct{})
