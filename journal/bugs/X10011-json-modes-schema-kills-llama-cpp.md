@@ -4,4 +4,4 @@
 - **How it showed:** One `json_object` request whose prefill held the model's end token made the engine abort. The engine itself, and 0.6.0, answer it.
 - **Cause:** [X8109](X8109-ignored-grammar-gets-free-text.md)'s fix adds a schema. llama.cpp feeds the prefill to its grammar, and takes an end token there for a fatal error.
 - **Fix, test and cost:** those of X10003.
-- **Left:** By reading, a client's own schema beside such a prefill still meets the engine's bug. That was not tried.
+- **Left:** [X10012](X10012-a-schema-and-an-end-token-kill-llama-cpp.md).

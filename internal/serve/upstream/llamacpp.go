@@ -84,8 +84,9 @@ func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, sto
 // llama.cpp also feeds a prefill to the schema's grammar. It rejects prose there, and its process aborts at an end token.
 func leavesJSONUnbound(request gjson.Result) bool {
 	bound := request.Get("response_format.schema.@keys.0").Exists() || request.Get("json_schema.@keys.0").Exists() || request.Get("grammar").Str != ""
-	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request) &&
-		request.Get("messages.@reverse.0.role").Str != "assistant"
+	continues := request.Get("continue_final_message").Type
+	prefilled := request.Get("messages.@reverse.0.role").Str == "assistant" || continues != gjson.Null && continues != gjson.False
+	return request.Get("response_format.type").Str == "json_object" && !bound && !mayCall(request) && !prefilled
 }
 
 func mayCall(request gjson.Result) bool {

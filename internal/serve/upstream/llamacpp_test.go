@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -231,6 +232,8 @@ func TestJSONModeGetsASchemaOnLlamaCppOnlyIfThatOverridesNothing(t *testing.T) {
 		``: true, `,"json_schema":{},"grammar":"","tools":[]`: true, `,"tools":[{}],"tool_choice":"none"`: true,
 		`,"tools":[{}]`: false, `,"tools":[{}],"tool_choice":"required"`: false, `,"grammar":"root ::= [1]"`: false, `,"json_schema":{"const":1}`: false,
 		`,"messages":[{"role":"assistant","content":"a"},{"role":"user","content":"b"}]`: true,
+		`,"messages":[{"role":"user","content":"b"}],"continue_final_message":true`:      false,
+		`,"messages":[{"role":"user","content":"b"}],"continue_final_message":false`:     true,
 		`,"messages":[{"role":"assistant","content":"Here:"}]`:                           false,
 		`,"messages":[{"role":"assistant","content":"{\"a\":\"<|im_end|>"}]`:             false,
 	} {
@@ -246,6 +249,23 @@ func TestJSONModeGetsASchemaOnLlamaCppOnlyIfThatOverridesNothing(t *testing.T) {
 		require.NoError(t, err)
 		stream.Close()
 	}
+}
+
+// The real engine aborts on this request.
+func TestLlamaCppGetsNoSchemaBesideAPrefillThatHasItsEndToken(t *testing.T) {
+	var sent atomic.Bool
+	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		sent.Store(sent.Load() || gjson.GetBytes(body, "json_schema").Exists())
+		fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"llamacpp"}],"eos_token":"<|im_end|>"}`)
+	})
+	_, err := engine.Models(t.Context())
+	require.NoError(t, err)
+	const body = `{"messages":[{"role":"assistant","content":"<|im_end|>"}],"json_schema":{"type":"object"}}`
+	if stream, err := engine.Start(t.Context(), upstream.Call{Body: []byte(body)}); err == nil {
+		stream.Close()
+	}
+	knownbug.Expect(t, "X10012", func(t knownbug.T) { assert.False(t, sent.Load()) })
 }
 
 func TestLlamaCppsTextBeforeAStopStringComesOnlyWithItsEnd(t *testing.T) {
