@@ -18,7 +18,8 @@ func (in *instance) whyLost() error {
 	why, remedy := "a fetch from a prefill worker was cut off, and may still write to its memory", "restart it if that worker has gone"
 	if in.fetches.unrecorded() {
 		why += ", for all that its gate knows with no record in --data-dir"
-		remedy = "it returns once it has fetched from every worker, so retire absent gates that have none, and restart it if a worker has gone or was retired"
+		remedy = "it returns once it has fetched from every worker, so start a controller if none runs, " +
+			"retire absent gates that have none, and restart it if a worker has gone or was retired"
 	}
 	switch {
 	case !in.spec.Profile.EnginePicksRank:

@@ -217,6 +217,15 @@ func TestARouterWithOnlyASavedRosterClearsNoDecoderOfAPoolWithWorkers(t *testing
 	p.awaitFence()
 }
 
+// The worker is healthy, and no fetch has stalled.
+func TestADecoderReturnsWithNoControllerOnceEveryRouterHasRestarted(t *testing.T) {
+	worker := map[string]config.Machine{"worker": {Engines: []config.Engine{{Pool: fleet.Large, Role: config.RolePrefill}}}}
+	p, _ := newLegsWithConfig(t, &config.Config{MachineTypes: worker})
+	p.restartWithEmptyDirectory(7)
+	out := p.decoderStaysOut()
+	knownbug.Expect(t, "X10313", func(t knownbug.T) { assert.False(t, out) })
+}
+
 func TestAnEngineWhosePoolNeverHadAWorkerWaitsForNoAbsentGate(t *testing.T) {
 	p, _ := newLegsWithConfig(t, new(config.Config))
 	p.drop(p.worker, "of an unknown type")
