@@ -38,6 +38,11 @@ Each bug's own file has more.
 
 ## Seen once, or not traced
 
+- On vLLM, a call whose arguments nest `"arguments": {` ends in `answer_failed` if the request also has an unknown field. That repeated; 0.6.0 gave spoilt arguments.
+- A completion that begins with a split character repeats one logprob if it is resumed after its first event, as on 0.6.0. A resumed completion was once charged 27 tokens for 24.
+- With `llama3_json`, a stop string inside a call's first tokens gives `length`, where the engine gives `stop`. On llama.cpp, an unstreamed `n: 2` once lost the echo of its prefill.
+- A request that gets an engine's 500 ran three or four times in 7 of 309 cases, with a peer or a worker. Images that take seconds to prepare make a healthy engine seem up to ten times slower.
+- After the site that took a call went back to 0.6.0, other sites once kept its scheduled parts with no warning.
 - In the records of 0.7.0, `power_kw` was too high in 2 to 7% of readings, mostly beside killed engines or paused gates, so a cut read too low.
 - With 15 sites on six cores, a batch that could wait once took a feed to 32.7 kW under a ceiling of 26 (CU2). With idle cores it drew 26.6.
 - Of the fleet's 200 random fault schedules, 51022 has `over_lease` and 51149 `displaced_by_guests`.

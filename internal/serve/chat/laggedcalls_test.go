@@ -72,3 +72,20 @@ func TestTextThatAStopStringHeldBackComesBeforeItsCall(t *testing.T) {
 	require.Contains(t, []string{"S", "So.\n"}, got)
 	knownbug.Expect(t, "X9703", func(t knownbug.T) { assert.Equal(t, "So.\n", got) })
 }
+
+// While the first tokens' text lags, qwen3_coder sends no event. So the first has three tokens and one id.
+func TestTokensThatOnlyLagAreNotTakenForALostClosingTag(t *testing.T) {
+	const prefill = `{"model":"m","continue_final_message":true,"messages":[{"role":"user","content":"x"},{"role":"assistant","content":"` + openThink + `"}]`
+	textBytes := func(firstTokens int) int {
+		engine, c := vllm{tools: "hermes", prefillsThinking: true, script: tokenize(openThink + "So now" + closeThink)}, &client{t: t}
+		answer, _ := chat.NewAnswer(parse(t, prefill+streamed+offersTool+sampled+`,"stop":["</function>"]}`), engine.settings(), chat.Progress{})
+		c.feed(answer, counted(role, 3, 0))
+		for step := range 40 {
+			c.feed(answer, counted(`{"choices":[{"index":0,"delta":{"content":"so "},"token_ids":[999]}]}`, 3, firstTokens+step))
+		}
+		return c.progress().TextBytes
+	}
+	require.Positive(t, textBytes(1))
+	lagged := textBytes(3)
+	knownbug.Expect(t, "X10413", func(t knownbug.T) { assert.Positive(t, lagged) })
+}
