@@ -14,7 +14,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 ## The fixes of 0.7.0
 
 - [cost-of-the-fixes-of-0.7](cost-of-the-fixes-of-0.7.md): the relay path and the planner, beside 0.6.0.
-- [checking-0.7](checking-0.7.md): the last records of clients under faults, with a verdict for each promise.
+- [checking-0.7](checking-0.7.md): records of clients under faults, with a verdict for each promise. [checking-0.7-again](checking-0.7-again.md) repeats that after later fixes.
 - [raft-contracts](raft-contracts.md): where the Raft library needs help.
 - [ledgers-that-differ](ledgers-that-differ.md): noticing ledgers that 0.6.0 left different.
 - [sites-keep-comparing](sites-keep-comparing.md): how an area's call reaches and leaves every site.

@@ -39,12 +39,19 @@ func (r *Request) seekAway() bool {
 			return true
 		}
 	}
-	if len(r.silentPeers) == 0 {
+	if len(r.silentPeers) == 0 && !r.awaitsLink() {
 		return false
 	}
 	r.silentPeers = nil
 	r.sleep(seekPauseS)
 	return true
+}
+
+// awaitsLink reports whether a peer that may have the run is down, as each is for a moment after this router wakes from a pause.
+// A router that reaches no gates does not wait, since its client should try another.
+func (r *Request) awaitsLink() bool {
+	return r.Source.Site == "" && r.router.hadGates && !r.router.isolated() &&
+		slices.ContainsFunc(r.router.peers, func(p *peer) bool { return !p.up && !slices.Contains(r.lacking, p) && r.mayRunAt(p) })
 }
 
 // soughtAway takes a peer's word on the run.

@@ -164,3 +164,33 @@ func TestAnAnswerThatWaitsToFinishHasItsTextProlonged(t *testing.T) {
 	}
 	assert.Equal(t, 5, told)
 }
+
+// A router that wakes from a pause finds its links to peers down.
+func TestARepeatThatCannotMoveWaitsForALinkToItsPeer(t *testing.T) {
+	repeat := func(mayRunIn fleet.Residency, downS float64) (r *attempt.Request, tookS float64) {
+		s := newSender()
+		s.LinkDown(east.Site)
+		s.LinkDown(west.Site)
+		r = &attempt.Request{Spec: anywhere}
+		r.Class, r.Key, r.Seal, r.MayRunIn = &fleet.DefaultClasses()[0], attempt.Key{2}.WithPrivate(true), 1, mayRunIn
+		beganS := s.nowS
+		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Stranded: true, Handle: attempt.NewHandle("afar", 7)})
+		for r.State == attempt.Pausing {
+			if s.nowS += r.Wait.LeastS; s.nowS >= beganS+downS {
+				s.LinkUp(east.Site, 0.02)
+			}
+			r.Woke(s.nowS)
+		}
+		return r, s.nowS - beganS
+	}
+	found, _ := repeat(fleet.Anywhere, 0.5)
+	assert.Equal(t, east.Site, found.Site())
+
+	lost, tookS := repeat(fleet.Anywhere, 60)
+	assert.Equal(t, attempt.Stranded, lost.End.Outcome)
+	assert.Less(t, tookS, 2.5)
+
+	pinned, tookS := repeat(fleet.InSite, 0.5)
+	assert.Equal(t, attempt.Stranded, pinned.End.Outcome)
+	assert.Zero(t, tookS)
+}
