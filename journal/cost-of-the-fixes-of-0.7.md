@@ -30,13 +30,21 @@ At `0bd68316`, short requests cost 4 to 9% more at the median, and 21% in the wo
 | `short` | 1.15, 1.29, 1.23 | 1.23, 1.28, 1.49 |
 | `short+keyed` | 1.44, 1.47, 1.72 | 1.61, 1.51, 1.84 |
 
-At `608fdf7e`, which has the release's code, all three cost 7 to 8% more at the median, and 16% in the worst pair. Streams are now outside 0.6.0's range, mostly at the gates. We did not find which fix that is.
+At `608fdf7e`, all three cost 7 to 8% more at the median, and 16% in the worst pair. Streams are now outside 0.6.0's range, mostly at the gates. We did not find which fix that is.
 
 | Traffic | 0.6.0 | `608fdf7e` |
 |---|---|---|
 | `stream` | 11.5, 11.4, 10.8 | 12.2, 12.3, 12.5 |
 | `short` | 1.25, 1.33, 1.28 | 1.31, 1.36, 1.38 |
 | `short+keyed` | 1.58, 1.63, 1.51 | 1.81, 1.63, 1.71 |
+
+At `d772aba5`, which has the release's code, the medians were level with 0.6.0's, and the worst pair was 8% over. No fix since had saved any work, so the 7 to 8% is at the edge of what three pairs can tell.
+
+| Traffic | 0.6.0 | `d772aba5` |
+|---|---|---|
+| `stream` | 11.7, 11.8, 11.9 | 12.3, 10.9, 11.8 |
+| `short` | 1.30, 1.43, 1.13 | 1.28, 1.29, 1.22 |
+| `short+keyed` | 1.57, 1.50, 1.61 | 1.66, 1.57, 1.51 |
 
 Runs of 5 s do not reach the limit on a key's kept answers. Long prompts, and the extra tokenizing of each handover, were not measured.
 
