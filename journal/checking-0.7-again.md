@@ -23,6 +23,8 @@ Of 15,146 calls, 13,060 ended whole, 965 were refused, and 37 got an error. 359 
 **The new bug** is [X10013](bugs/X10013-a-woken-router-gives-up-a-run-at-a-peer.md), which was fixed after this check. A router that has just woken seems to take its peer for down, so it fails the repeat without asking for the healthy run. With pauses of 2.2 s, 8 of 29 such answers failed in two runs, and 13 of 13 on 0.6.0. None of 24 failed when they ran at home.
 Two more records, of 7028e4a2, had 6,238 calls, no wrong text and 59 errors. Two were X7611, and 57 were repeats of lost texts, three of them with an inferred heir.
 
+One more record of two sites, of d772aba5 with that fix, had 2,765 calls and 34 faults. It had no wrong text, forbidden site or overstated cut. Of 14 errors, 12 were repeats of lost texts, and two were `stream_unsafe` answers at a peer whose links were down for 8 s.
+
 **Earlier data and the quick start.** The four tests of releases' files and ledgers passed. The binary also started on the stored cluster of each release from 0.1.0 to 0.7.0, served a request, and had the same cordon, count of samples and delivered kWh. In a fresh clone, `go run ./cmd/ebbgate demo` passed in 140 s. All 2,991 requests were whole and on time, and a cut of 12 kW reached 90% in 4.8 s.
 
 **The scripts of earlier bugs** ran on 311e0ee8, before the last repairs of stop strings, JSON mode and `connect`. All 129 of 0.6.0's bugs passed, and 121 of the 125 older ones. The other four fail on 0.6.0 too.

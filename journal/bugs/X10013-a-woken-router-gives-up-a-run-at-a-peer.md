@@ -5,4 +5,4 @@
 - **Cause:** A router wakes with its links to peers down. It asked only peers that were up, so it had none to ask, and did not wait [X7102](X7102-a-peers-dead-router-failed-live-answers.md)'s 2 s.
 - **Fix:** It also waits for a peer that is down and may have the run, unless it reaches no gates, when its client should try another router. On real processes 0 of 28 then failed.
 - **Test:** `TestARepeatThatCannotMoveWaitsForALinkToItsPeer`, seen to fail without the fix.
-- **Cost:** While any permitted peer is down, such a repeat whose run is really lost gets its error 2 s later.
+- **Cost:** While any permitted peer is down, such a repeat whose run is really lost gets its error 2 s later. By reading, so does a repeat of plain text that leaves out `ebbgate_received`.

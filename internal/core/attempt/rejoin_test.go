@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // resetLink refuses a stranded answer's connections for a time, while the plan gives every gate one role.
@@ -165,32 +166,39 @@ func TestAnAnswerThatWaitsToFinishHasItsTextProlonged(t *testing.T) {
 	assert.Equal(t, 5, told)
 }
 
+// repeatWithPeersDown repeats an answer that cannot move, at a router whose link to the east comes back after a time.
+func repeatWithPeersDown(mayRunIn fleet.Residency, try attempt.Try, downS float64) (r *attempt.Request, tookS float64) {
+	s := newSender()
+	s.LinkDown(east.Site)
+	s.LinkDown(west.Site)
+	r = &attempt.Request{Spec: anywhere}
+	r.Class, r.Key, r.Seal, r.MayRunIn, r.Try = &fleet.DefaultClasses()[0], attempt.Key{2}.WithPrivate(true), 1, mayRunIn, try
+	beganS := s.nowS
+	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Stranded: true, Handle: attempt.NewHandle("afar", 7)})
+	for r.State == attempt.Pausing {
+		if s.nowS += r.Wait.LeastS; s.nowS >= beganS+downS {
+			s.LinkUp(east.Site, 0.02)
+		}
+		r.Woke(s.nowS)
+	}
+	return r, s.nowS - beganS
+}
+
 // A router that wakes from a pause finds its links to peers down.
 func TestARepeatThatCannotMoveWaitsForALinkToItsPeer(t *testing.T) {
-	repeat := func(mayRunIn fleet.Residency, downS float64) (r *attempt.Request, tookS float64) {
-		s := newSender()
-		s.LinkDown(east.Site)
-		s.LinkDown(west.Site)
-		r = &attempt.Request{Spec: anywhere}
-		r.Class, r.Key, r.Seal, r.MayRunIn = &fleet.DefaultClasses()[0], attempt.Key{2}.WithPrivate(true), 1, mayRunIn
-		beganS := s.nowS
-		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Stranded: true, Handle: attempt.NewHandle("afar", 7)})
-		for r.State == attempt.Pausing {
-			if s.nowS += r.Wait.LeastS; s.nowS >= beganS+downS {
-				s.LinkUp(east.Site, 0.02)
-			}
-			r.Woke(s.nowS)
-		}
-		return r, s.nowS - beganS
-	}
-	found, _ := repeat(fleet.Anywhere, 0.5)
+	found, _ := repeatWithPeersDown(fleet.Anywhere, attempt.Try{}, 0.5)
 	assert.Equal(t, east.Site, found.Site())
 
-	lost, tookS := repeat(fleet.Anywhere, 60)
+	lost, tookS := repeatWithPeersDown(fleet.Anywhere, attempt.Try{}, 60)
 	assert.Equal(t, attempt.Stranded, lost.End.Outcome)
 	assert.Less(t, tookS, 2.5)
 
-	pinned, tookS := repeat(fleet.InSite, 0.5)
+	pinned, tookS := repeatWithPeersDown(fleet.InSite, attempt.Try{}, 0.5)
 	assert.Equal(t, attempt.Stranded, pinned.End.Outcome)
 	assert.Zero(t, tookS)
+}
+
+func TestARouterThatReachesNoPeerLetsAClientSeekItsRunAtAnother(t *testing.T) {
+	r, _ := repeatWithPeersDown(fleet.Anywhere, attempt.Try{Call: 1, Number: 2}, 60)
+	knownbug.Expect(t, "X10014", func(t knownbug.T) { assert.Equal(t, attempt.Interrupted, r.End.Outcome) })
 }
