@@ -1,3 +1,5 @@
+//go:build long
+
 package e2e_test
 
 import (
@@ -97,7 +99,7 @@ func startAgentSite(t *testing.T, tool, arguments string) (*llamaSite, *engineTa
 
 // An engine is killed in each of the loop's two answers. The agents are 750 MB, so they are installed only by hand:
 //
-//	npm ci --prefix e2e/agents && go test ./e2e -run CodingAgents
+//	npm ci --prefix e2e/agents && go test -tags long ./e2e -run CodingAgents
 func TestCodingAgentsFinishALoopOnLlamaCpp(t *testing.T) {
 	for _, agent := range []codingAgent{claudeCode, codex} {
 		t.Run(agent.program, func(t *testing.T) {

@@ -1,3 +1,5 @@
+//go:build long
+
 // Package e2e_test drives whole clusters of real processes, as users would.
 //
 // The test binary stands in for ebbgate, so nothing is built twice and -race

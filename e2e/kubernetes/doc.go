@@ -1,7 +1,7 @@
 // Package kubernetes tests the Helm chart on a real cluster, which it starts in Linux namespaces that have no link to the host's network.
 //
 //	e2e/kubernetes/install DIR
-//	EBBGATE_KUBERNETES=DIR go test -v ./e2e/kubernetes
+//	EBBGATE_KUBERNETES=DIR go test -tags long -v ./e2e/kubernetes
 //
 // The site begins on 0.6.0's chart. Add `-timeout 20m -previous 1d313e1a` to upgrade one from 0.5.0's too.
 //

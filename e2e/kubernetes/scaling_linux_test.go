@@ -1,3 +1,5 @@
+//go:build long
+
 package kubernetes_test
 
 import (

@@ -1,3 +1,5 @@
+//go:build long
+
 package vllm_test
 
 import (

@@ -1,3 +1,5 @@
+//go:build long
+
 package prefill_test
 
 import (

@@ -1,3 +1,5 @@
+//go:build long
+
 // Package prefill_test fails real vLLM servers while they serve as prefill worker and decoder.
 // It is a package of its own because it starts many engines, and go test allows each package ten minutes.
 package prefill_test

@@ -1,3 +1,5 @@
+//go:build long
+
 package study_test
 
 import (

@@ -1,3 +1,5 @@
+//go:build long
+
 package virtual_test
 
 import (
@@ -98,9 +100,6 @@ func TestPreparingPaysOnConversations(t *testing.T) {
 
 // At this size one seed's firm cut varies by 6%, and the gain is only 4% over its limit.
 func TestPreparingPaysOnHeavyTails(t *testing.T) {
-	if !hasTimeForAll(t) {
-		t.Skip("with so few cores it needs EBBGATE_SEEDS=1 and -timeout 1h")
-	}
 	t.Parallel()
 	each, overall := preparedGains(t, "workloads/heavy-tail", 16)
 	assert.Greater(t, slices.Min(each), 1.1)

@@ -1,3 +1,5 @@
+//go:build long
+
 package virtual_test
 
 import (
@@ -22,9 +24,6 @@ var knownFleetViolations = map[string]map[score.Kind]int{
 
 func TestEveryShippedFaultInAFleetKeepsEveryPromise(t *testing.T) {
 	t.Parallel()
-	if !hasTimeForAll(t) {
-		t.Skip("too slow for so few cores; set EBBGATE_SEEDS to run it")
-	}
 	paths, err := filepath.Glob("../../../scenarios/fleet/faults/*.yaml")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)

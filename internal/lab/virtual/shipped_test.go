@@ -1,3 +1,5 @@
+//go:build long
+
 package virtual_test
 
 import (
@@ -6,13 +8,11 @@ import (
 	"math"
 	"os"
 	"regexp"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -126,26 +126,9 @@ func without(found []score.Finding, kinds ...score.Kind) []score.Finding {
 	return slices.DeleteFunc(found, func(f score.Finding) bool { return slices.Contains(kinds, f.Kind) })
 }
 
-// costliest are the scenarios that take half of this package's CPU.
-var costliest = []string{
-	"predictions/longer-key", "offer/day", "commands/three-hours", "faults/production-with-faults",
-	"admission/tenfold-answers", "admission/tenfold-exact", "admission/tenfold-no-controllers",
-}
-
-// hasTimeForAll is false on two cores, unless EBBGATE_SEEDS asks for everything, as .ci/run does.
-func hasTimeForAll(t *testing.T) bool {
-	const neededCPU = 25 * time.Minute
-	if runtime.GOMAXPROCS(0) <= 2 && os.Getenv("EBBGATE_SEEDS") == "" {
-		return false
-	}
-	deadline, limited := t.Deadline()
-	return !limited || time.Until(deadline)*time.Duration(runtime.GOMAXPROCS(0)) > neededCPU
-}
-
 // Each scenario runs whole. `ebbgate lab check scenarios --alone` runs them at full size.
 // EBBGATE_SEEDS is how many seeds to play, and .ci/run sets it to 6.
 func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
-	all := hasTimeForAll(t)
 	t.Parallel()
 	const dir = "../../../scenarios/"
 	paths, err := scenario.Find(dir)
@@ -163,9 +146,6 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 	for _, name := range names {
 		for seed := uint64(1); seed <= seeds; seed++ {
 			t.Run(fmt.Sprintf("%s/seed_%d", name, seed), func(t *testing.T) {
-				if !all && slices.Contains(costliest, name) {
-					t.Skip("with so few cores it needs EBBGATE_SEEDS=1 and -timeout 1h")
-				}
 				t.Parallel()
 				budgets.playShipped(t, name, seed)
 			})
