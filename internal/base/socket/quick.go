@@ -24,7 +24,7 @@ func Quick(conn net.Conn) net.Conn {
 	}
 	q := &quick{TCPConn: tcp, raw: raw}
 	q.in.try, q.out.try = q.in.receive, q.out.send
-	q.spool.drained.L = &q.spool.mu
+	q.SpoolWriter = NewSpoolWriter(q)
 	q.in.once = func(fd uintptr) { q.in.receive(fd) }
 	q.out.once = func(fd uintptr) { q.out.send(fd) }
 	return q
@@ -32,9 +32,9 @@ func Quick(conn net.Conn) net.Conn {
 
 type quick struct {
 	*net.TCPConn
+	*SpoolWriter
 	raw     syscall.RawConn
 	in, out transfer
-	spool   spool
 }
 
 // transfer is a Read or a Write under way. It is kept with the connection, so that neither allocates.
@@ -72,16 +72,18 @@ func (q *quick) read(into []byte, wait bool) (int, error) {
 	return n, err
 }
 
-// writeAll waits for room in the socket.
-func (q *quick) writeAll(data []byte) (int, error) {
+func (q *quick) Write(data []byte) (int, error) { return q.SpoolWriter.Write(data) }
+
+// WriteAll waits for room in the socket.
+func (q *quick) WriteAll(data []byte) (int, error) {
 	q.out.mu.Lock()
 	defer q.out.mu.Unlock()
 	q.out.data, q.out.done, q.out.errno = data, 0, 0
 	return q.finish("write", &q.out, q.raw.Write(q.out.try))
 }
 
-// writeNow writes as much as needs no waiting. After an error it writes nothing, and writeAll would fail.
-func (q *quick) writeNow(data []byte) int {
+// WriteNow writes as much as needs no waiting. After an error it writes nothing, and WriteAll would fail.
+func (q *quick) WriteNow(data []byte) int {
 	q.out.mu.Lock()
 	defer q.out.mu.Unlock()
 	q.out.data, q.out.done, q.out.errno = data, 0, 0

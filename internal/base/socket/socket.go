@@ -8,6 +8,7 @@ package socket
 import (
 	"context"
 	"net"
+	"time"
 )
 
 // PartBytes is the most that may be written to a Spooler between two times at which it is empty.
@@ -52,8 +53,22 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return Quick(conn), err
 }
 
+// Dialer opens connections. A node has a *net.Dialer, and a test on fake time has one from package sockettest.
+type Dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
 // DialFunc opens a connection.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// DialWithin returns a DialFunc that gives up after timeout.
+func DialWithin(dialer Dialer, timeout time.Duration) DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return dialer.DialContext(ctx, network, address)
+	}
+}
 
 type dialKey struct{}
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
 // net/http goes on connecting after a call has given up. Without these limits a partition would leave hundreds of connections
@@ -42,13 +43,11 @@ type Client struct {
 }
 
 // NewClient returns a client with no connections yet.
-func NewClient(identity *pki.Identity, dialer *net.Dialer, site *config.Config, peer config.Peer) *Client {
-	brief := *dialer
-	brief.Timeout = dialTimeout
+func NewClient(identity *pki.Identity, dialer socket.Dialer, site *config.Config, peer config.Peer) *Client {
 	return &Client{
 		Peer: peer, identity: identity, from: located(site.Name, site.Area),
 		transport: &http.Transport{
-			DialContext: brief.DialContext, TLSClientConfig: identity.ForeignClientConfig(peer.Name, peer.Pin, pki.Controller),
+			DialContext: socket.DialWithin(dialer, dialTimeout), TLSClientConfig: identity.ForeignClientConfig(peer.Name, peer.Pin, pki.Controller),
 			TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: idleTimeout / 2, MaxResponseHeaderBytes: 8 << 10, DisableCompression: true,
 			MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections,
 		},

@@ -3,13 +3,13 @@ package peering
 import (
 	"context"
 	"maps"
-	"net"
 	"reflect"
 	"sync"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
 // followPeriod is real time, like the edits to a config.
@@ -17,7 +17,7 @@ const followPeriod = 200 * time.Millisecond
 
 // EachPeer calls run, on a goroutine of its own, for each peer that the config lists, until ctx ends.
 // A run's context ends when its peer's entry changes or goes, and the next run for that peer waits for it to return.
-func EachPeer(ctx context.Context, identity *pki.Identity, dialer *net.Dialer, current func() *config.Config, run func(context.Context, *Client)) {
+func EachPeer(ctx context.Context, identity *pki.Identity, dialer socket.Dialer, current func() *config.Config, run func(context.Context, *Client)) {
 	type task struct {
 		client *Client
 		stop   context.CancelFunc

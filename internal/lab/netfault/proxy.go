@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
 const (
@@ -47,7 +49,7 @@ func (n *Network) carry(ctx context.Context, caller net.Conn, callerName, name, 
 	if !ok {
 		return
 	}
-	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	callee, err := socket.Dial(ctx, "tcp", target)
 	if err != nil {
 		return
 	}

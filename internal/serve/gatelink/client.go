@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"sync"
 	"time"
 
@@ -41,7 +40,7 @@ type Client struct {
 	Secure func(reach.Gate) *tls.Config
 
 	identity *pki.Identity
-	dialer   *net.Dialer
+	dialer   socket.Dialer
 	clock    clock.Clock
 	strain   *strain.Monitor
 	links    links
@@ -60,7 +59,7 @@ type dial struct {
 }
 
 // NewClient returns a client with no links. Run must be called.
-func NewClient(identity *pki.Identity, dialer *net.Dialer, clk clock.Clock, own *strain.Monitor) *Client {
+func NewClient(identity *pki.Identity, dialer socket.Dialer, clk clock.Clock, own *strain.Monitor) *Client {
 	secure := func(gate reach.Gate) *tls.Config {
 		config := identity.ClientConfig(pki.Gate, gate.Name)
 		config.NextProtos = []string{Protocol}
@@ -192,9 +191,7 @@ func (c *Client) latest(gate reach.Gate) *dial {
 
 func (c *Client) handshake(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
 	config.DynamicRecordSizingDisabled = true
-	dialer := *c.dialer
-	dialer.Timeout = dialTimeout
-	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	tcp, err := socket.DialWithin(c.dialer, dialTimeout)(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -44,7 +45,7 @@ const (
 // Options are a router's settings.
 type Options struct {
 	Identity *pki.Identity
-	Dialer   *net.Dialer
+	Dialer   socket.Dialer
 	// Table has the records of callers' idempotency keys.
 	Table Table
 	// Classes are those to start with.
