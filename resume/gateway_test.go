@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
@@ -65,7 +66,7 @@ func TestTheOnlyAddressIsTriedAgainAfterARouterBehindItRefuses(t *testing.T) {
 		assert.True(t, whole)
 		whole, _ = post(t, 1, "{}", inTurn(down, down, down))
 		assert.False(t, whole)
-		stopping := answers(http.StatusServiceUnavailable, string(chat.Unavailable(attempt.StoppingReason, time.Second).JSON()))
+		stopping := answers(http.StatusServiceUnavailable, string(chat.Unavailable(wire.StoppingReason, time.Second).JSON()))
 		whole, _ = post(t, 1, "{}", inTurn(slices.Repeat([]scripted{stopping}, 12)...))
 		assert.True(t, whole, "the balancer will soon pass over a router that stops")
 	})

@@ -18,6 +18,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
@@ -120,7 +121,7 @@ func failsSlowly(streamed bool, failures int32, failure *chat.Error) scripted {
 }
 
 func TestTheTimeThatStoppedRoutersWorkedUsesNoPatience(t *testing.T) {
-	for _, reason := range []string{failover.StoppedReason, attempt.CutOffReason + ": repeat it"} {
+	for _, reason := range []string{failover.StoppedReason, wire.CutOffReason + ": repeat it"} {
 		for body, streamed := range map[string]bool{"{}": false, streamedBody: true} {
 			synctest.Test(t, func(t *testing.T) {
 				whole, _ := post(t, 2, body, failsSlowly(streamed, 5, chat.Interrupted("%s", reason)))

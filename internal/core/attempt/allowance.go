@@ -67,7 +67,7 @@ func (r *Request) chargeLease(p *peer, f *Forward) {
 		workS = max(workS, float32(f.Load.WorkS(profile)))
 	}
 	r.charged = charge{r.useOf(p), plan.Work{NewS: workS}}
-	if f.owed() {
+	if f.Owed() {
 		r.charged.work = plan.Work{MovedS: workS}
 	}
 	r.charged.apply(1)

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
@@ -20,7 +21,7 @@ func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
 	s.refuseAll(second)
 	assert.Equal(t, attempt.Ended, second.State, "an overflow is held to the lease too")
 
-	first.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+	first.Forwarded(s.nowS, wire.Verdict{Refusal: fleet.RefusedBatch})
 	assert.Empty(t, s.Report().Fleet.Charges, "a declined request costs nothing")
 	assert.Equal(t, east.Site, s.begin(anywhere).Site())
 	assert.Positive(t, s.Report().Fleet.Charges[0].Work.NewS)

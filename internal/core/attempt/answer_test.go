@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // story is the end of a world's trace, for a test that has failed.
@@ -57,7 +57,7 @@ func TestAKeyHasOneAnswerAndEveryClientEnds(t *testing.T) {
 			seen[path] += count
 		}
 	}
-	for _, fate := range []attempt.Fate{attempt.Joined, attempt.Void, attempt.Diverged, attempt.Lost, attempt.Held} {
+	for _, fate := range []wire.Fate{wire.Joined, wire.Void, wire.Diverged, wire.Lost, wire.Held} {
 		assert.Positive(t, seen[fmt.Sprint("fate ", fate)], "fate %d", fate)
 	}
 	for verb, outcomes := range map[keytable.Verb][]keytable.Outcome{
@@ -158,7 +158,7 @@ func TestClientsThatComeTogetherShareOneRunAndOnlyOneStreamsIt(t *testing.T) {
 // leave ends a client and its router without a word.
 func (c *client) leave() {
 	nodeFaults[routerRestarts].strike(c.world, nil, c.current.router, 1)
-	c.current, c.end = nil, &attempt.End{Outcome: attempt.Cancelled}
+	c.current, c.end = nil, &wire.End{Outcome: wire.Cancelled}
 }
 
 func TestASecondClientTakesOverFromOneThatHasGone(t *testing.T) {

@@ -24,7 +24,7 @@ type attaching struct {
 func (r *Request) resume() {
 	r.goal = finding
 	if gate, found := r.router.Gates.find(r.progress.Handle); found {
-		r.attach(Pointer{Gate: gate, Run: r.progress.Handle.run()})
+		r.attach(Pointer{Gate: gate, Run: r.progress.Handle.Run()})
 	} else if r.router.hadGates || !r.handBack() {
 		r.missedRun(Void)
 	}

@@ -16,13 +16,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // site is a router, and a clock. Each of its gates has one large instance.
 type site struct {
 	*attempt.Router
 	nowS   float64
-	runs   attempt.RunID
+	runs   wire.RunID
 	roster plan.Roster
 }
 
@@ -33,7 +34,7 @@ func (*site) Refuses() bool                { return false }
 func (*site) DelayS() float64              { return 0 }
 func (s *site) AwakeS() float64            { return s.nowS }
 
-var big = attempt.Model{Pool: fleet.Large, Name: "big"}
+var big = wire.Model{Pool: fleet.Large, Name: "big"}
 
 var bigInstance = plan.Instance{Pool: big.Pool, Model: big.Name, Profile: model.Profile{ContextTokens: 8192}}
 
@@ -59,7 +60,7 @@ func (s *site) begin(spec attempt.Spec) *attempt.Request {
 
 func (s *site) reply(r *attempt.Request, refusal fleet.Refusal) {
 	s.runs++
-	r.Replied(s.nowS, &attempt.Reply{Refusal: refusal, Run: s.runs, Model: big})
+	r.Replied(s.nowS, &wire.Reply{Refusal: refusal, Run: s.runs, Model: big})
 }
 
 // failAlways admits the request everywhere and ends each run in the same way. It returns the gates that ran it.
@@ -90,21 +91,21 @@ func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 		failure attempt.Failure
 		tokens  int
 		runs    int
-		outcome attempt.Outcome
+		outcome wire.Outcome
 	}{
-		"a 400":                             {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, 0, 1, attempt.Rejected},
-		"too long for any":                  {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, 0, 1, attempt.Rejected},
-		"a 500":                             {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 0, 2, attempt.Rejected},
-		"a 500 in mid-answer":               {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 1, 2, attempt.Rejected},
-		"closed unread":                     {attempt.Failure{Cause: fleet.CauseErrored}, 0, 2, attempt.Rejected},
-		"closed in output that is held":     {attempt.Failure{Cause: fleet.CauseErrored, Worked: true}, 0, 6, attempt.Failed},
-		"closed after one more token":       {attempt.Failure{Cause: fleet.CauseErrored}, 1, 6, attempt.Failed},
-		"closed after more tokens":          {attempt.Failure{Cause: fleet.CauseErrored}, 4, 20, attempt.Cancelled},
-		"it crashes them after a token":     {attempt.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, attempt.Failed},
-		"it crashes them after more tokens": {attempt.Failure{Cause: fleet.CauseEngineFailed}, 50, 6, attempt.Failed},
-		"it hangs them after more tokens":   {attempt.Failure{Cause: fleet.CauseEngineSilent}, 50, 6, attempt.Failed},
-		"it crashes them":                   {attempt.Failure{Cause: fleet.CauseEngineFailed}, 0, 6, attempt.Failed},
-		"they were dead beforehand":         {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, 0, 12, attempt.Unavailable},
+		"a 400":                             {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, 0, 1, wire.Rejected},
+		"too long for any":                  {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, 0, 1, wire.Rejected},
+		"a 500":                             {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 0, 2, wire.Rejected},
+		"a 500 in mid-answer":               {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 1, 2, wire.Rejected},
+		"closed unread":                     {attempt.Failure{Cause: fleet.CauseErrored}, 0, 2, wire.Rejected},
+		"closed in output that is held":     {attempt.Failure{Cause: fleet.CauseErrored, Worked: true}, 0, 6, wire.Failed},
+		"closed after one more token":       {attempt.Failure{Cause: fleet.CauseErrored}, 1, 6, wire.Failed},
+		"closed after more tokens":          {attempt.Failure{Cause: fleet.CauseErrored}, 4, 20, wire.Cancelled},
+		"it crashes them after a token":     {attempt.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, wire.Failed},
+		"it crashes them after more tokens": {attempt.Failure{Cause: fleet.CauseEngineFailed}, 50, 6, wire.Failed},
+		"it hangs them after more tokens":   {attempt.Failure{Cause: fleet.CauseEngineSilent}, 50, 6, wire.Failed},
+		"it crashes them":                   {attempt.Failure{Cause: fleet.CauseEngineFailed}, 0, 6, wire.Failed},
+		"they were dead beforehand":         {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, 0, 12, wire.Unavailable},
 	} {
 		for seed := range uint64(20) {
 			s := newSite(1+int(seed%3), seed)
@@ -137,7 +138,7 @@ func TestALongAnswerOutlivesAnyNumberOfEnginesThatEachServeItForAWhile(t *testin
 func TestAClientThatHasWaitedLongIsNotKeptWaitingForItsOldRun(t *testing.T) {
 	for waitedS, wantS := range map[float64]float64{0: reach.SilenceS, 1.2: 0.9, 2.4: 0.3, 2.9: reach.PromptS, 10: reach.SilenceS} {
 		s := newSite(5, 1)
-		r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true, WaitedS: waitedS})
+		r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true, WaitedS: waitedS})
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: 9, Turn: 1}})
 		require.Equal(t, attempt.Attaching, r.State)
 		assert.InDelta(t, wantS, r.Wait.MostS, 1e-9, "after %v s", waitedS)
@@ -160,12 +161,12 @@ func (s *site) step(r *attempt.Request, random *rand.Rand) (worked bool) {
 	case attempt.Consulting:
 		record := keytable.Record{Run: r.Op.Run, Place: " gate-0", Turn: uint16(1 + random.IntN(2)), AgeS: uint32(random.IntN(20))}
 		if heads || record.Run == 0 {
-			record.Run, record.Finished = 1<<40+attempt.RunID(random.IntN(4)), random.IntN(4) == 0
+			record.Run, record.Finished = 1<<40+wire.RunID(random.IntN(4)), random.IntN(4) == 0
 		}
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Outcome(random.IntN(int(keytable.Invalid))), Record: record})
 	case attempt.Attaching:
-		fates := []attempt.Fate{attempt.Joined, attempt.Joined, attempt.Void, attempt.Diverged, attempt.Lost, attempt.Held}
-		r.Attached(s.nowS, attempt.Attached{Fate: fates[random.IntN(len(fates))]})
+		fates := []wire.Fate{wire.Joined, wire.Joined, wire.Void, wire.Diverged, wire.Lost, wire.Held}
+		r.Attached(s.nowS, wire.Attached{Fate: fates[random.IntN(len(fates))]})
 	case attempt.Streaming:
 		failure := attempt.Failure{Cause: fleet.Causes[random.IntN(len(fleet.Causes))], Unstarted: random.IntN(4) == 0}
 		if heads && !failure.Unstarted {
@@ -185,10 +186,10 @@ func (s *site) step(r *attempt.Request, random *rand.Rand) (worked bool) {
 }
 
 func TestWhateverHappensARequestEndsAndIsNeverRefusedAfterWork(t *testing.T) {
-	seen := map[attempt.Outcome]int{}
+	seen := map[wire.Outcome]int{}
 	for seed := range uint64(3000) {
 		random, s := rand.New(rand.NewPCG(seed, 1)), newSite(int(seed%6), seed)
-		spec := attempt.Spec{Cap: random.IntN(2), Key: attempt.Key{byte(random.IntN(2))}}
+		spec := attempt.Spec{Cap: random.IntN(2), Key: wire.Key{byte(random.IntN(2))}}
 		spec.Repeated = spec.Keyed() && random.IntN(2) == 0
 		r, worked := s.begin(spec), false
 		for steps := 0; r.State != attempt.Ended; steps++ {
@@ -202,7 +203,7 @@ func TestWhateverHappensARequestEndsAndIsNeverRefusedAfterWork(t *testing.T) {
 		require.False(t, worked && r.End.Refused(), "seed %d", seed)
 		require.False(t, r.Reserved(), "seed %d", seed)
 	}
-	for _, outcome := range []attempt.Outcome{attempt.Completed, attempt.Overloaded, attempt.Unavailable, attempt.Rejected, attempt.Interrupted} {
+	for _, outcome := range []wire.Outcome{wire.Completed, wire.Overloaded, wire.Unavailable, wire.Rejected, wire.Interrupted} {
 		assert.Positive(t, seen[outcome], "outcome %d", outcome)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // This file is the first site's side of a caller's key whose run is at a peer. The record stays in this site's table:
@@ -15,8 +16,6 @@ import (
 // Only the first step is needed for one answer. If a later one is lost, a repeat finds the run as it would at a dead gate.
 
 const (
-	// HomeCopies is a record's Copies once the answer has been copied home, and peerGateCopies once its place has the peer's gate.
-	HomeCopies, peerGateCopies = 2, 1
 	// maxCopyTries is how many gates are offered that copy.
 	maxCopyTries = 3
 	// awayRenewS is how often the reader of a peer's run renews its record. A second client whose router cannot reach the peer
@@ -27,19 +26,6 @@ const (
 	// maxGateNameBytes keeps a peer's word from making a place too long for the table.
 	maxGateNameBytes = 256
 )
-
-// Join makes a Forward ask for the rest of a run that an earlier one started. It is an Attach that the peer's router passes on.
-type Join struct {
-	Gate string
-	// Handle, if set, names the gate in its place.
-	Handle Handle  `cbor:",omitzero"`
-	Yields bool    `cbor:",omitempty"`
-	GraceS float64 `cbor:",omitempty"`
-	// Finished is set if the answer is whole, so that its gate may have passed it on.
-	Finished bool `cbor:",omitempty"`
-	// Skip counts the gates that earlier Joins have had asked, if it names none.
-	Skip int `cbor:",omitempty"`
-}
 
 // copying is the search for a gate of this site that keeps a peer's whole answer.
 type copying struct {
@@ -161,7 +147,7 @@ func (r *Request) aboutSource(verb keytable.Verb) keytable.Op {
 	if r.keeper != (reach.Gate{}) {
 		op.Place, op.Copies = PlaceOf(r.keeper), r.copies
 	} else if r.Source.Site != "" {
-		op.Place, op.Copies = r.Source.place(), peerGateCopies
+		op.Place, op.Copies = r.Source.Place(), wire.PeerGateCopies
 	}
 	return op
 }

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // A world's peers have one gate each, which routers reach as they do their own. So a fault of such a gate stands for one of its site, its router or the link.
@@ -21,7 +21,7 @@ func (w *world) withPeers() *world {
 	for _, peer := range []fleet.Location{east, west} {
 		w.away[fleet.Large].Leases = append(w.away[fleet.Large].Leases, plan.Lease{Site: peer.Site, Share: 1, ForS: 4, Allowance: ample})
 		w.gates = append(w.gates, &gate{
-			name: reach.Gate{Name: peer.Site}, atPeer: true, kept: map[attempt.RunID]*run{}, cutOff: map[*router]int{}, rejects: map[*router]int{},
+			name: reach.Gate{Name: peer.Site}, atPeer: true, kept: map[wire.RunID]*run{}, cutOff: map[*router]int{}, rejects: map[*router]int{},
 		})
 	}
 	for _, r := range w.routers {
@@ -42,11 +42,11 @@ func (r *router) pingPeers() {
 
 func (c *call) forward() {
 	w, sent, text := c.world, c.Forward, c.text
-	verdict := attempt.Verdict{Model: big, Gate: c.Site()}
+	verdict := wire.Verdict{Model: big, Gate: c.Site()}
 	c.router.ask(reach.Gate{Name: c.Site()}, c.Wait.MostS, func(g *gate) {
 		switch {
 		case sent.Join != nil:
-			verdict.Fate = w.attach(g, attempt.Attach{Run: sent.Run, Yields: sent.Join.Yields, GraceS: sent.Join.GraceS, Reader: sent.Reader}, text)
+			verdict.Fate = w.attach(g, wire.Attach{Run: sent.Run, Yields: sent.Join.Yields, GraceS: sent.Join.GraceS, Reader: sent.Reader}, text)
 			verdict.Extent = w.extent(g, sent.Run)
 			w.seen[fmt.Sprint("fate at a peer ", verdict.Fate)]++
 		case g.stopping || w.random.IntN(8) == 0:
@@ -69,7 +69,7 @@ func (c *call) copyHome() {
 	copied, taken := c.run(c.Source.Run), false
 	c.router.ask(c.Gate, c.Wait.MostS, func(g *gate) {
 		if taken = !g.stopping; taken {
-			g.kept[copied.id], copied.copies = copied, max(copied.copies, attempt.HomeCopies)
+			g.kept[copied.id], copied.copies = copied, max(copied.copies, wire.HomeCopies)
 			c.seen["copied"]++
 		}
 	}, func(ok bool, _ reach.Symptom) {
@@ -94,7 +94,7 @@ func TestAKeyThatIsSentAwayHasOneAnswerAndEveryClientEnds(t *testing.T) {
 		}
 	}
 	t.Log(seen)
-	for _, fate := range []attempt.Fate{attempt.Joined, attempt.Lost, attempt.Held} {
+	for _, fate := range []wire.Fate{wire.Joined, wire.Lost, wire.Held} {
 		assert.Positive(t, seen[fmt.Sprint("fate at a peer ", fate)], "fate %d", fate)
 	}
 	assert.Greater(t, seen["copied"], 1000)

@@ -21,7 +21,7 @@ type seeking struct {
 // seekAway reports whether the request goes on by asking a peer for the rest of its run.
 func (r *Request) seekAway() bool {
 	handle := r.progress.Handle
-	read := r.Source.Site != "" && r.Source.Run == handle.run() // a caller's key may have no other run than that of its record
+	read := r.Source.Site != "" && r.Source.Run == handle.Run() // a caller's key may have no other run than that of its record
 	if r.ranOn != nil || handle == (Handle{}) || r.guest != nil || r.Seal == 0 && !read {
 		return false
 	}
@@ -35,7 +35,7 @@ func (r *Request) seekAway() bool {
 		switch {
 		case slices.Contains(r.lacking, p) || slices.Contains(r.silentPeers, p):
 		case r.Source.Site == p.Site || r.Source.Site == "" && p.up && r.mayRunAt(p):
-			r.joinAt(p, handle.run(), &Join{Gate: r.Source.Gate.Name, Handle: handle})
+			r.joinAt(p, handle.Run(), &Join{Gate: r.Source.Gate.Name, Handle: handle})
 			return true
 		}
 	}

@@ -12,8 +12,6 @@ import (
 // answers they have. When one falls silent, each API key may bring about as many as it had there, and those go before new requests.
 
 const (
-	// CensusS is how often a router asks each of its links to a peer for a Census.
-	CensusS = 1.0
 	// keptCensuses are those of the last few seconds, from all of a peer's links.
 	keptCensuses = 16
 	// maxCensusKeys are the busiest. The resumed answers of any others are placed as new work.
@@ -21,9 +19,6 @@ const (
 	// A router believes censusFactor times what one of the peer's had, since that site may have had more routers than this one.
 	censusFactor = 2
 )
-
-// Census counts the answers at one router that their clients could resume at another site, by the API key's alias. It never changes.
-type Census map[string]int
 
 // censuses is what a peer's routers have told, and how many answers of each key have been believed on that since.
 type censuses struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // noticedS is when a client finds that its site has lost power.
@@ -16,7 +17,7 @@ const noticedS = 1.2
 // resumeFromAfar begins an answer that its client says began at another site.
 func (s *site) resumeFromAfar(keyAlias string, promptTokens int) *attempt.Request {
 	r := &attempt.Request{Spec: attempt.Spec{
-		Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), KeyAlias: keyAlias,
+		Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true), KeyAlias: keyAlias,
 		PromptTokens: promptTokens, Repeated: true, WaitedS: noticedS,
 	}}
 	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
@@ -26,7 +27,7 @@ func (s *site) resumeFromAfar(keyAlias string, promptTokens int) *attempt.Reques
 func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.T) {
 	for silentS, believed := range map[float64]bool{0: false, noticedS: true, 10: false} {
 		s := newSender()
-		s.HeardCensus(east.Site, attempt.Census{"a": 1})
+		s.HeardCensus(east.Site, wire.Census{"a": 1})
 		s.nowS += silentS
 		r := s.resumeFromAfar("a", 0)
 		if r.State == attempt.Pausing {
@@ -39,9 +40,9 @@ func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.
 
 func TestAKeyIsBelievedForNoMoreThanTwiceWhatItHadAtTheLostPeer(t *testing.T) {
 	s := newSender()
-	s.HeardCensus(east.Site, attempt.Census{"there": 3})
-	s.HeardCensus(east.Site, attempt.Census{"there": 2})
-	s.HeardCensus(west.Site, attempt.Census{"at a live peer": 9})
+	s.HeardCensus(east.Site, wire.Census{"there": 3})
+	s.HeardCensus(east.Site, wire.Census{"there": 2})
+	s.HeardCensus(west.Site, wire.Census{"at a live peer": 9})
 	s.nowS += noticedS
 	s.LinkUp(west.Site, peerTripS)
 	believed := map[string]int{}
@@ -59,7 +60,7 @@ func TestACensusHasTheBusiestKeysThatCouldResumeAtThePeer(t *testing.T) {
 	s := newSender()
 	s.sendAway(0)
 	run := func(alias string, mayRunIn fleet.Residency) *attempt.Request {
-		r := s.begin(attempt.Spec{Key: attempt.Key{1}.WithPrivate(true), KeyAlias: alias, MayRunIn: mayRunIn})
+		r := s.begin(attempt.Spec{Key: wire.Key{1}.WithPrivate(true), KeyAlias: alias, MayRunIn: mayRunIn})
 		s.reply(r, fleet.Admitted)
 		return r
 	}
@@ -68,7 +69,7 @@ func TestACensusHasTheBusiestKeysThatCouldResumeAtThePeer(t *testing.T) {
 	run("ended", fleet.Anywhere).Finished()
 	run("running", fleet.Anywhere)
 	run("running", fleet.Anywhere)
-	assert.Equal(t, attempt.Census{"running": 2}, s.Census(east.Site))
+	assert.Equal(t, wire.Census{"running": 2}, s.Census(east.Site))
 	assert.Empty(t, s.Census("no peer"))
 
 	for key := range 300 {
@@ -80,7 +81,7 @@ func TestACensusHasTheBusiestKeysThatCouldResumeAtThePeer(t *testing.T) {
 
 func TestALostSitesLongestAnswersAskForRoomFirst(t *testing.T) {
 	s := newSlowSender()
-	s.HeardCensus(east.Site, attempt.Census{"a": 2})
+	s.HeardCensus(east.Site, wire.Census{"a": 2})
 	s.nowS += noticedS
 	short, long := s.resumeFromAfar("a", 100), s.resumeFromAfar("a", 2000)
 	assert.Equal(t, []attempt.State{attempt.Pausing, attempt.Proposing}, []attempt.State{short.State, long.State})

@@ -7,6 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // client sends a world's key, and goes to another router with its text if its own fails.
@@ -14,10 +15,10 @@ type client struct {
 	*world
 	name string
 	// try stays zero if the client does not name its tries.
-	try    attempt.Try
+	try    wire.Try
 	digest uint64
-	text   []attempt.RunID
-	handle attempt.Handle
+	text   []wire.RunID
+	handle wire.Handle
 	// readEveryS sets how far it is behind the run.
 	readEveryS float64
 	// hidesWait is set if it does not say how long it has had no token.
@@ -26,7 +27,7 @@ type client struct {
 	refusals  int
 	current   *call
 	// end came at endS. firstS is when it got its first token, and gapS the longest that it then waited for another.
-	end                       *attempt.End
+	end                       *wire.End
 	endS, firstS, lastS, gapS float64
 }
 
@@ -47,7 +48,7 @@ type call struct {
 	*client
 	router *router
 	life   int
-	text   []attempt.RunID
+	text   []wire.RunID
 	// held is its reservation at heldAt. worked is set once it has committed or joined a run.
 	held   *run
 	heldAt reach.Gate
@@ -55,7 +56,7 @@ type call struct {
 	// source is the run that it reads at sourceAt, and rest what it has had of that, and holds back until the table has decided.
 	source   *run
 	sourceAt reach.Gate
-	rest     []attempt.RunID
+	rest     []wire.RunID
 	// closed is set once the gate has closed that stream.
 	closed bool
 }
@@ -118,13 +119,13 @@ func (c *call) act() {
 	switch c.State {
 	case attempt.Proposing:
 		var held *run
-		reply := &attempt.Reply{Refusal: fleet.RefusedDown, Draining: true}
+		reply := &wire.Reply{Refusal: fleet.RefusedDown, Draining: true}
 		c.ask(func(g *gate) {
 			if !g.stopping && w.nowS < w.noRoomUntilS {
-				reply = &attempt.Reply{Refusal: w.refusal}
+				reply = &wire.Reply{Refusal: w.refusal}
 			} else if !g.stopping {
 				held = w.reserve(g, 0)
-				reply = &attempt.Reply{Run: held.id, Model: big}
+				reply = &wire.Reply{Run: held.id, Model: big}
 			}
 		}, func() {
 			c.held, c.heldAt = held, c.Gate
@@ -136,15 +137,15 @@ func (c *call) act() {
 			c.act()
 		})
 	case attempt.Attaching:
-		var fate attempt.Fate
-		var extent attempt.Extent
+		var fate wire.Fate
+		var extent wire.Extent
 		asked, text := c.Attach, c.text
 		c.ask(func(g *gate) {
 			fate, extent = w.attach(g, asked, text), w.extent(g, asked.Run)
 		}, func() {
 			w.log("%s finds run %d to have fate %d", c.name, asked.Run, fate)
 			w.seen["fate "+string(rune('0'+fate))]++
-			c.Attached(w.nowS, attempt.Attached{Fate: fate, Model: big, Extent: extent})
+			c.Attached(w.nowS, wire.Attached{Fate: fate, Model: big, Extent: extent})
 		})
 	case attempt.Forwarding:
 		c.forward()
@@ -232,7 +233,7 @@ func (c *call) follow(limitS, silentS float64) {
 				cause = fleet.CauseLinkSilent
 			}
 		case c.closed && g.atPeer:
-			c.PeerEnded(c.nowS, attempt.End{Outcome: attempt.Interrupted, Superseded: true}, c.progress())
+			c.PeerEnded(c.nowS, wire.End{Outcome: wire.Interrupted, Superseded: true}, c.progress())
 		case g.rejects[c.router] > 0 || g.kept[source.id] == nil || c.closed:
 			cause = fleet.CauseLinkBroken
 		case !source.continues(c.text):
@@ -259,13 +260,13 @@ func (c *call) follow(limitS, silentS float64) {
 	})
 }
 
-func (c *call) deliver(whole []attempt.RunID) {
+func (c *call) deliver(whole []wire.RunID) {
 	c.take(whole)
 	c.Finished()
 	c.act()
 }
 
-func (c *call) take(text []attempt.RunID) {
+func (c *call) take(text []wire.RunID) {
 	if len(text) <= len(c.text) {
 		return
 	}
@@ -278,7 +279,7 @@ func (c *call) take(text []attempt.RunID) {
 	if len(c.client.text) == 0 {
 		c.firstS, c.lastS = c.nowS, c.nowS
 	}
-	c.client.text, c.handle = c.text, attempt.NewHandle(c.Source.Gate.Name, c.Source.Run)
+	c.client.text, c.handle = c.text, wire.NewHandle(c.Source.Gate.Name, c.Source.Run)
 	c.gapS, c.lastS = max(c.gapS, c.nowS-c.lastS), c.nowS
 }
 
@@ -292,17 +293,17 @@ func (c *call) finish() {
 	}
 	c.log("%s ends: %+v", c.name, c.End)
 	switch c.current = nil; c.End.Outcome {
-	case attempt.Completed, attempt.Failed, attempt.KeyReused:
+	case wire.Completed, wire.Failed, wire.KeyReused:
 		c.end, c.endS = &c.End, c.nowS
 		c.checkOneAnswer()
 	default:
-		c.inDoubt = c.inDoubt || c.End.Outcome == attempt.Interrupted
+		c.inDoubt = c.inDoubt || c.End.Outcome == wire.Interrupted
 		c.refusals++
 		c.after(0.2, c.send)
 	}
 }
 
-func (c *client) completed() bool { return c.end != nil && c.end.Outcome == attempt.Completed }
+func (c *client) completed() bool { return c.end != nil && c.end.Outcome == wire.Completed }
 
 // checkOneAnswer allows for a pause of a router between a Finish and the end's reaching its client.
 func (c *client) checkOneAnswer() {

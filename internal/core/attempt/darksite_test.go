@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
@@ -24,7 +25,7 @@ func (s *site) leaseWith(role plan.Role) {
 func (s *site) silenceEveryGate(role plan.Role) {
 	s.leaseWith(role)
 	for _, member := range s.roster.Members {
-		s.Avoid(s.nowS, attempt.GateOf(&member), reach.NoReply)
+		s.Avoid(s.nowS, wire.GateOf(&member), reach.NoReply)
 	}
 	for range int(5 / reach.TickS) {
 		s.Reach.Tick()
@@ -39,16 +40,16 @@ func TestARouterUsesAPeerWhenTheControllersHearNoGateEither(t *testing.T) {
 		assert.Equal(t, site, s.begin(anywhere).Site(), "a new request")
 
 		repeat := anywhere
-		repeat.Key, repeat.Repeated, repeat.Try = attempt.Key{2}.WithPrivate(true), true, attempt.Try{Call: 1, Number: 2}
+		repeat.Key, repeat.Repeated, repeat.Try = wire.Key{2}.WithPrivate(true), true, wire.Try{Call: 1, Number: 2}
 		r := &attempt.Request{Spec: repeat}
 		r.Class = &fleet.DefaultClasses()[0]
-		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: attempt.NewHandle("gate-1", 7)})
+		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: wire.NewHandle("gate-1", 7)})
 		r.Unanswered(s.nowS, reach.NoReply)
 		for r.State == attempt.Pausing {
 			r.Woke(s.nowS)
 		}
 		assert.Equal(t, site, r.Site(), "an answer whose client resumes")
-		assert.Equal(t, site == "", r.End.Outcome == attempt.Interrupted)
+		assert.Equal(t, site == "", r.End.Outcome == wire.Interrupted)
 	}
 }
 
@@ -82,20 +83,20 @@ func TestAnAnswerWhosePoolIsOutOfServiceGoesOnAskingItsPeer(t *testing.T) {
 			r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken}, attempt.Progress{Model: &big, Tokens: 5})
 		}},
 		"it gives up, and is then full": {fullS: 10, fail: func(s *site, r *attempt.Request) {
-			r.PeerEnded(s.nowS, attempt.End{Outcome: attempt.Interrupted, Harm: &attempt.Harm{}}, attempt.Progress{Model: &big, Tokens: 5})
+			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{}}, attempt.Progress{Model: &big, Tokens: 5})
 		}},
 	} {
 		s := newSender()
 		s.cordonBesideEast()
 		r := s.begin(anywhere)
-		r.Forwarded(s.nowS, attempt.Verdict{Model: big})
+		r.Forwarded(s.nowS, wire.Verdict{Model: big})
 		for range 5 {
 			r.Advanced(s.nowS)
 			c.fail(s, r)
 			failedS := s.nowS
 			s.outOfServiceBeside(r, func() bool {
 				full := s.nowS < failedS+c.fullS
-				r.Forwarded(s.nowS, map[bool]attempt.Verdict{true: {Refusal: fleet.RefusedPrefill}, false: {Model: big}}[full])
+				r.Forwarded(s.nowS, map[bool]wire.Verdict{true: {Refusal: fleet.RefusedPrefill}, false: {Model: big}}[full])
 				return full
 			})
 			require.Equal(t, attempt.Streaming, r.State, name)
@@ -105,13 +106,13 @@ func TestAnAnswerWhosePoolIsOutOfServiceGoesOnAskingItsPeer(t *testing.T) {
 }
 
 func TestARequestThatKeepsFailingAtItsOnlyPeerEnds(t *testing.T) {
-	for outcome, wantRuns := range map[attempt.Outcome]int{attempt.Interrupted: 3, attempt.Rejected: 1} {
+	for outcome, wantRuns := range map[wire.Outcome]int{wire.Interrupted: 3, wire.Rejected: 1} {
 		s, runs := newSender(), 0
 		s.cordonBesideEast()
 		r := s.begin(anywhere)
 		s.outOfServiceBeside(r, func() bool {
-			r.Forwarded(s.nowS, attempt.Verdict{Model: big})
-			r.PeerEnded(s.nowS, attempt.End{Outcome: outcome, Harm: &attempt.Harm{}}, attempt.Progress{})
+			r.Forwarded(s.nowS, wire.Verdict{Model: big})
+			r.PeerEnded(s.nowS, wire.End{Outcome: outcome, Harm: &wire.Harm{}}, attempt.Progress{})
 			runs++
 			return runs < 10
 		})
@@ -123,7 +124,7 @@ func TestARepeatGoesToThePeerOfAPoolThatIsOutOfService(t *testing.T) {
 	for mayRunIn, want := range map[fleet.Residency]attempt.State{fleet.Anywhere: attempt.Forwarding, "": attempt.Ended} {
 		s := newSender()
 		s.cordonBesideEast()
-		r := s.begin(attempt.Spec{PromptTokens: 100, MayRunIn: mayRunIn, Key: attempt.Key{2}.WithPrivate(true), Repeated: true})
+		r := s.begin(attempt.Spec{PromptTokens: 100, MayRunIn: mayRunIn, Key: wire.Key{2}.WithPrivate(true), Repeated: true})
 		s.outOfServiceBeside(r, func() bool { return false })
 		assert.Equal(t, want, r.State)
 		assert.Equal(t, want == attempt.Ended, r.End.Refused(), "one that may not leave learns of it at once")
@@ -141,6 +142,6 @@ func TestAnAnswerMovesToACordonedInstanceIfNoOtherIsLeft(t *testing.T) {
 		s.cordonBesideEast()
 		r.Woke(s.nowS)
 	}
-	require.True(t, r.State == attempt.Proposing || r.End.Outcome == attempt.Interrupted)
+	require.True(t, r.State == attempt.Proposing || r.End.Outcome == wire.Interrupted)
 	knownbug.Expect(t, "X9310", func(t knownbug.T) { assert.Equal(t, attempt.Proposing, r.State) })
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 const longestFaultS = 15.0
@@ -96,7 +96,7 @@ func (w *world) schedule(afterS, forS float64, f namedFault) {
 }
 
 func (g *gate) kill() {
-	g.dead, g.life, g.kept, g.stopping = true, g.life+1, map[attempt.RunID]*run{}, false
+	g.dead, g.life, g.kept, g.stopping = true, g.life+1, map[wire.RunID]*run{}, false
 }
 
 func (w *world) pause(p *process, forS float64) {
@@ -143,7 +143,7 @@ func (r *router) carry(from *gate, run *run, passed func()) {
 		if !ok || !taken {
 			return
 		}
-		op := keytable.Op{Verb: keytable.Relocate, Key: keytable.Key(r.world.key), Run: run.id, Place: attempt.PlaceOf(heirs[0]), Copies: run.copies}
+		op := keytable.Op{Verb: keytable.Relocate, Key: keytable.Key(r.world.key), Run: run.id, Place: wire.PlaceOf(heirs[0]), Copies: run.copies}
 		r.askTable(op, reach.LongestWaitS, func(result keytable.Result) {
 			if result.Outcome != keytable.Unknown {
 				passed()

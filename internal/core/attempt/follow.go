@@ -21,9 +21,6 @@ const (
 	// A run must have had no reader for graceS before a second client joins it. That outlasts the first client's move to another
 	// router, and ends before the gate would stop the run. A client that may be the first itself leaves only the time for a Move.
 	graceS, shortGraceS = 2.0, 0.1
-	// TakeOverS is how long the holder has to move a run that is lost, before a client with no text starts afresh.
-	// One with text waits half as long, so that it comes before those.
-	TakeOverS = 10.0
 	// One that knows of another with more text waits trailingS.
 	trailingS = TakeOverS * 3 / 4
 	// A repeat waits goneS for the gate of a finished answer, or refusedS if it seems to have ended.

@@ -1,15 +1,12 @@
 package attempt
 
 import (
-	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // This file is the first router's side of a request that runs at another site, and guest.go is that site's.
@@ -21,81 +18,9 @@ const (
 	movedDecideS = 0.3
 	// A plan's Trim.Share applies to prompts that are placed and read within trimmedS. A longer one would outlast the miss that it was to offset.
 	trimmedS = 0.8
-	// WindowBytes of a body cross a link in each round trip.
-	WindowBytes = 1 << 20
 	// maxForwards bounds the peers that one request is sent to.
 	maxForwards = 3
-	// LinksPerPeer of a site's routers are kept linked, so that the loss of one costs no handshake and leaves the site in use.
-	LinksPerPeer = 4
-	// PeerPingS is how often each end of a link between sites says something, so that its silence has a meaning.
-	PeerPingS = 0.1
-	// LeastPeerSilenceS is how long an answer with a long context waits for a silent link.
-	LeastPeerSilenceS = 0.6
-	// UrgentPeerSilenceS is for one whose context could then only just be read in time. It outlasts a packet that is lost once.
-	UrgentPeerSilenceS = 0.4
-	// MostPeerSilenceS is how long any does. It outlasts a packet that is lost twice.
-	MostPeerSilenceS = 1.1
 )
-
-// Forward asks another site to run a request. It travels with the body and any text so far, and is both the proposal and the commit.
-// It holds no API key and no idempotency key, and no time on either site's clock.
-type Forward struct {
-	MayRunIn fleet.Residency
-	// These are lease.Terms. Only an answer of one of the Models could move back.
-	Class         string
-	PerTokenMs    float64
-	MaxGapS       float64 `cbor:",omitempty"`
-	ContextTokens int     `cbor:",omitempty"`
-	Models        []Model
-	// Harm is what its runs have done so far, at any site.
-	Harm Harm `cbor:",omitzero"`
-	// WaitedS is how long the client will have been without a token if one is made on arrival, with the way back counted.
-	// FirstLeftS is the time from then until a new request's first token is due.
-	WaitedS, FirstLeftS float64
-	// DecideS is the time from its arrival after which no first run may start.
-	DecideS float64
-	// Moved is set if an earlier run has failed. Begun, Tokens and CountedTokens are then Progress's Model, Tokens and PromptTokens.
-	Moved                 bool   `cbor:",omitempty"`
-	Begun                 *Model `cbor:",omitempty"`
-	Tokens, CountedTokens int    `cbor:",omitempty"`
-	// Doubted is set if nothing but its client's word says that a moved answer was ever accepted. The peer places it as new work.
-	Doubted bool `cbor:",omitempty"`
-	// Load is what both sites charge the lease.
-	Load forecast.Load
-	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.
-	Run  RunID `cbor:",omitempty"`
-	Join *Join `cbor:",omitempty"`
-	// Reader is that of the Attaches for a caller's key.
-	Reader uint64 `cbor:",omitempty"`
-	Seal   uint64 `cbor:",omitempty"`
-
-	// The rest are Spec's.
-	Adapter                                   string `cbor:",omitempty"`
-	PromptTokens, MaxTokens, Choices, Prompts int    `cbor:",omitempty"`
-	Batch, Returning, NoHandover              bool   `cbor:",omitempty"`
-	Chain                                     prefix.Chain
-	Traits                                    estimate.Traits
-	Conversation                              uint64
-	Tenant                                    admit.Tenant
-}
-
-// owed reports whether the request is known to have been accepted, and so may use the lease's reserve for moved answers.
-func (f *Forward) owed() bool { return f.Moved && !f.Doubted }
-
-// Verdict answers a Forward. Any refusal says that no engine has started the request, and that none will.
-type Verdict struct {
-	Refusal fleet.Refusal
-	// Model serves the whole of the stream that follows.
-	Model Model `cbor:",omitzero"`
-	// Reason is set for a refusal that is not for lack of room.
-	Reason string `cbor:",omitempty"`
-	// Gate has the new run. Fate answers a Join.
-	Gate   string `cbor:",omitempty"`
-	Fate   Fate   `cbor:",omitempty"`
-	Extent Extent `cbor:",omitzero"`
-	// More is set if a Join that names no gate has left some unasked.
-	More bool `cbor:",omitempty"`
-}
 
 // forwarding is a request's dealings with other sites.
 type forwarding struct {
@@ -168,7 +93,7 @@ func (r *Request) leaveBy(away *plan.Away, nearby bool) bool {
 	chosen, leasedShare := r.choosePeer(away)
 	draw := r.draw
 	if nearby { // the requests that are left have only high draws
-		draw = scramble(draw)
+		draw = wire.Scramble(draw)
 	}
 	share, drawn := away.Share, unit(draw)
 	trim := away.TrimAfter(r.nowS - r.router.held.MadeAtS)
@@ -246,7 +171,7 @@ func (r *Request) Forwarded(nowS float64, verdict Verdict) {
 		r.stayHome()
 		return
 	}
-	if terms := r.Forward.terms(); !terms.Accepts(verdict.Model.Pool, verdict.Model.weights()) { // as from a peer of 0.6.0 in a rollout
+	if terms := r.Forward.Terms(); !terms.Accepts(verdict.Model.Pool, verdict.Model.Weights()) { // as from a peer of 0.6.0 in a rollout
 		r.forwardUnanswered()
 		return
 	}

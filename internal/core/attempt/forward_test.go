@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 var (
@@ -48,7 +49,7 @@ func newHost() *site {
 	return s
 }
 
-func (s *site) host(from string, f attempt.Forward) *attempt.Request {
+func (s *site) host(from string, f wire.Forward) *attempt.Request {
 	r := &attempt.Request{}
 	r.BeginGuest(s.nowS, s.Router, from, fleet.DefaultClasses().Named(f.Class), &f)
 	return r
@@ -72,8 +73,8 @@ func TestOnlyAKeyThatAllowsItLeavesItsSite(t *testing.T) {
 	for _, residency := range []fleet.Residency{"", fleet.InSite, fleet.InArea, "elsewhere"} {
 		assert.Equal(t, attempt.Proposing, s.begin(attempt.Spec{MayRunIn: residency}).State, residency)
 	}
-	assert.Equal(t, attempt.Consulting, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: attempt.Key{1}}).State, "a caller's key is claimed first")
-	assert.Equal(t, attempt.Forwarding, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: attempt.Key{1}.WithPrivate(true)}).State)
+	assert.Equal(t, attempt.Consulting, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: wire.Key{1}}).State, "a caller's key is claimed first")
+	assert.Equal(t, attempt.Forwarding, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: wire.Key{1}.WithPrivate(true)}).State)
 }
 
 func TestConversationsLeaveWholeAndWithinTheLeases(t *testing.T) {
@@ -167,7 +168,7 @@ func TestAnAnswerMovesFromADeadPeerToAnotherAndThenHome(t *testing.T) {
 	for tokens := 10; r.State == attempt.Forwarding; tokens += 10 {
 		sites[r.Site()] = true
 		assert.Equal(t, []any{tokens > 10, tokens - 10}, []any{r.Forward.Moved, r.Forward.Tokens})
-		r.Forwarded(s.nowS, attempt.Verdict{Model: big})
+		r.Forwarded(s.nowS, wire.Verdict{Model: big})
 		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: tokens})
 	}
 	assert.Len(t, sites, 2)
@@ -175,18 +176,18 @@ func TestAnAnswerMovesFromADeadPeerToAnotherAndThenHome(t *testing.T) {
 }
 
 func TestAReceiverChecksEverythingAgain(t *testing.T) {
-	for reason, spoil := range map[string]func(from *string, f *attempt.Forward, h *site){
-		"does not list":    func(from *string, _ *attempt.Forward, _ *site) { *from = "north-1" },
-		"grants west-1 no": func(from *string, _ *attempt.Forward, _ *site) { *from = west.Site },
-		"grants south-1":   func(_ *string, _ *attempt.Forward, h *site) { h.nowS += plan.StaleS + 1 },
-		"may_run_in":       func(_ *string, f *attempt.Forward, _ *site) { f.MayRunIn = fleet.InArea },
-		"no class":         func(_ *string, f *attempt.Forward, _ *site) { f.Class = "coder" },
-		"adapter":          func(_ *string, f *attempt.Forward, _ *site) { f.Adapter = "legal" },
-		"negative":         func(_ *string, f *attempt.Forward, _ *site) { f.Tokens = -1 },
-		"laxer":            func(_ *string, f *attempt.Forward, _ *site) { f.PerTokenMs = 20 },
-		"context":          func(_ *string, f *attempt.Forward, _ *site) { f.PromptTokens = 9000 },
-		"same model":       func(_ *string, f *attempt.Forward, _ *site) { f.Models[0].Name = "other" },
-		"and revision":     func(_ *string, f *attempt.Forward, _ *site) { f.Models[0].Revision = "v2" },
+	for reason, spoil := range map[string]func(from *string, f *wire.Forward, h *site){
+		"does not list":    func(from *string, _ *wire.Forward, _ *site) { *from = "north-1" },
+		"grants west-1 no": func(from *string, _ *wire.Forward, _ *site) { *from = west.Site },
+		"grants south-1":   func(_ *string, _ *wire.Forward, h *site) { h.nowS += plan.StaleS + 1 },
+		"may_run_in":       func(_ *string, f *wire.Forward, _ *site) { f.MayRunIn = fleet.InArea },
+		"no class":         func(_ *string, f *wire.Forward, _ *site) { f.Class = "coder" },
+		"adapter":          func(_ *string, f *wire.Forward, _ *site) { f.Adapter = "legal" },
+		"negative":         func(_ *string, f *wire.Forward, _ *site) { f.Tokens = -1 },
+		"laxer":            func(_ *string, f *wire.Forward, _ *site) { f.PerTokenMs = 20 },
+		"context":          func(_ *string, f *wire.Forward, _ *site) { f.PromptTokens = 9000 },
+		"same model":       func(_ *string, f *wire.Forward, _ *site) { f.Models[0].Name = "other" },
+		"and revision":     func(_ *string, f *wire.Forward, _ *site) { f.Models[0].Revision = "v2" },
 	} {
 		from, f, h := south.Site, newSender().begin(anywhere).Forward, newHost()
 		spoil(&from, &f, h)
@@ -210,7 +211,7 @@ func TestAGuestGoesNoFurtherAndWaitsForNoRoom(t *testing.T) {
 	for guest.State == attempt.Proposing {
 		h.reply(guest, fleet.RefusedBatch)
 	}
-	assert.Equal(t, []any{attempt.Ended, attempt.Interrupted}, []any{guest.State, guest.End.Outcome})
+	assert.Equal(t, []any{attempt.Ended, wire.Interrupted}, []any{guest.State, guest.End.Outcome})
 }
 
 func TestATrimMovesOnlyShortNewPromptsAndSoonLapses(t *testing.T) {

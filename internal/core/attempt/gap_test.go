@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -155,7 +156,7 @@ func brokenOnAnIsland(t *testing.T, spec attempt.Spec) (*site, *attempt.Request)
 }
 
 func TestAnIsolatedRouterMovesAPlainClientsKeyedAnswerOnlyOnceItHearsThatClient(t *testing.T) {
-	k, r := brokenOnAnIsland(t, attempt.Spec{Key: attempt.Key{2}.WithPrivate(true)})
+	k, r := brokenOnAnIsland(t, attempt.Spec{Key: wire.Key{2}.WithPrivate(true)})
 	require.Equal(t, attempt.Hailing, r.State)
 	r.Hailed(k.nowS, false)
 	require.Equal(t, attempt.Pausing, r.State)
@@ -167,9 +168,9 @@ func TestAnIsolatedRouterMovesAPlainClientsKeyedAnswerOnlyOnceItHearsThatClient(
 }
 
 func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.T) {
-	key := attempt.Key{2}.WithPrivate(true)
-	k, r := brokenOnAnIsland(t, attempt.Spec{Key: key, Try: attempt.Try{Call: 1, Number: 1}})
-	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
+	key := wire.Key{2}.WithPrivate(true)
+	k, r := brokenOnAnIsland(t, attempt.Spec{Key: key, Try: wire.Try{Call: 1, Number: 1}})
+	assert.Equal(t, wire.Interrupted, r.End.Outcome)
 
 	repeat := k.begin(attempt.Spec{Key: key, Repeated: true})
 	k.reply(repeat, fleet.Admitted)
@@ -177,7 +178,7 @@ func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.
 }
 
 func TestARouterThatReachesNoGateSendsAnyKeyedClientOnInTime(t *testing.T) {
-	k, r := brokenOnAnIsland(t, attempt.Spec{Key: attempt.Key{2}.WithPrivate(true)})
+	k, r := brokenOnAnIsland(t, attempt.Spec{Key: wire.Key{2}.WithPrivate(true)})
 	brokeS := k.nowS
 	for steps := 0; r.State != attempt.Ended; steps++ {
 		require.Less(t, steps, 10_000)
@@ -191,6 +192,6 @@ func TestARouterThatReachesNoGateSendsAnyKeyedClientOnInTime(t *testing.T) {
 			r.Unanswered(k.nowS, reach.NoReply)
 		}
 	}
-	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
+	assert.Equal(t, wire.Interrupted, r.End.Outcome)
 	assert.Less(t, k.nowS-brokeS, float64(fleet.RecoveryGapS))
 }

@@ -2,13 +2,13 @@ package attempt
 
 import (
 	"cmp"
-	"hash/fnv"
 	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // Gates lists the gates that a router uses. It ranks them for a name in the same way on every router, by rendezvous
@@ -21,22 +21,17 @@ type Gates struct {
 	roster *plan.Roster
 }
 
-// GateOf says how to reach a member of the roster.
-func GateOf(member *plan.Member) reach.Gate {
-	return reach.Gate{Name: member.Name, HostPort: member.Address}
-}
-
 func newGates(roster *plan.Roster) Gates {
 	members := make([]*plan.Member, len(roster.Members))
 	for i := range members {
 		members[i] = &roster.Members[i]
 	}
 	// Bounded like placement, so that a router's links do not grow with the fleet.
-	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(hash([]byte(a.Name)), hash([]byte(b.Name))) })
+	slices.SortFunc(members, func(a, b *plan.Member) int { return cmp.Compare(wire.Hash([]byte(a.Name)), wire.Hash([]byte(b.Name))) })
 	gates := Gates{slots: map[reach.Gate]plan.Slot{}, roster: roster}
 	for _, member := range members[:min(len(members), place.MaxGates)] {
 		gates.all = append(gates.all, GateOf(member))
-		gates.hashes = append(gates.hashes, hash([]byte(member.Name)))
+		gates.hashes = append(gates.hashes, wire.Hash([]byte(member.Name)))
 		gates.slots[GateOf(member)] = member.FirstSlot
 	}
 	return gates
@@ -44,7 +39,7 @@ func newGates(roster *plan.Roster) Gates {
 
 // find returns the gate of a handle. There is none if that gate has left, or is at another site.
 func (g Gates) find(handle Handle) (gate reach.Gate, found bool) {
-	at := slices.IndexFunc(g.hashes, func(hash uint64) bool { return uint32(hash) == handle.gateHash() })
+	at := slices.IndexFunc(g.hashes, func(hash uint64) bool { return uint32(hash) == handle.GateHash() })
 	if at < 0 || handle == (Handle{}) {
 		return gate, false
 	}
@@ -57,10 +52,10 @@ func (g Gates) Ranked(name []byte, count int) []reach.Gate {
 		weight uint64
 		index  int
 	}
-	nameHash := hash(name)
+	nameHash := wire.Hash(name)
 	best, worst := make([]ranked, 0, 8), uint64(math.MaxUint64)
 	for i, gateHash := range g.hashes {
-		weight := scramble(gateHash ^ nameHash)
+		weight := wire.Scramble(gateHash ^ nameHash)
 		if weight > worst {
 			continue
 		}
@@ -98,17 +93,4 @@ func (rt *Router) Heirs(key Key, stopping reach.Gate) []reach.Gate {
 		}
 	}
 	return append(working, others...)
-}
-
-func hash(data []byte) uint64 {
-	sum := fnv.New64a()
-	sum.Write(data)
-	return scramble(sum.Sum64())
-}
-
-// scramble lets every bit of x decide the order. The multiplier is 2^64 over the golden ratio.
-func scramble(x uint64) uint64 {
-	const golden = 0x9e3779b97f4a7c15
-	x *= golden
-	return (x ^ x>>32) * golden
 }

@@ -2,12 +2,12 @@ package attempt
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // guest is the part of a request that has come from another site. A guest never waits for room: its first router can do better.
@@ -34,7 +34,7 @@ type guest struct {
 // the message does. class is this site's of the name in the Forward, or nil.
 func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *fleet.Class, f *Forward) {
 	r.router, r.nowS, r.ArrivedS, r.progressS, r.entered = router, nowS, nowS, nowS, true
-	r.guest = &guest{terms: f.terms(), byS: nowS + f.DecideS, run: f.Run, join: f.Join}
+	r.guest = &guest{terms: f.Terms(), byS: nowS + f.DecideS, run: f.Run, join: f.Join}
 	r.progress = Progress{Model: f.Begun, Tokens: f.Tokens, PromptTokens: f.CountedTokens}
 	r.Spec = Spec{
 		Class: cmp.Or(class, &fleet.Class{}), Adapter: f.Adapter, PromptTokens: f.PromptTokens, MaxTokens: f.MaxTokens, Choices: f.Choices,
@@ -44,7 +44,7 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	r.strikes, r.deadEngines, r.id = f.Harm.Strikes, f.Harm.Dead, f.Reader
 	r.Traits.Waits = false // its turn has come
 	if f.Run != 0 || f.Seal != 0 {
-		r.Key = guestKey(from, f.Seal)
+		r.Key = wire.GuestKey(from, f.Seal)
 	}
 	if refusal, reason := r.unwelcome(from, f); refusal != fleet.Admitted {
 		r.decline(refusal, reason)
@@ -59,7 +59,7 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	if f.Moved {
 		r.Resumed = f.Begun != nil
 		r.raise(doubted)
-		if f.owed() {
+		if f.Owed() {
 			r.raise(committed)
 		}
 		r.restart(0)
@@ -68,21 +68,6 @@ func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *f
 	r.WaitedS = max(class.FirstTokenS(r.PromptTokens)-f.FirstLeftS, 0)
 	r.Deadlines.sentS = nowS - r.WaitedS
 	r.start(starting)
-}
-
-// guestKey stands for one private key of a peer or, with no seal, for all its callers' keys.
-// It is private, so that gates keep its runs for repeats and the key table has no part.
-// No client's key and no other peer's equals it, so only that peer can join those runs.
-func guestKey(site string, seal uint64) (key Key) {
-	sum := hash([]byte(site))
-	binary.BigEndian.PutUint64(key[:], sum^seal)
-	binary.BigEndian.PutUint32(key[TenantAt:], uint32(sum))
-	return key.WithPrivate(true)
-}
-
-// OfPeersCallers reports whether the key is a guestKey with no seal.
-func (k Key) OfPeersCallers() bool {
-	return k.Private() && binary.BigEndian.Uint32(k[4:]) == k.Tenant() && [3]byte(k[8:]) == [3]byte{}
 }
 
 // joinGuest passes a Join on to its gate.
@@ -148,7 +133,7 @@ func (r *Request) unwelcome(from string, f *Forward) (fleet.Refusal, string) {
 	switch allowance, granted := rt.held.Hosts(r.nowS, r.Class.Pools[0])[from]; {
 	case !granted:
 		return fleet.RefusedClosed, "this site grants " + from + " no room now"
-	case !r.fitsLease(sender, allowance, f.owed()):
+	case !r.fitsLease(sender, allowance, f.Owed()):
 		return fleet.RefusedBatch, ""
 	default:
 		return fleet.Admitted, ""

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // newSiteWithWorkers has four decoders, and four prefill workers of a revision.
@@ -37,7 +38,7 @@ func (s *site) placeBothLegs(r *attempt.Request, atWorkers fleet.Refusal) {
 			s.reply(r, atWorkers)
 		case r.Proposal.Workers:
 			s.runs++
-			r.Replied(s.nowS, &attempt.Reply{Run: s.runs, Model: big, HandoverS: handoverS})
+			r.Replied(s.nowS, &wire.Reply{Run: s.runs, Model: big, HandoverS: handoverS})
 		default:
 			s.reply(r, fleet.Admitted)
 		}
@@ -46,10 +47,10 @@ func (s *site) placeBothLegs(r *attempt.Request, atWorkers fleet.Refusal) {
 
 func TestBothReservationsComeBeforeTheCommit(t *testing.T) {
 	s := newSiteWithWorkers("")
-	r := s.begin(attempt.Spec{PromptTokens: 1000, Key: attempt.Key{1}.WithPrivate(true)})
+	r := s.begin(attempt.Spec{PromptTokens: 1000, Key: wire.Key{1}.WithPrivate(true)})
 	decoder, leftS := r.Gate, r.Proposal.FirstLeftS
 	require.True(t, r.Proposal.Workers)
-	r.Replied(s.nowS, &attempt.Reply{Run: 77, Model: big, HandoverS: handoverS})
+	r.Replied(s.nowS, &wire.Reply{Run: 77, Model: big, HandoverS: handoverS})
 
 	require.Equal(t, attempt.Proposing, r.State)
 	assert.True(t, r.Reserved() && r.Proposal.Prefill && !r.Accepted())
@@ -60,7 +61,7 @@ func TestBothReservationsComeBeforeTheCommit(t *testing.T) {
 	s.reply(r, fleet.Admitted)
 	require.Equal(t, attempt.Streaming, r.State)
 	assert.True(t, r.WorkerReserved())
-	assert.Equal(t, attempt.Pointer{Gate: decoder, Run: 77, Model: big}, r.Source)
+	assert.Equal(t, wire.Pointer{Gate: decoder, Run: 77, Model: big}, r.Source)
 }
 
 func TestADecoderReadsThePromptIfNoWorkerCan(t *testing.T) {
@@ -132,7 +133,7 @@ func TestSilentWorkersCostARequestOneWaitEachAndLaterOnesNone(t *testing.T) {
 				count++
 				r.Unanswered(s.nowS, reach.NoReply)
 			case r.Proposal.Workers:
-				r.Replied(s.nowS, &attempt.Reply{Run: 77, Model: big, HandoverS: handoverS})
+				r.Replied(s.nowS, &wire.Reply{Run: 77, Model: big, HandoverS: handoverS})
 			default:
 				s.reply(r, fleet.Admitted)
 			}

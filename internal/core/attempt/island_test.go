@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
@@ -28,7 +29,7 @@ func TestAPlainClientsKeyedAnswerMovesWhenMostMachinesFreeze(t *testing.T) {
 			w.schedule(1, 60, tableFaults[0])
 		}
 		end, _ := w.once(c)
-		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
+		require.Equal(t, wire.Completed, end.Outcome, story{seed, w})
 	}
 }
 
@@ -40,7 +41,7 @@ func TestASecondClientWaitsAtARouterThatReachesEveryLivingGate(t *testing.T) {
 		w.pass(15)
 		w.addClient(0, false)
 		end, _ := w.once(w.addClient(1, seed%2 == 0))
-		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
+		require.Equal(t, wire.Completed, end.Outcome, story{seed, w})
 	}
 }
 
@@ -55,8 +56,8 @@ func TestAPlainKeyedAnswerOutlastsAShortSilenceOfEveryGateAndController(t *testi
 		w.pause(&g.process, 5)
 	}
 	end, _ := w.once(c)
-	require.Contains(t, []attempt.Outcome{attempt.Completed, attempt.Interrupted}, end.Outcome)
-	knownbug.Expect(t, "X7611", func(t knownbug.T) { require.Equal(t, attempt.Completed, end.Outcome) })
+	require.Contains(t, []wire.Outcome{wire.Completed, wire.Interrupted}, end.Outcome)
+	knownbug.Expect(t, "X7611", func(t knownbug.T) { require.Equal(t, wire.Completed, end.Outcome) })
 }
 
 func TestAPlainClientWaitsOutAFreezeOfEveryMachineThatTheControllersSeeToo(t *testing.T) {
@@ -69,7 +70,7 @@ func TestAPlainClientWaitsOutAFreezeOfEveryMachineThatTheControllersSeeToo(t *te
 			w.pause(&g.process, 10)
 		}
 		end, _ := w.once(c)
-		require.Equal(t, attempt.Completed, end.Outcome, story{seed, w})
+		require.Equal(t, wire.Completed, end.Outcome, story{seed, w})
 	}
 }
 
@@ -87,13 +88,13 @@ func TestARouterThatStaysCutOffLetsGoOfAClientThatCannotResume(t *testing.T) {
 	for first.State != attempt.Ended && w.nowS < cutS+60 {
 		w.step()
 	}
-	require.Equal(t, attempt.Interrupted, first.End.Outcome)
+	require.Equal(t, wire.Interrupted, first.End.Outcome)
 	require.InDelta(t, 22, w.nowS-cutS, 2)
 }
 
 // A controller that has just started has the gates at work until it has missed them.
 func TestAPlainKeyedAnswerOutlastsAnOutageFromWhichAControllerIsBackFirst(t *testing.T) {
-	for outageS, want := range map[float64]attempt.Outcome{4: attempt.Completed, 30: attempt.Interrupted} {
+	for outageS, want := range map[float64]wire.Outcome{4: wire.Completed, 30: wire.Interrupted} {
 		w := newWorld(1, 3)
 		w.length = 200
 		c := w.addClient(0, false)
@@ -110,7 +111,7 @@ func TestAPlainKeyedAnswerOutlastsAnOutageFromWhichAControllerIsBackFirst(t *tes
 		}
 		end, tookS := w.once(c)
 		require.Equal(t, want, end.Outcome, story{1, w})
-		if want == attempt.Interrupted {
+		if want == wire.Interrupted {
 			require.Less(t, tookS, 7.0)
 		}
 	}

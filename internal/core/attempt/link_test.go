@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 func TestARouterThatAllGatesRefuseHandsItsClientsBackIfThePlanHasThemAtWork(t *testing.T) {
@@ -28,21 +29,21 @@ func TestARouterThatAllGatesRefuseHandsItsClientsBackIfThePlanHasThemAtWork(t *t
 }
 
 func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *testing.T) {
-	private := attempt.Key{2}.WithPrivate(true)
+	private := wire.Key{2}.WithPrivate(true)
 	for name, c := range map[string]struct {
-		key     attempt.Key
+		key     wire.Key
 		everyS  float64
 		dies    bool
 		streams int
-		outcome attempt.Outcome
+		outcome wire.Outcome
 	}{
-		"keyed":    {private, 0.5, false, 100, attempt.Cancelled},
-		"no key":   {attempt.Key{}, 0.5, false, 100, attempt.Cancelled},
-		"at once":  {private, 0.01, false, 33, attempt.Interrupted},
-		"it kills": {attempt.Key{}, 0.5, true, 6, attempt.Failed},
+		"keyed":    {private, 0.5, false, 100, wire.Cancelled},
+		"no key":   {wire.Key{}, 0.5, false, 100, wire.Cancelled},
+		"at once":  {private, 0.01, false, 33, wire.Interrupted},
+		"it kills": {wire.Key{}, 0.5, true, 6, wire.Failed},
 	} {
 		k := newSite(20, 1)
-		r, runs, streams := k.begin(attempt.Spec{Key: c.key}), []attempt.RunID{}, 0
+		r, runs, streams := k.begin(attempt.Spec{Key: c.key}), []wire.RunID{}, 0
 		for r.State != attempt.Ended && streams < 100 {
 			switch {
 			case r.State == attempt.Proposing:
@@ -55,7 +56,7 @@ func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *test
 				r.Unanswered(k.nowS, reach.DialRefused)
 			default:
 				r.Unanswered(k.nowS, reach.LinkBroken) // the next connection breaks too
-				r.Attached(k.nowS, attempt.Attached{Fate: map[bool]attempt.Fate{true: attempt.Joined, false: attempt.Void}[r.Keyed()]})
+				r.Attached(k.nowS, wire.Attached{Fate: map[bool]wire.Fate{true: wire.Joined, false: wire.Void}[r.Keyed()]})
 			}
 		}
 		r.Cancel()

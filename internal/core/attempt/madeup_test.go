@@ -8,27 +8,28 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // goesFirst reports whether a resumed request comes before new work, given the fate of the run that it names.
-func (s *site) goesFirst(t *testing.T, fate attempt.Fate) bool {
-	r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true)}}
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: attempt.NewHandle("gate-1", 7)})
-	r.Attached(s.nowS, attempt.Attached{Fate: fate})
+func (s *site) goesFirst(t *testing.T, fate wire.Fate) bool {
+	r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true)}}
+	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: wire.NewHandle("gate-1", 7)})
+	r.Attached(s.nowS, wire.Attached{Fate: fate})
 	require.Equal(t, attempt.Proposing, r.State)
 	return r.Proposal.Recovery
 }
 
 func TestAResumeWithTextThatItsRunNeverSentIsNewWork(t *testing.T) {
 	s := newSite(3, 1)
-	assert.False(t, s.goesFirst(t, attempt.Diverged))
-	assert.False(t, s.goesFirst(t, attempt.Held))
+	assert.False(t, s.goesFirst(t, wire.Diverged))
+	assert.False(t, s.goesFirst(t, wire.Held))
 }
 
 func TestOneLostRunPutsOnlyOneSuccessorBeforeNewWork(t *testing.T) {
 	s := newSite(3, 1)
-	require.True(t, s.goesFirst(t, attempt.Lost))
-	second := s.goesFirst(t, attempt.Lost)
+	require.True(t, s.goesFirst(t, wire.Lost))
+	second := s.goesFirst(t, wire.Lost)
 	knownbug.Expect(t, "LK8", func(t knownbug.T) { assert.False(t, second) })
 }

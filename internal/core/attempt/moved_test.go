@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 func (s *site) refuseAll(r *attempt.Request) {
@@ -31,7 +32,7 @@ func moveInFullPool(spec attempt.Spec) (*site, *attempt.Request) {
 func TestAMovedAnswerThatFindsNoRoomTriesAPeerBeforeItWaits(t *testing.T) {
 	s, r := moveInFullPool(anywhere)
 	require.Equal(t, []any{attempt.Forwarding, east.Site, 5}, []any{r.State, r.Site(), r.Forward.Tokens})
-	r.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+	r.Forwarded(s.nowS, wire.Verdict{Refusal: fleet.RefusedBatch})
 	s.refuseAll(r)
 	require.Equal(t, attempt.Pausing, r.State)
 
@@ -48,8 +49,8 @@ func TestAMovedAnswerThatFindsNoRoomTriesAPeerBeforeItWaits(t *testing.T) {
 func TestAnAnswerThatLeavesASilentPeerTriesNoOtherThatIsSilent(t *testing.T) {
 	s := newSender()
 	r := s.begin(anywhere)
-	r.Forwarded(s.nowS, attempt.Verdict{Model: big})
-	s.nowS += attempt.LeastPeerSilenceS - attempt.PeerPingS
+	r.Forwarded(s.nowS, wire.Verdict{Model: big})
+	s.nowS += wire.LeastPeerSilenceS - wire.PeerPingS
 	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 5})
 	assert.Equal(t, attempt.Proposing, r.State)
 }

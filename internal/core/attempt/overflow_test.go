@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
@@ -55,10 +56,10 @@ func TestASiteWithAnotherRevisionGivesAResumedAnswerBackAtOnce(t *testing.T) {
 	s := newSite(3, 1)
 	s.changeInstances(func(_ int, in *plan.Instance) { in.Revision = "v2" })
 	r := &attempt.Request{Spec: attempt.Spec{
-		Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), Repeated: true, Try: attempt.Try{Call: 1},
+		Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true), Repeated: true, Try: wire.Try{Call: 1},
 	}}
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &attempt.Model{Pool: big.Pool, Name: big.Name, Revision: "v1"}, Handle: attempt.NewHandle("gate-0", 1)})
-	r.Attached(s.nowS, attempt.Attached{Fate: attempt.Lost})
+	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &wire.Model{Pool: big.Pool, Name: big.Name, Revision: "v1"}, Handle: wire.NewHandle("gate-0", 1)})
+	r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
 	s.failAlways(r, attempt.Failure{}, 0)
 	assert.Contains(t, r.End.Reason, attempt.NoHeirReason)
 	assert.Less(t, s.nowS-r.ArrivedS, 1.0)

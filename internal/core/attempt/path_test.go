@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 func (s *site) hear(ticks int, roundTripS float64) {
@@ -29,11 +30,11 @@ func TestTheNetworkIsTakenFromTheTimeLeft(t *testing.T) {
 
 	s.hear(5, 0.2)
 	r := s.begin(attempt.Spec{})
-	assert.Equal(t, attempt.Busy, r.End.Outcome, "it may be a queue")
+	assert.Equal(t, wire.Busy, r.End.Outcome, "it may be a queue")
 	assert.Equal(t, fleet.RefusedNetwork, r.End.Refusal)
 
 	s.hear(25, 0.2)
-	r = s.begin(attempt.Spec{Key: attempt.Key{1}})
+	r = s.begin(attempt.Spec{Key: wire.Key{1}})
 	require.Equal(t, attempt.Proposing, r.State, "it is distance")
 	assert.InDelta(t, r.Class.FirstS-3*0.2, r.Proposal.FirstLeftS, 1e-6)
 
@@ -41,7 +42,7 @@ func TestTheNetworkIsTakenFromTheTimeLeft(t *testing.T) {
 	for r.State == attempt.Proposing {
 		s.reply(r, fleet.RefusedPrefill)
 	}
-	assert.Equal(t, attempt.Busy, r.End.Outcome, "a nearer router would have more time")
+	assert.Equal(t, wire.Busy, r.End.Outcome, "a nearer router would have more time")
 }
 
 func TestLatenessIsJudgedAtTheClient(t *testing.T) {
@@ -87,7 +88,7 @@ func TestAMovedAnswerIsLateIfItsGapPassesTheRecoveryGap(t *testing.T) {
 }
 
 func TestANewRequestPassesOverGatesThatLosePackets(t *testing.T) {
-	lossy := &attempt.Reply{Model: big, Loss: reach.LossReport{Gate: true}}
+	lossy := &wire.Reply{Model: big, Loss: reach.LossReport{Gate: true}}
 	proposalsUntilRun := func(s *site) (proposals int) {
 		r := s.begin(attempt.Spec{})
 		for ; r.State == attempt.Proposing; proposals++ {

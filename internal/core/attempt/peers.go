@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // shunS is how long a router passes over a peer that has given no verdict, or has declined for a reason that holds for other requests too.
@@ -35,7 +36,7 @@ func (rt *Router) SetPeers(here fleet.Location, others []fleet.Location) {
 	peers := make([]*peer, len(others))
 	for at, other := range others {
 		if peers[at] = rt.peer(other.Site); peers[at] == nil {
-			peers[at] = &peer{hash: hash([]byte(other.Site)), link: report.Link{Site: other.Site}}
+			peers[at] = &peer{hash: wire.Hash([]byte(other.Site)), link: report.Link{Site: other.Site}}
 			peers[at].believed = map[string]int{}
 		}
 		peers[at].Location = other
@@ -58,7 +59,7 @@ func (rt *Router) peer(site string) *peer {
 // It returns no peer if the router has used its allowance under each of them.
 func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64) {
 	if r.draw == 0 && r.Conversation != 0 {
-		r.draw = scramble(r.Conversation)
+		r.draw = wire.Scramble(r.Conversation)
 	} else if r.draw == 0 {
 		r.draw = r.router.random.Uint64()
 	}
@@ -76,7 +77,7 @@ func (r *Request) choosePeer(away *plan.Away) (chosen *peer, leasedShare float64
 		if moved {
 			weight = max(weight, leastMovedWeight)
 		}
-		if cost := -math.Log(1-unit(scramble(r.draw^p.hash))) / float64(weight); cost < best {
+		if cost := -math.Log(1-unit(wire.Scramble(r.draw^p.hash))) / float64(weight); cost < best {
 			chosen, best = p, cost
 		}
 	}

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // pingPeers has the next ping of the west take some time. The east's is always prompt.
 func (s *site) pingPeers(tripS float64) {
-	s.nowS += attempt.PeerPingS + tripS
+	s.nowS += wire.PeerPingS + tripS
 	s.LinkUp(west.Site, tripS)
 	s.LinkUp(east.Site, peerTripS)
 }
@@ -74,7 +74,7 @@ func TestALinkThatComesBackIsOnTrial(t *testing.T) {
 func TestAStepInALinksDelayIsNoLoss(t *testing.T) {
 	s := newSender()
 	for range 20 {
-		s.nowS += attempt.PeerPingS
+		s.nowS += wire.PeerPingS
 		s.LinkUp(west.Site, peerTripS+0.2)
 	}
 	assert.Zero(t, s.suspendedS())
@@ -82,7 +82,7 @@ func TestAStepInALinksDelayIsNoLoss(t *testing.T) {
 
 // pingRouters has three routers of the west answer a ping that was sent to all at once. Those named take a quarter of a second more.
 func (s *site) pingRouters(stalled ...string) {
-	s.nowS += attempt.PeerPingS
+	s.nowS += wire.PeerPingS
 	for _, address := range []string{"a", "b", "c"} {
 		if !slices.Contains(stalled, address) {
 			s.PingAnswered(west.Site, address, peerTripS)
@@ -105,7 +105,7 @@ func TestOneRoutersPausesSuspendOnlyItsOwnLink(t *testing.T) {
 	assert.True(t, s.Suspended(west.Site, "a"))
 	assert.False(t, s.Suspended(west.Site, "b"))
 
-	s.nowS += attempt.LeastPeerSilenceS + attempt.PeerPingS
+	s.nowS += wire.LeastPeerSilenceS + wire.PeerPingS
 	s.PingAnswered(west.Site, "a", peerTripS)
 	assert.Equal(t, []string{west.Site}, s.Report().Fleet.Suspended, "its other routers have fallen silent")
 }
@@ -141,7 +141,7 @@ func TestAPeerIsReportedLostForAWhileUnlessItsLinkWasSuspended(t *testing.T) {
 		return s.Report().Fleet.JustLost
 	}
 	s.pingPeers(peerTripS)
-	assert.Empty(t, lostAfter(attempt.PeerPingS))
+	assert.Empty(t, lostAfter(wire.PeerPingS))
 	assert.Equal(t, []string{west.Site}, lostAfter(0.3))
 	assert.Empty(t, lostAfter(3))
 

@@ -390,7 +390,7 @@ func (r *Request) commit() {
 		r.forwardClaimed()
 		return
 	}
-	if served := r.reservation.Model; r.guest != nil && !r.guestTerms().Accepts(served.Pool, served.weights()) { // the roster lags behind the gate
+	if served := r.reservation.Model; r.guest != nil && !r.guestTerms().Accepts(served.Pool, served.Weights()) { // the roster lags behind the gate
 		r.noRoom(fleet.RefusedModel)
 		return
 	}

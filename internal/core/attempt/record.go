@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
@@ -14,9 +13,6 @@ import (
 // This file keeps a caller's key's record in step with the request: Claim or Move before a commit, and Finish before the end.
 
 const (
-	// KeepS is how long a gate keeps an answer after its end, or after it was last read.
-	// The key's record must lapse first, though ticks come late, and a gate is slow to notice that they have stopped.
-	KeepS = keytable.KeepS + 25.0
 	// tableWaitS is the wait for the table's reply. A new request waits as long as its first token allows, and for at least half of that.
 	tableWaitS = 1.0
 	// handBackS replaces long waits for a client that can try another router.
@@ -56,28 +52,6 @@ type recording struct {
 // its stream has had its key's answer, and a run that closes that stream must not become another.
 func (r *Request) recorded() bool { return r.Key.Shared() && !r.progress.Finished }
 
-// PlaceOf is how a record names a gate.
-func PlaceOf(gate reach.Gate) keytable.Place { return keytable.Place(gate.HostPort + " " + gate.Name) }
-
-// sitePrefix begins the place of a run at a peer, which has the site's name for an address.
-const sitePrefix = "@"
-
-func (p *Pointer) place() keytable.Place {
-	if p.Site == "" {
-		return PlaceOf(p.Gate)
-	}
-	return PlaceOf(reach.Gate{HostPort: sitePrefix + p.Site, Name: p.Gate.Name})
-}
-
-// RunOf says where a record has its run.
-func RunOf(record *keytable.Record) Pointer {
-	address, name, _ := strings.Cut(string(record.Place), " ")
-	if site, away := strings.CutPrefix(address, sitePrefix); away {
-		return Pointer{Site: site, Gate: reach.Gate{Name: name}, Run: record.Run}
-	}
-	return Pointer{Gate: reach.Gate{Name: name, HostPort: address}, Run: record.Run}
-}
-
 func (r *Request) op(verb keytable.Verb, run RunID) keytable.Op {
 	return keytable.Op{Verb: verb, Key: keytable.Key(r.Key), Run: run, Try: r.Try}
 }
@@ -109,7 +83,7 @@ func (r *Request) claim(run *Pointer) {
 		return
 	}
 	op := r.op(keytable.Claim, run.Run)
-	op.Place, op.Digest, op.Tenant = run.place(), r.Digest, uint64(r.Key.Tenant())
+	op.Place, op.Digest, op.Tenant = run.Place(), r.Digest, uint64(r.Key.Tenant())
 	if r.from != 0 {
 		op.Verb, op.From = keytable.Move, r.from
 	}

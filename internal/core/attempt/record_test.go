@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // answered returns a world whose key has just had its answer, with that answer's client and gate.
@@ -26,7 +27,7 @@ func answered(t *testing.T) (*world, *client, *gate) {
 }
 
 // once plays one try of a client, and returns how it ended and how long it took.
-func (w *world) once(c *client) (end attempt.End, tookS float64) {
+func (w *world) once(c *client) (end wire.End, tookS float64) {
 	for c.current == nil {
 		w.step()
 	}
@@ -42,7 +43,7 @@ func TestARepeatWaitsForTheSilentGateOfAFinishedAnswerAndNeverRunsAnew(t *testin
 	w.pause(&g.process, 20)
 	repeat := w.addClient(0, false)
 	end, tookS := w.once(repeat)
-	assert.Equal(t, attempt.Completed, end.Outcome)
+	assert.Equal(t, wire.Completed, end.Outcome)
 	assert.InDelta(t, 20, tookS, 2)
 	assert.Equal(t, first.text, repeat.text)
 }
@@ -56,17 +57,17 @@ func TestWhatARepeatIsToldOfAnAnswerWhoseGateIsAway(t *testing.T) {
 	for name, c := range map[string]struct {
 		away       func(*world, *gate)
 		namesTries bool
-		outcome    attempt.Outcome
+		outcome    wire.Outcome
 		tookS      float64
 	}{
-		"it has restarted":                    {func(w *world, g *gate) { g.kill(); g.dead, g.startedS = false, w.nowS }, false, attempt.Failed, attempt.TakeOverS},
-		"it has left":                         {func(w *world, g *gate) { g.kill(); w.publish(w.roster.Leave(g.name.Name)); w.pass(6) }, false, attempt.Failed, attempt.TakeOverS - 6},
-		"it is dead":                          {(*world).endGate, false, attempt.Failed, 10},
-		"it only refuses connections":         {func(_ *world, g *gate) { g.kill() }, false, attempt.Failed, 30},
-		"it is frozen":                        {func(w *world, g *gate) { w.pause(&g.process, 100) }, false, attempt.Failed, 30},
-		"only the controllers hear it":        {func(w *world, g *gate) { everyRouter(w, g.cutOff) }, false, attempt.Interrupted, 30},
-		"a firewall rejects every router":     {func(w *world, g *gate) { everyRouter(w, g.rejects) }, false, attempt.Interrupted, 30},
-		"the client could try another router": {func(w *world, g *gate) { everyRouter(w, g.cutOff) }, true, attempt.Interrupted, 1},
+		"it has restarted":                    {func(w *world, g *gate) { g.kill(); g.dead, g.startedS = false, w.nowS }, false, wire.Failed, wire.TakeOverS},
+		"it has left":                         {func(w *world, g *gate) { g.kill(); w.publish(w.roster.Leave(g.name.Name)); w.pass(6) }, false, wire.Failed, wire.TakeOverS - 6},
+		"it is dead":                          {(*world).endGate, false, wire.Failed, 10},
+		"it only refuses connections":         {func(_ *world, g *gate) { g.kill() }, false, wire.Failed, 30},
+		"it is frozen":                        {func(w *world, g *gate) { w.pause(&g.process, 100) }, false, wire.Failed, 30},
+		"only the controllers hear it":        {func(w *world, g *gate) { everyRouter(w, g.cutOff) }, false, wire.Interrupted, 30},
+		"a firewall rejects every router":     {func(w *world, g *gate) { everyRouter(w, g.rejects) }, false, wire.Interrupted, 30},
+		"the client could try another router": {func(w *world, g *gate) { everyRouter(w, g.cutOff) }, true, wire.Interrupted, 1},
 	} {
 		w, _, g := answered(t)
 		c.away(w, g)
@@ -87,12 +88,12 @@ func (w *world) endGate(g *gate) {
 
 func TestARepeatWaitsForAGateWhoseLinksAreAllReset(t *testing.T) {
 	w, first, g := answered(t)
-	w.pass(attempt.TakeOverS)
+	w.pass(wire.TakeOverS)
 	g.dead = true // it keeps its texts
 	w.after(20, func() { g.dead = false })
 	repeat := w.addClient(0, false)
 	end, _ := w.once(repeat)
-	assert.Equal(t, attempt.Completed, end.Outcome, end.Reason)
+	assert.Equal(t, wire.Completed, end.Outcome, end.Reason)
 	assert.Equal(t, first.text, repeat.text)
 }
 
@@ -115,7 +116,7 @@ func TestARepeatIsToldAtOnceOfALostTextThatNoClientCanHaveMadeAgain(t *testing.T
 	g.kill()
 	g.dead, g.startedS = false, w.nowS
 	end, tookS := w.once(w.addClient(0, false))
-	assert.Equal(t, attempt.Failed, end.Outcome)
+	assert.Equal(t, wire.Failed, end.Outcome)
 	assert.Less(t, tookS, 2.0)
 }
 
@@ -126,7 +127,7 @@ func TestARouterDoesNotCountItsOwnOutageAgainstAnAnswersGate(t *testing.T) {
 	}
 	w.pass(42)
 	end, _ := w.once(w.addClient(0, false))
-	assert.Equal(t, attempt.Interrupted, end.Outcome)
+	assert.Equal(t, wire.Interrupted, end.Outcome)
 }
 
 func TestOnlyItsOwnClientGetsALostAnswerMadeAgain(t *testing.T) {
@@ -153,13 +154,13 @@ func TestAKeyIsFreeForAnyBodyOnceItsAnswerHasExpiredHoweverOftenItWasRepeated(t 
 	other := w.addClient(0, false)
 	other.digest = 1
 	end, _ := w.once(other)
-	assert.Equal(t, attempt.KeyReused, end.Outcome)
+	assert.Equal(t, wire.KeyReused, end.Outcome)
 
 	w.pass(5)
 	other = w.addClient(0, false)
 	other.digest = 1
 	end, _ = w.once(other)
-	assert.Equal(t, attempt.Completed, end.Outcome)
+	assert.Equal(t, wire.Completed, end.Outcome)
 	assert.Equal(t, 2, w.started())
 }
 
@@ -181,7 +182,7 @@ func TestWithNoQuorumANewKeyIsRefusedBeforeAnyWork(t *testing.T) {
 	c := w.addClient(0, false)
 	for range 3 {
 		end, tookS := w.once(c)
-		assert.Equal(t, attempt.Unavailable, end.Outcome)
+		assert.Equal(t, wire.Unavailable, end.Outcome)
 		assert.Less(t, tookS, 1.0)
 	}
 	assert.Zero(t, w.started())
@@ -198,12 +199,12 @@ func TestWithNoQuorumARunningAnswerWaitsForItsEnd(t *testing.T) {
 	for name, c := range map[string]struct {
 		namesTries bool
 		outageS    float64
-		outcome    attempt.Outcome
+		outcome    wire.Outcome
 		tookS      float64
 	}{
-		"the quorum returns":         {false, 15, attempt.Completed, 16},
-		"it returns after minutes":   {false, 400, attempt.Completed, 401},
-		"the client can ask another": {true, 100, attempt.Interrupted, 5 + 3},
+		"the quorum returns":         {false, 15, wire.Completed, 16},
+		"it returns after minutes":   {false, 400, wire.Completed, 401},
+		"the client can ask another": {true, 100, wire.Interrupted, 5 + 3},
 	} {
 		w := newWorld(1, 3)
 		w.length = 100
@@ -213,7 +214,7 @@ func TestWithNoQuorumARunningAnswerWaitsForItsEnd(t *testing.T) {
 		assert.Equal(t, c.outcome, end.Outcome, name)
 		assert.InDelta(t, c.tookS, tookS, 1.5, name)
 		assert.Greater(t, len(client.text), 90, "%s: it streams on meanwhile", name)
-		assert.Equal(t, c.outcome == attempt.Completed, len(client.text) == w.length, name)
+		assert.Equal(t, c.outcome == wire.Completed, len(client.text) == w.length, name)
 	}
 }
 
@@ -237,13 +238,13 @@ func TestAKeyedAnswerWaitsAsForADeadPoolWhenTheLastGateLeaves(t *testing.T) {
 		w.publish(w.roster.Leave(w.gates[0].name.Name))
 	})
 	end, tookS := w.once(c)
-	assert.Equal(t, attempt.Interrupted, end.Outcome)
+	assert.Equal(t, wire.Interrupted, end.Outcome)
 	assert.InDelta(t, 21, tookS, 1, end.Reason)
 }
 
 func TestARefusalFreesAKeyThatItMayHaveClaimed(t *testing.T) {
 	s := newSite(3, 1)
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	r := s.begin(attempt.Spec{Key: wire.Key{1}})
 	s.reply(r, fleet.Admitted)
 	claim := r.Op
 	r.Consulted(s.nowS, keytable.Result{})
@@ -254,21 +255,21 @@ func TestARefusalFreesAKeyThatItMayHaveClaimed(t *testing.T) {
 
 func TestAPrivateKeyGoesOnFromItsTextUnlessItsHandleLeadsToItsRun(t *testing.T) {
 	for name, c := range map[string]struct {
-		handle   attempt.Handle
-		fate     attempt.Fate
+		handle   wire.Handle
+		fate     wire.Fate
 		recovery bool
 	}{
 		"it has none":                {},
-		"it is of another site":      {handle: attempt.NewHandle("elsewhere", 7)},
-		"its gate knows no such run": {attempt.NewHandle("gate-1", 7), attempt.Void, false},
-		"its gate has restarted":     {attempt.NewHandle("gate-1", 7), attempt.Lost, true},
+		"it is of another site":      {handle: wire.NewHandle("elsewhere", 7)},
+		"its gate knows no such run": {wire.NewHandle("gate-1", 7), wire.Void, false},
+		"its gate has restarted":     {wire.NewHandle("gate-1", 7), wire.Lost, true},
 	} {
 		s := newSite(3, 1)
-		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true)}}
+		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true)}}
 		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: c.handle})
 		if c.fate != 0 {
-			require.Equal(t, attempt.Pointer{Gate: reach.Gate{Name: "gate-1"}, Run: 7}, r.Source, name)
-			r.Attached(s.nowS, attempt.Attached{Fate: c.fate})
+			require.Equal(t, wire.Pointer{Gate: reach.Gate{Name: "gate-1"}, Run: 7}, r.Source, name)
+			r.Attached(s.nowS, wire.Attached{Fate: c.fate})
 		}
 		require.Equal(t, attempt.Proposing, r.State, name)
 		assert.Equal(t, 5, r.Proposal.Generated, name)
@@ -296,17 +297,17 @@ func TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum(t *testing.T) {
 	first.leave()
 	w.schedule(6, 30, tableFaults[0])
 	end, _ := w.once(w.addClient(0.1, false))
-	assert.Equal(t, attempt.Completed, end.Outcome, end.Reason)
+	assert.Equal(t, wire.Completed, end.Outcome, end.Reason)
 	assert.Equal(t, 1, w.started())
 }
 
 func TestARepeatWithNoTextIsNotBoundToWeightsThatHaveBeenReplaced(t *testing.T) {
 	for revision, want := range map[string]attempt.State{big.Revision: attempt.Streaming, "replaced": attempt.Proposing} {
 		s := newSite(3, 1)
-		r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true})
-		record := keytable.Record{Run: 7, Turn: 1, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+		r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true})
+		record := keytable.Record{Run: 7, Turn: 1, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
-		r.Attached(s.nowS, attempt.Attached{Fate: attempt.Joined, Model: attempt.Model{Pool: big.Pool, Name: big.Name, Revision: revision}})
+		r.Attached(s.nowS, wire.Attached{Fate: wire.Joined, Model: wire.Model{Pool: big.Pool, Name: big.Name, Revision: revision}})
 		assert.Equal(t, want, r.State, revision)
 	}
 }
@@ -323,49 +324,49 @@ func TestAClientThatWaitedOutAKeysRecordGetsNoOtherAnswer(t *testing.T) {
 		tableFaults[1].strike(w, nil, second.current.router, keytable.KeepS+15)
 		w.play(300)
 		require.True(t, first.completed())
-		assert.Equal(t, attempt.Failed, second.end.Outcome)
+		assert.Equal(t, wire.Failed, second.end.Outcome)
 		assert.Equal(t, 1, w.started())
 	}
 }
 
 func TestALoneClientThatResumesUnderAnotherNameIsNotKeptWaiting(t *testing.T) {
-	for _, by := range []attempt.Try{{Number: 77}, {Call: 5, Number: 1}} {
+	for _, by := range []wire.Try{{Number: 77}, {Call: 5, Number: 1}} {
 		s := newSite(3, 1)
-		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}}}
+		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}}}
 		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
-		record := keytable.Record{Run: 7, Turn: 1, By: by, AgeS: 4, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+		record := keytable.Record{Run: 7, Turn: 1, By: by, AgeS: 4, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
 		assert.False(t, r.Attach.Yields)
-		r.Attached(s.nowS, attempt.Attached{Fate: attempt.Lost})
+		r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
 		assert.Equal(t, attempt.Proposing, r.State)
 	}
 }
 
 func TestARequestThatTheTableHasMadeLateIsNotToldThatTheSiteIsFull(t *testing.T) {
 	s := newSite(3, 1)
-	s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
-	r := s.begin(attempt.Spec{Key: attempt.Key{2}})
+	s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
+	r := s.begin(attempt.Spec{Key: wire.Key{2}})
 	r.Consulted(s.nowS+r.Wait.MostS, keytable.Result{Outcome: keytable.Absent})
-	assert.Equal(t, attempt.Unavailable, r.End.Outcome)
+	assert.Equal(t, wire.Unavailable, r.End.Outcome)
 	assert.Contains(t, r.End.Reason, attempt.TableReason)
 }
 
 func TestASecondClientWhoseRouterWasPausedPastItsRecordGetsNoOtherAnswer(t *testing.T) {
 	s := newSite(3, 1)
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	r := s.begin(attempt.Spec{Key: wire.Key{1}})
 	s.reply(r, fleet.Admitted)
-	record := keytable.Record{Run: r.Op.Run + 7, Turn: 1, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+	record := keytable.Record{Run: r.Op.Run + 7, Turn: 1, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Held, Record: record})
-	r.Attached(s.nowS, attempt.Attached{Fate: attempt.Held})
+	r.Attached(s.nowS, wire.Attached{Fate: wire.Held})
 	s.nowS += keytable.KeepS + 15
 	r.Woke(s.nowS)
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
-	assert.Equal(t, attempt.Failed, r.End.Outcome)
+	assert.Equal(t, wire.Failed, r.End.Outcome)
 }
 
 func TestAHolderWhoseRouterWasPausedPastItsRecordGetsNoOtherAnswer(t *testing.T) {
 	s := newSite(3, 1)
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	r := s.begin(attempt.Spec{Key: wire.Key{1}})
 	s.reply(r, fleet.Admitted)
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: r.Op.Run, Turn: 1}})
 	require.Equal(t, attempt.Streaming, r.State)
@@ -373,7 +374,7 @@ func TestAHolderWhoseRouterWasPausedPastItsRecordGetsNoOtherAnswer(t *testing.T)
 	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{})
 	s.reply(r, fleet.Admitted)
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
-	assert.Equal(t, attempt.Failed, r.End.Outcome)
+	assert.Equal(t, wire.Failed, r.End.Outcome)
 }
 
 func TestARepeatThatWaitsForItsGatePastItsRecordGetsNoOtherAnswer(t *testing.T) {
@@ -382,7 +383,7 @@ func TestARepeatThatWaitsForItsGatePastItsRecordGetsNoOtherAnswer(t *testing.T) 
 		w.pass(first.endS + 100 - w.nowS)
 		w.pause(&g.process, 19+float64(tenths)/10)
 		repeat := w.addClient(0, false)
-		if end, _ := w.once(repeat); end.Outcome != attempt.Failed {
+		if end, _ := w.once(repeat); end.Outcome != wire.Failed {
 			assert.Equal(t, first.text, repeat.text)
 		}
 		require.Equal(t, 1, w.started())
@@ -391,8 +392,8 @@ func TestARepeatThatWaitsForItsGatePastItsRecordGetsNoOtherAnswer(t *testing.T) 
 
 func TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull(t *testing.T) {
 	s := newSite(3, 1)
-	s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
-	r := s.begin(attempt.Spec{Key: attempt.Key{2}})
+	s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
+	r := s.begin(attempt.Spec{Key: wire.Key{2}})
 	for s.nowS += r.Class.FirstS / 3; r.State != attempt.Ended; {
 		if r.State == attempt.Consulting {
 			r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
@@ -405,12 +406,12 @@ func TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull(t *te
 
 func TestRoomThatWaitsForTheTableIsNotCalledFull(t *testing.T) {
 	s := newSite(3, 1)
-	r := s.begin(attempt.Spec{Key: attempt.Key{2}})
+	r := s.begin(attempt.Spec{Key: wire.Key{2}})
 	for r.State == attempt.Proposing {
 		s.reply(r, fleet.RefusedPrefill)
 	}
 	s.nowS += 0.5
-	s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
+	s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	assert.Contains(t, r.End.Reason, attempt.TableReason)
 }
@@ -418,7 +419,7 @@ func TestRoomThatWaitsForTheTableIsNotCalledFull(t *testing.T) {
 func TestARepeatRunsAfterALongWaitOnlyIfTheTablesTimeStoodStill(t *testing.T) {
 	for recentS, want := range map[uint32]attempt.State{0: attempt.Ended, 31: attempt.Ended, 65: attempt.Proposing} {
 		s := newSite(3, 1)
-		r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true})
+		r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true})
 		r.BlindS = 35
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent, RecentS: recentS})
 		assert.Equal(t, want, r.State, recentS)
@@ -451,7 +452,7 @@ func TestARepeatIsNotSentFromRouterToRouterUntilItsKeyLapses(t *testing.T) {
 		repeat := w.addClient(3, true)
 		w.play(100)
 		require.NotNil(t, repeat.end, name)
-		assert.Equal(t, attempt.Failed, repeat.end.Outcome, name)
+		assert.Equal(t, wire.Failed, repeat.end.Outcome, name)
 		assert.Equal(t, 1, w.started(), name)
 	}
 }

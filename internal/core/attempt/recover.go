@@ -87,9 +87,6 @@ type recovery struct {
 	yieldUntilS float64
 }
 
-// Harm is a request's count toward maxStrikes. It travels with the request, so that the limit holds for a whole fleet.
-type Harm struct{ Strikes, Dead int }
-
 func (r *Request) harm() Harm { return Harm{Strikes: r.strikes, Dead: r.leftDead()} }
 
 // Advanced says that the client has got more of its answer.

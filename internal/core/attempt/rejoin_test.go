@@ -11,13 +11,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
 // resetLink refuses a stranded answer's connections for a time, while the plan gives every gate one role.
-func resetLink(cause fleet.Cause, try attempt.Try, role plan.Role, forS float64) *attempt.Request {
+func resetLink(cause fleet.Cause, try wire.Try, role plan.Role, forS float64) *attempt.Request {
 	s := newSite(3, 1)
-	r := s.begin(attempt.Spec{Key: attempt.Key{2}.WithPrivate(true), Try: try})
+	r := s.begin(attempt.Spec{Key: wire.Key{2}.WithPrivate(true), Try: try})
 	s.reply(r, fleet.Admitted)
 	replan := func() {
 		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: []plan.Role{role, role, role}}, MadeAtS: s.nowS})
@@ -39,18 +40,18 @@ func (s *site) missFor(r *attempt.Request, forS float64, found reach.Symptom, re
 		case s.nowS < healS:
 			r.Unanswered(s.nowS, found)
 		default:
-			r.Attached(s.nowS, attempt.Attached{Fate: attempt.Joined, Model: big})
+			r.Attached(s.nowS, wire.Attached{Fate: wire.Joined, Model: big})
 		}
 	}
 }
 
 func TestAnAnswerThatCannotMoveOutlivesABrokenLinkToASoundGate(t *testing.T) {
-	named := attempt.Try{Call: 1, Number: 1}
+	named := wire.Try{Call: 1, Number: 1}
 	for _, cause := range []fleet.Cause{fleet.CauseLinkBroken, fleet.CauseLinkSilent} {
-		assert.Equal(t, attempt.Streaming, resetLink(cause, attempt.Try{}, plan.Open, 1.5).State)
-		assert.Equal(t, attempt.Interrupted, resetLink(cause, named, plan.Open, 1.5).End.Outcome)
-		assert.Equal(t, attempt.Stranded, resetLink(cause, named, plan.Out, 1.5).End.Outcome)
-		assert.Equal(t, attempt.Stranded, resetLink(cause, attempt.Try{}, plan.Open, 60).End.Outcome)
+		assert.Equal(t, attempt.Streaming, resetLink(cause, wire.Try{}, plan.Open, 1.5).State)
+		assert.Equal(t, wire.Interrupted, resetLink(cause, named, plan.Open, 1.5).End.Outcome)
+		assert.Equal(t, wire.Stranded, resetLink(cause, named, plan.Out, 1.5).End.Outcome)
+		assert.Equal(t, wire.Stranded, resetLink(cause, wire.Try{}, plan.Open, 60).End.Outcome)
 	}
 }
 
@@ -69,7 +70,7 @@ func TestAnAnswerThatCannotMoveOutlivesABrokenLinkAtAPeerOrWithNoController(t *t
 		assert.Equal(t, attempt.Streaming, r.State)
 	}
 	outlives(h.host(south.Site, forward))
-	outlives(h.begin(attempt.Spec{Key: attempt.Key{2}.WithPrivate(true)})) // the plan is stale by now
+	outlives(h.begin(attempt.Spec{Key: wire.Key{2}.WithPrivate(true)})) // the plan is stale by now
 }
 
 func TestARepeatHasEveryGateOfALargePeerAskedForItsAnswer(t *testing.T) {
@@ -77,18 +78,18 @@ func TestARepeatHasEveryGateOfALargePeerAskedForItsAnswer(t *testing.T) {
 	s, h := newSender(), newSite(gates, 2)
 	h.SetPeers(east, []fleet.Location{south})
 	s.LinkDown(west.Site)
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}, Repeated: true, MayRunIn: fleet.Anywhere})
-	copyAt := attempt.PlaceOf(reach.Gate{Name: "gate-1"})
-	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: 7, Finished: true, Copies: attempt.HomeCopies, Place: copyAt}})
+	r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true, MayRunIn: fleet.Anywhere})
+	copyAt := wire.PlaceOf(reach.Gate{Name: "gate-1"})
+	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: 7, Finished: true, Copies: wire.HomeCopies, Place: copyAt}})
 	for r.State == attempt.Attaching {
-		r.Attached(s.nowS, attempt.Attached{Fate: attempt.Lost})
+		r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
 	}
 	asked := map[reach.Gate]bool{}
 	for r.State == attempt.Forwarding {
 		guest := h.host(south.Site, r.Forward)
 		for guest.State == attempt.Attaching {
 			asked[guest.Gate] = true
-			guest.Attached(h.nowS, attempt.Attached{Fate: attempt.Void})
+			guest.Attached(h.nowS, wire.Attached{Fate: wire.Void})
 		}
 		verdict, _ := guest.TakeVerdict()
 		r.Forwarded(s.nowS, verdict)
@@ -98,7 +99,7 @@ func TestARepeatHasEveryGateOfALargePeerAskedForItsAnswer(t *testing.T) {
 
 func TestAnAnswerThatCannotMoveOutlivesAPauseOfItsGate(t *testing.T) {
 	s := newSite(3, 1)
-	r := s.begin(attempt.Spec{Key: attempt.Key{2}.WithPrivate(true)})
+	r := s.begin(attempt.Spec{Key: wire.Key{2}.WithPrivate(true)})
 	s.reply(r, fleet.Admitted)
 	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 5, Stranded: true})
 	s.missFor(r, 5, reach.NoReply, func() {}) // no plan has the gate at work
@@ -151,7 +152,7 @@ func TestARepeatFindsItsAnswerAtThePeerOnceTheCopyAtHomeIsLost(t *testing.T) {
 
 func TestAnAnswerThatWaitsToFinishHasItsTextProlonged(t *testing.T) {
 	s := newSite(3, 1)
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	r := s.begin(attempt.Spec{Key: wire.Key{1}})
 	s.reply(r, fleet.Admitted)
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: r.Op.Run, Turn: 1}})
 	r.Finish(s.nowS, attempt.Progress{})
@@ -167,14 +168,14 @@ func TestAnAnswerThatWaitsToFinishHasItsTextProlonged(t *testing.T) {
 }
 
 // repeatWithPeersDown repeats an answer that cannot move, at a router whose link to the east comes back after a time.
-func repeatWithPeersDown(mayRunIn fleet.Residency, try attempt.Try, downS float64) (r *attempt.Request, tookS float64) {
+func repeatWithPeersDown(mayRunIn fleet.Residency, try wire.Try, downS float64) (r *attempt.Request, tookS float64) {
 	s := newSender()
 	s.LinkDown(east.Site)
 	s.LinkDown(west.Site)
 	r = &attempt.Request{Spec: anywhere}
-	r.Class, r.Key, r.Seal, r.MayRunIn, r.Try = &fleet.DefaultClasses()[0], attempt.Key{2}.WithPrivate(true), 1, mayRunIn, try
+	r.Class, r.Key, r.Seal, r.MayRunIn, r.Try = &fleet.DefaultClasses()[0], wire.Key{2}.WithPrivate(true), 1, mayRunIn, try
 	beganS := s.nowS
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Stranded: true, Handle: attempt.NewHandle("afar", 7)})
+	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Stranded: true, Handle: wire.NewHandle("afar", 7)})
 	for r.State == attempt.Pausing {
 		if s.nowS += r.Wait.LeastS; s.nowS >= beganS+downS {
 			s.LinkUp(east.Site, 0.02)
@@ -186,19 +187,19 @@ func repeatWithPeersDown(mayRunIn fleet.Residency, try attempt.Try, downS float6
 
 // A router that wakes from a pause finds its links to peers down.
 func TestARepeatThatCannotMoveWaitsForALinkToItsPeer(t *testing.T) {
-	found, _ := repeatWithPeersDown(fleet.Anywhere, attempt.Try{}, 0.5)
+	found, _ := repeatWithPeersDown(fleet.Anywhere, wire.Try{}, 0.5)
 	assert.Equal(t, east.Site, found.Site())
 
-	lost, tookS := repeatWithPeersDown(fleet.Anywhere, attempt.Try{}, 60)
-	assert.Equal(t, attempt.Stranded, lost.End.Outcome)
+	lost, tookS := repeatWithPeersDown(fleet.Anywhere, wire.Try{}, 60)
+	assert.Equal(t, wire.Stranded, lost.End.Outcome)
 	assert.Less(t, tookS, 2.5)
 
-	pinned, tookS := repeatWithPeersDown(fleet.InSite, attempt.Try{}, 0.5)
-	assert.Equal(t, attempt.Stranded, pinned.End.Outcome)
+	pinned, tookS := repeatWithPeersDown(fleet.InSite, wire.Try{}, 0.5)
+	assert.Equal(t, wire.Stranded, pinned.End.Outcome)
 	assert.Zero(t, tookS)
 }
 
 func TestARouterThatReachesNoPeerLetsAClientSeekItsRunAtAnother(t *testing.T) {
-	r, _ := repeatWithPeersDown(fleet.Anywhere, attempt.Try{Call: 1, Number: 2}, 60)
-	knownbug.Expect(t, "X10014", func(t knownbug.T) { assert.Equal(t, attempt.Interrupted, r.End.Outcome) })
+	r, _ := repeatWithPeersDown(fleet.Anywhere, wire.Try{Call: 1, Number: 2}, 60)
+	knownbug.Expect(t, "X10014", func(t knownbug.T) { assert.Equal(t, wire.Interrupted, r.End.Outcome) })
 }

@@ -7,12 +7,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
 
-// Decoder names an instance by its gate, and its position among that gate's instances.
-type Decoder struct {
-	Gate  string
-	Index int
-}
-
 // Releaser is a decoder that fetches a context only so that its prefill worker frees it.
 type Releaser struct {
 	Gate  reach.Gate
@@ -31,7 +25,7 @@ func (rt *Router) Releasers(nowS float64, members []*plan.Member, model *Model, 
 		gate := GateOf(member)
 		for index := range member.Instances {
 			role := rt.held.Role(nowS, rt.numbering, member.FirstSlot+plan.Slot(index))
-			releaser := Releaser{Gate: gate, Index: index, Own: madeFor == Decoder{gate.Name, index}}
+			releaser := Releaser{Gate: gate, Index: index, Own: madeFor == Decoder{Gate: gate.Name, Index: index}}
 			switch {
 			case !wanted.Suits(&member.Instances[index]) || rt.Reach.IsDown(gate):
 			case releaser.Own:

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 var engineFull = attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}
@@ -20,7 +21,7 @@ func TestARequestIsRefusedOnceEveryEngineHasSaidThatItIsFull(t *testing.T) {
 		s := newSite(1+int(seed%8), seed)
 		r := s.begin(attempt.Spec{PromptTokens: 100})
 		gates := s.failAlways(r, engineFull, 0)
-		assert.Equal(t, attempt.Overloaded, r.End.Outcome)
+		assert.Equal(t, wire.Overloaded, r.End.Outcome)
 		assert.Zero(t, s.Reach.Down(), "no gate is shunned")
 		slices.Sort(gates)
 		assert.Len(t, gates, len(s.roster.Members))
@@ -36,7 +37,7 @@ func TestASearchTellsEachGateOfTheOthersOverdueAnswers(t *testing.T) {
 		asked[r.Gate.Name] = true
 		others := float32(len(asked) - 1)
 		assert.Equal(t, admit.Overdue{Answers: 3 * others, Usual: others}, r.Proposal.Peers)
-		r.Replied(s.nowS, &attempt.Reply{Refusal: fleet.RefusedMemory, Overdue: admit.Overdue{Answers: 3, Usual: 1}})
+		r.Replied(s.nowS, &wire.Reply{Refusal: fleet.RefusedMemory, Overdue: admit.Overdue{Answers: 3, Usual: 1}})
 	}
 	assert.Greater(t, proposals, len(asked), "some were asked twice")
 }
@@ -103,7 +104,7 @@ func TestFullEnginesDoNotUseUpTheTimeForAFirstToken(t *testing.T) {
 
 // One gate of two was found stopping or stopped a moment ago, and is back. Now the other is stopping, or full.
 func TestAGateThatHasRestartedIsAskedBeforeARefusal(t *testing.T) {
-	stopping := attempt.Reply{Refusal: fleet.RefusedDown, Draining: true}
+	stopping := wire.Reply{Refusal: fleet.RefusedDown, Draining: true}
 	for name, c := range map[string]struct {
 		fail   func(s *site, r *attempt.Request)
 		silent bool
@@ -112,7 +113,7 @@ func TestAGateThatHasRestartedIsAskedBeforeARefusal(t *testing.T) {
 		"it had stopped":  {func(s *site, r *attempt.Request) { r.Unanswered(s.nowS, reach.DialRefused) }, false},
 		"it was silent":   {func(s *site, r *attempt.Request) { r.Unanswered(s.nowS, reach.NoReply) }, true},
 	} {
-		for _, other := range []attempt.Reply{stopping, {Refusal: fleet.RefusedBatch}} {
+		for _, other := range []wire.Reply{stopping, {Refusal: fleet.RefusedBatch}} {
 			s := newSite(2, 1)
 			earlier := s.begin(attempt.Spec{PromptTokens: 100})
 			restarted := earlier.Gate
@@ -144,6 +145,6 @@ func TestAMovedAnswerThatEveryEngineTurnsDownEndsAfterTenMinutes(t *testing.T) {
 		s.reply(r, fleet.Admitted)
 		r.Failed(s.nowS, engineFull, progress)
 	}
-	assert.Equal(t, attempt.Interrupted, r.End.Outcome)
+	assert.Equal(t, wire.Interrupted, r.End.Outcome)
 	assert.InDelta(t, 600, s.nowS-r.ArrivedS, 5)
 }

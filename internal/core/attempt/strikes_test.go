@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 func TestARequestBringsDownAtMostSixMachines(t *testing.T) {
@@ -31,7 +32,7 @@ func TestARequestBringsDownAtMostSixMachines(t *testing.T) {
 				}
 			}
 			assert.Equal(t, want, runs, "%s, and each comes back: %t", cause, comesBack)
-			assert.Equal(t, !comesBack, r.End.Outcome == attempt.Failed)
+			assert.Equal(t, !comesBack, r.End.Outcome == wire.Failed)
 		}
 	}
 }

@@ -81,26 +81,13 @@ func (r *Request) stateTerms(f *Forward, to *peer) {
 	}
 }
 
-func (f *Forward) terms() lease.Terms {
-	t := lease.Terms{Class: f.Class, PerTokenMs: f.PerTokenMs, MaxGapS: f.MaxGapS, Adapter: f.Adapter, ContextTokens: f.ContextTokens}
-	for _, model := range f.Models {
-		t.Pool, t.Models = model.Pool, append(t.Models, model.weights())
-	}
-	if f.Begun != nil {
-		t.Pool, t.Models, t.Begun = f.Begun.Pool, []lease.Model{f.Begun.weights()}, true
-	}
-	return t
-}
-
-func (m Model) weights() lease.Model { return lease.Model{Name: m.Name, Revision: m.Revision} }
-
 // guestTerms are the Forward's, held to the model that has begun to serve the guest.
 func (r *Request) guestTerms() *lease.Terms {
 	t := r.guest.terms
 	if begun := r.progress.Model; begun != nil {
-		t.Models, t.Begun = []lease.Model{begun.weights()}, true
+		t.Models, t.Begun = []lease.Model{begun.Weights()}, true
 	} else if verdict := r.guest.verdict; verdict != nil {
-		t.Models = []lease.Model{verdict.Model.weights()}
+		t.Models = []lease.Model{verdict.Model.Weights()}
 	}
 	return &t
 }

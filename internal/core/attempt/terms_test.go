@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // changeInstances edits the one instance of each gate.
@@ -27,10 +28,10 @@ func TestAPromptStaysOnceItsKeyHasBeenPinned(t *testing.T) {
 	inForce, spec := fleet.Anywhere, anywhere
 	spec.MayRunInNow = func() fleet.Residency { return inForce }
 	s := newSender()
-	spec.Key, spec.KeyAlias = attempt.Key{1}.WithPrivate(true), "alias"
+	spec.Key, spec.KeyAlias = wire.Key{1}.WithPrivate(true), "alias"
 	running := s.begin(spec)
-	running.Forwarded(s.nowS, attempt.Verdict{Model: big})
-	spec.Key = attempt.Key{2}
+	running.Forwarded(s.nowS, wire.Verdict{Model: big})
+	spec.Key = wire.Key{2}
 	claiming := s.begin(spec)
 	require.Equal(t, attempt.Consulting, claiming.State)
 
@@ -49,16 +50,16 @@ func TestAPromptStaysOnceItsKeyHasBeenPinned(t *testing.T) {
 }
 
 func TestBothSitesCheckTheWeightsThatAGateNames(t *testing.T) {
-	rolledOut := attempt.Model{Pool: big.Pool, Name: big.Name, Revision: "@v2"}
+	rolledOut := wire.Model{Pool: big.Pool, Name: big.Name, Revision: "@v2"}
 	s, h := newSender(), newHost()
 	r := s.begin(anywhere)
 	guest := h.host(south.Site, r.Forward)
 	assert.False(t, guest.Proposal.AnyRevision)
-	guest.Replied(h.nowS, &attempt.Reply{Run: 1, Model: rolledOut})
+	guest.Replied(h.nowS, &wire.Reply{Run: 1, Model: rolledOut})
 	verdict, _ := guest.TakeVerdict()
 	assert.Equal(t, fleet.RefusedModel, verdict.Refusal)
 
-	r.Forwarded(s.nowS, attempt.Verdict{Model: rolledOut})
+	r.Forwarded(s.nowS, wire.Verdict{Model: rolledOut})
 	assert.Equal(t, []any{attempt.Proposing, true}, []any{r.State, r.Accepted()})
 }
 
@@ -116,5 +117,5 @@ func TestARequestThatCrashesEnginesHasOneLimitInAWholeFleet(t *testing.T) {
 		r.PeerEnded(s.nowS, guest.End, attempt.Progress{})
 	}
 	assert.Equal(t, 6, crashed+len(s.failAlways(r, crash, 0)))
-	assert.Equal(t, attempt.Failed, r.End.Outcome)
+	assert.Equal(t, wire.Failed, r.End.Outcome)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
@@ -82,27 +83,27 @@ func TestAnAnswerMovesInTimeThoughAnotherClientsRouterFreezesWithItsGate(t *test
 
 // The first client's Move lands just after the second has found the run with no reader.
 func TestASecondClientStreamsNothingOfARunThatIsMovedAsItTakesOver(t *testing.T) {
-	s, own := newSite(3, 1), attempt.Try{Call: 2, Number: 1}
-	recordOf := func(run attempt.RunID, by attempt.Try) keytable.Result {
-		return keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: run, Turn: 1, By: by, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}}
+	s, own := newSite(3, 1), wire.Try{Call: 2, Number: 1}
+	recordOf := func(run wire.RunID, by wire.Try) keytable.Result {
+		return keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: run, Turn: 1, By: by, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}}
 	}
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}, Try: own, Repeated: true})
-	r.Consulted(s.nowS, recordOf(7, attempt.Try{Call: 1, Number: 1}))
-	r.Attached(s.nowS, attempt.Attached{Fate: attempt.Joined, Model: big})
+	r := s.begin(attempt.Spec{Key: wire.Key{1}, Try: own, Repeated: true})
+	r.Consulted(s.nowS, recordOf(7, wire.Try{Call: 1, Number: 1}))
+	r.Attached(s.nowS, wire.Attached{Fate: wire.Joined, Model: big})
 	require.Equal(t, []any{attempt.Consulting, keytable.Renew}, []any{r.State, r.Op.Verb})
 	r.Consulted(s.nowS, recordOf(7, own))
 	require.Equal(t, attempt.Pausing, r.State)
 	s.nowS += r.Wait.LeastS
 	r.Woke(s.nowS)
-	r.Consulted(s.nowS, recordOf(8, attempt.Try{Call: 1, Number: 2}))
-	require.Equal(t, []any{attempt.Attaching, attempt.RunID(8), true}, []any{r.State, r.Attach.Run, r.Attach.Yields})
+	r.Consulted(s.nowS, recordOf(8, wire.Try{Call: 1, Number: 2}))
+	require.Equal(t, []any{attempt.Attaching, wire.RunID(8), true}, []any{r.State, r.Attach.Run, r.Attach.Yields})
 }
 
 func TestAClientWithNoTextThatReconnectsLeavesTimeForAMoveOnlyOnce(t *testing.T) {
 	s := newSite(3, 1)
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}})
+	r := s.begin(attempt.Spec{Key: wire.Key{1}})
 	s.reply(r, fleet.Admitted)
-	record := keytable.Record{Run: 77, Turn: 1, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+	record := keytable.Record{Run: 77, Turn: 1, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Held, Record: record})
 	leftS := 0.0
 	for steps := 0; r.State != attempt.Streaming; steps++ {
@@ -110,7 +111,7 @@ func TestAClientWithNoTextThatReconnectsLeavesTimeForAMoveOnlyOnce(t *testing.T)
 		switch r.State {
 		case attempt.Attaching:
 			leftS += r.Attach.GraceS
-			r.Attached(s.nowS, attempt.Attached{Fate: attempt.Joined, Model: big})
+			r.Attached(s.nowS, wire.Attached{Fate: wire.Joined, Model: big})
 		case attempt.Pausing:
 			leftS += r.Wait.LeastS
 			r.Woke(s.nowS)
@@ -127,13 +128,13 @@ func TestTwoClientsThatWaitForRoomCountTheirRunsFailureOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		refusal   fleet.Refusal
 		forS      float64
-		want      attempt.Outcome
+		want      wire.Outcome
 		unstarted bool
 	}{
-		"the pool is full":            {fleet.RefusedBatch, 60, attempt.Completed, false},
-		"its engines restart":         {fleet.RefusedDown, 15, attempt.Completed, false},
-		"its engines are dead":        {fleet.RefusedDown, 1000, attempt.Interrupted, false},
-		"the last run met a dead one": {fleet.RefusedDown, 1000, attempt.Interrupted, true},
+		"the pool is full":            {fleet.RefusedBatch, 60, wire.Completed, false},
+		"its engines restart":         {fleet.RefusedDown, 15, wire.Completed, false},
+		"its engines are dead":        {fleet.RefusedDown, 1000, wire.Interrupted, false},
+		"the last run met a dead one": {fleet.RefusedDown, 1000, wire.Interrupted, true},
 	} {
 		for seed := range uint64(12) {
 			w := newWorld(seed, 3)
@@ -156,7 +157,7 @@ func TestAClientThatTakesOverADeadRunAtAPeerAgainCountsItsFailureOnce(t *testing
 	s := newSender()
 	s.sendAway(0)
 	spec := anywhere
-	spec.Key, spec.Try, spec.Repeated = attempt.Key{1}, attempt.Try{Call: 2, Number: 1}, true
+	spec.Key, spec.Try, spec.Repeated = wire.Key{1}, wire.Try{Call: 2, Number: 1}, true
 	r := s.begin(spec)
 	record := keytable.Record{Run: 7, Turn: 1, Place: "@east-1 gate"}
 	for steps, joins, other := 0, 0, uint32(1); joins < 4; steps++ {
@@ -168,12 +169,12 @@ func TestAClientThatTakesOverADeadRunAtAPeerAgainCountsItsFailureOnce(t *testing
 			}
 			r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
 		case attempt.Forwarding:
-			r.Forwarded(s.nowS, attempt.Verdict{Fate: attempt.Joined, Model: big})
+			r.Forwarded(s.nowS, wire.Verdict{Fate: wire.Joined, Model: big})
 		case attempt.Streaming:
 			require.Equal(t, min(joins, 1), r.Forward.Harm.Strikes)
 			joins, other = joins+1, other+1
-			record.By = attempt.Try{Call: 1, Number: other}
-			r.PeerEnded(s.nowS, attempt.End{Outcome: attempt.Interrupted, Harm: &attempt.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, attempt.Progress{})
+			record.By = wire.Try{Call: 1, Number: other}
+			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, attempt.Progress{})
 		case attempt.Proposing:
 			s.reply(r, fleet.RefusedBatch)
 		default:
@@ -222,9 +223,9 @@ func TestAWaitingClientWithTextLeavesTheAnswerToItsHolderWhileEveryGateIsSilent(
 func TestAClientThatReturnsAsItsPeerFallsSilentLetsItsSuccessorMoveFirst(t *testing.T) {
 	s := newSender()
 	r := &attempt.Request{Spec: anywhere}
-	r.Class, r.Key, r.Repeated, r.WaitedS = &fleet.DefaultClasses()[0], attempt.Key{1}, true, 1.2
+	r.Class, r.Key, r.Repeated, r.WaitedS = &fleet.DefaultClasses()[0], wire.Key{1}, true, 1.2
 	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
-	record := keytable.Record{Run: 7, Turn: 1, By: attempt.Try{Number: 77}, Place: "@east-1 gate"}
+	record := keytable.Record{Run: 7, Turn: 1, By: wire.Try{Number: 77}, Place: "@east-1 gate"}
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
 	require.Equal(t, attempt.Forwarding, r.State)
 	r.Unanswered(s.nowS+r.Wait.MostS, reach.NoReply)
@@ -235,11 +236,11 @@ func TestAClientThatReturnsAsItsPeerFallsSilentLetsItsSuccessorMoveFirst(t *test
 // With no WaitedS, it cannot tell whether the holder came before or after its own last token.
 func TestAClientThatDoesNotSayWhenItLeftLetsItsSuccessorMoveFirst(t *testing.T) {
 	s := newSite(3, 1)
-	r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}}}
+	r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}}}
 	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
-	record := keytable.Record{Run: 7, Turn: 1, By: attempt.Try{Number: 77}, AgeS: 2, Place: attempt.PlaceOf(reach.Gate{Name: "gate-1"})}
+	record := keytable.Record{Run: 7, Turn: 1, By: wire.Try{Number: 77}, AgeS: 2, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
-	r.Attached(s.nowS, attempt.Attached{Fate: attempt.Lost})
+	r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
 	require.NotEqual(t, attempt.Ended, r.State)
 	knownbug.Expect(t, "X9311", func(t knownbug.T) { require.Equal(t, attempt.Pausing, r.State) })
 }

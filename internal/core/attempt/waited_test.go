@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 func TestAWaitThatANewRequestClaimsLeavesItTimeForABusyInstance(t *testing.T) {
@@ -25,7 +26,7 @@ func TestAnUnprovenResumeKeepsTimeForABusyInstance(t *testing.T) {
 	for _, repeated := range []bool{false, true} {
 		for _, waitedS := range []float64{0, 0.95, 2.5, 2.97, 5} {
 			r := &attempt.Request{Spec: attempt.Spec{
-				Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), Repeated: repeated, WaitedS: waitedS,
+				Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true), Repeated: repeated, WaitedS: waitedS,
 			}}
 			r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 1})
 			assert.Greater(t, r.Proposal.FirstLeftS, 0.6*r.Class.FirstS, "%v after %g s", repeated, waitedS)

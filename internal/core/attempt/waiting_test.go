@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // waitingSite drives a site's queue, as a shell would.
@@ -107,7 +108,7 @@ func TestAWaitRunsOutByTheTimeSinceTheFirstTry(t *testing.T) {
 	s.run(9)
 	require.Equal(t, 2, s.Backlog())
 	s.run(1)
-	assert.Equal(t, attempt.Overloaded, plain.End.Outcome)
+	assert.Equal(t, wire.Overloaded, plain.End.Outcome)
 	assert.Equal(t, fleet.RefusedExpired, plain.End.Refusal)
 	assert.Equal(t, attempt.Streaming, doubted.State, "a refusal would say that its earlier try started no work")
 }
@@ -132,15 +133,15 @@ func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 50, len(forwarded), 2, "the lease is not overdrawn")
-	forwarded[0].Forwarded(s.nowS, attempt.Verdict{Model: big})
+	forwarded[0].Forwarded(s.nowS, wire.Verdict{Model: big})
 	assert.Equal(t, attempt.Streaming, forwarded[0].State)
-	forwarded[1].Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+	forwarded[1].Forwarded(s.nowS, wire.Verdict{Refusal: fleet.RefusedBatch})
 	assert.Equal(t, fleet.RefusedExpired, forwarded[1].End.Refusal)
 	assert.Zero(t, s.proposals, "none starts at home, in the cut")
 }
 
 // declinedByPeer returns a request that may wait for a minute, and that has found no room at its site's only peer or at home.
-func declinedByPeer(t *testing.T, key attempt.Key, table *keytable.Table) (*waitingSite, *attempt.Request) {
+func declinedByPeer(t *testing.T, key wire.Key, table *keytable.Table) (*waitingSite, *attempt.Request) {
 	s := newWaitingSite(nil)
 	s.SetPeers(south, []fleet.Location{east})
 	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}}
@@ -152,7 +153,7 @@ func declinedByPeer(t *testing.T, key attempt.Key, table *keytable.Table) (*wait
 		if r.State == attempt.Consulting {
 			r.Consulted(s.nowS, table.Apply(&r.Op))
 		} else {
-			r.Forwarded(s.nowS, attempt.Verdict{Refusal: fleet.RefusedBatch})
+			r.Forwarded(s.nowS, wire.Verdict{Refusal: fleet.RefusedBatch})
 			declined = true
 		}
 	}
@@ -163,13 +164,13 @@ func declinedByPeer(t *testing.T, key attempt.Key, table *keytable.Table) (*wait
 func TestACallersKeyThatAPeerHasDeclinedStillWaits(t *testing.T) {
 	table := keytable.New()
 	table.Open()
-	_, r := declinedByPeer(t, attempt.Key{2}, table)
+	_, r := declinedByPeer(t, wire.Key{2}, table)
 	assert.Equal(t, attempt.Queued, r.State, r.End.Reason)
 	assert.Zero(t, table.Len())
 }
 
 func TestAWaitThatRunsOutAsksAPeerThatDeclinedItEarlier(t *testing.T) {
-	s, r := declinedByPeer(t, attempt.Key{}, nil)
+	s, r := declinedByPeer(t, wire.Key{}, nil)
 	s.waiting = heldBack
 	for r.State == attempt.Queued {
 		s.LinkUp(east.Site, peerTripS)
@@ -180,7 +181,7 @@ func TestAWaitThatRunsOutAsksAPeerThatDeclinedItEarlier(t *testing.T) {
 
 func TestAWaitingCallersKeyIsLookedUpAndNotClaimed(t *testing.T) {
 	s := newWaitingSite(heldBack)
-	r := s.send("a", attempt.Spec{MayWaitS: 5, Key: attempt.Key{2}})
+	r := s.send("a", attempt.Spec{MayWaitS: 5, Key: wire.Key{2}})
 	for _, then := range []attempt.State{attempt.Queued, attempt.Ended} {
 		require.Equal(t, attempt.Consulting, r.State)
 		assert.Equal(t, keytable.Lookup, r.Op.Verb)
@@ -195,7 +196,7 @@ func TestAWaitingCallersKeyIsLookedUpAndNotClaimed(t *testing.T) {
 
 func TestAWaitingRepeatFindsItsKeysAnswerBeforeThatLapses(t *testing.T) {
 	s := newWaitingSite(heldBack)
-	r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: attempt.Key{2}})
+	r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: wire.Key{2}})
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	replies := []keytable.Result{{Outcome: keytable.Unknown}, {Outcome: keytable.Held, Record: keytable.Record{Run: 7, Finished: true}}}
 	for lapsesS := s.nowS + keytable.KeepS; s.nowS < lapsesS && r.State == attempt.Queued; s.run(5) {
@@ -213,7 +214,7 @@ func TestAWaitingRepeatFindsItsKeysAnswerBeforeThatLapses(t *testing.T) {
 func TestARequestThatKeepsFindingNoRoomLooksItsKeyUpToo(t *testing.T) {
 	s := newWaitingSite(nil)
 	s.refusal = fleet.RefusedBatch
-	r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: attempt.Key{2}})
+	r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: wire.Key{2}})
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	s.run(keytable.KeepS / 2)
 	assert.Equal(t, attempt.Consulting, r.State)
@@ -222,7 +223,7 @@ func TestARequestThatKeepsFindingNoRoomLooksItsKeyUpToo(t *testing.T) {
 func TestAWaitingRequestThatMayHaveMissedItsKeysAnswerIsRefused(t *testing.T) {
 	for _, thenWaiting := range []*plan.Waiting{nil, heldBack} {
 		s := newWaitingSite(heldBack)
-		r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: attempt.Key{2}})
+		r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: wire.Key{2}})
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 		for range 2 {
 			s.run(50)
@@ -233,7 +234,7 @@ func TestAWaitingRequestThatMayHaveMissedItsKeysAnswerIsRefused(t *testing.T) {
 		s.waiting = thenWaiting
 		s.run(1)
 		r.StillWaiting(s.nowS)
-		assert.Equal(t, attempt.Unavailable, r.End.Outcome)
+		assert.Equal(t, wire.Unavailable, r.End.Outcome)
 		assert.Zero(t, s.proposals+s.Backlog())
 	}
 }
@@ -248,8 +249,8 @@ func TestRequestsLeaveTheQueueWhenTheirClientOrTheirRouterDoes(t *testing.T) {
 	assert.Equal(t, 1, s.Backlog())
 	s.Leaving = true
 	s.run(attempt.QueueTickS)
-	assert.Equal(t, attempt.Unavailable, kept.End.Outcome)
-	assert.Equal(t, attempt.Unavailable, s.send("a", spec).End.Outcome)
+	assert.Equal(t, wire.Unavailable, kept.End.Outcome)
+	assert.Equal(t, wire.Unavailable, s.send("a", spec).End.Outcome)
 	assert.Equal(t, attempt.Streaming, s.send("b", attempt.Spec{}).State)
 	assert.Zero(t, s.Backlog())
 }

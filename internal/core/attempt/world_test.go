@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // A world is a few routers and gates that serve one key, in virtual time. The routers' decisions and the table are the product's.
@@ -33,7 +33,7 @@ type world struct {
 	clients []*client
 	runs    []*run
 	roster  plan.Roster
-	key     attempt.Key
+	key     wire.Key
 	away    map[fleet.Pool]*plan.Away
 	// length is that of a whole answer.
 	length int
@@ -43,7 +43,7 @@ type world struct {
 	outages   int
 	lossShare float64
 	// named has the runs that the table has ever had as the key's.
-	named map[attempt.RunID]bool
+	named map[wire.RunID]bool
 	// tamper, if set, stands between the routers and the table.
 	tamper func(op *keytable.Op, result *keytable.Result)
 
@@ -72,7 +72,7 @@ type gate struct {
 	stopping bool
 	atPeer   bool
 	// kept has the runs that this process knows.
-	kept map[attempt.RunID]*run
+	kept map[wire.RunID]*run
 	// cutOff counts the partitions between it and each router, and rejects the firewalls.
 	cutOff, rejects map[*router]int
 }
@@ -88,8 +88,8 @@ type router struct {
 func (r *router) AwakeS() float64 { return r.world.nowS - r.asleepS }
 
 type run struct {
-	id   attempt.RunID
-	text []attempt.RunID
+	id   wire.RunID
+	text []wire.RunID
 	// cause is set once it has ended short.
 	cause   fleet.Cause
 	started bool
@@ -97,12 +97,12 @@ type run struct {
 	readS    float64
 	readers  []*call
 	copies   uint8
-	streamer attempt.Streamer
+	streamer wire.Streamer
 }
 
 func newWorld(seed uint64, gates int) *world {
-	w := &world{nowS: 1000, random: rand.New(rand.NewPCG(seed, 2)), key: attempt.Key{1}, table: keytable.New()}
-	w.named, w.seen, w.length = map[attempt.RunID]bool{}, map[string]int{}, 20+w.random.IntN(100)
+	w := &world{nowS: 1000, random: rand.New(rand.NewPCG(seed, 2)), key: wire.Key{1}, table: keytable.New()}
+	w.named, w.seen, w.length = map[wire.RunID]bool{}, map[string]int{}, 20+w.random.IntN(100)
 	w.table.Open()
 	w.every(1, func() {
 		if w.outages == 0 {
@@ -122,7 +122,7 @@ func newWorld(seed uint64, gates int) *world {
 
 func (w *world) addGate() {
 	g := &gate{name: reach.Gate{Name: fmt.Sprint("gate-", len(w.gates))}, cutOff: map[*router]int{}, rejects: map[*router]int{}}
-	g.kept = map[attempt.RunID]*run{}
+	g.kept = map[wire.RunID]*run{}
 	w.gates = append(w.gates, g)
 	w.publish(w.roster.Join(plan.Gate{Name: g.name.Name, Instances: []plan.Instance{bigInstance}}))
 }
@@ -148,7 +148,7 @@ func (w *world) publish(roster plan.Roster) {
 func (w *world) plan() plan.Held {
 	roles := slices.Repeat([]plan.Role{plan.Out}, w.roster.SlotCount)
 	for _, member := range w.roster.Members {
-		if g := w.gate(attempt.GateOf(&member)); !g.dead && g.wakeS <= w.nowS {
+		if g := w.gate(wire.GateOf(&member)); !g.dead && g.wakeS <= w.nowS {
 			roles[member.FirstSlot] = plan.Open
 		}
 	}
@@ -344,12 +344,12 @@ func (w *world) apply(op keytable.Op) keytable.Result {
 	return result
 }
 
-func (w *world) run(id attempt.RunID) *run {
+func (w *world) run(id wire.RunID) *run {
 	return w.runs[slices.IndexFunc(w.runs, func(r *run) bool { return r.id == id })]
 }
 
-func (w *world) reserve(g *gate, id attempt.RunID) *run {
-	held := &run{id: cmp.Or(id, attempt.RunID(len(w.runs)+1))}
+func (w *world) reserve(g *gate, id wire.RunID) *run {
+	held := &run{id: cmp.Or(id, wire.RunID(len(w.runs)+1))}
 	w.runs, g.kept[held.id] = append(w.runs, held), held
 	w.on(&g.process, 3, held.revoke)
 	return held
@@ -364,7 +364,7 @@ func (r *run) revoke() {
 func (w *world) whole(r *run) bool { return len(r.text) == w.length }
 
 // commit starts a run from a client's text. It stops if nobody has read it for 3 s.
-func (w *world) commit(g *gate, r *run, text []attempt.RunID) {
+func (w *world) commit(g *gate, r *run, text []wire.RunID) {
 	if r.cause != "" || g.kept[r.id] == nil {
 		return
 	}
@@ -384,7 +384,7 @@ func (w *world) commit(g *gate, r *run, text []attempt.RunID) {
 	w.on(&g.process, 2*tokenS, write)
 }
 
-func (r *run) continues(text []attempt.RunID) bool {
+func (r *run) continues(text []wire.RunID) bool {
 	return !r.started || len(text) <= len(r.text) && slices.Equal(text, r.text[:len(text)])
 }
 
@@ -397,34 +397,34 @@ func (w *world) unreadS(g *gate, r *run) float64 {
 	return unreadS
 }
 
-func (w *world) extent(g *gate, id attempt.RunID) attempt.Extent {
+func (w *world) extent(g *gate, id wire.RunID) wire.Extent {
 	if r := g.kept[id]; r != nil {
-		return attempt.Extent{Tokens: len(r.text), Whole: w.whole(r)}
+		return wire.Extent{Tokens: len(r.text), Whole: w.whole(r)}
 	}
-	return attempt.Extent{}
+	return wire.Extent{}
 }
 
-func (w *world) attach(g *gate, asked attempt.Attach, text []attempt.RunID) attempt.Fate {
+func (w *world) attach(g *gate, asked wire.Attach, text []wire.RunID) wire.Fate {
 	r := g.kept[asked.Run]
 	switch {
-	case r == nil && w.nowS < g.startedS+attempt.KeepS:
-		return attempt.Lost
+	case r == nil && w.nowS < g.startedS+wire.KeepS:
+		return wire.Lost
 	case r == nil, !r.started && r.cause != "":
-		return attempt.Void
+		return wire.Void
 	case asked.Yields && !w.whole(r) && (!r.started || w.unreadS(g, r) < asked.GraceS):
-		return attempt.Held
+		return wire.Held
 	case !w.whole(r) && r.streamer.Supersedes(&asked, w.unreadS(g, r) < 0):
-		return attempt.Held
+		return wire.Held
 	case r.continues(text):
 		if asked.Reader != 0 && !w.whole(r) {
-			r.streamer = attempt.Streamer{Reader: asked.Reader, Yielded: asked.Yields}
+			r.streamer = wire.Streamer{Reader: asked.Reader, Yielded: asked.Yields}
 			for _, other := range r.readers {
 				other.closed = other.source == r
 			}
 		}
-		return attempt.Joined
+		return wire.Joined
 	case !w.whole(r) && w.unreadS(g, r) < 0:
-		return attempt.Held
+		return wire.Held
 	}
-	return attempt.Diverged
+	return wire.Diverged
 }

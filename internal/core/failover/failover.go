@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // maxDeclines ends a round. With a pool down every router says 503, and asking all would multiply the site's load.
@@ -84,7 +85,7 @@ const StoppedReason = "the router stopped before the answer ended"
 
 // Interruption returns the miss for the reason with which a router interrupted an answer.
 func Interruption(reason string) Miss {
-	if reason == StoppedReason || strings.HasPrefix(reason, attempt.CutOffReason) {
+	if reason == StoppedReason || strings.HasPrefix(reason, wire.CutOffReason) {
 		return Dropped
 	}
 	return Erred
@@ -178,7 +179,7 @@ func (s *Search) Told(nowS float64, reason string) {
 		s.BlindS += nowS - s.toldS
 	}
 	s.blind, s.toldS = strings.HasPrefix(reason, attempt.SilentTableReason), nowS
-	if s.MayBeBalanced && s.Routers == 1 && reason == attempt.StoppingReason && s.stops < maxStops {
+	if s.MayBeBalanced && s.Routers == 1 && reason == wire.StoppingReason && s.stops < maxStops {
 		s.stops, s.declined = s.stops+1, s.declined-1
 	}
 	if strings.HasPrefix(reason, attempt.TableReason) {

@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -59,7 +60,7 @@ func (c *call) begin() {
 	c.describeText()
 	c.describeWait()
 	c.KeyAlias = a.Key
-	c.Key, c.Try = r.key(), attempt.Try{Call: 1, Number: uint32(len(r.Retries) + 1)}
+	c.Key, c.Try = r.key(), wire.Try{Call: 1, Number: uint32(len(r.Retries) + 1)}
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
 		c.Placer = informedPlacer{c.router.placer, informed, *a}
 	}
@@ -128,7 +129,7 @@ func (c *call) act() {
 
 func (c *call) propose() {
 	r, w := c.client, c.client.world
-	var reply attempt.Reply
+	var reply wire.Reply
 	var given *reservation
 	gaveUp := false
 	c.router.ask(c.Gate, c.Wait, func(m *machine) {
@@ -160,14 +161,14 @@ func (c *call) propose() {
 func (c *call) attach() {
 	r, gaveUp := c.client, false
 	wanted := r.run(c.Source.Run)
-	var fate attempt.Fate
+	var fate wire.Fate
 	c.router.ask(c.Gate, c.Wait, func(*machine) {
 		if !gaveUp {
 			fate = wanted.attach()
 		}
 	}, func(ok bool, found reach.Symptom) {
 		gaveUp = !ok || c.State == attempt.Ended
-		if gaveUp && fate == attempt.Joined {
+		if gaveUp && fate == wire.Joined {
 			c.router.tell(wanted.machine(), wanted.detach)
 		}
 		switch {
@@ -176,9 +177,9 @@ func (c *call) attach() {
 		case !ok:
 			c.Unanswered(r.world.nowS, found)
 		case wanted == nil:
-			c.Attached(r.world.nowS, attempt.Attached{Fate: fate})
+			c.Attached(r.world.nowS, wire.Attached{Fate: fate})
 		default:
-			c.Attached(r.world.nowS, attempt.Attached{Fate: fate, Model: wanted.model})
+			c.Attached(r.world.nowS, wire.Attached{Fate: fate, Model: wanted.model})
 		}
 		c.act()
 	})

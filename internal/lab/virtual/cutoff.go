@@ -1,6 +1,6 @@
 package virtual
 
-import "github.com/ebbgate/ebbgate/internal/core/attempt"
+import "github.com/ebbgate/ebbgate/internal/core/wire"
 
 // A node that is cut off from all others in its site loses its links to other sites too. Nobody is told, so each end finds that out by silence.
 
@@ -9,7 +9,7 @@ func (n *node) reachesPeers() bool { return n.killed == 0 && !n.silent() }
 
 // givenUp reports whether a router has been silent for so long that no new request is put on its links to other sites.
 func (n *node) givenUp(nowS float64) bool {
-	return n.silent() && nowS > n.silentFromS+attempt.LeastPeerSilenceS
+	return n.silent() && nowS > n.silentFromS+wire.LeastPeerSilenceS
 }
 
 // severStreams silences for good the streams to and from other sites whose router here is cut off.
@@ -33,5 +33,5 @@ func (m *member) severStreams() {
 
 func (c *call) sever(agoS float64) {
 	l := c.away.link
-	c.away.severedS, l.severedUntilS = l.site.nowS-agoS, l.site.nowS+2*attempt.MostPeerSilenceS
+	c.away.severedS, l.severedUntilS = l.site.nowS-agoS, l.site.nowS+2*wire.MostPeerSilenceS
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // This file is the first router's end of a request that runs at another site, and guest.go is the other end.
@@ -66,7 +67,7 @@ func (l *peerLink) onStream(stream uint64, do func(*call)) {
 	}
 }
 
-func (c *call) takeVerdict(verdict attempt.Verdict) {
+func (c *call) takeVerdict(verdict wire.Verdict) {
 	if verdict.Refusal != fleet.Admitted {
 		c.closeAway(false)
 	}
@@ -115,10 +116,10 @@ func (c *call) relayAway(told *delivery, lagS float64) {
 }
 
 // takeEnd takes the End of the guest that the call was at the other site.
-func (c *call) takeEnd(end attempt.End) {
+func (c *call) takeEnd(end wire.End) {
 	c.closeAway(false)
 	switch {
-	case end.Outcome != attempt.Completed:
+	case end.Outcome != wire.Completed:
 		c.PeerEnded(c.client.world.nowS, end, c.progress())
 	case c.MustFinish(true):
 		c.Finish(c.client.world.nowS, c.progress())

@@ -1,8 +1,8 @@
 package virtual
 
 import (
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
@@ -14,7 +14,7 @@ import (
 // parcel is what crosses with a Forward. arrival and seen stand for the body and the text so far.
 type parcel struct {
 	stream  uint64
-	forward attempt.Forward
+	forward wire.Forward
 	arrival traffic.Arrival
 	seen    record.Request
 	router  int
@@ -70,11 +70,11 @@ func (l *peerLink) host(p *parcel) {
 // keepOrphan lets a later guest join the run of a caller's key, which outlives its stream.
 func (l *peerLink) keepOrphan(res *reservation) {
 	if l.orphans == nil {
-		l.orphans = map[attempt.RunID]*reservation{}
+		l.orphans = map[wire.RunID]*reservation{}
 	}
 	id := res.id
 	l.orphans[id] = res
-	l.site.after(attempt.KeepS, func() { delete(l.orphans, id) })
+	l.site.after(wire.KeepS, func() { delete(l.orphans, id) })
 }
 
 // adopt gives a guest such a run, from where its client is. Tokens that were on their way to the earlier guest's router are sent again.
@@ -117,10 +117,10 @@ func (r *request) deliver() {
 }
 
 // endGuest passes on the End of a guest's call. A stream that was declined has been closed, and does not hear of it.
-func (r *request) endGuest(end attempt.End) {
+func (r *request) endGuest(end wire.End) {
 	r.guest.reply(func(c *call, _ float64) { c.takeEnd(end) })
 	r.call = nil
-	if end.Outcome == attempt.Completed {
+	if end.Outcome == wire.Completed {
 		r.end(record.Completed)
 	} else {
 		r.end(record.Failed)

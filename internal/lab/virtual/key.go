@@ -7,6 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 )
 
 // key is private, as those are that package resume makes, but for Options.CallersKeyShare of the requests.
-func (r *request) key() (key attempt.Key) {
+func (r *request) key() (key wire.Key) {
 	binary.BigEndian.PutUint64(key[:], r.ID+1)
 	_, spread := math.Modf(float64(r.ID) * math.Phi)
 	return key.WithPrivate(spread >= r.world.options.CallersKeyShare)
@@ -87,7 +88,7 @@ func (c *call) keepRecord() {
 	source, away := c.source, c.away
 	var renew func()
 	renew = func() {
-		if c.source == source && c.away == away && c.Key == attempt.Key(renewal.Key) { // the call and the run may have been used again
+		if c.source == source && c.away == away && c.Key == wire.Key(renewal.Key) { // the call and the run may have been used again
 			c.router.tellTable(renewal)
 			c.router.later(everyS, renew)
 		}

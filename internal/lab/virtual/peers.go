@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -26,14 +26,14 @@ type peerLink struct {
 	// lagS is the one-way time of the last ping to arrive.
 	lagS float64
 	// census goes with the next ping.
-	census []attempt.Census
+	census []wire.Census
 	// By severedUntilS every stream that was severed has been given up.
 	severedUntilS float64
 	// away has the calls whose requests the other site has, and guests its own that are here, by the sender's number for the stream.
 	away   map[uint64]*call
 	guests map[uint64]*request
 	// orphans has the runs that a Join may ask for.
-	orphans map[attempt.RunID]*reservation
+	orphans map[wire.RunID]*reservation
 	streams uint64
 }
 
@@ -54,8 +54,8 @@ func (m *member) startPeering() {
 		l := &peerLink{site: m, to: to, heardS: math.Inf(-1), away: map[uint64]*call{}, guests: map[uint64]*request{}}
 		m.peerLinks = append(m.peerLinks, l)
 		if to != m.index {
-			m.every(0.03, attempt.PeerPingS, l.tick)
-			m.every(0.07, attempt.CensusS, l.takeCensus)
+			m.every(0.03, wire.PeerPingS, l.tick)
+			m.every(0.07, wire.CensusS, l.takeCensus)
 			l.scheduleFlushes()
 		}
 	}
@@ -91,17 +91,17 @@ func (l *peerLink) send(deliver func(there *peerLink, lagS float64)) {
 func (l *peerLink) tick() {
 	m := l.site
 	silentS := m.nowS - l.heardS
-	hears := silentS < attempt.LeastPeerSilenceS
+	hears := silentS < wire.LeastPeerSilenceS
 	if !hears {
 		l.tellRouters(false, 0)
 	}
-	if silentS > attempt.UrgentPeerSilenceS {
+	if silentS > wire.UrgentPeerSilenceS {
 		l.failAway(func(c *call) bool { return c.outwaited(silentS) }, fleet.CauseLinkSilent)
 	}
 	if m.nowS < l.severedUntilS {
 		l.failAway(func(c *call) bool { return c.away.severedS > 0 && c.outwaited(m.nowS-c.away.severedS) }, fleet.CauseLinkSilent)
 	}
-	if silentS > attempt.MostPeerSilenceS {
+	if silentS > wire.MostPeerSilenceS {
 		l.dropGuests()
 	}
 	if slices.ContainsFunc(m.siteLinkFaults, func(f scenario.LinkFault) bool { return f.InForce(m.nowS) && f.Joins(m.index, l.to) }) {
@@ -117,9 +117,9 @@ func (l *peerLink) tick() {
 
 // takeCensus is for the next ping, and of as many routers as a real one is linked to.
 func (l *peerLink) takeCensus() {
-	var told []attempt.Census
+	var told []wire.Census
 	for _, r := range l.site.routers {
-		if r.reachesPeers() && len(told) < attempt.LinksPerPeer {
+		if r.reachesPeers() && len(told) < wire.LinksPerPeer {
 			told = append(told, r.core.Census(l.name()))
 		}
 	}
@@ -127,7 +127,7 @@ func (l *peerLink) takeCensus() {
 }
 
 // tellRouters gives them the outcome of a ping.
-func (l *peerLink) tellRouters(answered bool, roundTripS float64, census ...attempt.Census) {
+func (l *peerLink) tellRouters(answered bool, roundTripS float64, census ...wire.Census) {
 	for _, r := range l.site.routers {
 		if !answered || r.givenUp(l.site.nowS) {
 			r.core.LinkDown(l.name())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
@@ -33,7 +34,7 @@ type request struct {
 	call *call
 	sent bool
 	// model gave the first token.
-	model *attempt.Model
+	model *wire.Model
 	// lastRun gave the last.
 	lastRun *reservation
 	// resumedS is when tokens last began to flow again; any made earlier arrive then.
@@ -142,10 +143,10 @@ func (r *request) leave(c *call) {
 }
 
 // answered takes the end of a call.
-func (r *request) answered(end attempt.End) {
+func (r *request) answered(end wire.End) {
 	from := r.call.router
 	r.noteWait(r.call)
-	r.search.Kept = end.Outcome == attempt.Interrupted && r.call.Accepted()
+	r.search.Kept = end.Outcome == wire.Interrupted && r.call.Accepted()
 	if r.world.run.PlannedFaults == 0 { // so no late reply or timeout is still to come for the call
 		r.world.spareCalls = append(r.world.spareCalls, r.call)
 	}
@@ -156,25 +157,25 @@ func (r *request) answered(end attempt.End) {
 	r.call, r.Code, r.Error = nil, 0, ""
 	var miss failover.Miss
 	switch end.Outcome {
-	case attempt.Completed:
+	case wire.Completed:
 		r.end(record.Completed)
 		return
-	case attempt.Overloaded:
+	case wire.Overloaded:
 		miss = failover.Full
 		r.Code = http.StatusTooManyRequests
 		r.Error = end.Refusal.String()
-	case attempt.Busy:
+	case wire.Busy:
 		miss = failover.Busy
 		r.Code = http.StatusTooManyRequests
 		r.Error = end.Refusal.String()
-	case attempt.Unavailable:
+	case wire.Unavailable:
 		miss = failover.Unavailable
 		r.Code = http.StatusServiceUnavailable
 		r.Error = end.Refusal.String()
-	case attempt.Interrupted:
+	case wire.Interrupted:
 		miss = failover.Interruption(end.Reason)
 		r.Code, r.Error = http.StatusBadGateway, end.Reason
-	case attempt.Rejected:
+	case wire.Rejected:
 		r.Code, r.Error = http.StatusBadRequest, "context"
 		r.end(record.Refused)
 		return
@@ -210,7 +211,7 @@ func (r *request) failOver(from *router, miss failover.Miss) {
 }
 
 // run returns the last reservation with an id. It is nil for the copy of a peer's answer, which a key's only client never needs.
-func (r *request) run(id attempt.RunID) *reservation {
+func (r *request) run(id wire.RunID) *reservation {
 	for _, res := range slices.Backward(r.reservations) {
 		if res.id == id {
 			return res
@@ -222,7 +223,7 @@ func (r *request) run(id attempt.RunID) *reservation {
 func (r *request) progress() attempt.Progress {
 	progress := attempt.Progress{Model: r.model, Tokens: r.Tokens}
 	if last := r.lastRun; last != nil {
-		progress.Handle = attempt.NewHandle(last.machine().name, last.id)
+		progress.Handle = wire.NewHandle(last.machine().name, last.id)
 	}
 	return progress
 }

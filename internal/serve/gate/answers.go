@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
-// An ended answer with a key is kept for attempt.KeepS after it was last read, within maxKeptBytes and a quarter of the gate's memory.
+// An ended answer with a key is kept for wire.KeepS after it was last read, within maxKeptBytes and a quarter of the gate's memory.
 // The whole answer of a caller's key is promised: it cannot be made again. So it is never dropped early, and the gate
 // refuses new ones before it is full. One that still finds no room overflows: it is charged as it was while it ran, until it expires.
 // Of the other answers, the tenant that holds the most loses its oldest.
@@ -30,7 +30,7 @@ const (
 // answers finds the runs that a repeat may attach to. Its mutex is taken after a run's, never before.
 type answers struct {
 	mu                    sync.Mutex
-	byID                  map[attempt.RunID]*run
+	byID                  map[wire.RunID]*run
 	kept                  map[shelf]*keptRuns
 	keptBytes, limitBytes int
 	// promisedBytes is part of keptBytes, and inheritedBytes the part of that which other gates have passed on.
@@ -46,7 +46,7 @@ type answers struct {
 	// closed is set once a gate that stops, or has left the roster, has begun to pass its answers on.
 	closed bool
 	// This process numbers its runs from firstID, which is random. made counts them.
-	firstID attempt.RunID
+	firstID wire.RunID
 	made    atomic.Uint64
 	// startedS is when this process began.
 	startedS float64
@@ -95,20 +95,20 @@ type keptRuns struct {
 
 func newAnswers(nowS float64, owed *budget.Budget) *answers {
 	return &answers{
-		byID: map[attempt.RunID]*run{}, kept: map[shelf]*keptRuns{}, overflowBy: map[uint32]int{},
+		byID: map[wire.RunID]*run{}, kept: map[shelf]*keptRuns{}, overflowBy: map[uint32]int{},
 		overflow: owed.Share("kept"), maxOverflowBytes: owed.Limit(),
-		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: attempt.RunID(rand.Uint64()), startedS: nowS, tickedS: nowS,
+		limitBytes: min(maxKeptBytes, budget.MemoryBytes()/4), firstID: wire.RunID(rand.Uint64()), startedS: nowS, tickedS: nowS,
 	}
 }
 
-func (a *answers) newID() attempt.RunID { return a.firstID + attempt.RunID(a.made.Add(1)) }
+func (a *answers) newID() wire.RunID { return a.firstID + wire.RunID(a.made.Add(1)) }
 
 // fateOfUnknown tells a run that this process has dropped from one that an earlier process may have taken with it.
-func (a *answers) fateOfUnknown(nowS float64, id attempt.RunID) attempt.Fate {
-	if uint64(id-a.firstID) <= a.made.Load() || nowS > a.startedS+attempt.KeepS {
-		return attempt.Void
+func (a *answers) fateOfUnknown(nowS float64, id wire.RunID) wire.Fate {
+	if uint64(id-a.firstID) <= a.made.Load() || nowS > a.startedS+wire.KeepS {
+		return wire.Void
 	}
-	return attempt.Lost
+	return wire.Lost
 }
 
 func (a *answers) add(r *run) {
@@ -151,13 +151,13 @@ func (a *answers) countReaders(r *run, added int) {
 	r.kept.readers += added
 }
 
-// prolong keeps an answer for attempt.KeepS after a reader has left, since its key's record may last from then.
+// prolong keeps an answer for wire.KeepS after a reader has left, since its key's record may last from then.
 func (a *answers) prolong(nowS float64, r *run) {
 	const leastS = 1.0 // most readers leave as the run ends, and should cost no search
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if own := r.kept.among; own != nil {
-		if untilS := a.timeOf(own.shelf, nowS) + attempt.KeepS; untilS >= r.kept.untilS+leastS {
+		if untilS := a.timeOf(own.shelf, nowS) + wire.KeepS; untilS >= r.kept.untilS+leastS {
 			own.prolong(r, untilS)
 		}
 	}
@@ -197,7 +197,7 @@ func (a *answers) leftS(nowS float64, of *finishedRun) float64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if of.run.kept.readers > 0 {
-		return attempt.KeepS
+		return wire.KeepS
 	}
 	return of.run.kept.untilS - a.timeOf(of.among.shelf, nowS)
 }
@@ -245,7 +245,7 @@ func (a *answers) forget(r *run) {
 }
 
 // find returns nil unless the run is known and belongs to key.
-func (a *answers) find(id attempt.RunID, key attempt.Key) *run {
+func (a *answers) find(id wire.RunID, key wire.Key) *run {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.byID[id]; r != nil && r.key == key {
@@ -259,7 +259,7 @@ func (a *answers) keep(nowS float64, r *run) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r.kept.endedS = nowS
-	a.keepUntil(r, nowS+attempt.KeepS)
+	a.keepUntil(r, nowS+wire.KeepS)
 }
 
 func (a *answers) keepUntil(r *run, untilS float64) {
@@ -295,14 +295,14 @@ func (a *answers) hasShare(tenant uint32) bool {
 }
 
 // accountOf stands for a proposal's API key. All of a gateway's tenants have its one account, since it can make up any number.
-func accountOf(proposal *attempt.Proposal) uint32 {
+func accountOf(proposal *wire.Proposal) uint32 {
 	return cmp.Or(proposal.Gateway, proposal.Key.Tenant())
 }
 
 // mayOverflow reports whether there is memory for a proposal's answer, should that find no room.
 // Past the limit, the account with the most overflow is refused, and the others once they have used their part.
 // An answer that moves has one more part, unless its own tenant keeps as much as that.
-func (a *answers) mayOverflow(proposal *attempt.Proposal) bool {
+func (a *answers) mayOverflow(proposal *wire.Proposal) bool {
 	overBytes, partBytes := a.overflow.Bytes()-a.maxOverflowBytes, a.maxOverflowBytes/overflowParts
 	own := a.kept[shelf{proposal.Key.Tenant(), true}]
 	if overBytes <= 0 || proposal.Recovery && overBytes <= 2*partBytes && (own == nil || runCopies*own.bytes <= partBytes) {
@@ -334,7 +334,7 @@ func (a *answers) charge(of *keeping, bytes int) {
 }
 
 // admits reports whether a run has room beside the promised answers, as far as that can be foreseen. It would leave them roomBytes.
-func (a *answers) admits(proposal *attempt.Proposal, roomBytes int) bool {
+func (a *answers) admits(proposal *wire.Proposal, roomBytes int) bool {
 	ofCaller := (proposal.Key.Shared() || proposal.Key.OfPeersCallers()) && !proposal.Prefill
 	isLarge := proposal.FirmBytes > smallBytes
 	if !ofCaller && !isLarge {
@@ -381,7 +381,7 @@ func (a *answers) expire(nowS float64) {
 	for on, own := range a.kept {
 		for atS := a.timeOf(on, nowS); len(own.runs) > 0 && own.runs[0].kept.untilS < atS; {
 			if oldest := own.runs[0]; oldest.kept.readers > 0 {
-				own.prolong(oldest, atS+attempt.KeepS)
+				own.prolong(oldest, atS+wire.KeepS)
 			} else {
 				a.dropOldest(own)
 			}
@@ -401,7 +401,7 @@ func (a *answers) bytes() int {
 // handle is set only for a private key. The table says where the run of a caller's key is.
 func (r *run) handle() (handle chat.Handle) {
 	if r.key.Private() {
-		handle = chat.Handle(attempt.NewHandle(r.in.gate.Identity.Name, r.id))
+		handle = chat.Handle(wire.NewHandle(r.in.gate.Identity.Name, r.id))
 	}
 	return handle
 }

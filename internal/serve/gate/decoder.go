@@ -5,9 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -37,7 +37,7 @@ type fetch struct {
 }
 
 // canFetch reports whether the engine could take a request's context from a worker. The caller holds mu.
-func (in *instance) canFetch(proposal *attempt.Proposal) bool {
+func (in *instance) canFetch(proposal *wire.Proposal) bool {
 	needsCache := proposal.Unstreamed || proposal.Choices > 1
 	return in.engine.HandsOver() && !in.lacksConnector() && (!needsCache || !in.spec.Profile.NoPrefixCache) &&
 		in.fetches.takesMore(in.gate.Strain.AwakeS())
@@ -79,7 +79,7 @@ func (f *fetch) askWorker(ctx context.Context, call upstream.Call) bool {
 	endpoint, _ := chat.EndpointAt(call.Path) // only the tokenizer has another path
 	var reply gatelink.Prefilled
 	asked := &gatelink.Prefill{Endpoint: endpoint, CallID: call.RequestID, Trace: call.Trace, Body: chat.PrefillBody(call.Body), Work: f.work}
-	asked.Decoder = attempt.Decoder{Gate: r.in.gate.Identity.Name, Index: r.in.index}
+	asked.Decoder = wire.Decoder{Gate: r.in.gate.Identity.Name, Index: r.in.index}
 	f.ownIDs = r.tokenize(ctx, asked.Body)
 	if !r.tell(f.router, asked) || f.router.stream.Expect(&reply) != nil {
 		return false

@@ -21,13 +21,13 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
@@ -294,9 +294,9 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	}
 	// A failed Send means that the router has gone, and it treats that as this gate's failure.
 	switch message := first.(type) {
-	case *attempt.Proposal:
+	case *wire.Proposal:
 		g.serveProposal(stream, message)
-	case *attempt.Attach:
+	case *wire.Attach:
 		g.serveAttach(stream, message)
 	case *gatelink.Collect:
 		if !g.offerFence(stream) && !g.offerRelease(stream) {

@@ -3,8 +3,8 @@ package gate
 import (
 	"context"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -37,10 +37,10 @@ func (in *instance) meetWorker(ctx context.Context) {
 			return
 		}
 		in.mu.Lock()
-		model := attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model}
+		model := wire.Model{Pool: in.spec.Pool, Name: in.spec.Model}
 		in.mu.Unlock()
 		for _, record := range records {
-			decoder := attempt.Decoder{Gate: record.DecoderGate, Index: record.DecoderIndex}
+			decoder := wire.Decoder{Gate: record.DecoderGate, Index: record.DecoderIndex}
 			held := in.newContext(model, &gatelink.Prefill{Endpoint: record.Endpoint, CallID: record.CallID, Decoder: decoder})
 			held.Params, held.outages = record.Params, outages
 			if process.StartedUnix != 0 && process.StartedUnix == record.EngineStartedUnix {

@@ -11,12 +11,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 	"github.com/ebbgate/ebbgate/profiles"
 )
@@ -179,7 +179,7 @@ func (in *instance) tick() {
 
 // leavesToOthers reports whether another instance had better be asked. An engine whose list is slow keeps
 // the conversations that it has cached. It keeps all its work in a cut, since the instances that would wake may be as slow.
-func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool {
+func (in *instance) leavesToOthers(propose *wire.Proposal, cutting bool) bool {
 	if in.awaitsProofs(propose) {
 		return true
 	}
@@ -204,12 +204,12 @@ func (in *instance) wanted(now core.Now, adapter string) upstream.Wanted {
 }
 
 // propose reserves room for a request. It returns a nil run with a refusal.
-func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, attempt.Reply) {
+func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire.Reply) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	now := in.gate.now()
-	reply := attempt.Reply{
-		Model: attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.RevisionFor(propose.Adapter)},
+	reply := wire.Reply{
+		Model: wire.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.RevisionFor(propose.Adapter)},
 		Load:  plan.FullLoad, Refusal: fleet.RefusedModel,
 	}
 	if in.state.Up() && !propose.Suits(&in.spec) {

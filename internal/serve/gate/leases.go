@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -41,12 +41,12 @@ type place struct{ tries int }
 // claimant is who may take an orphan over: any request with its idempotency key or, if it has none, an accepted one of its router.
 type claimant struct {
 	name   string
-	key    attempt.Key
+	key    wire.Key
 	router uint64
 }
 
 func claimantOf(lease *gatelink.Lease) claimant {
-	if lease.Key != (attempt.Key{}) {
+	if lease.Key != (wire.Key{}) {
 		return claimant{name: lease.Name, key: lease.Key}
 	}
 	return claimant{name: lease.Name, router: lease.Router}
@@ -119,7 +119,7 @@ func (l *leases) leave(lease *gatelink.Lease, held *place) (last bool) {
 }
 
 func (l *leases) count(lease *gatelink.Lease) (granted bool) {
-	if h := claimantOf(lease); len(l.orphans[h]) > 0 && (h.key != attempt.Key{} || lease.Limit == 0) {
+	if h := claimantOf(lease); len(l.orphans[h]) > 0 && (h.key != wire.Key{} || lease.Limit == 0) {
 		return l.remove(h, l.orphans[h][0])
 	}
 	if lease.Limit > 0 && l.taken[lease.Name] >= lease.Limit {
@@ -141,7 +141,7 @@ func (l *leases) orphan(lease *gatelink.Lease, nowS float64) *orphan {
 	defer l.mu.Unlock()
 	h, kept := claimantOf(lease), &orphan{router: lease.Router, untilS: math.Inf(1)}
 	switch {
-	case h.key == attempt.Key{}:
+	case h.key == wire.Key{}:
 		kept.untilS = nowS + returnS + recountS
 	case len(l.orphans[h]) > 0: // a key has one run, however many read it
 		l.remove(h, l.orphans[h][0])

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -57,7 +57,7 @@ func tenantName(tenant admit.Tenant) string {
 }
 
 // reserve reports false if there is no room for what a proposal is known to bring. What nobody could foresee is charged as it comes.
-func (m memory) reserve(proposal *attempt.Proposal) (share budget.Share, fits bool) {
+func (m memory) reserve(proposal *wire.Proposal) (share budget.Share, fits bool) {
 	tenant := tenantName(proposal.Tenant)
 	share = m.runs.Share(tenant)
 	switch bytes := m.reservation(proposal.BodyBytes); {

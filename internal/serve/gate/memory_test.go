@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -19,7 +19,7 @@ func TestOneKeysBodiesLeaveRoomForOthers(t *testing.T) {
 	const greedy, other = 1, 2
 	m := newMemory(512 << 20)
 	fits := func(apiKey uint32, bytes int) bool {
-		_, fits := m.reserve(&attempt.Proposal{Proposal: admit.Proposal{Tenant: admit.Tenant{ID: apiKey}}, BodyBytes: bytes})
+		_, fits := m.reserve(&wire.Proposal{Proposal: admit.Proposal{Tenant: admit.Tenant{ID: apiKey}}, BodyBytes: bytes})
 		return fits
 	}
 	for fits(greedy, 1<<20) {
@@ -100,7 +100,7 @@ func TestAnswersAreChargedFromTheProposalUntilTheyHaveBeenRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &Gate{memory: newMemory(512 << 20)}
 		proposal := func(bytes int) (*run, bool) {
-			share, fits := g.memory.reserve(&attempt.Proposal{BodyBytes: bytes})
+			share, fits := g.memory.reserve(&wire.Proposal{BodyBytes: bytes})
 			return &run{in: &instance{gate: g}, body: share, readers: make([]*reader, 1)}, fits
 		}
 		foreseen, fits := proposal(1 << 30)
@@ -129,7 +129,7 @@ func TestAnswersAreChargedFromTheProposalUntilTheyHaveBeenRead(t *testing.T) {
 }
 
 // fill reserves for proposals until one is refused, and counts them.
-func fill(m memory, proposal attempt.Proposal) (count int) {
+func fill(m memory, proposal wire.Proposal) (count int) {
 	for ; count < 1000; count++ {
 		if _, fits := m.reserve(&proposal); !fits {
 			break
@@ -141,8 +141,8 @@ func fill(m memory, proposal attempt.Proposal) (count int) {
 func TestAFullGateHasRoomForTheAnswersOfALostOne(t *testing.T) {
 	const totalBytes, bodyBytes = 512 << 20, 20 << 20
 	for kind, firmBytes := range map[string]int{"streamed": 0, "in one piece": bodyBytes} {
-		m, fresh := newMemory(totalBytes), attempt.Proposal{BodyBytes: bodyBytes}
-		moved := attempt.Proposal{BodyBytes: bodyBytes, FirmBytes: firmBytes, Proposal: admit.Proposal{Recovery: true}}
+		m, fresh := newMemory(totalBytes), wire.Proposal{BodyBytes: bodyBytes}
+		moved := wire.Proposal{BodyBytes: bodyBytes, FirmBytes: firmBytes, Proposal: admit.Proposal{Recovery: true}}
 		own := fill(m, fresh)
 		require.Positive(t, own, kind)
 		assert.GreaterOrEqual(t, fill(m, moved), 2*own, kind)
@@ -154,7 +154,7 @@ func TestAFullGateHasRoomForTheAnswersOfALostOne(t *testing.T) {
 }
 
 func TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved(t *testing.T) {
-	m, moved := newMemory(512<<20), attempt.Proposal{BodyBytes: 20 << 20}
+	m, moved := newMemory(512<<20), wire.Proposal{BodyBytes: 20 << 20}
 	own := fill(m, moved)
 	require.Positive(t, own)
 	moved.Recovery = true
@@ -167,17 +167,17 @@ func TestAMovedAnswerDoesNotWaitForRoomThatIsOnlyReserved(t *testing.T) {
 
 func TestWhatMovedAnswersReserveShutsOutNoSmallRequest(t *testing.T) {
 	m := newMemory(512 << 20)
-	fill(m, attempt.Proposal{BodyBytes: 20 << 20, FirmBytes: 20 << 20, Proposal: admit.Proposal{Recovery: true}})
+	fill(m, wire.Proposal{BodyBytes: 20 << 20, FirmBytes: 20 << 20, Proposal: admit.Proposal{Recovery: true}})
 	require.Greater(t, m.runs.Used()+m.owed.Used(), m.runs.Limit())
-	_, fits := m.reserve(&attempt.Proposal{BodyBytes: 100})
+	_, fits := m.reserve(&wire.Proposal{BodyBytes: 100})
 	assert.True(t, fits)
 }
 
 func TestOneKeysMovedAnswersLeaveRoomForAnothersLargeRequest(t *testing.T) {
 	for _, firmBytes := range []int{0, 1 << 20, 20 << 20} {
 		m := newMemory(512 << 20)
-		fill(m, attempt.Proposal{BodyBytes: 20 << 20, FirmBytes: firmBytes, Proposal: admit.Proposal{Recovery: true, Tenant: admit.Tenant{ID: 1}}})
-		_, fits := m.reserve(&attempt.Proposal{BodyBytes: 1 << 20, Proposal: admit.Proposal{Tenant: admit.Tenant{ID: 2}}})
+		fill(m, wire.Proposal{BodyBytes: 20 << 20, FirmBytes: firmBytes, Proposal: admit.Proposal{Recovery: true, Tenant: admit.Tenant{ID: 1}}})
+		_, fits := m.reserve(&wire.Proposal{BodyBytes: 1 << 20, Proposal: admit.Proposal{Tenant: admit.Tenant{ID: 2}}})
 		assert.True(t, fits, firmBytes)
 	}
 }
@@ -186,7 +186,7 @@ func TestALargeEstimateFitsBesideAnotherKeysRequest(t *testing.T) {
 	m := newMemory(512 << 20)
 	other := m.runs.Share("other")
 	other.Set(40 << 20)
-	assert.Equal(t, 1, fill(m, attempt.Proposal{BodyBytes: chat.MaxAnswerBytes}))
+	assert.Equal(t, 1, fill(m, wire.Proposal{BodyBytes: chat.MaxAnswerBytes}))
 }
 
 func TestKeptAnswersGiveWayToMovedOnes(t *testing.T) {
@@ -194,9 +194,9 @@ func TestKeptAnswersGiveWayToMovedOnes(t *testing.T) {
 	m, kept := newMemory(totalBytes), answersWithOverflow(0)
 	kept.limitBytes = totalBytes / 4
 	for id := range 10 {
-		kept.keep(0, &run{id: attempt.RunID(id), keptBytes: 12 << 20})
+		kept.keep(0, &run{id: wire.RunID(id), keptBytes: 12 << 20})
 	}
-	large := attempt.Proposal{BodyBytes: 12 << 20, FirmBytes: 12 << 20}
+	large := wire.Proposal{BodyBytes: 12 << 20, FirmBytes: 12 << 20}
 	fill(m, large)
 	kept.makeRoom(m.freeBytes())
 	assert.Greater(t, kept.bytes(), 120<<20, "new requests leave them their room")

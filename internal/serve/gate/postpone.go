@@ -1,8 +1,8 @@
 package gate
 
 import (
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // An engine's proofs are a burst of requests, which would spoil a cut if many engines started in it. So in a cut they wait until
@@ -28,7 +28,7 @@ func (in *instance) postponesProofs(adapters []string) bool {
 }
 
 // awaitsProofs starts proofs that were put off, and reports whether a request had better go elsewhere meanwhile. The caller holds mu.
-func (in *instance) awaitsProofs(propose *attempt.Proposal) bool {
+func (in *instance) awaitsProofs(propose *wire.Proposal) bool {
 	if in.postponed.on && !in.postponed.asked {
 		in.postponed.asked = true
 		in.state.ProbeSoon()

@@ -3,16 +3,16 @@ package gate
 import (
 	"sync"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 // serveProposal reserves room or refuses, waits for the commit, and sends the answer.
-func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *attempt.Proposal) {
+func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *wire.Proposal) {
 	r, reply := g.reserve(proposal)
 	g.metrics.proposals[reply.Refusal].Inc()
 	reply.Loss = stream.Loss()
@@ -42,13 +42,13 @@ func (g *Gate) serveProposal(stream *gatelink.Stream, proposal *attempt.Proposal
 	g.follow(r, rd, work)
 }
 
-func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
+func (g *Gate) reserve(proposal *wire.Proposal) (*run, wire.Reply) {
 	view := g.feed.View()
 	if !proposal.Recovery {
 		proposal.FirstLeftS -= g.Strain.DelayS()
 	}
 	var r *run
-	reply := attempt.Reply{Refusal: fleet.RefusedModel, Load: plan.FullLoad}
+	reply := wire.Reply{Refusal: fleet.RefusedModel, Load: plan.FullLoad}
 	if proposal.Index >= 0 && proposal.Index < len(g.instances) { // the router's roster may be old
 		in := g.instances[proposal.Index]
 		if !mayBeRolledBack(proposal, view.Held, g.Clock.NowS()) && g.answers.admits(proposal, g.memory.freeBytes()-g.memory.reservation(proposal.FirmBytes)) {
@@ -64,21 +64,21 @@ func (g *Gate) reserve(proposal *attempt.Proposal) (*run, attempt.Reply) {
 // mayBeRolledBack reports whether a caller's key comes from a router that may be using a restored key table, which would let it run again.
 // Controllers that were restored with their memory give earlier plans than this gate's, and serve keys until a gate's report reaches them.
 // Once they have been gone for as long as a record lasts, any answer that they lack has lapsed.
-func mayBeRolledBack(proposal *attempt.Proposal, held plan.Held, nowS float64) bool {
+func mayBeRolledBack(proposal *wire.Proposal, held plan.Held, nowS float64) bool {
 	const skewPlans = 5
-	return proposal.Key.Shared() && held.Stale(nowS) && nowS < held.MadeAtS+attempt.KeepS && proposal.PlanVersion.Lags(held.Version(), skewPlans)
+	return proposal.Key.Shared() && held.Stale(nowS) && nowS < held.MadeAtS+wire.KeepS && proposal.PlanVersion.Lags(held.Version(), skewPlans)
 }
 
 // serveAttach sends the rest of an answer that another stream started.
-func (g *Gate) serveAttach(stream *gatelink.Stream, attach *attempt.Attach) {
+func (g *Gate) serveAttach(stream *gatelink.Stream, attach *wire.Attach) {
 	var joined *reader
-	reply := attempt.Attached{Fate: g.answers.fateOfUnknown(g.Clock.NowS(), attach.Run)}
+	reply := wire.Attached{Fate: g.answers.fateOfUnknown(g.Clock.NowS(), attach.Run)}
 	r := g.answers.find(attach.Run, attach.Key)
 	from, err := chat.ParseProgress(attach.Mark, "")
 	switch {
 	case r == nil || err != nil:
 	case attach.Digest != 0 && attach.Digest != r.digest: // a router of 0.5.0 sends none, and has compared them itself
-		reply.Fate = attempt.OtherBody
+		reply.Fate = wire.OtherBody
 	default:
 		joined, reply.Fate = r.attach(stream, attach, from)
 		reply.Model, reply.Extent = r.model, r.extent()
@@ -90,13 +90,13 @@ func (g *Gate) serveAttach(stream *gatelink.Stream, attach *attempt.Attach) {
 	}
 }
 
-func (r *run) extent() attempt.Extent {
+func (r *run) extent() wire.Extent {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.answer == nil {
-		return attempt.Extent{}
+		return wire.Extent{}
 	}
-	return attempt.Extent{Tokens: r.answer.Tokens(), Whole: r.ended && r.failure == nil}
+	return wire.Extent{Tokens: r.answer.Tokens(), Whole: r.ended && r.failure == nil}
 }
 
 // follow keeps a reader until the router closes its stream. Waiting for that,

@@ -3,9 +3,9 @@ package gate
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -65,45 +65,45 @@ func (r *run) addReader(stream *gatelink.Stream, from chat.Progress) *reader {
 }
 
 // attach adds a reader whose client is at from, for the caller to send to. It returns nil if this run cannot give that client the rest.
-func (r *run) attach(stream *gatelink.Stream, asked *attempt.Attach, from chat.Progress) (*reader, attempt.Fate) {
+func (r *run) attach(stream *gatelink.Stream, asked *wire.Attach, from chat.Progress) (*reader, wire.Fate) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.answer == nil && r.ended {
-		return nil, attempt.Void
+		return nil, wire.Void
 	}
 	whole, unread := r.ended && r.failure == nil, false
 	r.in.update(func(now core.Now) {
 		// A reader whose client has stalled never comes to the failure, and so never moves the answer.
-		unread = r.state.Unread(now, asked.GraceS) || r.ended && now.S >= r.kept.endedS+attempt.TakeOverS
+		unread = r.state.Unread(now, asked.GraceS) || r.ended && now.S >= r.kept.endedS+wire.TakeOverS
 	})
 	if !whole && (asked.Yields && !unread || r.streamer.Supersedes(asked, len(r.readers) > 0)) {
-		return nil, attempt.Held
+		return nil, wire.Held
 	}
 	if r.failure != nil && !from.Started() && r.answer.Strands() {
-		return nil, attempt.Void
+		return nil, wire.Void
 	}
 	rd := r.addReader(stream, from)
 	rd.behind, rd.busy = true, true
 	if r.answer != nil && !r.catchUp(rd) {
 		r.readers = r.readers[:len(r.readers)-1]
 		if !whole && len(r.readers) > 0 {
-			return nil, attempt.Held
+			return nil, wire.Held
 		}
 		r.end(fleet.CauseAbandoned)
-		return nil, attempt.Diverged
+		return nil, wire.Diverged
 	}
 	if len(rd.pending.Bytes)+len(rd.pending.Text) > 2*smallBytes { // It is made again when there is room for it.
 		rd.pending, rd.behind = gatelink.Events{}, true
 	}
 	r.step(func(core.Now) { r.in.state.Attach(&r.state) })
 	if asked.Reader != 0 && !whole {
-		r.streamTo(rd, attempt.Streamer{Reader: asked.Reader, Yielded: asked.Yields})
+		r.streamTo(rd, wire.Streamer{Reader: asked.Reader, Yielded: asked.Yields})
 	}
-	return rd, attempt.Joined
+	return rd, wire.Joined
 }
 
 // streamTo closes the streams of all other readers. Their routers attach again, and are then told why.
-func (r *run) streamTo(only *reader, streamer attempt.Streamer) {
+func (r *run) streamTo(only *reader, streamer wire.Streamer) {
 	r.streamer = streamer
 	for _, rd := range r.readers {
 		if rd != only {

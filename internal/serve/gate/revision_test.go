@@ -5,17 +5,17 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
 func TestAnAdaptersContextCanBeReleasedByAnyDecoderOfItsRevision(t *testing.T) {
 	decoder := plan.Instance{Pool: fleet.Large, Revision: "v1", AdapterVersions: map[string]string{"sql": "aaaa"}}
 	worker := &instance{gate: &Gate{life: t.Context()}, spec: decoder}
-	held := worker.newContext(attempt.Model{Pool: fleet.Large, Revision: decoder.RevisionFor("sql")}, &gatelink.Prefill{})
-	assert.True(t, (&attempt.Proposal{Only: &held.Model}).Suits(&decoder))
+	held := worker.newContext(wire.Model{Pool: fleet.Large, Revision: decoder.RevisionFor("sql")}, &gatelink.Prefill{})
+	assert.True(t, (&wire.Proposal{Only: &held.Model}).Suits(&decoder))
 }
 
 func TestAGatesRevisionNamesOnlyTheWeightsThatItFirstFound(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -24,11 +24,11 @@ type run struct {
 
 	kept keeping
 
-	id      attempt.RunID
-	key     attempt.Key
+	id      wire.RunID
+	key     wire.Key
 	digest  uint64
 	in      *instance
-	model   attempt.Model
+	model   wire.Model
 	adapter string
 	// engine makes only calls that its model and adapter will serve.
 	engine *upstream.Engine
@@ -49,7 +49,7 @@ type run struct {
 	answer     *chat.Answer
 	stopEngine context.CancelFunc
 	readers    []*reader
-	streamer   attempt.Streamer
+	streamer   wire.Streamer
 	tokens     int
 	// eventS is the last event of a call that awaits its first text, on the awake clock. It is infinite while the prompt is read.
 	eventS float64
@@ -75,7 +75,7 @@ type run struct {
 	failure *gatelink.Failure
 }
 
-func (r *run) keyed() bool { return r.key != attempt.Key{} }
+func (r *run) keyed() bool { return r.key != wire.Key{} }
 
 // start commits the run, if the reservation still stands. It returns the committing router's reader, and the work for the caller to do.
 func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader, work func()) {

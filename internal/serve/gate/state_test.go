@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -18,16 +18,16 @@ import (
 
 func TestKeptAnswersAreBoundedInTimeAndMemory(t *testing.T) {
 	kept, key := answersWithOverflow(0), gatelink.NewKey("tenant", "k").WithPrivate(true)
-	for id := range attempt.RunID(3) {
+	for id := range wire.RunID(3) {
 		r := &run{id: id, key: key, keptBytes: maxKeptBytes / 3}
 		kept.add(r)
 		kept.keep(float64(id), r)
 	}
-	assert.Nil(t, kept.find(1, attempt.Key{2}), "another tenant's key")
+	assert.Nil(t, kept.find(1, wire.Key{2}), "another tenant's key")
 	kept.expire(3)
 	assert.Nil(t, kept.find(0, key))
 	assert.NotNil(t, kept.find(1, key))
-	kept.expire(attempt.KeepS + 1.5)
+	kept.expire(wire.KeepS + 1.5)
 	assert.Nil(t, kept.find(1, key))
 	assert.NotNil(t, kept.find(2, key))
 }

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -42,7 +42,7 @@ type heldContext struct {
 	untilS float64
 }
 
-func (in *instance) newContext(model attempt.Model, asked *gatelink.Prefill) *heldContext {
+func (in *instance) newContext(model wire.Model, asked *gatelink.Prefill) *heldContext {
 	in.mu.Lock()
 	model.Pool, model.Revision = model.Pool.Served(), in.spec.Revision // a release needs no adapter
 	in.mu.Unlock()
@@ -224,7 +224,7 @@ func (in *instance) release(release *gatelink.Release) *gatelink.Fetched {
 	_, open := in.fetches.open[release.CallID]
 	fetching := (open || in.fetches.unrecorded()) && in.state.Health() == health.Up
 	suits := in.state.Up() && in.gate.Strain.AwakeS() >= in.fetches.noReleasesUntilS &&
-		in.engine.HandsOver() && (&attempt.Proposal{Only: &release.Model}).Suits(&in.spec)
+		in.engine.HandsOver() && (&wire.Proposal{Only: &release.Model}).Suits(&in.spec)
 	engine := in.engine.Serving(in.wanted(in.gate.now(), ""))
 	call := upstream.Call{Endpoint: release.Endpoint, RequestID: release.CallID, SharedID: true, Rank: in.soundRank()}
 	in.mu.Unlock()

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -212,13 +212,13 @@ func (g *Gate) offerFence(router *gatelink.Stream) bool {
 func (in *instance) fetchOffered(router *gatelink.Stream) bool {
 	const longestTransferS = 2.0
 	in.mu.Lock()
-	model := attempt.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.Revision}
+	model := wire.Model{Pool: in.spec.Pool, Name: in.spec.Model, Revision: in.spec.Revision}
 	ranks, fetch := in.spec.Profile.RankCount(), in.fetchOnEachRank
 	if in.spec.Profile.EnginePicksRank {
 		fetch = in.fetchUntilEachRankHas
 	}
 	in.mu.Unlock()
-	decoder := attempt.Decoder{Gate: in.gate.Identity.Name, Index: in.index}
+	decoder := wire.Decoder{Gate: in.gate.Identity.Name, Index: in.index}
 	if router.Send(&gatelink.Fence{Model: model, Decoder: decoder, NoFetchAtMS: in.noFetchAtMS()}) != nil {
 		return false
 	}

@@ -1,8 +1,8 @@
 package gate
 
 import (
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // A worker's transfers can stall while its API answers. Every decoder that then fetches from it waits, and exits if the worker dies.
@@ -41,7 +41,7 @@ func (in *instance) failRelease(now core.Now) {
 }
 
 // takesPrompt reports whether a worker can hand over one more context. The caller holds mu.
-func (in *instance) takesPrompt(now core.Now, proposal *attempt.Proposal) bool {
+func (in *instance) takesPrompt(now core.Now, proposal *wire.Proposal) bool {
 	// Among several ranks, begin decides, once the rank is known.
 	spares := in.spec.Profile.NamedRanks() > 1 || in.sparesOffers(now, 0, proposal.PromptTokens+proposal.Generated)
 	// A decoder that awaits a fence releases nothing, so that fence may be all that can end the stall.

@@ -11,15 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 func (p *pair) opener(t *testing.T) func() *Stream {
 	t.Helper()
 	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
 	return func() *Stream {
-		stream, err := client.Call(t.Context(), p.gate, &attempt.Attach{}, &attempt.Attached{})
+		stream, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
 		require.NoError(t, err)
 		t.Cleanup(stream.Close)
 		return stream

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // Protocol names the link's protocol. Nodes that have different ones cannot link.
@@ -37,7 +37,7 @@ const (
 const (
 	// The windows bound what one stream can have on its way to its receiver, or unread there.
 	// So a stream that nobody reads stalls only itself, and the link needs no limit of its own.
-	gateWindowBytes   = attempt.WindowBytes
+	gateWindowBytes   = wire.WindowBytes
 	routerWindowBytes = 32 << 10
 	readBufferBytes   = 4 << 10
 	// A queue that has grown past this is not used again.

@@ -16,9 +16,9 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/strain/straintest"
 )
 
@@ -82,7 +82,7 @@ func newPairWith(t *testing.T, then func(*Stream)) *pair {
 	p.gateLag, p.routerLag = straintest.New(t, p.clock), straintest.New(t, p.clock)
 	p.gate = reach.Gate{Name: "gate-0", HostPort: listener.Addr().String()}
 	server := &Server{Identity: p.site.Identity(pki.Gate, p.gate.Name), Clock: p.clock, Strain: p.gateLag.Monitor, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
-		if _, err := s.Receive(); err == nil && s.Send(&attempt.Attached{}) == nil {
+		if _, err := s.Receive(); err == nil && s.Send(&wire.Attached{}) == nil {
 			then(s)
 		}
 	}}
@@ -99,7 +99,7 @@ func (p *pair) client(ctx context.Context, identity *pki.Identity) *Client {
 func TestOnlyTheSitesRoutersReachOnlyTheGateThatTheyName(t *testing.T) {
 	p := newPair(t)
 	call := func(identity *pki.Identity, gate reach.Gate) error {
-		_, err := p.client(t.Context(), identity).Call(t.Context(), gate, &attempt.Attach{}, &attempt.Attached{})
+		_, err := p.client(t.Context(), identity).Call(t.Context(), gate, &wire.Attach{}, &wire.Attached{})
 		return err
 	}
 	router := p.site.Identity(pki.Router, "router-0")
@@ -112,7 +112,7 @@ func TestOnlyTheSitesRoutersReachOnlyTheGateThatTheyName(t *testing.T) {
 func TestASilentGateIsGivenUpUnlessItSaidThatItIsStrained(t *testing.T) {
 	p := newPair(t)
 	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
-	_, err := client.Call(t.Context(), p.gate, &attempt.Attach{}, &attempt.Attached{})
+	_, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
 	require.NoError(t, err)
 	await := func(condition func() bool) { require.Eventually(t, condition, time.Minute, 10*time.Millisecond) }
 
@@ -128,7 +128,7 @@ func TestASilentGateIsGivenUpUnlessItSaidThatItIsStrained(t *testing.T) {
 	p.listener.mute.Lock()
 	await(func() bool { return client.Lost(p.gate) })
 	p.listener.mute.Unlock()
-	_, err = client.Call(t.Context(), p.gate, &attempt.Attach{}, &attempt.Attached{})
+	_, err = client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
 	require.NoError(t, err)
 	assert.False(t, client.Lost(p.gate))
 }
@@ -136,7 +136,7 @@ func TestASilentGateIsGivenUpUnlessItSaidThatItIsStrained(t *testing.T) {
 func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
 	p := newPair(t)
 	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
-	stream, err := client.Call(t.Context(), p.gate, &attempt.Attach{}, &attempt.Attached{})
+	stream, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
 	require.NoError(t, err)
 	p.clock.Sleep(t.Context(), pastSilenceS)
 	stream.Close()
@@ -145,7 +145,7 @@ func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
 	before := p.listener.bytes.Load()
 	p.clock.Sleep(t.Context(), pastSilenceS)
 	assert.Equal(t, before, p.listener.bytes.Load())
-	_, err = client.Call(t.Context(), p.gate, &attempt.Attach{}, &attempt.Attached{})
+	_, err = client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
 	require.NoError(t, err)
 	assert.EqualValues(t, 1, p.listener.conns.Load())
 }
@@ -256,7 +256,7 @@ func TestAGateHearsOfAFinishedStreamsCloseOnALinkThatFallsIdle(t *testing.T) {
 		broken <- s.Broken()
 	})
 	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
-	stream, err := client.Call(t.Context(), p.gate, &attempt.Attach{}, &attempt.Attached{})
+	stream, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
 	require.NoError(t, err)
 	require.Nil(t, stream.Follow(taker(func(*Events, bool) bool { return true })))
 	assert.False(t, <-broken)

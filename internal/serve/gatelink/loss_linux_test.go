@@ -15,8 +15,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/strain/straintest"
 )
 
@@ -46,7 +46,7 @@ func TestAGateSeesTheKernelSendPacketsAgain(t *testing.T) {
 	var served atomic.Pointer[Stream]
 	server := &Server{Identity: site.Identity(pki.Gate, gate.Name), Clock: clk, Strain: lag.Monitor, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
 		served.Store(s)
-		for s.Send(&attempt.Attached{}) == nil {
+		for s.Send(&wire.Attached{}) == nil {
 			clk.Sleep(t.Context(), 0.02)
 		}
 	}}
@@ -55,7 +55,7 @@ func TestAGateSeesTheKernelSendPacketsAgain(t *testing.T) {
 	for range 2 {
 		client := NewClient(site.Identity(pki.Router, "router-0"), new(net.Dialer), clk, lag.Monitor)
 		go client.Run(t.Context())
-		stream, err := client.Call(t.Context(), gate, &attempt.Attach{}, &attempt.Attached{})
+		stream, err := client.Call(t.Context(), gate, &wire.Attach{}, &wire.Attached{})
 		require.NoError(t, err)
 		streams = append(streams, stream)
 	}

@@ -20,9 +20,9 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -31,13 +31,13 @@ type Message any
 
 // A message's kind is its place in this list. The places are part of the protocol: add new ones at the end.
 var messages = []reflect.Type{
-	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*attempt.Proposal](),
-	reflect.TypeFor[*attempt.Reply](), reflect.TypeFor[*Commit](),
-	reflect.TypeFor[*attempt.Attach](), reflect.TypeFor[*attempt.Attached](), reflect.TypeFor[*unused](), reflect.TypeFor[*unused](),
+	reflect.TypeFor[*Events](), reflect.TypeFor[*Failure](), reflect.TypeFor[*wire.Proposal](),
+	reflect.TypeFor[*wire.Reply](), reflect.TypeFor[*Commit](),
+	reflect.TypeFor[*wire.Attach](), reflect.TypeFor[*wire.Attached](), reflect.TypeFor[*unused](), reflect.TypeFor[*unused](),
 	reflect.TypeFor[*Lease](), reflect.TypeFor[*Leased](), reflect.TypeFor[*Ping](),
 	reflect.TypeFor[*prefix.Query](), reflect.TypeFor[*prefix.Found](), reflect.TypeFor[*prefix.Entry](),
 	reflect.TypeFor[*Collect](), reflect.TypeFor[*KeptAnswer](), reflect.TypeFor[*Kept](), reflect.TypeFor[*Watch](),
-	reflect.TypeFor[*Forward](), reflect.TypeFor[*attempt.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
+	reflect.TypeFor[*Forward](), reflect.TypeFor[*wire.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
 	reflect.TypeFor[*Copy](), reflect.TypeFor[*Prefill](), reflect.TypeFor[*Prefilled](), reflect.TypeFor[*Fetched](), reflect.TypeFor[*Release](),
 	reflect.TypeFor[*Fence](),
 }
@@ -107,7 +107,7 @@ type Failure struct {
 	// Withheld says that most of the run's output was held back, so that the next run will grow as large. It comes with fleet.CauseOutgrown.
 	Withheld bool `cbor:",omitempty"`
 	// End is how another site has given up a forwarded request. It takes the place of a Cause.
-	End *attempt.End `cbor:",omitempty"`
+	End *wire.End `cbor:",omitempty"`
 	// OnlyThisPrompt says that a worker can hand over others. It comes with fleet.CausePrefillFailed.
 	OnlyThisPrompt bool `cbor:",omitempty"`
 }
@@ -123,7 +123,7 @@ type Lease struct {
 	// Limit is the key's cap. 0 takes a place regardless, for a request that is already accepted.
 	Limit int
 	// Key is the request's idempotency key, if it has one. Its run then outlives its router, and so must its place.
-	Key attempt.Key
+	Key wire.Key
 	// Call is that of the request's Try, or 0. A try shares the place of one that it replaces.
 	Call uint64 `cbor:",omitempty"`
 	// Router is a random number that tells the process from any other, or 0.
@@ -135,8 +135,8 @@ type Leased struct{ OK bool }
 
 // Watch asks a gate to keep the stream open for as long as a run goes on with no reader.
 type Watch struct {
-	Run attempt.RunID
-	Key attempt.Key
+	Run wire.RunID
+	Key wire.Key
 	// Prolongs has a finished answer kept as if it had just been read, since its key's record has been prolonged.
 	Prolongs bool `cbor:",omitempty"`
 }
@@ -149,7 +149,7 @@ type Collect struct{}
 
 // KeptAnswer is a finished answer, which a stopping gate passes on to another.
 type KeptAnswer struct {
-	Key attempt.Key
+	Key wire.Key
 	Run KeptRun `cbor:"Pointer"`
 	// Answer is to be kept for LeftS more.
 	Answer *chat.Packed `cbor:",omitempty"`
@@ -158,8 +158,8 @@ type KeptAnswer struct {
 
 // KeptRun describes the run of a KeptAnswer.
 type KeptRun struct {
-	ID     attempt.RunID `cbor:"Run"`
-	Model  attempt.Model
+	ID     wire.RunID `cbor:"Run"`
+	Model  wire.Model
 	Digest uint64
 	// Copies counts the times that the answer has been passed on.
 	Copies uint8 `cbor:"Moves,omitempty"`

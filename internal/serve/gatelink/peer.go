@@ -6,7 +6,7 @@ import (
 	"io"
 	"reflect"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -22,8 +22,8 @@ const MaxCopyBytes = 1 << 20
 
 // Copy asks a gate for that KeptAnswer.
 type Copy struct {
-	Run attempt.RunID
-	Key attempt.Key
+	Run wire.RunID
+	Key wire.Key
 }
 
 // WholeAnswer returns the answer of a KeptAnswer that Follow has read, or nil.
@@ -39,7 +39,7 @@ const maxForwardBytes = 256 << 10
 
 // Forward asks another site's router to run a request. The Body, and then the Text, travel after the message.
 type Forward struct {
-	attempt.Forward
+	wire.Forward
 	// Commit is what the receiver's gate gets.
 	Commit    Commit
 	TextBytes int `cbor:",omitempty"`
@@ -51,8 +51,8 @@ type Forward struct {
 type PeerPing struct {
 	Ready bool `cbor:",omitempty"`
 	// WantsCensus asks for a Census in the reply.
-	WantsCensus bool           `cbor:",omitempty"`
-	Census      attempt.Census `cbor:",omitempty"`
+	WantsCensus bool        `cbor:",omitempty"`
+	Census      wire.Census `cbor:",omitempty"`
 }
 
 // Forward sends one, with its body and its text.

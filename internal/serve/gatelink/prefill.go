@@ -3,8 +3,8 @@ package gatelink
 import (
 	"encoding/binary"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -33,7 +33,7 @@ type Prefill struct {
 	Body   []byte
 	Work   run.Work `cbor:",omitzero"`
 	// Decoder is the sender. A gate of 0.6.0 leaves it out.
-	Decoder attempt.Decoder `cbor:",omitzero"`
+	Decoder wire.Decoder `cbor:",omitzero"`
 	// Fence is set if that decoder serves nobody, and fetches the context only to wait out a stall.
 	Fence bool `cbor:",omitempty"`
 }
@@ -57,19 +57,19 @@ type Fetched struct {
 // Release asks a decoder to fetch a context that nobody wants.
 type Release struct {
 	// Model is the decoder's, and Index its position among its gate's instances. The router fills in Index.
-	Model    attempt.Model
+	Model    wire.Model
 	Index    int
 	Endpoint chat.Endpoint `cbor:",omitempty"`
 	CallID   string
 	Params   []byte
 	// Decoder is the one that the context was made for.
-	Decoder attempt.Decoder `cbor:",omitzero"`
+	Decoder wire.Decoder `cbor:",omitzero"`
 }
 
 // Fence asks a router for a context from every worker that a decoder may have fetched from. A router of 0.6.0 closes the stream.
 type Fence struct {
-	Model   attempt.Model
-	Decoder attempt.Decoder
+	Model   wire.Model
+	Decoder wire.Decoder
 	// NoFetchAtMS is the site's time, in Unix milliseconds, when the decoder is last known to have had no fetch open or due. It may be 0.
 	NoFetchAtMS int64 `cbor:",omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -38,7 +39,7 @@ func (c *call) forward() func(nowS float64) {
 	if link := c.away.link; link != nil {
 		c.away.stream, _ = link.Open(ctx, link.router) // the link's pings report why it has failed
 	}
-	stream, verdict := c.away.stream, attempt.Verdict{Refusal: fleet.RefusedDown}
+	stream, verdict := c.away.stream, wire.Verdict{Refusal: fleet.RefusedDown}
 	if stream == nil { // nothing has left
 		c.away.close()
 		return func(nowS float64) { c.Forwarded(nowS, verdict) }
@@ -61,7 +62,7 @@ func (c *call) forward() func(nowS float64) {
 			rt.metrics.forwards.WithLabelValues(site, outcome).Inc()
 		}
 	}
-	if err == nil && verdict.Refusal == fleet.Admitted && (c.Forward.Join == nil || verdict.Fate == attempt.Joined) {
+	if err == nil && verdict.Refusal == fleet.Admitted && (c.Forward.Join == nil || verdict.Fate == wire.Joined) {
 		count("taken")
 		return func(nowS float64) { c.Forwarded(nowS, verdict) }
 	}
@@ -110,7 +111,7 @@ func (c *call) relayAway() func(nowS float64) {
 	case c.State != attempt.Streaming: // the table did not accept the run, and the request has gone on
 		return func(float64) {}
 	case failure == nil && to.delivered:
-		if kept := c.wholeAnswer(attempt.HomeCopies - 1); c.Uncopied() && kept.Answer != nil {
+		if kept := c.wholeAnswer(wire.HomeCopies - 1); c.Uncopied() && kept.Answer != nil {
 			c.rt.runErrand(func() { c.rt.passOn(kept, reach.Gate{}) })
 		}
 		return func(float64) { c.Finished() }
@@ -130,14 +131,14 @@ func (c *call) relayAway() func(nowS float64) {
 // wholeAnswer has no Answer unless the peer has sent it.
 func (c *call) wholeAnswer(copies uint8) *gatelink.KeptAnswer {
 	return &gatelink.KeptAnswer{
-		Key: c.Key, Answer: c.away.stream.WholeAnswer(), LeftS: attempt.KeepS,
+		Key: c.Key, Answer: c.away.stream.WholeAnswer(), LeftS: wire.KeepS,
 		Run: gatelink.KeptRun{ID: c.Source.Run, Model: c.Source.Model, Digest: c.Digest, Copies: copies},
 	}
 }
 
 // copyHome gives a gate of this site the whole answer, if the peer has sent it.
 func (c *call) copyHome() func(nowS float64) {
-	kept := c.wholeAnswer(attempt.HomeCopies)
+	kept := c.wholeAnswer(wire.HomeCopies)
 	var stream *gatelink.Stream
 	if kept.Answer != nil {
 		stream, _ = c.rt.ask(c.ctx, c.Gate, c.Wait, kept, &gatelink.Kept{}) // pings find a gate that has failed

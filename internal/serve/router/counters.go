@@ -3,9 +3,9 @@ package router
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -31,7 +31,7 @@ func (a *arrivals) setRoster(nowS float64, roster *plan.Roster) {
 	before := a.settledS
 	a.settledS = make(map[reach.Gate]float64, len(roster.Members))
 	for i := range roster.Members {
-		gate := attempt.GateOf(&roster.Members[i])
+		gate := wire.GateOf(&roster.Members[i])
 		settledS, known := before[gate]
 		if !known && len(before) > 0 {
 			settledS = nowS + newcomerS

@@ -6,8 +6,8 @@ import (
 	"hash/crc32"
 	"syscall"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -53,7 +53,7 @@ func symptomOf(err error) reach.Symptom {
 }
 
 func (c *call) propose() func(nowS float64) {
-	var reply attempt.Reply
+	var reply wire.Reply
 	var err error
 	c.Proposal.BodyBytes, c.Proposal.FirmBytes = c.gateBytes()
 	c.Proposal.Unstreamed = c.Proposal.Workers && !c.request.Stream
@@ -80,14 +80,14 @@ func (c *call) propose() func(nowS float64) {
 }
 
 func (c *call) attach() func(nowS float64) {
-	var attached attempt.Attached
+	var attached wire.Attached
 	var err error
 	c.Attach.Mark = string(c.mark)
 	c.attached, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Attach, &attached)
 	if err != nil {
 		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
 	}
-	if attached.Fate != attempt.Joined {
+	if attached.Fate != wire.Joined {
 		closeStream(&c.attached)
 	}
 	return func(nowS float64) { c.Attached(nowS, attached) }

@@ -7,11 +7,11 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -58,14 +58,14 @@ func (rt *Router) fence(decoder *gatelink.Stream, asked *gatelink.Fence) {
 }
 
 // serves reports whether an instance may have been a worker for a decoder.
-func serves(decoder *attempt.Model, pool fleet.Pool, model, revision string) bool {
+func serves(decoder *wire.Model, pool fleet.Pool, model, revision string) bool {
 	// A gate that has not heard from its engine does not know its revision.
 	sameWeights := fleet.Continues(revision, decoder.Revision) || fleet.Continues(decoder.Revision, revision)
 	return pool == decoder.Pool.Workers() && model == decoder.Name && sameWeights
 }
 
 // becameDecoder reports whether a departed worker is surely the decoder's own engine, which has not fetched from itself.
-func becameDecoder(roster *plan.Roster, worker *plan.DepartedWorker, decoder attempt.Decoder) bool {
+func becameDecoder(roster *plan.Roster, worker *plan.DepartedWorker, decoder wire.Decoder) bool {
 	return worker.Engines != 0 && slices.ContainsFunc(roster.Members, func(member plan.Member) bool {
 		return member.Name == decoder.Gate && member.Engines == worker.Engines && len(member.Instances) == 1
 	})
@@ -130,7 +130,7 @@ func (e *fenceErrand) reachRanks(ranks int) bool {
 
 func (e *fenceErrand) carryContext() {
 	body := chat.ConnectorTestBody(e.asked.Model.Name)
-	proposal := &attempt.Proposal{
+	proposal := &wire.Proposal{
 		// As a recovery it may have any class, and a worker that a cut has closed takes it.
 		Proposal: admit.Proposal{Prefill: true, Recovery: true, LastResort: true, PromptTokens: 2, MaxTokens: 1, FirstLeftS: run.FetchS},
 		Index:    e.index, BodyBytes: len(body), Fence: true,
@@ -139,8 +139,8 @@ func (e *fenceErrand) carryContext() {
 		return
 	}
 	proposal.Class = e.worker.Classes[0]
-	var reply attempt.Reply
-	worker, err := e.rt.ask(e.rt.life, attempt.GateOf(e.worker), reach.Wait{LeastS: reach.PromptS, MostS: run.FetchS}, proposal, &reply)
+	var reply wire.Reply
+	worker, err := e.rt.ask(e.rt.life, wire.GateOf(e.worker), reach.Wait{LeastS: reach.PromptS, MostS: run.FetchS}, proposal, &reply)
 	if err != nil {
 		return
 	}

@@ -13,10 +13,10 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -92,26 +92,26 @@ type guest struct {
 }
 
 // read takes the rest of a forward, if there is room for it. What the body itself gives is not taken on the peer's word.
-func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
+func (g *guest) read(f *gatelink.Forward) wire.Verdict {
 	arrivedS, commit := g.rt.Clock.NowS(), &f.Commit
-	full := attempt.Verdict{Refusal: fleet.RefusedBusy}
+	full := wire.Verdict{Refusal: fleet.RefusedBusy}
 	if !g.charge.request.Try(g.charge.fixedBytes+readingCopies*commit.BodyBytes+receivedCopies*f.TextBytes) || g.stream.ReadRest(f) != nil {
 		return full
 	}
 	g.charge.fixedBytes += receivedCopies * f.TextBytes
 	if f.Join != nil {
 		g.id, g.mark, g.request = requestID(commit.RequestID), []byte(commit.Mark), new(chat.Request)
-		return attempt.Verdict{}
+		return wire.Verdict{}
 	}
 	if !g.charge.request.Try(g.charge.parsingBytes(commit.Body, false)) {
 		return full
 	}
 	if commit.Endpoint > chat.Embeddings {
-		return attempt.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not know the request's API"}
+		return wire.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not know the request's API"}
 	}
 	var err *chat.Error
 	if g.request, err = commit.Endpoint.ParseAgain(commit.Body, nil); err != nil {
-		return attempt.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not accept the request's body"}
+		return wire.Verdict{Refusal: fleet.RefusedModel, Reason: "this site does not accept the request's body"}
 	}
 	g.charge.fixedBytes += cap(g.request.Body)
 	g.charge.keepText(0)
@@ -132,7 +132,7 @@ func (g *guest) read(f *gatelink.Forward) attempt.Verdict {
 	}
 	readingS := g.rt.Clock.NowS() - arrivedS
 	f.WaitedS, f.FirstLeftS, f.DecideS = f.WaitedS+readingS, f.FirstLeftS-readingS, max(f.DecideS-readingS, 0)
-	return attempt.Verdict{}
+	return wire.Verdict{}
 }
 
 // onlyTrace keeps a peer from giving this site's engines any header that a client could not.
@@ -163,20 +163,20 @@ func (g *guest) serve(f *gatelink.Forward) {
 			g.tell(verdict)
 		}
 	})
-	if g.admitted && g.End.Outcome != attempt.Cancelled {
-		if g.End.Outcome != attempt.Completed {
+	if g.admitted && g.End.Outcome != wire.Cancelled {
+		if g.End.Outcome != wire.Completed {
 			_ = g.stream.Send(&gatelink.Failure{End: &g.End, Reason: g.reason}) // the peer takes a dead stream in the same way
 		}
 		// A draining router stays until the end has arrived. The first site may wait long for its table, and have no copy of the text.
 		for g.rt.Clock.Sleep(g.ctx, keytable.RenewS/2) {
-			if g.End.Outcome == attempt.Completed && g.Key.OfPeersCallers() {
+			if g.End.Outcome == wire.Completed && g.Key.OfPeersCallers() {
 				g.rt.tell(g.Source.Gate, &gatelink.Watch{Run: g.Source.Run, Key: g.Key, Prolongs: true})
 			}
 		}
 	}
 }
 
-func (g *guest) tell(verdict attempt.Verdict) {
+func (g *guest) tell(verdict wire.Verdict) {
 	g.admitted = verdict.Refusal == fleet.Admitted
 	if !g.joins {
 		g.rt.metrics.guests.WithLabelValues(g.site, verdict.Refusal.String()).Inc()

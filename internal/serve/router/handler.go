@@ -17,9 +17,9 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/node"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -174,7 +174,7 @@ func (c *call) readResume(header http.Header) *chat.Error {
 	c.Repeated = header.Get(chat.HeaderRepeat) != ""
 	try, err := chat.ParseTry(header.Get(chat.HeaderTry))
 	if try.Call != "" {
-		c.Try = attempt.Try{Call: xxhash.Sum64String(try.Call) | 1, Number: uint32(min(try.Number, math.MaxUint32))}
+		c.Try = wire.Try{Call: xxhash.Sum64String(try.Call) | 1, Number: uint32(min(try.Number, math.MaxUint32))}
 	}
 	return err
 }

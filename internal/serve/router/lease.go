@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -102,7 +102,7 @@ func (c *call) leave() {
 type lease struct {
 	rt   *Router
 	name string
-	key  attempt.Key
+	key  wire.Key
 	call uint64
 
 	mu      sync.Mutex

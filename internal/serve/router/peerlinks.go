@@ -21,6 +21,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/peering"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -108,7 +109,7 @@ func (rt *Router) keepPeer(life, ctx context.Context, client *peering.Client) {
 }
 
 // pingS allows for a fast clock, which does not make the network faster.
-func (rt *Router) pingS() float64 { return attempt.PeerPingS * max(rt.Clock.Scale(), 1) }
+func (rt *Router) pingS() float64 { return wire.PeerPingS * max(rt.Clock.Scale(), 1) }
 
 // relink asks a site where its routers are, and links to some. While it has no leader, the old links stay.
 func (rt *Router) relink(life, ctx context.Context, site *peerSite) {
@@ -148,7 +149,7 @@ func (s *peerSite) choose(addresses []string, seed uint64) (wanted []string) {
 	slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
 	hopeful := 0
 	for _, address := range slices.Compact(addresses) {
-		if hopeful == attempt.LinksPerPeer || len(wanted) == 4*attempt.LinksPerPeer {
+		if hopeful == wire.LinksPerPeer || len(wanted) == 4*wire.LinksPerPeer {
 			break
 		}
 		wanted = append(wanted, address)
@@ -216,7 +217,7 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 			return
 		}
 		if err == nil && ping.WantsCensus {
-			link.censusDueS = sentS + attempt.CensusS
+			link.censusDueS = sentS + wire.CensusS
 			rt.core.HeardCensus(site.Peer.Name, reply.Census)
 		}
 		if err == nil && reply.Ready {
@@ -252,7 +253,7 @@ func (rt *Router) widen(ctx context.Context, link *peerLink, tripS float64) {
 
 // usable lists the links that may take a new request.
 func (rt *Router) usable(site *peerSite) (links []*peerLink) {
-	sinceS := rt.Strain.AwakeS() - attempt.LeastPeerSilenceS*max(rt.Clock.Scale(), 1)
+	sinceS := rt.Strain.AwakeS() - wire.LeastPeerSilenceS*max(rt.Clock.Scale(), 1)
 	for _, link := range site.links {
 		if link.readyS > max(sinceS, 0) {
 			links = append(links, link)

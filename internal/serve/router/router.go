@@ -31,6 +31,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
@@ -182,7 +183,7 @@ func (rt *Router) Ready() error {
 	var position reach.Position
 	rt.decide(func(float64) { position = rt.core.Reach.Position() })
 	if position == reach.CutOff {
-		return errors.New(attempt.CutOffReason)
+		return errors.New(wire.CutOffReason)
 	}
 	if roster := rt.feed.View().Roster; roster == nil || len(roster.Members) == 0 {
 		return errors.New("no gate is known yet")
@@ -282,7 +283,7 @@ func (rt *Router) connectAhead(ctx context.Context) {
 		before := known
 		known = map[reach.Gate]bool{}
 		for _, at := range rand.Perm(len(members)) {
-			gate := attempt.GateOf(members[at])
+			gate := wire.GateOf(members[at])
 			known[gate] = true
 			if !before[gate] && ctx.Err() == nil {
 				slots <- struct{}{}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -76,8 +77,8 @@ func (c *call) leaveRecord() {
 // prolong sends an Op that may start a finished record's time again, and has the text kept for as long.
 func (rt *Router) prolong(ctx context.Context, op keytable.Op) {
 	result := rt.askTable(ctx, op, keytable.RenewS)
-	if run := attempt.RunOf(&result.Record); result.Outcome == keytable.Done && run.Site == "" {
-		rt.tell(run.Gate, &gatelink.Watch{Run: run.Run, Key: attempt.Key(op.Key), Prolongs: true})
+	if run := wire.RunOf(&result.Record); result.Outcome == keytable.Done && run.Site == "" {
+		rt.tell(run.Gate, &gatelink.Watch{Run: run.Run, Key: wire.Key(op.Key), Prolongs: true})
 	}
 }
 

@@ -3,9 +3,9 @@ package router
 import (
 	"sync"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
 
@@ -85,7 +85,7 @@ func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
 			return true
 		}
 		relocate := keytable.Op{
-			Verb: keytable.Relocate, Key: keytable.Key(kept.Key), Run: kept.Run.ID, Place: attempt.PlaceOf(receiver), Copies: kept.Run.Copies,
+			Verb: keytable.Relocate, Key: keytable.Key(kept.Key), Run: kept.Run.ID, Place: wire.PlaceOf(receiver), Copies: kept.Run.Copies,
 		}
 		rt.relocate(relocate, kept.LeftS)
 		return rt.life.Err() == nil // or nobody would tell the table

@@ -1,4 +1,4 @@
-package attempt
+package wire
 
 import (
 	"encoding/binary"
@@ -47,10 +47,28 @@ type Handle [12]byte
 
 // NewHandle is for a run at the gate of that name.
 func NewHandle(gateName string, run RunID) (h Handle) {
-	binary.BigEndian.PutUint32(h[:], uint32(hash([]byte(gateName))))
+	binary.BigEndian.PutUint32(h[:], uint32(Hash([]byte(gateName))))
 	binary.BigEndian.PutUint64(h[4:], uint64(run))
 	return h
 }
 
-func (h Handle) gateHash() uint32 { return binary.BigEndian.Uint32(h[:]) }
-func (h Handle) run() RunID       { return RunID(binary.BigEndian.Uint64(h[4:])) }
+// GateHash is the low half of the Hash of the gate's name.
+func (h Handle) GateHash() uint32 { return binary.BigEndian.Uint32(h[:]) }
+
+// Run is the run that the handle names.
+func (h Handle) Run() RunID { return RunID(binary.BigEndian.Uint64(h[4:])) }
+
+// GuestKey stands for one private key of a peer or, with no seal, for all its callers' keys.
+// It is private, so that gates keep its runs for repeats and the key table has no part.
+// No client's key and no other peer's equals it, so only that peer can join those runs.
+func GuestKey(site string, seal uint64) (key Key) {
+	sum := Hash([]byte(site))
+	binary.BigEndian.PutUint64(key[:], sum^seal)
+	binary.BigEndian.PutUint32(key[TenantAt:], uint32(sum))
+	return key.WithPrivate(true)
+}
+
+// OfPeersCallers reports whether the key is a GuestKey with no seal.
+func (k Key) OfPeersCallers() bool {
+	return k.Private() && binary.BigEndian.Uint32(k[4:]) == k.Tenant() && [3]byte(k[8:]) == [3]byte{}
+}

@@ -1,4 +1,4 @@
-package attempt
+package wire
 
 import (
 	"slices"
@@ -69,6 +69,17 @@ type Reply struct {
 	Run       RunID
 	Model     Model
 	Loss      reach.LossReport
+}
+
+// GateOf says how to reach a member of the roster.
+func GateOf(member *plan.Member) reach.Gate {
+	return reach.Gate{Name: member.Name, HostPort: member.Address}
+}
+
+// Decoder names an instance by its gate, and its position among that gate's instances.
+type Decoder struct {
+	Gate  string
+	Index int
 }
 
 // Pointer says where a run is.
