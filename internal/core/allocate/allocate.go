@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -28,98 +29,87 @@ type Settings struct {
 	OneRanking bool
 }
 
-// State is all that an allocator remembers, and what a successor takes over.
-type State struct {
-	// Lanes has one entry a pool.
-	Lanes     []Lanes
-	Readiness Readiness
-	Standing  Standing
-	Steering  Steering
-	Hold      Hold
-	Backlog   Backlog
-}
-
-// Clone returns a copy that shares nothing.
-func (s State) Clone() State {
-	s.Lanes = slices.Clone(s.Lanes)
-	return s
-}
-
 // Allocator makes each plan's choices from the Forecaster that it was made with.
 type Allocator struct {
 	Settings
 	State
-	f *forecast.Forecaster
+	f      *forecast.Forecaster
+	ladder ladder
 
-	levers [leverCount]lever
-	// options are the deepest cuts that ever more use of the levers allows, and most is the greatest use of each.
-	options []option
-	most    Uses
-	// ready is the allocation with no limit at all, and normal that with no command on the site. fewest is the tightest, and chosen the last plan's.
-	ready, normal, fewest, chosen forecast.Allocation
+	// order is the last Step's.
+	order *plan.Order
+	// ready meets no limit at all, standing the standing limits, normal a backlog's rebound too, and commanded the commands too.
+	// chosen meets every limit, and is the last plan's.
+	ready, standing, normal, commanded, chosen outcome
+	// fewest is the tightest allocation for the levers of the last tier that had a limit.
+	fewest forecast.Allocation
+	// tracked has the limits that the plan under way has met so far.
+	tracked map[LimitID]bool
+
 	// lasting is how many of each pool's instances the feeds will leave uncapped once their present work has ended.
 	lasting []int
 	// wouldCap has the results of WouldCap since the last full forecast.
-	wouldCap map[Ceiling][]plan.SlotSet
-	// admitted has an entry for each pool.
-	admitted []admission
-	opening  opening
-	sample   sample // scratch space
+	wouldCap map[feedLevel][]plan.SlotSet
+	// admitted has an entry for each pool. hadDemand is set if the last full forecast had work that can wait.
+	admitted  []admission
+	hadDemand bool
+	opening   opening
+	sample    sample // scratch space
 }
 
 // New returns an allocator for so many pools.
 func New(settings Settings, f *forecast.Forecaster, pools int) *Allocator {
-	return &Allocator{Settings: settings, f: f, levers: newLevers(), State: State{Lanes: slices.Repeat([]Lanes{newLanes()}, pools)}}
+	state := State{Lanes: slices.Repeat([]Lanes{newLanes()}, pools), Limits: map[LimitID]Tracking{}, Tiers: map[string]*Steering{}}
+	return &Allocator{Settings: settings, State: state, f: f, ladder: newLadder(f, newLevers()), tracked: map[LimitID]bool{}}
 }
 
 // Choice is one plan's worth of decisions.
 type Choice struct {
 	forecast.Allocation
+	Routing Routing
 	// Pools has one entry a pool.
 	Pools []plan.PoolPlan
-	// Uses is the use of the levers that gives Moves.
-	Uses Uses
 }
 
 // Step decides for the forecaster's latest estimate, and writes each instance's role into roles. order is nil outside a command.
+// The allocator's other methods then answer for that estimate and that order.
 func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
+	a.order = order
 	if a.f.Fresh {
-		a.weighLevers()
-		a.wouldCap = map[Ceiling][]plan.SlotSet{}
+		a.ladder.renew()
+		a.hadDemand, a.wouldCap = hasDemand(a.f.Estimate), map[feedLevel][]plan.SlotSet{}
 	}
-	if a.f.Renewed && a.Hold.Cutting(order) == nil {
-		a.followCommitment()
-	}
-	if order != nil && a.f.NowS >= order.EndS && a.Hold.Cutting(order) != nil {
-		a.Readiness.dropNotice()
-	}
-	a.ready = a.readyAllocation()
-	a.normal = a.underRebound(a.keepStanding())
-	choice := Choice{Allocation: a.normal, Uses: a.Standing.Uses}
-	a.followHold(order)
+	a.meetLimits()
 	if a.f.Renewed {
 		a.followNeed(!a.Hold.Free)
 	}
-	switch {
-	case order == nil:
-		a.Steering = Steering{}
-	case a.Hold.Free && a.f.UnheardS == 0: // with no reports, nobody would see a ceiling begin to bind
-		a.Steering, order = Steering{NoiseKW: a.f.NoiseKW(a.normal)}, nil
-	default:
-		choice.Allocation = a.steer(order)
-		choice.Uses = a.Steering.Uses
-	}
-	a.chosen = choice.Allocation
+	choice := Choice{Allocation: a.chosen.Allocation, Routing: a.ladder.routing(a.chosen.uses)}
+	choice.Routing.Trim = a.commanded.trim
+
+	commanded := a.steersTo(order)
 	// While power is falling, a small error of timing is a large one of power, and says nothing of the hold.
-	shedding := a.Steering.Hurried(order) && a.f.NowS < order.StartS+settlingS
+	shedding := commanded && a.Hurried(order) && a.f.NowS < order.StartS+settlingS
 	for _, p := range a.f.Pools {
 		a.Lanes[p.ID].BriefBusy = 0
-		laid := a.layOut(p, order != nil, roles)
+		laid := a.layOut(p, commanded, roles)
 		if laid.Lanes != nil && !shedding && !a.flooded(p) {
-			a.f.Expect(p, a.chosen, a.Lanes[p.ID].BriefBusy)
+			a.f.Expect(p, a.chosen.Allocation, a.Lanes[p.ID].BriefBusy)
 		}
-		laid.Waiting = a.pace(p, choice.Uses[Wait], order != nil)
+		laid.Waiting = a.pace(p, choice.Routing.Held, commanded)
 		choice.Pools = append(choice.Pools, laid)
 	}
 	return choice
+}
+
+// meetLimits starts from the allocation for a site with no limit, and lowers it for each tier in turn.
+func (a *Allocator) meetLimits() {
+	a.ready = a.getReady()
+	a.standing = a.meet(standingTier, slices.Concat(a.siteLimits(), a.uncappedLimits()), a.ready)
+	a.normal = a.meet(reboundTier, a.reboundLimits(), a.standing)
+	a.followHold(a.order)
+	a.commanded = a.meetCommands(a.order)
+	a.chosen = a.commanded
+
+	maps.DeleteFunc(a.Limits, func(id LimitID, _ Tracking) bool { return !a.tracked[id] })
+	clear(a.tracked)
 }

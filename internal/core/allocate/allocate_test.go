@@ -36,7 +36,7 @@ func newSite(e *forecast.Estimate, settings allocate.Settings) *site {
 func (s *site) run(seconds int, order *plan.Order) (choice allocate.Choice) {
 	for range seconds {
 		s.e.NowS, s.e.ElapsedS = s.e.NowS+1, 1
-		s.f.Update(s.e, true, s.Steering.Hurried(order))
+		s.f.Update(s.e, true, s.Hurried(order))
 		choice = s.Step(order, s.roles)
 	}
 	return choice
@@ -66,11 +66,11 @@ func movedShare(e *forecast.Estimate, f *forecast.Flow, choice allocate.Choice) 
 
 func TestFlexibleWorkMovesAheadOnlyIfAllowedAndNeededAndHeaviestFirst(t *testing.T) {
 	e, short, long := mixed()
-	assert.Zero(t, newSite(e, allocate.Settings{ReadyForKW: new(1000.0)}).run(60, nil).Uses[allocate.Downgrade])
-	assert.Zero(t, newSite(e, allocate.Settings{ReadyForKW: new(1.0), FlexAheadShare: 0.1}).run(60, nil).Uses[allocate.Downgrade])
+	assert.Zero(t, newSite(e, allocate.Settings{ReadyForKW: new(1000.0)}).run(60, nil).Routing.LaterPool)
+	assert.Zero(t, newSite(e, allocate.Settings{ReadyForKW: new(1.0), FlexAheadShare: 0.1}).run(60, nil).Routing.LaterPool)
 
 	choice := newSite(e, allocate.Settings{ReadyForKW: new(1000.0), FlexAheadShare: 0.1}).run(60, nil)
-	assert.InDelta(t, 0.095, choice.Uses[allocate.Downgrade], 0.005)
+	assert.InDelta(t, 0.095, choice.Routing.LaterPool, 0.005)
 	assert.InDelta(t, 0.475, movedShare(e, long, choice), 0.025)
 	assert.Zero(t, movedShare(e, short, choice))
 }
@@ -159,14 +159,14 @@ func TestACutsMarginCoversTheMetersNoise(t *testing.T) {
 	order := &plan.Order{CommandID: "a", EndS: 90, ReleaseS: 30, BaselineKW: e.Site.KW, CutKW: cutKW, Margin: plan.DefaultMargin}
 	s.run(1, order)
 	meanErrorKW := meterNoiseKW / math.Sqrt(plan.DefaultBaselineS)
-	assert.Greater(t, order.BaselineKW-s.TargetKW(e.NowS, order), cutKW+forecast.MomentDeviations*meanErrorKW)
+	assert.Greater(t, order.BaselineKW-s.TargetKW(e.NowS), cutKW+forecast.MomentDeviations*meanErrorKW)
 }
 
 func TestTheOfferWithoutALeverIsThatOfASiteWhereItCannotBeUsed(t *testing.T) {
 	e, _, _ := mixed()
 	s := newSite(e, allocate.Settings{})
 	s.run(1, nil)
-	withoutKW := s.FirmWithoutKW(e.Site.KW, allocate.Downgrade)
+	withoutKW := s.DeepestWithout(func(t allocate.Traits) bool { return t.Degrades }).FirmKW(e.Site.KW, forecast.DeadlineS, 0)
 	assert.Less(t, withoutKW, s.FirmKW(e.Site.KW, forecast.DeadlineS))
 
 	e, short, long := mixed()
@@ -180,7 +180,7 @@ func TestALeverIsPulledOnlyAsFarAsACutNeeds(t *testing.T) {
 	useFor := func(cutKW float64) float64 {
 		e, _, _ := mixed()
 		order := &plan.Order{CommandID: "a", EndS: 90, ReleaseS: 30, BaselineKW: 1000, CutKW: cutKW}
-		return newSite(e, allocate.Settings{}).run(1, order).Uses[allocate.Downgrade]
+		return newSite(e, allocate.Settings{}).run(1, order).Routing.LaterPool
 	}
 	assert.Zero(t, useFor(5))
 	assert.Positive(t, useFor(1000))
@@ -197,7 +197,7 @@ func TestRoomIsWhatTheInstancesAndTheLimitsLeave(t *testing.T) {
 		}
 		s := newSite(e, settings)
 		s.run(1, order)
-		return s.Room(extra, order)
+		return s.Room(extra)
 	}
 	free := roomUnder(allocate.Settings{}, 0)
 	assert.InDelta(t, 90, large.InstancesFor(large.SteadyLoad(nil).Times(1+free), large.PackedS()), 0.01)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // Other sites' offers rest on this site's grants, and a call sends all of that work at once. So a grant has only the power that
@@ -45,34 +44,34 @@ func (o *opening) follow(nowS, kw float64) float64 {
 
 // grantKW is the power that all guests together may draw, when those that are here are priced at presentKW.
 // rereading is the power for reading the asked work's contexts again, over that for the rest of the work.
-func (a *Allocator) grantKW(presentKW, rereading float64, order *plan.Order) float64 {
-	spareKW := a.spareKW(order)
+func (a *Allocator) grantKW(presentKW, rereading float64) float64 {
+	spareKW := a.spareKW()
 	if math.IsInf(spareKW, 1) {
 		return spareKW
 	}
 	lastingKW := guestPowerShare * max(presentKW+spareKW, 0)
-	atOnceKW := min(guestPowerShare*(presentKW+unusedShare*spareKW), presentKW+a.suddenKW(order))
+	atOnceKW := min(guestPowerShare*(presentKW+unusedShare*spareKW), presentKW+a.suddenKW())
 	atOnceKW = min(a.opening.follow(a.f.NowS, max(atOnceKW, 0)), lastingKW)
 	return numeric.Between(lastingKW, atOnceKW, min(rereading/fullRereading, 1))
 }
 
 // suddenKW is the largest step in load that keeps every limit on the site, while packing makes room for it.
 // A ready site draws nearly its limit, and its instances take seconds to empty.
-func (a *Allocator) suddenKW(order *plan.Order) float64 {
+func (a *Allocator) suddenKW() float64 {
 	limitKW := math.Inf(1)
 	if a.LimitKW > 0 {
 		limitKW = a.LimitKW
 	}
-	for _, each := range order.All() {
+	for _, each := range a.order.All() {
 		if a.f.NowS < each.EndS {
 			limitKW = min(limitKW, each.BaselineKW-each.CutKW)
 		}
 	}
-	fromKW := min(a.f.Site.KW, a.lowestTargetKW(order))
+	fromKW := min(a.f.Site.KW, a.lowestTargetKW())
 	// roomKJ is the energy that the step may add to the window which ends afterS after it.
 	roomKJ, mostKW := limitWindowS*max(limitKW-fromKW, 0), math.Inf(1)
 	for afterS := 1.0; afterS <= limitWindowS; afterS++ {
-		roomKJ += max(fromKW-a.options[0].At(afterS-0.5-packLagS).Mean, 0)
+		roomKJ += max(fromKW-a.ladder.packingAlone().At(afterS-0.5-packLagS).Mean, 0)
 		mostKW = min(mostKW, roomKJ/(afterS+lease.BurstS)) // a lease may run that far ahead of its rate
 	}
 	return mostKW

@@ -45,18 +45,18 @@ func (s *shape) sizeLongPromptLane(p *forecast.Pool) {
 	s.wanted[plan.Heavy] = max(s.wanted[plan.Heavy], s.fewest[plan.Heavy])
 }
 
-// aroundGroups returns the allocations to steer between while a cut is held. A group takes many seconds to empty, so closing one does nothing
-// for the next moment, and steering would close them all by turns. So groups keep the count that the hold needs, while other pools can make up the difference.
-func (a *Allocator) aroundGroups(held forecast.Allocation, targetKW float64) (least, most forecast.Allocation) {
-	least, most = between(a.fewest, a.normal, 0), between(a.fewest, a.normal, 1)
+// aroundGroups narrows the allocations to steer between while a cut is held. A group takes many seconds to empty, so closing one does nothing
+// for the next moment, and steering would close them all by turns. Groups therefore keep the count that the hold needs, while other pools can make up the difference.
+func (a *Allocator) aroundGroups(fewest, roomiest, held forecast.Allocation, aimKW float64) (least, most forecast.Allocation) {
+	least, most = between(fewest, roomiest, 0), between(fewest, roomiest, 1)
 	found := false
 	for id, p := range a.f.Pools {
 		if p.Profile.Ranks > 1 {
 			least.Busy[id], most.Busy[id], found = held.Busy[id], held.Busy[id], true
 		}
 	}
-	if !found || a.f.Power(least, forecast.Soon).Mean > targetKW || a.f.Power(most, forecast.Soon).Mean < targetKW {
-		return a.fewest, a.normal
+	if !found || a.f.Power(least, forecast.Soon).Mean > aimKW || a.f.Power(most, forecast.Soon).Mean < aimKW {
+		return fewest, roomiest
 	}
 	return least, most
 }

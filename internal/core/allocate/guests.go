@@ -3,50 +3,23 @@ package allocate
 import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
 // Guests are the requests that other sites send here. They are traffic like any other, but for two things: they get only
 // the room that this site's own limits leave, and they are the first to go when a limit needs it back.
 
-// guests is the Guests lever. Its use is the share by which grants are lowered.
-type guests struct{ e *forecast.Estimate }
-
-func (*guests) easePerS() float64 { return 0.1 }
-
-func (*guests) after(use float64) float64 { return use + 0.25 }
-
-func (l *guests) weigh(e *forecast.Estimate) (most float64) {
-	const leastShare = 1e-3
-	l.e = e
-	for _, f := range e.Flows {
-		if f != nil && f.GuestShare > leastShare {
-			return 1
-		}
-	}
-	return 0
-}
-
-func (l *guests) pull(use float64, moves forecast.Moves) {
-	for id, f := range l.e.Flows {
-		if f != nil {
-			moves[id].Taken += use * f.GuestShare
-		}
-	}
-}
-
 // Hosts reports whether the site takes guests at all. It takes none in a cut, where they would only move power within the called area.
 // Nor does it before a scheduled cut, whose baseline they would raise.
-func (a *Allocator) Hosts(order *plan.Order) bool {
-	return (order == nil || order.OnlyCeilings()) && a.NoticeKW == 0 && a.f.UnheardS == 0 && a.f.WatchedS >= warmS
+func (a *Allocator) Hosts() bool {
+	return (a.order == nil || a.order.OnlyCeilings()) && a.NoticeKW == 0 && a.f.UnheardS == 0 && a.f.WatchedS >= warmS
 }
 
 // GuestRoom is how many packed instances of each pool all guests together may fill: within the latency targets and every limit,
 // by packing alone, and with a commitment still on offer. present is their load now, outside the keepers.
-// Pools share the power in the proportions of asked. Call it after Step, with the same order.
-func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order) []float64 {
+// Pools share the power in the proportions of asked.
+func (a *Allocator) GuestRoom(present, asked []forecast.Load) []float64 {
 	rooms := make([]float64, len(a.f.Pools))
-	if !a.Hosts(order) {
+	if !a.Hosts() {
 		return rooms
 	}
 	gainKW := a.f.Site.SettledGain / 1000
@@ -62,8 +35,8 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 		cachedW, _ := packedW(p, asked[id])
 		cachedKW += gainKW * cachedW
 	}
-	times := numeric.Ratio(a.grantKW(presentKW, numeric.Ratio(askedKW-cachedKW, cachedKW), order), askedKW)
-	kept := 1 - max(a.Standing.Uses[Guests], a.Steering.Uses[Guests])
+	times := numeric.Ratio(a.grantKW(presentKW, numeric.Ratio(askedKW-cachedKW, cachedKW)), askedKW)
+	kept := 1 - a.ladder.routing(a.chosen.uses).TurnedAway
 	for id, size := range sizes {
 		if size > 0 {
 			rooms[id] = kept * min(rooms[id], times*size)

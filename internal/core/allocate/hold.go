@@ -19,8 +19,8 @@ type Hold struct {
 	FreeAtS, UntilS float64
 }
 
-// Shifted is a copy on a clock that is byS ahead.
-func (h Hold) Shifted(byS float64) Hold {
+// shifted is a copy on a clock that is byS ahead.
+func (h Hold) shifted(byS float64) Hold {
 	if h == (Hold{}) {
 		return h
 	}
@@ -59,9 +59,10 @@ func (a *Allocator) binds(ceiling *plan.Order) bool {
 	if f.NowS >= ceiling.EndS {
 		return !a.Hold.Free // its release gives back what was held
 	}
-	targetKW := a.heldKW(f.NowS+f.SoonS, ceiling)
+	limit := a.commandLimit(ceiling)
+	targetKW := limit.aimKW(f.NowS+f.SoonS, a.steering(commandTier).Noise)
 	if f.WatchedS < warmS {
 		return f.Site.KW > nearShare*targetKW
 	}
-	return max(f.Power(a.normal, forecast.Soon).Mean, f.Site.NowKW) > targetKW
+	return max(f.Power(a.normal.Allocation, forecast.Soon).Mean, f.Site.NowKW) > targetKW
 }

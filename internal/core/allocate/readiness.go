@@ -41,14 +41,21 @@ type Readiness struct {
 	Noticed bool
 }
 
-// aheadUses is the use of the levers with no limit in force, for a commitment's sake.
-func (a *Allocator) aheadUses() Uses {
-	return Uses{Downgrade: max(-a.Readiness.Ease, 0) * aheadUse * a.FlexAheadShare}.atMost(a.most)
+// getReady returns the outcome for a site with no limit. For a commitment's sake it may pull the levers that degrade answers.
+func (a *Allocator) getReady() outcome {
+	if cutting := a.Hold.Cutting(a.order); cutting == nil && a.f.Renewed {
+		a.followCommitment()
+	} else if cutting != nil && a.f.NowS >= cutting.EndS {
+		a.Readiness.dropNotice()
+	}
+	d, aheadShare := &a.ladder, max(-a.Readiness.Ease, 0)*aheadUse*a.FlexAheadShare
+	uses := d.only(d.each(func(l *lever) float64 { return min(aheadShare, d.most.of(l)) }), degrades)
+	return outcome{Allocation: a.readyAllocation(d.pull(uses).Moves), uses: uses}
 }
 
 // allowed is the fewest instances that keep the latency allowances.
 func (a *Allocator) allowed() forecast.Allocation {
-	least := a.f.Fewest(nil, 0)
+	least := a.ladder.fewest(nil)
 	for id, p := range a.f.Pools {
 		lanes := min(a.Lanes[id].Least, len(p.Instances))
 		if a.Save && lanes > 0 { // Fewest has room for the brief requests too, which run elsewhere
@@ -59,9 +66,8 @@ func (a *Allocator) allowed() forecast.Allocation {
 	return least
 }
 
-// readyAllocation is the one for a site with no limit.
-func (a *Allocator) readyAllocation() forecast.Allocation {
-	moves := a.moves(a.aheadUses())
+// readyAllocation keeps about as many instances busy as plain spreading would, or as few as a commitment allows.
+func (a *Allocator) readyAllocation(moves forecast.Moves) forecast.Allocation {
 	ready := forecast.Allocation{Busy: make([]int, len(a.f.Pools)), Moves: moves}
 	for id, p := range a.f.Pools {
 		if len(p.Instances) == 0 {
@@ -164,7 +170,7 @@ func (r *Readiness) dropNotice() {
 // packedSurplusKW is the most that moving more work ahead could add to the offer. It frees packed instances, but a cut keeps
 // the fewest busy anyway. Past that it only takes away the answers that keep a pool's baseline up, and the result is under 0.
 func (a *Allocator) packedSurplusKW() float64 {
-	fewest := a.f.Fewest(a.moves(a.deepest().uses), 0)
+	fewest := a.f.Fewest(a.inDeepestCut(), 0)
 	mostKW := math.Inf(-1)
 	for id, p := range a.f.Pools {
 		if fewest.Busy[id] > 0 {

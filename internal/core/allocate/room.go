@@ -25,8 +25,8 @@ func spareUncapped(p *forecast.Pool) float64 {
 }
 
 // Room is how many times an extra load would fit at the site, which has one entry a pool. It must fit within the latency targets
-// and within every limit, by packing alone, and leave a commitment on offer. Call it after Step, with the same order.
-func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
+// and within every limit, by packing alone, and leave a commitment on offer.
+func (a *Allocator) Room(extra []forecast.Load) float64 {
 	if !a.f.Learned {
 		return 0
 	}
@@ -46,7 +46,7 @@ func (a *Allocator) Room(extra []forecast.Load, order *plan.Order) float64 {
 		}
 		addedKW += a.f.Site.SettledGain * PackedKW(p, extra[id])
 	}
-	return min(times, numeric.Ratio(max(a.spareKW(order), 0), addedKW))
+	return min(times, numeric.Ratio(max(a.spareKW(), 0), addedKW))
 }
 
 // PackedKW is what a load adds to the power of a pool's accelerators when it is packed.
@@ -59,19 +59,14 @@ func PackedKW(p *forecast.Pool, load forecast.Load) float64 {
 }
 
 // spareKW is how much more the site may draw once it is packed. Until then long answers keep more instances awake, but new work would share those.
-func (a *Allocator) spareKW(order *plan.Order) float64 {
-	spareKW := a.lowestTargetKW(order) - a.options[0].At(plan.NoticeS).Above(forecast.HoldDeviations)
-	if a.ReadyForKW != nil && *a.ReadyForKW > 0 && a.Hold.Cutting(order) == nil {
+func (a *Allocator) spareKW() float64 {
+	spareKW := a.lowestTargetKW() - a.ladder.packingAlone().At(plan.NoticeS).Above(forecast.HoldDeviations)
+	if a.ReadyForKW != nil && *a.ReadyForKW > 0 && a.Hold.Cutting(a.order) == nil {
 		// Readiness that is being saved can be bought back, but what a cut must still serve comes off the offer.
 		spareKW = min(spareKW, a.FirmKW(a.f.Site.KW, forecast.DeadlineS)+a.Readiness.SavedKW/a.f.Site.SettledGain-*a.ReadyForKW)
 	}
 	return spareKW
 }
 
-// lowestTargetKW is the power to aim for under both LimitKW and an order, which may be nil.
-func (a *Allocator) lowestTargetKW(order *plan.Order) float64 {
-	if order == nil {
-		return a.StandingKW()
-	}
-	return min(a.StandingKW(), a.TargetKW(a.f.NowS, order))
-}
+// lowestTargetKW is the power to aim for under both the standing limits and the commands.
+func (a *Allocator) lowestTargetKW() float64 { return min(a.StandingKW(), a.TargetKW(a.f.NowS)) }

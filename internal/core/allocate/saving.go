@@ -31,7 +31,7 @@ func (a *Allocator) overSavingKW() float64 {
 	if a.SavesAll() {
 		return 0
 	}
-	saving := a.f.Fewest(nil, 0)
+	saving := a.ladder.fewest(nil)
 	for id, p := range a.f.Pools {
 		if len(p.Instances) > 0 {
 			busy := savingLooseness * p.InstancesFor(p.Present(nil), a.SavingTokenS(p))

@@ -30,12 +30,13 @@ func (a *Allocator) fallback(order *plan.Order) forecast.Allocation {
 	if leftS > forecast.DeadlineS-settlingS && a.f.NowS < order.EndS && order.RampDownKWPerS == 0 && (leftS > 0 || a.f.UnheardS == 0) {
 		aheadS = numeric.Clamp(leftS+a.f.UnheardS, plan.StaleS, forecast.DeadlineS)
 	}
-	least, targetKW := a.fewest, min(a.TargetKW(a.f.NowS, order), a.StandingKW())
-	if uses := a.Steering.Uses; uses[Wait] > 0 && uses[Wait] < 1 {
+	d, s := &a.ladder, a.steering(commandTier)
+	least, targetKW := a.fewest, min(a.orderAimKW(order), a.StandingKW())
+	if fine := d.pulled(s.Uses, isFine); fine != nil && s.Uses.of(fine) < 1 {
 		// Routers would go on starting such work at one plan's rate, with that plan's error. Only less of it makes room for a margin.
-		marginKW := unsteeredDeviations * a.Steering.NoiseKW
-		uses[Wait] = numeric.Clamp(uses[Wait]+numeric.Ratio(marginKW, a.unheldKW(Uses{})), uses[Wait], 1)
-		least, targetKW = a.f.Fewest(a.moves(uses), 0), targetKW-marginKW
+		marginKW, use := unsteeredDeviations*s.Noise.KW, s.Uses.of(fine)
+		use = numeric.Clamp(use+numeric.Ratio(marginKW, d.fineSpanKW(fine)), use, 1)
+		least, targetKW = d.fewest(s.Uses.with(fine, use)), targetKW-marginKW
 	}
 	least.Unsteered = true
 	return a.pack(least, a.everything(), forecast.HorizonAt(aheadS), targetKW)
@@ -48,14 +49,14 @@ type Stage struct {
 }
 
 // Schedule gives an allocation for each aim, for nodes to follow with nobody steering. The first aim is now.
-// lastOpen are the instances that stay open longest. Call it after Step, with the same order.
-func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forecast.Allocation, stages []Stage) {
+// lastOpen are the instances that stay open longest.
+func (a *Allocator) Schedule(aims []plan.Aim) (lastOpen forecast.Allocation, stages []Stage) {
 	f, all := a.f, a.everything()
 	all.Unsteered = true
-	if order != nil {
+	if order := a.Hold.Cutting(a.order); order != nil {
 		lastOpen = a.fallback(order)
 	} else {
-		lastOpen = f.Fewest(a.moves(a.deepest().uses), 0)
+		lastOpen = f.Fewest(a.inDeepestCut(), 0)
 		for id, p := range f.Pools {
 			lastOpen.Busy[id] = min(max(lastOpen.Busy[id], f.Stuck(p)), len(p.Instances))
 		}
@@ -73,7 +74,7 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 		switch {
 		case aim.CommandID == "" && a.LimitKW == 0:
 			stage = all
-		case aim.CommandID != "" && aim.CommandID == a.Steering.CommandID && aim.KW == aims[0].KW && aheadS <= settlingS:
+		case aim.CommandID != "" && aim.CommandID == a.Command.ID && aim.KW == aims[0].KW && aheadS <= settlingS:
 			stage = lastOpen
 		default:
 			cooledKW := slices.Clone(curveKW)
@@ -100,7 +101,7 @@ func (a *Allocator) Schedule(aims []plan.Aim, order *plan.Order) (lastOpen forec
 // underLimit lowers an aim to the site's standing limit.
 func (a *Allocator) underLimit(aim plan.Aim) plan.Aim {
 	if a.LimitKW > 0 && (aim.CommandID == "" || aim.KW > a.LimitKW) {
-		return plan.Aim{AtS: aim.AtS, CommandID: aim.CommandID, KW: a.LimitKW, MarginKW: a.Standing.NoiseKW, Ceiling: true}
+		return plan.Aim{AtS: aim.AtS, CommandID: aim.CommandID, KW: a.LimitKW, MarginKW: a.steering(standingTier).Noise.KW, Ceiling: true}
 	}
 	return aim
 }
@@ -138,8 +139,9 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 	}
 	const spareShare = 0.03 // of the instances beyond the fewest, which must be affordable too
 	var least forecast.Allocation
-	for _, o := range a.options {
-		least = a.f.Fewest(a.moves(o.uses.alone()), forecast.Settled) // with no leader, no lease is renewed
+	for _, o := range a.ladder.within(firm) {
+		alone := a.ladder.only(o.uses, func(l *lever) bool { return !l.NeedsPeers }) // with no leader, no lease is renewed
+		least = a.f.Fewest(a.ladder.pull(alone), forecast.Settled)
 		least.Unsteered, least.Growth = true, aim.Growth
 		for id, p := range a.f.Pools {
 			least.Busy[id] -= int(max(-aim.Growth, 0) * float64(max(least.Busy[id]-p.Pinned, 0)))
@@ -158,7 +160,7 @@ func (a *Allocator) stageFor(aim plan.Aim, before forecast.Allocation, coolingKW
 // their lanes until a command starts, if those need no steering. Otherwise they spread their work evenly.
 func (a *Allocator) drainingW(p *forecast.Pool, before, after forecast.Allocation, drainS float64) float64 {
 	count := before.Busy[p.ID]
-	if a.Steering.CommandID == "" && count == len(p.Instances) && a.Lanes[p.ID].Unaided {
+	if a.Command.ID == "" && count == len(p.Instances) && a.Lanes[p.ID].Unaided {
 		return max(a.f.PoolW(p, after, forecast.HorizonAt(drainS)).Mean-a.f.PoolW(p, after, forecast.Settled).Mean, 0)
 	}
 	load := p.SteadyLoad(before.Moves)

@@ -81,7 +81,7 @@ func (a *Allocator) sizeRange(p *forecast.Pool) sizeRange {
 	packed := max(p.InstancesFor(present, p.PackedS()), p.SteadyFewest(nil))
 	r := sizeRange{running: present.Running(&p.Profile, tokenS)}
 	if a.committedKW() > 0 {
-		packed = max(packed, p.SteadyFewest(a.moves(a.deepest().uses))) // a cut sends flexible work to the pool
+		packed = max(packed, p.SteadyFewest(a.inDeepestCut().Moves)) // a cut sends flexible work to the pool
 		// However answers are placed, a cut empties no more instances than there are answers that end by its deadline.
 		ending := r.running * numeric.Ratio(p.Coming(nil, forecast.DeadlineS/tokenS).Tokens, p.SteadyLoad(nil).Tokens)
 		r.useful = float64(numeric.Most(0, int(mostPerAnswer*r.running)+1, func(size int) bool {

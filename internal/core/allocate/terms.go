@@ -66,7 +66,7 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 	}
 	a.sample.price(p, a.chosen.Moves, &s.terms)
 	// Brief requests wake closed instances. A saving pool can have as many busy in its deepest cut as in none, so uncut cannot tell of a command.
-	if a.Save && s.uncut == 1 && a.Readiness.Ease > 0 && !a.Steering.InForce {
+	if a.Save && s.uncut == 1 && a.Readiness.Ease > 0 && !a.Command.InForce {
 		var share float64
 		s.brief, share = a.sample.chooseBrief(p, l, s.busy)
 		slowedS := min((1+min(share, mostQuickSlowing))*allowed.MedianS, heavyPace*p.PerTokenS)
@@ -85,8 +85,8 @@ func (a *Allocator) setTerms(p *forecast.Pool, s *shape) {
 		s.terms.HeavyFromS = float32(works.Quantile(1-share) * histogramUnit)
 		a.sample.choose(&s.terms)
 	}
-	if s.brief != nil && a.most[Away] > 0 && !grouped(p) && !a.OneRanking {
-		s.gathered = a.sample.gatherLasting(p, s, p.SteadyFewest(a.moves(a.deepest().uses)))
+	if s.brief != nil && a.ladder.pulled(a.ladder.most, sendsAway) != nil && !grouped(p) && !a.OneRanking {
+		s.gathered = a.sample.gatherLasting(p, s, p.SteadyFewest(a.inDeepestCut().Moves))
 	}
 	a.sample.chooseBatch(p, s.paceS[plan.Batch])
 }

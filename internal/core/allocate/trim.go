@@ -25,18 +25,17 @@ const (
 	leastNoiseShare = 0.5
 )
 
-// trim is the next plan's, for the allocation that steering has chosen. It never brings home work that a standing limit needs away.
-func (a *Allocator) trim(chosen forecast.Allocation, targetKW float64) plan.Trim {
-	uses := a.Steering.Uses
+// trim corrects a lever's use for the next plan, given the allocation that steering has chosen. It never goes under floor,
+// since that would bring home work that an earlier tier needs away.
+func (a *Allocator) trim(trimmer *lever, s *Steering, chosen forecast.Allocation, floor Uses, aimKW float64) plan.Trim {
 	powerKW := func(use float64) float64 {
-		tried := uses
-		tried[Away] = use
-		chosen.Moves = a.moves(tried)
+		chosen.Moves = a.ladder.pull(s.Uses.with(trimmer, use)).Moves
 		return a.f.Power(chosen, forecast.Soon).Mean
 	}
-	usePerKW := numeric.Ratio(a.most[Away], powerKW(0)-powerKW(a.most[Away]))
-	use := numeric.Clamp(uses[Away]+trimGain*usePerKW*(a.f.Site.NowKW-targetKW), a.Standing.Uses[Away], a.most[Away])
-	return plan.Trim{Share: float32(use - uses[Away]), Over: a.Steering.Arrived && a.f.Site.KW > targetKW+overDeviations*a.Steering.NoiseKW}
+	use, most := s.Uses.of(trimmer), a.ladder.most.of(trimmer)
+	usePerKW := numeric.Ratio(most, powerKW(0)-powerKW(most))
+	trimmed := numeric.Clamp(use+trimGain*usePerKW*(a.f.Site.NowKW-aimKW), floor.of(trimmer), most)
+	return plan.Trim{Share: float32(trimmed - use), Over: s.Arrived && a.f.Site.KW > aimKW+overDeviations*s.Noise.KW}
 }
 
 // Misses is how far a cut has lately been from its target. It is zero until the cut sends work away.

@@ -36,8 +36,8 @@ type Curve struct {
 	credit, unconfirmedKW float64
 }
 
-// Deepest forecasts the deepest safe cut with some moves.
-func (f *Forecaster) Deepest(moves Moves) *Curve {
+// Deepest forecasts the deepest safe cut for an allocation that levers have edited.
+func (f *Forecaster) Deepest(edited Allocation) *Curve {
 	c := &Curve{credit: f.Site.Credit, unconfirmedKW: f.Site.UnconfirmedKW + f.Site.NeighboursKW}
 	var meansKW [Settled]float64
 	meansKW[0] = f.Site.KW
@@ -45,7 +45,7 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 	noiseKW := 0.0
 	for h := Horizon(1); h < Settled; h++ {
 		if h == 1 || h > HorizonAt(2*DeadlineS) {
-			fewest = f.Fewest(moves, h)
+			fewest = f.Fewest(edited, h)
 			fewest.Deepest = true
 			noiseKW = f.unsteeredNoiseKW(fewest)
 		}

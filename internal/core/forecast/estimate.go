@@ -36,12 +36,35 @@ type Estimate struct {
 	// FeedsOf has, for each slot, the places in Feeds of those that it is on. It is nil if the site has none.
 	Feeds   []Feed
 	FeedsOf [][]int
+	// SideGroups is empty at a site with no feeds.
+	SideGroups []SideGroup
 }
 
 // Feed is the power of one.
 type Feed struct {
 	// UnsteeredKW is what it draws besides the accelerators of the instances that are ranked, and MarginKW how much too low that may be.
 	UnsteeredKW, MarginKW float64
+	// IdleKW is what it would draw with no work at all, and OpenW what having every instance open would add to that.
+	IdleKW, OpenW float64
+	// SideShare of its instances belong to a SideGroup.
+	SideShare float64
+}
+
+// SideGroup is a set of instances that are not ranked with their pool's: its prefill workers, or the instances of one canary.
+// The forecast takes their power as it finds it. The allocator decides only which of them their feeds have power for.
+type SideGroup struct {
+	Pool int
+	// Members are those that may take work, in the order in which to open them. Wanted of them should be open.
+	Members []SideInstance
+	Wanted  int
+}
+
+// SideInstance is one member of a SideGroup.
+type SideInstance struct {
+	Slot plan.Slot
+	// Open is set if the last plan let it take work. OpenW is what it then draws above idle.
+	Open  bool
+	OpenW float64
 }
 
 // Site is the facility's power, and how it follows the accelerators'.
@@ -192,46 +215,4 @@ type Sampled struct {
 	ExtraSequences float32
 	// Home is the role of the instance that it returned to for its cached context, or Out if it went by its lane.
 	Home plan.Role
-}
-
-// Moves is what levers do to the traffic. It has an entry for each report.Flow. A nil one leaves every flow in its first pool.
-type Moves []Move
-
-// Move takes a share of a flow from its first pool, and gives some or all of that share to another.
-// What is taken and not given is no load on this site.
-type Move struct {
-	Taken, Given float64
-	To           int
-	// Held is the part of Taken that waits, and Away the part that leaves the area.
-	Held, Away float64
-	// Contexts is the share of the work for its first pool's kept contexts that leaves the site. It is the same for all flows of that pool.
-	Contexts float64
-}
-
-// Share is how much of a flow the pool's Instances get.
-func (p *Pool) Share(f *Flow, moves Moves) float64 {
-	var move Move
-	if int(f.ID) < len(moves) {
-		move = moves[f.ID]
-	}
-	switch p.ID {
-	case f.FirstPool:
-		return (1 - move.Taken) * (1 - p.CanaryShare)
-	case move.To:
-		return move.Given * (1 - p.CanaryShare)
-	default:
-		return 0
-	}
-}
-
-// Allocation is how many instances of each pool are kept busy, and which work they get.
-type Allocation struct {
-	Busy  []int
-	Moves Moves
-	// Unsteered is set for nodes that have no plans. They place at random, so some of those instances are empty at any moment.
-	Unsteered bool
-	// Deepest is set for the deepest cut, in which no brief request runs alone.
-	Deepest bool
-	// Growth is the share by which traffic has grown.
-	Growth float64
 }

@@ -159,7 +159,7 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 	dr, past := &f.drains[p.ID][h], &f.Errors
 	all, awake := dr.of(dr.count), dr.of(busy)
 	watts := past.correctionW(p, a, h)
-	watts.Mean += all.watts + p.workersW(a)
+	watts.Mean += all.watts + p.workersW(a) - a.restSavesW(p, dr.horizonS+drainLagS)
 	if h != Soon { // that one's is part of the noise, as past errors measure it
 		watts.Variance += max(all.variance-awake.variance, 0)
 	}
@@ -234,14 +234,19 @@ func (f *Forecaster) spareKW(a Allocation) (kw Normal) {
 	return kw
 }
 
-// Fewest packs work as tightly as latency targets allow, for the work that there will be at a horizon.
-func (f *Forecaster) Fewest(moves Moves, h Horizon) Allocation {
+// Fewest completes an allocation that levers have edited. It packs the work that there will be at a horizon as tightly as
+// latency targets allow, but on no fewer instances than the levers keep busy. Instances that this work needs do not rest.
+func (f *Forecaster) Fewest(edited Allocation, h Horizon) Allocation {
 	// Work on the awake instances takes a while to give way, so they need room further ahead than the deadline.
 	h = max(h, HorizonAt(2*DeadlineS))
-	a := Allocation{Busy: make([]int, len(f.Pools)), Moves: moves}
+	a := Allocation{Busy: make([]int, len(f.Pools)), Resting: slices.Clone(edited.Resting), Moves: edited.Moves}
+	copy(a.Busy, edited.Busy)
 	for id, p := range f.Pools {
 		if len(p.Instances) > 0 {
-			a.Busy[id] = p.fewest(&f.drains[id][h], moves)
+			a.Busy[id] = max(a.Busy[id], p.fewest(&f.drains[id][h], a.Moves))
+		}
+		if a.Resting != nil {
+			a.Resting[id].Count = min(a.Resting[id].Count, len(p.Instances)-a.Busy[id])
 		}
 	}
 	return a

@@ -50,14 +50,14 @@ func TestPowerRisesWithEachInstanceKeptBusy(t *testing.T) {
 func TestAFirmCutIsUnderTheMeanAndFallsWithUnevenPrompts(t *testing.T) {
 	e := draining(200)
 	flow := forecasttest.AddFlow(e, forecasttest.Fixed, 1, 20, 1000, 100)
-	curve := forecaster(e).Deepest(nil)
+	curve := forecaster(e).Deepest(forecast.Allocation{})
 	steadyKW := curve.FirmKW(e.Site.KW, forecast.DeadlineS, 0)
 	reachedKW := e.Site.KW - curve.At(forecast.DeadlineS).Mean
 	assert.Less(t, forecast.DeadlineShare*steadyKW, reachedKW)
 	assert.Greater(t, steadyKW, 0.9*reachedKW)
 
 	flow.PrefillVariance = 1e10
-	assert.Less(t, forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0), 0.95*steadyKW)
+	assert.Less(t, forecaster(e).Deepest(forecast.Allocation{}).FirmKW(e.Site.KW, forecast.DeadlineS, 0), 0.95*steadyKW)
 }
 
 func TestSpreadingKeepsAsManyBusyAsTwoChoicesDo(t *testing.T) {
@@ -89,12 +89,12 @@ func TestSteeringMakesUpForASlowWanderAndTheDeepestCutCannot(t *testing.T) {
 	e, closed := draining(200), forecast.Allocation{Busy: []int{0, 0}}
 	large := e.Pools[forecasttest.Large]
 	large.AsideW.Variance = 5000 * 5000
-	quickKW, firmKW := forecaster(e).NoiseKW(closed), forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0)
+	quickKW, firmKW := forecaster(e).NoiseKW(closed), forecaster(e).Deepest(forecast.Allocation{}).FirmKW(e.Site.KW, forecast.DeadlineS, 0)
 	assert.InDelta(t, 5, quickKW, 0.1)
 
 	large.AsideS = 5
 	assert.Less(t, forecaster(e).NoiseKW(closed), 0.7*quickKW)
-	assert.InDelta(t, firmKW, forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0), 0.2)
+	assert.InDelta(t, firmKW, forecaster(e).Deepest(forecast.Allocation{}).FirmKW(e.Site.KW, forecast.DeadlineS, 0), 0.2)
 }
 
 func TestOnlyClumpsOfBothRequestsAndPrefillLowerTheOffer(t *testing.T) {
@@ -102,7 +102,7 @@ func TestOnlyClumpsOfBothRequestsAndPrefillLowerTheOffer(t *testing.T) {
 		e := draining(200)
 		flow := forecasttest.AddFlow(e, forecasttest.Fixed, 0, 20, 1000, 100)
 		flow.RequestsVariance, flow.PrefillVariance = requestsTimes*flow.Arriving.Requests, prefillTimes*2*flow.Arriving.Positions
-		return forecaster(e).Deepest(nil).FirmKW(e.Site.KW, forecast.DeadlineS, 0)
+		return forecaster(e).Deepest(forecast.Allocation{}).FirmKW(e.Site.KW, forecast.DeadlineS, 0)
 	}
 	assert.Equal(t, firmKW(1, 1), firmKW(30, 1))
 	assert.Less(t, firmKW(30, 30), firmKW(1, 30)-10)
@@ -141,7 +141,7 @@ func TestALaxerTargetNeverNeedsMoreInstances(t *testing.T) {
 		e.Pools[forecasttest.Large].PerTokenS = perTokenS
 		var f forecast.Forecaster
 		f.Update(e, true, false)
-		return f.Fewest(nil, forecast.Settled).Busy[forecasttest.Large]
+		return f.Fewest(forecast.Allocation{}, forecast.Settled).Busy[forecasttest.Large]
 	}
 	assert.LessOrEqual(t, fewest(2), fewest(0.05))
 }

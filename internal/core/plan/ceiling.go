@@ -33,14 +33,15 @@ func (s *SlotSet) Add(slot Slot) {
 	(*s)[slot/8] |= 1 << (slot % 8)
 }
 
-func (s SlotSet) has(slot Slot) bool { return int(slot/8) < len(s) && s[slot/8]&(1<<(slot%8)) != 0 }
+// Has reports whether a slot has been counted in.
+func (s SlotSet) Has(slot Slot) bool { return int(slot/8) < len(s) && s[slot/8]&(1<<(slot%8)) != 0 }
 
 // scheduledCap reports whether a ceiling that the plan foresaw caps an instance now.
 func (h Held) scheduledCap(nowS float64, slot Slot) bool {
 	ageS := float32(nowS - h.MadeAtS)
 	for _, pool := range h.Plan.Pools {
 		for _, c := range pool.Caps {
-			if c.Slots.has(slot) && slices.ContainsFunc(c.Spans, func(s Span) bool { return s.FromS <= ageS && ageS < s.ToS }) {
+			if c.Slots.Has(slot) && slices.ContainsFunc(c.Spans, func(s Span) bool { return s.FromS <= ageS && ageS < s.ToS }) {
 				return true
 			}
 		}

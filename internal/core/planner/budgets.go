@@ -79,7 +79,7 @@ func (p *Planner) planAllowances(nowS float64, pool *pool, hosted plan.Hosted) {
 			allowances[other.Site] = allowance
 		}
 	}
-	if len(allowances) > 0 && len(pool.Instances) > 0 && p.allocator.Hosts(p.order) {
+	if len(allowances) > 0 && len(pool.Instances) > 0 && p.allocator.Hosts() {
 		hosted[pool.name] = allowances
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -167,79 +166,19 @@ func (p *pool) setCanariesAside(nowS, elapsedS float64) {
 	p.addAside(&p.revisions.aside, draws, elapsedS)
 }
 
-// openCanaries gives the canaries' instances their roles. Those that were open come first, so that conversations keep their caches.
-func (p *Planner) openCanaries(feeds []asideBudget) {
-	for _, pool := range p.pools {
-		if pool.revisions == nil {
-			continue
-		}
-		for at, own := range pool.revisions.each {
-			const rounding = 1e-6
-			wanted := math.Ceil(pool.revisions.Weights[at].Share*float64(len(pool.all)) - rounding)
-			slices.SortStableFunc(own.usable, func(a, b *instance) int {
-				return cmp.Compare(boolShare(b.Role == plan.Open), boolShare(a.Role == plan.Open))
-			})
-			for _, i := range own.usable {
-				switch fits := p.fitsFeeds(i, feeds, wanted > 0); {
-				case !fits:
-					i.Role = plan.Capped
-				case wanted > 0:
-					i.Role, wanted = plan.Open, wanted-1
-				default:
-					i.Role = plan.Closed
-				}
-			}
-		}
+// canaryGroups has a side group for each of the pool's canaries. Instances that were open come first, so that conversations keep their caches.
+func (p *pool) canaryGroups() (groups []sideGroup) {
+	if p.revisions == nil {
+		return nil
 	}
-}
-
-// asideBudget is what a feed's ceiling leaves above its idle power. Canaries and prefill workers may take more while they have under
-// their fair part of that, which goes by their count of its instances. The allocator gives the rest to the others.
-type asideBudget struct{ allW, fairW, takenW float64 }
-
-func (p *Planner) asideBudgets(ceilings []allocate.Ceiling) []asideBudget {
-	budgets := slices.Repeat([]asideBudget{{allW: math.Inf(1), fairW: math.Inf(1)}}, len(p.feeds))
-	for _, ceiling := range ceilings {
-		f, b := p.feeds[ceiling.Feed], &budgets[ceiling.Feed]
-		var aside, all, mostW float64
-		for _, m := range f.machines {
-			for _, i := range m.instances {
-				aside, all, mostW = aside+boolShare(i.serves != nil || i.pool.revisions.isCanary(i)), all+1, mostW+i.openW()
-			}
-		}
-		allW := 1000 * (ceiling.KW - p.latest.Feeds[ceiling.Feed].MarginKW - f.status().IdleKW)
-		b.allW = min(b.allW, numeric.Between(allW, max(allW, mostW), ceiling.LiftedShare))
-		b.fairW = b.allW * numeric.Ratio(aside, all)
+	for at, own := range p.revisions.each {
+		const rounding = 1e-6
+		slices.SortStableFunc(own.usable, func(a, b *instance) int {
+			return cmp.Compare(boolShare(b.Role == plan.Open), boolShare(a.Role == plan.Open))
+		})
+		groups = append(groups, sideGroup{p, own.usable, int(math.Ceil(p.revisions.Weights[at].Share*float64(len(p.all)) - rounding))})
 	}
-	return budgets
-}
-
-// openW is what a canary's instance or a prefill worker is taken to draw above idle while it is open.
-func (i *instance) openW() float64 {
-	if profile := &i.Hardware.Profile; i.serves != nil {
-		return i.pool.gains.BusyGain * (profile.PrefillW - profile.IdleW)
-	}
-	return max(i.pool.PackedDraw, i.pool.BusyGain)*i.Hardware.AloneW - i.pool.IdleGain*i.Hardware.Profile.IdleW
-}
-
-// fitsFeeds reports whether all of an instance's feeds have the power to keep it open. It then takes that, if told to.
-func (p *Planner) fitsFeeds(i *instance, budgets []asideBudget, take bool) bool {
-	if len(budgets) == 0 {
-		return true
-	}
-	feeds, neededW := p.latest.FeedsOf[i.Slot], i.openW()
-	spareW := boolShare(i.Role != plan.Open) * neededW / 4 // so that noise does not open and cap it in turn
-	lacks := func(id int) bool {
-		b := &budgets[id]
-		return b.takenW+spareW >= b.fairW || b.takenW+spareW+neededW > b.allW
-	}
-	if slices.ContainsFunc(feeds, lacks) {
-		return false
-	}
-	for _, id := range feeds {
-		budgets[id].takenW += boolShare(take) * neededW
-	}
-	return true
+	return groups
 }
 
 // describeRevisions lists those that have a weight.

@@ -148,7 +148,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) deliv
 	dueKW := func(aheadS float64) float64 {
 		return allocate.AskedKW(max(nowS+aheadS-forecast.DeadlineS, order.StartS), order)
 	}
-	sinceS, noiseKW := nowS-order.DeadlineFromS(), p.allocator.Steering.NoiseKW
+	sinceS, noiseKW := nowS-order.DeadlineFromS(), p.allocator.NoiseKW()
 
 	toHoldS := max(forecast.HeldFromS-sinceS, nearS)
 	// A small cut is aimed well past what is asked, because power wanders about the aim. The mean of a second wanders less.
@@ -302,7 +302,7 @@ func (p *Planner) reachedKW(order *plan.Order, nowS, deliveredKW float64) (reach
 	case sinceS > forecast.DeadlineS:
 		return deliveredKW, 0
 	case askedS >= lastWordS: // chance can still act after the last word
-		return deliveredKW - min(p.allocator.Steering.NoiseKW, math.Abs(order.CutKW)), exposedKW
+		return deliveredKW - min(p.allocator.NoiseKW(), math.Abs(order.CutKW)), exposedKW
 	default:
 		return max(min(p.cutAhead(order, forecast.DeadlineS-askedS).Above(1), order.CutKW), deliveredKW), exposedKW
 	}

@@ -112,8 +112,22 @@ func (e *estimator) observeFeeds(nowS, elapsedS float64) {
 		if f.power.Status().Estimated {
 			estimate.MarginKW += unmeteredError * f.power.PowerKW()
 		}
+		estimate.IdleKW = f.status().IdleKW
+		estimate.OpenW, estimate.SideShare = f.survey()
 		e.latest.Feeds[id] = estimate
 	}
+	e.describeSides()
+}
+
+// survey returns what having all of the feed's instances open would add to its idle power, and the share of them that are in side groups.
+func (f *feed) survey() (openW, sideShare float64) {
+	var sides, all float64
+	for _, m := range f.machines {
+		for _, i := range m.instances {
+			openW, sides, all = openW+i.openW(), sides+boolShare(i.serves != nil || i.pool.revisions.isCanary(i)), all+1
+		}
+	}
+	return openW, numeric.Ratio(sides, all)
 }
 
 func (f *feed) draw(nowS float64) (total metering.Draw) {

@@ -48,8 +48,8 @@ func (p *Planner) figuresOf(nowS float64, order *plan.Order, cut *metering.Cut) 
 	}
 	// Steering takes power to its target, or as near as the deepest cut gets.
 	ahead := p.cutAhead(order, f.ForecastInS)
-	if aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+f.ForecastInS, p.order); aimKW < ahead.Mean {
-		noiseKW := p.allocator.Steering.NoiseKW
+	if aimKW := order.BaselineKW - p.allocator.TargetKW(nowS+f.ForecastInS); aimKW < ahead.Mean {
+		noiseKW := p.allocator.NoiseKW()
 		ahead = forecast.Normal{Mean: aimKW, Variance: noiseKW * noiseKW}
 	}
 	if p.allocator.Hold.Free { // nothing is steered

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
@@ -59,11 +58,11 @@ func (p *Planner) need(pool *pool, in scope) float64 {
 	if in == nearby {
 		// Neighbours get only what other areas have no room for.
 		elsewhereS := min(p.leftShare(pool.ID, distant), pool.Away.LeasedShare) * distantS
-		return min(max(ps.needed[allocate.Nearby], overflow-elsewhereS/p.work(pool.name, p.movable(pool.ID, nearby))), 1)
+		return min(max(ps.needed.SameArea, overflow-elsewhereS/p.work(pool.name, p.movable(pool.ID, nearby))), 1)
 	}
 	kept := poolArrivals{Kept: ps.Arrivals[pool.ID].Kept}
 	keptShare := p.work(pool.name, kept.sum(ps.SpanS, report.Movable, report.Left)) / distantS
-	planned := numeric.Between(ps.needed[allocate.Away], max(ps.needed[allocate.AwayContexts], pool.Away.GoneContexts), keptShare)
+	planned := numeric.Between(ps.needed.OtherAreas, max(ps.needed.Contexts, pool.Away.GoneContexts), keptShare)
 	return min(max(planned, overflow), 1)
 }
 
@@ -110,7 +109,7 @@ func (p *Planner) Asked(nowS float64, from string, ask *lease.Ask) (lease.Grant,
 	if ps.neighbourCuts(nowS) {
 		grant.Reason = "another site of its area has a cut in force"
 	}
-	if !p.allocator.Hosts(p.order) {
+	if !p.allocator.Hosts() {
 		grant.Reason = "it has a cut in force or about to start, or does not hear from its machines"
 	}
 	return grant, true
@@ -125,7 +124,7 @@ func (p *Planner) guestRoom(nowS float64) []float64 {
 			asked[id].Add(&other.asked[id], 1)
 		}
 	}
-	rooms := p.allocator.GuestRoom(present, asked, p.order)
+	rooms := p.allocator.GuestRoom(present, asked)
 	for id, pool := range p.pools {
 		if rooms[id] > 0 && p.peers.neighbourCuts(nowS) {
 			rooms[id] = min(rooms[id], pool.InstancesFor(p.peers.Arrivals[id].GuestsBeforeCut, pool.PackedS()))
@@ -163,7 +162,7 @@ func (p *Planner) peering() Peering {
 	if len(ps.others) == 0 {
 		return told
 	}
-	told.AvailableAloneKW = min(p.allocator.FirmWithoutKW(p.offer.baselineKW-p.sharedKW(), allocate.Away, allocate.AwayContexts), p.offer.availableKW)
+	told.AvailableAloneKW = p.offerOn(p.allocator.Alone())
 	for id := range ps.Arrivals {
 		told.AwayPerS += ps.Arrivals[id].sum(ps.SpanS, report.Left, report.LeftInArea).Requests
 		told.GuestsPerS += ps.Arrivals[id].sum(ps.SpanS, report.Guest, report.Neighbour).Requests

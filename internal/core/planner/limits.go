@@ -50,34 +50,29 @@ type Limit struct {
 // SetFeedOrders gives the commands on feeds, for the next Step.
 func (p *Planner) SetFeedOrders(orders []plan.FeedOrder) { p.feedOrders = orders }
 
-// ceilings lists the feeds' limits that are steered to now.
-func (p *Planner) ceilings(nowS float64) (ceilings []allocate.Ceiling) {
+// feedLimits lists the limits on feeds that are steered to now.
+func (p *Planner) feedLimits(nowS float64) (limits []allocate.Limit) {
 	for id, f := range p.feeds {
 		if f.LimitKW > 0 {
-			ceilings = append(ceilings, allocate.Ceiling{Feed: id, KW: f.LimitKW})
+			limits = append(limits, allocate.FeedLimit(id, f.LimitKW))
 		}
 	}
 	for _, order := range p.feedOrders {
-		id := p.feedID(order.Feed)
-		if id < 0 || nowS < order.StartS-feedLeadS || nowS >= order.EndS+order.ReleaseS {
-			continue
+		if id := p.feedID(order.Feed); id >= 0 && order.StartS-feedLeadS <= nowS && nowS < order.EndS+order.ReleaseS {
+			limits = append(limits, allocate.FeedOrderLimit(id, &order, nowS))
 		}
-		ceiling := allocate.Ceiling{Feed: id, KW: order.LimitKW}
-		if nowS > order.EndS {
-			ceiling.LiftedShare = (nowS - order.EndS) / order.ReleaseS
-		}
-		ceilings = append(ceilings, ceiling)
 	}
-	return ceilings
+	return limits
 }
 
-// limits follows the rest of a status. aimsKW is from allocate.Allocator.Cap.
-func (p *Planner) limits(nowS float64, status *Status, aimsKW []float64) Limits {
+// limits follows the rest of a status.
+func (p *Planner) limits(nowS float64, status *Status, feedLimits []allocate.Limit) Limits {
 	all := Limits{LimitKW: p.allocator.LimitKW, InForce: p.siteLimits(nowS, status), Feeds: []FeedStatus{}}
 	for id, f := range p.feeds {
 		feed := f.status()
 		all.Feeds = append(all.Feeds, feed)
-		all.InForce = append(all.InForce, p.feedLimits(nowS, f, feed, feed.PowerKW > nearShare*aimsKW[id])...)
+		steered := slices.DeleteFunc(slices.Clone(feedLimits), func(limit allocate.Limit) bool { return limit.Feed != id })
+		all.InForce = append(all.InForce, p.limitsOnFeed(nowS, f, feed, steered)...)
 		if feed.Machines == 0 {
 			all.LimitWarnings = append(all.LimitWarnings, fmt.Sprintf("no machine has the labels of the feed %s, so nothing is kept within its limits", f.Name))
 			continue
@@ -107,7 +102,7 @@ func (p *Planner) limits(nowS float64, status *Status, aimsKW []float64) Limits 
 
 func (p *Planner) siteLimits(nowS float64, status *Status) []Limit {
 	a, limits := p.allocator, []Limit{}
-	commanded := p.order != nil && !a.Hold.Free && a.TargetKW(nowS, p.order) <= a.StandingKW()
+	commanded := p.order != nil && !a.Hold.Free && a.TargetKW(nowS) <= a.StandingKW()
 	for _, order := range p.order.All() {
 		if nowS >= order.EndS {
 			continue
@@ -126,15 +121,15 @@ func (p *Planner) siteLimits(nowS float64, status *Status) []Limit {
 	if a.LimitKW == 0 {
 		return limits
 	}
-	limit := Limit{Name: "the site's limit_kw", LimitKW: a.LimitKW, PowerKW: status.PowerKW, Binds: a.Standing.Binds && !commanded}
+	limit := Limit{Name: "the site's limit_kw", LimitKW: a.LimitKW, PowerKW: status.PowerKW, Binds: a.Limits[allocate.SiteLimit].Binds && !commanded}
 	if limit.ShortfallKW = max(limit.PowerKW-limit.LimitKW, 0); limit.ShortfallKW > 0 {
 		limit.Reason = whyOver(a.Deepest().At(forecast.HeldForS).Mean > limit.LimitKW) + outOfHand(status.Pools)
 	}
 	return append(limits, limit)
 }
 
-// feedLimits lists those in force on a feed. If the feed is held back, the lowest binds.
-func (p *Planner) feedLimits(nowS float64, f *feed, feed FeedStatus, heldBack bool) (limits []Limit) {
+// limitsOnFeed lists those in force on a feed, of all that it is steered to. If the feed is held back, the lowest binds.
+func (p *Planner) limitsOnFeed(nowS float64, f *feed, feed FeedStatus, steered []allocate.Limit) (limits []Limit) {
 	add := func(limit Limit, due bool) {
 		limit.Feed, limit.PowerKW = f.Name, feed.PowerKW
 		if due && limit.PowerKW > limit.LimitKW {
@@ -156,8 +151,10 @@ func (p *Planner) feedLimits(nowS float64, f *feed, feed FeedStatus, heldBack bo
 	}
 	slices.SortStableFunc(limits, func(a, b Limit) int { return cmp.Compare(a.LimitKW, b.LimitKW) })
 	if len(limits) > 0 {
+		tracking := p.allocator.Limits[steered[0].ID]
+		heldBack := tracking.Binds && feed.PowerKW > nearShare*tracking.AimKW
 		// A lower ceiling that is about to start, or is being released, may be what holds it back.
-		lower := slices.ContainsFunc(p.ceilings(nowS), func(c allocate.Ceiling) bool { return p.feeds[c.Feed] == f && c.KW < limits[0].LimitKW })
+		lower := slices.ContainsFunc(steered, func(limit allocate.Limit) bool { return limit.KW(nowS) < limits[0].LimitKW })
 		limits[0].Binds = heldBack && (!lower || feed.PowerKW > reachedShare*limits[0].LimitKW)
 	}
 	return limits

@@ -31,7 +31,7 @@ type Memory struct {
 	Power     metering.Memory
 	FeedPower map[string]metering.Memory
 	Errors    forecast.PastErrors
-	Allocator allocate.State
+	Allocator allocate.Memory
 	Peers     peerMemory
 	Numbering uint64
 	// Roles has one entry a slot.
@@ -51,7 +51,7 @@ type poolMemory struct {
 func (p *Planner) Memory() Memory {
 	memory := Memory{
 		Format: MemoryFormat, AtS: p.latest.NowS, Classes: p.classes, Traffic: p.traffic.clone(), Kinds: p.traffic.learner.Evidence(),
-		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Clone(),
+		Power: p.power.Memory(), Errors: p.forecaster.Errors.Clone(), Allocator: p.allocator.Memory(),
 		LeaderlessS: p.contact.unsettledS(p.latest.NowS), Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount),
 	}
 	memory.Peers, memory.Hung = p.peers.remember(), p.hungEngines()
@@ -90,10 +90,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		return
 	}
 	p.restorePeers(&memory, receivedS-memory.AtS)
-	lanes := p.allocator.Lanes
-	p.allocator.State = memory.Allocator
-	p.allocator.Lanes = lanes
-	p.allocator.Hold = p.allocator.Hold.Shifted(receivedS - memory.AtS)
+	p.allocator.Restore(memory.Allocator, receivedS-memory.AtS)
 	p.forecaster.Errors = memory.Errors.Clone()
 	p.forecaster.Errors.BiasW = make([]float64, len(p.pools))
 	quickTokens := p.quickTokens()
@@ -107,7 +104,7 @@ func (p *Planner) Restore(receivedS float64, memory Memory) {
 		if wasID < 0 {
 			continue
 		}
-		lanes[id] = memory.Allocator.Lanes[wasID]
+		p.allocator.Lanes[id] = memory.Allocator.Lanes[wasID]
 		if wasID < len(memory.Errors.BiasW) {
 			p.forecaster.Errors.BiasW[id] = memory.Errors.BiasW[wasID]
 		}

@@ -184,8 +184,8 @@ func (p *pool) use(i *instance) {
 		return
 	}
 	if i.serves != nil {
-		if i.Role != plan.Capped { // which fitsFeeds must know
-			i.Role = plan.Open // until openWorkers
+		if i.Role != plan.Capped { // which describeSides must know
+			i.Role = plan.Open // until its group is opened
 		}
 		return
 	}

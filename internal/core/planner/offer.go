@@ -3,7 +3,6 @@ package planner
 import (
 	"cmp"
 
-	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -41,6 +40,11 @@ func (p *Planner) renewOffer(nowS float64) {
 	firmKW *= 1 - youngLoss*max(p.traffic.YoungShare-p.traffic.UsualYoungShare, 0)
 	o.follow(nowS, firmKW)
 	o.afterRackLossKW = min(p.allocator.AfterRackLossKW(o.baselineKW), o.availableKW)
+}
+
+// offerOn is the offer if only a shallower curve than the deepest could be followed.
+func (p *Planner) offerOn(curve *forecast.Curve) float64 {
+	return min(curve.FirmKW(p.offer.baselineKW-p.sharedKW(), forecast.DeadlineS, 0), p.offer.availableKW)
 }
 
 // unofferedKW is a fall from the baseline that the forecast includes, and a cut would not.
@@ -110,7 +114,7 @@ func (p *Planner) Preview(cutKW float64) Preview {
 	}
 	cutAtKW := func(aheadS float64) float64 { return preview.BaselineKW - p.allocator.Deepest().At(aheadS).Mean }
 	preview.DeliverableKW = min(max(cutAtKW(forecast.HeldFromS), 0), cutKW)
-	preview.FlexShare = p.allocator.Needed(preview.BaselineKW, cutKW, preview.BaselineKW-cutKW, forecast.DeadlineS)[allocate.Downgrade]
+	preview.FlexShare = p.allocator.WouldRoute(preview.BaselineKW, cutKW).LaterPool
 	preview.LeadS = p.leadS(cutKW)
 	const tenths = forecast.HeldForS * 10
 	tenth := numeric.Most(0, tenths, func(tenth int) bool { return cutAtKW(float64(tenth)/10) < forecast.DeadlineShare*cutKW })

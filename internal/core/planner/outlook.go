@@ -36,7 +36,7 @@ type Pace struct {
 func (p *Planner) renewOutlook() {
 	a := p.allocator
 	p.outlook = Outlook{
-		AvailableWithoutDowngradeKW: min(a.FirmWithoutKW(p.offer.baselineKW-p.sharedKW(), allocate.Downgrade), p.offer.availableKW),
+		AvailableWithoutDowngradeKW: p.offerOn(a.DeepestWithout(func(t allocate.Traits) bool { return t.Degrades })),
 		BetweenCuts:                 fleet.Ready, SavedKW: a.Readiness.SavedKW, Paces: []Pace{}, Peering: p.peering(),
 	}
 	p.outlook.NeededInstances = map[fleet.Pool]int{}
@@ -62,5 +62,5 @@ func (p *Planner) renewOutlook() {
 			p.outlook.Paces = append(p.outlook.Paces, pace)
 		}
 	}
-	p.outlook.RoomShare = a.Room(present, p.order)
+	p.outlook.RoomShare = a.Room(present)
 }

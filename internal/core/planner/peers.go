@@ -28,9 +28,9 @@ type peers struct {
 	classWork     classWork
 	// links has each router's last word on its own.
 	links map[string][]report.Link
-	// leases has one entry a pool, for the plan that is being made. needed is the use of the levers to ask for.
+	// leases has one entry a pool, for the plan that is being made. needed is the routing to ask room for.
 	leases [][scopeCount][]plan.Lease
-	needed allocate.Uses
+	needed allocate.Routing
 	// surgesUntilS is when the answers that a lost peer had will have been read again here.
 	surgesUntilS float64
 	// clientsDueS is when its clients will have come, if it has lost power.
@@ -286,12 +286,12 @@ func (p *Planner) overflows(in scope) bool {
 }
 
 // planPeers tells routers what to send away, and whose requests to take.
-func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
+func (p *Planner) planPeers(nowS float64, routing *allocate.Routing, next *plan.Plan) {
 	ps := &p.peers
 	if len(ps.others) == 0 {
 		return
 	}
-	for in, use := range [scopeCount]float64{distant: uses[allocate.Away] + uses[allocate.AwayContexts], nearby: uses[allocate.Nearby]} {
+	for in, use := range [scopeCount]float64{distant: routing.OtherAreas + routing.Contexts, nearby: routing.SameArea} {
 		if use > 0 || ps.granter == nil || p.overflows(scope(in)) { // the last leader's plans may have sent work away
 			ps.Holders[in].Use(nowS)
 		}
@@ -299,14 +299,14 @@ func (p *Planner) planPeers(nowS float64, uses allocate.Uses, next *plan.Plan) {
 	if ps.granter == nil {
 		ps.granter = lease.NewGranter(nowS)
 	}
-	ps.needed = p.allocator.NeededAway(uses, p.order)
-	p.traffic.learner.Absent = uses[allocate.Away]+uses[allocate.AwayContexts]+uses[allocate.Nearby] > 0
+	ps.needed = p.allocator.ToLease()
+	p.traffic.learner.Absent = routing.OtherAreas+routing.Contexts+routing.SameArea > 0
 	next.Away, next.Hosted = map[fleet.Pool]*plan.Away{}, plan.Hosted{}
 	for id, pool := range p.pools {
-		away := &plan.Away{Share: float32(uses[allocate.Away]), ContextShare: float32(uses[allocate.AwayContexts]), Leases: ps.leases[id][distant]}
-		away.TooLongShare, away.Trim = ps.Arrivals[id].tooLongShare(), p.allocator.Steering.Trim
+		away := &plan.Away{Share: float32(routing.OtherAreas), ContextShare: float32(routing.Contexts), Leases: ps.leases[id][distant]}
+		away.TooLongShare, away.Trim = ps.Arrivals[id].tooLongShare(), routing.Trim
 		if leases := ps.leases[id][nearby]; len(leases) > 0 && p.allocator.Hold.Cutting(p.order) == nil {
-			away.Nearby = &plan.Away{Share: float32(uses[allocate.Nearby]), TooLongShare: away.TooLongShare, Leases: leases}
+			away.Nearby = &plan.Away{Share: float32(routing.SameArea), TooLongShare: away.TooLongShare, Leases: leases}
 		}
 		if len(away.Leases) > 0 || away.Nearby != nil {
 			next.Away[pool.name] = away

@@ -106,7 +106,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	p.power.FollowBaselines(order)
 	cutting := p.allocator.Hold.Cutting(order)
 	e := p.estimate(nowS, cutting != nil)
-	if p.allocator.Steering.Hurried(cutting) { // steering would otherwise give back a fall that is not going to come
+	if p.allocator.Hurried(cutting) { // steering would otherwise give back a fall that is not going to come
 		e.Site.UnconfirmedKW += p.sharedKW()
 	}
 	p.describePeers(nowS)
@@ -115,13 +115,14 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		uncountedKW = p.power.UncountedKW(order.NextBaselineKW)
 	}
 	order = p.withEarlierFalls(order)
-	ceilings := p.ceilings(nowS)
-	budgets := p.asideBudgets(ceilings)
-	p.openCanaries(budgets)
-	aimsKW := p.allocator.Cap(e, ceilings)
+	feedLimits := p.feedLimits(nowS)
+	cappedSides := p.allocator.Cap(e, feedLimits)
+	for _, group := range p.canaryGroups() {
+		group.open(cappedSides)
+	}
 	p.allocator.Admit(e, order)
 	anew := e.Renewed || commandID(order) != commandID(p.order) || p.allocator.Unweighed(e) || p.peerRoomChanged()
-	p.forecaster.Update(e, anew, p.allocator.Steering.Hurried(cutting))
+	p.forecaster.Update(e, anew, p.allocator.Hurried(cutting))
 	p.order = order
 
 	next := &plan.Plan{Numbering: p.roster.Numbering, Roles: make([]plan.Role, p.roster.SlotCount), Pools: map[fleet.Pool]plan.PoolPlan{}}
@@ -129,11 +130,9 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	next.Moves = p.named(choice.Moves)
 	p.scheduleCaps(nowS, choice.Pools)
 	next.CapsEndS = p.capsEndS(nowS)
-	p.planPeers(nowS, choice.Uses, next)
+	p.planPeers(nowS, &choice.Routing, next)
 	for id, pool := range p.pools {
-		capped := p.unpowered(pool, budgets)
-		pool.openWorkers(choice.Moves, p.allocator.Saves(id))
-		pool.capWorkers(capped)
+		pool.workerGroup(choice.Moves, p.allocator.Saves(id)).open(cappedSides)
 		pool.long.movedShare = 1 - pool.LongPromptShare(choice.Moves)
 		if pool.keepers != nil {
 			choice.Pools[id].Keepers = pool.keepers.list()
@@ -156,7 +155,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 	status := p.status(nowS, &choice)
 	status.UncountedKW = uncountedKW
 	p.power.FollowUncut(status.UncutKW)
-	status.Limits = p.limits(nowS, &status, aimsKW)
+	status.Limits = p.limits(nowS, &status, feedLimits)
 	return Decision{Plan: next, Loads: loads, Status: status, Kinds: p.traffic.kinds}
 }
 

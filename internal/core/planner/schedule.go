@@ -14,7 +14,7 @@ func (p *Planner) Schedule(aims []plan.Aim) plan.Schedule {
 	for at := range aims {
 		aims[at].KW += p.power.BaselineLacksKW(aims[at].CommandID)
 	}
-	kept, allocations := p.allocator.Schedule(aims, p.allocator.Hold.Cutting(p.order))
+	kept, allocations := p.allocator.Schedule(aims)
 	schedule := plan.Schedule{Groups: make([]uint8, p.roster.SlotCount)}
 	places := p.wakeOrder(kept, schedule.Groups)
 	open := func(a forecast.Allocation) (shares []float32) {

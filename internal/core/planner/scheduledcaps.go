@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -18,22 +17,20 @@ func (p *Planner) scheduleCaps(nowS float64, pools []plan.PoolPlan) {
 		return order.StartS <= nowS || p.feedID(order.Feed) < 0
 	})
 	slices.SortStableFunc(orders, func(a, b plan.FeedOrder) int { return cmp.Compare(a.StartS, b.StartS) })
-	var ceilings []allocate.Ceiling
+	type ceiling struct {
+		feed string
+		kw   float64
+	}
+	var ceilings []ceiling
 	for _, order := range orders {
-		ceiling := allocate.Ceiling{Feed: p.feedID(order.Feed), KW: order.LimitKW}
-		if !slices.Contains(ceilings, ceiling) && len(ceilings) < mostScheduledCaps {
-			ceilings = append(ceilings, ceiling)
-			budgets := p.asideBudgets([]allocate.Ceiling{ceiling})
-			canaries := p.unpoweredCanaries(budgets)
-			for id, slots := range p.allocator.WouldCap(ceiling) {
-				slots = slices.Clone(slots) // the allocator keeps its own
-				for _, aside := range append(p.unpowered(p.pools[id], budgets), canaries[id]...) {
-					slots.Add(aside.Slot)
-				}
+		asked := ceiling{order.Feed, order.LimitKW}
+		if !slices.Contains(ceilings, asked) && len(ceilings) < mostScheduledCaps {
+			ceilings = append(ceilings, asked)
+			for id, slots := range p.allocator.WouldCap(p.feedID(order.Feed), order.LimitKW) {
 				pools[id].Caps = append(pools[id].Caps, plan.ScheduledCap{Slots: slots})
 			}
 		}
-		if at := slices.Index(ceilings, ceiling); at >= 0 {
+		if at := slices.Index(ceilings, asked); at >= 0 {
 			for id := range pools {
 				pools[id].Caps[at].Spans = append(pools[id].Caps[at].Spans, spanOf(order, nowS))
 			}
@@ -63,32 +60,8 @@ func (p *Planner) capsEndS(nowS float64) (endS float32) {
 
 // mostKW is what a feed draws with every instance open, and its margin.
 func (p *Planner) mostKW(feed int) float64 {
-	f := p.feeds[feed]
-	kw := f.status().IdleKW + p.latest.Feeds[feed].MarginKW
-	for _, m := range f.machines {
-		for _, i := range m.instances {
-			kw += i.openW() / 1000
-		}
-	}
-	return kw
-}
-
-// unpoweredCanaries lists each pool's canaries that the budgets have no power for, and takes the others' from them.
-func (p *Planner) unpoweredCanaries(budgets []asideBudget) [][]*instance {
-	lacking := make([][]*instance, len(p.pools))
-	for id, pool := range p.pools {
-		if pool.revisions == nil {
-			continue
-		}
-		for _, own := range pool.revisions.each {
-			for _, i := range own.usable {
-				if !p.fitsFeeds(i, budgets, i.Role == plan.Open) {
-					lacking[id] = append(lacking[id], i)
-				}
-			}
-		}
-	}
-	return lacking
+	f := &p.latest.Feeds[feed]
+	return f.IdleKW + f.MarginKW + f.OpenW/1000
 }
 
 // capAbsent caps the instances that are Out, for the time of each ceiling that leaves their feed less than it can draw. The

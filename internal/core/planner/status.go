@@ -143,12 +143,12 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 		AvailableWithNoticeKW:    p.withNoticeKW(),
 		AvailableAfterRackLossKW: p.offer.afterRackLossKW,
 		OutOfTouch:               !p.inReach(nowS),
-		FlexShare:                choice.Uses[allocate.Downgrade],
+		FlexShare:                choice.Routing.LaterPool,
 		ReadinessKW:              p.allocator.Readiness.KW,
 		Service:                  p.service.summary(p.classes),
 	}
 	status.Backlog = p.backlog
-	status.Backlog.HeldShare = choice.Uses[allocate.Wait]
+	status.Backlog.HeldShare = choice.Routing.Held
 	status.CommitmentKW = *cmp.Or(p.allocator.ReadyForKW, new(0.0))
 	if !p.allocator.Hold.Free {
 		status.UncutKW = p.allocator.UncutKW()
@@ -160,7 +160,7 @@ func (p *Planner) status(nowS float64, choice *allocate.Choice) Status {
 	for _, inS := range forecast.HorizonsS[:forecast.HorizonAt(forecast.HeldForS)+1] {
 		kw := deepest.At(inS + p.forecaster.AgeS).Mean
 		if !p.allocator.Hold.Free {
-			kw = max(kw, p.allocator.TargetKW(nowS+inS, p.order))
+			kw = max(kw, p.allocator.TargetKW(nowS+inS))
 		}
 		status.Forecast = append(status.Forecast, ForecastPoint{InS: inS, KW: kw})
 	}

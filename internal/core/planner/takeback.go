@@ -3,7 +3,6 @@ package planner
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/allocate"
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -71,7 +70,7 @@ func (p *Planner) trustedCurve() *forecast.Curve {
 	ps := &p.peers
 	receives := func(other *peer) bool { return ps.scopeOf(other) == distant && other.linked && !p.justLost(other) }
 	if slices.ContainsFunc(ps.others, p.justLost) && !slices.ContainsFunc(ps.others, receives) {
-		return p.allocator.DeepestWithout(allocate.Away, allocate.AwayContexts)
+		return p.allocator.Alone()
 	}
 	return p.allocator.Deepest()
 }

@@ -92,16 +92,12 @@ func (p *pool) describeWorkers(nowS, elapsedS float64) {
 	w.tokens, w.handedTokens, w.joules = keep*w.tokens, keep*w.handedTokens, keep*w.joules
 }
 
-// openWorkers gives the pool's workers their roles. A worker's step takes as long for one short prompt as for several,
-// so a pool that is saving power opens only as many as its prompts need.
-func (p *pool) openWorkers(moves forecast.Moves, saving bool) {
-	needed := float64(len(p.workers.usable))
-	if saving && needed > 0 {
-		needed = math.Ceil(needed*p.WorkersUse(moves)/workerFill) + 1
+// workerGroup has the pool's workers. A worker's step takes as long for one short prompt as for several,
+// so a pool that is saving power wants only as many as its prompts need.
+func (p *pool) workerGroup(moves forecast.Moves, saving bool) sideGroup {
+	wanted := float64(len(p.workers.usable))
+	if saving && wanted > 0 {
+		wanted = min(math.Ceil(wanted*p.WorkersUse(moves)/workerFill)+1, wanted)
 	}
-	for at, i := range p.workers.usable {
-		if i.Role = plan.Open; float64(at) >= needed {
-			i.Role = plan.Closed
-		}
-	}
+	return sideGroup{p, p.workers.usable, int(wanted)}
 }

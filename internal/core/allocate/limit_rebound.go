@@ -78,8 +78,8 @@ func (a *Allocator) followRebound(e *forecast.Estimate, cutting *plan.Order) (mo
 	a.admitBacklog(e, uncutKW)
 	drawnW, spreadW := aboveIdleW(e)
 	r.CeilingKW = e.Site.KW + ((1-max(r.UnderSpreadShare, 0))*spreadW-drawnW)/1000 + addedKW
-	if e.Renewed && a.options != nil {
-		freedKW := a.backlogKWUnder(r.CeilingKW, waitDeviations)
+	if e.Renewed && a.ladder.options != nil {
+		freedKW := a.backlogKWUnder(r.CeilingKW, fineDeviations)
 		r.FreedKW = min(numeric.Between(r.FreedKW, freedKW, freedPerS), freedKW)
 	}
 	return max(r.FreedKW, mostKW)
@@ -154,17 +154,17 @@ func (a *Allocator) unpackedBacklogKW(e *forecast.Estimate) (kw float64) {
 	return kw
 }
 
-// underRebound packs normal operation as far as a cut's backlog needs.
-func (a *Allocator) underRebound(normal forecast.Allocation) forecast.Allocation {
+// reboundLimits has the ceiling that normal operation is packed to while a cut's backlog is served. It pulls no lever,
+// since Admit already gives the backlog only the power that packing frees.
+func (a *Allocator) reboundLimits() []Limit {
 	r := &a.Backlog.Rebound
-	if a.most[Wait] > 0 {
-		numeric.Approach(&r.NoiseKW, a.f.NoiseKW(normal), a.f.ElapsedS, usualS)
+	if a.hadDemand {
+		numeric.Approach(&r.NoiseKW, a.f.NoiseKW(a.standing.Allocation), a.f.ElapsedS, usualS)
 	}
 	if r.CeilingKW == 0 {
-		return normal
+		return nil
 	}
-	a.fewest = a.f.Fewest(normal.Moves, 0)
-	return a.pack(a.fewest, normal, forecast.Soon, r.CeilingKW)
+	return []Limit{{ID: "rebound", Feed: wholeSite, KW: steady(r.CeilingKW), may: noLever}}
 }
 
 // lanePaces are the allowed ones. While work waits, spreading would be faster, and that is remembered for a while.
@@ -174,7 +174,7 @@ func (a *Allocator) lanePaces(p *forecast.Pool) forecast.Paces {
 	switch {
 	case settlingS == 0:
 		l.Uncut = allowed
-	case a.Save && a.most[Wait] > 0 && (settlingS < reboundS || a.Steering.ReleaseFromKW > 0):
+	case a.Save && a.hadDemand && (settlingS < reboundS || a.Command.releasing()):
 		allowed.MedianS, allowed.LongS = max(allowed.MedianS, l.Uncut.MedianS), max(allowed.LongS, l.Uncut.LongS)
 		allowed.TailS = max(allowed.TailS, l.Uncut.TailS)
 	}

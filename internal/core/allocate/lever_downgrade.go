@@ -9,7 +9,22 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 )
 
-// flexible is the Downgrade lever. It ranks the flows that may move to another pool by the energy that each of their requests would save there.
+// downgradeLever sends flexible requests to a later pool of their class. Its use is a share of all flexible requests.
+// It is let go slowly, so that conversations seldom change model.
+func downgradeLever() *lever {
+	// The heaviest reserveShare of flexible requests hold nearly all the contexts that a lost rack would have read again.
+	const reserveShare = 0.3
+	ranking := &flexible{}
+	return &lever{
+		name: "downgrade", harm: 60, undoS: 50, Traits: Traits{Degrades: true, reserveUse: reserveShare},
+		// The first steps are small, since the first few requests are most of the work.
+		next:  func(use float64) float64 { return max(0.04, 1.7*use) },
+		tell:  func(use float64, routing *Routing) { routing.LaterPool = use },
+		weigh: ranking.weigh, pull: ranking.pull,
+	}
+}
+
+// flexible ranks the flows that may move to another pool by the energy that each of their requests would save there.
 type flexible struct {
 	ranked []movable
 	// perS counts all flexible requests, whether or not moving them would save anything.
@@ -23,12 +38,6 @@ type movable struct {
 	// They would fill so many of the other pool's instances, and fits is the share that can go.
 	perS, savedJ, instances, fits float64
 }
-
-// easePerS is slow, so that conversations seldom change model.
-func (*flexible) easePerS() float64 { return 0.02 }
-
-// after begins in small steps, since the first few requests are most of the work.
-func (*flexible) after(use float64) float64 { return max(0.04, 1.7*use) }
 
 func (r *flexible) weigh(e *forecast.Estimate) (most float64) {
 	*r = flexible{}
@@ -60,12 +69,12 @@ func (r *flexible) weigh(e *forecast.Estimate) (most float64) {
 }
 
 // pull moves up to a share of flexible requests, from the top of the ranking.
-func (r *flexible) pull(share float64, moves forecast.Moves) {
+func (r *flexible) pull(_ *forecast.Estimate, share float64, a *forecast.Allocation) {
 	leftPerS := share * r.perS
 	for _, m := range r.ranked {
 		moved := numeric.Clamp(numeric.Ratio(leftPerS, m.perS), 0, m.fits)
 		leftPerS -= moved * m.perS
-		move := &moves[m.flow.ID]
+		move := &a.Moves[m.flow.ID]
 		// A plan gives the share as a float32.
 		move.To, move.Given = m.to, float64(float32(moved))*(1-m.flow.FixedShare)*(1-move.Taken)
 		move.Taken += move.Given

@@ -10,33 +10,14 @@ import (
 )
 
 // Work that can wait is decided in two steps. Admit makes each such flow its arrivals, and as much of its backlog as the limits
-// have power to spare for. The Wait lever then holds back a share of that, if the limits need it.
+// have power to spare for. A lever then holds back a share of that, if the limits need it.
 
 const (
 	// A backlog gets spareUse of the power that a limit has to spare, so that it does not make the lever hold back arrivals.
 	spareUse = 0.8
-	// Waiting acts within a second, and every target has a margin already, so it keeps only waitDeviations for steering.
-	waitDeviations = 1
 	// Arrivals that can wait surge if they are over surgeFactor times their recent mean.
 	surgeFactor = 2
-	// waitSteps divides the use between two options.
-	waitSteps = 32
 )
-
-// wait is the Wait lever. Its use is a share of every flow that can wait.
-type wait struct{ e *forecast.Estimate }
-
-// easePerS is quick, since nothing is lost by starting and stopping such work.
-func (*wait) easePerS() float64 { return 0.1 }
-
-func (*wait) after(use float64) float64 { return use + 0.25 }
-
-func (l *wait) weigh(e *forecast.Estimate) (most float64) {
-	if l.e = e; hasDemand(e) {
-		return 1
-	}
-	return 0
-}
 
 func hasDemand(e *forecast.Estimate) bool {
 	return slices.ContainsFunc(e.Flows, func(f *forecast.Flow) bool {
@@ -45,42 +26,7 @@ func hasDemand(e *forecast.Estimate) bool {
 }
 
 // Unweighed reports whether work that can wait has appeared since the last full forecast, as it does for a new leader.
-func (a *Allocator) Unweighed(e *forecast.Estimate) bool { return a.most[Wait] == 0 && hasDemand(e) }
-
-// unheldKW is how much more could be shed by holding back the rest of the work that can wait.
-func (a *Allocator) unheldKW(uses Uses) float64 {
-	all := slices.IndexFunc(a.options, func(o option) bool { return o.uses[Wait] == 1 })
-	none := slices.IndexFunc(a.options, func(o option) bool { return o.uses[Wait] > 0 }) - 1
-	return (1 - uses[Wait]) * (a.options[none].worstHeld().Mean - a.options[all].worstHeld().Mean)
-}
-
-func (l *wait) pull(use float64, moves forecast.Moves) {
-	for id, f := range l.e.Flows {
-		if f != nil && f.ID.Waits() {
-			moves[id].Taken, moves[id].Held = use, use
-		}
-	}
-}
-
-// leastWait finds the least use of the Wait lever that is enough, between an option that is not and one that is.
-func (a *Allocator) leastWait(tooLittle, uses Uses, enough func(option) bool) Uses {
-	at := func(back float64) Uses {
-		tried := uses
-		tried[Wait] = numeric.Between(uses[Wait], tooLittle[Wait], back)
-		return tried
-	}
-	return at(numeric.MostShare(waitSteps, func(back float64) bool { return enough(option{at(back), a.f.Deepest(a.moves(at(back)))}) }))
-}
-
-// mostWaitInRelease bounds the Wait lever as a release nears normal operation. Its margin for steering would otherwise hold back
-// a third of the arrivals until the ramp's last moment. They would then come at once, and overflow lanes that had not grown for them.
-func mostWaitInRelease(nowS float64, order *plan.Order) float64 {
-	const lastShare = 2.0 / 3 // of the ramp, over which the bound falls to 0
-	if nowS < order.EndS || order.ReleaseToKW > 0 || order.RampKW > 0 || len(order.Others) > 0 {
-		return 1
-	}
-	return (1 - (nowS-order.EndS)/order.ReleaseS) / lastShare
-}
+func (a *Allocator) Unweighed(e *forecast.Estimate) bool { return !a.hadDemand && hasDemand(e) }
 
 // Backlog is how much power the work that has waited gets. Its figures are for that work when it is packed.
 type Backlog struct {
@@ -109,7 +55,7 @@ func (a *Allocator) Admit(e *forecast.Estimate, order *plan.Order) {
 	}
 	b, cutting := &a.Backlog, a.Hold.Cutting(order)
 	mostKW := a.followRebound(e, cutting)
-	if e.Renewed && a.options != nil {
+	if e.Renewed && a.ladder.options != nil {
 		a.followSpare(cutting)
 	}
 	if b.Limited {
@@ -141,9 +87,9 @@ func (a *Allocator) wholeBacklogKW() (kw float64) {
 // followSpare gives the backlog what the limits had to spare at the last full forecast.
 func (a *Allocator) followSpare(cutting *plan.Order) {
 	b := &a.Backlog
-	spareKW := a.backlogKWUnder(a.StandingKW(), waitDeviations)
+	spareKW := a.backlogKWUnder(a.StandingKW(), fineDeviations)
 	if cutting != nil {
-		spareKW = min(spareKW, a.backlogKWUnder(a.TargetKW(a.f.NowS, cutting), forecast.HoldDeviations))
+		spareKW = min(spareKW, a.backlogKWUnder(a.orderAimKW(cutting), forecast.HoldDeviations))
 	}
 	if b.Limited, b.SpareKW = !math.IsInf(spareKW, 1), 0; b.Limited {
 		b.SpareKW = spareKW
@@ -152,7 +98,7 @@ func (a *Allocator) followSpare(cutting *plan.Order) {
 
 // backlogKWUnder is the power that the backlog may have, if the tightest packing is to stay so many deviations under a level.
 func (a *Allocator) backlogKWUnder(levelKW, deviations float64) float64 {
-	return max(a.Backlog.KW+spareUse*(levelKW-a.options[0].worstHeld().Above(deviations))/a.f.Site.SettledGain, 0)
+	return max(a.Backlog.KW+spareUse*(levelKW-a.ladder.packingAlone().worstHeld().Above(deviations))/a.f.Site.SettledGain, 0)
 }
 
 // admitArrivals gives a pool's flows the arrivals that fit beside the work that cannot wait, and weighs their backlog.
@@ -195,7 +141,7 @@ func start(p *forecast.Pool, arrivingShare, backlogShare float64) (load forecast
 // pace tells routers how fast a pool's waiting work may start. Lack of room alone paces nothing, since gates know the room better.
 // In a cut or at a feed's ceiling, work that routers have yet to report waits until it has been weighed.
 // A standing limit that packing can meet paces nothing.
-func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Waiting {
+func (a *Allocator) pace(p *forecast.Pool, heldShare float64, cutting bool) *plan.Waiting {
 	if p.ID >= len(a.admitted) || len(p.Instances) == 0 {
 		return nil
 	}
@@ -205,10 +151,10 @@ func (a *Allocator) pace(p *forecast.Pool, use float64, cutting bool) *plan.Wait
 	if demand == 0 && !weighs {
 		return nil
 	}
-	started := (1 - use) * (in.arrivingShare*in.arriving.Cost() + in.backlogShare*in.backlog.Cost())
+	started := (1 - heldShare) * (in.arrivingShare*in.arriving.Cost() + in.backlogShare*in.backlog.Cost())
 	rebounds := a.Backlog.Rebound.CeilingKW > 0 && in.backlogW > 0 && in.roomShare < 1 // gates would take more than the ceiling has power for
 	return &plan.Waiting{
-		Paced: weighs || use > 0 || in.backlogShare < in.roomShare || rebounds, Cut: cutting,
+		Paced: weighs || heldShare > 0 || in.backlogShare < in.roomShare || rebounds, Cut: cutting,
 		Share: float32(numeric.Ratio(started, demand)), CatchUpPerS: float32(a.catchUpPerS(p, in)),
 	}
 }
@@ -221,7 +167,7 @@ func (a *Allocator) flooded(p *forecast.Pool) bool {
 	}
 	in := &a.admitted[p.ID]
 	r := &a.Backlog.Rebound // its mean is not kept up in a cut, or while that cut's backlog lasts
-	surges := in.arrivingW > surgeFactor*1000*r.ArrivingKW+p.WakeW() && a.Steering.CommandID == "" && r.LastingS == 0
+	surges := in.arrivingW > surgeFactor*1000*r.ArrivingKW+p.WakeW() && a.Command.ID == "" && r.LastingS == 0
 	return surges || in.backlogW > 0 && in.roomShare < 1 && in.backlogShare == in.roomShare
 }
 
@@ -234,7 +180,7 @@ func (a *Allocator) catchUpPerS(p *forecast.Pool, in *admission) float64 {
 		load = forecast.Load{Requests: 1, PrefillTokens: usualPromptTokens, Tokens: usualTokens, KVReads: usualPromptTokens * usualTokens}
 	}
 	watts, _ := packedW(p, load)
-	kw := min(a.Backlog.Rebound.addedKW(a.f.Estimate, unsteeredShare), max(a.StandingKW()-a.f.Power(a.normal, forecast.Settled).Mean, 0))
+	kw := min(a.Backlog.Rebound.addedKW(a.f.Estimate, unsteeredShare), max(a.StandingKW()-a.f.Power(a.normal.Allocation, forecast.Settled).Mean, 0))
 	pools := 0.0
 	for id := range a.admitted {
 		if id == p.ID || a.admitted[id].arriving.Requests+a.admitted[id].backlog.Requests > 0 {

@@ -17,7 +17,7 @@ func TestDowngradeMovesOnlyWhatAMilderLeverHasLeft(t *testing.T) {
 	moves := make(forecast.Moves, len(e.Flows))
 	moves[flow.ID].Taken = 0.4 // as work that waits would be
 	var downgrade flexible
-	downgrade.pull(downgrade.weigh(e), moves)
+	downgrade.pull(e, downgrade.weigh(e), &forecast.Allocation{Moves: moves})
 	assert.InDelta(t, 0.3, e.Pools[forecasttest.Large].Share(flow, moves), 1e-6)
 	assert.InDelta(t, 0.3, e.Pools[forecasttest.Small].Share(flow, moves), 1e-6)
 }
