@@ -1,7 +1,6 @@
 package chat
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -72,8 +71,10 @@ func readPrompt(top Fields, o *outline) (prompt, *Error) {
 		return read, Invalid("messages", "messages must hold at least one message")
 	}
 	read.chain = chain.chain
-	if key := cmp.Or(top["session_id"].Str, top["prompt_cache_key"].Str); key != "" {
-		read.conversation, read.turns, read.returning = xxhash.Sum64String(key), nil, true
+	if session := top["session_id"].Str; session != "" {
+		read.conversation, read.turns, read.returning = xxhash.Sum64String(session), nil, true
+	} else {
+		read.separate(nameHash(top["prompt_cache_key"].Str))
 	}
 	opens := top["add_generation_prompt"].Type != gjson.False
 	read.prefilled = last.role == "assistant"
@@ -83,6 +84,15 @@ func readPrompt(top Fields, o *outline) (prompt, *Error) {
 		read.extendable = opens && !top["continue_final_message"].Bool()
 	}
 	return read, nil
+}
+
+// separate keeps apart conversations that open alike under different values of prompt_cache_key. That field names a prefix
+// which any number of conversations may share, so it neither makes two requests one conversation nor shows that one has returned.
+func (p *prompt) separate(cacheKeyHash uint64) {
+	p.conversation ^= cacheKeyHash
+	for turn := range p.turns {
+		p.turns[turn] ^= cacheKeyHash
+	}
 }
 
 // hashTurn adds a message to the hashes that name the conversation. Clients move their marks for caching from turn to turn, so those are left out.

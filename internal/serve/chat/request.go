@@ -65,9 +65,9 @@ type Request struct {
 	Signals
 	// Conversation is the same for every turn of one conversation.
 	Conversation uint64
-	// Turns has such a hash of the messages up to each of the user's first mostTurns, unless the client named the conversation.
+	// Turns has such a hash of the messages up to each of the user's first mostTurns, unless a session_id names the conversation.
 	Turns []uint64
-	// Returning is whether the prompt holds earlier turns, or the client named the conversation.
+	// Returning is whether the prompt holds earlier turns, or a session_id names the conversation.
 	Returning bool
 	// Chain has the hashes of the prompt's prefixes.
 	Chain prefix.Chain

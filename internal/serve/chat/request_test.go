@@ -145,7 +145,30 @@ func TestConversationIsStableAcrossTurns(t *testing.T) {
 	assert.NotEqual(t, of(body(`,"prompt_cache_key":"a"`)), of(body(`,"prompt_cache_key":"b"`)))
 	assert.False(t, parse(t, withMessages(first)).Returning)
 	assert.True(t, parse(t, withMessages(later)).Returning)
-	assert.True(t, parse(t, body(`,"prompt_cache_key":"a"`)).Returning)
+	assert.True(t, parse(t, body(`,"session_id":"a"`)).Returning)
+}
+
+func TestACacheKeyNamesASharedPrefixAndNotAConversation(t *testing.T) {
+	ask := func(key string, turns ...string) *chat.Request {
+		messages := `{"role":"system","content":"` + strings.Repeat("rule ", 500) + `"}`
+		for i, turn := range turns {
+			messages += `,{"role":"` + []string{"user", "assistant"}[i%2] + `","content":"` + turn + `"}`
+		}
+		return parse(t, `{"model":"m","prompt_cache_key":"`+key+`","messages":[`+messages+`]}`)
+	}
+	tea, coffee := ask("support-bot", "tea"), ask("support-bot", "coffee")
+	assert.NotEqual(t, tea.Conversation, coffee.Conversation, "an application's requests are not one conversation")
+	assert.NotEqual(t, tea.Turns, coffee.Turns, "so they are shared out among revisions")
+	assert.False(t, tea.Returning)
+	assert.Equal(t, tea.Chain.Opening(), coffee.Chain.Opening(), "they still look for the prefix that they share")
+
+	// A coding agent has a key for each session, and opens all of a repository's sessions with the same messages.
+	first, later, other := ask("one", "the repository"), ask("one", "the repository", "Yes?", "go on"), ask("two", "the repository")
+	assert.Equal(t, first.Conversation, later.Conversation)
+	assert.Equal(t, first.Turns[0], later.Turns[0])
+	assert.True(t, later.Returning)
+	assert.NotEqual(t, first.Conversation, other.Conversation)
+	assert.Equal(t, first.SystemHash, other.SystemHash)
 }
 
 func TestDigestIgnoresOnlyLayoutAndReceivedText(t *testing.T) {
