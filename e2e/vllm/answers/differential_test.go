@@ -142,12 +142,12 @@ func newComparison(t *testing.T, options vllm.Options) *comparison {
 }
 
 // askUnlagged asks the engine directly. A stop string makes a stream's text lag behind its tokens, and a site keeps that from the parsers
-// where a tool may be called. So there the answer must be the one with no stop string, or else the one that keeps its string, without that.
+// of chat. So there the answer must be the one with no stop string, or else the one that keeps its string, without that.
 func (c *comparison) askUnlagged(q question) answer {
 	ask := func(q question) answer {
 		return q.ask(c.engine.URL, "none", vllm.Model, fmt.Sprint("direct-", c.directs.Add(1)))
 	}
-	if !q.Stream || !q.Tools || q.Stop == nil {
+	if !q.Stream || q.API == completionsAPI || q.Stop == nil {
 		return ask(q)
 	}
 	keeping := q
@@ -158,8 +158,10 @@ func (c *comparison) askUnlagged(q question) answer {
 		return kept
 	}
 	for _, stop := range q.Stop {
-		if text, met := strings.CutSuffix(kept.Choices[0].Text, stop); met {
-			kept.Choices[0].Text = text
+		if strings.HasSuffix(kept.Choices[0].Text, stop) {
+			for i := range kept.Choices {
+				kept.Choices[i].Text = strings.TrimSuffix(kept.Choices[i].Text, stop)
+			}
 			return kept
 		}
 	}

@@ -61,7 +61,7 @@ func TestACallSurvivesTwoMovesInARowAndKeepsItsCap(t *testing.T) {
 	}
 }
 
-// checkFullContext has a cap that just fits. With a stop string, vLLM's parser splits the tags, so the output is more tokens when it is read again.
+// checkFullContext has a cap that just fits.
 func (c *comparison) checkFullContext() {
 	const contextTokens = 16384
 	q := question{API: chatAPI, Stream: true, Thinks: true, Stop: []string{"the end"}}
@@ -136,8 +136,7 @@ func TestOnlyAnAnswerWhoseTextGivesOtherIDsIsWrittenAfresh(t *testing.T) {
 			want := c.direct(q)
 			id := c.site.Tap.Watch(int(want.Tokens) - 6)
 			assert.Equal(t, want, c.askSite(q, id), "%+v", q)
-			// With a stop string, the parser sends parts of its tags as reasoning, and swallows some reasoning in their place.
-			assert.Equal(t, afresh || q.Stop != nil, c.wroteAfresh(id), "%+v", q)
+			assert.Equal(t, afresh, c.wroteAfresh(id), "%+v", q)
 		}
 	}
 }

@@ -29,7 +29,8 @@ func (a *Answer) beginAfresh() {
 	}
 	a.begin(callRepeat)
 	if a.testsSampling = !a.sampled; a.testsSampling && a.knowsReasoning() {
-		a.expectedReasoning = strings.TrimPrefix(string(a.reasoning), a.settings.Tokenizer.Open.Text)
+		a.openingTag = optionalPrefix{prefix: a.settings.Tokenizer.Open.Text}
+		a.expectedReasoning = strings.TrimPrefix(string(a.reasoning), a.openingTag.prefix)
 	}
 }
 
@@ -52,11 +53,13 @@ func (a *Answer) dropExpectedReasoning(c *chunk, first *item) error {
 	if !a.testsSampling || !a.knowsReasoning() {
 		return nil
 	}
-	if a.firstHere == a.stepTokens { // vLLM leaves the opening tag in a first chunk of several tokens
-		c.setReasoning(first, strings.TrimPrefix(first.reasoning, a.settings.Tokenizer.Open.Text))
+	ends := first.content != "" || first.beyondText || first.finishes
+	if reasoning := a.openingTag.drop(first.reasoning, ends); reasoning != first.reasoning {
+		first.named = a.at.named
+		c.setReasoning(first, reasoning)
 	}
 	same := min(len(first.reasoning), len(a.expectedReasoning))
-	shorter := same < len(a.expectedReasoning) && (first.content != "" || first.beyondText || first.finishes)
+	shorter := same < len(a.expectedReasoning) && ends
 	longer := same < len(first.reasoning) && a.expected != ""
 	if first.reasoning[:same] != a.expectedReasoning[:same] || shorter || longer {
 		return errOtherText
@@ -65,6 +68,33 @@ func (a *Answer) dropExpectedReasoning(c *chunk, first *item) error {
 		c.setReasoning(first, first.reasoning[same:])
 	}
 	return nil
+}
+
+// optionalPrefix takes a prefix off a text that comes in pieces, if the text has that prefix.
+type optionalPrefix struct {
+	// prefix is empty once the text has been seen to have it or to lack it. Until then, the text so far waits in held.
+	prefix, held string
+}
+
+// drop takes the next piece, and returns what is now known to follow any prefix.
+func (p *optionalPrefix) drop(piece string, last bool) string {
+	text := p.held + piece
+	if !last && len(text) < len(p.prefix) && strings.HasPrefix(p.prefix, text) {
+		p.held = strings.Clone(text) // the piece points into an event
+		return ""
+	}
+	text = strings.TrimPrefix(text, p.prefix)
+	*p = optionalPrefix{}
+	return text
+}
+
+// lostCharacters reports whether the client's output may lack some that the model wrote. Where text lags behind its tokens,
+// a reasoning parser that swallows the step of a tag swallows other text in the tag's place.
+func (a *Answer) lostCharacters() bool {
+	tags := &a.settings.Tokenizer
+	// Brief thinking can be over before any of it has come. Its rest then comes as text, which is whole only if it has the opening tag.
+	thoughtAsText := a.at.ids.thought != 0 && !strings.HasPrefix(stringOf(a.text), tags.Open.Text)
+	return a.lagChars() > 0 && tags.Close.Text != "" && (a.at.thought() || thoughtAsText)
 }
 
 // afterOtherWords readies the call that follows a repeat which has differed, and reports whether there is one.

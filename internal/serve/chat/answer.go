@@ -197,7 +197,7 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 		held := *request
 		held.holdsText, a.request = true, &held
 	}
-	if a.changesTags() {
+	if a.changesTags() || a.lostCharacters() {
 		a.loss = losesRule
 	}
 	a.sampled = from.Started() && request.samples && !a.needsRepeat()

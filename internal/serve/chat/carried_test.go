@@ -264,7 +264,8 @@ func TestASampledAnswerGoesOnWithTheTokensThatItsStreamLeftOut(t *testing.T) {
 		"first in a step":           {vllm{perChunk: 2}, skipping, ""},
 		"last in a step":            {vllm{perChunk: 3}, skipping, ""},
 		"before a wide character":   {vllm{}, "It is" + specialToken + "世 the value of it and no more.", ""},
-		"first, with a stop string": {vllm{}, specialToken + "It is the value of it and no more.", `,"stop":["END"]`},
+		"beside a stop string":      {vllm{}, skipping, `,"stop":["END"]`},
+		"first, with a stop string": {vllm{}, specialToken + "It is the value of it and no more.", `,"stop":["ped"]`},
 	} {
 		engine := test.engine
 		engine.script = tokenize(test.script)
@@ -281,7 +282,7 @@ func TestASampledAnswerNeverGoesOnWithOtherTagsThanItMade(t *testing.T) {
 		members string
 	}{
 		"inside a step":      {vllm{perChunk: 4, script: tokenize(skipping)}, ""},
-		"with a stop string": {vllm{script: tokenize(skipping)}, `,"stop":["END"]`},
+		"in text that lags":  {vllm{script: tokenize(skipping)}, `,"stop":["ped"]`},
 		"spelt out":          {vllm{script: slices.Concat([]string{"It", " is", "<|", "skipped", "|>"}, tokenize(" the value of it and no more."))}, ""},
 		"too many":           {vllm{perChunk: 4, script: tokenize(strings.Repeat(specialToken, 20) + shown + shown)}, ""},
 	} {

@@ -19,6 +19,8 @@ type joint struct {
 	echo string
 	// expected is what is left of the client's text while the model writes it again, and expectedReasoning that of its reasoning.
 	expected, expectedReasoning string
+	// openingTag may begin that reasoning. vLLM leaves it in if it shares a chunk with other tokens, or if the text lags.
+	openingTag optionalPrefix
 	// unseen is whitespace that the client has, and that the model may still write again.
 	unseen string
 	// brokeLine is set once the model has written one of its line breaks again.

@@ -10,8 +10,10 @@ import (
 	"github.com/tidwall/sjson"
 )
 
-// With a stop string, vLLM's text lags behind its tokens, and its parsers read both. They then lose text, miss calls, and give markup as text.
-// It keeps nothing back if the stop string is to be part of the output. So a stream that may call a tool asks for that, and the gate takes the string out.
+// With a stop string, vLLM's text lags behind its tokens, and its parsers read both. They then lose text, miss calls, and give markup as text,
+// each as the chunks happen to fall.
+// It keeps nothing back if the stop string is to be part of the output. So a stream that a parser may read asks for that,
+// and the gate takes the string out.
 
 const keepStopField = "include_stop_str_in_output"
 
@@ -27,7 +29,8 @@ var turnEnds = []string{"<|im_end|>", "<|endoftext|>", "<|eot_id|>", "</s>"}
 // canTrimStops reports whether the gate can take out all that keepStopField adds. That includes the text of the token which ends the answer.
 func (a *Answer) canTrimStops() bool {
 	r, tags := a.request, a.settings.Tokenizer.Tags
-	if !r.Stream || !r.Tools || !a.lags() || r.RequiresCall() || len(tags) == 0 {
+	parsed := r.Tools || r.Endpoint == Chat && a.settings.Tokenizer.Close.Text != ""
+	if !r.Stream || !parsed || !a.lags() || r.RequiresCall() || len(tags) == 0 {
 		return false
 	}
 	stops, isNoTag := r.stops(), func(id gjson.Result) bool { return tags[id.Int()] == "" }
@@ -35,7 +38,11 @@ func (a *Answer) canTrimStops() bool {
 		return false
 	}
 	// With that field, vLLM also looks for stop strings in the token that ends the answer, which may be any tag.
-	for _, tag := range slices.AppendSeq(slices.Clone(innerCallTags), maps.Values(tags)) {
+	endings := slices.Collect(maps.Values(tags))
+	if r.Tools {
+		endings = append(endings, innerCallTags...)
+	}
+	for _, tag := range endings {
 		for _, stop := range stops {
 			if mayEndAt(stop, tag) && (stop != tag || !slices.Contains(turnEnds, tag)) {
 				return false

@@ -77,13 +77,14 @@ func TestAStopStringIsLeftToTheEngineUnlessTheGateCanTakeOutAllThatWouldShow(t *
 	const plain = streamed + offersTool + stops
 	for members, trims := range map[string]bool{
 		plain: true, plain + `,"include_stop_str_in_output":false`: true, plain + `,"stop_token_ids":[900]`: true,
-		plain + `,"stop_token_ids":[900,7]`: false, plain + `,"tool_choice":"required"`: false, streamed + stops: false, offersTool + stops: false,
+		plain + `,"stop_token_ids":[900,7]`: false, plain + `,"tool_choice":"required"`: false, streamed + stops: true, offersTool + stops: false,
 		streamed + offersTool + `,"stop":"</function>"`: false, streamed + offersTool + `,"stop":"` + strings.Repeat("a", 3000) + `"`: false,
 	} {
 		answer := new(vllm).withTags(t, members, chat.Progress{})
 		assert.Equal(t, trims, answer.StopTrimmer() != nil, members)
 		assert.Equal(t, trims, gjson.GetBytes(answer.EngineBody(), "include_stop_str_in_output").Bool(), members)
 	}
+	assert.Nil(t, (&vllm{unknownTags: true}).withTags(t, streamed+stops, chat.Progress{}).StopTrimmer(), "no parser reads it")
 	assert.Nil(t, new(vllm).withTags(t, plain+`,"include_stop_str_in_output":true`, chat.Progress{}).StopTrimmer())
 }
 

@@ -24,8 +24,12 @@ type vllm struct {
 	// opening ends the prompt.
 	opening string
 	// perChunk tokens come in one chunk, as they do when the server falls behind its engine.
-	perChunk  int
-	capTokens int
+	perChunk int
+	// chunkTokens, if set, gives that number anew for each chunk.
+	chunkTokens func() int
+	capTokens   int
+	// tags are in the vocabulary, beside those of the script.
+	tags []string
 	// distrusts is set if a request may not bring a template, as in later releases.
 	distrusts bool
 	// awaits is text that the tool parser must have seen before it finds a call, as seed_oss's waits for the end of thinking.
@@ -103,7 +107,7 @@ func (v *vllm) settings() chat.Settings {
 		with.Tokenizer = chat.Tokenizer{Proved: true}
 	}
 	with.Tokenizer.Tags = map[int64]string{}
-	for _, tag := range chat.FindTags(strings.Join(v.script, "")) {
+	for _, tag := range chat.FindTags(strings.Join(slices.Concat(v.script, v.tags), "")) {
 		if len(tokenize(tag)) == 1 {
 			with.Tokenizer.Tags[v.id(tag)] = tag
 		}
@@ -215,6 +219,7 @@ func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output
 		kept, lag = stop, 0
 	}
 	var next output
+	perChunk := v.perChunk
 	for k, token := range v.rest(strings.Join(prompt, "")) {
 		special := token == specialToken || slices.Contains(v.hidden, token)
 		if next.tokens = append(next.tokens, token); !special || request.Get("skip_special_tokens").Type == gjson.False {
@@ -231,8 +236,12 @@ func (v *vllm) generate(prompt []string, request gjson.Result) (outputs []output
 		if next.finish != "" {
 			break
 		}
-		if len(next.tokens) >= v.perChunk {
-			end := max(len(text)-lag, sent)
+		if v.chunkTokens != nil && len(next.tokens) == 1 {
+			perChunk = v.chunkTokens()
+		}
+		if len(next.tokens) >= perChunk {
+			chars := []rune(text)
+			end := max(len(string(chars[:max(len(chars)-lag, 0)])), sent)
 			next.text, sent = text[sent:end], end
 			outputs, next = append(outputs, next), output{}
 		}
