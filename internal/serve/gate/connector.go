@@ -3,9 +3,9 @@ package gate
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
+	"github.com/ebbgate/ebbgate/internal/base/clock"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -17,7 +17,7 @@ import (
 // connectorProof is what that call has shown, since the engine last failed. lacks does not change once known is set.
 type connectorProof struct {
 	// mu is held during the call, so that fetches which begin together make only one.
-	mu           sync.Mutex
+	mu           clock.Mutex
 	known, lacks atomic.Bool
 	// startedUnix tells this process of the engine from a later one. It is 0 if the engine does not say.
 	startedUnix atomic.Int64

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -13,16 +12,22 @@ import (
 
 // tokenize has the engine tokenize a PrefillBody, while the worker reads it. It returns a function that waits for the result.
 func (r *run) tokenize(ctx context.Context, body []byte) func() chat.PromptIDs {
-	result := sync.OnceValue(func() chat.PromptIDs {
+	var ids chat.PromptIDs
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
 		asked := chat.TokenizeBody(body)
 		if asked == nil {
-			return chat.GivenIDs(body)
+			ids = chat.GivenIDs(body)
+			return
 		}
 		reply, _ := r.engine.Reply(ctx, upstream.Call{Path: "/tokenize", Body: asked}) // a failure gives no ids
-		return chat.TokenizedIDs(reply)
-	})
-	go result()
-	return result
+		ids = chat.TokenizedIDs(reply)
+	}()
+	return func() chat.PromptIDs {
+		<-done
+		return ids
+	}
 }
 
 // promptIgnoresChoice reports whether the engine is shown to make the same prompt whether or not a request forces a call.

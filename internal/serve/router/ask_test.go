@@ -80,7 +80,7 @@ func (s *site) send(a ask) *reply {
 	if a.after != nil {
 		*r = reply{text: a.after.text, lastID: a.after.lastID, ids: maps.Clone(a.after.ids), roles: a.after.roles, finishes: a.after.finishes}
 	}
-	return r.open(http.DefaultClient.Do(s.request(a)))
+	return r.open(s.client.Do(s.request(a)))
 }
 
 func (r *reply) open(response *http.Response, err error) *reply {

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/control/peering"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -50,7 +50,7 @@ type pair struct {
 }
 
 func newPair(t *testing.T, l layout) *pair {
-	t.Parallel()
+	goParallel(t)
 	p := &pair{between: netfault.New(1, 0)}
 	p.south, p.east = p.newMember(t, "south", l), p.newMember(t, "east", l)
 	for _, f := range p.south.routers {
@@ -72,7 +72,7 @@ func (p *pair) newMember(t *testing.T, name string, l layout) *member {
 	var addresses []string
 	l.mayRunIn, l.join = fleet.Anywhere, func(s *site, options *router.Options) {
 		guests, proxy := s.listen(""), s.listen("")
-		go p.between.ProxyFor(t.Context(), proxy, "peer", name, guests.Addr().String())
+		go p.between.ProxyFor(s.ctx, proxy, "peer", name, guests.Addr().String())
 		m.guests, addresses = append(m.guests, guests), append(addresses, proxy.Addr().String())
 		options.Config, options.Guests = m.config.Load, guests
 	}
@@ -115,7 +115,7 @@ func (p *pair) awaitIdle() {
 
 func TestOnlyARequestWhoseKeyAllowsItRunsAtThePeer(t *testing.T) {
 	for residency, leaves := range map[fleet.Residency]int64{"": 0, fleet.InSite: 0, fleet.InArea: 0, fleet.Anywhere: 1} {
-		t.Run(string(residency), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, string(residency), func(t *testing.T) {
 			p := newPair(t, layout{machines: 1, adjust: func(key *auth.Key) { key.MayRunIn = residency }})
 			for _, a := range []ask{{}, {whole: true}, {key: chat.PrivateKeyPrefix + "one"}} {
 				a.tenant = 1
@@ -136,7 +136,7 @@ func TestOnlyARequestWhoseKeyAllowsItRunsAtThePeer(t *testing.T) {
 
 func TestEveryAPIGivesTheSameAnswerFromAPeer(t *testing.T) {
 	for name, kind := range flavours {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			model := &reciter{flavour: kind}
 			p := newPair(t, layout{machines: 2, prepare: func(m *machine) { m.large.serves.Store(model) }})
 			const cases = 40
@@ -160,21 +160,23 @@ func TestEveryAPIGivesTheSameAnswerFromAPeer(t *testing.T) {
 }
 
 func TestLargeBodiesAndAnswersCrossWhole(t *testing.T) {
-	p := newPair(t, layout{machines: 1})
-	p.south.send(ask{extra: map[string]any{"ballast": strings.Repeat("x", 3<<20), "padding": 50000}}).requireWhole(t, answerTokens)
-	const length = 1 << 20
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, p.south.routers[0].url+"/v1/embeddings",
-		strings.NewReader(fmt.Sprintf(`{"model":"large","input":"a","length":%d}`, length)))
-	require.NoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+p.south.secrets[0])
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	assert.EqualValues(t, length, gjson.GetBytes(body, "data.0.embedding.#").Int())
-	assert.EqualValues(t, 2, p.east.runs.Load())
-	p.awaitIdle()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1})
+		p.south.send(ask{extra: map[string]any{"ballast": strings.Repeat("x", 3<<20), "padding": 50000}}).requireWhole(t, answerTokens)
+		const length = 1 << 20
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, p.south.routers[0].url+"/v1/embeddings",
+			strings.NewReader(fmt.Sprintf(`{"model":"large","input":"a","length":%d}`, length)))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+p.south.secrets[0])
+		response, err := p.south.client.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		assert.EqualValues(t, length, gjson.GetBytes(body, "data.0.embedding.#").Int())
+		assert.EqualValues(t, 2, p.east.runs.Load())
+		p.awaitIdle()
+	})
 }
 
 func TestAnAnswerComesHomeWhenItsPeerFails(t *testing.T) {
@@ -185,7 +187,7 @@ func TestAnAnswerComesHomeWhenItsPeerFails(t *testing.T) {
 		"it drops this site": func(p *pair, _ *engine) { p.east.list() },
 		"this site drops it": func(p *pair, _ *engine) { p.south.list() },
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			p := newPair(t, layout{machines: 1, clockScale: 0.5})
 			r, at, _ := p.interrupted(t, ask{})
 			fail(p, at)
@@ -201,7 +203,7 @@ func TestAnAnswerComesHomeWhenItsPeerFails(t *testing.T) {
 
 func TestAPrivateKeyContinuesAtEitherSite(t *testing.T) {
 	for _, atHome := range []bool{true, false} {
-		t.Run(fmt.Sprint("at home ", atHome), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint("at home ", atHome), func(t *testing.T) {
 			p := newPair(t, layout{machines: 1, routers: 2})
 			a := ask{key: chat.PrivateKeyPrefix + "one"}
 			r, at, _ := p.interrupted(t, a)
@@ -227,7 +229,7 @@ func TestARequestThatThePeerDeclinesRunsAtHome(t *testing.T) {
 		"no memory": {func(p *pair) { p.east.routers[0].FillMemory(p.east.t.Context()) }, fleet.RefusedBusy},
 		"no class":  {func(p *pair) { p.east.routers[0].SetClasses(fleet.DefaultClasses()[1:]) }, fleet.RefusedModel},
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			p := newPair(t, layout{machines: 1})
 			test.arrange(p)
 			p.south.send(ask{}).requireWhole(t, answerTokens)
@@ -241,108 +243,120 @@ func TestARequestThatThePeerDeclinesRunsAtHome(t *testing.T) {
 
 // A peer that is trusted may still have a bug.
 func TestAPeersBadMessagesReachNoEngine(t *testing.T) {
-	p := newPair(t, layout{machines: 1})
-	identity := p.south.pki.Identity(pki.Router, "faulty")
-	link := gatelink.NewClient(identity, new(net.Dialer), p.south.clock, p.south.routers[0].lag.Monitor)
-	link.Secure = func(reach.Gate) *tls.Config {
-		config := identity.ForeignClientConfig("east", p.east.entry.Pin, pki.Router)
-		config.NextProtos = []string{"ebbgate-forward/" + peering.Version}
-		return config
-	}
-	go link.Run(t.Context())
-	to := reach.Gate{Name: "east", HostPort: p.east.guests[0].Addr().String()}
-	forward := func(edit func(*gatelink.Forward)) (verdict attempt.Verdict) {
-		f := gatelink.Forward{Commit: gatelink.Commit{Body: []byte(`{"model":"large","length":1,"messages":[{"role":"user","content":"a"}]}`)}}
-		f.Forward = attempt.Forward{
-			MayRunIn: fleet.Anywhere, Class: "large", PerTokenMs: 1000, Models: []attempt.Model{{Pool: fleet.Large, Name: largeModel}}, FirstLeftS: 1, DecideS: 1,
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1})
+		identity := p.south.pki.Identity(pki.Router, "faulty")
+		link := gatelink.NewClient(identity, sockettest.DialerFrom(t, nil), p.south.clock, p.south.routers[0].lag.Monitor)
+		link.Secure = func(reach.Gate) *tls.Config {
+			config := identity.ForeignClientConfig("east", p.east.entry.Pin, pki.Router)
+			config.NextProtos = []string{"ebbgate-forward/" + peering.Version}
+			return config
 		}
-		edit(&f)
-		stream, err := link.Open(t.Context(), to)
-		require.NoError(t, err)
-		require.NoError(t, stream.Forward(f))
-		require.NoError(t, stream.Expect(&verdict))
-		return verdict
-	}
-	for name, edit := range map[string]func(*gatelink.Forward){
-		"a pinned key":  func(f *gatelink.Forward) { f.MayRunIn = fleet.InArea },
-		"another model": func(f *gatelink.Forward) { f.Models[0].Name = smallModel },
-		"an adapter":    func(f *gatelink.Forward) { f.Adapter = "unlisted" },
-		"no such API":   func(f *gatelink.Forward) { f.Commit.Endpoint = 200 },
-		"no body":       func(f *gatelink.Forward) { f.Commit.Body = nil },
-		"no deadline":   func(f *gatelink.Forward) { f.DecideS = math.NaN() },
-		"a bad count":   func(f *gatelink.Forward) { f.Tokens = -1 },
-	} {
-		assert.NotEmpty(t, forward(edit).Reason, name)
-	}
-	for _, forGates := range []gatelink.Message{&attempt.Proposal{}, &attempt.Attach{}, &gatelink.Lease{}, &gatelink.Collect{}} {
-		_, err := link.Call(t.Context(), to, forGates, new(attempt.Reply))
-		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	}
-	assert.Zero(t, p.east.runs.Load())
+		go link.Run(t.Context())
+		to := reach.Gate{Name: "east", HostPort: p.east.guests[0].Addr().String()}
+		forward := func(edit func(*gatelink.Forward)) (verdict attempt.Verdict) {
+			f := gatelink.Forward{Commit: gatelink.Commit{Body: []byte(`{"model":"large","length":1,"messages":[{"role":"user","content":"a"}]}`)}}
+			f.Forward = attempt.Forward{
+				MayRunIn: fleet.Anywhere, Class: "large", PerTokenMs: 1000, Models: []attempt.Model{{Pool: fleet.Large, Name: largeModel}}, FirstLeftS: 1, DecideS: 1,
+			}
+			edit(&f)
+			stream, err := link.Open(t.Context(), to)
+			require.NoError(t, err)
+			require.NoError(t, stream.Forward(f))
+			require.NoError(t, stream.Expect(&verdict))
+			return verdict
+		}
+		for name, edit := range map[string]func(*gatelink.Forward){
+			"a pinned key":  func(f *gatelink.Forward) { f.MayRunIn = fleet.InArea },
+			"another model": func(f *gatelink.Forward) { f.Models[0].Name = smallModel },
+			"an adapter":    func(f *gatelink.Forward) { f.Adapter = "unlisted" },
+			"no such API":   func(f *gatelink.Forward) { f.Commit.Endpoint = 200 },
+			"no body":       func(f *gatelink.Forward) { f.Commit.Body = nil },
+			"no deadline":   func(f *gatelink.Forward) { f.DecideS = math.NaN() },
+			"a bad count":   func(f *gatelink.Forward) { f.Tokens = -1 },
+		} {
+			assert.NotEmpty(t, forward(edit).Reason, name)
+		}
+		for _, forGates := range []gatelink.Message{&attempt.Proposal{}, &attempt.Attach{}, &gatelink.Lease{}, &gatelink.Collect{}} {
+			_, err := link.Call(t.Context(), to, forGates, new(attempt.Reply))
+			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		}
+		assert.Zero(t, p.east.runs.Load())
 
-	headers := make(chan http.Header, 1)
-	p.east.setScript(func(r run, _ int) step {
-		if r.number == 1 {
-			headers <- r.Header
-		}
-		return emit
+		headers := make(chan http.Header, 1)
+		p.east.setScript(func(r run, _ int) step {
+			if r.number == 1 {
+				headers <- r.Header
+			}
+			return emit
+		})
+		require.Equal(t, fleet.Admitted, forward(func(f *gatelink.Forward) {
+			f.Tenant.Rank, f.Commit.Trace = 255, map[string]string{"Traceparent": "00-1", "X-Admin": "1", "Baggage": "a\r\nX-Admin: 1"}
+		}).Refusal)
+		got := <-headers
+		assert.Equal(t, "00-1", got.Get("Traceparent"))
+		assert.Empty(t, got.Get("X-Admin")+got.Get("Baggage"))
 	})
-	require.Equal(t, fleet.Admitted, forward(func(f *gatelink.Forward) {
-		f.Tenant.Rank, f.Commit.Trace = 255, map[string]string{"Traceparent": "00-1", "X-Admin": "1", "Baggage": "a\r\nX-Admin: 1"}
-	}).Refusal)
-	got := <-headers
-	assert.Equal(t, "00-1", got.Get("Traceparent"))
-	assert.Empty(t, got.Get("X-Admin")+got.Get("Baggage"))
 }
 
 func TestAnEnginesRejectionReachesTheClient(t *testing.T) {
-	p := newPair(t, layout{machines: 1})
-	r := p.south.send(ask{extra: map[string]any{"temperature": -1}}).readAll()
-	require.NotNil(t, r.failure)
-	assert.Equal(t, http.StatusBadRequest, r.StatusCode)
-	assert.Contains(t, r.failure.Message, "temperature must not be negative")
-	p.awaitIdle()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1})
+		r := p.south.send(ask{extra: map[string]any{"temperature": -1}}).readAll()
+		require.NotNil(t, r.failure)
+		assert.Equal(t, http.StatusBadRequest, r.StatusCode)
+		assert.Contains(t, r.failure.Message, "temperature must not be negative")
+		p.awaitIdle()
+	})
 }
 
 func TestAClientThatLeavesStopsThePeersRun(t *testing.T) {
-	p := newPair(t, layout{machines: 1})
-	ctx, leave := context.WithCancel(t.Context())
-	p.interrupted(t, ask{ctx: ctx, key: chat.PrivateKeyPrefix + "one"})
-	leave()
-	p.awaitIdle()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1})
+		ctx, leave := context.WithCancel(t.Context())
+		p.interrupted(t, ask{ctx: ctx, key: chat.PrivateKeyPrefix + "one"})
+		leave()
+		p.awaitIdle()
+	})
 }
 
 func TestAKeysCapCountsItsRequestsAtAPeer(t *testing.T) {
-	p := newPair(t, layout{machines: 1, adjust: func(key *auth.Key) { key.MayRunIn, key.MaxConcurrent = fleet.Anywhere, 1 }})
-	r, _, release := p.interrupted(t, ask{tenant: 1})
-	p.south.send(ask{tenant: 1}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
-	release()
-	r.requireWhole(t, answerTokens)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1, adjust: func(key *auth.Key) { key.MayRunIn, key.MaxConcurrent = fleet.Anywhere, 1 }})
+		r, _, release := p.interrupted(t, ask{tenant: 1})
+		p.south.send(ask{tenant: 1}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+		release()
+		r.requireWhole(t, answerTokens)
+	})
 }
 
 func TestAPeersRouterThatStopsFinishesItsAnswers(t *testing.T) {
-	p := newPair(t, layout{machines: 1})
-	r, _, release := p.interrupted(t, ask{})
-	p.east.routers[0].drain()
-	p.awaitLinks(0)
-	p.south.send(ask{}).requireWhole(t, answerTokens)
-	release()
-	r.requireWhole(t, answerTokens)
-	assert.EqualValues(t, 1, p.east.runs.Load())
-	assert.EqualValues(t, 1, p.south.runs.Load())
-	<-p.east.routers[0].stopped
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1})
+		r, _, release := p.interrupted(t, ask{})
+		p.east.routers[0].drain()
+		p.awaitLinks(0)
+		p.south.send(ask{}).requireWhole(t, answerTokens)
+		release()
+		r.requireWhole(t, answerTokens)
+		assert.EqualValues(t, 1, p.east.runs.Load())
+		assert.EqualValues(t, 1, p.south.runs.Load())
+		<-p.east.routers[0].stopped
+	})
 }
 
 func TestAnEditOfAPeersEntryMovesNoAnswer(t *testing.T) {
-	p := newPair(t, layout{machines: 1})
-	r, _, release := p.interrupted(t, ask{})
-	edited := p.east.entry
-	edited.Controllers = append(edited.Controllers, edited.Controllers[0])
-	p.south.list(edited)
-	p.south.await("a new link", func() bool { return p.east.guests[0].accepted() == 2 })
-	release()
-	r.requireWhole(t, answerTokens)
-	assert.Zero(t, p.south.runs.Load())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1})
+		r, _, release := p.interrupted(t, ask{})
+		edited := p.east.entry
+		edited.Controllers = append(edited.Controllers, edited.Controllers[0])
+		p.south.list(edited)
+		p.south.await("a new link", func() bool { return p.east.guests[0].accepted() == 2 })
+		release()
+		r.requireWhole(t, answerTokens)
+		assert.Zero(t, p.south.runs.Load())
+	})
 }
 
 // ample is an allowance that no test uses up.

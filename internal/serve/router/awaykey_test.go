@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -42,7 +43,7 @@ func (p *pair) midAnswer(t *testing.T) (r *reply, at *engine, release func()) {
 
 func TestAPeersAnswerToACallersKeyIsRepeatedWithoutThatPeer(t *testing.T) {
 	for _, whole := range []bool{false, true} {
-		t.Run(fmt.Sprint("whole ", whole), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint("whole ", whole), func(t *testing.T) {
 			p := newPair(t, layout{machines: 2, routers: 2})
 			first := p.south.send(ask{key: "k", whole: whole})
 			first.requireWhole(t, answerTokens)
@@ -59,7 +60,7 @@ func TestAPeersAnswerToACallersKeyIsRepeatedWithoutThatPeer(t *testing.T) {
 
 func TestACallersKeyJoinsItsRunAtAPeerAfterItsRouterDies(t *testing.T) {
 	for name, resumes := range map[string]bool{"by its last event id alone": true, "as a plain retry": false} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			p := newPair(t, layout{machines: 2, routers: 2, clockScale: 0.5})
 			first, _, release := p.midAnswer(t)
 			p.south.routers[0].kill()
@@ -84,7 +85,7 @@ func TestBothClientsOfAKeyGetOneAnswerThroughAPeersFailure(t *testing.T) {
 		"it loses power":   func(p *pair, _ *engine) { p.killEast() },
 		"its link is cut":  func(p *pair, _ *engine) { p.cutLink() },
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			p := newPair(t, layout{machines: 2, clockScale: 0.5})
 			first, at, _ := p.midAnswer(t)
 			second := p.south.sendSecond(ask{key: "k"})
@@ -99,37 +100,45 @@ func TestBothClientsOfAKeyGetOneAnswerThroughAPeersFailure(t *testing.T) {
 }
 
 func TestACallersKeyLeavesOnlyIfItMayAndTheTableHasIt(t *testing.T) {
-	p := newPair(t, layout{machines: 1, adjust: func(key *auth.Key) { key.MayRunIn = fleet.InArea }})
-	p.south.send(ask{key: "k", tenant: 1}).requireWhole(t, answerTokens)
-	p.south.loseQuorum()
-	p.south.send(ask{key: "k"}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
-	assert.Equal(t, []int64{1, 0}, p.runs())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1, adjust: func(key *auth.Key) { key.MayRunIn = fleet.InArea }})
+		p.south.send(ask{key: "k", tenant: 1}).requireWhole(t, answerTokens)
+		p.south.loseQuorum()
+		p.south.send(ask{key: "k"}).requireError(t, http.StatusServiceUnavailable, chat.CodeUnavailable)
+		assert.Equal(t, []int64{1, 0}, p.runs())
+	})
 }
 
 func TestACallersKeyThatThePeerDeclinesHasOneAnswerAtHome(t *testing.T) {
-	p := newPair(t, layout{machines: 1})
-	p.east.routers[0].feed.hold(&plan.Plan{Version: plan.Version{Term: 2}})
-	first := p.south.send(ask{key: "k"})
-	first.requireWhole(t, answerTokens)
-	assert.Equal(t, first.ids, p.south.send(ask{key: "k"}).readAll().ids)
-	assert.Equal(t, []int64{1, 0}, p.runs())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1})
+		p.east.routers[0].feed.hold(&plan.Plan{Version: plan.Version{Term: 2}})
+		first := p.south.send(ask{key: "k"})
+		first.requireWhole(t, answerTokens)
+		assert.Equal(t, first.ids, p.south.send(ask{key: "k"}).readAll().ids)
+		assert.Equal(t, []int64{1, 0}, p.runs())
+	})
 }
 
 func TestAnAnswerThatIsTooLargeToCopyIsRepeatedByThePeer(t *testing.T) {
-	p := newPair(t, layout{machines: 1})
-	lengths := []int64{p.embedLarge(t), p.embedLarge(t)}
-	assert.Greater(t, lengths[0], int64(gatelink.MaxCopyBytes))
-	assert.Equal(t, lengths[0], lengths[1])
-	assert.Equal(t, []int64{0, 1}, p.runs())
-	assert.InDelta(t, 1, total(p.east.machines[0].metrics, "ebbgate_gate_attaches_total"), 0)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1})
+		lengths := []int64{p.embedLarge(t), p.embedLarge(t)}
+		assert.Greater(t, lengths[0], int64(gatelink.MaxCopyBytes))
+		assert.Equal(t, lengths[0], lengths[1])
+		assert.Equal(t, []int64{0, 1}, p.runs())
+		assert.InDelta(t, 1, total(p.east.machines[0].metrics, "ebbgate_gate_attaches_total"), 0)
+	})
 }
 
 func TestAKeysCapCountsARunThatItsClientHasLeftAtAPeer(t *testing.T) {
-	p := newPair(t, layout{machines: 1, clockScale: 0.5, adjust: func(key *auth.Key) { key.MayRunIn, key.MaxConcurrent = fleet.Anywhere, 1 }})
-	ctx, leave := context.WithCancel(t.Context())
-	p.interrupted(t, ask{ctx: ctx, key: "k", tenant: 1})
-	leave()
-	<-p.south.routers[0].rows
-	p.south.send(ask{tenant: 1}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
-	p.awaitIdle()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t, layout{machines: 1, clockScale: 0.5, adjust: func(key *auth.Key) { key.MayRunIn, key.MaxConcurrent = fleet.Anywhere, 1 }})
+		ctx, leave := context.WithCancel(t.Context())
+		p.interrupted(t, ask{ctx: ctx, key: "k", tenant: 1})
+		leave()
+		<-p.south.routers[0].rows
+		p.south.send(ask{tenant: 1}).requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+		p.awaitIdle()
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
@@ -31,10 +32,12 @@ func restartLlamaGate(t *testing.T, tenant string, stop func(*machine)) *site {
 }
 
 func TestALoneSenderKeepsLlamaCppsCacheThroughItsGatesRestart(t *testing.T) {
-	s := restartLlamaGate(t, "acme", func(m *machine) { m.drain() })
-	assert.True(t, s.usesCache("acme"))
-	assert.False(t, s.machines[0].hasProblem(unknownCache))
-	assert.False(t, s.usesCache("zenith"))
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := restartLlamaGate(t, "acme", func(m *machine) { m.drain() })
+		assert.True(t, s.usesCache("acme"))
+		assert.False(t, s.machines[0].hasProblem(unknownCache))
+		assert.False(t, s.usesCache("zenith"))
+	})
 }
 
 func TestAGatesRestartOpensNobodysCachedPromptsOnLlamaCpp(t *testing.T) {
@@ -49,20 +52,22 @@ func TestAGatesRestartOpensNobodysCachedPromptsOnLlamaCpp(t *testing.T) {
 			m.large.starts.Add(1)
 		},
 	} {
-		t.Run(name, func(t *testing.T) { assert.False(t, restartLlamaGate(t, "acme", stop).usesCache("acme")) })
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) { assert.False(t, restartLlamaGate(t, "acme", stop).usesCache("acme")) })
 	}
-	t.Run("another's record", func(t *testing.T) {
+	sockettest.RunOnFakeTime(t, "another's record", func(t *testing.T) {
 		assert.False(t, restartLlamaGate(t, "zenith", func(m *machine) { m.drain() }).usesCache("acme"))
 	})
 }
 
 func TestALoneSenderKeepsLlamaCppsCacheThoughItsGateLeftNoRecord(t *testing.T) {
-	empty := t.TempDir()
-	s := restartLlamaGate(t, "acme", func(m *machine) {
-		m.drain()
-		m.dataDir = empty
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		empty := t.TempDir()
+		s := restartLlamaGate(t, "acme", func(m *machine) {
+			m.drain()
+			m.dataDir = empty
+		})
+		cached := s.usesCache("acme")
+		knownbug.Expect(t, "X7412", func(t knownbug.T) { assert.True(t, cached) })
+		assert.Equal(t, !cached, s.machines[0].hasProblem(unknownCache))
 	})
-	cached := s.usesCache("acme")
-	knownbug.Expect(t, "X7412", func(t knownbug.T) { assert.True(t, cached) })
-	assert.Equal(t, !cached, s.machines[0].hasProblem(unknownCache))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -32,38 +33,46 @@ func failFirstRunAt(token int) script {
 }
 
 func TestOnlyAnEngineCallsAPromptTooLong(t *testing.T) {
-	s := newSite(t, layout{machines: 2, prepare: withContexts(1000, 1000)})
-	s.setScript(failFirstRunAt(5))
-	s.send(ask{extra: prompt("incomprehensibilities", 900)}).requireWhole(t, answerTokens)
-	assert.EqualValues(t, 2, s.runs.Load(), "its continuation fits too")
-	s.send(ask{extra: prompt("word", 1000)}).requireError(t, http.StatusBadRequest, chat.CodePastContext)
-	s.awaitIdle()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 2, prepare: withContexts(1000, 1000)})
+		s.setScript(failFirstRunAt(5))
+		s.send(ask{extra: prompt("incomprehensibilities", 900)}).requireWhole(t, answerTokens)
+		assert.EqualValues(t, 2, s.runs.Load(), "its continuation fits too")
+		s.send(ask{extra: prompt("word", 1000)}).requireError(t, http.StatusBadRequest, chat.CodePastContext)
+		s.awaitIdle()
+	})
 }
 
 func TestAPromptLongerThanItLooksMovesToALongerContext(t *testing.T) {
-	s := newSite(t, layout{machines: 1, prepare: withContexts(1000, 2000)})
-	for _, key := range []string{"", "k"} {
-		r := s.send(ask{class: "flex", key: key, extra: prompt("a", 1500)})
-		r.requireWhole(t, answerTokens)
-		assert.Equal(t, smallModel, r.model)
-	}
-	s.send(ask{class: "large", extra: prompt("a", 1500)}).requireError(t, http.StatusBadRequest, chat.CodePastContext)
-	s.send(ask{class: "flex", extra: prompt("a", 2000)}).requireError(t, http.StatusBadRequest, chat.CodePastContext)
-	s.awaitIdle()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, prepare: withContexts(1000, 2000)})
+		for _, key := range []string{"", "k"} {
+			r := s.send(ask{class: "flex", key: key, extra: prompt("a", 1500)})
+			r.requireWhole(t, answerTokens)
+			assert.Equal(t, smallModel, r.model)
+		}
+		s.send(ask{class: "large", extra: prompt("a", 1500)}).requireError(t, http.StatusBadRequest, chat.CodePastContext)
+		s.send(ask{class: "flex", extra: prompt("a", 2000)}).requireError(t, http.StatusBadRequest, chat.CodePastContext)
+		s.awaitIdle()
+	})
 }
 
 func TestATrimmingTemplateRepeatsNoSpaceAfterAFailure(t *testing.T) {
-	s := newSite(t, layout{machines: 2, prepare: func(m *machine) { m.large.trims.Store(true) }})
-	s.setScript(failFirstRunAt(5))
-	r := s.send(ask{})
-	r.requireWhole(t, answerTokens)
-	assert.NotContains(t, r.text, "  ")
-	assert.EqualValues(t, 2, s.runs.Load())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 2, prepare: func(m *machine) { m.large.trims.Store(true) }})
+		s.setScript(failFirstRunAt(5))
+		r := s.send(ask{})
+		r.requireWhole(t, answerTokens)
+		assert.NotContains(t, r.text, "  ")
+		assert.EqualValues(t, 2, s.runs.Load())
+	})
 }
 
 func TestAGateBelievesItsEnginesCountOfAPrompt(t *testing.T) {
-	s := newSite(t, layout{machines: 1})
-	defer s.holdAll()()
-	s.send(ask{extra: map[string]any{"counted": 10_000_000}}).readTo(1)
-	assert.Equal(t, http.StatusTooManyRequests, s.send(ask{}).StatusCode)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1})
+		defer s.holdAll()()
+		s.send(ask{extra: map[string]any{"counted": 10_000_000}}).readTo(1)
+		assert.Equal(t, http.StatusTooManyRequests, s.send(ask{}).StatusCode)
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -52,7 +53,7 @@ func (s *site) crashOn(lastWords func(nth int64, w http.ResponseWriter)) *atomic
 func TestARequestBringsDownAtMostSixEnginesHoweverTheyDie(t *testing.T) {
 	for name, crash := range crashes {
 		for _, moved := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, moved %t", name, moved), func(t *testing.T) {
+			sockettest.RunOnFakeTime(t, fmt.Sprintf("%s, moved %t", name, moved), func(t *testing.T) {
 				s := newSite(t, layout{machines: 8, clockScale: 1})
 				dead := s.crashOn(func(nth int64, w http.ResponseWriter) {
 					if moved && nth == 1 {
@@ -70,41 +71,47 @@ func TestARequestBringsDownAtMostSixEnginesHoweverTheyDie(t *testing.T) {
 }
 
 func TestARequestThatBringsDownASmallPoolIsNotToBeRepeated(t *testing.T) {
-	s := newSite(t, layout{machines: 3, clockScale: 4})
-	s.crashOn(func(_ int64, w http.ResponseWriter) { crashes["an error event"](w) })
-	s.send(ask{whole: true}).requireError(t, http.StatusBadGateway, chat.CodeFailed)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 3, clockScale: 4})
+		s.crashOn(func(_ int64, w http.ResponseWriter) { crashes["an error event"](w) })
+		s.send(ask{whole: true}).requireError(t, http.StatusBadGateway, chat.CodeFailed)
+	})
 }
 
 func TestAnEnginesWordsStayOutOfTheRoutersLog(t *testing.T) {
-	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
-	require.NoError(t, err)
-	t.Cleanup(func() { file.Close() })
-	s := newSite(t, layout{machines: 2, clockScale: 1, log: slog.New(slog.NewTextHandler(file, nil))})
-	s.setScript(func(r run, k int) step {
-		if k == r.from+1 {
-			return errorEvent
-		}
-		return emit
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+		require.NoError(t, err)
+		t.Cleanup(func() { file.Close() })
+		s := newSite(t, layout{machines: 2, clockScale: 1, log: slog.New(slog.NewTextHandler(file, nil))})
+		s.setScript(func(r run, k int) step {
+			if k == r.from+1 {
+				return errorEvent
+			}
+			return emit
+		})
+		r := s.send(ask{}).readAll()
+		require.NotNil(t, r.failure)
+		assert.Equal(t, "the engine died", r.failure.Message)
+		<-s.routers[0].rows
+		log, err := os.ReadFile(file.Name())
+		require.NoError(t, err)
+		assert.Contains(t, string(log), chat.CodeFailed)
+		assert.NotContains(t, string(log), "the engine died")
 	})
-	r := s.send(ask{}).readAll()
-	require.NotNil(t, r.failure)
-	assert.Equal(t, "the engine died", r.failure.Message)
-	<-s.routers[0].rows
-	log, err := os.ReadFile(file.Name())
-	require.NoError(t, err)
-	assert.Contains(t, string(log), chat.CodeFailed)
-	assert.NotContains(t, string(log), "the engine died")
 }
 
 func TestTheVercelSDKIsGivenAStatusThatItDoesNotRepeat(t *testing.T) {
-	s := newSite(t, layout{machines: 8, clockScale: 1})
-	s.crashOn(func(_ int64, w http.ResponseWriter) { crashes["an error event"](w) })
-	request := s.request(ask{whole: true})
-	request.Header.Set("User-Agent", "ai/6.0.357 ai-sdk/provider-utils/4.0.0 runtime/node.js/22")
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	assert.Equal(t, http.StatusFailedDependency, response.StatusCode)
-	assert.Contains(t, string(body), chat.CodeFailed)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 8, clockScale: 1})
+		s.crashOn(func(_ int64, w http.ResponseWriter) { crashes["an error event"](w) })
+		request := s.request(ask{whole: true})
+		request.Header.Set("User-Agent", "ai/6.0.357 ai-sdk/provider-utils/4.0.0 runtime/node.js/22")
+		response, err := s.client.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		assert.Equal(t, http.StatusFailedDependency, response.StatusCode)
+		assert.Contains(t, string(body), chat.CodeFailed)
+	})
 }

@@ -8,11 +8,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 )
 
 func TestA400InAStreamIsTheRequestsFaultOnlyIfItsEngineLives(t *testing.T) {
 	for _, dies := range []bool{true, false} {
-		t.Run(fmt.Sprint("dies ", dies), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint("dies ", dies), func(t *testing.T) {
 			s := newSite(t, layout{machines: 2, clockScale: 1})
 			var runs atomic.Int64
 			for _, m := range s.machines {

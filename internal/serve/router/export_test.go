@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,19 +32,6 @@ func (rt *Router) FillMemory(ctx context.Context) (free func()) {
 func (rt *Router) ForgetCause(cause fleet.Cause) {
 	rt.decide(func(float64) { delete(rt.metrics.failures, cause) })
 }
-
-// ExcuseLateReplies has the router put them down to its gates' CPU, and not to the network, for any gate but one. It is due before the router runs.
-func (rt *Router) ExcuseLateReplies(except string) {
-	excusing := reach.New(strainedGates{rt.core.Senses, except}, rand.New(rand.NewPCG(rt.core.Seed, 2)), rt.Clock.Scale())
-	excusing.Vouched, rt.core.Reach = rt.core.Reach.Vouched, excusing
-}
-
-type strainedGates struct {
-	reach.Senses
-	except string
-}
-
-func (s strainedGates) GateStrained(gate reach.Gate) bool { return gate.Name != s.except }
 
 // SkipWaitForFirstEngine makes the router ready though its plan gives no instance a role.
 func (rt *Router) SkipWaitForFirstEngine() { rt.started.Store(true) }

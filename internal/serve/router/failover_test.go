@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
 
@@ -221,7 +222,7 @@ func (s *site) converse(t *testing.T, with speaker, body []byte) (o outcome) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+with.path, bytes.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+s.secrets[0])
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.client.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	defer func() { <-s.routers[0].rows }() // or a long run would fill the log
@@ -247,9 +248,9 @@ func (s *site) converse(t *testing.T, with speaker, body []byte) (o outcome) {
 
 func TestAFailoverAtAnyTokenChangesNothingThatTheClientGets(t *testing.T) {
 	for name, kind := range flavours {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			model := &reciter{flavour: kind}
-			s := newSite(t, layout{machines: 2, clockScale: 1, waitScale: slowClock, prepare: func(m *machine) { m.large.serves.Store(model) }})
+			s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { m.large.serves.Store(model) }})
 			var withText, withCalls int
 			for seed := range *failoverCases {
 				dice, with := rand.New(rand.NewPCG(uint64(seed), 0)), speakers[seed%len(speakers)]

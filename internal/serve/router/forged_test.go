@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 )
 
 // The parts of an event id, between its dots.
@@ -41,7 +43,7 @@ func TestNoCountInAnEventIDReachesAGatesAccount(t *testing.T) {
 		"of the prompt": {originPart, inOrigin(`\d+$`, "2000000000")},
 		"of the answer": {tokensPart, func(string) string { return "100000" }},
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			s := newSite(t, layout{machines: 1})
 			forged := s.forge(c.part, c.edit)
 			released := make(chan struct{})
@@ -65,7 +67,7 @@ func TestBytesThatAreNotTextInAnEventIDAreRejected(t *testing.T) {
 		"after it":     func(origin string) string { return origin + " \xff" },
 		"in its model": inOrigin(largeModel, `\xff`),
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			s := newSite(t, layout{machines: 1})
 			s.send(ask{key: "second", after: s.forge(originPart, edit)}).requireError(t, http.StatusBadRequest, "invalid_request")
 		})

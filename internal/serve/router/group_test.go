@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 )
 
 // acceptsOf sends so many requests at once, and counts those that are accepted.
@@ -48,48 +50,55 @@ func (e *engine) readRankHeader(ranks int, serve func(rank int, w http.ResponseW
 }
 
 func TestAGroupThatPicksItsOwnRanksGetsOnlyWhatFitsOnOne(t *testing.T) {
-	s := newSite(t, layout{machines: 1, maxRunning: 8, prepare: func(m *machine) { m.large.ranks.Store(4) }})
-	assert.Equal(t, 4, s.machines[0].ranks())
-	assert.Equal(t, 2, s.acceptsOf(t, 10))
-	assert.True(t, s.machines[0].hasProblem("engine large picks among its 4 data-parallel ranks by itself"))
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, maxRunning: 8, prepare: func(m *machine) { m.large.ranks.Store(4) }})
+		assert.Equal(t, 4, s.machines[0].ranks())
+		assert.Equal(t, 2, s.acceptsOf(t, 10))
+		assert.True(t, s.machines[0].hasProblem("engine large picks among its 4 data-parallel ranks by itself"))
+	})
 }
 
 func TestAGroupThatReadsTheHeaderIsFilledRankByRank(t *testing.T) {
-	const ranks, placesEach = 4, 2
-	var byRank [ranks]atomic.Int64
-	s := newSite(t, layout{machines: 1, maxRunning: ranks * placesEach, prepare: func(m *machine) {
-		m.large.readRankHeader(ranks, func(rank int, w http.ResponseWriter, r *http.Request) {
-			byRank[rank].Add(1)
-			m.large.chat(w, r)
-		})
-	}})
-	assert.Equal(t, ranks*placesEach, s.acceptsOf(t, 20))
-	for rank := range byRank {
-		assert.EqualValues(t, placesEach, byRank[rank].Load(), "rank %d", rank)
-	}
-	assert.Empty(t, s.machines[0].gate.Problems())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		const ranks, placesEach = 4, 2
+		var byRank [ranks]atomic.Int64
+		s := newSite(t, layout{machines: 1, maxRunning: ranks * placesEach, prepare: func(m *machine) {
+			m.large.readRankHeader(ranks, func(rank int, w http.ResponseWriter, r *http.Request) {
+				byRank[rank].Add(1)
+				m.large.chat(w, r)
+			})
+		}})
+		assert.Equal(t, ranks*placesEach, s.acceptsOf(t, 20))
+		for rank := range byRank {
+			assert.EqualValues(t, placesEach, byRank[rank].Load(), "rank %d", rank)
+		}
+		assert.Empty(t, s.machines[0].gate.Problems())
+	})
 }
 
 func TestAGateFollowsAnEngineWhoseRanksChange(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 1})
-	m := s.machines[0]
-	for _, ranks := range []int{2, 4, 0} {
-		m.large.ranks.Store(int64(ranks))
-		s.await("the gate to declare them", func() bool { return m.ranks() == ranks })
-	}
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, clockScale: 1})
+		m := s.machines[0]
+		for _, ranks := range []int{2, 4, 0} {
+			m.large.ranks.Store(int64(ranks))
+			s.await("the gate to declare them", func() bool { return m.ranks() == ranks })
+		}
+	})
 }
 
 func TestAnEngineWithOtherRanksThanItsProfileTakesNoWork(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 1, ranks: 4, prepare: func(m *machine) { m.large.ranks.Store(2) }})
-	m := s.machines[0]
-	assert.True(t, m.hasProblem("engine large takes no work: its profile has ranks: 4, but its metrics show 2"), m.gate.Problems())
-	m.large.ranks.Store(4)
-	s.await("it to be back", func() bool { return !m.hasProblem("engine large takes no work") })
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, clockScale: 1, ranks: 4, prepare: func(m *machine) { m.large.ranks.Store(2) }})
+		m := s.machines[0]
+		assert.True(t, m.hasProblem("engine large takes no work: its profile has ranks: 4, but its metrics show 2"), m.gate.Problems())
+		m.large.ranks.Store(4)
+		s.await("it to be back", func() bool { return !m.hasProblem("engine large takes no work") })
+	})
 }
 
 // Ranks that share no expert layers fail apart. One that has failed is the emptiest, and its engine passes every check.
 func TestARankThatFailsAloneGetsNoWorkUntilItAnswers(t *testing.T) {
-	t.Parallel()
 	for name, fail := range map[string]http.HandlerFunc{
 		"errors": func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, `{"error":{"message":"device-side assert"}}`, http.StatusInternalServerError)
@@ -103,7 +112,7 @@ func TestARankThatFailsAloneGetsNoWorkUntilItAnswers(t *testing.T) {
 			<-r.Context().Done()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			var mended, usedAgain atomic.Bool
 			s := newSite(t, layout{machines: 1, clockScale: 2, prepare: func(m *machine) {
 				m.large.readRankHeader(4, func(rank int, w http.ResponseWriter, r *http.Request) {

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 )
 
 // askWithTools has engines play each call of one answer, which has a long context and tools on offer.
@@ -43,34 +45,38 @@ func askWithTools(t *testing.T, play func(call int64, r *http.Request, send func
 }
 
 func TestAContinuationThatAParserSwallowsIsGivenUpAtOnce(t *testing.T) {
-	text, calls := askWithTools(t, func(call int64, r *http.Request, send func(content, finish string)) {
-		switch call {
-		case 1:
-			send("See this", "null")
-		case 2:
-			send(" that", "null")
-		case 3: // from the end, where a brace follows
-			<-r.Context().Done()
-		default:
-			send(" this {}", `"stop"`)
-		}
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		text, calls := askWithTools(t, func(call int64, r *http.Request, send func(content, finish string)) {
+			switch call {
+			case 1:
+				send("See this", "null")
+			case 2:
+				send(" that", "null")
+			case 3: // from the end, where a brace follows
+				<-r.Context().Done()
+			default:
+				send(" this {}", `"stop"`)
+			}
+		})
+		assert.Equal(t, "See this {}", text)
+		assert.EqualValues(t, 4, calls)
 	})
-	assert.Equal(t, "See this {}", text)
-	assert.EqualValues(t, 4, calls)
 }
 
 func TestAContinuationWhoseEventsKeepComingIsNotGivenUp(t *testing.T) {
-	text, calls := askWithTools(t, func(call int64, _ *http.Request, send func(content, finish string)) {
-		if call == 1 {
-			send("Sure!", "null")
-			return
-		}
-		for range 3 {
-			time.Sleep(450 * time.Millisecond)
-			send("\n", "null")
-		}
-		send("Here", `"stop"`)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		text, calls := askWithTools(t, func(call int64, _ *http.Request, send func(content, finish string)) {
+			if call == 1 {
+				send("Sure!", "null")
+				return
+			}
+			for range 3 {
+				time.Sleep(450 * time.Millisecond)
+				send("\n", "null")
+			}
+			send("Here", `"stop"`)
+		})
+		assert.Equal(t, "Sure!\n\n\nHere", text)
+		assert.EqualValues(t, 2, calls)
 	})
-	assert.Equal(t, "Sure!\n\n\nHere", text)
-	assert.EqualValues(t, 2, calls)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -49,50 +50,52 @@ func scoring(e *engine, tokens int, proceed <-chan struct{}) {
 }
 
 func TestResponsesLogprobsWithNoCapStayWithinARoutersBudget(t *testing.T) {
-	const tokens = 25_000
-	proceed := make(chan struct{})
-	s := newSite(t, layout{machines: 1, memoryBytes: 256 << 20, prepare: func(m *machine) { scoring(m.large, tokens, proceed) }})
-	var streams []*bufio.Scanner
-	for _, secret := range s.secrets {
-		body := strings.NewReader(`{"model":"large","input":"hi","stream":true,"top_logprobs":20}`)
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+"/v1/responses", body)
-		require.NoError(t, err)
-		request.Header.Set("Authorization", "Bearer "+secret)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		t.Cleanup(func() { response.Body.Close() })
-		require.Equal(t, http.StatusOK, response.StatusCode)
-		streams = append(streams, bufio.NewScanner(response.Body))
-	}
-	router := s.routers[0]
-	usedBytes := func() float64 { return total(router.metrics, "ebbgate_router_budget_used_bytes", "requests") }
-	reservedBytes, free := usedBytes(), router.FillMemory(t.Context())
-	close(proceed)
-	var readers sync.WaitGroup
-	var allRead atomic.Int64
-	for _, lines := range streams {
-		readers.Go(func() {
-			read := 0
-			for read < tokens && lines.Scan() {
-				if lines.Text() == "event: response.output_text.delta" {
-					read++
-					allRead.Add(1)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		const tokens = 25_000
+		proceed := make(chan struct{})
+		s := newSite(t, layout{machines: 1, memoryBytes: 256 << 20, prepare: func(m *machine) { scoring(m.large, tokens, proceed) }})
+		var streams []*bufio.Scanner
+		for _, secret := range s.secrets {
+			body := strings.NewReader(`{"model":"large","input":"hi","stream":true,"top_logprobs":20}`)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.routers[0].url+"/v1/responses", body)
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+secret)
+			response, err := s.client.Do(request)
+			require.NoError(t, err)
+			t.Cleanup(func() { response.Body.Close() })
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			streams = append(streams, bufio.NewScanner(response.Body))
+		}
+		router := s.routers[0]
+		usedBytes := func() float64 { return total(router.metrics, "ebbgate_router_budget_used_bytes", "requests") }
+		reservedBytes, free := usedBytes(), router.FillMemory(t.Context())
+		close(proceed)
+		var readers sync.WaitGroup
+		var allRead atomic.Int64
+		for _, lines := range streams {
+			readers.Go(func() {
+				read := 0
+				for read < tokens && lines.Scan() {
+					if lines.Text() == "event: response.output_text.delta" {
+						read++
+						allRead.Add(1)
+					}
 				}
-			}
-			assert.Equal(t, tokens, read)
-		})
-	}
-	// The router keeps all that it has sent. Base64 of noise packs to no less than three quarters.
-	keptBytes := func() float64 { return float64(allRead.Load()) * scoreBytes * 3 / 4 }
-	for last := -1.0; keptBytes() > last; time.Sleep(time.Second) {
-		last = keptBytes()
-	}
-	assert.LessOrEqual(t, keptBytes(), reservedBytes, "while the router is full")
-	free()
-	readers.Wait()
-	require.Greater(t, keptBytes(), reservedBytes, "the streams outgrow their reservations")
-	assert.GreaterOrEqual(t, usedBytes(), keptBytes())
-	assert.LessOrEqual(t, usedBytes(), total(router.metrics, "ebbgate_router_budget_bytes", "requests"))
+				assert.Equal(t, tokens, read)
+			})
+		}
+		// The router keeps all that it has sent. Base64 of noise packs to no less than three quarters.
+		keptBytes := func() float64 { return float64(allRead.Load()) * scoreBytes * 3 / 4 }
+		for last := -1.0; keptBytes() > last; time.Sleep(time.Second) {
+			last = keptBytes()
+		}
+		assert.LessOrEqual(t, keptBytes(), reservedBytes, "while the router is full")
+		free()
+		readers.Wait()
+		require.Greater(t, keptBytes(), reservedBytes, "the streams outgrow their reservations")
+		assert.GreaterOrEqual(t, usedBytes(), keptBytes())
+		assert.LessOrEqual(t, usedBytes(), total(router.metrics, "ebbgate_router_budget_bytes", "requests"))
+	})
 }
 
 // bulky makes an engine give so many tokens of a choice, each with far more logprobs than were asked for. It counts its runs.
@@ -126,24 +129,28 @@ func bulky(e *engine, choice, tokens, scoreBytes int, runs *atomic.Int64) {
 }
 
 func TestAStreamThatOutgrowsItsGateEndsWhole(t *testing.T) {
-	const tokens = 600
-	var runs atomic.Int64
-	s := newSite(t, layout{machines: 1, gateBytes: 128 << 20, prepare: func(m *machine) { bulky(m.large, 0, tokens, 100<<10, &runs) }})
-	got := s.send(ask{extra: map[string]any{"logprobs": true, "temperature": 0}})
-	s.await("the run's end, since its client does not read", func() bool {
-		return total(s.machines[0].metrics, "ebbgate_gate_runs_total", "gate_full") > 0
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		const tokens = 600
+		var runs atomic.Int64
+		s := newSite(t, layout{machines: 1, gateBytes: 128 << 20, prepare: func(m *machine) { bulky(m.large, 0, tokens, 100<<10, &runs) }})
+		got := s.send(ask{extra: map[string]any{"logprobs": true, "temperature": 0}})
+		s.await("the run's end, since its client does not read", func() bool {
+			return total(s.machines[0].metrics, "ebbgate_gate_runs_total", "gate_full") > 0
+		})
+		got.requireWhole(t, tokens)
+		assert.EqualValues(t, 2, runs.Load())
 	})
-	got.requireWhole(t, tokens)
-	assert.EqualValues(t, 2, runs.Load())
 }
 
 func TestHeldOutputThatFitsNoGateEndsInAnError(t *testing.T) {
-	var runs atomic.Int64
-	s := newSite(t, layout{machines: 1, gateBytes: 128 << 20, prepare: func(m *machine) { bulky(m.large, 1, 600, 100<<10, &runs) }})
-	got := s.send(ask{extra: map[string]any{"logprobs": true, "n": 2}}).readAll()
-	require.NotNil(t, got.failure)
-	assert.Equal(t, chat.CodeFailed, got.failure.Code)
-	assert.Contains(t, got.failure.Message, "memory")
-	assert.Zero(t, got.finishes)
-	assert.EqualValues(t, 2, runs.Load())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		var runs atomic.Int64
+		s := newSite(t, layout{machines: 1, gateBytes: 128 << 20, prepare: func(m *machine) { bulky(m.large, 1, 600, 100<<10, &runs) }})
+		got := s.send(ask{extra: map[string]any{"logprobs": true, "n": 2}}).readAll()
+		require.NotNil(t, got.failure)
+		assert.Equal(t, chat.CodeFailed, got.failure.Code)
+		assert.Contains(t, got.failure.Message, "memory")
+		assert.Zero(t, got.finishes)
+		assert.EqualValues(t, 2, runs.Load())
+	})
 }

@@ -81,6 +81,7 @@ func (r *slowReader) Read(into []byte) (int, error) {
 	return n, err
 }
 
+// This test is on real sockets, so that spools meet the kernel's partial writes.
 func TestLargeAnswersAreWholeOnEveryAPIForFastAndSlowReaders(t *testing.T) {
 	const tokens = 160
 	for _, protocol := range []string{"plain", "TLS", "HTTP 2"} {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 )
 
@@ -53,7 +54,7 @@ func newTwoLegs(t *testing.T, clockScale float64, atWorker, atDecoder leg) *twoL
 
 func newLegs(t *testing.T, decoders int, clockScale float64, atWorker, atDecoder leg) *twoLegs {
 	p := new(twoLegs)
-	p.site = newSite(t, layout{machines: 1 + decoders, clockScale: clockScale, waitScale: slowClock, prepare: func(m *machine) {
+	p.site = newSite(t, layout{machines: 1 + decoders, clockScale: clockScale, prepare: func(m *machine) {
 		m.large.maker.Store("vllm")
 		m.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0"))
 		if m.name == "machine-0" {
@@ -133,32 +134,36 @@ func longQuestion(counted int) ask {
 }
 
 func TestABodyOfSeveralWindowsReachesTheWorkerWhole(t *testing.T) {
-	question, padding := longQuestion(7), strings.Repeat("x", 3<<20)
-	question.extra["metadata"] = padding
-	p := newTwoLegs(t, slowClock, func(_ http.ResponseWriter, _ *http.Request, body gjson.Result) bool {
-		assert.Len(t, body.Get("metadata").Str, len(padding))
-		return false
-	}, asUsual)
-	p.send(question).readAll().requireWhole(t, answerTokens)
-	p.awaitIdle()
-	assert.Equal(t, []int64{1, 1, 0}, []int64{p.read.Load(), p.fetched.Load(), p.released.Load()})
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		question, padding := longQuestion(7), strings.Repeat("x", 3<<20)
+		question.extra["metadata"] = padding
+		p := newTwoLegs(t, slowClock, func(_ http.ResponseWriter, _ *http.Request, body gjson.Result) bool {
+			assert.Len(t, body.Get("metadata").Str, len(padding))
+			return false
+		}, asUsual)
+		p.send(question).readAll().requireWhole(t, answerTokens)
+		p.awaitIdle()
+		assert.Equal(t, []int64{1, 1, 0}, []int64{p.read.Load(), p.fetched.Load(), p.released.Load()})
+	})
 }
 
 func TestAWorkerWithNoConnectorIsNamedAndLeftOut(t *testing.T) {
-	p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-		fmt.Fprint(w, `{"choices":[{"finish_reason":"length"}],"kv_transfer_params":null}`)
-		return true
-	}, asUsual)
-	for range 2 {
-		p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
-	}
-	assert.EqualValues(t, 1, p.read.Load())
-	assert.True(t, p.worker.hasProblem("engine large gets no prompts"), p.worker.gate.Problems())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+			fmt.Fprint(w, `{"choices":[{"finish_reason":"length"}],"kv_transfer_params":null}`)
+			return true
+		}, asUsual)
+		for range 2 {
+			p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+		}
+		assert.EqualValues(t, 1, p.read.Load())
+		assert.True(t, p.worker.hasProblem("engine large gets no prompts"), p.worker.gate.Problems())
+	})
 }
 
 func TestADecodersConnectorIsTestedOnce(t *testing.T) {
 	for _, lacks := range []bool{false, true} {
-		t.Run(fmt.Sprint("lacks=", lacks), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint("lacks=", lacks), func(t *testing.T) {
 			p := newTwoLegs(t, slowClock, asUsual, asUsual)
 			p.noConnector.Store(lacks)
 			for range 3 {
@@ -173,23 +178,25 @@ func TestADecodersConnectorIsTestedOnce(t *testing.T) {
 }
 
 func TestADecoderWithNoConnectorReleasesNothingUntilItRestartsWithOne(t *testing.T) {
-	p := newTwoLegs(t, 4, asUsual, asUsual)
-	p.noConnector.Store(true)
-	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
-	p.clock.Sleep(t.Context(), core.HoldS+2)
-	require.Zero(t, p.released.Load())
-	p.noConnector.Store(false)
-	p.decoder.large.down.Store(true)
-	p.await("the gate to miss its engine", func() bool { return p.decoder.hasProblem("engine large takes no work") })
-	p.decoder.large.down.Store(false)
-	p.await("the context to be released", func() bool { return p.released.Load() > 0 })
-	assert.False(t, p.decoder.hasProblem("engine large reads its prompts itself"))
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newTwoLegs(t, 4, asUsual, asUsual)
+		p.noConnector.Store(true)
+		p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+		p.clock.Sleep(t.Context(), core.HoldS+2)
+		require.Zero(t, p.released.Load())
+		p.noConnector.Store(false)
+		p.decoder.large.down.Store(true)
+		p.await("the gate to miss its engine", func() bool { return p.decoder.hasProblem("engine large takes no work") })
+		p.decoder.large.down.Store(false)
+		p.await("the context to be released", func() bool { return p.released.Load() > 0 })
+		assert.False(t, p.decoder.hasProblem("engine large reads its prompts itself"))
+	})
 }
 
 // A fetch from an engine that has restarted since can stop a decoder.
 func TestAContextIsFreedThoughItsWorkersGateDies(t *testing.T) {
 	for startedUnix, freed := range map[string]bool{"1": true, "2": false} {
-		t.Run(startedUnix, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, startedUnix, func(t *testing.T) {
 			p := newTwoLegs(t, 4, asUsual, leavesContexts)
 			require.NotNil(t, p.send(longQuestion(7)).readAll().failure)
 			require.Positive(t, p.read.Load())
@@ -206,7 +213,7 @@ func TestAContextIsFreedThoughItsWorkersGateDies(t *testing.T) {
 // Some renderers add to the prompt for such a choice, and a decoder exits if its prompt is longer than its worker's.
 func TestAForcedToolCallIsHandedOverOnlyIfItLeavesThePromptAlone(t *testing.T) {
 	for addedTokens, handovers := range map[int64]int64{0: 1, 35: 0} {
-		t.Run(fmt.Sprint(addedTokens), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint(addedTokens), func(t *testing.T) {
 			p := newTwoLegs(t, slowClock, asUsual, asUsual)
 			p.choiceTokens.Store(addedTokens)
 			question := longQuestion(7)
@@ -220,41 +227,49 @@ func TestAForcedToolCallIsHandedOverOnlyIfItLeavesThePromptAlone(t *testing.T) {
 
 // vLLM takes a forced tool_choice with no flag, but a call that leaves the choice open only with --enable-auto-tool-choice.
 func TestAForcedToolCallReachesADecoderThoughWorkersTakeNoOpenChoice(t *testing.T) {
-	p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-		http.Error(w, `{"error":{"message":"\"auto\" tool choice requires --enable-auto-tool-choice"}}`, http.StatusBadRequest)
-		return true
-	}, asUsual)
-	question := longQuestion(7)
-	question.extra["tools"] = []any{map[string]any{"type": "function", "function": map[string]string{"name": "run"}}}
-	require.NotNil(t, p.send(question).readAll().failure, "the client's own choice is its to mend")
-	question.extra["tool_choice"] = "required"
-	assert.Contains(t, p.send(question).readAll().failure.Message, "the model called no tool", "the decoder's answer, since this one writes only text")
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+			http.Error(w, `{"error":{"message":"\"auto\" tool choice requires --enable-auto-tool-choice"}}`, http.StatusBadRequest)
+			return true
+		}, asUsual)
+		question := longQuestion(7)
+		question.extra["tools"] = []any{map[string]any{"type": "function", "function": map[string]string{"name": "run"}}}
+		require.NotNil(t, p.send(question).readAll().failure, "the client's own choice is its to mend")
+		question.extra["tool_choice"] = "required"
+		assert.Contains(t, p.send(question).readAll().failure.Message, "the model called no tool", "the decoder's answer, since this one writes only text")
+	})
 }
 
 func TestAWorkersRejectionOfTheGatesOwnBodyIsNotTheClients(t *testing.T) {
-	p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-		http.Error(w, `{"error":{"message":"thinking_budget must not be over max_tokens"}}`, http.StatusBadRequest)
-		return true
-	}, asUsual)
-	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newTwoLegs(t, slowClock, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+			http.Error(w, `{"error":{"message":"thinking_budget must not be over max_tokens"}}`, http.StatusBadRequest)
+			return true
+		}, asUsual)
+		p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+	})
 }
 
 func TestAContextOfAnotherPromptIsNeverUsed(t *testing.T) {
-	p := newTwoLegs(t, slowClock, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-		w.Header().Set("Content-Type", "text/event-stream")
-		fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":8,"completion_tokens":1}}`+"\n\n")
-		return true
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newTwoLegs(t, slowClock, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+			w.Header().Set("Content-Type", "text/event-stream")
+			fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":8,"completion_tokens":1}}`+"\n\n")
+			return true
+		})
+		p.send(longQuestion(8)).readAll().requireWhole(t, answerTokens)
+		assert.True(t, p.decoder.hasProblem("engine large counts other prompt tokens"), p.decoder.gate.Problems())
 	})
-	p.send(longQuestion(8)).readAll().requireWhole(t, answerTokens)
-	assert.True(t, p.decoder.hasProblem("engine large counts other prompt tokens"), p.decoder.gate.Problems())
 }
 
 func TestAContextThatAnotherTemplateMadeIsNeverFetched(t *testing.T) {
-	p := newTwoLegs(t, slowClock, asUsual, asUsual)
-	p.ownTemplates.Store(true)
-	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
-	assert.Zero(t, p.fetched.Load())
-	assert.True(t, p.decoder.hasProblem("engine large counts other prompt tokens"), p.decoder.gate.Problems())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newTwoLegs(t, slowClock, asUsual, asUsual)
+		p.ownTemplates.Store(true)
+		p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+		assert.Zero(t, p.fetched.Load())
+		assert.True(t, p.decoder.hasProblem("engine large counts other prompt tokens"), p.decoder.gate.Problems())
+	})
 }
 
 func TestAContextThatAnotherTemplateMadeIsNotUsedThoughAProxyHidesTheTokenizers(t *testing.T) {
@@ -267,7 +282,7 @@ func TestAContextThatAnotherTemplateMadeIsNotUsedThoughAProxyHidesTheTokenizers(
 		}
 	}
 	for ids, differ := range map[string]bool{"[1,2,3,4,5,6,7]": false, "[1,2,3,4,5,6,8]": true} {
-		t.Run(fmt.Sprint(differ), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint(differ), func(t *testing.T) {
 			p := newTwoLegs(t, slowClock, giving("[1,2,3,4,5,6,7]"), giving(ids))
 			p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
 			assert.Positive(t, p.fetched.Load())
@@ -278,58 +293,62 @@ func TestAContextThatAnotherTemplateMadeIsNotUsedThoughAProxyHidesTheTokenizers(
 
 // This worker frees each context at once, and has memory for six. Its decoder is not told that the blocks hold a seventh prompt.
 func TestAContextThatExpiresAtItsWorkerIsNeverOverwritten(t *testing.T) {
-	const promptTokens, room = 5000, 6
-	var p *twoLegs
-	othersEnded := make(chan struct{})
-	p = newTwoLegs(t, 1, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-		fmt.Fprintf(w, `{"usage":{"prompt_tokens":%d},"kv_transfer_params":{"remote_block_ids":[1]}}`, promptTokens)
-		return true
-	}, func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
-		if p.fetched.Load() > 1 {
-			return false
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		const promptTokens, room = 5000, 6
+		var p *twoLegs
+		othersEnded := make(chan struct{})
+		p = newTwoLegs(t, 1, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
+			fmt.Fprintf(w, `{"usage":{"prompt_tokens":%d},"kv_transfer_params":{"remote_block_ids":[1]}}`, promptTokens)
+			return true
+		}, func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+			if p.fetched.Load() > 1 {
+				return false
+			}
+			select {
+			case <-othersEnded:
+			case <-r.Context().Done():
+			}
+			if p.read.Load() <= room {
+				return false
+			}
+			w.Header().Set("Content-Type", "text/event-stream")
+			fmt.Fprintf(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":%d,"completion_tokens":1}}`+"\n\n", promptTokens)
+			return true
+		})
+		p.worker.large.moreMetrics.Store(new(fmt.Sprintf(`vllm:cache_config_info{block_size="%d",num_gpu_blocks="%d"} 1`, promptTokens, room)))
+		for _, down := range []bool{true, false} {
+			p.worker.large.down.Store(down)
+			p.await("the worker to restart", func() bool { return p.worker.hasProblem("engine large takes no work") == down })
 		}
-		select {
-		case <-othersEnded:
-		case <-r.Context().Done():
+		first := p.sendAll(1, func(int) ask { return longQuestion(promptTokens) })
+		p.await("the fetch", func() bool { return p.fetched.Load() > 0 })
+		for range room {
+			p.send(longQuestion(promptTokens)).readAll().requireWhole(t, answerTokens)
 		}
-		if p.read.Load() <= room {
-			return false
-		}
-		w.Header().Set("Content-Type", "text/event-stream")
-		fmt.Fprintf(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":%d,"completion_tokens":1}}`+"\n\n", promptTokens)
-		return true
+		close(othersEnded)
+		(<-first).readAll().requireWhole(t, answerTokens)
 	})
-	p.worker.large.moreMetrics.Store(new(fmt.Sprintf(`vllm:cache_config_info{block_size="%d",num_gpu_blocks="%d"} 1`, promptTokens, room)))
-	for _, down := range []bool{true, false} {
-		p.worker.large.down.Store(down)
-		p.await("the worker to restart", func() bool { return p.worker.hasProblem("engine large takes no work") == down })
-	}
-	first := p.sendAll(1, func(int) ask { return longQuestion(promptTokens) })
-	p.await("the fetch", func() bool { return p.fetched.Load() > 0 })
-	for range room {
-		p.send(longQuestion(promptTokens)).readAll().requireWhole(t, answerTokens)
-	}
-	close(othersEnded)
-	(<-first).readAll().requireWhole(t, answerTokens)
 }
 
 func TestADecodersErrorDoesNotShowWhereItWasToFetch(t *testing.T) {
-	p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, body gjson.Result) bool {
-		w.WriteHeader(http.StatusBadRequest)
-		fmt.Fprintf(w, `{"error":{"message":%q}}`, "bad logprobs in "+body.Get("{model,kv_transfer_params}").Raw)
-		return true
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, body gjson.Result) bool {
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprintf(w, `{"error":{"message":%q}}`, "bad logprobs in "+body.Get("{model,kv_transfer_params}").Raw)
+			return true
+		})
+		failure := p.send(longQuestion(7)).readAll().failure
+		require.NotNil(t, failure)
+		assert.Contains(t, failure.Message, "bad logprobs")
+		assert.NotContains(t, failure.Message, "inner.example")
+		p.await("the context to be released", func() bool { return p.released.Load() == 1 })
 	})
-	failure := p.send(longQuestion(7)).readAll().failure
-	require.NotNil(t, failure)
-	assert.Contains(t, failure.Message, "bad logprobs")
-	assert.NotContains(t, failure.Message, "inner.example")
-	p.await("the context to be released", func() bool { return p.released.Load() == 1 })
 }
 
 // Truncation is a setting of vLLM's one tokenizer, and changing that can fail another client's request.
 func TestAReleaseTruncatesOnlyIfItsDecoderTakesNoTemplate(t *testing.T) {
 	for _, distrusts := range []bool{false, true} {
-		t.Run(fmt.Sprint(distrusts), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint(distrusts), func(t *testing.T) {
 			p := newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
 				http.Error(w, `{"error":{"message":"bad logprobs"}}`, http.StatusBadRequest)
 				return true
@@ -344,20 +363,22 @@ func TestAReleaseTruncatesOnlyIfItsDecoderTakesNoTemplate(t *testing.T) {
 
 // A decoder that fetches a context after its release gets another request's, and goes on without a word.
 func TestAContextIsReleasedOnlyOnceItsDecodersFetchHasEnded(t *testing.T) {
-	var p *twoLegs
-	var releasedMeanwhile atomic.Int64
-	p = newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
-		if p.fetched.Load() > 1 {
-			return false
-		}
-		p.worker.listener.breakConnections()
-		assert.True(t, p.clock.Sleep(r.Context(), core.HoldS+4), "an aborted fetch would write to other requests' memory")
-		releasedMeanwhile.Store(p.released.Load())
-		w.Header().Set("Content-Type", "text/event-stream")
-		fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":7,"completion_tokens":1}}`+"\n\n")
-		return true
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		var p *twoLegs
+		var releasedMeanwhile atomic.Int64
+		p = newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, r *http.Request, _ gjson.Result) bool {
+			if p.fetched.Load() > 1 {
+				return false
+			}
+			p.worker.listener.breakConnections()
+			assert.True(t, p.clock.Sleep(r.Context(), core.HoldS+4), "an aborted fetch would write to other requests' memory")
+			releasedMeanwhile.Store(p.released.Load())
+			w.Header().Set("Content-Type", "text/event-stream")
+			fmt.Fprint(w, `data: {"choices":[{"delta":{"content":"wrong"},"finish_reason":"stop"}],"usage":{"prompt_tokens":7,"completion_tokens":1}}`+"\n\n")
+			return true
+		})
+		p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+		p.await("the context to be released", func() bool { return p.released.Load() > 0 })
+		assert.Zero(t, releasedMeanwhile.Load())
 	})
-	p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
-	p.await("the context to be released", func() bool { return p.released.Load() > 0 })
-	assert.Zero(t, releasedMeanwhile.Load())
 }

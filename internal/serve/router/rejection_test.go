@@ -7,12 +7,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 func TestWhateverStatusEnginesGiveARequestItRunsAtMostTwiceAndHarmsNobody(t *testing.T) {
 	for _, status := range []int{400, 404, 408, 409, 415, 500, 501, 502} {
-		t.Run(fmt.Sprint(status), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint(status), func(t *testing.T) {
 			s := newSite(t, layout{machines: 2, clockScale: 0.5})
 			for _, a := range []ask{{}, {whole: true}, {key: "k"}} {
 				before := s.errors.Load()
@@ -33,14 +34,16 @@ func TestWhateverStatusEnginesGiveARequestItRunsAtMostTwiceAndHarmsNobody(t *tes
 }
 
 func TestEnginesThatAllSay429GiveARefusal(t *testing.T) {
-	s := newSite(t, layout{machines: 4, clockScale: 0.5})
-	for _, a := range []ask{{}, {whole: true}, {key: "k"}} {
-		before := s.errors.Load()
-		a.extra = map[string]any{"status": http.StatusTooManyRequests}
-		r := s.send(a)
-		r.requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
-		assert.NotEmpty(t, r.Header.Get("Retry-After"))
-		assert.LessOrEqual(t, s.errors.Load()-before, int64(4), "each engine is asked at most once")
-	}
-	s.awaitIdle()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 4, clockScale: 0.5})
+		for _, a := range []ask{{}, {whole: true}, {key: "k"}} {
+			before := s.errors.Load()
+			a.extra = map[string]any{"status": http.StatusTooManyRequests}
+			r := s.send(a)
+			r.requireError(t, http.StatusTooManyRequests, chat.CodeOverloaded)
+			assert.NotEmpty(t, r.Header.Get("Retry-After"))
+			assert.LessOrEqual(t, s.errors.Load()-before, int64(4), "each engine is asked at most once")
+		}
+		s.awaitIdle()
+	})
 }

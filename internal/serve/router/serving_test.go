@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -72,7 +73,7 @@ func TestEnginesThatPassTheirHealthCheckAndDoNotServeCostNoRequest(t *testing.T)
 			http.Error(w, `{"error":{"message":"asleep"}}`, http.StatusInternalServerError)
 		},
 	} {
-		t.Run(why, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, why, func(t *testing.T) {
 			s := newSite(t, layout{machines: 3, clockScale: 1})
 			var mended atomic.Bool
 			for _, m := range s.machines[:2] {
@@ -93,67 +94,73 @@ func TestEnginesThatPassTheirHealthCheckAndDoNotServeCostNoRequest(t *testing.T)
 }
 
 func TestAnEngineThatBeginsToRejectEverythingIsTakenOut(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 1})
-	m := s.machines[0]
-	for range 4 {
-		assert.Equal(t, http.StatusBadRequest, s.send(ask{extra: map[string]any{"temperature": -1}}).StatusCode)
-	}
-	s.send(ask{}).requireWhole(t, answerTokens)
-	rejecting(m.large, func(gjson.Result) bool { return true })
-	for range 2 {
-		s.send(ask{}).readAll()
-	}
-	s.await("it to be named", func() bool { return m.hasProblem("takes no work") })
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, clockScale: 1})
+		m := s.machines[0]
+		for range 4 {
+			assert.Equal(t, http.StatusBadRequest, s.send(ask{extra: map[string]any{"temperature": -1}}).StatusCode)
+		}
+		s.send(ask{}).requireWhole(t, answerTokens)
+		rejecting(m.large, func(gjson.Result) bool { return true })
+		for range 2 {
+			s.send(ask{}).readAll()
+		}
+		s.await("it to be named", func() bool { return m.hasProblem("takes no work") })
+	})
 }
 
 func TestAMovedAnswerDoesNotEndOnAnEngineThatAnswersNothing(t *testing.T) {
-	s := newSite(t, layout{machines: 3, clockScale: 1})
-	var empty atomic.Pointer[engine]
-	for _, m := range s.machines {
-		answering(m.large, func(w http.ResponseWriter, body gjson.Result) bool {
-			if body.Get("continue_final_message").Bool() && body.Get("length").Exists() {
-				empty.CompareAndSwap(nil, m.large)
-			}
-			if empty.Load() == m.large {
-				endAtOnce(w, body, "stop")
-			}
-			return empty.Load() == m.large
-		})
-	}
-	s.setScript(func(r run, k int) step {
-		if r.number == 1 && k == 6 {
-			return reset
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 3, clockScale: 1})
+		var empty atomic.Pointer[engine]
+		for _, m := range s.machines {
+			answering(m.large, func(w http.ResponseWriter, body gjson.Result) bool {
+				if body.Get("continue_final_message").Bool() && body.Get("length").Exists() {
+					empty.CompareAndSwap(nil, m.large)
+				}
+				if empty.Load() == m.large {
+					endAtOnce(w, body, "stop")
+				}
+				return empty.Load() == m.large
+			})
 		}
-		return emit
+		s.setScript(func(r run, k int) step {
+			if r.number == 1 && k == 6 {
+				return reset
+			}
+			return emit
+		})
+		s.send(ask{}).requireWhole(t, answerTokens)
+		assert.NotNil(t, empty.Load())
 	})
-	s.send(ask{}).requireWhole(t, answerTokens)
-	assert.NotNil(t, empty.Load())
 }
 
 func TestASoundEnginesEmptyAnswerReachesItsClient(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 1})
-	m := s.machines[0]
-	var runs atomic.Int64
-	answering(m.large, func(w http.ResponseWriter, body gjson.Result) bool {
-		if body.Get("length").Exists() {
-			runs.Add(1)
-			endAtOnce(w, body, "stop")
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, clockScale: 1})
+		m := s.machines[0]
+		var runs atomic.Int64
+		answering(m.large, func(w http.ResponseWriter, body gjson.Result) bool {
+			if body.Get("length").Exists() {
+				runs.Add(1)
+				endAtOnce(w, body, "stop")
+			}
+			return body.Get("length").Exists()
+		})
+		for k := range 8 {
+			assert.Empty(t, m.gate.Problems())
+			got := s.send(ask{whole: k%2 == 0}).readAll()
+			require.Nil(t, got.failure)
+			assert.Equal(t, []any{"", 1}, []any{got.text, got.finishes})
 		}
-		return body.Get("length").Exists()
+		assert.EqualValues(t, 8, runs.Load())
+		assert.True(t, m.hasProblem("gave no output"))
 	})
-	for k := range 8 {
-		assert.Empty(t, m.gate.Problems())
-		got := s.send(ask{whole: k%2 == 0}).readAll()
-		require.Nil(t, got.failure)
-		assert.Equal(t, []any{"", 1}, []any{got.text, got.finishes})
-	}
-	assert.EqualValues(t, 8, runs.Load())
-	assert.True(t, m.hasProblem("gave no output"))
 }
 
 func TestAnAdapterThatFailsOrIsGoneCostsNoRequest(t *testing.T) {
 	for _, status := range []int{http.StatusBadRequest, http.StatusNotFound, http.StatusInternalServerError} {
-		t.Run(fmt.Sprint(status), func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, fmt.Sprint(status), func(t *testing.T) {
 			var spoiled atomic.Bool
 			s := newSite(t, layout{machines: 3, clockScale: 1, prepare: func(m *machine) {
 				m.large.adapter.Store("sql")
@@ -197,33 +204,37 @@ func (s *site) offerAdapter(name string) {
 }
 
 func TestAnEngineWhoseMetricsCannotBeReadIsNamedAndStillServes(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 4, prepare: func(m *machine) { m.large.hidesMetrics.Store(true) }})
-	s.await("the warning", func() bool { return s.machines[0].hasProblem("engine large has metrics that cannot be read") })
-	s.send(ask{}).requireWhole(t, answerTokens)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, clockScale: 4, prepare: func(m *machine) { m.large.hidesMetrics.Store(true) }})
+		s.await("the warning", func() bool { return s.machines[0].hasProblem("engine large has metrics that cannot be read") })
+		s.send(ask{}).requireWhole(t, answerTokens)
+	})
 }
 
 func TestAGateThatStartsInACutLeavesAClosedEngineIdleUntilItIsAsked(t *testing.T) {
-	cut := &plan.Plan{
-		Version: plan.Version{Term: 1, Seq: 1}, Numbering: 1, Roles: []plan.Role{plan.Closed, plan.Closed},
-		Pools:    map[fleet.Pool]plan.PoolPlan{fleet.Large: {Overflow: []plan.Slot{0}}},
-		Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}, Groups: make([]uint8, 2)},
-	}
-	var own atomic.Int64
-	s := newSite(t, layout{machines: 1, clockScale: 1, waitScale: slowClock, prepare: func(m *machine) {
-		m.feed.hold(cut)
-		m.feed.change(func(view *feed.View) { view.Seat.Numbering = cut.Numbering }) // until it has a seat, a gate takes its engines to be open
-		answering(m.large, func(_ http.ResponseWriter, body gjson.Result) bool {
-			if !body.Get("length").Exists() {
-				own.Add(1)
-			}
-			return false
-		})
-	}})
-	s.routers[0].feed.hold(cut)
-	require.NoError(t, s.machines[0].gate.Ready())
-	s.clock.Sleep(t.Context(), 1.5) // past its next probe
-	assert.Zero(t, own.Load())
-	assert.True(t, s.machines[0].gate.Report(s.clock.NowS())[0].Untested)
-	s.send(ask{}).requireWhole(t, answerTokens)
-	s.await("its proofs", func() bool { return own.Load() > 0 && !s.machines[0].gate.Report(s.clock.NowS())[0].Untested })
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		cut := &plan.Plan{
+			Version: plan.Version{Term: 1, Seq: 1}, Numbering: 1, Roles: []plan.Role{plan.Closed, plan.Closed},
+			Pools:    map[fleet.Pool]plan.PoolPlan{fleet.Large: {Overflow: []plan.Slot{0}}},
+			Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}, Groups: make([]uint8, 2)},
+		}
+		var own atomic.Int64
+		s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) {
+			m.feed.hold(cut)
+			m.feed.change(func(view *feed.View) { view.Seat.Numbering = cut.Numbering }) // until it has a seat, a gate takes its engines to be open
+			answering(m.large, func(_ http.ResponseWriter, body gjson.Result) bool {
+				if !body.Get("length").Exists() {
+					own.Add(1)
+				}
+				return false
+			})
+		}})
+		s.routers[0].feed.hold(cut)
+		require.NoError(t, s.machines[0].gate.Ready())
+		s.clock.Sleep(t.Context(), 1.5) // past its next probe
+		assert.Zero(t, own.Load())
+		assert.True(t, s.machines[0].gate.Report(s.clock.NowS())[0].Untested)
+		s.send(ask{}).requireWhole(t, answerTokens)
+		s.await("its proofs", func() bool { return own.Load() > 0 && !s.machines[0].gate.Report(s.clock.NowS())[0].Untested })
+	})
 }

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"testing"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -31,12 +31,12 @@ func TestAnSGLangBehindAnHTTPProxyGetsWorkOnlyIfThatIsTrusted(t *testing.T) {
 	for name, test := range map[string]struct{ proxied, onUvicorn, trusted bool }{
 		"direct": {}, "proxied": {proxied: true}, "proxied by uvicorn": {proxied: true, onUvicorn: true}, "trusted": {proxied: true, trusted: true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			s := newSite(t, layout{machines: 1})
 			m := s.machines[0]
 			m.kill()
 			m.large.maker.Store("sglang")
-			sglang := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			sglang := sockettest.NewUnstartedServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Header.Get("Origin") != "" {
 					w.Header().Set("Access-Control-Allow-Origin", "*")
 				}
@@ -44,17 +44,17 @@ func TestAnSGLangBehindAnHTTPProxyGetsWorkOnlyIfThatIsTrusted(t *testing.T) {
 			}))
 			sglang.Listener = uvicorn{sglang.Listener}
 			sglang.Start()
-			t.Cleanup(sglang.Close)
 			m.large.URL, m.trustsProxy = sglang.URL, test.trusted
 			if test.proxied {
 				routes := http.NewServeMux()
-				routes.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: sglang.Listener.Addr().String()}))
-				proxy := httptest.NewUnstartedServer(routes)
+				relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: sglang.Listener.Addr().String()})
+				relay.Transport = s.client.Transport
+				routes.Handle("/", relay)
+				proxy := sockettest.NewUnstartedServer(t, routes)
 				if test.onUvicorn {
 					proxy.Listener = uvicorn{proxy.Listener}
 				}
 				proxy.Start()
-				t.Cleanup(proxy.Close)
 				m.large.URL = proxy.URL
 			}
 			m.start()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
@@ -25,6 +27,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -49,11 +52,6 @@ const (
 type layout struct {
 	machines, routers int
 	clockScale        float64
-	// waitScale is for a test that is not about the network. Routers then count their waits for other nodes at this pace, and excuse
-	// late replies. Otherwise a hiccup of the host passes for a failed gate or a congested network.
-	waitScale float64
-	// fallsSilent, if set, names the only gate whose late replies routers do not excuse.
-	fallsSilent string
 	// maxRunning, if set, replaces the profile's limit. ranks is the profile's too.
 	maxRunning, ranks int
 	// memoryBytes, if set, is each router's memory, and gateBytes each gate's.
@@ -69,9 +67,14 @@ type layout struct {
 	join     func(*site, *router.Options)
 }
 
-// site is real routers and gates on real sockets, with scripted engines and no controller.
+// site is real routers and gates, with scripted engines and no controller.
+//
+// Build it inside sockettest.OnFakeTime. Only a test that needs the kernel's sockets builds one outside, on the wall clock.
 type site struct {
-	t        testing.TB
+	t testing.TB
+	// ctx is the test's context, and client is an HTTP client. Both dial on the test's network.
+	ctx      context.Context
+	client   *http.Client
 	clock    clock.Clock
 	pki      *pkitest.Site
 	network  *netfault.Network
@@ -82,8 +85,6 @@ type site struct {
 	routers  []*front
 	table    *table
 
-	waitScale              float64
-	fallsSilent            string
 	memoryBytes, gateBytes int
 	log                    *slog.Logger
 	join                   func(*site, *router.Options)
@@ -129,13 +130,21 @@ type front struct {
 }
 
 func newSite(t *testing.T, l layout) *site {
-	t.Parallel()
+	goParallel(t)
 	return buildSite(t, l)
+}
+
+// goParallel does for a test on the wall clock what sockettest.OnFakeTime does for the others.
+func goParallel(t *testing.T) {
+	if sockettest.Of(t) == nil {
+		t.Parallel()
+	}
 }
 
 func buildSite(t testing.TB, l layout) *site {
 	s := &site{t: t, clock: clock.New(cmp.Or(l.clockScale, slowClock)), pki: pkitest.New(t), network: netfault.New(1, 0)}
-	s.memoryBytes, s.gateBytes, s.waitScale, s.fallsSilent = l.memoryBytes, l.gateBytes, l.waitScale, l.fallsSilent
+	s.memoryBytes, s.gateBytes = l.memoryBytes, l.gateBytes
+	s.ctx, s.client = sockettest.Context(t), &http.Client{Transport: sockettest.NewTransport(t)}
 	s.log, s.join, s.table = l.log, l.join, s.newTable()
 	s.setScript(func(run, int) step { return emit })
 	s.writeProfile(l)
@@ -178,15 +187,29 @@ func (s *site) writeProfile(l layout) {
 func (s *site) setScript(next script) { s.script.Store(next) }
 func (s *site) currentScript() script { return s.script.Load().(script) }
 
-// listen holds a new port until the test ends, so that no other socket gets it while its node is down.
+// reserve returns an address that no other socket gets until the test ends, even while its node is down.
+func (s *site) reserve() string {
+	if network := sockettest.Of(s.t); network != nil {
+		return network.NewAddress()
+	}
+	address, release, err := local.ReserveAddress()
+	require.NoError(s.t, err)
+	s.t.Cleanup(release)
+	return address
+}
+
+// listen takes a new address if it is given none.
 func (s *site) listen(address string) *trackingListener {
 	if address == "" {
-		reserved, release, err := local.ReserveAddress()
-		require.NoError(s.t, err)
-		s.t.Cleanup(release)
-		address = reserved
+		address = s.reserve()
 	}
-	listener, err := node.Listen(s.t.Context(), "test", address)
+	var listener net.Listener
+	var err error
+	if network := sockettest.Of(s.t); network != nil {
+		listener, err = network.Listen(address)
+	} else {
+		listener, err = node.Listen(s.ctx, "test", address)
+	}
 	require.NoError(s.t, err)
 	return &trackingListener{Listener: listener}
 }
@@ -201,7 +224,7 @@ func (s *site) addMachine(name string, prepare func(*machine)) *machine {
 	proxy := s.listen("")
 	m.address = proxy.Addr().String()
 	m.start()
-	go s.network.Proxy(s.t.Context(), proxy, name, m.listen)
+	go s.network.Proxy(s.ctx, proxy, name, m.listen)
 	s.machines = append(s.machines, m)
 	return m
 }
@@ -212,7 +235,7 @@ func (m *machine) start() {
 	listener := s.listen(m.listen)
 	m.listen, m.metrics, m.listener = listener.Addr().String(), prometheus.NewRegistry(), listener
 	var err error
-	m.gate, err = gate.New(s.t.Context(), gate.Options{
+	m.gate, err = gate.New(s.ctx, gate.Options{
 		Identity: s.pki.Identity(pki.Gate, m.name), Advertise: m.address,
 		Machine: config.Machine{Engines: []config.Engine{
 			{Name: "large", URL: m.large.URL, Pool: fleet.Large, Role: m.role, Profile: s.profile},
@@ -224,7 +247,7 @@ func (m *machine) start() {
 		HasWorkers: map[fleet.Pool]bool{fleet.Large: len(s.machines) > 0 && s.machines[0].role == config.RolePrefill},
 	})
 	require.NoError(s.t, err)
-	ctx, drain := context.WithCancel(s.t.Context())
+	ctx, drain := context.WithCancel(s.ctx)
 	g, stopped := m.gate, make(chan struct{})
 	m.drain, m.stopped = drain, stopped
 	go func() {
@@ -254,24 +277,23 @@ func (m *machine) isolate() (heal func()) {
 }
 
 func (s *site) addRouter(name string, roster *plan.Roster) {
-	n, err := node.NewStandalone(node.Flags{SourceAddress: s.network.Join(name).String(), LogLevel: "error"}, s.clock.Scale())
+	n, err := node.NewStandalone(node.Flags{LogLevel: "error"}, s.clock.Scale())
 	require.NoError(s.t, err)
+	n.Metrics.Unregister(collectors.NewGoCollector()) // tests poll the registry, and these two would be most of the cost
+	n.Metrics.Unregister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	keysPath := filepath.Join(s.t.TempDir(), "credentials.yaml")
 	require.NoError(s.t, auth.WriteFile(keysPath, s.keys...))
 	keys, err := auth.Open(keysPath)
 	require.NoError(s.t, err)
-	waitClock := s.clock
-	if s.waitScale > 0 {
-		waitClock = clock.New(s.waitScale)
-	}
 	f := &front{
 		name: name, table: &tableLink{table: s.table}, keysPath: keysPath, feed: newFakeFeed(s.clock), metrics: n.Metrics, listener: s.listen(""),
-		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, waitClock),
+		stopped: make(chan struct{}), rows: make(chan requestlog.Row, 10000), lag: straintest.New(s.t, s.clock),
 	}
 	f.url = "http://" + f.listener.Addr().String()
 	f.feed.change(func(view *feed.View) { view.Roster = roster })
 	options := router.Options{
-		Identity: s.pki.Identity(pki.Router, name), Dialer: n.Dialer, Classes: fleet.DefaultClasses(), Keys: keys, MemoryBytes: s.memoryBytes,
+		Identity: s.pki.Identity(pki.Router, name), Dialer: sockettest.DialerFrom(s.t, s.network.Join(name).AsSlice()),
+		Classes: fleet.DefaultClasses(), Keys: keys, MemoryBytes: s.memoryBytes,
 		DrainS: 60, Finished: func(row requestlog.Row) { f.rows <- row }, Clock: s.clock, Strain: f.lag.Monitor,
 		Table: f.table, Log: cmp.Or(s.log, n.Log), Metrics: n.Metrics,
 	}
@@ -279,20 +301,17 @@ func (s *site) addRouter(name string, roster *plan.Roster) {
 		s.join(s, &options)
 	}
 	f.Router = router.New(options)
-	if s.waitScale > 0 || s.fallsSilent != "" {
-		f.ExcuseLateReplies(s.fallsSilent)
-	}
 	f.Follow(f.feed)
 	f.Register(n.Mux)
 	n.Ready(f.Ready)
 	n.Advise = f.Advise
 	var ctx context.Context
-	ctx, f.drain = context.WithCancel(s.t.Context())
+	ctx, f.drain = context.WithCancel(s.ctx)
 	go func() {
 		defer close(f.stopped)
 		f.Run(ctx)
 	}()
-	go func() { _ = n.ServeOn(s.t.Context(), f.listener) }() // kill makes it fail
+	go func() { _ = n.ServeOn(s.ctx, f.listener) }() // kill makes it fail
 	s.routers = append(s.routers, f)
 }
 
@@ -325,6 +344,9 @@ func (s *site) await(what string, condition func() bool) {
 func total(registry *prometheus.Registry, name string, values ...string) (sum float64) {
 	families, _ := registry.Gather()
 	for _, family := range families {
+		if family.GetName() != name {
+			continue
+		}
 	series:
 		for _, metric := range family.GetMetric() {
 			for _, value := range values {
@@ -332,9 +354,7 @@ func total(registry *prometheus.Registry, name string, values ...string) (sum fl
 					continue series
 				}
 			}
-			if family.GetName() == name {
-				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-			}
+			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 		}
 	}
 	return sum

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// This test is on real sockets, since only the kernel knows when a request arrived.
 func TestAWaitForAStalledRouterCountsAsLate(t *testing.T) {
 	const stallS = 0.7 // a small first token has 0.5 s
 	s := newSite(t, layout{machines: 1})

@@ -5,13 +5,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // A balancer sends requests as soon as a router is ready, and a client may before its first survey.
 func TestARouterServesEveryKindOfKeyAsSoonAsItIsReady(t *testing.T) {
 	for name, waits := range map[string]bool{"then": true, "before": false} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			s := newSite(t, layout{machines: 5})
 			earlier := s.idsOf(0, numbered("earlier-", 5))
 			s.addRouter("new", s.routers[0].feed.View().Roster)

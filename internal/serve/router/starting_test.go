@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -28,47 +29,55 @@ func routerThatMeetsNoEngine(s *site) (_ *front, setRole func(plan.Role)) {
 }
 
 func TestANewRouterIsReadyOnceAnEngineTakesWork(t *testing.T) {
-	s := newSite(t, layout{machines: 1})
-	f, setRole := routerThatMeetsNoEngine(s)
-	require.ErrorContains(t, f.Ready(), "no engine")
-	setRole(plan.Open)
-	s.await("its first survey", func() bool { return !strings.Contains(fmt.Sprint(f.Ready()), "yet to hear") })
-	assert.NoError(t, f.Ready())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1})
+		f, setRole := routerThatMeetsNoEngine(s)
+		require.ErrorContains(t, f.Ready(), "no engine")
+		setRole(plan.Open)
+		s.await("its first survey", func() bool { return !strings.Contains(fmt.Sprint(f.Ready()), "yet to hear") })
+		assert.NoError(t, f.Ready())
+	})
 }
 
 func TestANewRouterWaitsBrieflyForAPlanAndThenStaysReady(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 1})
-	f, setRole := routerThatMeetsNoEngine(s)
-	f.feed.change(func(view *feed.View) { view.Held.Plan = nil })
-	require.ErrorContains(t, f.Ready(), "no engine")
-	beganS := s.clock.NowS()
-	s.await("the router to be ready", func() bool { return f.Ready() == nil })
-	assert.Less(t, s.clock.NowS()-beganS, 8.0)
-	setRole(plan.Out)
-	assert.NoError(t, f.Ready())
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, clockScale: 1})
+		f, setRole := routerThatMeetsNoEngine(s)
+		f.feed.change(func(view *feed.View) { view.Held.Plan = nil })
+		require.ErrorContains(t, f.Ready(), "no engine")
+		beganS := s.clock.NowS()
+		s.await("the router to be ready", func() bool { return f.Ready() == nil })
+		assert.Less(t, s.clock.NowS()-beganS, 8.0)
+		setRole(plan.Out)
+		assert.NoError(t, f.Ready())
+	})
 }
 
 func TestANewRouterDoesNotWaitLongForEnginesThatAreDown(t *testing.T) {
-	s := newSite(t, layout{machines: 1, clockScale: 10})
-	f, _ := routerThatMeetsNoEngine(s)
-	s.await("the router to be ready", func() bool { return f.Ready() == nil })
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, clockScale: 10})
+		f, _ := routerThatMeetsNoEngine(s)
+		s.await("the router to be ready", func() bool { return f.Ready() == nil })
+	})
 }
 
 // Here the next call makes the second choice, once the first has been continued.
 func TestAnAnswersNextCallIsInTheAccountAfterASlowList(t *testing.T) {
-	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { m.large.listsAfter.Store(int64(200 * time.Millisecond)) }})
-	running := make(chan int, 1)
-	s.setScript(func(r run, k int) step {
-		switch {
-		case r.number == 1 && k == 5:
-			time.Sleep(500 * time.Millisecond) // the list has come
-			return reset
-		case r.number == 3 && k == 0:
-			running <- r.engine.machine.gate.Report(s.clock.NowS())[0].Requests()
-		}
-		return emit
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { m.large.listsAfter.Store(int64(200 * time.Millisecond)) }})
+		running := make(chan int, 1)
+		s.setScript(func(r run, k int) step {
+			switch {
+			case r.number == 1 && k == 5:
+				time.Sleep(500 * time.Millisecond) // the list has come
+				return reset
+			case r.number == 3 && k == 0:
+				running <- r.engine.machine.gate.Report(s.clock.NowS())[0].Requests()
+			}
+			return emit
+		})
+		require.Equal(t, http.StatusOK, s.send(ask{extra: map[string]any{"n": 2}}).readAll().StatusCode)
+		require.Len(t, running, 1)
+		assert.Equal(t, 1, <-running)
 	})
-	require.Equal(t, http.StatusOK, s.send(ask{extra: map[string]any{"n": 2}}).readAll().StatusCode)
-	require.Len(t, running, 1)
-	assert.Equal(t, 1, <-running)
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 )
 
 const swapped = "from another model"
@@ -25,24 +27,28 @@ func swap(large *engine) {
 }
 
 func TestASwappedEngineThatRepeatsTheRequestedNameServesNothing(t *testing.T) {
-	var large *engine
-	s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) { large = m.large }})
-	s.send(ask{}).requireWhole(t, answerTokens)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		var large *engine
+		s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) { large = m.large }})
+		s.send(ask{}).requireWhole(t, answerTokens)
 
-	swap(large)
-	got := s.converse(t, speakers[0], []byte(`{"model":"large","messages":[{"role":"user","content":"Who are you?"}]}`))
-	assert.NotEqual(t, swapped, got.Text[0])
+		swap(large)
+		got := s.converse(t, speakers[0], []byte(`{"model":"large","messages":[{"role":"user","content":"Who are you?"}]}`))
+		assert.NotEqual(t, swapped, got.Text[0])
+	})
 }
 
 func TestASwappedEngineWhoseListIsSlowServesNothing(t *testing.T) {
-	var large *engine
-	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { large = m.large }})
-	s.send(ask{}).requireWhole(t, answerTokens)
-	large.listsAfter.Store(int64(300 * time.Millisecond))
-	swap(large)
-	var burst sync.WaitGroup
-	for k := range 16 {
-		burst.Go(func() { s.send(ask{whole: k%2 == 0}).requireWhole(t, answerTokens) })
-	}
-	burst.Wait()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		var large *engine
+		s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) { large = m.large }})
+		s.send(ask{}).requireWhole(t, answerTokens)
+		large.listsAfter.Store(int64(300 * time.Millisecond))
+		swap(large)
+		var burst sync.WaitGroup
+		for k := range 16 {
+			burst.Go(func() { s.send(ask{whole: k%2 == 0}).requireWhole(t, answerTokens) })
+		}
+		burst.Wait()
+	})
 }

@@ -8,48 +8,53 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 )
 
 func TestAMovedAnswerWaitsForAnEngineThatIsNotYetProved(t *testing.T) {
-	var ready atomic.Bool
-	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) {
-		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Header.Get("X-Request-Id") == "" && !ready.Load() { // a gate's own requests have none
-				w.WriteHeader(http.StatusServiceUnavailable)
-				return
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		var ready atomic.Bool
+		s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) {
+			m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Header.Get("X-Request-Id") == "" && !ready.Load() { // a gate's own requests have none
+					w.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				m.large.chat(w, r)
+			}))
+		}})
+		s.setScript(func(r run, k int) step {
+			if r.number > 1 || k < 5 {
+				return emit
 			}
-			m.large.chat(w, r)
-		}))
-	}})
-	s.setScript(func(r run, k int) step {
-		if r.number > 1 || k < 5 {
-			return emit
-		}
-		r.engine.down.Store(true)
-		ready.Store(true)
-		return reset
+			r.engine.down.Store(true)
+			ready.Store(true)
+			return reset
+		})
+		s.send(ask{}).requireWhole(t, answerTokens)
+		assert.EqualValues(t, 2, s.runs.Load(), "no run wrote the answer afresh")
 	})
-	s.send(ask{}).requireWhole(t, answerTokens)
-	assert.EqualValues(t, 2, s.runs.Load(), "no run wrote the answer afresh")
 }
 
 func TestAnEngineWhoseProofOutlastsAProbeStillTakesMovedAnswers(t *testing.T) {
-	const firstToken = time.Duration(health.CheckTimeoutS*float64(time.Second)) / 6 // a proof has more requests than that
-	s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) {
-		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Header.Get("X-Request-Id") == "" {
-				time.Sleep(firstToken)
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		const firstToken = time.Duration(health.CheckTimeoutS*float64(time.Second)) / 6 // a proof has more requests than that
+		s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) {
+			m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Header.Get("X-Request-Id") == "" {
+					time.Sleep(firstToken)
+				}
+				m.large.chat(w, r)
+			}))
+		}})
+		s.setScript(func(r run, k int) step {
+			if r.number > 1 || k < 5 {
+				return emit
 			}
-			m.large.chat(w, r)
-		}))
-	}})
-	s.setScript(func(r run, k int) step {
-		if r.number > 1 || k < 5 {
-			return emit
-		}
-		return reset
+			return reset
+		})
+		s.send(ask{}).requireWhole(t, answerTokens)
+		assert.EqualValues(t, 2, s.runs.Load(), "no run wrote the answer afresh")
 	})
-	s.send(ask{}).requireWhole(t, answerTokens)
-	assert.EqualValues(t, 2, s.runs.Load(), "no run wrote the answer afresh")
 }

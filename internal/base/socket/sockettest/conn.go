@@ -17,6 +17,9 @@ const (
 	BufferBytes = 256 << 10
 	// mutedBytes is what a muted connection gathers before it wakes Watch.
 	mutedBytes = 32 << 10
+	// latency is the longest that anything takes to arrive. With none, a reply would come at the very time of its request,
+	// and code that asks again until a reply is newer than some event would hold fake time still.
+	latency = 50 * time.Microsecond
 )
 
 // conn is one end of a connection. Like a socket.Quick connection, it is a socket.Spooler and a socket.Poller.
@@ -30,16 +33,28 @@ type conn struct {
 	mu *sync.Mutex
 	// readers and writers wait for this end's reads and writes to become possible.
 	readers, writers waiters
-	unread           bytes.Buffer
+	// unread has what the peer has sent. Only its first arrivedBytes can be read.
+	unread       bytes.Buffer
+	arrivedBytes int
+	// ending is how the peer has ended the connection, and arrivedEnding is what this end has heard of that.
+	ending, arrivedEnding ending
+	// awaitsArrival is set while a timer runs for what is on its way.
+	awaitsArrival bool
 	// wakeUps counts the events that end a wait in Watch.
 	wakeUps int
 	muted   bool
 	// writing is set while one WriteAll is under way, so that two do not interleave.
-	writing bool
-	// sentEnd is set by CloseWrite and Close, and wasReset once the peer has reset the connection.
-	closed, sentEnd, wasReset bool
-	resetOnClose              bool
+	writing              bool
+	closed, resetOnClose bool
 }
+
+type ending int
+
+const (
+	stillOpen ending = iota
+	finished
+	reset
+)
 
 var (
 	_ socket.Spooler = (*conn)(nil)
@@ -103,12 +118,14 @@ func (c *conn) take(into []byte) (int, error) {
 	switch {
 	case c.closed:
 		return 0, c.opError("read", net.ErrClosed)
-	case c.unread.Len() > 0:
+	case c.arrivedBytes > 0:
+		n := copy(into, c.unread.Next(min(len(into), c.arrivedBytes)))
+		c.arrivedBytes -= n
 		c.peer.writers.Broadcast()
-		return c.unread.Read(into)
-	case c.wasReset:
+		return n, nil
+	case c.arrivedEnding == reset:
 		return 0, c.opError("read", syscall.ECONNRESET)
-	case c.peer.sentEnd:
+	case c.arrivedEnding == finished:
 		return 0, io.EOF
 	}
 	return 0, nil
@@ -117,7 +134,7 @@ func (c *conn) take(into []byte) (int, error) {
 func (c *conn) Mute(on bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.muted = on; !on && c.unread.Len() > 0 {
+	if c.muted = on; !on && c.arrivedBytes > 0 {
 		c.wake()
 	}
 }
@@ -163,7 +180,7 @@ func (c *conn) WriteAll(data []byte) (written int, err error) {
 		if err := c.interruption("write", &c.writers); err != nil {
 			return written, err
 		}
-		if c.sentEnd || c.wasReset {
+		if c.cannotWrite() {
 			return written, c.opError("write", syscall.EPIPE)
 		}
 		if written += c.give(data[written:]); written == len(data) {
@@ -176,30 +193,50 @@ func (c *conn) WriteAll(data []byte) (written int, err error) {
 func (c *conn) WriteNow(data []byte) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.writing || c.sentEnd || c.wasReset {
+	if c.writing || c.cannotWrite() {
 		return 0
 	}
 	return c.give(data)
 }
 
-// give passes the peer as much as it has room for. As with TCP, the first write to a closed peer seems to succeed.
+func (c *conn) cannotWrite() bool { return c.peer.ending != stillOpen || c.arrivedEnding == reset }
+
+// give sends as much as the peer has room for. As with TCP, writes to a closed peer seem to succeed until its reset arrives.
 func (c *conn) give(data []byte) int {
 	if c.peer.closed {
-		c.reset()
+		c.end(reset)
 		return len(data)
 	}
 	data = data[:min(len(data), BufferBytes-c.peer.unread.Len())]
-	c.peer.unread.Write(data)
-	if len(data) > 0 && (!c.peer.muted || c.peer.unread.Len() >= mutedBytes) {
-		c.peer.wake()
+	if len(data) > 0 {
+		c.peer.unread.Write(data)
+		c.peer.expectArrival()
 	}
 	return len(data)
 }
 
-func (c *conn) reset() {
-	c.wasReset = true
-	c.wake()
-	c.writers.Broadcast()
+// end puts the news of an ending on its way to c.
+func (c *conn) end(how ending) {
+	c.ending = max(c.ending, how)
+	c.expectArrival()
+}
+
+func (c *conn) expectArrival() {
+	if c.awaitsArrival {
+		return
+	}
+	c.awaitsArrival = true
+	time.AfterFunc(latency, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.awaitsArrival, c.arrivedBytes, c.arrivedEnding = false, c.unread.Len(), c.ending
+		if !c.muted || c.arrivedBytes >= mutedBytes || c.ending != stillOpen {
+			c.wake()
+		}
+		if c.ending == reset {
+			c.writers.Broadcast()
+		}
+	})
 }
 
 // SetLinger with 0 makes Close reset the connection.
@@ -216,14 +253,9 @@ func (c *conn) CloseWrite() error {
 	if c.closed {
 		return c.opError("close", net.ErrClosed)
 	}
-	c.sendEnd()
-	return nil
-}
-
-func (c *conn) sendEnd() {
-	c.sentEnd = true
+	c.peer.end(finished)
 	c.writers.Broadcast()
-	c.peer.wake()
+	return nil
 }
 
 // Close resets the connection if data is left unread.
@@ -235,10 +267,10 @@ func (c *conn) Close() error {
 		return c.opError("close", net.ErrClosed)
 	}
 	if c.resetOnClose || c.unread.Len() > 0 {
-		c.peer.reset()
+		c.peer.end(reset)
 	}
-	c.closed, c.unread = true, bytes.Buffer{}
-	c.sendEnd()
+	c.peer.end(finished)
+	c.closed, c.unread, c.arrivedBytes = true, bytes.Buffer{}, 0
 	c.readers.setDeadline(time.Time{})
 	c.writers.setDeadline(time.Time{})
 	return nil

@@ -99,7 +99,7 @@ func TestAMutedConnectionWakesItsWatcherOnlyForMuchData(t *testing.T) {
 		for _, step := range []struct{ bytes, looks int }{{0, 1}, {100, 1}, {socket.PartBytes, 2}} {
 			_, err := far.Write(make([]byte, step.bytes))
 			require.NoError(t, err)
-			synctest.Wait()
+			time.Sleep(time.Second)
 			assert.Len(t, looks, step.looks, "after %d bytes", step.bytes)
 		}
 	})
