@@ -10,11 +10,18 @@ import (
 const secondChanceFactor = 2
 
 // queue is the wait in the router's own network, on the way to the gates or to this client.
-func (r *Request) queue() reach.Queue { return max(r.router.Reach.Queue(), r.ClientQueue) }
+func (r *Request) queue() reach.Queue { return max(r.router.Reach.Queue(), r.clientQueue()) }
+
+func (r *Request) clientQueue() reach.Queue {
+	if r.ClientQueue == nil {
+		return 0
+	}
+	return r.ClientQueue()
+}
 
 // congested draws whether that queue turns a new request away, so that accepted answers do not wait behind it.
 func (r *Request) congested() bool {
-	queue := max(r.router.Reach.RefusingQueue(), r.ClientQueue)
+	queue := max(r.router.Reach.RefusingQueue(), r.clientQueue())
 	if r.WaitedS > 0 {
 		queue /= secondChanceFactor
 	}

@@ -114,8 +114,9 @@ type Spec struct {
 	WaitedS float64
 	// UnreadS is how long it lay on the router's host before it was begun, as in a stall. That counts only toward its being late.
 	UnreadS float64
-	// ClientQueue is the wait in the network between the router and this client.
-	ClientQueue reach.Queue
+	// ClientQueue, if set, reads the present wait in the network between the router and this client. It must not wait.
+	// A request that cannot be refused pauses while that path is congested, so a reading from its arrival would hold it for good.
+	ClientQueue func() reach.Queue
 	// Placer, if set, searches in place of the router's.
 	Placer Placer
 }

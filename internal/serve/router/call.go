@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -125,10 +126,8 @@ func (c *call) serve() *chat.Error {
 	c.describeWait()
 	c.rt.Advise(c.client.w.Header(), c.client.request)
 	progress, accepted := c.progress(), false
-	c.drive(func(nowS float64) {
-		c.ClientQueue = c.rt.path.clients.Queue(c.from)
-		c.Begin(nowS, c.rt.core, progress)
-	}, func() {
+	c.ClientQueue = func() reach.Queue { return c.rt.path.clients.Queue(c.from) } // decisions hold Router.mu
+	c.drive(func(nowS float64) { c.Begin(nowS, c.rt.core, progress) }, func() {
 		if c.State != attempt.Ended && c.Accepted() && !accepted {
 			accepted = true
 			c.charge.endWait()
