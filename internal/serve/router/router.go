@@ -23,6 +23,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -30,6 +31,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
@@ -44,7 +46,7 @@ const (
 // Options are a router's settings.
 type Options struct {
 	Identity *pki.Identity
-	Dialer   *net.Dialer
+	Dialer   socket.Dialer
 	// Table has the records of callers' idempotency keys.
 	Table Table
 	// Classes are those to start with.
@@ -181,7 +183,7 @@ func (rt *Router) Ready() error {
 	var position reach.Position
 	rt.decide(func(float64) { position = rt.core.Reach.Position() })
 	if position == reach.CutOff {
-		return errors.New(attempt.CutOffReason)
+		return errors.New(wire.CutOffReason)
 	}
 	if roster := rt.feed.View().Roster; roster == nil || len(roster.Members) == 0 {
 		return errors.New("no gate is known yet")
@@ -281,7 +283,7 @@ func (rt *Router) connectAhead(ctx context.Context) {
 		before := known
 		known = map[reach.Gate]bool{}
 		for _, at := range rand.Perm(len(members)) {
-			gate := attempt.GateOf(members[at])
+			gate := wire.GateOf(members[at])
 			known[gate] = true
 			if !before[gate] && ctx.Err() == nil {
 				slots <- struct{}{}
