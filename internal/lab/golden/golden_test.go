@@ -56,7 +56,7 @@ var drills = []drill{
 	{scenario: "faults/island", scale: 0.02},
 	{scenario: "faults/lost-disks", scale: 0.02},
 	{scenario: "faults/no-controllers-in-cut", scale: 0.02},
-	{scenario: "faults/peak-with-faults", scale: 0.01},
+	{scenario: "faults/peak-with-faults", scale: 0.02},
 	{scenario: "faults/scheduled-no-controllers", scale: 0.01},
 	{scenario: "faults/slow-island", scale: 0.02},
 	{scenario: "limits/feeds", scale: 0.02},
