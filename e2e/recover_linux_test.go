@@ -69,7 +69,7 @@ func TestARecoveryThatRelease060RepeatsLosesNoCommand(t *testing.T) {
 		before, _ := ebbgate(t, recoveryOf(cluster, p)...)
 		output, err := recoverAsBefore(p)
 		assert.Error(t, err)
-		assert.Contains(t, output, "format 7")
+		assert.Contains(t, output, "format 8")
 		after, _ := ebbgate(t, recoveryOf(cluster, p)...)
 		assert.Equal(t, before, after)
 	})

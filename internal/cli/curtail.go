@@ -63,6 +63,7 @@ Exit codes:
 			printFact(progress, "Warning", "%s", result.Warning)
 		}
 		printReplaced(cmd.Context(), client, progress, result.Command)
+		printOthers(cmd.Context(), client, progress, result.Command)
 		err = printParts(progress, result.Command)
 		if !noWait && !result.Start.After(result.RecordedAt) {
 			err = result.follow(cmd.Context(), client, progress)
@@ -82,8 +83,8 @@ Exit codes:
 	flags.StringVar(&request.ID, "id", "", "the command's id; the same id is never run twice (default: a new one)")
 	flags.StringVar(&request.Feed, "feed", "", "the feed that a --limit applies to (default: the whole site)")
 	flags.StringVar(&request.Area, "area", "", "the grid area whose sites share it (default: this site alone)")
-	flags.StringVar(&request.Replaces, "replaces", "", "a command that this one may weaken or shorten; a scheduled one is cancelled")
-	flags.BoolVar(&request.Alongside, "alongside", false, "leave other commands in force; the deepest binds")
+	flags.StringVar(&request.Replaces, "replaces", "", "a command that this one ends; needed for a ceiling, or to weaken or shorten a cut")
+	flags.BoolVar(&request.Alongside, "alongside", false, "leave other cuts in force, as a ceiling always does; the deepest binds")
 	flags.StringVar(&request.Note, "note", "", "text for the record")
 	flags.BoolVar(&noWait, "no-wait", false, "stop once the command is recorded")
 	negative := regexp.MustCompile(` in (-[0-9.]\S*)$`)
@@ -129,6 +130,24 @@ func printReplaced(ctx context.Context, client *api.Client, w io.Writer, c comma
 		printFact(w, "Replaces", "%s, which has ended", named.ID)
 	default:
 		printFact(w, "Replaces", "%s, which is cancelled and will not run", named.ID)
+	}
+}
+
+// printOthers names the commands that c has ended without naming them, and those on the same machines that stay in force.
+// A failure to read them is ignored, since c is recorded either way.
+func printOthers(ctx context.Context, client *api.Client, w io.Writer, c command.Command) {
+	if !c.Started() {
+		return
+	}
+	others, _ := client.Commands(ctx)
+	for _, other := range others {
+		switch {
+		case other.ID == c.ID || other.ID == c.Replaces || other.Feed != c.Feed || other.IsPart() && c.Divided():
+		case other.EndedBy == c.ID && other.Outcome == command.Replaced:
+			printFact(w, "Replaces", "%s, which has ended", other.ID)
+		case other.Outcome == command.Active:
+			printFact(w, "Stays", "%s", describeCommand(other))
+		}
 	}
 }
 

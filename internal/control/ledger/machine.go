@@ -19,13 +19,11 @@ import (
 // every earlier format, and refuses a later one. The rules in command.State.Apply
 // are part of it: members replay the same entries, and must reach the same state.
 const (
-	// Format 2 added the archive, after a snapshot's state. 3 put the log in a file with checksums. 4 to 7 changed the
+	// Format 2 added the archive, after a snapshot's state. 3 put the log in a file with checksums. The later ones changed the
 	// rules.
-	format = 7
+	format = 8
 	// entryFormat is the one in which entries last changed. Members that agree on it can work together.
-	// Format 2 added Started. For what 4 to 7 changed, see command.Entry's KeepsPostponed, OldRules, FinalEnds and
-	// Before7.
-	entryFormat = 7
+	entryFormat = command.EntryFormat
 )
 
 // stored wraps an entry or a snapshot.
@@ -48,10 +46,7 @@ func encodeEntry(entry command.Entry) ([]byte, error) {
 func decodeEntry(data []byte) (command.Entry, error) {
 	var s stored[command.Entry]
 	err := json.Unmarshal(data, &s)
-	s.Body.KeepsPostponed = s.Format < 4
-	s.Body.OldRules = s.Format < 5
-	s.Body.FinalEnds = s.Format < 6
-	s.Body.Before7 = s.Format < 7
+	s.Body.Format = s.Format
 	return s.check(err)
 }
 

@@ -137,7 +137,8 @@ func (s *State) submitForArea(c Command, e Entry) (Result, error) {
 	return s.submitScoped(&s.AreaCommands, c, e)
 }
 
-// Superseded returns the command that a request for an area would take over from, if it is of the same kind.
+// Superseded returns the command of the same kind whose division a request for an area builds on. That is one which it
+// would replace, or a ceiling that would stay beside it, since two divisions that differ would together cut too deep.
 func (s *State) Superseded(request Request, now time.Time) (found Command, exists bool) {
 	c := Command{Request: request, Start: now}
 	if request.StartAt.After(now) {
@@ -145,7 +146,8 @@ func (s *State) Superseded(request Request, now time.Time) (found Command, exist
 	}
 	for _, other := range s.AreaCommands {
 		named := other.ID == c.Replaces && other.Area == c.Area && other.Started() && other.openAt(c.Start)
-		if (named || c.meets(&other)) && (c.CutKW == nil) == (other.CutKW == nil) {
+		follows := other.inForceAtStartOf(&c) && !c.Alongside && !other.Alongside
+		if (named || follows) && (c.CutKW == nil) == (other.CutKW == nil) {
 			found, exists = other, true
 		}
 	}
@@ -186,13 +188,13 @@ func (s *State) acknowledge(e Entry) {
 	c.changeParts(func(part *Part) {
 		switch {
 		case part.Site != ack.Site:
-		case ack.Withdrawn && !e.Before7:
+		case ack.Withdrawn && e.since(7):
 			part.Withdrawn = c.EndedBy != "" // A corrected time may have taken a replacement back.
 		case part.Revision != ack.Revision:
 		case ack.Withdrawn:
 			part.Withdrawn = true
 		default:
-			part.Durable, part.Taken = true, !e.Before7
+			part.Durable, part.Taken = true, e.since(7)
 		}
 	})
 }

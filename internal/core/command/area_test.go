@@ -207,7 +207,7 @@ func TestThePartsOfACallThatWaitedCountFromItsFirstTry(t *testing.T) {
 }
 
 func TestEntriesOfFormat6ReplayByItsRulesForCalls(t *testing.T) {
-	for _, before7 := range []bool{false, true} {
+	for format, before7 := range map[uint64]bool{6: true, 7: false, command.EntryFormat: false} {
 		f := newAreaFleet(t)
 		situation := f.sites["a"].Situation(f.now)
 		f.mustCall("c", 200, "")
@@ -217,11 +217,11 @@ func TestEntriesOfFormat6ReplayByItsRulesForCalls(t *testing.T) {
 		withdrawal.Withdraw, withdrawal.StartUnixNano = true, withdrawal.StartUnixNano+1
 		entry, err := withdrawal.Entry("a", "south")
 		require.NoError(t, err)
-		entry.Before7 = before7
+		entry.Format = format
 		_, err = f.apply("b", entry)
 		assert.Equal(t, before7, err != nil, "a withdrawal with another start was refused")
 
-		_, err = f.apply("a", command.Entry{Release: new("c"), Assumed: command.Assumed{Situation: situation}, Before7: before7})
+		_, err = f.apply("a", command.Entry{Release: new("c"), Assumed: command.Assumed{Situation: situation}, Format: format})
 		assert.Equal(t, before7, err == nil, "a call was no part of the situation")
 	}
 }
@@ -269,7 +269,7 @@ func TestAPartThatItsSiteEndedBeforeFormat7DoesNotEndItsCallThen(t *testing.T) {
 		f.mustCall("c", 100, "")
 		f.settle("b")
 		if f.now = f.now.Add(20 * time.Second); c.own != nil {
-			c.own.Before7 = true
+			c.own.Format = 6
 			_, err := f.apply("b", *c.own)
 			require.NoError(t, err, name)
 		}
@@ -278,7 +278,7 @@ func TestAPartThatItsSiteEndedBeforeFormat7DoesNotEndItsCallThen(t *testing.T) {
 		for _, d := range f.sites["a"].Owed(f.now) {
 			entry, err := d.Entry("a", "south")
 			require.NoError(t, err)
-			entry.Before7, entry.CallEnd = true, command.Ending{}
+			entry.Format, entry.CallEnd = 6, command.Ending{}
 			_, err = f.apply(d.Site, entry)
 			require.NoError(t, err)
 		}

@@ -26,7 +26,7 @@ func (s *State) situation(e Entry) string {
 		}
 	}
 	for _, commands := range [...][]Command{s.Commands, s.FeedCommands, s.AreaCommands} {
-		if len(commands) > 0 && !e.Before7 {
+		if len(commands) > 0 && e.since(7) {
 			fmt.Fprintln(digest, commands[len(commands)-1].ID)
 		}
 	}

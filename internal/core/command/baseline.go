@@ -170,7 +170,7 @@ func (b Baseline) frozen() Frozen {
 // The new command's baseline is measured up to its first try.
 func (s *State) runningWhenAsked(c *Command, e Entry) []*Command {
 	running := s.running()
-	if e.Submit == nil || e.OldRules || c.WaitedS == 0 {
+	if e.Submit == nil || e.before(5) || c.WaitedS == 0 {
 		return running
 	}
 	askedAt := e.AskedAt(e.At)

@@ -119,7 +119,7 @@ func (s *State) named(e Entry) []*Command {
 		own = s.findAny(OwnID(*e.Release, e.Site))
 	}
 	switch {
-	case own == nil && e.Before7:
+	case own == nil && e.before(7):
 		calls := s.othersCalls(*e.Release, "", e.At)
 		return slices.DeleteFunc(calls[:min(len(calls), 1)], func(c *Command) bool { return c.ID != *e.Release })
 	case own == nil, own.Divided() && own.Origin.Giver != "" && own.ID != *e.Release: // A copy is not the site's own.
@@ -168,7 +168,7 @@ func (s *State) releasable(e Entry) (*Command, error) {
 	if call.IsPart() || giver == "" || call == s.copyOf(giver, call.Origin.ID) {
 		return call, nil
 	}
-	if !call.Open() && e.Before7 {
+	if !call.Open() && e.before(7) {
 		return call, nil
 	}
 	if !slices.Contains(call.Origin.Sites, giver) && call.EndedBy != bySite(giver) {

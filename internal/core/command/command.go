@@ -45,6 +45,8 @@ type Command struct {
 	// Vetted is set if the command's baseline is checked against the site's power. Older commands lack it, and must replay
 	// as they first ran.
 	Vetted bool `json:"vetted,omitempty"`
+	// Format is that of the entry that recorded it, or 0 before format 8. It chooses the rules that apply when time alone starts it.
+	Format uint64 `json:"format,omitempty"`
 	// FromKW is the cut that was already in force when it started. A ramp down goes on from there.
 	FromKW float64 `json:"from_kw,omitempty"`
 	// Yields is set on a command with a limited ramp down. Such a command replaces another only once its ramp has reached

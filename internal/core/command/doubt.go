@@ -140,7 +140,7 @@ func nilIfEmpty(m map[string]time.Duration) map[string]time.Duration {
 }
 
 func (s *State) noteLatest(e Entry) {
-	if s.Guess != nil && !e.Before7 {
+	if s.Guess != nil && e.since(7) {
 		g := *s.Guess
 		g.Latest, s.Guess = e.At, &g
 	}

@@ -59,17 +59,23 @@ func TestAFeedsCeilingIsWeakenedOnlyByName(t *testing.T) {
 	var r feedRecord
 	_, err := r.submit(0, onFeed("first", "a", 100, 600))
 	require.NoError(t, err)
-	for _, request := range []command.Request{onFeed("weaker", "a", 120, 900), onFeed("shorter", "a", 90, 60), onFeed("first", "b", 100, 600)} {
-		_, err := r.submit(1, request)
-		require.ErrorIs(t, err, command.ErrConflict, request.ID)
+	for _, request := range []command.Request{onFeed("weaker", "a", 120, 900), onFeed("shorter", "a", 90, 60)} {
+		beside := feedRecord{r.Agenda().State}
+		_, err := beside.submit(1, request)
+		require.NoError(t, err, request.ID)
+		assert.Contains(t, beside.ordersAt(100), plan.FeedOrder{CommandID: "first", Feed: "a", LimitKW: 100, EndS: 600, ReleaseS: 60}, request.ID)
 	}
+	_, err = r.submit(1, onFeed("first", "b", 100, 600))
+	require.ErrorIs(t, err, command.ErrConflict, "its id is taken")
 	_, err = r.submit(1, command.Request{ID: "first", CutKW: new(5.0), ForS: 60})
 	require.ErrorIs(t, err, command.ErrConflict, "the site shares its ids")
 	repeat, err := r.submit(1, onFeed("first", "a", 100, 600))
 	require.NoError(t, err)
 	assert.True(t, repeat.Repeat)
 
-	_, err = r.submit(2, onFeed("deeper", "a", 90, 900))
+	deeper := onFeed("deeper", "a", 90, 900)
+	deeper.Replaces = "first"
+	_, err = r.submit(2, deeper)
 	require.NoError(t, err)
 	later := onFeed("later", "a", 120, 60)
 	later.Replaces, later.StartAt = "deeper", feedTime(100)

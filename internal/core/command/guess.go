@@ -118,7 +118,7 @@ func (s *State) correctedBy(now, wall time.Time) bool {
 func (s *State) noteGuess(e Entry) {
 	g := *e.Guess
 	g.Epoch, g.At, g.FirstFrame = s.Epoch, e.At, len(s.FramesMS)
-	if !e.Before7 {
+	if e.since(7) {
 		g.Doubts, g.Latest = s.doubt(g, e), e.At
 		g.SetBack = s.restartGiven(e.At)
 	}
@@ -206,7 +206,7 @@ func (s *State) takeBack(touched []*Command, unstarted map[string]bool, e Entry)
 func (c *Command) unreplace(e Entry) {
 	c.Outcome, c.End, c.EndedBy = Completed, c.plannedEnd(), c.ReleasedBy
 	c.CallEnd = c.CallEnd.unreplaced()
-	if c.ReleasedBy == "" && !e.Before7 {
+	if c.ReleasedBy == "" && e.since(7) {
 		c.Origin.Withdrawn, c.Origin.ReplacedBy, c.CallEnd = false, "", Ending{}
 		c.changeParts(func(part *Part) { part.Withdrawn = false })
 	}
@@ -303,7 +303,7 @@ func (s *State) noteLateRelease(c *Command, e Entry) {
 	if c.EndedBy == "" && (c.Outcome == Missed || c.Outcome == Completed && s.Guess.Correctable(e.At)) {
 		c.EndedBy = cmp.Or(e.By, "unknown")
 	}
-	if c.Outcome == Replaced && s.Guess.Correctable(e.At) && !e.ending().ReleasedAt.IsZero() && !e.Before7 {
+	if c.Outcome == Replaced && s.Guess.Correctable(e.At) && !e.ending().ReleasedAt.IsZero() && e.since(7) {
 		c.ReleasedBy = cmp.Or(c.ReleasedBy, e.By, "unknown")
 	}
 }

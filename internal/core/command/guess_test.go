@@ -130,7 +130,7 @@ func TestEntriesOfAnEarlierReleaseTakeNothingBack(t *testing.T) {
 	s := newSite(t)
 	s.submit(0, cut("a", 500, 600, from(100)))
 	for _, e := range []Entry{{At: at(10_000)}, {At: at(10_001), By: "bo", Release: new("a")}, {At: at(50)}} {
-		e.FinalEnds = true
+		e.Format = 5
 		_, err := s.Apply(e)
 		require.NoError(t, err)
 	}

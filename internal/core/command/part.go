@@ -153,7 +153,7 @@ func (s *State) CheckPart(e Entry) error {
 	held, taken := s.heldPart(c.Origin.Giver, c.Origin.ID), s.findAny(c.ID)
 	used := conflict("the id %q was already used for a different command", c.ID)
 	switch {
-	case e.Before7:
+	case e.before(7):
 		if taken != nil && !taken.IsPart() || held != nil && (held.Area != c.Area || !held.StartAt.Equal(c.StartAt)) {
 			return used
 		}
@@ -198,12 +198,12 @@ func (s *State) submitPart(c Command, e Entry) (Result, error) {
 		return s.withdraw(c, held, e)
 	case held == nil:
 		return s.submitOnSite(c, e)
-	case held.Origin.Revision >= c.Origin.Revision || !held.Open() && (e.Before7 || held.Origin.Withdrawn || held.declined()):
+	case held.Origin.Revision >= c.Origin.Revision || !held.Open() && (e.before(7) || held.Origin.Withdrawn || held.declined()):
 		return Result{Command: *held, Repeat: true}, nil
 	}
 	c.Replaces, c.BaselineOf, e.TriedAt = held.ID, held.BaselineGroup(), time.Time{}
 	result, err := s.submitOnSite(c, e)
-	if earlier := s.find(c.Replaces); err == nil && earlier != nil && !e.Before7 {
+	if earlier := s.find(c.Replaces); err == nil && earlier != nil && e.since(7) {
 		if earlier.Open() { // The new revision has a later start.
 			earlier.finish(Replaced, e, c.ID)
 		}
@@ -214,7 +214,7 @@ func (s *State) submitPart(c Command, e Entry) (Result, error) {
 
 // withdraw ends a part early. One that has yet to arrive is recorded as cancelled, and so never runs.
 func (s *State) withdraw(c Command, held *Command, e Entry) (Result, error) {
-	if !e.Before7 {
+	if e.since(7) {
 		s.noteEnding(cmp.Or(held, &c), e.ending())
 	}
 	if held == nil {

@@ -56,7 +56,7 @@ type Request struct {
 	StartAt time.Time `json:"start_at,omitzero"`
 	// Replaces names a command that this one may weaken or shorten.
 	Replaces string `json:"replaces,omitempty"`
-	// Alongside commands neither replace others nor are replaced unless named. The deepest in force binds.
+	// Alongside commands, like ceilings, neither replace others nor are replaced unless named. The deepest in force binds.
 	Alongside bool `json:"alongside,omitempty"`
 	// BaselineKW is the contract's own baseline. Without it the meter is averaged over BaselineWindowS.
 	BaselineKW      float64 `json:"baseline_kw,omitempty"`

@@ -20,7 +20,7 @@ func RestoredError(node string) error {
 // noteRecovery notes the time that an old copy lacks. That is done as soon as the copy is known to be old, and again at its
 // recovery, since its leader goes on recording in between.
 func (s *State) noteRecovery(e Entry) {
-	if shown := e.Restored != "" && s.Restored == "" && !e.Before7; !shown && !e.Recovers {
+	if shown := e.Restored != "" && s.Restored == "" && e.since(7); !shown && !e.Recovers {
 		return
 	}
 	// Its leader may already have let commands run out, so such an end counts only if the rows reach it.

@@ -21,13 +21,14 @@ func (s *State) Lapsed(now time.Time) bool {
 	})
 }
 
-// expectedAt is the command that a new one would replace if it started at a time. It assumes that the command cancelled,
-// which may be nil, never runs.
-func (s *State) expectedAt(at, now time.Time, cancelled *Command) *Command {
+// displacedBy is the command that a new one would replace at its start even without naming it, or nil. It assumes that
+// the command cancelled, which may be nil, never runs.
+func (s *State) displacedBy(next *Command, now time.Time, cancelled *Command) *Command {
 	var expected *Command
+	at := next.Start
 	for i := range s.Commands {
 		c := &s.Commands[i]
-		covers := c != cancelled && c.Open() && !c.Alongside && (!c.pending() || !c.Start.After(at)) && at.Before(c.End)
+		covers := c != cancelled && c.Open() && next.mayEndUnnamed(c) && (!c.pending() || !c.Start.After(at)) && at.Before(c.End)
 		if covers && (expected == nil || !c.weakens(*expected, 0) || c.Replaces == expected.ID && at.After(now)) {
 			expected = c
 		}
@@ -114,7 +115,7 @@ func (s *State) takeOver(c *Command, e Entry) {
 	}
 	s.dropRunning(func(other *Command) bool {
 		weaker := c.weakens(*other, 0) || c.Yields && c.rampedKW(e.At) > other.rampedKW(e.At)
-		if replaceable(other) && !other.pending() && !other.Alongside && !other.End.After(c.End) && !weaker {
+		if replaceable(other) && !other.pending() && c.mayEndUnnamed(other) && !other.End.After(c.End) && !weaker {
 			other.finish(Replaced, e, c.ID)
 		}
 		return other != c && !other.Open() && other.RampUpKWPerS == 0

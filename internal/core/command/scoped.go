@@ -63,7 +63,7 @@ func (s *State) checkScoped(commands []Command, c *Command, e Entry) error {
 		return invalid("start_at is more than a year ahead")
 	case c.Replaces != "" && (named == nil || !c.sharesScope(named) || !named.Open()):
 		return conflict("replaces names %q, which is not scheduled or in force on the %s %s", c.Replaces, kind, name)
-	case open >= MaxOpen && (c.Start.After(e.At) || e.Before7):
+	case open >= MaxOpen && (c.Start.After(e.At) || e.before(7)):
 		return conflict("%d commands on %ss are already open; release some first", MaxOpen, kind)
 	}
 	return s.checkAssumed(e)
@@ -73,9 +73,14 @@ func (c *Command) sharesScope(other *Command) bool {
 	return other.Feed == c.Feed && other.Area == c.Area
 }
 
-// meets reports whether another command would be in force on the same feed or area when this one starts, and neither runs alongside.
+// inForceAtStartOf reports whether the command would be in force on the same feed or area when next starts.
+func (c *Command) inForceAtStartOf(next *Command) bool {
+	return next.sharesScope(c) && c.Open() && !c.Start.After(next.Start) && next.Start.Before(c.End)
+}
+
+// meets reports whether another command would be in force when this one starts, and is one that it may replace unnamed.
 func (c *Command) meets(other *Command) bool {
-	return c.sharesScope(other) && other.Open() && !other.Start.After(c.Start) && c.Start.Before(other.End) && !c.Alongside && !other.Alongside
+	return other.inForceAtStartOf(c) && c.mayEndUnnamed(other)
 }
 
 // covers reports whether a command is at least as deep as another, and ends no sooner. With no baseline, a cut and a ceiling cannot be compared.

@@ -90,17 +90,10 @@ type Entry struct {
 	CallEnd Ending `json:"call_end,omitzero"`
 	// Baseline is frozen for the command that this entry submits or finds due, unless it has another.
 	Baseline Baseline `json:"baseline,omitzero"`
-	// KeepsPostponed is set on an entry that 0.3.0 or earlier wrote. By its rules, a scheduled command that a later one
-	// replaced still ran until the later one started.
-	KeepsPostponed bool `json:"-"`
-	// OldRules is set on an entry that 0.4.0 or earlier wrote. Rules that came later do not apply to it.
-	OldRules bool `json:"-"`
-	// FinalEnds is set on an entry that 0.5.0 or earlier wrote. By its rules, only the commands in Reopened can be undone as
-	// Missed, and a release after a command's end is not noted.
-	FinalEnds bool     `json:"-"`
-	Reopened  []string `json:"reopened,omitempty"`
-	// Before7 is set on an entry that 0.6.0 or earlier wrote. Each rule that came with format 7 checks it.
-	Before7 bool `json:"-"`
+	// Format is the version in which the entry was stored, and so chooses its rules. 0 stands for EntryFormat.
+	Format uint64 `json:"-"`
+	// Reopened names the Missed commands that an entry before format 6 schedules again.
+	Reopened []string `json:"reopened,omitempty"`
 	// Correction, Started and Restored may go with any change, and come before it.
 	Correction *Correction `json:"correction,omitempty"`
 	Started    []Start     `json:"started,omitempty"`
@@ -148,7 +141,7 @@ func (s *State) Apply(e Entry) (Result, error) {
 	}
 	s.noteRecovery(e)
 	s.Restored = cmp.Or(s.Restored, e.Restored)
-	if !e.FinalEnds {
+	if e.since(6) {
 		s.reconcile(&e)
 		s.reopen(e)
 	}
@@ -175,7 +168,7 @@ func (e Entry) FromOperator() bool {
 
 func (s *State) change(e Entry) (Result, error) {
 	result, err := s.dispatch(e)
-	if err == nil && !result.Repeat && e.FromOperator() && !e.OldRules {
+	if err == nil && !result.Repeat && e.FromOperator() && e.since(5) {
 		s.count(e)
 	}
 	return result, err
@@ -199,7 +192,7 @@ func (s *State) dispatch(e Entry) (Result, error) {
 		return s.cordon(e)
 	case e.Uncordon != nil:
 		return s.uncordon(*e.Uncordon)
-	case e.Observed != nil && e.OldRules:
+	case e.Observed != nil && e.before(5):
 		s.Record.Add(*e.Observed)
 	case e.Observed != nil:
 		s.Record.Merge(s.framed(*e.Observed, e.At))
@@ -225,7 +218,7 @@ func (s *State) every() iter.Seq[*Command] { return each(s.Commands, s.FeedComma
 
 // everyFor is every, by the rules of an entry. Before format 7, the rules for clocks and situations left out the areas'.
 func (s *State) everyFor(e Entry) iter.Seq[*Command] {
-	if e.Before7 {
+	if e.before(7) {
 		return each(s.Commands, s.FeedCommands)
 	}
 	return s.every()

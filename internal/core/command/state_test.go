@@ -124,10 +124,9 @@ func TestWeakeningOrShorteningMustBeMeant(t *testing.T) {
 		refused string
 	}{
 		{next: cut("b", 1000, 90)},
-		{next: cut("b", 6000, 90, ceiling)},
+		{next: cut("b", 6000, 90, ceiling, replacing("a"))},
 		{next: cut("b", 1, 1, replacing("a"))},
 		{cut("b", 999, 500), "weaken"},
-		{cut("b", 6001, 500, ceiling), "weaken"},
 		{cut("b", 1000, 500, func(r *Request) { r.BaselineKW = 7100 }), "weaken"},
 		{cut("b", 2000, 89), "end before"},
 		{cut("b", 999, 500, from(50)), "weaken"},

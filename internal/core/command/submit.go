@@ -31,6 +31,9 @@ func (s *State) submit(e Entry) (Result, error) {
 func (e Entry) command() Command {
 	c := Command{Request: *e.Submit, By: e.By, RecordedAt: e.At, ClockScale: e.ClockScale, Vetted: e.Vetted, Outcome: Scheduled, Start: e.At}
 	c.StartAt, c.Warning, c.Origin = c.StartAt.UTC(), e.Warning, e.Origin
+	if e.since(8) {
+		c.Format = e.format()
+	}
 	if c.StartAt.After(e.At) && !c.Origin.begun(c.StartAt) {
 		c.Start = c.StartAt
 	}
@@ -62,7 +65,7 @@ func (s *State) cancelledBy(c Command, e Entry) *Command {
 	if named == nil || !named.pending() {
 		return nil
 	}
-	if postpones := named.Start.Before(c.Start) && c.Start.After(e.At); postpones && e.KeepsPostponed {
+	if postpones := named.Start.Before(c.Start) && c.Start.After(e.At); postpones && e.before(4) {
 		return nil
 	}
 	return named
@@ -88,22 +91,22 @@ func (s *State) check(c Command, e Entry) error {
 		return conflict("replaces names %q, but no command has that id", c.Replaces)
 	case c.Replaces != "" && s.find(c.Replaces) == nil:
 		return conflict("replaces names %q, which is on a feed or an area; release it instead", c.Replaces)
-	case c.Replaces != "" && !e.OldRules && !c.IsPart() && !s.Replaceable(c.Replaces, e.At):
+	case c.Replaces != "" && e.since(5) && !c.IsPart() && !s.Replaceable(c.Replaces, e.At):
 		return conflict("replaces names %q, which is already %s; leave it out, or name one that is scheduled or in force",
 			c.Replaces, s.find(c.Replaces).Outcome)
 	case s.countOpen() >= MaxOpen && c.Start.After(e.At):
 		return conflict("%d commands are already scheduled; release some first", MaxOpen)
 	}
 	var cancelled *Command
-	if !e.KeepsPostponed {
+	if e.since(4) {
 		cancelled = s.cancelledBy(c, e)
 	}
-	other := s.expectedAt(c.Start, e.At, cancelled)
-	if other != nil && other.LimitKW != nil && c.due(e.At) && !e.OldRules {
+	other := s.displacedBy(&c, e.At, cancelled)
+	if other != nil && other.LimitKW != nil && c.due(e.At) && e.since(5) {
 		c.Baseline = s.freeze(&c, e) // A ceiling may have outlived its own.
 	}
 	switch {
-	case other == nil || other.ID == c.Replaces || c.Alongside:
+	case other == nil || other.ID == c.Replaces:
 		return nil
 	case c.weakens(*other, e.Baseline.KW):
 		return conflict("this would weaken the command %q; to do that, name it in replaces", other.ID)
@@ -119,11 +122,11 @@ func (s *State) release(e Entry) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if c.Divided() && !e.Before7 {
+	if c.Divided() && e.since(7) {
 		return s.endCall(c, e), nil
 	}
 	if !c.Open() {
-		if !e.FinalEnds {
+		if e.since(6) {
 			s.noteLateRelease(c, e)
 		}
 		return Result{Command: *c, Repeat: true}, nil
@@ -161,7 +164,7 @@ func (s *State) retireOldest(e Entry) {
 		return
 	}
 	finished := func(c Command) bool {
-		guardsCall := c.declined() && e.At.Before(c.plannedEnd()) && !e.Before7 // Its giver may yet send another revision.
+		guardsCall := c.declined() && e.At.Before(c.plannedEnd()) && e.since(7) // Its giver may yet send another revision.
 		return !c.Open() && !slices.Contains(s.Running, c.ID) && !guardsCall
 	}
 	if i := slices.IndexFunc(s.Commands, finished); i >= 0 {

@@ -138,7 +138,7 @@ func (s *State) changeOnce(e Entry) (Result, error) {
 		result, err = s.change(e)
 	}
 	receipt.Repeat, receipt.Refusal = result.Repeat, RefusalOf(err)
-	if result.Command.ID != e.CommandID() && !e.Before7 {
+	if result.Command.ID != e.CommandID() && e.since(7) {
 		receipt.Reached = result.Command.ID
 	}
 	s.keep(receipt)
