@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
@@ -159,6 +160,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 	}
 	g.Register(n.Mux)
 	n.Warn(g.Problems)
+	n.Warn(func() []string { return powerProblems(n, accelerators, machine.Engines) })
 	helpers = append(helpers, controllers.Run, reloadGate(n, g, flags.machineType),
 		func(ctx context.Context) { node.SpareThreads(ctx, n.Clock) }, func(ctx context.Context) { node.LimitGarbage(ctx, n.Clock) })
 	if enrolment != nil {
@@ -176,6 +178,18 @@ func runGate(ctx context.Context, flags gateFlags) error {
 			return nil
 		})
 	})
+}
+
+// powerProblems tells status of a power_url that cannot be read. The planner then has only the profiles, which may overstate a cut.
+func powerProblems(n *node.Node, accelerators *power.Accelerators, engines []config.Engine) []string {
+	var gpus []int
+	for _, engine := range engines {
+		gpus = append(gpus, engine.GPUs...)
+	}
+	if err := accelerators.Unreadable(n.Clock.NowS(), gpus); err != nil {
+		return []string{fmt.Sprintf("its power_url cannot be read, so its engines' power is only estimated: %.400v", err)}
+	}
+	return nil
 }
 
 // serveGate answers probes for all of a gate's life, also while it waits to enrol.

@@ -3,6 +3,7 @@ package power
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,11 +17,16 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 )
 
-const (
-	powerMetric = "DCGM_FI_DEV_POWER_USAGE"
-	// energyMetric rises even when power is level, so it shows each refresh.
-	energyMetric = "DCGM_FI_DEV_TOTAL_ENERGY_CONSUMPTION"
+// The exporter renamed its default fields in 4.9.0. Each list has the present name first.
+var (
+	powerMetrics = []string{"DCGM_FI_DEV_BOARD_POWER_WATTS", "DCGM_FI_DEV_POWER_USAGE"}
+	// energyMetrics rise even when power is level, so they show each refresh.
+	energyMetrics = []string{"DCGM_FI_DEV_GPU_ENERGY_JOULES_TOTAL", "DCGM_FI_DEV_TOTAL_ENERGY_CONSUMPTION"}
+)
 
+const (
+	// failedPolls in a row are more than a restart of the exporter.
+	failedPolls      = 5
 	acceleratorPollS = 1.0
 	// FreshS is how long after the exporter's last refresh its readings are used.
 	FreshS = 2.5
@@ -57,6 +63,9 @@ type readings struct {
 	// unchangedSinceS restarts after a failed poll, which is no evidence of a slow exporter.
 	unchangedSinceS float64
 	slowUntilS      float64
+	// failure is why the last failures polls have failed.
+	failure  error
+	failures int
 }
 
 // NewAccelerators returns nil if url is empty.
@@ -110,7 +119,8 @@ func (a *Accelerators) poll(ctx context.Context, client *http.Client) error {
 	}
 	if err != nil {
 		failed := *a.latest.Load()
-		failed.lines = nil
+		failed.lines, failed.failure = nil, err
+		failed.failures++
 		a.latest.Store(&failed)
 	}
 	return err
@@ -118,7 +128,7 @@ func (a *Accelerators) poll(ctx context.Context, client *http.Client) error {
 
 func (a *Accelerators) observe(nowS float64, page []byte) error {
 	next := *a.latest.Load()
-	lines := promtext.Lines(page, powerMetric, energyMetric)
+	lines := promtext.Lines(page, slices.Concat(powerMetrics, energyMetrics)...)
 	if next.lines != nil && bytes.Equal(lines, next.lines) {
 		if nowS-next.unchangedSinceS <= tooSlowS {
 			return nil
@@ -131,7 +141,7 @@ func (a *Accelerators) observe(nowS float64, page []byte) error {
 		a.latest.Store(&next)
 		return nil
 	}
-	all, err := samplesOf(lines, powerMetric)
+	all, err := samplesOf(lines, powerMetrics...)
 	if err != nil {
 		return err
 	}
@@ -144,7 +154,7 @@ func (a *Accelerators) observe(nowS float64, page []byte) error {
 	if next.lines != nil {
 		next.refreshedAtS = nowS
 	}
-	next.lines = lines
+	next.lines, next.failure, next.failures = lines, nil, 0
 	next.unchangedSinceS = nowS
 	next.wattsByGPU = make(map[int]float64, len(all))
 	uuids := make(map[int]string, len(all))
@@ -219,4 +229,26 @@ func (a *Accelerators) UUIDs(gpus []int) (uuids []string) {
 // TooSlow reports whether the exporter has lately gone too long between refreshes.
 func (a *Accelerators) TooSlow(nowS float64) bool {
 	return a != nil && nowS < a.latest.Load().slowUntilS
+}
+
+// Unreadable says why some of the given accelerators have had no usable reading for a while. It is nil for an exporter
+// that works, that has only just been asked, or that is not configured.
+func (a *Accelerators) Unreadable(nowS float64, gpus []int) error {
+	if a == nil {
+		return nil
+	}
+	switch latest := a.latest.Load(); {
+	case latest.failures >= failedPolls || latest.failure != nil && latest.wattsByGPU == nil:
+		return latest.failure
+	case a.TooSlow(nowS):
+		return errors.New("the exporter refreshes too slowly: run dcgm-exporter with -c 1000")
+	case latest.wattsByGPU == nil:
+		return nil
+	default:
+		missing := slices.DeleteFunc(slices.Clone(gpus), func(gpu int) bool { return latest.wattsByGPU[gpu] > 0 })
+		if len(missing) > 0 {
+			return fmt.Errorf("the exporter has no reading for GPUs %v", missing)
+		}
+		return nil
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/promtext"
@@ -53,13 +54,14 @@ func withoutURL(err error) error {
 	return err
 }
 
-// samplesOf fails if the page lacks the metric.
-func samplesOf(page []byte, metric string) ([]promtext.Sample, error) {
-	samples, err := promtext.Samples(page, metric)
-	if err == nil && len(samples) == 0 {
-		err = fmt.Errorf("the reply has no metric %s", metric)
+// samplesOf returns the samples under the first of a metric's names that the page has, and fails if it has none.
+func samplesOf(page []byte, names ...string) ([]promtext.Sample, error) {
+	for _, name := range names {
+		if samples, err := promtext.Samples(page, name); err != nil || len(samples) > 0 {
+			return samples, err
+		}
 	}
-	return samples, err
+	return nil, fmt.Errorf("the reply has no metric %s", strings.Join(names, " or "))
 }
 
 // outage logs when a source starts to fail and when it recovers, not at every poll.

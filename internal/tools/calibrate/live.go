@@ -193,7 +193,8 @@ func (b *liveBench) Watts() (float64, error) {
 	if w := b.power.Watts(b.NowS(), b.GPUs); w > 0 && !b.power.TooSlow(b.NowS()) {
 		return float64(w), nil
 	}
-	return 0, fmt.Errorf("no fresh power reading for GPUs %v at %s: check both, and run dcgm-exporter with -c 1000", b.GPUs, b.PowerURL)
+	cause := cmp.Or(b.power.Unreadable(b.NowS(), b.GPUs), errors.New("check both, and run dcgm-exporter with -c 1000"))
+	return 0, fmt.Errorf("no fresh power reading for GPUs %v at %s: %w", b.GPUs, b.PowerURL, cause)
 }
 
 func (b *liveBench) Gauges(ctx context.Context) (health.Gauges, bool) {
