@@ -198,7 +198,6 @@ func TestKeysAreServedSoonAfterARedeployInWhichNoLeaderHeardTheGatesStop(t *test
 	assert.Equal(t, "answer_failed", requireStatus(t, ask(answered), http.StatusBadGateway).Code)
 }
 
-// On a large site the table opens long before the last gate has been upgraded.
 func TestAnswersPassBetweenGatesOfTheLastReleaseAndThisOne(t *testing.T) {
 	program, upgrade := mixedReleases(t, "EBBGATE_PREVIOUS_RELEASE")
 	upgrade("controller")

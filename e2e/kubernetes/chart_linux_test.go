@@ -23,7 +23,7 @@ const (
 )
 
 func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
-	inSandbox(t, release060(t), func(dir string) {
+	inSandbox(t, lastRelease(t), func(dir string) {
 		started := time.Now()
 		oldChart := filepath.Join(dir, previousDir, "deploy/helm/ebbgate")
 		_, noOldChart := os.Stat(oldChart)
@@ -49,7 +49,7 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 			return baselineKW - peakKW
 		}
 		if noOldChart == nil {
-			s.upgradeFrom060(oldChart, step)
+			s.upgradeFromLastRelease(oldChart, step)
 		} else {
 			s.traffic.sendCallersKeys()
 		}
@@ -70,6 +70,8 @@ func TestASiteLivesThroughAClustersRoutineUnderLoadInACut(t *testing.T) {
 			s.traffic.whole.Load(), s.traffic.refused.Load(), s.traffic.lost.Load(), s.traffic.keyed.Load())
 		assert.Zero(t, s.traffic.lost.Load())
 		assert.Greater(t, s.traffic.whole.Load(), 1000*max(s.traffic.refused.Load(), 1))
+
+		s.addAPrefillWorker()
 	})
 }
 

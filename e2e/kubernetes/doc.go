@@ -3,7 +3,7 @@
 //	e2e/kubernetes/install DIR
 //	EBBGATE_KUBERNETES=DIR go test -tags long -v ./e2e/kubernetes
 //
-// The site begins on 0.6.0's chart. Add `-timeout 20m -previous 1d313e1a` to upgrade one from 0.5.0's too.
+// The site begins on the last release's chart, and is upgraded under load.
 //
 // It needs root, cgroups, iproute2 and nftables, and skips without them. Where systemd owns the cgroups, run it under
 // `systemd-run --scope --property Delegate=yes`. With cgroup v2, the other processes of its cgroup move to a child while it runs.

@@ -27,8 +27,6 @@ type load struct {
 	t                    *testing.T
 	client               openai.Client
 	whole, refused, lost atomic.Int64
-	// refusedByStopping counts those of the refusals that came from a router that was stopping.
-	refusedByStopping atomic.Int64
 	// fromV2 counts the replies that name that revision.
 	fromV2 atomic.Int64
 	// keyed counts the requests with their caller's own key. A third have one, from when the site first takes one after sendCallersKeys.
@@ -119,9 +117,6 @@ func (l *load) judge(err error) {
 	case l.t.Context().Err() != nil: // the test has failed already
 	case errors.Is(err, resume.ErrUnreachable), answered && (status.StatusCode == http.StatusTooManyRequests || status.StatusCode == http.StatusServiceUnavailable):
 		l.refused.Add(1)
-		if strings.Contains(err.Error(), "this router is stopping") {
-			l.refusedByStopping.Add(1)
-		}
 		l.t.Log("refused: ", err)
 	default:
 		l.lost.Add(1)

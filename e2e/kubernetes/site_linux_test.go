@@ -53,6 +53,7 @@ machines:
 // site is an Ebbgate site on a cluster, set up as docs/kubernetes.md says.
 type site struct {
 	*cluster
+	// chart is its path, and the flags that the last release's chart does not take.
 	chart    string
 	operator *api.Client
 	traffic  *load
@@ -81,7 +82,7 @@ func newSite(c *cluster, initCommand string) *site {
 		return err
 	})
 
-	s := &site{cluster: c, chart: chart, operator: api.NewClient(controllerURLs(), os.Getenv("EBBGATE_TOKEN"), http.DefaultClient)}
+	s := &site{cluster: c, chart: chart + " --set allowPlainHTTP=true", operator: api.NewClient(controllerURLs(), os.Getenv("EBBGATE_TOKEN"), http.DefaultClient)}
 	s.configure(`machine_types: {large-pod: {engines: [{url: "http://127.0.0.1:8000/large/0", profile: larkspur-large, gpus: [0, 1, 2, 3]}]}}`)
 	return s
 }

@@ -3,22 +3,18 @@
 package kubernetes_test
 
 import (
-	"flag"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-var previousCommit = flag.String("previous", "", "the commit of release 0.5.0, from whose chart and binary to upgrade")
-
-// previousDir has that release's source, and its binary in bin/.
+// previousDir has the last release's source, and its binary in bin/.
 const previousDir = "previous"
 
 func buildPrevious(t *testing.T, commit, dir string) {
@@ -27,17 +23,17 @@ func buildPrevious(t *testing.T, commit, dir string) {
 	require.NoError(t, err, "%s", output)
 }
 
-// release060 is that release's commit, or is empty in a checkout that lacks it.
-func release060(t *testing.T) string {
-	const commit = "30d37082"
+// lastRelease is the commit of 0.7.0, or is empty in a checkout that lacks it.
+func lastRelease(t *testing.T) string {
+	const commit = "bde3bdcb"
 	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run() != nil {
 		return ""
 	}
 	return commit
 }
 
-// upgradeFrom060 takes the steps of "To upgrade the chart from 0.6.0" in CHANGELOG.md, each as a step of the test.
-func (s *site) upgradeFrom060(oldChart string, step func(name string, do func()) float64) {
+// upgradeFromLastRelease takes the steps of "To upgrade the chart from 0.7.0" in CHANGELOG.md, each as a step of the test.
+func (s *site) upgradeFromLastRelease(oldChart string, step func(name string, do func()) float64) {
 	upgrade := func(chart, values string) {
 		s.shell("helm upgrade ebbgate %s --values values.yaml --set image=localhost/previous:1,%s", chart, values)
 	}
@@ -45,7 +41,7 @@ func (s *site) upgradeFrom060(oldChart string, step func(name string, do func())
 		newControllers = "controller.image=localhost/ebbgate:1"
 		newRouters     = newControllers + ",router.image=localhost/ebbgate:1"
 	)
-	step("stopped the controllers of 0.6.0", func() {
+	step("stopped the old controllers", func() {
 		upgrade(oldChart, "controller.stopped=true")
 		s.await("kubectl wait --for condition=Complete jobs --all")
 		s.shell("kubectl rollout pause " + engines)
@@ -66,87 +62,6 @@ func (s *site) upgradeFrom060(oldChart string, step func(name string, do func())
 		s.settle()
 	})
 	s.shell("kubectl delete --raw /api/v1/namespaces/default/events") // A later step looks there for counts that fell.
-}
-
-const previousValues = `
-image: localhost/previous:1
-controller: {replicas: 3, resources: {requests: {cpu: 100m}}}
-router: {resources: {requests: {cpu: 100m}}}
-gate: {resources: {requests: {cpu: 100m}}}
-machines:
-  large-pod:
-    replicas: 12
-    engine: ` + engineContainer
-
-// The steps are those of "To upgrade the chart from 0.5.0" in CHANGELOG.md.
-func TestTheChartOf050UpgradesUnderLoadInACut(t *testing.T) {
-	if *previousCommit == "" && !sandboxed() {
-		t.Skip("needs -previous, and about six minutes")
-	}
-	inSandbox(t, *previousCommit, func(dir string) {
-		started := time.Now()
-		s := newSite(startCluster(t, dir), previousDir+"/bin/ebbgate init")
-		s.shell(`kubectl label namespace default pod-security.kubernetes.io/enforce-
-			%s/bin/ebbgate certs router ebbgate-router-{0,1}
-			%[1]s/bin/ebbgate join-token pods >site/join.env`, previousDir)
-		s.install(filepath.Join(dir, previousDir, "deploy/helm/ebbgate"), previousValues)
-		key := s.shell("cat client.key")
-		s.traffic = startLoad(t, key, requestsPerS)
-		baselineKW := s.cut()
-
-		step := func(name, values string, then func()) {
-			meanKW, peakKW := watchPower(t.Context(), func() {
-				s.shell("helm upgrade ebbgate %s --values values.yaml --set %s", s.chart, values)
-				then()
-			})
-			t.Logf("%3.0f s: %s, with %.1f kW cut, and %.1f at the least", time.Since(started).Seconds(), name, baselineKW-meanKW, baselineKW-peakKW)
-			assert.GreaterOrEqual(t, baselineKW-meanKW, 0.9*cutKW, name)
-		}
-		rolled := func(what string) func() {
-			return func() { s.await("kubectl rollout status --timeout 20s " + what) }
-		}
-		const (
-			stateful       = "router.statefulReplicas=2,router.replicas=0"
-			newChart       = stateful + ",annotator.replicas=0"
-			newControllers = newChart + ",controller.image=localhost/ebbgate:1"
-			newRouters     = newControllers + ",router.image=localhost/ebbgate:1"
-			newImage       = "image=localhost/ebbgate:1,"
-		)
-		const holdRouters = `kubectl patch statefulset ebbgate-router --patch 'spec: {updateStrategy: {rollingUpdate: {partition: %d}}}'`
-		s.shell("kubectl rollout pause %s; "+holdRouters, engines, 1000)
-		step("stopped the controllers", newChart+",controller.stopped=true", func() {
-			s.await("kubectl wait --for condition=Complete jobs --all")
-			time.Sleep(45 * time.Second) // for the snapshots of their volumes
-		})
-		step("upgraded the controllers", newControllers, rolled("statefulset/ebbgate-controller"))
-		assert.Zero(t, s.traffic.refused.Load(), "no router may restart before the controllers are back")
-		step("upgraded the routers", newRouters, func() {
-			s.shell(holdRouters, 0)
-			rolled("statefulset/ebbgate-router")()
-		})
-		// While a router of 0.5.0 finishes its answers, it refuses the requests that come on its kept connections.
-		refusedByOldRouters := s.traffic.refusedByStopping.Load()
-		step("upgraded the gates", newRouters+",gate.image=localhost/ebbgate:1", func() {
-			s.shell("kubectl rollout resume %s; kubectl rollout status --timeout 5m %[1]s", engines)
-			s.settle()
-		})
-		step("set the image", newImage+stateful, s.settle)
-		s.shell("ebbgate join-token --role router routers >site/router-join.env; %s; %s", publishRoutersToken, replaceCredentials)
-		step("added enrolled routers", newImage+"router.statefulReplicas=2", s.settle)
-		step("removed the stateful routers", newImage+"router.statefulReplicas=0", func() {
-			s.shell("kubectl delete --timeout 2m persistentvolumeclaim data-ebbgate-router-{0,1}")
-			s.settle()
-		})
-		s.traffic.sendCallersKeys()
-		s.traffic.awaitCallersKeys()
-		t.Log(s.shell("ebbgate status"))
-		s.traffic.stop()
-		t.Logf("%d answers were whole, %d requests refused and %d lost", s.traffic.whole.Load(), s.traffic.refused.Load(), s.traffic.lost.Load())
-		assert.Zero(t, s.traffic.lost.Load())
-		assert.Equal(t, refusedByOldRouters, s.traffic.refused.Load())
-
-		s.addAPrefillWorker()
-	})
 }
 
 // addAPrefillWorker shows that the chart gives a worker its decoders' revision, and an address from which they can fetch.
