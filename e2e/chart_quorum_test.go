@@ -69,7 +69,7 @@ func TestTheChartRestartsNoControllerThatTheQuorumNeeds(t *testing.T) {
 			"clusters": [{"name": "test", "cluster": {"server": %q}}], "contexts": [{"name": "test", "context": {"cluster": "test"}}]}`, server.URL), 0o600))
 		command := exec.CommandContext(t.Context(), helm, "template", "ebbgate", "../deploy/helm/ebbgate", "--kubeconfig", config,
 			"--namespace", "default", "--dry-run=server", "--disable-openapi-validation", "--take-ownership",
-			"--set", fmt.Sprintf("image=old,controller.replicas=%d%s", all, values))
+			"--set", fmt.Sprintf("image=old,publicTLS=true,controller.replicas=%d%s", all, values))
 		command.Args = append(command.Args, flags...)
 		command.Env = append(os.Environ(), "KUBECACHEDIR="+t.TempDir())
 		text, err := command.CombinedOutput()

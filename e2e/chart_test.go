@@ -148,6 +148,20 @@ func renderChart(t *testing.T, flags ...string) (string, error) {
 	return string(text), err
 }
 
+func TestTheChartServesPlainHTTPOnlyIfAllowed(t *testing.T) {
+	render := func(values string) (string, error) {
+		return renderChart(t, "--values", "../deploy/helm/example-values.yaml", "--set", values)
+	}
+	text, err := render("publicTLS=false")
+	require.Error(t, err)
+	assert.Contains(t, text, "keys and prompts would travel in the clear")
+	for values, allowing := range map[string]int{"publicTLS=true": 0, "publicTLS=false,allowPlainHTTP=true": 2} {
+		text, err = render(values)
+		require.NoError(t, err, text)
+		assert.Equal(t, allowing, strings.Count(text, "EBBGATE_ALLOW_PLAIN_HTTP"), "the controllers and the routers")
+	}
+}
+
 func TestTheChartUsesOrRefusesEveryValue(t *testing.T) {
 	example := func(value string) (string, error) {
 		return renderChart(t, "--values", "../deploy/helm/example-values.yaml", "--set", value)
@@ -195,7 +209,7 @@ func TestTheChartUsesOrRefusesEveryValue(t *testing.T) {
 }
 
 func TestTheChartsMonitorsCarryTheAlerts(t *testing.T) {
-	text, err := renderChart(t, "--set", "image=i,monitors.enabled=true,attached.pair.engineContainer=vllm,attached.pair.engines=2",
+	text, err := renderChart(t, "--set", "image=i,allowPlainHTTP=true,monitors.enabled=true,attached.pair.engineContainer=vllm,attached.pair.engines=2",
 		"--set-file", "monitors.alerts=../deploy/alerts.yaml", "--show-only", "templates/monitors.yaml")
 	require.NoError(t, err, text)
 	assert.Equal(t, 3, strings.Count(text, "kind: PodMonitor"))
@@ -205,7 +219,7 @@ func TestTheChartsMonitorsCarryTheAlerts(t *testing.T) {
 
 // A filter such as the gateway's check of keys would answer a probe with 401, which a client that resumes takes for a ready router.
 func TestTheChartsRouteFiltersOnlyTheAPI(t *testing.T) {
-	text, err := renderChart(t, "--set", "image=i,router.httpRoute.parentRefs[0].name=edge,router.httpRoute.filters[0].type=ExtensionRef",
+	text, err := renderChart(t, "--set", "image=i,allowPlainHTTP=true,router.httpRoute.parentRefs[0].name=edge,router.httpRoute.filters[0].type=ExtensionRef",
 		"--show-only", "templates/route.yaml")
 	require.NoError(t, err, text)
 	var route struct {

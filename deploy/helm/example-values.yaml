@@ -1,5 +1,6 @@
 # helm install ebbgate deploy/helm/ebbgate --values deploy/helm/example-values.yaml
 image: registry.example/ebbgate:0.7.0
+publicTLS: true
 controller: {replicas: 3}
 machines:
   large-pod:

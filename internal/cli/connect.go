@@ -39,6 +39,9 @@ On SIGTERM the proxy exits when its answers have ended.`,
 			if err != nil {
 				return err
 			}
+			if err := n.CheckClientAddress(); err != nil {
+				return err
+			}
 			listener, err := node.Listen(cmd.Context(), "--listen", flags.Listen)
 			if err != nil {
 				return err
@@ -50,6 +53,7 @@ On SIGTERM the proxy exits when its answers have ended.`,
 		},
 	}
 	flags.RegisterStandalone(cmd.Flags(), "127.0.0.1:8484")
+	flags.RegisterPlainHTTP(cmd.Flags())
 	cmd.Flags().StringArrayVar(&fallbacks, "fallback", nil,
 		"the `URL,URL...` of another site's routers, for keys that may run there while this site is down; repeat it for each site, nearest first")
 	cmd.Flags().DurationVar(&config.Notice, "notice", resume.DefaultNotice,

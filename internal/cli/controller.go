@@ -31,6 +31,9 @@ a relay's certificate.`,
 			if err != nil {
 				return err
 			}
+			if err := n.CheckClientAddress(); err != nil {
+				return err
+			}
 			feedAddress, raftAddress, err := controller.Addresses(n.Config, n.Name)
 			if err != nil {
 				return err
@@ -65,6 +68,7 @@ a relay's certificate.`,
 		},
 	}
 	flags.Register(cmd.Flags(), "127.0.0.1:7400")
+	flags.RegisterPlainHTTP(cmd.Flags())
 	cmd.Flags().StringVar(&dataDir, "data-dir", "", "directory for the commands and their records (a relay needs none)")
 	cmd.Flags().StringVar(&feedListen, "feed-listen", "", "host:port for routers and gates (default: its feed address in the config)")
 	cmd.Flags().StringVar(&raftListen, "raft-listen", "", "host:port for other controllers (default: its raft address in the config)")

@@ -52,6 +52,7 @@ the router exits when its answers have ended.`,
 	set := command.Flags()
 	flags.Register(set, "127.0.0.1:8080")
 	flags.RegisterFeeds(set)
+	flags.RegisterPlainHTTP(set)
 	flags.join.register(set)
 	set.StringVar(&flags.dataDir, "data-dir", "",
 		"where to cache the list of gates and the last plan (default: under $STATE_DIRECTORY, or the user's cache directory)")
@@ -68,6 +69,9 @@ the router exits when its answers have ended.`,
 func runRouter(ctx context.Context, flags routerFlags) error {
 	n, err := node.Open(flags.Flags)
 	if err != nil {
+		return err
+	}
+	if err := n.CheckClientAddress(); err != nil {
 		return err
 	}
 	enrolment, err := flags.join.identifyRouter(n)

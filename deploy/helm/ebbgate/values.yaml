@@ -27,6 +27,8 @@ routerJoinSecret: ebbgate-router-join
 
 # Set this if the config has public_tls, so that probes use HTTPS.
 publicTLS: false
+# Without public_tls, keys and prompts cross the cluster's network in the clear. Set this if a mesh or the network protects them.
+allowPlainHTTP: false
 
 # The longest answer: 131,072 tokens at 50 ms. A router or gate exits as soon as its answers have ended.
 drainSeconds: 7200
@@ -70,7 +72,6 @@ router:
   # It is lost with its pod. The image has no shell, so use `kubectl debug --target router` as user 65532, and read /proc/1/root/data/requests.csv.
   requestLog: false
   # More routers, as a StatefulSet. Each has a volume, on which its request log outlasts its pod, and needs a certificate in certificatesSecret.
-  # The chart of 0.5.0 had only these.
   statefulReplicas: null
   storage: 20Gi
   storageClassName: ""

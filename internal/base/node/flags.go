@@ -12,14 +12,15 @@ import (
 
 // Flags are the settings that differ from node to node.
 type Flags struct {
-	ConfigPath    string
-	Name          string
-	Listen        string
-	SourceAddress string
-	ClockSkewFile string
-	Pprof         string
-	LogLevel      string
-	Feeds         []string
+	ConfigPath     string
+	Name           string
+	Listen         string
+	SourceAddress  string
+	ClockSkewFile  string
+	Pprof          string
+	LogLevel       string
+	Feeds          []string
+	AllowPlainHTTP bool
 }
 
 // Register adds the flags of a node that reads the site config.

@@ -72,10 +72,12 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
+const freeLoopbackPort = "127.0.0.1:0"
+
 // Listen opens a TCP listener, and names the flag if it cannot. An empty
 // address is a free loopback port.
 func Listen(ctx context.Context, flag, address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(context.WithoutCancel(ctx), "tcp", cmp.Or(address, "127.0.0.1:0"))
+	listener, err := new(net.ListenConfig).Listen(context.WithoutCancel(ctx), "tcp", cmp.Or(address, freeLoopbackPort))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}

@@ -94,6 +94,9 @@ func (l *layout) siteNode(role pki.Role, index, count int) *Process {
 	p := l.process(string(role), fmt.Sprintf("%s-%d", role, index), count)
 	p.Index = index
 	p.flag("config", l.ConfigPath)
+	if l.spread != nil && role != pki.Gate { // A drill's keys and prompts are made up.
+		p.args = append(p.args, "--allow-plain-http")
+	}
 	if l.options.Skewable {
 		p.flag("clock-skew-file", l.SkewPath(p))
 	}

@@ -134,7 +134,7 @@ func notes(site *config.Config) (found []string) {
 	}
 	note(unmeasured, "an engine with no gpus gets no readings from its machine's power_url")
 	note(!site.Meter.Enabled(), "with no meter, cuts are modelled and never measured")
-	note(!site.PublicTLS.Enabled(), "with no public_tls, routers and controllers serve plain HTTP")
+	note(!site.PublicTLS.Enabled(), "with no public_tls, routers and controllers listen only on loopback, unless they are given --allow-plain-http")
 	note(site.ClockScale != 1, "clock_scale is not 1, which suits only simulated engines")
 	return found
 }

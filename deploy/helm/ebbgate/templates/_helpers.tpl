@@ -63,6 +63,9 @@ args: {{ toJson (concat .args (default list $own.extraArgs)) }}
 env:
   - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: EBBGATE_NAME, value: "$(POD){{ .suffix }}"}
+  {{- if and .top.Values.allowPlainHTTP (has .role (list "controller" "router")) }}
+  - {name: EBBGATE_ALLOW_PLAIN_HTTP, value: "1"}
+  {{- end }}
   {{- range concat (default list .env) (default list $own.env) }}
   - {{ toJson . }}
   {{- end }}

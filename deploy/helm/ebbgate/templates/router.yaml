@@ -1,4 +1,7 @@
 {{- if not .Values.trial }}
+{{- if not (or .Values.publicTLS .Values.allowPlainHTTP) }}
+{{- fail "keys and prompts would travel in the clear: give the config public_tls and set publicTLS, or set allowPlainHTTP if a mesh or the network protects them" }}
+{{- end }}
 {{- $own := .Values.router }}
 {{- $name := printf "%s-router" .Release.Name }}
 {{- $node := dict "top" . "role" "router" "port" 8080 "own" $own "replicas" $own.statefulReplicas "graceSeconds" .Values.drainSeconds "suffix" "" }}
