@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -134,7 +133,6 @@ func (s *site) settle() {
 			return err
 		}
 		pods := s.pods("ebbgate/role=gate")
-		maps.Copy(pods, s.pods("app.kubernetes.io/component=gate")) // the only label in the chart of 0.5.0
 		for _, machine := range list.Machines {
 			if _, exists := pods[machine.Name]; !exists || machine.State != "serving" {
 				return fmt.Errorf("%s is %s", machine.Name, machine.State)

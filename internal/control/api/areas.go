@@ -248,7 +248,7 @@ func (a *areas) note(location fleet.Location, askedAt, siteTime time.Time, summa
 	site := heard{Site: area.Site{Name: location.Site, Area: location.Area, Summary: summary}, askedAt: askedAt}
 	if err != nil {
 		site.Summary, site.Trouble = last.Summary, err.Error()
-	} else if summary.AtUnixMS != 0 && time.Since(askedAt) <= askTimeout {
+	} else if time.Since(askedAt) <= askTimeout {
 		site.ahead = time.UnixMilli(summary.AtUnixMS).Sub(siteTime)
 	}
 	a.heard[location.Site] = site

@@ -143,7 +143,6 @@ func (s *site) plan() (sent bool) {
 	now := s.commands.Now()
 	decision := s.loop.Step(nowS, now, agenda)
 	decision.Plan.MadeAtMS, decision.Plan.WorkerPools = now.UnixMilli(), roster.WorkerPools()
-	decision.Plan.NoOldRouterS = feed.Ask(s.lead, (*membership.Tracker).NoOldRouterS)
 	decision.Plan.KeysStand = s.keysStand != nil && s.keysStand()
 	if s.review() {
 		return false

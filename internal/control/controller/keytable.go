@@ -22,11 +22,6 @@ func newKeyTable(n *node.Node, dataDir string, commands *ledger.Ledger) *keygrou
 			MemoryDir: "/dev/shm/ebbgate-" + strconv.Itoa(os.Geteuid()),
 		},
 		Ledger: commands, MemoryBytes: budget.MemoryBytes() / 2,
-		Held: func(newSite bool) (held bool) {
-			// A new site's roster may have yet to reach this controller's copy of the ledger.
-			commands.View(func(s *command.State) { held = !s.Membership.KeysAllowed() && (s.Membership != nil || !newSite) })
-			return held
-		},
 		Restored: func() (restored bool) {
 			commands.View(func(s *command.State) { restored = s.Restored != "" })
 			return restored

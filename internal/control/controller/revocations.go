@@ -12,7 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/peering"
 )
 
-// These are real times. A peer that refuses the call, as 0.6.0 does, is asked seldom, since a refusal sends the next lease
+// These are real times. A peer that refuses the call is asked seldom, since a refusal sends the next lease
 // looking for its leader.
 const revocationsPeriod, refusedPeriod = 2 * time.Second, time.Minute
 

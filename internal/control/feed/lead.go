@@ -46,7 +46,6 @@ func (h *Hub) Lead(ledger Ledger) *Lead {
 	l := &Lead{hub: h, members: newMembers(h, ledger), standsIn: ledger == nil}
 	inherited := l.members.inherited()
 	l.members.tracker.SetRecord(inherited)
-	l.members.tracker.ResumeHold(h.View().Held)
 	l.inheritedGates, l.members.routerLeft = len(inherited.Gates), l.routerLeft
 	ctx, cancel := context.WithCancel(context.Background())
 	var recording sync.WaitGroup

@@ -145,7 +145,6 @@ func TestTheFirstLeaderImportsTheRosterOfTheLastRelease(t *testing.T) {
 	assert.Equal(t, saved.Members, roster.Members)
 	assert.Equal(t, saved.Numbering, roster.Numbering)
 	assert.Greater(t, roster.Revision, saved.Revision)
-	assert.False(t, s.recorded().KeysAllowed())
 }
 
 func TestARetiredGateKnowsThatItHasLeftAndJoinsAgainWhenAllowed(t *testing.T) {

@@ -128,8 +128,6 @@ func TestRosterStatesEachProfileOnce(t *testing.T) {
 	assert.Equal(t, packed.digest, unpacked.digest)
 	assert.Len(t, must(unpack[rosterBody](packed.bytes)).Kinds, 2)
 
-	assert.True(t, must(unpack[rosterBody](packed.bytes)).Unsealed, "so that routers of 0.5.0 refuse callers' keys")
-
 	_, err = unpackRoster(pack(rosterBody{Format: format + 1}))
 	assert.ErrorContains(t, err, "this release reads format 2")
 }

@@ -39,8 +39,6 @@ type rosterBody struct {
 	Absent              []string              `cbor:",omitempty"`
 	Departed            []plan.DepartedWorker `cbor:",omitempty"`
 	Vacated             []plan.PoolContext    `cbor:",omitempty"`
-	// Unsealed is always set. Only routers of 0.5.0 read it, and then refuse callers' idempotency keys, which are in the key table now.
-	Unsealed bool
 }
 
 type memberBody struct {
@@ -54,7 +52,7 @@ type memberBody struct {
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{
 		Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount,
-		Absent: roster.Absent, Departed: roster.Departed, Vacated: roster.Vacated, Unsealed: true,
+		Absent: roster.Absent, Departed: roster.Departed, Vacated: roster.Vacated,
 	}
 	kinds := kindTable{}
 	for _, member := range roster.Members {

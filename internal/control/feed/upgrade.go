@@ -17,7 +17,6 @@ func (h *Hub) importSavedRoster() *membership.Record {
 			// A gate of 0.4.0 did not say whether it had enrolled, so its name must not be kept from its own token.
 			roster.Members = slices.DeleteFunc(roster.Members, func(member plan.Member) bool { return member.Link == "" })
 			record = membership.Import(roster.Roster)
-			record.KeysHeld = true
 		}
 		return err
 	})

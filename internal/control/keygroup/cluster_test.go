@@ -103,7 +103,6 @@ type cluster struct {
 	// moved has the tables that start use other directories.
 	moved       bool
 	memoryBytes int
-	held        atomic.Bool
 	restored    atomic.Bool
 }
 
@@ -150,7 +149,7 @@ func (c *cluster) open(name string, listener net.Listener) (*controller, error) 
 	isNew := !c.oldSite
 	node.Server = NewServer(Options{
 		Config: cfg, Ledger: commands, MemoryBytes: c.memoryBytes,
-		NewSite: func() bool { return isNew }, Held: func(bool) bool { return c.held.Load() }, Restored: c.restored.Load,
+		NewSite: func() bool { return isNew }, Restored: c.restored.Load,
 	})
 	node.running.Go(func() { node.Run(ctx) })
 	clients := c.Listen(feedOf(name))

@@ -261,20 +261,6 @@ func TestAMalformedRequestEndsOnlyItsConnection(t *testing.T) {
 	})
 }
 
-func TestTheTableIsHeldBesideOldRoutersAndThenOpensAtOnce(t *testing.T) {
-	withCluster(t, 3, func(t *testing.T, c *cluster) {
-		c.oldSite = true
-		c.held.Store(true)
-		leader, _ := c.StartAll()
-		client, _ := c.client("r")
-		time.Sleep(2 * keep)
-		assert.Equal(t, keytable.Closed, do(client, claim(1, 1)))
-		assert.ErrorContains(t, c.Member(leader).Warning(), "the last router of 0.5.0")
-		c.held.Store(false)
-		c.answer(client, 1)
-	})
-}
-
 func TestAControllerWaitsOnlyAWhileForItsTable(t *testing.T) {
 	withCluster(t, 3, func(t *testing.T, c *cluster) {
 		_, followers := c.StartAll()

@@ -37,9 +37,6 @@ type Options struct {
 	// NewSite is asked if this process began the ledger, and reports whether no key can have had an answer before that.
 	// The table then opens at once.
 	NewSite func() bool
-	// Held, if set, reports whether routers that do not use the table may have answered keys within KeepS. The table then answers Closed.
-	// It is told whether the table is a new site's first.
-	Held func(newSite bool) bool
 	// Restored, if set, reports whether a node has shown the ledger to be an old copy.
 	Restored func() bool
 }
@@ -140,8 +137,6 @@ func (s *Server) runReplica(ctx context.Context, dir string, first bool) error {
 
 func (s *Server) isFirst(r *replica) bool { return r.Generation() == s.Ledger.Generation() }
 
-func (s *Server) held(r *replica) bool { return s.Held != nil && s.Held(s.isFirst(r)) }
-
 func removeAllBut(parent, keep string) error {
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return err
@@ -212,8 +207,6 @@ func (s *Server) Warning() error {
 	}
 	table, found := r.machine.summary.Load(), []error{r.Unfit(), r.Damage()}
 	switch {
-	case s.held(r):
-		found = append(found, fmt.Errorf("%s until %d s after the last router of 0.5.0 has stopped", refused, keytable.KeepS))
 	case s.afterRestoreS() > 0:
 		found = append(found, fmt.Errorf("%s for another %d s: the controllers were restored, so the key table may lack earlier answers",
 			refused, s.afterRestoreS()))

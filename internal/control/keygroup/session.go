@@ -91,7 +91,7 @@ func (s *Server) take(r *request, seen progress) {
 	answer := reply{header: header{ID: r.id}}
 	switch l := s.leader.Load(); {
 	case l == nil || l.hearWitness(seen) != nil:
-	case r.count == 0 || s.held(l.replica) || s.afterRestoreS() > 0 || l.unvouched():
+	case r.count == 0 || s.afterRestoreS() > 0 || l.unvouched():
 		closed := keytable.Result{Outcome: keytable.Closed, OpensInS: max(l.opensInS(), s.afterRestoreS())}
 		answer.Progress, answer.results = l.progress(), slices.Repeat([]keytable.Result{closed}, r.count)
 	default:

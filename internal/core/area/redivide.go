@@ -105,7 +105,7 @@ func accountOf(c command.Command, part command.Part, site Site, key string) acco
 			keptKW = max(keptKW, other.TargetKW)
 		}
 	}
-	sameEnd := a.said.EndUnixNano == 0 || a.said.EndUnixNano == c.End.UnixNano()
+	sameEnd := a.said.EndUnixNano == c.End.UnixNano()
 	lacksName := a.said.ReplacesNone && c.Replaces != "" && c.Outcome == command.Scheduled
 	switch agrees := a.said.open() && a.said.HeldRevision == part.Revision && a.said.HeldKW == part.KW && sameEnd && !lacksName; {
 	case !site.answers():

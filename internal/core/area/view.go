@@ -26,7 +26,7 @@ type Summary struct {
 	Parts map[string]Progress `cbor:"parts" json:"-"`
 	// Calls has the ids of the open calls that it took.
 	Calls []string `cbor:"calls" json:"-"`
-	// AtUnixMS is its time. A site that runs 0.6.0 does not say.
+	// AtUnixMS is its time.
 	AtUnixMS int64 `cbor:"at_ms" json:"-"`
 }
 
@@ -44,7 +44,7 @@ type Progress struct {
 	HeldRevision int     `cbor:"revision"   json:"-"`
 	AgeS         float64 `cbor:"age_s"      json:"-"`
 	AllowedKW    float64 `cbor:"allowed_kw" json:"-"`
-	// EndUnixNano is the end of that revision. A site that runs 0.6.0 does not say.
+	// EndUnixNano is the end of that revision.
 	EndUnixNano int64 `cbor:"end_ns,omitempty" json:"-"`
 	// CallEnded is set once its whole call has ended early.
 	CallEnded bool `cbor:"call_ended,omitempty" json:"-"`

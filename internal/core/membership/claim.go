@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 )
@@ -42,9 +41,6 @@ func (t *Tracker) Claim(nowS float64, applicant Applicant) error {
 	if member := t.member(name); member != nil && member.EnrolledBy != applicant.Token || slices.Contains(t.record.Absent, name) {
 		return fmt.Errorf("the name %s belongs to a silent gate that did not enrol with this token; "+
 			"to free it, run `ebbgate retire %[1]s` and then `ebbgate uncordon %[1]s`", name)
-	}
-	if applicant.Role == RoleRouter && t.hearsOldGate(nowS) {
-		return errors.New("gates of 0.5.0 take only routers with certificate files; upgrade the gates first")
 	}
 	// A claim has done its work once its node has reported.
 	if earlier, claimed := t.claims[name]; claimed && earlier.key != applicant.Key && nowS-earlier.atS < claimS && heardAtS < earlier.atS {

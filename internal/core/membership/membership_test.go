@@ -46,7 +46,7 @@ func newSite(t *testing.T) *site {
 
 func (s *site) start(role Role, name string) *node {
 	s.lastID++
-	n := &node{Report: Report{Role: role, Name: name, Process: s.lastID, About: &report.About{LedgerRoster: true}}}
+	n := &node{Report: Report{Role: role, Name: name, Process: s.lastID, About: &report.About{}}}
 	s.running[n.Process] = n
 	return n
 }
@@ -379,34 +379,6 @@ func TestATokenGetsOnlyAFreeNameOrThatOfItsOwnSilentNode(t *testing.T) {
 	s.run(LiveS)
 	assert.NoError(t, claim(RoleGate, "pod", "others"))
 	assert.ErrorContains(t, claim(RoleGate, "filed", "pods"), "did not enrol with this token", "though it has been dropped")
-}
-
-func TestCallersKeysAreHeldUntilTheAnswersOfTheLastOldRouterHaveLapsed(t *testing.T) {
-	s := newSite(t)
-	gate := s.startGate("a", "", 1)
-	gate.About.LedgerRoster = false
-	s.start(RoleRouter, "new")
-	s.run(5)
-	require.True(t, s.record.KeysAllowed(), "old gates answer no keys by themselves")
-	assert.ErrorContains(t, s.Claim(s.nowS, Applicant{Role: RoleRouter, Name: "r"}), "upgrade the gates first")
-
-	old := s.start(RoleRouter, "old")
-	old.About.LedgerRoster = false
-	s.run(2 * KeysHeldS)
-	s.silence(old)
-	s.run(KeysHeldS / 2)
-	s.elect()
-	s.run(KeysHeldS - 1)
-	assert.False(t, s.record.KeysAllowed(), "a new leader does not know when it was last heard")
-	s.run(2)
-	assert.True(t, s.record.KeysAllowed())
-	assert.False(t, (*Record)(nil).KeysAllowed())
-}
-
-func TestASiteThatLostItsRosterInTheUpgradeHoldsKeysToo(t *testing.T) {
-	tracker := NewTracker(0)
-	tracker.Hear(1, Report{Role: RoleGate, Name: "a", About: &report.About{}})
-	assert.False(t, (*Record)(nil).Apply(time.Time{}, tracker.Open(1, 1, 7, nil)).KeysAllowed())
 }
 
 func TestARelayThatIsNotHeardIsNamed(t *testing.T) {

@@ -15,8 +15,6 @@ const (
 	slowDropS = 15 * 60.0
 	// barredS is how long a retirement takes to reach a gate.
 	barredS = 1.0
-	// KeysHeldS outlasts the 2 minutes for which 0.5.0 replays the answer to an idempotency key.
-	KeysHeldS = 120.0
 	// batchWeight bounds the gates and instances that join in one change, so that no entry holds up a command's. The rest declare themselves again.
 	batchWeight = 2048
 )
@@ -109,9 +107,6 @@ func (t *Tracker) next(nowS float64, admitted Gates) *Change {
 		}
 	}
 	change.JoinRouters, change.LeaveRouters = t.routerChanges(nowS)
-	if held := t.holdsKeys(nowS); held != t.record.KeysHeld {
-		change.KeysHeld = &held
-	}
 	t.forget(nowS - slowDropS - DropS)
 	return change
 }
@@ -173,7 +168,6 @@ func (t *Tracker) noteHearing(nowS float64) {
 	} else if 2*gates < len(t.record.Gates) && 2*routers <= len(t.record.Routers) {
 		t.heardFewAtS = nowS
 	}
-	t.suspectOldRouter(nowS, gates)
 }
 
 // router is nil if that process has not been heard.
@@ -199,20 +193,4 @@ func (t *Tracker) routerChanges(nowS float64) (joining, leaving []Router) {
 	}
 	slices.SortFunc(joining, func(a, b Router) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Process, b.Process)) })
 	return joining, leaving
-}
-
-// holdsKeys reports whether a router of 0.5.0 may have an answer to a caller's key, of which the key table knows nothing.
-// A site that has gates of 0.5.0 before its ledger has a roster has just been upgraded.
-func (t *Tracker) holdsKeys(nowS float64) bool {
-	heardOld := t.oldRouterAtS > t.sinceS || t.record.Epoch == 0 && t.hearsOldGate(nowS)
-	return (t.record.KeysHeld || heardOld) && nowS-t.oldRouterAtS <= KeysHeldS
-}
-
-func (t *Tracker) hearsOldGate(nowS float64) bool {
-	for _, p := range t.holders {
-		if p.role == RoleGate && p.live(nowS) && p.old() {
-			return true
-		}
-	}
-	return false
 }

@@ -33,7 +33,7 @@ type Record struct {
 	Departed []plan.DepartedWorker `json:"departed,omitempty"`
 	// Vacated is plan.Roster's.
 	Vacated []plan.PoolContext `json:"vacated,omitempty"`
-	// KeysHeld is set during an upgrade from 0.5.0, while a router of that release may have an answer to a caller's idempotency key.
+	// KeysHeld is set only by entries before format 8, during an upgrade from 0.5.0. Nothing acts on it.
 	KeysHeld bool `json:"keys_held,omitempty"`
 }
 
@@ -77,8 +77,7 @@ type Change struct {
 
 // Empty reports whether there is nothing to record.
 func (c *Change) Empty() bool {
-	return c.Open == nil && c.KeysHeld == nil &&
-		len(c.Leave)+len(c.Join)+len(c.Restarted)+len(c.JoinRouters)+len(c.LeaveRouters)+len(c.Release) == 0
+	return c.Open == nil && len(c.Leave)+len(c.Join)+len(c.Restarted)+len(c.JoinRouters)+len(c.LeaveRouters)+len(c.Release) == 0
 }
 
 // Apply returns the record after a change that was made at a time. r is nil in a ledger that has had no change.
@@ -148,7 +147,7 @@ func (r *Record) join(gates Gates, holdUntil time.Time) {
 			r.Gates = append(r.Gates, Gate{})
 			gate.FirstSlot = free.take(len(gate.Instances))
 		case slices.EqualFunc(r.Gates[i].Instances, gate.Instances, samePool):
-			gate.FirstSlot, gate.Origin = r.Gates[i].FirstSlot, r.Gates[i].Origin
+			gate.FirstSlot = r.Gates[i].FirstSlot
 		default:
 			r.hold(&r.Gates[i], holdUntil)
 			gate.FirstSlot = free.take(len(gate.Instances))
@@ -171,9 +170,6 @@ func (r *Record) positions() map[string]int {
 	}
 	return position
 }
-
-// KeysAllowed reports whether the key table may take callers' keys. r may be nil.
-func (r *Record) KeysAllowed() bool { return r != nil && !r.KeysHeld }
 
 // Roster is what the planner and routers are given.
 func (r *Record) Roster() plan.Roster {

@@ -66,9 +66,6 @@ func (p *process) live(nowS float64) bool { return p != nil && nowS-p.heardAtS <
 // finished reports whether the process has said that it is stopping, and has no work left.
 func (p *process) finished() bool { return p.about.Stopping && p.about.Answers == 0 }
 
-// old reports whether the process is of release 0.5.0.
-func (p *process) old() bool { return p.described && !p.about.LedgerRoster }
-
 // Tracker is what one leader, or one stand-in, has heard since it began. It is lost at an election, so every silence starts again then.
 //
 // Invariants: each holder is in processes; a name has at most one holder; and only the holder of a gate's name can change its entry in the record.
@@ -85,8 +82,6 @@ type Tracker struct {
 	retiredAtS map[string]float64
 	// heardFewAtS and heardNoneAtS are the last times at which it heard too little of the site for DropS, and no gate.
 	heardFewAtS, heardNoneAtS float64
-	// oldRouterAtS is when it last heard a router of 0.5.0, or else when it began.
-	oldRouterAtS float64
 }
 
 type processKey struct {
@@ -97,7 +92,7 @@ type processKey struct {
 // NewTracker returns a tracker that has heard nobody, and has an empty record.
 func NewTracker(nowS float64) *Tracker {
 	return &Tracker{
-		sinceS: nowS, heardFewAtS: nowS, heardNoneAtS: nowS, oldRouterAtS: nowS, record: &Record{},
+		sinceS: nowS, heardFewAtS: nowS, heardNoneAtS: nowS, record: &Record{},
 		processes: map[processKey]*process{}, holders: map[nodeName]*process{}, claims: map[string]claim{},
 	}
 }
@@ -135,9 +130,6 @@ func (t *Tracker) Hear(nowS float64, heard Report) (holds bool) {
 	p.heardAtS = nowS
 	if heard.About != nil {
 		p.described, p.about, p.aboutAtS = true, *heard.About, nowS
-	}
-	if p.role == RoleRouter && p.old() {
-		t.oldRouterAtS = nowS
 	}
 	if p != holder && (holder == nil || nowS-holder.heardAtS > takeoverS || t.outranks(p, holder)) {
 		holder, p.heldS = p, 0

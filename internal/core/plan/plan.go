@@ -81,8 +81,6 @@ type Plan struct {
 	WorkerPools []fleet.Pool `cbor:",omitempty"`
 	// KeysStand is set while the key table's time does not pass.
 	KeysStand bool `cbor:",omitempty"`
-	// NoOldRouterS is how long no router of 0.5.0 has been heard, or 0 once callers' keys cannot be held for that.
-	NoOldRouterS float64 `cbor:",omitempty"`
 	// CapsEndS, unless it is 0, is the plan's age at which no ceiling that has made an instance Capped is left.
 	CapsEndS float32 `cbor:",omitempty"`
 	// Schedule is nil if no command is in force or scheduled.

@@ -73,9 +73,6 @@ type Seat struct {
 type Member struct {
 	Gate
 	FirstSlot Slot
-	// Origin is set only on a gate that was imported from 0.5.0. Without it, routers of that release cannot end the answers to callers' keys
-	// that are running when the controllers are upgraded, if two gates have started in the last 2 minutes.
-	Origin uint64 `cbor:",omitempty" json:",omitempty"`
 }
 
 // Roster lists the gates. It is the part of the ledger's membership.Record that plans are made and read with, and is

@@ -4,13 +4,12 @@ package report
 const MostUnreached = 256
 
 // About is what a node says of its own process, about once a second.
-// Nodes of 0.5.0 still send the numbers 30 to 39 and 61 to 64, so no field may take those.
 type About struct {
 	// Config is a digest of the config that it last accepted.
 	Config string `cbor:"1,keyasint,omitempty"`
 	// Keys is a digest of the API keys that it has in force, if it has any use for them.
 	Keys string `cbor:"7,keyasint,omitempty"`
-	// LedgerRoster is set by every gate and router after release 0.5.0.
+	// LedgerRoster is always set. A controller of 0.7.0 refuses callers' idempotency keys while it hears a router without it.
 	LedgerRoster bool `cbor:"80,keyasint,omitempty"`
 	// Revoked has the Unix second at which each join token that it knows to be revoked was.
 	Revoked map[string]int64 `cbor:"83,keyasint,omitempty"`
