@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
@@ -24,7 +25,7 @@ type Arrivals interface {
 }
 
 // Generator sends each request when it is due, however slowly earlier ones are
-// answered, and checks every token.
+// answered, and checks every token. Only FollowUps wait for an answer.
 type Generator struct {
 	Clock clock.Clock
 	// OriginS is the clock's reading at the run's start.
@@ -40,6 +41,8 @@ type Generator struct {
 	Fallbacks     []Fallback
 	// Of Shards generators given the same arrivals, this one sends those whose index leaves the remainder Shard.
 	Shard, Shards int
+	// FollowUps, if set, are the arrivals that wait for their conversation's last answer. The shard that got that answer sends each.
+	FollowUps *traffic.FollowUps
 	// Sampled makes engines choose each run's tag at random, so that an answer spliced from two runs shows.
 	Sampled bool
 	// Direct sends each request once, as a client without the resume package does.
@@ -83,23 +86,44 @@ func (g *Generator) Run(ctx context.Context, arrivals Arrivals) error {
 	account := record.Generator{Shard: g.Shard, Shards: shards}
 	stopWatching := g.watchStalls(ctx)
 	var clients sync.WaitGroup
+	var counts sendCounts
 	for arrival, ok := arrivals.Next(); ok; arrival, ok = arrivals.Next() {
-		if arrival.Index%shards != g.Shard {
+		if arrival.Index%shards != g.Shard || g.FollowUps.Waits(&arrival) {
 			continue
 		}
-		if waitS := arrival.AtS - g.nowS(); (waitS > 0 && !g.Clock.Sleep(ctx, waitS)) || ctx.Err() != nil {
+		if !g.awaitTurn(ctx, arrival.AtS, &counts) {
 			break
 		}
-		account.Sent++
-		if g.nowS()-arrival.AtS > record.BehindS {
-			account.SentBehind++
-		}
-		clients.Go(func() { g.Sink.Request(g.ask(ctx, arrival)) })
+		clients.Go(func() { g.converse(ctx, arrival, &counts) })
 	}
 	clients.Wait()
+	account.Sent, account.SentBehind = int(counts.sent.Load()), int(counts.behind.Load())
 	account.AtS, account.MaxStallS = g.nowS(), stopWatching()
 	g.Sink.Generator(account)
 	return cmp.Or(arrivals.Err(), ctx.Err())
+}
+
+type sendCounts struct{ sent, behind atomic.Int64 }
+
+// awaitTurn returns when a request is due, and counts it as sent. It returns false if ctx ends first.
+func (g *Generator) awaitTurn(ctx context.Context, atS float64, counts *sendCounts) bool {
+	if waitS := atS - g.nowS(); (waitS > 0 && !g.Clock.Sleep(ctx, waitS)) || ctx.Err() != nil {
+		return false
+	}
+	counts.sent.Add(1)
+	if g.nowS()-atS > record.BehindS {
+		counts.behind.Add(1)
+	}
+	return true
+}
+
+// converse sends a request, and then each turn that waits for the one before.
+func (g *Generator) converse(ctx context.Context, arrival traffic.Arrival, counts *sendCounts) {
+	for more := true; more; more = more && g.awaitTurn(ctx, arrival.AtS, counts) {
+		seen := g.ask(ctx, arrival)
+		g.Sink.Request(seen)
+		arrival, more = g.FollowUps.After(arrival.Index, seen.EndS)
+	}
 }
 
 func (g *Generator) nowS() float64 { return g.Clock.NowS() - g.OriginS }

@@ -18,6 +18,9 @@ func (g *Generator) Play(ctx context.Context, s *scenario.Scenario) error {
 		return err
 	}
 	defer arrivals.Close()
+	if g.FollowUps, err = traffic.ReadFollowUps(s); err != nil {
+		return err
+	}
 	g.Sampled = true // a splice needs no listed fault
 	return g.Run(ctx, arrivals)
 }

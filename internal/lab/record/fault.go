@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
@@ -31,9 +32,14 @@ type Fault struct {
 	// Outage is set when the whole site lost power.
 	Outage bool `json:"outage,omitempty"`
 
+	// TierUsers is set for a fault of a tier that is not shared. It lists the instances that use the part that was struck.
+	TierUsers []Instance `json:"tier_users,omitempty"`
+	// SparesTier is set if the site has a cache tier, and the fault struck only engines, and so left their machines' memory whole.
+	SparesTier bool `json:"spares_tier,omitempty"`
+
 	// Silent is set for a kill that closed no connection.
 	Silent bool `json:"silent,omitempty"`
-	// SizeKW is the size of other load, or of a step in the meter. Factor is that of a wrong scale.
+	// SizeKW is the size of other load, or of a step in the meter. Factor is that of a wrong scale, or of a slowing.
 	SizeKW float64 `json:"size_kw,omitempty"`
 	Factor float64 `json:"factor,omitempty"`
 }
@@ -49,6 +55,12 @@ func DescribeFault(s *scenario.Scenario, i int, struck []scenario.Node, leader i
 	}
 	if event.Outage {
 		fault.Target, fault.Outage, fault.Silent = "site/"+s.Locations[s.Location].Name, true, true
+	}
+	if tier := s.Engines.Tier(); tier != nil {
+		fault.SparesTier = len(struck) > 0 && !slices.ContainsFunc(struck, func(n scenario.Node) bool { _, engine := n.Role.Pool(); return !engine })
+		if kind.OnTier() && !tier.Shared {
+			fault.TierUsers = InstancesOf(s.Fleet, struck...)
+		}
 	}
 	if kind == scenario.Skew || kind == scenario.SlowDisk || kind.OnTier() {
 		return fault

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
@@ -70,8 +71,13 @@ type Run struct {
 	// What the scenario called for. A run that did less fails.
 	PlannedCommands int `json:"planned_commands"`
 	PlannedFaults   int `json:"planned_faults"`
-	// PlannedRequests is the expected number of arrivals, or 0 if it is unknown.
+	// PlannedRequests is the expected number of arrivals that go by the clock, or 0 if it is unknown.
 	PlannedRequests int `json:"planned_requests"`
+}
+
+// Fleet is the site's layout, as far as the run tells it.
+func (r *Run) Fleet() scenario.Fleet {
+	return scenario.Fleet{Large: r.Instances[larkspur.Large], Small: r.Instances[larkspur.Small], Machines: r.Machines, Group: r.Group, Prefill: r.Prefill}
 }
 
 // Allowances are multiples of the time a token under plain spreading: at the median, at the median of long answers, and at p99.

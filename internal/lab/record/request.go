@@ -80,6 +80,9 @@ func NewRequest(a traffic.Arrival) Request {
 	}
 }
 
+// ArrivalIndex is the traffic.Arrival.Index that the request came from.
+func (r *Request) ArrivalIndex() int { return int(r.ID) - 1 }
+
 // Hops divides the wait for the start of a response. It needs no two clocks to agree.
 type Hops struct {
 	// EarlierS passed before the try that was answered: in the client, or on other routers.

@@ -18,8 +18,11 @@ type FaultSpan struct {
 	Links []string `json:"links,omitempty"`
 
 	onEngines, silent bool
-	controllers       []int
-	sizeKW, factor    float64
+	sparesTier        bool
+	// tierUsers is nil for a fault of a shared tier, which all of its site's instances use.
+	tierUsers      []record.Instance
+	controllers    []int
+	sizeKW, factor float64
 }
 
 // faultStampS allows for a fault being stamped just after it took effect.
@@ -31,6 +34,8 @@ type faults struct {
 	byID      map[faultID]int
 	routers   map[int][]int
 	instances map[record.Instance][]int
+	// onTier has the faults of cache tiers.
+	onTier []int
 	// workers has the instances that have logged a prefill worker's run.
 	workers map[record.Instance]bool
 	// ways has the faults on the way to another site's engines: on the link to it, or on any of its routers. No witness can tell which of those a request used.
@@ -65,11 +70,15 @@ func (f *faults) note(fault record.Fault) {
 		f.byID[id] = index
 		f.fired = append(f.fired, FaultSpan{
 			Kind: fault.Kind, Target: fault.Target, AtS: fault.AtS, OverS: never, Site: fault.Site, Links: fault.Links,
-			silent: fault.Silent, sizeKW: fault.SizeKW, factor: fault.Factor,
+			silent: fault.Silent, sizeKW: fault.SizeKW, factor: fault.Factor, sparesTier: fault.SparesTier,
 		})
+		if scenario.Kind(fault.Kind).OnTier() {
+			f.onTier = append(f.onTier, index)
+		}
 	}
 	span := &f.fired[index]
 	span.onEngines = span.onEngines || len(fault.Instances) > 0
+	span.tierUsers = append(span.tierUsers, fault.TierUsers...)
 	span.controllers = append(span.controllers, fault.Controllers...)
 	if fault.Site == "" {
 		for _, router := range fault.Routers {
@@ -146,7 +155,7 @@ func (f *faults) explainsRuns(r *record.Request, runs []engineRun) bool {
 	failing := 0
 	for at, run := range runs {
 		movedOn := at < len(runs)-1 && runs[at+1].startS >= run.endS-faultStampS
-		if run.evicted && movedOn || f.overlap(f.under(&run), r.SentS, r.EndS) {
+		if movedOn && (run.evicted || f.slowLoad(&run, &runs[at+1])) || f.overlap(f.under(&run), r.SentS, r.EndS) {
 			failing++
 		}
 	}
@@ -190,7 +199,7 @@ func (f *faults) onFailing(r *record.Request, runs []engineRun) bool {
 	}
 	leftS := r.EndS
 	for _, run := range slices.Backward(runs) {
-		if struck(f.under(&run), run.startS, leftS) {
+		if struck(f.under(&run), run.startS, leftS) || struck(f.onTierOf(&run), run.startS, leftS) {
 			return true
 		}
 		leftS = run.startS

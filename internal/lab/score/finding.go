@@ -43,6 +43,8 @@ const (
 	PaddedBaseline Kind = "padded_baseline"
 	CeilingMissed  Kind = "ceiling_missed"
 	StepMissed     Kind = "step_missed"
+	SlowTurns      Kind = "slow_turns"
+	LostHits       Kind = "lost_hits"
 	ShallowCut     Kind = "shallow_shortfall"
 )
 

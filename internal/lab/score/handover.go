@@ -66,7 +66,7 @@ func joinLegs(runs []engineRun) []engineRun {
 		}
 		worker := runs[read]
 		decoder.reader = &reading{worker.Instance, decoder.startS}
-		decoder.startS, decoder.cachedTokens = worker.startS, worker.cachedTokens
+		decoder.startS, decoder.cachedTokens, decoder.loadedTokens = worker.startS, worker.cachedTokens, worker.loadedTokens
 		runs, at = slices.Delete(runs, read, read+1), -1
 	}
 	return runs

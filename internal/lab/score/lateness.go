@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
@@ -54,7 +53,7 @@ type lateNodes map[int]*LateNode
 
 func newLateness(run *record.Run) *lateness {
 	return &lateness{
-		fleet:   scenario.Fleet{Large: run.Instances[larkspur.Large], Machines: run.Machines, Group: run.Group, Prefill: run.Prefill},
+		fleet:   run.Fleet(),
 		routers: lateNodes{}, gates: lateNodes{},
 	}
 }

@@ -18,7 +18,7 @@ type Moves struct {
 	// GapS and WorstGapS are of each answer's longest wait for a token.
 	GapS      Quantiles `json:"gap_s"`
 	WorstGapS float64   `json:"worst_gap_s"`
-	// Unavoidable counts the late ones whose context no idle instance could have read again in time.
+	// Unavoidable counts the late ones whose context no idle instance could have had again in time.
 	// WorstOverS is the most by which such a gap outlasted that reading, and WorstAvoidableS is the longest of all other gaps.
 	Unavoidable     int     `json:"unavoidable"`
 	WorstOverS      float64 `json:"worst_over_s"`
@@ -27,7 +27,7 @@ type Moves struct {
 	Gaps []Gap `json:"unavoidable_gaps,omitempty"`
 }
 
-// Gap is a moved answer's longest wait, beside the time that an idle instance takes to read its context.
+// Gap is a moved answer's longest wait, beside the time that an idle instance takes to read its context, or to load it from a tier if that is quicker.
 type Gap struct {
 	RequestID     uint64  `json:"id"`
 	ContextTokens int     `json:"context_tokens"`
@@ -42,10 +42,10 @@ type moves struct {
 	gapS   histogram
 }
 
-// readingS is how long an idle instance takes from getting a prompt to its first token.
-func readingS(engine *physics.Engine, tokens int) float64 {
-	steps := 1 + tokens/max(engine.PrefillTokensPerStep, 1)
-	return (engine.PrefillMs(0, tokens) + float64(steps)*engine.DecodeMs(0, tokens)) / 1000
+// readingS is how long an idle instance takes to a prompt's first token, once it has the first cachedTokens.
+func readingS(engine *physics.Engine, cachedTokens, tokens int) float64 {
+	steps := 1 + (tokens-cachedTokens)/max(engine.PrefillTokensPerStep, 1)
+	return (engine.PrefillMs(cachedTokens, tokens) + float64(steps)*engine.DecodeMs(0, tokens)) / 1000
 }
 
 // add notes a request that ran more than once, and returns its gap if that was late and unavoidable.
@@ -60,7 +60,7 @@ func (m *moves) add(r *record.Request, runs []engineRun, late bool) (gap Gap, un
 		if firstS := r.SentS + r.FirstS; r.Streams() && firstS > next.startS {
 			gap.GapS = max(gap.GapS, firstS-max(failure.AtS, r.SentS))
 		}
-		noticedS, readS := noticeSilenceS, readingS(&m.run.Physics[next.Pool], next.promptTokens)
+		noticedS, readS := noticeSilenceS, m.comingBackS(&runs[i], &next, failure)
 		if failure.is(scenario.Kill) && !failure.silent {
 			noticedS = 0
 		}

@@ -20,8 +20,9 @@ type engineRun struct {
 	startS                 float64
 	startTokens            float64
 	promptTokens, kvTokens int
-	cachedTokens           int
-	open                   bool
+	// loadedTokens of cachedTokens came from a cache tier.
+	cachedTokens, loadedTokens int
+	open                       bool
 	// evicted is set if its engine logged that it had evicted the run, and then that the run was given up.
 	evicted bool
 	// worker and handed are the log's. reader is set once a handed run has been joined to its worker's.
@@ -88,7 +89,7 @@ func (q *requests) engine(e *record.Engine) {
 	case e.Step != record.Start:
 		runs := q.runs[e.RequestID]
 		if i := slices.IndexFunc(runs, func(r engineRun) bool { return r.open && r.Instance == e.Instance }); i >= 0 {
-			runs[i].cachedTokens, runs[i].endS = e.CachedTokens, e.AtS
+			runs[i].cachedTokens, runs[i].loadedTokens, runs[i].endS = e.CachedTokens, e.LoadedTokens, e.AtS
 			runs[i].evicted = e.Evicted && e.Step == record.Abort
 			q.room.leave(&runs[i], e.AtS)
 		}
@@ -261,7 +262,7 @@ func (q *requests) checkLatency(r *record.Request, runs []engineRun, onFailing b
 	if len(runs) > 1 {
 		if gap, unavoidable := q.moves.add(r, runs, by != onTime); unavoidable {
 			kind = UnavoidableGap
-			how = fmt.Sprintf("waited %.2f s, which is %.2f s over the %.2f s that reading %d tokens again takes",
+			how = fmt.Sprintf("waited %.2f s, which is %.2f s over the %.2f s that getting %d tokens back takes",
 				gap.GapS, gap.GapS-gap.ReadingS, gap.ReadingS, gap.ContextTokens)
 		}
 	}
@@ -339,4 +340,5 @@ func (q *requests) finish(report *Report) {
 	q.tally.finish(report)
 	report.Lateness, report.Moves = q.lateness.report(), q.moves.report()
 	report.Cache = q.cache.report()
+	report.Cache.judge(report)
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
-	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
@@ -75,7 +74,7 @@ func newRoom(run *record.Run, faults *faults) *room {
 		m.loads[pool] = make([]load, run.Instances[pool])
 		for index := range m.loads[pool] {
 			m.loads[pool][index].engine = &run.Physics[pool]
-			m.loads[pool][index].worker = scenario.Fleet{Large: run.Instances[larkspur.Large], Prefill: run.Prefill}.IsWorker(pool, index)
+			m.loads[pool][index].worker = run.Fleet().IsWorker(pool, index)
 		}
 	}
 	return m
@@ -108,7 +107,7 @@ func (m *room) enter(e *record.Engine) engineRun {
 
 // shareStall has each rank of an instance's group owe the most that any does. No overlap of their prompts could make the stall shorter.
 func (m *room) shareStall(instance record.Instance, nowS float64) {
-	count := scenario.Fleet{Large: m.run.Instances[larkspur.Large], Group: m.run.Group, Prefill: m.run.Prefill}.RanksAt(instance.Pool, instance.Index)
+	count := m.run.Fleet().RanksAt(instance.Pool, instance.Index)
 	ranks, mostS := m.loads[instance.Pool][instance.Index-instance.Index%count:][:count], 0.0
 	for rank := range ranks {
 		ranks[rank].advance(nowS)

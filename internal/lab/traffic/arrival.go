@@ -25,6 +25,9 @@ type Arrival struct {
 	Effort string
 	// Session is the conversation's key, or empty.
 	Session string
+	// Pauses is set if the turn is sent PauseS after its conversation's last answer ends. AtS then only orders it; see FollowUps.
+	Pauses bool
+	PauseS float64
 	// Key names the API key that sends it. Empty is the drill's own.
 	Key string
 	// SystemPrompt names the request's system prompt, or is empty if it has none.

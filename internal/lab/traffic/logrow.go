@@ -16,7 +16,7 @@ import (
 
 // A request log has a trace's columns, but for the router's, and these after them.
 const (
-	logFormat = columnExpected + 1 + iota
+	logFormat = columnPause + 1 + iota
 	logIdempotency
 	logOutcome
 	logTime

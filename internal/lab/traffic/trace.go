@@ -38,12 +38,13 @@ const (
 	columnMayWait
 	columnUser
 	columnExpected
+	columnPause
 )
 
 var traceColumns = []string{
 	"at_s", "class", "prompt_tokens", "output_tokens", "max_tokens", "session", "router",
 	"key", "effort", "prompt_bytes", "tool_call_tokens", "system_prompt", "system_prompt_tokens", "may_run_in", "may_wait_s",
-	"user", "expected_tokens",
+	"user", "expected_tokens", "pause_s",
 }
 
 // usualSystemTokens is the length of a system prompt in a trace that names them, but has no column for their lengths.
@@ -73,6 +74,8 @@ type trace struct {
 	names     []string
 	usual     larkspur.Class
 	classless bool
+	// mayPause is set if the file has the column pause_s.
+	mayPause bool
 
 	row    Arrival
 	copies int
@@ -130,7 +133,7 @@ func (t *trace) chooseLayout(file io.Reader) (classless bool, err error) {
 	case table.hasHeading(requestlog.FormatColumn):
 		return false, t.openLog()
 	}
-	table.classes = t.names
+	table.classes, t.mayPause = t.names, table.hasHeading(traceColumns[columnPause])
 	t.rows = tableRows(table, func() Arrival {
 		atS := t.clock.read(table)
 		row := readRow(table, t.routers)
@@ -189,7 +192,9 @@ func (t *trace) next() (Arrival, bool, error) {
 		}
 		t.row = t.complete(row)
 		draw := t.random.Float64()
-		if t.row.Session != "" {
+		if t.row.Session != "" && t.mayPause { // a turn must not lose the one that it waits for
+			draw = hashDraw(conversationOf(t.row.Session))
+		} else if t.row.Session != "" {
 			draw = hashDraw(t.row.Session)
 		}
 		whole, part := math.Modf(t.scale)
@@ -271,6 +276,12 @@ func readRow(table *table, routers int) Arrival {
 	}
 	row.User, row.ExpectedTokens = table.text(columnUser), table.optional(columnExpected, 1, scenario.MaxTokens)
 	row.MayRunIn, row.MayWaitS = readResidency(table), readMayWaitS(table)
+	if row.Pauses = table.text(columnPause) != ""; row.Pauses {
+		row.PauseS = table.number(columnPause)
+	}
+	if row.Pauses && row.Session == "" {
+		table.fail(columnPause, "empty in a row that has no session")
+	}
 	return row
 }
 

@@ -29,6 +29,8 @@ type Stream struct {
 	count     int
 	err       error
 	resold    bool
+	// mayPause is set if any of its turns may wait for an answer.
+	mayPause bool
 	// sessionPrefix keeps a site's conversations apart from those of the fleet's other sites.
 	sessionPrefix string
 }
@@ -56,6 +58,9 @@ func Open(s *scenario.Scenario) (*Stream, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if file, ok := stream.main.(*trace); ok {
+		stream.mayPause = file.mayPause
 	}
 	if s.Location > 0 {
 		stream.count, stream.sessionPrefix = s.Location*IndexesPerSite, s.Locations[s.Location].Name+"/"

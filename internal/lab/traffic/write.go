@@ -28,7 +28,10 @@ func (w Writer) Write(a Arrival) {
 		}
 		return strconv.Itoa(n)
 	}
-	router := ""
+	router, pause := "", ""
+	if a.Pauses {
+		pause = strconv.FormatFloat(a.PauseS, 'f', -1, 64)
+	}
 	if a.Router != AnyRouter {
 		router = strconv.Itoa(a.Router)
 	}
@@ -36,7 +39,7 @@ func (w Writer) Write(a Arrival) {
 		strconv.FormatFloat(a.AtS, 'f', -1, 64), a.Class.String(), strconv.Itoa(a.PromptTokens), strconv.Itoa(a.OutputTokens),
 		unlessZero(a.MaxTokens), a.Session, router,
 		a.Key, a.Effort, unlessZero(a.PromptBytes), unlessZero(a.ToolCallTokens), a.SystemPrompt, unlessZero(a.SystemTokens),
-		a.MayRunIn.String(), strconv.FormatFloat(a.MayWaitS, 'f', -1, 64), a.User, unlessZero(a.ExpectedTokens),
+		a.MayRunIn.String(), strconv.FormatFloat(a.MayWaitS, 'f', -1, 64), a.User, unlessZero(a.ExpectedTokens), pause,
 	})
 }
 

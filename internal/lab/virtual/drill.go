@@ -46,6 +46,10 @@ func newDrill(s *scenario.Scenario, options Options) (*drill, error) {
 		return nil, err
 	}
 	run.Policy, run.Virtual = policy.Name, true
+	followUps, err := traffic.ReadFollowUps(s)
+	if err != nil {
+		return nil, err
+	}
 	arrivals, err := traffic.Open(s)
 	if err != nil {
 		return nil, err
@@ -63,6 +67,7 @@ func newDrill(s *scenario.Scenario, options Options) (*drill, error) {
 	}
 	d.recorder = newRecorder(sinks)
 	d.world = newWorld(s, run, profiles, policy, d.recorder, arrivals).with(options)
+	d.followUps = followUps
 	return d, nil
 }
 

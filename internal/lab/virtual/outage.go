@@ -87,7 +87,7 @@ func (m *member) ended(r *request) {
 		}
 	}
 	if r.visit == nil {
-		m.recorder.Request(seen)
+		m.clientDone(m.recorder, seen)
 	} else {
 		m.reportHome(seen)
 	}
@@ -95,7 +95,8 @@ func (m *member) ended(r *request) {
 
 // reportHome is a function of its own so that only a guest's record is put on the heap.
 func (m *member) reportHome(seen record.Request) {
-	m.pass(record.HomeOf(seen.ID), func(sink record.Sink) { sink.Request(seen) })
+	home := m.members[record.HomeOf(seen.ID)]
+	m.pass(home.index, func(sink record.Sink) { home.clientDone(sink, seen) })
 }
 
 // nearest picks among the sites that the client may use and has not tried. Those equally near share the clients, a conversation at a time.

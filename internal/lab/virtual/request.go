@@ -286,6 +286,6 @@ func (r *request) end(outcome record.Outcome) {
 	case w.member != nil:
 		w.member.ended(r)
 	default:
-		w.sink.Request(r.Request)
+		w.clientDone(w.sink, r.Request)
 	}
 }

@@ -78,6 +78,8 @@ type world struct {
 	sink     record.Sink
 	random   *rand.Rand
 	arrivals *traffic.Stream
+	// followUps are those of the arrivals that wait for an answer.
+	followUps *traffic.FollowUps
 	// member is its place in a fleet, or nil.
 	member *member
 
@@ -220,8 +222,8 @@ func (w *world) scheduleArrivals() {
 	arrival, ok := w.arrivals.Next()
 	var send func()
 	send = func() {
-		if !w.defersJob(arrival) {
-			w.newRequest(arrival).connect()
+		if !w.followUps.Waits(&arrival) {
+			w.send(arrival)
 		}
 		arrival, ok = w.arrivals.Next()
 		if ok {
@@ -232,6 +234,23 @@ func (w *world) scheduleArrivals() {
 		w.at(arrival.AtS, send)
 	}
 }
+
+func (w *world) send(a traffic.Arrival) {
+	if !w.defersJob(a) {
+		w.newRequest(a).connect()
+	}
+}
+
+// clientDone takes the record of one of the site's own requests, and sends the turn that waited for it.
+func (w *world) clientDone(sink record.Sink, seen record.Request) {
+	sink.Request(seen)
+	if next, ok := w.followUps.After(seen.ArrivalIndex(), seen.EndS); ok {
+		w.sendLater(next)
+	}
+}
+
+// sendLater is a function of its own so that only a turn that waits is put on the heap.
+func (w *world) sendLater(a traffic.Arrival) { w.at(a.AtS, func() { w.send(a) }) }
 
 func (w *world) samplePower() {
 	sample := record.Power{AtS: w.nowS}
