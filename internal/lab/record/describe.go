@@ -21,6 +21,7 @@ func Describe(s *scenario.Scenario) (Run, error) {
 		Scenario: s.Name, Seed: s.Seed, ClockScale: s.ClockScale, DurationS: s.DurationS,
 		Machines: s.Fleet.Machines, Controllers: s.Fleet.Controllers, Physics: s.Engines.Physics(), Targets: LarkspurTargets(),
 		Group: s.Fleet.Group, Prefill: s.Fleet.Prefill, Reference: isReference(s), FlexAheadShare: s.FlexAheadShare, LimitKW: s.LimitKW,
+		Tier: s.Engines.Tier(),
 	}
 	if run.Sites = s.Locations; run.InFleet() {
 		run.Site = s.Locations[s.Location].Name
@@ -51,7 +52,9 @@ func Describe(s *scenario.Scenario) (Run, error) {
 	}
 	defer arrivals.Close()
 	for a, ok := arrivals.Next(); ok; a, ok = arrivals.Next() {
-		run.PlannedRequests++
+		if !a.Pauses { // how many of the others are sent depends on the site
+			run.PlannedRequests++
+		}
 		run.MayWaitS = max(run.MayWaitS, a.MayWaitS)
 	}
 	return run, arrivals.Err()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
@@ -40,6 +41,8 @@ type Run struct {
 	Instances [larkspur.PoolCount]int `json:"instances"`
 	Physics   physics.Engines         `json:"profiles"`
 	Targets   Targets                 `json:"targets"`
+	// Tier is set if the engines have a cache tier.
+	Tier *physics.Tier `json:"cache_tier,omitempty"`
 	// Group, if set, is how many consecutive large instances are the ranks of one group.
 	Group int `json:"group,omitempty"`
 	// Prefill is how many of the large instances, the last ones, are prefill workers.
@@ -68,8 +71,13 @@ type Run struct {
 	// What the scenario called for. A run that did less fails.
 	PlannedCommands int `json:"planned_commands"`
 	PlannedFaults   int `json:"planned_faults"`
-	// PlannedRequests is the expected number of arrivals, or 0 if it is unknown.
+	// PlannedRequests is the expected number of arrivals that go by the clock, or 0 if it is unknown.
 	PlannedRequests int `json:"planned_requests"`
+}
+
+// Fleet is the site's layout, as far as the run tells it.
+func (r *Run) Fleet() scenario.Fleet {
+	return scenario.Fleet{Large: r.Instances[larkspur.Large], Small: r.Instances[larkspur.Small], Machines: r.Machines, Group: r.Group, Prefill: r.Prefill}
 }
 
 // Allowances are multiples of the time a token under plain spreading: at the median, at the median of long answers, and at p99.
@@ -117,8 +125,9 @@ type Engine struct {
 	Instance
 	// Worker is set on each line of a run that only reads the prompt, and keeps its context for a decoder.
 	Worker bool `json:"worker,omitempty"`
-	// CachedTokens is set at End only. It is how much of the prompt the prefix cache held.
+	// CachedTokens is set at End only. It is how much of the prompt the engine did not have to read. LoadedTokens of that came from a cache tier.
 	CachedTokens int `json:"cached_tokens,omitempty"`
+	LoadedTokens int `json:"loaded_tokens,omitempty"`
 	// Evicted is set at Abort only, if the engine had taken this run's KV memory from it, and made no token for it since.
 	Evicted bool `json:"evicted,omitempty"`
 	// The rest is set at Start only. PromptTokens includes PrefixTokens, the
