@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -19,7 +19,7 @@ func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
 	require.Equal(t, east.Site, first.Site(), "any allowance is enough for one request")
 	second := s.begin(anywhere)
 	s.refuseAll(second)
-	assert.Equal(t, attempt.Ended, second.State, "an overflow is held to the lease too")
+	assert.Equal(t, ended, second.State, "an overflow is held to the lease too")
 
 	first.Forwarded(s.nowS, wire.Verdict{Refusal: fleet.RefusedBatch})
 	assert.Empty(t, s.Report().Fleet.Charges, "a declined request costs nothing")
@@ -34,14 +34,14 @@ func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
 func TestMovedAnswersHaveAnAllowanceOfTheirOwn(t *testing.T) {
 	s := newSender()
 	s.sendAway(0, plan.Lease{Site: east.Site, ForS: 4, Allowance: plan.Allowance{MovedS: 1e-6}}) // it has no share of new requests
-	move := func() attempt.State {
+	move := func() state {
 		r := s.begin(anywhere)
 		s.reply(r, fleet.Admitted)
-		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
+		r.Failed(s.nowS, event.Failure{Cause: fleet.CauseEngineFailed}, event.Progress{Model: &big, Tokens: 5})
 		s.refuseAll(r)
 		return r.State
 	}
-	assert.Equal(t, []attempt.State{attempt.Forwarding, attempt.Pausing}, []attempt.State{move(), move()})
+	assert.Equal(t, []state{forwarding, pausing}, []state{move(), move()})
 }
 
 func TestAReceiverHoldsASenderToTheLeaseByItsOwnCount(t *testing.T) {
@@ -49,8 +49,8 @@ func TestAReceiverHoldsASenderToTheLeaseByItsOwnCount(t *testing.T) {
 	h.SetPlan(plan.Held{MadeAtS: h.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site: {NewS: 1e-6}}}}})
 	negative := forward
 	negative.Load.Tokens = -1e9
-	assert.Equal(t, attempt.Ended, h.host(south.Site, negative).State)
-	assert.Equal(t, attempt.Proposing, h.host(south.Site, forward).State)
+	assert.Equal(t, ended, h.host(south.Site, negative).State)
+	assert.Equal(t, proposing, h.host(south.Site, forward).State)
 	verdict, _ := h.host(south.Site, forward).TakeVerdict()
 	assert.Equal(t, fleet.RefusedBatch, verdict.Refusal)
 	assert.True(t, h.Report().Fleet.Charges[0].Lease.Granted)
@@ -62,10 +62,10 @@ func TestAClientsWordGainsNoPriorityByGoingToAPeer(t *testing.T) {
 	claimed := s.begin(spec)
 	s.refuseAll(claimed)
 	_, failed := moveInFullPool(anywhere)
-	for r, first := range map[*attempt.Request]bool{claimed: false, failed: true} {
-		require.Equal(t, attempt.Forwarding, r.State)
+	for r, first := range map[*request]bool{claimed: false, failed: true} {
+		require.Equal(t, forwarding, r.State)
 		guest := newHost().host(south.Site, r.Forward)
-		require.Equal(t, attempt.Proposing, guest.State)
+		require.Equal(t, proposing, guest.State)
 		assert.Equal(t, first, guest.Proposal.Recovery)
 	}
 }
@@ -73,11 +73,11 @@ func TestAClientsWordGainsNoPriorityByGoingToAPeer(t *testing.T) {
 func TestASiteTakesNoGuestsWhileALostNeighboursClientsArrive(t *testing.T) {
 	h, forward := newHost(), newSender().begin(anywhere).Forward
 	h.SetPeers(east, []fleet.Location{south, west, {Site: "east-2", Area: east.Area}})
-	afterLosing := func(site string) attempt.State {
+	afterLosing := func(site string) state {
 		h.LinkUp(site, peerTripS)
 		h.LinkDown(site)
 		return h.host(south.Site, forward).State
 	}
-	assert.Equal(t, attempt.Proposing, afterLosing(west.Site))
-	assert.Equal(t, attempt.Ended, afterLosing("east-2"))
+	assert.Equal(t, proposing, afterLosing(west.Site))
+	assert.Equal(t, ended, afterLosing("east-2"))
 }

@@ -65,7 +65,7 @@ func (r *Request) attach(run Pointer) {
 	r.Wait = reach.Wait{MostS: r.router.Reach.PatienceS(run.Gate, waitS)}
 	if r.retries && r.needsSoundGate() { // another router must reach the run before its gate stops it
 		r.Wait.MostS = min(r.Wait.MostS, r.router.Reach.PatienceS(run.Gate, 0))
-	} else if r.progress.Stranded {
+	} else if r.progress.CannotContinue {
 		r.Wait.LeastS = strandedWaitS
 	}
 }
@@ -129,7 +129,7 @@ func (r *Request) attachUnanswered(found reach.Symptom) {
 // needsSource reports whether only Source can finish the answer, and it may outlive its link.
 func (r *Request) needsSource() bool {
 	streams := r.guest == nil || r.guest.verdict != nil // until then a guest's first router is waiting
-	return r.progress.Stranded && r.Keyed() && streams && !r.atHeir
+	return r.progress.CannotContinue && r.Keyed() && streams && !r.atHeir
 }
 
 // needsSoundGate reports whether the controllers also last said that its gate was at work.

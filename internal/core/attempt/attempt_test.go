@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -51,32 +52,32 @@ func newSite(gates int, seed uint64) *site {
 	return s
 }
 
-func (s *site) begin(spec attempt.Spec) *attempt.Request {
+func (s *site) begin(spec attempt.Spec) *request {
 	spec.Class = &fleet.DefaultClasses()[0]
-	r := &attempt.Request{Spec: spec}
-	r.Begin(s.nowS, s.Router, attempt.Progress{})
+	r := &request{Spec: spec}
+	r.Begin(s.nowS, s.Router, event.Progress{})
 	return r
 }
 
-func (s *site) reply(r *attempt.Request, refusal fleet.Refusal) {
+func (s *site) reply(r *request, refusal fleet.Refusal) {
 	s.runs++
 	r.Replied(s.nowS, &wire.Reply{Refusal: refusal, Run: s.runs, Model: big})
 }
 
 // failAlways admits the request everywhere and ends each run in the same way. It returns the gates that ran it.
-func (s *site) failAlways(r *attempt.Request, failure attempt.Failure, tokens int) (gates []string) {
-	for r.State != attempt.Ended && len(gates) < 20 {
+func (s *site) failAlways(r *request, failure event.Failure, tokens int) (gates []string) {
+	for r.State != ended && len(gates) < 20 {
 		switch r.State {
-		case attempt.Proposing:
+		case proposing:
 			s.reply(r, fleet.Admitted)
-		case attempt.Streaming:
-			var progress attempt.Progress
+		case streaming:
+			var progress event.Progress
 			if gates = append(gates, r.Gate.Name); tokens > 0 {
 				r.Advanced(s.nowS)
-				progress = attempt.Progress{Model: &big, Tokens: tokens * len(gates)}
+				progress = event.Progress{Model: &big, Tokens: tokens * len(gates)}
 			}
 			r.Failed(s.nowS, failure, progress)
-		case attempt.Pausing:
+		case pausing:
 			s.nowS += r.Wait.LeastS
 			r.Woke(s.nowS)
 		default:
@@ -88,24 +89,24 @@ func (s *site) failAlways(r *attempt.Request, failure attempt.Failure, tokens in
 
 func TestHowOftenARequestRunsWhenEveryEngineFailsIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		failure attempt.Failure
+		failure event.Failure
 		tokens  int
 		runs    int
 		outcome wire.Outcome
 	}{
-		"a 400":                             {attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, 0, 1, wire.Rejected},
-		"too long for any":                  {attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, 0, 1, wire.Rejected},
-		"a 500":                             {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 0, 2, wire.Rejected},
-		"a 500 in mid-answer":               {attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, 1, 2, wire.Rejected},
-		"closed unread":                     {attempt.Failure{Cause: fleet.CauseErrored}, 0, 2, wire.Rejected},
-		"closed in output that is held":     {attempt.Failure{Cause: fleet.CauseErrored, Worked: true}, 0, 6, wire.Failed},
-		"closed after one more token":       {attempt.Failure{Cause: fleet.CauseErrored}, 1, 6, wire.Failed},
-		"closed after more tokens":          {attempt.Failure{Cause: fleet.CauseErrored}, 4, 20, wire.Cancelled},
-		"it crashes them after a token":     {attempt.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, wire.Failed},
-		"it crashes them after more tokens": {attempt.Failure{Cause: fleet.CauseEngineFailed}, 50, 6, wire.Failed},
-		"it hangs them after more tokens":   {attempt.Failure{Cause: fleet.CauseEngineSilent}, 50, 6, wire.Failed},
-		"it crashes them":                   {attempt.Failure{Cause: fleet.CauseEngineFailed}, 0, 6, wire.Failed},
-		"they were dead beforehand":         {attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, 0, 12, wire.Unavailable},
+		"a 400":                             {event.Failure{Cause: fleet.CauseRejected, Explained: true}, 0, 1, wire.Rejected},
+		"too long for any":                  {event.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, 0, 1, wire.Rejected},
+		"a 500":                             {event.Failure{Cause: fleet.CauseErrored, Explained: true}, 0, 2, wire.Rejected},
+		"a 500 in mid-answer":               {event.Failure{Cause: fleet.CauseErrored, Explained: true}, 1, 2, wire.Rejected},
+		"closed unread":                     {event.Failure{Cause: fleet.CauseErrored}, 0, 2, wire.Rejected},
+		"closed in output that is held":     {event.Failure{Cause: fleet.CauseErrored, Worked: true}, 0, 6, wire.Failed},
+		"closed after one more token":       {event.Failure{Cause: fleet.CauseErrored}, 1, 6, wire.Failed},
+		"closed after more tokens":          {event.Failure{Cause: fleet.CauseErrored}, 4, 20, wire.Cancelled},
+		"it crashes them after a token":     {event.Failure{Cause: fleet.CauseEngineFailed}, 1, 6, wire.Failed},
+		"it crashes them after more tokens": {event.Failure{Cause: fleet.CauseEngineFailed}, 50, 6, wire.Failed},
+		"it hangs them after more tokens":   {event.Failure{Cause: fleet.CauseEngineSilent}, 50, 6, wire.Failed},
+		"it crashes them":                   {event.Failure{Cause: fleet.CauseEngineFailed}, 0, 6, wire.Failed},
+		"they were dead beforehand":         {event.Failure{Cause: fleet.CauseEngineFailed, Unstarted: true}, 0, 12, wire.Unavailable},
 	} {
 		for seed := range uint64(20) {
 			s := newSite(1+int(seed%3), seed)
@@ -127,11 +128,11 @@ func TestALongAnswerOutlivesAnyNumberOfEnginesThatEachServeItForAWhile(t *testin
 	s := newSite(3, 1)
 	r := s.begin(attempt.Spec{PromptTokens: 100})
 	for run := 1; run <= 20; run++ {
-		require.Equal(t, attempt.Proposing, r.State)
+		require.Equal(t, proposing, r.State)
 		s.reply(r, fleet.Admitted)
 		s.nowS += 61
 		r.Advanced(s.nowS)
-		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 2000 * run})
+		r.Failed(s.nowS, event.Failure{Cause: fleet.CauseEngineFailed}, event.Progress{Model: &big, Tokens: 2000 * run})
 	}
 }
 
@@ -140,45 +141,45 @@ func TestAClientThatHasWaitedLongIsNotKeptWaitingForItsOldRun(t *testing.T) {
 		s := newSite(5, 1)
 		r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true, WaitedS: waitedS})
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: 9, Turn: 1}})
-		require.Equal(t, attempt.Attaching, r.State)
+		require.Equal(t, attaching, r.State)
 		assert.InDelta(t, wantS, r.Wait.MostS, 1e-9, "after %v s", waitedS)
 	}
 }
 
 // step answers a request's state at random, and reports whether an engine may have started it.
-func (s *site) step(r *attempt.Request, random *rand.Rand) (worked bool) {
+func (s *site) step(r *request, random *rand.Rand) (worked bool) {
 	s.nowS += 0.2 * random.Float64()
 	heads := random.IntN(2) == 0
 	switch r.State {
-	case attempt.Entering:
+	case entering:
 		r.Entered(s.nowS, random.IntN(5) > 0)
-	case attempt.Proposing:
+	case proposing:
 		if heads {
 			s.reply(r, fleet.Refusal(random.IntN(2)*random.IntN(fleet.RefusalCount)))
 		} else {
 			r.Unanswered(s.nowS, reach.Symptom(random.IntN(3)))
 		}
-	case attempt.Consulting:
+	case consulting:
 		record := keytable.Record{Run: r.Op.Run, Place: " gate-0", Turn: uint16(1 + random.IntN(2)), AgeS: uint32(random.IntN(20))}
 		if heads || record.Run == 0 {
 			record.Run, record.Finished = 1<<40+wire.RunID(random.IntN(4)), random.IntN(4) == 0
 		}
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Outcome(random.IntN(int(keytable.Invalid))), Record: record})
-	case attempt.Attaching:
+	case attaching:
 		fates := []wire.Fate{wire.Joined, wire.Joined, wire.Void, wire.Diverged, wire.Lost, wire.Held}
 		r.Attached(s.nowS, wire.Attached{Fate: fates[random.IntN(len(fates))]})
-	case attempt.Streaming:
-		failure := attempt.Failure{Cause: fleet.Causes[random.IntN(len(fleet.Causes))], Unstarted: random.IntN(4) == 0}
+	case streaming:
+		failure := event.Failure{Cause: fleet.Causes[random.IntN(len(fleet.Causes))], Unstarted: random.IntN(4) == 0}
 		if heads && !failure.Unstarted {
 			r.Finished()
 		} else {
-			r.Failed(s.nowS, failure, attempt.Progress{})
+			r.Failed(s.nowS, failure, event.Progress{})
 		}
 		return !failure.Unstarted
-	case attempt.Pausing:
+	case pausing:
 		r.Woke(s.nowS + r.Wait.LeastS)
-	case attempt.Hailing:
-		r.Hailed(s.nowS, heads)
+	case checkingClient:
+		r.ClientChecked(s.nowS, heads)
 	default:
 		r.Withdrawn(s.nowS, heads)
 	}
@@ -192,10 +193,10 @@ func TestWhateverHappensARequestEndsAndIsNeverRefusedAfterWork(t *testing.T) {
 		spec := attempt.Spec{Cap: random.IntN(2), Key: wire.Key{byte(random.IntN(2))}}
 		spec.Repeated = spec.Keyed() && random.IntN(2) == 0
 		r, worked := s.begin(spec), false
-		for steps := 0; r.State != attempt.Ended; steps++ {
+		for steps := 0; r.State != ended; steps++ {
 			require.Less(t, steps, 10_000, "seed %d", seed)
-			require.True(t, r.State != attempt.Streaming || r.Accepted(), "seed %d", seed)
-			require.True(t, r.State != attempt.Proposing && r.State != attempt.Attaching || !r.Reserved(), "seed %d: a reservation was left open", seed)
+			require.True(t, r.State != streaming || r.Accepted(), "seed %d", seed)
+			require.True(t, r.State != proposing && r.State != attaching || !r.Reserved(), "seed %d: a reservation was left open", seed)
 			worked = s.step(r, random) || worked
 			s.Reach.Tick()
 		}
@@ -213,7 +214,7 @@ func TestAnAnswerThatLeavesASlowedEngineKeepsItsOwnDeadline(t *testing.T) {
 		s := newSite(3, 1)
 		r := s.begin(attempt.Spec{PromptTokens: 100})
 		s.reply(r, fleet.Admitted)
-		r.Failed(s.nowS+0.6, attempt.Failure{Cause: cause}, attempt.Progress{})
+		r.Failed(s.nowS+0.6, event.Failure{Cause: cause}, event.Progress{})
 		assert.InDelta(t, leftS, r.Proposal.FirstLeftS, 0.05, cause)
 	}
 }
@@ -223,7 +224,7 @@ func TestASearchGoesOnAmongInstancesThatThePlanWronglyCountsAsDown(t *testing.T)
 		s := newSite(20, 1)
 		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: slices.Repeat([]plan.Role{plan.Out}, 20)}, MadeAtS: s.nowS})
 		r, made := s.begin(attempt.Spec{PromptTokens: 100}), 0
-		for ; r.State == attempt.Proposing && made < 4; made++ {
+		for ; r.State == proposing && made < 4; made++ {
 			s.reply(r, refusal)
 		}
 		assert.Equal(t, proposals, made, refusal)

@@ -111,7 +111,7 @@ func (r *Request) missedAway(fate Fate) {
 	}
 	r.peer = nil
 	r.refused = false
-	if r.progress.Stranded && (fate == Silent || fate == Lost) && r.nowS < r.progressS+strandedWaitS {
+	if r.progress.CannotContinue && (fate == Silent || fate == Lost) && r.nowS < r.progressS+strandedWaitS {
 		r.wait()
 	} else {
 		r.missedRun(fate)

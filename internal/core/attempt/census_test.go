@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
@@ -15,12 +16,12 @@ import (
 const noticedS = 1.2
 
 // resumeFromAfar begins an answer that its client says began at another site.
-func (s *site) resumeFromAfar(keyAlias string, promptTokens int) *attempt.Request {
-	r := &attempt.Request{Spec: attempt.Spec{
+func (s *site) resumeFromAfar(keyAlias string, promptTokens int) *request {
+	r := &request{Spec: attempt.Spec{
 		Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true), KeyAlias: keyAlias,
 		PromptTokens: promptTokens, Repeated: true, WaitedS: noticedS,
 	}}
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+	r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5})
 	return r
 }
 
@@ -30,7 +31,7 @@ func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.
 		s.HeardCensus(east.Site, wire.Census{"a": 1})
 		s.nowS += silentS
 		r := s.resumeFromAfar("a", 0)
-		if r.State == attempt.Pausing {
+		if r.State == pausing {
 			r.Woke(s.nowS)
 		}
 		assert.Equal(t, believed, r.Proposal.Recovery, silentS)
@@ -59,7 +60,7 @@ func TestAKeyIsBelievedForNoMoreThanTwiceWhatItHadAtTheLostPeer(t *testing.T) {
 func TestACensusHasTheBusiestKeysThatCouldResumeAtThePeer(t *testing.T) {
 	s := newSender()
 	s.sendAway(0)
-	run := func(alias string, mayRunIn fleet.Residency) *attempt.Request {
+	run := func(alias string, mayRunIn fleet.Residency) *request {
 		r := s.begin(attempt.Spec{Key: wire.Key{1}.WithPrivate(true), KeyAlias: alias, MayRunIn: mayRunIn})
 		s.reply(r, fleet.Admitted)
 		return r
@@ -84,6 +85,6 @@ func TestALostSitesLongestAnswersAskForRoomFirst(t *testing.T) {
 	s.HeardCensus(east.Site, wire.Census{"a": 2})
 	s.nowS += noticedS
 	short, long := s.resumeFromAfar("a", 100), s.resumeFromAfar("a", 2000)
-	assert.Equal(t, []attempt.State{attempt.Pausing, attempt.Proposing}, []attempt.State{short.State, long.State})
+	assert.Equal(t, []state{pausing, proposing}, []state{short.State, long.State})
 	assert.Less(t, short.Wait.LeastS, 0.1)
 }

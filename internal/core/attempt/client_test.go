@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -44,7 +45,7 @@ func (w *world) addClient(afterS float64, namesTries bool) *client {
 
 // call is a client's request at one router. It goes on until that router sees that the client has left.
 type call struct {
-	attempt.Request
+	request
 	*client
 	router *router
 	life   int
@@ -96,11 +97,11 @@ func (c *call) watch(silentS float64) {
 	}
 }
 
-func (c *call) progress() attempt.Progress {
+func (c *call) progress() event.Progress {
 	if len(c.text) == 0 {
-		return attempt.Progress{}
+		return event.Progress{}
 	}
-	return attempt.Progress{Model: &big, Tokens: len(c.text), Handle: c.handle}
+	return event.Progress{Model: &big, Tokens: len(c.text), Handle: c.handle}
 }
 
 func (c *call) act() {
@@ -112,12 +113,12 @@ func (c *call) act() {
 		c.held = nil
 		r.ask(c.heldAt, 0, func(*gate) { held.revoke() }, func(bool, reach.Symptom) {})
 	}
-	if c.State != attempt.Streaming && !c.Finishing() {
+	if c.State != streaming && !c.Finishing() {
 		c.rest = nil
 		c.closeSource()
 	}
 	switch c.State {
-	case attempt.Proposing:
+	case proposing:
 		var held *run
 		reply := &wire.Reply{Refusal: fleet.RefusedDown, Draining: true}
 		c.ask(func(g *gate) {
@@ -131,12 +132,12 @@ func (c *call) act() {
 			c.held, c.heldAt = held, c.Gate
 			c.Replied(w.nowS, reply)
 		})
-	case attempt.Consulting:
+	case consulting:
 		r.askTable(c.Op, c.Wait.MostS, func(result keytable.Result) {
 			c.Consulted(w.nowS, result)
 			c.act()
 		})
-	case attempt.Attaching:
+	case attaching:
 		var fate wire.Fate
 		var extent wire.Extent
 		asked, text := c.Attach, c.text
@@ -147,16 +148,16 @@ func (c *call) act() {
 			w.seen["fate "+string(rune('0'+fate))]++
 			c.Attached(w.nowS, wire.Attached{Fate: fate, Model: big, Extent: extent})
 		})
-	case attempt.Forwarding:
+	case forwarding:
 		c.forward()
-	case attempt.Copying:
+	case copying:
 		c.copyHome()
-	case attempt.Streaming:
+	case streaming:
 		c.relay()
-	case attempt.Hailing:
-		c.Hailed(w.nowS, c.current == c)
+	case checkingClient:
+		c.ClientChecked(w.nowS, c.current == c)
 		c.act()
-	case attempt.Pausing:
+	case pausing:
 		w.on(&r.process, c.Wait.LeastS, func() {
 			c.Woke(w.nowS)
 			c.act()
@@ -171,7 +172,7 @@ func (c *call) ask(serve func(*gate), replied func()) {
 		if ok {
 			replied()
 		} else {
-			c.log("%s has no reply from %s in state %d", c.name, c.Gate.Name, c.State)
+			c.log("%s has no reply from %s while %s", c.name, c.Gate.Name, c.State)
 			c.Unanswered(c.nowS, found)
 		}
 		c.act()
@@ -187,8 +188,8 @@ func (c *call) relay() {
 	if c.Reserved() {
 		c.router.ask(c.Gate, 0, func(g *gate) { c.commit(g, source, text) }, func(bool, reach.Symptom) {})
 	}
-	if renewal, firstS, everyS := c.Renewal(); c.key.Shared() && firstS == 0 { // no answer here lasts until a later first one
-		c.renew(renewal, everyS)
+	if renewal := c.Relay.Renewal; renewal != nil && renewal.FirstS == 0 { // no answer here lasts until a later first one
+		c.renew(renewal.Op, renewal.EveryS)
 	}
 	c.closeSource()
 	c.held, c.source, c.worked, source.readers = nil, source, true, append(source.readers, c)
@@ -238,7 +239,7 @@ func (c *call) follow(limitS, silentS float64) {
 			cause = fleet.CauseLinkBroken
 		case !source.continues(c.text):
 			cause = fleet.CauseAbandoned
-		case c.whole(source) && c.MustFinish(true):
+		case c.whole(source) && c.Relay.Hold.Holds(true):
 			source.readS, c.rest = c.nowS-g.asleepS, source.text
 			c.closeSource()
 			c.Finish(c.nowS, c.progress())
@@ -251,8 +252,8 @@ func (c *call) follow(limitS, silentS float64) {
 		}
 		if cause != "" {
 			c.log("%s loses run %d at %d tokens: %s", c.name, source.id, len(c.text), cause)
-			c.Failed(c.nowS, attempt.Failure{Cause: cause, Unstarted: c.unstarted}, c.progress())
-		} else if c.State == attempt.Streaming {
+			c.Failed(c.nowS, event.Failure{Cause: cause, Unstarted: c.unstarted}, c.progress())
+		} else if c.State == streaming {
 			c.follow(limitS, silentS)
 			return
 		}

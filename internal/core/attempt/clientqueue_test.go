@@ -8,19 +8,20 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // A dead router's clients all connect to the others at once, so their repeats often arrive through a queue.
 func TestARepeatThatCameThroughACongestedPathRunsOnceThePathIsClear(t *testing.T) {
 	s, queue := newSite(3, 1), reach.Queue(0.2)
-	r := s.begin(attempt.Spec{Key: attempt.Key{1}.WithPrivate(true), Repeated: true, WaitedS: 0.19, ClientQueue: func() reach.Queue { return queue }})
-	require.Equal(t, attempt.Pausing, r.State)
+	r := s.begin(attempt.Spec{Key: wire.Key{1}.WithPrivate(true), Repeated: true, WaitedS: 0.19, ClientQueue: func() reach.Queue { return queue }})
+	require.Equal(t, pausing, r.State)
 	require.True(t, r.Accepted(), "so its client gets heartbeats, and tries no other router")
 
 	queue = 0
-	for untilS := s.nowS + 1; r.State == attempt.Pausing && s.nowS < untilS; {
+	for untilS := s.nowS + 1; r.State == pausing && s.nowS < untilS; {
 		s.nowS += r.Wait.LeastS
 		r.Woke(s.nowS)
 	}
-	assert.Equal(t, attempt.Proposing, r.State)
+	assert.Equal(t, proposing, r.State)
 }

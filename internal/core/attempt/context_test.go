@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -15,7 +16,7 @@ import (
 
 func TestACapPastOneContextGoesToALongerWhateverTheEngineSays(t *testing.T) {
 	const longGate = "gate-1"
-	for maxTokens, want := range map[int]attempt.State{32_000: attempt.Proposing, 100: attempt.Ended} {
+	for maxTokens, want := range map[int]state{32_000: proposing, 100: ended} {
 		rejections := 0
 		for seed := range uint64(20) {
 			s, roster := newSite(0, seed), plan.Roster{Numbering: 2}
@@ -30,9 +31,9 @@ func TestACapPastOneContextGoesToALongerWhateverTheEngineSays(t *testing.T) {
 			}
 			rejections++
 			s.reply(r, fleet.Admitted)
-			r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseRejected, Explained: true}, attempt.Progress{})
+			r.Failed(s.nowS, event.Failure{Cause: fleet.CauseRejected, Explained: true}, event.Progress{})
 			require.Equal(t, want, r.State)
-			if want == attempt.Proposing {
+			if want == proposing {
 				assert.Equal(t, longGate, r.Gate.Name)
 				assert.Equal(t, 100, r.Proposal.PromptTokens, "its prompt needs no more room than before")
 			}
@@ -47,8 +48,8 @@ func TestAnAnswerThatGrowsBetweenFailuresIsNeverGivenUp(t *testing.T) {
 	for run := range 20 {
 		s.reply(r, fleet.Admitted)
 		r.Advanced(s.nowS)
-		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseErrored}, attempt.Progress{Model: &big, Tokens: 4 * (run + 1)})
-		require.Equal(t, attempt.Proposing, r.State)
+		r.Failed(s.nowS, event.Failure{Cause: fleet.CauseErrored}, event.Progress{Model: &big, Tokens: 4 * (run + 1)})
+		require.Equal(t, proposing, r.State)
 	}
 }
 
@@ -56,13 +57,13 @@ func TestAFallbackThatLacksAPoolComparesTheContextThatItHas(t *testing.T) {
 	small := bigInstance
 	small.Pool = fleet.Small
 	tokens := small.Profile.ContextTokens
-	for homeLargeTokens, want := range map[int]attempt.State{tokens: attempt.Proposing, 2 * tokens: attempt.Ended} {
+	for homeLargeTokens, want := range map[int]state{tokens: proposing, 2 * tokens: ended} {
 		s := newSite(0, 1)
 		s.SetRoster(s.roster.Join(plan.Gate{Name: "gate", Instances: []plan.Instance{small}}))
-		r := &attempt.Request{Spec: attempt.Spec{PromptTokens: 100}}
+		r := &request{Spec: attempt.Spec{PromptTokens: 100}}
 		r.Class = fleet.DefaultClasses().Named("flex")
 		r.HomeContextTokens = map[fleet.Pool]int{fleet.Large: homeLargeTokens, fleet.Small: tokens}
-		r.Begin(s.nowS, s.Router, attempt.Progress{})
+		r.Begin(s.nowS, s.Router, event.Progress{})
 		assert.Equal(t, want, r.State, "home's large pool has %d tokens", homeLargeTokens)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -41,11 +42,11 @@ func TestARouterUsesAPeerWhenTheControllersHearNoGateEither(t *testing.T) {
 
 		repeat := anywhere
 		repeat.Key, repeat.Repeated, repeat.Try = wire.Key{2}.WithPrivate(true), true, wire.Try{Call: 1, Number: 2}
-		r := &attempt.Request{Spec: repeat}
+		r := &request{Spec: repeat}
 		r.Class = &fleet.DefaultClasses()[0]
-		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: wire.NewHandle("gate-1", 7)})
+		r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5, Handle: wire.NewHandle("gate-1", 7)})
 		r.Unanswered(s.nowS, reach.NoReply)
-		for r.State == attempt.Pausing {
+		for r.State == pausing {
 			r.Woke(s.nowS)
 		}
 		assert.Equal(t, site, r.Site(), "an answer whose client resumes")
@@ -54,14 +55,14 @@ func TestARouterUsesAPeerWhenTheControllersHearNoGateEither(t *testing.T) {
 }
 
 // outOfServiceBeside plays a request at a site whose pool is cordoned, until peer returns false or the request ends.
-func (s *site) outOfServiceBeside(r *attempt.Request, peer func() (more bool)) {
-	for more := true; more && r.State != attempt.Ended; {
+func (s *site) outOfServiceBeside(r *request, peer func() (more bool)) {
+	for more := true; more && r.State != ended; {
 		switch r.State {
-		case attempt.Pausing:
+		case pausing:
 			s.nowS += r.Wait.LeastS
 			s.cordonBesideEast()
 			r.Woke(s.nowS)
-		case attempt.Proposing:
+		case proposing:
 			s.reply(r, fleet.RefusedClosed)
 		default:
 			more = peer()
@@ -76,14 +77,14 @@ func (s *site) cordonBesideEast() {
 
 func TestAnAnswerWhosePoolIsOutOfServiceGoesOnAskingItsPeer(t *testing.T) {
 	for name, c := range map[string]struct {
-		fail  func(*site, *attempt.Request)
+		fail  func(*site, *request)
 		fullS float64
 	}{
-		"its link breaks": {fail: func(s *site, r *attempt.Request) {
-			r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken}, attempt.Progress{Model: &big, Tokens: 5})
+		"its link breaks": {fail: func(s *site, r *request) {
+			r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkBroken}, event.Progress{Model: &big, Tokens: 5})
 		}},
-		"it gives up, and is then full": {fullS: 10, fail: func(s *site, r *attempt.Request) {
-			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{}}, attempt.Progress{Model: &big, Tokens: 5})
+		"it gives up, and is then full": {fullS: 10, fail: func(s *site, r *request) {
+			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{}}, event.Progress{Model: &big, Tokens: 5})
 		}},
 	} {
 		s := newSender()
@@ -99,7 +100,7 @@ func TestAnAnswerWhosePoolIsOutOfServiceGoesOnAskingItsPeer(t *testing.T) {
 				r.Forwarded(s.nowS, map[bool]wire.Verdict{true: {Refusal: fleet.RefusedPrefill}, false: {Model: big}}[full])
 				return full
 			})
-			require.Equal(t, attempt.Streaming, r.State, name)
+			require.Equal(t, streaming, r.State, name)
 			assert.Less(t, s.nowS-failedS, c.fullS+1.5, name)
 		}
 	}
@@ -112,22 +113,22 @@ func TestARequestThatKeepsFailingAtItsOnlyPeerEnds(t *testing.T) {
 		r := s.begin(anywhere)
 		s.outOfServiceBeside(r, func() bool {
 			r.Forwarded(s.nowS, wire.Verdict{Model: big})
-			r.PeerEnded(s.nowS, wire.End{Outcome: outcome, Harm: &wire.Harm{}}, attempt.Progress{})
+			r.PeerEnded(s.nowS, wire.End{Outcome: outcome, Harm: &wire.Harm{}}, event.Progress{})
 			runs++
 			return runs < 10
 		})
-		assert.Equal(t, []any{attempt.Ended, wantRuns}, []any{r.State, runs})
+		assert.Equal(t, []any{ended, wantRuns}, []any{r.State, runs})
 	}
 }
 
 func TestARepeatGoesToThePeerOfAPoolThatIsOutOfService(t *testing.T) {
-	for mayRunIn, want := range map[fleet.Residency]attempt.State{fleet.Anywhere: attempt.Forwarding, "": attempt.Ended} {
+	for mayRunIn, want := range map[fleet.Residency]state{fleet.Anywhere: forwarding, "": ended} {
 		s := newSender()
 		s.cordonBesideEast()
 		r := s.begin(attempt.Spec{PromptTokens: 100, MayRunIn: mayRunIn, Key: wire.Key{2}.WithPrivate(true), Repeated: true})
 		s.outOfServiceBeside(r, func() bool { return false })
 		assert.Equal(t, want, r.State)
-		assert.Equal(t, want == attempt.Ended, r.End.Refused(), "one that may not leave learns of it at once")
+		assert.Equal(t, want == ended, r.End.Refused(), "one that may not leave learns of it at once")
 	}
 }
 
@@ -136,12 +137,12 @@ func TestAnAnswerMovesToACordonedInstanceIfNoOtherIsLeft(t *testing.T) {
 	r := s.begin(attempt.Spec{PromptTokens: 100})
 	s.reply(r, fleet.Admitted)
 	s.cordonBesideEast()
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
-	for r.State == attempt.Pausing {
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseEngineFailed}, event.Progress{Model: &big, Tokens: 5})
+	for r.State == pausing {
 		s.nowS += r.Wait.LeastS
 		s.cordonBesideEast()
 		r.Woke(s.nowS)
 	}
-	require.True(t, r.State == attempt.Proposing || r.End.Outcome == wire.Interrupted)
-	knownbug.Expect(t, "X9310", func(t knownbug.T) { assert.Equal(t, attempt.Proposing, r.State) })
+	require.True(t, r.State == proposing || r.End.Outcome == wire.Interrupted)
+	knownbug.Expect(t, "X9310", func(t knownbug.T) { assert.Equal(t, proposing, r.State) })
 }

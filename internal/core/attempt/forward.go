@@ -1,8 +1,8 @@
 package attempt
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -207,7 +207,7 @@ func (r *Request) forwardUnanswered() {
 
 // PeerEnded says that the peer has given up the request short of a whole answer, with the End of its own Request.
 // The shell reports a link that breaks or falls silent by Failed.
-func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
+func (r *Request) PeerEnded(nowS float64, end End, progress event.Progress) {
 	if end.Outcome == Failed { // it has brought down engines there, and must not go round the fleet
 		r.nowS = nowS
 		r.peer = nil
@@ -235,7 +235,7 @@ func (r *Request) PeerEnded(nowS float64, end End, progress Progress) {
 	r.moveFromPeer(nowS, progress, end.Outcome != Rejected) // only this site knows whether it has a longer context
 }
 
-func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bool) {
+func (r *Request) moveFromPeer(nowS float64, progress event.Progress, mayLeaveAgain bool) {
 	r.nowS, r.progress, r.wasAway, r.reservation = nowS, progress, mayLeaveAgain, nil
 	r.leavePeer()
 	r.leaveSource()
@@ -248,20 +248,4 @@ func (r *Request) moveFromPeer(nowS float64, progress Progress, mayLeaveAgain bo
 func (r *Request) leavePeer() {
 	r.failedPeers, r.leftPeerS = append(r.failedPeers, r.peer), r.nowS
 	r.peer = nil
-}
-
-// PeerSilenceS is how long a stream from a peer waits for its silent link. contextTokens is 0 until its first token.
-func (n Need) PeerSilenceS(silentFromS float64, contextTokens int) float64 {
-	// All of a link's answers move at once. Each waits for a share of the time that it can spare, so that the longest find room first.
-	// One that is too long for the gap has only a cache or the link's return to hope for. It outlasts a packet that is lost twice.
-	const spareShare, tooLongS = 0.34, 0.7
-	needS := n.S(silentFromS, contextTokens)
-	switch spareS := fleet.RecoveryGapS - needS; {
-	case needS == 0:
-		return tooLongS
-	case spareS < UrgentPeerSilenceS:
-		return UrgentPeerSilenceS
-	default:
-		return numeric.Clamp(spareShare*spareS, LeastPeerSilenceS, MostPeerSilenceS)
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -49,8 +50,8 @@ func newHost() *site {
 	return s
 }
 
-func (s *site) host(from string, f wire.Forward) *attempt.Request {
-	r := &attempt.Request{}
+func (s *site) host(from string, f wire.Forward) *request {
+	r := &request{}
 	r.BeginGuest(s.nowS, s.Router, from, fleet.DefaultClasses().Named(f.Class), &f)
 	return r
 }
@@ -71,10 +72,10 @@ func (s *site) destinations() (sites []string, counts map[string]int) {
 func TestOnlyAKeyThatAllowsItLeavesItsSite(t *testing.T) {
 	s := newSender()
 	for _, residency := range []fleet.Residency{"", fleet.InSite, fleet.InArea, "elsewhere"} {
-		assert.Equal(t, attempt.Proposing, s.begin(attempt.Spec{MayRunIn: residency}).State, residency)
+		assert.Equal(t, proposing, s.begin(attempt.Spec{MayRunIn: residency}).State, residency)
 	}
-	assert.Equal(t, attempt.Consulting, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: wire.Key{1}}).State, "a caller's key is claimed first")
-	assert.Equal(t, attempt.Forwarding, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: wire.Key{1}.WithPrivate(true)}).State)
+	assert.Equal(t, consulting, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: wire.Key{1}}).State, "a caller's key is claimed first")
+	assert.Equal(t, forwarding, s.begin(attempt.Spec{MayRunIn: fleet.Anywhere, Key: wire.Key{1}.WithPrivate(true)}).State)
 }
 
 func TestConversationsLeaveWholeAndWithinTheLeases(t *testing.T) {
@@ -129,7 +130,7 @@ func TestARequestRunsAtAPeerAfterOneRoundTrip(t *testing.T) {
 	verdict, due := guest.TakeVerdict()
 	require.True(t, due)
 	r.Forwarded(s.nowS+peerTripS, verdict)
-	assert.Equal(t, []any{attempt.Streaming, big, true, false}, []any{r.State, r.Source.Model, r.Accepted(), r.Reserved()})
+	assert.Equal(t, []any{streaming, big, true, false}, []any{r.State, r.Source.Model, r.Accepted(), r.Reserved()})
 	assert.Equal(t, report.Left, s.Report().Fleet.Arrivals[0].Where)
 	assert.Equal(t, report.Guest, h.Report().Fleet.Arrivals[0].Where)
 }
@@ -141,11 +142,11 @@ func TestADeclinedRequestStartsAtHomeWithTheTimeThatIsLeft(t *testing.T) {
 	h.nowS += r.Forward.DecideS + 0.01
 	h.reply(guest, fleet.Admitted)
 	verdict, _ := guest.TakeVerdict()
-	assert.Equal(t, []any{attempt.Ended, false}, []any{guest.State, guest.Reserved()}, "its first router may have stopped waiting")
+	assert.Equal(t, []any{ended, false}, []any{guest.State, guest.Reserved()}, "its first router may have stopped waiting")
 	assert.Zero(t, h.Report().Refused, "no client was refused")
 
 	r.Forwarded(s.nowS+0.3, verdict)
-	assert.Equal(t, []any{attempt.Proposing, "", false}, []any{r.State, r.Site(), r.Accepted()})
+	assert.Equal(t, []any{proposing, "", false}, []any{r.State, r.Site(), r.Accepted()})
 	assert.InDelta(t, 0.7, r.Proposal.FirstLeftS, 0.03)
 }
 
@@ -154,25 +155,25 @@ func TestARequestWithNoVerdictIsNeverRefused(t *testing.T) {
 	r := s.begin(anywhere)
 	s.nowS += r.Wait.MostS
 	r.Unanswered(s.nowS, reach.NoReply)
-	require.Equal(t, attempt.Proposing, r.State)
+	require.Equal(t, proposing, r.State)
 	assert.Less(t, r.Proposal.FirstLeftS, 0.6, "it keeps its own target")
-	for r.State == attempt.Proposing {
+	for r.State == proposing {
 		s.reply(r, fleet.RefusedBatch)
 	}
-	assert.Equal(t, attempt.Pausing, r.State)
+	assert.Equal(t, pausing, r.State)
 }
 
 func TestAnAnswerMovesFromADeadPeerToAnotherAndThenHome(t *testing.T) {
 	s := newSender()
 	r, sites := s.begin(anywhere), map[string]bool{}
-	for tokens := 10; r.State == attempt.Forwarding; tokens += 10 {
+	for tokens := 10; r.State == forwarding; tokens += 10 {
 		sites[r.Site()] = true
 		assert.Equal(t, []any{tokens > 10, tokens - 10}, []any{r.Forward.Moved, r.Forward.Tokens})
 		r.Forwarded(s.nowS, wire.Verdict{Model: big})
-		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: tokens})
+		r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: tokens})
 	}
 	assert.Len(t, sites, 2)
-	assert.Equal(t, []any{attempt.Proposing, 20, &big}, []any{r.State, r.Proposal.Generated, r.Proposal.Only})
+	assert.Equal(t, []any{proposing, 20, &big}, []any{r.State, r.Proposal.Generated, r.Proposal.Only})
 }
 
 func TestAReceiverChecksEverythingAgain(t *testing.T) {
@@ -193,7 +194,7 @@ func TestAReceiverChecksEverythingAgain(t *testing.T) {
 		spoil(&from, &f, h)
 		guest := h.host(from, f)
 		verdict, _ := guest.TakeVerdict()
-		assert.Equal(t, attempt.Ended, guest.State, reason)
+		assert.Equal(t, ended, guest.State, reason)
 		assert.NotEqual(t, fleet.Admitted, verdict.Refusal, reason)
 		assert.Contains(t, verdict.Reason, reason)
 	}
@@ -205,13 +206,13 @@ func TestAGuestGoesNoFurtherAndWaitsForNoRoom(t *testing.T) {
 	away := map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: west.Site, Share: 1, ForS: 4, Allowance: ample}}}}
 	h.SetPlan(plan.Held{MadeAtS: h.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site: ample}}, Away: away}})
 	guest := h.host(south.Site, newSender().begin(anywhere).Forward)
-	require.Equal(t, attempt.Proposing, guest.State)
+	require.Equal(t, proposing, guest.State)
 	h.reply(guest, fleet.Admitted)
-	guest.Failed(h.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
-	for guest.State == attempt.Proposing {
+	guest.Failed(h.nowS, event.Failure{Cause: fleet.CauseEngineFailed}, event.Progress{Model: &big, Tokens: 5})
+	for guest.State == proposing {
 		h.reply(guest, fleet.RefusedBatch)
 	}
-	assert.Equal(t, []any{attempt.Ended, wire.Interrupted}, []any{guest.State, guest.End.Outcome})
+	assert.Equal(t, []any{ended, wire.Interrupted}, []any{guest.State, guest.End.Outcome})
 }
 
 func TestATrimMovesOnlyShortNewPromptsAndSoonLapses(t *testing.T) {

@@ -4,23 +4,12 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt/gap"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/model"
 )
 
-// An answer needs part of the recovery gap to have its context read again. It spends the rest on three things in turn: on a
-// silent link, which may come back; on yielding to answers that would keep an instance awake for longer; and on a search
-// among busy instances. So a short context is patient at each step, and a long one at none.
 const (
-	// readingFactor allows for a slow engine and a few other answers, and placingS for a gate that does not reply.
-	readingFactor, placingS = 1.15, 0.2
-	// An answer that needs over hopelessS is late even if it leaves a silent link at the soonest, after soonestS.
-	// It is on time only if the link comes back, so it waits as long as any.
-	soonestS  = 0.3
-	hopelessS = placingS + readingFactor*(fleet.RecoveryGapS-soonestS)
-	// roomS is the wait for room in an overloaded pool.
-	roomS = 1.25
 	// yieldShare is the most that an answer gives up of the time that it can spare.
 	yieldShare = 0.3
 	// After surveyS of that its router knows how much has failed. If that is over crowdedShare of the pool, the rest need all the time for reading.
@@ -31,68 +20,25 @@ const (
 	lingeringTokens = 1000
 )
 
-// Need is how much of the recovery gap an answer needs. Any goroutine may use it.
-type Need struct {
-	// profile is nil if no instance serves the answer's model.
-	profile       *model.Profile
-	contextTokens int
-	// sinceS is when the client last got anything.
-	sinceS     float64
-	overloaded bool
-	// handed is set if a prefill worker would read the context.
-	handed bool
-}
-
 // Need is for the stream just begun, or for the Forward whose verdict is awaited.
-func (r *Request) Need() Need {
+func (r *Request) Need() gap.Need {
 	need := r.needOn(r.Source.Model)
 	if r.State == Forwarding {
-		need.profile = r.router.profileOf(r.Class.Pools[0])
+		need.Profile = r.router.profileOf(r.Class.Pools[0])
 	}
-	need.overloaded = r.candidate.Overloaded
+	need.Overloaded = r.candidate.Overloaded
 	return need
 }
 
-func (r *Request) needOn(served Model) Need {
-	need := Need{contextTokens: cmp.Or(r.progress.PromptTokens, r.PromptTokens) + r.progress.Tokens, sinceS: r.nowS - r.waitedS()}
+func (r *Request) needOn(served Model) gap.Need {
+	need := gap.Need{ContextTokens: cmp.Or(r.progress.PromptTokens, r.PromptTokens) + r.progress.Tokens, SinceS: r.nowS - r.waitedS()}
 	for _, known := range r.router.contexts {
 		if known.has(served) {
-			need.profile = known.profile
+			need.Profile = known.profile
 		}
-		need.handed = need.handed || known.Pool.Prefills() && known.Pool.Served() == served.Pool
+		need.HandedOver = need.HandedOver || known.Pool.Prefills() && known.Pool.Served() == served.Pool
 	}
 	return need
-}
-
-// S is the need of a stream whose link fell silent at silentFromS. contextTokens is 0 until its first token, and
-// the wait for that counts too. Once the whole gap has passed, as when a model thinks unseen, there is nothing to gain by it.
-func (n Need) S(silentFromS float64, contextTokens int) float64 {
-	needS := n.restartS(cmp.Or(contextTokens, n.contextTokens))
-	if needS > hopelessS {
-		return 0
-	}
-	if n.overloaded {
-		needS += roomS
-	}
-	waitedS := silentFromS - n.sinceS
-	if contextTokens == 0 && waitedS < fleet.RecoveryGapS {
-		needS += max(waitedS, 0)
-	}
-	return needS
-}
-
-// restartS is how long it takes to find an empty instance, and have it read a context.
-func (n Need) restartS(contextTokens int) float64 {
-	if n.profile == nil {
-		return placingS
-	}
-	tokens := float64(contextTokens)
-	steps := 1 + tokens/float64(max(n.profile.PrefillTokensPerStep, 1))
-	restartS := placingS + readingFactor*(n.profile.PrefillSpanS(0, tokens)+steps*(n.profile.DecodeS(1)+n.profile.ReadKVS(tokens)))
-	if n.handed { // a second gate may not reply
-		restartS += placingS + n.profile.FetchS(tokens)
-	}
-	return restartS
 }
 
 // spareS is what is left of the gap beyond that, for an answer that has begun.
@@ -100,7 +46,7 @@ func (r *Request) spareS() float64 { return r.spareOn(*r.progress.Model) }
 
 func (r *Request) spareOn(served Model) float64 {
 	need := r.needOn(served)
-	return fleet.RecoveryGapS - r.waitedS() - need.restartS(need.contextTokens)
+	return fleet.RecoveryGapS - r.waitedS() - need.RestartS(need.ContextTokens)
 }
 
 // packs reports whether the answer is moving within a pool that saves instances.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -16,11 +17,11 @@ import (
 )
 
 // admitOnLarkspur starts a request on a site of Larkspur's engines.
-func admitOnLarkspur(promptTokens int) (*site, *attempt.Request) {
+func admitOnLarkspur(promptTokens int) (*site, *request) {
 	return admitOnMachines(5, promptTokens)
 }
 
-func admitOnMachines(machines, promptTokens int) (*site, *attempt.Request) {
+func admitOnMachines(machines, promptTokens int) (*site, *request) {
 	s, roster := newSite(0, 1), plan.Roster{Numbering: 1}
 	for i := range machines {
 		instance := plan.Instance{Pool: big.Pool, Model: big.Name, Profile: profiles.Larkspur(fleet.Large)}
@@ -33,24 +34,24 @@ func admitOnMachines(machines, promptTokens int) (*site, *attempt.Request) {
 }
 
 // breakOff fails an answer 0.5 s after its 3,000th token.
-func breakOff(inCut bool, promptTokens int) (*site, *attempt.Request) {
+func breakOff(inCut bool, promptTokens int) (*site, *request) {
 	return breakOffOn(5, inCut, promptTokens)
 }
 
-func breakOffOn(machines int, inCut bool, promptTokens int) (*site, *attempt.Request) {
+func breakOffOn(machines int, inCut bool, promptTokens int) (*site, *request) {
 	s, r := admitOnMachines(machines, promptTokens)
 	r.Advanced(s.nowS)
 	if inCut {
 		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Schedule: &plan.Schedule{Stages: []plan.Stage{{CommandID: "cut"}}}}, MadeAtS: s.nowS})
 	}
 	s.nowS += 0.5
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 3000, PromptTokens: promptTokens + 7})
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 3000, PromptTokens: promptTokens + 7})
 	return s, r
 }
 
 // pausedS wakes a request until it searches, and returns how long that took.
-func pausedS(s *site, r *attempt.Request) (totalS float64) {
-	for r.State == attempt.Pausing {
+func pausedS(s *site, r *request) (totalS float64) {
+	for r.State == pausing {
 		totalS += r.Wait.LeastS
 		r.Woke(s.nowS + totalS)
 	}
@@ -85,7 +86,7 @@ func TestAMovedAnswerIsDueWithinTheGapUntilASearchHasFailed(t *testing.T) {
 	assert.InDelta(t, 2.5, r.Proposal.FirstLeftS, 0.05)
 	assert.True(t, r.Proposal.Packed)
 	assert.Equal(t, 30_007, r.Proposal.CountedTokens)
-	for r.State == attempt.Proposing {
+	for r.State == proposing {
 		s.reply(r, fleet.RefusedPrefill)
 	}
 	r.Woke(s.nowS + r.Wait.LeastS)
@@ -95,7 +96,7 @@ func TestAMovedAnswerIsDueWithinTheGapUntilASearchHasFailed(t *testing.T) {
 func TestAStreamNeedsTimeForItsContextAndForAnyWaitSoFar(t *testing.T) {
 	s, r := breakOff(false, 2000)
 	s.reply(r, fleet.Admitted)
-	need := r.Need()
+	need := r.Need
 	assert.InDelta(t, 0.65, need.S(s.nowS, 5000), 0.05)
 	assert.InDelta(t, 2.9, need.S(s.nowS, 30_000), 0.05, "it has grown")
 	assert.InDelta(t, 1.15, need.S(s.nowS, 0), 0.05, "it has had no token for 0.5 s")
@@ -104,24 +105,24 @@ func TestAStreamNeedsTimeForItsContextAndForAnyWaitSoFar(t *testing.T) {
 
 func TestANewRequestNeedsTimeForItsPromptBeforeItsFirstToken(t *testing.T) {
 	s, r := admitOnLarkspur(30_000)
-	assert.InDelta(t, 2.9, r.Need().S(s.nowS, 0), 0.05)
+	assert.InDelta(t, 2.9, r.Need.S(s.nowS, 0), 0.05)
 }
 
 func TestAContextThatNoMoveCouldSaveWaitsForItsLink(t *testing.T) {
 	s, r := admitOnLarkspur(40_000)
-	assert.Zero(t, r.Need().S(s.nowS, 0))
-	assert.Greater(t, r.Need().S(s.nowS, 33_000), 3.0, "it is on time if it hurries")
+	assert.Zero(t, r.Need.S(s.nowS, 0))
+	assert.Greater(t, r.Need.S(s.nowS, 33_000), 3.0, "it is on time if it hurries")
 }
 
 func TestAStreamInAnOverloadedPoolNeedsTimeToFindRoom(t *testing.T) {
 	s, r := breakOff(false, 2000)
 	refused := s.begin(attempt.Spec{PromptTokens: 100})
-	for refused.State == attempt.Proposing {
+	for refused.State == proposing {
 		s.reply(refused, fleet.RefusedBatch)
 	}
 	s.reply(r, fleet.RefusedBatch)
 	s.reply(r, fleet.Admitted)
-	assert.InDelta(t, 1.9, r.Need().S(s.nowS, 5000), 0.05)
+	assert.InDelta(t, 1.9, r.Need.S(s.nowS, 5000), 0.05)
 }
 
 func TestASearchTurnsToTheEmptiestOnceItsTimeIsNeededForReading(t *testing.T) {
@@ -139,7 +140,7 @@ func TestAContextWithNoTimeToSpareWaitsLittleForAGate(t *testing.T) {
 }
 
 // brokenOnAnIsland returns a request whose run has just been lost, with most gates.
-func brokenOnAnIsland(t *testing.T, spec attempt.Spec) (*site, *attempt.Request) {
+func brokenOnAnIsland(t *testing.T, spec attempt.Spec) (*site, *request) {
 	t.Helper()
 	k := newSite(5, 1)
 	r := k.begin(spec)
@@ -151,20 +152,20 @@ func brokenOnAnIsland(t *testing.T, spec attempt.Spec) (*site, *attempt.Request)
 	}
 	k.Reach.Tick()
 	require.Equal(t, reach.Island, k.Reach.Position())
-	r.Failed(k.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{})
+	r.Failed(k.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{})
 	return k, r
 }
 
 func TestAnIsolatedRouterMovesAPlainClientsKeyedAnswerOnlyOnceItHearsThatClient(t *testing.T) {
 	k, r := brokenOnAnIsland(t, attempt.Spec{Key: wire.Key{2}.WithPrivate(true)})
-	require.Equal(t, attempt.Hailing, r.State)
-	r.Hailed(k.nowS, false)
-	require.Equal(t, attempt.Pausing, r.State)
+	require.Equal(t, checkingClient, r.State)
+	r.ClientChecked(k.nowS, false)
+	require.Equal(t, pausing, r.State)
 	r.Woke(k.nowS)
-	require.Equal(t, attempt.Hailing, r.State)
-	r.Hailed(k.nowS, true)
+	require.Equal(t, checkingClient, r.State)
+	r.ClientChecked(k.nowS, true)
 	k.reply(r, fleet.Admitted)
-	assert.Equal(t, attempt.Streaming, r.State)
+	assert.Equal(t, streaming, r.State)
 }
 
 func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.T) {
@@ -174,18 +175,18 @@ func TestAnIsolatedRouterRunsAKeyedAnswerAgainOnlyForAClientThatAsks(t *testing.
 
 	repeat := k.begin(attempt.Spec{Key: key, Repeated: true})
 	k.reply(repeat, fleet.Admitted)
-	assert.Equal(t, attempt.Streaming, repeat.State)
+	assert.Equal(t, streaming, repeat.State)
 }
 
 func TestARouterThatReachesNoGateSendsAnyKeyedClientOnInTime(t *testing.T) {
 	k, r := brokenOnAnIsland(t, attempt.Spec{Key: wire.Key{2}.WithPrivate(true)})
 	brokeS := k.nowS
-	for steps := 0; r.State != attempt.Ended; steps++ {
+	for steps := 0; r.State != ended; steps++ {
 		require.Less(t, steps, 10_000)
 		switch r.State {
-		case attempt.Hailing:
-			r.Hailed(k.nowS, true)
-		case attempt.Pausing:
+		case checkingClient:
+			r.ClientChecked(k.nowS, true)
+		case pausing:
 			k.nowS += 0.25
 			r.Woke(k.nowS)
 		default:

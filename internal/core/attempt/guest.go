@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -35,7 +36,7 @@ type guest struct {
 func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *fleet.Class, f *Forward) {
 	r.router, r.nowS, r.ArrivedS, r.progressS, r.entered = router, nowS, nowS, nowS, true
 	r.guest = &guest{terms: f.Terms(), byS: nowS + f.DecideS, run: f.Run, join: f.Join}
-	r.progress = Progress{Model: f.Begun, Tokens: f.Tokens, PromptTokens: f.CountedTokens}
+	r.progress = event.Progress{Model: f.Begun, Tokens: f.Tokens, PromptTokens: f.CountedTokens}
 	r.Spec = Spec{
 		Class: cmp.Or(class, &fleet.Class{}), Adapter: f.Adapter, PromptTokens: f.PromptTokens, MaxTokens: f.MaxTokens, Choices: f.Choices,
 		Batch: f.Batch, Prompts: f.Prompts, Chain: f.Chain, Traits: f.Traits, Conversation: f.Conversation, Returning: f.Returning,

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
 )
@@ -60,7 +61,7 @@ func (r *Request) workerFailed() {
 }
 
 // fetchFailed reports whether a decoder's failure may be that of fetching the context, as when the worker has died since its reply.
-func (r *Request) fetchFailed(failure *Failure, progress *Progress) bool {
+func (r *Request) fetchFailed(failure *event.Failure, progress *event.Progress) bool {
 	began := failure.Worked || progress.Tokens > r.progress.Tokens
 	return r.WorkerReserved() && !failure.AtWorker && !began && (failure.Cause == fleet.CauseErrored || failure.Cause == fleet.CausePrefillFailed)
 }

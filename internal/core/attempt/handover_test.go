@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -28,10 +29,10 @@ func newSiteWithWorkers(revision string) *site {
 const handoverS = 0.2
 
 // placeBothLegs drives a request until it streams or ends. Every decoder admits it, and wants a worker if it may have one.
-func (s *site) placeBothLegs(r *attempt.Request, atWorkers fleet.Refusal) {
-	for r.State == attempt.Proposing || r.State == attempt.Pausing {
+func (s *site) placeBothLegs(r *request, atWorkers fleet.Refusal) {
+	for r.State == proposing || r.State == pausing {
 		switch {
-		case r.State == attempt.Pausing:
+		case r.State == pausing:
 			s.nowS += r.Wait.LeastS
 			r.Woke(s.nowS)
 		case r.Proposal.Prefill:
@@ -52,14 +53,14 @@ func TestBothReservationsComeBeforeTheCommit(t *testing.T) {
 	require.True(t, r.Proposal.Workers)
 	r.Replied(s.nowS, &wire.Reply{Run: 77, Model: big, HandoverS: handoverS})
 
-	require.Equal(t, attempt.Proposing, r.State)
+	require.Equal(t, proposing, r.State)
 	assert.True(t, r.Reserved() && r.Proposal.Prefill && !r.Accepted())
 	assert.Contains(t, r.Gate.Name, "worker")
 	assert.Less(t, r.Proposal.FirstLeftS, leftS-handoverS)
 	assert.Zero(t, r.Proposal.Key)
 
 	s.reply(r, fleet.Admitted)
-	require.Equal(t, attempt.Streaming, r.State)
+	require.Equal(t, streaming, r.State)
 	assert.True(t, r.WorkerReserved())
 	assert.Equal(t, wire.Pointer{Gate: decoder, Run: 77, Model: big}, r.Source)
 }
@@ -79,7 +80,7 @@ func TestADecoderReadsThePromptIfNoWorkerCan(t *testing.T) {
 		s := newSiteWithWorkers(c.revision)
 		r := s.begin(c.spec)
 		s.placeBothLegs(r, c.atWorkers)
-		assert.Equal(t, attempt.Streaming, r.State, name)
+		assert.Equal(t, streaming, r.State, name)
 		assert.False(t, r.WorkerReserved() || r.Proposal.Workers, name)
 	}
 }
@@ -88,25 +89,25 @@ func TestAWorkersFailureIsNotBlamedOnTheDecoder(t *testing.T) {
 	s := newSiteWithWorkers("")
 	r := s.begin(attempt.Spec{PromptTokens: 1000})
 	s.placeBothLegs(r, fleet.Admitted)
-	decoder, worker := r.Gate, r.Worker().Gate
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken, AtWorker: true}, attempt.Progress{})
+	decoder, worker := r.Gate, r.Relay.Worker.Gate
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkBroken, AtWorker: true}, event.Progress{})
 	assert.False(t, r.Reserved() || r.WorkerReserved())
 	assert.False(t, s.Reach.IsDown(decoder))
 
 	s.placeBothLegs(r, fleet.Admitted)
-	require.Equal(t, attempt.Streaming, r.State)
-	assert.NotEqual(t, worker, r.Worker().Gate)
+	require.Equal(t, streaming, r.State)
+	assert.NotEqual(t, worker, r.Relay.Worker.Gate)
 }
 
 func TestARequestWhosePromptWasReadIsNeverRefused(t *testing.T) {
 	s := newSiteWithWorkers("")
 	r := s.begin(attempt.Spec{PromptTokens: 1000})
 	s.placeBothLegs(r, fleet.Admitted)
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, attempt.Progress{})
-	for r.State == attempt.Proposing {
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}, event.Progress{})
+	for r.State == proposing {
 		s.reply(r, fleet.RefusedBatch)
 	}
-	assert.Equal(t, attempt.Pausing, r.State)
+	assert.Equal(t, pausing, r.State)
 }
 
 func TestFetchesThatAlwaysFailEndInAnAnswer(t *testing.T) {
@@ -115,10 +116,10 @@ func TestFetchesThatAlwaysFailEndInAnAnswer(t *testing.T) {
 	for range 2 {
 		s.placeBothLegs(r, fleet.Admitted)
 		require.True(t, r.WorkerReserved())
-		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseErrored, Explained: true}, attempt.Progress{})
+		r.Failed(s.nowS, event.Failure{Cause: fleet.CauseErrored, Explained: true}, event.Progress{})
 	}
 	s.placeBothLegs(r, fleet.Admitted)
-	assert.Equal(t, attempt.Streaming, r.State)
+	assert.Equal(t, streaming, r.State)
 	assert.False(t, r.WorkerReserved())
 }
 
@@ -126,7 +127,7 @@ func TestSilentWorkersCostARequestOneWaitEachAndLaterOnesNone(t *testing.T) {
 	s := newSiteWithWorkers("")
 	waits := func() (count int) {
 		r := s.begin(attempt.Spec{PromptTokens: 1000})
-		for r.State == attempt.Proposing {
+		for r.State == proposing {
 			require.Less(t, r.Wait.LeastS, 0.5, "a decoder can read the prompt, so a silent worker makes no search patient")
 			switch {
 			case r.Proposal.Prefill:
@@ -138,7 +139,7 @@ func TestSilentWorkersCostARequestOneWaitEachAndLaterOnesNone(t *testing.T) {
 				s.reply(r, fleet.Admitted)
 			}
 		}
-		require.Equal(t, attempt.Streaming, r.State)
+		require.Equal(t, streaming, r.State)
 		return count
 	}
 	assert.Equal(t, []int{4, 0}, []int{waits(), waits()})

@@ -23,7 +23,7 @@ type heirSearch struct {
 // listHeirs begins a search, if the last miss calls for one.
 func (r *Request) listHeirs() {
 	absent := r.fate == Void || r.fate == Lost || r.fate == Silent
-	runsAgain := r.succeeds() && !r.progress.Stranded
+	runsAgain := r.succeeds() && !r.progress.CannotContinue
 	if r.record.Finished && r.missed.Site == "" && absent && !runsAgain && (!r.again || r.nowS >= r.heirsS+heirsEveryS) {
 		r.heirs, r.heirsS, r.makerAway = r.router.Heirs(r.Key, r.missed.Gate), r.nowS, false
 		if r.record.Copies >= HomeCopies {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
@@ -80,12 +79,12 @@ func TestARouterThatStaysCutOffLetsGoOfAClientThatCannotResume(t *testing.T) {
 	c := w.addClient(0, false)
 	w.pass(1)
 	first, cutS := c.current, w.nowS
-	first.NeverResumes = true
+	first.machine.NeverResumes = true
 	w.schedule(0, 1000, tableFaults[0])
 	for _, g := range w.gates {
 		g.cutOff[first.router]++
 	}
-	for first.State != attempt.Ended && w.nowS < cutS+60 {
+	for first.State != ended && w.nowS < cutS+60 {
 		w.step()
 	}
 	require.Equal(t, wire.Interrupted, first.End.Outcome)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -44,14 +45,14 @@ func TestBrokenConnectionsFailARequestOnlyIfItsGatesDieOrTheyBreakAtOnce(t *test
 	} {
 		k := newSite(20, 1)
 		r, runs, streams := k.begin(attempt.Spec{Key: c.key}), []wire.RunID{}, 0
-		for r.State != attempt.Ended && streams < 100 {
+		for r.State != ended && streams < 100 {
 			switch {
-			case r.State == attempt.Proposing:
+			case r.State == proposing:
 				k.reply(r, fleet.Admitted)
-			case r.State == attempt.Streaming:
+			case r.State == streaming:
 				k.nowS += c.everyS
 				runs, streams = append(runs, r.Source.Run), streams+1
-				r.Failed(k.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken}, attempt.Progress{})
+				r.Failed(k.nowS, event.Failure{Cause: fleet.CauseLinkBroken}, event.Progress{})
 			case c.dies:
 				r.Unanswered(k.nowS, reach.DialRefused)
 			default:
@@ -71,8 +72,8 @@ func TestAProposalWhoseConnectionBreaksIsMadeAgain(t *testing.T) {
 	s := newSite(1, 1)
 	r := s.begin(attempt.Spec{PromptTokens: 100})
 	r.Unanswered(s.nowS, reach.LinkBroken)
-	require.Equal(t, attempt.Proposing, r.State)
+	require.Equal(t, proposing, r.State)
 	s.reply(r, fleet.Admitted)
-	assert.Equal(t, attempt.Streaming, r.State)
+	assert.Equal(t, streaming, r.State)
 	assert.Zero(t, s.Reach.Down())
 }

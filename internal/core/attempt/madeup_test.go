@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
@@ -14,10 +15,10 @@ import (
 
 // goesFirst reports whether a resumed request comes before new work, given the fate of the run that it names.
 func (s *site) goesFirst(t *testing.T, fate wire.Fate) bool {
-	r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true)}}
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: wire.NewHandle("gate-1", 7)})
+	r := &request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true)}}
+	r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5, Handle: wire.NewHandle("gate-1", 7)})
 	r.Attached(s.nowS, wire.Attached{Fate: fate})
-	require.Equal(t, attempt.Proposing, r.State)
+	require.Equal(t, proposing, r.State)
 	return r.Proposal.Recovery
 }
 

@@ -3,6 +3,7 @@ package attempt
 import (
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt/gap"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -64,7 +65,7 @@ func (r *Request) couldComeBack() bool { return LeastPeerSilenceS+r.readingS() <
 
 // readingS is how long it takes to find an empty instance of this site, and have it read the prompt.
 func (r *Request) readingS() float64 {
-	return Need{profile: r.router.profileOf(r.Class.Pools[0])}.restartS(r.PromptTokens)
+	return gap.Need{Profile: r.router.profileOf(r.Class.Pools[0])}.RestartS(r.PromptTokens)
 }
 
 // profileOf is that of an instance of a pool, or nil if it has none.
@@ -80,5 +81,5 @@ func (rt *Router) profileOf(pool fleet.Pool) *model.Profile {
 // needsItsCache reports whether a moved answer can be on time only at the instance that caches it, and has time to ask that again.
 func (r *Request) needsItsCache() bool {
 	const cachedS = 0.5 // to read the turns that it lacks
-	return r.progress.Model != nil && r.readingS() > hopelessS && r.waitedS()+slackPauseS+cachedS < fleet.RecoveryGapS
+	return r.progress.Model != nil && r.readingS() > gap.HopelessS && r.waitedS()+slackPauseS+cachedS < fleet.RecoveryGapS
 }

@@ -7,43 +7,44 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
-func (s *site) refuseAll(r *attempt.Request) {
-	for r.State == attempt.Proposing {
+func (s *site) refuseAll(r *request) {
+	for r.State == proposing {
 		s.reply(r, fleet.RefusedPrefill)
 	}
 }
 
 // moveInFullPool starts an answer at a site that sends nothing away, and has its engine fail while no other has room.
-func moveInFullPool(spec attempt.Spec) (*site, *attempt.Request) {
+func moveInFullPool(spec attempt.Spec) (*site, *request) {
 	s := newSender()
 	s.sendAway(0, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: ample})
 	r := s.begin(spec)
 	s.reply(r, fleet.Admitted)
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, attempt.Progress{Model: &big, Tokens: 5})
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseEngineFailed}, event.Progress{Model: &big, Tokens: 5})
 	s.refuseAll(r)
 	return s, r
 }
 
 func TestAMovedAnswerThatFindsNoRoomTriesAPeerBeforeItWaits(t *testing.T) {
 	s, r := moveInFullPool(anywhere)
-	require.Equal(t, []any{attempt.Forwarding, east.Site, 5}, []any{r.State, r.Site(), r.Forward.Tokens})
+	require.Equal(t, []any{forwarding, east.Site, 5}, []any{r.State, r.Site(), r.Forward.Tokens})
 	r.Forwarded(s.nowS, wire.Verdict{Refusal: fleet.RefusedBatch})
 	s.refuseAll(r)
-	require.Equal(t, attempt.Pausing, r.State)
+	require.Equal(t, pausing, r.State)
 
 	s.nowS += 0.2
 	r.Woke(s.nowS)
 	s.refuseAll(r)
-	require.Equal(t, attempt.Forwarding, r.State, "a peer that was full is asked again")
+	require.Equal(t, forwarding, r.State, "a peer that was full is asked again")
 	assert.True(t, newHost().host(south.Site, r.Forward).Proposal.Packed)
 
 	_, pinned := moveInFullPool(attempt.Spec{PromptTokens: 100})
-	assert.Equal(t, attempt.Pausing, pinned.State)
+	assert.Equal(t, pausing, pinned.State)
 }
 
 func TestAnAnswerThatLeavesASilentPeerTriesNoOtherThatIsSilent(t *testing.T) {
@@ -51,8 +52,8 @@ func TestAnAnswerThatLeavesASilentPeerTriesNoOtherThatIsSilent(t *testing.T) {
 	r := s.begin(anywhere)
 	r.Forwarded(s.nowS, wire.Verdict{Model: big})
 	s.nowS += wire.LeastPeerSilenceS - wire.PeerPingS
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 5})
-	assert.Equal(t, attempt.Proposing, r.State)
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 5})
+	assert.Equal(t, proposing, r.State)
 }
 
 // newSlowSender has an engine that can read 2,000 tokens again within the recovery gap, but not 6,000.
@@ -68,7 +69,7 @@ func TestAConversationTooLongToTakeBackLeavesLast(t *testing.T) {
 	leaves := func(promptTokens int, contextShare float32) bool {
 		away := &plan.Away{Share: 1, ContextShare: contextShare, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}
 		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
-		return s.begin(attempt.Spec{PromptTokens: promptTokens, MayRunIn: fleet.Anywhere, Returning: true}).State == attempt.Forwarding
+		return s.begin(attempt.Spec{PromptTokens: promptTokens, MayRunIn: fleet.Anywhere, Returning: true}).State == forwarding
 	}
 	assert.Equal(t, []bool{true, false, true}, []bool{leaves(2000, 0), leaves(6000, 0), leaves(6000, 1)})
 }
@@ -86,7 +87,7 @@ func TestPromptsTooLongToTakeBackLeaveOnlyOnceAllOthersDo(t *testing.T) {
 		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Away: map[fleet.Pool]*plan.Away{fleet.Large: away}}})
 		leaving := func(promptTokens int) (share float64) {
 			for range 1000 {
-				if s.begin(attempt.Spec{PromptTokens: promptTokens, MayRunIn: fleet.Anywhere}).State == attempt.Forwarding {
+				if s.begin(attempt.Spec{PromptTokens: promptTokens, MayRunIn: fleet.Anywhere}).State == forwarding {
 					share += 0.001
 				}
 			}

@@ -56,7 +56,6 @@ const (
 	KeyReused          = wire.KeyReused
 	Interrupted        = wire.Interrupted
 	Failed             = wire.Failed
-	Stranded           = wire.Stranded
 	CutOffReason       = wire.CutOffReason
 	StoppingReason     = wire.StoppingReason
 )

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -33,7 +34,7 @@ func TestWaitingWorkAsksForALeaseBeforeItsTimeRunsOut(t *testing.T) {
 	assert.Empty(t, s.Report().Fleet.Unserved)
 	soon := s.send("b", attempt.Spec{MayWaitS: 3, MayRunIn: fleet.Anywhere})
 	s.send("a", attempt.Spec{MayWaitS: 3})
-	require.Equal(t, []attempt.State{attempt.Queued, attempt.Queued}, []attempt.State{r.State, soon.State})
+	require.Equal(t, []state{queued, queued}, []state{r.State, soon.State})
 	unserved := s.Report().Fleet.Unserved
 	require.Len(t, unserved, 1)
 	assert.InDelta(t, 1, unserved[0].Requests, 0)
@@ -55,14 +56,14 @@ func TestALargeBodyLeavesOnlyIfItCanCrossInTimeAndShunsNoPeer(t *testing.T) {
 func TestASiteWithAnotherRevisionGivesAResumedAnswerBackAtOnce(t *testing.T) {
 	s := newSite(3, 1)
 	s.changeInstances(func(_ int, in *plan.Instance) { in.Revision = "v2" })
-	r := &attempt.Request{Spec: attempt.Spec{
+	r := &request{Spec: attempt.Spec{
 		Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true), Repeated: true, Try: wire.Try{Call: 1},
 	}}
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &wire.Model{Pool: big.Pool, Name: big.Name, Revision: "v1"}, Handle: wire.NewHandle("gate-0", 1)})
+	r.Begin(s.nowS, s.Router, event.Progress{Model: &wire.Model{Pool: big.Pool, Name: big.Name, Revision: "v1"}, Handle: wire.NewHandle("gate-0", 1)})
 	r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
-	s.failAlways(r, attempt.Failure{}, 0)
+	s.failAlways(r, event.Failure{}, 0)
 	assert.Contains(t, r.End.Reason, attempt.NoHeirReason)
-	assert.Less(t, s.nowS-r.ArrivedS, 1.0)
+	assert.Less(t, s.nowS-r.Status().ArrivedS, 1.0)
 }
 
 func TestADeadPoolStillOverflowsOnceItsGatesHaveRestarted(t *testing.T) {
@@ -70,8 +71,8 @@ func TestADeadPoolStillOverflowsOnceItsGatesHaveRestarted(t *testing.T) {
 	for _, each := range []*site{s, h} {
 		each.changeInstances(func(_ int, in *plan.Instance) { in.Revision = "@v1" })
 	}
-	require.Equal(t, attempt.Proposing, h.host(south.Site, s.begin(anywhere).Forward).State)
+	require.Equal(t, proposing, h.host(south.Site, s.begin(anywhere).Forward).State)
 	s.changeInstances(func(int, *plan.Instance) {}) // a new gate learns the revision only from a live engine
 	state := h.host(south.Site, s.begin(anywhere).Forward).State
-	knownbug.Expect(t, "LA3", func(t knownbug.T) { assert.Equal(t, attempt.Proposing, state) })
+	knownbug.Expect(t, "LA3", func(t knownbug.T) { assert.Equal(t, proposing, state) })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -35,11 +36,11 @@ func TestTheNetworkIsTakenFromTheTimeLeft(t *testing.T) {
 
 	s.hear(25, 0.2)
 	r = s.begin(attempt.Spec{Key: wire.Key{1}})
-	require.Equal(t, attempt.Proposing, r.State, "it is distance")
+	require.Equal(t, proposing, r.State, "it is distance")
 	assert.InDelta(t, r.Class.FirstS-3*0.2, r.Proposal.FirstLeftS, 1e-6)
 
 	r = s.begin(attempt.Spec{})
-	for r.State == attempt.Proposing {
+	for r.State == proposing {
 		s.reply(r, fleet.RefusedPrefill)
 	}
 	assert.Equal(t, wire.Busy, r.End.Outcome, "a nearer router would have more time")
@@ -80,7 +81,7 @@ func TestAMovedAnswerIsLateIfItsGapPassesTheRecoveryGap(t *testing.T) {
 		r := s.begin(attempt.Spec{})
 		s.reply(r, fleet.Admitted)
 		r.Delivered(s.nowS+0.1, 0, 1, 0, false)
-		r.Failed(s.nowS+0.2, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 1})
+		r.Failed(s.nowS+0.2, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 1})
 		r.Delivered(s.nowS+0.1+gapS, 0, 2, 0, false)
 		r.Finished()
 		assert.Equal(t, late, s.Tally.Late, "after a gap of %v s", gapS)
@@ -91,10 +92,10 @@ func TestANewRequestPassesOverGatesThatLosePackets(t *testing.T) {
 	lossy := &wire.Reply{Model: big, Loss: reach.LossReport{Gate: true}}
 	proposalsUntilRun := func(s *site) (proposals int) {
 		r := s.begin(attempt.Spec{})
-		for ; r.State == attempt.Proposing; proposals++ {
+		for ; r.State == proposing; proposals++ {
 			r.Replied(s.nowS, lossy)
 		}
-		require.Equal(t, attempt.Streaming, r.State, "loss refuses nobody")
+		require.Equal(t, streaming, r.State, "loss refuses nobody")
 		return proposals
 	}
 	s := newSite(20, 1)
@@ -103,7 +104,7 @@ func TestANewRequestPassesOverGatesThatLosePackets(t *testing.T) {
 	r.Replied(s.nowS, lossy)
 	assert.False(t, r.Reserved())
 	s.reply(r, fleet.Admitted)
-	assert.Equal(t, attempt.Streaming, r.State)
+	assert.Equal(t, streaming, r.State)
 	assert.NotEqual(t, first, r.Gate)
 
 	assert.Equal(t, 2, proposalsUntilRun(newSite(1, 1)), "there is no other")
@@ -132,7 +133,7 @@ func TestARouterIsDistantOnlyForTroubleThatItsGatesShare(t *testing.T) {
 }
 
 func TestANewRequestPassesOverAGateThatIsFarSlowerToReachThanTheRest(t *testing.T) {
-	for tookS, want := range map[float64]attempt.State{0.05: attempt.Streaming, 0.14: attempt.Proposing} {
+	for tookS, want := range map[float64]state{0.05: streaming, 0.14: proposing} {
 		s := newSite(20, 1)
 		s.hear(10, 0.001)
 		r := s.begin(attempt.Spec{PromptTokens: 100})

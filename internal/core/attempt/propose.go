@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 const (
@@ -99,9 +100,9 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 func (r *Request) start(why goal) {
 	r.goal, r.worker, r.workersFull = why, nil, false
 	switch {
-	case r.progress.Stranded:
+	case r.progress.CannotContinue:
 		if !r.seekAway() && !r.interrupt() { // the run that could finish it may be alive, beyond this router's reach
-			r.end(Stranded, "")
+			r.end(wire.CannotContinue, "")
 		}
 	case r.standing < committed && r.router.Senses.Refuses():
 		r.noRoom(fleet.RefusedBusy)

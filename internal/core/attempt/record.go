@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -23,8 +24,6 @@ const (
 
 // recording is a request's dealings with its key's record.
 type recording struct {
-	// BlindS is how long the table has not answered the request. Before Begin, the shell sets what its client says of earlier tries.
-	BlindS float64
 	// left has the runs that the request has reserved or read, and given up. Its next run may take the place of any of them.
 	left []RunID
 	// from is the one of them that the record is thought to name. If it is 0, the next reservation claims the key.
@@ -229,7 +228,7 @@ func (r *Request) MustFinish(last bool) bool {
 }
 
 // Finish asks the table to make Source the key's answer for good. The client has so much of it.
-func (r *Request) Finish(nowS float64, progress Progress) {
+func (r *Request) Finish(nowS float64, progress event.Progress) {
 	r.nowS, r.wholeS, r.progress, r.reservation, r.finishing = nowS, nowS, progress, nil, true
 	if r.peer != nil {
 		heirs := r.router.Heirs(r.Key, reach.Gate{})

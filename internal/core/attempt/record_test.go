@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -32,10 +33,10 @@ func (w *world) once(c *client) (end wire.End, tookS float64) {
 		w.step()
 	}
 	try := c.current
-	for try.State != attempt.Ended {
+	for try.State != ended {
 		w.step()
 	}
-	return try.End, w.nowS - try.ArrivedS
+	return try.End, w.nowS - try.Status().ArrivedS
 }
 
 func TestARepeatWaitsForTheSilentGateOfAFinishedAnswerAndNeverRunsAnew(t *testing.T) {
@@ -265,13 +266,13 @@ func TestAPrivateKeyGoesOnFromItsTextUnlessItsHandleLeadsToItsRun(t *testing.T) 
 		"its gate has restarted":     {wire.NewHandle("gate-1", 7), wire.Lost, true},
 	} {
 		s := newSite(3, 1)
-		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true)}}
-		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Handle: c.handle})
+		r := &request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true)}}
+		r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5, Handle: c.handle})
 		if c.fate != 0 {
 			require.Equal(t, wire.Pointer{Gate: reach.Gate{Name: "gate-1"}, Run: 7}, r.Source, name)
 			r.Attached(s.nowS, wire.Attached{Fate: c.fate})
 		}
-		require.Equal(t, attempt.Proposing, r.State, name)
+		require.Equal(t, proposing, r.State, name)
 		assert.Equal(t, 5, r.Proposal.Generated, name)
 		assert.Equal(t, c.recovery, r.Proposal.Recovery, "%s: only a run that may have been lost comes before new work", name)
 	}
@@ -302,7 +303,7 @@ func TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum(t *testing.T) {
 }
 
 func TestARepeatWithNoTextIsNotBoundToWeightsThatHaveBeenReplaced(t *testing.T) {
-	for revision, want := range map[string]attempt.State{big.Revision: attempt.Streaming, "replaced": attempt.Proposing} {
+	for revision, want := range map[string]state{big.Revision: streaming, "replaced": proposing} {
 		s := newSite(3, 1)
 		r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true})
 		record := keytable.Record{Run: 7, Turn: 1, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
@@ -332,13 +333,13 @@ func TestAClientThatWaitedOutAKeysRecordGetsNoOtherAnswer(t *testing.T) {
 func TestALoneClientThatResumesUnderAnotherNameIsNotKeptWaiting(t *testing.T) {
 	for _, by := range []wire.Try{{Number: 77}, {Call: 5, Number: 1}} {
 		s := newSite(3, 1)
-		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}}}
-		r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+		r := &request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}}}
+		r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5})
 		record := keytable.Record{Run: 7, Turn: 1, By: by, AgeS: 4, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
 		assert.False(t, r.Attach.Yields)
 		r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
-		assert.Equal(t, attempt.Proposing, r.State)
+		assert.Equal(t, proposing, r.State)
 	}
 }
 
@@ -369,9 +370,9 @@ func TestAHolderWhoseRouterWasPausedPastItsRecordGetsNoOtherAnswer(t *testing.T)
 	r := s.begin(attempt.Spec{Key: wire.Key{1}})
 	s.reply(r, fleet.Admitted)
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: r.Op.Run, Turn: 1}})
-	require.Equal(t, attempt.Streaming, r.State)
+	require.Equal(t, streaming, r.State)
 	s.nowS += keytable.KeepS + 20
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{})
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{})
 	s.reply(r, fleet.Admitted)
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	assert.Equal(t, wire.Failed, r.End.Outcome)
@@ -394,8 +395,8 @@ func TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull(t *te
 	s := newSite(3, 1)
 	s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
 	r := s.begin(attempt.Spec{Key: wire.Key{2}})
-	for s.nowS += r.Class.FirstS / 3; r.State != attempt.Ended; {
-		if r.State == attempt.Consulting {
+	for s.nowS += r.Class.FirstS / 3; r.State != ended; {
+		if r.State == consulting {
 			r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 		} else {
 			s.reply(r, fleet.RefusedPrefill)
@@ -407,7 +408,7 @@ func TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull(t *te
 func TestRoomThatWaitsForTheTableIsNotCalledFull(t *testing.T) {
 	s := newSite(3, 1)
 	r := s.begin(attempt.Spec{Key: wire.Key{2}})
-	for r.State == attempt.Proposing {
+	for r.State == proposing {
 		s.reply(r, fleet.RefusedPrefill)
 	}
 	s.nowS += 0.5
@@ -417,10 +418,9 @@ func TestRoomThatWaitsForTheTableIsNotCalledFull(t *testing.T) {
 }
 
 func TestARepeatRunsAfterALongWaitOnlyIfTheTablesTimeStoodStill(t *testing.T) {
-	for recentS, want := range map[uint32]attempt.State{0: attempt.Ended, 31: attempt.Ended, 65: attempt.Proposing} {
+	for recentS, want := range map[uint32]state{0: ended, 31: ended, 65: proposing} {
 		s := newSite(3, 1)
-		r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true})
-		r.BlindS = 35
+		r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true, BlindS: 35})
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent, RecentS: recentS})
 		assert.Equal(t, want, r.State, recentS)
 	}

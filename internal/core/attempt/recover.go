@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -33,19 +34,6 @@ const (
 	// maxDeadEngines in a row are taken for a dead pool. Finding each of a large pool's would outlast the first heartbeat.
 	maxDeadEngines = 12
 )
-
-// Failure is how a run ended short of a whole answer.
-type Failure struct {
-	Cause fleet.Cause
-	// Unstarted says that the engine did no work for the request.
-	Unstarted bool
-	// Explained says that the engine gave a reason, and PastContext that the reason was the request's length.
-	Explained, PastContext bool
-	// Worked says that the engine made tokens, though they may have been held back from the client.
-	Worked bool
-	// AtWorker says that it is the prefill worker's run, or the link to its gate, that has failed.
-	AtWorker bool
-}
 
 // recovery is what a request's failed runs have taught it.
 type recovery struct {
@@ -100,7 +88,7 @@ func (r *Request) Advanced(nowS float64) {
 
 // Failed says that the stream has ended early, with so much of the answer sent. The shell also ends a stream that has had no token
 // once its gate is Beyond the island, as a broken link: the commit was probably lost, which the link could take 2 s to show.
-func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
+func (r *Request) Failed(nowS float64, failure event.Failure, progress event.Progress) {
 	stub := progress.Tokens-r.progress.Tokens < stubTokens
 	if !stub {
 		r.strikes = 0
@@ -122,7 +110,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	case r.fetchFailed(&failure, &progress):
 		r.failedFetches++
 		r.forgetReader()
-		failure = Failure{Cause: fleet.CausePrefillFailed}
+		failure = event.Failure{Cause: fleet.CausePrefillFailed}
 	case r.WorkerReserved(): // the worker may have read the prompt, whatever the decoder did
 		r.raise(worked)
 	}
@@ -137,7 +125,7 @@ func (r *Request) Failed(nowS float64, failure Failure, progress Progress) {
 	}
 	switch {
 	case cause == fleet.CauseRejected && !r.mayFitElsewhere(failure.PastContext),
-		cause == fleet.CauseErrored && (max(r.errors, r.drops) >= maxTurnDowns || progress.Stranded && failure.Explained):
+		cause == fleet.CauseErrored && (max(r.errors, r.drops) >= maxTurnDowns || progress.CannotContinue && failure.Explained):
 		r.end(Rejected, "")
 		return
 	case failure.Unstarted:
@@ -175,7 +163,7 @@ func (r *Request) rejoinedFailedRun() bool {
 
 // failedAgain is for a run whose failure the request has had before. A key's clients take such a run over from each other while
 // they wait for room. That is no new failure, and their wait does not begin again.
-func (r *Request) failedAgain(nowS float64, progress Progress) {
+func (r *Request) failedAgain(nowS float64, progress event.Progress) {
 	r.nowS, r.progress = nowS, progress
 	r.leaveSource()
 	if r.restartS == 0 { // the run had started nothing, and no wait has begun

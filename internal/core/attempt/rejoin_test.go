@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -16,7 +18,7 @@ import (
 )
 
 // resetLink refuses a stranded answer's connections for a time, while the plan gives every gate one role.
-func resetLink(cause fleet.Cause, try wire.Try, role plan.Role, forS float64) *attempt.Request {
+func resetLink(cause fleet.Cause, try wire.Try, role plan.Role, forS float64) *request {
 	s := newSite(3, 1)
 	r := s.begin(attempt.Spec{Key: wire.Key{2}.WithPrivate(true), Try: try})
 	s.reply(r, fleet.Admitted)
@@ -24,17 +26,17 @@ func resetLink(cause fleet.Cause, try wire.Try, role plan.Role, forS float64) *a
 		s.SetPlan(plan.Held{Plan: &plan.Plan{Numbering: 1, Roles: []plan.Role{role, role, role}}, MadeAtS: s.nowS})
 	}
 	replan()
-	r.Failed(s.nowS, attempt.Failure{Cause: cause}, attempt.Progress{Model: &big, Tokens: 5, Stranded: true})
+	r.Failed(s.nowS, event.Failure{Cause: cause}, event.Progress{Model: &big, Tokens: 5, CannotContinue: true})
 	s.missFor(r, forS, reach.DialRefused, replan)
 	return r
 }
 
 // missFor has a request miss its gate for a time, and then join its run.
-func (s *site) missFor(r *attempt.Request, forS float64, found reach.Symptom, replan func()) {
-	for healS := s.nowS + forS; r.State == attempt.Attaching || r.State == attempt.Pausing; {
+func (s *site) missFor(r *request, forS float64, found reach.Symptom, replan func()) {
+	for healS := s.nowS + forS; r.State == attaching || r.State == pausing; {
 		replan()
 		switch {
-		case r.State == attempt.Pausing:
+		case r.State == pausing:
 			s.nowS += r.Wait.LeastS
 			r.Woke(s.nowS)
 		case s.nowS < healS:
@@ -48,10 +50,10 @@ func (s *site) missFor(r *attempt.Request, forS float64, found reach.Symptom, re
 func TestAnAnswerThatCannotMoveOutlivesABrokenLinkToASoundGate(t *testing.T) {
 	named := wire.Try{Call: 1, Number: 1}
 	for _, cause := range []fleet.Cause{fleet.CauseLinkBroken, fleet.CauseLinkSilent} {
-		assert.Equal(t, attempt.Streaming, resetLink(cause, wire.Try{}, plan.Open, 1.5).State)
+		assert.Equal(t, streaming, resetLink(cause, wire.Try{}, plan.Open, 1.5).State)
 		assert.Equal(t, wire.Interrupted, resetLink(cause, named, plan.Open, 1.5).End.Outcome)
-		assert.Equal(t, wire.Stranded, resetLink(cause, named, plan.Out, 1.5).End.Outcome)
-		assert.Equal(t, wire.Stranded, resetLink(cause, wire.Try{}, plan.Open, 60).End.Outcome)
+		assert.Equal(t, wire.CannotContinue, resetLink(cause, named, plan.Out, 1.5).End.Outcome)
+		assert.Equal(t, wire.CannotContinue, resetLink(cause, wire.Try{}, plan.Open, 60).End.Outcome)
 	}
 }
 
@@ -62,12 +64,12 @@ func TestAnAnswerThatCannotMoveOutlivesABrokenLinkAtAPeerOrWithNoController(t *t
 	}})
 	forward := newSender().begin(anywhere).Forward
 	forward.Run = 7
-	outlives := func(r *attempt.Request) {
+	outlives := func(r *request) {
 		h.reply(r, fleet.Admitted)
 		r.Advanced(h.nowS)
-		r.Failed(h.nowS, attempt.Failure{Cause: fleet.CauseLinkBroken}, attempt.Progress{Model: &big, Tokens: 5, Stranded: true})
+		r.Failed(h.nowS, event.Failure{Cause: fleet.CauseLinkBroken}, event.Progress{Model: &big, Tokens: 5, CannotContinue: true})
 		h.missFor(r, plan.StaleS+0.5, reach.DialRefused, func() {})
-		assert.Equal(t, attempt.Streaming, r.State)
+		assert.Equal(t, streaming, r.State)
 	}
 	outlives(h.host(south.Site, forward))
 	outlives(h.begin(attempt.Spec{Key: wire.Key{2}.WithPrivate(true)})) // the plan is stale by now
@@ -81,13 +83,13 @@ func TestARepeatHasEveryGateOfALargePeerAskedForItsAnswer(t *testing.T) {
 	r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true, MayRunIn: fleet.Anywhere})
 	copyAt := wire.PlaceOf(reach.Gate{Name: "gate-1"})
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: 7, Finished: true, Copies: wire.HomeCopies, Place: copyAt}})
-	for r.State == attempt.Attaching {
+	for r.State == attaching {
 		r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
 	}
 	asked := map[reach.Gate]bool{}
-	for r.State == attempt.Forwarding {
+	for r.State == forwarding {
 		guest := h.host(south.Site, r.Forward)
-		for guest.State == attempt.Attaching {
+		for guest.State == attaching {
 			asked[guest.Gate] = true
 			guest.Attached(h.nowS, wire.Attached{Fate: wire.Void})
 		}
@@ -101,9 +103,9 @@ func TestAnAnswerThatCannotMoveOutlivesAPauseOfItsGate(t *testing.T) {
 	s := newSite(3, 1)
 	r := s.begin(attempt.Spec{Key: wire.Key{2}.WithPrivate(true)})
 	s.reply(r, fleet.Admitted)
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 5, Stranded: true})
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 5, CannotContinue: true})
 	s.missFor(r, 5, reach.NoReply, func() {}) // no plan has the gate at work
-	assert.Equal(t, attempt.Streaming, r.State)
+	assert.Equal(t, streaming, r.State)
 }
 
 func TestARepeatWaitsForThePeerThatMadeItsAnswerOnceTheCopyAtHomeIsLost(t *testing.T) {
@@ -155,12 +157,14 @@ func TestAnAnswerThatWaitsToFinishHasItsTextProlonged(t *testing.T) {
 	r := s.begin(attempt.Spec{Key: wire.Key{1}})
 	s.reply(r, fleet.Admitted)
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: r.Op.Run, Turn: 1}})
-	r.Finish(s.nowS, attempt.Progress{})
+	r.Finish(s.nowS, event.Progress{})
 	told := 0
 	for range keytable.LeaseS {
 		s.nowS++
-		if gate, due := r.Keeper(s.nowS); due {
-			assert.Equal(t, r.Source.Gate, gate)
+		r.Consulted(s.nowS, keytable.Result{})
+		if r.Woke(s.nowS); r.prolonged != nil {
+			assert.Equal(t, action.ProlongText{Gate: r.Source.Gate, Run: r.Source.Run}, *r.prolonged)
+			r.prolonged = nil
 			told++
 		}
 	}
@@ -168,15 +172,15 @@ func TestAnAnswerThatWaitsToFinishHasItsTextProlonged(t *testing.T) {
 }
 
 // repeatWithPeersDown repeats an answer that cannot move, at a router whose link to the east comes back after a time.
-func repeatWithPeersDown(mayRunIn fleet.Residency, try wire.Try, downS float64) (r *attempt.Request, tookS float64) {
+func repeatWithPeersDown(mayRunIn fleet.Residency, try wire.Try, downS float64) (r *request, tookS float64) {
 	s := newSender()
 	s.LinkDown(east.Site)
 	s.LinkDown(west.Site)
-	r = &attempt.Request{Spec: anywhere}
+	r = &request{Spec: anywhere}
 	r.Class, r.Key, r.Seal, r.MayRunIn, r.Try = &fleet.DefaultClasses()[0], wire.Key{2}.WithPrivate(true), 1, mayRunIn, try
 	beganS := s.nowS
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5, Stranded: true, Handle: wire.NewHandle("afar", 7)})
-	for r.State == attempt.Pausing {
+	r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5, CannotContinue: true, Handle: wire.NewHandle("afar", 7)})
+	for r.State == pausing {
 		if s.nowS += r.Wait.LeastS; s.nowS >= beganS+downS {
 			s.LinkUp(east.Site, 0.02)
 		}
@@ -191,11 +195,11 @@ func TestARepeatThatCannotMoveWaitsForALinkToItsPeer(t *testing.T) {
 	assert.Equal(t, east.Site, found.Site())
 
 	lost, tookS := repeatWithPeersDown(fleet.Anywhere, wire.Try{}, 60)
-	assert.Equal(t, wire.Stranded, lost.End.Outcome)
+	assert.Equal(t, wire.CannotContinue, lost.End.Outcome)
 	assert.Less(t, tookS, 2.5)
 
 	pinned, tookS := repeatWithPeersDown(fleet.InSite, wire.Try{}, 0.5)
-	assert.Equal(t, wire.Stranded, pinned.End.Outcome)
+	assert.Equal(t, wire.CannotContinue, pinned.End.Outcome)
 	assert.Zero(t, tookS)
 }
 

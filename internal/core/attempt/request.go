@@ -2,6 +2,7 @@ package attempt
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
@@ -112,6 +113,8 @@ type Spec struct {
 	HomeContextTokens map[fleet.Pool]int
 	// WaitedS is how long the client says that it has gone without a token: for a repeat, or at routers that were busy.
 	WaitedS float64
+	// BlindS is how long the client says that the key table has not answered its earlier tries.
+	BlindS float64
 	// UnreadS is how long it lay on the router's host before it was begun, as in a stall. That counts only toward its being late.
 	UnreadS float64
 	// ClientQueue, if set, reads the present wait in the network between the router and this client. It must not wait.
@@ -124,25 +127,12 @@ type Spec struct {
 // Keyed reports whether the request has an idempotency key.
 func (s *Spec) Keyed() bool { return s.Key != Key{} }
 
-// Progress is how much of its answer a client has. The zero value is none.
-type Progress struct {
-	// Model is set once the client has any event, which binds the answer to it.
-	Model  *Model
-	Tokens int
-	// Handle is that of its last event.
-	Handle Handle
-	// PromptTokens is an engine's count of the prompt, or 0 if this router has had none.
-	PromptTokens int
-	// Stranded is set if no new run could carry on from here.
-	Stranded bool
-	// Finished is set if it lacks only the counts that close a stream.
-	Finished bool
-}
-
 // Request is one client's request at one router. Its exported fields are for the shell to read.
 type Request struct {
 	Spec
-	State State
+	// Router must be set before the first step.
+	Router *Router
+	State  State
 	// These say how to do what the state asks for.
 	Limit    int
 	Gate     reach.Gate
@@ -168,7 +158,7 @@ type Request struct {
 	nowS     float64
 	standing standing
 	goal     goal
-	progress Progress
+	progress event.Progress
 	// progressS is when the client last got anything, or came.
 	progressS float64
 	entered   bool
@@ -187,12 +177,13 @@ type Request struct {
 	seeking
 	copying
 	queueing
+	stepping
 	// guest is nil unless another site has forwarded the request.
 	guest *guest
 }
 
 // Begin finds the answer of a repeated request, or starts a new one.
-func (r *Request) Begin(nowS float64, router *Router, progress Progress) {
+func (r *Request) Begin(nowS float64, router *Router, progress event.Progress) {
 	r.router, r.nowS, r.progress, r.Resumed = router, nowS, progress, progress.Model != nil
 	r.ArrivedS, r.progressS, r.entered = nowS, nowS, r.Cap == 0
 	r.retries = r.Resumed || r.Repeated || r.Try.Call != 0

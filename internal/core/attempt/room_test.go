@@ -9,12 +9,13 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
-var engineFull = attempt.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}
+var engineFull = event.Failure{Cause: fleet.CauseOverloaded, Unstarted: true}
 
 func TestARequestIsRefusedOnceEveryEngineHasSaidThatItIsFull(t *testing.T) {
 	for seed := range uint64(20) {
@@ -33,7 +34,7 @@ func TestASearchTellsEachGateOfTheOthersOverdueAnswers(t *testing.T) {
 	s := newSite(4, 1)
 	r := s.begin(attempt.Spec{PromptTokens: 100})
 	asked, proposals := map[string]bool{}, 0
-	for ; r.State == attempt.Proposing; proposals++ {
+	for ; r.State == proposing; proposals++ {
 		asked[r.Gate.Name] = true
 		others := float32(len(asked) - 1)
 		assert.Equal(t, admit.Overdue{Answers: 3 * others, Usual: others}, r.Proposal.Peers)
@@ -48,23 +49,23 @@ func TestARequestThatNoEngineGotIsRefusedOnceItsPoolProvesDead(t *testing.T) {
 		s := newSite(2, 1)
 		r := s.begin(attempt.Spec{PromptTokens: 100})
 		s.reply(r, fleet.Admitted)
-		r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed, Unstarted: unstarted}, attempt.Progress{})
+		r.Failed(s.nowS, event.Failure{Cause: fleet.CauseEngineFailed, Unstarted: unstarted}, event.Progress{})
 		for _, refusal := range []fleet.Refusal{fleet.RefusedBatch, fleet.RefusedDown} {
-			if r.State == attempt.Pausing {
+			if r.State == pausing {
 				s.nowS += r.Wait.LeastS
 				r.Woke(s.nowS)
 			}
-			for r.State == attempt.Proposing {
+			for r.State == proposing {
 				s.reply(r, refusal)
 			}
 		}
-		require.Equal(t, unstarted, r.State == attempt.Withdrawing)
+		require.Equal(t, unstarted, r.State == withdrawing)
 		if unstarted {
 			r.Withdrawn(s.nowS, false)
-			for r.State == attempt.Proposing {
+			for r.State == proposing {
 				s.reply(r, fleet.RefusedDown)
 			}
-			assert.Equal(t, attempt.Pausing, r.State, "a client that has had a 200 is owed the wait")
+			assert.Equal(t, pausing, r.State, "a client that has had a 200 is owed the wait")
 		}
 	}
 }
@@ -73,45 +74,45 @@ func TestARequestFindsTheOneEngineThatIsNotFull(t *testing.T) {
 	for seed := range uint64(40) {
 		s := newSite(32, seed)
 		r := s.begin(attempt.Spec{PromptTokens: 100})
-		var progress attempt.Progress
+		var progress event.Progress
 		if moved := seed%2 == 1; moved {
-			progress = attempt.Progress{Model: &big, Tokens: 50}
+			progress = event.Progress{Model: &big, Tokens: 50}
 			s.reply(r, fleet.Admitted)
 			r.Advanced(s.nowS)
-			r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, progress)
+			r.Failed(s.nowS, event.Failure{Cause: fleet.CauseEngineFailed}, progress)
 		}
-		for r.State == attempt.Proposing && r.Gate.Name != "gate-5" {
+		for r.State == proposing && r.Gate.Name != "gate-5" {
 			s.reply(r, fleet.Admitted)
 			s.nowS += 0.003
 			r.Failed(s.nowS, engineFull, progress)
 		}
-		assert.Equal(t, attempt.Proposing, r.State, "seed %d", seed)
+		assert.Equal(t, proposing, r.State, "seed %d", seed)
 	}
 }
 
 func TestFullEnginesDoNotUseUpTheTimeForAFirstToken(t *testing.T) {
 	s := newSite(32, 1)
 	r := s.begin(attempt.Spec{PromptTokens: 100})
-	for r.State == attempt.Proposing {
-		assert.LessOrEqual(t, s.nowS+r.Proposal.FirstLeftS, r.ArrivedS+r.Class.FirstTokenS(100), "its target still holds")
+	for r.State == proposing {
+		assert.LessOrEqual(t, s.nowS+r.Proposal.FirstLeftS, r.Status().ArrivedS+r.Class.FirstTokenS(100), "its target still holds")
 		s.reply(r, fleet.Admitted)
 		s.nowS += 0.1
-		r.Failed(s.nowS, engineFull, attempt.Progress{})
+		r.Failed(s.nowS, engineFull, event.Progress{})
 	}
-	assert.Equal(t, attempt.Withdrawing, r.State)
-	assert.Less(t, s.nowS-r.ArrivedS, 0.7)
+	assert.Equal(t, withdrawing, r.State)
+	assert.Less(t, s.nowS-r.Status().ArrivedS, 0.7)
 }
 
 // One gate of two was found stopping or stopped a moment ago, and is back. Now the other is stopping, or full.
 func TestAGateThatHasRestartedIsAskedBeforeARefusal(t *testing.T) {
 	stopping := wire.Reply{Refusal: fleet.RefusedDown, Draining: true}
 	for name, c := range map[string]struct {
-		fail   func(s *site, r *attempt.Request)
+		fail   func(s *site, r *request)
 		silent bool
 	}{
-		"it was stopping": {func(s *site, r *attempt.Request) { r.Replied(s.nowS, &stopping) }, false},
-		"it had stopped":  {func(s *site, r *attempt.Request) { r.Unanswered(s.nowS, reach.DialRefused) }, false},
-		"it was silent":   {func(s *site, r *attempt.Request) { r.Unanswered(s.nowS, reach.NoReply) }, true},
+		"it was stopping": {func(s *site, r *request) { r.Replied(s.nowS, &stopping) }, false},
+		"it had stopped":  {func(s *site, r *request) { r.Unanswered(s.nowS, reach.DialRefused) }, false},
+		"it was silent":   {func(s *site, r *request) { r.Unanswered(s.nowS, reach.NoReply) }, true},
 	} {
 		for _, other := range []wire.Reply{stopping, {Refusal: fleet.RefusedBatch}} {
 			s := newSite(2, 1)
@@ -122,23 +123,23 @@ func TestAGateThatHasRestartedIsAskedBeforeARefusal(t *testing.T) {
 
 			r := s.begin(attempt.Spec{PromptTokens: 100})
 			require.NotEqual(t, restarted, r.Gate, name)
-			for r.State == attempt.Proposing && r.Gate != restarted {
+			for r.State == proposing && r.Gate != restarted {
 				r.Replied(s.nowS, &other)
 			}
-			assert.Equal(t, !c.silent || other.Draining, r.State == attempt.Proposing, name)
+			assert.Equal(t, !c.silent || other.Draining, r.State == proposing, name)
 		}
 	}
 }
 
 func TestAMovedAnswerThatEveryEngineTurnsDownEndsAfterTenMinutes(t *testing.T) {
 	s := newSite(2, 1)
-	r, progress := s.begin(attempt.Spec{PromptTokens: 100}), attempt.Progress{Model: &big, Tokens: 50}
+	r, progress := s.begin(attempt.Spec{PromptTokens: 100}), event.Progress{Model: &big, Tokens: 50}
 	s.reply(r, fleet.Admitted)
 	r.Advanced(s.nowS)
-	r.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseEngineFailed}, progress)
-	for r.State != attempt.Ended && s.nowS < r.ArrivedS+700 {
+	r.Failed(s.nowS, event.Failure{Cause: fleet.CauseEngineFailed}, progress)
+	for r.State != ended && s.nowS < r.Status().ArrivedS+700 {
 		s.nowS += 0.2
-		if r.State == attempt.Pausing {
+		if r.State == pausing {
 			r.Woke(s.nowS)
 			continue
 		}
@@ -146,5 +147,5 @@ func TestAMovedAnswerThatEveryEngineTurnsDownEndsAfterTenMinutes(t *testing.T) {
 		r.Failed(s.nowS, engineFull, progress)
 	}
 	assert.Equal(t, wire.Interrupted, r.End.Outcome)
-	assert.InDelta(t, 600, s.nowS-r.ArrivedS, 5)
+	assert.InDelta(t, 600, s.nowS-r.Status().ArrivedS, 5)
 }

@@ -72,6 +72,8 @@ type Router struct {
 	Stopping, Leaving bool
 	// Tally counts requests since the last Report.
 	Tally report.Router
+	// Hook, if set, sees every step of every request.
+	Hook Hook
 
 	random *rand.Rand
 	// held is the last plan.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -17,14 +18,14 @@ func TestARequestBringsDownAtMostSixMachines(t *testing.T) {
 			s := newSite(20, 1)
 			r := s.begin(attempt.Spec{PromptTokens: 100})
 			runs := 0
-			for r.State == attempt.Proposing && runs < 15 {
+			for r.State == proposing && runs < 15 {
 				s.reply(r, fleet.Admitted)
 				runs++
 				s.nowS++
 				gate := r.Gate
 				r.Advanced(s.nowS)
-				r.Failed(s.nowS, attempt.Failure{Cause: cause}, attempt.Progress{Model: &big, Tokens: 50 * runs})
-				if r.State == attempt.Attaching {
+				r.Failed(s.nowS, event.Failure{Cause: cause}, event.Progress{Model: &big, Tokens: 50 * runs})
+				if r.State == attaching {
 					r.Unanswered(s.nowS, reach.DialRefused)
 				}
 				if comesBack {

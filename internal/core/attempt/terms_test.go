@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -33,20 +33,20 @@ func TestAPromptStaysOnceItsKeyHasBeenPinned(t *testing.T) {
 	running.Forwarded(s.nowS, wire.Verdict{Model: big})
 	spec.Key = wire.Key{2}
 	claiming := s.begin(spec)
-	require.Equal(t, attempt.Consulting, claiming.State)
+	require.Equal(t, consulting, claiming.State)
 
 	inForce = fleet.InSite
-	running.Failed(s.nowS, attempt.Failure{Cause: fleet.CauseLinkSilent}, attempt.Progress{Model: &big, Tokens: 10})
-	assert.Equal(t, attempt.Proposing, running.State)
+	running.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 10})
+	assert.Equal(t, proposing, running.State)
 	assert.Empty(t, s.Census(east.Site))
 	claiming.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: claiming.Op.Run, Turn: 1}})
 	assert.Empty(t, claiming.Site())
 
 	inForce = fleet.Anywhere
-	for running.State == attempt.Proposing {
+	for running.State == proposing {
 		s.reply(running, fleet.RefusedBatch)
 	}
-	assert.Equal(t, attempt.Pausing, running.State, "its residency never widens again")
+	assert.Equal(t, pausing, running.State, "its residency never widens again")
 }
 
 func TestBothSitesCheckTheWeightsThatAGateNames(t *testing.T) {
@@ -60,7 +60,7 @@ func TestBothSitesCheckTheWeightsThatAGateNames(t *testing.T) {
 	assert.Equal(t, fleet.RefusedModel, verdict.Refusal)
 
 	r.Forwarded(s.nowS, wire.Verdict{Model: rolledOut})
-	assert.Equal(t, []any{attempt.Proposing, true}, []any{r.State, r.Accepted()})
+	assert.Equal(t, []any{proposing, true}, []any{r.State, r.Accepted()})
 }
 
 func TestAPeerIsAskedOnlyForRevisionsThatWouldServeAtHome(t *testing.T) {
@@ -94,7 +94,7 @@ func TestAPeerIsAskedOnlyForRevisionsThatWouldServeAtHome(t *testing.T) {
 }
 
 func TestAPeerWithAShorterContextTakesOnlyAnswersThatCannotOutgrowIt(t *testing.T) {
-	for maxTokens, want := range map[int]attempt.State{0: attempt.Ended, 4000: attempt.Ended, 200: attempt.Proposing} {
+	for maxTokens, want := range map[int]state{0: ended, 4000: ended, 200: proposing} {
 		h, spec := newHost(), anywhere
 		h.changeInstances(func(_ int, in *plan.Instance) { in.Profile.ContextTokens = 4096 })
 		spec.MaxTokens = maxTokens
@@ -103,10 +103,10 @@ func TestAPeerWithAShorterContextTakesOnlyAnswersThatCannotOutgrowIt(t *testing.
 }
 
 func TestARequestThatCrashesEnginesHasOneLimitInAWholeFleet(t *testing.T) {
-	crash := attempt.Failure{Cause: fleet.CauseEngineFailed}
+	crash := event.Failure{Cause: fleet.CauseEngineFailed}
 	s, crashed := newSender(), 0
 	r := s.begin(anywhere)
-	for r.State == attempt.Forwarding {
+	for r.State == forwarding {
 		h := newHost()
 		guest := h.host(south.Site, r.Forward)
 		there := len(h.failAlways(guest, crash, 0))
@@ -114,7 +114,7 @@ func TestARequestThatCrashesEnginesHasOneLimitInAWholeFleet(t *testing.T) {
 		crashed += there
 		verdict, _ := guest.TakeVerdict()
 		r.Forwarded(s.nowS, verdict)
-		r.PeerEnded(s.nowS, guest.End, attempt.Progress{})
+		r.PeerEnded(s.nowS, guest.End, event.Progress{})
 	}
 	assert.Equal(t, 6, crashed+len(s.failAlways(r, crash, 0)))
 	assert.Equal(t, wire.Failed, r.End.Outcome)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -25,10 +26,10 @@ func TestABatchGetsItsShareBesideKeysThatSendOneJobAtATime(t *testing.T) {
 	for _, renames := range []int{0, 1} {
 		s := newWaitingSite(&plan.Waiting{Paced: true, Share: 0.02})
 		s.sendBatch("batch", 500, job)
-		singles, sent := make([]*attempt.Request, 9), 0
+		singles, sent := make([]*request, 9), 0
 		for range 600 {
 			for i, r := range singles {
-				if r == nil || r.State != attempt.Queued {
+				if r == nil || r.State != queued {
 					sent++
 					singles[i] = s.send(fmt.Sprint(i, renames*sent), job)
 				}
@@ -57,10 +58,10 @@ func TestAKeyThatComesWhileAHigherPriorityIsServedIsNotBehindItsEquals(t *testin
 }
 
 func TestWorkThatWasNeverDoneHoldsUpNoOtherJob(t *testing.T) {
-	for name, end := range map[string]func(*attempt.Request, float64){
-		"cancelled": func(r *attempt.Request, _ float64) { r.Cancel() },
-		"rejected": func(r *attempt.Request, nowS float64) {
-			r.Failed(nowS, attempt.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, attempt.Progress{})
+	for name, end := range map[string]func(*request, float64){
+		"cancelled": func(r *request, _ float64) { r.Cancel() },
+		"rejected": func(r *request, nowS float64) {
+			r.Failed(nowS, event.Failure{Cause: fleet.CauseRejected, Explained: true, PastContext: true}, event.Progress{})
 		},
 	} {
 		s := newWaitingSite(heldBack)
@@ -69,12 +70,12 @@ func TestWorkThatWasNeverDoneHoldsUpNoOtherJob(t *testing.T) {
 		s.waiting = &plan.Waiting{Paced: true, Share: 0.02}
 		large := s.send("other", attempt.Spec{MayWaitS: 3600, PromptTokens: 4_000_000, Choices: 128, AgeS: 5})
 		s.waiting.Share = 1e-6
-		for large.State == attempt.Queued {
+		for large.State == queued {
 			s.run(attempt.QueueTickS)
 			s.waiting.Share *= 1.5
 		}
 		end(large, s.nowS)
-		require.Equal(t, attempt.Ended, large.State, name)
+		require.Equal(t, ended, large.State, name)
 		s.waiting.Share = 0.02
 		s.run(1)
 		before := s.started["jobs"]
@@ -126,7 +127,7 @@ func TestRoomInAFullPoolGoesToAKeysOldestJob(t *testing.T) {
 }
 
 func TestAWaitingJobFollowsAnEditOfItsClass(t *testing.T) {
-	calledAs := func(class *fleet.Class) (*waitingSite, *attempt.Request) {
+	calledAs := func(class *fleet.Class) (*waitingSite, *request) {
 		s := newWaitingSite(heldBack)
 		r := s.send("jobs", job)
 		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Version: plan.Version{Seq: 99}}})
@@ -142,7 +143,7 @@ func TestAWaitingJobFollowsAnEditOfItsClass(t *testing.T) {
 
 	class.Pools = []fleet.Pool{fleet.Small}
 	s, moved := calledAs(&class)
-	assert.Equal(t, attempt.Queued, moved.State, "its turn was for another pool")
+	assert.Equal(t, queued, moved.State, "its turn was for another pool")
 	assert.Equal(t, "batch", s.Report().Waiting.Backlog[0].Class)
 
 	s, removed := calledAs(nil)
@@ -161,7 +162,7 @@ func TestEachOfATenantsJobsWaitsAtItsOwnPriority(t *testing.T) {
 	for s.started["b"] < 9 {
 		s.run(attempt.QueueTickS)
 	}
-	assert.NotEqual(t, attempt.Queued, high.State)
+	assert.NotEqual(t, queued, high.State)
 	assert.Equal(t, 1, s.started["a"])
 }
 
@@ -215,7 +216,7 @@ func TestManyHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
 }
 
 // serveTick gives out one tick's turns. Gates have room for the requests that fits accepts.
-func (s *waitingSite) serveTick(fits func(*attempt.Request) bool) {
+func (s *waitingSite) serveTick(fits func(*request) bool) {
 	s.nowS += attempt.QueueTickS
 	s.TickQueues(s.nowS)
 	for _, r := range s.called {
@@ -239,7 +240,7 @@ func TestJobsThatNoGateTakesLeaveTheRoomAndThePowerToLowerOnes(t *testing.T) {
 			s.sendBatch("jobs", 100, low)
 			s.run(5)
 			for range 40 {
-				s.serveTick(func(r *attempt.Request) bool { return r.Choices < 64 })
+				s.serveTick(func(r *request) bool { return r.Choices < 64 })
 			}
 			assert.Equal(t, 100, s.started["jobs"], "%v, %d keys", waiting, highKeys)
 		}
@@ -256,7 +257,7 @@ func TestLowerJobsTakeNoRoomThatAHigherBacklogCouldUse(t *testing.T) {
 		for s.started["high"] < 10+int(100*freedATick) {
 			s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Version: plan.Version{Seq: s.ticks + 1}}})
 			places += freedATick
-			s.serveTick(func(*attempt.Request) bool {
+			s.serveTick(func(*request) bool {
 				fits := places >= 1
 				if fits {
 					places--
@@ -274,7 +275,7 @@ func TestLowerJobsLetRoomGatherForLargerHigherOnes(t *testing.T) {
 		s, wide, low := newWaitingSite(nil), job, job
 		s.refusal, wide.Choices, low.Choices, low.Tenant = fleet.RefusedBatch, 8, 1, admit.Tenant{Rank: 1}
 		s.sendBatch("jobs", 1000, low)
-		free, endsS := 20-heldPlaces, map[*attempt.Request]float64{}
+		free, endsS := 20-heldPlaces, map[*request]float64{}
 		for tick := range 1600 {
 			if tick == 200 {
 				s.refusal = fleet.RefusedBatch
@@ -288,7 +289,7 @@ func TestLowerJobsLetRoomGatherForLargerHigherOnes(t *testing.T) {
 					delete(endsS, r)
 				}
 			}
-			s.serveTick(func(r *attempt.Request) bool {
+			s.serveTick(func(r *request) bool {
 				if r.Choices > free {
 					return false
 				}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -90,13 +91,13 @@ func TestASecondClientStreamsNothingOfARunThatIsMovedAsItTakesOver(t *testing.T)
 	r := s.begin(attempt.Spec{Key: wire.Key{1}, Try: own, Repeated: true})
 	r.Consulted(s.nowS, recordOf(7, wire.Try{Call: 1, Number: 1}))
 	r.Attached(s.nowS, wire.Attached{Fate: wire.Joined, Model: big})
-	require.Equal(t, []any{attempt.Consulting, keytable.Renew}, []any{r.State, r.Op.Verb})
+	require.Equal(t, []any{consulting, keytable.Renew}, []any{r.State, r.Op.Verb})
 	r.Consulted(s.nowS, recordOf(7, own))
-	require.Equal(t, attempt.Pausing, r.State)
+	require.Equal(t, pausing, r.State)
 	s.nowS += r.Wait.LeastS
 	r.Woke(s.nowS)
 	r.Consulted(s.nowS, recordOf(8, wire.Try{Call: 1, Number: 2}))
-	require.Equal(t, []any{attempt.Attaching, wire.RunID(8), true}, []any{r.State, r.Attach.Run, r.Attach.Yields})
+	require.Equal(t, []any{attaching, wire.RunID(8), true}, []any{r.State, r.Attach.Run, r.Attach.Yields})
 }
 
 func TestAClientWithNoTextThatReconnectsLeavesTimeForAMoveOnlyOnce(t *testing.T) {
@@ -106,13 +107,13 @@ func TestAClientWithNoTextThatReconnectsLeavesTimeForAMoveOnlyOnce(t *testing.T)
 	record := keytable.Record{Run: 77, Turn: 1, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Held, Record: record})
 	leftS := 0.0
-	for steps := 0; r.State != attempt.Streaming; steps++ {
+	for steps := 0; r.State != streaming; steps++ {
 		require.Less(t, steps, 10)
 		switch r.State {
-		case attempt.Attaching:
+		case attaching:
 			leftS += r.Attach.GraceS
 			r.Attached(s.nowS, wire.Attached{Fate: wire.Joined, Model: big})
-		case attempt.Pausing:
+		case pausing:
 			leftS += r.Wait.LeastS
 			r.Woke(s.nowS)
 		default:
@@ -147,7 +148,7 @@ func TestTwoClientsThatWaitForRoomCountTheirRunsFailureOnce(t *testing.T) {
 			w.play(90)
 			require.Empty(t, w.breaches)
 			for _, try := range tries {
-				require.Equal(t, []any{attempt.Ended, c.want}, []any{try.State, try.End.Outcome}, "%s, seed %d: %s", name, seed, try.End.Reason)
+				require.Equal(t, []any{ended, c.want}, []any{try.State, try.End.Outcome}, "%s, seed %d: %s", name, seed, try.End.Reason)
 			}
 		}
 	}
@@ -163,22 +164,22 @@ func TestAClientThatTakesOverADeadRunAtAPeerAgainCountsItsFailureOnce(t *testing
 	for steps, joins, other := 0, 0, uint32(1); joins < 4; steps++ {
 		require.Less(t, steps, 200)
 		switch r.State {
-		case attempt.Consulting:
+		case consulting:
 			if r.Op.Verb == keytable.Renew {
 				record.By = r.Try
 			}
 			r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
-		case attempt.Forwarding:
+		case forwarding:
 			r.Forwarded(s.nowS, wire.Verdict{Fate: wire.Joined, Model: big})
-		case attempt.Streaming:
+		case streaming:
 			require.Equal(t, min(joins, 1), r.Forward.Harm.Strikes)
 			joins, other = joins+1, other+1
 			record.By = wire.Try{Call: 1, Number: other}
-			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, attempt.Progress{})
-		case attempt.Proposing:
+			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, event.Progress{})
+		case proposing:
 			s.reply(r, fleet.RefusedBatch)
 		default:
-			require.Equal(t, attempt.Pausing, r.State, r.End.Reason)
+			require.Equal(t, pausing, r.State, r.End.Reason)
 			s.nowS += r.Wait.LeastS
 			r.Woke(s.nowS)
 		}
@@ -222,27 +223,27 @@ func TestAWaitingClientWithTextLeavesTheAnswerToItsHolderWhileEveryGateIsSilent(
 // Neither client names its tries, so the first cannot tell its successor from itself under another name.
 func TestAClientThatReturnsAsItsPeerFallsSilentLetsItsSuccessorMoveFirst(t *testing.T) {
 	s := newSender()
-	r := &attempt.Request{Spec: anywhere}
+	r := &request{Spec: anywhere}
 	r.Class, r.Key, r.Repeated, r.WaitedS = &fleet.DefaultClasses()[0], wire.Key{1}, true, 1.2
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+	r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5})
 	record := keytable.Record{Run: 7, Turn: 1, By: wire.Try{Number: 77}, Place: "@east-1 gate"}
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
-	require.Equal(t, attempt.Forwarding, r.State)
+	require.Equal(t, forwarding, r.State)
 	r.Unanswered(s.nowS+r.Wait.MostS, reach.NoReply)
-	require.NotEqual(t, attempt.Ended, r.State)
-	require.Equal(t, attempt.Pausing, r.State)
+	require.NotEqual(t, ended, r.State)
+	require.Equal(t, pausing, r.State)
 }
 
 // With no WaitedS, it cannot tell whether the holder came before or after its own last token.
 func TestAClientThatDoesNotSayWhenItLeftLetsItsSuccessorMoveFirst(t *testing.T) {
 	s := newSite(3, 1)
-	r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}}}
-	r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 5})
+	r := &request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}}}
+	r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5})
 	record := keytable.Record{Run: 7, Turn: 1, By: wire.Try{Number: 77}, AgeS: 2, Place: wire.PlaceOf(reach.Gate{Name: "gate-1"})}
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: record})
 	r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
-	require.NotEqual(t, attempt.Ended, r.State)
-	knownbug.Expect(t, "X9311", func(t knownbug.T) { require.Equal(t, attempt.Pausing, r.State) })
+	require.NotEqual(t, ended, r.State)
+	knownbug.Expect(t, "X9311", func(t knownbug.T) { require.Equal(t, pausing, r.State) })
 }
 
 // runLosses strike the gate of a run, which may stand for a peer.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
@@ -17,7 +18,7 @@ func TestAWaitThatANewRequestClaimsLeavesItTimeForABusyInstance(t *testing.T) {
 		assert.Greater(t, r.Proposal.FirstLeftS, 0.6*r.Class.FirstS, waitedS)
 		s.reply(r, fleet.Admitted)
 		r.Delivered(s.nowS+0.6, 0, 1, 0, false)
-		assert.True(t, r.Deadlines.Late, "status counts all of a wait of %g s", waitedS)
+		assert.True(t, r.Status().Late, "status counts all of a wait of %g s", waitedS)
 	}
 }
 
@@ -25,10 +26,10 @@ func TestAnUnprovenResumeKeepsTimeForABusyInstance(t *testing.T) {
 	s := newSite(3, 1)
 	for _, repeated := range []bool{false, true} {
 		for _, waitedS := range []float64{0, 0.95, 2.5, 2.97, 5} {
-			r := &attempt.Request{Spec: attempt.Spec{
+			r := &request{Spec: attempt.Spec{
 				Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true), Repeated: repeated, WaitedS: waitedS,
 			}}
-			r.Begin(s.nowS, s.Router, attempt.Progress{Model: &big, Tokens: 1})
+			r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 1})
 			assert.Greater(t, r.Proposal.FirstLeftS, 0.6*r.Class.FirstS, "%v after %g s", repeated, waitedS)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
@@ -26,7 +27,7 @@ type waitingSite struct {
 	// leaderless stops the plans.
 	leaderless bool
 	ticks      uint64
-	called     []*attempt.Request
+	called     []*request
 	// started counts the requests of each key, and proposals all that were made.
 	started   map[string]int
 	proposals int
@@ -38,21 +39,21 @@ func newWaitingSite(waiting *plan.Waiting) *waitingSite {
 	return s
 }
 
-func (s *waitingSite) send(key string, spec attempt.Spec) *attempt.Request {
+func (s *waitingSite) send(key string, spec attempt.Spec) *request {
 	spec.Class, spec.Traits = &fleet.DefaultClasses()[0], estimate.Traits{Key: key, MaxTokens: 10}
-	r := &attempt.Request{Spec: spec}
+	r := &request{Spec: spec}
 	r.OnTurn = func() { s.called = append(s.called, r) }
-	r.Begin(s.nowS, s.Router, attempt.Progress{})
+	r.Begin(s.nowS, s.Router, event.Progress{})
 	s.answer(r)
 	return r
 }
 
-func (s *waitingSite) answer(r *attempt.Request) {
-	for r.State == attempt.Proposing {
+func (s *waitingSite) answer(r *request) {
+	for r.State == proposing {
 		s.proposals++
 		s.reply(r, s.refusal)
 	}
-	if r.State == attempt.Streaming {
+	if r.State == streaming {
 		s.started[r.Traits.Key]++
 	}
 }
@@ -80,26 +81,26 @@ var heldBack = &plan.Waiting{Paced: true}
 
 func TestARequestWaitsOnlyIfItMayAndMust(t *testing.T) {
 	s := newWaitingSite(nil)
-	assert.Equal(t, attempt.Streaming, s.send("a", attempt.Spec{MayWaitS: 60}).State)
+	assert.Equal(t, streaming, s.send("a", attempt.Spec{MayWaitS: 60}).State)
 
 	s = newWaitingSite(heldBack)
-	assert.Equal(t, attempt.Streaming, s.send("a", attempt.Spec{}).State)
+	assert.Equal(t, streaming, s.send("a", attempt.Spec{}).State)
 	r := s.send("b", attempt.Spec{MayWaitS: 60})
 	s.run(30)
-	assert.Equal(t, attempt.Queued, r.State)
+	assert.Equal(t, queued, r.State)
 	assert.False(t, r.Accepted())
 	assert.Equal(t, 1, s.proposals, "no gate has heard of it")
 	assert.InDelta(t, 30, s.Report().Waiting.LongestS, 0.1)
 
 	s.waiting = nil
 	s.run(0.3)
-	require.Equal(t, attempt.Streaming, r.State)
+	require.Equal(t, streaming, r.State)
 	assert.Zero(t, s.Backlog())
 	r.Delivered(s.nowS+5, 0, 1, 0, false)
 	r.Delivered(s.nowS+5.04, 0, 2, 0, false)
-	assert.False(t, r.Deadlines.Late, "its first token has no target")
+	assert.False(t, r.Status().Late, "its first token has no target")
 	r.Delivered(s.nowS+5.5, 0, 3, 0, false)
-	assert.True(t, r.Deadlines.Late, "the others do")
+	assert.True(t, r.Status().Late, "the others do")
 }
 
 func TestAWaitRunsOutByTheTimeSinceTheFirstTry(t *testing.T) {
@@ -110,7 +111,7 @@ func TestAWaitRunsOutByTheTimeSinceTheFirstTry(t *testing.T) {
 	s.run(1)
 	assert.Equal(t, wire.Overloaded, plain.End.Outcome)
 	assert.Equal(t, fleet.RefusedExpired, plain.End.Refusal)
-	assert.Equal(t, attempt.Streaming, doubted.State, "a refusal would say that its earlier try started no work")
+	assert.Equal(t, streaming, doubted.State, "a refusal would say that its earlier try started no work")
 }
 
 func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
@@ -118,7 +119,7 @@ func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 	s.SetPeers(south, []fleet.Location{east})
 	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Leases: []plan.Lease{{Site: east.Site, Share: 0.5, ForS: 4, Allowance: plan.Allowance{NewS: 50e-6}}}}}
 	bound := s.send("a", attempt.Spec{MayWaitS: 5})
-	var requests, forwarded []*attempt.Request
+	var requests, forwarded []*request
 	for range 100 {
 		requests = append(requests, s.send("b", attempt.Spec{MayWaitS: 5, MayRunIn: fleet.Anywhere}))
 	}
@@ -128,20 +129,20 @@ func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 	}
 	assert.Equal(t, fleet.RefusedExpired, bound.End.Refusal)
 	for _, r := range requests {
-		if r.State == attempt.Forwarding {
+		if r.State == forwarding {
 			forwarded = append(forwarded, r)
 		}
 	}
 	require.InDelta(t, 50, len(forwarded), 2, "the lease is not overdrawn")
 	forwarded[0].Forwarded(s.nowS, wire.Verdict{Model: big})
-	assert.Equal(t, attempt.Streaming, forwarded[0].State)
+	assert.Equal(t, streaming, forwarded[0].State)
 	forwarded[1].Forwarded(s.nowS, wire.Verdict{Refusal: fleet.RefusedBatch})
 	assert.Equal(t, fleet.RefusedExpired, forwarded[1].End.Refusal)
 	assert.Zero(t, s.proposals, "none starts at home, in the cut")
 }
 
 // declinedByPeer returns a request that may wait for a minute, and that has found no room at its site's only peer or at home.
-func declinedByPeer(t *testing.T, key wire.Key, table *keytable.Table) (*waitingSite, *attempt.Request) {
+func declinedByPeer(t *testing.T, key wire.Key, table *keytable.Table) (*waitingSite, *request) {
 	s := newWaitingSite(nil)
 	s.SetPeers(south, []fleet.Location{east})
 	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}}
@@ -149,8 +150,8 @@ func declinedByPeer(t *testing.T, key wire.Key, table *keytable.Table) (*waiting
 	s.run(plan.PeriodS)
 	s.refusal = fleet.RefusedBatch
 	r, declined := s.send("a", attempt.Spec{MayWaitS: 60, MayRunIn: fleet.Anywhere, Key: key}), false
-	for ; r.State == attempt.Consulting || r.State == attempt.Forwarding; s.answer(r) {
-		if r.State == attempt.Consulting {
+	for ; r.State == consulting || r.State == forwarding; s.answer(r) {
+		if r.State == consulting {
 			r.Consulted(s.nowS, table.Apply(&r.Op))
 		} else {
 			r.Forwarded(s.nowS, wire.Verdict{Refusal: fleet.RefusedBatch})
@@ -165,25 +166,25 @@ func TestACallersKeyThatAPeerHasDeclinedStillWaits(t *testing.T) {
 	table := keytable.New()
 	table.Open()
 	_, r := declinedByPeer(t, wire.Key{2}, table)
-	assert.Equal(t, attempt.Queued, r.State, r.End.Reason)
+	assert.Equal(t, queued, r.State, r.End.Reason)
 	assert.Zero(t, table.Len())
 }
 
 func TestAWaitThatRunsOutAsksAPeerThatDeclinedItEarlier(t *testing.T) {
 	s, r := declinedByPeer(t, wire.Key{}, nil)
 	s.waiting = heldBack
-	for r.State == attempt.Queued {
+	for r.State == queued {
 		s.LinkUp(east.Site, peerTripS)
 		s.run(0.1)
 	}
-	assert.Equal(t, attempt.Forwarding, r.State, r.End.Reason)
+	assert.Equal(t, forwarding, r.State, r.End.Reason)
 }
 
 func TestAWaitingCallersKeyIsLookedUpAndNotClaimed(t *testing.T) {
 	s := newWaitingSite(heldBack)
 	r := s.send("a", attempt.Spec{MayWaitS: 5, Key: wire.Key{2}})
-	for _, then := range []attempt.State{attempt.Queued, attempt.Ended} {
-		require.Equal(t, attempt.Consulting, r.State)
+	for _, then := range []state{queued, ended} {
+		require.Equal(t, consulting, r.State)
 		assert.Equal(t, keytable.Lookup, r.Op.Verb)
 		r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 		require.Equal(t, then, r.State)
@@ -199,14 +200,14 @@ func TestAWaitingRepeatFindsItsKeysAnswerBeforeThatLapses(t *testing.T) {
 	r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: wire.Key{2}})
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	replies := []keytable.Result{{Outcome: keytable.Unknown}, {Outcome: keytable.Held, Record: keytable.Record{Run: 7, Finished: true}}}
-	for lapsesS := s.nowS + keytable.KeepS; s.nowS < lapsesS && r.State == attempt.Queued; s.run(5) {
+	for lapsesS := s.nowS + keytable.KeepS; s.nowS < lapsesS && r.State == queued; s.run(5) {
 		require.Equal(t, 1, s.Backlog())
-		if r.StillWaiting(s.nowS); r.State == attempt.Consulting {
+		if r.StillWaiting(s.nowS); r.State == consulting {
 			r.Consulted(s.nowS, replies[0])
 			replies = replies[1:]
 		}
 	}
-	assert.Equal(t, attempt.Attaching, r.State, "a table that does not answer once ends no wait")
+	assert.Equal(t, attaching, r.State, "a table that does not answer once ends no wait")
 	assert.Zero(t, s.Backlog())
 	assert.Zero(t, s.proposals)
 }
@@ -217,7 +218,7 @@ func TestARequestThatKeepsFindingNoRoomLooksItsKeyUpToo(t *testing.T) {
 	r := s.send("a", attempt.Spec{MayWaitS: 3600, Key: wire.Key{2}})
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	s.run(keytable.KeepS / 2)
-	assert.Equal(t, attempt.Consulting, r.State)
+	assert.Equal(t, consulting, r.State)
 }
 
 func TestAWaitingRequestThatMayHaveMissedItsKeysAnswerIsRefused(t *testing.T) {
@@ -251,7 +252,7 @@ func TestRequestsLeaveTheQueueWhenTheirClientOrTheirRouterDoes(t *testing.T) {
 	s.run(attempt.QueueTickS)
 	assert.Equal(t, wire.Unavailable, kept.End.Outcome)
 	assert.Equal(t, wire.Unavailable, s.send("a", spec).End.Outcome)
-	assert.Equal(t, attempt.Streaming, s.send("b", attempt.Spec{}).State)
+	assert.Equal(t, streaming, s.send("b", attempt.Spec{}).State)
 	assert.Zero(t, s.Backlog())
 }
 

@@ -51,6 +51,8 @@ type world struct {
 	breaches []string
 	seen     map[string]int
 	trace    []string
+	// tracer, if set, watches each router that starts.
+	tracer *tracer
 }
 
 type appointment struct {
@@ -230,6 +232,9 @@ func (r *router) start() {
 	r.dead, r.site = false, newSite(0, w.random.Uint64())
 	r.Senses, r.roster = r, w.roster
 	r.SetRoster(w.roster)
+	if w.tracer != nil {
+		w.tracer.watch(r.Router)
+	}
 	var tick func()
 	tick = func() {
 		if w.outages == 0 {

@@ -20,9 +20,9 @@ const (
 	KeyReused
 	// Interrupted means that this router cannot finish the answer, though another may.
 	Interrupted
-	// Failed means that no router can, and Stranded that this is because of where the answer broke off.
+	// Failed means that no router can, and CannotContinue that this is because of where the answer broke off.
 	Failed
-	Stranded
+	CannotContinue
 )
 
 // End is what to tell the client of a request that has ended.

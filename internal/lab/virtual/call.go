@@ -5,6 +5,9 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/gap"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -17,8 +20,10 @@ type call struct {
 	attempt.Request
 	client *request
 	router *router
-	// core is the router's when the call came.
-	core *attempt.Router
+	// awaited is the action that the request waits for. A reply or a timer that finds another is stale, as after the client has left.
+	awaited action.Awaited
+	// relay is the last one that was asked for.
+	relay action.Relay
 	// reservation is the open stream of a proposal, and source the one that is being relayed.
 	reservation, source *reservation
 	worker              workerStream
@@ -26,7 +31,7 @@ type call struct {
 	ending *reservation
 	// unsent is set while the commit has not reached its gate, blocked while tokens cannot reach the client, and flowing once any have.
 	unsent, blocked, flowing bool
-	need                     attempt.Need
+	need                     gap.Need
 	// watched is set while the client is timing the router's silence.
 	watched bool
 	// space is what it holds while it waits.
@@ -64,144 +69,167 @@ func (c *call) begin() {
 	if informed, ok := c.router.placer.(ArrivalPlacer); ok {
 		c.Placer = informedPlacer{c.router.placer, informed, *a}
 	}
-	c.Begin(r.world.nowS, c.core, r.progress())
-	c.act()
+	c.step(event.Arrived{Progress: r.progress()})
 }
 
-// act does what the request's state asks for.
-func (c *call) act() {
+// step gives the request an event, and carries out the actions that it returns. Some notices ask for nothing here:
+// renewals end with their stream, gates keep whole answers for as long as anyone asks, and a key's only client reads any run that it joins.
+func (c *call) step(e event.Event) {
 	w := c.client.world
-	if c.reservation != nil && !c.Reserved() {
-		c.router.tell(c.reservation.machine(), c.reservation.revoke)
-		c.reservation = nil
+	for _, a := range c.Step(w.nowS, e) {
+		switch a := a.(type) {
+		case action.Close:
+			c.close(a)
+		case *action.TellDirectory:
+			c.tellDirectory(a)
+		case action.Accept:
+			c.endWait()
+		case *action.SendVerdict:
+			c.sendVerdict(a.Verdict)
+		case *action.CloseRecord:
+			if a.Farewell != nil {
+				c.router.tellTable(*a.Farewell)
+			}
+		case action.Awaited:
+			c.awaited = a
+			c.await()
+		}
 	}
-	if !c.WorkerReserved() {
+}
+
+// awaits reports whether the call is waiting for an action of a type.
+func awaits[A action.Awaited](c *call) bool {
+	_, is := c.awaited.(A)
+	return is
+}
+
+func (c *call) close(stream action.Close) {
+	switch stream {
+	case action.CloseProposal:
+		if c.reservation != nil {
+			c.router.tell(c.reservation.machine(), c.reservation.revoke)
+			c.reservation = nil
+		}
+	case action.CloseWorkerProposal:
 		c.closeWorker()
-	}
-	c.sendEntry()
-	if c.Accepted() || c.State == attempt.Ended {
-		c.endWait()
-	}
-	c.sendVerdict()
-	if c.State != attempt.Streaming && !c.Finishing() {
+	case action.CloseForward:
+		c.closeAway(true)
+	case action.CloseRelay:
 		c.ending = nil
 	}
-	switch c.State {
-	case attempt.Locating:
-		c.locate()
-	case attempt.Entering:
-		c.Entered(w.nowS, true)
-		c.act()
-	case attempt.Proposing:
-		c.propose()
-	case attempt.Forwarding:
-		c.forward()
-	case attempt.Copying:
-		c.copyHome()
-	case attempt.Consulting:
-		c.consult()
-	case attempt.Attaching:
-		c.attach()
-	case attempt.Streaming:
-		c.stream()
-	case attempt.Pausing:
-		c.router.later(c.Wait.LeastS, func() {
-			if c.State == attempt.Pausing {
-				c.Woke(w.nowS)
-				c.act()
+}
+
+// await starts the awaited action.
+func (c *call) await() {
+	switch a := c.awaited.(type) {
+	case *action.Locate:
+		c.locate(a)
+	case *action.Enter:
+		c.step(event.Entered{HasPlace: true})
+	case *action.Propose:
+		c.propose(a)
+	case *action.Forward:
+		c.forward(a)
+	case *action.CopyHome:
+		c.copyHome(a)
+	case *action.Consult:
+		c.consult(a)
+	case *action.Attach:
+		c.attach(a)
+	case *action.Relay:
+		c.stream(a)
+	case *action.ResumeRelay:
+		c.sendEnd()
+	case *action.Pause:
+		c.router.later(a.ForS, func() {
+			if awaits[*action.Pause](c) {
+				c.step(event.Woke{})
 			}
 		})
-	case attempt.Queued:
+	case action.AwaitTurn:
 		c.keepWaiting()
-	case attempt.Hailing: // clients reach every router
-		c.Hailed(w.nowS, true)
-		c.act()
-	case attempt.Withdrawing:
-		c.Withdrawn(w.nowS, true)
-		c.act()
-	case attempt.Ended:
-		if farewell, due := c.Farewell(); due {
-			c.router.tellTable(farewell)
+	case *action.CheckClient: // clients reach every router
+		c.step(event.ClientChecked{Present: true})
+	case action.Withdraw:
+		c.step(event.Withdrawn{Unsent: true})
+	case *action.Respond:
+		end := a.End
+		c.endWait()
+		c.step(event.Responded{})
+		if end.Outcome != wire.Cancelled {
+			c.client.answered(end)
 		}
-		c.client.answered(c.End)
 	}
 }
 
-func (c *call) propose() {
-	r, w := c.client, c.client.world
+func (c *call) propose(a *action.Propose) {
+	r := c.client
 	var reply wire.Reply
 	var given *reservation
 	gaveUp := false
-	c.router.ask(c.Gate, c.Wait, func(m *machine) {
+	c.router.ask(a.Gate, a.Wait, func(m *machine) {
 		if !gaveUp { // the stream's close came with it
-			given, reply = m.instances[c.Proposal.Index].propose(r, &c.Proposal)
+			given, reply = m.instances[a.Proposal.Index].propose(r, &a.Proposal)
 			reply.Loss = m.packets.report(c.router)
 		}
 	}, func(ok bool, found reach.Symptom) {
-		gaveUp = !ok || c.State == attempt.Ended
+		gaveUp = !ok || awaits[*action.Respond](c)
 		if gaveUp && given != nil {
 			c.router.tell(given.machine(), given.revoke)
 		}
 		switch {
-		case c.State == attempt.Ended:
-			return
+		case awaits[*action.Respond](c):
 		case !ok:
-			c.Unanswered(w.nowS, found)
-		case c.Proposal.Prefill:
+			c.step(event.Unanswered{Symptom: found})
+		case a.Proposal.Prefill:
 			c.worker = workerStream{reservation: given}
-			c.Replied(w.nowS, &reply)
+			c.step(event.Replied{Reply: reply})
 		default:
 			c.reservation = given
-			c.Replied(w.nowS, &reply)
+			c.step(event.Replied{Reply: reply})
 		}
-		c.act()
 	})
 }
 
-func (c *call) attach() {
+func (c *call) attach(a *action.Attach) {
 	r, gaveUp := c.client, false
-	wanted := r.run(c.Source.Run)
+	wanted := r.run(a.Attach.Run)
 	var fate wire.Fate
-	c.router.ask(c.Gate, c.Wait, func(*machine) {
+	c.router.ask(a.Gate, a.Wait, func(*machine) {
 		if !gaveUp {
 			fate = wanted.attach()
 		}
 	}, func(ok bool, found reach.Symptom) {
-		gaveUp = !ok || c.State == attempt.Ended
+		gaveUp = !ok || awaits[*action.Respond](c)
 		if gaveUp && fate == wire.Joined {
 			c.router.tell(wanted.machine(), wanted.detach)
 		}
 		switch {
-		case c.State == attempt.Ended:
-			return
+		case awaits[*action.Respond](c):
 		case !ok:
-			c.Unanswered(r.world.nowS, found)
+			c.step(event.Unanswered{Symptom: found})
 		case wanted == nil:
-			c.Attached(r.world.nowS, wire.Attached{Fate: fate})
+			c.step(event.Attached{Reply: wire.Attached{Fate: fate}})
 		default:
-			c.Attached(r.world.nowS, wire.Attached{Fate: fate, Model: wanted.model})
+			c.step(event.Attached{Reply: wire.Attached{Fate: fate, Model: wanted.model}})
 		}
-		c.act()
 	})
 }
 
-func (c *call) stream() {
-	if c.Site() != "" {
+func (c *call) stream(a *action.Relay) {
+	c.relay, c.need = *a, a.Need
+	if a.Source.Site != "" {
 		c.streamAway()
 		return
 	}
-	if c.ending != nil {
-		c.sendEnd()
-		return
-	}
 	r := c.client
-	source := r.run(c.Source.Run)
-	c.source, c.reservation, c.need = source, nil, c.Need()
-	if source.endHeld = c.MustFinish(true); source.endHeld {
+	source := r.run(a.Source.Run)
+	c.source, c.reservation = source, nil
+	if source.endHeld = c.holdsEnd(); source.endHeld {
 		c.keepRecord()
 	}
 	c.router.advise() // in the response's headers
-	c.unsent, c.blocked, c.flowing = c.Reserved(), true, false
+	c.unsent, c.blocked, c.flowing = a.Commit, true, false
 	if !c.unsent {
 		c.review()
 		return
@@ -213,6 +241,9 @@ func (c *call) stream() {
 	})
 }
 
+// holdsEnd reports whether the relay's last token waits for the key table.
+func (c *call) holdsEnd() bool { return c.relay.Hold.Holds(true) }
+
 // review acts on the state of the stream. It is called whenever that may have changed, while the router runs.
 func (c *call) review() {
 	if c.source == nil {
@@ -221,7 +252,7 @@ func (c *call) review() {
 	r, m := c.client, c.source.machine()
 	if c.unsent && c.router.reaches(m) && c.source.known() {
 		c.unsent = false
-		c.source.commitInRound(c.Silences)
+		c.source.commitInRound(c.relay.Silences)
 	}
 	if c.worker.reservation != nil && c.reviewWorker() {
 		return
@@ -250,21 +281,20 @@ func (c *call) fail(cause fleet.Cause, unstarted bool) { c.failAt(c.source, caus
 // failAt is fail for a failure of either leg.
 func (c *call) failAt(leg *reservation, cause fleet.Cause, unstarted bool) {
 	r := c.client
-	failure := attempt.Failure{Cause: cause, Unstarted: unstarted, PastContext: cause == fleet.CauseRejected, AtWorker: leg != c.source}
+	failure := event.Failure{Cause: cause, Unstarted: unstarted, PastContext: cause == fleet.CauseRejected, AtWorker: leg != c.source}
 	c.collect()
 	c.closeSource()
 	if r.Tokens == r.WantTokens {
-		c.Finished()
+		c.step(event.Finished{})
 	} else {
-		c.Failed(r.world.nowS, failure, c.progress())
+		c.step(event.Failed{Failure: failure, Progress: c.progress()})
 	}
-	c.act()
 }
 
 // progress has the engine's count of the prompt once this router has relayed a token.
-func (c *call) progress() attempt.Progress {
+func (c *call) progress() event.Progress {
 	progress := c.client.progress()
-	if c.FirstS > 0 {
+	if c.Status().FirstS > 0 {
 		progress.PromptTokens = c.client.PromptTokens
 	}
 	return progress
@@ -284,11 +314,7 @@ func (c *call) closeSource() {
 func (c *call) cancel() {
 	c.closeSource()
 	c.closeAway(true)
-	c.Cancel()
-	c.endWait()
-	if c.reservation != nil {
-		c.router.tell(c.reservation.machine(), c.reservation.revoke)
-	}
+	c.step(event.Cancelled{})
 }
 
 // collect gives the client the tokens made so far, if they flow. It is called when a stream ends, and before a fault changes anything.
@@ -299,7 +325,7 @@ func (c *call) collect() {
 	r := c.client
 	if r.take(c.source, hopS+c.router.queueS+r.world.delayS(&c.router.node, &c.source.machine().node)) {
 		c.flowing = true
-		c.Advanced(r.SentS + r.LastS)
+		c.Step(r.SentS+r.LastS, event.Advanced{})
 		if r.guest != nil {
 			r.deliver()
 		}
@@ -316,7 +342,7 @@ func (c *call) needS(silentS float64) float64 {
 }
 
 func (c *call) leaveIfUnheard() {
-	if c == nil || c.source == nil || c.flowing || !c.router.running() || !c.core.Reach.Beyond(c.Gate) {
+	if c == nil || c.source == nil || c.flowing || !c.router.running() || !c.Router.Reach.Beyond(c.relay.Source.Gate) {
 		return
 	}
 	c.collect()

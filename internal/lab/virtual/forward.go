@@ -1,7 +1,8 @@
 package virtual
 
 import (
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -17,22 +18,20 @@ type forwarded struct {
 	severedS float64
 }
 
-func (c *call) forward() {
+func (c *call) forward(a *action.Forward) {
 	r := c.client
-	l := r.world.member.linkTo(c.Site())
+	l := r.world.member.linkTo(a.Site)
 	l.streams++
 	stream := l.streams
 	c.away, l.away[stream] = forwarded{link: l, stream: stream}, c
-	c.need, c.flowing = c.Need(), false
-	sent := parcel{stream: stream, forward: c.Forward, arrival: r.arrival, seen: r.Request, router: c.router.index}
+	c.need, c.flowing = a.Need, false
+	sent := parcel{stream: stream, forward: a.Forward, arrival: r.arrival, seen: r.Request, router: c.router.index}
 	if c.router.cutOff == 0 {
 		l.send(func(there *peerLink, _ float64) { there.host(&sent) })
 	}
-	c.router.later(c.Wait.MostS, func() {
-		if l.away[stream] != nil && c.State == attempt.Forwarding {
-			c.closeAway(true)
-			c.Unanswered(r.world.nowS, reach.NoReply)
-			c.act()
+	c.router.later(a.WaitS, func() {
+		if l.away[stream] != nil && awaits[*action.Forward](c) {
+			c.step(event.Unanswered{Symptom: reach.NoReply})
 		}
 	})
 }
@@ -71,22 +70,15 @@ func (c *call) takeVerdict(verdict wire.Verdict) {
 	if verdict.Refusal != fleet.Admitted {
 		c.closeAway(false)
 	}
-	c.Forwarded(c.client.world.nowS, verdict)
-	c.act()
+	c.step(event.Forwarded{Verdict: verdict})
 }
 
-// streamAway begins to relay another site's run, or gives the client the last token once the key table has accepted that run.
+// streamAway begins to relay another site's run.
 func (c *call) streamAway() {
-	if r := c.client; c.away.link == nil {
-		r.receive(r.world.nowS+hopS+c.router.queueS, 0, r.WantTokens-r.Tokens)
-		c.Finished()
-		c.act()
-		return
-	}
-	if c.MustFinish(true) {
+	if c.holdsEnd() {
 		c.keepRecord()
 	}
-	c.need, c.flowing = c.Need(), false
+	c.flowing = false
 	c.router.advise()
 }
 
@@ -94,7 +86,7 @@ func (c *call) streamAway() {
 func (c *call) relayAway(told *delivery, lagS float64) {
 	r := c.client
 	if r.model == nil {
-		model := c.Source.Model
+		model := c.relay.Source.Model
 		r.Pool, r.model = told.pool, &model
 	}
 	r.WantTokens, r.lastRun, r.Foreign = told.wantTokens, nil, r.Foreign+told.foreign
@@ -104,7 +96,7 @@ func (c *call) relayAway(told *delivery, lagS float64) {
 			r.Restart()
 			continue
 		}
-		if c.MustFinish(true) {
+		if c.holdsEnd() {
 			b.count = min(b.count, r.WantTokens-1-r.Tokens)
 		}
 		r.resumedS = max(r.resumedS, b.resumedS+pathS)
@@ -112,7 +104,7 @@ func (c *call) relayAway(told *delivery, lagS float64) {
 	}
 	r.search.Progressed()
 	c.flowing = true
-	c.Advanced(r.SentS + r.LastS)
+	c.Step(r.SentS+r.LastS, event.Advanced{})
 }
 
 // takeEnd takes the End of the guest that the call was at the other site.
@@ -120,21 +112,19 @@ func (c *call) takeEnd(end wire.End) {
 	c.closeAway(false)
 	switch {
 	case end.Outcome != wire.Completed:
-		c.PeerEnded(c.client.world.nowS, end, c.progress())
-	case c.MustFinish(true):
-		c.Finish(c.client.world.nowS, c.progress())
+		c.step(event.PeerEnded{End: end, Progress: c.progress()})
+	case c.holdsEnd():
+		c.step(event.ReachedHold{Progress: c.progress()})
 	default:
-		c.Finished()
+		c.step(event.Finished{})
 	}
-	c.act()
 }
 
 // loseAway gives up a stream whose link has failed.
 func (c *call) loseAway(cause fleet.Cause) {
 	c.closeAway(true)
-	if c.State == attempt.Forwarding {
-		c.Unanswered(c.client.world.nowS, reach.LinkBroken)
-		c.act()
+	if awaits[*action.Forward](c) {
+		c.step(event.Unanswered{Symptom: reach.LinkBroken})
 	} else {
 		c.fail(cause, false)
 	}
@@ -146,7 +136,7 @@ func (c *call) outwaited(silentS float64) bool {
 	if c.flowing {
 		contextTokens = c.client.PromptTokens + c.client.Tokens
 	}
-	waits := c.State == attempt.Streaming || c.State == attempt.Forwarding
+	waits := awaits[*action.Relay](c) || awaits[*action.Forward](c)
 	return waits && silentS > c.need.PeerSilenceS(c.client.world.nowS-silentS, contextTokens)
 }
 

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
@@ -60,9 +61,9 @@ func (l *peerLink) host(p *parcel) {
 			r.adopt(l.orphans[p.forward.Run])
 		}
 		r.call = reuse(&w.spareCalls)
-		*r.call = call{client: r, router: to, core: to.core}
-		r.call.BeginGuest(w.nowS, to.core, l.name(), w.classes.Named(p.forward.Class), &p.forward)
-		r.call.act()
+		*r.call = call{client: r, router: to}
+		r.call.Router = to.core
+		r.call.step(event.GuestArrived{From: l.name(), Class: w.classes.Named(p.forward.Class), Forward: &p.forward})
 		return
 	}
 }
@@ -97,10 +98,8 @@ func (g *guest) reply(do func(c *call, lagS float64)) {
 	})
 }
 
-func (c *call) sendVerdict() {
-	if verdict, due := c.TakeVerdict(); due {
-		c.client.guest.reply(func(c *call, _ float64) { c.takeVerdict(verdict) })
-	}
+func (c *call) sendVerdict(verdict wire.Verdict) {
+	c.client.guest.reply(func(c *call, _ float64) { c.takeVerdict(verdict) })
 }
 
 // pass keeps a guest's tokens for the next delivery.

@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -72,19 +73,18 @@ func (r *router) askTable(op keytable.Op, untilS float64, done func(keytable.Res
 
 func (r *router) tellTable(op keytable.Op) { r.askTable(op, r.world.nowS, func(keytable.Result) {}) }
 
-func (c *call) consult() {
+func (c *call) consult(a *action.Consult) {
 	w := c.client.world
-	c.router.askTable(c.Op, w.nowS+c.Wait.MostS, func(result keytable.Result) {
-		if c.State == attempt.Consulting {
-			c.Consulted(w.nowS, result)
-			c.act()
+	c.router.askTable(a.Op, w.nowS+a.WaitS, func(result keytable.Result) {
+		if awaits[*action.Consult](c) {
+			c.step(event.Consulted{Result: result})
 		}
 	})
 }
 
 // keepRecord renews the key's record for as long as the call relays a run.
 func (c *call) keepRecord() {
-	renewal, firstS, everyS := c.Renewal()
+	renewal, firstS, everyS := c.relay.Renewal.Op, c.relay.Renewal.FirstS, c.relay.Renewal.EveryS
 	source, away := c.source, c.away
 	var renew func()
 	renew = func() {
@@ -97,11 +97,10 @@ func (c *call) keepRecord() {
 }
 
 // copyHome takes the time that a gate needs to keep a peer's answer.
-func (c *call) copyHome() {
-	c.router.ask(c.Gate, c.Wait, func(*machine) {}, func(taken bool, _ reach.Symptom) {
-		if c.State == attempt.Copying {
-			c.Copied(c.client.world.nowS, taken)
-			c.act()
+func (c *call) copyHome(a *action.CopyHome) {
+	c.router.ask(a.Gate, a.Wait, func(*machine) {}, func(taken bool, _ reach.Symptom) {
+		if awaits[*action.CopyHome](c) {
+			c.step(event.Copied{Taken: taken})
 		}
 	})
 }
@@ -111,15 +110,17 @@ func (c *call) finish() {
 	c.collect()
 	c.ending = c.source
 	c.closeSource()
-	c.Finish(c.client.world.nowS, c.progress())
-	c.act()
+	c.step(event.ReachedHold{Progress: c.progress()})
 }
 
 // sendEnd gives it that token.
 func (c *call) sendEnd() {
 	r := c.client
-	c.ending.endHeld, r.resumedS = false, r.world.nowS
-	r.take(c.ending, hopS+c.router.queueS)
-	c.Finished()
-	c.act()
+	if c.relay.Source.Site != "" {
+		r.receive(r.world.nowS+hopS+c.router.queueS, 0, r.WantTokens-r.Tokens)
+	} else {
+		c.ending.endHeld, r.resumedS = false, r.world.nowS
+		r.take(c.ending, hopS+c.router.queueS)
+	}
+	c.step(event.Finished{})
 }

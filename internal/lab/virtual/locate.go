@@ -3,7 +3,8 @@ package virtual
 import (
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 )
@@ -20,26 +21,24 @@ func (c *call) describeText() {
 	}
 }
 
-func (c *call) locate() {
+func (c *call) locate(a *action.Locate) {
 	w := c.client.world
 	var found prefix.Found
-	query := &prefix.Query{Conversation: c.Conversation, Chain: c.Chain}
-	c.router.ask(c.Gate, c.Wait, func(m *machine) { found = m.contexts.Find(w.nowS, query) }, func(ok bool, _ reach.Symptom) {
-		if c.State != attempt.Locating {
+	query := new(a.Query)
+	c.router.ask(a.Gate, a.Wait, func(m *machine) { found = m.contexts.Find(w.nowS, query) }, func(ok bool, _ reach.Symptom) {
+		if !awaits[*action.Locate](c) {
 			return
 		}
 		if !ok {
 			found = prefix.Found{}
 		}
-		c.Located(w.nowS, found)
-		c.act()
+		c.step(event.Located{Found: found})
 	})
 }
 
-func (c *call) sendEntry() {
+func (c *call) tellDirectory(a *action.TellDirectory) {
 	w := c.client.world
-	gate, entry := c.TakeEntry()
-	if entry != nil && c.router.reaches(w.byName[gate.Name]) {
-		w.byName[gate.Name].contexts.Add(w.nowS, entry)
+	if m := w.byName[a.Gate.Name]; c.router.reaches(m) {
+		m.contexts.Add(w.nowS, a.Entry)
 	}
 }

@@ -59,7 +59,7 @@ func (w *world) prefetchEnds(ends []lastToken) {
 	for _, end := range ends {
 		res := end.reservation
 		if c := res.request.call; c != nil {
-			sum += float64(c.router.paused+c.PromptTokens+int(c.State)+int(c.Source.Run)) + res.instance.machine.awakeS
+			sum += float64(c.router.paused+c.PromptTokens+int(c.relay.Source.Run)) + res.instance.machine.awakeS
 		}
 		if a, ok := res.account.(*admit.Account); ok {
 			sum += a.PrefetchEnd(res.state.Ticket)

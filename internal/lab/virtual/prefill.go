@@ -54,7 +54,7 @@ func (c *call) reviewWorker() (failed bool) {
 	case worker.stage == promptSent && arrived && worker.known():
 		worker.stage++
 		worker.decoder = new(decoder.ranOn().Index)
-		worker.commit(c.Silences)
+		worker.commit(c.relay.Silences)
 		worker.settle()
 	case worker.stage == replySent && arrived:
 		worker.stage++

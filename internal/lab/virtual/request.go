@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
@@ -77,7 +77,8 @@ func (r *request) connect() {
 		r.Router, r.sent = to.index, true
 	}
 	r.call = reuse(&r.world.spareCalls)
-	*r.call = call{client: r, router: to, core: to.core}
+	*r.call = call{client: r, router: to}
+	r.call.Router = to.core
 	to.later(hopS+to.queueS, r.call.begin)
 	r.review()
 }
@@ -111,7 +112,7 @@ func (r *request) review() {
 	c := r.call
 	switch {
 	case c == nil:
-	case c.core != c.router.core:
+	case c.Router != c.router.core:
 		r.leave(c)
 	case c.router.paused == 0:
 		c.watched = false
@@ -136,7 +137,7 @@ func (r *request) leave(c *call) {
 		r.dropGuest()
 		return
 	}
-	r.call, r.search.Kept = nil, c.Accepted()
+	r.call, r.search.Kept = nil, c.Status().Accepted
 	r.noteWait(c)
 	c.cancel()
 	r.failOver(c.router, failover.Broken)
@@ -146,7 +147,7 @@ func (r *request) leave(c *call) {
 func (r *request) answered(end wire.End) {
 	from := r.call.router
 	r.noteWait(r.call)
-	r.search.Kept = end.Outcome == wire.Interrupted && r.call.Accepted()
+	r.search.Kept = end.Outcome == wire.Interrupted && r.call.Status().Accepted
 	if r.world.run.PlannedFaults == 0 { // so no late reply or timeout is still to come for the call
 		r.world.spareCalls = append(r.world.spareCalls, r.call)
 	}
@@ -220,8 +221,8 @@ func (r *request) run(id wire.RunID) *reservation {
 	return nil
 }
 
-func (r *request) progress() attempt.Progress {
-	progress := attempt.Progress{Model: r.model, Tokens: r.Tokens}
+func (r *request) progress() event.Progress {
+	progress := event.Progress{Model: r.model, Tokens: r.Tokens}
 	if last := r.lastRun; last != nil {
 		progress.Handle = wire.NewHandle(last.machine().name, last.id)
 	}
@@ -235,7 +236,7 @@ func (r *request) take(from *reservation, pathS float64) bool {
 		return false
 	}
 	if r.model == nil {
-		model := r.call.Source.Model
+		model := r.call.relay.Source.Model
 		r.Pool, r.model = pool, &model
 	} else if pool != r.Pool {
 		r.Foreign += fresh

@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
@@ -17,8 +17,8 @@ import (
 // reservation carries out a gate's run, as package run decides it, on a simulated engine.
 type reservation struct {
 	state    run.Run
-	id       attempt.RunID
-	model    attempt.Model
+	id       wire.RunID
+	model    wire.Model
 	instance *instance
 	request  *request
 	// account is that of the gate's process which gave the reservation.
@@ -44,16 +44,16 @@ type reservation struct {
 	decoder *int
 }
 
-func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservation, attempt.Reply) {
+func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, wire.Reply) {
 	m, now := in.machine, in.now()
 	ticket, refusal, load := in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	if refusal == fleet.RefusedPrefill { // tokens only add slack, so the account need hear of the latest only now
 		in.catchUp()
 		ticket, refusal, load = in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	}
-	reply := attempt.Reply{
-		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: cmp.Or(proposal.Run, attempt.RunID(len(r.reservations)+1)),
-		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
+	reply := wire.Reply{
+		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: cmp.Or(proposal.Run, wire.RunID(len(r.reservations)+1)),
+		Model: wire.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
 	}
 	if ticket == nil {
 		reply.Awaited = in.account.Awaits(now.S, &proposal.Proposal, refusal)
@@ -64,7 +64,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
 	res.state.Owner = res
-	in.state.Reserve(now, &res.state, ticket, &proposal.Proposal, proposal.Key != attempt.Key{})
+	in.state.Reserve(now, &res.state, ticket, &proposal.Proposal, proposal.Key != wire.Key{})
 	r.reservations = append(r.reservations, res)
 	if len(in.world.faults) > 0 { // otherwise its commit is sure to come
 		in.attend()
@@ -151,18 +151,18 @@ func (res *reservation) revoke() {
 }
 
 // attach says whether the run can give the client the rest of its answer.
-func (res *reservation) attach() attempt.Fate {
+func (res *reservation) attach() wire.Fate {
 	switch {
 	case res == nil || !res.known():
-		return attempt.Lost
+		return wire.Lost
 	case !res.committed && res.state.State() == run.Ended:
-		return attempt.Void
+		return wire.Void
 	case res.committed && !res.restarts && res.prefixTokens+res.relayed != res.request.Tokens:
-		return attempt.Diverged
+		return wire.Diverged
 	}
 	res.instance.state.Attach(&res.state)
 	res.instance.attend()
-	return attempt.Joined
+	return wire.Joined
 }
 
 func (res *reservation) detach() {

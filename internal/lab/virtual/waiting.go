@@ -3,6 +3,8 @@ package virtual
 import (
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
@@ -37,9 +39,8 @@ func (c *call) describeWait() {
 	c.AgeS = r.world.nowS - r.SentS
 	c.OnTurn = func() {
 		c.router.later(0, func() {
-			if c.State == attempt.Queued {
-				c.Called(r.world.nowS)
-				c.act()
+			if awaits[action.AwaitTurn](c) {
+				c.step(event.Called{Class: c.Class, Adapter: c.Adapter})
 			}
 		})
 	}
@@ -48,24 +49,22 @@ func (c *call) describeWait() {
 // keepWaiting finds space for a queued request.
 func (c *call) keepWaiting() {
 	w := c.client.world
-	if turnS := c.QueuedS; c.Key.Shared() {
+	if turnS := c.Status().QueuedS; c.Key.Shared() {
 		c.router.later(stillWaitingS, func() {
-			if c.State == attempt.Queued && c.QueuedS == turnS { // a later wait has a timer of its own
-				c.StillWaiting(w.nowS)
-				c.act()
+			if awaits[action.AwaitTurn](c) && c.Status().QueuedS == turnS { // a later wait has a timer of its own
+				c.step(event.StillWaiting{})
 			}
 		})
 	}
 	if c.space.Bytes() > 0 {
 		return
 	}
-	if w.waitingMemory[c.core] == nil {
-		w.waitingMemory[c.core] = budget.New(waitingBytes, func() int { return waitingKeys })
+	if w.waitingMemory[c.Router] == nil {
+		w.waitingMemory[c.Router] = budget.New(waitingBytes, func() int { return waitingKeys })
 	}
-	c.space = w.waitingMemory[c.core].Share(c.Traits.Key)
+	c.space = w.waitingMemory[c.Router].Share(c.Traits.Key)
 	if !c.space.Try(requestBytes + 4*c.PromptTokens) {
-		c.NoSpace(w.nowS)
-		c.act()
+		c.step(event.NoSpace{})
 	}
 }
 
@@ -78,7 +77,7 @@ func (c *call) endWait() {
 
 // noteWait tells the client's search if its try has waited, as package resume finds out from the router.
 func (r *request) noteWait(c *call) {
-	if c.Waited() && r.world.nowS-c.ArrivedS > r.search.NoticeS {
+	if status := c.Status(); status.Waited && r.world.nowS-status.ArrivedS > r.search.NoticeS {
 		r.search.Waited()
 	}
 }

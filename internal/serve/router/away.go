@@ -4,7 +4,8 @@ import (
 	"context"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -30,19 +31,17 @@ func (a *away) close() {
 }
 
 // forward sends the request to the peer that was chosen, and waits for its verdict.
-func (c *call) forward() func(nowS float64) {
-	rt, site := c.rt, c.Site()
-	var need attempt.Need
-	rt.decide(func(float64) { c.away.link, need = rt.takeLink(site), c.Need() })
-	ctx, cancel := rt.Strain.WithTimeout(c.ctx, c.Wait.MostS)
+func (c *call) forward(a *action.Forward) event.Event {
+	rt, site, need := c.rt, a.Site, a.Need
+	rt.decide(func(float64) { c.away.link = rt.takeLink(site) })
+	ctx, cancel := rt.Strain.WithTimeout(c.ctx, a.WaitS)
 	defer cancel()
 	if link := c.away.link; link != nil {
 		c.away.stream, _ = link.Open(ctx, link.router) // the link's pings report why it has failed
 	}
 	stream, verdict := c.away.stream, wire.Verdict{Refusal: fleet.RefusedDown}
 	if stream == nil { // nothing has left
-		c.away.close()
-		return func(nowS float64) { c.Forwarded(nowS, verdict) }
+		return event.Forwarded{Verdict: verdict}
 	}
 	if !c.request.Stream { // the answer comes in one piece, which should not wait a round trip for each window
 		stream.Widen()
@@ -50,7 +49,7 @@ func (c *call) forward() func(nowS float64) {
 	// A long prompt may wait long for its verdict. From a silent link it must still come home before shorter answers fill the room.
 	stream.SetPatience(func(silentS float64) float64 { return need.PeerSilenceS(rt.Clock.NowS()-silentS, 0) })
 	keep := context.AfterFunc(ctx, stream.Close)
-	err := stream.Forward(c.forwardMessage())
+	err := stream.Forward(c.forwardMessage(a))
 	if err == nil {
 		err = stream.Expect(&verdict)
 	}
@@ -58,18 +57,17 @@ func (c *call) forward() func(nowS float64) {
 		err = context.Cause(ctx)
 	}
 	count := func(outcome string) {
-		if c.Forward.Join == nil {
+		if a.Forward.Join == nil {
 			rt.metrics.forwards.WithLabelValues(site, outcome).Inc()
 		}
 	}
-	if err == nil && verdict.Refusal == fleet.Admitted && (c.Forward.Join == nil || verdict.Fate == wire.Joined) {
+	if err == nil && verdict.Refusal == fleet.Admitted && (a.Forward.Join == nil || verdict.Fate == wire.Joined) {
 		count("taken")
-		return func(nowS float64) { c.Forwarded(nowS, verdict) }
+		return event.Forwarded{Verdict: verdict}
 	}
-	c.away.close()
 	if err != nil {
 		count("unanswered")
-		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
+		return event.Unanswered{Symptom: symptomOf(err)}
 	}
 	count("declined")
 	if verdict.Reason != "" {
@@ -78,12 +76,12 @@ func (c *call) forward() func(nowS float64) {
 	if verdict.Refusal >= fleet.RefusalCount { // a later release may have more
 		verdict.Refusal = fleet.RefusedBusy
 	}
-	return func(nowS float64) { c.Forwarded(nowS, verdict) }
+	return event.Forwarded{Verdict: verdict}
 }
 
 // forwardMessage leaves out the API key's name, and the hashes of the prompt, which the peer makes again from the body.
-func (c *call) forwardMessage() gatelink.Forward {
-	message := gatelink.Forward{Forward: c.Forward, Commit: *c.commit()}
+func (c *call) forwardMessage(a *action.Forward) gatelink.Forward {
+	message := gatelink.Forward{Forward: a.Forward, Commit: *c.commit(a.Silences)}
 	message.Traits.Key, message.Tenant, message.Chain = c.apiKey.Alias(), admit.Tenant{Rank: c.Tenant.Rank}, nil
 	message.Commit.EventIDs = c.Keyed()
 	if message.Join != nil {
@@ -93,59 +91,56 @@ func (c *call) forwardMessage() gatelink.Forward {
 }
 
 // relayAway passes a peer's events to the client, until the answer is whole, the peer gives up or its link fails.
-func (c *call) relayAway() func(nowS float64) {
-	to := &delivery{call: c, stream: c.away.stream, far: true}
+func (c *call) relayAway(a *action.Relay) event.Event {
+	to := &delivery{call: c, stream: c.away.stream, far: true, hold: a.Hold}
 	defer c.away.close()
 	defer c.charge.piece.Set(0)
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
-	c.keepRecord()
-	c.model, c.ranAt = c.Source.Model, c.Site()
-	c.enter(0)
-	var need attempt.Need
-	c.rt.decide(func(float64) { need = c.Need() })
+	c.beginRelay(a)
+	need := a.Need
 	to.stream.SetPatience(func(silentS float64) float64 {
 		return need.PeerSilenceS(c.rt.Clock.NowS()-silentS, int(to.contextTokens.Load()))
 	})
 	failure := to.stream.Follow(to)
 	switch {
-	case c.State != attempt.Streaming: // the table did not accept the run, and the request has gone on
-		return func(float64) {}
+	case to.dropped:
+		return nil
 	case failure == nil && to.delivered:
-		if kept := c.wholeAnswer(wire.HomeCopies - 1); c.Uncopied() && kept.Answer != nil {
+		if kept := c.wholeAnswer(wire.HomeCopies - 1); to.uncopied && kept.Answer != nil {
 			c.rt.runErrand(func() { c.rt.passOn(kept, reach.Gate{}) })
 		}
-		return func(float64) { c.Finished() }
+		return event.Finished{}
 	case failure == nil || c.ctx.Err() != nil || c.to.gone():
 		c.leaveWithRunAway()
-		return nil
+		return event.Cancelled{}
 	}
 	c.rt.metrics.movedFromPeers.WithLabelValues(c.ranAt).Inc()
 	c.reason = failure.Reason
 	progress := c.progress()
 	if failure.End != nil {
-		return func(nowS float64) { c.PeerEnded(nowS, *failure.End, progress) }
+		return event.PeerEnded{End: *failure.End, Progress: progress}
 	}
-	return func(nowS float64) { c.Failed(nowS, attempt.Failure{Cause: failure.Cause}, progress) }
+	return event.Failed{Failure: event.Failure{Cause: failure.Cause}, Progress: progress}
 }
 
 // wholeAnswer has no Answer unless the peer has sent it.
 func (c *call) wholeAnswer(copies uint8) *gatelink.KeptAnswer {
 	return &gatelink.KeptAnswer{
 		Key: c.Key, Answer: c.away.stream.WholeAnswer(), LeftS: wire.KeepS,
-		Run: gatelink.KeptRun{ID: c.Source.Run, Model: c.Source.Model, Digest: c.Digest, Copies: copies},
+		Run: gatelink.KeptRun{ID: c.source.Run, Model: c.source.Model, Digest: c.Digest, Copies: copies},
 	}
 }
 
 // copyHome gives a gate of this site the whole answer, if the peer has sent it.
-func (c *call) copyHome() func(nowS float64) {
+func (c *call) copyHome(a *action.CopyHome) event.Event {
 	kept := c.wholeAnswer(wire.HomeCopies)
 	var stream *gatelink.Stream
 	if kept.Answer != nil {
-		stream, _ = c.rt.ask(c.ctx, c.Gate, c.Wait, kept, &gatelink.Kept{}) // pings find a gate that has failed
+		stream, _ = c.rt.ask(c.ctx, a.Gate, a.Wait, kept, &gatelink.Kept{}) // pings find a gate that has failed
 	}
 	taken := stream != nil
 	if closeStream(&stream); taken { // until then the peer keeps its text for as long as this stream is open
 		c.away.stream.Close()
 	}
-	return func(nowS float64) { c.Copied(nowS, taken) }
+	return event.Copied{Taken: taken}
 }

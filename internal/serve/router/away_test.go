@@ -23,10 +23,10 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/control/peering"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -254,10 +254,10 @@ func TestAPeersBadMessagesReachNoEngine(t *testing.T) {
 		}
 		go link.Run(t.Context())
 		to := reach.Gate{Name: "east", HostPort: p.east.guests[0].Addr().String()}
-		forward := func(edit func(*gatelink.Forward)) (verdict attempt.Verdict) {
+		forward := func(edit func(*gatelink.Forward)) (verdict wire.Verdict) {
 			f := gatelink.Forward{Commit: gatelink.Commit{Body: []byte(`{"model":"large","length":1,"messages":[{"role":"user","content":"a"}]}`)}}
-			f.Forward = attempt.Forward{
-				MayRunIn: fleet.Anywhere, Class: "large", PerTokenMs: 1000, Models: []attempt.Model{{Pool: fleet.Large, Name: largeModel}}, FirstLeftS: 1, DecideS: 1,
+			f.Forward = wire.Forward{
+				MayRunIn: fleet.Anywhere, Class: "large", PerTokenMs: 1000, Models: []wire.Model{{Pool: fleet.Large, Name: largeModel}}, FirstLeftS: 1, DecideS: 1,
 			}
 			edit(&f)
 			stream, err := link.Open(t.Context(), to)
@@ -277,8 +277,8 @@ func TestAPeersBadMessagesReachNoEngine(t *testing.T) {
 		} {
 			assert.NotEmpty(t, forward(edit).Reason, name)
 		}
-		for _, forGates := range []gatelink.Message{&attempt.Proposal{}, &attempt.Attach{}, &gatelink.Lease{}, &gatelink.Collect{}} {
-			_, err := link.Call(t.Context(), to, forGates, new(attempt.Reply))
+		for _, forGates := range []gatelink.Message{&wire.Proposal{}, &wire.Attach{}, &gatelink.Lease{}, &gatelink.Collect{}} {
+			_, err := link.Call(t.Context(), to, forGates, new(wire.Reply))
 			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		}
 		assert.Zero(t, p.east.runs.Load())

@@ -11,9 +11,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -40,6 +43,16 @@ type call struct {
 	// eventIDs is set for a request from another site that has an idempotency key there.
 	eventIDs bool
 
+	// awaited is the action that the request waits for. It is nil once the request has ended, with end.
+	awaited action.Awaited
+	end     wire.End
+	// source is the run that was last relayed.
+	source wire.Pointer
+	// holding is set while a relay keeps a piece back until the key table has decided.
+	holding bool
+	// sendVerdict is nil but for a request from another site.
+	sendVerdict func(wire.Verdict)
+
 	// mark and text are how much of the answer the client has, and tokens is its length.
 	mark, text []byte
 	tokens     int
@@ -47,7 +60,7 @@ type call struct {
 	unvouchedTokens int
 	// textTokens is the length at its last text. It and the engine's count of the prompt are for the request log.
 	textTokens, enginePromptTokens int
-	model                          attempt.Model
+	model                          wire.Model
 	// ranAt names the other site that had its last run, if one did.
 	ranAt string
 	// replyBytes is what a gate should set aside for the answer.
@@ -59,13 +72,13 @@ type call struct {
 	// workerReservation is that of a proposal to a prefill worker.
 	workerReservation *gatelink.Stream
 	away              away
-	// stranded says why no new run could carry on the answer, and reason is the last engine's for turning it down.
-	stranded, reason *chat.Error
+	// cannotContinue says why no new run could carry on the answer, and reason is the last engine's for turning it down.
+	cannotContinue, reason *chat.Error
 	// turn is nil for a request that cannot wait.
 	turn chan struct{}
 	// releasePlace gives back the place under the API key's cap. It is nil if none is held.
 	releasePlace func()
-	// stopRenewals is nil unless the record of its key is being renewed.
+	// stopRenewals ends the last renewals of the record of its key.
 	stopRenewals func()
 }
 
@@ -125,106 +138,22 @@ func (c *call) serve() *chat.Error {
 	c.describe(hintTokens)
 	c.describeWait()
 	c.rt.Advise(c.client.w.Header(), c.client.request)
-	progress, accepted := c.progress(), false
 	c.ClientQueue = func() reach.Queue { return c.rt.path.clients.Queue(c.from) } // decisions hold Router.mu
-	c.drive(func(nowS float64) { c.Begin(nowS, c.rt.core, progress) }, func() {
-		if c.State != attempt.Ended && c.Accepted() && !accepted {
-			accepted = true
-			c.charge.endWait()
-			c.client.accept()
-			c.rt.heartbeats.start(c.client)
-		}
-	})
+	c.drive(event.Arrived{Progress: c.progress()})
 	return c.verdict()
 }
 
-// drive does what the decisions ask for, from begin until the request has ended. It calls decided after each of them.
-func (c *call) drive(begin func(nowS float64), decided func()) {
-	defer c.away.close()
-	c.NoHandover = !c.request.CanHandOver()
-	c.rt.decide(begin)
-	for decided(); c.State != attempt.Ended; decided() {
-		report := c.act()
-		if report == nil || c.ctx.Err() != nil && c.State != attempt.Streaming {
-			report = func(float64) { c.Cancel() }
-		}
-		c.rt.decide(report)
-		c.sendEntry()
-		if c.State != attempt.Ended {
-			c.leaveRecord()
-		}
-		if !c.Reserved() {
-			closeStream(&c.reservation)
-		}
-		if c.Site() == "" {
-			c.away.close()
-		}
-		if !c.WorkerReserved() {
-			closeStream(&c.workerReservation)
-		}
-		if c.State != attempt.Streaming {
-			closeStream(&c.attached)
-		} else if c.attached != nil {
-			c.rt.metrics.attaches.Inc()
-		}
-	}
-}
-
-func closeStream(stream **gatelink.Stream) {
-	if *stream != nil {
-		(*stream).Close()
-		*stream = nil
-	}
-}
-
-// act does what the request's state asks for, and returns the call that reports how it went, or nil if the client has gone.
-func (c *call) act() func(nowS float64) {
-	switch c.State {
-	case attempt.Entering:
-		entered := c.enter(c.Limit)
-		return func(nowS float64) { c.Entered(nowS, entered) }
-	case attempt.Locating:
-		return c.locate()
-	case attempt.Proposing:
-		return c.propose()
-	case attempt.Consulting:
-		return c.consult()
-	case attempt.Attaching:
-		return c.attach()
-	case attempt.Pausing:
-		c.rt.Clock.Sleep(c.ctx, c.Wait.LeastS)
-		return c.Woke
-	case attempt.Queued:
-		return c.awaitTurn()
-	case attempt.Hailing:
-		heard := c.to.answersWithin(c.ctx, c.rt.Clock.Real(c.Wait.MostS))
-		return func(nowS float64) { c.Hailed(nowS, heard) }
-	case attempt.Withdrawing:
-		unsent := c.to.withdraw()
-		return func(nowS float64) { c.Withdrawn(nowS, unsent) }
-	case attempt.Forwarding:
-		return c.forward()
-	case attempt.Copying:
-		return c.copyHome()
-	default:
-		if c.Site() != "" {
-			return c.relayAway()
-		}
-		return c.relay()
-	}
-}
-
 // progress reads how far the client has got.
-func (c *call) progress() attempt.Progress {
+func (c *call) progress() event.Progress {
 	from, err := chat.ParseProgress(string(c.mark), string(c.text))
-	c.stranded = err
+	c.cannotContinue = err
 	if err == nil {
-		c.stranded = from.CheckContinuable()
+		c.cannotContinue = from.CheckContinuable()
 	}
-	progress := attempt.Progress{PromptTokens: c.enginePromptTokens, Stranded: c.stranded != nil, Finished: err == nil && from.Finished()}
-	progress.Tokens, progress.Handle = c.vouched(from.Tokens), attempt.Handle(from.Handle)
+	progress := event.Progress{PromptTokens: c.enginePromptTokens, CannotContinue: c.cannotContinue != nil, Finished: err == nil && from.Finished()}
+	progress.Tokens, progress.Handle = c.vouched(from.Tokens), wire.Handle(from.Handle)
 	if from.Started() {
-		progress.Model = &attempt.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
+		progress.Model = &wire.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
 	}
 	return progress
 }
@@ -234,22 +163,22 @@ func (c *call) vouched(tokens int) int { return max(tokens-c.unvouchedTokens, 0)
 
 // verdict puts the request's end in the API's words.
 func (c *call) verdict() *chat.Error {
-	end := c.End
+	end := c.end
 	retryAfter := c.rt.Clock.Real(end.RetryAfterS)
 	if end.Refused() {
 		c.rt.metrics.refusals[end.Refusal].Inc()
 	}
 	switch end.Outcome {
-	case attempt.Completed:
+	case wire.Completed:
 		return nil
-	case attempt.Busy:
+	case wire.Busy:
 		c.client.w.Header().Set(chat.HeaderBusy, "1")
 		return chat.Overloaded(end.Reason, retryAfter)
-	case attempt.Overloaded:
+	case wire.Overloaded:
 		return chat.Overloaded(end.Reason, retryAfter)
-	case attempt.Unavailable:
+	case wire.Unavailable:
 		return chat.Unavailable(end.Reason, retryAfter)
-	case attempt.Rejected:
+	case wire.Rejected:
 		c.reason = cmp.Or(c.reason, chat.ParseError(0, nil))
 		if c.reason.Worked || c.reason.Code == chat.CodeFailed {
 			return chat.Failed("%s", c.reason.Message)
@@ -258,15 +187,15 @@ func (c *call) verdict() *chat.Error {
 			c.reason.Status = http.StatusBadRequest
 		}
 		return c.reason
-	case attempt.KeyReused:
+	case wire.KeyReused:
 		return chat.Errorf(http.StatusUnprocessableEntity, "idempotency_key_reused",
 			"this %s was used for a request with another body", chat.HeaderIdempotencyKey)
-	case attempt.Interrupted:
+	case wire.Interrupted:
 		return chat.Interrupted("%s", end.Reason)
-	case attempt.Failed:
+	case wire.Failed:
 		return chat.Failed("%s", end.Reason)
-	case attempt.Stranded:
-		return c.stranded
+	case wire.CannotContinue:
+		return c.cannotContinue
 	default:
 		return errCancelled
 	}

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"syscall"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -52,45 +54,42 @@ func symptomOf(err error) reach.Symptom {
 	return reach.LinkBroken
 }
 
-func (c *call) propose() func(nowS float64) {
+func (c *call) propose(a *action.Propose) event.Event {
 	var reply wire.Reply
 	var err error
-	c.Proposal.BodyBytes, c.Proposal.FirmBytes = c.gateBytes()
-	c.Proposal.Unstreamed = c.Proposal.Workers && !c.request.Stream
+	a.Proposal.BodyBytes, a.Proposal.FirmBytes = c.gateBytes()
+	a.Proposal.Unstreamed = a.Proposal.Workers && !c.request.Stream
 	if c.Keyed() && c.apiKey.IsTenant() {
 		_, alias, _ := c.apiKey.Entry()
-		c.Proposal.Gateway = crc32.ChecksumIEEE([]byte(alias)) | 1
+		a.Proposal.Gateway = crc32.ChecksumIEEE([]byte(alias)) | 1
 	}
 	stream := &c.reservation
-	if c.Proposal.Prefill {
+	if a.Proposal.Prefill {
 		stream = &c.workerReservation
-		c.Proposal.BodyBytes = len(c.request.Body) + len(c.text)
-		c.Proposal.FirmBytes = c.Proposal.BodyBytes
+		a.Proposal.BodyBytes = len(c.request.Body) + len(c.text)
+		a.Proposal.FirmBytes = a.Proposal.BodyBytes
 	}
-	*stream, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Proposal, &reply)
+	*stream, err = c.rt.ask(c.ctx, a.Gate, a.Wait, &a.Proposal, &reply)
 	if err != nil {
 		if c.ctx.Err() == nil {
 			c.rt.metrics.unanswered.Inc()
 			c.rt.Log.Debug("a proposal got no reply", "error", err)
 		}
-		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
+		return event.Unanswered{Symptom: symptomOf(err)}
 	}
 	c.rt.metrics.proposals.Inc()
-	return func(nowS float64) { c.Replied(nowS, &reply) }
+	return event.Replied{Reply: reply}
 }
 
-func (c *call) attach() func(nowS float64) {
+func (c *call) attach(a *action.Attach) event.Event {
 	var attached wire.Attached
 	var err error
-	c.Attach.Mark = string(c.mark)
-	c.attached, err = c.rt.ask(c.ctx, c.Gate, c.Wait, &c.Attach, &attached)
+	a.Attach.Mark = string(c.mark)
+	c.attached, err = c.rt.ask(c.ctx, a.Gate, a.Wait, &a.Attach, &attached)
 	if err != nil {
-		return func(nowS float64) { c.Unanswered(nowS, symptomOf(err)) }
+		return event.Unanswered{Symptom: symptomOf(err)}
 	}
-	if attached.Fate != wire.Joined {
-		closeStream(&c.attached)
-	}
-	return func(nowS float64) { c.Attached(nowS, attached) }
+	return event.Attached{Reply: attached}
 }
 
 // tell sends a message that needs no reply, and does not wait for it to leave.

@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // Counters names the gates that rank best for counting an API key's places.
@@ -40,17 +42,17 @@ func (rt *Router) SkipWaitForFirstEngine() { rt.started.Store(true) }
 func (rt *Router) WouldBelieve(peer, keyAlias string) (believed bool) {
 	rt.decide(func(nowS float64) {
 		rt.core.LinkDown(peer)
-		r := &attempt.Request{Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: attempt.Key{1}.WithPrivate(true), KeyAlias: keyAlias}}
-		r.Begin(nowS, rt.core, attempt.Progress{Model: &attempt.Model{Pool: fleet.Large}, Tokens: 1})
-		believed = r.Accepted()
-		r.Cancel()
+		r := &attempt.Request{Router: rt.core, Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true), KeyAlias: keyAlias}}
+		r.Step(nowS, event.Arrived{Progress: event.Progress{Model: &wire.Model{Pool: fleet.Large}, Tokens: 1}})
+		believed = r.Status().Accepted
+		r.Step(nowS, event.Cancelled{})
 	})
 	return believed
 }
 
 // Attach joins a run, and reads nothing of it.
-func (rt *Router) Attach(t *testing.T, gate reach.Gate, attach *attempt.Attach) (leave func()) {
-	stream, err := rt.links.Call(t.Context(), gate, attach, new(attempt.Attached))
+func (rt *Router) Attach(t *testing.T, gate reach.Gate, attach *wire.Attach) (leave func()) {
+	stream, err := rt.links.Call(t.Context(), gate, attach, new(wire.Attached))
 	require.NoError(t, err)
 	return stream.Close
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
@@ -158,19 +159,17 @@ func (g *guest) serve(f *gatelink.Forward) {
 	g.stream.SendDeltas()
 	class := g.rt.classes.Load().Named(f.Class)
 	g.to, g.releasePlace = g, func() {} // the first router holds the place under the key's cap
-	g.drive(func(nowS float64) { g.BeginGuest(nowS, g.rt.core, g.site, class, &f.Forward) }, func() {
-		if verdict, due := g.TakeVerdict(); due {
-			g.tell(verdict)
-		}
-	})
-	if g.admitted && g.End.Outcome != wire.Cancelled {
-		if g.End.Outcome != wire.Completed {
-			_ = g.stream.Send(&gatelink.Failure{End: &g.End, Reason: g.reason}) // the peer takes a dead stream in the same way
+	g.Router, g.sendVerdict = g.rt.core, g.tell
+	g.drive(event.GuestArrived{From: g.site, Class: class, Forward: &f.Forward})
+	defer g.responded()
+	if g.admitted && g.end.Outcome != wire.Cancelled {
+		if g.end.Outcome != wire.Completed {
+			_ = g.stream.Send(&gatelink.Failure{End: &g.end, Reason: g.reason}) // the peer takes a dead stream in the same way
 		}
 		// A draining router stays until the end has arrived. The first site may wait long for its table, and have no copy of the text.
 		for g.rt.Clock.Sleep(g.ctx, keytable.RenewS/2) {
-			if g.End.Outcome == wire.Completed && g.Key.OfPeersCallers() {
-				g.rt.tell(g.Source.Gate, &gatelink.Watch{Run: g.Source.Run, Key: g.Key, Prolongs: true})
+			if g.end.Outcome == wire.Completed && g.Key.OfPeersCallers() {
+				g.rt.tell(g.source.Gate, &gatelink.Watch{Run: g.source.Run, Key: g.Key, Prolongs: true})
 			}
 		}
 	}
@@ -188,7 +187,7 @@ func (g *guest) tell(verdict wire.Verdict) {
 func (g *guest) sendWholeAnswer() {
 	var kept gatelink.KeptAnswer
 	wait := reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS * max(g.rt.Clock.Scale(), 1)}
-	if stream, err := g.rt.ask(g.ctx, g.Gate, wait, &gatelink.Copy{Run: g.Source.Run, Key: g.Key}, &kept); err == nil {
+	if stream, err := g.rt.ask(g.ctx, g.source.Gate, wait, &gatelink.Copy{Run: g.source.Run, Key: g.Key}, &kept); err == nil {
 		stream.Close()
 		_ = g.stream.Send(&kept) // the final events then fail too
 	}

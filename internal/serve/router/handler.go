@@ -74,14 +74,12 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 	if err == errCancelled && rt.life.Err() != nil {
 		err = chat.Interrupted(failover.StoppedReason)
 	}
-	if err == errCancelled && c.Waited() && !c.Accepted() {
+	if status := c.Status(); err == errCancelled && status.Waited && !status.Accepted {
 		err = cmp.Or(c.revoked(), err)
 	}
 	rt.heartbeats.stop(c.client)
 	c.client.finish(err)
-	if c.Key.Shared() {
-		c.closeRecord()
-	}
+	c.responded()
 	c.record(err)
 }
 
@@ -140,7 +138,7 @@ func (rt *Router) newCall(client *client, id string, charge *charge) (*call, *ch
 		rt: rt, id: id, apiKey: charge.key, request: request, commandID: rt.commandInForce(rt.Clock.NowS()),
 		to: client, client: client, from: client.peer, trace: traceHeaders(client.request.Header), charge: charge,
 	}
-	c.Class, c.Adapter, c.BodyBytes = class, adapter, len(request.Body)
+	c.Router, c.Class, c.Adapter, c.BodyBytes = rt.core, class, adapter, len(request.Body)
 	atArrival := narrowed(c.apiKey.MayRunIn, client.request.Header)
 	c.MayRunInNow = func() fleet.Residency { return atArrival.Within(rt.Keys.MayRunIn(c.apiKey)) }
 	return c, c.readResume(client.request.Header)

@@ -67,7 +67,7 @@ func (c *call) leaveWithRun(gate reach.Gate) {
 	if !c.Keyed() || c.apiKey.MaxConcurrent == 0 || c.releasePlace == nil {
 		return
 	}
-	rt, release, watch := c.rt, c.releasePlace, &gatelink.Watch{Run: c.Source.Run, Key: c.Key}
+	rt, release, watch := c.rt, c.releasePlace, &gatelink.Watch{Run: c.source.Run, Key: c.Key}
 	c.releasePlace = nil
 	go func() {
 		defer release()

@@ -14,8 +14,8 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -134,7 +134,7 @@ func TestAnAnswerIsFoundThoughItsCarrierStoppedBeforeItCouldTellTheTable(t *test
 		assert.Equal(t, firsts, s.awaitIDs(1, keys))
 		assert.Equal(t, runs, s.runs.Load())
 		for _, key := range keys {
-			assert.NotEqual(t, s.machines[0].name, attempt.RunOf(new(s.recordOf(key))).Gate.Name, "a repeat mends the record")
+			assert.NotEqual(t, s.machines[0].name, wire.RunOf(new(s.recordOf(key))).Gate.Name, "a repeat mends the record")
 		}
 	})
 }
@@ -165,8 +165,8 @@ func TestASecondClientTakesOverAFailedRunFromOneThatHasStoppedReading(t *testing
 		first := s.send(ask{key: "k"}).readTo(3)
 		// To the gate, a router that is stuck in a write to its client is a reader that does not leave.
 		record := s.recordOf("k")
-		held := attempt.RunOf(&record)
-		defer s.routers[0].Attach(t, held.Gate, &attempt.Attach{Run: held.Run, Key: gatelink.NewKey(s.keys[0].Name, "k")})()
+		held := wire.RunOf(&record)
+		defer s.routers[0].Attach(t, held.Gate, &wire.Attach{Run: held.Run, Key: gatelink.NewKey(s.keys[0].Name, "k")})()
 		first.Body.Close()
 		<-s.routers[0].rows
 		close(fail)
@@ -188,7 +188,7 @@ func TestAPeersAnswerIsCopiedHomeThoughItsFinishCameFirst(t *testing.T) {
 		}))
 		first := p.south.send(ask{key: "k"})
 		first.requireWhole(t, 1)
-		p.south.await("the copy", func() bool { return p.south.recordOf("k").Copies == attempt.HomeCopies })
+		p.south.await("the copy", func() bool { return p.south.recordOf("k").Copies == wire.HomeCopies })
 		p.killEast()
 		assert.Equal(t, first.ids, p.south.send(ask{key: "k"}).readAll().ids)
 	})
@@ -213,7 +213,7 @@ func (s *site) outwaitText(engines *site) {
 		replies <- r.readAll()
 	}()
 	s.await("the run", func() bool { return len(lost) > 0 })
-	s.clock.Sleep(s.t.Context(), attempt.KeepS+20)
+	s.clock.Sleep(s.t.Context(), wire.KeepS+20)
 	(<-lost)()
 	first := <-replies
 	first.requireWhole(s.t, answerTokens)

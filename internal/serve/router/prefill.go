@@ -21,8 +21,8 @@ type prefillRelay struct {
 }
 
 // relayPrefill starts to relay. The caller then follows the decoder's stream, and closes both at its end.
-func (c *call) relayPrefill() *prefillRelay {
-	p := &prefillRelay{decoder: c.reservation, worker: c.workerReservation}
+func (c *call) relayPrefill(decoder, worker *gatelink.Stream) *prefillRelay {
+	p := &prefillRelay{decoder: decoder, worker: worker}
 	p.decoder.RelayTo(func(message gatelink.Relayed) {
 		p.fromDecoder(message)
 		c.charge.piece.Set(0)

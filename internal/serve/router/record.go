@@ -17,7 +17,7 @@ func (c *call) outcome(err *chat.Error) (outcome requestlog.Outcome, reason stri
 	case err == errCancelled:
 		return requestlog.Cancelled, ""
 	case err.Refusal():
-		return requestlog.Refused, c.End.Refusal.String()
+		return requestlog.Refused, c.end.Refusal.String()
 	case err.ClientFault(), err.Status == http.StatusUnauthorized: // an engine's own code could say anything
 		return requestlog.Rejected, ""
 	}
@@ -31,17 +31,17 @@ func (rt *Router) commandInForce(nowS float64) string {
 
 // record counts and logs a request that has ended.
 func (c *call) record(err *chat.Error) {
-	rt := c.rt
-	durationS := rt.Clock.NowS() - c.ArrivedS
+	rt, status := c.rt, c.Status()
+	durationS := rt.Clock.NowS() - status.ArrivedS
 	row := requestlog.Row{
-		Time: rt.Clock.UTC().Add(-rt.Clock.Real(durationS)), AtS: c.ArrivedS, RequestID: c.id,
+		Time: rt.Clock.UTC().Add(-rt.Clock.Real(durationS)), AtS: status.ArrivedS, RequestID: c.id,
 		KeyName: c.apiKey.Name, Class: c.Class.Name, Session: c.request.Conversation, Idempotency: binary.BigEndian.Uint64(c.Key[:]),
 		PromptTokens: c.request.PromptTokens, OutputTokens: c.tokens, MaxTokens: c.request.MaxTokens,
-		Model: c.model.Name, Revision: c.model.Revision, CommandID: c.commandID, DurationS: durationS, Recoveries: c.Recoveries,
+		Model: c.model.Name, Revision: c.model.Revision, CommandID: c.commandID, DurationS: durationS, Recoveries: status.Recoveries,
 		Effort: c.request.Effort.String(), Tools: c.request.Tools, SystemPrompt: c.request.SystemHash,
 		PromptBytes: c.request.PromptBytes, EnginePromptTokens: c.enginePromptTokens,
 		Choices: c.Choices, Prompts: c.Prompts, NeverDowngrade: c.NeverDowngrade, MayRunIn: string(c.MayRunIn), RanAt: c.ranAt,
-		MayWaitS: c.MayWaitS, QueuedS: c.QueuedS,
+		MayWaitS: c.MayWaitS, QueuedS: status.QueuedS,
 	}
 	if c.request.Tools && c.request.Stream {
 		row.ToolCallTokens = max(c.tokens-c.textTokens, 0)
@@ -50,26 +50,26 @@ func (c *call) record(err *chat.Error) {
 		row.Model = c.Adapter
 	}
 	row.Outcome, row.Reason = c.outcome(err)
-	if c.FirstS > 0 {
-		row.FirstTokenS = c.FirstS - c.ArrivedS
+	if status.FirstS > 0 {
+		row.FirstTokenS = status.FirstS - status.ArrivedS
 	}
 	if row.Outcome == requestlog.Failed {
 		// err's message may be an engine's, and quote the prompt.
-		why := cmp.Or(c.End.Reason, "its engine turned it down, or it could not be continued")
+		why := cmp.Or(c.end.Reason, "its engine turned it down, or it could not be continued")
 		rt.Log.Warn("an accepted request failed", "request_id", c.id, "code", err.Code, "error", why)
 	}
 	rt.metrics.requests.WithLabelValues(c.Class.Name, string(row.Outcome)).Inc()
-	if c.Deadlines.Late {
+	if status.Late {
 		rt.metrics.late.WithLabelValues(c.Class.Name).Inc()
 	}
 	if c.Class.Allows(c.model.Pool) {
 		rt.metrics.tokens.WithLabelValues(c.Class.Name, string(c.model.Pool)).Add(float64(c.vouched(c.tokens)))
 	}
-	if c.request.Stream && c.FirstS > 0 && !c.Resumed {
-		rt.metrics.firstTokenS.WithLabelValues(c.Class.Name).Observe(row.FirstTokenS - c.QueuedS)
+	if c.request.Stream && status.FirstS > 0 && !status.Resumed {
+		rt.metrics.firstTokenS.WithLabelValues(c.Class.Name).Observe(row.FirstTokenS - status.QueuedS)
 	}
-	if c.Waited() {
-		rt.metrics.waitS.Observe(cmp.Or(c.QueuedS, durationS))
+	if status.Waited {
+		rt.metrics.waitS.Observe(cmp.Or(status.QueuedS, durationS))
 	}
 	if rt.Finished != nil {
 		rt.Finished(row)

@@ -5,7 +5,8 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -13,27 +14,27 @@ import (
 )
 
 // relay passes a run's events to the client, until the answer is whole or the run fails.
-func (c *call) relay() func(nowS float64) {
-	to := &delivery{call: c, stream: cmp.Or(c.attached, c.reservation), gate: c.Gate}
-	c.attached = nil
+func (c *call) relay(a *action.Relay) event.Event {
+	to := &delivery{call: c, stream: cmp.Or(c.attached, c.reservation), gate: a.Source.Gate, hold: a.Hold}
+	worker := c.workerReservation
+	c.attached, c.reservation, c.workerReservation = nil, nil, nil
 	defer to.stream.Close()
 	defer c.charge.piece.Set(0) // the link may break inside one
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
-	if c.Reserved() {
+	if a.Commit {
 		// The commit may have arrived even if sending fails. Either way Follow finds out.
-		_ = to.stream.Commit(c.commit())
+		_ = to.stream.Commit(c.commit(a.Silences))
+	} else {
+		c.rt.metrics.attaches.Inc()
 	}
 	var prefill *prefillRelay
-	if c.WorkerReserved() {
-		prefill = c.relayPrefill()
+	if a.Worker != nil {
+		prefill = c.relayPrefill(to.stream, worker)
 		defer prefill.worker.Close()
 	}
-	c.keepRecord()
-	c.model, c.ranAt = c.Source.Model, ""
-	c.enter(0)
+	c.beginRelay(a)
 	if c.request.Stream {
-		var need attempt.Need
-		c.rt.decide(func(float64) { need = c.Need() })
+		need := a.Need
 		to.stream.SetNeed(func(silentS float64) float64 { return need.S(c.rt.Clock.NowS()-silentS, int(to.contextTokens.Load())) })
 		if prefill != nil {
 			prefill.worker.SetNeed(func(silentS float64) float64 { return need.S(c.rt.Clock.NowS()-silentS, 0) })
@@ -42,13 +43,13 @@ func (c *call) relay() func(nowS float64) {
 	}
 	failure := to.stream.Follow(to)
 	switch {
-	case c.State != attempt.Streaming: // the table did not accept the run, and the request has gone on
-		return func(float64) {}
+	case to.dropped:
+		return nil
 	case failure == nil && to.delivered:
-		return func(float64) { c.Finished() }
+		return event.Finished{}
 	case failure == nil || c.ctx.Err() != nil || c.to.gone():
 		c.leaveWithRun(to.gate)
-		return nil
+		return event.Cancelled{}
 	}
 	atWorker := false
 	if prefill != nil {
@@ -60,18 +61,25 @@ func (c *call) relay() func(nowS float64) {
 	c.noteOutgrown(failure)
 	c.reason = cmp.Or(failure.Rejection, failure.Reason)
 	progress := c.progress()
-	failed := attempt.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, AtWorker: atWorker}
+	failed := event.Failure{Cause: failure.Cause, Unstarted: failure.Unstarted, AtWorker: atWorker}
 	if c.reason != nil {
 		failed.Explained, failed.Worked = !c.reason.Unexplained, c.reason.Worked
 		failed.PastContext = c.reason.Code == chat.CodePastContext
 	}
-	return func(nowS float64) { c.Failed(nowS, failed, progress) }
+	return event.Failed{Failure: failed, Progress: progress}
 }
 
-func (c *call) commit() *gatelink.Commit {
+// beginRelay is the same for a run of this site and for a peer's.
+func (c *call) beginRelay(a *action.Relay) {
+	c.keepRecord(a.Renewal)
+	c.source, c.model, c.ranAt = a.Source, a.Source.Model, a.Source.Site
+	c.enter(0)
+}
+
+func (c *call) commit(silences int) *gatelink.Commit {
 	return &gatelink.Commit{
 		RequestID: c.id, Endpoint: c.request.Endpoint, Trace: c.trace, Body: c.request.Body, Mark: string(c.mark), Text: c.text,
-		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: c.Silences, Summary: c.request.Summary, EventIDs: c.eventIDs, Namespace: c.charge.namespace,
+		StreamUnsafe: c.apiKey.StreamUnsafe, Silences: silences, Summary: c.request.Summary, EventIDs: c.eventIDs, Namespace: c.charge.namespace,
 	}
 }
 
@@ -80,8 +88,11 @@ type delivery struct {
 	*call
 	stream *gatelink.Stream
 	gate   reach.Gate
-	// delivered is set once the final piece has been passed on.
-	delivered bool
+	hold   action.Hold
+	// delivered is set once the final piece has been passed on, and dropped once the key table has not accepted the run.
+	delivered, dropped bool
+	// uncopied is that of the action which has resumed the relay.
+	uncopied bool
 	// far is set if the stream is from another site.
 	far bool
 	// contextTokens is 0 until the first token.
@@ -116,11 +127,11 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 	if !d.charge.awaitScores(d.ctx, len(events.Bytes)) {
 		return false
 	}
-	if d.MustFinish(d.ends(events)) {
+	if d.hold.Holds(d.ends(events)) {
 		if events.Final && !d.far { // a stopping gate waits for its readers, and need not wait for the table too
 			d.stream.Close()
 		}
-		if !d.finish() {
+		if !d.confirm() {
 			return false
 		}
 	}
@@ -136,8 +147,21 @@ func (d *delivery) Take(events *gatelink.Events) bool {
 	return passed
 }
 
+// confirm reports whether the client may be sent the rest of the run. If not, the request has gone on to another action.
+func (d *delivery) confirm() bool {
+	d.holding = true
+	for d.step(event.ReachedHold{Progress: d.progress()}); d.holding; {
+		d.advance()
+	}
+	resume, accepted := d.awaited.(*action.ResumeRelay)
+	if d.dropped = !accepted; accepted {
+		d.hold, d.uncopied = action.HoldNothing, resume.Uncopied
+	}
+	return accepted
+}
+
 func (d *delivery) TakeNow(events *gatelink.Events) bool {
-	taken := !d.MustFinish(d.ends(events)) && d.to.passNow(events)
+	taken := !d.hold.Holds(d.ends(events)) && d.to.passNow(events)
 	if taken {
 		d.note(events)
 	}
@@ -169,9 +193,11 @@ func (d *delivery) note(events *gatelink.Events) {
 	d.tokens = events.Tokens
 	if len(d.text) > before || events.Final {
 		nowS := d.rt.Clock.NowS()
-		d.Advanced(nowS)
-		d.Delivered(nowS, d.rt.path.queueS(d.from), d.tokens,
-			cmp.Or(d.enginePromptTokens, d.PromptTokens), d.request.MayPause || !d.request.Stream)
+		d.Step(nowS, event.Advanced{}) // neither event needs the router's lock, or has any action
+		d.Step(nowS, event.Delivered{
+			Tokens: d.tokens, PromptTokens: cmp.Or(d.enginePromptTokens, d.PromptTokens),
+			QueueS: d.rt.path.queueS(d.from), Held: d.request.MayPause || !d.request.Stream,
+		})
 		d.contextTokens.Store(int64(cmp.Or(d.enginePromptTokens, d.PromptTokens, 1) + d.vouched(d.tokens)))
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 // The gate last heard the controllers before they were restored with their memory. The router is new, and lacks that plan.
@@ -29,7 +29,7 @@ func TestAGateStartsNoCallersKeyForARouterWhosePlanIsFromBeforeItsOwn(t *testing
 
 		holdPlanOf(0)
 		s.send(ask{key: "the router is merely behind"}).requireWhole(t, answerTokens)
-		holdPlanOf(attempt.KeepS)
+		holdPlanOf(wire.KeepS)
 		s.send(ask{key: "lapsed"}).requireWhole(t, answerTokens)
 	})
 }

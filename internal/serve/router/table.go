@@ -3,7 +3,7 @@ package router
 import (
 	"context"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -23,36 +23,14 @@ func (rt *Router) askTable(ctx context.Context, op keytable.Op, waitS float64) k
 	return rt.Table.Do(ctx, op)
 }
 
-func (c *call) consult() func(nowS float64) {
-	if gate, due := c.Keeper(c.rt.Clock.NowS()); due {
-		c.rt.tell(gate, &gatelink.Watch{Run: c.Source.Run, Key: c.Key, Prolongs: true})
-	}
-	result := c.rt.askTable(c.ctx, c.Op, c.Wait.MostS)
-	return func(nowS float64) { c.Consulted(nowS, result) }
-}
-
-// finish reports whether the client may be sent the rest of the run. If not, the request has gone on to something else.
-func (c *call) finish() bool {
-	progress := c.progress()
-	c.rt.decide(func(nowS float64) { c.Finish(nowS, progress) })
-	for c.Finishing() {
-		report := c.act()
-		if c.ctx.Err() != nil {
-			report = func(float64) { c.Cancel() }
-		}
-		c.rt.decide(report)
-	}
-	return c.State == attempt.Streaming
-}
-
-// keepRecord renews the record of a caller's key, and its text, until the request leaves the run or its client has the end.
-func (c *call) keepRecord() {
-	if !c.Key.Shared() {
+// keepRecord starts the renewals of a caller's key's record, and of its text.
+func (c *call) keepRecord(asked *action.Renewal) {
+	if asked == nil {
 		return
 	}
 	rt := c.rt
 	ctx, cancel := context.WithCancel(rt.life)
-	renewal, firstS, everyS := c.Renewal()
+	renewal, firstS, everyS := asked.Op, asked.FirstS, asked.EveryS
 	stop := rt.Clock.Repeat(firstS, func() float64 {
 		sentS := rt.Clock.NowS()
 		if result := rt.askTable(ctx, renewal, everyS); result.Outcome == keytable.Done && result.Record.Finished && firstS > 0 {
@@ -67,13 +45,6 @@ func (c *call) keepRecord() {
 	}
 }
 
-func (c *call) leaveRecord() {
-	if c.stopRenewals != nil {
-		c.stopRenewals()
-		c.stopRenewals = nil
-	}
-}
-
 // prolong sends an Op that may start a finished record's time again, and has the text kept for as long.
 func (rt *Router) prolong(ctx context.Context, op keytable.Op) {
 	result := rt.askTable(ctx, op, keytable.RenewS)
@@ -82,23 +53,19 @@ func (rt *Router) prolong(ctx context.Context, op keytable.Op) {
 	}
 }
 
-// closeRecord tells the table how the request has ended. Its client has been sent all that it will get.
-func (c *call) closeRecord() {
-	rt := c.rt
-	c.leaveRecord()
-	farewell, due := c.Farewell()
+// closeRecord tells the table how a request has ended, and does not wait.
+func (rt *Router) closeRecord(last action.CloseRecord) {
 	sendFarewell := func() {
-		if due {
-			rt.Table.Send(farewell)
+		if last.Farewell != nil {
+			rt.Table.Send(*last.Farewell)
 		}
 	}
-	finish, late := c.LateFinish(rt.Clock.NowS())
-	if !late {
+	if last.LateFinish == nil {
 		sendFarewell()
 		return
 	}
 	rt.runErrand(func() {
-		rt.prolong(rt.life, finish)
+		rt.prolong(rt.life, *last.LateFinish)
 		sendFarewell()
 	})
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 )
@@ -209,9 +209,9 @@ func TestProposalsOfAGatewaysTenantsNameOneGateway(t *testing.T) {
 			Identity: s.pki.Identity(pki.Gate, m.name), Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler),
 			Handle: func(stream *gatelink.Stream) {
 				switch message, _ := stream.Receive(); message := message.(type) {
-				case *attempt.Proposal:
+				case *wire.Proposal:
 					named.Store(message.Key.Tenant(), message.Gateway)
-					_ = stream.Send(&attempt.Reply{Refusal: fleet.RefusedBusy})
+					_ = stream.Send(&wire.Reply{Refusal: fleet.RefusedBusy})
 				case *gatelink.Ping:
 					_ = stream.Send(message)
 				}

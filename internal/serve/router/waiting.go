@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -37,9 +38,9 @@ func (c *call) describeWait() {
 }
 
 // awaitTurn keeps a queued request. Its client is sent nothing meanwhile.
-func (c *call) awaitTurn() func(nowS float64) {
+func (c *call) awaitTurn() event.Event {
 	if !c.charge.beginWait() {
-		return c.NoSpace
+		return event.NoSpace{}
 	}
 	look := time.NewTicker(c.rt.Clock.Real(peerLookS))
 	defer look.Stop()
@@ -49,26 +50,26 @@ func (c *call) awaitTurn() func(nowS float64) {
 		case <-c.turn:
 			switch {
 			case c.revoked() != nil:
-				return nil
+				return event.Cancelled{}
 			case c.charge.scored && !c.charge.reserveTranslation(c.request, c.client.translator):
-				return c.NoSpaceYet
+				return event.NoSpaceYet{}
 			}
 			class, adapter := c.rt.classes.Load().Resolve(c.request.Model)
 			if class != nil && c.request.Endpoint == chat.Embeddings && class.Flexible() {
 				class = nil
 			}
-			return func(nowS float64) { c.CalledAs(nowS, class, adapter) }
+			return event.Called{Class: class, Adapter: adapter}
 		case <-c.ctx.Done():
-			return nil
+			return event.Cancelled{}
 		case <-look.C:
 			if socket.PeerLeft(node.Conn(c.client.request.Context())) || c.revoked() != nil {
-				return nil
+				return event.Cancelled{}
 			}
 			if c.Key.Shared() && c.keyHasRecord() {
-				return c.LookUpKey
+				return event.RecordSeen{}
 			}
 			if c.Key.Shared() {
-				return c.StillWaiting
+				return event.StillWaiting{}
 			}
 		}
 	}
@@ -83,7 +84,7 @@ func (c *call) keyHasRecord() bool {
 
 // tellQueued sets the header that gives the wait so far.
 func (c *call) tellQueued() {
-	waited := c.rt.Clock.Real(c.rt.Clock.NowS() - c.ArrivedS)
+	waited := c.rt.Clock.Real(c.rt.Clock.NowS() - c.Status().ArrivedS)
 	c.client.w.Header().Set(chat.HeaderQueued, strconv.FormatInt(waited.Milliseconds(), 10))
 }
 
