@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
@@ -66,7 +65,7 @@ func TestTheOnlyAddressIsTriedAgainAfterARouterBehindItRefuses(t *testing.T) {
 		assert.True(t, whole)
 		whole, _ = post(t, 1, "{}", inTurn(down, down, down))
 		assert.False(t, whole)
-		stopping := answers(http.StatusServiceUnavailable, string(chat.Unavailable(wire.StoppingReason, time.Second).JSON()))
+		stopping := answers(http.StatusServiceUnavailable, string(chat.Unavailable(wire.StoppingMessage, time.Second).JSON()))
 		whole, _ = post(t, 1, "{}", inTurn(slices.Repeat([]scripted{stopping}, 12)...))
 		assert.True(t, whole, "the balancer will soon pass over a router that stops")
 	})
@@ -124,7 +123,7 @@ func TestAStreamThatWasResumedWithoutItsTextIsResumedSoAgain(t *testing.T) {
 }
 
 func TestARepeatSaysHowLongTheKeyTableHasNotAnswered(t *testing.T) {
-	for reason, wantS := range map[string]float64{attempt.SilentTableReason: 60, attempt.TableReason + " is closed": 0} {
+	for reason, wantS := range map[string]float64{wire.SilentTableMessage: 60, wire.TableMessage + " is closed": 0} {
 		synctest.Test(t, func(t *testing.T) {
 			back, blindMS := time.Now().Add(time.Minute), 0
 			post(t, 2, "{}", inTurn(append([]scripted{breaks}, slices.Repeat([]scripted{func(request *http.Request) (*http.Response, error) {

@@ -16,8 +16,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
-	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
@@ -121,7 +119,7 @@ func failsSlowly(streamed bool, failures int32, failure *chat.Error) scripted {
 }
 
 func TestTheTimeThatStoppedRoutersWorkedUsesNoPatience(t *testing.T) {
-	for _, reason := range []string{failover.StoppedReason, wire.CutOffReason + ": repeat it"} {
+	for _, reason := range []string{wire.StoppedMessage, wire.CutOffMessage + ": repeat it"} {
 		for body, streamed := range map[string]bool{"{}": false, streamedBody: true} {
 			synctest.Test(t, func(t *testing.T) {
 				whole, _ := post(t, 2, body, failsSlowly(streamed, 5, chat.Interrupted("%s", reason)))
@@ -257,7 +255,7 @@ func TestHalfAReplyThatEndsCleanlyIsAskedForAgain(t *testing.T) {
 func TestARequestThatMayHaveStartedWaitsForTheKeyTable(t *testing.T) {
 	const closed = 2 * time.Minute
 	for _, told := range []*chat.Error{
-		chat.Unavailable(attempt.TableReason+" is closed", time.Second), chat.Interrupted(attempt.TableReason + " does not answer"),
+		chat.Unavailable(wire.TableMessage+" is closed", time.Second), chat.Interrupted(wire.TableMessage + " does not answer"),
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var tries atomic.Int32

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
@@ -141,7 +141,7 @@ func TestAnAnswerLeavesASiteThatHasNoInstanceForIt(t *testing.T) {
 	t.Parallel()
 	home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
 	home.faultAfter, home.fault = 4, func(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
-		_, _ = fmt.Fprintf(w, "data: {\"error\":{\"code\":%q,\"message\":%q}}\n\n", chat.CodeInterrupted, attempt.NoHeirReason+" in 20 s")
+		_, _ = fmt.Fprintf(w, "data: {\"error\":{\"code\":%q,\"message\":%q}}\n\n", chat.CodeInterrupted, wire.NoReplacementMessage+" in 20 s")
 	}
 	text, err := overSites(t, home, other)("")
 	require.NoError(t, err)

@@ -27,7 +27,7 @@ func TestARouterSendsNoMoreThanItsAllowance(t *testing.T) {
 	assert.Positive(t, s.Report().Fleet.Charges[0].Work.NewS)
 
 	s.nowS += plan.PeriodS
-	s.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(east.Site, peerTripS)
 	assert.Equal(t, east.Site, s.begin(anywhere).Site(), "the allowance is renewed while no plan comes")
 }
 
@@ -72,10 +72,10 @@ func TestAClientsWordGainsNoPriorityByGoingToAPeer(t *testing.T) {
 
 func TestASiteTakesNoGuestsWhileALostNeighboursClientsArrive(t *testing.T) {
 	h, forward := newHost(), newSender().begin(anywhere).Forward
-	h.SetPeers(east, []fleet.Location{south, west, {Site: "east-2", Area: east.Area}})
+	h.Peers.Trust(east, []fleet.Location{south, west, {Site: "east-2", Area: east.Area}})
 	afterLosing := func(site string) state {
-		h.LinkUp(site, peerTripS)
-		h.LinkDown(site)
+		h.Peers.LinkUp(site, peerTripS)
+		h.Peers.LinkDown(site)
 		return h.host(south.Site, forward).State
 	}
 	assert.Equal(t, proposing, afterLosing(west.Site))

@@ -1,153 +1,164 @@
 package attempt
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/job"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/join"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/keyed"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/retry"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
-const (
-	// maxRedials connections in a row that break at once show that the gate cannot be reached, as when a proxy is in front of it.
-	maxRedials = 3
-	// strandedWaitS is the least wait for a gate if only its run could serve the client.
-	strandedWaitS = 2.0
-)
-
-// attaching is a request's wait for one run's gate.
-type attaching struct {
-	askedS  float64
-	redials int
-	// rejoins is set during a pause after which that gate is asked again.
-	rejoins bool
-}
+// This file joins a run that another stream has started: for a repeat, for a guest's Join, or after the request's own link has broken.
 
 // resume finds the run of a private key by its handle. With no gate to ask, as at another site, the answer goes on from the client's text.
 func (r *Request) resume() {
-	r.goal = finding
-	if gate, found := r.router.Gates.find(r.progress.Handle); found {
-		r.attach(Pointer{Gate: gate, Run: r.progress.Handle.Run()})
-	} else if r.router.hadGates || !r.handBack() {
-		r.missedRun(Void)
+	j := &r.job
+	if gate, found := j.Site.Gates.Find(j.Progress.Handle); found {
+		j.Source = wire.Pointer{Gate: gate, Run: j.Progress.Handle.Run()}
+		r.attach(joining, false)
+	} else if end, due := j.HandBack(); due && !j.Site.HadGates() {
+		r.end(end)
+	} else {
+		r.missed(wire.Void)
 	}
 }
 
-// attach asks a gate for the rest of a run.
-func (r *Request) attach(run Pointer) {
-	if r.redials == 0 {
-		r.askedS = r.nowS
-	}
-	r.State, r.Source, r.Gate = Attaching, run, run.Gate
-	r.Attach = Attach{Run: run.Run, Key: r.Key, Digest: r.Digest, Yields: r.yieldsToReader(), Reader: r.readerID()}
-	r.Attach.Again = r.goal == reattaching && r.Attach.Reader != 0
-	switch {
-	case !r.Attach.Yields || r.hasTurn():
-	case r.isSecond():
-		r.Attach.GraceS = graceS
-	case r.mustTakeTurn(): // it leaves that time once it has taken its turn
-	default:
-		r.Attach.GraceS = shortGraceS
-	}
-	if run.Site != "" {
-		r.joinAway()
-		return
-	}
-	if g := r.guest; g != nil && g.verdict == nil {
-		r.Attach.Yields, r.Attach.GraceS = g.join.Yields, g.join.GraceS
-	}
-	// A client waits for a run's gate as any stream does: until the link would be given up.
-	waitS := reach.SilenceS - max(r.nowS-r.askedS, r.router.Reach.DownS(r.Gate))
-	switch leftS := fleet.RecoveryGapS - r.WaitedS - (r.nowS - r.progressS); {
-	case !r.Keyed(): // the run ended with its link, and the reply only shows whose fault that was
-		waitS = 0
-	case leftS > 0: // most of the recovery gap is kept for running again, and more if the context is long
-		readS := r.Class.FirstTokenS(r.PromptTokens+r.progress.Tokens) - r.Class.FirstS
-		waitS = min(waitS, (leftS-readS)/2)
-	}
-	r.Wait = reach.Wait{MostS: r.router.Reach.PatienceS(run.Gate, waitS)}
-	if r.retries && r.needsSoundGate() { // another router must reach the run before its gate stops it
-		r.Wait.MostS = min(r.Wait.MostS, r.router.Reach.PatienceS(run.Gate, 0))
-	} else if r.progress.CannotContinue {
-		r.Wait.LeastS = strandedWaitS
+func (r *Request) joinForGuest() {
+	if run, found := r.guest.BeginJoin(); found {
+		r.job.Source = run
+		r.attach(joining, false)
+	} else {
+		r.missed(wire.Lost)
 	}
 }
 
-// Attached takes the gate's word on the run.
-func (r *Request) Attached(nowS float64, reply Attached) {
-	r.nowS, r.redials = nowS, 0
-	switch {
-	case r.goal == reattaching && reply.Fate == Joined:
-		r.State = Streaming
-	case r.goal == reattaching && reply.Fate == Held && r.Attach.Again:
-		r.giveWay()
-	case r.goal == reattaching: // the gate lives, so only the connection failed
-		r.replace(fleet.CauseReservationLost)
-	case reply.Fate == Joined && r.bindsInVain(reply.Model):
-		r.missedRun(Void)
-	case reply.Fate == Joined && !reply.Extent.Whole && r.mustTakeTurn():
-		r.takeTurn()
-	case reply.Fate == Joined:
-		if r.guest != nil {
-			r.guest.verdict = &Verdict{Fate: Joined, Model: reply.Model, Extent: reply.Extent}
-		}
-		r.noteLead(reply.Extent.Tokens)
-		r.raise(committed)
-		r.endHeirSearch()
-		r.oust()
-		r.State, r.Source.Model, r.Resumed, r.ranOn = Streaming, reply.Model, true, nil
-	case reply.Fate == OtherBody:
-		r.end(KeyReused, "")
-	default:
-		r.missedRun(reply.Fate)
-	}
-}
-
-// attachUnanswered takes no run for lost: a firewall or a proxy can refuse one router while its gate serves the others.
-func (r *Request) attachUnanswered(found reach.Symptom) {
-	if found == reach.LinkBroken && r.redials < maxRedials {
-		r.redials++
-		r.attach(r.Source)
-		return
-	}
-	if r.redials = 0; !r.atHeir {
-		r.refused = found != reach.NoReply
-	}
-	r.router.Avoid(r.nowS, r.Gate, found)
-	switch needed := r.needsSoundGate(); {
-	case needed && r.retries && r.nowS > r.progressS+handBackS:
-		r.end(Interrupted, "this router cannot reach the only machine that can finish the answer: repeat the request at another")
-	case (needed || found == reach.NoReply && r.needsSource()) && r.nowS < r.progressS+refusedS: // a silent gate may only be paused
-		r.rejoins = true
-		r.sleep(seekPauseS)
-	case r.goal != reattaching:
-		r.missedRun(Silent)
-	case found == reach.NoReply:
-		r.replace(fleet.CauseLinkSilent)
-	default:
-		r.brokeDown(fleet.CauseLinkBroken)
-	}
-}
-
-// needsSource reports whether only Source can finish the answer, and it may outlive its link.
-func (r *Request) needsSource() bool {
-	streams := r.guest == nil || r.guest.verdict != nil // until then a guest's first router is waiting
-	return r.progress.CannotContinue && r.Keyed() && streams && !r.atHeir
-}
-
-// needsSoundGate reports whether the controllers also last said that its gate was at work.
-func (r *Request) needsSoundGate() bool { return r.needsSource() && r.router.vouched(r.Source.Gate) }
-
-// missedRun goes on from a run of an earlier request, which this one has not joined.
-func (r *Request) missedRun(fate Fate) {
+// attach asks a gate of this site for the request's Source. as is joining or reconnecting, and guess is join.Ask's.
+func (r *Request) attach(as phase, guess bool) {
+	ask := join.Ask{Reconnects: as == reconnecting, OnlyRun: r.onlyRunServes(), Guess: guess}
 	if r.guest != nil {
-		r.missedGuestRun(fate)
+		ask.JoinTerms = r.guest.JoinTerms()
+	} else if r.record != nil {
+		ask.JoinTerms = r.record.JoinTerms(ask.Reconnects)
+	}
+	r.dialer.Attach(ask)
+	r.phase = as
+}
+
+// onlyRunServes reports whether only the request's Source can finish the answer, and that run may outlive its link.
+func (r *Request) onlyRunServes() bool {
+	mayWait := r.guest == nil || r.guest.Decided()
+	return r.job.Progress.CannotContinue && r.Keyed() && mayWait && !r.record.AtBackup()
+}
+
+func (r *Request) attached(reply *wire.Attached) {
+	r.dialer.Answered()
+	switch {
+	case r.phase == joining:
+		r.joinAnswered(reply)
+	case reply.Fate == wire.Joined:
+		r.relaySource(action.Relay{})
+	case reply.Fate == wire.Held && r.reader() != 0:
+		r.giveWay()
+	default: // the gate lives, so only the connection failed
+		r.afterFailure(r.history.Replace(fleet.CauseReservationLost))
+	}
+}
+
+// reader names the request to gates if other requests may compete for its run. Otherwise it is 0.
+func (r *Request) reader() uint64 {
+	switch {
+	case r.guest != nil:
+		return r.guest.JoinTerms().Reader
+	case r.record != nil:
+		return r.record.Reader()
+	}
+	return 0
+}
+
+// giveWay is for a request whose run has been given to another reader.
+func (r *Request) giveWay() {
+	if r.guest == nil {
+		r.afterRecord(r.record.GiveWay())
 		return
 	}
-	if r.recorded() {
-		r.missedRecorded(fate)
+	end := wire.Interruption(wire.AnswerTakenOver, "another request has taken the answer over")
+	end.Superseded = true
+	r.end(end)
+}
+
+// joinAnswered takes the word of a gate, here or at a peer, on the run of an earlier request.
+func (r *Request) joinAnswered(reply *wire.Attached) {
+	j := &r.job
+	switch {
+	case reply.Fate == wire.OtherBody:
+		r.end(wire.End{Outcome: wire.KeyReused})
 		return
+	case reply.Fate != wire.Joined:
+		r.missed(reply.Fate)
+		return
+	case r.guest != nil:
+		r.guest.Joined(reply)
+	case r.record != nil:
+		if result, reads := r.record.Joined(reply); !reads {
+			r.afterRecord(result)
+			return
+		}
 	}
-	otherText := fate == Diverged || fate == Held && !r.Attach.Yields // the run never sent what the client cites it for
-	if fate != Void && !otherText || r.claimsLostAnswer() {           // otherwise nothing bears out the client's word that it was accepted
-		r.raise(committed)
+	j.Source.Model, j.Resumed = reply.Model, true
+	r.relayJoined()
+}
+
+// relayJoined is for a Source that the request has not started itself.
+func (r *Request) relayJoined() {
+	r.job.Raise(job.Committed)
+	r.history.RunBegan(retry.Run{})
+	r.relaySource(action.Relay{})
+}
+
+func (r *Request) attachUnanswered(found reach.Symptom) {
+	next := r.dialer.Unanswered(found, r.onlyRunServes())
+	if next != join.Redial && r.record != nil {
+		r.record.GateUnreached(found)
 	}
-	r.noRun()
+	switch {
+	case next == join.Redial:
+		r.attach(r.phase, false)
+	case next == join.HandBack:
+		r.end(wire.Interruption(wire.GateUnreachable, "this router cannot reach the only machine that can finish the answer: repeat the request at another"))
+	case next == join.AskLater && r.phase == joining:
+		r.sleep(pausedToJoin, job.AskAgainS)
+	case next == join.AskLater:
+		r.sleep(pausedToReconnect, job.AskAgainS)
+	case r.phase == joining:
+		r.missed(wire.Silent)
+	case found == reach.NoReply:
+		r.afterFailure(r.history.Replace(fleet.CauseLinkSilent))
+	default:
+		r.afterFailure(r.history.Strike(fleet.CauseLinkBroken))
+	}
+}
+
+// missed goes on from the run of an earlier request, which this one has not joined.
+func (r *Request) missed(fate wire.Fate) {
+	switch {
+	case r.guest != nil:
+		if run, found := r.guest.Missed(fate); found {
+			r.job.Source = run
+			r.attach(joining, false)
+		} else {
+			r.end(r.guest.GiveUpJoin())
+		}
+	case r.record.Active():
+		r.afterRecord(r.record.Missed(fate))
+	default:
+		// A run that never started, or never sent what the client cites it for, does not bear out the client's word that it was accepted.
+		disproved := fate == wire.Void || fate == wire.Diverged || fate == wire.Held
+		if !disproved || r.Router.Peers.ClaimLostAnswer(r.KeyAlias) {
+			r.job.Raise(job.Committed)
+		}
+		r.noRun(keyed.FindRun)
+	}
 }

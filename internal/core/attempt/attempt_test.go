@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/model"
@@ -44,8 +45,8 @@ func newSite(gates int, seed uint64) *site {
 	for i := range gates {
 		roster = roster.Join(plan.Gate{Name: fmt.Sprint("gate-", i), Instances: []plan.Instance{bigInstance}})
 	}
-	s.Router = attempt.NewRouter(attempt.Settings{
-		Placer: attempt.ShippedPlacer{Placer: place.New(seed)}, Senses: s, Seed: seed,
+	s.Router = attempt.NewRouter(local.Settings{
+		Placer: local.ShippedPlacer{Placer: place.New(seed)}, Senses: s, Seed: seed,
 	})
 	s.roster = roster
 	s.SetRoster(roster)

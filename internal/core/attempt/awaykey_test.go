@@ -34,9 +34,9 @@ func (w *world) withPeers() *world {
 // pingPeers never finds a link down, so that requests meet every failure themselves.
 func (r *router) pingPeers() {
 	if r.world.away != nil {
-		r.SetPeers(south, []fleet.Location{east, west})
-		r.LinkUp(east.Site, peerTripS)
-		r.LinkUp(west.Site, peerTripS)
+		r.Peers.Trust(south, []fleet.Location{east, west})
+		r.Peers.LinkUp(east.Site, peerTripS)
+		r.Peers.LinkUp(west.Site, peerTripS)
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *site) resumeFromAfar(keyAlias string, promptTokens int) *request {
 func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.T) {
 	for silentS, believed := range map[float64]bool{0: false, noticedS: true, 10: false} {
 		s := newSender()
-		s.HeardCensus(east.Site, wire.Census{"a": 1})
+		s.Peers.HeardCensus(east.Site, wire.Census{"a": 1})
 		s.nowS += silentS
 		r := s.resumeFromAfar("a", 0)
 		if r.State == pausing {
@@ -41,11 +41,11 @@ func TestAResumedAnswerGoesBeforeNewRequestsOnlyJustAfterAPeerIsLost(t *testing.
 
 func TestAKeyIsBelievedForNoMoreThanTwiceWhatItHadAtTheLostPeer(t *testing.T) {
 	s := newSender()
-	s.HeardCensus(east.Site, wire.Census{"there": 3})
-	s.HeardCensus(east.Site, wire.Census{"there": 2})
-	s.HeardCensus(west.Site, wire.Census{"at a live peer": 9})
+	s.Peers.HeardCensus(east.Site, wire.Census{"there": 3})
+	s.Peers.HeardCensus(east.Site, wire.Census{"there": 2})
+	s.Peers.HeardCensus(west.Site, wire.Census{"at a live peer": 9})
 	s.nowS += noticedS
-	s.LinkUp(west.Site, peerTripS)
+	s.Peers.LinkUp(west.Site, peerTripS)
 	believed := map[string]int{}
 	for range 20 {
 		for _, alias := range []string{"nowhere", "at a live peer", "there"} {
@@ -70,19 +70,19 @@ func TestACensusHasTheBusiestKeysThatCouldResumeAtThePeer(t *testing.T) {
 	run("ended", fleet.Anywhere).Finished()
 	run("running", fleet.Anywhere)
 	run("running", fleet.Anywhere)
-	assert.Equal(t, wire.Census{"running": 2}, s.Census(east.Site))
-	assert.Empty(t, s.Census("no peer"))
+	assert.Equal(t, wire.Census{"running": 2}, s.Peers.Census(east.Site))
+	assert.Empty(t, s.Peers.Census("no peer"))
 
 	for key := range 300 {
 		run(strconv.Itoa(key), fleet.Anywhere)
 	}
-	assert.Len(t, s.Census(east.Site), 256)
-	assert.Contains(t, s.Census(east.Site), "running")
+	assert.Len(t, s.Peers.Census(east.Site), 256)
+	assert.Contains(t, s.Peers.Census(east.Site), "running")
 }
 
 func TestALostSitesLongestAnswersAskForRoomFirst(t *testing.T) {
 	s := newSlowSender()
-	s.HeardCensus(east.Site, wire.Census{"a": 2})
+	s.Peers.HeardCensus(east.Site, wire.Census{"a": 2})
 	s.nowS += noticedS
 	short, long := s.resumeFromAfar("a", 100), s.resumeFromAfar("a", 2000)
 	assert.Equal(t, []state{pausing, proposing}, []state{short.State, long.State})

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
@@ -70,10 +71,10 @@ var (
 func newChaos(t *testing.T, seed uint64) *chaos {
 	c := &chaos{t: t, random: rand.New(rand.NewPCG(seed, 3)), nowS: 100, odds: map[string]float64{}, classes: fleet.DefaultClasses()}
 	c.paceS = oneOf(c, 0.004, 0.02, 0.02, 0.1, 0.1, 0.5, 4)
-	c.router = attempt.NewRouter(attempt.Settings{Placer: chaosPlacer{c}, Senses: c, Seed: seed, ClockScale: oneOf(c, 1.0, 1, 1, 4)})
+	c.router = attempt.NewRouter(local.Settings{Placer: chaosPlacer{c}, Senses: c, Seed: seed, ClockScale: oneOf(c, 1.0, 1, 1, 4)})
 	c.watch(c.router)
 	if seed%3 > 0 {
-		c.router.SetPeers(south, chaosPeers)
+		c.router.Peers.Trust(south, chaosPeers)
 	}
 	if seed%16 > 0 {
 		c.setRoster()
@@ -103,8 +104,8 @@ func (c *chaos) play(turns int) {
 		call.do(call.Cancel)
 	}
 	c.report()
-	require.Zero(c.t, c.router.Backlog(), "every request has left its queue")
-	require.Empty(c.t, c.router.Census(east.Site), "every request has left the census")
+	require.Zero(c.t, c.router.Queues.Backlog(), "every request has left its queue")
+	require.Empty(c.t, c.router.Peers.Census(east.Site), "every request has left the census")
 	c.router.Stopping = true
 	c.arrive() // its refusal shows the router's next random number
 }
@@ -112,7 +113,7 @@ func (c *chaos) play(turns int) {
 // stir changes what the router knows.
 func (c *chaos) stir() {
 	rt := c.router
-	rt.TickQueues(c.nowS)
+	rt.Queues.Tick(c.nowS)
 	for _, gate := range rt.Reach.Tick() {
 		if c.chance("pings fail") {
 			rt.Avoid(c.nowS, gate, usual(c, "ping's symptom", reach.NoReply, reach.DialRefused))
@@ -122,9 +123,9 @@ func (c *chaos) stir() {
 	}
 	for _, peer := range chaosPeers {
 		if c.seldom(peer.Site + " is down") {
-			rt.LinkDown(peer.Site)
+			rt.Peers.LinkDown(peer.Site)
 		} else {
-			rt.LinkUp(peer.Site, usual(c, "peer's ping", peerTripS, peerTripS, peerTripS, 0.01, 0.2))
+			rt.Peers.LinkUp(peer.Site, usual(c, "peer's ping", peerTripS, peerTripS, peerTripS, 0.01, 0.2))
 		}
 	}
 	if !c.seldom("plans stop") {
@@ -136,7 +137,7 @@ func (c *chaos) stir() {
 	case 1, 2, 3, 4:
 		c.report()
 	case 5, 6:
-		rt.HeardCensus(oneOf(c, chaosPeers...).Site, wire.Census{"a": 1, "b": 3})
+		rt.Peers.HeardCensus(oneOf(c, chaosPeers...).Site, wire.Census{"a": 1, "b": 3})
 	case 7:
 		rt.LinkClosed(c.nowS)
 	case 8:
@@ -152,7 +153,7 @@ func (c *chaos) stir() {
 }
 
 func (c *chaos) report() {
-	c.line("report", c.router.Report(), c.router.Census(east.Site), c.router.Census(southToo.Site), c.router.KeysTrouble(c.nowS))
+	c.line("report", c.router.Report(), c.router.Peers.Census(east.Site), c.router.Peers.Census(southToo.Site), c.router.Keys.Trouble(c.nowS))
 }
 
 func (c *chaos) setRoster() {
@@ -244,7 +245,7 @@ func (chaosPlacer) Foresee(request place.Request) (sight place.Foresight) {
 	return sight
 }
 
-func (p chaosPlacer) Begin(_ float64, request place.Request) attempt.Search {
+func (p chaosPlacer) Begin(_ float64, request place.Request) local.Search {
 	p.line("    search", request)
 	return &chaosSearch{chaos: p.chaos, left: usual(p.chaos, "candidates", 0, 2, 4, 4, 9), refusal: fleet.RefusedDown}
 }

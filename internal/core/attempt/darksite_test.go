@@ -71,7 +71,7 @@ func (s *site) outOfServiceBeside(r *request, peer func() (more bool)) {
 }
 
 func (s *site) cordonBesideEast() {
-	s.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(east.Site, peerTripS)
 	s.leaseWith(plan.Barred)
 }
 

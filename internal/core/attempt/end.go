@@ -1,71 +1,80 @@
 package attempt
 
-import "github.com/ebbgate/ebbgate/internal/core/fleet"
+import (
+	"fmt"
 
-// Finished says that the client has the whole answer.
-func (r *Request) Finished() { r.end(Completed, "") }
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
+)
 
-// Cancel ends the request, unless it has ended.
-func (r *Request) Cancel() {
-	if r.State == Pausing {
-		r.endPause()
+// end is the only way out of a request.
+func (r *Request) end(end wire.End) {
+	j := &r.job
+	if r.guest != nil && end.Refused() { // its client is not refused: its first router goes on
+		end = r.guest.Decline(end.Refusal, "")
 	}
-	r.leaveQueue()
-	if r.State != Ended {
-		r.end(Cancelled, "")
+	if r.ticket != nil {
+		r.ticket.Leave()
 	}
-}
-
-func (r *Request) end(outcome Outcome, reason string) {
-	r.tallyDelivery()
-	r.settleWait(outcome)
-	r.countResumable(false)
-	r.State, r.End, r.reservation = Ended, End{Outcome: outcome, Reason: reason}, nil
+	if end.Refused() {
+		j.Site.Tally.Refused[end.Refusal]++
+	} else {
+		r.deadline.Tally(&r.Spec, &j.Site.Tally)
+		if r.ticket != nil {
+			r.ticket.Ended(end.Outcome)
+		}
+	}
 	if r.guest != nil {
-		r.End.Harm = new(r.harm())
+		end.Harm = new(r.history.Harm())
 	}
+	j.CloseAll()
+	r.respond.End = end
+	r.await(ended, &r.respond)
 }
 
+// responded returns the last notices.
+func (r *Request) responded(nowS float64) []action.Action {
+	actions := r.actions[:0]
+	if r.renewing {
+		actions, r.renewing = append(actions, action.StopRenewals{}), false
+	}
+	if r.record == nil {
+		return actions
+	}
+	if last := r.record.Close(nowS, &r.respond.End); last != nil {
+		actions = append(actions, last)
+	}
+	return actions
+}
+
+// refuse ends a request for which there is no room, with the reason that tells its client most.
 func (r *Request) refuse() {
-	end := End{Outcome: Overloaded, Refusal: r.refusal, RetryAfterS: r.retryAfterS()}
+	j, limit := &r.job, r.refusal
 	switch {
-	case r.refusal == fleet.RefusedKeyCap:
-		end.Reason = "this API key is at its cap of concurrent requests"
-	case r.refusal == fleet.RefusedExpired:
-		end.Reason = r.expiredReason()
-	case r.refusal == fleet.RefusedBusy && r.router.Senses.Strained():
-		end.Outcome, end.Reason = Busy, "this router is short of CPU: use another"
-	case r.router.isolated():
-		end.Outcome, end.Reason = Unavailable, CutOffReason
-	case r.refusal == fleet.RefusedNetwork || r.refusal == fleet.RefusedPrefill && r.slowPath():
-		end.Outcome = Busy
-		end.Refusal = fleet.RefusedNetwork
-		end.Reason = "this router's network is too slow or congested to answer in time: use another"
-	case r.refusal == fleet.RefusedPrefill && r.heldUpByTable():
-		end.Outcome, end.Refusal, end.Reason = Unavailable, fleet.RefusedDown, lateTableReason
-	case r.refusal.Overload():
-		end.Reason = "no instance of this model has room to meet its latency target (limit: " + r.refusal.String() + ")"
+	case limit == fleet.RefusedKeyCap:
+		r.end(j.Refusal(wire.Overloaded, limit, wire.KeyAtCap, "this API key is at its cap of concurrent requests"))
+	case limit == fleet.RefusedExpired:
+		message := fmt.Sprintf("the site had no power or room for this request in the %g s that it may wait (may_wait_s)", r.MayWaitS)
+		r.end(j.Refusal(wire.Overloaded, limit, wire.WaitExpired, message))
+	case limit == fleet.RefusedBusy && j.Site.Senses.Strained():
+		r.end(j.Refusal(wire.Busy, limit, wire.RouterShortOfCPU, "this router is short of CPU: use another"))
+	case j.Site.Isolated():
+		r.end(j.Refusal(wire.Unavailable, limit, wire.RouterCutOff, wire.CutOffMessage))
+	case limit == fleet.RefusedNetwork || limit == fleet.RefusedPrefill && j.SlowPath():
+		r.end(j.Refusal(wire.Busy, fleet.RefusedNetwork, wire.NetworkSlow, "this router's network is too slow or congested to answer in time: use another"))
+	case limit == fleet.RefusedPrefill && r.record.HeldUpByTable():
+		r.end(r.record.RefusalForLateTable())
+	case limit.Overload():
+		r.end(j.Refusal(wire.Overloaded, limit, wire.NoRoom, "no instance of this model has room to meet its latency target (limit: "+limit.String()+")"))
 	default:
-		end.Outcome, end.Reason = Unavailable, "no instance of this model can be reached"
+		r.end(j.Refusal(wire.Unavailable, limit, wire.NoInstance, "no instance of this model can be reached"))
 	}
-	r.refuseWith(end)
 }
 
+// refuseStopping asks the client back soon, since a balancer may give it another router at once.
 func (r *Request) refuseStopping() {
-	r.refuseWith(End{
-		Outcome: Unavailable, Refusal: fleet.RefusedDown, Reason: StoppingReason, RetryAfterS: r.retryAfterS() / 10,
-	})
+	end := r.job.Refusal(wire.Unavailable, fleet.RefusedDown, wire.RouterStopping, wire.StoppingMessage)
+	end.RetryAfterS /= 10
+	r.end(end)
 }
-
-func (r *Request) refuseWith(end End) {
-	if r.guest != nil { // its client is not refused
-		r.decline(end.Refusal, "")
-		return
-	}
-	r.router.Tally.Refused[end.Refusal]++
-	r.countResumable(false)
-	r.State, r.End = Ended, end
-}
-
-// retryAfterS is jittered here, since clients add none and would all come back together.
-func (r *Request) retryAfterS() float64 { return 1 + 2*r.router.random.Float64() }

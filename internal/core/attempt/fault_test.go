@@ -130,7 +130,7 @@ func (w *world) stop(g *gate) {
 }
 
 func (r *router) carry(from *gate, run *run, passed func()) {
-	heirs, taken := r.Heirs(r.world.key, from.name), false
+	heirs, taken := r.Backups(r.world.key, from.name), false
 	if len(heirs) == 0 {
 		return
 	}

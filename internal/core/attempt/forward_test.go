@@ -35,9 +35,9 @@ func (s *site) sendAway(share float32, leases ...plan.Lease) {
 // newSender is a router in the south, whose plan sends away all that may go.
 func newSender() *site {
 	s := newSite(3, 1)
-	s.SetPeers(south, []fleet.Location{east, west})
-	s.LinkUp(east.Site, peerTripS)
-	s.LinkUp(west.Site, peerTripS)
+	s.Peers.Trust(south, []fleet.Location{east, west})
+	s.Peers.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(west.Site, peerTripS)
 	s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}, plan.Lease{Site: west.Site, Share: 1, ForS: 4, Allowance: ample})
 	return s
 }
@@ -45,7 +45,7 @@ func newSender() *site {
 // newHost is a router in the east, whose plan has room for the south.
 func newHost() *site {
 	s := newSite(3, 2)
-	s.SetPeers(east, []fleet.Location{south, west})
+	s.Peers.Trust(east, []fleet.Location{south, west})
 	s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site: ample}}}})
 	return s
 }
@@ -85,29 +85,29 @@ func TestConversationsLeaveWholeAndWithinTheLeases(t *testing.T) {
 	assert.InDeltaMapValues(t, map[string]int{"": 800, east.Site: 800, west.Site: 400}, counts, 70)
 
 	s.nowS += 3
-	s.LinkUp(east.Site, peerTripS)
-	s.LinkUp(west.Site, peerTripS)
+	s.Peers.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(west.Site, peerTripS)
 	after, counts := s.destinations()
 	assert.InDeltaMapValues(t, map[string]int{"": 1000, east.Site: 1000}, counts, 70, "one lease has ended, and the other is not overdrawn")
 	for at, site := range after {
 		assert.False(t, site != "" && before[at] == "", "no conversation that was at home has left")
 	}
 	s.nowS += 2
-	s.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(east.Site, peerTripS)
 	_, counts = s.destinations()
 	assert.Len(t, counts, 1)
 }
 
 func TestALinkThatIsDownFarOrLosingPacketsGetsNothing(t *testing.T) {
 	for name, spoil := range map[string]func(*site){
-		"down": func(s *site) { s.LinkDown(west.Site) },
+		"down": func(s *site) { s.Peers.LinkDown(west.Site) },
 		"lossy": func(s *site) {
 			s.pingPeers(peerTripS + 0.2)
 			s.pingPeers(peerTripS + 0.2)
 		},
 		"far": func(s *site) {
 			for range 200 {
-				s.LinkUp(west.Site, 0.5)
+				s.Peers.LinkUp(west.Site, 0.5)
 			}
 		},
 	} {
@@ -202,7 +202,7 @@ func TestAReceiverChecksEverythingAgain(t *testing.T) {
 
 func TestAGuestGoesNoFurtherAndWaitsForNoRoom(t *testing.T) {
 	h := newHost()
-	h.LinkUp(west.Site, peerTripS)
+	h.Peers.LinkUp(west.Site, peerTripS)
 	away := map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: west.Site, Share: 1, ForS: 4, Allowance: ample}}}}
 	h.SetPlan(plan.Held{MadeAtS: h.nowS, Plan: &plan.Plan{Hosted: plan.Hosted{fleet.Large: {south.Site: ample}}, Away: away}})
 	guest := h.host(south.Site, newSender().begin(anywhere).Forward)
@@ -224,7 +224,7 @@ func TestATrimMovesOnlyShortNewPromptsAndSoonLapses(t *testing.T) {
 	assert.Equal(t, []string{"", east.Site, east.Site}, []string{s.begin(anywhere).Site(), s.begin(turn).Site(), s.begin(long).Site()})
 
 	s.nowS++
-	s.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(east.Site, peerTripS)
 	assert.Equal(t, east.Site, s.begin(anywhere).Site())
 }
 

@@ -26,11 +26,11 @@ func TestAPoolThatIsCordonedOverflowsToAPeer(t *testing.T) {
 
 func TestWaitingWorkAsksForALeaseBeforeItsTimeRunsOut(t *testing.T) {
 	s := newWaitingSite(heldBack)
-	s.SetPeers(south, []fleet.Location{east})
+	s.Peers.Trust(south, []fleet.Location{east})
 	s.send("a", attempt.Spec{MayWaitS: 10})
 	r := s.send("b", attempt.Spec{MayWaitS: 10, MayRunIn: fleet.Anywhere})
 	assert.Empty(t, s.Report().Fleet.Unserved)
-	s.TickQueues(s.nowS + 1)
+	s.Queues.Tick(s.nowS + 1)
 	assert.Empty(t, s.Report().Fleet.Unserved)
 	soon := s.send("b", attempt.Spec{MayWaitS: 3, MayRunIn: fleet.Anywhere})
 	s.send("a", attempt.Spec{MayWaitS: 3})
@@ -43,7 +43,7 @@ func TestWaitingWorkAsksForALeaseBeforeItsTimeRunsOut(t *testing.T) {
 
 func TestALargeBodyLeavesOnlyIfItCanCrossInTimeAndShunsNoPeer(t *testing.T) {
 	s, large := newSender(), anywhere
-	s.LinkDown(west.Site)
+	s.Peers.LinkDown(west.Site)
 	large.BodyBytes = 15 << 20
 	assert.Empty(t, s.begin(large).Site())
 	large.BodyBytes = 5 << 20
@@ -62,7 +62,7 @@ func TestASiteWithAnotherRevisionGivesAResumedAnswerBackAtOnce(t *testing.T) {
 	r.Begin(s.nowS, s.Router, event.Progress{Model: &wire.Model{Pool: big.Pool, Name: big.Name, Revision: "v1"}, Handle: wire.NewHandle("gate-0", 1)})
 	r.Attached(s.nowS, wire.Attached{Fate: wire.Lost})
 	s.failAlways(r, event.Failure{}, 0)
-	assert.Contains(t, r.End.Reason, attempt.NoHeirReason)
+	assert.Contains(t, r.End.Message, wire.NoReplacementMessage)
 	assert.Less(t, s.nowS-r.Status().ArrivedS, 1.0)
 }
 

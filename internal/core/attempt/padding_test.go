@@ -5,14 +5,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/peers"
 )
 
 // padAfterOutage has four links to the west come back, and pad together on one path that loses nothing.
 func padAfterOutage(bitsPerS float64, slowStart bool) (largestBytes int, unusedS float64) {
 	const links, tripS = 4, 0.07
-	s, padding := newSender(), attempt.NewPadding()
-	s.LinkDown(west.Site)
+	s, padding := newSender(), peers.NewPadding()
+	s.Peers.LinkDown(west.Site)
 	for padding.Bytes > 0 && padding.Bytes <= 2<<20 {
 		queueS := links * 8 * float64(padding.Bytes) / bitsPerS
 		tookS := 2*tripS + queueS

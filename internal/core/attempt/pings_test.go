@@ -12,8 +12,8 @@ import (
 // pingPeers has the next ping of the west take some time. The east's is always prompt.
 func (s *site) pingPeers(tripS float64) {
 	s.nowS += wire.PeerPingS + tripS
-	s.LinkUp(west.Site, tripS)
-	s.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(west.Site, tripS)
+	s.Peers.LinkUp(east.Site, peerTripS)
 }
 
 // suspendedS lets prompt pings pass until both links are in use, and returns how long that took.
@@ -42,7 +42,7 @@ func TestALinkThatLosesPacketsWheneverItIsUsedIsSuspendedForLongerEachTime(t *te
 func TestOneStallOfSeveralPingsSuspendsNoLink(t *testing.T) {
 	s := newSender()
 	for range 4 {
-		s.LinkUp(west.Site, peerTripS+0.2)
+		s.Peers.LinkUp(west.Site, peerTripS+0.2)
 	}
 	assert.Zero(t, s.suspendedS())
 }
@@ -60,12 +60,12 @@ func TestALinkThatStallsSeldomMustLookSoundForLonger(t *testing.T) {
 
 func TestALinkThatComesBackIsOnTrial(t *testing.T) {
 	s := newSender()
-	s.LinkDown(west.Site)
+	s.Peers.LinkDown(west.Site)
 	s.pingPeers(peerTripS + 1)
 	assert.InDelta(t, 3, s.suspendedS(), 0.2, "the ping that waited out the outage is no evidence of loss")
 
 	s = newSender()
-	s.LinkDown(west.Site)
+	s.Peers.LinkDown(west.Site)
 	s.pingPeers(peerTripS)
 	s.pingPeers(peerTripS + 0.2)
 	assert.InDelta(t, 8, s.suspendedS(), 0.2)
@@ -75,7 +75,7 @@ func TestAStepInALinksDelayIsNoLoss(t *testing.T) {
 	s := newSender()
 	for range 20 {
 		s.nowS += wire.PeerPingS
-		s.LinkUp(west.Site, peerTripS+0.2)
+		s.Peers.LinkUp(west.Site, peerTripS+0.2)
 	}
 	assert.Zero(t, s.suspendedS())
 }
@@ -85,15 +85,15 @@ func (s *site) pingRouters(stalled ...string) {
 	s.nowS += wire.PeerPingS
 	for _, address := range []string{"a", "b", "c"} {
 		if !slices.Contains(stalled, address) {
-			s.PingAnswered(west.Site, address, peerTripS)
+			s.Peers.PingAnswered(west.Site, address, peerTripS)
 		}
 	}
 	sentS := s.nowS - peerTripS
 	for at, address := range stalled {
 		s.nowS = sentS + peerTripS + 0.25 + 0.02*float64(at)
-		s.PingAnswered(west.Site, address, s.nowS-sentS)
+		s.Peers.PingAnswered(west.Site, address, s.nowS-sentS)
 	}
-	s.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(east.Site, peerTripS)
 }
 
 func TestOneRoutersPausesSuspendOnlyItsOwnLink(t *testing.T) {
@@ -102,11 +102,11 @@ func TestOneRoutersPausesSuspendOnlyItsOwnLink(t *testing.T) {
 		s.pingRouters("a")
 		assert.Empty(t, s.Report().Fleet.Suspended)
 	}
-	assert.True(t, s.Suspended(west.Site, "a"))
-	assert.False(t, s.Suspended(west.Site, "b"))
+	assert.True(t, s.Peers.Suspended(west.Site, "a"))
+	assert.False(t, s.Peers.Suspended(west.Site, "b"))
 
 	s.nowS += wire.LeastPeerSilenceS + wire.PeerPingS
-	s.PingAnswered(west.Site, "a", peerTripS)
+	s.Peers.PingAnswered(west.Site, "a", peerTripS)
 	assert.Equal(t, []string{west.Site}, s.Report().Fleet.Suspended, "its other routers have fallen silent")
 }
 
@@ -122,7 +122,7 @@ func TestStallsOnDifferentLinksSuspendThePeer(t *testing.T) {
 
 func TestOneStallOnTrialCostsOnlyOneLink(t *testing.T) {
 	s := newSender()
-	s.LinkDown(west.Site)
+	s.Peers.LinkDown(west.Site)
 	s.pingRouters()
 	backS := s.nowS
 	s.pingRouters("a", "b", "c")
@@ -130,14 +130,14 @@ func TestOneStallOnTrialCostsOnlyOneLink(t *testing.T) {
 		s.pingRouters()
 	}
 	assert.InDelta(t, 3, s.nowS-backS, 0.2)
-	assert.True(t, s.Suspended(west.Site, "a"))
+	assert.True(t, s.Peers.Suspended(west.Site, "a"))
 }
 
 func TestAPeerIsReportedLostForAWhileUnlessItsLinkWasSuspended(t *testing.T) {
 	s := newSender()
 	lostAfter := func(silenceS float64) []string {
 		s.nowS += silenceS
-		s.LinkUp(east.Site, peerTripS)
+		s.Peers.LinkUp(east.Site, peerTripS)
 		return s.Report().Fleet.JustLost
 	}
 	s.pingPeers(peerTripS)

@@ -94,7 +94,7 @@ func TestARepeatWaitsForAGateWhoseLinksAreAllReset(t *testing.T) {
 	w.after(20, func() { g.dead = false })
 	repeat := w.addClient(0, false)
 	end, _ := w.once(repeat)
-	assert.Equal(t, wire.Completed, end.Outcome, end.Reason)
+	assert.Equal(t, wire.Completed, end.Outcome, end.Message)
 	assert.Equal(t, first.text, repeat.text)
 }
 
@@ -188,12 +188,12 @@ func TestWithNoQuorumANewKeyIsRefusedBeforeAnyWork(t *testing.T) {
 	}
 	assert.Zero(t, w.started())
 	assert.Len(t, w.runs, 1, "only the first try kept room from others")
-	assert.Contains(t, w.routers[0].KeysTrouble(w.nowS), "does not answer")
+	assert.Contains(t, w.routers[0].Keys.Trouble(w.nowS), "does not answer")
 
 	w.outages = 0
 	w.play(100)
 	assert.True(t, c.completed())
-	assert.Empty(t, w.routers[0].KeysTrouble(w.nowS))
+	assert.Empty(t, w.routers[0].Keys.Trouble(w.nowS))
 }
 
 func TestWithNoQuorumARunningAnswerWaitsForItsEnd(t *testing.T) {
@@ -240,7 +240,7 @@ func TestAKeyedAnswerWaitsAsForADeadPoolWhenTheLastGateLeaves(t *testing.T) {
 	})
 	end, tookS := w.once(c)
 	assert.Equal(t, wire.Interrupted, end.Outcome)
-	assert.InDelta(t, 21, tookS, 1, end.Reason)
+	assert.InDelta(t, 21, tookS, 1, end.Message)
 }
 
 func TestARefusalFreesAKeyThatItMayHaveClaimed(t *testing.T) {
@@ -298,7 +298,7 @@ func TestAPlainRetryThatHasJoinedItsRunWaitsForTheQuorum(t *testing.T) {
 	first.leave()
 	w.schedule(6, 30, tableFaults[0])
 	end, _ := w.once(w.addClient(0.1, false))
-	assert.Equal(t, wire.Completed, end.Outcome, end.Reason)
+	assert.Equal(t, wire.Completed, end.Outcome, end.Message)
 	assert.Equal(t, 1, w.started())
 }
 
@@ -349,7 +349,7 @@ func TestARequestThatTheTableHasMadeLateIsNotToldThatTheSiteIsFull(t *testing.T)
 	r := s.begin(attempt.Spec{Key: wire.Key{2}})
 	r.Consulted(s.nowS+r.Wait.MostS, keytable.Result{Outcome: keytable.Absent})
 	assert.Equal(t, wire.Unavailable, r.End.Outcome)
-	assert.Contains(t, r.End.Reason, attempt.TableReason)
+	assert.Contains(t, r.End.Message, wire.TableMessage)
 }
 
 func TestASecondClientWhoseRouterWasPausedPastItsRecordGetsNoOtherAnswer(t *testing.T) {
@@ -402,7 +402,7 @@ func TestARequestThatLostPartOfItsTimeToTheTableIsNotToldThatTheSiteIsFull(t *te
 			s.reply(r, fleet.RefusedPrefill)
 		}
 	}
-	assert.Contains(t, r.End.Reason, attempt.TableReason)
+	assert.Contains(t, r.End.Message, wire.TableMessage)
 }
 
 func TestRoomThatWaitsForTheTableIsNotCalledFull(t *testing.T) {
@@ -414,7 +414,7 @@ func TestRoomThatWaitsForTheTableIsNotCalledFull(t *testing.T) {
 	s.nowS += 0.5
 	s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true}).Consulted(s.nowS, keytable.Result{})
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
-	assert.Contains(t, r.End.Reason, attempt.TableReason)
+	assert.Contains(t, r.End.Message, wire.TableMessage)
 }
 
 func TestARepeatRunsAfterALongWaitOnlyIfTheTablesTimeStoodStill(t *testing.T) {

@@ -78,8 +78,8 @@ func TestAnAnswerThatCannotMoveOutlivesABrokenLinkAtAPeerOrWithNoController(t *t
 func TestARepeatHasEveryGateOfALargePeerAskedForItsAnswer(t *testing.T) {
 	const gates = 100
 	s, h := newSender(), newSite(gates, 2)
-	h.SetPeers(east, []fleet.Location{south})
-	s.LinkDown(west.Site)
+	h.Peers.Trust(east, []fleet.Location{south})
+	s.Peers.LinkDown(west.Site)
 	r := s.begin(attempt.Spec{Key: wire.Key{1}, Repeated: true, MayRunIn: fleet.Anywhere})
 	copyAt := wire.PlaceOf(reach.Gate{Name: "gate-1"})
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: 7, Finished: true, Copies: wire.HomeCopies, Place: copyAt}})
@@ -174,15 +174,15 @@ func TestAnAnswerThatWaitsToFinishHasItsTextProlonged(t *testing.T) {
 // repeatWithPeersDown repeats an answer that cannot move, at a router whose link to the east comes back after a time.
 func repeatWithPeersDown(mayRunIn fleet.Residency, try wire.Try, downS float64) (r *request, tookS float64) {
 	s := newSender()
-	s.LinkDown(east.Site)
-	s.LinkDown(west.Site)
+	s.Peers.LinkDown(east.Site)
+	s.Peers.LinkDown(west.Site)
 	r = &request{Spec: anywhere}
 	r.Class, r.Key, r.Seal, r.MayRunIn, r.Try = &fleet.DefaultClasses()[0], wire.Key{2}.WithPrivate(true), 1, mayRunIn, try
 	beganS := s.nowS
 	r.Begin(s.nowS, s.Router, event.Progress{Model: &big, Tokens: 5, CannotContinue: true, Handle: wire.NewHandle("afar", 7)})
 	for r.State == pausing {
 		if s.nowS += r.Wait.LeastS; s.nowS >= beganS+downS {
-			s.LinkUp(east.Site, 0.02)
+			s.Peers.LinkUp(east.Site, 0.02)
 		}
 		r.Woke(s.nowS)
 	}

@@ -1,225 +1,177 @@
 package attempt
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/attempt/acquire"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
-	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/forward"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/job"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/join"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/queue"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/retry"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
-// Hook sees one step of a request: the event, and the actions that it led to. It must not wait, or keep the actions.
-type Hook func(r *Request, nowS float64, e event.Event, actions []action.Action)
-
-// Status is what a shell may log of a request.
-type Status struct {
-	ArrivedS, FirstS, QueuedS       float64
-	Accepted, Waited, Resumed, Late bool
-	Recoveries                      int
-}
-
-// Status touches only its own request.
-func (r *Request) Status() Status {
-	return Status{r.ArrivedS, r.FirstS, r.QueuedS, r.Accepted(), r.Waited(), r.Resumed, r.Deadlines.Late, r.Recoveries}
-}
-
-// stepping is what the shell has been told.
-type stepping struct {
-	actions        []action.Action
-	open           [4]bool
-	told, renewing bool
-}
-
-// Step takes an event, and returns what the shell is to do.
-func (r *Request) Step(nowS float64, e event.Event) []action.Action {
-	actions := r.step(nowS, e)
-	if r.Router.Hook != nil {
-		r.Router.Hook(r, nowS, event.Copy(e), actions)
+// Step takes an event, and returns what the shell is to do: notices, and then the action that the request awaits.
+// The result is valid until the request's next step.
+//
+// Steps must not overlap with any other call on the router or its requests, except for Advanced, Delivered and Responded, which touch
+// only their own request. The first two return nothing, and so does any event but Responded once the request has ended.
+func (r *Request) Step(nowS float64, e event.Event) (actions []action.Action) {
+	switch e := e.(type) {
+	case event.Advanced:
+		r.advanced(nowS)
+	case event.Delivered:
+		r.delivered(nowS, e)
+	case event.Responded:
+		actions = r.responded(nowS)
+	default:
+		actions = r.decide(nowS, e)
+	}
+	if hook := r.Router.Hook; hook != nil {
+		hook(r, nowS, event.Copy(e), actions)
 	}
 	return actions
 }
 
-func (r *Request) step(nowS float64, e event.Event) []action.Action {
-	switch e := e.(type) {
-	case event.Advanced:
-		r.Advanced(nowS)
+func (r *Request) decide(nowS float64, e event.Event) []action.Action {
+	j := &r.job
+	switch r.phase {
+	case ended:
 		return nil
-	case event.Delivered:
-		r.Delivered(nowS, e.QueueS, e.Tokens, e.PromptTokens, e.Held)
-		return nil
-	case event.Responded:
-		return r.lastNotices(nowS)
+	case arriving:
+		*j = job.Job{Spec: &r.Spec, Site: r.Router.Site}
+		r.search, r.dialer, r.history, r.sender = acquire.New(j), join.New(j), retry.New(j, wire.Harm{}), forward.New(j, r.Router.Peers)
+	case pausedToSearch, pausedToJoin, pausedToReconnect:
+		r.Router.pausing[r.Class.Name]--
 	}
-	if r.State == Ended {
-		return nil
-	}
-	wasFinishing := r.finishing
-	r.take(nowS, e)
-	awaited := r.awaited(wasFinishing && r.finished)
-	r.actions = r.actions[:0]
-	r.closeStreams(awaited)
-	if wasFinishing && !r.Finishing() && r.State != Streaming {
-		r.actions = append(r.actions, action.CloseRelay)
-	}
-	if gate, entry := r.TakeEntry(); entry != nil {
-		r.actions = append(r.actions, &action.TellDirectory{Gate: gate, Entry: entry})
-	}
-	if _, resumes := awaited.(*action.ResumeRelay); r.renewing && !resumes && !r.finishing && r.State != Ended {
-		r.actions, r.renewing = append(r.actions, action.StopRenewals{}), false
-	}
-	if relay, ok := awaited.(*action.Relay); ok {
-		r.renewing = relay.Renewal != nil
-	}
-	if r.Accepted() && r.State != Ended && !r.told {
-		r.actions, r.told = append(r.actions, action.Accept{}), true
-	}
-	if verdict, due := r.TakeVerdict(); due {
-		r.actions = append(r.actions, &action.SendVerdict{Verdict: verdict})
-	}
-	if r.State == Consulting {
-		if gate, due := r.Keeper(nowS); due {
-			r.actions = append(r.actions, &action.ProlongText{Gate: gate, Run: r.Source.Run})
-		}
-	}
-	r.actions = append(r.actions, awaited)
-	return r.actions
+	wasAccepted, sinceS := j.Accepted(), nowS-j.NowS
+	j.NowS = nowS
+	j.Close(action.CloseAttach) // unless the event leads straight to a relay, which takes the stream over
+	j.Close(action.CloseForward)
+
+	r.dispatch(e, sinceS)
+
+	r.Router.Peers.Enrol(j, &r.entry, r.phase != ended)
+	return append(r.notices(wasAccepted), j.Awaited)
 }
 
-func (r *Request) closeStreams(awaited action.Awaited) {
-	relay, relays := awaited.(*action.Relay)
-	kept := [4]bool{
-		r.Reserved() && r.reservation.Site == "", r.WorkerReserved(),
-		relays && !relay.Commit && relay.Source.Site == "", relays && relay.Source.Site != "",
-	}
-	for stream, open := range r.open {
-		if open && !kept[stream] {
-			r.actions = append(r.actions, action.Close(stream))
-		}
-		r.open[stream] = open && kept[stream] && !relays
-	}
-	switch a := awaited.(type) {
-	case *action.Propose:
-		if a.Proposal.Prefill {
-			r.open[action.CloseWorkerProposal] = true
-		} else {
-			r.open[action.CloseProposal] = true
-		}
-	case *action.Attach:
-		r.open[action.CloseAttach] = true
-	case *action.Forward:
-		r.open[action.CloseForward] = true
-	}
-}
-
-func (r *Request) lastNotices(nowS float64) []action.Action {
-	r.actions = r.actions[:0]
-	if r.renewing {
-		r.actions, r.renewing = append(r.actions, action.StopRenewals{}), false
-	}
-	var last action.CloseRecord
-	if op, due := r.LateFinish(nowS); due {
-		last.LateFinish = &op
-	}
-	if op, due := r.Farewell(); due {
-		last.Farewell = &op
-	}
-	if last != (action.CloseRecord{}) {
-		r.actions = append(r.actions, &last)
-	}
-	return r.actions
-}
-
-func (r *Request) take(nowS float64, e event.Event) {
+// dispatch gives an event to the part that awaits it. Every path from here ends by setting the phase and the awaited action.
+// sinceS is the time since the last such event.
+func (r *Request) dispatch(e event.Event, sinceS float64) {
 	switch e := e.(type) {
 	case event.Arrived:
-		r.Begin(nowS, r.Router, e.Progress)
+		r.arrived(e.Progress)
 	case event.GuestArrived:
-		r.BeginGuest(nowS, r.Router, e.From, e.Class, e.Forward)
-	case event.Cancelled:
-		r.Cancel()
-	case event.Located:
-		r.Located(nowS, e.Found)
-	case event.Replied:
-		r.Replied(nowS, &e.Reply)
-	case event.Attached:
-		r.Attached(nowS, e.Reply)
-	case event.Forwarded:
-		r.Forwarded(nowS, e.Verdict)
-	case event.Unanswered:
-		r.Unanswered(nowS, e.Symptom)
-	case event.Consulted:
-		r.Consulted(nowS, e.Result)
-	case event.Copied:
-		r.Copied(nowS, e.Taken)
+		r.guestArrived(e)
 	case event.Entered:
-		r.Entered(nowS, e.HasPlace)
+		r.entered(e.HasPlace)
+	case event.Cancelled:
+		r.end(wire.End{Outcome: wire.Cancelled})
+	case event.Unanswered:
+		r.unanswered(e.Symptom)
 	case event.Woke:
-		r.Woke(nowS)
+		r.woke()
+
+	case event.Located:
+		r.search.Located(e.Found)
+		r.start(r.purpose)
+	case event.Replied:
+		r.afterSearch(r.search.Replied(&e.Reply))
 	case event.ClientChecked:
-		r.Hailed(nowS, e.Present)
+		r.clientChecked(e.Present)
 	case event.Withdrawn:
-		r.Withdrawn(nowS, e.Unsent)
+		r.withdrawn(e.Unsent)
+
+	case event.Consulted:
+		r.afterRecord(r.record.Consulted(&e.Result))
+	case event.Copied:
+		r.afterRecord(r.record.Copied(e.Taken))
+	case event.Attached:
+		r.attached(&e.Reply)
+	case event.Forwarded:
+		r.forwarded(&e.Verdict)
+
 	case event.Called:
-		r.CalledAs(nowS, e.Class, e.Adapter)
+		r.called(e.Class, e.Adapter)
 	case event.NoSpaceYet:
-		r.NoSpaceYet(nowS)
+		r.takeTurn()
+		r.enqueue(queue.NoSpace)
 	case event.NoSpace:
-		r.NoSpace(nowS)
+		r.noSpace()
 	case event.StillWaiting:
-		r.StillWaiting(nowS)
+		r.stillWaiting(false)
 	case event.RecordSeen:
-		r.LookUpKey(nowS)
+		r.stillWaiting(true)
+
 	case event.ReachedHold:
-		r.Finish(nowS, e.Progress)
+		r.reachedHold(e.Progress)
 	case event.Finished:
-		r.Finished()
+		r.end(wire.End{Outcome: wire.Completed})
 	case event.Failed:
-		r.Failed(nowS, e.Failure, e.Progress)
+		r.failed(e.Failure, e.Progress, sinceS)
 	case event.PeerEnded:
-		r.PeerEnded(nowS, e.End, e.Progress)
+		r.peerEnded(&e.End, e.Progress)
 	}
 }
 
-func (r *Request) awaited(resumes bool) action.Awaited {
-	switch r.State {
-	case Entering:
-		return &action.Enter{Limit: r.Limit}
-	case Locating:
-		return &action.Locate{Gate: r.Gate, Wait: r.Wait, Query: prefix.Query{Conversation: r.Conversation, Chain: r.Chain}}
-	case Proposing:
-		return &action.Propose{Gate: r.Gate, Wait: r.Wait, Proposal: r.Proposal}
-	case Consulting:
-		return &action.Consult{Op: r.Op, WaitS: r.Wait.MostS}
-	case Attaching:
-		return &action.Attach{Gate: r.Gate, Wait: r.Wait, Attach: r.Attach}
-	case Pausing:
-		return &action.Pause{ForS: r.Wait.LeastS}
-	case Hailing:
-		return &action.CheckClient{WaitS: r.Wait.MostS}
-	case Withdrawing:
-		return action.Withdraw{}
-	case Forwarding:
-		return &action.Forward{Site: r.Site(), WaitS: r.Wait.MostS, Forward: r.Forward, Need: r.Need(), Silences: r.Silences}
-	case Copying:
-		return &action.CopyHome{Gate: r.Gate, Wait: r.Wait}
-	case Queued:
-		return action.AwaitTurn{}
-	case Ended:
-		return &action.Respond{End: r.End}
+func (r *Request) unanswered(found reach.Symptom) {
+	switch r.phase {
+	case searching:
+		r.afterSearch(r.search.Unanswered(found))
+	case forwarding:
+		r.afterForward(r.sender.StartUnanswered())
+	case followingAway, seekingAway:
+		r.peerAnsweredJoin(&wire.Attached{Fate: wire.Silent})
+	default:
+		r.attachUnanswered(found)
 	}
-	if resumes {
-		return &action.ResumeRelay{Uncopied: r.Uncopied()}
+}
+
+func (r *Request) woke() {
+	switch r.phase {
+	case awaitingRecord:
+		r.afterRecord(r.record.Woke())
+	case pausedToJoin:
+		r.attach(joining, false)
+	case pausedToReconnect:
+		r.attach(reconnecting, false)
+	default:
+		r.searchAgain()
 	}
-	relay := &action.Relay{Source: r.Source, Commit: r.Reserved(), Silences: r.Silences, Need: r.Need()}
-	if r.WorkerReserved() {
-		relay.Worker = r.worker
+}
+
+// await sets an action that no part owns.
+func (r *Request) await(next phase, awaited action.Awaited) { r.phase, r.job.Awaited = next, awaited }
+
+func (r *Request) sleep(next phase, forS float64) {
+	if next != awaitingRecord {
+		r.Router.pausing[r.Class.Name]++
 	}
-	if r.MustFinish(false) {
-		relay.Hold = action.HoldFirst
-	} else if r.MustFinish(true) {
-		relay.Hold = action.HoldLast
+	r.pause.ForS = forS
+	r.await(next, &r.pause)
+}
+
+// notices are the shell's duties that follow from a step. They are written here once, for every shell.
+func (r *Request) notices(wasAccepted bool) []action.Action {
+	j := &r.job
+	if !r.record.Confirming() {
+		j.Close(action.CloseRelay)
 	}
-	if r.Key.Shared() {
-		op, firstS, everyS := r.Renewal()
-		relay.Renewal = &action.Renewal{Op: op, FirstS: firstS, EveryS: everyS}
+	actions := r.search.AppendNotices(j.AppendCloses(r.actions[:0]))
+	// Renewals outlast the end of a request, since its client may be slow to read the rest.
+	if leftRun := r.phase != relaying && r.phase != ended && !r.record.Confirming(); r.renewing && leftRun {
+		actions, r.renewing = append(actions, action.StopRenewals{}), false
 	}
-	return relay
+	if j.Accepted() && !wasAccepted && r.phase != ended {
+		actions = append(actions, action.Accept{})
+	}
+	if r.guest != nil {
+		actions = r.guest.AppendNotices(actions)
+	}
+	if r.record != nil {
+		actions = r.record.AppendNotices(actions)
+	}
+	return actions
 }

@@ -38,7 +38,7 @@ func TestAPromptStaysOnceItsKeyHasBeenPinned(t *testing.T) {
 	inForce = fleet.InSite
 	running.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkSilent}, event.Progress{Model: &big, Tokens: 10})
 	assert.Equal(t, proposing, running.State)
-	assert.Empty(t, s.Census(east.Site))
+	assert.Empty(t, s.Peers.Census(east.Site))
 	claiming.Consulted(s.nowS, keytable.Result{Outcome: keytable.Done, Record: keytable.Record{Run: claiming.Op.Run, Turn: 1}})
 	assert.Empty(t, claiming.Site())
 

@@ -106,8 +106,8 @@ func TestScripts(t *testing.T) {
 			r.Finished()
 		},
 		"comes-home-from-a-peer": func(s *site) {
-			s.SetPeers(south, []fleet.Location{east})
-			s.LinkUp(east.Site, peerTripS)
+			s.Peers.Trust(south, []fleet.Location{east})
+			s.Peers.LinkUp(east.Site, peerTripS)
 			s.sendAway(1, plan.Lease{Site: east.Site, Share: 1, ForS: 4, Allowance: ample})
 			r := s.begin(anywhere)
 			r.Forwarded(s.nowS, wire.Verdict{Model: big, Gate: "far-gate"})

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/queue"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
@@ -34,7 +35,7 @@ func TestABatchGetsItsShareBesideKeysThatSendOneJobAtATime(t *testing.T) {
 					singles[i] = s.send(fmt.Sprint(i, renames*sent), job)
 				}
 			}
-			s.run(attempt.QueueTickS)
+			s.run(queue.TickS)
 		}
 		require.Greater(t, sent, 100)
 		assert.InEpsilon(t, sent/len(singles), s.started["batch"], 0.25, "renames %d", renames)
@@ -48,11 +49,11 @@ func TestAKeyThatComesWhileAHigherPriorityIsServedIsNotBehindItsEquals(t *testin
 	s.sendBatch("high", 200, job)
 	s.waiting = &plan.Waiting{Paced: true, Share: 0.05}
 	for s.started["high"] < 100 {
-		s.run(attempt.QueueTickS)
+		s.run(queue.TickS)
 	}
 	s.sendBatch("late", 200, low)
 	for s.started["early"] < 50 {
-		s.run(attempt.QueueTickS)
+		s.run(queue.TickS)
 	}
 	assert.InDelta(t, s.started["early"], s.started["late"], 2)
 }
@@ -71,7 +72,7 @@ func TestWorkThatWasNeverDoneHoldsUpNoOtherJob(t *testing.T) {
 		large := s.send("other", attempt.Spec{MayWaitS: 3600, PromptTokens: 4_000_000, Choices: 128, AgeS: 5})
 		s.waiting.Share = 1e-6
 		for large.State == queued {
-			s.run(attempt.QueueTickS)
+			s.run(queue.TickS)
 			s.waiting.Share *= 1.5
 		}
 		end(large, s.nowS)
@@ -119,8 +120,8 @@ func TestRoomInAFullPoolGoesToAKeysOldestJob(t *testing.T) {
 		s.sendBatch("jobs", 30, job)
 		repeat.Repeated, repeat.AgeS = true, 20
 		oldest := s.send("jobs", repeat)
-		s.run(2 + float64(ticks)*attempt.QueueTickS)
-		s.TickQueues(s.nowS + attempt.QueueTickS)
+		s.run(2 + float64(ticks)*queue.TickS)
+		s.Queues.Tick(s.nowS + queue.TickS)
 		require.NotEmpty(t, s.called)
 		assert.Equal(t, oldest.AgeS, s.called[0].AgeS, ticks)
 	}
@@ -131,7 +132,7 @@ func TestAWaitingJobFollowsAnEditOfItsClass(t *testing.T) {
 		s := newWaitingSite(heldBack)
 		r := s.send("jobs", job)
 		s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{Version: plan.Version{Seq: 99}}})
-		s.TickQueues(s.nowS)
+		s.Queues.Tick(s.nowS)
 		require.Len(t, s.called, 1)
 		r.CalledAs(s.nowS, class, "")
 		return s, r
@@ -148,7 +149,7 @@ func TestAWaitingJobFollowsAnEditOfItsClass(t *testing.T) {
 
 	s, removed := calledAs(nil)
 	assert.True(t, removed.End.Refused())
-	assert.Zero(t, s.Backlog())
+	assert.Zero(t, s.Queues.Backlog())
 }
 
 func TestEachOfATenantsJobsWaitsAtItsOwnPriority(t *testing.T) {
@@ -160,7 +161,7 @@ func TestEachOfATenantsJobsWaitsAtItsOwnPriority(t *testing.T) {
 	high := s.send("a", job)
 	s.waiting = &plan.Waiting{Paced: true, Share: 0.02}
 	for s.started["b"] < 9 {
-		s.run(attempt.QueueTickS)
+		s.run(queue.TickS)
 	}
 	assert.NotEqual(t, queued, high.State)
 	assert.Equal(t, 1, s.started["a"])
@@ -174,8 +175,8 @@ func TestRoomInAFullPoolGoesToTheHighestPriority(t *testing.T) {
 			s.sendBatch("jobs", 30, low)
 			s.run(1)
 			high := s.send(key, attempt.Spec{MayWaitS: job.MayWaitS, PromptTokens: 5 * job.PromptTokens})
-			s.run(2 + float64(ticks)*attempt.QueueTickS)
-			s.TickQueues(s.nowS + attempt.QueueTickS)
+			s.run(2 + float64(ticks)*queue.TickS)
+			s.Queues.Tick(s.nowS + queue.TickS)
 			require.NotEmpty(t, s.called)
 			assert.Equal(t, high.Tenant, s.called[0].Tenant, "%s, %d", key, ticks)
 		}
@@ -191,8 +192,8 @@ func lowTurnsBeside(highJobs int) int {
 	s.run(2)
 	lowTurns := 0
 	for range 60 {
-		s.nowS, s.called = s.nowS+attempt.QueueTickS, nil
-		s.TickQueues(s.nowS)
+		s.nowS, s.called = s.nowS+queue.TickS, nil
+		s.Queues.Tick(s.nowS)
 		for _, r := range s.called {
 			if r.Tenant.Rank > low.Tenant.Rank { // a request that can wait is ranked one lower
 				lowTurns++
@@ -217,8 +218,8 @@ func TestManyHigherJobsThatFitNowhereLeaveLowerOnesTurns(t *testing.T) {
 
 // serveTick gives out one tick's turns. Gates have room for the requests that fits accepts.
 func (s *waitingSite) serveTick(fits func(*request) bool) {
-	s.nowS += attempt.QueueTickS
-	s.TickQueues(s.nowS)
+	s.nowS += queue.TickS
+	s.Queues.Tick(s.nowS)
 	for _, r := range s.called {
 		if s.refusal = fleet.RefusedBatch; fits(r) {
 			s.refusal = fleet.Admitted
@@ -307,11 +308,11 @@ func TestAJobThatLacksItsKeysMemoryTakesNoOtherKeysTurn(t *testing.T) {
 	s.sendBatch("jobs", 30, low)
 	high := s.send("other", job)
 	s.run(2)
-	s.TickQueues(s.nowS + attempt.QueueTickS)
+	s.Queues.Tick(s.nowS + queue.TickS)
 	require.Equal(t, high.Tenant, s.called[0].Tenant)
-	high.NoSpaceYet(s.nowS + attempt.QueueTickS)
+	high.NoSpaceYet(s.nowS + queue.TickS)
 	s.called = nil
-	s.TickQueues(s.nowS + 2*attempt.QueueTickS)
+	s.Queues.Tick(s.nowS + 2*queue.TickS)
 	require.NotEmpty(t, s.called)
 	assert.NotEqual(t, high.Tenant, s.called[0].Tenant)
 }

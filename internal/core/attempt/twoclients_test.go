@@ -148,7 +148,7 @@ func TestTwoClientsThatWaitForRoomCountTheirRunsFailureOnce(t *testing.T) {
 			w.play(90)
 			require.Empty(t, w.breaches)
 			for _, try := range tries {
-				require.Equal(t, []any{ended, c.want}, []any{try.State, try.End.Outcome}, "%s, seed %d: %s", name, seed, try.End.Reason)
+				require.Equal(t, []any{ended, c.want}, []any{try.State, try.End.Outcome}, "%s, seed %d: %s", name, seed, try.End.Message)
 			}
 		}
 	}
@@ -179,7 +179,7 @@ func TestAClientThatTakesOverADeadRunAtAPeerAgainCountsItsFailureOnce(t *testing
 		case proposing:
 			s.reply(r, fleet.RefusedBatch)
 		default:
-			require.Equal(t, pausing, r.State, r.End.Reason)
+			require.Equal(t, pausing, r.State, r.End.Message)
 			s.nowS += r.Wait.LeastS
 			r.Woke(s.nowS)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/admit"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/queue"
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
@@ -59,7 +60,7 @@ func (s *waitingSite) answer(r *request) {
 }
 
 func (s *waitingSite) run(forS float64) {
-	for range int(forS/attempt.QueueTickS + 0.5) {
+	for range int(forS/queue.TickS + 0.5) {
 		if s.ticks%4 == 0 && !s.leaderless {
 			s.Report()
 			s.SetPlan(plan.Held{MadeAtS: s.nowS, Plan: &plan.Plan{
@@ -67,8 +68,8 @@ func (s *waitingSite) run(forS float64) {
 				Pools: map[fleet.Pool]plan.PoolPlan{fleet.Large: {Waiting: s.waiting}}, Schedule: s.schedule, Away: s.away,
 			}})
 		}
-		s.ticks, s.nowS = s.ticks+1, s.nowS+attempt.QueueTickS
-		s.TickQueues(s.nowS)
+		s.ticks, s.nowS = s.ticks+1, s.nowS+queue.TickS
+		s.Queues.Tick(s.nowS)
 		for _, r := range s.called {
 			r.Called(s.nowS)
 			s.answer(r)
@@ -95,7 +96,7 @@ func TestARequestWaitsOnlyIfItMayAndMust(t *testing.T) {
 	s.waiting = nil
 	s.run(0.3)
 	require.Equal(t, streaming, r.State)
-	assert.Zero(t, s.Backlog())
+	assert.Zero(t, s.Queues.Backlog())
 	r.Delivered(s.nowS+5, 0, 1, 0, false)
 	r.Delivered(s.nowS+5.04, 0, 2, 0, false)
 	assert.False(t, r.Status().Late, "its first token has no target")
@@ -107,7 +108,7 @@ func TestAWaitRunsOutByTheTimeSinceTheFirstTry(t *testing.T) {
 	s := newWaitingSite(heldBack)
 	plain, doubted := s.send("a", attempt.Spec{MayWaitS: 60, AgeS: 50}), s.send("a", attempt.Spec{MayWaitS: 60, AgeS: 50, Repeated: true})
 	s.run(9)
-	require.Equal(t, 2, s.Backlog())
+	require.Equal(t, 2, s.Queues.Backlog())
 	s.run(1)
 	assert.Equal(t, wire.Overloaded, plain.End.Outcome)
 	assert.Equal(t, fleet.RefusedExpired, plain.End.Refusal)
@@ -116,7 +117,7 @@ func TestAWaitRunsOutByTheTimeSinceTheFirstTry(t *testing.T) {
 
 func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 	s := newWaitingSite(heldBack)
-	s.SetPeers(south, []fleet.Location{east})
+	s.Peers.Trust(south, []fleet.Location{east})
 	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Leases: []plan.Lease{{Site: east.Site, Share: 0.5, ForS: 4, Allowance: plan.Allowance{NewS: 50e-6}}}}}
 	bound := s.send("a", attempt.Spec{MayWaitS: 5})
 	var requests, forwarded []*request
@@ -124,7 +125,7 @@ func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 		requests = append(requests, s.send("b", attempt.Spec{MayWaitS: 5, MayRunIn: fleet.Anywhere}))
 	}
 	for range 50 {
-		s.LinkUp(east.Site, peerTripS)
+		s.Peers.LinkUp(east.Site, peerTripS)
 		s.run(0.1)
 	}
 	assert.Equal(t, fleet.RefusedExpired, bound.End.Refusal)
@@ -144,9 +145,9 @@ func TestAWaitThatRunsOutEndsAtAPeerWithRoom(t *testing.T) {
 // declinedByPeer returns a request that may wait for a minute, and that has found no room at its site's only peer or at home.
 func declinedByPeer(t *testing.T, key wire.Key, table *keytable.Table) (*waitingSite, *request) {
 	s := newWaitingSite(nil)
-	s.SetPeers(south, []fleet.Location{east})
+	s.Peers.Trust(south, []fleet.Location{east})
 	s.away = map[fleet.Pool]*plan.Away{fleet.Large: {Share: 1, Leases: []plan.Lease{{Site: east.Site, Share: 1, ForS: 4, Allowance: ample}}}}
-	s.LinkUp(east.Site, peerTripS)
+	s.Peers.LinkUp(east.Site, peerTripS)
 	s.run(plan.PeriodS)
 	s.refusal = fleet.RefusedBatch
 	r, declined := s.send("a", attempt.Spec{MayWaitS: 60, MayRunIn: fleet.Anywhere, Key: key}), false
@@ -166,7 +167,7 @@ func TestACallersKeyThatAPeerHasDeclinedStillWaits(t *testing.T) {
 	table := keytable.New()
 	table.Open()
 	_, r := declinedByPeer(t, wire.Key{2}, table)
-	assert.Equal(t, queued, r.State, r.End.Reason)
+	assert.Equal(t, queued, r.State, r.End.Message)
 	assert.Zero(t, table.Len())
 }
 
@@ -174,10 +175,10 @@ func TestAWaitThatRunsOutAsksAPeerThatDeclinedItEarlier(t *testing.T) {
 	s, r := declinedByPeer(t, wire.Key{}, nil)
 	s.waiting = heldBack
 	for r.State == queued {
-		s.LinkUp(east.Site, peerTripS)
+		s.Peers.LinkUp(east.Site, peerTripS)
 		s.run(0.1)
 	}
-	assert.Equal(t, forwarding, r.State, r.End.Reason)
+	assert.Equal(t, forwarding, r.State, r.End.Message)
 }
 
 func TestAWaitingCallersKeyIsLookedUpAndNotClaimed(t *testing.T) {
@@ -201,14 +202,14 @@ func TestAWaitingRepeatFindsItsKeysAnswerBeforeThatLapses(t *testing.T) {
 	r.Consulted(s.nowS, keytable.Result{Outcome: keytable.Absent})
 	replies := []keytable.Result{{Outcome: keytable.Unknown}, {Outcome: keytable.Held, Record: keytable.Record{Run: 7, Finished: true}}}
 	for lapsesS := s.nowS + keytable.KeepS; s.nowS < lapsesS && r.State == queued; s.run(5) {
-		require.Equal(t, 1, s.Backlog())
+		require.Equal(t, 1, s.Queues.Backlog())
 		if r.StillWaiting(s.nowS); r.State == consulting {
 			r.Consulted(s.nowS, replies[0])
 			replies = replies[1:]
 		}
 	}
 	assert.Equal(t, attaching, r.State, "a table that does not answer once ends no wait")
-	assert.Zero(t, s.Backlog())
+	assert.Zero(t, s.Queues.Backlog())
 	assert.Zero(t, s.proposals)
 }
 
@@ -236,7 +237,7 @@ func TestAWaitingRequestThatMayHaveMissedItsKeysAnswerIsRefused(t *testing.T) {
 		s.run(1)
 		r.StillWaiting(s.nowS)
 		assert.Equal(t, wire.Unavailable, r.End.Outcome)
-		assert.Zero(t, s.proposals+s.Backlog())
+		assert.Zero(t, s.proposals+s.Queues.Backlog())
 	}
 }
 
@@ -247,13 +248,13 @@ func TestRequestsLeaveTheQueueWhenTheirClientOrTheirRouterDoes(t *testing.T) {
 	gone.Cancel()
 	crowded.NoSpace(s.nowS)
 	assert.Equal(t, fleet.RefusedBacklog, crowded.End.Refusal)
-	assert.Equal(t, 1, s.Backlog())
+	assert.Equal(t, 1, s.Queues.Backlog())
 	s.Leaving = true
-	s.run(attempt.QueueTickS)
+	s.run(queue.TickS)
 	assert.Equal(t, wire.Unavailable, kept.End.Outcome)
 	assert.Equal(t, wire.Unavailable, s.send("a", spec).End.Outcome)
 	assert.Equal(t, streaming, s.send("b", attempt.Spec{}).State)
-	assert.Zero(t, s.Backlog())
+	assert.Zero(t, s.Queues.Backlog())
 }
 
 func TestKeysShareWhatStartsByItsWorkAndTheirPriority(t *testing.T) {
@@ -283,7 +284,7 @@ func TestAFullPoolIsAskedByFewAndThenDrainsTheBacklog(t *testing.T) {
 	s.run(1)
 	s.proposals = 0
 	s.run(10)
-	assert.Equal(t, 1000, s.Backlog())
+	assert.Equal(t, 1000, s.Queues.Backlog())
 	assert.Less(t, s.proposals, 4000)
 	s.refusal = fleet.Admitted
 	s.run(3)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
@@ -80,19 +79,16 @@ const (
 	Dropped
 )
 
-// StoppedReason is what a router says of the answers that are still open when it stops.
-const StoppedReason = "the router stopped before the answer ended"
-
 // Interruption returns the miss for the reason with which a router interrupted an answer.
 func Interruption(reason string) Miss {
-	if reason == StoppedReason || strings.HasPrefix(reason, wire.CutOffReason) {
+	if reason == wire.StoppedMessage || strings.HasPrefix(reason, wire.CutOffMessage) {
 		return Dropped
 	}
 	return Erred
 }
 
 // HoldsForSite reports whether the site's other routers would interrupt the answer for the same reason.
-func HoldsForSite(reason string) bool { return strings.HasPrefix(reason, attempt.NoHeirReason) }
+func HoldsForSite(reason string) bool { return strings.HasPrefix(reason, wire.NoReplacementMessage) }
 
 // Search is one request's way through the routers, since its answer last made progress.
 type Search struct {
@@ -178,11 +174,11 @@ func (s *Search) Told(nowS float64, reason string) {
 	if s.blind {
 		s.BlindS += nowS - s.toldS
 	}
-	s.blind, s.toldS = strings.HasPrefix(reason, attempt.SilentTableReason), nowS
-	if s.MayBeBalanced && s.Routers == 1 && reason == wire.StoppingReason && s.stops < maxStops {
+	s.blind, s.toldS = strings.HasPrefix(reason, wire.SilentTableMessage), nowS
+	if s.MayBeBalanced && s.Routers == 1 && reason == wire.StoppingMessage && s.stops < maxStops {
 		s.stops, s.declined = s.stops+1, s.declined-1
 	}
-	if strings.HasPrefix(reason, attempt.TableReason) {
+	if strings.HasPrefix(reason, wire.TableMessage) {
 		s.stalled, s.Kept = false, false
 	}
 }

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/ebbgate/ebbgate/internal/core/fleet"
 
-// Outcome is how a request ended at one router.
+// Outcome is how a request ended at one router. The numbers are sent between sites.
 type Outcome uint8
 
 // The outcomes.
@@ -28,7 +28,9 @@ const (
 // End is what to tell the client of a request that has ended.
 type End struct {
 	Outcome Outcome
-	Reason  string
+	// Reason is for programs, and Message for people. A refusal, an Interrupted and a Failed have both.
+	Reason  Reason `cbor:"Why,omitempty"`
+	Message string `cbor:"Reason"`
 	// A refusal has these too.
 	Refusal     fleet.Refusal
 	RetryAfterS float64
@@ -41,8 +43,12 @@ type End struct {
 // Refused reports whether the request ended before any work.
 func (e *End) Refused() bool { return e.RetryAfterS > 0 }
 
-// CutOffReason is what a router says while it is not on the mainland.
-const CutOffReason = "most gates do not answer this router"
+// Interruption is the End of an accepted request that this router cannot finish.
+func Interruption(reason Reason, message string) End {
+	return End{Outcome: Interrupted, Reason: reason, Message: message}
+}
 
-// StoppingReason is why a router that stops refuses a request.
-const StoppingReason = "this router is stopping: use another"
+// Failure is the End of an accepted request that no router can finish.
+func Failure(reason Reason, message string) End {
+	return End{Outcome: Failed, Reason: reason, Message: message}
+}

@@ -152,3 +152,6 @@ const (
 	// OtherBody is for one of the same key and another Digest.
 	OtherBody Fate = 8
 )
+
+// Absent reports whether the gate has not shown that it has the run, so that another may.
+func (f Fate) Absent() bool { return f == Void || f == Lost || f == Silent }

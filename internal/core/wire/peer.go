@@ -22,6 +22,8 @@ const (
 	UrgentPeerSilenceS = 0.4
 	// MostPeerSilenceS is how long any does. It outlasts a packet that is lost twice.
 	MostPeerSilenceS = 1.1
+	// GatesPerJoin can be asked for a lost answer while the first router waits.
+	GatesPerJoin = 16
 	// CensusS is how often a router asks each of its links to a peer for a Census.
 	CensusS = 1.0
 )

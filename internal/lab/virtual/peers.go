@@ -120,7 +120,7 @@ func (l *peerLink) takeCensus() {
 	var told []wire.Census
 	for _, r := range l.site.routers {
 		if r.reachesPeers() && len(told) < wire.LinksPerPeer {
-			told = append(told, r.core.Census(l.name()))
+			told = append(told, r.core.Peers.Census(l.name()))
 		}
 	}
 	l.census = told
@@ -130,11 +130,11 @@ func (l *peerLink) takeCensus() {
 func (l *peerLink) tellRouters(answered bool, roundTripS float64, census ...wire.Census) {
 	for _, r := range l.site.routers {
 		if !answered || r.givenUp(l.site.nowS) {
-			r.core.LinkDown(l.name())
+			r.core.Peers.LinkDown(l.name())
 		} else if !r.silent() {
-			r.core.LinkUp(l.name(), roundTripS)
+			r.core.Peers.LinkUp(l.name(), roundTripS)
 			for _, told := range census {
-				r.core.HeardCensus(l.name(), told)
+				r.core.Peers.HeardCensus(l.name(), told)
 			}
 		}
 	}

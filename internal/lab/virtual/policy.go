@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/ebbgate/ebbgate/internal/core/admit"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/place"
@@ -36,11 +36,11 @@ type Planner = loop.Planner
 
 type (
 	// Placer is what a rival's placement implements.
-	Placer = attempt.Placer
+	Placer = local.Placer
 	// Search is one request's sequence of proposals.
-	Search = attempt.Search
+	Search = local.Search
 	// ShippedPlacer is Ebbgate's own, for rivals to build on.
-	ShippedPlacer = attempt.ShippedPlacer
+	ShippedPlacer = local.ShippedPlacer
 )
 
 // ArrivalPlacer is a rival's Placer that is told more about a request than a router knows.

@@ -174,18 +174,18 @@ func (r *request) answered(end wire.End) {
 		r.Code = http.StatusServiceUnavailable
 		r.Error = end.Refusal.String()
 	case wire.Interrupted:
-		miss = failover.Interruption(end.Reason)
-		r.Code, r.Error = http.StatusBadGateway, end.Reason
+		miss = failover.Interruption(end.Message)
+		r.Code, r.Error = http.StatusBadGateway, end.Message
 	case wire.Rejected:
 		r.Code, r.Error = http.StatusBadRequest, "context"
 		r.end(record.Refused)
 		return
 	default:
-		r.Code, r.Error = http.StatusBadGateway, end.Reason
+		r.Code, r.Error = http.StatusBadGateway, end.Message
 		r.end(record.Failed)
 		return
 	}
-	r.search.Told(r.world.nowS, end.Reason)
+	r.search.Told(r.world.nowS, end.Message)
 	if r.search.Settles(miss) {
 		r.end(record.Refused)
 	} else {

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -29,16 +30,16 @@ func (w *world) startRouter(r *router) {
 	r.world, r.troubled, r.parked = w, map[*machine]*link{}, nil
 	r.forget()
 	r.placer = w.policy.NewPlacer(w.random.Uint64(), r.index, w.scenario.Fleet.Routers)
-	r.core = attempt.NewRouter(attempt.Settings{Placer: r.placer, Senses: r, Seed: w.random.Uint64()})
+	r.core = attempt.NewRouter(local.Settings{Placer: r.placer, Senses: r, Seed: w.random.Uint64()})
 	r.core.SetRoster(w.roster)
 	if r.index > 0 { // they are the same on every router, and one copy stays in the processor's cache
 		r.core.Gates = w.routers[0].core.Gates
 	}
 	r.accepted = r.core.SetPlan
-	r.core.SetPeers(locations(w.scenario))
+	r.core.Peers.Trust(locations(w.scenario))
 }
 
-// These are attempt.Senses. CPU time is free, so nobody is short of it.
+// These are local.Senses. CPU time is free, so nobody is short of it.
 func (*router) Strained() bool               { return false }
 func (*router) GateStrained(reach.Gate) bool { return false }
 func (*router) Refuses() bool                { return false }

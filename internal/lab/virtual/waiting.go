@@ -5,6 +5,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/queue"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
@@ -21,10 +22,10 @@ const (
 func (w *world) tickQueues() {
 	w.waitingMemory = map[*attempt.Router]*budget.Budget{}
 	for _, r := range w.routers {
-		w.every(attempt.QueueTickS*float64(r.index)/float64(len(w.routers)), attempt.QueueTickS, func() {
+		w.every(queue.TickS*float64(r.index)/float64(len(w.routers)), queue.TickS, func() {
 			if r.running() {
 				r.core.Leaving = r.stopped > 0
-				r.core.TickQueues(w.nowS)
+				r.core.Queues.Tick(w.nowS)
 			}
 		})
 	}

@@ -41,7 +41,7 @@ func (rt *Router) SkipWaitForFirstEngine() { rt.started.Store(true) }
 // WouldBelieve reports whether a key's resumed answer would count as accepted, if the link to a peer broke now.
 func (rt *Router) WouldBelieve(peer, keyAlias string) (believed bool) {
 	rt.decide(func(nowS float64) {
-		rt.core.LinkDown(peer)
+		rt.core.Peers.LinkDown(peer)
 		r := &attempt.Request{Router: rt.core, Spec: attempt.Spec{Class: &fleet.DefaultClasses()[0], Key: wire.Key{1}.WithPrivate(true), KeyAlias: keyAlias}}
 		r.Step(nowS, event.Arrived{Progress: event.Progress{Model: &wire.Model{Pool: fleet.Large}, Tokens: 1}})
 		believed = r.Status().Accepted

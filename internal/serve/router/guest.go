@@ -76,7 +76,7 @@ func (rt *Router) servePeer(site string, stream *gatelink.Stream) {
 func (rt *Router) pong(site string, message gatelink.Message) *gatelink.PeerPing {
 	reply := &gatelink.PeerPing{Ready: rt.Ready() == nil}
 	if ping, ok := message.(*gatelink.PeerPing); ok && ping.WantsCensus {
-		rt.decide(func(float64) { reply.Census = rt.core.Census(site) })
+		rt.decide(func(float64) { reply.Census = rt.core.Peers.Census(site) })
 	}
 	return reply
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
 	"github.com/ebbgate/ebbgate/internal/base/node"
-	"github.com/ebbgate/ebbgate/internal/core/failover"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -72,7 +71,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 
 	err = c.serve()
 	if err == errCancelled && rt.life.Err() != nil {
-		err = chat.Interrupted(failover.StoppedReason)
+		err = chat.Interrupted(wire.StoppedMessage)
 	}
 	if status := c.Status(); err == errCancelled && status.Waited && !status.Accepted {
 		err = cmp.Or(c.revoked(), err)

@@ -107,7 +107,7 @@ func newMetrics(rt *Router) *metrics {
 		func() float64 {
 			rt.mu.Lock()
 			defer rt.mu.Unlock()
-			return float64(rt.core.Backlog())
+			return float64(rt.core.Queues.Backlog())
 		})
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "ebbgate_router_unreachable_gates", Help: "Gates that do not answer this router."},
 		func() float64 {

@@ -19,7 +19,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/peering"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/peers"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
@@ -59,7 +59,7 @@ type peerLink struct {
 	// expiry is that of the certificate which its router last showed, or nil.
 	expiry atomic.Pointer[time.Time]
 	// padding is replaced at each handshake. Only the goroutine that pings uses its contents.
-	padding atomic.Pointer[attempt.Padding]
+	padding atomic.Pointer[peers.Padding]
 	// censusDueS is when a ping next asks for a census. Only the goroutine that pings uses it.
 	censusDueS float64
 
@@ -83,7 +83,7 @@ func (rt *Router) fleetConfig() (site *config.Config) {
 	rt.decide(func(float64) {
 		if site = rt.Config(); site != rt.peersFrom {
 			rt.peersFrom = site
-			rt.core.SetPeers(site.Location(), site.PeerLocations())
+			rt.core.Peers.Trust(site.Location(), site.PeerLocations())
 		}
 	})
 	return site
@@ -103,7 +103,7 @@ func (rt *Router) keepPeer(life, ctx context.Context, client *peering.Client) {
 	asking.Wait()
 	rt.decide(func(float64) {
 		delete(rt.peers, name)
-		rt.core.LinkDown(name)
+		rt.core.Peers.LinkDown(name)
 	})
 	rt.metrics.forgetLinks(name)
 }
@@ -171,7 +171,7 @@ func (rt *Router) startLink(life, ctx context.Context, site *peerSite, address s
 			err := verify(state)
 			if err == nil {
 				link.expiry.Store(&state.PeerCertificates[0].NotAfter)
-				link.padding.Store(new(attempt.NewPadding()))
+				link.padding.Store(new(peers.NewPadding()))
 			}
 			return err
 		}
@@ -218,11 +218,11 @@ func (rt *Router) pingPeer(ctx context.Context, site *peerSite, link *peerLink) 
 		}
 		if err == nil && ping.WantsCensus {
 			link.censusDueS = sentS + wire.CensusS
-			rt.core.HeardCensus(site.Peer.Name, reply.Census)
+			rt.core.Peers.HeardCensus(site.Peer.Name, reply.Census)
 		}
 		if err == nil && reply.Ready {
 			link.readyS = rt.Strain.AwakeS()
-			rt.core.PingAnswered(site.Peer.Name, link.router.HostPort, tripS)
+			rt.core.Peers.PingAnswered(site.Peer.Name, link.router.HostPort, tripS)
 			rt.metrics.peerTripS.WithLabelValues(site.Peer.Name).Set(tripS)
 		}
 		rt.reviewLinks(site)
@@ -266,7 +266,7 @@ func (rt *Router) usable(site *peerSite) (links []*peerLink) {
 func (rt *Router) reviewLinks(site *peerSite) {
 	links := rt.usable(site)
 	if len(links) == 0 {
-		rt.core.LinkDown(site.Peer.Name)
+		rt.core.Peers.LinkDown(site.Peer.Name)
 	}
 	rt.metrics.peerLinks.WithLabelValues(site.Peer.Name).Set(float64(len(links)))
 }
@@ -282,7 +282,7 @@ func (rt *Router) takeLink(name string) *peerLink {
 		return nil
 	}
 	// A repeat must join its run even if every link is suspended.
-	if sound := slices.DeleteFunc(slices.Clone(links), func(l *peerLink) bool { return rt.core.Suspended(name, l.router.HostPort) }); len(sound) > 0 {
+	if sound := slices.DeleteFunc(slices.Clone(links), func(l *peerLink) bool { return rt.core.Peers.Suspended(name, l.router.HostPort) }); len(sound) > 0 {
 		links = sound
 	}
 	link := links[rand.IntN(len(links))]

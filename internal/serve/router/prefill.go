@@ -3,7 +3,7 @@ package router
 import (
 	"sync"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/run"
@@ -79,7 +79,7 @@ func (noAnswer) AwaitRoom(int) bool            { return true }
 
 // release has a decoder fetch a context that its worker wants to be rid of. It reports whether it has told the worker of an outcome.
 func (rt *Router) release(worker *gatelink.Stream, release *gatelink.Release) bool {
-	var decoders []attempt.Releaser
+	var decoders []local.Releaser
 	rt.decide(func(nowS float64) {
 		decoders = rt.core.Releasers(nowS, rt.placer.Members(), &release.Model, release.Decoder)
 	})

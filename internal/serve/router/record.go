@@ -55,7 +55,7 @@ func (c *call) record(err *chat.Error) {
 	}
 	if row.Outcome == requestlog.Failed {
 		// err's message may be an engine's, and quote the prompt.
-		why := cmp.Or(c.end.Reason, "its engine turned it down, or it could not be continued")
+		why := cmp.Or(c.end.Message, "its engine turned it down, or it could not be continued")
 		rt.Log.Warn("an accepted request failed", "request_id", c.id, "code", err.Code, "error", why)
 	}
 	rt.metrics.requests.WithLabelValues(c.Class.Name, string(row.Outcome)).Inc()

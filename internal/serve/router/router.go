@@ -26,6 +26,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -144,8 +145,8 @@ func New(options Options) *Router {
 		view:    &feed.View{},
 		peers:   map[string]*peerSite{},
 	}
-	rt.core = attempt.NewRouter(attempt.Settings{
-		Placer: attempt.ShippedPlacer{Placer: rt.placer},
+	rt.core = attempt.NewRouter(local.Settings{
+		Placer: local.ShippedPlacer{Placer: rt.placer},
 		Senses: senses{options.Strain, rt.links}, Seed: rand.Uint64(), ClockScale: options.Clock.Scale(),
 	})
 	rt.incarnation = rand.Uint64()
@@ -183,7 +184,7 @@ func (rt *Router) Ready() error {
 	var position reach.Position
 	rt.decide(func(float64) { position = rt.core.Reach.Position() })
 	if position == reach.CutOff {
-		return errors.New(wire.CutOffReason)
+		return errors.New(wire.CutOffMessage)
 	}
 	if roster := rt.feed.View().Roster; roster == nil || len(roster.Members) == 0 {
 		return errors.New("no gate is known yet")
@@ -210,7 +211,7 @@ func (rt *Router) About(about report.About) report.About {
 	}
 	rt.decide(func(nowS float64) {
 		about.Problems = append(slices.Clip(about.Problems), rt.peerProblems()...)
-		if trouble := rt.core.KeysTrouble(nowS); trouble != "" {
+		if trouble := rt.core.Keys.Trouble(nowS); trouble != "" {
 			about.Problems = append(slices.Clip(about.Problems), "callers' idempotency keys are refused, because "+trouble)
 		}
 		unreached := rt.core.Reach.Unreached()

@@ -72,7 +72,7 @@ func (rt *Router) carry(from reach.Gate) bool {
 // passOn reports whether another gate has taken an answer.
 func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
 	var receivers []reach.Gate
-	rt.decide(func(float64) { receivers = rt.core.Heirs(kept.Key, from) })
+	rt.decide(func(float64) { receivers = rt.core.Backups(kept.Key, from) })
 	kept.Run.Copies++
 	wait := reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS + float64(kept.Answer.Bytes())/slowestBytesPerS}
 	for _, receiver := range receivers {

@@ -12,8 +12,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/lobby"
 	"github.com/ebbgate/ebbgate/internal/base/node"
 	"github.com/ebbgate/ebbgate/internal/base/socket"
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/event"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/queue"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -129,5 +129,5 @@ func (rt *Router) tellMayWait(w http.ResponseWriter, r *http.Request) {
 }
 
 func (rt *Router) tickQueues(ctx context.Context) {
-	rt.Clock.Every(ctx, attempt.QueueTickS, func() { rt.decide(rt.core.TickQueues) })
+	rt.Clock.Every(ctx, queue.TickS, func() { rt.decide(rt.core.Queues.Tick) })
 }
