@@ -135,6 +135,7 @@ func (e *Estimator) Read(nowS, kw float64) {
 		}
 		r := e.compare(m.Last, spanS)
 		r.live = previousKW != 0
+		e.quickenCooling(&r)
 		m.Changed = Sample{AtS: nowS, KW: e.workKW(r.then.Work)}
 		if state = e.judge(&r); state == "" {
 			return
