@@ -53,7 +53,8 @@ type Lanes struct {
 	Least  int
 	Packed float64
 	// Needed is how many instances the pool should have, on average lately. Only autoscalers act on it.
-	Needed float64
+	// While a command holds the site back, it does not fall under Kept.
+	Needed, Kept float64
 
 	// Loads has each lane's, on average lately.
 	Loads byLane[forecast.Load]

@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
@@ -28,8 +29,9 @@ const (
 // NeededInstances is how many instances a pool needs for its traffic and the site's commitment, or 0 if that is not known yet.
 func (a *Allocator) NeededInstances(pool int) int { return int(math.Round(a.Lanes[pool].Needed)) }
 
-// followNeed is called about once a second. While a command holds the site back, no need falls: the work that it has
-// moved will return, and a drained site seems to have more to offer than it will have once it is released.
+// followNeed is called about once a second. While a command holds the site back, no need falls under what it was before: the work that
+// the command has moved will return, and a drained site seems to have more to offer than it will have once it is released.
+// That floor only keeps an autoscaler from removing instances, so it never asks for more than the pool had.
 func (a *Allocator) followNeed(heldBack bool) {
 	const periodS = 1.0
 	if !a.f.Learned || !a.f.Obeyed {
@@ -46,13 +48,16 @@ func (a *Allocator) followNeed(heldBack bool) {
 		if len(p.Instances) == 0 {
 			continue
 		}
-		needed := &a.Lanes[p.ID].Needed
-		if *needed == 0 {
-			*needed = float64(len(p.Instances))
+		l, size := &a.Lanes[p.ID], float64(len(p.Instances))
+		l.Needed = cmp.Or(l.Needed, size)
+		latest := (1 + tolerance) * ranges[p.ID].at(perAnswer)
+		if heldBack {
+			l.Kept = cmp.Or(l.Kept, min(l.Needed, (1+tolerance)*size))
+			latest = max(latest, l.Kept)
+		} else {
+			l.Kept = 0
 		}
-		if latest := (1 + tolerance) * ranges[p.ID].at(perAnswer); latest > *needed || !heldBack {
-			numeric.Approach(needed, latest, periodS, sizingS)
-		}
+		numeric.Approach(&l.Needed, latest, periodS, sizingS)
 	}
 }
 
@@ -76,7 +81,18 @@ func (r sizeRange) at(perAnswer float64) float64 {
 	return max(r.least, min(perAnswer*r.running, r.useful))
 }
 
+// withReachableTarget copies a pool, with a target for the time a token that more instances could meet.
+// As slowed engines' empty steps approach the real target, the instances that it takes grow without bound, and past that none
+// would do. The pool is then sized to carry its traffic instead, with half as much of each step left for work as its profile has.
+func withReachableTarget(p forecast.Pool) *forecast.Pool {
+	const leastWorkShare = 0.05 // for a profile that hardly meets the target itself
+	workShare := max((1-p.Typical.DecodeS(0)/p.PackedS())/2, leastWorkShare)
+	p.PerTokenS *= max(p.Profile.DecodeS(0)/(1-workShare)/p.PackedS(), 1)
+	return &p
+}
+
 func (a *Allocator) sizeRange(p *forecast.Pool) sizeRange {
+	p = withReachableTarget(*p)
 	present, tokenS := p.Present(nil), p.Profile.DecodeS(1)
 	packed := max(p.InstancesFor(present, p.PackedS()), p.SteadyFewest(nil))
 	r := sizeRange{running: present.Running(&p.Profile, tokenS)}
