@@ -204,6 +204,9 @@ func (e *Estimator) errorKW(change work) float64 {
 // PowerKW is the best estimate of power now.
 func (e *Estimator) PowerKW() float64 { return e.workKW(e.Work) + e.SilentKW + e.Floor.kw() }
 
+// IdleKW is what the machines would draw with no work at all, once cooling had followed. It includes other load.
+func (e *Estimator) IdleKW() float64 { return e.Floor.kw() }
+
 // NowKW is the power to steer by: PowerKW, and what no cut may count on. BaselineLacksKW adjusts it for each command.
 func (e *Estimator) NowKW() float64 {
 	return e.PowerKW() + e.mostUnconfirmedKW + e.uncheckedKW() + e.riseKW()

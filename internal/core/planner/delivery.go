@@ -120,10 +120,10 @@ func (s *Status) Delivered(id string) (kw float64, lacks Shortfall, known bool) 
 
 // binding is the command that allows least power. The record chose by the frozen baselines, which the meter may have corrected since.
 func (p *Planner) binding(nowS float64) *plan.Order {
-	levelKW := func(order *plan.Order) float64 { return order.BaselineKW - allocate.AskedKW(nowS, order) }
+	allowsKW := func(order *plan.Order) float64 { return order.BaselineKW - allocate.AskedKW(nowS, order) }
 	binding := p.order
 	for _, other := range p.order.Others {
-		if nowS < p.order.EndS && other.EarlierFallKW < binding.EarlierFallKW && levelKW(other) < levelKW(binding) {
+		if nowS < p.order.EndS && other.EarlierFallKW < binding.EarlierFallKW && allowsKW(other) < allowsKW(binding) {
 			binding = other
 		}
 	}
@@ -312,8 +312,10 @@ func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 	switch {
 	case !p.followed(order):
 		return "plans are not reaching most gates"
-	case p.idle():
+	case p.idle() && !order.Ceiling:
 		return "no instance is busy, so there is no power left to cut"
+	case p.idleOver(levelKW(order)) != "":
+		return p.idleOver(levelKW(order))
 	case exposedKW > 0 && p.surgeKW() > 0:
 		return fmt.Sprintf("another site has just fallen silent, and its answers may add %.0f kW here for a few seconds", exposedKW)
 	case p.cutAhead(order, forecast.HorizonsS[forecast.Settled-1]).Mean < dueKW:

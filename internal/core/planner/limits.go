@@ -23,6 +23,8 @@ const (
 type Limits struct {
 	// LimitKW is the site's standing limit, or 0.
 	LimitKW float64 `json:"limit_kw"`
+	// IdleKW is what the site would draw with no work at all. No limit under that can be kept.
+	IdleKW float64 `json:"idle_kw"`
 	// InForce lists the site's limits and then the feeds'.
 	InForce []Limit `json:"limits"`
 	// Binding names the limit that lacks most or, if none is short, the first that holds anything back.
@@ -47,6 +49,14 @@ type Limit struct {
 	Reason      string  `json:"reason,omitempty"`
 }
 
+// warning tells of a shortfall. That of a command on the site may only be forecast, and status gives its reason already.
+func (l *Limit) warning() string {
+	if l.Feed == "" && l.CommandID != "" {
+		return fmt.Sprintf("%s is %.1f kW short", l.Name, l.ShortfallKW)
+	}
+	return fmt.Sprintf("%s of %.1f kW is passed by %.1f kW: %s", l.Name, l.LimitKW, l.ShortfallKW, l.Reason)
+}
+
 // SetFeedOrders gives the commands on feeds, for the next Step.
 func (p *Planner) SetFeedOrders(orders []plan.FeedOrder) { p.feedOrders = orders }
 
@@ -67,7 +77,7 @@ func (p *Planner) feedLimits(nowS float64) (limits []allocate.Limit) {
 
 // limits follows the rest of a status.
 func (p *Planner) limits(nowS float64, status *Status, feedLimits []allocate.Limit) Limits {
-	all := Limits{LimitKW: p.allocator.LimitKW, InForce: p.siteLimits(nowS, status), Feeds: []FeedStatus{}}
+	all := Limits{LimitKW: p.allocator.LimitKW, IdleKW: p.power.IdleKW(), InForce: p.siteLimits(nowS, status), Feeds: []FeedStatus{}}
 	for id, f := range p.feeds {
 		feed := f.status()
 		all.Feeds = append(all.Feeds, feed)
@@ -91,9 +101,8 @@ func (p *Planner) limits(nowS float64, status *Status, feedLimits []allocate.Lim
 		if limit.ShortfallKW > binding.ShortfallKW || limit.Binds && binding.Name == "" {
 			binding = limit
 		}
-		if limit.ShortfallKW > 0 && (limit.Feed != "" || limit.CommandID == "") { // State tells of the site's commands
-			all.LimitWarnings = append(all.LimitWarnings,
-				fmt.Sprintf("%s of %.1f kW is passed by %.1f kW: %s", limit.Name, limit.LimitKW, limit.ShortfallKW, limit.Reason))
+		if limit.ShortfallKW > 0 {
+			all.LimitWarnings = append(all.LimitWarnings, limit.warning())
 		}
 	}
 	all.Binding = binding.Name
@@ -109,7 +118,7 @@ func (p *Planner) siteLimits(nowS float64, status *Status) []Limit {
 		}
 		limit := Limit{
 			Name: "the command " + order.CommandID, CommandID: order.CommandID, PowerKW: status.PowerKW,
-			LimitKW: order.BaselineKW - order.EarlierFallKW - order.CutKW, Binds: commanded && order == p.binding(nowS),
+			LimitKW: levelKW(order), Binds: commanded && order == p.binding(nowS),
 		}
 		if order.CommandID == status.CommandID {
 			limit.ShortfallKW, limit.Reason = status.ShortfallKW, status.Reason
@@ -123,7 +132,7 @@ func (p *Planner) siteLimits(nowS float64, status *Status) []Limit {
 	}
 	limit := Limit{Name: "the site's limit_kw", LimitKW: a.LimitKW, PowerKW: status.PowerKW, Binds: a.Limits[allocate.SiteLimit].Binds && !commanded}
 	if limit.ShortfallKW = max(limit.PowerKW-limit.LimitKW, 0); limit.ShortfallKW > 0 {
-		limit.Reason = whyOver(a.Deepest().At(forecast.HeldForS).Mean > limit.LimitKW) + outOfHand(status.Pools)
+		limit.Reason = cmp.Or(p.idleOver(limit.LimitKW), whyOver(a.Deepest().At(forecast.HeldForS).Mean > limit.LimitKW)) + outOfHand(status.Pools)
 	}
 	return append(limits, limit)
 }
@@ -158,6 +167,17 @@ func (p *Planner) limitsOnFeed(nowS float64, f *feed, feed FeedStatus, steered [
 		limits[0].Binds = heldBack && (!lower || feed.PowerKW > reachedShare*limits[0].LimitKW)
 	}
 	return limits
+}
+
+// levelKW is the most that a command lets the site draw, as its meter would show it.
+func levelKW(order *plan.Order) float64 { return order.BaselineKW - order.EarlierFallKW - order.CutKW }
+
+// idleOver is the reason for a shortfall if the site's idle power alone is over a limit, and is empty otherwise.
+func (p *Planner) idleOver(limitKW float64) string {
+	if idleKW := p.power.IdleKW(); idleKW > limitKW {
+		return fmt.Sprintf("the site draws %.1f kW with no work at all, which is over the limit of %.1f kW; only switching machines off could meet it", idleKW, limitKW)
+	}
+	return ""
 }
 
 func whyOver(lasting bool) string {
