@@ -2,26 +2,36 @@
 //
 // # Terms
 //
-//	limit       a set of machines and the most power that they may draw
-//	lever       a way to draw less, which has a forecast and does some harm
+//	limit       a set of machines, and the most power that they may draw at each time (limit.go)
+//	tier        limits that are met together: the standing ones, a backlog's rebound, or the commands (meet.go)
+//	aim         a limit's level less its margin: the power that is steered to
+//	lever       a way to draw less, which does some harm. How far it is pulled is its use (lever.go)
+//	ladder      ever more harmful uses of the levers, each with its forecast (ladder.go)
+//	packing     keeping the same work on fewer instances, which does no harm (pack.go)
 //	power unit  what goes idle together. It is a forecast.Instance
 //
 // # One plan
 //
-//  1. With no limit, each pool draws what plain spreading would, or as little as a commitment allows (readiness.go).
-//  2. Each limit lowers that, so the plan meets them all. Feeds cap instances (feeds.go), which with the site's
-//     standing limit gives normal operation (standing.go). Commands then give a target for the site (target.go, steer.go).
-//  3. A limit pulls the mildest levers with which the tightest packing would meet it (levers.go), and packing then gives
-//     back what is to spare (pack.go).
-//  4. The busy instances are divided into lanes (shape.go, terms.go, layout.go).
+//  1. Cap meets the limits on feeds, by capping instances and ranking them last (limit_feed.go, deal.go).
+//  2. Admit decides how much of the work that has waited may start (backlog.go).
+//  3. With no limit, each pool would draw what plain spreading does, or as little as a commitment allows (readiness.go).
+//  4. meet lowers that for each tier in turn. Each limit says which levers it needs (needs.go), the tier pulls them that far,
+//     and packing gives back what is to spare.
+//  5. The busy instances are divided into lanes (shape.go, terms.go, layout.go).
 //
-// The same options answer what could be cut (offer.go), and how much more work would fit (room.go, guests.go).
+// The ladder also answers what could be cut (offer.go), how much more work would fit (room.go, guests.go), and what nodes
+// should do if plans stop (schedule.go). Status reads how each limit stands from State.Limits.
+//
+// # Adding a limit
+//
+// Write a file limit_NAME.go with a method that returns it, and add that to a tier in meetLimits. What the limit must remember
+// between plans goes in its Tracking.
 //
 // # Adding a lever
 //
-// Implement the lever interface in a new file, and give it a Lever constant at its place in the order of harm. Its pull says what
-// share of each flow leaves its pool; work that waits or leaves the site is Taken and not Given. The forecast, the offer, steering and the
-// stages of a schedule then count it. The plan must tell routers its use, and routers must apply levers in the same order.
+// Write a file lever_NAME.go with a function that returns it, and add that to newLevers. The forecast, the offer, steering, schedules
+// and a successor's memory then count it, by its traits. If nodes must be told something new, add a field to Routing and to the plan.
+// Routers must apply the levers in their order of harm.
 //
 // # Adding a kind of power unit
 //
