@@ -1,5 +1,5 @@
 # helm install ebbgate deploy/helm/ebbgate --values deploy/helm/example-values.yaml
-image: registry.example/ebbgate:0.7.0
+image: registry.example/ebbgate:0.8.0
 publicTLS: true
 controller: {replicas: 3}
 machines:

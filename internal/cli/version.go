@@ -9,7 +9,7 @@ import (
 )
 
 // releaseNumber is in the source, so that a build with no tag, or with no repository at all, still knows it.
-const releaseNumber = "0.7.0"
+const releaseNumber = "0.8.0"
 
 // version also gives the commit, if Go stamped one into the binary.
 func version() string {
