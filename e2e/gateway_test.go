@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -39,13 +40,17 @@ func providersKeys(w http.ResponseWriter, r *http.Request) {
 func startTraefik(t *testing.T, program, gatewayKey string, routers []*local.Process) (url string) {
 	keys := httptest.NewServer(http.HandlerFunc(providersKeys))
 	t.Cleanup(keys.Close)
-	text, err := os.ReadFile("../deploy/gateway/traefik.yaml")
+	const name = "traefik-routes.yaml"
+	text, err := os.ReadFile("../deploy/gateway/" + name)
 	require.NoError(t, err)
-	address, path := freeAddress(t), filepath.Join(t.TempDir(), "traefik.yaml")
+	address, path := freeAddress(t), filepath.Join(t.TempDir(), name)
 	addresses := strings.NewReplacer("http://127.0.0.1:9000", keys.URL, "http://127.0.0.1:8081", routers[0].URL, "http://127.0.0.1:8082", routers[1].URL)
 	require.NoError(t, os.WriteFile(path, []byte(addresses.Replace(string(text))), 0o600))
-	startServer(t, "http://"+address+"/readyz", "env", "EBBGATE_GATEWAY_KEY="+gatewayKey, program,
-		"--global.checknewversion=false", "--entrypoints.web.address="+address, "--providers.file.filename="+path)
+	// The command is the one at the top of the file, and runs in the file's folder.
+	flags := regexp.MustCompile(`(?m)^# +traefik (.*)$`).FindSubmatch(text)
+	require.NotNil(t, flags)
+	args := []string{"--chdir", filepath.Dir(path), "EBBGATE_GATEWAY_KEY=" + gatewayKey, program, "--global.checknewversion=false"}
+	startServer(t, "http://"+address+"/readyz", "env", append(args, strings.Fields(strings.Replace(string(flags[1]), "127.0.0.1:8080", address, 1))...)...)
 	return "http://" + address
 }
 

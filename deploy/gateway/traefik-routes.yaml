@@ -1,8 +1,9 @@
 # Traefik as the gateway in front of Ebbgate's routers. Set the addresses, and run:
 #
 #   export EBBGATE_GATEWAY_KEY=$(ebbgate keys add edge --role gateway)
-#   traefik --entrypoints.web.address=127.0.0.1:8080 --providers.file.filename=traefik.yaml
+#   traefik --entrypoints.web.address=127.0.0.1:8080 --providers.file.filename=traefik-routes.yaml
 #
+# Traefik would take a file named traefik.yaml for its own static config.
 # Add TLS before you listen on a network. The tests in e2e/ run this file as it is.
 http:
   routers:
