@@ -191,5 +191,9 @@ func printSiteDetails(w io.Writer, r *settlement.Report) {
 	for _, s := range r.Shortfalls {
 		printFact(w, "Reported short", "by up to %s from %.0f to %.0f s: %s", formatPower(s.ReportedKW), s.FromS, s.ToS, s.Reason)
 	}
+	if r.During.ObservedS == 0 {
+		printFact(w, "Requests", "not observed")
+		return
+	}
 	printFact(w, "Requests", "%d accepted, %d refused, %d late", r.During.Accepted, r.During.Refused, r.During.Late)
 }

@@ -36,6 +36,8 @@ func (r *Report) cautions() []string {
 		"Check those rows of the file.", slipped, siteKW)
 	add(!r.Disputed && disputed > slipped, "In %d intervals the utility's reading is far from what the site drew, and no delivery is claimed. "+
 		"Check the file's unit, and that it is this site's.", disputed-slipped)
+	add(r.Final && r.HeldS > 0 && r.During.ObservedS == 0,
+		"Requests are counted in periods of %.0f s, and no counted period fell within this hold, so its effect on them is not known.", command.PeriodS)
 	add(!r.Final, "The command or its release is not over, so these figures will change.")
 	add(r.BaselineSource == command.FromModel && !r.Disputed,
 		"The meter was silent or not believed before the command, so the baseline is Ebbgate's estimate. "+

@@ -30,6 +30,7 @@ func hour(edit func(s int, kw float64) float64) Input {
 		Request: command.Request{ID: "peak", CutKW: new(1000.0), ForS: 3600}, By: "ana", ClockScale: 1, Outcome: command.Completed,
 		Start: start, StartedAt: start, End: at(3600), Baseline: command.Frozen{KW: 7000, Source: command.FromMeter},
 	}}
+	in.Record.Periods = []command.Period{{FromMS: start.UnixMilli(), ToMS: at(3600).UnixMilli(), CommandID: "peak"}}
 	for s := -30; s < 3660; s++ {
 		kw := 7000 - float64(100*min(max(s, 0), 10)) - float64(s&1)
 		if edit != nil {
@@ -152,6 +153,19 @@ func TestShortfallsAndUsers(t *testing.T) {
 	assert.Equal(t, []Shortfall{{0, 10, 30, "traffic"}, {100, 105, 5, "silent"}}, r.Shortfalls)
 	assert.Equal(t, Effect{ObservedS: 5, Accepted: 7}, r.Before)
 	assert.Equal(t, Effect{ObservedS: 20, Accepted: 4, Refused: 1, Late: 1, FlexToSmall: new(0.25), MeanFirstTokenS: new(0.0), MeanPerTokenS: new(0.05)}, r.During)
+}
+
+func TestRequestsThatWereNotCountedAreNotGivenAsNone(t *testing.T) {
+	in := hour(nil)
+	in.Record.Periods = nil
+	r := settle(t, in)
+	require.Len(t, r.Cautions, 1)
+	assert.Contains(t, r.Cautions[0], "its effect on them is not known")
+	paths, err := r.WriteFiles(t.TempDir())
+	require.NoError(t, err)
+	page, err := os.ReadFile(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".html") })])
+	require.NoError(t, err)
+	assert.Contains(t, string(page), "not observed")
 }
 
 func TestUsersTextStaysText(t *testing.T) {
