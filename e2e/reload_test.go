@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/control/api"
@@ -73,4 +74,57 @@ func TestTheConfigChangesWithoutARestart(t *testing.T) {
 	await("the gate that is left behind is named", func(s api.Status) bool {
 		return slices.Equal(s.ConfigDiffers, []string{"gate-1"}) && warns("router-0: needs a restart to take up the change to allowed_origins")(s)
 	})
+}
+
+func TestAModelIsRemovedInOneEditWhileItsGatesServeAnother(t *testing.T) {
+	cluster := startCluster(t, func(o *local.Options) { o.Fleet.Routers = 1 })
+	operator := operatorOf(cluster, cluster.Controllers...)
+	chat := func(class string, tokens int) int {
+		code, _ := call(t, http.MethodPost, cluster.Routers[0].URL+"/v1/chat/completions", cluster.APIKey, chatBody(class, tokens))
+		return code
+	}
+	site, err := config.Load(cluster.ConfigPath)
+	require.NoError(t, err)
+	restartGates := func() {
+		for _, gate := range cluster.Gates() {
+			gate.Stop(t.Context())
+			require.NoError(t, gate.Start())
+			require.NoError(t, gate.WaitReady(t.Context()))
+		}
+	}
+	// The default pools always have a class, so the small engines first move to a pool of the site's own.
+	site.Models = config.Models{fleet.Large: site.Models[fleet.Large], "coder": site.Models[fleet.Small]}
+	for _, gate := range site.Gates {
+		for i := range gate.Engines {
+			if gate.Engines[i].Pool == fleet.Small {
+				gate.Engines[i].Pool = "coder"
+			}
+		}
+	}
+	require.NoError(t, site.Write(cluster.ConfigPath, "Changed."))
+	restartGates()
+	require.Eventually(t, func() bool { return chat("coder", 5) == http.StatusOK }, patience, poll)
+	running := make(chan int, 1)
+	go func() { running <- chat("coder", 1000) }()
+
+	delete(site.Models, "coder")
+	for name, gate := range site.Gates {
+		gate.Engines = slices.DeleteFunc(gate.Engines, func(engine config.Engine) bool { return engine.Pool == "coder" })
+		site.Gates[name] = gate
+	}
+	site.Classes = config.Classes{"gold": {Pools: []fleet.Pool{fleet.Large}}}
+	require.NoError(t, site.Write(cluster.ConfigPath, "Changed."))
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		status, err := operator.Status(t.Context())
+		require.NoError(c, err)
+		assert.Empty(c, status.ConfigDiffers)
+		assert.Contains(c, status.Warnings, "gate-0, gate-1: needs a restart to take up the change to models, gates")
+		assert.Equal(c, http.StatusOK, chat("gold", 5))
+		assert.Equal(c, api.Degraded, status.Health.Condition)
+	}, patience, poll)
+	assert.Equal(t, http.StatusNotFound, chat("coder", 5))
+	assert.Equal(t, http.StatusOK, <-running)
+
+	restartGates()
+	awaitStatus(t, cluster, cluster.Controllers[0], func(status gjson.Result) bool { return status.Get("health.condition").String() == "healthy" })
 }

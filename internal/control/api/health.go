@@ -40,8 +40,8 @@ type Health struct {
 	ReportAgeS float64 `json:"report_age_s"`
 }
 
-// healthOf expects no service of a trial, in which every gate only observes.
-func healthOf(account loop.Account, deadControllers []string, spareControllers int, warned bool, nodes []report.Node) Health {
+// healthOf expects no service of a removed pool, nor of a trial, in which every gate only observes.
+func (c *Config) healthOf(account loop.Account, deadControllers []string, spareControllers int, warned bool, nodes []report.Node) Health {
 	trial, routers := isTrial(nodes), liveRoutersOf(nodes)
 	h := Health{
 		Condition: Healthy, Outages: []string{}, ReportAgeS: account.ReportAgeS,
@@ -62,6 +62,7 @@ func healthOf(account loop.Account, deadControllers []string, spareControllers i
 		h.Outages = append(h.Outages, "no gate is reporting")
 	} else if !trial {
 		serving := gatesServing(account, routers)
+		maps.DeleteFunc(serving, func(pool fleet.Pool, _ int) bool { return c.Removed != nil && c.Removed(pool) })
 		h.SpareGates = h.LiveGates - 1
 		for _, pool := range slices.Sorted(maps.Keys(serving)) {
 			h.SpareGates = min(h.SpareGates, max(serving[pool]-1, 0))

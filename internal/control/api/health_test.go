@@ -38,11 +38,14 @@ func TestHealth(t *testing.T) {
 		"every gate":      {deadGates: []string{"a", "b", "c"}, routers: 1, want: Outage, outages: []string{"no gate is reporting"}},
 	} {
 		account := loop.Account{Status: planner.Status{Activity: c.activity, Silent: c.deadGates}, Roster: &roster, DeadGates: c.deadGates, LiveRouters: c.routers}
-		got := healthOf(account, c.deadControllers, 0, c.warned, nil)
+		got := new(Config).healthOf(account, c.deadControllers, 0, c.warned, nil)
 		assert.Equal(t, c.want, got.Condition, name)
 		assert.Equal(t, c.spareGates, got.SpareGates, name)
 		assert.ElementsMatch(t, c.outages, got.Outages, name)
 	}
-	assert.Equal(t, Outage, healthOf(loop.Account{Roster: &plan.Roster{}, LiveRouters: 1}, nil, 1, false, nil).Condition,
+	withoutLarge := Config{Removed: func(pool fleet.Pool) bool { return pool == fleet.Large }}
+	stopped := loop.Account{Status: planner.Status{Activity: []planner.Activity{open, open, silent, open, silent}}, Roster: &roster, LiveRouters: 1}
+	assert.Empty(t, withoutLarge.healthOf(stopped, nil, 0, false, nil).Outages, "the config no longer has that pool")
+	assert.Equal(t, Outage, new(Config).healthOf(loop.Account{Roster: &plan.Roster{}, LiveRouters: 1}, nil, 1, false, nil).Condition,
 		"dead gates are forgotten in time")
 }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/base/auth"
@@ -23,6 +24,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -62,6 +64,8 @@ type Config struct {
 	Log   *slog.Logger
 	// EnergyPrice, if set, gives the present setting.
 	EnergyPrice func() *config.EnergyPrice
+	// Removed, if set, reports whether the present config lacks a pool. Gates declare its engines until they restart.
+	Removed func(fleet.Pool) bool
 }
 
 // Server answers the control API. Any controller checks the key; the leader does the rest.
@@ -76,6 +80,7 @@ type Server struct {
 	areas            areas
 	memory           memory
 	recorder
+	advanceFailed atomic.Bool
 }
 
 // New returns a Server. It does its part only while Run runs.

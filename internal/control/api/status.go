@@ -129,7 +129,7 @@ func (s *Server) describe(account loop.Account) Status {
 		}
 	}
 	absent, spare := s.cfg.Ledger.Absent()
-	status.Health = healthOf(account, absent, spare, len(status.Warnings) > 0, nodes)
+	status.Health = s.cfg.healthOf(account, absent, spare, len(status.Warnings) > 0, nodes)
 	return status
 }
 

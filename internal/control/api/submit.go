@@ -145,8 +145,14 @@ func (s *Server) advance(ctx context.Context) {
 			due = corrected || state.Lapsed(s.now()) || len(account.Started) > 0
 		}
 	})
-	if account.State != "" && due {
-		_, _ = s.change(ctx, command.Entry{}) // Whoever leads next tries again.
+	if account.State == "" || !due {
+		return
+	}
+	// The next period tries again, here or on whoever leads then, so only the first failure in a row is logged.
+	_, err := s.change(ctx, command.Entry{})
+	failed := err != nil && ctx.Err() == nil
+	if failedBefore := s.advanceFailed.Swap(failed); failed && !failedBefore {
+		s.cfg.Log.Warn("cannot record that a command has started or ended", "error", err)
 	}
 }
 

@@ -31,7 +31,7 @@ func TestAGateThatNoRouterReachesIsOutOfService(t *testing.T) {
 		nodes := []report.Node{{Name: "c"}, {Name: "r1", Router: true, About: c.first}, {Name: "r2", Router: true, About: c.second}}
 		var status Status
 		status.describeNodes(nodes)
-		got := healthOf(account, nil, 0, len(status.Warnings) > 0, nodes)
+		got := new(Config).healthOf(account, nil, 0, len(status.Warnings) > 0, nodes)
 		assert.Equal(t, c.want, got.Condition, name)
 		assert.Equal(t, c.spareGates, got.SpareGates, name)
 		assert.Equal(t, c.spareRouters, got.SpareRouters, name)

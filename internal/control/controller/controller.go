@@ -23,6 +23,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
 // diskProbePeriod is real time, since disks do not follow the site's clock.
@@ -82,12 +83,19 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	}
 	site := newSite(n, hub, commands, settingsOf(n.Config))
 	server := api.New(api.Config{
-		Ledger: commands, Site: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,
+		Removed: func(pool fleet.Pool) bool { return n.Current().Models[pool] == nil },
+		Ledger:  commands, Site: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,
 		EnergyPrice: func() *config.EnergyPrice { return n.Current().EnergyPrice },
 	})
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, revoker, server).Serve
 	site.peers.takeCommands(server)
 	site.peers.shareRevocations(revoker)
+	n.Warn(func() []string {
+		if err := commands.Unarchived(); err != nil {
+			return []string{err.Error()}
+		}
+		return nil
+	})
 	server.Warn(commands.Damage)
 	server.Warn(site.duplicates)
 	server.Warn(site.silentRelays)

@@ -181,3 +181,11 @@ func (f Finder) unpack(archived archive, b block) ([]command.Command, error) {
 func findAmong(commands []command.Command, id string) (command.Command, error) {
 	return (&command.State{Commands: commands}).Find(id)
 }
+
+// Unarchived says why this member cannot move older evidence to its disk, or is nil. Its memory grows meanwhile.
+func (l *Ledger) Unarchived() error {
+	if err := l.machine.spillErr.Load(); err != nil {
+		return fmt.Errorf("it cannot move the meter's samples to disk, so they wait in memory: %w", *err)
+	}
+	return nil
+}

@@ -103,8 +103,10 @@ func TestEvidenceWaitsInMemoryWhileTheDiskIsFull(t *testing.T) {
 	l, apply := alone(t, func() error { return fault })
 	apply(command.Entry{Observed: new(observed(0, 3*blockSamples))})
 	assert.Equal(t, observed(0, 3*blockSamples), wholeRecord(t, l, 1e6))
+	assert.ErrorIs(t, l.Unarchived(), fault)
 	fault = nil
 	apply(command.Entry{})
+	assert.NoError(t, l.Unarchived())
 	assert.Equal(t, observed(0, 3*blockSamples), wholeRecord(t, l, 1e6))
 	assert.LessOrEqual(t, samplesInMemory(l), 2*blockSamples)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 
@@ -60,6 +61,8 @@ type machine struct {
 	// index is that of the last entry applied, or 0 if there has been none since the snapshot. Apply skips entries before
 	// next: rebuildArchive may have read them from a snapshot that Raft has yet to restore.
 	index, next uint64
+	// spillErr is why the last spill failed, or nil.
+	spillErr atomic.Pointer[error]
 
 	mu      sync.RWMutex
 	state   command.State
@@ -104,9 +107,12 @@ func (m *machine) spill() {
 		}
 		grown, err := m.archive.with(m.cfg, older)
 		if err != nil {
-			m.cfg.Log.Debug("cannot move evidence to disk yet", "error", err)
+			if m.spillErr.Swap(&err) == nil {
+				m.cfg.Log.Warn("cannot move the meter's samples to disk, so they wait in memory", "error", err)
+			}
 			return
 		}
+		m.spillErr.Store(nil)
 		m.mu.Lock()
 		m.state, m.archive = rest, grown
 		m.mu.Unlock()

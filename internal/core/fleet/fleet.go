@@ -77,21 +77,25 @@ func (cs Classes) Named(name string) *Class {
 	return nil
 }
 
-// DefaultFor is the first class that prefers a pool, or else that lists it.
+// DefaultFor is the first class that prefers a pool, or else that lists it. A superseded class counts only if an edit has
+// left the pool with no other, as when a model is removed while its engines still run.
 func (cs Classes) DefaultFor(pool Pool) ClassID {
-	home := NoClass
+	listing, superseded := NoClass, NoClass
 	for id := range cs {
-		if cs[id].Superseded {
-			continue
-		}
-		if cs[id].Pools[0] == pool {
+		switch class := &cs[id]; {
+		case !class.Allows(pool):
+		case class.Superseded:
+			superseded = min(superseded, ClassID(id))
+		case class.Pools[0] == pool:
 			return ClassID(id)
-		}
-		if home == NoClass && cs[id].Allows(pool) {
-			home = ClassID(id)
+		default:
+			listing = min(listing, ClassID(id))
 		}
 	}
-	return home
+	if listing == NoClass {
+		return superseded
+	}
+	return listing
 }
 
 // Resolve returns the class that a request's model field asks for, or nil, and the adapter if it names one.

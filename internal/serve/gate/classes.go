@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -9,13 +8,12 @@ import (
 
 // SetClasses replaces the classes for new requests. Those already admitted keep their targets. Calls must not overlap.
 func (g *Gate) SetClasses(next fleet.Classes) error {
-	for _, engine := range g.Machine.Engines {
-		if next.DefaultFor(engine.Pool) == fleet.NoClass {
-			return fmt.Errorf("no class lists the pool %s, in which this gate has engines", engine.Pool)
-		}
-	}
-	table, err := g.classes.Load().Succeed(next, func(id fleet.ClassID) bool {
+	old := *g.classes.Load()
+	table, err := old.Succeed(next, func(id fleet.ClassID) bool {
 		return slices.ContainsFunc(g.instances, func(in *instance) bool {
+			if pool := in.spec.Pool.Served(); next.DefaultFor(pool) == fleet.NoClass && old.DefaultFor(pool) == id {
+				return true // The engines of a removed pool keep one class until the gate restarts.
+			}
 			in.mu.Lock()
 			defer in.mu.Unlock()
 			return in.account.Runs(id)
