@@ -11,6 +11,13 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [open-leads](open-leads.md): what has not been shown or tried, and checks that are still too lenient.
 - [open-bugs-in-detail](open-bugs-in-detail.md): the conditions and rates of each known issue.
 
+## 0.8.0
+
+- [where-the-time-goes-0.7](where-the-time-goes-0.7.md): the main job at full size on separate machines, phase by phase, beside its limit.
+- [golden-runs](golden-runs.md): pinned drills, which show that a refactoring changes nothing.
+- [ceilings-by-name](ceilings-by-name.md): why a second ceiling leaves the first in force.
+- [plain-http](plain-http.md): why listening without TLS needs a flag.
+
 ## The fixes of 0.7.0
 
 - [cost-of-the-fixes-of-0.7](cost-of-the-fixes-of-0.7.md): the relay path and the planner, beside 0.6.0.
