@@ -22,7 +22,10 @@ func printLimits(w io.Writer, s api.Status) {
 	for _, limit := range others {
 		printFact(w, "Limit", "%s: %s", limit.Name, describeLimitInForce(limit))
 	}
-	if len(others) > 0 && s.Binding != "" {
+	if s.Ramp != nil {
+		printFact(w, "Ramp", "power may rise by %s a second, and may be %s now", formatPower(s.Ramp.UpKWPerS), formatPower(s.Ramp.AllowedKW))
+	}
+	if (len(others) > 0 || s.Ramp != nil) && s.Binding != "" {
 		printFact(w, "Binding", "%s", s.Binding)
 	}
 }

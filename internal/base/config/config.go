@@ -69,8 +69,10 @@ type Config struct {
 	Meter            Meter            `yaml:"meter,omitempty"`
 	Grid             Grid             `yaml:"grid,omitempty"`
 	// LimitKW is a standing ceiling on the whole site.
-	LimitKW    *float64 `yaml:"limit_kw,omitempty"`
-	PowerFeeds []Feed   `yaml:"feeds,omitempty"`
+	LimitKW *float64 `yaml:"limit_kw,omitempty"`
+	// RampUpKWPerS is a standing limit on how fast the site's power may rise.
+	RampUpKWPerS *float64 `yaml:"ramp_up_kw_per_s,omitempty"`
+	PowerFeeds   []Feed   `yaml:"feeds,omitempty"`
 	// JoinTokens lets gates join up to 50 ms of a stream's tokens into one write.
 	JoinTokens bool `yaml:"join_tokens"`
 

@@ -29,11 +29,12 @@ type Feed struct {
 // writtenLimit is the limit_kw of a site or a feed, before it is read as a number.
 type writtenLimit struct {
 	LimitKW yaml.Node            `yaml:"limit_kw"`
+	Ramp    yaml.Node            `yaml:"ramp_up_kw_per_s"`
 	Feeds   []writtenLimit       `yaml:"feeds"`
 	Rest    map[string]yaml.Node `yaml:",inline"`
 }
 
-// UnmarshalYAML refuses a limit_kw with no value, as a template's missing variable leaves it. That would lift the ceiling.
+// UnmarshalYAML refuses a limit with no value, as a template's missing variable leaves it. That would lift the limit.
 func (c *Config) UnmarshalYAML(decode func(any) error) error {
 	type fields Config
 	if err := decode((*fields)(c)); err != nil {
@@ -42,6 +43,9 @@ func (c *Config) UnmarshalYAML(decode func(any) error) error {
 	var site writtenLimit
 	if err := decode(&site); err != nil {
 		return err
+	}
+	if site.Ramp.Tag == "!!null" {
+		return fmt.Errorf("line %d: ramp_up_kw_per_s has no value: give a number, or remove it to have no limit", site.Ramp.Line)
 	}
 	for _, each := range append(site.Feeds, site) {
 		if each.LimitKW.Tag == "!!null" {
@@ -90,6 +94,9 @@ func (c *Config) FeedMeters() (metered []Feed) {
 
 func (c *Config) validateLimits(found *problems) {
 	found.limit("limit_kw", c.LimitKW, c.Site.OtherLoadKW)
+	if ramp := c.RampUpKWPerS; ramp != nil {
+		found.check(*ramp >= leastLimitKW && *ramp <= mostLimitKW, "ramp_up_kw_per_s", "is %g: give the most kW that power may rise in a second, or leave it out", *ramp)
+	}
 	found.check(len(c.PowerFeeds) <= MaxFeeds, "feeds", "has %d, but may have at most %d", len(c.PowerFeeds), MaxFeeds)
 	named := map[string]bool{}
 	for at, f := range c.PowerFeeds {

@@ -24,6 +24,7 @@ func TestAFeedHasTheMachinesWithAllOfItsLabels(t *testing.T) {
 func TestBadLabelsAndLimitsAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"limit_kw: 0":                           "limit_kw: is 0",
+		"ramp_up_kw_per_s: 0":                   "ramp_up_kw_per_s: is 0",
 		"limit_kw: .nan":                        "limit_kw: is NaN",
 		"feeds: [{labels: {a: b}}]":             "feeds[0].name",
 		"feeds: [{name: a}]":                    "feeds[0].labels: must choose",
@@ -41,6 +42,7 @@ func TestBadLabelsAndLimitsAreNamed(t *testing.T) {
 
 func TestALimitWithNoValueIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
+		"format: 1\nramp_up_kw_per_s:\n":       "line 2: ramp_up_kw_per_s has no value",
 		"format: 1\nlimit_kw:\n":               "line 2: limit_kw has no value",
 		"feeds:\n  - name: a\n    limit_kw:\n": "line 3: limit_kw has no value",
 	} {

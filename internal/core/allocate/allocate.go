@@ -20,6 +20,8 @@ type Settings struct {
 	ReadyForKW *float64
 	// LimitKW is a standing ceiling on the site, or 0 for none.
 	LimitKW float64
+	// RampUpKWPerS is a standing limit on how fast its power may rise, or 0 for none.
+	RampUpKWPerS float64
 	// NoticeKW is the largest cut that is about to start, from a baseline that has yet to be measured.
 	NoticeKW float64
 	// FlexAheadShare is the largest share of flexible requests that may move outside a command, for the commitment's sake.
@@ -84,7 +86,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 		a.followNeed(!a.Hold.Free)
 	}
 	choice := Choice{Allocation: a.chosen.Allocation, Routing: a.ladder.routing(a.chosen.uses)}
-	choice.Routing.Trim = a.commanded.trim
+	choice.Routing.Trim = a.chosen.trim
 
 	commanded := a.steersTo(order)
 	// While power is falling, a small error of timing is a large one of power, and says nothing of the hold.
@@ -108,7 +110,7 @@ func (a *Allocator) meetLimits() {
 	a.normal = a.meet(reboundTier, a.reboundLimits(), a.standing)
 	a.followHold(a.order)
 	a.commanded = a.meetCommands(a.order)
-	a.chosen = a.commanded
+	a.chosen = a.meet(rampTier, a.rampLimits(a.commanded), a.commanded)
 
 	maps.DeleteFunc(a.Limits, func(id LimitID, _ Tracking) bool { return !a.tracked[id] })
 	clear(a.tracked)

@@ -17,6 +17,9 @@ const (
 	spareUse = 0.8
 	// Arrivals that can wait surge if they are over surgeFactor times their recent mean.
 	surgeFactor = 2
+	// Under a ramp limit that does not bind, a router may start rampHeadroom times the demand that it has reported.
+	// One router's arrivals are much less even than the site's.
+	rampHeadroom = 4
 )
 
 func hasDemand(e *forecast.Estimate) bool {
@@ -148,15 +151,19 @@ func (a *Allocator) pace(p *forecast.Pool, heldShare float64, cutting bool) *pla
 	in := &a.admitted[p.ID]
 	demand := in.arriving.Cost() + in.backlog.Cost()
 	weighs := cutting || p.Capped > 0
-	if demand == 0 && !weighs {
+	if demand == 0 && !weighs && a.RampUpKWPerS == 0 {
 		return nil
 	}
 	started := (1 - heldShare) * (in.arrivingShare*in.arriving.Cost() + in.backlogShare*in.backlog.Cost())
 	rebounds := a.Backlog.Rebound.CeilingKW > 0 && in.backlogW > 0 && in.roomShare < 1 // gates would take more than the ceiling has power for
-	return &plan.Waiting{
+	waiting := &plan.Waiting{
 		Paced: weighs || heldShare > 0 || in.backlogShare < in.roomShare || rebounds, Cut: cutting,
 		Share: float32(numeric.Ratio(started, demand)), CatchUpPerS: float32(a.catchUpPerS(p, in)),
 	}
+	if a.RampUpKWPerS > 0 && !waiting.Paced { // the usual arrivals start as they come, but a surge must be weighed against the ramp first
+		waiting.Paced, waiting.Share = true, rampHeadroom*waiting.Share
+	}
+	return waiting
 }
 
 // flooded reports whether a pool has more backlog than room, and no limit holds that back. Its gates then set its power,

@@ -45,19 +45,26 @@ func (o *opening) follow(nowS, kw float64) float64 {
 // grantKW is the power that all guests together may draw, when those that are here are priced at presentKW.
 // rereading is the power for reading the asked work's contexts again, over that for the rest of the work.
 func (a *Allocator) grantKW(presentKW, rereading float64) float64 {
+	kw := a.grantUnderCeilingsKW(presentKW, rereading)
+	if ramp, limited := a.Limits[RampLimit]; limited {
+		return min(kw, presentKW+a.suddenKW(ramp.LevelKW))
+	}
+	return kw
+}
+
+func (a *Allocator) grantUnderCeilingsKW(presentKW, rereading float64) float64 {
 	spareKW := a.spareKW()
 	if math.IsInf(spareKW, 1) {
 		return spareKW
 	}
 	lastingKW := guestPowerShare * max(presentKW+spareKW, 0)
-	atOnceKW := min(guestPowerShare*(presentKW+unusedShare*spareKW), presentKW+a.suddenKW())
+	atOnceKW := min(guestPowerShare*(presentKW+unusedShare*spareKW), presentKW+a.suddenKW(a.lowestLevelKW()))
 	atOnceKW = min(a.opening.follow(a.f.NowS, max(atOnceKW, 0)), lastingKW)
 	return numeric.Between(lastingKW, atOnceKW, min(rereading/fullRereading, 1))
 }
 
-// suddenKW is the largest step in load that keeps every limit on the site, while packing makes room for it.
-// A ready site draws nearly its limit, and its instances take seconds to empty.
-func (a *Allocator) suddenKW() float64 {
+// lowestLevelKW is the lowest of the site's ceiling and its commands in force.
+func (a *Allocator) lowestLevelKW() float64 {
 	limitKW := math.Inf(1)
 	if a.LimitKW > 0 {
 		limitKW = a.LimitKW
@@ -67,6 +74,12 @@ func (a *Allocator) suddenKW() float64 {
 			limitKW = min(limitKW, each.BaselineKW-each.CutKW)
 		}
 	}
+	return limitKW
+}
+
+// suddenKW is the largest step in load that keeps a limit on the site, while packing makes room for it.
+// A ready site draws nearly its limit, and its instances take seconds to empty.
+func (a *Allocator) suddenKW(limitKW float64) float64 {
 	fromKW := min(a.f.Site.KW, a.lowestTargetKW())
 	// roomKJ is the energy that the step may add to the window which ends afterS after it.
 	roomKJ, mostKW := limitWindowS*max(limitKW-fromKW, 0), math.Inf(1)

@@ -27,6 +27,10 @@ type Limit struct {
 	margin func(levelKW float64, n Noise) (aimKW float64)
 	// may is the set of the levers that it may pull.
 	may leverSet
+	// onlyKeeps, unless nil, is the set of those that it may keep where the last plan had them, but may pull no further.
+	onlyKeeps leverSet
+	// byMean is set if a lever's step is enough when the mean of its forecast meets the aim, with no room for steering.
+	byMean bool
 	// cut is set for a command, which has a deadline too, and release while it is being lifted.
 	cut     *cut
 	release *release
@@ -61,8 +65,8 @@ type Noise struct {
 
 // Tracking is how one limit stood at the last plan.
 type Tracking struct {
-	// AimKW is the power that was aimed for.
-	AimKW float64
+	// LevelKW is the most that the limit allowed, and AimKW the power that was aimed for.
+	LevelKW, AimKW float64
 	// Binds is set if the limit is what held its machines under the power that the earlier tiers allow.
 	// A limit on a feed binds while that feed has any instance capped.
 	Binds bool
@@ -72,6 +76,8 @@ type Tracking struct {
 	LacksRoom bool
 	// A limit that rises began to do so at FromKW. For a release, FromShare of its ramp had passed by then.
 	FromKW, FromShare float64
+	// RecentKW is the machines' mean power lately, for a limit that follows it.
+	RecentKW float64
 }
 
 func steady(kw float64) func(atS float64) float64 { return func(float64) float64 { return kw } }

@@ -55,7 +55,7 @@ func (a *Allocator) Cap(e *forecast.Estimate, limits []Limit) (cappedSides plan.
 	}
 	for _, limit := range limits {
 		b := &budgets[limit.Feed]
-		a.track(limit.ID, func(t *Tracking) { t.AimKW, t.Binds = b.aimW/1000, b.spent })
+		a.track(limit.ID, func(t *Tracking) { t.LevelKW, t.AimKW, t.Binds = limit.KW(e.NowS), b.aimW/1000, b.spent })
 	}
 	return cappedSides
 }

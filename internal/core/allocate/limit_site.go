@@ -10,7 +10,9 @@ func (a *Allocator) siteLimits() []Limit {
 	if a.LimitKW == 0 {
 		return nil
 	}
-	return []Limit{{ID: SiteLimit, Feed: wholeSite, KW: steady(a.LimitKW), margin: a.ceilingAimKW, may: anyLever}}
+	// While traffic is new, the forecast's margins are wide enough to pull every lever at a site that is well within its limit.
+	young := a.f.TrafficAgeS < forecast.HeldFromS
+	return []Limit{{ID: SiteLimit, Feed: wholeSite, KW: steady(a.LimitKW), margin: a.ceilingAimKW, may: anyLever, byMean: young}}
 }
 
 // ceilingAimKW is the margin of a standing ceiling, which is kept if no 10 s mean passes it by overShare.

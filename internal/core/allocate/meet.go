@@ -16,11 +16,11 @@ type tier struct {
 	followsAim bool
 
 	// The rest are exceptions, each of which is explained where it is read. See journal/one-kind-of-limit.md.
-	packsOnlyIfOver, byMeanWhileYoung, endsBriefUse, refinesAfterEasing bool
+	packsOnlyIfOver, endsBriefUse, refinesAfterEasing bool
 }
 
 var (
-	standingTier = &tier{name: "standing", packsOnlyIfOver: true, byMeanWhileYoung: true, endsBriefUse: true, refinesAfterEasing: true}
+	standingTier = &tier{name: "standing", packsOnlyIfOver: true, endsBriefUse: true, refinesAfterEasing: true}
 	reboundTier  = &tier{name: "rebound"}
 	commandTier  = &tier{name: "commands", followsAim: true}
 )
@@ -68,7 +68,7 @@ func (a *Allocator) meet(t *tier, limits []Limit, above outcome) outcome {
 	s.Uses = a.pullLevers(t, limits, above.uses, aimKW)
 	a.fewest = a.ladder.fewest(s.Uses)
 
-	met := outcome{Allocation: a.roomiestWith(s.Uses, limits, above), uses: s.Uses, limits: limits}
+	met := outcome{Allocation: a.roomiestWith(s.Uses, limits, above), uses: s.Uses, trim: above.trim, limits: limits}
 	over := a.f.Power(met.Allocation, forecast.Soon).Mean > aimKW
 	for _, limit := range limits {
 		a.track(limit.ID, func(tracking *Tracking) { tracking.Binds = over && tracking.AimKW == aimKW })

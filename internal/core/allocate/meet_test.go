@@ -31,7 +31,7 @@ func TestALimitThatIsNotReachedChangesNothing(t *testing.T) {
 	r := twoLevers()
 	met := r.meet(testTier, []Limit{under("a", 1e6, anyLever)}, r.ready)
 	assert.Equal(t, r.ready.Allocation, met.Allocation)
-	assert.Equal(t, Tracking{AimKW: 1e6}, r.Limits["a"])
+	assert.Equal(t, Tracking{LevelKW: 1e6, AimKW: 1e6}, r.Limits["a"])
 }
 
 func TestLeversArePulledInOrderOfHarmAndOnlyAsFarAsNeeded(t *testing.T) {
@@ -54,8 +54,8 @@ func TestATierMeetsItsLowestLimitAndTracksEach(t *testing.T) {
 	loose, tight := Uses{"mild": 0.5}, Uses{"mild": 1, "harsh": 0.25}
 	met := r.meet(testTier, []Limit{under("loose", r.levelFor(loose), anyLever), under("tight", r.levelFor(tight), anyLever)}, r.ready)
 	assert.Equal(t, tight, met.uses)
-	assert.Equal(t, Tracking{AimKW: r.levelFor(loose), Needs: loose}, r.Limits["loose"])
-	assert.Equal(t, Tracking{AimKW: r.levelFor(tight), Needs: tight, Binds: true}, r.Limits["tight"])
+	assert.Equal(t, Tracking{LevelKW: r.levelFor(loose), AimKW: r.levelFor(loose), Needs: loose}, r.Limits["loose"])
+	assert.Equal(t, Tracking{LevelKW: r.levelFor(tight), AimKW: r.levelFor(tight), Needs: tight, Binds: true}, r.Limits["tight"])
 }
 
 func TestALeverIsLetGoNoFasterThanItsTimeToUndo(t *testing.T) {

@@ -13,9 +13,9 @@ func (a *Allocator) pullLevers(t *tier, limits []Limit, floor Uses, aimKW float6
 	var needed Uses
 	for _, limit := range limits {
 		a.track(limit.ID, func(tracking *Tracking) {
-			tracking.AimKW = limit.aimKW(a.f.NowS, s.Noise)
-			tracking.Needs, tracking.LacksRoom = a.needs(t, &limit, tracking.AimKW)
-			needed = d.greater(needed, tracking.Needs)
+			tracking.LevelKW, tracking.AimKW = limit.KW(a.f.NowS), limit.aimKW(a.f.NowS, s.Noise)
+			tracking.Needs, tracking.LacksRoom = a.needs(&limit, tracking.AimKW)
+			needed = d.greater(needed, a.granted(&limit, tracking.Needs))
 		})
 	}
 	if lifting != nil { // a release pulls no lever further, except the fine one: work that can wait may come in a burst
@@ -49,10 +49,9 @@ func (a *Allocator) pullLevers(t *tier, limits []Limit, floor Uses, aimKW float6
 }
 
 // needs is the least use of the levers that one limit needs, and whether more room at other sites would help it.
-func (a *Allocator) needs(t *tier, limit *Limit, aimKW float64) (uses Uses, lacksRoom bool) {
-	// While traffic is new, the forecast's margins are wide enough to pull every lever at a site that is well within its limit.
+func (a *Allocator) needs(limit *Limit, aimKW float64) (uses Uses, lacksRoom bool) {
 	deviations := forecast.HoldDeviations
-	if t.byMeanWhileYoung && a.f.TrafficAgeS < forecast.HeldFromS {
+	if limit.byMean {
 		deviations = 0
 	}
 	holds := func(o option) bool { return o.holds(aimKW, deviations) && (limit.fits == nil || limit.fits(o)) }
@@ -66,6 +65,19 @@ func (a *Allocator) needs(t *tier, limit *Limit, aimKW float64) (uses Uses, lack
 		}
 	}
 	return uses, lacksRoom
+}
+
+// granted is as much of a limit's needs as it may pull.
+func (a *Allocator) granted(limit *Limit, needs Uses) Uses {
+	if limit.onlyKeeps == nil {
+		return needs
+	}
+	return a.ladder.each(func(l *lever) float64 {
+		if limit.onlyKeeps(l) {
+			return min(needs.of(l), a.chosen.uses.of(l))
+		}
+		return needs.of(l)
+	})
 }
 
 // cutNeeds is needs for a command. The cut must also be firm by its deadline, and should bear the loss of racks.

@@ -41,7 +41,7 @@ func (a *Allocator) AfterRackLossKW(baselineKW float64) float64 {
 // WouldRoute is what a cut from a baseline would need of the levers, if it were called now. It changes nothing.
 func (a *Allocator) WouldRoute(baselineKW, cutKW float64) Routing {
 	limit := Limit{may: cuts, cut: &cut{baselineKW: baselineKW, kw: cutKW, deadlineS: forecast.DeadlineS}}
-	uses, _ := a.needs(commandTier, &limit, baselineKW-cutKW)
+	uses, _ := a.needs(&limit, baselineKW-cutKW)
 	return a.ladder.routing(uses)
 }
 
@@ -62,7 +62,7 @@ func (a *Allocator) ToLease() Routing {
 	}
 	degraded := d.pulled(uses, func(l *lever) bool { return l.Degrades && uses.of(l) > a.ready.uses.of(l) }) != nil
 	short := aimKW < unboundedKW && (degraded || !d.deepest(firm).holds(aimKW, forecast.HoldDeviations))
-	standingLacks := slices.ContainsFunc(a.standing.limits, func(l Limit) bool { return a.Limits[l.ID].LacksRoom })
+	standingLacks := slices.ContainsFunc(slices.Concat(a.standing.limits, a.chosen.limits), func(l Limit) bool { return l.cut == nil && a.Limits[l.ID].LacksRoom })
 	return d.routing(d.each(func(l *lever) float64 {
 		if l.NeedsPeers && (standingLacks || short && cuts(l)) {
 			return 1

@@ -27,6 +27,8 @@ type Limits struct {
 	IdleKW float64 `json:"idle_kw"`
 	// InForce lists the site's limits and then the feeds'.
 	InForce []Limit `json:"limits"`
+	// Ramp is nil at a site with no limit on how fast its power may rise.
+	Ramp *Ramp `json:"ramp,omitempty"`
 	// Binding names the limit that lacks most or, if none is short, the first that holds anything back.
 	Binding string       `json:"binding_limit"`
 	Feeds   []FeedStatus `json:"feeds"`
@@ -106,6 +108,7 @@ func (p *Planner) limits(nowS float64, status *Status, feedLimits []allocate.Lim
 		}
 	}
 	all.Binding = binding.Name
+	p.describeRamp(&all)
 	return all
 }
 

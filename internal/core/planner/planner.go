@@ -34,7 +34,9 @@ type Settings struct {
 	FlexAheadShare float64
 	// LimitKW is a standing ceiling on the site, or 0 for none.
 	LimitKW float64
-	Feeds   []fleet.Feed
+	// RampUpKWPerS is a standing limit on how fast its power may rise, or 0 for none.
+	RampUpKWPerS float64
+	Feeds        []fleet.Feed
 	// Canaries has, for each pool, the shares of its requests that some revisions should get.
 	Canaries map[fleet.Pool]map[string]float64
 	// Here names the site and its area, and Peers the sites that it trusts.
@@ -76,7 +78,7 @@ func New(settings Settings) *Planner {
 	p.allocator = allocate.New(allocate.Settings{
 		Prepare: settings.Prepare, Allowances: cmp.Or(settings.Allowances, settings.BetweenCuts.Allowances()),
 		Save: settings.BetweenCuts == fleet.Save, ReadyForKW: settings.BetweenCuts.ReadyForKW(settings.CommitmentKW),
-		LimitKW: settings.LimitKW, FlexAheadShare: settings.FlexAheadShare, OneRanking: settings.OneRanking,
+		LimitKW: settings.LimitKW, RampUpKWPerS: settings.RampUpKWPerS, FlexAheadShare: settings.FlexAheadShare, OneRanking: settings.OneRanking,
 	}, &p.forecaster, len(p.pools))
 	p.SetPeers(settings.Here, settings.Peers)
 	return p

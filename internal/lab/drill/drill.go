@@ -169,6 +169,9 @@ func clusterFor(options Options) local.Options {
 			if s.LimitKW > 0 {
 				site.LimitKW = &s.LimitKW
 			}
+			if s.RampUpKWPerS > 0 {
+				site.RampUpKWPerS = &s.RampUpKWPerS
+			}
 			if allowed := options.Scenario.LatencyAllowance; allowed != nil {
 				site.LatencyAllowance = config.Stating(fleet.Allowances(*allowed))
 			}

@@ -76,7 +76,14 @@ type Status struct {
 	UncertaintyKW float64  `json:"uncertainty_kw,omitempty"`
 	Warnings      []string `json:"warnings,omitempty"`
 	Limits        []Limit  `json:"limits,omitempty"`
+	Ramp          Ramp     `json:"ramp,omitzero"`
 	Peers         []Peer   `json:"peers,omitempty"`
+}
+
+// Ramp is what status says of the limit on how fast the site's power may rise.
+type Ramp struct {
+	AllowedKW   float64 `json:"allowed_kw"`
+	ShortfallKW float64 `json:"shortfall_kw"`
 }
 
 // Peer is what status says that the site has granted another, by pool.

@@ -59,7 +59,9 @@ type Run struct {
 	Allowances *Allowances `json:"latency_allowance,omitempty"`
 	// LimitKW is the site's standing ceiling, or 0.
 	LimitKW float64 `json:"limit_kw,omitempty"`
-	Feeds   []Feed  `json:"feeds,omitempty"`
+	// RampUpKWPerS is its standing limit on how fast power may rise, or 0.
+	RampUpKWPerS float64 `json:"ramp_up_kw_per_s,omitempty"`
+	Feeds        []Feed  `json:"feeds,omitempty"`
 	// Site is this one's name among Sites, if it is one of a fleet.
 	Site  string              `json:"site,omitempty"`
 	Sites []larkspur.Location `json:"sites,omitempty"`

@@ -125,6 +125,7 @@ func (s *Scorer) Report() *Report {
 	for i := range r.Ceilings {
 		s.judgeCeiling(r, &r.Ceilings[i])
 	}
+	s.judgeRamp(r)
 	s.slack.finish(s, r.Ceilings, s.requests.backlog())
 	s.slack.checkWaits(s.requests.waitsAt(""), s.found)
 	s.needlessTrips = s.requests.needlessTrips(s.slack)

@@ -92,6 +92,7 @@ func (s *slack) finish(scorer *Scorer, ceilings []Ceiling, backlog seconds) {
 	for _, loss := range scorer.quorumLosses {
 		bound.mark(loss.fromS, loss.toS+rejoinS)
 	}
+	bound.markRamping(scorer.power, run)
 	for _, c := range ceilings {
 		bound.markNear(scorer.powerOf(c.Feed), (1-ceilingOver)*c.LimitKW-noise, c.FromS, c.ToS)
 	}

@@ -81,7 +81,7 @@ func (w *world) newLoop() *loop.Loop {
 			Classes: fleet.DefaultClasses(), Site: model.DefaultSite(), Prepare: true, BetweenCuts: fleet.BetweenCuts(w.scenario.BetweenCuts),
 		}
 		settings.CommitmentKW, settings.FlexAheadShare = w.scenario.CommitmentKW, w.scenario.FlexAheadShare
-		settings.LimitKW, settings.Feeds = w.scenario.LimitKW, w.feedSettings()
+		settings.LimitKW, settings.RampUpKWPerS, settings.Feeds = w.scenario.LimitKW, w.scenario.RampUpKWPerS, w.feedSettings()
 		settings.Here, settings.Peers = locations(w.scenario)
 		if allowed := w.scenario.LatencyAllowance; allowed != nil {
 			settings.Allowances = fleet.Allowances(*allowed)

@@ -73,3 +73,10 @@ func recordedLimits(limits []planner.Limit) (recorded []record.Limit) {
 	}
 	return recorded
 }
+
+func recordedRamp(ramp *planner.Ramp) record.Ramp {
+	if ramp == nil {
+		return record.Ramp{}
+	}
+	return record.Ramp{AllowedKW: ramp.AllowedKW, ShortfallKW: ramp.ShortfallKW}
+}

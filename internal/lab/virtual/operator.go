@@ -203,7 +203,7 @@ func (w *world) readStatus() {
 		AtS: w.nowS, Leader: leader, State: string(s.State), CommandID: s.CommandID, Reason: s.Reason,
 		PowerKW: s.PowerKW, BaselineKW: s.BaselineKW, TargetKW: s.TargetKW, DeliveredKW: s.DeliveredKW,
 		DeliverableKW: s.DeliverableKW, ShortfallKW: s.ShortfallKW, AvailableKW: s.AvailableKW,
-		CommitmentKW: s.CommitmentKW, ReadinessKW: s.ReadinessKW, Limits: recordedLimits(s.InForce),
+		CommitmentKW: s.CommitmentKW, ReadinessKW: s.ReadinessKW, Limits: recordedLimits(s.InForce), Ramp: recordedRamp(s.Ramp),
 		Meter: string(s.Meter), UncertaintyKW: s.UncertaintyKW, Warnings: s.PowerWarnings, Peers: recordedPeers(s.Peers),
 	})
 }
