@@ -1,3 +1,5 @@
+//go:build long
+
 package resume_test
 
 import (

@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
@@ -113,6 +114,7 @@ func overSites(t *testing.T, home *fakeSite, fallbacks ...*fakeSite) func(idempo
 }
 
 func TestAnAnswerGoesOnAtTheFirstSiteThatItsKeyAllows(t *testing.T) {
+	longtest.Only(t)
 	for name, test := range map[string]struct {
 		atHome, elsewhere, idempotencyKey string
 		// prompts counts those that reach the east, which is nearest, and the home site's own area.
@@ -170,6 +172,7 @@ func TestNewRequestsPassOverFallbacksThatCannotServeAndThenComeHome(t *testing.T
 }
 
 func TestAPinnedAnswerOutlastsAShortOutageBesideAFallback(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	home := newFakeSite(t, "", "")
 	home.faultAfter, home.fault = answerTokens, func(_ *fakeRouter, _ http.ResponseWriter, r *http.Request) {
@@ -183,6 +186,7 @@ func TestAPinnedAnswerOutlastsAShortOutageBesideAFallback(t *testing.T) {
 }
 
 func TestAPinnedAnswerOutlastsAFaultOfItsClientsOwnNetwork(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	home, other := newFakeSite(t, "", ""), newFakeSite(t, "", "")
 	other.dark.Store(true)

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/resume"
 )
@@ -78,6 +79,7 @@ func newOpenFallback(bounds chan<- string, old bool) *httptest.Server {
 }
 
 func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
+	longtest.Only(t)
 	const ok, unavailable = http.StatusOK, http.StatusServiceUnavailable
 	for name, test := range map[string]struct {
 		steps       []homeStep

@@ -1,3 +1,5 @@
+//go:build long
+
 // Package audit checks Ebbgate's promises from outside. It knows only the public interface and the docs, and shares no code
 // with the product's scorer or load generator. Run records a History under faults, and Check judges it.
 package audit

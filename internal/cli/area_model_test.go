@@ -14,9 +14,10 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/control/settlement"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
-var claimSeeds = flag.Uint64("claim-seeds", 12, "how many random histories of an operator's verbs to play")
+var claimSeeds = flag.Uint64("claim-seeds", longtest.Seeds[uint64](12), "how many random histories of an operator's verbs to play")
 
 const truthPeriod = 100 * time.Millisecond
 

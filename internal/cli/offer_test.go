@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/offer"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/profiles"
 )
 
@@ -51,6 +52,7 @@ func withLogs(t *testing.T) {
 }
 
 func TestOfferBidsForTheSiteInItsConfig(t *testing.T) {
+	longtest.Only(t)
 	withLogs(t)
 	bid := func(settings, flags string) offer.Hour {
 		require.NoError(t, os.WriteFile("ebbgate.yaml", []byte(offeringSite+settings), 0o600))

@@ -15,9 +15,10 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/api/apitest"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
-var fleetSeeds = flag.Uint64("fleet-seeds", 10, "how many random histories of calls for an area to play")
+var fleetSeeds = flag.Uint64("fleet-seeds", longtest.Seeds[uint64](10), "how many random histories of calls for an area to play")
 
 // history is a fleet's operators, with what they have been told.
 type history struct {

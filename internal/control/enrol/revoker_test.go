@@ -24,6 +24,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // shutOutWithin is what the manual promises.
@@ -255,6 +256,7 @@ func TestANodeCannotRevokeATokenThatIsInForce(t *testing.T) {
 }
 
 func TestARevocationShutsOutACertificateThat060Signed(t *testing.T) {
+	longtest.Only(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := startVoter(t, pkitest.New(t).Identity(pki.Controller, "c"), t.TempDir(), joinKey)
 		gate := c.gateOf(joinToken)

@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/ledger"
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 const keep = keytable.KeepS * time.Second
@@ -99,6 +100,7 @@ func (c *cluster) damageTable(name string) {
 
 // Each story loses a key's answer while the controllers are down. The router that saw it is gone too, unless it is a witness.
 func TestATableThatMayLackAnAnswerRefusesUntilItHasLapsed(t *testing.T) {
+	longtest.Only(t)
 	for name, story := range map[string]struct {
 		size    int
 		witness bool

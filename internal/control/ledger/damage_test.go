@@ -17,9 +17,10 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/raftgroup"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
-var damages = flag.Int("damages", 500, "how many times to damage a controller's files; a twentieth as many in a running cluster")
+var damages = flag.Int("damages", longtest.Seeds(500), "how many times to damage a controller's files; a twentieth as many in a running cluster")
 
 // harm flips a bit of one file, or cuts it short. A quarter of the flips are in its first bytes, where headers are.
 func harm(t *testing.T, dice *rand.Rand, dir string) (what string, undo func()) {

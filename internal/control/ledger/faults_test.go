@@ -17,10 +17,11 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 var (
-	schedules = flag.Int("schedules", 6, "how many random fault schedules to run")
+	schedules = flag.Int("schedules", longtest.Seeds(6), "how many random fault schedules to run")
 	unguarded = flag.Bool("unguarded", false, "run them without the rejoin guard, to see them fail")
 )
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 func TestASlowProgramOrEventDelaysNoCall(t *testing.T) {
@@ -39,6 +41,7 @@ func TestASlowProgramOrEventDelaysNoCall(t *testing.T) {
 }
 
 func TestALongTimetableOnSlowDisksDelaysNoCallOrCancellation(t *testing.T) {
+	longtest.Only(t)
 	withLink(t, func(t *testing.T, l *link) {
 		for _, name := range l.Names {
 			l.WriteTimes.Store(name, 60*time.Millisecond)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 const noon = "2027-01-05T12:00:00Z"
@@ -150,6 +151,7 @@ func TestARandomStartLosesNoneOfACall(t *testing.T) {
 }
 
 func TestEndlessEventsAreAlwaysCoveredAndNeverRunTwice(t *testing.T) {
+	longtest.Only(t)
 	for fields, step := range map[string]time.Duration{
 		asks("0001-01-01", "P9999Y", simpleLevel, 1):                                      24 * time.Hour,
 		asks("2020-01-01T00:00:00Z", "PT12H", simpleLevel, 1, 2) + `,"duration":"P9999Y"`: 5 * time.Hour,

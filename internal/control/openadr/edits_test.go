@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // restartWith gives every controller another report_s, and leaves the site with none for a while.
@@ -37,6 +39,7 @@ func (l *link) reportedSpans() (spans []span) {
 }
 
 func TestEachMomentIsReportedOnceThroughAChangeOfThePeriod(t *testing.T) {
+	longtest.Only(t)
 	for _, periodS := range []float64{4, 25} {
 		for name, c := range map[string]struct {
 			length string
@@ -70,6 +73,7 @@ func TestEachMomentIsReportedOnceThroughAChangeOfThePeriod(t *testing.T) {
 }
 
 func TestAFailedReportOutlastsAnEditOfItsEventAndANewLeader(t *testing.T) {
+	longtest.Only(t)
 	const each = `{"payloadType": %q, "startInterval": 0, "numIntervals": 1, "frequency": 1, "repeat": -1}`
 	states, demands := fmt.Sprintf(each, "OPERATING_STATE"), fmt.Sprintf(each, "DEMAND")
 	fields := func(start, descriptors string, levels ...any) string {
@@ -188,6 +192,7 @@ func TestAStateThatIsStillToComeIsAnEstimate(t *testing.T) {
 }
 
 func TestAReportKnowsOfACutWhoseCommandIsRetired(t *testing.T) {
+	longtest.Only(t)
 	withLink(t, func(t *testing.T, l *link) {
 		l.put("e", asks(in(0), "PT100S", simpleLevel, 1, 0, 0)+`, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`)
 		time.Sleep(100 * time.Second)
@@ -198,6 +203,7 @@ func TestAReportKnowsOfACutWhoseCommandIsRetired(t *testing.T) {
 }
 
 func TestAReportKnowsOfARetiredCutWhoseIntervalWasEditedSince(t *testing.T) {
+	longtest.Only(t)
 	withLink(t, func(t *testing.T, l *link) {
 		const atItsEnd = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE"}]`
 		start := in(0)

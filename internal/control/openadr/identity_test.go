@@ -14,6 +14,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/control/api/apitest"
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 func (l *link) open() (open []command.Command) {
@@ -136,6 +137,7 @@ func TestAnOptOutEndsWhenTheCallIsWithdrawn(t *testing.T) {
 }
 
 func TestCallsAndOptOutsOutlastTheirRetiredCommands(t *testing.T) {
+	longtest.Only(t)
 	withLink(t, func(t *testing.T, l *link) {
 		began, start := time.Now(), in(0)
 		l.publish("declined", asks(start, "P30D", simpleLevel, 3))
@@ -156,6 +158,7 @@ func TestCallsAndOptOutsOutlastTheirRetiredCommands(t *testing.T) {
 }
 
 func TestARelativeIntervalHasOneBaseline(t *testing.T) {
+	longtest.Only(t)
 	withLink(t, func(t *testing.T, l *link) {
 		start := in(0)
 		l.publish("e", asks(start, "PT1H", controlSetpoint, -400)+`, "priority": 5`)
@@ -205,6 +208,7 @@ func TestASecondCallOfNowRunsItsWholeLength(t *testing.T) {
 }
 
 func TestTheSameCallOfNowRunsAgainLongAfterLevel0(t *testing.T) {
+	longtest.Only(t)
 	withLink(t, func(t *testing.T, l *link) {
 		l.publish("e", asks(startNow, "PT10S", simpleLevel, 1))
 		time.Sleep(10 * time.Second)

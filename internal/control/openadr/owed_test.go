@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 const eachInterval = `, "reportDescriptors": [{"payloadType": "USAGE", "startInterval": 0, "numIntervals": 1, "frequency": 1, "repeat": -1}]`
@@ -136,6 +137,7 @@ func TestAnEventThatIsCancelledAsTheLeaderChangesIsReported(t *testing.T) {
 }
 
 func TestACancelledEventGetsEachReportOnceWhoeverLeads(t *testing.T) {
+	longtest.Only(t)
 	const now = "0001-01-01T00:00:00Z"
 	for name, c := range map[string]struct {
 		saysNow, refuses, failOver bool
@@ -233,6 +235,7 @@ func (l *link) hideReports(down func() bool) {
 }
 
 func TestAServerThatListsNoReportsGetsEachOnce(t *testing.T) {
+	longtest.Only(t)
 	for name, c := range map[string]struct{ downFrom, leaderLostAt time.Duration }{
 		"all were sent":             {time.Hour, 25 * time.Second},
 		"the last failed":           {15 * time.Second, 25 * time.Second},
@@ -310,6 +313,7 @@ func TestANewLeaderReportsAnEventThatNoLeaderSaw(t *testing.T) {
 }
 
 func TestAStandingEventThatIsEndedHasEachLapReportedOnce(t *testing.T) {
+	longtest.Only(t)
 	const eachLap = `, "reportDescriptors": [{"payloadType": "OPERATING_STATE", "repeat": -1}]`
 	for name, end := range map[string]func(start string) string{
 		"cancelled":                    func(string) string { return asks(startNow, "PT0S", simpleLevel, 0) },

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 func withEachServer(t *testing.T, test func(t *testing.T, l *link)) {
@@ -71,6 +73,7 @@ func TestUnitsComeFromTheEventThenTheProgram(t *testing.T) {
 }
 
 func TestNewEventsAreSeenAtOnceAmongThousandsOfOldOnes(t *testing.T) {
+	longtest.Only(t)
 	withLink(t, func(t *testing.T, l *link) {
 		l.with(func() { l.openLEADR = true })
 		for i := range 2400 {

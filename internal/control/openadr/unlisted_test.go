@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/core/loop"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 func TestACancellationThatTheServerDoesNotListIsStillSeen(t *testing.T) {
+	longtest.Only(t)
 	for name, test := range map[string]struct {
 		after     time.Duration
 		cancelled bool

@@ -16,9 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
-var schedules = flag.Int("schedules", 4, "how many seeds of each weather to run")
+var schedules = flag.Int("schedules", longtest.Seeds(4), "how many seeds of each weather to run")
 
 // odds are those of a message's being dropped, delayed, or overtaken by one of a later term.
 type odds struct{ drop, delay, overtake float64 }

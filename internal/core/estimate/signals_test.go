@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 const shortTokens, longTokens = 20, 1500
@@ -151,6 +152,7 @@ func TestAKeysDenseTextIsAllowedForUnderItsOtherSettings(t *testing.T) {
 }
 
 func TestOneKeyCannotTakeAnothersRoom(t *testing.T) {
+	longtest.Only(t)
 	var s site
 	user := uint64(0)
 	flood := func() {

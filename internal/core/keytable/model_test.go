@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // The model explores every order of events for one key, on the real Table. A client may give up a try, or take any run
@@ -252,6 +254,7 @@ func before(verb Verb, change func(r *row, op *Op)) func(*rules) {
 }
 
 func TestEachWeakenedRuleGivesTwoAnswers(t *testing.T) {
+	longtest.Only(t)
 	for name, weaken := range map[string]func(*rules){
 		"an end needs no Finish":                 func(r *rules) { r.skipsFinish = true },
 		"a blank table opens at once":            func(r *rules) { r.opensBlank = true },

@@ -13,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // recorded is a site whose orders come from a record of commands. Its meter also sees otherKW.
@@ -278,6 +279,7 @@ func TestACutBesideAnotherIsNotTooDeep(t *testing.T) {
 }
 
 func TestOtherLoadCountsFromEachCutsOwnBaseline(t *testing.T) {
+	longtest.Only(t)
 	const loneCutKW = 36 // what this site holds for a single cut of 30
 	for _, c := range []twoCuts{{20, 0, 0, 600, false}, {40, 20, 0, 600, false}, {0, 20, 0, 600, false}, {20, 0, 0, 80, false}, {20, 0, 0, 600, true}} {
 		s, cutKW := c.play(t)

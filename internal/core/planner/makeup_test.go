@@ -14,6 +14,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // retire takes the last machines from the roster. They stay on, with the work of another balancer that they have.
@@ -32,6 +33,7 @@ func (s *site) configure(site model.Site) {
 }
 
 func TestALeaderThatDidNotSeeACutBeginClaimsOnlyWhatWasCut(t *testing.T) {
+	longtest.Only(t)
 	const askedKW, leavers = 30, 15
 	// Each prepares a site, and returns what lowers its figures in the cut while the engines' power stays.
 	falls := map[string]func(s *site) func(){

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 func newPeeredSite() *site {
@@ -53,6 +54,7 @@ func TestASiteGrantsOnlyItsSpareRoomAndNoneInACut(t *testing.T) {
 }
 
 func TestForecastsStayNumbersLongAfterWorkHasStoppedLeaving(t *testing.T) {
+	longtest.Only(t)
 	s := newPeeredSite()
 	left := report.Arrivals{Class: "large", Where: report.Left, Requests: 20, PromptTokens: 2e4, PrefillTokens: 2e4, AnswerTokens: 6e3}
 	s.router = &report.Router{Name: "router", Fleet: &report.Fleet{Arrivals: []report.Arrivals{left}}}

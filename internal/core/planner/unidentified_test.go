@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // withNoCommonID has gates that would reach their engines by other URLs than any second ones, and have no exporter.
@@ -66,6 +67,7 @@ func (o *overlap) drainShared() {
 }
 
 func TestWorkThatTwoGatesWithNoCommonIDBothCountNeverPassesForACut(t *testing.T) {
+	longtest.Only(t)
 	const cutKW = 30
 	type steps []func(*overlap)
 	double, lose, gain, drain := (*overlap).doubleGates, (*overlap).loseMeter, (*overlap).gainMeter, (*overlap).drainShared

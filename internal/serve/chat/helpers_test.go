@@ -3,12 +3,11 @@ package chat_test
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 
-	"github.com/openai/openai-go/v3"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
@@ -90,24 +89,21 @@ func (c *client) upTo(count int) *client {
 	return &client{t: c.t, ids: c.ids[:count:count], events: c.events[:count:count]}
 }
 
-// read assembles the events with the official client's accumulator.
-func (c *client) read() (whole openai.ChatCompletion, roles int) {
+// read assembles the events, and counts those that give a role.
+func (c *client) read() (whole assembled, roles int) {
 	c.t.Helper()
-	var accumulator openai.ChatCompletionAccumulator
-	for _, event := range c.events {
-		if event == chat.Done {
-			break
-		}
-		var chunk openai.ChatCompletionChunk
-		require.NoError(c.t, json.Unmarshal([]byte(event), &chunk))
-		require.True(c.t, accumulator.AddChunk(chunk), "the id changed at %s", event)
-		for _, choice := range chunk.Choices {
-			if choice.Delta.Role != "" {
+	chunks := c.events
+	if end := slices.Index(chunks, chat.Done); end >= 0 {
+		chunks = chunks[:end]
+	}
+	for _, chunk := range chunks {
+		for _, choice := range gjson.Get(chunk, "choices").Array() {
+			if choice.Get("delta.role").Str != "" {
 				roles++
 			}
 		}
 	}
-	return accumulator.ChatCompletion, roles
+	return assemble(c.t, chunks), roles
 }
 
 // reasoning is what the client has of it since the last restart.

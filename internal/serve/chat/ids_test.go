@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -88,6 +89,7 @@ const (
 )
 
 func TestAMovedAnswerIsTheOneThatItsEngineWouldHaveGiven(t *testing.T) {
+	longtest.Only(t)
 	qwen := vllm{reasoning: "qwen3", tools: "hermes"}
 	switchedOff := vllm{reasoning: "qwen3", tools: "hermes", opening: "<think>\n\n</think>"}
 	always := vllm{reasoning: "deepseek_r1", tools: "hermes", opening: "<think>"}

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 )
@@ -167,6 +168,7 @@ func checkGrowthFrom(t *testing.T, smallBytes int, path, name string, bodyOf fun
 }
 
 func TestARequestsMemoryAndTimeGrowNoFasterThanItsSize(t *testing.T) {
+	longtest.Only(t)
 	for path, seed := range growthSeeds {
 		t.Run(path[len("/v1/"):], func(t *testing.T) {
 			_, err := readAsNodes(path, []byte(seed))

@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +15,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/base/pki/pkitest"
+	"github.com/ebbgate/ebbgate/internal/base/socket"
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -30,13 +31,13 @@ type countingListener struct {
 	net.Listener
 	conns, bytes atomic.Int64
 	// mute holds up the gate's writes while it is locked.
-	mute sync.Mutex
+	mute clock.Mutex
 }
 
 type countingConn struct {
 	net.Conn
 	bytes *atomic.Int64
-	mute  *sync.Mutex
+	mute  *clock.Mutex
 }
 
 func (l *countingListener) Accept() (net.Conn, error) {
@@ -63,6 +64,7 @@ type pair struct {
 	clock    clock.Clock
 	gate     reach.Gate
 	listener *countingListener
+	dialer   socket.Dialer
 
 	gateLag, routerLag *straintest.Lag
 }
@@ -75,10 +77,8 @@ func newPair(t *testing.T) *pair {
 
 // newPairWith starts a gate that answers each claim and then leaves the stream to then.
 func newPairWith(t *testing.T, then func(*Stream)) *pair {
-	t.Parallel()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	p := &pair{site: pkitest.New(t), clock: clock.New(1), listener: &countingListener{Listener: listener}}
+	listener := sockettest.Listen(t)
+	p := &pair{dialer: sockettest.DialerFrom(t, nil), site: pkitest.New(t), clock: clock.New(1), listener: &countingListener{Listener: listener}}
 	p.gateLag, p.routerLag = straintest.New(t, p.clock), straintest.New(t, p.clock)
 	p.gate = reach.Gate{Name: "gate-0", HostPort: listener.Addr().String()}
 	server := &Server{Identity: p.site.Identity(pki.Gate, p.gate.Name), Clock: p.clock, Strain: p.gateLag.Monitor, Log: slog.New(slog.DiscardHandler), Handle: func(s *Stream) {
@@ -91,63 +91,69 @@ func newPairWith(t *testing.T, then func(*Stream)) *pair {
 }
 
 func (p *pair) client(ctx context.Context, identity *pki.Identity) *Client {
-	client := NewClient(identity, new(net.Dialer), p.clock, p.routerLag.Monitor)
+	client := NewClient(identity, p.dialer, p.clock, p.routerLag.Monitor)
 	go client.Run(ctx)
 	return client
 }
 
 func TestOnlyTheSitesRoutersReachOnlyTheGateThatTheyName(t *testing.T) {
-	p := newPair(t)
-	call := func(identity *pki.Identity, gate reach.Gate) error {
-		_, err := p.client(t.Context(), identity).Call(t.Context(), gate, &wire.Attach{}, &wire.Attached{})
-		return err
-	}
-	router := p.site.Identity(pki.Router, "router-0")
-	require.NoError(t, call(router, p.gate))
-	assert.ErrorIs(t, call(router, reach.Gate{Name: "gate-1", HostPort: p.gate.HostPort}), pki.ErrWrongPeer)
-	assert.Error(t, call(p.site.Identity(pki.Gate, "gate-1"), p.gate))
-	assert.Error(t, call(pkitest.New(t).Identity(pki.Router, "router-0"), p.gate))
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t)
+		call := func(identity *pki.Identity, gate reach.Gate) error {
+			_, err := p.client(t.Context(), identity).Call(t.Context(), gate, &wire.Attach{}, &wire.Attached{})
+			return err
+		}
+		router := p.site.Identity(pki.Router, "router-0")
+		require.NoError(t, call(router, p.gate))
+		assert.ErrorIs(t, call(router, reach.Gate{Name: "gate-1", HostPort: p.gate.HostPort}), pki.ErrWrongPeer)
+		assert.Error(t, call(p.site.Identity(pki.Gate, "gate-1"), p.gate))
+		assert.Error(t, call(pkitest.New(t).Identity(pki.Router, "router-0"), p.gate))
+	})
 }
 
 func TestASilentGateIsGivenUpUnlessItSaidThatItIsStrained(t *testing.T) {
-	p := newPair(t)
-	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
-	_, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
-	require.NoError(t, err)
-	await := func(condition func() bool) { require.Eventually(t, condition, time.Minute, 10*time.Millisecond) }
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t)
+		client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
+		_, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
+		require.NoError(t, err)
+		await := func(condition func() bool) { require.Eventually(t, condition, time.Minute, 10*time.Millisecond) }
 
-	p.gateLag.Set(1)
-	await(func() bool { return client.GateStrained(p.gate) })
-	p.listener.mute.Lock()
-	p.clock.Sleep(t.Context(), pastSilenceS)
-	p.listener.mute.Unlock()
-	assert.False(t, client.Lost(p.gate))
+		p.gateLag.Set(1)
+		await(func() bool { return client.GateStrained(p.gate) })
+		p.listener.mute.Lock()
+		p.clock.Sleep(t.Context(), pastSilenceS)
+		p.listener.mute.Unlock()
+		assert.False(t, client.Lost(p.gate))
 
-	p.gateLag.Set(0)
-	await(func() bool { return !client.GateStrained(p.gate) })
-	p.listener.mute.Lock()
-	await(func() bool { return client.Lost(p.gate) })
-	p.listener.mute.Unlock()
-	_, err = client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
-	require.NoError(t, err)
-	assert.False(t, client.Lost(p.gate))
+		p.gateLag.Set(0)
+		await(func() bool { return !client.GateStrained(p.gate) })
+		p.listener.mute.Lock()
+		await(func() bool { return client.Lost(p.gate) })
+		p.listener.mute.Unlock()
+		_, err = client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
+		require.NoError(t, err)
+		assert.False(t, client.Lost(p.gate))
+	})
 }
 
 func TestAQuietStreamIsKeptAliveAndAnIdleLinkCostsNothing(t *testing.T) {
-	p := newPair(t)
-	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
-	stream, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
-	require.NoError(t, err)
-	p.clock.Sleep(t.Context(), pastSilenceS)
-	stream.Close()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newPair(t)
+		client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
+		stream, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
+		require.NoError(t, err)
+		p.clock.Sleep(t.Context(), pastSilenceS)
+		stream.Close()
 
-	p.clock.Sleep(t.Context(), 8*reach.LinkTickS)
-	before := p.listener.bytes.Load()
-	p.clock.Sleep(t.Context(), pastSilenceS)
-	assert.Equal(t, before, p.listener.bytes.Load())
-	_, err = client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
-	require.NoError(t, err)
-	assert.EqualValues(t, 1, p.listener.conns.Load())
+		p.clock.Sleep(t.Context(), 8*reach.LinkTickS)
+		before := p.listener.bytes.Load()
+		p.clock.Sleep(t.Context(), pastSilenceS)
+		assert.Equal(t, before, p.listener.bytes.Load())
+		_, err = client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
+		require.NoError(t, err)
+		assert.EqualValues(t, 1, p.listener.conns.Load())
+	})
 }
 
 func TestAStreamThatCannotWaitLeavesASilentLinkAlone(t *testing.T) {
@@ -249,15 +255,17 @@ func TestAStreamThatGetsNoReplyDoesNotMakeItsGateSeemSilent(t *testing.T) {
 }
 
 func TestAGateHearsOfAFinishedStreamsCloseOnALinkThatFallsIdle(t *testing.T) {
-	broken := make(chan bool)
-	p := newPairWith(t, func(s *Stream) {
-		assert.NoError(t, s.Send(&Events{Bytes: []byte("{}"), Final: true}))
-		s.Wait()
-		broken <- s.Broken()
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		broken := make(chan bool)
+		p := newPairWith(t, func(s *Stream) {
+			assert.NoError(t, s.Send(&Events{Bytes: []byte("{}"), Final: true}))
+			s.Wait()
+			broken <- s.Broken()
+		})
+		client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
+		stream, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
+		require.NoError(t, err)
+		require.Nil(t, stream.Follow(taker(func(*Events, bool) bool { return true })))
+		assert.False(t, <-broken)
 	})
-	client := p.client(t.Context(), p.site.Identity(pki.Router, "router-0"))
-	stream, err := client.Call(t.Context(), p.gate, &wire.Attach{}, &wire.Attached{})
-	require.NoError(t, err)
-	require.Nil(t, stream.Follow(taker(func(*Events, bool) bool { return true })))
-	assert.False(t, <-broken)
 }

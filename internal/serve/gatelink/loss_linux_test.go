@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/socket"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/strain/straintest"
 )
 
@@ -38,6 +39,7 @@ func loseOneIn(t *testing.T, stream *Stream, packets uint32) {
 }
 
 func TestAGateSeesTheKernelSendPacketsAgain(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -28,6 +28,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/lab/netfault"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/router"
@@ -139,7 +140,7 @@ func TestEveryAPIGivesTheSameAnswerFromAPeer(t *testing.T) {
 		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
 			model := &reciter{flavour: kind}
 			p := newPair(t, layout{machines: 2, prepare: func(m *machine) { m.large.serves.Store(model) }})
-			const cases = 40
+			cases := longtest.Seeds(40)
 			for seed := range cases {
 				dice, with := rand.New(rand.NewPCG(uint64(seed), 0)), speakers[seed%len(speakers)]
 				drawn := newDraw(dice, kind)

@@ -16,10 +16,11 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
 
-var failoverCases = flag.Int("failover-cases", 300, "random conversations for each kind of engine")
+var failoverCases = flag.Int("failover-cases", max(longtest.Seeds(300), 50), "random conversations for each kind of engine")
 
 // outcome is what a client makes of a response. The first four have an entry for each choice.
 type outcome struct {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -50,6 +51,7 @@ func scoring(e *engine, tokens int, proceed <-chan struct{}) {
 }
 
 func TestResponsesLogprobsWithNoCapStayWithinARoutersBudget(t *testing.T) {
+	longtest.Only(t)
 	sockettest.OnFakeTime(t, func(t *testing.T) {
 		const tokens = 25_000
 		proceed := make(chan struct{})

@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/node"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
 
@@ -83,6 +84,7 @@ func (r *slowReader) Read(into []byte) (int, error) {
 
 // This test is on real sockets, so that spools meet the kernel's partial writes.
 func TestLargeAnswersAreWholeOnEveryAPIForFastAndSlowReaders(t *testing.T) {
+	longtest.Only(t)
 	const tokens = 160
 	for _, protocol := range []string{"plain", "TLS", "HTTP 2"} {
 		t.Run(protocol, func(t *testing.T) {

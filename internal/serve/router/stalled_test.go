@@ -5,10 +5,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // This test is on real sockets, since only the kernel knows when a request arrived.
 func TestAWaitForAStalledRouterCountsAsLate(t *testing.T) {
+	longtest.Only(t)
 	const stallS = 0.7 // a small first token has 0.5 s
 	s := newSite(t, layout{machines: 1})
 	f := s.routers[0]

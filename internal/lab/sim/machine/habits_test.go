@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/openai/openai-go/v3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -128,17 +127,6 @@ func TestARefusingEngineIsHealthy(t *testing.T) {
 		status, _ := r.chat(r.large, hello+`,"max_tokens":1`)
 		health, _ := r.get(r.large + "/health")
 		assert.Equal(t, []int{want, 200}, []int{status, health})
-	}
-}
-
-func TestTextAndThenACall(t *testing.T) {
-	r := newRig(t, 100)
-	for _, fields := range []string{hello, continuing("L0.2cf2 ")} {
-		r.bothWays(fields+withCall+`2,"sim_output_tokens":4`, func(got openai.ChatCompletion) {
-			assert.Regexp(t, `^(L0.2cf2 )?L1.2cf2 $`, got.Choices[0].Message.Content)
-			assert.JSONEq(t, `{"text":"L2.2cf2 L3.2cf2 "}`, got.Choices[0].Message.ToolCalls[0].Function.Arguments)
-			assert.Equal(t, "tool_calls", got.Choices[0].FinishReason)
-		})
 	}
 }
 

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/openai/openai-go/v3"
-	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
@@ -91,24 +89,4 @@ func (r *rig) awaitRunning(base, count string) {
 		_, text := r.get(base + "/metrics")
 		return strings.Contains(text, `vllm:num_requests_running{engine="0",model_name="larkspur-large"} `+count+"\n")
 	}, patience, poll)
-}
-
-// bothWays has the official client ask the large engine, whole and streamed, and checks each answer.
-func (r *rig) bothWays(fields string, check func(openai.ChatCompletion)) {
-	client := openai.NewClient(option.WithBaseURL(r.large+"/v1"), option.WithMaxRetries(0))
-	body := func(more string) option.RequestOption {
-		return option.WithRequestBody("application/json", []byte("{"+fields+more+"}"))
-	}
-	whole, err := client.Chat.Completions.New(r.Context(), openai.ChatCompletionNewParams{}, body(""))
-	require.NoError(r, err)
-	check(*whole)
-
-	stream := client.Chat.Completions.NewStreaming(r.Context(), openai.ChatCompletionNewParams{},
-		body(`,"stream":true,"stream_options":{"include_usage":true}`))
-	var sum openai.ChatCompletionAccumulator
-	for stream.Next() {
-		require.True(r, sum.AddChunk(stream.Current()))
-	}
-	require.NoError(r, stream.Err())
-	check(sum.ChatCompletion)
 }
