@@ -1,3 +1,5 @@
+//go:build long
+
 package dialect_test
 
 import (
