@@ -125,6 +125,8 @@ type Event struct {
 
 	// BackAfterS undoes a fault or a surge. 0 is never.
 	BackAfterS float64 `yaml:"back_after_s,omitempty"`
+	// Times makes the fault come so many times in a row, each for BackAfterS. Complete replaces it with that many events.
+	Times int `yaml:"times,omitempty"`
 }
 
 // Command is a curtailment: a cut, or a ceiling.
@@ -242,6 +244,7 @@ func (e *Event) validateApartFromTargets(s *Scenario) error {
 		within("at_s", e.AtS, 0, s.DurationS),
 		within("back_after_s", e.BackAfterS, 0, MaxDurationS),
 		e.validateStrayKeys(kind),
+		e.validateTimes(s.DurationS),
 		e.validateFeed(s),
 		e.validateValues(s, kind),
 	)
@@ -264,6 +267,7 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 		{"by_kw", e.ByKW != 0, kind == Meter},
 		{"outside", e.Outside, slices.Contains([]Kind{Kill, Pause, Isolate, Delay, Loss, SlowDisk}, kind)},
 		{"back_after_s", e.BackAfterS != 0, kind.IsFault() || kind == Surge},
+		{"times", e.Times != 0, kind.IsFault()},
 	} {
 		if key.set && !key.belongs {
 			return fmt.Errorf("%s: has no meaning for %s", key.name, kind)

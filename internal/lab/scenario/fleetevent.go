@@ -28,6 +28,8 @@ func (e *FleetEvent) validate(m *MultiSite) error {
 		return errors.New("has both site and area: give one")
 	case e.Site != "":
 		return e.validateAtSite(m)
+	case e.Times != 0:
+		return errors.New("times: goes only with a fault at one site")
 	case e.Area != "" && !slices.ContainsFunc(m.Sites, func(site Site) bool { return site.Area == e.Area }):
 		return fmt.Errorf("area: is %.50q, but no site is in it", e.Area)
 	case e.Area != "" && (kind != Curtail && kind != Release || e.FeedName() != ""):

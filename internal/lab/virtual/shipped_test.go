@@ -166,6 +166,8 @@ func (b *shippedBudgets) playShipped(t *testing.T, name string, seed uint64) {
 	case "groups": // a group is four instances, so it takes a larger fleet to have as little noise
 		report := play(t, seeded(t, name, 0.2, seed))
 		b.requireSound(t, name, seed, faults(report), report)
+	case "faults/slow-search":
+		playSlowSearch(t, name, seed)
 	case "faults/overload-small-site":
 		report := play(t, seeded(t, name, 1, seed))
 		b.requireSound(t, name, seed, faults(report), report)
@@ -177,6 +179,21 @@ func (b *shippedBudgets) playShipped(t *testing.T, name string, seed uint64) {
 		found, report := judge(t, name, seed, virtual.Policy{})
 		b.requireSound(t, name, seed, found, report)
 	}
+}
+
+// playSlowSearch needs half of a unit, since a search in a smaller open set is short however full that is. So it plays only one seed.
+func playSlowSearch(t *testing.T, name string, seed uint64) {
+	if seed > 1 {
+		t.Skip("one run takes two minutes of CPU")
+	}
+	report, err := virtual.Run(t.Context(), seeded(t, name, 0.5, seed), virtual.Options{SkipBacklog: true})
+	require.NoError(t, err)
+	assert.Empty(t, without(report.Violations, score.Late))
+	knownbug.Sometimes(t, "FS1", func(t knownbug.T) {
+		assert.True(t, report.Commands[0].Firm, "its mean cut was %.0f kW of %.0f", report.Commands[0].MeanKW, report.Commands[0].CutKW)
+		assert.Zero(t, report.Requests.Refused)
+		assert.Zero(t, report.Requests.Late)
+	})
 }
 
 // slowRecoveries counts the answers that moved to another engine, and waited longer for it than a fault allows.
