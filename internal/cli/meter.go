@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ func newMeter() *cobra.Command {
 	var config meter.Config
 	var overheads physics.Overheads
 	var feeds []string
+	tier := physics.TierChoice{CacheTier: physics.SharedTier}
 	cmd := &cobra.Command{
 		Use:     "meter",
 		GroupID: groupSimulate,
@@ -27,10 +29,10 @@ func newMeter() *cobra.Command {
 			"a host that died without closing its sockets. Neither needs a credential.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := overheads.Validate(); err != nil {
+			if err := cmp.Or(overheads.Validate(), tier.Check(true)); err != nil {
 				return err
 			}
-			config.Site = overheads.Site()
+			config.Site, config.Tier = overheads.Site(), tier.Tier()
 			for _, text := range feeds {
 				feed, err := meter.ParseFeed(text)
 				if err != nil {
@@ -54,6 +56,8 @@ func newMeter() *cobra.Command {
 	cmd.Flags().IntVar(&config.Machines, "machines", 1, "give no reading until this many machines have joined")
 	cmd.Flags().Float64Var(&overheads.HostFactor, "host-factor", 1, "multiplies the hosts' power")
 	cmd.Flags().Float64Var(&overheads.CoolingFactor, "cooling-factor", 1, "multiplies cooling's share of power")
+	cmd.Flags().Float64Var(&tier.TierLinkMs, "tier-link-ms", 0, "a large token's time between two machines of a shared cache tier (default 0.01)")
+	cmd.Flags().BoolVar(&tier.TierDuplex, "tier-duplex", false, "let a machine send one load of that tier while it receives another")
 	cmd.Flags().StringArrayVar(&feeds, "feed", nil, "NAME=MACHINE,MACHINE...: also meter those, without cooling, at /feeds/NAME/power")
 	return cmd
 }

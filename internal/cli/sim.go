@@ -48,7 +48,13 @@ POST /fault, at the root or under an engine's path, needs no credential:
   {"kind":"kill"}                 connections break, power falls to idle, and the engine answers 503
   {"kind":"hang"}                 no tokens come, but power and /health stay as they are
   {"kind":"refuse","status":429}  new requests get that status
-  {"kind":"heal"}                 undoes them`
+  {"kind":"heal"}                 undoes them
+
+POST /tier sets the state of the machine's part of its cache tier, and {} heals it:
+
+  {"slowdown":5}    loads from or to it take longer
+  {"gone":true}     it loses its blocks, and keeps and loads none
+  {"cut_off":true}  it cannot give blocks to other machines, or take theirs`
 
 // simulatorFlags are those that `sim` and `meter` share.
 type simulatorFlags struct {
@@ -96,6 +102,7 @@ func newSim() *cobra.Command {
 		flags                 simulatorFlags
 		config                machine.Config
 		variant               physics.Variant
+		tier                  physics.TierChoice
 		indexes, profileNames [larkspur.PoolCount]string
 	)
 	cmd := &cobra.Command{
@@ -117,6 +124,9 @@ func newSim() *cobra.Command {
 			}
 			config.Physics, err = simulatedEngines(profileNames, variant)
 			if err != nil {
+				return err
+			}
+			if config.Tier, err = chooseTier(tier, &config.PrefixCache, cmd); err != nil {
 				return err
 			}
 			return flags.serve(cmd.Context(), func(n *node.Node, log *record.Writer) (func(context.Context), error) {
@@ -149,6 +159,7 @@ func newSim() *cobra.Command {
 		"send an answer's tokens in chunks at least this far apart, to save CPU")
 	cmd.Flags().StringSliceVar(&config.Adapters, "adapters", nil, "names of LoRA adapters that every engine has loaded")
 	cmd.Flags().BoolVar(&config.PrefixCache, "prefix-cache", false, "skip the prefill of prompt prefixes that are still in KV memory")
+	cmd.Flags().StringVar(&tier.CacheTier, "cache-tier", physics.NoTier, cacheTierHelp+", through --meter")
 	cmd.Flags().BoolVar(&config.DropsReasoning, "drops-reasoning", false, "use a chat template that cannot continue reasoning")
 	cmd.Flags().BoolVar(&config.NewTurn, "new-turn", false, "start a new turn when asked to continue a message, as vLLM does for gpt-oss")
 	cmd.Flags().BoolVar(&config.AdaptersAfterModel, "adapters-after-model", false, "apply an adapter only for base:adapter, as SGLang does")
@@ -159,6 +170,17 @@ func newSim() *cobra.Command {
 	cmd.Flags().Float64Var(&variant.LingerW, "linger-w", 0, "what an emptied accelerator draws over idle")
 	cmd.Flags().Float64Var(&variant.LingerS, "linger-s", 0, "for how many seconds it does so")
 	return cmd
+}
+
+const cacheTierHelp = "keep prefix caches in hosts' memory too: none, host (each machine's own) or shared (any machine's)"
+
+// chooseTier checks --cache-tier. A tier turns the prefix cache on, unless --prefix-cache says otherwise.
+func chooseTier(choice physics.TierChoice, prefixCache *bool, cmd *cobra.Command) (*physics.Tier, error) {
+	setIf(choice.Tier() != nil && !cmd.Flags().Changed("prefix-cache"), prefixCache, true)
+	if err := choice.Check(*prefixCache); err != nil {
+		return nil, fmt.Errorf("--%s", strings.ReplaceAll(err.Error(), "_", "-"))
+	}
+	return choice.Tier(), nil
 }
 
 // simulatedEngines are Larkspur's, or twins of the profiles named, with the variant's changes.

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/lab/local"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
 func newUp() *cobra.Command {
@@ -70,6 +71,7 @@ commands and credentials, and with its old size unless flags give another.`,
 	flags.IntVar(&options.Fleet.Routers, "routers", 2, "routers")
 	flags.IntVar(&options.Fleet.Machines, "machines", 4, "machines that the instances are dealt to")
 	flags.BoolVar(&options.Engines.PrefixCache, "prefix-cache", false, "give the engines prefix caches, and so conversations a home (default: only with --prefill)")
+	flags.StringVar(&options.Engines.CacheTier, "cache-tier", physics.NoTier, cacheTierHelp)
 	flags.Float64Var(&options.ClockScale, "clock-scale", 1, "simulated seconds per real second")
 	flags.Float64Var(&commitmentKW, "commitment-kw", 0, "the firm cut to keep on offer (default: all it can be if ready, and none if save)")
 	flags.StringVar(&betweenCuts, "between-cuts", string(fleet.Ready), "ready keeps power on so that cuts are fast and deep; save packs work")
@@ -102,6 +104,9 @@ func sizeCluster(cmd *cobra.Command, options *local.Options) error {
 		return fmt.Errorf("--%w", err)
 	}
 	setIf(!given("prefix-cache"), &options.Engines.PrefixCache, size.Prefill > 0)
+	if _, err := chooseTier(options.Engines.TierChoice, &options.Engines.PrefixCache, cmd); err != nil {
+		return err
+	}
 	setIf(!given("machines"), &size.Machines, min(size.Machines, size.MostMachines()))
 	return cmp.Or(
 		flagWithin("large", size.Large, 0, scenario.MaxInstances),

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"os"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/ebbgate/ebbgate/internal/lab/local"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 )
 
 // host is what fails together: a router, a controller, or a gate with its
@@ -23,6 +25,9 @@ type host struct {
 	kills, stops, pauses int
 	wrongBy              time.Duration
 	engineFaults         []*engineFault
+	// tierFaults are those in force on its part of the cache tier. tierUntold is set while the simulator may have other ones.
+	tierFaults []*scenario.Event
+	tierUntold bool
 }
 
 func (h *host) each(act func(*local.Process)) {
@@ -80,7 +85,7 @@ func (h *host) revive(ctx context.Context) error {
 		if err := h.sim.Start(); err != nil {
 			return err
 		}
-		if err := h.applyEngineFaults(ctx); err != nil {
+		if err := errors.Join(h.applyEngineFaults(ctx), h.applyTierFaults(ctx)); err != nil {
 			return err
 		}
 	}

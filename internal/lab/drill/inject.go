@@ -42,9 +42,6 @@ func newInjector(d *drill) *injector {
 
 // checkInjectable refuses the faults that a drill on one machine has no way to cause.
 func checkInjectable(s *scenario.Scenario) error {
-	if s.Engines.Tier() != nil {
-		return errors.New("engines.cache_tier: needs --virtual")
-	}
 	for _, event := range s.Events {
 		if event.Outside {
 			return fmt.Errorf("the %s at %g s comes from outside, which needs --hosts or --virtual", event.Kind(), event.AtS)
@@ -120,16 +117,26 @@ func (in *injector) play(ctx context.Context, i int) error {
 func (in *injector) strike(ctx context.Context, i, leader int) (undo, error) {
 	event, nodes := &in.Events[i], in.struck(i, leader)
 	if event.Kind().OnLinks() {
-		return in.breakLinks(event, nodes, in.Peers(i, leader)), nil
+		heal := in.breakLinks(event, nodes, in.Peers(i, leader))
+		if !event.CutsOff() || in.Engines.Tier() == nil {
+			return heal, nil
+		}
+		rejoin, err := eachNode(nodes, func(node scenario.Node) (undo, error) { return in.hostOf(node).breakTier(ctx, event) })
+		return func() error { return errors.Join(rejoin(), heal()) }, err
 	}
 	if event.Kind() == scenario.Meter || event.Kind() == scenario.OtherLoad {
 		return in.meter.add(ctx, event)
 	}
+	return eachNode(nodes, func(node scenario.Node) (undo, error) { return in.strikeNode(ctx, i, node) })
+}
+
+// eachNode strikes all the nodes at once, and so does its undo.
+func eachNode(nodes []scenario.Node, strike func(scenario.Node) (undo, error)) (undo, error) {
 	undos := make([]undo, len(nodes))
 	var striking errgroup.Group
 	for n, node := range nodes {
 		striking.Go(func() (err error) {
-			undos[n], err = in.strikeNode(ctx, i, node)
+			undos[n], err = strike(node)
 			return err
 		})
 	}
@@ -148,6 +155,8 @@ func (in *injector) strikeNode(ctx context.Context, i int, node scenario.Node) (
 		return on.breakEngines(ctx, engineFault{event: event, instances: record.InstancesOf(in.Fleet, node)})
 	}
 	switch event.Kind() {
+	case scenario.SlowTier, scenario.LoseTier:
+		return on.breakTier(ctx, event)
 	case scenario.Pause:
 		return on.pause(ctx), nil
 	case scenario.Stop:

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/machine"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/meter"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/tier"
 )
 
 // engineFault kills, hangs or slows some of a machine's engines.
@@ -69,6 +70,41 @@ func (f *engineFault) order() machine.Fault {
 	default:
 		return machine.Fault{Kind: machine.Slow, Factor: f.event.Factor}
 	}
+}
+
+// breakTier adds an event to the condition of a machine's part of the cache tier. It does nothing to another node, or to one that runs elsewhere.
+func (h *host) breakTier(ctx context.Context, event *scenario.Event) (undo, error) {
+	if h == nil || h.sim == nil {
+		return func() error { return nil }, nil
+	}
+	change := func(edit func()) error {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		edit()
+		if h.tierUntold = true; h.kills > 0 || h.pauses > 0 {
+			return nil // revive will apply it
+		}
+		return h.applyTierFaults(ctx)
+	}
+	remove := func() {
+		h.tierFaults = slices.DeleteFunc(h.tierFaults, func(e *scenario.Event) bool { return e == event })
+	}
+	return func() error { return change(remove) }, change(func() { h.tierFaults = append(h.tierFaults, event) })
+}
+
+func (h *host) applyTierFaults(ctx context.Context) error {
+	if !h.tierUntold && len(h.tierFaults) == 0 {
+		return nil
+	}
+	var condition tier.Condition
+	for _, event := range h.tierFaults {
+		condition = event.OnTier(condition)
+	}
+	if err := h.sim.WaitHealthy(ctx); err != nil {
+		return err
+	}
+	h.tierUntold = false
+	return machine.SetTier(ctx, h.sim.URL, condition)
 }
 
 // meterFaults shows the meter what is in force.

@@ -195,6 +195,10 @@ func (l *layout) addMeter() {
 	l.Meter.flag("machines", l.options.Fleet.Machines)
 	l.Meter.flag("host-factor", cmp.Or(l.options.Facility.HostFactor, 1))
 	l.Meter.flag("cooling-factor", cmp.Or(l.options.Facility.CoolingFactor, 1))
+	if tier := l.options.Engines.Tier(); tier != nil {
+		l.Meter.flag("tier-link-ms", tier.LinkMs)
+		l.Meter.args = append(l.Meter.args, fmt.Sprint("--tier-duplex=", tier.Duplex))
+	}
 	for _, declared := range l.options.Feeds {
 		feed := meter.Feed{Name: declared.Name}
 		for index := declared.Machines.First; index < declared.Machines.End; index++ {
@@ -269,6 +273,9 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 	sim.flag("prefill-tokens-per-step", engines.PrefillTokensPerStep)
 	if group := l.options.Fleet.Group; group > 1 {
 		sim.args = append(sim.args, fmt.Sprint("--group=", group), fmt.Sprint("--picks-rank=", engines.PicksRank))
+	}
+	if engines.Tier() != nil {
+		sim.flag("cache-tier", engines.CacheTier)
 	}
 	sim.flag("linger-w", engines.LingerW)
 	sim.flag("linger-s", engines.LingerS)

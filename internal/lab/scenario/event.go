@@ -207,8 +207,13 @@ func (e *Event) OnTier(c tier.Condition) tier.Condition {
 	if len(e.SlowTier) > 0 {
 		c.Slowdown = cmp.Or(c.Slowdown, 1) * e.Factor
 	}
-	c.Gone = c.Gone || len(e.LoseTier) > 0
+	c.Gone, c.CutOff = c.Gone || len(e.LoseTier) > 0, c.CutOff || e.CutsOff()
 	return c
+}
+
+// CutsOff reports whether the event parts its targets from all other nodes.
+func (e *Event) CutsOff() bool {
+	return len(e.Isolate) > 0 && (e.From == nil || slices.Contains(e.From, "all"))
 }
 
 // files points at the path of each file that the event names.

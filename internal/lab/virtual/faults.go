@@ -156,7 +156,7 @@ func (w *world) changeNode(f *fault, n scenario.Node, step int) {
 		process.silentFromS = w.nowS
 	}
 	switch {
-	case f.kind == scenario.Isolate && (f.From == nil || slices.Contains(f.From, "all")):
+	case f.CutsOff():
 		process.cutOff += step
 	case f.kind.OnLinks() || f.kind.OnTier() || f.kind == scenario.Slow:
 	case f.kind == scenario.Skew:

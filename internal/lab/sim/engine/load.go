@@ -121,6 +121,16 @@ func (e *Engine) Loaded(nowS float64, r *Request, tokens int) {
 	e.replan()
 }
 
+// Loading counts the waiting requests whose loads are queued or under way.
+func (e *Engine) Loading() (count int) {
+	for r := e.waiting.front; r != nil; r = r.next {
+		if r.load == loading {
+			count++
+		}
+	}
+	return count
+}
+
 // LoadsChanged tells the engine that its tier's LoadsW has changed.
 func (e *Engine) LoadsChanged(nowS float64) {
 	e.AdvanceTo(nowS)

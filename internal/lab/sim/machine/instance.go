@@ -62,13 +62,15 @@ type instance struct {
 
 // tokenCounts are an engine's counters. They include tokens that no stream has shown.
 // A prompt is in queried from its start, and in prompt from its first token.
-type tokenCounts struct{ queried, prompt, generated int }
+// Of the prompts that have had their first token, cached were in KV memory and loaded came from the tier.
+type tokenCounts struct{ queried, prompt, cached, loaded, generated int }
 
 func (c *tokenCounts) add(j *job) {
 	for n := range j.sequences {
 		request := &j.sequences[n].request
 		if c.queried += request.PromptTokens; request.Tokens() > 0 {
 			c.prompt += request.PromptTokens
+			c.cached, c.loaded = c.cached+request.CachedTokens-request.LoadedTokens, c.loaded+request.LoadedTokens
 			c.generated += request.Tokens()
 		}
 	}
@@ -238,8 +240,9 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 			}
 		}
 		i.past[j.rank].add(j)
+		signal(i.nudge) // a load that was given up may have kept another request waiting
 		if step == record.End {
-			line.CachedTokens = j.sequences[0].request.CachedTokens
+			line.CachedTokens, line.LoadedTokens = j.sequences[0].request.CachedTokens, j.sequences[0].request.LoadedTokens
 		}
 		i.log(nowS, a, j, line)
 	})

@@ -22,6 +22,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/sim/knobs"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/meter"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/tierlink"
 )
 
 const meterRetryPeriod = 100 * time.Millisecond
@@ -42,6 +43,8 @@ type Config struct {
 	// Error puts every engine further off its kind.
 	Error       engine.Error
 	PrefixCache bool
+	// Tier, if set, keeps the prefix caches' blocks in hosts' memory too. A shared one is that of the facility at MeterURL.
+	Tier *physics.Tier
 	// Adapters are LoRA adapters that every engine has loaded. They change an answer's letter, and no physics.
 	Adapters []string
 	Habits
@@ -66,6 +69,8 @@ type Machine struct {
 	*http.ServeMux
 	config    Config
 	instances []*instance
+	// tier is nil if the machine has none.
+	tier tierlink.Link
 }
 
 // InstanceURL is the base URL of one engine on the machine at base.
@@ -111,6 +116,9 @@ func New(config Config) (*Machine, error) {
 	if len(m.instances) == 0 {
 		return nil, errors.New("the machine has no engines")
 	}
+	if err := m.connectToTier(); err != nil {
+		return nil, err
+	}
 	m.Handle("GET /metrics", metricsHandler(m.Accelerators()))
 	m.Handle("POST /fault", faultHandler(m.instances...))
 	return m, nil
@@ -141,6 +149,9 @@ func (m *Machine) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, i := range m.instances {
 		group.Go(func() { i.run(ctx) })
+	}
+	if m.tier != nil {
+		group.Go(func() { m.tier.Run(ctx) })
 	}
 	if m.config.MeterURL != "" {
 		group.Go(func() { m.pushPower(ctx) })

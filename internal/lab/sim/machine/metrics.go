@@ -22,6 +22,12 @@ var (
 	promptDesc      = prometheus.NewDesc("vllm:prompt_tokens_total", "Number of prefill tokens processed.", engineLabels, nil)
 	queriesDesc     = prometheus.NewDesc("vllm:prefix_cache_queries_total", "Prompt tokens looked up in the prefix cache.", engineLabels, nil)
 	generationDesc  = prometheus.NewDesc("vllm:generation_tokens_total", "Number of generation tokens processed.", engineLabels, nil)
+	hitsDesc        = prometheus.NewDesc("vllm:prefix_cache_hits_total", "Prompt tokens found in KV memory.", engineLabels, nil)
+	// Only an engine with a tier gives the next three.
+	tierQueriesDesc = prometheus.NewDesc("vllm:external_prefix_cache_queries_total", "Prompt tokens that KV memory lacked.", engineLabels, nil)
+	tierHitsDesc    = prometheus.NewDesc("vllm:external_prefix_cache_hits_total", "Prompt tokens loaded from the cache tier.", engineLabels, nil)
+	reasonsDesc     = prometheus.NewDesc("vllm:num_requests_waiting_by_reason", "Waiting requests: for capacity, or deferred by a load.",
+		[]string{"model_name", "engine", "reason"}, nil)
 	// Each simulated engine has accelerators of its own, as vLLM has by default.
 	cacheDesc = prometheus.NewDesc("vllm:cache_config_info", "The cache's settings.", nil, prometheus.Labels{"gpu_memory_utilization": "0.9"})
 
@@ -82,7 +88,10 @@ type engineGauges struct{ *instance }
 func (g engineGauges) Describe(out chan<- *prometheus.Desc) {
 	g.prompts.Describe(out)
 	g.answers.Describe(out)
-	for _, desc := range []*prometheus.Desc{runningDesc, waitingDesc, kvDesc, preemptionsDesc, promptDesc, queriesDesc, generationDesc, cacheDesc} {
+	for _, desc := range []*prometheus.Desc{
+		runningDesc, waitingDesc, kvDesc, preemptionsDesc, promptDesc, queriesDesc, generationDesc, cacheDesc,
+		hitsDesc, tierQueriesDesc, tierHitsDesc, reasonsDesc,
+	} {
 		out <- desc
 	}
 }
@@ -99,16 +108,17 @@ func (g engineGauges) Collect(out chan<- prometheus.Metric) {
 func (g engineGauges) collectRank(out chan<- prometheus.Metric, rank int) {
 	var stats engine.Stats
 	var tokens tokenCounts
+	var loading int
 	g.with(func(float64) {
-		stats, tokens = g.ranks[rank].Stats(), g.past[rank]
+		stats, tokens, loading = g.ranks[rank].Stats(), g.past[rank], g.ranks[rank].Loading()
 		for _, j := range g.jobs {
 			if j.rank == rank {
 				tokens.add(j)
 			}
 		}
 	})
-	emit := func(desc *prometheus.Desc, kind prometheus.ValueType, value float64) {
-		out <- prometheus.MustNewConstMetric(desc, kind, value, g.physics.Name, strconv.Itoa(rank))
+	emit := func(desc *prometheus.Desc, kind prometheus.ValueType, value float64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, kind, value, append([]string{g.physics.Name, strconv.Itoa(rank)}, labels...)...)
 	}
 	emit(runningDesc, prometheus.GaugeValue, float64(stats.Running))
 	emit(waitingDesc, prometheus.GaugeValue, float64(stats.Waiting))
@@ -117,4 +127,11 @@ func (g engineGauges) collectRank(out chan<- prometheus.Metric, rank int) {
 	emit(promptDesc, prometheus.CounterValue, float64(tokens.prompt))
 	emit(queriesDesc, prometheus.CounterValue, float64(tokens.queried))
 	emit(generationDesc, prometheus.CounterValue, float64(tokens.generated))
+	emit(hitsDesc, prometheus.CounterValue, float64(tokens.cached))
+	if g.config.Tier != nil {
+		emit(tierQueriesDesc, prometheus.CounterValue, float64(tokens.prompt-tokens.cached))
+		emit(tierHitsDesc, prometheus.CounterValue, float64(tokens.loaded))
+		emit(reasonsDesc, prometheus.GaugeValue, float64(stats.Waiting-loading), "capacity")
+		emit(reasonsDesc, prometheus.GaugeValue, float64(loading), "deferred")
+	}
 }

@@ -1,6 +1,7 @@
 // Package meter is the simulated facility's server. Machines push the true
 // power of their accelerators to it; it adds hosts and cooling, serves the
 // imperfect meter that Ebbgate reads, and records true power for the scorer.
+// It also keeps the cache tier that machines share.
 package meter
 
 import (
@@ -16,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/tierlink"
 )
 
 // Config describes a facility.
@@ -26,6 +28,8 @@ type Config struct {
 	// Machines is how many must have joined before there is a reading.
 	Machines int
 	Feeds    []Feed
+	// Tier, if set, is a cache tier for machines to share.
+	Tier *physics.Tier
 	// Record, if set, gets true power every facility.SampleS.
 	Record func(record.Power)
 }
@@ -34,6 +38,7 @@ type Config struct {
 type Meter struct {
 	*http.ServeMux
 	config Config
+	tier   *tierlink.Server
 
 	mu         sync.Mutex
 	machines   map[string]*machine
@@ -61,6 +66,10 @@ func New(config Config) *Meter {
 	}
 	m.buildFeedMeters()
 	m.routes()
+	if config.Tier != nil {
+		m.tier = tierlink.NewServer(*config.Tier, config.Clock)
+		m.Handle("GET /"+tierlink.Path, m.tier)
+	}
 	return m
 }
 
@@ -81,6 +90,11 @@ func (m *Meter) ready() error {
 // Run samples true power until ctx ends. Machines sample at multiples of
 // facility.SampleS, and the meter sums half a period later, when those have arrived.
 func (m *Meter) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	if m.tier != nil {
+		tasks.Go(func() { m.tier.Run(ctx) })
+	}
 	for tick := nextTick(m.config.Clock); ; tick++ {
 		atS := tick * facility.SampleS
 		if !m.config.Clock.Sleep(ctx, atS+facility.SampleS/2-m.config.Clock.NowS()) {

@@ -23,6 +23,8 @@ type Connector struct {
 	Machine, Instance int
 	Pool              larkspur.Pool
 	LoadW             float64
+	// Chunk, if over 1, is how many of the engine's blocks make one of the tier's. It keeps the tier small where names are hashes.
+	Chunk int
 
 	loads map[*engine.Request]*attempt
 }
@@ -33,14 +35,22 @@ type attempt struct {
 }
 
 func (c *Connector) context(r *engine.Request, tokens int) Context {
-	return NewContext(c.Pool, r.Blocks[:min(len(r.Blocks), tokens/r.BlockTokens)], r.BlockTokens)
+	names, chunk := r.Blocks[:min(len(r.Blocks), tokens/r.BlockTokens)], max(c.Chunk, 1)
+	if chunk > 1 {
+		lastOfEach := make([]uint64, len(names)/chunk)
+		for i := range lastOfEach {
+			lastOfEach[i] = names[(i+1)*chunk-1]
+		}
+		names = lastOfEach
+	}
+	return NewContext(c.Pool, names, chunk*r.BlockTokens)
 }
 
 // Load implements engine.Tier.
 func (c *Connector) Load(atS float64, r *engine.Request, haveTokens, wantTokens int) bool {
 	a := &attempt{Load: Load{Machine: c.Machine, Instance: c.Instance, Context: c.context(r, wantTokens), HaveTokens: haveTokens}}
 	a.Tell = func(atS float64, p Progress) { c.Change(func() { c.progress(atS, r, a, p) }) }
-	if !c.Service.Start(atS, &a.Load) {
+	if len(a.Context.Spans) == 0 || !c.Service.Start(atS, &a.Load) {
 		return false
 	}
 	if c.loads == nil {
@@ -81,6 +91,10 @@ func (c *Connector) Cancel(atS float64, r *engine.Request) {
 
 // Write implements engine.Tier.
 func (c *Connector) Write(r *engine.Request, fromTokens, toTokens int) {
-	nameless := toTokens/r.BlockTokens - max(fromTokens/r.BlockTokens, len(r.Blocks))
-	c.Service.Write(c.Machine, c.context(r, toTokens), max(nameless, 0)*r.BlockTokens)
+	named := c.context(r, toTokens)
+	size := named.BlockTokens
+	nameless := max(toTokens/size-max(fromTokens/size, named.blocksBefore(len(named.Spans))), 0)
+	if nameless+len(named.Spans) > 0 {
+		c.Service.Write(c.Machine, named, nameless*size)
+	}
 }

@@ -1,6 +1,11 @@
 package tier
 
-import "github.com/ebbgate/ebbgate/internal/lab/larkspur"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
+)
 
 // Context is the start of a request's text, as whole blocks.
 type Context struct {
@@ -30,6 +35,17 @@ func NewContext(pool larkspur.Pool, names []uint64, blockTokens int) Context {
 		}
 	}
 	return c
+}
+
+// Validate checks a context that came from outside, and a count of tokens that came with it.
+func (c *Context) Validate(tokens int) error {
+	const mostTokens = 100_000_000
+	outside := func(n, least int) bool { return n < least || n > mostTokens }
+	if outside(tokens, 0) || outside(c.BlockTokens, 1) || slices.ContainsFunc(c.Spans, func(s Span) bool { return outside(s.Blocks, 1) }) ||
+		c.blocksBefore(len(c.Spans)) > mostTokens/c.BlockTokens {
+		return fmt.Errorf("a context's blocks and spans must not be empty, and it may have at most %d tokens", mostTokens)
+	}
+	return nil
 }
 
 func (c *Context) blocksBefore(span int) (blocks int) {

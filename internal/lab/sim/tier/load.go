@@ -72,7 +72,7 @@ func (s *Store) copyIn(l *Load) bool {
 		return false
 	}
 	s.Write(l.Machine, l.Context.first(blocks), 0)
-	h := &s.hosts[l.Machine]
+	h := s.hosts[l.Machine]
 	if h.instances == nil {
 		h.instances = map[int]*lane{}
 	}

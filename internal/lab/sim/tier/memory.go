@@ -46,10 +46,6 @@ type piece struct {
 
 func (p *piece) blocks() int { return int(p.bytes / p.blockBytes) }
 
-func newMemories(capacityBytes int64, machines int) memories {
-	return memories{capacityBytes: capacityBytes, machines: make([]memory, machines), pieces: make([]piece, 1), holders: map[uint64]pieceID{}}
-}
-
 // heldOf counts a machine's blocks of one span.
 func (ms *memories) heldOf(machine int, s Span) (blocks int) {
 	for blocks < s.Blocks {

@@ -7,6 +7,7 @@
 package tier
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -19,7 +20,7 @@ import (
 type Store struct {
 	truth physics.Tier
 	memories
-	hosts []host
+	hosts []*host
 	hops
 }
 
@@ -41,11 +42,30 @@ type Condition struct {
 	Slowdown float64 `json:"slowdown,omitempty"`
 }
 
+// Validate checks a condition that came from outside.
+func (c *Condition) Validate() error {
+	const leastSlowdown, mostSlowdown = 0.001, 1e9
+	if c.Slowdown != 0 && (c.Slowdown < leastSlowdown || c.Slowdown > mostSlowdown) {
+		return fmt.Errorf("slowdown: is %v, but must be from %v to %v", c.Slowdown, leastSlowdown, mostSlowdown)
+	}
+	return nil
+}
+
 func (c *Condition) reachable() bool { return !c.Gone && !c.CutOff }
 
 // NewStore returns the empty tier of so many machines.
 func NewStore(truth physics.Tier, machines int) *Store {
-	return &Store{truth: truth, memories: newMemories(truth.MachineBytes, machines), hosts: make([]host, machines)}
+	s := &Store{truth: truth, memories: memories{capacityBytes: truth.MachineBytes, pieces: make([]piece, 1), holders: map[uint64]pieceID{}}}
+	for range machines {
+		s.AddMachine()
+	}
+	return s
+}
+
+// AddMachine returns the number of a new, empty one.
+func (s *Store) AddMachine() int {
+	s.machines, s.hosts = append(s.machines, memory{}), append(s.hosts, &host{})
+	return len(s.hosts) - 1
 }
 
 // Write keeps a context on a machine, with so many tokens after it that have no names.
@@ -111,7 +131,7 @@ func (s *Store) sender(machine int) *lane {
 
 // Set changes a machine's condition. Each hop that can no longer end is given up, and its load goes on with whatever it can still find.
 func (s *Store) Set(nowS float64, machine int, c Condition) {
-	h := &s.hosts[machine]
+	h := s.hosts[machine]
 	if h.Condition == c {
 		return
 	}
