@@ -38,11 +38,12 @@ const (
 	ChangeTraffic Kind = "traffic"
 	Surge         Kind = "surge"
 	SendBurst     Kind = "burst"
+	OnAgents      Kind = "agents"
 )
 
 // IsFault reports whether the kind breaks something, and is not a command or a change of traffic.
 func (k Kind) IsFault() bool {
-	return !slices.Contains([]Kind{Nothing, Curtail, Release, ChangeTraffic, Surge, SendBurst}, k)
+	return !slices.Contains([]Kind{Nothing, Curtail, Release, ChangeTraffic, Surge, SendBurst, OnAgents}, k)
 }
 
 // OnLinks reports whether the kind acts on the links between nodes.
@@ -106,11 +107,12 @@ type Event struct {
 	// OtherLoadKW is a real load that comes on behind the meter.
 	OtherLoadKW float64 `yaml:"other_load_kw,omitempty"`
 
-	// Traffic, Surge and Burst are applied by package traffic; drivers skip them.
+	// Traffic, Surge, Burst and Agents are applied by package traffic; drivers skip them.
 	Traffic *TrafficChange `yaml:"traffic,omitempty"`
 	// Surge multiplies the arrival rate.
-	Surge float64 `yaml:"surge,omitempty"`
-	Burst *Burst  `yaml:"burst,omitempty"`
+	Surge  float64      `yaml:"surge,omitempty"`
+	Burst  *Burst       `yaml:"burst,omitempty"`
+	Agents *AgentsEvent `yaml:"agents,omitempty"`
 
 	// Outside is set if someone else injects the fault, into whole hosts, and a drill only records it. Such a kill is a loss
 	// of power, which closes no connection. Virtual time plays it like any other.
@@ -177,6 +179,7 @@ func (e *Event) actions() []action {
 	add(ChangeTraffic, e.Traffic != nil)
 	add(Surge, e.Surge != 0)
 	add(SendBurst, e.Burst != nil)
+	add(OnAgents, e.Agents != nil)
 	return all
 }
 
@@ -238,7 +241,7 @@ func (e *Event) validateApartFromTargets(s *Scenario) error {
 	switch {
 	case len(actions) == 0:
 		return errors.New("does nothing: give one of curtail, release, kill, stop, pause, wipe, restore, " +
-			"isolate, delay, loss, cap, skew, slow, slow_disk, slow_tier, lose_tier, meter, other_load_kw, traffic, surge, burst")
+			"isolate, delay, loss, cap, skew, slow, slow_disk, slow_tier, lose_tier, meter, other_load_kw, traffic, surge, burst, agents")
 	case len(actions) > 1:
 		return fmt.Errorf("has both %s and %s: write one event for each", actions[0].kind, actions[1].kind)
 	}
@@ -281,6 +284,9 @@ func (e *Event) validateValues(s *Scenario, kind Kind) error {
 	if s.Traffic == nil && (kind == ChangeTraffic || kind == Surge) {
 		return fmt.Errorf("%s: cannot change a trace", kind)
 	}
+	if s.Traffic != nil && s.Traffic.Agents != nil && (kind == ChangeTraffic || kind == Surge) {
+		return fmt.Errorf("%s: cannot change agents, whose rate follows from their turns: start more with an agents event", kind)
+	}
 	if kind.OnTier() && s.Engines.Tier() == nil {
 		return fmt.Errorf("%s: needs engines.cache_tier", kind)
 	}
@@ -311,6 +317,8 @@ func (e *Event) validateValues(s *Scenario, kind Kind) error {
 			return errors.New("traffic: can change only the rate of clients: use a burst")
 		}
 		return prefixed("traffic.", e.Traffic.validate())
+	case OnAgents:
+		return e.Agents.validate(s.Traffic)
 	case SendBurst:
 		return prefixed("burst.", e.Burst.validate())
 	case Surge:

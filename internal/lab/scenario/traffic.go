@@ -32,6 +32,7 @@ type Traffic struct {
 	RouterSkew float64   `yaml:"router_skew,omitempty"`
 	Drift      *Drift    `yaml:"drift,omitempty"`
 	Sessions   *Sessions `yaml:"sessions,omitempty"`
+	Agents     *Agents   `yaml:"agents,omitempty"`
 	Keys       *Keys     `yaml:"keys,omitempty"`
 	// BytesPerToken is the size of prompts' text. Ebbgate's first estimate is 4, which is also the default.
 	BytesPerToken float64    `yaml:"bytes_per_token,omitempty"`
@@ -195,7 +196,7 @@ func (t *Traffic) validate() error {
 	err := cmp.Or(within("rate", t.Rate, 1e-6, MaxRate), t.Mix.validate(),
 		within("max_tokens", t.MaxTokens, 0, MaxTokens), within("router_skew", t.RouterSkew, 0, 10),
 		within("bytes_per_token", cmp.Or(t.BytesPerToken, 4), 0.1, MaxBytesPerToken), within("reasoning_share", t.ReasoningShare, 0, 1),
-		t.validateClients(), t.validateKeySettings(), prefixed("system_prompts.", t.SystemPrompts.validate()))
+		t.validateClients(), t.validateAgents(), t.validateKeySettings(), prefixed("system_prompts.", t.SystemPrompts.validate()))
 	if c := t.ToolCalls; c != nil {
 		err = cmp.Or(err, within("tool_calls.share", c.Share, 0, 1), within("tool_calls.tokens", c.Tokens, 1, MaxTokens))
 	}
@@ -248,7 +249,7 @@ func (s *Scenario) validateExtraTraffic() error {
 	for i := range s.ExtraTraffic {
 		extra := &s.ExtraTraffic[i]
 		err := extra.validate()
-		taken := slices.ContainsFunc(s.generated(), func(other *Traffic) bool { return other != extra && other.Name == extra.Name })
+		taken := slices.ContainsFunc(s.Generated(), func(other *Traffic) bool { return other != extra && other.Name == extra.Name })
 		if extra.Name == "" || taken {
 			err = errors.New("name: give one that no other traffic has")
 		}

@@ -40,6 +40,8 @@ func newTenants(s *scenario.Scenario) (*tenants, error) {
 
 func generate(s *scenario.Scenario) (source, error) {
 	switch clients := s.Traffic.Clients; {
+	case s.Traffic.Agents != nil:
+		return newAgents(s), nil
 	case clients == nil:
 		return newGenerator(s)
 	case clients.Hour == nil:

@@ -62,6 +62,9 @@ func Open(s *scenario.Scenario) (*Stream, error) {
 	if file, ok := stream.main.(*trace); ok {
 		stream.mayPause = file.mayPause
 	}
+	for _, t := range s.Generated() {
+		stream.mayPause = stream.mayPause || t.Agents != nil && t.Agents.ClosedLoop
+	}
 	if s.Location > 0 {
 		stream.count, stream.sessionPrefix = s.Location*IndexesPerSite, s.Locations[s.Location].Name+"/"
 	}
