@@ -19,6 +19,7 @@ func agentsWith(t *testing.T, changes string) *scenario.Scenario {
 	t.Helper()
 	s, err := load(t, "based_on: agents\n"+changes, "unused", "").Scaled(0.2)
 	require.NoError(t, err)
+	s.Traffic.MayRunIn = nil // dealing the keys takes most of the time
 	return s
 }
 

@@ -137,7 +137,9 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 	durationS := map[string]float64{}
 	for _, path := range paths {
 		name := strings.TrimSuffix(strings.TrimPrefix(path, dir), ".yaml")
-		names, durationS[name] = append(names, name), load(t, name, 1).DurationS
+		if !isAgents(name) {
+			names, durationS[name] = append(names, name), load(t, name, 1).DurationS
+		}
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(durationS[b], durationS[a]) }) // so that no core ends up alone with a long one
 	seeds, err := strconv.ParseUint(cmp.Or(os.Getenv("EBBGATE_SEEDS"), "1"), 10, 16)

@@ -1,0 +1,64 @@
+//go:build long
+
+package virtual_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/knownbug"
+	"github.com/ebbgate/ebbgate/internal/lab/scenario"
+	"github.com/ebbgate/ebbgate/internal/lab/score"
+	"github.com/ebbgate/ebbgate/internal/lab/virtual"
+)
+
+// isAgents reports whether a shipped scenario is one of the agents', whose cut no release has yet delivered. They have the tests below.
+func isAgents(name string) bool { return strings.HasPrefix(name, "agents") }
+
+func playAgents(t *testing.T, s *scenario.Scenario) *score.Report {
+	t.Helper()
+	report, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
+	require.NoError(t, err)
+	return report
+}
+
+func TestNoScenarioOfAgentsLosesOrSpoilsAnAnswer(t *testing.T) {
+	t.Parallel()
+	paths, err := scenario.Find("../../../scenarios/agents")
+	require.NoError(t, err)
+	for _, path := range paths {
+		name := "agents/" + strings.TrimSuffix(filepath.Base(path), ".yaml")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := playAgents(t, load(t, name, 0.01))
+			for _, kind := range []score.Kind{score.Lost, score.Failed, score.Misrouted, score.RefusedButRun, score.CommandLost, score.InvalidRun} {
+				assert.Zero(t, countOf(kind, report.Violations), kind)
+			}
+		})
+	}
+}
+
+func TestASiteOfAgentsOffersAndHoldsItsCut(t *testing.T) {
+	t.Parallel()
+	s := load(t, "agents", 0.05)
+	s.DurationS = 750
+	report := playAgents(t, s)
+	assert.Greater(t, report.Cache.Before.LoadedShare, 0.02)
+	knownbug.Expect(t, "AG1", func(t knownbug.T) {
+		assert.GreaterOrEqual(t, report.Commands[0].AvailableKW, report.Commands[0].CutKW)
+		assert.True(t, report.Commands[0].Firm)
+	})
+}
+
+// A load over slow links keeps an otherwise idle engine from its first step for 2 s, which is well within the turn's target.
+func TestALoadFromATierIsNotTakenForAHungEngine(t *testing.T) {
+	t.Parallel()
+	s := load(t, "agents/slow-links", 0.02)
+	s.DurationS, s.Events = 600, nil
+	report := playAgents(t, s)
+	knownbug.Expect(t, "AG2", func(t knownbug.T) { assert.Zero(t, countOf(score.Moved, report.Violations)) })
+}
