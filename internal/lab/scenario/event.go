@@ -38,11 +38,12 @@ const (
 	ChangeTraffic Kind = "traffic"
 	Surge         Kind = "surge"
 	SendBurst     Kind = "burst"
+	OnAgents      Kind = "agents"
 )
 
 // IsFault reports whether the kind breaks something, and is not a command or a change of traffic.
 func (k Kind) IsFault() bool {
-	return !slices.Contains([]Kind{Nothing, Curtail, Release, ChangeTraffic, Surge, SendBurst}, k)
+	return !slices.Contains([]Kind{Nothing, Curtail, Release, ChangeTraffic, Surge, SendBurst, OnAgents}, k)
 }
 
 // OnLinks reports whether the kind acts on the links between nodes.
@@ -106,11 +107,12 @@ type Event struct {
 	// OtherLoadKW is a real load that comes on behind the meter.
 	OtherLoadKW float64 `yaml:"other_load_kw,omitempty"`
 
-	// Traffic, Surge and Burst are applied by package traffic; drivers skip them.
+	// Traffic, Surge, Burst and Agents are applied by package traffic; drivers skip them.
 	Traffic *TrafficChange `yaml:"traffic,omitempty"`
 	// Surge multiplies the arrival rate.
-	Surge float64 `yaml:"surge,omitempty"`
-	Burst *Burst  `yaml:"burst,omitempty"`
+	Surge  float64      `yaml:"surge,omitempty"`
+	Burst  *Burst       `yaml:"burst,omitempty"`
+	Agents *AgentsEvent `yaml:"agents,omitempty"`
 
 	// Outside is set if someone else injects the fault, into whole hosts, and a drill only records it. Such a kill is a loss
 	// of power, which closes no connection. Virtual time plays it like any other.
@@ -125,6 +127,8 @@ type Event struct {
 
 	// BackAfterS undoes a fault or a surge. 0 is never.
 	BackAfterS float64 `yaml:"back_after_s,omitempty"`
+	// Times makes the fault come so many times in a row, each for BackAfterS. Complete replaces it with that many events.
+	Times int `yaml:"times,omitempty"`
 }
 
 // Command is a curtailment: a cut, or a ceiling.
@@ -177,6 +181,7 @@ func (e *Event) actions() []action {
 	add(ChangeTraffic, e.Traffic != nil)
 	add(Surge, e.Surge != 0)
 	add(SendBurst, e.Burst != nil)
+	add(OnAgents, e.Agents != nil)
 	return all
 }
 
@@ -207,8 +212,13 @@ func (e *Event) OnTier(c tier.Condition) tier.Condition {
 	if len(e.SlowTier) > 0 {
 		c.Slowdown = cmp.Or(c.Slowdown, 1) * e.Factor
 	}
-	c.Gone = c.Gone || len(e.LoseTier) > 0
+	c.Gone, c.CutOff = c.Gone || len(e.LoseTier) > 0, c.CutOff || e.CutsOff()
 	return c
+}
+
+// CutsOff reports whether the event parts its targets from all other nodes.
+func (e *Event) CutsOff() bool {
+	return len(e.Isolate) > 0 && (e.From == nil || slices.Contains(e.From, "all"))
 }
 
 // files points at the path of each file that the event names.
@@ -233,7 +243,7 @@ func (e *Event) validateApartFromTargets(s *Scenario) error {
 	switch {
 	case len(actions) == 0:
 		return errors.New("does nothing: give one of curtail, release, kill, stop, pause, wipe, restore, " +
-			"isolate, delay, loss, cap, skew, slow, slow_disk, slow_tier, lose_tier, meter, other_load_kw, traffic, surge, burst")
+			"isolate, delay, loss, cap, skew, slow, slow_disk, slow_tier, lose_tier, meter, other_load_kw, traffic, surge, burst, agents")
 	case len(actions) > 1:
 		return fmt.Errorf("has both %s and %s: write one event for each", actions[0].kind, actions[1].kind)
 	}
@@ -242,6 +252,7 @@ func (e *Event) validateApartFromTargets(s *Scenario) error {
 		within("at_s", e.AtS, 0, s.DurationS),
 		within("back_after_s", e.BackAfterS, 0, MaxDurationS),
 		e.validateStrayKeys(kind),
+		e.validateTimes(s.DurationS),
 		e.validateFeed(s),
 		e.validateValues(s, kind),
 	)
@@ -264,6 +275,7 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 		{"by_kw", e.ByKW != 0, kind == Meter},
 		{"outside", e.Outside, slices.Contains([]Kind{Kill, Pause, Isolate, Delay, Loss, SlowDisk}, kind)},
 		{"back_after_s", e.BackAfterS != 0, kind.IsFault() || kind == Surge},
+		{"times", e.Times != 0, kind.IsFault()},
 	} {
 		if key.set && !key.belongs {
 			return fmt.Errorf("%s: has no meaning for %s", key.name, kind)
@@ -275,6 +287,9 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 func (e *Event) validateValues(s *Scenario, kind Kind) error {
 	if s.Traffic == nil && (kind == ChangeTraffic || kind == Surge) {
 		return fmt.Errorf("%s: cannot change a trace", kind)
+	}
+	if s.Traffic != nil && s.Traffic.Agents != nil && (kind == ChangeTraffic || kind == Surge) {
+		return fmt.Errorf("%s: cannot change agents, whose rate follows from their turns: start more with an agents event", kind)
 	}
 	if kind.OnTier() && s.Engines.Tier() == nil {
 		return fmt.Errorf("%s: needs engines.cache_tier", kind)
@@ -306,6 +321,8 @@ func (e *Event) validateValues(s *Scenario, kind Kind) error {
 			return errors.New("traffic: can change only the rate of clients: use a burst")
 		}
 		return prefixed("traffic.", e.Traffic.validate())
+	case OnAgents:
+		return e.Agents.validate(s.Traffic)
 	case SendBurst:
 		return prefixed("burst.", e.Burst.validate())
 	case Surge:
