@@ -177,4 +177,3 @@ type JoinTerms struct {
 	GraceS float64
 	Reader uint64
 }
-
