@@ -76,6 +76,8 @@ type instance struct {
 	offers              offers
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights, firstWeights string
+	// marks is set if the revision in spec says that chat prompts are marked.
+	marks bool
 }
 
 func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) {
@@ -180,7 +182,7 @@ func (in *instance) tick() {
 // leavesToOthers reports whether another instance had better be asked. An engine whose list is slow keeps
 // the conversations that it has cached. It keeps all its work in a cut, since the instances that would wake may be as slow.
 func (in *instance) leavesToOthers(propose *attempt.Proposal, cutting bool) bool {
-	if in.awaitsProofs(propose) {
+	if in.awaitsProofs(propose) || in.awaitsIsolation() && !propose.LastResort {
 		return true
 	}
 	if in.engine.Listing().Took >= upstream.SlowListing && !propose.LastResort && !propose.Home && !cutting {
@@ -252,7 +254,7 @@ func (in *instance) propose(propose *attempt.Proposal, view *feed.View) (*run, a
 	reply.HandoverS = ticket.HandoverS()
 	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
-	r.kept.account = accountOf(propose)
+	r.kept.account, r.marked = accountOf(propose), in.marks
 	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))
 	if r.startS = ticket.StartS(); in.spec.Profile.NamedRanks() > 1 {
 		r.rank = new(ticket.Rank())

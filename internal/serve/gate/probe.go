@@ -200,7 +200,11 @@ func (in *instance) probed(identify, postponed bool, model upstream.Model, adapt
 func (in *instance) describe(model upstream.Model, adapters []string) (changed bool) {
 	in.engineContextTokens.Store(int64(model.ContextTokens))
 	limit := min(in.profile.ContextTokens, cmp.Or(model.ContextTokens, in.profile.ContextTokens))
-	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, in.running(model.Weights))
+	running := in.running(model.Weights)
+	if in.noteMarks(); in.marks {
+		running += markedSuffix
+	}
+	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, running)
 	changed = model.Name != in.spec.Model || revision != in.spec.Revision || limit != in.spec.Profile.ContextTokens
 	in.spec.Model, in.spec.Revision, in.spec.Profile.ContextTokens = model.Name, revision, limit
 	in.weights, in.adapters.listed = model.Weights, adapters

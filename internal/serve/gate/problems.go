@@ -32,8 +32,8 @@ type symptoms struct {
 	uncounted bool
 	// These are on the awake clock. Until then, a worker is taken to have no KV connector, and a decoder to make other prompts than its workers.
 	noConnectorUntilS, otherPromptUntilS float64
-	// Until noSaltUntilS, status says that the engine has rejected a cache salt.
-	noSaltUntilS float64
+	// isolationErr is why the last try of an isolation proof did not end it.
+	isolationErr error
 }
 
 func (s *symptoms) scraped(err error) {
@@ -99,9 +99,6 @@ func (in *instance) problems() (found []string) {
 	if in.transfersStall(in.gate.now()) {
 		found = append(found, "gets no prompts, since a fetch from it has stalled: restart it, or the decoder that waits, if that lasts")
 	}
-	if in.gate.Strain.AwakeS() < s.noSaltUntilS {
-		found = append(found, "rejects cache_salt, so API keys share its cached prompts: upgrade it, or turn off its prefix cache")
-	}
 	if in.engine.CacheOwnerUnknown() {
 		found = append(found, "reads every prompt whole, since its gate does not know whose prompts it has cached: restart the engine if it serves only one API key")
 	}
@@ -114,7 +111,7 @@ func (in *instance) problems() (found []string) {
 	if in.fetches.lost > 0 {
 		found = append(found, "takes no work: "+in.whyLost().Error())
 	}
-	return slices.Concat(found, in.fetches.problems(in.gate.Strain.AwakeS()), in.groupProblems(), in.adapterProblems())
+	return slices.Concat(found, in.isolationProblems(), in.fetches.problems(in.gate.Strain.AwakeS()), in.groupProblems(), in.adapterProblems())
 }
 
 func (in *instance) adapterProblems() (found []string) {

@@ -17,8 +17,8 @@ type proofs struct {
 	capTokens int
 	// holdsForStops and cachesPrompts are found with them too.
 	holdsForStops, cachesPrompts bool
-	// seamsKnown and adaptersKnown are set once there is nothing more to find.
-	seamsKnown, adaptersKnown bool
+	// These are set once there is nothing more to find. The engine's client keeps what was found of its isolation.
+	isolationKnown, seamsKnown, adaptersKnown bool
 	// adaptersTried were listed at the last try that showed nothing. It ended at adaptersTriedS, and the next is adaptersWaitS later.
 	adaptersTried                 []string
 	adaptersTriedS, adaptersWaitS float64
@@ -56,7 +56,8 @@ func (in *instance) cachesPrompts() bool {
 
 // prover runs an engine's proofs beside its probes, since on a slow engine they outlast one. Only probe uses it.
 type prover struct {
-	seams *upstream.SeamProof
+	isolation *upstream.IsolationProof
+	seams     *upstream.SeamProof
 	// result is that of the try under way, which stop ends. It is nil between tries.
 	result chan proofs
 	stop   context.CancelFunc
@@ -68,7 +69,7 @@ func (in *instance) forgetProofs(model string) {
 		in.prover.stop()
 	}
 	in.engine.ForgetChat()
-	in.prover = prover{seams: in.engine.SeamProof(model)}
+	in.prover = prover{isolation: in.engine.IsolationProof(model), seams: in.engine.SeamProof(model)}
 	in.callsAfterText.Store(false)
 	in.connector.Store(new(connectorProof))
 	// A run that was already accepted still needs its adapter's name.
@@ -110,12 +111,15 @@ func (in *instance) adopt(found proofs) {
 
 func (in *instance) startTry(known proofs, adapters []string) {
 	ctx, stop := in.gate.Strain.WithTimeout(in.gate.life, proofTryS)
-	seams, result := in.prover.seams, make(chan proofs, 1)
+	isolation, seams, result := in.prover.isolation, in.prover.seams, make(chan proofs, 1)
 	in.prover.result, in.prover.stop = result, stop
 	in.tries.Add(1)
 	go func() {
 		defer stop()
-		if !known.seamsKnown {
+		if !known.isolationKnown { // first, since clients' calls wait for it
+			known.isolationKnown = in.proveIsolation(ctx, isolation)
+		}
+		if known.isolationKnown && !known.seamsKnown {
 			in.proveSeams(ctx, &known, seams)
 		}
 		if len(adapters) > 0 {

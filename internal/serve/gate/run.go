@@ -41,8 +41,8 @@ type run struct {
 	// From the commit, fetch is set if a prefill worker is to read the prompt, and context if this is that worker's run.
 	fetch   *fetch
 	context *heldContext
-	// addedSalt is set if the request's cache salt is not its client's.
-	addedSalt bool
+	// marked is set if its revision marks chat prompts. The commit of another API's request clears it.
+	marked bool
 
 	mu sync.Mutex
 	// answer is nil until the commit.
@@ -79,11 +79,10 @@ func (r *run) keyed() bool { return r.key != attempt.Key{} }
 
 // start commits the run, if the reservation still stands. It returns the committing router's reader, and the work for the caller to do.
 func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader, work func()) {
-	request, rejection := commit.Endpoint.ParseAgain(commit.Body, commit.Summary)
+	request, rejection := r.parse(commit)
 	var answer *chat.Answer
 	var from chat.Progress
 	if rejection == nil {
-		r.addedSalt = request.ScopeNames(commit.Namespace)
 		answer, from, rejection = r.newAnswer(request, commit)
 	}
 	r.mu.Lock()
@@ -117,6 +116,7 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader
 	r.answer, r.keptBytes = answer, len(commit.Body)+len(commit.Text)
 	call := upstream.Call{Endpoint: commit.Endpoint, RequestID: commit.RequestID, Trace: commit.Trace, Body: answer.EngineBody()}
 	call.MaxReplyBytes, call.Rank = r.in.gate.memory.maxReplyBytes, r.rank
+	call.ForClient, call.Marked = true, r.marked
 	return rd, func() { r.work(ctx, call) }
 }
 
@@ -126,7 +126,9 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 		return nil, from, err
 	}
 	proved := r.in.proved.Load()
-	seam := proved.seams.For(request, from)
+	seams := proved.seams
+	seams.Tokenizer = r.usableTokenizer(seams.Tokenizer)
+	seam := seams.For(request, from)
 	capTokens := proved.capTokens
 	if request.MaxTokens > 0 && r.engine.LiftsOwnCap() {
 		capTokens = 0
@@ -140,7 +142,7 @@ func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.A
 		GrammarField: r.in.engine.GrammarField(), GivesUsage: r.in.engine.GivesUsage(),
 		SeamKnown: !proved.pending(), HoldsForStops: proved.holdsForStops, NamesNoStop: r.in.engine.NamesNoStop(),
 		Ignored: proved.seams.Ignored, CachesPrompts: from.Started() && r.in.cachesPrompts(), Tokenizes: r.in.engine.Tokenizes(),
-		Tokenizer: proved.seams.Tokenizer, CutsAtLastMatch: r.in.engine.CutsAtLastMatch(), PenalizesPrompt: r.in.engine.PenalizesPrompt(),
+		Tokenizer: seams.Tokenizer, CutsAtLastMatch: r.in.engine.CutsAtLastMatch(), PenalizesPrompt: r.in.engine.PenalizesPrompt(),
 	}, from)
 	return answer, from, err
 }
@@ -196,7 +198,7 @@ func (r *run) read(ctx context.Context, call upstream.Call) (events int, err err
 	var first []byte
 	p := &pump{run: r}
 	if _, generates := chat.EndpointAt(call.Path); r.fetch == nil || !generates {
-		p.stream, err = r.startCall(ctx, call)
+		p.stream, err = r.engine.Start(ctx, call)
 	} else {
 		p.stream, first, err = r.fetch.start(ctx, call)
 	}

@@ -75,6 +75,7 @@ func (r *run) readPrompt(asked *gatelink.Prefill) (chat.Handover, error) {
 	}
 	reply, err := r.engine.Reply(r.context.call, upstream.Call{
 		Endpoint: asked.Endpoint, RequestID: asked.CallID, SharedID: true, Trace: asked.Trace, Rank: r.rank, Body: chat.AskingForIDs(asked.Body),
+		ForClient: true, Marked: r.marked && asked.Endpoint == chat.Chat, // its decoder has its revision, and so marks as it does
 	})
 	if err != nil {
 		return chat.Handover{}, err

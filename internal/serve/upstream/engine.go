@@ -46,15 +46,19 @@ type server struct {
 	apiKey    string
 	transport *transport
 	// maker is the owned_by of its models, once Models has succeeded.
-	maker     atomic.Pointer[string]
-	runs      atomic.Uint64
-	lists     lists
-	setup     setup
-	cache     promptCache
-	condition condition
-	slots     slotLengths
+	maker      atomic.Pointer[string]
+	runs       atomic.Uint64
+	lists      lists
+	setup      setup
+	cache      promptCache
+	isolations isolations
+	busySlots  busySlots
+	condition  condition
+	slots      slotLengths
 	// adapterPaths are by name, as of the last success of Models.
 	adapterPaths atomic.Pointer[map[string]string]
+	// contextTokens is the base model's ContextTokens, as of the last success of Models.
+	contextTokens atomic.Int64
 	// tookChat is set once it has accepted a chat request of the gate's own.
 	tookChat atomic.Bool
 }
@@ -66,7 +70,9 @@ func New(baseURL, apiKey string) (*Engine, error) {
 		return nil, errors.New("write an engine's URL like http://127.0.0.1:8000")
 	}
 	base := strings.TrimSuffix(strings.TrimRight(baseURL, "/"), "/v1")
-	return &Engine{server: &server{base: base, apiKey: apiKey, transport: newTransport(parsed)}}, nil
+	shared := &server{base: base, apiKey: apiKey, transport: newTransport(parsed)}
+	shared.isolations.proved = make(chan struct{})
+	return &Engine{server: shared}, nil
 }
 
 // Close drops the idle connections.

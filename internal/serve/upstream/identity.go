@@ -126,6 +126,7 @@ func (e *Engine) Models(ctx context.Context) ([]Model, error) {
 		return nil, fmt.Errorf("GET /v1/models: %w", err)
 	}
 	e.maker.Store(&list.maker)
+	e.contextTokens.Store(int64(list.models[0].ContextTokens))
 	models, paths := slices.Clone(list.models), map[string]string{}
 	setup, err := e.readSetup(ctx, models[0].Name, mayHaveRestarted)
 	if err != nil {

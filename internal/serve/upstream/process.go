@@ -17,8 +17,8 @@ type Process struct {
 	// So it rises with each that is aborted midway, and falls with each whose logprobs are asked for. It means nothing unless CountsUnread is set.
 	UnreadTokens int64
 	CountsUnread bool
-	// KVTokens is the size of its KV memory over all ranks, or 0.
-	KVTokens int
+	// KVTokens is the size of its KV memory over all ranks, and BlockTokens the least that it caches. Either may be 0.
+	KVTokens, BlockTokens int
 	// CachesPrompts is set if it says that its prefix cache is on.
 	CachesPrompts bool
 }
@@ -38,7 +38,8 @@ func (e *Engine) Process(ctx context.Context) (process Process, err error) {
 		process.StartedUnix = cmp.Or(process.StartedUnix, int64(started.Value))
 	}
 	for _, cache := range samplesOf(page, "vllm:cache_config_info") {
-		process.KVTokens = number(cache.Labels["num_gpu_blocks"]) * number(cache.Labels["block_size"])
+		process.BlockTokens = number(cache.Labels["block_size"])
+		process.KVTokens = number(cache.Labels["num_gpu_blocks"]) * process.BlockTokens
 		process.CachesPrompts = cache.Labels["enable_prefix_caching"] == "True"
 	}
 	return process, nil

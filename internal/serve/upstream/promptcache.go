@@ -5,16 +5,12 @@ import (
 	"sync"
 
 	"github.com/tidwall/gjson"
-	"github.com/tidwall/sjson"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-// llama.cpp ignores cache_salt, and matches a prompt against every slot and every prompt in its host's memory. Naming a slot does not
-// prevent that in all builds. So requests may use its cache only while all that it has ever had from clients have had one salt.
-
-// tokenizerPaths run no model, so they cache nothing.
-var tokenizerPaths = []string{chat.TokenizePath, "/detokenize", "/apply-template"}
+// llama.cpp ignores cache_salt, and matches a prompt against every slot and every prompt in its host's memory.
+// So under OneSender, requests may use its cache only while all that it has ever had from clients have had one salt.
 
 // promptCache says whose prompts a llama.cpp may hold. At first it may hold anybody's.
 type promptCache struct {
@@ -35,23 +31,31 @@ type CacheOwner struct {
 	Tasks string `json:"tasks"`
 }
 
-// admit is told of each client's call before it is sent, and reports whether that may use the cache.
+// claim reports whether the cache holds none but a sender's prompts, and if so makes it that sender's.
+func (c *promptCache) claim(salt string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.claimLocked(salt)
+}
+
+func (c *promptCache) claimLocked(salt string) bool {
+	owns := c.private && salt != "" && (c.salt == "" || c.salt == salt)
+	if owns {
+		c.salt, c.inherited = salt, CacheOwner{}
+	}
+	return owns
+}
+
+// admit is claim for a call that is sent in any case. Its prompt then stays in the cache, so after a second sender's call nobody may use that.
 func (c *promptCache) admit(salt string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shared = c.shared || salt == "" || c.salt != "" && c.salt != salt
-	c.private = c.private && !c.shared
-	c.salt, c.inherited = salt, CacheOwner{}
-	return c.private
-}
-
-// withOwnCache returns a client's request such that it can reach no other sender's cached prompt.
-func (e *Engine) withOwnCache(body []byte) []byte {
-	if !e.madeBy(llamaCpp) || e.cache.admit(gjson.GetBytes(body, "cache_salt").Str) {
-		return body
+	if c.claimLocked(salt) {
+		return true
 	}
-	body, _ = sjson.SetBytes(chat.WithoutField(body, "cache_prompt"), "cache_prompt", false) // the path is well formed
-	return body
+	c.shared = c.shared || salt == "" || c.salt != "" && c.salt != salt
+	c.private, c.salt, c.inherited = false, salt, CacheOwner{}
+	return false
 }
 
 // slotTasks lists the task that each of llama.cpp's slots ran last, and reports whether any has run one. It is empty if the engine does not say.
@@ -101,14 +105,18 @@ func (e *Engine) InheritCache(owner CacheOwner) {
 
 // CacheOwnerUnknown reports whether the cache is off only for what the engine was sent before this gate began.
 func (e *Engine) CacheOwnerUnknown() bool {
+	oneSender := e.Isolations()[chat.Chat].Method == OneSender
 	e.cache.mu.Lock()
 	defer e.cache.mu.Unlock()
-	return e.madeBy(llamaCpp) && e.cache.foundUsed && !e.cache.private && !e.cache.shared
+	return oneSender && e.cache.foundUsed && !e.cache.private && !e.cache.shared
 }
 
 // CacheOff reports whether clients' requests are kept from the engine's cached prompts.
 func (e *Engine) CacheOff() bool {
+	if !e.madeBy(llamaCpp) || e.Isolations()[chat.Chat].Method == ByMark {
+		return false
+	}
 	e.cache.mu.Lock()
 	defer e.cache.mu.Unlock()
-	return e.madeBy(llamaCpp) && !e.cache.private
+	return !e.cache.private
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -28,6 +27,10 @@ type Stream struct {
 	stops                   *stopFinder
 	stopText                *stopText
 	trimmer                 *chat.StopTrimmer
+	// laterVectors has the replies for all but the first input of a batch that was sent AsMessages.
+	laterVectors *vectorReplies
+	// closed, if set, is called by Close.
+	closed func()
 }
 
 // Call is one request to an engine.
@@ -44,8 +47,8 @@ type Call struct {
 	Rank *int
 	// Body is chat.Answer's EngineBody.
 	Body []byte
-	// ForClient is set if that has a client's prompt.
-	ForClient bool
+	// ForClient is set if that has a client's prompt, and Marked if the prompt came from WithMark.
+	ForClient, Marked bool
 	// MaxReplyBytes, if set, bounds a reply that is one body, in place of chat.MaxAnswerBytes.
 	MaxReplyBytes int
 	// Trimmer is chat.Answer's StopTrimmer for that body.
@@ -53,15 +56,25 @@ type Call struct {
 }
 
 // Start starts a run. An error that wraps a *chat.Error is the engine's own answer.
+// A client's call first waits for the engine's IsolationProof.
 func (e *Engine) Start(ctx context.Context, call Call) (*Stream, error) {
+	api, runsModel := chat.EndpointAt(cmp.Or(call.Path, call.Endpoint.Path()))
+	if !call.ForClient || !runsModel { // a tokenizer caches nothing
+		return e.start(ctx, call)
+	}
+	isolation, err := e.isolationFor(ctx, &call, api)
+	if err != nil {
+		return nil, err
+	}
+	return e.startIsolated(ctx, call, isolation)
+}
+
+func (e *Engine) start(ctx context.Context, call Call) (*Stream, error) {
 	if call.Endpoint == chat.Completions && e.madeBy(llamaCpp) {
 		var err error
 		if call.Body, err = llamaCompletion(call.Body); err != nil {
 			return nil, err
 		}
-	}
-	if call.ForClient && !slices.Contains(tokenizerPaths, call.Path) {
-		call.Body = e.withOwnCache(call.Body)
 	}
 	text, stops, err := e.inEnginesTerms(ctx, call.Body)
 	if err != nil {
@@ -164,7 +177,7 @@ func (s *Stream) ReplyBytes() int {
 	if s.events != nil || s.bodyBytes > s.maxBodyBytes {
 		return 0
 	}
-	return max(s.bodyBytes, 0)
+	return max(s.bodyBytes, 0) + s.laterVectors.size()
 }
 
 func (s *Stream) readBody() (body []byte, err error) {
@@ -179,7 +192,9 @@ func (s *Stream) readBody() (body []byte, err error) {
 	if max(s.bodyBytes, len(body)) > s.maxBodyBytes {
 		return nil, chat.ReplyTooLarge(s.maxBodyBytes)
 	}
-	s.done = true
+	if s.done = true; err == nil && s.laterVectors != nil {
+		return s.laterVectors.after(body), nil
+	}
 	return body, err
 }
 
@@ -227,6 +242,9 @@ func (s *Stream) Mute(on bool) {
 
 // Close stops the run, if it is still going. It does not block, and must not race with Next or Poll.
 func (s *Stream) Close() {
+	if s.closed != nil {
+		s.closed()
+	}
 	if s.events != nil {
 		s.events.Release()
 	}

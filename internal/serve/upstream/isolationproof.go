@@ -1,0 +1,154 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// IsolationProof finds, for each of an engine's APIs, the first Method that is seen to keep two senders apart.
+// It is not safe for concurrent use.
+type IsolationProof struct {
+	engine *Engine
+	model  string
+	found  Isolations
+	// trials are kept, so that a slow engine's proof can go on over several tries.
+	trials map[trialKey]*saltTrial
+}
+
+type trialKey struct {
+	api       chat.Endpoint
+	isolation Isolation
+}
+
+// Shape is what a proof must know of its engine.
+type Shape struct {
+	// ContextTokens is the longest context that the engine's profile allows.
+	ContextTokens int
+	// Ranks counts its data-parallel ranks, each of which has a cache of its own. NamesRanks is set if a call can choose among them.
+	Ranks      int
+	NamesRanks bool
+}
+
+// IsolationProof returns a proof that has asked nothing yet. From now on, clients' calls wait for its result.
+func (e *Engine) IsolationProof(model string) *IsolationProof {
+	proof := &IsolationProof{engine: e, model: model, found: Isolations{}, trials: map[trialKey]*saltTrial{}}
+	e.isolations.reset(proof)
+	return proof
+}
+
+// Try goes on with the proof. It returns nil once the engine has its Isolations. After an error, a later try may tell more.
+func (p *IsolationProof) Try(ctx context.Context, shape Shape) error {
+	if p.engine.madeBy(llamaCpp) { // it has no salts to try
+		found, err := p.engine.llamaIsolations(ctx)
+		if err == nil {
+			p.engine.isolations.publish(p, found)
+		}
+		return err
+	}
+	settings, err := p.readSettings(ctx, shape)
+	for _, api := range APIs {
+		if _, known := p.found[api]; known || err != nil {
+			continue
+		}
+		var isolation Isolation
+		if isolation, err = p.find(ctx, api, settings); err == nil {
+			p.found[api] = isolation
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// A model that turns down the gate's prompts may still take a client's, and a mark needs no trial.
+	if chats := p.found[chat.Chat]; chats.Rejection != nil && p.found[chat.Embeddings].Rejection != nil {
+		p.found[chat.Chat] = Isolation{Method: ByMark, dropsSalt: chats.dropsSalt}
+	}
+	p.engine.isolations.publish(p, p.found)
+	return nil
+}
+
+func (p *IsolationProof) readSettings(ctx context.Context, shape Shape) (settings trialSettings, err error) {
+	// A trial's prompt must fill several chunks of an offload tier, which LMCache and SGLang set at 256 tokens.
+	const usualWords, mostTokensPerWord = 1000, 5
+	process, _ := p.engine.Process(ctx) // an engine with no metrics still shows its hits in its counts or its time
+	contextTokens := min(shape.ContextTokens, cmp.Or(int(p.engine.contextTokens.Load()), shape.ContextTokens))
+	settings.words = max(min(max(usualWords, 3*process.BlockTokens), contextTokens/mostTokensPerWord), 1)
+	settings.claimsCache, settings.caches = process.CachesPrompts, max(shape.Ranks, 1)
+	if shape.NamesRanks {
+		settings.rank, settings.caches = new(0), 1
+	}
+	if p.engine.madeBy(sgLang) {
+		settings.hidesTier, err = p.engine.hidesStorageTier(ctx)
+	}
+	return settings, err
+}
+
+// hidesStorageTier reports whether SGLang has a store that no trial on an idle engine would reach: one that gets a prompt only
+// when the prompt is evicted, or that is read only while a request waits in the queue.
+func (e *Engine) hidesStorageTier(ctx context.Context) (bool, error) {
+	page, err := e.get(ctx, "/server_info")
+	if lacks(err) { // its name in older releases
+		page, err = e.get(ctx, "/get_server_info")
+	}
+	info := gjson.ParseBytes(page)
+	deferred := info.Get("hicache_write_policy").Str == "write_back" || info.Get("hicache_storage_prefetch_policy").Str == "best_effort"
+	if _, answered := errors.AsType[*chat.Error](err); answered {
+		err = nil
+	}
+	return info.Get("hicache_storage_backend").Str != "" && deferred, err
+}
+
+// methodsFor lists those that could work on an API, from the least costly.
+func (p *IsolationProof) methodsFor(api chat.Endpoint) []Method {
+	methods := []Method{BySalt}
+	if p.engine.madeBy(sgLang) {
+		methods = append(methods, ByExtraKey)
+	}
+	if api == chat.Embeddings && p.engine.madeBy(vLLM) {
+		methods = append(methods, AsMessages)
+	}
+	if api == chat.Chat { // a mark would change a completion's text, and an input's vector
+		methods = append(methods, ByMark)
+	}
+	return methods
+}
+
+func (p *IsolationProof) find(ctx context.Context, api chat.Endpoint, settings trialSettings) (Isolation, error) {
+	var dropsSalt bool
+	var plainTokens int
+	for _, method := range p.methodsFor(api) {
+		isolation := Isolation{Method: method, dropsSalt: dropsSalt}
+		trial, err := p.try(ctx, api, isolation, settings)
+		if err == nil && method == BySalt && trial.rejection != nil && trial.rejection.RejectsSalt() {
+			dropsSalt, isolation.dropsSalt = true, true
+			trial, err = p.try(ctx, api, isolation, settings)
+		}
+		if err != nil {
+			return Isolation{}, err
+		}
+		if method == BySalt {
+			if plainTokens = trial.promptTokens; trial.rejection != nil {
+				return Isolation{Rejection: trial.rejection, dropsSalt: dropsSalt}, nil
+			}
+		}
+		switch finding := trial.finding(); {
+		case method == AsMessages && trial.promptTokens != plainTokens: // the model would not get the client's input
+		case finding == keptApart, method == ByMark && finding != shared: // Only a cache that matches the middle of a prompt defeats a mark.
+			return isolation, nil
+		}
+	}
+	return Isolation{Method: Closed}, nil
+}
+
+// try returns a trial that has its finding, unless there is an error.
+func (p *IsolationProof) try(ctx context.Context, api chat.Endpoint, isolation Isolation, settings trialSettings) (*saltTrial, error) {
+	key := trialKey{api, isolation}
+	if p.trials[key] == nil {
+		p.trials[key] = &saltTrial{trialKey: key, trialSettings: settings, engine: p.engine, model: p.model}
+	}
+	return p.trials[key], p.trials[key].run(ctx)
+}

@@ -1,0 +1,259 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// A trial sends one prompt as several senders, and looks for a hit by every sign that there is: the reply's count of cached tokens,
+// the engine's counters, and the time to the first token. Every gate uses the same prompt, so a store that engines share
+// shows even on one that only reads from it.
+
+// finding is what a trial has shown.
+type finding uint8
+
+const (
+	unfinished finding = iota
+	keptApart
+	shared
+	// untold means that the trial has ended, and could have missed a hit.
+	untold
+)
+
+const (
+	// A read is quick if it takes under quickShare of the fastest read of a new prompt, and at least quickBy less.
+	quickShare, quickBy = 0.75, 3 * time.Millisecond
+	// A busy host makes some reads slow by chance. So times must agree over leastTimedRounds to show a hit, and may take mostTimedRounds to settle.
+	leastTimedRounds, mostTimedRounds = 6, 24
+	// mostTrialFailures are taken for an engine's last word on an API. Some give a 500 for one that they lack.
+	mostTrialFailures = 3
+)
+
+type trialSettings struct {
+	// words is the length of the prompt.
+	words int
+	// caches is how many separate caches a call may land in, and rank is as in a Call.
+	caches int
+	rank   *int
+	// claimsCache is set if the engine says that it has a prefix cache, and hidesTier if it has a tier that no trial would reach.
+	claimsCache, hidesTier bool
+}
+
+// saltTrial tries one Isolation on one API.
+type saltTrial struct {
+	trialKey
+	trialSettings
+	engine *Engine
+	model  string
+	// owner is the first sender.
+	owner string
+	// owners are the owner's reads of the prompt, and strangers those of a new sender each. colds are of new prompts.
+	owners, strangers, colds []promptRead
+	promptTokens             int
+	// counters are as of the last read.
+	counters cacheCounters
+	// rejection is set if the engine will never take the trial's requests.
+	rejection *chat.Error
+	failures  int
+}
+
+// promptRead is how an engine read one prompt.
+type promptRead struct {
+	// hit is set if a count shows that much of the prompt was cached, and inReply if that was the reply's, which covers every tier.
+	hit, inReply bool
+	took         time.Duration
+}
+
+func isHit(read promptRead) bool { return read.hit }
+
+// ownerIsDone reports whether the owner has had a hit, or has come back to one of the caches and had none.
+func (t *saltTrial) ownerIsDone() bool {
+	return len(t.owners) > t.caches || slices.ContainsFunc(t.owners, isHit)
+}
+
+// finding judges the reads so far.
+func (t *saltTrial) finding() finding {
+	switch {
+	case t.rejection != nil:
+		return untold
+	case slices.ContainsFunc(t.strangers, isHit), len(t.owners) > 0 && t.owners[0].hit:
+		return shared
+	case !t.ownerIsDone():
+		return unfinished
+	}
+	repeat := t.owners[len(t.owners)-1]
+	// Two strangers then meet in one cache, and a tier that is written in the background has had time.
+	enough := len(t.strangers) > t.caches
+	switch {
+	case t.hidesTier && t.isolation.Method != ByMark, t.claimsCache && !repeat.hit:
+		return untold
+	case repeat.inReply && enough:
+		return keptApart
+	case len(t.colds) == 0:
+		return unfinished
+	}
+	quick := t.countQuick(t.strangers)
+	switch cacheShows := repeat.hit || t.countQuick(t.owners) > 0; {
+	case quick == 0 && (enough || !cacheShows):
+		return keptApart
+	case len(t.colds) >= leastTimedRounds && 3*quick >= 2*len(t.strangers):
+		return shared
+	case len(t.colds) >= max(mostTimedRounds, 3*t.caches):
+		return untold
+	}
+	return unfinished
+}
+
+func (t *saltTrial) countQuick(reads []promptRead) (quick int) {
+	cold := slices.MinFunc(t.colds, func(a, b promptRead) int { return cmp.Compare(a.took, b.took) }).took
+	for _, read := range reads {
+		if float64(read.took) < quickShare*float64(cold) && read.took+quickBy < cold {
+			quick++
+		}
+	}
+	return quick
+}
+
+// run sends prompts until the trial has a finding. After an error it can be called again.
+func (t *saltTrial) run(ctx context.Context) error {
+	if t.finding() == unfinished {
+		t.counters = t.engine.cacheCounters(ctx)
+	}
+	for broken := 0; t.finding() == unfinished; {
+		sender, dice, reads := cryptorand.Text(), rand.New(rand.NewPCG(1, 1)), &t.strangers
+		switch {
+		case len(t.owners) == 0: // A failed read may have left the prompt in a cache, so each try of the first has a new sender.
+			t.owner, reads = sender, &t.owners
+		case !t.ownerIsDone():
+			sender, reads = t.owner, &t.owners
+		case len(t.colds) < len(t.strangers) && !t.owners[len(t.owners)-1].inReply:
+			dice, reads = nil, &t.colds
+		}
+		read, err := t.read(ctx, trialText(t.words, dice), sender)
+		told, answered := errors.AsType[*chat.Error](err)
+		switch {
+		case err == nil:
+			*reads, broken = append(*reads, read), 0
+		case answered && told.Refusal(), ctx.Err() != nil, broken >= mostTrialFailures:
+			return err
+		case !answered:
+			broken++
+		default:
+			if t.failures++; unlessRejected(err) == nil || t.failures >= mostTrialFailures {
+				t.rejection = told
+			}
+		}
+	}
+	return nil
+}
+
+// read sends a prompt as a client's would be sent.
+func (t *saltTrial) read(ctx context.Context, text, sender string) (read promptRead, err error) {
+	begun := time.Now()
+	stream, err := t.engine.startIsolated(ctx, Call{Endpoint: t.api, Rank: t.rank, Body: t.body(text, sender)}, t.isolation)
+	if err != nil {
+		return read, err
+	}
+	defer stream.Close()
+	const mostEvents = 8 // one token needs fewer
+	for range mostEvents {
+		data, err := stream.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return read, err
+		}
+		event := gjson.ParseBytes(data)
+		if isError(event) {
+			return read, chat.ParseError(0, data)
+		}
+		if read.took == 0 && Serves(data) {
+			read.took = time.Since(begun)
+		}
+		t.promptTokens = max(t.promptTokens, int(event.Get("usage.prompt_tokens").Int()))
+		read.inReply = read.inReply || t.isMuch(event.Get("usage.prompt_tokens_details.cached_tokens").Num)
+	}
+	read.took, read.hit = cmp.Or(read.took, time.Since(begun)), read.inReply
+	if before := t.counters; before.found {
+		t.counters = t.engine.cacheCounters(ctx)
+		alone := t.counters.asked-before.asked <= float64(t.promptTokens) // or else others' requests have moved them too
+		read.hit = read.hit || alone && t.isMuch(t.counters.hits-before.hits)
+	}
+	return read, nil
+}
+
+// isMuch passes over the template's own opening, which comes before a mark and is no secret.
+func (t *saltTrial) isMuch(cachedTokens float64) bool { return 4*cachedTokens >= float64(t.words) }
+
+func (t *saltTrial) body(text, sender string) []byte {
+	request := fields{"model": t.model, saltField: sender}
+	switch t.api {
+	case chat.Embeddings:
+		request["input"] = text
+	case chat.Completions:
+		request["prompt"] = text
+	default:
+		request["messages"] = []fields{{"role": "user", "content": text}}
+	}
+	if t.api != chat.Embeddings {
+		request["max_tokens"], request["stream"], request["stream_options"] = 1, true, fields{"include_usage": true}
+	}
+	body, _ := json.Marshal(request) // these types always can be
+	if t.isolation.Method == ByMark {
+		return WithMark(body, chat.Namespace(sender))
+	}
+	return body
+}
+
+// trialWords are each one token in most vocabularies.
+var trialWords = strings.Fields("the and for are but not you all any can had was one our out day get has how new now old see two way who did its let put say use")
+
+// trialText returns so many words in the order that dice gives, or in a new order if dice is nil. Texts of one length take as long to read.
+func trialText(words int, dice *rand.Rand) string {
+	picked := make([]string, words)
+	for at := range picked {
+		picked[at] = trialWords[at%len(trialWords)]
+	}
+	shuffle := rand.Shuffle
+	if dice != nil {
+		shuffle = dice.Shuffle
+	}
+	shuffle(words, func(a, b int) { picked[a], picked[b] = picked[b], picked[a] })
+	return "ping " + strings.Join(picked, " ") + " "
+}
+
+// cacheCounters count an engine's prompt tokens, and those that it has found in a cache.
+type cacheCounters struct {
+	asked, hits float64
+	found       bool
+}
+
+var (
+	askedNames = spelled("vllm:prefix_cache_queries_total", "sglang:prompt_tokens_total")
+	hitNames   = [][]string{spelled("vllm:prefix_cache_hits_total", "sglang:cached_tokens_total"), spelled("vllm:external_prefix_cache_hits_total")}
+)
+
+// cacheCounters finds none if the engine's metrics cannot be read.
+func (e *Engine) cacheCounters(ctx context.Context) (counters cacheCounters) {
+	page, _ := e.get(ctx, "/metrics")
+	asked, _ := combine(page, askedNames, e.lists.model(), "")
+	counters.asked, counters.found = asked.sum, asked.found
+	for _, names := range hitNames {
+		hits, _ := combine(page, names, e.lists.model(), "")
+		counters.hits += hits.sum
+	}
+	return counters
+}
