@@ -236,7 +236,7 @@ func TestLlamaCpp(t *testing.T) {
 
 // Each server has memory for one of these answers and a half. When that fills, it ends all that it is running.
 func TestAnswersSurviveLlamaCppsSharedMemoryFilling(t *testing.T) {
-	site := &llamaSite{program: needProgram(t, "llama-server"), write: tinymodel.Write, flags: []string{"--kv-unified", "--ctx-size", "512"}}
+	site := &llamaSite{program: needProgram(t, "llama-server"), write: tinymodel.Write, flags: []string{"--kv-unified", "--cache-ram", "0", "--ctx-size", "512"}}
 	site.Cluster = startCluster(t, laxTargets, editSite(func(c *config.Config) { site.configure(t, c) }), func(options *local.Options) {
 		options.Fleet = scenario.Fleet{Large: 1, Small: 1, Machines: 1, Routers: 1, Controllers: 1}
 	})

@@ -17,7 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/promtext"
 )
 
-func exchange(t *testing.T, method, url, key, body string) []byte {
+func mustCall(t *testing.T, method, url, key, body string) []byte {
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + key}, "Content-Type": {"application/json"}}
@@ -36,16 +36,16 @@ func TestSendersShareNoCachedInputsOfEmbeddings(t *testing.T) {
 	engine := vllm.Start(t, vllm.Options{Flags: []string{"--runner", "pooling", "--convert", "embed"}})[0]
 	site := vllm.StartSite(t, vllm.SiteOptions{Engines: []*vllm.Engine{engine}})
 	hitTokens := func() float64 {
-		samples, err := promtext.Samples(exchange(t, http.MethodGet, engine.URL+"/metrics", "", ""), "vllm:prefix_cache_hits_total")
+		samples, err := promtext.Samples(mustCall(t, http.MethodGet, engine.URL+"/metrics", "", ""), "vllm:prefix_cache_hits_total")
 		require.NoError(t, err)
 		return samples[0].Value
 	}
 	text := strings.Repeat("the secret value ", 100)
-	ids := gjson.GetBytes(exchange(t, http.MethodPost, engine.URL+"/tokenize", "", fmt.Sprintf(`{"prompt":%q}`, "its ids "+text)), "tokens").Raw
+	ids := gjson.GetBytes(mustCall(t, http.MethodPost, engine.URL+"/tokenize", "", fmt.Sprintf(`{"prompt":%q}`, "its ids "+text)), "tokens").Raw
 	for _, input := range []string{fmt.Sprintf("%q", text), fmt.Sprintf("[%q,%q]", "one "+text, " two\n"+text+"\n"), ids} {
 		embed := func(salt string) (reply []byte, hits float64) {
 			before := hitTokens()
-			reply = exchange(t, http.MethodPost, site.URL+"/v1/embeddings", site.APIKey, fmt.Sprintf(`{"model":%q,"cache_salt":%q,"input":%s}`, vllm.Class, salt, input))
+			reply = mustCall(t, http.MethodPost, site.URL+"/v1/embeddings", site.APIKey, fmt.Sprintf(`{"model":%q,"cache_salt":%q,"input":%s}`, vllm.Class, salt, input))
 			return reply, hitTokens() - before
 		}
 		reply, _ := embed("acme")
@@ -55,7 +55,7 @@ func TestSendersShareNoCachedInputsOfEmbeddings(t *testing.T) {
 		assert.Positive(t, own)
 
 		const compared = "[data.#.index,data.#.embedding,usage.prompt_tokens]"
-		direct := exchange(t, http.MethodPost, engine.URL+"/v1/embeddings", "", `{"input":`+input+`}`)
+		direct := mustCall(t, http.MethodPost, engine.URL+"/v1/embeddings", "", `{"input":`+input+`}`)
 		assert.JSONEq(t, gjson.GetBytes(direct, compared).Raw, gjson.GetBytes(reply, compared).Raw)
 	}
 }
