@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -53,6 +52,7 @@ machines:
 // site is an Ebbgate site on a cluster, set up as docs/kubernetes.md says.
 type site struct {
 	*cluster
+	// chart is its path, and the flags that the last release's chart does not take.
 	chart    string
 	operator *api.Client
 	traffic  *load
@@ -81,7 +81,7 @@ func newSite(c *cluster, initCommand string) *site {
 		return err
 	})
 
-	s := &site{cluster: c, chart: chart, operator: api.NewClient(controllerURLs(), os.Getenv("EBBGATE_TOKEN"), http.DefaultClient)}
+	s := &site{cluster: c, chart: chart + " --set allowPlainHTTP=true", operator: api.NewClient(controllerURLs(), os.Getenv("EBBGATE_TOKEN"), http.DefaultClient)}
 	s.configure(`machine_types: {large-pod: {engines: [{url: "http://127.0.0.1:8000/large/0", profile: larkspur-large, gpus: [0, 1, 2, 3]}]}}`)
 	return s
 }
@@ -133,7 +133,6 @@ func (s *site) settle() {
 			return err
 		}
 		pods := s.pods("ebbgate/role=gate")
-		maps.Copy(pods, s.pods("app.kubernetes.io/component=gate")) // the only label in the chart of 0.5.0
 		for _, machine := range list.Machines {
 			if _, exists := pods[machine.Name]; !exists || machine.State != "serving" {
 				return fmt.Errorf("%s is %s", machine.Name, machine.State)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
@@ -47,6 +48,8 @@ type Isolation struct {
 	Rejection *chat.Error
 	// dropsSalt is set if the engine rejects any request that has a salt.
 	dropsSalt bool
+	// tookNoPrompt is set if the engine rejected every request of the gate's own. The proof is void once it accepts one.
+	tookNoPrompt bool
 	// namesSlot is set if llama.cpp would copy a matching prompt from its host's memory, unless it is told which slot to use.
 	namesSlot bool
 }
@@ -62,6 +65,8 @@ type isolations struct {
 	proved chan struct{}
 	// proof is the only one whose result counts.
 	proof *IsolationProof
+	// tookPrompt is set once the engine has served a prompt since that proof began.
+	tookPrompt atomic.Bool
 }
 
 // Isolations returns nil until an IsolationProof has ended. The caller must not change the result.
@@ -69,6 +74,11 @@ func (e *Engine) Isolations() Isolations {
 	e.isolations.mu.Lock()
 	defer e.isolations.mu.Unlock()
 	return e.isolations.found
+}
+
+// ProofsAreVoid reports whether the engine has changed since its IsolationProof, so that everything must be proved again.
+func (e *Engine) ProofsAreVoid() bool {
+	return e.Isolations()[chat.Chat].tookNoPrompt && e.isolations.tookPrompt.Load()
 }
 
 // IsolationRemedy says what an operator can do so that the engine needs neither marks nor a closed API.
@@ -90,6 +100,7 @@ func (s *isolations) reset(proof *IsolationProof) {
 		s.found, s.proved = nil, make(chan struct{})
 	}
 	s.proof = proof
+	s.tookPrompt.Store(false)
 }
 
 func (s *isolations) publish(proof *IsolationProof, found Isolations) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
@@ -29,9 +30,9 @@ type trialKey struct {
 type Shape struct {
 	// ContextTokens is the longest context that the engine's profile allows.
 	ContextTokens int
-	// Ranks counts its data-parallel ranks, each of which has a cache of its own. NamesRanks is set if a call can choose among them.
-	Ranks      int
-	NamesRanks bool
+	// Ranks counts its data-parallel ranks, each of which has a cache of its own. SoundRank is set if a call can choose one that works.
+	Ranks     int
+	SoundRank *int
 }
 
 // IsolationProof returns a proof that has asked nothing yet. From now on, clients' calls wait for its result.
@@ -60,14 +61,32 @@ func (p *IsolationProof) Try(ctx context.Context, shape Shape) error {
 			p.found[api] = isolation
 		}
 	}
-	if err != nil {
+	if err == nil {
+		err = p.checkRejections(ctx, shape)
+	}
+	if err == nil {
+		p.engine.isolations.publish(p, p.found)
+	}
+	return err
+}
+
+// checkRejections keeps an engine that fails every request for a while from being taken to lack its APIs.
+func (p *IsolationProof) checkRejections(ctx context.Context, shape Shape) error {
+	chats := p.found[chat.Chat]
+	takesNone := chats.Rejection != nil && p.found[chat.Embeddings].Rejection != nil
+	failed := func(api chat.Endpoint) bool { return p.found[api].Rejection != nil && unlessRejected(p.found[api].Rejection) != nil }
+	if !takesNone && !slices.ContainsFunc(APIs[:], failed) {
+		return nil
+	}
+	err := p.engine.Canary(ctx, Canary{Model: p.model, Rank: shape.SoundRank})
+	if unlessRejected(err) != nil {
+		clear(p.found)
+		clear(p.trials)
 		return err
 	}
-	// A model that turns down the gate's prompts may still take a client's, and a mark needs no trial.
-	if chats := p.found[chat.Chat]; chats.Rejection != nil && p.found[chat.Embeddings].Rejection != nil {
-		p.found[chat.Chat] = Isolation{Method: ByMark, dropsSalt: chats.dropsSalt}
+	if takesNone { // A model that turns down the gate's prompts may still take a client's, and a mark needs no trial.
+		p.found[chat.Chat] = Isolation{Method: ByMark, dropsSalt: chats.dropsSalt, tookNoPrompt: err != nil}
 	}
-	p.engine.isolations.publish(p, p.found)
 	return nil
 }
 
@@ -78,8 +97,8 @@ func (p *IsolationProof) readSettings(ctx context.Context, shape Shape) (setting
 	contextTokens := min(shape.ContextTokens, cmp.Or(int(p.engine.contextTokens.Load()), shape.ContextTokens))
 	settings.words = max(min(max(usualWords, 3*process.BlockTokens), contextTokens/mostTokensPerWord), 1)
 	settings.claimsCache, settings.caches = process.CachesPrompts, max(shape.Ranks, 1)
-	if shape.NamesRanks {
-		settings.rank, settings.caches = new(0), 1
+	if shape.SoundRank != nil {
+		settings.rank, settings.caches = shape.SoundRank, 1
 	}
 	if p.engine.madeBy(sgLang) {
 		settings.hidesTier, err = p.engine.hidesStorageTier(ctx)
