@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -14,31 +16,50 @@ import (
 const markedSuffix = "+marked"
 
 // proveIsolation finds how the engine's senders can be kept apart, and reports whether that is now known.
-func (in *instance) proveIsolation(ctx context.Context, proof *upstream.IsolationProof) bool {
+func (in *instance) proveIsolation(ctx context.Context, model string, proof *upstream.IsolationProof) bool {
 	in.mu.Lock()
-	shape := upstream.Shape{
-		ContextTokens: in.profile.ContextTokens, Ranks: max(in.group.ranks, in.profile.Ranks),
-		NamesRanks: in.group.named && in.group.askedRanks > 1,
-	}
+	shape := upstream.Shape{ContextTokens: in.profile.ContextTokens, Ranks: max(in.group.ranks, in.profile.Ranks)}
+	named := in.group.named && in.group.askedRanks > 1
 	in.mu.Unlock()
+	if named {
+		shape.SoundRank = in.answeringRank(ctx, model, shape.Ranks)
+	}
 	err := proof.Try(ctx, shape)
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.symptoms.isolationErr = err
+	var renamed bool
+	in.update(func(core.Now) {
+		in.symptoms.isolationErr = err
+		renamed = in.state.Up() && in.nameRevision() // or else the probe that brings it up does that
+	})
+	if renamed {
+		in.gate.declare()
+	}
 	return err == nil
 }
 
-// noteMarks follows the engine's last proof. The caller holds mu, and then names the revision.
-func (in *instance) noteMarks() {
+// answeringRank returns a rank that answers, or nil. Ranks fail apart, and one that has failed must not keep the rest from work.
+func (in *instance) answeringRank(ctx context.Context, model string, ranks int) *int {
+	for rank := range ranks {
+		checking, cancel := in.checkContext(ctx)
+		err := in.engine.Canary(checking, upstream.Canary{Model: model, Strict: true, Rank: &rank})
+		if cancel(); err == nil {
+			return &rank
+		}
+	}
+	return nil
+}
+
+// nameRevision brings the instance's revision up to date, and reports whether that has changed it. The caller holds mu.
+func (in *instance) nameRevision() (changed bool) {
 	if found := in.engine.Isolations(); found != nil {
 		in.marks = found[chat.Chat].Method == upstream.ByMark
 	}
-}
-
-// awaitsIsolation reports whether a client's call would have to wait for a proof, or for the revision that goes with it. The caller holds mu.
-func (in *instance) awaitsIsolation() bool {
-	found := in.engine.Isolations()
-	return found == nil || in.marks != (found[chat.Chat].Method == upstream.ByMark)
+	running := in.running(in.weights)
+	if in.marks {
+		running += markedSuffix
+	}
+	before := in.spec.Revision
+	in.spec.Revision = fleet.Revision(in.gate.Machine.Engines[in.index].Revision, running)
+	return in.spec.Revision != before
 }
 
 // parse returns a committed request as its engine must get it.

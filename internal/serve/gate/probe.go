@@ -138,7 +138,7 @@ func (in *instance) probe(identify bool) {
 		err = in.engine.Health(ctx)
 	}
 	in.noteRefusal(err)
-	if err != nil || identify && model.Weights != in.weights {
+	if err != nil || identify && (model.Weights != in.weights || in.engine.ProofsAreVoid(ctx, model.Name)) {
 		in.forgetProofs("")
 		in.engine.MayHaveRestarted()
 	}
@@ -200,14 +200,10 @@ func (in *instance) probed(identify, postponed bool, model upstream.Model, adapt
 func (in *instance) describe(model upstream.Model, adapters []string) (changed bool) {
 	in.engineContextTokens.Store(int64(model.ContextTokens))
 	limit := min(in.profile.ContextTokens, cmp.Or(model.ContextTokens, in.profile.ContextTokens))
-	running := in.running(model.Weights)
-	if in.noteMarks(); in.marks {
-		running += markedSuffix
-	}
-	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, running)
-	changed = model.Name != in.spec.Model || revision != in.spec.Revision || limit != in.spec.Profile.ContextTokens
-	in.spec.Model, in.spec.Revision, in.spec.Profile.ContextTokens = model.Name, revision, limit
+	changed = model.Name != in.spec.Model || limit != in.spec.Profile.ContextTokens
+	in.spec.Model, in.spec.Profile.ContextTokens = model.Name, limit
 	in.weights, in.adapters.listed = model.Weights, adapters
+	changed = in.nameRevision() || changed
 	return in.offerAdapters() || changed
 }
 

@@ -43,7 +43,7 @@ func (p *proofs) pending() bool { return !p.seamsKnown && p.failures < maxProofF
 // takesMoved reports whether the engine should get an answer that has begun. One that cannot continue it would
 // have to write the same text again, so others are tried first. While that is unknown, the answer had better wait a little.
 func (p *proofs) takesMoved(nowS float64, lastResort bool) bool {
-	waits := p.pending() && nowS-p.begunS < proofWaitS
+	waits := p.pending() && (!p.isolationKnown || nowS-p.begunS < proofWaitS)
 	return !waits && (lastResort || p.seams.Continues())
 }
 
@@ -90,15 +90,21 @@ func (in *instance) prove(ctx context.Context, model string, adapters []string) 
 		in.adopt(found)
 	default:
 	}
-	known := in.proved.Load()
-	if !known.adaptersDue(in.gate.Strain.AwakeS(), adapters) {
-		adapters = nil
-	}
-	if in.prover.result == nil && (!known.seamsKnown || len(adapters) > 0) {
-		in.startTry(*known, adapters)
+	// Clients' calls wait for the isolation, so it has a try of its own, and the rest follow at once.
+	for isolating := true; isolating && in.prover.result == nil; {
+		known := in.proved.Load()
+		due := adapters
+		if !known.adaptersDue(in.gate.Strain.AwakeS(), adapters) {
+			due = nil
+		}
+		if known.seamsKnown && len(due) == 0 {
+			return
+		}
+		in.startTry(*known, due)
 		select {
 		case found := <-in.prover.result:
 			in.adopt(found)
+			isolating = found.isolationKnown && !known.isolationKnown
 		case <-ctx.Done():
 		}
 	}
@@ -116,18 +122,23 @@ func (in *instance) startTry(known proofs, adapters []string) {
 	in.tries.Add(1)
 	go func() {
 		defer stop()
-		if !known.isolationKnown { // first, since clients' calls wait for it
-			known.isolationKnown = in.proveIsolation(ctx, isolation)
-		}
-		if known.isolationKnown && !known.seamsKnown {
-			in.proveSeams(ctx, &known, seams)
-		}
-		if len(adapters) > 0 {
-			in.proveAdapters(ctx, &known, adapters)
+		if known.isolationKnown {
+			in.proveRest(ctx, &known, seams, adapters)
+		} else if known.isolationKnown = in.proveIsolation(ctx, known.model, isolation); known.isolationKnown {
+			known.begunS = in.gate.Strain.AwakeS() // moved answers' wait for the rest begins now
 		}
 		in.tries.Add(-1)
 		result <- known
 	}()
+}
+
+func (in *instance) proveRest(ctx context.Context, known *proofs, seams *upstream.SeamProof, adapters []string) {
+	if !known.seamsKnown {
+		in.proveSeams(ctx, known, seams)
+	}
+	if len(adapters) > 0 {
+		in.proveAdapters(ctx, known, adapters)
+	}
 }
 
 func (in *instance) proveSeams(ctx context.Context, known *proofs, proof *upstream.SeamProof) {

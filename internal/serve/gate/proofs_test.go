@@ -7,7 +7,7 @@ import (
 )
 
 func TestAProofThatStaysOpenDoesNotBarALastResortForGood(t *testing.T) {
-	open := proofs{begunS: 100}
+	open := proofs{isolationKnown: true, begunS: 100}
 	assert.False(t, open.takesMoved(101, true))
 	assert.True(t, open.takesMoved(116, true))
 	assert.False(t, open.takesMoved(116, false))

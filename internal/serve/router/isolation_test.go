@@ -32,19 +32,19 @@ func ignoringSalts(store *sync.Map) func(*machine) {
 }
 
 func TestSendersShareNoPromptsStartOnEnginesThatIgnoreSalts(t *testing.T) {
-sockettest.OnFakeTime(t, func(t *testing.T) {
-	s := newSite(t, layout{machines: 2, adjust: asGateway, prepare: ignoringSalts(new(sync.Map))})
-	opening := func(tenant string) string { return s.bodyAtEngine(tenant, nil).Get("messages.0.content").Str }
-	acme := opening("acme")
-	assert.Regexp(t, `^\[cache \w+\]\n`, acme)
-	assert.Equal(t, acme, opening("acme"))
-	assert.NotEqual(t, acme[:24], opening("zenith")[:24])
-	for _, m := range s.machines {
-		assert.True(t, m.hasProblem("engine large gets each chat prompt with a line added"))
-		assert.True(t, m.hasProblem("engine large is closed to clients of /v1/completions"))
-		assert.Contains(t, m.gate.Declaration().Instances[0].Revision, "+marked", "or an answer could move to a prompt with no mark")
-	}
-})
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 2, adjust: asGateway, prepare: ignoringSalts(new(sync.Map))})
+		opening := func(tenant string) string { return s.bodyAtEngine(tenant, nil).Get("messages.0.content").Str }
+		acme := opening("acme")
+		assert.Regexp(t, `^\[cache \w+\]\n`, acme)
+		assert.Equal(t, acme, opening("acme"))
+		assert.NotEqual(t, acme[:24], opening("zenith")[:24])
+		for _, m := range s.machines {
+			assert.True(t, m.hasProblem("engine large gets each chat prompt with a line added"))
+			assert.True(t, m.hasProblem("engine large is closed to clients of /v1/completions"))
+			assert.Contains(t, m.gate.Declaration().Instances[0].Revision, "+marked", "or an answer could move to a prompt with no mark")
+		}
+	})
 }
 
 func TestAnEngineThatFailedItsTrialsIsTriedAgainOnceItWorks(t *testing.T) {

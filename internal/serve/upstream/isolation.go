@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
@@ -65,8 +64,6 @@ type isolations struct {
 	proved chan struct{}
 	// proof is the only one whose result counts.
 	proof *IsolationProof
-	// tookPrompt is set once the engine has served a prompt since that proof began.
-	tookPrompt atomic.Bool
 }
 
 // Isolations returns nil until an IsolationProof has ended. The caller must not change the result.
@@ -77,8 +74,8 @@ func (e *Engine) Isolations() Isolations {
 }
 
 // ProofsAreVoid reports whether the engine has changed since its IsolationProof, so that everything must be proved again.
-func (e *Engine) ProofsAreVoid() bool {
-	return e.Isolations()[chat.Chat].tookNoPrompt && e.isolations.tookPrompt.Load()
+func (e *Engine) ProofsAreVoid(ctx context.Context, model string) bool {
+	return e.Isolations()[chat.Chat].tookNoPrompt && e.Canary(ctx, Canary{Model: model}) == nil
 }
 
 // IsolationRemedy says what an operator can do so that the engine needs neither marks nor a closed API.
@@ -100,7 +97,6 @@ func (s *isolations) reset(proof *IsolationProof) {
 		s.found, s.proved = nil, make(chan struct{})
 	}
 	s.proof = proof
-	s.tookPrompt.Store(false)
 }
 
 func (s *isolations) publish(proof *IsolationProof, found Isolations) {

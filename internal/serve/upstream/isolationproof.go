@@ -74,7 +74,9 @@ func (p *IsolationProof) Try(ctx context.Context, shape Shape) error {
 func (p *IsolationProof) checkRejections(ctx context.Context, shape Shape) error {
 	chats := p.found[chat.Chat]
 	takesNone := chats.Rejection != nil && p.found[chat.Embeddings].Rejection != nil
-	failed := func(api chat.Endpoint) bool { return p.found[api].Rejection != nil && unlessRejected(p.found[api].Rejection) != nil }
+	failed := func(api chat.Endpoint) bool {
+		return p.found[api].Rejection != nil && unlessRejected(p.found[api].Rejection) != nil
+	}
 	if !takesNone && !slices.ContainsFunc(APIs[:], failed) {
 		return nil
 	}
