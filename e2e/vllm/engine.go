@@ -3,9 +3,7 @@ package vllm
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -51,7 +49,7 @@ type Options struct {
 	// ToolParser and ReasoningParser are vLLM's names, such as hermes and qwen3.
 	// A parser that needs tokens of its own finds them only if python/make_model.py lists them.
 	ToolParser, ReasoningParser string
-	// Weights is a word. Engines that differ in it load their model from different paths, and ramble differently.
+	// Weights is a word. Engines that differ in it ramble differently, though all load their model from one path.
 	Weights string
 	// Role, if set, gives the engine a KV connector, and is its role in a site.
 	Role config.Role
@@ -116,12 +114,8 @@ func (e *Engine) arguments(t *testing.T) []string {
 	require.NoError(t, os.WriteFile(template, body, 0o600))
 	host, port, err := net.SplitHostPort(e.URL[len("http://"):])
 	require.NoError(t, err)
-	root := ModelDir + "-" + cmp.Or(e.Options.Weights, "0")
-	if err := os.Symlink(ModelDir, filepath.Join(e.dir, root)); !errors.Is(err, fs.ErrExist) {
-		require.NoError(t, err)
-	}
 	args := []string{
-		"serve", root, "--served-model-name", e.model(), "--host", host, "--port", port, "--chat-template", template,
+		"serve", ModelDir, "--served-model-name", e.model(), "--host", host, "--port", port, "--chat-template", template,
 		"--worker-cls", "worker.Worker", "--disable-uvicorn-access-log", "--load-format", "dummy", "--enforce-eager", "--guided-decoding-backend", "guidance",
 		// These agree with profile.yaml. A block holds 16 tokens.
 		"--max-num-seqs", "256", "--max-num-batched-tokens", "2048", "--num-gpu-blocks-override", strconv.Itoa(blocks),

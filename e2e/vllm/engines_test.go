@@ -23,7 +23,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/tools/calibrate"
 )
 
-// The config has one revision for all, as it does in a rollout. Only the engines know that their weights differ.
+// The config has one revision for all, as it does in a rollout. The weights have one path too, so only what the engines compute tells them apart.
 func TestARolloutMovesNoAnswerBetweenWeights(t *testing.T) {
 	t.Parallel()
 	unmerged := []string{"UNMERGED_STEPS=1"} // or a busy server may send too few events for the break

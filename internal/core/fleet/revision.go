@@ -12,8 +12,13 @@ func Revision(label, running string) string {
 }
 
 // Continues reports whether an answer that began on one revision may go on at another.
-// Each release has added a part to the name. An answer that began with fewer parts goes on wherever those are the same.
+// An answer that began with fewer parts in the name, or with no Fingerprint, goes on wherever the parts that it has are the same.
 func Continues(begun, next string) bool {
+	if begun == next {
+		return true
+	}
+	begun, begunPrint := cutFingerprint(begun)
+	next, nextPrint := cutFingerprint(next)
 	rest, same := strings.CutPrefix(next, begun)
-	return same && (rest == "" || rest[0] == '@')
+	return same && (rest == "" || rest[0] == '@') && (begunPrint == "" || begunPrint.Matches(nextPrint))
 }

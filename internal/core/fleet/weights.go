@@ -31,7 +31,15 @@ func NewWeights(shares map[string]float64) (weights Weights) {
 }
 
 // Of returns the place of a revision's weight. Its whole name comes before that of the running weights, and that before its label.
+// A name with a Fingerprint comes first of all, and stands for each revision whose own matches that.
 func (w Weights) Of(revision string) int {
+	byFingerprint := func(weight Weight) bool {
+		return strings.Contains(weight.Name, fingerprintSign) && Continues(weight.Name, revision)
+	}
+	if at := slices.IndexFunc(w, byFingerprint); at >= 0 {
+		return at
+	}
+	revision, _ = cutFingerprint(revision)
 	label, running, _ := strings.Cut(revision, "@")
 	weights, _, _ := strings.Cut(running, "@") // without the engine's setup, as release 0.6.0 named them
 	for _, name := range [...]string{revision, running, Revision(label, weights), weights, label} {

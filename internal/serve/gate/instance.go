@@ -76,8 +76,9 @@ type instance struct {
 	offers              offers
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights, firstWeights string
-	// marks is set if the revision in spec says that chat prompts are marked.
-	marks bool
+	// fingerprint and marks are what the revision in spec was named for. marks is set if chat prompts are marked.
+	fingerprint, firstFingerprint fleet.Fingerprint
+	marks                         bool
 }
 
 func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) {
@@ -197,7 +198,7 @@ func (in *instance) leavesToOthers(propose *wire.Proposal, cutting bool) bool {
 // wanted is what must serve a run that is reserved now. The caller holds mu.
 func (in *instance) wanted(now core.Now, adapter string) upstream.Wanted {
 	const strainedPatience = 10 * time.Second // the engine shares the gate's CPU
-	wanted := upstream.Wanted{Model: in.spec.Model, Weights: in.weights, Patience: in.engine.Listing().Patience()}
+	wanted := upstream.Wanted{Model: in.spec.Model, Weights: in.weights, Fingerprint: in.fingerprint, Patience: in.engine.Listing().Patience()}
 	wanted.Adapter, wanted.AdapterPath = adapter, in.adapters.paths[adapter]
 	if now.Strained {
 		wanted.Patience = max(wanted.Patience, strainedPatience)

@@ -4,16 +4,11 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
-
-// markedSuffix ends the revision of an engine whose prompts are marked. The model reads the mark, so an answer must not move
-// between an engine that adds one and an engine that does not.
-const markedSuffix = "+marked"
 
 // proveIsolation finds how the engine's senders can be kept apart, and reports whether that is now known.
 func (in *instance) proveIsolation(ctx context.Context, model string, proof *upstream.IsolationProof) bool {
@@ -32,6 +27,7 @@ func (in *instance) proveIsolation(ctx context.Context, model string, proof *ups
 	})
 	if renamed {
 		in.gate.declare()
+		in.recordWeights()
 	}
 	return err == nil
 }
@@ -46,20 +42,6 @@ func (in *instance) answeringRank(ctx context.Context, model string, ranks int) 
 		}
 	}
 	return nil
-}
-
-// nameRevision brings the instance's revision up to date, and reports whether that has changed it. The caller holds mu.
-func (in *instance) nameRevision() (changed bool) {
-	if found := in.engine.Isolations(); found != nil {
-		in.marks = found[chat.Chat].Method == upstream.ByMark
-	}
-	running := in.running(in.weights)
-	if in.marks {
-		running += markedSuffix
-	}
-	before := in.spec.Revision
-	in.spec.Revision = fleet.Revision(in.gate.Machine.Engines[in.index].Revision, running)
-	return in.spec.Revision != before
 }
 
 // parse returns a committed request as its engine must get it.

@@ -19,6 +19,9 @@ type lastWeights struct {
 	Model         string `json:"model"`
 	Weights       string `json:"weights"`
 	ContextTokens int    `json:"context_tokens"`
+	// A gate of 0.7.0 wrote neither of these.
+	Fingerprint fleet.Fingerprint `json:"fingerprint,omitempty"`
+	Marks       bool              `json:"marks,omitempty"`
 }
 
 // lastWeightsPath is empty if the gate needs no such file: its operator names the weights, or it only observes.
@@ -38,7 +41,8 @@ func (in *instance) recallWeights() {
 		return
 	}
 	if slices.Contains(in.gate.Models[settings.Pool], last.Model) {
-		in.spec.Model, in.spec.Revision = last.Model, fleet.Revision(settings.Revision, last.Weights)
+		in.fingerprint, in.marks = last.Fingerprint, last.Marks
+		in.spec.Model, in.spec.Revision = last.Model, in.revisionOf(last.Weights)
 		in.spec.Profile.ContextTokens = min(in.spec.Profile.ContextTokens, last.ContextTokens)
 	}
 }
@@ -50,6 +54,7 @@ func (in *instance) recordWeights() {
 	}
 	in.mu.Lock()
 	last := lastWeights{Format: lastWeightsFormat, Model: in.spec.Model, Weights: in.weights, ContextTokens: in.spec.Profile.ContextTokens}
+	last.Fingerprint, last.Marks = in.fingerprint, in.marks
 	in.mu.Unlock()
 	data, err := json.Marshal(last)
 	if err == nil {

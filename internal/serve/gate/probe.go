@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -207,17 +206,6 @@ func (in *instance) describe(model upstream.Model, adapters []string) (changed b
 	return in.offerAdapters() || changed
 }
 
-// running names the weights that the engine has now. The gate's own revision names only those that it first found there. The caller holds mu.
-func (in *instance) running(weights string) string {
-	if fleet.Continues(in.firstWeights, weights) || in.firstWeights == "" {
-		in.firstWeights = weights
-	}
-	if in.gate.Revision != "" && !fleet.Continues(weights, in.firstWeights) {
-		return in.gate.Revision + "+" + weights
-	}
-	return cmp.Or(in.gate.Revision, weights)
-}
-
 func (in *instance) scrape() { in.scrapeUntil(in.gate.life) }
 
 func (in *instance) scrapeUntil(ctx context.Context) {
@@ -229,6 +217,9 @@ func (in *instance) scrapeUntil(ctx context.Context) {
 		in.symptoms.scraped(err)
 		if err == nil {
 			in.noteRanks(gauges)
+		}
+		if in.gate.Observed == nil && in.engine.Restarted() {
+			in.state.ProbeSoon()
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -25,4 +26,17 @@ func TestAGatesRevisionNamesOnlyTheWeightsThatItFirstFound(t *testing.T) {
 	assert.False(t, fleet.Continues("v1", in.running("bbbb@1111")))
 	assert.False(t, fleet.Continues("v1", in.running("aaaa@2222")))
 	assert.Equal(t, "v1", in.running("aaaa@1111"))
+}
+
+func TestAGatesRevisionStandsOnlyWhileItsEngineComputesAsItFirstDid(t *testing.T) {
+	computing := func(token string) fleet.Fingerprint {
+		return fleet.NewFingerprint([][]fleet.TokenLogprob{{{Token: token, Logprob: -1}}})
+	}
+	in := &instance{gate: &Gate{Options: Options{Revision: "v1"}}, firstFingerprint: computing("a"), fingerprint: computing("a")}
+	in.gate.Machine.Engines = make([]config.Engine, 1)
+	first := in.revisionOf("v1")
+	assert.Equal(t, "@v1", first)
+	in.fingerprint = computing("b")
+	assert.False(t, fleet.Continues(first, in.revisionOf("v1")))
+	assert.False(t, fleet.Continues(in.revisionOf("v1"), first))
 }

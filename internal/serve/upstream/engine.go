@@ -53,6 +53,7 @@ type server struct {
 	cache      promptCache
 	isolations isolations
 	busySlots  busySlots
+	process    processWatch
 	condition  condition
 	slots      slotLengths
 	// adapterPaths are by name, as of the last success of Models.

@@ -70,6 +70,13 @@ func (e *Engine) llamaGauges(ctx context.Context) (health.Gauges, error) {
 			lengths[task.Int()] = int(length.Int())
 		}
 	}
+	lastTask := -1.0
+	for _, task := range gjson.GetBytes(slots, "#.id_task").Array() {
+		lastTask = max(lastTask, task.Num)
+	}
+	if errors.Is(err, ErrNoGauges) {
+		e.watchCount("task", lastTask)
+	}
 	gauges.Advance = e.slots.advance(lengths)
 	return gauges, nil
 }
@@ -92,10 +99,13 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 	read := func(names []string) combined { return readMode(names, "") }
 	running := read(runningNames)
 	generated := read(generatedNames)
-	kv := read(kvNames)
+	kv, prompts := read(kvNames), read(promptNames)
+	if prompts.found {
+		e.watchCount("prompt tokens", prompts.sum)
+	}
 	gauges := health.Gauges{
 		Running: int(min(running.sum, math.MaxInt32)), Waiting: int(min(read(waitingNames).sum, math.MaxInt32)),
-		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + read(promptNames).sum,
+		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + prompts.sum,
 		Generated: int(generated.sum), Counted: generated.found, Decoded: int(readMode(realtimeNames, "decode").sum), Lagging: e.madeBy(sgLang),
 		MemoryShare: memoryShare(page),
 	}

@@ -60,6 +60,8 @@ func (l *listed) namesItsModel() bool { return l.maker == vLLM || l.maker == lla
 type Wanted struct {
 	// Model and Weights are those of the base model. Adapter may be empty.
 	Model, Weights, Adapter, AdapterPath string
+	// Fingerprint is the one that the answer's revision was named for.
+	Fingerprint fleet.Fingerprint
 	// Patience is how long to wait for a list.
 	Patience time.Duration
 	// anew has the list and the weights read before each call, whatever the engine.

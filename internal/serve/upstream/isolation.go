@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -60,8 +61,9 @@ type Isolations map[chat.Endpoint]Isolation
 type isolations struct {
 	mu sync.Mutex
 	// found is nil while no proof stands, and proved is closed when one does.
-	found  Isolations
-	proved chan struct{}
+	found       Isolations
+	proved      chan struct{}
+	fingerprint fleet.Fingerprint
 	// proof is the only one whose result counts.
 	proof *IsolationProof
 }
@@ -73,9 +75,16 @@ func (e *Engine) Isolations() Isolations {
 	return e.isolations.found
 }
 
+// Fingerprint is that of the last IsolationProof to have ended.
+func (e *Engine) Fingerprint() fleet.Fingerprint {
+	e.isolations.mu.Lock()
+	defer e.isolations.mu.Unlock()
+	return e.isolations.fingerprint
+}
+
 // ProofsAreVoid reports whether the engine has changed since its IsolationProof, so that everything must be proved again.
 func (e *Engine) ProofsAreVoid(ctx context.Context, model string) bool {
-	return e.Isolations()[chat.Chat].tookNoPrompt && e.Canary(ctx, Canary{Model: model}) == nil
+	return e.Restarted() || e.Isolations()[chat.Chat].tookNoPrompt && e.Canary(ctx, Canary{Model: model}) == nil
 }
 
 // IsolationRemedy says what an operator can do so that the engine needs neither marks nor a closed API.
@@ -99,11 +108,11 @@ func (s *isolations) reset(proof *IsolationProof) {
 	s.proof = proof
 }
 
-func (s *isolations) publish(proof *IsolationProof, found Isolations) {
+func (s *isolations) publish(proof *IsolationProof, fingerprint fleet.Fingerprint) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.proof == proof && s.found == nil {
-		s.found = found
+		s.found, s.fingerprint = proof.found, fingerprint
 		close(s.proved)
 	}
 }
@@ -132,6 +141,8 @@ func (e *Engine) isolationFor(ctx context.Context, call *Call, api chat.Endpoint
 	}
 	isolation, marks := found[api], found[chat.Chat].Method == ByMark
 	switch {
+	case e.wanted != nil && !e.wanted.Fingerprint.Matches(e.Fingerprint()):
+		return isolation, fmt.Errorf("%w: its weights are not those that the request was accepted for", ErrUnconfirmed)
 	case call.Marked && marks: // A chat answer may go on as a completion of its marked prompt.
 		return found[chat.Chat], nil
 	case isolation.Method == ByMark:

@@ -248,7 +248,7 @@ func TestNoClientsPromptIsSentBeforeTheProofOrWithoutItsMark(t *testing.T) {
 func TestASoundEnginesProofIsShort(t *testing.T) {
 	sound := &cachingEngine{maker: "vllm", key: bySalt, counts: true, ranks: stores(1)}
 	sound.prove(t)
-	assert.Equal(t, 4*len(upstream.APIs), sound.requests)
+	assert.Equal(t, 4*len(upstream.APIs)+1, sound.requests, "one finds that it gives no logprobs")
 }
 
 func TestABatchThatIsSentAsMessagesGetsOneReply(t *testing.T) {

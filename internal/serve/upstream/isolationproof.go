@@ -8,10 +8,12 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
 // IsolationProof finds, for each of an engine's APIs, the first Method that is seen to keep two senders apart.
+// It also takes the fingerprint of the weights, since no client's call may be sent before that is known either.
 // It is not safe for concurrent use.
 type IsolationProof struct {
 	engine *Engine
@@ -19,6 +21,9 @@ type IsolationProof struct {
 	found  Isolations
 	// trials are kept, so that a slow engine's proof can go on over several tries.
 	trials map[trialKey]*saltTrial
+	// logprobs has the likeliest tokens after each of the fingerprintPrompts so far.
+	logprobs   [][]fleet.TokenLogprob
+	noLogprobs bool
 }
 
 type trialKey struct {
@@ -39,35 +44,42 @@ type Shape struct {
 func (e *Engine) IsolationProof(model string) *IsolationProof {
 	proof := &IsolationProof{engine: e, model: model, found: Isolations{}, trials: map[trialKey]*saltTrial{}}
 	e.isolations.reset(proof)
+	e.process.reset()
 	return proof
 }
 
 // Try goes on with the proof. It returns nil once the engine has its Isolations. After an error, a later try may tell more.
 func (p *IsolationProof) Try(ctx context.Context, shape Shape) error {
-	if p.engine.madeBy(llamaCpp) { // it has no salts to try
-		found, err := p.engine.llamaIsolations(ctx)
-		if err == nil {
-			p.engine.isolations.publish(p, found)
-		}
-		return err
-	}
-	settings, err := p.readSettings(ctx, shape)
-	for _, api := range APIs {
-		if _, known := p.found[api]; known || err != nil {
-			continue
-		}
-		var isolation Isolation
-		if isolation, err = p.find(ctx, api, settings); err == nil {
-			p.found[api] = isolation
-		}
+	fingerprint, err := p.readFingerprint(ctx, shape.SoundRank)
+	switch {
+	case err != nil:
+	case p.engine.madeBy(llamaCpp): // it has no salts to try
+		p.found, err = p.engine.llamaIsolations(ctx)
+	default:
+		err = p.trySalts(ctx, shape)
 	}
 	if err == nil {
-		err = p.checkRejections(ctx, shape)
-	}
-	if err == nil {
-		p.engine.isolations.publish(p, p.found)
+		p.engine.isolations.publish(p, fingerprint)
 	}
 	return err
+}
+
+func (p *IsolationProof) trySalts(ctx context.Context, shape Shape) error {
+	settings, err := p.readSettings(ctx, shape)
+	if err != nil {
+		return err
+	}
+	for _, api := range APIs {
+		if _, known := p.found[api]; known {
+			continue
+		}
+		isolation, err := p.find(ctx, api, settings)
+		if err != nil {
+			return err
+		}
+		p.found[api] = isolation
+	}
+	return p.checkRejections(ctx, shape)
 }
 
 // checkRejections keeps an engine that fails every request for a while from being taken to lack its APIs.
@@ -84,6 +96,7 @@ func (p *IsolationProof) checkRejections(ctx context.Context, shape Shape) error
 	if unlessRejected(err) != nil {
 		clear(p.found)
 		clear(p.trials)
+		p.logprobs, p.noLogprobs = nil, false
 		return err
 	}
 	if takesNone { // A model that turns down the gate's prompts may still take a client's, and a mark needs no trial.
@@ -153,7 +166,7 @@ func (p *IsolationProof) find(ctx context.Context, api chat.Endpoint, settings t
 		}
 		if method == BySalt {
 			if plainTokens = trial.promptTokens; trial.rejection != nil {
-				return Isolation{Rejection: trial.rejection, dropsSalt: dropsSalt}, nil
+				return Isolation{Rejection: trial.rejection, dropsSalt: dropsSalt}, nil //nolint:nilerr // the rejection is the result
 			}
 		}
 		switch finding := trial.finding(); {

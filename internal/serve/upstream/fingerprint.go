@@ -1,0 +1,57 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+)
+
+// fingerprintPrompts leave the next token open, so that any tuning moves its probabilities. A change to them changes every revision.
+// They are sent with no chat template, since some print the date. Each is shorter than a block, so no cache has other weights' work on it.
+var fingerprintPrompts = [...]string{
+	"My favourite word is", "Once upon a time, a", "The best advice I can give:\n", "import", "Q: Who are you?\nA:", "A random number: ",
+	"Il était une fois", "今天的", "The patient was given", "I am sorry, but", "Step 1.", "{\"name\": \"",
+}
+
+// readFingerprint goes on asking the engine for the likeliest tokens after each prompt. It gives an empty fingerprint if the engine has no logprobs.
+func (p *IsolationProof) readFingerprint(ctx context.Context, rank *int) (fleet.Fingerprint, error) {
+	for !p.noLogprobs && len(p.logprobs) < len(fingerprintPrompts) {
+		body := Canary{Model: p.model}.body(fields{
+			"prompt": fingerprintPrompts[len(p.logprobs)], "max_tokens": 1, "temperature": 0, "logprobs": fleet.FingerprintTokens, "cache_prompt": false,
+		})
+		reply, err := retryBroken(ctx, func() ([]byte, error) {
+			return p.engine.Reply(ctx, Call{Endpoint: chat.Completions, Rank: rank, Body: body})
+		})
+		// An engine that serves, but fails this request, cannot give logprobs.
+		told, answered := errors.AsType[*chat.Error](err)
+		if unlessRejected(err) != nil && (!answered || told.Refusal() || p.engine.Canary(ctx, Canary{Model: p.model, Rank: rank}) != nil) {
+			return "", err
+		}
+		tokens := likeliestTokens(reply)
+		p.logprobs, p.noLogprobs = append(p.logprobs, tokens), len(p.logprobs) == 0 && len(tokens) == 0
+	}
+	if p.noLogprobs {
+		return "", nil
+	}
+	return fleet.NewFingerprint(p.logprobs), nil
+}
+
+// likeliestTokens reads a completion's logprobs. llama.cpp gives them in the form of a chat's.
+func likeliestTokens(reply []byte) (tokens []fleet.TokenLogprob) {
+	logprobs := gjson.GetBytes(reply, "choices.0.logprobs")
+	for token, logprob := range logprobs.Get("top_logprobs.0").ForEach {
+		if logprob.Type == gjson.Number {
+			tokens = append(tokens, fleet.TokenLogprob{Token: token.Str, Logprob: logprob.Num})
+		}
+	}
+	for _, entry := range logprobs.Get("content.0.top_logprobs").Array() {
+		if logprob := entry.Get("logprob"); logprob.Type == gjson.Number {
+			tokens = append(tokens, fleet.TokenLogprob{Token: entry.Get("token").Str, Logprob: logprob.Num})
+		}
+	}
+	return tokens
+}
