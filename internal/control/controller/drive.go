@@ -142,7 +142,7 @@ func (s *site) plan() (sent bool) {
 	s.recallTime(agenda.Guess, false)
 	now := s.commands.Now()
 	decision := s.loop.Step(nowS, now, agenda)
-	decision.Plan.MadeAtMS, decision.Plan.WorkerPools = now.UnixMilli(), roster.WorkerPools()
+	decision.Plan.MadeAtMS = now.UnixMilli()
 	decision.Plan.KeysStand = s.keysStand != nil && s.keysStand()
 	if s.review() {
 		return false

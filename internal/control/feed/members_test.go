@@ -84,19 +84,6 @@ func TestTheFirstPlanAfterARecoveryHasGatesThatTheBackupLacks(t *testing.T) {
 	}
 }
 
-// A departed worker keeps every older decoder with no record out, as after an upgrade.
-func TestARecoveryAddsNoDepartedWorker(t *testing.T) {
-	s := newSite(t)
-	for epoch := range uint64(2) {
-		lead := NewHub(s.options(pki.Controller, "c")).Lead(s.ledger)
-		lead.Resign() // so that only the test records
-		lead.members.record(t.Context())
-		require.Equal(t, epoch+1, s.recorded().Epoch)
-		assert.Empty(t, s.recorded().Departed)
-		s.ledger.edit(func() { s.ledger.epoch++ })
-	}
-}
-
 func TestARecoveredRosterWaitsForEveryGatesAddress(t *testing.T) {
 	s := newSite(t)
 	s.clock = clock.New(0.001) // so that the wait for gates that may be gone does not end

@@ -116,14 +116,12 @@ func TestRosterStatesEachProfileOnce(t *testing.T) {
 	gates[7].Instances[3].Profile.KVTokens++
 	gates[8].Instances[1].Accelerators = []uint64{4, 5}
 	roster := plan.Roster{Numbering: 9, Absent: []string{"gate-3"}}.Join(gates...).Leave("gate-3")
-	roster.Departed = []plan.DepartedWorker{{Gate: "gate-3", Model: "large", LeftAtMS: 7}}
 	roster.Vacated = []plan.PoolContext{{Pool: "coder", Tokens: 4000}}
 	packed := packRoster(roster)
 	unpacked, err := unpackRoster(packed.bytes)
 	require.NoError(t, err)
 	assert.Equal(t, encode(roster.Members), encode(unpacked.Members))
 	assert.Equal(t, roster.Absent, unpacked.Absent)
-	assert.Equal(t, roster.Departed, unpacked.Departed)
 	assert.Equal(t, roster.Vacated, unpacked.Vacated)
 	assert.Equal(t, packed.digest, unpacked.digest)
 	assert.Len(t, must(unpack[rosterBody](packed.bytes)).Kinds, 2)

@@ -36,9 +36,8 @@ type rosterBody struct {
 	SlotCount           int
 	Kinds               []plan.Instance
 	Members             []memberBody
-	Absent              []string              `cbor:",omitempty"`
-	Departed            []plan.DepartedWorker `cbor:",omitempty"`
-	Vacated             []plan.PoolContext    `cbor:",omitempty"`
+	Absent              []string           `cbor:",omitempty"`
+	Vacated             []plan.PoolContext `cbor:",omitempty"`
 }
 
 type memberBody struct {
@@ -52,7 +51,7 @@ type memberBody struct {
 func packRoster(roster plan.Roster) *packedRoster {
 	body := rosterBody{
 		Format: format, Numbering: roster.Numbering, Revision: roster.Revision, SlotCount: roster.SlotCount,
-		Absent: roster.Absent, Departed: roster.Departed, Vacated: roster.Vacated,
+		Absent: roster.Absent, Vacated: roster.Vacated,
 	}
 	kinds := kindTable{}
 	for _, member := range roster.Members {
@@ -102,7 +101,7 @@ func unpackRoster(data []byte) (*packedRoster, error) {
 	}
 	roster := &plan.Roster{
 		Numbering: body.Numbering, Revision: body.Revision, SlotCount: body.SlotCount,
-		Absent: body.Absent, Departed: body.Departed, Vacated: body.Vacated,
+		Absent: body.Absent, Vacated: body.Vacated,
 	}
 	for _, entry := range body.Members {
 		member, err := entry.expand(&body)

@@ -41,9 +41,6 @@ type packedKinds struct{ bytes []byte }
 // Known reports whether routers know of a gate.
 func (v *View) Known() bool { return v.Seat != plan.Seat{} || v.Found && v.Held.Plan == nil }
 
-// RosterConfirmed reports whether a plan that another node has sent names Roster. Otherwise Roster may be a saved one of any age.
-func (v *View) RosterConfirmed() bool { return v.confirmedRoster() != nil }
-
 // confirmedRoster is the roster, unless the plan held names another or there is no plan.
 func (v *View) confirmedRoster() *packedRoster {
 	if v.whole == nil || v.whole.Roster != v.roster.name() {

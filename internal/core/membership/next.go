@@ -57,7 +57,7 @@ func (t *Tracker) Next(nowS float64, declared []Gate) *Change {
 func (t *Tracker) Open(nowS float64, epoch, numbering uint64, declared []Gate) *Change {
 	change := t.next(nowS, t.admit(declared, 0))
 	change.Open = new(*t.record)
-	change.Open.Epoch, change.Open.Numbering = epoch, numbering
+	change.Open.Epoch, change.Open.Numbering, change.Open.Departed = epoch, numbering, nil
 	return change
 }
 
@@ -86,11 +86,9 @@ func (t *Tracker) next(nowS float64, admitted Gates) *Change {
 	for i := range t.record.Gates {
 		member := &t.record.Gates[i]
 		switch p := t.gate(member.Name); {
-		case joining[member.Name]: // it may have dropped a worker
-			change.Departed = append(change.Departed, member.workers()...)
+		case joining[member.Name]:
 		case t.gateLeaves(nowS, member, p):
 			change.Leave = append(change.Leave, member.Name)
-			change.Departed = append(change.Departed, member.workers()...)
 		case p != nil && p.id != member.Process && p.address == member.Address:
 			if change.Restarted == nil {
 				change.Restarted = map[string]ProcessID{}

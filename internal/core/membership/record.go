@@ -29,8 +29,8 @@ type Record struct {
 	Held []HeldSlots `json:"held,omitempty"`
 	// Absent names the gates with certificate files that have left, oldest first. No join token may take these names.
 	Absent []string `json:"absent,omitempty"`
-	// Departed is plan.Roster's.
-	Departed []plan.DepartedWorker `json:"departed,omitempty"`
+	// Departed is set only by the entries of 0.7.0. Nothing acts on it.
+	Departed []DepartedWorker `json:"departed,omitempty"`
 	// Vacated is plan.Roster's.
 	Vacated []plan.PoolContext `json:"vacated,omitempty"`
 	// KeysHeld is set only by entries before format 8, during an upgrade from 0.5.0. Nothing acts on it.
@@ -58,8 +58,8 @@ type Change struct {
 	Open *Record `json:"open,omitempty"`
 	// Leave names gates.
 	Leave []string `json:"leave,omitempty"`
-	// Departed has the prefill workers of the gates that leave or are replaced. Apply dates those that are then not listed.
-	Departed []plan.DepartedWorker `json:"departed,omitempty"`
+	// Departed is set only by 0.7.0, to the prefill workers of the gates that leave or are replaced. Apply dates those that are then not listed.
+	Departed []DepartedWorker `json:"departed,omitempty"`
 	// Contexts has every pool's before the change, if any gate leaves or joins. Apply keeps those of the pools that are then empty.
 	Contexts []plan.PoolContext `json:"contexts,omitempty"`
 	// Join adds gates, or replaces those of the same names. Apply chooses their slots.
@@ -174,7 +174,7 @@ func (r *Record) positions() map[string]int {
 // Roster is what the planner and routers are given.
 func (r *Record) Roster() plan.Roster {
 	roster := plan.Roster{
-		Numbering: r.Numbering, Revision: r.Revision, SlotCount: r.slotCount(), Absent: r.Absent, Departed: r.Departed, Vacated: r.Vacated,
+		Numbering: r.Numbering, Revision: r.Revision, SlotCount: r.slotCount(), Absent: r.Absent, Vacated: r.Vacated,
 	}
 	for i := range r.Gates {
 		roster.Members = append(roster.Members, r.Gates[i].Member)
@@ -184,7 +184,7 @@ func (r *Record) Roster() plan.Roster {
 
 // Import makes a record of a roster that nodes have been following, with every gate in its slots.
 func Import(roster *plan.Roster) *Record {
-	record := &Record{Numbering: roster.Numbering, Revision: roster.Revision, Absent: roster.Absent, Departed: roster.Departed, Vacated: roster.Vacated}
+	record := &Record{Numbering: roster.Numbering, Revision: roster.Revision, Absent: roster.Absent, Vacated: roster.Vacated}
 	for _, member := range roster.Members {
 		record.Gates = append(record.Gates, Gate{Member: member})
 	}

@@ -20,7 +20,7 @@ func (s *site) startInPool(name string, pool fleet.Pool, contextTokens int) *nod
 func TestAPoolsContextIsKeptOnlyWhileItHasNoInstances(t *testing.T) {
 	s := newSite(t)
 	s.startGates("stays", 3)
-	leaving := []*node{s.startInPool("a", "coder", 4000), s.startInPool("b", "coder", 2000), s.startWorker("worker", "", 0)}
+	leaving := []*node{s.startInPool("a", "coder", 4000), s.startInPool("b", "coder", 2000), s.startInPool("worker", fleet.Large.Workers(), 1000)}
 	s.run(5)
 	assert.Empty(t, s.record.Vacated)
 	for _, n := range leaving {

@@ -77,8 +77,6 @@ type Plan struct {
 	Marks  Marks `cbor:",omitempty"`
 	// MadeAtMS is the site's time when it was made, in Unix milliseconds.
 	MadeAtMS int64 `cbor:",omitempty"`
-	// WorkerPools is its roster's, since gates have none.
-	WorkerPools []fleet.Pool `cbor:",omitempty"`
 	// KeysStand is set while the key table's time does not pass.
 	KeysStand bool `cbor:",omitempty"`
 	// CapsEndS, unless it is 0, is the plan's age at which no ceiling that has made an instance Capped is left.

@@ -88,8 +88,6 @@ type Roster struct {
 	Members   []Member
 	// Absent names the gates with certificate files that have left.
 	Absent []string
-	// Departed has the prefill workers whose gates have left and not returned, oldest first.
-	Departed []DepartedWorker
 	// Vacated has the pools whose instances have all left, oldest first.
 	Vacated []PoolContext
 }
@@ -98,36 +96,6 @@ type Roster struct {
 type PoolContext struct {
 	Pool   fleet.Pool
 	Tokens int
-}
-
-// DepartedWorker is a prefill worker that can no longer be asked, though its engine may run on with a transfer that has stalled.
-// The ledger stores its fields under their Go names.
-type DepartedWorker struct {
-	Gate string
-	// Engines is its gate's.
-	Engines         uint64 `cbor:",omitempty" json:",omitempty"`
-	Pool            fleet.Pool
-	Model, Revision string
-	// LeftAtMS is the site's time, in Unix milliseconds.
-	LeftAtMS int64 `cbor:",omitempty" json:",omitempty"`
-}
-
-// WorkerPools lists the pools that have prefill workers, or departed ones.
-func (r *Roster) WorkerPools() (pools []fleet.Pool) {
-	add := func(pool fleet.Pool) {
-		if pool.Prefills() && !slices.Contains(pools, pool.Served()) {
-			pools = append(pools, pool.Served())
-		}
-	}
-	for i := range r.Members {
-		for index := range r.Members[i].Instances {
-			add(r.Members[i].Instances[index].Pool)
-		}
-	}
-	for i := range r.Departed {
-		add(r.Departed[i].Pool)
-	}
-	return pools
 }
 
 // Addresses maps each member's name to its address.

@@ -32,11 +32,6 @@ type Handover struct {
 	CachedTokens *int `cbor:",omitempty"`
 }
 
-// Source tells apart the ranks of a worker, each of which has its own memory and its own path to a decoder.
-func (h *Handover) Source() string {
-	return view(h.Params).Get("[remote_engine_id,remote_host,remote_port]").Raw
-}
-
 // CanHandOver reports whether one engine can read the request's prompt for another. A decoder would not score a prompt that it
 // has not read, and vLLM names only one context in a reply.
 func (r *Request) CanHandOver() bool {

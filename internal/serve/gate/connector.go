@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
@@ -29,7 +30,7 @@ type connectorProof struct {
 func (in *instance) lacksConnector() bool { return in.connector.Load().lacks.Load() }
 
 // proveConnector reports whether the engine may be sent a context to fetch. The caller does not hold mu.
-// It may if the call fails, since the fetch will then find what is wrong with the engine.
+// No fetch may come before the test has ended, since the test is how a later gate knows that this one may have fetched.
 func (in *instance) proveConnector(engine *upstream.Engine, model string, rank *int) bool {
 	proof := in.connector.Load()
 	if proof.known.Load() {
@@ -43,11 +44,17 @@ func (in *instance) proveConnector(engine *upstream.Engine, model string, rank *
 		process, _ := in.engine.Process(ctx) // an engine without metrics still serves
 		proof.startedUnix.Store(process.StartedUnix)
 		err := testConnector(ctx, engine, model, rank)
-		told, answered := errors.AsType[*chat.Error](err)
-		proof.lacks.Store(errors.Is(err, chat.ErrNoConnector))
-		proof.known.Store(err == nil || proof.lacks.Load() || answered && told.ClientFault())
+		in.markFetches(ctx)
+		proof.lacks.Store(showsNoConnector(err))
+		proof.known.Store(err == nil || proof.lacks.Load())
 	}
-	return !proof.lacks.Load()
+	return proof.known.Load() && !proof.lacks.Load()
+}
+
+// showsNoConnector takes the result of testConnector. An engine that has no completions, as one that only embeds, has fetched nothing either.
+func showsNoConnector(err error) bool {
+	told, answered := errors.AsType[*chat.Error](err)
+	return errors.Is(err, chat.ErrNoConnector) || answered && (told.ClientFault() || told.Status == http.StatusNotFound)
 }
 
 // testConnector returns nil if the engine offers a context, and chat.ErrNoConnector if it reads the prompt and offers none.

@@ -64,18 +64,19 @@ func writePrivate(path string, data []byte) error {
 	return os.WriteFile(path, data, 0o600)
 }
 
-// fetchMark says that none of the prompts which the engine had left unread by then is a fetch that may still write.
+// fetchMark has an engine's counters, as of a time at which the directory had every fetch that may still write.
 type fetchMark struct {
 	Format            int   `json:"format"`
 	EngineStartedUnix int64 `json:"engine_started_unix"`
-	UnreadTokens      int64 `json:"unread_tokens"`
-	// NoFetchAtMS is gatelink.Fence's.
-	NoFetchAtMS int64 `json:"no_fetch_at_ms,omitempty"`
+	// UnreadTokens has none of the directory's fetches in it.
+	UnreadTokens int64 `json:"unread_tokens"`
+	// TinyPrompts is 0 in the mark of a gate of 0.7.0.
+	TinyPrompts int64 `json:"tiny_prompts,omitempty"`
 }
 
 const markName = "mark"
 
-// mark is blank if there is none for that process of the engine, or its gate died as it wrote.
+// mark is blank if there is none for that process of the engine.
 func (d fetchDisk) mark(engineStartedUnix int64) (mark fetchMark) {
 	data, err := os.ReadFile(filepath.Join(string(d), markName))
 	if err != nil || json.Unmarshal(data, &mark) != nil || mark.Format != fetchFormat || mark.EngineStartedUnix != engineStartedUnix {
@@ -84,12 +85,16 @@ func (d fetchDisk) mark(engineStartedUnix int64) (mark fetchMark) {
 	return mark
 }
 
-func (d fetchDisk) saveMark(mark fetchMark) {
-	if mark == d.mark(mark.EngineStartedUnix) {
+// updateMark replaces the file in one step, since a gate that is killed must leave a whole mark.
+func (d fetchDisk) updateMark(engineStartedUnix int64, update func(*fetchMark)) {
+	before := d.mark(engineStartedUnix)
+	mark := before
+	if update(&mark); mark == before {
 		return
 	}
-	if data, err := json.Marshal(mark); err == nil {
-		_ = writePrivate(filepath.Join(string(d), markName), data) // the next gate then fetches from every worker
+	path := filepath.Join(string(d), markName)
+	if data, err := json.Marshal(mark); err == nil && writePrivate(path+".new", data) == nil {
+		_ = os.Rename(path+".new", path) // with an old mark, the next gate may keep its engine out
 	}
 }
 

@@ -27,13 +27,9 @@ type fetches struct {
 	lost int
 	// inheritedTokens sums the prompts of those that an earlier gate left open.
 	inheritedTokens int64
-	// refusedUnix is when the engine first refused a connection, if that was before it had ever answered this gate.
-	refusedUnix int64
 	// failed has the calls that the engine has answered with an error, as it does when a transfer brings it down.
 	// fenced has those that must not be sent again, since the engine would take their transfers for done at once.
 	failed, fenced recentCalls
-	// Until noReleasesUntilS, any call may be such a one.
-	noReleasesUntilS float64
 	// diskErr keeps the engine from fetching until diskErrUntilS.
 	diskErr       error
 	diskErrUntilS float64

@@ -50,8 +50,6 @@ type Options struct {
 	TrustsProxy bool
 	// DataDir is where the gate records its engines' fetches from prefill workers, and whose prompts a llama.cpp has cached, for its successor.
 	DataDir string
-	// HasWorkers says which pools have prefill workers, so that an earlier gate may have left fetches there.
-	HasWorkers map[fleet.Pool]bool
 	// Enrolled is set if the gate joined with a token, and so leaves the roster when it stops.
 	Enrolled bool
 	// Observed, if set, makes the gate take no work. It gets a row for each request that others send to the engines.
@@ -108,9 +106,6 @@ type Gate struct {
 	// transfers is set while the gate passes its finished answers on. handedOver is set once a stopping gate has done so.
 	transfers  atomic.Pointer[transfers]
 	handedOver atomic.Bool
-	// tellOfWorkers closes toldOfWorkers, once there may have been prefill workers that the config lacks.
-	tellOfWorkers func()
-	toldOfWorkers chan struct{}
 	// readers counts the streams that carry an answer.
 	readers atomic.Int64
 	// declaring keeps an older declaration from being sent after a newer one.
@@ -123,8 +118,6 @@ func New(ctx context.Context, options Options) (*Gate, error) {
 	g := &Gate{Options: options, memory: newMemory(cmp.Or(options.MemoryBytes, budget.MemoryBytes()))}
 	g.answers = newAnswers(options.Clock.NowS(), g.memory.owed)
 	g.classes.Store(&options.Classes)
-	g.toldOfWorkers = make(chan struct{})
-	g.tellOfWorkers = sync.OnceFunc(func() { close(g.toldOfWorkers) })
 	for index, engine := range options.Machine.Engines {
 		in, err := newInstance(g, index, engine)
 		if err != nil {
@@ -246,11 +239,6 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, controllers Fee
 		if g.Observed != nil && !g.Machine.Engines[in.index].Prefills() { // a decoder counts the same requests
 			running.Go(func() { in.observe(life) })
 		}
-		running.Go(func() {
-			if g.awaitWorkers(life) {
-				g.Clock.Every(life, markS, func() { in.markFetches(life) })
-			}
-		})
 	}
 	g.serveUntil(ctx, server.Neighbours)
 	g.drain(life)
@@ -299,7 +287,7 @@ func (g *Gate) handle(stream *gatelink.Stream) {
 	case *wire.Attach:
 		g.serveAttach(stream, message)
 	case *gatelink.Collect:
-		if !g.offerFence(stream) && !g.offerRelease(stream) {
+		if !g.offerRelease(stream) {
 			g.serveCollect(stream)
 		}
 	case *gatelink.Release:

@@ -25,7 +25,7 @@ func (h *heldContext) forget() { h.in.heldDisk.remove(&fetchRecord{CallID: h.Cal
 func (in *instance) meetWorker(ctx context.Context) {
 	process, _ := in.engine.Process(ctx) // an engine without metrics still serves
 	in.update(func(core.Now) { in.offers.engineKVTokens = process.KVTokens })
-	if in.startedUnix.Store(process.StartedUnix); in.pastJudged.Swap(true) {
+	if in.startedUnix.Store(process.StartedUnix); in.metWorker.Swap(true) {
 		return
 	}
 	g, records, outages := in.gate, in.heldDisk.load(), in.outages.Load()

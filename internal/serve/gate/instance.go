@@ -37,18 +37,14 @@ type instance struct {
 	prover prover
 	// connector is a decoder's, and is found at its first fetch. It is never nil.
 	connector atomic.Pointer[connectorProof]
-	// fenceErrand is set while a router is to bring the decoder a context from each worker. It takes whether all were fetched.
-	fenceErrand atomic.Pointer[chan bool]
-	// pastSeen is set once a probe has looked for what an earlier gate may have left in a decoder, and pastJudged once that is acted on in any engine.
-	pastSeen, pastJudged atomic.Bool
-	// neverHadWorkers is closed if the engine was put out before the gate's first plan, and that plan shows that its pool has had none.
-	neverHadWorkers chan struct{}
 	// outages counts the probes that have found a prefill worker's engine gone, and the releases from it that have failed.
 	outages atomic.Int64
 	// These are a prefill worker's. stalledOn is the context whose fetch has stalled, or nil. startedUnix names its engine's process, or is 0.
 	stalledOn   atomic.Pointer[heldContext]
 	startedUnix atomic.Int64
 	heldDisk    fetchDisk
+	// metWorker is set once an earlier gate's contexts have been looked for.
+	metWorker atomic.Bool
 	// tries counts the tries of proofs that are under way.
 	tries atomic.Int32
 	// scraped is closed once its first scrape has ended.
@@ -73,6 +69,7 @@ type instance struct {
 	symptoms            symptoms
 	group               group
 	fetches             fetches
+	past                past
 	offers              offers
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights, firstWeights string
@@ -91,7 +88,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		return nil, err
 	}
 	in := &instance{
-		gate: g, index: index, engine: engine, profile: profile, scraped: make(chan struct{}), neverHadWorkers: make(chan struct{}),
+		gate: g, index: index, engine: engine, profile: profile, scraped: make(chan struct{}),
 		spec:    plan.Instance{Name: settings.Name, Pool: settings.DeclaredPool(), Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile.OnAnyRank()},
 		account: admit.New(profile.OnAnyRank(), settings.DeclaredPool(), g.Classes),
 	}

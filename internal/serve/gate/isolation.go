@@ -19,7 +19,10 @@ func (in *instance) proveIsolation(ctx context.Context, model string, proof *ups
 	if named {
 		shape.SoundRank = in.answeringRank(ctx, model, shape.Ranks)
 	}
-	err := proof.Try(ctx, shape)
+	err := in.judgePast(ctx, model, shape.SoundRank)
+	if err == nil {
+		err = proof.Try(ctx, shape)
+	}
 	var renamed bool
 	in.update(func(core.Now) {
 		in.symptoms.isolationErr = err

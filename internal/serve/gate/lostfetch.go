@@ -16,16 +16,11 @@ import (
 // whyLost says why a lost fetch keeps the engine out, and what ends that. The caller holds mu.
 func (in *instance) whyLost() error {
 	why, remedy := "a fetch from a prefill worker was cut off, and may still write to its memory", "restart it if that worker has gone"
-	if in.fetches.unrecorded() {
-		why += ", for all that its gate knows with no record in --data-dir"
-		remedy = "it returns once it has fetched from every worker, so start a controller if none runs, " +
-			"retire absent gates that have none, and restart it if a worker has gone or was retired"
-	}
 	switch {
-	case !in.spec.Profile.EnginePicksRank:
 	case in.fetches.unrecorded():
-		remedy = "it returns once its metrics show that each rank has fetched from every worker, so restart the engine if this lasts"
-	default:
+		why += ", for all that its gate knows with no record in --data-dir"
+		remedy = "restart the engine, and give its gate a directory that lasts as long as the engine"
+	case in.spec.Profile.EnginePicksRank:
 		remedy = "restart the engine, since it picks its own ranks and so will not return by itself"
 	}
 	return errors.New(why + ": " + remedy)
@@ -74,16 +69,12 @@ func (in *instance) loseFetch(record *fetchRecord) {
 
 // transferIsOver reports whether a lost fetch is known to write no more. It waits for as long as the transfer is stalled.
 func (in *instance) transferIsOver(record *fetchRecord) bool {
-	select {
-	case <-in.neverHadWorkers:
-		if record.CallID == "" {
-			return true
-		}
-	default:
-	}
 	ctx, cancel := in.checkContext(in.gate.life)
 	defer cancel()
 	process, err := in.engine.Process(ctx)
+	if record.CallID == "" && in.fetches.disk.mark(process.StartedUnix).accountsUnread(process, 0) { // The doubt came from a gate that was still at work.
+		return true
+	}
 	if record.EngineStartedUnix == 0 { // the only sign of its restart is that it stops listening
 		return errors.Is(err, syscall.ECONNREFUSED) || in.fence(record)
 	}
@@ -102,8 +93,8 @@ func (in *instance) fence(record *fetchRecord) bool {
 	switch {
 	case !up || !in.engine.HandsOver():
 		return up
-	case record.CallID == "":
-		return (!profile.EnginePicksRank || len(in.finishedByRank()) >= profile.RankCount()) && in.fenceEveryWorker()
+	case record.CallID == "": // neither its id nor its worker is known
+		return false
 	case profile.EnginePicksRank: // only the rank that has the transfer would wait for it
 		return false
 	case record.Rank == nil && profile.Ranks > 1: // it picked its own at the time

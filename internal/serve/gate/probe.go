@@ -147,12 +147,14 @@ func (in *instance) probe(identify bool) {
 	if err == nil {
 		in.countRanks(ctx)
 	}
+	if err == nil && identify && in.gate.Observed == nil {
+		err = in.readPast(ctx)
+	}
 	proves := err == nil && identify && in.gate.Observed == nil
 	if proves && joins && empty {
 		in.engine.CheckCache(ctx)
 	}
 	if proves {
-		in.judgePast(ctx, model.Name)
 		in.tryNamingRanks(ctx, model.Name)
 	}
 	if proves && joins && in.gate.Machine.Engines[in.index].Prefills() {
@@ -211,7 +213,12 @@ func (in *instance) scrape() { in.scrapeUntil(in.gate.life) }
 func (in *instance) scrapeUntil(ctx context.Context) {
 	ctx, cancel := in.checkContext(ctx)
 	defer cancel()
-	gauges, err := in.engine.Gauges(ctx) // an engine without any still serves
+	var gauges health.Gauges
+	var err error
+	in.marking(func() bool {
+		gauges, err = in.engine.Gauges(ctx) // an engine without any still serves
+		return err == nil
+	})
 	in.update(func(now core.Now) {
 		in.state.Scraped(now, gauges)
 		in.symptoms.scraped(err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
@@ -169,14 +170,14 @@ func (g *Gate) releasing() []*instance {
 	})
 }
 
-// beckonForFetches asks a router to collect, whenever a context waits to be released or a decoder to be fenced, until ctx ends.
+// beckonForFetches asks a router to collect, whenever a context waits to be released, until ctx ends.
 func (g *Gate) beckonForFetches(ctx context.Context, routers func() []io.Writer) {
 	const periodS = 0.5
-	if !g.awaitWorkers(ctx) {
+	if !slices.ContainsFunc(g.Machine.Engines, func(engine config.Engine) bool { return engine.Prefills() }) {
 		return
 	}
 	g.Clock.Every(ctx, periodS, func() {
-		if len(g.releasing()) == 0 && !slices.ContainsFunc(g.instances, (*instance).awaitsRouter) {
+		if len(g.releasing()) == 0 {
 			return
 		}
 		if linked := routers(); len(linked) > 0 {
@@ -222,9 +223,8 @@ func (in *instance) release(release *gatelink.Release) *gatelink.Fetched {
 	_, fenced := in.fetches.fenced[release.CallID]
 	_, failed := in.fetches.failed[release.CallID]
 	_, open := in.fetches.open[release.CallID]
-	fetching := (open || in.fetches.unrecorded()) && in.state.Health() == health.Up
-	suits := in.state.Up() && in.gate.Strain.AwakeS() >= in.fetches.noReleasesUntilS &&
-		in.engine.HandsOver() && (&wire.Proposal{Only: &release.Model}).Suits(&in.spec)
+	fetching := open && in.state.Health() == health.Up
+	suits := in.state.Up() && in.engine.HandsOver() && (&wire.Proposal{Only: &release.Model}).Suits(&in.spec)
 	engine := in.engine.Serving(in.wanted(in.gate.now(), ""))
 	call := upstream.Call{Endpoint: release.Endpoint, RequestID: release.CallID, SharedID: true, Rank: in.soundRank()}
 	in.mu.Unlock()

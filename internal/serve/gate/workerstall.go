@@ -44,6 +44,6 @@ func (in *instance) failRelease(now core.Now) {
 func (in *instance) takesPrompt(now core.Now, proposal *wire.Proposal) bool {
 	// Among several ranks, begin decides, once the rank is known.
 	spares := in.spec.Profile.NamedRanks() > 1 || in.sparesOffers(now, 0, proposal.PromptTokens+proposal.Generated)
-	// A decoder that awaits a fence releases nothing, so that fence may be all that can end the stall.
+	// A decoder whose gate is of 0.7.0 releases nothing while it awaits a fence, so that fence may be all that can end the stall.
 	return spares && (proposal.Fence || !in.transfersStall(now) && now.AwakeS >= in.symptoms.noConnectorUntilS)
 }

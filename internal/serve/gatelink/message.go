@@ -112,11 +112,6 @@ type Failure struct {
 	OnlyThisPrompt bool `cbor:",omitempty"`
 }
 
-// ShowsNoConnector reports whether a worker's Failure says that it hands over nothing. Those of 0.6.0 give that cause for nothing else.
-func (f *Failure) ShowsNoConnector() bool {
-	return f.Cause == fleet.CausePrefillFailed && !f.OnlyThisPrompt
-}
-
 // Lease takes one of an API key's places for as long as its stream is open.
 type Lease struct {
 	Name string

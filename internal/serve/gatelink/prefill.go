@@ -19,10 +19,6 @@ import (
 //
 //	Collect → Release, then Fetched
 //	Release → Fetched
-//
-// A decoder that may have lost fetches beckons too. The router has each worker make a context, and ends with a Fetched of its own:
-//
-//	Collect → Fence, then for each context Release → Fetched, then Fetched
 
 // Prefill is a call for a worker's engine, as the decoder's gate has written it.
 type Prefill struct {
@@ -34,7 +30,7 @@ type Prefill struct {
 	Work   run.Work `cbor:",omitzero"`
 	// Decoder is the sender. A gate of 0.6.0 leaves it out.
 	Decoder wire.Decoder `cbor:",omitzero"`
-	// Fence is set if that decoder serves nobody, and fetches the context only to wait out a stall.
+	// Fence is set by a router of 0.7.0 if that decoder serves nobody, and fetches the context only to wait out a stall.
 	Fence bool `cbor:",omitempty"`
 }
 
@@ -66,13 +62,9 @@ type Release struct {
 	Decoder wire.Decoder `cbor:",omitzero"`
 }
 
-// Fence asks a router for a context from every worker that a decoder may have fetched from. A router of 0.6.0 closes the stream.
-type Fence struct {
-	Model   wire.Model
-	Decoder wire.Decoder
-	// NoFetchAtMS is the site's time, in Unix milliseconds, when the decoder is last known to have had no fetch open or due. It may be 0.
-	NoFetchAtMS int64 `cbor:",omitempty"`
-}
+// Fence comes from a gate of 0.7.0 that wants a context from every worker, to wait out a fetch that it has no record of.
+// No roster is sure to have every worker, so a router closes the stream.
+type Fence struct{}
 
 var kindPrefill, kindPrefilled, kindFetched = kindOf(new(Prefill)), kindOf(new(Prefilled)), kindOf(new(Fetched))
 

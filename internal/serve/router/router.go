@@ -125,8 +125,6 @@ type Router struct {
 	// peers has the links to other sites. peersFrom is the config whose peers core was last given.
 	peers     map[string]*peerSite
 	peersFrom *config.Config
-	// workerless names the absent gates that this router has seen leave with no prefill worker.
-	workerless map[string]bool
 }
 
 // senses give the decisions their readings.
@@ -314,7 +312,6 @@ func (rt *Router) refresh() {
 		roster := *view.Roster
 		rt.core.SetRoster(roster)
 		rt.arrivals.setRoster(rt.Clock.NowS(), &roster)
-		rt.noteWorkerless(rt.view.Roster, &roster)
 	}
 	rt.core.SetPlan(view.Steering())
 	if view.Loads != nil && (changed || view.LoadsAtS != rt.view.LoadsAtS) {

@@ -244,7 +244,6 @@ func (m *machine) start() {
 		Models:  config.Models{fleet.Large: {largeModel}, fleet.Small: {smallModel}},
 		Classes: fleet.DefaultClasses(), DrainS: cmp.Or(m.drainS, 60), Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
 		MemoryBytes: s.gateBytes, DataDir: m.dataDir, TrustsProxy: m.trustsProxy,
-		HasWorkers: map[fleet.Pool]bool{fleet.Large: len(s.machines) > 0 && s.machines[0].role == config.RolePrefill},
 	})
 	require.NoError(s.t, err)
 	ctx, drain := context.WithCancel(s.ctx)

@@ -1,14 +1,11 @@
 package router_test
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,7 +15,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
-	"github.com/ebbgate/ebbgate/internal/core/plan"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 )
 
@@ -74,208 +70,6 @@ func TestANewGateKeepsItsDecoderOutUntilAnInheritedTransferHasEnded(t *testing.T
 	})
 }
 
-// restartWithEmptyDirectory gives the decoder a new gate. Its engine says that it has begun so many more prompt tokens than it has read.
-func (p *twoLegs) restartWithEmptyDirectory(unreadTokens int) {
-	p.decoder.kill()
-	<-p.decoder.stopped
-	p.decoder.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0\nvllm:prefix_cache_queries_total " + strconv.Itoa(unreadTokens)))
-	p.decoder.dataDir = filepath.Join(p.decoder.dataDir, "empty")
-	p.decoder.start()
-}
-
-func TestANewGateWithAnEmptyDirectoryKnowsOfAnInheritedTransfer(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		p := newTwoLegs(t, 4, asUsual, asUsual)
-		replies := p.stall()
-		p.restartWithEmptyDirectory(7)
-		p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
-		assert.True(t, p.decoder.hasProblem(lostFetch))
-		p.clock.Sleep(t.Context(), 4)
-		assert.True(t, p.decoder.hasProblem(lostFetch))
-		assert.Zero(t, p.runs.Load())
-		p.stalled.Store(false)
-		p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-		(<-replies).readAll()
-	})
-}
-
-func TestADecoderWithNoRecordReturnsThoughItsStallHasClosedTheWorker(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		p := newTwoLegs(t, 4, asUsual, asUsual)
-		replies := p.stall()
-		p.await("the worker to close", func() bool { return p.worker.hasProblem(workerStalls) })
-		p.restartWithEmptyDirectory(7)
-		p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
-		p.stalled.Store(false)
-		p.await("both to return", func() bool { return !p.decoder.hasProblem(lostFetch) && !p.worker.hasProblem(workerStalls) })
-		(<-replies).readAll()
-	})
-}
-
-// A worker that has stalled gives up any other context at once. If it gave up this one, it would be passed over as having no connector.
-func TestAStalledWorkerHoldsTheContextOfAFence(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		p := newTwoLegs(t, 4, asUsual, asUsual)
-		replies := p.stall()
-		p.await("the worker to close", func() bool { return p.worker.hasProblem(workerStalls) })
-		fetched := p.fetched.Load()
-		p.restartWithEmptyDirectory(7)
-		assert.True(t, p.decoderStaysOut())
-		p.await("the decoder to fetch that context", func() bool { return p.fetched.Load() > fetched })
-		p.stalled.Store(false)
-		(<-replies).readAll()
-	})
-}
-
-// drop takes a machine's gate off the roster, which then has these gates as absent, and no departed worker, as under a ledger of 0.6.0.
-func (p *twoLegs) drop(gone *machine, absent ...string) {
-	p.revise(func(roster plan.Roster) plan.Roster {
-		roster.Members = slices.DeleteFunc(slices.Clone(roster.Members), func(m plan.Member) bool { return m.Name == gone.name })
-		roster.Revision, roster.Absent = roster.Revision+1, absent
-		return roster
-	})
-}
-
-func TestADecoderWithNoRecordDoesNotWaitForAnAbsentGateThatHadNoWorker(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		p := newLegs(t, 2, 4, asUsual, asUsual)
-		p.send(ask{}).readAll().requireWhole(t, answerTokens)
-		p.drop(p.machines[2], p.machines[2].name)
-		p.restartWithEmptyDirectory(7)
-		p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
-		p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-	})
-}
-
-// dropWorkerInAStall has the worker's gate leave the roster, and gives the decoder a gate with no record of its fetch.
-// It reports whether the decoder is still out once it could have fetched from every other worker.
-func (p *twoLegs) dropWorkerInAStall(leave func()) (out bool) {
-	replies := p.stall()
-	p.t.Cleanup(func() { (<-replies).readAll() })
-	p.t.Cleanup(func() { p.stalled.Store(false) })
-	leave()
-	p.restartWithEmptyDirectory(7)
-	return p.decoderStaysOut()
-}
-
-func (p *twoLegs) decoderStaysOut() bool {
-	p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
-	for endS := p.clock.NowS() + 12; p.clock.NowS() < endS && p.decoder.hasProblem(lostFetch); {
-		p.clock.Sleep(p.t.Context(), 0.1)
-	}
-	return p.decoder.hasProblem(lostFetch)
-}
-
-func TestADecoderWithNoRecordWaitsForAnAbsentWorkerUntilItIsRetired(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		p := newTwoLegs(t, 4, asUsual, asUsual)
-		require.True(t, p.dropWorkerInAStall(func() { p.drop(p.worker, p.worker.name) }))
-		p.revise(func(roster plan.Roster) plan.Roster {
-			roster.Revision, roster.Absent = roster.Revision+1, nil
-			return roster
-		})
-		p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-	})
-}
-
-func TestADecoderWaitsForASilentWorkerOnlyIfNothingRulesOutALostFetch(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		p := newTwoLegs(t, 4, asUsual, asUsual)
-		p.worker.large.down.Store(true)
-		p.restartWithEmptyDirectory(0)
-		assert.False(t, p.decoder.hasProblem(lostFetch), "its engine has aborted no prompt")
-
-		p.restartWithEmptyDirectory(7)
-		p.clock.Sleep(t.Context(), 4)
-		assert.True(t, p.decoder.hasProblem(lostFetch))
-		p.worker.large.down.Store(false)
-		p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-		p.await("the mark", func() bool { return p.markedTokens() == 7 })
-
-		p.worker.large.down.Store(true)
-		p.decoder.kill()
-		<-p.decoder.stopped
-		p.decoder.start()
-		p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
-		assert.False(t, p.decoder.hasProblem(lostFetch), "its directory accounts for the aborted prompt")
-	})
-}
-
-func TestADecoderWithNoRecordDoesNotWaitForAWorkerWithNoConnector(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		p := newTwoLegs(t, 1, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-			_, _ = w.Write([]byte(`{"choices":[{"finish_reason":"length"}]}`))
-			return true
-		}, asUsual)
-		p.noConnector.Store(true)
-		p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
-		require.True(t, p.worker.hasProblem("engine large gets no prompts"))
-		p.restartWithEmptyDirectory(7)
-		p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
-		p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-	})
-}
-
-func TestADecoderWithNoRecordThatPicksItsOwnRanksReturnsOnceEachHasFetched(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		var p *twoLegs
-		var mu sync.Mutex
-		var finished [2]int64
-		finish := func(first, second int64) {
-			mu.Lock()
-			defer mu.Unlock()
-			finished = [2]int64{finished[0] + first, finished[1] + second}
-			const page = "vllm:request_success_total{engine=\"0\"} %d\nvllm:request_success_total{engine=\"1\"} %d"
-			p.decoder.large.moreMetrics.Store(new(fmt.Sprintf(page, finished[0], finished[1])))
-		}
-		var spreads atomic.Bool
-		var fetches atomic.Int64
-		p = newTwoLegs(t, 4, asUsual, func(w http.ResponseWriter, _ *http.Request, _ gjson.Result) bool {
-			switch n := fetches.Add(1); {
-			case spreads.Load():
-				finish(n%2, 1-n%2)
-			case n%8 == 0:
-				finish(1, 1) // the second rank has had a canary
-			default:
-				finish(1, 0)
-			}
-			fmt.Fprint(w, "{}")
-			return true
-		})
-		p.decoder.large.ranks.Store(2)
-		p.restartWithEmptyDirectory(7)
-		p.await("the new gate to judge its engine", func() bool { return p.decoder.hasProblem(lostFetch) })
-		finish(0, 0)
-		p.await("many fetches on one rank", func() bool { return fetches.Load() > 64 || !p.decoder.hasProblem(lostFetch) })
-		assert.Contains(t, strings.Join(p.decoder.gate.Problems(), "\n"), "restart the engine if this lasts")
-		spreads.Store(true)
-		p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-	})
-}
-
-func TestAGateDoesNotTrustADirectoryThatMissedAnotherGatesFetch(t *testing.T) {
-	sockettest.OnFakeTime(t, func(t *testing.T) {
-		p := newTwoLegs(t, 4, asUsual, asUsual)
-		stale := p.decoder.dataDir
-		p.restartWithEmptyDirectory(0)
-		p.await("the decoder to fetch", func() bool {
-			p.send(longQuestion(7)).readAll()
-			return p.fetched.Swap(0) > 0
-		})
-		replies := p.stall()
-		p.decoder.kill()
-		<-p.decoder.stopped
-		p.decoder.large.moreMetrics.Store(new("vllm:prompt_tokens_total 0\nvllm:prefix_cache_queries_total 7"))
-		p.decoder.dataDir = stale
-		p.decoder.start()
-		p.await("the new gate to judge its engine", func() bool { return p.decoder.gate.Ready() == nil })
-		assert.True(t, p.decoder.hasProblem(lostFetch))
-		p.stalled.Store(false)
-		p.await("the decoder to return", func() bool { return !p.decoder.hasProblem(lostFetch) })
-		(<-replies).readAll()
-	})
-}
-
 // A mark that took in an open fetch would let the next gate explain that fetch twice, and so another gate's of the same length.
 func TestNoMarkTakesInAFetchThatIsStillOpen(t *testing.T) {
 	sockettest.OnFakeTime(t, func(t *testing.T) {
@@ -301,7 +95,7 @@ func (p *twoLegs) mark(field string) int64 {
 	return gjson.GetBytes(mark, field).Int()
 }
 
-func TestADecoderWhoseDirectoryExplainsItsLostFetchNeedsNoContextFromEveryWorker(t *testing.T) {
+func TestADecoderWhoseDirectoryExplainsItsLostFetchNeedsNoRestart(t *testing.T) {
 	sockettest.OnFakeTime(t, func(t *testing.T) {
 		p := newTwoLegs(t, 4, asUsual, asUsual)
 		replies := p.stall()

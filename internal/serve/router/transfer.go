@@ -44,8 +44,7 @@ func (rt *Router) carry(from reach.Gate) bool {
 	if err != nil {
 		return false
 	}
-	closeStream := stream.Close
-	defer func() { closeStream() }()
+	defer stream.Close()
 	stream.Widen()
 	// Its size is unknown, so the wait ends only with the link: when the gate falls silent, or exits.
 	if stream.Send(&gatelink.Collect{}) != nil {
@@ -61,10 +60,6 @@ func (rt *Router) carry(from reach.Gate) bool {
 		return passed && stream.Send(&gatelink.Kept{}) == nil
 	case *gatelink.Release:
 		return rt.release(stream, offered)
-	case *gatelink.Fence: // it lasts as long as any stall, and must not hold up the gate's other errands
-		closeStream = func() {}
-		go rt.fence(stream, offered)
-		return true
 	}
 	return false
 }

@@ -21,7 +21,7 @@ func TestAMovedAnswerWaitsForAnEngineThatIsNotYetProved(t *testing.T) {
 			m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				raw, _ := io.ReadAll(r.Body)
 				r.Body = io.NopCloser(bytes.NewReader(raw))
-				if !bytes.Contains(raw, []byte("cache_salt")) && !ready.Load() { // the proof of a continuation has none
+				if !bytes.Contains(raw, []byte("cache_salt")) && !bytes.Contains(raw, []byte("logprobs")) && !ready.Load() { // the proof of a continuation has neither
 					w.WriteHeader(http.StatusServiceUnavailable)
 					return
 				}

@@ -60,6 +60,7 @@ type server struct {
 	adapterPaths atomic.Pointer[map[string]string]
 	// contextTokens is the base model's ContextTokens, as of the last success of Models.
 	contextTokens atomic.Int64
+	lastProcess   atomic.Pointer[Process]
 	// tookChat is set once it has accepted a chat request of the gate's own.
 	tookChat atomic.Bool
 }

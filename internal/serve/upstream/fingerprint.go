@@ -11,10 +11,11 @@ import (
 )
 
 // fingerprintPrompts leave the next token open, so that any tuning moves its probabilities. A change to them changes every revision.
-// They are sent with no chat template, since some print the date. Each is shorter than a block, so no cache has other weights' work on it.
+// They are sent with no chat template, since some print the date. None is a tiny prompt, and none fills a chunk of a store that other weights wrote.
 var fingerprintPrompts = [...]string{
-	"My favourite word is", "Once upon a time, a", "The best advice I can give:\n", "import", "Q: Who are you?\nA:", "A random number: ",
-	"Il était une fois", "今天的", "The patient was given", "I am sorry, but", "Step 1.", "{\"name\": \"",
+	"Of all words, my favourite one is", "Once upon a time there lived a", "The best advice that I can give:\n", "import os\nimport sys\nimport",
+	"Q: Who are you?\nA:", "Here is a random number for you: ", "Il était une fois, dans un", "你好，我们今天要讨论的是",
+	"After the fall, the patient was given", "I am sorry to say it, but", "Let us solve it. Step 1.", `{"id": 7, "name": "`,
 }
 
 // readFingerprint goes on asking the engine for the likeliest tokens after each prompt. It gives an empty fingerprint if the engine has no logprobs.

@@ -39,7 +39,7 @@ var (
 	// While an engine works through a batch of embeddings, nothing else moves.
 	promptNames = spelled("vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total")
 	cacheNames  = spelled("vllm:cache_config_info")
-	allNames    = slices.Concat(spelled(sleepName, adaptersName), cacheNames, runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
+	allNames    = slices.Concat(spelled(sleepName, adaptersName, queriesName, lengthsName), []string{startedName}, cacheNames, runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
 )
 
 // Gauges scrapes the engine's metrics.
@@ -91,6 +91,9 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 	}
 	page = promtext.Lines(page, allNames...)
 	e.condition.note(page)
+	if e.madeBy(vLLM) {
+		e.lastProcess.Store(new(readProcess(page, e.lists.model())))
+	}
 	readMode := func(names []string, mode string) combined {
 		gauge, readErr := combine(page, names, e.lists.model(), mode)
 		err = errors.Join(err, readErr)

@@ -17,24 +17,44 @@ type Process struct {
 	// So it rises with each that is aborted midway, and falls with each whose logprobs are asked for. It means nothing unless CountsUnread is set.
 	UnreadTokens int64
 	CountsUnread bool
+	// TinyPrompts counts the finished requests whose prompts had at most 5 tokens, if CountsTiny is set. A chat template makes every prompt longer.
+	TinyPrompts int64
+	CountsTiny  bool
 	// KVTokens is the size of its KV memory over all ranks, and BlockTokens the least that it caches. Either may be 0.
 	KVTokens, BlockTokens int
 	// CachesPrompts is set if it says that its prefix cache is on.
 	CachesPrompts bool
 }
 
+// tinyBucket is the label of the bucket of prompts' lengths that TinyPrompts comes from.
+const tinyBucket = 5
+
+const startedName, queriesName, lengthsName = "process_start_time_seconds", "vllm:prefix_cache_queries_total", "vllm:request_prompt_tokens_bucket"
+
 // Process scrapes the engine's metrics.
-func (e *Engine) Process(ctx context.Context) (process Process, err error) {
+func (e *Engine) Process(ctx context.Context) (Process, error) {
 	page, err := e.get(ctx, "/metrics")
 	if err != nil {
-		return process, err
+		return Process{}, err
 	}
+	return readProcess(page, e.lists.model()), nil
+}
+
+// LastProcess is as of the last time that Gauges read a vLLM's metrics.
+func (e *Engine) LastProcess() Process { return *cmp.Or(e.lastProcess.Load(), new(Process)) }
+
+func readProcess(page []byte, model string) (process Process) {
 	// vLLM counts a prompt's tokens as queries before it gives them memory, and as read with its first token.
-	begun, begunErr := combine(page, spelled("vllm:prefix_cache_queries_total"), e.lists.model(), "")
-	read, readErr := combine(page, slices.Concat(promptNames, generatedNames), e.lists.model(), "")
+	begun, begunErr := combine(page, spelled(queriesName), model, "")
+	read, readErr := combine(page, slices.Concat(promptNames, generatedNames), model, "")
 	process.UnreadTokens = int64(begun.sum - read.sum)
 	process.CountsUnread = begunErr == nil && readErr == nil && read.found && (begun.sum > 0 || read.sum == 0) // with no prefix cache it counts no queries
-	for _, started := range samplesOf(page, "process_start_time_seconds") {
+	for _, bucket := range samplesOf(page, lengthsName) {
+		if most, err := strconv.ParseFloat(bucket.Labels["le"], 64); err == nil && most == tinyBucket {
+			process.TinyPrompts, process.CountsTiny = process.TinyPrompts+int64(bucket.Value), true
+		}
+	}
+	for _, started := range samplesOf(page, startedName) {
 		process.StartedUnix = cmp.Or(process.StartedUnix, int64(started.Value))
 	}
 	for _, cache := range samplesOf(page, "vllm:cache_config_info") {
@@ -42,7 +62,7 @@ func (e *Engine) Process(ctx context.Context) (process Process, err error) {
 		process.KVTokens = number(cache.Labels["num_gpu_blocks"]) * process.BlockTokens
 		process.CachesPrompts = cache.Labels["enable_prefix_caching"] == "True"
 	}
-	return process, nil
+	return process
 }
 
 // samplesOf reads a metric that an engine can do without, so it passes over one that is malformed.
@@ -58,20 +78,4 @@ func samplesOf(page []byte, metric string) (all []promtext.Sample) {
 func number(label string) int {
 	count, _ := strconv.ParseUint(label, 10, 31)
 	return int(count)
-}
-
-// FinishedByRank returns how many requests each of vLLM's data-parallel ranks has finished. It is empty if the engine does not say.
-func (e *Engine) FinishedByRank(ctx context.Context) map[string]int {
-	page, err := e.get(ctx, "/metrics")
-	if err != nil {
-		return nil
-	}
-	finished := map[string]int{}
-	for _, name := range spelled("vllm:request_success_total") {
-		samples, _ := promtext.Samples(page, name) // a page that cannot be read says nothing
-		for _, s := range samples {
-			finished[s.Labels["engine"]] += int(s.Value)
-		}
-	}
-	return finished
 }

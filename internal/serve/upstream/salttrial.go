@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -33,10 +34,10 @@ const (
 )
 
 const (
-	// A read is quick if it takes under quickShare of the fastest read of a new prompt, and at least quickBy less.
+	// One read is quicker than another if it takes under quickShare of the other's time, and at least quickBy less.
 	quickShare, quickBy = 0.75, 3 * time.Millisecond
-	// A busy host makes some reads slow by chance. So times must agree over leastTimedRounds to show a hit, and may take mostTimedRounds to settle.
-	leastTimedRounds, mostTimedRounds = 6, 24
+	// A busy host makes some reads slow by chance. Times that are not clear at once are compared over so many rounds.
+	leastTimedRounds, mostTimedRounds = 6, 64
 	// mostTrialFailures are taken for an engine's last word on an API. Some give a 500 for one that they lack.
 	mostTrialFailures = 3
 )
@@ -104,26 +105,39 @@ func (t *saltTrial) finding() finding {
 	case len(t.colds) == 0:
 		return unfinished
 	}
-	quick := t.countQuick(t.strangers)
-	switch cacheShows := repeat.hit || t.countQuick(t.owners) > 0; {
-	case quick == 0 && (enough || !cacheShows):
-		return keptApart
-	case len(t.colds) >= leastTimedRounds && 3*quick >= 2*len(t.strangers):
+	return t.timedFinding(repeat, enough)
+}
+
+// timedFinding is for an engine whose replies have no count of cached tokens. Its counters may leave out an offload tier.
+func (t *saltTrial) timedFinding(repeat promptRead, enough bool) finding {
+	rounds, strangers := len(t.colds), t.quickerShare(t.strangers)
+	ownHitShows := t.quickerShare(t.owners) > 0
+	// With no hits, a stranger's read is the quicker in at most half of the pairs. Chance spreads that share as in the Mann-Whitney test.
+	beyondChance := 0.5 + 4/math.Sqrt(6*float64(rounds))
+	switch {
+	case strangers > beyondChance:
 		return shared
-	case len(t.colds) >= max(mostTimedRounds, 3*t.caches):
-		return untold
+	case strangers == 0 && !ownHitShows && !repeat.hit: // it shows no cache at all
+		return keptApart
+	case !enough:
+		return unfinished
+	case strangers == 0 && ownHitShows, strangers <= 0.5 && rounds >= max(leastTimedRounds, 2*t.caches), rounds >= max(mostTimedRounds, 8*t.caches):
+		return keptApart
 	}
 	return unfinished
 }
 
-func (t *saltTrial) countQuick(reads []promptRead) (quick int) {
-	cold := slices.MinFunc(t.colds, func(a, b promptRead) int { return cmp.Compare(a.took, b.took) }).took
+// quickerShare compares each of some reads with each read of a new prompt, and returns the share of those pairs in which it was the quicker.
+func (t *saltTrial) quickerShare(reads []promptRead) float64 {
+	quicker := 0
 	for _, read := range reads {
-		if float64(read.took) < quickShare*float64(cold) && read.took+quickBy < cold {
-			quick++
+		for _, cold := range t.colds {
+			if float64(read.took) < quickShare*float64(cold.took) && read.took+quickBy < cold.took {
+				quicker++
+			}
 		}
 	}
-	return quick
+	return float64(quicker) / float64(len(reads)*len(t.colds))
 }
 
 // run sends prompts until the trial has a finding. After an error it can be called again.
