@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -17,9 +18,9 @@ func TestAnAnswerGoesOnAtAGateThatNamesLessOfItsRevision(t *testing.T) {
 		with.Revision = revision
 		return chat.NewAnswer(request, with, c.progress())
 	}
-	first, _ := startAt("@weights@template")
+	first, _ := startAt(fleet.NewFingerprint(nil).In("@weights"))
 	c.feed(first, role, text("One"))
-	_, err := startAt("@weights@template")
+	_, err := startAt(fleet.NewFingerprint(nil).In("@weights"))
 	require.Nil(t, err)
 	_, err = startAt("@weights")
 	knownbug.Expect(t, "X9207", func(t knownbug.T) { assert.Nil(t, err) })

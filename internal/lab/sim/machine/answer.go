@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
@@ -42,6 +43,8 @@ type answer struct {
 	received   bool
 	// onlyFetches is set for a call of one token that brings a context into the cache. The record leaves it out.
 	onlyFetches bool
+	// untemplated is set if the prompt is a completion's text, with no chat template around it.
+	untemplated bool
 
 	// choices holds each choice's tag.
 	choices []string
@@ -96,7 +99,7 @@ func (i *instance) compose(r *chatRequest) (*answer, error) {
 		id: fmt.Sprintf("chatcmpl-%016x", rand.Uint64()), requestID: r.RequestID,
 		blocks: blocks, blockTokens: max(1, (blockTokens*promptTokens+countTokens(prompt)/2)/countTokens(prompt)),
 		choices: tags(r, prompt, cmp.Or(string(given.Text), given.Reasoning)), finishReason: "stop", shortTokens: r.ShortChoiceTokens,
-		promptTokens: promptTokens + thought + said, prefixTokens: thought + said,
+		promptTokens: promptTokens + thought + said, prefixTokens: thought + said, untemplated: r.completes && bytes.HasPrefix(r.Prompt, []byte(`"`)),
 	}
 	a.promptHash = seed + uint64(a.promptTokens)
 	if r.CacheSalt != "" {

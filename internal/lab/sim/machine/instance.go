@@ -36,6 +36,7 @@ type instance struct {
 	physics          *physics.Engine
 	firstAccelerator int
 	idleW            float64
+	startedUnix      int64
 	// worker is set if it only reads prompts.
 	worker bool
 	// nudge tells run that the next step's time may have changed.
@@ -106,7 +107,7 @@ func newInstance(config *Config, id record.Instance, ranks, firstAccelerator int
 	idleW := group.PowerW(nowS)
 	return &instance{
 		id: id, config: config, physics: truth, firstAccelerator: firstAccelerator, idleW: idleW, past: make([]tokenCounts, ranks),
-		worker: worker, held: map[string]heldContext{}, fetchedAhead: map[uint64]bool{},
+		startedUnix: time.Now().Unix(), worker: worker, held: map[string]heldContext{}, fetchedAhead: map[uint64]bool{},
 		nudge: make(chan struct{}, 1), engine: group[0], ranks: group, sensor: facility.NewSensor(nowS, config.Seed, key, idleW),
 		prompts: lengthHistogram(truth, "vllm:request_prompt_tokens", "Prompt lengths of finished requests."),
 		answers: lengthHistogram(truth, "vllm:request_generation_tokens", "Answer lengths of finished requests."),
@@ -233,7 +234,7 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 				i.ranks[j.rank].Abort(nowS, request)
 			}
 			if step == record.End {
-				i.prompts.Observe(float64(request.PromptTokens))
+				i.observePrompt(a, request.PromptTokens)
 				i.answers.Observe(float64(request.Tokens()))
 			} else if request.Evicted() {
 				line.Evicted = true

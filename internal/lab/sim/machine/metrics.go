@@ -28,6 +28,7 @@ var (
 	tierHitsDesc    = prometheus.NewDesc("vllm:external_prefix_cache_hits_total", "Prompt tokens loaded from the cache tier.", engineLabels, nil)
 	reasonsDesc     = prometheus.NewDesc("vllm:num_requests_waiting_by_reason", "Waiting requests: for capacity, or deferred by a load.",
 		[]string{"model_name", "engine", "reason"}, nil)
+	startedDesc = prometheus.NewDesc("process_start_time_seconds", "Start time of the process, in Unix seconds.", nil, nil)
 	// Each simulated engine has accelerators of its own, as vLLM has by default.
 	cacheDesc = prometheus.NewDesc("vllm:cache_config_info", "The cache's settings.", nil, prometheus.Labels{"gpu_memory_utilization": "0.9"})
 
@@ -83,13 +84,22 @@ func lengthHistogram(truth *physics.Engine, name, help string) prometheus.Histog
 	})
 }
 
+// observePrompt counts a finished prompt. The simulator has no chat template, but any real one makes a prompt longer than 5 tokens.
+func (i *instance) observePrompt(a *answer, tokens int) {
+	const shortestChatTokens = 6
+	if !a.untemplated {
+		tokens = max(tokens, shortestChatTokens)
+	}
+	i.prompts.Observe(float64(tokens))
+}
+
 type engineGauges struct{ *instance }
 
 func (g engineGauges) Describe(out chan<- *prometheus.Desc) {
 	g.prompts.Describe(out)
 	g.answers.Describe(out)
 	for _, desc := range []*prometheus.Desc{
-		runningDesc, waitingDesc, kvDesc, preemptionsDesc, promptDesc, queriesDesc, generationDesc, cacheDesc,
+		runningDesc, waitingDesc, kvDesc, preemptionsDesc, promptDesc, queriesDesc, generationDesc, cacheDesc, startedDesc,
 		hitsDesc, tierQueriesDesc, tierHitsDesc, reasonsDesc,
 	} {
 		out <- desc
@@ -100,6 +110,7 @@ func (g engineGauges) Collect(out chan<- prometheus.Metric) {
 	g.prompts.Collect(out)
 	g.answers.Collect(out)
 	out <- prometheus.MustNewConstMetric(cacheDesc, prometheus.GaugeValue, 1)
+	out <- prometheus.MustNewConstMetric(startedDesc, prometheus.GaugeValue, float64(g.startedUnix))
 	for rank := range g.ranks {
 		g.collectRank(out, rank)
 	}
