@@ -2,11 +2,12 @@ package fleet
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Fingerprint sums up what a set of weights computes: the next token's probabilities after some fixed prompts. It is empty if that is unknown.
@@ -47,9 +48,9 @@ func NewFingerprint(prompts [][]TokenLogprob) Fingerprint {
 			tokens, floor = tokens[:FingerprintTokens], root(tokens[FingerprintTokens-1])
 		}
 		for _, token := range tokens {
-			signs := sha256.Sum256(fmt.Appendf(nil, "%d %s", prompt, token.Token))
+			signs := xxhash.Sum64(fmt.Appendf(nil, "%d %s", prompt, token.Token))
 			for dimension := range projection {
-				projection[dimension] += (root(token) - floor) * float64(int(signs[dimension]&2)-1)
+				projection[dimension] += (root(token) - floor) * float64(int(signs>>dimension&2)-1)
 			}
 		}
 	}

@@ -147,24 +147,12 @@ func (in *instance) probe(identify bool) {
 	if err == nil {
 		in.countRanks(ctx)
 	}
+	var postponed bool
 	if err == nil && identify && in.gate.Observed == nil {
-		err = in.readPast(ctx)
-	}
-	proves := err == nil && identify && in.gate.Observed == nil
-	if proves && joins && empty {
-		in.engine.CheckCache(ctx)
-	}
-	if proves {
-		in.tryNamingRanks(ctx, model.Name)
-	}
-	if proves && joins && in.gate.Machine.Engines[in.index].Prefills() {
-		in.meetWorker(ctx)
-	}
-	postponed := proves && in.postponesProofs(adapters)
-	if postponed {
-		in.forgetProofs(model.Name) // moved answers' wait for them starts again
-	} else if proves {
-		in.prove(ctx, model.Name, adapters)
+		if joins && empty {
+			in.engine.CheckCache(ctx)
+		}
+		postponed, err = in.examine(ctx, model.Name, adapters, joins)
 	}
 	if in.gate.life.Err() != nil {
 		return
@@ -173,6 +161,23 @@ func (in *instance) probe(identify bool) {
 		in.gate.declare()
 		in.recordWeights()
 	}
+}
+
+// examine finds out what the gate must know of an engine that has passed a probe. It reports whether the proofs were put off.
+func (in *instance) examine(ctx context.Context, model string, adapters []string, joins bool) (postponed bool, err error) {
+	if err := in.readPast(ctx); err != nil {
+		return false, err
+	}
+	in.tryNamingRanks(ctx, model)
+	if joins && in.gate.Machine.Engines[in.index].Prefills() {
+		in.meetWorker(ctx)
+	}
+	if postponed = in.postponesProofs(adapters); postponed {
+		in.forgetProofs(model) // moved answers' wait for them starts again
+	} else {
+		in.prove(ctx, model, adapters)
+	}
+	return postponed, nil
 }
 
 // probed takes what a probe has found, and reports whether that changes the gate's declaration.
