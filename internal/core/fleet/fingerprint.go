@@ -2,12 +2,11 @@ package fleet
 
 import (
 	"cmp"
-	"fmt"
+	"hash/fnv"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Fingerprint sums up what a set of weights computes: the next token's probabilities after some fixed prompts. It is empty if that is unknown.
@@ -48,7 +47,9 @@ func NewFingerprint(prompts [][]TokenLogprob) Fingerprint {
 			tokens, floor = tokens[:FingerprintTokens], root(tokens[FingerprintTokens-1])
 		}
 		for _, token := range tokens {
-			signs := xxhash.Sum64(fmt.Appendf(nil, "%d %s", prompt, token.Token))
+			name := fnv.New64a()
+			_, _ = name.Write([]byte(token.Token)) // it never fails
+			signs := rand.NewPCG(name.Sum64(), uint64(prompt)).Uint64()
 			for dimension := range projection {
 				projection[dimension] += (root(token) - floor) * float64(int(signs>>dimension&2)-1)
 			}
