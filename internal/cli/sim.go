@@ -167,6 +167,7 @@ func newSim() *cobra.Command {
 	cmd.Flags().IntVar(&variant.PrefillTokensPerStep, "prefill-tokens-per-step", 0, "the most prompt tokens in a step (Larkspur's is 2048)")
 	cmd.Flags().BoolVar(&variant.PaddedBatches, "padded-batches", false, "make a batch cost as much as the next power of two")
 	cmd.Flags().BoolVar(&variant.PrefillSlows, "prefill-slows", false, "make a prompt token cost more the later it comes")
+	cmd.Flags().StringVar(&variant.IdleClock, "idle-clock", "high", "low has an idle accelerator draw less, and take 150 ms to wake")
 	cmd.Flags().Float64Var(&variant.LingerW, "linger-w", 0, "what an emptied accelerator draws over idle")
 	cmd.Flags().Float64Var(&variant.LingerS, "linger-s", 0, "for how many seconds it does so")
 	return cmd

@@ -58,8 +58,7 @@ commands and credentials, and with its old size unless flags give another.`,
 			defer cluster.Stop()
 			fmt.Fprintf(cmd.OutOrStdout(), "Serving, with simulated engines. Ctrl-C stops it.\n\n")
 			printCluster(cmd.OutOrStdout(), cluster)
-			<-cmd.Context().Done()
-			return nil
+			return cluster.FollowSwitches(cmd.Context())
 		},
 	}
 	flags := cmd.Flags()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
@@ -96,10 +97,11 @@ func (f *sitesFlags) upSites(cmd *cobra.Command, locations []fleet.Location, eac
 	out := cmd.OutOrStdout()
 	fmt.Fprintf(out, "Serving %d sites, with simulated engines. Ctrl-C stops them.\n", len(sites))
 	fmt.Fprintf(out, "Requests leave a site only in a cut, and only with a key from may_run_in_keys that allows it.\n")
+	followers, ctx := errgroup.WithContext(cmd.Context())
 	for _, cluster := range sites {
+		followers.Go(func() error { return cluster.FollowSwitches(ctx) })
 		fmt.Fprintf(out, "\n%s, in %s\n", cluster.Site, cluster.Area)
 		printCluster(out, cluster)
 	}
-	<-cmd.Context().Done()
-	return nil
+	return followers.Wait()
 }

@@ -66,6 +66,8 @@ type drill struct {
 	shards  []*local.Process
 	// routers are the URLs that clients use.
 	routers []string
+	// switchesURL is the simulated facility's, which may be on another host.
+	switchesURL string
 	// fleet is nil for a site alone.
 	fleet *fleetDrill
 }
@@ -202,7 +204,7 @@ func (d *drill) record(ctx context.Context, options Options, run record.Run) err
 	if err != nil {
 		return err
 	}
-	d.leader = &leaderWatch{}
+	d.leader, d.switchesURL = &leaderWatch{}, d.cluster.Meter.URL
 	sinks := record.Tee{records, d.leader}
 	if options.Watcher != nil {
 		sinks = append(sinks, options.Watcher)
@@ -213,7 +215,7 @@ func (d *drill) record(ctx context.Context, options Options, run record.Run) err
 
 func (d *drill) faults() (events []int) {
 	for i := range d.Events {
-		if d.Events[i].Kind().IsFault() {
+		if kind := d.Events[i].Kind(); kind.IsFault() || kind.Switches() {
 			events = append(events, i)
 		}
 	}

@@ -23,8 +23,10 @@ type host struct {
 	mu sync.Mutex
 	// kills take down the whole host; stops, only its node.
 	kills, stops, pauses int
-	wrongBy              time.Duration
-	engineFaults         []*engineFault
+	// rests is set while the machine's power keeps its gate down.
+	rests        bool
+	wrongBy      time.Duration
+	engineFaults []*engineFault
 	// tierFaults are those in force on its part of the cache tier. tierUntold is set while the simulator may have other ones.
 	tierFaults []*scenario.Event
 	tierUntold bool
@@ -89,7 +91,7 @@ func (h *host) revive(ctx context.Context) error {
 			return err
 		}
 	}
-	if h.stops > 0 || h.node.Crashed() {
+	if h.stops > 0 || h.rests || h.node.Crashed() {
 		return nil
 	}
 	return h.node.Start()

@@ -73,6 +73,9 @@ func (in *injector) struck(i, leader int) []scenario.Node {
 
 func (in *injector) run(ctx context.Context, events []int) error {
 	faults, ctx := errgroup.WithContext(ctx)
+	if in.MaySwitch() {
+		in.followSwitches(ctx, faults)
+	}
 	for _, i := range events {
 		faults.Go(func() error {
 			if err := in.play(ctx, i); err != nil && ctx.Err() == nil {
@@ -94,6 +97,9 @@ func (in *injector) play(ctx context.Context, i int) error {
 	}
 	if !in.sleepUntil(ctx, event.AtS) {
 		return nil
+	}
+	if event.Kind().Switches() {
+		return in.playSwitchEvent(ctx, i)
 	}
 	leader := in.leader.last()
 	if len(event.Targets()) > 0 && len(in.struck(i, leader)) == 0 {

@@ -49,6 +49,11 @@ func (l *Live) Fault(fault record.Fault) {
 	l.note(fault.AtS, "%s %s%s", fault.Kind, fault.Target, map[bool]string{true: ": over"}[fault.Over])
 }
 
+// Switch implements record.Sink.
+func (l *Live) Switch(change record.Switch) {
+	l.note(change.AtS, "machine/%d: %s", change.Machine, change.State)
+}
+
 func (l *Live) note(atS float64, format string, args ...any) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

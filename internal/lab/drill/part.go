@@ -141,7 +141,7 @@ func (p *part) play(ctx context.Context) error {
 	}
 	do(func() error { return p.sampleHost(until, filepath.Join(p.OutDir, HostUsageFile)) })
 	do(func() error { return p.sampleResources(until, filepath.Join(p.OutDir, ResourcesFile)) })
-	if len(p.own.Faults) > 0 {
+	if p.switchesURL = site.MeterURL; len(p.own.Faults) > 0 || p.MaySwitch() {
 		do(func() error { return newInjector(p.drill).run(until, p.own.Faults) })
 	}
 	if p.own.Echo != "" {

@@ -195,6 +195,9 @@ func (l *layout) addMeter() {
 	l.Meter.flag("machines", l.options.Fleet.Machines)
 	l.Meter.flag("host-factor", cmp.Or(l.options.Facility.HostFactor, 1))
 	l.Meter.flag("cooling-factor", cmp.Or(l.options.Facility.CoolingFactor, 1))
+	if share := l.options.Facility.StuckShare; share != nil {
+		l.Meter.flag("stuck-share", *share)
+	}
 	if tier := l.options.Engines.Tier(); tier != nil {
 		l.Meter.flag("tier-link-ms", tier.LinkMs)
 		l.Meter.args = append(l.Meter.args, fmt.Sprint("--tier-duplex=", tier.Duplex))
@@ -276,6 +279,9 @@ func (l *layout) addMachine(index int, instances [larkspur.PoolCount][]int) {
 	}
 	if engines.Tier() != nil {
 		sim.flag("cache-tier", engines.CacheTier)
+	}
+	if engines.IdleClock != "" {
+		sim.flag("idle-clock", engines.IdleClock)
 	}
 	sim.flag("linger-w", engines.LingerW)
 	sim.flag("linger-s", engines.LingerS)

@@ -38,6 +38,7 @@ type line struct {
 	Call      *Call      `json:"call,omitempty"`
 	Status    *Status    `json:"status,omitempty"`
 	Fault     *Fault     `json:"fault,omitempty"`
+	Switch    *Switch    `json:"switch,omitempty"`
 	Generator *Generator `json:"generator,omitempty"`
 }
 
@@ -149,6 +150,9 @@ func (w *Writer) Fault(f Fault) {
 	w.encode(line{Fault: &f})
 	w.flush()
 }
+
+// Switch implements Sink.
+func (w *Writer) Switch(s Switch) { w.write(line{Switch: &s}) }
 
 // Generator implements Sink.
 func (w *Writer) Generator(g Generator) { w.write(line{Generator: &g}) }

@@ -151,6 +151,8 @@ func (s *source) advance() error {
 		hold(s, Sink.Status, l.Status, &l.Status.AtS)
 	case l.Fault != nil:
 		hold(s, Sink.Fault, l.Fault, &l.Fault.AtS)
+	case l.Switch != nil:
+		hold(s, Sink.Switch, l.Switch, &l.Switch.AtS)
 	case l.Generator != nil:
 		hold(s, Sink.Generator, l.Generator, &l.Generator.AtS)
 	default:

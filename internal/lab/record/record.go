@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/switchboard"
 )
 
 // Sink takes a run's records in the order of the times at which they are
@@ -22,6 +23,7 @@ type Sink interface {
 	Call(Call)
 	Status(Status)
 	Fault(Fault)
+	Switch(Switch)
 	Generator(Generator)
 }
 
@@ -152,6 +154,15 @@ type Power struct {
 	PoolKW [larkspur.PoolCount]float64 `json:"pool_kw"`
 	// FeedKW is the true power of the accelerators and hosts on each of Run.Feeds.
 	FeedKW []float64 `json:"feed_kw,omitempty"`
+}
+
+// Switch is a change in a machine's power.
+type Switch struct {
+	AtS     float64           `json:"at_s"`
+	Machine int               `json:"machine"`
+	State   switchboard.State `json:"state"`
+	// GateKilled is set if the machine went off before its gate had finished stopping. Only real processes can tell.
+	GateKilled bool `json:"gate_killed,omitempty"`
 }
 
 // Generator is a load generator's account of itself, written when it finishes.

@@ -27,5 +27,8 @@ func (t Tee) Status(s Status) { each(t, Sink.Status, s) }
 // Fault implements Sink.
 func (t Tee) Fault(f Fault) { each(t, Sink.Fault, f) }
 
+// Switch implements Sink.
+func (t Tee) Switch(s Switch) { each(t, Sink.Switch, s) }
+
 // Generator implements Sink.
 func (t Tee) Generator(g Generator) { each(t, Sink.Generator, g) }

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/switchboard"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/tier"
 )
 
@@ -33,6 +35,8 @@ const (
 	SlowDisk      Kind = "slow_disk"
 	SlowTier      Kind = "slow_tier"
 	LoseTier      Kind = "lose_tier"
+	Rest          Kind = "rest"
+	Wake          Kind = "wake"
 	Meter         Kind = "meter"
 	OtherLoad     Kind = "other_load_kw"
 	ChangeTraffic Kind = "traffic"
@@ -41,9 +45,9 @@ const (
 	OnAgents      Kind = "agents"
 )
 
-// IsFault reports whether the kind breaks something, and is not a command or a change of traffic.
+// IsFault reports whether the kind breaks something, and is not a command, a switch's order or a change of traffic.
 func (k Kind) IsFault() bool {
-	return !slices.Contains([]Kind{Nothing, Curtail, Release, ChangeTraffic, Surge, SendBurst, OnAgents}, k)
+	return !slices.Contains([]Kind{Nothing, Curtail, Release, Rest, Wake, ChangeTraffic, Surge, SendBurst, OnAgents}, k)
 }
 
 // OnLinks reports whether the kind acts on the links between nodes.
@@ -51,6 +55,9 @@ func (k Kind) OnLinks() bool { return k == Isolate || k == Delay || k == Loss ||
 
 // OnTier reports whether the kind acts on machines' parts of the cache tier, and leaves their gates and engines alone.
 func (k Kind) OnTier() bool { return k == SlowTier || k == LoseTier }
+
+// Switches reports whether the kind is an order to machines' power switches.
+func (k Kind) Switches() bool { return k == Rest || k == Wake }
 
 // Event is one command, fault or change of traffic.
 type Event struct {
@@ -106,6 +113,13 @@ type Event struct {
 	ByKW  float64 `yaml:"by_kw,omitempty"`
 	// OtherLoadKW is a real load that comes on behind the meter.
 	OtherLoadKW float64 `yaml:"other_load_kw,omitempty"`
+
+	// Rest switches machines off and Wake on, as an operator's hook would, without telling Ebbgate. Neither excuses anything.
+	// With WakeAfterS the switch wakes them by itself. CopyBlocks has a shared tier copy their blocks away while they shut down.
+	Rest       Targets `yaml:"rest,omitempty"`
+	Wake       Targets `yaml:"wake,omitempty"`
+	WakeAfterS float64 `yaml:"wake_after_s,omitempty"`
+	CopyBlocks bool    `yaml:"copy_blocks,omitempty"`
 
 	// Traffic, Surge, Burst and Agents are applied by package traffic; drivers skip them.
 	Traffic *TrafficChange `yaml:"traffic,omitempty"`
@@ -166,7 +180,7 @@ func (e *Event) actions() []action {
 	all := []action{
 		{Kill, e.Kill}, {Stop, e.Stop}, {Pause, e.Pause}, {Wipe, e.Wipe}, {Restore, e.Restore},
 		{Isolate, e.Isolate}, {Delay, e.Delay}, {Loss, e.Loss}, {Cap, e.Cap}, {Skew, e.Skew}, {Slow, e.Slow},
-		{SlowDisk, e.SlowDisk}, {SlowTier, e.SlowTier}, {LoseTier, e.LoseTier},
+		{SlowDisk, e.SlowDisk}, {SlowTier, e.SlowTier}, {LoseTier, e.LoseTier}, {Rest, e.Rest}, {Wake, e.Wake},
 	}
 	all = slices.DeleteFunc(all, func(a action) bool { return len(a.targets) == 0 })
 	add := func(kind Kind, present bool) {
@@ -216,6 +230,15 @@ func (e *Event) OnTier(c tier.Condition) tier.Condition {
 	return c
 }
 
+// SwitchOrder is what a Rest or Wake tells a switch whose clock reads originS at the scenario's start.
+func (e *Event) SwitchOrder(originS float64) switchboard.Order {
+	order := switchboard.Order{On: len(e.Wake) > 0, CopyBlocks: e.CopyBlocks}
+	if e.WakeAfterS > 0 {
+		order.WakeAtS = originS + e.AtS + e.WakeAfterS
+	}
+	return order
+}
+
 // CutsOff reports whether the event parts its targets from all other nodes.
 func (e *Event) CutsOff() bool {
 	return len(e.Isolate) > 0 && (e.From == nil || slices.Contains(e.From, "all"))
@@ -243,7 +266,7 @@ func (e *Event) validateApartFromTargets(s *Scenario) error {
 	switch {
 	case len(actions) == 0:
 		return errors.New("does nothing: give one of curtail, release, kill, stop, pause, wipe, restore, " +
-			"isolate, delay, loss, cap, skew, slow, slow_disk, slow_tier, lose_tier, meter, other_load_kw, traffic, surge, burst, agents")
+			"isolate, delay, loss, cap, skew, slow, slow_disk, slow_tier, lose_tier, rest, wake, meter, other_load_kw, traffic, surge, burst, agents")
 	case len(actions) > 1:
 		return fmt.Errorf("has both %s and %s: write one event for each", actions[0].kind, actions[1].kind)
 	}
@@ -270,6 +293,8 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 		{"delay_ms", e.DelayMs != 0, kind == Delay || kind == SlowDisk},
 		{"percent", e.Percent != 0, kind == Loss},
 		{"packets_s", e.PacketsS != 0, kind == Cap},
+		{"wake_after_s", e.WakeAfterS != 0, kind == Rest},
+		{"copy_blocks", e.CopyBlocks, kind == Rest},
 		{"by_s", e.ByS != 0, kind == Skew},
 		{"factor", e.Factor != 0, kind == Slow || kind == SlowTier || kind == Meter},
 		{"by_kw", e.ByKW != 0, kind == Meter},
@@ -321,6 +346,11 @@ func (e *Event) validateValues(s *Scenario, kind Kind) error {
 			return errors.New("traffic: can change only the rate of clients: use a burst")
 		}
 		return prefixed("traffic.", e.Traffic.validate())
+	case Rest:
+		if e.CopyBlocks && s.Engines.CacheTier != physics.SharedTier {
+			return errors.New("copy_blocks: needs engines.cache_tier to be shared")
+		}
+		return within("wake_after_s", e.WakeAfterS, 0, MaxDurationS)
 	case OnAgents:
 		return e.Agents.validate(s.Traffic)
 	case SendBurst:

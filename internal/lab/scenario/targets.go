@@ -166,7 +166,7 @@ func (k Kind) strikes(role Role) bool {
 		return role == Router
 	case Slow:
 		return isInstance || role == Machine || role == rack
-	case SlowTier, LoseTier:
+	case SlowTier, LoseTier, Rest, Wake:
 		return role == Machine || role == rack
 	case Kill, Pause:
 		return true

@@ -31,6 +31,7 @@ const (
 	OverLease       Kind = "over_lease"
 	Displaced       Kind = "displaced_by_guests"
 	BlocksHeld      Kind = "blocks_held"
+	OffInUse        Kind = "switched_off_in_use"
 	InvalidRun      Kind = "invalid_run"
 )
 

@@ -24,6 +24,10 @@ type guestRun struct {
 func (q *requests) hostEngine(e *record.Engine, from string) {
 	key := guestRun{e.RequestID, e.Instance}
 	if run, running := q.guests.runs[key]; running {
+		if e.Step != record.Start {
+			run.endS = e.AtS
+			q.room.rests.check(e.RequestID, &run, 0)
+		}
 		q.room.leave(&run, e.AtS)
 		delete(q.guests.runs, key)
 	}

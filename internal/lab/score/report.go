@@ -33,6 +33,8 @@ type Report struct {
 	Offer *Offer `json:"offer,omitempty"`
 	// Moves is nil if no answer moved.
 	Moves *Moves `json:"moves,omitempty"`
+	// Rests is nil if no machine was switched off.
+	Rests *Rests `json:"rests,omitempty"`
 
 	Classes map[larkspur.Class]Admissions `json:"classes"`
 	// Prompts holds the large pool's own classes, by prompt length.

@@ -66,7 +66,7 @@ func newRequests(run *record.Run, found *findings, faults *faults, orders *order
 		run: run, found: found, faults: faults, orders: orders, leases: leaseLogs{},
 		guests: hosting{map[guestRun]engineRun{}, map[string]int{}, make(seconds, int(run.DurationS)+1)},
 		runs:   map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
-		room: newRoom(run, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
+		room: newRoom(run, found, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
 		moves: &moves{run: run, faults: faults},
 		cache: &cacheTally{run: run, orders: orders},
 		holds: holds{found: found, faults: faults, sinceS: map[guestRun][]float64{}},
@@ -159,6 +159,7 @@ func (q *requests) judge(r *record.Request) {
 		q.room.leave(&runs[i], 0) // a killed engine logs no end
 		runs[i].via = r.Sites
 	}
+	q.room.rests.checkRequest(r, runs)
 	runs = joinLegs(runs)
 	if last := len(runs) - 1; last >= 0 { // the client had left all but the last by then
 		runs[last].via = r.Sites[max(len(r.Sites)-1, 0):]
@@ -339,6 +340,7 @@ func (q *requests) finish(report *Report) {
 	}
 	q.tally.finish(report)
 	report.Lateness, report.Moves = q.lateness.report(), q.moves.report()
+	report.Rests = q.room.rests.report()
 	report.Cache = q.cache.report()
 	report.Cache.judge(report)
 }

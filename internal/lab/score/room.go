@@ -30,6 +30,7 @@ const (
 type room struct {
 	run      *record.Run
 	faults   *faults
+	rests    *rests
 	loads    [larkspur.PoolCount][]load
 	emptiest [larkspur.PoolCount]int
 	scannedS float64
@@ -68,8 +69,8 @@ func (l *load) advance(nowS float64) {
 	l.owedS, l.ownS, l.atS = l.owedS-busyS, max(l.ownS-busyS, 0), l.atS+elapsedS
 }
 
-func newRoom(run *record.Run, faults *faults) *room {
-	m := &room{run: run, faults: faults, scannedS: math.Inf(-1)}
+func newRoom(run *record.Run, found *findings, faults *faults) *room {
+	m := &room{run: run, faults: faults, rests: &rests{run: run, found: found, byMachine: map[int]*restsOfMachine{}}, scannedS: math.Inf(-1)}
 	for _, pool := range larkspur.Pools {
 		m.loads[pool] = make([]load, run.Instances[pool])
 		for index := range m.loads[pool] {
@@ -200,7 +201,7 @@ func probeOf(pool larkspur.Pool, nowS float64) record.Request {
 func (m *room) at(instance record.Instance) *load { return &m.loads[instance.Pool][instance.Index] }
 
 func (m *room) healthy(instance record.Instance, nowS float64) bool {
-	return !m.faults.onInstance(instance, nowS-rejoinS, nowS)
+	return !m.faults.onInstance(instance, nowS-rejoinS, nowS) && !m.rests.stuck(instance)
 }
 
 // fullness is the greatest share of any of its limits that an instance would be at with r added.

@@ -87,6 +87,9 @@ func (s *Scorer) Status(status record.Status) {
 // Fault implements record.Sink.
 func (s *Scorer) Fault(f record.Fault) { s.faults.note(f) }
 
+// Switch implements record.Sink.
+func (s *Scorer) Switch(change record.Switch) { s.requests.room.rests.note(change) }
+
 // Generator implements record.Sink.
 func (s *Scorer) Generator(g record.Generator) { s.generators = append(s.generators, g) }
 

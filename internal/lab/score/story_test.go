@@ -19,6 +19,7 @@ type story struct {
 	engines  []record.Engine
 	calls    []record.Call
 	faults   []record.Fault
+	switches []record.Switch
 	loads    []record.Generator
 	// cutKW is the true cut at a time after the command.
 	cutKW func(afterS float64) float64
@@ -131,6 +132,9 @@ func (s *story) replay(sink record.Sink) {
 	}
 	for _, f := range s.faults {
 		add(f.AtS, func() { sink.Fault(f) })
+	}
+	for _, change := range s.switches {
+		add(change.AtS, func() { sink.Switch(change) })
 	}
 	for _, g := range s.loads {
 		add(g.AtS, func() { sink.Generator(g) })

@@ -72,6 +72,7 @@ func (p *page) requests(r *Report) {
 	}
 	p.lateness(r.Lateness)
 	p.moves(r.Moves)
+	p.rests(r.Rests)
 	if o := r.Offer; o != nil {
 		p.line("Offer     from %d s on, %.0f kW at the median and %.0f at the least, at %.0f s", offerFromS, o.MedianKW, o.LeastKW, o.LeastAtS)
 	}
@@ -93,7 +94,7 @@ func (p *page) moves(m *Moves) {
 	}
 	p.line("Moved     %d answers, with gaps of %.2f s at p50, %.2f at p99 and %.2f at worst", m.Answers, m.GapS.P50, m.GapS.P99, m.WorstGapS)
 	if m.Unavoidable > 0 {
-		p.line("          %d were unavoidably late, by up to %.2f s more than reading their contexts takes", m.Unavoidable, m.WorstOverS)
+		p.line("          %d were unavoidably late, by up to %.2f s more than getting their contexts back takes", m.Unavoidable, m.WorstOverS)
 	}
 }
 

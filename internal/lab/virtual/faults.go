@@ -34,6 +34,8 @@ func (w *world) scheduleEvents() {
 			w.at(event.AtS, func() { w.curtail(event.Curtail, event.FeedName()) })
 		case kind == scenario.Release:
 			w.at(event.AtS, func() { w.release(event.FeedName()) })
+		case kind.Switches():
+			w.at(event.AtS, func() { w.playSwitchEvent(i) })
 		case kind.IsFault():
 			w.at(event.AtS, func() { w.inject(i) })
 		}
@@ -110,9 +112,7 @@ func (w *world) change(f *fault, step int) {
 		in.catchUp()
 		in.now()
 	}
-	for _, r := range w.live {
-		r.call.collect()
-	}
+	w.collectAll()
 	if step > 0 {
 		w.faults = append(w.faults, f)
 	} else {
@@ -142,6 +142,13 @@ func (w *world) change(f *fault, step int) {
 	}
 	w.member.severStreams()
 	w.reviewAll()
+}
+
+// collectAll gives each client the tokens that have been made for it so far.
+func (w *world) collectAll() {
+	for _, r := range w.live {
+		r.call.collect()
+	}
 }
 
 func (w *world) reviewAll() {

@@ -31,9 +31,10 @@ func (w *world) sampleFeeds() (feedKW []float64) {
 		accelerators, acceleratorW := 0, 0.0
 		for _, m := range w.machines[feed.Machines.First:feed.Machines.End] {
 			for _, in := range m.instances {
-				accelerators += w.scenario.Fleet.RanksAt(in.Pool, in.Index) * w.run.Physics[in.Pool].Accelerators
+				accelerators += in.accelerators()
 				acceleratorW += in.ranks.PowerW(w.nowS)
 			}
+			acceleratorW += w.otherW(m)
 		}
 		kw := w.facility.ITKW(accelerators, acceleratorW)
 		if feed.meter != nil {

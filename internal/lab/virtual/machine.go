@@ -15,6 +15,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/switchboard"
 )
 
 // machine is a gate with its engines.
@@ -28,6 +29,7 @@ type machine struct {
 	instances []*instance
 	packets   packets
 	contexts  prefix.Directory
+	power     switchboard.State
 	// awakeS is the gate's awake clock at clockedS.
 	awakeS, clockedS float64
 }

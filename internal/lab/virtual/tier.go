@@ -70,7 +70,7 @@ func (w *world) settleTier(m *machine) {
 	if w.tier == nil {
 		return
 	}
-	condition := tier.Condition{Gone: m.killed > 0, CutOff: m.paused > 0}
+	condition := w.switches.Truth(m.index).OnTier(tier.Condition{Gone: m.killed > 0, CutOff: m.paused > 0})
 	for _, f := range w.faults {
 		if f.strikes(scenario.Node{Role: scenario.Machine, Index: m.index}) {
 			condition = f.OnTier(condition)

@@ -21,7 +21,10 @@ type transcript struct {
 	record.Tee // takes the kinds that no test reads
 	requests   map[uint64]record.Request
 	ends       map[uint64]record.Engine
+	power      []record.Power
 }
+
+func (n *transcript) Power(p record.Power) { n.power = append(n.power, p) }
 
 func (n *transcript) Request(r record.Request) { n.requests[r.ID] = r }
 

@@ -102,7 +102,8 @@ type world struct {
 	live []*request
 
 	// tier is nil if the engines have none.
-	tier *cacheTier
+	tier     *cacheTier
+	switches switches
 
 	facility *facility.Facility
 	meter    *facility.Meter
@@ -133,6 +134,9 @@ func newWorld(
 		classes: policy.classes(), scenario: s, run: run, profiles: profiles, policy: policy, sink: sink, arrivals: arrivals,
 		random: rand.New(rand.NewPCG(s.Seed, 0x3071d)), byName: map[string]*machine{},
 	}
+	if s.MaySwitch() { // a machine that goes off rules out the same shortcuts as one that fails; the scorer has its own count
+		w.run.PlannedFaults++
+	}
 	w.network.random = w.random
 	site := s.Facility.Site()
 	if own := policy.site; own != nil {
@@ -143,6 +147,7 @@ func newWorld(
 	w.facility, w.meter = facility.New(0, site), facility.NewMeter(s.Seed, site.MeterDelayS)
 	w.tier = w.newCacheTier()
 	w.buildMachines()
+	w.buildSwitches()
 	w.buildFeeds(site.MeterDelayS)
 	for index := range s.Fleet.Routers {
 		r := &router{fed: fed{node: w.addNode()}, index: index, name: fmt.Sprint("router-", index)}
@@ -262,7 +267,14 @@ func (w *world) samplePower() {
 			sample.PoolKW[pool] += e.PowerW(w.nowS) / 1000
 		}
 	}
-	sample.TrueKW = w.facility.Step(w.nowS, accelerators, 1000*(sample.PoolKW[larkspur.Large]+sample.PoolKW[larkspur.Small])) +
+	resting := w.switches.Draw()
+	for pool, watts := range resting.PoolW {
+		sample.PoolKW[pool] += watts / 1000
+	}
+	if w.tier != nil {
+		resting.HostW += w.tier.CopyingW()
+	}
+	sample.TrueKW = w.facility.Step(w.nowS, accelerators, 1000*(sample.PoolKW[larkspur.Large]+sample.PoolKW[larkspur.Small])+resting.HostW) +
 		w.meter.Disturbance.OtherLoadKW
 	w.meter.Observe(w.nowS, sample.TrueKW)
 	sample.MeterKW, sample.FeedKW = w.meter.RecordedKW(), w.sampleFeeds()

@@ -41,7 +41,16 @@ func Post(ctx context.Context, url string, call any) error {
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	return exchange(ctx, http.MethodPost, url, body, nil)
+}
+
+// Get reads a JSON value.
+func Get(ctx context.Context, url string, into any) error {
+	return exchange(ctx, http.MethodGet, url, nil, into)
+}
+
+func exchange(ctx context.Context, method, url string, body []byte, into any) error {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -50,7 +59,10 @@ func Post(ctx context.Context, url string, call any) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusNoContent {
+	if into != nil && response.StatusCode == http.StatusOK {
+		return json.NewDecoder(io.LimitReader(response.Body, maxBytes)).Decode(into)
+	}
+	if into != nil || response.StatusCode != http.StatusNoContent {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxBytes)) // the status is enough without it
 		return fmt.Errorf("%s: %s: %s", url, response.Status, bytes.TrimSpace(reason))
 	}

@@ -77,11 +77,7 @@ func (i *instance) inject(fault Fault) {
 			i.engine.Pause(nowS)
 		case Kill:
 			i.dead = true
-			i.engine.Kill(nowS)
-			clear(i.held)
-			for _, j := range i.jobs {
-				j.kill()
-			}
+			i.kill(nowS)
 		case Refuse:
 			i.refusesWith = fault.Status
 		case Heal:
@@ -92,3 +88,15 @@ func (i *instance) inject(fault Fault) {
 	})
 	signal(i.nudge)
 }
+
+// kill breaks off all the engine's work. The caller holds the lock.
+func (i *instance) kill(nowS float64) {
+	i.engine.Kill(nowS)
+	clear(i.held)
+	for _, j := range i.jobs {
+		j.kill()
+	}
+}
+
+// down reports whether the engine is dead, or its machine not on. The caller holds the lock.
+func (i *instance) down() bool { return i.dead || i.rests }

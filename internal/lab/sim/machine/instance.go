@@ -47,7 +47,8 @@ type instance struct {
 	ranks  engine.Ranks
 	sensor facility.Sensor
 	jobs   []*job
-	dead   bool
+	// dead is set by a fault, and rests while the machine's power is in any state but on.
+	dead, rests bool
 	// held has a worker's contexts, by their requests' ids.
 	held map[string]heldContext
 	// fetchedAhead has the numbers of the requests whose contexts have been fetched, and whose own calls are yet to come.
@@ -187,7 +188,7 @@ func (i *instance) start(a *answer, header http.Header) (j *job, status int, err
 	j = &job{sequences: make([]sequence, len(a.choices)), progress: make(chan struct{}, 1)}
 	status = http.StatusServiceUnavailable
 	i.with(func(nowS float64) {
-		if i.dead {
+		if i.down() {
 			err = errDead
 			return
 		}

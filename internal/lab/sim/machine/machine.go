@@ -22,6 +22,8 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/sim/knobs"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/meter"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/switchboard"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/tier"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/tierlink"
 )
 
@@ -71,6 +73,11 @@ type Machine struct {
 	instances []*instance
 	// tier is nil if the machine has none.
 	tier tierlink.Link
+
+	// The machine's power and a drill's faults together decide the condition of its part of the tier.
+	mu         sync.Mutex
+	power      switchboard.Truth
+	tierFaults tier.Condition
 }
 
 // InstanceURL is the base URL of one engine on the machine at base.
@@ -94,7 +101,7 @@ func New(config Config) (*Machine, error) {
 			return nil, fmt.Errorf("prefill worker %d is not among the large engines", index)
 		}
 	}
-	m := &Machine{ServeMux: http.NewServeMux(), config: config}
+	m := &Machine{ServeMux: http.NewServeMux(), config: config, power: switchboard.Truth{State: switchboard.On}}
 	accelerators, seen := 0, map[record.Instance]bool{}
 	for _, pool := range larkspur.Pools {
 		for _, index := range config.Instances[pool] {
@@ -155,6 +162,7 @@ func (m *Machine) Run(ctx context.Context) {
 	}
 	if m.config.MeterURL != "" {
 		group.Go(func() { m.pushPower(ctx) })
+		group.Go(func() { _ = meter.FollowSwitch(ctx, m.config.MeterURL, m.config.Name, m.followSwitch) }) // followSwitch never fails
 	}
 	m.config.Clock.Every(ctx, facility.SampleS, func() {
 		for _, i := range m.instances {
@@ -177,6 +185,20 @@ func (m *Machine) pushPower(ctx context.Context) {
 			warned = true
 		}
 	}
+}
+
+// followSwitch keeps the engines dead while the machine is not on. The process stays, to tell the facility its idle power,
+// from which that works out what the machine draws in each state.
+func (m *Machine) followSwitch(now switchboard.Truth) error {
+	for _, i := range m.instances {
+		i.with(func(nowS float64) {
+			if i.rests = now.State != switchboard.On; i.rests {
+				i.kill(nowS)
+			}
+		})
+	}
+	m.changeTier(func() { m.power = now })
+	return nil
 }
 
 func (m *Machine) truePower() (poolW meter.PoolW) {

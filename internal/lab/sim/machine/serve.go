@@ -40,7 +40,7 @@ func writeError(w http.ResponseWriter, status int, err error) {
 
 func (i *instance) serveHealth(w http.ResponseWriter, _ *http.Request) {
 	var dead bool
-	i.with(func(float64) { dead = i.dead })
+	i.with(func(float64) { dead = i.down() })
 	if dead {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}

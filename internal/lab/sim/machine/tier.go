@@ -41,11 +41,19 @@ func (m *Machine) connectToTier() error {
 	m.Handle("POST /tier", knobs.Handler(func(condition tier.Condition) error {
 		err := condition.Validate()
 		if err == nil {
-			m.tier.Set(condition)
+			m.changeTier(func() { m.tierFaults = condition })
 		}
 		return err
 	}))
 	return nil
+}
+
+func (m *Machine) changeTier(edit func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if edit(); m.tier != nil {
+		m.tier.Set(m.power.OnTier(m.tierFaults))
+	}
 }
 
 // SetTier sets the condition of the part of the cache tier on the machine at url.

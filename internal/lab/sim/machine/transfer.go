@@ -119,7 +119,7 @@ func (i *instance) serveBlocks(w http.ResponseWriter, r *http.Request) {
 	}
 	status, prompt := http.StatusOK, uint64(0)
 	i.with(func(nowS float64) {
-		if i.dead {
+		if i.down() {
 			status = http.StatusServiceUnavailable
 		}
 		for _, kept := range i.held {

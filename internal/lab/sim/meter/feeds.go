@@ -39,7 +39,7 @@ func (m *Meter) feedKW() (each []float64) {
 		for _, name := range feed.Machines {
 			if machine := m.machines[name]; machine != nil {
 				accelerators += machine.hello.Accelerators
-				acceleratorW += machine.poolW[larkspur.Large] + machine.poolW[larkspur.Small]
+				acceleratorW += machine.poolW[larkspur.Large] + machine.poolW[larkspur.Small] + m.restingDraw(machine).TotalW()
 			}
 		}
 		each = append(each, m.facility.ITKW(accelerators, acceleratorW))

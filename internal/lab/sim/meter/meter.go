@@ -1,7 +1,7 @@
 // Package meter is the simulated facility's server. Machines push the true
 // power of their accelerators to it; it adds hosts and cooling, serves the
 // imperfect meter that Ebbgate reads, and records true power for the scorer.
-// It also keeps the cache tier that machines share.
+// It also keeps the cache tier that machines share, and their power switches.
 package meter
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/switchboard"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/tierlink"
 )
 
@@ -24,6 +25,7 @@ import (
 type Config struct {
 	Clock clock.Clock
 	Site  physics.Site
+	Rest  physics.Rest
 	Seed  uint64
 	// Machines is how many must have joined before there is a reading.
 	Machines int
@@ -39,6 +41,8 @@ type Meter struct {
 	*http.ServeMux
 	config Config
 	tier   *tierlink.Server
+	// stopped is closed when Run returns.
+	stopped chan struct{}
 
 	mu         sync.Mutex
 	machines   map[string]*machine
@@ -46,6 +50,10 @@ type Meter struct {
 	meter      *facility.Meter
 	feedMeters []*facility.Meter
 	last       record.Power
+	// lastHostW is what switches and copies of blocks then added to the hosts' usual power.
+	lastHostW float64
+	switches  *switchboard.Board
+	bySwitch  []*machine
 }
 
 // machine is the last that was heard of one. Silence changes nothing: a paused
@@ -56,15 +64,19 @@ type machine struct {
 	// stream numbers the machine's connections, so that an old one cannot speak for a new one.
 	stream int
 	killed bool
+	// number is its switch's, and changed is closed when that next changes its state.
+	number  int
+	changed chan struct{}
 }
 
 // New returns a meter that no machine has joined.
 func New(config Config) *Meter {
 	m := &Meter{
-		ServeMux: http.NewServeMux(), config: config, machines: map[string]*machine{},
+		ServeMux: http.NewServeMux(), config: config, machines: map[string]*machine{}, stopped: make(chan struct{}),
 		meter: facility.NewMeter(config.Seed, config.Site.MeterDelayS),
 	}
 	m.buildFeedMeters()
+	m.buildSwitches()
 	m.routes()
 	if config.Tier != nil {
 		m.tier = tierlink.NewServer(*config.Tier, config.Clock)
@@ -92,6 +104,7 @@ func (m *Meter) ready() error {
 func (m *Meter) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	defer close(m.stopped)
 	if m.tier != nil {
 		tasks.Go(func() { m.tier.Run(ctx) })
 	}
@@ -114,35 +127,37 @@ func nextTick(c clock.Clock) float64 { return math.Floor(c.NowS()/facility.Sampl
 func (m *Meter) sample(atS float64, missed bool) (record.Power, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(m.machines) < max(m.config.Machines, 1) {
+	if m.switches.AdvanceTo(atS); len(m.machines) < max(m.config.Machines, 1) {
 		return record.Power{}, false
 	}
 	if m.facility == nil {
 		m.facility, missed = facility.New(atS, m.config.Site), false
 	}
-	power, accelerators := record.Power{AtS: atS}, 0
+	power, accelerators, hostW := record.Power{AtS: atS}, 0, 0.0
 	for _, machine := range m.machines {
 		accelerators += machine.hello.Accelerators
+		resting := m.restingDraw(machine)
+		hostW += resting.HostW
 		for pool := range larkspur.PoolCount {
 			if machine.killed {
 				idleW := machine.hello.IdleW[pool]
 				machine.poolW[pool] = idleW + (machine.poolW[pool]-idleW)*math.Exp(-facility.SampleS/engine.PowerLagS)
 			}
-			power.PoolKW[pool] += machine.poolW[pool] / 1000
+			power.PoolKW[pool] += (machine.poolW[pool] + resting.PoolW[pool]) / 1000
 		}
 	}
 	power.FeedKW = m.feedKW()
 	if missed {
-		power.PoolKW, power.FeedKW = m.last.PoolKW, m.last.FeedKW
+		power.PoolKW, power.FeedKW, hostW = m.last.PoolKW, m.last.FeedKW, m.lastHostW
 	}
 	for i, kw := range power.FeedKW {
 		m.feedMeters[i].Observe(atS, kw)
 	}
-	power.TrueKW = m.facility.Step(atS, accelerators, 1000*(power.PoolKW[larkspur.Large]+power.PoolKW[larkspur.Small])) +
+	power.TrueKW = m.facility.Step(atS, accelerators, 1000*(power.PoolKW[larkspur.Large]+power.PoolKW[larkspur.Small])+hostW) +
 		m.meter.Disturbance.OtherLoadKW
 	m.meter.Observe(atS, power.TrueKW)
 	power.MeterKW = m.meter.RecordedKW()
-	m.last = power
+	m.last, m.lastHostW = power, hostW
 	return power, true
 }
 
@@ -154,6 +169,7 @@ func (m *Meter) join(hello Hello) (joined *machine, stream int) {
 	if joined == nil {
 		joined = &machine{poolW: hello.IdleW}
 		m.machines[hello.Name], m.facility = joined, nil
+		m.addSwitch(joined, hello)
 	}
 	joined.hello, joined.killed = hello, false
 	joined.stream++

@@ -18,6 +18,8 @@ type Load struct {
 
 	hop
 	cancelled bool
+	// copies is set if it only brings blocks to Machine's memory, for no instance.
+	copies bool
 }
 
 // Progress is the state of a load.
@@ -43,7 +45,7 @@ func (s *Store) Cancel(nowS float64, l *Load) {
 
 // route finds the first hop anew for a load whose hop was given up.
 func (s *Store) route(l *Load) {
-	if !s.Start(s.nowS, l) {
+	if l.copies || !s.Start(s.nowS, l) {
 		s.tell(l, Progress{Done: true, Tokens: l.HaveTokens})
 	}
 }
@@ -59,10 +61,15 @@ func (s *Store) fetch(l *Load) bool {
 	}
 	s.Write(l.Machine, l.Context.first(s.held(l.Machine, &l.Context)), 0)
 	s.Write(from, l.Context.first(blocks), 0) // to be asked for is a use, so both machines keep their blocks while the hop waits
+	s.queueLink(l, from, near, blocks)
+	return true
+}
+
+// queueLink queues the hop that brings a load's machine the blocks between near and blocks.
+func (s *Store) queueLink(l *Load, from, near, blocks int) {
 	seconds := s.truth.LinkS(l.Context.Pool, (blocks-near)*l.Context.BlockTokens)
 	l.hop = hop{from: from, blocks: blocks, seconds: seconds, lanes: []*lane{&s.hosts[l.Machine].in, s.sender(from)}}
 	s.enter(l)
-	return true
 }
 
 // copyIn queues the hop from the machine's own memory, if that holds blocks that the instance lacks.
@@ -93,7 +100,7 @@ func (s *Store) arrive(l *Load) {
 		return
 	}
 	s.Write(l.Machine, l.Context.first(l.blocks), 0)
-	if !s.copyIn(l) {
+	if l.copies || !s.copyIn(l) {
 		s.tell(l, Progress{Done: true, Tokens: l.HaveTokens})
 	}
 }

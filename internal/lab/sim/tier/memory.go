@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 )
 
@@ -42,7 +43,13 @@ type piece struct {
 	// These link the holders' list, which a piece is in if startsSpan.
 	previousHolder, nextHolder pieceID
 	startsSpan                 bool
+	// The rest lets a machine's contexts be listed. A piece that starts a span follows the span parent, unless that has no blocks.
+	pool         larkspur.Pool
+	parentBlocks int32
+	parentName   uint64
 }
+
+func (p *piece) parent() Span { return Span{Name: p.parentName, Blocks: int(p.parentBlocks)} }
 
 func (p *piece) blocks() int { return int(p.bytes / p.blockBytes) }
 
@@ -86,9 +93,13 @@ func (ms *memories) use(machine int, c *Context, namelessTokens int) {
 		ms.add(piece{machine: int32(machine), bytes: bytes})
 	}
 	blockBytes := int64(c.BlockTokens) * tokenBytes
-	for _, s := range slices.Backward(c.Spans) {
+	for i, s := range slices.Backward(c.Spans) {
+		p := piece{name: s.Name, machine: int32(machine), pool: c.Pool, bytes: int64(s.Blocks) * blockBytes, blockBytes: blockBytes, startsSpan: true}
+		if i > 0 {
+			p.parentName, p.parentBlocks = c.Spans[i-1].Name, int32(c.Spans[i-1].Blocks)
+		}
 		ms.takeOut(m, s)
-		ms.add(piece{name: s.Name, machine: int32(machine), bytes: int64(s.Blocks) * blockBytes, blockBytes: blockBytes, startsSpan: true})
+		ms.add(p)
 	}
 	ms.shrink(m, ms.capacityBytes)
 }

@@ -22,6 +22,9 @@ type Store struct {
 	memories
 	hosts []*host
 	hops
+	// lastReceiver got the latest copy from a machine that is shutting down, and all such copies now draw copyingW.
+	lastReceiver int
+	copyingW     float64
 }
 
 // host is a machine's part of the tier, apart from its blocks.
@@ -30,6 +33,7 @@ type host struct {
 	// out is in use only if links are duplex.
 	in, out   lane
 	instances map[int]*lane
+	copyingW  float64
 }
 
 // Condition is the state of a machine's part of the tier. The zero value is healthy.
@@ -38,6 +42,9 @@ type Condition struct {
 	Gone bool `json:"gone,omitempty"`
 	// CutOff keeps the machine's blocks from other machines, and theirs from it.
 	CutOff bool `json:"cut_off,omitempty"`
+	// Leaving is set while the machine shuts down. Copying then has a shared tier pass its blocks on to machines that are not.
+	Leaving bool `json:"leaving,omitempty"`
+	Copying bool `json:"copying,omitempty"`
 	// Slowdown, unless 0, multiplies the time of each hop from or to the machine.
 	Slowdown float64 `json:"slowdown,omitempty"`
 }
@@ -85,13 +92,17 @@ func (s *Store) Holds(machine int, c Context) (ownTokens, mostTokens int) {
 // HeldBytes is how full a machine's memory is.
 func (s *Store) HeldBytes(machine int) int64 { return s.machines[machine].bytes }
 
-// source finds the other machine that can give the most blocks of a context. Among equals it takes the one whose link has the least to do.
+// source finds the other machine that can give a machine the most blocks of a context.
 func (s *Store) source(to int, c *Context) (from, blocks int) {
-	const enoughChoices = 8 // every machine may hold a popular system prompt
 	if !s.truth.Shared || !s.hosts[to].reachable() {
 		return 0, 0
 	}
-	serves := func(machine int) bool { return machine != to && s.hosts[machine].reachable() }
+	return s.bestHolder(c, func(machine int) bool { return machine != to && s.hosts[machine].reachable() })
+}
+
+// bestHolder finds the machine with the most blocks of a context, among those that serve. Of equals it takes the one whose link has the least to do.
+func (s *Store) bestHolder(c *Context, serves func(machine int) bool) (from, blocks int) {
+	const enoughChoices = 8 // every machine may hold a popular system prompt
 	spans := sort.Search(len(c.Spans), func(i int) bool {
 		for machine := range s.holdersOf(c.Spans[i]) {
 			if serves(machine) {
@@ -135,7 +146,10 @@ func (s *Store) Set(nowS float64, machine int, c Condition) {
 	if h.Condition == c {
 		return
 	}
-	s.nowS, h.Condition = max(s.nowS, nowS), c
+	if s.nowS = max(s.nowS, nowS); c.Copying && !h.Copying && s.truth.Shared {
+		s.startCopying(machine)
+	}
+	h.Condition = c
 	if c.Gone {
 		s.shrink(&s.machines[machine], 0)
 	}

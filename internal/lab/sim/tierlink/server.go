@@ -45,6 +45,16 @@ func NewServer(truth physics.Tier, c clock.Clock) *Server {
 // Own returns the tier of a machine that shares it with no other.
 func Own(truth physics.Tier, c clock.Clock) Link { return NewServer(truth, c).join("") }
 
+// CopyingW is the power of the copy that the named machine is sending, if it is shutting down.
+func (s *Server) CopyingW(name string) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p := s.byName[name]; p != nil {
+		return s.store.CopyingWOf(p.machine)
+	}
+	return 0
+}
+
 // Run ends hops on time, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	timer := time.NewTimer(0)
