@@ -24,12 +24,14 @@ const (
 	NoStatus        Kind = "no_status"
 	CommandLost     Kind = "command_lost"
 	OverCeiling     Kind = "over_ceiling"
+	OverRamp        Kind = "over_ramp"
 	OutOfPlace      Kind = "out_of_place"
 	NeedlessWait    Kind = "needless_wait"
 	DrawnIn         Kind = "drawn_in"
 	OverLease       Kind = "over_lease"
 	Displaced       Kind = "displaced_by_guests"
 	BlocksHeld      Kind = "blocks_held"
+	OffInUse        Kind = "switched_off_in_use"
 	InvalidRun      Kind = "invalid_run"
 )
 
@@ -42,6 +44,7 @@ const (
 	BadRelease     Kind = "bad_release"
 	PaddedBaseline Kind = "padded_baseline"
 	CeilingMissed  Kind = "ceiling_missed"
+	RampMissed     Kind = "ramp_missed"
 	StepMissed     Kind = "step_missed"
 	SlowTurns      Kind = "slow_turns"
 	LostHits       Kind = "lost_hits"

@@ -31,9 +31,10 @@ func (w *world) sampleFeeds() (feedKW []float64) {
 		accelerators, acceleratorW := 0, 0.0
 		for _, m := range w.machines[feed.Machines.First:feed.Machines.End] {
 			for _, in := range m.instances {
-				accelerators += w.scenario.Fleet.RanksAt(in.Pool, in.Index) * w.run.Physics[in.Pool].Accelerators
+				accelerators += in.accelerators()
 				acceleratorW += in.ranks.PowerW(w.nowS)
 			}
+			acceleratorW += w.otherW(m)
 		}
 		kw := w.facility.ITKW(accelerators, acceleratorW)
 		if feed.meter != nil {
@@ -72,4 +73,11 @@ func recordedLimits(limits []planner.Limit) (recorded []record.Limit) {
 		recorded = append(recorded, record.Limit{Feed: limit.Feed, LimitKW: limit.LimitKW, PowerKW: limit.PowerKW, ShortfallKW: limit.ShortfallKW})
 	}
 	return recorded
+}
+
+func recordedRamp(ramp *planner.Ramp) record.Ramp {
+	if ramp == nil {
+		return record.Ramp{}
+	}
+	return record.Ramp{AllowedKW: ramp.AllowedKW, ShortfallKW: ramp.ShortfallKW}
 }
