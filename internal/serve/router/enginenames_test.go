@@ -128,7 +128,7 @@ func TestAGateExpectsCacheHitsOnlyFromTheSameSender(t *testing.T) {
 	})
 }
 
-func TestAnEngineThatTakesNoSaltStillServesAndIsNamed(t *testing.T) {
+func TestAnEngineThatTakesNoSaltAndShowsNoCacheStillServes(t *testing.T) {
 	sockettest.OnFakeTime(t, func(t *testing.T) {
 		s := newSite(t, layout{machines: 1, prepare: func(m *machine) {
 			m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -141,8 +141,7 @@ func TestAnEngineThatTakesNoSaltStillServesAndIsNamed(t *testing.T) {
 			}))
 		}})
 		s.send(ask{}).requireWhole(t, answerTokens)
-		assert.True(t, s.machines[0].hasProblem("engine large rejects cache_salt"))
-		assert.NotNil(t, s.send(ask{extra: map[string]any{"cache_salt": "a"}}).readAll().failure, "a client's own salt is never dropped")
+		s.send(ask{extra: map[string]any{"cache_salt": "a"}}).requireWhole(t, answerTokens)
 	})
 }
 

@@ -64,7 +64,9 @@ func TestAGroupThatReadsTheHeaderIsFilledRankByRank(t *testing.T) {
 		var byRank [ranks]atomic.Int64
 		s := newSite(t, layout{machines: 1, maxRunning: ranks * placesEach, prepare: func(m *machine) {
 			m.large.readRankHeader(ranks, func(rank int, w http.ResponseWriter, r *http.Request) {
-				byRank[rank].Add(1)
+				if r.Header.Get("X-Request-Id") != "" { // a gate's own requests have none
+					byRank[rank].Add(1)
+				}
 				m.large.chat(w, r)
 			})
 		}})
@@ -129,6 +131,7 @@ func TestARankThatFailsAloneGetsNoWorkUntilItAnswers(t *testing.T) {
 			for range 5 {
 				s.send(ask{ctx: ctx}).readAll().requireWhole(t, answerTokens)
 			}
+			assert.NotContains(t, s.machines[0].gate.Declaration().Instances[0].Revision, "marked", "the salts were tried on a sound rank")
 			const problem = "engine large gets no work on rank 0"
 			s.await("status to name the rank", func() bool { return s.machines[0].hasProblem(problem) })
 			mended.Store(true)

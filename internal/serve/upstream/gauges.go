@@ -39,7 +39,7 @@ var (
 	// While an engine works through a batch of embeddings, nothing else moves.
 	promptNames = spelled("vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total")
 	cacheNames  = spelled("vllm:cache_config_info")
-	allNames    = slices.Concat(spelled(sleepName, adaptersName), cacheNames, runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
+	allNames    = slices.Concat(spelled(sleepName, adaptersName, queriesName, lengthsName), []string{startedName}, cacheNames, runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
 )
 
 // Gauges scrapes the engine's metrics.
@@ -70,6 +70,13 @@ func (e *Engine) llamaGauges(ctx context.Context) (health.Gauges, error) {
 			lengths[task.Int()] = int(length.Int())
 		}
 	}
+	lastTask := -1.0
+	for _, task := range gjson.GetBytes(slots, "#.id_task").Array() {
+		lastTask = max(lastTask, task.Num)
+	}
+	if errors.Is(err, ErrNoGauges) {
+		e.watchCount("task", lastTask)
+	}
 	gauges.Advance = e.slots.advance(lengths)
 	return gauges, nil
 }
@@ -84,6 +91,9 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 	}
 	page = promtext.Lines(page, allNames...)
 	e.condition.note(page)
+	if e.madeBy(vLLM) {
+		e.lastProcess.Store(new(readProcess(page, e.lists.model())))
+	}
 	readMode := func(names []string, mode string) combined {
 		gauge, readErr := combine(page, names, e.lists.model(), mode)
 		err = errors.Join(err, readErr)
@@ -92,10 +102,13 @@ func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
 	read := func(names []string) combined { return readMode(names, "") }
 	running := read(runningNames)
 	generated := read(generatedNames)
-	kv := read(kvNames)
+	kv, prompts := read(kvNames), read(promptNames)
+	if prompts.found {
+		e.watchCount("prompt tokens", prompts.sum)
+	}
 	gauges := health.Gauges{
 		Running: int(min(running.sum, math.MaxInt32)), Waiting: int(min(read(waitingNames).sum, math.MaxInt32)),
-		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + read(promptNames).sum,
+		KVShare: min(1, kv.most), HasKV: kv.found, Progress: read(progressNames).sum + prompts.sum,
 		Generated: int(generated.sum), Counted: generated.found, Decoded: int(readMode(realtimeNames, "decode").sum), Lagging: e.madeBy(sgLang),
 		MemoryShare: memoryShare(page),
 	}

@@ -36,6 +36,7 @@ type instance struct {
 	physics          *physics.Engine
 	firstAccelerator int
 	idleW            float64
+	startedUnix      int64
 	// worker is set if it only reads prompts.
 	worker bool
 	// nudge tells run that the next step's time may have changed.
@@ -47,7 +48,8 @@ type instance struct {
 	ranks  engine.Ranks
 	sensor facility.Sensor
 	jobs   []*job
-	dead   bool
+	// dead is set by a fault, and rests while the machine's power is in any state but on.
+	dead, rests bool
 	// held has a worker's contexts, by their requests' ids.
 	held map[string]heldContext
 	// fetchedAhead has the numbers of the requests whose contexts have been fetched, and whose own calls are yet to come.
@@ -106,7 +108,7 @@ func newInstance(config *Config, id record.Instance, ranks, firstAccelerator int
 	idleW := group.PowerW(nowS)
 	return &instance{
 		id: id, config: config, physics: truth, firstAccelerator: firstAccelerator, idleW: idleW, past: make([]tokenCounts, ranks),
-		worker: worker, held: map[string]heldContext{}, fetchedAhead: map[uint64]bool{},
+		startedUnix: time.Now().Unix(), worker: worker, held: map[string]heldContext{}, fetchedAhead: map[uint64]bool{},
 		nudge: make(chan struct{}, 1), engine: group[0], ranks: group, sensor: facility.NewSensor(nowS, config.Seed, key, idleW),
 		prompts: lengthHistogram(truth, "vllm:request_prompt_tokens", "Prompt lengths of finished requests."),
 		answers: lengthHistogram(truth, "vllm:request_generation_tokens", "Answer lengths of finished requests."),
@@ -187,7 +189,7 @@ func (i *instance) start(a *answer, header http.Header) (j *job, status int, err
 	j = &job{sequences: make([]sequence, len(a.choices)), progress: make(chan struct{}, 1)}
 	status = http.StatusServiceUnavailable
 	i.with(func(nowS float64) {
-		if i.dead {
+		if i.down() {
 			err = errDead
 			return
 		}
@@ -233,7 +235,7 @@ func (i *instance) stop(a *answer, j *job, step record.EngineStep) {
 				i.ranks[j.rank].Abort(nowS, request)
 			}
 			if step == record.End {
-				i.prompts.Observe(float64(request.PromptTokens))
+				i.observePrompt(a, request.PromptTokens)
 				i.answers.Observe(float64(request.Tokens()))
 			} else if request.Evicted() {
 				line.Evicted = true
