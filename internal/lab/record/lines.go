@@ -78,5 +78,16 @@ func (r *Request) appendLine(t text) text {
 	t = t.real(`,"sent_s":`, r.SentS).real(`,"end_s":`, r.EndS).whole(`,"router":`, r.Router)
 	t = t.word(`,"outcome":"`, string(r.Outcome)).word(`","pool":"`, r.Pool.String()).whole(`","tokens":`, r.Tokens)
 	t = t.real(`,"first_s":`, r.FirstS).real(`,"last_s":`, r.LastS).real(`,"max_gap_s":`, r.MaxGapS).real(`,"pace_s":`, r.PaceS)
+	if r.Search != (Search{}) {
+		t = r.Search.appendField(t)
+	}
 	return append(t, "}}\n"...)
+}
+
+func (s *Search) appendField(t text) text {
+	t = t.whole(`,"search":{"round_trips":`, s.RoundTrips).whole(`,"proposals":`, s.Proposals).unlessZero(`,"declines":`, s.Declines)
+	if s.Woke {
+		t = append(t, `,"woke":true`...)
+	}
+	return append(t, '}')
 }

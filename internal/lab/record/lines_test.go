@@ -47,6 +47,8 @@ func withEachField[Record any](t *testing.T) (records []Record) {
 			value.Set(reflect.MakeSlice(field.Type, 1, 1))
 		case value.Kind() == reflect.Pointer:
 			value.Set(reflect.New(field.Type.Elem()))
+		case field.Type == reflect.TypeFor[Search]():
+			value.Set(reflect.ValueOf(Search{RoundTrips: 1, Proposals: 3, Declines: 2, Woke: true}))
 		default:
 			require.Fail(t, "cannot set a field", field.Name)
 		}

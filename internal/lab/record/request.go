@@ -57,7 +57,8 @@ type Request struct {
 	Pool larkspur.Pool `json:"pool"`
 	Timing
 	// Hops is set on real sockets, if the first token was slow.
-	Hops *Hops `json:"hops,omitempty"`
+	Hops   *Hops  `json:"hops,omitempty"`
+	Search Search `json:"search,omitzero"`
 	// Repeated counts tokens that came again; Skipped, those that never came
 	// although later ones did; Foreign, those from the other pool; and Garbled,
 	// those that belong to no run of this answer, or to a second one.

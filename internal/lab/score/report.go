@@ -42,6 +42,7 @@ type Report struct {
 	Latency    Latencies                 `json:"latency"`
 	Lateness   *Lateness                 `json:"lateness,omitempty"`
 	Cache      *Cache                    `json:"cache,omitempty"`
+	Searches   *Searches                 `json:"searches,omitempty"`
 	Normal     Normal                    `json:"normal"`
 	Padding    *Padding                  `json:"padding,omitempty"`
 	// ReadinessKW is how much less the site draws on the same traffic under between_cuts: save, with no commitment.

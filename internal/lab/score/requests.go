@@ -52,6 +52,7 @@ type requests struct {
 	lateness *lateness
 	moves    *moves
 	cache    *cacheTally
+	searches *searchTally
 	holds    holds
 	counts   Requests
 
@@ -68,7 +69,7 @@ func newRequests(run *record.Run, found *findings, faults *faults, orders *order
 		runs:   map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
 		room: newRoom(run, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
 		moves: &moves{run: run, faults: faults},
-		cache: &cacheTally{run: run, orders: orders},
+		cache: &cacheTally{run: run, orders: orders}, searches: &searchTally{run: run, orders: orders},
 		holds: holds{found: found, faults: faults, sinceS: map[guestRun][]float64{}},
 	}
 }
@@ -175,6 +176,7 @@ func (q *requests) judge(r *record.Request) {
 	q.checkLatency(r, runs, q.faults.onFailing(r, runs) || q.faults.placedAsMachineFailed(r, runs, q.mayRunAt))
 	q.tally.add(r)
 	q.cache.add(r, runs)
+	q.searches.add(r)
 }
 
 func (q *requests) checkOutcome(r *record.Request, runs []engineRun) {
@@ -340,5 +342,6 @@ func (q *requests) finish(report *Report) {
 	q.tally.finish(report)
 	report.Lateness, report.Moves = q.lateness.report(), q.moves.report()
 	report.Cache = q.cache.report()
+	report.Searches = q.searches.report()
 	report.Cache.judge(report)
 }

@@ -35,6 +35,7 @@ func (r *Report) Summary() string {
 	p.ceilings(r.Ceilings)
 	p.latency(&r.Latency)
 	p.cache(r.Cache)
+	p.searches(r.Searches)
 	p.verdict(r.Misses, r.Violations)
 	return p.String()
 }

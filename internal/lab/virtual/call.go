@@ -12,6 +12,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -167,6 +168,7 @@ func (c *call) propose(a *action.Propose) {
 	var reply wire.Reply
 	var given *reservation
 	gaveUp := false
+	r.countSearch(func(s *record.Search) { s.RoundTrips, s.Proposals = s.RoundTrips+1, s.Proposals+1 })
 	c.router.ask(a.Gate, a.Wait, func(m *machine) {
 		if !gaveUp { // the stream's close came with it
 			given, reply = m.instances[a.Proposal.Index].propose(r, &a.Proposal)
@@ -176,6 +178,9 @@ func (c *call) propose(a *action.Propose) {
 		gaveUp = !ok || awaits[*action.Respond](c)
 		if gaveUp && given != nil {
 			c.router.tell(given.machine(), given.revoke)
+		}
+		if !gaveUp && given == nil {
+			r.countSearch(func(s *record.Search) { s.Declines++ })
 		}
 		switch {
 		case awaits[*action.Respond](c):
@@ -234,6 +239,7 @@ func (c *call) stream(a *action.Relay) {
 		c.review()
 		return
 	}
+	r.countCommit(source.instance)
 	r.world.after(r.world.delayS(&c.router.node, &source.machine().node), func() {
 		if c.source == source {
 			r.review()

@@ -33,6 +33,8 @@ type request struct {
 	// call is its try at a router, if one is open. sent is set at the first.
 	call *call
 	sent bool
+	// placed is set at its first commit.
+	placed bool
 	// model gave the first token.
 	model *wire.Model
 	// lastRun gave the last.
