@@ -37,18 +37,14 @@ type instance struct {
 	prover prover
 	// connector is a decoder's, and is found at its first fetch. It is never nil.
 	connector atomic.Pointer[connectorProof]
-	// fenceErrand is set while a router is to bring the decoder a context from each worker. It takes whether all were fetched.
-	fenceErrand atomic.Pointer[chan bool]
-	// pastSeen is set once a probe has looked for what an earlier gate may have left in a decoder, and pastJudged once that is acted on in any engine.
-	pastSeen, pastJudged atomic.Bool
-	// neverHadWorkers is closed if the engine was put out before the gate's first plan, and that plan shows that its pool has had none.
-	neverHadWorkers chan struct{}
 	// outages counts the probes that have found a prefill worker's engine gone, and the releases from it that have failed.
 	outages atomic.Int64
 	// These are a prefill worker's. stalledOn is the context whose fetch has stalled, or nil. startedUnix names its engine's process, or is 0.
 	stalledOn   atomic.Pointer[heldContext]
 	startedUnix atomic.Int64
 	heldDisk    fetchDisk
+	// metWorker is set once an earlier gate's contexts have been looked for.
+	metWorker atomic.Bool
 	// tries counts the tries of proofs that are under way.
 	tries atomic.Int32
 	// scraped is closed once its first scrape has ended.
@@ -73,9 +69,13 @@ type instance struct {
 	symptoms            symptoms
 	group               group
 	fetches             fetches
+	past                past
 	offers              offers
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights, firstWeights string
+	// fingerprint and marks are what the revision in spec was named for. marks is set if chat prompts are marked.
+	fingerprint, firstFingerprint fleet.Fingerprint
+	marks                         bool
 }
 
 func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) {
@@ -88,7 +88,7 @@ func newInstance(g *Gate, index int, settings config.Engine) (*instance, error) 
 		return nil, err
 	}
 	in := &instance{
-		gate: g, index: index, engine: engine, profile: profile, scraped: make(chan struct{}), neverHadWorkers: make(chan struct{}),
+		gate: g, index: index, engine: engine, profile: profile, scraped: make(chan struct{}),
 		spec:    plan.Instance{Name: settings.Name, Pool: settings.DeclaredPool(), Revision: fleet.Revision(settings.Revision, g.Revision), Profile: profile.OnAnyRank()},
 		account: admit.New(profile.OnAnyRank(), settings.DeclaredPool(), g.Classes),
 	}
@@ -180,7 +180,7 @@ func (in *instance) tick() {
 // leavesToOthers reports whether another instance had better be asked. An engine whose list is slow keeps
 // the conversations that it has cached. It keeps all its work in a cut, since the instances that would wake may be as slow.
 func (in *instance) leavesToOthers(propose *wire.Proposal, cutting bool) bool {
-	if in.awaitsProofs(propose) {
+	if in.awaitsProofs(propose) || in.engine.Isolations() == nil && !propose.LastResort {
 		return true
 	}
 	if in.engine.Listing().Took >= upstream.SlowListing && !propose.LastResort && !propose.Home && !cutting {
@@ -195,7 +195,7 @@ func (in *instance) leavesToOthers(propose *wire.Proposal, cutting bool) bool {
 // wanted is what must serve a run that is reserved now. The caller holds mu.
 func (in *instance) wanted(now core.Now, adapter string) upstream.Wanted {
 	const strainedPatience = 10 * time.Second // the engine shares the gate's CPU
-	wanted := upstream.Wanted{Model: in.spec.Model, Weights: in.weights, Patience: in.engine.Listing().Patience()}
+	wanted := upstream.Wanted{Model: in.spec.Model, Weights: in.weights, Fingerprint: in.fingerprint, Patience: in.engine.Listing().Patience()}
 	wanted.Adapter, wanted.AdapterPath = adapter, in.adapters.paths[adapter]
 	if now.Strained {
 		wanted.Patience = max(wanted.Patience, strainedPatience)
@@ -252,7 +252,7 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 	reply.HandoverS = ticket.HandoverS()
 	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
-	r.kept.account = accountOf(propose)
+	r.kept.account, r.marked = accountOf(propose), in.marks
 	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))
 	if r.startS = ticket.StartS(); in.spec.Profile.NamedRanks() > 1 {
 		r.rank = new(ticket.Rank())
