@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/core/failover"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
@@ -49,8 +50,8 @@ type call struct {
 	downSince time.Time
 	// unavailable is set if a router has answered 503 since the last progress, as one does while its engines load.
 	unavailable bool
-	// noHeir is set if the latest router has said that its whole site cannot take the answer over.
-	noHeir bool
+	// noReplacement is set if the latest router has said that its whole site cannot take the answer over.
+	noReplacement bool
 	// try names the latest try to the routers.
 	try chat.Try
 	// sent is whether the latest try got a connection, and http2 whether it spoke HTTP/2.
@@ -195,14 +196,19 @@ func (c *call) giveUp(target *router, cause error) {
 		target.recheck(c.base, c.notice)
 	}
 	reply, answered := errors.AsType[*chat.Error](cause)
-	c.noHeir = answered && failover.HoldsForSite(reply.Message)
+	c.noReplacement = answered && failover.HoldsForSite(reasonOf(reply))
 	if answered {
-		c.search.Told(time.Since(c.began).Seconds(), reply.Message)
+		c.search.Told(time.Since(c.began).Seconds(), reasonOf(reply))
 	}
 	c.search.Missed(time.Since(c.began).Seconds(), slices.Index(c.routers(), target), miss)
 	if observe, ok := c.ctx.Value(traceKey{}).(func(Failover)); ok {
 		observe(Failover{Router: target.name, Cause: cause, Sent: miss != failover.Unreached || c.resent})
 	}
+}
+
+// reasonOf is what a client decides by. Only a router of 0.7.0, which gives no reason, has its message read.
+func reasonOf(reply *chat.Error) wire.Reason {
+	return cmp.Or(reply.Reason, wire.ReasonOfOldMessage(reply.Message))
 }
 
 func (c *call) missOf(cause error) failover.Miss {
@@ -221,7 +227,7 @@ func (c *call) missOf(cause error) failover.Miss {
 	case reply.Code == codeProxy && reply.Status != http.StatusGatewayTimeout: // the next try may well take as long
 		return failover.Dropped
 	}
-	return failover.Interruption(reply.Message)
+	return failover.Interruption(reasonOf(reply))
 }
 
 // mayGoOn reports whether to try another router, after any pause that is due.
@@ -250,7 +256,7 @@ func (c *call) mayGoOn(cause error) bool {
 func (c *call) progress() {
 	c.search.Progressed()
 	c.silences.Store(0)
-	c.downSince, c.unavailable, c.noHeir, c.passed = time.Time{}, false, false, nil
+	c.downSince, c.unavailable, c.noReplacement, c.passed = time.Time{}, false, false, nil
 	c.progressed.Store(int64(time.Since(c.began)))
 }
 

@@ -65,9 +65,11 @@ func TestTheOnlyAddressIsTriedAgainAfterARouterBehindItRefuses(t *testing.T) {
 		assert.True(t, whole)
 		whole, _ = post(t, 1, "{}", inTurn(down, down, down))
 		assert.False(t, whole)
-		stopping := answers(http.StatusServiceUnavailable, string(chat.Unavailable(wire.StoppingMessage, time.Second).JSON()))
-		whole, _ = post(t, 1, "{}", inTurn(slices.Repeat([]scripted{stopping}, 12)...))
-		assert.True(t, whole, "the balancer will soon pass over a router that stops")
+		for _, told := range inBothReleases(wire.RouterStopping, chat.Unavailable("this router is stopping: use another", time.Second)) {
+			stopping := answers(http.StatusServiceUnavailable, string(told.JSON()))
+			whole, _ = post(t, 1, "{}", inTurn(slices.Repeat([]scripted{stopping}, 12)...))
+			assert.True(t, whole, "the balancer will soon pass over a router that stops: %s", told.Message)
+		}
 	})
 }
 
@@ -123,14 +125,16 @@ func TestAStreamThatWasResumedWithoutItsTextIsResumedSoAgain(t *testing.T) {
 }
 
 func TestARepeatSaysHowLongTheKeyTableHasNotAnswered(t *testing.T) {
-	for reason, wantS := range map[string]float64{wire.SilentTableMessage: 60, wire.TableMessage + " is closed": 0} {
+	silent := inBothReleases(wire.TableSilent, chat.Unavailable("the table of idempotency keys does not answer", time.Second))
+	closed := inBothReleases(wire.TableUnavailable, chat.Unavailable("the table of idempotency keys is closed", time.Second))
+	for told, wantS := range map[*chat.Error]float64{silent[0]: 60, silent[1]: 60, closed[0]: 0, closed[1]: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			back, blindMS := time.Now().Add(time.Minute), 0
 			post(t, 2, "{}", inTurn(append([]scripted{breaks}, slices.Repeat([]scripted{func(request *http.Request) (*http.Response, error) {
 				if blindMS, _ = strconv.Atoi(request.Header.Get(chat.HeaderBlind)); time.Now().After(back) {
 					return answers(http.StatusOK, "{}")(request)
 				}
-				return answers(http.StatusServiceUnavailable, string(chat.Unavailable(reason, time.Second).JSON()))(request)
+				return answers(http.StatusServiceUnavailable, string(told.JSON()))(request)
 			}}, 1000)...)...))
 			assert.InDelta(t, wantS, float64(blindMS)/1000, 1)
 		})

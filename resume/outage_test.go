@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -118,12 +119,22 @@ func failsSlowly(streamed bool, failures int32, failure *chat.Error) scripted {
 	}
 }
 
+// inBothReleases gives an error as a router of 0.7.0 words it, with no reason, and with a reason and other words.
+func inBothReleases(reason wire.Reason, old *chat.Error) []*chat.Error {
+	reworded := *old
+	reworded.Message = "in other words"
+	return []*chat.Error{old, reworded.Because(reason)}
+}
+
 func TestTheTimeThatStoppedRoutersWorkedUsesNoPatience(t *testing.T) {
-	for _, reason := range []string{wire.StoppedMessage, wire.CutOffMessage + ": repeat it"} {
+	for _, told := range slices.Concat(
+		inBothReleases(wire.RouterStopped, chat.Interrupted("the router stopped before the answer ended")),
+		inBothReleases(wire.RouterCutOff, chat.Interrupted("most gates do not answer this router: repeat it")),
+	) {
 		for body, streamed := range map[string]bool{"{}": false, streamedBody: true} {
 			synctest.Test(t, func(t *testing.T) {
-				whole, _ := post(t, 2, body, failsSlowly(streamed, 5, chat.Interrupted("%s", reason)))
-				assert.True(t, whole, "%s, streamed: %v", reason, streamed)
+				whole, _ := post(t, 2, body, failsSlowly(streamed, 5, told))
+				assert.True(t, whole, "%s, streamed: %v", told.Message, streamed)
 			})
 		}
 	}
@@ -254,9 +265,10 @@ func TestHalfAReplyThatEndsCleanlyIsAskedForAgain(t *testing.T) {
 // The first try breaks, as on the connection of a router that stops, so the request may have started.
 func TestARequestThatMayHaveStartedWaitsForTheKeyTable(t *testing.T) {
 	const closed = 2 * time.Minute
-	for _, told := range []*chat.Error{
-		chat.Unavailable(wire.TableMessage+" is closed", time.Second), chat.Interrupted(wire.TableMessage + " does not answer"),
-	} {
+	for _, told := range slices.Concat(
+		inBothReleases(wire.TableUnavailable, chat.Unavailable("the table of idempotency keys is closed", time.Second)),
+		inBothReleases(wire.TableSilent, chat.Interrupted("the table of idempotency keys does not answer")),
+	) {
 		synctest.Test(t, func(t *testing.T) {
 			var tries atomic.Int32
 			opens := time.Now().Add(closed)

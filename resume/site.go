@@ -124,7 +124,7 @@ func (c *call) chooseSite() (stranded bool) {
 		c.downSince = time.Time{}
 		// Probes are shared, so the last may be from just before the routers died. The call's own tries are newer.
 		keeps := c.atHome() && !c.unavailable && !c.search.EndsUnanswered()
-		if !c.noHeir && (keeps || !c.search.RoundOver()) {
+		if !c.noReplacement && (keeps || !c.search.RoundOver()) {
 			return false
 		}
 		c.passed = append(c.passed, from)

@@ -1,7 +1,6 @@
 package resume_test
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -141,14 +140,17 @@ func TestAnAnswerComesBackToAHomeSiteThatHadNoEngines(t *testing.T) {
 
 func TestAnAnswerLeavesASiteThatHasNoInstanceForIt(t *testing.T) {
 	t.Parallel()
-	home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
-	home.faultAfter, home.fault = 4, func(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
-		_, _ = fmt.Fprintf(w, "data: {\"error\":{\"code\":%q,\"message\":%q}}\n\n", chat.CodeInterrupted, wire.NoReplacementMessage+" in 20 s")
+	const old = "the instance serving the request failed, and no other could take it over in 20 s"
+	for _, told := range inBothReleases(wire.NoReplacement, chat.Interrupted(old)) {
+		home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
+		home.faultAfter, home.fault = 4, func(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write(told.Event())
+		}
+		text, err := overSites(t, home, other)("")
+		require.NoError(t, err)
+		assert.Equal(t, wholeText(), text)
+		assert.Equal(t, []int32{1, 1}, []int32{home.prompts.Load(), other.prompts.Load()})
 	}
-	text, err := overSites(t, home, other)("")
-	require.NoError(t, err)
-	assert.Equal(t, wholeText(), text)
-	assert.Equal(t, []int32{1, 1}, []int32{home.prompts.Load(), other.prompts.Load()})
 }
 
 func TestAHomeSiteThatCameBackInAQuietSpellGetsTheNextPrompt(t *testing.T) {

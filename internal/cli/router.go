@@ -19,6 +19,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/keygroup"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/dialect"
 	"github.com/ebbgate/ebbgate/internal/serve/requestlog"
@@ -183,7 +184,7 @@ func mountClosed(n *node.Node, rt *router.Router) (open func()) {
 		if opened.Load() {
 			api.ServeHTTP(w, r)
 		} else {
-			dialect.WriteError(w, r.URL.Path, chat.Unavailable(reason+": use another", time.Second))
+			dialect.WriteError(w, r.URL.Path, chat.Unavailable(reason+": use another", time.Second).Because(wire.RouterHasNoGates))
 		}
 	})
 	return func() { opened.Store(true) }

@@ -3,6 +3,7 @@ package attempt_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -138,11 +139,23 @@ func (r *chaosCall) do(step func()) {
 	case ended:
 		require.False(t, r.worked && r.End.Refused(), "a request is never refused after work")
 		require.False(t, r.Reserved() || r.WorkerReserved() || r.holding)
+		r.checkReason()
 		r.steppedS = r.c.nowS + oneOf(r.c, 0, 3.0)
 		r.Farewell()
 		r.c.line("    status", r.Status())
 	default:
 		require.True(t, r.State == consulting || !r.Reserved(), "a reservation was left open")
+	}
+}
+
+// checkReason also shows that a client of 0.7.0, which reads the message, decides as one that reads the reason.
+func (r *chaosCall) checkReason() {
+	t, end := r.c.t, r.End
+	require.Equal(t, end.Refused() || end.Outcome == wire.Interrupted || end.Outcome == wire.Failed, end.Reason != "", "%+v", end)
+	if slices.Contains([]wire.Reason{wire.RouterStopping, wire.RouterCutOff, wire.NoReplacement, wire.TableSilent, wire.TableUnavailable}, end.Reason) {
+		require.Equal(t, end.Reason, wire.ReasonOfOldMessage(end.Message))
+	} else {
+		require.Empty(t, wire.ReasonOfOldMessage(end.Message))
 	}
 }
 
@@ -319,7 +332,7 @@ func (r *chaosCall) relay() {
 	case !fails && !hold.Holds(true):
 		r.Finished()
 	case r.Source.Site != "" && c.chance("peer ends"):
-		end := wire.End{Outcome: usual(c, "peer's end", wire.Interrupted, wire.Interrupted, wire.Rejected, wire.Failed), Harm: &wire.Harm{Strikes: c.random.IntN(7)}}
+		end := wire.End{Reason: wire.BreaksInstances, Outcome: usual(c, "peer's end", wire.Interrupted, wire.Interrupted, wire.Rejected, wire.Failed), Harm: &wire.Harm{Strikes: c.random.IntN(7)}}
 		r.worked, end.Superseded = true, c.chance("superseded")
 		r.PeerEnded(c.nowS, end, r.progress)
 	default:

@@ -104,9 +104,8 @@ func (t *tracer) value(v reflect.Value) {
 func (t *tracer) fields(v reflect.Value) {
 	t.text = append(t.text, '{')
 	for at := range v.NumField() {
-		// The recorded traces are from before ends had a typed reason, and have the message under that name.
-		if field := v.Field(at); !field.IsZero() && field.Type() != reflect.TypeFor[wire.Reason]() {
-			t.text = append(append(t.text, strings.Replace(v.Type().Field(at).Name, "Message", "Reason", 1)...), ':')
+		if field := v.Field(at); !field.IsZero() {
+			t.text = append(append(t.text, v.Type().Field(at).Name...), ':')
 			t.value(field)
 			t.text = append(t.text, ' ')
 		}

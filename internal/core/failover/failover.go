@@ -4,7 +4,6 @@ package failover
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
@@ -80,15 +79,15 @@ const (
 )
 
 // Interruption returns the miss for the reason with which a router interrupted an answer.
-func Interruption(reason string) Miss {
-	if reason == wire.StoppedMessage || strings.HasPrefix(reason, wire.CutOffMessage) {
+func Interruption(reason wire.Reason) Miss {
+	if reason == wire.RouterStopped || reason == wire.RouterCutOff {
 		return Dropped
 	}
 	return Erred
 }
 
 // HoldsForSite reports whether the site's other routers would interrupt the answer for the same reason.
-func HoldsForSite(reason string) bool { return strings.HasPrefix(reason, wire.NoReplacementMessage) }
+func HoldsForSite(reason wire.Reason) bool { return reason == wire.NoReplacement }
 
 // Search is one request's way through the routers, since its answer last made progress.
 type Search struct {
@@ -170,15 +169,15 @@ func (s *Search) Waited() {
 
 // Told records the reason that a router gave for a miss. A wait for the key table uses no patience, since the routers are
 // at work and the answer can be had once the table is back. Call it before Missed.
-func (s *Search) Told(nowS float64, reason string) {
+func (s *Search) Told(nowS float64, reason wire.Reason) {
 	if s.blind {
 		s.BlindS += nowS - s.toldS
 	}
-	s.blind, s.toldS = strings.HasPrefix(reason, wire.SilentTableMessage), nowS
-	if s.MayBeBalanced && s.Routers == 1 && reason == wire.StoppingMessage && s.stops < maxStops {
+	s.blind, s.toldS = reason == wire.TableSilent, nowS
+	if s.MayBeBalanced && s.Routers == 1 && reason == wire.RouterStopping && s.stops < maxStops {
 		s.stops, s.declined = s.stops+1, s.declined-1
 	}
-	if strings.HasPrefix(reason, wire.TableMessage) {
+	if reason == wire.TableSilent || reason == wire.TableUnavailable {
 		s.stalled, s.Kept = false, false
 	}
 }

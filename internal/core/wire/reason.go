@@ -13,6 +13,7 @@ const (
 	RouterCutOff     Reason = "router_cut_off"
 	RouterHasNoGates Reason = "router_has_no_gates"
 	RouterShortOfCPU Reason = "router_short_of_cpu"
+	RouterFull       Reason = "router_full"
 	NetworkSlow      Reason = "network_slow"
 	BacklogFull      Reason = "backlog_full"
 	GateUnreachable  Reason = "gate_unreachable"

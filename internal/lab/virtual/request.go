@@ -176,7 +176,7 @@ func (r *request) answered(end wire.End) {
 		r.Code = http.StatusServiceUnavailable
 		r.Error = end.Refusal.String()
 	case wire.Interrupted:
-		miss = failover.Interruption(end.Message)
+		miss = failover.Interruption(end.Reason)
 		r.Code, r.Error = http.StatusBadGateway, end.Message
 	case wire.Rejected:
 		r.Code, r.Error = http.StatusBadRequest, "context"
@@ -187,7 +187,7 @@ func (r *request) answered(end wire.End) {
 		r.end(record.Failed)
 		return
 	}
-	r.search.Told(r.world.nowS, end.Message)
+	r.search.Told(r.world.nowS, end.Reason)
 	if r.search.Settles(miss) {
 		r.end(record.Refused)
 	} else {

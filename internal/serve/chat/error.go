@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
 
@@ -65,6 +66,8 @@ type Error struct {
 	Code       string
 	Param      string
 	Message    string
+	// Reason, if set, says more exactly than Code why a router has refused the request or not finished it.
+	Reason wire.Reason `cbor:",omitempty"`
 	// RetryAfter, if set, is how long a refused client should wait.
 	RetryAfter time.Duration
 	// Worked says that an engine gave this error in mid-answer, when it is too late to reject the request.
@@ -115,6 +118,12 @@ func Interrupted(format string, args ...any) *Error {
 // Failed returns the error for an accepted request that no router can finish.
 func Failed(format string, args ...any) *Error {
 	return Errorf(http.StatusBadGateway, CodeFailed, format, args...)
+}
+
+// Because sets the error's Reason, and returns the error.
+func (e *Error) Because(reason wire.Reason) *Error {
+	e.Reason = reason
+	return e
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -179,8 +188,11 @@ func (e *Error) JSON() []byte {
 	if e.Param != "" {
 		param = quote(e.Param)
 	}
-	return fmt.Appendf(nil, `{"error":{"message":%s,"type":%q,"param":%s,"code":%s}}`,
-		quote(e.Message), e.Kind(), param, quote(e.Code))
+	body := fmt.Appendf(nil, `{"error":{"message":%s,"type":%q,"param":%s,"code":%s`, quote(e.Message), e.Kind(), param, quote(e.Code))
+	if e.Reason != "" {
+		body = fmt.Appendf(body, `,"ebbgate_reason":%s`, quote(string(e.Reason)))
+	}
+	return append(body, "}}"...)
 }
 
 // Kind is the error's type, in OpenAI's words.
@@ -220,7 +232,7 @@ func ParseError(status int, body []byte) *Error {
 	if message := detail.Get("message").Str + detail.Str; message != "" {
 		err.Message = strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "") // the cut may split a character
 	}
-	err.Param = detail.Get("param").Str
+	err.Param, err.Reason = detail.Get("param").Str, wire.Reason(detail.Get("ebbgate_reason").Str)
 	code := detail.Get("code")
 	if code.Str != "" {
 		err.Code = code.Str

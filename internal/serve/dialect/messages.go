@@ -45,6 +45,9 @@ func (*messages) errorBody(err *chat.Error) any {
 		message = "prompt is too long: " + message
 	}
 	fields := object{"type": cmp.Or(errorTypes[err.Status], kind), "message": message, "code": err.Code}
+	if err.Reason != "" {
+		fields["ebbgate_reason"] = err.Reason
+	}
 	if err.Param == "thread" { // at which the SDK's tool runner goes on without one
 		fields["details"] = object{"error_code": "thread_unsupported_request", "unsupported": []any{err.Param}}
 	}

@@ -165,6 +165,9 @@ func (r *reply) requireError(t *testing.T, status int, code string) {
 	require.NotNil(t, r.failure, "got the answer %q", r.text)
 	assert.Equal(t, status, r.StatusCode)
 	assert.Equal(t, code, r.failure.Code, r.failure.Message)
+	if code == chat.CodeOverloaded || code == chat.CodeUnavailable || code == chat.CodeInterrupted {
+		assert.NotEmpty(t, r.failure.Reason, "clients decide by the reason: %s", r.failure.Message)
+	}
 	assert.False(t, r.done)
 }
 

@@ -173,11 +173,11 @@ func (c *call) verdict() *chat.Error {
 		return nil
 	case wire.Busy:
 		c.client.w.Header().Set(chat.HeaderBusy, "1")
-		return chat.Overloaded(end.Message, retryAfter)
+		return chat.Overloaded(end.Message, retryAfter).Because(end.Reason)
 	case wire.Overloaded:
-		return chat.Overloaded(end.Message, retryAfter)
+		return chat.Overloaded(end.Message, retryAfter).Because(end.Reason)
 	case wire.Unavailable:
-		return chat.Unavailable(end.Message, retryAfter)
+		return chat.Unavailable(end.Message, retryAfter).Because(end.Reason)
 	case wire.Rejected:
 		c.reason = cmp.Or(c.reason, chat.ParseError(0, nil))
 		if c.reason.Worked || c.reason.Code == chat.CodeFailed {
@@ -191,9 +191,9 @@ func (c *call) verdict() *chat.Error {
 		return chat.Errorf(http.StatusUnprocessableEntity, "idempotency_key_reused",
 			"this %s was used for a request with another body", chat.HeaderIdempotencyKey)
 	case wire.Interrupted:
-		return chat.Interrupted("%s", end.Message)
+		return chat.Interrupted("%s", end.Message).Because(end.Reason)
 	case wire.Failed:
-		return chat.Failed("%s", end.Message)
+		return chat.Failed("%s", end.Message).Because(end.Reason)
 	case wire.CannotContinue:
 		return c.cannotContinue
 	default:

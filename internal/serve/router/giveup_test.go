@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
 func TestAStreamThatWaitsForMemoryAsItsRouterStopsEndsInAnError(t *testing.T) {
@@ -30,5 +31,8 @@ func TestAStreamThatWaitsForMemoryAsItsRouterStopsEndsInAnError(t *testing.T) {
 		s.routers[0].GiveUp()
 		stream.readAll()
 		assert.True(t, stream.done || stream.failure != nil, "it ended cleanly after %d tokens", len(stream.tokens()))
+		if stream.failure != nil {
+			assert.Equal(t, wire.RouterStopped, stream.failure.Reason)
+		}
 	})
 }

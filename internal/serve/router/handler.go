@@ -71,7 +71,7 @@ func (rt *Router) serveChat(w http.ResponseWriter, r *http.Request) {
 
 	err = c.serve()
 	if err == errCancelled && rt.life.Err() != nil {
-		err = chat.Interrupted(wire.StoppedMessage)
+		err = chat.Interrupted(wire.StoppedMessage).Because(wire.RouterStopped)
 	}
 	if status := c.Status(); err == errCancelled && status.Waited && !status.Accepted {
 		err = cmp.Or(c.revoked(), err)
