@@ -59,7 +59,7 @@ func TestAGatewaysUserLeavesOnlyOnItsOwnTerms(t *testing.T) {
 			t.Parallel()
 			home := newClosableServer(t, func(w http.ResponseWriter, r *http.Request) {
 				w.Header().Set("Connection", "close")
-				if name != "Authorization" && name != "X-Api-Key" { // these two must do without, as for a router of 0.6.0
+				if name != "Authorization" && name != "X-Api-Key" { // these two count even with no Vary
 					w.Header().Set("Vary", chat.HeaderTenant)
 				}
 				if r.Header.Get(name) == "Basic free" {

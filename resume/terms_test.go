@@ -64,13 +64,13 @@ func newScriptedHome(t *testing.T, replies <-chan homeStep) *httptest.Server {
 	})
 }
 
-// newOpenFallback lets every key run anywhere. An old one, as of 0.6.0, ignores the residency that a request brings.
-func newOpenFallback(bounds chan<- string, old bool) *httptest.Server {
+// newOpenFallback lets every key run anywhere. If deaf, it ignores the residency that a request brings, as behind a proxy that drops the header.
+func newOpenFallback(bounds chan<- string, deaf bool) *httptest.Server {
 	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			bounds <- r.Header.Get(chat.HeaderMayRunIn)
 		}
-		if old {
+		if deaf {
 			r.Header.Del(chat.HeaderMayRunIn)
 		}
 		tellTerms(w, r, "south", "any")
@@ -81,8 +81,8 @@ func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
 	longtest.Only(t)
 	const ok, unavailable = http.StatusOK, http.StatusServiceUnavailable
 	for name, test := range map[string]struct {
-		steps       []homeStep
-		oldFallback bool
+		steps        []homeStep
+		deafFallback bool
 		// bounds has the residency that came with each prompt at the fallback.
 		bounds []string
 	}{
@@ -95,13 +95,13 @@ func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
 		"a proxy's error pins nothing":   {steps: []homeStep{{status: ok, mayRunIn: "any"}, {status: http.StatusBadGateway}, {}}, bounds: []string{""}},
 		"the key is in the other header": {steps: []homeStep{{status: ok, mayRunIn: "any"}, {header: "X-Api-Key"}}, bounds: []string{""}},
 		"an area binds the fallback":     {steps: []homeStep{{status: unavailable, mayRunIn: "area"}}, bounds: []string{"area"}},
-		"unless it cannot be bound":      {steps: []homeStep{{status: unavailable, mayRunIn: "area"}}, oldFallback: true},
+		"unless it cannot be bound":      {steps: []homeStep{{status: unavailable, mayRunIn: "area"}}, deafFallback: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			replies, bounds := make(chan homeStep, len(test.steps)), make(chan string, 10)
 			home := newScriptedHome(t, replies)
-			fallback := newOpenFallback(bounds, test.oldFallback)
+			fallback := newOpenFallback(bounds, test.deafFallback)
 			defer fallback.Close()
 			transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
 			require.NoError(t, err)

@@ -332,7 +332,7 @@ func (r *chaosCall) relay() {
 	case !fails && !hold.Holds(true):
 		r.Finished()
 	case r.Source.Site != "" && c.chance("peer ends"):
-		end := wire.End{Reason: wire.BreaksInstances, Outcome: usual(c, "peer's end", wire.Interrupted, wire.Interrupted, wire.Rejected, wire.Failed), Harm: &wire.Harm{Strikes: c.random.IntN(7)}}
+		end := wire.End{Reason: wire.BreaksInstances, Outcome: usual(c, "peer's end", wire.Interrupted, wire.Interrupted, wire.Rejected, wire.Failed), Harm: wire.Harm{Strikes: c.random.IntN(7)}}
 		r.worked, end.Superseded = true, c.chance("superseded")
 		r.PeerEnded(c.nowS, end, r.progress)
 	default:

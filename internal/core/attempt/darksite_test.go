@@ -84,7 +84,7 @@ func TestAnAnswerWhosePoolIsOutOfServiceGoesOnAskingItsPeer(t *testing.T) {
 			r.Failed(s.nowS, event.Failure{Cause: fleet.CauseLinkBroken}, event.Progress{Model: &big, Tokens: 5})
 		}},
 		"it gives up, and is then full": {fullS: 10, fail: func(s *site, r *request) {
-			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{}}, event.Progress{Model: &big, Tokens: 5})
+			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted}, event.Progress{Model: &big, Tokens: 5})
 		}},
 	} {
 		s := newSender()
@@ -113,7 +113,7 @@ func TestARequestThatKeepsFailingAtItsOnlyPeerEnds(t *testing.T) {
 		r := s.begin(anywhere)
 		s.outOfServiceBeside(r, func() bool {
 			r.Forwarded(s.nowS, wire.Verdict{Model: big})
-			r.PeerEnded(s.nowS, wire.End{Outcome: outcome, Harm: &wire.Harm{}}, event.Progress{})
+			r.PeerEnded(s.nowS, wire.End{Outcome: outcome}, event.Progress{})
 			runs++
 			return runs < 10
 		})

@@ -26,7 +26,7 @@ func (r *Request) end(end wire.End) {
 		}
 	}
 	if r.guest != nil {
-		end.Harm = new(r.history.Harm())
+		end.Harm = r.history.Harm()
 	}
 	j.CloseAll()
 	r.respond.End = end

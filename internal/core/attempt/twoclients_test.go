@@ -175,7 +175,7 @@ func TestAClientThatTakesOverADeadRunAtAPeerAgainCountsItsFailureOnce(t *testing
 			require.Equal(t, min(joins, 1), r.Forward.Harm.Strikes)
 			joins, other = joins+1, other+1
 			record.By = wire.Try{Call: 1, Number: other}
-			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, event.Progress{})
+			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: wire.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, event.Progress{})
 		case proposing:
 			s.reply(r, fleet.RefusedBatch)
 		default:

@@ -34,8 +34,8 @@ type End struct {
 	// A refusal has these too.
 	Refusal     fleet.Refusal
 	RetryAfterS float64
-	// Harm is set for a guest, whose first router counts on from it.
-	Harm *Harm `cbor:",omitempty"`
+	// Harm is set for a guest, whose first router counts on from it. It is sent even if zero, since 0.7.0 takes a missing one for a strike.
+	Harm Harm
 	// Superseded is set for a guest whose run goes on for another Reader.
 	Superseded bool `cbor:",omitempty"`
 }

@@ -127,7 +127,7 @@ type Attached struct {
 	Extent Extent `cbor:",omitzero"`
 }
 
-// Extent is how far a run had come when it was Joined. A gate of 0.6.0 does not say.
+// Extent is how far a run had come when it was Joined.
 type Extent struct {
 	Tokens int
 	Whole  bool

@@ -47,7 +47,6 @@ func TestAnEndCrossesBetweenASiteOfThisReleaseAndOneOfTheLast(t *testing.T) {
 		Harm    *struct{ Strikes, Dead int }
 	}
 	end := wire.Failure(wire.BreaksInstances, "it failed")
-	end.Harm = &wire.Harm{}
 	sent, err := cbor.Marshal(end)
 	require.NoError(t, err)
 	var old oldEnd

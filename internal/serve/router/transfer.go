@@ -56,8 +56,7 @@ func (rt *Router) carry(from reach.Gate) bool {
 	}
 	switch offered := offered.(type) {
 	case *gatelink.KeptAnswer:
-		passed := offered.Answer == nil || rt.passOn(offered, from) // a gate of 0.5.0 also offers its own records of keys
-		return passed && stream.Send(&gatelink.Kept{}) == nil
+		return rt.passOn(offered, from) && stream.Send(&gatelink.Kept{}) == nil
 	case *gatelink.Release:
 		return rt.release(stream, offered)
 	}

@@ -172,7 +172,7 @@ func (s *Sender) Started(verdict *wire.Verdict) Answer {
 		s.leavePeer()
 		return Declined
 	}
-	if terms := s.asked.Forward.Terms(); !terms.Accepts(verdict.Model.Pool, verdict.Model.Weights()) { // as from a peer of 0.6.0 in a rollout
+	if terms := s.asked.Forward.Terms(); !terms.Accepts(verdict.Model.Pool, verdict.Model.Weights()) { // no other site is trusted with that
 		return s.StartUnanswered()
 	}
 	s.peer.Took()

@@ -52,8 +52,8 @@ func (t *Table) hear(nowS float64, result *keytable.Result) (found trouble) {
 	case keytable.Full: // perhaps only for one API key
 		return trouble{wire.TableUnavailable, wire.TableMessage + " has no room for more of this API key's"}
 	case keytable.Closed:
-		found = trouble{wire.TableUnavailable, wire.TableMessage + " is closed for 2 minutes after a start of the whole site, " +
-			"a loss of its data or an upgrade from 0.5.0, since it may lack keys that have had an answer"}
+		found = trouble{wire.TableUnavailable, wire.TableMessage + " is closed for 2 minutes after a start of the whole site " +
+			"or a loss of its data, since it may lack keys that have had an answer"}
 		if result.OpensInS > 0 {
 			found.message += fmt.Sprintf(" (%d s are left)", result.OpensInS)
 		}

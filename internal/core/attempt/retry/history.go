@@ -137,11 +137,7 @@ func (h *History) LeftPeer() { h.lessons.Recoveries++ }
 func (h *History) PeerSilent() { h.lessons.OnTime = !h.job.Accepted() }
 
 // PeerGaveUp takes over the count of harm from a peer that has given up the request's run.
-func (h *History) PeerGaveUp(harm *wire.Harm) {
+func (h *History) PeerGaveUp(harm wire.Harm) {
 	h.failedRun = h.job.Source.Run
-	if harm == nil { // a peer of 0.6.0 does not say
-		h.strikes++
-		return
-	}
 	h.strikes, h.deadEngines, h.lostGates = max(harm.Strikes, 0), max(harm.Dead, 0), nil
 }
