@@ -281,10 +281,10 @@ func TestASampledAnswerNeverGoesOnWithOtherTagsThanItMade(t *testing.T) {
 		engine  vllm
 		members string
 	}{
-		"inside a step":      {vllm{perChunk: 4, script: tokenize(skipping)}, ""},
-		"in text that lags":  {vllm{script: tokenize(skipping)}, `,"stop":["ped"]`},
-		"spelt out":          {vllm{script: slices.Concat([]string{"It", " is", "<|", "skipped", "|>"}, tokenize(" the value of it and no more."))}, ""},
-		"too many":           {vllm{perChunk: 4, script: tokenize(strings.Repeat(specialToken, 20) + shown + shown)}, ""},
+		"inside a step":     {vllm{perChunk: 4, script: tokenize(skipping)}, ""},
+		"in text that lags": {vllm{script: tokenize(skipping)}, `,"stop":["ped"]`},
+		"spelt out":         {vllm{script: slices.Concat([]string{"It", " is", "<|", "skipped", "|>"}, tokenize(" the value of it and no more."))}, ""},
+		"too many":          {vllm{perChunk: 4, script: tokenize(strings.Repeat(specialToken, 20) + shown + shown)}, ""},
 	} {
 		for _, drifts := range []bool{false, true} {
 			engine := test.engine

@@ -150,11 +150,11 @@ func TestConversationIsStableAcrossTurns(t *testing.T) {
 
 func TestACacheKeyNamesASharedPrefixAndNotAConversation(t *testing.T) {
 	ask := func(key string, turns ...string) *chat.Request {
-		messages := `{"role":"system","content":"` + strings.Repeat("rule ", 500) + `"}`
+		messages := []string{`{"role":"system","content":"` + strings.Repeat("rule ", 500) + `"}`}
 		for i, turn := range turns {
-			messages += `,{"role":"` + []string{"user", "assistant"}[i%2] + `","content":"` + turn + `"}`
+			messages = append(messages, `{"role":"`+[]string{"user", "assistant"}[i%2]+`","content":"`+turn+`"}`)
 		}
-		return parse(t, `{"model":"m","prompt_cache_key":"`+key+`","messages":[`+messages+`]}`)
+		return parse(t, `{"model":"m","prompt_cache_key":"`+key+`","messages":[`+strings.Join(messages, ",")+`]}`)
 	}
 	tea, coffee := ask("support-bot", "tea"), ask("support-bot", "coffee")
 	assert.NotEqual(t, tea.Conversation, coffee.Conversation, "an application's requests are not one conversation")
