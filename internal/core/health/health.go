@@ -139,6 +139,14 @@ func (e *Engine) Lulls() int { return e.lulls }
 // CanarySentS is when the latest canary was sent.
 func (e *Engine) CanarySentS() float64 { return e.canary.begunS }
 
+// CanariesOpen counts the canaries that the engine has, which is at most one.
+func (e *Engine) CanariesOpen() int {
+	if e.canary.open {
+		return 1
+	}
+	return 0
+}
+
 // ProbeSentS is when the latest probe was sent.
 func (e *Engine) ProbeSentS() float64 { return e.probe.begunS }
 

@@ -13,9 +13,6 @@ const evictedWaitS, presumedWaitS = 1.0, 4.0
 // scrapesS allows for the age of the gauges, and for a scrape that fails.
 const scrapesS = 2.5
 
-// An engine serves its queue in order. It may have several, so one later request that passes an answer proves nothing.
-const maxOvertakers = 8
-
 // noteQueue records whether the engine may hold evicted runs. With no current gauge of its memory, the account must tell.
 func (in *Instance) noteQueue(now Now) {
 	overfull := in.account.Overfull()
@@ -33,7 +30,7 @@ func (in *Instance) noteQueue(now Now) {
 		if roomy && r.unqueuedS > r.sinceS { // the queue has been empty, and nothing is evicted into it, so it holds only new requests
 			continue
 		}
-		if in.overtaken(r) {
+		if r.state == Decoding && r.silent && in.queue.overtook(r.sinceS+scrapesS) { // an evicted answer would have gone before those
 			continue
 		}
 		r.queuedUntilS = in.queuedUntilS
@@ -41,21 +38,6 @@ func (in *Instance) noteQueue(now Now) {
 			in.evictedS = now.AwakeS
 		}
 	}
-}
-
-// overtaken reports whether so many later requests have been served that a silent answer cannot be in the queue.
-func (in *Instance) overtaken(r *Run) bool {
-	if r.state != Decoding || !r.silent {
-		r.overtakers = 0
-		return false
-	}
-	fromS := max(r.overtakenS, r.sinceS+scrapesS)
-	for _, other := range in.runs {
-		if other.state == Decoding && other.committedS > fromS {
-			r.overtakers, r.overtakenS = r.overtakers+1, max(r.overtakenS, other.committedS)
-		}
-	}
-	return r.overtakers >= maxOvertakers
 }
 
 // mayBeQueued reports whether a silent run may be in the engine's queue, or have just left it to be read again.

@@ -77,6 +77,7 @@ type Instance struct {
 	// blocks counts the streams in a row that began as if through a buffer.
 	blocks   int
 	unshown  unshown
+	queue    queue
 	lastTick Now
 	// witness is the run whose tokens are taken for steps.
 	witness *Run
@@ -264,6 +265,9 @@ func (in *Instance) take(nowS float64, r *Run, tokens int) {
 	r.awaitsCall, in.turnedDown = false, 0
 	if r.state == Prefilling {
 		in.noteFirstTokenOrEnd(r)
+		if r.ahead == 0 || r.work.Unstreamed {
+			in.queue.noteServed(r.committedS)
+		}
 		r.state, r.begunS = Decoding, nowS
 		r.lagged = r.lagged || in.account.Lags(nowS, r.Ticket) // it may have begun to since the last Tick
 	}
@@ -403,6 +407,7 @@ func (in *Instance) timeNewTokens(now Now) {
 		case r.state == Prefilling && r.opened && r.ahead == 0 && r.mayPause():
 			// Engines open a stream with its first token, even one that they withhold.
 			in.noteFirstTokenOrEnd(r)
+			in.queue.noteServed(r.committedS)
 			r.ahead = 1
 			in.account.Tokens(now.S, r.Ticket, 1)
 		}
@@ -418,11 +423,16 @@ func (in *Instance) Tick(now Now) (checks health.Checks, ended []*Run) {
 	in.noteFetches()
 	in.stopped = in.streamsStopped(now, crowdRuns, 0)
 	in.noteReplies()
+	deferred, needsGauges := in.findDeferred(now)
 	need := in.review(now)
+	need.Gauges = need.Gauges || needsGauges
 	checks = in.engine.Tick(now.AwakeS, need)
 	in.applyHealth()
 	for _, r := range in.runs {
 		r.cause = r.verdict(now, in)
+		if r.cause == "" && r == deferred {
+			r.cause = fleet.CauseStalled
+		}
 		if r.cause == "" && in.lags(now, r) && in.account.TooSlowFor(now.S, r.Ticket) {
 			r.cause = fleet.CauseEngineSlow
 			in.account.Slowed(now.S, r.Ticket)
@@ -552,6 +562,7 @@ func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 		in.shown.blindScrapes++
 	}
 	in.scrapedSteps = in.shown.steps
+	in.noteWaiting(begunS)
 	in.account.SetKVGauge(begunS+now.asleepS(), gauges.KVShare, gauges.HasKV && !gauges.Lagging)
 	in.account.SetForeign(in.engine.Foreign())
 	switch {
@@ -568,6 +579,9 @@ func (in *Instance) Scraped(now Now, gauges health.Gauges) {
 func (in *Instance) Answered(now Now, answer health.Answer) {
 	if answer == health.Token && !in.engine.Gauged() {
 		in.account.Overtake(in.engine.CanarySentS() + now.asleepS())
+	}
+	if answer == health.Token {
+		in.queue.noteServed(in.engine.CanarySentS())
 	}
 	in.engine.Answered(now.AwakeS, answer)
 	in.applyHealth()

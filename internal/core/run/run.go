@@ -153,9 +153,6 @@ type Run struct {
 	queuedUntilS, unqueuedS float64
 	// It has been in that queue for lack of memory since evictedS, if that is after sinceS.
 	evictedS float64
-	// overtakers came after it fell silent, and have had tokens. The last came at overtakenS.
-	overtakers int
-	overtakenS float64
 	// sinceS is when it entered its state or last had a token, and leftS when its last reader left.
 	sinceS, leftS float64
 	// A silent run is next reviewed at reviewAtS. unseen is the engine's count at its last review.
