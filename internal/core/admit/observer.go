@@ -14,6 +14,9 @@ const (
 	// An engine that seems far faster than its profile is serving prompts from
 	// its cache, which the next prompt may miss.
 	minSlowdown, maxSlowdown = 0.8, 20
+	// An accelerator that has been idle for asleepS may have dropped its clock. An H100 is reported to take 0.15 s to wake from that.
+	// A delay of under leastWakeS may as well be a token that lay unread.
+	asleepS, leastWakeS, mostWakeS = 1.0, 0.05, 0.2
 )
 
 // clocks run for each request alike. A request books its part of them when a token shows that it has advanced.
@@ -34,6 +37,8 @@ type observer struct {
 
 	atS, busyAtS      float64
 	running, decoding int
+	// The engine last got work after an idle spell at wokenS, and was awake by awakeS. Until a token shows when, that is the latest it could be.
+	wokenS, awakeS float64
 	// owedS is the time for which unread prompts hold up the engine. In a group, coveredS more of their work should pass in that time.
 	owedS, coveredS float64
 	// backlogS is the prompt work that the profile says is left, and prefillShare the recent share of time spent on it.
@@ -99,6 +104,9 @@ func (o *observer) owe(t *Ticket, sign float64) {
 
 func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
+	if o.running == 0 && nowS > o.busyAtS+asleepS {
+		o.wokenS, o.awakeS = nowS, nowS+mostWakeS
+	}
 	o.addRunning(int(t.sequences))
 	o.owe(t, 1)
 	o.promptsS += t.owed.s + float64(t.missS)
@@ -109,6 +117,7 @@ func (o *observer) committed(nowS float64, t *Ticket) {
 
 func (o *observer) prefilled(nowS float64, t *Ticket) {
 	o.advance(nowS)
+	o.noteAwake(nowS, t)
 	o.decoding += int(t.sequences)
 	o.owe(t, -1)
 	o.uncreditedS += float64(t.coveredS)
@@ -116,6 +125,19 @@ func (o *observer) prefilled(nowS float64, t *Ticket) {
 	// Prompts are prefilled in order, so the next can only just have begun.
 	o.backlogS = max(o.backlogS, o.slowdown*(o.owedS-o.profile.PrefillS(float64(o.profile.PrefillTokensPerStep))))
 	o.capBacklog()
+}
+
+// noteAwake takes a first token. The time that the engine took to wake is no part of its speed, and so is taken out of its busy time.
+func (o *observer) noteAwake(nowS float64, t *Ticket) {
+	if o.wokenS == 0 {
+		return
+	}
+	wakeS := min(nowS-o.wokenS-o.slowdown*(t.stallS()+o.stepS), mostWakeS)
+	if wakeS < leastWakeS {
+		wakeS = 0
+	}
+	o.clocks.busyS -= wakeS / float64(o.running)
+	o.wokenS, o.awakeS = 0, o.wokenS+wakeS
 }
 
 // prefillCreditS is the profile's time for a prompt, but no more than it can have

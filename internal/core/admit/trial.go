@@ -40,7 +40,7 @@ func (a *Account) noteOutset(nowS float64, t *Ticket) {
 func (a *Account) shown(nowS float64, t *Ticket, unforeseenS float64) float64 {
 	aheadS := t.outset.aheadS + unforeseenS
 	steps := float64(t.tokens+1) + aheadS/a.fullStepS()
-	fromS := t.outset.atS
+	fromS := max(t.outset.atS, a.observer.awakeS)
 	if t.handed && t.tokens > 0 { // the wait for its first token may have been all for its fetch
 		fromS = t.firstS
 	}

@@ -133,3 +133,21 @@ func TestAMovedAnswerLeavesASecondHungEngineAsSoonAsTheFirst(t *testing.T) {
 		assert.InDelta(t, wantS, r.endsWithin(4, r.start(run.Work{Silences: silences}, nothing), fleet.CauseEngineSilent), 0.2)
 	}
 }
+
+// An idle accelerator may drop its clock, and then takes about 150 ms to wake. That is once for each idle spell, and says nothing of its speed.
+func TestASlowWakeIsNoSlowEngine(t *testing.T) {
+	for _, firstLeftS := range []float64{0.55, 0.65, 0.75} {
+		r := provenRig(t, countsTokens)
+		r.pass(5)
+		j, _ := r.proposal(admit.Proposal{FirstLeftS: firstLeftS})
+		require.True(t, r.Commit(r.now, &j.Run, plain))
+		j.SetMovable(true)
+		r.jobs, r.frozen = append(r.jobs, j), true
+		r.pass(0.15)
+		r.frozen = false
+		r.pass(0.5)
+		assert.InDelta(t, 1.5, r.account.Report(r.now.S).Slowdown, 0.1, "the rig's own")
+		r.pass(3)
+		assert.Equal(t, run.Decoding, j.State(), "%s, with %v s left", j.Cause(), firstLeftS)
+	}
+}
