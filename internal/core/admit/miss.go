@@ -81,9 +81,12 @@ func (a *Account) owedThrough(last *Ticket) float64 {
 }
 
 // readingS is the least prompt work that the engine has done since fromS, when its streams had shown decodedS of steps.
-// Those do not count, so a prompt that is slow to reach the engine's queue is not taken for a miss.
+// Those do not count, so a prompt that is slow to reach the engine's queue is not taken for a miss. Nor do the steps
+// that the reading itself has taken, which no stream shows on an empty engine or beside tool calls.
 func (p pace) readingS(nowS, fromS, decodedS float64) float64 {
-	return (nowS-fromS-p.stepS-missNoiseS)/p.slowdown - (p.account.unforeseen.decodedS - decodedS)
+	a := p.account
+	workS := (nowS - fromS - p.stepS - missNoiseS) / p.slowdown
+	return min(workS-(a.unforeseen.decodedS-decodedS), workS*a.fullStepS()/(a.fullStepS()+a.observer.stepS))
 }
 
 // survives reports whether every request would be on time if one prompt needed so much more work.

@@ -123,3 +123,18 @@ func TestAMissThatWasAllowedForStaysBesideTheLeastSlackThatAdmitsIt(t *testing.T
 	}
 	assert.Zero(t, r.stepsUntilMissed(r.commit(t, turn(1, 62_000)), readingStepS))
 }
+
+// No stream shows the steps in which the long prompt is read, since the only answer is in a tool call.
+func TestASureHitBehindALongPromptHasNotMissedThoughNoStepsAreShown(t *testing.T) {
+	r, first := sureHit(t, 0)
+	r.Abandon(r.nowS, first)
+	r.start(admit.Proposal{PromptTokens: 100_000}, 400)
+	const longTokens = 90_000
+	r.commit(t, admit.Proposal{PromptTokens: longTokens})
+	hit := r.commit(t, turn(1, 62_000))
+	profile := profiles.Larkspur(fleet.Large)
+	steps := float64(longTokens / profile.PrefillTokensPerStep)
+	r.nowS += 1.04 * (profile.PrefillSpanS(0, longTokens) + steps*(profile.DecodeS(1)+profile.ReadKVS(100_000)))
+	assert.False(t, r.Missed(r.nowS, hit))
+	assert.True(t, hit.ReliesOnHit())
+}
