@@ -90,6 +90,17 @@ func TestAFailureOfEitherLegGivesOneWholeAnswer(t *testing.T) {
 	}
 }
 
+// A decoder shows that it has its context by opening its stream, though a tool call then keeps that silent for longer than a fetch may take.
+func TestAMovedAnswerWithOnlyAToolCallLeftRunsOnceMore(t *testing.T) {
+	t.Parallel()
+	s := withWorkers(t, "production", 8, 0.1, 70, scenario.Event{AtS: 40, Kill: scenario.Targets{"machine/0", "machine/10"}, BackAfterS: 10})
+	s.Traffic.Clients.ToolCallShare = 0.5
+	report, err := virtual.Run(t.Context(), s, virtual.Options{})
+	require.NoError(t, err)
+	assert.Positive(t, report.Requests.Recovered)
+	assert.Zero(t, report.Requests.Doubled)
+}
+
 func TestDecodersServeAloneWhileEveryWorkerIsDead(t *testing.T) {
 	t.Parallel()
 	dead := scenario.Targets{"instance/large/16", "instance/large/17", "instance/large/18", "instance/large/19"}

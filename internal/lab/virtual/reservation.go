@@ -203,6 +203,9 @@ func (res *reservation) begin(atS float64) {
 	t := &in.runs[res.place]
 	t.fromStep = int32(in.engine.Stats().Steps - res.work.Tokens())
 	res.account.Counted(res.state.Ticket, res.request.PromptTokens)
+	if res.work.Received && res.known() && in.machine.running() { // its stream opens with this token, even if that is withheld
+		in.state.Fetched(in.now(), &res.state)
+	}
 	in.tell(t, atS, res.work.Tokens())
 	res.state.SetMovable(res.request.ReasoningTokens == 0 || !in.world.scenario.Engines.DropsReasoning)
 }
