@@ -4,6 +4,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -100,4 +101,36 @@ func TestAMoveKeepsEveryFieldOfLlamaCpp(t *testing.T) {
 	_, reply := askAPI(t, site.Routers[0].URL, site.APIKey, chat.Chat.Path(), anyJSON+sayHi)
 	assert.Regexp(t, "^\\s*($|`|\\{)", reply.Get("choices.0.message.content").Str, reply.Raw)
 	t.Logf("%d answers: %d wrong, %d errors", asked, wrong, failed)
+}
+
+// The model draws its tokens almost at random, so no repeat could finish these answers, and its text is often other tokens when it is read again.
+func TestASampledAnswerSurvivesAMoveOnLlamaCpp(t *testing.T) {
+	for name, write := range map[string]func(io.Writer) error{"plain": tinymodel.Write, "thinking": tinymodel.WriteThinking} {
+		t.Run(name, func(t *testing.T) {
+			site, tap := &llamaSite{program: needProgram(t, "llama-server"), write: write}, newEngineTap()
+			site.Cluster = startCluster(t, laxTargets, editSite(func(c *config.Config) { site.configure(t, c) }), tap.install(t),
+				func(options *local.Options) {
+					options.Fleet = scenario.Fleet{Large: 1, Small: 1, Machines: 1, Routers: 1, Controllers: 1}
+				})
+			thoughtTokens, samplings := 0, []string{`"temperature":0.7,"top_p":0.8,"top_k":20,`, `"temperature":0.7,"presence_penalty":1.5,"frequency_penalty":0.2,`}
+			if name == "thinking" {
+				thoughtTokens = len([]rune(tinymodel.Thought()))
+			} else {
+				samplings = append(samplings, strings.NewReplacer(`"max_tokens":40,`, "", `"seed":5,`, `"ignore_eos":true,`).Replace(llamaSeeded))
+			}
+			asked := 0
+			for _, sampling := range samplings {
+				for _, tools := range []string{"", `"tools":[{"type":"function","function":{"name":"run","description":"","parameters":{}}}],`} {
+					for _, events := range []int{3, thoughtTokens + 2, thoughtTokens + 9, thoughtTokens + 20, thoughtTokens + 33} {
+						asked++
+						tap.script(fmt.Sprint(asked), runScript{stop: stopCleanly, after: events})
+						members := fmt.Sprintf(`"stream":true,"user":"%d","max_tokens":%d,%s%s%s`, asked, thoughtTokens+60, sampling, tools, sayHi)
+						status, got := askAPI(t, site.Routers[0].URL, site.APIKey, chat.Chat.Path(), members)
+						require.Equal(t, http.StatusOK, status)
+						assert.Empty(t, got.Get("#.error.message|0").Str, "%.90s%s, broken after %d events", sampling, tools, events)
+					}
+				}
+			}
+		})
+	}
 }

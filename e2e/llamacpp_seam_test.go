@@ -43,9 +43,9 @@ func TestLlamaCppProvesWhatItContinues(t *testing.T) {
 		flags []string
 		want  chat.Seam
 	}{
-		"as it comes":         {write: tinymodel.Write, want: chat.Seam{Text: true, Prefill: true, EchoesInReply: true}},
+		"as it comes":         {write: tinymodel.Write, want: chat.Seam{Text: true, Appends: true, Prefill: true, EchoesInReply: true}},
 		"a thinking model":    {write: tinymodel.WriteThinking, want: chat.Seam{Text: true, Reasoning: true, Prefill: true, EchoesInReply: true}},
-		"only when asked":     {write: tinymodel.Write, flags: []string{"--no-prefill-assistant"}, want: chat.Seam{Text: true, EchoesInReply: true}},
+		"only when asked":     {write: tinymodel.Write, flags: []string{"--no-prefill-assistant"}, want: chat.Seam{Text: true, Appends: true, EchoesInReply: true}},
 		"a built-in template": {write: tinymodel.Write, flags: []string{"--no-jinja", "--no-prefill-assistant", "--chat-template", "chatml"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -90,7 +90,7 @@ A reread from a message has no bias, since an engine that refused it failed righ
 
 ## What is left
 
-These are known issues (WA3).
+These were known issues (WA3) in 0.7.0. [A later entry](moves-that-cannot-be-exact.md) says what became of each.
 
 | Case | Why no way keeps it |
 |---|---|

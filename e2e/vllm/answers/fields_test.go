@@ -192,9 +192,9 @@ func (c *comparison) checkIgnoredFields() {
 	assert.Empty(c.t, c.broken(question{API: chatAPI, Script: vllm.Ramble(3), Sampling: heeded}).Error)
 }
 
-// checkLostTag has a special token whose place a stop string hides.
+// checkLostTag has a special token whose place a stop string hides. That string may end inside <|im_end|>, so the text lags.
 func (c *comparison) checkLostTag() {
-	q := question{API: chatAPI, Stream: true, Stop: []string{"END"}, Sampling: members{"temperature": 0.7}}
+	q := question{API: chatAPI, Stream: true, Stop: []string{"end"}, Sampling: members{"temperature": 0.7}}
 	for middle, fails := range map[string]bool{"<|im_start|>": true, "<tool_response>": false} { // the second is shown
 		q.Script = vllm.Say(strings.Repeat(vllm.AnyDigit, 12) + " it" + middle + strings.Repeat(", is the value", 8))
 		got := c.broken(q, 36)

@@ -181,3 +181,29 @@ func TestASampledAnswerSurvivesADoubtfulMove(t *testing.T) {
 		})
 	}
 }
+
+// These are the settings that Qwen3's makers advise. The digits differ in each run, so no repeat could finish the answers.
+func TestOrdinarySampledChatSurvivesAMoveAnywhere(t *testing.T) {
+	t.Parallel()
+	digits := strings.Repeat(vllm.AnyDigit, 6)
+	c := newComparison(t, models["hermes and qwen3"].Options)
+	var all sync.WaitGroup
+	for _, q := range []question{
+		{Sampling: members{"temperature": 0.6, "top_p": 0.95, "top_k": 20}, Stop: []string{"Observation:"}},
+		{Sampling: members{"temperature": 0.7, "top_p": 0.8, "presence_penalty": 1.5, "repetition_penalty": 1.05}},
+		{Sampling: members{"temperature": 0.7, "presence_penalty": 1.5, "frequency_penalty": 0.3, "enable_thinking": true}},
+	} {
+		q.API, q.Stream, q.Thinks, q.Tools = chatAPI, true, true, true
+		q.Script = vllm.Say("<think>\nOf "+digits+".\n</think>\n\nIt is "+digits+", and the value is the value of it.\n", tagged(arguments[0]))
+		for events := range int(c.direct(q).Tokens) {
+			all.Go(func() {
+				got := c.broken(q, events)
+				if assert.Empty(t, got.Error, "%+v, broken after %d events", q.Sampling, events) {
+					assert.Regexp(t, `^\s*It is \d{6}, and the value is the value of it\.\n$`, got.Choices[0].Text)
+					assert.Equal(t, []toolCall{{"run", `{"city":"Paris"}`}}, got.Choices[0].Calls)
+				}
+			})
+		}
+	}
+	all.Wait()
+}

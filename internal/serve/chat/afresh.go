@@ -137,18 +137,6 @@ func (a *Answer) checkMessage() {
 	}
 }
 
-// checkMessageLength ends a greedy answer's call if its prompt is not as long as what the first engine had read and made.
-// Its template has then dropped or added something, or the stream had left tokens out.
-func (a *Answer) checkMessageLength(c *chunk) error {
-	if c.promptTokens == 0 || a.enginePrompt > 0 || a.origin.PromptTokens == 0 || a.differed || a.onTrial || !a.request.greedy() {
-		return nil
-	}
-	if given := c.promptTokens - a.origin.PromptTokens; a.tokensHere == 0 && (given < a.at.Tokens-a.overlapBytes || given > a.at.Tokens+a.at.UnsureTokens) {
-		return errNoIDs
-	}
-	return nil
-}
-
 // checkRaw takes each chunk of a completion that continues a chat answer, with the text that is ready, and returns what the client gets of it.
 func (a *Answer) checkRaw(first *item, text string) (string, error) {
 	// A reasoning parser may drop its tags wherever they come. There is none if the thinking came as text.

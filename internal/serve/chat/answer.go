@@ -117,8 +117,6 @@ type Answer struct {
 	// thinking is set while a continuation from ids has yet to close the reasoning.
 	thinking        bool
 	calledAfterText bool
-	// refusesBias is set once the engine has rejected the bias that stands for a penalty.
-	refusesBias bool
 	// trimsStops is set if the engine's streams keep their stop string, for a StopTrimmer to take out.
 	trimsStops bool
 	// thinksInText is set if the text may hold thinking that a prefill opened; see thinkingprefill.go.

@@ -48,14 +48,15 @@ func TestAContinuationIsOneAnswer(t *testing.T) {
 	_, err := first.End()
 	require.ErrorIs(t, err, chat.ErrIncomplete)
 
-	second := start(t, request, c.progress())
+	appending := chat.Seam{Text: true, Appends: true}
+	second := startOn(t, appending, request, c.progress())
 	assert.JSONEq(t, `{"model":"org/model 8B","stream":true,"stream_options":{"include_usage":true,"continuous_usage_stats":true},
 		"max_tokens":6,"min_tokens":2,"continue_final_message":true,"add_generation_prompt":false,
 		"messages":[{"role":"user","content":"hi"},{"role":"assistant","content":"a \"b\" é"}]}`, string(second.EngineBody()))
 	// The second engine tokenizes the text so far in its own way, and sends its role with content.
 	c.feed(second, counted(role, 27, 0), counted(delta(0, `"role":"assistant","content":" c"`, ""), 27, 1))
 
-	third := start(t, request, c.progress())
+	third := startOn(t, appending, request, c.progress())
 	c.feed(third, counted(role, 28, 0), counted(delta(0, `"content":" d"`, "stop"), 28, 2), counted(`{"choices":[]}`, 28, 2))
 	c.take(third.End())
 	c.requireText(`a "b" é c d`, 20, 7)

@@ -85,7 +85,7 @@ func (a *Answer) begin(kind callKind) {
 	default:
 		earlier = tally{tokensBefore: a.at.Tokens, unsureBefore: a.at.UnsureTokens, reasoningBefore: a.at.ReasoningTokens, madeIDs: a.at.ids}
 		a.spentTokens, a.joint = a.at.Tokens+a.at.UnsureTokens, a.newJoint()
-		a.planFrequency()
+		a.planMessage()
 	}
 	a.tally = earlier
 	if kind != callOthers {
@@ -143,6 +143,15 @@ func (a *Answer) fillsContext(tokens int) bool {
 // Next is told how the engine's call ended, which may be io.EOF. It returns the body of another call to the
 // same engine, or else the cause to report if End fails. That is a ClientFault only if no work was done.
 func (a *Answer) Next(cause error) ([]byte, error) {
+	body, cause := a.chooseNext(cause)
+	if lost := a.checkPenalties(); lost != nil && body != nil {
+		a.afterInexact(lost)
+		body = a.EngineBody()
+	}
+	return body, cause
+}
+
+func (a *Answer) chooseNext(cause error) ([]byte, error) {
 	told, _ := errors.AsType[*Error](cause)
 	switch {
 	case a.question != nil:
@@ -151,13 +160,16 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		return nil, cause
 	case errors.Is(a.failure, errUnshownTokens), errors.Is(a.failure, errUnparsed):
 		a.afterDoubt()
+	case errors.Is(a.failure, errOtherPrompt):
+		a.afterInexact(a.failure)
 	case errors.Is(a.failure, errRedraw):
+		a.tries, a.headStart = 0, nil
 		a.beginContinuation()
+	case a.lacksTokenizer(told):
+		a.lookups, a.givenIDs, a.failure, a.over = nil, "", nil, false
 	case a.refusedBias(told):
-		a.refusesBias = true
-		a.beginContinuation()
+		a.afterInexact(errLostPenalty)
 	case a.lacksIDs(told):
-		a.refusesBias = a.refusesBias || told != nil && a.carriesPenalty() // the error need not name it
 		a.beginWithoutIDs()
 	case a.LooksUp() && !a.over:
 		return nil, cause
@@ -209,7 +221,7 @@ func (a *Answer) afterFailure(cause error) ([]byte, error) {
 	switch {
 	case misfit && a.testsSampling:
 		if !a.afterOtherWords() {
-			return nil, Failed("%v", a.failure)
+			return nil, a.misfitError()
 		}
 	case misfit && a.kind == callParsed:
 		a.beginParsed()
@@ -219,7 +231,7 @@ func (a *Answer) afterFailure(cause error) ([]byte, error) {
 		a.begin(callRepeat)
 		a.bound = true
 	case misfit:
-		return nil, Failed("%v", a.failure)
+		return nil, a.misfitError()
 	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall), errors.Is(a.failure, errLostEnd):
 		a.begin(callRepeat)
 	default:

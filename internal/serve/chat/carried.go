@@ -48,9 +48,6 @@ var keptFields = slices.Concat(
 // simulatorPrefix begins the fields of Ebbgate's simulated engine, which reads a continued answer as its own.
 const simulatorPrefix = "sim_"
 
-// penaltyFields count only an engine's own output, unless it PenalizesPrompt.
-var penaltyFields = []string{"frequency_penalty", "presence_penalty"}
-
 // switchFields depend on the output so far, but do nothing while they are empty or 0.
 var switchFields = []string{"bad_words", "logits_processors", "custom_logit_processor", "custom_params", "vllm_xargs", "mirostat"}
 
@@ -76,6 +73,8 @@ const (
 type carriage struct {
 	// loss is the worst that a continuation would cost.
 	loss loss
+	// inexact says why the answer was not continued, once a continuation has been given up.
+	inexact error
 	// needsChat is set if a completion cannot stand in for a chat request, and hasUnknown if an unknown field is a reason.
 	needsChat, hasUnknown bool
 }
@@ -108,12 +107,10 @@ func fieldLoss(name string, value gjson.Result, greedy bool, s *Settings) loss {
 	switch {
 	case name == "seed":
 		lost, applies = losesSeed, isSeed(value) && !greedy
-	case name == "repetition_penalty": // vLLM's covers the prompt, and SGLang's does not
-		lost, applies = losesPenalty, applies && value.Float() != 1 && !s.Tokenizer.Proved && !s.PenalizesPrompt
 	case name == "presence_penalty" && value.Num < 0: // the gate can turn a draw down, but cannot make one likelier
 		lost, applies = losesRule, !s.PenalizesPrompt
 	case slices.Contains(penaltyFields, name):
-		lost, applies = losesPenalty, value.Float() != 0 && !s.PenalizesPrompt
+		lost, applies = losesPenalty, penalizesOwnOutput(name, value, s)
 	case slices.Contains(switchFields, name):
 		lost, applies = losesRule, filled(value) && value.Raw != "0"
 	case slices.Contains(budgetFields, name):

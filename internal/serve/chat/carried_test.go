@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -96,50 +95,50 @@ func TestAFrequencyPenaltyGoesOnAsABias(t *testing.T) {
 	assert.JSONEq(t, fmt.Sprintf(`{"%d":2,"%d":-0.5}`, engine.id(" it"), engine.id("So")), gjson.GetBytes(second.EngineBody(), "logit_bias").Raw)
 }
 
-func TestThatBiasIsBoundedAndLeftOutIfItIsRejected(t *testing.T) {
+func TestThatBiasHasEveryTokenAndTheAnswerFailsIfItIsRejected(t *testing.T) {
 	const message = "logit_bias is not supported with speculative decoding"
-	t.Run("in the stream", func(t *testing.T) {
-		checkRejectedBias(t, func(c *client, answer *chat.Answer) error {
-			_, err := c.play(answer, `{"error":{"message":"`+message+`","code":400}}`)
-			return err
+	for name, reject := range map[string]func(*vllm, *client, *chat.Answer){
+		"in the stream": func(_ *vllm, c *client, answer *chat.Answer) {
+			_, _ = c.play(answer, `{"error":{"message":"`+message+`","code":400}}`)
+		},
+		"with HTTP 400": func(_ *vllm, _ *client, answer *chat.Answer) {
+			_, _ = answer.Next(chat.Errorf(http.StatusBadRequest, "engine_error", message))
+		},
+		"with an HTTP 400 whose message does not name it": func(engine *vllm, c *client, answer *chat.Answer) {
+			for range 2 { // from ids, and as a message
+				engine.lookUp(c, answer)
+				_, _ = answer.Next(chat.Invalid("logit_bias", "not supported"))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var long strings.Builder
+			for r := '一'; r < '一'+1100; r++ {
+				long.WriteRune(r)
+			}
+			engine, request, c := &vllm{}, parse(t, body(streamed+sampled+`,"frequency_penalty":1`)), &client{t: t}
+			first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
+			c.feed(first, counted(role, 3, 0), counted(text(long.String()), 3, 1))
+			second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
+			_, _ = c.play(second, text("Other"))
+			engine.lookUp(c, second)
+			require.Equal(t, 1100, len(gjson.GetBytes(second.EngineBody(), "logit_bias").Map())) //nolint:testifylint // Len would print them all
+			reject(engine, c, second)
+			c.requireOnlyARepeat(second, "penalties would start again")
 		})
-	})
-	t.Run("with HTTP 400", func(t *testing.T) {
-		checkRejectedBias(t, func(_ *client, answer *chat.Answer) error {
-			_, err := answer.Next(chat.Errorf(http.StatusBadRequest, "engine_error", message))
-			return err
-		})
-	})
-	t.Run("with an HTTP 400 whose message does not name it", func(t *testing.T) {
-		_, second := moveWithLongBias(t, &vllm{})
-		next, err := second.Next(chat.Invalid("logit_bias", "not supported"))
-		require.NoError(t, err)
-		assert.JSONEq(t, `{"continue_final_message":true}`, gjson.GetBytes(next, "{continue_final_message,logit_bias}").Raw)
-	})
-}
-
-func moveWithLongBias(t *testing.T, engine *vllm) (*client, *chat.Answer) {
-	var long strings.Builder
-	for r := '一'; r < '一'+1100; r++ {
-		long.WriteRune(r)
 	}
-	request, c := parse(t, body(streamed+sampled+`,"frequency_penalty":1`)), &client{t: t}
-	first, _ := chat.NewAnswer(request, engine.settings(), chat.Progress{})
-	c.feed(first, counted(role, 3, 0), counted(text(long.String()), 3, 1))
-	second, _ := chat.NewAnswer(request, engine.settings(), c.progress())
-	_, _ = c.play(second, text("Other"))
-	engine.lookUp(c, second)
-	assert.Len(t, gjson.GetBytes(second.EngineBody(), "logit_bias").Map(), 1024)
-	return c, second
 }
 
-func checkRejectedBias(t *testing.T, reject func(*client, *chat.Answer) error) {
-	engine := &vllm{}
-	c, second := moveWithLongBias(t, engine)
-	require.NoError(t, reject(c, second))
-	engine.lookUp(c, second)
-	assert.Equal(t, chat.Completions.Path(), second.Path())
-	assert.JSONEq(t, `{"frequency_penalty":1}`, gjson.GetBytes(second.EngineBody(), "{frequency_penalty,logit_bias}").Raw)
+// requireOnlyARepeat checks that the next call writes the answer from its start, and that the answer fails for a reason if that differs.
+func (c *client) requireOnlyARepeat(answer *chat.Answer, reason string) {
+	c.t.Helper()
+	require.Equal(c.t, chat.Chat.Path(), answer.Path())
+	require.EqualValues(c.t, 1, gjson.GetBytes(answer.EngineBody(), "messages.#").Int())
+	sent := len(c.events)
+	next, err := c.play(answer, text("Other"))
+	require.False(c.t, next.Exists())
+	require.ErrorContains(c.t, err, reason)
+	require.Len(c.t, c.events, sent)
 }
 
 func TestOutputUnderTheEmptySchemaIsHeldBack(t *testing.T) {
@@ -225,6 +224,8 @@ func TestAGreedyAnswerGoesOnAsAMessageOnlyAtItsOwnLength(t *testing.T) {
 			assert.False(t, next.Get("continue_final_message").Bool())
 			next, _ = c.play(answer, text("Other"))
 			assert.Equal(t, "One two", next.Get("messages.1.content").Str, "it has no one right text after all")
+			_, _ = c.play(answer, counted(text(" three"), promptTokens, 1))
+			c.requireOnlyARepeat(answer, "chat template")
 		}
 	}
 }
@@ -232,7 +233,8 @@ func TestAGreedyAnswerGoesOnAsAMessageOnlyAtItsOwnLength(t *testing.T) {
 func TestASampledMessageGoesOnFromTheFirstEnginesPrompt(t *testing.T) {
 	answer, c := moved(t, chat.Seam{Text: true}, sampled, counted(text("One"), 5, 1), counted(text(" two"), 5, 3))
 	_, _ = c.play(answer, counted(text(" three"), 11, 1)) // its template has added three tokens
-	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.NotContains(t, strings.Join(c.events, ""), "three") })
+	assert.NotContains(t, strings.Join(c.events, ""), "three")
+	c.requireOnlyARepeat(answer, "chat template")
 }
 
 func TestASampledAnswerSurvivesCodeThatOnlyLooksLikeACall(t *testing.T) {
@@ -331,8 +333,8 @@ func TestTheGateAppliesAPresencePenaltyAfterAMove(t *testing.T) {
 
 func TestAPresencePenaltyOutlastsTheMoveOfASampledAnswer(t *testing.T) {
 	const script = "So it is the one of a kind, as it is the one of a kind, as it is the one of a kind."
-	for _, members := range []string{`,"logprobs":true`, `,"a_later_releases_field":1`, `,"return_token_ids":true`, `,"stop":["##"]`} {
-		engine := vllm{script: tokenize(script)}
+	for _, members := range []string{`,"logprobs":true`, `,"a_later_releases_field":1`, `,"return_token_ids":true`, `,"stop":["##"]`, offersTool + `,"a_later_releases_field":1`} {
+		engine := vllm{tools: "hermes", script: tokenize(script)}
 		c, second, _ := engine.move(t, body(streamed+`,"temperature":0.05,"presence_penalty":2`+members), 5)
 		_, _ = c.play(second, text("Other"))
 		engine.lookUp(c, second)
@@ -352,7 +354,7 @@ func TestAPresencePenaltyReachesAToolCallAfterAMove(t *testing.T) {
 	_, _ = c.play(second, `{"choices":[{"index":0,"text":"`+openCall+`"}]}`)
 	engine.lookUp(c, second)
 	require.Equal(t, chat.Chat.Path(), second.Path(), "the parser has taken over")
-	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.Contains(t, string(second.EngineBody()), "logit_bias") })
+	assert.EqualValues(t, -0.5, gjson.GetBytes(second.EngineBody(), fmt.Sprint("logit_bias.", engine.id("So"))).Num)
 }
 
 func TestAPresencePenaltyOutlastsALongContextAndAWorkerOnAnEngineWithACache(t *testing.T) {
@@ -371,10 +373,15 @@ func TestAPresencePenaltyOutlastsALongContextAndAWorkerOnAnEngineWithACache(t *t
 				second.HandedOver(&chat.Handover{})
 			}
 			_, _ = c.play(second, text("Other"))
+			if !caches { // each new draw would read the whole context again
+				engine.lookUp(c, second)
+				c.requireOnlyARepeat(second, "penalties would start again")
+				continue
+			}
 			require.True(t, engine.run(c, second, -1))
 			c.take(second.End())
 			c.requireText(script, int64(len(engine.prompts[0])), int64(len(engine.script)+1))
-			assert.Equal(t, caches, len(engine.prompts) > 2, "%s: a token that came twice is drawn again only if that is cheap", name)
+			assert.Greater(t, len(engine.prompts), 2, "%s: a token that came twice was drawn again", name)
 		}
 	}
 }
@@ -400,7 +407,7 @@ func TestAFrequencyPenaltyGoesOnWithAMessage(t *testing.T) {
 		next.Get("{continue_final_message,frequency_penalty,logit_bias}").Raw)
 }
 
-func TestAMessageGoesOnWithoutThatBiasIfItsEngineCannotTakeIt(t *testing.T) {
+func TestAMessageNeverGoesOnWithoutThatBias(t *testing.T) {
 	reject := func(answer *chat.Answer, status int) {
 		_, err := answer.Next(chat.Errorf(status, "engine_error", "no"))
 		require.NoError(t, err)
@@ -417,7 +424,8 @@ func TestAMessageGoesOnWithoutThatBiasIfItsEngineCannotTakeIt(t *testing.T) {
 	} {
 		c, second := moveAsMessage(t)
 		fail(c, second)
-		assert.JSONEq(t, `{"continue_final_message":true,"logit_bias":{"8":3}}`, gjson.GetBytes(second.EngineBody(), "{continue_final_message,logit_bias}").Raw, name)
+		assert.JSONEq(t, `{"8":3}`, gjson.GetBytes(second.EngineBody(), "logit_bias").Raw, name)
+		c.requireOnlyARepeat(second, "penalties would start again")
 	}
 }
 

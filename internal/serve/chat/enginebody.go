@@ -191,6 +191,8 @@ func (a *Answer) passes(name string, top Fields) bool {
 		return !a.carriesPenalty()
 	case "presence_penalty":
 		return a.firstMade == nil
+	case separateField:
+		return !a.spellsThought()
 	case "seed":
 		return !a.movesSeed(top) && !a.needsSeed(top)
 	case "chat_template_kwargs":

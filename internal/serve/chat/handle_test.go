@@ -17,7 +17,7 @@ func TestAnEventIDHasTheHandleOfTheRunThatWroteIt(t *testing.T) {
 		with.Handle = handle
 		answer, problem := chat.NewAnswer(request, with, from)
 		require.Nil(t, problem)
-		reader.feed(answer, role, counted(text("a"), 12, 1))
+		reader.feed(answer, role, counted(text("a"), 12+from.Tokens, 1))
 
 		from, problem = chat.ParseProgress(reader.ids[len(reader.ids)-1], from.Text+"a")
 		require.Nil(t, problem)

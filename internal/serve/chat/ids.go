@@ -256,6 +256,9 @@ func (a *Answer) inputIDs() string {
 
 func (a *Answer) textLookupBody(text string) []byte {
 	body := appendMember(a.openLookup(), `"prompt"`, string(quote(text)))
+	if a.settings.Tokenizes { // llama.cpp's name for it
+		body = appendMember(body, `"content"`, string(quote(text)))
+	}
 	return append(body, `,"add_special_tokens":false,"return_token_strs":true}`...)
 }
 

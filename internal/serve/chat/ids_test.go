@@ -174,10 +174,9 @@ func TestAPromptThatTheTokenizerRendersOtherwiseIsNotContinuedFromIDs(t *testing
 	require.NoError(t, err)
 	assert.Len(t, next.Get("messages").Array(), 1, "only a repeat can be exact")
 	next, _ = c.play(answer, text("Other"))
-	reply, _ = engine.serve(answer.Path(), next)
-	next, err = c.play(answer, reply...)
-	require.NoError(t, err)
-	assert.True(t, next.Get("continue_final_message").Bool())
+	require.True(t, next.Get("messages").Exists(), "the prompt is looked up again")
+	engine.lookUp(c, answer)
+	assert.True(t, gjson.GetBytes(answer.EngineBody(), "continue_final_message").Bool())
 }
 
 func TestAFirstChoicesTextThatAStopStringCutsInsideATokenWaitsForTheOthers(t *testing.T) {

@@ -226,6 +226,14 @@ func (a *Answer) noteCalls(c *chunk) {
 	a.wroteText = a.wroteText || !blank(first.content)
 }
 
+// separateField switches SGLang's reasoning parser on or off.
+const separateField = "separate_reasoning"
+
+// spellsThought reports whether the present call's message has the reasoning in its text.
+func (a *Answer) spellsThought() bool {
+	return a.kind == callText && a.settings.Seam.ThoughtClose != "" && a.knowsReasoning() && !a.request.prefilled
+}
+
 // appendMessage adds the prompt of a call that goes on from text.
 func (a *Answer) appendMessage(body []byte, top Fields) []byte {
 	if a.request.Endpoint == Completions {
@@ -244,7 +252,10 @@ func (a *Answer) appendMessage(body []byte, top Fields) []byte {
 			text = last.Get("content").Str + text
 		}
 		partial = appendMembers([]byte("{"), last, func(name string) bool { return name != "content" })
-	} else if a.knowsReasoning() && !a.settings.Seam.Echoes {
+	} else if seam := &a.settings.Seam; a.spellsThought() {
+		text = seam.ThoughtOpen + strings.TrimPrefix(string(a.reasoning), seam.ThoughtOpen) + seam.ThoughtClose + text
+		body = appendMember(body, `"`+separateField+`"`, "false")
+	} else if a.knowsReasoning() && !seam.Echoes {
 		for _, name := range reasoningFields {
 			partial = appendMember(partial, string(quote(name)), string(quote(string(a.reasoning))))
 		}

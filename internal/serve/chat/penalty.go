@@ -22,45 +22,53 @@ import (
 // errRedraw ends a call whose last step has been turned down.
 var errRedraw = errors.New("the engine repeated a token without its presence penalty")
 
-// mostBiased is a limit that later releases of vLLM are reported to have.
-const mostBiased = 1024
+var penaltyFields = []string{"frequency_penalty", "presence_penalty", "repetition_penalty"}
+
+// penalizesOwnOutput reports whether one of the penaltyFields is switched on, and counts nothing in this engine's prompt.
+func penalizesOwnOutput(name string, value gjson.Result, s *Settings) bool {
+	if name == "repetition_penalty" { // vLLM's covers the prompt, and SGLang's does not
+		return given(value) && value.Float() != 1 && !s.Tokenizer.Proved && !s.PenalizesPrompt
+	}
+	return value.Float() != 0 && !s.PenalizesPrompt
+}
+
+func (a *Answer) hasPenalty(name string) bool {
+	return penalizesOwnOutput(name, a.request.field(name), &a.settings)
+}
 
 // penalties are what the gate does for a call's.
 type penalties struct {
 	// firstMade is set if it applies the presence penalty. It has the call's count at each token's first use, or 0 for one that is in its bias.
 	firstMade map[int64]int
-	// biasesMessage is set if a message has a bias for the frequency penalty.
-	biasesMessage bool
 }
 
-// planPresence follows the lookup of the client's output. A new call must be cheap, and cannot go on from inside a tool call.
+// planPresence follows the lookup of the client's output. A new call must be cheap, since there is one for about every 25 tokens.
 func (a *Answer) planPresence() {
 	r := a.request
-	redraws := a.kind == callIDs || a.kind == callParsed && r.streamsText() && !r.Tools
+	redraws := a.kind == callIDs || a.kind == callParsed && !a.rereads
 	cheap := a.settings.CachesPrompts || a.handover == nil && !a.readsSlowly()
-	if !redraws || !cheap || r.field("presence_penalty").Num <= 0 || !a.asksForIDs() && !r.wantsIDs || a.refusesBias {
+	if !redraws || !cheap || r.field("presence_penalty").Num <= 0 || !a.asksForIDs() && !r.wantsIDs {
 		return
 	}
-	made := map[int64]int{}
+	a.firstMade = map[int64]int{}
 	for _, id := range gjson.Parse("[" + a.givenIDs + "]").ForEach {
-		made[id.Int()] = 0
-	}
-	if len(made)+len(r.field("logit_bias").Map()) <= mostBiased {
-		a.firstMade = made
+		a.firstMade[id.Int()] = 0
 	}
 }
 
-// checkPresence takes each step of a call from ids.
+// checkPresence takes each step of a call from ids. No draw is turned down inside a tool call, which its parser must see whole,
+// or while the model writes an overlap again.
 func (a *Answer) checkPresence(c *chunk) error {
 	if a.firstMade == nil || !view(a.chunkIDs).IsArray() {
 		return nil
 	}
+	mayRedraw := !a.inTail && a.expected == "" && !slices.ContainsFunc(c.items, func(i item) bool { return i.beyondText })
 	for _, id := range view(a.chunkIDs).ForEach {
 		first, repeated := a.firstMade[id.Int()]
 		if !repeated {
 			a.firstMade[id.Int()] = c.completionTokens
 		}
-		if sent := a.tokensBefore+first <= a.at.Tokens; first > 0 && sent && rand.Float64() >= a.request.presenceOdds() { // the next bias has only what was sent
+		if sent := a.tokensBefore+first <= a.at.Tokens; first > 0 && sent && mayRedraw && rand.Float64() >= a.request.presenceOdds() { // the next bias has only what was sent
 			return errRedraw
 		}
 	}
@@ -75,40 +83,19 @@ func (r *Request) presenceOdds() float64 {
 	return math.Exp(-r.field("presence_penalty").Num / cmp.Or(r.field("temperature").Num, 1))
 }
 
-// planFrequency has a message's earlier output tokenized, for its bias. Its chat names no ids, so a presence penalty is left to the engine.
-func (a *Answer) planFrequency() {
-	s, isMessage := &a.settings, a.kind == callText || a.kind == callReasoning
-	mayBias := (s.Tokenizer.Proved || s.Tokenizes) && !a.refusesBias && !a.rereads // a reread has no second try if its bias is refused
-	if !isMessage || !mayBias || a.request.field("frequency_penalty").Float() == 0 {
-		return
-	}
-	a.biasesMessage = true
-	a.lookups = []lookup{{
-		body: func() []byte { return a.textLookupBody(string(a.reasoning) + a.given) },
-		take: func(reply gjson.Result) error {
-			if a.givenIDs = idsIn(reply); strings.Trim(a.givenIDs, "0123456789, \n") != "" {
-				return errNoIDs
-			}
-			return nil
-		},
-	}}
-}
-
-// carriesPenalty reports whether the present call needs a penaltyBias.
+// carriesPenalty reports whether the present call has a penaltyBias.
 func (a *Answer) carriesPenalty() bool {
-	return (a.fromIDs() || a.biasesMessage) && !a.refusesBias && (a.firstMade != nil || a.request.field("frequency_penalty").Float() != 0)
+	knowsIDs := a.fromIDs() || a.continues() && a.givenIDs != "" && !a.rereads // a reread has no second try if its bias is refused
+	return knowsIDs && (a.firstMade != nil || a.hasPenalty("frequency_penalty"))
 }
 
 // refusedBias reports whether an engine's error is about that. vLLM takes no bias under speculative decoding, and may say so in its stream.
-// Older releases of SGLang have no tokenizer to ask.
+// Its later releases take only so many tokens in one.
 func (a *Answer) refusedBias(told *Error) bool {
-	switch {
-	case !a.carriesPenalty() || a.tokensHere > 0:
+	if told == nil || !a.carriesPenalty() || a.tokensHere > 0 || a.LooksUp() {
 		return false
-	case a.biasesMessage && a.LooksUp():
-		return errors.Is(a.failure, errNoIDs) || told != nil && !told.Refusal()
 	}
-	return told != nil && (strings.Contains(told.Message, "logit_bias") || a.biasesMessage && told.ClientFault() && told.Code != CodePastContext)
+	return strings.Contains(told.Message, "logit_bias") || !a.fromIDs() && told.ClientFault() && told.Code != CodePastContext
 }
 
 // penaltyBias is the request's logit_bias, with the penalties that the client's output has earned so far.
@@ -121,9 +108,7 @@ func (a *Answer) penaltyBias(top Fields) string {
 		bias[strconv.FormatInt(id, 10)] -= top["presence_penalty"].Num
 	}
 	for _, id := range gjson.Parse("[" + a.givenIDs + "]").ForEach {
-		if _, listed := bias[id.Raw]; listed || len(bias) < mostBiased {
-			bias[id.Raw] -= top["frequency_penalty"].Float()
-		}
+		bias[id.Raw] -= top["frequency_penalty"].Float()
 	}
 	const most = 100 // vLLM's limit
 	object := []byte("{")

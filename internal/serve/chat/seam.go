@@ -6,6 +6,8 @@ import "regexp"
 type Seam struct {
 	// Text and Reasoning say that the prompt ends in the unfinished text or reasoning, so the model goes on from there.
 	Text, Reasoning bool
+	// Appends says that the template adds nothing but the text to the prompt of the first engine.
+	Appends bool
 	// ThinkingOff says that text is continued with the template's thinking switched off.
 	ThinkingOff bool
 	// Trims says that the model will not see the whitespace at the end of the text.
@@ -25,6 +27,9 @@ type Seam struct {
 	Framed bool
 	// FinalTokens, if set, is the length of a header that only such a message can have after reasoning.
 	FinalTokens int
+	// ThoughtClose, if set, says that the engine appends a message's text to its prompt as it is, and can be asked to run no reasoning parser.
+	// Reasoning can then come in that text, between these tags. ThoughtOpen is empty if the prompt ends in it.
+	ThoughtOpen, ThoughtClose string
 	// NoSwitch says that it rejects a request with a switch for thinking, as vLLM does for a Mistral tokenizer.
 	NoSwitch bool
 }
@@ -50,6 +55,9 @@ func (s Seams) For(request *Request, from Progress) Seam {
 		asked = s.On
 	case request.Effort == EffortNone && s.Off.Text:
 		return s.Off
+	}
+	if asked.ThoughtClose != "" && from.ReasoningBytes > 0 && len(from.reasoning()) == from.ReasoningBytes {
+		return Seam{Text: true, Appends: true, ThoughtOpen: asked.ThoughtOpen, ThoughtClose: asked.ThoughtClose}
 	}
 	// Thinking that is over stays off. A parser might otherwise wait for a closing tag that the template has dropped.
 	if from.thought() && !asked.Reasoning && s.Off.Text {

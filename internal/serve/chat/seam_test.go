@@ -147,10 +147,10 @@ func TestAModelThatNeverWritesTheSameWordAgain(t *testing.T) {
 		chunks []string
 		whole  bool
 	}{
-		{[]string{stop, counted(`{"choices":[]}`, 8, 1)}, true},
+		{[]string{stop, counted(`{"choices":[]}`, 7, 1)}, true},
 		{[]string{callOf("Ann"), delta(0, "", "tool_calls")}, false},
-		{[]string{counted(stop, 8, 6)}, false},
-		{[]string{stop, counted(`{"choices":[]}`, 8, 6)}, false},
+		{[]string{counted(stop, 7, 6)}, false},
+		{[]string{stop, counted(`{"choices":[]}`, 7, 6)}, false},
 	} {
 		answer, c := moved(t, chat.Seam{Text: true}, offersTool, text("I"), text(" look."))
 		next := gjson.ParseBytes(answer.EngineBody())

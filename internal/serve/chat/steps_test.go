@@ -143,11 +143,11 @@ func TestAContinuationWhoseEndIsSwallowedIsNotWholeThoughItsEngineLags(t *testin
 			request, c := parse(t, body(streamed+`,"stop":["Human:"]`)), &client{t: t}
 			c.feed(start(t, request, chat.Progress{}), counted(role, 5, 0), text("One"))
 			second, _ := chat.NewAnswer(request, settings, c.progress())
-			chunks := []string{counted(role, 5, 0)}
+			chunks := []string{counted(role, 6, 0)}
 			for _, content := range slices.Concat(shown, make([]string, swallowed)) {
-				chunks = append(chunks, counted(text(content), 5, len(chunks)))
+				chunks = append(chunks, counted(text(content), 6, len(chunks)))
 			}
-			next, _ := c.play(second, append(chunks, counted(delta(0, "", "stop"), 5, len(chunks)))...)
+			next, _ := c.play(second, append(chunks, counted(delta(0, "", "stop"), 6, len(chunks)))...)
 			if swallowed < 3 || swallowed > 8+len("Human:") {
 				assert.Equal(t, swallowed >= 3, next.Exists(), "%q, and then %d tokens", shown, swallowed)
 			}

@@ -47,6 +47,8 @@ func (s *SeamProof) Try(ctx context.Context) (seams chat.Seams, err error) {
 	if onInBlock {
 		seams.On = seams.TextOnly()
 	}
+	probe.findThoughtTags(ctx, nil, &seams.Default)
+	probe.findThoughtTags(ctx, new(true), &seams.On)
 	return seams, probe.err
 }
 
@@ -100,6 +102,22 @@ func (p *seamProbe) find(ctx context.Context, thinking *bool) (seam chat.Seam, i
 	return seam, false
 }
 
+// findThoughtTags notes how SGLang, which has no member for a message's reasoning, can be given that in the text. It asks nothing new.
+// A model whose first token shows as reasoning had its opening tag in the prompt. Each move checks by its count that the tags are the model's.
+func (p *seamProbe) findThoughtTags(ctx context.Context, thinking *bool, seam *chat.Seam) {
+	p.thinking = thinking
+	question := p.serve(ctx, nil, false)
+	if !p.engine.madeBy(sgLang) || question.promptTokens == 0 {
+		return
+	}
+	if added := p.serve(ctx, saying(word), true).promptTokens - question.promptTokens; added <= 0 || added > wordTokens {
+		return
+	}
+	if seam.ThoughtClose = "</think>"; !question.thinks {
+		seam.ThoughtOpen = "<think>"
+	}
+}
+
 // examine goes on from the sample of a begun answer. appended says that its prompt was the question's and the word.
 func (p *seamProbe) examine(ctx context.Context, begun sample, appended bool) (seam chat.Seam) {
 	longer := p.serve(ctx, saying(phrase), true)
@@ -110,6 +128,7 @@ func (p *seamProbe) examine(ctx context.Context, begun sample, appended bool) (s
 	if !seam.Text {
 		return seam
 	}
+	seam.Appends = appended
 	frame := p.frame(ctx)
 	seam.Framed, seam.FinalTokens = frame != "", p.finalTokens(ctx, frame)
 	seam.Mislabels = !appended && (begun.thinks || longer.thinks)

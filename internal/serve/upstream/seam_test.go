@@ -101,20 +101,20 @@ func TestOnlyTheServingPathProvesAContinuation(t *testing.T) {
 		served, shown renderer
 		want          chat.Seam
 	}{
-		"a plain template":                       {plain, plain, chat.Seam{Text: true}},
+		"a plain template":                       {plain, plain, chat.Seam{Text: true, Appends: true}},
 		"one that closes its thinking and trims": {closes, closes, chat.Seam{Text: true, Trims: true}},
 		"the same with no /tokenize":             {closes, nil, chat.Seam{Text: true, Trims: true}},
-		"one that leaves its thinking open":      {thinks, thinks, chat.Seam{Text: true, Reasoning: true}},
-		"that with no /tokenize":                 {thinks, nil, chat.Seam{Text: true}},
+		"one that leaves its thinking open":      {thinks, thinks, chat.Seam{Text: true, Reasoning: true, Appends: true}},
+		"that with no /tokenize":                 {thinks, nil, chat.Seam{Text: true, Appends: true}},
 		"one that chooses the kind of message":   {channels, channels, chat.Seam{Text: true, Framed: true}},
-		"an engine that continues unasked":       {prefills, nil, chat.Seam{Text: true, Prefill: true}},
+		"an engine that continues unasked":       {prefills, nil, chat.Seam{Text: true, Appends: true, Prefill: true}},
 		"gpt-oss on vLLM":                        {harmony, plain, chat.Seam{}},
 		"a new turn, and no /tokenize":           {harmony, nil, chat.Seam{}},
 		"a new turn on both paths":               {harmony, harmony, chat.Seam{}},
 		"an engine that drops the message":       {func(gjson.Result) string { return opening }, plain, chat.Seam{}},
 		"an engine that counts nothing":          {func(gjson.Result) string { return "" }, plain, chat.Seam{}},
 		"text inside a thinking block":           {appending(false), appending(false), chat.Seam{}},
-		"a block that can be switched off":       {appending(true), nil, chat.Seam{Text: true, ThinkingOff: true}},
+		"a block that can be switched off":       {appending(true), nil, chat.Seam{Text: true, Appends: true, ThinkingOff: true}},
 	} {
 		seams, err := serve(t, rendering(test.served, test.shown)).SeamProof("m").Try(t.Context())
 		require.NoError(t, err, name)
@@ -135,8 +135,8 @@ func TestEachSettingOfThinkingHasItsOwnProof(t *testing.T) {
 	}
 	seams, err := serve(t, rendering(whenAsked, nil)).SeamProof("m").Try(t.Context())
 	require.NoError(t, err)
-	off := chat.Seam{Text: true, ThinkingOff: true}
-	assert.Equal(t, chat.Seams{Default: chat.Seam{Text: true}, On: off, Off: off}, seams)
+	off := chat.Seam{Text: true, Appends: true, ThinkingOff: true}
+	assert.Equal(t, chat.Seams{Default: chat.Seam{Text: true, Appends: true}, On: off, Off: off}, seams)
 }
 
 func TestAProofSeesHowTheRestOfTheTextComes(t *testing.T) {
@@ -269,5 +269,25 @@ func TestAFinalHeaderIsKnownByItsLengthOnlyIfAPreamblesIsLonger(t *testing.T) {
 		require.NoError(t, err)
 		assert.True(t, seams.Default.Framed)
 		assert.Equal(t, want, seams.Default.FinalTokens)
+	}
+}
+
+func TestSGLangsProofSaysHowAMessagesTextCanHoldReasoning(t *testing.T) {
+	opensItself := func(request gjson.Result) string { return opening + request.Get("messages.1.content").Str }
+	for opens, served := range map[string]renderer{"": appending(false), "<think>": opensItself} {
+		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/models" {
+				fmt.Fprint(w, `{"data":[{"id":"m","owned_by":"sglang"}]}`)
+				return
+			}
+			rendering(served, nil)(w, r)
+		})
+		_, err := engine.Models(t.Context())
+		require.NoError(t, err)
+		seams, err := engine.SeamProof("m").Try(t.Context())
+		require.NoError(t, err)
+		for _, seam := range []chat.Seam{seams.Default, seams.On} {
+			assert.Equal(t, []string{opens, "</think>"}, []string{seam.ThoughtOpen, seam.ThoughtClose})
+		}
 	}
 }

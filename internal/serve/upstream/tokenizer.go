@@ -108,4 +108,4 @@ func (p *seamProbe) findTags(ctx context.Context) map[int64]string {
 func (e *Engine) CutsAtLastMatch() bool { return e.madeBy(vLLM) }
 
 // Tokenizes reports whether the engine may give a text's ids, though no answer can go on from those. Call Models first.
-func (e *Engine) Tokenizes() bool { return e.madeBy(sgLang) }
+func (e *Engine) Tokenizes() bool { return e.madeBy(sgLang) || e.madeBy(llamaCpp) }
