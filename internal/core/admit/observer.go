@@ -15,8 +15,8 @@ const (
 	// its cache, which the next prompt may miss.
 	minSlowdown, maxSlowdown = 0.8, 20
 	// An accelerator that has been idle for asleepS may have dropped its clock. An H100 is reported to take 0.15 s to wake from that.
-	// A delay of under leastWakeS may as well be a token that lay unread.
-	asleepS, leastWakeS, mostWakeS = 1.0, 0.05, 0.2
+	// A delay of under leastWakeS may as well be an error of the profile.
+	asleepS, leastWakeS, mostWakeS = 1.0, 0.1, 0.2
 )
 
 // clocks run for each request alike. A request books its part of them when a token shows that it has advanced.
@@ -132,7 +132,10 @@ func (o *observer) noteAwake(nowS float64, t *Ticket) {
 	if o.wokenS == 0 {
 		return
 	}
-	wakeS := min(nowS-o.wokenS-o.slowdown*(t.stallS()+o.stepS), mostWakeS)
+	// Only a delay that no prompt work can explain is a wake: the prompt may have missed the cache, and shared its last step with others.
+	tokens, perStep := float64(t.promptTokens+t.resumedAt), float64(o.profile.PrefillTokensPerStep)
+	workS := o.profile.PrefillSpanS(0, tokens) + min(o.owedS-t.stallS(), o.profile.PrefillS(perStep)) + (1+tokens/perStep)*o.stepS
+	wakeS := min(nowS-max(o.wokenS, t.StartS())-o.slowdown*workS, mostWakeS)
 	if wakeS < leastWakeS {
 		wakeS = 0
 	}
