@@ -354,7 +354,7 @@ func TestAPresencePenaltyReachesAToolCallAfterAMove(t *testing.T) {
 	_, _ = c.play(second, `{"choices":[{"index":0,"text":"`+openCall+`"}]}`)
 	engine.lookUp(c, second)
 	require.Equal(t, chat.Chat.Path(), second.Path(), "the parser has taken over")
-	assert.EqualValues(t, -0.5, gjson.GetBytes(second.EngineBody(), fmt.Sprint("logit_bias.", engine.id("So"))).Num)
+	assert.InDelta(t, -0.5, gjson.GetBytes(second.EngineBody(), fmt.Sprint("logit_bias.", engine.id("So"))).Num, 0)
 }
 
 func TestAPresencePenaltyOutlastsALongContextAndAWorkerOnAnEngineWithACache(t *testing.T) {
