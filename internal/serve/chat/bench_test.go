@@ -3,9 +3,13 @@ package chat_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
@@ -47,16 +51,52 @@ func BenchmarkTokenNotStreamed(b *testing.B) {
 	}
 }
 
-// BenchmarkAgentPrompt is 400 KB of code in 200 messages.
+// agentTurn is 400 KB of this package's own source in 201 messages. Repeated text would teach the processor every branch.
+func agentTurn(b *testing.B) []byte {
+	const messages, messageBytes = 201, 1800
+	paths, _ := filepath.Glob("*.go")
+	var source []byte
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(b, err)
+		source = append(source, text...)
+	}
+	var turns []string
+	for at := range messages {
+		content, _ := json.Marshal(string(source[at*messageBytes:][:messageBytes]))
+		turns = append(turns, fmt.Sprintf(`{"role":%q,"content":%s}`, []string{"user", "assistant"}[at%2], content))
+	}
+	return []byte(withMessages(strings.Join(turns, ",")))
+}
+
+// BenchmarkAgentPrompt is what this package does with such a turn at a router and at a gate, beside a plain copy.
 func BenchmarkAgentPrompt(b *testing.B) {
-	code := strings.Repeat(`\tif cut := site[\"kw\"]; cut > 0 {\n\t\treturn fmt.Errorf(\"%d kW short\", cut)\n\t}\n`, 23)
-	turn := `{"role":"user","content":"` + code + `"},{"role":"assistant","content":"` + code + `"},`
-	text := []byte(withMessages(strings.Repeat(turn, 100) + `{"role":"user","content":"Go on."}`))
-	b.ReportAllocs()
-	for b.Loop() {
-		if _, err := chat.Parse(text); err != nil {
-			b.Fatal(err)
-		}
+	text := agentTurn(b)
+	parsed, _ := chat.Parse(text)
+	into := make([]byte, len(text))
+	for _, step := range []struct {
+		name string
+		do   func()
+	}{
+		{"copy", func() { copy(into, text) }},
+		{"router", func() {
+			chat.ItemBytes(text)
+			_, _ = chat.Parse(text)
+		}},
+		{"digest", func() { parsed.Digest() }},
+		{"gate", func() {
+			request, _ := chat.Chat.ParseAgain(parsed.Body, parsed.Summary)
+			request.ScopeNames("key")
+			start(b, request, chat.Progress{}).EngineBody()
+		}},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			b.SetBytes(int64(len(text)))
+			b.ReportAllocs()
+			for b.Loop() {
+				step.do()
+			}
+		})
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 type rawMember struct{ name, key, value string }
 
 func (o *outline) members() (members []rawMember) {
-	for key, value := range o.root().ForEach {
+	for key, value := range o.eachMember {
 		key = o.expand(key)
 		members = append(members, rawMember{key.Str, key.Raw, o.raw(value)})
 	}

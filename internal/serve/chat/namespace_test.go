@@ -24,6 +24,27 @@ func TestEverySpellingOfAMediaNameIsScoped(t *testing.T) {
 	}
 }
 
+func TestAMediaNameIsScopedAtAGateThatHasOnlyASummary(t *testing.T) {
+	long := `{"role":"user","content":"` + strings.Repeat("word ", 3000) + `"}`
+	for part, names := range map[string]bool{
+		`{"type":"text","text":"uuid"}`:                         false,
+		`{"type":"image_embeds","\u0075uid":"77777"}`:           true,
+		`{"image_url":{"url":"data:,","content_hash":"77777"}}`: true,
+	} {
+		routed, err := Parse([]byte(`{"model":"large","messages":[{"role":"user","content":[` + part + `]},` + long + `]}`))
+		require.Nil(t, err)
+		assert.Equal(t, !names, routed.Summary.NamesNoMedia, part)
+		older := *routed.Summary
+		older.NamesNoMedia = false
+		for _, summary := range []*Summary{routed.Summary, &older} {
+			request, err := Chat.ParseAgain(routed.Body, summary)
+			require.Nil(t, err)
+			request.ScopeNames("key")
+			assert.NotContains(t, request.field("messages").Raw, "77777")
+		}
+	}
+}
+
 func TestAPromptIsExpectedToBeCachedOnlyForItsOwnNamespace(t *testing.T) {
 	last := func(namespace Namespace) uint64 {
 		request, err := Completions.Parse([]byte(`{"model":"large","prompt":"` + strings.Repeat("word", 100) + `"}`))

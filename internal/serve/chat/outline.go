@@ -3,9 +3,10 @@ package chat
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
+	"math"
 	"math/bits"
 	"sort"
-	"strconv"
 	"strings"
 	"sync"
 	"unicode/utf16"
@@ -15,8 +16,8 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// A string of over longBytes is cut to about keptBytes, which is more than any name that a rule looks for.
-const longBytes, keptBytes = 256, 64
+// A string of over longBytes is cut to keptBytes and an ellipsis, which no name that a rule looks for has.
+const longBytes, keptBytes, ellipsis = 256, 12, "…"
 
 // outline is a JSON text with its long strings cut short. A long prompt is nearly all such strings, and every walk
 // through the text would read and decode them again. So they are read once, and the walks go through the outline.
@@ -25,6 +26,8 @@ type outline struct {
 	cuts        []cut
 	// decoded holds the strings that were cut.
 	decoded []byte
+	// top has the root's keys and values, once they have been asked for. Each walk to them would pass over all the messages.
+	top [][2]gjson.Result
 }
 
 // cut is one long string, which begins at shortAt. By its end, removedBytes have been left out of the outline in all.
@@ -38,7 +41,7 @@ func newOutline(text []byte) *outline { return newOutlineKnowing(text, nil) }
 // newOutlineKnowing gives the same result as newOutline, and does not decode the known strings again.
 func newOutlineKnowing(text []byte, known knownStrings) *outline {
 	o := outlines.Get().(*outline)
-	*o = outline{full: text, cuts: o.cuts[:0], decoded: o.decoded[:0]}
+	*o = outline{full: text, cuts: o.cuts[:0], decoded: o.decoded[:0], top: o.top[:0]}
 	copied := 0
 	for at := bytes.IndexByte(text, '"'); at >= 0; {
 		from := len(o.decoded)
@@ -52,7 +55,7 @@ func newOutlineKnowing(text []byte, known knownStrings) *outline {
 		if end-at > longBytes && !bytes.HasPrefix(bytes.TrimLeft(text[end:], " \t\r\n"), []byte(":")) {
 			o.short = append(o.short, text[copied:at]...)
 			shortAt := len(o.short)
-			o.short = append(append(o.short, text[at:keptEnd(text, at)]...), '"')
+			o.short = appendStub(o.short, o.decoded[from:])
 			o.cuts = append(o.cuts, cut{shortAt: shortAt, removedBytes: end - len(o.short), decodedFrom: from, decodedTo: len(o.decoded)})
 			copied = end
 		} else {
@@ -75,28 +78,29 @@ func newOutlineKnowing(text []byte, known knownStrings) *outline {
 func (o *outline) release() {
 	const mostKeptBytes = 2 << 20
 	o.full, o.short = nil, nil
+	clear(o.top)
 	if cap(o.decoded) <= mostKeptBytes {
 		outlines.Put(o)
 	}
 }
 
 // mayBeCut reports whether a string of an outline may be only the start of the text's.
-func mayBeCut(value gjson.Result) bool { return len(value.Raw) > keptBytes }
+func mayBeCut(value gjson.Result) bool { return strings.HasSuffix(value.Raw, ellipsis+`"`) }
 
-// keptEnd finds a place between two characters, near the start of the long string at text[at].
-func keptEnd(text []byte, at int) int {
-	end := at + 1
-	for end < at+keptBytes || !utf8.RuneStart(text[end]) && end < at+2*keptBytes {
-		switch {
-		case text[end] != '\\':
-			end++
-		case text[end+1] == 'u':
-			end += len(`\u0000`)
-		default:
-			end += len(`\n`)
+// appendStub writes what stands for a long string: its start, with spaces for special bytes. No walk then has to decode it.
+func appendStub(short, decoded []byte) []byte {
+	end := min(len(decoded), keptBytes)
+	for end > 0 && end < len(decoded) && !utf8.RuneStart(decoded[end]) {
+		end--
+	}
+	from := len(short) + 1
+	short = append(append(short, '"'), decoded[:end]...)
+	for at, c := range short[from:] {
+		if special[c] {
+			short[from+at] = ' '
 		}
 	}
-	return end
+	return append(short, ellipsis+`"`...)
 }
 
 var (
@@ -110,54 +114,78 @@ var (
 	unescaped = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
 )
 
-const wordBytes = 8
+// A string is decoded a block at a time. Code has an escape in every 15 bytes, and a loop that asks of each word whether it has one
+// spends most of its time on wrong guesses. So all of a block's special bytes are found first, with no branch.
+const blockBytes = 64
 
-// plainBytes counts a word's bytes, from its lowest, that come before any special one.
-func plainBytes(word uint64) int {
-	const ones, highs = 0x0101010101010101, 0x8080808080808080
-	// Subtracting sets a byte's high bit if it was too small. A borrow can spoil only the bytes after the first such one.
-	control, quote, backslash := word-' '*ones, (word^'"'*ones)-ones, (word^'\\'*ones)-ones
-	return bits.TrailingZeros64((control|quote|backslash)&^word&highs) / 8
+type block = [blockBytes]byte
+
+// specialBits has a bit for each special byte of a block, from the lowest. The bytes that follow a special one may have theirs set too.
+func specialBits(b *block) uint64 {
+	word := func(at int) uint64 {
+		const ones, highs, gather = 0x0101010101010101, 0x8080808080808080, 0x0002040810204081
+		// Subtracting sets a byte's high bit if it was too small. The xor with 2 makes a quote the next byte after the controls.
+		w := binary.LittleEndian.Uint64(b[at:])
+		found := (((w ^ 2*ones) - '!'*ones) | ((w ^ '\\'*ones) - ones)) &^ w & highs
+		return found * gather >> 56 << at
+	}
+	return word(0) | word(8) | word(16) | word(24) | word(32) | word(40) | word(48) | word(56)
+}
+
+// copyBlock moves a block in parts that fit a register. The compiler would call memmove for any larger.
+func copyBlock(to, from []byte) {
+	type part = [16]byte
+	t, f := (*block)(to), (*block)(from)
+	*(*part)(t[0:]), *(*part)(t[16:]) = *(*part)(f[0:]), *(*part)(f[16:])
+	*(*part)(t[32:]), *(*part)(t[48:]) = *(*part)(f[32:]), *(*part)(f[48:])
 }
 
 // decode appends the string whose content begins at full[at], and returns the place after its closing quote.
 func (o *outline) decode(at int) (end int, valid bool) {
 	text, out := o.full, o.decoded
-	if room := len(out) + len(text) - at; cap(out) < room { // nothing is longer decoded than it is written
+	// Nothing is longer decoded than it is written, but whole blocks are copied.
+	if room := len(out) + len(text) - at + 2*blockBytes; cap(out) < room {
 		out = append(make([]byte, 0, room), out...)
 	}
 	n, out := len(out), out[:cap(out)]
+	var padded [2 * blockBytes]byte
 	for at < len(text) {
-		if at+wordBytes < len(text) {
-			word := binary.LittleEndian.Uint64(text[at:])
-			binary.LittleEndian.PutUint64(out[n:], word)
-			plain := plainBytes(word)
-			if plain == wordBytes { // With a constant step, the processor can load the next word before it has judged this one.
-				n, at = n+wordBytes, at+wordBytes
-				continue
-			}
-			n, at = n+plain, at+plain
+		// A block can be read from anywhere in the first half of the window. Zeros after the text's end are no valid string.
+		window := &padded
+		if at+len(padded) <= len(text) {
+			window = (*[2 * blockBytes]byte)(text[at:])
+		} else {
+			clear(padded[copy(padded[:], text[at:]):])
 		}
-		c := text[at]
-		switch {
-		case !special[c]:
-			out[n] = c
-			n, at = n+1, at+1
-		case c == '"':
-			o.decoded = out[:n]
-			return at + 1, true
-		case c != '\\' || at+1 == len(text):
-			return 0, false
-		case unescaped[text[at+1]] != 0:
-			out[n] = unescaped[text[at+1]]
-			n, at = n+1, at+2
-		default:
-			r, size := decodeRune(text[at:])
-			if size == 0 {
+		from := 0
+		for found := specialBits((*block)(window[:])); found != 0; found &= math.MaxUint64 << from {
+			place := bits.TrailingZeros64(found) % blockBytes
+			copyBlock(out[n:], window[from%blockBytes:])
+			n += place - from
+			switch c, next := window[place], unescaped[window[place+1]]; {
+			case c == '\\' && next != 0:
+				out[n] = next
+				n, from = n+1, place+2
+			case c == '"':
+				o.decoded = out[:n]
+				return at + place + 1, true
+			case c == '\\':
+				r, size := decodeRune(window[place:])
+				if size == 0 {
+					return 0, false
+				}
+				n, from = n+utf8.EncodeRune(out[n:], r), place+size
+			case c < ' ':
 				return 0, false
+			default: // it is not special after all, and has been copied
+				n, from = n+1, place+1
 			}
-			n, at = n+utf8.EncodeRune(out[n:], r), at+size
 		}
+		if from < blockBytes {
+			copyBlock(out[n:], window[from:])
+			n, from = n+blockBytes-from, blockBytes
+		}
+		at += from
 	}
 	return 0, false
 }
@@ -169,8 +197,9 @@ func decodeRune(text []byte) (r rune, size int) {
 		if len(text) < escapeBytes || text[0] != '\\' || text[1] != 'u' {
 			return 0, false
 		}
-		value, err := strconv.ParseUint(string(text[2:escapeBytes]), 16, 16)
-		return rune(value), err == nil
+		var value [2]byte
+		_, err := hex.Decode(value[:], text[2:escapeBytes])
+		return rune(binary.BigEndian.Uint16(value[:])), err == nil
 	}
 	first, found := unit(text)
 	if !found {
@@ -188,9 +217,28 @@ func decodeRune(text []byte) (r rune, size int) {
 // root is the outline's value. The methods below take values that were reached from it by ForEach.
 func (o *outline) root() gjson.Result { return view(o.short) }
 
+// mostMembers is more than any request may have.
+const mostMembers = 2 * maxTranslatedFields
+
+// eachMember yields the root's keys and values, or enough of them to show that there are too many.
+func (o *outline) eachMember(yield func(key, value gjson.Result) bool) {
+	if len(o.top) == 0 {
+		for key, value := range o.root().ForEach {
+			if o.top = append(o.top, [2]gjson.Result{key, value}); len(o.top) > mostMembers {
+				break
+			}
+		}
+	}
+	for _, member := range o.top {
+		if !yield(member[0], member[1]) {
+			return
+		}
+	}
+}
+
 // member is the root's member of that name.
 func (o *outline) member(name string) gjson.Result {
-	for key, value := range o.root().ForEach {
+	for key, value := range o.eachMember {
 		if key.Str == name {
 			return value
 		}

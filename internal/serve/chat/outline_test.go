@@ -1,11 +1,13 @@
 package chat
 
 import (
+	"encoding/json"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -14,7 +16,7 @@ import (
 )
 
 func TestAnOutlineSaysWhatItsTextSays(t *testing.T) {
-	pieces := []string{"word ", "語", `\n`, `\"`, `\\`, `\/`, `\u00e9`, `\ud83d\ude42`, `\ud83d `, "{[", ":"}
+	pieces := []string{"word ", "語", `\n`, `\"`, `\\`, `\/`, `\u00e9`, `\ud83d\ude42`, `\ud83d `, "{[", ":", "#", "]", " !"}
 	random := rand.New(rand.NewPCG(1, 1))
 	var value func(depth int) string
 	quoted := func() string {
@@ -98,4 +100,22 @@ func compareItems(t *testing.T, d Document, list gjson.Result) {
 		return nil
 	})
 	require.Equal(t, want, got)
+}
+
+func FuzzAStringIsDecodedAsTheStandardLibraryDoes(f *testing.F) {
+	for _, sign := range []string{`\"#`, `\\]`, `\ud83d\ude42`, `\ud83d`, `\u00zz`, `\x`, "\n", `"`, `\`} {
+		for before := blockBytes - 13; before <= blockBytes; before++ { // so that each sign spans two blocks
+			f.Add(strings.Repeat("a", before) + sign)
+			f.Add(strings.Repeat("a", before) + sign + strings.Repeat("語", blockBytes))
+		}
+	}
+	f.Fuzz(func(t *testing.T, content string) {
+		o, want := outline{full: []byte(`"` + content + `"`)}, ""
+		end, valid := o.decode(1)
+		err := json.Unmarshal(o.full, &want)
+		require.Equal(t, err == nil, valid && strings.Trim(string(o.full[end:]), " \t\r\n") == "")
+		if err == nil && utf8.ValidString(content) {
+			require.Equal(t, want, string(o.decoded))
+		}
+	})
 }

@@ -39,10 +39,13 @@ type size struct {
 	bytes, mediaParts int
 	// linked is set if the engine is to download any of the media.
 	linked bool
+	// namesMedia is set if a part may give its media a name at the engine: see namespace.go.
+	namesMedia bool
 }
 
 func (s *size) add(more size) {
 	s.bytes, s.mediaParts, s.linked = s.bytes+more.bytes, s.mediaParts+more.mediaParts, s.linked || more.linked
+	s.namesMedia = s.namesMedia || more.namesMedia
 }
 
 func (s size) tokens() int {
@@ -171,6 +174,7 @@ func contentSize(o *outline, content gjson.Result, chain *chainer) (total size) 
 	for _, part := range content.ForEach {
 		addText(part)
 		for key, member := range part.ForEach {
+			total.namesMedia = total.namesMedia || key.Str == mediaIDField || strings.HasSuffix(key.Str, "_url")
 			switch key.Str {
 			case "text", "refusal":
 				addText(member)

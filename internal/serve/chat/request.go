@@ -92,6 +92,8 @@ type Request struct {
 	ownPrompt bool
 	// oneEngine is whether it has linked media, or any of the oneEngineFields.
 	oneEngine bool
+	// namesNoMedia is set if it is chat, and no part of its messages can name media.
+	namesNoMedia bool
 	// salted is whether it has any of the saltFields.
 	salted bool
 	// truncateTokens is where the engine is asked to cut the prompt, or 0.
@@ -163,7 +165,7 @@ func (e Endpoint) parse(body []byte, mostFields int, summarized *prompt, known k
 	request.Continuable = !request.Constrained && !top.asksFor(wholeOnlyFields) && prompt.extendable
 	request.holdsText = request.detailed && (request.Tools || filled(top["stop"]))
 	request.oneEngine = prompt.linked || top.needsOneEngine()
-	request.prefilled = prompt.prefilled
+	request.prefilled, request.namesNoMedia = prompt.prefilled, e == Chat && !prompt.namesMedia
 	request.samples = top["temperature"].Num > 0 && top["top_k"].Num != 1 && !isSeed(top["seed"])
 	request.wantsIDs, request.echoes = top["return_token_ids"].Bool(), top["echo"].Bool()
 	request.ownPrompt, request.salted = top.asksFor(ownPromptFields), top.asksFor(saltFields)
@@ -222,15 +224,14 @@ func (o *outline) fields(mostFields int) (Fields, *Error) {
 	if checkJSON(o.short) != nil {
 		return nil, Invalid("", "the request body cannot be read: %v", checkJSON(body))
 	}
-	root := o.root()
-	if !root.IsObject() {
+	if !o.root().IsObject() {
 		return nil, Invalid("", "the request body must be a JSON object")
 	}
 	if err := checkItems(o.short); err != nil {
 		return nil, err
 	}
 	top := Fields{}
-	for key, value := range root.ForEach {
+	for key, value := range o.eachMember {
 		name := o.expand(key).Str
 		if top[name].Exists() {
 			return nil, Invalid("", "the field %.80q appears twice", name)

@@ -11,6 +11,8 @@ type Summary struct {
 	From, To                      int
 	Bytes, MediaParts             int
 	Linked, Extendable, Prefilled bool
+	// NamesNoMedia spares the gate a search of the list. A router of 0.7.0 never sets it.
+	NamesNoMedia bool `cbor:",omitempty"`
 }
 
 func summarize(o *outline, read prompt) *Summary {
@@ -20,7 +22,7 @@ func summarize(o *outline, read prompt) *Summary {
 	}
 	return &Summary{
 		From: messages.Index, To: messages.Index + len(messages.Raw), Bytes: read.bytes, MediaParts: read.mediaParts,
-		Linked: read.linked, Extendable: read.extendable, Prefilled: read.prefilled,
+		Linked: read.linked, Extendable: read.extendable, Prefilled: read.prefilled, NamesNoMedia: !read.namesMedia,
 	}
 }
 
@@ -30,7 +32,7 @@ func (e Endpoint) ParseAgain(body []byte, s *Summary) (*Request, *Error) {
 	if s == nil || s.From < 0 || s.From > s.To || s.To > len(body) {
 		return e.parse(body, maxTranslatedFields, nil, nil)
 	}
-	read := prompt{size: size{s.Bytes, s.MediaParts, s.Linked}, extendable: s.Extendable, prefilled: s.Prefilled}
+	read := prompt{size: size{s.Bytes, s.MediaParts, s.Linked, !s.NamesNoMedia}, extendable: s.Extendable, prefilled: s.Prefilled}
 	request, err := e.parse(slices.Concat(body[:s.From], []byte("["+emptyUserTurn+"]"), body[s.To:]), maxTranslatedFields, &read, nil)
 	if err != nil {
 		return nil, err

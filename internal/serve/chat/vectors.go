@@ -86,3 +86,13 @@ func digitBytes(text []byte) (count int) {
 	}
 	return count
 }
+
+const wordBytes = 8
+
+// plainBytes counts a word's bytes, from its lowest, that come before any special one.
+func plainBytes(word uint64) int {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	// Subtracting sets a byte's high bit if it was too small. A borrow can spoil only the bytes after the first such one.
+	control, quote, backslash := word-' '*ones, (word^'"'*ones)-ones, (word^'\\'*ones)-ones
+	return bits.TrailingZeros64((control|quote|backslash)&^word&highs) / 8
+}

@@ -55,18 +55,20 @@ func (r *Rule) checkItems(list gjson.Result) (problem *Problem) {
 	return problem
 }
 
+var anyMembers = Rule{Open: true}
+
 func (r *Rule) checkVariant(object gjson.Result) *Problem {
 	tag := object.Get(r.Tag)
-	variant, known := r.Variants[Undated(tag.Str)]
+	variant, known := r.byName[Undated(tag.Str)]
 	switch {
 	case tag.Type != gjson.String && tag.Type != gjson.Null, !known && tag.Str == "":
 		return Problemf(r.Tag, "is required, and must be a string")
 	case !known && !r.Open:
 		return Problemf(r.Tag, "is %.40q, and must be %s", tag.Str, either(r.served()))
+	case !known:
+		variant = &anyMembers
 	case variant.Fate == Rejected:
 		return Problemf(r.Tag, "is %.40q, which %s", tag.Str, variant.Why)
-	case variant.Members == nil:
-		variant.Open = true
 	}
 	return variant.checkMembers(object, r.Tag)
 }
@@ -76,7 +78,7 @@ func (r *Rule) checkMembers(object gjson.Result, tag string) (problem *Problem) 
 	var room [16]string
 	names, required, counted := room[:0], 0, 0
 	object.ForEach(func(key, value gjson.Result) bool {
-		rule, known := r.Members[key.Str]
+		rule, known := r.byName[key.Str]
 		if Counts(key.Str) {
 			counted++
 		}

@@ -57,6 +57,8 @@ type Rule struct {
 
 	// required names the Members that are Required.
 	required []string
+	// byName has the Members or the Variants. A rule that a check took from those by value would be copied to the heap each time.
+	byName map[string]*Rule
 }
 
 // Members are rules by the member's name.
@@ -88,7 +90,7 @@ func Object(sets ...Members) Rule {
 		maps.Copy(members, set)
 	}
 	required := slices.DeleteFunc(slices.Sorted(maps.Keys(members)), func(name string) bool { return !members[name].Required })
-	return Rule{Kinds: KindObject, Members: members, required: required}
+	return Rule{Kinds: KindObject, Members: members, required: required, byName: pointTo(members)}
 }
 
 // OneOf is an object whose member tag says which variant it is.
@@ -97,7 +99,19 @@ func OneOf(tag string, sets ...Variants) Rule {
 	for _, set := range sets {
 		maps.Copy(variants, set)
 	}
-	return Rule{Kinds: KindObject, Tag: tag, Variants: variants}
+	byName := pointTo(variants)
+	for _, variant := range byName {
+		variant.Open = variant.Open || variant.Members == nil
+	}
+	return Rule{Kinds: KindObject, Tag: tag, Variants: variants, byName: byName}
+}
+
+func pointTo(rules map[string]Rule) map[string]*Rule {
+	pointers := make(map[string]*Rule, len(rules))
+	for name, rule := range rules {
+		pointers[name] = &rule
+	}
+	return pointers
 }
 
 // Ignore is for what cannot change an answer.
