@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/longtest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -59,7 +60,7 @@ func (c *chunkedCase) run(t *testing.T) (reasoning, text string, err error) {
 }
 
 func TestAMovedAnswerWithReasoningAndAStopStringIsTheSameInAnyChunks(t *testing.T) {
-	for seed := range uint64(1500) {
+	for seed := range uint64(longtest.Seeds(1500)) {
 		dice := rand.New(rand.NewPCG(seed, 5))
 		c := drawChunkedCase(dice, []string{"##", "END!", "Question", "Observation:", "\n\nAnd that is all of it.", "no more", "<|im_end|>"})
 		most := 1 + dice.IntN(4)
@@ -76,7 +77,7 @@ func TestAMovedAnswerWithReasoningAndAStopStringIsTheSameInAnyChunks(t *testing.
 
 // A stop string that may end inside a special token is left to the engine, whose parser then drops characters where the chunks fall.
 func TestAModelNeverGoesOnFromReasoningThatALaggingParserHasSpoilt(t *testing.T) {
-	for seed := range uint64(1500) {
+	for seed := range uint64(longtest.Seeds(1500)) {
 		dice := rand.New(rand.NewPCG(seed, 6))
 		c := drawChunkedCase(dice, []string{"end", "im_end|>", "That is all.<|im"})
 		c.engine.prefillsThinking = true // the model stops if its reasoning has changed

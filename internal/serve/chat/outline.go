@@ -198,8 +198,10 @@ func decodeRune(text []byte) (r rune, size int) {
 			return 0, false
 		}
 		var value [2]byte
-		_, err := hex.Decode(value[:], text[2:escapeBytes])
-		return rune(binary.BigEndian.Uint16(value[:])), err == nil
+		if _, err := hex.Decode(value[:], text[2:escapeBytes]); err != nil {
+			return 0, false
+		}
+		return rune(binary.BigEndian.Uint16(value[:])), true
 	}
 	first, found := unit(text)
 	if !found {

@@ -103,7 +103,7 @@ func compareItems(t *testing.T, d Document, list gjson.Result) {
 }
 
 func FuzzAStringIsDecodedAsTheStandardLibraryDoes(f *testing.F) {
-	for _, sign := range []string{`\"#`, `\\]`, `\ud83d\ude42`, `\ud83d`, `\u00zz`, `\x`, "\n", `"`, `\`} {
+	for _, sign := range []string{`\"#`, `\\]`, `\ud83d\ude42`, `\ud83d`, `\u00zz`, `\ud83d\udezz`, `\x`, "\n", `"`, `\`} {
 		for before := blockBytes - 13; before <= blockBytes; before++ { // so that each sign spans two blocks
 			f.Add(strings.Repeat("a", before) + sign)
 			f.Add(strings.Repeat("a", before) + sign + strings.Repeat("語", blockBytes))
