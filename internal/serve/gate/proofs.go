@@ -17,8 +17,8 @@ type proofs struct {
 	capTokens int
 	// holdsForStops and cachesPrompts are found with them too.
 	holdsForStops, cachesPrompts bool
-	// seamsKnown and adaptersKnown are set once there is nothing more to find.
-	seamsKnown, adaptersKnown bool
+	// These are set once there is nothing more to find. The engine's client keeps what was found of its isolation.
+	isolationKnown, seamsKnown, adaptersKnown bool
 	// adaptersTried were listed at the last try that showed nothing. It ended at adaptersTriedS, and the next is adaptersWaitS later.
 	adaptersTried                 []string
 	adaptersTriedS, adaptersWaitS float64
@@ -43,7 +43,7 @@ func (p *proofs) pending() bool { return !p.seamsKnown && p.failures < maxProofF
 // takesMoved reports whether the engine should get an answer that has begun. One that cannot continue it would
 // have to write the same text again, so others are tried first. While that is unknown, the answer had better wait a little.
 func (p *proofs) takesMoved(nowS float64, lastResort bool) bool {
-	waits := p.pending() && nowS-p.begunS < proofWaitS
+	waits := p.pending() && (!p.isolationKnown || nowS-p.begunS < proofWaitS)
 	return !waits && (lastResort || p.seams.Continues())
 }
 
@@ -56,7 +56,8 @@ func (in *instance) cachesPrompts() bool {
 
 // prover runs an engine's proofs beside its probes, since on a slow engine they outlast one. Only probe uses it.
 type prover struct {
-	seams *upstream.SeamProof
+	isolation *upstream.IsolationProof
+	seams     *upstream.SeamProof
 	// result is that of the try under way, which stop ends. It is nil between tries.
 	result chan proofs
 	stop   context.CancelFunc
@@ -68,7 +69,7 @@ func (in *instance) forgetProofs(model string) {
 		in.prover.stop()
 	}
 	in.engine.ForgetChat()
-	in.prover = prover{seams: in.engine.SeamProof(model)}
+	in.prover = prover{isolation: in.engine.IsolationProof(model), seams: in.engine.SeamProof(model)}
 	in.callsAfterText.Store(false)
 	in.connector.Store(new(connectorProof))
 	// A run that was already accepted still needs its adapter's name.
@@ -89,15 +90,21 @@ func (in *instance) prove(ctx context.Context, model string, adapters []string) 
 		in.adopt(found)
 	default:
 	}
-	known := in.proved.Load()
-	if !known.adaptersDue(in.gate.Strain.AwakeS(), adapters) {
-		adapters = nil
-	}
-	if in.prover.result == nil && (!known.seamsKnown || len(adapters) > 0) {
-		in.startTry(*known, adapters)
+	// Clients' calls wait for the isolation, so it has a try of its own, and the rest follow at once.
+	for isolating := true; isolating && in.prover.result == nil; {
+		known := in.proved.Load()
+		due := adapters
+		if !known.adaptersDue(in.gate.Strain.AwakeS(), adapters) {
+			due = nil
+		}
+		if known.seamsKnown && len(due) == 0 {
+			return
+		}
+		in.startTry(*known, due)
 		select {
 		case found := <-in.prover.result:
 			in.adopt(found)
+			isolating = found.isolationKnown && !known.isolationKnown
 		case <-ctx.Done():
 		}
 	}
@@ -110,20 +117,28 @@ func (in *instance) adopt(found proofs) {
 
 func (in *instance) startTry(known proofs, adapters []string) {
 	ctx, stop := in.gate.Strain.WithTimeout(in.gate.life, proofTryS)
-	seams, result := in.prover.seams, make(chan proofs, 1)
+	isolation, seams, result := in.prover.isolation, in.prover.seams, make(chan proofs, 1)
 	in.prover.result, in.prover.stop = result, stop
 	in.tries.Add(1)
 	go func() {
 		defer stop()
-		if !known.seamsKnown {
-			in.proveSeams(ctx, &known, seams)
-		}
-		if len(adapters) > 0 {
-			in.proveAdapters(ctx, &known, adapters)
+		if known.isolationKnown {
+			in.proveRest(ctx, &known, seams, adapters)
+		} else if known.isolationKnown = in.proveIsolation(ctx, known.model, isolation); known.isolationKnown {
+			known.begunS = in.gate.Strain.AwakeS() // moved answers' wait for the rest begins now
 		}
 		in.tries.Add(-1)
 		result <- known
 	}()
+}
+
+func (in *instance) proveRest(ctx context.Context, known *proofs, seams *upstream.SeamProof, adapters []string) {
+	if !known.seamsKnown {
+		in.proveSeams(ctx, known, seams)
+	}
+	if len(adapters) > 0 {
+		in.proveAdapters(ctx, known, adapters)
+	}
 }
 
 func (in *instance) proveSeams(ctx context.Context, known *proofs, proof *upstream.SeamProof) {

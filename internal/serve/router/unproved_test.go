@@ -1,6 +1,8 @@
 package router_test
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -17,7 +19,9 @@ func TestAMovedAnswerWaitsForAnEngineThatIsNotYetProved(t *testing.T) {
 		var ready atomic.Bool
 		s := newSite(t, layout{machines: 2, clockScale: 1, prepare: func(m *machine) {
 			m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.Header.Get("X-Request-Id") == "" && !ready.Load() { // a gate's own requests have none
+				raw, _ := io.ReadAll(r.Body)
+				r.Body = io.NopCloser(bytes.NewReader(raw))
+				if !bytes.Contains(raw, []byte("cache_salt")) && !bytes.Contains(raw, []byte("logprobs")) && !ready.Load() { // the proof of a continuation has neither
 					w.WriteHeader(http.StatusServiceUnavailable)
 					return
 				}

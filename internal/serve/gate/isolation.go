@@ -1,0 +1,91 @@
+package gate
+
+import (
+	"context"
+	"fmt"
+
+	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
+	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
+)
+
+// proveIsolation finds how the engine's senders can be kept apart, and reports whether that is now known.
+func (in *instance) proveIsolation(ctx context.Context, model string, proof *upstream.IsolationProof) bool {
+	in.mu.Lock()
+	shape := upstream.Shape{ContextTokens: in.profile.ContextTokens, Ranks: max(in.group.ranks, in.profile.Ranks)}
+	named := in.group.named && in.group.askedRanks > 1
+	in.mu.Unlock()
+	if named {
+		shape.SoundRank = in.answeringRank(ctx, model, shape.Ranks)
+	}
+	err := in.judgePast(ctx, model, shape.SoundRank)
+	if err == nil {
+		err = proof.Try(ctx, shape)
+	}
+	var renamed bool
+	in.update(func(core.Now) {
+		in.symptoms.isolationErr = err
+		renamed = in.state.Up() && in.nameRevision() // or else the probe that brings it up does that
+	})
+	if renamed {
+		in.gate.declare()
+		in.recordWeights()
+	}
+	return err == nil
+}
+
+// answeringRank returns a rank that answers, or nil. Ranks fail apart, and one that has failed must not keep the rest from work.
+func (in *instance) answeringRank(ctx context.Context, model string, ranks int) *int {
+	for rank := range ranks {
+		checking, cancel := in.checkContext(ctx)
+		err := in.engine.Canary(checking, upstream.Canary{Model: model, Strict: true, Rank: &rank})
+		if cancel(); err == nil {
+			return &rank
+		}
+	}
+	return nil
+}
+
+// parse returns a committed request as its engine must get it.
+func (r *run) parse(commit *gatelink.Commit) (request *chat.Request, rejection *chat.Error) {
+	if r.marked = r.marked && commit.Endpoint == chat.Chat; r.marked {
+		request, rejection = chat.Chat.ParseAgain(upstream.WithMark(commit.Body, commit.Namespace), nil)
+	} else {
+		request, rejection = commit.Endpoint.ParseAgain(commit.Body, commit.Summary)
+	}
+	if rejection == nil {
+		request.ScopeNames(commit.Namespace)
+	}
+	return request, rejection
+}
+
+// usableTokenizer proves nothing if the run's answer could not go on from token ids, which takes a completion.
+func (r *run) usableTokenizer(proved chat.Tokenizer) chat.Tokenizer {
+	if found := r.in.engine.Isolations(); found != nil && !r.marked && found[chat.Completions].Method == upstream.Closed {
+		return chat.Tokenizer{}
+	}
+	return proved
+}
+
+// isolationProblems each finish a sentence about the engine. The caller holds mu.
+func (in *instance) isolationProblems() (problems []string) {
+	found := in.engine.Isolations()
+	if err := in.symptoms.isolationErr; found == nil && err != nil {
+		return []string{"gets no prompts until its gate has tried whether its cache keeps API keys apart, which has failed so far: " + err.Error()}
+	}
+	const doubt = "its cache is not seen to keep two values of cache_salt apart"
+	remedy := in.engine.IsolationRemedy()
+	for _, api := range upstream.APIs {
+		switch isolation, known := found[api]; {
+		case !known || isolation.Rejection != nil:
+		case isolation.Method == upstream.ByMark:
+			problems = append(problems, fmt.Sprintf("gets each chat prompt with a line added that marks its API key, since %s: %s", doubt, remedy))
+		case isolation.Method == upstream.AsMessages:
+			problems = append(problems, "gets one request for each input of embeddings, since its cache ignores cache_salt on a list of inputs: upgrade it, or turn off its prefix cache")
+		case isolation.Method == upstream.Closed:
+			problems = append(problems, fmt.Sprintf("is closed to clients of %s, since %s: %s", api.Path(), doubt, remedy))
+		}
+	}
+	return problems
+}
