@@ -10,7 +10,7 @@ import (
 	"github.com/tidwall/pretty"
 )
 
-// During an upgrade, a repeat may reach a router of 0.5.0, which works the digest out as this test does.
+// During an upgrade, a repeat may reach a router of 0.7.0, which works the digest out as this test does.
 func TestADigestIsThatOfEarlierReleases(t *testing.T) {
 	for _, text := range []string{``, `a b`, `\" b`, `\\`, `\\\" \\\\`, strings.Repeat(`x \"y\" \\ é\n`, 50)} {
 		request := "{ \"model\" :\t\"m\",\r\n\"messages\": [ {\"role\": \"user\", \"content\": \"" + text + "\" } ] , \"a \\u0062\": { } }"

@@ -34,7 +34,7 @@ const (
 	maxRestarts = 8
 	// maxBytesPerToken is twice what prose has.
 	maxBytesPerToken = 8
-	// finalFlag shares a number of the mark with the names of the reasoning, where earlier releases ignore it.
+	// finalFlag shares a number of the mark with the names of the reasoning.
 	finalFlag = 4
 )
 
@@ -198,7 +198,7 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 		for _, number := range numbers {
 			mark = strconv.AppendInt(append(mark, '.'), number, 10)
 		}
-		if at.ids.tags != 0 { // earlier releases stop reading before these two
+		if at.ids.tags != 0 {
 			mark = strconv.AppendUint(append(mark, '.'), uint64(at.ids.tags), 10)
 		}
 		if at.unshown != "" {
@@ -210,7 +210,7 @@ func appendMark(mark []byte, at Position, origin []byte) []byte {
 
 const originFormat = "%q %d %s %q %q %d"
 
-// encode puts the handle and the prompt's checksum after the last field, where earlier releases ignore them. Each follows a space.
+// encode puts the handle and the prompt's checksum after the last field. Each follows a space.
 func (o Origin) encode(handle Handle) []byte {
 	plain := fmt.Appendf(nil, originFormat, strings.TrimPrefix(o.ID, idPrefix), o.Created, o.Pool, o.Model, o.Revision, o.PromptTokens)
 	if handle != (Handle{}) {
@@ -246,12 +246,11 @@ func parseMark(mark string) (Progress, error) {
 	encoded, reasoning, thought := strings.Cut(encoded, ".")
 	plain, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err == nil && thought {
-		// The marks of earlier releases, which a client may hold during an upgrade, lack up to six of the last numbers.
 		var names uint8
 		if at := strings.IndexByte(reasoning, '_'); at >= 0 {
 			reasoning, p.unshown = strings.TrimSuffix(reasoning[:at], "."), unshownList(reasoning[at:])
 		}
-		_, err = fmt.Sscanf(reasoning+".0.0.0.0.0.0", "%d.%d.%d.%d.%d.%d.%d.%d.%d",
+		_, err = fmt.Sscanf(reasoning+".0", "%d.%d.%d.%d.%d.%d.%d.%d.%d", // the sum of tags may be left out
 			&p.ReasoningBytes, &p.ReasoningSum, &p.Restarts, &p.ReasoningTokens, &names, &p.UnsureTokens, &p.ids.thought, &p.ids.rest, &p.ids.tags)
 		p.named, p.inFinal = [2]bool{names&1 != 0, names&2 != 0}, names&finalFlag != 0
 	}

@@ -182,11 +182,7 @@ func (a *Answer) replayText(from Position) error {
 	}
 	missed := []byte("{")
 	if reasoning != "" {
-		names := reasoningNames(a.at.named)
-		if names == nil { // a mark of release 0.3.0 does not say
-			names = reasoningFields
-		}
-		for _, name := range names {
+		for _, name := range reasoningNames(a.at.named) {
 			missed = appendMember(missed, string(quote(name)), string(quote(reasoning)))
 		}
 	}

@@ -12,8 +12,8 @@ const HeaderTenant = "Ebbgate-Tenant"
 // saltFields keep a prompt's cache from requests with another value. The second is SGLang's.
 var saltFields = []string{"cache_salt", "extra_key"}
 
-// SaltedFor returns the request with its cache salts made one tenant's own. A gate of 0.6.0 does not ScopeNames,
-// and a router of 0.6.0 takes the Digest after this.
+// SaltedFor returns the request with its cache salts made one tenant's own. A gate's ScopeNames does that too,
+// but a router of 0.7.0 takes the Digest after this.
 func (r *Request) SaltedFor(tenant string) (*Request, *Error) {
 	if !r.salted {
 		return r, nil

@@ -44,13 +44,14 @@ func TestUsageKeepsItsDetailsAcrossAFailover(t *testing.T) {
 	}
 }
 
+// These ids are as 0.7.0 wrote them. A client may hold one during an upgrade.
 func TestAMarkOfTheLastReleaseStillReads(t *testing.T) {
-	c := &client{t: t}
-	c.feed(start(t, parse(t, body(streamed)), chat.Progress{}), delta(0, `"reasoning":"a"`, ""))
-	const releasedParts = 8
-	progress, err := chat.ParseProgress(strings.Join(strings.Split(c.ids[0], ".")[:releasedParts], "."), "a")
-	require.Nil(t, err)
-	assert.Equal(t, []int{1, 1, 0}, []int{progress.Tokens, progress.ReasoningBytes, progress.ReasoningTokens})
+	const mark = "e1t.1.0.0.IkEiIDEgc21hbGwgIm9yZy9tb2RlbCA4QiIgInIxIiAz.1.3251651376.0.1.2.0.0.5"
+	for _, end := range []string{"", ".7", ".7._r0-9"} {
+		progress, err := chat.ParseProgress(mark+end, "a")
+		require.Nil(t, err)
+		assert.Equal(t, []any{1, 1, 1, "a"}, []any{progress.Tokens, progress.ReasoningBytes, progress.ReasoningTokens, progress.Text})
+	}
 }
 
 func TestAStreamOpensWithItsPromptsLength(t *testing.T) {
