@@ -26,6 +26,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/base/budget"
 	"github.com/ebbgate/ebbgate/internal/base/clock"
 	"github.com/ebbgate/ebbgate/internal/base/config"
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 	"github.com/ebbgate/ebbgate/internal/base/pki"
 )
 
@@ -131,6 +132,10 @@ func NewStandalone(flags Flags, clockScale float64) (*Node, error) {
 	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "ebbgate_log_lines_dropped_total", Help: "Lines that were lost because standard error took no more.",
 	}, func() float64 { return float64(stderr.dropped.Load()) })
+	contain.ReportTo(n.Log)
+	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "ebbgate_contained_panics_total", Help: "Requests that failed because their body or their engine's output met a bug. The log has each stack.",
+	}, func() float64 { return float64(contain.Count()) })
 	// The page is small, and compressing it would in time keep 1 MB for every core.
 	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })

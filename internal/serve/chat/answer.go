@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 )
 
@@ -146,7 +147,8 @@ type Answer struct {
 }
 
 // NewAnswer starts an answer, or continues one if from has started.
-func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Error) {
+func NewAnswer(request *Request, settings Settings, from Progress) (_ *Answer, rejection *Error) {
+	defer contain.Panic(func() { rejection = Bug() })
 	origin := from.Origin
 	switch {
 	case !from.Started():
@@ -203,8 +205,23 @@ func NewAnswer(request *Request, settings Settings, from Progress) (*Answer, *Er
 	return a, nil
 }
 
+// meetBug fails the answer after a panic, which may have left it in any state.
+func (a *Answer) meetBug() error {
+	a.failure, a.question, a.lookups = Bug(), nil, nil
+	return a.failure
+}
+
+// FinalError returns the answer's error if no other call or run could finish it, and otherwise nil.
+func (a *Answer) FinalError() error {
+	if failure, ok := errors.AsType[*Error](a.failure); ok && failure.Final {
+		return failure
+	}
+	return nil
+}
+
 // Feed takes the data of one engine event, other than [DONE]. An error ends the engine's call: pass it to Next.
-func (a *Answer) Feed(data []byte) (Output, error) {
+func (a *Answer) Feed(data []byte) (_ Output, err error) {
+	defer contain.Panic(func() { err = a.meetBug() })
 	a.resetOutput()
 	if a.question != nil {
 		a.failure = a.takeQuestionsReply(data)
@@ -371,7 +388,8 @@ func (a *Answer) endChoice(index int, members string) {
 
 // End closes the answer once the engine's stream has ended, in whatever way.
 // It returns all that was held back, or ErrIncomplete.
-func (a *Answer) End() (Output, error) {
+func (a *Answer) End() (_ Output, err error) {
+	defer contain.Panic(func() { err = a.meetBug() })
 	a.resetOutput()
 	if a.failure != nil {
 		return Output{}, a.failure

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 )
 
 // callKind says what one request to the engine is for. An answer that never moves takes one call, the client's own request.
@@ -142,7 +144,14 @@ func (a *Answer) fillsContext(tokens int) bool {
 
 // Next is told how the engine's call ended, which may be io.EOF. It returns the body of another call to the
 // same engine, or else the cause to report if End fails. That is a ClientFault only if no work was done.
-func (a *Answer) Next(cause error) ([]byte, error) {
+func (a *Answer) Next(cause error) (_ []byte, err error) {
+	defer contain.Panic(func() { err = a.meetBug() })
+	if told, _ := errors.AsType[*Error](cause); told != nil && told.Final {
+		a.failure = told
+	}
+	if final := a.FinalError(); final != nil {
+		return nil, final
+	}
 	body, cause := a.chooseNext(cause)
 	if lost := a.checkPenalties(); lost != nil && body != nil {
 		a.afterInexact(lost)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
+
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 )
 
 // ImpliedSwitchField says that a translation wrote chat_template_kwargs, and not the client. An engine that takes none is then sent none.
@@ -34,6 +36,7 @@ func (a *Answer) Path() string {
 
 // EngineBody returns the next request to the engine. It returns nil if nothing is left to produce: call End at once.
 func (a *Answer) EngineBody() []byte {
+	defer contain.Panic(func() { _ = a.meetBug() }) // End returns it
 	switch {
 	case a.unfinished == 0:
 		return nil

@@ -117,6 +117,13 @@ func Failed(format string, args ...any) *Error {
 	return Errorf(http.StatusBadGateway, CodeFailed, format, args...)
 }
 
+// Bug returns the error for a request whose body or answer has made the code that reads it panic. Any other node would do the same.
+func Bug() *Error {
+	err := Failed("this request met a bug in Ebbgate, which the operator's log describes")
+	err.Final = true
+	return err
+}
+
 func (e *Error) Error() string { return e.Message }
 
 // ClientFault reports whether the request itself was rejected, so that another

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 )
 
@@ -116,7 +117,8 @@ func Parse(body []byte) (*Request, *Error) { return Chat.Parse(body) }
 func (e Endpoint) Parse(body []byte) (*Request, *Error) { return e.parse(body, MaxFields, nil, nil) }
 
 // parse takes summarized, if that is set, in place of what the body's own messages say.
-func (e Endpoint) parse(body []byte, mostFields int, summarized *prompt, known knownStrings) (*Request, *Error) {
+func (e Endpoint) parse(body []byte, mostFields int, summarized *prompt, known knownStrings) (_ *Request, rejection *Error) {
+	defer contain.Panic(func() { rejection = Bug() })
 	body = trimMark(body)
 	o := newOutlineKnowing(body, known)
 	defer o.release()

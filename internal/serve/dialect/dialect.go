@@ -51,6 +51,8 @@ type Translator struct {
 	repeats chat.Repeats
 	// quietSince is when the stream's events paused, or zero while they flow. beatAt is the last heartbeat in that pause.
 	quietSince, beatAt time.Time
+	// metBug is set once a panic has ended the stream with an error. Nothing may follow that.
+	metBug bool
 }
 
 // For returns a Translator for a request to path or below it, or nil if that API needs none.

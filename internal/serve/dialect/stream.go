@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -21,6 +22,9 @@ func (t *Translator) Lines(out, lines []byte) []byte {
 	r := &t.reply
 	r.out = out
 	for line := range bytes.Lines(lines) {
+		if t.metBug {
+			break
+		}
 		data, isData := bytes.CutPrefix(line, []byte("data: "))
 		if isData {
 			t.event(bytes.TrimSpace(data))
@@ -49,7 +53,8 @@ func (t *Translator) event(data []byte) {
 }
 
 // take returns the error that ends the stream, if there is one.
-func (t *Translator) take(data []byte) *chat.Error {
+func (t *Translator) take(data []byte) (failure *chat.Error) {
+	defer contain.Panic(func() { failure, t.metBug = chat.Bug(), true })
 	r := &t.reply
 	if string(data) == chat.Done {
 		return r.finish(t.dialect)

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,7 +32,7 @@ func (r *run) finish(calls, events int, err error) (broke bool) {
 	if r.complete() {
 		return false
 	}
-	return r.fail(calls, events, err)
+	return r.fail(calls, events, cmp.Or(r.answer.FinalError(), err))
 }
 
 // fail is finish for a run that its engine has not completed. The caller holds mu.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/base/budget"
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
@@ -79,12 +80,7 @@ func (r *run) keyed() bool { return r.key != wire.Key{} }
 
 // start commits the run, if the reservation still stands. It returns the committing router's reader, and the work for the caller to do.
 func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader, work func()) {
-	request, rejection := r.parse(commit)
-	var answer *chat.Answer
-	var from chat.Progress
-	if rejection == nil {
-		answer, from, rejection = r.newAnswer(request, commit)
-	}
+	request, answer, from, rejection := r.prepare(commit)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	rd := r.addReader(stream, from)
@@ -118,6 +114,15 @@ func (r *run) start(stream *gatelink.Stream, commit *gatelink.Commit) (_ *reader
 	call.MaxReplyBytes, call.Rank = r.in.gate.memory.maxReplyBytes, r.rank
 	call.ForClient, call.Marked = true, r.marked
 	return rd, func() { r.work(ctx, call) }
+}
+
+// prepare reads what a client has sent. No lock is held while it does.
+func (r *run) prepare(commit *gatelink.Commit) (request *chat.Request, answer *chat.Answer, from chat.Progress, rejection *chat.Error) {
+	defer contain.Panic(func() { rejection = chat.Bug() })
+	if request, rejection = r.parse(commit); rejection == nil {
+		answer, from, rejection = r.newAnswer(request, commit)
+	}
+	return request, answer, from, rejection
 }
 
 func (r *run) newAnswer(request *chat.Request, commit *gatelink.Commit) (*chat.Answer, chat.Progress, *chat.Error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/sjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -42,6 +43,7 @@ func llamaCompletion(body []byte) ([]byte, error) {
 
 // inEnginesTerms returns a request as this engine must get it, and what finds its stop strings if the engine is not to.
 func (e *Engine) inEnginesTerms(ctx context.Context, body []byte) (_ []byte, stops *stopFinder, err error) {
+	defer contain.Panic(func() { err = chat.Bug() })
 	if !e.madeBy(llamaCpp) {
 		return body, nil, nil
 	}

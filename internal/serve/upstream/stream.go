@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/sse"
 )
@@ -124,7 +125,8 @@ func (e *Engine) Reply(ctx context.Context, call Call) ([]byte, error) {
 
 // Next returns the next event's data, which is valid until the next call. It returns io.EOF at [DONE], and
 // chat.ErrNoDone at a clean close. No kind of end says that the answer is whole: chat.Answer's End does.
-func (s *Stream) Next() ([]byte, error) {
+func (s *Stream) Next() (_ []byte, err error) {
+	defer contain.Panic(func() { err = chat.Bug() }) // the stream and its connection are this run's alone
 	if s.stops == nil || s.events == nil {
 		return s.next()
 	}
