@@ -70,24 +70,27 @@ func (in *instance) adapterVersion(loadedFrom string) string {
 	return fmt.Sprintf("%.4x", sha256.Sum256([]byte(path.Clean(loadedFrom))))
 }
 
-// lacksPlaceFor reports whether a request for an adapter would wait in the engine until another adapter's requests had all ended.
+// lacksPlaceFor reports whether a request for an adapter, or for none, would wait in the engine until another adapter's requests had all ended.
 // The caller holds mu.
 func (in *instance) lacksPlaceFor(adapter string) bool {
-	if adapter == "" {
+	places := in.engine.AdapterPlaces()
+	needsPlace := func(name string) bool { return name != "" || places.BaseTakesOne && len(in.adapters.listed) > 0 }
+	if places.Count == 0 || !needsPlace(adapter) {
 		return false
 	}
-	places, taken := in.engine.AdapterPlaces(), map[string]bool{}
+	taken, unnamed := map[string]bool{}, 0
 	for _, state := range in.state.Runs() {
-		if name := state.Owner.(*run).adapter; name != "" && state.State() != core.Holding {
+		if name := state.Owner.(*run).adapter; needsPlace(name) && state.State() != core.Holding {
 			taken[name] = true
 		}
 	}
-	if in.state.HasForeignWork() { // or else the engine's list is of the gate's own runs, and may be old
+	if in.state.HasForeignWork() { // or else the engine's word is of the gate's own runs, and may be old
 		for _, name := range places.Wanted {
 			taken[name] = true
 		}
+		unnamed = places.Used
 	}
-	return places.Count > 0 && !taken[adapter] && len(taken) >= places.Count
+	return !taken[adapter] && max(len(taken), unnamed) >= places.Count
 }
 
 // wantsAdapter is also true of one that an edit has taken out of its class, since its answers may still have to move.

@@ -12,7 +12,7 @@ import (
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 )
 
-var errRegrouping = errors.New("its data-parallel ranks have changed, and answers that began before that are still running")
+var errRegrouping = errors.New("its data-parallel ranks or its scheduling have changed, and answers that began before that are still running")
 
 // group is what a gate has seen of an engine's data-parallel ranks. The instance's mutex guards it.
 type group struct {
@@ -74,7 +74,7 @@ func (in *instance) tryNamingRanks(ctx context.Context, model string) {
 	}
 }
 
-// regroup fits the instance's limits to the ranks that its engine has, or says why it must take no work. The caller holds mu.
+// regroup fits the instance's limits to the ranks that its engine has and to how it reads prompts, or says why it must take no work. The caller holds mu.
 func (in *instance) regroup() (changed bool, err error) {
 	profile, present := in.profile, &in.spec.Profile
 	if in.group.ranks > 0 {
@@ -86,15 +86,19 @@ func (in *instance) regroup() (changed bool, err error) {
 	if !in.group.named || in.group.askedRanks != profile.Ranks {
 		profile = profile.OnAnyRank()
 	}
+	if in.engine.ReadsPromptsFirst() { // To its answers, all the chunks of all its waiting prompts are one step.
+		profile.PrefillTokensPerStep = max(profile.PrefillTokensPerStep, profile.ContextTokens)
+	}
 	sameRanks := profile.Ranks == present.Ranks
+	samePicker := sameRanks && profile.EnginePicksRank == present.EnginePicksRank
 	switch {
-	case sameRanks && profile.EnginePicksRank == present.EnginePicksRank:
+	case samePicker && profile.PrefillTokensPerStep == present.PrefillTokensPerStep:
 		return false, nil
 	case in.account.Regroup(profile):
 		profile.ContextTokens = present.ContextTokens
 		*present = profile
 		return true, nil
-	case sameRanks && present.EnginePicksRank: // that is safe until the instance is next empty
+	case sameRanks && present.EnginePicksRank, samePicker && profile.PrefillTokensPerStep < present.PrefillTokensPerStep: // that is safe until the instance is next empty
 		return false, nil
 	default:
 		return false, errRegrouping

@@ -245,6 +245,7 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 	reply.Stopped = in.state.Stopped()
 	if ticket == nil {
 		body.Set(0)
+		in.noteLongPrompt(now, propose)
 		reply.Awaited = in.account.Awaits(now.S, &propose.Proposal, reply.Refusal)
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply

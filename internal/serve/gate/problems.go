@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
@@ -32,6 +34,8 @@ type symptoms struct {
 	uncounted bool
 	// These are on the awake clock. Until then, a worker is taken to have no KV connector, and a decoder to make other prompts than its workers.
 	noConnectorUntilS, otherPromptUntilS float64
+	// Until stallsUntilS, status says that a prompt was turned away since it would have stopped the engine's answers.
+	stallsUntilS float64
 	// isolationErr is why the last try of an isolation proof did not end it.
 	isolationErr error
 }
@@ -57,6 +61,18 @@ func (in *instance) rejected() {
 			in.state.Doubt(now)
 		}
 	})
+}
+
+// noteLongPrompt takes a proposal that has been turned down. The caller holds mu.
+func (in *instance) noteLongPrompt(now core.Now, proposal *wire.Proposal) {
+	const namedS = 600
+	if !in.engine.ReadsPromptsFirst() || in.account.Len() == 0 {
+		return
+	}
+	readS := in.spec.Profile.PrefillS(float64(proposal.PromptTokens))
+	if slices.ContainsFunc(*in.gate.classes.Load(), func(class fleet.Class) bool { return class.Name == proposal.Class && readS > class.MaxGapS }) {
+		in.symptoms.stallsUntilS = now.AwakeS + namedS
+	}
 }
 
 // Problems says, for status, which engines take less work than they should, and why.
@@ -98,6 +114,9 @@ func (in *instance) problems() (found []string) {
 	}
 	if in.transfersStall(in.gate.now()) {
 		found = append(found, "gets no prompts, since a fetch from it has stalled: restart it, or the decoder that waits, if that lasts")
+	}
+	if in.gate.Strain.AwakeS() < s.stallsUntilS && in.engine.ReadsPromptsFirst() {
+		found = append(found, "takes long prompts only while it has no answers, since it would stop those to read one: start it with --enable-mixed-chunk")
 	}
 	if in.engine.CacheOwnerUnknown() {
 		found = append(found, "reads every prompt whole, since its gate does not know whose prompts it has cached: restart the engine if it serves only one API key")

@@ -2,8 +2,12 @@ package gate
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
+	"time"
+
+	"github.com/ebbgate/ebbgate/internal/core/health"
 )
 
 // Register adds /answers, which counts the answers that a stop would wait for, and a copy of each engine's metrics, since an engine
@@ -22,13 +26,18 @@ func (in *instance) metricsCopier() http.HandlerFunc {
 		ctx, cancel := in.checkContext(r.Context())
 		defer cancel()
 		turn.Lock()
-		page, err := in.engine.MetricsPage(ctx)
-		turn.Unlock()
+		defer turn.Unlock()
+		page, err := in.engine.OpenMetrics(ctx)
 		if err != nil {
 			http.Error(w, "the engine gave no metrics", http.StatusBadGateway)
 			return
 		}
+		defer page.Close()
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-		_, _ = w.Write(page) // the caller has gone
+		// The page may be of any size, so it is passed on as it comes. A caller that stops reading must not keep the turn.
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(health.CheckTimeoutS * time.Second)) // every real connection has deadlines
+		if _, err := io.Copy(w, page); err != nil {
+			panic(http.ErrAbortHandler) // so that half a page does not pass for a whole one
+		}
 	}
 }

@@ -54,6 +54,8 @@ type layout struct {
 	clockScale        float64
 	// maxRunning, if set, replaces the profile's limit. ranks is the profile's too.
 	maxRunning, ranks int
+	// promptTokenMs, if set, is the profile's time to read a token.
+	promptTokenMs float64
 	// memoryBytes, if set, is each router's memory, and gateBytes each gate's.
 	memoryBytes, gateBytes int
 	// prepare may set up a machine's engines, before its gate starts.
@@ -176,7 +178,7 @@ func buildSite(t testing.TB, l layout) *site {
 func (s *site) writeProfile(l layout) {
 	profile, err := profiles.Load("larkspur-small")
 	require.NoError(s.t, err)
-	profile.StepMs, profile.PerRequestMs, profile.PerPromptTokenMs = 0.1, 0.0001, 0.0001
+	profile.StepMs, profile.PerRequestMs, profile.PerPromptTokenMs = 0.1, 0.0001, cmp.Or(l.promptTokenMs, 0.0001)
 	profile.MaxRunning, profile.Ranks = cmp.Or(l.maxRunning, profile.MaxRunning), l.ranks
 	text, err := yaml.Marshal(profile)
 	require.NoError(s.t, err)

@@ -31,6 +31,14 @@ const (
 	vLLM     = "vllm"
 )
 
+// makerOf takes the owned_by of an engine's models. vLLM's Rust frontend has a name of its own there.
+func makerOf(owner string) string {
+	if strings.HasPrefix(owner, vLLM+"-") {
+		return vLLM
+	}
+	return owner
+}
+
 // Engine is one model server. It is safe for concurrent use. Calls have no
 // timeouts of their own: they end with their context.
 type Engine struct {
@@ -61,6 +69,7 @@ type server struct {
 	// contextTokens is the base model's ContextTokens, as of the last success of Models.
 	contextTokens atomic.Int64
 	lastProcess   atomic.Pointer[Process]
+	sgLang        atomic.Pointer[sgLangSettings]
 	// tookChat is set once it has accepted a chat request of the gate's own.
 	tookChat atomic.Bool
 }

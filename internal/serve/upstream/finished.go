@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/ebbgate/ebbgate/internal/base/promtext"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
@@ -33,9 +34,19 @@ var finishedNames = [...]struct{ prompts, answers tallyNames }{
 	},
 }
 
+var finishedMetrics = sync.OnceValue(func() metricSet {
+	var names []string
+	for _, engine := range finishedNames {
+		for _, tally := range []tallyNames{engine.prompts, engine.answers} {
+			names = append(names, tally.count, tally.sum, tally.buckets)
+		}
+	}
+	return newMetricSet(slices.DeleteFunc(names, func(name string) bool { return name == "" }))
+})
+
 // Finished scrapes the lengths of all the requests that the engine has finished, whoever sent them.
 func (e *Engine) Finished(ctx context.Context) (prompts, answers lengths.Tally, err error) {
-	page, err := e.get(ctx, "/metrics")
+	page, err := e.metrics(ctx, finishedMetrics())
 	if lacks(err) {
 		err = ErrNoTallies
 	}

@@ -37,9 +37,12 @@ var (
 	realtimeNames  = spelled("sglang:realtime_tokens_total")
 	progressNames  = spelled("llamacpp:n_decode_total", "sglang:realtime_tokens_total", "sglang:gen_throughput")
 	// While an engine works through a batch of embeddings, nothing else moves.
-	promptNames = spelled("vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total")
-	cacheNames  = spelled("vllm:cache_config_info")
-	allNames    = slices.Concat(spelled(sleepName, adaptersName, queriesName, lengthsName), []string{startedName}, cacheNames, runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames)
+	promptNames  = spelled("vllm:prompt_tokens_total", "llamacpp:prompt_tokens_total", "sglang:prompt_tokens_total")
+	cacheNames   = spelled("vllm:cache_config_info")
+	gaugeMetrics = newMetricSet(slices.Concat(
+		spelled(sleepName, adaptersName, adapterPlacesName, adaptersUsedName, queriesName, lengthsName), []string{startedName},
+		cacheNames, runningNames, waitingNames, kvNames, generatedNames, progressNames, promptNames,
+	))
 )
 
 // Gauges scrapes the engine's metrics.
@@ -82,14 +85,13 @@ func (e *Engine) llamaGauges(ctx context.Context) (health.Gauges, error) {
 }
 
 func (e *Engine) scrape(ctx context.Context) (health.Gauges, error) {
-	page, err := e.get(ctx, "/metrics")
+	page, err := e.gaugePage(ctx)
 	if lacks(err) {
 		return health.Gauges{}, ErrNoGauges
 	}
 	if err != nil {
 		return health.Gauges{}, err
 	}
-	page = promtext.Lines(page, allNames...)
 	e.condition.note(page)
 	if e.madeBy(vLLM) {
 		e.lastProcess.Store(new(readProcess(page, e.lists.model())))

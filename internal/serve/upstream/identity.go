@@ -213,7 +213,7 @@ func (e *Engine) listOn(ctx context.Context, c *conn, anew bool) (*listed, error
 	if err != nil {
 		return nil, err
 	}
-	list := &listed{maker: page.Get("data.0.owned_by").Str}
+	list := &listed{maker: makerOf(page.Get("data.0.owned_by").Str)}
 	for _, entry := range page.Get("data").Array() {
 		if name := entry.Get("id").Str; name != "" {
 			list.models = append(list.models, Model{

@@ -3,10 +3,7 @@ package upstream
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -116,24 +113,10 @@ func (p *IsolationProof) readSettings(ctx context.Context, shape Shape) (setting
 		settings.rank, settings.caches = shape.SoundRank, 1
 	}
 	if p.engine.madeBy(sgLang) {
-		settings.hidesTier, err = p.engine.hidesStorageTier(ctx)
+		err = p.engine.readSGLangSettings(ctx)
+		settings.hidesTier = p.engine.sgLangSettings().hidesTier
 	}
 	return settings, err
-}
-
-// hidesStorageTier reports whether SGLang has a store that no trial on an idle engine would reach: one that gets a prompt only
-// when the prompt is evicted, or that is read only while a request waits in the queue.
-func (e *Engine) hidesStorageTier(ctx context.Context) (bool, error) {
-	page, err := e.get(ctx, "/server_info")
-	if lacks(err) { // its name in older releases
-		page, err = e.get(ctx, "/get_server_info")
-	}
-	info := gjson.ParseBytes(page)
-	deferred := info.Get("hicache_write_policy").Str == "write_back" || info.Get("hicache_storage_prefetch_policy").Str == "best_effort"
-	if _, answered := errors.AsType[*chat.Error](err); answered {
-		err = nil
-	}
-	return info.Get("hicache_storage_backend").Str != "" && deferred, err
 }
 
 // methodsFor lists those that could work on an API, from the least costly.

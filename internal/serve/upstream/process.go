@@ -31,9 +31,11 @@ const tinyBucket = 5
 
 const startedName, queriesName, lengthsName = "process_start_time_seconds", "vllm:prefix_cache_queries_total", "vllm:request_prompt_tokens_bucket"
 
+var processMetrics = newMetricSet(slices.Concat(spelled(queriesName, lengthsName), []string{startedName}, cacheNames, promptNames, generatedNames))
+
 // Process scrapes the engine's metrics.
 func (e *Engine) Process(ctx context.Context) (Process, error) {
-	page, err := e.get(ctx, "/metrics")
+	page, err := e.metrics(ctx, processMetrics)
 	if err != nil {
 		return Process{}, err
 	}

@@ -256,13 +256,14 @@ type cacheCounters struct {
 }
 
 var (
-	askedNames = spelled("vllm:prefix_cache_queries_total", "sglang:prompt_tokens_total")
-	hitNames   = [][]string{spelled("vllm:prefix_cache_hits_total", "sglang:cached_tokens_total"), spelled("vllm:external_prefix_cache_hits_total")}
+	askedNames     = spelled("vllm:prefix_cache_queries_total", "sglang:prompt_tokens_total")
+	hitNames       = [][]string{spelled("vllm:prefix_cache_hits_total", "sglang:cached_tokens_total"), spelled("vllm:external_prefix_cache_hits_total")}
+	counterMetrics = newMetricSet(slices.Concat(askedNames, hitNames[0], hitNames[1]))
 )
 
 // cacheCounters finds none if the engine's metrics cannot be read.
 func (e *Engine) cacheCounters(ctx context.Context) (counters cacheCounters) {
-	page, _ := e.get(ctx, "/metrics")
+	page, _ := e.metrics(ctx, counterMetrics)
 	asked, _ := combine(page, askedNames, e.lists.model(), "")
 	counters.asked, counters.found = asked.sum, asked.found
 	for _, names := range hitNames {

@@ -61,6 +61,8 @@ func (e *Engine) readSetup(ctx context.Context, model string, mayHaveRestarted b
 	switch {
 	case e.madeBy(vLLM) && (mayHaveRestarted || !known):
 		err = e.renderSamples(ctx, model, found)
+	case e.madeBy(sgLang) && (mayHaveRestarted || !known): // these change no answer, so they are not in the digest
+		err = e.readSGLangSettings(ctx)
 	case e.madeBy(llamaCpp):
 		var page []byte
 		page, err = retryBroken(ctx, func() ([]byte, error) { return e.get(ctx, "/lora-adapters") })

@@ -186,7 +186,7 @@ sglang:realtime_tokens_total{mode="prefill_compute"} 1e+09
 	assert.Equal(t, health.Gauges{
 		Running: 4, Waiting: 2, KVShare: 0.5, HasKV: true, Ranks: 2, MeanKVShare: 0.25, Progress: 4e9, Decoded: 3e9, Lagging: true,
 	}, gauges)
-	assert.Equal(t, []string{"/v1/models", "/model_info", "/get_model_info", "/ready", "/metrics"}, asked())
+	assert.Equal(t, []string{"/v1/models", "/model_info", "/get_model_info", "/server_info", "/get_server_info", "/ready", "/metrics"}, asked())
 }
 
 func TestLlamaCppShowsItsProgressWithoutMetrics(t *testing.T) {
