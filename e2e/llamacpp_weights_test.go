@@ -31,7 +31,7 @@ func TestLlamaCppsWeightsAreToldApartUnderOnePath(t *testing.T) {
 		models, err := engine.Models(t.Context())
 		require.NoError(t, err)
 		require.NoError(t, engine.IsolationProof("tiny").Try(t.Context(), upstream.Shape{}))
-		return models[0].Weights, engine.Fingerprint()
+		return models[0].Weights, engine.Proved().Fingerprint
 	}
 	var file bytes.Buffer
 	require.NoError(t, tinymodel.Write(&file))

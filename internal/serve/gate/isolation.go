@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	core "github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/gatelink"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
@@ -13,7 +14,7 @@ import (
 // proveIsolation finds how the engine's senders can be kept apart, and reports whether that is now known.
 func (in *instance) proveIsolation(ctx context.Context, model string, proof *upstream.IsolationProof) bool {
 	in.mu.Lock()
-	shape := upstream.Shape{ContextTokens: in.profile.ContextTokens, Ranks: max(in.group.ranks, in.profile.Ranks)}
+	shape := upstream.Shape{ContextTokens: in.profile.ContextTokens, Ranks: max(in.group.ranks, in.profile.Ranks), Noted: in.followProof}
 	named := in.group.named && in.group.askedRanks > 1
 	in.mu.Unlock()
 	if named {
@@ -23,16 +24,30 @@ func (in *instance) proveIsolation(ctx context.Context, model string, proof *ups
 	if err == nil {
 		err = proof.Try(ctx, shape)
 	}
+	in.update(func(core.Now) { in.symptoms.isolationErr = err })
+	return err == nil
+}
+
+// awaitsIsolation reports whether a request must go elsewhere until the engine's isolation is proved.
+// A last resort may wait for that here, unless the wait would make it late. The caller holds mu.
+func (in *instance) awaitsIsolation(proposal *wire.Proposal) bool {
+	proved := in.engine.Proved()
+	if proved.Whole || !proposal.LastResort {
+		return !proved.Whole
+	}
+	profile := &in.spec.Profile
+	waitS := core.TickS + upstream.ChatProofRequests*profile.StepMs/1000 + profile.PrefillS(upstream.ChatProofTokens)
+	return proved.Isolations == nil && !proposal.Recovery && waitS+profile.PrefillS(float64(proposal.PromptTokens)) > proposal.FirstLeftS
+}
+
+// followProof renames the revision of an instance that is up. The probe that brings one up does that itself.
+func (in *instance) followProof() {
 	var renamed bool
-	in.update(func(core.Now) {
-		in.symptoms.isolationErr = err
-		renamed = in.state.Up() && in.nameRevision() // or else the probe that brings it up does that
-	})
+	in.update(func(core.Now) { renamed = in.state.Up() && in.nameRevision() })
 	if renamed {
 		in.gate.declare()
 		in.recordWeights()
 	}
-	return err == nil
 }
 
 // answeringRank returns a rank that answers, or nil. Ranks fail apart, and one that has failed must not keep the rest from work.
@@ -62,7 +77,7 @@ func (r *run) parse(commit *gatelink.Commit) (request *chat.Request, rejection *
 
 // usableTokenizer proves nothing if the run's answer could not go on from token ids, which takes a completion.
 func (r *run) usableTokenizer(proved chat.Tokenizer) chat.Tokenizer {
-	if found := r.in.engine.Isolations(); found != nil && !r.marked && found[chat.Completions].Method == upstream.Closed {
+	if found := r.in.engine.Proved(); found.Whole && !r.marked && found.Isolations[chat.Completions].Method == upstream.Closed {
 		return chat.Tokenizer{}
 	}
 	return proved
@@ -70,14 +85,14 @@ func (r *run) usableTokenizer(proved chat.Tokenizer) chat.Tokenizer {
 
 // isolationProblems each finish a sentence about the engine. The caller holds mu.
 func (in *instance) isolationProblems() (problems []string) {
-	found := in.engine.Isolations()
-	if err := in.symptoms.isolationErr; found == nil && err != nil {
+	found := in.engine.Proved()
+	if err := in.symptoms.isolationErr; !found.Whole && err != nil {
 		return []string{"gets no prompts until its gate has tried whether its cache keeps API keys apart, which has failed so far: " + err.Error()}
 	}
 	const doubt = "its cache is not seen to keep two values of cache_salt apart"
 	remedy := in.engine.IsolationRemedy()
 	for _, api := range upstream.APIs {
-		switch isolation, known := found[api]; {
+		switch isolation, known := found.Isolations[api]; {
 		case !known || isolation.Rejection != nil:
 		case isolation.Method == upstream.ByMark:
 			problems = append(problems, fmt.Sprintf("gets each chat prompt with a line added that marks its API key, since %s: %s", doubt, remedy))

@@ -4,6 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/core/admit"
+	"github.com/ebbgate/ebbgate/internal/core/wire"
+	"github.com/ebbgate/ebbgate/internal/serve/upstream"
+	"github.com/ebbgate/ebbgate/profiles"
 )
 
 func TestAProofThatStaysOpenDoesNotBarALastResortForGood(t *testing.T) {
@@ -11,4 +17,17 @@ func TestAProofThatStaysOpenDoesNotBarALastResortForGood(t *testing.T) {
 	assert.False(t, open.takesMoved(101, true))
 	assert.True(t, open.takesMoved(116, true))
 	assert.False(t, open.takesMoved(116, false))
+}
+
+func TestOnlyALastResortThatHasTheTimeWaitsForTheIsolationProof(t *testing.T) {
+	engine, err := upstream.New("http://127.0.0.1:1", "") // it is never called
+	require.NoError(t, err)
+	in := &instance{engine: engine}
+	in.spec.Profile, err = profiles.Load("larkspur-large")
+	require.NoError(t, err)
+	turnedAway := func(proposal admit.Proposal) bool { return in.awaitsIsolation(&wire.Proposal{Proposal: proposal}) }
+	assert.True(t, turnedAway(admit.Proposal{FirstLeftS: 30}))
+	assert.False(t, turnedAway(admit.Proposal{FirstLeftS: 1, LastResort: true}))
+	assert.True(t, turnedAway(admit.Proposal{FirstLeftS: 0.3, LastResort: true}))
+	assert.False(t, turnedAway(admit.Proposal{LastResort: true, Recovery: true}))
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/serve/chat"
-	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
 // These suffixes keep answers from moving between engines whose revisions would otherwise have one name.
@@ -18,8 +16,8 @@ const (
 
 // nameRevision brings the instance's revision up to date, and reports whether that has changed it. The caller holds mu.
 func (in *instance) nameRevision() (changed bool) {
-	if found := in.engine.Isolations(); found != nil {
-		in.marks, in.fingerprint = found[chat.Chat].Method == upstream.ByMark, in.engine.Fingerprint()
+	if found := in.engine.Proved(); found.Isolations != nil {
+		in.marks, in.fingerprint = found.Marks(), found.Fingerprint
 		in.firstFingerprint = cmp.Or(in.firstFingerprint, in.fingerprint)
 	}
 	before := in.spec.Revision

@@ -81,9 +81,7 @@ func New(baseURL, apiKey string) (*Engine, error) {
 		return nil, errors.New("write an engine's URL like http://127.0.0.1:8000")
 	}
 	base := strings.TrimSuffix(strings.TrimRight(baseURL, "/"), "/v1")
-	shared := &server{base: base, apiKey: apiKey, transport: newTransport(parsed)}
-	shared.isolations.proved = make(chan struct{})
-	return &Engine{server: shared}, nil
+	return &Engine{server: &server{base: base, apiKey: apiKey, transport: newTransport(parsed)}}, nil
 }
 
 // Close drops the idle connections.

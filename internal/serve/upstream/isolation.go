@@ -57,34 +57,37 @@ type Isolation struct {
 // Isolations has the Isolation of each API.
 type Isolations map[chat.Endpoint]Isolation
 
-// isolations holds what the last proof found.
+// Proved is what an IsolationProof has found so far. It is never changed.
+type Proved struct {
+	// Isolations has chat's first, and the other APIs' once Whole is set. It is nil while no proof stands.
+	Isolations  Isolations
+	Whole       bool
+	Fingerprint fleet.Fingerprint
+}
+
+// Marks reports whether chat prompts need a mark.
+func (p Proved) Marks() bool { return p.Isolations[chat.Chat].Method == ByMark }
+
+// isolations holds what the last proof has found.
 type isolations struct {
-	mu sync.Mutex
-	// found is nil while no proof stands, and proved is closed when one does.
-	found       Isolations
-	proved      chan struct{}
-	fingerprint fleet.Fingerprint
-	// proof is the only one whose result counts.
+	mu     sync.Mutex
+	proved Proved
+	// changed is closed when proved changes, and is nil while nobody waits for that.
+	changed chan struct{}
+	// proof is the only one whose results count.
 	proof *IsolationProof
 }
 
-// Isolations returns nil until an IsolationProof has ended. The caller must not change the result.
-func (e *Engine) Isolations() Isolations {
+// Proved returns the zero value until an IsolationProof has a result.
+func (e *Engine) Proved() Proved {
 	e.isolations.mu.Lock()
 	defer e.isolations.mu.Unlock()
-	return e.isolations.found
-}
-
-// Fingerprint is that of the last IsolationProof to have ended.
-func (e *Engine) Fingerprint() fleet.Fingerprint {
-	e.isolations.mu.Lock()
-	defer e.isolations.mu.Unlock()
-	return e.isolations.fingerprint
+	return e.isolations.proved
 }
 
 // ProofsAreVoid reports whether the engine has changed since its IsolationProof, so that everything must be proved again.
 func (e *Engine) ProofsAreVoid(ctx context.Context, model string) bool {
-	return e.Restarted() || e.Isolations()[chat.Chat].tookNoPrompt && e.Canary(ctx, Canary{Model: model}) == nil
+	return e.Restarted() || e.Proved().Isolations[chat.Chat].tookNoPrompt && e.Canary(ctx, Canary{Model: model}) == nil
 }
 
 // IsolationRemedy says what an operator can do so that the engine needs neither marks nor a closed API.
@@ -98,53 +101,64 @@ func (e *Engine) IsolationRemedy() string {
 	return "upgrade it and its KV connector, or turn off that cache"
 }
 
-// reset makes clients' calls wait for the result of a new proof.
+// reset makes clients' calls wait for the results of a new proof.
 func (s *isolations) reset(proof *IsolationProof) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.found != nil {
-		s.found, s.proved = nil, make(chan struct{})
-	}
-	s.proof = proof
+	s.proved, s.proof = Proved{}, proof
 }
 
-func (s *isolations) publish(proof *IsolationProof, fingerprint fleet.Fingerprint) {
+// publish lets waiting calls go on once noted has returned, so that a call which fails for the news is not accepted in the same way again.
+func (s *isolations) publish(proof *IsolationProof, proved Proved, noted func()) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.proof == proof && s.found == nil {
-		s.found, s.fingerprint = proof.found, fingerprint
-		close(s.proved)
+	if s.proof != proof {
+		s.mu.Unlock()
+		return
+	}
+	changed := s.changed
+	s.proved, s.changed = proved, nil
+	s.mu.Unlock()
+	if noted != nil {
+		noted()
+	}
+	if changed != nil {
+		close(changed)
 	}
 }
 
-func (s *isolations) await(ctx context.Context) (Isolations, error) {
+func (s *isolations) await(ctx context.Context, api chat.Endpoint) (Proved, error) {
 	for {
 		s.mu.Lock()
-		found, proved := s.found, s.proved
+		proved := s.proved
+		_, known := proved.Isolations[api]
+		if !known && s.changed == nil {
+			s.changed = make(chan struct{})
+		}
+		changed := s.changed
 		s.mu.Unlock()
-		if found != nil {
-			return found, nil
+		if known {
+			return proved, nil
 		}
 		select {
-		case <-proved:
+		case <-changed:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %w", ErrUnconfirmed, context.Cause(ctx))
+			return proved, fmt.Errorf("%w: %w", ErrUnconfirmed, context.Cause(ctx))
 		}
 	}
 }
 
 // isolationFor returns the Isolation that a client's call must have, or an error if the call must not be sent.
 func (e *Engine) isolationFor(ctx context.Context, call *Call, api chat.Endpoint) (Isolation, error) {
-	found, err := e.isolations.await(ctx)
+	proved, err := e.isolations.await(ctx, api)
 	if err != nil {
 		return Isolation{}, err
 	}
-	isolation, marks := found[api], found[chat.Chat].Method == ByMark
+	isolation := proved.Isolations[api]
 	switch {
-	case e.wanted != nil && !e.wanted.Fingerprint.Matches(e.Fingerprint()):
+	case e.wanted != nil && !e.wanted.Fingerprint.Matches(proved.Fingerprint):
 		return isolation, fmt.Errorf("%w: its weights are not those that the request was accepted for", ErrUnconfirmed)
-	case call.Marked && marks: // A chat answer may go on as a completion of its marked prompt.
-		return found[chat.Chat], nil
+	case call.Marked && proved.Marks(): // A chat answer may go on as a completion of its marked prompt.
+		return proved.Isolations[chat.Chat], nil
 	case isolation.Method == ByMark:
 		return isolation, fmt.Errorf("%w: its prompts now need a mark", ErrUnconfirmed)
 	case isolation.Rejection != nil:

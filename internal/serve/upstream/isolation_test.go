@@ -138,7 +138,7 @@ func (e *cachingEngine) prove(t *testing.T) *upstream.Engine {
 // sendAs sends a client's request as a gate would.
 func sendAs(ctx context.Context, engine *upstream.Engine, sender string, api chat.Endpoint, members string) ([]byte, error) {
 	call := upstream.Call{Endpoint: api, ForClient: true, Body: fmt.Appendf(nil, `{"model":"m",%s,"cache_salt":%q}`, members, sender)}
-	if call.Marked = api == chat.Chat && engine.Isolations()[api].Method == upstream.ByMark; call.Marked {
+	if call.Marked = api == chat.Chat && engine.Proved().Marks(); call.Marked {
 		call.Body = upstream.WithMark(call.Body, chat.Namespace(sender))
 	}
 	return engine.Reply(ctx, call)
@@ -194,7 +194,7 @@ func TestNoSenderHitsAnothersCachedPrompt(t *testing.T) {
 			t.Parallel()
 			engine := c.engine.prove(t)
 			for at, api := range upstream.APIs {
-				require.Equal(t, c.want[at], engine.Isolations()[api].Method, api.Path())
+				require.Equal(t, c.want[at], engine.Proved().Isolations[api].Method, api.Path())
 				hits := func(sender string) (tokens int, err error) {
 					before := c.engine.hitTokens()
 					_, err = sendAs(t.Context(), engine, sender+api.Path(), api, secretRequests[api])
@@ -243,6 +243,21 @@ func TestNoClientsPromptIsSentBeforeTheProofOrWithoutItsMark(t *testing.T) {
 
 	_, err = leaking.prove(t).Start(t.Context(), upstream.Call{ForClient: true, Body: []byte(`{"messages":[]}`)})
 	assert.ErrorIs(t, err, upstream.ErrUnconfirmed)
+}
+
+func TestAChatWaitsOnlyForItsOwnAPIsTrial(t *testing.T) {
+	sound := &cachingEngine{maker: "vllm", key: bySalt, counts: true, ranks: stores(1)}
+	engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == chat.Embeddings.Path() {
+			w.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		sound.ServeHTTP(w, r)
+	})
+	require.Error(t, engine.IsolationProof("m").Try(t.Context(), upstream.Shape{ContextTokens: 1 << 15}))
+	_, err := sendAs(t.Context(), engine, "acme", chat.Chat, secretRequests[chat.Chat])
+	assert.NoError(t, err)
+	assert.False(t, engine.Proved().Whole)
 }
 
 func TestASoundEnginesProofIsShort(t *testing.T) {

@@ -9,6 +9,12 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
+// usualWords fill several chunks of an offload tier, which LMCache and SGLang set at 256 tokens.
+const usualWords = 1000
+
+// A sound engine gets about so many requests, and reads so many tokens, before it can be sent a client's chat.
+const ChatProofRequests, ChatProofTokens = float64(len(fingerprintPrompts) + 5), 4 * usualWords
+
 // IsolationProof finds, for each of an engine's APIs, the first Method that is seen to keep two senders apart.
 // It also takes the fingerprint of the weights, since no client's call may be sent before that is known either.
 // It is not safe for concurrent use.
@@ -35,6 +41,8 @@ type Shape struct {
 	// Ranks counts its data-parallel ranks, each of which has a cache of its own. SoundRank is set if a call can choose one that works.
 	Ranks     int
 	SoundRank *int
+	// Noted, if set, is called whenever Engine.Proved has news.
+	Noted func()
 }
 
 // IsolationProof returns a proof that has asked nothing yet. From now on, clients' calls wait for its result.
@@ -45,7 +53,7 @@ func (e *Engine) IsolationProof(model string) *IsolationProof {
 	return proof
 }
 
-// Try goes on with the proof. It returns nil once the engine has its Isolations. After an error, a later try may tell more.
+// Try goes on with the proof. It returns nil once what the engine has Proved is whole. After an error, a later try may tell more.
 func (p *IsolationProof) Try(ctx context.Context, shape Shape) error {
 	fingerprint, err := p.readFingerprint(ctx, shape.SoundRank)
 	switch {
@@ -53,15 +61,15 @@ func (p *IsolationProof) Try(ctx context.Context, shape Shape) error {
 	case p.engine.madeBy(llamaCpp): // it has no salts to try
 		p.found, err = p.engine.llamaIsolations(ctx)
 	default:
-		err = p.trySalts(ctx, shape)
+		err = p.trySalts(ctx, shape, fingerprint)
 	}
 	if err == nil {
-		p.engine.isolations.publish(p, fingerprint)
+		p.engine.isolations.publish(p, Proved{Isolations: p.found, Whole: true, Fingerprint: fingerprint}, shape.Noted)
 	}
 	return err
 }
 
-func (p *IsolationProof) trySalts(ctx context.Context, shape Shape) error {
+func (p *IsolationProof) trySalts(ctx context.Context, shape Shape, fingerprint fleet.Fingerprint) error {
 	settings, err := p.readSettings(ctx, shape)
 	if err != nil {
 		return err
@@ -74,7 +82,9 @@ func (p *IsolationProof) trySalts(ctx context.Context, shape Shape) error {
 		if err != nil {
 			return err
 		}
-		p.found[api] = isolation
+		if p.found[api] = isolation; api == chat.Chat && isolation.Rejection == nil { // a request may be waiting, as in a cut
+			p.engine.isolations.publish(p, Proved{Isolations: Isolations{api: isolation}, Fingerprint: fingerprint}, shape.Noted)
+		}
 	}
 	return p.checkRejections(ctx, shape)
 }
@@ -103,8 +113,7 @@ func (p *IsolationProof) checkRejections(ctx context.Context, shape Shape) error
 }
 
 func (p *IsolationProof) readSettings(ctx context.Context, shape Shape) (settings trialSettings, err error) {
-	// A trial's prompt must fill several chunks of an offload tier, which LMCache and SGLang set at 256 tokens.
-	const usualWords, mostTokensPerWord = 1000, 5
+	const mostTokensPerWord = 5
 	process, _ := p.engine.Process(ctx) // an engine with no metrics still shows its hits in its counts or its time
 	contextTokens := min(shape.ContextTokens, cmp.Or(int(p.engine.contextTokens.Load()), shape.ContextTokens))
 	settings.words = max(min(max(usualWords, 3*process.BlockTokens), contextTokens/mostTokensPerWord), 1)

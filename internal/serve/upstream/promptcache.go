@@ -105,7 +105,7 @@ func (e *Engine) InheritCache(owner CacheOwner) {
 
 // CacheOwnerUnknown reports whether the cache is off only for what the engine was sent before this gate began.
 func (e *Engine) CacheOwnerUnknown() bool {
-	oneSender := e.Isolations()[chat.Chat].Method == OneSender
+	oneSender := e.Proved().Isolations[chat.Chat].Method == OneSender
 	e.cache.mu.Lock()
 	defer e.cache.mu.Unlock()
 	return oneSender && e.cache.foundUsed && !e.cache.private && !e.cache.shared
@@ -113,7 +113,7 @@ func (e *Engine) CacheOwnerUnknown() bool {
 
 // CacheOff reports whether clients' requests are kept from the engine's cached prompts.
 func (e *Engine) CacheOff() bool {
-	if !e.madeBy(llamaCpp) || e.Isolations()[chat.Chat].Method == ByMark {
+	if !e.madeBy(llamaCpp) || e.Proved().Marks() {
 		return false
 	}
 	e.cache.mu.Lock()
