@@ -13,7 +13,7 @@ const (
 	CauseStalled Cause = "stalled"
 	// CauseOutgrown is an answer that grew past its reservation, at a gate with no more memory for it.
 	CauseOutgrown Cause = "gate_full"
-	// CauseGateStopped is an answer that outlasted the drain of its gate. Routers are told CauseAbandoned.
+	// CauseGateStopped is an answer that outlasted the drain of its gate.
 	CauseGateStopped Cause = "gate_stopped"
 	// CauseOverloaded is a working engine's own refusal, before it started anything.
 	CauseOverloaded Cause = "engine_overloaded"

@@ -168,9 +168,6 @@ func (r *run) close(failure *gatelink.Failure) {
 	if failure != nil {
 		cause = failure.Cause
 	}
-	if cause == fleet.CauseGateStopped { // earlier routers of this protocol panic on it, and go on from this one in the same way
-		failure.Cause = fleet.CauseAbandoned
-	}
 	g := r.in.gate
 	if r.answer != nil || r.context != nil {
 		g.metrics.ended(cause, r.tokens)

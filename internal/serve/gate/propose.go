@@ -77,7 +77,7 @@ func (g *Gate) serveAttach(stream *gatelink.Stream, attach *wire.Attach) {
 	from, err := chat.ParseProgress(attach.Mark, "")
 	switch {
 	case r == nil || err != nil:
-	case attach.Digest != 0 && attach.Digest != r.digest: // a router of 0.5.0 sends none, and has compared them itself
+	case attach.Digest != r.digest:
 		reply.Fate = wire.OtherBody
 	default:
 		joined, reply.Fate = r.attach(stream, attach, from)

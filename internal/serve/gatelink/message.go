@@ -39,7 +39,7 @@ var messages = []reflect.Type{
 	reflect.TypeFor[*Collect](), reflect.TypeFor[*KeptAnswer](), reflect.TypeFor[*Kept](), reflect.TypeFor[*Watch](),
 	reflect.TypeFor[*Forward](), reflect.TypeFor[*wire.Verdict](), reflect.TypeFor[*PeerPing](), reflect.TypeFor[*deltaEvents](),
 	reflect.TypeFor[*Copy](), reflect.TypeFor[*Prefill](), reflect.TypeFor[*Prefilled](), reflect.TypeFor[*Fetched](), reflect.TypeFor[*Release](),
-	reflect.TypeFor[*Fence](),
+	reflect.TypeFor[*unused](),
 }
 
 // unused holds the place of a kind that only earlier releases send.

@@ -28,7 +28,7 @@ type Prefill struct {
 	Trace  map[string]string `cbor:",omitempty"`
 	Body   []byte
 	Work   run.Work `cbor:",omitzero"`
-	// Decoder is the sender. A gate of 0.6.0 leaves it out.
+	// Decoder is the sender.
 	Decoder wire.Decoder `cbor:",omitzero"`
 	// Fence is set by a router of 0.7.0 if that decoder serves nobody, and fetches the context only to wait out a stall.
 	Fence bool `cbor:",omitempty"`
@@ -61,10 +61,6 @@ type Release struct {
 	// Decoder is the one that the context was made for.
 	Decoder wire.Decoder `cbor:",omitzero"`
 }
-
-// Fence comes from a gate of 0.7.0 that wants a context from every worker, to wait out a fetch that it has no record of.
-// No roster is sure to have every worker, so a router closes the stream.
-type Fence struct{}
 
 var kindPrefill, kindPrefilled, kindFetched = kindOf(new(Prefill)), kindOf(new(Prefilled)), kindOf(new(Fetched))
 

@@ -75,7 +75,7 @@ func TestAnAnswerThatOutlastsItsGatesDrainIsKept(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		release()
 		first.requireWhole(t, answerTokens)
-		assert.Zero(t, total(s.routers[0].metrics, "ebbgate_router_recoveries_total", "gate_stopped"), "earlier routers panic on that cause")
+		assert.Positive(t, total(s.routers[0].metrics, "ebbgate_router_recoveries_total", "gate_stopped"))
 		<-serving.stopped
 		heal()
 		serving.start()

@@ -40,7 +40,7 @@ type Model struct {
 	// ContextTokens is the longest context, or 0 if the engine does not say.
 	ContextTokens int
 	// Weights has short digests of what the engine says about its base model's weights and setup, or is empty if it says nothing.
-	// The first is of the facts that release 0.6.0 knew, so that its answers can go on here.
+	// Running answers and operators' canaries name them, so a release must not change what they are made of.
 	Weights string
 	// Path is where an adapter was loaded from, if the engine says.
 	Path string

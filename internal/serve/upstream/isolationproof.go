@@ -13,7 +13,10 @@ import (
 const usualWords = 1000
 
 // A sound engine gets about so many requests, and reads so many tokens, before it can be sent a client's chat.
-const ChatProofRequests, ChatProofTokens = float64(len(fingerprintPrompts) + 5), 4 * usualWords
+const (
+	ChatProofRequests = float64(len(fingerprintPrompts) + 5)
+	ChatProofTokens   = 4 * usualWords
+)
 
 // IsolationProof finds, for each of an engine's APIs, the first Method that is seen to keep two senders apart.
 // It also takes the fingerprint of the weights, since no client's call may be sent before that is known either.

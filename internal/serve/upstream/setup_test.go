@@ -45,6 +45,6 @@ func TestARevisionTellsApartWhatTheEngineShows(t *testing.T) {
 	} {
 		one, other := weightsOf(t, test.maker, test.path, test.one), weightsOf(t, test.maker, test.path, test.other)
 		assert.Equal(t, test.same, fleet.Continues(one, other), name)
-		assert.True(t, fleet.Continues(weightsOf(t, "unknown", "", ""), one), "an answer from a gate of 0.6.0 goes on")
+		assert.True(t, fleet.Continues(weightsOf(t, "unknown", "", ""), one), "a list, which lacks the setup, still confirms the engine")
 	}
 }
