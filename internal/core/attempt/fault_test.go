@@ -130,20 +130,20 @@ func (w *world) stop(g *gate) {
 }
 
 func (r *router) carry(from *gate, run *run, passed func()) {
-	heirs, taken := r.Backups(r.world.key, from.name), false
-	if len(heirs) == 0 {
+	backups, taken := r.Backups(r.world.key, from.name), false
+	if len(backups) == 0 {
 		return
 	}
-	r.ask(heirs[0], reach.LongestWaitS, func(heir *gate) {
-		if taken = !heir.stopping; taken {
-			heir.kept[run.id] = run
+	r.ask(backups[0], reach.LongestWaitS, func(backup *gate) {
+		if taken = !backup.stopping; taken {
+			backup.kept[run.id] = run
 			run.copies++
 		}
 	}, func(ok bool, _ reach.Symptom) {
 		if !ok || !taken {
 			return
 		}
-		op := keytable.Op{Verb: keytable.Relocate, Key: keytable.Key(r.world.key), Run: run.id, Place: wire.PlaceOf(heirs[0]), Copies: run.copies}
+		op := keytable.Op{Verb: keytable.Relocate, Key: keytable.Key(r.world.key), Run: run.id, Place: wire.PlaceOf(backups[0]), Copies: run.copies}
 		r.askTable(op, reach.LongestWaitS, func(result keytable.Result) {
 			if result.Outcome != keytable.Unknown {
 				passed()

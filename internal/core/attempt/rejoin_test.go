@@ -17,7 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/knownbug"
 )
 
-// resetLink refuses a stranded answer's connections for a time, while the plan gives every gate one role.
+// resetLink refuses the connections of an answer that cannot be continued, for a time, while the plan gives every gate one role.
 func resetLink(cause fleet.Cause, try wire.Try, role plan.Role, forS float64) *request {
 	s := newSite(3, 1)
 	r := s.begin(attempt.Spec{Key: wire.Key{2}.WithPrivate(true), Try: try})

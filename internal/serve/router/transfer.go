@@ -75,7 +75,7 @@ func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
 			continue
 		}
 		stream.Close()
-		if !kept.Key.Shared() { // its record is at a peer, whose Join asks the heirs
+		if !kept.Key.Shared() { // its record is at a peer, whose Join asks the backup gates
 			return true
 		}
 		relocate := keytable.Op{
@@ -88,7 +88,7 @@ func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
 }
 
 // relocate tells the table where an answer has gone, and keeps trying for the leftS that the answer lasts. It returns sooner
-// if the table is out of service, so that the gate need not stay for it. Until the table is told, repeats find the answer among its key's heirs.
+// if the table is out of service, so that the gate need not stay for it. Until the table is told, repeats find the answer among its key's backup gates.
 func (rt *Router) relocate(op keytable.Op, leftS float64) {
 	waitS, untilS := reach.LongestWaitS*max(rt.Clock.Scale(), 1), rt.Clock.NowS()+leftS
 	told := func(withinS float64) bool {
