@@ -11,6 +11,9 @@ All figures are from simulated accelerators. Each move was traced by printing th
 Our first fix for the wake credited any first token that came 50 ms late. That hid dense prompts and cache misses from the measure of speed, and moved 24 of the golden runs.
 A wake is now credited only if 0.1 s is left after the prompt's whole length and its steps. A truly slow engine's first request can leave one tick later than before.
 
+A wake also used three quarters of the delay that is allowed before a cached prompt is taken to have missed. That clock now starts once the engine must be awake, so a true miss just after an idle spell is noticed 0.2 s later.
+On eight instances with `idle_clock: low` and one request a second, in conversations, 16 of 40 seeds had a needless move at first. One did after the fixes in the table, and none after this.
+
 A prompt that is far denser than its estimate can still be blamed on a cached one behind it (B4 in the known issues).
 
 ## A request that its engine defers

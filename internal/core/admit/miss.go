@@ -85,7 +85,7 @@ func (a *Account) owedThrough(last *Ticket) float64 {
 // that the reading itself has taken, which no stream shows on an empty engine or beside tool calls.
 func (p pace) readingS(nowS, fromS, decodedS float64) float64 {
 	a := p.account
-	workS := (nowS - fromS - p.stepS - missNoiseS) / p.slowdown
+	workS := (nowS - max(fromS, a.observer.awakeByS) - p.stepS - missNoiseS) / p.slowdown
 	return min(workS-(a.unforeseen.decodedS-decodedS), workS*a.fullStepS()/(a.fullStepS()+a.observer.stepS))
 }
 

@@ -50,6 +50,18 @@ func TestAPromptThatIsSlowToReachItsEngineHasNotMissed(t *testing.T) {
 	assert.Zero(t, r.stepsUntilMissed(prompt, decodingStepS))
 }
 
+func TestAPromptThatWakesItsEngineHasNotMissed(t *testing.T) {
+	r, first := sureHit(t, 0)
+	r.Abandon(r.nowS, first)
+	r.nowS += 5
+	prompt := r.commit(t, turn(1, 62_000))
+	profile := profiles.Larkspur(fleet.Large)
+	const wakeS, unreadS = 0.15, 0.19
+	r.nowS += wakeS + profile.PrefillSpanS(61_000, 62_000) + decodingStepS + unreadS
+	assert.False(t, r.Missed(r.nowS, prompt))
+	assert.True(t, prompt.ReliesOnHit())
+}
+
 func TestAPromptThatMissesAloneStaysAndIsOwedWhole(t *testing.T) {
 	r, prompt := sureHit(t, 0)
 	assert.Zero(t, r.stepsUntilMissed(prompt, readingStepS))

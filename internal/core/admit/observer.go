@@ -37,8 +37,9 @@ type observer struct {
 
 	atS, busyAtS      float64
 	running, decoding int
-	// The engine last got work after an idle spell at wokenS, and was awake by awakeS. Until a token shows when, that is the latest it could be.
-	wokenS, awakeS float64
+	// The engine last got work after an idle spell at wokenS, which is 0 once that work has had a token. It was surely awake by awakeByS.
+	// awakeS is the same until that token, and then the earliest that the token's delay bears out.
+	wokenS, awakeByS, awakeS float64
 	// owedS is the time for which unread prompts hold up the engine. In a group, coveredS more of their work should pass in that time.
 	owedS, coveredS float64
 	// backlogS is the prompt work that the profile says is left, and prefillShare the recent share of time spent on it.
@@ -105,7 +106,7 @@ func (o *observer) owe(t *Ticket, sign float64) {
 func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
 	if o.running == 0 && nowS > o.busyAtS+asleepS {
-		o.wokenS, o.awakeS = nowS, nowS+mostWakeS
+		o.wokenS, o.awakeByS, o.awakeS = nowS, nowS+mostWakeS, nowS+mostWakeS
 	}
 	o.addRunning(int(t.sequences))
 	o.owe(t, 1)
