@@ -89,7 +89,7 @@ func (s *Scorer) judgeCeiling(r *Report, c *Ceiling) {
 	}
 	c.Held, c.MeanKW = true, power.meanKW(c.FromS+deadlineS, c.ToS)
 	reportedToS := math.Inf(-1) // so that one excursion is one finding, not a hundred
-	for fromS, meanKW := range power.movingMeans(c.FromS+deadlineS, c.ToS, ceilingWindowS) {
+	for fromS, meanKW := range power.movingMeans(c.FromS+deadlineS, c.ToS) {
 		c.HighestKW = max(c.HighestKW, meanKW)
 		if meanKW <= (1+ceilingOver)*c.LimitKW || fromS < reportedToS {
 			continue

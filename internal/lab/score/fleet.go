@@ -113,7 +113,7 @@ func (s *Scorer) outline(sites []*Scorer, everyOrder *orders) SiteOutline {
 	for _, runs := range s.report.Guests {
 		o.Guests += runs
 	}
-	for _, meanKW := range s.power.movingMeans(deadlineS, s.run.DurationS, ceilingWindowS) {
+	for _, meanKW := range s.power.movingMeans(deadlineS, s.run.DurationS) {
 		o.HighestKW = max(o.HighestKW, meanKW)
 	}
 	served := &cacheTally{run: &s.run, orders: everyOrder}

@@ -18,7 +18,7 @@ func (s *Scorer) judgeRamp(r *Report) {
 	reported := func(status record.Status) bool { return status.Ramp.ShortfallKW > 0 }
 	// footKW is the least that any earlier mean allows, at footS.
 	footKW, footS, missed := math.Inf(1), 0.0, false
-	for fromS, meanKW := range s.power.movingMeans(settledS(&s.run), s.run.DurationS, ceilingWindowS) {
+	for fromS, meanKW := range s.power.movingMeans(settledS(&s.run), s.run.DurationS) {
 		footKW, footS = min(footKW+upKWPerS*(fromS-footS), meanKW), fromS
 		overKW := meanKW - footKW
 		if overKW <= ceilingOver*meanKW+noiseKW(&s.run) {

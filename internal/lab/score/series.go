@@ -59,8 +59,9 @@ func (s series) secondMeans(fromS, toS float64) []float64 {
 	return means
 }
 
-// movingMeans yields the start and the mean true power of each window of windowS that starts at a sample and lies within the span.
-func (s series) movingMeans(fromS, toS, windowS float64) iter.Seq2[float64, float64] {
+// movingMeans yields the start and the mean true power of each 10 s window that starts at a sample and lies within the span.
+func (s series) movingMeans(fromS, toS float64) iter.Seq2[float64, float64] {
+	const windowS = ceilingWindowS
 	return func(yield func(startS, meanKW float64) bool) {
 		span := s.between(fromS, toS)
 		sumKW, end := 0.0, 0

@@ -75,7 +75,7 @@ func (s *Step) judge(power series, whose string, misses *[]Finding) {
 			highestKW = max(highestKW, p.TrueKW)
 		}
 	} else {
-		for _, meanKW := range power.movingMeans(s.DueS, s.ToS, ceilingWindowS) {
+		for _, meanKW := range power.movingMeans(s.DueS, s.ToS) {
 			highestKW = max(highestKW, meanKW)
 		}
 	}
