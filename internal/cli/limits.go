@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/control/api"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
@@ -32,4 +33,16 @@ func printLimits(w io.Writer, s api.Status) {
 
 func describeLimitInForce(limit planner.Limit) string {
 	return fmt.Sprintf("%s against a ceiling of %s", formatPower(limit.PowerKW), formatPower(limit.LimitKW))
+}
+
+// printDepths leaves out the first, which is the firm offer.
+func printDepths(w io.Writer, depths []planner.Depth) {
+	if len(depths) < 2 {
+		return
+	}
+	var parts []string
+	for _, depth := range depths[1:] {
+		parts = append(parts, fmt.Sprintf("%s from %.0f min", formatPower(depth.KW), depth.AfterS/60))
+	}
+	printFact(w, "Deeper", "%s after a call now", strings.Join(parts, ", "))
 }

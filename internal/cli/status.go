@@ -83,6 +83,7 @@ func printStatus(w io.Writer, s api.Status) {
 	printLimits(w, s)
 	printFact(w, "Available", "%s firm, if called now; %s with %d minutes' notice",
 		formatPower(s.AvailableKW), formatPower(s.AvailableWithNoticeKW), plan.NoticeS/60)
+	printDepths(w, s.AvailableByTime)
 	printPeers(w, s.Peering)
 	if least := s.LeastOffer; least != nil {
 		printFact(w, "Least offer", "%s, at %s, in the last %s", formatPower(least.KW), formatInstant(least.At),

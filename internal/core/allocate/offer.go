@@ -24,6 +24,9 @@ func (a *Allocator) Alone() *forecast.Curve {
 	return a.DeepestWithout(func(t Traits) bool { return t.NeedsPeers })
 }
 
+// DeepestInTime is Deepest with the levers too that act only after a cut's deadline.
+func (a *Allocator) DeepestInTime() *forecast.Curve { return a.ladder.deepest(cuts).Curve }
+
 // FirmKW is the largest cut from a baseline that would be firm, if it had to be in place by a deadline.
 func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
 	if !a.f.Learned {

@@ -105,6 +105,15 @@ func (c *Curve) WholeKW(baselineKW, aheadS float64) float64 {
 	return c.confirmed(baselineKW - c.withSpare().At(aheadS).Above(MomentDeviations))
 }
 
+// HeldKW is the largest cut from a baseline that would surely be all there at a time ahead, and at every later time.
+func (c *Curve) HeldKW(baselineKW, fromS float64) float64 {
+	kw := c.WholeKW(baselineKW, fromS)
+	for h := HorizonAt(fromS); h < Settled; h++ {
+		kw = min(kw, c.WholeKW(baselineKW, HorizonsS[h]))
+	}
+	return kw
+}
+
 func (c *Curve) withSpare() *Curve {
 	spared := *c
 	for h := range c.Power {

@@ -21,6 +21,8 @@ const (
 	HeldFromS = 30.0
 	// HeldForS is the shortest hold that the offer covers.
 	HeldForS = 90.0
+	// LongestS is as far ahead as a cut is forecast.
+	LongestS = 900.0
 	// actS is the time from a plan to its first effect on power, and drainLagS how far a drain then trails the moment of the command.
 	actS, drainLagS = 0.4, 0.6
 	// Steering looks far enough ahead for a plan to act, and for soonShare of running answers to end.
@@ -35,7 +37,7 @@ const (
 type Horizon int
 
 // HorizonsS are those times, from the first Horizon. By the last, all present work has ended.
-var HorizonsS = [...]float64{0, 2, 4, 6, 8, DeadlineS, 15, 20, HeldFromS, 60, HeldForS, 150, plan.NoticeS, 1e6}
+var HorizonsS = [...]float64{0, 2, 4, 6, 8, DeadlineS, 15, 20, HeldFromS, 60, HeldForS, 150, plan.NoticeS, LongestS, 1e6}
 
 // Two horizons have names.
 const (

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ebbgate/ebbgate/internal/core/command"
@@ -88,7 +89,10 @@ func (a Account) Shown() planner.Status {
 	status := a.Status
 	if !a.callable() {
 		status.AvailableKW, status.AvailableWithNoticeKW, status.AvailableAfterRackLossKW = 0, 0, 0
-		status.AvailableWithoutDowngradeKW = 0
+		status.AvailableWithoutDowngradeKW, status.AvailableByTime = 0, slices.Clone(status.AvailableByTime)
+		for at := range status.AvailableByTime {
+			status.AvailableByTime[at].KW = 0
+		}
 	}
 	return status
 }

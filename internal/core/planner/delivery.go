@@ -318,7 +318,7 @@ func (p *Planner) whyShort(order *plan.Order, dueKW, exposedKW float64) string {
 		return p.idleOver(levelKW(order))
 	case exposedKW > 0 && p.surgeKW() > 0:
 		return fmt.Sprintf("another site has just fallen silent, and its answers may add %.0f kW here for a few seconds", exposedKW)
-	case p.cutAhead(order, forecast.HorizonsS[forecast.Settled-1]).Mean < dueKW:
+	case p.cutAhead(order, plan.NoticeS).Mean < dueKW:
 		return "the traffic needs more power than the command leaves, with work packed as tightly as latency targets allow"
 	case exposedKW > 0:
 		return fmt.Sprintf("machines have just lost touch with the controllers, which may add %.0f kW for a few seconds", exposedKW)

@@ -27,9 +27,14 @@ func (o *offer) follow(nowS, firmKW float64) {
 	o.availableKW, o.madeAtS = min(o.lastingKW, firmKW), nowS
 }
 
-func (p *Planner) renewOffer(nowS float64) {
-	// New kinds are placed and forecast by other kinds' past, and then by their own shortest answers, which costs up to youngLoss of a cut.
+// trustedShare is how much of a forecast cut may be offered. New kinds of request are placed and forecast by other kinds' past,
+// and then by their own shortest answers, which costs up to youngLoss of a cut.
+func (p *Planner) trustedShare() float64 {
 	const youngLoss = 0.25
+	return 1 - youngLoss*max(p.traffic.YoungShare-p.traffic.UsualYoungShare, 0)
+}
+
+func (p *Planner) renewOffer(nowS float64) {
 	o := &p.offer
 	if p.order != nil {
 		o.baselineKW = cmp.Or(p.order.NextBaselineKW, p.order.BaselineKW)
@@ -37,8 +42,7 @@ func (p *Planner) renewOffer(nowS float64) {
 		o.baselineKW, _ = p.BaselineKW(nowS, plan.DefaultBaselineS)
 	}
 	firmKW := p.allocator.FirmKW(o.baselineKW-p.unofferedKW(), forecast.DeadlineS)
-	firmKW *= 1 - youngLoss*max(p.traffic.YoungShare-p.traffic.UsualYoungShare, 0)
-	o.follow(nowS, firmKW)
+	o.follow(nowS, firmKW*p.trustedShare())
 	o.afterRackLossKW = min(p.allocator.AfterRackLossKW(o.baselineKW), o.availableKW)
 }
 

@@ -11,6 +11,8 @@ type Outlook struct {
 	Peering
 	// AvailableWithoutDowngradeKW is the firm cut if no flexible request could go to a later pool.
 	AvailableWithoutDowngradeKW float64 `json:"available_without_downgrade_kw"`
+	// AvailableByTime has the depth on offer at 10 s, and at 1, 5 and 15 minutes.
+	AvailableByTime []Depth `json:"available_by_time"`
 	// RoomShare is how much the present traffic could grow, within the latency targets, every limit and the commitment.
 	RoomShare float64 `json:"room_share"`
 	// BetweenCuts is the site's setting, and SavedKW how much less it draws than with the most readiness.
@@ -37,6 +39,7 @@ func (p *Planner) renewOutlook() {
 	a := p.allocator
 	p.outlook = Outlook{
 		AvailableWithoutDowngradeKW: p.offerOn(a.DeepestWithout(func(t allocate.Traits) bool { return t.Degrades })),
+		AvailableByTime:             p.depths(),
 		BetweenCuts:                 fleet.Ready, SavedKW: a.Readiness.SavedKW, Paces: []Pace{}, Peering: p.peering(),
 	}
 	p.outlook.NeededInstances = map[fleet.Pool]int{}

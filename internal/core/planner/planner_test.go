@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"encoding/json"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -422,4 +423,18 @@ func TestReadingsFromABlindSpellDoNotTrimTheModelAfterIt(t *testing.T) {
 			require.InDelta(t, s.trueKW(), s.last.Status.PowerKW, 1, "at %.1f s", s.nowS)
 		}
 	}
+}
+
+func TestTheOfferGivesItsDepthByTime(t *testing.T) {
+	s := newSite()
+	depths := s.last.Status.AvailableByTime
+	require.Len(t, depths, 4)
+	assert.Equal(t, planner.Depth{AfterS: 10, KW: s.last.Status.AvailableKW}, depths[0])
+	assert.Equal(t, []float64{60, 300, 900}, []float64{depths[1].AfterS, depths[2].AfterS, depths[3].AfterS})
+	assert.Greater(t, depths[1].KW, 0.0)
+	assert.True(t, slices.IsSortedFunc(depths, func(a, b planner.Depth) int { return cmp.Compare(a.KW, b.KW) }))
+
+	cutKW := s.command(depths[1].KW, 200)
+	s.run(60)
+	assert.GreaterOrEqual(t, cutKW(), depths[1].KW)
 }
