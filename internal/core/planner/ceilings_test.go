@@ -51,3 +51,16 @@ func TestStatusSaysWhenIdlePowerAloneIsOverACeiling(t *testing.T) {
 	require.Len(t, s.last.Status.InForce, 1)
 	assert.Contains(t, s.last.Status.InForce[0].Reason, reason())
 }
+
+func TestWhenTrafficFallsUnderACeilingStatusGivesTheWholeCut(t *testing.T) {
+	s := newSite()
+	s.ceiling(s.trueKW() - 4)
+	s.run(40)
+	s.perTick = 1
+	s.run(90)
+	cutKW := s.order.BaselineKW - s.trueKW()
+	require.Greater(t, cutKW, 20.0)
+	assert.InEpsilon(t, cutKW, s.last.Status.DeliveredKW, 0.1)
+	assert.InEpsilon(t, cutKW, s.last.Status.DeliverableKW, 0.1)
+	assert.LessOrEqual(t, s.last.Status.DeliverableKW, s.last.Status.DeliveredKW)
+}

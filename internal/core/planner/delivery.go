@@ -154,7 +154,7 @@ func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) deliv
 	// A small cut is aimed well past what is asked, because power wanders about the aim. The mean of a second wanders less.
 	wanderKW := secondsNoise * noiseKW
 	aimKW := atMostKW(forecast.Normal{Mean: order.BaselineKW - p.allocator.LastingTargetKW(nowS+toHoldS, order), Variance: wanderKW * wanderKW})
-	d.deliverableKW = min(p.likelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW))
+	d.deliverableKW = min(p.likelyHeldKW(order, sinceS, toHoldS), max(aimKW, order.CutKW, p.fallenKW(order, d.deliveredKW)))
 	heldKW := d.deliverableKW
 	if sinceS >= forecast.HeldFromS {
 		heldKW = min(heldKW, d.deliveredKW)
@@ -220,6 +220,15 @@ func (p *Planner) judge(nowS float64, order *plan.Order, wakingKW float64) deliv
 		d.shortfallKW = max(d.shortfallKW, dueKW(toHoldS)-d.deliverableKW)
 	}
 	return d
+}
+
+// fallenKW is the part of a delivered cut that would stay with no command, because traffic has fallen since the baseline.
+// Nothing steers such a site back up to its aim. A leader that has yet to learn the traffic would take it all to have fallen.
+func (p *Planner) fallenKW(order *plan.Order, deliveredKW float64) float64 {
+	if p.latest.WatchedS < forecast.DeadlineS {
+		return math.Inf(-1)
+	}
+	return min(order.BaselineKW-p.allocator.UncutKW(), deliveredKW) - doubtDeviations*p.allocator.NoiseKW()
 }
 
 // atMostKW is the figure to give for a cut. Where honestShare of it is less than its error, the rest of that counts against it.
