@@ -24,10 +24,10 @@ type Instance struct {
 	Revision string
 	// Adapters are the LoRA adapters that the engine has loaded.
 	Adapters []string `cbor:",omitempty"`
-	// AdapterVersions tells their weights apart, by name, as far as the engine does. A gate of 0.6.0 gives none.
+	// AdapterVersions tells their weights apart, by name, as far as the engine does.
 	AdapterVersions map[string]string `cbor:",omitempty" json:",omitempty"`
 	Profile         model.Profile
-	// Accelerators has an id for each of the profile's. Engines that share an accelerator give the same id. A gate of 0.5.0 gives none.
+	// Accelerators has an id for each of the profile's. Engines that share an accelerator give the same id.
 	Accelerators []uint64 `cbor:",omitempty"`
 }
 

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -11,37 +10,15 @@ import (
 
 // An accelerator counts once in the site's power, however many engines run on it and however many gates serve those.
 
-// acceleratorIDs returns a function that gives those of one of a gate's engines. A gate of 0.5.0 declares none, but may say which
-// gates have the same engines. The result is empty if nothing shows that another engine could have the accelerators.
-func acceleratorIDs(members []plan.Member) func(gate *plan.Gate, index int) []uint64 {
-	declaring := map[uint64]*plan.Gate{}
-	for at := range members {
-		if gate := &members[at].Gate; len(gate.Instances) > 0 && len(gate.Instances[0].Accelerators) > 0 {
-			declaring[gate.Engines] = gate
-		}
-	}
-	return func(gate *plan.Gate, index int) []uint64 {
-		engine := &gate.Instances[index]
-		if len(engine.Accelerators) > 0 || gate.Engines == 0 {
-			return engine.Accelerators
-		}
-		if same := declaring[gate.Engines]; same != nil && index < len(same.Instances) {
-			return same.Instances[index].Accelerators
-		}
-		return plan.NumberedAccelerators(fmt.Sprint(gate.Engines, "/", index), engine.Profile.Accelerators)
-	}
-}
-
 // findShared lists, for each accelerator that several instances have, those instances.
 func (e *estimator) findShared() {
 	first, groupAt := map[uint64]*instance{}, map[uint64]int{}
-	idsOf := acceleratorIDs(e.roster.Members)
 	e.shared = nil
 	e.identified = !slices.ContainsFunc(e.roster.Members, func(m plan.Member) bool { return !m.Identified })
 	for at, m := range e.machines {
 		for index, i := range m.instances {
 			i.uncounted, i.sharing = 0, false
-			for _, id := range idsOf(&e.roster.Members[at].Gate, index) {
+			for _, id := range e.roster.Members[at].Instances[index].Accelerators {
 				if first[id] == nil {
 					first[id] = i
 					continue

@@ -102,20 +102,6 @@ func TestPodsThatAreReplacedThroughACutLeaveNothingBehind(t *testing.T) {
 	assert.InDelta(t, cutKW()-pods*s.profile.IdleW/1000, s.last.Status.OwnCutKW, 1)
 }
 
-func TestAGateOfAnEarlierReleaseAndItsSuccessorCountOnce(t *testing.T) {
-	s := newSite()
-	s.Planner, s.meter = newPlanner(s.roster), noMeter
-	old := plan.Gate{Name: "old", Engines: 1, Instances: []plan.Instance{{Pool: "spare", Profile: s.profile}}}
-	next := plan.Gate{Name: "new", Engines: 1, Instances: []plan.Instance{{Pool: "spare", Profile: s.profile, Accelerators: []uint64{1, 2, 3, 4}}}}
-	s.SetRoster(s.roster.Join(old, next))
-	s.beforeStep = func() {
-		s.Gate(s.nowS, report.Gate{Name: "old", Instances: []report.Instance{{Up: true}}})
-		s.Gate(s.nowS, report.Gate{Name: "new", Instances: []report.Instance{{Up: true}}})
-	}
-	s.run(30)
-	assert.InDelta(t, s.trueKW()+s.profile.IdleW/1000, s.last.Status.PowerKW, 0.2)
-}
-
 func TestAGateInADroppedOnesSlotIsNotTakenForItsReturn(t *testing.T) {
 	s := newSite()
 	s.Planner, s.meter = newPlanner(s.roster), noMeter

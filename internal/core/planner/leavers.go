@@ -57,7 +57,7 @@ func (e *estimator) followMachines(next *plan.Roster, joinedS func(name string) 
 
 // machinesOn lists a roster's machines on a feed. An accelerator that several of them have is in the size of the first.
 func machinesOn(roster *plan.Roster, feed *fleet.Feed, joinedS func(name string) float64) (machines []metering.Machine) {
-	idsOf, seen := acceleratorIDs(roster.Members), map[uint64]bool{}
+	seen := map[uint64]bool{}
 	for at := range roster.Members {
 		gate := &roster.Members[at].Gate
 		if !feed.Has(gate.Labels) {
@@ -67,7 +67,7 @@ func machinesOn(roster *plan.Roster, feed *fleet.Feed, joinedS func(name string)
 		m.JoinedS = joinedS(gate.Name)
 		for index := range gate.Instances {
 			uncounted := 0
-			for _, id := range idsOf(gate, index) {
+			for _, id := range gate.Instances[index].Accelerators {
 				if seen[id] {
 					uncounted++
 				}

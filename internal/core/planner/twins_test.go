@@ -67,15 +67,12 @@ type overlap struct{ *site }
 
 const overlapped, otherKW = 30, 100
 
-// newOverlap has gates that declare their accelerators or, as those of 0.5.0 do, only that they have the same engines.
-func newOverlap(declared bool) *overlap {
+// newOverlap has gates that declare their accelerators.
+func newOverlap() *overlap {
 	o := &overlap{site: newSite()}
 	for m := range overlapped {
-		if member := &o.roster.Members[m]; declared {
-			member.Instances[0].Accelerators = plan.NumberedAccelerators(member.Name, 4)
-		} else {
-			member.Hardware, member.Engines = uint64(m+1), uint64(m+1)
-		}
+		member := &o.roster.Members[m]
+		member.Instances[0].Accelerators = plan.NumberedAccelerators(member.Name, 4)
 	}
 	o.Planner, o.meter = newPlanner(o.roster), noMeter
 	o.run(40)
@@ -111,8 +108,8 @@ func (o *overlap) retireOld() {
 	o.SetRoster(roster)
 }
 
-func checkBaselineOfAnOverlap(t *testing.T, declared bool) {
-	o := newOverlap(declared)
+func checkBaselineOfAnOverlap(t *testing.T) {
+	o := newOverlap()
 	wantKW := o.trueKW()
 	o.startNew()
 	o.run(35)
@@ -120,8 +117,8 @@ func checkBaselineOfAnOverlap(t *testing.T, declared bool) {
 	assert.InEpsilon(t, wantKW, baselineKW, 0.03, "the engines count once")
 }
 
-func checkCeilingOverAnOverlap(t *testing.T, declared, newLeader bool) {
-	o := newOverlap(declared)
+func checkCeilingOverAnOverlap(t *testing.T, newLeader bool) {
+	o := newOverlap()
 	ceiling := func() {
 		o.command(-300, 1000)
 		o.order.Ceiling = true
@@ -145,13 +142,12 @@ func checkCeilingOverAnOverlap(t *testing.T, declared, newLeader bool) {
 }
 
 func TestTwoGatesOfTheSameEnginesPadNoBaseline(t *testing.T) {
-	checkBaselineOfAnOverlap(t, true)
-	checkBaselineOfAnOverlap(t, false)
+	checkBaselineOfAnOverlap(t)
 }
 
 // renamed has gates that surely share their engines. The ones that count take no work, and see the others' only if the engines have metrics.
 func renamed(metrics bool) *overlap {
-	o := newOverlap(true)
+	o := newOverlap()
 	members := o.roster.Members
 	for m := range overlapped {
 		gate := members[m].Gate
@@ -190,10 +186,8 @@ func TestTheWorkOfEitherGateOfTheSameEnginesCountsOnce(t *testing.T) {
 }
 
 func TestTwoGatesOfTheSameEnginesCountOnceUnderACeiling(t *testing.T) {
-	for _, declared := range []bool{false, true} {
-		checkCeilingOverAnOverlap(t, declared, false)
-		checkCeilingOverAnOverlap(t, declared, true)
-	}
+	checkCeilingOverAnOverlap(t, false)
+	checkCeilingOverAnOverlap(t, true)
 }
 
 // endOverlap leaves each engine with one gate. The planner cannot tell which is the newer, so it is the one that takes no work here.
@@ -207,7 +201,7 @@ func (o *overlap) endOverlap() {
 
 // strangers has gates in other containers, which have only their accelerators in common with the old ones. The new ones are cordoned.
 func strangers(meter bool) *overlap {
-	o := newOverlap(true)
+	o := newOverlap()
 	if meter {
 		o.meter = o.meterWithOtherLoad
 	}
@@ -233,7 +227,7 @@ func (o *overlap) cordonNew() {
 
 func TestWorkThatTwoGatesBothCountNeverPassesForACut(t *testing.T) {
 	const cutKW = 30
-	alone := newOverlap(true)
+	alone := newOverlap()
 	alone.run(40)
 	aloneKW := alone.command(cutKW, 600)
 	alone.run(40)
@@ -305,7 +299,7 @@ func TestAnOverlapThatEndsAfterTheMeterIsLostMakesNoRoom(t *testing.T) {
 func TestAnOverlapDoesNotSetTheMeterAside(t *testing.T) {
 	const cutKW = 30
 	for _, beforeS := range []float64{12, 25} {
-		o := newOverlap(true)
+		o := newOverlap()
 		o.meter = o.meterWithOtherLoad
 		o.run(40)
 		beforeKW := o.trueKW()
@@ -328,7 +322,7 @@ func TestAnOverlapDoesNotSetTheMeterAside(t *testing.T) {
 func TestAMeterThatIsBelievedDuringAnOverlapLeavesNoPadding(t *testing.T) {
 	const cutKW = 30
 	for _, heardBefore := range []bool{false, true} {
-		o := newOverlap(true)
+		o := newOverlap()
 		if heardBefore {
 			o.meter = o.meterWithOtherLoad
 		}
@@ -430,7 +424,7 @@ func TestWorkThatHasLeftWithAGateIsNotOffered(t *testing.T) {
 
 func TestForeignWorkThatEndedUnderAMeterHidesNoLaterOverlap(t *testing.T) {
 	check := func(t assert.TestingT, quietS float64) {
-		o := newOverlap(true)
+		o := newOverlap()
 		perTick := o.perTick
 		o.meter = o.meterWithOtherLoad
 		o.run(20)
