@@ -40,9 +40,9 @@ type Allocator struct {
 
 	// order is the last Step's.
 	order *plan.Order
-	// ready meets no limit at all, standing the standing limits, normal a backlog's rebound too, and commanded the commands too.
+	// ready meets no limit at all, normal the standing limits, and commanded the commands too.
 	// chosen meets every limit, and is the last plan's.
-	ready, standing, normal, commanded, chosen outcome
+	ready, normal, commanded, chosen outcome
 	// fewest is the tightest allocation for the levers of the last tier that had a limit.
 	fewest forecast.Allocation
 	// tracked has the limits that the plan under way has met so far.
@@ -106,8 +106,8 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 // meetLimits starts from the allocation for a site with no limit, and lowers it for each tier in turn.
 func (a *Allocator) meetLimits() {
 	a.ready = a.getReady()
-	a.standing = a.meet(standingTier, slices.Concat(a.siteLimits(), a.uncappedLimits()), a.ready)
-	a.normal = a.meet(reboundTier, a.reboundLimits(), a.standing)
+	a.normal = a.meet(standingTier, slices.Concat(a.siteLimits(), a.uncappedLimits(), a.reboundLimits()), a.ready)
+	a.followBacklogNoise()
 	a.followHold(a.order)
 	a.commanded = a.meetCommands(a.order)
 	a.chosen = a.meet(rampTier, a.rampLimits(a.commanded), a.commanded)

@@ -3,7 +3,7 @@
 // # Terms
 //
 //	limit       a set of machines, and the most power that they may draw at each time (limit.go)
-//	tier        limits that are met together: the standing ones, a backlog's rebound, the commands, or the ramp (meet.go)
+//	tier        limits that are met together: the standing ones with a backlog's rebound, the commands, or the ramp (meet.go)
 //	aim         a limit's level less its margin: the power that is steered to
 //	lever       a way to draw less, which does some harm. How far it is pulled is its use (lever.go)
 //	ladder      ever more harmful uses of the levers, each with its forecast (ladder.go)

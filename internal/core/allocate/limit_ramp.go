@@ -18,7 +18,7 @@ const (
 	rampUndoS = 30
 )
 
-var rampTier = &tier{name: "ramp", packsOnlyIfOver: true}
+var rampTier = &tier{name: "ramp"}
 
 // rampLimits has the ramp while the other limits would let power rise past it, and until its levers have been let go.
 // At other times it is no limit: power is always just under it, so the margins of the levers would be pulled for nothing.

@@ -157,14 +157,18 @@ func (a *Allocator) unpackedBacklogKW(e *forecast.Estimate) (kw float64) {
 // reboundLimits has the ceiling that normal operation is packed to while a cut's backlog is served. It pulls no lever,
 // since Admit already gives the backlog only the power that packing frees.
 func (a *Allocator) reboundLimits() []Limit {
-	r := &a.Backlog.Rebound
-	if a.hadDemand {
-		numeric.Approach(&r.NoiseKW, a.f.NoiseKW(a.standing.Allocation), a.f.ElapsedS, usualS)
-	}
-	if r.CeilingKW == 0 {
+	ceilingKW := a.Backlog.Rebound.CeilingKW
+	if ceilingKW == 0 {
 		return nil
 	}
-	return []Limit{{ID: "rebound", Feed: wholeSite, KW: steady(r.CeilingKW), may: noLever}}
+	return []Limit{{ID: "rebound", Feed: wholeSite, KW: steady(ceilingKW), may: noLever}}
+}
+
+// followBacklogNoise averages the noise of normal operation, which comes off what a backlog may add.
+func (a *Allocator) followBacklogNoise() {
+	if a.hadDemand {
+		numeric.Approach(&a.Backlog.Rebound.NoiseKW, a.f.NoiseKW(a.normal.Allocation), a.f.ElapsedS, usualS)
+	}
 }
 
 // lanePaces are the allowed ones. While work waits, spreading would be faster, and that is remembered for a while.

@@ -23,7 +23,7 @@ func (a *Allocator) ceilingAimKW(levelKW float64, n Noise) float64 {
 	return levelKW - a.f.Site.UnconfirmedKW - min(marginKW, max(marginKW-overShare*levelKW, mostSpareShare*levelKW))
 }
 
-// StandingKW is the facility power to aim for with no command. It is infinite if the site has no ceiling.
+// StandingKW is the facility power to aim for under the site's own ceiling. It is infinite if the site has none.
 func (a *Allocator) StandingKW() float64 {
 	return lowestAimKW(a.siteLimits(), a.f.NowS, a.steering(standingTier).Noise)
 }

@@ -16,12 +16,11 @@ type tier struct {
 	followsAim bool
 
 	// The rest are exceptions, each of which is explained where it is read. See journal/one-kind-of-limit.md.
-	packsOnlyIfOver, endsBriefUse, refinesAfterEasing bool
+	endsBriefUse, refinesAfterEasing bool
 }
 
 var (
-	standingTier = &tier{name: "standing", packsOnlyIfOver: true, endsBriefUse: true, refinesAfterEasing: true}
-	reboundTier  = &tier{name: "rebound"}
+	standingTier = &tier{name: "standing", endsBriefUse: true, refinesAfterEasing: true}
 	commandTier  = &tier{name: "commands", followsAim: true}
 )
 
@@ -77,7 +76,7 @@ func (a *Allocator) meet(t *tier, limits []Limit, above outcome) outcome {
 		a.followAim(s, &met, above.uses, aimKW)
 		return met
 	}
-	if over || !t.packsOnlyIfOver { // a site that saves power keeps fewer instances busy than the tightest packing counts
+	if over { // a site that saves power keeps fewer instances busy than the tightest packing counts
 		met.Allocation = a.pack(a.fewest, met.Allocation, forecast.Soon, aimKW)
 	}
 	s.Noise.KW = a.f.NoiseKW(met.Allocation)

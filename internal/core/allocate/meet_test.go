@@ -70,14 +70,14 @@ func TestACommandNeverUndoesWhatAStandingLimitNeeds(t *testing.T) {
 	r := twoLevers()
 	r.LimitKW = r.levelFor(Uses{"mild": 1})
 	r.run(1, nil)
-	standing := r.standing
+	standing := r.normal
 	require.Positive(t, standing.uses["mild"])
 
 	slight := &plan.Order{CommandID: "slight", StartS: r.e.NowS, EndS: 1000, ReleaseS: 60, BaselineKW: 1e6, CutKW: 1}
 	choice := r.run(1, slight)
 	assert.Empty(t, r.Limits[CommandLimit("slight")].Needs)
-	assert.Equal(t, r.standing.uses, r.chosen.uses)
-	assert.Equal(t, r.standing.Busy, choice.Busy)
+	assert.Equal(t, r.normal.uses, r.chosen.uses)
+	assert.Equal(t, r.normal.Busy, choice.Busy)
 }
 
 func TestEveryCommandInForceIsALimitAndIsForgottenWhenItEnds(t *testing.T) {

@@ -65,9 +65,10 @@ func (a *Allocator) ToLease() Routing {
 	}
 	degraded := d.pulled(uses, func(l *lever) bool { return l.Degrades && uses.of(l) > a.ready.uses.of(l) }) != nil
 	short := aimKW < unboundedKW && (degraded || !d.deepest(firm).holds(aimKW, forecast.HoldDeviations))
-	standingLacks := slices.ContainsFunc(slices.Concat(a.standing.limits, a.chosen.limits), func(l Limit) bool { return l.cut == nil && a.Limits[l.ID].LacksRoom })
+	// Of a limit that is no command, it is known exactly whether more room would help.
+	lacking := slices.DeleteFunc(slices.Concat(a.normal.limits, a.chosen.limits), func(l Limit) bool { return l.cut != nil || !a.Limits[l.ID].LacksRoom })
 	return d.routing(d.each(func(l *lever) float64 {
-		if l.NeedsPeers && (standingLacks || short && cuts(l)) {
+		if l.NeedsPeers && (short && cuts(l) || slices.ContainsFunc(lacking, func(limit Limit) bool { return limit.may(l) })) {
 			return 1
 		}
 		return uses.of(l)
