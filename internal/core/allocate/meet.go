@@ -16,11 +16,11 @@ type tier struct {
 	followsAim bool
 
 	// The rest are exceptions, each of which is explained where it is read. See journal/one-kind-of-limit.md.
-	endsBriefUse, refinesAfterEasing bool
+	endsBriefUse bool
 }
 
 var (
-	standingTier = &tier{name: "standing", endsBriefUse: true, refinesAfterEasing: true}
+	standingTier = &tier{name: "standing", endsBriefUse: true}
 	commandTier  = &tier{name: "commands", followsAim: true}
 )
 

@@ -29,9 +29,6 @@ func (a *Allocator) pullLevers(t *tier, limits []Limit, floor Uses, aimKW float6
 	if t.endsBriefUse {
 		a.endBriefUse(s, needed)
 	}
-	if s.Arrived && lifting == nil && !t.refinesAfterEasing {
-		needed = a.refine(needed, needed, limits, aimKW)
-	}
 	uses := d.each(func(l *lever) float64 {
 		if !slices.ContainsFunc(limits, func(limit Limit) bool { return limit.may(l) }) {
 			return floor.of(l)
@@ -42,8 +39,8 @@ func (a *Allocator) pullLevers(t *tier, limits []Limit, floor Uses, aimKW float6
 		}
 		return max(use, floor.of(l))
 	})
-	if t.refinesAfterEasing { // work that can wait then takes up the power that a slower lever leaves while it is let go
-		uses = a.refine(uses, needed, limits, aimKW)
+	if s.Arrived && lifting == nil { // work that can wait then takes up the power that a slower lever leaves while it is let go
+		uses = d.greater(a.refine(uses, needed, limits, aimKW), floor)
 	}
 	return uses
 }
