@@ -56,7 +56,7 @@ func (a *Allocator) meetCommands(order *plan.Order) outcome {
 func (a *Allocator) followCommand(order *plan.Order) {
 	f, s, id := a.f, a.steering(commandTier), CommandLimit(order.CommandID)
 	if order.CommandID != a.Command.ID {
-		*s = Steering{Uses: a.ladder.greater(s.Uses, a.normal.uses)}
+		*s = Steering{Uses: a.ladder.greater(s.Uses, a.normal.uses), DegradedS: s.DegradedS}
 		delete(a.Limits, id)
 	}
 	a.Command = Command{ID: order.CommandID, InForce: f.NowS < order.EndS}

@@ -14,13 +14,10 @@ type tier struct {
 	name string
 	// followsAim is set if power must stay close under the aim, and not merely under it.
 	followsAim bool
-
-	// The rest are exceptions, each of which is explained where it is read. See journal/one-kind-of-limit.md.
-	endsBriefUse bool
 }
 
 var (
-	standingTier = &tier{name: "standing", endsBriefUse: true}
+	standingTier = &tier{name: "standing"}
 	commandTier  = &tier{name: "commands", followsAim: true}
 )
 
@@ -64,7 +61,7 @@ func (a *Allocator) meet(t *tier, limits []Limit, above outcome) outcome {
 	}
 	aimKW := lowestAimKW(limits, a.f.NowS, s.Noise)
 	s.Arrived = s.Arrived || a.f.Site.KW <= aimKW
-	s.Uses = a.pullLevers(t, limits, above.uses, aimKW)
+	s.Uses = a.pullLevers(s, limits, above.uses, aimKW)
 	a.fewest = a.ladder.fewest(s.Uses)
 
 	met := outcome{Allocation: a.roomiestWith(s.Uses, limits, above), uses: s.Uses, trim: above.trim, limits: limits}

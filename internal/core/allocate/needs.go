@@ -8,8 +8,8 @@ import (
 
 // pullLevers returns a tier's use of the levers for this plan. It is never under floor, the use of the tiers before it.
 // A lever is pulled at once as far as any limit needs, and is let go no faster than its undoS allows.
-func (a *Allocator) pullLevers(t *tier, limits []Limit, floor Uses, aimKW float64) Uses {
-	d, s, lifting := &a.ladder, a.steering(t), releaseOf(limits)
+func (a *Allocator) pullLevers(s *Steering, limits []Limit, floor Uses, aimKW float64) Uses {
+	d, lifting := &a.ladder, releaseOf(limits)
 	var needed Uses
 	for _, limit := range limits {
 		a.track(limit.ID, func(tracking *Tracking) {
@@ -26,9 +26,7 @@ func (a *Allocator) pullLevers(t *tier, limits []Limit, floor Uses, aimKW float6
 			return min(needed.of(l), s.Uses.of(l))
 		})
 	}
-	if t.endsBriefUse {
-		a.endBriefUse(s, needed)
-	}
+	a.endBriefUse(s, needed)
 	uses := d.each(func(l *lever) float64 {
 		if !slices.ContainsFunc(limits, func(limit Limit) bool { return limit.may(l) }) {
 			return floor.of(l)
