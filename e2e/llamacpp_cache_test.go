@@ -5,8 +5,11 @@ package e2e_test
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,24 +21,58 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/tinymodel"
 )
 
-// An engine knows keys only by their salts, so two salts stand for two keys.
-func TestLlamaCppCachesPromptsOnlyWhileItHasOneSender(t *testing.T) {
-	site := &llamaSite{program: needProgram(t, "llama-server"), write: tinymodel.Write}
+// startLoneLlama returns a site whose every request goes to its first server.
+func startLoneLlama(t *testing.T, flags ...string) *llamaSite {
+	site := &llamaSite{program: needProgram(t, "llama-server"), write: tinymodel.Write, flags: flags}
 	site.Cluster = startCluster(t, laxTargets, editSite(func(c *config.Config) { site.configure(t, c) }), func(options *local.Options) {
 		options.Fleet = scenario.Fleet{Large: 1, Small: 1, Machines: 1, Routers: 1, Controllers: 1}
 	})
-	require.NoError(t, site.servers[1].Process.Kill()) // so that both senders meet at the other
-	hits := func(salt string) (hits int) {
+	require.NoError(t, site.servers[1].Process.Kill())
+	return site
+}
+
+// cachedTokens sends a prompt. An engine knows keys only by their salts, so two salts stand for two keys.
+func (s *llamaSite) cachedTokens(t *testing.T, salt, prompt string) int64 {
+	status, reply := call(t, http.MethodPost, s.Routers[0].URL+"/v1/chat/completions", s.APIKey, fmt.Sprintf(
+		`{"model":"small","max_tokens":1,"cache_prompt":true,"cache_salt":%q,"messages":[{"role":"user","content":%q}]}`, salt, prompt))
+	require.Equal(t, http.StatusOK, status, reply)
+	return max(gjson.Get(reply, "timings.cache_n").Int(), gjson.Get(reply, "usage.prompt_tokens_details.cached_tokens").Int())
+}
+
+var secretPrompt = strings.Repeat("secret ", 40)
+
+func TestLlamaCppCachesPromptsOnlyWhileItHasOneSender(t *testing.T) {
+	site := startLoneLlama(t)
+	hits := func(salt string) (tokens int64) {
 		for range 8 {
-			status, reply := call(t, http.MethodPost, site.Routers[0].URL+"/v1/chat/completions", site.APIKey, fmt.Sprintf(
-				`{"model":"small","max_tokens":1,"cache_prompt":true,"cache_salt":%q,"messages":[{"role":"user","content":%q}]}`, salt, strings.Repeat("secret ", 40)))
-			require.Equal(t, http.StatusOK, status, reply)
-			if gjson.Get(reply, "timings.cache_n").Int()+gjson.Get(reply, "usage.prompt_tokens_details.cached_tokens").Int() > 0 {
-				hits++
-			}
+			tokens += site.cachedTokens(t, salt, secretPrompt)
 		}
-		return hits
+		return tokens
 	}
 	assert.Positive(t, hits("acme"))
 	assert.Zero(t, hits("zenith"))
+}
+
+// No reply shows that the engine has copied a prompt from its host's memory, but the copy takes time, and its log tells of it.
+func TestLlamaCppMatchesNoPromptAgainstAnothersInHostMemory(t *testing.T) {
+	for name, flags := range map[string][]string{"a memory for each slot": nil, "a unified memory": {"--kv-unified"}, "no host cache": {"--cache-ram", "0"}} {
+		t.Run(name, func(t *testing.T) {
+			log := filepath.Join(t.TempDir(), "log")
+			site := startLoneLlama(t, append(flags, "--log-verbosity", "4", "--log-file", log)...)
+			matches := func() int {
+				time.Sleep(200 * time.Millisecond) // the log is written in the background
+				text, err := os.ReadFile(log)
+				require.NoError(t, err)
+				return strings.Count(string(text), "found better prompt") + strings.Count(string(text), "already in the cache")
+			}
+			for _, prompt := range []string{secretPrompt, strings.Repeat("other ", 40), strings.Repeat("third ", 40)} { // these fill both slots
+				site.cachedTokens(t, "acme", prompt)
+			}
+			before := matches()
+			assert.Less(t, site.cachedTokens(t, "zenith", secretPrompt), int64(llamaPromptTokens))
+			site.cachedTokens(t, "zenith", "hi")
+			assert.Equal(t, before, matches())
+			assert.Equal(t, name == "no host cache", before == 0, "the gate's own trial shows in the log")
+		})
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	core "github.com/ebbgate/ebbgate/internal/core/run"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -138,7 +137,7 @@ func (in *instance) probe(identify bool) {
 		err = in.engine.Health(ctx)
 	}
 	in.noteRefusal(err)
-	if err != nil || identify && model.Weights != in.weights {
+	if err != nil || identify && (model.Weights != in.weights || in.engine.ProofsAreVoid(ctx, model.Name)) {
 		in.forgetProofs("")
 		in.engine.MayHaveRestarted()
 	}
@@ -148,22 +147,12 @@ func (in *instance) probe(identify bool) {
 	if err == nil {
 		in.countRanks(ctx)
 	}
-	proves := err == nil && identify && in.gate.Observed == nil
-	if proves && joins && empty {
-		in.engine.CheckCache(ctx)
-	}
-	if proves {
-		in.judgePast(ctx, model.Name)
-		in.tryNamingRanks(ctx, model.Name)
-	}
-	if proves && joins && in.gate.Machine.Engines[in.index].Prefills() {
-		in.meetWorker(ctx)
-	}
-	postponed := proves && in.postponesProofs(adapters)
-	if postponed {
-		in.forgetProofs(model.Name) // moved answers' wait for them starts again
-	} else if proves {
-		in.prove(ctx, model.Name, adapters)
+	var postponed bool
+	if err == nil && identify && in.gate.Observed == nil {
+		if joins && empty {
+			in.engine.CheckCache(ctx)
+		}
+		postponed, err = in.examine(ctx, model.Name, adapters, joins)
 	}
 	if in.gate.life.Err() != nil {
 		return
@@ -172,6 +161,23 @@ func (in *instance) probe(identify bool) {
 		in.gate.declare()
 		in.recordWeights()
 	}
+}
+
+// examine finds out what the gate must know of an engine that has passed a probe. It reports whether the proofs were put off.
+func (in *instance) examine(ctx context.Context, model string, adapters []string, joins bool) (postponed bool, err error) {
+	if err := in.readPast(ctx); err != nil {
+		return false, err
+	}
+	in.tryNamingRanks(ctx, model)
+	if joins && in.gate.Machine.Engines[in.index].Prefills() {
+		in.meetWorker(ctx)
+	}
+	if postponed = in.postponesProofs(adapters); postponed {
+		in.forgetProofs(model) // moved answers' wait for them starts again
+	} else {
+		in.prove(ctx, model, adapters)
+	}
+	return postponed, nil
 }
 
 // probed takes what a probe has found, and reports whether that changes the gate's declaration.
@@ -200,22 +206,11 @@ func (in *instance) probed(identify, postponed bool, model upstream.Model, adapt
 func (in *instance) describe(model upstream.Model, adapters []string) (changed bool) {
 	in.engineContextTokens.Store(int64(model.ContextTokens))
 	limit := min(in.profile.ContextTokens, cmp.Or(model.ContextTokens, in.profile.ContextTokens))
-	revision := fleet.Revision(in.gate.Machine.Engines[in.index].Revision, in.running(model.Weights))
-	changed = model.Name != in.spec.Model || revision != in.spec.Revision || limit != in.spec.Profile.ContextTokens
-	in.spec.Model, in.spec.Revision, in.spec.Profile.ContextTokens = model.Name, revision, limit
+	changed = model.Name != in.spec.Model || limit != in.spec.Profile.ContextTokens
+	in.spec.Model, in.spec.Profile.ContextTokens = model.Name, limit
 	in.weights, in.adapters.listed = model.Weights, adapters
+	changed = in.nameRevision() || changed
 	return in.offerAdapters() || changed
-}
-
-// running names the weights that the engine has now. The gate's own revision names only those that it first found there. The caller holds mu.
-func (in *instance) running(weights string) string {
-	if fleet.Continues(in.firstWeights, weights) || in.firstWeights == "" {
-		in.firstWeights = weights
-	}
-	if in.gate.Revision != "" && !fleet.Continues(weights, in.firstWeights) {
-		return in.gate.Revision + "+" + weights
-	}
-	return cmp.Or(in.gate.Revision, weights)
 }
 
 func (in *instance) scrape() { in.scrapeUntil(in.gate.life) }
@@ -223,12 +218,20 @@ func (in *instance) scrape() { in.scrapeUntil(in.gate.life) }
 func (in *instance) scrapeUntil(ctx context.Context) {
 	ctx, cancel := in.checkContext(ctx)
 	defer cancel()
-	gauges, err := in.engine.Gauges(ctx) // an engine without any still serves
+	var gauges health.Gauges
+	var err error
+	in.marking(func() bool {
+		gauges, err = in.engine.Gauges(ctx) // an engine without any still serves
+		return err == nil
+	})
 	in.update(func(now core.Now) {
 		in.state.Scraped(now, gauges)
 		in.symptoms.scraped(err)
 		if err == nil {
 			in.noteRanks(gauges)
+		}
+		if in.gate.Observed == nil && in.engine.Restarted() {
+			in.state.ProbeSoon()
 		}
 	})
 }
