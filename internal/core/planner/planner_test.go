@@ -1,8 +1,8 @@
 package planner_test
 
 import (
-	"encoding/json"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"

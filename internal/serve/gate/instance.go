@@ -180,7 +180,7 @@ func (in *instance) tick() {
 // leavesToOthers reports whether another instance had better be asked. An engine whose list is slow keeps
 // the conversations that it has cached. It keeps all its work in a cut, since the instances that would wake may be as slow.
 func (in *instance) leavesToOthers(propose *wire.Proposal, cutting bool) bool {
-	if in.awaitsProofs(propose) || in.engine.Isolations() == nil && !propose.LastResort {
+	if in.awaitsProofs(propose) || in.awaitsIsolation(propose) {
 		return true
 	}
 	if in.engine.Listing().Took >= upstream.SlowListing && !propose.LastResort && !propose.Home && !cutting {
@@ -245,6 +245,7 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 	reply.Stopped = in.state.Stopped()
 	if ticket == nil {
 		body.Set(0)
+		in.noteLongPrompt(now, propose)
 		reply.Awaited = in.account.Awaits(now.S, &propose.Proposal, reply.Refusal)
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
