@@ -9,6 +9,8 @@ and one limit, the command. Each piece would have added its own share, its own s
 
 ## The shape
 
+This section and the next are superseded by [one kind of limit](one-kind-of-limit.md). The order of harm and the design for feeds still stand, but `Needed`, `FirmWithoutKW` and the numbered levers are gone.
+
 - **A lever** takes a share of a flow from its pool, and gives some or none of it to another pool. `forecast.Pool.Share` is the only place where the forecast sees that.
   A lever has three methods: weigh a new estimate, pull, and how fast to let go.
 - **Its price is its place in an order,** not a number. We considered a price in kW for each harmed request, with one search across all levers. But nobody can say how many
