@@ -42,7 +42,7 @@ func TestAnOperatorLimitsAFeed(t *testing.T) {
 	output, code = curtail("50kW", "--limit", "--feed", "a", "--id", "easy")
 	assert.Zero(t, code, output)
 	assert.Contains(t, output, "keep the feed a under 50")
-	output, code = curtail("1kW", "--limit", "--feed", "a", "--id", "hard")
+	output, code = curtail("1kW", "--limit", "--feed", "a", "--id", "hard", "--replaces", "easy")
 	assert.Equal(t, 3, code, output)
 	assert.Contains(t, output, "with no work")
 	assert.Contains(t, operate(t, cluster, "status"), "the command hard on the feed a")
