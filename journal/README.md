@@ -14,6 +14,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 ## 0.8.0
 
 - [where-the-time-goes-0.7](where-the-time-goes-0.7.md): the main job at full size on separate machines, phase by phase, beside its limit.
+- [first-gpu](first-gpu.md): the physics, calibration, admission and three small cuts on one real H200.
 - [golden-runs](golden-runs.md): pinned drills, which show that a refactoring changes nothing.
 - [ceilings-by-name](ceilings-by-name.md): why a second ceiling leaves the first in force.
 - [plain-http](plain-http.md): why listening without TLS needs a flag.
