@@ -178,20 +178,15 @@ func TestARestartedEngineIsNotFlooded(t *testing.T) {
 
 func TestAnAnswerOutlastsEveryTimeout(t *testing.T) {
 	sockettest.OnFakeTime(t, func(t *testing.T) {
-		// 65 s by the routers' slower clock: longer than a reservation, a search, any silence, and the period of a claim.
+		// It takes 325 s: longer than a reservation, a search, any silence, and the period of a claim.
 		const tokens, scale = 650, 10
 		s := newSite(t, layout{machines: 3, routers: 2, clockScale: scale})
 		s.setScript(func(r run, _ int) step {
 			s.clock.Sleep(r.Context(), 0.5)
 			return emit
 		})
-		// At this scale a busy machine looks like a failing one, so only the answer is judged.
-		var r *reply
-		s.await("a start", func() bool {
-			r = s.send(ask{key: "k", extra: map[string]any{"length": tokens}})
-			return r.StatusCode == http.StatusOK
-		})
-		r.requireWhole(t, tokens)
+		s.send(ask{key: "k", extra: map[string]any{"length": tokens}}).requireWhole(t, tokens)
+		assert.EqualValues(t, 1, s.runs.Load())
 	})
 }
 
@@ -325,7 +320,7 @@ func TestARouterOnAnIslandServesFromItWithoutTryingTheRest(t *testing.T) {
 	})
 }
 
-// The delay is there from the start. A later one counts as a queue until it holds steady, which a busy host prevents. Package reach tests that.
+// The delay is there from the start. A later one counts as a queue until it holds steady. Package reach tests that.
 func TestARouterLearnsThatItsNetworkIsSlow(t *testing.T) {
 	sockettest.OnFakeTime(t, func(t *testing.T) {
 		s := newSite(t, layout{machines: 3, clockScale: 1, prepare: func(m *machine) {

@@ -205,13 +205,7 @@ func (s *site) outwaitText(engines *site) {
 		return emit
 	})
 	replies := make(chan *reply, 1)
-	go func() {
-		r := s.send(ask{key: "k"})
-		for len(lost) == 0 && r.failure != nil { // on so fast a clock, a busy host has requests refused
-			r = s.send(ask{key: "k"})
-		}
-		replies <- r.readAll()
-	}()
+	go func() { replies <- s.send(ask{key: "k"}).readAll() }()
 	s.await("the run", func() bool { return len(lost) > 0 })
 	s.clock.Sleep(s.t.Context(), wire.KeepS+20)
 	(<-lost)()

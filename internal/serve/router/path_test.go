@@ -27,7 +27,6 @@ func TestARouterTellsOfDelayInItsOwnPath(t *testing.T) {
 		s.clock.Sleep(t.Context(), 0.5) // a few pings show the usual round trip
 
 		heal := s.network.Apply(&netfault.Rule{From: []string{"router-0"}, To: []string{"machine-0", "machine-1"}, Delay: s.clock.Real(0.3)})
-		// The controllers hear of any queue for 10 s after its end, so a smaller one may be a past hiccup of the host.
 		s.await("it to tell the controllers and the balancer", func() bool { return front.Tally(0).QueueS > 0.2 && !preferred() })
 		heal()
 		s.await("it is preferred again", preferred)

@@ -43,7 +43,7 @@ import (
 const (
 	largeModel = "big"
 	smallModel = "little"
-	// slowClock keeps every timeout out of a test that is not about them, even on a busy machine.
+	// slowClock keeps every timeout out of a test that is not about them.
 	slowClock = 0.1
 	patience  = 40 * time.Second
 )
