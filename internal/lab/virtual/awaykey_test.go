@@ -12,6 +12,7 @@ import (
 )
 
 func TestCallersKeysMakeACutByLeaving(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string][]string{
 		"with no fault":            nil,
 		"a first router dies":      {"{at_s: 105, site: south-1, kill: router/0, back_after_s: 10}"},

@@ -118,6 +118,7 @@ func cutByItsOffer(t *testing.T, s *scenario.Scenario, atS float64, instances in
 }
 
 func TestAWeightIsKeptThroughACutOfTheWholeOffer(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		instances       int
 		weight, leastKW float64
@@ -136,6 +137,7 @@ func TestAWeightIsKeptThroughACutOfTheWholeOffer(t *testing.T) {
 }
 
 func TestAWeightThatCannotBeKeptHarmsNobodyAndStatusSaysSo(t *testing.T) {
+	t.Parallel()
 	const none, full, crowded = "no instance", "its instances are full", "other revisions lack room"
 	machines := scenario.Targets{"machine/0", "machine/1"}
 	for name, test := range map[string]struct {

@@ -21,6 +21,7 @@ func playWithKeys(t *testing.T, s *scenario.Scenario, callersKeyShare float64) *
 }
 
 func TestCallersKeysKeepEveryPromiseWhileNodesFail(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"kill-routers", "kill-machines"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

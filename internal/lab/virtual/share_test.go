@@ -90,6 +90,7 @@ func playTenantsOn(t *testing.T, s *scenario.Scenario, promptTokens int, answers
 }
 
 func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		instances, promptTokens int
 		outputTokens            float64
@@ -185,6 +186,7 @@ func TestTheHighestPriorityIsServedByAPoolThatEndsFewAnswers(t *testing.T) {
 
 // A small pool keeps places, and time, for a lost machine's answers. The lower keys must leave the highest its part of what remains.
 func TestTheHighestPriorityIsServedBesideAWaveOfLongAnswers(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ instances, promptTokens, outputTokens, capacity int }{
 		"answers grow into that time":     {6, 20, 900, 48},
 		"a quarter of the places is kept": {4, 20, 900, 32},

@@ -85,6 +85,7 @@ func TestACancelledRunStops(t *testing.T) {
 }
 
 func TestFaultsStrikeRequestsAndBreakNoPromise(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"kill-routers", "kill-machines", "island"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -133,6 +134,7 @@ func TestLongPromptsGetTheirShareOfAnOverload(t *testing.T) {
 }
 
 func TestAnswersTenTimesLongerAreRefusedAndNotSlowed(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"tenfold-answers", "tenfold-no-controllers"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
