@@ -14,6 +14,9 @@ const (
 	// An engine that seems far faster than its profile is serving prompts from
 	// its cache, which the next prompt may miss.
 	minSlowdown, maxSlowdown = 0.8, 20
+	// An accelerator that has been idle for asleepS may have dropped its clock. An H100 is reported to take 0.15 s to wake from that.
+	// A delay of under leastWakeS may as well be an error of the profile.
+	asleepS, leastWakeS, mostWakeS = 1.0, 0.1, 0.2
 )
 
 // clocks run for each request alike. A request books its part of them when a token shows that it has advanced.
@@ -34,6 +37,9 @@ type observer struct {
 
 	atS, busyAtS      float64
 	running, decoding int
+	// The engine last got work after an idle spell at wokenS, which is 0 once that work has had a token. It was surely awake by awakeByS.
+	// awakeS is the same until that token, and then the earliest that the token's delay bears out.
+	wokenS, awakeByS, awakeS float64
 	// owedS is the time for which unread prompts hold up the engine. In a group, coveredS more of their work should pass in that time.
 	owedS, coveredS float64
 	// backlogS is the prompt work that the profile says is left, and prefillShare the recent share of time spent on it.
@@ -99,6 +105,9 @@ func (o *observer) owe(t *Ticket, sign float64) {
 
 func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
+	if o.running == 0 && nowS > o.busyAtS+asleepS {
+		o.wokenS, o.awakeByS, o.awakeS = nowS, nowS+mostWakeS, nowS+mostWakeS
+	}
 	o.addRunning(int(t.sequences))
 	o.owe(t, 1)
 	o.promptsS += t.owed.s + float64(t.missS)
@@ -109,6 +118,7 @@ func (o *observer) committed(nowS float64, t *Ticket) {
 
 func (o *observer) prefilled(nowS float64, t *Ticket) {
 	o.advance(nowS)
+	o.noteAwake(nowS, t)
 	o.decoding += int(t.sequences)
 	o.owe(t, -1)
 	o.uncreditedS += float64(t.coveredS)
@@ -116,6 +126,22 @@ func (o *observer) prefilled(nowS float64, t *Ticket) {
 	// Prompts are prefilled in order, so the next can only just have begun.
 	o.backlogS = max(o.backlogS, o.slowdown*(o.owedS-o.profile.PrefillS(float64(o.profile.PrefillTokensPerStep))))
 	o.capBacklog()
+}
+
+// noteAwake takes a first token. The time that the engine took to wake is no part of its speed, and so is taken out of its busy time.
+func (o *observer) noteAwake(nowS float64, t *Ticket) {
+	if o.wokenS == 0 {
+		return
+	}
+	// Only a delay that no prompt work can explain is a wake: the prompt may have missed the cache, and shared its last step with others.
+	tokens, perStep := float64(t.promptTokens+t.resumedAt), float64(o.profile.PrefillTokensPerStep)
+	workS := o.profile.PrefillSpanS(0, tokens) + min(o.owedS-t.stallS(), o.profile.PrefillS(perStep)) + (1+tokens/perStep)*o.stepS
+	wakeS := min(nowS-max(o.wokenS, t.StartS())-o.slowdown*workS, mostWakeS)
+	if wakeS < leastWakeS {
+		wakeS = 0
+	}
+	o.clocks.busyS -= wakeS / float64(o.running)
+	o.wokenS, o.awakeS = 0, o.wokenS+wakeS
 }
 
 // prefillCreditS is the profile's time for a prompt, but no more than it can have

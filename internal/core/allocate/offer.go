@@ -24,6 +24,9 @@ func (a *Allocator) Alone() *forecast.Curve {
 	return a.DeepestWithout(func(t Traits) bool { return t.NeedsPeers })
 }
 
+// DeepestInTime is Deepest with the levers too that act only after a cut's deadline.
+func (a *Allocator) DeepestInTime() *forecast.Curve { return a.ladder.deepest(cuts).Curve }
+
 // FirmKW is the largest cut from a baseline that would be firm, if it had to be in place by a deadline.
 func (a *Allocator) FirmKW(baselineKW, deadlineS float64) float64 {
 	if !a.f.Learned {
@@ -62,9 +65,10 @@ func (a *Allocator) ToLease() Routing {
 	}
 	degraded := d.pulled(uses, func(l *lever) bool { return l.Degrades && uses.of(l) > a.ready.uses.of(l) }) != nil
 	short := aimKW < unboundedKW && (degraded || !d.deepest(firm).holds(aimKW, forecast.HoldDeviations))
-	standingLacks := slices.ContainsFunc(slices.Concat(a.standing.limits, a.chosen.limits), func(l Limit) bool { return l.cut == nil && a.Limits[l.ID].LacksRoom })
+	// Of a limit that is no command, it is known exactly whether more room would help.
+	lacking := slices.DeleteFunc(slices.Concat(a.normal.limits, a.chosen.limits), func(l Limit) bool { return l.cut != nil || !a.Limits[l.ID].LacksRoom })
 	return d.routing(d.each(func(l *lever) float64 {
-		if l.NeedsPeers && (standingLacks || short && cuts(l)) {
+		if l.NeedsPeers && (short && cuts(l) || slices.ContainsFunc(lacking, func(limit Limit) bool { return limit.may(l) })) {
 			return 1
 		}
 		return uses.of(l)

@@ -148,7 +148,7 @@ func TestTwoClientsThatWaitForRoomCountTheirRunsFailureOnce(t *testing.T) {
 			w.play(90)
 			require.Empty(t, w.breaches)
 			for _, try := range tries {
-				require.Equal(t, []any{ended, c.want}, []any{try.State, try.End.Outcome}, "%s, seed %d: %s", name, seed, try.End.Reason)
+				require.Equal(t, []any{ended, c.want}, []any{try.State, try.End.Outcome}, "%s, seed %d: %s", name, seed, try.End.Message)
 			}
 		}
 	}
@@ -175,11 +175,11 @@ func TestAClientThatTakesOverADeadRunAtAPeerAgainCountsItsFailureOnce(t *testing
 			require.Equal(t, min(joins, 1), r.Forward.Harm.Strikes)
 			joins, other = joins+1, other+1
 			record.By = wire.Try{Call: 1, Number: other}
-			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: &wire.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, event.Progress{})
+			r.PeerEnded(s.nowS, wire.End{Outcome: wire.Interrupted, Harm: wire.Harm{Strikes: r.Forward.Harm.Strikes + 1}}, event.Progress{})
 		case proposing:
 			s.reply(r, fleet.RefusedBatch)
 		default:
-			require.Equal(t, pausing, r.State, r.End.Reason)
+			require.Equal(t, pausing, r.State, r.End.Message)
 			s.nowS += r.Wait.LeastS
 			r.Woke(s.nowS)
 		}

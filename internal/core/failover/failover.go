@@ -4,9 +4,7 @@ package failover
 
 import (
 	"slices"
-	"strings"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
@@ -80,19 +78,16 @@ const (
 	Dropped
 )
 
-// StoppedReason is what a router says of the answers that are still open when it stops.
-const StoppedReason = "the router stopped before the answer ended"
-
 // Interruption returns the miss for the reason with which a router interrupted an answer.
-func Interruption(reason string) Miss {
-	if reason == StoppedReason || strings.HasPrefix(reason, wire.CutOffReason) {
+func Interruption(reason wire.Reason) Miss {
+	if reason == wire.RouterStopped || reason == wire.RouterCutOff {
 		return Dropped
 	}
 	return Erred
 }
 
 // HoldsForSite reports whether the site's other routers would interrupt the answer for the same reason.
-func HoldsForSite(reason string) bool { return strings.HasPrefix(reason, attempt.NoHeirReason) }
+func HoldsForSite(reason wire.Reason) bool { return reason == wire.NoReplacement }
 
 // Search is one request's way through the routers, since its answer last made progress.
 type Search struct {
@@ -174,15 +169,15 @@ func (s *Search) Waited() {
 
 // Told records the reason that a router gave for a miss. A wait for the key table uses no patience, since the routers are
 // at work and the answer can be had once the table is back. Call it before Missed.
-func (s *Search) Told(nowS float64, reason string) {
+func (s *Search) Told(nowS float64, reason wire.Reason) {
 	if s.blind {
 		s.BlindS += nowS - s.toldS
 	}
-	s.blind, s.toldS = strings.HasPrefix(reason, attempt.SilentTableReason), nowS
-	if s.MayBeBalanced && s.Routers == 1 && reason == wire.StoppingReason && s.stops < maxStops {
+	s.blind, s.toldS = reason == wire.TableSilent, nowS
+	if s.MayBeBalanced && s.Routers == 1 && reason == wire.RouterStopping && s.stops < maxStops {
 		s.stops, s.declined = s.stops+1, s.declined-1
 	}
-	if strings.HasPrefix(reason, attempt.TableReason) {
+	if reason == wire.TableSilent || reason == wire.TableUnavailable {
 		s.stalled, s.Kept = false, false
 	}
 }

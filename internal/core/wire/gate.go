@@ -127,7 +127,7 @@ type Attached struct {
 	Extent Extent `cbor:",omitzero"`
 }
 
-// Extent is how far a run had come when it was Joined. A gate of 0.6.0 does not say.
+// Extent is how far a run had come when it was Joined.
 type Extent struct {
 	Tokens int
 	Whole  bool
@@ -152,3 +152,6 @@ const (
 	// OtherBody is for one of the same key and another Digest.
 	OtherBody Fate = 8
 )
+
+// Absent reports whether the gate has not shown that it has the run, so that another may.
+func (f Fate) Absent() bool { return f == Void || f == Lost || f == Silent }

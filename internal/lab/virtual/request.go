@@ -177,13 +177,13 @@ func (r *request) answered(end wire.End) {
 		r.Error = end.Refusal.String()
 	case wire.Interrupted:
 		miss = failover.Interruption(end.Reason)
-		r.Code, r.Error = http.StatusBadGateway, end.Reason
+		r.Code, r.Error = http.StatusBadGateway, end.Message
 	case wire.Rejected:
 		r.Code, r.Error = http.StatusBadRequest, "context"
 		r.end(record.Refused)
 		return
 	default:
-		r.Code, r.Error = http.StatusBadGateway, end.Reason
+		r.Code, r.Error = http.StatusBadGateway, end.Message
 		r.end(record.Failed)
 		return
 	}

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/base/contain"
 )
 
 // callKind says what one request to the engine is for. An answer that never moves takes one call, the client's own request.
@@ -85,7 +87,7 @@ func (a *Answer) begin(kind callKind) {
 	default:
 		earlier = tally{tokensBefore: a.at.Tokens, unsureBefore: a.at.UnsureTokens, reasoningBefore: a.at.ReasoningTokens, madeIDs: a.at.ids}
 		a.spentTokens, a.joint = a.at.Tokens+a.at.UnsureTokens, a.newJoint()
-		a.planFrequency()
+		a.planMessage()
 	}
 	a.tally = earlier
 	if kind != callOthers {
@@ -142,7 +144,23 @@ func (a *Answer) fillsContext(tokens int) bool {
 
 // Next is told how the engine's call ended, which may be io.EOF. It returns the body of another call to the
 // same engine, or else the cause to report if End fails. That is a ClientFault only if no work was done.
-func (a *Answer) Next(cause error) ([]byte, error) {
+func (a *Answer) Next(cause error) (_ []byte, err error) {
+	defer contain.Panic(func() { err = a.meetBug() })
+	if told, _ := errors.AsType[*Error](cause); told != nil && told.Final {
+		a.failure = told
+	}
+	if final := a.FinalError(); final != nil {
+		return nil, final
+	}
+	body, cause := a.chooseNext(cause)
+	if lost := a.checkPenalties(); lost != nil && body != nil {
+		a.afterInexact(lost)
+		body = a.EngineBody()
+	}
+	return body, cause
+}
+
+func (a *Answer) chooseNext(cause error) ([]byte, error) {
 	told, _ := errors.AsType[*Error](cause)
 	switch {
 	case a.question != nil:
@@ -151,13 +169,16 @@ func (a *Answer) Next(cause error) ([]byte, error) {
 		return nil, cause
 	case errors.Is(a.failure, errUnshownTokens), errors.Is(a.failure, errUnparsed):
 		a.afterDoubt()
+	case errors.Is(a.failure, errOtherPrompt):
+		a.afterInexact(a.failure)
 	case errors.Is(a.failure, errRedraw):
+		a.tries, a.headStart = 0, nil
 		a.beginContinuation()
+	case a.lacksTokenizer(told):
+		a.lookups, a.givenIDs, a.failure, a.over = nil, "", nil, false
 	case a.refusedBias(told):
-		a.refusesBias = true
-		a.beginContinuation()
+		a.afterInexact(errLostPenalty)
 	case a.lacksIDs(told):
-		a.refusesBias = a.refusesBias || told != nil && a.carriesPenalty() // the error need not name it
 		a.beginWithoutIDs()
 	case a.LooksUp() && !a.over:
 		return nil, cause
@@ -209,7 +230,7 @@ func (a *Answer) afterFailure(cause error) ([]byte, error) {
 	switch {
 	case misfit && a.testsSampling:
 		if !a.afterOtherWords() {
-			return nil, Failed("%v", a.failure)
+			return nil, a.misfitError()
 		}
 	case misfit && a.kind == callParsed:
 		a.beginParsed()
@@ -219,7 +240,7 @@ func (a *Answer) afterFailure(cause error) ([]byte, error) {
 		a.begin(callRepeat)
 		a.bound = true
 	case misfit:
-		return nil, Failed("%v", a.failure)
+		return nil, a.misfitError()
 	case errors.Is(a.failure, errThoughtAgain), errors.Is(a.failure, errMissedCall), errors.Is(a.failure, errLostEnd):
 		a.begin(callRepeat)
 	default:

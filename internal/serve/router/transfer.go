@@ -56,8 +56,7 @@ func (rt *Router) carry(from reach.Gate) bool {
 	}
 	switch offered := offered.(type) {
 	case *gatelink.KeptAnswer:
-		passed := offered.Answer == nil || rt.passOn(offered, from) // a gate of 0.5.0 also offers its own records of keys
-		return passed && stream.Send(&gatelink.Kept{}) == nil
+		return rt.passOn(offered, from) && stream.Send(&gatelink.Kept{}) == nil
 	case *gatelink.Release:
 		return rt.release(stream, offered)
 	}
@@ -67,7 +66,7 @@ func (rt *Router) carry(from reach.Gate) bool {
 // passOn reports whether another gate has taken an answer.
 func (rt *Router) passOn(kept *gatelink.KeptAnswer, from reach.Gate) bool {
 	var receivers []reach.Gate
-	rt.decide(func(float64) { receivers = rt.core.Heirs(kept.Key, from) })
+	rt.decide(func(float64) { receivers = rt.core.Backups(kept.Key, from) })
 	kept.Run.Copies++
 	wait := reach.Wait{LeastS: reach.PromptS, MostS: reach.LongestWaitS + float64(kept.Answer.Bytes())/slowestBytesPerS}
 	for _, receiver := range receivers {

@@ -31,6 +31,14 @@ const (
 	vLLM     = "vllm"
 )
 
+// makerOf takes the owned_by of an engine's models. vLLM's Rust frontend has a name of its own there.
+func makerOf(owner string) string {
+	if strings.HasPrefix(owner, vLLM+"-") {
+		return vLLM
+	}
+	return owner
+}
+
 // Engine is one model server. It is safe for concurrent use. Calls have no
 // timeouts of their own: they end with their context.
 type Engine struct {
@@ -61,6 +69,7 @@ type server struct {
 	// contextTokens is the base model's ContextTokens, as of the last success of Models.
 	contextTokens atomic.Int64
 	lastProcess   atomic.Pointer[Process]
+	sgLang        atomic.Pointer[sgLangSettings]
 	// tookChat is set once it has accepted a chat request of the gate's own.
 	tookChat atomic.Bool
 }
@@ -72,9 +81,7 @@ func New(baseURL, apiKey string) (*Engine, error) {
 		return nil, errors.New("write an engine's URL like http://127.0.0.1:8000")
 	}
 	base := strings.TrimSuffix(strings.TrimRight(baseURL, "/"), "/v1")
-	shared := &server{base: base, apiKey: apiKey, transport: newTransport(parsed)}
-	shared.isolations.proved = make(chan struct{})
-	return &Engine{server: shared}, nil
+	return &Engine{server: &server{base: base, apiKey: apiKey, transport: newTransport(parsed)}}, nil
 }
 
 // Close drops the idle connections.

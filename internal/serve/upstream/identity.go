@@ -40,7 +40,7 @@ type Model struct {
 	// ContextTokens is the longest context, or 0 if the engine does not say.
 	ContextTokens int
 	// Weights has short digests of what the engine says about its base model's weights and setup, or is empty if it says nothing.
-	// The first is of the facts that release 0.6.0 knew, so that its answers can go on here.
+	// Running answers and operators' canaries name them, so a release must not change what they are made of.
 	Weights string
 	// Path is where an adapter was loaded from, if the engine says.
 	Path string
@@ -213,7 +213,7 @@ func (e *Engine) listOn(ctx context.Context, c *conn, anew bool) (*listed, error
 	if err != nil {
 		return nil, err
 	}
-	list := &listed{maker: page.Get("data.0.owned_by").Str}
+	list := &listed{maker: makerOf(page.Get("data.0.owned_by").Str)}
 	for _, entry := range page.Get("data").Array() {
 		if name := entry.Get("id").Str; name != "" {
 			list.models = append(list.models, Model{
