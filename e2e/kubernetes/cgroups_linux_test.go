@@ -22,6 +22,8 @@ const (
 	unified = "unified"
 	// In cgroup v2, a cgroup whose children have controllers can have no process itself. Its processes wait in a child of this name.
 	displaced = "/ebbgate-test-displaced"
+	// moveTries allows for processes that fork while they are being moved, as those of other tests do.
+	moveTries = 100
 )
 
 // cgroups maps each hierarchy, such as "cpu,cpuacct" or unified, to one cgroup's directory.
@@ -60,7 +62,7 @@ func (c cgroups) delegate() error {
 		return os.WriteFile(dir+"/cgroup.subtree_control", []byte("+cpu +cpuset +memory +pids"), 0)
 	}
 	err := enable()
-	for tries := 0; errors.Is(err, unix.EBUSY) && tries < 10; tries++ { // a process may fork meanwhile
+	for tries := 0; errors.Is(err, unix.EBUSY) && tries < moveTries; tries++ {
 		if err := os.MkdirAll(dir+displaced, 0o755); err != nil {
 			return err
 		}
@@ -77,8 +79,12 @@ func (c cgroups) undelegate() error {
 		return nil
 	}
 	err := os.WriteFile(dir+"/cgroup.subtree_control", []byte("-cpu -cpuset -memory -pids"), 0)
-	moveProcesses(dir+displaced, dir)
-	return errors.Join(err, os.Remove(dir+displaced))
+	removed := error(unix.EBUSY)
+	for tries := 0; errors.Is(removed, unix.EBUSY) && tries < moveTries; tries++ {
+		moveProcesses(dir+displaced, dir)
+		removed = os.Remove(dir + displaced)
+	}
+	return errors.Join(err, removed)
 }
 
 func moveProcesses(from, to string) {
