@@ -130,7 +130,7 @@ func (tap *engineTap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	var script runScript
-	if r.Header.Get("X-Request-Id") != "" { // a gate's own probes have none
+	if r.Header.Get("X-Request-Id") != "" && path != "tokenize" { // a gate's own probes have none, and a lookup is no run
 		var end func()
 		script, end = tap.begin(r.Header, body)
 		defer end()
