@@ -68,7 +68,7 @@ Three things differ on purpose, and the thin layer already did them. Each closes
 
 ## Cost
 
-A plain request's steps make one allocation, for the model that its proposal names, as before. A test holds that. They take 2 µs, and 43 ns for each piece.
+A plain request's steps make one allocation, for the model that its proposal names. A test holds that. They take 2 µs, and 43 ns for each piece.
 
 `bench/relay`, with 6 machines and 300 requests a second on three cores of a busy host, gave these µs of router CPU for each request, in three alternating rounds:
 
