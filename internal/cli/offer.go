@@ -143,11 +143,13 @@ func (f *offerFlags) run(cmd *cobra.Command, paths []string) error {
 		return err
 	}
 	if f.asJSON {
-		return printJSON(cmd.OutOrStdout(), map[string]any{
-			"hold_s": options.HoldS, "margin": share, "notice_s": plan.NoticeS, "hours": result.Hours, "next_day": result.NextDay,
-		})
+		reply := map[string]any{"hold_s": options.HoldS, "margin": share, "notice_s": plan.NoticeS, "hours": result.Hours, "next_day": result.NextDay}
+		if source.Retired.Rows != nil {
+			reply["retired_rows"] = source.Retired.Rows
+		}
+		return printJSON(cmd.OutOrStdout(), reply)
 	}
-	return printBids(cmd.OutOrStdout(), result, site)
+	return printBids(cmd.OutOrStdout(), result, site, source.Retired)
 }
 
 // progressTo writes a line every few seconds, and as drills start and end, since one can take minutes.

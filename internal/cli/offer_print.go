@@ -9,9 +9,10 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/lab/offer"
+	"github.com/ebbgate/ebbgate/internal/lab/traffic"
 )
 
-func printBids(out io.Writer, result offer.Result, site offer.Site) error {
+func printBids(out io.Writer, result offer.Result, site offer.Site, retired traffic.Retired) error {
 	const shortestDayHours = 23
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "What the traffic would have allowed:")
@@ -34,8 +35,19 @@ func printBids(out io.Writer, result offer.Result, site offer.Site) error {
 	if result.Hours[0].Start.IsZero() {
 		fmt.Fprintln(table, "The traffic has no dates, so hours count from its start, which is taken for a midnight.")
 	}
+	printRetired(table, retired)
 	printSimulated(table, site)
 	return table.Flush()
+}
+
+func printRetired(w io.Writer, retired traffic.Retired) {
+	if retired.Rows != nil {
+		fmt.Fprintf(w, "The bids leave out the rows of classes that the config no longer has: %s.\n", retired)
+	}
+	if retired.StillServed > 0 {
+		fmt.Fprintf(w, "Models that the site still has served %d of those, so each bid is the lower of those with and without them.\n",
+			retired.StillServed)
+	}
 }
 
 func printHours(table io.Writer, hours []offer.Hour) {

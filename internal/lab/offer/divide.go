@@ -30,6 +30,7 @@ func SiteOfConfig(c *config.Config, sizing Sizing) (Site, error) {
 			site.addPart(c, classes, pools, groups, rank)
 		}
 	}
+	site.classOfModel = site.classesOfModels(c.Models, classes)
 	instances, swingW := 0, 0.0
 	for _, part := range site.Parts {
 		instances, swingW = instances+part.Fleet.Large+part.Fleet.Small, swingW+part.swingW()

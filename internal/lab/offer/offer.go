@@ -74,8 +74,8 @@ type Result struct {
 	NextDay []Hour
 }
 
-// Bids works out each hour of the traffic, and from those each hour of the next day.
-func Bids(ctx context.Context, source Traffic, site Site, options Options) (Result, error) {
+// bidsOf is Bids for one reading of the traffic.
+func bidsOf(ctx context.Context, source Traffic, site Site, options Options) (Result, error) {
 	d, err := replay(ctx, source, site, options)
 	if err != nil {
 		return Result{}, err

@@ -29,6 +29,8 @@ type Site struct {
 	// limit is that of the whole site.
 	limit      standingLimit
 	feedLimits []standingLimit
+	// classOfModel is nil without a config, since nothing then tells a retired class from a fleet that was described wrongly.
+	classOfModel map[string]larkspur.Class
 	// routes has, for each class, where its requests go.
 	routes [][]route
 }
@@ -77,6 +79,9 @@ type dealt struct {
 func (s Site) deal(source Traffic, fromS, toS float64) iter.Seq2[dealt, error] {
 	return func(yield func(dealt, error) bool) {
 		for a, err := range source.Between(fromS, toS) {
+			if a.Retired && !source.withRetired {
+				continue
+			}
 			if err == nil && len(s.routes[a.Class]) == 0 {
 				err = fmt.Errorf("the traffic has requests of the class %s, but the fleet has no instance for them: see --machines", s.Classes[a.Class])
 			}

@@ -22,6 +22,8 @@ type Traffic struct {
 	*traffic.Store
 	// relabel, if set, changes each request as it is read.
 	relabel func(traffic.Arrival) traffic.Arrival
+	// withRetired counts the requests of retired classes whose models are still served.
+	withRetired bool
 }
 
 // OfScenario is a scenario's traffic, without its commands and faults.
@@ -53,7 +55,9 @@ func ofStream(ctx context.Context, stream *traffic.Stream, options Options) (Tra
 
 // OfFiles reads request logs, or one trace, for a site.
 func OfFiles(ctx context.Context, site Site, options Options, paths ...string) (Traffic, error) {
-	reader := traffic.LogReader{Classes: site.Classes, Parallel: options.Parallel, Progress: options.counter(Reading, 0)}
+	reader := traffic.LogReader{
+		Classes: site.Classes, ClassOfModel: site.classOfModel, Parallel: options.Parallel, Progress: options.counter(Reading, 0),
+	}
 	logs, err := reader.Read(ctx, paths...)
 	switch {
 	case !errors.Is(err, traffic.ErrNotALog):

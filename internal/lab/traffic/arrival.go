@@ -43,6 +43,8 @@ type Arrival struct {
 	MayWaitS float64
 	// NeverDowngrade is set for a logged request that had to stay in its class's first pool.
 	NeverDowngrade bool
+	// Retired is set for a logged request whose own class the site no longer has. Class is then one of the model that served it.
+	Retired bool
 	// Router is the one that the client tries first.
 	Router int
 }

@@ -27,11 +27,12 @@ const (
 	logNeverDowngrade
 	logRequestID
 	logDuration
+	logModel
 )
 
 var logColumns = slices.Concat(traceColumns,
 	[]string{requestlog.FormatColumn, "idempotency", "outcome", "time", "tools", "engine_prompt_tokens", "choices", "prompts", "never_downgrade"},
-	[]string{"request_id", "duration_s"})
+	[]string{"request_id", "duration_s", "model"})
 
 // identityOf is the same for a request's repeats, and for copies of its row, as in a log and its compressed form. It is "" if there is no telling.
 func identityOf(t *table, row Arrival) string {
@@ -66,8 +67,8 @@ func newLogTable(raw io.Reader, classes []string) (*table, error) {
 const maxLoggedChoices = 1 << 16
 
 // readLogRow returns one of a request's choices, and how many it had, since a drill's requests have one each.
-// There are none for a row that is no demand, or is the header of a log that was joined on.
-func readLogRow(t *table) (row Arrival, choices int) {
+// There are none for a row that is no demand, is for a retired model, or is the header of a log that was joined on.
+func (r LogReader) readLogRow(t *table, retired *Retired) (row Arrival, choices int) {
 	format := t.text(logFormat)
 	if format == requestlog.FormatColumn || t.text(logOutcome) == string(requestlog.Rejected) {
 		return Arrival{}, 0
@@ -82,8 +83,12 @@ func readLogRow(t *table) (row Arrival, choices int) {
 	if t.text(columnClass) == "" && (outcome == requestlog.Refused || outcome == requestlog.Failed) { // its body was never read
 		return Arrival{}, 0
 	}
+	class, isRetired, keep := r.readLogClass(t, retired)
+	if !keep {
+		return Arrival{}, 0
+	}
 	row = readArrival(t, 0, math.MaxUint32) // A client chooses these, and its one row must not spoil the log.
-	row.AtS, row.Router = t.number(columnAt), AnyRouter
+	row.AtS, row.Router, row.Class, row.Retired = t.number(columnAt), AnyRouter, class, isRetired
 	readTraits(t, &row, 0)
 	row.PromptTokens = cmp.Or(t.optional(logEnginePrompt, 0, math.MaxUint32), row.PromptTokens)
 	choices = max(t.optional(logChoices, 0, maxLoggedChoices), 1)

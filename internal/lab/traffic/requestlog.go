@@ -9,11 +9,14 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 )
 
 // ErrNotALog is the error for a file that does not have a request log's header.
@@ -26,6 +29,9 @@ const repeatsWithinS = 3600
 type LogReader struct {
 	// Classes are those that rows may name, or nil for Larkspur's. An arrival's class is a position here.
 	Classes []string
+	// ClassOfModel has a class for each model that the site serves. If it is set, a row may name a class that the site has
+	// retired: see Retired. Otherwise such a row is an error.
+	ClassOfModel map[string]larkspur.Class
 	// Parallel is how many files are read at once.
 	Parallel int
 	// Progress, if set, is given the count of each batch of rows, from any goroutine.
@@ -44,6 +50,7 @@ type logFile struct {
 	rows, anyLength int
 	firstS          float64
 	first           time.Time
+	retired         Retired
 }
 
 // Read reads each file once, to its end. Time 0 is that of the first request. Call Close.
@@ -69,9 +76,13 @@ func (r LogReader) Read(ctx context.Context, paths ...string) (_ *Store, err err
 	all := logFile{firstS: math.Inf(1)}
 	for _, file := range files {
 		all.rows, s.anyLength = all.rows+file.rows, cmp.Or(s.anyLength, file.anyLength)
+		s.Retired.add(file.retired)
 		if file.firstS < all.firstS {
 			all.firstS, s.Start = file.firstS, file.first
 		}
+	}
+	if all.rows == s.Retired.StillServed && s.Retired.Rows != nil {
+		return nil, fmt.Errorf("no row has one of the site's classes, which are %s: the logs have %s", strings.Join(r.Classes, ", "), s.Retired)
 	}
 	if all.rows == 0 {
 		return nil, fmt.Errorf("the traffic has %w", errNoRows)
@@ -132,7 +143,7 @@ func (r LogReader) readFile(ctx context.Context, path string, byTime, keyed *run
 	var record []byte
 	table, err := newLogTable(file, r.Classes)
 	for err == nil && table.next() {
-		row, choices := readLogRow(table)
+		row, choices := r.readLogRow(table, &found.retired)
 		if choices == 0 {
 			continue
 		}

@@ -22,6 +22,8 @@ const (
 type Store struct {
 	// Start is when time 0 was, or zero if the traffic has no dates.
 	Start time.Time
+	// Retired is empty unless request logs have classes that the site no longer has.
+	Retired Retired
 
 	byTime runFile
 	// zeroKey is that of time 0.
@@ -109,11 +111,20 @@ func (s *Store) Between(fromS, toS float64) iter.Seq2[Arrival, error] {
 // keyAt is a time in whole milliseconds, within what a key holds.
 func keyAt(atS float64) uint64 { return uint64(math.Round(1000 * min(max(atS, 0), 1e15))) }
 
+// These are the bits of a record's flags.
+const (
+	neverDowngradeBit = 1 << iota
+	retiredBit
+)
+
 // appendArrival encodes a row so that the bytes sort by time.
 func appendArrival(record []byte, a Arrival) []byte {
 	record = append(binary.BigEndian.AppendUint64(record, keyAt(a.AtS)), byte(a.Class), 0)
 	if a.NeverDowngrade {
-		record[len(record)-1] = 1
+		record[len(record)-1] |= neverDowngradeBit
+	}
+	if a.Retired {
+		record[len(record)-1] |= retiredBit
 	}
 	record = binary.AppendUvarint(record, uint64(a.Router-AnyRouter))
 	record = binary.AppendUvarint(binary.AppendUvarint(record, uint64(a.MayRunIn)), keyAt(a.MayWaitS))
@@ -129,7 +140,7 @@ func appendArrival(record []byte, a Arrival) []byte {
 func parseArrival(record []byte) (a Arrival) {
 	a.AtS = float64(keyOf(record)) / 1000
 	a.Class = larkspur.Class(record[8])
-	a.NeverDowngrade = record[9] == 1
+	a.NeverDowngrade, a.Retired = record[9]&neverDowngradeBit != 0, record[9]&retiredBit != 0
 	record = record[10:]
 	number := func() int {
 		value, size := binary.Uvarint(record)

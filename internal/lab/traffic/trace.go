@@ -232,14 +232,13 @@ func (t *trace) complete(row Arrival) Arrival {
 // hashDraw is a number from 0 up to 1 that is always the same for a text.
 func hashDraw(text string) float64 { return math.Ldexp(float64(xxhash.Sum64String(text)>>11), -53) }
 
-// readArrival reads the columns that traces and request logs share, but for the time.
+// readArrival reads the columns that traces and request logs share, but for the time and the class.
 func readArrival(table *table, leastTokens, mostTokens int) Arrival {
 	row := Arrival{
 		PromptTokens: table.whole(columnPrompt, leastTokens, mostTokens),
 		OutputTokens: table.whole(columnOutput, leastTokens, mostTokens),
 		Session:      table.text(columnSession),
 	}
-	row.Class = readClass(table)
 	row.MaxTokens = table.optional(columnMaxTokens, 0, mostTokens)
 	return row
 }
@@ -252,19 +251,24 @@ func readClass(table *table) (class larkspur.Class) {
 		}
 		return class
 	}
-	id := slices.Index(table.classes, text)
-	if id < 0 {
-		id = slices.IndexFunc(table.classes, func(name string) bool { return strings.EqualFold(name, text) })
-	}
+	id := classPosition(table.classes, text)
 	if id < 0 {
 		table.fail(columnClass, "one of the site's classes: "+strings.Join(table.classes, ", "))
 	}
 	return larkspur.Class(max(id, 0))
 }
 
+// classPosition prefers a name in the same case. It is -1 if there is no such class.
+func classPosition(classes []string, name string) int {
+	if id := slices.Index(classes, name); id >= 0 {
+		return id
+	}
+	return slices.IndexFunc(classes, func(class string) bool { return strings.EqualFold(class, name) })
+}
+
 func readRow(table *table, routers int) Arrival {
 	row := readArrival(table, 1, scenario.MaxTokens)
-	row.Router = AnyRouter
+	row.Class, row.Router = readClass(table), AnyRouter
 	if table.text(columnRouter) != "" {
 		row.Router = table.whole(columnRouter, 0, routers-1)
 	}
