@@ -15,6 +15,10 @@ import (
 )
 
 func describePart(c command.Command, part command.Part) string {
+	const leastShownKW = 0.05
+	if c.CutKW != nil && part.KW < leastShownKW { // Even the least part holds its site down.
+		return part.Site + " is to stay under its baseline"
+	}
 	if c.CutKW != nil {
 		return part.Site + " is to cut " + formatPower(part.KW)
 	}

@@ -126,11 +126,23 @@ func printReplaced(ctx context.Context, client *api.Client, w io.Writer, c comma
 		printFact(w, "Replaces", "%s, which stays in force until this one starts", named.ID)
 	case named.EndedBy != c.ID:
 		printFact(w, "Replaces", "nothing: %s was already %s", named.ID, named.Outcome)
-	case named.Started():
-		printFact(w, "Replaces", "%s, which has ended", named.ID)
 	default:
-		printFact(w, "Replaces", "%s, which is cancelled and will not run", named.ID)
+		printFact(w, "Replaces", "%s", describeReplaced(named))
 	}
+}
+
+// describeReplaced says what has become of a replaced command, and at which sites of its area that is not certain.
+func describeReplaced(c command.Command) string {
+	unconfirmed := strings.Join(c.Unconfirmed(c.End), " or ")
+	switch {
+	case unconfirmed == "" && c.Started():
+		return c.ID + ", which has ended"
+	case unconfirmed == "":
+		return c.ID + ", which is cancelled and will not run"
+	case c.Started():
+		return fmt.Sprintf("%s, which has ended, but %s may still hold its part", c.ID, unconfirmed)
+	}
+	return fmt.Sprintf("%s, which is cancelled, but %s may still start its part at %s", c.ID, unconfirmed, formatInstant(c.Start))
 }
 
 // printOthers names the commands that c has ended without naming them, and those on the same machines that stay in force.
@@ -144,7 +156,7 @@ func printOthers(ctx context.Context, client *api.Client, w io.Writer, c command
 		switch {
 		case other.ID == c.ID || other.ID == c.Replaces || other.Feed != c.Feed || other.IsPart() && c.Divided():
 		case other.EndedBy == c.ID && other.Outcome == command.Replaced:
-			printFact(w, "Replaces", "%s, which has ended", other.ID)
+			printFact(w, "Replaces", "%s", describeReplaced(other))
 		case other.Outcome == command.Active:
 			printFact(w, "Stays", "%s", describeCommand(other))
 		}

@@ -26,9 +26,24 @@ func printLimits(w io.Writer, s api.Status) {
 	if s.Ramp != nil {
 		printFact(w, "Ramp", "power may rise by %s a second, and may be %s now", formatPower(s.Ramp.UpKWPerS), formatPower(s.Ramp.AllowedKW))
 	}
-	if (len(others) > 0 || s.Ramp != nil) && s.Binding != "" {
-		printFact(w, "Binding", "%s", s.Binding)
+	if len(others) > 0 || s.Ramp != nil {
+		for _, name := range bindingNames(s.Limits) {
+			printFact(w, "Binding", "%s", name)
+		}
 	}
+}
+
+// bindingNames names every limit that holds machines back. Each feed can have one, and so can the site.
+func bindingNames(limits planner.Limits) (names []string) {
+	for _, limit := range limits.InForce {
+		if limit.Binds {
+			names = append(names, limit.Name)
+		}
+	}
+	if limits.Binding != "" && !slices.Contains(names, limits.Binding) {
+		names = append(names, limits.Binding)
+	}
+	return names
 }
 
 func describeLimitInForce(limit planner.Limit) string {

@@ -98,7 +98,7 @@ type CallPreview struct {
 	Parts []command.Part
 	// Warning says why it looks out of reach.
 	Warning string
-	// Held has the ids of the parts that the area's sites hold already.
+	// Held has the ids of the parts that the area's sites hold already, but for those of the call that it replaces.
 	Held []string
 }
 
@@ -108,7 +108,9 @@ func (s *Server) PreviewCall(request command.Request) CallPreview {
 	if sites == nil {
 		return CallPreview{}
 	}
-	return CallPreview{s.divide(request, sites), area.OutOfReach(request, sites), area.HeldIDs(sites)}
+	replaced := command.PartID(s.SiteName(), request.Replaces)
+	held := slices.DeleteFunc(area.HeldIDs(sites), func(id string) bool { return id == replaced })
+	return CallPreview{s.divide(request, sites), area.OutOfReach(request, sites), held}
 }
 
 func (s *Server) divide(request command.Request, sites []area.Site) []command.Part {
@@ -131,8 +133,8 @@ func (a *areas) heardIn(name string) (sites []area.Site) {
 	return sites
 }
 
-// awaitParts waits up to durableWait for every site to acknowledge its part of a command, and returns the command as it
-// then is.
+// awaitParts waits up to durableWait for every site to acknowledge its part of a command, and the end of the one that it
+// replaces. It returns the command as it then is.
 func (s *Server) awaitParts(ctx context.Context, c command.Command) command.Command {
 	const pollPeriod = 10 * time.Millisecond
 	select {
@@ -140,21 +142,39 @@ func (s *Server) awaitParts(ctx context.Context, c command.Command) command.Comm
 	default:
 	}
 	for giveUp := time.Now().Add(durableWait); ; time.Sleep(pollPeriod) {
-		owed := slices.DeleteFunc(s.owed(), func(d command.Delivery) bool { return d.Request.ID != c.CallID() || d.Origin.Giver != c.Origin.Giver })
+		owed := slices.ContainsFunc(s.owed(), func(d command.Delivery) bool {
+			return d.Origin.Giver == c.Origin.Giver && (d.Request.ID == c.CallID() || d.ReplacedBy == c.ID || d.Withdraw && d.Request.ID == c.Replaces)
+		})
 		s.cfg.Ledger.View(func(state *command.State) {
 			if now, err := state.Find(c.ID); err == nil {
 				c = now
 			}
 		})
-		if len(owed) > 0 && ctx.Err() == nil && time.Now().Before(giveUp) {
-			continue
+		if !owed || ctx.Err() != nil || !time.Now().Before(giveUp) {
+			return s.AsConfirmed(c)
 		}
-		c.Parts = slices.Clone(c.Parts)
-		for i, part := range c.Parts { // A site that once confirmed the end may hold its part again.
-			c.Parts[i].Withdrawn = part.Withdrawn && !slices.ContainsFunc(owed, func(d command.Delivery) bool { return d.Site == part.Site })
-		}
+	}
+}
+
+// AsConfirmed returns a call whose parts are Withdrawn only at the sites that are known not to hold them. A site that once
+// confirmed the end may hold its part again, after a recovery, and none holds one after the call's own end.
+func (s *Server) AsConfirmed(c command.Command) command.Command {
+	if c.EndedBy == "" {
 		return c
 	}
+	unconfirmed := c.Unconfirmed(s.now())
+	s.areas.mu.Lock()
+	defer s.areas.mu.Unlock()
+	for _, d := range s.areas.strays {
+		if d.Request.ID == c.CallID() && d.Origin.Giver == c.Origin.Giver {
+			unconfirmed = append(unconfirmed, d.Site)
+		}
+	}
+	c.Parts = slices.Clone(c.Parts)
+	for i, part := range c.Parts {
+		c.Parts[i].Withdrawn = !slices.Contains(unconfirmed, part.Site)
+	}
+	return c
 }
 
 // SiteName is empty if the site is in no fleet.

@@ -39,7 +39,7 @@ func (s *Server) AreaShortfallKW() (kw float64) {
 // areaWarning warns of what is amiss with calls for areas, by the sites' last summaries.
 func (s *Server) areaWarning() error {
 	standings, sites := s.ownStandings()
-	lines := s.areas.warnings()
+	lines := append(s.areas.clockWarnings(), s.endWarnings()...)
 	for _, standing := range standings {
 		lines = append(lines, s.callWarnings(standing, sites)...)
 	}
@@ -60,15 +60,47 @@ func (s *Server) areaWarning() error {
 	return errors.New(strings.Join(lines, "; "))
 }
 
-// warnings names the sites that have not taken a withdrawal, and those whose time is not this site's.
-func (a *areas) warnings() (lines []string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for ack, failure := range a.sending {
+// endWarnings names the sites that may hold, or start, their parts of calls that have ended. Such a site has failed to take
+// the withdrawal, or the part of the call's replacement, which comes first.
+func (s *Server) endWarnings() (lines []string) {
+	type held struct{ site, id string }
+	failures, texts, now := map[string]string{}, map[held]string{}, s.now()
+	const ended = "%s may still hold its part of %s, which has ended"
+	s.areas.mu.Lock()
+	for ack, failure := range s.areas.sending {
+		failures[ack.Site] = max(failures[ack.Site], failure)
 		if failure != "" && ack.Withdrawn {
-			lines = append(lines, fmt.Sprintf("%s may still hold its part of %s, which has ended: %s", ack.Site, ack.ID, failure))
+			texts[held{ack.Site, ack.ID}] = fmt.Sprintf(ended, ack.Site, ack.ID)
 		}
 	}
+	s.areas.mu.Unlock()
+	s.cfg.Ledger.View(func(state *command.State) {
+		for i := range state.AreaCommands {
+			c := &state.AreaCommands[i]
+			for _, site := range c.Unconfirmed(now) {
+				switch key := (held{site, c.CallID()}); {
+				case failures[site] == "":
+				case !slices.Contains(c.Sites(), site):
+					texts[key] = fmt.Sprintf("%s, which took the call %s, has yet to hear of its end", site, key.id)
+				case now.Before(c.Start):
+					texts[key] = fmt.Sprintf("%s may still start its part of %s at %s, although that call is cancelled",
+						site, key.id, c.Start.Format(time.RFC3339))
+				default:
+					texts[key] = fmt.Sprintf(ended, site, key.id)
+				}
+			}
+		}
+	})
+	for key, text := range texts {
+		lines = append(lines, text+": "+failures[key.site])
+	}
+	return lines
+}
+
+// clockWarnings names the sites whose time is not this site's.
+func (a *areas) clockWarnings() (lines []string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for name, site := range a.heard {
 		if site.ahead.Abs() > command.SkewS*time.Second+askTimeout && time.Since(site.askedAt) < 2*watchPeriod {
 			lines = append(lines, fmt.Sprintf("the clocks of the site %s are %+.0f s from this site's, and it times its parts of calls by them",

@@ -14,7 +14,8 @@ type listing struct {
 	Open  []command.Command `json:"open"`
 	Past  []command.Command `json:"past"`
 	Older int               `json:"older"`
-	// Calls has the open calls for areas that this site took, or was given a part of. EndedCalls has the last that it took.
+	// Calls has the open calls for areas that this site took, or was given a part of. EndedCalls has the last to end,
+	// for a receipt to follow until every site has confirmed the end.
 	Calls      []command.Command `json:"calls,omitempty"`
 	EndedCalls []command.Command `json:"ended_calls,omitempty"`
 	// Site is this site's name, if it is in a fleet.
@@ -30,12 +31,12 @@ func (c Config) list(past int) listing {
 		list.Situation = state.Situation(now)
 		list.Calls = state.OpenCalls(list.Site, now)
 		for _, call := range slices.Backward(state.AreaCommands) {
-			switch {
-			case call.Open() || call.Origin.Giver != "":
-			case !slices.Contains(call.Sites(), list.Site): // No part stands for it here.
+			if call.Open() {
+				continue
+			}
+			list.EndedCalls = append(list.EndedCalls, call)
+			if call.Origin.Giver == "" && !slices.Contains(call.Sites(), list.Site) { // No part stands for it here.
 				list.Past = append(list.Past, call)
-			case len(list.EndedCalls) < past:
-				list.EndedCalls = append(list.EndedCalls, call)
 			}
 		}
 		for _, recorded := range slices.Backward(state.AllCommands()) {
@@ -47,7 +48,13 @@ func (c Config) list(past int) listing {
 		}
 	})
 	slices.SortStableFunc(list.Open, func(a, b command.Command) int { return a.Start.Compare(b.Start) })
-	slices.SortStableFunc(list.Past, func(a, b command.Command) int { return b.End.Compare(a.End) })
+	lastToEnd := func(a, b command.Command) int { return b.End.Compare(a.End) }
+	slices.SortStableFunc(list.EndedCalls, lastToEnd)
+	list.EndedCalls = list.EndedCalls[:min(len(list.EndedCalls), past)]
+	for i, call := range list.EndedCalls {
+		list.EndedCalls[i] = c.Server.AsConfirmed(call)
+	}
+	slices.SortStableFunc(list.Past, lastToEnd)
 	list.Older = max(len(list.Past)-past, 0)
 	list.Past = list.Past[:len(list.Past)-list.Older]
 	return list

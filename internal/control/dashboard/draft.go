@@ -60,7 +60,7 @@ func (c Config) draft(r *http.Request) (_ int, _ any, err error) {
 	reply := draft{Problems: problems, listing: c.list(0)}
 	if request.Replaces != "" {
 		if named, err := c.Ledger.Command(request.Replaces); err != nil || !named.Open() {
-			problems["replaces"] = request.Replaces + " is no longer in force or scheduled"
+			problems["replaces"] = "the command " + request.Replaces + " is no longer in force or scheduled"
 		} else if named.Divided() != (request.Area != "") || named.Divided() && named.Area != request.Area {
 			problems["replaces"] = "a cut replaces only one for the same area, or for this site alone"
 		}

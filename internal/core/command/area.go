@@ -247,6 +247,19 @@ func (c *Command) mayBeHeld(at time.Time) bool {
 	return c.owedAt(at) && slices.ContainsFunc(c.Parts, func(p Part) bool { return !p.Withdrawn })
 }
 
+// Unconfirmed names the sites that have yet to confirm the early end of a call, for as long as that matters to them.
+func (c Command) Unconfirmed(now time.Time) (sites []string) {
+	if c.EndedBy == "" || !c.owedAt(now) {
+		return nil
+	}
+	for _, part := range c.Parts {
+		if !part.Withdrawn {
+			sites = append(sites, part.Site)
+		}
+	}
+	return sites
+}
+
 // successor is the open command that has taken over from one in force, or else the zero value.
 func (s *State) successor(replaced *Command, now time.Time) Command {
 	c := replaced

@@ -1,9 +1,10 @@
 // Calling or scheduling a cut. The leader reads the form, as the command line would, and what it read is what is confirmed and sent.
 
 import { curtail, getCommand, getDraft, problemOf } from "./api.js";
-import { confirm, undelivered } from "./confirm.js";
+import { confirm } from "./confirm.js";
 import { byId, control, fill, make, row } from "./dom.js";
-import { asked, fate, figure, kilowatts, named, pending, percent, sentence, span, utc } from "./format.js";
+import { endOf, goesOnElsewhere, leaves, noteListing, openCommands, staying, unreachable } from "./effects.js";
+import { asked, figure, kilowatts, named, onlyHolds, pending, percent, sentence, span, utc } from "./format.js";
 
 const dialog = control("call-dialog", HTMLDialogElement);
 const form = control("call-form", HTMLFormElement);
@@ -42,9 +43,10 @@ function division(parts, warning, held) {
     firm ? make("p", "good", "Firm: this is within the sites' offers.") : make("p", "warn", "Beyond the offers of the sites that answer."),
     ...(warning ? [make("p", "error", `${sentence(warning)} Check its unit.`)] : []),
     ...(held ? [make("p", "warn", `The area is already called: its sites hold ${held.join(" and ")}. Cuts do not add up.`)] : []),
-    ...parts.map(({ site, kw, offer_kw, basis }) =>
-      row(site, `cuts ${kilowatts(kw)}, and ${basis === "offer" ? `offers ${kilowatts(offer_kw)}` : "does not answer"}`),
-    ),
+    ...parts.map(({ site, kw, offer_kw, basis }) => {
+      const part = onlyHolds(kw) ? "is held to its baseline" : `cuts ${kilowatts(kw)}`;
+      return row(site, `${part}, and ${basis === "offer" ? `offers ${kilowatts(offer_kw)}` : "does not answer"}`);
+    }),
     make("p", "quiet", "This is the division by present offers. It is made again when the call is recorded."),
   ];
 }
@@ -56,18 +58,18 @@ function division(parts, warning, held) {
 const allowedKW = ({ limit_kw, cut_kw, baseline }) => limit_kw ?? (baseline?.kw ?? 0) - (cut_kw ?? 0);
 
 /**
- * A cut neither replaces a feed's ceiling nor is measured against one.
- * @param {Command[]} commands
+ * The open commands that a cut can replace. A cut neither replaces a feed's ceiling nor is measured against one,
+ * and only the site that took a call can replace it.
+ * @param {string} area empty for this site alone
  */
-const onSite = (commands) => commands.filter(({ feed }) => !feed);
+const replaceable = (area) => openCommands().filter((c) => (area ? c.parts && !c.origin && c.area === area : !c.parts && !c.feed));
+
+/** The command that the form replaces, if that is still open. */
+const chosen = () => replaceable(field("area").value).find(({ id }) => id === replaces.value);
 
 export class CallForm {
   /** @type {Status | undefined} unset while there is no current one */
   #status;
-  /** @type {Command[]} */
-  #open = [];
-  /** @type {Command[]} the open calls for areas that this site took */
-  #calls = [];
   /** The fields whose problems are shown: not one that is still being typed in for the first time. */
   #judged = new Set();
   #asking = false;
@@ -95,14 +97,8 @@ export class CallForm {
     };
   }
 
-  /** @param {Pick<Live, "open" | "calls">} listed */
-  #note({ open, calls = [] }) {
-    [this.#open, this.#calls] = [onSite(open), calls.filter(({ origin }) => !origin)];
-  }
-
-  /** @param {Live} live */
-  update(live) {
-    this.#note(live);
+  /** Follows a new list of commands. */
+  update() {
     if (dialog.open) this.#listOpen();
     if (this.#showing()) this.#forecast();
   }
@@ -133,9 +129,7 @@ export class CallForm {
 
   /** The operator's choice stays in the list even if that command has ended, so that it never turns into another. */
   #listOpen() {
-    const area = field("area").value;
-    const replaceable = area ? this.#calls.filter((call) => call.area === area) : this.#open;
-    const unlisted = new Map(replaceable.map((command) => [command.id, command]));
+    const unlisted = new Map(replaceable(field("area").value).map((command) => [command.id, command]));
     for (const option of [...replaces.options].slice(1)) if (!unlisted.delete(option.value) && !option.selected) option.remove();
     for (const command of unlisted.values()) replaces.add(new Option(named(command), command.id));
     byId("replaces-label").hidden = replaces.length === 1;
@@ -152,8 +146,8 @@ export class CallForm {
    * @param {number} levelKW
    */
   #deeperThan(levelKW) {
-    const staying = this.#open.filter(({ id, outcome }) => outcome === "active" && id !== replaces.value);
-    return staying.sort((a, b) => allowedKW(a) - allowedKW(b)).find((command) => allowedKW(command) <= levelKW);
+    const others = staying({}, chosen()).filter(({ feed }) => !feed);
+    return others.sort((a, b) => allowedKW(a) - allowedKW(b)).find((command) => allowedKW(command) <= levelKW);
   }
 
   /**
@@ -174,7 +168,7 @@ export class CallForm {
     if (deeper && !preview.reason && !later) {
       return [
         ...(preview.firm ? [] : [verdict(preview)]),
-        make("p", "warn", `This cuts nothing more while the ${named(deeper)} is in force, until ${utc(deeper.end, status.at)}.`),
+        make("p", "warn", `This cuts nothing more while the ${named(deeper)} is in force, until ${utc(endOf(deeper), status.at)}.`),
         row("Site power", `stays at about ${kilowatts(fromKW)}`),
         row("If this one outlasts it", kilowatts(toKW)),
       ];
@@ -183,7 +177,7 @@ export class CallForm {
       const begins = preview.lead_s === null ? "no notice is enough" : `about ${figure(preview.lead_s)} s before its start`;
       return [
         warning ? make("p", "error", sentence(warning)) : make("p", "good", "With this notice, it looks within reach."),
-        ...(deeper ? [make("p", "quiet", `Until ${utc(deeper.end, status.at)} the ${named(deeper)} is deeper.`)] : []),
+        ...(deeper ? [make("p", "quiet", `Until ${utc(endOf(deeper), status.at)} the ${named(deeper)} is deeper.`)] : []),
         row("Power begins to fall", begins),
         make("p", "quiet", "This is the forecast for present traffic."),
       ];
@@ -219,7 +213,7 @@ export class CallForm {
     const draft = await getDraft(query).catch(problemOf);
     if (query !== typed() || !this.#showing()) return undefined;
     if (draft instanceof Error) return this.#showForecast(() => [make("p", "error", `The form cannot be checked: ${draft.message}.`)]);
-    this.#note(draft);
+    noteListing(draft);
     this.#readAt = Date.now();
     this.#show(draft);
     return draft;
@@ -244,35 +238,32 @@ export class CallForm {
       title: `${request.start_at ? "Schedule" : "Start"} a ${what}?`,
       verb: request.start_at ? "Schedule the cut" : "Start the cut",
       subject: `The ${what} (${request.id})`,
-      body: [...this.#consequences(request), this.#confirming],
+      body: [...this.#consequences(request, parts), this.#confirming],
       reviewed: { situation, before: request.start_at },
       act: () => send(request, situation),
       goBack: () => dialog.showModal(),
     });
   }
 
-  /** @param {CutRequest} request */
-  #consequences({ start_at, replaces, note }) {
+  /**
+   * @param {CutRequest} request
+   * @param {Part[] | undefined} parts its division, if it is for an area
+   */
+  #consequences({ area, start_at, replaces, note }, parts) {
     const inMinutes = Math.round((Date.parse(start_at ?? "") - Date.parse(this.#status?.at ?? new Date().toISOString())) / 60e3);
     const wait = inMinutes > 0 ? `about ${span(60 * inMinutes)}` : "under a minute";
     const lines = [make("p", "", start_at ? `It starts at ${utc(start_at)}, in ${wait}.` : "It starts at once.")];
-    const ended = [...this.#open, ...this.#calls].find(({ id }) => id === replaces);
+    const ended = chosen();
     if (ended && pending(ended)) {
-      lines.push(make("p", "warn", `It cancels the ${named(ended)}, which was due at ${utc(ended.start)} and will not run.`));
+      const certain = unreachable(ended).length === 0 ? " and will not run" : "";
+      lines.push(make("p", "warn", `It cancels the ${named(ended)}, which was due at ${utc(ended.start)}${certain}.`));
     } else if (replaces) {
       const until = start_at ? " That one stays in force until this one starts." : "";
       lines.push(make("p", "warn", `It replaces the ${ended ? named(ended) : replaces}, even if it is weaker or shorter.${until}`));
     }
-    if (ended?.origin) {
-      lines.push(
-        make("p", "warn", "The call goes on without this site. The area's other sites keep their parts, and may take up this one."),
-      );
-    }
-    const goes = (/** @type {Command} */ command) => command === ended || (ended?.parts && command.origin?.id === ended.id);
-    const others = this.#open.filter((command) => !goes(command) && command.outcome === "active");
-    if (others.length > 0) {
-      lines.push(make("p", "", `It leaves in force the ${others.map(named).join(" and the ")}. Cuts do not add up: the deepest binds.`));
-    }
+    if (ended) lines.push(...goesOnElsewhere(ended));
+    const others = staying({ area, parts }, ended).filter(({ feed }) => !feed);
+    if (others.length > 0) lines.push(make("p", "", `${leaves(others)} Cuts do not add up: the deepest binds.`));
     return note ? [...lines, make("p", "note", note)] : lines;
   }
 }
@@ -283,9 +274,6 @@ export class CallForm {
  */
 async function send(request, situation) {
   const recorded = await curtail(request, situation);
-  let text = `recorded: the ${asked(recorded)} for ${span(recorded.for_s)} (${recorded.id}) ${fate(recorded)}`;
-  text += undelivered(recorded);
-  const other = request.replaces && (await getCommand(request.replaces).catch(() => undefined));
-  if (other) text += `. ${other.id} ${fate(other)}`;
-  return { done: true, text, command: recorded, unconfirmed: undelivered(recorded) !== "" };
+  const replaced = request.replaces && (await getCommand(request.replaces).catch(() => undefined));
+  return { lead: "recorded: ", commands: replaced ? [recorded, replaced] : [recorded] };
 }

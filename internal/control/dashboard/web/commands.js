@@ -3,8 +3,9 @@
 import { getReport, problemOf, release } from "./api.js";
 import { confirm, tell } from "./confirm.js";
 import { byId, fill, make } from "./dom.js";
-import { asked, countdown, fate, figure, fullName, isPartOf, named, pending, sentence, span, upperFirst, utc } from "./format.js";
-import { endOf, secondsLeft } from "./panels.js";
+import { endOf, fate, goesOnElsewhere, inForce, leaves, secondsLeft, staying } from "./effects.js";
+import { asked, countdown, figure, fullName, pending, sentence, span, upperFirst, utc } from "./format.js";
+import { bindingLimits } from "./panels.js";
 
 const pastPage = 10;
 // command.MaxCommands
@@ -30,14 +31,9 @@ export async function openReport(id) {
  */
 async function end(shown, { situation, site }) {
   const command = await release(fullName(shown, site), situation);
-  const what = `the ${asked(command)} (${command.id})`;
-  if (command.outcome !== "released" && command.outcome !== "cancelled") {
-    const rest = command.outcome === "replaced" ? ". That command has not been touched" : "";
-    return { done: false, text: `nothing was released: ${what} ${fate(command)}${rest}` };
-  }
-  const holding = (command.parts ?? []).filter(({ withdrawn }) => !withdrawn).map(({ site }) => site);
-  const rest = holding.length > 0 ? `, but ${holding.join(" and ")} has yet to confirm that, and will be told until it does` : "";
-  return { done: true, text: `${what} ${fate(command)}${rest}`, unconfirmed: holding.length > 0 };
+  if (command.outcome === "released" || command.outcome === "cancelled") return { commands: [command] };
+  const rest = command.outcome === "replaced" ? ". That command has not been touched" : "";
+  return `nothing was released: the ${asked(command)} (${command.id}) ${fate(command)}${rest}`;
 }
 
 /** A row keeps its buttons, and so the focus, while its text changes. */
@@ -53,13 +49,13 @@ class Row {
    * @param {Status} status
    * @param {boolean} mayEnd
    */
-  update(command, { at, command_id }, mayEnd) {
-    const { id, outcome } = command;
+  update(command, status, mayEnd) {
+    const [{ id, outcome }, { at }] = [command, status];
     let [label, times] = [outcome, upperFirst(fate(command, at).replace(/^(was|is) /, ""))];
     if (command.ahead) label = "starting";
     else if (outcome === "active")
       [label, times] = [
-        id === command_id ? "binds" : "in force",
+        bindingLimits(status).some(({ command_id }) => command_id === id) ? "binds" : "in force",
         `${countdown(secondsLeft(command, at))} left, until ${utc(endOf(command), at)}`,
       ];
     if (command.started_at) times += `; started ${utc(command.started_at, at)}`;
@@ -108,7 +104,7 @@ export class CommandList {
   /**
    * @param {Session} session
    * @param {Status} status
-   * @param {Pick<Live, "open" | "past" | "older" | "situation" | "calls" | "site">} live
+   * @param {Pick<Live, "open" | "past" | "older" | "situation" | "site">} live
    */
   update(session, status, live) {
     const { open, past, older } = live;
@@ -134,10 +130,8 @@ export class CommandList {
     byId("older").hidden = older === 0;
     fill(byId("older"), `Show older (${figure(older)})`);
 
-    // A part stands for its whole call here. With more than one in force, the operator picks from the list.
-    const calls = (live.calls ?? []).filter((call) => call.outcome === "active" || active.some((part) => isPartOf(part, call, live.site)));
-    const inForce = [...calls, ...active.filter((command) => !calls.some((call) => isPartOf(command, call, live.site)))];
-    const only = inForce.length === 1 ? inForce[0] : undefined;
+    // With more than one in force, the operator picks from the list.
+    const only = inForce().length === 1 ? inForce()[0] : undefined;
     byId("release").hidden = !session.can_command || !only;
     byId("release").onclick = () => only && confirmEnd(only, live, status.at);
   }
@@ -145,14 +139,13 @@ export class CommandList {
 
 /**
  * @param {Command} command
- * @param {Pick<Live, "open" | "situation" | "site">} live
+ * @param {Pick<Live, "situation" | "site">} live
  * @param {string} now
  */
 export function confirmEnd(command, live, now) {
   const scheduled = pending(command);
-  const goes = (/** @type {Command} */ other) => (command.parts ? isPartOf(other, command, live.site) : other.id === command.id);
-  const others = live.open.filter((other) => other.outcome === "active" && !goes(other));
-  const after = others.length > 0 ? `This leaves in force the ${others.map(named).join(" and the ")}.` : "Power will ramp back up.";
+  const where = command.parts ? "at each site, as far as its other commands and limits allow" : "as far as any standing limit allows";
+  const after = leaves(staying(command, command)) || `Power will ramp back up ${where}.`;
   const effect = scheduled ? `is due at ${utc(command.start, now)}.` : `has ${countdown(secondsLeft(command, now))} left. ${after}`;
   confirm({
     title: scheduled ? `Cancel the scheduled ${asked(command)}?` : `Release the ${asked(command)} early?`,
@@ -162,9 +155,7 @@ export function confirmEnd(command, live, now) {
     body: [
       make("p", "", `It was called by ${command.by} and ${effect}`),
       ...(command.note ? [make("p", "note", command.note)] : []),
-      ...(command.area && !command.parts
-        ? [make("p", "warn", "The other sites of the area keep their parts, and may take up this one.")]
-        : []),
+      ...goesOnElsewhere(command),
       make("p", "quiet", `Command ${command.id}`),
     ],
     reviewed: { situation: live.situation },

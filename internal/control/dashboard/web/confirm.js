@@ -2,7 +2,8 @@
 
 import { problemOf } from "./api.js";
 import { byId, control, fill } from "./dom.js";
-import { asked, fate, sentence } from "./format.js";
+import { account, unconfirmed } from "./effects.js";
+import { sentence, upperFirst } from "./format.js";
 
 const dialog = control("confirm-dialog", HTMLDialogElement);
 const [go, back, cancel] = [control("confirm", HTMLButtonElement), byId("confirm-back"), byId("confirm-cancel")];
@@ -11,7 +12,7 @@ const receipt = byId("receipt");
 const readMs = 800;
 let sending = false;
 let arming = 0;
-/** @type {Command | undefined} the command whose state the receipt tells, as it was then */
+/** @type {(Receipt & {at: number}) | undefined} what the receipt tells of, and when the page was told */
 let told;
 /** @type {Reviewed | undefined} unset once the button has been pressed, since a change itself alters the situation */
 let unsent;
@@ -24,6 +25,13 @@ let unsent;
  */
 
 /**
+ * The commands that an act has changed, as the controllers now have them.
+ * @typedef {object} Receipt
+ * @property {string} [lead] goes before the first
+ * @property {Command[]} commands
+ */
+
+/**
  * @typedef {object} Step
  * @property {string} title
  * @property {string} verb
@@ -31,7 +39,7 @@ let unsent;
  * @property {string} [leave] the label of the button that sends nothing
  * @property {HTMLElement[]} body
  * @property {Reviewed} reviewed
- * @property {() => Promise<{done: boolean, text: string, command?: Command, unconfirmed?: boolean}>} act must be safe to repeat
+ * @property {() => Promise<Receipt | string>} act must be safe to repeat. A string says why it changed nothing
  * @property {() => void} [goBack]
  */
 
@@ -46,26 +54,21 @@ export function tell(tone, text) {
   fill(byId("receipt-text"), text);
 }
 
-/**
- * Keeps the receipt true as its command starts and ends.
- * @param {Command[]} commands
- */
-export function followReceipt(commands) {
-  const now = commands.find(({ id, origin }) => id === told?.id && !origin);
-  if (!now || !told || fate(now) + undelivered(now) === fate(told) + undelivered(told)) return;
-  told = now;
-  receipt.className = `notice ${undelivered(now) ? "warn" : "good"}`;
-  fill(byId("receipt-text"), sentence(`the ${asked(now)} (${now.id}) ${fate(now)}${undelivered(now)}`));
+/** @param {Receipt} changed */
+function showReceipt({ lead = "", commands }) {
+  receipt.className = `notice ${commands.some((command) => unconfirmed(command).length > 0) ? "warn" : "good"}`;
+  fill(byId("receipt-text"), commands.map((command, i) => `${upperFirst((i === 0 ? lead : "") + account(command))}.`).join(" "));
 }
 
 /**
- * A sentence to append about the sites that lack their parts of an open call, or nothing.
- * @param {Command} command
+ * Keeps the receipt true as its commands start and end, and as sites confirm that.
+ * @param {Command[]} listed
+ * @param {number} askedAt a list that was asked for before the act may not show it
  */
-export function undelivered({ parts = [], outcome }) {
-  const lacking = parts.filter(({ durable }) => !durable).map(({ site }) => site);
-  const open = outcome === "active" || outcome === "scheduled";
-  return open && lacking.length > 0 ? `. It is not yet durable at ${lacking.join(" or ")}: see Sites` : "";
+export function followReceipt(listed, askedAt) {
+  if (!told || askedAt < told.at) return;
+  told.commands = told.commands.map((was) => listed.find(({ id, origin }) => id === was.id && origin?.giver === was.origin?.giver) ?? was);
+  showReceipt(told);
 }
 
 /**
@@ -149,13 +152,14 @@ export function confirm({ title, verb, subject, leave = "Cancel", body, reviewed
       say("error", `${advice} The cause: ${result.message}.`);
       // An edited command would get a new id, and could run beside this one.
       [go.textContent, go.hidden, back.hidden] = ["Try again", result.final, uncertain || !goBack];
-    } else {
-      progress("error", sentence(result.text));
-      const tone = result.unconfirmed ? "warn" : "good";
-      tell(result.done ? tone : "error", sentence(result.text));
-      told = result.command;
+    } else if (typeof result === "string") {
+      progress("error", sentence(result));
+      tell("error", sentence(result));
       [go.hidden, back.hidden] = [true, true];
-      if (result.done) dialog.close();
+    } else {
+      [told, receipt.hidden] = [{ ...result, at: performance.now() }, false];
+      showReceipt(result);
+      dialog.close();
     }
     if (!dialog.open) receipt.focus();
     else if (go.hidden) cancel.focus();

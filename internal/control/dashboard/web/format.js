@@ -77,19 +77,14 @@ export function asked({ cut_kw, limit_kw, feed, area, parts, by }) {
 /** @param {Command} command */
 export const named = (command) => `${asked(command)} by ${command.by} (${command.id})`;
 
+/** @param {string[]} names as a, b and c */
+export const together = (names) => new Intl.ListFormat("en-GB").format(names);
+
 /**
- * Where a command stands, as the rest of a sentence about it.
- * @param {Command} command
- * @param {string} [now]
+ * Whether a site's part of a cut is too small to show. Such a part still holds the site to its baseline.
+ * @param {number} kw
  */
-export function fate({ outcome, ahead, start, end, ended_by }, now) {
-  if (ahead) return `is due at ${utc(start, now)}, and power is falling so as to be there in time`;
-  if (outcome === "scheduled") return `is due at ${utc(start, now)}`;
-  if (outcome === "active") return `is in force until ${utc(end, now)}`;
-  if (outcome === "missed") return `was due at ${utc(start, now)}, and never started`;
-  if (outcome === "completed") return `ran to its end at ${utc(end, now)}`;
-  return `was ${outcome} by ${ended_by} at ${utc(end, now)}`;
-}
+export const onlyHolds = (kw) => kw < 0.05;
 
 /**
  * Whether a command's start has yet to come.

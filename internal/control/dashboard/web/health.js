@@ -1,7 +1,7 @@
 // The top of the page: the site's state, and everything that is wrong with it.
 
 import { byId, fill, make } from "./dom.js";
-import { age, asked, figure, kilowatts, sentence, span, upperFirst, utc } from "./format.js";
+import { age, asked, figure, kilowatts, onlyHolds, sentence, span, upperFirst, utc } from "./format.js";
 
 const namesShown = 8;
 const tones = { healthy: "good", degraded: "warn", outage: "error" };
@@ -93,7 +93,8 @@ function summary({ state, slack, command, next, at, limits }, calls) {
   if (state === "releasing") return `The cut has ended, and power is ramping back.${then}`;
   if (state === "normal" || !command) return `No cut is in force.${then}`;
   if (slack) return `No cut is in force: the ${asked(command)} holds nothing back.${then}`;
-  return `A ${asked(command)}, called by ${command.by}.${then}`;
+  const holds = command.origin && onlyHolds(command.cut_kw ?? Number.POSITIVE_INFINITY) ? " It holds this site to its baseline." : "";
+  return `A ${asked(command)}, called by ${command.by}.${holds}${then}`;
 }
 
 /** @param {Status} status */
@@ -110,5 +111,6 @@ function notices(status) {
     if (down > 0) found.push(notice("warn", "Engines down.", `${figure(down)} in the pool ${pool}: see Instances.`));
   }
   if (status.old_plan.length > 0) found.push(make("div", "notice warn", make("b", "", "On an old plan: "), nameList(status.old_plan)));
-  return [...found, ...(status.warnings ?? []).map((warning) => notice("warn", "Warning.", sentence(warning)))];
+  // A warning may begin with a name or an id, whose case must stay as it is.
+  return [...found, ...(status.warnings ?? []).map((warning) => notice("warn", "Warning:", `${warning}.`))];
 }

@@ -6,10 +6,11 @@ import { Chart } from "./chart.js";
 import { CommandList, confirmEnd } from "./commands.js";
 import { dropReceipt, followReceipt, followSituation } from "./confirm.js";
 import { byId, control, fill, markStale } from "./dom.js";
+import { noteListing, noteSilent, secondsLeft } from "./effects.js";
 import { age, sentence } from "./format.js";
 import { showHealth, showNoStatus } from "./health.js";
 import { FleetMap } from "./map.js";
-import { noteScheduled, secondsLeft, showStatus } from "./panels.js";
+import { showStatus } from "./panels.js";
 import { SiteList, silentSites } from "./sites.js";
 
 const pollMs = 400;
@@ -93,7 +94,7 @@ function watch(session, signal) {
   fill(byId("who"), session.can_command ? session.name : `${session.name} (view only)`);
   [byId("sign-in").hidden, byId("room").hidden, byId("call").hidden] = [true, false, !session.can_command];
   const status = /** @type {Polled<Status>} */ (new Polled());
-  const live = /** @type {Polled<Live>} */ (new Polled());
+  const live = /** @type {Polled<Live & {askedAt: number}>} */ (new Polled());
   const fleet = /** @type {Polled<Fleet | undefined>} */ (new Polled());
   const windowS = () => Number(control("window", HTMLSelectElement).value);
 
@@ -119,6 +120,7 @@ function watch(session, signal) {
   const askFleet = async () => (status.value?.peers?.length || !byId("sites").hidden ? getFleet() : undefined);
   fleet.run(signal, askFleet, (value) => {
     if (!value) return;
+    noteSilent(silentSites(value.sites));
     /** @param {Command} command */
     const end = (command) => {
       if (live.value) confirmEnd(command, live.value, value.at);
@@ -126,17 +128,18 @@ function watch(session, signal) {
     sites.update(value, session.can_command ? end : undefined);
   });
   const askLive = async () => {
+    const askedAt = performance.now();
     const value = await getLive(windowS(), commands.pastShown);
     if (value.roster !== map.tag) map.setRoster(await getRoster());
-    return value;
+    return { ...value, askedAt };
   };
   live.run(signal, askLive, (value) => {
     if (!status.value) return;
-    noteScheduled([...value.open, ...(value.calls ?? [])]);
+    noteListing(value);
     commands.update(session, status.value, value);
-    form.update(value);
+    form.update();
     followSituation(value.situation, status.value.at);
-    followReceipt([...value.open, ...value.past, ...(value.calls ?? []), ...(value.ended_calls ?? [])]);
+    followReceipt([...(value.ended_calls ?? []), ...(value.calls ?? []), ...value.open, ...value.past], value.askedAt);
     chart.draw(status.value, value.history, windowS(), secondsLeft(status.value.command, status.value.at));
     if (value.roster === map.tag) map.draw(status.value, value);
   });

@@ -1,7 +1,8 @@
 // The figures of the status: tiles, latency and requests.
 
 import { byId, fill, make, row, setWidth } from "./dom.js";
-import { age, countdown, figure, fine, kilowatts, money, pending, percent, utc } from "./format.js";
+import { endOf, secondsLeft } from "./effects.js";
+import { age, countdown, figure, fine, kilowatts, money, percent, utc } from "./format.js";
 
 const dayS = 24 * 3600;
 
@@ -20,33 +21,6 @@ const refusals = {
   expired: "waited as long as it may",
   backlog: "no space to wait",
 };
-
-/** @type {Command[]} */
-let scheduled = [];
-
-/** @param {Command[]} open */
-export function noteScheduled(open) {
-  scheduled = open.filter(pending);
-}
-
-/**
- * When a command ends, or a scheduled one that names it takes over.
- * @param {Command} command
- */
-export function endOf({ id, origin, end }) {
-  const replaces = (/** @type {Command} */ next) =>
-    next.replaces === id || (origin && next.origin?.giver === origin.giver && next.origin.replaces === origin.id);
-  return scheduled.filter(replaces).reduce((first, { start }) => (Date.parse(start) < Date.parse(first) ? start : first), end);
-}
-
-/**
- * Site seconds until a command ends.
- * @param {Command | undefined} command
- * @param {string} now by the leader's clock: this computer's may be wrong
- */
-export function secondsLeft(command, now) {
-  return command ? ((Date.parse(endOf(command)) - Date.parse(now)) / 1000) * command.clock_scale : 0;
-}
 
 /**
  * Whether the site runs as it would with no command.
@@ -75,7 +49,7 @@ function showTiles(status) {
   const inForce = state !== "normal" && state !== "releasing";
   showFigure("power", fine(status.power_kw), "kW");
   fill(byId("power-note"), `${status.estimated ? "estimated, not measured; " : ""}baseline ${kilowatts(status.baseline_kw)}`);
-  showLimit(status);
+  showLimits(status);
   showOffer(status);
   showReadiness(status);
 
@@ -112,15 +86,27 @@ function evidenceOf(status) {
 }
 
 /**
+ * The limits that hold machines back. Each feed can have one, and so can the site.
+ * @param {Status} status
+ */
+export const bindingLimits = ({ limits, binding_limit }) => (limits ?? []).filter(({ name, binds }) => binds || name === binding_limit);
+
+/**
  * The site's own commands have tiles of their own.
  * @param {Status} status
  */
-function showLimit(status) {
-  const binding = status.limits?.find(({ name, feed, command_id }) => name === status.binding_limit && (feed || !command_id));
-  const limit = binding ?? status.limits?.find(({ feed, command_id }) => feed && command_id);
-  if (!limit) return fill(byId("limit"));
-  const text = `${limit.name} ${binding ? "binds" : "is in force"}: ${kilowatts(limit.power_kw)} against ${kilowatts(limit.limit_kw)}`;
-  fill(byId("limit"), make("span", limit.shortfall_kw > 0 ? "error" : "", text));
+function showLimits(status) {
+  const binding = bindingLimits(status);
+  const shown = (status.limits ?? []).filter((limit) => (limit.command_id ? limit.feed : binding.includes(limit)));
+  const lines = shown.map((limit) => {
+    const figures = `${kilowatts(limit.power_kw)} against ${kilowatts(limit.limit_kw)}`;
+    return make(
+      "p",
+      limit.shortfall_kw > 0 ? "error" : "",
+      `${limit.name} ${binding.includes(limit) ? "binds" : "is in force"}: ${figures}`,
+    );
+  });
+  fill(byId("limit"), ...lines);
 }
 
 /** @param {Status} status */

@@ -2,7 +2,8 @@
 
 import { openReport } from "./commands.js";
 import { byId, control, fill, make } from "./dom.js";
-import { asked, fate, fullName, kilowatts, pending, span, upperFirst } from "./format.js";
+import { fate } from "./effects.js";
+import { asked, fullName, kilowatts, onlyHolds, pending, span, together, upperFirst } from "./format.js";
 
 /**
  * @param {string[]} heads
@@ -27,10 +28,13 @@ function siteCells(site) {
  */
 export const silentSites = (sites) => sites.filter(({ state }) => !state).map(({ site }) => site);
 
-/** @param {PartStanding} part */
-const partCells = (part) => [
+/**
+ * @param {PartStanding} part
+ * @param {boolean} isCut
+ */
+const partCells = (part, isCut) => [
   cell(part.site),
-  cell(kilowatts(part.kw)),
+  cell(isCut && onlyHolds(part.kw) ? "to its baseline" : kilowatts(part.kw)),
   part.durable ? cell("yes") : cell("not yet", "warn"),
   cell(part.outcome === "active" ? kilowatts(part.delivered_kw) : ""),
   cell(part.shortfall_kw > 0 ? kilowatts(part.shortfall_kw) : "", "error"),
@@ -50,11 +54,18 @@ class Call {
    * @param {string} name the call's full name
    */
   update({ command, parts }, now, name) {
+    const isCut = command.limit_kw === undefined;
+    // The table can be wider than a phone, so the shortfalls are also said above it.
+    const short = parts.filter((part) => part.shortfall_kw >= 0.05).map((part) => `${kilowatts(part.shortfall_kw)} at ${part.site}`);
     fill(
       this.text,
       make("h3", "", `${upperFirst(asked(command))} for ${span(command.for_s)}`),
       make("p", "quiet", `By ${command.by} · ${command.id} · ${fate(command, now)}`),
-      table(["Site", command.limit_kw === undefined ? "Cut" : "Ceiling", "Durable", "Delivered", "Shortfall", ""], parts.map(partCells)),
+      ...(short.length > 0 ? [make("p", "error", `Short by ${together(short)}.`)] : []),
+      table(
+        ["Site", isCut ? "Cut" : "Ceiling", "Durable", "Delivered", "Shortfall", ""],
+        parts.map((part) => partCells(part, isCut)),
+      ),
     );
     [this.report.hidden, this.report.ariaLabel] = [pending(command), `Report of ${command.id} at every site`];
     this.report.onclick = () => openReport(name);

@@ -11,7 +11,7 @@ interface Status {
   shortfall_kw: number;
   slack: boolean;
   peers?: { site: string }[] | null;
-  limits: { name: string; feed?: string; command_id?: string; limit_kw: number; power_kw: number; shortfall_kw: number }[] | null;
+  limits: Limit[] | null;
   binding_limit: string;
   backlog?: { requests: number; longest_s: number; arriving_per_s: number; held_share: number };
   available_kw: number;
@@ -46,6 +46,17 @@ interface Status {
   at: string;
   command?: Command;
   next?: Command;
+}
+
+/** planner.Limit */
+interface Limit {
+  name: string;
+  feed?: string;
+  command_id?: string;
+  limit_kw: number;
+  power_kw: number;
+  binds: boolean;
+  shortfall_kw: number;
 }
 
 /** api.Health */
@@ -113,7 +124,7 @@ interface Command extends CutRequest {
   end: string;
   ended_by?: string;
   ahead?: boolean;
-  origin?: { giver: string; id: string; replaces?: string };
+  origin?: { giver: string; id: string; sites: string[]; replaces?: string };
   warning?: string;
   baseline?: { kw: number };
   parts?: Part[];
@@ -171,6 +182,7 @@ interface Draft {
   warning?: string;
   open: Command[];
   calls?: Command[];
+  site?: string;
   situation: string;
 }
 
