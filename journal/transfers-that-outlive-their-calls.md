@@ -31,6 +31,8 @@ The first is for real NIXL, where vLLM would release a finished handle again at 
 
 ## With no record
 
+This is the design of 0.7.0. [A later one](what-an-engine-remembers.md) took the first option, and made it rare.
+
 An empty directory once meant "no open fetch". Then a file named `complete` meant that, but it outlived its truth. Now [the engine's count of aborted tokens](bugs/LK1-aborted-fetch-writes-into-other-answers.md#a-directory-that-is-out-of-date) must match the one that the directory has.
 
 | Option | Drawback |

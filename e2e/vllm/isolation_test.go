@@ -3,22 +3,29 @@
 package vllm_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
+	"github.com/openai/openai-go/v3"
+	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/e2e/vllm"
 	"github.com/ebbgate/ebbgate/internal/base/promtext"
+	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
-func mustCall(t *testing.T, method, url, key, body string) []byte {
-	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+func mustCall(t *testing.T, method, address, key, body string) []byte {
+	request, err := http.NewRequestWithContext(t.Context(), method, address, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + key}, "Content-Type": {"application/json"}}
 	response, err := http.DefaultClient.Do(request)
@@ -57,5 +64,51 @@ func TestSendersShareNoCachedInputsOfEmbeddings(t *testing.T) {
 		const compared = "[data.#.index,data.#.embedding,usage.prompt_tokens]"
 		direct := mustCall(t, http.MethodPost, engine.URL+"/v1/embeddings", "", `{"input":`+input+`}`)
 		assert.JSONEq(t, gjson.GetBytes(direct, compared).Raw, gjson.GetBytes(reply, compared).Raw)
+	}
+}
+
+// droppingSalts returns the engine behind a proxy that leaves out each salt, so that its prefix cache leaks as an offload tier can.
+func droppingSalts(t *testing.T, engine *vllm.Engine) *vllm.Engine {
+	target, err := url.Parse(engine.URL)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{FlushInterval: -1, Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(target)
+		body, _ := io.ReadAll(r.In.Body)
+		if len(body) > 0 {
+			body = chat.WithoutField(body, "cache_salt")
+			r.Out.Body, r.Out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		}
+	}})
+	t.Cleanup(proxy.Close)
+	behind := *engine
+	behind.URL = proxy.URL
+	return &behind
+}
+
+func TestMarksKeepSendersApartAndAMovedAnswerExact(t *testing.T) {
+	t.Parallel()
+	options := vllm.Options{Env: []string{"UNMERGED_STEPS=1"}, Flags: []string{"--enable-prompt-tokens-details"}}
+	engines := vllm.Start(t, options, options)
+	site := vllm.StartSite(t, vllm.SiteOptions{Engines: []*vllm.Engine{droppingSalts(t, engines[0]), droppingSalts(t, engines[1])}, Tapped: true})
+	question := userSays(vllm.Class, strings.Repeat("the secret value ", 100)+vllm.Ramble(40))
+	question.StreamOptions.IncludeUsage = openai.Bool(true)
+	ask := func(salt, id string) *openai.ChatCompletionAccumulator {
+		whole := new(openai.ChatCompletionAccumulator)
+		stream := chatClient(site.URL, site.APIKey).NewStreaming(t.Context(), question, option.WithJSONSet("cache_salt", salt), option.WithHeader("X-Request-Id", id))
+		for stream.Next() {
+			whole.AddChunk(stream.Current())
+			whole.Usage = stream.Current().Usage
+		}
+		require.NoError(t, stream.Err())
+		return whole
+	}
+	broken := site.Tap.Watch(10)
+	moved := ask("acme", broken)
+	require.Greater(t, len(site.Tap.Calls(broken)), 1)
+	again := ask("acme", "again")
+	assert.Equal(t, again.Choices[0].Message.Content, moved.Choices[0].Message.Content)
+	assert.Positive(t, ask("acme", "a third time").Usage.PromptTokensDetails.CachedTokens+again.Usage.PromptTokensDetails.CachedTokens)
+	for stranger := range 4 {
+		assert.Zero(t, ask(fmt.Sprint("zenith", stranger), "stranger").Usage.PromptTokensDetails.CachedTokens)
 	}
 }

@@ -79,6 +79,8 @@
 
 ## Still open
 
+These were open in 0.7.0. [A rule that asks only the engine](../what-an-engine-remembers.md) has since closed them, and replaced every fix above that remembers workers.
+
 Each needs a stalled fetch, a gate with no record of it, and a worker's engine that runs on. Only the first two have been shown on real processes.
 
 - **A recovery has forgotten the worker:** `TestADecoderWithNoRecordWaitsForWorkersThatARecoveryMayHaveForgotten`. On vLLM 0.10.2, a worker joined after the backup and was retired in a stall. After `recover`, a gate with a new directory served, and gave a wrong answer.

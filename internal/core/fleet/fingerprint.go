@@ -20,7 +20,7 @@ const (
 	fingerprintDigits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
 	// A fingerprint has one digit for each of its dimensions. The digits go round once in a distance of 1.
 	fingerprintLength, digitsPerUnit = 24, len(fingerprintDigits)
-	// fingerprintTolerance is the distance that an error of about 0.3 in each logit gives.
+	// fingerprintTolerance is the distance that an error of about 0.25 in each logit gives.
 	fingerprintTolerance = 0.085
 	// fingerprintSign opens the part of a revision that is a Fingerprint.
 	fingerprintSign = "@~"

@@ -55,7 +55,7 @@ func TestAFingerprintAllowsForRoundingButNotForOtherWeights(t *testing.T) {
 	for _, c := range []struct {
 		spread float64
 		want   int
-	}{{0.02, models}, {0.125, models}, {0.7, 0}, {3, 0}} {
+	}{{0.02, models}, {0.125, models}, {0.5, 0}, {3, 0}} {
 		matches := 0
 		for range models {
 			model := newLogits(dice)

@@ -243,7 +243,7 @@ func (e *engine) chat(w http.ResponseWriter, r *http.Request) {
 // embed gives one vector of the request's length. It may claim that its reply is longer.
 func (e *engine) embed(w http.ResponseWriter, r *http.Request) {
 	raw, _ := io.ReadAll(r.Body)
-	if !strings.HasPrefix(gjson.GetBytes(raw, "input").Str, "ping") { // or it is one of the gate's own requests
+	if !strings.HasPrefix(gjson.GetBytes(raw, "input.0").Str, "ping") { // or it is one of the gate's own requests
 		e.site.runs.Add(1)
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
@@ -21,7 +22,7 @@ func ignoringSalts(store *sync.Map) func(*machine) {
 		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			raw, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(raw))
-			prompt := gjson.GetBytes(raw, "[prompt,input,messages.0.content]|0").Str
+			prompt := gjson.GetBytes(raw, "[prompt,input.0,messages.0.content]|0").Str
 			if _, cached := store.LoadOrStore(prompt, true); !cached || len(prompt) < 1000 {
 				m.large.chat(w, r)
 				return
@@ -36,7 +37,7 @@ func TestSendersShareNoPromptsStartOnEnginesThatIgnoreSalts(t *testing.T) {
 		s := newSite(t, layout{machines: 2, adjust: asGateway, prepare: ignoringSalts(new(sync.Map))})
 		opening := func(tenant string) string { return s.bodyAtEngine(tenant, nil).Get("messages.0.content").Str }
 		acme := opening("acme")
-		assert.Regexp(t, `^\[cache \w+\]\n`, acme)
+		require.Regexp(t, `^\[cache \w+\]\n`, acme)
 		assert.Equal(t, acme, opening("acme"))
 		assert.NotEqual(t, acme[:24], opening("zenith")[:24])
 		for _, m := range s.machines {

@@ -51,6 +51,8 @@ type cachingEngine struct {
 	counts, counters, timed bool
 	ranks                   []*chunkStore
 	onlyReads, rejectsSalt  bool
+	// mostBytes, if set, is a limit on requests that it does not list.
+	mostBytes int
 	// metrics and serverInfo are more of what it says of itself.
 	metrics, serverInfo string
 
@@ -88,6 +90,8 @@ func (e *cachingEngine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, e.metrics)
 	case !runsModel:
 		http.NotFound(w, r)
+	case e.mostBytes > 0 && len(raw) > e.mostBytes:
+		http.Error(w, `{"error":{"message":"This model's maximum context length is 700 tokens."}}`, http.StatusBadRequest)
 	case e.rejectsSalt && request.Get("cache_salt").Exists():
 		http.Error(w, `{"error":{"message":"Parameter 'cache_salt' is not supported"}}`, http.StatusBadRequest)
 	default:
@@ -258,6 +262,13 @@ func TestAChatWaitsOnlyForItsOwnAPIsTrial(t *testing.T) {
 	_, err := sendAs(t.Context(), engine, "acme", chat.Chat, secretRequests[chat.Chat])
 	assert.NoError(t, err)
 	assert.False(t, engine.Proved().Whole)
+}
+
+func TestATrialIsShortenedForAnEngineThatTakesLessThanItLists(t *testing.T) {
+	proved := (&cachingEngine{maker: "vllm", key: bySalt, counts: true, ranks: stores(1), mostBytes: 2800}).prove(t).Proved()
+	for _, api := range upstream.APIs {
+		assert.Equal(t, upstream.BySalt, proved.Isolations[api].Method, api.Path())
+	}
 }
 
 func TestASoundEnginesProofIsShort(t *testing.T) {

@@ -164,6 +164,8 @@ func (t *saltTrial) run(ctx context.Context) error {
 			return err
 		case !answered:
 			broken++
+		case told.Code == chat.CodePastContext && len(t.owners) == 0 && t.words > 1: // no client's prompt can be longer either
+			t.words /= 2
 		default:
 			if t.failures++; unlessRejected(err) == nil || t.failures >= mostTrialFailures {
 				t.rejection = told
@@ -216,7 +218,7 @@ func (t *saltTrial) body(text, sender string) []byte {
 	request := fields{"model": t.model, saltField: sender}
 	switch t.api {
 	case chat.Embeddings:
-		request["input"] = text
+		request["input"] = []string{text}
 	case chat.Completions:
 		request["prompt"] = text
 	default:
