@@ -55,7 +55,7 @@ func TestASiteOfAgentsOffersAndHoldsItsCut(t *testing.T) {
 }
 
 // A load over slow links keeps an otherwise idle engine from its first step for 2 s, which is well within the turn's target.
-func TestALoadFromATierIsNotTakenForAHungEngine(t *testing.T) {
+func TestALoadFromATierIsNotTakenForASlowEngine(t *testing.T) {
 	t.Parallel()
 	s := load(t, "agents/slow-links", 0.02)
 	s.DurationS, s.Events = 600, nil

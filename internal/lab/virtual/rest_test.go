@@ -3,12 +3,14 @@
 package virtual_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -82,4 +84,27 @@ func TestARestingMachineLosesItsBlocksUnlessTheyAreCopied(t *testing.T) {
 			"10,large,6300,100,a-0,k,\n100,large,6500,100,a-0,k,\n")
 		assert.Equal(t, want, seen.ends[2].LoadedTokens)
 	}
+}
+
+// Many turns here find their instance idle for over 2 s, and so wait 150 ms for its clock. Their contexts are too long to read again beside another.
+func TestAnAcceleratorsWakeMovesNoAnswer(t *testing.T) {
+	t.Parallel()
+	moved := func(clock string) (count float64) {
+		for seed := range 3 {
+			s, err := scenario.Read(strings.NewReader(fmt.Sprintf(`
+fleet: {large: 8, small: 0, routers: 2, machines: 4}
+duration_s: 950
+seed: %d
+engines: {prefix_cache: true, idle_clock: %s}
+traffic: {rate: 1, classes: {large: 1}, prompt_tokens: {mean: 3000, sigma: 0.5}, output_tokens: {mean: 100, sigma: 0.5}, sessions: {turns: 10, gap_s: 20}}
+`, seed+1, clock)), "")
+			require.NoError(t, err)
+			report, err := virtual.Run(t.Context(), s, virtual.Options{})
+			require.NoError(t, err)
+			count += countOf(score.Moved, report.Violations)
+		}
+		return count
+	}
+	assert.Zero(t, moved("high"))
+	knownbug.Expect(t, "FS9", func(t knownbug.T) { assert.Zero(t, moved("low")) })
 }
