@@ -83,6 +83,9 @@ events:
 	requireRightAnswers(t, report, output)
 	assert.InDelta(t, lostPowerS, report.Faults[len(report.Faults)-1].AtS, 0.5, "its witness saw when it truly struck")
 	assert.Equal(t, report.Run.PlannedRequests, report.Requests.Sent)
+	assert.GreaterOrEqual(t, report.Stalls.HostSeconds, (hosts-1)*10, "each host's probe has recorded its seconds")
+	assert.Len(t, report.Phases.Hosts, 5, "every role's time is divided")
+	assert.NotEmpty(t, report.Phases.Requests)
 
 	require.NoError(t, os.RemoveAll(in("gathered", "4")))
 	output, code = ebbgate(t, "score", in("gathered"), "--out", in("run"))

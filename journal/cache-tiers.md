@@ -69,9 +69,9 @@ These are replays of the recorded sessions at 0.3 of a unit, with no flexible wo
 | `spread`, none; host; shared (seed 1) | 6,873; 6,718; 6,503 | | | 10; 37; 512 | 68; 76; 88% before | 0; 6; 12% | 0; 0; 10 | 1; 0; 12 |
 
 - **A tier that nobody plans for deepens no cut.** A shared one saves 3% of normal power, because misses become loads.
-- **A host tier goes unused.** Once a gate thinks that a context has left KV memory, the turn goes elsewhere. Spreading sends it back, and so gains.
+- **A host tier goes unused.** Only 0.3% of tokens are loaded, probably because a turn goes elsewhere once its gate thinks that the context has left KV memory. Spreading always sends it back, and loads 6%.
 - **With either tier the baseline is padded:** 2.0 and 2.5% over spreading in the site's power, where 1% is allowed. With a shared tier, spreading also cuts deeper.
-- **Loads move answers.** I guessed that the watch for hung engines did it. Printing each abort's cause showed `engine_slow` every time: the gate sees a prompt outlast its reading time while it waits for a link.
+- **Loads move answers.** I guessed that the watch for hung engines did it. In a run over slow links, all 18 aborts had the cause `engine_slow`: the gate sees a prompt outlast its reading time while it waits for a link.
 
 ## What the scorer may assume
 

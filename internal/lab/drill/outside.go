@@ -3,9 +3,7 @@ package drill
 import (
 	"fmt"
 	"io"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/lab/local"
@@ -49,12 +47,6 @@ func (p *Plan) planOutside(where *local.Spread) error {
 				return fmt.Errorf("the %s at %g s has both of its sides on the same hosts", event.Kind(), event.AtS)
 			}
 			fault.Witness = fault.Peers[0]
-		}
-		for _, index := range fault.Hosts {
-			if host := &p.Hosts[index]; host.Echo == "" {
-				host.Echo = net.JoinHostPort(host.Name, strconv.Itoa(where.NextPort))
-				where.NextPort++
-			}
 		}
 		p.Outside = append(p.Outside, fault)
 	}

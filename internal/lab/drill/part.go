@@ -139,13 +139,13 @@ func (p *part) play(ctx context.Context) error {
 			Clock: p.clock, OriginS: p.originS, Sink: sink, Controllers: local.EndpointURLs(site.Controllers), Token: site.OperatorToken,
 		}
 	}
-	do(func() error { return p.sampleHost(until, filepath.Join(p.OutDir, HostUsageFile)) })
+	echoes := &probe{}
+	do(func() error { return echo(until, p.own.Echo) })
+	do(func() error { return echoes.run(until, p.plan.probed(p.Index)) })
+	do(func() error { return p.sampleHost(until, filepath.Join(p.OutDir, HostUsageFile), echoes) })
 	do(func() error { return p.sampleResources(until, filepath.Join(p.OutDir, ResourcesFile)) })
 	if p.switchesURL = site.MeterURL; len(p.own.Faults) > 0 || p.MaySwitch() {
 		do(func() error { return newInjector(p.drill).run(until, p.own.Faults) })
-	}
-	if p.own.Echo != "" {
-		do(func() error { return echo(until, p.own.Echo) })
 	}
 	for _, outside := range p.plan.Outside {
 		if outside.Witness == p.Index {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,7 +43,7 @@ type PlannedHost struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Shards are its parts of the traffic.
 	Shards []int `json:"shards,omitempty"`
-	// Echo is where it answers the witnesses of faults from outside, if any strikes it.
+	// Echo is where it answers other hosts' probes, and the witnesses of faults from outside.
 	Echo string `json:"echo,omitempty"`
 	// Faults are the scenario's events, from 0, that it may have to inject.
 	Faults []int `json:"faults,omitempty"`
@@ -101,8 +102,10 @@ func WritePlan(options Options, spread PlanOptions) (*Plan, error) {
 	}
 	defer os.RemoveAll(cluster.Dir)
 	where := &local.Spread{Seats: seats, NextPort: spread.FirstPort}
-	for _, host := range hosts {
+	for i, host := range hosts {
 		where.Hosts = append(where.Hosts, host.Name)
+		plan.Hosts[i].Echo = net.JoinHostPort(host.Name, strconv.Itoa(where.NextPort))
+		where.NextPort++
 	}
 	if err := plan.planOutside(where); err != nil {
 		return nil, err
@@ -139,13 +142,19 @@ func routerWeights(s *scenario.Scenario) ([]float64, error) {
 
 // seat lists each host's nodes, and deals the traffic to load hosts in proportion to their cores.
 func (p *Plan) seat(hosts []Host, seats map[string]local.Seat) {
+	recorded := &record.Seats{}
+	p.Run.Seats = recorded
+	hostsOf := map[scenario.Role]*[]int{scenario.Router: &recorded.Routers, scenario.Machine: &recorded.Machines}
 	for _, host := range hosts {
-		p.Hosts = append(p.Hosts, PlannedHost{Host: host})
+		p.Hosts, recorded.Roles = append(p.Hosts, PlannedHost{Host: host}), append(recorded.Roles, string(host.Role))
 	}
 	for _, role := range []scenario.Role{scenario.Controller, scenario.Router, scenario.Machine} {
 		for index := range p.Scenario.Fleet.Count(role) {
 			name := local.NodeName(scenario.Node{Role: role, Index: index})
 			p.Hosts[seats[name].Host].Nodes = append(p.Hosts[seats[name].Host].Nodes, name)
+			if list := hostsOf[role]; list != nil {
+				*list = append(*list, seats[name].Host)
+			}
 		}
 	}
 	loaders := indexesOf(hosts, LoadHost)
@@ -153,7 +162,7 @@ func (p *Plan) seat(hosts []Host, seats map[string]local.Seat) {
 	for _, host := range loaders {
 		for range hosts[host].Cores / leastCores {
 			p.Hosts[host].Shards = append(p.Hosts[host].Shards, p.Shards)
-			p.Shards++
+			p.Shards, recorded.Shards = p.Shards+1, append(recorded.Shards, host)
 		}
 	}
 }

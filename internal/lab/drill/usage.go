@@ -3,22 +3,33 @@ package drill
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
+	"path/filepath"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/ebbgate/ebbgate/internal/lab/record"
 )
 
 // HostUsageFile has a row for each second of a whole host, which shows a stall that nobody planned.
 const HostUsageFile = "host.csv.gz"
 
-const usageHeading = "at_s,woke_late_ms,busy_cores,stolen_cores,segments_in,segments_out,retransmitted,needless_retransmits\n"
+const usageHeading = "at_s,woke_late_ms,busy_cores,stolen_cores,segments_in,segments_out,retransmitted,needless_retransmits,echo_ms\n"
 
-// sampleHost writes nothing where there is no /proc.
-func (p *part) sampleHost(ctx context.Context, path string) error {
+// sampleHost writes each second to a table for people, and to the records for the scorer. It writes nothing where there is no /proc.
+func (p *part) sampleHost(ctx context.Context, path string, echoes *probe) (err error) {
 	before, err := readUsage()
 	if err != nil {
 		return nil //nolint:nilerr // not Linux
 	}
+	// A stalled host writes its seconds late, so they have a file of their own, in which they are still in order.
+	records, err := record.Append(filepath.Join(p.cluster.Dir, "logs", "host.jsonl"))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, records.Close()) }()
 	table := []byte(usageHeading)
 	for atS := 0.0; ; atS += p.clock.Scale() {
 		lateMs, woke := p.napThroughSecond(ctx, atS)
@@ -29,12 +40,13 @@ func (p *part) sampleHost(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
-		if atS > 0 {
-			table = fmt.Appendf(table, "%.0f,%.0f,%.2f,%.2f", atS, lateMs, now[0]-before[0], now[1]-before[1])
-			for i := 2; i < len(now); i++ {
-				table = fmt.Appendf(table, ",%.0f", now[i]-before[i])
-			}
-			table = append(table, '\n')
+		if echoMs := echoes.takeMedianMs(); atS > 0 {
+			used := now.since(before)
+			records.Host(record.HostSecond{
+				AtS: p.originS + atS, Host: p.Index, WokeLateMs: math.Round(lateMs), EchoMs: math.Round(10*echoMs) / 10, CPUShares: used.shares(),
+			})
+			table = fmt.Appendf(table, "%.0f,%.0f,%.2f,%.2f,%.0f,%.0f,%.0f,%.0f,%.1f\n", atS, lateMs, used[userS]+used[kernelS], used[stolenS],
+				used[segmentsIn], used[segmentsOut], used[retransmitted], used[needlessRetransmits], echoMs)
 		}
 		before = now
 	}
@@ -56,23 +68,53 @@ func (p *part) napThroughSecond(ctx context.Context, endS float64) (lateMs float
 	return lateMs, true
 }
 
-// readUsage returns the kernel's totals behind the columns from busy_cores on.
-func readUsage() ([]float64, error) {
+// usage has the kernel's totals, at the positions below. Times are summed over the host's cores.
+type usage [needlessRetransmits + 1]float64
+
+const (
+	userS = iota
+	kernelS
+	diskS
+	stolenS
+	idleS
+	segmentsIn
+	segmentsOut
+	retransmitted
+	needlessRetransmits
+)
+
+func (u usage) since(before usage) usage {
+	for i := range u {
+		u[i] -= before[i]
+	}
+	return u
+}
+
+func (u usage) shares() record.CPUShares {
+	allS := u[userS] + u[kernelS] + u[diskS] + u[stolenS] + u[idleS]
+	if allS <= 0 { // a host that is catching up reads the kernel twice within one of its ticks
+		return record.CPUShares{Stolen: 1}
+	}
+	share := func(of int) float64 { return math.Round(1000*u[of]/allS) / 1000 }
+	return record.CPUShares{User: share(userS), Kernel: share(kernelS), Disk: share(diskS), Stolen: share(stolenS), Idle: share(idleS)}
+}
+
+func readUsage() (totals usage, err error) {
 	kernel, err := procfs.NewDefaultFS()
 	if err != nil {
-		return nil, err
+		return totals, err
 	}
 	self, err := kernel.Self()
 	if err != nil {
-		return nil, err
+		return totals, err
 	}
 	stat, statErr := kernel.Stat()
 	snmp, snmpErr := self.Snmp()
 	netstat, netstatErr := self.Netstat()
 	cpu := stat.CPUTotal
-	totals := []float64{cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, cpu.Steal}
-	for _, count := range []*float64{snmp.InSegs, snmp.OutSegs, snmp.RetransSegs, netstat.TCPDSACKRecv} {
-		totals = append(totals, *cmp.Or(count, new(0.0)))
+	totals = usage{userS: cpu.User + cpu.Nice, kernelS: cpu.System + cpu.IRQ + cpu.SoftIRQ, diskS: cpu.Iowait, stolenS: cpu.Steal, idleS: cpu.Idle}
+	for i, count := range []*float64{snmp.InSegs, snmp.OutSegs, snmp.RetransSegs, netstat.TCPDSACKRecv} {
+		totals[segmentsIn+i] = *cmp.Or(count, new(0.0))
 	}
 	return totals, cmp.Or(statErr, snmpErr, netstatErr)
 }

@@ -26,6 +26,9 @@ const (
 	silence = 500 * time.Millisecond
 )
 
+// pingBytes is the most of a ping that is sent back.
+const pingBytes = 8
+
 // earlyS is how long before its time a fault from outside is looked for.
 const earlyS = 10
 
@@ -36,9 +39,9 @@ func echo(ctx context.Context, address string) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	for ping := make([]byte, 1); ctx.Err() == nil; {
-		if _, from, err := conn.ReadFrom(ping); err == nil {
-			_, _ = conn.WriteTo(ping, from) // a lost one is the witness's business
+	for ping := make([]byte, pingBytes); ctx.Err() == nil; {
+		if n, from, err := conn.ReadFrom(ping); err == nil {
+			_, _ = conn.WriteTo(ping[:n], from) // a lost one is the witness's business
 		}
 	}
 	return nil

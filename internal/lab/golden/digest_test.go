@@ -44,6 +44,7 @@ func (d *digest) Call(c record.Call)           { d.add("call", c) }
 func (d *digest) Status(s record.Status)       { d.add("status", s) }
 func (d *digest) Fault(f record.Fault)         { d.add("fault", f) }
 func (d *digest) Switch(s record.Switch)       { d.add("switch", s) }
+func (d *digest) Host(h record.HostSecond)     { d.add("host", h) }
 func (d *digest) Generator(g record.Generator) { d.add("generator", g) }
 
 func (d *digest) String() string {

@@ -20,8 +20,8 @@ import (
 // patienceS is how long after its last token was due a request is given up as lost.
 const patienceS = 60
 
-// Hops are recorded if the first token took more than this share of its target, which keeps records small.
-const slowStartShare = 0.7
+// To keep records small, hops are recorded only if the first token took more than slowStartShare of its target, and for one request in sampleEvery.
+const slowStartShare, sampleEvery = 0.7, 13
 
 var errHungUp = errors.New("the drill has ended")
 
@@ -31,6 +31,7 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 	target := g.Targets[arrival.Class]
 	result := record.NewRequest(arrival)
 	result.Router, result.Pool = arrival.Router%len(g.Routers), arrival.Class.Home()
+	result.Shard = g.Shard
 	dueS := target.FirstTokenS(result.PromptTokens) + float64(result.WantTokens)*target.PerTokenS()
 	waitS, giveUp := arrival.MayWaitS+dueS+patienceS, context.DeadlineExceeded
 	if leftS := g.HangUpS - g.nowS(); g.HangUpS > 0 && leftS < waitS {
@@ -48,8 +49,12 @@ func (g *Generator) ask(ctx context.Context, arrival traffic.Arrival) record.Req
 		result.Router, result.Retries = routers[0], routers[1:]
 	}
 
-	if result.FirstS > slowStartShare*target.FirstTokenS(result.PromptTokens) {
+	slow, sampled := result.FirstS > slowStartShare*target.FirstTokenS(result.PromptTokens), result.Tokens > 0 && result.ID%sampleEvery == 0
+	if slow || sampled {
 		result.Hops = visited.hops(g.Clock, g.OriginS+result.SentS)
+	}
+	if result.Hops != nil {
+		result.Hops.Sampled, result.Hops.Quick = sampled, !slow
 	}
 
 	switch {

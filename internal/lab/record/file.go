@@ -32,14 +32,15 @@ type Header struct {
 
 // line is one line of a record file. Exactly one field is set.
 type line struct {
-	Request   *Request   `json:"request,omitempty"`
-	Engine    *Engine    `json:"engine,omitempty"`
-	Power     *Power     `json:"power,omitempty"`
-	Call      *Call      `json:"call,omitempty"`
-	Status    *Status    `json:"status,omitempty"`
-	Fault     *Fault     `json:"fault,omitempty"`
-	Switch    *Switch    `json:"switch,omitempty"`
-	Generator *Generator `json:"generator,omitempty"`
+	Request   *Request    `json:"request,omitempty"`
+	Engine    *Engine     `json:"engine,omitempty"`
+	Power     *Power      `json:"power,omitempty"`
+	Call      *Call       `json:"call,omitempty"`
+	Status    *Status     `json:"status,omitempty"`
+	Fault     *Fault      `json:"fault,omitempty"`
+	Switch    *Switch     `json:"switch,omitempty"`
+	Host      *HostSecond `json:"host_second,omitempty"`
+	Generator *Generator  `json:"generator,omitempty"`
 }
 
 // Writer is a Sink that writes JSON lines. It is safe for concurrent use.
@@ -153,6 +154,9 @@ func (w *Writer) Fault(f Fault) {
 
 // Switch implements Sink.
 func (w *Writer) Switch(s Switch) { w.write(line{Switch: &s}) }
+
+// Host implements Sink.
+func (w *Writer) Host(h HostSecond) { w.write(line{Host: &h}) }
 
 // Generator implements Sink.
 func (w *Writer) Generator(g Generator) { w.write(line{Generator: &g}) }

@@ -21,6 +21,36 @@ type Host struct {
 	Failure string `json:"failure,omitempty"`
 }
 
+// Seats says what runs on each host of a drill on separate machines.
+type Seats struct {
+	// Roles has each host's.
+	Roles []string `json:"roles"`
+	// These have the host of each router, of each machine's gate and engines, and of each load generator.
+	Routers  []int `json:"routers"`
+	Machines []int `json:"machines"`
+	Shards   []int `json:"shards"`
+}
+
+// HostSecond is what a host's own probe saw in the real second that ended at AtS. No node of Ebbgate's has a part in it.
+type HostSecond struct {
+	AtS  float64 `json:"at_s"`
+	Host int     `json:"host"`
+	// WokeLateMs is the most that a timer slipped, and EchoMs the median round trip of a datagram to other hosts. Both are in real time.
+	WokeLateMs float64 `json:"woke_late_ms"`
+	EchoMs     float64 `json:"echo_ms"`
+	CPUShares
+}
+
+// CPUShares divide the time of a host's cores. Kernel includes sending and interrupts, Disk is idle time spent waiting for one,
+// and Stolen is what a virtual machine lost to its own host.
+type CPUShares struct {
+	User   float64 `json:"user"`
+	Kernel float64 `json:"kernel"`
+	Disk   float64 `json:"disk"`
+	Stolen float64 `json:"stolen"`
+	Idle   float64 `json:"idle"`
+}
+
 // Find replaces each folder among paths with the HostFiles under it.
 func Find(paths ...string) (found []string, err error) {
 	for _, root := range paths {

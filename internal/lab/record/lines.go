@@ -75,7 +75,7 @@ func (r *Request) appendLine(t text) text {
 	}
 	t = t.whole(`,"want_tokens":`, r.WantTokens)
 	t = t.unlessZero(`,"reasoning_tokens":`, r.ReasoningTokens).unlessZero(`,"held_tokens":`, r.HeldTokens)
-	t = t.real(`,"sent_s":`, r.SentS).real(`,"end_s":`, r.EndS).whole(`,"router":`, r.Router)
+	t = t.real(`,"sent_s":`, r.SentS).real(`,"end_s":`, r.EndS).unlessZero(`,"shard":`, r.Shard).whole(`,"router":`, r.Router)
 	t = t.word(`,"outcome":"`, string(r.Outcome)).word(`","pool":"`, r.Pool.String()).whole(`","tokens":`, r.Tokens)
 	t = t.real(`,"first_s":`, r.FirstS).real(`,"last_s":`, r.LastS).real(`,"max_gap_s":`, r.MaxGapS).real(`,"pace_s":`, r.PaceS)
 	if r.Search != (Search{}) {

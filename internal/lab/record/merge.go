@@ -153,6 +153,8 @@ func (s *source) advance() error {
 		hold(s, Sink.Fault, l.Fault, &l.Fault.AtS)
 	case l.Switch != nil:
 		hold(s, Sink.Switch, l.Switch, &l.Switch.AtS)
+	case l.Host != nil:
+		hold(s, Sink.Host, l.Host, &l.Host.AtS)
 	case l.Generator != nil:
 		hold(s, Sink.Generator, l.Generator, &l.Generator.AtS)
 	default:

@@ -24,6 +24,7 @@ type Sink interface {
 	Status(Status)
 	Fault(Fault)
 	Switch(Switch)
+	Host(HostSecond)
 	Generator(Generator)
 }
 
@@ -71,6 +72,8 @@ type Run struct {
 	MayWaitS float64 `json:"may_wait_s,omitempty"`
 	// Hosts is how many played a part of their own, or 0 on one machine.
 	Hosts int `json:"hosts,omitempty"`
+	// Seats is set if Hosts is.
+	Seats *Seats `json:"seats,omitempty"`
 
 	// What the scenario called for. A run that did less fails.
 	PlannedCommands int `json:"planned_commands"`

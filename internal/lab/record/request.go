@@ -42,6 +42,8 @@ type Request struct {
 	SentS           float64 `json:"sent_s"`
 	EndS            float64 `json:"end_s"`
 
+	// Shard is the load generator that sent it.
+	Shard int `json:"shard,omitempty"`
 	// Router is the first router that the request was written to; Retries lists any later ones.
 	Router  int   `json:"router"`
 	Retries []int `json:"retries,omitempty"`
@@ -56,7 +58,7 @@ type Request struct {
 	// Pool served the first token.
 	Pool larkspur.Pool `json:"pool"`
 	Timing
-	// Hops is set on real sockets, if the first token was slow.
+	// Hops is set on real sockets, if the first token was slow or the request is one of a sample.
 	Hops   *Hops  `json:"hops,omitempty"`
 	Search Search `json:"search,omitzero"`
 	// Repeated counts tokens that came again; Skipped, those that never came
@@ -93,6 +95,9 @@ type Hops struct {
 	// PlacingS was spent on proposals to gates, and EngineS from the commit to the engine's first event.
 	PlacingS float64 `json:"placing_s"`
 	EngineS  float64 `json:"engine_s"`
+	// Sampled is set if the request would have had its hops recorded however quick it was, and Quick if that is the only reason.
+	Sampled bool `json:"sampled,omitempty"`
+	Quick   bool `json:"quick,omitempty"`
 }
 
 // Timing sums up when an answer's tokens came, in seconds after the request was sent.

@@ -30,5 +30,8 @@ func (t Tee) Fault(f Fault) { each(t, Sink.Fault, f) }
 // Switch implements Sink.
 func (t Tee) Switch(s Switch) { each(t, Sink.Switch, s) }
 
+// Host implements Sink.
+func (t Tee) Host(h HostSecond) { each(t, Sink.Host, h) }
+
 // Generator implements Sink.
 func (t Tee) Generator(g Generator) { each(t, Sink.Generator, g) }

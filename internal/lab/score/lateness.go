@@ -60,7 +60,7 @@ func newLateness(run *record.Run) *lateness {
 
 func (l *lateness) add(r *record.Request, runs []engineRun, by lateBy) {
 	l.counts[by]++
-	if by != onTime && r.Hops != nil {
+	if by != onTime && r.Hops != nil && !r.Hops.Quick {
 		l.timed++
 		mean := func(meanS *float64, newS float64) { *meanS += (newS - *meanS) / float64(l.timed) }
 		mean(&l.hops.EarlierS, r.Hops.EarlierS)

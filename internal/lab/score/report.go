@@ -33,6 +33,9 @@ type Report struct {
 	Offer *Offer `json:"offer,omitempty"`
 	// Moves is nil if no answer moved.
 	Moves *Moves `json:"moves,omitempty"`
+	// Stalls is nil but on separate machines.
+	Stalls *Stalls `json:"stalls,omitempty"`
+	Phases *Phases `json:"phases,omitempty"`
 	// Rests is nil if no machine was switched off.
 	Rests *Rests `json:"rests,omitempty"`
 

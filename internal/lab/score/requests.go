@@ -53,6 +53,7 @@ type requests struct {
 	moves    *moves
 	cache    *cacheTally
 	searches *searchTally
+	hosts    *hosts
 	holds    holds
 	counts   Requests
 
@@ -67,9 +68,10 @@ func newRequests(run *record.Run, found *findings, faults *faults, orders *order
 		run: run, found: found, faults: faults, orders: orders, leases: leaseLogs{},
 		guests: hosting{map[guestRun]engineRun{}, map[string]int{}, make(seconds, int(run.DurationS)+1)},
 		runs:   map[uint64][]engineRun{}, judged: idSet{}, refused: idSet{},
-		room: newRoom(run, found, faults), tally: newTally(run, faults, orders), lateness: newLateness(run),
+		room: newRoom(run, found, faults, orders), tally: newTally(run, faults, orders), lateness: newLateness(run),
 		moves: &moves{run: run, faults: faults},
 		cache: &cacheTally{run: run, orders: orders}, searches: &searchTally{run: run, orders: orders},
+		hosts: &hosts{run: run, seconds: map[int][]record.HostSecond{}, stalled: map[int][]record.HostSecond{}},
 		holds: holds{found: found, faults: faults, sinceS: map[guestRun][]float64{}},
 	}
 }
@@ -177,6 +179,7 @@ func (q *requests) judge(r *record.Request) {
 	q.checkLatency(r, runs, q.faults.onFailing(r, runs) || q.faults.placedAsMachineFailed(r, runs, q.mayRunAt))
 	q.tally.add(r)
 	q.cache.add(r, runs)
+	q.room.phases.noteHops(r)
 	q.searches.add(r)
 }
 
@@ -269,7 +272,16 @@ func (q *requests) checkLatency(r *record.Request, runs []engineRun, onFailing b
 				gap.GapS, gap.GapS-gap.ReadingS, gap.ReadingS, gap.ContextTokens)
 		}
 	}
-	if by != onTime {
+	if by == onTime {
+		q.hosts.notePunctual(r, runs)
+	} else {
+		q.hosts.noteLate(r, runs, by, q.lateCounter(*r, kind, overS, how))
+	}
+}
+
+// lateCounter returns a function that counts a late request.
+func (q *requests) lateCounter(r record.Request, kind Kind, overS float64, how string) func() {
+	return func() {
 		q.counts.Late++
 		if r.Outcome != record.Completed {
 			q.counts.LateAndBroken++
@@ -336,6 +348,7 @@ func (q *requests) finish(report *Report) {
 		q.found.add(Lost, "request %d started at %.2f s, but no client recorded its end", id, q.runs[id][0].startS)
 	}
 	q.holds.finish(q.run.DurationS)
+	report.Stalls = q.hosts.finish()
 	report.Requests = q.counts
 	if len(q.guests.bySite) > 0 {
 		report.Guests = q.guests.bySite

@@ -28,8 +28,10 @@ const (
 // The ranks of a group each lose the time in which any of them reads a prompt.
 // A prefill worker is no room for an answer, but spares an instance the prompt if it is under half of its own limits.
 type room struct {
-	run      *record.Run
-	faults   *faults
+	run    *record.Run
+	faults *faults
+	// phases is told of each run that enters or leaves.
+	phases   *phases
 	rests    *rests
 	loads    [larkspur.PoolCount][]load
 	emptiest [larkspur.PoolCount]int
@@ -45,6 +47,7 @@ type load struct {
 	steps, startTokens float64
 	// owedS is prompt work not yet done at atS, and prefillShare the recent share of time spent on such work.
 	owedS, prefillShare, atS float64
+	lastStartS               float64
 	// ownS is owedS without the time that a rank must wait for the others of its group.
 	ownS float64
 	// worker is set for a prefill worker. Any other load has as its reader the emptiest healthy one when it was last judged, or nil.
@@ -69,8 +72,9 @@ func (l *load) advance(nowS float64) {
 	l.owedS, l.ownS, l.atS = l.owedS-busyS, max(l.ownS-busyS, 0), l.atS+elapsedS
 }
 
-func newRoom(run *record.Run, found *findings, faults *faults) *room {
+func newRoom(run *record.Run, found *findings, faults *faults, orders *orders) *room {
 	m := &room{run: run, faults: faults, rests: &rests{run: run, found: found, byMachine: map[int]*restsOfMachine{}}, scannedS: math.Inf(-1)}
+	m.phases = &phases{room: m, orders: orders, hops: map[hopsKey]*[4]histogram{}}
 	for _, pool := range larkspur.Pools {
 		m.loads[pool] = make([]load, run.Instances[pool])
 		for index := range m.loads[pool] {
@@ -98,6 +102,8 @@ func (m *room) enter(e *record.Engine) engineRun {
 	l.running++
 	l.kvTokens += run.kvTokens
 	l.startTokens += run.startTokens
+	l.lastStartS = e.AtS
+	m.phases.changed(&run, e.AtS)
 	if e.Handed {
 		return run
 	}
@@ -127,6 +133,7 @@ func (m *room) leave(run *engineRun, atS float64) {
 		l.advance(atS)
 		l.running, l.startTokens = l.running-1, l.startTokens-run.startTokens
 		l.kvTokens -= run.kvTokens
+		m.phases.changed(run, atS)
 		if l.running == 0 { // aborted, or served from a cache
 			l.ownS = 0
 			m.shareStall(run.Instance, atS)

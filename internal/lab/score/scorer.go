@@ -69,6 +69,7 @@ func (s *Scorer) Power(p record.Power) {
 func (s *Scorer) Call(c record.Call) {
 	s.calls = append(s.calls, c)
 	s.orders.note(c)
+	s.requests.room.phases.called()
 }
 
 // Status implements record.Sink.
@@ -89,6 +90,9 @@ func (s *Scorer) Fault(f record.Fault) { s.faults.note(f) }
 
 // Switch implements record.Sink.
 func (s *Scorer) Switch(change record.Switch) { s.requests.room.rests.note(change) }
+
+// Host implements record.Sink.
+func (s *Scorer) Host(second record.HostSecond) { s.requests.hosts.note(second) }
 
 // Generator implements record.Sink.
 func (s *Scorer) Generator(g record.Generator) { s.generators = append(s.generators, g) }
@@ -124,6 +128,7 @@ func (s *Scorer) Report() *Report {
 			r.Commands = append(r.Commands, s.judgeCommand(r, order))
 		}
 	}
+	r.Phases = s.describePhases(r)
 	r.Ceilings = s.ceilings()
 	for i := range r.Ceilings {
 		s.judgeCeiling(r, &r.Ceilings[i])

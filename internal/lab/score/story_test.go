@@ -20,6 +20,7 @@ type story struct {
 	calls    []record.Call
 	faults   []record.Fault
 	switches []record.Switch
+	seconds  []record.HostSecond
 	loads    []record.Generator
 	// cutKW is the true cut at a time after the command.
 	cutKW func(afterS float64) float64
@@ -135,6 +136,9 @@ func (s *story) replay(sink record.Sink) {
 	}
 	for _, change := range s.switches {
 		add(change.AtS, func() { sink.Switch(change) })
+	}
+	for _, second := range s.seconds {
+		add(second.AtS, func() { sink.Host(second) })
 	}
 	for _, g := range s.loads {
 		add(g.AtS, func() { sink.Generator(g) })

@@ -36,6 +36,9 @@ func (r *Report) Summary() string {
 	p.latency(&r.Latency)
 	p.cache(r.Cache)
 	p.searches(r.Searches)
+	if r.Run.Hosts > 0 { // other runs have theirs only in the report, since their summaries are for a first look
+		p.phases(r.Phases)
+	}
 	p.verdict(r.Misses, r.Violations)
 	return p.String()
 }
@@ -72,6 +75,7 @@ func (p *page) requests(r *Report) {
 		p.line("          %d were still running or waiting when the drill stopped, and are judged up to then", r.Requests.Unfinished)
 	}
 	p.lateness(r.Lateness)
+	p.stalls(r.Stalls)
 	p.moves(r.Moves)
 	p.rests(r.Rests)
 	if o := r.Offer; o != nil {

@@ -104,4 +104,5 @@ func (r *recorder) Call(c record.Call)           { r.other(func(s record.Sink) {
 func (r *recorder) Status(status record.Status)  { r.other(func(s record.Sink) { s.Status(status) }) }
 func (r *recorder) Fault(f record.Fault)         { r.other(func(s record.Sink) { s.Fault(f) }) }
 func (r *recorder) Switch(change record.Switch)  { r.other(func(s record.Sink) { s.Switch(change) }) }
+func (r *recorder) Host(h record.HostSecond)     { r.other(func(s record.Sink) { s.Host(h) }) }
 func (r *recorder) Generator(g record.Generator) { r.other(func(s record.Sink) { s.Generator(g) }) }
