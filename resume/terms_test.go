@@ -1,7 +1,6 @@
 package resume_test
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -65,13 +64,13 @@ func newScriptedHome(t *testing.T, replies <-chan homeStep) *httptest.Server {
 	})
 }
 
-// newOpenFallback lets every key run anywhere. An old one, as of 0.6.0, ignores the residency that a request brings.
-func newOpenFallback(bounds chan<- string, old bool) *httptest.Server {
+// newOpenFallback lets every key run anywhere. If deaf, it ignores the residency that a request brings, as behind a proxy that drops the header.
+func newOpenFallback(bounds chan<- string, deaf bool) *httptest.Server {
 	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			bounds <- r.Header.Get(chat.HeaderMayRunIn)
 		}
-		if old {
+		if deaf {
 			r.Header.Del(chat.HeaderMayRunIn)
 		}
 		tellTerms(w, r, "south", "any")
@@ -82,8 +81,8 @@ func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
 	longtest.Only(t)
 	const ok, unavailable = http.StatusOK, http.StatusServiceUnavailable
 	for name, test := range map[string]struct {
-		steps       []homeStep
-		oldFallback bool
+		steps        []homeStep
+		deafFallback bool
 		// bounds has the residency that came with each prompt at the fallback.
 		bounds []string
 	}{
@@ -96,13 +95,13 @@ func TestAFallbackGetsAPromptOnlyOnTheHomeSitesLastWord(t *testing.T) {
 		"a proxy's error pins nothing":   {steps: []homeStep{{status: ok, mayRunIn: "any"}, {status: http.StatusBadGateway}, {}}, bounds: []string{""}},
 		"the key is in the other header": {steps: []homeStep{{status: ok, mayRunIn: "any"}, {header: "X-Api-Key"}}, bounds: []string{""}},
 		"an area binds the fallback":     {steps: []homeStep{{status: unavailable, mayRunIn: "area"}}, bounds: []string{"area"}},
-		"unless it cannot be bound":      {steps: []homeStep{{status: unavailable, mayRunIn: "area"}}, oldFallback: true},
+		"unless it cannot be bound":      {steps: []homeStep{{status: unavailable, mayRunIn: "area"}}, deafFallback: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			replies, bounds := make(chan homeStep, len(test.steps)), make(chan string, 10)
 			home := newScriptedHome(t, replies)
-			fallback := newOpenFallback(bounds, test.oldFallback)
+			fallback := newOpenFallback(bounds, test.deafFallback)
 			defer fallback.Close()
 			transport, err := resume.New(resume.Config{Routers: []string{home.URL}, Fallbacks: [][]string{{fallback.URL}}})
 			require.NoError(t, err)
@@ -141,14 +140,17 @@ func TestAnAnswerComesBackToAHomeSiteThatHadNoEngines(t *testing.T) {
 
 func TestAnAnswerLeavesASiteThatHasNoInstanceForIt(t *testing.T) {
 	t.Parallel()
-	home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
-	home.faultAfter, home.fault = 4, func(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
-		_, _ = fmt.Fprintf(w, "data: {\"error\":{\"code\":%q,\"message\":%q}}\n\n", chat.CodeInterrupted, wire.NoReplacementMessage+" in 20 s")
+	const old = "the instance serving the request failed, and no other could take it over in 20 s"
+	for _, told := range inBothReleases(wire.NoReplacement, chat.Interrupted(old)) {
+		home, other := newFakeSite(t, "", "any"), newFakeSite(t, "", "any")
+		home.faultAfter, home.fault = 4, func(_ *fakeRouter, w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write(told.Event())
+		}
+		text, err := overSites(t, home, other)("")
+		require.NoError(t, err)
+		assert.Equal(t, wholeText(), text)
+		assert.Equal(t, []int32{1, 1}, []int32{home.prompts.Load(), other.prompts.Load()})
 	}
-	text, err := overSites(t, home, other)("")
-	require.NoError(t, err)
-	assert.Equal(t, wholeText(), text)
-	assert.Equal(t, []int32{1, 1}, []int32{home.prompts.Load(), other.prompts.Load()})
 }
 
 func TestAHomeSiteThatCameBackInAQuietSpellGetsTheNextPrompt(t *testing.T) {
