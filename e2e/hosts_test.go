@@ -11,15 +11,34 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
+
+// cutPower kills a host's drill and its nodes. The nodes would die with the drill anyway, but only some time after it had ceased to
+// answer its witness, and could take a request meanwhile. In a real loss of power, no node outlives the host.
+func cutPower(t *testing.T, drill *os.Process, at time.Time) {
+	time.Sleep(time.Until(at.Add(-time.Second))) // finding the nodes takes a while
+	processes, err := procfs.AllProcs()
+	assert.NoError(t, err)
+	nodes := slices.DeleteFunc(processes, func(process procfs.Proc) bool {
+		stat, err := process.Stat()
+		return err != nil || stat.PPID != drill.Pid
+	})
+	time.Sleep(time.Until(at))
+	for _, node := range nodes {
+		assert.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+	}
+	assert.NoError(t, drill.Kill())
+}
 
 func TestEachHostPlaysItsOwnPart(t *testing.T) {
 	if runtime.GOOS != "linux" {
@@ -65,9 +84,8 @@ events:
 			index := strconv.Itoa(i)
 			args := []string{"drill", "host", in("plan"), "--index", index, "--start", start.Format(time.RFC3339), "--out", in("gathered", index)}
 			if doomed := command(t, args...); i == 5 && assert.NoError(t, doomed.Start()) {
-				time.Sleep(time.Until(start.Add(8 * time.Second))) // two seconds off the timetable
+				cutPower(t, doomed.Process, start.Add(8*time.Second)) // two seconds off the timetable
 				lostPowerS = time.Since(start).Seconds()
-				assert.NoError(t, doomed.Process.Kill())
 				assert.Error(t, doomed.Wait())
 			}
 			output, code := ebbgate(t, args...)

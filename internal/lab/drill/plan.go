@@ -289,7 +289,7 @@ func (p *Plan) Describe(out io.Writer) {
 	_ = table.Flush() // as for any other output
 	p.describeOutside(out)
 	fmt.Fprintf(out, "\n%d requests and %d faults. Every host ends %.0f s after --start.\n",
-		p.Run.PlannedRequests, p.Run.PlannedFaults, (p.EndS+lingerS)/p.Scenario.ClockScale)
+		p.Run.PlannedRequests+p.Run.PlannedFollowUps, p.Run.PlannedFaults, (p.EndS+lingerS)/p.Scenario.ClockScale)
 }
 
 func span(low, high int) string {

@@ -28,7 +28,7 @@ const shardScenario = "fleet: {large: %d, small: %d, routers: %d, machines: 1}\n
 // startShards starts the generators, unless the traffic is light enough for
 // this process to send, and returns when the run is to start.
 func (d *drill) startShards(binary string, run record.Run) (start time.Time, err error) {
-	count := min(int(float64(run.PlannedRequests)/run.DurationS/ratePerShard), maxShards)
+	count := min(int(float64(run.PlannedRequests+run.PlannedFollowUps)/run.DurationS/ratePerShard), maxShards)
 	if count < 2 {
 		return time.Now(), nil
 	}

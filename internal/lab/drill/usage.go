@@ -22,7 +22,7 @@ const usageHeading = "at_s,woke_late_ms,busy_cores,stolen_cores,segments_in,segm
 func (p *part) sampleHost(ctx context.Context, path string, echoes *probe) (err error) {
 	before, err := readUsage()
 	if err != nil {
-		return nil //nolint:nilerr // not Linux
+		return nil // not Linux
 	}
 	// A stalled host writes its seconds late, so they have a file of their own, in which they are still in order.
 	records, err := record.Append(filepath.Join(p.cluster.Dir, "logs", "host.jsonl"))

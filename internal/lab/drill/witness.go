@@ -128,7 +128,8 @@ func (p *part) watchSilence(ctx context.Context, outside OutsideFault, note func
 	if !struck {
 		return nil
 	}
-	note(p.clock.At(lastHeard)-p.originS, false)
+	// The scorer takes a fault to have struck by its stamp, so this is the time of the first ping that got no answer.
+	note(p.clock.At(lastHeard.Add(pingPeriod))-p.originS, false)
 	if event.Kind() == scenario.Kill {
 		return p.powerOff(ctx, outside.Nodes)
 	}

@@ -52,7 +52,9 @@ func Describe(s *scenario.Scenario) (Run, error) {
 	}
 	defer arrivals.Close()
 	for a, ok := arrivals.Next(); ok; a, ok = arrivals.Next() {
-		if !a.Pauses { // how many of the others are sent depends on the site
+		if a.Pauses {
+			run.PlannedFollowUps++
+		} else {
 			run.PlannedRequests++
 		}
 		run.MayWaitS = max(run.MayWaitS, a.MayWaitS)

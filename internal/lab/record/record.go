@@ -80,6 +80,8 @@ type Run struct {
 	PlannedFaults   int `json:"planned_faults"`
 	// PlannedRequests is the expected number of arrivals that go by the clock, or 0 if it is unknown.
 	PlannedRequests int `json:"planned_requests"`
+	// PlannedFollowUps more may be sent, each some time after an answer.
+	PlannedFollowUps int `json:"planned_follow_ups,omitempty"`
 }
 
 // Fleet is the site's layout, as far as the run tells it.

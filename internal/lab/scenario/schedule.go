@@ -63,9 +63,9 @@ func (d faultDice) leaderChange(atS float64) Event {
 	return e
 }
 
-// idleStart has no traffic, or next to none, until some time before the first command. It leaves alone a scenario that sets its own rates.
+// idleStart has no traffic, or next to none, until some time before the first command. It leaves alone agents, and a scenario that sets its own rates.
 func (d faultDice) idleStart(s *Scenario) []Event {
-	if s.Traffic == nil || slices.ContainsFunc(s.Events, func(e Event) bool { return e.Traffic != nil }) {
+	if s.Traffic == nil || s.Traffic.Agents != nil || slices.ContainsFunc(s.Events, func(e Event) bool { return e.Traffic != nil }) {
 		return nil
 	}
 	untilS := s.DurationS / 2

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/traffic"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // agentsWith is a fifth of the shipped unit, with some of its settings replaced.
@@ -71,6 +72,7 @@ func TestTheShippedAgentsResembleTheRecordedOnes(t *testing.T) {
 }
 
 func TestAgentsComeAtASteadyRateFromTheStart(t *testing.T) {
+	longtest.Only(t)
 	all := drain(t, agentsWith(t, "extra_traffic: []\nevents: []\nduration_s: 3000\ntraffic: {rate: 900, agents: {warm_up_s: 0}}\n"))
 	for _, fromS := range []float64{0, 100, 1000, 2900} {
 		assert.InEpsilon(t, 18_000, len(between(all, fromS, fromS+100)), 0.05, "from %g s", fromS)
@@ -141,4 +143,12 @@ func TestABasesFilesAreFoundFromItsOwnFolder(t *testing.T) {
 	s, err := scenario.Read(strings.NewReader("based_on: base/s.yaml\nfleet: {large: 7}\n"), dir)
 	require.NoError(t, err)
 	assert.Equal(t, []any{"", filepath.Join(dir, "base/t.csv"), 7, 40}, []any{s.Name, s.Trace, s.Fleet.Large, s.Fleet.Small})
+}
+
+func TestAgentsCanBeGivenAnyRandomScheduleOfFaults(t *testing.T) {
+	s := agentsWith(t, "")
+	for seed := range uint64(30) {
+		_, err := s.Schedule(seed + 1)
+		require.NoError(t, err)
+	}
 }

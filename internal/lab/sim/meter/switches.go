@@ -3,6 +3,7 @@ package meter
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -33,15 +34,27 @@ func (m *Meter) buildSwitches() {
 		writeJSON(w, reading)
 	}))
 	m.HandleFunc("POST /switches/{machine}", m.serveSwitch(func(w http.ResponseWriter, r *http.Request, switched *machine) {
-		knobs.Handler(func(order switchboard.Order) error {
-			if order.WakeAtS < 0 {
-				return fmt.Errorf("wake_at_s: is %v, but must not be negative", order.WakeAtS)
-			}
-			m.withSwitches(func(nowS float64) { m.switches.Switch(nowS, switched.number, order) })
-			return nil
-		}).ServeHTTP(w, r)
+		knobs.Handler(func(call switchCall) error { return m.obey(switched, call) }).ServeHTTP(w, r)
 	}))
 	m.HandleFunc("GET /switches/{machine}/truth", m.serveSwitch(m.serveTruth))
+}
+
+// switchCall is an order that must say which way it goes, so that an empty body switches nothing off.
+type switchCall struct {
+	switchboard.Order
+	On *bool `json:"on"`
+}
+
+func (m *Meter) obey(switched *machine, call switchCall) error {
+	switch {
+	case call.On == nil:
+		return errors.New("on: is missing, and must be true or false")
+	case call.WakeAtS < 0:
+		return fmt.Errorf("wake_at_s: is %v, but must not be negative", call.WakeAtS)
+	}
+	call.Order.On = *call.On
+	m.withSwitches(func(nowS float64) { m.switches.Switch(nowS, switched.number, call.Order) })
+	return nil
 }
 
 // addSwitch is called with the lock held.

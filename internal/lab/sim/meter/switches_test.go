@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/ebbgate/ebbgate/internal/base/clock"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/knobs"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/physics"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/switchboard"
 )
@@ -47,4 +48,5 @@ func TestAHookSwitchesAMachineOffAndTheSwitchWakesItAlone(t *testing.T) {
 	require.NoError(t, Switch(t.Context(), server.URL, "a", switchboard.Order{WakeAtS: siteClock.NowS() + 5}))
 	await(switchboard.On)
 	assert.ErrorContains(t, Switch(t.Context(), server.URL, "a", switchboard.Order{WakeAtS: -1}), "must not be negative")
+	assert.ErrorContains(t, knobs.Post(t.Context(), SwitchURL(server.URL, "a"), struct{}{}), "on: is missing")
 }
