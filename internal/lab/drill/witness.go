@@ -26,6 +26,9 @@ const (
 	silence = 500 * time.Millisecond
 )
 
+// pingBytes is the most of a ping that is sent back.
+const pingBytes = 8
+
 // earlyS is how long before its time a fault from outside is looked for.
 const earlyS = 10
 
@@ -36,9 +39,9 @@ func echo(ctx context.Context, address string) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	for ping := make([]byte, 1); ctx.Err() == nil; {
-		if _, from, err := conn.ReadFrom(ping); err == nil {
-			_, _ = conn.WriteTo(ping, from) // a lost one is the witness's business
+	for ping := make([]byte, pingBytes); ctx.Err() == nil; {
+		if n, from, err := conn.ReadFrom(ping); err == nil {
+			_, _ = conn.WriteTo(ping[:n], from) // a lost one is the witness's business
 		}
 	}
 	return nil
@@ -125,7 +128,8 @@ func (p *part) watchSilence(ctx context.Context, outside OutsideFault, note func
 	if !struck {
 		return nil
 	}
-	note(p.clock.At(lastHeard)-p.originS, false)
+	// The scorer takes a fault to have struck by its stamp, so this is the time of the first ping that got no answer.
+	note(p.clock.At(lastHeard.Add(pingPeriod))-p.originS, false)
 	if event.Kind() == scenario.Kill {
 		return p.powerOff(ctx, outside.Nodes)
 	}

@@ -24,6 +24,7 @@ type Sink interface {
 	Status(Status)
 	Fault(Fault)
 	Switch(Switch)
+	Host(HostSecond)
 	Generator(Generator)
 }
 
@@ -71,12 +72,16 @@ type Run struct {
 	MayWaitS float64 `json:"may_wait_s,omitempty"`
 	// Hosts is how many played a part of their own, or 0 on one machine.
 	Hosts int `json:"hosts,omitempty"`
+	// Seats is set if Hosts is.
+	Seats *Seats `json:"seats,omitempty"`
 
 	// What the scenario called for. A run that did less fails.
 	PlannedCommands int `json:"planned_commands"`
 	PlannedFaults   int `json:"planned_faults"`
 	// PlannedRequests is the expected number of arrivals that go by the clock, or 0 if it is unknown.
 	PlannedRequests int `json:"planned_requests"`
+	// PlannedFollowUps more may be sent, each some time after an answer.
+	PlannedFollowUps int `json:"planned_follow_ups,omitempty"`
 }
 
 // Fleet is the site's layout, as far as the run tells it.
