@@ -1,4 +1,4 @@
-# X7712: a tenant's cache salt takes the largest body past the limit (open)
+# X7712: a tenant's cache salt takes the largest body past the limit
 
 **Found by** the second check of clients and connectors.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The router replaces each salt with a hash of 64 digits, since a gate of 0.6.0 does not scope salts itself.
 
-**Why it is open.** Each fix is worse while a router may have a gate of 0.6.0, and routers are upgraded first.
+**Why it stayed open in 0.7.0.** Each fix was worse while a router might have a gate of 0.6.0, and routers are upgraded first.
 
 | Option | What it would do at such a gate |
 |---|---|
@@ -16,6 +16,6 @@
 **Tried, and reverted** (commit "Try leaving a salt unhashed where its hash does not fit"). The test then passed. But for bodies 0 to 62 bytes under the limit, two tenants' salts reached the gate equal.
 Nor can a shorter hash fit: a full body with a salt of one byte has room for under 256 values, which tenants would have to share.
 
-It ends when `SaltedFor` is deleted, in the first release that need not work with 0.6.0.
+**Fix.** No gate of 0.6.0 has to be served any more, so a router no longer rewrites the body. Each gate scopes the salts. Only the digest still hashes them as 0.7.0 did.
 
-**Test.** `TestATenantsLargestBodyCanHaveACacheSalt` (`chat`) is expected to fail.
+**Test.** The code that grew the body is gone, and its test with it. `TestATenantsCacheSaltsAreItsOwn` (`router`) shows that salts stay apart, and `TestATenantsDigestIsThatOfTheLastRelease` (`chat`) pins the digest.

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+
+	"github.com/tidwall/gjson"
 )
 
 // HeaderTenant is where a gateway says whose request this is, and with what settings.
@@ -12,22 +14,14 @@ const HeaderTenant = "Ebbgate-Tenant"
 // saltFields keep a prompt's cache from requests with another value. The second is SGLang's.
 var saltFields = []string{"cache_salt", "extra_key"}
 
-// SaltedFor returns the request with its cache salts made one tenant's own. A gate's ScopeNames does that too,
-// but a router of 0.7.0 takes the Digest after this.
-func (r *Request) SaltedFor(tenant string) (*Request, *Error) {
-	if !r.salted {
-		return r, nil
-	}
-	body := append(make([]byte, 0, len(r.Body)+4*sha256.Size), '{')
-	for key, value := range view(r.Body).ForEach {
-		if slices.Contains(saltFields, key.Str) && filled(value) {
-			value.Raw = fmt.Sprintf(`"%x"`, sha256.Sum256([]byte(tenant+"\x00"+value.String())))
+// DigestFor is the Digest of a tenant's request, for which routers hash its cache salts with the tenant's name.
+// Nothing else needs that hash, but routers of different releases must agree.
+func (r *Request) DigestFor(tenant string) uint64 {
+	salted := Request{Endpoint: r.Endpoint, members: slices.Clone(r.members)}
+	for at, member := range r.members {
+		if r.salted && slices.Contains(saltFields, member.name) && filled(gjson.Parse(member.value)) {
+			salted.members[at].value = fmt.Sprintf(`"%x"`, sha256.Sum256([]byte(tenant+"\x00"+gjson.Parse(member.value).String())))
 		}
-		body = appendMember(body, key.Raw, value.Raw)
 	}
-	salted, err := r.Endpoint.ParseAgain(append(body, '}'), nil) // the hashes of its prompt depend on the salts
-	if err == nil {
-		salted.Received = r.Received
-	}
-	return salted, err
+	return salted.Digest()
 }

@@ -22,8 +22,6 @@ func TestTheFieldsThatATranslationAddsDoNotCountAgainstItsClient(t *testing.T) {
 	require.Nil(t, err)
 	request, err := chat.Chat.ParseTranslation(translated, original)
 	require.Nil(t, err)
-	request, err = request.SaltedFor("tenant")
-	require.Nil(t, err)
 	_, err = chat.Chat.ParseAgain(request.Body, request.Summary)
 	require.Nil(t, err)
 

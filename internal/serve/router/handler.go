@@ -163,7 +163,11 @@ func (c *call) readResume(header http.Header) *chat.Error {
 	if key == "" {
 		return nil
 	}
-	c.Key, c.Digest = gatelink.NewKey(c.apiKey.Name, key), c.request.Digest()
+	if c.Key = gatelink.NewKey(c.apiKey.Name, key); c.apiKey.IsTenant() {
+		c.Digest = c.request.DigestFor(c.apiKey.Name)
+	} else {
+		c.Digest = c.request.Digest()
+	}
 	if c.Key.Private() && c.apiKey.MayRunIn.Leaves() {
 		sum := sha256.Sum256(binary.BigEndian.AppendUint64(c.Key[:], c.Digest))
 		c.Seal = binary.BigEndian.Uint64(sum[:]) | 1

@@ -51,7 +51,9 @@ type scope struct {
 func (c *call) scopeKey() (release func()) {
 	rt, all := c.rt, &c.rt.scopes
 	name, alias, tenant := c.apiKey.Entry()
-	defer func() { c.scopeDigest(name + tenant) }() // once the mutex is free
+	if c.apiKey.IsTenant() {
+		defer func() { c.scopeDigest(name + tenant) }() // once the mutex is free
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byAlias == nil {
@@ -80,14 +82,11 @@ func (c *call) scopeKey() (release func()) {
 	}
 }
 
-// scopeDigest keeps a body's digest the same across a rename, which changes a tenant's cache salts.
+// scopeDigest keeps a tenant's digest, which depends on its name, the same across a rename.
 func (c *call) scopeDigest(scoped string) {
-	if unsalted := c.charge.unsalted; unsalted != nil && scoped != c.apiKey.Name {
-		if salted, err := unsalted.SaltedFor(scoped); err == nil {
-			c.Digest = salted.Digest()
-		}
+	if scoped != c.apiKey.Name {
+		c.Digest = c.request.DigestFor(scoped)
 	}
-	c.charge.unsalted = nil
 }
 
 // awaitScope lets go of the mutex of scopes while it waits.

@@ -35,9 +35,7 @@ func (rt *Router) DistrustScopes() {
 func TestABodysDigestFollowsItsScopeAndNotItsName(t *testing.T) {
 	sent, problem := chat.Parse([]byte(`{"model":"large","cache_salt":"s","messages":[{"role":"user","content":"hi"}]}`))
 	require.Nil(t, problem)
-	before, problem := sent.SaltedFor("old/tenant")
-	require.Nil(t, problem)
-	c := &call{apiKey: &auth.Key{Name: "new/tenant"}, charge: &charge{unsalted: sent}}
+	c := &call{apiKey: &auth.Key{Name: "new/tenant"}, request: sent}
 	c.scopeDigest("old/tenant")
-	assert.Equal(t, before.Digest(), c.Digest)
+	assert.Equal(t, sent.DigestFor("old/tenant"), c.Digest)
 }
