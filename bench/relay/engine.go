@@ -82,6 +82,7 @@ func metricsPage(model string, ranks int) (page []byte) {
 	for rank := range ranks {
 		labels := fmt.Sprintf(`engine="%d",model_name=%q`, rank, model)
 		page = fmt.Appendf(page, "vllm:num_requests_running{%s} 0.0\nvllm:num_requests_waiting{%[1]s} 0.0\n", labels)
+		page = fmt.Appendf(page, "vllm:request_prompt_tokens_bucket{le=\"5.0\",%s} 0.0\n", labels) // it counts no prompt as so short
 		for bucket := range 400 {
 			page = fmt.Appendf(page, "vllm:request_inference_time_seconds_bucket{le=\"%d.0\",%s} 0.0\n", bucket, labels)
 		}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -205,8 +206,12 @@ func (g *Gate) Ready() error {
 	tested := true // or a rolling update would stop the next gate while this one has few engines
 	for _, in := range g.instances {
 		in.mu.Lock()
-		faults = append(faults, in.fault())
-		tested = tested && in.state.Health() != health.Unknown
+		fault := in.fault()
+		if fault == nil && in.untried() {
+			fault = fmt.Errorf("engine %s: its cache is being tried", in.name())
+		}
+		faults = append(faults, fault)
+		tested = tested && in.state.Health() != health.Unknown && !in.untried()
 		in.mu.Unlock()
 	}
 	if tested && slices.Contains(faults, nil) {

@@ -73,6 +73,8 @@ type instance struct {
 	offers              offers
 	// weights is the engine's own word on them. Only probes write it, so they read it without mu.
 	weights, firstWeights string
+	// tried is set once a try of its isolation has ended, in any way.
+	tried bool
 	// fingerprint and marks are what the revision in spec was named for. marks is set if chat prompts are marked.
 	fingerprint, firstFingerprint fleet.Fingerprint
 	marks                         bool

@@ -24,9 +24,12 @@ func (in *instance) proveIsolation(ctx context.Context, model string, proof *ups
 	if err == nil {
 		err = proof.Try(ctx, shape)
 	}
-	in.update(func(core.Now) { in.symptoms.isolationErr = err })
+	in.update(func(core.Now) { in.symptoms.isolationErr, in.tried = err, true })
 	return err == nil
 }
+
+// untried reports whether the engine is up, and turns requests away only until its first trial ends. The caller holds mu.
+func (in *instance) untried() bool { return in.state.Up() && !in.tried && !in.postponed.on }
 
 // awaitsIsolation reports whether a request must go elsewhere until the engine's isolation is proved.
 // A last resort may wait for that here, unless the wait would make it late. The caller holds mu.

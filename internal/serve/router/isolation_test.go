@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -66,4 +67,21 @@ func TestAnEngineThatFailedItsTrialsIsTriedAgainOnceItWorks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGateIsNotReadyWhileItsEnginesFirstTrialLasts(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		var lastAsked atomic.Bool
+		s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) {
+			answering(m.large, func(_ http.ResponseWriter, body gjson.Result) bool {
+				if body.Get("cache_salt").Exists() && !body.Get("length").Exists() {
+					time.Sleep(time.Second) // so that the trial outlasts a probe
+					lastAsked.Store(body.Get("input").Exists())
+				}
+				return false
+			})
+		}})
+		s.await("the gate to be ready", func() bool { return s.machines[0].gate.Ready() == nil })
+		assert.True(t, lastAsked.Load())
+	})
 }
