@@ -58,6 +58,8 @@ I expected two differences, and saw neither. Limits now find their needs apart, 
 
 The three packages grew from 11,863 lines to 12,477, without tests. The review had expected about 270 lines to go; types, comments and the reader of the old memory outweigh those.
 
+With everything in this entry, a plan for 5,000 instances took a mean of 3.2, 3.9 and 4.2 ms of CPU, against 3.2, 3.8 and 4.0 before. Each pair ran side by side on a busy host, by `bench/controller --virtual --scale 1`.
+
 `memory.bin` keeps its format number. A successor reads 0.7.0's uses, noise and release from their old fields. A successor of 0.7.0 ignores the new fields, so it finds the levers' uses anew in its first plan, and lets go at once of any that are not needed then.
 
 ## Removing the exceptions
@@ -93,6 +95,8 @@ It is a limit only while it binds. Power is always just under a ceiling that fol
 | A release from 150 kW, with a limit of 0.6 kW a second | 2.4 kW a second | 0.61, also through a change of leader |
 | 40,000 jobs in 3 s, with a limit of 1 kW a second | Not run | 1.0 |
 | Traffic that cannot wait rises 2.5 times, at a site that saves | Not run | 28 kW in the first 10 s. Status reports it, and nobody is late |
+
+On real processes, at a fiftieth of the size and with a limit of 0.24 kW a second, one release rose by 23 kW in 90 s, and the scorer found the ramp kept.
 
 **What failed.** I first paced jobs at exactly their reported rate, as in a cut. A site that saves then drew 540 kW for 524, and 25,800 of about 43,000 jobs waited with no limit near. At twice the rate it drew 526, and 4,600 waited.
 The shipped factor is four. With two, a fleet of 3% of the size with 40 routers a site still had 5 needless waits in 289,000 requests, since each router saw so few jobs. That fleet, which releases work that was sent away, also passed its ramp once, and reported that.
