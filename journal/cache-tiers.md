@@ -25,9 +25,10 @@ Names that are hashes still work, as spans of one block. Real processes therefor
 | The same from the machine's own memory; over links of 0.030; for the small model | 0.244 s and 48.8 J; 2.074 s and 414.8 J; 0.342 s and 27.3 J |
 | `BenchmarkCampus`: 12,000 full machines, each turn at a new one | 216 MB, and 14 µs a turn on a busy host, which is 3% of a core at a campus's rate |
 | A drill of 0.3 of a unit: no tier; host; shared | 66, 69 and 69 CPU-seconds, and 1.4 GB each |
+| A hundredth of a unit's agents in a closed loop, in virtual time and on real processes | 374 turns each. 77% of long turns hit in both, and took 9.4 and 9.5 s |
 | One small scenario with six faults, in virtual time and on real processes | 99 and 98% of tokens reused, and 11 and 7% loaded. The kills struck different answers |
 
-The engines' own caches are still kept block by block. By the same count they would take about 8 GB on a campus, so they are the next thing to fold. No whole campus was run.
+The engines' own caches are still kept block by block. By the same count they would take about 8 GB on a campus, so they are the next thing to fold. A campus played its first 145 s, with a tenth of its machines switched off at 70 s, in under 7 CPU-minutes at a memory limit of 10 GiB. Its caches were not yet full, and it was stopped there without a score.
 
 ## Where the waiting happens
 
