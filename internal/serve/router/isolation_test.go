@@ -8,8 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
@@ -21,7 +23,7 @@ func ignoringSalts(store *sync.Map) func(*machine) {
 		m.large.answers.Store(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			raw, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(raw))
-			prompt := gjson.GetBytes(raw, "[prompt,input,messages.0.content]|0").Str
+			prompt := gjson.GetBytes(raw, "[prompt,input.0,messages.0.content]|0").Str
 			if _, cached := store.LoadOrStore(prompt, true); !cached || len(prompt) < 1000 {
 				m.large.chat(w, r)
 				return
@@ -36,7 +38,7 @@ func TestSendersShareNoPromptsStartOnEnginesThatIgnoreSalts(t *testing.T) {
 		s := newSite(t, layout{machines: 2, adjust: asGateway, prepare: ignoringSalts(new(sync.Map))})
 		opening := func(tenant string) string { return s.bodyAtEngine(tenant, nil).Get("messages.0.content").Str }
 		acme := opening("acme")
-		assert.Regexp(t, `^\[cache \w+\]\n`, acme)
+		require.Regexp(t, `^\[cache \w+\]\n`, acme)
 		assert.Equal(t, acme, opening("acme"))
 		assert.NotEqual(t, acme[:24], opening("zenith")[:24])
 		for _, m := range s.machines {
@@ -65,4 +67,21 @@ func TestAnEngineThatFailedItsTrialsIsTriedAgainOnceItWorks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGateIsNotReadyWhileItsEnginesFirstTrialLasts(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		var lastAsked atomic.Bool
+		s := newSite(t, layout{machines: 1, clockScale: 1, prepare: func(m *machine) {
+			answering(m.large, func(_ http.ResponseWriter, body gjson.Result) bool {
+				if body.Get("cache_salt").Exists() && !body.Get("length").Exists() {
+					time.Sleep(time.Second) // so that the trial outlasts a probe
+					lastAsked.Store(body.Get("input").Exists())
+				}
+				return false
+			})
+		}})
+		s.await("the gate to be ready", func() bool { return s.machines[0].gate.Ready() == nil })
+		assert.True(t, lastAsked.Load())
+	})
 }
