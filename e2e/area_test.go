@@ -115,7 +115,7 @@ func TestAnOperatorCallsAnArea(t *testing.T) {
 		`{"id": "easy", "area": "south", "limit_kw": 900, "for_s": 3600}`)
 	assert.Equal(t, http.StatusOK, code, reply)
 
-	output, code = curtail("0kW", "--limit", "--area", "south", "--id", "hard")
+	output, code = curtail("0kW", "--limit", "--area", "south", "--id", "hard", "--replaces", "easy")
 	assert.Equal(t, 3, code, output)
 	assert.Regexp(t, `south-2 is to stay under .*short by`, output)
 	f.awaitPart(f.other, "easy", commands.Replaced)
