@@ -52,8 +52,8 @@ func (b tab) draftSouth(cut, replaces, at string) {
 	}
 }
 
-func inMinutes(minutes time.Duration) (at, timeOfDay string) {
-	then := time.Now().Add(minutes * time.Minute).UTC()
+func inMinutes(minutes int) (at, timeOfDay string) {
+	then := time.Now().Add(time.Duration(minutes) * time.Minute).UTC()
 	return then.Format(time.RFC3339), then.Format(time.TimeOnly)
 }
 

@@ -18,12 +18,13 @@ import (
 // writeClassLog writes a log of one class that one model served, over the same two minutes as those of withLogs.
 func writeClassLog(t *testing.T, path, class, model string, perS int) {
 	start := time.Date(2027, 1, 5, 19, 28, 0, 0, time.UTC)
-	log := "request_log,time,at_s,key,class,idempotency,prompt_tokens,output_tokens,model,outcome\n"
+	log := []byte("request_log,time,at_s,key,class,idempotency,prompt_tokens,output_tokens,model,outcome\n")
 	for atS := range 120 {
 		at := start.Add(time.Duration(atS) * time.Second)
-		log += strings.Repeat(fmt.Sprintf("1,%s,%d,shop,%s,,500,300,%s,completed\n", at.Format(time.RFC3339), at.Unix(), class, model), perS)
+		row := fmt.Sprintf("1,%s,%d,shop,%s,,500,300,%s,completed\n", at.Format(time.RFC3339), at.Unix(), class, model)
+		log = append(log, strings.Repeat(row, perS)...)
 	}
-	require.NoError(t, os.WriteFile(path, []byte(log), 0o600))
+	require.NoError(t, os.WriteFile(path, log, 0o600))
 }
 
 func bidFrom(t *testing.T, logs string) (hour offer.Hour, retiredRows map[string]int) {

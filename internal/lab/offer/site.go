@@ -78,19 +78,13 @@ type dealt struct {
 // deal gives each arrival of a span to a part: the same one each time, and one for a whole conversation.
 func (s Site) deal(source Traffic, fromS, toS float64) iter.Seq2[dealt, error] {
 	return func(yield func(dealt, error) bool) {
-		for a, err := range source.Between(fromS, toS) {
-			if a.Retired && !source.withRetired {
-				continue
-			}
+		for a, err := range source.between(fromS, toS) {
 			if err == nil && len(s.routes[a.Class]) == 0 {
 				err = fmt.Errorf("the traffic has requests of the class %s, but the fleet has no instance for them: see --machines", s.Classes[a.Class])
 			}
 			if err != nil {
 				yield(dealt{}, err)
 				return
-			}
-			if source.relabel != nil {
-				a = source.relabel(a)
 			}
 			routes := s.routes[a.Class]
 			draw := rand.NewPCG(math.Float64bits(a.AtS), uint64(a.PromptTokens)<<32|uint64(a.OutputTokens)).Uint64()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -24,6 +25,20 @@ type Traffic struct {
 	relabel func(traffic.Arrival) traffic.Arrival
 	// withRetired counts the requests of retired classes whose models are still served.
 	withRetired bool
+}
+
+// between is Between for this reading of the traffic.
+func (t Traffic) between(fromS, toS float64) iter.Seq2[traffic.Arrival, error] {
+	return func(yield func(traffic.Arrival, error) bool) {
+		for a, err := range t.Between(fromS, toS) {
+			if t.relabel != nil {
+				a = t.relabel(a)
+			}
+			if (t.withRetired || !a.Retired) && !yield(a, err) {
+				return
+			}
+		}
+	}
 }
 
 // OfScenario is a scenario's traffic, without its commands and faults.
