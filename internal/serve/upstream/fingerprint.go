@@ -20,18 +20,22 @@ var fingerprintPrompts = [...]string{
 
 // readFingerprint goes on asking the engine for the likeliest tokens after each prompt. It gives an empty fingerprint if the engine has no logprobs.
 func (p *IsolationProof) readFingerprint(ctx context.Context, rank *int) (fleet.Fingerprint, error) {
-	for !p.noLogprobs && len(p.logprobs) < len(fingerprintPrompts) {
+	for failures := 0; !p.noLogprobs && len(p.logprobs) < len(fingerprintPrompts); {
 		body := Canary{Model: p.model}.body(fields{
 			"prompt": fingerprintPrompts[len(p.logprobs)], "max_tokens": 1, "temperature": 0, "logprobs": fleet.FingerprintTokens, "cache_prompt": false,
 		})
 		reply, err := retryBroken(ctx, func() ([]byte, error) {
 			return p.engine.Reply(ctx, Call{Endpoint: chat.Completions, Rank: rank, Body: body})
 		})
-		// An engine that serves, but fails this request, cannot give logprobs.
+		// An engine that serves, but fails this request time after time, cannot give its logprobs. One failure may be chance.
 		told, answered := errors.AsType[*chat.Error](err)
 		if unlessRejected(err) != nil && (!answered || told.Refusal() || p.engine.Canary(ctx, Canary{Model: p.model, Rank: rank}) != nil) {
 			return "", err
 		}
+		if failures++; unlessRejected(err) != nil && failures < mostTrialFailures {
+			continue
+		}
+		failures = 0
 		tokens := likeliestTokens(reply)
 		p.logprobs, p.noLogprobs = append(p.logprobs, tokens), len(p.logprobs) == 0 && len(tokens) == 0
 	}

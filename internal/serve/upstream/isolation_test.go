@@ -1,6 +1,7 @@
 package upstream_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -55,6 +58,8 @@ type cachingEngine struct {
 	mostBytes int
 	// metrics and serverInfo are more of what it says of itself.
 	metrics, serverInfo string
+	// others, if set, gives the tokens and the hits of other clients' requests during the nth of the gate's.
+	others func(nth int) (tokens, hits int)
 
 	mu                    sync.Mutex
 	requests, asked, hits int
@@ -85,7 +90,7 @@ func (e *cachingEngine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/metrics" && e.counters && e.maker == "sglang":
 		fmt.Fprintf(w, "sglang:prompt_tokens_total %d\nsglang:cached_tokens_total %d\n", e.asked, e.hits)
 	case r.URL.Path == "/metrics" && e.counters:
-		fmt.Fprintf(w, "vllm:prefix_cache_queries_total %d\nvllm:external_prefix_cache_hits_total %d\n", e.asked, e.hits)
+		fmt.Fprintf(w, "vllm:prefix_cache_queries_total %d\nvllm:external_prefix_cache_hits_total %d\n%s\n", e.asked, e.hits, e.metrics)
 	case r.URL.Path == "/metrics":
 		fmt.Fprintln(w, e.metrics)
 	case !runsModel:
@@ -109,6 +114,10 @@ func (e *cachingEngine) run(w http.ResponseWriter, path string, request gjson.Re
 		cached = e.ranks[e.requests%len(e.ranks)].read(e.key(request), prompt.String(), !e.onlyReads)
 	}
 	e.asked, e.hits = e.asked+tokens, e.hits+cached
+	if e.others != nil {
+		tokens, hits := e.others(e.requests)
+		e.asked, e.hits = e.asked+tokens, e.hits+hits
+	}
 	if e.timed {
 		time.Sleep(time.Duration(tokens-cached) * 60 * time.Microsecond)
 	}
@@ -133,9 +142,9 @@ func (e *cachingEngine) hitTokens() int {
 // prove returns a client whose isolation proof has ended.
 func (e *cachingEngine) prove(t *testing.T) *upstream.Engine {
 	engine := serve(t, e.ServeHTTP)
-	_, err := engine.Models(t.Context())
+	_, err := engine.Models(sockettest.Context(t))
 	require.NoError(t, err)
-	require.NoError(t, engine.IsolationProof("m").Try(t.Context(), upstream.Shape{ContextTokens: 1 << 15, Ranks: len(e.ranks)}))
+	require.NoError(t, engine.IsolationProof("m").Try(sockettest.Context(t), upstream.Shape{ContextTokens: 1 << 15, Ranks: len(e.ranks)}))
 	return engine
 }
 
@@ -218,6 +227,67 @@ func TestNoSenderHitsAnothersCachedPrompt(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// An engine has other work during its trial if clients still reach it directly, or if chat has been released before the other APIs.
+func TestOtherRequestsDoNotChangeWhatATrialFinds(t *testing.T) {
+	for name, c := range map[string]struct {
+		others func(nth int) (tokens, hits int)
+		timed  bool
+	}{
+		"short ones, always":     {others: func(int) (int, int) { return 40, 16 }},
+		"long ones, mostly":      {others: func(nth int) (int, int) { return 5000 * min(nth%3, 1), 2000 * min(nth%3, 1) }},
+		"long ones, with no gap": {others: func(int) (int, int) { return 5000, 2000 }, timed: true},
+	} {
+		for want, key := range map[upstream.Method]func(gjson.Result) string{upstream.BySalt: bySalt, upstream.Closed: byNothing} {
+			sockettest.RunOnFakeTime(t, fmt.Sprint(name, "/", want), func(t *testing.T) {
+				crowded := &cachingEngine{
+					maker: "vllm", key: key, counters: true, ranks: stores(1), others: c.others, timed: c.timed,
+					metrics: `vllm:cache_config_info{enable_prefix_caching="True"} 1`,
+				}
+				proved := crowded.prove(t).Proved()
+				assert.Equal(t, want, proved.Isolations[chat.Completions].Method)
+				assert.Equal(t, want == upstream.Closed, proved.Marks())
+			})
+		}
+	}
+}
+
+func TestPassingErrorsDoNotChangeWhatAProofFinds(t *testing.T) {
+	prove := func(firstFailed, failed int32) upstream.Proved {
+		sound := &cachingEngine{maker: "vllm", key: bySalt, counts: true, ranks: stores(1)}
+		var posts atomic.Int32
+		engine := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if r.Method == http.MethodPost {
+				if nth := posts.Add(1); nth >= firstFailed && nth < firstFailed+failed {
+					w.WriteHeader(http.StatusBadGateway)
+					return
+				}
+			}
+			if request := gjson.ParseBytes(body); request.Get("logprobs").Exists() {
+				w.Header().Set("Content-Type", "application/json")
+				fmt.Fprintf(w, `{"choices":[{"logprobs":{"top_logprobs":[{%s:-0.1}]}}]}`, request.Get("prompt").Raw)
+				return
+			}
+			sound.ServeHTTP(w, r)
+		})
+		_, err := engine.Models(t.Context())
+		require.NoError(t, err)
+		proof := engine.IsolationProof("m")
+		for tries := 0; proof.Try(t.Context(), upstream.Shape{ContextTokens: 1 << 15}) != nil; tries++ {
+			require.Less(t, tries, 10)
+		}
+		return engine.Proved()
+	}
+	want := prove(0, 0)
+	require.NotEmpty(t, want.Fingerprint)
+	for firstFailed := range int32(24) {
+		for _, failed := range []int32{1, 3} {
+			assert.Equal(t, want, prove(1+firstFailed, failed), "%d errors from request %d", failed, 1+firstFailed)
+		}
 	}
 }
 

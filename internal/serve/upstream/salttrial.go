@@ -40,6 +40,8 @@ const (
 	leastTimedRounds, mostTimedRounds = 6, 64
 	// mostTrialFailures are taken for an engine's last word on an API. Some give a 500 for one that they lack.
 	mostTrialFailures = 3
+	// mostCrowdedReads are made again. On an engine that is never quiet for one read, the times must tell.
+	mostCrowdedReads = 16
 )
 
 type trialSettings struct {
@@ -68,13 +70,17 @@ type saltTrial struct {
 	// rejection is set if the engine will never take the trial's requests.
 	rejection *chat.Error
 	failures  int
+	// crowdedReads counts those that have been made again.
+	crowdedReads int
 }
 
 // promptRead is how an engine read one prompt.
 type promptRead struct {
 	// hit is set if a count shows that much of the prompt was cached, and inReply if that was the reply's, which covers every tier.
 	hit, inReply bool
-	took         time.Duration
+	// crowded is set if the counters show a hit that may be this read's or another request's.
+	crowded bool
+	took    time.Duration
 }
 
 func isHit(read promptRead) bool { return read.hit }
@@ -98,14 +104,18 @@ func (t *saltTrial) finding() finding {
 	// Two strangers then meet in one cache, and a tier that is written in the background has had time.
 	enough := len(t.strangers) > t.caches
 	switch {
-	case t.hidesTier && t.isolation.Method != ByMark, t.claimsCache && !repeat.hit:
+	case t.hidesTier && t.isolation.Method != ByMark, t.claimsCache && !repeat.hit && !repeat.crowded:
 		return untold
 	case repeat.inReply && enough:
 		return keptApart
 	case len(t.colds) == 0:
 		return unfinished
 	}
-	return t.timedFinding(repeat, enough)
+	timed := t.timedFinding(repeat, enough)
+	if timed == keptApart && t.claimsCache && !repeat.hit && t.quickerShare(t.owners) == 0 { // no sign has shown even the owner's hit
+		return untold
+	}
+	return timed
 }
 
 // timedFinding is for an engine whose replies have no count of cached tokens. Its counters may leave out an offload tier.
@@ -158,6 +168,8 @@ func (t *saltTrial) run(ctx context.Context) error {
 		read, err := t.read(ctx, trialText(t.words, dice), sender)
 		told, answered := errors.AsType[*chat.Error](err)
 		switch {
+		case err == nil && read.crowded && reads != &t.colds && t.crowdedReads < mostCrowdedReads:
+			t.crowdedReads++
 		case err == nil:
 			*reads, broken = append(*reads, read), 0
 		case answered && told.Refusal(), ctx.Err() != nil, broken >= mostTrialFailures:
@@ -166,6 +178,8 @@ func (t *saltTrial) run(ctx context.Context) error {
 			broken++
 		case told.Code == chat.CodePastContext && len(t.owners) == 0 && t.words > 1: // no client's prompt can be longer either
 			t.words /= 2
+		case unlessRejected(err) != nil && unlessRejected(t.engine.Canary(ctx, Canary{Model: t.model, Rank: t.rank})) != nil:
+			return err // It fails every request for now, which says nothing of this API.
 		default:
 			if t.failures++; unlessRejected(err) == nil || t.failures >= mostTrialFailures {
 				t.rejection = told
@@ -205,8 +219,10 @@ func (t *saltTrial) read(ctx context.Context, text, sender string) (read promptR
 	read.took, read.hit = cmp.Or(read.took, time.Since(begun)), read.inReply
 	if before := t.counters; before.found {
 		t.counters = t.engine.cacheCounters(ctx)
-		alone := t.counters.asked-before.asked <= float64(t.promptTokens) // or else others' requests have moved them too
-		read.hit = read.hit || alone && t.isMuch(t.counters.hits-before.hits)
+		// Other requests move the counters too, and any of their tokens may have been a hit.
+		hitTokens, othersTokens := t.counters.hits-before.hits, max(t.counters.asked-before.asked-float64(t.promptTokens), 0)
+		read.hit = read.hit || t.isMuch(hitTokens-othersTokens)
+		read.crowded = !read.hit && t.isMuch(hitTokens)
 	}
 	return read, nil
 }

@@ -17,14 +17,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
 	"github.com/ebbgate/ebbgate/internal/core/health"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) *upstream.Engine {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
+	server := sockettest.NewServer(t, handler)
 	engine, err := upstream.New(server.URL+"/v1/", "engine-key")
 	require.NoError(t, err)
 	t.Cleanup(engine.Close)
