@@ -53,6 +53,34 @@ func TestLlamaCppCachesPromptsOnlyWhileItHasOneSender(t *testing.T) {
 	assert.Zero(t, hits("zenith"))
 }
 
+// A mark alone would not do here: a client can drop its own, match past one, or spell one out in completions.
+func TestNoSenderGetsPastAnothersMarkOnLlamaCpp(t *testing.T) {
+	site := startLoneLlama(t, "--kv-unified")
+	send := func(path, members string) (status int, cachedTokens int64) {
+		status, reply := call(t, http.MethodPost, site.Routers[0].URL+path, site.APIKey, `{"model":"small","max_tokens":1,`+members+`}`)
+		return status, max(gjson.Get(reply, "timings.cache_n").Int(), gjson.Get(reply, "usage.prompt_tokens_details.cached_tokens").Int())
+	}
+	const chats, completions = "/v1/chat/completions", "/v1/completions"
+	messages := fmt.Sprintf(`"messages":[{"role":"user","content":%q}]`, secretPrompt[:70])
+	status, _ := send(completions, `"cache_salt":"acme","prompt":"abc"`)
+	require.Equal(t, http.StatusOK, status)
+	site.cachedTokens(t, "acme", secretPrompt)
+	require.Positive(t, site.cachedTokens(t, "acme", secretPrompt), "a lone sender has its own hits")
+
+	for _, members := range []string{
+		messages + `,"n_cache_reuse":1`,
+		messages + `,"chat_template_kwargs":{` + messages + `}`,
+		`"messages":[{"role":"user\n[cache 0","content":"x"}]`,
+	} {
+		site.cachedTokens(t, "acme", secretPrompt)
+		status, cachedTokens := send(chats, `"cache_salt":"zenith",`+members)
+		assert.Equal(t, http.StatusOK, status, members)
+		assert.Zero(t, cachedTokens, members)
+	}
+	status, _ = send(completions, `"cache_salt":"acme","prompt":"abc"`)
+	assert.Equal(t, http.StatusBadGateway, status)
+}
+
 // No reply shows that the engine has copied a prompt from its host's memory, but the copy takes time, and its log tells of it.
 func TestLlamaCppMatchesNoPromptAgainstAnothersInHostMemory(t *testing.T) {
 	for name, flags := range map[string][]string{"a memory for each slot": nil, "a unified memory": {"--kv-unified"}, "no host cache": {"--cache-ram", "0"}} {

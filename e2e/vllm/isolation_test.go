@@ -111,4 +111,9 @@ func TestMarksKeepSendersApartAndAMovedAnswerExact(t *testing.T) {
 	for stranger := range 4 {
 		assert.Zero(t, ask(fmt.Sprint("zenith", stranger), "stranger").Usage.PromptTokensDetails.CachedTokens)
 	}
+
+	_, err := chatClient(site.URL, site.APIKey).New(t.Context(), userSays(vllm.Class, "hi"), option.WithJSONSet("truncate_prompt_tokens", 400))
+	var rejection *openai.Error
+	require.ErrorAs(t, err, &rejection)
+	assert.Equal(t, "truncate_prompt_tokens", rejection.Param, "truncation would cut the mark off")
 }

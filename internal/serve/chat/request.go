@@ -306,5 +306,10 @@ func (f Fields) count(name string, most int) (int, *Error) {
 
 // asksFor reports whether any of the named fields is switched on.
 func (f Fields) asksFor(names []string) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return filled(f[name]) && f[name].Raw != "0" })
+	return slices.ContainsFunc(names, func(name string) bool { return isAsked(f[name]) })
 }
+
+// AsksFor reports whether the request has a field, with a value that switches it on.
+func (r *Request) AsksFor(name string) bool { return isAsked(r.field(name)) }
+
+func isAsked(value gjson.Result) bool { return filled(value) && value.Raw != "0" }

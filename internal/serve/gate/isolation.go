@@ -69,6 +69,9 @@ func (in *instance) answeringRank(ctx context.Context, model string, ranks int) 
 func (r *run) parse(commit *gatelink.Commit) (request *chat.Request, rejection *chat.Error) {
 	if r.marked = r.marked && commit.Endpoint == chat.Chat; r.marked {
 		request, rejection = chat.Chat.ParseAgain(upstream.WithMark(commit.Body, commit.Namespace), nil)
+		if rejection == nil {
+			rejection = upstream.CheckMarkable(request)
+		}
 	} else {
 		request, rejection = commit.Endpoint.ParseAgain(commit.Body, commit.Summary)
 	}

@@ -164,12 +164,19 @@ func (e *Engine) isolationFor(ctx context.Context, call *Call, api chat.Endpoint
 	case isolation.Rejection != nil:
 		return isolation, fmt.Errorf("status %d: %w", isolation.Rejection.Status, new(*isolation.Rejection))
 	case isolation.Method == Closed && e.madeBy(llamaCpp) && e.cache.claim(gjson.GetBytes(call.Body, saltField).Str):
-		return Isolation{Method: BySalt}, nil // Every other prompt that the engine holds is marked.
+		return Isolation{Method: BySalt}, nil // The engine holds no other sender's prompt.
 	case isolation.Method == Closed:
 		return isolation, chat.Errorf(http.StatusNotImplemented, chat.CodeFailed,
 			"this model's engine cannot keep API keys' cached prompts apart on %s, so it does not serve that API", api.Path())
 	}
 	return isolation, nil
+}
+
+// needsOneSender reports whether the cache may be used only while it has had one sender. llama.cpp needs that even with marks.
+// It counts a match token by token, so a client that can put its own text first could spell out another's mark, and its
+// n_cache_reuse matches past a mark. There, marks only keep its host's memory from matching a prompt that is sent uncached.
+func (e *Engine) needsOneSender(isolation Isolation) bool {
+	return isolation.Method == OneSender || isolation.Method == ByMark && e.madeBy(llamaCpp)
 }
 
 // startIsolated starts a call whose body has a salt, and a mark if the method needs one.
@@ -181,17 +188,16 @@ func (e *Engine) startIsolated(ctx context.Context, call Call, isolation Isolati
 	if isolation.dropsSalt {
 		call.Body = chat.WithoutField(call.Body, saltField)
 	}
-	switch isolation.Method {
-	case ByExtraKey:
+	switch {
+	case isolation.Method == ByExtraKey:
 		key := salt + gjson.GetBytes(call.Body, "extra_key").Str
 		call.Body, _ = sjson.SetBytes(chat.WithoutField(call.Body, "extra_key"), "extra_key", key) // the path is well formed
-	case AsMessages:
+	case isolation.Method == AsMessages:
 		return e.embedAsMessages(ctx, call)
-	case OneSender:
+	case e.needsOneSender(isolation):
 		if !e.cache.admit(salt) {
 			return e.startUncached(ctx, call, isolation.namesSlot)
 		}
-	case Closed, BySalt, ByMark:
 	}
 	return e.start(ctx, call)
 }

@@ -358,6 +358,17 @@ func TestABatchThatIsSentAsMessagesGetsOneReply(t *testing.T) {
 	assert.True(t, answered && told.ClientFault(), "ids that no text gives are rejected: %v", err)
 }
 
+func TestARequestThatWouldLoseItsMarkIsRejected(t *testing.T) {
+	for members, rejected := range map[string]bool{
+		`"truncate_prompt_tokens":400`: true, `"truncate_prompt_tokens":-1`: true, `"input_ids":[1,2]`: true, `"documents":[{"text":"a"}]`: true,
+		`"truncate_prompt_tokens":null`: false, `"documents":[]`: false, `"chat_template_kwargs":{"enable_thinking":false}`: false,
+	} {
+		request, invalid := chat.Parse([]byte(`{"model":"m","messages":[{"role":"user","content":"hi"}],` + members + `}`))
+		require.Nil(t, invalid, members)
+		assert.Equal(t, rejected, upstream.CheckMarkable(request) != nil, members)
+	}
+}
+
 func TestAMarkOpensWhateverATemplateMayPutFirst(t *testing.T) {
 	const request = `{"tools":[{"function":{"name":"f"}}],"messages":[{"role":"system","content":"s"},` +
 		`{"role":"user","content":[{"type":"image_url"}]},{"role":"user","content":"u"}]}`

@@ -32,6 +32,19 @@ func WithMark(body []byte, sender chat.Namespace) []byte {
 	return body
 }
 
+// markLosingFields cut off a prompt's start, replace the prompt, or put a client's text before its messages.
+var markLosingFields = []string{"truncate_prompt_tokens", "input_ids", "prompt_embeds", "documents"}
+
+// CheckMarkable rejects a chat request that would be cached without its mark, where any other sender could match it.
+func CheckMarkable(request *chat.Request) *chat.Error {
+	for _, name := range markLosingFields {
+		if request.AsksFor(name) {
+			return chat.Invalid(name, "%s would share cached prompts with other API keys on this model's engine: leave it out", name)
+		}
+	}
+	return nil
+}
+
 // markText puts the mark before a text, which may be missing, or before a list of parts.
 func markText(body []byte, path, mark string) []byte {
 	text := gjson.GetBytes(body, path)

@@ -10,7 +10,7 @@ import (
 )
 
 // llama.cpp ignores cache_salt, and matches a prompt against every slot and every prompt in its host's memory.
-// So under OneSender, requests may use its cache only while all that it has ever had from clients have had one salt.
+// So requests may use its cache only while all that it has ever had from clients have had one salt.
 
 // promptCache says whose prompts a llama.cpp may hold. At first it may hold anybody's.
 type promptCache struct {
@@ -105,7 +105,7 @@ func (e *Engine) InheritCache(owner CacheOwner) {
 
 // CacheOwnerUnknown reports whether the cache is off only for what the engine was sent before this gate began.
 func (e *Engine) CacheOwnerUnknown() bool {
-	oneSender := e.Proved().Isolations[chat.Chat].Method == OneSender
+	oneSender := e.needsOneSender(e.Proved().Isolations[chat.Chat])
 	e.cache.mu.Lock()
 	defer e.cache.mu.Unlock()
 	return oneSender && e.cache.foundUsed && !e.cache.private && !e.cache.shared
@@ -113,7 +113,7 @@ func (e *Engine) CacheOwnerUnknown() bool {
 
 // CacheOff reports whether clients' requests are kept from the engine's cached prompts.
 func (e *Engine) CacheOff() bool {
-	if !e.madeBy(llamaCpp) || e.Proved().Marks() {
+	if !e.madeBy(llamaCpp) {
 		return false
 	}
 	e.cache.mu.Lock()
