@@ -339,6 +339,7 @@ func TestPlantedErrorsInWaitingAreFound(t *testing.T) {
 		"expired in a cut":               {plant: func(s *story) { expire(s, 70, 20, 20) }},
 		"with no limit":                  {func(s *story) { hold(s, 33, 3, 3600) }, needless},
 		"far under a ceiling":            {func(s *story) { s.run.LimitKW = baselineKW + 500; hold(s, 33, 3, 3600) }, needless},
+		"while a ramp limit is idle":     {func(s *story) { s.run.RampUpKWPerS = 17; hold(s, 33, 3, 3600) }, needless},
 		"in a cut that is far too deep":  {func(s *story) { s.cutKW = rampTo(1500, 5); hold(s, 72, 80, 3600) }, needless},
 		"after the backlog has gone":     {func(s *story) { hold(s, 72, 150, 3600); hold(s, 240, 5, 3600) }, needless},
 		"past the traffic and backlog":   {func(s *story) { s.run.DurationS = 230; hold(s, 72, 163, 3600); hold(s, 240, 5, 3600) }, needless},

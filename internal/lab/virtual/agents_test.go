@@ -21,9 +21,26 @@ func isAgents(name string) bool { return strings.HasPrefix(name, "agents") }
 
 func playAgents(t *testing.T, s *scenario.Scenario) *score.Report {
 	t.Helper()
-	report, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true})
+	clients := new(repeatedText)
+	report, err := virtual.Run(t.Context(), s, virtual.Options{StopAtEnd: true, Sink: clients})
 	require.NoError(t, err)
+	assert.Zero(t, clients.count, "clients got text twice")
 	return report
+}
+
+// agentsViolations bounds what AG1 and AG2 may cause in a small run of a scenario. Any other kind of violation fails.
+// The most that were measured are 3 wrong figures, and 1 move, or 7 over slow links. A failing tier made 5 requests late.
+func agentsViolations(name string) tolerated {
+	moves, late := 4, 4
+	switch name {
+	case "agents/no-tier":
+		moves, late = 0, 0
+	case "agents/slow-links":
+		moves, late = 20, 15
+	case "agents/tier-fails":
+		late = 15
+	}
+	return tolerated{score.Dishonest: 6, score.Moved: moves, score.Doubled: moves, score.Late: late}
 }
 
 func TestNoScenarioOfAgentsLosesOrSpoilsAnAnswer(t *testing.T) {
@@ -34,10 +51,7 @@ func TestNoScenarioOfAgentsLosesOrSpoilsAnAnswer(t *testing.T) {
 		name := "agents/" + strings.TrimSuffix(filepath.Base(path), ".yaml")
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := playAgents(t, load(t, name, 0.01))
-			for _, kind := range []score.Kind{score.Lost, score.Failed, score.Misrouted, score.RefusedButRun, score.CommandLost, score.InvalidRun} {
-				assert.Zero(t, countOf(kind, report.Violations), kind)
-			}
+			agentsViolations(name).check(t, playAgents(t, load(t, name, 0.01)).Violations)
 		})
 	}
 }
@@ -48,6 +62,7 @@ func TestASiteOfAgentsOffersAndHoldsItsCut(t *testing.T) {
 	s.DurationS = 750
 	report := playAgents(t, s)
 	assert.Greater(t, report.Cache.Before.LoadedShare, 0.02)
+	agentsViolations("agents").check(t, report.Violations)
 	knownbug.Expect(t, "AG1", func(t knownbug.T) {
 		assert.GreaterOrEqual(t, report.Commands[0].AvailableKW, report.Commands[0].CutKW)
 		assert.True(t, report.Commands[0].Firm)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 )
@@ -78,4 +79,32 @@ func TestASurgeThatCannotWaitPassesTheRampAndIsReported(t *testing.T) {
 	assert.Zero(t, report.Normal.FlexMovedShare, "nobody gets another model for a ramp")
 	require.Len(t, report.Misses, 1)
 	assert.Equal(t, score.RampMissed, report.Misses[0].Kind)
+}
+
+func TestTheRampIsKeptWhileNoControllerPlans(t *testing.T) {
+	t.Parallel()
+	s := load(t, "limits/ramp", 0.1)
+	s.DurationS = 340
+	s.Events = append(s.Events, scenario.Event{AtS: 220, Kill: scenario.Targets{"controller/0", "controller/1", "controller/2"}})
+	require.NoError(t, s.Complete())
+	report := play(t, s)
+	assert.Empty(t, report.Violations)
+	assert.True(t, report.Commands[0].Firm)
+	knownbug.Expect(t, "RM1", func(t knownbug.T) { assert.False(t, report.Missed(score.RampMissed)) })
+}
+
+// The first command's release ends at 300 s, when the ramp has given back only a third of its cut.
+func TestACutThatIsCalledWhileTheRampClimbsKeepsTheLastBaseline(t *testing.T) {
+	t.Parallel()
+	s := load(t, "limits/ramp", 0.1)
+	s.DurationS = 400
+	second := *s.Events[0].Curtail
+	second.CutKW /= 2
+	s.Events = append(s.Events, scenario.Event{AtS: 320, Curtail: &second})
+	require.NoError(t, s.Complete())
+	report := play(t, s)
+	require.Len(t, report.Commands, 2)
+	knownbug.Expect(t, "RM2", func(t knownbug.T) {
+		assert.InDelta(t, report.Commands[0].BaselineKW-second.CutKW, tenSecondsKW(report, 360), second.CutKW/4, "the site is held far too low")
+	})
 }

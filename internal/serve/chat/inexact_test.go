@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 )
 
@@ -91,4 +92,26 @@ func TestAPenaltyThatNoMessageKeepsIsKeptByAGrammarOrEndsTheAnswer(t *testing.T)
 			c.requireText("One two three", 5, 3)
 		}
 	}
+}
+
+func TestASampledAnswerNeverGoesOnWithoutItsHiddenReasoning(t *testing.T) {
+	engine := vllm{reasoning: "qwen3", script: tokenize(openThink + "Perhaps seven" + closeThink + "It is the value of it and no more.")}
+	c, second, _ := engine.move(t, body(streamed+sampled+`,"include_reasoning":false`), 8)
+	require.NotEmpty(t, c.progress().Text)
+	require.Positive(t, c.progress().ReasoningTokens)
+	require.True(t, engine.run(c, second, 100))
+	prompt := strings.Join(engine.prompts[len(engine.prompts)-1], "")
+	knownbug.Expect(t, "WA3", func(t knownbug.T) {
+		assert.Equal(t, strings.Contains(prompt, "It is"), strings.Contains(prompt, "Perhaps seven"), "the model got its text without its reasoning: %q", prompt)
+	})
+}
+
+// The gate turns down no draw inside a call, so only the engine could penalize a token that is new there.
+func TestAPresencePenaltyCoversTheNewTokensOfAToolCallAfterAMove(t *testing.T) {
+	engine := vllm{tools: "hermes"}
+	c, second := movePenalized(t, &engine, offersTool)
+	_, _ = c.play(second, `{"choices":[{"index":0,"text":"`+openCall+`"}]}`)
+	engine.lookUp(c, second)
+	require.Equal(t, chat.Chat.Path(), second.Path(), "the parser has taken over")
+	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.InDelta(t, 0.5, gjson.GetBytes(second.EngineBody(), "presence_penalty").Num, 0) })
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -91,6 +92,17 @@ func TestATenantsCacheSaltsAreItsOwn(t *testing.T) {
 			assert.NotEqual(t, first, atEngine("zenith", first))
 			assert.NotEqual(t, first, atEngine("acme", nil))
 		}
+	})
+}
+
+func TestATenantsLargestBodyCanHaveACacheSalt(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		s := newSite(t, layout{machines: 1, adjust: asGateway})
+		padded := func(bytes int) ask {
+			return ask{extra: map[string]any{"cache_salt": "s", "pad": strings.Repeat("x", bytes)}}
+		}
+		padBytes := chat.MaxBodyBytes - int(s.request(padded(0)).ContentLength)
+		s.sendFor("acme", padded(padBytes)).requireWhole(t, answerTokens)
 	})
 }
 
