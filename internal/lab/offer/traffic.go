@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +23,22 @@ type Traffic struct {
 	*traffic.Store
 	// relabel, if set, changes each request as it is read.
 	relabel func(traffic.Arrival) traffic.Arrival
+	// withRetired counts the requests of retired classes whose models are still served.
+	withRetired bool
+}
+
+// between is Between for this reading of the traffic.
+func (t Traffic) between(fromS, toS float64) iter.Seq2[traffic.Arrival, error] {
+	return func(yield func(traffic.Arrival, error) bool) {
+		for a, err := range t.Between(fromS, toS) {
+			if t.relabel != nil {
+				a = t.relabel(a)
+			}
+			if (t.withRetired || !a.Retired) && !yield(a, err) {
+				return
+			}
+		}
+	}
 }
 
 // OfScenario is a scenario's traffic, without its commands and faults.
@@ -53,7 +70,9 @@ func ofStream(ctx context.Context, stream *traffic.Stream, options Options) (Tra
 
 // OfFiles reads request logs, or one trace, for a site.
 func OfFiles(ctx context.Context, site Site, options Options, paths ...string) (Traffic, error) {
-	reader := traffic.LogReader{Classes: site.Classes, Parallel: options.Parallel, Progress: options.counter(Reading, 0)}
+	reader := traffic.LogReader{
+		Classes: site.Classes, ClassOfModel: site.classOfModel, Parallel: options.Parallel, Progress: options.counter(Reading, 0),
+	}
 	logs, err := reader.Read(ctx, paths...)
 	switch {
 	case !errors.Is(err, traffic.ErrNotALog):
