@@ -113,5 +113,7 @@ func TestAPresencePenaltyCoversTheNewTokensOfAToolCallAfterAMove(t *testing.T) {
 	_, _ = c.play(second, `{"choices":[{"index":0,"text":"`+openCall+`"}]}`)
 	engine.lookUp(c, second)
 	require.Equal(t, chat.Chat.Path(), second.Path(), "the parser has taken over")
-	knownbug.Expect(t, "WA3", func(t knownbug.T) { assert.InDelta(t, 0.5, gjson.GetBytes(second.EngineBody(), "presence_penalty").Num, 0) })
+	knownbug.Expect(t, "WA3", func(t knownbug.T) {
+		assert.InDelta(t, 0.5, gjson.GetBytes(second.EngineBody(), "presence_penalty").Num, 0)
+	})
 }
