@@ -6,7 +6,7 @@ Several fixes made the site remember more of them, and six ways to forget one we
 
 ## The rule
 
-An engine serves only if its own counters rule out an unrecorded fetch, or it has no connector. Otherwise it stays out until it restarts. The site has no say.
+An engine serves only if its own counters rule out an unrecorded fetch, or it has no connector. Otherwise it stays out until it restarts. No plan or roster has a say.
 
 With only the count of unread tokens, that rule would be too dear. A gate that is killed while its decoder reads a prompt leaves that count unexplained, and so does any client that ever left early on a site with no workers.
 What is needed is a sign that some other gate may have fetched.
@@ -33,7 +33,11 @@ That holds for gates of 0.7.0 too, unless one fetched after its test had failed.
 | Every router and gate restarts with no controller | Out until a controller returned | Serves |
 | A new directory, on a decoder that has fetched and has ever aborted a prompt | Out for 3 s | **Out until the engine restarts** |
 | A kill in a prompt, on a vLLM with several API servers, or the first start after a killed gate of 0.7.0 | Out for 3 s | **Out until the engine restarts** |
-| A decoder with a connector and no metrics, which started before its gate | Out for 3 s | **Out until the engine restarts** |
+| An engine with a connector and no metrics | Fetched | Never fetches. **Out until it restarts** if it started before its gate, and the config has workers |
+| No workers, but a connector, a tiny completion from a client, an aborted prompt and no mark | Served | **Out until the engine restarts** |
+
+My first version kept every engine with a connector and no metrics out, and the relay's benchmark, which has no workers, never came up. Such an engine now never fetches, so only a gate of 0.7.0 can have left it a transfer, and the config decides whether one may have.
+The table's last row cannot be told from a site whose config and ledger have both lost their workers, and a leak ranks above a refusal.
 
 The mark is now written from the ordinary scrape, so a decoder has one scrape a second less. The rule covers workers too, since one may have been a decoder.
 

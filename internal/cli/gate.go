@@ -136,6 +136,7 @@ func runGate(ctx context.Context, flags gateFlags) error {
 		MeasuredW: accelerators.Watts, UUIDs: accelerators.UUIDs,
 		EngineKey: os.Getenv("EBBGATE_ENGINE_KEY"), TrustsProxy: flags.trustsProxy,
 		Revision: flags.revision, DataDir: gateDataDir(flags.dataDir),
+		HasWorkers: n.Config.PoolsWithWorkers(),
 	})
 	if err != nil {
 		return err

@@ -61,6 +61,15 @@ func (c *Config) engines() map[string]Engine {
 	return engines
 }
 
+// PoolsWithWorkers says which pools have prefill workers.
+func (c *Config) PoolsWithWorkers() map[fleet.Pool]bool {
+	pools := map[fleet.Pool]bool{}
+	for _, engine := range c.engines() {
+		pools[engine.Pool] = pools[engine.Pool] || engine.Prefills()
+	}
+	return pools
+}
+
 // validateWorkers checks that each prefill worker has some engine to hand its contexts to.
 func (c *Config) validateWorkers(found *problems) {
 	engines := c.engines()

@@ -32,6 +32,16 @@ type Handover struct {
 	CachedTokens *int `cbor:",omitempty"`
 }
 
+// NamesContext reports whether the parameters say anything of where a context is. Those of an engine with a real connector do.
+func (h *Handover) NamesContext() bool {
+	for _, value := range view(h.Params).ForEach {
+		if value.Str != "" || value.Num != 0 || value.IsArray() || value.IsObject() {
+			return true
+		}
+	}
+	return false
+}
+
 // CanHandOver reports whether one engine can read the request's prompt for another. A decoder would not score a prompt that it
 // has not read, and vLLM names only one context in a reply.
 func (r *Request) CanHandOver() bool {

@@ -20,6 +20,8 @@ type connectorProof struct {
 	// mu is held during the call, so that fetches which begin together make only one.
 	mu           clock.Mutex
 	known, lacks atomic.Bool
+	// uncounted is set if the engine has no counters, and so was not tested.
+	uncounted atomic.Bool
 	// startedUnix tells this process of the engine from a later one. It is 0 if the engine does not say.
 	startedUnix atomic.Int64
 	// These are the result of promptIgnoresChoice, and mu guards them.
@@ -41,14 +43,24 @@ func (in *instance) proveConnector(engine *upstream.Engine, model string, rank *
 	proof.mu.Lock()
 	defer proof.mu.Unlock()
 	if !proof.known.Load() {
-		process, _ := in.engine.Process(ctx) // an engine without metrics still serves
+		process, err := in.engine.Process(ctx)
+		if !process.Counts { // a later gate could never rule out a lost fetch
+			proof.uncounted.Store(lacksCounters(process, err))
+			return false
+		}
 		proof.startedUnix.Store(process.StartedUnix)
-		err := testConnector(ctx, engine, model, rank)
+		_, err = testConnector(ctx, engine, model, rank)
 		in.markFetches(ctx)
 		proof.lacks.Store(showsNoConnector(err))
 		proof.known.Store(err == nil || proof.lacks.Load())
 	}
 	return proof.known.Load() && !proof.lacks.Load()
+}
+
+// lacksCounters takes the result of Engine.Process. A server's error may pass, so it shows nothing.
+func lacksCounters(process upstream.Process, err error) bool {
+	told, answered := errors.AsType[*chat.Error](err)
+	return !process.Counts && (err == nil || answered && told.Status < http.StatusInternalServerError && !told.Refusal())
 }
 
 // showsNoConnector takes the result of testConnector. An engine that has no completions, as one that only embeds, has fetched nothing either.
@@ -57,11 +69,11 @@ func showsNoConnector(err error) bool {
 	return errors.Is(err, chat.ErrNoConnector) || answered && (told.ClientFault() || told.Status == http.StatusNotFound)
 }
 
-// testConnector returns nil if the engine offers a context, and chat.ErrNoConnector if it reads the prompt and offers none.
-func testConnector(ctx context.Context, engine *upstream.Engine, model string, rank *int) error {
+// testConnector returns the context that the engine offers, and chat.ErrNoConnector if it reads the prompt and offers none.
+func testConnector(ctx context.Context, engine *upstream.Engine, model string, rank *int) (chat.Handover, error) {
 	reply, err := engine.Reply(ctx, upstream.Call{Endpoint: chat.Completions, Rank: rank, Body: chat.ConnectorTestBody(model)})
-	if err == nil {
-		_, err = chat.ReadHandover(reply)
+	if err != nil {
+		return chat.Handover{}, err
 	}
-	return err
+	return chat.ReadHandover(reply)
 }

@@ -39,7 +39,7 @@ type fetch struct {
 // canFetch reports whether the engine could take a request's context from a worker. The caller holds mu.
 func (in *instance) canFetch(proposal *wire.Proposal) bool {
 	needsCache := proposal.Unstreamed || proposal.Choices > 1
-	return in.engine.HandsOver() && !in.lacksConnector() && (!needsCache || !in.spec.Profile.NoPrefixCache) &&
+	return in.engine.HandsOver() && !in.lacksConnector() && !in.connector.Load().uncounted.Load() && (!needsCache || !in.spec.Profile.NoPrefixCache) &&
 		in.fetches.takesMore(in.gate.Strain.AwakeS())
 }
 

@@ -51,6 +51,8 @@ type Options struct {
 	TrustsProxy bool
 	// DataDir is where the gate records its engines' fetches from prefill workers, and whose prompts a llama.cpp has cached, for its successor.
 	DataDir string
+	// HasWorkers says which pools have prefill workers. It matters only for an engine with no counters, on which a gate of 0.7.0 may have fetched.
+	HasWorkers map[fleet.Pool]bool
 	// Enrolled is set if the gate joined with a token, and so leaves the roster when it stops.
 	Enrolled bool
 	// Observed, if set, makes the gate take no work. It gets a row for each request that others send to the engines.

@@ -121,6 +121,9 @@ func (in *instance) problems() (found []string) {
 	if in.engine.CacheOwnerUnknown() {
 		found = append(found, "reads every prompt whole, since its gate does not know whose prompts it has cached: restart the engine if it serves only one API key")
 	}
+	if in.connector.Load().uncounted.Load() {
+		found = append(found, "reads its prompts itself, since only its metrics could show that no fetch was lost: start it without --disable-log-stats")
+	}
 	if in.lacksConnector() {
 		found = append(found, "reads its prompts itself, since it cannot fetch them from prefill workers: start it with --kv-transfer-config and NixlConnector")
 	}

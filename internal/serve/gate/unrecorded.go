@@ -13,7 +13,8 @@ import (
 
 // A gate's directory may be new, or another gate may have run since it was written, so it may lack a fetch that was cut off.
 // Nothing can show that such a fetch has ended, since its id and its worker are unknown. So a vLLM serves only if its own counters
-// rule one out, or it has no connector. Otherwise it stays out until it restarts. No config, plan or roster has a say in that.
+// rule one out, or it has no connector. Otherwise it stays out until it restarts. No plan or roster has a say in that.
+// An engine with no counters could rule out nothing, so no gate fetches with it.
 //
 // Two counters serve. Every fetch that is cut off raises the engine's count of unread tokens. And every gate tests its engine's connector
 // before its first fetch, which raises the count of tiny prompts. journal/what-an-engine-remembers.md has the other designs.
@@ -50,9 +51,10 @@ func (in *instance) readPast(ctx context.Context) error {
 	mark := in.fetches.disk.mark(process.StartedUnix)
 	in.update(func(core.Now) {
 		isNew := in.past.refused && process.StartedUnix == 0 // Where there is a start time, a proxy's death may have been the cause.
-		neverDecoded := in.gate.Machine.Engines[in.index].Prefills() && !process.CountsTiny
+		settings := &in.gate.Machine.Engines[in.index]
+		neverFetched := settings.Prefills() && !process.CountsTiny || lacksCounters(process, err) && !in.gate.HasWorkers[settings.Pool]
 		in.past.seen, in.past.startedUnix = true, process.StartedUnix
-		in.past.doubted = !isNew && !neverDecoded && !mark.accountsFor(process, in.fetches.inheritedTokens)
+		in.past.doubted = !isNew && !neverFetched && !mark.accountsFor(process, in.fetches.inheritedTokens)
 	})
 	return nil
 }
@@ -77,11 +79,11 @@ func (in *instance) judgePast(ctx context.Context, model string, rank *int) erro
 	if !doubted {
 		return nil
 	}
-	err := testConnector(ctx, in.engine, model, rank)
+	offered, err := testConnector(ctx, in.engine, model, rank)
 	if err != nil && !showsNoConnector(err) {
 		return err
 	}
-	if err == nil {
+	if err == nil && offered.NamesContext() {
 		in.loseFetch(&fetchRecord{EngineStartedUnix: startedUnix})
 	}
 	if in.gate.life.Err() == nil { // a gate that has stopped takes up no lost fetch, and must leave no mark

@@ -245,7 +245,9 @@ func (m *machine) start() {
 		}},
 		Models:  config.Models{fleet.Large: {largeModel}, fleet.Small: {smallModel}},
 		Classes: fleet.DefaultClasses(), DrainS: cmp.Or(m.drainS, 60), Clock: s.clock, Strain: m.lag.Monitor, Log: slog.New(slog.DiscardHandler), Metrics: m.metrics,
-		MemoryBytes: s.gateBytes, DataDir: m.dataDir, TrustsProxy: m.trustsProxy,
+		MemoryBytes: s.gateBytes, DataDir: m.dataDir,
+		HasWorkers:  map[fleet.Pool]bool{fleet.Large: len(s.machines) > 0 && s.machines[0].role == config.RolePrefill},
+		TrustsProxy: m.trustsProxy,
 	})
 	require.NoError(s.t, err)
 	ctx, drain := context.WithCancel(s.ctx)

@@ -172,7 +172,7 @@ func loseFetch(t *testing.T, ranks int) (*twoLegs, <-chan *reply) {
 		panic(http.ErrAbortHandler)
 	})
 	p.decoder.large.ranks.Store(int64(ranks))
-	p.decoder.large.moreMetrics.Store(new("process_start_time_seconds 1"))
+	p.decoder.large.moreMetrics.Store(new("process_start_time_seconds 1\nvllm:prompt_tokens_total 0"))
 	p.await("the gate to count the ranks", func() bool { return max(p.decoder.ranks(), 1) == ranks })
 	replies := p.sendAll(1, func(int) ask { return longQuestion(7) })
 	p.await("the fetch to be lost", func() bool { return p.decoder.hasProblem(lostFetch) })

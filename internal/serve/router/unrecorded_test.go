@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/config"
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
@@ -123,6 +124,40 @@ func TestANewGateServesOnlyIfItsEngineRulesOutAnUnrecordedFetch(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnEngineWithNoCountersServesASiteWithNoWorkersAndNeverFetches(t *testing.T) {
+	for name, hasWorkers := range map[string]bool{"the config has workers": true, "it has none": false} {
+		sockettest.RunOnFakeTime(t, name, func(t *testing.T) {
+			p := newTwoLegs(t, 4, asUsual, asUsual)
+			p.decoder.large.hidesMetrics.Store(true)
+			p.send(longQuestion(7)).readAll().requireWhole(t, answerTokens)
+			assert.Zero(t, p.fetched.Load())
+			assert.True(t, p.decoder.hasProblem("engine large reads its prompts itself, since only its metrics"))
+			if !hasWorkers {
+				p.worker.role = ""
+			}
+			p.decoder.replaceGate(t.TempDir(), life{})
+			assert.Equal(t, hasWorkers, p.decoder.staysOut(), "a gate of 0.7.0 may have fetched from workers")
+		})
+	}
+}
+
+// The simulator of 0.7.0 offers such a context on every engine, and counts a gate's own chats as tiny prompts.
+func TestAnEngineThatOffersAContextFromNowhereHasNoConnector(t *testing.T) {
+	sockettest.OnFakeTime(t, func(t *testing.T) {
+		p := newTwoLegs(t, 4, asUsual, asUsual)
+		answering(p.decoder.large, func(w http.ResponseWriter, body gjson.Result) bool {
+			tests := body.Get("kv_transfer_params").Exists()
+			if tests {
+				w.Header().Set("Content-Type", "application/json")
+				fmt.Fprint(w, `{"kv_transfer_params":{"do_remote_prefill":true,"remote_engine_id":"","remote_block_ids":null,"remote_port":0}}`)
+			}
+			return tests
+		})
+		p.decoder.replaceGate(t.TempDir(), life{1, 7, 20})
+		assert.False(t, p.decoder.hasProblem(lostFetch))
+	})
 }
 
 func TestADecoderReturnsOnceAnOverlappingGatesPromptsHaveBeenRead(t *testing.T) {

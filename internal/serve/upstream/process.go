@@ -20,6 +20,8 @@ type Process struct {
 	// TinyPrompts counts the finished requests whose prompts had at most 5 tokens, if CountsTiny is set. A chat template makes every prompt longer.
 	TinyPrompts int64
 	CountsTiny  bool
+	// Counts is set if it has any count of its work. One that was started with --disable-log-stats has none.
+	Counts bool
 	// KVTokens is the size of its KV memory over all ranks, and BlockTokens the least that it caches. Either may be 0.
 	KVTokens, BlockTokens int
 	// CachesPrompts is set if it says that its prefix cache is on.
@@ -56,6 +58,7 @@ func readProcess(page []byte, model string) (process Process) {
 			process.TinyPrompts, process.CountsTiny = process.TinyPrompts+int64(bucket.Value), true
 		}
 	}
+	process.Counts = read.found || process.CountsTiny
 	for _, started := range samplesOf(page, startedName) {
 		process.StartedUnix = cmp.Or(process.StartedUnix, int64(started.Value))
 	}

@@ -72,7 +72,7 @@ func (i *instance) hold(r *http.Request, request *chatRequest, a *answer, j *job
 		return nil
 	}
 	if !i.worker { // any engine with a connector offers a context, but a decoder's is not simulated
-		return &transferParams{RemotePrefill: true}
+		return &transferParams{RemotePrefill: true, EngineID: InstanceURL("", i.id.Pool, i.id.Index)}
 	}
 	host, portText, _ := net.SplitHostPort(r.Host) // without a port, the fetch fails
 	host = cmp.Or(i.config.SideChannelHost, host)
