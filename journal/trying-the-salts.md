@@ -27,7 +27,8 @@ The last two were built, as a list of methods that a gate tries in order. The ot
 
 - **Embeddings.** vLLM 0.10.2 has no salt in its request for a list of inputs. But its code for conversations reads the salt from any request, and embeddings may be a conversation. A template that renders only the text gives the same tokens and the same vectors.
 - **The mark** depends on nothing but that caches match from the start of a prompt. That is why it also covers a cache that cannot be tried. It opens the first tool's description too, since some templates put tools first.
-  A client that drops its own mark, with its own template, exposes only itself. A marked engine has a revision of its own, so that no answer moves to another prompt.
+  I thought that a client which drops its own mark exposes only itself. A check on real engines found ways past a mark, which aceefbe6 closed: llama.cpp matches token by token, so a key could spell out another's mark, and it can match past one; and truncation cuts a mark off.
+  A marked engine has a revision of its own, so that no answer moves to another prompt.
 - **Completions and embeddings cannot be marked,** since that would change their results. With no other method, the API is closed.
 - **llama.cpp** skips its host's memory if a request names its slot, which the gate checks by trying. With a unified KV memory it also saves idle slots, and skips a prompt that it already has. No request can prevent that, so such an engine gets marks.
   I wanted marks for llama.cpp's second key in any case, to give it hits. But one key would then be marked on one engine and not on the next, and its moved answers would change.
