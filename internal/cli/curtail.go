@@ -154,13 +154,20 @@ func printOthers(ctx context.Context, client *api.Client, w io.Writer, c command
 	others, _ := client.Commands(ctx)
 	for _, other := range others {
 		switch {
-		case other.ID == c.ID || other.ID == c.Replaces || other.Feed != c.Feed || other.IsPart() && c.Divided():
+		case other.ID == c.Replaces:
 		case other.EndedBy == c.ID && other.Outcome == command.Replaced:
 			printFact(w, "Replaces", "%s", describeReplaced(other))
-		case other.Outcome == command.Active:
+		case staysBeside(other, c):
 			printFact(w, "Stays", "%s", describeCommand(other))
 		}
 	}
+}
+
+// staysBeside reports whether another command is in force on the same feed, area or site as c. An area's call reaches this
+// site only as its part.
+func staysBeside(other, c command.Command) bool {
+	sameScope := other.Feed == c.Feed && other.Divided() == c.Divided() && (!c.Divided() || other.Area == c.Area)
+	return sameScope && other.ID != c.ID && other.Outcome == command.Active
 }
 
 func readRequest(cmd *cobra.Command, args []string, r *command.Request) error {

@@ -40,6 +40,7 @@ func newRelease() *cobra.Command {
 				printFact(w, "Command", "%s", describeCommand(released))
 				printFact(w, "Outcome", "%s", released.Outcome)
 				_ = printParts(w, released)
+				printStaying(cmd.Context(), client, w, released)
 			}))
 		}
 		return o.printRecorded(cmd, released, func(w io.Writer) {
@@ -49,16 +50,23 @@ func newRelease() *cobra.Command {
 				printFact(w, "Area", "the other sites keep their parts, and may take up this one's. To end the whole call, run: ebbgate release %s",
 					released.Origin.ID)
 			}
-			// Another command may have been waiting behind this one.
-			switch status, err := client.Status(cmd.Context()); {
-			case err != nil || status.Command == nil:
-			case status.Command.ID == released.ID:
+			if status, err := client.Status(cmd.Context()); err == nil && status.Command != nil && status.Command.ID == released.ID {
 				printFact(w, "Ramp ends", "%s", formatInstant(released.ReleasedAt()))
-			case status.Command.Open():
-				printFact(w, "Still in force", "%s", describeCommand(*status.Command))
 			}
+			printStaying(cmd.Context(), client, w, released)
 		})
 	})
+}
+
+// printStaying names the commands that go on holding down the machines of one that was released. A failure to read them is
+// ignored, since the release is recorded either way.
+func printStaying(ctx context.Context, client *api.Client, w io.Writer, released command.Command) {
+	others, _ := client.Commands(ctx)
+	for _, other := range others {
+		if staysBeside(other, released) {
+			printFact(w, "Still in force", "%s", describeCommand(other))
+		}
+	}
 }
 
 // onlyInForce names the command that an operator must mean. One that sheds ahead of its start is still a scheduled one.

@@ -2,6 +2,7 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -64,6 +65,8 @@ type Cluster struct {
 	FirstPlan atomic.Pointer[chan struct{}]
 	// ProbePeriod is that of the controllers that start from now on.
 	ProbePeriod time.Duration
+	// Log, if set, is that of the controllers that start from now on.
+	Log *slog.Logger
 
 	t      *testing.T
 	root   string
@@ -145,7 +148,7 @@ func (c *Cluster) Client(names ...string) *api.Client {
 
 // Start starts a controller on whatever its disk holds.
 func (c *Cluster) Start(name string) {
-	n := &Node{Told: &c.Told, firstPlan: c.FirstPlan.Load(), Mux: http.NewServeMux(), Log: slog.New(slog.DiscardHandler)}
+	n := &Node{Told: &c.Told, firstPlan: c.FirstPlan.Load(), Mux: http.NewServeMux(), Log: cmp.Or(c.Log, slog.New(slog.DiscardHandler))}
 	n.Clock = clock.New(1).SkewedBy(func() time.Duration { return time.Duration(c.Skew.Load()) })
 	var err error
 	n.Ledger, err = ledger.Open(ledger.Config{
