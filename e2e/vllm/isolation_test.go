@@ -49,7 +49,10 @@ func TestSendersShareNoCachedInputsOfEmbeddings(t *testing.T) {
 	}
 	text := strings.Repeat("the secret value ", 100)
 	ids := gjson.GetBytes(mustCall(t, http.MethodPost, engine.URL+"/tokenize", "", fmt.Sprintf(`{"prompt":%q}`, "its ids "+text)), "tokens").Raw
-	for _, input := range []string{fmt.Sprintf("%q", text), fmt.Sprintf("[%q,%q]", "one "+text, " two\n"+text+"\n"), ids} {
+	const truncated = `,"truncate_prompt_tokens":100`
+	for _, input := range []string{
+		fmt.Sprintf("%q", text), fmt.Sprintf("[%q,%q]", "one "+text, " two\n"+text+"\n"), ids, fmt.Sprintf("%q", "cut "+text) + truncated, ids + truncated,
+	} {
 		embed := func(salt string) (reply []byte, hits float64) {
 			before := hitTokens()
 			reply = mustCall(t, http.MethodPost, site.URL+"/v1/embeddings", site.APIKey, fmt.Sprintf(`{"model":%q,"cache_salt":%q,"input":%s}`, vllm.Class, salt, input))

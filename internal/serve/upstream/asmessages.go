@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tidwall/gjson"
@@ -71,7 +72,7 @@ func (e *Engine) asConversation(ctx context.Context, settings []byte, input gjso
 	text := input.Raw
 	if input.IsArray() {
 		var err error
-		if text, err = e.spell(ctx, gjson.GetBytes(settings, "model").Str, input); err != nil {
+		if text, err = e.spell(ctx, gjson.GetBytes(settings, "model").Str, e.truncatedIDs(settings, input)); err != nil {
 			return nil, err
 		}
 		addsSpecial = false
@@ -79,6 +80,23 @@ func (e *Engine) asConversation(ctx context.Context, settings []byte, input gjso
 	body, _ := sjson.SetBytes(settings, "add_special_tokens", addsSpecial) // the paths are well formed
 	body, _ = sjson.SetRawBytes(body, "messages", []byte(`[{"role":"user","content":`+text+`}]`))
 	return body, nil
+}
+
+// truncatedIDs returns those that vLLM would keep. It keeps the end of a list of ids, though it keeps the start of a text.
+func (e *Engine) truncatedIDs(settings []byte, ids gjson.Result) gjson.Result {
+	most := gjson.GetBytes(settings, "truncate_prompt_tokens").Int()
+	if most < 0 {
+		most = e.contextTokens.Load()
+	}
+	all := ids.Array()
+	if most == 0 || int64(len(all)) <= most {
+		return ids
+	}
+	kept := make([]string, most)
+	for at, id := range all[int64(len(all))-most:] {
+		kept[at] = id.Raw
+	}
+	return gjson.Parse("[" + strings.Join(kept, ",") + "]")
 }
 
 // spell returns, as JSON, a text of which the engine's tokenizer makes exactly the ids.
