@@ -408,3 +408,6 @@ func (r *Request) commit() {
 	r.ranOn = &r.candidate.Member.Instances[r.candidate.Index]
 	r.enterPlace()
 }
+
+// CandidateSource names the step of the search that found the last candidate.
+func (r *Request) CandidateSource() string { return r.candidate.Source }

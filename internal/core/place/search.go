@@ -71,6 +71,8 @@ func (r *Request) takesSpareRoom() bool { return r.Traits.Waits || r.Guest }
 
 // Candidate is an instance to propose the request to.
 type Candidate struct {
+	// Source names the step of the search that drew it.
+	Source string
 	Slot   plan.Slot
 	Member *plan.Member
 	// Index is the instance's position among the member's instances.
@@ -243,6 +245,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		}
 		if chosen != nil {
 			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
+			candidate.Source = s.sourceName(nowS, from)
 			candidate.Solo = from == fromSolo || from == fromIdle
 			candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
 			candidate.LastResort = from >= fromLastResort
@@ -487,3 +490,18 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 
 // Refusal is the reason to give the client once Next has returned false.
 func (s *Search) Refusal() fleet.Refusal { return s.refusal }
+
+var sourceNames = [...]string{"home", "canary", "newHome", "idle", "solo", "opening", "own", "other", "overflow", "last", "avoided"}
+
+// sourceName also says whether a search that overflows has run out of time, or out of instances that are awake.
+func (s *Search) sourceName(nowS float64, from source) string {
+	switch {
+	case s.request.Recovery != nil:
+		return "recovery"
+	case from == fromOverflow && s.overflowed.cost >= empty && nowS-s.beganS > newBands.busyS(s.request.Class):
+		return "hurried"
+	case from == fromOverflow && s.overflowed.cost >= empty:
+		return "exhausted"
+	}
+	return sourceNames[from]
+}

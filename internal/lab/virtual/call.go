@@ -31,6 +31,9 @@ type call struct {
 	// space is what it holds while it waits.
 	space budget.Share
 	away  forwarded
+	// These are for the probe.
+	rounds, asked, unanswered int
+	placingS                  float64
 }
 
 func (c *call) begin() {
@@ -130,7 +133,10 @@ func (c *call) propose() {
 	r, w := c.client, c.client.world
 	var reply attempt.Reply
 	var given *reservation
-	gaveUp := false
+	gaveUp, sentS := false, w.nowS
+	c.rounds++
+	c.asked++
+	w.probe.messages += 2
 	c.router.ask(c.Gate, c.Wait, func(m *machine) {
 		if !gaveUp { // the stream's close came with it
 			given, reply = m.instances[c.Proposal.Index].propose(r, &c.Proposal)
@@ -138,6 +144,10 @@ func (c *call) propose() {
 		}
 	}, func(ok bool, found reach.Symptom) {
 		gaveUp = !ok || c.State == attempt.Ended
+		c.placingS += w.nowS - sentS
+		if !ok {
+			c.unanswered++
+		}
 		if gaveUp && given != nil {
 			c.router.tell(given.machine(), given.revoke)
 		}
@@ -205,6 +215,8 @@ func (c *call) stream() {
 		c.review()
 		return
 	}
+	r.world.probe.committed(c, source.instance)
+	r.world.probe.messages++
 	r.world.after(r.world.delayS(&c.router.node, &source.machine().node), func() {
 		if c.source == source {
 			r.review()

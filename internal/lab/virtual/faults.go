@@ -52,6 +52,11 @@ func (w *world) inject(i int) {
 			cutOut: cuts && f.OneWay != "in", cutIn: cuts && f.OneWay != "out",
 		}
 	}
+	for _, n := range f.nodes {
+		if n.Role == scenario.Machine && f.kind == scenario.Delay && f.DelayMs >= 100 {
+			w.machines[n.Index].stalledUntilS = w.nowS + f.BackAfterS
+		}
+	}
 	note := record.DescribeFault(w.scenario, i, f.nodes, leader)
 	note.AtS = w.nowS
 	w.sink.Fault(note)

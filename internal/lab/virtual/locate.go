@@ -22,6 +22,7 @@ func (c *call) describeText() {
 
 func (c *call) locate() {
 	w := c.client.world
+	w.probe.locates++
 	var found prefix.Found
 	query := &prefix.Query{Conversation: c.Conversation, Chain: c.Chain}
 	c.router.ask(c.Gate, c.Wait, func(m *machine) { found = m.contexts.Find(w.nowS, query) }, func(ok bool, _ reach.Symptom) {

@@ -20,13 +20,15 @@ import (
 // machine is a gate with its engines.
 type machine struct {
 	fed
-	name      string
-	seat      plan.Seat
-	sensedS   float64
-	reporter  report.Reporter
-	instances []*instance
-	packets   packets
-	contexts  prefix.Directory
+	name    string
+	seat    plan.Seat
+	sensedS float64
+	// stalledUntilS is the end of its latest long delay.
+	stalledUntilS float64
+	reporter      report.Reporter
+	instances     []*instance
+	packets       packets
+	contexts      prefix.Directory
 	// awakeS is the gate's awake clock at clockedS.
 	awakeS, clockedS float64
 }

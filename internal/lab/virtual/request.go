@@ -275,6 +275,7 @@ func (r *request) end(outcome record.Outcome) {
 		return
 	}
 	r.Outcome, r.EndS = outcome, w.nowS
+	w.probe.ended(r)
 	last := w.live[len(w.live)-1]
 	w.live[r.livePlace], last.livePlace = last, r.livePlace
 	w.live = w.live[:len(w.live)-1]

@@ -51,6 +51,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 		in.catchUp()
 		ticket, refusal, load = in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	}
+	in.world.probe.answered(in, refusal)
 	reply := attempt.Reply{
 		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: cmp.Or(proposal.Run, attempt.RunID(len(r.reservations)+1)),
 		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -61,6 +62,8 @@ type Options struct {
 	// OpenJobs, if set, is how many requests that may wait their clients keep open. Each further one is sent when another ends,
 	// as a batch client's are, and any that are left at the scenario's end never are.
 	OpenJobs int
+	// Probe, if set, gets what finding room cost in each few seconds.
+	Probe io.Writer
 	// Prefilled, if set, is called at each engine run's first token.
 	Prefilled func(atS float64, pool larkspur.Pool, promptTokens, cachedTokens int)
 }
@@ -98,6 +101,8 @@ type world struct {
 	distantRouters int
 	// live holds the requests that have not ended, in no order.
 	live []*request
+
+	probe probe
 
 	facility *facility.Facility
 	meter    *facility.Meter
@@ -171,6 +176,9 @@ func (w *world) start() {
 	w.every(0, facility.SampleS, w.samplePower)
 	w.startControl()
 	w.startOperator()
+	if w.options.Probe != nil {
+		w.every(probePeriodS, probePeriodS, w.printProbe)
+	}
 	w.scheduleEvents()
 	w.scheduleArrivals()
 	if w.run.MayWaitS > 0 {
@@ -242,6 +250,8 @@ func (w *world) samplePower() {
 	sample.TrueKW = w.facility.Step(w.nowS, accelerators, 1000*(sample.PoolKW[larkspur.Large]+sample.PoolKW[larkspur.Small])) +
 		w.meter.Disturbance.OtherLoadKW
 	w.meter.Observe(w.nowS, sample.TrueKW)
+	w.probe.sumKW += sample.TrueKW
+	w.probe.samples++
 	sample.MeterKW, sample.FeedKW = w.meter.RecordedKW(), w.sampleFeeds()
 	if w.nowS <= w.run.DurationS {
 		w.sink.Power(sample)
