@@ -66,9 +66,11 @@ type Reply struct {
 	// HandoverS, if set, asks for a prefill worker to read the prompt. It is the time from that worker's reply to the first token.
 	HandoverS float64 `cbor:",omitempty"`
 	Load      plan.Load
-	Run       RunID
-	Model     Model
-	Loss      reach.LossReport
+	// RoomTokens is about the longest prompt that the instance would take next.
+	RoomTokens int32
+	Run        RunID
+	Model      Model
+	Loss       reach.LossReport
 }
 
 // Pointer says where a run is.

@@ -28,6 +28,8 @@ const (
 	transitS = 0.02
 	// A reservation is dropped if the path has since taken all but keptShare of the time that its proposal had.
 	keptShare = 0.75
+	// Reading a prompt takes earnedUse of the time that its length earns it.
+	earnedUse = 0.7
 	// unknownWaitS is what a client that comes from another router is taken to have waited there, unless it says.
 	unknownWaitS = 1.6
 )
@@ -35,6 +37,7 @@ const (
 // placing is a request's search for a reservation.
 type placing struct {
 	search Search
+	rounds
 	// candidate is the instance last proposed to, and ranOn that of the last run, unless the request attached to it.
 	candidate   place.Candidate
 	ranOn       *plan.Instance
@@ -65,6 +68,8 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 		Conversation: r.Conversation, Returning: r.Returning, NeverDowngrade: r.NeverDowngrade, Suspect: r.silentGate, Patient: r.patient(),
 		Opening: r.Chain.Opening(), Found: r.lastSent, WaitsForHome: r.mayPause(r.homeWaitS()) || r.needsItsCache(),
 	}
+	request.RoundTripS = r.router.Reach.RoundTripS()
+	request.LeftS = r.firstLeftS() - r.earnedS(r.PromptTokens)*earnedUse
 	proposal := admit.Proposal{
 		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
 		Recovery: r.standing >= committed, Chain: r.Chain,
@@ -115,6 +120,7 @@ func (r *Request) start(why goal) {
 }
 
 func (r *Request) beginSearch(leastWaitS float64) {
+	r.closeAsks()
 	request, proposal := r.describe()
 	placer := r.Placer
 	if placer == nil {
@@ -158,11 +164,15 @@ func (r *Request) proposeNext() {
 			return
 		}
 		if !r.skips(&candidate) {
-			r.proposeTo(candidate)
+			if r.proposeTo(candidate); r.InRounds() {
+				r.fanOut()
+			}
 			return
 		}
 	}
-	r.searched()
+	if r.drawnOut = len(r.asks) > 0; !r.drawnOut {
+		r.searched()
+	}
 }
 
 // skips reports whether a candidate is not worth a proposal.
@@ -315,8 +325,20 @@ func (r *Request) waitedS() float64 {
 
 // Replied takes a gate's reply to the proposal.
 func (r *Request) Replied(nowS float64, reply *Reply) {
-	r.nowS = nowS
+	if r.nowS = nowS; r.hear(reply) {
+		r.take(reply)
+	} else {
+		r.proposeNext()
+	}
+}
+
+// hear learns what a reply says, and reports whether it is a reservation worth having.
+func (r *Request) hear(reply *Reply) bool {
+	nowS := r.nowS
 	r.router.Reach.Answered(r.Gate, nowS-r.proposedS)
+	if search, heeds := r.search.(*place.Search); heeds {
+		search.HeardRoom(nowS, r.candidate, reply.RoomTokens)
+	}
 	r.roomKept = r.roomKept || reply.Awaited
 	if r.router.Reach.Lags(nowS - r.proposedS) {
 		r.router.Placer.Suspect(nowS, r.Gate.Name)
@@ -339,10 +361,11 @@ func (r *Request) Replied(nowS float64, reply *Reply) {
 		heard = fleet.RefusedBusy
 	}
 	r.search.Heard(nowS, r.candidate, heard, reply.Load)
-	if passed || reply.Refusal != fleet.Admitted {
-		r.proposeNext()
-		return
-	}
+	return !passed && reply.Refusal == fleet.Admitted
+}
+
+// take goes on with a reservation.
+func (r *Request) take(reply *Reply) {
 	// The gate counted on the time that it was told of. The proposal's own round trip is behind us.
 	if r.outOfTime(keptShare*r.Proposal.FirstLeftS - r.router.Reach.RoundTripS()) {
 		r.noRoom(fleet.RefusedNetwork)
@@ -365,12 +388,16 @@ func (r *Request) proposalUnanswered(found reach.Symptom) {
 		r.proposeTo(r.candidate)
 		return
 	}
+	r.noteSilence(found)
+	r.proposeNext()
+}
+
+func (r *Request) noteSilence(found reach.Symptom) {
 	heard := fleet.RefusedBusy
 	if r.router.Reach.Fail(r.Gate, found) {
 		heard, r.timedOut = fleet.RefusedDown, r.timedOut || found == reach.NoReply
 	}
 	r.search.Heard(r.nowS, r.candidate, heard, plan.FullLoad)
-	r.proposeNext()
 }
 
 // countCommit tallies a request's first run, and gives a guest its verdict.

@@ -7,6 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/trial"
 )
 
 // Work that its lane cannot take, and answers that have lost their machine, must not each wake an instance. All routers put a pool's
@@ -29,6 +30,19 @@ var (
 func (b bands) busyS(class *fleet.Class) float64 {
 	const engineS = 0.25
 	return numeric.Clamp(class.FirstS-lastResortS-engineS, b.hurryS, recoveryBands.hurryS)
+}
+
+// wakesWhenLate has a search go on among busy instances until its request would be late on an empty one.
+var wakesWhenLate = trial.On("LATE")
+
+// busyS is how long the search may ask busy instances.
+func (s *Search) busyS(b bands) float64 {
+	// An empty instance needs emptyS for its first token, and finding one takes emptyTrips.
+	const emptyS, emptyTrips = 0.15, 2
+	if !wakesWhenLate || s.request.Recovery != nil {
+		return b.busyS(s.request.Class)
+	}
+	return max(s.request.LeftS-emptyS-emptyTrips*s.request.RoundTripS, b.hurryS)
 }
 
 // cost ranks an instance by how much longer more work would keep it busy.
@@ -132,15 +146,24 @@ func (s *Search) overflow(nowS float64) *instance {
 	if s.request.Recovery != nil {
 		size = recoveryBands
 	}
-	overS := nowS - s.beganS - size.busyS(s.request.Class)
+	overS := nowS - s.beganS - s.busyS(size)
+	if wakesWhenLate { // the empty instances get their turn in order, however late it comes
+		if overS > 0 && s.hurriedS == 0 {
+			s.hurriedS = nowS
+		}
+		overS, size.hurryS = min(overS, nowS-s.hurriedS+1e-9), max(size.hurryS, 2.5*s.request.RoundTripS)
+	}
 	switch {
 	case overS > size.hurryS:
 		return nil
 	case overS > 0 && s.overflowed.cost < empty:
-		s.overflowed = position{cost: empty}
+		s.overflowed, s.blind = position{cost: empty}, true
 	}
 	first := max(int(size.firstShare*float64(len(s.pool.instances))), 1)
 	for at := &s.overflowed; int(at.cost) < len(order); {
+		if heedsRoom && !s.blind && at.cost >= empty && s.request.Recovery == nil { // what gates said is too old to wake an instance on
+			*at, s.blind = position{}, true
+		}
 		rest := order[at.cost][min(at.passed, len(order[at.cost])):]
 		if len(rest) == 0 {
 			*at = position{cost: at.cost + 1}

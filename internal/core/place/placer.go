@@ -45,6 +45,7 @@ type Placer struct {
 	held     plan.Held
 	loads    plan.Loads
 	loadsAtS float64
+	rooms    []int32
 	affinity affinity
 	demand   demand
 }
@@ -61,6 +62,7 @@ type pool struct {
 	bracedUntilS     float64
 	heirs            heirs
 	fullness         fullness
+	declines         declines
 	popularity       popularity
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64
@@ -103,6 +105,8 @@ type instance struct {
 	heard    plan.Load
 	heardAtS float64
 	refused  refused
+	room     int32
+	roomAtS  float64
 }
 
 func servesAlike(a, b *plan.Instance) bool {
@@ -137,7 +141,7 @@ func (p *Placer) SetRoster(roster plan.Roster) {
 		gates[member.Name].instances = p.bySlot[member.FirstSlot:][:len(member.Instances)]
 		for index := range member.Instances {
 			slot, spec := member.FirstSlot+plan.Slot(index), &member.Instances[index]
-			p.bySlot[slot] = &instance{slot: slot, member: member, index: index, gate: gates[member.Name], spec: spec, heardAtS: -forgetS}
+			p.bySlot[slot] = &instance{slot: slot, member: member, index: index, gate: gates[member.Name], spec: spec, heardAtS: -forgetS, roomAtS: -forgetS}
 			own := p.poolNamed(spec.Pool)
 			if last := len(own.instances) - 1; last >= 0 && servesAlike(own.instances[last].spec, spec) {
 				p.bySlot[slot].spec = own.instances[last].spec

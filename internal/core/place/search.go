@@ -8,6 +8,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/trial"
 )
 
 // Request is what placement knows about a request.
@@ -17,6 +18,8 @@ type Request struct {
 	Adapter      string
 	PromptTokens int
 	Traits       estimate.Traits
+	// LeftS is the time until its first token is due, beyond the network and the reading of its prompt. RoundTripS is that to a gate.
+	LeftS, RoundTripS float64
 	// Conversation is a hash that is the same for every turn of a chat, or 0.
 	Conversation uint64
 	// Turns has a hash of the messages up to each of the user's, of which Conversation is the first. It may be nil or empty.
@@ -97,6 +100,8 @@ type Candidate struct {
 	Braced                    bool
 	Expect                    estimate.Prediction
 	InheritShare, InheritRank float32
+	// declines is where its reply is counted, or nil.
+	declines *float64
 }
 
 // A source is where one attempt draws its candidate from.
@@ -134,6 +139,9 @@ const guestLoad = plan.FullLoad / 4 * 3
 // waitingLoad is the same for work that can wait. Much lower, and it would wait beside instances that are half empty.
 const waitingLoad = 220
 
+// suspectsRacks has new requests pass over a rack in which two gates have just failed or lagged.
+var suspectsRacks = !trial.On("NORACK")
+
 // maxBusyGates ends a search: when so many are short of CPU, more proposals only take more of it.
 const maxBusyGates = 6
 
@@ -166,14 +174,18 @@ type Search struct {
 	// busy are the gates that were short of CPU, which holds for all their instances.
 	busy []*gate
 	// The first retryable of tried may be asked again: a gate is less cautious with a last resort.
-	retryable  int
-	beganS     float64
-	overflowed position
-	last       lastResorts
+	retryable        int
+	beganS, hurriedS float64
+	overflowed       position
+	last             lastResorts
 	// askedS is when its latest proposal left, and unansweredS when the latest that timed out did, or 0.
 	askedS, unansweredS float64
 	// counted is set once the request is in the placer's demand.
 	counted bool
+	round   round
+	// needs is the room that it looks for. blind is set once it asks those that have said less, too.
+	needs int
+	blind bool
 }
 
 // Begin starts the search for a request.
@@ -185,7 +197,7 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s.job = plan.Job{PromptTokens: float32(likelyTokens), PrefillTokens: float32(likelyTokens), Answer: s.expect.Profile.Means}
 	s.job.Brisk = report.FlowFor(0, s.expect.Profile.Tier, request.Traits.Waits).Brisk()
 	s.blur = plan.Blur(p.random.Float64())
-	s.pool = s.first
+	s.pool, s.needs = s.first, s.neededTokens()
 	switch {
 	case request.Decoder != nil:
 		s.first = p.poolNamed(request.Decoder.Pool.Workers())
@@ -228,7 +240,9 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 	if len(s.busy) >= maxBusyGates || s.context.waits {
 		return Candidate{}, false
 	}
+	s.round.begin()
 	if home := s.formerHome(nowS); home != nil {
+		s.round.alone = true
 		candidate := s.candidate(nowS, home, true)
 		candidate.Home, candidate.Keep = true, s.context.keep
 		return candidate, true
@@ -244,17 +258,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			s.next++
 		}
 		if chosen != nil {
-			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
-			candidate.Source = s.sourceName(nowS, from)
-			candidate.Solo = from == fromSolo || from == fromIdle
-			candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
-			candidate.LastResort = from >= fromLastResort
-			candidate.Avoided = from == fromAvoided
-			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
-			if s.request.Guest {
-				candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
-			}
-			return candidate, true
+			return s.offer(nowS, chosen, from), true
 		}
 	}
 	s.noteFruitless(nowS)
@@ -408,11 +412,11 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 	if s.guestIn > 0 && s.pool != s.first && s.placer.load(nowS, i) > guestLoad || s.yields(nowS, i) && s.placer.load(nowS, i) > waitingLoad {
 		return false
 	}
-	if s.waitsForPower(nowS, i) {
+	if s.waitsForPower(nowS, i) || s.lacksRoom(nowS, i) {
 		return false
 	}
 	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect ||
-		nowS < s.placer.avoidsUntilS && (nowS < i.gate.suspectUntilS || i.gate.rack.suspect(nowS))
+		nowS < s.placer.avoidsUntilS && (nowS < i.gate.suspectUntilS || (s.request.Recovery != nil || suspectsRacks) && i.gate.rack.suspect(nowS))
 	if suspect && !s.last.suspectsToo {
 		return false
 	}
@@ -458,6 +462,7 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	at := slices.IndexFunc(s.tried, func(i *instance) bool { return i.slot == candidate.Slot })
 	asked := s.tried[at]
 	asked.heard, asked.heardAtS = load, nowS
+	candidate.noteReply(refusal)
 	if refusal != fleet.RefusedDown {
 		asked.gate.repliedS = nowS
 	} else if nowS-s.askedS > timedOutS {
@@ -498,10 +503,27 @@ func (s *Search) sourceName(nowS float64, from source) string {
 	switch {
 	case s.request.Recovery != nil:
 		return "recovery"
-	case from == fromOverflow && s.overflowed.cost >= empty && nowS-s.beganS > newBands.busyS(s.request.Class):
+	case from == fromOverflow && s.overflowed.cost >= empty && nowS-s.beganS > s.busyS(newBands):
 		return "hurried"
 	case from == fromOverflow && s.overflowed.cost >= empty:
 		return "exhausted"
 	}
 	return sourceNames[from]
+}
+
+// offer makes a candidate of what a source has drawn.
+func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
+	candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
+	candidate.Source = s.sourceName(nowS, from)
+	candidate.Solo = from == fromSolo || from == fromIdle
+	candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
+	candidate.LastResort = from >= fromLastResort
+	candidate.Avoided = from == fromAvoided
+	candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
+	if s.request.Guest {
+		candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
+	}
+	s.join(nowS, chosen, &candidate)
+	s.debit(nowS, chosen)
+	return candidate
 }

@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"github.com/ebbgate/ebbgate/internal/trial"
 	"math"
 	"slices"
 )
@@ -19,6 +20,9 @@ const (
 	// Any other lasting delay becomes the path's own at this rate.
 	creepSPerTick = 0.0001
 )
+
+// needsSteadyGrowth counts a queue as growing only if it has grown at two ticks in a row. One step to a longer path is no growth.
+var needsSteadyGrowth = trial.On("STEP")
 
 // Path finds the delay that many connections share, and how much of it is a queue. It takes the lower
 // quartile of their round trips, so that a few slow ends do not count. End tells the connections apart.
@@ -84,6 +88,10 @@ func (p *Path[End]) noteGrowth() {
 	p.growthS = 0
 	if lastS > float64(pressedQueue)/2 {
 		p.growthS = max(queueS-*oldestS, 0) / standingTicks
+	}
+	if needsSteadyGrowth {
+		beforeS := p.queuesS[(p.ticks+standingTicks-2)%standingTicks]
+		p.growthS = min(p.growthS, 2*max(min(queueS-lastS, lastS-beforeS), 0))
 	}
 	*oldestS = queueS
 }

@@ -33,7 +33,6 @@ type call struct {
 	away  forwarded
 	// These are for the probe.
 	rounds, asked, unanswered int
-	placingS                  float64
 }
 
 func (c *call) begin() {
@@ -73,6 +72,7 @@ func (c *call) begin() {
 // act does what the request's state asks for.
 func (c *call) act() {
 	w := c.client.world
+	c.sendAsks()
 	if c.reservation != nil && !c.Reserved() {
 		c.router.tell(c.reservation.machine(), c.reservation.revoke)
 		c.reservation = nil
@@ -95,7 +95,9 @@ func (c *call) act() {
 		c.Entered(w.nowS, true)
 		c.act()
 	case attempt.Proposing:
-		c.propose()
+		if !c.InRounds() {
+			c.propose()
+		}
 	case attempt.Forwarding:
 		c.forward()
 	case attempt.Copying:
@@ -133,18 +135,17 @@ func (c *call) propose() {
 	r, w := c.client, c.client.world
 	var reply attempt.Reply
 	var given *reservation
-	gaveUp, sentS := false, w.nowS
+	gaveUp := false
 	c.rounds++
 	c.asked++
 	w.probe.messages += 2
-	c.router.ask(c.Gate, c.Wait, func(m *machine) {
+	c.router.askBy(c.Gate, c.Wait, func(m *machine) {
 		if !gaveUp { // the stream's close came with it
 			given, reply = m.instances[c.Proposal.Index].propose(r, &c.Proposal)
 			reply.Loss = m.packets.report(c.router)
 		}
 	}, func(ok bool, found reach.Symptom) {
 		gaveUp = !ok || c.State == attempt.Ended
-		c.placingS += w.nowS - sentS
 		if !ok {
 			c.unanswered++
 		}
@@ -296,6 +297,7 @@ func (c *call) cancel() {
 	c.closeSource()
 	c.closeAway(true)
 	c.Cancel()
+	c.sendAsks()
 	c.endWait()
 	if c.reservation != nil {
 		c.router.tell(c.reservation.machine(), c.reservation.revoke)

@@ -311,6 +311,10 @@ func (w *world) replan(by *controller) {
 	}
 	by.held = decision.Plan.Version
 	held := plan.Held{Plan: decision.Plan, MadeAtS: w.nowS}
+	rooms := w.rooms
+	if !dispatches {
+		rooms = slices.Clone(rooms)
+	}
 	w.after(planningS, func() {
 		feed := func(to *node, deliver func()) {
 			if !decision.Account.Leaderless || w.rootOf(to) == by {
@@ -325,6 +329,9 @@ func (w *world) replan(by *controller) {
 				w.stream(&r.fed, held)
 				if r.held == held {
 					r.placer.SetLoads(w.nowS, decision.Loads)
+					if placer, heeds := r.placer.(interface{ SetRooms([]int32) }); heeds {
+						placer.SetRooms(rooms)
+					}
 					if placer, learns := r.placer.(interface{ SetKinds(*estimate.Table) }); learns && decision.Kinds != nil {
 						placer.SetKinds(decision.Kinds)
 					}

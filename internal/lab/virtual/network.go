@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -79,7 +80,9 @@ func (n *network) delayS(a, b *node) float64 {
 	delayS := hopS + a.queueS + b.queueS
 	for _, f := range n.linkFaults {
 		if f.joins(a, b) {
-			delayS += f.delayS
+			if delayS += f.delayS; jitter > 0 && f.delayS < 0.1 {
+				delayS += f.delayS * (math.Exp(jitter*n.random.NormFloat64()) - 1)
+			}
 			for waitS := retransmitS; f.lossShare > 0 && n.random.Float64() < f.lossShare; waitS *= 2 {
 				delayS += waitS
 			}

@@ -27,7 +27,7 @@ type poolProbe struct {
 	placingS                                     float64
 	roundCounts                                  [65]int
 	// declines are by refusal and role. wakes and kept count commits to closed instances that were empty or not, by the search's source.
-	declines, wakes, kept map[string]int
+	admits, declines, wakes, kept map[string]int
 }
 
 func bump(counts *map[string]int, name string) {
@@ -57,8 +57,11 @@ func (p *probe) committed(c *call, in *instance) {
 	own.asked += c.asked
 	own.unanswered += c.unanswered
 	own.roundCounts[min(c.rounds, len(own.roundCounts)-1)]++
-	own.placingS += c.placingS
-	c.rounds, c.asked, c.unanswered, c.placingS = 0, 0, 0, 0
+	if !c.Waited() && c.Recoveries == 0 {
+		own.placingS += in.world.nowS - c.ArrivedS
+	}
+	bump(&own.admits, roleNames[in.role()]+"/"+c.CandidateSource())
+	c.rounds, c.asked, c.unanswered = 0, 0, 0
 	if role := in.role(); role == plan.Closed || role == plan.Out {
 		if len(in.runs) == 0 {
 			bump(&own.wakes, c.CandidateSource())
@@ -121,9 +124,9 @@ func (w *world) printProbe() {
 		for ; float64(seen+own.roundCounts[p99]) < 0.99*float64(own.commits); p99++ {
 			seen += own.roundCounts[p99]
 		}
-		fmt.Fprintf(out, "  %s %3.0f n=%d rounds=%.2f p99=%d asked=%.2f unanswered=%.3f released=%.2f ms=%.0f [%s] wakes%s kept%s declines%s\n", pool, w.nowS, own.commits/probePeriodS,
+		fmt.Fprintf(out, "  %s %3.0f n=%d rounds=%.2f p99=%d asked=%.2f unanswered=%.3f released=%.2f ms=%.0f [%s] wakes%s kept%s declines%s admits%s\n", pool, w.nowS, own.commits/probePeriodS,
 			float64(own.rounds)/n, p99, float64(own.asked)/n, float64(own.unanswered)/n, float64(own.released)/n, 1000*own.placingS/n, strings.Join(roles, " "),
-			perSecond(own.wakes), perSecond(own.kept), perSecond(own.declines))
+			perSecond(own.wakes), perSecond(own.kept), perSecond(own.declines), perSecond(own.admits))
 	}
 	*p = probe{}
 }

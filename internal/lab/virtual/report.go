@@ -63,6 +63,11 @@ func (m *machine) reportInto(nowS float64, states []report.Instance) report.Gate
 			in.sensor.Observe(nowS, in.ranks.EnergyJ(nowS))
 		}
 		in.account.ReportInto(nowS, &states[i])
+		if reportsRoom {
+			in.tellRoom(&in.world.control.members[0].node)
+		} else if dispatches {
+			in.tellRoom(&in.world.routers[0].node)
+		}
 		states[i].MeasuredW = float32(in.sensor.W())
 		states[i].Hung = in.state.Health() == health.Hung
 	}

@@ -146,7 +146,7 @@ func (r *request) answered(end attempt.End) {
 	from := r.call.router
 	r.noteWait(r.call)
 	r.search.Kept = end.Outcome == attempt.Interrupted && r.call.Accepted()
-	if r.world.run.PlannedFaults == 0 { // so no late reply or timeout is still to come for the call
+	if r.world.run.PlannedFaults == 0 && !asksInRounds { // so no late reply or timeout is still to come for the call
 		r.world.spareCalls = append(r.world.spareCalls, r.call)
 	}
 	if r.guest != nil {

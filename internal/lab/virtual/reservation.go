@@ -56,6 +56,12 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: cmp.Or(proposal.Run, attempt.RunID(len(r.reservations)+1)),
 		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
 	}
+	if reportsRoom {
+		reply.RoomTokens = in.roomTokens()
+	} else if dispatches {
+		in.tellRoom(&in.world.routers[0].node)
+		in.world.probe.messages++
+	}
 	if ticket == nil {
 		reply.Awaited = in.account.Awaits(now.S, &proposal.Proposal, refusal)
 		reply.Overdue = in.account.Overdue(now.S)

@@ -103,6 +103,8 @@ type world struct {
 	live []*request
 
 	probe probe
+	// rooms is the list that a controller or a dispatcher keeps, by slot.
+	rooms []int32
 
 	facility *facility.Facility
 	meter    *facility.Meter
@@ -174,6 +176,7 @@ func (w *world) play(ctx context.Context) error {
 
 func (w *world) start() {
 	w.every(0, facility.SampleS, w.samplePower)
+	w.startRooms()
 	w.startControl()
 	w.startOperator()
 	if w.options.Probe != nil {
