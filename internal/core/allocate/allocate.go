@@ -97,6 +97,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	a.normal = a.underRebound(a.keepStanding())
 	choice := Choice{Allocation: a.normal, Uses: a.Standing.Uses}
 	a.followHold(order)
+	a.followDeclines(order != nil)
 	if a.f.Renewed {
 		a.followNeed(!a.Hold.Free)
 	}

@@ -47,6 +47,8 @@ type Lanes struct {
 	Fill float64
 	// Lean is the share by which more instances are kept awake than spreading keeps busy. It rises while the pool draws less than that would.
 	Lean float64
+	// Headroom is the share by which the pool should have more than its fewest instances in a cut.
+	Headroom float64
 	// CalmS is how long the pool has had lanes and no cut. Until its answers are all from that time, they teach nothing.
 	CalmS float64
 	// Least is the fewest instances that keep the allowances, and Packed how many are not lightly loaded.

@@ -55,8 +55,12 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 		return a.fewest
 	}
 	needed := a.neededFor(order, targetKW)
-	if s.Arrived && s.InForce && needed[Wait] > 0 && needed.movesNothing() {
-		needed = a.leastWait(Uses{}, needed, func(o option) bool { return o.holdsByWaiting(targetKW) })
+	_, headroomKW := a.withHeadroom(a.chosenFewest())
+	if s.Arrived && s.InForce && (needed[Wait] > 0 || headroomKW > 0) && needed.movesNothing() {
+		if headroomKW > 0 {
+			needed[Wait] = a.most[Wait]
+		}
+		needed = a.leastWait(Uses{}, needed, func(o option) bool { return o.holdsByWaiting(targetKW - headroomKW) })
 	}
 	s.Uses = a.follow(s.Uses, needed.atLeast(a.Standing.Uses))
 	if f.NowS >= order.EndS { // contexts come home all through the ramp, so that reading them again causes no rebound
@@ -77,7 +81,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	if s.Arrived && f.NowS < order.EndS {
 		least, most = a.aroundGroups(held, soonKW)
 	}
-	chosen := a.pack(least, most, forecast.Soon, soonKW)
+	chosen := a.packWithHeadroom(least, most, soonKW)
 	if s.Uses[Away] > 0 && f.NowS < order.EndS {
 		s.Trim = a.trim(chosen, targetKW)
 	}

@@ -62,6 +62,7 @@ type pool struct {
 	bracedUntilS     float64
 	heirs            heirs
 	fullness         fullness
+	notices          []notice
 	declines         declines
 	popularity       popularity
 	// prefillW is what one of its instances draws while it reads a prompt.

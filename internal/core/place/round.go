@@ -29,7 +29,10 @@ type round struct {
 }
 
 // declines has the share of first-round proposals that each role has lately declined. Those that ask to be alone count as Solo's.
-type declines [plan.Batch + 1]float64
+type declines [noticedRole + 1]float64
+
+// noticedRole is where proposals that follow a notice are counted.
+const noticedRole = plan.Batch + 1
 
 func (r *round) begin() { *r = round{number: r.number + 1, lastWidth: r.width, miss: 1} }
 
@@ -47,6 +50,9 @@ func (s *Search) join(nowS float64, chosen *instance, candidate *Candidate) {
 		role = plan.Solo
 	} else if role == plan.Solo {
 		role = plan.Quick
+	}
+	if chosen == s.lastNoticed {
+		role = noticedRole
 	}
 	s.round.width++
 	s.round.miss *= s.pool.declines[role]

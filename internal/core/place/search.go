@@ -185,7 +185,9 @@ type Search struct {
 	round   round
 	// needs is the room that it looks for. blind is set once it asks those that have said less, too.
 	needs int
-	blind bool
+	// lastNoticed is the latest instance that it drew by a notice.
+	lastNoticed *instance
+	blind       bool
 }
 
 // Begin starts the search for a request.
@@ -312,6 +314,15 @@ func (s *Search) draw(nowS float64, from source) *instance {
 	p := s.placer
 	l := p.lanesOf(nowS, s.pool)
 	role, other, solo := l.choose(&s.job, s.blur)
+	if from == fromOwnLane || from == fromOpening && s.context.openingShare == 0 {
+		if chosen := s.noticed(nowS, role); chosen != nil {
+			return chosen
+		}
+	} else if from == fromOtherLane {
+		if chosen := s.noticed(nowS, other); chosen != nil {
+			return chosen
+		}
+	}
 	switch from {
 	case fromHome:
 		return s.home(nowS, l, role)
@@ -514,7 +525,9 @@ func (s *Search) sourceName(nowS float64, from source) string {
 // offer makes a candidate of what a source has drawn.
 func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
 	candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
-	candidate.Source = s.sourceName(nowS, from)
+	if candidate.Source = s.sourceName(nowS, from); chosen == s.lastNoticed {
+		candidate.Source = "notice"
+	}
 	candidate.Solo = from == fromSolo || from == fromIdle
 	candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
 	candidate.LastResort = from >= fromLastResort

@@ -24,6 +24,7 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	if i.serves != nil { // the decoders tell of the same requests
 		return
 	}
+	p.admitted, p.declined = p.admitted+float64(next.Admitted), p.declined+float64(next.Declined)
 	p.workers.learn(next)
 	p.traffic.learnKinds(next)
 	p.revisions.learn(i, next)
@@ -63,6 +64,9 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 func (p *pool) observe(nowS, elapsedS float64, contact *contact, silentW func(*pool, *instance) float64) (readings metering.Readings) {
 	p.usable, p.draw, p.sharedW = p.usable[:0], metering.Draw{}, 0
 	p.IdleGain, p.BusyGain = p.gains.IdleGain, p.gains.BusyGain
+	const declinesS = 1.0
+	p.DeclinesPerAdmission = numeric.Ratio(p.declined, p.admitted)
+	p.admitted, p.declined = p.admitted*numeric.Fade(elapsedS, declinesS), p.declined*numeric.Fade(elapsedS, declinesS)
 	var unheard []*instance
 	var answers, vacant, busy, slowdowns, counted float64
 	for _, i := range p.all {

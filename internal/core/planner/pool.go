@@ -45,6 +45,8 @@ type pool struct {
 	workers   workers
 	long      longPrompts
 
+	// admitted and declined are fading counts of proposals.
+	admitted, declined float64
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int
 	draw   metering.Draw

@@ -57,6 +57,9 @@ type Instance struct {
 	Finished []Finished `cbor:"9,keyasint,omitempty"`
 	// Grown tells of running answers that have grown by a good deal.
 	Grown []estimate.Growth `cbor:"10,keyasint,omitempty"`
+	// Admitted and Declined count the proposals that it has had room for, and not.
+	Admitted uint32 `cbor:"40,keyasint,omitempty"`
+	Declined uint32 `cbor:"41,keyasint,omitempty"`
 	// KVTokens is the KV memory in use.
 	KVTokens uint32 `cbor:"11,keyasint,omitempty"`
 	// KeptTokens sums the long contexts that were used here lately and are likely to return, whether or not they still fit.

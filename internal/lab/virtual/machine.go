@@ -20,8 +20,11 @@ import (
 // machine is a gate with its engines.
 type machine struct {
 	fed
-	name    string
-	seat    plan.Seat
+	name string
+	seat plan.Seat
+	// askers are the routers of its latest proposals, of which it has had so many.
+	askers  [16]*router
+	asked   int
 	sensedS float64
 	// stalledUntilS is the end of its latest long delay.
 	stalledUntilS float64
@@ -62,6 +65,7 @@ type instance struct {
 	position int // among the machine's instances
 	sensor   facility.Sensor
 	state    run.Instance
+	notices  notices
 
 	// killed and paused count faults of the engine alone, and faults all that strike it.
 	killed, paused, faults int

@@ -56,6 +56,9 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 		Refusal: refusal, Draining: m.stopped > 0, Stopped: in.state.Stopped(), Load: load, Run: cmp.Or(proposal.Run, attempt.RunID(len(r.reservations)+1)),
 		Model: attempt.Model{Pool: in.declared.Pool, Name: in.declared.Model, Revision: in.declared.Revision},
 	}
+	if givesNotices && r.call != nil {
+		in.noteAnswer(r.call.router, refusal)
+	}
 	if reportsRoom {
 		reply.RoomTokens = in.roomTokens()
 	} else if dispatches {

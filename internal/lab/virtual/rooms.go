@@ -41,6 +41,9 @@ func (w *world) startRooms() {
 	for slot := range w.rooms {
 		w.rooms[slot] = math.MaxInt32 / 2
 	}
+	if givesNotices {
+		w.startNotices()
+	}
 	if !dispatches {
 		return
 	}
