@@ -157,3 +157,6 @@ func (r *Request) settle() {
 		r.searched()
 	}
 }
+
+// Source names the step of the search that found its instance.
+func (a *Ask) Source() string { return a.candidate.Source }

@@ -97,7 +97,7 @@ func (s *Search) roomyInFull(nowS float64, order []*instance) *instance {
 }
 
 func (s *Search) roomy(nowS float64, order []*instance) (chosen *instance) {
-	if nowS > s.last.fromS+lastResortS {
+	if nowS > s.last.fromS+lastResortS || boundsSearch && s.request.Recovery == nil && s.last.proposals > mostLastResorts {
 		return nil
 	}
 	seen := 0

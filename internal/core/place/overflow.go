@@ -162,7 +162,9 @@ func (s *Search) overflow(nowS float64) *instance {
 	first := max(int(size.firstShare*float64(len(s.pool.instances))), 1)
 	for at := &s.overflowed; int(at.cost) < len(order); {
 		if heedsRoom && !s.blind && at.cost >= empty && s.request.Recovery == nil { // what gates said is too old to wake an instance on
-			*at, s.blind = position{}, true
+			if s.blind = true; !boundsSearch || int(empty) < len(order) && len(order[empty]) > 0 {
+				*at = position{}
+			}
 		}
 		rest := order[at.cost][min(at.passed, len(order[at.cost])):]
 		if len(rest) == 0 {

@@ -12,6 +12,12 @@ var (
 	heedsRoom = trial.On("ROOM") || trial.On("DISPATCH")
 	// sharesRooms is set where all routers' searches stand for those of one dispatcher, which keeps one list.
 	sharesRooms = trial.On("DISPATCH")
+	// boundsSearch keeps a search that asks in rounds to about as many proposals as one that asks in turn.
+	boundsSearch = trial.On("BOUND")
+	// An instance may have gained gainedS of room for reading since it spoke. One that would be short even so is not asked.
+	gainedS = trial.Number("GAINED", 0.3)
+	// mostLastResorts is that bound, for the last resorts.
+	mostLastResorts = int(trial.Number("LASTRESORTS", 24))
 	// roomMargin is how many tokens more than it needs a request would like an instance to have said.
 	roomMargin = int(trial.Number("MARGIN", 0))
 )
@@ -52,11 +58,16 @@ func (s *Search) neededTokens() int {
 
 // lacksRoom reports whether the present step of the search passes over an instance for what it has said.
 func (s *Search) lacksRoom(nowS float64, i *instance) bool {
-	if !heedsRoom || s.blind || s.request.Recovery != nil || s.next >= len(sources) {
+	if !heedsRoom || s.request.Recovery != nil || s.next >= len(sources) {
 		return false
 	}
-	from := sources[s.next]
-	return from >= fromOpening && from <= fromOverflow && s.placer.room(nowS, i) < s.needs+roomMargin
+	switch from := sources[s.next]; {
+	case from >= fromOpening && from <= fromOverflow && !s.blind:
+		return s.placer.room(nowS, i) < s.needs+roomMargin
+	case from == fromOverflow && s.overflowed.cost < empty, from == fromLastResort && s.last.proposals > len(blindWindows):
+		return boundsSearch && s.placer.room(nowS, i)+int(gainedS/i.spec.Profile.PrefillS(1)) < s.needs
+	}
+	return false
 }
 
 // debit counts a proposal against the room at once.

@@ -138,6 +138,7 @@ func (c *call) propose() {
 	gaveUp := false
 	c.rounds++
 	c.asked++
+	w.probe.asking(c, c.Gate, c.Proposal.Index, c.CandidateSource())
 	w.probe.messages += 2
 	c.router.askBy(c.Gate, c.Wait, func(m *machine) {
 		if !gaveUp { // the stream's close came with it

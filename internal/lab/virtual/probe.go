@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 )
@@ -27,7 +28,7 @@ type poolProbe struct {
 	placingS                                     float64
 	roundCounts                                  [65]int
 	// declines are by refusal and role. wakes and kept count commits to closed instances that were empty or not, by the search's source.
-	admits, declines, wakes, kept map[string]int
+	asks, admits, declines, wakes, kept map[string]int
 }
 
 func bump(counts *map[string]int, name string) {
@@ -89,7 +90,7 @@ func (p *probe) ended(r *request) {
 func perSecond(counts map[string]int) string {
 	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return counts[b] - counts[a] })
 	var text []string
-	for _, name := range names[:min(len(names), 6)] {
+	for _, name := range names[:min(len(names), 9)] {
 		text = append(text, fmt.Sprintf("%s:%.0f", name, float64(counts[name])/probePeriodS))
 	}
 	return "{" + strings.Join(text, " ") + "}"
@@ -124,9 +125,19 @@ func (w *world) printProbe() {
 		for ; float64(seen+own.roundCounts[p99]) < 0.99*float64(own.commits); p99++ {
 			seen += own.roundCounts[p99]
 		}
-		fmt.Fprintf(out, "  %s %3.0f n=%d rounds=%.2f p99=%d asked=%.2f unanswered=%.3f released=%.2f ms=%.0f [%s] wakes%s kept%s declines%s admits%s\n", pool, w.nowS, own.commits/probePeriodS,
+		fmt.Fprintf(out, "  %s %3.0f n=%d rounds=%.2f p99=%d asked=%.2f unanswered=%.3f released=%.2f ms=%.0f [%s] wakes%s kept%s declines%s admits%s asks%s\n", pool, w.nowS, own.commits/probePeriodS,
 			float64(own.rounds)/n, p99, float64(own.asked)/n, float64(own.unanswered)/n, float64(own.released)/n, 1000*own.placingS/n, strings.Join(roles, " "),
-			perSecond(own.wakes), perSecond(own.kept), perSecond(own.declines), perSecond(own.admits))
+			perSecond(own.wakes), perSecond(own.kept), perSecond(own.declines), perSecond(own.admits), perSecond(own.asks))
 	}
 	*p = probe{}
+}
+
+func (p *probe) asking(c *call, gate reach.Gate, index int, source string) {
+	size := "short"
+	if c.PromptTokens > 8000 {
+		size = "long"
+	} else if c.PromptTokens > 2000 {
+		size = "mid"
+	}
+	bump(&p.pools[c.client.world.byName[gate.Name].instances[index].Pool].asks, source+"/"+size)
 }

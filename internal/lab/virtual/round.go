@@ -46,6 +46,7 @@ func (c *call) sendAsk(ask *attempt.Ask) {
 	r, w, core, sentS := c.client, c.client.world, c.core, c.client.world.nowS
 	reply, gaveUp := new(attempt.Reply), false
 	c.asked++
+	w.probe.asking(c, ask.Gate, ask.Proposal.Index, ask.Source())
 	w.probe.messages += 2
 	c.router.askBy(ask.Gate, ask.Wait, func(m *machine) {
 		if gaveUp || ask.Closed { // the stream's close came with it
