@@ -58,14 +58,15 @@ type instance struct {
 	reportedSteps int
 	ticking       bool
 	// wakeS is when the agenda next calls wake.
-	wakeS    float64
-	wake     func()
-	machine  *machine
-	declared *plan.Instance
-	position int // among the machine's instances
-	sensor   facility.Sensor
-	state    run.Instance
-	notices  notices
+	wakeS     float64
+	wake      func()
+	machine   *machine
+	declared  *plan.Instance
+	position  int // among the machine's instances
+	sensor    facility.Sensor
+	state     run.Instance
+	notices   notices
+	caughtUpS float64
 
 	// killed and paused count faults of the engine alone, and faults all that strike it.
 	killed, paused, faults int
@@ -199,6 +200,7 @@ func (in *instance) catchUp() (stats engine.Stats) {
 	}
 	nowS := in.world.nowS
 	in.engine.AdvanceTo(nowS)
+	in.caughtUpS = nowS
 	stats = in.stats()
 	for i := range in.runs {
 		t := &in.runs[i]

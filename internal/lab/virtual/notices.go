@@ -61,7 +61,9 @@ func (w *world) startNotices() {
 		for _, in := range w.instances {
 			m := in.machine
 			if w.nowS < in.notices.crowdedUntilS && w.nowS >= in.notices.liveUntilS && m.running() {
-				in.catchUp()
+				if in.mayCatchUp() {
+					in.catchUp()
+				}
 				if in.giveNotice(m.askers[w.random.IntN(min(m.asked, len(m.askers)))]) {
 					w.probe.messages++
 				}

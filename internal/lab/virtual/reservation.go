@@ -47,7 +47,7 @@ type reservation struct {
 func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservation, attempt.Reply) {
 	m, now := in.machine, in.now()
 	ticket, refusal, load := in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
-	if refusal == fleet.RefusedPrefill { // tokens only add slack, so the account need hear of the latest only now
+	if refusal == fleet.RefusedPrefill && in.mayCatchUp() { // tokens only add slack, so the account need hear of the latest only now
 		in.catchUp()
 		ticket, refusal, load = in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	}

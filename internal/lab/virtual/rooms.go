@@ -71,3 +71,8 @@ func (r *router) askBy(gate reach.Gate, wait reach.Wait, serve func(*machine), d
 	hopS := min(w.delayS(&r.node, &w.machines[0].node), w.delayS(&r.node, &w.machines[len(w.machines)/2].node))
 	r.ask(gate, wait, serve, func(ok bool, found reach.Symptom) { r.later(hopS, func() { done(ok, found) }) })
 }
+
+// staleS is how long tokens may lie unread when a gate decides. A real gate reads them at each sweep, and less often under pressure.
+var staleS = trial.Number("STALE", 0)
+
+func (in *instance) mayCatchUp() bool { return in.world.nowS-in.caughtUpS >= staleS }
