@@ -12,6 +12,9 @@ import (
 
 var takesNotices = trial.On("NOTICES")
 
+// noticesFrom is the share of declines from which a lane's notices are followed. In a lane with room they would only bunch the work.
+var noticesFrom = trial.Number("NOTICES_FROM", 0)
+
 // NoticeS is how long a notice is believed, and how long its gate waits before it gives another.
 var NoticeS = trial.Number("NOTICES_S", 0.2)
 
@@ -35,7 +38,7 @@ func (p *Placer) Noticed(nowS float64, slot plan.Slot, tokens int32) {
 
 // noticed uses up the lane's notice with the most room, if that is enough.
 func (s *Search) noticed(nowS float64, lane plan.Role) *instance {
-	if !takesNotices || s.request.Recovery != nil {
+	if !takesNotices || s.request.Recovery != nil || s.pool.declines[lane] < noticesFrom {
 		return nil
 	}
 	best, notices := -1, s.pool.notices

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/run"
@@ -10,6 +11,9 @@ import (
 
 var (
 	givesNotices = trial.On("NOTICES")
+	// crowdedDeclines in about crowdedS make an instance crowded. Outside a cut it must also have a load of crowdedLoad.
+	crowdedDeclines = trial.Number("CROWDED", 1)
+	crowdedLoad     = plan.Load(trial.Number("CROWDEDLOAD", 0))
 	// leastNoticeTokens is the least room that is worth a notice.
 	leastNoticeTokens = int32(trial.Number("NOTICES_TOKENS", 1000))
 )
@@ -20,6 +24,8 @@ const crowdedS = 3.0
 // notices is a gate's record of one instance's notices of room.
 type notices struct {
 	crowdedUntilS, liveUntilS float64
+	// declines is a fading count, as of declinedS.
+	declines, declinedS float64
 }
 
 // noteAnswer follows a proposal. An admission uses up the last notice, and its reply carries the next if there is still room.
@@ -27,7 +33,10 @@ func (in *instance) noteAnswer(from *router, refusal fleet.Refusal) {
 	w, m := in.world, in.machine
 	m.askers[m.asked%len(m.askers)], m.asked = from, m.asked+1
 	if refusal.Overload() {
-		in.notices.crowdedUntilS = w.nowS + crowdedS
+		n := &in.notices
+		if n.declines, n.declinedS = 1+n.declines*numeric.Fade(w.nowS-n.declinedS, crowdedS), w.nowS; n.declines >= crowdedDeclines {
+			n.crowdedUntilS = w.nowS + crowdedS
+		}
 	} else if refusal == fleet.Admitted {
 		in.notices.liveUntilS = 0
 		in.giveNotice(from)
@@ -37,6 +46,9 @@ func (in *instance) noteAnswer(from *router, refusal fleet.Refusal) {
 func (in *instance) giveNotice(to *router) (given bool) {
 	w := in.world
 	if role := in.role(); w.nowS > in.notices.crowdedUntilS || role < plan.Open || role == plan.Keeper {
+		return false
+	}
+	if account, has := in.account.(interface{ Load() plan.Load }); has && in.machine.held.CommandID(w.nowS) == "" && account.Load() < crowdedLoad {
 		return false
 	}
 	tokens := in.roomTokens()
