@@ -35,7 +35,7 @@ func (r *Request) locate() bool {
 		return false
 	}
 	for _, gate := range rt.Gates.Ranked(binary.BigEndian.AppendUint64(nil, r.Conversation), directoryChoices) {
-		if !rt.Reach.IsDown(gate) {
+		if !rt.Reach.IsDown(gate) || bearsSlowHomes && rt.Reach.IsSilent(gate) && rt.vouched(gate) {
 			r.directory = gate
 			break
 		}
@@ -47,6 +47,9 @@ func (r *Request) locate() bool {
 	waitS := rt.Reach.WaitS()
 	if r.Class.FirstTokenS(r.PromptTokens) < 2*r.Class.FirstS { // its length has earned it little time, and a miss costs little
 		waitS = rt.Reach.ShortestWaitS()
+	}
+	if bearsSlowHomes {
+		waitS = max(waitS, min(homeShare*r.earnedS(r.PromptTokens)/2, reach.LongestWaitS))
 	}
 	r.State, r.Gate, r.Wait = Locating, r.directory, reach.Wait{LeastS: waitS, MostS: waitS}
 	return true

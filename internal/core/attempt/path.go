@@ -53,7 +53,7 @@ type lossyGates struct {
 // is late, and so is one on a path that is much slower than admission allowed for.
 func (r *Request) passesOver(reply *Reply) bool {
 	worse := r.router.Reach.Told(r.Gate, reply.Loss) || r.router.Reach.Lags(r.nowS-r.proposedS)
-	if !worse || reply.Refusal != fleet.Admitted || r.Accepted() || r.lossy.settled || r.lossy.passed == maxLossyGates {
+	if !worse || bearsSlowHomes && r.candidate.Home && r.candidate.Keep || reply.Refusal != fleet.Admitted || r.Accepted() || r.lossy.settled || r.lossy.passed == maxLossyGates {
 		return false
 	}
 	r.lossy.passed++

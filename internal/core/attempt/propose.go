@@ -283,6 +283,9 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	if proposal.Packed && !candidate.LastResort || (r.beganPressed || r.timedOut) && r.leastWaitS == 0 {
 		r.Wait = reach.Wait{LeastS: rt.Reach.ShortestWaitS(), MostS: rt.Reach.ShortestWaitS()}
 	}
+	if bearsSlowHomes && candidate.Home && r.mayLinger() {
+		r.Wait.MostS = max(r.Wait.MostS, min(r.homeWaitS()-(r.nowS-r.progressS), reach.LongestWaitS))
+	}
 	if r.standing >= committed && rt.Reach.Slow(r.Gate) { // it gets through in the end, even if every gate is slow
 		r.Wait.LeastS = max(r.Wait.LeastS, min(r.nowS-r.progressS, reach.SlowWaitS))
 	}

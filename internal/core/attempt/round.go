@@ -15,7 +15,9 @@ import (
 var (
 	asksInRounds      = trial.On("FAN")
 	recoveriesInRound = trial.Number("FANRECOVERY", 1) != 0
-	hedgeTrips        = trial.Number("HEDGE", 2)
+	// bearsSlowHomes has a long turn wait out a stall of its home or its directory, since a miss costs it far longer.
+	bearsSlowHomes = trial.On("HOME")
+	hedgeTrips     = trial.Number("HEDGE", 2)
 )
 
 const hedgeSlackS = 0.01

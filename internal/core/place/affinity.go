@@ -101,7 +101,7 @@ func (s *Search) savedTokens() int {
 // home returns the request's home if that is worth going to, or else nil.
 func (s *Search) home(nowS float64, l *lanes, lane plan.Role) *instance {
 	home := s.context.home
-	if home == nil || home.spec.Pool != s.pool.name || !s.usable(nowS, home) {
+	if home == nil || home.spec.Pool != s.pool.name || !s.usable(nowS, home) && !s.bearsSlow(home) {
 		return nil
 	}
 	if s.request.Recovery == nil && home.canary != s.canary() {

@@ -94,3 +94,10 @@ func (s *Search) Also(nowS float64) (Candidate, bool) {
 	}
 	return Candidate{}, false
 }
+
+var bearsSlowHomes = trial.On("HOME")
+
+// bearsSlow reports whether a long turn asks its home though that has just been slow. One that the plan has lost costs too much in any case.
+func (s *Search) bearsSlow(home *instance) bool {
+	return bearsSlowHomes && s.context.keep && s.request.WaitsForHome && len(s.tried) == 0 && s.serves(home)
+}
