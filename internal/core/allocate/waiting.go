@@ -143,7 +143,8 @@ func (a *Allocator) followSpare(cutting *plan.Order) {
 	b := &a.Backlog
 	spareKW := a.backlogKWUnder(a.StandingKW(), waitDeviations)
 	if cutting != nil {
-		spareKW = min(spareKW, a.backlogKWUnder(a.TargetKW(a.f.NowS, cutting), forecast.HoldDeviations))
+		_, headroomKW := a.withHeadroom(a.chosenFewest())
+		spareKW = min(spareKW, a.backlogKWUnder(a.TargetKW(a.f.NowS, cutting)-headroomKW, forecast.HoldDeviations))
 	}
 	if b.Limited, b.SpareKW = !math.IsInf(spareKW, 1), 0; b.Limited {
 		b.SpareKW = spareKW
