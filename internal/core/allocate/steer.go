@@ -56,7 +56,7 @@ func (a *Allocator) steer(order *plan.Order) forecast.Allocation {
 	}
 	needed := a.neededFor(order, targetKW)
 	_, headroomKW := a.withHeadroom(a.chosenFewest())
-	if s.Arrived && s.InForce && (needed[Wait] > 0 || headroomKW > 0) && needed.movesNothing() {
+	if s.InForce && (s.Arrived && needed[Wait] > 0 || headroomKW > 0 && f.NowS > order.StartS+forecast.DeadlineS) && needed.movesNothing() {
 		if headroomKW > 0 {
 			needed[Wait] = a.most[Wait]
 		}
