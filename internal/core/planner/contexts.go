@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/trial"
 )
 
 // Long contexts that are likely to return are kept on instances of their own, the keepers. No other traffic pushes them out
@@ -38,6 +39,9 @@ const (
 	// since a new context would wait and make others wait. Being at work takes off busyWorth, since nothing then wakes.
 	loadWorth, busyWorth = 0.5, 0.09
 )
+
+// keepsSlowKeepers counts a keeper that holds contexts as fast, so that a stall which passes for slowness does not cost it its role.
+var keepsSlowKeepers = trial.On("INCUMBENT")
 
 // keepers is a pool's choice of them.
 type keepers struct {
@@ -160,6 +164,9 @@ func fastest(usable []*instance, count int) []*instance {
 // keeperPace is an instance's slowdown. A packed one counts as slower than any other, since its answers would stay for minutes.
 // So does one whose feed has no power for it.
 func (i *instance) keeperPace() float64 {
+	if keepsSlowKeepers && i.Role == plan.Keeper && i.hotTokens > 0 {
+		return min(i.pool.usualSlowdown(&i.Instance), 0.96*i.pool.Slowdown)
+	}
 	return i.pool.usualSlowdown(&i.Instance) + boolShare(i.Role == plan.Open || i.Role == plan.Heavy || i.Role == plan.Capped)
 }
 
