@@ -58,7 +58,7 @@ func (s *Search) neededTokens() int {
 
 // lacksRoom reports whether the present step of the search passes over an instance for what it has said.
 func (s *Search) lacksRoom(nowS float64, i *instance) bool {
-	if !heedsRoom || s.request.Recovery != nil || s.next >= len(sources) {
+	if !heedsRoom || !s.readsOwnPrompt() || s.request.Recovery != nil || s.next >= len(sources) {
 		return false
 	}
 	switch from := sources[s.next]; {
@@ -80,3 +80,6 @@ func (s *Search) debit(nowS float64, i *instance) {
 		i.room, i.roomAtS = int32(s.placer.room(nowS, i)-s.needs), nowS
 	}
 }
+
+// readsOwnPrompt reports whether the instance sought both reads the prompt and answers. Room in prompt tokens says nothing of a decoder or a worker.
+func (s *Search) readsOwnPrompt() bool { return s.pool.workers == nil && s.request.Decoder == nil }

@@ -38,7 +38,7 @@ func (p *Placer) Noticed(nowS float64, slot plan.Slot, tokens int32) {
 
 // noticed uses up the lane's notice with the most room, if that is enough.
 func (s *Search) noticed(nowS float64, lane plan.Role) *instance {
-	if !takesNotices || s.request.Recovery != nil || s.pool.declines[lane] < noticesFrom {
+	if !takesNotices || !s.readsOwnPrompt() || s.request.Recovery != nil || s.pool.declines[lane] < noticesFrom {
 		return nil
 	}
 	best, notices := -1, s.pool.notices
