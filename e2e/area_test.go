@@ -105,6 +105,7 @@ func TestAnOperatorCallsAnArea(t *testing.T) {
 	output, code = curtail("900kW", "--limit", "--area", "south", "--id", "easy")
 	require.Zero(t, code, output)
 	assert.Contains(t, output, "in the area south")
+	assert.Regexp(t, `Delivered .* under a ceiling that is \d+ kW over the baseline`, output)
 	own, other := f.awaitPart(f.giver, "easy", commands.Active), f.awaitPart(f.other, "easy", commands.Active)
 	assert.InDelta(t, 900, *own.LimitKW+*other.LimitKW, 0.01)
 	assert.Equal(t, own.End, other.End)

@@ -54,6 +54,13 @@ func printParts(w io.Writer, c command.Command) error {
 		strings.Join(lacking, ", ")), exitUnconfirmed}
 }
 
+func describeAreaDelivery(standing area.Standing) string {
+	if standing.Command.LimitKW != nil && standing.TargetKW < 0 {
+		return fmt.Sprintf("%s, under a ceiling that is %s over the baseline", formatPower(standing.DeliveredKW), formatPower(-standing.TargetKW))
+	}
+	return fmt.Sprintf("%s of %s", formatPower(standing.DeliveredKW), formatPower(standing.TargetKW))
+}
+
 func printStanding(w io.Writer, standing area.Standing) {
 	for _, part := range standing.Parts {
 		text := describePart(standing.Command, part.Part)
@@ -92,8 +99,7 @@ func (o *operator) printFleet(cmd *cobra.Command, client *api.Client) error {
 		for _, standing := range sites.Commands {
 			printFact(w, "Command", "%s, by %s", describeCommand(standing.Command), standing.Command.By)
 			if standing.Command.Outcome == command.Active {
-				printFact(w, "Delivered", "%s of %s, with a shortfall of %s",
-					formatPower(standing.DeliveredKW), formatPower(standing.TargetKW), formatPower(standing.ShortfallKW))
+				printFact(w, "Delivered", "%s, with a shortfall of %s", describeAreaDelivery(standing), formatPower(standing.ShortfallKW))
 			}
 			printStanding(w, standing)
 		}

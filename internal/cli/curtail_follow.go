@@ -174,7 +174,7 @@ func (r *curtailResult) followArea(ctx context.Context, client *api.Client, prog
 		unknown := slices.ContainsFunc(standing.Parts, func(p area.PartStanding) bool {
 			return p.Outcome != command.Active && (p.Confirmed || r.LimitKW != nil)
 		})
-		figures := fmt.Sprintf("%s of %s", formatPower(standing.DeliveredKW), formatPower(standing.TargetKW))
+		figures := describeAreaDelivery(standing)
 		switch {
 		case !unknown && standing.DeliveredKW >= min(reachedShare*standing.TargetKW, standing.TargetKW):
 			r.Result = "delivered"
