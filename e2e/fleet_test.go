@@ -221,6 +221,7 @@ func TestUpRunsAFleetAndBringsItBack(t *testing.T) {
 // runFleetDrill is playFleetDrill for a drill in which every site must keep every promise.
 func runFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetReport, output string) {
 	t.Helper()
+	takeFleetTurn(t)
 	report, output = playFleetDrill(t, mayRunIn, rest)
 	for _, site := range report.Sites {
 		assert.Empty(t, unexplained(t, site.Report), output)
@@ -231,10 +232,6 @@ func runFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetRepo
 // playFleetDrill runs three sites, each in an area of its own, and any that rest begins with, on real processes. Nothing in them is flexible.
 func playFleetDrill(t *testing.T, mayRunIn, rest string) (report *score.FleetReport, output string) {
 	t.Helper()
-	if runtime.GOOS != "linux" {
-		t.Skip("network faults need all of 127.0.0.0/8")
-	}
-	takeLargeTurn(t) // to routers that wait for a core, every link looks delayed, so they send nothing away
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "site.yaml"), []byte(`
 fleet: {large: 8, small: 1, routers: 2, machines: 1}
@@ -266,6 +263,14 @@ sites:
 	return report, output
 }
 
+func takeFleetTurn(t *testing.T) {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		t.Skip("network faults need all of 127.0.0.0/8")
+	}
+	takeLargeTurn(t) // to routers that wait for a core, every link looks delayed, so they send nothing away
+}
+
 var promisedAndTrue = regexp.MustCompile(`status promised (\S+) kW at 30 s, but the cut was (\S+)$`)
 
 // lowByOneInstance reports whether a violation is a promise that would have been right with one more instance awake.
@@ -282,20 +287,28 @@ func lowByOneInstance(violation score.Finding) bool {
 // The cut is more than packing could give: the same call on keys that may not leave falls short.
 func TestACutIsDeliveredBySendingWorkAwayWhereKeysAllow(t *testing.T) {
 	const call = "duration_s: 80\nevents: [{at_s: 40, site: south-1, curtail: {cut_kw: 7.5, for_s: 600}}]"
+	play := func(t *testing.T, mayRunIn string, leaves bool) (showed bool) {
+		report, output := playFleetDrill(t, mayRunIn, call)
+		for i, site := range report.Sites {
+			if i == 0 && !leaves { // its work just fits two instances, and timing decides whether a third is awake at 30 s
+				showed = slices.ContainsFunc(site.Report.Violations, lowByOneInstance)
+				site.Report.Violations = slices.DeleteFunc(site.Report.Violations, lowByOneInstance)
+			}
+			assert.Empty(t, unexplained(t, site.Report), output)
+		}
+		require.Len(t, report.Areas, 1, output)
+		assert.Equal(t, leaves, report.Requests.SentAway > 0, output)
+		assert.Equal(t, leaves, report.Areas[0].Steps[0].MeanKW >= 7.5, output)
+		return showed
+	}
 	for mayRunIn, leaves := range map[string]bool{"{site: 0.05, area: 0.05, any: 0.9}": true, "{site: 0.5, area: 0.5}": false} {
 		t.Run(mayRunIn, func(t *testing.T) {
-			report, output := playFleetDrill(t, mayRunIn, call)
-			for i, site := range report.Sites {
-				if i == 0 && !leaves { // its work just fits two instances, and timing decides whether a third is awake at 30 s
-					violations := unexplained(t, site.Report)
-					knownbug.Sometimes(t, "X7552", func(t knownbug.T) { assert.Empty(t, violations) })
-					site.Report.Violations = slices.DeleteFunc(site.Report.Violations, lowByOneInstance)
-				}
-				assert.Empty(t, unexplained(t, site.Report), output)
+			takeFleetTurn(t)
+			if leaves {
+				play(t, mayRunIn, leaves)
+				return
 			}
-			require.Len(t, report.Areas, 1, output)
-			assert.Equal(t, leaves, report.Requests.SentAway > 0, output)
-			assert.Equal(t, leaves, report.Areas[0].Steps[0].MeanKW >= 7.5, output)
+			knownbug.Sometimes(t, "X7552", knownbug.Rate{Missed: 17, Of: 60}, func(uint64) bool { return play(t, mayRunIn, leaves) })
 		})
 	}
 }

@@ -1,5 +1,7 @@
 # The tests on two cores
 
+**Superseded** by [the tests on fake time](tests-on-fake-time.md). The lock that this entry describes now matters only with the tag `long`.
+
 ## The problem
 
 On two cores, `go test -timeout 1h ./...` took 50 minutes, with 86 minutes of CPU, and five tests failed. go test runs two packages at once there, and each runs two tests at once.

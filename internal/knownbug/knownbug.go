@@ -26,14 +26,6 @@ func Expect(t testing.TB, id string, test func(T)) {
 	}
 }
 
-// Sometimes runs the test of a bug that depends on timing. A pass is only logged, since it may be chance.
-func Sometimes(t testing.TB, id string, test func(T)) {
-	t.Helper()
-	if !shows(t, id, test) {
-		t.Logf("known bug %s did not show this time", id)
-	}
-}
-
 func shows(t testing.TB, id string, test func(T)) bool {
 	t.Helper()
 	var r recorder

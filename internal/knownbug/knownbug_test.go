@@ -20,14 +20,11 @@ func (s *spy) Errorf(format string, args ...any) { s.errors += fmt.Sprintf(forma
 func (s *spy) Logf(format string, args ...any)   { s.logs += fmt.Sprintf(format, args...) }
 
 func TestABugThatShowsIsLoggedAndOneThatHasGoneIsReported(t *testing.T) {
-	shown, gone, absent := &spy{TB: t}, &spy{TB: t}, &spy{TB: t}
+	shown, gone := &spy{TB: t}, &spy{TB: t}
 	knownbug.Expect(shown, "X1", func(t knownbug.T) { require.Fail(t, "the wrong answer") })
 	knownbug.Expect(gone, "X2", func(knownbug.T) {})
-	knownbug.Sometimes(absent, "X3", func(knownbug.T) {})
 
 	assert.Empty(t, shown.errors)
 	assert.Contains(t, shown.logs, "the wrong answer")
 	assert.Contains(t, gone.errors, "X2 no longer shows")
-	assert.Empty(t, absent.errors)
-	assert.Contains(t, absent.logs, "X3 did not show")
 }

@@ -104,5 +104,9 @@ func TestABusyPoolThatLosesAllItsCachesMakesNobodyLate(t *testing.T) {
 	assert.EqualValues(t, countOf(score.Moved, report.Violations), report.Requests.Doubled)
 	assert.Zero(t, clients.count)
 	knownbug.Expect(t, "B4", func(t knownbug.T) { assert.Zero(t, report.Requests.Doubled) })
-	knownbug.Sometimes(t, "B4", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
+	knownbug.Sometimes(t, "B4", knownbug.Rate{Missed: 24, Of: 24}, func(seed uint64) bool {
+		report, err := virtual.Run(t.Context(), smallPoolAt(t, 8, 8, seed), virtual.Options{CachesLostAtS: []float64{100, 160}})
+		require.NoError(t, err)
+		return report.Requests.Late > 0
+	})
 }

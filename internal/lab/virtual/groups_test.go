@@ -150,7 +150,11 @@ func TestRandomFaultsOnGroupsBreakNoPromise(t *testing.T) {
 		tooLow += min(all-len(report.Violations), 1)
 	}
 	assert.LessOrEqual(t, tooLow, 2)
-	knownbug.Sometimes(t, "X4902", func(t knownbug.T) { assert.Zero(t, tooLow) })
+	knownbug.Sometimes(t, "X4902", knownbug.Rate{Missed: 0, Of: 24}, func(seed uint64) bool {
+		s, err := seeded(t, "groups", 0.08, seed).Schedule(seed)
+		require.NoError(t, err)
+		return slices.ContainsFunc(play(t, s).Violations, onlyTooLowAtDeadline)
+	})
 	var findings strings.Builder
 	study.WriteFindings(&findings, reports, false)
 	assert.Empty(t, findings.String())

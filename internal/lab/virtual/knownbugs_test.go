@@ -18,28 +18,25 @@ import (
 // It takes the worst of several seeds, so that a change of timing elsewhere does not hide the bug.
 func expectBreach(t *testing.T, id, name string, figure func(*score.Report) float64, limit float64) {
 	t.Helper()
-	knownbug.Expect(t, id, withinLimit(t, name, figure, limit))
-}
-
-// withinLimit plays three seeds, and any on which a rare bug was last seen. It returns the test of their figures.
-func withinLimit(t *testing.T, name string, figure func(*score.Report) float64, limit float64, seenOn ...uint64) func(knownbug.T) {
-	t.Helper()
-	t.Parallel()
-	var figures []float64
-	for _, seed := range append([]uint64{1, 2, 3}, seenOn...) {
-		s, err := scenario.Load("testdata/open/" + name + ".yaml")
-		require.NoError(t, err)
-		s.Seed = seed
-		report := play(t, s)
-		require.Positive(t, report.Requests.Completed)
-		figures = append(figures, figure(report))
-	}
-	t.Logf("by seed: %.3g, for a limit of %g", figures, limit)
-	return func(t knownbug.T) {
+	figures := figuresOn(t, name, figure, 1, 2, 3)
+	knownbug.Expect(t, id, func(t knownbug.T) {
 		for _, got := range figures {
 			assert.LessOrEqual(t, got, limit)
 		}
+	})
+}
+
+// figuresOn plays a scenario of testdata/open on each seed, in parallel with other tests.
+func figuresOn(t *testing.T, name string, figure func(*score.Report) float64, seeds ...uint64) (figures []float64) {
+	t.Helper()
+	t.Parallel()
+	for _, seed := range seeds {
+		report := play(t, openScenario(t, name, seed))
+		require.Positive(t, report.Requests.Completed)
+		figures = append(figures, figure(report))
 	}
+	t.Logf("by seed: %.3g", figures)
+	return figures
 }
 
 func lateRequests(r *score.Report) float64 { return float64(r.Requests.Late) }
@@ -85,7 +82,10 @@ func TestAnAnswerGoesOnInTimeThroughFailuresInARow(t *testing.T) {
 
 func TestABriefStallDoesNotRunLongContextsTwice(t *testing.T) {
 	moved := tolerated{score.UnavoidableGap: 5, score.Late: 3}.checking(t, movedAnswers, 20)
-	knownbug.Sometimes(t, "T6", withinLimit(t, "brief-stalls", moved, 0, 25, 42))
+	figuresOn(t, "brief-stalls", moved, 1, 2, 3, 25, 42)
+	knownbug.Sometimes(t, "T6", knownbug.Rate{Missed: 3, Of: 24}, func(seed uint64) bool {
+		return movedAnswers(play(t, openScenario(t, "brief-stalls", seed))) > 0
+	})
 }
 
 func TestARouterWithAFullNetworkAcceptsOnlyWhatWillBeOnTime(t *testing.T) {
@@ -98,7 +98,10 @@ func TestPacketLossAtEveryRouterMakesNobodyLate(t *testing.T) {
 
 func TestDelayedRacksMakeNobodyLate(t *testing.T) {
 	late := tolerated{score.Late: 5, score.NeedlessRefusal: 20}.checking(t, lateRequests, 5)
-	knownbug.Sometimes(t, "T6", withinLimit(t, "delayed-racks", late, 0, 187, 325))
+	figuresOn(t, "delayed-racks", late, 1, 2, 3, 187, 325)
+	knownbug.Sometimes(t, "T6", knownbug.Rate{Missed: 0, Of: 24}, func(seed uint64) bool {
+		return lateRequests(play(t, openScenario(t, "delayed-racks", seed))) > 0
+	})
 }
 
 func TestWithNoControllerACutIsNotTooDeepAfterTrafficRises(t *testing.T) {

@@ -63,7 +63,10 @@ func TestACommitmentIsFirmOnLessPower(t *testing.T) {
 	assert.InDelta(t, 120*1.06, ours.Commands[0].AvailableKW, 120*0.06)
 	savedKW := spread.Commands[0].BaselineKW - ours.Commands[0].BaselineKW
 	assert.Greater(t, savedKW, 27.0) // 30.2 on 49 other seeds, of which 4 are under this bound
-	knownbug.Sometimes(t, "X8504", func(t knownbug.T) { assert.Greater(t, savedKW, 30.0) })
+	knownbug.Sometimes(t, "X8504", knownbug.Rate{Missed: 14, Of: 24}, func(seed uint64) bool {
+		s.Seed = seed
+		return spreading(t, s).Commands[0].BaselineKW-play(t, s).Commands[0].BaselineKW <= 30
+	})
 }
 
 // preparedGains has each seed's firm cut over spreading's, and that ratio for all seeds together.

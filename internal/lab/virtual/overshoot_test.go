@@ -35,5 +35,8 @@ func TestALongHoldIsNeverTooDeep(t *testing.T) {
 	cut := playSoundly(t, s).Commands[0]
 	assert.Less(t, cut.MeanKW, 1.25*cutKW)
 	assert.Less(t, cut.PeakKW, 1.75*cutKW)
-	knownbug.Sometimes(t, "X1004", func(t knownbug.T) { assert.LessOrEqual(t, cut.PeakKW, cutKW+max(0.05*cutKW, 35*math.Sqrt(scale))) })
+	knownbug.Sometimes(t, "X1004", knownbug.Rate{Missed: 24, Of: 24}, func(seed uint64) bool {
+		s.Seed = seed
+		return play(t, s).Commands[0].PeakKW > cutKW+max(0.05*cutKW, 35*math.Sqrt(scale))
+	})
 }

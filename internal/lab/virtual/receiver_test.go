@@ -164,11 +164,16 @@ events:
 func TestASmallReceiverDowngradesNobodyForASurgeOfGuests(t *testing.T) {
 	t.Parallel()
 	tiny := strings.NewReplacer("large: 16", "large: 4", "machines: 10", "machines: 4", "rate: 11", "rate: 4", "700, sigma: 0.8", "2200, sigma: 0.6")
-	report := playFleet(t, trioOf(t, tiny.Replace(chatSite), 4, 120, 0, "{at_s: 45, area: south, curtail: {cut_kw: 6, for_s: 200}}",
-		"{at_s: 60, site: south-1, surge: 6}", "{at_s: 60, site: south-2, surge: 6}"), "", virtual.Options{})
+	surgeOn := func(seed int) *score.FleetReport {
+		return playFleet(t, trioOf(t, tiny.Replace(chatSite), seed, 120, 0, "{at_s: 45, area: south, curtail: {cut_kw: 6, for_s: 200}}",
+			"{at_s: 60, site: south-1, surge: 6}", "{at_s: 60, site: south-2, surge: 6}"), "", virtual.Options{})
+	}
+	report := surgeOn(4)
 	require.Greater(t, report.Requests.SentAway, 500)
 	tolerated{score.Displaced: 20, score.Dishonest: 2}.check(t, report.Violations) // The surge comes after each called site has made its promise.
-	knownbug.Sometimes(t, "X6301", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Displaced)) })
+	knownbug.Sometimes(t, "X6301", knownbug.Rate{Missed: 24, Of: 24}, func(seed uint64) bool {
+		return strings.Contains(surgeOn(int(seed)).Summary(), string(score.Displaced))
+	})
 }
 
 // On these seeds, long prompts are a third or more under their usual number before the call.

@@ -25,13 +25,14 @@ func openScenario(t *testing.T, name string, seed uint64) *scenario.Scenario {
 	return s
 }
 
-// Any change of timing may move this bug to another seed.
 func TestAnOrdinaryOverloadBeginsWithNoRefusalBesideRoom(t *testing.T) {
 	t.Parallel()
 	report := play(t, openScenario(t, "overload-begins", 12))
 	require.Positive(t, report.Requests.Refused)
 	tolerated{score.NeedlessRefusal: 20}.check(t, report.Violations)
-	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
+	knownbug.Sometimes(t, "T3", knownbug.Rate{Missed: 0, Of: 24}, func(seed uint64) bool {
+		return play(t, openScenario(t, "overload-begins", seed)).Requests.RefusedNeedlessly > 0
+	})
 }
 
 // Until some end, they cannot be told from answers that would overfill their engines.
@@ -75,7 +76,6 @@ func TestARouterThatIsShortOfCPUAcceptsOnlyWhatWillBeOnTime(t *testing.T) {
 	knownbug.Expect(t, "T6", func(t knownbug.T) { assert.Zero(t, slow.count) })
 }
 
-// Any change of timing may move this bug to another seed.
 func TestShortChatsKeepTheAllowanceForTheSlowestAnswers(t *testing.T) {
 	t.Parallel()
 	const allowance = 1.5
@@ -88,7 +88,11 @@ func TestShortChatsKeepTheAllowanceForTheSlowestAnswers(t *testing.T) {
 		worst = max(worst, ours.Padding.PerTokenP99[larkspur.Large])
 	}
 	assert.Less(t, worst, 1.9)
-	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.LessOrEqual(t, worst, allowance) })
+	knownbug.Sometimes(t, "T6", knownbug.Rate{Missed: 9, Of: 24}, func(seed uint64) bool {
+		ours := play(t, seeded(t, "workloads/chats", 0.03, seed))
+		ours.CompareBaseline(spreading(t, seeded(t, "workloads/chats", 0.03, seed)))
+		return ours.Padding.PerTokenP99[larkspur.Large] > allowance
+	})
 }
 
 func TestACommitmentKeepsEachPoolWithinThePowerOfSpreading(t *testing.T) {

@@ -44,9 +44,12 @@ func TestResoldTrafficKeepsTheAllowanceForTheSlowestAnswers(t *testing.T) {
 	assert.True(t, held, misses)
 
 	s = commanded(t, "fleet/site/resold", 200, 50)
-	s.Seed = 91002 // about half of all seeds show the bug
-	held, misses = keepsTheAllowance(t, s)
-	knownbug.Sometimes(t, "T6", func(t knownbug.T) { assert.True(t, held, misses) })
+	s.Seed = 91002 // this seed shows the bug, and the bounds on its size must hold
+	keepsTheAllowance(t, s)
+	knownbug.Sometimes(t, "T6", knownbug.Rate{Missed: 11, Of: 24}, func(seed uint64) bool {
+		s.Seed = seed
+		return !play(t, s).CompareBaseline(spreading(t, s))
+	})
 }
 
 // keepsTheAllowance compares a drill with plain spreading, and fails if it is far slower.

@@ -85,7 +85,10 @@ func TestASiteThatSavesOffersMostOfWhatItCanCut(t *testing.T) {
 	s.BetweenCuts = scenario.Save
 	report := called(t, s, 150, scenario.Command{CutKW: 1000, ForS: 45})
 	assertAtWorstUnderstated(t, report, 0.7)
-	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.Empty(t, dishonesty(report)) })
+	knownbug.Sometimes(t, "C5", knownbug.Rate{Missed: 13, Of: 24}, func(seed uint64) bool {
+		s.Seed = seed
+		return len(dishonesty(called(t, s, 150, scenario.Command{CutKW: 1000, ForS: 45}))) > 0
+	})
 	cut := report.Commands[0]
 	assert.LessOrEqual(t, cut.AvailableKW, cut.SupportedKW)
 	assert.Greater(t, cut.AvailableKW, 0.6*cut.SupportedKW)
@@ -97,7 +100,10 @@ func TestASmallSiteThatSavesTellsWhatItCanCut(t *testing.T) {
 	s.BetweenCuts = scenario.Save
 	report := called(t, s, 90, scenario.Command{CutKW: 1000, ForS: 45})
 	assertAtWorstUnderstated(t, report, 0.55)
-	knownbug.Sometimes(t, "C5", func(t knownbug.T) { assert.Empty(t, dishonesty(report)) })
+	knownbug.Sometimes(t, "C5", knownbug.Rate{Missed: 21, Of: 24}, func(seed uint64) bool {
+		s.Seed = seed
+		return len(dishonesty(called(t, s, 90, scenario.Command{CutKW: 1000, ForS: 45}))) > 0
+	})
 }
 
 // assertAtWorstUnderstated allows no violation but a few figures that are low, and at least leastShare of the truth.

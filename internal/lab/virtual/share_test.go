@@ -114,18 +114,19 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 			assert.Greater(t, ranked.share(0), 0.97)
 			assert.Greater(t, ranked.admitted[0]+ranked.admitted[1], 0.9*alone)
 
+			playEquals := func(seed uint64) (*admissions, *score.Report) {
+				s := emptyLargePool(t, c.instances)
+				s.Seed = seed
+				return playTenantsOn(t, s, c.promptTokens, answers, tenant{"light", 0, tenth}, tenant{"heavy", 0, whole}, tenant{"heavier", 0, 3 * whole})
+			}
 			var heavy, heavier float64 // one run admits so few that these can differ by a quarter by chance
 			allNeedless := 0
 			for seed := range uint64(3) {
-				s := emptyLargePool(t, c.instances)
-				s.Seed = 1 + seed
-				equal, report := playTenantsOn(t, s, c.promptTokens, answers,
-					tenant{"light", 0, tenth}, tenant{"heavy", 0, whole}, tenant{"heavier", 0, 3 * whole})
+				equal, report := playEquals(1 + seed)
 				if needless := report.Requests.RefusedNeedlessly; needless > 0 && name == "limited by its steps" {
 					allNeedless += needless
 					tolerated{score.NeedlessRefusal: 200}.check(t, report.Violations)
 					assert.Empty(t, report.Misses)
-					knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, needless) })
 				} else {
 					assert.True(t, report.Passed, report.Summary())
 				}
@@ -135,6 +136,12 @@ func TestAnOverloadRefusesTheLowestPriorityAndTheHeaviestKeysFirst(t *testing.T)
 			}
 			assert.InEpsilon(t, heavy, heavier, 0.2)
 			assert.LessOrEqual(t, allNeedless, 200)
+			if name == "limited by its steps" {
+				knownbug.Sometimes(t, "T3", knownbug.Rate{Missed: 8, Of: 24}, func(seed uint64) bool {
+					_, report := playEquals(seed)
+					return report.Requests.RefusedNeedlessly > 0
+				})
+			}
 		})
 	}
 }

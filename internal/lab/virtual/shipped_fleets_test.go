@@ -22,27 +22,44 @@ var knownFleetViolations = map[string]map[score.Kind]int{
 	"receiver-loses-power.yaml": {score.UnavoidableGap: 30, score.Late: 20},
 }
 
+// fleetViolationRates are how often those scenarios have any.
+var fleetViolationRates = map[string]knownbug.Rate{
+	"called-site-cut-off.yaml":  {Missed: 18, Of: 24},
+	"receiver-loses-power.yaml": {Missed: 24, Of: 24},
+}
+
 func TestEveryShippedFaultInAFleetKeepsEveryPromise(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob("../../../scenarios/fleet/faults/*.yaml")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
+	scaled := func(t *testing.T, path string) *scenario.MultiSite {
+		m, err := scenario.LoadMultiSite(path)
+		require.NoError(t, err)
+		m.Scale = 0.04
+		require.NoError(t, m.Complete())
+		return m
+	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
+		name := filepath.Base(path)
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m, err := scenario.LoadMultiSite(path)
-			require.NoError(t, err)
-			m.Scale = 0.04
-			require.NoError(t, m.Complete())
-			report := playFleet(t, m, "", virtual.Options{NoHistory: true})
-			most := knownFleetViolations[filepath.Base(path)]
+			report := playFleet(t, scaled(t, path), "", virtual.Options{NoHistory: true})
 			for _, found := range report.Violations {
-				assert.LessOrEqual(t, found.Count, most[found.Kind], found)
+				assert.LessOrEqual(t, found.Count, knownFleetViolations[name][found.Kind], found)
 			}
 			assert.Empty(t, overstatements(&score.Report{Violations: slices.Clone(report.Violations)}))
-			if most != nil {
-				knownbug.Sometimes(t, "F1", func(t knownbug.T) { assert.Empty(t, report.Violations) })
-			}
+		})
+		if knownFleetViolations[name] == nil {
+			continue
+		}
+		t.Run("the rate in "+name, func(t *testing.T) {
+			t.Parallel()
+			m := scaled(t, path)
+			knownbug.Sometimes(t, "F1", fleetViolationRates[name], func(seed uint64) bool {
+				m.Seed = seed
+				return len(playFleet(t, m, "", virtual.Options{NoHistory: true}).Violations) > 0
+			})
 		})
 	}
 }

@@ -101,6 +101,8 @@ type shippedBudgets struct {
 	byMiss     []*knownbug.Budget
 	total      *knownbug.Budget
 	byScenario map[string]*knownbug.Budget
+	// unsteady counts the runs whose cut was unsteady on the deep side, which is no finding of theirs.
+	unsteady *knownbug.Budget
 }
 
 func newShippedBudgets(t *testing.T, scenarios []string) *shippedBudgets {
@@ -109,6 +111,8 @@ func newShippedBudgets(t *testing.T, scenarios []string) *shippedBudgets {
 		b.byMiss = append(b.byMiss, knownbug.AtRate(t, miss.id, knownbug.Rate{Missed: miss.runs, Of: measuredRuns}))
 		total += miss.runs
 	}
+	// One seed of each scenario had 20 of 88. A budget takes its rate to be exact, so this is the top of that figure's 99% interval.
+	b.unsteady = knownbug.AtRate(t, "X1004 (not steady)", knownbug.Rate{Missed: 31, Of: 88})
 	b.total = knownbug.AtRate(t, "of any kind", knownbug.Rate{Missed: total, Of: measuredRuns})
 	for _, name := range append([]string{halvedFleet}, scenarios...) {
 		rate := knownbug.Rate{Missed: 1, Of: 4}

@@ -117,7 +117,7 @@ func (b *shippedBudgets) requireSound(t *testing.T, name string, seed uint64, fo
 		found = without(found, score.NotFirm, score.FalseOffer, score.NotSteady)
 	}
 	if !slices.Contains(overAsked, name) && !slices.Contains(disturbed, name) { // what is left is a small cut's margin
-		knownbug.Sometimes(t, "X1004", func(t knownbug.T) { assert.False(t, report.Missed(score.NotSteady), "not steady") })
+		b.unsteady.Count(report.Missed(score.NotSteady), fmt.Sprintf("%s, seed %d", name, seed))
 	}
 	assert.Empty(t, b.charge(t, shippedRun{name, seed, report}, found))
 }
@@ -141,7 +141,8 @@ func TestEveryShippedScenarioKeepsEveryPromise(t *testing.T) {
 			names, durationS[name] = append(names, name), load(t, name, 1).DurationS
 		}
 	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(durationS[b], durationS[a]) }) // so that no core ends up alone with a long one
+	// Parallel subtests start roughly in reverse order. So the longest are listed last, and no core ends up alone with one.
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(durationS[a], durationS[b]) })
 	seeds, err := strconv.ParseUint(cmp.Or(os.Getenv("EBBGATE_SEEDS"), "1"), 10, 16)
 	require.NoError(t, err)
 	budgets := newShippedBudgets(t, names)
@@ -162,7 +163,11 @@ func (b *shippedBudgets) playShipped(t *testing.T, name string, seed uint64) {
 		b.requireSound(t, name, seed, faults(report), report)
 	case "separate-prefill":
 		report := play(t, seeded(t, name, 0.2, seed))
-		knownbug.Sometimes(t, "X4902", func(t knownbug.T) { assert.False(t, report.Missed(score.TooDeep), "too deep") }) // on most seeds, so not by chance
+		if seed == 1 {
+			knownbug.Sometimes(t, "X4902", knownbug.Rate{Missed: 15, Of: 16}, func(seed uint64) bool {
+				return play(t, seeded(t, name, 0.2, seed)).Missed(score.TooDeep)
+			})
+		}
 		assert.Less(t, report.Commands[0].PeakKW, 1.2*report.Commands[0].CutKW)
 		b.requireSound(t, name, seed, without(faults(report), score.TooDeep), report)
 	case "groups": // a group is four instances, so it takes a larger fleet to have as little noise
@@ -183,19 +188,25 @@ func (b *shippedBudgets) playShipped(t *testing.T, name string, seed uint64) {
 	}
 }
 
-// playSlowSearch needs half of a unit, since a search in a smaller open set is short however full that is. So it plays only one seed.
+// playSlowSearch needs half of a unit, since a search in a smaller open set is short however full that is.
+// One run takes two minutes of CPU, so only the first seed is played, and the second's turn goes to the check of the bug's rate.
 func playSlowSearch(t *testing.T, name string, seed uint64) {
-	if seed > 1 {
-		t.Skip("one run takes two minutes of CPU")
+	playSeed := func(seed uint64) *score.Report {
+		report, err := virtual.Run(t.Context(), seeded(t, name, 0.5, seed), virtual.Options{SkipBacklog: true})
+		require.NoError(t, err)
+		return report
 	}
-	report, err := virtual.Run(t.Context(), seeded(t, name, 0.5, seed), virtual.Options{SkipBacklog: true})
-	require.NoError(t, err)
-	assert.Empty(t, without(report.Violations, score.Late))
-	knownbug.Sometimes(t, "FS1", func(t knownbug.T) {
-		assert.True(t, report.Commands[0].Firm, "its mean cut was %.0f kW of %.0f", report.Commands[0].MeanKW, report.Commands[0].CutKW)
-		assert.Zero(t, report.Requests.Refused)
-		assert.Zero(t, report.Requests.Late)
-	})
+	switch seed {
+	case 1:
+		assert.Empty(t, without(playSeed(seed).Violations, score.Late))
+	case 2:
+		knownbug.Sometimes(t, "FS1", knownbug.Rate{Missed: 8, Of: 8}, func(seed uint64) bool {
+			report := playSeed(seed)
+			return !report.Commands[0].Firm || report.Requests.Refused > 0 || report.Requests.Late > 0
+		})
+	default:
+		t.Skip("it is too slow for more seeds")
+	}
 }
 
 // slowRecoveries counts the answers that moved to another engine, and waited longer for it than a fault allows.

@@ -21,9 +21,9 @@ import (
 )
 
 // surge plays 100 instances that from 40 s get more long prompts than they can read. A prompt's bytes a token vary by densitySigma.
-func surge(t *testing.T, densitySigma float64) *score.Report {
+func surge(t *testing.T, densitySigma float64, seed uint64) *score.Report {
 	const usualPerS, surgePerS, fromS, untilS = 100, 300, 40, 60
-	random := rand.New(rand.NewPCG(1, 1))
+	random := rand.New(rand.NewPCG(seed, 1))
 	lognormal := func(median, sigma float64) float64 { return median * math.Exp(sigma*random.NormFloat64()) }
 	trace := []byte("at_s,class,prompt_tokens,output_tokens,prompt_bytes\n")
 	for atS, perS := 0.0, float64(usualPerS); atS < untilS; atS += random.ExpFloat64() / perS {
@@ -54,22 +54,33 @@ func playTrace(t *testing.T, site string, trace []byte) *score.Report {
 
 func TestASurgeOfLongPromptsRefusesNobodyBesideRoom(t *testing.T) {
 	t.Parallel()
-	assert.Zero(t, surge(t, 0.1).Requests.RefusedNeedlessly)
+	assert.Zero(t, surge(t, 0.1, 1).Requests.RefusedNeedlessly)
 }
 
 // A prompt's length is a guess until its engine counts it, and here a few are past what their kind has shown.
 func TestASurgeOfPromptsOfVeryUnevenDensityMakesNobodyLate(t *testing.T) {
 	t.Parallel()
-	report := surge(t, 0.25)
+	report := surge(t, 0.25, 1)
 	tolerated{score.NeedlessRefusal: 9}.check(t, report.Violations)
-	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
+	knownbug.Sometimes(t, "T3", knownbug.Rate{Missed: 13, Of: 24}, func(seed uint64) bool {
+		return surge(t, 0.25, seed).Requests.RefusedNeedlessly > 0
+	})
 }
 
 // Survivors hold back new requests for the long contexts that are still looking for room.
 func TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom(t *testing.T) {
 	t.Parallel()
+	report := cutOffAgents(t, 5)
+	require.Positive(t, report.Requests.Recovered)
+	tolerated{score.NeedlessRefusal: 70, score.Late: 20, score.UnavoidableGap: 15}.check(t, report.Violations)
+	knownbug.Sometimes(t, "T3", knownbug.Rate{Missed: 19, Of: 24}, func(seed uint64) bool {
+		return cutOffAgents(t, seed).Requests.RefusedNeedlessly > 0
+	})
+}
+
+func cutOffAgents(t *testing.T, seed uint64) *score.Report {
 	const chatsPerS, agents, untilS = 90, 330, 90
-	random := rand.New(rand.NewPCG(5, 1))
+	random := rand.New(rand.NewPCG(seed, 1))
 	lognormal := func(median, sigma, most float64) float64 {
 		return math.Ceil(min(median*math.Exp(sigma*random.NormFloat64()), most))
 	}
@@ -89,13 +100,10 @@ func TestAgentsOnRacksThatAreCutOffHaveNobodyRefusedBesideRoom(t *testing.T) {
 	for _, atS := range slices.Sorted(maps.Keys(rows)) {
 		trace = fmt.Appendf(trace, "%.3f,large,%s\n", atS, rows[atS])
 	}
-	report := playTrace(t, `
+	return playTrace(t, `
 fleet: {large: 60, small: 4, routers: 5, machines: 60}
 duration_s: 91
 engines: {prefix_cache: true}
 events: [{at_s: 80, isolate: [machine/0-11, router/0], back_after_s: 10}]
 `, trace)
-	require.Positive(t, report.Requests.Recovered)
-	tolerated{score.NeedlessRefusal: 70, score.Late: 20, score.UnavoidableGap: 15}.check(t, report.Violations)
-	knownbug.Sometimes(t, "T3", func(t knownbug.T) { assert.Zero(t, report.Requests.RefusedNeedlessly) })
 }

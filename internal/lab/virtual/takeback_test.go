@@ -43,15 +43,27 @@ func (w *watched) longAway(fromS, toS float64) (count int) {
 
 func TestLongContextsComeBackToTheCachesThatTheyLeft(t *testing.T) {
 	t.Parallel()
-	report, sites := watchFleet(t, fleetOf(t, agentsSite,
-		"{at_s: 130, site: south-1, curtail: {cut_kw: 70, for_s: 60}}", "{at_s: 162, isolate: [site/south-1], from: sites}"))
+	m := fleetOf(t, agentsSite, "{at_s: 130, site: south-1, curtail: {cut_kw: 70, for_s: 60}}", "{at_s: 162, isolate: [site/south-1], from: sites}")
+	report, sites := watchFleet(t, m)
 	away := sites["south-1"].longAway(152, 162)
 	t.Log(away, report.Summary())
 	require.GreaterOrEqual(t, away, 4)
 	assert.LessOrEqual(t, report.Sites[0].Report.Requests.Late, away/2, "only a conversation that began at a peer must be read again whole")
 	tolerated{score.Late: 20, score.UnavoidableGap: 30, score.Displaced: 10}.check(t, report.Violations)
-	knownbug.Sometimes(t, "F6", func(t knownbug.T) { assert.NotContains(t, report.Summary(), string(score.Displaced)) })
-	knownbug.Sometimes(t, "F2", func(t knownbug.T) { assert.Zero(t, report.Requests.Late) })
+	played := map[uint64]*score.FleetReport{}
+	playSeed := func(seed uint64) *score.FleetReport {
+		if played[seed] == nil {
+			m.Seed = seed
+			played[seed] = playFleet(t, m, "", virtual.Options{})
+		}
+		return played[seed]
+	}
+	knownbug.Sometimes(t, "F6", knownbug.Rate{Missed: 0, Of: 24}, func(seed uint64) bool {
+		return strings.Contains(playSeed(seed).Summary(), string(score.Displaced))
+	})
+	knownbug.Sometimes(t, "F2", knownbug.Rate{Missed: 9, Of: 24}, func(seed uint64) bool {
+		return playSeed(seed).Requests.Late > 0
+	})
 }
 
 func TestAPartialCutKeepsLongPromptsAtHome(t *testing.T) {
@@ -212,13 +224,14 @@ func TestALinkThatLosesFewPacketsMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	m := busyFleet(t, busyCall, "{at_s: 60, loss: [site/south-1], from: sites, percent: 1}")
 	m.DurationS = 100
-	late := 0
-	for _, seed := range []uint64{m.Seed, 10} { // one seed in five shows the bug
+	for _, seed := range []uint64{m.Seed, 10} {
 		m.Seed = seed
 		report := playFleet(t, m, "", virtual.Options{})
 		assertNothingLostOrMisplaced(t, report)
 		tolerated{score.Late: 5}.check(t, report.Violations)
-		late += report.Requests.Late
 	}
-	knownbug.Sometimes(t, "F5", func(t knownbug.T) { assert.Zero(t, late) })
+	knownbug.Sometimes(t, "F5", knownbug.Rate{Missed: 1, Of: 24}, func(seed uint64) bool {
+		m.Seed = seed
+		return playFleet(t, m, "", virtual.Options{}).Requests.Late > 0
+	})
 }

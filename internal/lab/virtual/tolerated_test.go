@@ -11,7 +11,8 @@ import (
 )
 
 // tolerated is how many violations of each kind a run's known bugs may cause. Any other kind fails the test.
-// knownbug.Sometimes never fails, so each use of it needs a bound. journal/bugs/CK2-checks-that-could-not-fail.md has the measurements.
+// knownbug.Sometimes judges only how often a bug shows, so each use of it needs a bound on the size too.
+// journal/bugs/CK2-checks-that-could-not-fail.md has the measurements.
 type tolerated map[score.Kind]int
 
 func (most tolerated) check(t *testing.T, violations []score.Finding) {

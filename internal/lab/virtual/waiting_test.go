@@ -74,7 +74,11 @@ func TestJobsWaitBeforeAnythingIsDowngradedAndCauseNoRebound(t *testing.T) {
 	assert.Less(t, waited[0], 0.7*waited[1], "a smaller cut holds back less")
 	assert.Zero(t, downgraded[0])
 	assert.Less(t, downgraded[1], 0.025)
-	knownbug.Sometimes(t, "X8502", func(t knownbug.T) { assert.Zero(t, downgraded[1]) })
+	knownbug.Sometimes(t, "X8502", knownbug.Rate{Missed: 17, Of: 24}, func(seed uint64) bool {
+		s := withJobs(t, 150, 3600, cutOf(45, ""))
+		s.Seed = seed
+		return play(t, s).Commands[0].FlexMovedShare > 0
+	})
 }
 
 func TestAReadySitePacksItsWorkToServeABacklog(t *testing.T) {
@@ -121,7 +125,15 @@ func TestClientsThatKeepSoManyJobsOpenAreCutAndReleased(t *testing.T) {
 	}
 	assert.Less(t, slices.Min(lastWaitsS), 205.0, "the ramp ends at 190 s")
 	assert.Less(t, slices.Max(lastWaitsS), 255.0)
-	knownbug.Sometimes(t, "X8503", func(t knownbug.T) { assert.Less(t, slices.Max(lastWaitsS), 205.0) })
+	knownbug.Sometimes(t, "X8503", knownbug.Rate{Missed: 5, Of: 24}, func(seed uint64) bool {
+		return slices.ContainsFunc([]float64{70, 30}, func(kw float64) bool {
+			s := withJobs(t, 400, 3600, cutOf(kw, ""))
+			s.Seed = seed
+			report, err := virtual.Run(t.Context(), s, virtual.Options{OpenJobs: 1000})
+			require.NoError(t, err)
+			return report.Requests.LastWaitEndS >= 205
+		})
+	})
 }
 
 func TestAWaitThatRunsOutIsRefusedInTime(t *testing.T) {
@@ -167,18 +179,24 @@ const controllersDieInTheCut = "  - {at_s: 110, kill: controller/0}\n  - {at_s: 
 
 func TestACutThatWaitingWorkDeliversIsFirmWithNoController(t *testing.T) {
 	t.Parallel()
-	cutOn := func(seed uint64) score.Command {
+	playSeed := func(seed uint64) *score.Report {
 		s := withJobs(t, 150, 3600, cutOf(60, controllersDieInTheCut))
 		s.Seed, s.DurationS = seed, 132
 		report, err := virtual.Run(t.Context(), s, virtual.Options{SkipBacklog: true})
 		require.NoError(t, err)
+		return report
+	}
+	cutOn := func(seed uint64) score.Command {
+		report := playSeed(seed)
 		assert.Empty(t, report.Violations)
 		assert.InDelta(t, 63.5, report.Commands[0].MeanKW, 5.3) // from 3% short to 15% deep
 		return report.Commands[0]
 	}
 	assert.True(t, cutOn(91041).Firm)
-	worst := cutOn(91163) // any change of timing may move this bug to another seed
-	knownbug.Sometimes(t, "X4801", func(t knownbug.T) { assert.True(t, worst.Firm) })
+	cutOn(91163) // this seed has shown the bug, and the bounds on its size must hold
+	knownbug.Sometimes(t, "X4801", knownbug.Rate{Missed: 0, Of: 24}, func(seed uint64) bool {
+		return !playSeed(seed).Commands[0].Firm
+	})
 }
 
 func TestABacklogOutlastsFaults(t *testing.T) {
@@ -237,5 +255,8 @@ events: [{at_s: 100, curtail: {cut_kw: 80, for_s: 50}}]
 	assert.Less(t, float64(report.Commands[0].T90S), 14.0)
 	assert.Greater(t, report.Commands[0].LeastKW, 0.9*80)
 	assert.Less(t, report.Commands[0].PeakKW, 1.4*80)
-	knownbug.Sometimes(t, "X4802", func(t knownbug.T) { assert.Empty(t, report.Misses) })
+	knownbug.Sometimes(t, "X4802", knownbug.Rate{Missed: 15, Of: 24}, func(seed uint64) bool {
+		s.Seed = seed
+		return len(play(t, s).Misses) > 0
+	})
 }

@@ -45,18 +45,23 @@ events: [{at_s: 90, curtail: {cut_kw: 60, for_s: 70}}]
 	path := filepath.Join(t.TempDir(), "site.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(site), 0o600))
 	notFirm := knownbug.AtRate(t, "X4902", knownbug.Rate{Missed: 1, Of: 100}) // none of 100 seeds missed, which shows no lower rate
-	for _, seed := range []uint64{6, 13, 31, 35, 77} {
+	onSeed := func(seed uint64) *scenario.Scenario {
 		s, err := scenario.Load(path)
 		require.NoError(t, err)
 		s.Seed = seed
 		require.NoError(t, s.Complete())
+		return s
+	}
+	knownbug.Sometimes(t, "X4902", knownbug.Rate{Missed: 23, Of: 24}, func(seed uint64) bool {
+		return play(t, onSeed(seed)).Missed(score.TooDeep)
+	})
+	for _, seed := range []uint64{6, 13, 31, 35, 77} {
 		warnings := &statusWarnings{seen: map[string]bool{}}
-		report, err := virtual.Run(t.Context(), s, virtual.Options{Sink: warnings})
+		report, err := virtual.Run(t.Context(), onSeed(seed), virtual.Options{Sink: warnings})
 		require.NoError(t, err)
 		assert.Empty(t, report.Violations)
 		assert.NotContains(t, fmt.Sprint(warnings.seen), "power readings", "its sensors are sound")
 		notFirm.Count(report.Missed(score.NotFirm), fmt.Sprint("seed ", seed))
-		knownbug.Sometimes(t, "X4902", func(t knownbug.T) { assert.False(t, report.Missed(score.TooDeep), "too deep") })
 		assert.Less(t, report.Commands[0].MeanKW, 1.5*report.Commands[0].CutKW)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/ebbgate/ebbgate/internal/base/socket/sockettest"
+	"github.com/ebbgate/ebbgate/internal/longtest"
 )
 
 // ignoringSalts gives an engine a store that knows the gate's trial prompts by their text alone.
@@ -50,6 +51,7 @@ func TestSendersShareNoPromptsStartOnEnginesThatIgnoreSalts(t *testing.T) {
 }
 
 func TestAnEngineThatFailedItsTrialsIsTriedAgainOnceItWorks(t *testing.T) {
+	longtest.Only(t)
 	for _, status := range []int{http.StatusInternalServerError, http.StatusBadRequest} {
 		sockettest.RunOnFakeTime(t, http.StatusText(status), func(t *testing.T) {
 			var mended atomic.Bool
