@@ -221,5 +221,16 @@ func (a *Account) reportContexts(nowS float64, state *report.Instance) {
 			hotTokens += float64(t.kvTokens())
 		}
 	}
+	state.Crowding, state.SlackS = float32(a.prefixes.caches[0].Crowding(nowS, a.kvTokens)), float32(a.slackS(nowS))
 	state.KeptTokens, state.HotTokens = uint32(keptTokens), uint32(hotTokens)
+}
+
+// slackS is about the longest prefill that every running answer could wait for, behind the prompts that are already owed.
+func (a *Account) slackS(nowS float64) float64 {
+	const mostS = 60.0
+	slackS := mostS
+	for _, t := range a.tickets {
+		slackS = min(slackS, t.nextDueS()-nowS)
+	}
+	return slackS - a.observer.backlogS
 }

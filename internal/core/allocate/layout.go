@@ -51,6 +51,8 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	switch {
 	case a.chosen.Unsteered || a.f.UnheardS > 0 && limited:
 		open(p.Instances[:busy], roles)
+	case p.Priced:
+		result.Prices = a.layOutPriced(p, busy, uncut, roles)
 	case limited || pay && a.f.UnheardS == 0:
 		lay := layout{Forecaster: a.f, pool: p, shape: s, roles: roles}
 		lay.divide(lay.awake())
@@ -61,7 +63,7 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 	}
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
 	result.Unaided = l.Unaided
-	l.Free = result.Lanes != nil && uncut >= 1 && !l.Eased && !commanded
+	l.Free = (result.Lanes != nil || result.Prices != nil) && uncut >= 1 && !l.Eased && !commanded
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/place"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	slackPauseS, slackShare = 0.15, 0.35
 	// It waits for its home for only homeShare of that time, so that it can still be read afresh elsewhere.
 	// A short context earns too little for that. It may wait for all that its cached part earns, up to shortHomeShare of the fixed time.
-	homeShare, shortHomeShare = 0.23, 0.5
+	shortHomeShare = 0.5
 	// While a gate says that room is about to come, a request asks again each awaitedPauseS, for at most awaitedShare of its first token's time.
 	awaitedPauseS, awaitedShare = 0.08, 0.8
 	// transitS is the least that is allowed for the network, with the hops from the client and back to it.
@@ -31,6 +32,8 @@ const (
 	// unknownWaitS is what a client that comes from another router is taken to have waited there, unless it says.
 	unknownWaitS = 1.6
 )
+
+var homeShare = trial.Knob("HOME_SHARE", 0.23)
 
 // placing is a request's search for a reservation.
 type placing struct {

@@ -86,6 +86,8 @@ type Pool struct {
 	LongPrompts, LongContexts float64
 	// LongWindowS is the length of a plain average that would be as sure as those two. They are taken as exact if it is 0.
 	LongWindowS float64
+	// Priced is set while long contexts that return are most of its work.
+	Priced bool
 	// CanaryShare of its traffic goes to canaries, whose instances are among those others.
 	CanaryShare float64
 	// Nearby is Away for the sites of the same area, and has no contexts.

@@ -28,6 +28,7 @@ type lanes struct {
 	awake     []int32
 	overflow  [][]*instance // built at first use, as are awake and emptiest
 	emptiest  []*instance
+	market    market
 	crowded   float64
 	anyCapped bool
 }
@@ -52,6 +53,7 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 	var planned []plan.Role
 	if !unsteered && l.plan.Numbering == p.roster.Numbering {
 		planned, l.brief = l.plan.Roles, l.plan.Pools[pool.name].Brief
+		l.market.prices = l.plan.Pools[pool.name].Prices
 	}
 	p.markCanaries(pool)
 	var absent []int32
@@ -69,6 +71,9 @@ func (p *Placer) lanesOf(nowS float64, pool *pool) *lanes {
 			p.addCanary(pool, at, role)
 		} else {
 			l.add(int32(at), role)
+			if l.market.prices != nil {
+				l.market.add(int32(at), role, &l.plan.Rooms[slot])
+			}
 		}
 	}
 	pool.heirs.setAbsent(absent)

@@ -101,7 +101,8 @@ type Candidate struct {
 type source uint8
 
 const (
-	fromHome source = iota
+	fromPrices source = iota
+	fromHome
 	fromCanary
 	fromNewHome
 	fromIdle
@@ -116,6 +117,7 @@ const (
 
 // sources is the order in which a pool is searched. The last three are drawn from until they have no more.
 var sources = slices.Concat(
+	slices.Repeat([]source{fromPrices}, pricedProposals),
 	[]source{fromHome},
 	slices.Repeat([]source{fromCanary}, canaryProposals),
 	slices.Repeat([]source{fromNewHome}, 4),
@@ -151,6 +153,9 @@ type Search struct {
 	job     plan.Job
 	blur    float64
 	context context
+	// quotes are the instances of quotedPool that are yet to be asked, the cheapest first.
+	quotes     []quote
+	quotedPool *pool
 
 	// pool is being searched. first is the class's first, and began the one that the search began in.
 	pool, first, began *pool
@@ -242,9 +247,9 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 			s.next++
 		}
 		if chosen != nil {
-			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
+			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromPrices || from == fromIdle || from == fromCanary)
 			candidate.Solo = from == fromSolo || from == fromIdle
-			candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
+			candidate.Home, candidate.Grouped = from == fromHome || from == fromPrices && chosen == s.context.home, from == fromOpening
 			candidate.LastResort = from >= fromLastResort
 			candidate.Avoided = from == fromAvoided
 			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
@@ -259,7 +264,7 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		other := pools[s.guestIn]
 		s.guestIn++
 		if other != s.began.name {
-			s.enter(s.placer.poolNamed(other), fromHome, position{})
+			s.enter(s.placer.poolNamed(other), fromPrices, position{})
 			return s.Next(nowS)
 		}
 	}
@@ -304,6 +309,11 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 func (s *Search) draw(nowS float64, from source) *instance {
 	p := s.placer
 	l := p.lanesOf(nowS, s.pool)
+	if priced := l.market.prices != nil; from < fromOverflow && priced != (from == fromPrices) {
+		return nil
+	} else if from == fromPrices {
+		return s.cheapest(nowS, l)
+	}
 	role, other, solo := l.choose(&s.job, s.blur)
 	switch from {
 	case fromHome:

@@ -65,8 +65,10 @@ type Plan struct {
 	// Roles has one entry a slot, from FirstSlot on. That is 0 but in a gate's excerpt.
 	FirstSlot Slot `cbor:"-"`
 	Roles     []Role
-	Pools     map[fleet.Pool]PoolPlan
-	Moves     Moves `cbor:",omitempty"`
+	// Rooms has one entry a slot, if any pool has Prices. Only routers get it.
+	Rooms []Room `cbor:",omitempty"`
+	Pools map[fleet.Pool]PoolPlan
+	Moves Moves `cbor:",omitempty"`
 	// Away and Hosted are empty at a site with no peers.
 	Away   map[fleet.Pool]*Away `cbor:",omitempty"`
 	Hosted Hosted               `cbor:",omitempty"`
@@ -123,6 +125,8 @@ func (m Move) toward(next Move, part float64) Move {
 type PoolPlan struct {
 	// Lanes is nil in a pool that spreads.
 	Lanes *Lanes `cbor:",omitempty"`
+	// Prices is nil unless long contexts are most of its work. It then has no Lanes.
+	Prices *Prices `cbor:",omitempty"`
 	// Brief is nil unless the pool saves power, and has Lanes.
 	Brief *Brief `cbor:",omitempty"`
 	// Lasting is nil unless it also gathers its longest answers.

@@ -81,6 +81,7 @@ type instance struct {
 	up, hung, mayShare                  bool
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
+	crowding, slackS                    float32
 	foreignPeak                         foreignPeak
 	forecast.Instance
 	// few holds its Answers if they fit, as most do, so that reading them waits for no other memory.

@@ -35,7 +35,7 @@ type flow struct {
 	// heir is the flow that its last kind left for, or nil.
 	heir *flow
 	// backlogs has, for each bin of an answer's age, the square of its expected tokens to go.
-	backlogs [lengths.BinCount]float32
+	backlogs, toGo [lengths.BinCount]float32
 	// The next request to be sampled replaces the one at oldest. skipped have passed since the last.
 	oldest, skipped int
 	described       forecast.Flow
@@ -158,7 +158,7 @@ func (f *flow) renew(spanS float64) {
 	for bin := range f.backlogs {
 		tokens := lengths.Edge(bin)
 		toGo := numeric.Ratio(d.Running.Past(tokens), d.Running.Beyond(tokens))
-		f.backlogs[bin] = float32(1 + toGo*toGo)
+		f.backlogs[bin], f.toGo[bin] = float32(1+toGo*toGo), float32(toGo)
 		if f.ID.Brisk() { // a batch of them ends sooner than one answer that may be long
 			f.backlogs[bin] *= briskWeight
 		}

@@ -29,6 +29,7 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	p.revisions.learn(i, next)
 	p.overlap.learn(next)
 	p.learnLongPrompts(next)
+	p.mix.learn(next)
 	for at := range next.Unread {
 		p.takeBackUnread(i, &next.Unread[at])
 	}
@@ -198,6 +199,7 @@ func (p *pool) use(i *instance) {
 // list gives the estimate the instances that are steered.
 func (p *pool) list(nowS, elapsedS float64, commanded bool) {
 	p.followLongPrompts(elapsedS)
+	p.followMix(elapsedS)
 	p.AsideW, p.AsideS = forecast.Normal{}, 0
 	p.takeCanaries(elapsedS)
 	p.setCanariesAside(nowS, elapsedS)

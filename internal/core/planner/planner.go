@@ -69,7 +69,8 @@ func New(settings Settings) *Planner {
 	p.initFeeds(settings.Feeds, settings.Site)
 	for _, pool := range p.pools {
 		pool.revisions = newRevisions(settings.Canaries[pool.name])
-		if settings.Prepare {
+		pool.prepares = settings.Prepare && !hasKeepers
+		if settings.Prepare && hasKeepers {
 			pool.keepers = &keepers{}
 		}
 	}
@@ -142,6 +143,12 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 			choice.Pools[id].Revisions = new(pool.revisions.Revisions)
 		}
 		next.Pools[pool.name] = choice.Pools[id]
+		if choice.Pools[id].Prices != nil {
+			if next.Rooms == nil {
+				next.Rooms = make([]plan.Room, p.roster.SlotCount)
+			}
+			pool.describeRooms(next.Rooms)
+		}
 	}
 	if order != nil {
 		next.Cut = &plan.Cut{CommandID: order.CommandID, LeftS: order.EndS - nowS, ReleaseS: order.ReleaseS}

@@ -44,6 +44,8 @@ type pool struct {
 	overlap   overlap
 	workers   workers
 	long      longPrompts
+	mix       contextMix
+	prepares  bool
 
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int

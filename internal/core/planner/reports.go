@@ -63,6 +63,7 @@ func (m *machine) store(states []report.Instance) {
 		i.Load = state.Load
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
 		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens
+		i.crowding, i.slackS = state.Crowding, state.SlackS
 		i.KVTokens = state.KVTokens
 		i.modelW = state.ModelW
 		i.measuredW = state.MeasuredW

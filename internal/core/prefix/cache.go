@@ -4,6 +4,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 const (
@@ -322,4 +324,23 @@ func (c *Cache) Kept(nowS, keepS float64) (keptTokens, hotTokens float64) {
 		}
 	}
 	return keptTokens, hotTokens
+}
+
+var returnHalfS = trial.Knob("HALF", 20)
+
+// Crowding is the chance that a token which one more long context pushed out of the cache would be wanted again.
+func (c *Cache) Crowding(nowS float64, busyTokens int) float64 {
+	const contextShare = 1.0 / 6 // of the cache
+	pushedFrom, depthTokens, wantedTokens := (1-contextShare)*c.reachTokens, float64(busyTokens), 0.0
+	for _, context := range slices.Backward(c.idle) {
+		if depthTokens >= c.reachTokens {
+			break
+		}
+		from := max(depthTokens, pushedFrom)
+		depthTokens += float64(context.ownTokens())
+		if context.kept {
+			wantedTokens += max(min(depthTokens, c.reachTokens)-from, 0) * returnHalfS / (returnHalfS + nowS - context.atS)
+		}
+	}
+	return wantedTokens / (contextShare * c.reachTokens)
 }

@@ -63,6 +63,9 @@ type Instance struct {
 	// HotTokens sums those that do, each weighed by its chance of being used soon.
 	KeptTokens uint32 `cbor:"20,keyasint,omitempty"`
 	HotTokens  uint32 `cbor:"21,keyasint,omitempty"`
+	// Crowding and SlackS are plan.Room's.
+	Crowding float32 `cbor:"43,keyasint,omitempty"`
+	SlackS   float32 `cbor:"44,keyasint,omitempty"`
 	// ExtraRunning counts the entries of Running that are not their request's first.
 	ExtraRunning uint32 `cbor:"22,keyasint,omitempty"`
 	// StartedSequences and FinishedSequences go with the entries of Started and Finished.
