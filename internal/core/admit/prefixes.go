@@ -215,7 +215,11 @@ func (a *Account) reportContexts(nowS float64, state *report.Instance) {
 		kept, hot := a.prefixes.caches[rank].Kept(nowS, prefix.KeepS(&a.profile)/float64(a.profile.NamedRanks()))
 		keptTokens, hotTokens = keptTokens+kept, hotTokens+hot
 	}
+	state.Tied = 0
 	for _, t := range a.tickets {
+		if t.started.Tied(&a.profile) {
+			state.Tied++
+		}
 		if t.reuse != nil && t.reuse.prompt.Kept {
 			keptTokens += float64(t.kvTokens())
 			hotTokens += float64(t.kvTokens())

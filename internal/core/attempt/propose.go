@@ -33,7 +33,7 @@ const (
 	unknownWaitS = 1.6
 )
 
-var homeShare = trial.Knob("HOME_SHARE", 0.23)
+var homeShare = trial.Knob("HOME_SHARE", 0.35)
 
 // placing is a request's search for a reservation.
 type placing struct {

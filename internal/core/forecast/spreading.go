@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 // Spreading is a pool's own traffic as two-choice spreading over all of its instances would serve it.
@@ -29,7 +30,9 @@ func (p *Pool) SpreadOver(count float64) Spreading {
 	var returningTokens, promptTokens, extraSequences float64
 	for _, f := range p.Flows { // other routers send every turn back
 		share := p.Share(f, nil)
-		load.PrefillTokens -= share * f.MissedTokens
+		if !p.Priced || !missesAlike { // a priced pool misses only where a cache or a gate has no room, as any router would
+			load.PrefillTokens -= share * f.MissedTokens
+		}
 		returningTokens += share * (f.HomeTokens + f.MissedTokens)
 		promptTokens += share * f.PromptTokens
 		extraSequences += share * f.ExtraSequences
@@ -68,3 +71,5 @@ func busyShare(running, heardShare float64) float64 {
 func BusyAtRandom(running, instances float64) float64 {
 	return instances * busyShare(numeric.Ratio(running, instances), 0)
 }
+
+var missesAlike = trial.On("MISSES_ALIKE", true)

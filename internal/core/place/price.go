@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
@@ -16,7 +15,6 @@ var (
 	pricedProposals = int(trial.Knob("PROPOSALS", 16))
 
 	pushWeight  = trial.Knob("PUSH", 1)
-	moveTurns   = trial.Knob("MOVE", 1)
 	delayWeight = trial.Knob("DELAY", 0.3)
 	readyWeight = trial.Knob("READY", 0)
 	usesSlack   = trial.On("SLACK", true)
@@ -111,22 +109,18 @@ func (s *Search) readTokensOn(i *instance) float64 {
 func (s *Search) joulesOn(nowS float64, l *lanes, i *instance) float64 {
 	profile, room, packing := &i.spec.Profile, &l.plan.Rooms[i.slot], float64(l.market.prices.Packing)
 	ownTokens, readTokens := float64(s.job.Answer.Tokens), s.readTokensOn(i)
-	joules := readJ(profile, readTokens) + pushWeight*float64(room.Crowding)*readJ(profile, readTokens+ownTokens)
+	joules := plan.ReadJ(profile, readTokens) + pushWeight*float64(room.Crowding)*plan.ReadJ(profile, readTokens+ownTokens)
 
 	// Of two answers with exponential lengths, one outlasts the other by this share of its own length.
 	aloneShare := ownTokens / (ownTokens + float64(room.LeftTokens))
-	stepJ := (profile.DecodeW(1) - profile.IdleW) * profile.DecodeS(1)
+	stepJ := plan.AwakeJ(profile, 1)
 	switch {
 	case s.placer.role(nowS, i) == plan.Closed:
-		joules += moveTurns * stepJ * ownTokens * aloneShare
+		joules += plan.AwakeShare * stepJ * ownTokens * aloneShare
 	case room.LeftTokens > 0:
-		joules += moveTurns * packing * stepJ * ownTokens * aloneShare
+		joules += plan.AwakeShare * packing * stepJ * ownTokens * aloneShare
 	}
 	joules += (1 - packing) * readyWeight * stepJ * float64(s.job.Answer.PastTokens) * aloneShare
 	// Outside the deepest cut, the time that the request and its neighbours lose to each other counts too.
 	return joules + (1-packing)*delayWeight*stepJ*ownTokens*float64(s.placer.load(nowS, i))/float64(plan.FullLoad)
-}
-
-func readJ(profile *model.Profile, tokens float64) float64 {
-	return (profile.PrefillW - profile.IdleW) * profile.PrefillS(tokens)
 }

@@ -1,5 +1,10 @@
 package plan
 
+import (
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
+)
+
 // Prices are the terms of a pool whose work is mostly long contexts. Such a pool has no lanes. Routers weigh instances one by one,
 // and a request goes where it adds the least energy: reading or loading its context, keeping the instance awake, and
 // pushing other contexts out of the cache. See journal/one-price-for-a-context.md.
@@ -19,4 +24,26 @@ type Room struct {
 	Crowding float32
 	// SlackS is the longest prefill that its running answers could wait for.
 	SlackS float32
+}
+
+// AwakeShare of the energy of keeping an instance awake is charged to the request that does so. The rest is won back,
+// since other requests then run beside it at no such cost.
+var AwakeShare = trial.Knob("MOVE", 0.5)
+
+// ReadJ is the energy, beyond idle, of reading so many prompt tokens.
+func ReadJ(profile *model.Profile, tokens float64) float64 {
+	return (profile.PrefillW - profile.IdleW) * profile.PrefillS(tokens)
+}
+
+// AwakeJ is the energy, beyond idle, of an instance that makes so many tokens for one request alone.
+func AwakeJ(profile *model.Profile, tokens float64) float64 {
+	return (profile.DecodeW(1) - profile.IdleW) * profile.DecodeS(1) * tokens
+}
+
+// MoveJ is the energy of giving an instance so many tokens of a context that another has cached.
+func MoveJ(profile *model.Profile, tokens float64) float64 { return ReadJ(profile, tokens) }
+
+// Tied reports whether a turn goes to the instance that has cached its context even in the deepest cut, and even if that wakes it.
+func Tied(profile *model.Profile, cachedTokens, answerTokens float64) bool {
+	return MoveJ(profile, cachedTokens) > AwakeShare*AwakeJ(profile, answerTokens)
 }

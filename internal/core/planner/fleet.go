@@ -81,6 +81,7 @@ type instance struct {
 	up, hung, mayShare                  bool
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
+	tied                                uint32
 	crowding, slackS                    float32
 	foreignPeak                         foreignPeak
 	forecast.Instance

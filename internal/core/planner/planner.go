@@ -160,6 +160,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		p.renewOutlook()
 		p.peers.forecastShare = p.peerRoomShare()
 	}
+	p.trace(nowS, choice.Allocation)
 	status := p.status(nowS, &choice)
 	status.UncountedKW = uncountedKW
 	p.power.FollowUncut(status.UncutKW)

@@ -7,6 +7,7 @@ package report
 import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -66,6 +67,8 @@ type Instance struct {
 	// Crowding and SlackS are plan.Room's.
 	Crowding float32 `cbor:"43,keyasint,omitempty"`
 	SlackS   float32 `cbor:"44,keyasint,omitempty"`
+	// Tied counts the running requests that are plan.Tied to it.
+	Tied uint32 `cbor:"45,keyasint,omitempty"`
 	// ExtraRunning counts the entries of Running that are not their request's first.
 	ExtraRunning uint32 `cbor:"22,keyasint,omitempty"`
 	// StartedSequences and FinishedSequences go with the entries of Started and Finished.
@@ -168,6 +171,11 @@ type Started struct {
 	Flexible, Moved bool
 	// NeverDowngrade is set if its key keeps it in the first.
 	NeverDowngrade bool
+}
+
+// Tied reports whether the request came back to this instance for a context that costs too much to move.
+func (s *Started) Tied(profile *model.Profile) bool {
+	return s.Home && plan.Tied(profile, float64(s.CachedTokens), float64(s.Answer.Tokens))
 }
 
 // Unread is a request that ended before all of its prompt had been read.
