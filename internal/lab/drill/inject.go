@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -41,6 +42,9 @@ func newInjector(d *drill) *injector {
 
 // checkInjectable refuses the faults that a drill on one machine has no way to cause.
 func checkInjectable(s *scenario.Scenario) error {
+	if s.Engines.Tier() != nil {
+		return errors.New("engines.cache_tier: needs --virtual")
+	}
 	for _, event := range s.Events {
 		if event.Outside {
 			return fmt.Errorf("the %s at %g s comes from outside, which needs --hosts or --virtual", event.Kind(), event.AtS)

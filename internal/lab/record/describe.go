@@ -21,6 +21,7 @@ func Describe(s *scenario.Scenario) (Run, error) {
 		Scenario: s.Name, Seed: s.Seed, ClockScale: s.ClockScale, DurationS: s.DurationS,
 		Machines: s.Fleet.Machines, Controllers: s.Fleet.Controllers, Physics: s.Engines.Physics(), Targets: LarkspurTargets(),
 		Group: s.Fleet.Group, Prefill: s.Fleet.Prefill, Reference: isReference(s), FlexAheadShare: s.FlexAheadShare, LimitKW: s.LimitKW,
+		Tier: s.Engines.Tier(),
 	}
 	if run.Sites = s.Locations; run.InFleet() {
 		run.Site = s.Locations[s.Location].Name

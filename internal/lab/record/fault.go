@@ -50,7 +50,7 @@ func DescribeFault(s *scenario.Scenario, i int, struck []scenario.Node, leader i
 	if event.Outage {
 		fault.Target, fault.Outage, fault.Silent = "site/"+s.Locations[s.Location].Name, true, true
 	}
-	if kind == scenario.Skew || kind == scenario.SlowDisk {
+	if kind == scenario.Skew || kind == scenario.SlowDisk || kind.OnTier() {
 		return fault
 	}
 	var peers []scenario.Node

@@ -41,7 +41,7 @@ func (e *Engine) appendLine(t text) text {
 	if e.Worker {
 		t = append(t, `,"worker":true`...)
 	}
-	t = t.unlessZero(`,"cached_tokens":`, e.CachedTokens)
+	t = t.unlessZero(`,"cached_tokens":`, e.CachedTokens).unlessZero(`,"loaded_tokens":`, e.LoadedTokens)
 	if e.Evicted {
 		t = append(t, `,"evicted":true`...)
 	}

@@ -40,6 +40,8 @@ type Run struct {
 	Instances [larkspur.PoolCount]int `json:"instances"`
 	Physics   physics.Engines         `json:"profiles"`
 	Targets   Targets                 `json:"targets"`
+	// Tier is set if the engines have a cache tier.
+	Tier *physics.Tier `json:"cache_tier,omitempty"`
 	// Group, if set, is how many consecutive large instances are the ranks of one group.
 	Group int `json:"group,omitempty"`
 	// Prefill is how many of the large instances, the last ones, are prefill workers.
@@ -117,8 +119,9 @@ type Engine struct {
 	Instance
 	// Worker is set on each line of a run that only reads the prompt, and keeps its context for a decoder.
 	Worker bool `json:"worker,omitempty"`
-	// CachedTokens is set at End only. It is how much of the prompt the prefix cache held.
+	// CachedTokens is set at End only. It is how much of the prompt the engine did not have to read. LoadedTokens of that came from a cache tier.
 	CachedTokens int `json:"cached_tokens,omitempty"`
+	LoadedTokens int `json:"loaded_tokens,omitempty"`
 	// Evicted is set at Abort only, if the engine had taken this run's KV memory from it, and made no token for it since.
 	Evicted bool `json:"evicted,omitempty"`
 	// The rest is set at Start only. PromptTokens includes PrefixTokens, the

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ebbgate/ebbgate/internal/lab/sim/facility"
+	"github.com/ebbgate/ebbgate/internal/lab/sim/tier"
 )
 
 // Kind is what an event does. Its value is the event's key in the file.
@@ -30,6 +31,8 @@ const (
 	Skew          Kind = "skew"
 	Slow          Kind = "slow"
 	SlowDisk      Kind = "slow_disk"
+	SlowTier      Kind = "slow_tier"
+	LoseTier      Kind = "lose_tier"
 	Meter         Kind = "meter"
 	OtherLoad     Kind = "other_load_kw"
 	ChangeTraffic Kind = "traffic"
@@ -44,6 +47,9 @@ func (k Kind) IsFault() bool {
 
 // OnLinks reports whether the kind acts on the links between nodes.
 func (k Kind) OnLinks() bool { return k == Isolate || k == Delay || k == Loss || k == Cap }
+
+// OnTier reports whether the kind acts on machines' parts of the cache tier, and leaves their gates and engines alone.
+func (k Kind) OnTier() bool { return k == SlowTier || k == LoseTier }
 
 // Event is one command, fault or change of traffic.
 type Event struct {
@@ -90,6 +96,10 @@ type Event struct {
 	Factor float64 `yaml:"factor,omitempty"`
 	// SlowDisk makes each durable write of the target controllers take DelayMs.
 	SlowDisk Targets `yaml:"slow_disk,omitempty"`
+	// SlowTier multiplies by Factor the time of each load from or to the target machines.
+	SlowTier Targets `yaml:"slow_tier,omitempty"`
+	// LoseTier empties the target machines' parts of the cache tier. They keep and load nothing until it is undone.
+	LoseTier Targets `yaml:"lose_tier,omitempty"`
 	// Meter is a facility.MeterFault, of the size that Factor or ByKW gives.
 	Meter string  `yaml:"meter,omitempty"`
 	ByKW  float64 `yaml:"by_kw,omitempty"`
@@ -152,7 +162,7 @@ func (e *Event) actions() []action {
 	all := []action{
 		{Kill, e.Kill}, {Stop, e.Stop}, {Pause, e.Pause}, {Wipe, e.Wipe}, {Restore, e.Restore},
 		{Isolate, e.Isolate}, {Delay, e.Delay}, {Loss, e.Loss}, {Cap, e.Cap}, {Skew, e.Skew}, {Slow, e.Slow},
-		{SlowDisk, e.SlowDisk},
+		{SlowDisk, e.SlowDisk}, {SlowTier, e.SlowTier}, {LoseTier, e.LoseTier},
 	}
 	all = slices.DeleteFunc(all, func(a action) bool { return len(a.targets) == 0 })
 	add := func(kind Kind, present bool) {
@@ -192,6 +202,15 @@ func (e *Event) Disturb(d facility.Disturbance) facility.Disturbance {
 	return d
 }
 
+// OnTier adds the event to the condition of the part of the cache tier on a machine that it strikes. Slowdowns multiply.
+func (e *Event) OnTier(c tier.Condition) tier.Condition {
+	if len(e.SlowTier) > 0 {
+		c.Slowdown = cmp.Or(c.Slowdown, 1) * e.Factor
+	}
+	c.Gone = c.Gone || len(e.LoseTier) > 0
+	return c
+}
+
 // files points at the path of each file that the event names.
 func (e *Event) files() []*string {
 	if e.Traffic == nil || e.Traffic.Lengths == "" {
@@ -214,7 +233,7 @@ func (e *Event) validateApartFromTargets(s *Scenario) error {
 	switch {
 	case len(actions) == 0:
 		return errors.New("does nothing: give one of curtail, release, kill, stop, pause, wipe, restore, " +
-			"isolate, delay, loss, cap, skew, slow, slow_disk, meter, other_load_kw, traffic, surge, burst")
+			"isolate, delay, loss, cap, skew, slow, slow_disk, slow_tier, lose_tier, meter, other_load_kw, traffic, surge, burst")
 	case len(actions) > 1:
 		return fmt.Errorf("has both %s and %s: write one event for each", actions[0].kind, actions[1].kind)
 	}
@@ -241,7 +260,7 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 		{"percent", e.Percent != 0, kind == Loss},
 		{"packets_s", e.PacketsS != 0, kind == Cap},
 		{"by_s", e.ByS != 0, kind == Skew},
-		{"factor", e.Factor != 0, kind == Slow || kind == Meter},
+		{"factor", e.Factor != 0, kind == Slow || kind == SlowTier || kind == Meter},
 		{"by_kw", e.ByKW != 0, kind == Meter},
 		{"outside", e.Outside, slices.Contains([]Kind{Kill, Pause, Isolate, Delay, Loss, SlowDisk}, kind)},
 		{"back_after_s", e.BackAfterS != 0, kind.IsFault() || kind == Surge},
@@ -256,6 +275,9 @@ func (e *Event) validateStrayKeys(kind Kind) error {
 func (e *Event) validateValues(s *Scenario, kind Kind) error {
 	if s.Traffic == nil && (kind == ChangeTraffic || kind == Surge) {
 		return fmt.Errorf("%s: cannot change a trace", kind)
+	}
+	if kind.OnTier() && s.Engines.Tier() == nil {
+		return fmt.Errorf("%s: needs engines.cache_tier", kind)
 	}
 	if e.Outside && slices.ContainsFunc(e.Targets(), func(name string) bool { return strings.Contains(strings.ToLower(name), "instance") }) {
 		return errors.New("outside: strikes whole hosts, so name machines and not instances")
@@ -275,7 +297,7 @@ func (e *Event) validateValues(s *Scenario, kind Kind) error {
 		return within("packets_s", e.PacketsS, 1, 1e9)
 	case Skew:
 		return within("by_s, ahead or behind", max(e.ByS, -e.ByS), 0.001, 366*24*3600)
-	case Slow:
+	case Slow, SlowTier:
 		return within("factor", e.Factor, 0.1, 1000)
 	case Meter, OtherLoad:
 		return e.Disturb(facility.Disturbance{}).Validate()

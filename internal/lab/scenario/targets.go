@@ -85,12 +85,13 @@ func (s *Scenario) Peers(i, leader int) []Node {
 	struck := s.Nodes(i, leader)
 	peers := from.resolve(s.Fleet, leader, rand.New(rand.NewPCG(s.Seed, uint64(i)<<1|1)))
 	return slices.DeleteFunc(peers, func(peer Node) bool {
-		_, found := slices.BinarySearchFunc(struck, peer, compareNodes)
+		_, found := slices.BinarySearchFunc(struck, peer, CompareNodes)
 		return found
 	})
 }
 
-func compareNodes(a, b Node) int {
+// CompareNodes is the order of the nodes that Nodes and Peers return.
+func CompareNodes(a, b Node) int {
 	return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Index, b.Index))
 }
 
@@ -165,6 +166,8 @@ func (k Kind) strikes(role Role) bool {
 		return role == Router
 	case Slow:
 		return isInstance || role == Machine || role == rack
+	case SlowTier, LoseTier:
+		return role == Machine || role == rack
 	case Kill, Pause:
 		return true
 	default:
@@ -182,7 +185,7 @@ func (t Targets) resolve(f Fleet, leader int, random *rand.Rand) []Node {
 			}
 		}
 	}
-	slices.SortFunc(nodes, compareNodes)
+	slices.SortFunc(nodes, CompareNodes)
 	return slices.Compact(nodes)
 }
 

@@ -19,6 +19,11 @@ type fault struct {
 	engines []*instance
 }
 
+func (f *fault) strikes(n scenario.Node) bool {
+	_, found := slices.BinarySearchFunc(f.nodes, n, scenario.CompareNodes)
+	return found
+}
+
 func (w *world) scheduleEvents() {
 	for i := range w.scenario.Events {
 		event := &w.scenario.Events[i]
@@ -43,7 +48,9 @@ func (w *world) inject(i int) {
 	event := &w.scenario.Events[i]
 	f := &fault{Event: event, kind: event.Kind(), nodes: w.scenario.Nodes(i, leader)}
 	for _, n := range f.nodes {
-		f.engines = append(f.engines, w.enginesOf(n)...)
+		if !f.kind.OnTier() {
+			f.engines = append(f.engines, w.enginesOf(n)...)
+		}
 	}
 	cuts := f.kind == scenario.Isolate || f.kind == scenario.Kill && f.Outside
 	if cuts || f.kind == scenario.Delay || f.kind == scenario.Loss {
@@ -125,6 +132,11 @@ func (w *world) change(f *fault, step int) {
 		in.faults += step
 		w.settleEngine(in)
 	}
+	for _, n := range f.nodes {
+		if n.Role == scenario.Machine {
+			w.settleTier(w.machines[n.Index])
+		}
+	}
 	for _, r := range w.routers {
 		r.wake()
 	}
@@ -146,7 +158,7 @@ func (w *world) changeNode(f *fault, n scenario.Node, step int) {
 	switch {
 	case f.kind == scenario.Isolate && (f.From == nil || slices.Contains(f.From, "all")):
 		process.cutOff += step
-	case f.kind.OnLinks() || f.kind == scenario.Slow:
+	case f.kind.OnLinks() || f.kind.OnTier() || f.kind == scenario.Slow:
 	case f.kind == scenario.Skew:
 		// Only a controller reads the wall clock.
 		if n.Role == scenario.Controller {

@@ -20,6 +20,7 @@ import (
 // machine is a gate with its engines.
 type machine struct {
 	fed
+	index     int
 	name      string
 	seat      plan.Seat
 	sensedS   float64
@@ -93,7 +94,7 @@ func (w *world) buildMachines() {
 		gates[index].Name = fmt.Sprint("machine-", index)
 		gates[index].Classes = w.classes.Names()
 		gates[index].Labels = w.scenario.Labels(index)
-		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, name: gates[index].Name})
+		w.machines = append(w.machines, &machine{fed: fed{node: w.addNode()}, index: index, name: gates[index].Name})
 	}
 	for _, pool := range larkspur.Pools {
 		for index := 0; index < f.Instances(pool); index += f.RanksAt(pool, index) {
@@ -157,6 +158,7 @@ func (in *instance) start(slot uint64) {
 	}
 	in.ranks = engine.NewGroup(0, configs...)
 	in.engine = in.ranks[0]
+	in.connectToTier()
 	in.sensor = facility.NewSensor(0, s.Seed, slot, float64(ranks)*truth.IdleW)
 	in.wakeS = math.Inf(1)
 	in.wake = func() {

@@ -309,7 +309,7 @@ func (res *reservation) leave(step record.EngineStep) tally {
 	in.runs, in.endedTokens = slices.Delete(in.runs, len(in.runs)-1, len(in.runs)), in.endedTokens+res.work.Tokens()
 	line := record.Engine{AtS: in.world.nowS, Step: step, RequestID: res.request.ID, Instance: res.ranOn(), Worker: in.isWorker()}
 	if step == record.End {
-		line.CachedTokens = res.work.CachedTokens
+		line.CachedTokens, line.LoadedTokens = res.work.CachedTokens, res.work.LoadedTokens
 	} else {
 		line.Evicted = res.work.Evicted()
 	}

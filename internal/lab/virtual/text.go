@@ -38,7 +38,8 @@ func (r *request) blocks() (names []uint64, blockTokens int) {
 	}
 	system, session := pieces(&r.arrival)
 	losses, _ := slices.BinarySearch(r.world.options.CachesLostAtS, r.world.nowS)
-	system, session = system+uint64(losses)<<32, session+uint64(losses)<<32
+	salt := xxhash.Sum64String(r.arrival.Key) + uint64(losses)<<32 // no key finds another's blocks, even in a session of the same name
+	system, session = system+salt, session+salt
 	systemBlocks := r.arrival.SystemTokens / cacheBlockTokens
 	count := systemBlocks
 	if r.arrival.Session != "" {

@@ -99,6 +99,9 @@ type world struct {
 	// live holds the requests that have not ended, in no order.
 	live []*request
 
+	// tier is nil if the engines have none.
+	tier *cacheTier
+
 	facility *facility.Facility
 	meter    *facility.Meter
 	feeds    []powerFeed
@@ -136,6 +139,7 @@ func newWorld(
 		site.CoolingShare, site.CoolingLagS = own.Facility.CoolingShare, own.Facility.CoolingLagS
 	}
 	w.facility, w.meter = facility.New(0, site), facility.NewMeter(s.Seed, site.MeterDelayS)
+	w.tier = w.newCacheTier()
 	w.buildMachines()
 	w.buildFeeds(site.MeterDelayS)
 	for index := range s.Fleet.Routers {

@@ -32,7 +32,7 @@ type block struct {
 
 // lookUp pins the leading blocks that are cached, and returns their tokens.
 func (c *prefixCache) lookUp(r *Request, tokens int) int {
-	for _, name := range r.wholeBlocks(tokens) {
+	for _, name := range r.wholeBlocks(tokens)[len(r.pinned):] {
 		id, cached := c.named[name]
 		if !cached {
 			break
@@ -40,6 +40,16 @@ func (c *prefixCache) lookUp(r *Request, tokens int) int {
 		c.pin(r, id)
 	}
 	return len(r.pinned) * r.BlockTokens
+}
+
+// holds reports whether the request's first tokens are cached. A block outlives those that follow it, so the last one tells.
+func (c *prefixCache) holds(r *Request, tokens int) bool {
+	names := r.wholeBlocks(tokens)
+	if len(names) == 0 {
+		return true
+	}
+	_, cached := c.named[names[len(names)-1]]
+	return cached
 }
 
 // store adds and pins the blocks of the request's first tokens.

@@ -33,13 +33,14 @@ type Request struct {
 
 	// FirstTokenS is when token 0 came.
 	FirstTokenS float64
-	// CachedTokens is how much of the prompt the prefix cache held.
-	CachedTokens int
+	// CachedTokens is how much of the prompt the engine did not have to read. LoadedTokens of that came from its tier.
+	CachedTokens, LoadedTokens int
 	// Evictions counts the times the request lost its KV memory.
 	Evictions int
 
 	engine         *Engine
 	state          state
+	load           loadStage
 	previous, next *Request
 	heapIndex      int
 	prefillLeft    int
@@ -50,6 +51,8 @@ type Request struct {
 	evictedTokens int
 	stints        []stint
 	pinned        []blockID
+	// foundTokens were in KV memory when the tier was last asked, and the tier has been given writtenTokens.
+	foundTokens, writtenTokens int
 }
 
 // contextTokens is the KV memory that the request needs when a stint starts.
