@@ -153,6 +153,9 @@ func phase(atS float64) int {
 }
 
 func (w *witness) Request(r record.Request) {
+	if target := record.LarkspurTargets()[r.Class]; *verbose && r.MayWaitS == 0 && r.PaceS > target.FirstTokenS(r.PromptTokens) {
+		fmt.Printf("\nLATE id %d sent %.2f prompt %d first %.2f pace %.2f", r.ID, r.SentS, r.PromptTokens, r.FirstS, r.PaceS)
+	}
 	if at := phase(r.SentS); at >= 0 && r.Turn && r.PromptTokens >= longTurnTokens && r.Outcome == record.Completed {
 		w.turnS[at].add(r.EndS - r.SentS)
 	}

@@ -48,8 +48,15 @@ type Proposal struct {
 	// Solo is set for a request that is meant to run alone, and Home for one that is wanted here only if its context is still cached.
 	Solo, Home bool
 	// Chain names the prompt's prefixes. Keep is set if it is a long context that is likely to return.
-	Chain prefix.Chain `cbor:",omitempty"`
-	Keep  bool         `cbor:",omitempty"`
+	Chain   prefix.Chain `cbor:",omitempty"`
+	Keep    bool         `cbor:",omitempty"`
+	Earlier Earlier      `cbor:",omitzero"`
+	// Confined asks the gate to add its machine to the cache salt, so that the engine loads nothing from another.
+	Confined bool `cbor:",omitempty"`
+	// Displaced is set if its home has refused it, or no longer has its context. Any router would then send it elsewhere.
+	Displaced bool `cbor:",omitempty"`
+	// Tied is report.Started's.
+	Tied bool `cbor:",omitempty"`
 	// Grouped is set if routers send the prompts with this opening to a few instances, so that others are unlikely to have it cached.
 	Grouped bool `cbor:",omitempty"`
 	// NeverDowngrade is set if its key keeps it in its class's first pool.
@@ -220,7 +227,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		return nil, fleet.RefusedBatch
 	}
 	candidate := a.newTicket(nowS, &proposal, class)
-	if proposal.Home && candidate.reuse.lost() {
+	if proposal.Home && candidate.reuse.lost() && (candidate.fetchS == 0 || a.stillReads(&proposal)) {
 		if a.stillReads(&proposal) {
 			return nil, fleet.RefusedPrefill
 		}

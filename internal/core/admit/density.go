@@ -17,6 +17,8 @@ func (a *Account) sizeOf(proposal *Proposal, r *reuse) promptSize {
 	added, counted := proposal.estimatedTokens(), int(narrow(proposal.CountedTokens))
 	if counted > 0 {
 		added = 0
+	} else if e := &proposal.Earlier; e.Density > 0 && r != nil && (!r.match.Counted || r.match.EstimatedTokens < e.Tokens) {
+		added, counted = max(added-e.Tokens, 1), int(e.Density*float32(e.Tokens))
 	} else if r != nil && r.match.Counted {
 		added, counted = max(added-r.match.EstimatedTokens, 1), r.match.Tokens
 	}
@@ -27,6 +29,10 @@ func (a *Account) sizeOf(proposal *Proposal, r *reuse) promptSize {
 	}
 	if r.repeats() { // the rest is likely to be as dense as that was, even if its kind's text seldom is
 		likely = added * r.match.Tokens / r.match.EstimatedTokens
+		least, most = min(least, likely), max(most, likely)
+	}
+	if density := proposal.Earlier.Density; density > 0 && proposal.CountedTokens == 0 && 2*proposal.Earlier.Tokens > proposal.estimatedTokens() {
+		likely = int(density * float32(added))
 		least, most = min(least, likely), max(most, likely)
 	}
 	whole := func(tokens int) int {

@@ -22,7 +22,7 @@ func (t *Ticket) ReliesOnHit() bool {
 // Missed reports whether a prompt seems to have missed the cache, and must leave if all are to be on time.
 // One that can stay is owed whole from now on. The caller asks about its prompts in the order in which they came.
 func (a *Account) Missed(nowS float64, t *Ticket) bool {
-	if !t.ReliesOnHit() || a.profile.Ranks > 1 || a.worker || a.foreign.requests > 0 {
+	if !t.ReliesOnHit() || t.tiered() && !watchesLoads || a.profile.Ranks > 1 || a.worker || a.foreign.requests > 0 {
 		return false
 	}
 	// A miss makes later measurements too high, and hits make earlier ones too low.
@@ -65,7 +65,8 @@ func (p pace) showsMiss(nowS float64, t *Ticket) bool {
 	a, u := p.account, &p.account.unforeseen
 	allS := p.readingS(nowS, t.outset.atS, t.outset.decodedS)
 	latestS := min(allS, p.readingS(nowS, u.readS, u.decodedAtReadS))
-	return allS > t.outset.aheadS-float64(t.missS)+a.laterS(t) || latestS > min(a.owed.s, a.owedThrough(t)+a.fullStepS())
+	allS, latestS = allS-float64(t.fetchS), latestS-float64(t.fetchS) // the engine may have been waiting for a load
+	return allS > t.outset.aheadS-float64(t.missS)+a.laterS(t) || latestS > a.owed.s || !t.loads() && latestS > a.owedThrough(t)+a.fullStepS()
 }
 
 // owedThrough is the work of the waiting prompts, up to and including one of them.
@@ -83,7 +84,10 @@ func (a *Account) owedThrough(last *Ticket) float64 {
 // readingS is the least prompt work that the engine has done since fromS, when its streams had shown decodedS of steps.
 // Those do not count, so a prompt that is slow to reach the engine's queue is not taken for a miss.
 func (p pace) readingS(nowS, fromS, decodedS float64) float64 {
-	return (nowS-fromS-p.stepS-missNoiseS)/p.slowdown - (p.account.unforeseen.decodedS - decodedS)
+	a := p.account
+	passedS := (nowS - fromS - p.stepS - missNoiseS) / p.slowdown
+	// Each step of a long prompt has its fixed time too, even if no stream is there to show it.
+	return min(passedS-(a.unforeseen.decodedS-decodedS), passedS*a.fullStepS()/(a.fullStepS()+a.observer.stepS))
 }
 
 // survives reports whether every request would be on time if one prompt needed so much more work.

@@ -99,16 +99,23 @@ func (o *observer) owe(t *Ticket, sign float64) {
 
 func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
-	o.addRunning(int(t.sequences))
+	if !t.sitsOut() {
+		o.addRunning(int(t.sequences))
+		o.prefillS += o.slowdown * float64(t.likelyS)
+	}
 	o.owe(t, 1)
 	o.promptsS += t.owed.s + float64(t.missS)
-	o.prefillS += o.slowdown * float64(t.likelyS)
 	o.backlogS += o.slowdown * t.stallS()
 	t.seen = o.clocks
 }
 
 func (o *observer) prefilled(nowS float64, t *Ticket) {
 	o.advance(nowS)
+	if t.sitsOut() {
+		o.addRunning(int(t.sequences))
+		o.prefillS += o.slowdown * float64(t.likelyS)
+	}
+	o.joules += t.loadJ(o.profile)
 	o.decoding += int(t.sequences)
 	o.owe(t, -1)
 	o.uncreditedS += float64(t.coveredS)
@@ -184,7 +191,9 @@ func (o *observer) left(nowS float64, t *Ticket) {
 	o.advance(nowS)
 	switch t.stage {
 	case prefilling:
-		o.addRunning(-int(t.sequences))
+		if !t.sitsOut() {
+			o.addRunning(-int(t.sequences))
+		}
 		o.owe(t, -1)
 		o.busyS, o.modelS = 0, 0 // how much of its prompt was done is unknown
 	case decoding:

@@ -40,8 +40,10 @@ func (p pace) longestStepS(work prefill, longestPrompt int) float64 {
 func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) bool {
 	a := p.account
 	missS, longestPrompt := candidate.riskS, candidate.densestTokens
+	loadsS := candidate.loadRiskS()
 	for t := range a.unread {
-		missS = max(missS, t.riskS)
+		loadsS += t.loadRiskS()
+		missS = max(missS, t.riskS, loadsS)
 		longestPrompt = max(longestPrompt, t.densestTokens)
 	}
 	if candidate.started.Home { // turned away, it would be read again whole, so it is not for work that is probably done
@@ -75,6 +77,9 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 			// The stall has its prompt at its longest, and its deadline at its shortest. It cannot be both.
 			dueS += p.earnedS(t)
 			steps, later = min(p.steps(later), allSteps), later.plus(t.owed)
+		}
+		if t.stage != decoding && t.loads() {
+			steps = 0
 		}
 		if t.stage == reserved && (candidate.recovery || t.handed || nowS > t.proposedS+promptCommitS) {
 			steps = 0 // its commit may come after the candidate's
@@ -126,6 +131,9 @@ func (p pace) meetsOwnDeadline(nowS float64, t *Ticket) bool {
 	most := p.owed.plus(t.owed)
 	if t.handed { // its length is the worker's concern
 		extra = prefill{}
+	}
+	if !t.handed {
+		nowS += float64(t.fetchS)
 	}
 	if t.recovery && t.firstDueS < t.proposedS+hurriedS {
 		p.deliveryS = hurriedDeliveryS

@@ -33,6 +33,8 @@ type prefixes struct {
 	warmTokens, cachedTokens float64
 	// hitsSeen is set once a first token has come too soon for a miss. Many engines give no counts.
 	hitsSeen bool
+	// fetched is for the next report.
+	fetched []report.Fetched
 }
 
 // reuse is a ticket's part in that cache. It is nil if the engine has none.
@@ -43,7 +45,9 @@ type reuse struct {
 	// commonTokens of the prompt would not have to be read again if the request moved. It never changes.
 	commonTokens int
 	// wary is set if the request has other instances to try, and so need not rely on the hits of the prompts ahead of it.
-	wary bool
+	wary   bool
+	load   load
+	tiered bool
 }
 
 func (r *reuse) common() int {
@@ -81,6 +85,7 @@ func (a *Account) lookUp(nowS float64, proposal *Proposal, rank int16) *reuse {
 		prompt: prefix.Prompt{Chain: proposal.Chain, EstimatedTokens: proposal.estimatedTokens(), Kept: proposal.Keep},
 		match:  a.prefixes.caches[rank].Match(nowS, proposal.Chain, busyTokens, doubtedTokens),
 		wary:   !proposal.LastResort,
+		tiered: proposal.Earlier.Fetch.Share > 0,
 	}
 	if proposal.Home {
 		r.match.Returned()
@@ -169,6 +174,7 @@ func (a *Account) noteFirstToken(nowS float64, t *Ticket) {
 	if t.reuse == nil {
 		return
 	}
+	t.reuse.load.waitS = max(nowS-t.StartS()-float64(t.likelyS)-2*a.observer.slowedStepS(), 0)
 	a.prefixes.noteWait(nowS-t.StartS(), a.profile.PrefillS(float64(t.reuse.match.WarmTokens)))
 }
 
@@ -187,7 +193,8 @@ func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
 	p, match := &a.prefixes, &t.reuse.match
 	cachedTokens = int(narrow(cachedTokens))
 	a.observer.needed.learn(t, cachedTokens)
-	if match.Tokens == 0 {
+	a.learnLoad(t, cachedTokens)
+	if match.Tokens == 0 || t.reuse.load.likelyTokens > 0 { // what a tier gives says nothing of KV memory
 		return
 	}
 	p.caches[t.rank].Learn(nowS, match, cachedTokens)
@@ -215,9 +222,10 @@ func (a *Account) reportContexts(nowS float64, state *report.Instance) {
 		kept, hot := a.prefixes.caches[rank].Kept(nowS, prefix.KeepS(&a.profile)/float64(a.profile.NamedRanks()))
 		keptTokens, hotTokens = keptTokens+kept, hotTokens+hot
 	}
-	state.Tied = 0
+	state.LoadingS = float32(a.loadingS(nowS))
+	state.Tied, state.Fetched, a.prefixes.fetched = 0, a.prefixes.fetched, nil
 	for _, t := range a.tickets {
-		if t.started.Tied(&a.profile) {
+		if t.started.Tied {
 			state.Tied++
 		}
 		if t.reuse != nil && t.reuse.prompt.Kept {

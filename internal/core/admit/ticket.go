@@ -146,6 +146,9 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 	t.promptTokens, t.densestTokens, t.dueTokens = narrow(size.most), narrow(size.densest), narrow(least)
 	whole := int(t.densestTokens + t.resumedAt)
 	cached, likelyCached, sure := a.supplied(t.reuse, &expect.Profile, min(likely, whole))
+	if a.planLoad(&t, proposal, size, &cached, &likelyCached) {
+		sure = trustsTier
+	}
 	t.owed = prefillOf(&a.profile, cached, whole)
 	t.missS = float32(a.profile.PrefillSpanS(0, float64(cached)))
 	if !sure {
@@ -163,9 +166,12 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		Flow: t.flow, PromptTokens: uint32(likely), CachedTokens: uint32(likelyCached),
 		Overflow: proposal.Overflow, Solo: proposal.Solo, Home: proposal.Home,
 		Answer: expect.Profile.Means, Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: proposal.Keep,
-		NeverDowngrade: proposal.NeverDowngrade,
+		NeverDowngrade: proposal.NeverDowngrade, Tied: proposal.Tied,
+		Waited: proposal.Home && target.FirstTokenS(estimated)-proposal.FirstLeftS > tellingS,
 	}
-	t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))
+	if !proposal.Displaced {
+		t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))
+	}
 	return t
 }
 

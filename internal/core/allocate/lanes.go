@@ -45,6 +45,8 @@ type Lanes struct {
 	BriefTokens float64
 	// Fill scales the requests that try to be alone. It rises while more instances stand vacant than were meant to.
 	Fill float64
+	// FillWorth is plan.Prices'. It rises like Fill.
+	FillWorth float64 `cbor:",omitempty"`
 	// Lean is the share by which more instances are kept awake than spreading keeps busy. It rises while the pool draws less than that would.
 	Lean float64
 	// CalmS is how long the pool has had lanes and no cut. Until its answers are all from that time, they teach nothing.

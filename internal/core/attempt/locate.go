@@ -2,9 +2,11 @@ package attempt
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/reach"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 // Every router hashes a conversation to the same gate, whose prefix.Directory says where its earlier turns were sent.
@@ -18,9 +20,12 @@ type locating struct {
 	// directory is the zero Gate for a request that leaves no entry.
 	directory reach.Gate
 	lastSent  prefix.Found
-	entry     *prefix.Entry
+	// entry is yet to be sent, and filed is the last that was made.
+	entry, filed *prefix.Entry
 	// chosen is set once it is decided whether to use the directory.
 	chosen bool
+	// confined is admit.Proposal's.
+	confined bool
 }
 
 // locate reports whether the request must ask its directory before it is placed. It asks at most once.
@@ -30,6 +35,7 @@ func (r *Request) locate() bool {
 	}
 	r.chosen = true
 	rt := r.router
+	r.confine()
 	asks, tells := rt.Placer.Follows(r.Class, r.PromptTokens, r.Returning)
 	if !tells {
 		return false
@@ -63,6 +69,7 @@ func (r *Request) enterPlace() {
 	reader := prefix.Place{Gate: r.reader.Member.Name, Index: r.reader.Index}
 	if r.directory != (reach.Gate{}) {
 		r.entry = prefix.EntryOf(r.Conversation, r.Chain, reader)
+		r.entry.Read, r.filed = r.lastSent.Read, r.entry
 	}
 	r.forgetReader()
 	if r.worker != nil { // its cache outlives the decoder, so a moved answer has only its own tokens to be read
@@ -78,4 +85,34 @@ func (r *Request) TakeEntry() (reach.Gate, *prefix.Entry) {
 	entry := r.entry
 	r.entry = nil
 	return r.directory, entry
+}
+
+// A prompt under leastCountedTokens is not worth a second entry.
+const leastCountedTokens = 2048
+
+var tellsCounts = trial.On("COUNTS", true)
+
+// Counted takes the engine's count of the prompt. The directory is told, so that any gate can size the next turn exactly.
+func (r *Request) Counted(promptTokens int) {
+	if tellsCounts && r.filed != nil && r.PromptTokens >= leastCountedTokens {
+		counted := *r.filed
+		counted.Read = prefix.Read{Tokens: prefix.Tokens(len(r.Chain)), Density: float32(promptTokens) / float32(r.PromptTokens)}
+		r.entry = &counted
+	}
+}
+
+// linkWaitS is the longest that a load from another machine is taken to queue behind others.
+var linkWaitS = trial.Knob("LINK_WAIT", 4)
+
+// confine keeps a prompt off the links of a shared tier, if its first token could not wait for them. An engine loads whatever
+// the tier has, however long that takes. So the gate adds its machine to the cache salt, and the prompt is new text to all others.
+func (r *Request) confine() {
+	const salt = 0x9e3779b97f4a7c15
+	held := &r.router.held
+	if r.confined = held.Plan != nil && held.Plan.SharedTier && r.Class.FirstTokenS(r.PromptTokens) < linkWaitS; r.confined {
+		r.Chain = slices.Clone(r.Chain)
+		for at := range r.Chain {
+			r.Chain[at] ^= salt
+		}
+	}
 }

@@ -72,6 +72,7 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
 		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
+	request.Confined, proposal.Confined = r.confined, r.confined
 	request.Queues = r.pool != nil && r.canWait()
 	request.Guest, proposal.Guest = r.guest != nil, r.guest != nil
 	proposal.CountedTokens = r.progress.PromptTokens
@@ -264,7 +265,8 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 		proposal.FirstLeftS -= r.handoverS + r.networkS()
 	}
 	proposal.PlanVersion = rt.held.Version()
-	proposal.Keep = candidate.Keep
+	proposal.Keep, proposal.Tied, proposal.Displaced = candidate.Keep, candidate.Tied, candidate.Displaced
+	proposal.Earlier = admit.Earlier{Read: r.lastSent.Read, Near: candidate.Near, Fetch: candidate.Fetch}
 	proposal.Packed = r.packs() || proposal.Recovery && r.guest != nil // a guest has only one search, so it cannot be choosy
 	proposal.NeverDowngrade = r.NeverDowngrade
 	if !r.Accepted() && !proposal.Prefill { // a repeat that waits for room is owed the recovery gap too

@@ -176,6 +176,9 @@ func (p *Pool) Burstiness() float64 {
 
 // rehomed is the prefill that conversations add when only so many instances stay awake, and their other homes close.
 func (p *Pool) rehomed(moves Moves, awake float64) (load Load) {
+	if p.Priced { // a context moves only if that costs less than staying
+		return load
+	}
 	for _, f := range p.Flows {
 		load.PrefillTokens += p.Share(f, moves) * f.HomeTokens
 	}

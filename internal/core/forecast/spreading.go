@@ -30,20 +30,22 @@ func (p *Pool) SpreadOver(count float64) Spreading {
 	var returningTokens, promptTokens, extraSequences float64
 	for _, f := range p.Flows { // other routers send every turn back
 		share := p.Share(f, nil)
-		if !p.Priced || !missesAlike { // a priced pool misses only where a cache or a gate has no room, as any router would
-			load.PrefillTokens -= share * f.MissedTokens
-		}
+		load.PrefillTokens -= share * f.MissedTokens
 		returningTokens += share * (f.HomeTokens + f.MissedTokens)
 		promptTokens += share * f.PromptTokens
 		extraSequences += share * f.ExtraSequences
 	}
+	load.PrefillTokens += p.impatientTokens(load.PrefillTokens)
 	if count == 0 || load.Tokens < leastTokensPerS {
 		return Spreading{W: count * p.IdleGain * p.Profile.IdleW, StepS: p.Profile.DecodeS(1)}
 	}
 	// Two choices avoid only the answers that are old enough for routers to have heard of.
 	heardShare := 1 - numeric.Ratio(p.Coming(nil, staleS/p.Profile.DecodeS(1)).Tokens, p.SteadyLoad(nil).Tokens)
 	// A turn that is sent back has no choice, though it mostly finds the instance that its last turn has left.
-	const blindShare = 0.3
+	blindShare := 0.3
+	if p.Priced { // an agent's instance has other agents too
+		blindShare = pricedBlindShare
+	}
 	heardShare *= 1 - blindShare*numeric.Ratio(returningTokens, promptTokens)
 	together := 1 + numeric.Ratio(extraSequences, load.Requests) // a request's choices go to one instance
 	var s Spreading
@@ -72,4 +74,16 @@ func BusyAtRandom(running, instances float64) float64 {
 	return instances * busyShare(numeric.Ratio(running, instances), 0)
 }
 
-var missesAlike = trial.On("MISSES_ALIKE", true)
+var pricedBlindShare = trial.Knob("BLIND", 0.8)
+
+var mostCascade = trial.Knob("CASCADE", 0.5)
+
+// impatientTokens is what other routers read again each second, because they do not wait for a home that has no room.
+// A home mostly lacks room because it is reading, so each such prompt causes more of them.
+func (p *Pool) impatientTokens(readTokens float64) float64 {
+	if !p.Priced || mostCascade < 0 {
+		return 0
+	}
+	waitedTokens := (1 - float64(p.Far.Share)) * p.WaitedTokens
+	return waitedTokens / (1 - min(numeric.Ratio(waitedTokens, readTokens), mostCascade))
+}

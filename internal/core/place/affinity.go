@@ -65,6 +65,8 @@ type context struct {
 	home *instance
 	// keep is set if it is long, and likely to be sent again.
 	keep bool
+	// lost is set once its home has said that it no longer has the context, and no tier is known that would.
+	lost bool
 	// waits is set once the search has ended, so that its home can be asked again shortly.
 	waits bool
 	// grouped is set if it goes by its opening, which openingShare of recent requests had.
@@ -133,7 +135,7 @@ func (s *Search) formerHome(nowS float64) *instance {
 // while going elsewhere reads the whole context again, which takes the room of several other turns.
 func (s *Search) awaitsHome(refusal fleet.Refusal) bool {
 	full := refusal == fleet.RefusedPrefill || refusal == fleet.RefusedMemory || refusal == fleet.RefusedBatch
-	return full && s.request.WaitsForHome
+	return full && s.request.WaitsForHome && s.worthWaiting()
 }
 
 // homeCostS is how much longer instances would be busy, in a cut, if the request went home and not to its lane.

@@ -2,8 +2,11 @@ package place
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
+	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
@@ -14,10 +17,17 @@ var (
 	// It proposes to the cheapest pricedProposals of them before it overflows.
 	pricedProposals = int(trial.Knob("PROPOSALS", 16))
 
-	pushWeight  = trial.Knob("PUSH", 1)
-	delayWeight = trial.Knob("DELAY", 0.3)
-	readyWeight = trial.Knob("READY", 0)
-	usesSlack   = trial.On("SLACK", true)
+	pushWeight      = trial.Knob("PUSH", 1)
+	delayWeight     = trial.Knob("DELAY", 0.6)
+	queueW          = trial.Knob("QUEUE_W", 300)
+	stallW          = trial.Knob("STALL_W", 150)
+	homeIsFree      = trial.On("HOME_FREE", true)
+	leastDelay      = trial.Knob("LEAST_DELAY", 0)
+	alonePower      = trial.Knob("ALONE_POWER", 1)
+	waitsUnderShare = trial.Knob("WAITS_UNDER", 0.5)
+	trustsTier      = trial.On("TRUST", false)
+	readyWeight     = trial.Knob("READY", 0)
+	usesSlack       = trial.On("SLACK", true)
 )
 
 // quote is what a request would cost on one instance.
@@ -74,6 +84,11 @@ func (s *Search) gatherQuotes(nowS float64, l *lanes) (quotes []quote) {
 		if role := s.placer.role(nowS, home); role != plan.Out && role != plan.Barred && role != plan.Capped {
 			add(home)
 		}
+		for _, sibling := range home.gate.instances {
+			if sibling != home && sibling.spec.Pool == s.pool.name && s.placer.role(nowS, sibling) >= plan.Closed && s.mayFit(sibling, &l.plan.Rooms[sibling.slot]) {
+				add(sibling)
+			}
+		}
 	}
 	draw(l.market.busy, busyQuotes)
 	draw(l.market.vacant, vacantQuotes)
@@ -87,40 +102,95 @@ func (s *Search) mayFit(i *instance, room *plan.Room) bool {
 	if room.LeftTokens == 0 {
 		return true
 	}
-	return s.job.PromptTokens < float32(room.FreeTokens) && (!usesSlack || i.spec.Profile.PrefillS(s.readTokensOn(i)) < float64(room.SlackS))
+	readTokens := float64(s.job.PromptTokens)
+	if trustsTier {
+		readTokens -= float64(s.fetchOn(i).Share) * s.cachedTokens()
+	}
+	return s.job.PromptTokens < float32(room.FreeTokens) && (!usesSlack || i.spec.Profile.PrefillS(readTokens) < float64(room.SlackS))
 }
 
 // cachedTokens is how much of the prompt its earlier turns have left at its home.
 func (s *Search) cachedTokens() float64 {
-	if s.context.home == nil {
+	if s.context.home == nil || s.context.lost {
 		return 0
 	}
 	return float64(s.savedTokens()) / float64(max(s.request.PromptTokens, 1)) * float64(s.job.PromptTokens)
 }
 
-func (s *Search) readTokensOn(i *instance) float64 {
-	if i == s.context.home {
-		return float64(s.job.PromptTokens) - s.cachedTokens()
+// fetchOn is what a tier is likely to give an instance of the request's context.
+func (s *Search) fetchOn(i *instance) plan.Fetch {
+	switch prices, home := s.pool.lanes.market.prices, s.context.home; {
+	case prices == nil || home == nil || home.spec.Pool != i.spec.Pool:
+		return plan.Fetch{}
+	case home.gate == i.gate:
+		return prices.Near
+	case s.request.Confined:
+		return plan.Fetch{}
+	default:
+		return prices.Far
 	}
-	return float64(s.job.PromptTokens)
+}
+
+// moveJ is the energy of giving another instance the request's context. No tier has the part that its home has yet to read.
+func (s *Search) moveJ(profile *model.Profile, fetch plan.Fetch) float64 {
+	found := &s.request.Found
+	unreadTokens := s.cachedTokens() * numeric.Ratio(float64(found.Tokens-found.Read.Tokens), float64(found.Tokens))
+	return fetch.J(profile, s.cachedTokens()-unreadTokens) + plan.ReadJ(profile, unreadTokens)
+}
+
+// farJ is moveJ for another machine.
+func (s *Search) farJ(prices *plan.Prices) float64 {
+	if s.request.Confined {
+		return s.moveJ(&s.context.home.spec.Profile, plan.Fetch{})
+	}
+	return s.moveJ(&s.context.home.spec.Profile, prices.Far)
+}
+
+// tied reports whether moving the request's context to another machine costs more than waking its home.
+func (s *Search) tied() bool {
+	prices := s.pool.lanes.market.prices
+	return prices != nil && s.farJ(prices) > plan.AwakeShare*plan.AwakeJ(&s.context.home.spec.Profile, float64(s.job.Answer.Tokens))
+}
+
+// worthWaiting reports whether a turn that its home has no room for would have to be read again, for the most part, elsewhere.
+func (s *Search) worthWaiting() bool {
+	prices := s.pool.lanes.market.prices
+	return prices == nil || s.farJ(prices) > waitsUnderShare*plan.ReadJ(&s.context.home.spec.Profile, s.cachedTokens())
 }
 
 // joulesOn is the energy that the request would add on an instance, now and through the contexts that it pushes out.
 func (s *Search) joulesOn(nowS float64, l *lanes, i *instance) float64 {
-	profile, room, packing := &i.spec.Profile, &l.plan.Rooms[i.slot], float64(l.market.prices.Packing)
-	ownTokens, readTokens := float64(s.job.Answer.Tokens), s.readTokensOn(i)
-	joules := plan.ReadJ(profile, readTokens) + pushWeight*float64(room.Crowding)*plan.ReadJ(profile, readTokens+ownTokens)
+	profile, room, prices := &i.spec.Profile, &l.plan.Rooms[i.slot], l.market.prices
+	ownTokens, packing := float64(s.job.Answer.Tokens), float64(prices.Packing)
+	joules, addedTokens := 0.0, ownTokens+float64(s.job.PromptTokens)-s.cachedTokens()
+	if i != s.context.home {
+		joules, addedTokens = s.moveJ(profile, s.fetchOn(i)), addedTokens+s.cachedTokens()
+	}
+	if i != s.context.home && s.fetchOn(i).Share > 0 && i.gate != s.context.home.gate {
+		joules += queueW * float64(room.LoadingS)
+	}
+	// The request's prompt holds up every answer that is running there.
+	readTokens := addedTokens - ownTokens
+	if i != s.context.home {
+		readTokens -= float64(s.fetchOn(i).Share) * s.cachedTokens()
+	}
+	joules += stallW * profile.PrefillS(readTokens) * float64(profile.KVTokens-int(room.FreeTokens)) / 65000
+	joules += pushWeight * float64(room.Crowding) * prices.Near.J(profile, addedTokens)
 
 	// Of two answers with exponential lengths, one outlasts the other by this share of its own length.
-	aloneShare := ownTokens / (ownTokens + float64(room.LeftTokens))
-	stepJ := plan.AwakeJ(profile, 1)
+	aloneShare := math.Pow(ownTokens/(ownTokens+float64(room.LeftTokens)), alonePower)
+	awakeJ := plan.AwakeShare * plan.AwakeJ(profile, ownTokens)
 	switch {
+	case i == s.context.home && homeIsFree && !s.context.lost:
+		joules += packing * awakeJ * aloneShare
 	case s.placer.role(nowS, i) == plan.Closed:
-		joules += plan.AwakeShare * stepJ * ownTokens * aloneShare
+		joules += awakeJ * aloneShare
 	case room.LeftTokens > 0:
-		joules += plan.AwakeShare * packing * stepJ * ownTokens * aloneShare
+		joules += packing * awakeJ * aloneShare
+	case i == s.context.home || s.context.home == nil || s.context.lost: // no context moves only to keep an instance awake
+		joules -= float64(prices.FillWorth) * awakeJ
 	}
-	joules += (1 - packing) * readyWeight * stepJ * float64(s.job.Answer.PastTokens) * aloneShare
+	joules += (1 - packing) * readyWeight * plan.AwakeJ(profile, float64(s.job.Answer.PastTokens)) * aloneShare
 	// Outside the deepest cut, the time that the request and its neighbours lose to each other counts too.
-	return joules + (1-packing)*delayWeight*stepJ*ownTokens*float64(s.placer.load(nowS, i))/float64(plan.FullLoad)
+	return joules + max(1-packing, leastDelay)*delayWeight*awakeJ*float64(s.placer.load(nowS, i))/float64(plan.FullLoad)
 }

@@ -28,6 +28,8 @@ type Request struct {
 	// Found says where the start of its prompt was last sent.
 	Found          prefix.Found
 	NeverDowngrade bool
+	// Confined is set if no other machine than its last can load its context.
+	Confined bool
 	// Guest is set if another site has sent it. Gates keep room from it, so its refusal does not show that the pool is full.
 	Guest bool
 	// Queues is set if the request will wait in its router's queue, should it find no room.
@@ -91,6 +93,13 @@ type Candidate struct {
 	Overloaded bool
 	// HasWorkers says that prefill workers serve the instance's model and revision.
 	HasWorkers bool
+	// Tied says that it is the request's home, and would be worth waking even in the deepest cut.
+	Tied bool
+	// Displaced is admit.Proposal's.
+	Displaced bool
+	// Near says that the request's context was last on its machine. Fetch is what a tier is likely to give it of that context.
+	Near  bool
+	Fetch plan.Fetch
 	// These go in the proposal.
 	Braced                    bool
 	Expect                    estimate.Prediction
@@ -185,6 +194,9 @@ func (p *Placer) Begin(nowS float64, request Request) *Search {
 	s := &Search{placer: p, request: request, first: p.poolNamed(request.Class.Pools[0]), refusal: fleet.RefusedDown}
 	s.expect = p.kinds.Predict(request.Class.Name, &request.Traits, request.PromptTokens)
 	_, likelyTokens, _ := s.expect.Profile.PromptTokens(request.PromptTokens)
+	if found := &request.Found.Read; found.Density > 0 && 2*found.Tokens > request.PromptTokens {
+		likelyTokens = int(found.Density * float32(request.PromptTokens))
+	}
 	s.job = plan.Job{PromptTokens: float32(likelyTokens), PrefillTokens: float32(likelyTokens), Answer: s.expect.Profile.Means}
 	s.job.Brisk = report.FlowFor(0, s.expect.Profile.Tier, request.Traits.Waits).Brisk()
 	s.blur = plan.Blur(p.random.Float64())
@@ -300,7 +312,10 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	s.tried, s.askedS = append(s.tried, chosen), nowS
 	// Counted at once, so that requests in flight from this router spread too.
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
+	home := s.context.home
 	return Candidate{
+		Displaced: s.pool.lanes.market.prices != nil && chosen != home && slices.Contains(s.tried, home),
+		Near:      home != nil && home.gate == chosen.gate, Fetch: s.fetchOn(chosen), Tied: chosen == home && s.tied(),
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, HasWorkers: s.pool.hasWorkersFor(chosen.spec),
 		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS,
 	}
@@ -486,6 +501,8 @@ func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal,
 	switch {
 	case candidate.Home && s.awaitsHome(refusal):
 		s.context.waits, s.refusal = true, fleet.RefusedPrefill
+	case candidate.Home && refusal == fleet.RefusedClosed && candidate.Fetch.Share == 0 && s.quotedPool != nil:
+		s.context.lost, s.quotedPool = true, nil // other instances are priced again
 	case refusal == fleet.RefusedDown:
 		s.placer.avoid(nowS, asked.gate)
 	case refusal == fleet.RefusedBusy:

@@ -65,6 +65,8 @@ type Plan struct {
 	// Roles has one entry a slot, from FirstSlot on. That is 0 but in a gate's excerpt.
 	FirstSlot Slot `cbor:"-"`
 	Roles     []Role
+	// SharedTier is set once engines have been seen to load contexts from other machines.
+	SharedTier bool `cbor:",omitempty"`
 	// Rooms has one entry a slot, if any pool has Prices. Only routers get it.
 	Rooms []Room `cbor:",omitempty"`
 	Pools map[fleet.Pool]PoolPlan

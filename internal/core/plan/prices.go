@@ -2,6 +2,7 @@ package plan
 
 import (
 	"github.com/ebbgate/ebbgate/internal/core/model"
+	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
@@ -12,6 +13,10 @@ type Prices struct {
 	// Packing runs from 0 in normal operation to 1 in the deepest cut. It is the share of its energy that a request is
 	// charged for keeping an open instance awake. A closed instance is always charged in full.
 	Packing float32
+	// FillWorth is the share of its energy that a request is credited for filling an open instance that stands empty.
+	FillWorth float32
+	// Near is for a context that the same machine last had, and Far for one that another did.
+	Near, Far Fetch
 }
 
 // Room is what routers need to know of one instance to price a request there.
@@ -24,11 +29,14 @@ type Room struct {
 	Crowding float32
 	// SlackS is the longest prefill that its running answers could wait for.
 	SlackS float32
+	// LoadingS is the time that loads from other machines are taking of its machine's link.
+	LoadingS float32
+	Answers  uint16
 }
 
 // AwakeShare of the energy of keeping an instance awake is charged to the request that does so. The rest is won back,
 // since other requests then run beside it at no such cost.
-var AwakeShare = trial.Knob("MOVE", 0.5)
+var AwakeShare = trial.Knob("MOVE", 1)
 
 // ReadJ is the energy, beyond idle, of reading so many prompt tokens.
 func ReadJ(profile *model.Profile, tokens float64) float64 {
@@ -40,10 +48,16 @@ func AwakeJ(profile *model.Profile, tokens float64) float64 {
 	return (profile.DecodeW(1) - profile.IdleW) * profile.DecodeS(1) * tokens
 }
 
-// MoveJ is the energy of giving an instance so many tokens of a context that another has cached.
-func MoveJ(profile *model.Profile, tokens float64) float64 { return ReadJ(profile, tokens) }
+// Fetch is what engines have lately got of contexts that were not in their KV memory. It is zero where there is no cache tier.
+type Fetch struct {
+	// Share of those tokens came from a tier, and each took TokenS, with its wait for a link.
+	Share, TokenS float32
+}
 
-// Tied reports whether a turn goes to the instance that has cached its context even in the deepest cut, and even if that wakes it.
-func Tied(profile *model.Profile, cachedTokens, answerTokens float64) bool {
-	return MoveJ(profile, cachedTokens) > AwakeShare*AwakeJ(profile, answerTokens)
+// loadW prices a second of loading. It is more than a load draws, since a load also holds KV memory and two machines' links.
+var loadW = trial.Knob("LOAD_W", 500)
+
+// J is the energy of giving an instance so many tokens of a context: loading what the tier has, and reading the rest.
+func (f Fetch) J(profile *model.Profile, tokens float64) float64 {
+	return numeric.Between(ReadJ(profile, tokens), loadW*float64(f.TokenS)*tokens, float64(f.Share))
 }

@@ -82,7 +82,7 @@ type instance struct {
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
 	tied                                uint32
-	crowding, slackS                    float32
+	crowding, loadingS, slackS          float32
 	foreignPeak                         foreignPeak
 	forecast.Instance
 	// few holds its Answers if they fit, as most do, so that reading them waits for no other memory.

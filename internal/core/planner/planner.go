@@ -58,7 +58,8 @@ type Planner struct {
 	// settling has that part of each command's last delivery.
 	settling map[string]settling
 	// holding names the commands that the last status found to be held.
-	holding []string
+	holding    []string
+	sharedTier bool
 }
 
 // New returns a planner that has learned nothing yet.
@@ -143,6 +144,8 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 			choice.Pools[id].Revisions = new(pool.revisions.Revisions)
 		}
 		next.Pools[pool.name] = choice.Pools[id]
+		p.sharedTier = p.sharedTier || pool.Far.Share > 0.5
+		next.SharedTier = p.sharedTier
 		if choice.Pools[id].Prices != nil {
 			if next.Rooms == nil {
 				next.Rooms = make([]plan.Room, p.roster.SlotCount)

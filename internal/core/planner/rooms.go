@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -17,7 +19,12 @@ func (p *pool) describeRooms(rooms []plan.Room) {
 				leftTokens += f.toGo[lengths.Bin(answer.Tokens())]
 			}
 		}
+		loadingS := float32(0)
+		for _, sibling := range i.machine.instances {
+			loadingS += sibling.loadingS
+		}
 		rooms[i.Slot] = plan.Room{
+			LoadingS: loadingS, Answers: uint16(i.Running()),
 			LeftTokens: uint32(leftTokens), FreeTokens: uint32(max(i.Hardware.Profile.KVTokens-int(i.KVTokens), 0)),
 			Crowding: i.crowding, SlackS: i.slackS,
 		}
@@ -31,10 +38,47 @@ var (
 )
 
 // contextMix has the pool's recent requests with and without a long context that is likely to return.
-type contextMix struct{ kept, rest contextWork }
+type contextMix struct {
+	kept, rest   contextWork
+	waitedTokens float64
+	near, far    fetchRecord
+}
+
+// fetchRecord has fading sums of report.Fetched.
+type fetchRecord struct{ wantedTokens, foundTokens, waitS float64 }
+
+// add fades by count and not by time, so that a tier that is seldom used is not forgotten.
+func (r *fetchRecord) add(f *report.Fetched, remembered float64) {
+	keep := 1 - 1/remembered
+	*r = fetchRecord{keep*r.wantedTokens + float64(f.WantedTokens), keep*r.foundTokens + float64(f.FoundTokens), keep * r.waitS}
+	if 2*f.FoundTokens > f.WantedTokens {
+		r.waitS += float64(f.WaitS)
+	}
+}
+
+func (r *fetchRecord) fetch() plan.Fetch {
+	const chanceShare = 0.2 // the gate's picture of KV memory is sometimes too low
+	const leastWantedTokens = 200_000
+	share := numeric.Ratio(r.foundTokens, r.wantedTokens)
+	if share < chanceShare || r.wantedTokens < leastWantedTokens {
+		return plan.Fetch{}
+	}
+	return plan.Fetch{Share: float32(share), TokenS: float32(r.waitS / r.foundTokens)}
+}
 
 func (m *contextMix) learn(state *report.Instance) {
+	const rememberedFetches = 200
+	for at := range state.Fetched {
+		record := &m.far
+		if state.Fetched[at].Near {
+			record = &m.near
+		}
+		record.add(&state.Fetched[at], rememberedFetches)
+	}
 	for at, started := range state.Started {
+		if started.Waited {
+			m.waitedTokens += float64(started.CachedTokens)
+		}
 		work := &m.rest
 		if started.Kept {
 			work = &m.kept
@@ -49,6 +93,16 @@ func (p *pool) followMix(elapsedS float64) {
 	keep := numeric.Fade(elapsedS, drawS)
 	p.mix.kept.fade(keep)
 	p.mix.rest.fade(keep)
+	p.mix.waitedTokens *= keep
+	p.WaitedTokens, p.Near, p.Far = p.mix.waitedTokens/drawS, p.mix.near.fetch(), p.mix.far.fetch()
+	if p.Near.Share < p.Far.Share { // a machine's own memory is the first that a shared tier looks in
+		p.Near.Share, p.Near.TokenS = p.Far.Share, cmp.Or(p.Near.TokenS, p.Far.TokenS)
+	}
+	tied := 0.0
+	for _, i := range p.usable {
+		tied += boolShare(i.tied > 0)
+	}
+	numeric.Approach(&p.TiedShare, numeric.Ratio(tied, float64(len(p.usable))), elapsedS, arrivalsS)
 	keptS := p.mix.kept.workS(&p.Typical)
 	share := numeric.Ratio(keptS, keptS+p.mix.rest.workS(&p.Typical))
 	p.Priced = p.prepares && (share > pricedShare || p.Priced && share > pricedShare/2)

@@ -326,7 +326,7 @@ func (c *Cache) Kept(nowS, keepS float64) (keptTokens, hotTokens float64) {
 	return keptTokens, hotTokens
 }
 
-var returnHalfS = trial.Knob("HALF", 20)
+var returnHalfS = trial.Knob("HALF", 10)
 
 // Crowding is the chance that a token which one more long context pushed out of the cache would be wanted again.
 func (c *Cache) Crowding(nowS float64, busyTokens int) float64 {

@@ -21,6 +21,14 @@ type Entry struct {
 	Marks        []uint64
 	Blocks       int
 	Place        Place
+	Read         Read `cbor:",omitzero"`
+}
+
+// Read is the start of a prompt that some engine is known to have read, because it gave a first token. A tier has no more than that.
+type Read struct {
+	// Tokens is the router's estimate, and the engine counted Density times as many.
+	Tokens  int
+	Density float32
 }
 
 // EntryOf returns the entry for a prompt.
@@ -40,6 +48,7 @@ type Found struct {
 	// Tokens is how much of the prompt was sent there, AgeS ago.
 	Tokens int
 	AgeS   float64
+	Read   Read `cbor:",omitzero"`
 }
 
 // Directory is one gate's share of the site's entries: those of the conversations that hash to it. Its zero value is empty.
@@ -52,6 +61,7 @@ type Directory struct {
 type sending struct {
 	filed
 	place Place
+	read  Read
 }
 
 // Add files an entry, over any earlier one for the same prefixes.
@@ -62,7 +72,7 @@ func (d *Directory) Add(nowS float64, entry *Entry) {
 	if d.young == nil || nowS-d.bornS > generationS || len(d.young) >= generationMarks {
 		d.young, d.old, d.bornS = map[uint64]*sending{}, d.young, nowS
 	}
-	sent := &sending{filed{entry.Blocks, nowS}, entry.Place}
+	sent := &sending{filed{entry.Blocks, nowS}, entry.Place, entry.Read}
 	for _, mark := range entry.Marks {
 		d.young[mark^entry.Conversation] = sent
 	}
@@ -80,5 +90,5 @@ func (d *Directory) Find(nowS float64, query *Query) Found {
 	if blocks == 0 {
 		return Found{}
 	}
-	return Found{Place: sent.place, Tokens: Tokens(blocks), AgeS: nowS - sent.atS}
+	return Found{Place: sent.place, Tokens: Tokens(blocks), AgeS: nowS - sent.atS, Read: Read{min(sent.read.Tokens, Tokens(blocks)), sent.read.Density}}
 }

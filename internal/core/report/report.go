@@ -7,7 +7,6 @@ package report
 import (
 	"github.com/ebbgate/ebbgate/internal/core/estimate"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -68,7 +67,9 @@ type Instance struct {
 	Crowding float32 `cbor:"43,keyasint,omitempty"`
 	SlackS   float32 `cbor:"44,keyasint,omitempty"`
 	// Tied counts the running requests that are plan.Tied to it.
-	Tied uint32 `cbor:"45,keyasint,omitempty"`
+	Tied     uint32    `cbor:"45,keyasint,omitempty"`
+	LoadingS float32   `cbor:"47,keyasint,omitempty"`
+	Fetched  []Fetched `cbor:"46,keyasint,omitempty"`
 	// ExtraRunning counts the entries of Running that are not their request's first.
 	ExtraRunning uint32 `cbor:"22,keyasint,omitempty"`
 	// StartedSequences and FinishedSequences go with the entries of Started and Finished.
@@ -167,15 +168,21 @@ type Started struct {
 	Kept bool
 	// Solo is set when it was sent to fill a vacancy, and Home when to its conversation's instance.
 	Solo, Home bool
+	// Tied is set if it would have come here even in the deepest cut, for its context. Waited is set if it had to wait for that.
+	Tied, Waited bool
 	// Flexible is set when its class lists several pools, and Moved when this is not the first.
 	Flexible, Moved bool
 	// NeverDowngrade is set if its key keeps it in the first.
 	NeverDowngrade bool
 }
 
-// Tied reports whether the request came back to this instance for a context that costs too much to move.
-func (s *Started) Tied(profile *model.Profile) bool {
-	return s.Home && plan.Tied(profile, float64(s.CachedTokens), float64(s.Answer.Tokens))
+// Fetched is an ended request's context that was not in the engine's KV memory, though some engine had read it.
+type Fetched struct {
+	// Near is set if that engine is on the same machine.
+	Near bool
+	// The engine lacked WantedTokens of it, and did not have to read FoundTokens of those. They took at most WaitS to come.
+	WantedTokens, FoundTokens uint32
+	WaitS                     float32
 }
 
 // Unread is a request that ended before all of its prompt had been read.

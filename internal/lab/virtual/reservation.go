@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"cmp"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 // reservation carries out a gate's run, as package run decides it, on a simulated engine.
@@ -42,6 +44,8 @@ type reservation struct {
 	replyS float64
 	// decoder is set on a worker's run, for the record.
 	decoder *int
+	// salt is what the gate adds to the request's cache salt.
+	salt uint64
 }
 
 func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservation, attempt.Reply) {
@@ -64,6 +68,9 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
 	res.state.Owner = res
+	if proposal.Confined {
+		res.salt = uint64(1+m.index) << 40
+	}
 	in.state.Reserve(now, &res.state, ticket, &proposal.Proposal, proposal.Key != attempt.Key{})
 	r.reservations = append(r.reservations, res)
 	if len(in.world.faults) > 0 { // otherwise its commit is sure to come
@@ -96,6 +103,9 @@ func (res *reservation) commit(silences int) {
 	res.work = engine.Request{PromptTokens: r.PromptTokens + res.prefixTokens, OutputTokens: r.WantTokens - res.prefixTokens, Owner: res}
 	if in.isWorker() || in.Pool != larkspur.Large || in.world.scenario.Fleet.Prefill == 0 { // where there are workers, they hold the prefix cache
 		res.work.Blocks, res.work.BlockTokens = r.blocks()
+		for at := range res.work.Blocks {
+			res.work.Blocks[at] += res.salt
+		}
 	}
 	res.rank = in.rankFor(res.state.Ticket)
 	if res.work.Received = res.state.State() == run.Awaiting; !res.work.Received {
@@ -180,6 +190,10 @@ func (res *reservation) detach() {
 func (res *reservation) settle() {
 	in := res.instance
 	if res.state.State() == run.Ended {
+		if cause := res.state.Cause(); cause != "" && debugs {
+			fmt.Printf("\nEND %.2f id %d %s on %d after %.2f prompt %d cached %d loaded %d engine %+v | %s", in.world.nowS, res.request.ID, cause, in.Index, in.world.nowS-res.reservedS,
+				res.work.PromptTokens, res.work.CachedTokens, res.work.LoadedTokens, in.engine.Stats(), res.state.Ticket.Debug())
+		}
 		if res.holds {
 			res.free()
 		} else if in.ranks[res.rank].Abort(in.world.nowS, &res.work) {
@@ -200,9 +214,17 @@ func (res *reservation) begin(atS float64) {
 	if prefilled := in.world.options.Prefilled; prefilled != nil && !res.work.Received {
 		prefilled(atS, in.Pool, res.work.PromptTokens, res.work.CachedTokens)
 	}
+	if debugs {
+		fmt.Printf("\nFIRST %.2f id %d on %v%d after %.2f prompt %d cached %d loaded %d engine %+v | %s", atS, res.request.ID, in.Pool, in.Index, atS-res.reservedS,
+			res.work.PromptTokens, res.work.CachedTokens, res.work.LoadedTokens, in.engine.Stats(), res.state.Ticket.Debug())
+	}
 	t := &in.runs[res.place]
 	t.fromStep = int32(in.engine.Stats().Steps - res.work.Tokens())
 	res.account.Counted(res.state.Ticket, res.request.PromptTokens)
+	if c := res.request.call; c != nil { // the count reaches the router with the first token
+		c.Counted(res.request.PromptTokens)
+		c.sendEntry()
+	}
 	in.tell(t, atS, res.work.Tokens())
 	res.state.SetMovable(res.request.ReasoningTokens == 0 || !in.world.scenario.Engines.DropsReasoning)
 }
@@ -359,3 +381,5 @@ func (res *reservation) readS(k int, madeS float64) float64 {
 	}
 	return nextSweepS(madeS)
 }
+
+var debugs = trial.On("DEBUG", false)
