@@ -134,11 +134,10 @@ func (m *mean) value() float64 { return m.sum / m.count }
 // witness measures what the scorer does not, before the call and during its hold.
 type witness struct {
 	record.Tee
-	running               map[record.Instance]int
-	turnS, busy           [2]mean
-	offerKW               mean
-	busyAtDeadline        int
-	largeKW, deliverables mean
+	running        map[record.Instance]int
+	turnS, busy    [2]mean
+	offerKW        mean
+	busyAtDeadline int
 }
 
 // phase is 0 in the second half of normal operation, 1 in the hold, and otherwise -1.
@@ -179,9 +178,6 @@ func (w *witness) Power(p record.Power) {
 	if at := phase(p.AtS); at >= 0 {
 		w.busy[at].add(float64(len(w.running)))
 	}
-	if phase(p.AtS) == 0 {
-		w.largeKW.add(p.PoolKW[larkspur.Large])
-	}
 	if p.AtS <= *callS+10 {
 		w.busyAtDeadline = len(w.running)
 	}
@@ -202,8 +198,8 @@ func (w *witness) describe(r *score.Report, scale float64) string {
 		}
 		return kw.value() / scale
 	}
-	text := fmt.Sprintf("base %.0f large %.0f offer %.0f (mean %.0f) firm %.0f | 10s %.0f dip %.0f 60s %.0f mean %.0f", first.BaselineKW/scale,
-		w.largeKW.value()/scale, first.AvailableKW/scale, w.offerKW.value()/scale, first.SupportedKW/scale, first.At10KW/scale, first.DipKW/scale,
+	text := fmt.Sprintf("base %.0f normal %.0f+%.0f offer %.0f (mean %.0f) firm %.0f | 10s %.0f dip %.0f 60s %.0f mean %.0f", first.BaselineKW/scale,
+		r.Normal.PoolKW[larkspur.Large]/scale, r.Normal.PoolKW[larkspur.Small]/scale, first.AvailableKW/scale, w.offerKW.value()/scale, first.SupportedKW/scale, first.At10KW/scale, first.DipKW/scale,
 		cutKW(55, 65), cutKW(30, math.Inf(1)))
 	if *holdS > 300 {
 		text += fmt.Sprintf(" 300s+ %.0f", cutKW(300, math.Inf(1)))

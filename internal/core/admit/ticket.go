@@ -169,7 +169,9 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		NeverDowngrade: proposal.NeverDowngrade, Tied: proposal.Tied,
 		Waited: proposal.Home && target.FirstTokenS(estimated)-proposal.FirstLeftS > tellingS,
 	}
-	if !proposal.Displaced {
+	if earlier := &proposal.Earlier; proposal.Confined || earlier.Fetch.Share > 0 { // any other router would have it loaded, however old it is
+		t.started.MissedTokens = uint32(max(min(int(earlier.Density*float32(earlier.Tokens)), likely)-likelyCached, 0))
+	} else if !proposal.Displaced {
 		t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))
 	}
 	return t

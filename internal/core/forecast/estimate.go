@@ -88,8 +88,7 @@ type Pool struct {
 	LongWindowS float64
 	// Priced is set while long contexts that return are most of its work.
 	Priced bool
-	// TiedShare of its instances have a turn that no cut would place elsewhere, on average lately.
-	TiedShare float64
+	Tied   Tied
 	// Near and Far are plan.Prices'.
 	Near, Far plan.Fetch
 	// WaitedTokens are cached each second only because their turns waited for room at their homes.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
-	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 const (
@@ -260,7 +259,7 @@ func (p *Pool) fewest(dr *drain, moves Moves) int {
 		left.WorkS += rehomed * numeric.Ratio(float64(max(p.Busy-n, 0)), float64(p.Busy))
 		return needed.Plus(left).Over(old.room) > 1 || kept.Over(old.room) > 1
 	})
-	return max(min(p.withTied(tooFew+1), len(p.Instances)), p.Pinned)
+	return max(min(p.withTied(tooFew+1, moves), len(p.Instances)), p.Pinned)
 }
 
 // Stuck counts a pool's first instances that will hardly empty by a cut's deadline, so that closing them gains no speed.
@@ -269,18 +268,3 @@ func (f *Forecaster) Stuck(p *Pool) int {
 	dr := &f.drains[p.ID][HorizonAt(DeadlineS)]
 	return numeric.Most(0, dr.count, func(n int) bool { return dr.of(n).busy > surely*float64(n) })
 }
-
-var tiedBlend = trial.Knob("BLEND", 6)
-
-// withTied is the fewest busy instances, if so many would have the room for all the work. Tied turns wake their own
-// instances, and other work rides on those. So it is the greater of the two counts, and somewhat more where they are close.
-func (p *Pool) withTied(roomy int) int {
-	if !p.Priced {
-		return roomy
-	}
-	tied := fewestShare * p.TiedShare * float64(len(p.Instances))
-	roomy = int(fewestShare * float64(roomy))
-	return int(math.Round(math.Pow(math.Pow(tied, tiedBlend)+math.Pow(float64(roomy), tiedBlend), 1/tiedBlend)))
-}
-
-var fewestShare = trial.Knob("FEWEST", 1)

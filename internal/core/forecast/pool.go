@@ -25,11 +25,13 @@ func (p *Pool) StallS() float64 { return stallShare * p.FirstS }
 func (p *Pool) QuickTokens() float64 { return numeric.Ratio(DeadlineS-actS, p.Profile.DecodeS(2)) }
 
 // RoomAt is a typical instance's room at a time a token.
-func (p *Pool) RoomAt(tokenS float64) Room { return roomOf(&p.Typical, p.Slowdown, 1, tokenS) }
+func (p *Pool) RoomAt(tokenS float64) Room {
+	return roomOf(&p.Typical, p.Slowdown, 1, tokenS, p.fill())
+}
 
 // RoomOf is one instance's.
 func (p *Pool) RoomOf(i *Instance, tokenS float64) Room {
-	return roomOf(&i.Hardware.Profile, p.SlowdownOf(i), i.Hardware.WorkRatio, tokenS)
+	return roomOf(&i.Hardware.Profile, p.SlowdownOf(i), i.Hardware.WorkRatio, tokenS, p.fill())
 }
 
 // SlowdownOf is an instance's step time over its profile's, or its pool's until it has been busy.

@@ -36,7 +36,7 @@ type Room struct {
 
 // AwakeShare of the energy of keeping an instance awake is charged to the request that does so. The rest is won back,
 // since other requests then run beside it at no such cost.
-var AwakeShare = trial.Knob("MOVE", 1)
+var AwakeShare = trial.Knob("MOVE", 0.6)
 
 // ReadJ is the energy, beyond idle, of reading so many prompt tokens.
 func ReadJ(profile *model.Profile, tokens float64) float64 {
@@ -55,7 +55,7 @@ type Fetch struct {
 }
 
 // loadW prices a second of loading. It is more than a load draws, since a load also holds KV memory and two machines' links.
-var loadW = trial.Knob("LOAD_W", 500)
+var loadW = trial.Knob("LOAD_W", 200)
 
 // J is the energy of giving an instance so many tokens of a context: loading what the tier has, and reading the rest.
 func (f Fetch) J(profile *model.Profile, tokens float64) float64 {

@@ -136,6 +136,7 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		capped := p.unpowered(pool, budgets)
 		pool.openWorkers(choice.Moves, p.allocator.Saves(id))
 		pool.capWorkers(capped)
+		pool.mix.moves = choice.Moves
 		pool.long.movedShare = 1 - pool.LongPromptShare(choice.Moves)
 		if pool.keepers != nil {
 			choice.Pools[id].Keepers = pool.keepers.list()

@@ -2,7 +2,9 @@ package planner
 
 import (
 	"cmp"
+	"math"
 
+	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
@@ -39,9 +41,11 @@ var (
 
 // contextMix has the pool's recent requests with and without a long context that is likely to return.
 type contextMix struct {
-	kept, rest   contextWork
-	waitedTokens float64
-	near, far    fetchRecord
+	kept, rest              contextWork
+	waitedTokens, tiedReads float64
+	// moves are the last plan's.
+	moves     forecast.Moves
+	near, far fetchRecord
 }
 
 // fetchRecord has fading sums of report.Fetched.
@@ -76,6 +80,9 @@ func (m *contextMix) learn(state *report.Instance) {
 		record.add(&state.Fetched[at], rememberedFetches)
 	}
 	for at, started := range state.Started {
+		if started.Tied {
+			m.tiedReads += float64(started.Answer.Tokens) * float64(started.PromptTokens)
+		}
 		if started.Waited {
 			m.waitedTokens += float64(started.CachedTokens)
 		}
@@ -102,7 +109,12 @@ func (p *pool) followMix(elapsedS float64) {
 	for _, i := range p.usable {
 		tied += boolShare(i.tied > 0)
 	}
-	numeric.Approach(&p.TiedShare, numeric.Ratio(tied, float64(len(p.usable))), elapsedS, arrivalsS)
+	numeric.Approach(&p.Tied.Exposure, -math.Log1p(-tied/float64(len(p.usable)+1)), elapsedS, arrivalsS)
+	if p.Busy > 0 {
+		numeric.Approach(&p.Tied.HeldTokens, p.HeldTokens(p.mix.moves, float64(p.Busy)), elapsedS, arrivalsS)
+	}
+	p.mix.tiedReads *= keep
+	p.Tied.WorkShare = numeric.Ratio(p.mix.tiedReads, p.mix.kept.kvReads+p.mix.rest.kvReads)
 	keptS := p.mix.kept.workS(&p.Typical)
 	share := numeric.Ratio(keptS, keptS+p.mix.rest.workS(&p.Typical))
 	p.Priced = p.prepares && (share > pricedShare || p.Priced && share > pricedShare/2)
