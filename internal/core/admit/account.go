@@ -55,6 +55,8 @@ type Proposal struct {
 	Confined bool `cbor:",omitempty"`
 	// Displaced is set if its home has refused it, or no longer has its context. Any router would then send it elsewhere.
 	Displaced bool `cbor:",omitempty"`
+	// ArrivingTokens of a guest's prompt are new to this site only because its conversation has just come.
+	ArrivingTokens int `cbor:",omitempty"`
 	// Tied is report.Started's.
 	Tied bool `cbor:",omitempty"`
 	// Grouped is set if routers send the prompts with this opening to a few instances, so that others are unlikely to have it cached.

@@ -1,9 +1,14 @@
 package allocate
 
 import (
+	"fmt"
+	"math"
+	"slices"
+
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 // Guests are the requests that other sites send here. They are traffic like any other, but for two things: they get only
@@ -63,6 +68,9 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 		cachedKW += gainKW * cachedW
 	}
 	times := numeric.Ratio(a.grantKW(presentKW, numeric.Ratio(askedKW-cachedKW, cachedKW), order), askedKW)
+	if onceOnly && slices.ContainsFunc(a.f.Pools, func(p *forecast.Pool) bool { return p.Priced }) {
+		times = a.guestTimes(present, asked, order)
+	}
 	kept := 1 - max(a.Standing.Uses[Guests], a.Steering.Uses[Guests])
 	for id, size := range sizes {
 		if size > 0 {
@@ -80,3 +88,35 @@ func guestsW(p *forecast.Pool, load forecast.Load) float64 {
 	uncachedW, _ := packedW(p, load.Uncached())
 	return max(cachedW, guestPowerShare*uncachedW)
 }
+
+var onceOnly = trial.On("MISS_ONCE", true)
+
+// guestTimes is how many times the asked load all guests together may bring. A guest's context is read once, and then hits.
+// So the guests that are here cost what the site's own turns do, and only those that are yet to come cost a miss as well.
+func (a *Allocator) guestTimes(present, asked []forecast.Load, order *plan.Order) float64 {
+	var presentKW, askedKW, rereadKW float64
+	for id, p := range a.f.Pools {
+		if len(p.Instances) == 0 {
+			continue
+		}
+		presentW, _ := packedW(p, present[id])
+		askedW, _ := packedW(p, asked[id])
+		presentKW, askedKW = presentKW+p.LooseFactor()*presentW/1000, askedKW+p.LooseFactor()*askedW/1000
+		rereadKW += plan.ReadJ(&p.Profile, asked[id].CachedTokens) / 1000
+	}
+	spareKW := a.spareKW(order)
+	if askedKW == 0 || math.IsInf(spareKW, 1) {
+		return math.Inf(1)
+	}
+	lasting := guestPowerShare * max(presentKW+spareKW/a.f.Site.SettledGain, 0) / askedKW
+	// While contexts are read again their answers have yet to build up, so the two costs do not peak together.
+	firstKW := max(rereadKW+arrivingShare*askedKW, askedKW)
+	atOnce := presentKW/askedKW + guestPowerShare*a.suddenKW(order)/firstKW
+	times := min(a.opening.follow(a.f.NowS, max(atOnce, 0)), lasting)
+	if trial.Traced && int(a.f.NowS*5)%20 == 0 {
+		fmt.Printf("\nGRANT t %.0f kw %.0f present %.0f asked %.0f reread %.0f spare %.0f sudden %.0f lasting %.2f atOnce %.2f", a.f.NowS, a.f.Site.KW, presentKW, askedKW, rereadKW, spareKW, a.suddenKW(order), lasting, atOnce)
+	}
+	return times
+}
+
+var arrivingShare = trial.Knob("ARRIVING", 0.5)

@@ -35,6 +35,7 @@ type guest struct {
 func (r *Request) BeginGuest(nowS float64, router *Router, from string, class *fleet.Class, f *Forward) {
 	r.router, r.nowS, r.ArrivedS, r.progressS, r.entered = router, nowS, nowS, nowS, true
 	r.guest = &guest{terms: f.terms(), byS: nowS + f.DecideS, run: f.Run, join: f.Join}
+	r.knownTokens = f.KnownTokens
 	r.progress = Progress{Model: f.Begun, Tokens: f.Tokens, PromptTokens: f.CountedTokens}
 	r.Spec = Spec{
 		Class: cmp.Or(class, &fleet.Class{}), Adapter: f.Adapter, PromptTokens: f.PromptTokens, MaxTokens: f.MaxTokens, Choices: f.Choices,

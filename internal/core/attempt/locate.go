@@ -26,6 +26,8 @@ type locating struct {
 	chosen bool
 	// confined is admit.Proposal's.
 	confined bool
+	// knownTokens is a guest's Forward.KnownTokens.
+	knownTokens int
 }
 
 // locate reports whether the request must ask its directory before it is placed. It asks at most once.

@@ -73,6 +73,7 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
 	request.Confined, proposal.Confined = r.confined, r.confined
+	proposal.ArrivingTokens = max(r.knownTokens-r.lastSent.Tokens, 0)
 	request.Queues = r.pool != nil && r.canWait()
 	request.Guest, proposal.Guest = r.guest != nil, r.guest != nil
 	proposal.CountedTokens = r.progress.PromptTokens

@@ -171,6 +171,8 @@ type Flow struct {
 	FixedShare float64
 	// MovableShare of its work may leave the area, whether or not it does. InAreaShare may leave only the site. GuestShare comes from other sites.
 	MovableShare, InAreaShare, GuestShare float64
+	// ContextShare of its work that may leave the area is for long contexts that are likely to return.
+	ContextShare float64
 	// Arriving has its requests and prompts each second, and the tokens that its running answers make.
 	Arriving Load
 	// ExtraSequences counts, each second, the choices that its requests have beyond their first.

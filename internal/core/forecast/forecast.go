@@ -148,7 +148,7 @@ func (p *Pool) contextsW(moves Moves, aheadS float64) float64 {
 func (f *Forecaster) unsteeredNoiseKW(a Allocation) float64 {
 	var wanderW Normal
 	for _, p := range f.Pools {
-		wanderW.Variance += p.AsideW.Variance - p.asideW(f.SoonS+actS).Variance
+		wanderW.Variance += p.tiedVariance(a) + p.AsideW.Variance - p.asideW(f.SoonS+actS).Variance
 	}
 	return f.Power(a, Soon).Plus(wanderW.Times(1.0 / 1000)).Deviation()
 }
@@ -167,6 +167,7 @@ func (f *Forecaster) PoolW(p *Pool, a Allocation, h Horizon) Normal {
 		return watts
 	}
 	watts.Mean += p.arrivalsW(&awake, float64(min(busy, dr.count)), a, max(dr.horizonS, 0))
+	watts.Mean += p.tiedWakesW(&all, &awake, a, max(dr.horizonS, 0), h == Soon)
 	watts.Variance += past.factor() * p.noiseVariance(busy, a.Moves)
 	// Past errors come from workers' reports, which average away part of each burst. So they may add to that noise, but not take from it.
 	watts.Variance += max(1-past.factor(), 0) * math.Pow(p.workersBurstW(a.Moves), 2)
@@ -207,10 +208,17 @@ func (p *Pool) stalled(load Load) float64 {
 func (p *Pool) noiseVariance(busy int, moves Moves) float64 {
 	load := p.Present(moves)
 	burstW := p.Profile.PrefillS(math.Sqrt(p.prefillVariance(moves))) * p.BusyGain * max(p.promptW(1), 0)
+	if p.Priced { // a long prompt is read over seconds, on an instance that is mostly awake anyway, so the number being read is what varies
+		burstW = math.Sqrt(load.PrefillS(&p.Profile)) * p.BusyGain * max(p.promptW(1), 0)
+	}
 	burstW += p.workersBurstW(moves)
 	running := load.Running(&p.Profile, p.Profile.DecodeS(1))
 	loose := max(min(float64(busy), running)-p.InstancesFor(load, p.PackedS()), 0)
 	turning := loose * min(numeric.Ratio(actS*load.Requests, running), 1) // those that do so before a plan can act
+	if p.Priced {
+		turning = min(float64(busy), running) * min(numeric.Ratio(actS*load.Requests, running), 1)
+		return burstW*burstW + turning*p.WakeW()*p.WakeW()
+	}
 	return burstW*burstW + (p.stalled(load)+turning)*p.WakeW()*p.WakeW()
 }
 

@@ -38,7 +38,7 @@ func (p *Pool) withTied(roomy int, moves Moves) int {
 	}
 	all, busy := float64(len(p.Instances)), float64(max(p.Busy, roomy))
 	for range 3 { // packing slows the tied turns, so that more of them run at once
-		tiedShare := -math.Expm1(-p.Tied.Exposure * numeric.Ratio(p.HeldTokens(moves, busy), p.Tied.HeldTokens))
+		tiedShare := p.tiedShare(moves, busy)
 		busy = max(tiedShare*all+(1-tiedShare)*(1-p.Tied.WorkShare)*float64(roomy), float64(roomy))
 	}
 	return int(math.Round(fewestShare * busy))
@@ -50,4 +50,44 @@ func (p *Pool) fill() float64 {
 		return pricedFill
 	}
 	return packedFill
+}
+
+// tiedShare of the instances have a tied turn, with so many busy.
+func (p *Pool) tiedShare(moves Moves, busy float64) float64 {
+	return -math.Expm1(-p.Tied.Exposure * numeric.Ratio(p.HeldTokens(moves, busy), p.Tied.HeldTokens))
+}
+
+// tiedVariance is that of the power of the instances that only tied turns keep awake. The deepest cut cannot offset it.
+func (p *Pool) tiedVariance(a Allocation) float64 {
+	if !p.Priced || a.Busy[p.ID] == 0 {
+		return 0
+	}
+	share, busy := p.tiedShare(a.Moves, float64(a.Busy[p.ID])), float64(a.Busy[p.ID])
+	return (float64(len(p.Instances)) - busy) * share * p.WakeW() * p.WakeW()
+}
+
+// LooseFactor is the power of the pool's work in its deepest cut, over what that would be if every context could move.
+func (p *Pool) LooseFactor() float64 {
+	roomy := p.SteadyFewest(nil)
+	if !p.Priced || roomy < 1 {
+		return 1
+	}
+	load := p.SteadyLoad(nil)
+	watts := func(busy float64) float64 {
+		return busy*p.WakeW() + p.WorkW(load, busy, load.Running(&p.Profile, p.PackedS()))
+	}
+	return watts(float64(p.withTied(int(roomy), nil))) / watts(roomy)
+}
+
+// tiedWakesW is what tied turns add by a horizon, by waking instances beyond those of an allocation and those that have yet to empty.
+func (p *Pool) tiedWakesW(all, awake *remains, a Allocation, horizonS float64, soon bool) float64 {
+	count, busy := float64(len(p.Instances)), float64(a.Busy[p.ID])
+	if !p.Priced || p.Tied.Exposure == 0 || soon { // past errors correct steering's horizon
+		return 0
+	}
+	steady := p.SteadyLoad(a.Moves)
+	tokenS := min(steady.TokenS(&p.Profile, max(busy, all.busy)), p.PerTokenS)
+	heldTokens := p.Coming(a.Moves, horizonS/tokenS).KVReads * tokenS
+	share := -math.Expm1(-p.Tied.Exposure * numeric.Ratio(heldTokens, p.Tied.HeldTokens))
+	return max(all.busy+share*(count-all.busy)-(busy+all.busy-awake.busy), 0) * p.WakeW()
 }

@@ -22,7 +22,7 @@ func (p *pool) learnLongPrompts(state *report.Instance) {
 		if started.Kept {
 			sumS = &p.long.keptS
 		}
-		*sumS += p.AloneS(float64(started.PromptTokens - min(started.CachedTokens, started.PromptTokens)))
+		*sumS += p.AloneS(float64(started.PromptTokens - min(started.CachedTokens+onceOnly*started.ArrivingTokens, started.PromptTokens)))
 	}
 }
 

@@ -219,8 +219,12 @@ func (p *Planner) describeAway(pool *pool) {
 	if pool.Away.LeasedShare+pool.Nearby.LeasedShare < used-lostShare {
 		ps.surgesUntilS = p.latest.NowS + forecast.DeadlineS
 	}
-	if p.latest.NowS < ps.surgesUntilS {
+	if p.latest.NowS < ps.surgesUntilS || pool.welcomes() {
 		p.forecaster.Errors.DropPending()
+	}
+	if pool.keepers == nil && len(pool.all) > 0 {
+		kept := ps.Arrivals[pool.ID].Kept.shares(&pool.Profile)
+		pool.Away.MovableContexts, pool.Away.GoneContexts = kept[report.Movable]+kept[report.Left], kept[report.Left]
 	}
 	if pool.keepers != nil && len(pool.all) > 0 {
 		kept := ps.Arrivals[pool.ID].Kept.shares(&pool.Profile)

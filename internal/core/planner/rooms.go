@@ -41,8 +41,8 @@ var (
 
 // contextMix has the pool's recent requests with and without a long context that is likely to return.
 type contextMix struct {
-	kept, rest              contextWork
-	waitedTokens, tiedReads float64
+	kept, rest                              contextWork
+	waitedTokens, tiedReads, arrivingTokens float64
 	// moves are the last plan's.
 	moves     forecast.Moves
 	near, far fetchRecord
@@ -83,6 +83,7 @@ func (m *contextMix) learn(state *report.Instance) {
 		if started.Tied {
 			m.tiedReads += float64(started.Answer.Tokens) * float64(started.PromptTokens)
 		}
+		m.arrivingTokens += float64(onceOnly * started.ArrivingTokens)
 		if started.Waited {
 			m.waitedTokens += float64(started.CachedTokens)
 		}
@@ -101,6 +102,7 @@ func (p *pool) followMix(elapsedS float64) {
 	p.mix.kept.fade(keep)
 	p.mix.rest.fade(keep)
 	p.mix.waitedTokens *= keep
+	p.mix.arrivingTokens *= numeric.Fade(elapsedS, leastRateS)
 	p.WaitedTokens, p.Near, p.Far = p.mix.waitedTokens/drawS, p.mix.near.fetch(), p.mix.far.fetch()
 	if p.Near.Share < p.Far.Share { // a machine's own memory is the first that a shared tier looks in
 		p.Near.Share, p.Near.TokenS = p.Far.Share, cmp.Or(p.Near.TokenS, p.Far.TokenS)
@@ -118,4 +120,10 @@ func (p *pool) followMix(elapsedS float64) {
 	keptS := p.mix.kept.workS(&p.Typical)
 	share := numeric.Ratio(keptS, keptS+p.mix.rest.workS(&p.Typical))
 	p.Priced = p.prepares && (share > pricedShare || p.Priced && share > pricedShare/2)
+}
+
+// welcomes reports whether the pool is reading the contexts of guests who have just come. Their grant allowed for that, so it is not noise.
+func (p *pool) welcomes() bool {
+	const leastShare = 0.1
+	return p.mix.arrivingTokens/leastRateS > leastShare*p.Present(nil).PrefillTokens
 }

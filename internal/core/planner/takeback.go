@@ -7,6 +7,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lease"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 // takeBack weighs the answers that a pool could have running in other areas. It leaves out kept contexts, which have a cache to return to.
@@ -17,6 +18,11 @@ func (p *Planner) takeBack(pool *pool) lease.TakeBack {
 		return lease.TakeBack{}
 	}
 	plain := poolArrivals{Plain: p.peers.Arrivals[pool.ID].Plain}
+	if reserve == 0 {
+		return lease.TakeBack{}
+	} else if reserve == 2 {
+		plain = p.peers.Arrivals[pool.ID]
+	}
 	heldTokens := plain.sum(p.peers.SpanS, report.Movable, report.Left).KVReads * pool.PackedS()
 	if workers := float64(len(pool.workers.usable)); pool.HasWorkers() { // Typical leaves out the prompts that these read
 		return lease.TakeBack{ReadS: workers * heldTokens / pool.Workers.TokensPerS, HomeS: readingS * workers}
@@ -80,3 +86,6 @@ func (p *Planner) trustedCurve() *forecast.Curve {
 func (p *Planner) awaitsClients() bool {
 	return p.latest.NowS < p.peers.clientsDueS || slices.ContainsFunc(p.peers.others, p.justLost)
 }
+
+// reserve is 0 for none, 1 for answers other than long contexts', and 2 for all.
+var reserve = trial.Knob("RESERVE", 1)

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 const (
@@ -175,7 +176,7 @@ func (t *traffic) learnStart(started *report.Started, sequences int, p *forecast
 	if f == nil {
 		return
 	}
-	cached := min(started.CachedTokens, started.PromptTokens)
+	cached := min(started.CachedTokens+onceOnly*started.ArrivingTokens, started.PromptTokens)
 	job := forecast.Sampled{Weight: 1, ExtraSequences: float32(sequences - 1), Job: plan.Job{
 		PromptTokens: float32(started.PromptTokens), PrefillTokens: float32(started.PromptTokens - cached), Answer: started.Answer,
 	}}
@@ -332,3 +333,5 @@ func (t *traffic) forgetRates() {
 		f.rates = rates{}
 	}
 }
+
+var onceOnly = uint32(trial.Knob("READ_ONCE", 1))

@@ -44,7 +44,7 @@ func (b *byWhereabouts) shares(profile *model.Profile) (shares [report.Whereabou
 // departures is the part of a flow's rates that concerns other sites.
 type departures struct {
 	// Seen is what routers expect of the flow's requests. Left and LeftPromptTokens are the part of Arrived and PromptTokens that has left.
-	Seen             byWhereabouts
+	Seen, SeenKept   byWhereabouts
 	Left             forecast.Load
 	LeftPromptTokens float64
 	// AwayTokens are made at other sites, each second.
@@ -53,6 +53,7 @@ type departures struct {
 
 func (d *departures) fade(keep float64) {
 	d.Seen.fade(keep)
+	d.SeenKept.fade(keep)
 	d.Left, d.LeftPromptTokens = d.Left.Times(keep), keep*d.LeftPromptTokens
 }
 
@@ -121,8 +122,13 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 		sums.Kept[a.Where].Add(&load, 1)
 		return
 	}
-	sums.Plain[a.Where].Add(&load, 1)
 	f := p.traffic.flow(a.Flow(class))
+	if a.Kept && pool.keepers == nil {
+		sums.Kept[a.Where].Add(&load, 1)
+		f.Departures.SeenKept[a.Where].Add(&load, 1)
+	} else {
+		sums.Plain[a.Where].Add(&load, 1)
+	}
 	f.Departures.Seen[a.Where].Add(&load, 1)
 	if a.Where != report.Left && a.Where != report.LeftInArea || a.Waits { // the Demand of a flow that can wait has what leaves too
 		return
@@ -151,6 +157,10 @@ func (f *flow) describeDepartures(profile *model.Profile, spanS, elapsedS float6
 	seenLeft := seen[report.Left] + seen[report.LeftInArea]
 	gone, here := numeric.Ratio(leftShare, seenLeft), numeric.Ratio(1-leftShare, 1-seenLeft)
 	d.MovableShare = min(gone*seen[report.Left]+here*seen[report.Movable], 1)
+	movableS := func(b *byWhereabouts) float64 {
+		return b[report.Movable].WorkS(profile) + b[report.Left].WorkS(profile)
+	}
+	d.ContextShare = numeric.Ratio(movableS(&sums.SeenKept), movableS(&sums.Seen))
 	d.InAreaShare = min(gone*seen[report.LeftInArea]+here*seen[report.InArea], 1)
 	d.GuestShare = here * (seen[report.Guest] + seen[report.Neighbour])
 

@@ -160,6 +160,8 @@ type Started struct {
 	PromptTokens, CachedTokens uint32
 	// MissedTokens more were lately on another instance. A balancer that always sends turns back would not prefill them.
 	MissedTokens uint32
+	// ArrivingTokens more are read once, because a guest's conversation has just come from another site. They are no part of any rate.
+	ArrivingTokens uint32
 	// Answer is what its kind's answers are like.
 	Answer estimate.Means
 	// Overflow is set when the request found no room in the open set.
