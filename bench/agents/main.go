@@ -26,13 +26,14 @@ const (
 )
 
 var (
-	policy  = flag.String("policy", "", "a rival's name")
-	steps   = flag.String("steps", "3000", "the cuts that are commanded 0, 30 and 60 s after the call, in kW for a unit")
-	callS   = flag.Float64("call", 600, "when the call comes")
-	holdS   = flag.Float64("hold", 120, "how long it lasts")
-	seed    = flag.Uint64("seed", 1, "seed of the engines and the nodes")
-	verbose = flag.Bool("v", false, "also print the cut over time, and each finding")
-	profile = flag.String("cpuprofile", "", "a file for Go's profiler")
+	policy      = flag.String("policy", "", "a rival's name")
+	steps       = flag.String("steps", "3000", "the cuts that are commanded 0, 30 and 60 s after the call, in kW for a unit")
+	callS       = flag.Float64("call", 600, "when the call comes")
+	holdS       = flag.Float64("hold", 120, "how long it lasts")
+	seed        = flag.Uint64("seed", 1, "seed of the engines and the nodes")
+	cachesLostS = flag.Float64("caches-lost", 0, "when every cached context becomes useless, unseen")
+	verbose     = flag.Bool("v", false, "also print the cut over time, and each finding")
+	profile     = flag.String("cpuprofile", "", "a file for Go's profiler")
 )
 
 func main() {
@@ -69,7 +70,11 @@ func commands(scale float64) (events []scenario.Event) {
 func options(w *witness) virtual.Options {
 	chosen, err := rival.Named(*policy)
 	check(err)
-	return virtual.Options{Policy: chosen, Sink: w, SkipBacklog: true}
+	var lostAtS []float64
+	if *cachesLostS > 0 {
+		lostAtS = []float64{*cachesLostS}
+	}
+	return virtual.Options{Policy: chosen, Sink: w, SkipBacklog: true, CachesLostAtS: lostAtS}
 }
 
 func playSite(path string) {

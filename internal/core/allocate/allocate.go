@@ -115,7 +115,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 	for _, p := range a.f.Pools {
 		a.Lanes[p.ID].BriefBusy = 0
 		laid := a.layOut(p, order != nil, roles)
-		if (laid.Lanes != nil || laid.Prices != nil) && !shedding && !a.flooded(p) {
+		if (laid.Lanes != nil || laid.Prices != nil && p.Priced) && !shedding && !a.flooded(p) {
 			a.f.Expect(p, a.chosen, a.Lanes[p.ID].BriefBusy)
 		}
 		laid.Waiting = a.pace(p, choice.Uses[Wait], order != nil)

@@ -61,9 +61,12 @@ func (a *Allocator) layOut(p *forecast.Pool, commanded bool, roles []plan.Role) 
 		open(p.Instances[:max(p.Uncapped(), busy)], roles)
 		l.CalmS, l.Fill = 0, 1
 	}
+	if p.HasContexts && result.Prices == nil && a.f.UnheardS == 0 {
+		result.Prices = &plan.Prices{ContextsOnly: true, Packing: float32(1 - uncut), Near: p.Near, Far: p.Far}
+	}
 	l.Unaided = result.Lanes != nil && s.cohorts.filling == 0
 	result.Unaided = l.Unaided
-	l.Free = (result.Lanes != nil || result.Prices != nil) && uncut >= 1 && !l.Eased && !commanded
+	l.Free = (result.Lanes != nil || p.Priced) && uncut >= 1 && !l.Eased && !commanded
 	// Ranked order puts first the instances that cost least to wake: those that will be busy anyway.
 	for _, i := range p.Instances {
 		role := roles[i.Slot]

@@ -88,7 +88,9 @@ type Pool struct {
 	LongWindowS float64
 	// Priced is set while long contexts that return are most of its work.
 	Priced bool
-	Tied   Tied
+	// HasContexts is set while it has any.
+	HasContexts bool
+	Tied        Tied
 	// Near and Far are plan.Prices'.
 	Near, Far plan.Fetch
 	// WaitedTokens are cached each second only because their turns waited for room at their homes.
@@ -180,6 +182,8 @@ type Flow struct {
 	// PromptTokens counts whole prompts each second. HomeTokens of them are cached only because conversations
 	// return to their instances, and MissedTokens are prefilled only because some do not.
 	PromptTokens, HomeTokens, MissedTokens float64
+	// TiedTokens of the HomeTokens would stay cached in any cut.
+	TiedTokens float64
 	// PrefillVariance is its share of the variance of one second's prefill tokens, and RequestsVariance of one second's requests.
 	PrefillVariance, RequestsVariance float64
 	// Running is the distribution of the answers that it has, and Coming of those to come. They differ once a kind has changed its tier.

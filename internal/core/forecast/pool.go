@@ -182,7 +182,7 @@ func (p *Pool) rehomed(moves Moves, awake float64) (load Load) {
 		return load
 	}
 	for _, f := range p.Flows {
-		load.PrefillTokens += p.Share(f, moves) * f.HomeTokens
+		load.PrefillTokens += p.Share(f, moves) * (f.HomeTokens - f.TiedTokens)
 	}
 	return load.Times(numeric.Ratio(max(float64(p.Busy)-awake, 0), float64(p.Busy)))
 }

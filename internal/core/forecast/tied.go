@@ -33,7 +33,7 @@ func (p *Pool) HeldTokens(moves Moves, busy float64) float64 {
 
 // withTied is the fewest busy instances, if so many would have the room for all the work.
 func (p *Pool) withTied(roomy int, moves Moves) int {
-	if !p.Priced {
+	if !p.HasContexts {
 		return roomy
 	}
 	all, busy := float64(len(p.Instances)), float64(max(p.Busy, roomy))
@@ -59,7 +59,7 @@ func (p *Pool) tiedShare(moves Moves, busy float64) float64 {
 
 // tiedVariance is that of the power of the instances that only tied turns keep awake. The deepest cut cannot offset it.
 func (p *Pool) tiedVariance(a Allocation) float64 {
-	if !p.Priced || a.Busy[p.ID] == 0 {
+	if !p.HasContexts || a.Busy[p.ID] == 0 {
 		return 0
 	}
 	share, busy := p.tiedShare(a.Moves, float64(a.Busy[p.ID])), float64(a.Busy[p.ID])
@@ -82,7 +82,7 @@ func (p *Pool) LooseFactor() float64 {
 // tiedWakesW is what tied turns add by a horizon, by waking instances beyond those of an allocation and those that have yet to empty.
 func (p *Pool) tiedWakesW(all, awake *remains, a Allocation, horizonS float64, soon bool) float64 {
 	count, busy := float64(len(p.Instances)), float64(a.Busy[p.ID])
-	if !p.Priced || p.Tied.Exposure == 0 || soon { // past errors correct steering's horizon
+	if !p.HasContexts || p.Tied.Exposure == 0 || soon { // past errors correct steering's horizon
 		return 0
 	}
 	steady := p.SteadyLoad(a.Moves)

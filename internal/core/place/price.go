@@ -45,6 +45,7 @@ type market struct {
 func (m *market) add(at int32, role plan.Role, room *plan.Room) {
 	switch {
 	case role == plan.Out || role == plan.Barred || role == plan.Capped:
+	case role == plan.Open || role == plan.Heavy || role == plan.Cohort || role == plan.Batch: // a packed lane soon pushes any context out
 	case room.LeftTokens > 0:
 		m.busy = append(m.busy, at)
 	case role == plan.Closed:
@@ -149,13 +150,13 @@ func (s *Search) farJ(prices *plan.Prices) float64 {
 // tied reports whether moving the request's context to another machine costs more than waking its home.
 func (s *Search) tied() bool {
 	prices := s.pool.lanes.market.prices
-	return prices != nil && s.farJ(prices) > plan.AwakeShare*plan.AwakeJ(&s.context.home.spec.Profile, float64(s.job.Answer.Tokens))
+	return s.priced() && s.farJ(prices) > plan.AwakeShare*plan.AwakeJ(&s.context.home.spec.Profile, float64(s.job.Answer.Tokens))
 }
 
 // worthWaiting reports whether a turn that its home has no room for would have to be read again, for the most part, elsewhere.
 func (s *Search) worthWaiting() bool {
 	prices := s.pool.lanes.market.prices
-	return prices == nil || s.farJ(prices) > waitsUnderShare*plan.ReadJ(&s.context.home.spec.Profile, s.cachedTokens())
+	return !s.priced() || s.farJ(prices) > waitsUnderShare*plan.ReadJ(&s.context.home.spec.Profile, s.cachedTokens())
 }
 
 // joulesOn is the energy that the request would add on an instance, now and through the contexts that it pushes out.
@@ -193,4 +194,10 @@ func (s *Search) joulesOn(nowS float64, l *lanes, i *instance) float64 {
 	joules += (1 - packing) * readyWeight * plan.AwakeJ(profile, float64(s.job.Answer.PastTokens)) * aloneShare
 	// Outside the deepest cut, the time that the request and its neighbours lose to each other counts too.
 	return joules + max(1-packing, leastDelay)*delayWeight*awakeJ*float64(s.placer.load(nowS, i))/float64(plan.FullLoad)
+}
+
+// priced reports whether the request is placed by price, and not by its lane.
+func (s *Search) priced() bool {
+	prices := s.pool.lanes.market.prices
+	return prices != nil && (s.context.keep || !prices.ContextsOnly)
 }

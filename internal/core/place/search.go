@@ -314,7 +314,7 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
 	home := s.context.home
 	return Candidate{
-		Displaced: s.pool.lanes.market.prices != nil && chosen != home && slices.Contains(s.tried, home),
+		Displaced: s.priced() && chosen != home && slices.Contains(s.tried, home),
 		Near:      home != nil && home.gate == chosen.gate, Fetch: s.fetchOn(chosen), Tied: chosen == home && s.tied(),
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, HasWorkers: s.pool.hasWorkersFor(chosen.spec),
 		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS,
@@ -324,7 +324,7 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 func (s *Search) draw(nowS float64, from source) *instance {
 	p := s.placer
 	l := p.lanesOf(nowS, s.pool)
-	if priced := l.market.prices != nil; from < fromOverflow && priced != (from == fromPrices) {
+	if priced := s.priced(); from < fromOverflow && priced != (from == fromPrices) {
 		return nil
 	} else if from == fromPrices {
 		return s.cheapest(nowS, l)

@@ -10,6 +10,8 @@ import (
 // and a request goes where it adds the least energy: reading or loading its context, keeping the instance awake, and
 // pushing other contexts out of the cache. See journal/one-price-for-a-context.md.
 type Prices struct {
+	// ContextsOnly is set in a pool that has lanes for its other requests.
+	ContextsOnly bool
 	// Packing runs from 0 in normal operation to 1 in the deepest cut. It is the share of its energy that a request is
 	// charged for keeping an open instance awake. A closed instance is always charged in full.
 	Packing float32

@@ -44,8 +44,8 @@ type flow struct {
 // rates are a flow's fading sums.
 type rates struct {
 	// Arrived has its requests and their prompts.
-	Arrived                                forecast.Load
-	PromptTokens, HomeTokens, MissedTokens float64
+	Arrived                                            forecast.Load
+	PromptTokens, HomeTokens, TiedTokens, MissedTokens float64
 	// Fixed of those requests may not leave their first pool.
 	Fixed float64
 	// Demand is what routers last reported of a flow that can wait.
@@ -79,6 +79,7 @@ func (f *flow) fade(keep, keepMade float64) {
 	f.ExtraSequences *= keep
 	f.PromptTokens *= keep
 	f.HomeTokens *= keep
+	f.TiedTokens *= keep
 	f.MissedTokens *= keep
 	f.MadeTokens *= keepMade
 	f.Listed *= keepMade
@@ -117,6 +118,7 @@ func (f *flow) takeFrom(other *flow, requests float64) {
 	f.ExtraSequences += share * other.ExtraSequences
 	f.PromptTokens += share * other.PromptTokens
 	f.HomeTokens += share * other.HomeTokens
+	f.TiedTokens += share * other.TiedTokens
 	f.MissedTokens += share * other.MissedTokens
 	other.fade(1-share, 1)
 	f.heir = nil
@@ -173,6 +175,7 @@ func (f *flow) describe(spanS, madeSpanS float64) *forecast.Flow {
 	d.ExtraSequences = perS * f.ExtraSequences
 	d.Arriving, d.PromptTokens = f.Arrived.Times(perS), perS*f.PromptTokens
 	d.HomeTokens, d.MissedTokens = perS*f.HomeTokens, perS*f.MissedTokens
+	d.TiedTokens = perS * f.TiedTokens
 	d.Arriving.Tokens = numeric.Ratio(max(f.MadeTokens, 0), madeSpanS)
 	d.Arriving.KVReads = d.Arriving.Tokens * numeric.Ratio(f.HeldTokens, f.Listed)
 	return d

@@ -34,7 +34,8 @@ func (p *pool) describeRooms(rooms []plan.Room) {
 }
 
 var (
-	hasKeepers = trial.On("KEEPERS", false)
+	leastContextShare = trial.Knob("CONTEXT_SHARE", 0.005)
+	hasKeepers        = trial.On("KEEPERS", false)
 	// A pool is priced from when long contexts that return are pricedShare of its work, until they are under half of that.
 	pricedShare = trial.Knob("PRICED_SHARE", 0.4)
 )
@@ -119,6 +120,7 @@ func (p *pool) followMix(elapsedS float64) {
 	p.Tied.WorkShare = numeric.Ratio(p.mix.tiedReads, p.mix.kept.kvReads+p.mix.rest.kvReads)
 	keptS := p.mix.kept.workS(&p.Typical)
 	share := numeric.Ratio(keptS, keptS+p.mix.rest.workS(&p.Typical))
+	p.HasContexts = p.prepares && share > leastContextShare
 	p.Priced = p.prepares && (share > pricedShare || p.Priced && share > pricedShare/2)
 }
 

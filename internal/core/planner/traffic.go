@@ -183,6 +183,9 @@ func (t *traffic) learnStart(started *report.Started, sequences int, p *forecast
 	if started.Home {
 		job.Home = role
 		f.HomeTokens += float64(cached)
+		if started.Tied {
+			f.TiedTokens += float64(cached)
+		}
 	}
 	if started.NeverDowngrade {
 		f.Fixed++

@@ -1,8 +1,8 @@
 package virtual
 
 import (
-	"fmt"
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -10,10 +10,10 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/run"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 	"github.com/ebbgate/ebbgate/internal/lab/larkspur"
 	"github.com/ebbgate/ebbgate/internal/lab/record"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/engine"
-	"github.com/ebbgate/ebbgate/internal/core/trial"
 )
 
 // reservation carries out a gate's run, as package run decides it, on a simulated engine.
@@ -50,6 +50,7 @@ type reservation struct {
 
 func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservation, attempt.Reply) {
 	m, now := in.machine, in.now()
+	in.tellOfTier(r, proposal)
 	ticket, refusal, load := in.state.Propose(now, &proposal.Proposal, false, m.held, m.seat, in.position)
 	if refusal == fleet.RefusedPrefill { // tokens only add slack, so the account need hear of the latest only now
 		in.catchUp()

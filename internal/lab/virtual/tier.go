@@ -3,6 +3,9 @@ package virtual
 import (
 	"math"
 
+	"github.com/ebbgate/ebbgate/internal/core/attempt"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+	"github.com/ebbgate/ebbgate/internal/core/trial"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/sim/tier"
 )
@@ -78,4 +81,17 @@ func (w *world) settleTier(m *machine) {
 	}
 	w.tier.Set(w.nowS, m.index, condition)
 	w.tier.watch()
+}
+
+var toldOfTier = trial.On("TOLD", false)
+
+// tellOfTier is for a rival design, whose gates know exactly what the tier holds of each prompt, as its events might at best tell them.
+func (in *instance) tellOfTier(r *request, proposal *attempt.Proposal) {
+	if !toldOfTier || in.world.tier == nil || proposal.Confined || proposal.Earlier.Fetch.Share == 0 {
+		return
+	}
+	names, blockTokens := r.blocks()
+	_, tokens := in.world.tier.Holds(in.machine.index, tier.NewContext(in.Pool, names[:min(len(names), r.PromptTokens/blockTokens)], blockTokens))
+	density := float32(r.PromptTokens) / float32(r.arrival.EstimatedTokens())
+	proposal.Earlier.Read, proposal.Earlier.Fetch.Share = prefix.Read{Tokens: int(float32(tokens) / density), Density: density}, 1
 }
