@@ -308,12 +308,6 @@ func (a *Account) planAllows(proposal *Proposal, role plan.Role, version plan.Ve
 		role == plan.Solo && (len(a.tickets) == 0 || !proposal.Solo), proposal.Recovery:
 		return true
 	}
-	if proposal.Keep && (role == plan.Keeper || role == plan.Spare) {
-		return true
-	}
-	if role == plan.Spare && proposal.Solo {
-		return len(a.tickets) == 0
-	}
 	if proposal.Solo && len(a.tickets) > 0 && (role != plan.Closed || !a.quietFor(proposal)) {
 		return false
 	}

@@ -217,24 +217,14 @@ func (a *Account) release(nowS float64, t *Ticket) {
 
 // reportContexts tells of those that are likely to return.
 func (a *Account) reportContexts(nowS float64, state *report.Instance) {
-	var keptTokens, hotTokens float64
-	for rank := range a.prefixes.caches {
-		kept, hot := a.prefixes.caches[rank].Kept(nowS, prefix.KeepS(&a.profile)/float64(a.profile.NamedRanks()))
-		keptTokens, hotTokens = keptTokens+kept, hotTokens+hot
-	}
 	state.LoadingS = float32(a.loadingS(nowS))
 	state.Tied, state.Fetched, a.prefixes.fetched = 0, a.prefixes.fetched, nil
 	for _, t := range a.tickets {
 		if t.started.Tied {
 			state.Tied++
 		}
-		if t.reuse != nil && t.reuse.prompt.Kept {
-			keptTokens += float64(t.kvTokens())
-			hotTokens += float64(t.kvTokens())
-		}
 	}
 	state.Crowding, state.SlackS = float32(a.prefixes.caches[0].Crowding(nowS, a.kvTokens)), float32(a.slackS(nowS))
-	state.KeptTokens, state.HotTokens = uint32(keptTokens), uint32(hotTokens)
 }
 
 // slackS is about the longest prefill that every running answer could wait for, behind the prompts that are already owed.

@@ -34,8 +34,6 @@ func (l *away) pull(use float64, moves forecast.Moves) {
 		leaving := pool.Leaving(use)
 		move.Away = leaving * f.MovableShare * (1 - f.ContextShare) * (1 - move.Held)
 		move.Taken = min(move.Taken+move.Away, 1)
-		// A conversation that has left stays away, since its context is no longer cached here.
-		move.Contexts = min(leaving*pool.MovableContexts, pool.GoneContexts)
 	}
 }
 
@@ -63,7 +61,6 @@ func (l *awayContexts) pull(use float64, moves forecast.Moves) {
 			pool := &l.e.Pools[f.FirstPool].Away
 			away := pool.Leaving(use) * f.MovableShare * f.ContextShare * (1 - moves[id].Held)
 			moves[id].Away, moves[id].Taken = moves[id].Away+away, min(moves[id].Taken+away, 1)
-			moves[id].Contexts = max(moves[id].Contexts, pool.Leaving(use)*pool.MovableContexts)
 		}
 	}
 }

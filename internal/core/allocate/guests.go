@@ -47,7 +47,7 @@ func (a *Allocator) Hosts(order *plan.Order) bool {
 }
 
 // GuestRoom is how many packed instances of each pool all guests together may fill: within the latency targets and every limit,
-// by packing alone, and with a commitment still on offer. present is their load now, outside the keepers.
+// by packing alone, and with a commitment still on offer. present is their load now.
 // Pools share the power in the proportions of asked. Call it after Step, with the same order.
 func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order) []float64 {
 	rooms := make([]float64, len(a.f.Pools))
@@ -62,7 +62,7 @@ func (a *Allocator) GuestRoom(present, asked []forecast.Load, order *plan.Order)
 		}
 		own := p.InstancesFor(p.SteadyLoad(nil), p.PackedS()) - p.InstancesFor(present[id], p.PackedS())
 		rooms[id], sizes[id] = max(guestShare*float64(p.Uncapped())-own, 0), p.InstancesFor(asked[id], p.PackedS())
-		presentKW += gainKW * (guestsW(p, present[id]) + guestsW(p, p.Away.KeptGuests))
+		presentKW += gainKW * guestsW(p, present[id])
 		askedKW += gainKW * guestsW(p, asked[id])
 		cachedW, _ := packedW(p, asked[id])
 		cachedKW += gainKW * cachedW

@@ -117,10 +117,6 @@ func (l *layout) divide(awake []*forecast.Instance) {
 	filling := l.shape.cohorts.filling
 	for _, i := range awake {
 		switch {
-		case i.Role == plan.Keeper: // it is lent, for one request at a time
-			if i.Running() == 0 {
-				l.roles[i.Slot] = plan.Spare
-			}
 		case i.Role == plan.Open || i.Role == plan.Heavy:
 			present[i.Role] = append(present[i.Role], i)
 		case i.Role == plan.Cohort && filling > 0 && float64(i.Running()) < l.cohortSize(i):
@@ -165,7 +161,7 @@ func (l *layout) awake() (awake []*forecast.Instance) {
 			others = append(others, candidate{l.slowness(i) - 1, at})
 		case i.Role == plan.Quick: // it gives way only to one that is clearly faster
 			others = append(others, candidate{l.slowness(i) - swapGain/2, at})
-		case i.Role != plan.Keeper:
+		default:
 			others = append(others, candidate{l.slowness(i), at})
 		}
 	}

@@ -121,10 +121,8 @@ type Pool struct {
 type Away struct {
 	// LeasedShare of the work that may leave the area has room at other sites. They take TakenShare of what is sent to them.
 	LeasedShare, TakenShare float64
-	// The keepers draw ContextsW over idle for kept contexts. MovableContexts of all such work may leave, and GoneContexts lately has.
-	ContextsW, MovableContexts, GoneContexts float64
-	// KeptGuests is the load of the guests whose contexts are on keepers.
-	KeptGuests Load
+	// MovableContexts of the work for long contexts may leave, and GoneContexts lately has.
+	MovableContexts, GoneContexts float64
 }
 
 // Leaving is how much of the work that may leave does so, if routers are told to send a share of it.
@@ -217,8 +215,6 @@ type Move struct {
 	To           int
 	// Held is the part of Taken that waits, and Away the part that leaves the area.
 	Held, Away float64
-	// Contexts is the share of the work for its first pool's kept contexts that leaves the site. It is the same for all flows of that pool.
-	Contexts float64
 }
 
 // Share is how much of a flow the pool's Instances get.

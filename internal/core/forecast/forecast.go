@@ -110,7 +110,7 @@ func (f *Forecaster) Power(a Allocation, h Horizon) Normal {
 		keptW := float64(len(p.Instances)-f.drains[id][h].count) * p.MeanW
 		asideW := p.asideW(f.drains[id][h].horizonS + actS)
 		changeW = changeW.Plus(f.PoolW(p, a, h)).Plus(asideW)
-		changeW.Mean += keptW - p.NowW - p.Workers.NowW + p.contextsW(a.Moves, f.drains[id][h].horizonS)
+		changeW.Mean += keptW - p.NowW - p.Workers.NowW
 	}
 	kw := changeW.Times(1.0 / 1000)
 	kw.Mean += f.Site.KW
@@ -124,24 +124,6 @@ func (p *Pool) asideW(aheadS float64) Normal {
 		kept = math.Exp(-max(aheadS, 0) / p.AsideS)
 	}
 	return Normal{(1 - kept) * p.AsideW.Mean, (1 - kept*kept) * p.AsideW.Variance}
-}
-
-// contextsW is the change in what the keepers draw, as their contexts leave the site or return.
-func (p *Pool) contextsW(moves Moves, aheadS float64) float64 {
-	// A kept context's answer runs for about answerS. What is left says little of the whole once mostGone of it has gone.
-	const answerS, mostGone = 10.0, 0.9
-	if p.Away.MovableContexts == 0 {
-		return 0
-	}
-	leaving := 0.0
-	if at := slices.IndexFunc(p.Flows, func(f *Flow) bool { return f.FirstPool == p.ID }); at >= 0 && moves != nil {
-		leaving = moves[p.Flows[at].ID].Contexts
-	}
-	// A keeper draws nearly as much for one answer as for several, so the first contexts to leave save least.
-	// The share of power saved is taken as the square of the share that leaves, which errs low (journal/pricing-a-grant.md).
-	saved, toSave := p.Away.GoneContexts*p.Away.GoneContexts, leaving*leaving
-	wholeW := p.Away.ContextsW / (1 - min(saved, mostGone))
-	return wholeW * (saved - toSave) * (1 - numeric.Fade(max(aheadS, 0), answerS))
 }
 
 // unsteeredNoiseKW is NoiseKW where no instance is left to close, so that nothing makes up for the wander of those set aside.

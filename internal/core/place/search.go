@@ -113,7 +113,6 @@ const (
 	fromPrices source = iota
 	fromHome
 	fromCanary
-	fromNewHome
 	fromIdle
 	fromSolo
 	fromOpening
@@ -129,7 +128,6 @@ var sources = slices.Concat(
 	slices.Repeat([]source{fromPrices}, pricedProposals),
 	[]source{fromHome},
 	slices.Repeat([]source{fromCanary}, canaryProposals),
-	slices.Repeat([]source{fromNewHome}, 4),
 	slices.Repeat([]source{fromIdle}, awakeProposals+emptyProposals),
 	[]source{fromSolo, fromSolo, fromOpening, fromOpening},
 	slices.Repeat([]source{fromOwnLane}, 6),
@@ -335,8 +333,6 @@ func (s *Search) draw(nowS float64, from source) *instance {
 		return s.home(nowS, l, role)
 	case fromCanary:
 		return s.ofCanary(nowS, l)
-	case fromNewHome:
-		return s.newHome(nowS, l)
 	case fromIdle:
 		return s.closedFor(nowS, l)
 	case fromSolo:

@@ -52,8 +52,8 @@ const (
 	Quick              // takes requests that end soon
 	Solo               // the same, and one that would linger if it is empty
 	Heavy              // takes the few requests that are most work
-	Keeper             // takes long contexts that are likely to return, and stays open in a cut
-	Spare              // a keeper that also takes a request that is to run alone, if it is empty
+	_                  // 0.7.0's Keeper
+	_                  // 0.7.0's Spare
 	Capped             // Closed, on a feed that has no power for it: takes overflow only when no other instance can
 	Batch              // takes only short requests that can wait, so it is sure to empty in a cut
 )
@@ -139,8 +139,6 @@ type PoolPlan struct {
 	Unaided bool `cbor:",omitempty"`
 	// Overflow lists the instances to try when a request's own are full, those that will be busy longest first.
 	Overflow []Slot
-	// Keepers lists some of the instances of that role, first those where a new context would push out the least.
-	Keepers []Slot `cbor:",omitempty"`
 	// Caps are for the feeds' ceilings that have yet to start, and for instances that are Out under those in force.
 	Caps []ScheduledCap `cbor:",omitempty"`
 	// Revisions is nil unless some have weights.

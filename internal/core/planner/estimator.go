@@ -97,7 +97,7 @@ func (e *estimator) estimate(nowS float64, commanded bool) *forecast.Estimate {
 	}
 	for _, p := range e.pools {
 		p.describeWorkers(nowS, l.ElapsedS)
-		p.list(nowS, l.ElapsedS, commanded)
+		p.list(nowS, l.ElapsedS)
 		if l.Renewed && len(p.Instances) > 0 {
 			p.compareHardware()
 			p.paces.renew(&p.Pool)
@@ -169,10 +169,7 @@ func (e *estimator) gave(roles []plan.Role) plan.Loads {
 			if len(steered) > 0 && steered[0] == i {
 				i.Role, steered = roles[i.Slot], steered[1:]
 			}
-			i.loan.spare = roles[i.Slot] == plan.Spare
-			if !i.loan.spare {
-				roles[i.Slot] = i.Role
-			}
+			roles[i.Slot] = i.Role
 			loads[i.Slot] = i.Load
 		}
 	}

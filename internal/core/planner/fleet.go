@@ -72,7 +72,6 @@ type instance struct {
 	silent, cordoned bool
 	// uncounted is how many of its accelerators count with another instance that has them too.
 	uncounted uint16
-	loan      loan
 	// sharing is set if another instance has any of its accelerators.
 	sharing bool
 	// suspect is set if it is up, but may hang.
@@ -80,7 +79,6 @@ type instance struct {
 	// From its last report:
 	up, hung, mayShare                  bool
 	modelW, measuredW, reportedSlowdown float32
-	keptTokens, hotTokens               uint32
 	tied                                uint32
 	crowding, loadingS, slackS          float32
 	foreignPeak                         foreignPeak

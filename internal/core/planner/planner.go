@@ -70,10 +70,7 @@ func New(settings Settings) *Planner {
 	p.initFeeds(settings.Feeds, settings.Site)
 	for _, pool := range p.pools {
 		pool.revisions = newRevisions(settings.Canaries[pool.name])
-		pool.prepares = settings.Prepare && !hasKeepers
-		if settings.Prepare && hasKeepers {
-			pool.keepers = &keepers{}
-		}
+		pool.prepares = settings.Prepare
 	}
 	p.allocator = allocate.New(allocate.Settings{
 		Prepare: settings.Prepare, Allowances: cmp.Or(settings.Allowances, settings.BetweenCuts.Allowances()),
@@ -138,9 +135,6 @@ func (p *Planner) Step(nowS float64, order *plan.Order) Decision {
 		pool.capWorkers(capped)
 		pool.mix.moves = choice.Moves
 		pool.long.movedShare = 1 - pool.LongPromptShare(choice.Moves)
-		if pool.keepers != nil {
-			choice.Pools[id].Keepers = pool.keepers.list()
-		}
 		if pool.revisions != nil {
 			choice.Pools[id].Revisions = new(pool.revisions.Revisions)
 		}

@@ -27,10 +27,8 @@ type pool struct {
 	defaultClass fleet.ClassID
 	// all has every instance, and usable those that may take work, in the same order.
 	all, usable []*instance
-	// keepers is nil at a site that does not prepare.
-	keepers   *keepers
-	revisions *revisions
-	hardware  []*forecast.Hardware
+	revisions   *revisions
+	hardware    []*forecast.Hardware
 	// adapters has the LoRA adapters of each instance that has any.
 	adapters map[plan.Slot][]string
 	gains    metering.Gains

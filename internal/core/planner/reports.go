@@ -62,7 +62,6 @@ func (m *machine) store(states []report.Instance) {
 		i.up, i.hung, i.mayShare, m.host = state.Up, state.Hung, state.MayShare, state.Host
 		i.Load = state.Load
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
-		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens
 		i.crowding, i.slackS = state.Crowding, state.SlackS
 		i.loadingS = state.LoadingS
 		i.tied = state.Tied

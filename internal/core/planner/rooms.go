@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbgate/ebbgate/internal/core/forecast"
 	"github.com/ebbgate/ebbgate/internal/core/lengths"
+	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -35,7 +36,6 @@ func (p *pool) describeRooms(rooms []plan.Room) {
 
 var (
 	leastContextShare = trial.Knob("CONTEXT_SHARE", 0.005)
-	hasKeepers        = trial.On("KEEPERS", false)
 	// A pool is priced from when long contexts that return are pricedShare of its work, until they are under half of that.
 	pricedShare = trial.Knob("PRICED_SHARE", 0.4)
 )
@@ -128,4 +128,26 @@ func (p *pool) followMix(elapsedS float64) {
 func (p *pool) welcomes() bool {
 	const leastShare = 0.1
 	return p.mix.arrivingTokens/leastRateS > leastShare*p.Present(nil).PrefillTokens
+}
+
+// drawS is how long a pool's work, and the power of the instances that it sets aside, are averaged over.
+const drawS = 30.0
+
+// contextWork has fading sums over started requests. kvReads counts each prompt once for each token of its answer.
+type contextWork struct{ answerTokens, kvReads, prefillTokens float64 }
+
+func (w *contextWork) fade(keep float64) {
+	*w = contextWork{keep * w.answerTokens, keep * w.kvReads, keep * w.prefillTokens}
+}
+
+// workS is the time that they add to steps.
+func (w *contextWork) workS(profile *model.Profile) float64 {
+	return profile.PrefillS(w.prefillTokens) + profile.ReadKVS(w.kvReads) + profile.DecodeS(w.answerTokens) - profile.DecodeS(0)
+}
+
+func boolShare(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
 }

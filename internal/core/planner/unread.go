@@ -24,7 +24,7 @@ func (p *pool) takeBackUnread(i *instance, unread *report.Unread) {
 		p.long.restS -= sparedS
 	}
 	f := p.traffic.flow(started.Flow)
-	if f == nil || i.Role == plan.Keeper && !i.loan.taken || started.Kept && p.keepers != nil && !p.keepers.capped {
+	if f == nil {
 		return
 	}
 	agoS := float64(unread.ToldMS) / 1000

@@ -57,10 +57,9 @@ func (d *departures) fade(keep float64) {
 	d.Left, d.LeftPromptTokens = d.Left.Times(keep), keep*d.LeftPromptTokens
 }
 
-// poolArrivals has routers' arrivals for the classes that prefer one pool, as Plain if they are part of a flow and otherwise as Kept.
-// Contexts has all with a long context that is likely to return, whether or not there are keepers enough for them.
+// poolArrivals has routers' arrivals for the classes that prefer one pool: as Kept if they have a long context that is likely to return, and otherwise as Plain.
 type poolArrivals struct {
-	Plain, Kept, Contexts byWhereabouts
+	Plain, Kept byWhereabouts
 	// Unserved is report.Fleet's. It is no part of any flow.
 	Unserved byWhereabouts `cbor:",omitzero"`
 	// Of the work that may leave the area and is no such context, TooLongS has prompts that could not be taken back in time, and ShortS the rest.
@@ -74,7 +73,6 @@ func (a *poolArrivals) fade(elapsedS float64) {
 	a.Plain.fade(keep)
 	a.Kept.fade(keep)
 	a.Unserved.fade(keep)
-	a.Contexts.fade(keepRare)
 	a.TooLongS, a.ShortS = keepRare*a.TooLongS, keepRare*a.ShortS
 }
 
@@ -110,20 +108,14 @@ func (p *Planner) learnArrivals(a *report.Arrivals) {
 	p.peers.classWork.add(class, a, p.work(pool.name, load))
 	sums := &p.peers.Arrivals[pool.ID]
 	switch {
-	case a.Kept:
-		sums.Contexts[a.Where].Add(&load, 1)
-	case a.Where != report.Movable && a.Where != report.Left:
+	case a.Kept, a.Where != report.Movable && a.Where != report.Left:
 	case a.TooLong:
 		sums.TooLongS += p.work(pool.name, load)
 	default:
 		sums.ShortS += p.work(pool.name, load)
 	}
-	if a.Kept && pool.keepers != nil && !pool.keepers.capped { // as in pool.learn, it is no part of any flow
-		sums.Kept[a.Where].Add(&load, 1)
-		return
-	}
 	f := p.traffic.flow(a.Flow(class))
-	if a.Kept && pool.keepers == nil {
+	if a.Kept {
 		sums.Kept[a.Where].Add(&load, 1)
 		f.Departures.SeenKept[a.Where].Add(&load, 1)
 	} else {

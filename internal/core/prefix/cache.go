@@ -2,7 +2,6 @@ package prefix
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/trial"
@@ -42,8 +41,6 @@ type Cache struct {
 	doubtedUntilS float64
 	// Contexts that were read before trustedFromS are not counted on: one of them missed at missedS, and a reset takes them all.
 	trustedFromS, missedS float64
-	// keptAtS is when a context that is likely to return was last released.
-	keptAtS float64
 }
 
 // Context is a prompt that the engine has read, with its answer.
@@ -113,7 +110,7 @@ func (m *Match) FoundByChance() {
 
 // NewCache returns the cache of an engine that has read nothing.
 func NewCache(kvTokens int) Cache {
-	return Cache{reachTokens: float64(kvTokens), kvTokens: float64(kvTokens), keptAtS: math.Inf(-1)}
+	return Cache{reachTokens: float64(kvTokens), kvTokens: float64(kvTokens)}
 }
 
 // Match looks a prompt up. busyTokens is the KV memory that requests are likely to hold, and doubtedTokens how much more they may.
@@ -222,9 +219,6 @@ func (c *Cache) Release(nowS float64, context *Context, answerTokens, busyTokens
 	c.takeBack(context)
 	context.tokens, context.atS = context.promptTokens+answerTokens, nowS
 	c.idleTokens += context.ownTokens()
-	if context.kept {
-		c.keptAtS = nowS
-	}
 	if last := len(c.idle) - 1; last >= 0 && len(context.marks) == 0 && len(c.idle[last].marks) == 0 {
 		c.idle[last].tokens += context.tokens // neither can be found again, so one stands for both
 	} else {
@@ -298,32 +292,6 @@ func (c *Cache) Learn(nowS float64, match *Match, cachedTokens int) {
 		// A turn is not sent to where it seems to be gone, so a reach that is too short would never be shown wrong.
 		c.reachTokens += learnShare * learnShare * (c.kvTokens - c.reachTokens)
 	}
-}
-
-// Kept sums the idle contexts that are likely to return: all that were used within keepS, whether or not
-// they are still cached, and the cached ones again, each weighed by its chance of being used soon.
-func (c *Cache) Kept(nowS, keepS float64) (keptTokens, hotTokens float64) {
-	// That chance halves at about a quarter of the time for which a context is worth keeping.
-	halfS := keepS / 4
-	if nowS > c.keptAtS+keepS {
-		return 0, 0
-	}
-	depthTokens := 0
-	for _, context := range slices.Backward(c.idle) {
-		ageS := nowS - context.atS
-		if ageS > keepS {
-			break
-		}
-		depthTokens += context.ownTokens()
-		if !context.kept {
-			continue
-		}
-		keptTokens += float64(context.ownTokens())
-		if float64(depthTokens) < c.reachTokens {
-			hotTokens += float64(context.ownTokens()) * halfS / (halfS + ageS)
-		}
-	}
-	return keptTokens, hotTokens
 }
 
 var returnHalfS = trial.Knob("HALF", 10)

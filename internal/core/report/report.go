@@ -59,10 +59,6 @@ type Instance struct {
 	Grown []estimate.Growth `cbor:"10,keyasint,omitempty"`
 	// KVTokens is the KV memory in use.
 	KVTokens uint32 `cbor:"11,keyasint,omitempty"`
-	// KeptTokens sums the long contexts that were used here lately and are likely to return, whether or not they still fit.
-	// HotTokens sums those that do, each weighed by its chance of being used soon.
-	KeptTokens uint32 `cbor:"20,keyasint,omitempty"`
-	HotTokens  uint32 `cbor:"21,keyasint,omitempty"`
 	// Crowding and SlackS are plan.Room's.
 	Crowding float32 `cbor:"43,keyasint,omitempty"`
 	SlackS   float32 `cbor:"44,keyasint,omitempty"`
