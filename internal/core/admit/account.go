@@ -51,8 +51,9 @@ type Proposal struct {
 	Chain   prefix.Chain `cbor:",omitempty"`
 	Keep    bool         `cbor:",omitempty"`
 	Earlier Earlier      `cbor:",omitzero"`
-	// Confined asks the gate to add its machine to the cache salt, so that the engine loads nothing from another.
-	Confined bool `cbor:",omitempty"`
+	// Salt, unless it is 0, is added to the request's cache salt. Resalted is set if its earlier turns had another, so no tier has them.
+	Salt     uint64 `cbor:",omitempty"`
+	Resalted bool   `cbor:",omitempty"`
 	// Displaced is set if its home has refused it, or no longer has its context. Any router would then send it elsewhere.
 	Displaced bool `cbor:",omitempty"`
 	// ArrivingTokens of a guest's prompt are new to this site only because its conversation has just come.

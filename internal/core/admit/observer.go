@@ -50,6 +50,8 @@ type observer struct {
 	needed                                                   neededPrefill
 	// promptsS sums all prompt work ever committed.
 	promptsS float64
+	// loadingS is the time that loads from a tier should still take.
+	loadingS float64
 	// dueTokens sums the tokens that the engine should have made.
 	dueTokens float64
 
@@ -70,7 +72,9 @@ func (o *observer) advance(nowS float64) {
 	if o.atS == 0 {
 		elapsedS, o.sinceS = 0, nowS
 	}
-	o.joules += o.w * elapsedS
+	loadedS := min(o.loadingS, elapsedS)
+	o.loadingS -= loadedS
+	o.joules += o.w*elapsedS + loadWEach*float64(o.profile.Accelerators)*loadedS
 	if o.running == 0 && o.busyAtS > 0 {
 		o.joules += o.profile.LingerW * min(max(o.busyAtS+o.profile.LingerS-o.atS, 0), elapsedS)
 	}
@@ -99,6 +103,9 @@ func (o *observer) owe(t *Ticket, sign float64) {
 
 func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
+	if t.loads() {
+		o.loadingS += float64(t.reuse.load.usualS)
+	}
 	if !t.sitsOut() {
 		o.addRunning(int(t.sequences))
 		o.prefillS += o.slowdown * float64(t.likelyS)
@@ -115,7 +122,6 @@ func (o *observer) prefilled(nowS float64, t *Ticket) {
 		o.addRunning(int(t.sequences))
 		o.prefillS += o.slowdown * float64(t.likelyS)
 	}
-	o.joules += t.loadJ(o.profile)
 	o.decoding += int(t.sequences)
 	o.owe(t, -1)
 	o.uncreditedS += float64(t.coveredS)

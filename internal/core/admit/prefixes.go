@@ -175,6 +175,7 @@ func (a *Account) noteFirstToken(nowS float64, t *Ticket) {
 		return
 	}
 	t.reuse.load.waitS = max(nowS-t.StartS()-float64(t.likelyS)-2*a.observer.slowedStepS(), 0)
+	a.timeLoad(t, t.reuse.load.waitS)
 	a.prefixes.noteWait(nowS-t.StartS(), a.profile.PrefillS(float64(t.reuse.match.WarmTokens)))
 }
 
@@ -217,6 +218,7 @@ func (a *Account) release(nowS float64, t *Ticket) {
 
 // reportContexts tells of those that are likely to return.
 func (a *Account) reportContexts(nowS float64, state *report.Instance) {
+	a.timeOverdueLoads(nowS)
 	state.LoadingS = float32(a.loadingS(nowS))
 	state.Tied, state.Fetched, a.prefixes.fetched = 0, a.prefixes.fetched, nil
 	for _, t := range a.tickets {

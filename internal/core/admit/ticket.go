@@ -170,7 +170,7 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		Waited: proposal.Home && target.FirstTokenS(estimated)-proposal.FirstLeftS > tellingS,
 	}
 	t.started.ArrivingTokens = uint32(min(proposal.ArrivingTokens*likely/max(estimated, 1), likely-min(likelyCached, likely)))
-	if earlier := &proposal.Earlier; proposal.Confined || earlier.Fetch.Share > 0 { // any other router would have it loaded, however old it is
+	if earlier := &proposal.Earlier; proposal.Resalted || earlier.Fetch.Share > 0 { // any other router would have it loaded, however old it is
 		t.started.MissedTokens = uint32(max(min(int(earlier.Density*float32(earlier.Tokens)), likely)-likelyCached, 0))
 	} else if !proposal.Displaced {
 		t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))

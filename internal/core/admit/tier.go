@@ -3,7 +3,6 @@ package admit
 import (
 	"fmt"
 
-	"github.com/ebbgate/ebbgate/internal/core/model"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
 	"github.com/ebbgate/ebbgate/internal/core/report"
@@ -40,12 +39,13 @@ type load struct {
 	near                                   bool
 	waitS                                  float64
 	usualS                                 float32
+	overdue                                bool
 }
 
 // planLoad adds what the tier should supply to what the prefix cache will, and reports whether that is counted on.
 func (a *Account) planLoad(t *Ticket, proposal *Proposal, size promptSize, cached, likelyCached *int) (counted bool) {
 	earlier := &proposal.Earlier
-	if t.reuse == nil || proposal.Confined && !earlier.Near {
+	if t.reuse == nil || proposal.Resalted {
 		return false
 	}
 	earlierTokens, warmTokens := min(int(earlier.Density*float32(earlier.Tokens)), size.likely), t.reuse.match.WarmTokens
@@ -93,7 +93,7 @@ func (a *Account) learnLoad(t *Ticket, cachedTokens int) {
 		wanted := min(l.wantedTokens, int(t.promptTokens)-l.warmTokens)
 		if wanted >= leastLoadTokens {
 			a.prefixes.fetched = append(a.prefixes.fetched, report.Fetched{
-				Near: l.near, WantedTokens: uint32(wanted), FoundTokens: uint32(min(max(cachedTokens-l.warmTokens, 0), wanted)), WaitS: float32(l.waitS),
+				Near: l.near, WantedTokens: uint32(wanted), FoundTokens: uint32(min(max(cachedTokens-l.warmTokens, 0), wanted)), Counted: true,
 			})
 		}
 	}
@@ -126,10 +126,21 @@ func (a *Account) loadingS(nowS float64) (leftS float64) {
 // tiered reports whether the engine would load the request's context, if that has left its KV memory.
 func (t *Ticket) tiered() bool { return t.reuse != nil && t.reuse.tiered }
 
-// loadJ is the energy of the request's load. Calibration would measure its power; this trial assumes 50 W for each accelerator.
-func (t *Ticket) loadJ(profile *model.Profile) float64 {
-	if !t.loads() {
-		return 0
+// loadWEach is what a load draws for each accelerator. It is assumed here, and calibration should measure it.
+const loadWEach = 50
+
+func (a *Account) timeLoad(t *Ticket, waitS float64) {
+	if l := &t.reuse.load; l.wantedTokens > 0 {
+		a.prefixes.fetched = append(a.prefixes.fetched, report.Fetched{Near: l.near, WantedTokens: uint32(l.wantedTokens), WaitS: float32(waitS)})
 	}
-	return 50 * float64(profile.Accelerators) * min(float64(t.reuse.load.usualS), t.reuse.load.waitS)
+}
+
+// timeOverdueLoads tells of each load that has passed its allowance, since one from a tier that has slowed may not end for a long time.
+func (a *Account) timeOverdueLoads(nowS float64) {
+	for t := range a.unread {
+		if waitS := nowS - t.StartS(); t.loads() && t.stage == prefilling && !t.reuse.load.overdue && waitS > float64(t.fetchS)+a.owed.s {
+			t.reuse.load.overdue = true
+			a.timeLoad(t, waitS)
+		}
+	}
 }

@@ -24,8 +24,8 @@ type locating struct {
 	entry, filed *prefix.Entry
 	// chosen is set once it is decided whether to use the directory.
 	chosen bool
-	// confined is admit.Proposal's.
-	confined bool
+	// salt is that of the request's last run.
+	salt uint64
 	// knownTokens is a guest's Forward.KnownTokens.
 	knownTokens int
 }
@@ -37,7 +37,6 @@ func (r *Request) locate() bool {
 	}
 	r.chosen = true
 	rt := r.router
-	r.confine()
 	asks, tells := rt.Placer.Follows(r.Class, r.PromptTokens, r.Returning)
 	if !tells {
 		return false
@@ -69,9 +68,10 @@ func (r *Request) Located(nowS float64, found prefix.Found) {
 // enterPlace has the directory told of the instance that is to read the prompt of a committed request.
 func (r *Request) enterPlace() {
 	reader := prefix.Place{Gate: r.reader.Member.Name, Index: r.reader.Index}
+	r.salt = r.candidate.Salt
 	if r.directory != (reach.Gate{}) {
 		r.entry = prefix.EntryOf(r.Conversation, r.Chain, reader)
-		r.entry.Read, r.filed = r.lastSent.Read, r.entry
+		r.entry.Read, r.entry.Salt, r.filed = r.Proposal.Earlier.Read, r.salt, r.entry
 	}
 	r.forgetReader()
 	if r.worker != nil { // its cache outlives the decoder, so a moved answer has only its own tokens to be read
@@ -103,18 +103,14 @@ func (r *Request) Counted(promptTokens int) {
 	}
 }
 
-// linkWaitS is the longest that a load from another machine is taken to queue behind others.
-var linkWaitS = trial.Knob("LINK_WAIT", 4)
-
-// confine keeps a prompt off the links of a shared tier, if its first token could not wait for them. An engine loads whatever
-// the tier has, however long that takes. So the gate adds its machine to the cache salt, and the prompt is new text to all others.
-func (r *Request) confine() {
-	const salt = 0x9e3779b97f4a7c15
-	held := &r.router.held
-	if r.confined = held.Plan != nil && held.Plan.SharedTier && r.Class.FirstTokenS(r.PromptTokens) < linkWaitS; r.confined {
-		r.Chain = slices.Clone(r.Chain)
-		for at := range r.Chain {
-			r.Chain[at] ^= salt
-		}
+// salted is the request's chain under a cache salt, so that a gate's picture of its cache follows the engine's.
+func (r *Request) salted(salt uint64) prefix.Chain {
+	if salt == 0 {
+		return r.Chain
 	}
+	chain := slices.Clone(r.Chain)
+	for at := range chain {
+		chain[at] ^= salt
+	}
+	return chain
 }

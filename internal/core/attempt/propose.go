@@ -72,8 +72,8 @@ func (r *Request) describe() (place.Request, admit.Proposal) {
 		Class: r.Class.Name, PromptTokens: r.leastPromptTokens(), Choices: r.Choices, Generated: r.progress.Tokens,
 		Recovery: r.standing >= committed, Chain: r.Chain,
 	}
-	request.Confined, proposal.Confined = r.confined, r.confined
 	proposal.ArrivingTokens = max(r.knownTokens-r.lastSent.Tokens, 0)
+	request.Found.Salt = cmp.Or(r.salt, request.Found.Salt)
 	request.Queues = r.pool != nil && r.canWait()
 	request.Guest, proposal.Guest = r.guest != nil, r.guest != nil
 	proposal.CountedTokens = r.progress.PromptTokens
@@ -268,6 +268,7 @@ func (r *Request) proposeTo(candidate place.Candidate) {
 	proposal.PlanVersion = rt.held.Version()
 	proposal.Keep, proposal.Tied, proposal.Displaced = candidate.Keep, candidate.Tied, candidate.Displaced
 	proposal.Earlier = admit.Earlier{Read: r.lastSent.Read, Near: candidate.Near, Fetch: candidate.Fetch}
+	proposal.Salt, proposal.Chain, proposal.Resalted = candidate.Salt, r.salted(candidate.Salt), candidate.Resalted
 	proposal.Packed = r.packs() || proposal.Recovery && r.guest != nil // a guest has only one search, so it cannot be choosy
 	proposal.NeverDowngrade = r.NeverDowngrade
 	if !r.Accepted() && !proposal.Prefill { // a repeat that waits for room is owed the recovery gap too

@@ -125,7 +125,7 @@ func (s *Search) fetchOn(i *instance) plan.Fetch {
 		return plan.Fetch{}
 	case home.gate == i.gate:
 		return prices.Near
-	case s.request.Confined:
+	case !s.crossesLinks():
 		return plan.Fetch{}
 	default:
 		return prices.Far
@@ -141,7 +141,7 @@ func (s *Search) moveJ(profile *model.Profile, fetch plan.Fetch) float64 {
 
 // farJ is moveJ for another machine.
 func (s *Search) farJ(prices *plan.Prices) float64 {
-	if s.request.Confined {
+	if !s.crossesLinks() {
 		return s.moveJ(&s.context.home.spec.Profile, plan.Fetch{})
 	}
 	return s.moveJ(&s.context.home.spec.Profile, prices.Far)

@@ -28,8 +28,6 @@ type Request struct {
 	// Found says where the start of its prompt was last sent.
 	Found          prefix.Found
 	NeverDowngrade bool
-	// Confined is set if no other machine than its last can load its context.
-	Confined bool
 	// Guest is set if another site has sent it. Gates keep room from it, so its refusal does not show that the pool is full.
 	Guest bool
 	// Queues is set if the request will wait in its router's queue, should it find no room.
@@ -95,6 +93,9 @@ type Candidate struct {
 	HasWorkers bool
 	// Tied says that it is the request's home, and would be worth waking even in the deepest cut.
 	Tied bool
+	// Salt and Resalted are admit.Proposal's.
+	Salt     uint64
+	Resalted bool
 	// Displaced is admit.Proposal's.
 	Displaced bool
 	// Near says that the request's context was last on its machine. Fetch is what a tier is likely to give it of that context.
@@ -311,7 +312,9 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	// Counted at once, so that requests in flight from this router spread too.
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
 	home := s.context.home
+	salt := s.saltOn(chosen)
 	return Candidate{
+		Salt: salt, Resalted: salt != s.request.Found.Salt && s.request.Found.Tokens > 0,
 		Displaced: s.priced() && chosen != home && slices.Contains(s.tried, home),
 		Near:      home != nil && home.gate == chosen.gate, Fetch: s.fetchOn(chosen), Tied: chosen == home && s.tied(),
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, HasWorkers: s.pool.hasWorkersFor(chosen.spec),

@@ -50,14 +50,15 @@ type contextMix struct {
 }
 
 // fetchRecord has fading sums of report.Fetched.
-type fetchRecord struct{ wantedTokens, foundTokens, waitS float64 }
+type fetchRecord struct{ wantedTokens, foundTokens, timedTokens, waitS float64 }
 
 // add fades by count and not by time, so that a tier that is seldom used is not forgotten.
 func (r *fetchRecord) add(f *report.Fetched, remembered float64) {
 	keep := 1 - 1/remembered
-	*r = fetchRecord{keep*r.wantedTokens + float64(f.WantedTokens), keep*r.foundTokens + float64(f.FoundTokens), keep * r.waitS}
-	if 2*f.FoundTokens > f.WantedTokens {
-		r.waitS += float64(f.WaitS)
+	if f.Counted {
+		r.wantedTokens, r.foundTokens = keep*r.wantedTokens+float64(f.WantedTokens), keep*r.foundTokens+float64(f.FoundTokens)
+	} else {
+		r.timedTokens, r.waitS = keep*r.timedTokens+float64(f.WantedTokens), keep*r.waitS+float64(f.WaitS)
 	}
 }
 
@@ -68,11 +69,11 @@ func (r *fetchRecord) fetch() plan.Fetch {
 	if share < chanceShare || r.wantedTokens < leastWantedTokens {
 		return plan.Fetch{}
 	}
-	return plan.Fetch{Share: float32(share), TokenS: float32(r.waitS / r.foundTokens)}
+	return plan.Fetch{Share: float32(share), TokenS: float32(numeric.Ratio(r.waitS, r.timedTokens))}
 }
 
 func (m *contextMix) learn(state *report.Instance) {
-	const rememberedFetches = 200
+	const rememberedFetches = 100
 	for at := range state.Fetched {
 		record := &m.far
 		if state.Fetched[at].Near {

@@ -21,7 +21,8 @@ type Entry struct {
 	Marks        []uint64
 	Blocks       int
 	Place        Place
-	Read         Read `cbor:",omitzero"`
+	Read         Read   `cbor:",omitzero"`
+	Salt         uint64 `cbor:",omitempty"`
 }
 
 // Read is the start of a prompt that some engine is known to have read, because it gave a first token. A tier has no more than that.
@@ -48,7 +49,8 @@ type Found struct {
 	// Tokens is how much of the prompt was sent there, AgeS ago.
 	Tokens int
 	AgeS   float64
-	Read   Read `cbor:",omitzero"`
+	Read   Read   `cbor:",omitzero"`
+	Salt   uint64 `cbor:",omitempty"`
 }
 
 // Directory is one gate's share of the site's entries: those of the conversations that hash to it. Its zero value is empty.
@@ -62,6 +64,7 @@ type sending struct {
 	filed
 	place Place
 	read  Read
+	salt  uint64
 }
 
 // Add files an entry, over any earlier one for the same prefixes.
@@ -72,7 +75,7 @@ func (d *Directory) Add(nowS float64, entry *Entry) {
 	if d.young == nil || nowS-d.bornS > generationS || len(d.young) >= generationMarks {
 		d.young, d.old, d.bornS = map[uint64]*sending{}, d.young, nowS
 	}
-	sent := &sending{filed{entry.Blocks, nowS}, entry.Place, entry.Read}
+	sent := &sending{filed{entry.Blocks, nowS}, entry.Place, entry.Read, entry.Salt}
 	for _, mark := range entry.Marks {
 		d.young[mark^entry.Conversation] = sent
 	}
@@ -90,5 +93,5 @@ func (d *Directory) Find(nowS float64, query *Query) Found {
 	if blocks == 0 {
 		return Found{}
 	}
-	return Found{Place: sent.place, Tokens: Tokens(blocks), AgeS: nowS - sent.atS, Read: Read{min(sent.read.Tokens, Tokens(blocks)), sent.read.Density}}
+	return Found{Place: sent.place, Tokens: Tokens(blocks), AgeS: nowS - sent.atS, Read: Read{min(sent.read.Tokens, Tokens(blocks)), sent.read.Density}, Salt: sent.salt}
 }

@@ -178,9 +178,11 @@ type Started struct {
 type Fetched struct {
 	// Near is set if that engine is on the same machine.
 	Near bool
-	// The engine lacked WantedTokens of it, and did not have to read FoundTokens of those. They took at most WaitS to come.
+	// The engine lacked WantedTokens of it. One entry says that they took WaitS to come, or have yet to after that.
+	// A later one has Counted set, and says that the engine did not have to read FoundTokens of them.
 	WantedTokens, FoundTokens uint32
 	WaitS                     float32
+	Counted                   bool
 }
 
 // Unread is a request that ended before all of its prompt had been read.

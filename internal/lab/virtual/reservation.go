@@ -69,9 +69,7 @@ func (in *instance) propose(r *request, proposal *attempt.Proposal) (*reservatio
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
 	res.state.Owner = res
-	if proposal.Confined {
-		res.salt = uint64(1+m.index) << 40
-	}
+	res.salt = proposal.Salt
 	in.state.Reserve(now, &res.state, ticket, &proposal.Proposal, proposal.Key != attempt.Key{})
 	r.reservations = append(r.reservations, res)
 	if len(in.world.faults) > 0 { // otherwise its commit is sure to come

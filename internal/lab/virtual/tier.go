@@ -87,10 +87,13 @@ var toldOfTier = trial.On("TOLD", false)
 
 // tellOfTier is for a rival design, whose gates know exactly what the tier holds of each prompt, as its events might at best tell them.
 func (in *instance) tellOfTier(r *request, proposal *attempt.Proposal) {
-	if !toldOfTier || in.world.tier == nil || proposal.Confined || proposal.Earlier.Fetch.Share == 0 {
+	if !toldOfTier || in.world.tier == nil || proposal.Resalted || proposal.Earlier.Fetch.Share == 0 {
 		return
 	}
 	names, blockTokens := r.blocks()
+	for at := range names {
+		names[at] += proposal.Salt
+	}
 	_, tokens := in.world.tier.Holds(in.machine.index, tier.NewContext(in.Pool, names[:min(len(names), r.PromptTokens/blockTokens)], blockTokens))
 	density := float32(r.PromptTokens) / float32(r.arrival.EstimatedTokens())
 	proposal.Earlier.Read, proposal.Earlier.Fetch.Share = prefix.Read{Tokens: int(float32(tokens) / density), Density: density}, 1
