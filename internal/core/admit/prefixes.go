@@ -219,6 +219,7 @@ func (a *Account) release(nowS float64, t *Ticket) {
 // reportContexts tells of those that are likely to return.
 func (a *Account) reportContexts(nowS float64, state *report.Instance) {
 	a.timeOverdueLoads(nowS)
+	state.ReadingS = float32(a.observer.backlogS)
 	state.LoadingS = float32(a.loadingS(nowS))
 	state.Tied, state.Fetched, a.prefixes.fetched = 0, a.prefixes.fetched, nil
 	for _, t := range a.tickets {

@@ -148,6 +148,8 @@ type Instance struct {
 	ChangedAtS float64
 	// Slowdown is its step time over its profile's, or 0 until it has been busy.
 	Slowdown float32
+	// ReadingS is the prompt work that it has yet to do. Its answers hardly advance until then.
+	ReadingS float32
 	Hardware *Hardware
 }
 

@@ -23,7 +23,7 @@ func (s *Search) crossesLinks() bool {
 	}
 	tokens := float64(s.job.PromptTokens)
 	probes := tokens > probeFromTokens && mix(r.Conversation+uint64(r.PromptTokens))%probeOneIn == 0
-	return probes || float64(prices.Far.TokenS)*(tokens+queueTokens) < r.Class.FirstTokenS(int(tokens))
+	return probes || prices.Far.TokenS > 0 && float64(prices.Far.TokenS)*(tokens+queueTokens) < r.Class.FirstTokenS(int(tokens))
 }
 
 // saltOn is what an instance's gate is to add to the request's cache salt.

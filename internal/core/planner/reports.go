@@ -64,6 +64,7 @@ func (m *machine) store(states []report.Instance) {
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
 		i.crowding, i.slackS = state.Crowding, state.SlackS
 		i.loadingS = state.LoadingS
+		i.ReadingS = state.ReadingS
 		i.tied = state.Tied
 		i.KVTokens = state.KVTokens
 		i.modelW = state.ModelW

@@ -66,6 +66,8 @@ type Instance struct {
 	Tied     uint32    `cbor:"45,keyasint,omitempty"`
 	LoadingS float32   `cbor:"47,keyasint,omitempty"`
 	Fetched  []Fetched `cbor:"46,keyasint,omitempty"`
+	// ReadingS is the prompt work that it has yet to do.
+	ReadingS float32 `cbor:"48,keyasint,omitempty"`
 	// ExtraRunning counts the entries of Running that are not their request's first.
 	ExtraRunning uint32 `cbor:"22,keyasint,omitempty"`
 	// StartedSequences and FinishedSequences go with the entries of Started and Finished.
