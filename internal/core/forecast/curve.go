@@ -56,7 +56,7 @@ func (f *Forecaster) Deepest(moves Moves) *Curve {
 		c.Power[h], c.Noise[h] = f.Power(fewest, h), noiseKW*noiseKW
 		meansKW[h] = c.Power[h].Mean
 		c.Power[h].Variance = max(c.Power[h].Variance-c.Noise[h], 0)
-		c.Power[h] = c.Power[h].Plus(around(modelError * (f.Site.KW - meansKW[h])))
+		c.Power[h] = c.Power[h].Plus(around(f.fallError(moves) * (f.Site.KW - meansKW[h])))
 	}
 	f.Site.AddCooling(HorizonsS[:Settled], meansKW[:])
 	for h, kw := range meansKW {
@@ -119,4 +119,15 @@ func (c *Curve) confirmed(cutKW float64) float64 { return max(c.credit*cutKW-c.u
 // BaselineErrorKW is how much lower than the last one a later baseline may be, by chance alone. Each is a mean with its own lasting noise.
 func (f *Forecaster) BaselineErrorKW(uncut Allocation) float64 {
 	return MomentDeviations * math.Sqrt(2*lastingNoise) * f.NoiseKW(uncut)
+}
+
+// fallError is modelError, but more when long contexts leave the site. That figure is fitted to five drills.
+func (f *Forecaster) fallError(moves Moves) float64 {
+	const leavingError = 0.04
+	for id, move := range moves {
+		if flow := f.Flows[id]; move.Away > 0 && flow != nil && f.Pools[flow.FirstPool].Priced {
+			return leavingError
+		}
+	}
+	return modelError
 }
