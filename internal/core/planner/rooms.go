@@ -36,8 +36,8 @@ func (p *pool) describeRooms(rooms []plan.Room) {
 
 var (
 	leastContextShare = trial.Knob("CONTEXT_SHARE", 0.005)
-	// A pool is priced from when long contexts that return are pricedShare of its work, until they are under half of that.
-	pricedShare = trial.Knob("PRICED_SHARE", 0.4)
+	// A pool is priced from when long contexts that return are pricedShare of its work, until they are ten points under that.
+	pricedShare = trial.Knob("PRICED_SHARE", 0.65)
 )
 
 // contextMix has the pool's recent requests with and without a long context that is likely to return.
@@ -122,7 +122,7 @@ func (p *pool) followMix(elapsedS float64) {
 	keptS := p.mix.kept.workS(&p.Typical)
 	share := numeric.Ratio(keptS, keptS+p.mix.rest.workS(&p.Typical))
 	p.HasContexts = p.prepares && share > leastContextShare
-	p.Priced = p.prepares && (share > pricedShare || p.Priced && share > pricedShare/2)
+	p.Priced = p.prepares && (share > pricedShare || p.Priced && share > pricedShare-0.1)
 }
 
 // welcomes reports whether the pool is reading the contexts of guests who have just come. Their grant allowed for that, so it is not noise.
