@@ -16,6 +16,18 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [where-the-time-goes-0.7](where-the-time-goes-0.7.md): the main job at full size on separate machines, phase by phase, beside its limit.
 - [first-gpu](first-gpu.md): the physics, calibration, admission and three small cuts on one real H200.
 - [golden-runs](golden-runs.md): pinned drills, which show that a refactoring changes nothing.
+- [one-kind-of-limit](one-kind-of-limit.md): limits and levers, the ramp limit, depth by time, and how rest plugs in. It supersedes the first two sections of levers-and-limits.
+- [attempt-as-a-state-machine](attempt-as-a-state-machine.md): a request as one step function, its proof on recorded traces, and typed reasons.
+- [cache-tiers](cache-tiers.md): simulating a tier for a campus, and what 0.7.0's planner makes of one.
+- [agents-scenario](agents-scenario.md): coding agents from a few statistics, beside a replay of recorded sessions.
+- [switching-machines-off](switching-machines-off.md): rest and a low idle clock in the simulator.
+- [probing-hosts](probing-hosts.md): the probe for stalls, and the phases that a drill reports by itself.
+- [trying-the-salts](trying-the-salts.md): learning whether an engine keeps keys apart.
+- [fingerprinting-weights](fingerprinting-weights.md): telling weights apart by what they compute.
+- [what-an-engine-remembers](what-an-engine-remembers.md): letting a decoder's own counters say whether a fetch may be lost.
+- [moves-that-cannot-be-exact](moves-that-cannot-be-exact.md): checking a continued prompt and its penalties, and what ends in an error.
+- [needless-moves](needless-moves.md): three moves with no fault, and a request that its engine defers.
+- [reading-long-prompts](reading-long-prompts.md): the CPU of a 400 KB turn, and each change's gain.
 - [ceilings-by-name](ceilings-by-name.md): why a second ceiling leaves the first in force.
 - [plain-http](plain-http.md): why listening without TLS needs a flag.
 
