@@ -42,8 +42,8 @@ func (l *load) settle() time.Duration {
 // samples have an entry for each first token, and for each answer that ended.
 type samples struct {
 	firsts, longestGaps []time.Duration
-	// failed counts requests without a whole answer, and wrong those with a token out of place.
-	failed, wrong int
+	// failed counts requests without a whole answer, wrong those of them with a token out of place, and refused those with a 429.
+	failed, wrong, refused int
 }
 
 // load is an open loop: requests arrive on a seeded schedule, whatever became of those before.
@@ -127,6 +127,9 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(response.Body) // the status is enough
+		if response.StatusCode == http.StatusTooManyRequests {
+			return fmt.Errorf("%w: %s", errRefused, text)
+		}
 		return fmt.Errorf("status %d: %s", response.StatusCode, text)
 	}
 	switch {
@@ -138,7 +141,10 @@ func (l *load) ask(ctx context.Context, pool larkspur.Pool, number, tokens int) 
 	return l.readStream(response.Body, sent, number, tokens)
 }
 
-var errWrong = errors.New("a wrong answer")
+var (
+	errWrong   = errors.New("a wrong answer")
+	errRefused = errors.New("refused")
+)
 
 func (l *load) readStream(body io.Reader, sent time.Time, number, want int) error {
 	reader, last := bufio.NewReader(body), sent
@@ -209,7 +215,11 @@ func (l *load) fail(err error) {
 			s.wrong++
 		}
 		s.failed++
-		if s.failed == 1 {
+		refused := errors.Is(err, errRefused)
+		if refused {
+			s.refused++
+		}
+		if s.failed == 1 || !refused && s.failed-s.refused == 1 {
 			fmt.Fprintln(os.Stderr, "a request failed:", err)
 		}
 	})
@@ -225,7 +235,7 @@ func (l *load) note(add func(*samples)) {
 func (l *load) takeSamples() samples {
 	l.mu.Lock()
 	taken := l.samples
-	l.samples = samples{failed: taken.failed, wrong: taken.wrong}
+	l.samples = samples{failed: taken.failed, wrong: taken.wrong, refused: taken.refused}
 	l.mu.Unlock()
 	slices.Sort(taken.firsts)
 	slices.Sort(taken.longestGaps)
