@@ -16,6 +16,8 @@ const (
 	leastBytesPerS = 8 << 10
 	// unreadTimeout is how long a reply waits for the rest of a body that nobody wants, in the hope of keeping the connection.
 	unreadTimeout = time.Second
+	// skippedBytes is the longest body that SkipBody reads.
+	skippedBytes = 1 << 20
 	// Each writeBytes of a reply has a deadline, which is moved at most once a deadlineStep.
 	writeBytes   = 64 << 10
 	deadlineStep = time.Second
@@ -62,6 +64,16 @@ func dropStalled(next http.Handler, visit *lobby.Visit, w http.ResponseWriter, r
 		defer context.AfterFunc(r.Context(), func() { _ = r.Body.Close() })()
 		drain(r.Body, control.SetReadDeadline)
 	}
+}
+
+// SkipBody discards the body of a request that is about to be refused, so that its connection can be used again: on HTTP/1 that
+// costs less than the next handshake. A body that is long, slow or not yet sent is left, and the connection then ends after the reply.
+func SkipBody(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor > 1 || r.ContentLength > skippedBytes || r.Header.Get("Expect") != "" {
+		return
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(unreadTimeout)) // the read reports a closed connection
+	_, _ = io.CopyN(io.Discard, r.Body, skippedBytes+1)                              // dropStalled sees whether it was whole
 }
 
 type timedBody struct {

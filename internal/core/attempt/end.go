@@ -58,7 +58,7 @@ func (r *Request) refuse() {
 		message := fmt.Sprintf("the site had no power or room for this request in the %g s that it may wait (may_wait_s)", r.MayWaitS)
 		r.end(j.Refusal(wire.Overloaded, limit, wire.WaitExpired, message))
 	case limit == fleet.RefusedBusy && j.Site.Senses.Strained():
-		r.end(j.Refusal(wire.Busy, limit, wire.RouterShortOfCPU, "this router is short of CPU: use another"))
+		r.end(j.Refusal(wire.Busy, limit, wire.RouterShortOfCPU, wire.ShortOfCPUMessage))
 	case j.Site.Isolated():
 		r.end(j.Refusal(wire.Unavailable, limit, wire.RouterCutOff, wire.CutOffMessage))
 	case limit == fleet.RefusedNetwork || limit == fleet.RefusedPrefill && j.SlowPath():

@@ -109,7 +109,7 @@ func (r *Request) start(purpose job.Purpose) {
 	switch uncommitted := j.Standing() < job.Committed; {
 	case j.Progress.CannotContinue:
 		r.seekOnlyRun()
-	case uncommitted && j.Site.Senses.Refuses():
+	case uncommitted && !j.Screened && j.Site.Senses.Refuses():
 		r.noRoom(fleet.RefusedBusy)
 	case uncommitted && j.Congested():
 		r.noRoom(fleet.RefusedNetwork)

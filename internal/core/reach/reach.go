@@ -294,7 +294,7 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 		return
 	}
 	if !r.senses.GateStrained(gate) { // or it is slow for a reason of its own
-		r.path.Observe(gate, roundTripS)
+		r.path.Observe(gate, r.networkPartS(roundTripS))
 	}
 	r.roundTripS += newestShare * (min(roundTripS, LongestWaitS) - r.roundTripS)
 	late := roundTripS > PromptS*r.stretch
@@ -311,6 +311,18 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 	if roundTripS > distantS*r.stretch {
 		r.distantShare += newestShare / 2
 	}
+}
+
+// KeepOwnLag is a trial's switch.
+var KeepOwnLag bool
+
+// networkPartS is the part of a round trip that the network is blamed for. A router that is short of CPU cannot tell a queue
+// in the network from its own, and refuses work for its own already. So it takes the path to be as quick as usual.
+func (r *Reach) networkPartS(roundTripS float64) float64 {
+	if r.senses.Strained() && r.path.baseS > 0 && !KeepOwnLag {
+		return min(roundTripS, r.path.baseS)
+	}
+	return roundTripS
 }
 
 // Fail counts a gate as down, and reports false if a shortage of CPU excuses it.

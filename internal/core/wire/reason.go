@@ -55,6 +55,7 @@ const (
 	StoppingMessage      = "this router is stopping: use another"
 	StoppedMessage       = "the router stopped before the answer ended"
 	CutOffMessage        = "most gates do not answer this router"
+	ShortOfCPUMessage    = "this router is short of CPU: use another"
 	NoReplacementMessage = "the instance serving the request failed, and no other could take it over"
 	TableMessage         = "the table of idempotency keys"
 	SilentTableMessage   = TableMessage + " does not answer"

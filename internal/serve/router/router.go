@@ -95,6 +95,7 @@ type Router struct {
 	links       *gatelink.Client
 	metrics     *metrics
 	memory      *memory
+	triage      strain.Triage
 	heartbeats  heartbeats
 	// collecting has the stopping gates whose answers are being carried to other gates.
 	collecting sync.Map

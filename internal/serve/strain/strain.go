@@ -46,6 +46,7 @@ type Monitor struct {
 	stretch float64
 	state   atomic.Pointer[state]
 	queued  atomic.Bool
+	closely closeWatch
 }
 
 // New returns a monitor that its caller gives samples to, at least ten a second.
@@ -70,7 +71,11 @@ func Watch(clk clock.Clock, metrics prometheus.Registerer) (m *Monitor, stop fun
 	}, m.LagS)
 	go func() {
 		for lateS := range rings {
-			m.Observe(lateS / m.stretch)
+			lagS := lateS / m.stretch
+			m.Observe(lagS)
+			if lagS > calmLagS {
+				go m.watchClosely(ctx, lagS)
+			}
 		}
 	}()
 	return m, stop, nil
@@ -90,7 +95,7 @@ func (m *Monitor) Observe(lagS float64) {
 func (m *Monitor) LagS() float64 { return m.state.Load().lagS }
 
 // Strained reports whether the node has been short of CPU for longer than a hiccup.
-func (m *Monitor) Strained() bool { return m.LagS() > calmLagS }
+func (m *Monitor) Strained() bool { return m.LagS() > calmLagS || m.Surging() }
 
 // Crowded reports whether the host has lately kept processes waiting long enough to spoil the timing of tokens, which a fast clock
 // makes easier. A process that uses little CPU is woken first, so it may be far from strained while a busy one beside it stalls.
@@ -100,9 +105,9 @@ func (m *Monitor) Crowded() bool { return m.state.Load().longLagS*m.stretch > us
 func (m *Monitor) DelayS() float64 { return waitsAToken * max(m.LagS()-usualLagS, 0) * m.stretch }
 
 // Refuses draws whether to refuse one new request. The share grows with the lag, so that load settles instead of swinging.
-func (m *Monitor) Refuses() bool {
-	return rand.Float64() < (m.LagS()-calmLagS)/(fullLagS-calmLagS)
-}
+func (m *Monitor) Refuses() bool { return rand.Float64() < m.RefusedShare() }
+
+func refusedShare(lagS float64) float64 { return (lagS - calmLagS) / (fullLagS - calmLagS) }
 
 // AwakeS counts the site seconds in which the process could have heard from others. It stands
 // still while the process is paused, and runs slow while what has arrived waits to be read.

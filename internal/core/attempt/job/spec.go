@@ -55,6 +55,8 @@ type Spec struct {
 	Try wire.Try
 	// Repeated is set if the client says that an earlier try may have started work.
 	Repeated bool
+	// Screened is set if the router found CPU for the request before reading it, so that it is not drawn for twice.
+	Screened bool
 	// NeverResumes is set if its client is known not to go on from a broken stream.
 	NeverResumes bool
 	// HomeContextTokens has each pool's longest context at the site that a client has left for this one, if it has.

@@ -1,0 +1,121 @@
+package strain
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+)
+
+// The mean lag takes about a second to rise. In that time a router that is offered twice its capacity falls a second behind,
+// and clients of HTTP/1.1 open a connection for each request that waits. So once a sample is long, a router samples ten
+// times as often, and goes by the newest sample. See journal/bearing-overload.md.
+const (
+	closePeriodS = 0.005
+	// A surge begins when the lag has been above calmLagS for standingS and for standingSamples in a row. A pause of the
+	// process makes one long sample, and a few more while the backlog drains.
+	standingS       = 0.1
+	standingSamples = 3
+	// Close sampling, and any surge, end after calmS with no such sample.
+	calmS = 1.0
+)
+
+// surge is what the close samples say. Times are in this package's seconds.
+type surge struct {
+	// lagS is the newest sample, which ended at atS.
+	lagS, atS float64
+	// longSamples counts the latest ones in a row that were above calmLagS. The first of them ended at longFromS.
+	longSamples int
+	longFromS   float64
+	// lastLongS is when the last long sample ended.
+	lastLongS float64
+	begun     bool
+}
+
+// next returns the state after a sample, and reports false once there is no more need for close samples.
+func (s surge) next(nowS, lagS float64) (surge, bool) {
+	s.lagS, s.atS = lagS, nowS
+	if lagS <= calmLagS {
+		s.longSamples = 0
+		return s, nowS-s.lastLongS < calmS
+	}
+	if s.longSamples == 0 {
+		s.longFromS = nowS
+	}
+	s.longSamples, s.lastLongS = s.longSamples+1, nowS
+	s.begun = s.begun || s.longSamples >= standingSamples && nowS-s.longFromS >= standingS
+	return s, true
+}
+
+// presentLagS also counts the wait of a sample that is overdue, so that one long turn of the scheduler limits itself.
+func (s surge) presentLagS(nowS float64) float64 { return math.Max(s.lagS, nowS-s.atS-closePeriodS) }
+
+// closeWatch takes the close samples.
+type closeWatch struct {
+	wanted, running atomic.Bool
+	// surge is nil while none are taken.
+	surge atomic.Pointer[surge]
+}
+
+// WatchSurges makes a monitor from Watch sample more often while the lag is long.
+func (m *Monitor) WatchSurges() { m.closely.wanted.Store(true) }
+
+// watchClosely samples until the lag has been short for calmS. It returns at once if that is under way already.
+func (m *Monitor) watchClosely(ctx context.Context, firstLagS float64) {
+	if !m.closely.wanted.Load() || m.closely.running.Swap(true) {
+		return
+	}
+	defer m.closely.running.Store(false)
+	defer m.closely.surge.Store(nil)
+	rings, err := m.clock.Alarm(ctx, closePeriodS*m.stretch)
+	if err != nil { // the process is out of files, and the mean lag still decides
+		return
+	}
+	m.ObserveClosely(firstLagS)
+	for lateS := range rings {
+		if !m.ObserveClosely(lateS / m.stretch) {
+			return
+		}
+	}
+}
+
+// ObserveClosely takes a close sample that has just ended, and reports whether more are needed. Only one goroutine may call it.
+func (m *Monitor) ObserveClosely(lagS float64) (more bool) {
+	var last surge
+	if s := m.closely.surge.Load(); s != nil {
+		last = *s
+	}
+	next, more := last.next(m.clock.NowS()/m.stretch, lagS)
+	if more {
+		m.closely.surge.Store(&next)
+	} else {
+		m.closely.surge.Store(nil)
+	}
+	return more
+}
+
+// Surging reports whether the lag has lately stood above what strains a node, though its mean may not show that yet.
+func (m *Monitor) Surging() bool {
+	s := m.closely.surge.Load()
+	return s != nil && s.begun
+}
+
+// Behind reports whether data has lately had to wait, even if only for a hiccup. Work that can wait should then give way.
+func (m *Monitor) Behind() bool {
+	overdueS := (m.clock.NowS()-m.state.Load().atS)/m.stretch - periodS
+	return m.closely.surge.Load() != nil || overdueS > calmLagS
+}
+
+// RefusedShare is the share of new work that the node should refuse now. It is 0 or less for none.
+func (m *Monitor) RefusedShare() float64 {
+	lagS := m.LagS()
+	if s := m.closely.surge.Load(); s != nil && s.begun && !X("nofast") {
+		if X("fastonly") {
+			lagS = 0
+		}
+		lagS = max(lagS, s.presentLagS(m.clock.NowS()/m.stretch))
+	}
+	if X("all") && m.closely.wanted.Load() {
+		return 1
+	}
+	return refusedShare(lagS)
+}
