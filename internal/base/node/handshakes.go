@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"time"
 )
@@ -25,9 +26,9 @@ func newHandshakes(behind func() bool) *handshakes {
 	return &handshakes{behind, make(chan struct{}, runtime.GOMAXPROCS(0))}
 }
 
-// await waits for a turn, if the node is behind. The turn must be ended before any wait for the client.
+// await waits for a turn. The turn must be ended before any wait for the client.
 func (h *handshakes) await(ctx context.Context) (end func(), err error) {
-	if h.behind == nil || !h.behind() {
+	if h.behind == nil {
 		return func() {}, nil
 	}
 	select {
@@ -37,10 +38,25 @@ func (h *handshakes) await(ctx context.Context) (end func(), err error) {
 	}
 	began := time.Now()
 	return func() {
-		var pause time.Duration
-		if h.behind() {
-			pause = time.Duration(float64(min(time.Since(began), longestHandshake)) * (1/handshakeShare - 1))
+		if !h.behind() {
+			<-h.turns
+			return
 		}
+		pause := time.Duration(float64(min(time.Since(began), longestHandshake)) * (1/handshakeShare - 1))
 		time.AfterFunc(pause, func() { <-h.turns })
 	}, nil
+}
+
+// giveWay waits for the handshakes that are queued. A listener calls it between connections, so that a crowd waits
+// in the kernel's backlog, where it costs no goroutine, buffer or collection.
+func (h *handshakes) giveWay(ctx context.Context) {
+	if h.behind == nil || os.Getenv("EBBGATE_X") == "noback" {
+		return
+	}
+	runtime.Gosched() // the last connection may have its hello ready
+	select {
+	case h.turns <- struct{}{}:
+		<-h.turns
+	case <-ctx.Done():
+	}
 }

@@ -99,10 +99,13 @@ func (m *Monitor) Surging() bool {
 	return s != nil && s.begun
 }
 
-// Behind reports whether data has lately had to wait, even if only for a hiccup. Work that can wait should then give way.
+// Behind reports whether data is waiting for the CPU at this moment, even if only for a hiccup.
 func (m *Monitor) Behind() bool {
-	overdueS := (m.clock.NowS()-m.state.Load().atS)/m.stretch - periodS
-	return m.closely.surge.Load() != nil || overdueS > calmLagS
+	nowS := m.clock.NowS() / m.stretch
+	if s := m.closely.surge.Load(); s != nil {
+		return s.presentLagS(nowS) > pressedLagS
+	}
+	return nowS-m.state.Load().atS/m.stretch-periodS > pressedLagS
 }
 
 // RefusedShare is the share of new work that the node should refuse now. It is 0 or less for none.
