@@ -99,6 +99,9 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	if !strain.X("nopace") {
 		n.Behind = lag.Behind
 	}
+	if strain.X("reader") {
+		node.RefusesInReader = lag.Refuses
+	}
 	reach.KeepOwnLag = strain.X("blame")
 	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, Table: table, AllowedOrigins: n.Config.AllowedOrigins,

@@ -33,7 +33,7 @@ func (c *charge) plainlyNew() bool {
 func (c *charge) shed(w http.ResponseWriter, r *http.Request) *chat.Error {
 	c.screened = c.plainlyNew()
 	cost := 1 + float64(min(max(r.ContentLength, 0), chat.MaxBodyBytes))/bytesPerRequest
-	if !c.screened || !c.rt.triage.Refuses(c.rt.Strain.RefusedShare(), int(c.key.Standing().Rank), cost, rand.Float64()) {
+	if !c.screened || strain.X("reader") || !c.rt.triage.Refuses(c.rt.Strain.RefusedShare(), int(c.key.Standing().Rank), cost, rand.Float64()) {
 		return nil
 	}
 	if !strain.X("nodrain") {

@@ -15,7 +15,7 @@ const (
 	// process makes one long sample, and a few more while the backlog drains.
 	standingS       = 0.1
 	standingSamples = 3
-	// Close sampling, and any surge, end after calmS with no such sample.
+	// A surge ends calmS after the lag last stood so, and close sampling calmS after the last long sample.
 	calmS = 1.0
 )
 
@@ -28,7 +28,8 @@ type surge struct {
 	longFromS   float64
 	// lastLongS is when the last long sample ended.
 	lastLongS float64
-	begun     bool
+	// untilS is when the surge ends. It is in the past if there is none.
+	untilS float64
 }
 
 // next returns the state after a sample, and reports false once there is no more need for close samples.
@@ -42,9 +43,13 @@ func (s surge) next(nowS, lagS float64) (surge, bool) {
 		s.longFromS = nowS
 	}
 	s.longSamples, s.lastLongS = s.longSamples+1, nowS
-	s.begun = s.begun || s.longSamples >= standingSamples && nowS-s.longFromS >= standingS
+	if s.longSamples >= standingSamples && nowS-s.longFromS >= standingS {
+		s.untilS = nowS + calmS
+	}
 	return s, true
 }
+
+func (s surge) stands() bool { return s.atS < s.untilS }
 
 // presentLagS also counts the wait of a sample that is overdue, so that one long turn of the scheduler limits itself.
 func (s surge) presentLagS(nowS float64) float64 { return math.Max(s.lagS, nowS-s.atS-closePeriodS) }
@@ -96,7 +101,7 @@ func (m *Monitor) ObserveClosely(lagS float64) (more bool) {
 // Surging reports whether the lag has lately stood above what strains a node, though its mean may not show that yet.
 func (m *Monitor) Surging() bool {
 	s := m.closely.surge.Load()
-	return s != nil && s.begun
+	return s != nil && s.stands()
 }
 
 // Behind reports whether data is waiting for the CPU at this moment, even if only for a hiccup.
@@ -111,7 +116,7 @@ func (m *Monitor) Behind() bool {
 // RefusedShare is the share of new work that the node should refuse now. It is 0 or less for none.
 func (m *Monitor) RefusedShare() float64 {
 	lagS := m.LagS()
-	if s := m.closely.surge.Load(); s != nil && s.begun && !X("nofast") {
+	if s := m.closely.surge.Load(); s != nil && s.stands() && !X("nofast") {
 		if X("fastonly") {
 			lagS = 0
 		}
