@@ -58,9 +58,9 @@ type load struct {
 	samples      samples
 }
 
-func newLoad(shape shape, lines corpus, r *relay) *load {
+func newLoad(shape shape, lines corpus, r *relay, mostConns int) *load {
 	transport := cmp.Or(r.transport, new(http.Transport))
-	transport.MaxIdleConnsPerHost, transport.DisableCompression = 4096, true
+	transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost, transport.DisableCompression = 4096, mostConns, true
 	return &load{shape: shape, relay: r, lines: lines, client: &http.Client{Transport: transport}}
 }
 

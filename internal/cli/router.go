@@ -18,7 +18,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/enrol"
 	"github.com/ebbgate/ebbgate/internal/control/feed"
 	"github.com/ebbgate/ebbgate/internal/control/keygroup"
-	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/report"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
@@ -96,13 +95,7 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	}
 	defer stopWatching()
 	lag.WatchSurges()
-	if !strain.X("nopace") {
-		n.Behind = lag.Behind
-	}
-	if strain.X("reader") {
-		node.RefusesInReader = lag.Refuses
-	}
-	reach.KeepOwnLag = strain.X("blame")
+	n.Behind = lag.Behind
 	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, Table: table, AllowedOrigins: n.Config.AllowedOrigins,
 		NoticeS: flags.notice.Seconds(), DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,

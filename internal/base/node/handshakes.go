@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"time"
 )
@@ -17,6 +16,7 @@ const (
 // handshakes keeps clients that all connect at once from holding up requests. A request that waits makes a client of HTTP/1.1
 // open one more connection, so without a bound the handshakes alone can keep a node overloaded.
 type handshakes struct {
+	// behind is nil on a node that gives handshakes no bound.
 	behind func() bool
 	// turns has an entry for each handshake that is computing, or whose pause has not ended. Others wait in order.
 	turns chan struct{}
@@ -50,7 +50,7 @@ func (h *handshakes) await(ctx context.Context) (end func(), err error) {
 // giveWay waits for the handshakes that are queued. A listener calls it between connections, so that a crowd waits
 // in the kernel's backlog, where it costs no goroutine, buffer or collection.
 func (h *handshakes) giveWay(ctx context.Context) {
-	if h.behind == nil || os.Getenv("EBBGATE_X") == "noback" {
+	if h.behind == nil {
 		return
 	}
 	runtime.Gosched() // the last connection may have its hello ready

@@ -55,6 +55,10 @@ func serveSecured(t *testing.T) (server *http.Server, dial func() net.Conn, clie
 }
 
 func serveWith(t *testing.T, waiting *lobby.Lobby) (server *http.Server, dial func() net.Conn, client *tls.Config) {
+	return serveBehind(t, waiting, nil)
+}
+
+func serveBehind(t *testing.T, waiting *lobby.Lobby, behind func() bool) (server *http.Server, dial func() net.Conn, client *tls.Config) {
 	_, flags := siteWithRouter(t)
 	n, err := New(flags, pki.Router)
 	require.NoError(t, err)
@@ -63,7 +67,7 @@ func serveWith(t *testing.T, waiting *lobby.Lobby) (server *http.Server, dial fu
 		_, isTLS := Conn(r.Context()).(*tls.Conn)
 		fmt.Fprint(w, isTLS && r.TLS != nil)
 	}))
-	listener := secure(clients{network.Listen("server"), waiting, &n.conns}, n.PublicTLS, n.Behind)
+	listener := secure(clients{network.Listen("server"), waiting, &n.conns}, n.PublicTLS, behind)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		server.Close()

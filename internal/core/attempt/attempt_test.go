@@ -31,6 +31,7 @@ type site struct {
 
 func (*site) Strained() bool               { return false }
 func (*site) GateStrained(reach.Gate) bool { return false }
+func (*site) OwnLagS() float64             { return 0 }
 func (*site) Lost(reach.Gate) bool         { return false }
 func (*site) Refuses() bool                { return false }
 func (*site) DelayS() float64              { return 0 }

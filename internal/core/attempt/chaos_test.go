@@ -210,6 +210,7 @@ func (c *chaos) setPlan() {
 
 func (c *chaos) Strained() bool             { return c.odds["refuses"] > 0.5 }
 func (*chaos) GateStrained(reach.Gate) bool { return false }
+func (*chaos) OwnLagS() float64             { return 0 }
 func (*chaos) Lost(reach.Gate) bool         { return false }
 func (*chaos) DelayS() float64              { return 0.001 }
 func (c *chaos) AwakeS() float64            { return c.nowS - 50 }

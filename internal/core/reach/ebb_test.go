@@ -14,6 +14,7 @@ type calm struct{}
 
 func (calm) Strained() bool               { return false }
 func (calm) GateStrained(reach.Gate) bool { return false }
+func (calm) OwnLagS() float64             { return 0 }
 func (calm) Lost(reach.Gate) bool         { return false }
 
 func TestRefusalsEaseOffOnlyAfterAQueueThatHasStoodForLong(t *testing.T) {

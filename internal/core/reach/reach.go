@@ -42,6 +42,8 @@ const (
 	distantS = 0.04
 	// A lost packet makes a reply late. Past lossyShare of the last lossReplies or so, some requests would meet three.
 	lossyShare, lossReplies = 0.04, 64.0
+	// ownWaits is how many times a round trip can wait for the router's own scheduler: to be sent, to be read, and to be taken.
+	ownWaits = 3
 	// SlowWaitS is the wait for a reply that matters to an answer already begun, when either end is short of CPU.
 	SlowWaitS = 10.0
 )
@@ -81,6 +83,8 @@ type Senses interface {
 	// Strained reports whether this router is short of CPU, and GateStrained whether a gate has lately said that it is.
 	Strained() bool
 	GateStrained(Gate) bool
+	// OwnLagS is how long arrived data may have waited for this router's CPU, or 0 if that is as usual.
+	OwnLagS() float64
 	// Lost reports whether the link to a gate was given up for silence, and no new one has been made.
 	Lost(Gate) bool
 }
@@ -313,16 +317,13 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 	}
 }
 
-// KeepOwnLag is a trial's switch.
-var KeepOwnLag bool
-
-// networkPartS is the part of a round trip that the network is blamed for. A router that is short of CPU cannot tell a queue
-// in the network from its own, and refuses work for its own already. So it takes the path to be as quick as usual.
+// networkPartS takes the router's own waits for the CPU out of a round trip, so that they do not pass for a queue in the network.
+// Those waits are only estimated, so they never make the path look quicker than usual.
 func (r *Reach) networkPartS(roundTripS float64) float64 {
-	if r.senses.Strained() && r.path.baseS > 0 && !KeepOwnLag {
-		return min(roundTripS, r.path.baseS)
+	if r.path.baseS == 0 {
+		return roundTripS
 	}
-	return roundTripS
+	return max(roundTripS-ownWaits*r.senses.OwnLagS(), min(roundTripS, r.path.baseS))
 }
 
 // Fail counts a gate as down, and reports false if a shortage of CPU excuses it.

@@ -16,6 +16,7 @@ type senses struct{ strained bool }
 
 func (s senses) Strained() bool             { return s.strained }
 func (senses) GateStrained(reach.Gate) bool { return false }
+func (senses) OwnLagS() float64             { return 0 }
 func (senses) Lost(reach.Gate) bool         { return false }
 
 func newReach(count int, s senses) (*reach.Reach, []reach.Gate) {

@@ -42,6 +42,7 @@ func (w *world) startRouter(r *router) {
 // These are local.Senses. CPU time is free, so nobody is short of it.
 func (*router) Strained() bool               { return false }
 func (*router) GateStrained(reach.Gate) bool { return false }
+func (*router) OwnLagS() float64             { return 0 }
 func (*router) Refuses() bool                { return false }
 func (*router) DelayS() float64              { return 0 }
 func (r *router) AwakeS() float64            { return r.world.nowS }

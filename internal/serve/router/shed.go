@@ -10,7 +10,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
-	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
 
 // A router that is short of CPU refuses a request by its headers, since reading and parsing the body cost most of
@@ -23,7 +22,7 @@ const bytesPerRequest = 35_000
 // A caller's own idempotency key may belong to an answer that has started, which only the key table knows.
 func (c *charge) plainlyNew() bool {
 	key := c.header.Get(chat.HeaderIdempotencyKey)
-	if strain.X("late") || c.saysRepeat() || key != "" && !strings.HasPrefix(key, chat.PrivateKeyPrefix) {
+	if c.saysRepeat() || key != "" && !strings.HasPrefix(key, chat.PrivateKeyPrefix) {
 		return false
 	}
 	return c.key.MayWaitS == 0 && !slices.ContainsFunc(*c.rt.classes.Load(), func(class fleet.Class) bool { return class.MayWaitS > 0 })
@@ -33,11 +32,9 @@ func (c *charge) plainlyNew() bool {
 func (c *charge) shed(w http.ResponseWriter, r *http.Request) *chat.Error {
 	c.screened = c.plainlyNew()
 	cost := 1 + float64(min(max(r.ContentLength, 0), chat.MaxBodyBytes))/bytesPerRequest
-	if !c.screened || strain.X("reader") || !c.rt.triage.Refuses(c.rt.Strain.RefusedShare(), int(c.key.Standing().Rank), cost, rand.Float64()) {
+	if !c.screened || !c.rt.triage.Refuses(c.rt.Strain.RefusedShare(), int(c.key.Standing().Rank), cost, rand.Float64()) {
 		return nil
 	}
-	if !strain.X("nodrain") {
-		node.SkipBody(w, r)
-	}
+	node.SkipBody(w, r)
 	return c.refuseFor(w, fleet.RefusedBusy, wire.ShortOfCPUMessage).Because(wire.RouterShortOfCPU)
 }

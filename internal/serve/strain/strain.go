@@ -95,7 +95,7 @@ func (m *Monitor) Observe(lagS float64) {
 func (m *Monitor) LagS() float64 { return m.state.Load().lagS }
 
 // Strained reports whether the node has been short of CPU for longer than a hiccup.
-func (m *Monitor) Strained() bool { return m.LagS() > calmLagS || m.Surging() }
+func (m *Monitor) Strained() bool { return m.LagS() > calmLagS || m.surging() }
 
 // Crowded reports whether the host has lately kept processes waiting long enough to spoil the timing of tokens, which a fast clock
 // makes easier. A process that uses little CPU is woken first, so it may be far from strained while a busy one beside it stalls.
@@ -104,10 +104,8 @@ func (m *Monitor) Crowded() bool { return m.state.Load().longLagS*m.stretch > us
 // DelayS is about what lag will add to a new request's first token at this node, in site seconds.
 func (m *Monitor) DelayS() float64 { return waitsAToken * max(m.LagS()-usualLagS, 0) * m.stretch }
 
-// Refuses draws whether to refuse one new request. The share grows with the lag, so that load settles instead of swinging.
+// Refuses draws whether to refuse one new request.
 func (m *Monitor) Refuses() bool { return rand.Float64() < m.RefusedShare() }
-
-func refusedShare(lagS float64) float64 { return (lagS - calmLagS) / (fullLagS - calmLagS) }
 
 // AwakeS counts the site seconds in which the process could have heard from others. It stands
 // still while the process is paused, and runs slow while what has arrived waits to be read.

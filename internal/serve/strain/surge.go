@@ -2,7 +2,6 @@ package strain
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 )
 
@@ -52,7 +51,7 @@ func (s surge) next(nowS, lagS float64) (surge, bool) {
 func (s surge) stands() bool { return s.atS < s.untilS }
 
 // presentLagS also counts the wait of a sample that is overdue, so that one long turn of the scheduler limits itself.
-func (s surge) presentLagS(nowS float64) float64 { return math.Max(s.lagS, nowS-s.atS-closePeriodS) }
+func (s surge) presentLagS(nowS float64) float64 { return max(s.lagS, nowS-s.atS-closePeriodS) }
 
 // closeWatch takes the close samples.
 type closeWatch struct {
@@ -98,32 +97,40 @@ func (m *Monitor) ObserveClosely(lagS float64) (more bool) {
 	return more
 }
 
-// Surging reports whether the lag has lately stood above what strains a node, though its mean may not show that yet.
-func (m *Monitor) Surging() bool {
+// surging reports whether the lag has lately stood above what strains a node, though its mean may not show that yet.
+func (m *Monitor) surging() bool {
 	s := m.closely.surge.Load()
 	return s != nil && s.stands()
 }
 
 // Behind reports whether data is waiting for the CPU at this moment, even if only for a hiccup.
 func (m *Monitor) Behind() bool {
-	nowS := m.clock.NowS() / m.stretch
+	overdueS := (m.clock.NowS()-m.state.Load().atS)/m.stretch - periodS
+	return max(overdueS, m.presentLagS()) > pressedLagS
+}
+
+// presentLagS is the lag at this moment. It is 0 while no close samples are taken.
+func (m *Monitor) presentLagS() float64 {
 	if s := m.closely.surge.Load(); s != nil {
-		return s.presentLagS(nowS) > pressedLagS
+		return s.presentLagS(m.clock.NowS() / m.stretch)
 	}
-	return nowS-m.state.Load().atS/m.stretch-periodS > pressedLagS
+	return 0
+}
+
+// OwnLagS is how long arrived data may have waited for this process, in site seconds. It is 0 for a lag that is usual.
+func (m *Monitor) OwnLagS() float64 {
+	if lagS := max(m.LagS(), m.presentLagS()); lagS > calmLagS {
+		return lagS * m.stretch
+	}
+	return 0
 }
 
 // RefusedShare is the share of new work that the node should refuse now. It is 0 or less for none.
+// The share grows with the lag, so that load settles instead of swinging.
 func (m *Monitor) RefusedShare() float64 {
 	lagS := m.LagS()
-	if s := m.closely.surge.Load(); s != nil && s.stands() && !X("nofast") {
-		if X("fastonly") {
-			lagS = 0
-		}
-		lagS = max(lagS, s.presentLagS(m.clock.NowS()/m.stretch))
+	if m.surging() {
+		lagS = max(lagS, m.presentLagS())
 	}
-	if X("all") && m.closely.wanted.Load() {
-		return 1
-	}
-	return refusedShare(lagS)
+	return (lagS - calmLagS) / (fullLagS - calmLagS)
 }
