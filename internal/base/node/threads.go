@@ -22,9 +22,9 @@ const (
 func SpareThreads(ctx context.Context, clk clock.Clock) {
 	most, chooser := runtime.GOMAXPROCS(0), threadChooser{}
 	defer runtime.GOMAXPROCS(most)
-	lastAt, lastUsed := time.Now(), cpuUsed()
+	lastAt, lastUsed := time.Now(), CPUUsed()
 	clk.Every(ctx, lookS*clk.Scale(), func() {
-		at, used := time.Now(), cpuUsed()
+		at, used := time.Now(), CPUUsed()
 		runtime.GOMAXPROCS(chooser.threads(float64(used-lastUsed)/float64(at.Sub(lastAt)), most)) // it stops the world only for a change
 		lastAt, lastUsed = at, used
 	})
@@ -46,7 +46,8 @@ func (t *threadChooser) threads(cores float64, most int) int {
 	return 1
 }
 
-func cpuUsed() time.Duration {
+// CPUUsed is the process's user and system time so far.
+func CPUUsed() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // its arguments are right
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -3,6 +3,8 @@ package strain
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/ebbgate/ebbgate/internal/base/node"
 )
 
 // The mean lag takes about a second to rise. In that time a router that is offered twice its capacity falls a second behind,
@@ -14,6 +16,8 @@ const (
 	// process makes one long sample, and a few more while the backlog drains.
 	standingS       = 0.1
 	standingSamples = 3
+	// The process must also have used busyCores meanwhile. A lag that others on its host cause is left to the mean.
+	busyCores = 0.25
 	// A surge ends calmS after the lag last stood so, and close sampling calmS after the last long sample.
 	calmS = 1.0
 )
@@ -22,9 +26,10 @@ const (
 type surge struct {
 	// lagS is the newest sample, which ended at atS.
 	lagS, atS float64
-	// longSamples counts the latest ones in a row that were above calmLagS. The first of them ended at longFromS.
-	longSamples int
-	longFromS   float64
+	// longSamples counts the latest ones in a row that were above calmLagS. The first of them ended at longFromS,
+	// when the process had used cpuFromS.
+	longSamples         int
+	longFromS, cpuFromS float64
 	// lastLongS is when the last long sample ended.
 	lastLongS float64
 	// untilS is when the surge ends. It is in the past if there is none.
@@ -32,17 +37,17 @@ type surge struct {
 }
 
 // next returns the state after a sample, and reports false once there is no more need for close samples.
-func (s surge) next(nowS, lagS float64) (surge, bool) {
+func (s surge) next(nowS, lagS, cpuS float64) (surge, bool) {
 	s.lagS, s.atS = lagS, nowS
 	if lagS <= calmLagS {
 		s.longSamples = 0
 		return s, nowS-s.lastLongS < calmS
 	}
 	if s.longSamples == 0 {
-		s.longFromS = nowS
+		s.longFromS, s.cpuFromS = nowS, cpuS
 	}
 	s.longSamples, s.lastLongS = s.longSamples+1, nowS
-	if s.longSamples >= standingSamples && nowS-s.longFromS >= standingS {
+	if stoodS := nowS - s.longFromS; s.longSamples >= standingSamples && stoodS >= standingS && cpuS-s.cpuFromS >= busyCores*stoodS {
 		s.untilS = nowS + calmS
 	}
 	return s, true
@@ -74,21 +79,22 @@ func (m *Monitor) watchClosely(ctx context.Context, firstLagS float64) {
 	if err != nil { // the process is out of files, and the mean lag still decides
 		return
 	}
-	m.ObserveClosely(firstLagS)
+	m.ObserveClosely(firstLagS, node.CPUUsed().Seconds())
 	for lateS := range rings {
-		if !m.ObserveClosely(lateS / m.stretch) {
+		if !m.ObserveClosely(lateS/m.stretch, node.CPUUsed().Seconds()) {
 			return
 		}
 	}
 }
 
-// ObserveClosely takes a close sample that has just ended, and reports whether more are needed. Only one goroutine may call it.
-func (m *Monitor) ObserveClosely(lagS float64) (more bool) {
+// ObserveClosely takes a close sample that has just ended, with the CPU time that the process has used so far.
+// It reports whether more are needed. Only one goroutine may call it.
+func (m *Monitor) ObserveClosely(lagS, cpuS float64) (more bool) {
 	var last surge
 	if s := m.closely.surge.Load(); s != nil {
 		last = *s
 	}
-	next, more := last.next(m.clock.NowS()/m.stretch, lagS)
+	next, more := last.next(m.clock.NowS()/m.stretch, lagS, cpuS)
 	if more {
 		m.closely.surge.Store(&next)
 	} else {

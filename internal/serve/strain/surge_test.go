@@ -11,11 +11,11 @@ import (
 	"github.com/ebbgate/ebbgate/internal/serve/strain"
 )
 
-// sampleClosely gives a monitor samples of one lag for so long, and reports whether it wants more.
+// sampleClosely gives the monitor of a busy process samples of one lag for so long, and reports whether it wants more.
 func sampleClosely(m *strain.Monitor, lag, total time.Duration) (more bool) {
 	for end := time.Now().Add(total); time.Now().Before(end); {
 		time.Sleep(max(lag, 5*time.Millisecond))
-		more = m.ObserveClosely(lag.Seconds())
+		more = m.ObserveClosely(lag.Seconds(), float64(time.Now().UnixMilli())/1000)
 	}
 	return more
 }
@@ -60,6 +60,17 @@ func TestLaterPausesDoNotKeepASurgeAlive(t *testing.T) {
 		for range 3 {
 			sampleClosely(m, time.Millisecond, 400*time.Millisecond)
 			sampleClosely(m, 30*time.Millisecond, 30*time.Millisecond)
+		}
+		assert.Negative(t, m.RefusedShare())
+	})
+}
+
+func TestAnIdleProcessOnACrowdedHostHasNoSurge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := strain.New(clock.New(1))
+		for sample := range 20 {
+			time.Sleep(20 * time.Millisecond)
+			m.ObserveClosely(0.02, 0.001*float64(sample))
 		}
 		assert.Negative(t, m.RefusedShare())
 	})
