@@ -42,6 +42,8 @@ const (
 	distantS = 0.04
 	// A lost packet makes a reply late. Past lossyShare of the last lossReplies or so, some requests would meet three.
 	lossyShare, lossReplies = 0.04, 64.0
+	// ownWaits is how many times a round trip can wait for the router's own scheduler: to be sent, to be read, and to be taken.
+	ownWaits = 3
 	// SlowWaitS is the wait for a reply that matters to an answer already begun, when either end is short of CPU.
 	SlowWaitS = 10.0
 )
@@ -81,6 +83,8 @@ type Senses interface {
 	// Strained reports whether this router is short of CPU, and GateStrained whether a gate has lately said that it is.
 	Strained() bool
 	GateStrained(Gate) bool
+	// OwnLagS is how long arrived data may have waited for this router's CPU, or 0 if that is as usual.
+	OwnLagS() float64
 	// Lost reports whether the link to a gate was given up for silence, and no new one has been made.
 	Lost(Gate) bool
 }
@@ -294,7 +298,7 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 		return
 	}
 	if !r.senses.GateStrained(gate) { // or it is slow for a reason of its own
-		r.path.Observe(gate, roundTripS)
+		r.path.Observe(gate, r.networkPartS(roundTripS))
 	}
 	r.roundTripS += newestShare * (min(roundTripS, LongestWaitS) - r.roundTripS)
 	late := roundTripS > PromptS*r.stretch
@@ -311,6 +315,15 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 	if roundTripS > distantS*r.stretch {
 		r.distantShare += newestShare / 2
 	}
+}
+
+// networkPartS takes the router's own waits for the CPU out of a round trip, so that they do not pass for a queue in the network.
+// Those waits are only estimated, so they never make the path look quicker than usual.
+func (r *Reach) networkPartS(roundTripS float64) float64 {
+	if r.path.baseS == 0 {
+		return roundTripS
+	}
+	return max(roundTripS-ownWaits*r.senses.OwnLagS(), min(roundTripS, r.path.baseS))
 }
 
 // Fail counts a gate as down, and reports false if a shortage of CPU excuses it.
