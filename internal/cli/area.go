@@ -15,6 +15,10 @@ import (
 )
 
 func describePart(c command.Command, part command.Part) string {
+	const leastShownKW = 0.05
+	if c.CutKW != nil && part.KW < leastShownKW { // Even the least part holds its site down.
+		return part.Site + " is to stay under its baseline"
+	}
 	if c.CutKW != nil {
 		return part.Site + " is to cut " + formatPower(part.KW)
 	}
@@ -48,6 +52,13 @@ func printParts(w io.Writer, c command.Command) error {
 	}
 	return exitError{fmt.Errorf("it is recorded, but not yet confirmed by %s: this site keeps trying, and `ebbgate status` gives the reason",
 		strings.Join(lacking, ", ")), exitUnconfirmed}
+}
+
+func describeAreaDelivery(standing area.Standing) string {
+	if standing.Command.LimitKW != nil && standing.TargetKW < 0 {
+		return fmt.Sprintf("%s, under a ceiling that is %s over the baseline", formatPower(standing.DeliveredKW), formatPower(-standing.TargetKW))
+	}
+	return fmt.Sprintf("%s of %s", formatPower(standing.DeliveredKW), formatPower(standing.TargetKW))
 }
 
 func printStanding(w io.Writer, standing area.Standing) {
@@ -88,8 +99,7 @@ func (o *operator) printFleet(cmd *cobra.Command, client *api.Client) error {
 		for _, standing := range sites.Commands {
 			printFact(w, "Command", "%s, by %s", describeCommand(standing.Command), standing.Command.By)
 			if standing.Command.Outcome == command.Active {
-				printFact(w, "Delivered", "%s of %s, with a shortfall of %s",
-					formatPower(standing.DeliveredKW), formatPower(standing.TargetKW), formatPower(standing.ShortfallKW))
+				printFact(w, "Delivered", "%s, with a shortfall of %s", describeAreaDelivery(standing), formatPower(standing.ShortfallKW))
 			}
 			printStanding(w, standing)
 		}

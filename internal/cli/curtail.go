@@ -126,11 +126,23 @@ func printReplaced(ctx context.Context, client *api.Client, w io.Writer, c comma
 		printFact(w, "Replaces", "%s, which stays in force until this one starts", named.ID)
 	case named.EndedBy != c.ID:
 		printFact(w, "Replaces", "nothing: %s was already %s", named.ID, named.Outcome)
-	case named.Started():
-		printFact(w, "Replaces", "%s, which has ended", named.ID)
 	default:
-		printFact(w, "Replaces", "%s, which is cancelled and will not run", named.ID)
+		printFact(w, "Replaces", "%s", describeReplaced(named))
 	}
+}
+
+// describeReplaced says what has become of a replaced command, and at which sites of its area that is not certain.
+func describeReplaced(c command.Command) string {
+	unconfirmed := strings.Join(c.Unconfirmed(c.End), " or ")
+	switch {
+	case unconfirmed == "" && c.Started():
+		return c.ID + ", which has ended"
+	case unconfirmed == "":
+		return c.ID + ", which is cancelled and will not run"
+	case c.Started():
+		return fmt.Sprintf("%s, which has ended, but %s may still hold its part", c.ID, unconfirmed)
+	}
+	return fmt.Sprintf("%s, which is cancelled, but %s may still start its part at %s", c.ID, unconfirmed, formatInstant(c.Start))
 }
 
 // printOthers names the commands that c has ended without naming them, and those on the same machines that stay in force.
@@ -142,13 +154,20 @@ func printOthers(ctx context.Context, client *api.Client, w io.Writer, c command
 	others, _ := client.Commands(ctx)
 	for _, other := range others {
 		switch {
-		case other.ID == c.ID || other.ID == c.Replaces || other.Feed != c.Feed || other.IsPart() && c.Divided():
+		case other.ID == c.Replaces:
 		case other.EndedBy == c.ID && other.Outcome == command.Replaced:
-			printFact(w, "Replaces", "%s, which has ended", other.ID)
-		case other.Outcome == command.Active:
+			printFact(w, "Replaces", "%s", describeReplaced(other))
+		case staysBeside(other, c):
 			printFact(w, "Stays", "%s", describeCommand(other))
 		}
 	}
+}
+
+// staysBeside reports whether another command is in force on the same feed, area or site as c. An area's call reaches this
+// site only as its part.
+func staysBeside(other, c command.Command) bool {
+	sameScope := other.Feed == c.Feed && other.Divided() == c.Divided() && (!c.Divided() || other.Area == c.Area)
+	return sameScope && other.ID != c.ID && other.Outcome == command.Active
 }
 
 func readRequest(cmd *cobra.Command, args []string, r *command.Request) error {
