@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/ebbgate/ebbgate/internal/knownbug"
 	"github.com/ebbgate/ebbgate/internal/lab/scenario"
 	"github.com/ebbgate/ebbgate/internal/lab/score"
 	"github.com/ebbgate/ebbgate/internal/lab/virtual"
@@ -106,5 +105,5 @@ traffic: {rate: 1, classes: {large: 1}, prompt_tokens: {mean: 3000, sigma: 0.5},
 		return count
 	}
 	assert.Zero(t, moved("high"))
-	knownbug.Expect(t, "FS9", func(t knownbug.T) { assert.Zero(t, moved("low")) })
+	assert.Zero(t, moved("low"))
 }
