@@ -6,7 +6,7 @@ The README's test command took 67 minutes on two cores, and CI took 31 on 32. Te
 untagged tests alone took 560 of them. The routers' 339 tests ran on real sockets and the wall clock. They mostly slept, and they failed on a busy
 host, so they had gained retries and excuses. And the 27 uses of `knownbug.Sometimes` could not fail.
 
-All times below come from a shared host with a load average of 40 to 110 on 32 cores, so an idle machine should be quicker. Each is a single run.
+All times below come from a shared host with a load average of 20 to 110 on 32 cores, so an idle machine should be quicker. Each is a single run.
 
 ## What each step gained
 
@@ -24,7 +24,8 @@ All times below come from a shared host with a load average of 40 to 110 on 32 c
 | `resume` | 130 s by the clock | 15 |
 | Added: the golden runs, and one drill on real processes | 0 | 65 CPU-s, and 38 s by the clock |
 
-`go test ./...` then took 8 minutes 45 s, and 887 CPU-s, on two cores with an empty build cache. `go test -list` gave the same 3,206 names with the tag as it had before.
+`go test ./...` then took 8 minutes 45 s on two cores with an empty build cache, and 887 CPU-s. At c95c37ac, on a quieter host, it took 7 minutes 56 s and 853 CPU-s.
+`go test -list` gave the same 3,206 names with the tag as it had before.
 
 About half of what is left is compiling, linking and vetting. A sleeping package holds one of go test's two slots, and `feed`, `controller`, `resume`
 and the smoke test sleep for two minutes in all. The first two are the next to move to fake time.
@@ -104,3 +105,13 @@ Its steps ran one after another, so that real nodes had idle cores. Four changes
 
 These were not timed on an idle host. In the first run, beside other work and before the last change, the virtual drills took 1,300 s and about 200 CPU-minutes.
 They ended with minutes in which few cores were busy. The drills are the critical path: 200 CPU-minutes is over 6 minutes on 32 cores, and the checks of rates add an estimated 20 more.
+
+| Stage of that run | Seconds |
+|---|--:|
+| Virtual drills, with the linters, the race detector and the computing packages beside them | 1,334 |
+| Real nodes, which is all `e2e`, with Kubernetes (454 s) beside it | 545 |
+| vLLM, which is all `e2e/vllm/prefill` | 283 |
+| All | 2,162 |
+
+That is 36 minutes, so **the aim of 20 is not shown.** If the drills take 8 to 10 minutes on an idle host, the whole takes 22 to 24.
+The next gains are in `e2e`, which runs eight tests at a time on about a third of the cores, and in the long tail of `e2e/vllm/prefill`.
