@@ -18,6 +18,8 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [golden-runs](golden-runs.md): pinned drills, which show that a refactoring changes nothing.
 - [one-kind-of-limit](one-kind-of-limit.md): limits and levers, the ramp limit, depth by time, and how rest plugs in. It supersedes the first two sections of levers-and-limits.
 - [attempt-as-a-state-machine](attempt-as-a-state-machine.md): a request as one step function, its proof on recorded traces, and typed reasons.
+- [finding-room](finding-room.md): why a slow search lost a cut, the designs that were tried, and the plan for the best. Not yet built.
+- [one-price-for-a-context](one-price-for-a-context.md): a trial that replaces keepers, its cuts with a tier, with none and with peers, and its plan. Not yet built.
 - [cache-tiers](cache-tiers.md): simulating a tier for a campus, and what 0.7.0's planner makes of one.
 - [agents-scenario](agents-scenario.md): coding agents from a few statistics, beside a replay of recorded sessions.
 - [switching-machines-off](switching-machines-off.md): rest and a low idle clock in the simulator.
@@ -28,6 +30,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [moves-that-cannot-be-exact](moves-that-cannot-be-exact.md): checking a continued prompt and its penalties, and what ends in an error.
 - [needless-moves](needless-moves.md): three moves with no fault, and a request that its engine defers.
 - [reading-long-prompts](reading-long-prompts.md): the CPU of a 400 KB turn, and each change's gain.
+- [checking-the-leaks-and-the-rewrite](checking-the-leaks-and-the-rewrite.md): an independent check, with its finds and records under faults.
 - [ceilings-by-name](ceilings-by-name.md): why a second ceiling leaves the first in force.
 - [plain-http](plain-http.md): why listening without TLS needs a flag.
 
