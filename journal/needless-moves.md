@@ -9,7 +9,19 @@ All figures are from simulated accelerators. Each move was traced by printing th
 | FS10: with prefill workers, a moved answer ran three more times | `prefill_failed`, in virtual time only. A real gate confirms a fetch by its stream's first event. The virtual one waited for a shown token, and a tool call has none | The virtual gate confirms at the first token, shown or not |
 
 Our first fix for the wake credited any first token that came 50 ms late. That hid dense prompts and cache misses from the measure of speed, and moved 24 of the golden runs.
-A wake is now credited only if 0.1 s is left after the prompt's whole length and its steps. A truly slow engine's first request can leave one tick later than before.
+A wake is now credited only if 0.1 s is left after the prompt's whole length and its steps.
+
+That credit was at first added to the margin for calling an engine slow, so a request left a truly slow one up to 0.2 s later. CI found the cost on one seed of `admission/slow-engines` at scale 0.027.
+
+| Seeds 1 to 144 | Runs with a late request |
+|---|---|
+| 0.7.0, or no credit | 0 |
+| The credit always | 8, by up to 0.05 s |
+| The credit only if the engine is then at its last known speed | Seed 8 was still late, of the first 9: its engine was known to be slow |
+| **The credit only if the engine is then at a healthy speed** | 0 |
+
+On the next 144 seeds that rule had 2 such runs, which are late with no credit too, and 0.7.0 had 1. With `idle_clock: low`, two workloads had no needless move on 40 seeds each.
+Learning whether each engine sleeps was not built: an instance that a cut has closed may wake for the first time when it is already slow.
 
 A wake also used three quarters of the delay that is allowed before a cached prompt is taken to have missed. That clock now starts once the engine must be awake, so a true miss just after an idle spell is noticed 0.2 s later.
 On eight instances with `idle_clock: low` and one request a second, in conversations, 16 of 40 seeds had a needless move at first. One did after the fixes in the table, and none after this.

@@ -37,14 +37,21 @@ func (a *Account) noteOutset(nowS float64, t *Ticket) {
 }
 
 // shown is the least slowdown that explains how far a request has got, if its engine also did so much unforeseen work.
+//
+// A wake is allowed for only if it leaves the engine at a healthy speed. An engine that is slow even then has no such excuse,
+// since the allowance would use up the time in which its request can still leave.
 func (a *Account) shown(nowS float64, t *Ticket, unforeseenS float64) float64 {
 	aheadS := t.outset.aheadS + unforeseenS
 	steps := float64(t.tokens+1) + aheadS/a.fullStepS()
-	fromS := max(t.outset.atS, a.observer.awakeS)
+	workS := aheadS + a.laterS(t) + (steps+1)*a.observer.stepS
 	if t.handed && t.tokens > 0 { // the wait for its first token may have been all for its fetch
-		fromS = t.firstS
+		return (nowS - t.firstS) / workS
 	}
-	return (nowS - fromS) / (aheadS + a.laterS(t) + (steps+1)*a.observer.stepS)
+	healthy := slowerFactor * min(float64(t.outset.slowdown), alarmFactor)
+	if ifWoken := (nowS - max(t.outset.atS, a.observer.awakeS)) / workS; ifWoken <= healthy {
+		return ifWoken
+	}
+	return (nowS - t.outset.atS) / workS
 }
 
 // laterS is what later prompts can have added to a request's time: no more than a full prefill in each of its steps.
