@@ -16,6 +16,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [where-the-time-goes-0.7](where-the-time-goes-0.7.md): the main job at full size on separate machines, phase by phase, beside its limit.
 - [first-gpu](first-gpu.md): the physics, calibration, admission and three small cuts on one real H200.
 - [golden-runs](golden-runs.md): pinned drills, which show that a refactoring changes nothing.
+- [tests-on-fake-time](tests-on-fake-time.md): the tag `long`, a network in memory, rates for known bugs, and the time that CI takes. It supersedes tests-on-two-cores.
 - [one-kind-of-limit](one-kind-of-limit.md): limits and levers, the ramp limit, depth by time, and how rest plugs in. It supersedes the first two sections of levers-and-limits.
 - [attempt-as-a-state-machine](attempt-as-a-state-machine.md): a request as one step function, its proof on recorded traces, and typed reasons.
 - [finding-room](finding-room.md): why a slow search lost a cut, the designs that were tried, and the plan for the best. Not yet built.

@@ -4,14 +4,18 @@ package kubernetes_test
 
 import (
 	"fmt"
+	"maps"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/ebbgate/ebbgate/internal/base/promtext"
 )
 
 // previousDir has the last release's source, and its binary in bin/.
@@ -74,16 +78,23 @@ machines:
   large-pod: {replicas: 2}
   worker: {replicas: 1, prefillFor: large-pod, engine: %s}`,
 		strings.Replace(fmt.Sprintf(engineContainer, ":8000"), "args: [", `args: [--prefill, "0", --side-channel-host, "$(VLLM_NIXL_SIDE_CHANNEL_HOST)", `, 1)))
+	workers := s.pods("ebbgate/machine-type=worker")
+	require.Len(s.t, workers, 1)
+	read := func(metric string) float64 {
+		page, err := get(s.t.Context(), "http://"+slices.Collect(maps.Values(workers))[0].Status.PodIP+":7410/engines/0/metrics", "")
+		require.NoError(s.t, err)
+		samples, err := promtext.Samples([]byte(page), metric)
+		require.NoError(s.t, err)
+		require.Len(s.t, samples, 1, metric)
+		return samples[0].Value
+	}
+	trialTokens := read("vllm:prompt_tokens_total") // Its gate has tried its salts before it became ready.
 	const requests, promptTokens = 10, 8000
 	for i := range requests {
 		require.NoError(s.t, s.traffic.ask(fmt.Sprint(i, strings.Repeat(" why", promptTokens)), 20, option.WithJSONSet("sim_prompt_tokens", promptTokens)))
 	}
-	workers := s.pods("ebbgate/machine-type=worker")
-	require.Len(s.t, workers, 1)
-	for _, pod := range workers {
-		page, err := get(s.t.Context(), "http://"+pod.Status.PodIP+":7410/engines/0/metrics", "")
-		require.NoError(s.t, err)
-		assert.Regexp(s.t, `vllm:prompt_tokens_total\S* 80\d{3}\n`, page, "the worker must read each prompt once")
-		assert.Regexp(s.t, `vllm:kv_cache_usage_perc\S* 0\n`, page, "a context that no decoder fetched would still be held")
-	}
+	readTokens := read("vllm:prompt_tokens_total") - trialTokens
+	assert.GreaterOrEqual(s.t, readTokens, float64(requests*promptTokens), "the worker must read each prompt")
+	assert.Less(s.t, readTokens, float64(requests*promptTokens+1000), "the worker must read each prompt once")
+	assert.Zero(s.t, read("vllm:kv_cache_usage_perc"), "a context that no decoder fetched would still be held")
 }
