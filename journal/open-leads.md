@@ -12,6 +12,28 @@
 - `TestLongContextsComeBackToTheCachesThatTheyLeft` no longer shows F6. The halves of the two tests of density that ask for no allowance are expected to fail, so they guard nothing. A site that is split in half has no test of its own cut (CU4).
 - The models of an area's calls have no site of 0.6.0, and that of holdings never restores a giver.
 - After some fixes the case that showed the bug was run again, but not its control.
+- A fault of a cache tier excuses the lateness of every request on that tier's instances, even one that is only decoding. With a shared tier that is the whole site. Narrow this before a tier's faults are judged.
+- With a host tier, `unavoidable_gap` can be given where `late` is right. Both fail a run.
+- `slow_turns` and `lost_hits` are not judged under 500 long turns on each side, and no shipped scenario's test asserts them. `invalid_run` cannot see missing turns that have `pause_s`.
+- The agents' scenarios are tested on one seed at a hundredth of their size, with no cut judged. `faults/slow-search` has one seed, and no bound on lateness.
+- No rule catches machines that wake ahead of a call to pad the baseline. Rest needs one before it is scored.
+- The yardstick for `ramp_up_kw_per_s` is our own. Over about 21 kW/s for a unit, its margin for needless waits is looser than a ceiling's.
+- Simulated engines give no logprobs and always heed salts, so no drill meets a fingerprint or a mark. Virtual time does not model a gate's trial prompts.
+- A rate for a known bug catches one that has become the rule or has gone, but seldom one that has doubled. X4801, F6, and a case each of T3, T6 and X4902 showed on none of 24 fresh seeds.
+
+## Left by the work on 0.8.0, with no test
+
+- In a fleet with no `--revision`, a site of 0.7.0 sends nothing to an upgraded peer. The changelog gives the order that avoids it.
+- A site with no prefill workers can lose an engine to [the rule for lost fetches](what-an-engine-remembers.md), if that engine has a NIXL connector, has had a raw completion of at most 5 tokens and an aborted prompt, and its gate has no record.
+- Removing one engine from a gate on a feed with no meter warns for a day of "1 machines that have left".
+- Twice, near a gate's restart, a sound meter reading was set aside as suspect, and health stayed `degraded` for minutes.
+- While the controllers' links were cut one way, 14 readings of `power_kw` were 24 kW for a true 37.
+- `admission/slow-engines` at 0.027 of its size has a late request on 2 of 288 seeds, and 0.7.0 on 1.
+- One run of a small fleet with a ramp limit had 5 needless waits. The pacing was then given more headroom, and the run was not repeated.
+- As a new revision rolled out on Kubernetes during a cut of 5 kW, one reading was 8.7 kW over the baseline, though the step's mean cut held. A run from before gates tried their engines' salts had 0.3 kW of cut at its worst. Those trials may be the cause.
+- No test injects a panic into a running gate. The parsing of metrics, of proofs' replies and of a worker's handover is not contained.
+- Code for nodes of 0.6.0 remains in three small places: a lease's classes with no models, an area's part that names no call to replace, and a Raft position with no `held`.
+- `e2e/testdata/releases/0.8.0.tar.gz` and the ledger's `format-8` fixture were written before the release, and must be written again for it.
 
 ## Left by the fixes of 0.7.0, with no test
 
