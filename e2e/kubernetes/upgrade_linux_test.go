@@ -95,6 +95,7 @@ machines:
 	}
 	readTokens := read("vllm:prompt_tokens_total") - trialTokens
 	assert.GreaterOrEqual(s.t, readTokens, float64(requests*promptTokens), "the worker must read each prompt")
-	assert.Less(s.t, readTokens, float64(requests*promptTokens+1000), "the worker must read each prompt once")
+	// The gate's other proofs follow its trial, and may add a thousand tokens. A second reading of any prompt would add far more.
+	assert.Less(s.t, readTokens, float64(requests*promptTokens+promptTokens/2), "the worker must read each prompt once")
 	assert.Zero(s.t, read("vllm:kv_cache_usage_perc"), "a context that no decoder fetched would still be held")
 }
