@@ -21,6 +21,7 @@ from the build of their time. The [docs](../README.md#documentation) describe th
 - [attempt-as-a-state-machine](attempt-as-a-state-machine.md): a request as one step function, its proof on recorded traces, and typed reasons.
 - [finding-room](finding-room.md): why a slow search lost a cut, the designs that were tried, and the plan for the best. Not yet built.
 - [one-price-for-a-context](one-price-for-a-context.md): a trial that replaces keepers, its cuts with a tier, with none and with peers, and its plan. Not yet built.
+- [bearing-overload](bearing-overload.md): what a refusal costs, each change's gain past capacity, and what is still missed.
 - [cache-tiers](cache-tiers.md): simulating a tier for a campus, and what 0.7.0's planner makes of one.
 - [agents-scenario](agents-scenario.md): coding agents from a few statistics, beside a replay of recorded sessions.
 - [switching-machines-off](switching-machines-off.md): rest and a low idle clock in the simulator.

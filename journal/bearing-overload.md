@@ -38,7 +38,7 @@ So for short prompts the handler is at or past the limit of 0.3, and the reader 
 1. **Refusal by the headers** (`router/shed.go`), for requests that are plainly new. On HTTP/1.1 a body of up to 1 MiB is skipped, which keeps the connection.
 2. **Lowest priority first** (`strain.Triage`). The share to refuse is laid over the recent mix of priorities, priced by `Content-Length`. It has tests, but no benchmark.
 3. **Close samples of the lag** (`strain/surge.go`), every 5 ms once one is long. They count once the lag has stood for 0.1 s in a process that is itself busy, and can only add to the mean's refusals.
-4. **Handshakes take turns** (`node/handshakes.go`), and get a fifth of the time while the router is behind. The listener waits for them, so a crowd stays in the kernel's backlog.
+4. **Handshakes that take turns** were built (`node/handshakes.go` at `7ec097d2`), and [taken out again](#why-handshakes-are-not-bounded). They got a fifth of the time while the router was behind, and a crowd stayed in the kernel's backlog. The next table was measured with them.
 5. **Three times the router's own lag is taken out of round trips** (`reach.networkPartS`).
 
 | On time a second | 0.7.0 carries | Offered | 0.7.0 | Now | Of what 0.7.0 carries | Goal |
@@ -81,18 +81,29 @@ Early refusal gives the goodput, the turns give the cold start, and close sample
 
 A fixed budget of CPU was not built. It cannot see a core that others take, as [starvation](starvation.md) found, and the lag prices work by what it really took.
 
+## Why handshakes are not bounded
+
+With the turns, streams on new connections of HTTP/1.1 were accepted after their wait, and were then late. A resume or a balancer's probe on a new connection waited too.
+These runs are on an idle host, with one core for the router, and a jump from 300 to 1,200 streams a second. Each cell gives the three steps of 3 s.
+
+| Late, a second | Runs |
+|---|---|
+| 0.7.0 | 0, 0, 4; 0, 0, 0 |
+| With the turns | 206, 121, 0; 54, 222, 0; 60, 0, 0; 5, 0, 0 |
+| The same build without them | 0, 0, 0; 0, 0, 0 |
+
+Goodput was the same within the noise. A late answer breaks a promise, and a collapsed cold start is no worse than 0.7.0's, so the turns stay out until their wait counts against the first token.
+
 ## What stands in the way
 
-- **Streams on HTTP/1.1 gain nothing, and more are late.** On a jump to twice the capacity, with no limit on connections, 0.7.0 answered 103–763 a second on time and 0–27 late. Now 59–724 are on time, and 31–187 are late for the first 6 s, by up to 1.3 s.
-  Each stream needs a connection. The likely cause is that its wait for a turn is not counted against its first token. This was not traced.
+- **Streams on HTTP/1.1 gain nothing,** and a cold start still collapses, since handshakes are not bounded.
 - **Long uploads on one connection of HTTP/2 queue where the lag does not see them,** probably in flow control. Requests are admitted and then wait up to 6.6 s, and the backlog outlasts the load by over 2 s.
 - **Some requests are still read before they are refused:** those with a caller's own idempotency key, those of a key that may wait, and all at a site with a class that may wait. Priorities do not order those refusals.
-- **A resume on a new connection waits among the handshakes,** since nothing tells it apart before TLS. So does a balancer's probe.
 - Refusals by the headers have no class or lengths in the request log.
 
 ## The plan
 
-1. Count a connection's wait in the backlog and for its turn into `UnreadS` of its first request, and refuse one that can no longer be on time. Check it on streams.
+1. Bring back the handshakes' turns. Count a connection's wait in the backlog and for its turn into `UnreadS` of its first request, and refuse one that can no longer be on time. Check it on streams.
 2. Refuse in the reader on HTTP/1.1. The trial (`node/reader.go` at `105e0ce6`) checks no key and counts nothing. Let the handler leave the last request's `Authorization`, rank and prepared reply on the connection.
    The reader then refuses a request whose headers came in one read, with the same credential and no header of a repeat, tenant or origin. All else goes to `net/http`. It must still give a request ID, and add to the tally and the log.
 3. For HTTP/2, bound the declared bytes that are being uploaded while the process has no idle time. A short refusal there needs a frame-level reader, or a cheaper `net/http`.

@@ -31,6 +31,8 @@
 - `admission/slow-engines` at 0.027 of its size has a late request on 2 of 288 seeds, and 0.7.0 on 1.
 - One run of a small fleet with a ramp limit had 5 needless waits. The pacing was then given more headroom, and the run was not repeated.
 - As a new revision rolled out on Kubernetes during a cut of 5 kW, one reading was 8.7 kW over the baseline, though the step's mean cut held. A run from before gates tried their engines' salts had 0.3 kW of cut at its worst. Those trials may be the cause.
+- A router's [misses in overload](bearing-overload.md#what-stands-in-the-way) show only in `bench/relay --sweep`.
+- `TestUnreadRefusalsAreBoundedOnAConnectionWithACredential` hangs in about half of its runs under `-race`, which CI does not give it.
 - No test injects a panic into a running gate. The parsing of metrics, of proofs' replies and of a worker's handover is not contained.
 - Code for nodes of 0.6.0 remains in three small places: a lease's classes with no models, an area's part that names no call to replace, and a Raft position with no `held`.
 - `e2e/testdata/releases/0.8.0.tar.gz` and the ledger's `format-8` fixture were written before the release, and must be written again for it.

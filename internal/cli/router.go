@@ -95,7 +95,6 @@ func runRouter(ctx context.Context, flags routerFlags) error {
 	}
 	defer stopWatching()
 	lag.WatchSurges()
-	n.Behind = lag.Behind
 	settings := router.Options{
 		Identity: n.Identity, Dialer: n.Dialer, Classes: n.Config.ClassTable(), Keys: keys, Table: table, AllowedOrigins: n.Config.AllowedOrigins,
 		NoticeS: flags.notice.Seconds(), DrainS: drainS(flags.drain), Clock: n.Clock, Strain: lag, Log: n.Log, Metrics: n.Metrics,

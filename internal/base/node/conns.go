@@ -54,8 +54,6 @@ type conn struct {
 	unread atomic.Bool
 	// encrypted is set if the connection carries TLS. Header lines are then counted by decrypted.
 	encrypted bool
-	// turn ends its turn among the handshakes. It is nil except during its own, when only one goroutine uses the connection.
-	turn func()
 	// requests counts those that are being served.
 	requests atomic.Int32
 	// headerLines counts the lines of an HTTP/1 request whose headers are still arriving. parsed is set once they are whole.
@@ -110,19 +108,6 @@ func (c *conn) Read(into []byte) (n int, err error) {
 		return 0, net.ErrClosed
 	}
 	return n, err
-}
-
-// Write ends a handshake's turn, since the client may be slow from here on.
-func (c *conn) Write(data []byte) (int, error) {
-	c.endTurn()
-	return c.Conn.Write(data)
-}
-
-func (c *conn) endTurn() {
-	if c.turn != nil {
-		c.turn()
-		c.turn = nil
-	}
 }
 
 // CloseWrite lets net/http end a reply before it closes.

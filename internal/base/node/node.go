@@ -47,8 +47,6 @@ type Node struct {
 	public    *publicCertificate
 	// Advise, if set before serving, adds headers to /readyz.
 	Advise func(http.Header, *http.Request)
-	// Behind, if set before serving, reports whether the node is behind with its work, so that handshakes must give way.
-	Behind func() bool
 	// FinishRequests makes Serve wait for open requests when it stops, however long they take.
 	FinishRequests bool
 

@@ -55,10 +55,6 @@ func serveSecured(t *testing.T) (server *http.Server, dial func() net.Conn, clie
 }
 
 func serveWith(t *testing.T, waiting *lobby.Lobby) (server *http.Server, dial func() net.Conn, client *tls.Config) {
-	return serveBehind(t, waiting, nil)
-}
-
-func serveBehind(t *testing.T, waiting *lobby.Lobby, behind func() bool) (server *http.Server, dial func() net.Conn, client *tls.Config) {
 	_, flags := siteWithRouter(t)
 	n, err := New(flags, pki.Router)
 	require.NoError(t, err)
@@ -67,7 +63,7 @@ func serveBehind(t *testing.T, waiting *lobby.Lobby, behind func() bool) (server
 		_, isTLS := Conn(r.Context()).(*tls.Conn)
 		fmt.Fprint(w, isTLS && r.TLS != nil)
 	}))
-	listener := secure(clients{network.Listen("server"), waiting, &n.conns}, n.PublicTLS, behind)
+	listener := secure(clients{network.Listen("server"), waiting, &n.conns}, n.PublicTLS)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		server.Close()

@@ -49,7 +49,7 @@ func (n *Node) ServeOn(ctx context.Context, listener net.Listener) error {
 	waiting := clients{socket.Listener{Listener: listener}, lobby.Shared(), &n.conns}
 	listener = waiting
 	if n.PublicTLS != nil {
-		listener = secure(waiting, n.PublicTLS, n.Behind)
+		listener = secure(waiting, n.PublicTLS)
 	}
 	server := n.newServer(n.Mux)
 	failed := make(chan error, 1)

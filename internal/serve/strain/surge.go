@@ -109,12 +109,6 @@ func (m *Monitor) surging() bool {
 	return s != nil && s.stands()
 }
 
-// Behind reports whether data is waiting for the CPU at this moment, even if only for a hiccup.
-func (m *Monitor) Behind() bool {
-	overdueS := (m.clock.NowS()-m.state.Load().atS)/m.stretch - periodS
-	return max(overdueS, m.presentLagS()) > pressedLagS
-}
-
 // presentLagS is the lag at this moment. It is 0 while no close samples are taken.
 func (m *Monitor) presentLagS() float64 {
 	if s := m.closely.surge.Load(); s != nil {

@@ -29,7 +29,6 @@ func TestALagThatStandsRefusesLongBeforeItsMeanWould(t *testing.T) {
 
 		time.Sleep(40 * time.Millisecond)
 		assert.Greater(t, m.RefusedShare(), 1.0, "a sample that is overdue counts")
-		assert.True(t, m.Behind())
 
 		sampleClosely(m, time.Millisecond, 5*time.Millisecond)
 		assert.Negative(t, m.RefusedShare(), "as soon as there is room")
