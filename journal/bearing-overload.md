@@ -94,6 +94,19 @@ These runs are on an idle host, with one core for the router, and a jump from 30
 
 Goodput was the same within the noise. A late answer breaks a promise, and a collapsed cold start is no worse than 0.7.0's, so the turns stay out until their wait counts against the first token.
 
+Without the turns, on that idle host, short prompts gave these in three runs of 2 s steps, with at most 1,000 connections. The router is quicker there than in the first table, and the steps go further.
+
+| On time a second | 0.7.0 carries about | Offered | 0.7.0 | Now | Of what 0.7.0 carries |
+|---|---|---|---|---|---|
+| HTTP/1.1 | 4,500 | 7,500 | 75–1,020 | 2,605–3,109 | 58–69% |
+| | | 10,000 | 0 | 1,430–2,617 | 32–58% |
+| | | 1,000, just after | 35–503 | 868–1,067 | |
+| HTTP/2 | 3,500 | 5,500 | 0–25 | 1,732–3,234 | 49–92% |
+| | | 7,500 | 0 | **350–440** | 10–13% |
+| | | 1,000, just after 10,000 | 0–4 | **64–230** | |
+
+So the goals are missed for short prompts, and on HTTP/2 a router still collapses at twice its capacity.
+
 ## What stands in the way
 
 - **Streams on HTTP/1.1 gain nothing,** and a cold start still collapses, since handshakes are not bounded.
