@@ -143,11 +143,15 @@ export class CallForm {
 
   /**
    * The command that would hold power under a level if the form's were called now.
-   * @param {number} levelKW
+   * @param {Preview} preview
    */
-  #deeperThan(levelKW) {
+  #deeperThan({ baseline_kw, cut_kw }) {
     const others = staying({}, chosen()).filter(({ feed }) => !feed);
-    return others.sort((a, b) => allowedKW(a) - allowedKW(b)).find((command) => allowedKW(command) <= levelKW);
+    // A new cut shares the latest cut's baseline, which the preview may give as the meter has since corrected it. So those two compare by size.
+    const latestCut = others.filter((command) => command.cut_kw).at(-1);
+    const isDeeper = (/** @type {Command} */ command) =>
+      allowedKW(command) <= baseline_kw - cut_kw || (command === latestCut && (command.cut_kw ?? 0) >= cut_kw);
+    return others.sort((a, b) => allowedKW(a) - allowedKW(b)).find(isDeeper);
   }
 
   /**
@@ -164,7 +168,7 @@ export class CallForm {
       preview.baseline_kw - preview.deliverable_kw,
     ];
     const later = when.value === "later";
-    const deeper = this.#deeperThan(preview.baseline_kw - preview.cut_kw);
+    const deeper = this.#deeperThan(preview);
     if (deeper && !preview.reason && !later) {
       return [
         ...(preview.firm ? [] : [verdict(preview)]),
