@@ -71,3 +71,11 @@ A seeded test of 1,500 chunkings and breaks gives the model's own text each time
 
 A string that may end inside a special token, such as `end`, is still left to the engine. Such an answer with reasoning is finished only by a repeat.
 The same test found one more case there: with a long string, brief thinking is over before any of it shows, and its rest comes as text.
+
+## Choosing an engine that can go on
+
+An audit with no faults then lost an answer. Half of its engines have a template that drops reasoning, and a resumed answer had gone to one of those, though the other half could have continued it exactly.
+A proposal now says that its answer has text after reasoning, and an engine that cannot be given reasoning takes it only as a last resort.
+
+With three of six machines dropping reasoning, we killed two of the other three under 100 such answers. Before the change 17 failed, and after it 6, in one run each.
+Those six probably found no room in time on the one suitable machine, and went to a last resort. We did not trace them.

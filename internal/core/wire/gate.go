@@ -25,6 +25,8 @@ type Proposal struct {
 	Only *Model `cbor:",omitempty"`
 	// AnyRevision is set while the client has none of the answer.
 	AnyRevision bool `cbor:",omitempty"`
+	// Reasoned is set if the answer so far has reasoning and then text, so that its engine must be given both.
+	Reasoned bool `cbor:",omitempty"`
 	// Adapter, if set, is the LoRA adapter to run it with.
 	Adapter string `cbor:",omitempty"`
 	// Key and Digest are those of a request with an idempotency key.

@@ -106,6 +106,9 @@ type Progress struct {
 func (p Progress) content() string   { return p.Text[max(0, len(p.Text)-p.TextBytes):] }
 func (p Progress) reasoning() string { return p.Text[:max(0, len(p.Text)-p.TextBytes)] }
 
+// HasTextAfterReasoning reports whether both are known. Such reasoning can no longer start again.
+func (p Progress) HasTextAfterReasoning() bool { return p.reasoning() != "" && !blank(p.content()) }
+
 // Started reports whether the client has any event, which binds the answer to its Origin.
 func (p Progress) Started() bool { return p.Stage != 0 }
 

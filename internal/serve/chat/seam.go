@@ -45,6 +45,12 @@ type Seams struct {
 // Continues reports whether the engine can go on from a plain answer's text in either way.
 func (s Seams) Continues() bool { return s.Tokenizer.Proved || s.Default.Text }
 
+// KeepsReasoning reports whether the engine has any way to be given the reasoning that came before an answer's text.
+func (s Seams) KeepsReasoning() bool {
+	keeps := func(seam Seam) bool { return seam.Reasoning || seam.ThoughtClose != "" }
+	return s.Tokenizer.Proved && s.Tokenizer.Close.Text != "" || keeps(s.Default) || keeps(s.On)
+}
+
 // For returns the proof that holds for a request whose answer has come so far.
 func (s Seams) For(request *Request, from Progress) Seam {
 	asked := s.Default

@@ -191,7 +191,7 @@ func (in *instance) leavesToOthers(propose *wire.Proposal, cutting bool) bool {
 	if propose.Prefill { // its decoder is the one that must be able to continue an answer
 		return !in.takesPrompt(in.gate.now(), propose)
 	}
-	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose.LastResort)
+	return propose.Generated > 0 && !in.proved.Load().takesMoved(in.gate.Strain.AwakeS(), propose)
 }
 
 // wanted is what must serve a run that is reserved now. The caller holds mu.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/ebbgate/ebbgate/internal/core/wire"
 	"github.com/ebbgate/ebbgate/internal/serve/chat"
 	"github.com/ebbgate/ebbgate/internal/serve/upstream"
 )
@@ -41,10 +42,10 @@ const (
 func (p *proofs) pending() bool { return !p.seamsKnown && p.failures < maxProofFailures }
 
 // takesMoved reports whether the engine should get an answer that has begun. One that cannot continue it would
-// have to write the same text again, so others are tried first. While that is unknown, the answer had better wait a little.
-func (p *proofs) takesMoved(nowS float64, lastResort bool) bool {
+// have to write the same text again, or end in an error, so others are tried first. While that is unknown, the answer had better wait a little.
+func (p *proofs) takesMoved(nowS float64, propose *wire.Proposal) bool {
 	waits := p.pending() && (!p.isolationKnown || nowS-p.begunS < proofWaitS)
-	return !waits && (lastResort || p.seams.Continues())
+	return !waits && (propose.LastResort || p.seams.Continues() && (!propose.Reasoned || p.seams.KeepsReasoning()))
 }
 
 // cachesPrompts reports whether a run's next call would find its last prompt in the cache. One that may reach another rank would not.

@@ -153,6 +153,7 @@ func (c *call) progress() event.Progress {
 	}
 	progress := event.Progress{PromptTokens: c.enginePromptTokens, CannotContinue: c.cannotContinue != nil, Finished: err == nil && from.Finished()}
 	progress.Tokens, progress.Handle = c.vouched(from.Tokens), wire.Handle(from.Handle)
+	progress.Reasoned = from.HasTextAfterReasoning()
 	if from.Started() {
 		progress.Model = &wire.Model{Pool: from.Pool, Name: from.Model, Revision: from.Revision}
 	}

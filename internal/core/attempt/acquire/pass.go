@@ -41,7 +41,7 @@ func (s *Search) beginPass(leastWaitS float64) Result {
 		placer = j.Site.Placer
 	}
 	s.pass = pass{candidates: placer.Begin(j.NowS, request), leastWaitS: leastWaitS, waitsForHome: request.WaitsForHome, pressed: j.Pressed()}
-	s.propose.Proposal = wire.Proposal{Proposal: proposal, Adapter: j.Adapter}
+	s.propose.Proposal = wire.Proposal{Proposal: proposal, Adapter: j.Adapter, Reasoned: j.Progress.Reasoned}
 	if s.phase != seekingWorker { // nobody comes back to a worker's run
 		s.propose.Proposal.Key, s.propose.Proposal.Digest, s.propose.Proposal.Run = j.Key, j.Digest, s.wants.GuestRun
 	}

@@ -28,6 +28,8 @@ type Progress struct {
 	PromptTokens int
 	// CannotContinue is set if no new run could carry on from here, as in the middle of a tool call.
 	CannotContinue bool
+	// Reasoned is set if the client has text, and the reasoning that came before it.
+	Reasoned bool
 	// Finished is set if the client lacks only the counts that close a stream.
 	Finished bool
 }
