@@ -55,8 +55,15 @@ func newReport() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := write(report, cmd.OutOrStdout()); err != nil || outDir == "" {
-			return cmp.Or(err, missingSites(report))
+		if err := write(report, cmd.OutOrStdout()); err != nil {
+			return err
+		}
+		if format == "text" {
+			timeline, _ := client.Timeline(cmd.Context(), id) // The report is whole without it.
+			printTimeline(cmd.OutOrStdout(), timeline)
+		}
+		if outDir == "" {
+			return missingSites(report)
 		}
 		paths, err := report.WriteFiles(outDir)
 		for _, path := range paths {

@@ -62,6 +62,7 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 	if err := request.ValidateForArea(); err != nil {
 		return command.Result{}, err
 	}
+	receivedS := s.cfg.Clock.NowS()
 	if !s.awaitPlanning(&entry) {
 		return command.Result{}, ledger.ErrNotLeader
 	}
@@ -80,7 +81,7 @@ func (s *Server) submitForArea(ctx context.Context, entry command.Entry, request
 			entry.Warning = area.OutOfReach(request, sites)
 		}
 	}
-	result, err := s.change(ctx, entry)
+	result, err := s.changeSince(ctx, receivedS, entry)
 	s.areas.dividing.Unlock()
 	if err != nil {
 		return result, err

@@ -99,11 +99,6 @@ func (s *Server) getCurtailments(*http.Request) (int, any, error) {
 	return http.StatusOK, reply, nil
 }
 
-func (s *Server) getCurtailment(r *http.Request) (int, any, error) {
-	found, err := s.command(r.PathValue("id"))
-	return http.StatusOK, found, err
-}
-
 func (s *Server) postCordon(r *http.Request, entry command.Entry) (int, any, error) {
 	var cordon command.Cordon
 	if err := readJSON(r.Body, &cordon); err != nil {

@@ -57,6 +57,8 @@ type Site interface {
 type Config struct {
 	Ledger *ledger.Ledger
 	Site   Site
+	// Timelines is nil if commands have none.
+	Timelines Timelines
 	// Peers is nil if no command can name an area.
 	Peers Peers
 	Keys  *auth.Keyring

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/command"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/timeline"
 )
 
 // Submit records a command on this controller, if it leads.
@@ -25,6 +26,7 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 	if _, leading := s.cfg.Ledger.Leading(); !leading {
 		return command.Result{}, ledger.ErrNotLeader
 	}
+	receivedS := s.cfg.Clock.NowS()
 	_ = s.awaitPlanning(&entry)
 	entry.Submit, entry.Vetted = &request, true
 	if request.Feed != "" {
@@ -33,7 +35,7 @@ func (s *Server) submit(ctx context.Context, entry command.Entry, request comman
 	entry.Baseline = s.baseline(ctx, entry.AskedAt(s.now()), request.WindowS())
 	entry.Baseline = s.cfg.Site.Account().Lost.For(request, entry.Baseline)
 	entry.Warning = s.OutOfReach(request)
-	result, err := s.change(ctx, entry)
+	result, err := s.changeSince(ctx, receivedS, entry)
 	c := result.Command
 	if err == nil && !result.Repeat {
 		s.cfg.Log.Info("command recorded", "id", c.ID, "by", entry.By, "start", c.Start, "end", c.End,
@@ -109,6 +111,11 @@ func (s *Server) release(ctx context.Context, entry command.Entry, id string) (c
 
 // change records an entry, and sends the plan that follows from it before anyone is told.
 func (s *Server) change(ctx context.Context, entry command.Entry) (command.Result, error) {
+	return s.changeSince(ctx, s.cfg.Clock.NowS(), entry)
+}
+
+// changeSince is change for an entry whose request came at receivedS.
+func (s *Server) changeSince(ctx context.Context, receivedS float64, entry command.Entry) (command.Result, error) {
 	lead, _ := s.cfg.Ledger.Leading()
 	account := s.cfg.Site.Account()
 	// A deposed leader sees later plans too, and may lead again by the time that its entry is written.
@@ -118,9 +125,13 @@ func (s *Server) change(ctx context.Context, entry command.Entry) (command.Resul
 	entry.Restored = account.Restored
 	entry.Started, entry.Baseline.PowerKW, entry.Baseline.UncutKW = account.Started, account.PowerKW, account.UncutKW
 	result, err := s.cfg.Ledger.Apply(ctx, entry)
+	durableS := s.cfg.Clock.NowS()
 	if err == nil && !s.cfg.Site.Replan() {
 		// No node may ever hear of it. The caller's repeat is acknowledged by whoever plans next.
 		return result, fmt.Errorf("%w: it is recorded, but %s has not sent it to the site", ledger.ErrUnknown, s.cfg.Ledger.Name())
+	}
+	if err == nil && result.Command.ID != "" && !result.Repeat && s.cfg.Timelines != nil {
+		s.cfg.Timelines.Recorded(s.plannedAs(&result.Command), timeline.Path{ReceivedS: receivedS, DurableS: durableS, AcknowledgedS: s.cfg.Clock.NowS()})
 	}
 	return result, err
 }

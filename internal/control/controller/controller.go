@@ -84,7 +84,7 @@ func Run(ctx context.Context, n *node.Node, dataDir string, listeners Listeners)
 	site := newSite(n, hub, commands, settingsOf(n.Config))
 	server := api.New(api.Config{
 		Removed: func(pool fleet.Pool) bool { return n.Current().Models[pool] == nil },
-		Ledger:  commands, Site: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,
+		Ledger:  commands, Site: site, Timelines: site, Peers: site.peers, Keys: keys, Clock: n.Clock, Log: n.Log,
 		EnergyPrice: func() *config.EnergyPrice { return n.Current().EnergyPrice },
 	})
 	site.recorder, hub.Enrol = server, newEnrolment(n, keys, revoker, server).Serve

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/membership"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/timeline"
 )
 
 // tickS is how soon a change of leader is noticed, and how often reports are taken in between plans.
@@ -122,8 +123,10 @@ func (s *site) begin() {
 	left, leftAtS, err := inherit(s.lead.Inherit)
 	inherited := &left.Handover
 	s.history = left.History.Shifted(leftAtS - left.AtS)
+	s.timelines = left.Timelines
+	s.timelines.Resume(s.clock.NowS(), leftAtS-left.AtS, max(leftAtS, s.hub.View().Held.MadeAtS))
 	if err != nil {
-		inherited, s.history = nil, nil
+		inherited, s.history, s.timelines = nil, nil, timeline.Book{}
 		if !errors.Is(err, feed.ErrNoHandover) {
 			s.log.Warn("cannot read the last leader's memory, so starting without it", "error", err)
 		}
@@ -152,10 +155,12 @@ func (s *site) plan() (sent bool) {
 	_, spare := s.commands.Absent()
 	s.lead.KeepNodes(spare == 0 && len(s.config.Controllers) > 1)
 	if !decision.Withheld {
+		sendingS := s.clock.NowS()
 		if err := s.lead.Publish(nowS, decision.Plan, decision.Loads, decision.Kinds); err != nil {
 			s.log.Warn("not planning", "error", err)
 			return false // and so the loop finds itself stalled
 		}
+		s.noteSent(sendingS, &decision)
 	}
 	s.loop.Sent(s.clock.NowS())
 	s.planSeconds.Observe(time.Since(began).Seconds())
@@ -165,7 +170,7 @@ func (s *site) plan() (sent bool) {
 		s.history, s.chartedAtS = s.history.With(nowS, status, s.meterKW), nowS
 	}
 	if decision.Handover != nil {
-		s.lead.HandOver(nowS, handover{*decision.Handover, s.history})
+		s.lead.HandOver(nowS, handover{*decision.Handover, s.history, s.timelines})
 	}
 	last := s.latest.Swap(&outcome{
 		atS: nowS, sentAtS: s.clock.NowS(), version: decision.Plan.Version, account: decision.Account,
@@ -198,10 +203,12 @@ func (s *site) absorb() {
 	}()
 	for _, heard := range reports.Gates {
 		s.loop.Gate(heard.AtS, heard.Report)
+		s.timelines.Gate(heard.AtS, &heard.Report)
 		s.witnesses.noteGate(s.clock, heard.AtS, heard.Report)
 	}
 	for _, heard := range reports.Routers {
 		s.loop.Router(heard.AtS, heard.Report)
+		s.timelines.Router(heard.AtS, &heard.Report)
 		s.witnesses.noteRouter(s.clock, heard.AtS, heard.Report)
 		s.recorder.Router(heard.Report)
 	}

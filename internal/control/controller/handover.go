@@ -6,12 +6,14 @@ import (
 	"github.com/ebbgate/ebbgate/internal/control/dashboard"
 	"github.com/ebbgate/ebbgate/internal/core/loop"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
+	"github.com/ebbgate/ebbgate/internal/core/timeline"
 )
 
 // handover is what a planning controller leaves to its successor.
 type handover struct {
 	loop.Handover
-	History dashboard.History
+	History   dashboard.History
+	Timelines timeline.Book
 }
 
 // inherit reads the last handover. It is only a cache, so one that another release left is dropped.

@@ -24,6 +24,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/planner"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/timeline"
 )
 
 // firstPlanWaitS is well over the time that a new leader takes to gather reports.
@@ -79,6 +80,7 @@ type site struct {
 	// lead is nil while the loop follows.
 	lead                             *feed.Lead
 	witnesses                        witnesses
+	timelines                        timeline.Book
 	following                        string
 	history                          dashboard.History
 	meterKW, chartedAtS, gatherFromS float64

@@ -17,6 +17,7 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/metering"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 	"github.com/ebbgate/ebbgate/internal/core/report"
+	"github.com/ebbgate/ebbgate/internal/core/timeline"
 )
 
 // A report leaves between reportLeadS and that plus a spread before the next plan
@@ -49,6 +50,8 @@ type Node struct {
 	witness    witness
 	startedAtS float64
 	notes      chan heardNote
+	// turn says when its plans last took one, for a command's timeline.
+	turn atomic.Pointer[timeline.Witness]
 	// left is set once a router has served its last request.
 	left atomic.Bool
 	// receivedBytes counts the frames that its hubs have sent.
@@ -68,6 +71,7 @@ func NewGate(options Options, gate plan.Gate, instances func(nowS float64) []rep
 		view := n.View()
 		body := reporter.Report(nowS, view.Held, instances(nowS))
 		body.Unled = cmp.Or(body.Unled, n.witness.unled(view))
+		body.TurnAgoS = n.turn.Load().AgoS(nowS, view.Held.Plan)
 		if uptime > 0 && nowS-bootS < metering.MaxBaselineS {
 			body.HostUpS = float32(nowS - bootS)
 		}
@@ -87,7 +91,9 @@ func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 		body := tally(nowS)
 		body.Unled = last.at(nowS, n.View(), n.saved.Load())
 		body.Starts = n.saved.Load().startedEarlier(recalled.at(nowS, n.View()), body.Unled)
-		body.Name, body.PlanVersion, body.Left = "", n.View().Held.Version(), n.left.Load()
+		held := n.View().Held
+		body.Name, body.PlanVersion, body.Left = "", held.Version(), n.left.Load()
+		body.TurnAgoS = n.turn.Load().AgoS(nowS, held.Plan)
 		return body
 	}
 	return n
@@ -95,6 +101,7 @@ func NewRouter(options Options, tally func(nowS float64) report.Router) *Node {
 
 func newNode(options Options) *Node {
 	n := &Node{boot: rand.Uint64(), planned: newSignal(), urgent: newSignal()}
+	n.turn.Store(&timeline.Witness{})
 	n.holder, n.witness.unsaved = newHolder(options, n.see), newSignal()
 	n.uplink = newUplink(n.holder, func(heartbeat) []byte {
 		defer n.ReportNow()
@@ -110,6 +117,7 @@ func (n *Node) isGate() bool { return n.declared.Load() != nil }
 
 // see takes each of the node's views, in order.
 func (n *Node) see(view *View) {
+	n.turn.Store(new(n.turn.Load().Saw(n.Clock.NowS(), view.Held.Plan)))
 	n.planned.raise()
 	if n.isGate() {
 		if len(n.undone.seeAtGate(n.Clock.NowS(), view, n.witness.last.Load())) > 0 {

@@ -22,6 +22,8 @@ type Gate struct {
 	HostUpS float32 `cbor:"5,keyasint,omitempty"`
 	// Unled is sent by a gate that lacks a leader's plans, or did a moment ago.
 	Unled *Unled `cbor:"15,keyasint,omitempty"`
+	// TurnAgoS is how long ago it first held a plan for the present command from the present leader, or 0 after a while.
+	TurnAgoS float32 `cbor:"70,keyasint,omitempty"`
 }
 
 // Unled is what a gate goes by while no leader's plans arrive.
@@ -211,4 +213,6 @@ type Router struct {
 	Waiting *Waiting `cbor:"60,keyasint,omitempty"`
 	// Fleet is nil at a site with no peers.
 	Fleet *Fleet `cbor:"50,keyasint,omitempty"`
+	// TurnAgoS is as in Gate.
+	TurnAgoS float32 `cbor:"70,keyasint,omitempty"`
 }
