@@ -50,6 +50,10 @@ type Proposal struct {
 	// Chain names the prompt's prefixes. Keep is set if it is a long context that is likely to return.
 	Chain prefix.Chain `cbor:",omitempty"`
 	Keep  bool         `cbor:",omitempty"`
+	// Earlier is what an engine of this pool has read of it in an earlier turn, wherever that ran.
+	Earlier prefix.Read `cbor:",omitzero"`
+	// ArrivingTokens of a guest's prompt are new to this site only because its conversation has just come.
+	ArrivingTokens int `cbor:",omitempty"`
 	// Grouped is set if routers send the prompts with this opening to a few instances, so that others are unlikely to have it cached.
 	Grouped bool `cbor:",omitempty"`
 	// NeverDowngrade is set if its key keeps it in its class's first pool.

@@ -238,3 +238,18 @@ func TestNoTimeIsKeptForHeirsToReadASystemPromptThatTheyHave(t *testing.T) {
 	}
 	assert.Greater(t, float64(held(2100)), 1.2*float64(held(0)))
 }
+
+func TestACountFromAnotherEngineSizesATurn(t *testing.T) {
+	fits := func(density float32) bool {
+		r := newRig(plan.Open, 500)
+		r.expect.Profile.Least, r.expect.Profile.Mean, r.expect.Profile.Most = 0.8, 1, 1.5
+		next := turn(1, 20_000)
+		if density > 0 {
+			next.Earlier = prefix.Read{Tokens: 19_000, Density: density, Pool: fleet.Large}
+		}
+		return r.fitsBeside(30, next)
+	}
+	assert.False(t, fits(0), "text that nobody has counted may be twice as long")
+	assert.True(t, fits(1))
+	assert.False(t, fits(2))
+}

@@ -29,6 +29,13 @@ func (r *Request) relaySource(relay action.Relay) {
 	j.Relay(&r.relay)
 }
 
+func (r *Request) promptRead(countedTokens int) []action.Action {
+	if r.phase != relaying || r.job.Source.Site != "" {
+		return nil
+	}
+	return r.search.PromptRead(countedTokens)
+}
+
 func (r *Request) advanced(nowS float64) {
 	j := &r.job
 	if r.record != nil {

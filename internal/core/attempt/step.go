@@ -16,14 +16,16 @@ import (
 // Step takes an event, and returns what the shell is to do: notices, and then the action that the request awaits.
 // The result is valid until the request's next step.
 //
-// Steps must not overlap with any other call on the router or its requests, except for Advanced, Delivered and Responded, which touch
-// only their own request. The first two return nothing, and so does any event but Responded once the request has ended.
+// Steps must not overlap with any other call on the router or its requests, except for Advanced, Delivered, PromptRead and Responded,
+// which touch only their own request. The first two return nothing, and so does any event but Responded once the request has ended.
 func (r *Request) Step(nowS float64, e event.Event) (actions []action.Action) {
 	switch e := e.(type) {
 	case event.Advanced:
 		r.advanced(nowS)
 	case event.Delivered:
 		r.delivered(nowS, e)
+	case event.PromptRead:
+		actions = r.promptRead(e.Tokens)
 	case event.Responded:
 		actions = r.responded(nowS)
 	default:

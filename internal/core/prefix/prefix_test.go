@@ -38,7 +38,7 @@ func TestADirectoryTellsBranchesOfOneOpeningApart(t *testing.T) {
 	}
 	for branch := range 50 {
 		found := d.Find(25, &Query{7, text(uint64(branch+1), 15_000, 24_000)})
-		assert.Equal(t, Found{Place{"gate", branch}, Tokens(Blocks(20_000)), 15}, found)
+		assert.Equal(t, Found{Place: Place{"gate", branch}, Tokens: Tokens(Blocks(20_000)), AgeS: 15}, found)
 	}
 	newcomer := d.Find(25, &Query{7, text(99, 15_000, 16_000)})
 	assert.Equal(t, 49, newcomer.Place.Index, "the opening is where it was last sent")
@@ -55,6 +55,40 @@ func TestAConversationThatWasWoundBackFollowsItsOwnTurns(t *testing.T) {
 		d.Add(float64(tokens)/1000, EntryOf(7, text(1, 0, tokens), Place{Gate: "new"}))
 		assert.Equal(t, "new", d.Find(60, &Query{7, text(1, 0, tokens+2000)}).Place.Gate, tokens)
 	}
+}
+
+// readEntry is the second entry for a prompt, whose engine has counted half as much again as the estimate.
+func readEntry(chain Chain, place Place) *Entry {
+	entry := EntryOf(7, chain, place)
+	entry.Read = Read{Tokens: Tokens(len(chain)), Density: 1.5, Pool: "large"}
+	return entry
+}
+
+func TestADirectorySaysHowMuchOfAPromptHasBeenRead(t *testing.T) {
+	var d Directory
+	first, here := text(1, 15_000, 20_000), Place{Gate: "here"}
+	next := &Query{7, text(1, 15_000, 24_000)}
+	d.Add(1, EntryOf(7, first, here))
+	assert.Zero(t, d.Find(2, next).Read)
+	d.Add(3, readEntry(first, here))
+	assert.InDelta(t, 30_000, d.Find(4, next).Read.CountedTokens(), 500)
+	assert.Zero(t, d.Find(4, next).Read.In("small"))
+
+	branch := d.Find(4, &Query{7, text(2, 15_000, 24_000)})
+	assert.Equal(t, branch.Tokens, branch.Read.Tokens, "only what they share")
+
+	var restarted Directory
+	restarted.Add(3, readEntry(first, here))
+	assert.Equal(t, here, restarted.Find(4, next).Place, "the second entry does for both")
+}
+
+func TestASecondEntryDoesNotOvertakeALaterTurn(t *testing.T) {
+	var d Directory
+	first := text(1, 0, 60_000)
+	d.Add(1, EntryOf(7, first, Place{Gate: "first"}))
+	d.Add(2, EntryOf(7, text(1, 0, 63_000), Place{Gate: "second"}))
+	d.Add(3, readEntry(first, Place{Gate: "first"}))
+	assert.Equal(t, "second", d.Find(4, &Query{7, text(1, 0, 64_000)}).Place.Gate)
 }
 
 func TestADirectoryIsBounded(t *testing.T) {

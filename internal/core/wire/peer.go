@@ -51,6 +51,8 @@ type Forward struct {
 	Tokens, CountedTokens int    `cbor:",omitempty"`
 	// Doubted is set if nothing but its client's word says that a moved answer was ever accepted. The peer places it as new work.
 	Doubted bool `cbor:",omitempty"`
+	// KnownTokens of the prompt were in an earlier turn at the sender. The peer reads them once, and then has them cached.
+	KnownTokens int `cbor:",omitempty"`
 	// Load is what both sites charge the lease.
 	Load forecast.Load
 	// Run is set for a caller's key, and is the id in its record. The peer starts no other run, and keeps this one for a Join.

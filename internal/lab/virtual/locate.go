@@ -42,3 +42,10 @@ func (c *call) tellDirectory(a *action.TellDirectory) {
 		m.contexts.Add(w.nowS, a.Entry)
 	}
 }
+
+// tellCount gives the router the engine's count of the prompt, which comes with the first piece of an answer.
+func (res *reservation) tellCount() {
+	if c := res.request.call; c != nil && c.source == res && c.router.running() && !c.blocked {
+		c.step(event.PromptRead{Tokens: res.request.PromptTokens})
+	}
+}

@@ -203,6 +203,9 @@ func (res *reservation) begin(atS float64) {
 	t := &in.runs[res.place]
 	t.fromStep = int32(in.engine.Stats().Steps - res.work.Tokens())
 	res.account.Counted(res.state.Ticket, res.request.PromptTokens)
+	if res.shownTokens > 0 {
+		res.tellCount()
+	}
 	if res.work.Received && res.known() && in.machine.running() { // its stream opens with this token, even if that is withheld
 		in.state.Fetched(in.now(), &res.state)
 	}
@@ -296,6 +299,9 @@ func (l lastToken) read(atS float64) {
 		return
 	}
 	in.state.End(in.now(), &res.state, "")
+	if res.shownTokens == 0 {
+		res.tellCount()
+	}
 	w, r := in.world, res.request
 	r.review()
 	if w.run.PlannedFaults == 0 && r.Outcome == record.Completed && len(r.reservations) == 1 { // so nothing refers to them any more

@@ -95,6 +95,8 @@ type delivery struct {
 	uncopied bool
 	// far is set if the stream is from another site.
 	far bool
+	// counted is set once the run's engine has given its count of the prompt.
+	counted bool
 	// contextTokens is 0 until the first token.
 	contextTokens atomic.Int64
 }
@@ -185,6 +187,10 @@ func (d *delivery) note(events *gatelink.Events) {
 	d.charge.keepText(cap(d.text))
 	if len(events.Mark) > 0 {
 		d.mark = append(d.mark[:0], events.Mark...)
+	}
+	if events.PromptTokens > 0 && !d.counted {
+		d.counted = true
+		d.take(d.Step(d.rt.Clock.NowS(), event.PromptRead{Tokens: events.PromptTokens})) // it needs no lock
 	}
 	d.enginePromptTokens = max(d.enginePromptTokens, events.PromptTokens)
 	if len(d.text) > before {

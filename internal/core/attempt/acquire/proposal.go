@@ -22,7 +22,7 @@ func (s *Search) describe() (place.Request, admit.Proposal) {
 	proposal := admit.Proposal{
 		Class: j.Class.Name, PromptTokens: s.leastPromptTokens(), CountedTokens: j.Progress.PromptTokens, Choices: j.Choices,
 		Generated: j.Progress.Tokens, Recovery: j.Standing() >= job.Committed, Chain: j.Chain, Guest: j.IsGuest(),
-		Media: j.Traits.Media, Tenant: j.Tenant, Batch: j.Batch,
+		Media: j.Traits.Media, Tenant: j.Tenant, Batch: j.Batch, ArrivingTokens: max(j.KnownTokens-j.Cached.Tokens, 0),
 	}
 	if j.Batch {
 		proposal.Prompts = j.Prompts
@@ -81,7 +81,7 @@ func (s *Search) proposeTo(candidate place.Candidate) Result {
 	proposal.Overflow, proposal.LastResort = candidate.Overflow, candidate.LastResort
 	proposal.Solo, proposal.Keep = candidate.Solo, candidate.Keep
 	proposal.Home, proposal.Grouped = candidate.Home, candidate.Grouped
-	proposal.Expect = candidate.Expect
+	proposal.Expect, proposal.Earlier = candidate.Expect, j.Cached.Read.In(candidate.Member.Instances[candidate.Index].Pool)
 	proposal.Overloaded = candidate.Overloaded || proposal.Recovery && s.wants.FoundNoRoom
 	proposal.Stalled = proposal.Recovery && (s.wants.Evicted || j.TokenlessS() > fleet.RecoveryGapS)
 	proposal.Peers = s.pass.overdue.ofPeers(&candidate)

@@ -179,7 +179,7 @@ func (c Close) String() string {
 type (
 	// Accept says that the request can no longer be refused. The shell starts the client's heartbeats.
 	Accept struct{ notice }
-	// TellDirectory says where a conversation's prompt has gone. Nothing waits for it.
+	// TellDirectory says where a conversation's prompt has gone, or that it has been read. Nothing waits for it.
 	TellDirectory struct {
 		notice
 		Gate  reach.Gate

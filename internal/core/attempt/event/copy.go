@@ -43,6 +43,8 @@ func Copy(e Event) Event {
 		return e
 	case RecordSeen:
 		return e
+	case PromptRead:
+		return e
 	case Advanced:
 		return e
 	case Delivered:

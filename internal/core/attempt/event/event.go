@@ -150,6 +150,11 @@ type (
 
 // These come while a run is relayed.
 type (
+	// PromptRead says that the engine has read the prompt, and counted so many tokens in it. The relay goes on.
+	PromptRead struct {
+		tag
+		Tokens int
+	}
 	// Advanced says that the client has got more of its answer. The relay goes on.
 	Advanced struct{ tag }
 	// Delivered has the same piece judged against the answer's deadlines. The relay goes on.

@@ -113,6 +113,7 @@ func (s *Sender) send(to *peers.Peer, sendingS float64, baggage *Baggage) {
 		Moved: j.Accepted(), Doubted: j.Standing() == job.Doubted, Tokens: j.Progress.Tokens, CountedTokens: j.Progress.PromptTokens,
 		PromptTokens: j.PromptTokens, MaxTokens: j.MaxTokens, Choices: j.Choices, Prompts: j.Prompts, NoHandover: j.NoHandover,
 		Batch: j.Batch, Returning: j.Returning, Chain: j.Chain, Traits: j.Traits, Conversation: j.Conversation, Tenant: j.Tenant,
+		KnownTokens: j.Cached.Tokens,
 	}}
 	s.asked.Need.Profile, s.asked.Need.Overloaded = j.Site.PoolProfile(j.Pool()), baggage.Overloaded
 	f := &s.asked.Forward

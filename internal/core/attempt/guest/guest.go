@@ -57,6 +57,7 @@ func New(j *job.Job, arrived event.GuestArrived) *Guest {
 		Batch: f.Batch, Prompts: f.Prompts, Chain: f.Chain, Traits: f.Traits, Conversation: f.Conversation, Returning: f.Returning,
 		NeverDowngrade: true, NoHandover: f.NoHandover, Tenant: f.Tenant, Repeated: f.Moved, WaitedS: f.WaitedS,
 	}
+	j.KnownTokens = f.KnownTokens
 	j.Traits.Waits = false // its turn has come
 	if f.Run != 0 || f.Seal != 0 {
 		j.Key = wire.GuestKey(arrived.From, f.Seal)

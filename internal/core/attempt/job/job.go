@@ -62,8 +62,10 @@ type Job struct {
 
 	// Source is the run that the request reads, or last read or asked to join.
 	Source wire.Pointer
-	// Cached says where the start of the prompt was last sent. It is zero if that is unknown, or of no use to the next run.
+	// Cached says where the start of the prompt was last sent. It has no Tokens if that is unknown, or of no use to the next run.
 	Cached prefix.Found
+	// KnownTokens is a guest's wire.Forward.KnownTokens.
+	KnownTokens int
 
 	standing Standing
 }
