@@ -169,7 +169,7 @@ func (s *site) plan() (sent bool) {
 	}
 	last := s.latest.Swap(&outcome{
 		atS: nowS, sentAtS: s.clock.NowS(), version: decision.Plan.Version, account: decision.Account,
-		roster: roster, loads: decision.Loads, history: s.history, duplicates: feed.Ask(s.lead, (*membership.Tracker).Duplicates), lead: s.lead,
+		roster: roster, loads: decision.Loads[:min(len(decision.Loads), roster.SlotCount)], history: s.history, duplicates: feed.Ask(s.lead, (*membership.Tracker).Duplicates), lead: s.lead,
 	})
 	if last != nil && last.account.State != status.State {
 		s.log.Info("state changed", "state", status.State, "command", status.CommandID,

@@ -62,6 +62,8 @@ var (
 	instancesDesc     = describe("instances", "Instances, by what they are doing.", "pool", "activity")
 	neededDesc        = describe("pool_needed_instances", "Instances that a pool needs for its traffic and the commitment.", "pool")
 	sharedDesc        = describe("shared_instances", "Instances that also take work from outside Ebbgate.", "pool")
+	declinesDesc      = describe("pool_declines_per_admission", "Proposals that a pool's gates had no room for, for each request that they began.", "pool")
+	wakesDesc         = describe("pool_wakes_per_second", "Requests that went to an instance that was closed and empty.", "pool")
 	silentDesc        = describe("silent_nodes", "Gates and routers that have stopped reporting.")
 	oldPlanDesc       = describe("old_plan_nodes", "Gates and routers that report, but hold an old plan.")
 	acceptedDesc      = describe("site_accepted_per_second", "Requests accepted by all routers, over the last few seconds.")
@@ -191,6 +193,8 @@ func (e emitter) fleet(status *planner.Status) {
 	}
 	for _, pool := range status.Pools {
 		e.gauge(sharedDesc, float64(pool.Shared), string(pool.Pool))
+		e.gauge(declinesDesc, pool.DeclinesPerAdmission, string(pool.Pool))
+		e.gauge(wakesDesc, pool.WakesPerS, string(pool.Pool))
 		for activity, count := range map[string]int{
 			"open": pool.Open, "draining": pool.Draining, "idle": pool.Idle,
 			"silent": pool.Silent, "down": pool.Down, "cordoned": pool.Cordoned,

@@ -120,6 +120,8 @@ type Account struct {
 	presumedAtS, flowingAtS float64
 	slab                    slab
 	serial                  uint64
+	// admitted counts the commits since the last report, and declined the proposals that did not fit.
+	admitted, declined uint32
 }
 
 // totals sums the tickets.
@@ -233,6 +235,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		return nil, fleet.RefusedPrefill
 	}
 	if refusal := a.fitInRound(nowS, &candidate, proposal.LastResort); refusal != fleet.Admitted {
+		a.declined++
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
@@ -342,6 +345,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	if t.handed {
 		t.beginFetch(nowS)
 	}
+	a.admitted++
 	a.queueLast(t)
 	a.move(t, prefilling)
 	a.queueOnRank(nowS, t)
@@ -513,6 +517,7 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	a.presume(nowS)
 	a.observer.setStep(a.kvTokens-a.owed.tokens, a.skewS(nil))
 	state.Up = a.up
+	state.Admitted, state.Declined, a.admitted, a.declined = a.admitted, a.declined, 0, 0
 	state.Load = a.Load()
 	state.Foreign = a.foreign.requests
 	state.KVTokens = uint32(a.kvTokens) + uint32(a.foreign.kvTokens)

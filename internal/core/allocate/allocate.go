@@ -81,6 +81,7 @@ func (a *Allocator) Step(order *plan.Order, roles []plan.Role) Choice {
 		a.ladder.renew()
 		a.hadDemand, a.wouldCap = hasDemand(a.f.Estimate), map[feedLevel][]plan.SlotSet{}
 	}
+	a.followDeclines()
 	a.meetLimits()
 	if a.f.Renewed {
 		a.followNeed(!a.Hold.Free)

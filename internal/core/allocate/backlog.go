@@ -90,9 +90,10 @@ func (a *Allocator) wholeBacklogKW() (kw float64) {
 // followSpare gives the backlog what the limits had to spare at the last full forecast.
 func (a *Allocator) followSpare(cutting *plan.Order) {
 	b := &a.Backlog
-	spareKW := a.backlogKWUnder(a.StandingKW(), fineDeviations)
+	headroomKW := a.headroomKW()
+	spareKW := a.backlogKWUnder(a.StandingKW()-headroomKW, fineDeviations)
 	if cutting != nil {
-		spareKW = min(spareKW, a.backlogKWUnder(a.orderAimKW(cutting), forecast.HoldDeviations))
+		spareKW = min(spareKW, a.backlogKWUnder(a.orderAimKW(cutting)-headroomKW, forecast.HoldDeviations))
 	}
 	if b.Limited, b.SpareKW = !math.IsInf(spareKW, 1), 0; b.Limited {
 		b.SpareKW = spareKW

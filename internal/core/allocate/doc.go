@@ -8,6 +8,7 @@
 //	lever       a way to draw less, which does some harm. How far it is pulled is its use (lever.go)
 //	ladder      ever more harmful uses of the levers, each with its forecast (ladder.go)
 //	packing     keeping the same work on fewer instances, which does no harm (pack.go)
+//	headroom    instances beyond the fewest, for a pool whose gates decline often (headroom.go)
 //	power unit  what goes idle together. It is a forecast.Instance
 //
 // # One plan

@@ -32,7 +32,7 @@ const (
 	leanS, leastLean, mostLean = 10.0, -0.1, 0.3
 )
 
-// Lanes is the state of a pool's six loops. Each moves one thing, at a bounded rate and within bounds.
+// Lanes is the state of a pool's loops. Each moves one thing, at a bounded rate and within bounds.
 // What it measures moves only one way with it, and follows much sooner than the loop does, so it settles.
 type Lanes struct {
 	// Bend, from 0 to 1, is how few requests are made fast. It falls while the median is over its allowance.
@@ -47,6 +47,8 @@ type Lanes struct {
 	Fill float64
 	// Lean is the share by which more instances are kept awake than spreading keeps busy. It rises while the pool draws less than that would.
 	Lean float64
+	// Headroom is the share by which the pool should have more than its fewest instances. Under a limit it rises while gates decline often.
+	Headroom float64 `cbor:",omitempty"`
 	// CalmS is how long the pool has had lanes and no cut. Until its answers are all from that time, they teach nothing.
 	CalmS float64
 	// Least is the fewest instances that keep the allowances, and Packed how many are not lightly loaded.

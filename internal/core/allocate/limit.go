@@ -34,8 +34,8 @@ type Limit struct {
 	// cut is set for a command, which has a deadline too, and release while it is being lifted.
 	cut     *cut
 	release *release
-	// fits, unless nil, is a condition that an option must meet besides the power that it draws.
-	fits func(option) bool
+	// fits, unless nil, is a condition that the busy instances must meet, besides the power that they draw.
+	fits func(forecast.Allocation) bool
 	// mostBusy, unless nil, bounds a pool's busy instances as far as its latency targets allow.
 	mostBusy func(*forecast.Pool) int
 }

@@ -94,8 +94,8 @@ func (a *Allocator) uncappedLimits() []Limit {
 	d := &a.ladder
 	all := d.greater(d.deepest(anyLever).uses, d.only(d.most, func(l *lever) bool { return !cuts(l) }))
 	packed, deepest := d.fewest(nil), d.fewest(all)
-	fits := func(o option) bool {
-		for id, count := range d.fewest(o.uses).Busy {
+	fits := func(tried forecast.Allocation) bool {
+		for id, count := range tried.Busy {
 			if relievable := deepest.Busy[id] < packed.Busy[id]; relievable && count > a.lasting[id] {
 				return false
 			}

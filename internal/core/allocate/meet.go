@@ -74,7 +74,7 @@ func (a *Allocator) meet(t *tier, limits []Limit, above outcome) outcome {
 		return met
 	}
 	if over { // a site that saves power keeps fewer instances busy than the tightest packing counts
-		met.Allocation = a.pack(a.fewest, met.Allocation, forecast.Soon, aimKW)
+		met.Allocation = a.packWithHeadroom(a.fewest, met.Allocation, aimKW)
 	}
 	s.Noise.KW = a.f.NoiseKW(met.Allocation)
 	return met
@@ -120,7 +120,7 @@ func (a *Allocator) followAim(s *Steering, met *outcome, floor Uses, aimKW float
 	if s.Arrived && inForce {
 		least, most = a.aroundGroups(least, most, held, soonKW)
 	}
-	met.Allocation = a.pack(least, most, forecast.Soon, soonKW)
+	met.Allocation = a.packWithHeadroom(least, most, soonKW)
 	if trimmer != nil && inForce {
 		met.trim = a.trim(trimmer, s, met.Allocation, floor, aimKW)
 	}

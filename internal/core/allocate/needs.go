@@ -40,6 +40,9 @@ func (a *Allocator) pullLevers(s *Steering, limits []Limit, floor Uses, aimKW fl
 	if s.Arrived && lifting == nil { // work that can wait then takes up the power that a slower lever leaves while it is let go
 		uses = d.greater(a.refine(uses, needed, limits, aimKW), floor)
 	}
+	if lifting == nil {
+		uses = a.buyHeadroom(uses, limits, aimKW)
+	}
 	return uses
 }
 
@@ -49,7 +52,9 @@ func (a *Allocator) needs(limit *Limit, aimKW float64) (uses Uses, lacksRoom boo
 	if limit.byMean {
 		deviations = 0
 	}
-	holds := func(o option) bool { return o.holds(aimKW, deviations) && (limit.fits == nil || limit.fits(o)) }
+	holds := func(o option) bool {
+		return o.holds(aimKW, deviations) && (limit.fits == nil || limit.fits(a.ladder.fewest(o.uses)))
+	}
 	if limit.cut == nil {
 		return a.ladder.mildest(limit.may, holds)
 	}
@@ -105,7 +110,7 @@ func (a *Allocator) refine(uses, needed Uses, limits []Limit, aimKW float64) Use
 		return uses
 	}
 	return d.leastFine(fine, 0, uses, func(o option) bool {
-		return o.holds(aimKW, fineDeviations) && !slices.ContainsFunc(limits, func(l Limit) bool { return l.fits != nil && !l.fits(o) })
+		return o.holds(aimKW, fineDeviations) && !slices.ContainsFunc(limits, func(l Limit) bool { return l.fits != nil && !l.fits(d.fewest(o.uses)) })
 	})
 }
 

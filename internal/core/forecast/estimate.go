@@ -96,6 +96,8 @@ type Pool struct {
 	// PackedDraw and LightDraw are the mean power of those in a packed lane and in a light one, over their power with one request.
 	// They are known only at a site with feeds.
 	PackedDraw, LightDraw float64
+	// DeclinesPerAdmission is how many proposals its gates have lately had no room for, for each request that they began.
+	DeclinesPerAdmission float64
 	// Vacant is how many instances are open and wait for a request, on average lately.
 	Vacant float64
 	// NowW is what Instances draw, RecentW their mean between their last two reports, and MeanW what one draws.

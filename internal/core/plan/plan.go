@@ -81,6 +81,8 @@ type Plan struct {
 	KeysStand bool `cbor:",omitempty"`
 	// CapsEndS, unless it is 0, is the plan's age at which no ceiling that has made an instance Capped is left.
 	CapsEndS float32 `cbor:",omitempty"`
+	// SharedTier is set once engines have been seen to load contexts that other machines had read.
+	SharedTier bool `cbor:",omitempty"`
 	// Schedule is nil if no command is in force or scheduled.
 	Schedule *Schedule
 }
@@ -119,6 +121,8 @@ func (m Move) toward(next Move, part float64) Move {
 type PoolPlan struct {
 	// Lanes is nil in a pool that spreads.
 	Lanes *Lanes `cbor:",omitempty"`
+	// Prices is nil in a pool that has no long contexts.
+	Prices *Prices `cbor:",omitempty"`
 	// Brief is nil unless the pool saves power, and has Lanes.
 	Brief *Brief `cbor:",omitempty"`
 	// Lasting is nil unless it also gathers its longest answers.
@@ -145,13 +149,3 @@ type Cut struct {
 	LeftS    float64
 	ReleaseS float64
 }
-
-// Loads has one entry a slot: how full the instance is. Only routers get it.
-type Loads []Load
-
-// Load runs from 0, for an empty instance, to FullLoad at its admission limit.
-// An instance with any request has at least 1.
-type Load uint8
-
-// FullLoad is the Load of an instance that can take no more.
-const FullLoad Load = 255

@@ -162,7 +162,7 @@ func (e *estimator) quickTokens() []float32 {
 
 // gave records the roles of the plan that was made from the latest estimate. Instances that it had set aside keep theirs.
 func (e *estimator) gave(roles []plan.Role) plan.Loads {
-	loads := make(plan.Loads, len(roles))
+	rooms := plan.NewRooms(len(roles), false)
 	for _, p := range e.pools {
 		steered := p.usable
 		for _, i := range p.all {
@@ -173,8 +173,8 @@ func (e *estimator) gave(roles []plan.Role) plan.Loads {
 			if !i.loan.spare {
 				roles[i.Slot] = i.Role
 			}
-			loads[i.Slot] = i.Load
+			rooms.Set(i.Slot, i.Load, &plan.Room{Tokens: i.roomTokens})
 		}
 	}
-	return loads
+	return rooms.Loads
 }

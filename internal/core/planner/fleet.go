@@ -79,6 +79,7 @@ type instance struct {
 	suspect bool
 	// From its last report:
 	up, hung, mayShare                  bool
+	roomTokens                          plan.Rough
 	modelW, measuredW, reportedSlowdown float32
 	keptTokens, hotTokens               uint32
 	foreignPeak                         foreignPeak

@@ -24,6 +24,7 @@ func (p *pool) learn(i *instance, next *report.Instance, sinceS float64) {
 	if i.serves != nil { // the decoders tell of the same requests
 		return
 	}
+	p.searches.learn(i, next)
 	p.workers.learn(next)
 	p.traffic.learnKinds(next)
 	p.revisions.learn(i, next)
@@ -198,6 +199,7 @@ func (p *pool) use(i *instance) {
 // list gives the estimate the instances that are steered.
 func (p *pool) list(nowS, elapsedS float64, commanded bool) {
 	p.followLongPrompts(elapsedS)
+	p.followSearches(elapsedS)
 	p.AsideW, p.AsideS = forecast.Normal{}, 0
 	p.takeCanaries(elapsedS)
 	p.setCanariesAside(nowS, elapsedS)

@@ -44,6 +44,7 @@ type pool struct {
 	overlap   overlap
 	workers   workers
 	long      longPrompts
+	searches  searches
 
 	// shared counts the usable instances with work from outside Ebbgate.
 	shared int

@@ -60,7 +60,7 @@ func (m *machine) store(states []report.Instance) {
 		state := &states[index]
 		m.answers = i.setAnswers(state.Running, m.answers)
 		i.up, i.hung, i.mayShare, m.host = state.Up, state.Hung, state.MayShare, state.Host
-		i.Load = state.Load
+		i.Load, i.roomTokens = state.Load, state.RoomTokens
 		i.Foreign = int32(min(state.Foreign, math.MaxInt32))
 		i.keptTokens, i.hotTokens = state.KeptTokens, state.HotTokens
 		i.KVTokens = state.KVTokens

@@ -124,6 +124,10 @@ type PoolStatus struct {
 	// Shared counts instances that also take work from outside Ebbgate, which the offer leaves out.
 	Shared   int  `json:"shared"`
 	Prepared bool `json:"prepared"`
+	// DeclinesPerAdmission is how many proposals its gates have lately had no room for, for each request that they began.
+	// WakesPerS is how often a request has gone to an instance that was closed and empty.
+	DeclinesPerAdmission float64 `json:"declines_per_admission"`
+	WakesPerS            float64 `json:"wakes_per_s"`
 	// Groups counts the instances that are data-parallel groups, and Ranks all of their ranks.
 	Groups int `json:"groups,omitempty"`
 	Ranks  int `json:"ranks,omitempty"`
@@ -181,6 +185,7 @@ func (p *Planner) describeFleet(choice *allocate.Choice, status *Status) {
 		}
 		described := status.describePool(pool.name, own)
 		described.Shared, described.Prepared = pool.shared, choice.Pools[pool.ID].Lanes != nil
+		pool.searches.describe(&described)
 		status.Pools = append(status.Pools, described)
 		if len(pool.workers.all) > 0 {
 			status.Pools = append(status.Pools, status.describePool(pool.name.Workers(), pool.workers.all))

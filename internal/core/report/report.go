@@ -83,6 +83,21 @@ type Instance struct {
 	MayShare bool   `cbor:"41,keyasint,omitempty"`
 	// Untested is set while an engine has yet to pass its gate's tests, which a cut puts off. It may be up, and yet hang.
 	Untested bool `cbor:"42,keyasint,omitempty"`
+
+	// Admitted counts the requests that were committed since the last report, and Declined the proposals that found no room.
+	Admitted uint32 `cbor:"12,keyasint,omitempty"`
+	Declined uint32 `cbor:"13,keyasint,omitempty"`
+	// RoomTokens, Crowding and SlackS are plan.Room's.
+	RoomTokens plan.Rough `cbor:"14,keyasint,omitempty"`
+	Crowding   float32    `cbor:"15,keyasint,omitempty"`
+	SlackS     float32    `cbor:"16,keyasint,omitempty"`
+	// ReadingS is the prompt work that the engine has yet to do.
+	ReadingS float32 `cbor:"17,keyasint,omitempty"`
+	// Tied counts the running requests whose Context is.
+	Tied uint32 `cbor:"18,keyasint,omitempty"`
+	// StartedContexts goes with the entries of Started.
+	StartedContexts Contexts  `cbor:"19,keyasint,omitempty"`
+	Fetched         []Fetched `cbor:"43,keyasint,omitempty"`
 }
 
 // Requests counts those that are running.
