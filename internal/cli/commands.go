@@ -6,6 +6,7 @@ func commands() []*cobra.Command {
 	return []*cobra.Command{
 		// Operate.
 		newCurtail(),
+		newSchedule(),
 		newRelease(),
 		newStatus(),
 		newReport(),

@@ -184,15 +184,7 @@ func readRequest(cmd *cobra.Command, args []string, r *command.Request) error {
 		r.CutKW, r.LimitKW = nil, &kw
 	}
 	var problems []error
-	read := func(name string, parse func(string) (float64, error), set func(float64)) {
-		if flag := flags.Lookup(name); flag.Changed {
-			value, err := parse(flag.Value.String())
-			set(value)
-			if err != nil {
-				problems = append(problems, fmt.Errorf("--%s: %w", name, err))
-			}
-		}
-	}
+	read := quantityReader(flags, &problems)
 	read("for", units.DurationS, func(v float64) { r.ForS = v })
 	read("baseline", units.PowerKW, func(v float64) { r.BaselineKW = v })
 	read("baseline-window", units.DurationS, func(v float64) { r.BaselineWindowS = v })

@@ -15,13 +15,17 @@ import (
 
 func newRelease() *cobra.Command {
 	var o operator
-	return o.command(&cobra.Command{
+	var schedule bool
+	cmd := o.command(&cobra.Command{
 		Use:    "release [ID]",
 		Short:  "End the command in force, or cancel a scheduled one",
 		Long:   "End a command, or cancel a scheduled one. With no ID, exactly one command must have reached its start.",
 		Args:   cobra.MaximumNArgs(1),
 		PreRun: o.namesItsSubject,
 	}, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		if schedule {
+			return releaseSchedule(cmd, &o, client, args)
+		}
 		if len(args) == 0 {
 			id, err := onlyInForce(cmd.Context(), client)
 			if err != nil {
@@ -56,6 +60,8 @@ func newRelease() *cobra.Command {
 			printStaying(cmd.Context(), client, w, released)
 		})
 	})
+	cmd.Flags().BoolVar(&schedule, "schedule", false, "ID is a schedule's: end its ceiling in force, and cancel its later ones")
+	return cmd
 }
 
 // printStaying names the commands that go on holding down the machines of one that was released. A failure to read them is

@@ -88,13 +88,10 @@ func (f *settlementFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.meterFile, "meter-file", "", "the utility's interval data, as CSV, to settle on and to compare with the site's meter")
 	flags.StringVar(&f.baseline, "baseline", "", "a baseline in place of the command's, such as 6.8MW")
 	flags.StringVar(&f.baselineFile, "baseline-file", "", "the same for each interval, as CSV")
-	flags.StringVar(&f.file.Zone, "zone", "", "the zone of times that give none, such as America/Chicago or -06:00")
-	flags.StringVar(&f.file.Stamps, "stamps", "", "start or end: what a file's times are, if its heading does not say")
 	flags.StringVar(&f.file.Unit, "unit", "", "a file's unit, such as kW or kWh, if it does not say")
 	flags.StringVar(&f.file.Column, "column", "", "the heading of the readings, if the meter file has several")
 	flags.StringVar(&f.baselineColumn, "baseline-column", "", "the same for the baseline file")
-	flags.StringVar(&f.file.DateOrder, "date-order", "", "dmy or mdy, if a file's dates could be either")
-	flags.StringVar(&f.file.Decimal, "decimal", "", "a file's decimal mark, if its numbers could have either")
+	addTableFlags(flags, &f.file)
 	cmd.MarkFlagsMutuallyExclusive("baseline", "baseline-file")
 }
 

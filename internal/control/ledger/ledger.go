@@ -106,7 +106,7 @@ func (l *Ledger) Apply(ctx context.Context, entry command.Entry) (command.Result
 
 func (l *Ledger) apply(ctx context.Context, entry command.Entry) (command.Result, error) {
 	entry.At, entry.Correction = l.stamp()
-	if entry.Submit != nil {
+	if entry.Submit != nil || entry.Schedule != nil {
 		entry.ClockScale = l.cfg.Clock.Scale()
 	}
 	data, err := encodeEntry(entry)

@@ -34,6 +34,9 @@ func (l *Ledger) checkTicket(ctx context.Context, lead Lead, ticket command.Tick
 // left to command.State, which forgets a command once it is retired to the archive, as may happen before the entry
 // commits. The entry changes nothing, so it needs no receipt.
 func (l *Ledger) answerFinished(entry command.Entry) (result command.Result, answered bool, err error) {
+	if entry.Schedule != nil {
+		return l.answerFinishedSchedule(*entry.Schedule)
+	}
 	if entry.CommandID() == "" {
 		return result, false, nil
 	}
@@ -65,6 +68,22 @@ func (l *Ledger) answerFinished(entry command.Entry) (result command.Result, ans
 		})
 	}
 	return command.Result{Command: known, Repeat: true}, !remembered, err
+}
+
+// answerFinishedSchedule is answerFinished for a schedule, any of whose ids may be that of a command that has ended.
+func (l *Ledger) answerFinishedSchedule(schedule command.Schedule) (result command.Result, answered bool, err error) {
+	finder := l.Finder()
+	for _, request := range schedule.Requests(1) {
+		switch known, err := finder.Command(request.ID); {
+		case errors.Is(err, command.ErrNotFound) || err == nil && known.Open():
+		case err != nil:
+			return result, true, err
+		default:
+			result, err = schedule.Resubmit(known)
+			return result, true, err
+		}
+	}
+	return result, false, nil
 }
 
 // checkPart reports whether command.State has a revision of the part that an entry gives or withdraws, and so must judge the

@@ -23,6 +23,7 @@ var (
 	utcWord      = words(`utc`)
 	valueWord    = words(`usage|consumption|import|demand|energy|power|load|value|reading|baseline|cbl|[km]?w(h|hrs?)?`)
 	baselineWord = words(`baseline|cbl`)
+	ceilingWord  = words(`ceilings?|limits?|cap|capacity|max|maximum|allowed|allowance|envelope`)
 	unitWord     = words(`units?|uom`)
 	otherWord    = words(`export|exported|received|generation|generated|reactive|apparent|kvarh?|kvah?|factor|` +
 		`cost|price|rate|multiplier|type|status|quality|flag|zone|offset|length|duration|revision|repeated`)
@@ -69,7 +70,11 @@ func (t *table) valueColumns(options Options) []int {
 		}
 		return nil
 	}
-	return keep(t.columns(valueWord), func(column int) bool { return !slices.Contains(t.timeColumns(), column) && !t.is(column, unitWord) })
+	columns := t.columns(valueWord)
+	if options.ceilings {
+		columns = prefer(t.columns(valueWord, ceilingWord), func(column int) bool { return t.is(column, ceilingWord) })
+	}
+	return keep(columns, func(column int) bool { return !slices.Contains(t.timeColumns(), column) && !t.is(column, unitWord) })
 }
 
 func (t *table) holdsDates(column int) bool { return t.is(column, dateWord) && !t.is(column, timeWord) }
@@ -205,7 +210,7 @@ func (t *table) chooseValue(options Options) error {
 		}
 	}
 	others := keep(candidates, func(column int) bool { return !strings.HasSuffix(unitIn(t.headings[column]), "w") })
-	if len(others) == 1 && strings.HasSuffix(unitIn(t.headings[others[0]]), "wh") && plainEnergy.MatchString(t.headings[others[0]]) {
+	if len(others) == 1 && !options.ceilings && strings.HasSuffix(unitIn(t.headings[others[0]]), "wh") && plainEnergy.MatchString(t.headings[others[0]]) {
 		candidates = others
 	}
 	if len(candidates) > 1 {

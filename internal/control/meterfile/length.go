@@ -57,12 +57,17 @@ func commonest(lengths []time.Duration) time.Duration {
 	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b time.Duration) int { return counts[a] - counts[b] })
 }
 
+// endText is the end that a row gives, if it does.
+func (t *table) endText(r row) string {
+	if half := rangeEnd.FindStringSubmatch(r.cell(t.stamp)); half != nil {
+		return half[2]
+	}
+	return r.cell(t.end)
+}
+
 // statedLength is 0 unless a row gives both of its ends, in two cells or in one.
 func (t *table) statedLength(r row, from time.Time, options Options) time.Duration {
-	endText := r.cell(t.end)
-	if half := rangeEnd.FindStringSubmatch(r.cell(t.stamp)); half != nil {
-		endText = half[2]
-	}
+	endText := t.endText(r)
 	if endText == "" {
 		return 0
 	}

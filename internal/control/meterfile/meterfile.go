@@ -1,4 +1,4 @@
-// Package meterfile reads interval data, as utilities export it and spreadsheets save it.
+// Package meterfile reads interval data and ceilings, as utilities export it and spreadsheets save it.
 // Where a file could mean two things, it asks for the option that says which.
 package meterfile
 
@@ -31,6 +31,10 @@ type Options struct {
 	DateOrder, Decimal string
 	// Baseline is set if the file is read for a baseline, and not for a meter's readings.
 	Baseline bool
+	// Date is the day of rows that give only a time of day, such as 2027-01-05.
+	Date string
+	// ceilings is set if the figures are ceilings, and not readings.
+	ceilings bool
 }
 
 func (o Options) columnFlag() string {
@@ -87,31 +91,41 @@ func Open(path string, options Options) (*Series, error) {
 	return series, nil
 }
 
-// Read reads a table with a row for each interval, or for each day. The result has at least one reading.
-func Read(raw io.Reader, options Options) (*Series, error) {
+// readTimes reads a file's table, and each row's time.
+func readTimes(raw io.Reader, options Options) (*table, []time.Time, error) {
 	if err := options.validate(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(raw), MaxBytes+1))
 	start := bytes.TrimSpace(text)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case len(text) > MaxBytes:
-		return nil, fmt.Errorf("the file is over the limit of %d MiB: export fewer days", MaxBytes>>20)
+		return nil, nil, fmt.Errorf("the file is over the limit of %d MiB: export fewer days", MaxBytes>>20)
 	case len(start) == 0:
-		return nil, errors.New("the file is empty")
+		return nil, nil, errors.New("the file is empty")
 	case bytes.HasPrefix(start, []byte("<")), bytes.IndexByte(text, 0) >= 0:
-		return nil, errors.New("the file is a workbook, an archive, XML or text in an unknown encoding: save it as CSV in UTF-8")
+		return nil, nil, errors.New("the file is a workbook, an archive, XML or text in an unknown encoding: save it as CSV in UTF-8")
 	}
 	t, err := readTable(text, options)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := cmp.Or(t.dropOtherChannels(), t.checkUnscaled(options)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	times, err := t.times(options)
+	return t, times, err
+}
+
+func (t *table) readAs(times []time.Time) string {
+	return fmt.Sprintf("%q in %s, at the times under %q in %s", t.headings[t.value], t.readUnit, t.headings[t.stamp], times[0].Location())
+}
+
+// Read reads a table with a row for each interval, or for each day. The result has at least one reading.
+func Read(raw io.Reader, options Options) (*Series, error) {
+	t, times, err := readTimes(raw, options)
 	if err != nil {
 		return nil, err
 	}
@@ -123,8 +137,7 @@ func Read(raw io.Reader, options Options) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
-	series := &Series{Length: length}
-	series.ReadAs = fmt.Sprintf("%q in %s, at the times under %q in %s", t.headings[t.value], t.readUnit, t.headings[t.stamp], times[0].Location())
+	series := &Series{Length: length, ReadAs: t.readAs(times)}
 	for i, at := range times {
 		if t.stampsEnd {
 			at = at.Add(-length)
@@ -144,6 +157,9 @@ func (o Options) validate() error {
 	var unitErr error
 	if o.Unit != "" && unitIn(o.Unit) == "" {
 		unitErr = fmt.Errorf("--unit is %q: use W, kW, MW, Wh, kWh or MWh", o.Unit)
+	}
+	if _, err := time.Parse(time.DateOnly, o.Date); err != nil && o.Date != "" {
+		return fmt.Errorf("--date is %q: write it as in 2027-01-05", o.Date)
 	}
 	return cmp.Or(unitErr, oneOf("--stamps", o.Stamps, "start", "end"),
 		oneOf("--date-order", o.DateOrder, timetext.DayFirst, timetext.MonthFirst), oneOf("--decimal", o.Decimal, ".", ","))

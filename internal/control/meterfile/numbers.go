@@ -49,9 +49,13 @@ func unitIn(text string) (unit string) {
 
 // dropOtherChannels leaves out the rows of other quantities, such as kVArh.
 func (t *table) dropOtherChannels() error {
-	t.rows = slices.DeleteFunc(t.rows, func(r row) bool {
+	other := func(r row) bool {
 		return r.cell(t.unit) != "" && unitIn(r.cell(t.unit)) == "" && unitIn(r.cell(t.value)) == ""
-	})
+	}
+	if at := slices.IndexFunc(t.rows, other); at >= 0 && t.strict {
+		return fmt.Errorf("line %d: the unit is %q, and a ceiling must be in kW or MW", t.rows[at].line, t.rows[at].cell(t.unit))
+	}
+	t.rows = slices.DeleteFunc(t.rows, other)
 	if len(t.rows) == 0 {
 		return fmt.Errorf("no row has a unit of power or energy under %q", t.headings[t.unit])
 	}
@@ -149,6 +153,9 @@ func (t *table) powers(length time.Duration, options Options) ([]float64, error)
 		t.readUnit = unitSymbols.Replace(unit)
 		power, energy := strings.CutSuffix(unit, "h")
 		powers[i] = value * kilo[power]
+		if energy && options.ceilings {
+			return nil, fmt.Errorf("line %d: %s is an energy, and a ceiling is a power: give it in kW or MW", r.line, t.readUnit)
+		}
 		if energy {
 			powers[i] /= length.Hours()
 		}

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
+	"unicode"
 )
 
 // mostTitleRows is how far down the headings are looked for.
@@ -26,6 +28,8 @@ type table struct {
 	stampsEnd, numberedByEnd bool
 	// readUnit is that of the last reading taken.
 	readUnit string
+	// strict is set if a row with a figure must not be passed over for want of a time.
+	strict bool
 	// dateDoubt is why no date was chosen. It matters only if the times have none.
 	dateDoubt error
 }
@@ -44,6 +48,7 @@ func (r row) cell(column int) string {
 
 var (
 	anyDigit   = regexp.MustCompile(`\d`)
+	totalWord  = words(`totals?|sum|average|mean|min|max|minimum|maximum`)
 	clockLabel = regexp.MustCompile(`^\d{1,2}:\d\d`)
 )
 
@@ -63,7 +68,7 @@ func readTable(text []byte, options Options) (*table, error) {
 			if err != nil {
 				break
 			}
-			t := &table{headings: headings.cells, delimiter: delimiter}
+			t := &table{headings: headings.cells, delimiter: delimiter, strict: options.ceilings}
 			if t.slotColumns() != nil || len(t.timeColumns()) > 0 && len(t.valueColumns(options)) > 0 {
 				best, rest, bestAt = t, reader, at
 			}
@@ -72,6 +77,9 @@ func readTable(text []byte, options Options) (*table, error) {
 	switch {
 	case best == nil && options.Column != "":
 		return nil, fmt.Errorf("no row of headings has both a time and the %s %q", options.columnFlag(), options.Column)
+	case best == nil && options.ceilings:
+		return nil, fmt.Errorf(`none of the first %d rows has headings for a time and a ceiling, such as "start,end,limit kW": `+
+			`add them, or name the ceilings with --column`, mostTitleRows)
 	case best == nil:
 		return nil, fmt.Errorf(
 			`none of the first %d rows has headings for a time and a reading, such as "interval start,kWh": `+
@@ -84,6 +92,9 @@ func readTable(text []byte, options Options) (*table, error) {
 		return nil, err
 	}
 	if err := best.readRows(rest); err != nil {
+		return nil, err
+	}
+	if err := best.addDate(options); err != nil {
 		return nil, err
 	}
 	if err := best.settleTimes(); err != nil {
@@ -115,6 +126,8 @@ func (t *table) readRows(reader *csv.Reader) error {
 			return nil
 		case err != nil:
 			return err
+		case t.strict && t.lacksTime(r):
+			return fmt.Errorf("line %d has a ceiling, but no time under %q", r.line, t.headings[t.stamp])
 		case t.isNote(r):
 		case len(r.cells) > len(t.headings) && strings.Join(r.cells[len(t.headings):], "") != "":
 			return fmt.Errorf("line %d has more cells than there are headings: put quotes around any number that has a %q in it",
@@ -129,7 +142,36 @@ func (t *table) readRows(reader *csv.Reader) error {
 func (t *table) isNote(r row) bool {
 	comment := strings.HasPrefix(r.cells[0], "#")
 	title := strings.Join(r.cells[1:], "") == "" && !dated.MatchString(r.cells[0])
+	if t.strict && (clockLabel.MatchString(r.cells[0]) || hourNumber.MatchString(r.cells[0])) {
+		title = false
+	}
 	noTime := !anyDigit.MatchString(r.cell(t.stamp))
 	noDate := r.cell(t.date) != "" && !anyDigit.MatchString(r.cell(t.date))
 	return comment || title || noTime || noDate
+}
+
+// lacksTime reports whether a row would be taken for a note, though it has a figure and is no comment or total.
+func (t *table) lacksTime(r row) bool {
+	return t.isNote(r) && anyDigit.MatchString(r.cell(t.value)) && (t.value > 0 || !strings.ContainsFunc(t.figure(r), unicode.IsLetter)) &&
+		!strings.HasPrefix(r.cells[0], "#") && !slices.ContainsFunc(r.cells, totalWord.MatchString)
+}
+
+// addDate gives --date a column of its own.
+func (t *table) addDate(options Options) error {
+	sample := t.rows[0].cell(t.stamp)
+	undated := t.date < 0 && (clockLabel.MatchString(sample) || hourNumber.MatchString(sample))
+	switch {
+	case options.Date == "" && undated && options.ceilings:
+		return fmt.Errorf("line %d: %q has no date: give --date, such as 2027-01-05", t.rows[0].line, sample)
+	case options.Date == "":
+		return nil
+	case !undated:
+		return errors.New("the file has its own dates: leave out --date")
+	}
+	t.date = len(t.headings)
+	t.headings = append(t.headings, "date")
+	for i, r := range t.rows {
+		t.rows[i].cells = append(slices.Concat(r.cells, make([]string, t.date))[:t.date], options.Date)
+	}
+	return nil
 }

@@ -26,6 +26,9 @@ const (
 // Command is a recorded request and what became of it.
 type Command struct {
 	Request
+	// Schedule is the id of the schedule that the command is a ceiling of, if any, and ScheduleHash is that one's Hash.
+	Schedule     string `json:"schedule,omitempty"`
+	ScheduleHash string `json:"schedule_hash,omitempty"`
 	// By names the credential that sent it.
 	By         string    `json:"by"`
 	RecordedAt time.Time `json:"recorded_at"`

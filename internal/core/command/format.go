@@ -10,7 +10,7 @@ import "cmp"
 //   - 5: operators' changes are counted, and a command that has ended cannot be named in Replaces.
 //   - 6: a correction of the time can undo any end that time alone made, and a release after a command's end is noted.
 //   - 7: a call for an area has one Ending, which every site merges.
-//   - 8: a ceiling replaces a command, or is replaced, only by name.
+//   - 8: a ceiling replaces a command, or is replaced, only by name. Added schedules.
 const EntryFormat = 8
 
 func (e Entry) format() uint64 { return cmp.Or(e.Format, EntryFormat) }

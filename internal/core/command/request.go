@@ -2,7 +2,7 @@
 // the same order, and so holds the same State. Nothing here reads a clock: entries carry the leader's time.
 //
 // Start at State.Apply (state.go). A command's life is then in this order:
-//   - request.go checks it, ticket.go discards late copies, and submit.go records or releases it.
+//   - request.go checks it, ticket.go discards late copies, and submit.go records or releases it. ceilings.go records many at once.
 //   - schedule.go starts and ends it, and baseline.go freezes its baseline.
 //   - order.go gives the planner the command that binds, and foresee.go gives nodes a schedule.
 //   - record.go keeps its evidence for settlement.

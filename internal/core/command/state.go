@@ -82,6 +82,8 @@ type Entry struct {
 	Warning    string  `json:"warning,omitempty"`
 	ClockScale float64 `json:"clock_scale,omitempty"`
 	Vetted     bool    `json:"vetted,omitempty"`
+	// Warnings goes with Schedule, and is by command id.
+	Warnings map[string]string `json:"warnings,omitempty"`
 	// Parts goes with the Submit of a command for an area. Origin and ReplacedBy go with that of a part, and are its Delivery's.
 	Parts      []Part `json:"parts,omitempty"`
 	Origin     Origin `json:"origin,omitzero"`
@@ -104,6 +106,9 @@ type Entry struct {
 	Cordon   *Cordon   `json:"cordon,omitempty"`
 	Uncordon *Selector `json:"uncordon,omitempty"`
 	Observed *Record   `json:"observed,omitempty"`
+	// Schedule records many ceilings at once, and Unschedule releases those of the schedule that it names.
+	Schedule   *Schedule `json:"schedule,omitempty"`
+	Unschedule *string   `json:"unschedule,omitempty"`
 	// Redivide and Ack are the leader's own, for a command for an area.
 	Redivide *Redivision `json:"redivide,omitempty"`
 	Ack      *Ack        `json:"ack,omitempty"`
@@ -161,9 +166,9 @@ func (s *State) Apply(e Entry) (Result, error) {
 	return s.change(e)
 }
 
-// FromOperator reports whether the entry is a command, a release, a cordon or an uncordon.
+// FromOperator reports whether the entry gives or ends a command, a schedule or a cordon.
 func (e Entry) FromOperator() bool {
-	return e.Submit != nil || e.Release != nil || e.Cordon != nil || e.Uncordon != nil
+	return e.Submit != nil || e.Release != nil || e.Cordon != nil || e.Uncordon != nil || e.Schedule != nil || e.Unschedule != nil
 }
 
 func (s *State) change(e Entry) (Result, error) {
@@ -188,6 +193,10 @@ func (s *State) dispatch(e Entry) (Result, error) {
 		return result, err
 	case e.Release != nil:
 		return s.release(e)
+	case e.Schedule != nil:
+		return s.submitSchedule(e)
+	case e.Unschedule != nil:
+		return s.releaseSchedule(*e.Unschedule, e)
 	case e.Cordon != nil:
 		return s.cordon(e)
 	case e.Uncordon != nil:

@@ -97,14 +97,19 @@ func (e Entry) CommandID() string {
 }
 
 func (e Entry) receipt() Receipt {
-	subject := "command " + e.CommandID()
-	if e.Cordon != nil {
+	subject, asked := "command "+e.CommandID(), []any{e.Submit, e.Release, e.Cordon, e.Uncordon}
+	switch {
+	case e.Cordon != nil:
 		subject = "cordon " + string(e.Cordon.Selector)
-	} else if e.Uncordon != nil {
+	case e.Uncordon != nil:
 		subject = "cordon " + string(*e.Uncordon)
+	case e.Schedule != nil:
+		subject, asked = "schedule "+e.Schedule.ID, []any{e.Schedule}
+	case e.Unschedule != nil:
+		subject, asked = "schedule "+*e.Unschedule, []any{e.Unschedule}
 	}
 	digest := fnv.New64a()
-	_ = json.NewEncoder(digest).Encode([]any{e.Submit, e.Release, e.Cordon, e.Uncordon}) // A valid request always can be.
+	_ = json.NewEncoder(digest).Encode(asked) // A valid request always can be.
 	// Anything may be named in a change that is then refused, so the length is bounded here.
 	return Receipt{Ticket: e.Ticket, Subject: fmt.Sprintf("%.300s", subject), Digest: digest.Sum64()}
 }
