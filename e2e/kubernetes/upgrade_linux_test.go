@@ -80,22 +80,23 @@ machines:
 		strings.Replace(fmt.Sprintf(engineContainer, ":8000"), "args: [", `args: [--prefill, "0", --side-channel-host, "$(VLLM_NIXL_SIDE_CHANNEL_HOST)", `, 1)))
 	workers := s.pods("ebbgate/machine-type=worker")
 	require.Len(s.t, workers, 1)
-	read := func(metric string) float64 {
-		page, err := get(s.t.Context(), "http://"+slices.Collect(maps.Values(workers))[0].Status.PodIP+":7410/engines/0/metrics", "")
-		require.NoError(s.t, err)
-		samples, err := promtext.Samples([]byte(page), metric)
-		require.NoError(s.t, err)
-		require.Len(s.t, samples, 1, metric)
-		return samples[0].Value
-	}
-	trialTokens := read("vllm:prompt_tokens_total") // Its gate has tried its salts before it became ready.
 	const requests, promptTokens = 10, 8000
 	for i := range requests {
 		require.NoError(s.t, s.traffic.ask(fmt.Sprint(i, strings.Repeat(" why", promptTokens)), 20, option.WithJSONSet("sim_prompt_tokens", promptTokens)))
 	}
-	readTokens := read("vllm:prompt_tokens_total") - trialTokens
-	assert.GreaterOrEqual(s.t, readTokens, float64(requests*promptTokens), "the worker must read each prompt")
-	// The gate's other proofs follow its trial, and may add a thousand tokens. A second reading of any prompt would add far more.
-	assert.Less(s.t, readTokens, float64(requests*promptTokens+promptTokens/2), "the worker must read each prompt once")
-	assert.Zero(s.t, read("vllm:kv_cache_usage_perc"), "a context that no decoder fetched would still be held")
+	page, err := get(s.t.Context(), "http://"+slices.Collect(maps.Values(workers))[0].Status.PodIP+":7410/engines/0/metrics", "")
+	require.NoError(s.t, err)
+	// read returns a metric's one series, or a histogram's bucket with the given upper bound.
+	read := func(metric, bound string) float64 {
+		samples, err := promtext.Samples([]byte(page), metric)
+		require.NoError(s.t, err)
+		samples = slices.DeleteFunc(samples, func(sample promtext.Sample) bool { return sample.Labels["le"] != bound })
+		require.Len(s.t, samples, 1, metric)
+		return samples[0].Value
+	}
+	// In a cut, a gate tries its engine only when it is first needed, so its own prompts come among these. They are all far shorter.
+	const lengths = "vllm:request_prompt_tokens"
+	assert.EqualValues(s.t, requests, read(lengths+"_bucket", "+Inf")-read(lengths+"_bucket", "5000"), "the worker must read each prompt once")
+	assert.Less(s.t, read("vllm:prompt_tokens_total", "")-read(lengths+"_sum", ""), promptTokens/2.0, "the worker must not begin a reading that it does not finish")
+	assert.Zero(s.t, read("vllm:kv_cache_usage_perc", ""), "a context that no decoder fetched would still be held")
 }
