@@ -57,6 +57,8 @@ type Site interface {
 type Config struct {
 	Ledger *ledger.Ledger
 	Site   Site
+	// Timelines is nil if commands have none.
+	Timelines Timelines
 	// Peers is nil if no command can name an area.
 	Peers Peers
 	Keys  *auth.Keyring
@@ -97,6 +99,9 @@ func New(cfg Config) *Server {
 	s.route("GET "+ticketPath, auth.Command, Endpoint(s.getTicket))
 	s.routeChange("POST /v1/curtailments", s.postCurtailment)
 	s.routeChange("DELETE /v1/curtailments/{id}", s.deleteCurtailment)
+	s.routeChange("POST /v1/schedules", s.postSchedule)
+	s.routeChange("DELETE /v1/schedules/{id}", s.deleteSchedule)
+	s.ToLeader("GET /v1/schedules/{id}", Endpoint(s.getSchedule))
 	s.routeChange("POST /v1/cordons", s.postCordon)
 	s.routeChange("DELETE /v1/cordons/{selector}", s.deleteCordon)
 	s.ToLeader("GET /v1/curtailments", Endpoint(s.getCurtailments))

@@ -50,6 +50,10 @@ type Proposal struct {
 	// Chain names the prompt's prefixes. Keep is set if it is a long context that is likely to return.
 	Chain prefix.Chain `cbor:",omitempty"`
 	Keep  bool         `cbor:",omitempty"`
+	// Earlier is what an engine of this pool has read of it in an earlier turn, wherever that ran.
+	Earlier prefix.Read `cbor:",omitzero"`
+	// ArrivingTokens of a guest's prompt are new to this site only because its conversation has just come.
+	ArrivingTokens int `cbor:",omitempty"`
 	// Grouped is set if routers send the prompts with this opening to a few instances, so that others are unlikely to have it cached.
 	Grouped bool `cbor:",omitempty"`
 	// NeverDowngrade is set if its key keeps it in its class's first pool.
@@ -120,6 +124,8 @@ type Account struct {
 	presumedAtS, flowingAtS float64
 	slab                    slab
 	serial                  uint64
+	// admitted counts the commits since the last report, and declined the proposals that did not fit.
+	admitted, declined uint32
 }
 
 // totals sums the tickets.
@@ -233,6 +239,7 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 		return nil, fleet.RefusedPrefill
 	}
 	if refusal := a.fitInRound(nowS, &candidate, proposal.LastResort); refusal != fleet.Admitted {
+		a.declined++
 		a.noteRefusal(nowS, &proposal, &candidate, refusal)
 		return nil, refusal
 	}
@@ -342,6 +349,7 @@ func (a *Account) Commit(nowS float64, t *Ticket) bool {
 	if t.handed {
 		t.beginFetch(nowS)
 	}
+	a.admitted++
 	a.queueLast(t)
 	a.move(t, prefilling)
 	a.queueOnRank(nowS, t)
@@ -513,6 +521,7 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	a.presume(nowS)
 	a.observer.setStep(a.kvTokens-a.owed.tokens, a.skewS(nil))
 	state.Up = a.up
+	state.Admitted, state.Declined, a.admitted, a.declined = a.admitted, a.declined, 0, 0
 	state.Load = a.Load()
 	state.Foreign = a.foreign.requests
 	state.KVTokens = uint32(a.kvTokens) + uint32(a.foreign.kvTokens)
