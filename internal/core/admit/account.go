@@ -52,6 +52,8 @@ type Proposal struct {
 	Keep  bool         `cbor:",omitempty"`
 	// Earlier is what an engine of this pool has read of it in an earlier turn, wherever that ran.
 	Earlier prefix.Read `cbor:",omitzero"`
+	// Passage says how that would come here.
+	Passage plan.Passage `cbor:",omitzero"`
 	// ArrivingTokens of a guest's prompt are new to this site only because its conversation has just come.
 	ArrivingTokens int `cbor:",omitempty"`
 	// Grouped is set if routers send the prompts with this opening to a few instances, so that others are unlikely to have it cached.
@@ -225,12 +227,15 @@ func (a *Account) Propose(nowS float64, proposal Proposal, current plan.Held, se
 	if a.keepsFromGuest(&proposal) {
 		return nil, fleet.RefusedBatch
 	}
+	proposal.Chain = proposal.Chain.Salted(proposal.Passage.Salt)
 	candidate := a.newTicket(nowS, &proposal, class)
 	if proposal.Home && candidate.reuse.lost() {
 		if a.stillReads(&proposal) {
 			return nil, fleet.RefusedPrefill
 		}
-		return nil, fleet.RefusedClosed
+		if !candidate.loads() {
+			return nil, fleet.RefusedClosed
+		}
 	}
 	if proposal.Workers {
 		a.considerWorkers(&candidate)
@@ -456,6 +461,7 @@ func (a *Account) Finish(nowS float64, t *Ticket) {
 		a.memory.finished(t)
 		a.sharing.claims.freed(nowS, t.tenant.Rank)
 		a.observer.finished(t)
+		a.judgeLoadByTime(t)
 		finished := report.Finished{Flow: t.flow, Growth: t.growth(), Late: t.late}
 		if t.tokens > 0 {
 			finished.FirstTokenS = float32(a.firstTokenS(t))
@@ -527,6 +533,7 @@ func (a *Account) ReportInto(nowS float64, state *report.Instance) {
 	state.KVTokens = uint32(a.kvTokens) + uint32(a.foreign.kvTokens)
 	a.reportContexts(nowS, state)
 	a.reportOverlap(state)
+	a.reportPrices(nowS, state)
 	a.observer.measure(nowS, a.tickets)
 	state.ModelW, state.MeasuredW = float32(a.observer.meanW(nowS, a.foreign.requests)), 0
 	state.Slowdown = float32(a.observer.slowdown)

@@ -33,6 +33,7 @@ func (t *Ticket) Reject() { t.rejected = true }
 // waits for its first token, or until its engine has had time to reject it.
 func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
 	state.Started, state.StartedSequences, state.HandedTokens, state.Unread = state.Started[:0], nil, 0, nil
+	state.StartedContexts = nil
 	for at := range a.arrivals {
 		next := &a.arrivals[at]
 		t := next.ticket
@@ -46,6 +47,11 @@ func (a *Account) tellArrivals(nowS float64, state *report.Instance) {
 		started, sequences := a.nextPart(nowS, next)
 		if sequences == 0 {
 			continue
+		}
+		if next.told == 0 {
+			context := t.context
+			context.ArrivingTokens = min(context.ArrivingTokens, started.PromptTokens-min(started.CachedTokens, started.PromptTokens))
+			state.StartedContexts = state.StartedContexts.With(len(state.Started), context)
 		}
 		next.told, next.last, next.lastS = next.told+sequences, started, nowS
 		state.StartedSequences = state.StartedSequences.With(len(state.Started), sequences)

@@ -118,10 +118,11 @@ func (a *Account) usableKVTokens(timeS float64) float64 {
 	return min(float64(a.profile.KVTokens), timeS/a.profile.ReadKVS(1))
 }
 
-// fitAlone tests an empty instance. Nobody can be delayed, and no instance would serve the request sooner unless this one is slow.
+// fitAlone tests an empty instance. Nobody can be delayed, and no instance would serve the request sooner unless this one is slow, or its tier is.
 func (a *Account) fitAlone(nowS float64, candidate *Ticket, lastResort bool) fleet.Refusal {
 	slowdown := a.observer.slowdown
-	if slowdown < slowFactor || lastResort {
+	loadsLate := candidate.loads() && !candidate.recovery && nowS+float64(candidate.fetchS) > candidate.firstDueS
+	if slowdown < slowFactor && !loadsLate || lastResort {
 		return fleet.Admitted
 	}
 	pace := pace{account: a, slowdown: slowdown * slowdownSlack, deliveryS: deliveryS}

@@ -4,6 +4,7 @@ package admit
 // longer, and no answer beside it has so much slack. Engines count cached tokens only as an answer ends, so the first sign is
 // time: the engine has been reading for longer than it should have. If the hit was sure, every waiting prompt is then taken to have missed.
 // One that no longer fits leaves, and is placed again at its whole length, for which its own target has the time.
+// A prompt that a tier may have is not watched, since time cannot tell its miss from a queue on a link.
 
 const (
 	// missNoiseS of reading beyond what was owed shows nothing, since tokens can lie unread for that long.
@@ -22,7 +23,7 @@ func (t *Ticket) ReliesOnHit() bool {
 // Missed reports whether a prompt seems to have missed the cache, and must leave if all are to be on time.
 // One that can stay is owed whole from now on. The caller asks about its prompts in the order in which they came.
 func (a *Account) Missed(nowS float64, t *Ticket) bool {
-	if !t.ReliesOnHit() || a.profile.Ranks > 1 || a.worker || a.foreign.requests > 0 {
+	if !t.ReliesOnHit() || t.mayLoad() || a.profile.Ranks > 1 || a.worker || a.foreign.requests > 0 {
 		return false
 	}
 	// A miss makes later measurements too high, and hits make earlier ones too low.

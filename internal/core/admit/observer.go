@@ -56,6 +56,8 @@ type observer struct {
 	needed                                                   neededPrefill
 	// promptsS sums all prompt work ever committed.
 	promptsS float64
+	// loadingS is the time that loads from a tier should still take.
+	loadingS float64
 	// dueTokens sums the tokens that the engine should have made.
 	dueTokens float64
 
@@ -76,7 +78,9 @@ func (o *observer) advance(nowS float64) {
 	if o.atS == 0 {
 		elapsedS, o.sinceS = 0, nowS
 	}
-	o.joules += o.w * elapsedS
+	loadedS := min(o.loadingS, elapsedS)
+	o.loadingS -= loadedS
+	o.joules += o.w*elapsedS + loadWEach*float64(o.profile.Accelerators)*loadedS
 	if o.running == 0 && o.busyAtS > 0 {
 		o.joules += o.profile.LingerW * min(max(o.busyAtS+o.profile.LingerS-o.atS, 0), elapsedS)
 	}
@@ -105,19 +109,31 @@ func (o *observer) owe(t *Ticket, sign float64) {
 
 func (o *observer) committed(nowS float64, t *Ticket) {
 	o.advance(nowS)
-	if o.running == 0 && nowS > o.busyAtS+asleepS {
-		o.wokenS, o.awakeByS, o.awakeS = nowS, nowS+mostWakeS, nowS+mostWakeS
+	if t.sitsOut() {
+		o.loadingS += float64(t.reuse.load.usualS)
+	} else {
+		if o.running == 0 && nowS > o.busyAtS+asleepS {
+			o.wokenS, o.awakeByS, o.awakeS = nowS, nowS+mostWakeS, nowS+mostWakeS
+		}
+		o.join(t)
 	}
-	o.addRunning(int(t.sequences))
 	o.owe(t, 1)
 	o.promptsS += t.owed.s + float64(t.missS)
-	o.prefillS += o.slowdown * float64(t.likelyS)
 	o.backlogS += o.slowdown * t.stallS()
 	t.seen = o.clocks
 }
 
+// join counts a request in the engine's steps and power. One whose context is being loaded joins at its first token.
+func (o *observer) join(t *Ticket) {
+	o.addRunning(int(t.sequences))
+	o.prefillS += o.slowdown * float64(t.likelyS)
+}
+
 func (o *observer) prefilled(nowS float64, t *Ticket) {
 	o.advance(nowS)
+	if t.sitsOut() {
+		o.join(t)
+	}
 	o.noteAwake(nowS, t)
 	o.decoding += int(t.sequences)
 	o.owe(t, -1)
@@ -210,7 +226,9 @@ func (o *observer) left(nowS float64, t *Ticket) {
 	o.advance(nowS)
 	switch t.stage {
 	case prefilling:
-		o.addRunning(-int(t.sequences))
+		if !t.sitsOut() {
+			o.addRunning(-int(t.sequences))
+		}
 		o.owe(t, -1)
 		o.busyS, o.modelS = 0, 0 // how much of its prompt was done is unknown
 	case decoding:

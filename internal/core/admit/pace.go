@@ -35,13 +35,15 @@ func (p pace) longestStepS(work prefill, longestPrompt int) float64 {
 }
 
 // allowsPrefill checks every deadline against the stall that the owed prompts and the candidate's will
-// cause, if any one that is not sure of the engine's cache misses it. After the stall, steps outpace every target.
+// cause, if any one that is not sure of the engine's cache misses it, or every load fails. After the stall, steps outpace every target.
 // Against others' deadlines the candidate's work counts as padded.
 func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) bool {
 	a := p.account
 	missS, longestPrompt := candidate.riskS, candidate.densestTokens
+	loadsS := candidate.loadRiskS()
 	for t := range a.unread {
-		missS = max(missS, t.riskS)
+		loadsS += t.loadRiskS()
+		missS = max(missS, t.riskS, loadsS)
 		longestPrompt = max(longestPrompt, t.densestTokens)
 	}
 	if candidate.started.Home { // turned away, it would be read again whole, so it is not for work that is probably done
@@ -53,7 +55,11 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 	}
 	p.owed.s += float64(missS)
 	stalled := p.owed.plus(candidate.owed)
-	if a.lockstep == nil && !p.meetsOwnDeadline(nowS, candidate) {
+	own := p
+	if candidate.chancesLoad() {
+		own.owed.s -= float64(candidate.riskS)
+	}
+	if a.lockstep == nil && !own.meetsOwnDeadline(nowS, candidate) {
 		return false
 	}
 	longestStepS := p.longestStepS(stalled, int(longestPrompt))
@@ -75,6 +81,9 @@ func (p pace) allowsPrefill(nowS float64, candidate *Ticket, padded prefill) boo
 			// The stall has its prompt at its longest, and its deadline at its shortest. It cannot be both.
 			dueS += p.earnedS(t)
 			steps, later = min(p.steps(later), allSteps), later.plus(t.owed)
+		}
+		if t.stage != decoding && t.loads() {
+			steps = 0 // later prompts pass it while it loads
 		}
 		if t.stage == reserved && (candidate.recovery || t.handed || nowS > t.proposedS+promptCommitS) {
 			steps = 0 // its commit may come after the candidate's
@@ -126,6 +135,8 @@ func (p pace) meetsOwnDeadline(nowS float64, t *Ticket) bool {
 	most := p.owed.plus(t.owed)
 	if t.handed { // its length is the worker's concern
 		extra = prefill{}
+	} else {
+		nowS += float64(t.fetchS)
 	}
 	if t.recovery && t.firstDueS < t.proposedS+hurriedS {
 		p.deliveryS = hurriedDeliveryS

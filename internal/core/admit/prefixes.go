@@ -33,6 +33,8 @@ type prefixes struct {
 	warmTokens, cachedTokens float64
 	// hitsSeen is set once a first token has come too soon for a miss. Many engines give no counts.
 	hitsSeen bool
+	// fetched is for the next report.
+	fetched []report.Fetched
 }
 
 // reuse is a ticket's part in that cache. It is nil if the engine has none.
@@ -44,6 +46,7 @@ type reuse struct {
 	commonTokens int
 	// wary is set if the request has other instances to try, and so need not rely on the hits of the prompts ahead of it.
 	wary bool
+	load load
 }
 
 func (r *reuse) common() int {
@@ -123,20 +126,20 @@ func (r *reuse) repeats() bool {
 	return r != nil && r.match.Counted && 2*r.match.EstimatedTokens > r.prompt.EstimatedTokens
 }
 
-// supplied is how much of a prompt the cache is counted on for, and how much it is likely to give.
-func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) (countedOn, likely int, sure bool) {
+// supplied is what KV memory gives of a prompt.
+func (a *Account) supplied(r *reuse, kind *estimate.Profile, promptTokens int) supply {
 	if r == nil {
-		return 0, 0, false
+		return supply{}
 	}
 	own, share := a.prefixes.share(), a.prefixes.shareFor(kind)
-	countedOn = int(share * float32(min(r.match.SafeTokens, promptTokens)))
-	likely = int(share * float32(min(r.match.WarmTokens, promptTokens)))
+	countedOn := int(share * float32(min(r.match.SafeTokens, promptTokens)))
+	likely := int(share * float32(min(r.match.WarmTokens, promptTokens)))
 	if r.match.Tokens+r.match.AnswerTokens < promptTokens {
 		likely += int(share * float32(r.match.AnswerTokens))
 	}
 	doubted := share < sureShare || a.prefixes.warmTokens > 0 && own < sureShare
 	told := kind.CachedShare > 0 || a.prefixes.warmTokens > 0
-	return countedOn, likely, r.match.Sure && told && !doubted && a.foreign.requests == 0
+	return supply{countedOn, likely, r.match.Sure && told && !doubted && a.foreign.requests == 0}
 }
 
 // recount corrects a waiting prompt's likely work by the engine's count. Credited at a guess that was
@@ -169,6 +172,7 @@ func (a *Account) noteFirstToken(nowS float64, t *Ticket) {
 	if t.reuse == nil {
 		return
 	}
+	a.timeLoad(nowS, t)
 	a.prefixes.noteWait(nowS-t.StartS(), a.profile.PrefillS(float64(t.reuse.match.WarmTokens)))
 }
 
@@ -187,7 +191,8 @@ func (a *Account) Cached(nowS float64, t *Ticket, cachedTokens int) {
 	p, match := &a.prefixes, &t.reuse.match
 	cachedTokens = int(narrow(cachedTokens))
 	a.observer.needed.learn(t, cachedTokens)
-	if match.Tokens == 0 {
+	a.judgeLoad(t, cachedTokens)
+	if match.Tokens == 0 || t.mayLoad() && t.wantedTokens() > 0 { // what a tier gives says nothing of KV memory
 		return
 	}
 	p.caches[t.rank].Learn(nowS, match, cachedTokens)

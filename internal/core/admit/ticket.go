@@ -85,6 +85,7 @@ type Ticket struct {
 	estimatedTokens, returnedTokens int32
 	untold                          estimate.PromptCount
 	started                         report.Started
+	context                         report.Context
 	tenant                          Tenant
 	// serial counts admissions on the instance.
 	serial uint64
@@ -94,7 +95,7 @@ type Ticket struct {
 	copiesS float32
 	// In a group, it waits holdS for a round, and coveredS of likelyS passes while other ranks read.
 	holdS, coveredS float32
-	// fetchS is the time to fetch its context from its worker.
+	// fetchS is the time to fetch its context from its worker, or what a load from a tier may take.
 	fetchS float32
 }
 
@@ -145,10 +146,11 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 	}
 	t.promptTokens, t.densestTokens, t.dueTokens = narrow(size.most), narrow(size.densest), narrow(least)
 	whole := int(t.densestTokens + t.resumedAt)
-	cached, likelyCached, sure := a.supplied(t.reuse, &expect.Profile, min(likely, whole))
+	given := a.withLoad(&t, proposal, likely, a.supplied(t.reuse, &expect.Profile, min(likely, whole)))
+	cached, likelyCached := given.countedOn, given.likely
 	t.owed = prefillOf(&a.profile, cached, whole)
 	t.missS = float32(a.profile.PrefillSpanS(0, float64(cached)))
-	if !sure {
+	if !given.sure {
 		t.riskS = t.missS
 	} else if t.missS > 2*noticeMissS && !proposal.Recovery {
 		// A shorter miss is nearly over before it shows. A moved answer that is turned away from its cache is sure to be late.
@@ -165,7 +167,7 @@ func (a *Account) newTicket(nowS float64, proposal *Proposal, class fleet.ClassI
 		Answer: expect.Profile.Means, Flexible: target.Flexible(), Moved: target.Pools[0] != a.pool, Kept: proposal.Keep,
 		NeverDowngrade: proposal.NeverDowngrade,
 	}
-	t.started.MissedTokens = uint32(max(int(t.returnedTokens)*likely/max(estimated, 1)-likelyCached, 0))
+	a.describeContext(&t, proposal)
 	return t
 }
 

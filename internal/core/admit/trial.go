@@ -56,6 +56,9 @@ func (a *Account) shown(nowS float64, t *Ticket, unforeseenS float64) float64 {
 
 // laterS is what later prompts can have added to a request's time: no more than a full prefill in each of its steps.
 func (a *Account) laterS(t *Ticket) float64 {
+	if t.loads() && t.tokens == 0 { // they pass it while it loads
+		return a.observer.promptsS - t.outset.promptsS
+	}
 	return min(a.observer.promptsS-t.outset.promptsS, float64(t.tokens+1)*a.fullStepS())
 }
 
@@ -70,7 +73,7 @@ func (a *Account) unforeseenSince(nowS float64, t *Ticket) float64 {
 
 // Lags reports whether a request is about to be late, and further behind than the work that was foreseen explains.
 func (a *Account) Lags(nowS float64, t *Ticket) bool {
-	if t.stage == reserved || t.stage == gone || t.tokens > 0 && !t.outset.trial {
+	if t.stage == reserved || t.stage == gone || t.tokens > 0 && !t.outset.trial || t.loads() {
 		return false
 	}
 	takeoverS := 0.0

@@ -92,6 +92,7 @@ type Candidate struct {
 	// HasWorkers says that prefill workers serve the instance's model and revision.
 	HasWorkers bool
 	// These go in the proposal.
+	Passage                   plan.Passage
 	Braced                    bool
 	Expect                    estimate.Prediction
 	InheritShare, InheritRank float32
@@ -298,6 +299,7 @@ func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candid
 	return Candidate{
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, HasWorkers: s.pool.hasWorkersFor(chosen.spec),
 		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS,
+		Passage: s.passageTo(chosen),
 	}
 }
 

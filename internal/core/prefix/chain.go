@@ -40,6 +40,18 @@ func Blocks(tokens int) int {
 	return after - 1
 }
 
+// Salted is the chain of the same text under another cache salt.
+func (c Chain) Salted(salt uint64) Chain {
+	if salt == 0 {
+		return c
+	}
+	salted := make(Chain, len(c))
+	for at, mark := range c {
+		salted[at] = mark ^ salt
+	}
+	return salted
+}
+
 // marks yields the hashes under which a prompt is filed: its last, and then ever further apart. The next
 // turn nearly always shares one of the last two, and a prompt that branches off earlier finds a shorter one.
 func (c Chain) marks() iter.Seq[uint64] {

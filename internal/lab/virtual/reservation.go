@@ -42,6 +42,8 @@ type reservation struct {
 	replyS float64
 	// decoder is set on a worker's run, for the record.
 	decoder *int
+	// salt is what the gate adds to the request's cache salt.
+	salt uint64
 }
 
 func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, wire.Reply) {
@@ -63,7 +65,7 @@ func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, 
 	reply.HandoverS = ticket.HandoverS()
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
-	res.state.Owner = res
+	res.state.Owner, res.salt = res, proposal.Passage.Salt
 	in.state.Reserve(now, &res.state, ticket, &proposal.Proposal, proposal.Key != wire.Key{})
 	r.reservations = append(r.reservations, res)
 	if len(in.world.faults) > 0 { // otherwise its commit is sure to come
@@ -95,7 +97,7 @@ func (res *reservation) commit(silences int) {
 	}
 	res.work = engine.Request{PromptTokens: r.PromptTokens + res.prefixTokens, OutputTokens: r.WantTokens - res.prefixTokens, Owner: res}
 	if in.isWorker() || in.Pool != larkspur.Large || in.world.scenario.Fleet.Prefill == 0 { // where there are workers, they hold the prefix cache
-		res.work.Blocks, res.work.BlockTokens = r.blocks()
+		res.work.Blocks, res.work.BlockTokens = r.blocks(res.salt)
 	}
 	res.rank = in.rankFor(res.state.Ticket)
 	if res.work.Received = res.state.State() == run.Awaiting; !res.work.Received {

@@ -28,17 +28,17 @@ func pieces(a *traffic.Arrival) (system, session uint64) {
 	return system, system ^ xxhash.Sum64String(a.Session)
 }
 
-// blocks names the pieces of the request that another may share, for an engine's prefix cache.
-func (r *request) blocks() (names []uint64, blockTokens int) {
+// blocks names the pieces of the request that another may share, for an engine's prefix cache. salt is the gate's.
+func (r *request) blocks(salt uint64) (names []uint64, blockTokens int) {
 	if r.ownBlockTokens > 0 {
-		return r.ownBlocks, r.ownBlockTokens
+		return prefix.Chain(r.ownBlocks).Salted(salt), r.ownBlockTokens
 	}
 	if !r.world.scenario.Engines.PrefixCache {
 		return nil, 0
 	}
 	system, session := pieces(&r.arrival)
 	losses, _ := slices.BinarySearch(r.world.options.CachesLostAtS, r.world.nowS)
-	salt := xxhash.Sum64String(r.arrival.Key) + uint64(losses)<<32 // no key finds another's blocks, even in a session of the same name
+	salt += xxhash.Sum64String(r.arrival.Key) + uint64(losses)<<32 // no key finds another's blocks, even in a session of the same name
 	system, session = system+salt, session+salt
 	systemBlocks := r.arrival.SystemTokens / cacheBlockTokens
 	count := systemBlocks

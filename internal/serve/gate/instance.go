@@ -241,6 +241,9 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 	if in.engine.CacheOff() { // so that no hit is counted on
 		propose.Chain = nil
 	}
+	if !in.engine.Proved().TakesNewSalts() {
+		propose.Passage = propose.Passage.Unsalted()
+	}
 	propose.Workers = propose.Workers && in.canFetch(propose)
 	var ticket *admit.Ticket
 	ticket, reply.Refusal, reply.Load = in.state.Propose(now, &propose.Proposal, in.gate.Strain.Refuses(), view.Held, view.Seat, in.index)
@@ -255,7 +258,7 @@ func (in *instance) propose(propose *wire.Proposal, view *feed.View) (*run, wire
 	reply.HandoverS = ticket.HandoverS()
 	reply.Run = cmp.Or(propose.Run, in.gate.answers.newID())
 	r := &run{id: reply.Run, key: propose.Key, digest: propose.Digest, in: in, model: reply.Model, adapter: propose.Adapter, body: body}
-	r.kept.account, r.marked = accountOf(propose), in.marks
+	r.kept.account, r.marked, r.salt = accountOf(propose), in.marks, propose.Passage.Salt
 	r.engine = in.engine.Serving(in.wanted(now, propose.Adapter))
 	if r.startS = ticket.StartS(); in.spec.Profile.NamedRanks() > 1 {
 		r.rank = new(ticket.Rank())

@@ -77,6 +77,7 @@ func (r *run) parse(commit *gatelink.Commit) (request *chat.Request, rejection *
 	}
 	if rejection == nil {
 		request.ScopeNames(commit.Namespace)
+		request.AddSalt(r.salt)
 	}
 	return request, rejection
 }

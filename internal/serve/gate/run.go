@@ -44,6 +44,8 @@ type run struct {
 	context *heldContext
 	// marked is set if its revision marks chat prompts. The commit of another API's request clears it.
 	marked bool
+	// salt is added to the request's cache salt.
+	salt uint64
 
 	mu sync.Mutex
 	// answer is nil until the commit.

@@ -68,6 +68,13 @@ type Proved struct {
 // Marks reports whether chat prompts need a mark.
 func (p Proved) Marks() bool { return p.Isolations[chat.Chat].Method == ByMark }
 
+// TakesNewSalts reports whether another salt makes a chat prompt new to the engine's caches, and changes nothing else.
+// A new mark would change what the model reads, and llama.cpp would take a second salt for a second sender.
+func (p Proved) TakesNewSalts() bool {
+	chats := p.Isolations[chat.Chat]
+	return chats.Method == BySalt && !chats.dropsSalt || chats.Method == ByExtraKey
+}
+
 // isolations holds what the last proof has found.
 type isolations struct {
 	mu     sync.Mutex

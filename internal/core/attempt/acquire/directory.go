@@ -73,7 +73,10 @@ func (s *Search) notePlace() {
 	at := prefix.Place{Gate: reader.Member.Name, Index: reader.Index}
 	d.unreadIn = reader.Member.Instances[reader.Index].Pool
 	// A next run would be needed only if that instance failed, so it has no home. A tier may still have what has been read.
-	j.Cached = prefix.Found{Read: j.Cached.Read.In(d.unreadIn), Salt: j.Cached.Salt}
+	j.Cached = prefix.Found{Read: j.Cached.Read.In(d.unreadIn), Salt: reader.Passage.Salt}
+	if reader.Passage.Resalted {
+		j.Cached.Read = prefix.Read{}
+	}
 	if s.grant.Worker != nil { // a worker's cache outlives the decoder, so a moved answer has only its own tokens to be read
 		j.Cached.Place, j.Cached.Tokens = at, prefix.Tokens(len(j.Chain))
 	}

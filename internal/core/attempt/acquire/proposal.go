@@ -80,7 +80,7 @@ func (s *Search) proposeTo(candidate place.Candidate) Result {
 	}
 	proposal.Overflow, proposal.LastResort = candidate.Overflow, candidate.LastResort
 	proposal.Solo, proposal.Keep = candidate.Solo, candidate.Keep
-	proposal.Home, proposal.Grouped = candidate.Home, candidate.Grouped
+	proposal.Home, proposal.Grouped, proposal.Passage = candidate.Home, candidate.Grouped, candidate.Passage
 	proposal.Expect, proposal.Earlier = candidate.Expect, j.Cached.Read.In(candidate.Member.Instances[candidate.Index].Pool)
 	proposal.Overloaded = candidate.Overloaded || proposal.Recovery && s.wants.FoundNoRoom
 	proposal.Stalled = proposal.Recovery && (s.wants.Evicted || j.TokenlessS() > fleet.RecoveryGapS)

@@ -1,0 +1,46 @@
+package admit
+
+import "github.com/ebbgate/ebbgate/internal/core/report"
+
+// This file tells the planner what it needs to price a context here, and to forecast a pool of long contexts.
+
+// mostSlackS stands for the slack of an empty instance. No context takes longer to read.
+const mostSlackS = 60.0
+
+// describeContext says how a new ticket stands to its conversation's earlier turns. Its started must have its lengths.
+func (a *Account) describeContext(t *Ticket, proposal *Proposal) {
+	passage, estimated := &proposal.Passage, max(proposal.estimatedTokens(), 1)
+	likely, cached := int(t.started.PromptTokens), int(min(t.started.CachedTokens, t.started.PromptTokens))
+	t.context = report.Context{
+		Tied:           passage.Tied,
+		Waited:         proposal.Home && a.classes[t.flow.Class()].FirstTokenS(estimated)-proposal.FirstLeftS > tellingS,
+		ArrivingTokens: uint32(min(int(narrow(proposal.ArrivingTokens))*likely/estimated, likely-cached)),
+	}
+	rivalsTokens := 0                                // what a balancer that sends turns back would not have had read
+	if passage.Resalted || passage.Fetch.Share > 0 { // it would have them loaded, however old they are
+		rivalsTokens = min(int(narrow(proposal.Earlier.CountedTokens())), likely)
+	}
+	if !passage.Displaced {
+		rivalsTokens = max(rivalsTokens, int(t.returnedTokens)*likely/estimated)
+	}
+	t.started.MissedTokens = uint32(max(rivalsTokens-cached, 0))
+}
+
+func (a *Account) reportPrices(nowS float64, state *report.Instance) {
+	a.timeOverdueLoads(nowS)
+	state.Fetched, a.prefixes.fetched = a.prefixes.fetched, nil
+	slackS, tied := mostSlackS, uint32(0)
+	for _, t := range a.tickets {
+		slackS = min(slackS, t.nextDueS()-nowS)
+		if t.context.Tied {
+			tied++
+		}
+	}
+	crowding := 0.0
+	for rank := range a.prefixes.caches {
+		_, kvTokens := a.onRank(int16(rank))
+		crowding += a.prefixes.caches[rank].Crowding(nowS, kvTokens) / float64(len(a.prefixes.caches))
+	}
+	state.Tied, state.Crowding = tied, float32(crowding)
+	state.ReadingS, state.SlackS = float32(a.observer.backlogS), float32(slackS-a.observer.backlogS)
+}

@@ -1,0 +1,61 @@
+package place
+
+import (
+	"hash/crc32"
+
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+)
+
+// An engine loads whatever a shared tier has of a prompt, however long the links make that take. A prompt that cannot wait so long
+// gets a new cache salt when it goes to another machine. It is then new text to the tier, and the engine reads it.
+
+// queueTokens is the most that is taken to be ahead of a load on its two links: about two of the longest contexts.
+const queueTokens = 220_000
+
+// passageTo says how the request's context would come to an instance. The caller adds what follows from the search.
+func (s *Search) passageTo(i *instance) plan.Passage {
+	found, current := &s.request.Found, s.placer.held.Plan
+	passage := plan.Passage{Near: found.Place.Gate == i.member.Name, Salt: found.Salt}
+	if current == nil {
+		return passage
+	}
+	prices := current.Pools[i.spec.Pool].Prices
+	if prices != nil && found.Read.Pool == i.spec.Pool {
+		if passage.Fetch = prices.Far; passage.Near {
+			passage.Fetch = prices.Near
+		}
+	}
+	if current.SharedTier && !passage.Near && (prices == nil || !s.crossesLinks(i, prices.Far)) {
+		passage.Salt = s.newSalt(i)
+		passage.Resalted = found.Read.Tokens > 0 || found.Tokens > 0
+	}
+	return passage
+}
+
+// fetchOn is what a tier is likely to give an instance of the request's context.
+func (s *Search) fetchOn(i *instance) plan.Fetch {
+	if passage := s.passageTo(i); !passage.Resalted {
+		return passage.Fetch
+	}
+	return plan.Fetch{}
+}
+
+// crossesLinks reports whether the request does well to wait for its context to come from another machine, to the like of an instance.
+// A moved answer has no time for a queue, and none to be read either, so it takes the way that is usually quicker.
+func (s *Search) crossesLinks(to *instance, far plan.Fetch) bool {
+	tokens := int(s.job.PromptTokens)
+	if s.request.Recovery != nil && s.pool.long(tokens) {
+		return 2*far.LoadS(tokens) < to.spec.Profile.PrefillS(float64(tokens))
+	}
+	return far.LoadS(tokens+queueTokens) < s.request.Class.FirstTokenS(tokens)
+}
+
+// newSalt is one under which no other machine has any of the prompt. Short prompts share their machine's, and so the system prompts
+// that it has cached. A long one may have carried that salt to another machine in an earlier turn, so it needs one of its own.
+func (s *Search) newSalt(i *instance) uint64 {
+	salt := uint64(crc32.ChecksumIEEE([]byte(i.member.Name))) + 1
+	if found := &s.request.Found; s.pool.long(max(found.Tokens, found.Read.Tokens)) {
+		salt += mix(found.Salt) + s.request.Conversation
+	}
+	return mix(salt)
+}
