@@ -14,6 +14,9 @@ const queueTokens = 220_000
 
 // passageTo says how the request's context would come to an instance. The caller adds what follows from the search.
 func (s *Search) passageTo(i *instance) plan.Passage {
+	if s.request.Decoder != nil || s.pool.workers != nil { // the decoder's gate would salt the prompt, and the worker's engine cache it
+		return plan.Passage{}
+	}
 	found, current := &s.request.Found, s.placer.held.Plan
 	passage := plan.Passage{Near: found.Place.Gate == i.member.Name, Salt: found.Salt}
 	if current == nil {

@@ -1,0 +1,69 @@
+package place
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/ebbgate/ebbgate/internal/core/fleet"
+	"github.com/ebbgate/ebbgate/internal/core/plan"
+	"github.com/ebbgate/ebbgate/internal/core/prefix"
+)
+
+const earlierSalt = 77
+
+var nearFetch, farFetch = plan.Fetch{Share: 1, TokenS: 4e-6}, plan.Fetch{Share: 1, TokenS: 15e-6}
+
+func sharingSite(far plan.Fetch) *Placer {
+	placer, current := cachingSite(plan.Open)
+	current.SharedTier = true
+	current.Pools[fleet.Large] = plan.PoolPlan{Prices: &plan.Prices{ContextsOnly: true, Near: nearFetch, Far: far}}
+	return placer
+}
+
+func readTurn(tokens int) Request {
+	request := turn(tokens)
+	request.Found.Read, request.Found.Salt = prefix.Read{Tokens: request.Found.Tokens, Density: 1, Pool: fleet.Large}, earlierSalt
+	return request
+}
+
+func passage(placer *Placer, request Request, gate string) plan.Passage {
+	return placer.Begin(nowS, request).passageTo(placer.gates[gate].instances[0])
+}
+
+func TestOnlyAPromptThatCanWaitForALinkKeepsItsSaltOnAnotherMachine(t *testing.T) {
+	placer := sharingSite(farFetch)
+	assert.Equal(t, plan.Passage{Fetch: farFetch, Salt: earlierSalt}, passage(placer, readTurn(60_000), "gate-4"))
+	assert.Equal(t, plan.Passage{Near: true, Fetch: nearFetch, Salt: earlierSalt}, passage(placer, readTurn(3000), "gate-3"))
+
+	short := passage(placer, readTurn(3000), "gate-4")
+	assert.True(t, short.Resalted)
+	assert.NotEqual(t, short.Salt, passage(placer, readTurn(3000), "gate-5").Salt)
+	stranger := passage(placer, Request{Class: large, PromptTokens: 3000}, "gate-4")
+	assert.Equal(t, plan.Passage{Salt: short.Salt}, stranger, "so they share the machine's system prompts")
+
+	placer.held.Plan.SharedTier = false
+	assert.Equal(t, plan.Passage{Fetch: farFetch, Salt: earlierSalt}, passage(placer, readTurn(3000), "gate-4"))
+}
+
+func TestASlowTierIsNotUsed(t *testing.T) {
+	placer := sharingSite(plan.Fetch{Share: 1, TokenS: 150e-6})
+	request := readTurn(60_000)
+	request.Found.Salt = passage(placer, readTurn(3000), "gate-4").Salt
+	back := passage(placer, request, "gate-4")
+	assert.True(t, back.Resalted)
+	assert.NotEqual(t, request.Found.Salt, back.Salt, "the conversation began there, and has carried that salt away")
+}
+
+func TestATierThatHasGivenNothingLatelyIsStillTriedByLongPrompts(t *testing.T) {
+	placer := sharingSite(plan.Fetch{})
+	assert.False(t, passage(placer, readTurn(60_000), "gate-4").Resalted)
+	assert.True(t, passage(placer, readTurn(3000), "gate-4").Resalted)
+}
+
+func TestAMovedAnswerLoadsItsContextUnlessReadingIsQuicker(t *testing.T) {
+	moved := readTurn(12_000)
+	moved.Found.Place, moved.Found.Tokens, moved.Recovery = prefix.Place{}, 0, &Recovery{Pool: fleet.Large, Model: "big"}
+	assert.Equal(t, plan.Passage{Fetch: farFetch, Salt: earlierSalt}, passage(sharingSite(farFetch), moved, "gate-4"))
+	assert.True(t, passage(sharingSite(plan.Fetch{Share: 1, TokenS: 150e-6}), moved, "gate-4").Resalted)
+}
