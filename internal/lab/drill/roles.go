@@ -108,7 +108,7 @@ const (
 	loadShare   = 0.17
 	// controlCores is enough for a controller or the meter.
 	controlCores = 4
-	maxLoadHosts = 64
+	maxLoadHosts = 16
 )
 
 // chooseRoles gives the largest hosts to routers and the next to load, since those have the most packets.
