@@ -43,7 +43,9 @@
 // # Invariants
 //
 //   - A request is never refused once an engine may have worked on it.
-//   - A request holds at most one reservation and its worker's, and none while it pauses, attaches, waits in a queue or has ended.
+//   - A request closes all its proposals but one, and its worker's, before it claims a key or commits.
+//     It has none open while it pauses, attaches or waits in a queue, or once it has ended.
+//   - A guest never has two proposals open at one gate, but for its worker's.
 //   - A request runs only where its key's MayRunIn permits, by the configs of both sites.
 //   - A run of a caller's key starts only after the key table has made it the key's run.
 //   - A client is sent the end of such a run only after the table has accepted that request's own Finish of that run.

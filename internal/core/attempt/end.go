@@ -28,6 +28,7 @@ func (r *Request) end(end wire.End) {
 	if r.guest != nil {
 		end.Harm = r.history.Harm()
 	}
+	r.search.Release()
 	j.CloseAll()
 	r.respond.End = end
 	r.await(ended, &r.respond)

@@ -89,6 +89,7 @@ type Status struct {
 	Accepted, Waited, Resumed, Late bool
 	// Recoveries counts the runs that have failed under it.
 	Recoveries int
+	Search     acquire.Cost
 }
 
 // Status touches only its own request.
@@ -96,6 +97,6 @@ func (r *Request) Status() Status {
 	j := &r.job
 	return Status{
 		ArrivedS: j.ArrivedS, FirstS: j.FirstS, QueuedS: j.QueuedS, Accepted: j.Accepted(), Waited: j.Waited(), Resumed: j.Resumed,
-		Late: r.deadline.Late(), Recoveries: r.history.Recoveries(),
+		Late: r.deadline.Late(), Recoveries: r.history.Recoveries(), Search: r.search.Cost(),
 	}
 }

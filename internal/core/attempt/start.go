@@ -186,9 +186,9 @@ func (r *Request) commit() {
 	j.Source = grant.Run
 	r.started()
 	r.search.Commit()
-	run, relay := retry.Run{Place: grant.Place}, action.Relay{Commit: true}
+	run, relay := retry.Run{Place: grant.Place}, action.Relay{Commit: true, Reserved: grant.Proposal}
 	if worker := grant.Worker; worker != nil {
-		run.Worker, relay.Worker = &worker.Place, &worker.Run
+		run.Worker, relay.Worker, relay.WorkerReserved = &worker.Place, &worker.Run, worker.Proposal
 	}
 	r.history.RunBegan(run)
 	r.relaySource(relay)

@@ -9,7 +9,6 @@ import (
 	"github.com/ebbgate/ebbgate/internal/core/attempt/join"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/queue"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/retry"
-	"github.com/ebbgate/ebbgate/internal/core/reach"
 	"github.com/ebbgate/ebbgate/internal/core/wire"
 )
 
@@ -70,7 +69,7 @@ func (r *Request) dispatch(e event.Event, sinceS float64) {
 	case event.Cancelled:
 		r.end(wire.End{Outcome: wire.Cancelled})
 	case event.Unanswered:
-		r.unanswered(e.Symptom)
+		r.unanswered(e)
 	case event.Woke:
 		r.woke()
 
@@ -78,7 +77,7 @@ func (r *Request) dispatch(e event.Event, sinceS float64) {
 		r.search.Located(e.Found)
 		r.start(r.purpose)
 	case event.Replied:
-		r.afterSearch(r.search.Replied(&e.Reply))
+		r.afterSearch(r.search.Replied(e.Proposal, &e.Reply))
 	case event.ClientChecked:
 		r.clientChecked(e.Present)
 	case event.Withdrawn:
@@ -116,21 +115,23 @@ func (r *Request) dispatch(e event.Event, sinceS float64) {
 	}
 }
 
-func (r *Request) unanswered(found reach.Symptom) {
+func (r *Request) unanswered(e event.Unanswered) {
 	switch r.phase {
 	case searching:
-		r.afterSearch(r.search.Unanswered(found))
+		r.afterSearch(r.search.Unanswered(e.Proposal, e.Symptom))
 	case forwarding:
 		r.afterForward(r.sender.StartUnanswered())
 	case followingAway, seekingAway:
 		r.peerAnsweredJoin(&wire.Attached{Fate: wire.Silent})
 	default:
-		r.attachUnanswered(found)
+		r.attachUnanswered(e.Symptom)
 	}
 }
 
 func (r *Request) woke() {
 	switch r.phase {
+	case searching:
+		r.afterSearch(r.search.Woke())
 	case awaitingRecord:
 		r.afterRecord(r.record.Woke())
 	case pausedToJoin:

@@ -17,8 +17,9 @@ const (
 	roomyLoad = 230
 	// An instance that has refused a prompt is taken to refuse any as long for refusedS.
 	refusedS = 0.1
-	// lastResortS bounds the time that a refusal takes.
-	lastResortS = 0.25
+	// lastResortS bounds the time that a refusal takes, and mostLastResorts its proposals. Rounds could otherwise ask hundreds of gates
+	// in that time, and each of those would then keep its room for the prompt that it refused.
+	lastResortS, mostLastResorts = 0.25, 24
 	// mostAvoided bounds the proposals to gates that failed a moment ago.
 	mostAvoided = 4
 )
@@ -87,7 +88,7 @@ func (s *Search) lastResort(nowS float64) *instance {
 // roomyInFull scans the order fullScanned instances at a time. All routers fill the emptiest first, so room may be left further down.
 // A stretch with none counts as a proposal, which keeps the cost fixed.
 func (s *Search) roomyInFull(nowS float64, order []*instance) *instance {
-	for last := &s.last; last.proposals <= fullLastResorts && last.passed < len(order); last.proposals++ {
+	for last := &s.last; last.proposals <= mostLastResorts && last.passed < len(order); last.proposals++ {
 		if chosen := s.roomy(nowS, order[last.passed:min(len(order), last.passed+fullScanned)]); chosen != nil {
 			return chosen
 		}
@@ -97,7 +98,7 @@ func (s *Search) roomyInFull(nowS float64, order []*instance) *instance {
 }
 
 func (s *Search) roomy(nowS float64, order []*instance) (chosen *instance) {
-	if nowS > s.last.fromS+lastResortS {
+	if nowS > s.last.fromS+lastResortS || s.request.Recovery == nil && s.last.proposals > mostLastResorts {
 		return nil
 	}
 	seen := 0

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
-	"github.com/ebbgate/ebbgate/internal/core/numeric"
 	"github.com/ebbgate/ebbgate/internal/core/plan"
 )
 
@@ -14,21 +13,26 @@ import (
 // from each band of it. So the cheapest fill first, and routers spread over a band instead of all asking the same instance.
 
 // bands sizes those bands: the first of each cost is firstShare of the pool, and each is wider by growth times those before it.
-// A search has at least hurryS for the busy instances, and then hurryS for the empty ones, before it skips to its last resorts.
+// A search has at least hurryS for the busy instances, and at least hurryS more for the empty ones, before it skips to its last resorts.
 type bands struct{ firstShare, growth, hurryS float64 }
 
 var (
-	// A new request has little time. It passes 400 busy instances of a thousand in about 25 proposals.
+	// A new request has little time. It passes 400 busy instances of a thousand in about 25 proposals, or 4 rounds.
 	newBands = bands{0.0025, 0.15, 0.06}
 	// Recoveries come by the hundred, and have seconds. They take about 35, and leave fewer instances part full.
 	recoveryBands = bands{0.005, 0.05, 0.25}
 )
 
-// busyS is how long a search may ask busy instances. Proposals take milliseconds each on a real network, and one that
-// gives up early scatters long answers, so it uses what its first token's target can spare.
-func (b bands) busyS(class *fleet.Class) float64 {
-	const engineS = 0.25
-	return numeric.Clamp(class.FirstS-lastResortS-engineS, b.hurryS, recoveryBands.hurryS)
+// A request that is about to be late leaves emptyTrips round trips for finding an empty instance, and has up to hurryTrips for that.
+const emptyTrips, hurryTrips = 2, 2.5
+
+// busyS is how long the search may ask busy instances. A slow search does not show that they are full, so a new request
+// leaves them only when it would otherwise be late.
+func (s *Search) busyS(size bands) float64 {
+	if s.request.Recovery != nil {
+		return size.hurryS
+	}
+	return max(s.request.SpareS-emptyTrips*s.request.RoundTripS, size.hurryS)
 }
 
 // cost ranks an instance by how much longer more work would keep it busy.
@@ -132,11 +136,13 @@ func (s *Search) overflow(nowS float64) *instance {
 	if s.request.Recovery != nil {
 		size = recoveryBands
 	}
-	overS := nowS - s.beganS - size.busyS(s.request.Class)
 	switch {
-	case overS > size.hurryS:
+	case s.hurriedS == 0 && nowS > s.beganS+s.busyS(size): // the empty instances have their turn in order, however late that comes
+		s.hurriedS = nowS
+	case s.hurriedS > 0 && nowS > s.hurriedS+max(size.hurryS, hurryTrips*s.request.RoundTripS):
 		return nil
-	case overS > 0 && s.overflowed.cost < empty:
+	}
+	if s.hurriedS > 0 && s.overflowed.cost < empty {
 		s.overflowed = position{cost: empty}
 	}
 	first := max(int(size.firstShare*float64(len(s.pool.instances))), 1)

@@ -21,6 +21,8 @@ const (
 	// avoidS is how long a gate that failed to answer is passed over. By then
 	// the controller has noticed too, unless only this router is cut off.
 	avoidS = 3.0
+	// Within pingedS a ping shows whether a gate that left a proposal unanswered is silent.
+	pingedS = 0.5
 	// heardS is how long a gate's own word on its load outranks a plan's.
 	heardS = 2 * plan.PeriodS
 	// forgetS is the age at which a load says nothing any more.
@@ -61,6 +63,7 @@ type pool struct {
 	bracedUntilS     float64
 	heirs            heirs
 	fullness         fullness
+	declines         declinesByKind
 	popularity       popularity
 	// prefillW is what one of its instances draws while it reads a prompt.
 	prefillW float64
@@ -84,7 +87,10 @@ func (p *Placer) poolNamed(name fleet.Pool) *pool {
 type gate struct {
 	avoidUntilS, suspectUntilS float64
 	// repliedS is when it last answered a proposal.
-	repliedS  float64
+	repliedS float64
+	// unheardS is when a search of the pool unheardIn last went on without its reply.
+	unheardS  float64
+	unheardIn *pool
 	instances []*instance
 	rack      *rack
 }
@@ -194,6 +200,9 @@ func (p *Placer) SetKinds(kinds *estimate.Table) { p.kinds = kinds }
 func (p *Placer) Avoid(nowS float64, gateName string) {
 	if failed := p.gates[gateName]; failed != nil {
 		p.avoid(nowS, failed)
+		if failed.unheardIn != nil && nowS < failed.unheardS+pingedS { // the first sign of a frozen machine, whose answers have yet to move
+			p.Brace(nowS, failed.unheardIn.name)
+		}
 	}
 }
 

@@ -2,8 +2,9 @@ package place
 
 import "github.com/ebbgate/ebbgate/internal/core/plan"
 
-// Machines fail together. Once two of a rack's gates have failed, the rest are asked only as a last
-// resort: each proposal to a silent one would cost a timeout, until the plan counts them as down too.
+// Machines fail together. Once two of a rack's gates have failed, a moved answer asks the rest only as a last
+// resort, until the plan counts them as down too. New requests go on asking them: a silent gate costs one a round at most,
+// and two slow gates would otherwise take a whole rack's room from the pool.
 const (
 	// suspectS outlasts the controllers' wait for a silent gate.
 	suspectS = 1.5

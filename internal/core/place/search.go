@@ -17,6 +17,8 @@ type Request struct {
 	Adapter      string
 	PromptTokens int
 	Traits       estimate.Traits
+	// SpareS is how long it could search, and still be on time on an empty instance. RoundTripS is the time that a gate's reply takes.
+	SpareS, RoundTripS float64
 	// Conversation is a hash that is the same for every turn of a chat, or 0.
 	Conversation uint64
 	// Turns has a hash of the messages up to each of the user's, of which Conversation is the first. It may be nil or empty.
@@ -95,6 +97,12 @@ type Candidate struct {
 	Braced                    bool
 	Expect                    estimate.Prediction
 	InheritShare, InheritRank float32
+	// DeclineShare is the chance that the gate declines, going by this router's first proposals to such instances.
+	DeclineShare float32
+
+	// askedS is when it was drawn. Its reply counts toward declines, unless that is nil.
+	askedS   float64
+	declines *declines
 }
 
 // A source is where one attempt draws its candidate from.
@@ -112,6 +120,8 @@ const (
 	fromOverflow
 	fromLastResort
 	fromAvoided
+	// fromNowhere follows all sources.
+	fromNowhere
 )
 
 // sources is the order in which a pool is searched. The last three are drawn from until they have no more.
@@ -164,12 +174,14 @@ type Search struct {
 	// busy are the gates that were short of CPU, which holds for all their instances.
 	busy []*gate
 	// The first retryable of tried may be asked again: a gate is less cautious with a last resort.
-	retryable  int
-	beganS     float64
+	retryable int
+	// hurriedS is when it left the busy instances for lack of time, or 0.
+	beganS, hurriedS float64
 	overflowed position
 	last       lastResorts
-	// askedS is when its latest proposal left, and unansweredS when the latest that timed out did, or 0.
-	askedS, unansweredS float64
+	// unansweredS is when its latest proposal that timed out left, or 0. heard is set once any has had its outcome.
+	unansweredS float64
+	heard       bool
 	// counted is set once the request is in the placer's demand.
 	counted bool
 }
@@ -221,9 +233,9 @@ func (s *Search) flexible() bool {
 	return s.request.Class.Flexible() && !s.request.NeverDowngrade && s.request.Recovery == nil && s.request.Decoder == nil
 }
 
-// Next returns the instance to try next, or false when there is no room.
+// Next returns the instance to try next, or false when there is no room. It is for when no proposal is open.
 func (s *Search) Next(nowS float64) (Candidate, bool) {
-	if len(s.busy) >= maxBusyGates || s.context.waits {
+	if s.ended() {
 		return Candidate{}, false
 	}
 	if home := s.formerHome(nowS); home != nil {
@@ -231,28 +243,8 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 		candidate.Home, candidate.Keep = true, s.context.keep
 		return candidate, true
 	}
-	for s.next < len(sources) {
-		from := sources[s.next]
-		chosen := s.draw(nowS, from)
-		if from == fromOverflow && s.sparesWake(nowS) {
-			s.spared = true
-			break
-		}
-		if chosen == nil || from < fromOverflow {
-			s.next++
-		}
-		if chosen != nil {
-			candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
-			candidate.Solo = from == fromSolo || from == fromIdle
-			candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
-			candidate.LastResort = from >= fromLastResort
-			candidate.Avoided = from == fromAvoided
-			candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
-			if s.request.Guest {
-				candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
-			}
-			return candidate, true
-		}
+	if candidate, found := s.drawBefore(nowS, fromNowhere); found {
+		return candidate, true
 	}
 	s.noteFruitless(nowS)
 	for pools := s.request.Class.Pools; s.flexible() && s.guestIn < len(pools); {
@@ -274,6 +266,54 @@ func (s *Search) Next(nowS float64) (Candidate, bool) {
 	return Candidate{}, false
 }
 
+// Also returns an instance to ask beside those whose proposals are open. Another pool, the avoided gates and the last resorts change
+// what the request gets, or what gates and this router believe. So they wait for Next, but for the last resorts of a request that is late.
+func (s *Search) Also(nowS float64) (Candidate, bool) {
+	if s.ended() {
+		return Candidate{}, false
+	}
+	if s.last.proposals > 0 || s.hurriedS > 0 {
+		return s.drawBefore(nowS, fromAvoided)
+	}
+	return s.drawBefore(nowS, fromLastResort)
+}
+
+func (s *Search) ended() bool { return len(s.busy) >= maxBusyGates || s.context.waits }
+
+// drawBefore goes on through the pool's sources, and stops short of end.
+func (s *Search) drawBefore(nowS float64, end source) (Candidate, bool) {
+	for s.next < len(sources) && sources[s.next] < end && !(s.spared && s.guestIn == 0) {
+		from := sources[s.next]
+		chosen := s.draw(nowS, from)
+		if from == fromOverflow && s.sparesWake(nowS) {
+			s.spared = true
+			break
+		}
+		if chosen == nil || from < fromOverflow {
+			s.next++
+		}
+		if chosen != nil {
+			return s.offer(nowS, chosen, from), true
+		}
+	}
+	return Candidate{}, false
+}
+
+// offer makes a candidate of what a source has drawn.
+func (s *Search) offer(nowS float64, chosen *instance, from source) Candidate {
+	candidate := s.candidate(nowS, chosen, from >= fromOverflow || from == fromIdle || from == fromCanary)
+	candidate.Solo = from == fromSolo || from == fromIdle
+	candidate.Home, candidate.Grouped = from == fromHome, from == fromOpening
+	candidate.LastResort = from >= fromLastResort
+	candidate.Avoided = from == fromAvoided
+	candidate.Keep, candidate.Overloaded = s.context.keep, nowS < s.pool.overloadedUntilS
+	if s.request.Guest {
+		candidate.Overloaded = nowS < s.pool.overloadedUntilS-overloadedS+noGuestsS
+	}
+	s.foreseeDecline(nowS, chosen, &candidate)
+	return candidate
+}
+
 // enter goes on in another pool, from a source and a place in its order of overflow.
 func (s *Search) enter(other *pool, from source, overflowed position) {
 	s.pool = other
@@ -292,12 +332,12 @@ func (s *Search) sparesWake(nowS float64) bool {
 }
 
 func (s *Search) candidate(nowS float64, chosen *instance, overflow bool) Candidate {
-	s.tried, s.askedS = append(s.tried, chosen), nowS
+	s.tried = append(s.tried, chosen)
 	// Counted at once, so that requests in flight from this router spread too.
 	chosen.heard, chosen.heardAtS = min(s.placer.load(nowS, chosen), plan.FullLoad-1)+1, nowS
 	return Candidate{
 		Slot: chosen.slot, Member: chosen.member, Index: chosen.index, Overflow: overflow, Expect: s.expect, HasWorkers: s.pool.hasWorkersFor(chosen.spec),
-		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS,
+		InheritShare: s.pool.inheritShare(chosen.spec, &s.request), InheritRank: chosen.rank, Braced: nowS < s.pool.bracedUntilS, askedS: nowS,
 	}
 }
 
@@ -409,7 +449,7 @@ func (s *Search) usable(nowS float64, i *instance) bool {
 		return false
 	}
 	suspect := s.request.Suspect != "" && i.member.Name == s.request.Suspect ||
-		nowS < s.placer.avoidsUntilS && (nowS < i.gate.suspectUntilS || i.gate.rack.suspect(nowS))
+		nowS < s.placer.avoidsUntilS && (nowS < i.gate.suspectUntilS || s.request.Recovery != nil && i.gate.rack.suspect(nowS))
 	if suspect && !s.last.suspectsToo {
 		return false
 	}
@@ -449,16 +489,28 @@ func (s *Search) hasModel(i *instance) bool {
 	return s.request.Class.AllowsModel(spec.Model) && (s.request.Adapter == "" || slices.Contains(spec.Adapters, s.request.Adapter))
 }
 
-// Heard records a gate's reply to the last proposal, with the load that it gave.
+// Unheard says that the request has gone on without a candidate's reply. A ping follows, and braces the pool if it finds the gate silent.
+func (s *Search) Unheard(nowS float64, candidate Candidate) {
+	if s.request.Recovery == nil {
+		silent := s.asked(&candidate).gate
+		silent.unheardIn, silent.unheardS = s.pool, nowS
+	}
+}
+
+func (s *Search) asked(candidate *Candidate) *instance {
+	return s.tried[slices.IndexFunc(s.tried, func(i *instance) bool { return i.slot == candidate.Slot })]
+}
+
+// Heard records a gate's reply to a proposal, with the load that it gave.
 // A gate that did not answer is RefusedDown.
 func (s *Search) Heard(nowS float64, candidate Candidate, refusal fleet.Refusal, load plan.Load) {
-	at := slices.IndexFunc(s.tried, func(i *instance) bool { return i.slot == candidate.Slot })
-	asked := s.tried[at]
-	asked.heard, asked.heardAtS = load, nowS
+	asked := s.asked(&candidate)
+	asked.heard, asked.heardAtS, s.heard = load, nowS, true
+	candidate.declines.count(refusal)
 	if refusal != fleet.RefusedDown {
 		asked.gate.repliedS = nowS
-	} else if nowS-s.askedS > timedOutS {
-		s.unansweredS = s.askedS
+	} else if nowS-candidate.askedS > timedOutS {
+		s.unansweredS = candidate.askedS
 		if s.request.Recovery == nil && !candidate.Avoided { // the first sign of a frozen machine, whose answers have yet to move
 			s.placer.Brace(nowS, s.pool.name)
 		}

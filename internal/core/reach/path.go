@@ -77,13 +77,15 @@ func (p *Path[End]) Tick() {
 	p.noteGrowth()
 }
 
-// noteGrowth counts only a queue that was there at the tick before too. One hiccup of the host can delay many replies.
+// noteGrowth counts only a queue that has grown at two ticks in a row. One hiccup of the host can delay many replies,
+// and one step to a longer path is no growth.
 func (p *Path[End]) noteGrowth() {
 	queueS := max(p.measuredS()-p.baseS, 0)
 	oldestS, lastS := &p.queuesS[p.ticks%standingTicks], p.queuesS[(p.ticks-1)%standingTicks]
 	p.growthS = 0
 	if lastS > float64(pressedQueue)/2 {
-		p.growthS = max(queueS-*oldestS, 0) / standingTicks
+		beforeS := p.queuesS[(p.ticks+standingTicks-2)%standingTicks]
+		p.growthS = max(min((queueS-*oldestS)/standingTicks, 2*(queueS-lastS), 2*(lastS-beforeS)), 0)
 	}
 	*oldestS = queueS
 }

@@ -126,6 +126,7 @@ type Reach struct {
 	path                                Path[Gate]
 	ebb                                 ebb
 	survey                              survey
+	rounds                              rounds
 	// late has the gates whose last reply took longer than PromptS.
 	late map[Gate]bool
 	// lagging counts each gate's latest replies in a row that lagged.
@@ -297,6 +298,9 @@ func (r *Reach) Answered(gate Gate, roundTripS float64) {
 	if r.lagsAlone(gate) {
 		return
 	}
+	if !r.Lags(roundTripS) {
+		r.rounds.observe(roundTripS)
+	}
 	if !r.senses.GateStrained(gate) { // or it is slow for a reason of its own
 		r.path.Observe(gate, r.networkPartS(roundTripS))
 	}
@@ -384,7 +388,7 @@ func (r *Reach) Tick() (pings []Gate) {
 			r.survey.sent[r.survey.at]++
 		}
 	}
-	return pings
+	return r.rounds.addDoubted(pings)
 }
 
 // countSilent compares the gates that are down with the plan. It is due once in each tick.

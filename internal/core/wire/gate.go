@@ -63,6 +63,8 @@ type Reply struct {
 	Awaited bool `cbor:",omitempty"`
 	// Stopped says that the instance's answers have all stopped, so that they may be about to move.
 	Stopped bool `cbor:",omitempty"`
+	// Wakes says that the plan has closed the instance, and that this is its only work.
+	Wakes bool `cbor:",omitempty"`
 	// Overdue comes with a refusal, and counts the instance's answers that should have ended by now.
 	Overdue admit.Overdue `cbor:",omitzero"`
 	// HandoverS, if set, asks for a prefill worker to read the prompt. It is the time from that worker's reply to the first token.

@@ -1,8 +1,8 @@
-// Package acquire finds room for one run at the router's own site. It asks the conversation's directory, then proposes to one gate
-// at a time, and ends with a Grant or a reason why there is none.
+// Package acquire finds room for one run at the router's own site. It asks the conversation's directory, then proposes to gates
+// in rounds, and ends with a Grant or a reason why there is none.
 //
-// It owns the actions Locate and Propose, their streams, and the events that answer them. It knows nothing of keys, queues, peers
-// or earlier runs beyond the Wants that it is given. Another way of finding room replaces this package, and those actions and events.
+// It owns the actions Locate, Propose and AwaitReplies, their streams, and the events that answer them. It knows nothing of keys, queues,
+// peers or earlier runs beyond the Wants that it is given.
 package acquire
 
 import (
@@ -58,7 +58,8 @@ type Result struct {
 
 // Grant is room for one run.
 type Grant struct {
-	Run wire.Pointer
+	Run      wire.Pointer
+	Proposal action.ProposalID
 	// Place is the instance that has the room. It is valid until the next search.
 	Place *place.Candidate
 	// Worker is nil if that instance reads the prompt itself.
@@ -67,8 +68,17 @@ type Grant struct {
 
 // Worker is a second reservation, at a prefill worker.
 type Worker struct {
-	Run   wire.Pointer
-	Place place.Candidate
+	Run      wire.Pointer
+	Proposal action.ProposalID
+	Place    place.Candidate
+}
+
+// Cost is what finding room has cost a request at this router, up to its first commit.
+type Cost struct {
+	// Rounds counts the times that proposals left together, and Proposals the gates asked. Declines of those said no.
+	Rounds, Proposals, Declines int
+	// Woke is set if the commit went to an instance that the plan had closed, and that had no other work.
+	Woke bool
 }
 
 // phase says which reservations a search holds.
@@ -89,10 +99,15 @@ type Search struct {
 	// beganS is when Begin was last called.
 	beganS float64
 	pass   pass
-	// propose is the last proposal, which went to candidate at proposedS. Once there is a Grant, candidate is its Place.
-	propose   action.Propose
+	// open has the proposals that await a reply or a decision, the most preferred first. The latest of all had lastID.
+	open   []ask
+	lastID action.ProposalID
+	// sending and closing are the notices of the present step.
+	sending []action.Propose
+	closing []action.ProposalID
+	await   action.AwaitReplies
+	// candidate is the last to be asked. Once there is a Grant, it is the Grant's Place.
 	candidate place.Candidate
-	proposedS float64
 	grant     Grant
 	// decoder is set while the phase is seekingWorker.
 	decoder *decoder
@@ -102,6 +117,13 @@ type Search struct {
 	redialed  reach.Gate
 	lossy     lossyGates
 	directory directory
+	// cost is final once committed is set.
+	cost      Cost
+	committed bool
+
+	// These begin open and sending, so that a request which asks one gate allocates neither.
+	firstOpen [1]ask
+	firstSent [1]action.Propose
 }
 
 // New returns a request's Search.
@@ -110,6 +132,9 @@ func New(j *job.Job) Search { return Search{job: j} }
 // Begin looks for room to run the request from what its client has.
 func (s *Search) Begin(wants Wants) Result {
 	s.wants, s.workersFull, s.beganS = wants, false, s.job.NowS
+	if s.open == nil {
+		s.open, s.sending = s.firstOpen[:0], s.firstSent[:0]
+	}
 	return s.beginPass(0)
 }
 
@@ -118,14 +143,28 @@ func (s *Search) Grant() Grant { return s.grant }
 
 // Commit says that the Grant is to be used.
 func (s *Search) Commit() {
-	s.phase = holdsNothing
+	s.phase, s.committed = holdsNothing, true
 	s.notePlace()
+}
+
+// Cost touches only its own request.
+func (s *Search) Cost() Cost { return s.cost }
+
+func (s *Search) count(add func(*Cost)) {
+	if !s.committed {
+		add(&s.cost)
+	}
 }
 
 // Release gives up whatever the search holds or has asked for.
 func (s *Search) Release() {
-	s.job.Close(action.CloseProposal)
-	s.job.Close(action.CloseWorkerProposal)
+	s.closeOpen()
+	if s.phase != holdsNothing {
+		s.closing = append(s.closing, s.grant.Proposal)
+		if worker := s.grant.Worker; worker != nil {
+			s.closing = append(s.closing, worker.Proposal)
+		}
+	}
 	s.phase, s.decoder = holdsNothing, nil
 }
 

@@ -75,6 +75,7 @@ func (s *Search) notePlace() {
 
 // AppendNotices adds those of the present step.
 func (s *Search) AppendNotices(actions []action.Action) []action.Action {
+	actions = s.appendProposals(actions)
 	if d := &s.directory; d.due {
 		d.due = false
 		return append(actions, &d.tell)

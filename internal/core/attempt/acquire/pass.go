@@ -3,7 +3,7 @@ package acquire
 import (
 	"slices"
 
-	"github.com/ebbgate/ebbgate/internal/core/attempt/job"
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/attempt/local"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/place"
@@ -19,6 +19,11 @@ const maxDownProposals = 2
 // pass is one walk through the placer's candidates. A search begins another when what it asks for changes.
 type pass struct {
 	candidates local.Search
+	// proposal has what all of the pass's proposals say.
+	proposal wire.Proposal
+	round    round
+	// putOff, if set, is a candidate that had to wait for the open proposals.
+	putOff *place.Candidate
 	// leastWaitS is set in a second pass, after gates timed out in the first.
 	leastWaitS float64
 	// timedOut is set once a gate has given no reply in time.
@@ -41,37 +46,11 @@ func (s *Search) beginPass(leastWaitS float64) Result {
 		placer = j.Site.Placer
 	}
 	s.pass = pass{candidates: placer.Begin(j.NowS, request), leastWaitS: leastWaitS, waitsForHome: request.WaitsForHome, pressed: j.Pressed()}
-	s.propose.Proposal = wire.Proposal{Proposal: proposal, Adapter: j.Adapter, Reasoned: j.Progress.Reasoned}
+	s.pass.proposal = wire.Proposal{Proposal: proposal, Adapter: j.Adapter, Reasoned: j.Progress.Reasoned}
 	if s.phase != seekingWorker { // nobody comes back to a worker's run
-		s.propose.Proposal.Key, s.propose.Proposal.Digest, s.propose.Proposal.Run = j.Key, j.Digest, s.wants.GuestRun
+		s.pass.proposal.Key, s.pass.proposal.Digest, s.pass.proposal.Run = j.Key, j.Digest, s.wants.GuestRun
 	}
-	return s.proposeNext()
-}
-
-func (s *Search) proposeNext() Result {
-	j := s.job
-	for j.Site.Reach.Position() != reach.CutOff && !s.betterElsewhere() {
-		switch {
-		case s.outOfTime(0):
-			return s.noRoom(fleet.RefusedNetwork)
-		case s.wants.ClientUnchecked && j.Site.Isolated() && !j.LeavesIsland():
-			return s.stop(Result{Next: CheckClient})
-		case j.NowS > s.wants.StartByS:
-			return s.stop(Result{Next: TooLate})
-		case !s.pass.pressed && j.Pressed():
-			return s.beginPass(s.pass.leastWaitS)
-		}
-		candidate, ok := s.pass.candidates.Next(j.NowS)
-		switch {
-		case !ok:
-			return s.endPass()
-		case j.IsGuest() && candidate.Overloaded: // the site's own requests come first
-			return s.noRoom(fleet.RefusedBatch)
-		case !s.skips(&candidate):
-			return s.proposeTo(candidate)
-		}
-	}
-	return s.endPass()
+	return s.nextRound()
 }
 
 // betterElsewhere reports whether the search should give way to the client's trying another router, while there is time for that.
@@ -123,34 +102,31 @@ func (s *Search) endPass() Result {
 	return s.noRoom(refusal)
 }
 
-// Replied takes a gate's reply to the proposal.
-func (s *Search) Replied(reply *wire.Reply) Result {
-	j := s.job
-	passedOver := s.hear(reply)
-	if passedOver || reply.Refusal != fleet.Admitted {
-		j.Close(s.stream())
-		return s.proposeNext()
+// Replied takes a gate's reply to an open proposal.
+func (s *Search) Replied(id action.ProposalID, reply *wire.Reply) Result {
+	at := s.find(id)
+	a := &s.open[at]
+	if passedOver := s.hear(a, reply); passedOver || reply.Refusal != fleet.Admitted {
+		s.pass.round.declined = true
+		s.close(at)
+	} else {
+		a.room = reservation{held: true, wakes: reply.Wakes, run: reply.Run, model: reply.Model, handoverS: reply.HandoverS}
 	}
-	// The gate counted on the time that it was told of. The proposal's own round trip is behind us.
-	if s.outOfTime(job.KeptShare*s.propose.Proposal.FirstLeftS - j.Site.Reach.RoundTripS()) {
-		return s.noRoom(fleet.RefusedNetwork)
+	if reply.Refusal != fleet.Admitted {
+		s.count(func(c *Cost) { c.Declines++ })
 	}
-	if s.keep(reply); s.phase == seekingWorker {
-		return s.beginPass(s.pass.leastWaitS)
-	}
-	s.pass.candidates = nil
-	return Result{Next: Granted}
+	return s.settle()
 }
 
 // hear tells the router and the placer what a reply shows. It reports whether to pass over any room that the reply offers.
-func (s *Search) hear(reply *wire.Reply) (passOver bool) {
-	site, nowS, gate := s.job.Site, s.job.NowS, s.propose.Gate
-	site.Reach.Answered(gate, nowS-s.proposedS)
+func (s *Search) hear(a *ask, reply *wire.Reply) (passOver bool) {
+	site, nowS, gate := s.job.Site, s.job.NowS, a.gate()
+	site.Reach.Answered(gate, nowS-a.sentS)
 	s.pass.roomKept = s.pass.roomKept || reply.Awaited
-	if site.Reach.Lags(nowS - s.proposedS) {
+	if site.Reach.Lags(nowS - a.sentS) {
 		site.Placer.Suspect(nowS, gate.Name)
 	}
-	s.pass.overdue.note(&s.candidate, reply.Overdue)
+	s.pass.overdue.note(&a.candidate, reply.Overdue)
 	if reply.Stopped {
 		site.Placer.Brace(nowS, reply.Model.Pool)
 	}
@@ -164,28 +140,35 @@ func (s *Search) hear(reply *wire.Reply) (passOver bool) {
 		s.pass.downProposals = 0 // the instance works, so the controllers may be the ones that are cut off
 	}
 	// A commit or a token that is lost twice is late, and so is one on a path that is much slower than admission allowed for.
-	worse := site.Reach.Told(gate, reply.Loss) || site.Reach.Lags(nowS-s.proposedS)
+	worse := site.Reach.Told(gate, reply.Loss) || site.Reach.Lags(nowS-a.sentS)
 	if passOver = worse && reply.Refusal == fleet.Admitted && !s.job.Accepted() && s.lossy.passOver(); passOver {
 		heard = fleet.RefusedBusy
 	}
-	s.pass.candidates.Heard(nowS, s.candidate, heard, reply.Load)
+	s.pass.candidates.Heard(nowS, a.candidate, heard, reply.Load)
 	return passOver
 }
 
-// Unanswered says that the gate gave no reply.
-func (s *Search) Unanswered(found reach.Symptom) Result {
-	j, gate := s.job, s.propose.Gate
-	j.Close(s.stream())
-	if found == reach.LinkBroken && s.redialed != gate { // a new connection shows whether the gate has failed
-		s.redialed = gate
-		return s.proposeTo(s.candidate)
+// Unanswered says that an open proposal can get no reply.
+func (s *Search) Unanswered(id action.ProposalID, found reach.Symptom) Result {
+	at := s.find(id)
+	if a := &s.open[at]; found == reach.LinkBroken && s.redialed != a.gate() { // a new connection shows whether the gate has failed
+		s.redialed, s.closing = a.gate(), append(s.closing, a.id)
+		s.send(a)
+		s.count(func(c *Cost) { c.Proposals++ })
+		return s.awaitReplies(a.dueS)
 	}
-	heard := fleet.RefusedBusy
-	if j.Site.Reach.Fail(gate, found) {
+	s.giveUp(at, found)
+	return s.settle()
+}
+
+// giveUp closes a proposal whose gate has failed, or is too short of CPU to reply.
+func (s *Search) giveUp(at int, found reach.Symptom) {
+	j, a, heard := s.job, &s.open[at], fleet.RefusedBusy
+	if j.Site.Reach.Fail(a.gate(), found) {
 		heard, s.pass.timedOut = fleet.RefusedDown, s.pass.timedOut || found == reach.NoReply
 	}
-	s.pass.candidates.Heard(j.NowS, s.candidate, heard, plan.FullLoad)
-	return s.proposeNext()
+	s.pass.candidates.Heard(j.NowS, a.candidate, heard, plan.FullLoad)
+	s.close(at)
 }
 
 // outOfTime reports whether a slow path has left a new request less than leastS for its first token.

@@ -31,6 +31,13 @@ func (s *Search) earnedS(tokens int) float64 {
 	return s.job.Class.FirstTokenS(tokens) - s.job.Class.FirstS
 }
 
+// spareS is how long the request could search, and still have its first token on time from an empty instance.
+func (s *Search) spareS() float64 {
+	// An empty instance needs emptyS, and readingShare of the time that the prompt's length earns.
+	const emptyS, readingShare = 0.15, 0.7
+	return s.nextTokenLeftS() - emptyS - readingShare*s.earnedS(s.job.PromptTokens)
+}
+
 // patient reports whether a new request has the time to search again shortly. A long prompt needs an
 // instance whose answers can wait for it, which comes and goes within a second.
 func (s *Search) patient() bool { return s.mayPause(slackShare * s.earnedS(s.job.PromptTokens)) }

@@ -17,7 +17,7 @@ func (s *Search) describe() (place.Request, admit.Proposal) {
 		Class: j.Class, Adapter: j.Adapter, PromptTokens: s.placedPromptTokens(), Traits: j.Traits, Turns: j.Turns,
 		Conversation: j.Conversation, Returning: j.Returning, NeverDowngrade: j.NeverDowngrade, Opening: j.Chain.Opening(), Found: j.Cached,
 		Suspect: s.wants.SilentGate, Patient: s.patient(), WaitsForHome: s.mayPause(s.homeWaitS()) || s.needsItsCache(),
-		Queues: s.wants.MayQueue, Guest: j.IsGuest(),
+		Queues: s.wants.MayQueue, Guest: j.IsGuest(), SpareS: s.spareS(), RoundTripS: j.Site.Reach.RoundTripS(),
 	}
 	proposal := admit.Proposal{
 		Class: j.Class.Name, PromptTokens: s.leastPromptTokens(), CountedTokens: j.Progress.PromptTokens, Choices: j.Choices,
@@ -62,13 +62,22 @@ func (s *Search) leastPromptTokens() int {
 	return min(s.placedPromptTokens(), max(j.PromptTokens, s.wants.TooShortTokens-max(j.MaxTokens, j.Progress.Tokens)))
 }
 
-// proposeTo fills in the part of the pass's proposal that depends on the candidate and the time.
-func (s *Search) proposeTo(candidate place.Candidate) Result {
-	j, proposal := s.job, &s.propose.Proposal
-	s.candidate, s.proposedS = candidate, j.NowS
+// propose opens a proposal, in a round that ends at dueS. The result is valid until the open proposals change.
+func (s *Search) propose(candidate place.Candidate, dueS float64) *ask {
+	s.candidate, s.open = candidate, append(s.open, ask{candidate: candidate, dueS: dueS})
+	a := &s.open[len(s.open)-1]
+	s.send(a)
+	return a
+}
+
+// send gives an open proposal a new id, and fills in the part of its message that depends on the candidate and the time.
+func (s *Search) send(a *ask) {
+	s.lastID++
+	s.sending = append(s.sending, action.Propose{ID: s.lastID, Gate: a.gate(), Proposal: s.pass.proposal})
+	j, candidate, proposal := s.job, &a.candidate, &s.sending[len(s.sending)-1].Proposal
 	proposal.Index = candidate.Index
 	proposal.Only, proposal.AnyRevision = j.Progress.Model, !j.Begun() && !j.IsGuest()
-	proposal.Workers = s.mayHandOver(&candidate)
+	proposal.Workers = s.mayHandOver(candidate)
 	proposal.FirstLeftS = s.nextTokenLeftS()
 	if proposal.Prefill {
 		proposal.Only, proposal.AnyRevision = nil, false
@@ -84,7 +93,7 @@ func (s *Search) proposeTo(candidate place.Candidate) Result {
 	proposal.Expect = candidate.Expect
 	proposal.Overloaded = candidate.Overloaded || proposal.Recovery && s.wants.FoundNoRoom
 	proposal.Stalled = proposal.Recovery && (s.wants.Evicted || j.TokenlessS() > fleet.RecoveryGapS)
-	proposal.Peers = s.pass.overdue.ofPeers(&candidate)
+	proposal.Peers = s.pass.overdue.ofPeers(candidate)
 	proposal.PlanVersion = j.Site.Plan().Version()
 	proposal.Packed = j.Packs() || proposal.Recovery && j.IsGuest() // a guest has only one search, so it cannot be choosy
 	proposal.NeverDowngrade = j.NeverDowngrade
@@ -92,31 +101,20 @@ func (s *Search) proposeTo(candidate place.Candidate) Result {
 		proposal.InheritShare, proposal.InheritRank = candidate.InheritShare, candidate.InheritRank
 		proposal.Braced = candidate.Braced
 	}
-	s.propose.Gate = wire.GateOf(candidate.Member)
-	s.propose.Wait = s.wait()
-	j.Awaited = &s.propose
-	j.Opened(s.stream())
-	return Result{Next: Asking}
+	wait, awakeS := s.wait(a), j.Site.Senses.AwakeS()
+	a.id, a.sentS, a.firstLeftS = s.lastID, j.NowS, proposal.FirstLeftS
+	a.leastS, a.mostS = awakeS+wait.LeastS, awakeS+max(wait.LeastS, wait.MostS)
 }
 
-// stream names that of the last proposal.
-func (s *Search) stream() action.Close {
-	if s.propose.Proposal.Prefill {
-		return action.CloseWorkerProposal
-	}
-	return action.CloseProposal
-}
-
-// wait is for the reply to the proposal.
-func (s *Search) wait() reach.Wait {
+// wait says when a proposal's gate counts as failed. Until then the search may ask others, but it cannot begin its last resorts, or end.
+func (s *Search) wait(a *ask) reach.Wait {
 	j, gates := s.job, s.job.Site.Reach
 	wait := reach.Wait{LeastS: max(s.pass.leastWaitS, reach.PromptS), MostS: gates.WaitS()}
 	// Gates fail together, so a request that has met a failure keeps time for more, unless it has plenty and few gates to ask.
-	hurried := (s.pass.pressed || s.pass.timedOut) && s.pass.leastWaitS == 0
-	if hurried || s.propose.Proposal.Packed && !s.candidate.LastResort {
+	if (s.pass.pressed || s.pass.timedOut) && s.pass.leastWaitS == 0 {
 		wait = reach.Wait{LeastS: gates.ShortestWaitS(), MostS: gates.ShortestWaitS()}
 	}
-	if j.Standing() >= job.Committed && gates.Slow(s.propose.Gate) { // it gets through in the end, even if every gate is slow
+	if j.Standing() >= job.Committed && gates.Slow(a.gate()) { // it gets through in the end, even if every gate is slow
 		wait.LeastS = max(wait.LeastS, min(j.NowS-j.ProgressS, reach.SlowWaitS))
 	}
 	return wait

@@ -24,16 +24,17 @@ func (s *Search) mayHandOver(candidate *place.Candidate) bool {
 	return candidate.HasWorkers && !mustRead && !s.workersFull && s.wants.FailedFetches < maxFailedFetches
 }
 
-// keep takes the reservation of a reply.
-func (s *Search) keep(reply *wire.Reply) {
-	given := wire.Pointer{Gate: s.propose.Gate, Run: reply.Run, Model: reply.Model}
-	switch {
-	case s.phase == seekingWorker:
-		s.grant.Worker = &Worker{Run: given, Place: s.candidate}
+// keep takes the reservation of a proposal.
+func (s *Search) keep(a *ask) {
+	given := wire.Pointer{Gate: a.gate(), Run: a.room.run, Model: a.room.model}
+	if s.phase == seekingWorker {
+		s.grant.Worker = &Worker{Run: given, Proposal: a.id, Place: a.candidate}
 		s.phase, s.candidate, s.decoder = granted, s.decoder.place, nil
-	case reply.HandoverS > 0:
-		s.phase, s.grant, s.decoder = seekingWorker, Grant{Run: given, Place: &s.candidate}, &decoder{s.candidate, reply.HandoverS}
-	default:
-		s.phase, s.grant = granted, Grant{Run: given, Place: &s.candidate}
+		return
+	}
+	s.phase, s.candidate, s.grant = granted, a.candidate, Grant{Run: given, Proposal: a.id, Place: &s.candidate}
+	s.count(func(c *Cost) { c.Woke = a.room.wakes })
+	if a.room.handoverS > 0 {
+		s.phase, s.decoder = seekingWorker, &decoder{a.candidate, a.room.handoverS}
 	}
 }

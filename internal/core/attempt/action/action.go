@@ -5,6 +5,8 @@
 package action
 
 import (
+	"fmt"
+
 	"github.com/ebbgate/ebbgate/internal/core/attempt/gap"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
@@ -29,7 +31,7 @@ type (
 func (notice) isAction()   {}
 func (awaited) isAwaited() {}
 
-// These send a message, and wait for its reply. The stream of a Propose, an Attach or a Forward stays open until a Close or a Relay names it.
+// These send a message, and wait for its reply. The stream of an Attach or a Forward stays open until a Close or a Relay names it.
 type (
 	// Locate asks a conversation's directory where its prompt was last sent. Located answers.
 	Locate struct {
@@ -38,12 +40,10 @@ type (
 		Wait  reach.Wait
 		Query prefix.Query
 	}
-	// Propose asks a gate for a reservation: a second one, at a prefill worker, if the proposal has Prefill set. Replied or Unanswered answers.
-	Propose struct {
+	// AwaitReplies waits for news of any open proposal. Replied or Unanswered answers, or Woke if there is none within ForS.
+	AwaitReplies struct {
 		awaited
-		Gate     reach.Gate
-		Wait     reach.Wait
-		Proposal wire.Proposal
+		ForS float64
 	}
 	// Attach asks a gate for the rest of a run that another stream started. Attached or Unanswered answers.
 	Attach struct {
@@ -75,6 +75,26 @@ type (
 		Wait reach.Wait
 	}
 )
+
+// ProposalID tells a request's proposals apart. It is never 0.
+type ProposalID uint32
+
+// Propose is a notice to ask a gate for a reservation: a second one, at a prefill worker, if the proposal has Prefill set.
+// Several may be open. The shell reports on each at most once, in answer to AwaitReplies, and sets it no time limit.
+// The proposal's stream stays open until a CloseProposal or a Relay names it.
+type Propose struct {
+	notice
+	ID       ProposalID
+	Gate     reach.Gate
+	Proposal wire.Proposal
+}
+
+// CloseProposal is a notice to give up a proposal and any reservation of it, so that it can never start work. The shell reports no more on it.
+type CloseProposal ProposalID
+
+func (CloseProposal) isAction() {}
+
+func (c CloseProposal) String() string { return fmt.Sprint("CloseProposal ", uint32(c)) }
 
 // These concern only the router and the client.
 type (
@@ -113,11 +133,13 @@ type Relay struct {
 	awaited
 	// Source has a Site if the run comes over the stream of a Forward. Otherwise it comes over that of a Propose if Commit is set, or of an Attach.
 	Source wire.Pointer
-	// Commit asks the shell to start the run first.
-	Commit bool
+	// Commit asks the shell to start the run first, on the stream of the proposal Reserved.
+	Commit   bool
+	Reserved ProposalID
 	// Worker, if set, has the second reservation. The shell commits only to Source, passes the prompt from there to the worker,
 	// and passes the worker's reply back. The failure of either run ends the relay.
-	Worker *wire.Pointer
+	Worker         *wire.Pointer
+	WorkerReserved ProposalID
 	// Silences goes in a commit. It counts the request's runs whose engine fell silent.
 	Silences int
 	// Need says how long to bear a silent link.
@@ -159,11 +181,9 @@ type ResumeRelay struct {
 // Close is a notice to close one of the request's streams, if that is still open.
 type Close uint8
 
-// The streams. Closing that of a proposal gives up its reservation, so that it can never start work.
+// The streams.
 const (
-	CloseProposal Close = iota
-	CloseWorkerProposal
-	CloseAttach
+	CloseAttach Close = iota
 	CloseForward
 	// CloseRelay is for a relay that has reached its hold. Its run is not the key's answer, and the client must never get the held piece.
 	CloseRelay
@@ -172,7 +192,7 @@ const (
 func (Close) isAction() {}
 
 func (c Close) String() string {
-	return [...]string{"CloseProposal", "CloseWorkerProposal", "CloseAttach", "CloseForward", "CloseRelay"}[c]
+	return [...]string{"CloseAttach", "CloseForward", "CloseRelay"}[c]
 }
 
 // The other notices.

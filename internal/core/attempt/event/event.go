@@ -2,6 +2,7 @@
 package event
 
 import (
+	"github.com/ebbgate/ebbgate/internal/core/attempt/action"
 	"github.com/ebbgate/ebbgate/internal/core/fleet"
 	"github.com/ebbgate/ebbgate/internal/core/keytable"
 	"github.com/ebbgate/ebbgate/internal/core/prefix"
@@ -79,7 +80,8 @@ type (
 	// Replied has a gate's reply to a proposal.
 	Replied struct {
 		tag
-		Reply wire.Reply
+		Proposal action.ProposalID
+		Reply    wire.Reply
 	}
 	// Attached has a gate's word on the run that the request asked to join.
 	Attached struct {
@@ -91,9 +93,10 @@ type (
 		tag
 		Verdict wire.Verdict
 	}
-	// Unanswered says that the gate or the peer gave no reply.
+	// Unanswered says that the gate or the peer gave no reply. Proposal is set if it answers AwaitReplies.
 	Unanswered struct {
 		tag
+		Proposal action.ProposalID
 		Symptom reach.Symptom
 	}
 	// Consulted has the key table's reply. Its Outcome is Unknown if none came in time.
@@ -115,7 +118,7 @@ type (
 		tag
 		HasPlace bool
 	}
-	// Woke says that a pause is over.
+	// Woke says that a pause, or a wait for replies, is over.
 	Woke struct{ tag }
 	// ClientChecked says whether the client gave a sign that it is still there.
 	ClientChecked struct {

@@ -27,6 +27,8 @@ type Placer interface {
 // Search is the part of place.Search that a router uses.
 type Search interface {
 	Next(nowS float64) (place.Candidate, bool)
+	Also(nowS float64) (place.Candidate, bool)
+	Unheard(nowS float64, candidate place.Candidate)
 	Heard(nowS float64, candidate place.Candidate, refusal fleet.Refusal, load plan.Load)
 	Refusal() fleet.Refusal
 }

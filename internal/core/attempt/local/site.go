@@ -22,6 +22,8 @@ type Senses interface {
 	DelayS() float64
 	// AwakeS counts the seconds in which the router could have heard from others.
 	AwakeS() float64
+	// Linked reports whether a message to a gate could leave now, with no handshake first.
+	Linked(reach.Gate) bool
 }
 
 // Settings are what a router is made from.
