@@ -177,8 +177,8 @@ type Search struct {
 	retryable int
 	// hurriedS is when it left the busy instances for lack of time, or 0.
 	beganS, hurriedS float64
-	overflowed position
-	last       lastResorts
+	overflowed       position
+	last             lastResorts
 	// unansweredS is when its latest proposal that timed out left, or 0. heard is set once any has had its outcome.
 	unansweredS float64
 	heard       bool

@@ -94,4 +94,8 @@ func (s *hashedSearch) Next(float64) (next place.Candidate, ok bool) {
 
 func (*hashedSearch) Heard(float64, place.Candidate, fleet.Refusal, plan.Load) {}
 
+// Also adds nothing: it asks one gate at a time.
+func (*hashedSearch) Also(float64) (place.Candidate, bool) { return place.Candidate{}, false }
+func (*hashedSearch) Unheard(float64, place.Candidate)     {}
+
 func (*hashedSearch) Refusal() fleet.Refusal { return fleet.RefusedBatch }

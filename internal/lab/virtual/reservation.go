@@ -33,6 +33,8 @@ type reservation struct {
 	prefixTokens, relayed, shownTokens int
 	// restarts is set until the client has been told that reasoning starts again.
 	restarts, committed bool
+	// released is set once its router has closed its stream with no commit.
+	released bool
 	// held is set while its commit waits for a round, and the router that sent it is still there.
 	held bool
 	// endHeld is set while its last token must wait for the key table.
@@ -60,7 +62,7 @@ func (in *instance) propose(r *request, proposal *wire.Proposal) (*reservation, 
 		reply.Overdue = in.account.Overdue(now.S)
 		return nil, reply
 	}
-	reply.HandoverS = ticket.HandoverS()
+	reply.HandoverS, reply.Wakes = ticket.HandoverS(), ticket.Wakes()
 	res := reuse(&in.world.spareReservations)
 	*res = reservation{id: reply.Run, model: reply.Model, instance: in, request: r, account: in.account, reservedS: now.S}
 	res.state.Owner = res
@@ -203,6 +205,9 @@ func (res *reservation) begin(atS float64) {
 	t := &in.runs[res.place]
 	t.fromStep = int32(in.engine.Stats().Steps - res.work.Tokens())
 	res.account.Counted(res.state.Ticket, res.request.PromptTokens)
+	if res.shownTokens > 0 {
+		res.tellCount()
+	}
 	if res.work.Received && res.known() && in.machine.running() { // its stream opens with this token, even if that is withheld
 		in.state.Fetched(in.now(), &res.state)
 	}
@@ -296,6 +301,9 @@ func (l lastToken) read(atS float64) {
 		return
 	}
 	in.state.End(in.now(), &res.state, "")
+	if res.shownTokens == 0 {
+		res.tellCount()
+	}
 	w, r := in.world, res.request
 	r.review()
 	if w.run.PlannedFaults == 0 && r.Outcome == record.Completed && len(r.reservations) == 1 { // so nothing refers to them any more

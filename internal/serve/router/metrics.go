@@ -17,6 +17,7 @@ type metrics struct {
 	failures         map[fleet.Cause]prometheus.Counter
 
 	invalid, proposals, unanswered, attaches, linksGivenUp prometheus.Counter
+	searches, rounds, wakes                                prometheus.Counter
 	late                                                   *prometheus.CounterVec
 	gateQueueS, clientQueueS                               prometheus.Gauge
 
@@ -88,7 +89,10 @@ func newMetrics(rt *Router) *metrics {
 		failures:     map[fleet.Cause]prometheus.Counter{},
 		invalid:      counter("invalid_requests_total", "Chat requests with a bad key, body or header.", nil),
 		proposals:    counter("offers_total", "Proposals that a gate answered.", nil),
-		unanswered:   counter("unanswered_offers_total", "Proposals that no gate answered in time.", nil),
+		unanswered:   counter("unanswered_offers_total", "Proposals that were given up before their gate answered.", nil),
+		searches:     counter("searches_total", "Clients' requests that were accepted or refused.", nil),
+		rounds:       counter("search_rounds_total", "Round trips to gates that those requests took before that.", nil),
+		wakes:        counter("wakes_total", "Those of the requests that woke an instance which the plan had closed.", nil),
 		attaches:     counter("attaches_total", "Repeats that attached to an answer already started.", nil),
 		linksGivenUp: counter("links_given_up_total", "Links that were closed because their gate fell silent.", nil),
 	}

@@ -15,9 +15,10 @@ import (
 
 // relay passes a run's events to the client, until the answer is whole or the run fails.
 func (c *call) relay(a *action.Relay) event.Event {
-	to := &delivery{call: c, stream: cmp.Or(c.attached, c.reservation), gate: a.Source.Gate, hold: a.Hold}
-	worker := c.workerReservation
-	c.attached, c.reservation, c.workerReservation = nil, nil, nil
+	to := &delivery{call: c, stream: c.attached, gate: a.Source.Gate, hold: a.Hold}
+	if c.attached = nil; a.Commit {
+		to.stream = c.proposals.remove(a.Reserved).Stream()
+	}
 	defer to.stream.Close()
 	defer c.charge.piece.Set(0) // the link may break inside one
 	defer context.AfterFunc(c.ctx, to.stream.Close)()
@@ -29,7 +30,7 @@ func (c *call) relay(a *action.Relay) event.Event {
 	}
 	var prefill *prefillRelay
 	if a.Worker != nil {
-		prefill = c.relayPrefill(to.stream, worker)
+		prefill = c.relayPrefill(to.stream, c.proposals.remove(a.WorkerReserved).Stream())
 		defer prefill.worker.Close()
 	}
 	c.beginRelay(a)
@@ -95,6 +96,8 @@ type delivery struct {
 	uncopied bool
 	// far is set if the stream is from another site.
 	far bool
+	// counted is set once the run's engine has given its count of the prompt.
+	counted bool
 	// contextTokens is 0 until the first token.
 	contextTokens atomic.Int64
 }
@@ -185,6 +188,10 @@ func (d *delivery) note(events *gatelink.Events) {
 	d.charge.keepText(cap(d.text))
 	if len(events.Mark) > 0 {
 		d.mark = append(d.mark[:0], events.Mark...)
+	}
+	if events.PromptTokens > 0 && !d.counted {
+		d.counted = true
+		d.take(d.Step(d.rt.Clock.NowS(), event.PromptRead{Tokens: events.PromptTokens})) // it needs no lock
 	}
 	d.enginePromptTokens = max(d.enginePromptTokens, events.PromptTokens)
 	if len(d.text) > before {

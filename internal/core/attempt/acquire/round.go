@@ -37,7 +37,7 @@ type ask struct {
 	dueS, leastS, mostS float64
 	// firstLeftS is what the proposal told the gate.
 	firstLeftS float64
-	room reservation
+	room       reservation
 }
 
 // reservation is what a gate's reply says of the room that it holds. It is zero until the gate has accepted.
@@ -156,12 +156,18 @@ func (s *Search) draw() (candidate place.Candidate, found bool) {
 	}
 }
 
-// mustWait reports whether a guest's candidate has to wait for the open proposals. A gate files runs by their ids, and all proposals
-// of a guest may name the same one, so no two may be open at one gate. An overloaded pool would end the search.
+// mustWait reports whether a candidate has to wait for the outcome of the open proposals.
 func (s *Search) mustWait(candidate *place.Candidate) bool {
-	return s.job.IsGuest() && slices.ContainsFunc(s.open, func(a ask) bool {
-		return candidate.Overloaded || a.candidate.Member.Name == candidate.Member.Name
-	})
+	j := s.job
+	switch {
+	case len(s.open) == 0:
+		return false
+	case s.pass.downProposals >= maxDownProposals && j.Site.PlannedOut(j.NowS, candidate.Slot): // a reply may show that the plan is wrong
+		return true
+	case j.IsGuest(): // A gate files runs by their ids, and all of a guest's proposals may name the same one. An overloaded pool ends its search.
+		return candidate.Overloaded || slices.ContainsFunc(s.open, func(a ask) bool { return a.candidate.Member.Name == candidate.Member.Name })
+	}
+	return false
 }
 
 // awaitReplies waits for the next reply until untilS, or until a gate may have to be given up.
