@@ -283,7 +283,7 @@ func (s *Search) ended() bool { return len(s.busy) >= maxBusyGates || s.context.
 
 // drawBefore goes on through the pool's sources, and stops short of end.
 func (s *Search) drawBefore(nowS float64, end source) (Candidate, bool) {
-	for s.next < len(sources) && sources[s.next] < end && !(s.spared && s.guestIn == 0) {
+	for s.next < len(sources) && sources[s.next] < end && (!s.spared || s.guestIn > 0) {
 		from := sources[s.next]
 		chosen := s.draw(nowS, from)
 		if from == fromOverflow && s.sparesWake(nowS) {

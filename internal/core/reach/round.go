@@ -41,7 +41,7 @@ func (r *Reach) RoundS() float64 {
 // Doubt has a gate pinged, since a search has gone on without its reply.
 func (r *Reach) Doubt(gate Gate) {
 	if doubted := r.rounds.doubted; len(doubted) < mostDoubted && !r.IsDown(gate) && !slices.Contains(doubted, gate) {
-		r.rounds.doubted = append(doubted, gate)
+		r.rounds.doubted = append(r.rounds.doubted, gate)
 	}
 }
 

@@ -2,7 +2,7 @@ package chat
 
 import "fmt"
 
-// HeaderSearch, with any value in a request, asks the router to say in the same header what finding room cost.
+// HeaderSearch may have any value in a request. The router then says in the same header what finding room cost.
 const HeaderSearch = "Ebbgate-Search"
 
 // Search is the response's HeaderSearch. It counts up to the request's first commit at this router, or to its refusal.
