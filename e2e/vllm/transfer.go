@@ -17,7 +17,7 @@ import (
 // connector gives an engine that has a Role vLLM's NixlConnector: see python/cpu_nixl.py.
 const connector = `{"kv_connector":"CpuNixlConnector","kv_connector_module_path":"cpu_nixl","kv_role":"kv_both","kv_buffer_device":"cpu"}`
 
-// PromptTokensRead is how many the model of an engine with a Role has computed itself, for the request with this X-Request-Id.
+// PromptTokensRead is how many the model of an engine with a Role or a Store has computed itself, for the request with this X-Request-Id.
 func (e *Engine) PromptTokensRead(t *testing.T, requestID string) (tokens int) {
 	t.Helper()
 	log, err := os.ReadFile(e.logPath())

@@ -19,6 +19,8 @@ type metrics struct {
 	instances []instanceGauges
 	// fetched counts a decoder's contexts. released and expired count a worker's that no decoder was known to have fetched.
 	fetched, released, expired prometheus.Counter
+	// These sum the reports of what a cache tier has given.
+	tierWanted, tierFound, tierS prometheus.Counter
 }
 
 type instanceGauges struct{ up, requests, foreign, load, slowdown, measured prometheus.Gauge }
@@ -43,6 +45,9 @@ func newMetrics(g *Gate) *metrics {
 		late:     counter("late_total", "Answers with a token that left the engine after its target.", nil),
 		attaches: counter("attaches_total", "Repeats that attached to an answer here.", nil),
 	}
+	m.tierWanted = counter("tier_wanted_tokens_total", "Tokens of earlier turns that were not in their engine's KV memory.", nil)
+	m.tierFound = counter("tier_found_tokens_total", "Those that the engine did not have to read, since a cache tier gave them.", nil)
+	m.tierS = counter("tier_wait_seconds_total", "Time that requests waited for a cache tier.", nil)
 	for _, cause := range fleet.Causes {
 		if cause != fleet.CauseLinkBroken && cause != fleet.CauseLinkSilent {
 			m.runs[cause] = runs(string(cause))
@@ -91,6 +96,12 @@ func (m *metrics) reported(index int, state report.Instance) {
 	gauges.load.Set(float64(state.Load) / float64(plan.FullLoad))
 	gauges.measured.Set(float64(state.MeasuredW))
 	gauges.slowdown.Set(float64(state.Slowdown))
+	for _, fetched := range state.Fetched {
+		if m.tierS.Add(float64(fetched.WaitS)); fetched.Counted {
+			m.tierWanted.Add(float64(fetched.WantedTokens))
+			m.tierFound.Add(float64(fetched.FoundTokens))
+		}
+	}
 	for _, finished := range state.Finished {
 		if finished.Late {
 			m.late.Inc()
