@@ -30,7 +30,9 @@ class Memory:
         part.rename(path)  # so that the other engine never finds half of it
 
     def load(self, blocks: list[int], path: Path) -> None:
-        saved = torch.frombuffer(bytearray(path.read_bytes()), dtype=self.layers[0].dtype).view(len(self.layers), 2, len(blocks), -1)
+        saved = torch.frombuffer(bytearray(path.read_bytes()), dtype=self.layers[0].dtype).view(
+            len(self.layers), 2, len(blocks), -1
+        )
         for layer, values in zip(self.layers, saved, strict=True):
             layer[:, blocks] = values
 
@@ -96,11 +98,16 @@ class BlockStore(KVConnectorBase_V1):  # type: ignore[misc]  # as above
         for new in scheduler_output.scheduled_new_reqs:
             self.blocks[new.req_id] = list(new.block_ids[0])
         running = scheduler_output.scheduled_cached_reqs
-        for request_id, added, resumed in zip(running.req_ids, running.new_block_ids, running.resumed_from_preemption, strict=True):
+        for request_id, added, resumed in zip(
+            running.req_ids, running.new_block_ids, running.resumed_from_preemption, strict=True
+        ):
             self.blocks[request_id] = ([] if resumed else self.blocks[request_id]) + (added[0] if added else [])
         for request_id, tokens in scheduler_output.num_scheduled_tokens.items():
             request = self.requests[request_id]
-            filled = range(request.num_computed_tokens // self.block_tokens, (request.num_computed_tokens + tokens) // self.block_tokens)
+            filled = range(
+                request.num_computed_tokens // self.block_tokens,
+                (request.num_computed_tokens + tokens) // self.block_tokens,
+            )
             self.next.saves += [(self.blocks[request_id][at], self.path(request, at)) for at in filled]
         copies, self.next = self.next, Copies()
         return copies
